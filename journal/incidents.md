@@ -25,6 +25,8 @@ One quick pass picks 16 that stand out, and those are tested with the chance of 
 | `incidents`, searched window by window | 0 |
 | A bare `why` as of each minute | 0 of 60 |
 
+That was before the median was tested. With it, ten minutes of seed 78 had none either.
+
 A "calm" fleet of 54 hosts at 300,000 events a second did get a rise. Its windows show that it is true: p99 stood near 21 ms for 19 s, against 16.5, while one gateway was short of CPU.
 
 ## What the first version got wrong
@@ -34,7 +36,8 @@ Its unit tests passed. Real servers on a machine at a load of 60 to 200 showed t
 | Fault | Why | Fix, and what it gave |
 |---|---|---|
 | A slow resolver tripled every checkout for 15 s, and was noise | A sixth of the calm windows had one request as slow, and an earlier incident made such windows look bursty | The median vouches for the tail. It is found in both recordings that were tried; before, in neither |
-| "It has come 6 times", of a lock, a collection and a dropped index | Pauses were alike if they had like heights | Splitting where the last one has a plain cause of its own left 5 of 5 such verdicts wrong, as did walking back to the first such pause: a busy moment has no plain cause. So a pause must now show the *same* cause. That cleared 2 of the 5, and left 2 with one stray time |
+| Every payment went from 91 to 131 ms, and it was calm | p99 went only from 131 to 147 ms. A bar of 1.5 times on the median missed it too | The median must gain what would matter at p99, and p90 must rise, or a mix that tips over would count. It is told as "p50 rose 39.6 ms" |
+| "It has come 6 times", of a lock, a collection and a dropped index | Pauses were alike if they had like heights | Splitting where the last one has a plain cause of its own left 5 of 5 such verdicts wrong, as did walking back to the first such pause: a busy moment has no plain cause. So a pause must now show the *same* cause. That cleared 2 of the 5, and left the others with a stray time. Ranking a pause lower between its times let the present incident lead in the one case where it had not |
 | A dead callee and a later peer's errors recurred | Failures were not compared at all | They need one culprit |
 | Eight requests hung on a lock, and a 6 ms rise was told | A hang too small for p99 had no rank, and was taken for a part of any rise | It has a rank, and stays apart if its cause differs. Checked on a new live run |
 | A rise was dated 4 s early | Usual slow requests came close together | The median dates it. The block of the onset must be left out of that comparison: with it, nothing changed |

@@ -16,7 +16,7 @@ def web(path):
     if path == "/deploy":
         os.execv(sys.executable, [sys.executable, *sys.argv, "new"])
     if "new" in sys.argv:
-        time.sleep(0.6)
+        time.sleep(2.5)
     links = [http.client.HTTPConnection("127.0.0.1", int(port)) for port in CALLEES]
     for link in links:
         link.request("GET", path)

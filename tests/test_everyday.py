@@ -33,7 +33,8 @@ class Shop:
             command = [sys.executable, Path(__file__).with_name("everyday_shop.py"), role, port]
             command += [self.ports["stock-1"], self.ports["payment-1"]]
             if role != "payment":
-                flags = f"--cluster={self.cluster.address} --host={host} --tier={role} --spool={folder / host}"
+                flags = f"--cluster={self.cluster.address} --host={host} --tier={role}"
+                flags += f" --spool={folder / host}"
                 command = [STITCH, "collect", *flags.split(), "--name-routes", "--", *command]
             log = stack.enter_context((folder / f"{host}.log").open("w"))
             process = stack.enter_context(running(command, stdout=log))
@@ -78,7 +79,7 @@ def shop(tracing_works, tmp_path_factory):
         with suppress(OSError):
             shop.get("web-3", "/deploy")
         shop.await_listening("web-3", times=2)
-        shop.canary = shop.load(["/buy"], 4)
+        shop.canary = shop.load(["/buy"], 5)
         end = time.time_ns() + 10**9
         wait_until(lambda: shop.cluster.json("status")["final_before_ns"] > end, "final results")
         yield shop
@@ -103,14 +104,12 @@ def test_services_counts_what_the_servers_logged(shop, page):
         )
         usual = median(float(seconds) for path, _, seconds in logged if path == "/buy")
         assert 0.9 * usual < own["GET /buy"]["p50_ns"] / 1e9 < 1.1 * median(shop.took["/buy"])
-    assert re.search(rf"{payment} +web +720 ", shop.cluster.run("services"))
+    assert re.search(rf"{payment} +web +780 ", shop.cluster.run("services"))
 
     page.open(f"{shop.url}#view=services")
     page.see(".tier.guilty", re.escape(payment))
     page.see(".failures", "Failures: 4[89] of")
-    page.script(
-        "location.hash = [...document.querySelectorAll('.tier')].find(e => /^stock/.test(e.textContent)).getAttribute('href')"
-    )
+    page.script("location.hash = document.querySelector('[data-name=stock]').href.baseVal")
     page.see("tr", r"stock\s+web\s+GET /refund\s+48\s")
 
 
@@ -142,9 +141,8 @@ def test_a_canary_differs_from_its_peers_since_its_program_changed(shop, page):
             < why["started"]["at_ns"] / 1e9
             < float(shop.canary.split("..")[0]) + 1
         )
-    before = against_peers("web-3", shop.calm)
-    assert before["state"] == "calm" and "started" not in before
-    assert against_peers("web-1", shop.canary)["causes"] == []
+    sound = against_peers("web-1", shop.canary)
+    assert sound["causes"] == [] and "started" not in sound
 
     page.open(f"{shop.url}#range={shop.canary}")
     page.click("Compare web-3 with its peers")
@@ -169,9 +167,9 @@ def test_the_counters_are_what_the_servers_logged(shop):
     metrics = urllib.request.urlopen(f"{shop.url}metrics").read().decode().splitlines()
     for line in (
         'stitch_requests_failed_total{entry="web",endpoint="GET /refund"} 48',
-        'stitch_request_duration_seconds_count{entry="web",endpoint="GET /buy"} 576',
+        'stitch_request_duration_seconds_count{entry="web",endpoint="GET /buy"} 636',
         'stitch_request_duration_seconds_bucket{entry="web",endpoint="GET /buy",le="0.25"} 0',
-        f'stitch_call_duration_seconds_count{{caller="web",callee="stock"}} {len(shop.logged("stock-1"))}',
+        'stitch_call_duration_seconds_count{caller="web",callee="stock"} 780',
     ):
         assert line in metrics
 

@@ -334,7 +334,8 @@ def test_back_from_a_request_returns_to_where_the_reader_was(page, url):
 def test_a_request_shows_its_origin_doubts_and_outcomes(page, url):
     mark = """const parse = JSON.parse, marks = {origin: 'internal', outcome: 'server_closed'};
         JSON.parse = text => parse(text, (key, value) =>
-            key === 'doubts' && text.includes('"hops"') ? ['missing_callee'] : marks[key] ?? value);"""
+            key === 'doubts' && text.includes('"hops"') ?
+                ['missing_callee'] : marks[key] ?? value);"""
     page.open_with(url, mark)
     page.click("Open a request")
     page.see(".waterfall .chip", "server closed")

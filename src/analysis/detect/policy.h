@@ -33,8 +33,6 @@ struct Policy {
   // What is high enough to matter (one-test-for-noise.md; for shares, incidents.md).
   static constexpr double kLeastHeight = 0.2;
   static constexpr double kSmallHeight = 0.1;  // If it is certain, it is told as small.
-  static constexpr double kMiddleHeight =
-      0.4;  // Of the median, to vouch for a tail (incidents.md).
   static constexpr double kLatencySlack = 1.5 * kMillisecond;
   static constexpr double kShareSlack = 0.01;
   static constexpr double kSlackFailures = 10;  // In a block, where that is a smaller share.

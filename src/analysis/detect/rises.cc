@@ -1,5 +1,6 @@
 #include "analysis/detect/rises.h"
 
+#include <cmath>
 #include <ranges>
 
 #include "analysis/detect/periods.h"
@@ -123,20 +124,26 @@ void DateByTheMiddleRequest(Incident& rise, TimeBlocks blocks, const History& hi
   }
 }
 
-// Each with its baseline. Where the tail is often as slow, only the middle request can show that a
-// higher percentile is more than noise.
-std::vector<std::pair<Rise, WindowRange>> RisesOf(const History& own, const History& middle,
-                                                  TimeBlocks blocks, const Gauge& gauge) {
-  std::vector<std::pair<Rise, WindowRange>> all;
-  for (const Rise& rise : own.rises()) all.emplace_back(rise, *own.CalmBefore(rise.windows));
+// Each with its baseline, and the gauge to tell it by. A tail that is often as slow hides a rise of
+// all requests. The middle one shows it, and counts if it lost as much as would matter in the tail.
+std::vector<std::tuple<Rise, WindowRange, Gauge>> RisesOf(const History& own, const History& middle,
+                                                          TimeBlocks blocks, const Gauge& gauge) {
+  std::vector<std::tuple<Rise, WindowRange, Gauge>> all;
+  for (const Rise& rise : own.rises()) all.emplace_back(rise, *own.CalmBefore(rise.windows), gauge);
   for (const Rise& rise : middle.rises()) {
-    const WindowRange calm = *middle.CalmBefore(rise.windows);
     const auto meets = [&](const Rise& other) { return Meet(other.windows, rise.windows); };
-    if (Length(rise.windows) >= Policy::kLull && rise.test.height >= Policy::kMiddleHeight &&
-        std::ranges::none_of(own.rises(), meets) &&
-        gauge.Level(BlocksIn(blocks, rise.windows)) >=
-            gauge.Level(BlocksIn(blocks, calm)) + Policy::kLeastHeight) {
-      all.emplace_back(rise, calm);
+    if (Length(rise.windows) < Policy::kLull || std::ranges::any_of(own.rises(), meets)) continue;
+    const WindowRange calm = *middle.CalmBefore(rise.windows);
+    const Outcomes now = SumOf(BlocksIn(blocks, rise.windows));
+    const Outcomes usual = SumOf(BlocksIn(blocks, calm));
+    const auto rose = [&](const Gauge& by) {
+      return by.Level(now) >= by.Level(usual) + Policy::kLeastHeight;
+    };
+    // A median may only have slipped from quick requests to slow ones.
+    if (rose(Gauge::Latency(90)) &&
+        now.histogram.Percentile(50) - usual.histogram.Percentile(50) >=
+            std::expm1(Policy::kLeastHeight) * std::exp(gauge.Level(usual))) {
+      all.emplace_back(rise, calm, rose(gauge) ? gauge : Gauge::Latency(50));
     }
   }
   return all;
@@ -149,12 +156,12 @@ void AddRises(std::span<const Track> tracks, size_t index, const Gauge& gauge, c
   const History history(track.timeline, gauge, searches);
   const bool of_tail = index == 0 && gauge.is_latency() && gauge.percentile > 50;
   const History middle(of_tail ? track.timeline : TimeBlocks(), Gauge::Latency(50), searches);
-  for (const auto& [each, before] : RisesOf(history, middle, track.timeline, gauge)) {
+  for (const auto& [each, before, shown] : RisesOf(history, middle, track.timeline, gauge)) {
     if (!Meet({each.began, each.windows.end + track.span - 1}, search.range)) continue;
     TimeBlocks calm = BlocksIn(track.timeline, before);
     // It may have begun late in the last block.
     if (track.span > 1 && calm.size() > 1) calm = calm.first(calm.size() - 1);
-    Incident rise{Incident::KindOf(gauge), gauge,     {},        each.windows,
+    Incident rise{Incident::KindOf(gauge), shown,     {},        each.windows,
                   WindowsOf(calm),         each.test, each.began};
     rise.now = SumOf(BlocksIn(track.timeline, rise.range));
     rise.usual = SumOf(calm);

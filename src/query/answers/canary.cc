@@ -33,9 +33,9 @@ Canary::Canary(Results& results, const Extent& extent, const Asked& asked)
     if (launch.host == asked.host && launch.tier == tier_) launch_ = launch;
   }
   const auto with_it = [&](const Launch& other) {
-    return other.tier == tier_ && std::abs(other.window - launch_->window) <= Policy::kLull;
+    return other.tier == tier_ && other.window + Policy::kLull >= launch_->window;
   };
-  // That is no difference.
+  // It is no newer than its peers.
   if (launch_ && std::cmp_greater(std::ranges::count_if(day.launches().list(), with_it), peers_))
     launch_.reset();
 }

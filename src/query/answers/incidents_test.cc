@@ -167,6 +167,17 @@ TEST(Incidents, ATailThatIsOftenAsSlowHidesNoneThatSlowsAllRequests) {
   EXPECT_NEAR(Seconds(why["began_ns"]), 40, 1);
 }
 
+TEST(Incidents, OneThatSlowsAllRequestsToTheOldTailIsToldAtTheMedian) {
+  const auto slow = [](int of_forty) {
+    return With(Calls(kRead, 80, 90 * kMillisecond), [=](Nanos now, Request& request) {
+      if (now % 40 < of_forty) Workload::Spend(request, 1, {40 * kMillisecond, Kind::kSleep, 0});
+    });
+  };
+  EXPECT_THAT(FakeResults().Add(slow(2), 0, 12).Add(slow(40), 12, 20).Why()["verdict"],
+              ContainsRegex("^p50 rose .* sleeping"));
+  EXPECT_EQ(FakeResults().Add(slow(10), 0, 12).Add(slow(30), 12, 20).Why()["state"], "calm");
+}
+
 TEST(Incidents, OneSlowMomentDoesNotPassThePresentCauseOffAsABacklog) {
   const Workload usual = Calls(kRead, 80);
   FakeResults results;
