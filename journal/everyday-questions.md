@@ -39,4 +39,5 @@ dagre is Debian's and takes 85 kB. With 60 tiers and about 100 edges, its labels
 
 ## Speed
 
-On a live cluster of three with 600 hosts and six minutes of results, on a busy machine, `profile` took 0.18 s at the median of 34. A day of that fleet has not been timed.
+On a live cluster of three with 600 hosts and six minutes of results, on a busy machine, `profile` took 0.18 s at the median of 34. With ten minutes and a load of 120, the medians of 11 were 0.04 s for `services`, 0.5 s for `profile` and `incidents`, and 1.2 s against peers (0.3 s at best).
+A day of that fleet has not been timed.

@@ -48,7 +48,7 @@ Its unit tests passed. Real servers on a machine at a load of 60 to 200 showed t
 ## What is left
 
 A bare `why` on a live cluster of three with 600 hosts and six minutes of results took 0.12 s at the median of 50, with 78 ms of CPU, on that busy machine. The target is 0.1 s. The cluster was
-67 s behind, and about two fifths of the CPU went to comparing names, mostly of late hosts. Those are now hashed.
+67 s behind, and about two fifths of the CPU went to comparing names, mostly of late hosts. Those are now hashed. With ten minutes of results, no backlog and the load ended, it took 41 ms of CPU: 0.07 s at best and 0.12 s at the median of 49, at a load of 120.
 
 Detection did not get shorter. Its pure part has 2,200 lines, and what reads series and ranks findings 1,250 more, against 2,340 for both in 0.3.0, which searched no hosts, edges or refusals.
 

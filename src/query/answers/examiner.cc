@@ -314,8 +314,9 @@ void Examiner::AddLaunch(Finding& finding) const {
   if (finding.rose() && !finding.verdict.causes.empty() && !finding.failures_first)
     guilty = PlaceOf(finding.verdict.causes[0].owner);
   const Incident& about = finding.about;
-  const Window from = std::max(about.lasted().begin - Policy::kBaselineWindows,
-                               about.baseline.begin + Policy::kLull);
+  const Window from =
+      std::max(about.lasted().begin - Policy::kBaselineWindows,
+               about.baseline.begin + std::min(Policy::kLull, Length(about.baseline) / 2));
   for (const Scale& scale : reader_.series().scales) {
     const EntryLatencies heads = scale.SumOver({from, about.range.end});
     for (const Launch& launch : heads.launches().list()) {
