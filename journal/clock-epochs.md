@@ -25,6 +25,10 @@ Three pairs of real servers took 60 requests a second, and a lone stitcher's clo
 
 The first row is the slew alone, and the second the common step and the epoch.
 
+**A first version still split them.** A step of a lone clock is put off for a minute, in case it is a mistake. Each collector decided that by its own wall clock, and a new one took the new time at once.
+An independent test started one 6 s after a step of 30 s, and 2,284 of 4,560 requests were split. A collector on the stitcher's own machine would have gone ahead too.
+Now the stitcher says whether any collector doubts the step, and gives a new one the time that the others still keep.
+
 **Witnesses.** A new pair of stitchers used to need two machines of collectors to settle a dispute, since one might share a stitcher's clock. Stitchers now state their machines, so one collector elsewhere is enough.
 
 **Cost.** After a correction of 5 s, times are off for four minutes. After a restart of all, a new collector waits up to 2 s for the time, and spools meanwhile.

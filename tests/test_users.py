@@ -66,7 +66,7 @@ def test_only_the_proxy_names_users_and_their_questions_are_logged(tmp_path: Pat
             assert get(proxy, "/api/v1/status", login)[0] == 200
             assert get(proxy, "/api/v1/status", login)[0] == 200
             assert get(proxy, "/api/v1/audit", login, "admin")[0] == 200
-            for users in [], ["admin", "on-call"]:
+            for users in [], ["admin", "on-call"], ["admin, on-call"]:
                 status, text = get(proxy, "/api/v1/windows", "", *users)
                 assert status == 403 and f"must name one user in {USER}" in text
         for authorization in "", "Bearer ", f"Bearer {SHARED}", login:
@@ -90,6 +90,7 @@ def test_the_proxys_token_alone_lets_nobody_else_in_and_must_be_its_own(tmp_path
         for authorization in "", "Bearer ":
             assert get(cluster.nodes[0].http, "/api/v1/status", authorization)[0] == 403
     serve = [STITCH, "serve", f"--data={tmp_path}/data", "--listen=127.0.0.1:0", flag]
-    serve += ["--http=127.0.0.1:0", f"--token-file={tmp_path}/token"]
-    done = subprocess.run(serve, capture_output=True, text=True, timeout=60)
-    assert done.returncode == 2 and "a token of its own" in done.stderr
+    for wrong in f"--token-file={tmp_path}/token", "--user-header=Host", "--user-header=X-User:":
+        command = [*serve, "--http=127.0.0.1:0", wrong]
+        done = subprocess.run(command, capture_output=True, text=True, timeout=60)
+        assert done.returncode == 2 and "of its own" in done.stderr

@@ -88,6 +88,26 @@ TEST(WrongClocks, ThatAreSteppedForwardKeepCollectorsTogether) {
   }
 }
 
+TEST(WrongClocks, AStepIsTakenTogetherByNewCollectorsAndByThoseThatShareTheClock) {
+  for (const int nodes : {1, 3}) {
+    Play({.nodes = nodes, .duration = 2 * kSecond}, [](Rig& rig, Checker&) {
+      std::vector listeners{&Listen(rig, {"node0"}, 1), &Listen(rig, {"node0"}, 2)};
+      Drift drift;
+      drift.Watch(rig, listeners, 70 * kSecond);
+      for (Rig::Server& server : rig.servers) server.machine.clock_error += 30 * kSecond;
+      rig.world.Find("listener1")->clock_error += 30 * kSecond;
+      for (int i = 3; i < 8; ++i) {
+        drift.Watch(rig, listeners, 2 * kSecond);
+        listeners.push_back(&Listen(rig, {"node0"}, i));
+      }
+      drift.Watch(rig, listeners, 60 * kSecond);
+      EXPECT_LT(drift.within_an_epoch, kWindowLength / 2);
+      EXPECT_LE(drift.mixed_for, 300 * kMillisecond);
+      EXPECT_NEAR(WorstError(rig, *listeners.back(), kSecond), 30 * kSecond, 50 * kMillisecond);
+    });
+  }
+}
+
 TEST(WrongClocks, OfTwoThatReturnFromAStopKeepNewCollectorsWithTheOld) {
   for (const auto& errors : {std::pair(-4, 0), {-3, 1}, {-25, 0}}) {
     Play({.duration = 2 * kSecond}, [&](Rig& rig, Checker&) {

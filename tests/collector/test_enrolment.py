@@ -50,14 +50,16 @@ def test_a_host_speaks_only_as_itself(cluster: Cluster, tmp_path: Path) -> None:
     assert enrol(cluster, "web", web) == enrol(cluster, "web", web) == ""
     assert "a key that others share" in enrol(cluster, "db", tmp_path / "certs/collector")
     assert "another key has that name" in enrol(cluster, "web", db)
-    assert "may not call" in act(cluster, web, "enrol", f"--output={db}", "--wait=0")
-    assert "may not call" in act(cluster, web, "revoke", "web", "--wait=0")
+    assert "may not call" in act(cluster, web, "enrol", f"--output={db}", "--wait=600")
+    assert "may not call" in act(cluster, web, "revoke", "web", "--wait=600")
     assert "only good for `stitch enrol`" in act(cluster, tmp_path / "certs/enrol", "retire", "web")
 
     shutil.copytree(web, db, dirs_exist_ok=True)
     with collecting(cluster, tmp_path / "db", f"--certs={db}"):
         await_line(tmp_path / "db", 'the certificate of host "web" may not send as host "db"')
         assert cluster.json("status")["hosts"] == []
+        assert 'is of host "web"' in enrol(cluster, "db", db)
+        shutil.rmtree(db)
         assert enrol(cluster, "db", db) == ""
         await_more_events(cluster, "db")
     audit = cluster.settle()

@@ -9,6 +9,7 @@ namespace {
 constexpr Nanos kTimeToForm = 60 * kSecond;
 // A collector that has missed the cluster asks again within this time, even if its calls time out.
 constexpr Nanos kListening = 2 * kSecond;
+constexpr Nanos kAsksWithin = 5 * kSecond;  // One that runs does.
 constexpr Nanos kPoll = 50 * kMillisecond;
 
 }  // namespace
@@ -20,6 +21,7 @@ TimeService::TimeService(Loop& loop, Network& network, const Control& control, P
       formed_by_(loop.Steady() + (control.options().lone ? 0 : kTimeToForm)) {
   Serve<pb::ClockRequest>(network, kClockMethod, [this](auto request, auto, auto respond) {
     Hear(request);
+    FollowStep(request);
     Tell(request.wall_clock() > 0, respond);
   });
 }
@@ -27,11 +29,24 @@ TimeService::TimeService(Loop& loop, Network& network, const Control& control, P
 void TimeService::Hear(const pb::ClockRequest& request) {
   AgreedClock& clock = peers_.clock();
   const bool keeps = request.kept_time() > 0 && request.epoch() != 0;
-  if (keeps) clock.kept().NoteCollector({request.kept_time() - loop_.Steady(), request.epoch()});
+  if (keeps) {
+    collectors_ = {request.kept_time() - loop_.Steady(), request.epoch()};
+    collectors_until_ = loop_.Steady() + kAsksWithin;
+    clock.kept().NoteCollector(collectors_);
+  }
   if (request.machine() == 0 || request.wall_clock() <= 0) return;
   const bool confirmed = keeps && request.confirmed();
   const Nanos time = confirmed ? request.kept_time() : request.wall_clock();
   clock.NoteWitness(request.machine(), {time - loop_.Steady(), confirmed});
+}
+
+void TimeService::FollowStep(const pb::ClockRequest& request) {
+  const auto& reading = peers_.clock().kept().reading();
+  if (!reading) return;
+  if (step_.epoch != reading->epoch) step_ = {reading->epoch};
+  step_.taken |= request.epoch() == step_.epoch;
+  if (step_.taken || request.wall_clock() <= 0) return;
+  step_.doubted |= std::abs(request.wall_clock() - peers_.Now()) > kClockDispute;
 }
 
 void TimeService::Tell(bool to_collector, const Network::Respond& respond) {
@@ -54,6 +69,11 @@ void TimeService::Tell(bool to_collector, const Network::Respond& respond) {
   reply.set_now(peers_.Now());
   reply.set_epoch(kept.reading()->epoch);
   reply.set_epoch_age(kept.epoch_age());
+  reply.set_doubted(step_.doubted && !peers_.clock().confirmed());
+  if (!step_.taken && collectors_.epoch != reply.epoch() && loop_.Steady() < collectors_until_) {
+    reply.set_earlier_time(loop_.Steady() + collectors_.time);
+    reply.set_earlier_epoch(collectors_.epoch);
+  }
   reply.set_unconfirmed(!peers_.clock().confirmed());
   reply.set_forming(loop_.Steady() < formed_by_);
   reply.set_secret(control_.state().secret());

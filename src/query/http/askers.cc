@@ -1,5 +1,7 @@
 #include "query/http/askers.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <openssl/crypto.h>
 #include <strings.h>
 
@@ -60,12 +62,20 @@ Askers::Askers(const HttpOptions& options)
   if (!token_.empty() && token_ == proxy_token_) {
     throw UsageError("the proxy needs a token of its own, or any holder could name any user");
   }
+  const std::string header = absl::AsciiStrToLower(user_header_);
+  if (header == "authorization" || header == "host" || !std::ranges::all_of(header, [](char c) {
+        return absl::ascii_isalnum(c) || c == '-' || c == '_';
+      })) {
+    throw UsageError(
+        "--user-header takes the name of a header of its own, such as X-Forwarded-User");
+  }
 }
 
 std::optional<Askers::Refusal> Askers::Admit(const HttpRequest& request) {
   if (Bears(request.authorization, proxy_token_)) {
     // A proxy that adds its header to the caller's would let that one choose.
-    if (request.users.size() != 1 || request.users[0].empty())
+    if (request.users.size() != 1 || request.users[0].empty() ||
+        absl::StrContains(request.users[0], ','))
       return Refusal{403, fmt::format("the proxy must name one user in {}", user_header_)};
     Note(request, fmt::format("user {:?}", request.users[0]));
     return std::nullopt;

@@ -1,4 +1,6 @@
 // enrol and revoke.
+#include <absl/strings/match.h>
+
 #include <thread>
 
 #include "base/core/log.h"
@@ -42,6 +44,10 @@ pb::EnrolReply Insist(ClusterClient& client, std::string_view method, const Mess
       reply = Unpack<pb::EnrolReply>(client.CallAny(method, request)).value_or(reply);
     } catch (const Error& error) {
       reply.set_error(error.what());
+      // Waiting does not mend the wrong role or set.
+      if (absl::StrContains(reply.error(), " certificate") ||
+          absl::StrContains(reply.error(), "alert"))
+        throw;
     }
     if (reply.status() == pb::EnrolReply::OK) return reply;
     if (reply.status() == pb::EnrolReply::REFUSED || SteadyClock() >= deadline)
@@ -59,7 +65,7 @@ int Enrol(Flags flags) {
   if (flags.keep) flags.wait_seconds = 0;
   ClusterClient client(flags.cluster);
   try {
-    WriteHostFolder(flags.output, certs, [&](const std::string& public_key) {
+    WriteHostFolder(flags.output, flags.host, certs, [&](const std::string& public_key) {
       pb::EnrolRequest request;
       request.set_host(flags.host);
       request.set_public_key(public_key);
@@ -86,7 +92,8 @@ int Revoke(const Flags& flags) {
 
 Command::Run DeclareEnrol(CLI::App& command) {
   const auto flags = AddFlags(command);
-  command.add_option("--host", flags->host, "As for `collect` (default: the machine's name)");
+  command.add_option("--host", flags->host, "As for `collect` (default: the machine's name)")
+      ->check(NotEmpty());
   command.add_option("--output", flags->output, "Gets the host's key and certificate")
       ->type_name("DIR")
       ->required();

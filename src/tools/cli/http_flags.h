@@ -18,12 +18,15 @@ inline void AddHttpFlags(CLI::App& command, HttpOptions& options) {
                   "A file with the token that HTTP clients must send")
       ->type_name("FILE")
       ->check(NotEmpty());
-  command
-      .add_option("--proxy-token-file", options.proxy_token_file,
-                  "The same for a sign-on proxy, which names each user. Questions are then logged")
-      ->type_name("FILE")
-      ->check(NotEmpty());
+  CLI::Option* proxy =
+      command
+          .add_option(
+              "--proxy-token-file", options.proxy_token_file,
+              "The same for a sign-on proxy, which names each user. Questions are then logged")
+          ->type_name("FILE")
+          ->check(NotEmpty());
   command.add_option("--user-header", options.user_header, "Where that proxy puts the user's name")
+      ->needs(proxy)
       ->check(NotEmpty())
       ->capture_default_str();
   command

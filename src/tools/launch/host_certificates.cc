@@ -3,10 +3,13 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <array>
+
 #include "base/core/error.h"
 #include "base/system/expiry.h"
 #include "base/system/system.h"
 #include "tools/launch/x509.h"
+#include "trace/event/batch.h"
 
 namespace stitch {
 
@@ -30,7 +33,7 @@ HostAuthority LoadHostAuthority(const fs::path& certs) {
           }};
 }
 
-void WriteHostFolder(const fs::path& folder, const fs::path& trusting,
+void WriteHostFolder(const fs::path& folder, const std::string& host, const fs::path& trusting,
                      const std::function<std::string(const std::string&)>& certify) {
   const auto disk = OpenDisk(folder);
   if (struct stat status{}; stat(folder.c_str(), &status) == 0 && status.st_uid != geteuid()) {
@@ -39,8 +42,14 @@ void WriteHostFolder(const fs::path& folder, const fs::path& trusting,
   }
   if (fs::exists(folder / "cert.pem")) {
     const auto old = ParseCertificate(ReadPem({folder}, "cert.pem"));
-    if (X509_NAME_get_index_by_NID(X509_get_subject_name(old.get()), NID_userId, -1) < 0)
+    std::array<char, kMaxNameBytes + 1> owner{};
+    if (X509_NAME_get_text_by_NID(X509_get_subject_name(old.get()), NID_userId, owner.data(),
+                                  owner.size()) < 0)
       throw UsageError("{} has a key that others share: give another --output", folder.string());
+    if (owner.data() != host) {
+      throw UsageError("{} is of host {:?}: give that as --host, or another --output",
+                       folder.string(), std::string(owner.data()));
+    }
   }
   const auto replace = [&](const std::string& name, std::string text) {
     const std::string draft = name + ".new";

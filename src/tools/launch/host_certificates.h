@@ -16,7 +16,8 @@ HostAuthority LoadHostAuthority(const std::filesystem::path& certs);
 // Makes `folder` one for --certs that trusts what `trusting` does. It keeps its key, or gets one.
 // `certify` turns the public part into a certificate, both in PEM, or returns none to ask for a new
 // key. Throws Error.
-void WriteHostFolder(const std::filesystem::path& folder, const std::filesystem::path& trusting,
+void WriteHostFolder(const std::filesystem::path& folder, const std::string& host,
+                     const std::filesystem::path& trusting,
                      const std::function<std::string(const std::string&)>& certify);
 
 }  // namespace stitch

@@ -56,6 +56,10 @@ void ClusterClock::Measure() {
                     if (const auto reply = Unpack<pb::ClockReply>(message)) {
                       round->samples.push_back({reply->now() - loop_.Steady(), reply->epoch(),
                                                 loop_.Steady() - reply->epoch_age()});
+                      round->doubted |= reply->doubted();
+                      if (reply->earlier_epoch() != 0)
+                        round->earlier =
+                            Sample{reply->earlier_time() - loop_.Steady(), reply->earlier_epoch()};
                       if (!reply->unconfirmed()) round->confirmed.push_back(round->samples.back());
                       if (!reply->unconfirmed() && !offset_) {
                         directory_.BeginWith(address);
@@ -116,18 +120,17 @@ void ClusterClock::MeasureBy(Nanos due) {
 void ClusterClock::Take(const Round& round) {
   const bool confirmed = !round.confirmed.empty();
   const Sample told = LowerMedian(confirmed ? round.confirmed : round.samples);
+  if (!offset_ && round.earlier) StepTo(*round.earlier);
   const bool doubts = Doubts(round);
   const uint64_t number = ++taken_;
   stepping_ = epoch_ != 0 && told.epoch != 0 && told.epoch != epoch_ &&
               std::abs(told.offset - *offset_) > kWindowLength;
   if (stepping_) {
-    const Nanos due = told.epoch_began + (IsUnlikely(round) ? kLongestDoubt : kStepNotice);
+    const Nanos due = told.epoch_began + (round.doubted ? kLongestDoubt : kStepNotice);
     return loop_.After(std::max<Nanos>(due - loop_.Steady(), 0), [=, this] {
       if (number != taken_) return;
       Log("the cluster's time steps by {:+} s", (told.offset - *offset_) / kSecond);
-      offset_ = told.offset;
-      rounds_ = {told.offset};
-      epoch_ = told.epoch;
+      StepTo(told);
       confirmed_ = confirmed;
     });
   }
@@ -137,6 +140,13 @@ void ClusterClock::Take(const Round& round) {
   offset_ = LowerMedian(std::vector(rounds_.begin(), rounds_.end()));
   epoch_ = told.epoch;
   confirmed_ = confirmed;
+  if (measured_) std::exchange(measured_, nullptr)();
+}
+
+void ClusterClock::StepTo(const Sample& sample) {
+  offset_ = sample.offset;
+  rounds_ = {sample.offset};
+  epoch_ = sample.epoch;
   if (measured_) std::exchange(measured_, nullptr)();
 }
 

@@ -43,6 +43,8 @@ class ClusterClock {
     std::set<std::string> awaited;
     std::vector<Sample> samples;
     std::vector<Sample> confirmed;  // Those of them that rest on more than one clock.
+    std::optional<Sample> earlier;  // These two are as in ClockReply.
+    bool doubted = false;
     bool others_may_come = false;
     bool over = false;
   };
@@ -50,6 +52,7 @@ class ClusterClock {
   void Measure();
   void Conclude(Round& round);
   void Take(const Round& round);
+  void StepTo(const Sample& sample);
   void MeasureBy(Nanos due);
   // Whether the round rests on one clock, and that is far from this host's.
   bool IsUnlikely(const Round& round) const;

@@ -1,4 +1,6 @@
-"""A lone stitcher's clock is stepped forward by 3 s. No callee may then count as a request.
+"""A lone stitcher's clock is stepped forward by 3 s, and then another collector starts.
+
+No callee may count as a request.
 
 STEP=20: by so many seconds. CONTROL=1: by none.
 """
@@ -29,7 +31,9 @@ time.sleep(3)
 load = Load([8000, 8001, 8002], ["/pay"], 60, 80 if STEP > 5 else 30, threads=3)
 time.sleep(3)
 write("clock", f"+{STEP}")
-made = len(load.wait())
+time.sleep(6)
+collectors.append(web(cluster, "front-3", "front", 8003, 8010))
+made = len(Load([8003], ["/pay"], 20, 15, threads=1).wait()) + len(load.wait())
 lead = cluster.json(0, "status")["now_ns"] / 1e9 - time.time()
 need(CONTROL or lead > 0.3, "the cluster's time has not moved")
 stop(collectors)
