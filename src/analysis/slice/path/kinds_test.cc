@@ -66,5 +66,24 @@ TEST_F(Kinds, AWordThatOnceStoodForALockIsNoneWhenAClientsLoopWakesIt) {
   EXPECT_LT(Spent(trace.Write(threads[0], clients[0]).Slice().hops.at(0), Kind::kLock), 100);
 }
 
+TEST(Convoys, AWaitForAHelperStaysOneThoughItsAskerHasSleptOnALock) {
+  Trace trace;
+  const Id worker = trace.Thread("worker"), helper = trace.Thread("helper");
+  const Id holder = trace.Thread("holder"), client = trace.Inbound();
+  const Id lock = trace.Object(ObjectKind::kFutex), task = trace.Object(ObjectKind::kFutex);
+  const Id result = trace.Object(ObjectKind::kFutex);
+  trace.At(10).Await(helper, task);
+  trace.At(20).Receive(worker, client);
+  for (const Nanos start : {100, 1000}) {
+    trace.At(start).Signal(worker, task, helper).At(start + 10).Await(worker, result);
+    trace.At(start + 100).Signal(helper, result, worker).At(start + 110).Await(helper, task);
+    trace.At(start + 200).Lock(worker, lock).At(start + 500).Signal(holder, lock, worker);
+  }
+  trace.At(2000).Write(worker, client).Poll(worker);
+  const Hop hop = trace.Slice().hops.at(0);
+  EXPECT_EQ(Spent(hop, Kind::kLock, "holder"), 600);
+  EXPECT_EQ(Spent(hop, Kind::kLock, "helper"), 0);
+}
+
 }  // namespace
 }  // namespace stitch

@@ -139,13 +139,14 @@ void NotePost(const Host& host, Futex& futex, const Thread& waker, const Thread&
 }  // namespace
 
 // Where the address names the sleeper, a lock shows as a convoy: each thread that is let through
-// soon lets the next one through, which was asleep already.
+// soon lets the next one through, which was asleep already. Two that wake each other are no convoy.
 void NoteConvoy(Host& host, Thread& waker, Thread& thread) {
   Futex& futex = host.objects[thread.object].futex;
   waker.sched.retry = 0;  // It has done more than try again.
   if (futex.shared) return NotePost(host, futex, waker, thread);
   Object* earlier = host.objects.Find(std::exchange(waker.sched.relay, 0));
-  const bool passed_on = earlier != nullptr && thread.sched.retry_since < waker.sched.woken;
+  const bool passed_on = earlier != nullptr && thread.id != waker.sched.relayer &&
+                         thread.sched.retry_since < waker.sched.woken;
   thread.sched.relay = thread.object;
   thread.sched.relayed = host.now;
   thread.sched.relayer = waker.id;
