@@ -55,11 +55,11 @@ TEST(Overload, CollectorsAreSlowedWhichShowsAndTheClusterRecoversByItself) {
   EXPECT_EQ(verdict.violation, "") << verdict.log;
 }
 
-TEST(Overload, WhileAHostIsLateOldGraphsMakeRoomForTheLogs) {
-  const Rig::Options options{
-      .duration = 200 * kSecond,
-      .node = {
-          .disk = 1 << 20, .silence_limit = 900 * kSecond, .pressed_silence_limit = 900 * kSecond}};
+// Returns the most that any logs held by the time that other hosts were slowed for a late one.
+uint64_t FillLogs(NodeOptions node) {
+  node.silence_limit = node.pressed_silence_limit = 900 * kSecond;
+  const Rig::Options options{.duration = 200 * kSecond, .node = node};
+  uint64_t most = 0;
   const Verdict verdict = RunTrial(options, [&](Rig& rig, Checker& checker) {
     checker.retention = true;
     checker.Watch(100 * kSecond);
@@ -71,16 +71,25 @@ TEST(Overload, WhileAHostIsLateOldGraphsMakeRoomForTheLogs) {
       }
       return bytes;
     };
-    uint64_t most = 0;
     while (SlowedHosts(rig) == 0 && rig.now() < rig.workload.end) {
       checker.Watch(kSecond);
       for (Rig::Server& server : rig.servers) most = std::max(most, log_bytes(server));
     }
-    EXPECT_GT(most, options.node.disk / 3) << "their own share fills at a quarter";
+    const Extent extent = rig.Reader(rig.servers[0]).GetExtent();
+    EXPECT_GE(extent.graphs_from, extent.final_before) << "final graphs are left";
     rig.hosts[0].lag = 0;
     checker.Conclude();
   });
   EXPECT_EQ(verdict.violation, "") << verdict.log;
+  return most;
+}
+
+// The logs' own share fills at a quarter. Summaries never give way, so how much more the logs get
+// depends on how large those are.
+TEST(Overload, WhileAHostIsLateOldGraphsMakeRoomForTheLogs) {
+  constexpr uint64_t kDisk = 1 << 20;
+  FillLogs({.disk = kDisk});
+  EXPECT_GT(FillLogs({.disk = kDisk, .keep_summaries = 30 * kSecond}), kDisk / 3);
 }
 
 }  // namespace
