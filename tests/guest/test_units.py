@@ -17,3 +17,17 @@ def test_the_units_trace_a_server_into_a_stitcher(guest):
 
     # The guest runs our commands in shell.service, which names their tier.
     wait_until(lambda: any("shell" in one["tiers"] for one in listed()), "a request", 300)
+
+    # A shutdown stops both. The collector must go first, and close its stream.
+    guest.run(
+        """printf '[Unit]\\nDefaultDependencies=no\\n' > /units/shutdown.target
+        systemctl daemon-reload
+        systemctl start shutdown.target
+        systemctl start stitch-serve"""
+    )
+
+    def states():
+        text = guest.run("stitch status --json", check=False)
+        return [host["state"] for host in json.loads(text)["hosts"]] if text[:1] == "{" else None
+
+    wait_until(lambda: states() in ([], ["closed"]), "the stream to be closed", 300)
