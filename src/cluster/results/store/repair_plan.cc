@@ -132,7 +132,8 @@ class Planner {
       WindowSet held = inventory_.nodes[index].Held(series);
       if (apart) held += HeldInZone(series, *count_.ZoneOf(index));
       Fetch(index, series, windows - held, urgent ? kAnyFullness : turn_end);
-      if ((windows &= held).empty()) break;
+      windows &= held;
+      if (windows.empty()) break;
     }
     return windows;
   }
