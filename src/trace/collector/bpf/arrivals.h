@@ -95,7 +95,8 @@ static __always_inline bool has_had_fin(u64 sk) {
 __noinline int note_arrival_in_accept(u64 sk, u32 defined) {
   struct object* object = find_object(sk, 0);
   if (!object || object->kind != KIND_TCP || object->key == 0 || object->arrived != 0) return 0;
-  object->arrived = READ(tcp_sock, sk, rcv_nxt) - has_had_fin(sk) - tcp_base(object, IN);
+  // Not by the base: bytes that came while that was read have put it off by their number.
+  object->arrived = READ(tcp_sock, sk, bytes_received) - has_had_fin(sk);
   if (object->arrived != 0) emit_arrival(object->id, object->arrived, defined);
   return 0;
 }
