@@ -1,5 +1,7 @@
 # Assigning calls together
 
+This was the first planner. [one-linker.md](one-linker.md) has what became of it.
+
 ## The problem
 
 With streams told apart, a third of the graphs of `java_grpc_monitor` were still wrong, and 73% of `java_grpc_streams`. The first guess gives

@@ -52,6 +52,8 @@ If only one end has frames, the other's hops still find a caller by their bytes,
 
 ## Whose call is it
 
+The rules for event loops below are those of 0.3.0. [One model](one-linker.md) has replaced them.
+
 Going forward the slicer guesses. A reply names its request, so going backward from the reply the guess is confirmed or
 mended. Each step names its rule and its number of candidates (`work/edge.h`). A link is `proven` only if every step came from a rule that can prove and
 had one candidate. Any other is `inferred`.

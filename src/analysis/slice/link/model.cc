@@ -1,5 +1,7 @@
 #include "analysis/slice/link/model.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <bit>
 
@@ -81,7 +83,7 @@ void LearnFromGuess(Host& host, Model& model, OpenHop& hop) {
     return;
   thread_local std::vector<Job*> tree;
   CollectTree(host, *host.jobs.Find(hop.job), tree);
-  SmallVector<const Leg*, kSizedCalls> legs;
+  absl::InlinedVector<const Leg*, kSizedCalls> legs;
   for (const Job* job : tree) {
     for (const Ref<OpenCall> ref : job->calls) {
       OpenCall& call = *host.calls.Find(ref);
