@@ -118,6 +118,7 @@ SCRIPTS = [
     script("graphs/many_goroutines", SLOW),
     script("graphs/statements"),
     script("graphs/mongo_monitors", SLOW),
+    script("graphs/mmap_behind_a_reader", SLOW),
     script("graphs/mysql_proxy_header", SLOW),
     script("graphs/no_reply_message", SLOW),
     script("graphs/old_grpc_failed", SLOW),

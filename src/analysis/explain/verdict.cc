@@ -126,12 +126,14 @@ bool IsWaitForItsCpu(const Cause& wait, const Cause& work) {
 }
 
 // One collection stops some threads at a barrier and others at a lock, and its own threads wait for
-// each other.
+// each other and for CPUs.
 bool IsOfItsCollection(const Cause& wait, const Cause& larger) {
   const auto is_paused = [](const Owner& owner) {
     return IsSync(owner.kind) && owner.reason == Reason::kGarbageCollection;
   };
-  return &larger < &wait && is_paused(wait.owner) && is_paused(larger.owner) &&
+  const bool lacks_a_cpu =
+      wait.owner.kind == Kind::kRunqueue && wait.owner.reason == Reason::kGarbageCollection;
+  return &larger < &wait && (is_paused(wait.owner) || lacks_a_cpu) && is_paused(larger.owner) &&
          wait.owner.route == larger.owner.route &&
          (wait.owner.host.empty() || wait.owner.host == larger.owner.host);
 }

@@ -151,9 +151,9 @@ TEST(Why, LeadsAQueueToThePauseThatItsWorkersWereIn) {
 
 TEST(Why, JoinsTheWaitsOfOneCollection) {
   const auto trouble = [](Nanos, Request& request) {
-    for (const Kind kind : {Kind::kWait, Kind::kLock}) {
+    for (const Kind kind : {Kind::kWait, Kind::kLock, Kind::kRunqueue}) {
       Workload::Spend(request, 1,
-                      {.duration = 20 * kMillisecond,
+                      {.duration = (kind == Kind::kRunqueue ? 10 : 20) * kMillisecond,
                        .kind = kind,
                        .actor = 0,
                        .holder = kind == Kind::kWait ? 1U : 0U,

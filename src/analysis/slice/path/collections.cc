@@ -83,8 +83,12 @@ void NameCollections(Host& host, Interval hop, std::span<const Detail> waits,
         doing == Kind::kRunqueue || doing == Kind::kThrottled || doing == Kind::kDisk;
     if (held_up && share.reason != Reason::kNone) continue;
     if (!asked) asked = StackThatAsked(host, hop);
+    // The application's own waits on the way to the pause stay.
+    Detail paused = {last, share.behind};
+    while (paused.behind != 0 && in_background(paused.owner.actor))
+      paused = waits[paused.behind - 1];
     share = {.duration = share.duration,
-             .owner = {.actor = felt(share).actor,
+             .owner = {.actor = paused.owner.actor,
                        .holder = wait->leader,
                        .syscall = held_up ? last.syscall : Segment::kNoSyscall,
                        .kind = Kind::kWait,
@@ -92,7 +96,8 @@ void NameCollections(Host& host, Interval hop, std::span<const Detail> waits,
              .reason = Reason::kGarbageCollection,
              .holder_stack = *asked != 0        ? *asked
                              : last.holder != 0 ? share.holder_stack
-                                                : share.stack};
+                                                : share.stack,
+             .behind = paused.behind};
   }
 }
 

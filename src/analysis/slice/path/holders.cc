@@ -38,7 +38,8 @@ bool InBackground(Host& host, const Thread& thread) {
 
 // Whether it is a client's loop, or a thread that makes calls for others.
 bool BringsResults(Host& host, const Thread& thread) {
-  return IsHelper(thread) && (thread.sched.epolled != 0 || !InBackground(host, thread));
+  return IsHelper(thread) &&
+         (thread.sched.epolled != 0 || (thread.sched.asking != 0 && !InBackground(host, thread)));
 }
 
 // Whether the thread was started after `since`, and has no requests of its own.
