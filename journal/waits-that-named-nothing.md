@@ -15,7 +15,8 @@ Look-ups of 60 ms run on libuv's pool, and all time on a pool's worker counted a
 
 One pause was a dozen rows: a barrier, the VM thread's lock, and 16 workers that wait for each other. Only the few rows with a sample had the reason.
 A thread whose samples are mostly in a collector now counts as one, and a wait that leads to such threads for a third of its time is one pause.
-The first cause went from 39% to 67%, and the collector's own waits for a CPU keep their kind. Names of threads would have been simpler, and no rule may use them.
+The first cause went from 39% to 67%. Counting the collector's waits for a CPU with it took two other recordings from 77% to 90%, and from 72% to 98%.
+One recording of a starved machine fell from 91% to 82%: a lock whose holder lacked a CPU is no longer spread over the pause. Names of threads would have been simpler, and no rule may use them.
 
 ## A future that passed for a lock
 

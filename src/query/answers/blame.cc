@@ -1,4 +1,6 @@
+#include <algorithm>
 #include <ranges>
+#include <set>
 
 #include "query/answers/answers.h"
 #include "query/answers/parameters.h"
@@ -7,6 +9,20 @@
 #include "query/answers/traffic_sums.h"
 
 namespace stitch {
+namespace {
+
+// A wait may be followed from a server back to one of its clients, which is no call. So a tier that
+// requests do call is put where they call it, as near to `route` as may be.
+std::string_view CalledRoute(std::string_view route, const std::set<std::string_view>& called) {
+  std::pair<ptrdiff_t, std::string_view> best = {-1, route};
+  for (const std::string_view other : called) {
+    const ptrdiff_t common = std::ranges::mismatch(route, other).in1 - route.begin();
+    if (LastTier(other) == LastTier(route) && common > best.first) best = {common, other};
+  }
+  return best.second;
+}
+
+}  // namespace
 
 Page AnswerBlame(Results& results, const Question& question, Nanos now) {
   const Parameters parameters(question, {"range", "entry", "endpoint", "origin", "slower_than"},
@@ -23,10 +39,18 @@ Page AnswerBlame(Results& results, const Question& question, Nanos now) {
   const Summary& summary = gathered.Whole(stored, range, traffic, page.note);
   if (!parameters.Text("origin")) NoteOtherOrigins(HeadsOf(results, range, {}), entry, page.note);
   std::map<Owner, Nanos> sums;
-  for (const auto& [index, band] : summary.Read(traffic).bands) {
+  const Profile profile = summary.Read(traffic);
+  std::set<std::string_view> called;
+  for (const auto& [index, band] : profile.bands) {
+    for (const auto& [route, hops] : band.hops) {
+      if (hops > 0) called.insert(route);
+    }
+  }
+  for (const auto& [index, band] : profile.bands) {
     if (index < first_band) continue;
     for (const auto& row : band.rows) {
       Owner shown = row.owner;
+      if (shown.felt.known()) shown.route = CalledRoute(shown.route, called);
       shown.felt = shown.behind = shown.ahead = {};
       shown.endpoint = {};
       sums[shown] += row.ns;
