@@ -23,6 +23,8 @@ One recording each, judged by the builds before and after.
 ## Wrong turns
 
 - The first answer for Node.js said that `GET /photo` holds 67% of the connections. In truth `GET /album`, with four calls a request, held about 63%: many of its calls were linked to no request. No endpoint is named now if the calls that are missing, against the baseline, could hold a fifth as much as the leader.
+- A request's time in a worker was its whole time less its queue, and some queueing went uncounted: the worker's own waits for a CPU, and all of it on a connection that one thread had always read. The victim then held "57% of the workers". With the first mended it had 51%, and with both the true occupant has 98%.
+- Finished queue time with no edge was handed to whatever hop was open on that host at the range's end. One stray wait so took 84% of a rise, and in a leaked pool 100%. An open wait that names nothing now takes none. I first blamed the trails, and spread such waits over the occupant's own time, which changed neither answer and was dropped.
 - A queue's time moves to what its occupants did. For a background job that takes every place, that would leave "a thread sleeping" and lose the pool. Such a wait stays, with its holder, as a lock does.
 
 One connection cannot be told from a lock, and two count only if both change hands, since the other may be a long poll.

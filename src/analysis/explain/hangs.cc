@@ -18,6 +18,10 @@ Sort SortOf(const Owner& owner) { return {LastTier(owner.route), owner.endpoint,
 // Nothing has woken it, so nothing says what for. It is most often a connection of a pool.
 bool IsBareWait(const Owner& owner) { return owner.kind == Kind::kWait && !HasHolder(owner); }
 
+bool NamesNothing(const Owner& end) {
+  return IsBareWait(end) || (end.kind == Kind::kWait && IsRemote(end.doing));
+}
+
 // As a server waits for news.
 bool IsIdle(const Owner& owner) { return owner.kind == Kind::kSleep || IsBareWait(owner); }
 
@@ -67,7 +71,10 @@ class OpenHops {
     std::map<Place, std::map<Owner, double>> ends;
     for (const OpenWait* wait : waits_) {
       const std::optional<Place> pool = PoolOf(wait->owner);
-      if (pool && !ends.contains(*pool) && !Next(wait).empty()) ends[*pool] = EndsOf(wait);
+      if (!pool || ends.contains(*pool) || Next(wait).empty()) continue;
+      std::map<Owner, double> own = EndsOf(wait);
+      if (!std::ranges::all_of(own, [](const auto& end) { return NamesNothing(end.first); }))
+        ends[*pool] = std::move(own);
     }
     return ends;
   }
@@ -157,10 +164,11 @@ class OpenHops {
         if (its != callees_.end() && other->owner.label == owner.label) return its->second;
       }
     }
+    // Every hop in hand has a worker, but need not have a place in another pool.
+    const bool for_a_worker = owner.kind == Kind::kQueue && owner.reason != Reason::kFullPool;
     for (const OpenWait* other : waits_) {
       if (other != wait && Occupies(other->owner, owner) &&
-          (owner.kind == Kind::kQueue || other->owner.kind == Kind::kLock ||
-           callees_.contains(other))) {
+          (for_a_worker || other->owner.kind == Kind::kLock || callees_.contains(other))) {
         next.push_back(other);
       }
     }

@@ -96,7 +96,8 @@ std::optional<Pool> FullPoolOf(std::string_view tier, const Period& range, const
     for (const auto& [key, sums] : endpoint.table) {
       const bool of_workers = key.callee == tier;
       const PoolUse& use = of_workers ? sums.workers : sums.connections;
-      if (use.queued == 0 || (!of_workers && LastTier(key.caller) != tier)) continue;
+      if (use.queued == 0 || use.places == 0 || (!of_workers && LastTier(key.caller) != tier))
+        continue;
       const Server server =
           ServerAt(range.profile, baseline.profile, tier, key.peer).value_or(Server());
       const std::string_view end = server.tier.empty() ? key.peer : server.tier;

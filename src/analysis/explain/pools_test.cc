@@ -79,5 +79,17 @@ TEST(Pools, NoEndpointIsNamedIfAnothersCallsWentUnlinked) {
   EXPECT_EQ(pool.occupant.value_or(Pool::Occupant()).endpoint, "");
 }
 
+TEST(Pools, AnOpenHopThatNamesNothingTakesNoTimeFromOne) {
+  Estate estate([](Draft& request, int, bool incident) {
+    if (incident) request.Spend(0, {Ms(2000), Kind::kQueue});
+  });
+  for (const Kind kind : {Kind::kQueue, Kind::kWait}) {
+    estate.sum(true).AddOpenHop(
+        Estate::Windows(true).end - 1,
+        {.host = "web-1", .tier = "web", .end = Ms(600), .segments = {{Ms(600), kind}}});
+  }
+  EXPECT_THAT(estate.Why().causes.at(0), Blames(Kind::kQueue, "web", "web-1"));
+}
+
 }  // namespace
 }  // namespace stitch::testing

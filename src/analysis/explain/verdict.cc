@@ -214,7 +214,8 @@ void NameOperation(const Comparison& periods, double percentile, Cause& cause) {
   // These befall whatever is asked for.
   if (owner.kind == Kind::kQueue || owner.kind == Kind::kRunqueue ||
       owner.kind == Kind::kThrottled || owner.kind == Kind::kNetwork ||
-      owner.reason != Reason::kNone || cause.operation)
+      (owner.kind == Kind::kWait && !HasHolder(owner)) || owner.reason != Reason::kNone ||
+      cause.operation)
     return;
   cause.operation =
       SlowerOperation({.route = cause.tier(), .label = owner.label, .kind = owner.kind},

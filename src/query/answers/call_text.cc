@@ -88,13 +88,13 @@ std::string NamingHint(std::string_view operation) {
 }
 
 std::string WithOperation(const Cause& cause, const std::string& text) {
-  if (!cause.operation) return text;
+  if (!cause.operation || (IsDns(cause.owner.label) && !cause.operation->stands_out)) return text;
   const auto& [name, caller, range, baseline, stands_out] = *cause.operation;
   if (cause.calls) return fmt::format("{}, mostly {}", text, Quoted(name));
   if (name == cause.owner.endpoint)
     return fmt::format("{}, mostly for {}", text, EndpointText(name));
-  const std::string what =
-      fmt::format("{}{}{}", Quoted(name), caller.empty() ? "" : " from ", caller);
+  std::string what = Quoted(name);
+  if (!caller.empty() && caller != cause.caller) what += fmt::format(" from {}", caller);
   // What waits for another thread is only the victim.
   if (!stands_out || HasHolder(cause.owner) || IsSync(cause.owner.kind))
     return fmt::format("{}, for {}", text, what);

@@ -64,12 +64,14 @@ Nanos PathFinder::AddParkedForPool(const Thread& loop, Nanos from, Nanos to) {
   return until;
 }
 
-// In a queue for a worker, that worker is the holder. Any other holder has a pool's place.
+// In a queue for a worker, that worker is the holder. A sleep that is any other queue is for a
+// pool's place.
 void PathFinder::NameWaitsForPlaces() {
   for (Share& share : shares_) {
     const Owner& wait = share.owner;
-    if (wait.kind == Kind::kQueue && wait.holder != 0 && wait.holder != wait.actor &&
-        share.reason == Reason::kNone)
+    const bool for_a_place =
+        wait.holder != 0 ? wait.holder != wait.actor : wait.syscall != Segment::kNoSyscall;
+    if (wait.kind == Kind::kQueue && for_a_place && share.reason == Reason::kNone)
       share.reason = Reason::kFullPool;
   }
 }
@@ -92,8 +94,12 @@ void PathFinder::NoteWaitForWorker() {
   if (queued < std::max(kLongWait, queued_.ns)) return;
   // A connection that has a thread of its own waits for that one alone.
   const Object* socket = host_.objects.Find(work_->socket);
-  if (socket != nullptr && !socket->path.shared && socket->path.first_read < work_->start) return;
-  if (const uint32_t places = CountWorkers(host_, *worker)) queued_ = {queued, places};
+  const bool alone =
+      socket != nullptr && !socket->path.shared && socket->path.first_read < work_->start;
+  // Its waits for a CPU until then have their own kind, yet the request held no place in them.
+  const auto begun = std::ranges::find(work_->slices, worker->id, &Slice::thread);
+  if (begun != work_->slices.end()) queued = std::max(queued, begun->start - work_->start);
+  queued_ = {queued, alone ? 0 : CountWorkers(host_, *worker)};
 }
 
 // The refused call whose retry the hop was putting off at the cursor, or kNone.

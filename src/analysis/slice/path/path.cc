@@ -68,9 +68,9 @@ std::vector<Share>& PathFinder::Find(const Work& work, bool follow) {
   }
   Add(work.start, cursor_, {});
   Flush();
-  if (follow && work.end - work.start >= kLongWait) {
+  if (work.end - work.start >= kLongWait) {
     NameWaitsForPlaces();
-    NoteWaitForWorker();
+    if (follow) NoteWaitForWorker();
   }
   return shares_;
 }

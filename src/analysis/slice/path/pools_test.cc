@@ -118,5 +118,15 @@ TEST(BackOff, IsForTheServerThatRefusedWhoeverTheAttemptIsTakenFor) {
   EXPECT_EQ(hop.leads.at(Longest(hop).lead).peer.port, 9);
 }
 
+TEST(Pool, ARequestHoldsNoPlaceWhileItsOwnThreadIsBusy) {
+  Trace trace;
+  const Id worker = trace.Thread("worker"), first = trace.Inbound(), second = trace.Inbound();
+  trace.At(10).Receive(worker, second).At(20).Write(worker, second).At(30).Receive(worker, first);
+  trace.Block(worker, Op::kSleep).At(100).Arrive(second).At(9'000).Unblock(worker, 0);
+  const Sliced sliced =
+      trace.Write(worker, first).Read(worker, second).At(9'100).Write(worker, second).Slice();
+  EXPECT_NEAR(sliced.hops.back().queued.ns, 8'900 * kUnit, 10 * kUnit);
+}
+
 }  // namespace
 }  // namespace stitch
