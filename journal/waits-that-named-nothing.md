@@ -1,4 +1,4 @@
-# Six waits that named nothing, or the wrong thing
+# Waits that named nothing, or the wrong thing
 
 Most were found on an estate of 13 services: nginx, Tomcat, FastAPI, Express, gRPC in Go, and their stores. Each figure is from one recording, judged again after each change.
 
@@ -36,6 +36,11 @@ In `backlog_in_a_list` the worker's trail covered 0.3 s of a wait of 1.9 s, and 
 | So are calls that are short beside the busy time | 89% |
 
 The cause was that reads are forgotten after 200 ms. The walk then took a later read for the sleep's input, and ended there.
+
+## A blocking command on a shared connection
+
+A timer sent `BLPOP` on the connection that requests use for `GET`. Their waits were followed to whatever next woke Redis: 58% "input" and 42% a sleep, both "for GET".
+The table of calls could not help, since no request made that call. Replies come in order, so the wait is now a queue that bears the earlier command's name: 100%.
 
 ## p99 of a forking server
 

@@ -70,6 +70,11 @@ bool IsForItsTurn(const Owner& owner) {
          owner.holder_tid == 0;
 }
 
+// Its label is the operation of that request.
+bool IsBehindARequest(const Owner& owner) {
+  return owner.kind == Kind::kQueue && !HasHolder(owner) && owner.lock == 0 && !owner.label.empty();
+}
+
 // Nothing was seen to end it. An event loop that has put a request aside is in no call for it.
 std::string_view BareWait(uint16_t syscall) {
   const std::string name = SyscallName(syscall);
@@ -88,6 +93,8 @@ std::string What(const Cause& cause) {
   }
   if (IsForItsTurn(owner)) return "waiting for their turn";
   if (owner.reason == Reason::kFullPool) return "queued for a place";
+  if (IsBehindARequest(owner))
+    return fmt::format("queued behind \"{}\" on the same connection", owner.label);
   if (owner.kind == Kind::kWait && !HasHolder(owner) && !IsInKernel(owner.reason))
     return std::string(BareWait(owner.syscall));
   if (owner.kind != Kind::kLock || (owner.lock == 0 && owner.label.empty())) {
@@ -381,7 +388,8 @@ std::vector<std::string> CauseDoubts(const Finding& finding) {
     if (first.doubtful > first.ns / 2)
       doubts.emplace_back("some links on the way to it are inferred");
     const bool waits = owner.kind == Kind::kQueue || owner.kind == Kind::kWait;
-    if (waits && !first.calls && !first.pool && owner.reason == Reason::kNone &&
+    if (waits && !IsBehindARequest(owner) && !first.calls && !first.pool &&
+        owner.reason == Reason::kNone &&
         (IsRemote(owner.doing) || owner.doing == Kind::kWait || owner.doing == Kind::kUnknown)) {
       doubts.emplace_back("nothing that ended that wait was seen to be slower");
     }

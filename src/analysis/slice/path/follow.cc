@@ -252,6 +252,7 @@ bool PathFinder::AddParked(const Thread& thread, Nanos from, Nanos to) {
   const uint8_t wait = WasStalled(timeline, from, woken) ? 0 : WaitIndex(parked);
   if (wait == 0) return false;
   AddQueued(timeline, woken, to);
+  if (AddPipelined(from, woken)) return true;
   behind_ = wait;
   steps_ -= kStepsPerChain;
   // The hop's next slice may begin with the wake, before the loop has read anything.
@@ -259,6 +260,22 @@ bool PathFinder::AddParked(const Thread& thread, Nanos from, Nanos to) {
   behind_ = 0;
   thread_ = thread.id;
   Add(from, reached, parked);
+  return true;
+}
+
+// Behind an earlier request on its connection, a request waits for that one, whatever that awaits.
+// Says whether this is so. Hops are filed in the order of their replies.
+bool PathFinder::AddPipelined(Nanos from, Nanos woken) {
+  Object* socket = host_.objects.Find(work_->socket);
+  if (socket == nullptr || socket->connection.framer() != Framer::kPipelined) return false;
+  PutAside& earlier = socket->path.put_aside;
+  const Object* operation = host_.objects.Find(earlier.operation);
+  if (operation == nullptr || operation->info.label.empty() || earlier.start >= work_->start ||
+      earlier.end < woken) {
+    earlier = {work_->start, work_->end, work_->operation};
+    return false;
+  }
+  Add(from, woken, {.actor = thread_, .lock = earlier.operation, .kind = Kind::kQueue});
   return true;
 }
 

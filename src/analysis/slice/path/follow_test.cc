@@ -332,5 +332,21 @@ TEST(FollowTest, ALookUpByAnIdleWorkerOfALoopIsAWaitForItsPeer) {
   EXPECT_EQ(Spent(trace.Slice().hops.back(), Kind::kExternal), 60'000);
 }
 
+TEST(FollowTest, ACommandBehindABlockingOneOnItsConnectionNamesThat) {
+  constexpr uint8_t kWhole = kFrameBegins | kFrameEnds;
+  Trace trace;
+  const Id loop = trace.Thread("loop"), client = trace.Inbound();
+  trace.At(10).Poll(loop).Receive(loop, client).Frame(loop, Framing::kRedis, kWhole);
+  trace.Add({0, loop, client, trace.Named(ObjectKind::kEndpoint, "BLPOP"), 0, Type::kNote});
+  trace.Block(loop, Op::kPoll).At(1'000).Arrive(client).Unblock(loop).Read(loop, client);
+  trace.Frame(loop, Framing::kRedis, kWhole).Block(loop, Op::kPoll).At(50'000).Unblock(loop, 0);
+  trace.Write(loop, client, 10);
+  for (const uint32_t at : {0, 5}) trace.Frame(loop, Framing::kRedis, kWhole, at);
+  const Sliced sliced = trace.Slice();
+  const Hop& hop = sliced.hops.at(1);
+  EXPECT_EQ(Longest(hop).kind, Kind::kQueue);
+  EXPECT_EQ(hop.locks.at(Longest(hop).lock).label, "/BLPOP");
+}
+
 }  // namespace
 }  // namespace stitch

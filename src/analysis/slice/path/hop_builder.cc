@@ -13,6 +13,7 @@
 #include "analysis/slice/programs.h"
 #include "analysis/slice/tasks/carriers.h"
 #include "analysis/slice/work/jobs.h"
+#include "trace/event/names.h"
 
 namespace stitch::slice {
 namespace {
@@ -241,6 +242,7 @@ void HopBuilder::Describe(const OpenHop& open, bool follow) {
   work_.handler = open.stream != 0 || !work_.replied ? open.handler : 0;
   work_.read = open.read;
   work_.socket = open.socket;
+  work_.operation = open.endpoint;
   work_.request_begin = open.link.position;
   work_.request_size = open.request_size;
   work_.end = std::max(work_.end, work_.start);
@@ -316,6 +318,7 @@ void HopBuilder::ClearPath() {
   actors_.clear();
   trouble_ = Reason::kNone;
   locks_.clear();
+  labels_.clear();
   stacks_.clear();
 }
 
@@ -506,7 +509,11 @@ uint32_t HopBuilder::FindLock(Id object) {
                                    : known->info.key - known->futex.offset;
   }
   locks_.push_back(object);
-  hop_.locks.push_back({address, known->info.label});
+  std::string_view label = known->info.label;
+  // With no address and no such mark, it would be hidden as a file's name.
+  if (known->info.kind == ObjectKind::kEndpoint)
+    label = labels_.emplace_front(kVetted + known->info.label);
+  hop_.locks.push_back({address, label});
   return locks_.size() - 1;
 }
 

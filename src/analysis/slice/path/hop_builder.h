@@ -1,6 +1,7 @@
 // Turns the slicer's record of a hop into the one that the join reads.
 #pragma once
 
+#include <forward_list>
 #include <vector>
 
 #include "analysis/graph/segment_packer.h"
@@ -75,6 +76,7 @@ class HopBuilder {
   std::array<uint16_t, 512> actor_hints_{};
   std::vector<Id> locks_;
   std::vector<Id> stacks_;
+  std::forward_list<std::string> labels_;
   Sums<Owner> sums_;
 };
 

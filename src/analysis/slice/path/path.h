@@ -20,6 +20,7 @@ struct Work {
   Id socket = 0;
   uint32_t request_begin = 0;  // The positions of the request's bytes.
   uint32_t request_size = 0;
+  Id operation = 0;
   Id last_thread = 0;
   Id handler = 0;  // A task that had the hop to its end, or left the reply to the last thread.
   bool replied = false;
@@ -110,6 +111,7 @@ class PathFinder {
   void AddInputWait(Nanos begin, Nanos end, const Activity& activity);
   void AddAwaited(Nanos begin, Nanos end, Owner owner, const Thread& sleeper, Interval sleep);
   bool AddParked(const Thread& thread, Nanos from, Nanos to);
+  bool AddPipelined(Nanos from, Nanos woken);
   bool AddWoken(Nanos begin, Nanos end, const Activity& wait);
   Nanos WalkChain(Nanos floor, Nanos end, Nanos acted);
   Nanos SampleChain(const Timeline& timeline, Nanos floor, Nanos end);

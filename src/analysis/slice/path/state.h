@@ -46,6 +46,13 @@ struct Way {
   Nanos troubled = 0;  // By a retransmission, or at a port by a full listen queue.
 };
 
+// A request that its loop put aside, on a connection whose replies come in order.
+struct PutAside {
+  Nanos start = 0;
+  Nanos end = 0;
+  Id operation = 0;
+};
+
 struct SocketPath {
   Nanos wrote = 0;        // Entry to the last write.
   uint32_t position = 0;  // Its bytes.
@@ -63,6 +70,7 @@ struct SocketPath {
   bool shared = false;  // More than one thread has read it.
   bool pooled = false;  // A ConnectionPool lists it.
   Id went_on_to = 0;    // Where its reader called next, if that was another server.
+  PutAside put_aside;   // The last.
 };
 
 // A connection of a full pool changed hands.
