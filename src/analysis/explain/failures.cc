@@ -172,6 +172,7 @@ void AddSuspects(const Period& range, const Period& baseline, std::string_view n
   const Trace trace(endpoint, baseline.profile.Of(name));
   std::map<Symptom, double> origins;
   for (const Symptom& first : trace.Symptoms([&](const CallKey& key) {
+         if (IsRoute(at)) return LastTier(key.caller) == LastTier(at);
          return at.empty() ? key.caller.empty() : key.callee == at || key.peer == at;
        })) {
     const double failures = trace.New(first);

@@ -34,7 +34,8 @@ struct Failures {
 };
 
 // With Fate::kRefused it tells of refusals, and else of errors and drops. `at` is a tier or a peer
-// whose failures are to be explained, instead of the requests' own.
+// whose failures are to be explained, instead of the requests' own. As a route, it stands for
+// the calls that the tier makes.
 Failures DescribeFailures(const Period& range, const Period& baseline, Fate fate = Fate::kError,
                           std::string_view at = {});
 

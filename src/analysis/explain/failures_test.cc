@@ -80,6 +80,7 @@ TEST(Culprit, IsFoundBelowAnEntryWhoseStatusesAreHidden) {
     for (const uint32_t node : {app, db}) Draft::Answer(request.hop(node), 500);
   });
   EXPECT_EQ(OnlyCulprit(estate, Fate::kError, "app").tier, "db");
+  EXPECT_EQ(OnlyCulprit(estate, Fate::kError, std::string("web") + kRouteEnd).tier, "db");
 }
 
 }  // namespace

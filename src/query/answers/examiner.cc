@@ -282,10 +282,11 @@ void Examiner::AddFailures(const Incident& failing, Finding& finding) {
   Fetch({failing.range, failing.baseline});
   Traffic traffic{failing.traffic.entry, asked_.traffic.endpoint, failing.traffic.origin};
   finding.failing = failing;
-  std::string_view at;
+  std::string at;
   if (failing.site) {
     const Site& site = *sites_.insert(*failing.site).first;
     at = site.sort == Site::kHost ? site.tier : site.name;
+    if (site.sort == Site::kCalls) at = site.tier + kRouteEnd;
   }
   Failures& failures = finding.failures.emplace(DescribeFailures(
       Read(failing.range, traffic), Read(failing.baseline, traffic), failing.gauge.fate, at));
