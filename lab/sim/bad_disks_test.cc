@@ -107,7 +107,9 @@ void ExpectProvisionalResultsToLast(const Scenario& faults) {
     const Extent extent = rig.Reader(rig.servers[0]).GetExtent();
     const auto requests = [&] {
       const WindowRange open{extent.final_before + 4, extent.windows.end - 4};
-      return RequestsIn(rig.Reader(*rig.AnyReady()).Windows(open));
+      uint64_t all = 0;
+      for (const auto& info : rig.Reader(*rig.AnyReady()).Windows(open)) all += info.head.requests;
+      return all;
     };
     const uint64_t before = requests();
     EXPECT_GT(before, 0);

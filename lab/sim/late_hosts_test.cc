@@ -56,7 +56,11 @@ class Observer {
         const Extent extent = results.GetExtent();
         oldest = std::max(oldest, rig_.now() - StartOf(extent.windows.end));
         const Window first = std::max(extent.final_before, extent.windows.end - 2);
-        AddRequests(results, {first, extent.windows.end}, shown_);
+        Read(results, {first, extent.windows.end}, [&](const Request& one) {
+          if (one.origin == Origin::kOutside || !one.doubts.Has(Doubt::kMissingCaller))
+            shown_.insert(one.id.hash);
+          roots_.insert(KeyOf(one.nodes[0]));
+        });
       } catch (const Error&) {
         continue;
       }
@@ -64,12 +68,17 @@ class Observer {
     return oldest;
   }
 
-  // Besides the promises: every request that was ever shown as from outside is so in the end.
+  // Besides the promises: every request that was ever shown is one from outside in the end. Only
+  // one of another origin, which said that it may lack its caller, may instead be a part of one.
   void Conclude() {
     checker_.Conclude();
     ClusterResults results = Reader();
     std::set<uint64_t> made;
-    AddRequests(results, results.GetExtent().windows, made);
+    Read(results, results.GetExtent().windows, [&](const Request& one) {
+      if (one.origin == Origin::kOutside) made.insert(one.id.hash);
+      for (const auto& node : OwnNodes(one)) roots_.erase(KeyOf(node));
+    });
+    EXPECT_THAT(roots_, IsEmpty());
     EXPECT_GT(shown_.size(), 10);
     EXPECT_EQ(std::erase_if(shown_, [&](uint64_t hash) { return !made.contains(hash); }), 0);
   }
@@ -97,19 +106,21 @@ class Observer {
   std::set<results::wire::Stretch::Kind> kinds;
 
  private:
-  static void AddRequests(Results& results, WindowRange windows, std::set<uint64_t>& hashes) {
+  using HopKey = std::pair<std::string, Nanos>;
+  static HopKey KeyOf(const auto& node) { return {std::string(node.hop.host), node.hop.start}; }
+
+  static void Read(Results& results, WindowRange windows,
+                   const std::function<void(const Request&)>& visit) {
     for (Window window = windows.begin; window < windows.end; ++window) {
-      for (const Bytes& graphs : results.Graphs(window, false)) {
-        ForEachRequest(graphs.view(), [&](const Request& one) {
-          if (one.origin == Origin::kOutside) hashes.insert(one.id.hash);
-        });
-      }
+      for (const Bytes& graphs : results.Graphs(window, false))
+        ForEachRequest(graphs.view(), visit);
     }
   }
 
   Rig& rig_;
   Checker& checker_;
   std::set<uint64_t> shown_;
+  std::set<HopKey> roots_;
 };
 
 void Play(const Rig::Options& options, const std::function<void(Rig&, Observer&)>& scenario) {
@@ -209,13 +220,13 @@ TEST(LateHosts, AStitcherThatDiesTakesNoProvisionalResultWithIt) {
       rig.hosts.back().lag = kForEver;
       const WindowRange early{observer.Now() + 4, observer.Now() + 10};
       observer.Watch(15 * kSecond);
-      const uint64_t before = RequestsIn(observer.Reader().Summarize(early));
+      const uint64_t before = RequestsIn(observer.Reader().Summarize(early), kAllTraffic);
       EXPECT_GT(before, 0);
       rig.servers[victim].machine.CutPower();
       rig.servers[victim].gone = true;
       observer.Watch(5 * kSecond);
       EXPECT_LT(observer.Watch(3 * kSecond), 2 * kSecond);
-      EXPECT_EQ(RequestsIn(observer.Reader().Summarize(early)), before);
+      EXPECT_EQ(RequestsIn(observer.Reader().Summarize(early), kAllTraffic), before);
       rig.hosts.back().lag = 0;
     });
   }

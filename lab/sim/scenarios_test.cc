@@ -69,7 +69,9 @@ TEST(Scenario, ALateHostIsNamedAndHoldsUpOnlyTheSeal) {
     EXPECT_GT(windows.size(), 80);
     EXPECT_THAT(windows[40].waiting_for, ElementsAre(late.name()));
     EXPECT_GT(RequestsIn(windows), 0);
-    EXPECT_EQ(RequestsIn(rig.Reader(rig.servers[2]).Summarize(open)), RequestsIn(windows));
+    uint64_t all = 0;
+    for (const WindowInfo& info : windows) all += info.head.requests;
+    EXPECT_EQ(RequestsIn(rig.Reader(rig.servers[2]).Summarize(open), kAllTraffic), all);
 
     late.lag = 0;
     checker.Watch(43 * kSecond / 5);
