@@ -178,6 +178,7 @@ DOCTORS = [
     ("counts_once", lambda h: add(of_kind(h, "made")[0], "events")),
     ("accounts_for_events", lambda h: add(last(h, "audit"), "in_graphs")),
     ("accounts_for_events", lambda h: last(h, "requests").pop()),
+    ("accounts_for_events", lambda h: last(h, "internal").append(last(h, "requests")[0])),
     ("deep_audit_agrees", lambda h: listed(h).pop(5)),
     ("deep_audit_agrees", lambda h: listed(h).append(listed(h)[5])),
     ("final_never_changes", lambda h: last(h, "windows")[0].update(digest="0")),

@@ -6,7 +6,16 @@ from itertools import cycle, pairwise
 from typing import Any
 
 from lab.witness.churn import dead_hosts_are_timed_apart, doubles_are_refused
-from lab.witness.history import DISK_FAULTS, SECOND, WINDOW, Entry, at, last_of, of_kind
+from lab.witness.history import (
+    DISK_FAULTS,
+    OTHER_ORIGINS,
+    SECOND,
+    WINDOW,
+    Entry,
+    at,
+    last_of,
+    of_kind,
+)
 from lab.witness.previews import previews_fit_their_windows, previews_invent_nothing
 from lab.witness.upgrade import old_results_stay
 from lab.witness.views import lists_agree, short_cuts_agree
@@ -126,14 +135,14 @@ def accounts_for_events(history: list[Entry]) -> Found:
     yield from audits_balance(history)
     if history[0]["expires"]:
         return
-    for audit, windows, requests in zip(
-        *(last_of(history, question) for question in ("audit", "windows", "requests"))
-    ):
+    questions = "audit", "windows", "requests", *OTHER_ORIGINS
+    for audit, windows, requests, *others in zip(*(last_of(history, one) for one in questions)):
+        rows = [row for entry in (requests, *others) for row in entry["answer"]]
         if sum(row["events"] for row in windows["answer"]) != audit["answer"]["acknowledged"]:
             yield f"{at(windows)} does not hold the acknowledged events"
-        if sum(row["events"] for row in requests["answer"]) != audit["answer"]["in_graphs"]:
+        if sum(row["events"] for row in rows) != audit["answer"]["in_graphs"]:
             yield f"{at(requests)} does not hold the events that are in graphs"
-        if len({row["id"] for row in requests["answer"]}) != len(requests["answer"]):
+        if len({row["id"] for row in rows}) != len(rows):
             yield f"{at(requests)} has a request twice"
 
 
@@ -295,7 +304,9 @@ def final_waits_for_hosts(history: list[Entry]) -> Found:
                 yield f"{at(entry)} has {end} final while {frozen['who']} is frozen"
 
 
-def blame_adds_up(history: list[Entry], lists: tuple[str, ...] = ("requests",)) -> Found:
+def blame_adds_up(
+    history: list[Entry], lists: tuple[str, ...] = ("requests", *OTHER_ORIGINS)
+) -> Found:
     for entry in (entry for entry in history if entry["kind"] in lists):
         for row in entry["answer"]:
             if not row["latency"] == row["tiers"] == row["blame"] or row["least"] < 0:

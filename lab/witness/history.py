@@ -12,6 +12,7 @@ Entry = dict[str, Any]
 SECOND = 10**9
 WINDOW = SECOND // 2
 DISK_FAULTS = ("wipe", "roll_back", "damage")
+OTHER_ORIGINS = ("internal", "unknown")  # A plain list of requests leaves these out.
 
 
 class History:

@@ -11,7 +11,7 @@ import zlib
 from typing import Any, Protocol
 from urllib.parse import urlencode
 
-from lab.witness.history import SECOND, WINDOW, Entry, History, abridge
+from lab.witness.history import OTHER_ORIGINS, SECOND, WINDOW, Entry, History, abridge
 from lab.witness.relay import Address
 from lab.witness.rig import Rig
 
@@ -20,6 +20,7 @@ _HOST = ("host", "stream", "state", "acknowledged", "lost", "progress_ns")
 _NODE = ("live", "disk_full", "overflow_bytes", "memory_bytes", "memory_limit")
 # Questions with a filter, which are recorded under a name of their own.
 _FILTERED = {"slowest": "requests", "known": "requests", "entered": "windows"}
+_FILTERED |= dict.fromkeys(OTHER_ORIGINS, "requests")
 
 
 class Stitchers(Protocol):

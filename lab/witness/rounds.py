@@ -20,7 +20,7 @@ from lab.cluster import BIN, STITCH
 from lab.witness import upgrade
 from lab.witness.disks import keep_mounts_private
 from lab.witness.faults import Faults
-from lab.witness.history import SECOND, Entry, History
+from lab.witness.history import OTHER_ORIGINS, SECOND, Entry, History
 from lab.witness.lists import keep_listing, page_through
 from lab.witness.plans import ROUNDS, Round
 from lab.witness.readers import ask, keep_reading, scrape, shorten, span
@@ -205,10 +205,11 @@ class _Run:
 
     def ask_last(self) -> None:
         for node in self.rig.http:
-            for question in "audit", "status", "windows", "requests", "why":
+            for question in "audit", "status", "windows", "requests", "why", *OTHER_ORIGINS:
+                only = {"origin": question} if question in OTHER_ORIGINS else {}
                 self.rig.wait_for(
                     f"{node} to answer {question}",
-                    lambda: ask(self.rig, node, question, last=True) is not None,
+                    lambda: ask(self.rig, node, question, last=True, **only) is not None,
                 )
             whole = (self.start, self.end)
             scrape(self.rig, node)
