@@ -54,10 +54,14 @@ One jar often holds an application and its libraries, so Java has a list of pack
 
 A name is masked if its code has no source file. The first rule turned jBCrypt into `org.*.*.*.key`, because that jar's classes have no source's name. Such a class now counts as a file's if its loader has others that do.
 
+## Cost
+
+[The manual](../docs/stacks.md#cost) has the figures. A build without readers took 0.2 to 0.3% in the kernel for all three, so only Python adds to what the application itself pays. Two runs of one build differed up to threefold on that busy machine.
+
 ## What went wrong
 
 - In the guests no stack had a name for ten minutes. Reading the first binaries used up the background thread's share, and it never earned that back. A deploy that starts many programs could do the same on a real host, so a process with 200 unnamed samples is now served out of turn.
-- Checking each of 60 JavaScript frames took three reads, and 8.9% of the program's CPU time on a busy machine. Callers of the named function are now trusted for a second.
+- Checking each of 60 JavaScript frames took three reads, and 8.9% of the program's CPU time on a busy machine. Callers of the named function are now trusted for a second, which left 1.3 to 3.0%.
 - An arrow function was named for its file, and most of Express's handlers are such. They now have their line.
 - conda-forge's Python was already 3.15, and rightly got no names until it had its row.
 
