@@ -50,3 +50,11 @@ Turns were already exact for it. So the framer only walks packet headers, report
 
 On a busy machine, in process CPU time, a shape takes 0.57 µs for an update of 58 bytes, 3.2 µs for an ORM's select of 283 bytes, and 130 µs for a bulk insert of 16 kB: about 10 ns a byte.
 A prepared statement pays once. Nothing is tuned yet. The first thing to try is to remember the shapes of texts that recur, as unnamed statements with parameters do.
+
+An outside check sent 589 statements through five drivers. No card number leaked, and nothing leaked by default. Names written as aliases or without quotes did, with `--name-statements`. It found three faults, all of MySQL:
+
+| Fault | Cause | Now |
+|---|---|---|
+| The first statement inside TLS, or on an older connection, had no name | The framer knew the protocol only by a greeting or a first reply | Also by a whole statement, or the end of a login. A server that reads the header apart still misses an older connection's first |
+| An error after 4,000 rows was no error at the server | MariaDB writes 112 KiB at once, and 64 are copied | A reply that was lost is searched for an error at its end |
+| Go's execute and close were one unanswered call inside TLS | The close's frame comes before its write, and was applied to the call before | It is held until the write |

@@ -235,7 +235,13 @@ class Framers : public Extension {
     if (edge.code != 0)
       events_.push_back(
           {event.time, event.thread, event.object, edge.code, event.value, Type::kCode});
-    if (edge.flags != 0 || edge.operation < 0) events_.push_back(event);
+    // Inside TLS, a command with no reply is told before its write, but is about that write.
+    if (plaintext && event.op == Op::kWrite && edge.framing == Framing::kUnknown &&
+        (edge.flags & kFrameGoodbye)) {
+      held_[event.object] = event;
+    } else if (edge.flags != 0 || edge.operation < 0) {
+      events_.push_back(event);
+    }
     return event;
   }
 
@@ -360,7 +366,7 @@ class Framers : public Extension {
   std::optional<ExcerptRings> rings_;
   Notes notes_;
   links::Links links_;
-  // By socket: the link or note of a call inside TLS, which begins only with the write that
+  // By socket: the link, note or frame of a call inside TLS, which begins only with the write that
   // follows.
   absl::flat_hash_map<Id, Event> held_;
   absl::flat_hash_map<Id, Connection> connections_;

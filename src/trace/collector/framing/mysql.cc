@@ -5,6 +5,7 @@
 
 #include "trace/collector/framing/framer.h"
 #include "trace/collector/statements/mysql_session.h"
+#include "trace/collector/statements/shape.h"
 
 namespace stitch::framing {
 namespace {
@@ -21,7 +22,9 @@ constexpr uint32_t kProgress = 0xffff;  // In the place of an error's number.
 constexpr uint32_t kPreparedBytes = 12;
 enum Command : uint8_t {
   kQuit = 1,
+  kQuery = 3,
   kBinlogDump = 0x12,
+  kPrepare = 0x16,
   kSendLongData = 0x18,
   kCloseStatement = 0x19,
   kBinlogDumpByGtid = 0x1e
@@ -64,6 +67,35 @@ bool IsError(const Transfer& transfer) {
   if (ErrorOf(head) == 0 || kHeaderBytes + LengthOf(head) != transfer.size) return false;
   return head[3] == 0 ? StatusOfError(ErrorOf(head)) == Status::kFailed
                       : head[3] == 1 && head.substr(kHeaderBytes + 3).starts_with('#');
+}
+
+// The error that the transfer ends with, if any.
+std::string_view ErrorAtEnd(const Transfer& transfer) {
+  constexpr size_t kShortest = kHeaderBytes + 9, kLongest = kShortest + 512;
+  const std::string_view tail = transfer.has_tail() ? transfer.pieces.back().bytes : "";
+  for (size_t size = kShortest; size <= std::min(kLongest, tail.size()); ++size) {
+    const std::string_view packet = tail.substr(tail.size() - size);
+    if (kHeaderBytes + LengthOf(packet) == size && ErrorOf(packet) != 0 &&
+        packet[kHeaderBytes + 3] == '#')
+      return packet;
+  }
+  return "";
+}
+
+// Inside TLS, this is the first that the server says.
+bool EndsLogin(const Transfer& transfer) {
+  const std::string_view head = transfer.head();
+  return head.size() >= kHeaderBytes + 7 && kHeaderBytes + LengthOf(head) == transfer.size &&
+         head[3] > 1 && head[3] < 8 && LengthOf(head.substr(kHeaderBytes)) == 0;
+}
+
+bool IsStatement(const Transfer& transfer) {
+  const std::string_view head = transfer.head();
+  if (head.size() <= kHeaderBytes + 1 || kHeaderBytes + LengthOf(head) != transfer.size ||
+      head[3] != 0 || (head[4] != kQuery && head[4] != kPrepare))
+    return false;
+  return !statements::ShapeOf(head.substr(kHeaderBytes + 1), statements::Dialect::kMysql, false)
+              .shape.empty();
 }
 
 // Whole packets that count from 1: a result, or one that says that there is none.
@@ -146,13 +178,14 @@ class Mysql : public Framer {
         Got got = start.Fill(cursor, header);
         if (got == Got::kAll) got = start.Fill(cursor, header + LengthOf(start.view()));
         reply_.lost = got == Got::kHidden;
-        if (got != Got::kAll) return;
+        if (got != Got::kAll) break;
         if (IsReadable(start.view())) ReadAnswer(Unwrapped(start.view()), transfer, report);
         reply_.left = header + LengthOf(start.view()) - start.size();
         start.Clear();
       }
       reply_.left -= cursor.Advance(reply_.left);
     }
+    if (reply_.lost) ReadAnswer(ErrorAtEnd(transfer), transfer, report);
   }
 
   void ReadAnswer(std::string_view packet, const Transfer& transfer, Report& report) {
@@ -235,9 +268,11 @@ class Mysql : public Framer {
 }  // namespace
 
 std::unique_ptr<Framer> RecogniseMysql(const Transfer& transfer, Side client) {
-  if (transfer.side == client) return nullptr;
-  if (IsGreeting(transfer)) return std::make_unique<Mysql>(client, true);
-  return IsReply(transfer) || IsError(transfer) ? std::make_unique<Mysql>(client, false) : nullptr;
+  if (transfer.side != client && IsGreeting(transfer)) return std::make_unique<Mysql>(client, true);
+  const bool mysql = transfer.side == client
+                         ? IsStatement(transfer)
+                         : IsReply(transfer) || IsError(transfer) || EndsLogin(transfer);
+  return mysql ? std::make_unique<Mysql>(client, false) : nullptr;
 }
 
 }  // namespace stitch::framing

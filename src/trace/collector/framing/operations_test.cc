@@ -69,6 +69,22 @@ TEST(MysqlOperations, AnErrorMayFollowRows) {
   EXPECT_EQ(server.outcome, "refused: MySQL error 1062");
 }
 
+TEST(MysqlOperations, AnErrorIsFoundAfterRowsThatWereNotCopied) {
+  Server server;
+  server.Reads(Packet(0, "\3select a from b"));
+  EXPECT_EQ(server.operation, "select a from b") << "the first on an older connection";
+  server.Take(kOut, 100'000, {});
+  server.Writes("rows" + Packet(9, "\xff\xda\4#21000Subquery returns more than 1 row"));
+  EXPECT_EQ(server.outcome, "refused: MySQL error 1242");
+}
+
+TEST(MysqlOperations, InsideTlsTheEndOfTheLoginShowsTheProtocol) {
+  Server server;
+  server.Writes(Packet(3, "\0\0\0\2\0\0\0"s));
+  server.ByteByByte(kIn, Packet(0, "\3select 1"));
+  EXPECT_EQ(server.operation, "select ?");
+}
+
 TEST(MysqlOperations, APreparedStatementIsKnownByItsNumber) {
   Server server = LoggedInToMysql();
   for (const char number : {'\1', '\2'}) {
