@@ -7,9 +7,9 @@ Tried as an on-call engineer would, stitch answered little between incidents, th
 Sums give exact times for any range, but only of the critical path. They cannot tell what removing a cause gains, since a parallel call takes its place, nor which statement the requests at *one* percentile ran.
 Graphs tell both, but a day of them cannot be read. So the times come from sums, and those two facts, as ratios, from up to 1,000 sampled graphs.
 
-Each hop is played again, callees first: its own work takes what is left of it, and it cannot pass the end of a call. In `tests/test_everyday.py` a call of 300 ms runs beside one of 200 ms.
+Each hop is played again, callees first: its own work takes what is left of it, and it cannot pass the end of a call. In an early form of `tests/test_everyday.py` a call of 300 ms ran beside one of 200 ms.
 The critical path says 300 ms. In one run the replay said 102 ms, and in another the quickest request without that sleep gained 100 ms. The first version of that test compared two different times, and failed
-twice on a busy machine, by 56 and 73 ms. It now mixes both kinds of request.
+twice on a busy machine, by 56 and 73 ms. It now mixes both kinds of request, and its calls are further apart, since in one busy run the shorter had most of the path.
 
 On paper, the new *percentile* of the replayed requests would be the better figure. But at 80,000 requests a second the sample is one window, and a lock that is not in it would gain nothing. A ratio falls back to the cause's whole time, which is still a bound.
 

@@ -16,7 +16,7 @@ def web(path):
     if path == "/deploy":
         os.execv(sys.executable, [sys.executable, *sys.argv, "new"])
     if "new" in sys.argv:
-        time.sleep(2.5)
+        time.sleep(3)
     links = [http.client.HTTPConnection("127.0.0.1", int(port)) for port in CALLEES]
     for link in links:
         link.request("GET", path)
@@ -24,12 +24,12 @@ def web(path):
 
 
 def stock(path):
-    time.sleep(0 if path == "/cached" else 0.3)
+    time.sleep(0 if path == "/cached" else 0.5)
     return 200
 
 
 def payment(path):
-    time.sleep(0.2)
+    time.sleep(0.15)
     return 503 if path == "/refund" else 200
 
 

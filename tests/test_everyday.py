@@ -56,7 +56,7 @@ class Shop:
     def load(self, paths, seconds, hosts=WEBS):
         """Sixty requests a second. Returns their range."""
         began, sent = time.time(), []
-        with ThreadPoolExecutor(100) as pool:
+        with ThreadPoolExecutor(200) as pool:
             for i in range(60 * seconds):
                 time.sleep(max(began + i / 60 - time.time(), 0))
                 sent.append(pool.submit(self.get, hosts[i % len(hosts)], paths[i % len(paths)]))
@@ -118,7 +118,7 @@ def test_profile_foretells_what_removing_a_parallel_call_gains(shop, page):
     first = costs[0]
     assert (first["host"], first["kind"], first["operation"]) == ("stock-1", "sleep", "GET /buy")
     assert sum(cost["share"] for cost in costs) == pytest.approx(1, abs=0.02)
-    assert first["ns"] > 0.25e9
+    assert first["ns"] > 0.43e9
     assert first["gain_ns"] / 1e9 == pytest.approx(shop.gain, abs=0.07)
 
     page.open(f"{shop.url}#view=profile&range={shop.calm}&endpoint=GET%20/buy")
