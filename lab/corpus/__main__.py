@@ -10,11 +10,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from lab.cluster import BIN
-from lab.corpus.case import CORPUS, Score, find_cases, record
+from lab.corpus.case import CORPUS, SCORES, Score, find_cases, record
 from lab.corpus.compare import GUARDED, Scores, changes, comparison
 from lab.suite.job import ROOT
-
-SCORES = "scores.json"
 
 
 def parse_options() -> argparse.Namespace:

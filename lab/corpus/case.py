@@ -24,6 +24,7 @@ from lab.suite.scenario import SCENARIOS, Purpose
 
 CORPUS = ROOT / "tests/corpus"
 SUFFIX = ".tar.xz"
+SCORES = "scores.json"
 SEED = 1
 
 

@@ -23,10 +23,10 @@ func main() {
   http.ListenAndServe("127.0.0.1:8004", nil)
 }"""
 
-silent = socket.create_server(("127.0.0.1", 9000), backlog=0)
-fills_its_queue = socket.create_connection(("127.0.0.1", 9000))
 rig = Rig()
 if LIVE:
+    silent = socket.create_server(("127.0.0.1", 9000), backlog=0)
+    fills_its_queue = socket.create_connection(("127.0.0.1", 9000))
     rig.host("app", [rig.go("app", APP)], 8004)
     link = http.client.HTTPConnection("127.0.0.1", 8004)
     for _ in range(20):
