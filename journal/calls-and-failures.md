@@ -13,6 +13,8 @@ Each figure is from one recording, judged again by each build.
 | The operation as a field of each owner of time | Not built. Light rows forget their details one by one, so a thread with 30% of a band and ten statements would lose its name, which it keeps today |
 | A table by caller, callee or address, operation and outcome | Chosen. It is bounded by hashes, so every partition drops the same keys |
 
+Adding and encoding the table is about 0.7% of the samples of `perf record stitch-lab join`, which also slices, on nine minutes of 13 services.
+
 A refused call has only an address. Summaries therefore also keep who answered at each address, and when last.
 
 ## What each change gave
@@ -39,4 +41,5 @@ The sample of one request in eight, which times hops off the path, would miss a 
 
 - Every unanswered call counted as failed. Behind a full pool, calls are often linked to a request that replies before they end. Two answers then said that 11% and 39% of calls fail, where none did. Now such a call has failed only if its caller has.
 - "In a row" first meant that under 5% of the calls' time overlaps. A build that linked half of those requests wrongly blamed the callee again, with 86%. And one very slow call among eight parallel ones passes that test too. Now the overlap of each call must halve.
+- An operation's gain was first measured for each call. Logins that only became 20 times as common then gained nothing, and a bystander led. It is now measured against all calls to that tier.
 - A cause between tiers has `external` for its route, so looking up its caller's calls found nothing. It now keeps the calling tier.

@@ -130,8 +130,11 @@ std::string_view MostRisen(const ByStack& by_stack) {
 
 // A slower CPU makes every function dearer, and is none's fault.
 bool StandsOut(const Times& own, const Times& all, double risen, double factor) {
-  const double rest = all.baseline - own.baseline;
-  const double others = rest > 0 ? std::max((all.range - own.range) / rest, 1.0) : 1;
+  const Times rest = {all.range - own.range, all.baseline - own.baseline,
+                      all.variance - own.variance};
+  // A few stray samples tell nothing of that.
+  const bool tells = rest.baseline > (rest.rose() ? 0 : (1 - kNearlyAll) * all.baseline);
+  const double others = tells ? std::clamp(rest.range / rest.baseline, 1.0, kBeyondAnyCpu) : 1;
   return own.rose() && own.gain() >= kMost * risen && 2 * own.gain() >= all.gain() &&
          own.range >= factor * others * own.baseline;
 }

@@ -91,5 +91,17 @@ TEST(Functions, NamesNoneOfAShortStallForALongWait) {
   EXPECT_EQ(why.Causes().at(0).where.function, "");
 }
 
+TEST(Functions, AreNotHiddenByARestThatWasHardlySampled) {
+  const auto computes = [](Nanos hashing, Nanos rest) {
+    return [=](Nanos now, Request& request) {
+      Workload::SpendIn(request, 1, "hash\nserve\n", hashing);
+      Workload::SpendIn(request, 1, "poll\nserve\n", now % 1000 == 0 ? rest : 256);
+    };
+  };
+  const Why why({.workers = 64, .trouble = computes(2 * kMillisecond, 256)},
+                {.workers = 64, .trouble = computes(30 * kMillisecond, 50 * kMillisecond)});
+  EXPECT_EQ(why.Causes().at(0).where.function, "hash");
+}
+
 }  // namespace
 }  // namespace stitch

@@ -21,6 +21,12 @@ ByOperation SumRows(const Period& period, const auto& test) {
   return sums;
 }
 
+double CallsIn(const ByOperation& operations) {
+  double calls = 0;
+  for (const auto& [name, sums] : operations) calls += sums.calls;
+  return calls;
+}
+
 }  // namespace
 
 std::optional<Operation> SlowerOperation(const Owner& owner, const Period& range,
@@ -35,9 +41,10 @@ std::optional<Operation> SlowerOperation(const Owner& owner, const Period& range
   };
   const ByOperation now = SumRows(range, is_there);
   ByOperation before = SumRows(baseline, is_there);
+  // One that has only become more common gains too, and so keeps a bystander from leading.
+  const double scale = Part(CallsIn(now), CallsIn(before));
   std::map<std::string_view, double> gains;
-  for (const auto& [name, sums] : now)
-    gains[name] = time_of(sums) - sums.calls * Part(time_of(before[name]), before[name].calls);
+  for (const auto& [name, sums] : now) gains[name] = time_of(sums) - scale * time_of(before[name]);
   Operation found{Leading(gains, kNearlyAll).value_or("")};
   if (found.name.empty()) return std::nullopt;
 

@@ -68,5 +68,13 @@ TEST(Operations, TheOneThatMultipliedIsNamed) {
   EXPECT_EQ(FirstOperation(estate).name, kRefunds.name);
 }
 
+TEST(Operations, ABystanderIsNotNamedBesideOneThatBecameCommon) {
+  const Estate estate([](Draft& request, int number, bool incident) {
+    if (number % (incident ? 10 : 500) == 0) return Ask(request, kRefunds, {Ms(80), Kind::kCpu});
+    Ask(request, kOrders, {Ms(incident ? 0.4 : 0.2), Kind::kCpu});
+  });
+  EXPECT_NE(FirstOperation(estate).name, kOrders.name);
+}
+
 }  // namespace
 }  // namespace stitch::testing
