@@ -24,7 +24,7 @@ demo: all
 suite: all
 	tools/install-packages demo servers suite
 	tools/fetch-current go-nocgo
-	tools/fetch-current openjdk
+	tools/fetch-current openjdk=25
 	/usr/bin/python3 -m lab.suite build/suite $(SUITE)
 
 overhead: all

@@ -88,7 +88,7 @@ uint64_t FillLogs(NodeOptions node) {
 // depends on how large those are.
 TEST(Overload, WhileAHostIsLateOldGraphsMakeRoomForTheLogs) {
   constexpr uint64_t kDisk = 1 << 20;
-  FillLogs({.disk = kDisk});
+  EXPECT_GT(FillLogs({.disk = kDisk}), kDisk / 3);
   EXPECT_GT(FillLogs({.disk = kDisk, .keep_summaries = 30 * kSecond}), kDisk / 3);
 }
 

@@ -195,6 +195,6 @@ def tasks_of_gevent(run: Run) -> None:
 
 @scenario(Purpose.PATTERN, Shape.SCHEDULER)
 def tasks_of_virtual_threads(run: Run) -> None:
-    address, java = free_address(), current("openjdk", "java")
+    address, java = free_address(), current("openjdk=25", "java")
     command = java, SERVICES / "VirtualShop.java", port_of(address), port_of(store(run)), run.seed
     load(run, run.serve(FRONT, FRONT, address, *command), requests=3000)

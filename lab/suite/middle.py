@@ -148,7 +148,7 @@ def _compile_java(run: Run, main: str) -> list[str]:
 
 def java(run: Run, *stages: list[Json], main: str = "Service", **settings: object) -> str:
     options = "-Xms512m", "-Xmx512m", "-XX:ActiveProcessorCount=2", "-XX:+UseG1GC"
-    machine = current("openjdk", "java") if settings.get("virtual") else "java"
+    machine = current("openjdk=25", "java") if settings.get("virtual") else "java"
     command = machine, *options, f"-Djava.io.tmpdir={run.scratch}", *_compile_java(run, main)
     return _start(run, "java", list(stages), settings, *command)
 

@@ -40,7 +40,7 @@ def await_places(recorder, language):
     [("debian", ""), ("debian", "-Xint"), ("current", ""), ("current", "-XX:+UseZGC")],
 )
 def test_java_has_functions_and_its_locks_have_owners(record, tmp_path, jdk, flags):
-    java = "java" if jdk == "debian" else current("openjdk", "java")
+    java = "java" if jdk == "debian" else current("openjdk=25", "java")
     with running(java, *flags.split(), *languages.arguments("java", tmp_path)) as shop:
         with record("--pid", shop.pid) as recorder:
             await_places(recorder, "java")

@@ -58,7 +58,7 @@ struct Skeleton {
     uint8_t flags = 0;
     Outcome outcome = Outcome::kReplied;
     Status status = Status::kUnknown;
-    bool open = false;
+    bool open : 1 = false;
   };
 
   // The first of some records, which are aligned.
