@@ -58,7 +58,7 @@ struct Skeleton {
     uint8_t flags = 0;
     Outcome outcome = Outcome::kReplied;
     Status status = Status::kUnknown;
-    bool open : 1 = false;
+    uint8_t open = 0;  // No bool, since any byte may be read into it.
   };
 
   // The first of some records, which are aligned.
