@@ -14,22 +14,19 @@ a third of its streams. That repeats while it starves. Only more work can show t
 
 ## What it gives
 
-Real stitchers on loopback, on a 32-core machine whose load was 50 to 150.
+Four stitchers had a core each and 200 hosts of 300,000 events/s, on an otherwise idle 32-core AMD EPYC VM. Then a program spun on one of those cores for 60 s. Three runs of each build, in turn:
 
-The first six rows have four stitchers, each pinned to a core that other work also used, and then a program that spins on one of those for 60 s.
+| | 0.3.0 | Now |
+|---|---|---|
+| Busy when calm | 85, 77 and 72% | 82, 81 and 74% |
+| The sick one's streams at the end, from 50 | 68, 67 and 65 | 27, 35 and 33 |
+| Answers' age at p99, where we wanted under 3 s | 9.0, 4.8 and 5.3 s | 3.9, 3.8 and 3.8 s |
+| Final results' lag at the end | 53, 49 and 44 s, growing | 38 s and growing; 1.9 s; 1.2 s |
 
-| Build | Hosts; busy when calm | The sick one's streams | Answers' age at p99 | Final results' lag at the end |
-|---|---|---|--:|--:|
-| 0.3.0 | 150; 50% | 37, then **41** | 2.7 s | 1.5 s |
-| Now | 150; 67% | 37, then 30 within 15 s | 3.5 s, and about 2 after 20 s | 1.6 s |
-| Now | 150; 73%, and already 5 s behind | 37, then 25 | 61 s | 40 s, growing |
-| 0.3.0 | 80; 32% | 20 throughout | 1.7 s | 1.1 s |
-| Now | 80; 32% | 20 throughout | 1.7 s | 1.3 s |
-| Now | 80; 36%, and already 4 s behind | 23. Other work had starved another, which held the one place for relief | 7.3 s | 1.4 s |
-| 0.3.0 | The planner of 32 is starved, under 1,000 light hosts | | 16.6 s | |
-| Now | The same, three times | 32, then 19, in the one that we watched | 4.8, 7.7 and 20.2 s | 1.4 s in that one |
+In the first of the new runs it shed too much. The sick one then used about 30% of its core where it could have had 50, and the others could not carry the rest. Relief does not ask whether they can.
 
-In the third row, no stitcher had CPU to spare. Relief does not ask whether the others can take the work, and we have not shown that it does no harm there.
+On a machine whose load was 50 to 150, the same fault gave anything from 1.7 to 61 s. Once, other work had starved a second stitcher, which held the one place for relief.
+There a starved planner of 32, under 1,000 light hosts, made answers 4.8, 7.7 and 20.2 s old at p99 in three runs, against 16.6 s in one of 0.3.0.
 
 Relief ends a lasting fault, but it cannot keep answers under 3 s old: it must wait to tell starvation from a stall, and until then every phase of the join waits for the slow one. That is for [the linker](linking-and-assembly.md).
 
