@@ -17,13 +17,14 @@ func main() {
     cache, _ := redis.Dial("tcp", "127.0.0.1:6379")
     first, _ := orders.Prepare("SELECT length($1) /* Wilhelmina */")
     second, _ := stock.Prepare(`SELECT concat(?, "Wilhelmina")`)
-    http.ListenAndServe("127.0.0.1:8000", http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+    http.HandleFunc("/", func(http.ResponseWriter, *http.Request) {
         first.Exec("Wilhelmina")
         orders.Exec("select 4929 / 0")
         second.Exec("Wilhelmina")
         stock.Exec("select missing, 'Wilhelmina'")
         cache.Do("hgetall", "Wilhelmina")
-    }))
+    })
+    http.ListenAndServe("127.0.0.1:8000", nil)
 }"""
 WANTED = {
     ("select length(?)", None),

@@ -1,6 +1,7 @@
 """Two entry tiers serve GET /pay.
 
-One collector sends that name, and one of 0.2.0 only its id. `windows` and `heatmap` must count both,
+One collector sends that name, and one of 0.2.0 only its id. `windows` and `heatmap` must
+count both,
 by the name or by the id.
 """
 
