@@ -47,6 +47,9 @@ Its unit tests passed. Real servers on a machine at a load of 60 to 200 showed t
 
 ## What is left
 
+New long polls are a hang. For a time, requests that only idled at an endpoint of which none had ended were not counted. That found 0 of 3 true hangs in `hang_in_an_heir`, and said calm. A timer that holds a poll and
+one that holds a forgotten request have the same events, and a missed hang is worse. So they count again, and the verdict states the doubt.
+
 A bare `why` on a live cluster of three with 600 hosts and six minutes of results took 0.12 s at the median of 50, with 78 ms of CPU, on that busy machine. The target is 0.1 s. The cluster was
 67 s behind, and about two fifths of the CPU went to comparing names, mostly of late hosts. Those are now hashed. With ten minutes of results, no backlog and the load ended, it took 41 ms of CPU: 0.07 s at best and 0.12 s at the median of 49, at a load of 120.
 

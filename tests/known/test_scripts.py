@@ -229,7 +229,7 @@ SCRIPTS = [
     script("verdicts/failures_on_an_older_connection", SLOW),
     script("verdicts/fan_out_grows", SLOW),
     script("verdicts/few_of_an_endpoint_hang", SLOW),
-    script("verdicts/first_long_polls", SLOW),
+    script("verdicts/first_long_polls", OPEN, SLOW),
     script("verdicts/hang_at_a_recordings_end", SLOW),
     script("verdicts/heavy_neighbour_endpoint", SLOW),
     script("verdicts/hung_victim_of_neighbours", SLOW),

@@ -318,7 +318,6 @@ Hang AddHungRequests(const Traffic& traffic, const Period& baseline, Period& ran
       Hang::Untold& untold = hang.untold ? *hang.untold : hang.untold.emplace(endpoint);
       untold.requests += untold.endpoint == endpoint ? root->hops : 0;
       untold.longest = std::max(untold.longest, root->longest);
-      continue;
     }
     // A backlog that still moves is told better by those that came through it.
     if (Moves(finished, range.profile, root->owner.endpoint, age, now[sort])) {

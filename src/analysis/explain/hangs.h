@@ -22,7 +22,7 @@ struct Hang {
   // host have hung for as long, `stuck_beside` is where most of them lead. No edge joins the two.
   Place unexplained;
   Place stuck_beside;
-  std::optional<Untold> untold;  // These are not among `requests`.
+  std::optional<Untold> untold;
 };
 
 // HangStarts and AddHungRequests take only the hangs that pass through the period's `through`.

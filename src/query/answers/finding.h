@@ -42,7 +42,6 @@ struct Finding {
   std::string through;                    // The host or tier, if it is of only its requests.
   std::optional<Window> stale_since;      // The end of the results, if hosts should have gone on.
   std::optional<Window> lost_before;      // The results of a possible calm are lost.
-  std::optional<Hang::Untold> untold;     // Open requests that may or may not hang.
   std::optional<Supply> supply;           // If its requests only wait longer for work to come.
   std::optional<Launch> launch;  // Of the guilty program, if that is about as new as the trouble.
   size_t peers = 0;              // If not 0, the baseline is so many other hosts at the same time.

@@ -165,12 +165,12 @@ std::vector<std::string> DoubtsOf(const Finding& finding) {
         fmt::format("errors would not show for {} of requests, whose status was not visible",
                     Percent(1.0 * now.unseen / now.histogram.Count())));
   }
-  if (const auto& untold = finding.untold) {
-    doubts.push_back(fmt::format(
-        "{} has {} open for up to {} and none has ended yet, so they may be long polls or a hang",
-        EndpointText(untold->endpoint),
-        untold->requests == 1 ? "1 request" : CountText(untold->requests) + " requests",
-        DurationText(untold->longest)));
+  if (const auto& untold = finding.verdict.hang.untold) {
+    doubts.push_back(
+        fmt::format("{} has {} open for up to {} and none has ended yet, so they may be long polls",
+                    EndpointText(untold->endpoint),
+                    untold->requests == 1 ? "1 request" : CountText(untold->requests) + " requests",
+                    DurationText(untold->longest)));
   }
   if (finding.silence && !finding.stopped()) doubts.push_back("no " + SilenceText(finding));
   if (finding.stale_since)
@@ -233,7 +233,6 @@ std::string_view StateOf(const Finding& finding) {
   if (finding.failures) return "failures";
   const bool blind = (finding.silence && finding.silence->steady) || finding.stale_since ||
                      finding.lost_before || FailuresWithNoBaseline(finding) ||
-                     (finding.untold && finding.untold->requests >= Policy::kSeveralHung) ||
                      finding.about.test.result == RiseTest::Result::kTooLittleData;
   return blind ? "too_little_data" : "calm";
 }

@@ -299,10 +299,9 @@ TEST(Why, DoesNotKnowWhetherTheFirstLongPollsHang) {
         .AddHang("gateway", 60, 20, 40, {3, "GET /poll"}, kind)
         .Why();
   };
-  EXPECT_EQ(why(Kind::kSleep)["state"], "too_little_data");
-  EXPECT_THAT(why(Kind::kSleep)["verdict"],
-              HasSubstr("GET /poll has 60 requests open for up to 20 s"));
-  EXPECT_EQ(why(Kind::kLock)["state"], "hang");
+  EXPECT_EQ(why(Kind::kSleep)["state"], "hang");
+  EXPECT_THAT(why(Kind::kSleep)["verdict"], HasSubstr("may be long polls"));
+  EXPECT_THAT(why(Kind::kLock)["verdict"], AllOf(HasSubstr("hung"), Not(HasSubstr("long polls"))));
 }
 
 TEST(Incidents, UsualSlowRequestsJustBeforeOneDoNotDateIt) {

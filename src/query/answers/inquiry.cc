@@ -424,9 +424,6 @@ void Inquiry::AddHints(Finding& finding) {
     note("The baseline is not calm: by the range's end, p{} is {}.", asked_.percentile,
          DurationText(*latest));
   }
-  for (const OpenRequests& open : series.open | std::views::reverse) {
-    if (open.hang.untold) finding.untold = open.hang.untold;
-  }
   const auto open =
       std::ranges::find_if(series.open, [](auto& each) { return each.hang.requests > 0; });
   if (open != series.open.end()) {

@@ -48,9 +48,7 @@ const ask = (path, pace) => link.request({":path": path, pace}).on("error", () =
 const rest = ms => new Promise(done => setTimeout(done, ms));
 (async () => {
   const steady = setInterval(() => ask("/page", "fast"), 50);
-  await rest(1025);
-  ask("/left", "fast");  // One that has never ended might be a long poll.
-  await rest(4975);
+  await rest(6000);
   for (const path of ["/events", "/grpc", "/watch", "/page", "/page"]) {
     ask(path, "slow");
     await rest(1100);

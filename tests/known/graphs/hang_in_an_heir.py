@@ -20,7 +20,7 @@ if (cluster.isPrimary) {
     : worker.send(head.toString('latin1'), socket.pause()))).listen(8001, '127.0.0.1');
 } else {
   const server = http.createServer(
-    (q, r) => setTimeout(() => r.end('ok'), q.url.endsWith('fast') ? 5 : 65000));
+    (q, r) => setTimeout(() => r.end('ok'), q.url == '/fast' ? 5 : 65000));
   process.on('message', (head, socket) => {
     server.emit('connection', socket);
     socket.emit('data', Buffer.from(head, 'latin1'));
@@ -41,8 +41,6 @@ rig = Rig()
 if LIVE:
     rig.host("shop", ["node", write("shop.js", APP)], 8001)
     time.sleep(1)
-    for path in "/slow", "/left":  # One that has never ended might be a long poll.
-        get(8001, f"{path}?fast")
     plan = {100: ("/slow", 90), 101: ("/slow", 90), 102: ("/left", 20), 103: ("/drop", 90)}
     for turn in range(1500):
         if turn in plan:
