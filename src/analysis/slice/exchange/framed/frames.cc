@@ -62,8 +62,8 @@ void TakeControl(Host& host, Thread& thread, Object& object, const Event& frame)
   }
 }
 
-// An HTTP/2 server sends its settings unasked, perhaps before its library has handed over the
-// preface. With no frames yet, that write has passed for a reply to the read that brought it.
+// A server sends session tickets or HTTP/2's settings unasked, perhaps before its library has
+// handed over what it has read. With no frames yet, that write has passed for a reply.
 void UndoFirstTurn(Host& host, const Socket& socket) {
   OpenHop* hop = host.hops.Find(socket.hop);
   if (hop != nullptr && !hop->serving && !hop->closed && hop->request < Request::kPartial &&
@@ -137,9 +137,9 @@ void TakeFrame(Host& host, Thread& thread, Object& object, const Event& frame) {
   socket.framed = host.now;
   socket.guesses.overlapped = 0;
   const bool request = (frame.op == Op::kRead) == object.info.accepted;
+  if (socket.framer == Framer::kTurns && object.info.accepted && request && socket.records)
+    UndoFirstTurn(host, socket);
   if (framing == Framing::kHttp2) {
-    if (socket.framer == Framer::kTurns && object.info.accepted && request && socket.records)
-      UndoFirstTurn(host, socket);
     if (socket.framer == Framer::kTurns) Upgrade(host, socket);
     socket.framer = Framer::kStreams;
   } else if (socket.framer == Framer::kTurns && request && (frame.flags & kFrameBegins) &&

@@ -63,6 +63,11 @@ bool IsAside(const Host& host, Object& object, const OpenHop& hop) {
     return true;
   // Session tickets, `100 Continue` and notifications may be written with a request in hand.
   const bool young = socket.tls == Tls::kYes && hop.link.position < kLongestHandshake;
+  // Tickets look like data if one read had the handshake's end and the request. But no frame from
+  // inside has told of them, as one will of the reply.
+  if (young && framed && Ahead(hop.link.position, socket.control_end) > 0 &&
+      IsOpenExchange(socket, hop) && !socket.exchanges.back().replying)
+    return true;
   return (young || ((framed || socket.records) && hop.serving)) &&
          !std::exchange(socket.announced, false) && WritesControl(host, object);
 }

@@ -235,6 +235,30 @@ TEST_F(FramedTurns, NorDoesOneInsideTls) {
   EXPECT_THAT(Durations(), ElementsAre(20));
 }
 
+TEST_F(FramedTurns, TicketsAreNoReplyToARequestThatCameWithTheHandshake) {
+  const auto frame = [&](Op op, uint32_t position, Status status) {
+    trace.Add({0, loop, client, position, 0, Type::kFrame, op, kWhole | kFrameInTls,
+               FrameDetail{kHttp, status}.Pack()});
+  };
+  trace.At(0).Receive(loop, client, 134);
+  frame(Op::kRead, 80, Status::kUnknown);
+  WriteAt(10).At(kSeconds);
+  frame(Op::kWrite, 100, Status::kFailed);
+  const Sliced sliced = WriteAt(kSeconds + 10).At(2 * kSeconds).Slice();
+  ASSERT_EQ(sliced.hops.size(), 1);
+  EXPECT_EQ(sliced.hops[0].status, Status::kFailed);
+  EXPECT_GT(sliced.hops[0].end - sliced.hops[0].start, kSecond);
+}
+
+TEST_F(FramedTurns, NorAreThoseThatOvertakeItsFrame) {
+  trace.At(0).Receive(loop, client, 134);
+  WriteAt(10).Add({0, loop, client, 80, 0, Type::kFrame, Op::kRead, kWhole | kFrameInTls,
+                   FrameDetail{kSql}.Pack()});
+  Announce(100, kWhole);
+  const auto is_request = [](const Hop& hop) { return !(hop.flags & kHopSetUp); };
+  EXPECT_EQ(std::ranges::count_if(WriteAt(20).At(kSeconds).Slice().hops, is_request), 1);
+}
+
 TEST_F(FramedTurns, AnUpgradeIsAnsweredAsTheFirstStream) {
   Ask(kHttp);
   WriteAt(10, Framing::kHttp2, kFrameControl).At(20).Receive(loop, client);
