@@ -27,7 +27,7 @@ class _Callees:
     def __init__(self, hops: list[Json]) -> None:
         self._lanes: defaultdict[int, list[Json]] = defaultdict(list)
         self._streams = {(hop["link"][0], hop["link"][2]): hop for hop in hops if hop["link"][2]}
-        for hop in sorted(hops, key=lambda hop: hop["link"]):
+        for hop in sorted(hops, key=lambda hop: tuple(hop["link"])):
             self._lanes[hop["link"][0]].append(hop)
 
     def of(self, connection: int, position: int, stream: int, size: int) -> list[Json]:
@@ -35,7 +35,7 @@ class _Callees:
             return [self._streams[connection, stream]]
         lane = self._lanes.get(connection, [])
         first, end = (
-            bisect_left(lane, at, key=lambda hop: hop["link"][1])
+            bisect_left(lane, at, key=lambda hop: int(hop["link"][1]))
             for at in (position, position + size)
         )
         return lane[first:end]
@@ -72,7 +72,7 @@ def score_rules(folder: Path, program: str = STITCH_LAB) -> Counts:
 def _add_hop(hop: Json, children: int, counts: Counts) -> None:
     name, exact = (hop["twin"]["request"], hop["twin"]["hop"]), True
     for *_, rule, proven, callees in hop["calls"]:
-        for child in filter(None, (callee["twin"] for callee in callees)):
+        for child in (callee["twin"] for callee in callees if callee["twin"]):
             wrong = (child["request"], child["parent"]) != name
             exact &= not wrong
             children -= not child.get("optional")

@@ -9,6 +9,7 @@ import subprocess
 import sys
 import time
 from pathlib import Path
+from threading import get_native_id
 
 import pytest
 from tracing import LIBC, Task, Trace, in_child, reap, wait_blocked
@@ -237,7 +238,7 @@ def test_tiers_by_program_port_and_cgroup(record, cgroup, workload):
         recorder.await_text('tier="db"')
         os.write(gate[1], b"1")
         reap(db, web, batch)
-    tiers = [recorder.trace.thread(pid)["tier"] for pid in (db, web, batch, os.getpid())]
+    tiers = [recorder.trace.thread(pid)["tier"] for pid in (db, web, batch, get_native_id())]
     assert tiers == ["db", "web", "batch", "rest"]
 
 
@@ -267,7 +268,7 @@ def test_a_tier_goes_by_the_cgroup_at_the_event(record, cgroup, hierarchy):
         finally:
             os.write(gate[1], b"11")
             reap(moves, stays)
-    tiers = [recorder.trace.thread(pid)["tier"] for pid in (moves, stays, brief, os.getpid())]
+    tiers = [recorder.trace.thread(pid)["tier"] for pid in (moves, stays, brief, get_native_id())]
     assert tiers == ["a", "rest", "b", "rest"]
 
 
