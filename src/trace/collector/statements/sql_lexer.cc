@@ -61,7 +61,7 @@ Token::Kind SqlLexer::Read() {
   const unsigned char first = At(0);
   // In MySQL only a rare setting makes a name of what is between double quotes.
   if (first == '\'' || (mysql_ && first == '"')) return ReadString(false);
-  if (first == (mysql_ ? '`' : '"')) return ReadQuotedName();
+  if (first == '"' || (mysql_ && first == '`')) return ReadQuotedName();
   if (first == '$') return ReadDollars();
   if (first == '?' || absl::ascii_isdigit(At(first == '.' ? 1 : 0))) {
     first == '?' ? rest_.remove_prefix(1) : SkipNumber();
