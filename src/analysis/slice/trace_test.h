@@ -157,6 +157,13 @@ class Trace {
     return ids_;
   }
 
+  // The client's end of an inbound connection.
+  Id ClientOf(Id inbound) {
+    Outbound();
+    objects_.back().key = inbound;
+    return ids_;
+  }
+
   // An outbound socket that never gets its connection.
   Id Unconnected() {
     Outbound(9);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "analysis/graph/attendance.h"
 #include "analysis/slice/exchange/ends.h"
 #include "analysis/slice/exchange/feeds.h"
 #include "analysis/slice/exchange/framed/messages.h"
@@ -14,12 +15,44 @@
 #include "analysis/slice/exchange/lifetime.h"
 #include "analysis/slice/exchange/socket.h"
 #include "analysis/slice/link/notes.h"
+#include "analysis/slice/work/calls.h"
 
 namespace stitch::slice {
+namespace {
+
+// Some event loops make a socket pair of a TCP connection, and are woken by a byte written to it.
+// That is a one-way stream, until a reply shows otherwise.
+[[gnu::noinline]] void CheckForWakeUps(Host& host, const Thread& reader, Object& object) {
+  if (object.info.kind != ObjectKind::kTcp || !IsNextDoor(object.info.remote, object.info.local))
+    return;
+  host.objects.ForEach([&](Object& other) {
+    if (other.info.kind != ObjectKind::kTcp || other.info.accepted ||
+        other.info.key != object.info.key)
+      return;
+    const Thread* writer = host.threads.Find(SocketOf(other).writer);
+    if (writer == nullptr || writer->info.process != reader.info.process) return;
+    if (OpenCall* call = LastCall(host, SocketOf(other))) {
+      call->call.size = 0;
+      EndWait(host, *call, call->call.start);
+    }
+    SocketOf(other).calls.clear();
+    SocketOf(other).guesses.unanswered = SocketOf(object).guesses.unanswered = kOneWayTurns;
+  });
+}
+
+// Whether the first bytes that are read from a connection came in a write of one.
+bool BeginsWithALoneByte(const Socket& socket, const Event& read) {
+  return !socket.has_read && socket.framed == 0 && socket.written == 0 &&
+         !socket.arrivals.empty() && socket.arrivals[0].end == read.position + 1;
+}
+
+}  // namespace
 
 void ReadRequest(Host& host, Thread& thread, Object& object, const Event& event) {
   Socket& socket = SocketOf(object);
   NoteWork(thread);
+  if (BeginsWithALoneByte(socket, event)) [[unlikely]]
+    CheckForWakeUps(host, thread, object);
   if (socket.framer != Framer::kTurns) return ReadMessages(thread, socket, event);
   const bool framed = socket.framed != 0;
   if (!socket.has_read && event.position == 0 && socket.replied == 0 && !framed)

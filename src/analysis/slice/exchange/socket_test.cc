@@ -37,6 +37,35 @@ TEST_F(Turns, OneRequestThenSilenceIsFiledInItsOwnWindow) {
   EXPECT_FALSE(Sliced({sliced.windows[0]}).hops.empty());
 }
 
+TEST_F(Turns, BytesWithWhichAProcessWakesItselfAreNoRequestAndNoCall) {
+  const Id woken = trace.Inbound(), waker = trace.ClientOf(woken);
+  trace.At(10).Receive(thread, client);
+  trace.At(20).Write(thread, waker, 1).Arrive(woken, 1).Read(thread, woken, 1);
+  trace.At(30).Write(thread, callee).At(40).Receive(thread, callee).Write(thread, client);
+  const Sliced sliced = trace.At(5'000'000).Slice();
+  ASSERT_EQ(sliced.hops.size(), 1);
+  ASSERT_EQ(sliced.hops[0].calls.size(), 1);
+  EXPECT_EQ(sliced.hops[0].calls[0].link.connection, callee);
+}
+
+TEST_F(Turns, AReplyShowsThatSuchBytesAreRequests) {
+  const Id asker = trace.Thread("asker"), own = trace.ClientOf(client);
+  for (const Nanos start : {10, 100, 200}) {
+    trace.At(start).Write(asker, own, 1).Arrive(client, 1).Read(thread, client, 1);
+    trace.At(start + 10).Write(thread, client).Receive(asker, own);
+  }
+  EXPECT_EQ(trace.Slice().hops.size(), 2);
+}
+
+TEST_F(Turns, AProcessMayCallItselfAndAnotherMayAskWithOneByte) {
+  const Id second = trace.Inbound();
+  trace.At(10).Write(trace.Thread("own"), trace.ClientOf(client), 5).Arrive(client, 5);
+  trace.Read(thread, client, 1).Read(thread, client, 4).At(20).Write(thread, client);
+  trace.At(30).Write(trace.Thread("other", 2), trace.ClientOf(second), 1).Arrive(second, 1);
+  trace.Read(thread, second, 1).At(40).Write(thread, second);
+  EXPECT_EQ(trace.Slice().hops.size(), 2);
+}
+
 TEST_F(Turns, PositionsWrap) {
   trace.Skip(client, UINT32_MAX - 150);
   for (const Nanos time : {10, 110, 210}) {
