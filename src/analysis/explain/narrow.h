@@ -20,6 +20,12 @@ struct Cause {
     double range = 0;
     bool in_a_row = false;  // They used to overlap, and that is what changed.
   };
+  struct Client {  // A traced one has a tier and host, and another an address.
+    std::string tier;
+    std::string host;
+    std::string address;
+    std::string operation;
+  };
 
   std::string_view tier() const { return caller.empty() ? LastTier(owner.route) : caller; }
 
@@ -41,6 +47,7 @@ struct Cause {
   std::optional<Pool> pool;  // For which it is the wait, or which it fills.
   Server server;             // The traced one at the owner's peer.
   std::optional<Operation> operation;
+  std::optional<Client> holder_serves;
   Located where;
   Located holder_where;
   Located ahead_where;  // At the owner's `ahead`.

@@ -100,6 +100,14 @@ void WriteCause(JsonWriter& json, const Cause& cause) {
     });
   }
   if (cause.pool) json.Object("pool", [&] { WritePool(json, *cause.pool); });
+  if (const auto& client = cause.holder_serves) {
+    json.Object("holder_serves", [&] {
+      json.IfAny("tier", client->tier)
+          .IfAny("host", client->host)
+          .IfAny("address", client->address)
+          .IfAny("operation", client->operation);
+    });
+  }
   if (const Place& ahead = cause.owner.ahead; ahead.known()) {
     json.Object("leads_to", [&] {
       json.Field("tier", ahead.tier)

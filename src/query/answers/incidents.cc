@@ -1,5 +1,6 @@
 #include "query/answers/answers.h"
 #include "query/answers/finding_json.h"
+#include "query/answers/holders_client.h"
 #include "query/answers/inquiry.h"
 #include "query/answers/reading.h"
 #include "query/answers/typed_range.h"
@@ -72,6 +73,7 @@ class List {
   void Add(Finding& finding) {
     const Incident& about = finding.about;
     finding.tells_end = true;
+    if (finding.rose()) NameHoldersClient(results_, extent_, finding.verdict);
     rows_.push_back({about.lasted().begin, about.precision, std::string(finding.entry())});
     JsonWriter json(rows_.back().line);
     json.Line([&] {

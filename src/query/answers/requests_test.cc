@@ -2,7 +2,9 @@
 
 #include "analysis/join/testing.h"
 #include "query/answers/fake_results_test.h"
+#include "query/answers/holders_client.h"
 #include "query/answers/local_answerer.h"
+#include "query/answers/sentence.h"
 #include "query/answers/words.h"
 
 namespace stitch {
@@ -56,6 +58,33 @@ class Joined : public ::testing::Test, public testing::FakeResults {
  private:
   Piece piece_;
 };
+
+TEST_F(Joined, ALocksHolderIsNamedWithWhatItServesAndForWhom) {
+  const Nanos start = StartOf(kWindow), held = 200 * kMillisecond;
+  host.AddHop(testing::HopBuilder("backup", {1}, start).Call({2}, held));
+  testing::HopBuilder holder("db", {2}, start), waiter("db", {3}, start);
+  holder.Spend(Kind::kDisk, held).hop().route = {7, "select * from orders"};
+  holder.hop().actors[0].tid = 12;
+  host.AddHop(holder);
+  waiter.Spend(Kind::kLock, held).hop().segments[0].holder = 1;
+  waiter.hop().actors.push_back(holder.hop().actors[0]);
+  host.AddHop(waiter);
+  Settle();
+  Verdict verdict;
+  Cause& cause = verdict.causes.emplace_back();
+  cause.owner = {.route = "db",
+                 .host = "db",
+                 .thread = "worker",
+                 .holder = "worker",
+                 .holder_tid = 12,
+                 .kind = Kind::kLock};
+  ForEachRequest(Graphs(kWindow, true)[0].view(), [&](const Request& request) {
+    if (request.nodes.size() == 1) cause.examples = {request.id};
+  });
+  NameHoldersClient(*this, extent, verdict);
+  EXPECT_THAT(Describe(cause),
+              HasSubstr("12 while it serves \"select * from orders\" from backup on backup"));
+}
 
 TEST_F(Joined, ListsAndCountsAreOfRequestsFromOutsideAndTellOfTheOthers) {
   for (const uint64_t connection : {1, 2, 3}) Serve(connection);

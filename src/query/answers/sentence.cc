@@ -151,6 +151,13 @@ std::string HolderDoing(const Cause& cause) {
   return doing;
 }
 
+std::string Serving(const Cause::Client& client) {
+  const std::string who = PeerText(client.address, {client.tier, client.host});
+  if (client.operation.empty()) return who.empty() ? "" : " while it serves " + who;
+  return fmt::format(" while it serves \"{}\"{}{}", client.operation, who.empty() ? "" : " from ",
+                     who);
+}
+
 std::string Holder(const Cause& cause) {
   const Owner& owner = cause.owner;
   const Located& where = cause.holder_where;
@@ -169,8 +176,8 @@ std::string Holder(const Cause& cause) {
     return fmt::format(", {} threads that were {}{}", role, doing, In(where));
   }
   const bool obvious = doing.empty() || owner.kind == Kind::kRunqueue;
-  return fmt::format(", {} {}{}{}", role, HolderName(owner), obvious ? "" : " (" + doing + ")",
-                     In(where));
+  return fmt::format(", {} {}{}{}{}", role, HolderName(owner), obvious ? "" : " (" + doing + ")",
+                     In(where), cause.holder_serves ? Serving(*cause.holder_serves) : "");
 }
 
 std::string Between(const Cause& cause) {

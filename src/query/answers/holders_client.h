@@ -1,0 +1,12 @@
+// Whom a lock's holder was serving. Sums know only its thread, so this reads a few slow requests.
+#pragma once
+
+#include "analysis/explain/verdict.h"
+#include "query/answers/results.h"
+
+namespace stitch {
+
+// For the first cause, if its holder had exactly one request in hand for most of an example's wait.
+void NameHoldersClient(Results& results, const Extent& extent, Verdict& verdict);
+
+}  // namespace stitch
