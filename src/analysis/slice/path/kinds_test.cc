@@ -23,6 +23,10 @@ struct Kinds : testing::Test {
     for (size_t i = 0; i < threads.size(); ++i)
       trace.At(20 + i).Block(threads[i], Op::kFutexWait, words[i], 0, flags);
   }
+  void EachWakesTheNext() {
+    for (size_t i = 0; i < threads.size(); ++i)
+      trace.At(9'000 + 100 * i).Signal(i == 0 ? holder : threads[i - 1], words[i], threads[i]);
+  }
   Kind OfFirstWait() {
     return Longest(trace.At(9'900).Write(threads[0], clients[0]).Slice().hops.at(0)).kind;
   }
@@ -34,9 +38,15 @@ struct Kinds : testing::Test {
 
 TEST_F(Kinds, APoolWhoseConnectionsReturnOneByOneIsNoLock) {
   AllSleep(Awaited::kPlace);
-  for (size_t i = 0; i < threads.size(); ++i)
-    trace.At(9'000 + 100 * i).Signal(i == 0 ? holder : threads[i - 1], words[i], threads[i]);
+  EachWakesTheNext();
   EXPECT_EQ(OfFirstWait(), Kind::kQueue);
+}
+
+TEST_F(Kinds, APoolThatNoRuntimeTellsOfIsNoLock) {
+  AllSleep();
+  EachWakesTheNext();
+  const Kind kind = OfFirstWait();
+  KnownBug("a small pool is called a lock", [&] { EXPECT_EQ(kind, Kind::kWait); });
 }
 
 TEST_F(Kinds, ALockThatLetsItsReadersInTogetherIsALock) {
