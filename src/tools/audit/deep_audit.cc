@@ -47,15 +47,23 @@ class Claims {
         extent_(results.GetExtent()),
         range_(range),
         host_(host),
-        next_(range.begin - kLeadIn) {
+        first_(range.end),
+        next_(range.end) {
+    ReachBackTo(range.begin);
+  }
+
+  // Reads the graphs that can have events from `begin` on.
+  void ReachBackTo(Window begin) {
+    const Window end = std::exchange(first_, std::min(first_, begin - kLeadIn));
     RequireGraphs(extent_);
-    while (next_ < range.end) ReadWindow();
+    for (Window window = std::max(first_, extent_.windows.begin); window < end; ++window)
+      ReadWindow(window);
   }
 
   // Events of a graph that has expired would seem to have no owner.
   void RequireGraphs(const Extent& extent) const {
     const bool some_gone = extent.expired || extent.graphs_from > extent.windows.begin;
-    if (!some_gone || extent.graphs_from <= range_.begin - kLeadIn) return;
+    if (!some_gone || extent.graphs_from <= first_) return;
     throw Error(
         "graphs of that range have expired, so a deep audit can begin at {} at the earliest; see "
         "--keep-graphs",
@@ -66,7 +74,7 @@ class Claims {
     const Window horizon = window + kHorizonWindows + kSkewWindows;
     const uint64_t id = IdOf(hop.link, hop.cluster_start, hop.events);
     while (!claims_.contains(id) && next_ < std::min(horizon, extent_.final_before)) {
-      ReadWindow();
+      ReadWindow(next_++);
     }
     if (const auto at = claims_.find(id); at != claims_.end()) {
       at->second.expected = false;
@@ -94,8 +102,7 @@ class Claims {
     bool expected = false;  // Slicing the range must give this hop, and has not yet.
   };
 
-  void ReadWindow() {
-    const Window window = next_++;
+  void ReadWindow(Window window) {
     if (window < extent_.windows.begin) return;
     for (const Bytes& graphs : results_.Graphs(window, false)) {
       ForEachRequest(graphs.view(), [&](const Request& request) {
@@ -119,6 +126,7 @@ class Claims {
   const Extent extent_;
   const WindowRange range_;
   const std::optional<std::string>& host_;
+  Window first_;
   Window next_;
   absl::flat_hash_map<uint64_t, Claim> claims_;
   std::map<Window, Tally> in_graphs_;
@@ -133,10 +141,12 @@ struct Sliced {
   uint64_t skipped = 0;  // Events that were listed before it,
   uint64_t events = 0;   // and in the range.
   bool ended = false;
+  // Of the range, or of that batch if it takes most of the run-up, as a paused collector's can.
+  Window begin = 0;
 };
 
 Sliced Slice(RawStream& stream, WindowRange range, std::optional<Provenance>& provenance) {
-  Sliced sliced;
+  Sliced sliced{.begin = range.begin};
   std::optional<Bytes> batch;
   while (!sliced.ended && (batch = stream.next())) {
     const BatchHeader header = ReadBatchHeader(batch->view());
@@ -149,11 +159,13 @@ Sliced Slice(RawStream& stream, WindowRange range, std::optional<Provenance>& pr
       sliced.skipped += provenance ? header.events : 0;
     } else if (begin < StartOf(range.end)) {
       if (sliced.events == 0) sliced.header = header;
+      if (header.events > 0 && begin + kRunUp / 2 < StartOf(range.begin))
+        sliced.begin = WindowOf(begin);
       sliced.events += header.events;
     }
     stream.slicer->Push(batch->view(), sliced.windows);
     std::erase_if(sliced.windows, [&](const auto& one) {
-      return StartOf(one.window) < StartOf(range.begin) - kRunUp;
+      return StartOf(one.window) < StartOf(sliced.begin) - kRunUp;
     });
     sliced.host = header.host;
     sliced.ended = header.last;
@@ -177,6 +189,7 @@ class Auditor {
     const Nanos needed = StartOf(std::min(range_.end + kMargin, claims_.final_before()));
     cut_short_ |= stream.stops_at && *stream.stops_at < needed;
     if (!sliced.host.empty()) hosts_.insert(sliced.host);
+    claims_.ReachBackTo(sliced.begin);
     std::vector<Tally> owners;
     std::vector<Verdict> verdicts;
     for (const SlicedWindow& one : sliced.windows) {

@@ -96,6 +96,24 @@ TEST_F(DeepAuditTest, ListsForEachRequestTheEventsThatItsGraphCounts) {
   }
 }
 
+TEST_F(DeepAuditTest, FindsTheOwnersInABatchThatBeganLongBeforeTheRange) {
+  Trace trace;
+  const Id thread = trace.Thread("a");
+  const Id socket = trace.Inbound();
+  for (int i = 0; i < 5; ++i) trace.At(i * 10'000).Receive(thread, socket).Write(thread, socket);
+  const std::string batch = trace.Encode(1'700'000'000 * kSecond).at(0);
+  BatchHeader paused = ReadBatchHeader(batch);
+  paused.progress += 10 * kSecond;
+  const std::string path = Record("b.stitch", {ReplaceBatchHeader(batch, paused)});
+  const std::unique_ptr<Results> results = StitchRecordings({path});
+  const Window end = WindowOf(paused.progress + paused.clock_offset);
+  const DeepAudit audit = RunDeepAudit(*results, RecordingsSource({path}), {end - 2, end}, {},
+                                       [](const OwnedEvents&) {});
+  EXPECT_TRUE(audit.passed());
+  EXPECT_GT(audit.in_graphs, 0);
+  EXPECT_EQ(audit.in_graphs, results->GetAudit().settled.in_graphs.count);
+}
+
 TEST_F(DeepAuditTest, CatchesEventsThatAreInTwoGraphs) {
   Tampered twice(*results_, 2);
   EXPECT_EQ(Run(twice, path_).with_several_owners, results_->GetAudit().settled.in_graphs.count);
