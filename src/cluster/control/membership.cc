@@ -4,6 +4,7 @@
 
 #include "base/core/log.h"
 #include "cluster/control/beat.pb.h"
+#include "cluster/control/missing.h"
 #include "trace/protocol/methods.h"
 #include "trace/protocol/rpc.h"
 
@@ -203,6 +204,7 @@ bool Membership::Register(pb::ControlState& state) {
   }
   static_assert(std::string_view(STITCH_VERSION) == "0.4.0" && kClusterFormat == 4,
                 "a new release needs a new format");
+  if (state.format() < options_.format) NoteEarlierSuccessors(state);
   state.set_format(options_.format);  // It stops every stitcher of an earlier release.
   if (state.cluster() == 0) state.set_cluster(loop_.Random() | 1);
   if (state.secret().empty()) state.set_secret(options_.secret);

@@ -39,6 +39,27 @@ google::protobuf::RepeatedPtrField<pb::Missing> ListMissing(const pb::ControlSta
   return list;
 }
 
+void NoteEarlierSuccessors(pb::ControlState& state) {
+  std::map<std::string_view, std::vector<pb::Tenure*>> by_host;
+  for (auto* tenures : {state.mutable_former(), state.mutable_roster()}) {
+    for (pb::Tenure& tenure : *tenures) {
+      if (!tenure.shares_name()) by_host[tenure.host()].push_back(&tenure);
+    }
+  }
+  for (auto& [host, tenures] : by_host) {
+    std::ranges::sort(tenures, {}, &pb::Tenure::first_window);
+    for (pb::Tenure* ended : tenures) {
+      if (ReasonOf(*ended).empty() || ended->succeeded_at() != 0) continue;
+      const auto next = std::ranges::find_if(tenures, [&](const pb::Tenure* other) {
+        return other->stream() != ended->stream() &&
+               other->first_window() > ended->first_window() &&
+               other->first_window() >= WindowOf(ended->end().progress());
+      });
+      if (next != tenures.end()) ended->set_succeeded_at(StartOf((*next)->first_window() + 1));
+    }
+  }
+}
+
 void NoteRestore(Nanos from, Nanos to, pb::ControlState& state) {
   auto& restores = *state.mutable_restores();
   if (!restores.empty() && from < restores.rbegin()->to()) return;  // It is the same one.

@@ -242,6 +242,22 @@ TEST_P(Losses, ADeathCountsOnceIfItsSpoolIsLostOrTurnsUpLater) {
   EXPECT_LE(Uncounted(), kEventsOfASecond + Producer::kEvents);
 }
 
+TEST_P(Losses, UnderAnEarlierReleaseEndWhenTheNextCollectorBegan) {
+  Start(host_);
+  rig_.world.RunFor(3 * kSecond);
+  const Nanos died = Now();
+  Kill();
+  rig_.world.RunFor(3 * kSecond);
+  const Nanos next = Now();
+  Start(host_);
+  rig_.world.RunFor(10 * kSecond);
+  pb::ControlState earlier = rig_.state();
+  for (pb::Tenure& tenure : *earlier.mutable_former()) tenure.clear_succeeded_at();
+  ASSERT_THAT(ListMissing(earlier), ElementsAre(IsMissing("host", "unclean_end", died, 0)));
+  NoteEarlierSuccessors(earlier);
+  EXPECT_THAT(ListMissing(earlier), ElementsAre(IsMissing("host", "unclean_end", died, next)));
+}
+
 TEST_P(Losses, OfACollectorThatIsDestroyedWithItsSpoolHaveAHostAndATime) {
   Start(host_);
   rig_.world.RunFor(3 * kSecond);
