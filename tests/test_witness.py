@@ -9,6 +9,7 @@ import pytest
 
 from lab.witness.checks import CHECKS, raw_events_outlast_disks, violations
 from lab.witness.history import SECOND, WINDOW, of_kind, read
+from lab.witness.upgrade import choose
 
 
 @pytest.fixture(scope="module")
@@ -171,6 +172,11 @@ def upgrade(history, after):
     note(history, "after_upgrade", results={"requests": after})
 
 
+def make_late(history):
+    note(history, "stopped", late=0, time=0)
+    add(last(history, "audit")["unmatched"], "late")
+
+
 NO_EVENTS = {"error": "no raw events of that host are kept", "summary": {}, "runs": []}
 DOCTORS = [
     ("recovers", lambda h: h.append({"kind": "exit", "who": "node-0", "code": -6, "said": ""})),
@@ -254,6 +260,7 @@ DOCTORS = [
     ("old_results_stay", lambda h: upgrade(h, [])),
     ("old_results_stay", lambda h: upgrade(h, [{"id": "1"}])),
     ("old_results_stay", lambda h: upgrade(h, [{"id": "1", "events": 3}])),
+    ("upgrade_makes_nothing_late", make_late),
 ]
 
 
@@ -280,6 +287,43 @@ def test_what_the_manual_allows_passes(history, check, doctor):
     doctored = copy.deepcopy(history)
     doctor(doctored)
     assert check not in violations(doctored)
+
+
+def request_at(second, release, evidence="proven", doubts=(), kind="wait", events=9):
+    hop = {"host": "a", "client": "b", "start_mono_ns": second, "evidence": evidence}
+    return {
+        "id": f"{second * SECOND // WINDOW:08x}{release}",
+        "events": events,
+        "complete": not doubts,
+        "doubts": list(doubts),
+        "hops": [hop | {"doubts": list(doubts)}],
+        "blame": [{"kind": kind, "ns": 5}],
+    }
+
+
+@pytest.mark.parametrize(
+    "second, release, changes, allowed",
+    [
+        (9, "new", {}, False),
+        (9, "old", {"evidence": "inferred"}, False),
+        (10, "new", {}, False),  # The next is still the old release's.
+        (11, "new", {}, True),
+        (13, "old", {}, False),
+        (13, "new", {"evidence": "inferred", "doubts": ["carried"], "kind": "lock"}, True),
+        (13, "new", {"doubts": ["gap"]}, False),
+        (13, "new", {"kind": "cpu"}, False),
+        (13, "new", {"events": 8}, False),
+        (17, "new", {"evidence": "inferred"}, False),
+        (17, "new", {"doubts": ["carried"]}, False),
+    ],
+)
+def test_each_side_of_an_upgrade_is_held_to_its_release(second, release, changes, allowed):
+    seconds = 9, 10, 11, 13, 17
+    old, new = ([request_at(one, name) for one in seconds] for name in ("old", "new"))
+    listed = old[:3] + new[3:]
+    listed[seconds.index(second)] = request_at(second, release, **changes)
+    due = choose({"sealed": 10 * SECOND, "time": 12 * SECOND}, listed, old, new)
+    assert (due == listed) == allowed
 
 
 def test_every_check_is_shown_to_fail():

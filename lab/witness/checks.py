@@ -17,7 +17,7 @@ from lab.witness.history import (
     of_kind,
 )
 from lab.witness.previews import previews_fit_their_windows, previews_invent_nothing
-from lab.witness.upgrade import old_results_stay
+from lab.witness.upgrade import old_results_stay, upgrade_makes_nothing_late
 from lab.witness.views import lists_agree, short_cuts_agree
 
 Found = Iterator[str]
@@ -239,7 +239,8 @@ def final_never_changes(history: list[Entry]) -> Found:
         verdict = entry["answer"]
         if verdict["final"] and "expired" not in (verdict["note"] or ""):
             for period in (verdict[key] for key in ("range", "baseline") if verdict[key]):
-                key = ("period", period["from_ns"], period["to_ns"], verdict["entry"])
+                traffic = verdict["entry"], verdict["origin"]
+                key = ("period", period["from_ns"], period["to_ns"], *traffic)
                 yield from same(key, entry, period)
             if entry["ranges"] or entry["last"]:
                 yield from same(("why", str(entry["ranges"])), entry, verdict)
@@ -412,6 +413,7 @@ CHECKS: list[Check] = [
     dead_hosts_are_timed_apart,
     doubles_are_refused,
     old_results_stay,
+    upgrade_makes_nothing_late,
 ]
 
 

@@ -222,10 +222,14 @@ class _Run:
             page_through(self.rig, random.Random(self.seed), whole, 0, hurry)
 
     def ask_recordings(self) -> None:
-        clean = {
-            question: shorten(question, _lines(STITCH, question, f"--input={self.recordings}"))
-            for question in ("audit", "windows", "requests", "why")
-        }
+        source = f"--input={self.recordings}"
+        questions = "audit", "windows", "requests", "why"
+        answers = {question: _lines(STITCH, question, source) for question in questions}
+        if self.plan.upgrade:
+            old = _lines(self.stitch, "requests", source)
+            whole = (self.start - SECOND, self.end + SECOND)
+            answers["requests"] = upgrade.expected(self.rig, whole, old, answers["requests"])
+        clean = {question: shorten(question, lines) for question, lines in answers.items()}
         (alone,) = _lines(STITCH, "audit", f"--input={self.recordings / self.listed_host}.stitch")
         self.rig.history.add("clean", listed=alone["acknowledged"], **clean)
 

@@ -1,14 +1,20 @@
 """The upgrade from an earlier release, under load, while that release's senders go on."""
 
 import json
+from collections import Counter
 from collections.abc import Iterator
+from functools import partial
 from typing import Any
 
 from lab.cluster import STITCH
-from lab.witness.history import Entry, at, of_kind
+from lab.witness.history import SECOND, WINDOW, Entry, at, digest, of_kind, read
+from lab.witness.previews import WINDOW_DIGITS
 from lab.witness.progress import await_seal
-from lab.witness.readers import get, span
+from lab.witness.readers import ask, get, span
 from lab.witness.rig import Rig
+
+# From the old stitchers' end. The fleet, and so their checkpoints, may be 3 s ahead of the clock.
+RELEARNING = 5 * SECOND
 
 
 def install(rig: Rig, program: str) -> None:
@@ -21,9 +27,11 @@ def perform(rig: Rig, period: tuple[int, int]) -> None:
     """Once `period` is final. Stitchers are killed, so that the new ones find work half done."""
     await_seal(rig, period[1])
     rig.history.add("before_upgrade", results=_results(rig, "node-0", period))
+    status: Entry = rig.wait_for("the old release's seal", partial(ask, rig, "node-0", "status"))
+    audit: Entry = rig.wait_for("the old release's audit", partial(ask, rig, "node-0", "audit"))
     for node in rig.nodes:
         node.kill()
-        node.peak = 0  # That release had no hard cap.
+    rig.history.add("stopped", sealed=status["final_before_ns"], late=audit["unmatched"]["late"])
     install(rig, STITCH)
     rig.wait(3)
     rig.history.add("upgraded")
@@ -34,6 +42,63 @@ def perform(rig: Rig, period: tuple[int, int]) -> None:
 def ask_again(rig: Rig, period: tuple[int, int]) -> None:
     for node in rig.http:
         rig.history.add("after_upgrade", node=node, results=_results(rig, node, period))
+
+
+def expected(rig: Rig, period: tuple[int, int], old: list[Entry], new: list[Entry]) -> list[Entry]:
+    """The final requests that are due, given each release's `--input`."""
+    (stopped,) = of_kind(read(rig.folder / "history.jsonl"), "stopped")
+    return choose(stopped, _results(rig, "node-0", period)["requests"], old, new)
+
+
+def choose(stopped: Entry, listed: list[Entry], old: list[Entry], new: list[Entry]) -> list[Entry]:
+    """Each request of `new`, as `listed` has it if the manual allows that.
+
+    One window parts the two releases' requests. It lies between the last seal that the old
+    release showed and its end.
+    """
+    shown, earlier = ({_root(row): row for row in rows} for rows in (listed, old))
+    kept = {key for key in earlier if not any(_changes(earlier[key], shown.get(key), ""))}
+    ends = [_window(shown[key]) + WINDOW for key in kept]
+    seam = max([stopped["sealed"], *(end for end in ends if end < stopped["time"])])
+
+    def due(row: Entry) -> Entry:
+        key = _root(row)
+        got = shown.get(key, row)
+        if _window(row) < seam:
+            return got if key in kept else earlier.get(key, row)
+        if _window(row) >= stopped["time"] + RELEARNING:
+            return row
+        return got if _without_habits(got) == _without_habits(row) else row
+
+    return [due(row) for row in new]
+
+
+def _root(request: Entry) -> tuple[str, str, int]:
+    """Releases may give a request different ids."""
+    hop = request["hops"][0]
+    return hop["host"], hop["client"], hop["start_mono_ns"]
+
+
+def _window(request: Entry) -> int:
+    return int(request["id"][:WINDOW_DIGITS], 16) * WINDOW
+
+
+def _without_habits(request: Entry) -> Entry:
+    """Less the doubt `carried`, and what is learnt: which links are proven, and what is a lock."""
+
+    def doubts(part: Entry) -> Entry:
+        return {"doubts": [doubt for doubt in part["doubts"] if doubt != "carried"]}
+
+    blame: Counter[str] = Counter()
+    for row in request["blame"]:
+        kind = "wait" if row["kind"] == "lock" else row["kind"]
+        blame[digest(row | {"kind": kind, "ns": None})] += row["ns"]
+    hops = [
+        hop | doubts(hop) | {"evidence": hop["evidence"].replace("inferred", "proven")}
+        for hop in request["hops"]
+    ]
+    truthful = request["complete"] == (not request["doubts"])
+    return request | doubts(request) | {"complete": truthful, "blame": blame, "hops": hops}
 
 
 def _results(rig: Rig, node: str, period: tuple[int, int]) -> Entry:
@@ -53,6 +118,15 @@ def old_results_stay(history: list[Entry]) -> Iterator[str]:
         for entry in of_kind(history, "after_upgrade"):
             if place := next(_changes(before["results"], entry["results"], ""), None):
                 yield f"{at(entry)} has changed {place}"
+
+
+def upgrade_makes_nothing_late(history: list[Entry]) -> Iterator[str]:
+    """A collector's first events may be late already, since it joins a cluster that is sealing."""
+    for stopped in of_kind(history, "stopped"):
+        for entry in of_kind(history, "audit"):
+            late = entry["answer"]["unmatched"]["late"]
+            if entry["time"] > stopped["time"] and late != stopped["late"]:
+                yield f"{at(entry)} has {late} late events, and the old release {stopped['late']}"
 
 
 def _changes(old: Any, new: Any, place: str) -> Iterator[str]:
