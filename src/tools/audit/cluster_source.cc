@@ -69,6 +69,20 @@ class LogReader {
     });
   }
 
+  void ReadBehindPauses(const RawQuery& query) {
+    std::map<std::string, Nanos> wanted;
+    for (const auto& [owner, found] : found_) {
+      for (const auto& [sequence, batch] : found.batches) {
+        const BatchHeader header = ReadBatchHeader(batch.view());
+        const Nanos until = header.progress + header.clock_offset + query.after_pause;
+        if (!SpansAPause(header) || until <= query.until) continue;
+        Nanos& latest = wanted[std::string(header.host)];
+        latest = std::max(latest, until);
+      }
+    }
+    for (const auto& [host, until] : wanted) ReadBatches({query.from, until, host});
+  }
+
   const std::map<uint64_t, Found>& found() const { return found_; }
 
  private:
@@ -147,6 +161,7 @@ RawSource ClusterSource(ClusterClient& client) {
     LogReader reader(client);
     reader.ReadStarts(query.from);
     reader.ReadBatches(query);
+    reader.ReadBehindPauses(query);
     for (const auto& [owner, found] : reader.found()) {
       RequireStart(found, query.from);
       const bool named = found.tenure && found.tenure->host() == query.host;

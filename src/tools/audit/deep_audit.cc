@@ -14,7 +14,8 @@
 namespace stitch {
 namespace {
 
-// How far past the range slicing goes on, for the hops that are open at its end.
+// How far past the range slicing goes on, for the hops that are open at its end. It begins anew
+// after a pause in it.
 constexpr Window kMargin = WindowOf(6 * kSecond);
 // Watching begins earlier than the range, since a thread's first events may be summed with ones
 // that were not listed.
@@ -148,11 +149,14 @@ struct Sliced {
 Sliced Slice(RawStream& stream, WindowRange range, std::optional<Provenance>& provenance) {
   Sliced sliced{.begin = range.begin};
   std::optional<Bytes> batch;
+  Window margin_from = range.end;
   while (!sliced.ended && (batch = stream.next())) {
     const BatchHeader header = ReadBatchHeader(batch->view());
     const Nanos begin = header.begin + header.clock_offset;
     const Nanos progress = header.progress + header.clock_offset;
-    if (begin >= StartOf(range.end + kMargin)) break;
+    if (begin >= StartOf(margin_from + kMargin)) break;
+    if (SpansAPause(header) && begin < StartOf(range.end + kMargin))
+      margin_from = std::max(margin_from, WindowOf(progress));
     if (!provenance && progress + kRunUp > StartOf(range.begin)) provenance.emplace();
     if (provenance) provenance->AddBatch(batch->view());
     if (progress <= StartOf(range.begin)) {
@@ -278,7 +282,8 @@ DeepAudit RunDeepAudit(Results& results, const RawSource& source, WindowRange ra
                        const std::function<void(const OwnedEvents&)>& list) {
   Auditor auditor(results, range, host, list);
   // A little more, so that a clock's correction at the margin's end does not look like a hole.
-  source({StartOf(range.begin) - kRunUp, StartOf(range.end + kMargin + kSkewWindows), host},
+  source({StartOf(range.begin) - kRunUp, StartOf(range.end + kMargin + kSkewWindows), host,
+          StartOf(kMargin)},
          [&](RawStream stream) { auditor.Audit(std::move(stream)); });
   const std::vector<WindowInfo> windows = results.Windows(range);
   return auditor.Finish(windows, results.GetExtent(), !host);

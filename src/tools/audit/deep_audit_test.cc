@@ -114,6 +114,31 @@ TEST_F(DeepAuditTest, FindsTheOwnersInABatchThatBeganLongBeforeTheRange) {
   EXPECT_EQ(audit.in_graphs, results->GetAudit().settled.in_graphs.count);
 }
 
+TEST_F(DeepAuditTest, SlicesOnBehindAPauseAtTheEndOfTheRange) {
+  constexpr Nanos kOffset = 1'700'000'000 * kSecond;
+  constexpr size_t kSkipped = 80;  // Empty batches, which the first takes the place of.
+  Trace trace;
+  const Id thread = trace.Thread("a");
+  const Id socket = trace.Inbound();
+  trace.At(0).Receive(thread, socket);
+  trace.At(9'000'000).Write(thread, socket).Poll(thread);
+  std::vector<std::string> batches = trace.Encode(kOffset);
+  batches.erase(batches.begin() + 1, batches.begin() + 1 + kSkipped);
+  for (size_t i = 0; i < batches.size(); ++i) {
+    BatchHeader header = ReadBatchHeader(batches[i]);
+    header.sequence = i;
+    if (i == 0) header.progress = ReadBatchHeader(batches[1]).begin;
+    batches[i] = ReplaceBatchHeader(batches[i], header);
+  }
+  const std::string path = Record("b.stitch", batches);
+  const Window begin = WindowOf(ReadBatchHeader(batches[0]).begin + kOffset);
+  const DeepAudit audit = RunDeepAudit(*StitchRecordings({path}), RecordingsSource({path}),
+                                       {begin, begin + 2}, {}, [](const OwnedEvents&) {});
+  EXPECT_TRUE(audit.passed());
+  EXPECT_GT(audit.in_graphs, 0);
+  EXPECT_EQ(audit.open, 0);
+}
+
 TEST_F(DeepAuditTest, CatchesEventsThatAreInTwoGraphs) {
   Tampered twice(*results_, 2);
   EXPECT_EQ(Run(twice, path_).with_several_owners, results_->GetAudit().settled.in_graphs.count);

@@ -25,7 +25,13 @@ struct RawQuery {
   Nanos from = 0;  // In cluster time. A stream may have more at either end.
   Nanos until = 0;
   std::optional<std::string> host;
+  Nanos after_pause = 0;  // So much is wanted behind a pause that began before `until`.
 };
+
+// Whether the collector stood still while it made that batch.
+inline bool SpansAPause(const BatchHeader& header) {
+  return header.progress - header.begin > kSecond;
+}
 
 // Calls its argument for each stream. Throws Error.
 using RawSource = std::function<void(const RawQuery&, const std::function<void(RawStream)>&)>;

@@ -1,0 +1,36 @@
+# Checking an upgrade whose rules have changed
+
+**Problem.** The round `upgrade` failed from 0.3.0, and about 3,000 events were `late` at the first audit after the upgrade.
+
+## The late events
+
+We suspected the seam. But `deep-audit --list` showed them to be events 0 to 3,383 of the real collector, which starts while the cluster is sealing the fleet's windows.
+Promise 3 does not wait for a host that has reached no stitcher. The round now asks the old release for an audit before it stops: it had 2,864 to 4,108 in six runs, and no later audit had more or fewer.
+A run with this release on both sides had 2,035. `upgrade_makes_nothing_late` now checks that.
+
+## What a request is compared with
+
+Ids and some kinds of waits have changed, so no request that 0.3.0 sealed equals the new `--input`.
+
+| Option | Why not, or why |
+|---|---|
+| Skip what was sealed before | Nothing would check the last seconds of the old release |
+| Take either release's answer anywhere | A new stitcher that went on by old habits would pass |
+| One window parts the two (chosen) | It must lie between the last seal that the old release showed and its end |
+
+Before it, every field of the old `--input` must be there. After it, a request must equal the new one's. Until 5 s after the old stitchers' end it may differ in `carried`, in `proven` or `inferred`, and in `lock` or `wait`.
+In one run 3 of 5,142 requests needed that, all in one window, and in another 0 of 1,592.
+
+`final_never_changes` took two verdicts about one tier and period for the same question, though one was of `outside` requests (187) and the other of `internal` ones (752). Its key now has the origin.
+
+## What else the runs found
+
+A frozen collector makes one batch of 8 s, and `deep-audit` counted its margins in time alone.
+
+| The pause | It said | Now |
+|---|---|---|
+| Covers the range's start | 137 events have no owner, so it failed | It reads hops and graphs from that batch's start |
+| Takes up the 6 s after the range | 205 settled events are `open` | Those 6 s begin anew. Reading 90 s more of every host worked too, but would use up the limit of 2 GiB, so only that host is read again |
+
+Not mended: with seed 2, in one of two runs, a provisional window had 19 requests for a moment after two stitchers were killed, and 18 before and after.
+It also holds the frozen collector's last request, which is `internal`. That this one was counted as from outside is a guess.
