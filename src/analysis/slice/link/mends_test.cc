@@ -1,4 +1,5 @@
 #include "analysis/slice/trace_test.h"
+#include "base/core/known_bug.h"
 
 namespace stitch {
 namespace {
@@ -56,6 +57,15 @@ TEST_F(Mends, APollThatFindsNothingAtOnceIsNoTimer) {
   for (int request = 0; request < 100; ++request) Serve(1);
   for (const int calls : {2, 1, 3}) Serve(calls);
   EXPECT_EQ(LastCounts(3), (Counts{2, 1, 3}));
+}
+
+TEST_F(Mends, CallsOfATimersSizeStayWithTheirRequests) {
+  Sleep(front, 0);
+  Ask(front);
+  for (int request = 0; request < 100; ++request) Serve(1);
+  for (const int calls : {2, 1, 3}) Serve(calls);
+  const Counts counts = LastCounts(3);
+  KnownBug("they pass for the timer's", [&] { EXPECT_EQ(counts, (Counts{2, 1, 3})); });
 }
 
 TEST_F(Mends, AReplyTakesBackTheCallsThatPassedForATimers) {
