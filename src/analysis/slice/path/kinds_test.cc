@@ -90,7 +90,8 @@ TEST(Convoys, AWaitForAHelperStaysOneThoughItsAskerHasSleptOnALock) {
     trace.At(start + 200).Lock(worker, lock).At(start + 500).Signal(holder, lock, worker);
   }
   trace.At(2000).Write(worker, client).Poll(worker);
-  const Hop hop = trace.Slice().hops.at(0);
+  const Sliced sliced = trace.Slice();
+  const Hop& hop = sliced.hops.at(0);
   EXPECT_EQ(Spent(hop, Kind::kLock, "holder"), 600);
   EXPECT_EQ(Spent(hop, Kind::kLock, "helper"), 0);
 }
