@@ -1,1 +1,1 @@
-stitch_library(results DEPS cluster join explain query TEST_DEPS sim)
+stitch_library(results DEPS cluster skeleton explain query TEST_DEPS sim)
