@@ -13,7 +13,7 @@ from subprocess import PIPE, Popen
 from tempfile import TemporaryDirectory
 
 from lab.bench import inputs
-from lab.bench.check import check
+from lab.bench.check import check, hops_of_a_request
 from lab.bench.watch import watch
 from lab.cluster import Cluster
 from lab.grade.truth import Json
@@ -97,8 +97,11 @@ def measure(case: str, options: argparse.Namespace, scratch: Path) -> Json:
             "bytes_per_event": round(row.pop("bytes") / row["events"], 2),
             "m_events_per_cpu_s": round(counted / cpu / 1e6, 2),
             "cpu_us_per_request": round(cpu / requests * 1e6, 2),
+            "cpu_us_per_hop": round(cpu / requests / hops_of_a_request(folder) * 1e6, 2),
             "requests": requests,
         }
+        if case in inputs.WORKLOADS:
+            row |= inputs.collectors_cost(folder, counted)
         return (
             {"case": case} | row | check(cluster.address, folder, row["events"], not options.quick)
         )

@@ -22,6 +22,11 @@ def stream_requests(address: str, *flags: str) -> Iterator[Json]:
         raise RuntimeError("stitch requests failed")
 
 
+def hops_of_a_request(folder: Path) -> float:
+    hops = Truth.load(folder).hops
+    return len(hops) / len({hop["request"] for hop in hops})
+
+
 def check(address: str, folder: Path, events: int, graphs: bool) -> Json:
     """`right` is whether the promises held; the share of exact graphs stands beside it."""
     source = Source("--cluster", address)

@@ -31,11 +31,34 @@ def wait_until(condition: Callable[[], Any], what: str, timeout: float = 120) ->
     return value
 
 
-class Member:
+class Process:
+    """What the kernel says of one."""
+
+    def __init__(self, pid: int) -> None:
+        self.pid = pid
+
+    def _stat(self) -> list[str]:
+        try:
+            return Path(f"/proc/{self.pid}/stat").read_text().rpartition(")")[2].split()
+        except OSError:
+            return []
+
+    def cpu_seconds(self) -> float:
+        return sum(map(int, self._stat()[11:13])) / os.sysconf("SC_CLK_TCK")
+
+    def resident_bytes(self) -> int:
+        return sum(map(int, self._stat()[21:22])) * os.sysconf("SC_PAGE_SIZE")
+
+    def peak_resident_bytes(self) -> int:
+        status = Path(f"/proc/{self.pid}/status").read_text()
+        return int(status.partition("VmHWM:")[2].split()[0]) << 10
+
+
+class Member(Process):
     """A stitcher or an etcd member, as cluster.json describes it."""
 
     def __init__(self, entry: dict[str, Any]) -> None:
-        self.pid: int = entry["pid"]
+        super().__init__(entry["pid"])
         self.listen: str = entry["listen"]
         self.http: str = entry.get("http", "")
         self.data = Path(entry["data"])
@@ -43,12 +66,6 @@ class Member:
         self.log = self.data.with_suffix(".log")
         self._born = self._stat()[19:20]
         self._process: subprocess.Popen[bytes] | None = None
-
-    def _stat(self) -> list[str]:
-        try:
-            return Path(f"/proc/{self.pid}/stat").read_text().rpartition(")")[2].split()
-        except OSError:
-            return []
 
     def alive(self) -> bool:
         if self._process:
@@ -67,16 +84,6 @@ class Member:
         with self.log.open("ab") as log:
             self._process = subprocess.Popen(self.command, stdout=log, stderr=log)
         self.pid = self._process.pid
-
-    def cpu_seconds(self) -> float:
-        return sum(map(int, self._stat()[11:13])) / os.sysconf("SC_CLK_TCK")
-
-    def resident_bytes(self) -> int:
-        return sum(map(int, self._stat()[21:22])) * os.sysconf("SC_PAGE_SIZE")
-
-    def peak_resident_bytes(self) -> int:
-        status = Path(f"/proc/{self.pid}/status").read_text()
-        return int(status.partition("VmHWM:")[2].split()[0]) << 10
 
 
 class Cluster:

@@ -148,6 +148,10 @@ class Run(ExitStack):
         lists = Path(f"/proc/{pid}/task").glob("*/children")
         return [int(child) for path in lists for child in path.read_text().split()]
 
+    def collectors(self) -> list[int]:
+        """The pids of those that were started with their servers."""
+        return [process.pid for process in self._hosts.values()]
+
     def pid(self, host: str) -> int:
         """Of a traced host's first process."""
         return self.children(self._hosts[host].pid)[0]

@@ -143,6 +143,12 @@ struct RawPort : ::testing::Test {
     text.resize(boost::asio::read(socket, boost::asio::buffer(text), ended));
     return text;
   }
+  // Takes no memory to speak of. A sender gives up on a reader that stalls for seconds.
+  static void Skip(Tcp::socket& socket, Frame frame) {
+    for (const Bytes& piece : EncodeFrame(std::move(frame))) {
+      ASSERT_EQ(Read(socket, piece.size()).size(), piece.size());
+    }
+  }
   static std::string Encoded(Frame frame) {
     std::string text;
     for (const Bytes& piece : EncodeFrame(std::move(frame))) text += piece.view();
@@ -199,7 +205,8 @@ TEST_F(RawPort, ACallThatTimesOutInTheQueueIsNeverSent) {
   EXPECT_FALSE(stale.get());
   Tcp::socket socket = port.accept();
   boost::asio::write(socket, boost::asio::buffer(kGreeting));
-  Read(socket, kGreeting.size() + Encoded({Frame::Kind::kCall, 1, "peer.large", large}).size());
+  EXPECT_EQ(Read(socket, kGreeting.size()), kGreeting);
+  Skip(socket, {Frame::Kind::kCall, 1, "peer.large", large});
   const std::string fresh = Encoded({Frame::Kind::kCall, 3, "peer.fresh"});
   EXPECT_EQ(Read(socket, fresh.size()), fresh);
 }
