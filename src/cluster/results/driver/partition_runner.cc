@@ -12,13 +12,6 @@ Entry HeadEntry(Window window, const PieceHead& head) {
   return {window, Field::kHead, Bytes(out.Take())};
 }
 
-Category CategoryOf(Field field) {
-  if (field == Field::kResidue) return Category::kResidue;
-  const bool kept =
-      field == Field::kHead || field == Field::kSummary || field == Field::kSlowGraphs;
-  return kept ? Category::kKept : Category::kGraphs;
-}
-
 // It keeps entries with equal keys in the order in which they came.
 void Sort(std::vector<Entry>& entries) {
   std::multimap<std::pair<Window, Field>, Entry> sorted;

@@ -37,6 +37,7 @@ void Publisher::Hear(const std::vector<std::string>& addresses,
   for (auto address = addresses.begin(); const auto& [reply, parts] : replies.each) {
     if (reply.unfit()) context_.unfit.insert(*address);
     if (!reply.unfit() && reply.error().empty()) context_.unfit.erase(*address);
+    if (reply.error().empty()) context_.disk_used[*address] = reply.disk_used();
     ++address;
     want_(reply.wanted());
     context_.crowded |= reply.crowded();

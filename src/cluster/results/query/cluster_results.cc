@@ -264,8 +264,7 @@ std::vector<Window> ClusterResults::WindowsThatMayHold(WindowRange range,
   });
 }
 
-// The id says which partition has it, but not who holds that. So all nodes are asked, and the first
-// of the two holders to reply ends the wait.
+// All nodes are asked, and the first of its two holders to reply ends the wait.
 std::optional<Bytes> ClusterResults::FinalGraph(RequestId id) {
   const auto addresses = Retrying(
       Survey::kLatest, [](const Gatherer& gatherer) { return gatherer.home().live_addresses(); });

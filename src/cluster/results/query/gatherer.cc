@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/core/hash.h"
 #include "cluster/control/view.h"
 #include "cluster/results/store/rollup.h"
 
@@ -104,7 +105,8 @@ void Gatherer::ReadAll(const Query& query, std::span<Item> items) const {
 std::optional<Gatherer::Request> Gatherer::NextRead(const Query& query, Item& item) const {
   WindowRange& windows = item.span.windows;
   while (!Empty(windows)) {
-    const auto [series, source] = Choose(query, item);
+    const Series series = item.span.Of(item.partition, query.category);
+    const Inventory::Source source = Choose(query, series, windows);
     if (source.node == nullptr) {
       SkipMissing(series, item.span);
     } else if (query.reduction == wire::ReadRequest::SUMMARIZE && source.reach < windows.end &&
@@ -121,23 +123,17 @@ std::optional<Gatherer::Request> Gatherer::NextRead(const Query& query, Item& it
   return std::nullopt;
 }
 
-std::pair<Series, Inventory::Source> Gatherer::Choose(const Query& query, const Item& item) const {
-  const uint32_t choices = query.one_partition() ? item.span.partitions : 1;
+// Heads are in one series, and every question reads them. So homes differ in the copy that they
+// ask, and one that has a copy asks itself.
+Inventory::Source Gatherer::Choose(const Query& query, const Series& series,
+                                   WindowRange windows) const {
+  if (!query.one_partition()) return inventory_.Find(series, windows, attempt_);
   const auto home = std::ranges::find(inventory_.nodes, home_address_, &Inventory::Node::address);
-  if (query.one_partition() && attempt_ == 0 && home != inventory_.nodes.end() && !home->hung) {
-    for (uint32_t i = 0; i < choices; ++i) {
-      const Series series = item.span.Of(i, query.category);
-      const Window reach = Reach(home->Held(series), item.span.windows.begin);
-      if (reach >= item.span.windows.end) return {series, {&*home, item.span.windows.end}};
-    }
+  if (attempt_ == 0 && home != inventory_.nodes.end() && !home->hung &&
+      Reach(home->Held(series), windows.begin) >= windows.end) {
+    return {&*home, windows.end};
   }
-  std::pair best(item.span.Of(item.partition, query.category), Inventory::Source());
-  for (uint32_t i = 0; i < choices; ++i) {
-    const Series series = item.span.Of(item.partition + (attempt_ + i) % choices, query.category);
-    const Inventory::Source source = inventory_.Find(series, item.span.windows, attempt_);
-    if (source.reach > best.second.reach) best = {series, source};
-  }
-  return best;
+  return inventory_.Find(series, windows, HashBytes(home_address_) + attempt_);
 }
 
 Gatherer::Request Gatherer::RequestFor(const Query& query, const Series& series, Window begin,

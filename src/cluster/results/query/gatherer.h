@@ -58,7 +58,7 @@ class Gatherer {
     Nanos least = 0;
     std::span<const uint64_t> keys;
 
-    // Each partition has the same heads, so any will do.
+    // The first partition has the heads of them all.
     bool one_partition() const { return reduction == wire::ReadRequest::HEADS; }
   };
 
@@ -91,7 +91,7 @@ class Gatherer {
   void ReadAll(const Query& query, std::span<Item> items) const;
   // Nothing, once the item has no more that can be read.
   std::optional<Request> NextRead(const Query& query, Item& item) const;
-  std::pair<Series, Inventory::Source> Choose(const Query& query, const Item& item) const;
+  Inventory::Source Choose(const Query& query, const Series& series, WindowRange windows) const;
   static Request RequestFor(const Query& query, const Series& series, Window begin,
                             const Inventory::Source& source, size_t range = 0);
   Bytes SummarizeSplit(const Query& query, const Series& series, WindowRange windows) const;

@@ -61,6 +61,13 @@ inline constexpr uint32_t kGraphFields =
     Bit(Field::kSlowGraphs) | Bit(Field::kOtherGraphs) | Bit(Field::kHeldGraphs);
 inline constexpr uint32_t kAllFields = 2 * Bit(Field::kHeldGraphs) - 1;
 
+constexpr Category CategoryOf(Field field) {
+  if (field == Field::kResidue) return Category::kResidue;
+  const bool kept =
+      field == Field::kHead || field == Field::kSummary || field == Field::kSlowGraphs;
+  return kept ? Category::kKept : Category::kGraphs;
+}
+
 struct Entry {
   Window window = 0;
   Field field = Field::kHead;

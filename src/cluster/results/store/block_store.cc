@@ -382,6 +382,12 @@ Holdings BlockStore::Held(WindowRange windows) const {
   return holdings;
 }
 
+bool BlockStore::Holds(const Series& series, WindowRange windows) const {
+  const std::lock_guard lock(mutex_);
+  const auto row = rows_.find(series);
+  return row != rows_.end() && Reach(row->second.held, windows.begin) >= windows.end;
+}
+
 Holdings BlockStore::StandIns() const {
   Holdings holdings;
   for (const SegmentInfo& info : Segments()) {

@@ -56,6 +56,7 @@ class BlockStore {
   // These do not touch the disk.
   Holdings Held() const;
   Holdings Held(WindowRange windows) const;  // Without the series that have none of them.
+  bool Holds(const Series& series, WindowRange windows) const;
   Holdings StandIns() const;
   std::vector<SegmentInfo> Segments() const;
   // Holds the windows again that the disk failed to read, in case that has passed.

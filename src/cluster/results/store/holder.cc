@@ -2,7 +2,6 @@
 
 #include "analysis/explain/selector.h"
 #include "analysis/join/graphs.h"
-#include "analysis/join/keys.h"
 #include "analysis/join/piece.h"
 #include "base/core/log.h"
 #include "cluster/control/state.h"
@@ -108,6 +107,8 @@ Holder::Holder(Context& context)
     reply.set_condition(Condition());
     reply.set_unfit(Failing() || unwritable_ || usage_.free < SegmentBytes(context_.budget));
     reply.set_crowded(usage_.crowded || context_.loop.Steady() < crowded_until_);
+    reply.set_disk_used(static_cast<double>(context_.budget.used(Budget::kResultDisk)) /
+                        static_cast<double>(context_.budget.limit(Budget::kResultDisk)));
     reply.set_starved(std::exchange(starved_, false));
     respond(Pack(reply));
   });
@@ -238,6 +239,11 @@ void Holder::Put(Parts parts, uint64_t seal, BlockStore::Reason reason, Finished
                        catalogs =
                            reason == BlockStore::Reason::kNew ? Catalogs() : context_.catalogs] {
     std::vector<Block> blocks = DecodeBlocks(parts);
+    // An era's block is the same whoever makes it, so one that was made twice is stored once.
+    std::erase_if(blocks, [&](const Block& block) {
+      return reason == BlockStore::Reason::kNew &&
+             context_.store.Holds(block.series, block.windows);
+    });
     // No earlier than this node's clock, by which it tells ages.
     for (Block& block : blocks) block.written = std::max(block.written, now);
     context_.store.Append(blocks, seal, reason);
@@ -357,8 +363,8 @@ void Holder::Find(RequestId id, const Network::Respond& respond) {
   std::vector<Series> places;
   for (const Category category : {Category::kKept, Category::kGraphs}) {
     for (const EraSpan& span : context_.catalogs.Spans(category, window)) {
-      const size_t partition = join::PartitionOfShard(id.hash % join::kShards, span.partitions);
-      if (span.sealed) places.push_back(span.Of(partition, category));
+      for (uint32_t i = 0; span.sealed && i < span.partitions; ++i)
+        places.push_back(span.Of(i, category));
     }
   }
   const auto find = [this, id, window, places] {

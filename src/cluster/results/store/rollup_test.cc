@@ -147,5 +147,20 @@ TEST_F(RollupTest, ARangeThatIsNotAllHeldIsRefused) {
   EXPECT_THROW(ReadHeads(store_, kSeries, {kData.begin, kData.end + 1}, 8), Error);
 }
 
+TEST_F(RollupTest, BlocksMayComeTwiceAndInAnyOrder) {
+  sim::FakeDisk disk(scheduler_);
+  BlockStore other(disk, 2, 1 << 20);
+  for (const Window step : {1, 0, 3, 3, 2, 5, 0, 4}) {
+    const Window begin = kData.begin + 300 * step;
+    const Block block = store_.Read(kSeries, {begin, begin + 300}, {});
+    other.Append({&block, 1}, 1);
+    RollUp(other, other.Held(), kSeries, kData);
+  }
+  for (int i = 0; i < 2 * kRollupLevels; ++i) RollUp(other, other.Held(), kSeries, kData);
+  const Bytes summary = SummarizeSeries(other, kSeries, kData);
+  EXPECT_EQ(RequestsIn(summary.view()), kData.end - kData.begin);
+  EXPECT_EQ(summary.view(), SummarizeSeries(store_, kSeries, kData).view());
+}
+
 }  // namespace
 }  // namespace stitch::results
