@@ -62,7 +62,8 @@ std::vector<std::string> Layout::HoldersOf(uint32_t partition, uint64_t era) con
   const size_t turn = partitions < nodes.size() ? partitions - 1 : Mix(era) % (nodes.size() - 1);
   std::vector<int> seconds(nodes.size());
   std::vector<size_t> order(nodes.size());
-  for (size_t own = 0; own <= partition; ++own) {
+  for (size_t each = 0; each <= partition; ++each) {
+    const size_t own = each % nodes.size();
     std::iota(order.begin(), order.end(), 0);
     std::ranges::rotate(order, order.begin() + own);
     std::rotate(order.begin() + 1, order.begin() + 1 + turn, order.end());

@@ -152,8 +152,7 @@ void StorePartition(Context& context, const wire::Placement& placement, uint32_t
   Attempt(
       context.loop, Loop::Pool::kCompute,
       [=, entries = std::move(entries)] {
-        if (partition >= placement.partitions() ||
-            std::cmp_greater(placement.partitions(), placement.addresses_size()) ||
+        if (partition >= placement.partitions() || placement.addresses().empty() ||
             placement.zones_size() != placement.addresses_size()) {
           throw Error("a placement has no disk for partition {}", partition);
         }
