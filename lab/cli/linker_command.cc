@@ -98,18 +98,15 @@ int Check(const HostWindows& lots, const Flags& flags) {
     const bool same_digests = linked.Digests() == expected.Digests();
     const bool same_plan = ByLinker(present, windows, flags.options, 1, true).plan == linked.plan;
     all_same &= different.empty() && same_digests && same_plan;
-    nlohmann::ordered_json report = {
-        {"requests", linked.requests.size()},
-        {"followed", linked.followed},
-        {"without_tiers", linked.requests.size() - linked.with_tiers.size()},
-        {"different", different.size()},
-        {"same_digests", same_digests},
-        {"same_plan_after_restarts", same_plan}};
+    nlohmann::ordered_json report = {{"requests", linked.requests.size()},
+                                     {"followed", linked.followed},
+                                     {"different", different.size()},
+                                     {"same_digests", same_digests},
+                                     {"same_plan_after_restarts", same_plan}};
     if (missing) {
       report["missing"] = fmt::format("{:016x}", *missing);
       report["requests_that_stay"] = std::ranges::count_if(
-          linked.with_tiers,
-          [&](const std::string& line) { return whole.with_tiers.contains(line); });
+          linked.requests, [&](const std::string& line) { return whole.requests.contains(line); });
       report["tasks"] = linked.plan.size();
       report["tasks_that_stay"] = std::ranges::count_if(
           linked.plan, [&](const Task& task) { return std::ranges::count(whole.plan, task) > 0; });

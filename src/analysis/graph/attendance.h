@@ -2,6 +2,7 @@
 // docs/formats/hops.md.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string_view>
@@ -35,6 +36,15 @@ inline Guise GuiseOf(std::string_view host, const Endpoint& client, const Endpoi
 // Whether the client's address says nothing but that it is on the server's own machine.
 inline bool IsNextDoor(const Endpoint& client, const Endpoint& server) {
   return client.address == server.address || IsLocal(client);
+}
+
+// Those under which a hop's caller may be known. The second is for any port: a host that is not
+// reporting may call ports that it never did. But on the server's own machine an address tells no
+// process from another.
+using Guises = std::array<Guise, 2>;
+inline Guises GuisesOf(std::string_view host, const Endpoint& client, const Endpoint& server) {
+  const Guise exact = GuiseOf(host, client, server);
+  return {exact, IsNextDoor(client, server) ? exact : GuiseOf(host, client, kAnyPort)};
 }
 
 // A hash of a host's name with one of its tiers or processes. It outlasts the host's collector.

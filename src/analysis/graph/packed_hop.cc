@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <string>
 
-#include "analysis/graph/attendance.h"
 #include "analysis/graph/fields.h"
 #include "analysis/graph/hop_layout.h"
 #include "base/core/error.h"
@@ -218,18 +217,25 @@ PackedHop::Outline PackedHop::outline() const {
   const std::string_view bytes = padded();
   HopReader in(bytes);
   Opening opening(in, labels());
-  in.Varint();
-  Endpoint client;
-  in.Read(client);
-  const Endpoint server = DecodeEndpoint(opening.place);
   const std::string_view calls(bytes_.data() + (opening.ranges.data() - bytes.data()),
                                opening.ranges.size());
-  return {{opening.link, opening.checksum, calls},
-          {opening.events, opening.checksum},
-          WrappingSum(opening.start, static_cast<Nanos>(opening.label.number)),
-          opening.duration,
-          opening.flags(),
-          GuiseOf(opening.place.String(), client, server)};
+  Outline outline{{opening.link, opening.checksum, calls},
+                  {opening.events, opening.checksum},
+                  WrappingSum(opening.start, static_cast<Nanos>(opening.label.number)),
+                  opening.duration,
+                  opening.flags(),
+                  static_cast<uint32_t>(in.Varint()),
+                  static_cast<uint32_t>(bytes.end() - opening.references.rest().end()),
+                  &opening.label};
+  in.Read(outline.client);
+  return outline;
+}
+
+Guises PackedHop::Outline::guises() const {
+  WireReader text(place->text);
+  text.Fixed<uint32_t>();
+  const Endpoint server = DecodeEndpoint(text);
+  return GuisesOf(text.String(), client, server);
 }
 
 void PackedHop::Decode(Hop& hop) const {

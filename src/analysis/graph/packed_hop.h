@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <string_view>
 
+#include "analysis/graph/attendance.h"
 #include "analysis/graph/hop.h"
 #include "analysis/graph/hop_reader.h"
 #include "analysis/graph/labels.h"
@@ -111,11 +112,16 @@ class PackedHop {
   }
 
   struct Outline : Prefix {
+    Guises guises() const;
+
     Tally events;
     Nanos cluster_start = 0;
     Nanos duration = 0;
     uint8_t flags = 0;
-    uint32_t guise = 0;  // Of its client.
+    uint32_t request_size = 0;
+    uint32_t body_bytes = 0;
+    const Label* place = nullptr;  // It differs wherever the host, tier or server does.
+    Endpoint client;
   };
   Outline outline() const;
 

@@ -18,10 +18,16 @@ inline constexpr std::array<uint8_t, 6> kLeadsFollowed = {8, 4, 2, 1, 1, 0};
 inline constexpr Window kTrailWindows = 2;
 inline constexpr Window kTrailWindowsOfStall = 20;
 
+inline bool IsStall(Nanos duration, uint8_t flags) {
+  return duration >= 500 * kMillisecond && !(flags & kHopNoReply);
+}
+
 // The last window whose requests may have a trail of `window`.
-inline Window LastWindowOfTrail(Window window, Nanos duration, uint8_t flags) {
-  const bool stall = duration >= 500 * kMillisecond && !(flags & kHopNoReply);
+inline Window LastWindowOfTrail(Window window, bool stall) {
   return window + (stall ? kTrailWindowsOfStall : kTrailWindows);
+}
+inline Window LastWindowOfTrail(Window window, Nanos duration, uint8_t flags) {
+  return LastWindowOfTrail(window, IsStall(duration, flags));
 }
 
 // Calls `visit(link, index)` for the leads among `ranges` that are followed at this depth.

@@ -119,8 +119,7 @@ Matcher::WindowKeys& Matcher::AddKeys(Window window, std::span<const Input> inpu
   keys.hops.reserve(bytes / kLeastKeyBytes);
   for (size_t i = 0; i < shares.size(); ++i) {
     ForEachSkeleton(inputs[i].skeletons.view(), [&](const Skeleton& hop) {
-      (hop.traits.open ? keys.open_hops : keys.hops).emplace_back() = {HopKey::Of(hop),
-                                                                       &keys.lots[i]};
+      (hop.open() ? keys.open_hops : keys.hops).emplace_back() = {HopKey::Of(hop), &keys.lots[i]};
     });
     HopKey key;
     for (WireReader in(shares[i].keys); !in.done();) {
@@ -152,7 +151,7 @@ void Matcher::Read(Window window, std::span<const Input> inputs) {
   }
   for (const Input& input : inputs) {
     ForEachSkeleton(input.skeletons.view(), [&](const Skeleton& hop) {
-      if (!hop.traits.open) ForEachRange(hop.calls(), cover);
+      if (!hop.open()) ForEachRange(hop.ranges(), cover);
     });
   }
   origins_.Read(window, keys.shares, keys.open_hops);

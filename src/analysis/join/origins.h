@@ -33,12 +33,8 @@ struct RootNote {
   bool called = false;
 };
 
-// A host that is not reporting may call ports that it never did. But on the server's own machine
-// an address tells no process from another.
 inline Guises GuisesOf(const Hop& hop) {
-  const Guise exact = GuiseOf(hop.host, hop.client, hop.server);
-  return {exact,
-          IsNextDoor(hop.client, hop.server) ? exact : GuiseOf(hop.host, hop.client, kAnyPort)};
+  return stitch::GuisesOf(hop.host, hop.client, hop.server);
 }
 
 // What the guises of one window's roots say, where no host has told of their connections.
@@ -48,7 +44,7 @@ class Suspects {
   Origin OriginOf(Guise guise, TimeSpan began) const;
   Origin OriginOf(Guises guises, TimeSpan began) const;
 
-  // It may read only what a Skeleton has. The guises count only if the note has no origin.
+  // The guises count only if the note has no origin.
   Origin OriginOfRoot(const auto& hop, Guises guises, const RootNote& note) const {
     const Nanos began = WrappingSum(hop.start, hop.clock_offset);
     const Origin origin = note.origin ? *note.origin : OriginOf(guises, {began, began});

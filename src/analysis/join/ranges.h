@@ -1,8 +1,9 @@
 // A hop's calls and leads, read alike from a packed hop and from a skeleton.
 #pragma once
 
+#include <span>
+
 #include "analysis/graph/packed_hop.h"
-#include "analysis/graph/skeleton.h"
 
 namespace stitch::join {
 
@@ -10,10 +11,9 @@ namespace stitch::join {
   for (WireReader in(ranges); !in.done();) visit(CallRange::Decode(in));
 }
 
-[[gnu::always_inline]] inline void ForEachRange(std::span<const Skeleton::Call> ranges,
+[[gnu::always_inline]] inline void ForEachRange(std::span<const CallRange> ranges,
                                                 const auto& visit) {
-  for (const Skeleton::Call& call : ranges)
-    visit(CallRange{call.link, call.size, call.answered, call.lead});
+  for (const CallRange& range : ranges) visit(range);
 }
 
 }  // namespace stitch::join

@@ -112,7 +112,7 @@ void Splitter::AddBundles(std::string_view bundles, bool with_calls) {
     const uint8_t bits =
         HopKey::WeightBits(hop.body().size(), AddCalls(outline.calls, with_calls)) |
         (outline.flags & kHopSetUp ? HopKey::kSetUp : 0);
-    AddKey(outline.link, outline.guise, bits, outline.calls);
+    AddKey(outline.link, outline.guises()[0], bits, outline.calls);
   });
 }
 

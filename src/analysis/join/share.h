@@ -46,9 +46,9 @@ struct HopKey {
 
   // Its `calls` are then the skeleton's whole record, which so lasts as long as the key does.
   static HopKey Of(const Skeleton& hop) {
-    const uint8_t bits = hop.traits.open ? kOpen
-                                         : WeightBits(hop.bytes, hop.ranges().size()) |
-                                               (hop.traits.flags & kHopSetUp ? kSetUp : 0);
+    const uint8_t bits = hop.open() ? kOpen
+                                    : WeightBits(hop.bytes, hop.range_count) |
+                                          (hop.bits & Skeleton::kSetUp ? kSetUp : 0);
     return {hop.link, hop.record(), hop.id, hop.guises[0], bits};
   }
 

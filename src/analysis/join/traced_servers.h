@@ -4,6 +4,7 @@
 
 #include <optional>
 #include <utility>
+#include <vector>
 
 #include "analysis/join/keys.h"
 #include "analysis/join/residue.h"
@@ -22,6 +23,16 @@ class TracedServers {
   // For a request of `window`, which reads the records up to `visible`.
   bool Contains(uint64_t key, Window window, Window visible) const {
     return FirstSeen(key, window - kHorizonWindows, visible).has_value();
+  }
+  // In order, the keys for which that holds.
+  std::vector<uint64_t> AllOf(Window window, Window visible) const {
+    std::vector<uint64_t> keys;
+    for (const auto& [key, seen] : seen_) {
+      if (seen >= window - kHorizonWindows && seen <= visible &&
+          (keys.empty() || keys.back() != key))
+        keys.push_back(key);
+    }
+    return keys;
   }
   std::optional<Window> FirstSeen(uint64_t key, Window first, Window last) const {
     const auto found = seen_.lower_bound({key, first});

@@ -1,5 +1,6 @@
 #include "analysis/skeleton/assemble.h"
 
+#include "analysis/graph/doubts.h"
 #include "analysis/join/group.h"
 #include "base/core/error.h"
 
@@ -9,6 +10,56 @@ namespace {
 void ExpectAsPlanned(bool holds) {
   if (!holds) throw Error("a task was given other hops than those that were linked");
 }
+
+class Assembler {
+ public:
+  Assembler(const Task& task, std::span<const std::string_view> bundles, join::PieceBuilder& piece)
+      : task_(task), piece_(piece), forest_(bundles) {}
+
+  void AssembleAll() {
+    ExpectAsPlanned(forest_.size() == task_.requests);
+    for (uint32_t index = 0; index < task_.requests; ++index) Assemble(index);
+    ExpectAsPlanned(events_ == task_.events);
+    group_.Store(task_.window, forest_, findings_);
+  }
+
+ private:
+  void Assemble(uint32_t index) {
+    join::Tree& tree = forest_.Link(index);
+    const Request& request = blamer_.DecodeHops(tree);
+    tree.origin = OriginOf(index, request.nodes[0].hop);
+    if (tree.origin != Origin::kOutside) findings_.origins.emplace_back(index, tree.origin);
+    blamer_.ForEachWithoutCallee([&](join::CallRef ref, const Hop& caller, const Call& call) {
+      if (!std::ranges::binary_search(task_.servers,
+                                      ServerKey(AsKnownTo(caller.host, call.server))))
+        return;
+      tree.lost.push_back(ref);
+      findings_.unserved.push_back({index, ref});
+    });
+    blamer_.Blame(tree, task_.window);
+    events_ += request.events;
+    for (const PackedHop hop : tree.left_out) {
+      piece_.Book(hop, Unmatched::kOverLimit);
+      events_ += hop.outline().events;
+    }
+    group_.Add(index, request, tree, piece_);
+  }
+
+  Origin OriginOf(uint32_t index, const Hop& root) const {
+    const auto told = std::ranges::lower_bound(task_.origins, std::pair(index, Origin::kOutside));
+    if (told != task_.origins.end() && told->first == index) return told->second;
+    // Its beginning may have been listed already, or have been a call's.
+    return root.doubts.Has(Doubt::kStartUnseen) ? Origin::kUnknown : Origin::kOutside;
+  }
+
+  const Task& task_;
+  join::PieceBuilder& piece_;
+  join::Forest forest_;
+  join::Blamer blamer_;
+  join::Findings findings_;
+  join::Group group_;
+  Tally events_;
+};
 
 }  // namespace
 
@@ -22,21 +73,7 @@ Piece Assemble(const Task& task, std::span<const Parcel> parcels) {
     BundleReader().Read(parcel.open.view(),
                         [&](PackedHop hop, uint64_t) { piece.AddOpenHop(hop); });
   }
-  join::Forest forest(bundles);
-  ExpectAsPlanned(forest.size() == task.requests.size());
-  join::Findings findings{task.unserved};
-  join::Blamer blamer;
-  join::Group group;
-  for (uint32_t index = 0; const PlannedRequest& planned : task.requests) {
-    if (planned.origin != Origin::kOutside) findings.origins.emplace_back(index, planned.origin);
-    join::Tree& tree = forest.Link(index);
-    const Request& request = findings.Blame(index, tree, task.window, blamer);
-    ExpectAsPlanned(request.id.hash == planned.hash &&
-                    request.events.count == planned.events.count);
-    for (const PackedHop hop : tree.left_out) piece.Book(hop, Unmatched::kOverLimit);
-    group.Add(index++, request, tree, piece);
-  }
-  group.Store(task.window, forest, findings);
+  Assembler(task, bundles, piece).AssembleAll();
   return piece.Finish();
 }
 

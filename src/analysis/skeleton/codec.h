@@ -1,38 +1,35 @@
 // Skeletons as they are sent and stored: docs/formats/skeletons.md.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
-#include <array>
-#include <span>
 #include <string>
 
+#include "analysis/explain/hash_index.h"
 #include "analysis/graph/skeleton.h"
 
 namespace stitch::linking {
 
 class SkeletonWriter {
  public:
-  // Ids rise. `ranges` and `segments` stand for those that would follow it in memory.
-  void Add(const Skeleton& skeleton, std::span<const Skeleton::Call> ranges,
-           std::span<const Skeleton::Segment> segments);
-  void Add(const Skeleton& skeleton) { Add(skeleton, skeleton.ranges(), skeleton.segments()); }
+  void Reserve(size_t bytes) { out_.Open(bytes); }
+  // Ids rise. `ranges` are for CallRange::Decode, and stand for those that would follow in memory.
+  void Add(const Skeleton& skeleton, std::string_view ranges);
+  void Add(const Skeleton& skeleton);
 
+  size_t size() const { return out_.size(); }
   void AppendTo(WireWriter& out) const;
 
  private:
-  template <size_t kWords>
-  using Dictionary = absl::flat_hash_map<std::array<uint64_t, kWords>, uint32_t>;
-
   WireWriter out_;
-  size_t record_bytes_ = 0;
-  Dictionary<sizeof(Skeleton::Traits) / 8> traits_;
-  Dictionary<2> connections_;
+  WireWriter ranges_;
+  size_t count_ = 0;
+  size_t range_count_ = 0;  // Or a few more.
+  HashIndex<> guises_;      // Their numbers.
+  uint32_t guises_count_ = 0;
   uint32_t id_ = 0;
   Nanos start_ = 0;
 };
 
 // Reads what AppendTo wrote, as records for ForEachSkeleton. Throws Error.
-std::string ReadSkeletons(WireReader& in);
+std::string ReadSkeletons(WireReader& in, bool trails);
 
 }  // namespace stitch::linking

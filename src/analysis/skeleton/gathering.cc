@@ -23,15 +23,11 @@ class Gatherer {
 
   // The rest is for the Claimer.
 
-  // Only the call that an open hop now waits for is followed, so a cycle cannot multiply the pulls.
-  static std::span<const Skeleton::Call> RangesOf(const join::HopKey& key) {
-    const Skeleton& hop = Skeleton::At(key.calls);
-    if (!key.open()) return hop.ranges();
-    const uint32_t awaited = hop.segments().back().call;
-    return awaited == kNone ? hop.calls().first(0) : hop.calls().subspan(awaited, 1);
+  static std::span<const CallRange> RangesOf(const join::HopKey& key) {
+    return Skeleton::At(key.calls).ranges();
   }
   static void Prefetch(const join::HopKey& key) {
-    __builtin_prefetch(key.calls.data() + offsetof(Skeleton, call_count));
+    __builtin_prefetch(key.calls.data());
     __builtin_prefetch(key.calls.data() + sizeof(Skeleton) + sizeof(Link));
   }
   void Ask(const join::Pull& pull) { pulls_.emplace_back() = pull; }
@@ -39,19 +35,23 @@ class Gatherer {
   void Take(const join::HeldHop& held, join::RootPlace root, Window window, join::Purpose purpose) {
     if (purpose == join::kDrop) return;
     const Held hop = Held::Of(held);
-    Gathering& gathering = windows_[window];
+    if (last_ == nullptr || last_->first != window) last_ = &*windows_.try_emplace(window).first;
+    Gathering& gathering = last_->second;
     if (IsBooking(purpose)) return gathering.Book(*hop.skeleton, ReasonOf(purpose));
     const Role role = RoleOf(purpose);
-    (role == Role::kRoot ? gathering.roots : gathering.others).emplace_back() = {hop, root.index,
-                                                                                 role};
+    (role == Role::kRoot ? gathering.roots : gathering.others).emplace_back() = {
+        hop, hop->id, hop->bytes, root.index, role};
+    if (role == Role::kRoot) gathering.events.emplace_back() = hop->events;
+    if (role == Role::kCallee) gathering.events[root.index] += hop->events;
   }
 
-  std::span<const Skeleton::Call> TakeTrail(const join::Pull& pull) {
+  std::span<const CallRange> TakeTrail(const join::Pull& pull) {
     const Window window = pull.context.window;
     const std::optional<Held> trail = trails_.Find(pull.call.link, window, run_);
     if (!trail) return {};
     if (taken_trails_.emplace(window, pull.root.index, trail->skeleton).second)
-      windows_[window].others.push_back({*trail, pull.root.index, Role::kOpen});
+      windows_[window].others.push_back(
+          {*trail, (*trail)->id, (*trail)->bytes, pull.root.index, Role::kOpen});
     return trail->skeleton->ranges();
   }
 
@@ -59,6 +59,7 @@ class Gatherer {
   const join::Run& run_;
   TrailSkeletons& trails_;
   std::map<Window, Gathering>& windows_;
+  std::pair<const Window, Gathering>* last_ = nullptr;
   std::vector<join::Pull> pulls_;
   absl::flat_hash_set<std::tuple<Window, uint32_t, const Skeleton*>> taken_trails_;
 };

@@ -9,18 +9,11 @@
 
 namespace stitch::linking {
 
-// One of a request's hops, as a TreeBuilder wants it.
+// One of a request's hops or trails.
 struct Member {
-  struct Prefix {
-    Link link;
-    std::span<const Skeleton::Call> calls;
-  };
-  Prefix prefix() const { return {hop->link, hop->ranges()}; }
-  size_t bytes() const { return hop->bytes; }
-  uint32_t trail_size() const { return hop->trail_size; }
-
-  static constexpr bool older = false;  // Only drafts tell the difference.
   Held hop;
+  uint32_t id = 0;  // These two are the skeleton's, which may have left the cache.
+  uint32_t bytes = 0;
   uint32_t request = 0;
   join::Role role = join::Role::kRoot;
 };
@@ -34,6 +27,7 @@ struct Gathering {
   Ledger ledger;
   std::vector<Member> roots;          // By request.
   std::vector<join::RootNote> notes;  // Likewise.
+  std::vector<Tally> events;          // Likewise, of its closed hops.
   std::vector<Member> others;         // In no order.
   std::vector<Held> open_hops;
 };

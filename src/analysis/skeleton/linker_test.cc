@@ -11,9 +11,10 @@ namespace stitch::linking {
 namespace {
 
 using ::testing::ElementsAre;
+using ::testing::EndsWith;
+using ::testing::HasSubstr;
 using testing::HopBuilder;
 using ::testing::IsEmpty;
-using ::testing::UnorderedElementsAre;
 
 constexpr Nanos kMs = kMillisecond;
 
@@ -33,20 +34,19 @@ const Bytes kGateway = WindowWith(
     HopBuilder("gateway", {1}).Spend(Kind::kCpu, kMs).Call({2}, 6 * kMs).Call({3}, 8 * kMs));
 const Bytes kStore = WindowWith(HopBuilder("store", {2}).Spend(Kind::kLock, 5 * kMs));
 
+Order OrderOfOne(LotId lot, join::Role role) {
+  return {lot, {{1, static_cast<uint32_t>(TagOf(0, role))}}};
+}
+
 TEST(Linker, GivesARequestItsGraphAndTiers) {
-  Linker linker;
-  linker.Add(Pushed({1, 20}, kStore));
-  linker.Add(Pushed({0, 10}, kGateway));
-  const Task task = linker.Link({0, 1}).at(0);
-  ASSERT_EQ(task.requests.size(), 1);
-  EXPECT_EQ(task.requests[0].latency, 15 * kMs);
-  EXPECT_TRUE(task.requests[0].doubts.empty());
-  EXPECT_THAT(task.hops, ElementsAre(PlannedHop{{{0, 10}, 1}},
-                                     PlannedHop{{{1, 20}, 1}, join::Role::kCallee, 0, 0}));
-  EXPECT_THAT(task.tiers, UnorderedElementsAre(TierTime{KeyOfTier("gateway"), kMs},
-                                               TierTime{KeyOfTier("network"), kMs},
-                                               TierTime{KeyOfTier("store"), 5 * kMs},
-                                               TierTime{KeyOfTier("external"), 8 * kMs}));
+  const Account linked = ByLinker({{{0, 10}, kGateway}, {{1, 20}, kStore}}, {0, 1});
+  EXPECT_EQ(linked.plan.at(0).requests, 1);
+  EXPECT_THAT(linked.plan.at(0).orders, ElementsAre(OrderOfOne({0, 10}, join::Role::kRoot),
+                                                    OrderOfOne({1, 20}, join::Role::kCallee)));
+  EXPECT_THAT(linked.requests,
+              ElementsAre(AllOf(HasSubstr("for 15000000,"), HasSubstr("doubts 0,"),
+                                EndsWith(" 0.0 external=8000000 gateway=1000000 network=1000000 "
+                                         "store=5000000"))));
 }
 
 TEST(Linker, KeepsOnlyTheSkeletonOfAHopThatWaitsForItsCaller) {
@@ -56,7 +56,7 @@ TEST(Linker, KeepsOnlyTheSkeletonOfAHopThatWaitsForItsCaller) {
   Linker before;
   before.Add(Pushed({0, 20}, kStore));
   for (const Window window : {0, 1}) before.Add(Pushed({window, 10}, open));
-  EXPECT_THAT(before.Link({0, 1}).at(0).requests, IsEmpty());
+  EXPECT_EQ(before.Link({0, 1}).at(0).requests, 0);
   EXPECT_EQ(before.Waiting(), (HopsByLot{{{0, 20}, {1}}}));
   const Bytes residue = before.Save().residue;
   EXPECT_EQ(residue.view().find("worker"), std::string_view::npos);
@@ -64,7 +64,7 @@ TEST(Linker, KeepsOnlyTheSkeletonOfAHopThatWaitsForItsCaller) {
   Linker after({}, residue.view());
   after.Add(Pushed({1, 10}, open));
   after.Add(Pushed({2, 10}, kGateway));
-  EXPECT_EQ(after.Link({1, 3}).at(0).hops.at(1).name, (HopName{{0, 20}, 1}));
+  EXPECT_EQ(after.Link({1, 3}).at(0).orders.at(0), OrderOfOne({0, 20}, join::Role::kCallee));
   EXPECT_TRUE(after.idle());
 }
 
@@ -152,7 +152,7 @@ void Adorn(testing::RandomRecords& dice, Hop& hop, HostWindowWriter& writer) {
   writer.AddTrail(trail);
 }
 
-TEST(Linker, LeavesTheTiersOpenWhereWaitsMayPassTheirLimit) {
+TEST(Linker, AgreesWithThePartitionsAtTheLimitOfWaits) {
   for (const uint32_t waits : {250, 260}) {
     HopBuilder worker("worker", {1});
     for (uint32_t wait = 0; wait < waits; ++wait)
@@ -166,7 +166,7 @@ TEST(Linker, LeavesTheTiersOpenWhereWaitsMayPassTheirLimit) {
     const HostWindows lots = {{{0, 1}, WindowWith(worker)}, {{0, 2}, Bytes(writer.Finish())}};
     const Account linked = ByLinker(lots, {0, 1});
     EXPECT_THAT(Differences(linked, ByPartitions(lots, {0, 1})), IsEmpty());
-    EXPECT_EQ(linked.plan.at(0).tiers.size(), waits == 250 ? 2 : 0);
+    EXPECT_EQ(linked.requests.begin()->find("store=") != std::string::npos, waits == 250);
   }
 }
 
@@ -193,7 +193,7 @@ TEST(Linker, AgreesWithThePartitionsOnTangledRecords) {
     ASSERT_EQ(steady.Digests(), expected.Digests());
     const Window step = 1 << tangle.Below(6);
     ASSERT_TRUE(ByLinker(lots, {0, tangle.end()}, options, step, true).plan == steady.plan);
-    requests += steady.with_tiers.size();
+    requests += steady.requests.size();
     followed += steady.followed;
   }
   EXPECT_GT(requests, 10'000);

@@ -1,5 +1,5 @@
-// What a linker decides: every request with its graph, latency and time by tier, cut into tasks.
-// It follows from the records alone, whatever their order and wherever the linker was restarted.
+// What a linker decides: which hops make each request, cut into tasks. It follows from the records
+// alone, whatever their order and wherever the linker was restarted.
 #pragma once
 
 #include <map>
@@ -7,7 +7,8 @@
 #include <vector>
 
 #include "analysis/graph/skeleton.h"
-#include "analysis/join/graphs.h"
+#include "analysis/join/forest.h"
+#include "base/core/bytes.h"
 
 namespace stitch::linking {
 
@@ -27,69 +28,33 @@ struct HopName {
 // With the ids of each rising.
 using HopsByLot = std::map<LotId, std::vector<uint32_t>>;
 
-struct PlannedHop {
-  HopName name;
-  join::Role role = join::Role::kRoot;
-  // As in Node. Besides the root, a trail and a hop that is past a limit have none.
-  uint32_t parent = kNone;
-  uint32_t call = kNone;
-  auto operator<=>(const PlannedHop&) const = default;
+// What one task wants of one lot. Each list is in order.
+struct Order {
+  struct Pick {
+    uint32_t id = 0;
+    uint32_t tag = 0;  // Which it gets in the parcel.
+    auto operator<=>(const Pick&) const = default;
+  };
+  bool operator==(const Order&) const = default;
+
+  LotId lot;
+  std::vector<Pick> of_requests;  // Their tags are join::TagOf.
+  std::vector<Pick> open;         // Those that the summary counts as open.
 };
 
-// "network" and "external" count as tiers.
-struct TierTime {
-  TierKey tier = 0;
-  Nanos ns = 0;
-  auto operator<=>(const TierTime&) const = default;
-};
-
-// Fields with no comment are as in Request, or in its root.
-struct PlannedRequest {
-  uint64_t hash = 0;  // With the window, its id.
-  Nanos start = 0;
-  Nanos latency = 0;
-  Tally events;
-  uint64_t endpoint = 0;
-  Doubts doubts;
-  Origin origin = Origin::kOutside;
-  Outcome outcome = Outcome::kReplied;
-  Status status = Status::kUnknown;
-  bool followed = false;  // It has a trail.
-  // False if it may have more waits than are followed. Then only its whole hops tell its tiers.
-  bool has_tiers = true;
-  uint32_t hops_end = 0;  // In its task.
-  uint32_t tiers_end = 0;
-  bool operator==(const PlannedRequest&) const = default;
-};
-
-// The making of one piece. It needs nothing else but the hops that it names.
+// The making of one piece. It needs nothing else but the hops that it orders.
 struct Task {
-  // In the order of the request's nodes, and then the others.
-  std::span<const PlannedHop> HopsOf(size_t request) const {
-    return PartOf(hops, request, &PlannedRequest::hops_end);
-  }
-  std::span<const TierTime> TiersOf(size_t request) const {
-    return PartOf(tiers, request, &PlannedRequest::tiers_end);
-  }
   bool operator==(const Task&) const = default;
 
   Window window = 0;
   size_t bytes = 0;  // Of the packed hops, without their labels.
   Ledger ledger;     // What it books besides its requests.
-  std::vector<PlannedRequest> requests;
-  std::vector<PlannedHop> hops;
-  std::vector<TierTime> tiers;
-  std::vector<join::Unserved> unserved;
-  std::vector<HopName> open_hops;  // Those that its summary counts as open.
-
- private:
-  template <typename T>
-  std::span<const T> PartOf(const std::vector<T>& all, size_t request,
-                            uint32_t PlannedRequest::* end) const {
-    return std::span(all)
-        .first(requests[request].*end)
-        .subspan(request == 0 ? 0 : requests[request - 1].*end);
-  }
+  Tally events;      // Of its requests' closed hops.
+  uint32_t requests = 0;
+  std::vector<std::pair<uint32_t, Origin>> origins;  // Of those that are not from outside.
+  // In order, the ServerKey of each traced server. A call to one that has no callee has lost it.
+  std::vector<uint64_t> servers;
+  std::vector<Order> orders;  // By lot.
 };
 
 // In the order of windows, and then of the names of roots. A window with nothing has no task.

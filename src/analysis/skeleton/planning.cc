@@ -1,104 +1,109 @@
 #include "analysis/skeleton/planning.h"
 
-#include "analysis/join/tree_builder.h"
-#include "analysis/skeleton/tier_blamer.h"
+#include <boost/sort/pdqsort/pdqsort.hpp>
+
+#include "analysis/explain/hash_index.h"
 
 namespace stitch::linking {
 namespace {
 
-// How many requests before their turn a request's skeletons are fetched.
-constexpr size_t kRequestsAhead = 3;
-
-class RequestPlanner {
+// Fills one window's tasks.
+class TaskWriter {
  public:
-  explicit RequestPlanner(const Surroundings& surroundings) : around_(surroundings) {}
+  TaskWriter(Window window, size_t task_bytes, Plan& plan)
+      : window_(window), task_bytes_(task_bytes), plan_(plan), first_(plan.size()) {
+    plan_.push_back({window_});
+  }
 
-  void Add(const Member& root, std::span<const Member> others, const join::RootNote& note,
-           Task& task) {
-    builder_.Begin();
-    for (const Member& member : others) builder_.Add(member);
-    Tree& tree = builder_.Link(
-        root, [](const Member& of) { return std::pair(of.hop->precedence(), of.hop.name()); });
-    ListHops(tree, task);
+  // Its place in the plan.
+  uint32_t TaskWithRoom() {
+    if (plan_.back().bytes >= task_bytes_) plan_.push_back({window_});
+    return plan_.size() - 1;
+  }
 
-    const Skeleton& first = *root.hop.skeleton;
-    const Skeleton::Traits& traits = first.traits;
-    tree.origin = around_.suspects.OriginOfRoot(blamer_.AddHops(tree), first.guises, note);
-    blamer_.ForEachWithoutCallee([&](join::CallRef ref, const auto&, const Skeleton::Call& call) {
-      if (!around_.servers.Contains(call.server, around_.window, around_.visible)) return;
-      tree.lost.push_back(ref);
-      task.unserved.push_back({static_cast<uint32_t>(task.requests.size()), ref});
-    });
+  [[gnu::always_inline]] Order& OrderOf(uint32_t task, const join::Lot& lot) {
+    std::vector<Order>& orders = plan_[task].orders;
+    const uint64_t key = Mix(Mix(lot.origin.lot, task) + lot.window);
+    const auto [place, added] = places_.Find(key, orders.size());
+    return added ? orders.emplace_back(Order{{lot.window, lot.origin.lot}}) : orders[place];
+  }
 
-    PlannedRequest& request =
-        task.requests.emplace_back() = {.hash = join::HashOfRequest(first.link, first.start),
-                                        .endpoint = traits.endpoint,
-                                        .outcome = traits.outcome,
-                                        .status = traits.status,
-                                        .followed = !tree.trails.empty()};
-    for (const TierTime& time : blamer_.Blame(tree, request)) task.tiers.push_back(time);
-    request.hops_end = task.hops.size();
-    request.tiers_end = task.tiers.size();
+  void SortOrders() {
+    for (Task& task : std::span(plan_).subspan(first_)) {
+      std::ranges::sort(task.orders, {}, &Order::lot);
+      for (Order& order : task.orders) {
+        boost::sort::pdqsort_branchless(
+            order.of_requests.begin(), order.of_requests.end(), [](Order::Pick a, Order::Pick b) {
+              return (uint64_t{a.id} << 32 | a.tag) < (uint64_t{b.id} << 32 | b.tag);
+            });
+      }
+    }
   }
 
  private:
-  void ListHops(const Tree& tree, Task& task) {
-    for (const auto& [hop, parent, call, open] : tree.branches) {
-      using enum join::Role;
-      task.hops.emplace_back() = {hop.name(),
-                                  parent == kNone ? kRoot
-                                  : open          ? kOpen
-                                                  : kCallee,
-                                  parent, call};
-      task.bytes += hop->bytes;
-    }
-    builder_.ForEachOther([&](const Member& member) {
-      task.hops.push_back({member.hop.name(), member.role});
-      task.bytes += member.bytes();
-    });
-  }
-
-  const Surroundings& around_;
-  join::TreeBuilder<Member> builder_;
-  TierBlamer blamer_;
+  const Window window_;
+  const size_t task_bytes_;
+  Plan& plan_;
+  const size_t first_;
+  HashIndex<> places_;  // In the orders of their tasks.
 };
 
-void Prefetch(const Member& member) {
-  const char* record = reinterpret_cast<const char*>(member.hop.skeleton);
-  for (int offset = 0; offset < 256; offset += 64) __builtin_prefetch(record + offset);
-}
+// Where a request is assembled.
+struct Seat {
+  uint64_t bytes = 0;
+  uint32_t task = 0;
+  uint32_t index = 0;
+};
 
 }  // namespace
 
 void AddTasks(Gathering gathering, const Surroundings& surroundings, size_t task_bytes,
               Plan& plan) {
-  plan.push_back({.window = surroundings.window, .ledger = gathering.ledger});
-  const auto task_with_room = [&]() -> Task& {
-    if (plan.back().bytes >= task_bytes) plan.push_back({surroundings.window});
-    return plan.back();
-  };
+  TaskWriter tasks(surroundings.window, task_bytes, plan);
+  plan.back().ledger = gathering.ledger;
   std::ranges::sort(gathering.open_hops, {}, &Held::name);
   for (const Held& hop : gathering.open_hops) {
-    Task& task = task_with_room();
-    task.open_hops.push_back(hop.name());
-    task.bytes += hop->bytes;
+    const uint32_t task = tasks.TaskWithRoom();
+    tasks.OrderOf(task, *hop.lot).open.push_back({hop->id});
+    plan[task].bytes += hop->bytes;
+  }
+  std::vector<Member>& roots = gathering.roots;
+  std::vector<Seat> seats(roots.size());
+  for (const auto* members : {&roots, &gathering.others}) {
+    for (const Member& member : *members) seats[member.request].bytes += member.bytes;
   }
 
-  // The requests of one entry host stay together, so a task needs hops from fewer hosts. Within a
-  // lot, the order of addresses is that of ids.
-  std::vector<Member>& roots = gathering.roots;
-  std::ranges::sort(roots, {}, [](const Member& root) {
-    return std::tuple(root.hop.lot->window, root.hop.lot->origin.lot, root.hop.skeleton);
-  });
-  const join::Buckets<Member> others(gathering.others, roots.size(),
-                                     [](const Member& member) { return member.request; });
-  RequestPlanner planner(surroundings);
-  for (size_t index = 0; const Member& root : roots) {
-    const Member& ahead = roots[std::min(index++ + kRequestsAhead, roots.size() - 1)];
-    Prefetch(ahead);
-    std::ranges::for_each(others[ahead.request], Prefetch);
-    planner.Add(root, others[root.request], gathering.notes[root.request], task_with_room());
+  // The requests of one entry host stay together, so a task needs hops from fewer hosts.
+  const auto by_name = [](const Member& a, const Member& b) {
+    if (a.hop.lot == b.hop.lot) return a.id < b.id;
+    return a.hop.name() < b.hop.name();
+  };
+  if (!std::ranges::is_sorted(roots, by_name))
+    boost::sort::pdqsort(roots.begin(), roots.end(), by_name);
+  const std::vector<uint64_t> servers =
+      roots.empty() ? std::vector<uint64_t>()
+                    : surroundings.servers.AllOf(surroundings.window, surroundings.visible);
+  for (const Member& root : roots) {
+    Seat& seat = seats[root.request];
+    Task& task = plan[seat.task = tasks.TaskWithRoom()];
+    if (task.requests == 0) task.servers = servers;
+    seat.index = task.requests++;
+    task.bytes += seat.bytes;
+    task.events += gathering.events[root.request];
+    const std::optional<Origin> told = gathering.notes[root.request].origin;
+    const Origin origin =
+        told ? *told
+             : surroundings.suspects.OriginOf(root.hop->guises, {root.hop->start, root.hop->start});
+    if (origin != Origin::kOutside) task.origins.emplace_back(seat.index, origin);
   }
+  for (const auto* members : {&roots, &gathering.others}) {
+    for (const Member& member : *members) {
+      const Seat& seat = seats[member.request];
+      tasks.OrderOf(seat.task, *member.hop.lot).of_requests.emplace_back() = {
+          member.id, static_cast<uint32_t>(TagOf(seat.index, member.role))};
+    }
+  }
+  tasks.SortOrders();
 }
 
 }  // namespace stitch::linking

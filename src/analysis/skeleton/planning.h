@@ -1,4 +1,4 @@
-// The second half of linking: from the hops of each request to its graph and tiers, and to tasks.
+// The second half of linking: from the hops of each request to tasks.
 #pragma once
 
 #include "analysis/skeleton/gathering.h"

@@ -1,110 +1,73 @@
 #include "analysis/skeleton/push.h"
 
-#include "analysis/explain/owner.h"
 #include "analysis/graph/fields.h"
 #include "analysis/graph/host_window.h"
 #include "analysis/join/leads.h"
-#include "analysis/join/origins.h"
 #include "analysis/join/share.h"
-#include "analysis/join/trail_walker.h"
 #include "base/core/version.h"
 
 namespace stitch::linking {
 namespace {
 
 constexpr uint8_t kVersion = 1;
+constexpr size_t kMostHeadBytes = 96;
 
+// It reads only the first bytes of a closed hop.
 class SkeletonMaker {
  public:
-  void Add(PackedHop packed, join::LotTag tag, bool trail, SkeletonWriter& out) {
-    packed.Decode(hop_);
-    if (std::exchange(place_, hop_.place) != hop_.place) {
-      tier_ = KeyOfTier(hop_.tier);
-      host_ = HashBytes(hop_.host);
+  [[gnu::always_inline]] void Add(PackedHop packed, join::LotTag tag, bool trail,
+                                  SkeletonWriter& out) {
+    const PackedHop::Outline hop = packed.outline();
+    Skeleton skeleton{.link = hop.link, .id = tag.id, .bytes = hop.body_bytes};
+    if (trail) {
+      skeleton.trail = {join::PrecedenceOf(packed), hop.request_size};
+      skeleton.bits =
+          Skeleton::kTrail | (join::IsStall(hop.duration, hop.flags) ? Skeleton::kStall : 0);
+      return out.Add(skeleton, hop.calls);
     }
-    ListRanges();
-    ListSegments(trail);
-    const uint64_t precedence = join::PrecedenceOf(packed);
-    out.Add({.traits = {tier_, hop_.route.id, hop_.clock_offset, host_,
-                        static_cast<uint32_t>(precedence), hop_.doubts, hop_.flags, hop_.outcome,
-                        hop_.status, tag.open},
-             .guises = join::GuisesOf(hop_),
-             .events = hop_.events,
-             .start = hop_.start,
-             .link = hop_.link,
-             .id = tag.id,
-             .bytes = static_cast<uint32_t>(packed.body().size()),
-             .shape = static_cast<uint32_t>(precedence >> 32),
-             .trail_size = trail ? hop_.request_size : 0,
-             .waits = CountWaits()},
-            ranges_, segments_);
+    skeleton.events = hop.events;
+    skeleton.start = hop.cluster_start;
+    skeleton.guises = GuisesOf(hop);
+    skeleton.bits =
+        (tag.open ? Skeleton::kOpen : 0) | (hop.flags & kHopSetUp ? Skeleton::kSetUp : 0);
+    out.Add(skeleton, tag.open ? Awaited(packed, hop.calls) : hop.calls);
   }
 
  private:
-  void ListRanges() {
-    ranges_.clear();
-    for (const Call& call : hop_.calls) {
-      ranges_.emplace_back() = {.link = call.link,
-                                .size = call.size,
-                                .answered = call.answered,
-                                .reason = call.reason,
-                                .outcome = call.outcome,
-                                .start = call.start,
-                                .end = call.end,
-                                .transit = call.transit,
-                                .server = ServerKey(AsKnownTo(hop_.host, call.server))};
-    }
-    for (const Lead& lead : hop_.leads)
-      ranges_.push_back({.link = lead.link,
-                         .lead = true,
-                         .inferred = lead.evidence == Evidence::kInferred,
-                         .end = lead.span});
+  [[gnu::always_inline]] Guises GuisesOf(const PackedHop::Outline& hop) {
+    const auto address = std::bit_cast<std::array<uint64_t, 2>>(hop.client.address);
+    const auto [guises, added] =
+        guises_.Find(Mix(Mix(address[0] + hop.place->hash) + address[1]), {});
+    if (added) guises = hop.guises();
+    return guises;
   }
 
-  void ListSegments(bool trail) {
-    segments_.clear();
-    std::optional<Kind> growing;  // The last segment's, if more may join it.
-    for (const Segment& segment : hop_.segments) {
-      const bool own = segment.call == kNone && !IsRemote(segment.kind);
-      const bool leads = segment.call == kNone && segment.lead < join::kLeadsFollowed[0];
-      const Kind kind =
-          !own || (trail && join::NamesNothing(segment)) ? segment.kind : Kind::kUnknown;
-      if (own && !leads && growing == kind && segments_.back().count < UINT8_MAX) {
-        segments_.back().duration += segment.duration;
-        segments_.back().count += trail;
-        continue;
-      }
-      Skeleton::Segment& added = segments_.emplace_back() = {segment.duration, segment.call, kind};
-      if (!own) added.reason = segment.reason;
-      if (leads) added.lead = segment.lead;
-      growing = own && !leads ? std::optional(kind) : std::nullopt;
-    }
+  std::string_view Awaited(PackedHop packed, std::string_view ranges) {
+    if (ranges.empty()) return {};
+    packed.Decode(open_hop_);
+    const uint32_t awaited = open_hop_.segments.back().call;
+    if (awaited == kNone) return {};
+    WireReader in(ranges);
+    for (uint32_t call = 0; call < awaited; ++call) CallRange::Decode(in);
+    const std::string_view from = in.rest();
+    CallRange::Decode(in);
+    return from.substr(0, from.size() - in.left());
   }
 
-  uint32_t CountWaits() const {
-    uint32_t waits = 0;
-    for (uint32_t last = kNone; const Segment& segment : hop_.segments) {
-      if (segment.behind != kNone) waits += std::exchange(last, segment.behind) != segment.behind;
-    }
-    return waits;
-  }
-
-  Hop hop_;
-  std::optional<uint64_t> place_;  // Of the next two.
-  TierKey tier_ = 0;
-  uint32_t host_ = 0;
-  std::vector<Skeleton::Call> ranges_;
-  std::vector<Skeleton::Segment> segments_;
+  HashIndex<Guises> guises_;  // By place and the client's address.
+  Hop open_hop_;
 };
 
 Bytes Encode(LotId lot, const HostWindow& rest, const SkeletonWriter& hops,
              const SkeletonWriter& trails) {
   join::Splitter splitter(lot.window, {.lot = lot.stream}, 1);
   splitter.Add(rest);
+  const Bytes share = splitter.Finish().front();
   WireWriter out;
+  out.Open(share.size() + hops.size() + trails.size() + kMostHeadBytes);
   out.Fixed(kVersion);
   out.Signed(lot.window);
-  out.String(splitter.Finish().front().view());
+  out.String(share.view());
   trails.AppendTo(out);
   hops.AppendTo(out);
   return Bytes(out.Take());
@@ -118,6 +81,7 @@ Bytes MakePush(LotId lot, std::string_view host_window) {
   join::LotTag tag;
   const auto take = [&](std::string_view& bundle, bool trail) {
     SkeletonWriter out;
+    if (!trail) out.Reserve(bundle.size() / 2);
     BundleReader().Read(std::exchange(bundle, {}), [&](PackedHop hop, uint64_t next) {
       tag.ReadNext(next);
       maker.Add(hop, tag, trail, out);
@@ -144,8 +108,8 @@ Arrival::Arrival(std::string_view push) {
   lot.stream = decoded.origin.lot;
   WireReader cargo(decoded.cargo);
   ledger = DecodeLedger(cargo);
-  trails = Bytes(ReadSkeletons(in));
-  hops = Bytes(ReadSkeletons(in));
+  trails = Bytes(ReadSkeletons(in, true));
+  hops = Bytes(ReadSkeletons(in, false));
 }
 
 }  // namespace stitch::linking

@@ -1,7 +1,5 @@
 #include "analysis/skeleton/supply.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
 
 #include "analysis/graph/host_window.h"
@@ -9,22 +7,6 @@
 #include "base/core/error.h"
 
 namespace stitch::linking {
-
-std::vector<Order> OrdersOf(const Task& task) {
-  std::vector<Order> orders;
-  absl::flat_hash_map<std::pair<Window, StreamId>, size_t> places;
-  const auto order_of = [&](LotId lot) -> Order& {
-    const auto [place, added] = places.try_emplace({lot.window, lot.stream}, orders.size());
-    return added ? orders.emplace_back(Order{lot}) : orders[place->second];
-  };
-  for (uint32_t request = 0; request < task.requests.size(); ++request) {
-    for (const PlannedHop& hop : task.HopsOf(request))
-      order_of(hop.name.lot).of_requests.push_back({hop.name.id, TagOf(request, hop.role)});
-  }
-  for (const HopName& hop : task.open_hops) order_of(hop.lot).open.push_back({hop.id});
-  std::ranges::sort(orders, {}, &Order::lot);
-  return orders;
-}
 
 Stock::Stock(Bytes host_window) : bytes_(std::move(host_window)) {
   const HostWindow host = HostWindow::Decode(bytes_.view());
@@ -82,7 +64,8 @@ void Stock::Keep(std::span<const uint32_t> ids) {
   std::vector<Order::Pick> picks;
   picks.reserve(ids.size());
   for (uint32_t previous = 0; const uint32_t id : ids)
-    picks.push_back({id, join::LotTag::OfClosed(id, std::exchange(previous, id))});
+    picks.push_back(
+        {id, static_cast<uint32_t>(join::LotTag::OfClosed(id, std::exchange(previous, id)))});
   bytes_ = Copy(picks);
   reader_ = {};
   slots_ = std::vector<Slot>();

@@ -9,19 +9,6 @@
 
 namespace stitch::linking {
 
-// What one task wants of one lot.
-struct Order {
-  struct Pick {
-    uint32_t id = 0;
-    uint64_t tag = 0;  // Which it gets in the parcel.
-    auto operator<=>(const Pick&) const = default;
-  };
-
-  LotId lot;
-  std::vector<Pick> of_requests;
-  std::vector<Pick> open;
-};
-
 // The bundles for the two lists of an order.
 struct Parcel {
   Bytes of_requests;
@@ -29,7 +16,7 @@ struct Parcel {
 };
 
 // In the order of their lots.
-std::vector<Order> OrdersOf(const Task& task);
+inline const std::vector<Order>& OrdersOf(const Task& task) { return task.orders; }
 
 // A host window's hops, by id. Supplying changes nothing, so a task may be given out again.
 class Stock {

@@ -28,45 +28,22 @@ struct Account {
   void AddRequests(const Piece& piece) {
     for (const Bytes& graphs : {piece.slow_graphs, piece.other_graphs}) {
       ForEachRequest(graphs.view(), [&](const Request& request) {
-        std::map<TierKey, Nanos> tiers;
+        std::string line = fmt::format(
+            "{} {:x} at {} for {}, events {} {:x}, doubts {}, origin {}:", piece.window,
+            request.id.hash, request.start, request.latency, request.events.count,
+            request.events.checksum, request.doubts.bits, fmt::underlying(request.origin));
+        for (const Node& node : request.nodes)
+          line += fmt::format(" {}.{}", node.parent, node.call);
+        std::map<std::string_view, Nanos> tiers;
         for (const Step& step : request.path) {
           const std::string_view tier = request.nodes[step.node].hop.tier;
-          tiers[KeyOfTier(TierOf({.route = tier, .kind = step.kind, .reason = step.reason}))] +=
-              step.duration;
+          tiers[TierOf({.route = tier, .kind = step.kind, .reason = step.reason})] += step.duration;
         }
-        const Hop& root = request.nodes[0].hop;
-        const bool followed = request.nodes.back().followed;
-        Add(piece.window,
-            {request.id.hash, request.start, request.latency, request.events, root.route.id,
-             request.doubts, request.origin, root.outcome, root.status, followed},
-            OwnNodes(request), tiers);
+        for (const auto& [tier, ns] : tiers) line += fmt::format(" {}={}", tier, ns);
+        requests.insert(line);
+        followed += request.nodes.back().followed;
       });
     }
-  }
-
-  void AddRequests(const Task& task) {
-    for (size_t index = 0; index < task.requests.size(); ++index) {
-      std::map<TierKey, Nanos> tiers;
-      for (const auto& [tier, ns] : task.TiersOf(index)) tiers[tier] = ns;
-      Add(task.window, task.requests[index], task.HopsOf(index), tiers);
-    }
-  }
-
-  void Add(Window window, const PlannedRequest& request, const auto& nodes,
-           const std::map<TierKey, Nanos>& tiers) {
-    std::string line = fmt::format(
-        "{} {:x} at {} for {}, events {} {:x}, endpoint {:x}, doubts {}, origin {}, end {} {}{}:",
-        window, request.hash, request.start, request.latency, request.events.count,
-        request.events.checksum, request.endpoint, request.doubts.bits,
-        fmt::underlying(request.origin), fmt::underlying(request.outcome),
-        fmt::underlying(request.status), request.followed ? ", followed" : "");
-    for (const auto& node : nodes) {
-      if (node.parent != kNone) line += fmt::format(" {}.{}", node.parent, node.call);
-    }
-    requests.insert(line);
-    followed += request.followed;
-    for (const auto& [tier, ns] : tiers) line += fmt::format(" {:x}={}", tier, ns);
-    if (request.has_tiers) with_tiers.insert(line);
   }
 
   // A digest covers each request's hops, trails, links and origin, and the ledger.
@@ -78,7 +55,6 @@ struct Account {
 
   std::map<Window, PieceHead> heads;
   std::multiset<std::string> requests;
-  std::multiset<std::string> with_tiers;
   size_t followed = 0;
   Plan plan;
 };
@@ -87,7 +63,6 @@ inline std::vector<std::string> Differences(const Account& linked, const Account
   std::vector<std::string> lines;
   std::ranges::set_symmetric_difference(linked.requests, expected.requests,
                                         std::back_inserter(lines));
-  std::ranges::set_difference(linked.with_tiers, expected.with_tiers, std::back_inserter(lines));
   return lines;
 }
 
@@ -123,8 +98,9 @@ inline Account ByLinker(const HostWindows& lots, WindowRange windows,
     if (restarts) std::ranges::reverse(due);
     for (const Bytes& push : due) linker->Add(Arrival(push.view()));
     for (Task& task : linker->Link({begin, end}, end == windows.end)) {
-      account.AddHead(Assemble(task, stocks.Supply(OrdersOf(task))));
-      account.AddRequests(task);
+      const Piece piece = Assemble(task, stocks.Supply(task.orders));
+      account.AddHead(piece);
+      account.AddRequests(piece);
       account.plan.push_back(std::move(task));
     }
     stocks.Keep(end, linker->Waiting());

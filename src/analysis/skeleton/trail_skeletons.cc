@@ -6,7 +6,7 @@ namespace stitch::linking {
 namespace {
 
 Window LastWindowOf(const Skeleton& trail, Window window) {
-  return join::LastWindowOfTrail(window, trail.end - trail.start, trail.traits.flags);
+  return join::LastWindowOfTrail(window, trail.bits & Skeleton::kStall);
 }
 
 }  // namespace
@@ -25,7 +25,7 @@ std::span<const TrailSkeletons::Trail> TrailSkeletons::OfWindow::Sorted(Window w
   });
   std::ranges::sort(by_link, [](const Trail& a, const Trail& b) {
     const auto rank = [](const Trail& of) {
-      return std::tuple(of.last, of.held->precedence(), of.held.name());
+      return std::tuple(of.last, of.held->trail.precedence, of.held.name());
     };
     const auto order = join::OrderOf(a.link) <=> join::OrderOf(b.link);
     return std::is_eq(order) ? rank(a) < rank(b) : std::is_lt(order);

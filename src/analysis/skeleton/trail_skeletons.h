@@ -27,7 +27,7 @@ class TrailSkeletons {
 
  private:
   struct Trail {
-    uint32_t trail_size() const { return held->trail_size; }
+    uint32_t trail_size() const { return held->trail.size; }
 
     Link link;
     Window last = 0;  // The last window whose requests may have it.
