@@ -8,11 +8,28 @@
 
 namespace stitch::linking {
 
+Order OrderOfExcerpt(LotId lot, std::span<const uint32_t> ids) {
+  Order order{lot};
+  order.of_requests.reserve(ids.size());
+  for (uint32_t previous = 0; const uint32_t id : ids) {
+    const uint64_t tag = join::LotTag::OfClosed(id, std::exchange(previous, id));
+    order.of_requests.push_back({id, static_cast<uint32_t>(tag)});
+  }
+  return order;
+}
+
 Stock::Stock(Bytes host_window) : bytes_(std::move(host_window)) {
   const HostWindow host = HostWindow::Decode(bytes_.view());
   slots_.reserve(bytes_.size() / join::kTypicalHopBytes);
   Index(host.bundle);
   Index(host.trails);
+}
+
+Stock Stock::OfExcerpt(Bytes excerpt) {
+  Stock stock;
+  stock.bytes_ = std::move(excerpt);
+  stock.Index(stock.bytes_.view());
+  return stock;
 }
 
 void Stock::Index(std::string_view bundles) {
@@ -58,18 +75,8 @@ Parcel Stock::Supply(const Order& order) const {
   return {Copy(order.of_requests), Copy(order.open)};
 }
 
-void Stock::Keep(std::span<const uint32_t> ids) {
-  // So each hop is copied once on average, however long it waits.
-  if (2 * ids.size() > slots_.size()) return;
-  std::vector<Order::Pick> picks;
-  picks.reserve(ids.size());
-  for (uint32_t previous = 0; const uint32_t id : ids)
-    picks.push_back(
-        {id, static_cast<uint32_t>(join::LotTag::OfClosed(id, std::exchange(previous, id)))});
-  bytes_ = Copy(picks);
-  reader_ = {};
-  slots_ = std::vector<Slot>();
-  Index(bytes_.view());
+Bytes Stock::Excerpt(std::span<const uint32_t> ids) const {
+  return Copy(OrderOfExcerpt({}, ids).of_requests);
 }
 
 void Stocks::Add(LotId lot, Stock stock) {
@@ -90,7 +97,8 @@ std::vector<Parcel> Stocks::Supply(std::span<const Order> orders) const {
 void Stocks::Keep(Window frontier, const HopsByLot& waiting) {
   for (auto stock = stocks_.begin(); stock != stocks_.end() && stock->first.window < frontier;) {
     if (const auto ids = waiting.find(stock->first); ids != waiting.end()) {
-      stock++->second.Keep(ids->second);
+      Stock& kept = stock++->second;
+      if (kept.Outgrows(ids->second.size())) kept = Stock::OfExcerpt(kept.Excerpt(ids->second));
     } else {
       stock = stocks_.erase(stock);
     }

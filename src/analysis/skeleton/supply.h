@@ -18,16 +18,29 @@ struct Parcel {
 // In the order of their lots.
 inline const std::vector<Order>& OrdersOf(const Task& task) { return task.orders; }
 
+// One whose `of_requests` is an excerpt: these hops, with tags that tell their ids. The ids rise.
+Order OrderOfExcerpt(LotId lot, std::span<const uint32_t> ids);
+
 // A host window's hops, by id. Supplying changes nothing, so a task may be given out again.
 class Stock {
  public:
   explicit Stock(Bytes host_window);
+  static Stock OfExcerpt(Bytes excerpt);
 
   Parcel Supply(const Order& order) const;
-  // No others will be asked for. The ids rise.
-  void Keep(std::span<const uint32_t> ids);
+  Bytes Excerpt(std::span<const uint32_t> ids) const;
+  // Whether an excerpt of so many should take its place. So each hop is copied once on average,
+  // however long it waits.
+  bool Outgrows(size_t wanted) const { return 2 * wanted <= slots_.size(); }
+
+  const Bytes& bytes() const { return bytes_; }  // What it was made of.
+  size_t MemoryBytes() const {
+    return bytes_.size() + slots_.capacity() * sizeof(Slot) + reader_.MemoryBytes();
+  }
 
  private:
+  Stock() = default;
+
   struct Slot {
     PackedHop hop;
     uint32_t id = 0;

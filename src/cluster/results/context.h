@@ -9,6 +9,7 @@
 #include "cluster/control/options.h"
 #include "cluster/control/stragglers.h"
 #include "cluster/control/view.h"
+#include "cluster/results/assembly/room.h"
 #include "cluster/results/driver/topology_file.h"
 #include "cluster/results/store/block_store.h"
 #include "cluster/results/store/catalog.h"
@@ -40,6 +41,7 @@ struct Context {
   const NodeOptions options;
   BlockStore store;
   Catalogs catalogs;  // The newest that this node has heard of.
+  Room room{loop, budget};
   TopologyFile topology{loop, disk};
   bool asked_for_topology = false;  // The other nodes, since this one began to coordinate.
   bool open = false;                // The view is valid, and the store has been opened.

@@ -4,6 +4,7 @@
 
 #include "base/core/log.h"
 #include "cluster/control/missing.h"
+#include "cluster/results/assembly/assembler.h"
 #include "cluster/results/driver/join_worker.h"
 #include "cluster/results/driver/publisher.h"
 #include "cluster/results/driver/sealer.h"
@@ -11,6 +12,7 @@
 #include "cluster/results/member_network.h"
 #include "cluster/results/store/holder.h"
 #include "cluster/results/store/repairer.h"
+#include "cluster/results/supply/supplier.h"
 
 namespace stitch {
 
@@ -141,6 +143,8 @@ class ResultsPlane::Plane {
   Context context_;
   const Task poke_ = [this] { context_.loop.Post([this] { Poke(); }); };
   Holder holder_{context_};
+  Supplier supplier_{context_};
+  Assembler assembler_{context_};
   JoinWorker worker_{context_};
   Sealer sealer_{context_, poke_};
   Publisher publisher_{context_, [this](const wire::Floors& floors) { sealer_.Want(floors); }};

@@ -18,7 +18,7 @@ namespace stitch::results {
 // the next. It runs beside the linker. Destroying it abandons its work.
 class Dispatcher {
  public:
-  // Some hops of a lot, as its Stock has them after Keep.
+  // Some hops of a lot, as from Stock::Excerpt.
   using Held = std::map<linking::LotId, Bytes>;
 
   struct Step {
@@ -54,7 +54,7 @@ class Dispatcher {
  private:
   class Work;
 
-  std::shared_ptr<Work> work_;
+  std::unique_ptr<Work> work_;
 };
 
 }  // namespace stitch::results

@@ -13,6 +13,9 @@ namespace stitch::results {
 
 inline constexpr Method<wire::PushesRequest, wire::PushesReply> kPushes{"peer.results.pushes",
                                                                         kBulk};
+inline constexpr Method<wire::SupplyRequest, wire::Status> kSupply{"peer.results.supply", kBulk};
+
+inline Loop::Pool PoolOf(bool yields) { return yields ? Loop::Pool::kSpare : Loop::Pool::kCompute; }
 
 // What a tenure's lots are called. Two tenures of one stream may have records in the same window.
 inline StreamId LotStreamOf(const pb::Tenure& tenure) {

@@ -1,0 +1,88 @@
+#include "analysis/skeleton/task_codec.h"
+
+#include "analysis/graph/fields.h"
+#include "base/core/error.h"
+
+namespace stitch::linking {
+namespace {
+
+void PutPicks(std::span<const Order::Pick> picks, WireWriter& out) {
+  out.Varint(picks.size());
+  WireCursor cursor = out.Open(10 * picks.size());
+  for (uint32_t previous = 0; const auto& [id, tag] : picks) {
+    cursor.Varint(id - std::exchange(previous, id));
+    cursor.Varint(tag);
+  }
+  out.Close(cursor);
+}
+
+void GetPicks(WireReader& in, std::vector<Order::Pick>& picks) {
+  picks.resize(in.Count());
+  for (uint32_t previous = 0; auto& [id, tag] : picks) {
+    id = previous += in.Varint();
+    tag = in.Varint();
+  }
+}
+
+}  // namespace
+
+void EncodeTask(const Task& task, WireWriter& out) {
+  out.Signed(task.window);
+  out.Varint(task.bytes);
+  EncodeLedger(task.ledger, out);
+  out.Fixed(task.events);
+  out.Varint(task.requests);
+  out.Varint(task.origins.size());
+  for (const auto& [request, origin] : task.origins) {
+    out.Varint(request);
+    out.Fixed(origin);
+  }
+  out.Varint(task.servers.size());
+  for (const uint64_t server : task.servers) out.Fixed(server);
+  out.Varint(task.orders.size());
+  for (const Order& order : task.orders) {
+    EncodeLot(order.lot, out);
+    EncodeOrder(order, out);
+  }
+}
+
+Task DecodeTask(WireReader& in) {
+  Task task{.window = in.Signed(),
+            .bytes = in.Varint(),
+            .ledger = DecodeLedger(in),
+            .events = in.Fixed<Tally>(),
+            .requests = static_cast<uint32_t>(in.Varint())};
+  task.origins.resize(in.Count());
+  for (auto& [request, origin] : task.origins) {
+    request = in.Varint();
+    origin = in.Fixed<Origin>();
+    if (static_cast<size_t>(origin) >= kOriginNames.size()) throw Error("a task is malformed");
+  }
+  task.servers.resize(in.Count());
+  for (uint64_t& server : task.servers) server = in.Fixed<uint64_t>();
+  task.orders.resize(in.Count());
+  for (Order& order : task.orders) {
+    order.lot = DecodeLot(in);
+    DecodeOrder(in, order);
+  }
+  return task;
+}
+
+void EncodeLot(LotId lot, WireWriter& out) {
+  out.Signed(lot.window);
+  out.Fixed(lot.stream);
+}
+
+LotId DecodeLot(WireReader& in) { return {in.Signed(), in.Fixed<StreamId>()}; }
+
+void EncodeOrder(const Order& order, WireWriter& out) {
+  PutPicks(order.of_requests, out);
+  PutPicks(order.open, out);
+}
+
+void DecodeOrder(WireReader& in, Order& order) {
+  GetPicks(in, order.of_requests);
+  GetPicks(in, order.open);
+}
+
+}  // namespace stitch::linking

@@ -1,0 +1,66 @@
+#include "cluster/results/assembly/crew.h"
+
+#include <tuple>
+
+namespace stitch::results {
+namespace {
+
+// It doubles while a node stays slow, since each try costs a late window.
+constexpr Nanos kLeastShun = 4 * kSecond;
+constexpr Nanos kMostShun = 64 * kSecond;
+constexpr double kFading = 0.125;
+
+}  // namespace
+
+const Crew::Hand& Crew::HandOf(const std::string& address) const {
+  static constexpr Hand kIdle;
+  const auto hand = hands_.find(address);
+  return hand == hands_.end() ? kIdle : hand->second;
+}
+
+bool Crew::IsFit(const pb::Member& member) const {
+  return Staying(member) && member.relief() == 0 &&
+         HandOf(member.address()).shunned_until <= context_.loop.Steady();
+}
+
+std::string Crew::Choose(const std::string& favourite,
+                         const std::vector<std::string>& tried) const {
+  const auto rank = [&](const pb::Member& member) {
+    // This node has the linking to do.
+    return std::tuple(member.address() != favourite, HandOf(member.address()).busy,
+                      member.id() == context_.view.self(), Mix(member.id(), HashBytes(favourite)));
+  };
+  const pb::Member* best = nullptr;
+  for (const pb::Member& member : context_.view.state().members()) {
+    if (!IsFit(member) || std::ranges::count(tried, member.address()) > 0) continue;
+    if (!best || rank(member) < rank(*best)) best = &member;
+  }
+  return best ? best->address() : context_.options.address;
+}
+
+bool Crew::IsLive(const std::string& address) const {
+  return std::ranges::any_of(context_.view.state().members(), [&](const pb::Member& member) {
+    return member.live() && member.address() == address;
+  });
+}
+
+// Part of the time is for calls and syncs, so a lighter job is not taken to be quicker.
+Nanos Crew::Expected(uint64_t weight) const {
+  return static_cast<Nanos>(took_ * std::max(1.0, static_cast<double>(weight) / weight_));
+}
+
+void Crew::Succeeded(const std::string& address, uint64_t weight, Nanos took) {
+  hands_[address].shunned_for = 0;
+  weight_ += kFading * (static_cast<double>(weight) - weight_);
+  took_ += kFading * (static_cast<double>(took) - took_);
+}
+
+void Crew::Shun(const std::string& address) {
+  Hand& hand = hands_[address];
+  const Nanos now = context_.loop.Steady();
+  if (now < hand.shunned_until) return;
+  hand.shunned_for = std::clamp(2 * hand.shunned_for, kLeastShun, kMostShun);
+  hand.shunned_until = now + hand.shunned_for;
+}
+
+}  // namespace stitch::results

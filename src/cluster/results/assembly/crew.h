@@ -1,0 +1,45 @@
+// What a dispatcher knows of the assemblers: who is busy, who was late, and how long jobs take.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "cluster/results/context.h"
+
+namespace stitch::results {
+
+class Crew {
+ public:
+  explicit Crew(const Context& context) : context_(context) {}
+
+  // `favourite` if it is fit, or else the idlest that is not among `tried`. In the end this node.
+  std::string Choose(const std::string& favourite, const std::vector<std::string>& tried) const;
+  bool IsLive(const std::string& address) const;
+  // What a job of this weight should take, going by the latest.
+  Nanos Expected(uint64_t weight) const;
+
+  void Began(const std::string& address, uint64_t weight) { hands_[address].busy += weight; }
+  void Ended(const std::string& address, uint64_t weight) { hands_[address].busy -= weight; }
+  void Succeeded(const std::string& address, uint64_t weight, Nanos took);
+  // It failed or was overtaken, and gets no jobs for a while.
+  void Shun(const std::string& address);
+
+ private:
+  struct Hand {
+    uint64_t busy = 0;
+    Nanos shunned_until = 0;
+    Nanos shunned_for = 0;  // The last time, unless it has succeeded since.
+  };
+
+  const Hand& HandOf(const std::string& address) const;
+  bool IsFit(const pb::Member& member) const;
+
+  const Context& context_;
+  std::map<std::string, Hand> hands_;
+  // Averages that fade.
+  double weight_ = 4 << 20;
+  double took_ = 100 * kMillisecond;
+};
+
+}  // namespace stitch::results

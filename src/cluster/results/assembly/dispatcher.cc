@@ -1,0 +1,214 @@
+#include "cluster/results/assembly/dispatcher.h"
+
+#include <list>
+
+#include "cluster/results/assembly/assignment.h"
+
+namespace stitch::results {
+namespace {
+
+constexpr Nanos kCheckPeriod = 50 * kMillisecond;
+// If more jobs than one in so many are late, the cause is not their assemblers.
+constexpr size_t kJobsForAHedge = 4;
+
+std::shared_ptr<const linking::Stock> Share(Bytes excerpt) {
+  return std::make_shared<linking::Stock>(linking::Stock::OfExcerpt(std::move(excerpt)));
+}
+
+// Neighbours share lots, so each partition gets a run. The first takes turns, so that all disks
+// fill alike when there are few tasks.
+std::map<uint32_t, std::span<const linking::Task>> Deal(std::span<const linking::Task> tasks,
+                                                        uint32_t partitions, uint64_t turn) {
+  if (partitions <= 1) return {{0, tasks}};
+  std::map<uint32_t, std::span<const linking::Task>> dealt;
+  for (uint32_t left = partitions - 1; left > 0; --left) {
+    const auto run = FirstWeighing(tasks, (WeightOf(tasks) + left - 1) / left);
+    dealt[1 + (turn + left) % (partitions - 1)] = run;
+    tasks = tasks.subspan(run.size());
+  }
+  return dealt;
+}
+
+// The making of what is held after a step.
+struct Carry {
+  void Order(const HeldStocks& before) {
+    for (const auto& [lot, ids] : waiting) {
+      const auto held = before.find(lot);
+      if (held == before.end()) {
+        errand.Add(linking::OrderOfExcerpt(ordered.emplace_back(lot), ids));
+      } else {
+        const linking::Stock& stock = *held->second;
+        stocks[lot] = stock.Outgrows(ids.size()) ? Share(stock.Excerpt(ids)) : held->second;
+      }
+    }
+  }
+  // Each is copied, or one that waits for long would keep the whole reply.
+  void Take() {
+    for (auto lot = ordered.begin(); const linking::Parcel& parcel : errand.parcels()) {
+      stocks[*lot++] = Share(Bytes(std::string(parcel.of_requests.view())));
+    }
+  }
+
+  linking::HopsByLot waiting;
+  Errand errand;
+  std::vector<linking::LotId> ordered;
+  HeldStocks stocks;
+};
+
+}  // namespace
+
+class Dispatcher::Work {
+ public:
+  Work(Context& context, Held waiting) : context_(context) {
+    const auto held = std::make_shared<HeldStocks>();
+    const auto index = [held, waiting = std::move(waiting)] {
+      for (const auto& [lot, excerpt] : waiting) (*held)[lot] = Share(excerpt);
+    };
+    Offload(false, index, [this, held] { Hold(held); });
+  }
+  ~Work() { Charge(0); }
+
+  void Run(Step step, std::function<void(Outcome)> done) {
+    steps_.emplace_back(std::move(step), std::move(done));
+    Advance();
+  }
+
+ private:
+  struct Running {
+    Step step;
+    std::function<void(Outcome)> done;
+    Outcome outcome;
+    bool begun = false;
+    bool carried = false;
+    size_t hedges = 0;  // At most, at a time.
+    std::map<uint32_t, Assignment> jobs;
+  };
+
+  void Advance() {
+    const auto next = std::ranges::find(steps_, false, &Running::begun);
+    if (held_ && next != steps_.end() && failure_.error.empty()) Begin(*next);
+    while (!steps_.empty()) {
+      Running& first = steps_.front();
+      if (!first.carried || !first.jobs.empty()) {
+        if (failure_.error.empty()) return;
+        first.outcome.error = failure_.error;
+        first.outcome.silent = failure_.silent;
+      }
+      context_.loop.Post(lifetime_.Guard(
+          [done = std::move(first.done), outcome = std::make_shared<Outcome>(std::move(
+                                             first.outcome))] { done(std::move(*outcome)); }));
+      steps_.pop_front();
+    }
+  }
+
+  void Begin(Running& running) {
+    Step& step = running.step;
+    running.begun = true;
+    const Suppliers suppliers{std::exchange(held_, nullptr),
+                              std::make_shared<LotSources>(std::move(step.sources)), step.seam,
+                              step.yields, step.patience};
+    const auto plan = std::make_shared<const linking::Plan>(std::move(step.plan));
+    const uint32_t partitions = step.placement.partitions();
+    const Bytes owners = partitions > 1 ? EncodeOwners(*suppliers.owners) : Bytes();
+    for (const auto& [partition, tasks] : Deal(*plan, partitions, turn_++)) {
+      running.jobs.try_emplace(partition, context_, crew_,
+                               Job{plan, tasks, suppliers, step.placement, partition, step.windows},
+                               owners, [this, &running, partition](JobResult result) {
+                                 Finished(running, partition, std::move(result));
+                               });
+    }
+    running.hedges = 1 + running.jobs.size() / kJobsForAHedge;
+    if (partitions > 1) Watch();
+    CarryOver(running, suppliers);
+  }
+
+  void CarryOver(Running& running, const Suppliers& suppliers) {
+    const auto carry = std::make_shared<Carry>(std::move(running.step.waiting), Errand(suppliers));
+    const auto hold = [this, &running, carry] {
+      for (const auto& [lot, stock] : carry->stocks) running.outcome.waiting[lot] = stock->bytes();
+      running.carried = true;
+      Hold(std::make_shared<HeldStocks>(std::move(carry->stocks)));
+    };
+    const auto fetched = [=, this, yields = suppliers.yields](const Setback& setback) {
+      if (!setback.error.empty()) return Fail(setback);
+      Offload(yields, [carry] { carry->Take(); }, hold);
+    };
+    Offload(
+        suppliers.yields, [carry, held = suppliers.held] { carry->Order(*held); },
+        [=, this] { carry->errand.Run(context_.network, carrying_.Guard(fetched)); });
+  }
+
+  void Hold(std::shared_ptr<const HeldStocks> held) {
+    held_ = std::move(held);
+    uint64_t bytes = 0;
+    for (const auto& [lot, stock] : *held_) bytes += stock->MemoryBytes();
+    Charge(bytes);
+    Advance();
+  }
+
+  void Finished(Running& running, uint32_t partition, JobResult result) {
+    Raise(running.outcome.wanted, result.wanted);
+    if (!result.error.empty()) return Fail(result);
+    running.jobs.erase(partition);
+    for (const auto& [window, head] : result.heads) running.outcome.heads[window] += head;
+    if (partition == 0) running.outcome.entries = std::move(result.entries);
+    Advance();
+  }
+
+  void Fail(const Setback& setback) {
+    failure_ = setback;
+    carrying_.Reset();
+    Advance();
+  }
+
+  void Watch() {
+    if (std::exchange(watching_, true)) return;
+    context_.loop.After(kCheckPeriod, lifetime_.Guard([this] {
+      watching_ = false;
+      for (Running& running : steps_) {
+        size_t hedged = 0;
+        for (const auto& [partition, job] : running.jobs) hedged += job.hedged();
+        for (auto& [partition, job] : running.jobs) {
+          hedged -= job.hedged();
+          job.Check(hedged < running.hedges);
+          hedged += job.hedged();
+          Watch();
+        }
+      }
+    }));
+  }
+
+  void Offload(bool yields, Task work, Task then) {
+    Attempt(context_.loop, PoolOf(yields), std::move(work),
+            carrying_.Guard([this, then = std::move(then)](const std::string& error) {
+              error.empty() ? then() : Fail({error});
+            }));
+  }
+
+  void Charge(uint64_t bytes) {
+    context_.budget.Add(Budget::kResultMemory,
+                        static_cast<int64_t>(bytes - std::exchange(charged_, bytes)));
+  }
+
+  Context& context_;
+  Crew crew_{context_};
+  std::list<Running> steps_;
+  std::shared_ptr<const HeldStocks> held_;  // Null while a step carries it over.
+  uint64_t charged_ = 0;
+  uint64_t turn_ = context_.loop.Random() >> 1;
+  Setback failure_;
+  bool watching_ = false;
+  Lifetime carrying_;
+  Lifetime lifetime_;
+};
+
+Dispatcher::Dispatcher(Context& context, Held waiting)
+    : work_(std::make_unique<Work>(context, std::move(waiting))) {}
+
+Dispatcher::~Dispatcher() = default;
+
+void Dispatcher::Run(Step step, std::function<void(Outcome)> done) {
+  work_->Run(std::move(step), std::move(done));
+}
+
+}  // namespace stitch::results
