@@ -6,7 +6,6 @@
 #include "analysis/graph/host_window.h"
 #include "analysis/graph/link_time.h"
 #include "analysis/join/piece.h"
-#include "analysis/join/residue.h"
 
 namespace stitch::join {
 namespace {
@@ -39,17 +38,15 @@ void Taken::AddGraphs(std::string_view graphs) {
   });
 }
 
-void Taken::AddResidue(std::string_view residue) {
-  const Residue decoded = Residue::Decode(residue);
+void Taken::AddWaiting(PackedHop packed) {
   Hop hop;
-  for (const WindowBytes& lot : decoded.waiting) {
-    BundleReader().Read(lot.bytes, [&](PackedHop packed, uint64_t) {
-      packed.Decode(hop);
-      hops_of_host[std::string(hop.host)].push_back(NameOf(hop.link));
-      waiting += hop.events;
-    });
-  }
-  for (const Mark& mark : decoded.marks) {
+  packed.Decode(hop);
+  hops_of_host[std::string(hop.host)].push_back(NameOf(hop.link));
+  waiting += hop.events;
+}
+
+void Taken::AddMarks(std::span<const Mark> marks) {
+  for (const Mark& mark : marks) {
     if (mark.fate.state == Fate::kSettled) ahead.push_back(NameIn(mark.window, mark.link));
   }
 }
@@ -90,8 +87,11 @@ Tally EventsIn(std::string_view bundles) {
   return events;
 }
 
-std::string RecordsOf(std::string_view bundles) {
-  return HostWindow::WithHops(HostWindowWriter().Finish(), {}, bundles);
+std::string RecordsOf(std::string_view bundles, std::string_view trails) {
+  WireWriter out;
+  out.Raw(HostWindow::WithHops(HostWindowWriter().Finish(), {}, bundles));
+  if (!trails.empty()) out.String(trails);
+  return out.Take();
 }
 
 std::string WithoutRepeated(std::string_view records, Window seal,

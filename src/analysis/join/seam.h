@@ -14,6 +14,7 @@
 
 #include "analysis/graph/bundle.h"
 #include "analysis/graph/ledger.h"
+#include "analysis/join/residue.h"
 #include "trace/event/window.h"
 
 namespace stitch::join {
@@ -26,7 +27,9 @@ inline constexpr Window kSeamGraphWindows = 2 * kSeamWindows;
 // What the join had taken from the old slicers when it was sealed. Its methods throw Error.
 struct Taken {
   void AddGraphs(std::string_view graphs);
-  void AddResidue(std::string_view residue);
+  // These two are for a residue.
+  void AddWaiting(PackedHop packed);
+  void AddMarks(std::span<const Mark> marks);
 
   // Hops are named by hashes of their links.
   std::map<std::string, std::vector<uint64_t>, std::less<>> hops_of_host;
@@ -66,8 +69,8 @@ class SeamSurvey {
 
 // These three throw Error.
 Tally EventsIn(std::string_view bundles);
-// A host window that has only these hops.
-std::string RecordsOf(std::string_view bundles);
+// A host window that has only these hops and trails.
+std::string RecordsOf(std::string_view bundles, std::string_view trails = {});
 // A host window without the hops in `repeated`, which is sorted. Their events become background.
 std::string WithoutRepeated(std::string_view records, Window seal,
                             std::span<const uint64_t> repeated);

@@ -2,6 +2,7 @@
 
 #include "base/core/log.h"
 #include "cluster/control/state.h"
+#include "cluster/results/link/carry.h"
 
 namespace stitch::results {
 namespace {
@@ -168,7 +169,7 @@ void Handover::ReadNext() {
   });
   const auto add = [taken = taken_](const Parts& parts) {
     for (const Entry& entry : DecodeBlock(parts).entries) {
-      entry.field == Field::kResidue ? taken->AddResidue(entry.bytes.view())
+      entry.field == Field::kResidue ? Carry::Decode({&entry.bytes, 1}).AddTo(*taken)
                                      : taken->AddGraphs(entry.bytes.view());
     }
   };

@@ -12,10 +12,8 @@ namespace stitch::results {
 namespace {
 
 constexpr Nanos kPatience = 3 * kSecond;
-constexpr int kMostDoublings = 4;
 // Work on a heap that has overflowed to disk takes longer, and starting it again makes that worse.
 constexpr int kOverflowSlowness = 8;
-constexpr Nanos kRetryDelay = 50 * kMillisecond;
 // A step that yields waits before each phase while answers are old. But they may be so for other
 // reasons, and the backlog must shrink. So in all it waits for only a part of its windows' time,
 // which rises from nothing at the first age to the most at the second.
@@ -110,22 +108,6 @@ void CopyLacks(const wire::Stretch& from, WindowRange windows, wire::Stretch& to
 }
 
 }  // namespace
-
-void Setbacks::Note(const JoinDriver& driver, Nanos steady) {
-  if (!driver.failure()) return;
-  const auto [timed_out, contradicted_before, cramped, stranded, residue_gone] = *driver.failure();
-  cramped_ |= cramped;
-  stranded_ = stranded;
-  timeouts_ += timed_out;
-  not_before_ = steady + (kRetryDelay << std::min(++failures_, kMostDoublings + 1));
-  if (contradicted_before == 0) return;
-  // What misled one draft has often misled the next ones too.
-  const bool again = contradicted_before <= trust_from_ + kStepWindows;
-  distrusted_ = again ? std::min(4 * distrusted_, 2 * kHorizonWindows) : 4;
-  trust_from_ = contradicted_before + distrusted_;
-}
-
-Nanos Setbacks::patience() const { return kPatience << std::min(timeouts_, kMostDoublings); }
 
 JoinDriver::JoinDriver(Context& context, const Pending& pending, Options options)
     : context_(context),

@@ -7,54 +7,12 @@
 
 #include "cluster/results/context.h"
 #include "cluster/results/driver/drafts.h"
+#include "cluster/results/driver/driver.h"
 #include "cluster/results/driver/layout.h"
 #include "cluster/results/driver/pending.h"
 #include "cluster/results/store/inventory.h"
 
 namespace stitch::results {
-
-// How far records can be read for a step.
-struct Goal {
-  Window reach = 0;
-  bool everything = false;  // None follow.
-  bool yields = false;      // Fresh windows are being joined too, and must not wait long.
-  bool live = false;        // Fresh answers wait for it, or for a step beside it.
-  bool drafts = false;      // Earlier windows may change, so these may need another join.
-};
-
-class JoinDriver;
-
-// What the failures of earlier drivers mean for the next.
-class Setbacks {
- public:
-  // Takes note if the driver has failed.
-  void Note(const JoinDriver& driver, Nanos steady);
-  // A step has succeeded.
-  void Clear() {
-    failures_ = timeouts_ = 0;
-    cramped_ = stranded_ = false;
-  }
-
-  bool any() const { return failures_ > 0; }
-  bool Over(Nanos steady) const { return steady >= not_before_; }
-  // How long a node may take for a call. It doubles with each driver that timed out.
-  Nanos patience() const;
-  // Earlier windows are joined without their drafts, since late records contradicted some.
-  Window trust_from() const { return trust_from_; }
-  // Whether the last driver had too few partitions for the hops that wait.
-  bool cramped() const { return cramped_; }
-  // Whether it could not start, since no node in reach had its residue.
-  bool stranded() const { return stranded_; }
-
- private:
-  int failures_ = 0;  // In a row, like the next.
-  int timeouts_ = 0;
-  Nanos not_before_ = 0;
-  bool cramped_ = false;
-  bool stranded_ = false;
-  Window trust_from_ = 0;
-  Window distrusted_ = 0;  // How many windows the last contradiction cost.
-};
 
 // Paces some partitions through consecutive steps, each of a run of windows:
 //
@@ -64,58 +22,28 @@ class Setbacks {
 // Only commands and heads pass through here. No call is repeated: after a failure the driver is
 // broken, and a new one starts from a stored residue. Dropping the last reference abandons its
 // work.
-class JoinDriver : public std::enable_shared_from_this<JoinDriver> {
+class JoinDriver : public Driver, public std::enable_shared_from_this<JoinDriver> {
  public:
-  struct Options {
-    uint32_t slot = 0;
-    // It starts from the residue of the stretch or the seal that ends here.
-    Window first = 0;
-    // Or else from none, so that its first step can never be sealed.
-    bool cold = false;
-    Setbacks setbacks;
-    Task changed;  // What the calls below return may have changed.
-  };
-  // Where the partitions stand.
-  struct Position {
-    Window next = 0;
-    // Records before this window have been read, from the tenures up to this revision.
-    Window read_before = 0;
-    uint64_t roster_revision = 0;
-    bool drained = false;  // Nothing is open.
-  };
-  struct Step {
-    wire::Stretch stretch;
-    wire::Floors wanted;  // By the nodes that stored it.
-  };
-
   // `pending` must outlive it.
   JoinDriver(Context& context, const Pending& pending, Options options);
 
-  bool CanJoin() const;
+  bool CanJoin() const override;
   // Joins as much toward `goal` as one step should, which may be nothing yet. It goes without the
   // tenures that have not come as far as the goal.
-  void Join(Goal goal);
+  void Join(Goal goal) override;
   // Returns the oldest step once it is stored. Until then, it sees to that. Seal number `seal` must
   // list the step or this driver.
-  std::optional<Step> Store(uint64_t seal);
+  std::optional<Step> Store(uint64_t seal) override;
 
-  const Position& position() const { return position_; }
+  const Position& position() const override { return position_; }
   // It has no step under way.
-  bool Idle() const { return !joining_ && joined_.empty(); }
-  uint64_t era() const { return era_; }
+  bool Idle() const override { return !joining_ && joined_.empty(); }
+  uint64_t era() const override { return era_; }
   // The end of the steps that Store has returned.
-  Window stored_before() const { return stored_before_; }
-  struct Failure {
-    bool timed_out = false;  // Its steps may just need more time.
-    // The end of the windows among which late records contradicted a draft, or 0.
-    Window contradicted_before = 0;
-    bool cramped = false;
-    bool stranded = false;
-    uint64_t residue_gone = 0;  // The era of the pending stretch whose residue no node has, or 0.
-  };
-  const std::optional<Failure>& failure() const { return failure_; }
+  Window stored_before() const override { return stored_before_; }
+  const std::optional<Failure>& failure() const override { return failure_; }
   // It failed, or should give way to a driver on other nodes.
-  bool Broken();
+  bool Broken() override;
 
  private:
   struct Plan {

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/core/log.h"
+#include "cluster/results/driver/join_driver.h"
+#include "cluster/results/driver/link_driver.h"
 
 namespace stitch::results {
 namespace {
@@ -27,6 +29,7 @@ constexpr Nanos kCalmAgain = 60 * kSecond;
 }  // namespace
 
 wire::Floors Lanes::Poke(const Sealing& sealing) {
+  next_seal_ = sealing.next_number;
   wire::Floors wanted;
   Review();
   Tend(lead_, sealing, wanted);
@@ -88,26 +91,33 @@ bool Lanes::Ready(const Lane& lane) const {
 
 void Lanes::Start(Lane& lane, Window first, bool cold) {
   Drop(lane);
-  lane.driver = std::make_shared<JoinDriver>(context_, pending_,
-                                             JoinDriver::Options{.slot = lane.slot,
-                                                                 .first = first,
-                                                                 .cold = cold,
-                                                                 .setbacks = lane.setbacks,
-                                                                 .changed = changed_});
+  const auto& other = (&lane == &lead_ ? repair_ : lead_).driver;
+  const Driver::Options options{.slot = lane.slot,
+                                .first = first,
+                                .cold = cold,
+                                .seal = next_seal_,
+                                .avoid = other ? other->linker() : "",
+                                .setbacks = lane.setbacks,
+                                .changed = changed_};
+  if (std::getenv("STITCH_LINK") != nullptr) {
+    lane.driver = std::make_shared<LinkDriver>(context_, pending_, options);
+  } else {
+    lane.driver = std::make_shared<JoinDriver>(context_, pending_, options);
+  }
 }
 
 void Lanes::Drop(Lane& lane) {
   if (std::exchange(lane.driver, nullptr)) ++dropped_;
 }
 
-JoinDriver::Position Lanes::Head() const {
-  JoinDriver::Position stored = PositionOf(context_.view.seal(), context_.catalogs.sealed);
+Driver::Position Lanes::Head() const {
+  Driver::Position stored = PositionOf(context_.view.seal(), context_.catalogs.sealed);
   if (!pending_.all().empty()) {
     const wire::Stretch& last = pending_.all().back();
     stored = {.next = pending_.end(), .read_before = last.read_before(), .drained = last.drained()};
   }
   if (!lead_.driver) return stored;
-  JoinDriver::Position position = lead_.driver->position();
+  Driver::Position position = lead_.driver->position();
   if (position.next == stored.next && position.read_before == position.next) return stored;
   position.next = std::max(position.next, lead_.driver->stored_before());
   position.read_before = std::max(position.read_before, stored.read_before);
@@ -119,7 +129,7 @@ void Lanes::Lead(const Front& front, const Sealing& sealing) {
   // What it joined now would lack the hosts that are kept waiting, and be joined again.
   if (repair_.driver && !repair_.driver->Idle() && context_.view.LogsAreFull()) return;
   const Window clock = WindowOf(context_.view.Now());
-  const JoinDriver::Position from = Head();
+  const Driver::Position from = Head();
   std::optional<Goal> goal = pacer_.Next(front, from, clock);
   if (!goal) return;
   const Window newest = goal->reach - kSkewWindows - 1;
@@ -198,7 +208,7 @@ void Lanes::Repair(const Front& front, const Sealing& sealing) {
   const Window next = goes_on ? repair_.driver->position().next : stale->windows.begin;
   const Window bound =
       context_.crowded || (!live && slowest > next + kSkewWindows) ? slowest : moving;
-  const JoinDriver::Position head = Head();
+  const Driver::Position head = Head();
   const Window reach = std::min({stale->windows.end + kSkewWindows, bound, head.read_before});
   const bool close = head.next - next <= kCloseBehind && !Trailing() && bound >= head.read_before;
   if (!close && reach - kSkewWindows <= next) return;

@@ -4,7 +4,9 @@
 #include <map>
 #include <memory>
 
-#include "cluster/results/driver/join_driver.h"
+#include "cluster/results/context.h"
+#include "cluster/results/driver/driver.h"
+#include "cluster/results/driver/pending.h"
 #include "cluster/results/driver/schedule.h"
 
 namespace stitch::results {
@@ -37,7 +39,7 @@ class Lanes {
 
  private:
   struct Lane {
-    std::shared_ptr<JoinDriver> driver;
+    std::shared_ptr<Driver> driver;
     uint32_t slot = 0;
     Setbacks setbacks;
   };
@@ -58,7 +60,7 @@ class Lanes {
   void Start(Lane& lane, Window first, bool cold);
   void Drop(Lane& lane);
   // Where the lead stands, or would start.
-  JoinDriver::Position Head() const;
+  Driver::Position Head() const;
   void Lead(const Front& front, const Sealing& sealing);
   void Repair(const Front& front, const Sealing& sealing);
   struct Stragglers {
@@ -80,6 +82,7 @@ class Lanes {
   Nanos next_span_ = 0;
   Nanos outdated_at_ = 0;  // When late records had last come.
   uint64_t dropped_ = 0;
+  uint64_t next_seal_ = 0;
 };
 
 }  // namespace stitch::results

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "cluster/control/view.h"
-#include "cluster/results/driver/join_driver.h"
+#include "cluster/results/driver/driver.h"
 
 namespace stitch::results {
 
@@ -20,9 +20,9 @@ struct Front {
 };
 
 // What a final step from there may read, if it can settle anything. `clock` is the present window.
-std::optional<Goal> FinalGoal(const Front& front, const JoinDriver::Position& from, Window clock);
+std::optional<Goal> FinalGoal(const Front& front, const Driver::Position& from, Window clock);
 
-JoinDriver::Position PositionOf(const pb::Seal& seal, const wire::Catalog& sealed);
+Driver::Position PositionOf(const pb::Seal& seal, const wire::Catalog& sealed);
 
 // Decides when the newest windows are joined without the hosts that are late.
 class Pacer {
@@ -31,7 +31,7 @@ class Pacer {
   void Observe(const Front& front, Window read_before, bool memory_tight, Nanos steady);
   // The next step from there. It waits briefly for hosts that have kept up so far, and not at all
   // for the rest. A replay waits for all, unless it stalls.
-  std::optional<Goal> Next(const Front& front, const JoinDriver::Position& from,
+  std::optional<Goal> Next(const Front& front, const Driver::Position& from,
                            Window clock) const;
   // Whether live windows from `next` on have been due for so long that newer ones should go first.
   // That goes by most hosts, or by any for a join that is `stranded` and so can never catch up.

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <array>
+#include <memory>
+
+#include "cluster/results/calls.h"
+#include "cluster/results/context.h"
+#include "cluster/results/link/link.pb.h"
+
+namespace stitch::results {
+
+inline constexpr Method<wire::StartRequest, wire::Status> kStart{"peer.results.start"};
+inline constexpr Method<wire::GatherRequest, wire::GatherReply> kGather{"peer.results.gather"};
+inline constexpr Method<wire::LinkRequest, wire::LinkReply> kLink{"peer.results.link"};
+
+// A node's side of linking. It does what a LinkDriver tells it, and all its state is a cache.
+class LinkService {
+ public:
+  explicit LinkService(Context& context);
+
+  // Frees the linkers that their drivers have left.
+  void Tick();
+
+ private:
+  class Session;
+
+  Session& Find(uint64_t era) const;
+
+  Context& context_;
+  std::array<std::shared_ptr<Session>, 2> slots_;
+};
+
+}  // namespace stitch::results
