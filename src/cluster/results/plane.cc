@@ -9,6 +9,7 @@
 #include "cluster/results/driver/publisher.h"
 #include "cluster/results/driver/sealer.h"
 #include "cluster/results/driver/topology_sharer.h"
+#include "cluster/results/link/link_service.h"
 #include "cluster/results/member_network.h"
 #include "cluster/results/store/holder.h"
 #include "cluster/results/store/repairer.h"
@@ -78,6 +79,7 @@ class ResultsPlane::Plane {
   void Tick() {
     context_.topology.Tick();
     repairer_.Tick();
+    linkers_.Tick();
     Poke();
     context_.loop.After(kPokePeriod, [this] { Tick(); });
   }
@@ -146,6 +148,7 @@ class ResultsPlane::Plane {
   Supplier supplier_{context_};
   Assembler assembler_{context_};
   JoinWorker worker_{context_};
+  LinkService linkers_{context_};
   Sealer sealer_{context_, poke_};
   Publisher publisher_{context_, [this](const wire::Floors& floors) { sealer_.Want(floors); }};
   TopologySharer sharer_{context_};

@@ -37,7 +37,8 @@ void Setbacks::Note(const Driver& driver, Nanos steady) {
 Nanos Setbacks::patience() const { return kPatience << std::min(timeouts_, kMostDoublings); }
 
 int Setbacks::RecentMisses(Nanos steady) const {
-  return static_cast<int>(std::max<Nanos>(misses_ - (steady - missed_at_) / kMissForgottenAfter, 0));
+  return static_cast<int>(
+      std::max<Nanos>(misses_ - (steady - missed_at_) / kMissForgottenAfter, 0));
 }
 
 Nanos Setbacks::Deadline(Nanos steady) const { return kDeadline << RecentMisses(steady); }

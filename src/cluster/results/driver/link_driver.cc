@@ -97,7 +97,8 @@ bool LinkDriver::Broken() {
 
 bool LinkDriver::CanJoin() const {
   return !gathering_ && !moving_ && context_.loop.Steady() >= not_before_ &&
-         linked_.size() < (context_.budget.tight() ? 1 : kMostUnstored - (plan_.goal.yields ? 1 : 0));
+         linked_.size() <
+             (context_.budget.tight() ? 1 : kMostUnstored - (plan_.goal.yields ? 1 : 0));
 }
 
 void LinkDriver::Join(Goal goal) {

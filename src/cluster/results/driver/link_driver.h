@@ -6,10 +6,10 @@
 #include "base/core/throttle.h"
 #include "base/runtime/lifetime.h"
 #include "cluster/results/driver/driver.h"
+#include "cluster/results/driver/layout.h"
 #include "cluster/results/driver/pending.h"
 #include "cluster/results/link/link_service.h"
 #include "cluster/results/store/inventory.h"
-#include "cluster/results/store/layout.h"
 
 namespace stitch::results {
 
@@ -92,7 +92,7 @@ class LinkDriver : public Driver {
   bool outdated_ = false;
   Position position_;
   Window stored_before_;
-  wire::Era start_;  // Whose residue it starts from, with a partition for each part of that.
+  wire::Era start_;      // Whose residue it starts from, with a partition for each part of that.
   uint64_t digest_ = 0;  // Of the latest residue.
   // What it lacked of the windows that it has read and not linked, and who pushed the rest.
   wire::Stretch unsettled_;

@@ -31,8 +31,7 @@ class Pacer {
   void Observe(const Front& front, Window read_before, bool memory_tight, Nanos steady);
   // The next step from there. It waits briefly for hosts that have kept up so far, and not at all
   // for the rest. A replay waits for all, unless it stalls.
-  std::optional<Goal> Next(const Front& front, const Driver::Position& from,
-                           Window clock) const;
+  std::optional<Goal> Next(const Front& front, const Driver::Position& from, Window clock) const;
   // Whether live windows from `next` on have been due for so long that newer ones should go first.
   // That goes by most hosts, or by any for a join that is `stranded` and so can never catch up.
   bool FarBehind(const Front& front, Window next, Window clock, bool stranded = false) const;

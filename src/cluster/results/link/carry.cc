@@ -50,7 +50,8 @@ Carry OfPartitions(std::span<const Bytes> stored) {
   std::vector<Bytes> pushes;
   for (const auto& [window, lot] : lots) {
     const std::string records = join::RecordsOf(lot.hops.view(), lot.trails.view());
-    all.shares.push_back({pushes.emplace_back(linking::MakePush({window}, records)).view(), window});
+    all.shares.push_back(
+        {pushes.emplace_back(linking::MakePush({window}, records)).view(), window});
     carry.hops[{window}] = Bytes(std::string(lot.hops.view()).append(lot.trails.view()));
   }
   carry.residue = Bytes(all.Encode());

@@ -239,7 +239,8 @@ class LinkService::Session {
     if (linking_ || next == steps_.end()) return;
     linking_ = (*next)->begun = true;
     const auto link = [linker = linker_, step = *next] {
-      for (linking::Arrival& one : std::exchange(step->arrivals, {})) (*linker)->Add(std::move(one));
+      for (linking::Arrival& one : std::exchange(step->arrivals, {}))
+        (*linker)->Add(std::move(one));
       const wire::LinkRequest& request = step->request;
       step->work.plan = (*linker)->Link(FromWire(request.windows()), request.everything());
       std::erase_if(step->work.plan,
@@ -304,7 +305,8 @@ class LinkService::Session {
       step->reply.set_digest(step->saved.digest);
       *step->reply.mutable_wanted() = outcome->wanted;
       if (step->request.placement().sketch()) return;
-      const Bytes carry = Carry{std::move(step->saved.residue), std::move(outcome->waiting)}.Encode();
+      const Bytes carry =
+          Carry{std::move(step->saved.residue), std::move(outcome->waiting)}.Encode();
       if (!carry.empty()) outcome->entries.push_back({windows.end - 1, Field::kResidue, carry});
     };
     const auto stored = lifetime_.Guard([this, step](const wire::PutReply& reply) {
