@@ -259,6 +259,7 @@ void LinkDriver::Gather() {
   ask.set_most_windows(plan_.goal.yields ? kYieldingStepWindows : kStepWindows);
   ask.set_most_bytes(cold ? UINT64_MAX : room / std::max(request.owners_size(), 1));
   ask.set_yields(plan_.goal.yields);
+  ask.set_presumes(!plan_.late.empty());
   const auto next = [this](const Letter<wire::GatherReply>& reply) {
     if (!reply.head.error().empty()) {
       const bool silent = context_.loop.Steady() - plan_.began >= plan_.request.deadline_ns();
