@@ -59,6 +59,18 @@ With a death every minute, the seal simply runs 90 s behind. So waiting had to b
 
 Another process can add a lock, which only brings back the timer. It cannot take one away. The ending is one from which a stream may return, so a spool that turns up later is still counted.
 
+## A successor on another machine
+
+A pod that was killed and came back elsewhere with its `--host` held final results up for 15 minutes, since the first might have been a cut-off original and the second its clone.
+
+| Evidence | Verdict |
+|---|---|
+| The spool, the name, the time of the boot | A clone has them all |
+| A reset of the connection | Firewalls send those for hosts that live. Not used |
+| Its connection was closed in order, it has not called for 5 s, and another has taken its name (chosen) | A dead process's kernel does that, and a living collector connects again at once |
+
+The close alone is not enough: the same machine's next collector may be about to bring the spool. Only the owner's memory has it, so after a failover, a relayed call or a power cut the limit still applies.
+
 ## Two collectors on one process
 
 Refusing on the machine itself would forbid `record` beside `collect`, and two clusters. Dropping duplicates in the slicer would cost every event. So each

@@ -28,3 +28,13 @@ The first row comes from listening after every start, whatever the lag, and the 
 8.2 s is the stall, one wait as long as it, and the usual lag. The wait cannot be shorter, since TCP's retries are then that far apart.
 
 **Cost.** A stitcher that starts or takes over the seal always listens for 2 to 5 s. A collector waits up to 250 ms for the roster before it traces. That is also what makes a death before the first batch count.
+
+## Three ways that were left
+
+First events were still `late` now and then. Each of these was found by reading, and then shown by a test in `Newcomers` before it was mended.
+
+| Cause | Late | Mended by |
+|---|---|---|
+| With no live host to hold it, the seal read up to a window beyond the clock: when the last stream had just ended, or beside `replay --shift` | Up to a second | Every window has a deadline, 150 ms after its end. No live host passes it sooner, so a running fleet pays nothing |
+| The first reading of the cluster's time lay unread for 900 ms, and dated the stream's start that much too early | Two or three windows | A first round that took over 150 ms is repeated, up to three times. Half the round trip would have been a guess that can err high |
+| The announcement was passed on to the first member by id, while a starved one had handed the seal to the next | All until the open | Both ask `Coordinator` |

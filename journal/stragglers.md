@@ -30,6 +30,24 @@ There a starved planner of 32, under 1,000 light hosts, made answers 4.8, 7.7 an
 
 Relief ends a lasting fault, but it cannot keep answers under 3 s old: it must wait to tell starvation from a stall, and until then every phase of the join waits for the slow one. That is for [the linker](linking-and-assembly.md).
 
+## Shedding no more than the others can take
+
+The simulator showed why it shed too much (`Stragglers.ShedNoMoreThanTheOthersCanTake`: four nodes with a core each, and one loses half). A node that has shed enough still
+waits for seconds while it works off its backlog, so it took two more steps. Those came back only after minutes.
+
+| Option | Verdict |
+|---|---|
+| Take a job's CPU time over its running time as the node's share, and drop the steps | Not built. Short jobs are not preempted, and a quota shows only under load. It also leaves out the join, which a relieved member is spared |
+| Stop while its wait shrinks | Not built: a wait is known only when a job ends, so it goes on rising for as long as the backlog is deep |
+| Small steps, up to the others' room, and back by what it was seen to get (chosen) | It needs no new measurement: a starved node uses all that it can get |
+
+| Busy when calm | The others' cores afterwards: before, now | The sick one's, of 50%: before, now |
+|--:|---|---|
+| 66% | 84%, 80% | 18%, 29% |
+| 74% | 98%, 91% | 15%, 37% |
+| 82% | Overloaded, 96% | 16%, 41% |
+| 87%, which is all that is left | Overloaded, 97% | 17%, 49%, with final results 27 s behind before they recover |
+
 ## Tried and dropped
 
 In the simulator, a stitcher whose log met `--disk` counted as failing, and its streams moved to two others that were nearly as full. We let it count so only while two others had room. Of 95 seeds with tight disks that mended

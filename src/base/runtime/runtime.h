@@ -98,6 +98,9 @@ struct Message {
   std::vector<Bytes> parts;  // Bulk data, which is not copied on the way to the socket.
   // Of a request that came with such a certificate. It is never sent.
   std::shared_ptr<const HostIdentity> caller;
+  // Of a request from another process: turns true when that end closes the connection in order, as
+  // its kernel does when it dies. A lost link or machine leaves it false.
+  std::shared_ptr<const bool> hung_up;
 };
 
 // Calls between processes. A method's prefix says who may call it: "ingest." collectors, "query."

@@ -107,6 +107,8 @@ void Process::Call(const std::string& address, Lane lane, std::string_view metho
     return Call(other->second, lane, method, std::move(request), timeout, std::move(done));
   }
   if (world_.on_call) world_.on_call(address_, address, method, request);
+  std::shared_ptr<bool>& hung_up = hung_up_[address];
+  request.hung_up = hung_up = hung_up ? hung_up : std::make_shared<bool>();
   const uint64_t call = next_id_++;
   calls_[call] = std::move(done);
   const auto fail = [this, call] { Complete(call, std::nullopt); };

@@ -79,6 +79,7 @@ class Process : public Loop,
   std::map<uint64_t, Done> calls_;
   std::map<std::string, Handler, std::less<>> handlers_;
   std::map<std::pair<std::string, Lane>, Nanos> last_arrival_;
+  std::map<std::string, std::shared_ptr<bool>> hung_up_;  // As in Message, by address.
   std::shared_ptr<void> program_;
 };
 

@@ -27,14 +27,17 @@ void Machine::Kill() {
   if (!process_) return;
   // The process may be in the middle of a task. It finishes that unheard, on a disk of its own.
   process_->alive_ = false;
+  for (const auto& [server, hung_up] : process_->hung_up_) {
+    *hung_up = powered_ && !world_.blocked.contains({address_, server});
+  }
   std::exchange(disk_, std::make_shared<FakeDisk>(*disk_))->faults.before_write = nullptr;
   world_.After(0, [ended = std::exchange(process_, nullptr)] {});
   paused_until_ = 0;
 }
 
 void Machine::CutPower() {
-  Kill();
   powered_ = false;
+  Kill();
   disk_->faults.before_write = nullptr;
   disk_->LosePower();
 }

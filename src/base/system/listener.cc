@@ -69,6 +69,7 @@ class Callee final : public Pipe {
     WireTraffic::Flows& flows = traffic_.Of(frame.text);
     flows.in.Add(frame.message);
     frame.message.caller = host_;
+    frame.message.hung_up = hung_up_;
     try {
       handler(std::move(frame.message),
               [weak = weak_from_this(), call = frame.call, &flows](Message reply) {

@@ -36,8 +36,8 @@ void Pipe::Fail(ErrorCode error) {
   if (const std::string fault = connection_.CertificateFault(); !fault.empty()) {
     return Close(SuspectTls(fmt::format("{}: {}", error.message(), fault)));
   }
-  const bool hung_up = error == boost::asio::error::eof;
-  const std::string cause = hung_up ? "it closed the connection" : error.message();
+  *hung_up_ |= !closed_ && error == boost::asio::error::eof;
+  const std::string cause = *hung_up_ ? "it closed the connection" : error.message();
   Close(reader_ ? cause : SuspectTls(cause));
 }
 

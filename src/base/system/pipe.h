@@ -50,6 +50,7 @@ class Pipe : public std::enable_shared_from_this<Pipe> {
   EventLoop& loop_;
   const Surroundings& surroundings_;
   Connection connection_;
+  const std::shared_ptr<bool> hung_up_ = std::make_shared<bool>();  // As in Message.
 
  private:
   struct Outgoing {

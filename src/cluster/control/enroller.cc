@@ -130,6 +130,10 @@ class Admission {
     }
     for (pb::Tenure* other : by_host_[tenure.host()]) {
       const Nanos gone_by = GoneBy(request, tenure.host(), *other, peers_.Now());
+      if (other->ending() == pb::NOT_ENDED && gone_by != 0 && !other->shares_name() &&
+          other->origin().boot() != request.origin().boot()) {
+        other->set_name_taken_at(begin);
+      }
       if (other->ending() == pb::NOT_ENDED &&
           gone_by > peers_.reports().AcknowledgedOf(*other).progress()) {
         other->set_gone_by(gone_by);

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "cluster/control/stragglers.h"
 #include "trace/protocol/methods.h"
 #include "trace/protocol/rpc.h"
 
@@ -60,7 +61,10 @@ Window Newcomers::FirstAwaitedWindow() {
   });
   // No collector has events of the time of old recordings.
   const bool replays = std::ranges::all_of(control_.state().roster(), &pb::Tenure::replayed);
-  Window first = unheard_.empty() || replays ? kEndOfTime : unheard_.begin()->first;
+  // One may be starting just now. No live host passes a window sooner, so this delays only the
+  // windows of streams that have ended or are ahead of the clock.
+  Window first = WindowOf(peers_.Now() - kEmitDelay);
+  if (!unheard_.empty() && !replays) first = std::min(first, unheard_.begin()->first);
   for (const auto& [stream, deadline] : expected_) first = std::min(first, deadline.from);
   return std::max(first, control_.seal().read_before());
 }
@@ -79,10 +83,10 @@ void Newcomers::FollowState() {
 
 void Newcomers::FollowMembers() {
   const auto before = std::exchange(incarnations_, {});
-  const NodeId last_sealer = std::exchange(sealer_, 0);
+  const pb::Member* sealer = Coordinator(control_.state());
+  const NodeId last_sealer = std::exchange(sealer_, sealer ? sealer->id() : 0);
   for (const pb::Member& member : control_.state().members()) {
     incarnations_[member.id()] = member.incarnation();
-    if (sealer_ == 0 && member.live() && !member.draining()) sealer_ = member.id();
     // It has restarted, and may be the only one that a collector knows of.
     if (before.contains(member.id()) && before.at(member.id()) != member.incarnation())
       Listen(WindowOf(peers_.Now() - kLeastWait), kLeastWait);

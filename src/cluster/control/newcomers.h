@@ -1,7 +1,7 @@
 // Keeps windows open for collectors that have begun to trace, and are not on the roster yet.
 //
-// Each window has one deadline for them: the latest of those that were set for it or for an earlier
-// one. Mostly it has none. A collector that says that it is coming sets one, and so does the end of
+// Each window has one deadline for them: just after its own end, or the latest that was set for it
+// or for an earlier one. A collector that says that it is coming sets one, and so does the end of
 // a time in which one could not have said so. A deadline never holds up an earlier window, so the
 // waits do not add up. See journal/one-deadline.md.
 #pragma once
@@ -25,7 +25,7 @@ class Newcomers {
   void PassOn(StreamId stream, Nanos begin);
   // It has had its answer.
   void Forget(StreamId stream) { expected_.erase(stream); }
-  // The first unread window whose deadline has not passed, or kEndOfTime.
+  // The first unread window whose deadline has not passed.
   Window FirstAwaitedWindow();
 
  private:

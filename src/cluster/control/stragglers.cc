@@ -13,7 +13,14 @@ constexpr int kTimesTheMedian = 3;
 constexpr double kGetsItsCores = 0.8;
 // Longer than it takes to catch up after a stall, or for a step to show.
 constexpr Nanos kStarvedFor = 3 * kSecond;
-constexpr uint32_t kMostRelief = 6;
+// Each step makes a member's streams count so many times as much. The most at once take a third.
+constexpr double kStep = 1.1;
+constexpr uint32_t kMostSteps = 4;
+constexpr uint32_t kMostRelief = 6 * kMostSteps;
+// Shares of the other members' cores. They are given nothing beyond the first, and from the second
+// on a relieved member must do its part.
+constexpr double kFull = 0.95;
+constexpr double kBusy = 0.7;
 // Only more work can show whether the neighbour has gone. The last step back costs most if not.
 constexpr Nanos kEasyFor = 60 * kSecond;
 constexpr Nanos kEasyForLastStep = 300 * kSecond;
@@ -22,6 +29,11 @@ constexpr int kMembersForEachRelieved = 4;
 
 std::tuple<bool, bool, NodeId> PlaceInLine(const pb::Member* member) {
   return {!member->live(), member->relief() > 0, member->id()};
+}
+
+// How many steps stay within that factor.
+uint32_t StepsIn(double factor) {
+  return std::clamp<double>(std::log(std::max(factor, 1.0)) / std::log(kStep), 0, kMostSteps);
 }
 
 }  // namespace
@@ -42,7 +54,7 @@ const pb::Member* Coordinator(const pb::ControlState& state) {
   return first;
 }
 
-double HandicapOf(const pb::Member& member) { return std::pow(1.5, member.relief()); }
+double HandicapOf(const pb::Member& member) { return std::pow(kStep, member.relief()); }
 
 void Stragglers::Observe(const pb::ControlState& state, const BeatOf& beat_of, Nanos steady) {
   // After a gap, nothing is known to have lasted.
@@ -55,16 +67,40 @@ void Stragglers::Observe(const pb::ControlState& state, const BeatOf& beat_of, N
   std::ranges::sort(waits);
   const Nanos median = waits.empty() ? 0 : waits[(waits.size() - 1) / 2];
   const Nanos limit = std::max(kLongWait, kTimesTheMedian * median);
+  others_ = {};
   for (const pb::Member& member : state.members()) {
-    const Spell fresh{member.relief(), steady, steady};
-    Spell& spell = spells_.try_emplace(member.id(), fresh).first->second;
-    if (spell.relief != member.relief() || !member.live()) spell = fresh;
+    Spell& spell = spells_.try_emplace(member.id(), Spell{0, steady, steady}).first->second;
+    if (spell.relief != member.relief() || !member.live()) {
+      spell = {member.relief(), steady, steady, member.relief() == 0 ? 0 : spell.capacity};
+    }
     const pb::Beat& beat = beat_of(member.id());
+    spell.cpu = beat.effort().cpu_while_waiting();
     // A heap that has overflowed waits for its disk, and moving its work would make that worse.
     const bool starved = beat.effort().wait() > limit && beat.usage().overflow_bytes() == 0 &&
-                         beat.effort().cpu_while_waiting() < kGetsItsCores;
+                         spell.cpu < kGetsItsCores;
     (starved ? spell.easy_since : spell.starved_since) = steady;
+    if (steady - spell.starved_since >= kStarvedFor / 2) spell.capacity = spell.cpu;
+    if (starved || !member.live() || member.draining() || member.relief() > 0) continue;
+    ++others_.count;
+    others_.cpu += (spell.cpu - others_.cpu) / others_.count;
   }
+}
+
+uint32_t Stragglers::ReliefAfter(const Spell& spell) const {
+  if (now_ - spell.starved_since >= kStarvedFor) {
+    if (others_.cpu >= kFull) return spell.relief;
+    // Its work is about that of one of them.
+    const double room = others_.count * (kFull - others_.cpu) / std::max(others_.cpu, 0.01);
+    return std::min(spell.relief + std::max(StepsIn(1 + room), 1U), kMostRelief);
+  }
+  const Nanos easy = now_ - spell.easy_since;
+  if (spell.relief <= 1) return easy >= kEasyForLastStep ? 0 : spell.relief;
+  uint32_t back = easy >= kEasyFor ? kMostSteps : 0;
+  // It went on shedding while it worked off its backlog, and now uses less of what it can get.
+  if (easy >= kStarvedFor && others_.cpu >= kBusy) {
+    back = std::max(back, StepsIn(others_.cpu * spell.capacity / std::max(spell.cpu, 0.01)));
+  }
+  return spell.relief - std::min(back, spell.relief - 1);
 }
 
 bool Stragglers::Relieve(pb::ControlState& state) const {
@@ -76,15 +112,10 @@ bool Stragglers::Relieve(pb::ControlState& state) const {
   for (pb::Member& member : *state.mutable_members()) {
     const auto found = spells_.find(member.id());
     if (found == spells_.end() || found->second.relief != member.relief()) continue;
-    const auto [relief, starved_since, easy_since] = found->second;
-    if (now_ - starved_since >= kStarvedFor && relief < kMostRelief &&
-        (relief > 0 || places-- > 0)) {
-      member.set_relief(relief + 1);
-    } else if (relief > 0 && now_ - easy_since >= (relief > 1 ? kEasyFor : kEasyForLastStep)) {
-      member.set_relief(relief - 1);
-    } else {
-      continue;
-    }
+    const uint32_t relief = member.relief();
+    const uint32_t next = ReliefAfter(found->second);
+    if (next == relief || (relief == 0 && places-- <= 0)) continue;
+    member.set_relief(next);
     changed = true;
     // Another member may coordinate now.
     if (relief == 0 || member.relief() == 0) state.set_epoch(state.epoch() + 1);

@@ -1,8 +1,8 @@
 // Relieves a member that does not get the CPU that it asks for, as beside a noisy neighbour.
 //
-// Each step of a member's `relief` takes a third of its streams. While it has any, the member goes
-// last in line for planning and coordinating, and the join does without it, since every phase
-// waits for the slowest. See journal/stragglers.md.
+// Each step of a member's `relief` takes a tenth of its streams, if the others have room for them.
+// While it has any, the member goes last in line for planning and coordinating, and the join does
+// without it. See journal/stragglers.md.
 #pragma once
 
 #include <map>
@@ -36,9 +36,20 @@ class Stragglers {
     uint32_t relief = 0;
     Nanos starved_since = 0;
     Nanos easy_since = 0;
+    // Shares of its cores: what it used when it was last starved, and what it uses now.
+    double capacity = 0;
+    double cpu = 0;
+  };
+  // The members that take what a starved one sheds.
+  struct Others {
+    int count = 0;
+    double cpu = 0;  // The mean.
   };
 
+  uint32_t ReliefAfter(const Spell& spell) const;
+
   std::map<NodeId, Spell> spells_;
+  Others others_;
   Nanos now_ = 0;
 };
 

@@ -29,8 +29,10 @@ IngestPlane::IngestPlane(Loop& loop, Disk& disk, Network& network, Control& cont
   Serve<pb::RawRequest>(network, kRawMethod, [this](auto request, auto, auto respond) {
     started() ? raw_.Read(request, respond) : respond({});
   });
-  Serve<pb::AppendRequest>(network, kAppendMethod, [this](auto request, auto parts, auto respond) {
-    Append(request, parts, std::move(respond), false);
+  network.Handle(kAppendMethod, [this](Message message, Network::Respond respond) {
+    AppendCall call{.batches = std::move(message.parts), .hung_up = std::move(message.hung_up)};
+    if (!call.request.ParseFromString(message.head)) return respond({});
+    Append(call, std::move(respond), false);
   });
 }
 
@@ -86,8 +88,8 @@ void IngestPlane::Tick() {
   context_.budget.Set(Budget::kBatchMemory, replicas_.cached_bytes() + relayed_bytes_);
 }
 
-void IngestPlane::Append(const pb::AppendRequest& request, const std::vector<Bytes>& batches,
-                         Network::Respond respond, bool synced) {
+void IngestPlane::Append(const AppendCall& call, Network::Respond respond, bool synced) {
+  const pb::AppendRequest& request = call.request;
   if (!started() || context_.control.stopped()) return respond({});
   const pb::Tenure* tenure = context_.control.TenureOf(request.stream());
   const bool open = tenure && tenure->ending() == pb::NOT_ENDED;
@@ -96,22 +98,22 @@ void IngestPlane::Append(const pb::AppendRequest& request, const std::vector<Byt
     reply.set_status(pb::AppendReply::MALFORMED);
     reply.set_error(fmt::format("this stitcher speaks version {}", kIngestVersion));
   } else if (open && owners_.contains(tenure->id())) {
-    return owners_.at(tenure->id())->Append(request, batches, std::move(respond));
+    return owners_.at(tenure->id())->Append(call, std::move(respond));
   } else if (open) {
     reply.set_owner(AddressOf(context_.control.state(), tenure->owner()));
     if (!reply.owner().empty() && request.relay()) {
-      return Relay(request, batches, reply.owner(), std::move(respond));
+      return Relay(request, call.batches, reply.owner(), std::move(respond));
     }
     if (!reply.owner().empty()) reply.set_status(pb::AppendReply::NOT_OWNER);
   } else if (!synced) {
     // The stream may have been opened a moment ago, through another node. Its batches are not kept
     // meanwhile, since nothing would bound them.
-    return context_.control.Sync([=, this, asks = batches.empty()](bool ok) {
+    return context_.control.Sync([=, this, asks = call.batches.empty()](bool ok) {
       const pb::Tenure* now = context_.control.TenureOf(request.stream());
       if (!ok || (!asks && now && owners_.contains(now->id()) && now->ending() == pb::NOT_ENDED)) {
         return respond({});
       }
-      Append(request, {}, respond, true);
+      Append({request}, respond, true);
     });
   } else if (tenure) {
     reply = ReplyAfterEnd(*tenure);
@@ -128,6 +130,7 @@ void IngestPlane::Relay(pb::AppendRequest request, const std::vector<Bytes>& bat
   for (const Bytes& batch : batches) bytes += batch.size();
   relayed_bytes_ += bytes;
   request.set_relay(false);
+  request.set_relayed(true);
   context_.network.Call(owner, Network::Lane::kBulk, kAppendMethod, Pack(request, batches),
                         kRelayTimeout,
                         [this, bytes, respond = std::move(respond)](std::optional<Message> reply) {

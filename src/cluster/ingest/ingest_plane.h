@@ -45,8 +45,7 @@ class IngestPlane {
   bool started() const { return context_.incarnation != 0; }
   void FollowState();
   void Tick();
-  void Append(const pb::AppendRequest& request, const std::vector<Bytes>& batches,
-              Network::Respond respond, bool synced);
+  void Append(const AppendCall& call, Network::Respond respond, bool synced);
   void Relay(pb::AppendRequest request, const std::vector<Bytes>& batches, const std::string& owner,
              Network::Respond respond);
 

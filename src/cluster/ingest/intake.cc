@@ -19,6 +19,8 @@ constexpr double kPace = 1.25;
 constexpr Nanos kPaceBurst = kSecond;
 // A collector that is known to be gone gets this long for what may still be on its way.
 constexpr Nanos kLastWords = kSecond;
+// One whose connection has ended is back within this time, if need be through another stitcher.
+constexpr Nanos kReconnection = 5 * kSecond;
 // More than this between two looks means that this process stood still, and heard nothing.
 constexpr Nanos kLongestLook = kSecond;
 constexpr Nanos kSlowedFor = 3 * kSecond;
@@ -91,8 +93,9 @@ uint64_t Intake::Credit() const {
                             kMaxCredit);
 }
 
-void Intake::Append(const pb::AppendRequest& request, const std::vector<Bytes>& batches,
-                    Network::Respond respond) {
+void Intake::Append(const AppendCall& call, Network::Respond respond) {
+  const auto& [request, batches, hung_up] = call;
+  if (!request.inherited()) hung_up_ = request.relayed() ? nullptr : hung_up;
   Dismiss();
   call_ = {std::move(respond), context_.loop.Steady() + kCreditWait, batches.empty()};
   if (!replicator_.active()) {
@@ -103,7 +106,8 @@ void Intake::Append(const pb::AppendRequest& request, const std::vector<Bytes>& 
     // Or this node is no longer the owner, in which case its proposal is void.
     Close(pb::COPIES_LOST);
   } else if (request.unclean_end()) {
-    if (!MayBeClone(request, tenure_) || tenure_.opened_by_heir()) Close(pb::UNCLEAN_END);
+    if (!MayBeClone(request, tenure_) || tenure_.opened_by_heir() || HasHungUp())
+      Close(pb::UNCLEAN_END);
   } else if (request.damaged_before() > copy_.received().next_sequence()) {
     Close(pb::SPOOL_DAMAGED);
   }
@@ -203,6 +207,14 @@ void Intake::Advance() {
   }
 }
 
+// From another machine, a successor may be a clone, and the original only cut off. But a collector
+// that runs never closes its connection and stays away.
+bool Intake::IsReplaced() const {
+  const Nanos progress = copy_.received().progress();
+  if (tenure_.gone_by() > progress && !tenure_.may_have_clone()) return silence_ >= kLastWords;
+  return tenure_.name_taken_at() > progress && HasHungUp() && silence_ >= kReconnection;
+}
+
 // Each stream has its own timer, which runs whether or not the seal has come to wait for it: hosts
 // that die one after another are then given up as far apart as they died.
 void Intake::WatchSilence() {
@@ -214,8 +226,7 @@ void Intake::WatchSilence() {
   silence_ += elapsed;
   // An end that cannot be recorded would only shut out a host that returns.
   if (!context_.control.reachable()) return;
-  if (tenure_.gone_by() > copy_.received().progress() && !tenure_.may_have_clone() &&
-      silence_ >= kLastWords) {
+  if (IsReplaced()) {
     Close(pb::REPLACED);
   } else if (silence_ >= context_.options.silence_limit ||
              (silence_ >= context_.options.pressed_silence_limit &&

@@ -14,6 +14,12 @@
 
 namespace stitch {
 
+struct AppendCall {
+  pb::AppendRequest request;
+  std::vector<Bytes> batches;
+  std::shared_ptr<const bool> hung_up;  // As in Message.
+};
+
 // The reply for a stream whose latest tenure has ended.
 pb::AppendReply ReplyAfterEnd(const pb::Tenure& tenure);
 
@@ -22,8 +28,7 @@ class Intake {
   Intake(IngestContext& context, const pb::Tenure& tenure, Copy& copy, const Replicator& replicator,
          const Slicing& slicing);
 
-  void Append(const pb::AppendRequest& request, const std::vector<Bytes>& batches,
-              Network::Respond respond);
+  void Append(const AppendCall& call, Network::Respond respond);
   void BeginEpoch();
   // Answers the waiting call if its time has come, and watches for the long silence.
   void Advance();
@@ -54,6 +59,8 @@ class Intake {
   uint64_t Credit() const;
   void Take(const std::vector<Bytes>& batches, pb::AppendReply& reply);
   pb::AppendReply::Status TakeOne(const Bytes& batch);
+  bool HasHungUp() const { return hung_up_ && *hung_up_; }
+  bool IsReplaced() const;
   void WatchSilence();
   void Answer(pb::AppendReply::Status status, uint64_t credit);
 
@@ -64,6 +71,7 @@ class Intake {
   const Slicing& slicing_;
 
   std::optional<Call> call_;
+  std::shared_ptr<const bool> hung_up_;  // Of its own collector's latest call.
   uint64_t granted_ = 0;
   pb::Ending closing_ = pb::NOT_ENDED;
   Nanos silence_;

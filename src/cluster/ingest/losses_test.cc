@@ -1048,6 +1048,40 @@ TEST_P(Losses, AMachineThatAnotherHasReplacedCountsAsDeadAtTheSilenceLimit) {
   EXPECT_EQ(Lost(Loss::kUncleanEnd), 1);
 }
 
+// The seeds take turns with a spool that moves along, and a machine that has been up for long.
+TEST_P(Losses, AKilledCollectorIsReplacedAtOnceFromAnotherMachine) {
+  const StreamId stream = Start(host_).stream;
+  rig_.world.RunFor(3 * kSecond);
+  Kill();
+  if (GetParam() % 2 == 0) host_.ReplaceDisk(sim::FakeDisk(rig_.world));
+  rig_.world.RunFor(kSecond);
+  GetParam() / 2 % 2 == 0 ? Boot() : void(++boot_);
+  ++machine_;
+  Start(host_);
+  rig_.world.RunFor(7 * kSecond);
+  EXPECT_GT(StartOf(rig_.sealed_before()), Now() - 3 * kSecond);
+  Conclude();
+  EXPECT_EQ(TenuresOf(stream), 1);
+  EXPECT_EQ(Lost(Loss::kUncleanEnd), 1);
+}
+
+TEST_P(Losses, AMachineThatLostPowerIsWaitedForThoughAnotherHasItsName) {
+  Start(host_);
+  rig_.world.RunFor(3 * kSecond);
+  const Nanos died = Now();
+  host_.CutPower();
+  if (GetParam() % 2 == 0) host_.ReplaceDisk(sim::FakeDisk(rig_.world));
+  rig_.world.RunFor(kSecond);
+  Boot();
+  ++machine_;
+  Start(host_);
+  rig_.world.RunFor(kLimit - 3 * kSecond);
+  EXPECT_LT(StartOf(rig_.sealed_before()), died);
+  rig_.world.RunFor(3 * kSecond);
+  Conclude();
+  EXPECT_EQ(Lost(Loss::kUncleanEnd), 1);
+}
+
 TEST_P(Losses, AnHeirDeliversItsSpoolThoughACloneHasEndedTheStream) {
   Start(host_);
   rig_.world.RunFor(3 * kSecond);

@@ -50,5 +50,69 @@ TEST(Newcomers, ThatNeverOpenTheirStreamsHoldTheSealOnlyForSeconds) {
   EXPECT_GT(rig.sealed_before(), Now(rig) - 5);
 }
 
+TEST(Newcomers, ThatStartJustAsTheLastStreamEndsLoseNothing) {
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    Rig rig({.seed = seed, .hosts = 0});
+    Producer& last = Producer::Start(rig.world.AddMachine("last"), {.cluster = {"node0"}});
+    rig.world.RunFor(8 * kSecond + seed * 50 * kMillisecond);
+    last.next.last = true;
+    rig.world.RunFor(300 * kMillisecond);
+    const Window began = Now(rig);
+    Producer::Start(rig.world.AddMachine("host"), {.cluster = {"node0"}});
+    rig.world.RunFor(3 * kSecond);
+    EXPECT_LE(rig.tenures.at(2).first_window(), began) << seed;
+  }
+}
+
+TEST(Newcomers, LoseNothingToAReplayThatIsAheadOfTheClock) {
+  Rig rig({.hosts = 1});
+  rig.hosts[0].lag = -5 * kSecond;
+  rig.world.RunFor(8 * kSecond);
+  const Window began = Now(rig);
+  Producer::Start(rig.world.AddMachine("host"), {.cluster = {"node0"}});
+  rig.world.RunFor(3 * kSecond);
+  EXPECT_LE(rig.tenures.at(2).first_window(), began);
+}
+
+// A reply that lies unread makes the cluster's time seem earlier than it is.
+TEST(Newcomers, ThatStallWhileTheyAskForTheTimeDateNothingEarly) {
+  for (uint64_t seed = 0; seed < 5; ++seed) {
+    Rig rig({.seed = seed, .nodes = 7, .hosts = 1});
+    rig.world.RunFor(8 * kSecond + seed * 100 * kMillisecond);
+    sim::Machine& host = rig.world.AddMachine("host");
+    int stalls = 1;
+    rig.world.on_call = [&](auto& from, auto&, std::string_view method, auto&) {
+      if (from == "host" && method == kClockMethod && stalls-- > 0) host.Pause(900 * kMillisecond);
+    };
+    Nanos begin = 0;
+    const Nanos began = sim::kEpoch + rig.world.now();
+    const auto note = [&](pb::OpenRequest& request) {
+      if (!request.streams().empty()) begin = request.streams(0).begin();
+    };
+    Producer& producer = Producer::Start(host, {.cluster = {"node0"}, .introduce = note});
+    producer.next.begin = producer.next.progress;
+    producer.shipper.Enroll({producer.next});
+    rig.world.RunFor(4 * kSecond);
+    rig.world.on_call = nullptr;
+    EXPECT_NEAR(begin - began, 0, 10 * kMillisecond) << seed;
+    EXPECT_LE(rig.tenures.at(2).first_window(), WindowOf(begin)) << seed;
+  }
+}
+
+TEST(Newcomers, AreAwaitedByTheMemberThatSealsForAStarvedOne) {
+  Rig rig({.nodes = 7, .hosts = 14, .seconds = 30});
+  sim::Machine& starved = *rig.world.Find(rig.state().members(0).address());
+  starved.cores = 1;
+  starved.cpu_sharers = 600;
+  ASSERT_TRUE(
+      rig.world.RunUntil([&] { return rig.state().members(0).relief() > 0; }, 15 * kSecond));
+  rig.world.RunFor(6 * kSecond);
+  const Window began = Now(rig);
+  rig.Ask<pb::OpenReply>(*rig.world.Find(rig.state().members(3).address()), kExpectMethod,
+                         pb::ExpectRequest());
+  rig.world.RunFor(3 * kSecond);
+  EXPECT_LE(rig.sealed_before(), began);
+}
+
 }  // namespace
 }  // namespace stitch

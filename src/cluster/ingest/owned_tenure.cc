@@ -41,9 +41,8 @@ void OwnedTenure::Follow(const pb::Tenure& tenure) {
   Advance();
 }
 
-void OwnedTenure::Append(const pb::AppendRequest& request, const std::vector<Bytes>& batches,
-                         Network::Respond respond) {
-  intake_.Append(request, batches, std::move(respond));
+void OwnedTenure::Append(const AppendCall& call, Network::Respond respond) {
+  intake_.Append(call, std::move(respond));
   Advance();
 }
 

@@ -19,8 +19,7 @@ class OwnedTenure {
   ~OwnedTenure();
 
   void Follow(const pb::Tenure& tenure);
-  void Append(const pb::AppendRequest& request, const std::vector<Bytes>& batches,
-              Network::Respond respond);
+  void Append(const AppendCall& call, Network::Respond respond);
   void Advance();
   // Whether it has nothing under way, so that only its slow timers need Advance.
   bool Resting() const {

@@ -1,7 +1,7 @@
 #include "cluster/ingest/rig_test.h"
 
 #include "analysis/slice/trace_test.h"
-#include "cluster/control/state.h"
+#include "cluster/control/stragglers.h"
 #include "trace/protocol/methods.h"
 
 namespace stitch {
@@ -224,9 +224,9 @@ void Rig::Tick() {
 // Any node may try, with however old a view: the compare-and-swap must sort that out.
 void Rig::TrySeal() {
   sim::Machine* chosen = nodes_[world.Random() % nodes_.size()];
-  // In a large cluster, only the first live member knows which streams have ended.
-  const auto first = std::ranges::find_if(state_.members(), &pb::Member::live);
-  if (nodes_.size() > 6 && first != state_.members().end()) chosen = world.Find(first->address());
+  // In a large cluster, only the coordinator knows which streams have ended.
+  const pb::Member* first = Coordinator(state_);
+  if (nodes_.size() > 6 && first) chosen = world.Find(first->address());
   sim::Machine& machine = *chosen;
   IngestNode* sealer = IngestOf(machine);
   if (!sealer || sealer->state().roster().empty()) return;
@@ -242,8 +242,8 @@ void Rig::TrySeal() {
     data = std::max(data, sealer->ProgressOf(tenure).data_before);
   }
   begin = std::max(begin, sealer->seal().sealed_before());
-  const Window end =
-      std::min(complete == kEndOfTime ? data : complete - kSkewWindows, begin + kLargestStep);
+  const Window end = std::min({complete == kEndOfTime ? data : complete - kSkewWindows,
+                               begin + kLargestStep, WindowOf(sealer->Now())});
   if (end <= begin) return;
   pb::Seal next;
   next.set_number(sealer->seal().number() + 1);

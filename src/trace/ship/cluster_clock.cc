@@ -20,6 +20,10 @@ constexpr Nanos kGrace = 50 * kMillisecond;
 constexpr Nanos kLongestDoubt = 60 * kSecond;
 // By then every collector has heard of a step, so all take it at once.
 constexpr Nanos kStepNotice = kPeriod + 2 * kTimeout;
+// The first offset dates a stream's start, and errs low by as much as its round trip. Beyond this
+// the start could fall in sealed time, so a few more rounds are tried.
+constexpr Nanos kPromptRound = kEmitDelay;
+constexpr int kMostSlowRounds = 3;
 // Changes smaller than this are noise.
 constexpr Nanos kDeadBand = 1 * kMillisecond;
 
@@ -52,8 +56,9 @@ void ClusterClock::Measure() {
   request.set_confirmed(confirmed_);
   for (const std::string& address : addresses) {
     network_.Call(address, Network::Lane::kControl, kClockMethod, Pack(request), kTimeout,
-                  [this, round, address](std::optional<Message> message) {
+                  [this, round, address, sent = loop_.Steady()](std::optional<Message> message) {
                     if (const auto reply = Unpack<pb::ClockReply>(message)) {
+                      round->slow |= loop_.Steady() - sent > kPromptRound;
                       round->samples.push_back({reply->now() - loop_.Steady(), reply->epoch(),
                                                 loop_.Steady() - reply->epoch_age()});
                       round->doubted |= reply->doubted();
@@ -105,6 +110,7 @@ bool ClusterClock::Doubts(const Round& round) {
 void ClusterClock::Conclude(Round& round) {
   if (std::exchange(round.over, true)) return;
   for (const std::string& address : round.awaited) directory_.Shun(address);
+  if (round.slow && !offset_ && slow_rounds_++ < kMostSlowRounds) return Measure();
   missed_ = round.samples.empty();
   if (!missed_) Take(round);
   MeasureBy(loop_.Steady() + Jitter(loop_, kPeriod) - kFirstPeriod);

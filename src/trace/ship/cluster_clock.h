@@ -46,6 +46,7 @@ class ClusterClock {
     std::optional<Sample> earlier;  // These two are as in ClockReply.
     bool doubted = false;
     bool others_may_come = false;
+    bool slow = false;
     bool over = false;
   };
 
@@ -70,6 +71,7 @@ class ClusterClock {
   bool stepping_ = false;  // The latest round told of a step, which is not yet due.
   uint64_t taken_ = 0;     // Counts the rounds that were answered.
   bool missed_ = false;
+  int slow_rounds_ = 0;
   std::optional<Nanos> doubting_since_;
   std::string secret_;
 };

@@ -264,6 +264,7 @@ void Uplink::Append(const std::deque<QueuedBatch>& oldest) {
   request.set_stream(stream_);
   request.set_first_sequence(backlog_.next_sequence());
   request.set_unclean_end(seems_dead_);
+  request.set_inherited(!upcoming_);
   if (on_other_kernel_) request.set_heir(context_.host);
   if (on_other_kernel_ && machine_) request.set_heir_machine(*machine_);
   if (!oldest.empty() && oldest.front().header.sequence > backlog_.next_sequence()) {

@@ -1,0 +1,55 @@
+// A stitcher beside a noisy neighbour sheds what it must, and no more than the others can take.
+#include "cluster/ingest/rig_test.h"
+
+namespace stitch {
+namespace {
+
+// The share of its core that each node uses in that time.
+std::vector<double> CpuShares(Rig& rig, Nanos duration) {
+  std::vector<double> shares(rig.nodes());
+  for (int i = 0; i < rig.nodes(); ++i) shares[i] -= rig.node(i).process().CpuPerCore();
+  rig.world.RunFor(duration);
+  for (int i = 0; i < rig.nodes(); ++i)
+    shares[i] = (shares[i] + rig.node(i).process().CpuPerCore()) / duration;
+  return shares;
+}
+
+// Jobs of a millisecond, in place of the work that busy streams would make: each node's own, and
+// a part that those share which are not relieved.
+void KeepBusy(Rig& rig, double busy) {
+  constexpr double kShared = 0.25;
+  constexpr Nanos kPeriod = 20 * kMillisecond;
+  const pb::ControlState& state = rig.state();
+  const double sharers = std::ranges::count(state.members(), 0, &pb::Member::relief);
+  for (const pb::Member& member : state.members()) {
+    const double owned = std::ranges::count(state.roster(), member.id(), &pb::Tenure::owner);
+    const double part =
+        (1 - kShared) * owned / state.roster_size() + (member.relief() == 0) * kShared / sharers;
+    for (double jobs = busy * part * rig.nodes() * kPeriod / kMillisecond; rig.world.Chance(jobs);
+         --jobs) {
+      rig.world.Find(member.address())->process().Offload(Loop::Pool::kBacklog, [] {}, [] {});
+    }
+  }
+  rig.world.After(kPeriod, [&rig, busy] { KeepBusy(rig, busy); });
+}
+
+TEST(Stragglers, ShedNoMoreThanTheOthersCanTake) {
+  for (const double busy : {0.6, 0.75}) {
+    Rig rig({.nodes = 4, .hosts = 80, .seconds = 50, .requests_per_second = 2});
+    for (int i = 0; i < rig.nodes(); ++i) {
+      rig.node(i).cores = 1;
+      rig.node(i).compute_time = 2 * kMillisecond;
+    }
+    KeepBusy(rig, busy);
+    rig.world.RunFor(10 * kSecond);
+    rig.node(3).cpu_sharers = 2;
+    rig.world.RunFor(25 * kSecond);
+    const std::vector<double> shares = CpuShares(rig, 10 * kSecond);
+    EXPECT_LT(shares[0] + shares[1] + shares[2], 3 * 0.98) << busy;
+    EXPECT_GT(shares[3], 0.25) << busy;
+    EXPECT_LT(sim::kEpoch + rig.world.now() - StartOf(rig.sealed_before()), 2 * kSecond) << busy;
+  }
+}
+
+}  // namespace
+}  // namespace stitch
