@@ -20,8 +20,9 @@ using Task = std::function<void()>;
 class Loop {
  public:
   // kBacklog shares the threads of kCompute, and yields to it: its jobs hold up no other node.
-  // kSpare has threads of its own, which the kernel gives mainly the time that others leave.
-  enum class Pool : uint8_t { kCompute, kBacklog, kDisk, kSpare };
+  // kQuestion gets mainly the time that those leave, and kSpare what is left then. Their jobs are
+  // not interrupted, so they should be short. They have threads of their own, and may read a disk.
+  enum class Pool : uint8_t { kCompute, kBacklog, kDisk, kQuestion, kSpare };
 
   // Of the kCompute and kBacklog jobs so far: the time from Offload to `done` that they did not
   // run.

@@ -52,9 +52,10 @@ std::unique_ptr<SystemLoop> StartLoop(int compute_threads) {
 
 EventLoop::EventLoop(int compute_threads)
     : random_(SeededGenerator()),
+      precedence_(compute_threads),
       compute_pool_(std::in_place, "stitch-compute", compute_threads),
       disk_pool_(std::in_place, "stitch-disk", kDiskThreads),
-      spare_pool_(std::in_place, "stitch-spare", compute_threads, ThreadPool::kPatience,
+      spare_pool_(std::in_place, "stitch-spare", 2 * compute_threads, ThreadPool::kPatience,
                   kSpareNice),
       thread_([this] { Run(); }) {}
 
@@ -70,22 +71,44 @@ EventLoop::Timer EventLoop::StartTimer(Nanos delay, Task task) {
 }
 
 void EventLoop::Offload(Pool pool, Task work, Task done) {
-  const bool timed = pool == Pool::kCompute || pool == Pool::kBacklog;
-  Task job = [this, timed, offered = Steady(), work = std::move(work),
+  const Precedence::Rank rank = pool == Pool::kSpare      ? Precedence::kSpare
+                                : pool == Pool::kQuestion ? Precedence::kQuestion
+                                                          : Precedence::kFresh;
+  const bool timed = pool != Pool::kDisk;
+  Task job = [=, this, offered = Steady(), work = std::move(work),
               done = std::move(done)]() mutable {
-    const Nanos before = timed ? ThreadCpuTime() : 0;
+    Precedence::Run run;
+    if (timed) run = {.began = Steady(), .cpu = ThreadCpuTime()};
     work();
-    const Nanos ran = timed ? ThreadCpuTime() - before : 0;
+    if (timed) run = {run.began, Steady(), ThreadCpuTime() - run.cpu};
     // `work` goes back too, so that what it holds is destroyed on the loop.
     Post([=, this, work = std::exchange(work, nullptr), done = std::exchange(done, nullptr)] {
-      if (timed) waits_ = {waits_.jobs + 1, waits_.time + Steady() - offered - ran};
+      if (!timed) return done();
+      if (rank == Precedence::kFresh) {
+        waits_ = {waits_.jobs + 1, waits_.time + Steady() - offered - run.cpu};
+      }
+      precedence_.Ended(rank, run);
       done();
+      StartJobs();
     });
   };
-  auto& threads = pool == Pool::kDisk    ? disk_pool_
-                  : pool == Pool::kSpare ? spare_pool_
-                                         : compute_pool_;
-  threads->Run(std::move(job), pool == Pool::kBacklog);
+  if (!timed) return disk_pool_->Run(std::move(job), false);
+  precedence_.Offer(rank, [=, this, job = std::move(job)]() mutable {
+    auto& threads = rank == Precedence::kFresh ? compute_pool_ : spare_pool_;
+    threads->Run(std::move(job), pool == Pool::kBacklog);
+  });
+  StartJobs();
+}
+
+void EventLoop::StartJobs() {
+  if (next_start_) CancelTimer(*std::exchange(next_start_, std::nullopt));
+  const Nanos now = Steady();
+  const std::optional<Nanos> again = precedence_.Start(now);
+  if (!again) return;
+  next_start_ = StartTimer(*again - now, [this] {
+    next_start_.reset();
+    StartJobs();
+  });
 }
 
 void EventLoop::Await(const Task& task) {

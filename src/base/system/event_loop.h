@@ -8,6 +8,7 @@
 #include <random>
 #include <thread>
 
+#include "base/system/precedence.h"
 #include "base/system/system.h"
 #include "base/system/thread_pool.h"
 
@@ -40,6 +41,7 @@ class EventLoop final : public SystemLoop {
  private:
   void Run();
   void RunDueTimers();
+  void StartJobs();
 
   boost::asio::io_context io_{1};
   // Not Asio's timers, each of which costs system calls. These are the reactor's timeout, which is
@@ -47,6 +49,8 @@ class EventLoop final : public SystemLoop {
   std::multimap<Nanos, Task> timers_;
   std::mt19937_64 random_;
   Waits waits_;
+  Precedence precedence_;
+  std::optional<Timer> next_start_;
   std::optional<ThreadPool> compute_pool_;
   std::optional<ThreadPool> disk_pool_;
   std::optional<ThreadPool> spare_pool_;
