@@ -13,6 +13,8 @@
 namespace stitch::fleet {
 namespace {
 
+constexpr Nanos kLookDelay = 5 * kMillisecond;
+
 struct Flags {
   Options options;
   double seconds = 10;
@@ -80,7 +82,7 @@ Totals Stream(const Flags& flags, std::ostream* truth, nlohmann::json& report) {
         std::vector<std::string> due;
         for (size_t i = 0; i < batches.size(); ++i) {
           if (IsDead(flags, i, elapsed)) {
-            unsent += ReadBatchHeader(batches[i]).events;
+            if (!batches[i].empty()) unsent += ReadBatchHeader(batches[i]).events;
             continue;
           }
           held[i].push_back(std::move(batches[i]));
@@ -88,14 +90,16 @@ Totals Stream(const Flags& flags, std::ostream* truth, nlohmann::json& report) {
           const Nanos late = i + 1 == batches.size() ? FromSeconds(flags.hold_back) : 0;
           // Each collector would send its own backlog, with no wait for the others'.
           for (int sent = 0; sent < kCatchUp && std::ssize(held[i]) * kBatchLength > late; ++sent) {
-            due.push_back(std::move(held[i].front()));
+            if (!held[i].front().empty()) due.push_back(std::move(held[i].front()));
             held[i].pop_front();
           }
         }
         sender.Send(std::move(due));
       });
   for (auto& batches : held) {
-    for (std::string& batch : batches) sender.Send(std::move(batch));
+    for (std::string& batch : batches) {
+      if (!batch.empty()) sender.Send(std::move(batch));
+    }
   }
   report["unsent"] = unsent;
   if (!sender.Drain(120 * kSecond)) throw Error("the cluster stopped acknowledging batches");
@@ -111,8 +115,10 @@ int Run(Flags& flags) {
   if (flags.start > 0) {
     options.start = FromSeconds(flags.start);
   } else if (flags.output.empty() && !flags.flat_out) {
-    options.start = WallClock() + kSecond / 2;
+    // Its steps fall just after the instants at which collectors cut their batches.
+    options.start = ((WallClock() + kSecond / 2) / kBatchLength + 1) * kBatchLength + kLookDelay;
   }
+  options.live = flags.output.empty() && !flags.flat_out;
   const std::filesystem::path folder = flags.truth.empty() ? flags.output : flags.truth;
   std::ofstream file;
   if (!flags.output.empty()) std::filesystem::create_directories(flags.output);

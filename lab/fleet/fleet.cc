@@ -14,7 +14,7 @@ Totals Simulate(const Options& options, std::ostream* truth, const Sink& sink) {
   std::vector<Renderer> renderers;
   for (const Host& host : planner.hosts()) {
     renderers.emplace_back(host.name, HashBytes(host.name, Mix(options.seed, options.start)),
-                           host.clock);
+                           host.clock, options.live);
   }
   std::vector<Tape> tapes(renderers.size());
   boost::asio::thread_pool pool(options.threads);

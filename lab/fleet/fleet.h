@@ -40,6 +40,7 @@ struct Options {
   int network = 0;                        // Up to 63. Fleets in two of them share no address.
   int truth_every = 1;                    // The truth describes one request in so many.
   int threads = 1;
+  bool live = false;  // Hosts cut their batches as collectors do, and not each kBatchLength.
 };
 
 struct Totals {
@@ -53,6 +54,7 @@ struct Totals {
 inline constexpr Nanos kBatchLength = 100 * kMillisecond;
 
 // One encoded batch of each host, always in the same order, and the simulated time at their end.
+// That of a `live` host is empty if none is due.
 using Sink = std::function<void(std::vector<std::string> batches, Nanos elapsed)>;
 
 // The output depends on every option but `threads`. Requests arrive for `duration`, and the streams

@@ -6,6 +6,8 @@
 #include "lab/fleet/filler.h"
 #include "lab/fleet/fleet.h"
 
+#include "trace/event/cadence.h"
+
 namespace stitch::fleet {
 namespace {
 
@@ -42,9 +44,10 @@ void Learn(std::vector<Info>& infos, absl::flat_hash_map<Id, Info>& known,
 
 }  // namespace
 
-Renderer::Renderer(std::string host, StreamId stream, HostClock clock)
+Renderer::Renderer(std::string host, StreamId stream, HostClock clock, bool live)
     : header_{.stream = stream, .clock_offset = clock.offset, .host = std::move(host)},
       clock_(clock),
+      live_(live),
       random_(stream) {}
 
 std::string Renderer::Render(Tape& tape, Nanos end, bool last) {
@@ -74,10 +77,10 @@ std::string Renderer::Render(Tape& tape, Nanos end, bool last) {
   keys.resize(next_key - keys.data());
   SortByTime(keys);
 
-  batch.threads.clear();
-  batch.objects.clear();
-  batch.events.resize(keys.size());
-  Event* next = batch.events.data();
+  batch.threads = std::exchange(unsent_.threads, {});
+  batch.objects = std::exchange(unsent_.objects, {});
+  batch.events.resize(unsent_.events.size() + keys.size());
+  Event* next = std::ranges::copy(std::exchange(unsent_.events, {}), batch.events.data()).out;
   const uint32_t period = 1 + clock_.Mono(begin_) / kDefinitionPeriod;
   for (const uint64_t key : keys) {
     const Event& event = events[static_cast<uint32_t>(key)];
@@ -89,11 +92,19 @@ std::string Renderer::Render(Tape& tape, Nanos end, bool last) {
     if (event.type == Type::kEnd) threads_.erase(event.thread);
   }
 
-  header_.begin = clock_.Mono(std::exchange(begin_, end));
+  if (std::exchange(begin_, end) == 0) header_.begin = clock_.Mono(0);
   header_.progress = clock_.Mono(end);
+  // Drift must not make a busy host's batch too short.
+  const bool busy = batch.events.size() >= kBusyBatchEvents;
+  if (live_ && !last && !busy && header_.sequence > 0 &&
+      header_.progress < WindowDueAfter(header_.begin, header_.clock_offset)) {
+    unsent_ = batch;
+    return "";
+  }
   header_.last = last;
   batch.header = header_;
   ++header_.sequence;
+  header_.begin = header_.progress;
   header_.first_event += batch.events.size();
   return EncodeBatch(batch, files_);
 }

@@ -24,9 +24,10 @@ struct HostClock {
 // Stands in for one host's collector.
 class Renderer {
  public:
-  Renderer(std::string host, StreamId stream, HostClock clock);
+  Renderer(std::string host, StreamId stream, HostClock clock, bool live);
 
   // The batch up to the simulated time `end`. Later events wait for the next. Empties `tape`.
+  // It is empty if a `live` host would go on filling it.
   std::string Render(Tape& tape, Nanos end, bool last);
 
   uint64_t events() const { return header_.first_event; }
@@ -37,6 +38,8 @@ class Renderer {
   BatchHeader header_;
   KnownFiles files_;
   HostClock clock_;
+  bool live_;
+  Batch unsent_;
   Random random_;
   Nanos begin_ = 0;
   std::vector<Event> waiting_;

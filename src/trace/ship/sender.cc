@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <atomic>
 #include <future>
 #include <list>
 #include <thread>
@@ -65,6 +66,8 @@ class Sender::Impl {
 
   SystemLoop& loop() { return *loop_; }
   Shipper& shipper() { return *shipper_; }
+
+  std::atomic<Nanos> clock_offset = WallClock() - SteadyClock();
 
  private:
   struct Waiter {
@@ -179,6 +182,7 @@ bool Sender::Offer(std::string batch, const std::function<void()>& define_again)
   impl_->Until([&] {
     taken = impl_->shipper().Offer(queued);
     wanted = impl_->shipper().AsksForDefinitions(queued.header);
+    impl_->clock_offset = impl_->shipper().clock_offset();
     return true;
   });
   if (wanted) define_again();
@@ -207,6 +211,8 @@ bool Sender::Drain(Nanos patience) {
 ShipCounts Sender::counts() const {
   return impl_->loop().Get([&] { return impl_->shipper().counts(); });
 }
+
+Nanos Sender::clock_offset() const { return impl_->clock_offset; }
 
 std::string Sender::secret() const {
   return impl_->loop().Get([&] { return impl_->shipper().secret(); });

@@ -71,6 +71,9 @@ class Sender {
 
   ShipCounts counts() const;
 
+  // As in Shipper, for BatchIsDue. It never waits.
+  Nanos clock_offset() const;
+
   // Of a live Sender: the cluster's secret, or nothing if no stitcher has told it yet.
   std::string secret() const;
 

@@ -124,6 +124,7 @@ void Shipper::Forward(Source& source, BatchHeader header, const QueuedBatch& ori
     if (const std::optional<Nanos> measured = clock_->offset()) {
       const Nanos previous = source.clock_offset.value_or(source.uplink->early().offset);
       source.clock_offset = NextClockOffset(previous, *measured, header);
+      clock_offset_ = *source.clock_offset;
       header.epoch = clock_->EpochOf(*source.clock_offset);
     }
     header.clock_offset = source.clock_offset.value_or(0);

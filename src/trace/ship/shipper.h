@@ -67,6 +67,9 @@ class Shipper {
   bool spool_idle() const { return !spool_ || spool_->idle(); }
   bool ever_answered() const { return directory_.ever_answered(); }
   std::string secret() const { return clock_ ? clock_->secret() : ""; }
+  // Of a live stream: cluster time less the steady clock's, as in the latest batch that was
+  // offered.
+  Nanos clock_offset() const { return clock_offset_; }
   // Grows with every batch that is acknowledged.
   uint64_t progress() const;
   ShipCounts counts() const;
@@ -111,6 +114,7 @@ class Shipper {
   std::map<StreamId, Source> sources_;
   pb::Origin origin_;
   const Nanos started_ = loop_.Steady();
+  Nanos clock_offset_ = loop_.Wall() - started_;
   uint64_t ticks_ = 0;
   bool was_refused_ = false;
   // A restore may have taken away streams that had ended. It shows at a start, or in that the

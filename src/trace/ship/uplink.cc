@@ -1,7 +1,7 @@
 #include "trace/ship/uplink.h"
 
 #include "base/core/log.h"
-#include "trace/event/window.h"
+#include "trace/event/cadence.h"
 #include "trace/protocol/methods.h"
 #include "trace/protocol/rpc.h"
 
@@ -20,7 +20,7 @@ constexpr Nanos kTimeoutPerByte = 4 * kMicrosecond;
 // sync and several wake-ups. So batches wait for company, within these limits.
 constexpr Nanos kGatherSpan = 250 * kMillisecond;
 constexpr size_t kGatherBytes = 256 << 10;
-// A running collector sends several batches in this time, even when its host is idle.
+// A running collector sends a few batches in this time, even when its host is idle.
 constexpr Nanos kOrphanWatch = 1500 * kMillisecond;
 // A file that cannot be read keeps the other streams from the cluster for no longer.
 constexpr Nanos kLongestHold = 30 * kSecond;
@@ -72,7 +72,11 @@ void Uplink::Add(QueuedBatch batch) {
   dropping_ = false;
   known_.progress = batch.header.progress;
   known_.lost = batch.header.lost;
-  backlog_.Add(std::move(batch), context_.loop.Steady());
+  // Its wait for the spool counts from its first events, which a kill would take.
+  const Nanos age = std::clamp<Nanos>(batch.header.progress - batch.header.begin - kBusyBatchTime,
+                                      0, kWindowLength);
+  longest_wait_ = std::max(longest_wait_, age);
+  backlog_.Add(std::move(batch), context_.loop.Steady() - age);
   Step();
 }
 
@@ -97,7 +101,7 @@ Nanos Uplink::DefinedBy(Nanos begin) const {
   }
   // A live collector's next offer will ask.
   return needs_definitions_ && !orphan_ && context_.spool != nullptr
-             ? std::min(next_period, upcoming_->begin + kGatherSpan)
+             ? std::min(next_period, upcoming_->begin + longest_wait_ + kGatherSpan)
              : next_period;
 }
 

@@ -102,6 +102,7 @@ class Uplink {
   EarlyOffset early_;
   bool early_saved_ = false;
   std::optional<BatchHeader> upcoming_;  // Its host, begin and offset stand for the next batch.
+  Nanos longest_wait_ = 0;               // By which a batch has been longer than a busy host's.
   uint64_t added_events_ = 0;
   uint64_t damaged_events_ = 0;  // As the cluster has counted them.
   uint64_t acknowledged_before_damage_ = 0;
