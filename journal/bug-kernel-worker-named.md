@@ -8,6 +8,9 @@
 
 **Fix.** The switch of each thread on the way is. That wait now goes to the two neighbours, with 368 and 366 ms.
 
-**Cost.** None. Of several untraced threads in a row the busiest still gets all, since only it is in the event. A switch for each would be an event for every task on the machine.
+**Cost.** None.
 
-**Tests.** `Holders.SoItIsIfATracedThreadCameNext`; `graphs/two_neighbours`, which is expected to fail.
+**Two untraced neighbours** still had one blamed for both. A switch for each would be an event for every task on the machine, and leaving the others' time with no holder would make the answer vague for eight workers of one name.
+So each CPU also sums the time of two, and a thread that gets its own CPU back is told of them as if each had had one turn. That uses the fields for the last traced thread, which were idle in this case, so neither the format nor the slicer changed.
+
+**Tests.** `Holders.SoItIsIfATracedThreadCameNext`; `graphs/two_neighbours`.

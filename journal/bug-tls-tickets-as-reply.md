@@ -15,6 +15,8 @@ In 20 recordings of that test's server and client in a busy guest, 3 of 2,400 ho
 
 **Not chosen.** The collector could take the next write for tickets, but Go sends them earlier and some servers send none. Waiting for a frame before every reply would turn the requests in hand into hangs whenever probes are taken out.
 
-**Left.** Where the plaintext is not seen, nothing tells such tickets from the start of a reply.
+**Where the plaintext is hidden** we first thought that nothing tells tickets from a reply. But most connections of the same process have the handshake's end in a read of its own, and what answers that
+is tickets. So each process remembers the last four such sizes, and up to two writes of one of them, straight after the read, are no reply. Until a process has shown what it does, the hop has the doubt `guessed_bounds`.
+Keeping every such hop open until the next request would need no learning, but would file the hops of servers that send no tickets seconds late.
 
-**Tests.** `FramedTurns.TicketsAreNoReplyToARequestThatCameWithTheHandshake` and `NorAreThoseThatOvertakeItsFrame`.
+**Tests.** `Tickets.*`, `FramedTurns.TicketsAreNoReplyToARequestThatCameWithTheHandshake` and `NorAreThoseThatOvertakeItsFrame`.

@@ -6,7 +6,8 @@
 
 **Fix.** The collector leaves a client's first record to the slicer, which sees what follows. It was a goodbye if the server closes, or answers with an alert.
 
-**Cost.** None. One that is read together with the handshake's end is still a goodbye.
+**Cost.** None. One that is read together with the handshake's end is still a goodbye, and stays one. A health check of TLS sends the same two records, and tickets follow both. Only the size of a further write differs, and it may be a ticket's too.
+Taking it for a request would invent one for each such check, which is far more common.
 
 **Tests.** `Tls.AFirstMessageMayHaveTheSizeOfAnAlert`, `WithNoFrames.AnAlertAfterAHandshakeIsNoRequestHoweverSlowlyTheServerCloses`, and `two_byte_tls_message` in `tests/known/graphs`.
 

@@ -195,6 +195,8 @@ void Catalog::Introduce(Event& event, Batch& batch) {
   if (event.type == Type::kNote) IntroduceObject(event.position, batch);
   if (NamesThread(event.type)) {
     if (event.object != 0) IntroduceThread(event.object, batch);
+    if (event.type == Type::kSwitchIn && event.position != 0)
+      IntroduceThread(event.position, batch);
   } else if (event.object != 0) {
     if (const auto found = objects_.find(event.object); found != objects_.end()) {
       if (found->second.on_ruled_port) NoteServing(event.thread, found->second.info.local.port);

@@ -26,7 +26,8 @@ enum class Type : uint8_t {
   kSwitchIn,   // `thread` gets a CPU. `object` is the thread that had it, 0 if it was idle. After
                // an untraced thread, it is the untraced one that had most of that CPU lately. Then
                // `position`, unless 0, is the traced thread that left the CPU `value` times
-               // kUntracedUnit ago, rounded down.
+               // kUntracedUnit ago, rounded down. Or it is a second untraced one, which had all but
+               // so much of the time since `thread` left.
   kWake,       // `thread` wakes the thread `object`. `thread` is 0 for an interrupt.
   kArrive,     // Data reaches the socket `object`, up to offset `position`. `thread` is 0.
   kFork,       // `thread` starts the thread or process `object`.

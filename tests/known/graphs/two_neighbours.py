@@ -1,4 +1,4 @@
-"""Two untraced processes take a server's CPU in turn, and one is blamed for the time of both.
+"""Two untraced processes take a server's CPU in turn, and each is blamed for its own time.
 
 CONTROL=1: they are traced.
 """
@@ -40,11 +40,14 @@ if LIVE:
         get(8001)
 found = rig.requests()
 need(len(found) == 12, "not every request was traced")
-fair = 0
+waited = fair = 0
 for request in found:
     took = [
         sum(row["ns"] for row in request["blame"] if (row["holder"] or {}).get("thread") == name)
         for name in NAMES
     ]
-    fair += min(took) > 0.3 * sum(took)
-verdict(fair >= 10, f"{fair} of 12 requests share their wait evenly between the two")
+    if sum(took) > 20e6:  # The scheduler may owe the server a whole request's time.
+        waited += 1
+        fair += min(took) > 0.3 * sum(took)
+need(waited >= 6, "the server hardly waited")
+verdict(fair >= waited * 5 // 6, f"{fair} of {waited} share their wait evenly between the two")

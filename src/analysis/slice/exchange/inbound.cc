@@ -131,6 +131,8 @@ void EnterReply(Host& host, Thread& thread, Object& object) {
   if (hop != nullptr && IsPush(host, thread, object, *hop)) return;
   if (hop == nullptr || hop->closed) return NoteLateReply(host, thread);
   if (IsAside(host, object, *hop)) return;
+  if (socket.hello_end != 0 && WritesTickets(host, thread, socket, *hop)) [[unlikely]]
+    return;
   if (!hop->serving && hop->writer != thread.id && socket.framed == 0)
     NoteSecondReply(host, thread, socket, *hop);
   if (!socket.records) NoteFarewell(socket, *hop);
@@ -152,6 +154,9 @@ void ExitReply(Host& host, Thread& thread, Object& object, const Event& event) {
   if (socket.framer != Framer::kTurns) return;
   OpenHop* hop = host.hops.Find(socket.hop);
   if (hop != nullptr && !hop->closed) {
+    if (event.position == 0) socket.hello_end = socket.read;
+    if ((hop->flags & kHopSetUp) && event.value > 0) [[unlikely]]
+      NoteSetUpWrite(host, socket, *hop, event.value);
     if (hop->writer == thread.id && thread.slept && hop->end >= thread.entered) {
       hop->end = std::max(hop->end, thread.sched.dispatched);
       MarkOutput(host, thread, *host.jobs.Find(hop->job));

@@ -111,6 +111,7 @@ struct Socket {
   bool turn_over = false;               // `calls` holds one plain call, which has had an answer.
   bool first_answer = false;            // The last read was the first of its call's answer.
   uint32_t handshake_end = 0;  // The position of the client's first request, until that is read.
+  uint32_t hello_end = 0;      // Where the client's last flight of TLS begins, until a first reply.
   uint32_t control_end = 0;    // Of the client's bytes that were only set-up.
   uint32_t unplaced = 0;       // The least position for its next hop or call.
 
@@ -118,9 +119,10 @@ struct Socket {
   Code code = 0;         // Of the reply in its next frame.
   uint8_t idlings = 0;   // See InStep.
   bool records = false;  // Frames tell of its TLS records, so no size is taken for an alert's.
-  bool announced = false;              // Frames from inside TLS have told of the next write,
-  bool aside = false;                  // or that the next writes are of no reply.
-  bool mid_request = false;            // Frames have begun its last request, and not ended it.
+  bool ticketed = false;     // Session tickets were written with its first request in hand.
+  bool announced = false;    // Frames from inside TLS have told of the next write,
+  bool aside = false;        // or that the next writes are of no reply.
+  bool mid_request = false;  // Frames have begun its last request, and not ended it.
   SmallVector<Exchange, 1> exchanges;  // By stream, and then the oldest first.
   OpenReply reply;
   std::vector<Arrival> unframed;  // Read, with frames perhaps still to come.
@@ -186,6 +188,9 @@ struct ProcessExchange {
   Nanos sent_message = 0;  // These three are for unreported.h.
   Nanos forked = 0;
   Id child = 0;
+  // The sizes of its latest writes in answer to the end of a TLS handshake.
+  std::array<uint32_t, 4> tickets{};
+  bool ended_handshake = false;  // It has read the end of one with no request.
 };
 
 }  // namespace stitch::slice

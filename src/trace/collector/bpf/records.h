@@ -116,6 +116,12 @@ struct signal_history {
 
 enum { VISIT_BITS = 6 };
 
+struct neighbour_time {
+  __u64 task;
+  __u64 born;
+  __u64 time;
+};
+
 // The state of one CPU's ring of events. `head` and `tail` count slots from the first ever.
 struct cpu_state {
   __u64 head;  // Slots handed out.
@@ -135,7 +141,8 @@ struct cpu_state {
   __u64 leader_turn;     // How long the leader last had the CPU.
   __u64 untraced_since;  // When untraced tasks took the CPU,
   __u64 last_traced;     // and the id of the thread that they took it from, or 0 if it was idle.
-  __u64 visits[1 << VISIT_BITS];  // The marks of arrivals that were just handled.
+  struct neighbour_time rivals[2];  // The two of them that have had most of the time since then.
+  __u64 visits[1 << VISIT_BITS];    // The marks of arrivals that were just handled.
 };
 
 // Says that the object with some tag has this id, and is defined in this epoch. It is written once

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include "base/core/known_bug.h"
 #include "trace/collector/framing/server_test.h"
 
 namespace stitch::framing {
@@ -335,11 +334,11 @@ TEST(Tls, AFirstMessageMayHaveTheSizeOfAnAlert) {
   EXPECT_EQ(server.Reads(Sealed(19)), "goodbye");
 }
 
-TEST(Tls, ARequestMayHaveTheSizeOfAnAlert) {
+TEST(Tls, AnAlertThatComesWithTheEndOfTheHandshakeIsAGoodbye) {
   Server server;
   Greet(server);
-  KnownBug("a request of two bytes that comes with the end of the handshake is a goodbye",
-           [&] { EXPECT_EQ(server.Reads(Sealed(53) + Sealed(19)), ""); });
+  EXPECT_EQ(server.Reads(Sealed(53) + Sealed(19)), "goodbye");
+  EXPECT_EQ(server.Writes(Sealed(250)), "control");
 }
 
 TEST(Tls, AClientsCertificateAndTheServersTicketsAreSetUp) {

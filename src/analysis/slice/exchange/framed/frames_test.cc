@@ -166,6 +166,61 @@ TEST_F(Frames, AfterAnUpgradeNothingIsARequest) {
   EXPECT_THAT(Outlines(trace.Slice()), ElementsAre(Is(0, 10, 20)));
 }
 
+// Connections of TLS 1.3 whose plaintext is hidden, with frames for their records or without.
+class Tickets : public Frames, public testing::WithParamInterface<bool> {
+ protected:
+  // The server writes tickets of these sizes, and replies at once or after a pause.
+  void Serve(bool with_handshake, std::vector<int32_t> tickets, Nanos pause) {
+    const Id socket = trace.Inbound();
+    const auto control = [&] {
+      if (GetParam()) trace.Frame(loop, Framing::kUnknown, kFrameInTls | kFrameControl);
+    };
+    trace.At(now_ += kSeconds).Receive(loop, socket, 517), control();
+    trace.Write(loop, socket, 1500), control();
+    trace.At(now_ + 10).Poll(loop).Arrive(socket, 80);
+    if (with_handshake) {
+      trace.Arrive(socket, 120).Read(loop, socket, 200);
+    } else {
+      trace.Read(loop, socket, 80), control();
+    }
+    for (const int32_t size : tickets) {
+      trace.Write(loop, socket, size);
+      if (!with_handshake) control();
+    }
+    if (!with_handshake) trace.Poll(loop).Receive(loop, socket, 120);
+    if (pause != 0) trace.Poll(loop).At(now_ + 10 + pause).Poll(loop);
+    trace.Write(loop, socket, 300).Poll(loop);
+  }
+  // The last request's duration, and whether its bounds are said to be a guess.
+  std::pair<Nanos, bool> Last() {
+    const Sliced sliced = trace.At(now_ + kSeconds).Slice();
+    const Hop& hop = sliced.hops.back();
+    EXPECT_EQ(hop.flags & kHopSetUp, 0);
+    return {(hop.end - hop.start) / kUnit, hop.doubts.Has(Doubt::kGuessedBounds)};
+  }
+
+ private:
+  Nanos now_ = 0;
+};
+INSTANTIATE_TEST_SUITE_P(, Tickets, testing::Bool());
+
+TEST_P(Tickets, AreKnownByTheirSizeOnOtherConnections) {
+  Serve(false, {287, 287}, 0);
+  Serve(true, {287, 287}, kSeconds / 2);
+  EXPECT_EQ(Last(), std::pair(kSeconds / 2, false));
+}
+
+TEST_P(Tickets, OfAServerThatIsNotKnownYetLeaveADoubt) {
+  Serve(true, {574}, kSeconds / 2);
+  EXPECT_TRUE(Last().second);
+}
+
+TEST_P(Tickets, AreNotExpectedOfAServerThatSendsNone) {
+  Serve(false, {}, 0);
+  Serve(true, {}, 0);
+  EXPECT_EQ(Last(), std::pair(Nanos{0}, false));
+}
+
 TEST_F(Frames, AHandshakeAndAGoodbyeAreNoRequestsAndNoCalls) {
   const auto control = [&](uint8_t more = 0) {
     trace.Frame(loop, Framing::kUnknown, kFrameInTls | kFrameControl | more);

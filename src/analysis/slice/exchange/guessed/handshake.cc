@@ -1,5 +1,7 @@
 #include "analysis/slice/exchange/guessed/handshake.h"
 
+#include <algorithm>
+
 namespace stitch::slice {
 
 void DetectHandshake(Host& host, Socket& socket, const Event& event) {
@@ -27,6 +29,41 @@ void SkipHandshake(const Socket& socket, OpenHop& hop, const Event& event, const
     hop.link.position = socket.handshake_end;
     hop.start = Ahead(event.position, socket.handshake_end) < 0 ? arrived.last : arrived.first;
   }
+}
+
+void NoteSetUpWrite(Host& host, Socket& socket, const OpenHop& hop, uint32_t size) {
+  if (socket.tls != Tls::kYes || socket.hello_end == 0 || hop.link.position != socket.hello_end ||
+      socket.read == socket.hello_end || MayBeTlsAlert(size))
+    return;
+  ProcessExchange& process = host.processes[hop.process].exchange;
+  process.ended_handshake = true;
+  if (std::ranges::count(process.tickets, size) != 0) return;
+  std::shift_right(process.tickets.begin(), process.tickets.end(), 1);
+  process.tickets[0] = size;
+}
+
+bool WritesTickets(Host& host, const Thread& thread, Socket& socket, OpenHop& hop) {
+  if (!hop.serving || (hop.flags & kHopSetUp)) return false;
+  ProcessExchange& process = host.processes[hop.process].exchange;
+  const uint32_t hello_end = std::exchange(socket.hello_end, 0);
+  if (socket.tls != Tls::kYes) return false;
+  if (Ahead(socket.read_begin, hello_end) > int32_t{kChangeCipherSpecSize}) {
+    process.ended_handshake = true;
+    return false;
+  }
+  // A library writes them before it hands the request over.
+  if (hop.request != Request::kGuessed || thread.id != socket.reader || thread.work.resumed != 0 ||
+      !host.jobs.Find(hop.job)->children.empty())
+    return false;
+  const uint32_t size = SizeOfWrite(host, thread);
+  if (size != 0 && std::ranges::count(process.tickets, size) != 0) {
+    // OpenSSL may write each of its two by itself.
+    if (!std::exchange(socket.ticketed, true)) socket.hello_end = hello_end;
+    return true;
+  }
+  if (!socket.ticketed && (!process.ended_handshake || process.tickets[0] != 0))
+    hop.doubts.Add(Doubt::kGuessedBounds);
+  return false;
 }
 
 void NoteFarewell(const Socket& socket, OpenHop& hop) {

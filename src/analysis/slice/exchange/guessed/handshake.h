@@ -42,6 +42,14 @@ void DetectHandshake(Host& host, Socket& socket, const Event& event);
 // A hop that began with the end of a handshake is a request from the first byte past it.
 void SkipHandshake(const Socket& socket, OpenHop& hop, const Event& event, const Arrived& arrived);
 
+// The server has written `size` bytes for a hop that is only set-up so far.
+void NoteSetUpWrite(Host& host, Socket& socket, const OpenHop& hop, uint32_t size);
+
+// Whether the write that the thread is entering holds session tickets, though a request is in hand.
+// They look like a reply if one read had the handshake's end and that request. But they have the
+// size of those that the process wrote on other connections.
+bool WritesTickets(Host& host, const Thread& thread, Socket& socket, OpenHop& hop);
+
 // The hop has had no answer but an alert, if that. So it was one too, if it has the size.
 void NoteFarewell(const Socket& socket, OpenHop& hop);
 
