@@ -24,7 +24,8 @@ Nanos KeptIdle(std::span<const Call> calls) {
 }  // namespace
 
 void CallAdder::Begin(const Request& request, const Stop& first, TrafficTable& table,
-                      uint64_t table_key) {
+                      uint64_t table_key, bool count) {
+  count_ = count;
   request_ = &request;
   table_ = &table;
   table_key_ = table_key;
@@ -33,6 +34,7 @@ void CallAdder::Begin(const Request& request, const Stop& first, TrafficTable& t
   const Fate fate = FateOf(root);
   const CallKey ending{.fate = fate, .outcome = root.outcome, .code = root.code};
   served_[0] = {&SumsOf(ending, {}, {0, first}, {}, root.route), fate};
+  if (!count) return;
   AddTimes(request.latency, &root, *served_[0].sums);
   if (fate < Fate::kRefused) return;
   const NameId name = fate == Fate::kRefused ? first.route : tables_.names.Intern(root.tier);
@@ -66,13 +68,16 @@ void CallAdder::Add(const End& caller, std::span<const Call> calls, const End& c
     if (call.code == 0) ending.code = served->code;
     if (call.outcome == Outcome::kUnknown || served->outcome == Outcome::kDroppedUnread)
       ending.outcome = served->outcome;
-    if (call.answered) NoteAnswer(caller, call.server, callee);
-    if (ending.fate >= Fate::kRefused) ++table_->failed_at[{callee.stop.route, callee.stop.host}];
   }
   const bool named_there = served != nullptr && served->route.id != 0;
   CallSums& sums = SumsOf(ending, caller.stop, callee, call.server,
                           named_there ? served->route : call.operation);
   if (served != nullptr) served_[callee.node] = {&sums, ending.fate};
+  if (!count_) return;
+  if (served != nullptr) {
+    if (call.answered) NoteAnswer(caller, call.server, callee);
+    if (ending.fate >= Fate::kRefused) ++table_->failed_at[{callee.stop.route, callee.stop.host}];
+  }
   const Nanos duration = std::max<Nanos>(call.end - call.start, 0);
   AddTimes(duration, served, sums);
   if (busy_until_ > call.start) sums.overlapped += std::min(busy_until_ - call.start, duration);
@@ -116,12 +121,20 @@ void CallAdder::Add(const End& caller, std::span<const Call> calls, const End& c
   const Queued queued = served->queued.server ? Queued() : served->queued;
   sums.workers +=
       {std::max<Nanos>(served->end - served->start - queued.ns, 0), queued.ns, queued.places};
-  if (!IsTimedInFull(request_->id)) return;
-  ++sums.sampled;
-  for (const Segment& segment : served->segments) {
-    const Segment* felt = &segment;
-    while (felt->behind != kNone) felt = &served->segments[felt->behind];
-    if (segment.call == kNone) sums.own[static_cast<size_t>(felt->kind)] += segment.duration;
+}
+
+void CallAdder::AddOwnTimes(Weight weight) {
+  for (size_t node = 0; const Node& served : OwnNodes(*request_)) {
+    CallSums& sums = *served_[node++].sums;
+    sums.sampled += weight.requests;
+    const std::vector<Segment>& segments = served.hop.segments;
+    for (const Segment& segment : segments) {
+      const Segment* felt = &segment;
+      while (felt->behind != kNone) felt = &segments[felt->behind];
+      Nanos& own = sums.own[static_cast<size_t>(felt->kind)];
+      if (segment.call == kNone)
+        own = WrappingSum(own, segment.duration * uint64_t{weight.requests});
+    }
   }
 }
 

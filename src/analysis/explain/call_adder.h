@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "analysis/explain/summary_tables.h"
+#include "analysis/explain/weight.h"
 
 namespace stitch {
 
@@ -12,13 +13,15 @@ class CallAdder {
  public:
   explicit CallAdder(SummaryTables& tables) : tables_(tables) {}
 
-  // Adds the first hop. `table_key` differs wherever the table does.
-  void Begin(const Request& request, const Stop& first, TrafficTable& table, uint64_t table_key);
+  // Adds the first hop. `table_key` differs wherever the table does. Without `count`, this and
+  // AddCalls only find each hop's sums.
+  void Begin(const Request& request, const Stop& first, TrafficTable& table, uint64_t table_key,
+             bool count);
   // Adds the calls of one node, after its parent's. `callees` has the node that served each, or
   // kNone, and `stop_of` gives a node's Stop.
   void AddCalls(uint32_t node, const uint32_t* callees, const auto& stop_of) {
     const Hop& hop = request_->nodes[node].hop;
-    if (hop.queued.server) AddWaitForConnection(stop_of(node), hop.queued);
+    if (hop.queued.server && count_) AddWaitForConnection(stop_of(node), hop.queued);
     if (served_[node].sums == nullptr)
       AddFurtherHop({request_->nodes[node].parent, stop_of(request_->nodes[node].parent)},
                     {node, stop_of(node)});
@@ -30,10 +33,12 @@ class CallAdder {
           {callee, callee != kNone ? stop_of(callee) : Stop()});
     }
   }
-  // Once all calls are added. What stands behind a wait is not the node's own time.
-  void AddStep(const Step& step) {
+  // These two come once all calls are added, and need the hops' segments.
+  void AddOwnTimes(Weight weight);
+  // What stands behind a wait is not the node's own time.
+  void AddStep(const Step& step, Weight weight) {
     if (step.behind == kNone)
-      served_[step.node].sums->on_path[static_cast<size_t>(step.kind)] += step.duration;
+      served_[step.node].sums->on_path[static_cast<size_t>(step.kind)] += weight.Of(step.duration);
   }
 
  private:
@@ -59,6 +64,7 @@ class CallAdder {
   const Request* request_ = nullptr;
   TrafficTable* table_ = nullptr;
   uint64_t table_key_ = 0;
+  bool count_ = true;
   Nanos busy_until_ = 0;        // When the last of the node's earlier calls ended.
   std::vector<Served> served_;  // By node, once it is counted.
 };

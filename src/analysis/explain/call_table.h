@@ -51,9 +51,6 @@ struct PoolUse {
   }
 };
 
-// Whether all of a request's hops are timed, and not only those on its critical path.
-constexpr bool IsTimedInFull(RequestId id) { return Mix(id.hash) % 8 == 0; }
-
 struct CallSums {
   CallSums& operator+=(const CallSums& other);
   // The mean of one of its sums of time.
@@ -65,7 +62,7 @@ struct CallSums {
   Nanos overlapped = 0;  // The part of `ns` in which an earlier call of its hop was still out.
   PoolUse connections;
   PoolUse workers;
-  // The callee's own time, outside its calls, in a sample of so many: see IsTimedInFull.
+  // The callee's own time, outside its calls, in so many of them.
   uint64_t sampled = 0;
   TimeByKind own{};
   TimeByKind on_path{};  // The same in all calls, but only where it weighed on a critical path.

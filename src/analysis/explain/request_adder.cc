@@ -65,16 +65,29 @@ uint64_t KeyOfCall(const Segment& segment, const Step& step) {
 
 }  // namespace
 
-void RequestAdder::Add(const Request& request) {
-  ++serial_;
+void RequestAdder::Enter(const Request& request, bool count) {
   GrowTo(visits_, request.nodes.size());
-  Enter(request, 0);
-  TrafficTable& table = TableOf(request);
-  table.latencies.Add(request.latency);
-  BandTable& band = table.Band(BandOf(request.latency));
-  ++band.requests;
-  band.incomplete += request.complete ? 0 : 1;
-  const bool sampled = EnterOwnNodes(request, band);
+  EnterNode(request, 0);
+  table_ = &TableOf(request);
+  band_ = &table_->Band(BandOf(request.latency));
+  if (count) {
+    tables_.all_old &= request.old;
+    table_->latencies.Add(request.latency);
+    ++band_->requests;
+    band_->incomplete += request.complete ? 0 : 1;
+  }
+  EnterOwnNodes(request, count);
+  calls_.Begin(request, visits_[0].stop, *table_, table_key_, count);
+  for (uint32_t node = 0, own = OwnNodes(request).size(); node < own; ++node) {
+    calls_.AddCalls(node, &callees_[visits_[node].first_call],
+                    [&](uint32_t of) -> const Stop& { return visits_[of].stop; });
+  }
+}
+
+void RequestAdder::AddBlame(const Request& request, Weight weight) {
+  ++serial_;
+  BandTable& band = *band_;
+  const bool sampled = ClearHostTimes(request);
 
   TimeByKind time{};
   const Visit* const visits = visits_.data();
@@ -89,7 +102,7 @@ void RequestAdder::Add(const Request& request) {
   if (time[Index(Kind::kExternal)] > 0) {
     for (const Step& step : request.path) {
       if (step.kind == Kind::kExternal && step.behind == kNone)
-        ++visits[step.node].sums->untraced_calls;
+        visits[step.node].sums->untraced_calls += weight.requests;
     }
   }
 
@@ -106,7 +119,7 @@ void RequestAdder::Add(const Request& request) {
     const Visit& visit = visits[step.node];
     const size_t kind = Index(step.kind);
     const bool heavy = (*visit.host_time)[kind] >= least[kind];
-    visit.sums->light[kind] += step.duration & (Nanos{heavy} - 1);
+    visit.sums->light[kind] += weight.Of(step.duration) & (Nanos{heavy} - 1);
     next += heavy;
   }
 
@@ -116,16 +129,17 @@ void RequestAdder::Add(const Request& request) {
     const uint32_t* known = band.rows_by_key.Get(claim.key);
     const uint32_t index = known != nullptr ? *known : RowOf(request, claim, band);
     BandTable::Sum& row = band.rows[index];
-    row.ns += claim.ns;
-    row.inferred += claim.ns & -Nanos{claim.at->inferred};
+    const Nanos ns = weight.Of(claim.ns);
+    row.ns += ns;
+    row.inferred += ns & -Nanos{claim.at->inferred};
     row.of_request = (row.of_request & -Nanos{row.request == serial_}) + claim.ns;
     row.request = serial_;
     if (row.of_request >= row.example.ns) row.example = std::max(row.example, {row.of_request, id});
   }
-  if (sampled || !request.waits.empty()) AddSamples(request, table);
-  AddCalls(request, table);
-  for (const Step* step : std::span(heavy_.data(), next)) calls_.AddStep(*step);
-  for (const Step& wait : request.waits) calls_.AddStep(wait);
+  if (sampled || !request.waits.empty()) AddSamples(request, weight);
+  calls_.AddOwnTimes(weight);
+  for (const Step* step : std::span(heavy_.data(), next)) calls_.AddStep(*step, weight);
+  for (const Step& wait : request.waits) calls_.AddStep(wait, weight);
 }
 
 TrafficTable& RequestAdder::TableOf(const Request& request) {
@@ -143,13 +157,13 @@ TrafficTable& RequestAdder::TableOf(const Request& request) {
 RequestAdder::Visit& RequestAdder::VisitOf(const Request& request, uint32_t node) {
   if (visits_[node].stop.route == 0) {
     VisitOf(request, request.nodes[node].parent);
-    Enter(request, node);
+    EnterNode(request, node);
   }
   return visits_[node];
 }
 
 // After its parent.
-[[gnu::always_inline]] inline void RequestAdder::Enter(const Request& request, uint32_t index) {
+[[gnu::always_inline]] inline void RequestAdder::EnterNode(const Request& request, uint32_t index) {
   const Node& node = request.nodes[index];
   const Visit* parent = index == 0 ? nullptr : &visits_[node.parent];
   const NameId above = parent != nullptr ? parent->stop.route : 0;
@@ -162,20 +176,16 @@ RequestAdder::Visit& RequestAdder::VisitOf(const Request& request, uint32_t node
 }
 
 // Those off the path count too, or a parallel call that turns slow would look like a new one.
-// Returns whether any has stacks.
-[[gnu::always_inline]] inline bool RequestAdder::EnterOwnNodes(const Request& request,
-                                                               BandTable& band) {
+[[gnu::always_inline]] inline void RequestAdder::EnterOwnNodes(const Request& request, bool count) {
+  BandTable& band = *band_;
   const std::span<const Node> own = OwnNodes(request);
   for (size_t index = own.size(); index < request.nodes.size(); ++index) visits_[index] = {};
-  GrowTo(host_times_, own.size());
-  size_t hosts = 0;
   uint32_t calls = 0;
-  bool sampled = false;
   for (uint32_t index = 0; index < own.size(); ++index) {
     const Node& node = own[index];
     Visit& visit = visits_[index];
     if (index > 0) {
-      Enter(request, index);
+      EnterNode(request, index);
       const Visit& parent = visits_[node.parent];
       if (node.call < own[node.parent].hop.calls.size()) {
         uint32_t& callee = callees_[parent.first_call + node.call];
@@ -192,9 +202,19 @@ RequestAdder::Visit& RequestAdder::VisitOf(const Request& request, uint32_t node
     BandTable::Route*& sums = band.routes_by_number[visit.stop.route_number];
     if (sums == nullptr) sums = &band.routes[visit.stop.route];
     visit.sums = sums;
-    ++sums->hops;
-    sampled |= !node.hop.stacks.empty();
+    sums->hops += count;
+  }
+}
 
+// Returns whether any of its own hops has stacks.
+[[gnu::always_inline]] inline bool RequestAdder::ClearHostTimes(const Request& request) {
+  const std::span<const Node> own = OwnNodes(request);
+  GrowTo(host_times_, own.size());
+  size_t hosts = 0;
+  bool sampled = false;
+  for (uint32_t index = 0; index < own.size(); ++index) {
+    Visit& visit = visits_[index];
+    sampled |= !own[index].hop.stacks.empty();
     GrowTo(host_places_, visit.stop.host + 1);
     uint32_t& place = host_places_[visit.stop.host];
     host_times_[hosts] = {visit.stop.host};
@@ -315,7 +335,7 @@ BasicOwner<NameId> RequestAdder::OwnerOfStep(const Request& request, const Step&
   return owner;
 }
 
-void RequestAdder::AddSamples(const Request& request, TrafficTable& table) {
+void RequestAdder::AddSamples(const Request& request, Weight weight) {
   const auto add_stack = [&](const Hop& hop, const Step& step, uint32_t stack, bool of_holder) {
     const Segment& segment = hop.segments[step.segment];
     const Kind doing = of_holder ? segment.doing : Kind::kUnknown;
@@ -332,17 +352,17 @@ void RequestAdder::AddSamples(const Request& request, TrafficTable& table) {
       const auto keep = [&](std::string_view name) { return names.Keep(name); };
       const Owner wait =
           on_lock ? OwnerOf<std::string_view>(hop, segment, step.kind, keep) : Owner();
-      sampled = &table.samples[{{keep(hop.tier), keep(hop.host), step.kind},
-                                of_holder,
-                                doing,
-                                keep(hop.stacks[stack]),
-                                wait.lock,
-                                wait.label,
-                                keep(holder)}];
+      sampled = &table_->samples[{{keep(hop.tier), keep(hop.host), step.kind},
+                                  of_holder,
+                                  doing,
+                                  keep(hop.stacks[stack]),
+                                  wait.lock,
+                                  wait.label,
+                                  keep(holder)}];
       ++tables_.unfolded;
     }
-    sampled->Add({step.duration, 1});
-    sampled->bands[BandOf(request.latency)].Add({step.duration, 1});
+    sampled->Add({weight.Of(step.duration), 1});
+    sampled->bands[BandOf(request.latency)].Add({weight.Of(step.duration), 1});
   };
   for (const auto* steps : {&request.path, &request.waits}) {
     for (const Step& step : *steps) {
@@ -351,14 +371,6 @@ void RequestAdder::AddSamples(const Request& request, TrafficTable& table) {
       if (segment.stack != kNone) add_stack(hop, step, segment.stack, false);
       if (segment.holder_stack != kNone) add_stack(hop, step, segment.holder_stack, true);
     }
-  }
-}
-
-void RequestAdder::AddCalls(const Request& request, TrafficTable& table) {
-  calls_.Begin(request, visits_[0].stop, table, table_key_);
-  for (uint32_t node = 0, own = OwnNodes(request).size(); node < own; ++node) {
-    calls_.AddCalls(node, &callees_[visits_[node].first_call],
-                    [&](uint32_t of) { return visits_[of].stop; });
   }
 }
 

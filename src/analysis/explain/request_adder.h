@@ -15,7 +15,10 @@ class RequestAdder {
  public:
   explicit RequestAdder(SummaryTables& tables) : tables_(tables) {}
 
-  void Add(const Request& request);
+  // Finds the request's sums. With `count`, it adds all that needs no path or segment.
+  void Enter(const Request& request, bool count);
+  // For the request that was entered last.
+  void AddBlame(const Request& request, Weight weight);
 
  private:
   struct Visit {
@@ -39,20 +42,22 @@ class RequestAdder {
 
   TrafficTable& TableOf(const Request& request);
   Visit& VisitOf(const Request& request, uint32_t node);
-  void Enter(const Request& request, uint32_t node);
-  bool EnterOwnNodes(const Request& request, BandTable& band);
+  void EnterNode(const Request& request, uint32_t node);
+  void EnterOwnNodes(const Request& request, bool count);
+  bool ClearHostTimes(const Request& request);
   uint32_t CalleeOfStep(const Step& step, const Segment& segment) const;
   void ListClaims(const Request& request, std::span<const Step* const> heavy, BandTable& band);
   Claim RareClaim(const Request& request, const Step& step);
   uint32_t RowOf(const Request& request, const Claim& claim, BandTable& band);
   BasicOwner<NameId> OwnerOfStep(const Request& request, const Step& step, const Visit& at);
   BasicPlace<NameId> PlaceOfStep(const Request& request, const Step& step);
-  void AddSamples(const Request& request, TrafficTable& table);
-  void AddCalls(const Request& request, TrafficTable& table);
+  void AddSamples(const Request& request, Weight weight);
 
   SummaryTables& tables_;
   CallAdder calls_{tables_};
-  uint32_t serial_ = 0;  // Of the request in hand.
+  uint32_t serial_ = 0;  // These four are of the request in hand.
+  TrafficTable* table_ = nullptr;
+  BandTable* band_ = nullptr;
   uint64_t table_key_ = 0;
   // These only grow, and each request uses their first elements.
   std::vector<Visit> visits_;

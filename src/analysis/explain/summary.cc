@@ -147,8 +147,19 @@ Summary& Summary::operator=(Summary&&) noexcept = default;
 Summary::~Summary() = default;
 
 void Summary::Add(const Request& request) {
-  state_->adder.Add(request);
-  state_->tables.all_old &= request.old;
+  state_->adder.Enter(request, true);
+  state_->adder.AddBlame(request, {});
+  FoldIfLarge(state_->tables);
+}
+
+void Summary::Count(const Request& request) {
+  state_->adder.Enter(request, true);
+  FoldIfLarge(state_->tables);
+}
+
+void Summary::AddBlame(const Request& request, Weight weight) {
+  state_->adder.Enter(request, false);
+  state_->adder.AddBlame(request, weight);
   FoldIfLarge(state_->tables);
 }
 

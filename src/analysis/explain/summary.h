@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "analysis/explain/profile.h"
+#include "analysis/explain/weight.h"
 #include "analysis/graph/request.h"
 
 namespace stitch {
@@ -20,6 +21,9 @@ class Summary {
   ~Summary();
 
   void Add(const Request& request);
+  // The same in two steps, for a BlameSample. The first reads no path or segment.
+  void Count(const Request& request);
+  void AddBlame(const Request& request, Weight weight);
   // A hop that is still open at the end of `window`.
   void AddOpenHop(Window window, const Hop& hop);
   // Adds the open hops of another.

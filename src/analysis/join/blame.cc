@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "analysis/explain/call_table.h"
 #include "analysis/graph/doubts.h"
 
 namespace stitch::join {
@@ -11,9 +10,11 @@ namespace stitch::join {
 const Request& Blamer::DecodeHops(const Tree& tree) {
   Resize(tree.branches.size());
   walker_.Begin();
+  has_stacks_ = false;
   for (uint32_t index = 0; const Tree::Branch& branch : tree.branches) {
     Node& node = request_.nodes[index];
     branch.hop.DecodeTimes(node.hop, paths_[index]);
+    has_stacks_ |= paths_[index].stacks != 0;
     node.parent = branch.parent;
     node.call = branch.call;
     node.open = branch.open;
@@ -31,15 +32,22 @@ const Request& Blamer::DecodeHops(const Tree& tree) {
   return request_;
 }
 
-const Request& Blamer::Blame(const Tree& tree, Window window) {
+const Request& Blamer::Outline(const Tree& tree, Window window) {
   request_.id = {window, tree.hash};
   request_.old = rules_ < BlameRules::kVersion4;
   request_.path.clear();
   follower_.Begin();
-  if (!tree.trails.empty()) AddTrails(tree);
-  walker_.Walk(tree, request_);
+  walker_.Outline(tree, request_);
   request_.complete = request_.doubts.empty();
-  if (IsTimedInFull(request_.id)) DecodeTheRest();
+  return request_;
+}
+
+const Request& Blamer::Blame(const Tree& tree, Window window) {
+  Outline(tree, window);
+  for (uint32_t node = 0; node < request_.nodes.size(); ++node)
+    paths_[node].DecodeInto(request_.nodes[node].hop);
+  if (!tree.trails.empty()) AddTrails(tree);
+  walker_.Walk(tree);
   return request_;
 }
 
@@ -47,7 +55,6 @@ void Blamer::AddTrails(const Tree& tree) {
   uint32_t index = request_.nodes.size();
   Resize(index + tree.trails.size());
   for (const auto& [trail, parent, lead] : tree.trails) {
-    SegmentsOf(parent);
     Node& node = request_.nodes[index];
     trail.Decode(node.hop);
     node.parent = parent;
@@ -60,11 +67,6 @@ void Blamer::AddTrails(const Tree& tree) {
   }
 }
 
-const Request& Blamer::DecodeTheRest() {
-  for (uint32_t node = 0; node < request_.nodes.size(); ++node) SegmentsOf(node);
-  return request_;
-}
-
 void Blamer::Resize(size_t nodes) {
   std::vector<Node>& used = request_.nodes;
   for (; used.size() > nodes; used.pop_back()) spare_.push_back(std::move(used.back()));
@@ -73,12 +75,6 @@ void Blamer::Resize(size_t nodes) {
   }
   used.resize(nodes);
   if (paths_.size() < nodes) paths_.resize(nodes);
-}
-
-const std::vector<Segment>& Blamer::SegmentsOf(uint32_t node) {
-  Hop& hop = request_.nodes[node].hop;
-  if (hop.segments.empty()) paths_[node].DecodeInto(hop);
-  return hop.segments;
 }
 
 }  // namespace stitch::join

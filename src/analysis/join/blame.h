@@ -18,16 +18,20 @@ class Blamer {
   const Request& DecodeHops(const Tree& tree);
   void ForEachWithoutCallee(const auto& visit) const { walker_.ForEachWithoutCallee(visit); }
 
-  // The second step. The request is valid until the next one, and as long as the tree's bytes.
-  // Hops that the path does not reach have no actors, locks or segments until the third step.
+  // The second step, which leaves the request with no path, and its hops with no actors, locks,
+  // stacks or segments. It is valid until the next one, and as long as the tree's bytes.
+  const Request& Outline(const Tree& tree, Window window);
+  bool has_stacks() const { return has_stacks_; }
+  // Or this, which gives the whole request.
   const Request& Blame(const Tree& tree, Window window);
-  const Request& DecodeTheRest();
 
  private:
   friend PathWalker<Blamer>;
 
   std::vector<Node>& nodes() { return request_.nodes; }
-  const std::vector<Segment>& SegmentsOf(uint32_t node);
+  const std::vector<Segment>& SegmentsOf(uint32_t node) {
+    return request_.nodes[node].hop.segments;
+  }
   [[gnu::always_inline]] void Spend(const Step& step, const Segment& segment) {
     if (segment.call == kNone && (segment.lead & segment.behind) != kNone) [[unlikely]]
       return follower_.Spend(step.node, step.segment, step.duration);
@@ -39,6 +43,7 @@ class Blamer {
 
   const BlameRules rules_;
   Request request_;
+  bool has_stacks_ = false;
   PathWalker<Blamer> walker_{*this, rules_};
   Follower follower_{request_};
   std::vector<Node> spare_;

@@ -144,8 +144,7 @@ std::vector<StoredRequests::Outline> StoredRequests::Outlines() const {
 
 const Request& StoredRequests::Decode(uint32_t index) {
   auto& [stored, forest, blamer] = *state_;
-  stored.findings.Blame(index, forest.Link(index), stored.window, blamer);
-  return blamer.DecodeTheRest();
+  return stored.findings.Blame(index, forest.Link(index), stored.window, blamer);
 }
 
 }  // namespace join

@@ -27,8 +27,9 @@ void Group::KeepForLong(std::vector<Rank> ranks, Window window, std::vector<uint
   std::ranges::transform(at(0), at(slow + typical), std::back_inserter(kept), &Rank::request);
 }
 
-void Group::Add(uint32_t index, const Request& request, const Tree& tree, PieceBuilder& piece) {
-  piece.Add(request, FingerprintOf(tree));
+void Group::Add(uint32_t index, const Request& request, const Tree& tree, PieceBuilder& piece,
+                bool with_blame) {
+  piece.Add(request, FingerprintOf(tree), with_blame);
   all_.push_back(index);
   ranks_[static_cast<size_t>(tree.origin)].emplace_back() = {request.latency, tree.hash, index};
   piece_ = &piece;

@@ -11,7 +11,8 @@ namespace stitch::join {
 // Some of a forest's requests, on their way into one piece.
 class Group {
  public:
-  void Add(uint32_t index, const Request& request, const Tree& tree, PieceBuilder& piece);
+  void Add(uint32_t index, const Request& request, const Tree& tree, PieceBuilder& piece,
+           bool with_blame = true);
   void Store(Window window, const Forest& forest, const Findings& findings);
 
  private:

@@ -40,7 +40,7 @@ class PathWalker {
   explicit PathWalker(Graph& graph, BlameRules rules = kPresentRules)
       : graph_(graph), rules_(rules) {}
 
-  // For each request: Begin, Add each of its own nodes in order, and Walk.
+  // For each request: Begin, Add each of its own nodes in order, Outline, and perhaps Walk.
   void Begin() {
     cursors_.clear();
     served_.clear();
@@ -76,8 +76,8 @@ class PathWalker {
     }
   }
 
-  // Sets the request's own fields, and then spends its latency.
-  void Walk(const auto& tree, auto& request) {
+  // Sets the request's own fields and its nodes' offsets. It reads no segment.
+  void Outline(const auto& tree, auto& request) {
     const std::span nodes(graph_.nodes().data(), cursors_.size());
     request.start = WrappingSum(nodes[0].hop.start, nodes[0].hop.clock_offset);
     request.latency = Duration(nodes[0]);
@@ -95,8 +95,21 @@ class PathWalker {
     for (Served& served : served_) {
       if (served.end != 0) Place(served);
     }
+  }
+
+  // Spends its latency.
+  void Walk(const auto& tree) {
+    const auto& nodes = graph_.nodes();
+    for (Served& served : served_) {
+      if (served.end == 0) continue;
+      const auto& last = nodes[served.end - 1];
+      const auto& call = nodes[last.parent].hop.calls[last.call];
+      const bool replied = !last.open && !(last.hop.flags & kHopNoReply);
+      served.rest = replied ? Kind::kNetwork : Kind::kUnknown;
+      if (replied) WeighEvidence(served, call, call.end - call.start - served.span);
+    }
     for (const CallRef call : tree.lost) Callees(call).rest = Kind::kUnknown;
-    WalkHop(0, 0, request.latency);
+    WalkHop(0, 0, Duration(nodes[0]));
   }
 
  private:
@@ -115,6 +128,7 @@ class PathWalker {
     Kind rest = Kind::kExternal;  // Of the wait that no callee explains.
     Reason reason = Reason::kNone;
     Nanos transit = 0;  // If that is the network: how much more of it there is evidence for.
+    Nanos span = 0;     // From the first callee's start to the last end.
   };
   // The path only moves forward, so each node's segments are passed once.
   struct Cursor {
@@ -157,9 +171,7 @@ class PathWalker {
       callee.offset += begin;
       cursors_[&callee - nodes.data()].segment_start = callee.offset;
     }
-    const bool replied = !callees.back().open && !(callees.back().hop.flags & kHopNoReply);
-    served.rest = replied ? Kind::kNetwork : Kind::kUnknown;
-    if (replied) WeighEvidence(served, call, call.end - call.start - span);
+    served.span = span;
   }
 
   // `gap` is the part of the call that its callees do not fill.

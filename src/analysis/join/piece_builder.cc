@@ -23,12 +23,12 @@ uint64_t Digest(const Ledger& ledger, Window window) {
 
 }  // namespace
 
-void PieceBuilder::Add(const Request& request, uint64_t fingerprint) {
+void PieceBuilder::Add(const Request& request, uint64_t fingerprint, bool with_blame) {
   head_.digest += Mix(window_, fingerprint);
   ++head_.requests;
   head_.ledger.in_graphs += request.events;
   head_.latencies.Add(request);
-  summary_.Add(request);
+  with_blame ? summary_.Add(request) : summary_.Count(request);
   index_.Add(request);
 }
 

@@ -16,7 +16,9 @@ class PieceBuilder {
  public:
   explicit PieceBuilder(Window window) : window_(window) {}
 
-  void Add(const Request& request, uint64_t fingerprint);
+  // Without `with_blame` it reads no path or segment, and a sample's blame must be added instead.
+  void Add(const Request& request, uint64_t fingerprint, bool with_blame);
+  void AddBlame(const Request& request, Weight weight) { summary_.AddBlame(request, weight); }
   void SetGraphs(Bytes slow, Bytes other);
   void AddOpenHop(PackedHop hop);
   void Book(PackedHop hop, Unmatched reason);
