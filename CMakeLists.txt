@@ -11,6 +11,9 @@ option(STITCH_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSanitiz
 
 add_compile_options(-O2 -g1 -Wall -Wextra -Werror -Wno-missing-field-initializers
                     -ffile-prefix-map=${CMAKE_SOURCE_DIR}/=)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL aarch64)
+  add_compile_options(-fsigned-char -ffp-contract=off)  # So it computes what x86-64 does.
+endif()
 add_compile_definitions(FMT_HEADER_ONLY XXH_INLINE_ALL)
 add_link_options(-fuse-ld=mold -static-libstdc++ -static-libgcc)
 if(STITCH_SANITIZE)

@@ -3,7 +3,7 @@ JOBS ?= $(shell nproc)
 CONFIGURE = cmake -G Ninja -DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clang++-19 \
 	-DCMAKE_CXX_COMPILER_LAUNCHER=ccache
 
-.PHONY: all package faults overhead demo suite test unit sanitize e2e guests known known-quick lint format test-deps clean
+.PHONY: all package arm64 arm64-guests faults overhead demo suite test unit sanitize e2e guests known known-quick lint format test-deps clean
 
 all: build/build.ninja
 	ninja -C build -j$(JOBS) stitch stitch-lab
@@ -37,6 +37,16 @@ faults: all
 
 package: all
 	tools/package build/bin/stitch dist
+
+# The same for arm64. Its tests run in emulated guests, and take long.
+arm64:
+	tools/prepare-arm64
+	$(CONFIGURE) -B build-arm64 --toolchain cmake/arm64.cmake
+	ninja -C build-arm64 -j$(JOBS) stitch
+	tools/package build-arm64/bin/stitch dist arm64 build-arm64/guest
+
+arm64-guests: arm64
+	STITCH_TEST_MACHINE=arm64 $(MAKE) guests
 
 test: test-deps
 	$(MAKE) unit lint sanitize e2e guests known-quick
@@ -87,4 +97,4 @@ format:
 	tools/lint --format
 
 clean:
-	rm -rf build build-asan dist
+	rm -rf build build-asan build-arm64 dist

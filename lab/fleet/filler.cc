@@ -3,14 +3,16 @@
 #include <array>
 #include <cerrno>
 
+#include "trace/event/syscall.h"
+
 namespace stitch::fleet {
 namespace {
 
 constexpr std::array<uint16_t, 12> kPlainCalls = {
-    SYS_epoll_ctl, SYS_newfstatat,     SYS_setsockopt, SYS_lseek,   SYS_getpid, SYS_ioctl,
-    SYS_fcntl,     SYS_rt_sigprocmask, SYS_mmap,       SYS_madvise, SYS_munmap, SYS_openat};
-constexpr Syscall kReadFile{Op::kRead, SYS_pread64};
-constexpr Syscall kWriteFile{Op::kWrite, SYS_write};
+    sys::epoll_ctl, sys::newfstatat,     sys::setsockopt, sys::lseek,   sys::getpid, sys::ioctl,
+    sys::fcntl,     sys::rt_sigprocmask, sys::mmap,       sys::madvise, sys::munmap, sys::openat};
+constexpr Syscall kReadFile{Op::kRead, sys::pread64};
+constexpr Syscall kWriteFile{Op::kWrite, sys::write};
 
 void PlainCall(Pen& pen, Random& random) {
   // The lesser of two draws makes the first calls the commonest.

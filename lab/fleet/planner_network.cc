@@ -3,6 +3,8 @@
 
 #include "lab/fleet/planner.h"
 
+#include "trace/event/syscall.h"
+
 namespace stitch::fleet {
 namespace {
 
@@ -10,7 +12,7 @@ constexpr Nanos kWire = 60 * kMicrosecond;
 // A dispatcher's next job is planned before it is known whether this one needs a wake.
 constexpr Nanos kWakeSlot = 9 * kMicrosecond;
 constexpr uint32_t kUsesOfAConnection = 500;
-constexpr Syscall kClose{Op::kClose, SYS_close};
+constexpr Syscall kClose{Op::kClose, sys::close};
 
 }  // namespace
 
@@ -62,8 +64,8 @@ Connection Planner::Connect(Host* caller, Host& callee, Pen* pen) {
                                                    .key = key,
                                                    .local = connection.client,
                                                    .remote = callee.address});
-    pen->Call({Op::kOther, SYS_socket});
-    pen->Call({Op::kConnect, SYS_connect}, connection.caller_socket);
+    pen->Call({Op::kOther, sys::socket});
+    pen->Call({Op::kConnect, sys::connect}, connection.caller_socket);
   }
   return connection;
 }
@@ -179,8 +181,8 @@ void Planner::Arrive(Hop& hop) {
   Rouse(*hop.loop);
   Turn turn(*this, *hop.loop);
   if (!std::exchange(connection.accepted, true)) {
-    turn.Enter({Op::kAccept, SYS_accept4});
-    turn.Exit({Op::kAccept, SYS_accept4}, connection.callee_socket);
+    turn.Enter({Op::kAccept, sys::accept4});
+    turn.Exit({Op::kAccept, sys::accept4}, connection.callee_socket);
   }
   turn.Enter(kRecv, connection.callee_socket);
   Transfer(hop, turn, kRecv, true);

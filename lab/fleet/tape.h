@@ -1,14 +1,13 @@
 // What the planner writes down about one host, in simulated time and in no order.
 #pragma once
 
-#include <sys/syscall.h>
-
 #include <span>
 #include <vector>
 
 #include "lab/fleet/random.h"
 #include "trace/event/event.h"
 #include "trace/event/frame.h"
+#include "trace/event/syscall.h"
 
 namespace stitch::fleet {
 
@@ -46,14 +45,14 @@ struct Syscall {
   uint8_t flags = 0;
 };
 
-inline constexpr Syscall kRecv{Op::kRead, SYS_recvfrom};
-inline constexpr Syscall kSend{Op::kWrite, SYS_sendto};
-inline constexpr Syscall kPoll{Op::kPoll, SYS_epoll_wait};
-inline constexpr Syscall kMutexWait{Op::kFutexWait, SYS_futex};
-inline constexpr Syscall kConditionWait{Op::kFutexWait, SYS_futex, kFutexBitset};
-inline constexpr Syscall kFutexWake{Op::kFutexWake, SYS_futex};
-inline constexpr Syscall kSleep{Op::kSleep, SYS_clock_nanosleep};
-inline constexpr Syscall kSync{Op::kSync, SYS_fdatasync};
+inline constexpr Syscall kRecv{Op::kRead, sys::recvfrom};
+inline constexpr Syscall kSend{Op::kWrite, sys::sendto};
+inline constexpr Syscall kPoll{Op::kPoll, sys::epoll_wait};
+inline constexpr Syscall kMutexWait{Op::kFutexWait, sys::futex};
+inline constexpr Syscall kConditionWait{Op::kFutexWait, sys::futex, kFutexBitset};
+inline constexpr Syscall kFutexWake{Op::kFutexWake, sys::futex};
+inline constexpr Syscall kSleep{Op::kSleep, sys::clock_nanosleep};
+inline constexpr Syscall kSync{Op::kSync, sys::fdatasync};
 
 // Writes one thread's events. Each takes a little time.
 class Pen {

@@ -9,6 +9,7 @@
 A guest has no network device. It sees the host's /usr and this repository, and what it writes there
 stays its own. Commands run in its folder, which both sides share under one path. The CPU is
 emulated and 10 to 30 times slower, so build and examine on the host, and assert no durations.
+With STITCH_TEST_MACHINE=arm64, guests are that kind, and see Debian's /usr for it.
 """
 
 import json
@@ -24,12 +25,12 @@ from pathlib import Path
 from typing import Any
 
 from lab.cluster import STITCH, wait_until
-from lab.guest.boot import KERNELS, REPOSITORY, kernel_folder, write_initramfs
+from lab.guest.boot import KERNELS, MACHINE, REPOSITORY, kernel_folder, write_initramfs
 
-__all__ = ["KERNELS", "Guest", "Recording", "Service"]
+__all__ = ["KERNELS", "MACHINE", "Guest", "Recording", "Service"]
 
 PATIENCE = 600  # Seconds. It only ends a test that hangs.
-BOOT_FLAGS = "console=ttyS0 quiet panic=-1 mitigations=off cryptomgr.notests no_timer_check"
+BOOT_FLAGS = "quiet panic=-1 mitigations=off cryptomgr.notests no_timer_check"
 DIE_WITH_US = "setpriv", "--pdeathsig=KILL"
 
 
@@ -128,27 +129,30 @@ class Guest:
         ]
 
     def _boot(self) -> "subprocess.Popen[bytes]":
-        kernel, program = kernel_folder(self.kernel), Path(STITCH).resolve()
+        kernel = kernel_folder(self.kernel)
         (root := self._work / "root").mkdir()
-        seen = [Path("/usr"), REPOSITORY, program.parent, kernel.resolve().parents[1]]
+        seen = {Path("/usr"): MACHINE.root / "usr"}
+        for path in REPOSITORY, MACHINE.program.parent, kernel.resolve().parents[1]:
+            seen[path] = path
         for name in "alternatives", "ssl/openssl.cnf", "java-*", "ld.so.cache":
-            seen += Path("/etc").glob(name)
+            for source in MACHINE.root.glob(f"etc/{name}"):
+                seen["/" / source.relative_to(MACHINE.root)] = source
         mounts = [
-            f"mkdir -p {root}{path.parent}; {'mkdir -p' if path.is_dir() else 'touch'} {root}{path}"
-            f"; mount --bind -o ro {path} {root}{path}"
-            for path in seen
+            f"mkdir -p {root}{path.parent}; {'mkdir -p' if source.is_dir() else 'touch'} "
+            f"{root}{path}; mount --bind -o ro {source} {root}{path}"
+            for path, source in seen.items()
         ]
         return self._spawn(
-            *"qemu-system-x86_64 -nodefaults -no-reboot -display none -nic none".split(),
+            *f"{MACHINE.qemu} -nodefaults -no-reboot -display none -nic none".split(),
             # With a thread for each CPU, kernels have died as they patched their own code.
-            *"-accel tcg,thread=single -cpu max -smp 2".split(),
+            *"-accel tcg,thread=single -smp 2".split(),
             *"-m 2G -object memory-backend-memfd,id=ram,size=2G -M memory-backend=ram".split(),
             *self._share("root", root, "always", "\n".join(mounts)),
             *self._share("folder", self.folder, "auto,timeout=0"),
             *("-kernel", *kernel.glob("boot/vmlinuz-*")),
-            *("-initrd", write_initramfs(kernel, program, self.folder, self._work)),
-            *("-append", BOOT_FLAGS),
-            *("-serial", f"file:{self.folder}/console.log", "-serial", "stdio"),
+            *("-initrd", write_initramfs(kernel, self.folder, self._work)),
+            *("-append", f"console={MACHINE.console} {BOOT_FLAGS}"),
+            *("-serial", f"file:{self.folder}/console.log", "-chardev", "stdio,id=shell"),
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
         )

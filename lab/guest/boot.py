@@ -1,11 +1,52 @@
 """What a guest boots from: a kernel, and an initramfs that mounts the host's programs."""
 
+import os
 import shutil
 import subprocess
+from dataclasses import dataclass
 from pathlib import Path
+
+from lab.cluster import STITCH
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 KERNELS = "6.1", "6.12"
+
+
+@dataclass(frozen=True)
+class Machine:
+    root: Path  # Its /usr and /etc are below this.
+    kernels: Path
+    program: Path
+    qemu: str  # Its first serial port is the console, and "shell" is the `terminal`.
+    console: str
+    terminal: str
+    compiler: str
+    go_name: str
+
+
+X86 = Machine(
+    Path("/"),
+    REPOSITORY / "build/test-tools/kernels",
+    Path(STITCH).resolve(),
+    "qemu-system-x86_64 -cpu max -device isa-serial,chardev=shell,index=1",
+    "ttyS0",
+    "ttyS1",
+    "gcc",
+    "amd64",
+)
+# `make arm64` fills this folder.
+ARM64 = Machine(
+    REPOSITORY / "build-arm64/guest",
+    REPOSITORY / "build-arm64/kernels",
+    REPOSITORY / "build-arm64/bin/stitch",
+    "qemu-system-aarch64 -M virt -cpu neoverse-n1 -device virtio-serial "
+    "-device virtconsole,chardev=shell",
+    "ttyAMA0",
+    "hvc0",
+    f"clang-19 --target=aarch64-linux-gnu --sysroot={REPOSITORY}/build-arm64/sysroot -fuse-ld=mold",
+    "arm64",
+)
+MACHINE = ARM64 if os.environ.get("STITCH_TEST_MACHINE") == "arm64" else X86
 
 # The guest may write anywhere, as a container may, but only its folder is written through.
 INIT = """#!/bin/busybox sh
@@ -31,7 +72,7 @@ SHELL_UNIT = """[Unit]
 DefaultDependencies=no
 [Service]
 ExecStartPre=systemd-sysusers /stitch.sysusers
-ExecStart=sh -c 'exec </dev/ttyS1 >/dev/ttyS1; stty raw -echo; echo 0; exec sh -s +i'
+ExecStart=sh -c 'exec </dev/{terminal} >/dev/{terminal}; stty raw -echo; echo 0; exec sh -s +i'
 StandardOutput=tty
 WorkingDirectory={folder}
 Environment=PYTHONDONTWRITEBYTECODE=1
@@ -39,16 +80,17 @@ Environment=PYTHONDONTWRITEBYTECODE=1
 
 
 def kernel_folder(kernel: str) -> Path:
-    subprocess.run([REPOSITORY / "tools/fetch-kernels"], check=True)
-    return REPOSITORY / "build/test-tools/kernels" / kernel
+    if MACHINE is X86:
+        subprocess.run([REPOSITORY / "tools/fetch-kernels"], check=True)
+    return MACHINE.kernels / kernel
 
 
-def write_initramfs(kernel: Path, program: Path, folder: Path, work: Path) -> Path:
+def write_initramfs(kernel: Path, folder: Path, work: Path) -> Path:
     """With the package's units and users. `work` is for scratch files."""
     tree = work / "initramfs"
     texts = {
         "init": INIT.format(folder=folder),
-        "files/units/shell.service": SHELL_UNIT.format(folder=folder),
+        "files/units/shell.service": SHELL_UNIT.format(folder=folder, terminal=MACHINE.terminal),
         "files/units/sysinit.target": "[Unit]\n",
         "files/etc/passwd": "root:x:0:0::/root:/bin/sh\nnobody:x:65534:65534::/:/bin/sh\n",
         "files/etc/group": "root:x:0:\nnogroup:x:65534:\n",
@@ -60,7 +102,7 @@ def write_initramfs(kernel: Path, program: Path, folder: Path, work: Path) -> Pa
     copies = {f"files/units/{unit.name}": unit for unit in packaging.glob("*.service")}
     copies["files/stitch.sysusers"] = packaging / "stitch.sysusers"
     copies["files/etc/stitch/stitch.toml"] = packaging / "stitch.toml"
-    copies["bin/busybox"] = Path("/bin/busybox")
+    copies["bin/busybox"] = MACHINE.root / "bin/busybox"
     copies |= {f"modules/{n:02}.ko": module for n, module in enumerate(modules_of(kernel))}
     for name in *texts, *copies, "files/usr/bin/stitch":
         (tree / name).parent.mkdir(parents=True, exist_ok=True)
@@ -68,7 +110,7 @@ def write_initramfs(kernel: Path, program: Path, folder: Path, work: Path) -> Pa
         (tree / name).write_text(text)
     for name, source in copies.items():
         shutil.copy(source, tree / name)
-    (tree / "files/usr/bin/stitch").symlink_to(program)
+    (tree / "files/usr/bin/stitch").symlink_to(MACHINE.program)
     (tree / "init").chmod(0o755)
     pack = "find . | cpio --quiet -o -H newc > ../initramfs.cpio"
     subprocess.run(pack, shell=True, check=True, cwd=tree)
@@ -79,5 +121,6 @@ def modules_of(kernel: Path) -> list[Path]:
     """In the order in which they load."""
     (release,) = (kernel / "lib/modules").iterdir()
     ask = ["/sbin/modprobe", "-d", str(kernel), "-S", release.name, "--show-depends", "-a"]
-    said = subprocess.check_output([*ask, "virtio_pci", "virtiofs", "overlay"], text=True)
+    wanted = "virtio_pci", "virtio_console", "virtiofs", "overlay"
+    said = subprocess.check_output([*ask, *wanted], text=True)
     return list(dict.fromkeys(Path(word) for word in said.split() if word.startswith("/")))

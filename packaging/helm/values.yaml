@@ -38,5 +38,5 @@ collector:
   seLinuxOptions: {}
   resources:
     requests: {cpu: 200m, memory: 256Mi}  # No limit on CPU: a throttled collector loses events.
-  nodeSelector: {kubernetes.io/os: linux, kubernetes.io/arch: amd64}
+  nodeSelector: {kubernetes.io/os: linux}
   tolerations: [{operator: Exists}]

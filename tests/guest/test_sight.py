@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from lab.cluster import STITCH, wait_until
+from lab.guest import MACHINE
 from lab.suite.middle import build_go
 from tests.collector import tls_servers
 
@@ -22,12 +23,13 @@ def certificate(tmp_path):
 
 
 @pytest.fixture
-def service(tmp_path):
+def service(tmp_path, monkeypatch):
+    monkeypatch.setenv("GOARCH", MACHINE.go_name)
     return build_go(Path(__file__).parent, tmp_path / "service")
 
 
 def native(folder, source, *flags):
-    command = ["gcc", "-xc", "-", "-o", folder / "native", *flags]
+    command = [*MACHINE.compiler.split(), "-xc", "-", "-o", folder / "native", *flags]
     subprocess.run(command, input=source.encode(), check=True)
 
 
@@ -96,7 +98,7 @@ def breakpoints(guest, pid, file):
 def test_a_stopped_collectors_probes_stay_out_of_files_that_are_rewritten(guest, service):
     """The next release has the same bytes, so that a stray breakpoint is counted and not hit."""
     native(guest.folder, RELOADING, "-lssl")
-    shutil.copy("/usr/lib/x86_64-linux-gnu/libssl.so.3", guest.folder)
+    shutil.copy(next(MACHINE.root.glob("usr/lib/*-linux-gnu/libssl.so.3")), guest.folder)
     guest.run("cp service libssl.so.3 /run")
     processes = {}
     for file, command in ("service", "/run/service 8001"), ("libssl.so.3", "./native"):

@@ -1,7 +1,5 @@
 #include "analysis/slice/markers.h"
 
-#include <sys/syscall.h>
-
 #include <algorithm>
 #include <cerrno>
 
@@ -28,6 +26,7 @@
 #include "trace/event/endpoint.h"
 #include "trace/event/names.h"
 #include "trace/event/socket_delay.h"
+#include "trace/event/syscall.h"
 
 namespace stitch::slice {
 namespace {
@@ -49,7 +48,7 @@ namespace {
 }
 
 void ExitWrite(Host& host, Thread& thread, Object& object, const Event& event) {
-  if (event.syscall == SYS_sendmsg && object.info.kind == ObjectKind::kUnix)
+  if (event.syscall == sys::sendmsg && object.info.kind == ObjectKind::kUnix)
     NoteSharing(host, thread);
   if (IsChannel(object.info)) return ExitChannelWrite(thread, object, event);
   if (object.info.kind == ObjectKind::kOther) {
@@ -150,7 +149,7 @@ void Exit(Host& host, Thread& thread, const Event& event, uint64_t checksum) {
   }
   thread.work.events += {1, checksum};
   if (op == Op::kUring ||
-      ((op == Op::kRead || op == Op::kWrite) && event.syscall == SYS_io_uring_enter)) [[unlikely]]
+      ((op == Op::kRead || op == Op::kWrite) && event.syscall == sys::io_uring_enter)) [[unlikely]]
     NoteRing(host, thread, op);
   if constexpr (op == Op::kRead) {
     if (event.value == -EAGAIN) {

@@ -11,6 +11,7 @@
 
 #include "base/core/error.h"
 #include "base/core/number.h"
+#include "trace/event/syscall.h"
 
 namespace stitch {
 namespace {
@@ -108,36 +109,11 @@ std::string EndpointText(std::string_view endpoint) {
 }
 
 std::string SyscallName(uint16_t number) {
-  // The x86-64 calls in which a thread commonly waits.
-  // clang-format off
-  static const std::map<uint16_t, std::string_view> names = {
-      {0, "read"}, {1, "write"}, {2, "open"}, {3, "close"}, {4, "stat"}, {5, "fstat"},
-      {6, "lstat"}, {7, "poll"}, {8, "lseek"}, {9, "mmap"}, {10, "mprotect"}, {11, "munmap"},
-      {12, "brk"}, {16, "ioctl"}, {17, "pread64"}, {18, "pwrite64"}, {19, "readv"},
-      {20, "writev"}, {21, "access"}, {23, "select"}, {24, "sched_yield"}, {25, "mremap"},
-      {26, "msync"}, {28, "madvise"}, {33, "dup2"}, {34, "pause"}, {35, "nanosleep"},
-      {40, "sendfile"}, {41, "socket"}, {42, "connect"}, {43, "accept"}, {44, "sendto"},
-      {45, "recvfrom"}, {46, "sendmsg"}, {47, "recvmsg"}, {48, "shutdown"}, {49, "bind"},
-      {50, "listen"}, {53, "socketpair"}, {54, "setsockopt"}, {56, "clone"}, {57, "fork"},
-      {58, "vfork"}, {59, "execve"}, {61, "wait4"}, {62, "kill"}, {65, "semop"}, {69, "msgsnd"},
-      {70, "msgrcv"}, {72, "fcntl"}, {73, "flock"}, {74, "fsync"}, {75, "fdatasync"},
-      {76, "truncate"}, {77, "ftruncate"}, {82, "rename"}, {83, "mkdir"}, {84, "rmdir"},
-      {86, "link"}, {87, "unlink"}, {89, "readlink"}, {128, "rt_sigtimedwait"},
-      {130, "rt_sigsuspend"}, {149, "mlock"}, {162, "sync"}, {187, "readahead"}, {202, "futex"},
-      {208, "io_getevents"}, {209, "io_submit"}, {217, "getdents64"}, {220, "semtimedop"},
-      {221, "fadvise64"}, {230, "clock_nanosleep"}, {231, "exit_group"}, {232, "epoll_wait"},
-      {233, "epoll_ctl"}, {234, "tgkill"}, {242, "mq_timedsend"}, {243, "mq_timedreceive"},
-      {247, "waitid"}, {257, "openat"}, {258, "mkdirat"}, {262, "newfstatat"}, {263, "unlinkat"},
-      {264, "renameat"}, {270, "pselect6"}, {271, "ppoll"}, {275, "splice"}, {276, "tee"},
-      {277, "sync_file_range"}, {278, "vmsplice"}, {281, "epoll_pwait"}, {285, "fallocate"},
-      {288, "accept4"}, {290, "eventfd2"}, {293, "pipe2"}, {295, "preadv"}, {296, "pwritev"},
-      {299, "recvmmsg"}, {306, "syncfs"}, {307, "sendmmsg"}, {316, "renameat2"},
-      {318, "getrandom"}, {322, "execveat"}, {324, "membarrier"}, {326, "copy_file_range"},
-      {327, "preadv2"}, {328, "pwritev2"}, {332, "statx"}, {333, "io_pgetevents"},
-      {426, "io_uring_enter"}, {435, "clone3"}, {437, "openat2"}, {441, "epoll_pwait2"},
-      {449, "futex_waitv"}};
-  // clang-format on
+#define STITCH_NAME(name, number) {number, #name},
+  static const std::map<uint16_t, std::string_view> names = {STITCH_SYSCALLS(STITCH_NAME)};
+#undef STITCH_NAME
   if (number == Segment::kNoSyscall) return "";
+  if (number >= sys::kOfArm64) return fmt::format("syscall {} of arm64", number - sys::kOfArm64);
   const auto at = names.find(number);
   return at == names.end() ? fmt::format("syscall {}", number) : std::string(at->second);
 }

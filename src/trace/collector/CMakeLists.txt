@@ -9,7 +9,8 @@ function(bpf_skeleton name)
   add_custom_command(
     OUTPUT ${skeleton}
     COMMAND ${CMAKE_C_COMPILER} -target bpf -mcpu=v3 -O2 -g -Wall -Werror ${ARGN}
-            -I/usr/include/${CMAKE_LIBRARY_ARCHITECTURE} -ffile-prefix-map=${CMAKE_SOURCE_DIR}/=
+            -D__${CMAKE_SYSTEM_PROCESSOR}__ -I${CMAKE_SYSROOT}/usr/include/${CMAKE_LIBRARY_ARCHITECTURE}
+            -ffile-prefix-map=${CMAKE_SOURCE_DIR}/=
             -I${CMAKE_SOURCE_DIR}/src -c ${CMAKE_CURRENT_SOURCE_DIR}/bpf/trace.bpf.c -o ${object}.debug
     COMMAND ${BPFTOOL} gen object ${object} ${object}.debug
     COMMAND ${BPFTOOL} gen skeleton ${object} name ${name}_bpf > ${skeleton}

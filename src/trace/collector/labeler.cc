@@ -19,12 +19,16 @@ constexpr Nanos kSymbolLife = 10 * kSecond;
 std::string Describe(const site_record& site, Unwinder& unwinder) {
   std::string variable = unwinder.VariableAt(site.process, site.pid, site.address);
   if (!variable.empty()) return variable;
-  const auto frames =
-      unwinder
-          .Unwind(
-              {site.process, site.pid, site.ip, site.sp, site.bp, {site.stack, site.stack_bytes}},
-              Unwinder::Files::kMayRead)
-          .value_or(std::vector<StackFrame>());
+  const auto frames = unwinder
+                          .Unwind({site.process,
+                                   site.pid,
+                                   site.ip,
+                                   site.sp,
+                                   site.bp,
+                                   {site.stack, site.stack_bytes},
+                                   site.lr},
+                                  Unwinder::Files::kMayRead)
+                          .value_or(std::vector<StackFrame>());
   const auto in_library = [&](const StackFrame& frame) { return frame.code == frames[0].code; };
   const bool linked_statically = std::ranges::all_of(frames, in_library);
   for (const StackFrame& frame : frames) {

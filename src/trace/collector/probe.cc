@@ -99,7 +99,9 @@ void Probe::Load(const CollectorOptions& options) {
   programs_->rodata->own_pid = getpid();
   programs_->rodata->kernel_only = options.kernel_only;
   programs_->rodata->name_routes = options.name_routes;
+  programs_->rodata->page_shift = std::countr_zero<unsigned>(getpagesize());
   FillSyscallRules(programs_->rodata->rules);
+  FillEventNumbers(programs_->rodata->event_numbers);
 
   bpf_program__set_autoload(programs_->progs.on_data_ready, features.data_ready);
   bpf_program__set_autoload(programs_->progs.after_data_ready, features.data_ready);

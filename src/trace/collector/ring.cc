@@ -53,7 +53,10 @@ Mapping::Mapping(int fd, size_t offset, size_t size, bool writable)
 Mapping::~Mapping() { munmap(address_, size_); }
 
 RecordRing::RecordRing(int fd, size_t size)
-    : size_(size), consumer_(fd, 0, kPage, true), producer_(fd, kPage, kPage + 2 * size, false) {}
+    : size_(size),
+      page_(getpagesize()),
+      consumer_(fd, 0, page_, true),
+      producer_(fd, page_, page_ + 2 * size, false) {}
 
 EventRings::EventRings(int events_fd, int states_fd, size_t cpus, size_t rings, int bits)
     : cpus_(cpus),

@@ -37,8 +37,6 @@ class Mapping {
 // stops at a record still being written, and safe progress depends on that.
 class RecordRing {
  public:
-  static constexpr size_t kPage = 4096;
-
   RecordRing(int fd, size_t size);
 
   // Passes on all records that were begun before the call. Returns false if one is not finished.
@@ -49,7 +47,7 @@ class RecordRing {
     uint64_t at = consumed.load(std::memory_order_relaxed);
     for (int looks = 0; at < end && looks < kLooksAtOpenRecord;) {
       // The data is mapped twice in a row, so a record never wraps.
-      std::byte* record = producer_.as<std::byte>() + kPage + (at & (size_ - 1));
+      std::byte* record = producer_.as<std::byte>() + page_ + (at & (size_ - 1));
       const uint32_t length =
           std::atomic_ref(*reinterpret_cast<uint32_t*>(record)).load(std::memory_order_acquire);
       if ((length & BPF_RINGBUF_BUSY_BIT) != 0) {
@@ -65,7 +63,7 @@ class RecordRing {
 
  private:
   size_t size_;
-
+  size_t page_;
   Mapping consumer_;
   Mapping producer_;
 };

@@ -93,7 +93,7 @@ struct Event {
   Type type = Type::kEnter;
   Op op = Op::kOther;
   uint8_t flags = 0;
-  uint16_t syscall = 0;  // The x86-64 number, for display only.
+  uint16_t syscall = 0;  // As in syscall.h.
 
   bool operator==(const Event&) const = default;
 };

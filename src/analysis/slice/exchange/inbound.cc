@@ -16,6 +16,7 @@
 #include "analysis/slice/exchange/socket.h"
 #include "analysis/slice/link/notes.h"
 #include "analysis/slice/work/calls.h"
+#include "trace/event/syscall.h"
 
 namespace stitch::slice {
 namespace {
@@ -149,7 +150,7 @@ void ExitReply(Host& host, Thread& thread, Object& object, const Event& event) {
   if (event.value > 0) socket.written = event.position + event.value;
   if (event.value == -EPIPE || event.value == -ECONNRESET) NotePeer(host, socket, Phase::kPeerLeft);
   // A body that the kernel encrypts passes no probe, so no frame will end it.
-  if (socket.records && (event.syscall == SYS_sendfile || event.syscall == SYS_splice))
+  if (socket.records && (event.syscall == sys::sendfile || event.syscall == sys::splice))
     socket.reply.delimited = false;
   if (socket.framer != Framer::kTurns) return;
   OpenHop* hop = host.hops.Find(socket.hop);

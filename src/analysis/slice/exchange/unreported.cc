@@ -1,9 +1,8 @@
 #include "analysis/slice/exchange/unreported.h"
 
-#include <sys/syscall.h>
-
 #include "analysis/slice/exchange/ends.h"
 #include "analysis/slice/link/notes.h"
+#include "trace/event/syscall.h"
 
 namespace stitch::slice {
 namespace {
@@ -66,7 +65,7 @@ void GuessAtClose(Host& host, Thread& thread, Object& object, const Event& event
   const OpenHop* hop = host.hops.Find(socket.hop);
   if (hop == nullptr && !socket.exchanges.empty())
     hop = host.hops.Find(socket.exchanges.back().hop);
-  const bool last = thread.syscall == SYS_exit_group || thread.syscall == SYS_shutdown;
+  const bool last = thread.syscall == sys::exit_group || thread.syscall == sys::shutdown;
   socket.reply.by_close = (event.flags & kEndsReply) != 0;
   if (hop != nullptr && hop->process != thread.info.process) {
     // A child may close one of several descriptors, or leave the connection to a child of its own.

@@ -1,7 +1,5 @@
 #include "analysis/slice/link/notes.h"
 
-#include <sys/syscall.h>
-
 #include "analysis/slice/connections.h"
 #include "analysis/slice/link/charges.h"
 #include "analysis/slice/link/inputs.h"
@@ -10,6 +8,7 @@
 #include "analysis/slice/link/resolvers.h"
 #include "analysis/slice/link/verdict.h"
 #include "analysis/slice/work/calls.h"
+#include "trace/event/syscall.h"
 
 namespace stitch::slice {
 namespace {
@@ -93,7 +92,7 @@ void NoteLateReply(Host& host, Thread& thread) {
 
 // For a pool's worker, closing names the request as a reply does, unless it is only tidying.
 bool ClaimForClose(Host& host, Thread& thread, OpenHop& hop) {
-  if (!thread.link.replies || thread.link.reads_requests || thread.syscall == SYS_exit_group)
+  if (!thread.link.replies || thread.link.reads_requests || thread.syscall == sys::exit_group)
     return false;
   if (Job* job = host.jobs.Find(thread.work.job)) Extend(*job, Rule::kNoMark);
   ClaimForReply(host, thread, hop);
@@ -111,7 +110,7 @@ void ClaimForFeed(Host& host, OpenHop& hop) {
 
 bool ClosesUnprompted(const Host& host, const Thread& thread, const OpenHop& hop) {
   const ThreadLink& link = thread.link;
-  if (thread.syscall == SYS_exit_group || link.polled <= hop.last_read || link.timed_out)
+  if (thread.syscall == sys::exit_group || link.polled <= hop.last_read || link.timed_out)
     return true;
   // It found one descriptor ready, and that had an answer.
   if (link.undivided_until != 0 && link.heard >= link.polled) return true;

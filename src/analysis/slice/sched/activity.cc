@@ -1,12 +1,12 @@
 #include "analysis/slice/sched/activity.h"
 
 #include <sys/signalfd.h>
-#include <sys/syscall.h>
 
 #include <cerrno>
 
 #include "analysis/slice/connections.h"
 #include "analysis/slice/sched/convoy.h"
+#include "trace/event/syscall.h"
 
 namespace stitch::slice {
 namespace {
@@ -41,7 +41,7 @@ State SleepInIo(Host& host, const Thread& thread) {
 }
 
 bool IsEpoll(uint16_t syscall) {
-  return syscall == SYS_epoll_wait || syscall == SYS_epoll_pwait || syscall == SYS_epoll_pwait2;
+  return syscall == sys::epoll_wait || syscall == sys::epoll_pwait || syscall == sys::epoll_pwait2;
 }
 
 bool RestsInEpoll(const Thread& thread) {

@@ -58,7 +58,7 @@ static __always_inline void aim(struct target* target, struct object* object, u6
   target->id = object->id;
   target->kind = object->kind;
   bool settled = is_settled(object);
-  barrier();
+  keep_order();
   target->epoch = target->defined && settled ? now : 0;
   target->base = tcp_base(object, target->direction);
   target->out_base = tcp_base(object, OUT);

@@ -35,7 +35,7 @@ static long read_backing(struct task_struct* task, struct vm_area_struct* area,
                          struct backing* backing) {
   if (!(area->vm_flags & VM_MAYSHARE)) return 0;
   backing->inode = (u64)BPF_CORE_READ(area, vm_file, f_inode);
-  backing->offset = (area->vm_pgoff << PAGE_SHIFT) + backing->address - area->vm_start;
+  backing->offset = (area->vm_pgoff << page_shift) + backing->address - area->vm_start;
   return 0;
 }
 
@@ -67,7 +67,8 @@ static __always_inline void send_site(const struct thread* thread, struct object
   record->address = address;
   record->ip = regs->ip;
   record->sp = regs->sp;
-  record->bp = frame_pointer(regs);
+  record->bp = if_allowed(regs->fp);
+  record->lr = if_allowed(link_register(regs));
   record->stack_bytes = copy_stack(record->stack, record->sp, STACK_BYTES, STACK_PIECE_BYTES);
   submit(record);
 }
@@ -139,15 +140,15 @@ struct futex_call {
 // The newer calls, as the old one would put them. A wait for several futexes has no address.
 static __always_inline struct futex_call futex_call_of(const struct thread* thread,
                                                        struct pt_regs* regs) {
-  struct futex_call call = {regs->di, regs->si, regs->dx, regs->r10 != 0};
+  struct futex_call call = {regs->first, regs->second, regs->third, regs->fourth != 0};
   if (likely(thread->shape == SHAPE_FUTEX)) return call;
   struct {
     u64 value, address, flags;
-  } first = {regs->si, call.address, regs->r10};
+  } first = {regs->second, call.address, regs->fourth};
   bool waits = thread->op == OP_FUTEX_WAIT;
   if (thread->shape == SHAPE_FUTEX_WORD) {
-    call.timed = regs->r8 != 0;
-  } else if (waits && (u32)regs->si > 1) {
+    call.timed = regs->fifth != 0;
+  } else if (waits && (u32)regs->second > 1) {
     first.value = first.address = 0;
   } else {
     bpf_probe_read_user(&first, sizeof(first), (void*)call.address);

@@ -1,5 +1,6 @@
 // The parts of the kernel's types that we read. libbpf finds each field in the running kernel by
-// name, so order and omissions do not matter. All differences between kernels are in this file.
+// name, so order and omissions do not matter. All differences between kernels are in this file,
+// and those between processors in machine.h.
 #pragma once
 
 #include <linux/bpf.h>
@@ -47,13 +48,10 @@ enum {
 };
 enum { TASK_UNINTERRUPTIBLE = 2, TASK_DEAD = 0x80, PF_EXITING = 4, PF_KTHREAD = 0x200000 };
 enum { PF_IO_WORKER = 0x10, PF_FORKNOEXEC = 0x40, FMODE_WRITE = 2, MAX_RT_PRIO = 100 };
-enum { TS_COMPAT = 2, VM_MAYSHARE = 0x80, PAGE_SHIFT = 12, ANON_INODE_FS_MAGIC = 0x09041934 };
+enum { VM_MAYSHARE = 0x80, ANON_INODE_FS_MAGIC = 0x09041934 };
 
 #pragma clang attribute push(__attribute__((preserve_access_index)), apply_to = record)
 
-struct pt_regs {
-  unsigned long bp, r10, r9, r8, ax, dx, si, di, orig_ax, ip, sp;
-};
 struct list_head {
   struct list_head* next;
 };
@@ -169,6 +167,7 @@ struct sched_entity {
   struct cfs_rq* cfs_rq;
 };
 struct thread_info {
+  unsigned long flags;
   u32 status;
 };
 typedef struct {
@@ -198,6 +197,7 @@ struct task_struct {
   struct nsproxy* nsproxy;
   struct signal_struct* signal;
   struct thread_struct thread;
+  struct robust_list_head* robust_list;
 };
 
 struct in6_addr {
@@ -316,17 +316,6 @@ extern void* bpf_rdonly_cast(const void* pointer, u32 type) __ksym;
 static __always_inline long stop_unless(u64 go_on) {
   barrier_var(go_on);
   return go_on == 0;
-}
-
-static __always_inline u64 argument(struct pt_regs* regs, u32 index) {
-  u64 values[8] = {regs->di, regs->si, regs->dx, regs->r10, regs->r8, regs->r9, 1, 1};
-  return values[index & 7];
-}
-
-// The kernel puts -ENOSYS where the result will go. An interrupt leaves no call's number.
-static __always_inline bool is_in_call(const struct pt_regs* regs) {
-  const long no_result_yet = -38;
-  return (long)regs->orig_ax >= 0 && (long)regs->ax == no_result_yet;
 }
 
 static __always_inline bool is_throttled(struct task_struct* task) {

@@ -104,7 +104,7 @@ __noinline int take_over(struct object* object, struct object* fresh) {
       continue;
     fresh->token = TOKEN_BUSY;
     *object = *fresh;
-    barrier();
+    keep_order();
     object->token = token;
     return true;
   }

@@ -1,10 +1,12 @@
 // Settings from user space, and the rings that lead back to it.
 #pragma once
 
-#include "kernel.h"
+#include "machine.h"
 #include "records.h"
 
 const volatile struct syscall_rule rules[SYSCALL_SLOTS];
+const volatile __u16 event_numbers[SYSCALL_SLOTS];  // By the machine's own numbers of calls.
+const volatile u32 page_shift;
 const volatile u32 pid_namespace;  // The collector's: its inode number.
 const volatile u32 own_pid;
 const volatile u32 kernel_only;  // Read no byte of a message, and place no uprobe.
@@ -141,7 +143,7 @@ static __always_inline struct open_record begin_record(const struct event_record
 // Returns the event's time, or 0 if it is lost.
 static __always_inline u64 publish(struct open_record open) {
   if (!open.record) return 0;
-  barrier();  // x86-64 keeps stores in order.
+  keep_order();
   open.record->lap = open.lap;
   return open.time;
 }

@@ -262,5 +262,6 @@ struct site_record {
   __u64 ip;
   __u64 sp;
   __u64 bp;
+  __u64 lr;
   __u8 stack[STACK_BYTES];
 };

@@ -11,7 +11,7 @@ struct signal_history signalled_command[SIGNAL_SLOTS];  // By anyone but the col
 static __always_inline void note_signal(struct signal_history* history) {
   u64 count = history->count;
   history->times[count % SIGNAL_TIMES] = bpf_ktime_get_ns();
-  barrier();
+  keep_order();
   history->count = count + 1;
 }
 

@@ -186,7 +186,7 @@ static __always_inline bool settle_tcp(u64 sk, struct object* object, bool ours)
   bool was_free = !ours && !is_locked(sk);
   u64 key = tcp_key(sk, object->accepted);
   if (key == 0) return false;
-  barrier();
+  keep_order();
   if (!ours && !(was_free && key == tcp_key(sk, object->accepted) && !is_locked(sk))) {
     return __sync_val_compare_and_swap(&object->key, 0, key) == 0;
   }

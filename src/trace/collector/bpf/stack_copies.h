@@ -30,11 +30,11 @@ __noinline u64 only_address(const struct address_filter* filter, u64 word) {
   return is_address ? word : 0;
 }
 
-// Code that keeps no frame pointer has anything in that register.
-static __always_inline u64 frame_pointer(struct pt_regs* regs) {
-  if (!kernel_only) return regs->bp;
+// For a register that mostly has an address, but in which code may keep anything.
+static __always_inline u64 if_allowed(u64 word) {
+  if (!kernel_only || !word) return word;
   struct address_filter filter = filter_of_current();
-  return only_address(&filter, regs->bp);
+  return only_address(&filter, word);
 }
 
 struct stack_piece {

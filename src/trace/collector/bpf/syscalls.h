@@ -14,13 +14,8 @@
 enum { LOCK_UN = 8, F_SETLK = 6, F_SETLKW = 7, F_OFD_SETLK = 37, F_OFD_SETLKW = 38, F_UNLCK = 2 };
 enum { SHUT_RD };
 
-enum {
-  SYS_SIGRETURN = 15,
-  SYS_EXECVE = 59,
-  SYS_RESTART = 219,
-  SYS_EXECVEAT = 322,
-  SYS_IO_URING_ENTER = 426
-};
+// As in event/syscall.h.
+enum { SYS_SIGRETURN = 15, SYS_RESTART = 219, SYS_IO_URING_ENTER = 426 };
 
 // The layout of struct flock.
 struct user_flock {
@@ -31,8 +26,7 @@ struct user_flock {
 
 // A 32-bit program's calls have other numbers, and are all reported as plain.
 static __always_inline struct syscall_rule rule_for(struct task_struct* task, u64 number) {
-  if (number >= SYSCALL_SLOTS || (task->thread_info.status & TS_COMPAT))
-    return (struct syscall_rule){};
+  if (number >= SYSCALL_SLOTS || is_32_bit(task)) return (struct syscall_rule){};
   barrier_var(number);
   const volatile struct syscall_rule* rule = &rules[number & (SYSCALL_SLOTS - 1)];
   return (struct syscall_rule){rule->op, rule->shape, rule->argument, rule->watched, rule->buffers};
@@ -56,15 +50,15 @@ static __always_inline u32 begin_transfer(struct thread* thread, u32 from, u32 t
 
 static __always_inline void begin_record_lock(struct thread* thread, struct pt_regs* regs,
                                               struct call_notes* notes) {
-  u32 command = regs->si;
+  u32 command = regs->second;
   if (command != F_SETLK && command != F_SETLKW && command != F_OFD_SETLK &&
       command != F_OFD_SETLKW)
     return;
   struct user_flock lock = {};
-  bpf_probe_read_user(&lock, sizeof(lock), (void*)regs->dx);
+  bpf_probe_read_user(&lock, sizeof(lock), (void*)regs->third);
   thread->op = lock.type == F_UNLCK ? OP_FILE_UNLOCK : OP_FILE_LOCK;
   notes->entry_position = lock.start;
-  open_target(&thread->target, regs->di, USE_LOCKED);
+  open_target(&thread->target, regs->first, USE_LOCKED);
 }
 
 // In milliseconds. The microseconds of `select` are read as nanoseconds, which errs on the low
@@ -96,21 +90,26 @@ static __always_inline void begin_poll(struct thread* thread, struct pt_regs* re
 
 // Tells a call from the thread's one before, unless the two mean the same to us.
 static __always_inline u64 signature_of(struct pt_regs* regs) {
-  return spread(regs->orig_ax) + regs->di;
+  return spread(regs->number) + regs->first;
 }
 
 // Whether the kernel has skipped an exit. An exec and the return from a signal
 // handler replace the registers.
 static __always_inline bool is_another_call(const struct thread* thread, struct pt_regs* regs) {
-  return unlikely(thread->signature != signature_of(regs)) && (long)regs->orig_ax >= 0 &&
-         regs->orig_ax != SYS_EXECVE && regs->orig_ax != SYS_EXECVEAT;
+  return unlikely(thread->signature != signature_of(regs)) && (long)regs->number >= 0 &&
+         regs->number != __NR_execve && regs->number != __NR_execveat;
 }
 
 // Notes the call in `thread`, without a look at its arguments.
 static __always_inline struct syscall_rule name_call(struct task_struct* task,
                                                      struct thread* thread, struct pt_regs* regs) {
+  u64 number = regs->number;
+  if (RENUMBERS_CALLS && number < SYSCALL_SLOTS) {
+    barrier_var(number);
+    number = event_numbers[number & (SYSCALL_SLOTS - 1)];
+  }
   // After a stop or a freeze, a timed wait goes on under another number, with the same arguments.
-  u64 number = regs->orig_ax == SYS_RESTART && thread->syscall ? thread->syscall : regs->orig_ax;
+  if (number == SYS_RESTART && thread->syscall) number = thread->syscall;
   if (unlikely((long)number < 0)) number = SYS_SIGRETURN;  // It replaces its own number.
   struct syscall_rule rule = rule_for(task, number);
   thread->syscall = number;
@@ -128,7 +127,7 @@ static __always_inline void begin_call(struct task_struct* task, struct thread* 
                                        struct pt_regs* regs, bool late, struct call_notes* notes) {
   struct syscall_rule rule = name_call(task, thread, regs);
   thread->target.late = thread->other.late = late;
-  u32 fd = regs->di;
+  u32 fd = regs->first;
   switch (rule.shape) {
     case SHAPE_RECEIVE:
     case SHAPE_MESSAGES:
@@ -136,27 +135,27 @@ static __always_inline void begin_call(struct task_struct* task, struct thread* 
         thread->op = OP_PEEK;
       __attribute__((fallthrough));
     case SHAPE_FD:
-      open_target_quickly(&thread->target, regs->di, use_of(thread->op));
+      open_target_quickly(&thread->target, regs->first, use_of(thread->op));
       break;
     case SHAPE_SPLICE:
-      fd = begin_transfer(thread, regs->di, regs->dx);
+      fd = begin_transfer(thread, regs->first, regs->third);
       break;
     case SHAPE_TEE:
-      fd = regs->si;
+      fd = regs->second;
       open_target(&thread->target, fd, USE_OUT);
       break;
     case SHAPE_EITHER_WAY:
-      if (!(READ(file, file_of(regs->di), f_mode) & FMODE_WRITE)) thread->op = OP_READ;
-      open_target(&thread->target, regs->di, use_of(thread->op));
+      if (!(READ(file, file_of(regs->first), f_mode) & FMODE_WRITE)) thread->op = OP_READ;
+      open_target(&thread->target, regs->first, use_of(thread->op));
       break;
     case SHAPE_SENDFILE:
-      fd = begin_transfer(thread, regs->si, regs->di);
+      fd = begin_transfer(thread, regs->second, regs->first);
       break;
     case SHAPE_LISTEN:
-      if (rule.op == OP_ACCEPT) add_listener(socket_of(file_of(regs->di)));
+      if (rule.op == OP_ACCEPT) add_listener(socket_of(file_of(regs->first)));
       break;
     case SHAPE_SHUTDOWN:
-      if (!kernel_only && (u32)regs->si != SHUT_RD) open_target(&thread->target, fd, USE_PLAIN);
+      if (!kernel_only && (u32)regs->second != SHUT_RD) open_target(&thread->target, fd, USE_PLAIN);
       break;
     case SHAPE_URING:
       if (!uring_in_use) uring_in_use = true;
@@ -167,8 +166,8 @@ static __always_inline void begin_call(struct task_struct* task, struct thread* 
       begin_futex(thread, regs, notes);
       break;
     case SHAPE_FLOCK:
-      thread->op = regs->si & LOCK_UN ? OP_FILE_UNLOCK : OP_FILE_LOCK;
-      open_target(&thread->target, regs->di, USE_LOCKED);
+      thread->op = regs->second & LOCK_UN ? OP_FILE_UNLOCK : OP_FILE_LOCK;
+      open_target(&thread->target, regs->first, USE_LOCKED);
       break;
     case SHAPE_FCNTL:
       begin_record_lock(thread, regs, notes);
@@ -214,14 +213,14 @@ static __always_inline void note_pair(struct thread* thread, u64 descriptors) {
 static __always_inline long finish_call(struct thread* thread, struct pt_regs* regs, long result) {
   switch (thread->shape) {
     case SHAPE_MESSAGES:
-      return message_bytes(regs->si, result);
+      return message_bytes(regs->second, result);
     case SHAPE_LISTEN:
       if (thread->op == OP_ACCEPT) {
         open_target(&thread->target, result, USE_ACCEPTED);
         if (thread->target.id)
           note_arrival_in_accept(thread->target.address, thread->target.defined);
       } else {
-        add_listener(socket_of(file_of(regs->di)));
+        add_listener(socket_of(file_of(regs->first)));
       }
       break;
     case SHAPE_PAIR:
@@ -268,7 +267,8 @@ static __always_inline void emit_call(struct thread* thread, struct event_record
 
 // Whether the current thread is in a call whose entry has not been reported. It must be now.
 static __always_inline bool claim_entry(struct thread* thread, struct pt_regs* regs) {
-  if (!is_in_call(regs) || (thread->in_call && !is_another_call(thread, regs))) return false;
+  if (!is_in_call(regs, thread->returned) || (thread->in_call && !is_another_call(thread, regs)))
+    return false;
   if (unlikely(thread->in_call)) abandon_call(thread);
   thread->in_call = true;
   thread->signature = signature_of(regs);
@@ -329,9 +329,10 @@ static __always_inline void exit_call(struct task_struct* task, struct thread* t
     begin_call(task, thread, regs, true, &notes);
     date_entry(&thread->target, &event, &notes);
   } else if (thread->op == OP_CLOSE) {
-    open_target(&thread->target, regs->di, USE_PLAIN);
+    open_target(&thread->target, regs->first, USE_PLAIN);
   }
   thread->in_call = false;
+  if (NEEDS_ENTRY_HOOK) thread->returned = true;
   bool failed = result < 0 && result > -4096;
   event.value = failed ? result : finish_call(thread, regs, result);
   u32 bytes = failed ? 0 : event.value;
@@ -341,12 +342,12 @@ static __always_inline void exit_call(struct task_struct* task, struct thread* t
     event.position = event.flags = 0;
   }
   if (thread->op == OP_CLOSE) {
-    event.position = regs->di + 1;
+    event.position = regs->first + 1;
   } else if (thread->target.id) {
     defined &= close_target(&thread->target, bytes, &event);
   }
   if (unlikely(thread->target.datagram) && thread->target.id && bytes) {
-    if (thread->syscall == SYS_SENDTO && regs->r8) note_addressee(&thread->target, regs->r8);
+    if (thread->syscall == SYS_SENDTO && regs->fifth) note_addressee(&thread->target, regs->fifth);
     excerpt_datagram(thread, &event, &notes);
   }
   struct pending_excerpt pending = excerpt_exit(thread, regs, &event, &notes);
@@ -355,20 +356,19 @@ static __always_inline void exit_call(struct task_struct* task, struct thread* t
     finish_excerpt(thread, pending, notes.excerpt, event.value, open.record);
   publish(open);
   if (!failed && defined && thread->target.id && thread->target.kind == KIND_TCP)
-    note_delays(thread->target.address, thread->target.id, thread->op, regs->di);
+    note_delays(thread->target.address, thread->target.id, thread->op, regs->first);
   if (unlikely(thread->in_tls_library)) tie_tls_session(thread);
-  note_whom_it_serves(thread, regs->di, bytes);
-  note_whose_task_it_is(thread, regs->di, bytes);
+  note_whom_it_serves(thread, regs->first, bytes);
+  note_whose_task_it_is(thread, regs->first, bytes);
 }
 
 // io_uring moves a socket's bytes with no call of their own, so a call is made up for them.
 static __always_inline void note_uring_transfer(u64 sk, int result, u8 op) {
   struct task_struct* task = bpf_get_current_task_btf();
   struct pt_regs* regs = (struct pt_regs*)bpf_task_pt_regs(task);
+  struct thread* thread = result < 0 ? 0 : current_thread(task);
   // The exit of an ordinary call will report the bytes.
-  if (result < 0 || (is_in_call(regs) && regs->orig_ax != SYS_IO_URING_ENTER)) return;
-  struct thread* thread = current_thread(task);
-  if (!thread) return;
+  if (!thread || (is_in_call(regs, thread->returned) && regs->number != SYS_IO_URING_ENTER)) return;
   enter_plain_call(task, thread);
   struct target target = {.late = true};
   open_file(&target, READ_ADDRESS(socket, READ(sock, sk, sk_socket), file), use_of(op));

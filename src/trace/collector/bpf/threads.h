@@ -40,6 +40,7 @@ struct thread {
   bool in_tls_library;  // And has used no socket there yet: see openssl.h.
   // The system call in progress, once its entry has been reported, or else the last one.
   bool in_call;
+  bool returned;  // It has begun no call since its last exit. See machine.h.
   u8 shape;
   u8 buffers;
   u8 op;
@@ -196,7 +197,7 @@ __noinline int in_scope(u64 task) {
     return true;
   }
   u32 kind = *(volatile u32*)&scope.kind;
-  barrier();
+  keep_order();
   if (kind == SCOPE_NONE) return false;
   u32 pid = process_number(task);
   if (pid == own_pid || is_left_out(task)) return false;
@@ -226,7 +227,7 @@ static __always_inline struct thread* place_thread(struct task_struct* task) {
   u64 holder = __sync_val_compare_and_swap(&seat->task, 0, address_of(task));
   if (holder == 0 || holder == address_of(task)) {
     __builtin_memset(&seat->thread, 0, sizeof(seat->thread));
-    barrier();
+    keep_order();
     seat->tgid = task->tgid;
     return &seat->thread;
   }

@@ -24,6 +24,15 @@ static __always_inline int at_exit(u64* arguments, u32 turn) {
   return 0;
 }
 
+#if NEEDS_ENTRY_HOOK
+SEC("tp_btf/sys_enter")
+int on_sys_enter(u64* arguments) {
+  struct thread* thread = find_thread(bpf_get_current_task_btf());
+  if (thread) thread->returned = false;
+  return 0;
+}
+#endif
+
 SEC("tp_btf/sys_exit")
 int on_sys_exit(u64* arguments) { return at_exit(arguments, TURN_FIRST); }
 
@@ -104,7 +113,7 @@ static __always_inline bool is_own_doing(struct task_struct* task, void* argumen
   struct pt_regs* regs = (struct pt_regs*)bpf_task_pt_regs(task);
   u64 here = address_of(arguments);
   if (here < address_of(task->stack) || here > address_of(regs)) return false;
-  return (long)regs->orig_ax >= 0 || (task->flags & PF_EXITING);
+  return (long)regs->number >= 0 || (task->flags & PF_EXITING);
 }
 
 SEC("tp_btf/sched_waking")

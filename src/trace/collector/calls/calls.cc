@@ -1,11 +1,10 @@
 #include "trace/collector/calls/calls.h"
 
-#include <sys/syscall.h>
-
 #include "trace/collector/calls/descriptors.h"
 #include "trace/collector/calls/omissions.h"
 #include "trace/collector/calls/overlaps.h"
 #include "trace/collector/calls/overtaken.h"
+#include "trace/event/syscall.h"
 
 namespace stitch {
 namespace {
@@ -64,7 +63,7 @@ class Calls : public Extension {
     for (const Id object : descriptors_.CloseAll(end.thread)) {
       for (const Type type : {Type::kEnter, Type::kExit})
         with_closes_.push_back(
-            {end.time, end.thread, object, 0, 0, type, Op::kClose, 0, SYS_exit_group});
+            {end.time, end.thread, object, 0, 0, type, Op::kClose, 0, sys::exit_group});
     }
   }
 

@@ -1,7 +1,6 @@
 #include "trace/collector/framing/framing.h"
 
 #include <absl/container/flat_hash_map.h>
-#include <sys/syscall.h>
 
 #include <bit>
 
@@ -13,6 +12,7 @@
 #include "trace/collector/programs.h"
 #include "trace/collector/runtimes/unread_tls.h"
 #include "trace/event/socket_state.h"
+#include "trace/event/syscall.h"
 
 namespace stitch {
 namespace framing {
@@ -113,7 +113,7 @@ class Framers : public Extension {
 
   static bool MayEndReply(const Event& event) {
     if (event.type != Type::kEnter && event.type != Type::kExit) return false;
-    if (event.op == Op::kOther) return event.syscall == SYS_shutdown;
+    if (event.op == Op::kOther) return event.syscall == sys::shutdown;
     return event.type == Type::kExit && event.value == 0 &&
            (event.op == Op::kClose || event.op == Op::kRead);
   }

@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "base/core/machine.h"
+
 namespace stitch {
 
 bool HasModestTables(Elf* file) {
@@ -38,7 +40,9 @@ ElfImage::ElfImage(const std::filesystem::path& path)
   elf_version(EV_CURRENT);
   elf_.reset(elf_begin(file_.get(), ELF_C_READ, nullptr));
   GElf_Ehdr header{};
-  if (gelf_getehdr(elf_.get(), &header) == nullptr || header.e_machine != EM_X86_64) return;
+  if (gelf_getehdr(elf_.get(), &header) == nullptr ||
+      header.e_machine != (kArm64 ? EM_AARCH64 : EM_X86_64))
+    return;
   if (!HasModestTables(elf_.get())) return;
   const std::string_view file = mapped_->bytes();
   GElf_Phdr part{};
@@ -50,6 +54,7 @@ ElfImage::ElfImage(const std::filesystem::path& path)
 }
 
 void ElfImage::ReadRelocations() {
+  constexpr uint64_t kRelative = kArm64 ? R_AARCH64_RELATIVE : R_X86_64_RELATIVE;
   // A handle of their own, since libelf keeps what it has read until that is closed.
   const std::unique_ptr<Elf, int (*)(Elf*)> file(elf_begin(file_.get(), ELF_C_READ, nullptr),
                                                  elf_end);
@@ -59,7 +64,7 @@ void ElfImage::ReadRelocations() {
     Elf_Data* data = elf_getdata(section, nullptr);
     GElf_Rela entry{};
     for (int index = 0; gelf_getrela(data, index, &entry) != nullptr; ++index) {
-      if (GELF_R_TYPE(entry.r_info) == R_X86_64_RELATIVE && Read<uint64_t>(entry.r_offset) == 0)
+      if (GELF_R_TYPE(entry.r_info) == kRelative && Read<uint64_t>(entry.r_offset) == 0)
         pointers_.emplace_back(entry.r_offset, entry.r_addend);
     }
   }

@@ -20,7 +20,7 @@ namespace stitch {
 // read whole. A header can claim any size, and a sparse file makes good the claim at no cost.
 bool HasModestTables(Elf* file);
 
-// An x86-64 program or library as it would be in memory, by the addresses that it was linked for.
+// This machine's program or library as it would be in memory, by the addresses it was linked for.
 // The file may be anything: what lies outside it reads as empty, or as zero.
 class ElfImage {
  public:

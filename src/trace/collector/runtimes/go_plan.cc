@@ -2,13 +2,12 @@
 
 #include <algorithm>
 
+#include "trace/collector/runtimes/go_places.h"
 #include "trace/collector/runtimes/go_types.h"
 #include "trace/event/task.h"
 
 namespace stitch {
 namespace {
-
-using namespace std::string_view_literals;
 
 static_assert(STEP_UNWATCHED == static_cast<int>(TaskStep::kUnwatched));
 
@@ -82,77 +81,6 @@ std::vector<Feature> Features() {
          Step(GRPC_TRANSPORT "(*http2Client).Write", kCall, {1}, {2, "transport.Stream", "id"})},
         {Step(GRPC_TRANSPORT "(*http2Client).handleSettings", kReadsFor, {1})}}},
   };
-}
-
-// The compiler pads code so that no jump crosses a line of the cache.
-void SkipPadding(std::string_view& code) {
-  static constexpr std::array kPadding = {"\x90"sv,
-                                          "\x66\x90"sv,
-                                          "\x0f\x1f\x00"sv,
-                                          "\x0f\x1f\x40\x00"sv,
-                                          "\x0f\x1f\x44\x00\x00"sv,
-                                          "\x66\x0f\x1f\x44\x00\x00"sv,
-                                          "\x0f\x1f\x80\x00\x00\x00\x00"sv,
-                                          "\x0f\x1f\x84\x00\x00\x00\x00\x00"sv,
-                                          "\x66\x0f\x1f\x84\x00\x00\x00\x00\x00"sv};
-  for (size_t before = 0; std::exchange(before, code.size()) != code.size();) {
-    for (const std::string_view padding : kPadding) {
-      if (code.starts_with(padding)) code.remove_prefix(padding.size());
-    }
-  }
-}
-
-// The kernel emulates a jump, at a tenth of the cost of stepping over another instruction, and
-// without running any code of its own in the process. So a probe goes on the `jbe` that ends the
-// function's check of its stack. Returns its place in `code`.
-std::optional<size_t> FindStackCheck(std::string_view code) {
-  struct Form {
-    std::string_view start;
-    size_t size;
-  };
-  static constexpr std::array<Form, 7> kLeadIn = {{
-      {"\x49\x3b\x66", 4},      // cmp rsp, [r14 + guard]
-      {"\x4d\x3b\x66", 4},      // cmp r12, [r14 + guard]
-      {"\x4c\x8d\x64\x24", 5},  // lea r12, [rsp - frame]
-      {"\x4c\x8d\xa4\x24", 8},
-      {"\x49\x89\xe4", 3},  // mov r12, rsp
-      {"\x49\x81\xec", 7},  // sub r12, frame
-      {"\x0f\x82", 6},      // jb
-  }};
-  for (size_t at = 0; at < std::min<size_t>(code.size(), 32);) {
-    const std::string_view rest = code.substr(at);
-    if (rest.starts_with('\x76') || rest.starts_with("\x0f\x86"sv))
-      return at != 0 ? std::optional(at) : std::nullopt;
-    const auto form =
-        std::ranges::find_if(kLeadIn, [&](const Form& f) { return rest.starts_with(f.start); });
-    if (form == kLeadIn.end()) break;
-    at += form->size;
-  }
-  return std::nullopt;
-}
-
-// The jump that tests the error of the call to `callee`. Nothing before it changes the results.
-std::optional<size_t> FindReturnFrom(const GoProgram& program, const GoProgram::Function& caller,
-                                     std::string_view callee) {
-  constexpr size_t kCallBytes = 5;
-  constexpr std::string_view kTestError = "\x48\x85\xf6";  // test rsi, rsi
-  const std::string_view code =
-      program.image().From(caller.entry).substr(0, caller.end - caller.entry);
-  for (size_t at = code.find('\xe8'); at != code.npos; at = code.find('\xe8', at + 1)) {
-    const uint64_t next = caller.entry + at + kCallBytes;
-    const uint64_t target = next + program.image().Read<int32_t>(next - 4);
-    const auto function = program.FunctionAt(target);
-    if (!function || function->entry != target || function->name != callee) continue;
-    std::string_view rest = code.substr(std::min(at + kCallBytes, code.size()));
-    SkipPadding(rest);
-    if (!rest.starts_with(kTestError)) break;
-    rest.remove_prefix(kTestError.size());
-    SkipPadding(rest);
-    for (const std::string_view jump : {"\x74", "\x75", "\x0f\x84", "\x0f\x85"}) {
-      if (rest.starts_with(jump)) return code.size() - rest.size();
-    }
-  }
-  return std::nullopt;
 }
 
 class Planner {
@@ -242,15 +170,15 @@ class Planner {
     const GoProgram::Function& function = functions_.at(rule.function);
     if (function.entry == 0) return false;
     if (rule.handler == GO_ENCRYPT && !FindTlsFields()) return false;
-    const std::optional<size_t> place =
+    const std::optional<uint64_t> place =
         rule.handler == GO_DECRYPTED
             ? FindReturnFrom(program_, function, "crypto/tls.(*halfConn).decrypt")
-            : FindStackCheck(program_.image().From(function.entry));
+            : FindStackCheck(program_, function);
     const std::optional<go_path> handle = PathOf(rule.handle);
     const std::optional<go_path> value = PathOf(rule.value);
     if (!place || !handle || !value) return false;
     STITCH_CHECK(plan_.site_count < GO_SITES);
-    plan_.settings.sites[plan_.site_count++] = {function.entry + *place, rule.handler,
+    plan_.settings.sites[plan_.site_count++] = {*place, rule.handler,
                                                 static_cast<uint16_t>(rule.step), *handle, *value};
     return true;
   }

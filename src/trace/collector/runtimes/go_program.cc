@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/core/machine.h"
+
 namespace stitch {
 namespace {
 
@@ -122,7 +124,7 @@ std::optional<uint32_t> GoProgram::ValueAt(uint32_t number, uint64_t field,
     // A first change of nothing keeps the -1, and any later one ends the table.
     if (change == 0 && (reached != EntryOf(number) || table.empty())) return std::nullopt;
     value += (change >> 1) ^ -(change & 1);
-    reached += TakeGoVarint(table);
+    reached += TakeGoVarint(table) * (kArm64 ? 4 : 1);  // In the shortest instructions.
   }
   return value;
 }

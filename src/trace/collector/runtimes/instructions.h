@@ -1,4 +1,4 @@
-// x86-64 code, decoded as far as choosing places for probes needs.
+// This machine's code, decoded as far as choosing places for probes needs.
 #pragma once
 
 #include <cstdint>
@@ -11,7 +11,16 @@
 namespace stitch {
 
 struct Instruction {
-  enum Register : uint8_t { kAx = 1, kCx = 2, kDx = 4, kSi = 8, kDi = 16, kR8 = 32, kSp = 64 };
+  // By what C passes in them. kStack stands for all that tells where a call will return.
+  enum Register : uint8_t {
+    kResult = 1,
+    kFirst = 2,
+    kSecond = 4,
+    kThird = 8,
+    kFourth = 16,
+    kFifth = 32,
+    kStack = 64
+  };
   enum class Flow : uint8_t { kOn, kBranch, kJump, kCall, kReturn };
 
   uint64_t address = 0;

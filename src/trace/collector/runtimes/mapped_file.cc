@@ -12,7 +12,7 @@
 namespace stitch {
 namespace {
 
-constexpr uintptr_t kPage = 4096;
+const uintptr_t kPage = getpagesize();
 
 // The signal's handler reads these, and may take no lock.
 struct Range {

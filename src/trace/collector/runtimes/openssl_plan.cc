@@ -18,10 +18,18 @@ using Flow = Instruction::Flow;
 constexpr uint64_t kNearby = 96;  // Bytes.
 constexpr int64_t kWord = sizeof(uint64_t);
 
+// Of an instruction of arm64.
+uint64_t LastNumber(const Instruction& one) {
+  return std::strtoull(one.text.c_str() + one.text.rfind('#') + 1, nullptr, 0);
+}
+
 // TLS_method only returns its address.
 uint64_t FindTable(const ElfImage& library) {
   const auto [address, code] = library.Exported(kOpenSslMark);
+  uint64_t page = 0;
   for (const Instruction& one : Decode(library, address, code.size())) {
+    if (one.text.starts_with("adrp x0, #")) page = LastNumber(one);
+    if (one.text.starts_with("add x0, x0, #")) return page + LastNumber(one);
     const auto operand = library.Read<int32_t>(one.end - sizeof(int32_t));
     if (one.text.starts_with("lea rax, [rip")) return one.end + operand;
     if (one.text.starts_with("mov eax, 0x")) return operand;
@@ -31,7 +39,9 @@ uint64_t FindTable(const ElfImage& library) {
 
 // They pass that record type on.
 bool MovesApplicationData(const ElfImage& library, uint64_t function) {
-  return std::ranges::count(Reachable(library, function), "mov esi, 0x17", &Instruction::text) != 0;
+  return std::ranges::any_of(Reachable(library, function), [](const Instruction& one) {
+    return one.text == "mov esi, 0x17" || one.text.ends_with(" w1, #0x17");
+  });
 }
 
 // The methods that peek and write come next.
@@ -51,9 +61,15 @@ int64_t FindSlotOfRead(const ElfImage& library, uint64_t table) {
 uint64_t CheapestPlace(const ElfImage& library, uint64_t address, uint8_t registers) {
   for (const Instruction& one : Decode(library, address, kNearby)) {
     if (one.emulated) return one.address;
-    if (one.text.starts_with("endbr") && one.address == address) address = one.end;
+    const bool lands = one.text.starts_with("endbr") || one.text == "hint #0x22";
+    if (lands && one.address == address) {
+      address = one.end;
+      continue;
+    }
     // This swaps a result of 1 for a number of bytes, and only the sign is read.
-    if (one.text.starts_with("cmovg eax")) continue;
+    if (one.text.starts_with("cmovg eax") ||
+        (one.text.starts_with("csel w0") && one.text.ends_with("w0, gt")))
+      continue;
     if (one.flow != Flow::kOn || (one.writes & registers) != 0) return address;
   }
   throw Error("its code has an unknown form");
@@ -62,13 +78,15 @@ uint64_t CheapestPlace(const ElfImage& library, uint64_t address, uint8_t regist
 // Both methods take a session, a buffer, its size and a place for the count.
 Uprobes::Site EntryOf(const ElfImage& library, uint64_t method, uint64_t cookie) {
   // ssl3_read is mostly just a jump, with one more argument before the last.
-  bool in_r8 = false;
+  bool moved = false;
   for (const Instruction& one : Decode(library, method, kNearby)) {
-    if (one.emulated && in_r8) return {one.address, cookie | OPENSSL_COUNT_IN_R8};
-    if (one.flow != Flow::kOn || (one.writes & (kDi | kSi | kDx | (in_r8 ? kR8 : kCx))) != 0) break;
-    in_r8 |= one.text == "mov r8, rcx";
+    if (one.emulated && moved) return {one.address, cookie | OPENSSL_COUNT_IS_FIFTH};
+    if (one.flow != Flow::kOn ||
+        (one.writes & (kFirst | kSecond | kThird | (moved ? kFifth : kFourth))) != 0)
+      break;
+    moved |= one.text == "mov r8, rcx" || one.text == "mov x4, x3";
   }
-  return {CheapestPlace(library, method, kDi | kSi | kDx | kCx), cookie};
+  return {CheapestPlace(library, method, kFirst | kSecond | kThird | kFourth), cookie};
 }
 
 // It calls another method for the bytes, and a second time only in a renegotiation.
@@ -112,12 +130,12 @@ std::vector<Uprobes::Site> PlanOpenSslProbes(ElfImage library) {
   const int64_t read_slot = FindSlotOfRead(library, table), write_slot = read_slot + 2 * kWord;
   const uint64_t read = library.Pointer(table + read_slot);
   std::vector<Uprobes::Site> sites = {
-      {EntryOf(library, "SSL_free", kDi), OPENSSL_FREE},
-      {CheapestPlace(library, ReturnOfRead(library, read), kAx), OPENSSL_HAS_READ}};
+      {EntryOf(library, "SSL_free", kFirst), OPENSSL_FREE},
+      {CheapestPlace(library, ReturnOfRead(library, read), kResult), OPENSSL_HAS_READ}};
   for (const uint64_t address : ReturnsOfWrite(library, write_slot))
-    sites.push_back({CheapestPlace(library, address, kAx), OPENSSL_HAS_WRITTEN});
+    sites.push_back({CheapestPlace(library, address, kResult), OPENSSL_HAS_WRITTEN});
   // Last, so that where they are placed one by one no call is seen to begin and not to end.
-  sites.push_back({EntryOf(library, "SSL_do_handshake", kDi | kSp), OPENSSL_HANDSHAKE});
+  sites.push_back({EntryOf(library, "SSL_do_handshake", kFirst | kStack), OPENSSL_HANDSHAKE});
   sites.push_back(EntryOf(library, library.Pointer(table + write_slot), OPENSSL_WRITE));
   sites.push_back(EntryOf(library, read, OPENSSL_READ));
   for (Uprobes::Site& site : sites) site.offset = library.FileOffset(site.offset);

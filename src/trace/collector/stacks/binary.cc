@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/core/machine.h"
 #include "trace/collector/file_systems.h"
 #include "trace/collector/stacks/frame_names.h"
 #include "trace/collector/stacks/table_sizes.h"
@@ -20,10 +21,10 @@ namespace {
 constexpr size_t kMaxSites = 1 << 14;
 constexpr uint64_t kPageMask = 4095;
 
-// DWARF's numbers for rbp, rsp and the return address.
-constexpr int kFramePointer = 6;
-constexpr int kStackPointer = 7;
-constexpr int kReturnAddress = 16;
+// DWARF's numbers for them.
+constexpr int kFramePointer = kArm64 ? 29 : 6;
+constexpr int kStackPointer = kArm64 ? 31 : 7;
+constexpr int kReturnAddress = kArm64 ? 30 : 16;
 
 constexpr Dwfl_Callbacks kFiles = {
     .find_elf =
@@ -103,7 +104,9 @@ bool Binary::DescribeGo(uint64_t address, Site& site) const {
                                                      "runtime.systemstack", "runtime.asmcgocall"};
   site.base = std::ranges::count(kLast, site.function) != 0 ? Site::Base::kOutermost
                                                             : Site::Base::kStackPointer;
-  site.frame_size = static_cast<int32_t>(*frame_size + sizeof(address));
+  // On arm64 a frame ends with the return address, and on x86-64 it follows that.
+  site.frame_size = static_cast<int32_t>(*frame_size + (kArm64 ? 0 : sizeof(address)));
+  if (kArm64) site.saved_return = -site.frame_size;
   site.saved_frame_pointer = 0;
   return true;
 }
@@ -156,25 +159,31 @@ void Binary::ReadUnwindRule(uint64_t address, Site& site) const {
   size_t steps = 0;
   site.has_rule = true;
   site.base = Site::Base::kOutermost;
-  if (dwarf_frame_register(found, kReturnAddress, room.data(), &rule, &steps) != 0 || steps == 0)
-    return;
+  // 0 if the register is unchanged, and nothing if it is lost or its rule is unusual.
+  const auto saved_at = [&](int number) -> std::optional<int32_t> {
+    if (dwarf_frame_register(found, number, room.data(), &rule, &steps) != 0) return std::nullopt;
+    if (steps == 0 && rule == nullptr) return 0;
+    if (steps != 2 || rule[1].atom != DW_OP_plus_uconst) return std::nullopt;
+    return static_cast<int32_t>(rule[1].number);
+  };
+  const std::optional<int32_t> saved_return = saved_at(kReturnAddress);
+  if (!saved_return) return;
   if (dwarf_frame_cfa(found, &rule, &steps) != 0 || steps != 1 || rule->atom != DW_OP_bregx) return;
   if (rule->number != kStackPointer && rule->number != kFramePointer) return;
   site.base = rule->number == kStackPointer ? Site::Base::kStackPointer : Site::Base::kFramePointer;
   site.frame_size = static_cast<int32_t>(rule->number2);
-  const bool saved = dwarf_frame_register(found, kFramePointer, room.data(), &rule, &steps) == 0 &&
-                     steps == 2 && rule[1].atom == DW_OP_plus_uconst;
-  site.saved_frame_pointer = saved ? static_cast<int32_t>(rule[1].number) : 0;
+  site.saved_frame_pointer = saved_at(kFramePointer).value_or(0);
+  site.saved_return = *saved_return;
 }
 
 // A loop that waits for a lock spends nearly all of its time in a `pause`, so it is interrupted
-// just after that.
+// just after that. arm64 has `yield` and `isb` for it.
 bool Binary::Spins(uint64_t address) const {
-  std::array<char, 2> before{};
+  uint32_t before = 0;
   const auto offset =
-      static_cast<off_t>(address - code_.address + code_.file_offset - before.size());
-  return pread(file_->get(), before.data(), before.size(), offset) == before.size() &&
-         before == std::array{'\xf3', '\x90'};
+      static_cast<off_t>(address - code_.address + code_.file_offset - sizeof(before));
+  if (pread(file_->get(), &before, sizeof(before), offset) != sizeof(before)) return false;
+  return kArm64 ? before == 0xd503203f || before == 0xd5033fdf : before >> 16 == 0x90f3;
 }
 
 std::string Binary::VariableAt(uint64_t address) const {

@@ -34,6 +34,7 @@ struct Site {
   Base base = Base::kFramePointer;
   int32_t frame_size = 16;
   int32_t saved_frame_pointer = -16;  // From the caller's stack pointer, or 0 if it is unchanged.
+  int32_t saved_return = -8;          // Likewise, or 0 if it is in the link register.
 };
 
 // One program or library. Addresses are those of its symbols, wherever a process has put it.

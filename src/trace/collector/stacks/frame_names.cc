@@ -196,8 +196,9 @@ Reason ReasonOfRuntime(std::string_view function) {
 }
 
 bool IsKernelPlumbing(std::string_view function) {
-  return StartsWithAny(function, {"__schedule", "schedule", "entry_SYSCALL", "do_syscall_64",
-                                  "x64_sys_call", "asm_", "bpf_", "__bpf_", "srso_"});
+  return StartsWithAny(
+      function, {"__schedule", "schedule", "entry_SYSCALL", "do_syscall_64", "x64_sys_call", "asm_",
+                 "bpf_", "__bpf_", "srso_", "__switch_to", "el0", "do_el0_", "invoke_syscall"});
 }
 
 Reason ReasonOfKernel(std::string_view function) {
@@ -207,9 +208,9 @@ Reason ReasonOfKernel(std::string_view function) {
     return Reason::kMemoryReclaim;
   }
   if (StartsWithAny(function, {"expand_fdtable", "expand_files"})) return Reason::kDescriptorTable;
-  if (StartsWithAny(function,
-                    {"__mutex_lock", "rwsem_down_", "percpu_rwsem_wait", "osq_lock",
-                     "native_queued_spin_lock_slowpath", "__pv_queued_spin_lock_slowpath"})) {
+  if (StartsWithAny(function, {"__mutex_lock", "rwsem_down_", "percpu_rwsem_wait", "osq_lock",
+                               "queued_spin_lock_slowpath", "native_queued_spin_lock_slowpath",
+                               "__pv_queued_spin_lock_slowpath"})) {
     return Reason::kKernelLock;
   }
   // These wait for pages that are not in memory. Whether they once were is for the caller to say.
@@ -217,7 +218,8 @@ Reason ReasonOfKernel(std::string_view function) {
                                "filemap_fault", "page_cache_sync_ra", "do_swap_page"})) {
     return Reason::kRefault;
   }
-  if (StartsWithAny(function, {"handle_mm_fault", "do_user_addr_fault"})) return Reason::kPageFault;
+  if (StartsWithAny(function, {"handle_mm_fault", "do_user_addr_fault", "do_page_fault"}))
+    return Reason::kPageFault;
   return Reason::kNone;
 }
 

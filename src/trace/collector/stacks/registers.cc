@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "base/core/machine.h"
+
 namespace stitch {
 namespace {
 
@@ -14,7 +16,12 @@ std::optional<uint64_t> WordAt(std::span<const uint8_t> bytes, uint64_t offset) 
   return word;
 }
 
+// arm64 may sign a return address, in its top bits.
+uint64_t Unsigned(uint64_t address) { return kArm64 ? address << 16 >> 16 : address; }
+
 }  // namespace
+
+uint64_t Registers::BareReturn() const { return kArm64 ? stack_.lr : Read(sp_).value_or(0); }
 
 std::optional<uint64_t> Registers::Read(uint64_t address) const {
   const auto word = WordAt(stack_.bytes, address - stack_.sp);
@@ -23,22 +30,25 @@ std::optional<uint64_t> Registers::Read(uint64_t address) const {
 
 Registers::Step Registers::Return(const Site& site) {
   const uint64_t caller = (site.base == Site::Base::kStackPointer ? sp_ : bp_) + site.frame_size;
-  if (site.base == Site::Base::kOutermost || caller <= sp_) return Step::kOutermost;
-  const auto returns_to = Read(caller - kWord);
+  const bool in_register = site.saved_return == 0;
+  if (site.base == Site::Base::kOutermost || (in_register ? !innermost_ : caller <= sp_))
+    return Step::kOutermost;
+  const auto returns_to = in_register ? stack_.lr : Read(caller + site.saved_return);
   if (!returns_to) return Step::kNotCopied;
   // In an epilogue, the saved value is below the stack pointer and already back in its register.
   if (site.saved_frame_pointer != 0) bp_ = Read(caller + site.saved_frame_pointer).value_or(bp_);
   sp_ = caller;
-  ip_ = *returns_to - 1;
+  ip_ = Unsigned(*returns_to) - 1;
+  innermost_ = false;
   return *returns_to != 0 ? Step::kCaller : Step::kOutermost;
 }
 
 bool Registers::Resume(uint64_t call, const Site& site) {
   if (sp_ >= stack_.outer_address) return false;
   for (uint64_t at = stack_.outer_address + kWord; const auto word = Read(at); at += kWord) {
-    if (*word != call + 1) continue;
+    if (Unsigned(*word) != call + 1) continue;
     ip_ = call;
-    sp_ = at + kWord;
+    sp_ = at - site.saved_return;
     // A function that keeps a frame pointer saves its caller's next to the return address.
     if (site.base == Site::Base::kFramePointer) bp_ = Read(at - kWord).value_or(0);
     return true;

@@ -18,6 +18,7 @@ struct StackCopy {
   uint64_t sp = 0;
   uint64_t bp = 0;
   std::span<const uint8_t> bytes;  // From `sp` up.
+  uint64_t lr = 0;                 // arm64's link register.
   // Of a deep stack, also the outermost frames. What lies between the two was not copied.
   uint64_t outer_address = 0;
   std::span<const uint8_t> outer_bytes;
@@ -34,7 +35,9 @@ class Registers {
   uint64_t instruction() const { return ip_; }
   uint64_t sp() const { return sp_; }
   uint64_t bp() const { return bp_; }
-  bool innermost() const { return sp_ == stack_.sp; }
+  bool innermost() const { return innermost_; }
+  // Where the innermost function returns to, if it has not begun to make its frame.
+  uint64_t BareReturn() const;
 
   // Nothing if it was not copied.
   std::optional<uint64_t> Read(uint64_t address) const;
@@ -50,6 +53,7 @@ class Registers {
  private:
   const StackCopy& stack_;
   uint64_t ip_, sp_, bp_;
+  bool innermost_ = true;
 };
 
 }  // namespace stitch

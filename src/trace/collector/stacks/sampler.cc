@@ -29,7 +29,8 @@ constexpr size_t kMostKernelSites = 1 << 14;
 
 StackCopy CopyIn(const sample_record& record, std::span<const std::byte> bytes) {
   const auto& user = *reinterpret_cast<const user_stack*>(bytes.data());
-  StackCopy copy{record.process, record.pid, user.ip, user.sp, user.bp, {user.stack, user.bytes}};
+  StackCopy copy{record.process,           record.pid, user.ip, user.sp, user.bp,
+                 {user.stack, user.bytes}, user.lr};
   copy.trail = {reinterpret_cast<const uint64_t*>(user.trail.frames), user.trail.count};
   if (bytes.size() > sizeof(user)) {
     const auto& outer = *reinterpret_cast<const outer_stack*>(bytes.data() + sizeof(user));

@@ -136,7 +136,7 @@ __noinline int note_unsent(u64 sk, u32 id) {
   // The event comes first, so that the one for the sending cannot overtake it.
   emit_delay(id, why_unsent(sk, next, end), FOLLOWED_PAST_CLOSE, true);
   slot->sk = sk;
-  barrier();
+  keep_order();
   if (unsent_epoch != epoch) unsent_epoch = epoch;
   return 0;
 }

@@ -279,7 +279,7 @@ __noinline int excerpt_call(struct thread* thread, struct event_record* event,
   const struct target* target = &thread->target;
   struct pt_regs* regs = (struct pt_regs*)bpf_task_pt_regs(bpf_get_current_task_btf());
   struct copying* copying = begin_copying(thread, event->value);
-  struct user_span given = {regs->si, regs->dx};
+  struct user_span given = {regs->second, regs->third};
   if (thread->buffers == BUFFERS_MESSAGE)
     bpf_probe_read_user(&given, sizeof(given), (void*)(given.address + MESSAGE_VECTOR_AT));
   if (thread->buffers == BUFFERS_ONE) {
@@ -321,7 +321,7 @@ static __always_inline struct pending_excerpt begin_excerpt(const struct thread*
     return none;
   if (thread->buffers != BUFFERS_ONE || bytes > HEAD_BYTES) return none;
   u32 place = notes->excerpt = __sync_fetch_and_add(&state->excerpts_head, excerpt_room(bytes));
-  return (struct pending_excerpt){(void*)(ring + (place & excerpt_mask)), regs->si, bytes};
+  return (struct pending_excerpt){(void*)(ring + (place & excerpt_mask)), regs->second, bytes};
 }
 
 static __always_inline void finish_excerpt(const struct thread* thread,

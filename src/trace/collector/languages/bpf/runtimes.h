@@ -27,7 +27,3 @@ static __always_inline u64 runtime_word(u64 address) {
   bpf_probe_read_user(&word, sizeof(word), (void*)address);
   return word;
 }
-
-static __always_inline u64 thread_pointer(void) {
-  return ((struct task_struct*)bpf_get_current_task_btf())->thread.fsbase;
-}

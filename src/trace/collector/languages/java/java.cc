@@ -16,12 +16,13 @@ constexpr int kOldest = 17, kNewest = 25;
 constexpr Nanos kCallerTrusted = 200 * kMillisecond;
 
 // Below an interpreted frame's pointer.
-constexpr uint64_t kCallersStack = 8, kMethod = 24, kBytecode = 64;
+constexpr uint64_t kCallersStack = 8, kMethod = 24, kBytecode = kArm64 ? 72 : 64;
 
 Site SiteWithFrame(int32_t bytes) {
   return {.base = Site::Base::kStackPointer,
           .frame_size = bytes,
-          .saved_frame_pointer = bytes > 8 ? -16 : 0};
+          .saved_frame_pointer = bytes > 8 ? -16 : 0,
+          .saved_return = bytes > 0 ? -8 : 0};
 }
 
 class JavaReader : public RuntimeReader {
@@ -112,9 +113,9 @@ class JavaReader : public RuntimeReader {
   // virtual calls have no frame.
   Site SiteOfStub(const CodeBlob& blob, const Registers& registers) const {
     const bool bare = registers.innermost() && blob.kind != CodeBlob::Kind::kRoutines &&
-                      code_.Contains(registers.Read(registers.sp()).value_or(0));
+                      code_.Contains(registers.BareReturn());
     if (blob.frame_bytes > 0) return SiteWithFrame(blob.frame_bytes);
-    return bare ? SiteWithFrame(8) : Site();
+    return bare ? SiteWithFrame(kBareFrame) : Site();
   }
 
   JavaVm vm_;

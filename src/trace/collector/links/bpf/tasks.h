@@ -75,7 +75,7 @@ static __always_inline bool follow_python(struct thread* thread, u64 self, u32 f
 __noinline int find_tasks_client(struct thread* thread, u32 fd) {
   if (!thread) return 0;
   const struct object* socket = find_object(thread->target.address, 0);
-  u64 self = BPF_CORE_READ((struct task_struct*)bpf_get_current_task(), thread.fsbase);
+  u64 self = thread_pointer();
   struct task_state* state = &thread->tasks;
   if (!socket) return 0;
   u64 virtual_thread = running_virtual_thread(thread);

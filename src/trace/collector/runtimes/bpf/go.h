@@ -25,9 +25,8 @@ static __always_inline u32 handle_of(u64 address) { return address >> 3; }
 
 // Most probes sit on the jump that ends a function's check of its stack, where the arguments are
 // still in their registers. If it is taken, the stack grows and the function begins again.
-static __always_inline bool will_restart(const struct registers* regs) {
-  const u64 carry = 1, zero = 1 << 6;
-  return regs->flags & (carry | zero);
+static __always_inline bool will_restart(const struct go_registers* regs) {
+  return was_lower_or_same(regs->flags);
 }
 
 struct go_hit {
@@ -45,7 +44,7 @@ static __always_inline void emit_step(const struct go_hit* hit, struct event_rec
 }
 
 // Returns whether the process is traced, and has all its probes.
-static __always_inline bool find_hit(struct registers* regs, struct go_hit* hit) {
+static __always_inline bool find_hit(struct go_registers* regs, struct go_hit* hit) {
   hit->task = bpf_get_current_task_btf();
   hit->thread = find_thread(hit->task);
   if (!hit->thread) return false;
@@ -57,11 +56,12 @@ static __always_inline bool find_hit(struct registers* regs, struct go_hit* hit)
 }
 
 // runtime.execute(gp)
-static __always_inline void at_go_execute(const struct registers* regs, const struct go_hit* hit) {
+static __always_inline void at_go_execute(const struct go_registers* regs,
+                                          const struct go_hit* hit) {
   if (bpf_get_prandom_u32() % GO_SWITCHES_PER_COUNT == 0)
     __sync_fetch_and_add(&hit->process->switches, 1);
-  struct event_record event = {.flags = STEP_RUN, .position = handle_of(regs->ax)};
-  event.value = user_word(regs->ax + hit->process->goid);
+  struct event_record event = {.flags = STEP_RUN, .position = handle_of(regs->first)};
+  event.value = user_word(regs->first + hit->process->goid);
   emit_step(hit, &event, true);
 }
 
@@ -115,11 +115,11 @@ static __always_inline bool waits_for_lock(const struct go_hit* hit, u64 gorouti
 
 // runtime.runqput(pp, gp, next), by which a goroutine is both started and woken. Without `next`, it
 // only moves between queues. This runs on the thread's own stack, for the goroutine `curg` if any.
-static __always_inline void at_go_queue(const struct registers* regs, const struct go_hit* hit) {
-  if ((u8)regs->cx == 0) return;
+static __always_inline void at_go_queue(const struct go_registers* regs, const struct go_hit* hit) {
+  if ((u8)regs->third == 0) return;
   const struct go_process* go = hit->process;
-  u64 goroutine = regs->bx;
-  u64 current = user_word(user_word(regs->r14 + go->m) + go->curg);
+  u64 goroutine = regs->second;
+  u64 current = user_word(user_word(regs->goroutine + go->m) + go->curg);
   struct event_record event = {.position = handle_of(goroutine)};
   if (user_word(goroutine + go->saved_pc) == user_word(goroutine + go->start_pc)) {
     event.flags = current ? STEP_START : STEP_SPAWN;
@@ -148,17 +148,17 @@ __noinline int name_go_lock(u32 lock, u32 process, u64 caller, u64 frame, u64 bi
 }
 
 // sync.runtime_SemacquireMutex(addr) and its like, which only a contended lock gets to.
-static __always_inline void at_go_lock_wait(const struct registers* regs,
+static __always_inline void at_go_lock_wait(const struct go_registers* regs,
                                             const struct go_hit* hit) {
   u32 process = hit->thread->process;
-  struct object_key key = {regs->r14, process};
+  struct object_key key = {regs->goroutine, process};
   u64 site = regs->ip, bias = site - hit->site->address;
   bpf_map_update_elem(&go_lock_waits, &key, &site, BPF_ANY);
-  struct object* lock = get_object(regs->ax, process, 1, KIND_FUTEX);
+  struct object* lock = get_object(regs->first, process, 1, KIND_FUTEX);
   if (!lock) return;
   if (lock->epoch != epoch) {
-    name_go_lock(lock->id, process, user_word(regs->sp) - bias, regs->bp, bias);
-    lock->key = regs->ax;
+    name_go_lock(lock->id, process, RETURN_ADDRESS(regs) - bias, regs->fp, bias);
+    lock->key = regs->first;
     struct object_record* record = start_definition(lock);
     if (record) {
       record->process = process;
@@ -171,9 +171,9 @@ static __always_inline void at_go_lock_wait(const struct registers* regs,
 
 // runtime.stopTheWorld, which the garbage collector does not go through. Its caller is the
 // runtime's too, so the stack may begin at the one after.
-static __always_inline void at_go_stop(const struct registers* regs, const struct go_hit* hit) {
+static __always_inline void at_go_stop(const struct go_registers* regs, const struct go_hit* hit) {
   struct event_record event = {.flags = STEP_PAUSE};
-  event.object = define_go_stack(hit->thread->process, regs->bp, regs->ip - hit->site->address);
+  event.object = define_go_stack(hit->thread->process, regs->fp, regs->ip - hit->site->address);
   if (event.object) emit_step(hit, &event, true);
 }
 
@@ -187,8 +187,9 @@ static __always_inline u64 follow_path(const struct go_path* path, const u64 arg
 }
 
 // A library's function, whose site says what to report.
-static __always_inline void at_go_step(const struct registers* regs, const struct go_hit* hit) {
-  u64 arguments[8] = {0, regs->ax, regs->bx, regs->cx, regs->di, regs->si, regs->r8, regs->r9};
+static __always_inline void at_go_step(const struct go_registers* regs, const struct go_hit* hit) {
+  u64 arguments[8] = {0,           regs->first, regs->second, regs->third, regs->fourth,
+                      regs->fifth, regs->sixth, regs->seventh};
   struct event_record event = {.flags = hit->site->step};
   event.position = handle_of(follow_path(&hit->site->handle, arguments));
   event.value = follow_path(&hit->site->value, arguments);

@@ -13,7 +13,7 @@ static __always_inline bool is_watched(const struct go_hit* hit) {
 }
 
 SEC("?uprobe")
-int on_go_probe(struct registers* regs) {
+int on_go_probe(struct go_registers* regs) {
   struct go_hit hit;
   if (!find_hit(regs, &hit)) return 0;
   u32 handler = hit.site->handler;

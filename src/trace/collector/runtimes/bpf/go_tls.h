@@ -45,15 +45,16 @@ static __always_inline void excerpt_record(const struct go_hit* hit, u64 connect
 }
 
 // (*halfConn).encrypt(record, payload []byte), where `record` has the header so far.
-static __always_inline void at_go_encrypt(const struct registers* regs, const struct go_hit* hit) {
-  if ((u8)user_word(regs->bx) == TLS_APPLICATION_DATA)
-    excerpt_record(hit, regs->ax - hit->process->tls_out, OUT, regs->si, regs->r8);
+static __always_inline void at_go_encrypt(const struct go_registers* regs,
+                                          const struct go_hit* hit) {
+  if ((u8)user_word(regs->second) == TLS_APPLICATION_DATA)
+    excerpt_record(hit, regs->first - hit->process->tls_out, OUT, regs->fifth, regs->sixth);
 }
 
 // In a method of tls.Conn, where decrypt has just returned (plaintext []byte, recordType, error).
-// The method keeps its receiver above its return address.
-static __always_inline void at_go_decrypted(const struct registers* regs,
+// The method keeps its receiver in its caller's frame.
+static __always_inline void at_go_decrypted(const struct go_registers* regs,
                                             const struct go_hit* hit) {
-  if ((u8)regs->di == TLS_APPLICATION_DATA && regs->si == 0)
-    excerpt_record(hit, user_word(regs->bp + 16), IN, regs->ax, regs->bx);
+  if ((u8)regs->fourth == TLS_APPLICATION_DATA && regs->fifth == 0)
+    excerpt_record(hit, first_spilled_by_go(regs), IN, regs->first, regs->second);
 }

@@ -27,7 +27,7 @@ struct {
 
 struct tls_call {
   u64 session;
-  // In a handshake, which has no probe at its end: the return address, and where that is kept.
+  // In a handshake, which has no probe at its end: the return address, and the stack pointer.
   u64 buffer;
   u64 count;  // Where the call will put the number of bytes.
   u32 kind;
@@ -45,7 +45,7 @@ struct {
 
 static __always_inline bool is_in_tls_call(const struct tls_call* call, struct pt_regs* regs) {
   if (call->kind != OPENSSL_HANDSHAKE) return call->kind != OPENSSL_OUTSIDE;
-  return regs->sp < call->count && user_word(call->count) == call->buffer;
+  return regs->sp < call->count && has_not_returned(regs, call->count, call->buffer);
 }
 
 static __always_inline bool begins_with_tls_record(u64 buffer) {
@@ -73,9 +73,9 @@ __noinline int tie_tls_session(struct thread* thread) {
     if (!known || known->socket != target->id)
       bpf_map_update_elem(&tls_sessions, &key, &session, BPF_ANY);
   } else if (thread->op == OP_READ && thread->buffers == BUFFERS_ONE &&
-             (long)regs->ax > TLS_LEAST_OVERHEAD && begins_with_tls_record(regs->si) &&
+             (long)regs->result > TLS_LEAST_OVERHEAD && begins_with_tls_record(regs->second) &&
              (call->sources == 0 || call->source.socket != target->id)) {
-    session.consumed = READ(tcp_sock, target->address, copied_seq) - regs->ax;
+    session.consumed = READ(tcp_sock, target->address, copied_seq) - regs->result;
     session.fed = true;
     call->source = session;
     call->sources++;
@@ -111,16 +111,16 @@ static __always_inline bool could_have_read(struct tls_session* session, u32 byt
 }
 
 SEC("?uprobe")
-int on_openssl_probe(struct registers* regs) {
+int on_openssl_probe(struct c_registers* regs) {
   struct task_struct* task = bpf_get_current_task_btf();
   struct thread* thread = find_thread(task);
   if (!thread || !define_thread(task, thread)) return 0;
   struct tls_call* call = bpf_task_storage_get(&tls_calls, task, 0, BPF_LOCAL_STORAGE_GET_F_CREATE);
   if (!call) return 0;
   u32 cookie = bpf_get_attach_cookie(regs);
-  u32 site = cookie & ~OPENSSL_COUNT_IN_R8;
+  u32 site = cookie & ~OPENSSL_COUNT_IS_FIFTH;
   bool returned = site == OPENSSL_HAS_READ || site == OPENSSL_HAS_WRITTEN;
-  struct object_key key = {regs->di, thread->process};
+  struct object_key key = {regs->first, thread->process};
   if (site == OPENSSL_FREE) {
     bpf_map_delete_elem(&tls_sessions, &key);
     return 0;
@@ -129,24 +129,27 @@ int on_openssl_probe(struct registers* regs) {
     // A peek ends where a read does.
     if (call->kind != (site == OPENSSL_HAS_READ ? OPENSSL_READ : OPENSSL_WRITE)) return 0;
     call->kind = OPENSSL_OUTSIDE;
-    if ((int)regs->ax <= 0) return 0;
+    if ((int)regs->result <= 0) return 0;
     key.address = call->session;
   } else {
     thread->in_tls_library = true;
     call->kind = site;
-    call->session = regs->di;
-    call->buffer = regs->si;
-    call->count = regs->cx;
+    call->session = regs->first;
+    call->buffer = regs->second;
+    call->count = regs->fourth;
     barrier();  // The verifier allows no choice between pointers into the registers.
-    if (cookie & OPENSSL_COUNT_IN_R8) call->count = regs->r8;
+    if (cookie & OPENSSL_COUNT_IS_FIFTH) call->count = regs->fifth;
     barrier();
-    if (site == OPENSSL_HANDSHAKE) call->buffer = user_word(call->count = regs->sp);
+    if (site == OPENSSL_HANDSHAKE) {
+      call->count = regs->sp;
+      call->buffer = RETURN_ADDRESS(regs);
+    }
     if (call->sources) feed_tls_session(call, thread->process);
     if (site != OPENSSL_WRITE) return 0;
   }
   struct tls_session* session = bpf_map_lookup_elem(&tls_sessions, &key);
   if (!session) return 0;
-  u32 bytes = returned ? user_word(call->count) : regs->dx;
+  u32 bytes = returned ? user_word(call->count) : regs->third;
   struct plaintext text = {call->buffer, bytes, thread->id, .direction = OUT};
   if (site == OPENSSL_HAS_READ) {
     if (!could_have_read(session, bytes)) {

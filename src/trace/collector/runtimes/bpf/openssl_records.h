@@ -9,5 +9,5 @@ enum {
   OPENSSL_HAS_READ,
   OPENSSL_HAS_WRITTEN,
   OPENSSL_FREE,
-  OPENSSL_COUNT_IN_R8 = 8,  // Added where the fourth argument has already become the fifth.
+  OPENSSL_COUNT_IS_FIFTH = 8,  // Added where the fourth argument has already become the fifth.
 };

@@ -28,6 +28,7 @@ struct user_stack {
   __u64 ip;
   __u64 sp;
   __u64 bp;
+  __u64 lr;
   __u64 bytes;
   __u8 stack[SAMPLED_STACK_BYTES];
   struct trail trail;

@@ -34,7 +34,7 @@ static __always_inline struct sample_record* begin_sample(struct task_struct* ta
 // A coroutine's begins we know not where, so its copy just goes on.
 static __always_inline void copy_outer_stack(struct task_struct* task, u64 sp,
                                              struct outer_stack* copy) {
-  u64 base = task->pid == task->tgid ? BPF_CORE_READ(task, mm, start_stack) : task->thread.fsbase;
+  u64 base = task->pid == task->tgid ? BPF_CORE_READ(task, mm, start_stack) : thread_pointer();
   u64 address = sp + SAMPLED_STACK_BYTES;
   if (base > address + OUTER_STACK_BYTES && base - sp < DEEPEST_STACK)
     address = (base - OUTER_STACK_BYTES) & ~7ULL;
@@ -62,7 +62,8 @@ static __always_inline struct sample_record* whole_sample(struct task_struct* ta
   struct user_stack* copy = (struct user_stack*)(record + 1);
   copy->ip = regs->ip;
   copy->sp = regs->sp;
-  copy->bp = frame_pointer(regs);
+  copy->bp = if_allowed(regs->fp);
+  copy->lr = if_allowed(link_register(regs));
   copy->bytes = copy_stack(copy->stack, copy->sp, SAMPLED_STACK_BYTES, STACK_CHUNK_BYTES);
   note_python_frames(thread, &copy->trail);
   return record;
@@ -106,7 +107,7 @@ static __always_inline void note_end_of_sleep(struct task_struct* task, struct t
   if (slept < SLEEP_PER_SAMPLE_NS || kind >= SLEEP_KINDS || sleep_allowances[kind] <= 0) return;
   __sync_fetch_and_add(&sleep_allowances[kind], -1);
   // A page fault ends in no system call's exit.
-  if ((long)((struct pt_regs*)bpf_task_pt_regs(task))->orig_ax >= 0) thread->sampled_sleep = since;
+  if ((long)((struct pt_regs*)bpf_task_pt_regs(task))->number >= 0) thread->sampled_sleep = since;
   if (kind != SLEEP_IN_KERNEL) return;
   struct sample_record* record = begin_sample(task, thread, sizeof(*record));
   if (!record) return;
