@@ -118,7 +118,12 @@ def test_a_timers_call_in_place_of_a_requests_is_never_proven(tracing_works, tmp
 
 
 @pytest.mark.parametrize(
-    "name, least", [("tasks_of_streams_on_uvloop", 0.5), ("tasks_of_gevent", 0.15)]
+    "name, least",
+    [
+        ("tasks_of_streams_on_uvloop", 0.5),
+        ("tasks_of_gevent", 0.15),
+        ("tasks_that_await_threads", 0.3),
+    ],
 )
 def test_tasks_prove_calls_that_no_timing_tells_apart(tracing_works, tmp_path, name, least):
     """A busy collector takes longer to learn the types. Greenlets' children prove nothing."""

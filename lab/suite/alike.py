@@ -145,15 +145,22 @@ def node_varies_its_calls_traced(run: Run) -> None:
 
 
 @on_node
+def node_timer_in_its_own_trace(run: Run) -> None:
+    load(run, shop(run, job_ms=50), traced=True)
+
+
+@on_node
 def node_varies_its_calls(run: Run) -> None:
     load(run, shop(run, styles=2))
 
 
-def python_shop(run: Run, server: str, loop: str = "asyncio", client: str = "streams") -> None:
+def python_shop(
+    run: Run, server: str, loop: str = "asyncio", client: str = "streams", job_ms: int = 0
+) -> None:
     """STITCH_TEST_PYTHON names another interpreter, which must have the libraries."""
     python, address = os.environ.get("STITCH_TEST_PYTHON", sys.executable), free_address()
     config = {"server": server, "loop": loop, "client": client, "seed": run.seed}
-    config |= {"listen": address, "peer": store(run)}
+    config |= {"listen": address, "peer": store(run), "job_ms": job_ms}
     command = python, SERVICES / "tasks_shop.py", json.dumps(config)
     load(run, run.serve(FRONT, FRONT, address, *command), requests=3000)
 
@@ -164,8 +171,23 @@ def tasks_of_uvicorn(run: Run) -> None:
 
 
 @on_node
+def tasks_beside_a_poller(run: Run) -> None:
+    python_shop(run, "uvicorn", job_ms=30)
+
+
+@on_node
 def tasks_of_uvicorn_with_httpx(run: Run) -> None:
     python_shop(run, "uvicorn", client="httpx")
+
+
+@on_node
+def tasks_that_await_threads(run: Run) -> None:
+    python_shop(run, "uvicorn", client="threads")
+
+
+@on_node
+def tasks_that_await_anyios_threads(run: Run) -> None:
+    python_shop(run, "starlette", "uvloop", "anyio")
 
 
 @on_node

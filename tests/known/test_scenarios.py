@@ -17,12 +17,19 @@ SEED = 2711
 pytestmark = [pytest.mark.slow, pytest.mark.usefixtures("tracing_works")]
 
 
-@known_bug("some runtimes get too few graphs exactly right")
-@pytest.mark.parametrize("name", ["java_grpc_streams", "uvicorn_lock"])
-def test_graphs_are_exact(name, tmp_path):
-    report = Job(name, SEED, tmp_path / name).run()
+def expect_exact_graphs(name, folder):
+    report = Job(name, SEED, folder / name).run()
     least = EXACT_TARGETS[SCENARIOS[name].shape] / 100 * report.counts["requests"]
     expect(report.counts["exact"] >= least, report.graph_line())
+
+
+@known_bug("Java's gRPC gets too few graphs exactly right")
+def test_graphs_are_exact(tmp_path):
+    expect_exact_graphs("java_grpc_streams", tmp_path)
+
+
+def test_graphs_through_a_pool_of_pythons_threads_are_exact(tmp_path):
+    expect_exact_graphs("uvicorn_lock", tmp_path)
 
 
 @known_bug("`why` names no cause, another kind of cause, or too small a share")

@@ -91,7 +91,7 @@ SCRIPTS = [
     script("graphs/download_takes_calls", OPEN, SLOW),
     script("graphs/endpoint_ids", SLOW),
     script("graphs/export_loses_calls", SLOW),
-    script("graphs/exports_hang_beside_a_poller", OPEN, SLOW),
+    script("graphs/exports_hang_beside_a_poller", SLOW),
     script("graphs/feed_waits_for_work", SLOW),
     script("graphs/firewall_backlog", SLOW),
     script("graphs/firewall_port_reuse", SLOW),

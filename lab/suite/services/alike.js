@@ -3,6 +3,7 @@
 // `load`: `clients` send `requests` in all, and log the hops of `host`. With `traced` each has a
 //   `traceparent`, with `http2` all share a connection, and with `fresh` each has its own.
 // `shop`: makes up to three calls for a request, in a row, at once, after timers or from a queue.
+//   With `job_ms`, a timer makes a like call for no request, in a trace of its own.
 // `store`: answers after some milliseconds. With `proxied`, a PROXY line starts each connection.
 'use strict';
 const fs = require('fs');
@@ -57,13 +58,17 @@ function store() {
 function shop() {
   const agent = new http.Agent({keepAlive: true});
   const queues = Array(8).fill(Promise.resolve());
-  const answer = async ({headers: {lab, traceparent}}, reply) => {
-    const call = () => new Promise((done) => {
-      const child = traceparent &&
-          {traceparent: traceparent.replace(/-\d{16}-/, `-${digits(2 + dice(1e9), 16)}-`)};
-      const options = {agent, headers: {lab, ...child}};
-      http.get(`http://${config.peer}/stock`, options, (got) => got.resume().on('end', done));
-    });
+  const callFor = ({lab, traceparent}) => new Promise((done) => {
+    const child = traceparent &&
+        {traceparent: traceparent.replace(/-\d{16}-/, `-${digits(2 + dice(1e9), 16)}-`)};
+    const options = {agent, headers: {lab, ...child}};
+    http.get(`http://${config.peer}/stock`, options, (got) => got.resume().on('end', done));
+  });
+  const job = () => callFor(
+      {lab: digits(0, 8), traceparent: `00-${digits(1e9 + dice(1e9), 32)}-${digits(1, 16)}-01`});
+  if (config.job_ms) setInterval(job, config.job_ms);
+  const answer = async ({headers}, reply) => {
+    const call = () => callFor(headers);
     const fromQueue = (lane = dice(queues.length)) => queues[lane] = queues[lane].then(call);
     const calls = config.calls ?? dice(4), style = dice(config.styles ?? 4);
     if (style === 1) await Promise.all(Array.from({length: calls}, call));

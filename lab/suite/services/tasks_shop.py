@@ -1,7 +1,8 @@
 """Makes up to three calls for each request of alike.js, in all the ways that tasks are joined.
 
 `server` is uvicorn, starlette, aiohttp, streams or gevent, `loop` is asyncio or uvloop, and
-`client` is streams, httpx or aiohttp. It needs nothing of the lab, so any Python can run it.
+`client` is streams, httpx, aiohttp, or a pool: threads or anyio. It needs nothing of the lab, so
+any Python can run it. With `job_ms`, a task makes like calls for no request.
 """
 
 import asyncio
@@ -26,7 +27,23 @@ def question(request: str) -> bytes:
     return f"GET /stock HTTP/1.1\r\nhost: store\r\nlab: {request}\r\n\r\n".encode()
 
 
+def call_and_block(request: str) -> None:
+    try:
+        connection = idle.pop()
+    except IndexError:
+        connection = load("socket").create_connection(STORE)
+    connection.sendall(question(request))
+    while not connection.recv(4096).endswith(BODY):
+        pass
+    idle.append(connection)
+
+
 async def call(request: str) -> None:
+    if CONFIG["client"] == "threads":
+        return await asyncio.to_thread(call_and_block, request)
+    if CONFIG["client"] == "anyio":
+        await load("anyio.to_thread").run_sync(call_and_block, request)
+        return None
     if CONFIG["client"] == "streams":
         reader, writer = idle.pop() if idle else await asyncio.open_connection(*STORE)
         writer.write(question(request))
@@ -40,7 +57,15 @@ async def call(request: str) -> None:
         await answer.read()
 
 
+async def poll() -> None:
+    while True:
+        await asyncio.sleep(CONFIG["job_ms"] / 1000)
+        await call("0" * 8)
+
+
 async def handle(request: str) -> None:
+    if CONFIG["job_ms"] and "job" not in shared:
+        shared["job"] = asyncio.create_task(poll())
     style, calls = dice.randrange(6), [call(request) for _ in range(dice.randrange(4))]
     if style == 0:
         await asyncio.gather(*calls)

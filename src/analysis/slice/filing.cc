@@ -10,6 +10,7 @@
 #include "analysis/slice/link/reassign.h"
 #include "analysis/slice/link/resolvers.h"
 #include "analysis/slice/link/streaming.h"
+#include "analysis/slice/link/verdict.h"
 #include "analysis/slice/path/stuck.h"
 #include "analysis/slice/path/transfers.h"
 #include "analysis/slice/upkeep.h"
@@ -177,7 +178,9 @@ void Filing::FileFirstClosed(size_t count) {
     }
     OpenHop& hop = *host_.hops.Find(closed[i].hop);
     hop.plan.held = hop.plan.pending;
-    if (!hop.plan.held) File(hop);
+    if (hop.plan.held) continue;
+    SettleLinks(host_, hop);
+    File(hop);
   }
   closed.erase(closed.begin(), closed.begin() + count);
 }

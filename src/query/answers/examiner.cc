@@ -142,11 +142,17 @@ bool Examiner::FindWhatIsUsual(OpenRequests& open) {
     open.baseline = calm.value_or(WindowRange{until, until});
     return calm.has_value();
   };
+  // A caller's requests were from outside until it was traced, so the latest calm tells.
+  std::optional<std::pair<Origin, Window>> latest;
   for (const Origin origin : kAllOrigins) {
-    if (has_calm({open.traffic.entry, open.traffic.endpoint, origin})) {
-      open.traffic.origin = origin;
-      return true;
+    if (has_calm({open.traffic.entry, open.traffic.endpoint, origin}) &&
+        (!latest || open.baseline.end > latest->second + Policy::kLongestLull)) {
+      latest = {origin, open.baseline.end};
     }
+  }
+  if (latest) {
+    open.traffic.origin = latest->first;
+    return has_calm(open.traffic);
   }
   for (const EntryLatencies::Entry& caller : series.total.entries()) {
     const Window last = series.main().Of({caller.name}).back().windows.end;

@@ -78,6 +78,10 @@ Job* FindReplyJob(Host& host, const Thread& thread, OpenHop& hop) {
     if (handed_back != nullptr || answer != nullptr)
       return handed_back != nullptr ? handed_back : answer;
   }
+  // No guess is needed for a part of a reply that follows an answer which is known to be its own.
+  const auto named = [&](Job& job) { return own(job) && IsBoundElsewhere(host, job, nullptr); };
+  if (Job* job = hop.streaming && thread.link.named ? FindInput(host, thread, 0, named) : nullptr)
+    return job;
   Job* current = thread.work.marked > host.last_gap ? host.jobs.Find(thread.work.job) : nullptr;
   if (current != nullptr && own(*current) && thread.work.resumed == 0) return current;
   if (Job* job = hop.serving ? FindInput(host, thread, thread.link.round, free) : nullptr)
@@ -210,7 +214,8 @@ void ClaimForReply(Host& host, Thread& thread, OpenHop& hop) {
   if (hop.serving && hop.plan.pending && thread.link.juggles) LeaveSetUps(host, hop);
   if (hop.serving) ShareBatch(host, thread, process, hop);
   Job* job = FindReplyJob(host, thread, hop);
-  Job* answer = hop.streaming && (job == nullptr || HopOf(host, *job) == &hop)
+  Job* answer = hop.streaming && (job == nullptr || (HopOf(host, *job) == &hop &&
+                                                     !IsBoundElsewhere(host, *job, nullptr)))
                     ? FindStreamedAnswer(host, thread, hop)
                     : nullptr;
   if (answer != nullptr) {
@@ -286,8 +291,7 @@ void StopServing(Host& host, OpenHop& hop) {
     if (hop.writer != 0) reader->link.answered = std::max(reader->link.answered, hop.read);
   }
   Process& process = host.processes[hop.process];
-  if ((process.link.dealt != 0 || process.link.has_helpers) && hop.writer != 0)
-    CheckCount(host, process, hop);
+  if (hop.writer != 0) NoteServed(host, process, hop);
   std::vector<Ref<OpenHop>>& serving = process.serving;
   // They are listed as they were opened, so by serial.
   const auto is_older = [&](Ref<OpenHop> ref) { return Ahead(ref.serial, hop.self.serial) < 0; };

@@ -12,6 +12,7 @@ constexpr Nanos kShortestDelay = 8192;
 constexpr size_t kNap = Counts::kMostPolls + 1;
 constexpr size_t kAnswer = kSorts;
 constexpr uint32_t kCoursesRemembered = 2048;
+constexpr uint16_t kNamingsRemembered = 256;
 constexpr Nanos kStraysRemembered = 20 * kSecond;
 // The process's experience weighs as much as so many requests to the endpoint itself.
 constexpr uint32_t kBorrowedCourses = 4;
@@ -186,6 +187,11 @@ void Experience::Learn(const Course& course, std::span<const Leg* const> legs, b
     growth_votes[i] = std::clamp(growth_votes[i] + (same ? 1 : -1), 0, 16);
     if (growth_votes[i] == 0) growths[i] = GrowthOf(course, *legs[i]);
   }
+  for (const Leg* leg : legs) {
+    auto& seen = namings[leg->call.sort];
+    seen[leg->named.edge.rule != Rule::kUnknown] += leg->nameable;
+    if (seen[0] + seen[1] == kNamingsRemembered) seen[0] /= 2, seen[1] /= 2;
+  }
 }
 
 void Strays::Age(Nanos passed) {
@@ -259,6 +265,15 @@ void Likelihood::Reset(const Experience& own, const Experience& of_process) {
         static_cast<int16_t>(std::max(Log(uint64_t{same[1]} * kRivals) - Log(same[0]), 0)), 0};
   }
   growths_ = own.courses > 0 ? own.growths : of_process.growths;
+  // A call that no request has made yet is likeliest to repeat the one before.
+  for (size_t call = 1; call < kSizedCalls; ++call) {
+    if (std::ranges::max(counts.same_growth[call]) == 0) growths_[call] = growths_[call - 1];
+  }
+  // Another endpoint's calls may go through a library that the collector cannot follow.
+  for (size_t sort = 0; sort < kServers; ++sort) {
+    const auto [unnamed, named] = own.namings[sort];
+    unnamed_[sort] = static_cast<int16_t>(5 * (Log(unnamed + named + 1) - Log(unnamed + 1)));
+  }
 }
 
 [[gnu::always_inline]] inline Cost Likelihood::Of(const Step& step) const {
@@ -332,6 +347,7 @@ Cost Likelihood::Of(const Course& course, std::span<const Leg* const> legs) cons
       });
   for (size_t i = 0; i < legs.size(); ++i) {
     if (legs[i]->hint != 0 && legs[i]->hint == course.request.serial) cost -= kHintBonus;
+    cost += OfNaming(*legs[i]);
     if (legs[i]->like_timers && slept_on_call) cost += kUnusedTimersCall;
     if (legs[i]->size != 0)
       cost += OfGrowth(i, GrowthOf(course, *legs[i])) *

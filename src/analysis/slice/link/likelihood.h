@@ -11,6 +11,8 @@ namespace stitch::slice {
 // The negated logarithm of a likelihood, in 256ths of a bit. Integers make it equal on every node.
 using Cost = int32_t;
 inline constexpr Cost kBit = 256;
+// A call whose lack of a name costs so much is rather no request's.
+inline constexpr Cost kTelling = 12 * kBit;
 
 class Likelihood;
 
@@ -58,6 +60,8 @@ struct Experience {
   Tables<uint16_t> counts;
   std::array<int32_t, kSizedCalls> growths{};
   std::array<uint8_t, kSizedCalls> growth_votes{};
+  // Of the last few hundred calls to each server, how many the collector left unnamed, and named.
+  std::array<std::array<uint16_t, 2>, kServers> namings{};
   uint32_t courses = 0;
 };
 
@@ -94,10 +98,14 @@ class Likelihood {
   Cost OfGrowth(size_t calls, int32_t growth) const {
     return calls < kSizedCalls ? costs_.same_growth[calls][growth == growths_[calls]] : 0;
   }
+  // That the collector has named no request for one of this endpoint's calls.
+  Cost OfNaming(const Leg& leg) const {
+    return leg.nameable && leg.named.edge.rule == Rule::kUnknown ? unnamed_[leg.call.sort] : 0;
+  }
 
   template <typename Archive>
   void Transfer(Archive& archive) {
-    archive(costs_, patience_, growths_);
+    archive(costs_, patience_, growths_, unnamed_);
   }
 
  private:
@@ -114,6 +122,7 @@ class Likelihood {
   // That nothing has followed a request or an answer after so long.
   std::array<std::array<int16_t, Tables<int16_t>::kDelays>, 3> patience_{};
   std::array<int32_t, kSizedCalls> growths_{};
+  std::array<int16_t, kServers> unnamed_{};
 };
 
 }  // namespace stitch::slice

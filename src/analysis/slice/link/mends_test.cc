@@ -1,5 +1,4 @@
 #include "analysis/slice/trace_test.h"
-#include "base/core/known_bug.h"
 
 namespace stitch {
 namespace {
@@ -64,8 +63,7 @@ TEST_F(Mends, CallsOfATimersSizeStayWithTheirRequests) {
   Ask(front);
   for (int request = 0; request < 100; ++request) Serve(1);
   for (const int calls : {2, 1, 3}) Serve(calls);
-  const Counts counts = LastCounts(3);
-  KnownBug("they pass for the timer's", [&] { EXPECT_EQ(counts, (Counts{2, 1, 3})); });
+  EXPECT_EQ(LastCounts(3), (Counts{2, 1, 3}));
 }
 
 TEST_F(Mends, AReplyTakesBackTheCallsThatPassedForATimers) {

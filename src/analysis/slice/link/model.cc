@@ -202,7 +202,9 @@ void StampCall(Host& host, Thread& thread, Object& connection, OpenCall& call) {
   model.calls.push_back(call.self);
   call.plan.hint = checked_for;
   call.plan.by_timer = thread.link.rang && thread.link.reads_requests;
-  if (guess == nullptr || guess->reader != thread.id || call.plan.like_timers)
+  call.plan.nameable = thread.link.named;
+  if (guess == nullptr || guess->reader != thread.id || call.plan.like_timers ||
+      (!thread.link.foretold && LikelihoodOf(model, guess).OfNaming(call.plan) >= kTelling))
     model.unplaced = host.now;
   if (guess != nullptr && process.link.overlapped == 0 && Migrates(process))
     call.plan.next_in_line = guess->plan.request.serial;

@@ -97,9 +97,11 @@ void Correct(Host& host, Thread& thread, OpenCall& call, OpenHop* hop, Rule rule
 }  // namespace
 
 Job* JobForNamedCall(Host& host, Thread& thread, const Object& connection, bool framed) {
-  if (!thread.link.named || WorksInSequence(thread)) return nullptr;
+  if (!thread.link.named) return nullptr;
   const Event* naming = NamingAhead(host, thread, connection.id, framed);
-  const OpenHop* hop = naming != nullptr ? NamedHop(host, *naming).value_or(nullptr) : nullptr;
+  thread.link.foretold = naming != nullptr;
+  if (naming == nullptr || WorksInSequence(thread)) return nullptr;
+  const OpenHop* hop = NamedHop(host, *naming).value_or(nullptr);
   if (hop == nullptr) return nullptr;
   Job* input = FindInput(host, thread, 0, [&](Job& job) { return HopOf(host, job) == hop; });
   if (input != nullptr) input->link.ticket = 0;
@@ -128,9 +130,37 @@ void TakeServes(Host& host, Thread& thread, Object& connection, const Event& eve
   call->plan.named = {};
   if (!agrees) Correct(host, thread, *call, hop, edge.rule);
   call->plan.named = {hop != nullptr ? hop->self : Ref<OpenHop>(), edge};
+  if (hop != nullptr) ++hop->plan.named, call->carries_on = false;
   // A connection that was opened before the request came is no part of its call.
   if (hop != nullptr && call->call.start < hop->read)
     call->plan.call.at.time = call->call.start = std::max(thread.entered, hop->read);
+}
+
+void LeaveOutUnnamed(Host& host, OpenHop& hop) {
+  constexpr int kOutnumbered = 4;
+  std::vector<Job*> tree;
+  CollectTree(host, *host.jobs.Find(hop.job), tree);
+  std::vector<OpenCall*> named, guessed;
+  for (const Job* job : tree) {
+    for (const Ref<OpenCall> ref : job->calls) {
+      OpenCall* call = host.calls.Find(ref);
+      if (call->plan.named.Binds()) {
+        named.push_back(call);
+      } else if (!job->edge.Proves()) {
+        guessed.push_back(call);
+      }
+    }
+  }
+  if (guessed.empty() || guessed.size() * kOutnumbered > named.size()) return;
+  const Call& first = std::ranges::min(named, {}, [](auto* one) { return one->call.start; })->call;
+  Thread* reader = host.threads.Find(hop.reader);
+  Job* stray = nullptr;
+  for (OpenCall* call : guessed) {
+    if (reader == nullptr || call->call.server != first.server || call->call.start < first.start)
+      continue;
+    if (stray == nullptr) stray = &AddJob(host, *reader, nullptr, Rule::kTimer);
+    MoveCall(host, *call, *stray);
+  }
 }
 
 }  // namespace stitch::slice

@@ -12,4 +12,8 @@ Job* JobForNamedCall(Host& host, Thread& thread, const Object& connection, bool 
 // Takes a Type::kServes event.
 void TakeServes(Host& host, Thread& thread, Object& connection, const Event& event);
 
+// The hop has too many calls for the model. If the collector named nearly all of them, then the
+// rest that went to the same server were a poller's.
+void LeaveOutUnnamed(Host& host, OpenHop& hop);
+
 }  // namespace stitch::slice

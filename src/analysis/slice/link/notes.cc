@@ -132,7 +132,9 @@ OpenCall& StartCall(Host& host, Thread& thread, Object& connection, Job& job, Na
   call.turn = thread.link.turn;
   if (thread.link.lookups || thread.link.inbox != 0) FollowLookups(host, thread, call);
   call.carries_on = std::exchange(thread.link.overheard, 0) > thread.link.idled &&
-                    thread.link.reads_requests && thread.link.heard_from == connection.info.remote;
+                    thread.link.reads_requests &&
+                    thread.link.heard_from == connection.info.remote &&
+                    (thread.link.heard_on == connection.id || thread.op == Op::kConnect);
   job.link.worker = 0;
   job.link.prompted = false;
   if (!Undivided(host, thread)) Extend(job, Rule::kTimer);
@@ -142,8 +144,7 @@ OpenCall& StartCall(Host& host, Thread& thread, Object& connection, Job& job, Na
     Extend(job, Rule::kConnection);
   call.call.server = connection.info.remote;
   if (!IsTask(thread)) StampCall(host, thread, connection, call);
-  if (!job.edge.Proves() && call.plan.call.at.time == 0)
-    NoteDealt(host, host.processes[thread.info.process], job);
+  if (!job.edge.Proves()) NoteGuess(host, thread, job, call);
   MarkOutput(host, thread, job);
   return call;
 }

@@ -70,6 +70,7 @@ inline void NoteServerRead(const Host& host, Thread& thread) {
 inline void NoteHeardFrom(const Host& host, Thread& thread, const Object& connection, bool called) {
   if (!called) thread.link.overheard = host.now;
   thread.link.heard_from = connection.info.remote;
+  thread.link.heard_on = connection.id;
 }
 // It has the call's answer, and may go on from that. An answer that may be for several calls is
 // `first` for the oldest.

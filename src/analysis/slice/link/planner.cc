@@ -240,7 +240,16 @@ bool Planner::Trade(Rivalry& rivalry) {
   const std::array sides = {rivalry.one, rivalry.other};
   const size_t number = rivalry.other - courses_.size();
   Legs stray;
-  if (number < legs_.size() && owners_[number] == kNobody) stray.push_back(&legs_[number]);
+  // With a call that no request has go those that may have led up to it.
+  const size_t end = number < legs_.size() && owners_[number] == kNobody ? number + 1 : 0;
+  for (size_t i = end; i > 0 && end - i < kNearest && stray.size() < kLongestRun; --i) {
+    const Leg& leg = legs_[i - 1];
+    const Nanos answered = leg.answer.at.time;
+    const bool leads =
+        i == end || (!stray.empty() && answered != 0 && answered <= stray[0]->call.at.time);
+    if (leads && owners_[i - 1] == kNobody && Spans(courses_[rivalry.one], leg))
+      stray.insert(stray.begin(), &leg);
+  }
   const Legs& others = rivalry.other < courses_.size() ? plans_[rivalry.other] : stray;
   std::array<const Leg*, 2 * kMaxLegs> all;
   const size_t count =

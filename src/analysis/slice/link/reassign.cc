@@ -64,7 +64,8 @@ class Settlement {
       OpenHop* hop = host_->hops.Find(ref);
       if (hop == nullptr || !hop->plan.pending) continue;
       if (CountCalls(*host_, *host_->jobs.Find(hop->job)) > kMaxLegs) {
-        if (model.probation > 0 && model.hops.size() > 1) hop->doubts.Add(Doubt::kAmbiguous);
+        if (model.probation > 0 && model.hops.size() > 1 && hop->plan.named < kMaxLegs)
+          hop->doubts.Add(Doubt::kAmbiguous);
         Release(*hop);
         continue;
       }
@@ -134,7 +135,9 @@ class Settlement {
     const auto time = [](const Leg& leg) { return leg.call.at.time; };
     size_t i = std::ranges::lower_bound(legs_, course.request.at.time, {}, time) - legs_.begin();
     for (; i < legs_.size() && time(legs_[i]) <= course.until; ++i) {
-      if (test(owners_[i]) && !legs_[i].fixed && !legs_[i].like_timers) return true;
+      if (test(owners_[i]) && !legs_[i].fixed && !legs_[i].like_timers &&
+          course.likelihood->OfNaming(legs_[i]) < kTelling)
+        return true;
     }
     return false;
   }

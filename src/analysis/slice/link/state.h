@@ -57,11 +57,12 @@ struct ThreadLink {
   uint32_t timer_size = 0;  // Of that call.
   bool own_timer = false;   // It has called there with no request in hand, too.
   bool replies = false;
-  bool named = false;   // The collector has named the request of one of its calls.
-  bool piped = false;   // It reads what another process on the host writes.
-  bool posts = false;   // Hands work on through a pipe.
-  bool lent = false;    // It serves requests too, but was last woken to help with another's.
-  bool forked = false;  // It has had one job since birth.
+  bool named = false;     // The collector has named the request of one of its calls.
+  bool foretold = false;  // And is about to name that of its latest.
+  bool piped = false;     // It reads what another process on the host writes.
+  bool posts = false;     // Hands work on through a pipe.
+  bool lent = false;      // It serves requests too, but was last woken to help with another's.
+  bool forked = false;    // It has had one job since birth.
 
   Nanos fed = 0;    // When it was last woken for work, or read its feed.
   Nanos alarm = 0;  // The timers that it had when it last meant to sleep are not due before this.
@@ -72,6 +73,7 @@ struct ThreadLink {
 
   Nanos overheard = 0;  // When it read one for no request, if it has done nothing else since.
   Endpoint heard_from;
+  Id heard_on = 0;
 };
 
 struct Message {
@@ -146,8 +148,12 @@ struct ProcessLink {
 
   Nanos dealt =
       0;  // When a worker's call was last given to one of several requests by count alone.
-  Nanos miscounted = 0;  // When a request then had an unusual number.
-  Nanos side_job = 0;    // When a pool's worker was last found to have called for no open request.
+  Nanos guessed = 0;        // When any guess last placed a call, with several requests in hand.
+  uint32_t contested = 0;   // The hops that were in hand at such a time, up to a few.
+  Nanos seasoned = kNever;  // When those had been filed.
+  Nanos starved = 0;        // When one of them was last answered with no call.
+  Nanos miscounted = 0;     // When a request then had an unusual number.
+  Nanos side_job = 0;  // When a pool's worker was last found to have called for no open request.
   std::vector<RouteHabits> routes;
 };
 

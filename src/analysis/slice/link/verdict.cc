@@ -1,5 +1,6 @@
 #include "analysis/slice/link/verdict.h"
 
+#include "analysis/slice/link/inputs.h"
 #include "analysis/slice/link/observer.h"
 #include "analysis/slice/link/relays.h"
 #include "analysis/slice/link/routes.h"
@@ -29,6 +30,34 @@ bool MayProve(const Process& process, const OpenHop& open) {
            process.link.abandoned > open.read - kAbandonedFor);
 }
 
+// Whether the loop has passed over the results of calls that a pool made in the hop's time. A few
+// among many requests are rather results that were posted late.
+bool HasResultsLeftOver(Host& host, const Thread& loop, const OpenHop& hop) {
+  constexpr uint32_t kLongestWay = 8;  // In polls, from a result to its reply.
+  const size_t few = 1 + host.processes[hop.process].serving.size() / 8;
+  size_t left = 0;
+  return FindInput(host, loop, 0, [&](const Job& job) {
+           const bool passed =
+               job.link.finished < loop.link.dozed || loop.link.turn - job.link.turn > kLongestWay;
+           return passed && job.link.finished >= hop.read && !job.parent && !job.calls.empty() &&
+                  ++left > few;
+         }) != nullptr;
+}
+
+// Where calls are dealt by count, a request with an unusual number shows a mistake, which any other
+// in hand may have had part in.
+void CheckCount(Host& host, Process& process, OpenHop& hop) {
+  const auto calls = static_cast<int32_t>(CountCalls(host, *host.jobs.Find(hop.job)));
+  Learn(process, &hop, [&](Habits& of) { of.count.Note(calls); });
+  const Usual usual = OnlyHabitsOf(process, hop).count;
+  const bool dealt = process.link.dealt >= hop.read;
+  if (dealt && !usual.Fits(calls)) process.link.miscounted = host.now;
+  constexpr int32_t kNearlyAlways = 24;
+  const bool odd = usual.RulesOut(calls) && usual.agreement > kNearlyAlways;
+  if ((odd && process.serving.size() > 1) || (dealt && process.link.miscounted >= hop.read))
+    hop.doubts.Add(Doubt::kAmbiguous);
+}
+
 }  // namespace
 
 void ObserveLinks(LinkObserver observer) { link_observer = observer; }
@@ -49,21 +78,40 @@ bool IsProven(const Process& process, const OpenHop& hop, const Job& job, const 
          job.link.confirmed && call.call.answered && (left ? call.call.start : end) <= hop_end;
 }
 
-void NoteDealt(const Host& host, Process& process, const Job& job) {
-  if ((job.edge.rule == Rule::kOwed || job.edge.rule == Rule::kDealt) && process.serving.size() > 1)
+void NoteGuess(Host& host, const Thread& thread, const Job& job, const OpenCall& call) {
+  Process& process = host.processes[thread.info.process];
+  if (process.serving.size() < 2 || thread.link.foretold) return;
+  process.link.guessed = host.now;
+  if ((job.edge.rule == Rule::kOwed || job.edge.rule == Rule::kDealt) &&
+      call.plan.call.at.time == 0)
     process.link.dealt = host.now;
 }
 
-void CheckCount(Host& host, Process& process, OpenHop& hop) {
+void NoteServed(Host& host, Process& process, OpenHop& hop) {
+  ProcessLink& link = process.link;
+  if (link.dealt != 0 || link.has_helpers) CheckCount(host, process, hop);
+  hop.plan.contested = link.guessed >= hop.read && AsksForReply(hop);
+  if (hop.plan.contested && host.jobs.Find(hop.job)->children.empty()) link.starved = host.now;
+  const Thread* loop = hop.writer == hop.reader ? host.threads.Find(hop.reader) : nullptr;
+  if (loop != nullptr && loop->link.inbox != 0 && !hop.plan.pending &&
+      HasResultsLeftOver(host, *loop, hop))
+    hop.doubts.Add(Doubt::kUnclaimedCall);
+}
+
+void CheckFinalCount(Host& host, OpenHop& hop) {
+  constexpr uint32_t kEnoughHops = 8;
+  constexpr int32_t kMostly = 12;
+  Process& process = host.processes[hop.process];
+  ProcessLink& link = process.link;
+  if (link.contested < kEnoughHops && ++link.contested == kEnoughHops) link.seasoned = hop.end;
   const auto calls = static_cast<int32_t>(CountCalls(host, *host.jobs.Find(hop.job)));
-  Learn(process, &hop, [&](Habits& of) { of.count.Note(calls); });
-  const Usual usual = OnlyHabitsOf(process, hop).count;
-  const bool dealt = process.link.dealt >= hop.read;
-  if (dealt && !usual.Fits(calls)) process.link.miscounted = host.now;
-  constexpr int32_t kNearlyAlways = 24;
-  const bool odd = usual.RulesOut(calls) && usual.agreement > kNearlyAlways;
-  if ((odd && process.serving.size() > 1) || (dealt && process.link.miscounted >= hop.read))
+  const Usual usual = OnlyHabitsOf(process, hop).final_count;
+  // Until a process has shown its ways, a request with no call may have lost it to one with
+  // several.
+  const bool uneven = calls == 0 || (calls > 1 && link.starved >= hop.read);
+  if ((hop.read < link.seasoned && uneven) || (usual.RulesOut(calls) && usual.agreement > kMostly))
     hop.doubts.Add(Doubt::kAmbiguous);
+  Learn(process, &hop, [&](Habits& of) { of.final_count.Note(calls); });
 }
 
 bool HasHiddenSteps(const Process& process, const OpenHop& hop) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "analysis/slice/host.h"
+#include "analysis/slice/link/named.h"
 
 namespace stitch::slice {
 
@@ -9,10 +10,18 @@ namespace stitch::slice {
 bool IsProven(const Process& process, const OpenHop& hop, const Job& job, const OpenCall& call,
               Nanos end, Nanos hop_end);
 
-// A worker has begun a call under `job`, or the hop has its reply. Where calls are dealt by count,
-// a request with an unusual number shows a mistake, which any other in hand may have had part in.
-void NoteDealt(const Host& host, Process& process, const Job& job);
-void CheckCount(Host& host, Process& process, OpenHop& hop);
+// Nothing proves that the thread's new call is `job`'s.
+void NoteGuess(Host& host, const Thread& thread, const Job& job, const OpenCall& call);
+// The hop has its reply.
+void NoteServed(Host& host, Process& process, OpenHop& hop);
+// Doubts a hop that guesses have left with an unlikely number of calls.
+void CheckFinalCount(Host& host, OpenHop& hop);
+
+// The hop is about to be filed.
+inline void SettleLinks(Host& host, OpenHop& hop) {
+  if (hop.plan.named > kMaxLegs) LeaveOutUnnamed(host, hop);
+  if (hop.plan.contested) CheckFinalCount(host, hop);
+}
 
 // Whether its process works in ways that no event shows.
 bool HasHiddenSteps(const Process& process, const OpenHop& hop);

@@ -60,15 +60,18 @@ struct Leg {
   uint32_t next_in_line = 0;  // And of the one that order alone gave it to.
   bool by_timer = false;      // Its loop had slept until a timeout, and read nothing since.
   bool like_timers = false;   // Its loop has a timer that makes such calls, and that was due.
+  bool nameable = false;      // The collector had named an earlier call of its thread.
   bool fixed = false;         // More than a guess has placed it.
 };
 
 struct HopPlan {
   Intake request;
   Issue reply;
-  uint32_t index = 0;    // Among the hops in hand, at the last tick.
-  bool pending = false;  // Its calls may yet change.
-  bool held = false;     // It would have been filed otherwise.
+  uint32_t index = 0;      // Among the hops in hand, at the last tick.
+  uint32_t named = 0;      // How often the collector has named it for a call.
+  bool pending = false;    // Its calls may yet change.
+  bool contested = false;  // While it and another were in hand, a guess placed a call.
+  bool held = false;       // It would have been filed otherwise.
 };
 
 }  // namespace stitch::slice

@@ -11,6 +11,7 @@ namespace {
 
 constexpr size_t kMostItems = 1 << 13;
 constexpr size_t kMostMembers = 256;
+constexpr size_t kMostFrames = 256;
 
 }  // namespace
 
@@ -124,13 +125,33 @@ std::string CPython::QualifiedName(uint64_t code) const {
   return String(memory_.Read(code + Member(TypeOf(code), "co_qualname")));
 }
 
+// The names of all variables, and then their kinds, come just before the file's name.
+uint64_t CPython::PlaceOfVariables(uint64_t code) const {
+  return code + Member(TypeOf(code), "co_filename") - 16;
+}
+
+uint64_t CPython::Local(uint64_t state, std::string_view function, std::string_view name) const {
+  uint64_t frame = memory_.Read(PlaceOfFrame(state));
+  if (minor_ <= 12) frame = memory_.Read(frame + (minor_ == 11 ? 8 : 0));
+  for (size_t depth = 0; frame != 0 && depth < kMostFrames;
+       ++depth, frame = memory_.Read(frame + (minor_ == 11 ? 48 : 8))) {
+    const uint64_t code = memory_.Read(frame + (minor_ == 11 ? 32 : 0)) & ~uint64_t{3};
+    if (NameOf(TypeOf(code)) != "code" || QualifiedName(code) != function) continue;
+    uint64_t place = frame + (minor_ >= 14 ? 80 : 72);
+    for (const uint64_t variable : Tuple(memory_.Read(PlaceOfVariables(code)))) {
+      if (String(variable) == name) return place;
+      place += sizeof variable;
+    }
+  }
+  return 0;
+}
+
 int32_t CPython::FreeVariable(uint64_t code, std::string_view name) const {
   constexpr uint8_t kFree = 0x80;
-  // The names of all variables, and their kinds, come just before the file's name.
-  const uint64_t file = code + Member(TypeOf(code), "co_filename");
-  uint64_t kind = memory_.Read(file - 8) + 32;
+  const uint64_t names = PlaceOfVariables(code);
+  uint64_t kind = memory_.Read(names + 8) + 32;
   int32_t place = 0;
-  for (const uint64_t variable : Tuple(memory_.Read(file - 16))) {
+  for (const uint64_t variable : Tuple(memory_.Read(names))) {
     if ((memory_.Read<uint8_t>(kind++) & kFree) == 0) continue;
     if (String(variable) == name) return place;
     ++place;

@@ -53,12 +53,17 @@ class CPython {
   std::string QualifiedName(uint64_t code) const;
   // Its place in the closure of a function with this code, or -1.
   int32_t FreeVariable(uint64_t code, std::string_view name) const;
+  // The address of a variable of a function that the thread with this state is in, or 0.
+  uint64_t Local(uint64_t state, std::string_view function, std::string_view name) const;
+  // Where the way to its running frame begins.
+  uint64_t PlaceOfFrame(uint64_t state) const { return state + (minor_ >= 13 ? 72 : 56); }
 
  private:
   std::string String(uint64_t object) const;
   std::vector<uint64_t> Tuple(uint64_t object) const;
   Entry FindKey(uint64_t keys, std::string_view key) const;
   uint64_t Interpreter() const;
+  uint64_t PlaceOfVariables(uint64_t code) const;
 
   ProcessMemory memory_;
   Addresses addresses_;

@@ -14,7 +14,10 @@ constexpr std::string_view kTowardWaiter[] = {"_parent_task",  "cancel_scope",  
 constexpr std::string_view kTowardSocket[] = {"_sock_fd", "transport", "_transport",
                                               "_ssl_protocol"};
 // These mean that only in one class. A lock's waiters do not await its holder's call.
-constexpr Names kOwnAttributes[] = {{"Event", "_waiters"}, {"functools.partial", "args"}};
+constexpr Names kOwnAttributes[] = {{"Event", "_waiters"},
+                                    {"functools.partial", "args"},
+                                    {"_WorkItem", "future"},
+                                    {"Future", "_done_callbacks"}};
 // Uvicorn's task goes on after its reply, when the connection may have another request.
 constexpr std::string_view kOver = "response_complete";
 // The callbacks by which tasks are joined, and the variable that leads on.
@@ -22,7 +25,10 @@ constexpr Names kClosures[] = {{"gather.<locals>._done_callback", "outer"},
                                {"shield.<locals>._inner_done_callback", "outer"},
                                {"shield.<locals>._clear_awaited_by_callback", "cur_task"},
                                {"_wait.<locals>._on_completion", "waiter"},
-                               {"TaskGroup._spawn.<locals>.task_done", "self"}};
+                               {"TaskGroup._spawn.<locals>.task_done", "self"},
+                               {"_chain_future.<locals>._call_set_state", "destination"}};
+// The loops of pools' threads, and the variable that has the job: concurrent.futures and AnyIO.
+constexpr Names kWorkers[] = {{"_worker", "work_item"}, {"WorkerThread.run", "future"}};
 
 python_step Field(int32_t offset) { return {0, offset, LEADS_BY_FIELD}; }
 
@@ -71,6 +77,7 @@ python_step TowardWaiter(const CPython& python, uint64_t type, uint64_t example)
   if (name == "tuple") return Field(size(type));
   if (name == "builtin_function_or_method") return Field(24);
   if (name == "weakref.ReferenceType") return Field(16);
+  if (name == "list") return {.kind = LEADS_TO_ITEM};
   if (name == "collections.deque") return {.kind = LEADS_TO_FIRST};
   if (const uint64_t future = python.Base(type, "_asyncio.Future")) {
     const bool task = python.Base(type, "_asyncio.Task") != 0;
@@ -140,7 +147,7 @@ std::optional<python_thread> DescribeThread(const CPython& python, uint64_t thre
     return greenlet != 0 ? std::optional(python_thread{greenlet}) : std::nullopt;
   }
   python_thread thread = {.loop = loop,
-                          .frame = state + (python.minor() >= 13 ? 72 : 56),
+                          .frame = python.PlaceOfFrame(state),
                           .coroutine_type = python.addresses().coroutine_type,
                           .true_object = python.addresses().true_object,
                           .minor = python.minor()};
@@ -152,6 +159,22 @@ std::optional<python_thread> DescribeThread(const CPython& python, uint64_t thre
   if (python.Base(python.TypeOf(loop), "uvloop.loop.Loop") != 0)
     thread.watchers = memory.Read(loop + 24) + 104;
   return thread;
+}
+
+// The outermost frames of a thread stay where they are for as long as it lives.
+std::optional<python_thread> DescribeWorker(const CPython& python, uint64_t thread_pointer,
+                                            uint64_t id) {
+  const uint64_t state = python.ThreadState(thread_pointer);
+  for (const auto& [function, variable] : kWorkers) {
+    if (const uint64_t job = python.Local(state, function, variable)) {
+      return python_thread{.running_task = job,
+                           .coroutine_type = python.addresses().coroutine_type,
+                           .true_object = python.addresses().true_object,
+                           .minor = python.minor(),
+                           .worker = id};
+    }
+  }
+  return std::nullopt;
 }
 
 std::optional<python_rule> RuleFor(const CPython& python, const task_question& question,

@@ -48,6 +48,7 @@ class Tasks : public Extension {
   struct Process {
     std::optional<CPython::Addresses> python;
     absl::flat_hash_map<uint64_t, Nanos> looked;  // By thread.
+    bool has_loop = false;                        // Else no task awaits its pools' jobs.
   };
 
   void Work(const std::stop_token& stop) {
@@ -93,11 +94,15 @@ class Tasks : public Extension {
     if (process.looked.size() == kMostProcesses) process.looked.clear();
     // A young process may not have begun its loop.
     const Nanos now = SteadyClock();
-    Nanos& next = process.looked[question.subject];
+    Nanos& next = process.looked[record.example];
     if (now < next) return;
     next = now + std::min((now - BirthOf(record.pid)) / 16, kLookAgainAfter);
-    if (const auto thread = DescribeThread(CPython(record.pid, addresses), question.subject))
-      bpf_map_update_elem(threads_, &question, &*thread, BPF_ANY);
+    const CPython python(record.pid, addresses);
+    std::optional<python_thread> thread = DescribeThread(python, question.subject);
+    process.has_loop |= thread && thread->loop != 0;
+    if (!thread && process.has_loop)
+      thread = DescribeWorker(python, question.subject, record.example);
+    if (thread) bpf_map_update_elem(threads_, &question, &*thread, BPF_ANY);
   }
 
   Nanos hurry_until_ = 0;

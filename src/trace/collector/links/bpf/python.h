@@ -112,6 +112,9 @@ static __always_inline u64 take_python_step(u64 at, const struct python_step* st
       if (!word_if_address(at + PY_SIZE)) return 0;
       return word_if_address(word_if_address(at + PY_DEQUE_BLOCK) +
                              8 * (1 + word_if_address(at + PY_DEQUE_INDEX)));
+    case LEADS_TO_ITEM:
+      return word_if_address(at + PY_SIZE) ? word_if_address(word_if_address(at + PY_LIST_ITEMS))
+                                           : 0;
     case LEADS_TO_CALLBACK:
     case LEADS_TO_AWAITER:
       return python_callback(at, minor);
@@ -209,7 +212,7 @@ __noinline u32 find_asyncio_client(const struct thread* thread, const struct pyt
   if (!thread || !python) return 0;
   struct python_walk walk = {thread, python};
   walk.at = python->current_tasks ? python_item(python->current_tasks, python->loop)
-                                  : word_if_address(python->running_task);
+                                  : word_if_address(python->running_task) & ~3;
   if (!walk.at) walk.at = python_transport(python, fd);
   bpf_loop(PYTHON_MOST_STEPS, walk_python, &walk, 0);
   return walk.client;

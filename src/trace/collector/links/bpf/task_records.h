@@ -18,7 +18,7 @@ struct task_question {
 
 struct task_question_record {
   struct task_question question;
-  __u64 example;  // An object of that type. It may be gone by now.
+  __u64 example;  // An object of that type, which may be gone by now. Or the thread's id.
   __u64 pid;
 };
 
@@ -32,7 +32,8 @@ struct python_thread {
   __u64 frame;     // Where the way to the running frame begins.
   __u64 coroutine_type;
   __u64 true_object;
-  __u64 minor;  // Of the version.
+  __u64 minor;   // Of the version.
+  __u64 worker;  // If it is a pool's, the thread's id. `running_task` is then its job's variable.
 };
 
 enum {
@@ -42,6 +43,7 @@ enum {
   LEADS_BY_CODE,       // A function, whose code has a rule of its own.
   LEADS_BY_CLOSURE,    // That rule. `offset` is the number of the variable.
   LEADS_TO_FIRST,      // Of a deque.
+  LEADS_TO_ITEM,       // The first of a list.
   LEADS_TO_CALLBACK,   // Of a future.
   LEADS_TO_AWAITER,    // Of a task, whose own fields begin at `offset`.
   LEADS_TO_SPAWNER,    // Of a greenlet, which has a weak reference to it at `offset`.

@@ -50,6 +50,8 @@ __noinline int follow_greenlet(struct thread* thread, u64 greenlet, u32 fd, u32 
 static __always_inline bool follow_python(struct thread* thread, u64 self, u32 fd, bool accepted) {
   struct task_question question = {self, thread->process, ASK_THREAD};
   const struct python_thread* python = bpf_map_lookup_elem(&python_threads, &question);
+  // A later thread may have got the same pointer, and its frames are elsewhere.
+  if (python && python->worker && python->worker != thread->id) python = 0;
   thread->tasks.known = python != 0;
   if (!python) {
     question.subject = 0;
@@ -85,7 +87,7 @@ __noinline int find_tasks_client(struct thread* thread, u32 fd) {
       follow_task(thread, virtual_thread, fd, socket->accepted, WITNESS_TASK);
   }
   if (state->carries || follow_python(thread, self, fd, socket->accepted) || state->skips) return 0;
-  ask_about_task(thread, self, ASK_THREAD, 0);
+  ask_about_task(thread, self, ASK_THREAD, thread->id);
   state->skips = state->asked += state->asked < 255;
   return 0;
 }
