@@ -54,6 +54,10 @@ void WhenSettled(const std::function<void(Rig&, Asker&)>& check) {
   EXPECT_EQ(verdict.violation, "");
 }
 
+auto PlaceAmongTheSlowest(const Json& request) {
+  return std::pair(-request["latency_ns"].get<Nanos>(), request["id"].get<std::string>());
+}
+
 TEST(Answers, WhyTakesThreeRoundsAndAHeatMapTwo) {
   WhenSettled([](Rig&, Asker& asker) {
     const std::vector<Json> windows = asker.Ask({"windows"});
@@ -88,18 +92,64 @@ TEST(Answers, AListOfQuietWindowsTakesFewerRoundsThanItHasWindows) {
   });
 }
 
-TEST(Answers, TheSlowestRequestsAreThoseOfTheWholeListAndTakeFourRounds) {
+TEST(Answers, TheSlowestRequestsAreThoseOfTheWholeListAndTakeFiveRounds) {
   WhenSettled([](Rig&, Asker& asker) {
     std::vector<Json> all = asker.Ask({"requests"});
-    std::ranges::sort(all, {}, [](const Json& request) {
-      return std::pair(-request["latency_ns"].get<Nanos>(), request["id"].get<std::string>());
-    });
+    std::ranges::sort(all, {}, PlaceAmongTheSlowest);
     for (const size_t count : {1, 3, 200}) {
       EXPECT_EQ(asker.Ask({"requests", {{"slowest", std::to_string(count)}}}),
                 std::vector(all.begin(), all.begin() + std::min(count, all.size())));
     }
     asker.Ask({"requests", {{"slowest", "3"}}});
-    EXPECT_LE(asker.rounds, 4);
+    EXPECT_LE(asker.rounds, 5);
+  });
+}
+
+// Every stored request is read and tested in full, which no index or holder takes part in.
+TEST(Answers, EveryFilterGivesWhatASearchOfAllRequestsDoes) {
+  WhenSettled([](Rig& rig, Asker& asker) {
+    const std::vector<Json> all = asker.Ask({"requests", {{"origin", "all"}}});
+    const Json& one = all[all.size() / 2];
+    const std::string client = one["hops"][0]["client"];
+    const std::string address = client.substr(0, client.rfind(':'));
+    using Filter = std::map<std::string, std::string>;
+    const auto passes = [](const Json& request, const Filter::value_type& each) {
+      const auto& [name, value] = each;
+      const Json& hops = request["hops"];
+      const std::string own = hops[0].value("client", "");
+      if (name == "client") return own == value || own.starts_with(value + ":");
+      if (name == "entry") return hops[0]["tier"] == value;
+      if (name == "origin") return value == "all" || request["origin"] == value;
+      return std::ranges::any_of(hops, [&](const Json& hop) { return hop[name] == value; });
+    };
+    std::vector<Filter> filters = {{{"client", client}},
+                                   {{"client", address}},
+                                   {{"client", "10.9.8.7"}},
+                                   {{"entry", one["hops"][0]["tier"]}},
+                                   {{"tier", one["hops"].back()["tier"]}},
+                                   {{"origin", "internal"}}};
+    for (const Rig::Host& host : rig.hosts) {
+      filters.push_back({{"host", host.name()}, {"origin", "all"}});
+      filters.push_back({{"host", host.name()}, {"client", address}});
+    }
+    size_t found = 0;
+    for (Filter& filter : filters) {
+      filter.emplace("origin", "outside");
+      SCOPED_TRACE(::testing::PrintToString(filter));
+      std::vector<Json> wanted = all;
+      std::erase_if(wanted, [&](const Json& request) {
+        return !std::ranges::all_of(filter, std::bind_front(passes, request));
+      });
+      found += wanted.size();
+      EXPECT_TRUE(asker.Ask({"requests", filter}) == wanted);
+      std::ranges::sort(wanted, {}, PlaceAmongTheSlowest);
+      for (const size_t count : {300, 20, 1}) {
+        filter["slowest"] = std::to_string(count);
+        wanted.resize(std::min(count, wanted.size()));
+        EXPECT_TRUE(asker.Ask({"requests", filter}) == wanted) << count;
+      }
+    }
+    EXPECT_GT(found, 3 * all.size());
   });
 }
 

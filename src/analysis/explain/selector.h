@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "analysis/explain/hash_index.h"
+#include "analysis/explain/peaks.h"
 #include "analysis/graph/request.h"
 
 namespace stitch {
@@ -25,6 +26,7 @@ struct Exchange {
 struct Selector {
   bool empty() const { return *this == Selector(); }
   bool Passes(const Exchange& exchange) const;
+  bool is_of_root() const { return endpoint || client || failed; }
   // Whether more than the root is needed, for the next.
   bool is_of_hops() const { return tier || host || trace; }
   bool PassesHops(const Request& request) const;
@@ -42,8 +44,20 @@ struct Selector {
   uint64_t keyed_id = 0;  // Another id of `endpoint`, if it has one.
 };
 
-// Makes a piece's index: a Bloom filter of its requests' keys. docs/formats/summary.md has the
-// bytes.
+// Those that a request has in Peaks if it passes a selector, and has that entry tier and origin.
+class PeakKeys {
+ public:
+  PeakKeys(const Selector& selector, const std::optional<std::string>& entry,
+           std::optional<Origin> origin);
+
+  Nanos BoundIn(std::string_view peaks) const;
+
+ private:
+  std::vector<std::vector<Peaks::Key>> of_origins_;
+};
+
+// Makes a piece's index: its Peaks, and a Bloom filter of its requests' ids and keys.
+// docs/formats/summary.md has the bytes.
 class RequestIndexWriter {
  public:
   void Add(const Request& request);
@@ -51,14 +65,26 @@ class RequestIndexWriter {
   std::string Finish() const;
 
  private:
-  bool AddKey(uint64_t key);
+  // Keys that come together, and the slowest request of each origin that had them.
+  struct Row {
+    std::array<uint64_t, 2> keys{};  // 0 for none.
+    Peaks::Sort sort = Peaks::kName;
+    std::array<Nanos, kOriginNames.size()> slowest;
+  };
 
-  HashIndex<bool> known_;
-  std::vector<uint64_t> keys_;
-  std::array<uint64_t, 256> recent_places_{};  // Their host and tier have keys.
+  void Note(const Request& request, uint64_t hash, const auto& make_row);
+
+  HashIndex<> by_hash_;
+  std::vector<Row> rows_;
+  HashIndex<bool> ports_;
+  std::vector<uint64_t> keys_;  // Those that have no peak.
 };
 
-// Wrong for about one index in 10,000 that lacks a key. An empty index may hold anything.
+// Both are wrong for about one index in 10,000 that lacks a key. An empty index may hold anything.
 bool MayHold(std::string_view index, std::span<const uint64_t> keys);
+bool MayHoldRequest(std::string_view index, uint64_t hash);
+// Empty for an index of 0.3.0 or earlier.
+std::string_view PeaksIn(std::string_view index);
+std::string WithoutPeaks(std::string_view index);
 
 }  // namespace stitch

@@ -22,7 +22,7 @@ TEST(RequestIndex, HoldsEveryKeyOfItsRequestsAndSeldomAnother) {
   }};
   workload.Run(0, 2, [&](const Request& request) { writer.Add(request); });
   const std::string index = writer.Finish();
-  EXPECT_LT(index.size(), 3 * count);
+  EXPECT_LT(index.size(), 6 * count) << "each has an id and a trace";
   const auto holds = [&](const Selector& selector) { return MayHold(index, selector.Keys()); };
   for (uint64_t number = 1; number <= count; ++number)
     ASSERT_TRUE(holds({.trace = TraceOf(number)}));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 #include <string_view>
@@ -32,6 +33,11 @@ class Forest {
   void HashChecksums() { hashes_checksums_ = true; }
   // With its window, the request's id.
   uint64_t HashOf(uint32_t request) const;
+
+  // Of those that came with it, whether or not they are in its tree.
+  bool AnyHop(uint32_t request, const auto& holds) const {
+    return std::ranges::any_of(MembersOf(request), holds, &Member::hop);
+  }
 
   // Valid until the next call. It is quickest to take the requests in order.
   Tree& Link(uint32_t request);

@@ -116,6 +116,7 @@ struct StoredRequests::State {
   Stored stored;
   Forest forest = stored.Open();
   Blamer blamer{stored.rules};
+  Hop root{};
 };
 
 StoredRequests::StoredRequests(std::string_view graphs)
@@ -125,9 +126,8 @@ StoredRequests::~StoredRequests() = default;
 std::vector<StoredRequests::Outline> StoredRequests::Outlines() const {
   std::vector<Outline> outlines;
   if (!state_) return outlines;
-  const auto& [stored, forest, blamer] = *state_;
+  auto& [stored, forest, blamer, root] = *state_;
   outlines.reserve(forest.size());
-  Hop root;
   PackedHop::Path path;
   for (uint32_t index = 0; index < forest.size(); ++index) {
     if (!stored.Has(index)) continue;
@@ -143,8 +143,37 @@ std::vector<StoredRequests::Outline> StoredRequests::Outlines() const {
 }
 
 const Request& StoredRequests::Decode(uint32_t index) {
-  auto& [stored, forest, blamer] = *state_;
+  auto& [stored, forest, blamer, root] = *state_;
   return stored.findings.Blame(index, forest.Link(index), stored.window, blamer);
+}
+
+bool StoredRequests::Passes(uint32_t index, const Selector& selector) {
+  auto& [stored, forest, blamer, root] = *state_;
+  if (selector.is_of_root()) {
+    PackedHop::Path path;
+    forest.root(index).DecodeTimes(root, path);
+    if (!selector.Passes(Exchange::Of(root))) return false;
+  }
+  if (!selector.is_of_hops()) return true;
+  // A hop's first label is its place, which has those names.
+  const auto is_named = [&](const std::optional<std::string>& name) {
+    return !name || forest.AnyHop(index, [&](const PackedHop& hop) {
+      const std::string_view place = hop.labels()[WireReader(hop.references()).Varint()].text;
+      return place.find(*name) != place.npos;
+    });
+  };
+  return is_named(selector.host) && is_named(selector.tier) &&
+         selector.PassesHops(blamer.DecodeHops(forest.Link(index)));
+}
+
+Bytes StoredRequests::Copy(std::span<const uint32_t> indexes) {
+  auto& [stored, forest, blamer, root] = *state_;
+  for (const uint32_t index : indexes) forest.Link(index);
+  return StoreRequests(indexes, stored.window, forest, stored.findings, stored.rules);
+}
+
+bool StoredRequests::has_present_rules() const {
+  return !state_ || state_->stored.rules == kPresentRules;
 }
 
 }  // namespace join

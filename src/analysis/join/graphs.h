@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "analysis/explain/selector.h"
 #include "analysis/graph/request.h"
 #include "analysis/join/blame.h"
 #include "analysis/join/forest.h"
@@ -57,6 +58,12 @@ class StoredRequests {
   std::vector<Outline> Outlines() const;
   // Valid until the next call.
   const Request& Decode(uint32_t index);
+  // Much quicker than that.
+  bool Passes(uint32_t index, const Selector& selector);
+  // Graphs with only these, which are in order.
+  Bytes Copy(std::span<const uint32_t> indexes);
+  // Otherwise a copy may break ties in another way.
+  bool has_present_rules() const;
 
  private:
   struct State;

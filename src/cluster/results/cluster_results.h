@@ -38,8 +38,9 @@ class ClusterResults : public Results {
   std::vector<Summary> SummarizeEach(std::span<const WindowRange> ranges,
                                      const Traffic& only = kAllTraffic) override;
   std::vector<Bytes> Graphs(Window window, bool slow_only) override;
-  std::vector<std::vector<Bytes>> AllGraphs(std::span<const Window> windows) override;
-  std::vector<std::vector<Bytes>> SlowGraphs(std::span<const Window> windows, Nanos least) override;
+  std::vector<Picked> Pick(std::span<const Window> windows, const RequestFilter& filter,
+                           bool slow_only) override;
+  std::vector<Peak> PeaksOf(WindowRange range, const RequestFilter& filter, size_t most) override;
   std::vector<Window> WindowsThatMayHold(WindowRange range,
                                          std::span<const uint64_t> keys) override;
   std::optional<Bytes> Graph(RequestId id) override;

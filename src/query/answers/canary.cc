@@ -23,7 +23,7 @@ Canary::Canary(Results& results, const Extent& extent, const Asked& asked)
   const WindowRange range = *asked.range;
   RequireGraphs(range, extent);
   ChooseTier(HeadsOf(results, range, AnyEndpoint).TakeSites());
-  sample_.ForEach({}, [&](std::span<const WindowRequests::One> requests) {
+  sample_.ForEach([&](std::span<const WindowRequests::One> requests) {
     for (const auto& one : requests) Add(one.Decode());
   });
   sample_.Note(note_);

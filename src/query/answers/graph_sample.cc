@@ -11,7 +11,9 @@ constexpr Window kMostRuns = 32;  // Windows that follow each other are one read
 
 }  // namespace
 
-GraphSample::GraphSample(Results& results, const Extent& extent, WindowRange range, uint64_t most) {
+GraphSample::GraphSample(Results& results, const Extent& extent, WindowRange range, uint64_t most,
+                         RequestFilter filter)
+    : filter_(std::move(filter)) {
   const Window begin = std::max(range.begin, extent.graphs_from);
   const Window kept = range.end - begin;
   if (range.begin < range.end) part_ = 0;
@@ -25,14 +27,12 @@ GraphSample::GraphSample(Results& results, const Extent& extent, WindowRange ran
     const Window run = i * runs / count;
     windows[i] = begin + i + (kept - count) * (2 * run + 1) / (2 * runs);
   }
-  graphs_ = results.AllGraphs(windows);
+  graphs_ = results.Pick(windows, filter_, false);
   part_ = 1.0 * count / (range.end - range.begin);
 }
 
-void GraphSample::ForEach(const RequestFilter& filter,
-                          const std::function<void(std::span<const WindowRequests::One>)>& visit) {
-  for (const std::vector<Bytes>& graphs : graphs_)
-    visit(opened_.emplace_back(graphs, filter).list());
+void GraphSample::ForEach(const std::function<void(std::span<const WindowRequests::One>)>& visit) {
+  for (const Picked& graphs : graphs_) visit(opened_.emplace_back(graphs, filter_).list());
 }
 
 void GraphSample::Note(std::string& note) const {

@@ -10,12 +10,13 @@ namespace stitch {
 
 class GraphSample {
  public:
-  // Windows with about `most` requests in all, of those that still have their graphs.
-  GraphSample(Results& results, const Extent& extent, WindowRange range, uint64_t most);
+  // Windows with about `most` requests in all, of those that still have their graphs. The
+  // sample is those of them that pass.
+  GraphSample(Results& results, const Extent& extent, WindowRange range, uint64_t most,
+              RequestFilter filter = {});
 
   // In order of windows. Names in the requests are valid as long as this is.
-  void ForEach(const RequestFilter& filter,
-               const std::function<void(std::span<const WindowRequests::One>)>& visit);
+  void ForEach(const std::function<void(std::span<const WindowRequests::One>)>& visit);
 
   size_t windows() const { return graphs_.size(); }
   double part() const { return part_; }  // Of the range.
@@ -23,7 +24,8 @@ class GraphSample {
   void Note(std::string& note) const;
 
  private:
-  std::vector<std::vector<Bytes>> graphs_;
+  RequestFilter filter_;
+  std::vector<Picked> graphs_;
   std::list<WindowRequests> opened_;
   double part_ = 1;
 };

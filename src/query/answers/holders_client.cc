@@ -85,13 +85,14 @@ std::optional<Cause::Client> HoldersClient(Results& results, const Extent& exten
     if (window >= extent.windows.begin && window < extent.windows.end) windows.push_back(window);
   }
   std::vector<Cause::Client> clients;
-  const auto slow = results.SlowGraphs(windows, waiter.waited / 2);
-  for (const Bytes& graphs : slow | std::views::join) {
-    ForEachRequest(graphs.view(), [&](const Request& request) {
+  const RequestFilter filter{waiter.waited / 2, {}, {.host = std::string(lock.host)}};
+  for (Picked& slow : results.Pick(windows, filter, true)) {
+    for (WindowRequests requests(std::move(slow), filter); const auto& one : requests.list()) {
+      const Request& request = one.Decode();
       for (const Node& node : OwnNodes(request)) {
         if (IsHolders(node.hop, lock, waiter)) clients.push_back(ClientOf(request, node, waiter));
       }
-    });
+    }
   }
   return clients.size() == 1 ? std::optional(clients[0]) : std::nullopt;
 } catch (const ResultsUnknown&) {

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "query/answers/answers.h"
+#include "query/answers/awaited.h"
 #include "query/answers/known_names.h"
 #include "query/answers/words.h"
 #include "trace/protocol/admin.pb.h"
@@ -15,6 +16,7 @@ Page LocalAnswerer::Ask(const Question& question) {
       {"heatmap", AnswerHeatmap},   {"audit", AnswerAudit},     {"extent", AnswerExtent},
       {"blame", AnswerBlame},       {"samples", AnswerSamples}, {"incidents", AnswerIncidents},
       {"services", AnswerServices}, {"profile", AnswerProfile}};
+  Awaited::RequireWaiting();
   const Nanos now = now_();
   bookmarks_.Expire(now);
   if (question.name == "requests" || answers.contains(question.name))

@@ -36,10 +36,9 @@ Page AnswerProfile(Results& results, const Question& question, Nanos now) {
   Page page;
   const WindowRange range = RangeToSum(results, parameters, extent, page.note);
 
-  GraphSample sample(results, extent, range, kRequestsRead);
+  GraphSample sample(results, extent, range, kRequestsRead, filter);
   std::vector<WindowRequests::One> sampled;
-  sample.ForEach(filter,
-                 [&](auto some) { sampled.insert(sampled.end(), some.begin(), some.end()); });
+  sample.ForEach([&](auto some) { sampled.insert(sampled.end(), some.begin(), some.end()); });
   Summary sums;
   TrafficSums gathered(results, extent);
   Period period{range};

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/system/system.h"
+#include "query/answers/awaited.h"
 #include "query/answers/query.pb.h"
 #include "query/answers/results.h"
 
@@ -161,7 +162,9 @@ QueryService::QueryService(Loop& loop, Network& network, Answerer& answerer)
     }
     ++lane.waiting;
     boost::asio::post(lane.threads, [&waiting = lane.waiting, &loop, &answerer,
-                                     head = std::move(request.head), respond]() mutable {
+                                     head = std::move(request.head), respond,
+                                     deadline = SteadyClock() + kAskTimeout]() mutable {
+      const Awaited awaited([&] { return SteadyClock() >= deadline; });
       loop.Post([respond = std::move(respond), reply = Reply(answerer, head)] { respond(reply); });
       --waiting;
     });

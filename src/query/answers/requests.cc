@@ -2,6 +2,7 @@
 #include <cstdio>
 #include <deque>
 #include <map>
+#include <set>
 #include <tuple>
 
 #include "query/answers/answers.h"
@@ -23,6 +24,7 @@ constexpr size_t kPageBytes = 4 << 20;
 constexpr uint64_t kRequestsAtOnce = 1024;
 constexpr uint64_t kRequestsSearched = 8192;  // The same, where few of them are wanted.
 constexpr Window kQuietWindowsAtOnce = 256;
+constexpr size_t kWindowsAtOnce = 64;
 constexpr Window kIndexesAtOnce = 4096;
 constexpr Nanos kTraceSearch = 5 * kSecond;
 constexpr uint64_t kMaxSlowest = 10'000;
@@ -58,19 +60,19 @@ Shortfall ForEachWithRequests(Results& results, std::span<const WindowInfo> wind
   for (const WindowInfo& info : windows) {
     if (wanted(info) > 0 && only_some(info)) partly.push_back(info.window);
   }
-  std::vector<std::vector<Bytes>> slow = results.SlowGraphs(partly, filter.least);
+  std::vector<Picked> slow = results.Pick(partly, filter, true);
   std::map<Window, WindowRequests> at_hand;
   std::deque<const WindowInfo*> whole;
   for (auto next = slow.begin(); const WindowInfo& info : windows) {
     if (wanted(info) == 0) continue;
-    WindowRequests some(only_some(info) ? std::move(*next++) : std::vector<Bytes>(), filter);
+    WindowRequests some(only_some(info) ? std::move(*next++) : Picked(), filter);
     if (some.candidates() >= wanted(info)) {
       at_hand.emplace(info.window, std::move(some));
     } else {
       whole.push_back(&info);
     }
   }
-  std::deque<std::vector<Bytes>> read;  // Of the first of those.
+  std::deque<Picked> read;  // Of the first of those.
   Shortfall fell_short;
   for (const WindowInfo& info : windows) {
     if (wanted(info) == 0) continue;
@@ -85,7 +87,7 @@ Shortfall ForEachWithRequests(Results& results, std::span<const WindowInfo> wind
         together.push_back(whole.front()->window);
         requests += whole.front()->head.requests;
       }
-      std::ranges::move(results.AllGraphs(together), std::back_inserter(read));
+      std::ranges::move(results.Pick(together, filter, false), std::back_inserter(read));
     }
     WindowRequests all(std::move(read.front()), filter);
     read.pop_front();
@@ -242,30 +244,31 @@ class Listing {
   Shortfall fell_short_;
 };
 
-// Heads say how slow the slowest request of a span of windows is. So spans are opened, and windows
-// read, slowest first, until none can have a request for the list.
+// Peaks say where the slowest requests are. It takes ever more of them, and reads from their
+// windows what is slower than the last, until that fills the list. Mostly the first few do.
 class SlowestSearch {
  public:
-  SlowestSearch(Results& results, RequestFilter filter, Detail detail, size_t count)
-      : results_(results), filter_(std::move(filter)), detail_(detail), count_(count) {}
+  SlowestSearch(Results& results, const Extent& extent, RequestFilter filter, Detail detail,
+                size_t count)
+      : results_(results),
+        upgraded_at_(extent.upgraded_at),
+        filter_(std::move(filter)),
+        detail_(detail),
+        count_(count) {}
 
-  Page List(WindowRange range) {
-    const Histogram all = Open(range);
+  // `heads` are the range's.
+  Page List(WindowRange range, const EntryLatencies& heads) {
+    const Histogram all =
+        heads.OutcomesOf({.entry = filter_.entry, .origin = filter_.origin}).histogram;
     int least = Histogram::BucketOf(filter_.least);
     while (filter_.selector.empty() && all.CountFrom(least + 1) >= count_) ++least;
     filter_.least = std::max(filter_.least, Histogram::LowerBound(least));
-    std::vector<WindowInfo> windows;
-    while (!spans_.empty() && -spans_.begin()->first.first >= filter_.least) {
-      Span span = std::move(spans_.extract(spans_.begin()).mapped());
-      if (span.windows.end - span.windows.begin > 1) {
-        Open(span.windows);
-      } else {
-        windows.push_back(std::move(span.total));
-        --unread_;
-      }
-      if (AreEnough(windows)) Read(std::exchange(windows, {}));
+    for (size_t most = count_ + count_ / 4 + 4; all.CountFrom(least) > 0; most *= 4) {
+      const std::vector<Peak> peaks = results_.PeaksOf(range, filter_, most);
+      const Nanos floor = peaks.size() < most ? 0 : peaks.back().latency + 1;
+      ReadFrom(floor, peaks, range);
+      if (filter_.least >= floor) break;
     }
-    Read(windows);
     Page page;
     size_t bytes = 0;
     for (const auto& [key, line] : slowest_) bytes += line.size();
@@ -277,57 +280,48 @@ class SlowestSearch {
   Shortfall fell_short() const { return fell_short_; }
 
  private:
-  static constexpr Window kMostParts = 512;
-  static constexpr size_t kWindowsAtOnce = 8;
-  static constexpr size_t kSlowWindowsAtOnce = 64;
-
-  struct Span {
-    WindowRange windows;
-    WindowInfo total;
-  };
-
-  // A search that has filled its list goes on through most windows, but needs only their slow
-  // graphs.
-  bool AreEnough(std::span<const WindowInfo> windows) const {
-    if (!filter_.selector.empty() && slowest_.size() == count_)
-      return windows.size() >= kSlowWindowsAtOnce;
-    uint64_t requests = 0;
-    for (const WindowInfo& info : windows) requests += info.head.requests;
-    return windows.size() >= (requests >= kRequestsAtOnce ? kWindowsAtOnce : kQuietWindowsAtOnce);
+  // In ever larger parts, since what one finds may spare the next.
+  void ReadFrom(Nanos floor, std::span<const Peak> peaks, WindowRange range) {
+    size_t at_once = floor > 0 ? kWindowsAtOnce : kWindowsAtOnce / 8;
+    std::set<Window> met;
+    std::set<Window> unread;
+    for (const auto& [window, latency] : peaks) {
+      if (latency < std::max(floor, filter_.least)) break;
+      if (met.insert(window).second && MayHold(window, range)) unread.insert(window);
+      if (unread.size() < at_once) continue;
+      Read(std::exchange(unread, {}), floor);
+      at_once = std::min<size_t>(2 * at_once, kQuietWindowsAtOnce);
+    }
+    Read(unread, floor);
   }
 
-  // Returns the latencies of the whole range.
-  Histogram Open(WindowRange range) {
-    Window length = 1;
-    while ((range.end - range.begin) / length > kMostParts) length *= kSpanFactor;
-    const bool selects = !filter_.selector.empty();
-    std::vector<Window> likely;
-    if (selects && (range.end - range.begin) <= kIndexesAtOnce) {
-      likely = results_.WindowsThatMayHold(range, filter_.selector.Keys());
-      if (likely.empty()) return {};
-      range = {likely.front(), likely.back() + 1};
-      length = 1;
+  // Peaks know no trace and few clients, and those of earlier releases nothing of a selector.
+  bool MayHold(Window window, WindowRange range) {
+    const Selector& selector = filter_.selector;
+    if (!selector.trace && !selector.client && (selector.empty() || window >= upgraded_at_))
+      return true;
+    const Window first = window - (window - range.begin) % kIndexesAtOnce;
+    const auto [likely, added] = likely_.try_emplace(first);
+    if (added) {
+      likely->second = results_.WindowsThatMayHold(
+          {first, std::min(first + kIndexesAtOnce, range.end)}, selector.Keys());
     }
-    Histogram all;
-    for (WindowInfo& total : results_.Totals(range, length)) {
-      if (selects && length == 1 && !std::ranges::binary_search(likely, total.window)) continue;
-      const Outcomes outcomes = OutcomesIn(total, filter_);
-      all += outcomes.histogram;
-      const Nanos slowest = outcomes.slowest;
-      if (outcomes.histogram.Count() == 0 || slowest < filter_.least) continue;
-      const WindowRange windows{std::max(total.window, range.begin),
-                                std::min(total.window + length, range.end)};
-      total.window = windows.begin;
-      spans_.emplace(std::pair(-slowest, windows.begin), Span{windows, std::move(total)});
-      // Each span has a request as slow as its key, so those before the last fill the list.
-      if (!selects && spans_.size() > unread_) spans_.erase(std::prev(spans_.end()));
-    }
-    return all;
+    return std::ranges::binary_search(likely->second, window);
   }
 
-  void Read(const std::vector<WindowInfo>& windows) {
+  void Read(const std::set<Window>& windows, Nanos floor) {
+    std::vector<WindowRange> runs;
+    for (const Window window : windows) {
+      if (runs.empty() || runs.back().end != window) runs.push_back({window, window});
+      ++runs.back().end;
+    }
+    std::vector<WindowInfo> infos;
+    for (auto& some : results_.TotalsEach(runs, std::vector<Window>(runs.size(), 1), {}))
+      std::ranges::move(some, std::back_inserter(infos));
+    RequestFilter filter = filter_;
+    filter.least = std::max(filter.least, floor);
     fell_short_ |=
-        ForEachWithRequests(results_, windows, filter_, [&](const WindowInfo& info, auto requests) {
+        ForEachWithRequests(results_, infos, filter, [&](const WindowInfo& info, auto requests) {
           std::ranges::sort(requests.list(), std::greater(), &RequestOutline::latency);
           for (const WindowRequests::One& request : requests.list()) Add(request, info.final);
         });
@@ -341,13 +335,13 @@ class SlowestSearch {
   }
 
   Results& results_;
+  Window upgraded_at_;
   RequestFilter filter_;  // Its `least` rises as the list fills.
   Detail detail_;
   size_t count_;
   Shortfall fell_short_;
-  size_t unread_ = count_;  // No more windows than this can still be needed.
-  // Both in the order of the list: by the negative of the latency, and then by time.
-  std::map<std::pair<Nanos, Window>, Span> spans_;
+  std::map<Window, std::vector<Window>> likely_;  // By the first of kIndexesAtOnce.
+  // In the order of the list: by the negative of the latency, and then by time.
   std::map<std::pair<Nanos, RequestId>, std::string> slowest_;
 };
 
@@ -390,7 +384,7 @@ RequestId SlowestWithTrace(Results& results, const TraceId& trace) {
     const std::vector<Window> likely = results.WindowsThatMayHold(part, filter.selector.Keys());
     for (auto window = likely.rbegin(); window != likely.rend() && SteadyClock() < deadline;
          ++window) {
-      WindowRequests found(results.Graphs(*window, false), filter);
+      WindowRequests found(std::move(results.Pick({&*window, 1}, filter, false)[0]), filter);
       if (!found.list().empty())
         return std::ranges::max(found.list(), {}, &RequestOutline::latency).id;
     }
@@ -437,8 +431,11 @@ Page AnswerRequests(Results& results, Bookmarks& bookmarks, const Question& ques
             fmt::format("The search begins at {}. Give --range for the slow requests before that.",
                         TimeText(StartOf(range.begin))));
   }
-  SlowestSearch search(results, filter, detail, slowest.value_or(0));
-  Page page = slowest ? search.List(range) : listing.First(range, extent);
+  const bool by_default = !parameters.Text("origin");
+  const EntryLatencies heads =
+      filter.entry || by_default || slowest ? HeadsOf(results, range, {}) : EntryLatencies();
+  SlowestSearch search(results, extent, filter, detail, slowest.value_or(0));
+  Page page = slowest ? search.List(range, heads) : listing.First(range, extent);
   // Graphs may have expired while they were being read.
   const Shortfall shortfall = slowest ? search.fell_short() : listing.fell_short();
   const Window from = (shortfall.any ? results.GetExtent() : extent).graphs_from;
@@ -449,9 +446,6 @@ Page AnswerRequests(Results& results, Bookmarks& bookmarks, const Question& ques
   }
   if (by_name && !keyed_id) NoteUnnamed(results, range, *endpoint, note);
   std::string limits;
-  const bool by_default = !parameters.Text("origin");
-  const EntryLatencies heads =
-      filter.entry || by_default ? HeadsOf(results, range, {}) : EntryLatencies();
   if (filter.entry) NoteLimits(heads, {.entry = filter.entry, .origin = filter.origin}, limits);
   if (!limits.empty()) {
     AddNote(note, limits);

@@ -1,17 +1,9 @@
 #include "query/answers/results.h"
 
+#include <algorithm>
+#include <map>
+
 namespace stitch {
-namespace {
-
-std::vector<std::vector<Bytes>> GraphsOfEach(Results& results, std::span<const Window> windows,
-                                             bool slow_only) {
-  std::vector<std::vector<Bytes>> graphs;
-  graphs.reserve(windows.size());
-  for (const Window window : windows) graphs.push_back(results.Graphs(window, slow_only));
-  return graphs;
-}
-
-}  // namespace
 
 void Results::AddToTotals(const WindowInfo& info, Window span, std::vector<WindowInfo>& totals) {
   const Window first = info.window / span * span;
@@ -49,12 +41,39 @@ std::vector<Window> Results::WindowsThatMayHold(WindowRange range, std::span<con
   return windows;
 }
 
-std::vector<std::vector<Bytes>> Results::AllGraphs(std::span<const Window> windows) {
-  return GraphsOfEach(*this, windows, false);
+std::vector<Picked> Results::Pick(std::span<const Window> windows, const RequestFilter&,
+                                  bool slow_only) {
+  std::vector<Picked> picked;
+  picked.reserve(windows.size());
+  for (const Window window : windows) picked.push_back({Graphs(window, slow_only)});
+  return picked;
 }
 
-std::vector<std::vector<Bytes>> Results::SlowGraphs(std::span<const Window> windows, Nanos) {
-  return GraphsOfEach(*this, windows, true);
+// Heads say how slow the slowest request of a span of windows is, whatever the selector. So spans
+// are opened, the slowest first.
+std::vector<Peak> Results::PeaksOf(WindowRange range, const RequestFilter& filter, size_t most) {
+  const Window parts = std::clamp<size_t>(most, 512, 16384);
+  std::map<std::pair<Nanos, Window>, Window> spans;  // Their ends, by minus the latency and begin.
+  const auto open = [&](WindowRange whole) {
+    Window length = 1;
+    while ((whole.end - whole.begin) / length > parts) length *= kSpanFactor;
+    for (const WindowInfo& total : Totals(whole, length)) {
+      const Outcomes outcomes =
+          total.head.latencies.OutcomesOf({.entry = filter.entry, .origin = filter.origin});
+      if (outcomes.histogram.Count() == 0 || outcomes.slowest < filter.least) continue;
+      spans[{-outcomes.slowest, std::max(total.window, whole.begin)}] =
+          std::min(total.window + length, whole.end);
+    }
+  };
+  std::vector<Peak> peaks;
+  if (range.begin < range.end) open(range);
+  while (peaks.size() < most && !spans.empty()) {
+    const auto span = spans.extract(spans.begin());
+    const auto [minus_latency, begin] = span.key();
+    span.mapped() - begin == 1 ? peaks.push_back({begin, -minus_latency})
+                               : open({begin, span.mapped()});
+  }
+  return peaks;
 }
 
 }  // namespace stitch

@@ -10,6 +10,7 @@
 #include "analysis/join/piece.h"
 #include "base/core/bytes.h"
 #include "base/core/error.h"
+#include "query/answers/window_requests.h"
 #include "trace/event/window.h"
 
 namespace stitch {
@@ -62,6 +63,12 @@ struct Audit {
   std::vector<Missing> missing;
 };
 
+// A window has a request that may be as slow as this.
+struct Peak {
+  Window window = 0;
+  Nanos latency = 0;
+};
+
 // Every live stitcher has answered, and none has these windows.
 struct ResultsUnknown : Error {
   ResultsUnknown(WindowRange unknown, std::string_view text)
@@ -96,10 +103,14 @@ class Results {
                                              const Traffic& only = kAllTraffic);
   // Inputs for ForEachRequest.
   virtual std::vector<Bytes> Graphs(Window window, bool slow_only) = 0;
-  // All of each window, which a cluster reads at the same time.
-  virtual std::vector<std::vector<Bytes>> AllGraphs(std::span<const Window> windows);
-  // The slow ones of each window, perhaps without those that took under `least`.
-  virtual std::vector<std::vector<Bytes>> SlowGraphs(std::span<const Window> windows, Nanos least);
+  // The same for each window, which a cluster reads at the same time and filters where it is
+  // stored.
+  virtual std::vector<Picked> Pick(std::span<const Window> windows, const RequestFilter& filter,
+                                   bool slow_only);
+  // Where the slowest requests that pass may be: up to `most` peaks, the slowest first, perhaps
+  // several of one window. If there are so many, no other request that passes is slower than the
+  // last. Otherwise no other window has one.
+  virtual std::vector<Peak> PeaksOf(WindowRange range, const RequestFilter& filter, size_t most);
   // In order, the windows that have a piece whose index may hold all of `keys`, and perhaps others.
   virtual std::vector<Window> WindowsThatMayHold(WindowRange range, std::span<const uint64_t> keys);
   virtual std::optional<Bytes> Graph(RequestId id) = 0;

@@ -3,6 +3,7 @@
 #include <arpa/inet.h>
 
 #include <algorithm>
+#include <bit>
 #include <cstring>
 
 #include "base/core/number.h"
@@ -12,7 +13,7 @@
 namespace stitch {
 namespace {
 
-// Each range gets half of what is left, so the first and most recent gets the most.
+// Each range gets about half of what is left, so the first and most recent gets the most.
 constexpr uint64_t kRequestsRead = 500'000;
 constexpr uint64_t kRequestsPicked = 50'000;
 constexpr double kMostPass = 0.9;
@@ -135,12 +136,14 @@ void SelectedResults::Make(WindowRange range) {
         return true;
       },
       kLongestRead);
-  const size_t stride = 1 + requests / (1 + (kRequestsRead - std::min(read_, kRequestsRead)) / 2);
+  // The windows stay the same while a live range moves on, so holders have their replies at hand.
+  const size_t stride =
+      std::bit_ceil(1 + requests / (1 + (kRequestsRead - std::min(read_, kRequestsRead)) * 2 / 3));
   covered_.push_back(range);
 
   const std::vector<Window> likely = all_.WindowsThatMayHold(range, selector_.Keys());
   std::erase_if(unread, [&](const WindowInfo& info) {
-    const bool skipped = (range.end - 1 - info.window) % stride != 0;
+    const bool skipped = info.window % stride != 0 && info.window != range.end - 1;
     if (!skipped && std::ranges::binary_search(likely, info.window)) return false;
     if (skipped) counts_[info.window].skipped = info.head.requests;
     // It may have none of the requests just because their host is late, or lost their events.
@@ -156,13 +159,13 @@ void SelectedResults::Make(WindowRange range) {
       together += at->head.requests;
     }
     read_ += together;
-    for (std::vector<Bytes>& graphs : all_.AllGraphs(windows))
+    for (Picked& graphs : all_.Pick(windows, {.selector = selector_}, false))
       Add(std::move(*next++), std::move(graphs));
   }
   for (; next != unread.end(); ++next) counts_[next->window].skipped = next->head.requests;
 }
 
-void SelectedResults::Add(WindowInfo info, std::vector<Bytes> graphs) {
+void SelectedResults::Add(WindowInfo info, Picked graphs) {
   WindowRequests requests(std::move(graphs), {.selector = selector_});
   if (IsNotShownYet(info, info.head.requests, requests.candidates())) {
     not_shown_ = true;

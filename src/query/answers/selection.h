@@ -61,7 +61,7 @@ class SelectedResults : public Results {
   };
 
   void Make(WindowRange range);
-  void Add(WindowInfo info, std::vector<Bytes> graphs);
+  void Add(WindowInfo info, Picked graphs);
   void Keep(WindowInfo info, std::span<const WindowRequests::One> requests);
 
   Results& all_;

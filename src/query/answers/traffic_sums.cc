@@ -146,7 +146,7 @@ bool TrafficSums::AddGraphs(const WindowInfo& info, const Traffic& traffic, uint
   RequestFilter filter;
   filter.entry = traffic.entry;
   filter.selector.endpoint = traffic.endpoint;
-  WindowRequests requests(results_.Graphs(info.window, false), filter);
+  WindowRequests requests(std::move(results_.Pick({&info.window, 1}, filter, false)[0]), filter);
   if (requests.list().size() <= more_than) return false;
   for (const WindowRequests::One& request : requests.list()) sum.Add(request.Decode());
   return true;

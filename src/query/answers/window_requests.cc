@@ -2,20 +2,33 @@
 
 namespace stitch {
 
-WindowRequests::WindowRequests(std::vector<Bytes> graphs, const RequestFilter& filter)
-    : graphs_(std::move(graphs)) {
+Picked PickFrom(const Bytes& graphs, const RequestFilter& filter) {
+  join::StoredRequests stored(graphs.view());
+  const std::vector<RequestOutline> all = stored.Outlines();
+  std::vector<uint32_t> passing;
+  Picked picked;
+  for (const RequestOutline& request : all) {
+    if (!filter.Passes(request)) continue;
+    if (stored.Passes(request.index, filter.selector)) {
+      passing.push_back(request.index);
+    } else {
+      ++picked.left_out;
+    }
+  }
+  if (passing.empty()) return picked;
+  if (2 * passing.size() > all.size() || !stored.has_present_rules()) return {{graphs}};
+  picked.graphs = {stored.Copy(passing)};
+  return picked;
+}
+
+WindowRequests::WindowRequests(Picked picked, const RequestFilter& filter)
+    : graphs_(std::move(picked.graphs)), candidates_(picked.left_out) {
   for (const Bytes& part : graphs_) {
     join::StoredRequests& stored = stored_.emplace_back(part.view());
     for (const RequestOutline& request : stored.Outlines()) {
       if (!filter.Passes(request)) continue;
       ++candidates_;
-      if (!filter.selector.empty()) {
-        const Request& whole = stored.Decode(request.index);
-        if (!filter.selector.Passes(Exchange::Of(whole.nodes.front().hop)) ||
-            !filter.selector.PassesHops(whole))
-          continue;
-      }
-      list_.push_back({request, &stored});
+      if (stored.Passes(request.index, filter.selector)) list_.push_back({request, &stored});
     }
   }
 }

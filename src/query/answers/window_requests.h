@@ -17,6 +17,7 @@ struct RequestFilter {
     return request.latency >= least && (!entry || request.entry == *entry) &&
            origin.value_or(request.origin) == request.origin;
   }
+  PeakKeys KeysOfPeaks() const { return {selector, entry, origin}; }
   bool operator==(const RequestFilter&) const = default;
 
   Nanos least = 0;
@@ -24,6 +25,18 @@ struct RequestFilter {
   Selector selector;  // WindowRequests applies it, and Passes does not.
   std::optional<Origin> origin;
 };
+
+// Graphs of one window that have the requests which pass a filter, and perhaps others.
+struct Picked {
+  static constexpr uint64_t kUncounted = uint64_t{1} << 32;
+
+  std::vector<Bytes> graphs;
+  // How many more passed but for the selector. Graphs that an index ruled out add kUncounted.
+  uint64_t left_out = 0;
+};
+
+// At most one string of graphs, which is a copy if few pass.
+Picked PickFrom(const Bytes& graphs, const RequestFilter& filter);
 
 // The requests of one window that pass a filter. None is decoded until it is asked for.
 class WindowRequests {
@@ -35,7 +48,9 @@ class WindowRequests {
     join::StoredRequests* stored = nullptr;
   };
 
-  WindowRequests(std::vector<Bytes> graphs, const RequestFilter& filter);
+  WindowRequests(Picked picked, const RequestFilter& filter);
+  WindowRequests(std::vector<Bytes> graphs, const RequestFilter& filter)
+      : WindowRequests(Picked{std::move(graphs)}, filter) {}
   WindowRequests(WindowRequests&&) = default;
 
   std::vector<One>& list() { return list_; }

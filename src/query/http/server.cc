@@ -1,6 +1,7 @@
 #include "query/http/server.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <poll.h>
 
 #include <boost/asio.hpp>
 #include <boost/asio/ssl.hpp>
@@ -14,6 +15,7 @@
 #include "base/system/reloading.h"
 #include "base/system/security.h"
 #include "base/system/tls_identity.h"
+#include "query/answers/awaited.h"
 #include "query/export/beast.h"
 #include "query/http/routes.h"
 
@@ -27,6 +29,7 @@ constexpr size_t kMostSpareConnections = 256;
 constexpr size_t kMostQuestions = 256;
 constexpr size_t kAnswerThreads = 4;
 constexpr auto kIdle = std::chrono::seconds(30);
+constexpr Nanos kAlwaysAnsweredWithin = 2 * kSecond;
 constexpr size_t kSmallAnswerBytes = 64 << 10;
 
 // Whether the question may read many stored graphs.
@@ -208,7 +211,10 @@ class HttpServer::Listener {
                                   : question                               ? answers_
                                   : request.target.starts_with("/metrics") ? scrapes_
                                                                            : probes_;
-        reply = co_await On(pool, [this, request] { return routes_.Answer(request); });
+        reply = co_await On(pool, [this, request, has_left = WhetherLeft(stream)] {
+          const Awaited awaited(has_left);
+          return routes_.Answer(request);
+        });
         if (question && !Fits(*reply)) reply = Refuse();
       }
       Unsent unsent(unsent_);
@@ -222,6 +228,15 @@ class HttpServer::Listener {
       open = head.keep_alive();
       spare.Renew();
     }
+  }
+
+  // A client that has only closed its own half looks the same, so a quick answer is given anyway.
+  static std::function<bool()> WhetherLeft(auto& stream) {
+    return [socket = beast::get_lowest_layer(stream).socket().native_handle(),
+            from = SteadyClock() + kAlwaysAnsweredWithin] {
+      pollfd closed{socket, POLLRDHUP};
+      return SteadyClock() >= from && poll(&closed, 1, 0) > 0;
+    };
   }
 
   HttpRequest RequestOf(const http::request_header<>& head, const tcp::socket& socket) const {

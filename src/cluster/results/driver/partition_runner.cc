@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <map>
 
+#include "analysis/explain/selector.h"
+
 namespace stitch::results {
 namespace {
 
@@ -41,7 +43,8 @@ class OutputBuilder {
     Add({window, Field::kSummary, piece.summary}, shown);
     Add({window, Field::kSlowGraphs, piece.slow_graphs}, shown);
     Add({window, shown ? Field::kOtherGraphs : Field::kHeldGraphs, piece.other_graphs}, shown);
-    Add({window, Field::kIndex, piece.index}, shown);
+    Add({window, Field::kIndex, Bytes(WithoutPeaks(piece.index.view()))}, shown);
+    Add({window, Field::kPeaks, piece.index.Share(PeaksIn(piece.index.view()))}, shown);
     AddHead(window, piece.head, shown);
     std::vector<Entry>& remainders = output_.remainders.entries;
     if (piece.role == Piece::kWhole) remainders.push_back(HeadEntry(window, piece.head));
@@ -103,7 +106,7 @@ Draft Draft::Read(BlockStore& store, const Series& kept, WindowRange windows) {
     }
   };
   read({kept.era, kept.partition, Category::kResidue, true}, kAllFields);
-  read(kept, Bit(Field::kSummary) | Bit(Field::kSlowGraphs));
+  read(kept, Bit(Field::kSummary) | Bit(Field::kSlowGraphs) | Bit(Field::kPeaks));
   read(kept.On(Category::kGraphs), Bit(Field::kOtherGraphs) | Bit(Field::kIndex));
   return draft;
 }

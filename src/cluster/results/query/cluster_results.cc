@@ -8,6 +8,7 @@
 #include "cluster/results/query/gatherer.h"
 #include "cluster/results/store/absence_pages.h"
 #include "cluster/results/store/heads.h"
+#include "cluster/results/store/reduction.h"
 #include "query/answers/accounts.h"
 
 namespace stitch {
@@ -21,6 +22,11 @@ constexpr Nanos kFindTimeout = 300 * kMillisecond;
 constexpr Nanos kRetryDelay = 20 * kMillisecond;
 // So many of the latest windows are listed even if they have nothing, while they wait for a host.
 constexpr Window kWaitingWindows = 4096;
+
+// The seam is made a while after the upgrade.
+Window UpgradedAt(const wire::Catalog& sealed) {
+  return sealed.release() == kClusterFormat ? sealed.seam().own_from() : EndOf(sealed);
+}
 
 Extent ExtentOf(const Gatherer& gatherer) {
   const auto& [sealed, provisional] = gatherer.catalogs();
@@ -41,9 +47,7 @@ Extent ExtentOf(const Gatherer& gatherer) {
   extent.expired = sealed.floors().kept() > first;
   extent.windows = {std::max(first, sealed.floors().kept()), end};
   extent.graphs_from = std::max(extent.windows.begin, sealed.floors().graphs());
-  // The seam is made a while after the upgrade.
-  extent.upgraded_at =
-      sealed.release() == kClusterFormat ? sealed.seam().own_from() : extent.final_before;
+  extent.upgraded_at = UpgradedAt(sealed);
   extent.bounded_from = sealed.has_bounded_from() ? sealed.bounded_from() : extent.final_before;
   extent.absences = FinalAbsences(sealed);
   return extent;
@@ -121,8 +125,8 @@ std::vector<Bytes> ReadGraphs(const Gatherer& gatherer, Gatherer::Query query, W
 }
 
 // Adds to the graphs of each window. Windows that follow each other are one read.
-void AddGraphs(const Gatherer& gatherer, Gatherer::Query query, std::span<const Window> windows,
-               std::vector<std::vector<Bytes>>& graphs) {
+void AddGraphs(const Gatherer& gatherer, Category category, std::span<const Window> windows,
+               const RequestFilter& filter, std::vector<Picked>& picked) {
   std::vector<WindowRange> runs;
   std::vector<size_t> firsts;
   for (size_t i = 0; i < windows.size(); ++i) {
@@ -132,9 +136,15 @@ void AddGraphs(const Gatherer& gatherer, Gatherer::Query query, std::span<const 
     }
     ++runs.back().end;
   }
-  query.fields = kGraphFields;
+  Gatherer::Query query{category, kGraphFields};
+  // Otherwise nearly all pass, and the holder need not open them.
+  if (filter.least > 0 || filter.entry || !filter.selector.empty() ||
+      filter.origin.value_or(Origin::kOutside) != Origin::kOutside) {
+    std::tie(query.reduction, query.filter) = std::pair(wire::ReadRequest::PICK, &filter);
+  }
   gatherer.ReadEach(query, runs, [&](size_t run, const Entry& entry) {
-    graphs.at(firsts[run] + (entry.window - runs[run].begin)).push_back(entry.bytes);
+    Picked& own = picked.at(firsts[run] + (entry.window - runs[run].begin));
+    query.filter != nullptr ? AddPicked(entry, own) : own.graphs.push_back(entry.bytes);
   });
 }
 
@@ -219,23 +229,33 @@ std::vector<Bytes> ClusterResults::Graphs(Window window, bool slow_only) {
   });
 }
 
-std::vector<std::vector<Bytes>> ClusterResults::AllGraphs(std::span<const Window> windows) {
+std::vector<Picked> ClusterResults::Pick(std::span<const Window> windows,
+                                         const RequestFilter& filter, bool slow_only) {
   return Retrying(Survey::kLatest, [&](const Gatherer& gatherer) {
-    std::vector<std::vector<Bytes>> graphs(windows.size());
-    for (const Category category : {Category::kKept, Category::kGraphs}) {
-      AddGraphs(gatherer, {.category = category}, windows, graphs);
-    }
-    return graphs;
+    std::vector<Picked> picked(windows.size());
+    AddGraphs(gatherer, Category::kKept, windows, filter, picked);
+    if (!slow_only) AddGraphs(gatherer, Category::kGraphs, windows, filter, picked);
+    return picked;
   });
 }
 
-std::vector<std::vector<Bytes>> ClusterResults::SlowGraphs(std::span<const Window> windows,
-                                                           Nanos least) {
-  return Retrying(Survey::kLatest, [&](const Gatherer& gatherer) {
-    std::vector<std::vector<Bytes>> graphs(windows.size());
-    AddGraphs(gatherer, {.reduction = wire::ReadRequest::SLOW, .least = least}, windows, graphs);
-    return graphs;
+// What earlier releases stored has no peaks.
+std::vector<Peak> ClusterResults::PeaksOf(WindowRange range, const RequestFilter& filter,
+                                          size_t most) {
+  Window own_from = 0;
+  std::vector<Peak> peaks = Retrying(Survey::kLatest, [&](const Gatherer& gatherer) {
+    own_from = UpgradedAt(gatherer.catalogs().sealed);
+    std::vector<Peak> found;
+    gatherer.Read({.reduction = wire::ReadRequest::PEAKS, .filter = &filter, .most = most},
+                  Overlap(range, {own_from, kEndOfTime}),
+                  [&](const Entry& entry) { AddPeaks(entry, found); });
+    return found;
   });
+  std::ranges::copy(Results::PeaksOf(Overlap(range, {0, own_from}), filter, most),
+                    std::back_inserter(peaks));
+  std::ranges::sort(peaks, {}, [](Peak peak) { return std::pair(-peak.latency, peak.window); });
+  peaks.resize(std::min(peaks.size(), most));
+  return peaks;
 }
 
 std::vector<Window> ClusterResults::WindowsThatMayHold(WindowRange range,

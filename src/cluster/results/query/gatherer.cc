@@ -6,6 +6,7 @@
 
 #include "base/core/hash.h"
 #include "cluster/control/view.h"
+#include "cluster/results/store/reduction.h"
 #include "cluster/results/store/rollup.h"
 
 namespace stitch::results {
@@ -76,8 +77,9 @@ void Gatherer::ReadEach(const Query& query, std::span<const WindowRange> ranges,
 
 std::vector<Letter<wire::ReadReply>> Gatherer::Send(const Query& query,
                                                     Addressed<wire::ReadRequest> requests) const {
-  const bool small =
-      query.reduction == wire::ReadRequest::SUMMARIZE || query.reduction == wire::ReadRequest::FIND;
+  const bool small = query.reduction == wire::ReadRequest::SUMMARIZE ||
+                     query.reduction == wire::ReadRequest::FIND ||
+                     query.reduction == wire::ReadRequest::PEAKS;
   const auto& method = small ? kReadReduced : kRead;
   return calls_.CallAll(method, std::move(requests), kReadTimeout << attempt_).each;
 }
@@ -137,7 +139,7 @@ Inventory::Source Gatherer::Choose(const Query& query, const Series& series,
 }
 
 Gatherer::Request Gatherer::RequestFor(const Query& query, const Series& series, Window begin,
-                                       const Inventory::Source& source, size_t range) {
+                                       const Inventory::Source& source, size_t range) const {
   wire::ReadRequest request;
   *request.mutable_series() = ToWire(series);
   *request.mutable_windows() = ToWire(WindowRange{begin, source.reach});
@@ -145,7 +147,9 @@ Gatherer::Request Gatherer::RequestFor(const Query& query, const Series& series,
   request.set_reduction(query.reduction);
   request.set_hash(query.hash);
   request.set_span(query.spans.empty() ? 1 : query.spans[range]);
-  request.set_least_ns(query.least);
+  if (query.filter != nullptr) *request.mutable_filter() = ToWire(*query.filter);
+  request.set_most(query.most);
+  request.set_patience_ns(kReadTimeout << attempt_);
   request.mutable_keys()->Assign(query.keys.begin(), query.keys.end());
   return {source.node->address, {request}};
 }

@@ -8,6 +8,7 @@
 
 #include "cluster/results/cluster_results.h"
 #include "cluster/results/store/inventory.h"
+#include "query/answers/awaited.h"
 
 namespace stitch::results {
 
@@ -16,6 +17,7 @@ struct BlockingCalls {
   // Runs `start` on the loop, and returns what it passes to its callback.
   template <typename Result>
   Result Await(std::function<void(std::function<void(Result)>)> start) const {
+    Awaited::RequireWaiting();
     const auto promise = std::make_shared<std::promise<Result>>();
     std::future<Result> future = promise->get_future();
     loop.Post([start = std::move(start), promise] {
@@ -55,7 +57,8 @@ class Gatherer {
     wire::ReadRequest::Reduction reduction = wire::ReadRequest::NONE;
     uint64_t hash = 0;
     std::span<const Window> spans;  // Of heads, for each range.
-    Nanos least = 0;
+    const RequestFilter* filter = nullptr;
+    size_t most = 0;
     std::span<const uint64_t> keys;
 
     // The first partition has the heads of them all.
@@ -92,8 +95,8 @@ class Gatherer {
   // Nothing, once the item has no more that can be read.
   std::optional<Request> NextRead(const Query& query, Item& item) const;
   Inventory::Source Choose(const Query& query, const Series& series, WindowRange windows) const;
-  static Request RequestFor(const Query& query, const Series& series, Window begin,
-                            const Inventory::Source& source, size_t range = 0);
+  Request RequestFor(const Query& query, const Series& series, Window begin,
+                     const Inventory::Source& source, size_t range = 0) const;
   Bytes SummarizeSplit(const Query& query, const Series& series, WindowRange windows) const;
   Window NextHeld(const Series& series, WindowRange windows) const;
   [[noreturn]] void FailAsUnknown(const Series& series, WindowRange windows) const;

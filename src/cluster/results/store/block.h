@@ -54,17 +54,18 @@ enum class Field : uint8_t {
   kHeadRun,
   kIndex,
   kHeldGraphs,  // Other graphs, which only final results show.
+  kPeaks,
 };
 
 constexpr uint32_t Bit(Field field) { return 1U << static_cast<int>(field); }
 inline constexpr uint32_t kGraphFields =
     Bit(Field::kSlowGraphs) | Bit(Field::kOtherGraphs) | Bit(Field::kHeldGraphs);
-inline constexpr uint32_t kAllFields = 2 * Bit(Field::kHeldGraphs) - 1;
+inline constexpr uint32_t kAllFields = 2 * Bit(Field::kPeaks) - 1;
 
 constexpr Category CategoryOf(Field field) {
   if (field == Field::kResidue) return Category::kResidue;
-  const bool kept =
-      field == Field::kHead || field == Field::kSummary || field == Field::kSlowGraphs;
+  const bool kept = field == Field::kHead || field == Field::kSummary ||
+                    field == Field::kSlowGraphs || field == Field::kPeaks;
   return kept ? Category::kKept : Category::kGraphs;
 }
 

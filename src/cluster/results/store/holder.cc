@@ -1,13 +1,10 @@
 #include "cluster/results/store/holder.h"
 
-#include "analysis/explain/selector.h"
-#include "analysis/join/graphs.h"
-#include "analysis/join/piece.h"
 #include "base/core/log.h"
 #include "cluster/control/state.h"
 #include "cluster/results/driver/pending.h"
 #include "cluster/results/driver/schedule.h"
-#include "cluster/results/store/heads.h"
+#include "cluster/results/store/reduction.h"
 #include "cluster/results/store/rollup.h"
 #include "cluster/results/store/small_file.h"
 
@@ -37,56 +34,6 @@ constexpr Nanos kHopelessShortage = 60 * kSecond;
 constexpr Window kAtTheSeal = 4;
 const char* const kAgesFile = "ages";
 constexpr Nanos kAgesSavePeriod = 10 * kSecond;
-
-bool AllFasterThan(Nanos least, const Entry& graphs) {
-  return std::ranges::all_of(join::StoredRequests(graphs.bytes.view()).Outlines(),
-                             [&](const auto& request) { return request.latency < least; });
-}
-
-// Results with no index at all are from before there were any.
-std::vector<Entry> WindowsThatMayHold(const Block& indexes, std::span<const uint64_t> keys) {
-  std::vector<Entry> windows;
-  for (const Entry& index : indexes.entries) {
-    if (!index.bytes.empty() && MayHold(index.bytes.view(), keys))
-      windows.push_back({index.window});
-  }
-  if (!indexes.entries.empty()) return windows;
-  for (Window window = indexes.windows.begin; window < indexes.windows.end; ++window) {
-    windows.push_back({window});
-  }
-  return windows;
-}
-
-Block Reduce(BlockStore& store, const wire::ReadRequest& request) {
-  const Series series = FromWire(request.series());
-  const WindowRange windows = FromWire(request.windows());
-  if (request.reduction() == wire::ReadRequest::SUMMARIZE) {
-    const Bytes summary = SummarizeSeries(store, series, windows);
-    return {series, windows, 0, {{windows.begin, Field::kSummary, summary}}};
-  }
-  if (request.reduction() == wire::ReadRequest::HEADS)
-    return ReadHeads(store, series, windows, request.span());
-  BlockStore::ReadOptions options{.fields = request.fields()};
-  if (request.enough_bytes() != 0) options.bytes = std::min(options.bytes, request.enough_bytes());
-  Block block = store.Read(series, windows, options);
-  if (Empty(block.windows)) throw Error("window {} is not held here", windows.begin);
-  if (request.reduction() == wire::ReadRequest::FIND) {
-    for (const Entry& entry : std::exchange(block.entries, {})) {
-      if (auto found = FindRequest(entry.bytes.view(), {entry.window, request.hash()})) {
-        block.entries.push_back({entry.window, entry.field, Bytes(std::move(*found))});
-      }
-    }
-  }
-  if (request.reduction() == wire::ReadRequest::MAY_HOLD) {
-    block.entries = WindowsThatMayHold(
-        block, {request.keys().data(), static_cast<size_t>(request.keys_size())});
-  }
-  if (request.reduction() == wire::ReadRequest::SLOW) {
-    std::erase_if(block.entries,
-                  [&](const Entry& entry) { return AllFasterThan(request.least_ns(), entry); });
-  }
-  return block;
-}
 
 }  // namespace
 
@@ -349,13 +296,9 @@ void Holder::SurveyAfterRefresh(const wire::SurveyRequest& request,
 }
 
 void Holder::Read(const wire::ReadRequest& request, const Network::Respond& respond) {
-  const auto read = [this, request] {
-    const Block block = Reduce(context_.store, request);
-    wire::ReadReply head;
-    head.set_end(block.windows.end);
-    return Pack(head, EncodeBlock(block));
-  };
-  ReplyFromDisk(read, respond);
+  context_.RequireOpen();
+  if (request.patience_ns() > 0) return questions_.Read(request, respond);
+  ReplyFromDisk([this, request] { return ReplyOf(Reduce(context_.store, request)); }, respond);
 }
 
 void Holder::Find(RequestId id, const Network::Respond& respond) {
@@ -367,14 +310,9 @@ void Holder::Find(RequestId id, const Network::Respond& respond) {
         places.push_back(span.Of(i, category));
     }
   }
-  const auto find = [this, id, window, places] {
+  const auto find = [this, id, places] {
     for (const Series& series : places) {
-      for (const Entry& entry :
-           context_.store.Read(series, window, {.fields = kGraphFields}).entries) {
-        if (auto found = FindRequest(entry.bytes.view(), id)) {
-          return Message{.parts = {Bytes(std::move(*found))}};
-        }
-      }
+      if (auto found = FindIn(context_.store, series, id)) return Message{.parts = {*found}};
     }
     return Message();
   };

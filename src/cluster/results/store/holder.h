@@ -9,6 +9,7 @@
 #include "cluster/results/calls.h"
 #include "cluster/results/context.h"
 #include "cluster/results/store/age_clock.h"
+#include "cluster/results/store/question_queue.h"
 #include "cluster/results/store/retention.h"
 #include "cluster/results/store/scrubber.h"
 
@@ -95,6 +96,7 @@ class Holder {
   bool unwritable_ = false;  // As of the last try to save the ages.
   std::mutex rolling_up_;
   Scrubber scrubber_{context_};
+  QuestionQueue questions_{context_};
 };
 
 }  // namespace stitch::results

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "analysis/explain/selector.h"
 #include "cluster/control/zones.h"
 #include "cluster/results/calls.h"
 #include "cluster/results/driver/layout.h"
@@ -12,6 +13,7 @@ namespace {
 
 // It doubles each time, so that a cluster whose disks are all busy does not copy to every one.
 constexpr Nanos kFirstPatience = 300 * kMillisecond;
+constexpr size_t kGraphsForPeaks = 32;  // Times their size.
 
 // Puts blocks on disks, in their order, until enough that are apart have them. A disk that is slow
 // is not given up, but the next is asked as well.
@@ -140,7 +142,11 @@ void AddEntries(const Piece& piece, std::vector<Entry>& entries) {
   add(Field::kSummary, piece.summary);
   add(Field::kSlowGraphs, piece.slow_graphs);
   add(Field::kOtherGraphs, piece.other_graphs);
-  add(Field::kIndex, piece.index);
+  const Bytes peaks = piece.index.Share(PeaksIn(piece.index.view()));
+  add(Field::kPeaks, peaks);
+  // Beside the graphs they only spare opening those, which is not worth their room for a few.
+  const bool few = piece.other_graphs.size() < kGraphsForPeaks * peaks.size();
+  add(Field::kIndex, few ? Bytes(WithoutPeaks(piece.index.view())) : piece.index);
 }
 
 void StorePartition(Context& context, const wire::Placement& placement, uint32_t partition,

@@ -3,13 +3,15 @@
 #include "analysis/explain/summary.h"
 #include "base/core/error.h"
 #include "cluster/results/store/heads.h"
+#include "cluster/results/store/peak_search.h"
 
 namespace stitch::results {
 namespace {
 
 using Visitor = std::function<void(const Entry&)>;
 
-constexpr uint32_t kRolledUp = Bit(Field::kSummary) | Bit(Field::kHead) | Bit(Field::kHeadRun);
+constexpr uint32_t kRolledUp =
+    Bit(Field::kSummary) | Bit(Field::kHead) | Bit(Field::kHeadRun) | Bit(Field::kPeaks);
 
 // The sum of a single summary is that summary, byte for byte.
 class Sum {
@@ -64,15 +66,6 @@ void VisitLevel(BlockStore& store, const Series& kept, int level, WindowRange wi
   merger.Flush();
 }
 
-// Covers `windows`, which are aligned to `level`, with the largest spans that fit.
-void Tile(int level, WindowRange windows, const std::function<void(int, WindowRange)>& visit) {
-  const WindowRange inner = Within(windows, level + 1);
-  if (level == kRollupLevels || Empty(inner)) return visit(level, windows);
-  visit(level, {windows.begin, inner.begin});
-  Tile(level + 1, inner, visit);
-  visit(level, {inner.end, windows.end});
-}
-
 void AddSpans(const std::function<std::optional<Bytes>(WindowRange)>& ask, int level,
               WindowRange windows, Sum& sum) {
   // The top level may span years of nothing, which are passed over by halves.
@@ -112,6 +105,7 @@ WindowRange FirstMissing(const Holdings& held, const Series& kept, int level, Wi
 // `below` are the entries of one span.
 void AddRollUp(std::span<const Entry> below, int level, std::vector<Entry>& entries) {
   std::ranges::move(RollUpHeads(below, level), std::back_inserter(entries));
+  if (auto peaks = RollUpPeaks(below, level)) entries.push_back(std::move(*peaks));
   const Visitor keep = [&](const Entry& entry) { entries.push_back(entry); };
   Merger merger(level, keep);
   for (const Entry& entry : below) {
@@ -122,9 +116,17 @@ void AddRollUp(std::span<const Entry> below, int level, std::vector<Entry>& entr
 
 }  // namespace
 
+void Tile(WindowRange windows, const std::function<void(int, WindowRange)>& visit, int level) {
+  const WindowRange inner = Within(windows, level + 1);
+  if (level == kRollupLevels || Empty(inner)) return visit(level, windows);
+  visit(level, {windows.begin, inner.begin});
+  Tile(inner, visit, level + 1);
+  visit(level, {inner.end, windows.end});
+}
+
 Bytes SummarizeSeries(BlockStore& store, const Series& kept, WindowRange windows) {
   Sum sum;
-  Tile(0, windows, [&](int level, WindowRange spans) {
+  Tile(windows, [&](int level, WindowRange spans) {
     VisitLevel(store, kept, level, spans, [&](const Entry& entry) { sum.Add(entry.bytes); });
   });
   return sum.Encode();
@@ -133,7 +135,7 @@ Bytes SummarizeSeries(BlockStore& store, const Series& kept, WindowRange windows
 Bytes SummarizeAcross(const std::function<std::optional<Bytes>(WindowRange)>& ask,
                       WindowRange windows) {
   Sum sum;
-  Tile(0, windows, [&](int level, WindowRange spans) { AddSpans(ask, level, spans, sum); });
+  Tile(windows, [&](int level, WindowRange spans) { AddSpans(ask, level, spans, sum); });
   return sum.Encode();
 }
 

@@ -22,6 +22,9 @@ inline WindowRange Within(WindowRange windows, int level) {
   return {RoundUp(windows.begin, SpanOf(level)), RoundDown(windows.end, SpanOf(level))};
 }
 
+// Covers `windows` with the largest spans that fit, in order. `visit` gets a level and some of its.
+void Tile(WindowRange windows, const std::function<void(int, WindowRange)>& visit, int level = 0);
+
 // The encoded summary of `windows` of a series on Category::kKept, or empty bytes if they have
 // none. Throws Error unless they are all held.
 Bytes SummarizeSeries(BlockStore& store, const Series& kept, WindowRange windows);

@@ -1,0 +1,24 @@
+// What a holder makes of its blocks for a question, so that only what is wanted travels.
+#pragma once
+
+#include <optional>
+
+#include "cluster/results/store/catalog.h"
+#include "query/answers/results.h"
+
+namespace stitch::results {
+
+wire::Filter ToWire(const RequestFilter& filter);
+
+// Both block, and throw Error.
+Block Reduce(BlockStore& store, const wire::ReadRequest& request);
+// Graphs that hold this request alone, if the store has it in that series.
+std::optional<Bytes> FindIn(BlockStore& store, const Series& series, RequestId id);
+
+Message ReplyOf(const Block& block);
+
+// These read an entry of the reductions PICK and PEAKS.
+void AddPicked(const Entry& entry, Picked& picked);
+void AddPeaks(const Entry& entry, std::vector<Peak>& peaks);
+
+}  // namespace stitch::results

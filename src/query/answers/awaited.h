@@ -1,0 +1,22 @@
+// Work on a question ends once nobody waits for its answer.
+#pragma once
+
+#include <functional>
+
+namespace stitch {
+
+// While one lives, its thread works for a caller that may leave.
+class Awaited {
+ public:
+  explicit Awaited(std::function<bool()> has_left);
+  ~Awaited();
+  Awaited(const Awaited&) = delete;
+
+  // Throws Error if this thread's caller has left.
+  static void RequireWaiting();
+
+ private:
+  const std::function<bool()> has_left_;
+};
+
+}  // namespace stitch
