@@ -5,7 +5,7 @@
 
 #include "analysis/join/local_join.h"
 #include "analysis/slice/slicer.h"
-#include "cluster/results/calls.h"
+#include "cluster/results/link/link_service.h"
 #include "lab/sim/trial.h"
 #include "query/answers/local_answerer.h"
 #include "query/answers/reading.h"
@@ -28,17 +28,15 @@ constexpr Nanos kForEver = 1000 * kSecond;
 constexpr uint64_t kPlainSeed = 8;
 constexpr uint64_t kSkewedSeed = 2;
 
-// Follows a trial as a user would, and counts what the join sends.
+// Follows a trial as a user would, and counts what is linked.
 class Observer {
  public:
   Observer(Rig& rig, Checker& checker) : rig_(rig), checker_(checker) {
     rig.world.on_call = [this](auto&, auto&, std::string_view method, const Message& message) {
-      if (method == results::kRound.name) {
-        kinds.insert(Unpack<results::wire::RoundRequest>(message)->kind());
-      }
-      if (method != results::kDeliver.name) return;
-      const uint64_t era = Unpack<results::wire::DeliverRequest>(message)->era();
-      for (const Bytes& part : message.parts) joined_bytes[era] += part.size();
+      if (method != results::kLink.name) return;
+      const auto link = *Unpack<results::wire::LinkRequest>(message);
+      sketched |= link.placement().sketch();
+      linked_windows[link.era()] += link.windows().end() - link.windows().begin();
     };
   }
   ~Observer() { rig_.world.on_call = nullptr; }
@@ -95,15 +93,15 @@ class Observer {
   double JoinedAgain() const {
     double most = 0;
     double all = 0;
-    for (const auto& [era, bytes] : joined_bytes) {
-      most = std::max<double>(most, bytes);
-      all += static_cast<double>(bytes);
+    for (const auto& [era, windows] : linked_windows) {
+      most = std::max<double>(most, windows);
+      all += static_cast<double>(windows);
     }
     return all / most - 1;
   }
 
-  std::map<uint64_t, uint64_t> joined_bytes;  // By era.
-  std::set<results::wire::Stretch::Kind> kinds;
+  std::map<uint64_t, uint64_t> linked_windows;  // By era.
+  bool sketched = false;
 
  private:
   using HopKey = std::pair<std::string, Nanos>;
@@ -169,27 +167,20 @@ TEST(LateHosts, WhoCallsWhomIsRememberedWhenEveryStitcherRestarts) {
   });
 }
 
-TEST(LateHosts, WhoCallsWhomIsKeptByThreeStitchersThoughOneDoesTheJoin) {
-  Play({.seed = kPlainSeed, .nodes = 4, .duration = 50 * kSecond, .node = {}},
-       [](Rig& rig, Observer& observer) {
-         const auto knows = [](const Rig::Server& server) {
-           return !server.gone &&
-                  std::ranges::any_of(server.machine.disk().List(), [](const Disk::Entry& file) {
-                    return file.name == "topology";
-                  });
-         };
-         rig.hosts.back().lag = kForEver;
-         observer.Watch(12 * kSecond);
-         EXPECT_GE(std::ranges::count_if(rig.servers, knows), 3);
-         Rig::Server& victim = *std::ranges::find_if(rig.servers, knows);
-         victim.machine.CutPower();
-         victim.gone = true;
-         const WindowRange after{observer.Now() + 2, observer.Now() + 14};
-         observer.Watch(15 * kSecond);
-         EXPECT_EQ(std::ranges::count_if(rig.servers, knows), 3);
-         EXPECT_GT(RequestsIn(observer.Reader().Summarize(after)), observer.Made(after) / 2);
-         rig.hosts.back().lag = 0;
-       });
+TEST(LateHosts, RequestsAreStillCountedWhenAnyStitcherDiesWhileAHostIsDead) {
+  for (size_t victim = 0; victim < 4; ++victim) {
+    Play({.seed = kPlainSeed, .nodes = 4, .duration = 40 * kSecond, .node = {}},
+         [&](Rig& rig, Observer& observer) {
+           rig.hosts.back().lag = kForEver;
+           observer.Watch(12 * kSecond);
+           rig.servers[victim].machine.CutPower();
+           rig.servers[victim].gone = true;
+           const WindowRange after{observer.Now() + 2, observer.Now() + 14};
+           observer.Watch(15 * kSecond);
+           EXPECT_GT(RequestsIn(observer.Reader().Summarize(after)), observer.Made(after) / 2);
+           rig.hosts.back().lag = 0;
+         });
+  }
 }
 
 TEST(LateHosts, DataThatComesLateReachesTheAnswerWhileAnotherHostIsDead) {
@@ -271,7 +262,7 @@ void PlayDeaths(uint64_t seed, const std::function<void(Rig&, Observer&)>& betwe
   const Verdict verdict = RunTrial(options, [&](Rig& rig, Checker& checker) {
     Observer observer(rig, checker);
     checker.Watch(9 * kSecond);
-    observer.joined_bytes.clear();
+    observer.linked_windows.clear();
     for (const size_t victim : {seed % rig.hosts.size(), (seed + 1) % rig.hosts.size()}) {
       rig.hosts[victim].lag = kForEver;
       observer.Watch(6 * kSecond);
@@ -378,7 +369,7 @@ TEST(LateHosts, AHostThatKeepsPausingStartsFewDrivers) {
       observer.Watch(3 * kSecond);
       EXPECT_LT(rig.now() - StartOf(observer.Reader().GetExtent().final_before), 4 * kSecond);
     }
-    EXPECT_LT(observer.joined_bytes.size(), 25);
+    EXPECT_LT(observer.linked_windows.size(), 25);
   });
 }
 
@@ -396,7 +387,7 @@ TEST(LateHosts, AnswersStayFreshWhenResultsThatWaitHaveFilledTheirShareOfTheDisk
         EXPECT_LT(observer.Watch(kSecond), 3 * kSecond);
         checker.Watch(kSecond);
       }
-      EXPECT_THAT(observer.kinds, Contains(results::wire::Stretch::SKETCH));
+      EXPECT_TRUE(observer.sketched);
       rig.world.faults.etcd_away = false;
       rig.hosts.back().lag = 0;
       checker.Conclude();
@@ -407,7 +398,7 @@ TEST(LateHosts, AnswersStayFreshWhenResultsThatWaitHaveFilledTheirShareOfTheDisk
 
 TEST(LateHosts, WhatIsWholeIsJoinedOnce) {
   Play({.seed = kPlainSeed, .duration = 100 * kSecond}, [](Rig& rig, Observer& observer) {
-    observer.joined_bytes.clear();
+    observer.linked_windows.clear();
     rig.world.faults.etcd_away = true;
     observer.Watch(15 * kSecond);
     rig.world.faults.etcd_away = false;

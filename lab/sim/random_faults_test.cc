@@ -2,7 +2,7 @@
 
 #include <thread>
 
-#include "cluster/results/calls.h"
+#include "cluster/results/link/link_service.h"
 #include "lab/sim/trial.h"
 
 namespace stitch::trials {
@@ -120,10 +120,10 @@ TEST(PlantedBugs, ASkippedSyncIsCaught) {
 TEST(PlantedBugs, AResidueThatIsNotLoadedIsCaught) {
   const auto forget_residues = [](Rig& rig, Checker& checker) {
     rig.world.on_call = [](auto&, auto&, std::string_view method, Message& request) {
-      if (method != results::kLoad.name) return;
-      auto load = *Unpack<results::wire::LoadRequest>(request);
-      load.clear_residues();
-      request = Pack(load);
+      if (method != results::kStart.name) return;
+      auto start = *Unpack<results::wire::StartRequest>(request);
+      start.clear_residue();
+      request = Pack(start);
     };
     CutAllPowerMidway(rig, checker);
   };

@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "cluster/results/calls.h"
+#include "cluster/results/link/link_service.h"
 #include "lab/sim/play_test.h"
 
 namespace stitch::trials {
@@ -387,9 +387,8 @@ TEST(Scenario, AStitcherThatKeepsCrashingStartsNoEras) {
   Play({.duration = 60 * kSecond}, [](Rig& rig, Checker& checker) {
     std::set<uint64_t> eras;
     rig.world.on_call = [&](auto&, auto&, std::string_view method, const Message& message) {
-      if (method != results::kOpen.name) return;
-      const auto open = *Unpack<results::wire::OpenRequest>(message);
-      eras.insert(open.era());
+      if (method != results::kStart.name) return;
+      eras.insert(Unpack<results::wire::StartRequest>(message)->era());
     };
     checker.Watch(8 * kSecond);
     // The first member coordinates, and each change of coordinator does start an era.

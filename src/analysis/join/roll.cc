@@ -82,6 +82,10 @@ std::vector<Absentee> Roll::Absentees(Window window, Window visible) const {
   }
   if (!absentees.empty()) ExcuseRelieved(absentees);
   for (Absentee& absentee : absentees) {
+    // A callee whose clock is behind seems to begin before its caller was last heard of.
+    if (auto& times = absentee.unwatched;
+        !times.empty() && times.back().until == TimeSpan::kOpenEnd)
+      times.back().since -= StartOf(kSkewWindows);
     std::erase_if(absentee.unwatched,
                   [&](const TimeSpan& time) { return WindowOf(time.since) > visible; });
     absentee.unwatched.insert(absentee.unwatched.end(), mixed_.begin(), mixed_.end());

@@ -24,7 +24,7 @@ void Linker::Add(Arrival arrival) {
   trails_.Add(arrival.lot, std::move(arrival.trails));
 }
 
-Plan Linker::Link(WindowRange windows, bool everything) {
+Plan Linker::Link(WindowRange windows, bool everything, bool strangers) {
   STITCH_CHECK(frontier_ <= windows.begin && windows.begin < windows.end);
   const join::Run run{windows, options_.lookahead, everything};
   std::map<Window, Gathering> gatherings = Gather(run, matcher_, trails_);
@@ -35,6 +35,7 @@ Plan Linker::Link(WindowRange windows, bool everything) {
   Plan plan;
   auto suspects = matcher_.origins().TakeSuspects(run);
   for (auto& [window, gathering] : gatherings) {
+    if (strangers) suspects[window].SuspectAll();
     AddTasks(std::move(gathering),
              {window, run.Visible(window), matcher_.servers(), suspects[window]},
              options_.task_bytes, plan);

@@ -40,8 +40,10 @@ class Linker {
   void Add(Arrival arrival);
   // Links the next windows, with the result of linking them one by one. It reads the pushes up to
   // `lookahead` windows later, and a host whose push is not there counts as missing. `everything`
-  // says that none follow, so nothing may stay open. After an Error the linker is of no use.
-  Plan Link(WindowRange windows, bool everything = false);
+  // says that none follow, so nothing may stay open. With `strangers`, hosts are missing that have
+  // never said who they are, so only proof makes a root one from outside. After an Error the linker
+  // is of no use.
+  Plan Link(WindowRange windows, bool everything = false, bool strangers = false);
 
   // These two come after a Link.
   Saved Save() const;

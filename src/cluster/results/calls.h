@@ -25,16 +25,7 @@ inline constexpr Method<wire::FindRequest, wire::Status> kFind{"peer.results.fin
 inline constexpr Method<wire::PutRequest, wire::PutReply> kPut{"peer.results.put",
                                                                Network::Lane::kCopies};
 inline constexpr Method<wire::Status, wire::AuditReply> kAudit{"peer.results.audit"};
-inline constexpr Method<wire::MeasureRequest, wire::MeasureReply> kMeasure{"peer.results.measure"};
-inline constexpr Method<wire::ShareRequest, wire::Status> kShare{"peer.results.share", kBulk};
 inline constexpr Method<wire::SeamRequest, wire::SeamReply> kSeam{"peer.results.seam", kBulk};
-inline constexpr Method<wire::OpenRequest, wire::Status> kOpen{"peer.results.open"};
-inline constexpr Method<wire::LoadRequest, wire::RoundReply> kLoad{"peer.results.load"};
-inline constexpr Method<wire::RoundRequest, wire::RoundReply> kRound{"peer.results.round"};
-inline constexpr Method<wire::DeliverRequest, wire::Status> kDeliver{"peer.results.deliver", kBulk};
-inline constexpr Method<wire::CloseRequest, wire::Status> kClose{"peer.results.close"};
-inline constexpr Method<wire::FinishRequest, wire::FinishReply> kFinish{"peer.results.finish"};
-inline constexpr Method<wire::StoreRequest, wire::PutReply> kStore{"peer.results.store"};
 
 Message Failure(std::string_view error);
 

@@ -10,7 +10,6 @@
 #include "cluster/control/stragglers.h"
 #include "cluster/control/view.h"
 #include "cluster/results/assembly/room.h"
-#include "cluster/results/driver/topology_file.h"
 #include "cluster/results/store/block_store.h"
 #include "cluster/results/store/catalog.h"
 #include "cluster/results/store/copy_count.h"
@@ -26,11 +25,11 @@ struct Context {
     if (!open) throw Error("this stitcher is still starting");
   }
   // Of the newest provisional result, if live data gets any, and else 0.
-  Nanos AgeOfDrafts() const {
+  Nanos AgeOfPending() const {
     constexpr Nanos kLive = 30 * kSecond;
-    const Window drafted = EndOfPending(catalogs.provisional);
-    const Nanos age = view.Now() - StartOf(drafted);
-    return drafted > EndOf(catalogs.sealed) && age < kLive ? age : 0;
+    const Window joined = EndOfPending(catalogs.provisional);
+    const Nanos age = view.Now() - StartOf(joined);
+    return joined > EndOf(catalogs.sealed) && age < kLive ? age : 0;
   }
 
   Loop& loop;
@@ -42,12 +41,10 @@ struct Context {
   BlockStore store;
   Catalogs catalogs;  // The newest that this node has heard of.
   Room room{loop, budget};
-  TopologyFile topology{loop, disk};
-  bool asked_for_topology = false;  // The other nodes, since this one began to coordinate.
-  bool open = false;                // The view is valid, and the store has been opened.
-  uint64_t conditions = 0;          // It changes with any node's Holder::Condition.
-  bool crowded = false;  // On some node, results that are not sealed have filled their share.
-  bool starved = false;  // Some node has said so, and the sealer has yet to act on it.
+  bool open = false;        // The view is valid, and the store has been opened.
+  uint64_t conditions = 0;  // It changes with any node's Holder::Condition.
+  bool crowded = false;     // On some node, results that are not sealed have filled their share.
+  bool starved = false;     // Some node has said so, and the sealer has yet to act on it.
   std::set<std::string> unfit;  // The addresses of nodes whose disks fail, hang or have no space.
   // By address, for the coordinator: the share of its limit for results that each node uses.
   std::map<std::string, double> disk_used;

@@ -5,10 +5,9 @@
 #include "base/core/log.h"
 #include "cluster/control/missing.h"
 #include "cluster/results/assembly/assembler.h"
-#include "cluster/results/driver/join_worker.h"
+#include "cluster/results/driver/handover.h"
 #include "cluster/results/driver/publisher.h"
 #include "cluster/results/driver/sealer.h"
-#include "cluster/results/driver/topology_sharer.h"
 #include "cluster/results/link/link_service.h"
 #include "cluster/results/member_network.h"
 #include "cluster/results/store/holder.h"
@@ -46,6 +45,9 @@ class ResultsPlane::Plane {
                                           options,
                                           {disk, loop.Random(), SegmentBytes(budget)}} {
     Serve(network_, kAudit, [this](const auto&, const auto& respond) { Audit(respond); });
+    Serve(network_, kSeam, [this](const auto& request, const auto& respond) {
+      SurveySeam(context_, request.head, respond);
+    });
   }
 
   void Start() {
@@ -53,8 +55,8 @@ class ResultsPlane::Plane {
     Attempt(
         context_.loop, Loop::Pool::kDisk,
         [this] {
+          context_.disk.Remove("topology");  // Of releases before 0.4.0.
           context_.store.Open();
-          context_.topology.Load();
           holder_.Load();
         },
         [this](const std::string& error) {
@@ -77,7 +79,6 @@ class ResultsPlane::Plane {
   }
 
   void Tick() {
-    context_.topology.Tick();
     repairer_.Tick();
     linkers_.Tick();
     Poke();
@@ -99,8 +100,8 @@ class ResultsPlane::Plane {
 
   void Poke() {
     if (!ReadSeal()) return;
-    const Window drafted = EndOfPending(context_.catalogs.provisional);
-    context_.view.HoldBacklog(context_.AgeOfDrafts() > kHoldAge ? drafted - kBacklogWindows : 0);
+    const Window joined = EndOfPending(context_.catalogs.provisional);
+    context_.view.HoldBacklog(context_.AgeOfPending() > kHoldAge ? joined - kBacklogWindows : 0);
     const pb::Member* coordinator = Coordinator(context_.view.state());
     if (!coordinator || coordinator->id() != context_.view.self()) {
       ReportProgress();
@@ -109,7 +110,6 @@ class ResultsPlane::Plane {
     }
     sealer_.Poke();
     publisher_.Poke();
-    sharer_.Poke();
   }
 
   // The coordinator waits for the slowest stream that keeps up, so only that is worth a message.
@@ -147,11 +147,9 @@ class ResultsPlane::Plane {
   Holder holder_{context_};
   Supplier supplier_{context_};
   Assembler assembler_{context_};
-  JoinWorker worker_{context_};
   LinkService linkers_{context_};
   Sealer sealer_{context_, poke_};
   Publisher publisher_{context_, [this](const wire::Floors& floors) { sealer_.Want(floors); }};
-  TopologySharer sharer_{context_};
   Surveyor surveyor_{context_};
   Repairer repairer_{context_, holder_};
   Window reported_ = 0;

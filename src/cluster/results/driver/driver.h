@@ -1,68 +1,26 @@
 #pragma once
 
-#include <optional>
-#include <set>
-#include <string>
+#include <deque>
+#include <map>
 
-#include "cluster/results/store/catalog.h"
+#include "base/core/throttle.h"
+#include "base/runtime/lifetime.h"
+#include "cluster/results/driver/layout.h"
+#include "cluster/results/driver/pending.h"
+#include "cluster/results/driver/schedule.h"
+#include "cluster/results/driver/setbacks.h"
+#include "cluster/results/link/link_service.h"
+#include "cluster/results/store/inventory.h"
 
 namespace stitch::results {
 
-// How far records can be read for a step.
-struct Goal {
-  Window reach = 0;
-  bool everything = false;  // None follow.
-  bool yields = false;      // Fresh windows are being joined too, and must not wait long.
-  bool live = false;        // Fresh answers wait for it, or for a step beside it.
-  bool drafts = false;      // Earlier windows may change, so these may need another join.
-};
-
-class Driver;
-
-// What the failures of earlier drivers mean for the next.
-class Setbacks {
- public:
-  // Takes note if the driver has failed.
-  void Note(const Driver& driver, Nanos steady);
-  // A step has succeeded.
-  void Clear() {
-    failures_ = timeouts_ = 0;
-    cramped_ = stranded_ = false;
-  }
-
-  bool any() const { return failures_ > 0; }
-  bool Over(Nanos steady) const { return steady >= not_before_; }
-  // How long a node may take for a call. It doubles with each driver that timed out.
-  Nanos patience() const;
-  // How long fresh windows wait for an owner. It doubles each time that one is missed, and then
-  // shrinks again slowly.
-  Nanos Deadline(Nanos steady) const;
-  // The nodes that made the last driver fail, by not answering.
-  const std::set<std::string>& laggards() const { return laggards_; }
-  // Earlier windows are joined without their drafts, since late records contradicted some.
-  Window trust_from() const { return trust_from_; }
-  // Whether the last driver had too few partitions for the hops that wait.
-  bool cramped() const { return cramped_; }
-  // Whether it could not start, since no node in reach had its residue.
-  bool stranded() const { return stranded_; }
-
- private:
-  int RecentMisses(Nanos steady) const;
-
-  int failures_ = 0;  // In a row, like the next.
-  int timeouts_ = 0;
-  Nanos not_before_ = 0;
-  int misses_ = 0;
-  Nanos missed_at_ = 0;
-  std::set<std::string> laggards_;
-  bool cramped_ = false;
-  bool stranded_ = false;
-  Window trust_from_ = 0;
-  Window distrusted_ = 0;  // How many windows the last contradiction cost.
-};
-
-// Takes one era through consecutive steps. After a failure it is broken, and a new one starts from
-// a stored residue.
+// Paces one node's linker through consecutive steps, each of a run of windows:
+//
+//   (start, from a stored residue) -> gather -> link
+//
+// The next step is gathered while earlier ones are linked, assembled and stored. Only commands and
+// manifests pass through here. After a breakdown a new driver starts from a stored residue, with a
+// new era. Destroying it abandons its work.
 class Driver {
  public:
   struct Options {
@@ -71,52 +29,107 @@ class Driver {
     Window first = 0;
     // Or else from none, so that its first step can never be sealed.
     bool cold = false;
-    uint64_t seal = 0;  // As for Store.
+    uint64_t seal = 0;  // As for TakeStored.
     std::string avoid;  // The other driver's linker.
     Setbacks setbacks;
     Task changed;  // What the calls below return may have changed.
-  };
-  struct Position {
-    Window next = 0;
-    // Records before this window have been read, from the tenures up to this revision.
-    Window read_before = 0;
-    uint64_t roster_revision = 0;
-    bool drained = false;  // Nothing is open.
   };
   struct Step {
     wire::Stretch stretch;
     wire::Floors wanted;  // By the nodes that stored it.
   };
-  struct Failure {
-    bool timed_out = false;  // Its steps may just need more time.
-    // The end of the windows among which late records contradicted a draft, or 0.
-    Window contradicted_before = 0;
-    bool cramped = false;
-    bool stranded = false;
-    uint64_t residue_gone = 0;  // The era of the pending stretch whose residue no node has, or 0.
-    std::set<std::string> laggards;
-  };
 
-  virtual ~Driver() = default;
+  // `pending` must outlive it.
+  Driver(Context& context, const Pending& pending, Options options);
 
-  virtual bool CanJoin() const = 0;
+  bool CanJoin() const;
   // Joins as much toward `goal` as one step should, which may be nothing yet. It goes without the
   // tenures that have not come as far as the goal.
-  virtual void Join(Goal goal) = 0;
-  // Returns the oldest step once it is stored. Seal number `seal` must list the step or this
-  // driver.
-  virtual std::optional<Step> Store(uint64_t seal) = 0;
+  void Join(Goal goal);
+  // The oldest step, once it is stored. Seal number `seal` must list the step or this driver.
+  std::optional<Step> TakeStored(uint64_t seal);
 
-  virtual const Position& position() const = 0;
+  const Position& position() const { return position_; }
   // It has no step under way.
-  virtual bool Idle() const = 0;
-  virtual uint64_t era() const = 0;
-  virtual std::string linker() const { return {}; }
-  // The end of the steps that Store has returned.
-  virtual Window stored_before() const = 0;
-  virtual const std::optional<Failure>& failure() const = 0;
-  // It failed, or should give way to a driver on other nodes.
-  virtual bool Broken() = 0;
+  bool Idle() const { return !gathering_ && linked_.empty(); }
+  uint64_t era() const { return era_; }
+  std::string linker() const { return linker_.address(); }
+  // The end of the steps that have been taken.
+  Window stored_before() const { return stored_before_; }
+  const std::optional<Breakdown>& breakdown() const { return breakdown_; }
+  // It has broken down, or should give way to a driver on other nodes.
+  bool Broken();
+
+ private:
+  // Of the step that is being gathered.
+  struct Plan {
+    Goal goal;
+    wire::GatherRequest request;
+    std::map<TenureId, Window> first_windows;  // Of all that may have records for it.
+    std::set<TenureId> late;                   // It goes without what they lack.
+    std::vector<TenureId> ownerless;
+    std::optional<std::pair<TenureId, Window>> stranger;  // With how far it has come.
+    wire::Stretch stretch;
+    uint64_t roster_revision = 0;
+    Nanos began = 0;
+  };
+  struct Linked {
+    Step step;
+    bool stored = false;
+  };
+
+  std::vector<Layout::Candidate> Candidates() const;
+  bool ChooseLinker();
+  void FindResidue(bool thorough);
+  bool LostForGood(const Inventory& inventory);
+  void Start(const wire::StartRequest& residue);
+  void Gather();
+  bool ChooseOwners();
+  // Whether the step may go on without the owners that did not answer.
+  bool ForgiveSilence(const wire::GatherReply& gathered);
+  Window ReachOf(const wire::GatherReply& gathered) const;
+  void Lay(const wire::GatherReply& gathered);
+  void NoteLacks(const wire::GatherReply& gathered, Window reach);
+  void Link(const wire::GatherReply& gathered);
+  wire::Placement Place(const wire::Stretch& stretch) const;
+  // Whether fresh answers wait for the step, so that it must not wait long for any one node.
+  bool Hurried() const { return plan_.goal.live && !plan_.goal.yields; }
+  Nanos Deadline() const;
+  void Postpone();
+  void Fail(const std::string& error, Breakdown breakdown = {});
+
+  Context& context_;
+  const Pending& pending_;
+  const Options options_;
+  const Nanos patience_;
+  const uint64_t era_;
+  Lifetime lifetime_;
+  uint64_t seal_;
+  uint64_t epoch_;      // The latest seen, like the next.
+  size_t fit_ = 0;      // How many members it could use.
+  Nanos steady_since_;  // When either changed.
+  pb::Member linker_;
+  bool started_ = false;
+  Layout layout_;  // From the first step on.
+  uint64_t linked_bytes_ = 0;
+  Nanos busy_at_ = 0;    // When a window last needed more than a few of the partitions.
+  bool moving_ = false;  // It takes no more steps, since another layout would be better.
+  bool outdated_ = false;
+  Position position_;
+  Window stored_before_;
+  wire::Era start_;      // Whose residue it starts from, with a partition for each part of that.
+  uint64_t digest_ = 0;  // Of the latest residue.
+  // What it lacked of the windows that it has read and not linked, and who pushed the rest.
+  wire::Stretch unsettled_;
+  std::set<std::string> suppliers_;
+  std::set<std::string> laggards_;
+  uint64_t gathers_ = 0;
+  bool gathering_ = false;
+  Nanos not_before_ = 0;
+  Throttle complaints_{5 * kSecond};
+  std::optional<Breakdown> breakdown_;
+  Plan plan_;
+  std::deque<Linked> linked_;
 };
 
 }  // namespace stitch::results

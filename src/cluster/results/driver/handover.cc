@@ -95,16 +95,6 @@ wire::Seam SeamFrom(Window next, wire::Seam seam) {
   return seam;
 }
 
-void MendSeam(const wire::Seam& seam, std::map<Window, std::vector<Bytes>>& records) {
-  for (auto& [window, hosts] : records) {
-    if (seam.repeated().empty()) break;
-    for (Bytes& host : hosts) {
-      host = Bytes(join::WithoutRepeated(host.view(), seam.window(), SpanOf(seam.repeated())));
-    }
-  }
-  if (!seam.missed().empty()) records[seam.window()].emplace_back(join::RecordsOf(seam.missed()));
-}
-
 bool Handover::Due(const Context& context) {
   const wire::Catalog& sealed = context.catalogs.sealed;
   return sealed.version() != 0 && sealed.release() != context.options.format;

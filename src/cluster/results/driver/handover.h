@@ -20,9 +20,6 @@ void SurveySeam(Context& context, const wire::SeamRequest& request,
 // What the join of the windows from `next` on must still know of a seam.
 wire::Seam SeamFrom(Window next, wire::Seam seam);
 
-// Takes the repeated hops out of each window's records, and puts the missed ones in. Throws Error.
-void MendSeam(const wire::Seam& seam, std::map<Window, std::vector<Bytes>>& records);
-
 // For the coordinator, and for one seal.
 class Handover {
  public:

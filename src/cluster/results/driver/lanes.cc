@@ -3,8 +3,6 @@
 #include <algorithm>
 
 #include "base/core/log.h"
-#include "cluster/results/driver/join_driver.h"
-#include "cluster/results/driver/link_driver.h"
 
 namespace stitch::results {
 namespace {
@@ -59,12 +57,12 @@ std::vector<wire::Era> Lanes::Running() const {
 void Lanes::Tend(Lane& lane, const Sealing& sealing, wire::Floors& wanted) {
   if (!lane.driver) return;
   const uint64_t version = pending_.version();
-  lane.setbacks.Note(*lane.driver, context_.loop.Steady());
-  if (const auto& failure = lane.driver->failure(); failure && failure->residue_gone != 0) {
-    pending_.GiveUp(failure->residue_gone, lane.driver->stored_before());
+  if (const auto& breakdown = lane.driver->breakdown()) {
+    lane.setbacks.Note(*breakdown, context_.loop.Steady());
+    pending_.GiveUp(breakdown->residue_gone, lane.driver->stored_before());
   }
   if (lane.driver->Broken() || lane.driver->stored_before() < sealing.proposed_before) Drop(lane);
-  while (auto step = lane.driver ? lane.driver->Store(sealing.next_number) : std::nullopt) {
+  while (auto step = lane.driver ? lane.driver->TakeStored(sealing.next_number) : std::nullopt) {
     lane.setbacks.Clear();
     Raise(wanted, step->wanted);
     pending_.Add(std::move(step->stretch), sealing.proposed_before);
@@ -99,25 +97,21 @@ void Lanes::Start(Lane& lane, Window first, bool cold) {
                                 .avoid = other ? other->linker() : "",
                                 .setbacks = lane.setbacks,
                                 .changed = changed_};
-  if (std::getenv("STITCH_LINK") != nullptr) {
-    lane.driver = std::make_shared<LinkDriver>(context_, pending_, options);
-  } else {
-    lane.driver = std::make_shared<JoinDriver>(context_, pending_, options);
-  }
+  lane.driver = std::make_unique<Driver>(context_, pending_, options);
 }
 
 void Lanes::Drop(Lane& lane) {
   if (std::exchange(lane.driver, nullptr)) ++dropped_;
 }
 
-Driver::Position Lanes::Head() const {
-  Driver::Position stored = PositionOf(context_.view.seal(), context_.catalogs.sealed);
+Position Lanes::Head() const {
+  Position stored = PositionOf(context_.view.seal(), context_.catalogs.sealed);
   if (!pending_.all().empty()) {
     const wire::Stretch& last = pending_.all().back();
     stored = {.next = pending_.end(), .read_before = last.read_before(), .drained = last.drained()};
   }
   if (!lead_.driver) return stored;
-  Driver::Position position = lead_.driver->position();
+  Position position = lead_.driver->position();
   if (position.next == stored.next && position.read_before == position.next) return stored;
   position.next = std::max(position.next, lead_.driver->stored_before());
   position.read_before = std::max(position.read_before, stored.read_before);
@@ -129,7 +123,7 @@ void Lanes::Lead(const Front& front, const Sealing& sealing) {
   // What it joined now would lack the hosts that are kept waiting, and be joined again.
   if (repair_.driver && !repair_.driver->Idle() && context_.view.LogsAreFull()) return;
   const Window clock = WindowOf(context_.view.Now());
-  const Driver::Position from = Head();
+  const Position from = Head();
   std::optional<Goal> goal = pacer_.Next(front, from, clock);
   if (!goal) return;
   const Window newest = goal->reach - kSkewWindows - 1;
@@ -143,8 +137,8 @@ void Lanes::Lead(const Front& front, const Sealing& sealing) {
     if (before != nullptr && before->useless() && !goal->live) return;
     Start(lead_, from.next, before != nullptr && before->useless());
   }
-  goal->drafts = Trailing() || !pending_.SoundBefore(lead_.driver->stored_before()) ||
-                 (context_.crowded && !pending_.all().empty() && sealing.stuck);
+  goal->unsound = Trailing() || !pending_.SoundBefore(lead_.driver->stored_before()) ||
+                  (context_.crowded && !pending_.all().empty() && sealing.stuck);
   lead_.driver->Join(*goal);
 }
 
@@ -208,7 +202,7 @@ void Lanes::Repair(const Front& front, const Sealing& sealing) {
   const Window next = goes_on ? repair_.driver->position().next : stale->windows.begin;
   const Window bound =
       context_.crowded || (!live && slowest > next + kSkewWindows) ? slowest : moving;
-  const Driver::Position head = Head();
+  const Position head = Head();
   const Window reach = std::min({stale->windows.end + kSkewWindows, bound, head.read_before});
   const bool close = head.next - next <= kCloseBehind && !Trailing() && bound >= head.read_before;
   if (!close && reach - kSkewWindows <= next) return;
@@ -228,7 +222,7 @@ void Lanes::Repair(const Front& front, const Sealing& sealing) {
   repair_.driver->Join({.reach = reach,
                         .yields = live && !context_.view.LogsAreFull(),
                         .live = live,
-                        .drafts = !stale->at_the_seal});
+                        .unsound = !stale->at_the_seal});
 }
 
 }  // namespace stitch::results

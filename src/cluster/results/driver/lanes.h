@@ -39,7 +39,7 @@ class Lanes {
 
  private:
   struct Lane {
-    std::shared_ptr<Driver> driver;
+    std::unique_ptr<Driver> driver;
     uint32_t slot = 0;
     Setbacks setbacks;
   };
@@ -60,7 +60,7 @@ class Lanes {
   void Start(Lane& lane, Window first, bool cold);
   void Drop(Lane& lane);
   // Where the lead stands, or would start.
-  Driver::Position Head() const;
+  Position Head() const;
   void Lead(const Front& front, const Sealing& sealing);
   void Repair(const Front& front, const Sealing& sealing);
   struct Stragglers {

@@ -17,12 +17,12 @@ constexpr Nanos kLeastStay = 300 * kSecond;
 }  // namespace
 
 Layout Layout::Choose(std::vector<Candidate> candidates, size_t least) {
-  const size_t drafts = std::ranges::count(candidates, true, &Candidate::has_drafts);
-  Layout layout{.partitions = std::max({least, drafts, size_t{1}})};
+  const size_t linkers = std::ranges::count(candidates, true, &Candidate::links);
+  Layout layout{.partitions = std::max({least, linkers, size_t{1}})};
   // To spare so few would only make some nodes busier than the rest.
   if (2 * layout.partitions > candidates.size()) layout.partitions = candidates.size();
   std::ranges::sort(candidates, {}, [&](const Candidate& one) {
-    return std::tuple(!one.has_drafts, one.disk_used, one.address);
+    return std::tuple(!one.links, one.disk_used, one.address);
   });
   // The zones take turns.
   std::map<std::string, size_t> taken;
@@ -30,7 +30,7 @@ Layout Layout::Choose(std::vector<Candidate> candidates, size_t least) {
   turns.reserve(candidates.size());
   for (const Candidate& one : candidates) {
     const size_t turn = one.zone.empty() ? 0 : taken[one.zone]++;
-    turns.emplace_back(one.has_drafts ? 0 : turn, &one);
+    turns.emplace_back(one.links ? 0 : turn, &one);
   }
   std::ranges::sort(turns);
   turns.resize(NodesFor(layout.partitions, candidates.size()));

@@ -1,6 +1,6 @@
 // Which nodes a driver's partitions are on.
 //
-// Each partition costs calls, syncs and a summary for every window, and each pair of them letters.
+// Each partition costs calls, syncs and a summary for every window.
 // So their number follows the load, and they move on from time to time, so that all disks fill.
 #pragma once
 
@@ -18,11 +18,11 @@ struct Layout {
   struct Candidate {
     std::string address;
     double disk_used = 0;  // The share of its limit.
-    bool has_drafts = false;
+    bool links = false;
     std::string zone;
   };
 
-  // With at least `least` partitions if there are so many candidates, and one beside every draft.
+  // With at least `least` partitions if there are so many candidates, and the linkers first.
   static Layout Choose(std::vector<Candidate> candidates, size_t least);
   // How many of so many nodes a driver with so many partitions uses.
   static size_t NodesFor(size_t partitions, size_t nodes);

@@ -23,9 +23,9 @@ TEST(Layout, ALightLoadGoesToTheEmptiestDisks) {
   EXPECT_THAT(layout.HoldersOf(0, 7), ElementsAre("n127", "n126", "n125"));
 }
 
-TEST(Layout, ARepairHasAPartitionBesideEveryDraft) {
+TEST(Layout, TheLinkersComeFirst) {
   std::vector<Layout::Candidate> nodes = Nodes(8);
-  nodes[0].has_drafts = nodes[1].has_drafts = true;
+  nodes[0].links = nodes[1].links = true;
   const Layout layout = Layout::Choose(nodes, 1);
   EXPECT_EQ(layout.partitions, 2);
   EXPECT_THAT(layout.nodes, ElementsAre("n1", "n0", "n7", "n6", "n5"));

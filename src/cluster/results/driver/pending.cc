@@ -26,7 +26,7 @@ std::set<TenureId> TenuresLacking(const wire::Stretch& stretch) {
   return tenures;
 }
 
-// What is left of a stretch can be shown and drafted from, but its ledger is of all its windows.
+// What is left of a stretch can be shown, but its ledger is of all its windows.
 wire::Stretch Cut(wire::Stretch stretch, WindowRange windows) {
   const WindowRange before = WindowsOf(stretch);
   windows = Overlap(before, windows);

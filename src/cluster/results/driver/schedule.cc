@@ -38,7 +38,7 @@ Front Front::Of(const ClusterView& view) {
   return front;
 }
 
-std::optional<Goal> FinalGoal(const Front& front, const Driver::Position& from, Window clock) {
+std::optional<Goal> FinalGoal(const Front& front, const Position& from, Window clock) {
   Window reach = front.lead;
   if (front.passed.empty()) {
     const bool settled = from.drained || from.next == 0;
@@ -53,7 +53,7 @@ std::optional<Goal> FinalGoal(const Front& front, const Driver::Position& from, 
   return Goal{reach};
 }
 
-Driver::Position PositionOf(const pb::Seal& seal, const wire::Catalog& sealed) {
+Position PositionOf(const pb::Seal& seal, const wire::Catalog& sealed) {
   return {
       .next = seal.sealed_before(), .read_before = seal.read_before(), .drained = sealed.drained()};
 }
@@ -73,8 +73,7 @@ bool Pacer::Live(const Front& front, Window clock) const {
   return !front.passed.empty() && (front.lead >= clock - kLiveWindows || InRealTime());
 }
 
-std::optional<Goal> Pacer::Next(const Front& front, const Driver::Position& from,
-                                Window clock) const {
+std::optional<Goal> Pacer::Next(const Front& front, const Position& from, Window clock) const {
   const std::optional<Goal> with_all = FinalGoal(front, from, clock);
   const bool live = Live(front, clock);
   if (front.passed.empty() || !(live || Stalled())) return with_all;

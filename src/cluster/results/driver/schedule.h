@@ -6,9 +6,27 @@
 #include <vector>
 
 #include "cluster/control/view.h"
-#include "cluster/results/driver/driver.h"
+#include "cluster/results/results.pb.h"
 
 namespace stitch::results {
+
+// How far records can be read for a step.
+struct Goal {
+  Window reach = 0;
+  bool everything = false;  // None follow.
+  bool yields = false;      // Fresh windows are being joined too, and must not wait long.
+  bool live = false;        // Fresh answers wait for it, or for a step beside it.
+  bool unsound = false;     // Earlier windows may change, so these may need another join.
+};
+
+// Where a linker stands.
+struct Position {
+  Window next = 0;
+  // Records before this window have been read, from the tenures up to this revision.
+  Window read_before = 0;
+  uint64_t roster_revision = 0;
+  bool drained = false;  // Nothing is open.
+};
 
 // The roster's progress at one moment.
 struct Front {
@@ -20,9 +38,9 @@ struct Front {
 };
 
 // What a final step from there may read, if it can settle anything. `clock` is the present window.
-std::optional<Goal> FinalGoal(const Front& front, const Driver::Position& from, Window clock);
+std::optional<Goal> FinalGoal(const Front& front, const Position& from, Window clock);
 
-Driver::Position PositionOf(const pb::Seal& seal, const wire::Catalog& sealed);
+Position PositionOf(const pb::Seal& seal, const wire::Catalog& sealed);
 
 // Decides when the newest windows are joined without the hosts that are late.
 class Pacer {
@@ -31,7 +49,7 @@ class Pacer {
   void Observe(const Front& front, Window read_before, bool memory_tight, Nanos steady);
   // The next step from there. It waits briefly for hosts that have kept up so far, and not at all
   // for the rest. A replay waits for all, unless it stalls.
-  std::optional<Goal> Next(const Front& front, const Driver::Position& from, Window clock) const;
+  std::optional<Goal> Next(const Front& front, const Position& from, Window clock) const;
   // Whether live windows from `next` on have been due for so long that newer ones should go first.
   // That goes by most hosts, or by any for a join that is `stranded` and so can never catch up.
   bool FarBehind(const Front& front, Window next, Window clock, bool stranded = false) const;

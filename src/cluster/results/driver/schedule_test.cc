@@ -7,7 +7,7 @@ namespace {
 
 constexpr Window kNow = 1000;
 
-constexpr Driver::Position kSealed{.next = 100, .read_before = 100 + kSkewWindows};
+constexpr Position kSealed{.next = 100, .read_before = 100 + kSkewWindows};
 
 Front Open(std::vector<Window> passed) { return {passed, passed.back()}; }
 
@@ -62,7 +62,7 @@ class PacerTest : public ::testing::Test {
 
   Pacer pacer_;
   Front front_;
-  Driver::Position at_;
+  Position at_;
   Nanos now_ = 0;
   Nanos data_ = 1000 * kSecond;
   Nanos age_ = 0;

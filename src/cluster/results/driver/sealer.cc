@@ -42,7 +42,6 @@ void Sealer::Stop() {
   handover_.reset();
   proposal_.reset();
   base_.reset();
-  context_.asked_for_topology = false;
 }
 
 void Sealer::FollowSeal() {

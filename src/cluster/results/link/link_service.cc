@@ -242,7 +242,8 @@ class LinkService::Session {
       for (linking::Arrival& one : std::exchange(step->arrivals, {}))
         (*linker)->Add(std::move(one));
       const wire::LinkRequest& request = step->request;
-      step->work.plan = (*linker)->Link(FromWire(request.windows()), request.everything());
+      step->work.plan =
+          (*linker)->Link(FromWire(request.windows()), request.everything(), request.strangers());
       std::erase_if(step->work.plan,
                     [&](const linking::Task& task) { return task.window < request.first_kept(); });
       step->work.waiting = (*linker)->Waiting();
