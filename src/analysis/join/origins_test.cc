@@ -122,11 +122,13 @@ TEST_F(Origins, ACalleeStaysInternalLongAfterItsClientHasLeft) {
 TEST_F(Origins, WhatBeganBetweenTwoCollectorsIsUnknownHoweverLongThatTakes) {
   Watch(kFirst, {0, 10});
   Watch(kNext, {300, 600});
-  Call({9, 10, 299, 300, 590});
+  // The callee's clock may be behind by a window, which shows only once its caller is back.
+  Call({8, 9, 10, 299, 300, 590});
   Call({40}, 5);
   Call({340}, 290);
   Serve(100, {.client = kFromUser});
-  EXPECT_EQ(Requests(), (Found{{9, kOutside},
+  EXPECT_EQ(Requests(), (Found{{8, kOutside},
+                               {9, kUnknown},
                                {10, kUnknown},
                                {40, kOutside},
                                {100, kOutside},

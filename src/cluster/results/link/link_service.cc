@@ -70,7 +70,7 @@ class LinkService::Session {
     seam_.clear_missed();
   }
   ~Session() {
-    for (const auto& step : steps_) step->respond(Failure("its linker was replaced"));
+    Fail("its linker was replaced");
     Charge(-charged_);
     // Freeing a large one takes a while.
     context_.loop.Offload(
@@ -78,9 +78,13 @@ class LinkService::Session {
   }
 
   uint64_t era() const { return era_; }
-  Nanos IdleFor() const { return steps_.empty() ? context_.loop.Steady() - used_at_ : 0; }
+  Nanos IdleFor() const {
+    const bool busy = starting_ || !steps_.empty() || (gathering_ && gathering_->respond);
+    return busy ? 0 : context_.loop.Steady() - used_at_;
+  }
 
   void Start(const wire::StartRequest& request, const Network::Respond& respond) {
+    starting_ = respond;
     Addressed<wire::ReadRequest> reads;
     for (const auto& part : request.residue()) {
       wire::ReadRequest read;
@@ -90,14 +94,15 @@ class LinkService::Session {
       reads.push_back({part.address(), {read}});
     }
     CallAll(context_.network, kRead, std::move(reads), request.timeout_ns(),
-            lifetime_.Guard([this, request, respond](const Replies<wire::ReadReply>& replies) {
-              if (!replies.error.empty()) return respond(Failure(replies.error));
-              Restore(request, replies, respond);
+            lifetime_.Guard([this, request](const Replies<wire::ReadReply>& replies) {
+              if (!replies.error.empty()) return Fail(replies.error);
+              Restore(request, replies);
             }));
   }
 
   void Gather(const wire::GatherRequest& request, const Network::Respond& respond) {
     used_at_ = context_.loop.Steady();
+    if (!error_.empty()) throw Error("{}", error_);
     if (!dispatcher_) throw Error("its linker has not started");
     if (gathering_ && request.number() <= gathering_->request.number())
       throw Error("a later gather has come first");
@@ -178,8 +183,7 @@ class LinkService::Session {
     context_.budget.Add(Budget::kResultMemory, bytes);
   }
 
-  void Restore(const wire::StartRequest& request, const Replies<wire::ReadReply>& replies,
-               const Network::Respond& respond) {
+  void Restore(const wire::StartRequest& request, const Replies<wire::ReadReply>& replies) {
     linking::LinkerOptions options{.waiting = {.in_all = kMostWaitingBytes}};
     options.task_bytes = std::min<size_t>(options.task_bytes, context_.options.partition_bytes);
     const auto held = std::make_shared<Dispatcher::Held>();
@@ -198,11 +202,11 @@ class LinkService::Session {
       (*held)[lot] = Bytes(seam.missed());
     };
     Attempt(context_.loop, Loop::Pool::kCompute, restore,
-            lifetime_.Guard([this, held, respond](const std::string& error) {
-              if (!error.empty()) return respond(Failure(error));
+            lifetime_.Guard([this, held](const std::string& error) {
+              if (!error.empty()) return Fail(error);
               dispatcher_.emplace(context_, std::move(*held));
               used_at_ = context_.loop.Steady();
-              respond({});
+              std::exchange(starting_, nullptr)({});
             }));
   }
 
@@ -213,6 +217,7 @@ class LinkService::Session {
     const auto note = [this, gathering, index, pushes,
                        head = reply.head](const std::string& error) {
       if (!gathering->respond) return;
+      used_at_ = context_.loop.Steady();
       wire::PushesReply& listed = *gathering->reply.mutable_owners(index) = head;
       listed.set_error(error);
       listed.clear_lots();
@@ -334,12 +339,16 @@ class LinkService::Session {
     reply.set_error(error);
     reply.mutable_silent()->Assign(silent.begin(), silent.end());
     for (const auto& step : std::exchange(steps_, {})) step->respond(Pack(reply));
+    if (starting_) std::exchange(starting_, nullptr)(Failure(error));
+    if (gathering_ && gathering_->respond)
+      std::exchange(gathering_->respond, nullptr)(Failure(error));
   }
 
   Context& context_;
   const uint64_t era_;
   wire::Seam seam_;
   Lifetime lifetime_;
+  Network::Respond starting_;
   Nanos used_at_ = context_.loop.Steady();
   int64_t charged_ = 0;
   std::string error_;  // It is of no more use.
