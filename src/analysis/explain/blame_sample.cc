@@ -52,8 +52,9 @@ std::vector<std::pair<uint32_t, Weight>> BlameSample::Choose() {
 void BlameSample::Draw(std::vector<Candidate>& candidates, size_t count,
                        std::vector<std::pair<uint32_t, Weight>>& chosen) {
   const std::span drawn = std::span(candidates).first(count);
-  std::ranges::partial_sort(candidates, candidates.begin() + count, {},
-                            [](const Candidate& one) { return std::pair(one.lot, one.latency); });
+  const auto lot = [](const Candidate& one) { return std::pair(one.lot, one.latency); };
+  std::ranges::nth_element(candidates, candidates.begin() + count, {}, lot);
+  std::ranges::sort(drawn, {}, lot);
   const auto total = [](std::span<const Candidate> some) {
     __int128 ns = 0;
     for (const Candidate& one : some) ns += one.latency;

@@ -176,7 +176,7 @@ void BandFolder::ForgetIf(size_t step, Light light) {
 }
 
 const std::vector<Row>& BandFolder::Fold(const BandTable& band) {
-  if (facts_.empty()) facts_.reserve(2 * owners_.size());
+  if (facts_.empty()) facts_.reserve(4 * owners_.size());
   LearnNewOwners();
   std::vector<BandTable::Sum> plain;
   for (const auto& [route, sums] : band.routes) {

@@ -1,7 +1,5 @@
 #include "analysis/explain/sites.h"
 
-#include <absl/container/inlined_vector.h>
-
 #include "base/core/error.h"
 #include "base/core/hash.h"
 #include "trace/event/endpoint.h"
@@ -121,33 +119,39 @@ Histogram SiteCounts::Spread() const {
 void Sites::Add(const Request& request) {
   Table& table = added_ ? *added_ : added_.emplace();
   const std::span<const Node> nodes = OwnNodes(request);
-  absl::InlinedVector<uint32_t, 32> first_call;
-  absl::InlinedVector<uint64_t, 32> tiers;
-  absl::InlinedVector<bool, 64> served;
-  for (const Node& node : nodes) {
+  std::vector<Table::Visit>& visits = table.visits;
+  std::vector<uint8_t>& served = table.served;
+  if (visits.size() < nodes.size()) visits.resize(nodes.size());
+  uint32_t calls = 0;
+  for (size_t index = 0; const Node& node : nodes)
+    visits[index++].first_call = std::exchange(calls, calls + node.hop.calls.size());
+  served.assign(calls, 0);
+  for (size_t index = 0; const Node& node : nodes) {
     const Hop& hop = node.hop;
-    first_call.push_back(served.size());
-    served.resize(served.size() + hop.calls.size());
-    const uint64_t tier = tiers.emplace_back(HashBytes(hop.tier));
-    Nanos latency = node.parent == kNone ? request.latency : hop.end - hop.start;
-    if (node.parent != kNone && node.call < nodes[node.parent].hop.calls.size()) {
-      const Hop& caller = nodes[node.parent].hop;
-      const Call& call = caller.calls[node.call];
-      latency = call.end - call.start;
-      if (!std::exchange(served[first_call[node.parent] + node.call], true)) {
-        const auto edge = [&] {
-          return Site{Site::kCallee, std::string(caller.tier), std::string(hop.tier)};
-        };
-        table.At(Mix(tiers[node.parent], tier), edge)
-            .Add(latency, FateOf(caller, call, &hop), hop.code);
-      }
-    }
     const auto host = [&] {
       return Site{Site::kHost, std::string(hop.tier), std::string(hop.host)};
     };
-    table.At(hop.place != 0 ? hop.place : Mix(~tier, HashBytes(hop.host)), host)
-        .Add(latency, FateOf(hop), hop.code);
+    Table::Row& own =
+        table.At(hop.place != 0 ? hop.place : Mix(~HashBytes(hop.tier), HashBytes(hop.host)), host);
+    const uint64_t tier = visits[index++].tier = own.tier;
+    if (node.parent == kNone || node.call >= nodes[node.parent].hop.calls.size()) {
+      own.counts.Add(node.parent == kNone ? request.latency : hop.end - hop.start, FateOf(hop),
+                     hop.code);
+      continue;
+    }
+    const Hop& caller = nodes[node.parent].hop;
+    const Call& call = caller.calls[node.call];
+    const Nanos latency = call.end - call.start;
+    own.counts.Add(latency, FateOf(hop), hop.code);
+    const Table::Visit& above = visits[node.parent];
+    if (std::exchange(served[above.first_call + node.call], 1)) continue;
+    --calls;
+    const auto edge = [&] {
+      return Site{Site::kCallee, std::string(caller.tier), std::string(hop.tier)};
+    };
+    table.At(above.tier * 3 + tier, edge).counts.Add(latency, FateOf(caller, call, &hop), hop.code);
   }
+  if (calls == 0) return;
   size_t index = 0;
   for (size_t node = 0; node < nodes.size(); ++node) {
     for (const Call& call : nodes[node].hop.calls) {
@@ -156,19 +160,25 @@ void Sites::Add(const Request& request) {
         return Site{Site::kPeer, std::string(nodes[node].hop.tier), EndpointText(call.server)};
       };
       const auto address = std::bit_cast<std::array<uint64_t, 2>>(call.server.address);
-      table.At(Mix(Mix(address[0], address[1]), tiers[node] + call.server.port), peer)
-          .Add(call.end - call.start, FateOf(nodes[node].hop, call, nullptr), call.code);
+      table.At(Mix(Mix(address[0], address[1]), visits[node].tier + call.server.port), peer)
+          .counts.Add(call.end - call.start, FateOf(nodes[node].hop, call, nullptr), call.code);
     }
   }
 }
 
+Sites::Table::Row& Sites::Table::AddRow(uint64_t key, Site site) {
+  by_key.Find(key, rows.size());
+  const uint64_t tier = HashBytes(site.tier);
+  return rows.emplace_back(Row{std::move(site), tier});
+}
+
 Bytes Sites::Table::Pack() const {
-  std::vector<const std::pair<Site, SiteCounts>*> sorted;
+  std::vector<const Row*> sorted;
   sorted.reserve(rows.size());
-  for (const auto& row : rows) sorted.push_back(&row);
-  std::ranges::sort(sorted, [](const auto* a, const auto* b) { return a->first < b->first; });
+  for (const Row& row : rows) sorted.push_back(&row);
+  std::ranges::sort(sorted, {}, &Row::site);
   RowWriter out;
-  for (const auto* row : sorted) out.Add(row->first, row->second);
+  for (const Row* row : sorted) out.Add(row->site, row->counts);
   return out.Finish();
 }
 

@@ -65,15 +65,28 @@ class Sites {
 
  private:
   struct Table {
-    SiteCounts& At(uint64_t key, const auto& make_site) {
-      const auto [index, added] = by_key.Find(key, rows.size());
-      if (added) rows.emplace_back().first = make_site();
-      return rows[index].second;
+    struct Row {
+      Site site;
+      uint64_t tier = 0;  // A hash of the site's.
+      SiteCounts counts;
+    };
+    // Of one node.
+    struct Visit {
+      uint64_t tier = 0;
+      uint32_t first_call = 0;  // In `served`.
+    };
+
+    [[gnu::always_inline]] Row& At(uint64_t key, const auto& make_site) {
+      const uint32_t* known = by_key.Get(key);
+      return known != nullptr ? rows[*known] : AddRow(key, make_site());
     }
+    Row& AddRow(uint64_t key, Site site);
     Bytes Pack() const;
 
     HashIndex<> by_key;
-    std::vector<std::pair<Site, SiteCounts>> rows;  // One site may have several.
+    std::vector<Row> rows;      // One site may have several.
+    std::vector<Visit> visits;  // These two are for the request in hand.
+    std::vector<uint8_t> served;
   };
 
   Bytes Packed() const;

@@ -240,7 +240,7 @@ struct SummaryTables {
 class BandFolder {
  public:
   explicit BandFolder(const SummaryTables& tables)
-      : tables_(tables), owners_(tables.owners, tables.owners.size()) {}
+      : tables_(tables), owners_(tables.owners, 3 * tables.owners.size()) {}
 
   // A bounded number of rows with the band's total, and nearly always its total by route and kind.
   // Valid until the next call.

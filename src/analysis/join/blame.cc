@@ -9,7 +9,6 @@ namespace stitch::join {
 
 const Request& Blamer::DecodeHops(const Tree& tree) {
   Resize(tree.branches.size());
-  walker_.Begin();
   has_stacks_ = false;
   for (uint32_t index = 0; const Tree::Branch& branch : tree.branches) {
     Node& node = request_.nodes[index];
@@ -26,9 +25,9 @@ const Request& Blamer::DecodeHops(const Tree& tree) {
       const Call& call = request_.nodes[branch.parent].hop.calls[branch.call];
       node.evidence = std::max(node.evidence, call.evidence);
     }
-    walker_.Add(node);
     ++index;
   }
+  walker_.Begin();
   return request_;
 }
 
@@ -37,7 +36,7 @@ const Request& Blamer::Outline(const Tree& tree, Window window) {
   request_.old = rules_ < BlameRules::kVersion4;
   request_.path.clear();
   follower_.Begin();
-  walker_.Outline(tree, request_);
+  walker_.Outline(tree);
   request_.complete = request_.doubts.empty();
   return request_;
 }

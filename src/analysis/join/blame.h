@@ -26,26 +26,14 @@ class Blamer {
   const Request& Blame(const Tree& tree, Window window);
 
  private:
-  friend PathWalker<Blamer>;
-
-  std::vector<Node>& nodes() { return request_.nodes; }
-  const std::vector<Segment>& SegmentsOf(uint32_t node) {
-    return request_.nodes[node].hop.segments;
-  }
-  [[gnu::always_inline]] void Spend(const Step& step, const Segment& segment) {
-    if (segment.call == kNone && (segment.lead & segment.behind) != kNone) [[unlikely]]
-      return follower_.Spend(step.node, step.segment, step.duration);
-    request_.path.emplace_back() = step;
-  }
-
   void Resize(size_t nodes);
   void AddTrails(const Tree& tree);
 
   const BlameRules rules_;
   Request request_;
   bool has_stacks_ = false;
-  PathWalker<Blamer> walker_{*this, rules_};
   Follower follower_{request_};
+  PathWalker walker_{request_, follower_, rules_};
   std::vector<Node> spare_;
   std::vector<PackedHop::Path> paths_;
 };

@@ -19,7 +19,7 @@ using namespace hop_layout;
 // A smaller column gains a few bytes at most, and setting the coder up takes microseconds.
 constexpr size_t kLeastCompressedBytes = 48;
 constexpr size_t kLeastCodedBytes = 256;
-constexpr int kLevel = 4;  // Only shapes that are new, and texts, are searched for repeats.
+constexpr int kLevel = 1;  // Only shapes that are new, and texts, are searched for repeats.
 
 // An IPv4 endpoint's bytes, or a hash of another's.
 using End = uint64_t;

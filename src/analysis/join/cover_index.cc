@@ -6,14 +6,29 @@
 namespace stitch::join {
 namespace {
 
-bool Before(const Cover& a, const Cover& b) {
-  return std::tie(a.connection, a.stream, a.first, b.last, a.call, a.lingers) <
-         std::tie(b.connection, b.stream, b.first, a.last, b.call, b.lingers);
+[[gnu::always_inline]] bool Before(const Cover& a, const Cover& b) {
+  if (a.connection != b.connection) return a.connection < b.connection;
+  if (a.stream != b.stream) return a.stream < b.stream;
+  if (a.first != b.first) return a.first < b.first;
+  return std::tie(b.last, a.call, a.lingers) < std::tie(a.last, b.call, b.lingers);
+}
+
+// One host reports a connection's calls nearly in order.
+void Sort(std::span<Cover> covers) {
+  ptrdiff_t moves = 8 * std::ssize(covers);
+  for (auto next = covers.begin() + 1; next != covers.end(); ++next) {
+    if (!Before(*next, next[-1])) continue;
+    const Cover cover = *next;
+    auto at = next;
+    for (; at != covers.begin() && Before(cover, at[-1]); --at) *at = at[-1];
+    *at = cover;
+    moves -= next - at;
+    if (moves < 0) return std::sort(covers.begin(), covers.end(), Before);
+  }
 }
 
 size_t SortAndTrim(std::span<Cover> covers) {
-  // One host reports a connection's calls nearly in order.
-  if (!std::ranges::is_sorted(covers, Before)) std::ranges::sort(covers, Before);
+  Sort(covers);
   size_t kept = 1;
   for (Cover cover : covers.subspan(1)) {
     Cover& previous = covers[kept - 1];
@@ -89,15 +104,24 @@ const Cover* CoverIndex::FindTimed(Link link) const {
 
 const Cover* CoverIndex::FindExactly(Link link) const {
   const std::span<const Cover> bucket = buckets_[Mix(link.connection + link.stream)];
+  if (bucket.empty()) return nullptr;
+  const auto has_it = [&](const Cover& cover) {
+    return cover.connection == link.connection && cover.stream == link.stream &&
+           cover.first <= link.position && link.position <= cover.last;
+  };
+  // Most buckets have one connection's calls, and those are mostly of one size.
+  const uint64_t offset = link.position - bucket.front().first;
+  const uint64_t span = uint64_t{bucket.back().first - bucket.front().first} + 1;
+  const Cover& guess =
+      bucket[std::min((offset * (bucket.size() - 1) + span / 2) / span, bucket.size() - 1)];
+  if (has_it(guess)) return &guess;
   const auto order = [](Link of) {
     return OrderOf(of) | static_cast<unsigned __int128>(of.stream) << 32;
   };
   const auto found = std::ranges::lower_bound(bucket, order(link), {}, [&](const Cover& cover) {
     return order({cover.connection, cover.last, cover.stream});
   });
-  const bool covers = found != bucket.end() && found->connection == link.connection &&
-                      found->stream == link.stream && found->first <= link.position;
-  return covers ? &*found : nullptr;
+  return found != bucket.end() && has_it(*found) ? &*found : nullptr;
 }
 
 }  // namespace stitch::join

@@ -1,13 +1,24 @@
+// Puts what ended a wait in that wait's place.
+//
+// A trail is placed by its end, which is when the wait ended, so no clocks are compared. Where a
+// segment sums up many waits, the one that was followed stands for them all.
 #pragma once
 
 #include <vector>
 
 #include "analysis/graph/request.h"
-#include "analysis/join/trail_walker.h"
 
 namespace stitch::join {
 
-// Follows a request's waits: it adds to its path, and lists the waits that the steps stand behind.
+// Past either limit, a request's waits stay as they are.
+inline constexpr size_t kMaxVisits = 4096;
+inline constexpr size_t kMaxWaits = 256;
+
+inline Evidence EvidenceOfTrail(const Lead& lead) {
+  return lead.span == 0 ? Evidence::kInferred : lead.evidence;
+}
+
+// It adds to a request's path, and lists the waits that the steps stand behind.
 class Follower {
  public:
   explicit Follower(Request& request) : request_(request) {}
@@ -15,27 +26,31 @@ class Follower {
   void Begin();
   // The node, which is decoded in full, is the trail of that lead of its parent.
   void AddTrail(uint32_t node, uint32_t lead) {
-    walker_.AddTrail(node, request_.nodes[node].parent, lead);
+    trails_.push_back({node, request_.nodes[node].parent, lead});
   }
 
   // Appends steps for this much of the segment, which has a lead or stands behind a wait.
-  void Spend(uint32_t node, uint32_t segment, Nanos time) { walker_.Spend(node, segment, time); }
+  void Spend(uint32_t node, uint32_t segment, Nanos time) {
+    Spend({time, {}, node, segment}, time);
+  }
 
  private:
-  friend TrailWalker<Follower>;
+  struct Trail {
+    uint32_t node = 0;
+    uint32_t parent = 0;
+    uint32_t lead = 0;
+  };
 
   const Hop& At(uint32_t node) const { return request_.nodes[node].hop; }
-  const std::vector<Segment>& SegmentsOf(uint32_t node) const { return At(node).segments; }
-  const std::vector<Lead>& LeadsOf(uint32_t node) const { return At(node).leads; }
-  Nanos DurationOf(uint32_t node) const { return At(node).end - At(node).start; }
-  static bool IsIdle(const Segment& segment) { return NamesNothing(segment); }
-  static size_t CountOf(const Segment&) { return 1; }
+  void Spend(Step step, Nanos part);
+  const Trail* TrailOf(uint32_t node, uint32_t lead) const;
   uint32_t WaitOf(uint32_t node, uint32_t segment, uint32_t outer);
   Step StepOf(Nanos duration, uint32_t node, uint32_t segment, uint32_t outer);
   void Add(const Step& step);
 
   Request& request_;
-  TrailWalker<Follower> walker_{*this};
+  std::vector<Trail> trails_;
+  size_t visits_ = 0;
 };
 
 }  // namespace stitch::join

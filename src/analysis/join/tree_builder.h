@@ -71,6 +71,8 @@ class TreeBuilder {
  private:
   using Ranges = decltype(std::declval<Member>().prefix().calls);
 
+  static constexpr size_t kFewCallees = 8;
+
   struct Callee {
     uint32_t trail_size() const { return member->trail_size(); }
 
@@ -85,12 +87,50 @@ class TreeBuilder {
   };
 
   void SortCallees(const auto& rank) {
-    std::ranges::sort(callees_, [&](const Callee& a, const Callee& b) {
+    const auto before = [&](const Callee& a, const Callee& b) {
       if (OrderOf(a.link) != OrderOf(b.link)) return OrderOf(a.link) < OrderOf(b.link);
       return std::pair(a.member->role, rank(*a.member)) <
              std::pair(b.member->role, rank(*b.member));
-    });
+    };
+    if (callees_.size() > kFewCallees ? !std::ranges::is_sorted(callees_, before) : !SortFew())
+      std::ranges::sort(callees_, before);
     for (uint32_t index = 0; Callee & callee : callees_) callee.next_free = index++;
+  }
+
+  // Connections are in random order, so this has no branch that depends on them. False, with
+  // nothing changed, if two have one link.
+  bool SortFew() {
+    if (callees_.size() < 2) return true;
+    sorted_.resize(callees_.size());
+    uint32_t places = 0;
+    for (const Callee& callee : callees_) {
+      const uint32_t place = CountBefore(callee.link);
+      places |= 1U << place;
+      sorted_[place] = callee;
+    }
+    if (places + 1 != 1U << callees_.size()) return false;
+    callees_.swap(sorted_);
+    return true;
+  }
+
+  [[gnu::always_inline]] uint32_t CountBefore(stitch::Link link) const {
+    uint32_t count = 0;
+#pragma nounroll
+    for (const Callee& callee : callees_) count += OrderOf(callee.link) < OrderOf(link);
+    return count;
+  }
+
+  // The first callee that is not before `link`.
+  [[gnu::always_inline]] uint32_t LowerBound(stitch::Link link) {
+    if (callees_.size() <= kFewCallees) return CountBefore(link);
+    const auto order = [](const Callee& callee) { return OrderOf(callee.link); };
+    // A long series of calls is mostly on one connection.
+    const uint32_t next = ++last_found_;
+    if (next < callees_.size() && order(callees_[next - 1]) < OrderOf(link) &&
+        order(callees_[next]) >= OrderOf(link))
+      return next;
+    return last_found_ =
+               std::ranges::lower_bound(callees_, OrderOf(link), {}, order) - callees_.begin();
   }
 
   // It shortens the paths that it walks, so calls that overlap do not take quadratic time.
@@ -108,11 +148,9 @@ class TreeBuilder {
   bool Attach(CallRef call, stitch::Link first, uint32_t last) {
     const int depth = callers_[call.node].depth + 1;
     if (depth > kMaxDepth) return false;
-    const auto order = [](const Callee& callee) { return OrderOf(callee.link); };
     const stitch::Link from = {first.connection,
                                link_time::StreamOf(first) != 0 ? 0 : first.position};
-    uint32_t index =
-        std::ranges::lower_bound(callees_, OrderOf(from), {}, order) - callees_.begin();
+    uint32_t index = LowerBound(from);
     while ((index = FirstFree(index)) < callees_.size()) {
       Callee& callee = callees_[index];
       const bool by_stream = MeetByStream(first, callee.link);
@@ -154,6 +192,8 @@ class TreeBuilder {
 
   Result tree_;
   std::vector<Callee> callees_;  // By link.
+  std::vector<Callee> sorted_;
+  uint32_t last_found_ = 0;
   std::vector<Caller> callers_;  // One for each branch.
   size_t bytes_ = 0;
 };

@@ -3,9 +3,28 @@
 #include <boost/sort/pdqsort/pdqsort.hpp>
 
 #include "analysis/explain/hash_index.h"
+#include "analysis/join/buckets.h"
 
 namespace stitch::linking {
 namespace {
+
+void Sort(std::vector<Order::Pick>& picks) {
+  constexpr size_t kDense = 8;
+  const auto id = [](Order::Pick pick) { return pick.id; };
+  const uint32_t last = picks.empty() ? 0 : std::ranges::max(picks, {}, id).id;
+  if (last >= kDense * picks.size()) {
+    return boost::sort::pdqsort_branchless(picks.begin(), picks.end(), [](auto a, auto b) {
+      return (uint64_t{a.id} << 32 | a.tag) < (uint64_t{b.id} << 32 | b.tag);
+    });
+  }
+  const join::Buckets<Order::Pick> by_id(picks, last + 1, id);
+  std::ranges::copy(by_id.items(), picks.begin());
+  // Several requests may have one trail or open hop.
+  for (auto at = picks.begin(); (at = std::is_sorted_until(at, picks.end())) != picks.end();) {
+    const auto same = std::ranges::equal_range(picks, at->id, {}, id);
+    at = std::ranges::sort(same);
+  }
+}
 
 // Fills one window's tasks.
 class TaskWriter {
@@ -31,12 +50,7 @@ class TaskWriter {
   void SortOrders() {
     for (Task& task : std::span(plan_).subspan(first_)) {
       std::ranges::sort(task.orders, {}, &Order::lot);
-      for (Order& order : task.orders) {
-        boost::sort::pdqsort_branchless(
-            order.of_requests.begin(), order.of_requests.end(), [](Order::Pick a, Order::Pick b) {
-              return (uint64_t{a.id} << 32 | a.tag) < (uint64_t{b.id} << 32 | b.tag);
-            });
-      }
+      for (Order& order : task.orders) Sort(order.of_requests);
     }
   }
 
