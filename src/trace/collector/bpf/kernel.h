@@ -179,9 +179,6 @@ struct signal_struct {
 struct thread_struct {
   unsigned long fsbase;
 };
-struct uprobe_task {
-  struct uprobe* active_uprobe;
-};
 struct task_struct {
   struct thread_info thread_info;
   void* stack;
@@ -199,7 +196,6 @@ struct task_struct {
   struct css_set* cgroups;
   struct nsproxy* nsproxy;
   struct signal_struct* signal;
-  struct uprobe_task* utask;
   struct thread_struct thread;
   struct robust_list_head* robust_list;
 };

@@ -358,7 +358,6 @@ static __always_inline void exit_call(struct task_struct* task, struct thread* t
   if (!failed && defined && thread->target.id && thread->target.kind == KIND_TCP)
     note_delays(thread->target.address, thread->target.id, thread->op, regs->first);
   if (unlikely(thread->in_tls_library)) tie_tls_session(thread);
-  if (unlikely(thread->inherited_probe)) check_inherited_probe(thread);
   note_whom_it_serves(thread, regs->first, bytes);
   note_whose_task_it_is(thread, regs->first, bytes);
 }

@@ -38,8 +38,6 @@ struct thread {
   u8 futex_sleep;       // The kind that its runtime gives its futex wait, or 0.
   u8 stop_reason;       // See stops.h.
   bool in_tls_library;  // And has used no socket there yet: see openssl.h.
-  u64 inherited_probe;  // The address of the last that it hit, until it has its own.
-  bool has_own_probes;
   // The system call in progress, once its entry has been reported, or else the last one.
   bool in_call;
   bool returned;  // It has begun no call since its last exit. See machine.h.

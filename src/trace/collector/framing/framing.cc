@@ -161,11 +161,6 @@ class Framers : public Extension {
     }
     const bool plaintext = (event.flags & EXCERPT_PLAINTEXT) != 0;
     Layer& layer = connection->layers[plaintext ? 1 : 0];
-    if ((event.flags & EXCERPT_UNPROBED) != 0) [[unlikely]] {
-      if (layer.framing() != Framing::kUnknown)
-        AddEdge(event, {event.position, 0, kFrameLost, layer.framing()}, *connection);
-      return layer.Evict();
-    }
     const bool had_http =
         layer.framing() == Framing::kHttp1;  // A reply that opens a tunnel ends it.
     auto taken = connection->ignored ? std::nullopt : rings_->Take(event);

@@ -1,6 +1,5 @@
 #include "trace/collector/runtimes/openssl_watcher.h"
 
-#include <bpf/bpf.h>
 #include <fcntl.h>
 
 #include "base/core/hash.h"
@@ -43,34 +42,17 @@ void OpenSslWatcher::Tend() {
   }
   for (auto entry = watched_.begin(); entry != watched_.end();)
     entry = Tend(entry->first, entry->second, now) ? std::next(entry) : watched_.erase(entry);
-  ReleaseEnded(now);
-}
-
-// A removal also takes the breakpoints that forks have inherited, so it waits until those have
-// their own. The old workers of a reloaded server end just after the new ones begin.
-void OpenSslWatcher::ReleaseEnded(Nanos now) {
-  constexpr Nanos kLongestWait = 5 * kSecond;
-  const auto waiting = [](const auto& entry) { return entry.second.waiting; };
-  if (!serves_forks_ || now - first_ended_ > kLongestWait || placed_.size() >= kMaxPlaced ||
-      std::ranges::none_of(watched_, waiting) ||
-      std::ranges::any_of(ended_, &Uprobes::HoldUpAWriter))
-    ended_.clear();
 }
 
 bool OpenSslWatcher::Tend(uint32_t pid, Watched& watched, Nanos now) {
   if (watched.program == 0 && now < watched.next_look) return true;
   if (!IsRunning(pid)) {
     if (watched.program != 0) patience_.Ended(watched.program, now - watched.born, now);
-    if (ended_.empty()) first_ended_ = now;
-    for (const auto& [inode, probes] : watched.files) {
-      if (probes) ended_.push_back(probes);
-    }
     return false;
   }
   if (now < watched.next_look) return true;
   const Nanos age = now - watched.began;
-  watched.waiting = !Look(pid, watched, now);
-  if (!watched.waiting) {
+  if (Look(pid, watched, now)) {
     watched.next_look = age <= kLastLook ? now + age : kNever;
   } else {
     watched.next_look = now + std::min(age / 8, kSecond);
@@ -94,8 +76,7 @@ bool OpenSslWatcher::Look(uint32_t pid, Watched& watched, Nanos now) {
         patience_.Began(watched.program, now);
       }
       const bool old_enough = now - watched.born >= patience_.LeastAge(watched.program, now);
-      auto probes =
-          Place(pid, code, is_program ? folder / "exe" : FileOf(folder, code), old_enough);
+      auto probes = Place(pid, is_program ? folder / "exe" : FileOf(folder, code), old_enough);
       settled &= probes.has_value();
       if (!probes) continue;
       watched.files[code.inode] = std::move(*probes);
@@ -127,7 +108,7 @@ bool OpenSslWatcher::HasOpenSsl(const std::filesystem::path& folder, const Mappi
   return programs_with_it_[key] = !ElfImage(HeldPath(file)).Exported(kOpenSslMark).code.empty();
 }
 
-std::optional<OpenSslWatcher::Probes> OpenSslWatcher::Place(uint32_t pid, const Mapping& code,
+std::optional<OpenSslWatcher::Probes> OpenSslWatcher::Place(uint32_t pid,
                                                             const std::filesystem::path& path,
                                                             bool old_enough) {
   if (!old_enough && !whole_machine_) return std::nullopt;
@@ -148,23 +129,7 @@ std::optional<OpenSslWatcher::Probes> OpenSslWatcher::Place(uint32_t pid, const 
   auto probes = std::make_shared<const Uprobes>(prober_, programs_.progs.on_openssl_probe, task,
                                                 file, *permit, sites);
   placed_[{*version, task}] = probes;
-  ServeForks(code, sites);
   return probes;
-}
-
-void OpenSslWatcher::ServeForks(const Mapping& code, std::span<const Uprobes::Site> sites) try {
-  serves_forks_ &= bpf_program__autoload(programs_.progs.on_inherited_probe);
-  if (!serves_forks_) return;
-  for (const auto& [offset, cookie] : sites) {
-    const uint64_t address = code.start + offset - code.file_offset;
-    const auto value = static_cast<uint32_t>(cookie);
-    Must(bpf_map_update_elem(bpf_map__fd(programs_.maps.openssl_sites), &address, &value, BPF_ANY),
-         "note a probe's address");
-  }
-  AttachOnce(programs_.progs.on_inherited_probe, programs_.links.on_inherited_probe);
-} catch (const Error& error) {
-  serves_forks_ = false;
-  LogOnce(fmt::format("a new process's TLS is not read until it has probes: {}", error.what()));
 }
 
 void OpenSslWatcher::LogOnce(const std::string& line) {

@@ -33,7 +33,6 @@ class OpenSslWatcher {
     Nanos next_look = 0;
     uint64_t program = 0;  // These two are 0 until it is seen to have the library.
     Nanos born = 0;
-    bool waiting = true;                  // It may be due probes that it has yet to get.
     std::map<std::string, Probes> files;  // By Mapping::inode. Null for one that cannot have any.
   };
 
@@ -43,10 +42,7 @@ class OpenSslWatcher {
   bool Look(uint32_t pid, Watched& watched, Nanos now);
   bool HasOpenSsl(const std::filesystem::path& folder, const Mapping& code, bool is_program);
   // Nothing if it is too early. Throws Error.
-  std::optional<Probes> Place(uint32_t pid, const Mapping& code, const std::filesystem::path& path,
-                              bool old_enough);
-  void ServeForks(const Mapping& code, std::span<const Uprobes::Site> sites);
-  void ReleaseEnded(Nanos now);
+  std::optional<Probes> Place(uint32_t pid, const std::filesystem::path& path, bool old_enough);
   void LogOnce(const std::string& line);
 
   trace_bpf& programs_;
@@ -56,9 +52,6 @@ class OpenSslWatcher {
   std::map<uint32_t, Watched> watched_;  // By pid.
   // By file and pid, or kEveryProcess.
   std::map<std::pair<FileVersion, uint32_t>, std::weak_ptr<const Uprobes>> placed_;
-  std::vector<Probes> ended_;  // Of processes that have ended, the first of them at that time.
-  Nanos first_ended_ = 0;
-  bool serves_forks_ = true;
   std::map<std::string, bool> programs_with_it_;
   std::set<std::string> logged_;
 };

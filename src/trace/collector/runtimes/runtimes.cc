@@ -53,11 +53,6 @@ class Runtimes : public Extension {
     prober_ = std::make_unique<Prober>(risky_);
     prober_->Prepare(programs.progs.on_go_probe);
     prober_->Prepare(programs.progs.on_openssl_probe);
-    // An older kind of probe is taken from a fork at its first trap.
-    if (!whole_machine_ && !prober_->ties_to_threads()) {
-      bpf_program__set_autoload(programs.progs.on_inherited_probe, true);
-      bpf_program__set_autoattach(programs.progs.on_inherited_probe, false);
-    }
     if (prober_->LacksRights()) always_blind_ |= BitOf(Blind::kProbes);
   }
 

@@ -52,6 +52,5 @@ enum { EXCERPT_RING_SLACK = LONGEST_EXCERPT + 64 };
 // is the ring, and its `value` the place of the last excerpt. Its `flags` are these.
 enum {
   EXCERPT_PLAINTEXT = 1,
-  EXCERPT_NONE = 2,     // Nothing could be copied, and `value` is the transfer's size.
-  EXCERPT_UNPROBED = 4  // No transfer: the probes have gone, and any plaintext may be missed.
+  EXCERPT_NONE = 2  // Nothing could be copied, and `value` is the transfer's size.
 };

@@ -110,11 +110,14 @@ static __always_inline bool could_have_read(struct tls_session* session, u32 byt
   return (s32)(READ(tcp_sock, session->sk, copied_seq) - session->consumed) >= TLS_LEAST_OVERHEAD;
 }
 
-static __always_inline int at_openssl_site(struct task_struct* task, struct thread* thread,
-                                           struct c_registers* regs, u32 cookie) {
-  if (!define_thread(task, thread)) return 0;
+SEC("?uprobe")
+int on_openssl_probe(struct c_registers* regs) {
+  struct task_struct* task = bpf_get_current_task_btf();
+  struct thread* thread = find_thread(task);
+  if (!thread || !define_thread(task, thread)) return 0;
   struct tls_call* call = bpf_task_storage_get(&tls_calls, task, 0, BPF_LOCAL_STORAGE_GET_F_CREATE);
   if (!call) return 0;
+  u32 cookie = bpf_get_attach_cookie(regs);
   u32 site = cookie & ~OPENSSL_COUNT_IS_FIFTH;
   bool returned = site == OPENSSL_HAS_READ || site == OPENSSL_HAS_WRITTEN;
   struct object_key key = {regs->first, thread->process};
@@ -164,58 +167,5 @@ static __always_inline int at_openssl_site(struct task_struct* task, struct thre
     session->unaccepted += returned ? -reported : text.bytes;
   }
   excerpt_for_session(&text, session);
-  return 0;
-}
-
-SEC("?uprobe")
-int on_openssl_probe(struct c_registers* regs) {
-  struct task_struct* task = bpf_get_current_task_btf();
-  struct thread* thread = find_thread(task);
-  if (!thread) return 0;
-  thread->has_own_probes = true;
-  if (!thread->inherited_probe)
-    return at_openssl_site(task, thread, regs, bpf_get_attach_cookie(regs));
-  thread->inherited_probe = 0;  // The program below has just seen to this trap.
-  return 0;
-}
-
-// The cookie of the probe at each address of a process that has some.
-struct {
-  __uint(type, BPF_MAP_TYPE_LRU_HASH);
-  __uint(max_entries, 1 << 12);
-  __type(key, u64);
-  __type(value, u32);
-} openssl_sites SEC(".maps");
-
-// A fork copies its parent's breakpoints and traps at them, but their link runs no program for it.
-// This does, until it has probes of its own. See journal/inherited-probes.md.
-SEC("?fentry/uprobe_notify_resume")
-int on_inherited_probe(u64* arguments) {
-  struct task_struct* task = bpf_get_current_task_btf();
-  struct thread* thread = find_thread(task);
-  // The kernel also comes here after it has stepped over a probe's instruction.
-  if (!thread || thread->has_own_probes || task->utask->active_uprobe) return 0;
-  struct c_registers* regs = (void*)arguments[0];
-  u64 address = regs->ip - 1;
-  const u32* cookie = bpf_map_lookup_elem(&openssl_sites, &address);
-  if (!cookie) return 0;
-  thread->inherited_probe = address;
-  return at_openssl_site(task, thread, regs, *cookie);
-}
-
-// When any tracer removes a probe, the kernel takes it from all that only inherited it. The framers
-// must then not join the plaintext before this transfer to what follows.
-__noinline int check_inherited_probe(struct thread* thread) {
-  enum { BREAKPOINT = 0xcc };
-  if (!thread || !thread->target.moves || thread->target.kind != KIND_TCP ||
-      (u8)user_word(thread->inherited_probe) == BREAKPOINT)
-    return 0;
-  struct event_record event = {.thread = thread->id,
-                               .object = thread->target.id,
-                               .position = thread->target.start,
-                               .type = EV_FRAME,
-                               .op = thread->op,
-                               .flags = EXCERPT_PLAINTEXT | EXCERPT_UNPROBED};
-  emit(&event, thread->target.defined);
   return 0;
 }
