@@ -39,14 +39,14 @@ class SideBySide(Run):
     def __init__(self, folder: Path, builds: list[str]) -> None:
         super().__init__(folder, seed=1)
         self.builds = builds
-        self.collectors: dict[tuple[str, int], Process] = {}  # By host and build.
+        self.recorders: dict[tuple[str, int], Process] = {}  # By host and build.
 
     def serve(self, host: str, tier: Optional[str], address: str, *command: object) -> str:
         super().serve(host, None, address, *command)
         for number, build in enumerate(self.builds):
             program, *flags = shlex.split(build)
             flags += [f"--output={self.folder}/{host}.{number}", f"--pid={self._hosts[host].pid}"]
-            self.collectors[host, number] = self.spawn(host, [program, "record", *flags])
+            self.recorders[host, number] = self.spawn(host, [program, "record", *flags])
         log = self.folder / f"{host}.log"
         wait_until(lambda: log.read_text().count("tracing as") == len(self.builds), "collectors")
         return address
@@ -68,7 +68,7 @@ def measure(name: str, options: argparse.Namespace, folder: Path) -> None:
             front = {"front": proxies.FRONT} if workload.proxied else {}
             run.start_load([address], rate=rate, seconds=SETTLING + options.seconds + 1, **front)
         time.sleep(SETTLING)
-        pids = {key: process.pid for key, process in run.collectors.items()}
+        pids = {key: process.pid for key, process in run.recorders.items()}
         before = {key: cpu_ns([pid]) for key, pid in pids.items()}
         begin = time.monotonic_ns()
         last = [str(pid) for (_, number), pid in pids.items() if number == len(run.builds) - 1]

@@ -140,7 +140,7 @@ def test_http_in_vectors_files_and_long_chunks(record, tmp_path):
             with open(tmp_path / "body", "rb") as body:
                 server.sendfile(body)
             client.makefile("rb").read(len(OK) + 42 + 50_000)
-            time.sleep(0.05)  # The kernel then has its orders.
+            time.sleep(0.2)  # The kernel then has its orders.
         for _ in range(3):
             exchange(client, server, GET, chunked + b"4\r\nabcd\r\n" * 30_000 + b"0\r\n\r\n")
     client, server = Frames.of_only_connection(recorder.trace)
@@ -150,6 +150,29 @@ def test_http_in_vectors_files_and_long_chunks(record, tmp_path):
             assert len(client.places(op, edge)) == 9
             assert len(server.places(other, edge)) == 9
         assert client.places(op, BEGINS) == server.places(other, BEGINS)
+
+
+def test_replies_in_several_buffers_keep_their_frames_whether_the_body_is_copied_or_not(record):
+    status, body = b"HTTP/1.1 503 No\r\n", b"x" * 3000
+    replies = [
+        [status + b"A: %b\r\n%b: %d\r\n\r\n" % (b"h:" * pad, name, size), body[:size]]
+        for pad in range(5)
+        for name in (b"Content-Length", b"content-length")
+        for size in (2, 256, 257, 3000)
+    ]
+    # What follows these heads is more than a body of that length.
+    chunked = b"X-Content-Length: 3012\r\nTransfer-Encoding: chunked\r\n\r\n"
+    replies.append([status + chunked, b"bb8\r\n" + body, b"\r\n0\r\n\r\n"])
+    replies.append([status + b"Content-Length: 3000\r\n", b"A: b\r\n\r\n", body])
+    with record() as recorder, connected() as (client, server):
+        exchange(client, server, GET, OK)
+        time.sleep(0.2)  # The kernel then has its orders.
+        for buffers in replies:
+            client.sendall(GET)
+            server.recv(999)
+            client.recv(os.writev(server.fileno(), buffers), socket.MSG_WAITALL)
+    _, server = Frames.of_only_connection(recorder.trace)
+    assert server.statuses() == {"ok": 1, "failed": len(replies)} and not server.having(LOST)
 
 
 def test_a_reply_with_a_long_head_keeps_its_frames(record):
@@ -312,3 +335,13 @@ def test_so_is_each_of_a_connection_that_begins_while_the_ring_is_full(record):
     served = min(Frames.of_servers(recorder.trace), key=lambda end: len(end.all))
     missed = [f.position for f in served.all if (f.op, f.bits) == ("read", LOST | RESET)]
     assert missed == [turn * len(LONG_REQUEST) for turn in range(20)]
+
+
+def test_a_ring_of_excerpts_holds_more_than_its_own_memory(record):
+    """Both ends' copies come to 1.8 MB, and none is long enough to be cut short."""
+    request = b"GET / HTTP/1.1\r\nCookie: %b\r\n\r\n" % (b"x" * 330)
+    with record() as recorder, connected() as ends:
+        recorder.freeze()
+        Task(lambda: exchange_failures(*ends, 2000 * [request])).result()
+    _, served = Frames.of_only_connection(recorder.trace)
+    assert served.statuses() == {"failed": 2000} and not served.having(LOST)

@@ -32,4 +32,4 @@ def test_every_program_fits_the_stack_of_the_oldest_kernel():
         return own + below, [f"{function} {own}", *chain]
 
     total, chain = max(map(deepest, bodies))
-    assert 256 < total <= 512, chain
+    assert 256 < total <= 512, ", ".join(chain)

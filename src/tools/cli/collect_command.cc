@@ -48,6 +48,7 @@ int Collect(Options options) {
     if (!told.empty() && told != secret) SaveSecret(secret_file, secret = told);
     return secret;
   });
+  collector.UseClockOffset([&] { return sender.clock_offset(); });
   collector.KeepStatementsIn(options.sender.spool);
   collector.OnBegin(std::bind_front(&Sender::Begin, &sender));
   int exit_code = 0;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "trace/event/cadence.h"
+
 namespace stitch {
 namespace {
 
@@ -58,7 +60,11 @@ void Batcher::Add(std::span<const Event> events, Nanos progress) {
   if (hole_end_ != 0 && progress > hole_begin_) Append({.time = progress, .type = Type::kGap});
   if (hole_end_ == 0) TellLoss();
   batch_.header.progress = std::max(batch_.header.progress, progress);
-  if (batch_.header.progress - batch_.header.begin >= kBatchTime) Cut();
+}
+
+void Batcher::CutIfDue(Nanos clock_offset) {
+  const BatchHeader& header = batch_.header;
+  if (BatchIsDue(header.begin, header.progress, clock_offset, batch_.events.size())) Cut();
 }
 
 void Batcher::CloseHole() { Append({.time = std::exchange(hole_end_, 0), .type = Type::kGap}); }

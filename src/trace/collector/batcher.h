@@ -15,8 +15,6 @@ using BatchSink = std::function<bool(std::string batch)>;
 // Cuts one stream of ordered events into batches.
 class Batcher {
  public:
-  static constexpr Nanos kBatchTime = 100 * kMillisecond;
-
   // `first` gives the stream, host, clock offset and `begin`. Earlier events are left out.
   Batcher(const BatchHeader& first, Catalog& catalog, BatchSink sink);
 
@@ -31,6 +29,10 @@ class Batcher {
 
   // All events before `progress` have now been added.
   void Add(std::span<const Event> events, Nanos progress);
+
+  // Sends the batch if trace/event/cadence.h says so.
+  void CutIfDue(Nanos clock_offset);
+  void Cut();
 
   // Sends the last batch.
   void Close();
@@ -47,7 +49,6 @@ class Batcher {
   void Append(const Event& next);
   void CloseHole();
   void TellLoss();
-  void Cut();
 
   Catalog& catalog_;
   BatchSink sink_;

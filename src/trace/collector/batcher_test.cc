@@ -34,6 +34,7 @@ class BatcherTest : public testing::Test {
   }
   void Add(const std::vector<Event>& events, Nanos progress) {
     batcher.Add(events, kStart + progress * kUnit);
+    if (progress % 100 == 0) batcher.Cut();
   }
 
   bool room = true;
@@ -47,6 +48,19 @@ class BatcherTest : public testing::Test {
         return room;
       }};
 };
+
+TEST_F(BatcherTest, ALightHostCutsOneBatchForEachWindowAndABusyOneTenASecond) {
+  const auto batches_in_five_seconds = [&](Nanos first, size_t events) {
+    batches.clear();
+    for (Nanos time = first; time < first + 5 * kSecond; time += 10 * kMillisecond) {
+      batcher.Add(std::vector(events, Event{.time = time}), time + 10 * kMillisecond);
+      batcher.CutIfDue(0);
+    }
+    return batches.size();
+  };
+  EXPECT_EQ(batches_in_five_seconds(kStart, 1), 10);
+  EXPECT_NEAR(batches_in_five_seconds(kStart + 5 * kSecond, 2000), 50, 1);
+}
 
 TEST_F(BatcherTest, DefinesOnceAPeriod) {
   Add({At(1)}, 100);

@@ -55,7 +55,8 @@ class Claims : public Extension {
       processes_.erase(found);
     }
     TakeBack(harvest);
-    if (harvest.progress < next_tick_) return;
+    harvest.wary |= !ceded_.empty();
+    if (!harvest.HasPassed(next_tick_)) return;
     next_tick_ = harvest.progress + kTickTime;
     ++ticks_;
     early_claims_ = 0;

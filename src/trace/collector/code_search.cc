@@ -30,6 +30,7 @@ class Search {
       uint32_t start = 0;
       for (const char letter : word.substr(0, kShortestSoughtWord)) start = Shift(start, letter);
       by_start_[start].push_back(word);
+      starts_[SlotOf(start)] = true;
     }
   }
 
@@ -52,13 +53,15 @@ class Search {
  private:
   static uint32_t Shift(uint32_t letters, char next) { return letters << 8 | (next | 0x20); }
 
+  static size_t SlotOf(uint32_t start) { return start * 0x9e3779b1 >> 18; }
+
   // For words that begin at least `margin` from both ends.
   void Scan(std::string_view text, size_t margin) {
     uint32_t start = 0;
-    for (size_t at = margin, run = 0; at + margin < text.size() + kShortestSoughtWord; ++at) {
-      run = absl::ascii_isalpha(text[at]) ? run + 1 : 0;
+    for (size_t at = margin; at + margin < text.size() + kShortestSoughtWord; ++at) {
       start = Shift(start, text[at]);
-      if (run < kShortestSoughtWord) continue;
+      if (!starts_[SlotOf(start)]) [[likely]]
+        continue;
       const auto alike = by_start_.find(start);
       if (alike == by_start_.end()) continue;
       left_ -= std::erase_if(alike->second, [&](const std::string& word) {
@@ -78,6 +81,7 @@ class Search {
 
   const std::stop_token& stop_;
   absl::flat_hash_map<uint32_t, std::vector<std::string>> by_start_;
+  std::array<bool, 1 << 14> starts_{};  // Spares nearly every byte that table.
   Words found_;
   size_t left_;
   size_t bytes_ = 0;

@@ -14,17 +14,20 @@
 #include "trace/collector/give_way.h"
 #include "trace/collector/host_name.h"
 #include "trace/collector/self_check.h"
+#include "trace/event/cadence.h"
 
 namespace stitch {
 namespace {
 
 constexpr Nanos kEpochTime = kSecond;
+constexpr Nanos kShortestEpoch = 100 * kMillisecond;
+// The kernel does not say when it skipped a program, so such a gap is as long as a sleep.
+constexpr Nanos kLongestSleep = 250 * kMillisecond;
 // An epoch ends early with this many, which bounds the catalog however fast objects come and go.
 constexpr size_t kEpochDefinitions = 1 << 14;
 constexpr uint64_t kMaxIds = 4'000'000'000;
 
-// Each look costs a dozen system calls. No CPU makes events fast enough to fill its ring in
-// between.
+// The least time between two looks. No CPU makes events fast enough to fill its ring in that.
 Nanos PollTime(uint64_t ring_bytes) {
   constexpr Nanos kShortestEvent = 160;
   return std::clamp<Nanos>(ring_bytes / sizeof(event_record) * kShortestEvent, 2 * kMillisecond,
@@ -126,6 +129,7 @@ int Collector::Run(const BatchSink& sink) {
 
 int Collector::Trace(const BatchSink& sink) {
   BatchHeader first = FirstHeader(host_);
+  if (!clock_offset_) clock_offset_ = [offset = first.clock_offset] { return offset; };
   begin_(first);
   first.begin = SteadyClock();
   Batcher batcher(first, *catalog_, sink);
@@ -140,7 +144,7 @@ int Collector::Trace(const BatchSink& sink) {
     batcher.Close();  // The cluster may already wait for it.
     throw;
   }
-  while (!(exit_code_ = watch_.Wait(harvest_.hurry ? poll_time_ / 4 : poll_time_))) {
+  while (!(exit_code_ = AwaitStep(batcher))) {
     try {
       Step(batcher);
     } catch (const TracedByAnother&) {
@@ -165,8 +169,27 @@ int Collector::Trace(const BatchSink& sink) {
   return *exit_code_;
 }
 
+// A step costs as much as a thousand events, since it finds the caches cold. So there are two
+// for each window, unless the kernel side has news or there are more events than the caches hold.
+std::optional<int> Collector::AwaitStep(const Batcher& batcher) {
+  constexpr Nanos kCachedEvents = 1 << 14;
+  const Nanos now = SteadyClock();
+  const Nanos due = WindowDueAfter(batcher.header().begin, clock_offset_()) + kMillisecond - now;
+  const Nanos least = std::clamp(due, poll_time_ / 4, harvest_.hurry ? poll_time_ / 4 : poll_time_);
+  const Nanos most =
+      std::min({due, kLongestSleep, period_ * kCachedEvents / (std::ssize(harvest_.events) + 1)});
+  const std::optional<int> bell =
+      most > least && !harvest_.wary && !harvest_.hurry ? probe_->ArmBell() : std::nullopt;
+  if (!bell) return watch_.Wait(least);
+  const std::optional<int> code = watch_.Wait(most, *bell);
+  const Nanos rest = now + least - SteadyClock();
+  return code || rest < kMillisecond ? code : watch_.Wait(rest);
+}
+
 void Collector::Step(Batcher& batcher) {
+  const Nanos previous = harvest_.progress;
   probe_->Poll(harvest_);
+  period_ = std::min(harvest_.progress - previous, kLongestSleep);
   if (harvest_.secret.empty()) harvest_.secret = secret_source_();
   catalog_->UseSecret(harvest_.secret);
   for (const cgroups_record& record : harvest_.cgroups) catalog_->Define(record);
@@ -185,9 +208,10 @@ void Collector::Step(Batcher& batcher) {
     batcher.OpenHole(harvest_.hole_begin, harvest_.hole_end, static_cast<Loss>(reason));
   }
   batcher.Add(harvest_.events, harvest_.progress);
+  batcher.CutIfDue(clock_offset_());
   const Nanos age = harvest_.progress - epoch_began_;
-  if (FollowCgroup() || age >= kEpochTime ||
-      (age >= Batcher::kBatchTime &&
+  if (FollowCgroup() || harvest_.HasPassed(epoch_began_ + kEpochTime) ||
+      (age >= kShortestEpoch &&
        (catalog_->fresh() >= kEpochDefinitions || catalog_->TakeNewsOfNames()))) {
     probe_->NextEpoch();
     catalog_->NextEpoch();

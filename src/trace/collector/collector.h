@@ -27,6 +27,9 @@ class Collector {
   // endpoints are reported.
   void UseSecret(std::function<std::string()> source) { secret_source_ = std::move(source); }
 
+  // `source` gives cluster time less the steady clock's, if that is not the stream's own offset.
+  void UseClockOffset(std::function<Nanos()> source) { clock_offset_ = std::move(source); }
+
   // See statements/book.h.
   void KeepStatementsIn(std::string folder) { harvest_.book_folder = std::move(folder); }
 
@@ -42,6 +45,7 @@ class Collector {
 
  private:
   int Trace(const BatchSink& sink);
+  std::optional<int> AwaitStep(const Batcher& batcher);
   void Step(Batcher& batcher);
   void Dismantle();
   bool FollowCgroup();
@@ -59,8 +63,10 @@ class Collector {
   bool abandoned_ = false;
   std::function<std::string()> secret_source_ = [] { return std::string(); };
   std::function<void(const BatchHeader&)> begin_ = [](const BatchHeader&) {};
+  std::function<Nanos()> clock_offset_;
   Harvest harvest_;
   std::optional<int> exit_code_;
+  Nanos period_ = 0;  // That the last step's events are of.
   Nanos epoch_began_ = 0;
   Nanos next_loss_report_ = 0;
   uint64_t loss_reported_ = 0;

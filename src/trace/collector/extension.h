@@ -27,6 +27,9 @@ class Extension {
   // They are loaded and attached, and outlive the extension.
   virtual void Start(trace_bpf& /*programs*/) {}
 
+  // Before the rings are read.
+  virtual void BeginPoll() {}
+
   // A record of any kind that the probe does not know. It comes before the events that follow it.
   virtual void Take(uint64_t /*kind*/, std::span<const std::byte> /*record*/) {}
 

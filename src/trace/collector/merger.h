@@ -11,14 +11,15 @@ namespace stitch {
 // Puts the events of all CPUs in time order. Those of one instant keep theirs.
 class Merger {
  public:
-  // Append to this, in any order.
-  std::vector<Event>& pending() { return pending_; }
+  // Replaces `pending` by the events that the last release held back. Append to it, in any order.
+  void Resume(std::vector<Event>& pending) const { pending.assign(held_.begin(), held_.end()); }
 
-  // Takes out those from before `until`. They are valid until the next call.
-  std::span<Event> Release(Nanos until);
+  // Gives those from before `until`, which are valid until the next call, and holds back the rest.
+  std::span<Event> Release(std::span<const Event> pending, Nanos until);
 
  private:
-  std::vector<Event> pending_;
+  Nanos released_ = 0;
+  std::span<const Event> held_;  // Of `sorted_`.
   std::vector<Event> sorted_;
   std::vector<uint32_t> buckets_;
 };

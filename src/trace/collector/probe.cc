@@ -24,6 +24,11 @@ namespace {
 constexpr Nanos kClockSlack = 20 * kMicrosecond;
 
 constexpr int kSitesPerEpoch = 256;
+constexpr Nanos kWaryTime = 60 * kSecond;  // After a loss. Frequent polls keep the next gap short.
+
+// A ring's own memory: what a saturated CPU fills between two polls.
+constexpr size_t kLeastOwnBytes = 512 << 10;
+constexpr size_t kOwnShare = 8;
 
 std::string& LibraryMessages() {
   thread_local std::string messages;
@@ -116,19 +121,26 @@ void Probe::Load(const CollectorOptions& options) {
   }
   programs_->bss->arrivals_doubled = true;
   NextEpoch();
-  const int bits = std::countr_zero(ring_bytes / sizeof(ring_slot));
+  const size_t own_bytes = std::min(ring_bytes, std::max(ring_bytes / kOwnShare, kLeastOwnBytes));
+  const int bits = std::countr_zero(own_bytes / sizeof(ring_slot));
+  programs_->rodata->ring_slots = ring_bytes / sizeof(ring_slot);
   programs_->rodata->ring_bits = bits;
+  programs_->bss->calm_slots = 1 << bits;
   const size_t rings = programs_->rodata->rings =
       Must(sysconf(_SC_NPROCESSORS_ONLN), "count the CPUs");
   const auto& maps = programs_->maps;
   bpf_map__set_max_entries(maps.events, rings << bits);
   bpf_map__set_max_entries(maps.cpus, cpus_);
+  // Those of events, and about as many again of excerpts.
+  bpf_map__set_max_entries(maps.spills, rings * 2 * (ring_bytes / sizeof(spill_block)));
   bpf_map__set_max_entries(maps.definitions, 2 * ring_bytes);
   for (const auto& extension : extensions_) extension->Prepare(*programs_);
   if (trace_bpf__load(programs_.get()) != 0) {
     throw Error("the kernel refused the BPF programs:\n{}", LibraryMessages());
   }
-  events_.emplace(bpf_map__fd(maps.events), bpf_map__fd(maps.cpus), cpus_, rings, bits);
+  events_.emplace(bpf_map__fd(maps.events), bpf_map__fd(maps.cpus), cpus_, rings, bits,
+                  Spills(bpf_map__fd(maps.spills), programs_->bss->spills_made[SPILLED_EVENTS]));
+  bell_.emplace(bpf_map__fd(maps.bell), bpf_map__max_entries(maps.bell));
   definitions_.emplace(bpf_map__fd(maps.definitions), 2 * ring_bytes);
 }
 
@@ -222,6 +234,7 @@ void Probe::Poll(Harvest& harvest) {
   harvest.threads.clear();
   harvest.objects.clear();
   harvest.sites.clear();
+  std::atomic_ref(programs_->bss->has_news) = false;
 
   if (std::atomic_ref(programs_->bss->uring_in_use) != 0) {
     AttachOnce(programs_->progs.on_send, programs_->links.on_send);
@@ -230,8 +243,20 @@ void Probe::Poll(Harvest& harvest) {
   const Nanos previous_progress = progress_;
   DrainRings(harvest);
   CountLosses(previous_progress, harvest);
-  harvest.events = merger_.Release(progress_);
+  harvest.events = merger_.Release(harvest.room, progress_);
   harvest.progress = progress_;
+  if (harvest.hole_end != 0) wary_until_ = progress_ + kWaryTime;
+  harvest.wary = progress_ < wary_until_;
+  harvest.hurry = events_->filling();
+}
+
+std::optional<int> Probe::ArmBell() {
+  bell_->Drain([](std::span<const std::byte> /*nothing*/) {});
+  std::atomic_ref(programs_->bss->bell_armed) = true;
+  std::atomic_ref(programs_->bss->calm_slots) =
+      std::min((1U << programs_->rodata->ring_bits) / 4, programs_->rodata->ring_slots / 16);
+  if (std::atomic_ref(programs_->bss->has_news) != 0) return std::nullopt;
+  return bpf_map__fd(programs_->maps.bell);
 }
 
 void Probe::StepExtensions(Harvest& harvest) {
@@ -256,11 +281,13 @@ void Probe::TakeRecord(std::span<const std::byte> bytes, Harvest& harvest) {
 }
 
 void Probe::DrainRings(Harvest& harvest) {
+  for (const auto& extension : extensions_) extension->BeginPoll();
   const Nanos before = SteadyClock() - kClockSlack;
-  const Nanos events_emptied = events_->Drain(before, clock_shift_, merger_.pending());
+  merger_.Resume(harvest.room);
+  const Nanos events_emptied = events_->Drain(before, clock_shift_, harvest.room);
   const bool all_definitions =
       definitions_->Drain([&](std::span<const std::byte> bytes) { TakeRecord(bytes, harvest); });
-  for (const auto& extension : extensions_) extension->AddEvents(clock_shift_, merger_.pending());
+  for (const auto& extension : extensions_) extension->AddEvents(clock_shift_, harvest.room);
   if (all_definitions) definitions_emptied_ = before;
   progress_ = std::min(events_emptied, definitions_emptied_);
 }
@@ -299,8 +326,9 @@ uint64_t Probe::MissedTransfers() {
   const uint64_t arrivals = SkippedRunsOf(all.on_data_ready);
   spare_hooks_.Step(*programs_, arrivals, SteadyClock());
   skipped_transfers_ = arrivals - std::min(arrivals, spare_hooks_.unseen_arrivals());
-  for (const bpf_program* program : {all.on_tcp_segment, all.on_send, all.on_receive})
-    skipped_transfers_ += SkippedRunsOf(program);
+  skipped_transfers_ += SkippedRunsOf(all.on_tcp_segment);
+  if (programs_->links.on_send != nullptr)
+    skipped_transfers_ += SkippedRunsOf(all.on_send) + SkippedRunsOf(all.on_receive);
   return std::max<int64_t>(missed, counted_.missed_transfers);
 }
 

@@ -44,6 +44,10 @@ class Probe {
   // Replaces the contents of `harvest`, whose events are valid until the next call.
   void Poll(Harvest& harvest);
 
+  // A descriptor that becomes readable once there is a reason to poll: a ring that is filling, a
+  // new process, or a question of the kernel side. Nothing if there is one already.
+  std::optional<int> ArmBell();
+
   // Once the catalog has the definitions of `harvest`.
   void StepExtensions(Harvest& harvest);
 
@@ -89,6 +93,7 @@ class Probe {
   std::shared_future<Programs> stand_ins_;  // Verifying them takes longer than the rings last.
   std::optional<EventRings> events_;
   std::optional<RecordRing> definitions_;
+  std::optional<RecordRing> bell_;
   SpareHooks spare_hooks_;
   SignalRelay relay_;
   Merger merger_;
@@ -99,6 +104,7 @@ class Probe {
   int64_t missed_calls_ = 0;
   Nanos definitions_emptied_ = 0;
   Nanos progress_ = 0;
+  Nanos wary_until_ = 0;
 };
 
 }  // namespace stitch

@@ -1,7 +1,9 @@
 #include "trace/collector/probe.h"
 
 #include <gtest/gtest.h>
+#include <poll.h>
 #include <sched.h>
+#include <sys/eventfd.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
@@ -72,6 +74,58 @@ TEST(Probe, ItsStandInsDoubleNoCall) {
     seen += std::ranges::count(harvest.events, SYS_getppid, &Event::syscall);
   }
   EXPECT_EQ(seen, 2 * kCalls);
+}
+
+// A call with a timeout takes two slots, and so some lie across the end of a block.
+void MakeCallsOnOneCpu(Probe& probe, int pairs) {
+  std::thread([&] {
+    cpu_set_t one{};
+    CPU_SET(sched_getcpu(), &one);
+    sched_setaffinity(0, sizeof(one), &one);
+    probe.TraceOwnThread();
+    pollfd writable = {eventfd(0, EFD_CLOEXEC), POLLOUT};
+    for (int pair = 0; pair < pairs; ++pair) {
+      syscall(SYS_getppid);
+      const timespec timeout = {1 << pair % 16, 0};
+      ppoll(&writable, 1, &timeout, nullptr);
+    }
+    close(writable.fd);
+  }).join();
+}
+
+TEST(Probe, ARingHoldsItsWholeSizeAgainAndAgain) {
+  if (CannotTrace()) GTEST_SKIP() << "NOT TESTED: this needs root and a kernel that can be traced";
+  constexpr int kPairs = 42'000;  // 96% of the ring.
+  Probe probe({.ring_bytes = 4 << 20});
+  for (int round = 0; round < 10; ++round) {
+    MakeCallsOnOneCpu(probe, kPairs);
+    const Nanos end = SteadyClock();
+    int seen = 0;
+    for (Harvest harvest; harvest.progress <= end;) {
+      probe.Poll(harvest);
+      ASSERT_EQ(harvest.lost[static_cast<size_t>(Loss::kRingFull)], 0);
+      for (const Event& event : harvest.events) {
+        if (event.op != Op::kPoll || event.type != Type::kEnter) continue;
+        ASSERT_EQ(event.value, 512 << seen++ % 16);
+      }
+    }
+    ASSERT_EQ(seen, kPairs);
+  }
+}
+
+TEST(Probe, ARingThatFillsRingsTheBell) {
+  if (CannotTrace()) GTEST_SKIP() << "NOT TESTED: this needs root and a kernel that can be traced";
+  Probe probe({.ring_bytes = 4 << 20});
+  std::thread([&] {
+    probe.TraceOwnThread();
+    EXPECT_FALSE(probe.ArmBell()) << "a new process is news";
+    Harvest harvest;
+    probe.Poll(harvest);
+    pollfd bell = {probe.ArmBell().value_or(-1), POLLIN};
+    EXPECT_EQ(poll(&bell, 1, 1), 0);
+    for (int call = 0; call < 4200 * sysconf(_SC_NPROCESSORS_ONLN); ++call) syscall(SYS_getppid);
+    EXPECT_EQ(poll(&bell, 1, 1000), 1);
+  }).join();
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <linux/bpf.h>
 
+#include <array>
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
@@ -9,6 +10,7 @@
 #include <vector>
 
 #include "trace/collector/bpf/records.h"
+#include "trace/collector/spills.h"
 #include "trace/event/event.h"
 
 namespace stitch {
@@ -71,7 +73,7 @@ class RecordRing {
 // The rings of events, one for each CPU. bpf/output.h has the writing side.
 class EventRings {
  public:
-  EventRings(int events_fd, int states_fd, size_t cpus, size_t rings, int bits);
+  EventRings(int events_fd, int states_fd, size_t cpus, size_t rings, int bits, Spills spills);
 
   std::span<cpu_state> states() const { return {states_.as<cpu_state>(), cpus_}; }
 
@@ -80,11 +82,23 @@ class EventRings {
   // which no more can come: `now`, or that of the last call that read such a ring to its end.
   Nanos Drain(Nanos now, Nanos shift, std::vector<Event>& out);
 
+  // Whether the last call found half of a ring's own memory in use.
+  bool filling() const { return filling_; }
+
  private:
+  // The record at a position, with its notes after it, if it was spilled and is finished.
+  const ring_slot* Spilled(size_t ring, uint64_t position);
+
   size_t cpus_;
   int bits_;
   Mapping events_;
   Mapping states_;
+  Spills spills_;
+  // The block that was last read, twice: a record that the first copy has finished is whole in the
+  // second.
+  std::array<spill_block, 2> copies_{};
+  spill_key copied_{};
+  bool filling_ = false;
   std::vector<Nanos> emptied_;  // By ring.
   std::vector<Nanos> floors_;   // By ring: the time of the last event of a thread.
 };

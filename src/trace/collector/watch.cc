@@ -73,16 +73,19 @@ void Watch::StartCommand() {
   if (own_child_) Must(send(gate_.get(), "g", 1, MSG_NOSIGNAL), "start the command");
 }
 
-std::optional<int> Watch::Wait(Nanos timeout) {
+std::optional<int> Watch::Wait(Nanos timeout, int bell) {
   for (; !held_.empty() && SteadyClock() >= held_.front().due; held_.pop_front()) {
     const Held& held = held_.front();
     for (int times = owed_(held.signal).value_or(held.typed ? 0 : 1); times > 0; --times)
       kill(pid_, held.signal);
   }
   if (!held_.empty()) timeout = std::min(timeout, kSignalSpread);
-  std::array<pollfd, 2> watched = {{{signals_.get(), POLLIN}, {process_.get(), POLLIN}}};
-  if (poll(watched.data(), watched.size(), timeout / kMillisecond) <= 0) return std::nullopt;
-  return watched[0].revents != 0 ? OnSignal() : 0;
+  std::array<pollfd, 3> watched = {
+      {{signals_.get(), POLLIN}, {process_.get(), POLLIN}, {bell, POLLIN}}};
+  if (poll(watched.data(), watched.size(), (timeout + kMillisecond - 1) / kMillisecond) <= 0)
+    return std::nullopt;
+  if (watched[0].revents != 0) return OnSignal();
+  return watched[1].revents != 0 ? std::optional(0) : std::nullopt;
 }
 
 std::optional<int> Watch::OnSignal() {

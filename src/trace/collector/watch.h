@@ -27,8 +27,9 @@ class Watch {
   using Owed = std::function<std::optional<int>(int signal)>;
   void AskBeforePassing(Owed owed) { owed_ = std::move(owed); }
 
-  // Returns the exit code once it is time to stop, and nothing after `timeout` or sooner.
-  std::optional<int> Wait(Nanos timeout);
+  // Returns the exit code once it is time to stop, and nothing after `timeout` or sooner, as when
+  // the descriptor `bell` is readable.
+  std::optional<int> Wait(Nanos timeout, int bell = -1);
 
  private:
   struct Held {

@@ -10,6 +10,11 @@ namespace {
 constexpr size_t kMaxVarintBytes = 5;     // Of 32 bits,
 constexpr size_t kMaxOverflowBytes = 10;  // and of 64.
 
+// On a shorter column zstd saves little more than its own header, and takes 10 µs to set up.
+constexpr size_t kLeastPacked = 96;
+constexpr size_t kLeastPackedNoise = 192;
+constexpr char kPlain = 0;  // No zstd frame begins with it.
+
 // Sums in blocks that fit 16 bits, so that the compiler can add many at once.
 template <typename Term>
 uint64_t SumOver(std::span<const uint8_t> bytes, Term term) {
@@ -28,12 +33,20 @@ uint64_t SumOver(std::span<const uint8_t> bytes, Term term) {
 
 void WriteColumn(std::string_view bytes, Texture texture, WireWriter& out) {
   if (bytes.empty()) return out.String({});
-  out.String(texture == Texture::kNoisy ? CompressNoise(bytes) : Compress(bytes));
+  if (bytes.size() >= (texture == Texture::kNoisy ? kLeastPackedNoise : kLeastPacked))
+    return out.String(texture == Texture::kNoisy ? CompressNoise(bytes) : Compress(bytes));
+  out.Varint(bytes.size() + 1);
+  out.Raw({&kPlain, 1});
+  out.Raw(bytes);
 }
 
 WireReader ReadColumn(WireReader& in, size_t limit, std::string& room) {
   const std::string_view frame = in.String();
   if (frame.empty()) return WireReader(frame);
+  if (frame[0] == kPlain) {
+    if (frame.size() - 1 > limit) Malformed();
+    return WireReader(room = frame.substr(1));
+  }
   Decompress(frame, limit, room);
   return WireReader(room);
 }

@@ -27,9 +27,32 @@ static __always_inline bool is_pipe_empty(u64 pipe) {
   return READ(pipe_inode_info, pipe, head) == READ(pipe_inode_info, pipe, tail);
 }
 
+enum { MOST_SERVED = 1 << 15 };
+
+// The connections that surveys look at, which spares them the whole table.
+struct {
+  __uint(type, BPF_MAP_TYPE_QUEUE);
+  __uint(max_entries, MOST_SERVED);
+  __type(value, u64);
+} served SEC(".maps");
+u32 some_unlisted;  // That was full.
+
+static __always_inline bool is_served(const struct object* object) {
+  return object->kind <= KIND_UNIX && object->accepted && object->surveyed.rests != SURVEYS_OVER;
+}
+
+static __always_inline void list_if_served(u64 sk, struct object* object) {
+  if (object->surveyed.listed || !is_served(object)) return;
+  object->surveyed.listed = true;
+  if (bpf_map_push_elem(&served, &sk, 0) == 0) return;
+  object->surveyed.listed = false;
+  some_unlisted = true;
+}
+
 // Sends the object's definition. `file` may be 0, unless the object is a locked file.
 __noinline int send_object(u64 address, struct object* object, u64 file) {
   if (!object) return false;
+  list_if_served(address, object);
   struct object_record* record = start_definition(object);
   if (!record) return false;
   if (object->kind == KIND_TCP || object->udp) describe_internet(address, record);

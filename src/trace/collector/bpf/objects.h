@@ -24,8 +24,10 @@ struct object_key {
 // What the last survey saw of a server's connection: see delays/bpf/survey.h.
 struct surveyed {
   u32 written;
-  u8 rests;    // How many in a row have found input with no output since. It falls back by 8.
-  bool heard;  // A Unix socket: its last transfer was a read.
+  u8 rests;     // How many in a row have found input with no output since. It falls back by 8.
+  bool heard;   // A Unix socket: its last transfer was a read.
+  bool listed;  // In `served`.
+  u8 round;     // The number of that survey.
 };
 enum { SURVEYS_OVER = 0xff };  // In `rests`, once either end has closed.
 

@@ -124,8 +124,11 @@ struct neighbour_time {
 
 // The state of one CPU's ring of events. `head` and `tail` count slots from the first ever.
 struct cpu_state {
-  __u64 head;  // Slots handed out.
-  __u64 tail;  // Slots read. Only user space writes it.
+  __u64 head;           // Slots handed out.
+  __u64 tail;           // Slots read. Only user space writes it.
+  __u32 excerpts_head;  // Bytes of the ring of excerpts: handed out, given back, and surely read.
+  __u32 excerpts_tail;
+  __u32 excerpts_read;
   __u64 ring_full;
   __u64 table_full;
   __u64 lost_since;     // The time of the first loss since user space cleared this.
@@ -134,16 +137,14 @@ struct cpu_state {
   __u64 leader;  // The untraced task that leads the vote of neighbours.h, or 0.
   __u64 leader_born;
   __u64 lead;
-  __u64 voted;          // The time up to which votes are counted.
-  __u32 excerpts_head;  // Bytes of the ring of excerpts, handed out and given back.
-  __u32 excerpts_tail;
+  __u64 voted;  // The time up to which votes are counted.
   __u64 excerpts_lost;
   __u64 leader_turn;     // How long the leader last had the CPU.
   __u64 untraced_since;  // When untraced tasks took the CPU,
   __u64 last_traced;     // and the id of the thread that they took it from, or 0 if it was idle.
   struct neighbour_time rivals[2];  // The two of them that have had most of the time since then.
   __u64 visits[1 << VISIT_BITS];    // The marks of arrivals that were just handled.
-};
+} __attribute__((aligned(64)));
 
 // Says that the object with some tag has this id, and is defined in this epoch. It is written once
 // an epoch and takes no lock: a mix of two writes fails the check.
@@ -191,6 +192,21 @@ struct call_notes {
 union ring_slot {
   struct event_record event;
   struct call_notes notes;
+};
+
+// Only the first part of a ring has memory of its own. When more than that is unread, the rest lies
+// in blocks that the kernel allocates, and user space frees.
+enum { SPILLED_EVENTS, SPILLED_EXCERPTS };
+struct spill_key {
+  __u16 kind;
+  __u16 ring;
+  __u32 number;  // Of a position in the ring, divided by one of the sizes below.
+};
+
+// What begins in a block ends there too. With its header, a block fills a page.
+enum { SPILL_SLOTS = 124, SPILL_EXCERPT_BYTES = 1920 };
+struct spill_block {
+  union ring_slot slots[SPILL_SLOTS + 1];  // The `lap` of a finished record is 1.
 };
 
 // The other records share one ring. Each follows 8 bytes that hold its kind.

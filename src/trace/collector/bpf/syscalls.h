@@ -158,7 +158,9 @@ static __always_inline void begin_call(struct task_struct* task, struct thread* 
       if (!kernel_only && (u32)regs->second != SHUT_RD) open_target(&thread->target, fd, USE_PLAIN);
       break;
     case SHAPE_URING:
-      if (!uring_in_use) uring_in_use = true;
+      if (uring_in_use) break;
+      uring_in_use = true;
+      tell_news();
       break;
     case SHAPE_FUTEX:
     case SHAPE_FUTEX_WORD:
@@ -246,10 +248,8 @@ static __always_inline void date_entry(const struct target* target, struct event
   }
 }
 
-static __always_inline struct open_record begin_call_record(struct thread* thread,
-                                                            struct event_record* event,
-                                                            const struct call_notes* notes,
-                                                            bool defined) {
+static __always_inline void describe_call(const struct thread* thread, struct event_record* event,
+                                          const struct call_notes* notes) {
   event->thread = thread->id;
   event->object = thread->target.id;
   event->op = thread->op;
@@ -257,12 +257,12 @@ static __always_inline struct open_record begin_call_record(struct thread* threa
   event->syscall = thread->syscall;
   if (notes && (notes->began | notes->entry_value | notes->entry_position | notes->excerpt))
     event->marks |= MARK_NOTES;
-  return begin_record(event, notes, defined);
 }
 
 static __always_inline void emit_call(struct thread* thread, struct event_record* event,
                                       const struct call_notes* notes, bool defined) {
-  publish(begin_call_record(thread, event, notes, defined));
+  describe_call(thread, event, notes);
+  emit_with(event, notes, defined);
 }
 
 // Whether the current thread is in a call whose entry has not been reported. It must be now.
@@ -273,6 +273,12 @@ static __always_inline bool claim_entry(struct thread* thread, struct pt_regs* r
   thread->in_call = true;
   thread->signature = signature_of(regs);
   return true;
+}
+
+// Apart, since Linux 6.1 has no stack left for it in the function below.
+static __noinline void emit_entry(struct thread* thread, struct event_record* event,
+                                  const struct call_notes* notes, bool defined) {
+  emit_call(thread, event, notes, defined);
 }
 
 __noinline int report_entry(struct thread* thread, u32 defined) {
@@ -286,7 +292,7 @@ __noinline int report_entry(struct thread* thread, u32 defined) {
       .type = EV_ENTER, .value = notes.entry_value, .position = notes.entry_position};
   if (thread->op == OP_FUTEX_WAIT) note_java_wait(thread, &event);
   date_entry(&thread->target, &event, &notes);
-  emit_call(thread, &event, &notes, defined && (thread->target.id == 0 || thread->target.defined));
+  emit_entry(thread, &event, &notes, defined && (thread->target.id == 0 || thread->target.defined));
   return 0;
 }
 
@@ -351,10 +357,15 @@ static __always_inline void exit_call(struct task_struct* task, struct thread* t
     excerpt_datagram(thread, &event, &notes);
   }
   struct pending_excerpt pending = excerpt_exit(thread, regs, &event, &notes);
-  struct open_record open = begin_call_record(thread, &event, &notes, defined);
-  if (pending.bytes && open.record)
-    finish_excerpt(thread, pending, notes.excerpt, event.value, open.record);
-  publish(open);
+  describe_call(thread, &event, &notes);
+  struct open_record open = begin_record(&event, &notes, defined);
+  if (pending.bytes) finish_excerpt(thread, pending, notes.excerpt, &event);
+  if (likely(open.record)) {
+    open.record->marks = event.marks;
+    publish(open);
+  } else {
+    emit_slowly(&event, &notes, defined);
+  }
   if (!failed && defined && thread->target.id && thread->target.kind == KIND_TCP)
     note_delays(thread->target.address, thread->target.id, thread->op, regs->first);
   if (unlikely(thread->in_tls_library)) tie_tls_session(thread);

@@ -261,6 +261,7 @@ static __always_inline struct thread* add_thread(struct task_struct* task, u32 p
     count_loss(false);
     return 0;
   }
+  if (!process) tell_news();  // It may be due probes, or be another collector's.
   thread->process = process ?: process_id(address_of(task));
   thread->stamp = scope_stamp(task);
   thread->epoch = 0;

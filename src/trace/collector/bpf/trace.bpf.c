@@ -197,6 +197,7 @@ int on_exec(u64* arguments) {
   thread->was_told = thread->of_server;
   thread->epoch = 0;
   emit_for(task, thread, EV_EXEC);
+  tell_news();
   return 0;
 }
 

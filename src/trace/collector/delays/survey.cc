@@ -11,7 +11,7 @@
 namespace stitch {
 namespace {
 
-// Each survey walks the table of objects, on a host that is already short of time.
+// A survey after a gap walks the table of objects, on a host that is already short of time.
 constexpr Nanos kRest = 250 * kMillisecond;
 // A gap puts requests in doubt that began this long before it, or as long as it lasts.
 constexpr Nanos kLeastDoubt = 150 * kMillisecond;
@@ -32,7 +32,7 @@ class Surveys : public Extension {
       end_ = harvest.hole_end;
       return;
     }
-    if (harvest.progress - last_ < (begin_ != 0 ? kRest : kSurveyPeriod)) return;
+    if (!harvest.HasPassed(last_ + (begin_ != 0 ? kRest : kSurveyPeriod))) return;
     const Nanos now = SteadyClock();
     Run(*programs_, begin_ == 0 ? 0 : now - begin_ + std::max(kLeastDoubt, end_ - begin_));
     begin_ = 0;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/node_hash_map.h>
+
 #include <optional>
 #include <vector>
 
@@ -16,7 +18,12 @@ class ExcerptRings {
     std::optional<uint32_t> written;
   };
 
-  ExcerptRings(int excerpts_fd, int states_fd, size_t rings, size_t ring_bytes);
+  // Each has room for `ring_bytes`, of which it has `own_bytes` to itself.
+  ExcerptRings(int excerpts_fd, int states_fd, size_t rings, size_t ring_bytes, size_t own_bytes,
+               Spills spills);
+
+  // Before the rings of events are read.
+  void BeginPoll();
 
   // The transfer that the kernel's event stands for, until the next call. Nothing if it has been
   // overwritten.
@@ -26,10 +33,17 @@ class ExcerptRings {
   bool Release();
 
  private:
+  // Null if it has been overwritten.
+  const char* Find(uint16_t ring, uint32_t place);
+
   size_t rings_;
   size_t ring_bytes_;
+  size_t own_bytes_;
   Mapping excerpts_;
   Mapping states_;
+  Spills spills_;
+  absl::node_hash_map<std::pair<uint16_t, uint32_t>, spill_block> blocks_;  // Read in this poll.
+  std::vector<uint32_t> polled_;  // By ring: its head at the start of this poll.
   std::vector<Piece> pieces_;
 };
 

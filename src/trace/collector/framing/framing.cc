@@ -22,6 +22,7 @@ constexpr size_t kMostConnections = 1 << 17;  // As many as the kernel side know
 constexpr size_t kMostFootprint = 64 << 20;
 constexpr uint32_t kTicksToAnswer = 60;
 constexpr size_t kSmallestRing = 128 << 10;
+constexpr size_t kLeastOwnBytes = 1 << 20;
 
 struct Connection {
   explicit Connection(Side client) : layers{Layer(client), Layer(client)} {}
@@ -42,21 +43,27 @@ class Framers : public Extension {
   Framers(const CollectorOptions& options, Catalog& catalog)
       : catalog_(catalog),
         ring_bytes_(std::max(std::bit_ceil(options.ring_bytes) / 2, kSmallestRing)),
+        own_bytes_(std::min(ring_bytes_, std::max(ring_bytes_ / 2, kLeastOwnBytes))),
         notes_(
             catalog, [this] { return NewId(*programs_); }, options),
         links_(catalog) {}
 
   void Prepare(trace_bpf& programs) override {
-    programs.rodata->excerpt_mask = ring_bytes_ - 1;
-    bpf_map__set_value_size(programs.maps.excerpts, ring_bytes_ + EXCERPT_RING_SLACK);
+    programs.rodata->excerpt_bytes = ring_bytes_;
+    programs.rodata->excerpt_mask = own_bytes_ - 1;
+    bpf_map__set_value_size(programs.maps.excerpts, own_bytes_ + EXCERPT_RING_SLACK);
     bpf_map__set_max_entries(programs.maps.excerpts, programs.rodata->rings);
   }
 
   void Start(trace_bpf& programs) override {
     programs_ = &programs;
-    rings_.emplace(bpf_map__fd(programs.maps.excerpts), bpf_map__fd(programs.maps.cpus),
-                   programs.rodata->rings, ring_bytes_);
+    rings_.emplace(
+        bpf_map__fd(programs.maps.excerpts), bpf_map__fd(programs.maps.cpus),
+        programs.rodata->rings, ring_bytes_, own_bytes_,
+        Spills(bpf_map__fd(programs.maps.spills), programs.bss->spills_made[SPILLED_EXCERPTS]));
   }
+
+  void BeginPoll() override { rings_->BeginPoll(); }
 
   void Step(Harvest& harvest) override {
     if (harvest.hole_end != 0) {
@@ -67,6 +74,7 @@ class Framers : public Extension {
     if (std::exchange(uncopied_, harvest.uncopied) != harvest.uncopied) crowded_ = SteadyClock();
     notes_.UseSecret(harvest.secret);
     notes_.book().KeepIn(harvest.book_folder);
+    events_ = std::move(harvest.room);
     events_.clear();
     for (const Event& event : harvest.events) {
       if (event.type == Type::kFrame) {
@@ -84,10 +92,10 @@ class Framers : public Extension {
       if (MayEndReply(event) && event.object != 0) [[unlikely]]
         MarkEndOfReply(events_.back());
     }
-    harvest.events = events_;
+    harvest.events = harvest.room = std::move(events_);
     harvest.lost[static_cast<size_t>(Loss::kRingFull)] += std::exchange(missed_, 0);
-    harvest.hurry = rings_->Release();
-    if (harvest.progress < next_tick_) return;
+    harvest.hurry |= rings_->Release();
+    if (!harvest.HasPassed(next_tick_)) return;
     next_tick_ = harvest.progress + kSecond;
     Tick(harvest.progress);
   }
@@ -362,6 +370,7 @@ class Framers : public Extension {
 
   Catalog& catalog_;
   size_t ring_bytes_;
+  size_t own_bytes_;
   trace_bpf* programs_ = nullptr;
   std::optional<ExcerptRings> rings_;
   Notes notes_;

@@ -3,6 +3,7 @@
 #include <absl/strings/match.h>
 
 #include <charconv>
+#include <cstring>
 
 #include "trace/collector/framing/ordered_framer.h"
 
@@ -14,14 +15,24 @@ constexpr std::string_view kVersion = "HTTP/1.";
 absl::string_view ForAbsl(std::string_view text) { return {text.data(), text.size()}; }
 
 std::string_view Stripped(std::string_view text) {
-  const absl::string_view stripped = absl::StripAsciiWhitespace(ForAbsl(text));
-  return {stripped.data(), stripped.size()};
+  while (!text.empty() && absl::ascii_isspace(text.front())) text.remove_prefix(1);
+  while (!text.empty() && absl::ascii_isspace(text.back())) text.remove_suffix(1);
+  return text;
 }
 
-// The value, if the line is the header `name`, which ends in its colon.
-std::optional<std::string_view> ValueOf(std::string_view line, std::string_view name) {
-  if (line.size() < name.size() || line[name.size() - 1] != ':' ||
-      !absl::StartsWithIgnoreCase(ForAbsl(line), ForAbsl(name)))
+// The value, if the line is the header `name`, which is in lower case and ends in its colon. With
+// that a constant, it takes two or three comparisons of words.
+[[gnu::always_inline]] inline std::optional<std::string_view> ValueOf(std::string_view line,
+                                                                      std::string_view name) {
+  const auto is_alike = [&](size_t at) {
+    constexpr uint64_t kLetters = 0x4040404040404040;
+    uint64_t given = 0, wanted = 0;
+    std::memcpy(&given, &line[at], sizeof(given));
+    std::memcpy(&wanted, &name[at], sizeof(wanted));
+    return (given | (wanted & kLetters) >> 1) == wanted;
+  };
+  if (line.size() < name.size() || !is_alike(0) || !is_alike((name.size() - 8) / 2) ||
+      !is_alike(name.size() - 8))
     return std::nullopt;
   return Stripped(line.substr(name.size()));
 }
@@ -29,19 +40,6 @@ std::optional<std::string_view> ValueOf(std::string_view line, std::string_view 
 bool StartsWithNumber(std::string_view text, int base, uint64_t& number) {
   return std::from_chars(text.data(), text.data() + text.size(), number, base).ec == std::errc() &&
          number >> 60 == 0;
-}
-
-// The length of the whole lines at the start that can be none of the headers which we read.
-size_t OtherHeaders(std::string_view text) {
-  for (size_t at = 0;;) {
-    const char first = at < text.size() ? absl::ascii_tolower(text[at]) : '\n';
-    if (first == 'c' || first == 't' || first == 'u' || first == '\r' || first == '\n' ||
-        links::Marks::MayMatter(text.substr(at)))
-      return at;
-    const size_t end = text.find('\n', at);
-    if (end == text.npos) return at;
-    at = end + 1;
-  }
 }
 
 // The method's length, or 0. A line that is cut short need not have the version.
@@ -183,12 +181,19 @@ class Http1 : public OrderedFramer {
     Message& message = direction.message;
     if (message.part == Part::kStartLine && !direction.lines.inside())
       message.position = cursor.position();
-    if (message.part == Part::kHeaders && !direction.lines.inside()) {
-      const std::string_view visible = cursor.Visible();
-      if (cursor.Advance(OtherHeaders(visible)) == visible.size() && !visible.empty()) return true;
-    }
     std::string_view line;
     const Got got = direction.lines.Next(cursor, line);
+    // Mostly the whole head is in view, and its lines need not each pass through the cursor.
+    if (got == Got::kAll && message.part <= Part::kHeaders && !line.empty()) {
+      const std::string_view visible = cursor.Visible();
+      std::string_view rest = visible;
+      bool sound = true;
+      do {
+        sound = ReadHeadLine(line, direction);
+      } while (sound && LineReader::TakeWhole(rest, line) && !line.empty());
+      cursor.Advance(visible.size() - rest.size());
+      if (!sound || !line.empty()) return sound;
+    }
     if (got == Got::kPart) return true;
     if (got == Got::kHidden) {
       if (message.part <= Part::kHeaders) return StepHiddenHead(direction, cursor, report);
@@ -198,11 +203,8 @@ class Http1 : public OrderedFramer {
     }
     switch (message.part) {
       case Part::kStartLine:
-        if (line.empty()) return report.control = true;
-        message.part = Part::kHeaders;
-        return &direction == &request_ ? ReadRequestLine(line) : ReadStatusLine(line);
+        return report.control = true;
       case Part::kHeaders:
-        if (!line.empty()) return ReadHeader(line, message);
         return message.code == 0 ? BeginRequest(cursor, report) : BeginReply(cursor, report);
       case Part::kChunkSize:
         if (!StartsWithNumber(line, 16, message.left)) return false;
@@ -233,10 +235,16 @@ class Http1 : public OrderedFramer {
     return true;
   }
 
+  bool ReadHeadLine(std::string_view line, Direction& direction) {
+    if (std::exchange(direction.message.part, Part::kHeaders) == Part::kHeaders)
+      return ReadHeader(line, direction.message);
+    return &direction == &request_ ? ReadRequestLine(line) : ReadStatusLine(line);
+  }
+
   bool ReadRequestLine(std::string_view line) {
     const size_t length = MethodOf(line, line.size() + 1 < LineReader::kLongest);
     if (length == 0) return false;
-    head_.method = line.substr(0, length);
+    if (head_.method != line.substr(0, length)) head_.method = line.substr(0, length);
     line.remove_prefix(length + 1);
     head_.target = line.substr(0, line.find(' '));
     head_.traceparent.clear();
@@ -251,7 +259,6 @@ class Http1 : public OrderedFramer {
            StartsWithNumber(line.substr(kCodeAt, 3), 10, code) && code >= 100;
   }
 
-  // OtherHeaders must let these through.
   bool ReadHeader(std::string_view line, Message& message) {
     if (const auto length = ValueOf(line, "content-length:"))
       return StartsWithNumber(*length, 10, message.length.emplace());
@@ -259,7 +266,8 @@ class Http1 : public OrderedFramer {
       message.chunked = absl::EndsWithIgnoreCase(ForAbsl(*coding), "chunked");
     if (message.code == 0) {
       if (const auto parent = ValueOf(line, "traceparent:")) head_.traceparent = *parent;
-      if (const size_t colon = line.find(':'); colon != line.npos)
+      const size_t colon = links::Marks::MayMatter(line) ? line.find(':') : line.npos;
+      if (colon != line.npos)
         head_.marks.NoteHeader(line.substr(0, colon), Stripped(line.substr(colon + 1)));
     } else if (const auto type = ValueOf(line, "content-type:")) {
       message.events = type->starts_with("text/event-stream");

@@ -44,7 +44,7 @@ void OrderedFramer::Mark(uint32_t position, uint8_t flags, Status status, Report
     report.edges.back().status = status;
     report.edges.back().bounded = report.edges.back().chunked = false;
   } else {
-    report.edges.push_back({position, 0, flags, framing(), status});
+    report.edges.emplace_back() = {position, 0, flags, framing(), status};
   }
 }
 

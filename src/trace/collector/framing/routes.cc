@@ -10,6 +10,7 @@ namespace {
 
 constexpr int kDeepest = 8;
 constexpr size_t kLongestName = 200;
+constexpr size_t kLongestGrpcWord = 80;
 constexpr uint64_t kSteadyRequests = 16;
 
 constexpr std::array<std::string_view, 9> kMethods = {
@@ -17,14 +18,15 @@ constexpr std::array<std::string_view, 9> kMethods = {
 
 // Digits are allowed as in "v2" and "oauth2". Words of a protobuf package may each have them.
 bool IsWord(std::string_view part, bool grpc) {
-  if (part.empty() || part.size() > (grpc ? 80 : 32) || absl::ascii_isdigit(part[0])) return false;
+  if (part.empty() || part.size() > (grpc ? kLongestGrpcWord : 32) || absl::ascii_isdigit(part[0]))
+    return false;
   int digits = 0;
   char previous = 0;
   for (const char letter : part) {
     if (absl::ascii_isdigit(letter)) {
       // After a mark, or a whole word, a number names one of many: "user-7", "item12".
       if (!absl::ascii_isalnum(previous) || ++digits > (grpc ? 4 : 2)) return false;
-      if (!grpc && absl::ascii_isdigit(previous) && &letter - part.data() > 2) return false;
+      if (!grpc && absl::ascii_isdigit(previous)) return false;
     } else if (!absl::ascii_isalpha(letter) && letter != '.' && letter != '_' && letter != '-') {
       return false;
     }
@@ -40,9 +42,8 @@ bool IsPlural(std::string_view word) {
 
 // Without the scheme, the host and the query.
 std::string_view PathOf(std::string_view target) {
-  target = target.substr(0, std::ranges::find_if(target, [](char letter) {
-                              return letter == '?' || letter == '#';
-                            }) - target.begin());
+  target = target.substr(0, target.find('?'));
+  target = target.substr(0, target.find('#'));
   if (target.starts_with('/')) return target;
   const size_t host = target.find("://");
   if (host == target.npos) return "/*";
@@ -70,26 +71,33 @@ bool NamesPackagedService(std::string_view target) {
 std::string_view Routes::Name(std::string_view method, std::string_view target, bool is_grpc) {
   std::string_view path = PathOf(target);
   const bool grpc = is_grpc && method == "POST" && IsGrpcMethod(path);
-  name_.clear();
+  size_t size = 0;
+  const auto append = [&](std::string_view text) {
+    static_assert(kLongestName + kLongestGrpcWord + 4 <= sizeof(name_));
+    size += text.copy(&name_[size], text.size());
+    return std::string_view(name_.data(), size);
+  };
   if (!grpc) {
-    name_ = std::ranges::find(kMethods, method) != kMethods.end() ? method : "OTHER";
-    name_ += ' ';
+    append(std::ranges::find(kMethods, method) != kMethods.end() ? method : "OTHER");
+    append(" ");
   }
-  if (path == "/") return name_ += '/';
+  if (path == "/") return append("/");
+  const bool has_parameters = path.find(';') != path.npos;
   Place* place = &root_;
   for (int depth = 0; path.size() > 1; ++depth) {
-    if (depth == kDeepest || name_.size() > kLongestName) return name_ += "/**";
+    if (depth == kDeepest || size > kLongestName) return append("/**");
     std::string_view part = path.substr(1, path.find('/', 1) - 1);
     path.remove_prefix(1 + part.size());
-    part = part.substr(0, part.find(';'));
+    if (has_parameters) part = part.substr(0, part.find(';'));
     ++place->requests;
     Place* const next = IsWord(part, grpc) ? Follow(*place, part, grpc) : nullptr;
-    name_.append("/").append(next != nullptr ? part : "*");
+    append("/");
+    next != nullptr ? append(part) : append("*");
     if (next == nullptr && !place->variable) place->variable = std::make_unique<Place>();
     place = next != nullptr ? next : place->variable.get();
   }
   ++place->requests;
-  return name_;
+  return {name_.data(), size};
 }
 
 // Routes are few and come again and again, while data keeps bringing new words.

@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -58,7 +59,7 @@ class Routes {
   bool shown_;
   Place root_;
   size_t words_ = 0;
-  std::string name_;
+  std::array<char, 320> name_{};
 };
 
 }  // namespace stitch::framing

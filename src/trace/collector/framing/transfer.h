@@ -133,6 +133,16 @@ class LineReader {
   // With kAll, `line` has no line end, and lasts until the next call.
   Got Next(Cursor& cursor, std::string_view& line);
 
+  // The same for a line that is all at the start of `text`, from which it is removed.
+  static bool TakeWhole(std::string_view& text, std::string_view& line) {
+    const size_t end = text.find('\n');
+    if (end == text.npos) return false;
+    line = {text.data(), std::min(end, kLongest)};
+    text.remove_prefix(end + 1);
+    if (line.ends_with('\r')) line.remove_suffix(1);
+    return true;
+  }
+
   bool inside() const { return inside_; }
   // Of the line that it is inside.
   std::string_view start() const { return start_; }

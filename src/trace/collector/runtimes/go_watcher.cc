@@ -30,7 +30,7 @@ std::shared_ptr<const GoNames> GoWatcher::NamesOf(Id process) {
   return found != probed_.end() ? found->second : nullptr;
 }
 
-void GoWatcher::Tend() {
+bool GoWatcher::Tend() {
   std::vector<uint32_t> gone, in_the_way;
   for (auto& [pid, watched] : watched_) {
     if (watched.tls_probes && watched.tls_probes->HoldUpAWriter()) {
@@ -46,6 +46,10 @@ void GoWatcher::Tend() {
     Begin(process, pid);
   }
   std::erase_if(unseen_, [](const auto& entry) { return !IsRunning(entry.first); });
+  return std::ranges::any_of(watched_, [](const auto& entry) {
+    const std::optional<Uprobes>& probes = entry.second.tls_probes;
+    return !probes || probes->has_lease();
+  });
 }
 
 BlindSet GoWatcher::blind() const {

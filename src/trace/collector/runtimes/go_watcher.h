@@ -24,8 +24,8 @@ class GoWatcher {
 
   // For each traced process, at least once.
   void Begin(Id process, uint32_t pid);
-  // A few times a second.
-  void Tend();
+  // Once a second, and a few times a second for as long as it returns true.
+  bool Tend();
   BlindSet blind() const;
 
   // Null unless the process has probes.

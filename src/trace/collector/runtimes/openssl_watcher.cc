@@ -28,11 +28,13 @@ void OpenSslWatcher::Begin(Id process, uint32_t pid) {
   watched = {.process = process, .began = now, .next_look = now + kFirstLook};
 }
 
-void OpenSslWatcher::Tend() {
+bool OpenSslWatcher::Tend() {
   const Nanos now = SteadyClock();
   std::erase_if(placed_, [](const auto& entry) { return entry.second.expired(); });
+  bool leased = false;
   for (const auto& [key, placed] : placed_) {
     const Probes probes = placed.lock();
+    leased |= probes->has_lease();
     if (!probes->HoldUpAWriter()) continue;
     for (auto& [pid, watched] : watched_) {
       if (std::erase_if(watched.files, [&](const auto& file) { return file.second == probes; }) !=
@@ -42,6 +44,9 @@ void OpenSslWatcher::Tend() {
   }
   for (auto entry = watched_.begin(); entry != watched_.end();)
     entry = Tend(entry->first, entry->second, now) ? std::next(entry) : watched_.erase(entry);
+  return leased || std::ranges::any_of(watched_, [&](const auto& entry) {
+           return entry.second.next_look - now < kSecond;
+         });
 }
 
 bool OpenSslWatcher::Tend(uint32_t pid, Watched& watched, Nanos now) {

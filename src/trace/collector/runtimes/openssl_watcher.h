@@ -22,8 +22,8 @@ class OpenSslWatcher {
 
   // For each traced process, at least once.
   void Begin(Id process, uint32_t pid);
-  // A few times a second.
-  void Tend();
+  // Once a second, and a few times a second for as long as it returns true.
+  bool Tend();
 
  private:
   using Probes = std::shared_ptr<const Uprobes>;

@@ -95,9 +95,10 @@ class Runtimes : public Extension {
   // Reading a binary takes longer than the rings last.
   void Work(const std::stop_token& stop) {
     GiveWay(100 * kMillisecond);
+    bool busy = false;
     for (Nanos next_tending = 0; !stop.stop_requested();) {
       std::unique_lock lock(mutex_);
-      asked_.wait_for(lock, stop, std::chrono::milliseconds(100),
+      asked_.wait_for(lock, stop, std::chrono::milliseconds(busy ? 100 : 1000),
                       [&] { return !newcomers_.empty(); });
       const auto newcomers = std::exchange(newcomers_, {});
       lock.unlock();
@@ -106,9 +107,10 @@ class Runtimes : public Extension {
         go_->Begin(process, pid);
         openssl_->Begin(process, pid);
       }
+      busy = true;
       if (SteadyClock() < next_tending) continue;
-      go_->Tend();
-      openssl_->Tend();
+      busy = go_->Tend();
+      busy |= openssl_->Tend();
       blind_ = go_->blind();
       next_tending = SteadyClock() + 50 * kMillisecond;
     }

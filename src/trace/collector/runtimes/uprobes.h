@@ -33,6 +33,7 @@ class Uprobes {
 
   // Somebody waits to write the file until these are gone. Ask a few times a second.
   bool HoldUpAWriter() const;
+  bool has_lease() const { return links_.permit.lease != nullptr; }
 
  private:
   friend Prober;

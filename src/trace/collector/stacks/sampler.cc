@@ -105,13 +105,17 @@ class Sampler : public Extension {
 
   void Step(Harvest& harvest) override {
     constexpr int kTopUpsPerSecond = 10;
-    if (harvest.progress - topped_up_ < kSecond / kTopUpsPerSecond) return;
+    constexpr Nanos kTopUpPeriod = kSecond / kTopUpsPerSecond;
+    const auto top_ups = static_cast<int>(std::min(
+        harvest.progress / kTopUpPeriod - topped_up_ / kTopUpPeriod, Nanos{kTopUpsPerSecond}));
+    if (top_ups <= 0) return;
     if (harvest.progress / kDeepFor != topped_up_ / kDeepFor)
       std::ranges::fill(programs_->bss->deep_processes, 0);
     topped_up_ = harvest.progress;
     for (size_t kind = 0; kind < SLEEP_KINDS; ++kind) {
       const std::atomic_ref left(programs_->bss->sleep_allowances[kind]);
-      left = std::min(left + kSleepsPerSecond[kind] / kTopUpsPerSecond, kSleepsPerSecond[kind]);
+      left = std::min(left + top_ups * kSleepsPerSecond[kind] / kTopUpsPerSecond,
+                      kSleepsPerSecond[kind]);
     }
   }
 

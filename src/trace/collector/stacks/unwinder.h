@@ -37,7 +37,7 @@ class Unwinder {
   // Closes the files that no process uses any more, which would keep their space and volume in use.
   // Call it every kSweepPeriod.
   void Sweep();
-  static constexpr Nanos kSweepPeriod = 200 * kMillisecond;
+  static constexpr Nanos kSweepPeriod = kSecond;
 
  private:
   template <typename Value>

@@ -48,7 +48,8 @@ std::string_view VerbOf(const Names& names, std::string_view name) {
 
 Statement RedisCommand(std::string_view name) {
   static const Names names = absl::StrSplit(kRedis, ' ', absl::SkipEmpty());
-  const std::string_view verb = VerbOf(names, absl::AsciiStrToUpper({name.data(), name.size()}));
+  std::string_view verb = VerbOf(names, name);
+  if (verb.empty()) verb = VerbOf(names, absl::AsciiStrToUpper({name.data(), name.size()}));
   return {verb.empty() ? "other command" : verb};
 }
 

@@ -1,7 +1,5 @@
 #include "trace/collector/statements/mysql_session.h"
 
-#include "trace/collector/statements/shape.h"
-
 namespace stitch::statements {
 namespace {
 
@@ -36,10 +34,10 @@ void MysqlSession::Take(uint8_t command, std::string_view body, bool whole, Pool
   switch (command) {
     case kQuery:
       if (body.starts_with(kNoAttributes)) body.remove_prefix(kNoAttributes.size());
-      return asked_.Add(ShapeOf(body, Dialect::kMysql, whole));
+      return asked_.Add(pool.ShapeOf(body, Dialect::kMysql, whole));
     case kPrepare:
       ++preparing_;
-      prepared_.Set(kLastPrepared, pool.Share(ShapeOf(body, Dialect::kMysql, whole)));
+      prepared_.Set(kLastPrepared, pool.Share(pool.ShapeOf(body, Dialect::kMysql, whole)));
       return asked_.Add(prepared_[kLastPrepared]);
     case kExecute:
     case kExecuteInBulk:

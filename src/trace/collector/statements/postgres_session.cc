@@ -1,7 +1,6 @@
 #include "trace/collector/statements/postgres_session.h"
 
 #include "base/core/hash.h"
-#include "trace/collector/statements/shape.h"
 
 namespace stitch::statements {
 namespace {
@@ -18,10 +17,10 @@ uint64_t TakeName(std::string_view& body) { return HashBytes(TakeString(body)); 
 
 void PostgresSession::Take(char letter, std::string_view body, bool whole, Pool& pool) {
   if (letter == 'Q') {
-    asked_.Add(ShapeOf(TakeString(body), Dialect::kPostgres, whole));
+    asked_.Add(pool.ShapeOf(TakeString(body), Dialect::kPostgres, whole));
   } else if (letter == 'P') {
     const uint64_t name = TakeName(body);
-    const Statement statement = ShapeOf(TakeString(body), Dialect::kPostgres, whole);
+    const Statement& statement = pool.ShapeOf(TakeString(body), Dialect::kPostgres, whole);
     statements_.Set(name, pool.Share(statement));
     asked_.Add(statement);
   } else if (letter == 'B') {

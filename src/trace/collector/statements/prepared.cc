@@ -1,5 +1,7 @@
 #include "trace/collector/statements/prepared.h"
 
+#include <utility>
+
 #include "base/core/hash.h"
 
 namespace stitch::statements {
@@ -8,6 +10,21 @@ namespace {
 size_t SizeOf(const Statement& statement) { return 2 * sizeof statement + statement.shape.size(); }
 
 }  // namespace
+
+const Statement& Pool::ShapeOf(std::string_view sql, Dialect dialect, bool whole) {
+  constexpr size_t kMostRecentBytes = 1 << 20;
+  const uint64_t key = HashBytes(sql, 2 * static_cast<uint64_t>(dialect) + uint64_t{whole});
+  if (const auto found = recent_.find(key); found != recent_.end()) return found->second;
+  last_ = statements::ShapeOf(sql, dialect, whole);
+  const uint32_t mark = key >> 32;
+  if (std::exchange(seen_once_[key % seen_once_.size()], mark) != mark) return last_;
+  if (recent_bytes_ > kMostRecentBytes) {
+    recent_.clear();
+    recent_bytes_ = 0;
+  }
+  recent_bytes_ += SizeOf(last_);
+  return recent_[key] = last_;
+}
 
 std::shared_ptr<const Statement> Pool::Share(const Statement& statement) {
   const uint64_t key = HashBytes(statement.shape.empty() ? statement.verb : statement.shape);

@@ -71,7 +71,7 @@ class Writer {
   void TakeWord(std::string_view name) {
     const size_t start = text_.size();
     AppendName(name, text_);
-    std::transform(&text_[start], &text_[text_.size()], &text_[start], absl::ascii_tolower);
+    for (char& letter : std::span(text_).subspan(start)) letter = absl::ascii_tolower(letter);
     const std::string_view before(text_.data(), start), word(&text_[start], text_.size() - start);
     std::string_view& verb = statement_.verb;
     if (verb.empty()) {
@@ -161,13 +161,14 @@ Statement ShapeOf(std::string_view sql, Dialect dialect, bool whole) {
 
 void AppendName(std::string_view name, std::string& shape) {
   constexpr int kMostDigits = 3;  // As in "sha256".
-  if (std::ranges::count_if(name, absl::ascii_isdigit) <= kMostDigits) {
+  const auto is_digit = [](char letter) { return letter >= '0' && letter <= '9'; };
+  if (std::ranges::count_if(name, is_digit) <= kMostDigits) {
     shape += name;
     return;
   }
   while (!name.empty()) {
     const std::string_view part = name.substr(0, std::max<size_t>(name.find('_'), 1));
-    shape += std::ranges::any_of(part, absl::ascii_isdigit) ? "?" : part;
+    shape += std::ranges::any_of(part, is_digit) ? "?" : part;
     name.remove_prefix(part.size());
   }
 }

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "trace/collector/statements/prepared.h"
+
 namespace stitch::statements {
 namespace {
 
@@ -70,6 +72,19 @@ TEST(Shape, SeveralStatementsAreThoseThatDoTheWork) {
   EXPECT_EQ(found, (Statement{"update", "update a set b = ?; delete from c"}));
   EXPECT_EQ(Postgres("COMMIT;"), "commit");
   EXPECT_EQ(Postgres(" /* ping */ ;"), "");
+}
+
+TEST(Shape, ATextThatRecursHasTheShapeOfItsFirstReading) {
+  Pool pool;
+  for (int table = 0; table < 20'000; ++table) {  // More than the pool remembers.
+    const std::string sql = "select \"a\" from t" + std::to_string(table % 999) + " where b in (" +
+                            std::to_string(table);
+    for (int repeat = 0; repeat < 12; ++repeat) {
+      const Dialect dialect = repeat % 2 != 0 ? Dialect::kMysql : Dialect::kPostgres;
+      const bool whole = repeat % 4 < 2;
+      ASSERT_EQ(pool.ShapeOf(sql, dialect, whole), ShapeOf(sql, dialect, whole));
+    }
+  }
 }
 
 TEST(Shape, ALongStatementIsTheSameWhereverItIsCut) {

@@ -137,7 +137,9 @@ __noinline int note_unsent(u64 sk, u32 id) {
   emit_delay(id, why_unsent(sk, next, end), FOLLOWED_PAST_CLOSE, true);
   slot->sk = sk;
   keep_order();
-  if (unsent_epoch != epoch) unsent_epoch = epoch;
+  u32 before = unsent_epoch;
+  if (before != epoch) unsent_epoch = epoch;
+  if (before == 0) tell_news();
   return 0;
 }
 

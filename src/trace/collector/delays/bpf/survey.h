@@ -11,6 +11,7 @@ struct tcp_sock___survey {
 
 // For reports, which must not fill the ring. On the stack, Linux 6.12 would try each of its values.
 static volatile s32 survey_room;
+static volatile u8 survey_round;
 
 // Returns whether it made a report. The memory of a socket that is gone may still be its own.
 __noinline int report_connection(u64 sk, u32 id) {
@@ -89,20 +90,55 @@ __noinline int report_if_awaited(u64 sk, u32 after_gap) {
 // Sockets that have had a packet `since` that microsecond are reported too.
 static long survey_object(void* table, const struct object_key* key, struct object* object,
                           const u64* since) {
-  if (object->kind > KIND_UNIX || !object->accepted || !is_settled(object)) return 0;
+  if (object->kind > KIND_UNIX || !object->accepted) return 0;
   u64 sk = key->address;
+  object->surveyed.listed = false;
+  list_if_served(sk, object);
+  if (!is_settled(object)) return 0;
   if (object->kind == KIND_TCP && *since != 0 && TCP(sk, tcp_mstamp) >= *since)
     survey_room -= report_connection(sk, object->id);
   if (object->surveyed.rests != SURVEYS_OVER) survey_room -= report_if_awaited(sk, *since != 0);
   return stop_unless(survey_room > 0);
 }
 
+// Returns false at the end of the list, which is a 0.
+__noinline int survey_next(void) {
+  u64 sk = 0;
+  if (bpf_map_pop_elem(&served, &sk) != 0 || sk == 0) return false;
+  struct object* object = find_object(sk, 0);
+  // An earlier socket may have left its address in the list.
+  if (!object || !object->surveyed.listed || object->surveyed.round == survey_round) return true;
+  object->surveyed.round = survey_round;
+  object->surveyed.listed = false;
+  if (!is_served(object) || (object->token != 0 && object->token != socket_inode(sk))) return true;
+  if (survey_room > 0 && is_settled(object)) survey_room -= report_if_awaited(sk, false);
+  if (object->kind == KIND_TCP || READ(sock, sk, sk_shutdown) == 0) list_if_served(sk, object);
+  return true;
+}
+
+static long unlist_next(u32 index, void* unused) {
+  u64 sk;
+  return stop_unless(bpf_map_pop_elem(&served, &sk) == 0);
+}
+
+static long survey_in_loop(u32 index, void* unused) { return stop_unless(survey_next()); }
+
 // User space runs this, with a number of nanoseconds to look back, or 0.
 SEC("raw_tp")
 int survey_connections(u64* arguments) {
   u64 age = arguments[0];
   u64 since = age ? (bpf_ktime_get_ns() - age) / 1000 : 0;
-  survey_room = (1U << ring_bits) / 8;
+  survey_room = ring_slots / 8;
+  survey_round = survey_round % 255 + 1;
+  u64 end = 0;
+  if (since == 0 && !some_unlisted && bpf_map_push_elem(&served, &end, 0) == 0) {
+    bpf_loop(MOST_SERVED, survey_in_loop, 0, 0);
+    return 0;
+  }
+  // The list is made anew.
+  bpf_loop(MOST_SERVED, unlist_next, 0, 0);
+  some_unlisted = false;
   bpf_for_each_map_elem(&objects, survey_object, &since, 0);
+  if (survey_room <= 0) some_unlisted = true;
   return 0;
 }

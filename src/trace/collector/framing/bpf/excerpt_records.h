@@ -20,6 +20,7 @@ enum {
   MOST_BYTES = 65536,
   TAIL_BYTES = 16,
   LONGEST_EXCERPT = 16384,
+  LONGEST_SPILLED_EXCERPT = 2048,
   MOST_COPY_STEPS = 1024
 };
 
@@ -44,6 +45,8 @@ struct excerpt {
   __u32 written;  // A read from TCP: the position up to which the socket has taken writes.
   __u32 unused;
 };
+
+enum { EXCERPT_SPILLED = 1 };  // Added to the place of one that lies in a spill_block.
 
 // An excerpt never wraps, but runs on into this.
 enum { EXCERPT_RING_SLACK = LONGEST_EXCERPT + 64 };

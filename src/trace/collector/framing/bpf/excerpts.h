@@ -5,8 +5,10 @@
 #include "trace/collector/bpf/files.h"
 #include "trace/collector/framing/bpf/excerpt_records.h"
 #include "trace/collector/framing/bpf/frame_walk.h"
+#include "trace/collector/framing/bpf/reply_length.h"
 
-const volatile u32 excerpt_mask;  // A ring has one byte more. 0 if nothing is copied.
+const volatile u32 excerpt_bytes;  // That a ring has room for. 0 if nothing is copied.
+const volatile u32 excerpt_mask;   // Its own memory has one byte more than this.
 u32 orders[ORDER_SLOTS];
 
 // A ring for each CPU. User space sets the sizes.
@@ -30,9 +32,13 @@ enum { WALKED_BYTES = 2048, AFTER_SKIP_BYTES = 128, CROWDED_BYTES = 512 };
 
 enum { TLS_DATA_RECORD = 23, HTTP_REPLY = 'H' };  // Their first bytes.
 
+struct walked {
+  u8 bytes[WALKED_BYTES];
+};
+
 struct walking {
   struct frame_walk* walk;
-  u8* ring;
+  u8* bytes;
   u32 at;
   u32 end;
   bool failed;
@@ -48,8 +54,8 @@ static long walk_frame(u32 index, struct walking* walking) {
   for (int count = 0; count < H2_HEADER_BYTES; count++) {
     u64 place = at;
     barrier_var(place);
-    if (at >= walking->end || place >= excerpt_mask + EXCERPT_RING_SLACK) return 1;
-    add_header_byte(walk, walking->ring[place]);
+    if (at >= walking->end || place >= WALKED_BYTES) return 1;
+    add_header_byte(walk, walking->bytes[place]);
     at++;
     if (walk->have >= H2_HEADER_BYTES) break;
   }
@@ -58,9 +64,10 @@ static long walk_frame(u32 index, struct walking* walking) {
   return stop_unless(!walking->failed);
 }
 
-// Returns false if the bytes from `at` to `end` of the ring are no HTTP/2.
-static __always_inline bool walk_excerpt(struct frame_walk* walk, u8* ring, u32 at, u32 end) {
-  struct walking walking = {walk, ring, at, end};
+// Returns false if the bytes are no HTTP/2.
+__noinline int walk_excerpt(struct frame_walk* walk, struct walked* walked, u32 count) {
+  if (!walk || !walked) return false;
+  struct walking walking = {walk, walked->bytes, 0, count};
   bpf_loop(WALKED_BYTES / H2_HEADER_BYTES + 2, walk_frame, &walking, 0);
   return !walking.failed;
 }
@@ -96,29 +103,67 @@ static __always_inline bool is_plausible(const struct frame_walk* walk) {
   return walk->trust >= H2_TRUSTED && (walk->type == H2_DATA || walk->length <= H2_USUAL_FRAME);
 }
 
-// Copies up to `bytes` from the first span. Returns false if the ring is full or memory is absent.
+// Whether the next excerpt might overwrite one that is unread.
+static __always_inline bool is_own_memory_full(const struct cpu_state* state) {
+  return excerpt_mask + 1 < excerpt_bytes &&
+         state->excerpts_head - state->excerpts_read > excerpt_mask - 2 * EXCERPT_RING_SLACK;
+}
+
+static __always_inline struct excerpt* spilled_excerpt(u32 ring, u32 place) {
+  u8* block =
+      (u8*)spill_block_at((struct spill_key){SPILLED_EXCERPTS, ring, place / SPILL_EXCERPT_BYTES});
+  u64 at = place % SPILL_EXCERPT_BYTES;
+  barrier_var(at);
+  if (!block || at >= SPILL_EXCERPT_BYTES) return 0;
+  barrier_var(at);  // Or the compiler adds it before it is checked.
+  return (void*)(block + at);
+}
+
+// Whether these bytes are a reply's whole head, and the `rest` of their transfer is just its body.
+static __always_inline bool is_head_of_the_rest(const u8* copy, u64 bytes, u32 rest) {
+  const u32 blank_line = 0x0a0d0a0d;
+  const u64 version = 0x002e312f50545448;  // "HTTP/1."
+  u64 last = bytes - 8;
+  barrier_var(last);
+  if (rest == 0 || last > HEAD_BYTES) return false;
+  barrier_var(last);
+  return word_at(copy) << 8 == version << 8 && word_at(copy + last) >> 32 == blank_line &&
+         declared_length((const struct reply_head*)copy, bytes) == rest;
+}
+
+// Copies up to `bytes` from the first span. Returns false if no more is needed, the ring is full or
+// memory is absent.
 static __always_inline bool copy_excerpt(struct copying* copying, u64 bytes) {
   u32 index = this_ring();
   struct cpu_state* state = bpf_map_lookup_elem(&cpus, &index);
   u8* ring = bpf_map_lookup_elem(&excerpts, &index);
   if (!state || !ring) return false;
   u32 used = state->excerpts_head - state->excerpts_tail;
-  if (unlikely(used > excerpt_mask / 2) && !(copying->walking && is_plausible(&copying->walk))) {
+  if (used > excerpt_bytes / 16) ring_bell();
+  if (unlikely(used >= excerpt_bytes / 2) && !(copying->walking && is_plausible(&copying->walk))) {
     // Bulk must not take the room of other connections' heads, even if it has passed for a frame.
     if (copying->walk.left > CROWDED_BYTES) copying->walking = false;
     if (copying->allowance > CROWDED_BYTES) copying->allowance = CROWDED_BYTES;
     if (bytes > CROWDED_BYTES) bytes = CROWDED_BYTES;
   }
+  bool spilled = unlikely(is_own_memory_full(state));
+  u64 most = spilled ? LONGEST_SPILLED_EXCERPT : LONGEST_EXCERPT;
   barrier_var(bytes);
-  if (bytes > LONGEST_EXCERPT) bytes = LONGEST_EXCERPT;
+  if (bytes > most) bytes = most;
   u32 room = excerpt_room(bytes);
-  if (unlikely(used + room > excerpt_mask)) {
+  struct excerpt* excerpt = 0;
+  u32 place = 0;
+  if (likely(used + room < excerpt_bytes)) {
+    place = __sync_fetch_and_add(&state->excerpts_head, room);
+    excerpt = spilled ? spilled_excerpt(index, place) : (void*)(ring + (place & excerpt_mask));
+    place |= spilled ? EXCERPT_SPILLED : 0;
+  }
+  if (unlikely(!excerpt)) {
     __sync_fetch_and_add(&state->excerpts_lost, 1);
     return false;
   }
-  u32 place = __sync_fetch_and_add(&state->excerpts_head, room);
-  u64 at = place & excerpt_mask;
-  struct excerpt* excerpt = (void*)(ring + at);
+  barrier_var(bytes);
+  if (bytes > most) return false;
   if (bpf_probe_read_user(excerpt + 1, bytes, (void*)copying->spans[0].address)) return false;
   *excerpt = (struct excerpt){copying->copied ? copying->last : place, copying->offset, bytes,
                               copying->bytes, copying->written};
@@ -128,15 +173,15 @@ static __always_inline bool copy_excerpt(struct copying* copying, u64 bytes) {
   copying->allowance -= bytes < copying->allowance ? bytes : copying->allowance;
   bool first = copying->offset == 0;
   advance(copying, bytes);
-  at += sizeof(*excerpt);
+  u8* copy = (u8*)(excerpt + 1);
   if (!copying->walking) {
-    if (first && ring[at] == HTTP_REPLY && copying->allowance < HEAD_BYTES)
-      copying->allowance += REPLY_HEAD_BYTES - HEAD_BYTES;
-    return true;
+    if (!first || *copy != HTTP_REPLY || copying->allowance >= HEAD_BYTES) return true;
+    copying->allowance += REPLY_HEAD_BYTES - HEAD_BYTES;
+    return !is_head_of_the_rest(copy, bytes, copying->bytes - bytes);
   }
-  copying->walking = walk_excerpt(&copying->walk, ring, at, at + bytes);
+  copying->walking = walk_excerpt(&copying->walk, (void*)copy, bytes);
   // A short connection is over before its orders come, so these two are spared here.
-  if (!copying->walking && (ring[at] == TLS_DATA_RECORD || ring[at] == HTTP_REPLY))
+  if (!copying->walking && (*copy == TLS_DATA_RECORD || *copy == HTTP_REPLY))
     copying->allowance = REPLY_HEAD_BYTES - HEAD_BYTES;
   return true;
 }
@@ -160,7 +205,11 @@ __noinline int copy_further(struct copying* copying) {
   }
   if (skip) {
     if (skip > bytes) skip = bytes;
-    if (copying->walking) copying->walk.left -= skip;
+    if (copying->walking) {
+      copying->walk.left -= skip;
+    } else {
+      tell_news();  // The framer may want more of the next.
+    }
     copying->skipped = true;
     advance(copying, skip);
   } else if (!copy_excerpt(copying, bytes < most ? bytes : most)) {
@@ -237,7 +286,7 @@ struct plaintext {
 };
 
 __noinline int excerpt_plaintext(const struct plaintext* text) {
-  if (!excerpt_mask || !text || text->bytes == 0) return 0;
+  if (!excerpt_bytes || !text || text->bytes == 0) return 0;
   u32 shift = order_shift(true, text->direction & 1);
   u32 order = order_for(text->socket, shift, text->bytes);
   if (order == COPY_NOTHING) return 0;
@@ -304,12 +353,49 @@ __noinline int excerpt_call(struct thread* thread, struct event_record* event,
 // its slot, since the locked instruction that takes a slot would wait for the ring's cold lines.
 struct pending_excerpt {
   struct excerpt* excerpt;
-  u64 address;
   u64 bytes;  // 0 for none.
 };
 
+// A copy costs more to begin than to go on with, until it is about this long.
+enum { GATHERED_BYTES = 256 };
+struct gathered {
+  u8 bytes[HEAD_BYTES + GATHERED_BYTES];
+};
+
+// Puts the call's buffers in `thread`. Returns false unless one excerpt should hold them all.
+static __always_inline bool list_spans(struct thread* thread, struct pt_regs* regs, u64 bytes) {
+  struct user_span* spans = thread->copying.spans;
+  if (thread->buffers == BUFFERS_ONE) {
+    spans[0] = (struct user_span){regs->second, bytes};
+    return true;
+  }
+  u64 count = regs->third;
+  barrier_var(count);
+  if (thread->buffers != BUFFERS_VECTOR || count > SPANS_AT_ONCE) return false;
+  barrier_var(count);
+  return bpf_probe_read_user(spans, count * sizeof(*spans), (void*)regs->second) == 0 &&
+         bytes <= spans[0].bytes + GATHERED_BYTES;
+}
+
+// Copies what the first of those buffers did not hold. Returns whether it could be read.
+__noinline int gather_rest(const struct copying* copying, struct gathered* to, u64 at, u64 end) {
+  if (!copying || !to) return false;
+  const struct user_span* spans = copying->spans;
+#pragma unroll
+  for (int span = 1; span < SPANS_AT_ONCE && at < end; span++) {
+    u64 bytes = spans[span].bytes < end - at ? spans[span].bytes : end - at;
+    barrier_var(at);
+    barrier_var(bytes);
+    if (at > HEAD_BYTES || bytes > GATHERED_BYTES) return false;
+    barrier_var(at);
+    if (bpf_probe_read_user(to->bytes + at, bytes, (void*)spans[span].address) != 0) return false;
+    at += bytes;
+  }
+  return at == end;
+}
+
 // Has no bytes if the transfer is of another kind.
-static __always_inline struct pending_excerpt begin_excerpt(const struct thread* thread,
+static __always_inline struct pending_excerpt begin_excerpt(struct thread* thread,
                                                             struct pt_regs* regs, u64 bytes,
                                                             struct call_notes* notes, u32 order) {
   const struct pending_excerpt none = {};
@@ -317,22 +403,30 @@ static __always_inline struct pending_excerpt begin_excerpt(const struct thread*
   u32 index = this_ring();
   struct cpu_state* state = bpf_map_lookup_elem(&cpus, &index);
   u8* ring = bpf_map_lookup_elem(&excerpts, &index);
-  if (!state || !ring || state->excerpts_head - state->excerpts_tail > excerpt_mask / 2)
-    return none;
-  if (thread->buffers != BUFFERS_ONE || bytes > HEAD_BYTES) return none;
+  if (!state || !ring || is_own_memory_full(state)) return none;
+  u32 used = state->excerpts_head - state->excerpts_tail;
+  if (used > excerpt_bytes / 16) ring_bell();
+  if (used >= excerpt_bytes / 2) return none;
+  if (bytes > HEAD_BYTES || !list_spans(thread, regs, bytes)) return none;
   u32 place = notes->excerpt = __sync_fetch_and_add(&state->excerpts_head, excerpt_room(bytes));
-  return (struct pending_excerpt){(void*)(ring + (place & excerpt_mask)), regs->second, bytes};
+  return (struct pending_excerpt){(void*)(ring + (place & excerpt_mask)), bytes};
 }
 
 static __always_inline void finish_excerpt(const struct thread* thread,
                                            struct pending_excerpt pending, u32 place,
-                                           u32 transfer_bytes, struct event_record* exit) {
+                                           struct event_record* exit) {
   u64 bytes = pending.bytes;
   barrier_var(bytes);
   if (!pending.excerpt || bytes > HEAD_BYTES) return;
-  *pending.excerpt =
-      (struct excerpt){place, 0, bytes, transfer_bytes, written_by_now(&thread->target)};
-  if (bpf_probe_read_user(pending.excerpt + 1, bytes, (void*)pending.address) != 0)
+  *pending.excerpt = (struct excerpt){place, 0, bytes, bytes, written_by_now(&thread->target)};
+  const struct user_span* spans = thread->copying.spans;
+  u8* copy = (u8*)(pending.excerpt + 1);
+  u64 first = spans[0].bytes;
+  if (first > bytes) first = bytes;
+  barrier_var(first);
+  if (first > HEAD_BYTES) first = 0;
+  if (bpf_probe_read_user(copy, first, (void*)spans[0].address) != 0 ||
+      (first != bytes && !gather_rest(&thread->copying, (void*)copy, first, bytes)))
     exit->marks ^= MARK_EXCERPT | MARK_NO_EXCERPT;
 }
 
@@ -340,7 +434,7 @@ static __always_inline void finish_excerpt(const struct thread* thread,
 static __always_inline void excerpt_datagram(struct thread* thread, struct event_record* exit,
                                              struct call_notes* notes) {
   u32 shift = order_shift(false, thread->target.direction & 1);
-  if (excerpt_mask && order_for(thread->target.id, shift, exit->value) != COPY_NOTHING)
+  if (excerpt_bytes && order_for(thread->target.id, shift, exit->value) != COPY_NOTHING)
     excerpt_call(thread, exit, notes, COPY_HEAD);
 }
 
@@ -351,7 +445,7 @@ static __always_inline struct pending_excerpt excerpt_exit(struct thread* thread
                                                            struct call_notes* notes) {
   const struct target* target = &thread->target;
   struct pending_excerpt pending = {};
-  if (!excerpt_mask || !target->id || !target->moves || target->kind > KIND_UNIX ||
+  if (!excerpt_bytes || !target->id || !target->moves || target->kind > KIND_UNIX ||
       exit->value <= 0 || (exit->flags & FLAG_KERNEL_TLS))
     return pending;
   u32 order = order_for(target->id, order_shift(false, target->direction & 1), exit->value);

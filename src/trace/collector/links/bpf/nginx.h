@@ -101,7 +101,7 @@ __noinline int emit_serving(const struct thread* thread, u32 socket, u32 client,
                                .type = EV_SERVES,
                                .op = witness && thread->op == OP_READ ? OP_READ : OP_OTHER,
                                .flags = witness};
-  emit(&event, true);
+  emit_slowly(&event, 0, true);  // It takes less stack.
   return 0;
 }
 
@@ -119,13 +119,18 @@ __noinline int report_serving(struct thread* thread, u32 fd, u32 client) {
   return 0;
 }
 
+static __always_inline bool is_accepted_tcp(const struct target* target) {
+  return target->id && target->kind == KIND_TCP &&
+         READ(sock, target->address, sk_max_ack_backlog) != 0;
+}
+
 // After the exit of each call. nginx ties a new connection to its request only once `connect` has
 // returned, so that is looked at after the next call.
 static __always_inline void note_whom_it_serves(struct thread* thread, u32 fd, u32 bytes) {
   struct nginx_state* state = &thread->nginx;
   u32 dialed = state->dialed;
   bool dials = thread->op == OP_CONNECT;
-  bool writes = thread->op == OP_WRITE && bytes;
+  bool writes = thread->op == OP_WRITE && bytes && !is_accepted_tcp(&thread->target);
   if (kernel_only || likely(!dialed && !dials && !writes)) return;
   state->dialed = 0;
   if (!thread->target.id || thread->target.kind > KIND_UNIX) dials = writes = false;

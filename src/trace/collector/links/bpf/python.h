@@ -134,6 +134,7 @@ __noinline int ask_about_task(const struct thread* thread, u64 subject, u32 aske
   if (!record) return false;
   *record = (struct task_question_record){{subject, thread->process, asked}, example, thread->pid};
   submit(record);
+  tell_news();
   return true;
 }
 

@@ -23,6 +23,8 @@ static __always_inline struct sample_record* begin_sample(struct task_struct* ta
   record->time = bpf_ktime_get_ns();
   record->slept = 0;
   record->started = BPF_CORE_READ(task, group_leader, start_time);
+  // A process must still be there when its first samples are read.
+  if (record->time - record->started < 2 * JUST_STARTED_NS) tell_news();
   record->thread = thread->id;
   record->process = thread->process;
   record->pid = thread->pid;
