@@ -77,8 +77,12 @@ static __always_inline void keep_order(void) { barrier(); }
 
 #endif
 
+// 1 past the last. An array would take stack, and the verifier would follow each branch.
 static __always_inline u64 argument(struct pt_regs* regs, u32 index) {
-  u64 values[8] = {regs->first, regs->second, regs->third, regs->fourth,
-                   regs->fifth, regs->sixth,  1,           1};
-  return values[index & 7];
+  u64 chosen = 1 << (index & 7);
+  barrier_var(chosen);
+  return (regs->first & -(chosen & 1)) | (regs->second & -(chosen >> 1 & 1)) |
+         (regs->third & -(chosen >> 2 & 1)) | (regs->fourth & -(chosen >> 3 & 1)) |
+         (regs->fifth & -(chosen >> 4 & 1)) | (regs->sixth & -(chosen >> 5 & 1)) |
+         ((chosen >> 6 | chosen >> 7) & 1);
 }

@@ -101,7 +101,7 @@ __noinline int emit_serving(const struct thread* thread, u32 socket, u32 client,
                                .type = EV_SERVES,
                                .op = witness && thread->op == OP_READ ? OP_READ : OP_OTHER,
                                .flags = witness};
-  emit_slowly(&event, 0, true);  // It takes less stack.
+  emit(&event, true);
   return 0;
 }
 
