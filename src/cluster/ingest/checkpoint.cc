@@ -23,7 +23,9 @@ Checkpoint DecodeCheckpoint(std::string_view bytes) {
   return checkpoint;
 }
 
-std::string PackSlicer(const Slicer& slicer) { return Compress(slicer.Checkpoint()); }
+Bytes PackSlicer(const Slicer& slicer, Slicer::As readable) {
+  return Bytes(Compress(slicer.Checkpoint(readable)));
+}
 
 std::unique_ptr<Slicer> UnpackSlicer(std::string_view packed) {
   constexpr size_t kMaxSlicerBytes = size_t{1} << 30;

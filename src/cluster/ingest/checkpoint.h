@@ -18,7 +18,7 @@ Bytes EncodeCheckpoint(const Checkpoint& checkpoint);
 // The result points into `bytes`. Throws Error.
 Checkpoint DecodeCheckpoint(std::string_view bytes);
 
-std::string PackSlicer(const Slicer& slicer);
+Bytes PackSlicer(const Slicer& slicer, Slicer::As readable);
 // Throws Error.
 std::unique_ptr<Slicer> UnpackSlicer(std::string_view packed);
 

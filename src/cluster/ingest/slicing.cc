@@ -27,15 +27,17 @@ constexpr uint64_t kJobBatches = 16;
 constexpr int64_t kBatchesOfAPeriod = 4;
 constexpr Nanos kStrainedJobPeriod = 130 * kMillisecond;
 constexpr Nanos kHeldJobPeriod = 190 * kMillisecond;
-// Collectors send several times in this long.
+// A busy collector sends several times in this long. A light one is late only after longer.
 constexpr Nanos kRest = 400 * kMillisecond;
 // A slicer that is restored takes about so many times the size of its checkpoint.
 constexpr uint64_t kUnpackingFactor = 16;
-// One that outgrows the room of all would overflow to disk each time that it was unpacked. It is
-// cheaper to leave it there.
-constexpr uint64_t kLeastPagedBytes = 16 << 20;
-// Its jobs are slow, and each phase of the join waits behind one.
-constexpr uint64_t kPagedJobBatches = 2;
+// In a turn. Unpacking and packing cost about as much as slicing ten to twenty.
+constexpr uint64_t kTurnBatches = 64;
+// While memory is tight. Such jobs may be slow, and the join waits behind one.
+constexpr uint64_t kTightJobBatches = 2;
+// A checkpoint costs more than slicing so little again, so it may wait longer.
+constexpr uint64_t kLightBytes = 256 << 10;
+constexpr Nanos kLightDelay = 30 * kSecond;
 
 }  // namespace
 
@@ -51,14 +53,15 @@ struct Slicing::Job {
   std::vector<Bytes> inputs;
 
   std::vector<SlicedWindow> windows;
-  std::string saved;
+  Bytes saved;
   std::string error;
 
   void Run() {
     try {
       std::shared_ptr<Slicer> slicer = std::move(engine.slicer);
       if (!slicer) {
-        slicer = UnpackSlicer(restore ? DecodeCheckpoint(inputs[0].view()).slicer : engine.packed);
+        slicer = UnpackSlicer(restore ? DecodeCheckpoint(inputs[0].view()).slicer
+                                      : engine.packed.view());
       }
       slicer->ShiftFiling(filing_shift);
       for (size_t i = restore; i < inputs.size(); ++i) slicer->Push(inputs[i].view(), windows);
@@ -77,8 +80,11 @@ struct Slicing::Job {
   Engine PutAway(std::shared_ptr<Slicer> slicer) {
     // Its own count leaves out indexes, short lists and what the allocator adds.
     const uint64_t bytes = slicer->MemoryBytes() / 2 * 3;
-    pack |= bytes > engine.unpacked_bytes + growth;
-    if (snapshot || pack) saved = PackSlicer(*slicer);
+    pack |= bytes - std::min(bytes, engine.unpacked_bytes) > growth;
+    if (snapshot || pack) {
+      saved =
+          PackSlicer(*slicer, snapshot ? Slicer::As::kAnotherRelease : Slicer::As::kThisRelease);
+    }
     return pack ? Engine{nullptr, saved, bytes} : Engine{std::move(slicer), {}, bytes};
   }
 };
@@ -151,7 +157,7 @@ void Slicing::ReadTail(OnTail done) const {
       return Slicer::Restore(saved);
     });
   } else if (!engine_.packed.empty()) {
-    end([packed = engine_.packed] { return UnpackSlicer(packed); });
+    end([packed = engine_.packed] { return UnpackSlicer(packed.view()); });
   } else if (at_.finished() || copy_.checkpoint_location().segment == nullptr) {
     done(std::move(*tail));
   } else {
@@ -171,13 +177,41 @@ void Slicing::ChargeSlicer(uint64_t bytes) {
   context_.budget.Add(Budget::kSlicerMemory, bytes - std::exchange(slicer_bytes_, bytes));
 }
 
-bool Slicing::MustPack() const {
+void Slicing::ChargeEngine() {
+  if (turn_ && engine_.slicer && !Fits()) {
+    turn_->Resize(std::max<uint64_t>(engine_.unpacked_bytes, 1));
+    return ChargeSlicer(0);
+  }
+  turn_.reset();
+  ChargeSlicer(engine_.slicer ? engine_.unpacked_bytes : engine_.packed.size());
+}
+
+// Whether it may stay unpacked with no turn.
+bool Slicing::Fits() const {
+  if (context_.budget.tight()) return false;
   const uint64_t limit = context_.budget.limit(Budget::kSlicerMemory);
-  if (engine_.unpacked_bytes > std::max(limit, kLeastPagedBytes)) return false;
-  if (context_.budget.tight()) return true;
   const uint64_t others = context_.budget.used(Budget::kSlicerMemory) - slicer_bytes_;
   // The margin keeps the same slicers unpacked from one batch to the next.
-  return others + engine_.unpacked_bytes > (engine_.slicer ? limit : limit / 8 * 7);
+  return others + engine_.unpacked_bytes <= (engine_.slicer && !turn_ ? limit : limit / 8 * 7);
+}
+
+// Whether there is no room for it even when it is packed.
+bool Slicing::MustStow() const {
+  const uint64_t others = context_.budget.used(Budget::kSlicerMemory) - slicer_bytes_;
+  const uint64_t limit = context_.budget.limit(Budget::kSlicerMemory);
+  return (turn_ || !engine_.slicer) && others >= (context_.budget.tight() ? limit / 2 : limit);
+}
+
+void Slicing::AskForTurn() {
+  running_ = true;
+  context_.queue.AskForTurn(std::max<uint64_t>(engine_.unpacked_bytes, 1),
+                            lifetime_.Guard([this](auto turn) {
+                              running_ = false;
+                              turn_ = std::move(turn);
+                              turn_ends_ = position() + kTurnBatches;
+                              changed_();
+                              if (!running_) ChargeEngine();
+                            }));
 }
 
 void Slicing::Forget(Window before) {
@@ -194,6 +228,11 @@ void Slicing::Advance(uint64_t limit, bool truncate) {
     engine_ = {};
     at_ = copy_.checkpoint();
     replay_before_ = copy_.received().next_sequence();
+    ChargeEngine();
+  }
+  if (!engine_.packed.empty() && RankOf(copy_.checkpoint()) == RankOf(at_) && MustStow()) {
+    engine_.packed = {};
+    ChargeSlicer(0);
   }
   if (snapshot_ && RankOf(snapshot_->head) <= copy_.holdings().checkpoint()) snapshot_.reset();
   Forget(std::max(context_.control.seal().sealed_before(), copy_.holdings().windows_before()));
@@ -220,8 +259,8 @@ bool Slicing::IsBacklog(const pb::Mark& mark) const {
 }
 
 Nanos Slicing::JobPeriod() const {
-  // A slicer that is packed between jobs needs long ones, and is slow enough as it is.
-  if (!engine_.slicer) return 0;
+  // A slicer that takes turns must use them, and is slow enough as it is.
+  if (!engine_.slicer || turn_) return 0;
   // With no room, fresh data comes in only as the backlog is sealed.
   if (context_.flow.DiskFor(tenure_) != pb::DISK_OK) return 0;
   if (context_.flow.Held(at_.next_window())) return kHeldJobPeriod;
@@ -232,7 +271,8 @@ Nanos Slicing::JobPeriod() const {
 
 bool Slicing::Pressed() const {
   return context_.flow.DiskFor(tenure_) != pb::DISK_OK ||
-         (context_.flow.RecordsMustSpill() && !records_.empty());
+         (context_.flow.RecordsMustSpill() && !records_.empty()) ||
+         (!engine_.packed.empty() && MustStow());
 }
 
 bool Slicing::WaitsForLateHost() const {
@@ -242,36 +282,42 @@ bool Slicing::WaitsForLateHost() const {
 
 bool Slicing::SnapshotDue() const {
   const uint64_t uncovered = copy_.BytesFrom(0) - copy_.BytesFrom(position());
+  const Nanos due = next_snapshot_ + (uncovered < kLightBytes ? kLightDelay : 0);
   return !snapshot_ && uncovered > 0 &&
-         (context_.loop.Steady() >= next_snapshot_ ||
-          context_.flow.DiskFor(tenure_) != pb::DISK_OK ||
+         (context_.loop.Steady() >= due || context_.flow.DiskFor(tenure_) != pb::DISK_OK ||
           uncovered >= context_.flow.DiskAllowance() / 2);
 }
 
 void Slicing::Slice(uint64_t limit, bool truncate) {
-  const uint64_t most = context_.budget.tight() && !MustPack() ? kPagedJobBatches : kJobBatches;
+  const uint64_t most = context_.budget.tight() ? kTightJobBatches : kJobBatches;
   std::vector<Blob> inputs =
       copy_.Batches(position(), std::min(limit, position() + most), context_.flow.Allowance());
   const uint64_t end = position() + inputs.size();
   truncate &= end >= limit;
-  const bool snapshot = SnapshotDue();
-  if (inputs.empty() && !truncate && !snapshot) return;
+  const bool restore =
+      !engine_.slicer && engine_.packed.empty() && copy_.checkpoint_location().segment != nullptr;
+  if (restore && engine_.unpacked_bytes == 0) {
+    engine_.unpacked_bytes = kUnpackingFactor * copy_.checkpoint_location().size;
+  }
+  const bool pack = turn_ ? context_.queue.contended() && end >= std::min(limit, turn_ends_)
+                          : engine_.slicer && !Fits();
+  const bool snapshot = SnapshotDue() || (pack && !snapshot_ && MustStow());
+  if (inputs.empty() && !truncate && !snapshot && !(pack && engine_.slicer)) return;
+  if (!engine_.slicer && !turn_ && !Fits()) return AskForTurn();
 
   running_ = true;
   started_at_ = context_.loop.Steady();
-  const bool restore =
-      !engine_.slicer && engine_.packed.empty() && copy_.checkpoint_location().segment != nullptr;
-  if (restore) engine_.unpacked_bytes = kUnpackingFactor * copy_.checkpoint_location().size;
-  const auto job = std::make_shared<Job>(Job{.at = at_,
-                                             .restore = restore,
-                                             .truncate = truncate,
-                                             .snapshot = snapshot,
-                                             .pack = MustPack(),
-                                             .growth = context_.flow.SlicerShare(),
-                                             .filing_shift = context_.options.filing_shift});
+  const auto job =
+      std::make_shared<Job>(Job{.at = at_,
+                                .restore = restore,
+                                .truncate = truncate,
+                                .snapshot = snapshot,
+                                .pack = pack,
+                                .growth = turn_ ? UINT64_MAX : context_.flow.SlicerShare(),
+                                .filing_shift = context_.options.filing_shift});
   *job->at.mutable_mark() = copy_.MarkAt(end);
   // Charged now, so that the slicers that start before this job ends see the change.
-  if (!job->pack || engine_.slicer) ChargeSlicer(job->pack ? 0 : engine_.unpacked_bytes);
+  ChargeSlicer(pack || turn_ ? 0 : engine_.unpacked_bytes);
   job->engine = std::exchange(engine_, {});
   if (restore) {
     inputs.insert(inputs.begin(), {.location = copy_.checkpoint_location()});
@@ -281,12 +327,10 @@ void Slicing::Slice(uint64_t limit, bool truncate) {
   }
   context_.storage.Load(std::move(inputs), lifetime_.Guard([this, job](std::vector<Bytes> loaded) {
     job->inputs = std::move(loaded);
-    // One that is still unpacked has its memory already, and this job frees it.
-    const bool unpacks = job->pack && !job->engine.slicer;
-    uint64_t input_bytes = job->snapshot || job->pack ? job->engine.unpacked_bytes : 0;
+    const bool whole = job->snapshot || job->pack || !job->engine.slicer;
+    uint64_t input_bytes = whole ? job->engine.unpacked_bytes : 0;
     for (const Bytes& input : job->inputs) input_bytes += input.size();
-    context_.queue.Run({.bytes = unpacks ? job->engine.unpacked_bytes : 0,
-                        .backlog = IsBacklog(job->at.mark()),
+    context_.queue.Run({.backlog = IsBacklog(job->at.mark()),
                         .work = [job] { job->Run(); },
                         .done = lifetime_.Guard([this, job] { Sliced(*job); }),
                         .input_bytes = input_bytes});
@@ -299,7 +343,7 @@ void Slicing::Sliced(Job& job) {
   }
   running_ = false;
   engine_ = std::move(job.engine);
-  ChargeSlicer(engine_.slicer ? engine_.unpacked_bytes : engine_.packed.size());
+  ChargeEngine();
   if (job.at.mark().next_sequence() != position()) moved_at_ = context_.loop.Steady();
   at_ = job.at;
   for (SlicedWindow& sliced : job.windows) {
@@ -372,7 +416,7 @@ void Slicing::StoreSnapshot() {
     if (window < head.next_window()) list(window);
   }
   std::ranges::for_each(chunk.windows(), list);
-  parts.push_back(EncodeCheckpoint({head, snapshot_->slicer}));
+  parts.push_back(EncodeCheckpoint({head, snapshot_->slicer.view()}));
 
   storing_ = true;
   copy_.Accept(chunk, std::move(parts), lifetime_.Guard([this, rank = RankOf(head)] {

@@ -3,6 +3,10 @@
 // Records are a function of the log, so they need no copy of their own. A checkpoint waits in
 // memory until the windows before it are sealed and is then stored alone. Only if they stay open,
 // or memory or disk is short, do their records go to disk.
+//
+// Slicers that do not fit into memory are packed, and take turns. A turn lasts until the slicer has
+// caught up or is some seconds further, so packing costs less the further they are behind. If even
+// the packed ones do not fit, they wait in their checkpoints. See journal/stitcher-memory.md.
 #pragma once
 
 #include <map>
@@ -37,21 +41,24 @@ class Slicing {
 
  private:
   struct Job;
-  // A slicer between jobs. Those that do not fit in memory are packed, which costs only CPU.
+  // A slicer between jobs.
   struct Engine {
     std::shared_ptr<Slicer> slicer;
-    std::string packed;
+    Bytes packed;
     uint64_t unpacked_bytes = 0;
   };
   struct Snapshot {
     pb::CheckpointHead head;
-    std::string slicer;
+    Bytes slicer;
     Nanos taken_at = 0;
   };
 
   void Charge(int64_t bytes);
   void ChargeSlicer(uint64_t bytes);
-  bool MustPack() const;
+  void ChargeEngine();
+  bool Fits() const;
+  bool MustStow() const;
+  void AskForTurn();
   void Forget(Window before);
   bool IsBacklog(const pb::Mark& mark) const;
   Nanos JobPeriod() const;
@@ -70,11 +77,13 @@ class Slicing {
   Task changed_;
   Lifetime lifetime_;
 
-  // Empty while a job has it, and before the first job after a start from the copy's checkpoint.
+  // It has no slicer, packed or not, while a job has that or the copy's checkpoint stands for it.
   Engine engine_;
+  std::unique_ptr<SlicingQueue::Turn> turn_;
+  uint64_t turn_ends_ = 0;     // Before this batch, if others wait.
   uint64_t slicer_bytes_ = 0;  // As charged to the budget.
   pb::CheckpointHead at_;
-  bool running_ = false;
+  bool running_ = false;    // Or waiting for its turn.
   Nanos started_at_ = 0;    // The latest job.
   Nanos moved_at_ = 0;      // When it last took a batch.
   uint64_t replay_before_;  // Earlier batches were on disk before this slicer began.

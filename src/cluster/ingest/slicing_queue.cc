@@ -14,6 +14,22 @@ constexpr Nanos kStrainedFor = 2 * kSecond;
 
 }  // namespace
 
+SlicingQueue::Turn::~Turn() {
+  --queue_.turns_;
+  Resize(0);
+}
+
+void SlicingQueue::Turn::Resize(uint64_t bytes) {
+  if (bytes < bytes_) queue_.loop_.Post([&queue = queue_] { queue.Dispatch(); });
+  queue_.used_ += bytes - std::exchange(bytes_, bytes);
+}
+
+void SlicingQueue::AskForTurn(uint64_t bytes, std::function<void(std::unique_ptr<Turn>)> granted) {
+  const auto grant = [=, this] { granted(std::make_unique<Turn>(*this, bytes)); };
+  awaiting_memory_.push_back({.bytes = bytes, .done = grant});
+  Dispatch();
+}
+
 void SlicingQueue::Gather(Job job) {
   if (gathered_.empty()) loop_.Post([this] { StartGathered(); });
   gathered_bytes_ += kBytesOfAJob + job.input_bytes;
@@ -53,7 +69,7 @@ void SlicingQueue::Dispatch() {
     awaiting_thread_.pop_front();
   }
   while (!awaiting_memory_.empty() &&
-         (used_ == 0 || (!one_at_a_time_ && used_ + awaiting_memory_.front().bytes <= memory_))) {
+         (used_ == 0 || used_ + awaiting_memory_.front().bytes <= Room())) {
     Start(std::move(awaiting_memory_.front()));
     awaiting_memory_.pop_front();
   }
@@ -61,6 +77,7 @@ void SlicingQueue::Dispatch() {
 
 void SlicingQueue::Start(Job job) {
   used_ += job.bytes;
+  if (!job.work) return loop_.Post(std::move(job.done));
   loop_.Offload(job.backlog ? Loop::Pool::kSpare : Loop::Pool::kBacklog, std::move(job.work),
                 [this, bytes = job.bytes, backlog = job.backlog, begun = loop_.Steady(),
                  done = std::move(job.done)] {

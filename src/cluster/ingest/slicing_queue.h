@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <memory>
 #include <vector>
 
 #include "base/runtime/runtime.h"
@@ -19,18 +20,37 @@ class SlicingQueue {
     uint64_t input_bytes = UINT64_MAX;  // Fresh jobs with little input share a thread's wake-up.
   };
 
+  // Memory for a slicer that has none of its own, from one job to the next.
+  class Turn {
+   public:
+    Turn(SlicingQueue& queue, uint64_t bytes) : queue_(queue), bytes_(bytes) { ++queue.turns_; }
+    Turn(const Turn&) = delete;
+    ~Turn();
+
+    void Resize(uint64_t bytes);
+
+   private:
+    SlicingQueue& queue_;
+    uint64_t bytes_;
+  };
+
   SlicingQueue(Loop& loop, uint64_t memory, int threads)
       : loop_(loop), memory_(memory), threads_(threads) {}
 
   // As Loop::Offload. Jobs that take memory start in order, and one over the limit runs alone. A
   // backlog gets the threads that fresh jobs leave idle, and always one, so that it never starves.
   void Run(Job job);
+  // It waits in line with the jobs that take memory. `granted` is called in a task of its own.
+  void AskForTurn(uint64_t bytes, std::function<void(std::unique_ptr<Turn>)> granted);
+  // Whether those who have turns should end them soon.
+  bool contended() const { return !awaiting_memory_.empty() || (turns_ > 1 && used_ > Room()); }
   // Whether fresh jobs have lately been slow, so that there is no CPU to spare.
   bool strained() const { return loop_.Steady() < strained_until_; }
   // For jobs that take memory, while the process has none to spare.
   void set_one_at_a_time(bool on) { one_at_a_time_ = on; }
 
  private:
+  uint64_t Room() const { return one_at_a_time_ ? 0 : memory_; }
   void Dispatch();
   void Start(Job job);
   void Gather(Job job);
@@ -42,13 +62,14 @@ class SlicingQueue {
   bool one_at_a_time_ = false;
   Nanos strained_until_ = 0;
   uint64_t used_ = 0;
+  int turns_ = 0;
   // Jobs that run, or wait for memory.
   int fresh_ = 0;
   int backlog_ = 0;
   std::vector<Job> gathered_;
   uint64_t gathered_bytes_ = 0;
   std::deque<Job> awaiting_thread_;
-  std::deque<Job> awaiting_memory_;
+  std::deque<Job> awaiting_memory_;  // One with no work is for a turn.
 };
 
 }  // namespace stitch
