@@ -35,9 +35,11 @@ constexpr uint64_t kUnpackingFactor = 16;
 constexpr uint64_t kTurnBatches = 64;
 // While memory is tight. Such jobs may be slow, and the join waits behind one.
 constexpr uint64_t kTightJobBatches = 2;
-// A checkpoint costs more than slicing so little again, so it may wait longer.
+// A checkpoint costs more than slicing so little again, so it waits longer the more streams
+// there are.
 constexpr uint64_t kLightBytes = 256 << 10;
-constexpr Nanos kLightDelay = 30 * kSecond;
+constexpr Nanos kDelayForAStream = 50 * kMillisecond;
+constexpr Nanos kMostDelay = 30 * kSecond;
 
 }  // namespace
 
@@ -282,14 +284,18 @@ bool Slicing::WaitsForLateHost() const {
 
 bool Slicing::SnapshotDue() const {
   const uint64_t uncovered = copy_.BytesFrom(0) - copy_.BytesFrom(position());
-  const Nanos due = next_snapshot_ + (uncovered < kLightBytes ? kLightDelay : 0);
+  const Nanos delay =
+      std::min(kMostDelay, kDelayForAStream * (std::ssize(context_.control.state().roster()) - 1));
+  const Nanos due = next_snapshot_ + (uncovered < kLightBytes ? delay : 0);
   return !snapshot_ && uncovered > 0 &&
          (context_.loop.Steady() >= due || context_.flow.DiskFor(tenure_) != pb::DISK_OK ||
           uncovered >= context_.flow.DiskAllowance() / 2);
 }
 
 void Slicing::Slice(uint64_t limit, bool truncate) {
-  const uint64_t most = context_.budget.tight() ? kTightJobBatches : kJobBatches;
+  // A new slicer grows by leaps, and its memory counts only when a job ends.
+  const uint64_t most = std::min(context_.budget.tight() ? kTightJobBatches : kJobBatches,
+                                 1 + position() - tenure_.start().next_sequence());
   std::vector<Blob> inputs =
       copy_.Batches(position(), std::min(limit, position() + most), context_.flow.Allowance());
   const uint64_t end = position() + inputs.size();
