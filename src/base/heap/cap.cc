@@ -39,7 +39,8 @@ constexpr uint64_t kBesideTheHeap = 22 << 20;
 constexpr uint64_t kMappedPerNanosecond = 16;
 constexpr size_t kStripe = 64 << 10;  // As much as one fault maps of a file with small pages.
 constexpr Nanos kTrimPeriod = 20 * kSecond;
-constexpr std::chrono::milliseconds kCalmLook{100};
+constexpr std::chrono::milliseconds kLook{100};
+constexpr int kLooksWhileRoomy = 5;  // One in so many.
 
 char* MapMemory(void* at, size_t size, int protection) {
   const int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | (at ? MAP_FIXED : 0);
@@ -196,8 +197,13 @@ void UnmapProgram() {
   Throttle routine(kTrimPeriod);
   Throttle overflowing(kSecond);
   Throttle complaints(kTrimPeriod);
-  for (;; std::this_thread::sleep_for(kCalmLook)) {
+  for (;;) {
+    std::this_thread::sleep_for(kLook *
+                                (arena.in_memory() < arena.room() / 4 ? kLooksWhileRoomy : 1));
     const bool overflows = arena.in_file() > 0;
+    // Or what is freed between two looks would push new pages into the file.
+    ReturnMemoryAtOnce(arena.in_file() < limit / 16 && arena.in_memory() > arena.room() / 2 &&
+                       AllocatedBytes() > arena.room() / 2);
     // Pages of the file are dear to get back, so they are not returned as often.
     if (overflows ? overflowing.Due(SteadyClock())
                   : routine.Due(SteadyClock()) || arena.in_memory() > arena.room() / 8 * 7) {

@@ -21,6 +21,10 @@ void ReturnFreeMemory() {
   MallocExtension::instance()->ReleaseFreeMemory();
 }
 
+void ReturnMemoryAtOnce(bool on) {
+  MallocExtension::instance()->SetNumericProperty("tcmalloc.aggressive_memory_decommit", on);
+}
+
 size_t AllocatedBytes() {
   size_t bytes = 0;
   MallocExtension::instance()->GetNumericProperty("generic.current_allocated_bytes", &bytes);

@@ -14,6 +14,9 @@ void EmptyThreadCache();
 // Gives the pages that hold nothing back to the kernel.
 void ReturnFreeMemory();
 
+// Whether that happens as they are freed, which costs a fault each time that one is used again.
+void ReturnMemoryAtOnce(bool on);
+
 size_t AllocatedBytes();
 size_t ResidentBytes();  // Of the whole process.
 

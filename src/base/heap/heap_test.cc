@@ -40,5 +40,12 @@ TEST_F(Heap, GivesFreeMemoryBackWhenAsked) {
   EXPECT_FALSE(BlockIsResident());
 }
 
+TEST_F(Heap, CanGiveItBackAtOnce) {
+  ReturnMemoryAtOnce(true);
+  FreeBlock();
+  ReturnMemoryAtOnce(false);
+  EXPECT_FALSE(BlockIsResident());
+}
+
 }  // namespace
 }  // namespace stitch

@@ -71,6 +71,7 @@ EventLoop::Timer EventLoop::StartTimer(Nanos delay, Task task) {
 }
 
 void EventLoop::Offload(Pool pool, Task work, Task done) {
+  if (stopping_) return;
   const Precedence::Rank rank = pool == Pool::kSpare      ? Precedence::kSpare
                                 : pool == Pool::kQuestion ? Precedence::kQuestion
                                                           : Precedence::kFresh;

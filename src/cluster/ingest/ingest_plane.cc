@@ -76,6 +76,7 @@ void IngestPlane::FollowState() {
 void IngestPlane::Tick() {
   context_.loop.OnNext(kTickInterval, [this] { Tick(); });
   context_.budget.set_tight(context_.options.memory_is_tight());
+  context_.budget.set_taking_turns(queue_.contended());
   queue_.set_one_at_a_time(context_.budget.tight());
   flow_.Tick(context_.loop.Steady());
   const bool all = ++ticks_ % kTicksWhileResting == 0 || flow_.RecordsMustSpill();

@@ -26,6 +26,30 @@ TEST(SlicingQueue, RunsWhatFitsInOrderAndALargeJobAlone) {
   EXPECT_THAT(ended, ::testing::ElementsAre(6, 7, 30, 1));
 }
 
+TEST(SlicingQueue, ATurnLastsUntilItIsGivenUpAndShowsWhenOthersWait) {
+  sim::World world(1);
+  sim::Machine& machine = world.AddMachine("node");
+  machine.Start([](sim::Process&) { return nullptr; });
+  SlicingQueue queue(machine.process(), 10, 4);
+  std::vector<std::unique_ptr<SlicingQueue::Turn>> turns;
+  const auto ask = [&](uint64_t bytes) {
+    queue.AskForTurn(bytes, [&](auto turn) { turns.push_back(std::move(turn)); });
+    world.RunFor(kSecond);
+  };
+  ask(30);
+  EXPECT_FALSE(queue.contended()) << "one that is too large has nothing to gain by ending";
+  ask(4);
+  ask(4);
+  EXPECT_EQ(turns.size(), 1);
+  EXPECT_TRUE(queue.contended());
+  turns.clear();
+  world.RunFor(kSecond);
+  ASSERT_EQ(turns.size(), 2);
+  EXPECT_FALSE(queue.contended());
+  turns[0]->Resize(7);
+  EXPECT_TRUE(queue.contended());
+}
+
 TEST(SlicingQueue, SmallJobsShareAThreadAndLargeOnesDoNot) {
   for (const uint64_t input_bytes : {100, 1 << 20}) {
     sim::World world(1);

@@ -12,7 +12,7 @@ struct Stitcher::Planes {
       : loop(loop),
         options(std::move(node_options)),
         budget(options.memory, options.disk),
-        disk(folder, options.disk),
+        disk(folder, options.disk, options.overflow_bytes),
         network(any, [this] { return ingest.cluster(); }),
         ingest(loop, disk, network, meta, budget, options, [this] { Start(); }),
         results(loop, disk, network, ingest, budget, options) {

@@ -43,6 +43,10 @@ class Budget {
   bool tight() const { return tight_; }
   void set_tight(bool tight) { tight_ = tight; }
 
+  // Whether streams are held up for memory, so that they move on unevenly.
+  bool rationed() const { return tight_ || taking_turns_; }
+  void set_taking_turns(bool on) { taking_turns_ = on; }
+
   uint64_t memory_limit() const { return memory_; }
   uint64_t disk_limit() const { return disk_; }
   uint64_t memory_used() const { return std::reduce(used_.begin(), used_.begin() + kLogDisk); }
@@ -58,6 +62,7 @@ class Budget {
   uint64_t disk_wanted_ = 0;
   uint64_t disk_lent_ = 0;
   bool tight_ = false;
+  bool taking_turns_ = false;
 };
 
 }  // namespace stitch

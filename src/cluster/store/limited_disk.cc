@@ -56,7 +56,8 @@ void LimitedDisk::Charge(const std::string& name, const std::vector<Bytes>& part
   const bool small_draft = name.ends_with(".new") && bytes < kBlockBytes / 4;
   const std::lock_guard lock(mutex_);
   if (used_ <= limit_ / 4 * 3) overdraft_.reset();
-  const uint64_t most = limit_ + overdraft_.value_or(0);
+  // The heap's overflow shrinks only as windows are sealed, so it must leave room for that.
+  const uint64_t most = limit_ + overdraft_.value_or(0) - std::min(unnamed_(), limit_ / 3);
   if (const uint64_t needed = used_ + bytes + kBlockBytes; needed > most && !small_draft) {
     shortfall_ = std::max(shortfall_, needed - most);
     throw Error("cannot write {}: No space left within --disk", name);

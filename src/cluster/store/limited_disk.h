@@ -15,7 +15,9 @@ namespace stitch {
 
 class LimitedDisk final : public Disk {
  public:
-  LimitedDisk(Disk& disk, uint64_t limit) : disk_(disk), limit_(limit) {}
+  // `unnamed` tells, on any thread, the size of a file that is written by other means.
+  LimitedDisk(Disk& disk, uint64_t limit, std::function<uint64_t()> unnamed)
+      : disk_(disk), limit_(limit), unnamed_(std::move(unnamed)) {}
 
   // The first call counts the files that are there, so it must come before any change.
   std::vector<Entry> List() override;
@@ -47,6 +49,7 @@ class LimitedDisk final : public Disk {
   Disk& disk_;
   std::mutex mutex_;
   const uint64_t limit_;
+  const std::function<uint64_t()> unnamed_;
   std::optional<uint64_t> overdraft_;
   bool listed_ = false;
   // A write that failed counts in full, since any part of it may be there.

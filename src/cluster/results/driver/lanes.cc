@@ -33,7 +33,7 @@ wire::Floors Lanes::Poke(const Sealing& sealing) {
   Tend(lead_, sealing, wanted);
   Tend(repair_, sealing, wanted);
   const Front front = Front::Of(context_.view);
-  pacer_.Observe(front, Head().read_before, context_.budget.tight(), context_.loop.Steady());
+  pacer_.Observe(front, Head().read_before, context_.budget.rationed(), context_.loop.Steady());
   Repair(front, sealing);
   Lead(front, sealing);
   return wanted;

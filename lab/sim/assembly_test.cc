@@ -1,0 +1,70 @@
+// Any stitcher may assemble, so a bad one costs a little time and no link.
+#include "lab/sim/play_test.h"
+
+namespace stitch::trials {
+namespace {
+
+// The most by which the results of some seconds are behind the clock.
+Nanos OldestAnswer(Rig& rig, const Rig::Server& asked, Nanos duration) {
+  Nanos oldest = 0;
+  for (const Nanos end = rig.now() + duration; rig.now() < end;) {
+    rig.world.RunFor(50 * kMillisecond);
+    const Window shown = rig.Reader(asked).GetExtent().windows.end;
+    oldest = std::max(oldest, rig.now() - StartOf(shown));
+  }
+  return oldest;
+}
+
+TEST(Assembly, AStitcherAtAQuarterOfItsSpeedCostsUnderASecond) {
+  const auto prepare = [](sim::Machine& machine) {
+    machine.cores = 2;
+    machine.compute_time = 20 * kMillisecond;
+  };
+  for (size_t slow = 0; slow < 5; ++slow) {
+    Play({.nodes = 5, .duration = 22 * kSecond, .prepare = prepare},
+         [&](Rig& rig, Checker& checker) {
+           const Rig::Server& asked = rig.servers[(slow + 1) % 5];
+           checker.Watch(6 * kSecond);
+           const Nanos calm = OldestAnswer(rig, asked, 3 * kSecond);
+           rig.servers[slow].machine.cpu_sharers = 4;
+           EXPECT_LT(OldestAnswer(rig, asked, 10 * kSecond), calm + kSecond) << slow;
+           rig.servers[slow].machine.cpu_sharers = 1;
+           checker.Conclude();
+         });
+  }
+}
+
+// With more stitchers than streams, some only assemble. Nobody takes them for down.
+TEST(Assembly, AJobThatIsLateIsGivenOutAgain) {
+  Play({.nodes = 12, .duration = 20 * kSecond}, [](Rig& rig, Checker& checker) {
+    checker.Watch(6 * kSecond);
+    const Nanos calm = OldestAnswer(rig, rig.servers[0], 2 * kSecond);
+    int stalled = 0;
+    for (const auto status = rig.servers[0].node().Status(); const auto& node : status.nodes()) {
+      if (node.owned() > 0) continue;
+      rig.world.Find(node.address())->compute_time = 20 * kSecond;
+      ++stalled;
+    }
+    EXPECT_GT(stalled, 0);
+    EXPECT_LT(OldestAnswer(rig, rig.servers[0], 8 * kSecond), calm + kSecond);
+    for (Rig::Server& server : rig.servers) server.machine.compute_time = kMillisecond;
+    checker.Conclude();
+  });
+}
+
+// Slicers take turns and wait in their checkpoints, jobs run alone, and no lot stays at hand.
+TEST(Assembly, TooLittleMemoryForAnythingChangesNoResult) {
+  for (const bool replay : {false, true}) {
+    const NodeOptions node{.memory = 64 << 10, .partition_bytes = 1};
+    Play({.replay = replay, .node = node}, [](Rig& rig, Checker& checker) {
+      checker.Watch(7 * kSecond);
+      rig.servers[1].machine.Kill();
+      checker.Watch(3 * kSecond);
+      rig.servers[1].machine.Restart();
+      checker.Conclude();
+    });
+  }
+}
+
+}  // namespace
+}  // namespace stitch::trials
