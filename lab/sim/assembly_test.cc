@@ -34,22 +34,29 @@ TEST(Assembly, AStitcherAtAQuarterOfItsSpeedCostsUnderASecond) {
   }
 }
 
-// With more stitchers than streams, some only assemble. Nobody takes them for down.
+// With more stitchers than streams, some only assemble, and one of those may link. Their loops go
+// on, so nobody takes them for down.
 TEST(Assembly, AJobThatIsLateIsGivenOutAgain) {
-  Play({.nodes = 12, .duration = 20 * kSecond}, [](Rig& rig, Checker& checker) {
-    checker.Watch(6 * kSecond);
-    const Nanos calm = OldestAnswer(rig, rig.servers[0], 2 * kSecond);
-    int stalled = 0;
-    for (const auto status = rig.servers[0].node().Status(); const auto& node : status.nodes()) {
-      if (node.owned() > 0) continue;
-      rig.world.Find(node.address())->compute_time = 20 * kSecond;
-      ++stalled;
-    }
-    EXPECT_GT(stalled, 0);
-    EXPECT_LT(OldestAnswer(rig, rig.servers[0], 8 * kSecond), calm + kSecond);
-    for (Rig::Server& server : rig.servers) server.machine.compute_time = kMillisecond;
-    checker.Conclude();
-  });
+  int linkers = 0;
+  for (int stalled = 0; stalled < 3; ++stalled) {
+    Play({.nodes = 12}, [&](Rig& rig, Checker& checker) {
+      checker.Watch(6 * kSecond);
+      const Nanos calm = OldestAnswer(rig, rig.servers[0], 2 * kSecond);
+      std::vector<std::string> idle;
+      for (const auto status = rig.servers[0].node().Status(); const auto& node : status.nodes()) {
+        if (node.owned() == 0) idle.push_back(node.address());
+      }
+      sim::Machine& machine = *rig.world.Find(idle.at(stalled));
+      machine.compute_time = 20 * kSecond;
+      const Nanos oldest = OldestAnswer(rig, rig.servers[0], 5 * kSecond);
+      const bool linked = rig.log().find("a join failed") != std::string::npos;
+      linkers += linked;
+      EXPECT_LT(oldest, calm + (linked ? 2 : 1) * kSecond) << stalled;
+      machine.compute_time = kMillisecond;
+      checker.Conclude();
+    });
+  }
+  EXPECT_LE(linkers, 1);
 }
 
 // Slicers take turns and wait in their checkpoints, jobs run alone, and no lot stays at hand.

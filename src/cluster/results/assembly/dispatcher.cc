@@ -31,27 +31,27 @@ std::map<uint32_t, std::span<const linking::Task>> Deal(std::span<const linking:
 
 // The making of what is held after a step.
 struct Carry {
-  void Order(const HeldStocks& before) {
+  void Order() {
     for (const auto& [lot, ids] : waiting) {
-      const auto held = before.find(lot);
-      if (held == before.end()) {
-        errand.Add(linking::OrderOfExcerpt(ordered.emplace_back(lot), ids));
+      if (!before->contains(lot)) errand.Add(linking::OrderOfExcerpt(lot, ids));
+    }
+  }
+  void Take() {
+    for (auto parcel = errand.parcels().begin(); const auto& [lot, ids] : waiting) {
+      const auto held = before->find(lot);
+      if (held == before->end()) {
+        // A copy, or one that waits for long would keep the whole reply.
+        stocks[lot] = Share(Bytes(std::string(parcel++->of_requests.view())));
       } else {
         const linking::Stock& stock = *held->second;
         stocks[lot] = stock.Outgrows(ids.size()) ? Share(stock.Excerpt(ids)) : held->second;
       }
     }
   }
-  // Each is copied, or one that waits for long would keep the whole reply.
-  void Take() {
-    for (auto lot = ordered.begin(); const linking::Parcel& parcel : errand.parcels()) {
-      stocks[*lot++] = Share(Bytes(std::string(parcel.of_requests.view())));
-    }
-  }
 
   linking::HopsByLot waiting;
+  std::shared_ptr<const HeldStocks> before;
   Errand errand;
-  std::vector<linking::LotId> ordered;
   HeldStocks stocks;
 };
 
@@ -123,7 +123,8 @@ class Dispatcher::Work {
   }
 
   void CarryOver(Running& running, const Suppliers& suppliers) {
-    const auto carry = std::make_shared<Carry>(std::move(running.step.waiting), Errand(suppliers));
+    const auto carry =
+        std::make_shared<Carry>(std::move(running.step.waiting), suppliers.held, Errand(suppliers));
     const auto hold = [this, &running, carry] {
       for (const auto& [lot, stock] : carry->stocks) running.outcome.waiting[lot] = stock->bytes();
       running.carried = true;
@@ -133,9 +134,13 @@ class Dispatcher::Work {
       if (!setback.error.empty()) return Fail(setback);
       Offload(yields, [carry] { carry->Take(); }, hold);
     };
-    Offload(
-        suppliers.yields, [carry, held = suppliers.held] { carry->Order(*held); },
-        [=, this] { carry->errand.Run(context_.network, carrying_.Guard(fetched)); });
+    try {
+      carry->Order();
+    } catch (const Error& error) {
+      return context_.loop.Post(
+          carrying_.Guard([this, setback = Setback{error.what()}] { Fail(setback); }));
+    }
+    carry->errand.Run(context_.network, carrying_.Guard(fetched));
   }
 
   void Hold(std::shared_ptr<const HeldStocks> held) {

@@ -37,9 +37,17 @@ class Doing : public std::enable_shared_from_this<Doing> {
     if (left_.empty()) return Store();
     batch_ = FirstWeighing(left_, batch_bytes_);
     left_ = left_.subspan(batch_.size());
-    Offload([this] { Order(); }, [this] { Fetch(); });
+    try {
+      Order();
+    } catch (const Error& error) {
+      return Fail({error.what()});
+    }
+    errand_->Run(context_.network, [self = shared_from_this()](Setback setback) {
+      setback.error.empty() ? self->Assemble() : self->Fail(std::move(setback));
+    });
   }
 
+  // On the loop, since it takes less time than a busy node's wait for a thread.
   void Order() {
     errand_.emplace(job_.suppliers);
     order_ends_ = {0};
@@ -47,12 +55,6 @@ class Doing : public std::enable_shared_from_this<Doing> {
       for (const linking::Order& order : task.orders) errand_->Add(order);
       order_ends_.push_back(errand_->parcels().size());
     }
-  }
-
-  void Fetch() {
-    errand_->Run(context_.network, [self = shared_from_this()](Setback setback) {
-      setback.error.empty() ? self->Assemble() : self->Fail(std::move(setback));
-    });
   }
 
   void Assemble() {

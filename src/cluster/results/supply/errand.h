@@ -31,7 +31,7 @@ class Errand {
  public:
   explicit Errand(Suppliers suppliers) : suppliers_(std::move(suppliers)) {}
 
-  // Off the loop. Throws Error.
+  // Throws Error.
   void Add(const linking::Order& order);
   // On the loop, and once. It must last until `done` is called, which may be at once.
   void Run(Network& network, std::function<void(Setback)> done);
