@@ -21,9 +21,9 @@ void Assembler::Take(Letter<wire::AssembleRequest> request, const Network::Respo
     respond(Pack(EncodeResult(result)));
   };
   const auto job = std::make_shared<Job>();
-  const Loop::Pool pool = PoolOf(request.head.yields());
-  Attempt(
-      context_.loop, pool, [job, request = std::move(request)] { *job = DecodeJob(request); },
+  Transcode(
+      context_.loop, request.head.weight(), request.head.yields(),
+      [job, request] { *job = DecodeJob(request); },
       [=, this](const std::string& error) {
         error.empty() ? DoJob(context_, std::move(*job), cancelled, finish) : finish({{error}});
       });

@@ -8,8 +8,8 @@ namespace {
 // A job is late after twice its expected time, and so much more.
 constexpr Nanos kGrace = 150 * kMillisecond;
 constexpr int kGracesIfYielding = 8;
-// After so many other nodes, this one does it.
-constexpr size_t kMostOthers = 2;
+// After so many tries, this node does it.
+constexpr size_t kMostChosen = 2;
 // Late jobs are given out again long before, so this only bounds what a lost call leaves behind.
 constexpr Nanos kLeastTimeout = 60 * kSecond;
 constexpr Nanos kProbeTimeout = 200 * kMillisecond;
@@ -28,8 +28,7 @@ Assignment::Assignment(Context& context, Crew& crew, Job job, Bytes owners,
 }
 
 void Assignment::GiveOut() {
-  if (TriedHere()) return;
-  if (job_->partition == 0 || job_->tasks.empty() || tried_.size() >= kMostOthers) {
+  if (job_->partition == 0 || job_->tasks.empty() || tried_.size() >= kMostChosen) {
     return GiveTo(context_.options.address);
   }
   const auto& disks = job_->placement.addresses();
@@ -37,6 +36,7 @@ void Assignment::GiveOut() {
 }
 
 void Assignment::GiveTo(const std::string& address) {
+  if (std::ranges::count(tried_, address) > 0) return;
   tried_.push_back(address);
   crew_.Began(address, weight_);
   Try& one = tries_.emplace_back(Try{address, context_.loop.Random(), context_.loop.Steady()});
@@ -65,14 +65,14 @@ void Assignment::Send(const Try& one) {
     CallOne(context_.network, one.address, kAssemble, std::move(*request), timeout,
             lifetime_.Guard(replied));
   };
-  Attempt(
-      context_.loop, PoolOf(job_->suppliers.yields),
+  Transcode(
+      context_.loop, weight_, job_->suppliers.yields,
       [request, job = job_, owners = owners_] { *request = EncodeJob(*job, owners); },
       lifetime_.Guard(call));
 }
 
 void Assignment::Check(bool may_hedge) {
-  if (tries_.empty() || TriedHere()) return;
+  if (tries_.empty()) return;
   const Try& last = tries_.back();
   const Nanos limit =
       (2 * crew_.Expected(weight_) + kGrace) * (job_->suppliers.yields ? kGracesIfYielding : 1);
@@ -104,7 +104,7 @@ void Assignment::Doubt(const std::string& address, JobResult result) {
   const auto decide = [=, this](const Replies<wire::Status>& replies) {
     if (!replies.error.empty()) return Finish(result);
     crew_.Shun(address);
-    if (!TriedHere()) GiveTo(context_.options.address);
+    GiveTo(context_.options.address);
   };
   CallAll(context_.network, kSupply, ToEach(result.silent, wire::SupplyRequest()), kProbeTimeout,
           lifetime_.Guard(decide));

@@ -37,7 +37,6 @@ class Assignment {
   void Doubt(const std::string& address, JobResult result);
   void Finish(JobResult result);
   void CancelAll();
-  bool TriedHere() const { return std::ranges::count(tried_, context_.options.address) > 0; }
 
   Context& context_;
   Crew& crew_;

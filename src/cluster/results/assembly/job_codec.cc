@@ -5,6 +5,9 @@
 namespace stitch::results {
 namespace {
 
+// Well under a millisecond of work.
+constexpr uint64_t kLightJobBytes = 8 << 20;
+
 LotSources DecodeOwners(std::string_view bytes) {
   LotSources owners;
   std::vector<std::string_view> addresses;
@@ -74,6 +77,7 @@ Letter<wire::AssembleRequest> EncodeJob(const Job& job, Bytes owners) {
   Letter<wire::AssembleRequest> request{
       .parts = {std::move(owners), EncodeExcerpts(job), Bytes(tasks.Take())}};
   *request.head.mutable_placement() = job.placement;
+  request.head.set_weight(WeightOf(job.tasks));
   request.head.set_partition(job.partition);
   *request.head.mutable_windows() = ToWire(job.windows);
   *request.head.mutable_seam() = job.suppliers.seam;
@@ -95,6 +99,19 @@ Job DecodeJob(const Letter<wire::AssembleRequest>& request) {
           head.placement(),
           head.partition(),
           FromWire(head.windows())};
+}
+
+void Transcode(Loop& loop, uint64_t weight, bool yields, Task work, Finished done) {
+  if (weight > kLightJobBytes)
+    return Attempt(loop, PoolOf(yields), std::move(work), std::move(done));
+  loop.Post([work = std::move(work), done = std::move(done)] {
+    try {
+      work();
+    } catch (const Error& error) {
+      return done(error.what());
+    }
+    done({});
+  });
 }
 
 wire::AssembleReply EncodeResult(const JobResult& result) {

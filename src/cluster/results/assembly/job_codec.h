@@ -1,4 +1,4 @@
-// Jobs and their results as messages. All is for any thread, and throws Error.
+// Jobs and their results as messages. The codecs are for any thread, and throw Error.
 #pragma once
 
 #include "cluster/results/assembly/assembly.pb.h"
@@ -10,6 +10,10 @@ namespace stitch::results {
 Bytes EncodeOwners(const LotSources& owners);
 Letter<wire::AssembleRequest> EncodeJob(const Job& job, Bytes owners);
 Job DecodeJob(const Letter<wire::AssembleRequest>& request);
+
+// As Attempt, on the loop, for the encoding or decoding of a job of this weight. A light one takes
+// less time than a busy node's wait for a thread.
+void Transcode(Loop& loop, uint64_t weight, bool yields, Task work, Finished done);
 
 wire::AssembleReply EncodeResult(const JobResult& result);
 JobResult DecodeResult(const wire::AssembleReply& reply);
