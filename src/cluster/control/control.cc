@@ -15,8 +15,9 @@ namespace {
 constexpr const char* kHeadPrefix = "stitch/control/head/";
 constexpr const char* kStampKey = "stitch/control/head/stamp";
 
-// Heartbeats tell of changes sooner. The poll finds those of a node that died right after.
-constexpr Nanos kPollInterval = 500 * kMillisecond;
+// Heartbeats tell of changes sooner. The poll finds those of a node that died right after. It is
+// a little longer than a window, so that the reads of the seals make it needless.
+constexpr Nanos kPollInterval = 550 * kMillisecond;
 constexpr Nanos kRememberInterval = kSecond;
 // A slow disk must not make the meta store seem away.
 constexpr Nanos kSavePatience = 500 * kMillisecond;
@@ -73,12 +74,13 @@ void Control::Stop(bool failed, const std::string& message) {
 }
 
 void Control::Poll() {
-  if (silence() >= kPollInterval / 2) Sync();
-  loop_.After(kPollInterval, [this] { Poll(); });
+  const Nanos left = kPollInterval - silence();
+  if (left <= 0 || answered_at_ == 0) Sync();
+  loop_.After(left > 0 ? left : kPollInterval, [this] { Poll(); });
 }
 
 void Control::Remember() {
-  loop_.After(kRememberInterval, [this] { Remember(); });
+  loop_.OnNext(kRememberInterval, [this] { Remember(); });
   SaveSeen();
 }
 
@@ -91,7 +93,7 @@ void Control::SaveSeen() {
       Loop::Pool::kDisk,
       [this, saved, identity = seen_] {
         try {
-          SaveIdentity(disk_, identity);
+          identity_bytes_ = SaveIdentity(disk_, identity, std::exchange(identity_bytes_, 0));
         } catch (const Error&) {
           *saved = 0;  // A full disk must not end the node.
         }

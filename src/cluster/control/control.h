@@ -133,6 +133,7 @@ class Control {
   pb::Identity seen_;
   int64_t remembered_revision_ = 0;
   std::optional<Nanos> saving_since_;
+  uint64_t identity_bytes_ = 0;   // As SaveIdentity returned it. For the job that saves.
   std::vector<Task> await_save_;  // For the next one to begin.
   Nanos answered_at_ = 0;
   Nanos present_since_ = 0;

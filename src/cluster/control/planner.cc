@@ -9,6 +9,8 @@ namespace stitch {
 namespace {
 
 constexpr Nanos kTickInterval = 50 * kMillisecond;
+// A member that is no watcher has a heartbeat's notice before it has to plan.
+constexpr Nanos kRestingTickInterval = 200 * kMillisecond;
 constexpr Nanos kRoundInterval = kSecond;
 // A node that goes down twice in so long gets no streams back for as long. Each failover holds up
 // its hosts, and may cost a second join.
@@ -53,12 +55,14 @@ Placement PlacementOf(pb::ControlState& state, const Peers& peers) {
 }
 
 Planner::Planner(Loop& loop, Control& control, Peers& peers)
-    : loop_(loop), control_(control), peers_(peers) {}
+    : loop_(loop), control_(control), peers_(peers) {
+  control.OnState([this] { NoteFalls(); });
+}
 
 void Planner::Tick() {
-  loop_.OnNext(kTickInterval, [this] { Tick(); });
-  NoteFalls();
-  if (peers_.IsWatcher(control_.self()))
+  const bool watching = peers_.IsWatcher(control_.self());
+  loop_.OnNext(watching ? kTickInterval : kRestingTickInterval, [this] { Tick(); });
+  if (watching)
     stragglers_.Observe(control_.state(), std::bind_front(&Peers::BeatOf, &peers_), loop_.Steady());
   if (planning_ || !Chosen()) return;
   const bool round = loop_.Steady() >= next_round_;

@@ -9,7 +9,7 @@ namespace stitch {
 namespace {
 
 constexpr Nanos kTickInterval = 50 * kMillisecond;
-constexpr uint64_t kTicksWhileResting = 4;
+constexpr Nanos kRestingTickInterval = 200 * kMillisecond;
 constexpr Nanos kRelayTimeout = 3 * kSecond;
 
 }  // namespace
@@ -74,19 +74,25 @@ void IngestPlane::FollowState() {
 }
 
 void IngestPlane::Tick() {
-  context_.loop.OnNext(kTickInterval, [this] { Tick(); });
   context_.budget.set_tight(context_.options.memory_is_tight());
   context_.budget.set_taking_turns(queue_.contended());
   queue_.set_one_at_a_time(context_.budget.tight());
   flow_.Tick(context_.loop.Steady());
-  const bool all = ++ticks_ % kTicksWhileResting == 0 || flow_.RecordsMustSpill();
+  const bool pressed = flow_.RecordsMustSpill() || context_.budget.tight();
+  bool busy = pressed;
   uint64_t record_bytes = 0;
+  const Nanos now = context_.loop.Steady();
   for (const auto& [id, owner] : owners_) {
-    if (all || !owner->Resting()) owner->Advance();
+    const bool resting = owner->Resting();
+    busy |= !resting;
+    // The batches of a collector that runs do it often enough.
+    if (pressed || !resting || now - owner->appended_at() > kWindowLength + kTickInterval)
+      owner->Advance();
     record_bytes += owner->slicing().record_bytes();
   }
   context_.budget.Set(Budget::kRecordMemory, record_bytes);
   context_.budget.Set(Budget::kBatchMemory, replicas_.cached_bytes() + relayed_bytes_);
+  context_.loop.OnNext(busy ? kTickInterval : kRestingTickInterval, [this] { Tick(); });
 }
 
 void IngestPlane::Append(const AppendCall& call, Network::Respond respond, bool synced) {

@@ -50,7 +50,6 @@ class IngestPlane {
              Network::Respond respond);
 
   Task on_progress_;
-  uint64_t ticks_ = 0;
   uint64_t relayed_bytes_ = 0;  // On their way to other owners.
   pb::NodeCounters counters_;
   Storage storage_;

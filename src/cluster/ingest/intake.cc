@@ -96,8 +96,9 @@ uint64_t Intake::Credit() const {
 void Intake::Append(const AppendCall& call, Network::Respond respond) {
   const auto& [request, batches, hung_up] = call;
   if (!request.inherited()) hung_up_ = request.relayed() ? nullptr : hung_up;
+  called_at_ = context_.loop.Steady();
   Dismiss();
-  call_ = {std::move(respond), context_.loop.Steady() + kCreditWait, batches.empty()};
+  call_ = {std::move(respond), called_at_ + kCreditWait, batches.empty()};
   if (!replicator_.active()) {
     if (!batches.empty() || request.unclean_end() || request.damaged_before() != 0) Dismiss();
     return;
@@ -164,7 +165,10 @@ Reply::Status Intake::TakeOne(const Bytes& batch) {
   if (lead > kMaxClockLead) return Reply::TOO_EARLY;
 
   // Batches that reach no new window do not end a silence.
-  if (WindowOf(ClusterTimeOf(header)) > WindowOf(tail.progress())) silence_ = 0;
+  if (WindowOf(ClusterTimeOf(header)) > WindowOf(tail.progress())) {
+    silence_ = 0;
+    watched_at_ = called_at_;
+  }
   copy_.AddBatch(batch, header);
   context_.budget.Add(Budget::kBatchMemory, batch.size());
   pb::NodeCounters& counters = context_.counters;

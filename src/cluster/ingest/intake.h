@@ -33,6 +33,7 @@ class Intake {
   // Answers the waiting call if its time has come, and watches for the long silence.
   void Advance();
   bool has_call() const { return call_.has_value(); }
+  Nanos called_at() const { return called_at_; }
   // Answers the waiting call now, and tells the collector to try again.
   void Dismiss();
 
@@ -76,6 +77,7 @@ class Intake {
   pb::Ending closing_ = pb::NOT_ENDED;
   Nanos silence_;
   Nanos watched_at_;
+  Nanos called_at_ = 0;
   std::optional<Nanos> denied_at_;  // When a call last waited in vain for credit.
   Nanos paced_until_ = 0;
   bool live_ = true;  // Its batches are about now.

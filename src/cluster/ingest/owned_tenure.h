@@ -26,6 +26,7 @@ class OwnedTenure {
     return tenure_.ending() == pb::NOT_ENDED && replicator_.active() && !intake_.has_call() &&
            slicing_.position() == copy_->received().next_sequence();
   }
+  Nanos appended_at() const { return intake_.called_at(); }
   // Call this before dropping it while the node runs.
   void Resign() { intake_.Dismiss(); }
 

@@ -16,6 +16,7 @@ namespace stitch {
 namespace {
 
 // A sync costs the same CPU however little it covers, so small groups wait for company.
+// They go by the wall clock, so that an owner and its followers sync a burst of batches together.
 constexpr Nanos kCommitInterval = 20 * kMillisecond;
 constexpr uint64_t kLargeGroupBytes = 1 << 20;
 // An open segment that nothing points into is retired at this age, or an idle log would keep it.
@@ -174,15 +175,13 @@ void RecordLog::Append(RecordKey key, Bytes payload, Stored stored) {
   Schedule();
 }
 
-Nanos RecordLog::write_time() const {
-  return committing_ ? loop_.Steady() - (next_commit_ - kCommitInterval) : 0;
-}
+Nanos RecordLog::write_time() const { return committing_ ? loop_.Steady() - commit_began_ : 0; }
 
 void RecordLog::Schedule() {
   if (committing_ || waiting_.empty()) return;
   if (waiting_bytes_ >= kLargeGroupBytes) return Commit();
   if (std::exchange(timer_set_, true)) return;
-  loop_.After(std::max<Nanos>(0, next_commit_ - loop_.Steady()), [this] {
+  loop_.After(kCommitInterval - loop_.Wall() % kCommitInterval, [this] {
     timer_set_ = false;
     if (!committing_ && !waiting_.empty()) Commit();
   });
@@ -190,7 +189,7 @@ void RecordLog::Schedule() {
 
 void RecordLog::Commit() {
   committing_ = true;
-  next_commit_ = loop_.Steady() + kCommitInterval;
+  commit_began_ = loop_.Steady();
   if (!std::exchange(open_, true)) live_.push_back({SegmentOf(next_number_++), 0, loop_.Steady()});
   File& file = live_.back();
   auto group = std::make_shared<Group>(Group{file.segment});

@@ -111,7 +111,7 @@ class RecordLog {
   bool committing_ = false;
   bool timer_set_ = false;
   bool sweeping_ = false;
-  Nanos next_commit_ = 0;
+  Nanos commit_began_ = 0;
 
   uint64_t live_bytes_ = 0;
   uint64_t retired_bytes_ = 0;

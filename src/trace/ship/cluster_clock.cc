@@ -46,7 +46,8 @@ ClusterClock::ClusterClock(Loop& loop, Network& network, Directory& directory, T
 }
 
 void ClusterClock::Measure() {
-  const std::vector<std::string> addresses = directory_.Pick(kNodesAsked);
+  const std::vector<std::string> addresses =
+      confirmed_ && !Unsettled() ? directory_.Usual(kNodesAsked) : directory_.Pick(kNodesAsked);
   const auto round = std::make_shared<Round>(std::set(addresses.begin(), addresses.end()));
   pb::ClockRequest request;
   request.set_wall_clock(loop_.Wall());
@@ -117,10 +118,8 @@ void ClusterClock::Conclude(Round& round) {
 }
 
 void ClusterClock::MeasureBy(Nanos due) {
-  loop_.After(Jitter(loop_, kFirstPeriod), [this, due] {
-    const bool unsettled = rounds_.size() < 3 || stepping_ || missed_;
-    unsettled || loop_.Steady() >= due ? Measure() : MeasureBy(due);
-  });
+  loop_.After(Jitter(loop_, kFirstPeriod),
+              [this, due] { Unsettled() || loop_.Steady() >= due ? Measure() : MeasureBy(due); });
 }
 
 void ClusterClock::Take(const Round& round) {

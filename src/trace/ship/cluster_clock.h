@@ -55,6 +55,7 @@ class ClusterClock {
   void Take(const Round& round);
   void StepTo(const Sample& sample);
   void MeasureBy(Nanos due);
+  bool Unsettled() const { return rounds_.size() < 3 || stepping_ || missed_; }
   // Whether the round rests on one clock, and that is far from this host's.
   bool IsUnlikely(const Round& round) const;
   bool Doubts(const Round& round);

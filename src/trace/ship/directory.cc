@@ -38,10 +38,9 @@ void Directory::Release() {
   if (--holds_ == 0 && !busy_) Schedule(0);
 }
 
-std::vector<std::string> Directory::Pick(size_t count) {
+std::vector<std::string> Directory::Shuffled(size_t count, uint64_t shuffle) {
   std::vector<std::string> order = nodes_;
   std::erase_if(shunned_until_, [&](const auto& entry) { return entry.second < loop_.Steady(); });
-  const uint64_t shuffle = loop_.Random();
   std::ranges::sort(order, {}, [&](const std::string& address) {
     const auto found = shunned_until_.find(address);
     return std::pair(found == shunned_until_.end() ? 0 : found->second,

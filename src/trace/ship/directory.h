@@ -38,7 +38,9 @@ class Directory {
   void Release();
 
   // Stitchers at random, those that were shunned lately last.
-  std::vector<std::string> Pick(size_t count);
+  std::vector<std::string> Pick(size_t count) { return Shuffled(count, loop_.Random()); }
+  // The same ones each time, while they answer. Routine calls then need no new connections.
+  std::vector<std::string> Usual(size_t count) { return Shuffled(count, usual_); }
   // Adds a stitcher, until the next list of them comes.
   void Remember(const std::string& address);
   // The first call goes to a stitcher that has just answered, and so meets no timeout.
@@ -50,6 +52,7 @@ class Directory {
   bool ever_answered() const { return ever_answered_; }
 
  private:
+  std::vector<std::string> Shuffled(size_t count, uint64_t shuffle);
   void Schedule(Nanos delay);
   void Call();
   void Send(const pb::OpenRequest& request);
@@ -61,6 +64,7 @@ class Directory {
   Network& network_;
   const std::vector<std::string> seeds_;
   const Listener listener_;
+  const uint64_t usual_ = loop_.Random();
   std::vector<std::string> nodes_;  // The seeds, and those that they told of.
   std::map<std::string, Nanos> shunned_until_;
   std::string first_choice_;
