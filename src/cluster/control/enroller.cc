@@ -51,6 +51,8 @@ pb::OpenReply Locate(const pb::OpenRequest& request, const pb::ControlState& sta
     pb::OpenReply::Stream& answer = *reply.add_streams();
     if (const pb::Tenure* tenure = open_tenure(stream.stream())) {
       answer.set_owner(AddressOf(state, tenure->owner()));
+      if (const pb::Member* owner = FindById(state.members(), tenure->owner()))
+        answer.set_incarnation(owner->incarnation());
       answer.set_next_sequence(tenure->start().next_sequence());
       answer.set_damaged_events(tenure->damaged_events());
       if (answer.owner().empty()) return Reply(pb::OpenReply::RETRY, "its owner is changing");

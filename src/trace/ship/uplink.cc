@@ -209,21 +209,25 @@ bool Uplink::Gather(const std::deque<QueuedBatch>& oldest) {
 }
 
 void Uplink::Locate() {
-  context_.directory.Ask(stream_, {[this](auto& stream) { return Describe(stream); },
-                                   [this](const pb::OpenReply::Stream& reply) {
-                                     enrolled_ = true;
-                                     NoteTenure(reply.next_sequence());
-                                     ended_ |= reply.owner().empty();
-                                     if (reply.next_sequence() > backlog_.next_sequence()) {
-                                       acknowledged_before_damage_ = acknowledged_events();
-                                       damaged_events_ += reply.damaged_events();
-                                     }
-                                     Acknowledge(reply.next_sequence());
-                                     Redirect(reply.owner());
-                                     Step();
-                                     context_.changed();
-                                   },
-                                   refuse_sealed_ && !enrolled_});
+  context_.directory.Ask(
+      stream_, {[this](auto& stream) { return Describe(stream); },
+                [this](const pb::OpenReply::Stream& reply) {
+                  enrolled_ = true;
+                  NoteTenure(reply.next_sequence());
+                  ended_ |= reply.owner().empty();
+                  if (reply.next_sequence() > backlog_.next_sequence()) {
+                    acknowledged_before_damage_ = acknowledged_events();
+                    damaged_events_ += reply.damaged_events();
+                  }
+                  Acknowledge(reply.next_sequence());
+                  // An earlier run of the owner will answer no call.
+                  if (std::exchange(owners_run_, reply.incarnation()) != reply.incarnation())
+                    Redirect("");
+                  Redirect(reply.owner());
+                  Step();
+                  context_.changed();
+                },
+                refuse_sealed_ && !enrolled_});
 }
 
 void Uplink::NoteTenure(uint64_t start) {

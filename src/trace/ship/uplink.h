@@ -123,6 +123,7 @@ class Uplink {
 
   uint64_t tenure_start_ = 0;
   std::string owner_;
+  uint64_t owners_run_ = 0;  // Its incarnation, as the directory last told.
   std::string unreachable_;  // While that is the owner, calls go through another stitcher.
   uint64_t credit_ = 0;
   std::optional<Nanos> gather_until_;
