@@ -32,6 +32,7 @@ namespace {
 constexpr size_t kPage = 8192;  // tcmalloc's.
 // Addresses only. A heap that outgrows them goes on uncounted.
 constexpr size_t kArenaBytes = size_t{1} << 40;
+constexpr size_t kHugePage = 2 << 20;
 // The program's own pages and its threads' stacks.
 constexpr uint64_t kBesideTheHeap = 22 << 20;
 // The most that a thread can map of the file, by touching one page of each run that a fault brings.
@@ -74,11 +75,14 @@ class Arena {
   Arena(uint64_t room, uint64_t most_resident, const std::filesystem::path& folder)
       : room_(room),
         most_resident_(most_resident),
-        base_(MapMemory(nullptr, kArenaBytes + kPage, PROT_NONE)),
+        kept_(room / 8 / kHugePage * kHugePage),
+        base_(MapMemory(nullptr, kArenaBytes + kHugePage, PROT_NONE)),
         pages_(reinterpret_cast<Place*>(
             MapMemory(nullptr, kArenaBytes / kPage, PROT_READ | PROT_WRITE))) {
     if (!base_ || !pages_) throw Error("cannot reserve addresses: {}", std::strerror(errno));
-    base_ += -reinterpret_cast<uintptr_t>(base_) % kPage;
+    base_ += -reinterpret_cast<uintptr_t>(base_) % kHugePage;
+    MapMemory(base_, kept_, PROT_READ | PROT_WRITE);
+    madvise(base_, kept_, MADV_HUGEPAGE);
     const std::filesystem::path path = folder / "overflow";
     file_ = Descriptor(open(path.c_str(), O_RDWR | O_CREAT | O_TRUNC | O_CLOEXEC, 0600),
                        fmt::format("create {}", path.string()));
@@ -95,9 +99,10 @@ class Arena {
   void* Grow(size_t size, size_t alignment) {
     const size_t from =
         top_ + -reinterpret_cast<uintptr_t>(base_ + top_) % std::max(alignment, kPage);
-    if (size > kArenaBytes - from || !MapMemory(base_ + from, size, PROT_READ | PROT_WRITE)) {
+    if (size > kArenaBytes - from) return nullptr;
+    const size_t kept = KeptOf(base_ + from, size);
+    if (kept < size && !MapMemory(base_ + from + kept, size - kept, PROT_READ | PROT_WRITE))
       return nullptr;
-    }
     top_ = from + size;
     Commit(base_ + from, size);
     return base_ + from;
@@ -106,6 +111,11 @@ class Arena {
   // The pages hold nothing yet, so they may be mapped anew.
   void Commit(char* start, size_t size) {
     const HandlerSafeLock lock;
+    const size_t kept = KeptOf(start, size);
+    Mark(start, kept, Place::kMemory);
+    start += kept;
+    size -= kept;
+    if (size == 0) return;
     const off_t offset = start - base_;
     // With its blocks set aside first, a full disk cannot fault a later write.
     const bool filed = in_memory_ + size > room_ && fallocate(file_.get(), 0, offset, size) == 0 &&
@@ -118,6 +128,10 @@ class Arena {
 
   bool Release(char* start, size_t size) {
     const HandlerSafeLock lock;
+    const size_t kept = KeptOf(start, size);
+    start += kept;
+    size -= kept;
+    if (size == 0) return true;
     Place* const first = pages_ + (start - base_) / kPage;
     if (std::find(first, first + size / kPage, Place::kFile) == first + size / kPage) {
       if (!RealRelease(start, size)) return false;
@@ -147,6 +161,10 @@ class Arena {
  private:
   enum class Place : uint8_t { kNowhere, kMemory, kFile };
 
+  size_t KeptOf(const char* start, size_t size) const {
+    return std::clamp<ptrdiff_t>(base_ + kept_ - start, 0, size);
+  }
+
   void Mark(const char* start, size_t size, Place place) {
     Place* const first = pages_ + (start - base_) / kPage;
     Place* const end = first + size / kPage;
@@ -159,6 +177,9 @@ class Arena {
 
   const uint64_t room_;
   const uint64_t most_resident_;
+  // The heap's first bytes are in huge pages, whose first touch costs a third as much. They are
+  // never returned, which would split them.
+  const size_t kept_;
   char* base_;
   Place* const pages_;
   Descriptor file_;
