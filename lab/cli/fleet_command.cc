@@ -39,7 +39,7 @@ Totals Record(const Flags& flags, std::ostream* truth) {
     for (size_t i = 0; i < batches.size(); ++i) {
       if (i == files.size())
         files.emplace_back(flags.output / (ReadBatchHeader(batches[i]).host + ".stitch"));
-      files[i].Append(batches[i]);
+      if (!batches[i].empty()) files[i].Append(batches[i]);
     }
   });
 }
@@ -118,7 +118,8 @@ int Run(Flags& flags) {
     // Its steps fall just after the instants at which collectors cut their batches.
     options.start = ((WallClock() + kSecond / 2) / kBatchLength + 1) * kBatchLength + kLookDelay;
   }
-  options.live = flags.output.empty() && !flags.flat_out;
+  // A recording with the same start has the same batches as the stream.
+  options.live = flags.start > 0 || (flags.output.empty() && !flags.flat_out);
   const std::filesystem::path folder = flags.truth.empty() ? flags.output : flags.truth;
   std::ofstream file;
   if (!flags.output.empty()) std::filesystem::create_directories(flags.output);
