@@ -58,12 +58,19 @@ void BlameSample::Draw(std::vector<Candidate>& candidates, size_t count,
   const auto total = [](std::span<const Candidate> some) {
     __int128 ns = 0;
     for (const Candidate& one : some) ns += one.latency;
-    return static_cast<double>(ns);
+    return ns;
   };
-  const double time = total(drawn) > 0 ? total(candidates) / total(drawn) : 1;
+  __int128 own_left = total(drawn);
+  __int128 others_left = total(candidates) - own_left;
   for (size_t index = 0; const Candidate& one : drawn) {
-    const auto requests = static_cast<uint32_t>((candidates.size() + index++) / count);
-    chosen.emplace_back(one.number, Weight{requests, time});
+    Weight weight{static_cast<uint32_t>((candidates.size() + index++) / count)};
+    if (one.latency > 0) {
+      weight.others = static_cast<Nanos>(others_left * one.latency / own_left);
+      weight.ratio = static_cast<double>(weight.others) / static_cast<double>(one.latency);
+    }
+    own_left -= one.latency;
+    others_left -= weight.others;
+    chosen.emplace_back(one.number, weight);
   }
 }
 

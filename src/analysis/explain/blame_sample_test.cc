@@ -40,7 +40,7 @@ TEST(BlameSample, TakesTheSlowTheRareAndTheFailedAndFewOthers) {
     if (root.route.id == 2 || root.status == Status::kFailed || request.latency >= latencies[9]) {
       ASSERT_TRUE(chosen.contains(index));
       EXPECT_EQ(chosen[index].requests, 1);
-      EXPECT_EQ(chosen[index].time, 1);
+      EXPECT_EQ(chosen[index].others, 0);
     }
     ++index;
   }
@@ -49,9 +49,9 @@ TEST(BlameSample, TakesTheSlowTheRareAndTheFailedAndFewOthers) {
 TEST(BlameSample, DoesNotDependOnTheOrderOfRequests) {
   std::vector<Request> requests = Window4000(2);
   const auto ids = [&] {
-    std::set<std::tuple<RequestId, uint32_t, double>> all;
+    std::set<std::tuple<RequestId, uint32_t, Nanos>> all;
     for (const auto& [index, weight] : Choose(requests))
-      all.emplace(requests[index].id, weight.requests, weight.time);
+      all.emplace(requests[index].id, weight.requests, weight.others);
     return all;
   };
   const auto forwards = ids();
@@ -90,12 +90,12 @@ TEST(BlameSample, KeepsCountsExactAndSharesWithinTwoPoints) {
   const auto time = [](const Profile::Band& band) {
     Nanos ns = 0;
     for (const auto& row : band.rows) ns += row.ns;
-    return static_cast<double>(ns);
+    return ns;
   };
   for (const auto& [index, band] : expected.bands) {
     EXPECT_EQ(profile.bands.at(index).requests, band.requests);
     EXPECT_EQ(profile.bands.at(index).hops, band.hops);
-    EXPECT_NEAR(time(profile.bands.at(index)) / time(band), 1, 1e-5);
+    EXPECT_EQ(time(profile.bands.at(index)), time(band));
   }
   for (const auto& [name, endpoint] : expected.endpoints) {
     EXPECT_EQ(profile.Of(name).failed, endpoint.failed);

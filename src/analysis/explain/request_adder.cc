@@ -110,6 +110,8 @@ void RequestAdder::AddBlame(const Request& request, Weight weight) {
   const TimeByKind least = HeavyFrom(time, request.latency);
   GrowTo(heavy_, request.path.size());
   const Step** next = heavy_.data();
+  Nanos left = request.latency + weight.others;  // In the end, what rounding has left over.
+  Nanos* last_sum = nullptr;
   for (const Step& step : request.path) {
     *next = &step;
     if (step.behind != kNone) [[unlikely]] {
@@ -119,7 +121,9 @@ void RequestAdder::AddBlame(const Request& request, Weight weight) {
     const Visit& visit = visits[step.node];
     const size_t kind = Index(step.kind);
     const bool heavy = (*visit.host_time)[kind] >= least[kind];
-    visit.sums->light[kind] += weight.Of(step.duration) & (Nanos{heavy} - 1);
+    const Nanos light = weight.Of(step.duration) & (Nanos{heavy} - 1);
+    *(last_sum = &visit.sums->light[kind]) += light;
+    left -= light;
     next += heavy;
   }
 
@@ -130,12 +134,14 @@ void RequestAdder::AddBlame(const Request& request, Weight weight) {
     const uint32_t index = known != nullptr ? *known : RowOf(request, claim, band);
     BandTable::Sum& row = band.rows[index];
     const Nanos ns = weight.Of(claim.ns);
-    row.ns += ns;
+    *(last_sum = &row.ns) += ns;
+    left -= ns;
     row.inferred += ns & -Nanos{claim.at->inferred};
     row.of_request = (row.of_request & -Nanos{row.request == serial_}) + claim.ns;
     row.request = serial_;
     if (row.of_request >= row.example.ns) row.example = std::max(row.example, {row.of_request, id});
   }
+  if (weight.others > 0 && left > 0 && last_sum != nullptr) *last_sum += left;
   if (sampled || !request.waits.empty()) AddSamples(request, weight);
   calls_.AddOwnTimes(weight);
   for (const Step* step : std::span(heavy_.data(), next)) calls_.AddStep(*step, weight);
