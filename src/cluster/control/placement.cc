@@ -12,6 +12,12 @@ namespace {
 constexpr double kImbalance = 0.2;
 constexpr double kImbalanceWhenBusy = 0.1;
 constexpr int kMovesAtOnce = 4;
+// A light stream costs its stitchers more in messages than in bytes. An owner's light streams go to
+// a few followers, so that they share those. Others are spread, for the sake of a takeover.
+constexpr size_t kNeighbours = 3;
+constexpr int64_t kLightLoad = 16 << 10;  // Of about 5,000 events a second.
+constexpr int64_t kHeavyLoad = 4 * kLightLoad;
+constexpr size_t kRegroupedForEachNode = 8;
 
 }  // namespace
 
@@ -49,6 +55,7 @@ Placement::Placement(pb::ControlState& state, const std::set<NodeId>& failing, L
     known += load_of_(tenure.id()) != 0;
   }
   if (known > 0) usual_load_ = sum / known;
+  groups_ = known > 0 && nodes_.size() > 2 * kNeighbours;
   for (const pb::Tenure& tenure : state.roster()) Count(tenure, 1);
   for (const auto& [node, load] : nodes_) {
     shared_load_ += load.owned * kSharedWork / (1 - kSharedWork) / std::ssize(nodes_);
@@ -92,6 +99,20 @@ bool Placement::MayPair(NodeId one, NodeId other) const {
   return one != other && (!spans_zones_ || Apart(nodes_.at(one).zone, nodes_.at(other).zone));
 }
 
+std::vector<NodeId> Placement::NeighboursOf(NodeId owner) const {
+  std::vector<NodeId> found;
+  auto at = nodes_.find(owner);
+  for (size_t left = nodes_.size(); left > 0 && found.size() < kNeighbours; --left) {
+    if (++at == nodes_.end()) at = nodes_.begin();
+    if (MayPair(owner, at->first) && at->second.handicap == 1) found.push_back(at->first);
+  }
+  return found;
+}
+
+bool Placement::IsLight(const pb::Tenure& tenure) const {
+  return groups_ && tenure.ending() == pb::NOT_ENDED && Weight(tenure) <= kLightLoad;
+}
+
 NodeId Placement::ChooseOwner(const pb::Tenure& tenure) const {
   if (nodes_.contains(tenure.owner())) return tenure.owner();
   // A holder has nothing to fetch.
@@ -104,13 +125,15 @@ NodeId Placement::ChooseOwner(const pb::Tenure& tenure) const {
 NodeId Placement::ChooseFollower(const pb::Tenure& tenure, NodeId owner) const {
   if (copies_ == 1) return 0;
   NodeId best = 0;
-  std::pair<bool, double> least;
+  std::tuple<bool, bool, double> least;
+  const std::vector<NodeId> preferred =
+      IsLight(tenure) ? NeighboursOf(owner) : std::vector<NodeId>();
   for (const auto& [node, load] : nodes_) {
     if (!MayPair(owner, node)) continue;
     // The pair's load is what this node takes over if the owner dies, so it is spread above all.
     const auto pair = pairs_.find({owner, node});
-    const std::pair cost(
-        !Involves(tenure, node),
+    const std::tuple cost(
+        !Involves(tenure, node), std::ranges::count(preferred, node) == 0,
         Burden(load, &Load::followed) + (pair == pairs_.end() ? 0 : 4 * pair->second));
     if (best == 0 || cost < least) std::tie(best, least) = std::pair(node, cost);
   }
@@ -149,6 +172,43 @@ bool Placement::Separate() {
   return moves > 0;
 }
 
+bool Placement::Regroup(const Filter& may_move) {
+  if (!groups_) return false;
+  const auto load_of_pair = [&](NodeId owner, NodeId follower) {
+    return pairs_[{owner, follower}];
+  };
+  size_t moves = 0;
+  for (pb::Tenure& tenure : *state_.mutable_roster()) {
+    const NodeId owner = tenure.owner();
+    const int64_t load = load_of_(tenure.id());
+    if (!nodes_.contains(owner) || tenure.ending() != pb::NOT_ENDED || load == 0 ||
+        tenure.whole_epoch() != tenure.epoch()) {
+      continue;
+    }
+    std::vector<NodeId> choices = NeighboursOf(owner);
+    const bool grouped = std::ranges::count(choices, tenure.follower()) > 0;
+    if (grouped ? load < kHeavyLoad : load > kLightLoad) continue;
+    if (grouped) {
+      if (load_of_pair(owner, tenure.follower()) < 2 * load) continue;
+      choices.clear();
+      for (const auto& [node, other] : nodes_) {
+        if (MayPair(owner, node) && other.handicap == 1 &&
+            load_of_pair(owner, node) + 2 * load < load_of_pair(owner, tenure.follower())) {
+          choices.push_back(node);
+        }
+      }
+    }
+    std::erase_if(choices, [&](NodeId node) { return spared_.contains(node); });
+    if (choices.empty() || !may_move(tenure.id())) continue;
+    Assign(tenure, owner, std::ranges::min(choices, {}, [&](NodeId node) {
+             return std::pair(load_of_pair(owner, node), nodes_[node].followed);
+           }));
+    moves += grouped ? kRegroupedForEachNode * kMovesAtOnce : 1;
+    if (moves >= kRegroupedForEachNode * nodes_.size()) break;
+  }
+  return moves > 0;
+}
+
 bool Placement::Balance(const Filter& may_move) {
   if (Separate()) return true;
   // A starved node falls further behind with every round, so it sheds a step's streams at once.
@@ -159,7 +219,7 @@ bool Placement::Balance(const Filter& may_move) {
   while (moves < std::max<int>(kMovesAtOnce, on_starved / 3) &&
          (MoveOne(&Load::owned, may_move) || MoveOne(&Load::followed, may_move)))
     ++moves;
-  return moves > 0;
+  return Regroup(may_move) || moves > 0;
 }
 
 bool Placement::MoveOne(int64_t Load::* role, const Filter& may_move) {
@@ -172,7 +232,8 @@ bool Placement::MoveOne(int64_t Load::* role, const Filter& may_move) {
   std::vector<pb::Tenure*> movable;
   for (pb::Tenure& tenure : *state_.mutable_roster()) {
     if ((owning ? tenure.owner() : tenure.follower()) == from && nodes_.contains(tenure.owner()) &&
-        tenure.whole_epoch() == tenure.epoch() && Weight(tenure) > 0 && may_move(tenure.id())) {
+        tenure.whole_epoch() == tenure.epoch() && Weight(tenure) > 0 && may_move(tenure.id()) &&
+        (owning || !IsLight(tenure))) {
       movable.push_back(&tenure);
     }
   }

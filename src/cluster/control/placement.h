@@ -36,7 +36,7 @@ class Placement {
   // Balance gives this node nothing more.
   void Spare(NodeId node) { spared_.insert(node); }
   // Moves a few tenures: those whose copies share a zone, and then from the busiest nodes to the
-  // idlest, if they differ by much.
+  // idlest, if they differ by much. It also regroups followers.
   bool Balance(const Filter& may_move = [](TenureId) { return true; });
 
  private:
@@ -58,13 +58,19 @@ class Placement {
   NodeId ChooseFollower(const pb::Tenure& tenure, NodeId owner) const;
   // Whether two nodes that can serve may have both copies of something.
   bool MayPair(NodeId one, NodeId other) const;
+  // The next few nodes by id that may follow it, which take its light streams.
+  std::vector<NodeId> NeighboursOf(NodeId owner) const;
+  bool IsLight(const pb::Tenure& tenure) const;
   bool Separate();
+  // Moves light streams' copies to those, and spreads again the ones that have grown heavy there.
+  bool Regroup(const Filter& may_move);
   bool MoveOne(int64_t Load::* role, const Filter& may_move);
 
   pb::ControlState& state_;
   LoadOf load_of_;
   int copies_;
   bool spans_zones_ = false;
+  bool groups_ = false;  // There are enough nodes for that to matter, and some load is known.
   bool busy_ = false;
   std::set<NodeId> spared_;
   int64_t usual_load_ = 1;

@@ -132,5 +132,20 @@ TEST_F(PlacementTest, AFailingDiskIsUsedOnlyIfThereIsNoOther) {
   EXPECT_FALSE(Place().possible());
 }
 
+TEST_F(PlacementTest, LightStreamsShareFollowersUntilTheyGrowHeavy) {
+  Make(16, 320);
+  const auto pairs = [&] {
+    std::set<std::pair<NodeId, NodeId>> found;
+    for (const pb::Tenure& t : state_.roster()) found.emplace(t.owner(), t.follower());
+    return found.size();
+  };
+  load_of_ = [](TenureId) { return 4 << 10; };
+  EXPECT_LE(Settle(), 3);
+  EXPECT_EQ(pairs(), 16 * 3);
+  load_of_ = [](TenureId) { return 1 << 20; };
+  EXPECT_LT(Settle(), 100);
+  EXPECT_GE(pairs(), 16 * 12);
+}
+
 }  // namespace
 }  // namespace stitch

@@ -21,6 +21,21 @@ TEST(Scale, ADeadNodesStreamsScatterInAFewChangesOfState) {
   EXPECT_TRUE(rig.Finish());
 }
 
+TEST(Scale, AnOwnersLightStreamsComeToShareAFewFollowers) {
+  Rig rig({.nodes = 12, .hosts = 120, .seconds = 14, .requests_per_second = 2});
+  rig.world.RunFor(8 * kSecond);
+  const uint64_t version = rig.state().version();
+  std::map<NodeId, std::set<NodeId>> followers;
+  for (const pb::Tenure& tenure : rig.state().roster())
+    followers[tenure.owner()].insert(tenure.follower());
+  for (const auto& [owner, nodes] : followers) EXPECT_EQ(nodes.size(), 3);
+  rig.world.RunFor(3 * kSecond);
+  EXPECT_EQ(rig.state().version(), version);
+  rig.OwnerOf(0).CutPower();
+  EXPECT_LT(rig.TimeToResume(), 3 * kSecond);
+  EXPECT_TRUE(rig.Finish());
+}
+
 // Of heartbeats, that the middle node sends in a second.
 struct Traffic {
   double calls = 0;
