@@ -96,7 +96,7 @@ TEST(Retention, LogsThatWaitForEtcdTakeNoRoomFromGraphs) {
   const auto graphs_from = [](Nanos outage) {
     Window from = 0;
     const Rig::Options options{
-        .seed = 2, .nodes = 1, .duration = 120 * kSecond, .node = {.disk = 2 << 20}};
+        .seed = 2, .nodes = 1, .duration = 120 * kSecond, .node = {.disk = 2130 << 10}};
     const Verdict verdict = RunTrial(options, [&](Rig& rig, Checker& checker) {
       checker.retention = true;
       checker.Watch(options.duration - outage);
@@ -109,8 +109,7 @@ TEST(Retention, LogsThatWaitForEtcdTakeNoRoomFromGraphs) {
     EXPECT_EQ(verdict.violation, "") << verdict.log;
     return from;
   };
-  // The results that wait for the seal may take the place of fewer windows than they have.
-  EXPECT_LT(graphs_from(15 * kSecond), graphs_from(0) + WindowOf(15 * kSecond));
+  EXPECT_EQ(graphs_from(15 * kSecond), graphs_from(0));
 }
 
 TEST(Retention, CopiesForAStitcherThatWasAwayGoWhenItIsBack) {

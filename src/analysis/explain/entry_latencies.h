@@ -68,6 +68,7 @@ class EntryLatencies {
   void KeepEndpoints(const Wanted& wanted);
   const Launches& launches() const { return launches_; }
   Sites TakeSites() { return std::exchange(sites_, {}); }
+  void PutSites(Sites sites) { sites_ = std::move(sites); }
   // The requests of one origin, or of all, as if they were from outside.
   EntryLatencies Only(std::optional<Origin> origin) const;
 

@@ -38,6 +38,8 @@ struct NodeOptions {
   // How long results are kept, if there is room: every graph, and the slow ones with the summaries.
   Nanos keep_graphs = 6 * 3600 * kSecond;
   Nanos keep_summaries = 28 * 24 * 3600 * kSecond;
+  // After so long, those are thinned to what their incidents need.
+  Nanos thin_after = 24 * 3600 * kSecond;
   // The high marks of about so many ended streams are kept, so that a retry is known for one.
   uint64_t kept_departures = 1 << 16;
   // The join has a partition for so many bytes of records in a window, up to one on each node.

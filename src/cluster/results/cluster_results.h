@@ -37,6 +37,7 @@ class ClusterResults : public Results {
   Summary Summarize(WindowRange range) override;
   std::vector<Summary> SummarizeEach(std::span<const WindowRange> ranges,
                                      const Traffic& only = kAllTraffic) override;
+  void Widen(std::span<WindowRange> ranges) override;
   std::vector<Bytes> Graphs(Window window, bool slow_only) override;
   std::vector<Picked> Pick(std::span<const Window> windows, const RequestFilter& filter,
                            bool slow_only) override;
@@ -46,6 +47,9 @@ class ClusterResults : public Results {
   std::optional<Bytes> Graph(RequestId id) override;
   std::optional<Bytes> FinalGraph(RequestId id) override;
   Audit GetAudit() override;
+
+  // Thins some of the results that are due, if home is the coordinator. Returns whether it did.
+  bool ThinSome();
 
   static constexpr size_t kMostWindows = 50'000;
 

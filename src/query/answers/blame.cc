@@ -30,7 +30,8 @@ Page AnswerBlame(Results& results, const Question& question, Nanos now) {
   const int first_band = BandOf(parameters.Duration("slower_than").value_or(0));
   const Extent extent = results.GetExtent();
   Page page;
-  const WindowRange range = RangeToList(results, parameters, extent, page.note);
+  const WindowRange range =
+      Summable(results, RangeToList(results, parameters, extent, page.note), page.note);
   const auto entry = parameters.Text("entry");
   const auto endpoint = parameters.Text("endpoint");
   const Traffic traffic{entry, endpoint, parameters.Origins()};

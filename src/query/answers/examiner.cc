@@ -44,15 +44,19 @@ void Examiner::Fetch(const std::vector<WindowRange>& ranges) {
            met.emplace(range.begin, range.end).second;
   });
   if (missing.empty()) return;
-  std::vector<Summary> fetched = results_.SummarizeEach(missing);
+  std::vector<WindowRange> widened = missing;
+  results_.Widen(widened);
+  std::vector<Summary> fetched = results_.SummarizeEach(widened);
   for (size_t i = 0; i < missing.size(); ++i) {
-    summaries_.try_emplace({missing[i].begin, missing[i].end}, std::move(fetched[i]));
+    summaries_.try_emplace({missing[i].begin, missing[i].end}, std::move(fetched[i]), widened[i]);
   }
 }
 
 Period Examiner::Read(WindowRange range, const Traffic& traffic) {
   Fetch({range});
-  const Summary& summary = summaries_.at({range.begin, range.end});
+  const auto& stored = summaries_.at({range.begin, range.end});
+  const Summary& summary = stored.first;
+  range = stored.second;
   const Scale& main = reader_.series().main();
   const Scale* shortest = main.Covers(range) ? reader_.series().ShortestOver(range) : nullptr;
   Period period{range, summary.Read(traffic), shortest ? shortest->BusyWindowsIn(range) : 0,
@@ -343,8 +347,13 @@ void Examiner::NoteWhatIsLeftOut(Finding& finding) const {
     const std::string hint = NamingHint(causes[0].operation->name);
     if (!hint.empty()) AddNote(finding.note, hint);
   }
-  gathered_.NoteShortfall(about.range, about.traffic, "range", finding.note);
-  gathered_.NoteShortfall(about.baseline, about.traffic, "baseline", finding.note);
+  for (const auto& [name, asked] :
+       {std::pair("range", about.range), {"baseline", about.baseline}}) {
+    const auto stored = summaries_.find({asked.begin, asked.end});
+    const WindowRange used = stored == summaries_.end() ? asked : stored->second.second;
+    NoteWidened(asked, used, finding.note);
+    gathered_.NoteShortfall(used, about.traffic, name, finding.note);
+  }
   const EntryLatencies& heads = reader_.series().total;
   NoteLimits(heads, {about.traffic.entry, about.traffic.endpoint.value_or("")}, finding.note);
   if (reader_.left_out_endpoints() && !asked_.traffic.endpoint && !finding.rose()) {

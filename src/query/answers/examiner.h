@@ -51,9 +51,10 @@ class Examiner {
   const Asked& asked_;
   SeriesReader& reader_;
   TrafficSums gathered_;
-  std::map<std::pair<Window, Window>, Summary> summaries_;  // By the ends of their ranges.
-  std::deque<Summary> picked_;                              // Of the requests through one site.
-  std::set<Site> sites_;                                    // That findings name.
+  // By the ends of the ranges that were asked for, each with the one that it is of.
+  std::map<std::pair<Window, Window>, std::pair<Summary, WindowRange>> summaries_;
+  std::deque<Summary> picked_;  // Of the requests through one site.
+  std::set<Site> sites_;        // That findings name.
 };
 
 }  // namespace stitch

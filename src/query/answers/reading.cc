@@ -85,12 +85,35 @@ WindowRange RangeToList(Results& results, const Parameters& parameters, const Ex
   return range;
 }
 
+void NoteWidened(WindowRange range, WindowRange widened, std::string& note) {
+  if (range.begin == widened.begin && range.end == widened.end) return;
+  AddNote(note, fmt::format("Results this old have sums of up to {} s, so those of {} are used.",
+                            StartOf(kLongestThinSum) / kSecond, RangeText(widened)));
+}
+
+WindowRange Summable(Results& results, WindowRange range, std::string& note) {
+  WindowRange widened = range;
+  results.Widen({&widened, 1});
+  NoteWidened(range, widened, note);
+  return widened;
+}
+
 WindowRange RangeToSum(Results& results, const Parameters& parameters, Extent extent,
                        std::string& note) {
   auto& [begin, end] = extent.windows;
   if (extent.live && !parameters.Text("range"))
     begin = std::max(begin, end - WindowOf(900 * kSecond));
-  return RangeToList(results, parameters, extent, note);
+  return Summable(results, RangeToList(results, parameters, extent, note), note);
+}
+
+void NoteExpiredGraphs(WindowRange range, Window graphs_from, const Extent& extent,
+                       std::string& note) {
+  if (range.begin >= std::min(range.end, graphs_from)) return;
+  AddNote(note, fmt::format("Of the requests before {}, all but the slow ones have expired.",
+                            TimeText(StartOf(graphs_from))));
+  if (range.begin >= extent.thinned.end || range.end <= extent.thinned.begin) return;
+  AddNote(note, fmt::format("Before {}, only examples of each incident and endpoint are left.",
+                            TimeText(StartOf(extent.thinned.end))));
 }
 
 void RequireGraphs(WindowRange range, const Extent& extent) {
@@ -130,6 +153,11 @@ void WithRequest(Results& results, RequestId id,
   } else if (extent.expired && id.window < extent.windows.begin) {
     throw NotFound("request {} has expired: the oldest results are from {}", IdText(id),
                    TimeText(StartOf(extent.windows.begin)));
+  } else if (id.window >= extent.thinned.begin && id.window < extent.thinned.end) {
+    throw NotFound(
+        "request {} has expired, if it existed: only examples of each incident and endpoint are "
+        "kept from before {}",
+        IdText(id), TimeText(StartOf(extent.thinned.end)));
   } else if (id.window >= extent.windows.begin && id.window < extent.graphs_from) {
     throw NotFound(
         "request {} has expired, if it existed: only slow requests are kept from before {}",

@@ -35,13 +35,21 @@ bool AsksPastTheResults(const Parameters& parameters, const Extent& extent);
 WindowRange RangeToList(Results& results, const Parameters& parameters, const Extent& extent,
                         std::string& note);
 
-// The same, but by default only a live cluster's latest 15 minutes.
+// Widens a range to the sums that are kept, and notes it if that changes it.
+WindowRange Summable(Results& results, WindowRange range, std::string& note);
+void NoteWidened(WindowRange range, WindowRange widened, std::string& note);
+
+// RangeToList that is Summable, and by default only a live cluster's latest 15 minutes.
 WindowRange RangeToSum(Results& results, const Parameters& parameters, Extent extent,
                        std::string& note);
 
 // Requests are picked by their graphs, which expire before their sums do. Throws NotFound if the
 // range has none left.
 void RequireGraphs(WindowRange range, const Extent& extent);
+
+// What is left of the requests in a range whose graphs have expired before `graphs_from`.
+void NoteExpiredGraphs(WindowRange range, Window graphs_from, const Extent& extent,
+                       std::string& note);
 
 // The hosts that some window of `range` was sealed without, in order.
 std::vector<std::string> SealedWithout(WindowRange range, const Extent& extent);

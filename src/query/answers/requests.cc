@@ -252,6 +252,7 @@ class SlowestSearch {
                 size_t count)
       : results_(results),
         upgraded_at_(extent.upgraded_at),
+        thinned_before_(extent.thinned.end),
         filter_(std::move(filter)),
         detail_(detail),
         count_(count) {}
@@ -261,7 +262,9 @@ class SlowestSearch {
     const Histogram all =
         heads.OutcomesOf({.entry = filter_.entry, .origin = filter_.origin}).histogram;
     int least = Histogram::BucketOf(filter_.least);
-    while (filter_.selector.empty() && all.CountFrom(least + 1) >= count_) ++least;
+    // Thinned results have too few of the requests that their heads count.
+    const bool counted = filter_.selector.empty() && range.begin >= thinned_before_;
+    while (counted && all.CountFrom(least + 1) >= count_) ++least;
     filter_.least = std::max(filter_.least, Histogram::LowerBound(least));
     for (size_t most = count_ + count_ / 4 + 4; all.CountFrom(least) > 0; most *= 4) {
       const std::vector<Peak> peaks = results_.PeaksOf(range, filter_, most);
@@ -336,6 +339,7 @@ class SlowestSearch {
 
   Results& results_;
   Window upgraded_at_;
+  Window thinned_before_;
   RequestFilter filter_;  // Its `least` rises as the list fills.
   Detail detail_;
   size_t count_;
@@ -438,12 +442,9 @@ Page AnswerRequests(Results& results, Bookmarks& bookmarks, const Question& ques
   Page page = slowest ? search.List(range, heads) : listing.First(range, extent);
   // Graphs may have expired while they were being read.
   const Shortfall shortfall = slowest ? search.fell_short() : listing.fell_short();
-  const Window from = (shortfall.any ? results.GetExtent() : extent).graphs_from;
+  const Extent latest = shortfall.any ? results.GetExtent() : extent;
   if (shortfall.provisional) AddNote(note, kNotShownYet);
-  if (range.begin < std::min(range.end, from)) {
-    AddNote(note, fmt::format("Of the requests before {}, all but the slow ones have expired.",
-                              TimeText(StartOf(from))));
-  }
+  NoteExpiredGraphs(range, latest.graphs_from, latest, note);
   if (by_name && !keyed_id) NoteUnnamed(results, range, *endpoint, note);
   std::string limits;
   if (filter.entry) NoteLimits(heads, {.entry = filter.entry, .origin = filter.origin}, limits);

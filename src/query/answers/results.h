@@ -18,6 +18,9 @@ namespace stitch {
 // Each level of roll-ups covers this many of the level below.
 inline constexpr Window kSpanFactor = 8;
 
+// A sum of thinned results never reaches over a multiple of this.
+inline constexpr Window kLongestThinSum = 64;
+
 struct WindowInfo {
   Window window = 0;
   bool final = false;
@@ -44,6 +47,7 @@ struct Extent {
   AbsencesIn absences = [](WindowRange) { return std::vector<Absence>(); };
   Window upgraded_at = 0;   // Earlier windows may have been sliced by another release.
   Window bounded_from = 0;  // In earlier windows, a percentile may pass the slowest request.
+  WindowRange thinned;      // These have coarser sums, and of their slow graphs only examples.
 };
 
 // A time from which events may be missing, in a number that nothing knows.
@@ -101,6 +105,9 @@ class Results {
   // traffic than `only`, and then have room for all of that.
   virtual std::vector<Summary> SummarizeEach(std::span<const WindowRange> ranges,
                                              const Traffic& only = kAllTraffic);
+  // In thinned results, a sum counts with its first window. So ranges that are to be summarized are
+  // first widened to whole sums.
+  virtual void Widen(std::span<WindowRange>) {}
   // Inputs for ForEachRequest.
   virtual std::vector<Bytes> Graphs(Window window, bool slow_only) = 0;
   // The same for each window, which a cluster reads at the same time and filters where it is

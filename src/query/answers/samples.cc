@@ -58,7 +58,8 @@ Page AnswerSamples(Results& results, const Question& question, Nanos now) {
   const auto endpoint = parameters.Text("endpoint");
   const Extent extent = results.GetExtent();
   Page page;
-  const WindowRange range = RangeToList(results, parameters, extent, page.note);
+  const WindowRange range =
+      Summable(results, RangeToList(results, parameters, extent, page.note), page.note);
   const Traffic traffic{filter.entry, endpoint, filter.origin};
   const bool slow = filter.least > 0;
   const Summary summary = slow ? SummarizeSlow(results, range, extent.graphs_from, filter, traffic)

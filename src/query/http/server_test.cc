@@ -1,5 +1,6 @@
 #include "query/http/server.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <gtest/gtest.h>
 
 #include <boost/asio.hpp>
@@ -8,6 +9,7 @@
 #include "base/core/number.h"
 #include "base/core/semaphore.h"
 #include "base/program/process.h"
+#include "query/answers/awaited.h"
 
 namespace stitch {
 namespace {
@@ -26,6 +28,11 @@ struct HttpServerTest : ::testing::Test, Answerer {
     }
     if (question.name == "requests") return {.missing = question.parameters.at("missing")};
     if (question.name == "large") return {std::string(kLargeBytes, 'x')};
+    if (question.name == "endless") {
+      const absl::Cleanup tell = [this] { ended.Release(); };
+      for (begun.Release();; std::this_thread::sleep_for(std::chrono::milliseconds(10)))
+        Awaited::RequireWaiting();
+    }
     if (question.name == "first" || question.name == "slow") {
       begun.Release();
       (question.name == "first" ? first_may_end : slow_may_end).Acquire();
@@ -65,6 +72,7 @@ struct HttpServerTest : ::testing::Test, Answerer {
   }
 
   Semaphore begun{0};
+  Semaphore ended{0};
   Semaphore first_may_end{0};
   Semaphore slow_may_end{0};
   asio::io_context io;
@@ -113,6 +121,16 @@ TEST_F(HttpServerTest, AnAnswerDoesNotWaitBehindLaterQuestions) {
   EXPECT_EQ(StatusOf(first), "200");
   slow_may_end.Release(kSlow);
   for (tcp::socket& socket : later) EXPECT_EQ(StatusOf(socket), "200");
+}
+
+TEST_F(HttpServerTest, AQuestionEndsOnceItsClientHasLeft) {
+  tcp::socket client = Get("endless");
+  begun.Acquire();
+  client.close();
+  ended.Acquire();
+  tcp::socket half_closed = Get("small");
+  half_closed.shutdown(tcp::socket::shutdown_send);
+  EXPECT_EQ(StatusOf(half_closed), "200");
 }
 
 TEST_F(HttpServerTest, NeitherIdleConnectionsNorSlowQuestionsShutOutProbes) {

@@ -74,6 +74,20 @@ pb::ClusterStatus StatusOnceReady(Loop& loop, Network& network, const std::strin
   throw Error("this stitcher is still starting: it reads its disk, or waits for etcd");
 }
 
+[[noreturn]] void KeepThinning(ClusterResults& results) {
+  for (std::chrono::seconds rest(2);; std::this_thread::sleep_for(rest)) {
+    try {
+      while (results.ThinSome()) {
+      }
+      rest = std::chrono::seconds(2);
+    } catch (const Error& error) {
+      // A failed attempt may leave a block behind for a while.
+      rest = std::min(2 * rest, std::chrono::seconds(600));
+      if (rest > std::chrono::seconds(10)) Log("cannot thin old results: {}", error.what());
+    }
+  }
+}
+
 int RunStitcher(Flags flags) {
   flags.node.secret = NewSecret();
   if (flags.node.memory < kLeastMemory || flags.node.disk < kLeastDisk) {
@@ -135,6 +149,7 @@ int RunStitcher(Flags flags) {
   const HttpServer http(flags.http, answerer,
                         [&] { return loop->Get([&] { return node->ready(); }); });
   Log("the page is at {}", http.url());
+  std::thread(KeepThinning, std::ref(results)).detach();
   while (!WaitForStop(60 * kSecond)) {
   }
   if (damaged) StartAgain();
@@ -182,6 +197,8 @@ Command::Run Declare(CLI::App& command) {
                   "Keep every request this long");
   AddDurationFlag(command, "--keep-summaries", flags->node.keep_summaries,
                   "Keep slow requests and sums of blame this long");
+  AddDurationFlag(command, "--thin-after", flags->node.thin_after,
+                  "Then keep coarser sums, and of slow requests only examples");
   AddSecurityFlags(command, flags->security);
   command.footer(
       "Examples:\n  stitch serve --data /var/lib/stitch/data\n"

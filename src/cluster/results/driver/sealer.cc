@@ -91,7 +91,10 @@ void Sealer::Propose() {
   wire::Catalog catalog = context_.catalogs.sealed;
   if (final > 0) NoteAbsences(state, WindowOf(context_.view.Now()), catalog);
   for (size_t i = 0; i < final; ++i) Extend(catalog, all[i]);
-  if (!Expire(catalog, wanted_) && final == 0 && versions == listed_) return;
+  const std::optional<Replacement>& thin = context_.replacement;
+  const bool thinned = thin && thin->epoch == state.epoch() &&
+                       thin->conditions == context_.conditions && Replace(catalog, *thin);
+  if (!Expire(catalog, wanted_) && !thinned && final == 0 && versions == listed_) return;
   listed_ = versions;
 
   catalog.clear_pending();

@@ -6,6 +6,7 @@
 #include "cluster/control/options.h"
 #include "cluster/control/view.h"
 #include "cluster/results/query/gatherer.h"
+#include "cluster/results/query/thinner.h"
 #include "cluster/results/store/absence_pages.h"
 #include "cluster/results/store/heads.h"
 #include "cluster/results/store/reduction.h"
@@ -49,6 +50,7 @@ Extent ExtentOf(const Gatherer& gatherer) {
   extent.graphs_from = std::max(extent.windows.begin, sealed.floors().graphs());
   extent.upgraded_at = UpgradedAt(sealed);
   extent.bounded_from = sealed.has_bounded_from() ? sealed.bounded_from() : extent.final_before;
+  extent.thinned = FromWire(sealed.thinned());
   extent.absences = FinalAbsences(sealed);
   return extent;
 }
@@ -223,6 +225,31 @@ std::vector<Summary> ClusterResults::SummarizeEach(std::span<const WindowRange> 
   });
 }
 
+void ClusterResults::Widen(std::span<WindowRange> ranges) {
+  Retrying(Survey::kLatest, [&](const Gatherer& gatherer) {
+    const WindowRange thinned = FromWire(gatherer.catalogs().sealed.thinned());
+    WindowSet around;
+    for (const auto [begin, end] : ranges) {
+      for (const Window edge : {begin, end}) {
+        around += AsInterval(
+            Overlap(thinned, {RoundDown(edge, kLongestThinSum), RoundUp(edge, kLongestThinSum)}));
+      }
+    }
+    std::vector<WindowRange> read;
+    std::ranges::transform(around, std::back_inserter(read), AsRange);
+    std::set<Window> cuts = {thinned.begin, thinned.end};
+    gatherer.ReadEach({.fields = Bit(Field::kCut)}, read,
+                      [&](size_t, const Entry& cut) { cuts.insert(cut.window); });
+    const auto is_inside = [&](Window edge) { return edge > thinned.begin && edge < thinned.end; };
+    for (auto& [begin, end] : ranges) {
+      if (begin >= end) continue;
+      if (is_inside(begin))
+        begin = std::max(*std::prev(cuts.upper_bound(begin)), RoundDown(begin, kLongestThinSum));
+      if (is_inside(end)) end = std::min(*cuts.lower_bound(end), RoundUp(end, kLongestThinSum));
+    }
+  });
+}
+
 std::vector<Bytes> ClusterResults::Graphs(Window window, bool slow_only) {
   return Retrying(Survey::kLatest, [&](const Gatherer& gatherer) {
     return ReadGraphs(gatherer, {}, window, slow_only);
@@ -317,6 +344,10 @@ std::optional<Bytes> ClusterResults::Graph(RequestId id) {
     }
     return std::nullopt;
   });
+}
+
+bool ClusterResults::ThinSome() {
+  return results::ThinSome(*this, {loop_, network_, wait_}, home_);
 }
 
 Audit ClusterResults::GetAudit() {

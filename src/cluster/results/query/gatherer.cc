@@ -117,9 +117,7 @@ std::optional<Gatherer::Request> Gatherer::NextRead(const Query& query, Item& it
           {windows.begin, Field::kSummary, SummarizeSplit(query, series, windows)});
       windows.begin = windows.end;
     } else {
-      Query shown = query;
-      if (item.span.draft) shown.fields &= ~Bit(Field::kHeldGraphs);
-      return RequestFor(shown, series, windows.begin, source, item.range);
+      return RequestFor(query, series, windows.begin, source, item.range);
     }
   }
   return std::nullopt;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <ranges>
 #include <utility>
 
 #include "base/core/wire.h"
@@ -46,6 +47,13 @@ Nanos AgeClock::DateBefore(Nanos age) const {
   const auto slowest = std::ranges::lower_bound(spans_, running_ - age, {}, &Span::until);
   if (slowest == spans_.end()) return std::numeric_limits<Nanos>::min();
   return running_ - age + slowest->lead;
+}
+
+Nanos AgeClock::AgeOf(Nanos date) const {
+  const auto ages = std::views::iota(Nanos{0}, longest_ / kSecond + 1);
+  const auto reached = [&](Nanos seconds) { return date < DateBefore(seconds * kSecond); };
+  return std::max<Nanos>(std::ranges::partition_point(ages, reached) - ages.begin() - 1, 0) *
+         kSecond;
 }
 
 }  // namespace stitch::results

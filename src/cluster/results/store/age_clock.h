@@ -28,6 +28,8 @@ class AgeClock {
   Nanos Present() const { return spans_.empty() ? 0 : running_ + spans_.back().lead; }
   // Whatever has an earlier date was stored here over `age` ago.
   Nanos DateBefore(Nanos age) const;
+  // The most of which that says so, for this date.
+  Nanos AgeOf(Nanos date) const;
 
  private:
   // Up to the running time `until`, the wall clock was ahead of that time by at least `lead`.

@@ -53,19 +53,20 @@ enum class Field : uint8_t {
   kResidue,
   kHeadRun,
   kIndex,
-  kHeldGraphs,  // Other graphs, which only final results show.
+  kHeldGraphs,  // More of the other graphs. Only 0.3.0 and earlier stored them.
   kPeaks,
+  kCut,  // A thinned sum begins here. It has no bytes.
 };
 
 constexpr uint32_t Bit(Field field) { return 1U << static_cast<int>(field); }
 inline constexpr uint32_t kGraphFields =
     Bit(Field::kSlowGraphs) | Bit(Field::kOtherGraphs) | Bit(Field::kHeldGraphs);
-inline constexpr uint32_t kAllFields = 2 * Bit(Field::kPeaks) - 1;
+inline constexpr uint32_t kAllFields = 2 * Bit(Field::kCut) - 1;
 
 constexpr Category CategoryOf(Field field) {
   if (field == Field::kResidue) return Category::kResidue;
   const bool kept = field == Field::kHead || field == Field::kSummary ||
-                    field == Field::kSlowGraphs || field == Field::kPeaks;
+                    field == Field::kSlowGraphs || field == Field::kPeaks || field == Field::kCut;
   return kept ? Category::kKept : Category::kGraphs;
 }
 

@@ -8,6 +8,7 @@
 #include "analysis/join/piece.h"
 #include "base/core/error.h"
 #include "base/core/hash.h"
+#include "cluster/control/options.h"
 #include "cluster/control/state.h"
 #include "cluster/results/store/absence_pages.h"
 #include "cluster/results/store/window_set.h"
@@ -77,7 +78,12 @@ WireHoldings ToWire(const Holdings& holdings) {
 }
 
 bool Raise(wire::Floors& floors, const wire::Floors& other) {
-  const bool rose = other.kept() > floors.kept() || other.graphs() > floors.graphs();
+  const bool rose = other.kept() > floors.kept() || other.graphs() > floors.graphs() ||
+                    other.thin() > floors.thin();
+  if (other.thin() > floors.thin()) {
+    floors.set_thin(other.thin());
+    floors.set_thin_age_ns(other.thin_age_ns());
+  }
   floors.set_kept(std::max(floors.kept(), other.kept()));
   floors.set_graphs(std::max({floors.graphs(), other.graphs(), floors.kept()}));
   return rose;
@@ -220,12 +226,48 @@ bool Expire(wire::Catalog& catalog, const wire::Floors& wanted) {
   wire::Floors allowed;
   allowed.set_kept(std::clamp(wanted.kept(), crowded, EndOf(catalog)));
   allowed.set_graphs(std::min(wanted.graphs(), EndOf(catalog)));
+  allowed.set_thin(std::min(wanted.thin(), EndOf(catalog)));
+  allowed.set_thin_age_ns(wanted.thin_age_ns());
   if (!Raise(*catalog.mutable_floors(), allowed)) return false;
   // The last era stays, for its end and its residue.
   int gone = 0;
   while (gone + 1 < eras.size() && eras[gone].windows().end() <= catalog.floors().kept()) ++gone;
   eras.DeleteSubrange(0, gone);
   EraseIf(pages, [&](const auto& page) { return page.windows().end() <= catalog.floors().kept(); });
+  return true;
+}
+
+WindowRange DueForThinning(const wire::Catalog& catalog) {
+  if (catalog.release() != kClusterFormat || catalog.eras().empty()) return {};
+  const wire::Floors& floors = catalog.floors();
+  // The last window stays, for its residue.
+  return {std::max({catalog.thinned().end(), floors.kept(), catalog.seam().own_from(),
+                    catalog.eras(0).windows().begin()}),
+          std::min({floors.thin(), floors.graphs(), EndOf(catalog) - 1})};
+}
+
+bool Replace(wire::Catalog& catalog, const Replacement& replacement) {
+  const WindowRange due = DueForThinning(catalog);
+  const WindowRange all = FromWire(replacement.era.windows());
+  const WindowRange windows = Overlap(all, due);  // Its first may have expired meanwhile.
+  if (catalog.version() >= replacement.last_seal || Empty(windows) ||
+      all.begin < catalog.thinned().end() || all.end > due.end) {
+    return false;
+  }
+  auto& eras = *catalog.mutable_eras();
+  const auto add = [&](wire::Era era, WindowRange within) {
+    const WindowRange part = Overlap(FromWire(era.windows()), within);
+    if (Empty(part)) return;
+    *era.mutable_windows() = ToWire(part);
+    if (eras.empty() || eras.rbegin()->id() != era.id()) *eras.Add() = era;
+    eras.rbegin()->mutable_windows()->set_end(part.end);
+  };
+  const auto before = std::exchange(eras, {});
+  for (const wire::Era& era : before) add(era, {0, windows.begin});
+  add(replacement.era, windows);
+  for (const wire::Era& era : before) add(era, {windows.end, kEndOfTime});
+  if (!catalog.has_thinned()) catalog.mutable_thinned()->set_begin(windows.begin);
+  catalog.mutable_thinned()->set_end(windows.end);
   return true;
 }
 
@@ -248,16 +290,15 @@ std::vector<EraSpan> Catalogs::Spans(Category category, WindowRange windows) con
   windows.begin = std::max(windows.begin, EndOf(sealed));
   for (const wire::Stretch& stretch : provisional.pending()) {
     const WindowRange part = Overlap(WindowsOf(stretch), windows);
-    const bool graphs = category == Category::kGraphs;
-    if (Empty(part) || (graphs && stretch.kind() == wire::Stretch::SKETCH)) continue;
-    const bool draft = stretch.kind() != wire::Stretch::PLAIN;
+    const bool sketch = stretch.kind() != wire::Stretch::PLAIN;
+    if (Empty(part) || (sketch && category == Category::kGraphs)) continue;
     const wire::Era& era = stretch.era();
     EraSpan* last = spans.empty() ? nullptr : &spans.back();
-    if (last && !last->sealed && last->era == era.id() && last->draft == draft &&
+    if (last && !last->sealed && last->era == era.id() && last->provisional == sketch &&
         last->windows.end == part.begin) {
       last->windows.end = part.end;
     } else {
-      spans.push_back({era.id(), era.partitions(), draft && !graphs, part, false, draft});
+      spans.push_back({era.id(), era.partitions(), sketch, part, false});
     }
   }
   return spans;

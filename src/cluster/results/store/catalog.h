@@ -51,6 +51,21 @@ void Extend(wire::Catalog& catalog, const wire::Stretch& stretch);
 // whether that changed anything.
 bool Expire(wire::Catalog& catalog, const wire::Floors& wanted);
 
+// The windows that may be thinned next. None is of an earlier release.
+WindowRange DueForThinning(const wire::Catalog& catalog);
+inline bool IsThinned(const wire::Catalog& catalog, WindowRange windows) {
+  return windows.begin >= catalog.thinned().begin() && windows.end <= catalog.thinned().end();
+}
+// An era of thinned results that has all its copies.
+struct Replacement {
+  wire::Era era;
+  uint64_t last_seal = 0;  // That may name it. After that its holders delete it.
+  uint64_t epoch = 0;      // Those copies count while this and Context::conditions stay the same.
+  uint64_t conditions = 0;
+};
+// Puts it in place of the eras that have its windows, if the next seal may. Returns whether it did.
+bool Replace(wire::Catalog& catalog, const Replacement& replacement);
+
 // The part of an era that a range of windows meets.
 struct EraSpan {
   uint64_t era = 0;
@@ -58,7 +73,6 @@ struct EraSpan {
   bool provisional = false;  // Its series are.
   WindowRange windows;
   bool sealed = true;
-  bool draft = false;
 
   Series Of(uint32_t partition, Category category) const {
     return {era, partition, category, provisional};

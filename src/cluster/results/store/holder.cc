@@ -151,7 +151,8 @@ bool Holder::HasRoomFor(uint64_t bytes) const {
 void Holder::Admit(Letter<wire::PutRequest> request, Nanos deadline, Finished done) {
   const uint64_t bytes = SizeOf(request.parts);
   if (HasRoomFor(bytes)) {
-    return Put(std::move(request.parts), request.head.seal(), BlockStore::Reason::kNew, done);
+    return Put(std::move(request.parts), request.head.seal(), BlockStore::Reason::kNew, done,
+               request.head.age_ns());
   }
   const auto sweep = [this, catalogs = context_.catalogs, limit = allowance_.limit(),
                       loan = context_.budget.disk_lent()] { SweepBy(catalogs, limit, loan); };
@@ -164,7 +165,8 @@ void Holder::Admit(Letter<wire::PutRequest> request, Nanos deadline, Finished do
     const Nanos now = context_.loop.Steady();
     if (HasRoomFor(bytes) || !request.head.has_durable_from() ||
         (needed && (!may_free || now >= deadline))) {
-      return Put(request.parts, request.head.seal(), BlockStore::Reason::kNew, done);
+      return Put(request.parts, request.head.seal(), BlockStore::Reason::kNew, done,
+                 request.head.age_ns());
     }
     if (now < deadline) {
       return context_.loop.After(kRoomPoll, [=, this] { Admit(request, deadline, done); });
@@ -174,7 +176,7 @@ void Holder::Admit(Letter<wire::PutRequest> request, Nanos deadline, Finished do
   });
 }
 
-void Holder::Put(Parts parts, uint64_t seal, BlockStore::Reason reason, Finished done) {
+void Holder::Put(Parts parts, uint64_t seal, BlockStore::Reason reason, Finished done, Nanos age) {
   const uint64_t bytes = SizeOf(parts);
   arriving_ += bytes;
   if (reason == BlockStore::Reason::kNew) {
@@ -182,7 +184,7 @@ void Holder::Put(Parts parts, uint64_t seal, BlockStore::Reason reason, Finished
   } else if (reason == BlockStore::Reason::kCopy && fullness().kept() >= kRoomyBelow) {
     allowance_.Stretch();
   }
-  const auto append = [this, parts = std::move(parts), seal, reason, now = Date(),
+  const auto append = [this, parts = std::move(parts), seal, reason, now = Date() - age,
                        catalogs =
                            reason == BlockStore::Reason::kNew ? Catalogs() : context_.catalogs] {
     std::vector<Block> blocks = DecodeBlocks(parts);
@@ -195,7 +197,7 @@ void Holder::Put(Parts parts, uint64_t seal, BlockStore::Reason reason, Finished
     for (Block& block : blocks) block.written = std::max(block.written, now);
     context_.store.Append(blocks, seal, reason);
     if (reason == BlockStore::Reason::kNew) return;
-    for (const Block& block : blocks) RollUpCopy(block, Needs(catalogs));
+    for (const Block& block : blocks) RollUpCopy(block, catalogs);
   };
   Change(append, [this, bytes, done = std::move(done)](const std::string& error) {
     arriving_ -= bytes;
@@ -208,11 +210,13 @@ void Holder::Put(Parts parts, uint64_t seal, BlockStore::Reason reason, Finished
 }
 
 // At once, so that the next copy is weighed against all that this one takes.
-void Holder::RollUpCopy(const Block& copy, const Needs& needs) {
+void Holder::RollUpCopy(const Block& copy, const Catalogs& catalogs) {
   if (copy.series.category != Category::kKept) return;
   const std::lock_guard lock(rolling_up_);
+  const WindowRange needed = Needs(catalogs).Of(copy.series);
   for (bool more = true; more;) {
-    more = RollUp(context_.store, context_.store.Held(), copy.series, needs.Of(copy.series));
+    more = RollUp(context_.store, context_.store.Held(), copy.series, needed,
+                  IsThinned(catalogs.sealed, needed));
   }
 }
 
@@ -339,7 +343,8 @@ void Holder::ReplyFromDisk(std::function<Message()> read, const Network::Respond
 
 void Holder::Change(Task work, Finished done) {
   const Cutoffs cutoffs{ages_.DateBefore(context_.options.keep_graphs),
-                        ages_.DateBefore(context_.options.keep_summaries)};
+                        ages_.DateBefore(context_.options.keep_summaries),
+                        ages_.DateBefore(context_.options.thin_after)};
   const auto usage = std::make_shared<std::optional<Usage>>();
   const auto change = [this, work = std::move(work), usage, catalogs = context_.catalogs,
                        limit = allowance_.limit(), stretched = allowance_.stretched(), cutoffs,
@@ -352,6 +357,7 @@ void Holder::Change(Task work, Finished done) {
         .fullness = FullnessOf(segments, catalogs, limit, context_.options, logs_want),
         .forecast = ForecastOf(segments, catalogs, limit, context_.options),
         .crowded = Crowded(segments, catalogs, limit, loan)};
+    (*usage)->thin = WantedThinning(segments, catalogs, limit, context_.options, cutoffs);
     for (const SegmentInfo& segment : segments) {
       (*usage)->bytes += segment.bytes;
       if (segment.series.category == Category::kResidue)
@@ -361,6 +367,8 @@ void Holder::Change(Task work, Finished done) {
   UseDisk(change, [this, usage, done = std::move(done)](const std::string& error) {
     if (*usage) {
       usage_ = **usage;
+      usage_.wanted.set_thin(usage_.thin.before);
+      usage_.wanted.set_thin_age_ns(ages_.AgeOf(usage_.thin.written));
       Raise(usage_.wanted, forced_);
       // The heap's overflow file takes from --disk, as another program does from the file system.
       const uint64_t disk = context_.budget.disk_limit();
@@ -412,7 +420,8 @@ void Holder::Upkeep() {
     const Needs needs(catalogs);
     for (const auto& [series, windows] : held) {
       if (series.category != Category::kKept || failing) continue;
-      RollUp(context_.store, held, series, needs.Of(series));
+      const WindowRange needed = needs.Of(series);
+      RollUp(context_.store, held, series, needed, IsThinned(catalogs.sealed, needed));
     }
   };
   Change(work, [this](const std::string& error) {

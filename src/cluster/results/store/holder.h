@@ -12,6 +12,7 @@
 #include "cluster/results/store/question_queue.h"
 #include "cluster/results/store/retention.h"
 #include "cluster/results/store/scrubber.h"
+#include "cluster/results/store/thin_keeper.h"
 
 namespace stitch::results {
 
@@ -25,7 +26,7 @@ class Holder {
   // For a context that is open.
   void Start();
   // Syncs the blocks that `parts` encode, for seal number `seal`.
-  void Put(Parts parts, uint64_t seal, BlockStore::Reason reason, Finished done);
+  void Put(Parts parts, uint64_t seal, BlockStore::Reason reason, Finished done, Nanos age = 0);
   // Removes the stand-ins that have no other windows than these.
   void DropStandIns(Holdings surplus);
   const wire::Survey::Fullness& fullness() const { return usage_.fullness; }
@@ -42,6 +43,7 @@ class Holder {
     uint64_t residue = 0;  // The largest. The next step needs as much again, so that is not lent.
     uint64_t free = UINT64_MAX;
     wire::Floors wanted;
+    Thinning thin;
     wire::Survey::Fullness fullness;
     Forecast forecast;
     bool crowded = false;
@@ -71,7 +73,7 @@ class Holder {
   // For writes that --disk keeps refusing.
   void MakeRoom();
   // Blocks.
-  void RollUpCopy(const Block& copy, const Needs& needs);
+  void RollUpCopy(const Block& copy, const Catalogs& catalogs);
   // The wall clock, of which `ages_` takes note.
   Nanos Date();
   void SaveAges();
@@ -97,6 +99,7 @@ class Holder {
   std::mutex rolling_up_;
   Scrubber scrubber_{context_};
   QuestionQueue questions_{context_};
+  ThinKeeper thin_keeper_{context_};
 };
 
 }  // namespace stitch::results

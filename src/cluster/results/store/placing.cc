@@ -127,7 +127,7 @@ std::vector<Block> BlocksOf(const wire::Placement& placement, uint32_t partition
     }
   };
   add(Category::kKept);
-  if (placement.sketch()) return blocks;
+  if (placement.sketch() || placement.has_age_ns()) return blocks;
   add(Category::kGraphs);
   if (partition == 0) add(Category::kResidue);
   return blocks;
@@ -154,6 +154,7 @@ void StorePartition(Context& context, const wire::Placement& placement, uint32_t
                     std::function<void(wire::PutReply)> done) {
   const auto put = std::make_shared<Letter<wire::PutRequest>>();
   put->head.set_seal(placement.seal());
+  put->head.set_age_ns(placement.age_ns());
   if (!placement.sketch()) put->head.set_durable_from(windows.begin);
   Attempt(
       context.loop, Loop::Pool::kCompute,

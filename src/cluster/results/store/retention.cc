@@ -15,6 +15,10 @@ constexpr double kLeastProvisionalShare = 0.125;
 constexpr double kMostProvisionalShare = 0.4;
 constexpr double kDurableShare = 0.7;  // Of that. The rest is for caches, which can be deleted.
 constexpr double kMostLoanShare = 0.4;
+// Of the room for kept results. Those that are not thinned may always have the least share, and
+// leave the rest of the most to those that are, since thinning takes time.
+constexpr double kLeastUnthinnedShare = 0.5;
+constexpr double kMostUnthinnedShare = 0.85;
 
 // Of the limit. It takes the final share to four fifths.
 constexpr double kLeeway = 1.0 / 15;
@@ -30,6 +34,7 @@ using Filter = std::function<bool(const SegmentInfo&)>;
 struct Cut {
   Window floor = 0;
   uint64_t bytes = 0;  // Of what stays.
+  Nanos written = 0;   // The latest of what goes.
 };
 
 // Keeps the latest windows of the chosen segments that fit `room` and were written since `oldest`.
@@ -42,6 +47,7 @@ Cut KeepLatest(std::span<const SegmentInfo> segments, const Filter& chosen, doub
   for (const SegmentInfo& info : latest) {
     if (static_cast<double>(cut.bytes + info.bytes) > room || info.written < oldest) {
       cut.floor = info.windows.end;
+      cut.written = info.written;
       break;
     }
     cut.bytes += info.bytes;
@@ -67,7 +73,8 @@ bool Awaited(const SegmentInfo& info, const wire::Catalog& sealed) {
   const auto wrote = [&](const wire::Era& era) {
     return era.id() == info.series.era && info.windows.end > era.windows().begin();
   };
-  return info.seal > sealed.version() || std::ranges::any_of(sealed.pending(), keeps) ||
+  const bool expired = info.windows.end <= sealed.floors().kept();
+  return (info.seal > sealed.version() && !expired) || std::ranges::any_of(sealed.pending(), keeps) ||
          std::ranges::any_of(sealed.running(), wrote);
 }
 
@@ -97,17 +104,25 @@ Filter FinalOf(const Needs& needs, bool graphs) {
   };
 }
 
-// In bytes a nanosecond.
+// The kept results up to the last that is thinned, or those after it.
+Filter KeptOf(const Needs& needs, const wire::Catalog& sealed, bool thinned) {
+  return [kept = FinalOf(needs, false), end = sealed.thinned().end(), thinned](const auto& info) {
+    return kept(info) && (info.windows.end <= end) == thinned;
+  };
+}
+
+// In bytes a nanosecond, over that part of `windows` which they reach into.
 double RateOf(std::span<const SegmentInfo> segments, const Filter& chosen,
-              const wire::Catalog& sealed) {
+              const wire::Catalog& sealed, WindowRange windows = {0, INT64_MAX}) {
   uint64_t bytes = 0;
-  Window first = EndOf(sealed);
+  const Window end = std::min(EndOf(sealed), windows.end);
+  Window first = end;
   for (const SegmentInfo& info : segments) {
     if (!chosen(info)) continue;
     bytes += info.bytes;
-    first = std::min(first, std::max(info.windows.begin, sealed.data_from() - 1));
+    first = std::min(first, std::max({info.windows.begin, sealed.data_from() - 1, windows.begin}));
   }
-  return static_cast<double>(bytes) / static_cast<double>(StartOf(EndOf(sealed) - first) + 1);
+  return static_cast<double>(bytes) / static_cast<double>(StartOf(end - first) + 1);
 }
 
 double KeptRoom(double graphs_rate, double limit, const NodeOptions& options) {
@@ -184,6 +199,17 @@ wire::Floors WantedFloors(std::span<const SegmentInfo> segments, const Catalogs&
   return floors;
 }
 
+Thinning WantedThinning(std::span<const SegmentInfo> segments, const Catalogs& catalogs,
+                        uint64_t limit, const NodeOptions& options, Cutoffs cutoffs) {
+  const Needs needs(catalogs);
+  const double room = Rooms(segments, catalogs, needs, limit, options, 0).kept;
+  const double thinned = BytesOf(segments, KeptOf(needs, catalogs.sealed, true));
+  const Cut cut = KeepLatest(
+      segments, KeptOf(needs, catalogs.sealed, false),
+      std::max(room * kLeastUnthinnedShare, room * kMostUnthinnedShare - thinned), cutoffs.thin);
+  return {cut.floor, cut.written};
+}
+
 std::optional<wire::Floors> FloorsThatFree(std::span<const SegmentInfo> segments,
                                            const Catalogs& catalogs, uint64_t bytes) {
   const Needs needs(catalogs);
@@ -224,9 +250,21 @@ Forecast ForecastOf(std::span<const SegmentInfo> segments, const Catalogs& catal
   };
   const auto bytes = static_cast<double>(limit);
   const double graphs = RateOf(segments, FinalOf(needs, true), catalogs.sealed);
-  const double kept = RateOf(segments, FinalOf(needs, false), catalogs.sealed);
-  const Nanos summaries = lasts(KeptRoom(graphs, bytes, options), kept, options.keep_summaries);
-  const double left = bytes * kFinalShare - kept * static_cast<double>(summaries);
+  const wire::Catalog& sealed = catalogs.sealed;
+  const Window thinned_before = sealed.thinned().end();
+  const double whole =
+      RateOf(segments, KeptOf(needs, sealed, false), sealed, {thinned_before, INT64_MAX});
+  const double thin = RateOf(segments, KeptOf(needs, sealed, true), sealed, {0, thinned_before});
+  const double room = KeptRoom(graphs, bytes, options);
+  const Nanos unthinned = thin == 0 ? lasts(room, whole, options.keep_summaries)
+                                    : lasts(room * kLeastUnthinnedShare, whole,
+                                            std::min(options.thin_after, options.keep_summaries));
+  double used = whole * static_cast<double>(unthinned);
+  const Nanos thinned =
+      thin == 0 ? 0 : lasts(room - used, thin, options.keep_summaries - unthinned);
+  used += thin * static_cast<double>(thinned);
+  const Nanos summaries = unthinned + thinned;
+  const double left = bytes * kFinalShare - used;
   return {lasts(std::max(left, 0.0), graphs, std::min(options.keep_graphs, summaries)), summaries};
 }
 
@@ -238,20 +276,15 @@ bool Crowded(std::span<const SegmentInfo> segments, const Catalogs& catalogs, ui
 
 Window Sweep(BlockStore& store, const Catalogs& catalogs, uint64_t limit, uint64_t loan) {
   const std::vector<SegmentInfo> segments = store.Segments();
-  const auto on = [](bool remainders) {
-    return [remainders](const SegmentInfo& info) {
-      return info.series.provisional && (info.series.category == Category::kResidue) == remainders;
-    };
-  };
   const Unsealed unsealed(segments, EndOf(catalogs.sealed), limit, loan);
   const double room = unsealed.room - std::min(unsealed.durable, unsealed.room * kDurableShare);
-  const Cut shown = KeepLatest(segments, on(false), room);
-  const Cut remainders = KeepLatest(segments, on(true), room - static_cast<double>(shown.bytes));
+  const Cut shown =
+      KeepLatest(segments, [](const auto& info) { return info.series.provisional; }, room);
   const Needs needs(catalogs);
   store.RemoveIf([&](const SegmentInfo& info) {
     if (!Counts(info, needs) && !Awaited(info, catalogs.sealed)) return true;
-    const Window floor = (info.series.category == Category::kResidue ? remainders : shown).floor;
-    return info.series.provisional && info.windows.end <= std::max(floor, EndOf(catalogs.sealed));
+    return info.series.provisional &&
+           info.windows.end <= std::max(shown.floor, EndOf(catalogs.sealed));
   });
   return shown.floor;
 }

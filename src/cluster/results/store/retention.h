@@ -43,6 +43,7 @@ uint64_t LoanFromGraphs(uint64_t limit, uint64_t loan);
 struct Cutoffs {
   Nanos graphs = 0;
   Nanos summaries = 0;
+  Nanos thin = 0;
 };
 
 // The floors that would bring these segments within `limit` bytes and their ages. What the logs
@@ -50,6 +51,14 @@ struct Cutoffs {
 wire::Floors WantedFloors(std::span<const SegmentInfo> segments, const Catalogs& catalogs,
                           uint64_t limit, const NodeOptions& options, Cutoffs cutoffs,
                           uint64_t logs_want = 0);
+
+// Results are thinned when they are old, or sooner if they would else be deleted for room.
+struct Thinning {
+  Window before = 0;
+  Nanos written = 0;  // The latest of those.
+};
+Thinning WantedThinning(std::span<const SegmentInfo> segments, const Catalogs& catalogs,
+                        uint64_t limit, const NodeOptions& options, Cutoffs cutoffs);
 
 // The floors that would free so many bytes: of the oldest graphs, and then of the oldest of the
 // rest. Nothing if all final results together are fewer.
@@ -67,6 +76,7 @@ wire::Survey::Fullness FullnessOf(std::span<const SegmentInfo> segments, const C
                                   uint64_t limit, const NodeOptions& options, uint64_t logs_want);
 
 // How long results would be kept if they went on coming at the average rate of those that are.
+// It counts on thinning only once some have been thinned.
 struct Forecast {
   Nanos graphs = 0;
   Nanos summaries = 0;

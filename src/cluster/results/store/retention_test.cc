@@ -141,12 +141,11 @@ TEST_F(RetentionTest, WhatARepairReplacedGoesThoughItsEraWentOn) {
   EXPECT_EQ(store_.Held()[graphs], WindowSet(Interval(0, 100)) + Interval(105, 110));
 }
 
-TEST_F(RetentionTest, RemaindersGiveWayToWhatIsShownAndNothingPendingIsDeleted) {
+TEST_F(RetentionTest, WhatIsShownMayGiveWayAndNothingPendingIsDeleted) {
   const Series shown{9, 0, Category::kKept, true};
   const Series graphs{9, 0, Category::kGraphs};
   for (Window window = 98; window < 120; ++window) {
     Store(shown, window, 100);
-    Store(shown.On(Category::kResidue), window, 1000);
     Store(graphs, window, 10'000);
   }
   *catalogs_.sealed.add_pending() = StretchOf(9, 1, {100, 120});
@@ -155,7 +154,45 @@ TEST_F(RetentionTest, RemaindersGiveWayToWhatIsShownAndNothingPendingIsDeleted) 
   Sweep(store_, catalogs_, 400'000);
   EXPECT_EQ(FirstHeld(shown), 100);
   EXPECT_EQ(FirstHeld(graphs), 100);
-  EXPECT_GT(FirstHeld(shown.On(Category::kResidue)), 105);
+  Sweep(store_, catalogs_, 40'000);
+  EXPECT_GT(FirstHeld(shown), 105);
+  EXPECT_EQ(FirstHeld(graphs), 100);
+}
+
+TEST_F(RetentionTest, ResultsAreThinnedForTheirAgeOrBeforeAnyWouldBeDeleted) {
+  const auto thinning = [&](uint64_t limit, Nanos age) {
+    return WantedThinning(store_.Segments(), catalogs_, limit, options_,
+                          {.thin = 100 * kHour - age});
+  };
+  EXPECT_EQ(thinning(kRoomy, 24 * kHour).before, 76);
+  EXPECT_EQ(thinning(kRoomy, 24 * kHour).written, 75 * kHour);
+  EXPECT_EQ(thinning(kRoomy, 200 * kHour).before, 0);
+  constexpr uint64_t kTight = 250'000;
+  EXPECT_EQ(WantedFloors(store_.Segments(), catalogs_, kTight, options_, {}).kept(), 0);
+  EXPECT_GT(thinning(kTight, 200 * kHour).before, 0);
+}
+
+TEST_F(RetentionTest, OnlyThisReleasesResultsWithoutGraphsAreReplacedAndOnlyOnce) {
+  wire::Catalog& sealed = catalogs_.sealed;
+  sealed.set_release(kClusterFormat);
+  sealed.mutable_seam()->set_own_from(20);
+  wire::Floors floors;
+  floors.set_graphs(60);
+  floors.set_thin(80);
+  Expire(sealed, floors);
+  const auto replace = [&](uint64_t era, WindowRange windows, uint64_t last_seal = 101) {
+    return Replace(sealed, {StretchOf(era, 1, windows).era(), last_seal});
+  };
+  EXPECT_FALSE(replace(8, {0, 20}));
+  EXPECT_FALSE(replace(8, {20, 61}));
+  EXPECT_FALSE(replace(8, {20, 40}, 100));
+  EXPECT_TRUE(replace(8, {20, 40}));
+  EXPECT_FALSE(replace(9, {20, 50}));
+  EXPECT_TRUE(replace(8, {40, 60}));
+  sealed = ParseCatalog(SerializeCatalog(sealed));
+  EXPECT_EQ(sealed.eras_size(), 3);
+  Sweep(store_, catalogs_, kRoomy);
+  EXPECT_EQ(store_.Held()[Series{kEra}], WindowSet(Interval(0, 20)) + Interval(60, 100));
 }
 
 TEST(Allowance, FitsASmallFileSystemButIgnoresAPassingShortage) {

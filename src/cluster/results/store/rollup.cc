@@ -12,6 +12,8 @@ using Visitor = std::function<void(const Entry&)>;
 
 constexpr uint32_t kRolledUp =
     Bit(Field::kSummary) | Bit(Field::kHead) | Bit(Field::kHeadRun) | Bit(Field::kPeaks);
+constexpr int kFirstThinnedLevel = 3;
+static_assert(SpanOf(kFirstThinnedLevel - 1) == kLongestThinSum);
 
 // The sum of a single summary is that summary, byte for byte.
 class Sum {
@@ -88,8 +90,9 @@ void AddSpans(const std::function<std::optional<Bytes>(WindowRange)>& ask, int l
 }
 
 // The first whole spans of `level` that can be made and are not stored.
-WindowRange FirstMissing(const Holdings& held, const Series& kept, int level, WindowRange windows) {
-  const auto below = held.find(AtLevel(kept, level - 1));
+WindowRange FirstMissing(const Holdings& held, const Series& kept, int from, int level,
+                         WindowRange windows) {
+  const auto below = held.find(AtLevel(kept, from));
   if (below == held.end()) return {};
   WindowSet missing;
   for (const Interval run : below->second& AsInterval(windows)) {
@@ -112,6 +115,16 @@ void AddRollUp(std::span<const Entry> below, int level, std::vector<Entry>& entr
     if (entry.field == Field::kSummary) merger.Add(entry);
   }
   merger.Flush();
+}
+
+std::vector<Entry> RolledUp(std::span<const Entry> below, int level) {
+  std::vector<Entry> entries;
+  for (auto at = below.begin(); at != below.end();) {
+    const Window end = RoundUp(at->window + 1, SpanOf(level));
+    const auto next = std::ranges::lower_bound(below, end, {}, &Entry::window);
+    AddRollUp({std::exchange(at, next), next}, level, entries);
+  }
+  return entries;
 }
 
 }  // namespace
@@ -139,21 +152,20 @@ Bytes SummarizeAcross(const std::function<std::optional<Bytes>(WindowRange)>& as
   return sum.Encode();
 }
 
-bool RollUp(BlockStore& store, const Holdings& held, const Series& kept, WindowRange windows) {
+bool RollUp(BlockStore& store, const Holdings& held, const Series& kept, WindowRange windows,
+            bool thinned) {
   bool stored = false;
-  for (int level = 1; level <= kRollupLevels; ++level) {
-    const WindowRange missing = FirstMissing(held, kept, level, windows);
+  for (int from = 0, level = thinned ? kFirstThinnedLevel : 1; level <= kRollupLevels;
+       from = level++) {
+    const WindowRange missing = FirstMissing(held, kept, from, level, windows);
     if (Empty(missing) || !store.HasSpace()) continue;
-    const Block page = store.Read(AtLevel(kept, level - 1), missing,
-                                  {.fields = kRolledUp, .stride = SpanOf(level)});
-    Block block{AtLevel(kept, level), Within(page.windows, level), page.written};
+    Block page =
+        store.Read(AtLevel(kept, from), missing, {.fields = kRolledUp, .stride = SpanOf(level)});
+    Block block{AtLevel(kept, level), Within(page.windows, level), page.written,
+                std::move(page.entries)};
     if (Empty(block.windows)) continue;
-    for (auto at = page.entries.begin();
-         at != page.entries.end() && at->window < block.windows.end;) {
-      const Window end = RoundUp(at->window + 1, SpanOf(level));
-      const auto next = std::ranges::lower_bound(page.entries, end, {}, &Entry::window);
-      AddRollUp({std::exchange(at, next), next}, level, block.entries);
-    }
+    std::erase_if(block.entries, [&](const Entry& one) { return one.window >= block.windows.end; });
+    for (int each = from + 1; each <= level; ++each) block.entries = RolledUp(block.entries, each);
     store.Append({&block, 1}, 0);
     stored = true;
   }

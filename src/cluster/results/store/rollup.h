@@ -35,7 +35,8 @@ Bytes SummarizeAcross(const std::function<std::optional<Bytes>(WindowRange)>& as
                       WindowRange windows);
 
 // Stores a bounded amount of the roll-ups that are missing within `windows`, which must be settled.
-// Returns whether it stored any.
-bool RollUp(BlockStore& store, const Holdings& held, const Series& kept, WindowRange windows);
+// Returns whether it stored any. The lowest levels would only repeat `thinned` results.
+bool RollUp(BlockStore& store, const Holdings& held, const Series& kept, WindowRange windows,
+            bool thinned = false);
 
 }  // namespace stitch::results
