@@ -384,8 +384,13 @@ bool Peers::Receive(pb::Beat beat, bool prompt) {
   const auto at = peers_.find(beat.node());
   if (at == peers_.end() || at->second.incarnation != beat.incarnation()) return false;
   Peer& peer = at->second;
-  if (beat.state_version() > control_.state().version() && !control_.reachable()) {
-    RecallFrom(beat.node());
+  if (beat.state_version() > control_.state().version()) {
+    auto& [version, heard_at] = unread_state_;
+    if (version <= control_.state().version())
+      unread_state_ = {beat.state_version(), loop_.Steady()};
+    // A stream that has moved stands still until both of its stitchers know.
+    if (!control_.reachable() || loop_.Steady() - heard_at >= kBeatInterval)
+      RecallFrom(beat.node());
   }
   if (beat.has_reports() && beat.number() > peer.reports_number) {
     peer.reports_number = beat.number();

@@ -127,6 +127,7 @@ class Peers {
   Throttle address_complaints_{60 * kSecond};
   bool telling_ = false;
   bool recalling_ = false;
+  std::pair<uint64_t, Nanos> unread_state_;  // A version that a peer had first, and since when.
   EffortMeter meter_;
   std::map<NodeId, Peer> peers_;  // Every member, this one too.
   std::vector<pb::Member> line_;  // As InLine has them.

@@ -14,7 +14,8 @@ namespace {
 constexpr Window kTailWindows = 3;
 // A linker cannot move on with fewer.
 constexpr Window kLeastWindows = 2;
-constexpr Nanos kShelfLife = 2 * kSecond;
+// Longer than a step takes on a busy cluster.
+constexpr Nanos kShelfLife = 8 * kSecond;
 
 std::shared_ptr<const linking::Stock> StockOf(Bytes records, const wire::Seam& seam) {
   if (!seam.repeated().empty()) {
@@ -230,16 +231,18 @@ void Supplier::MakeParcels(const Letter<wire::SupplyRequest>& request, std::vect
           });
 }
 
-// What does not fit is read again when it is ordered.
+// The earliest windows give way, and are read again when they are ordered.
 void Supplier::Shelve(const std::vector<Lot>& lots) {
   const uint64_t room = context_.budget.limit(Budget::kResultMemory) / 6;
   for (const Lot& lot : lots) {
     if (const auto before = shelf_.extract(lot.key)) {
       shelf_bytes_ -= before.mapped().stock->MemoryBytes();
     }
-    if (shelf_bytes_ >= room) continue;
     shelf_[lot.key] = {lot.stock, context_.loop.Steady()};
     shelf_bytes_ += lot.stock->MemoryBytes();
+  }
+  while (shelf_bytes_ > room) {
+    shelf_bytes_ -= shelf_.extract(shelf_.begin()).mapped().stock->MemoryBytes();
   }
   if (!sweeping_) Sweep();
 }
