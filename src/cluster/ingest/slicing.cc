@@ -180,7 +180,8 @@ void Slicing::ChargeSlicer(uint64_t bytes) {
 }
 
 void Slicing::ChargeEngine() {
-  if (turn_ && engine_.slicer && !Fits()) {
+  takes_turns_ = !Fits();
+  if (turn_ && engine_.slicer && takes_turns_) {
     turn_->Resize(std::max<uint64_t>(engine_.unpacked_bytes, 1));
     return ChargeSlicer(0);
   }
@@ -238,8 +239,9 @@ void Slicing::Advance(uint64_t limit, bool truncate) {
   }
   if (snapshot_ && RankOf(snapshot_->head) <= copy_.holdings().checkpoint()) snapshot_.reset();
   Forget(std::max(context_.control.seal().sealed_before(), copy_.holdings().windows_before()));
-  // New batches would wait too long behind a replay to be worth their memory.
-  copy_.CacheFrom(position() < replay_before_ ? UINT64_MAX : position());
+  // New batches would wait too long behind a replay or for a turn to be worth their memory. On
+  // disk more of them may wait, which makes turns longer.
+  copy_.CacheFrom(position() < replay_before_ || takes_turns_ ? UINT64_MAX : position());
   StoreSnapshot();
   SpillRecords();
   if (running_ || at_.finished()) return;

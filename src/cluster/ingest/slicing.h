@@ -79,6 +79,7 @@ class Slicing {
 
   // It has no slicer, packed or not, while a job has that or the copy's checkpoint stands for it.
   Engine engine_;
+  bool takes_turns_ = false;
   std::unique_ptr<SlicingQueue::Turn> turn_;
   uint64_t turn_ends_ = 0;     // Before this batch, if others wait.
   uint64_t slicer_bytes_ = 0;  // As charged to the budget.

@@ -233,7 +233,8 @@ void Supplier::MakeParcels(const Letter<wire::SupplyRequest>& request, std::vect
 
 // The earliest windows give way, and are read again when they are ordered.
 void Supplier::Shelve(const std::vector<Lot>& lots) {
-  const uint64_t room = context_.budget.limit(Budget::kResultMemory) / 6;
+  const uint64_t room =
+      context_.budget.limit(Budget::kResultMemory) / (context_.budget.tight() ? 24 : 6);
   for (const Lot& lot : lots) {
     if (const auto before = shelf_.extract(lot.key)) {
       shelf_bytes_ -= before.mapped().stock->MemoryBytes();
