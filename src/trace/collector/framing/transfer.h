@@ -137,7 +137,7 @@ class LineReader {
   static bool TakeWhole(std::string_view& text, std::string_view& line) {
     const size_t end = text.find('\n');
     if (end == text.npos) return false;
-    line = {text.data(), std::min(end, kLongest)};
+    line = text.substr(0, std::min(end, kLongest));
     text.remove_prefix(end + 1);
     if (line.ends_with('\r')) line.remove_suffix(1);
     return true;

@@ -74,12 +74,11 @@ __noinline u64 python_attribute(u64 object, const struct python_step* step, u64 
   enum { BASIC_SIZE = 32, FLAGS = 168, HAS_INLINE_VALUES = 4, VALUES_OF_3_11 = -32 };
   if (!step || step->kind == LEADS_NOWHERE) return 0;
   if (step->kind == LEADS_BY_FIELD) return word_if_address(object + step->offset);
-  u64 dict = word_if_address(object + PY_OWN_DICT), values = 0;
-  if (minor == 11) {
-    values = word_if_address(object + VALUES_OF_3_11);
-  } else if (minor == 12) {
+  u64 values = minor == 11 ? word_if_address(object + VALUES_OF_3_11) : 0;
+  u64 dict = values ? 0 : word_if_address(object + PY_OWN_DICT);
+  if (minor == 12) {
     values = dict & 1 ? dict + 1 : 0;
-  } else if (!dict) {
+  } else if (minor > 12 && !dict) {
     u64 type = word_if_address(object + PY_TYPE);
     if (word_if_address(type + FLAGS) & HAS_INLINE_VALUES)
       values = object + word_if_address(type + BASIC_SIZE);

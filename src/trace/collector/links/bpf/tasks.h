@@ -46,13 +46,25 @@ __noinline int follow_greenlet(struct thread* thread, u64 greenlet, u32 fd, u32 
   return false;
 }
 
+// The id of the descriptor's socket, or 0 unless that was accepted.
+__noinline u32 served_connection(u32 fd) {
+  u64 sk = socket_of(file_of(fd)), bases;
+  u32 id = take_tcp_shortcut(sk, epoch, &bases);
+  if (id && READ(sock, sk, sk_max_ack_backlog) != 0) return id;
+  const struct object* open = find_object(sk, 0);
+  return open && open->accepted ? open->id : 0;
+}
+
 // Returns false if it is worth asking about the thread again, since its loop may be a new one.
-static __always_inline bool follow_python(struct thread* thread, u64 self, u32 fd, bool accepted) {
+static __always_inline bool follow_python(struct thread* thread, u64 self, u32 fd,
+                                          struct object* socket) {
+  bool accepted = socket->accepted;
   struct task_question question = {self, thread->process, ASK_THREAD};
   const struct python_thread* python = bpf_map_lookup_elem(&python_threads, &question);
   // A later thread may have got the same pointer, and its frames are elsewhere.
   if (python && python->worker && python->worker != thread->id) python = 0;
   thread->tasks.known = python != 0;
+  thread->tasks.awaits = python && !python->running_greenlet;
   if (!python) {
     question.subject = 0;
     if (!bpf_map_lookup_elem(&python_threads, &question)) return false;
@@ -65,18 +77,18 @@ static __always_inline bool follow_python(struct thread* thread, u64 self, u32 f
     return reads != accepted ||
            follow_greenlet(thread, word_if_address(python->running_greenlet), fd, accepted);
   }
-  if (accepted) return true;
-  // A new task may write before anything awaits it, so the answer is looked at too.
+  // A new task may write before anything awaits it. Then the answer is looked at too.
+  if (accepted || (reads && socket->linked)) return true;
   u32 client = find_asyncio_client(thread, python, fd);
-  const struct object* open = client ? find_object(socket_of(file_of(client - 1)), 0) : 0;
-  if (!open || !open->accepted) return false;
-  emit_serving(thread, thread->target.id, open->id, 0, WITNESS_TASK);
-  return true;
+  u32 id = client ? served_connection(client - 1) : 0;
+  socket->linked = id != 0;
+  if (id) emit_serving(thread, thread->target.id, id, 0, WITNESS_TASK);
+  return id != 0;
 }
 
 __noinline int find_tasks_client(struct thread* thread, u32 fd) {
   if (!thread) return 0;
-  const struct object* socket = find_object(thread->target.address, 0);
+  struct object* socket = find_object(thread->target.address, 0);
   u64 self = thread_pointer();
   struct task_state* state = &thread->tasks;
   if (!socket) return 0;
@@ -86,7 +98,7 @@ __noinline int find_tasks_client(struct thread* thread, u32 fd) {
     if ((thread->op == OP_READ) == socket->accepted)
       follow_task(thread, virtual_thread, fd, socket->accepted, WITNESS_TASK);
   }
-  if (state->carries || follow_python(thread, self, fd, socket->accepted) || state->skips) return 0;
+  if (state->carries || follow_python(thread, self, fd, socket) || state->skips) return 0;
   ask_about_task(thread, self, ASK_THREAD, thread->id);
   state->skips = state->asked += state->asked < 255;
   return 0;
@@ -97,6 +109,7 @@ static __always_inline void note_whose_task_it_is(struct thread* thread, u32 fd,
   if (kernel_only || !(thread->target.moves ? bytes : thread->op == OP_CONNECT)) return;
   struct task_state* state = &thread->tasks;
   if (likely(state->skips) && --state->skips && likely(!(state->known | state->carries))) return;
+  if (state->awaits && is_accepted_tcp(&thread->target)) return;
   if (thread->target.id && thread->target.defined && thread->target.kind <= KIND_UNIX)
     find_tasks_client(thread, fd);
 }
