@@ -11,7 +11,7 @@ namespace {
 
 constexpr size_t kMaxWaiting = 512;
 
-// Symbols are forgotten after this, which frees memory and finds libraries that were loaded since.
+// Symbols are forgotten once they have been unused for so long.
 constexpr Nanos kSymbolLife = 10 * kSecond;
 
 // The lock's symbol; or else "in Ledger::Commit", the caller of the library that waited; or else
@@ -62,17 +62,15 @@ std::vector<std::pair<Id, std::string>> Labeler::TakeAnswers() {
 void Labeler::Work(const std::stop_token& stop) {
   GiveWay(100 * kMillisecond);  // Longer than it takes to read a binary.
   Unwinder unwinder;
-  Nanos forgotten = SteadyClock();
+  Nanos used = SteadyClock();
   SmallShare share(200 * kMillisecond);
   std::unique_lock lock(mutex_);
   while (!stop.stop_requested()) {
     const bool asked =
         share.Await(asked_, lock, stop, Unwinder::kSweepPeriod, [&] { return !sites_.empty(); });
     lock.unlock();
-    if (SteadyClock() - forgotten >= kSymbolLife) {
-      unwinder = {};
-      forgotten = SteadyClock();
-    }
+    if (asked) used = SteadyClock();
+    if (SteadyClock() - used >= kSymbolLife) unwinder = {};
     unwinder.Sweep();
     lock.lock();
     if (!asked) continue;
