@@ -5,14 +5,18 @@ import re
 import subprocess
 from pathlib import Path
 
+import pytest
+
 SOURCE = Path(__file__).parents[2] / "src"
 
 
-def test_every_program_fits_the_stack_of_the_oldest_kernel():
+@pytest.mark.parametrize("machine", ["x86_64", "aarch64"])
+def test_every_program_fits_the_stack_of_the_oldest_kernel(machine):
     flags = "-target bpf -mcpu=v3 -O2 -g -DWITHOUT_CASTS -I/usr/include/x86_64-linux-gnu -S -o-"
     command = [
         "clang-19",
         *flags.split(),
+        f"-D__{machine}__",
         f"-I{SOURCE}",
         SOURCE / "trace/collector/bpf/trace.bpf.c",
     ]

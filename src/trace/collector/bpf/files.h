@@ -122,7 +122,7 @@ static __always_inline struct object* file_object(u64 file, struct target* targe
     token = data;
   }
   struct object* object = find_object(target->address, target->within);
-  if (object && object->token == token) return object;
+  if (object && has_token(object, token)) return object;
   if (kind == KIND_EVENTFD && !is_eventfd(file)) kind = KIND_OTHER;
   object = add_object(target->address, target->within, token, kind);
   if (object && kind == KIND_FILE) object->key = number;

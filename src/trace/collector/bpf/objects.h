@@ -97,6 +97,13 @@ static __always_inline void forget_object(u64 address) {
 
 #define TOKEN_BUSY (~0ULL)
 
+// If so, its other fields are no older than that.
+static __always_inline bool has_token(const struct object* object, u64 token) {
+  if (object->token != token) return false;
+  keep_order();
+  return true;
+}
+
 // Gives the entry of an earlier object to a new one. The token changes last, so that no other CPU
 // finds the new token with the old id. Returns false if one that got there first is held up.
 __noinline int take_over(struct object* object, struct object* fresh) {
@@ -104,6 +111,7 @@ __noinline int take_over(struct object* object, struct object* fresh) {
   u64 token = fresh->token;
   for (int looks = 0; looks < 500; looks++) {
     u64 old = *(volatile u64*)&object->token;
+    keep_order();
     if (old == token) return true;
     if (old == TOKEN_BUSY || __sync_val_compare_and_swap(&object->token, old, TOKEN_BUSY) != old)
       continue;
@@ -137,7 +145,7 @@ static __noinline struct object* add_object(u64 address, u64 within, u64 token, 
 
 static __always_inline struct object* get_object(u64 address, u64 within, u64 token, u8 kind) {
   struct object* object = find_object(address, within);
-  return object && object->token == token ? object : add_object(address, within, token, kind);
+  return object && has_token(object, token) ? object : add_object(address, within, token, kind);
 }
 
 static __always_inline struct object_record* start_definition(const struct object* object) {

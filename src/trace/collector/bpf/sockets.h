@@ -225,7 +225,7 @@ static __always_inline bool is_settled(const struct object* object) {
 // An entry that was made before accept has no inode to go by, only its key. Of a TCP key the
 // server's half is compared, which cannot tear before the server has written.
 static __always_inline bool is_entry_of(struct object* object, u64 sk, u64 inode) {
-  if (object->token != 0) return object->token == inode;
+  if (object->token != 0) return has_token(object, inode);
   if (object->kind == KIND_TCP) {
     if ((u32)tcp_key(sk, true) != (u32)object->key) return false;
   } else {

@@ -137,7 +137,9 @@ const Site& Binary::SiteAt(uint64_t address) {
       Name(address, at->second);
       ReadUnwindRule(address, at->second);
     }
-    if (Spins(address)) at->second.reason = Reason::kSpinning;
+    // On arm64, glibc's loop has no such instruction.
+    if (Spins(address) || (kArm64 && at->second.function == "pthread_spin_lock"))
+      at->second.reason = Reason::kSpinning;
   }
   return at->second;
 }

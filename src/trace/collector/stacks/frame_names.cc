@@ -196,9 +196,9 @@ Reason ReasonOfRuntime(std::string_view function) {
 }
 
 bool IsKernelPlumbing(std::string_view function) {
-  return StartsWithAny(
-      function, {"__schedule", "schedule", "entry_SYSCALL", "do_syscall_64", "x64_sys_call", "asm_",
-                 "bpf_", "__bpf_", "srso_", "__switch_to", "el0", "do_el0_", "invoke_syscall"});
+  return StartsWithAny(function, {"__schedule", "schedule", "entry_SYSCALL", "do_syscall_64",
+                                  "x64_sys_call", "asm_", "bpf_", "__bpf_", "srso_", "__switch_to",
+                                  "el0", "__el0", "do_el0_", "invoke_syscall"});
 }
 
 Reason ReasonOfKernel(std::string_view function) {

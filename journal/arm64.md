@@ -1,0 +1,46 @@
+# arm64
+
+**Problem.** Over half of the new CPUs at the largest cloud are arm64, and every comparable tool builds for it. stitch had x86-64 in its registers, its numbers of system calls, its unwinder, its probes and its assumptions about memory.
+We have no such machine, so all below was shown under QEMU, or is argued.
+
+## Is a thread in a call?
+
+Only a call's exit has a hook. When a thread leaves its CPU or wakes another, we report the entry then, and must know whether it is inside a call or on its way back from one. x86-64 keeps `-ENOSYS` in the result's register meanwhile.
+arm64 keeps the first argument there.
+
+| Option | |
+|---|---|
+| In a call if the result still equals the first argument | Wrong whenever a call returns its first argument, as `write(1, .., 1)` does, and is then preempted: an entry with no exit |
+| Let the exit's hook mark such a result | The next call often has the same registers, so the mark cannot be cleared safely |
+| **Both, and a hook at the entry clears the mark** | Exact. It costs a tracepoint and a look at the thread's seat for each call. We could not measure that; on x86-64 an empty hook costs some tens of nanoseconds |
+
+`test_a_result_that_equals_the_first_argument_is_no_new_call` makes 40,000 such calls from two processes on one CPU.
+
+## The order of memory
+
+Eight places relied on x86-64 keeping stores in order, and loads. BPF has no fence before Linux 6.15. But its exchange is fully ordered by the kernel's memory model, on every machine, so `keep_order` exchanges a word on the stack.
+That needs no shared cache line, and does not change the ring's layout, whose mark has 16 bits and so cannot be exchanged itself. User space already read the rings with acquire and release.
+
+Emulation on x86-64 orders everything anyway, so no test can fail here. Reading the code found one more pair: an object's fields must be read after its token, since another CPU may just have replaced it.
+
+## Numbers of calls
+
+Events keep x86-64's numbers, so no format changed, and a stitcher need not know a host's kind. An arm64 collector translates by a table as the first step, and the rules are shared. The slicer had used the build machine's own `SYS_` constants,
+which would have made digests differ. `event/syscall.h` is now the one list, and gives the names in answers too.
+
+Two compiler flags matter for digests: `char` is unsigned on arm64, and the compiler fuses multiplication with addition there. With both set as on x86-64, all 108 recordings of the corpus give the same windows and verdicts, byte for byte. We did not try without them.
+
+## Stacks and probes
+
+| Part | On arm64 |
+|---|---|
+| Unwinding | A rule now says where the return address is: in the frame, or for the innermost one in the link register. Signatures in its top bits are dropped |
+| Go | The same check of the stack begins each function, and the kernel emulates its branch. We replaced the byte patterns of x86-64 by the disassembler that OpenSSL's plan already had, so both machines are a few lines of text |
+| OpenSSL | The same plan. A handshake has no probe at its end, and was taken to go on while its return address was on the stack. On arm64 the next call need not overwrite that, so we follow frame pointers |
+| Python and Java | They name a thread by `pthread_self`, which on x86-64 is a register. On arm64 it lies a structure's size below that register, and the size changes with glibc. Its list of robust futexes is at a fixed place in it, and the kernel knows that address |
+| Greenlets | Not done. We find them through the table of thread-local storage, which hangs off the register |
+| Spinning | glibc's `pthread_spin_lock` has no `yield`, so it goes by its name |
+
+The guests' nine tests passed on 6.1 and 6.12 as soon as they booted, with functions of Java, Python and Node.js, Go, TLS and nginx's pointers.
+
+The build and its guests take about as long as half of CI, so CI only compiles the kernel side for arm64 and checks its stack.

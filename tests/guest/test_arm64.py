@@ -1,0 +1,68 @@
+"""What is particular to arm64. `make arm64-guests` runs these."""
+
+import subprocess
+import tarfile
+
+import pytest
+
+from lab.cluster import STITCH, Cluster
+from lab.corpus.case import CORPUS
+from lab.faults.load import Fleet, differences
+from lab.guest.boot import ARM64, MACHINE
+from tests.collector.tracing import Trace
+
+pytestmark = pytest.mark.skipif(MACHINE is not ARM64, reason="needs the build for arm64")
+
+EMULATED = ["qemu-aarch64", "-L", str(ARM64.root), str(ARM64.program)]
+CASES = sorted(CORPUS.glob("*/*.tar.xz"))
+
+# Every call returns its first argument, and many are preempted on their way back.
+WRITERS = """
+import os
+os.dup2(os.open("/dev/null", os.O_WRONLY), 77)
+os.sched_setaffinity(0, {0})
+child = os.fork()
+for _ in range(20000):
+    os.write(77, bytes(77))
+if child:
+    os.wait()
+"""
+
+
+def test_a_result_that_equals_the_first_argument_is_no_new_call(guest):
+    (guest.folder / "writers.py").write_text(WRITERS)
+    with guest.record() as recording:
+        guest.run("python3 writers.py")
+    trace = Trace(recording.path)
+    ends = [e for e in trace.find(type="exit", op="write") if e["value"] == 77]
+    assert len(ends) == 40000
+    entries = len(trace.find(type="enter", op="write"))
+    assert entries - len(trace.find(type="exit", op="write")) in (0, 1)
+
+
+@pytest.mark.parametrize("case", CASES, ids=lambda case: case.name.partition(".")[0])
+def test_both_kinds_of_machine_give_the_same_digests_and_verdicts(case, tmp_path):
+    with tarfile.open(case) as archive:
+        archive.extractall(tmp_path)
+    for question in "windows", "why":
+        words = question, "--json", f"--input={tmp_path}/recordings"
+        ours, theirs = (
+            subprocess.run([*program, *words], capture_output=True).stdout
+            for program in ([STITCH], EMULATED)
+        )
+        assert ours == theirs
+        assert ours or question == "why"
+
+
+def test_stitchers_of_both_kinds_share_a_cluster_and_a_folder(tmp_path):
+    recordings = tmp_path / "recordings"
+    Fleet(hosts=6, seconds=4, seed=3, rate=100_000, start=1767225600).record(recordings)
+    with Cluster(tmp_path / "cluster") as cluster:
+        for node in cluster.nodes[:2]:
+            node.kill()
+            # Each thread has a timer, and the emulator has only 32.
+            node.command[:1] = ["taskset", "3", *EMULATED]
+            node.start()
+        cluster.json("replay", "--speed=max", str(recordings))
+        cluster.settle(600)
+        assert differences(cluster, recordings) == []
