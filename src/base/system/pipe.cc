@@ -88,7 +88,7 @@ void Pipe::ReadGreeting(size_t filled) {
 }
 
 void Pipe::ReviewLater() {
-  loop_.After(surroundings_.silence_limit / 4, [this, weak = weak_from_this()] {
+  loop_.OnNext(surroundings_.silence_limit / 4, [this, weak = weak_from_this()] {
     const auto self = weak.lock();
     if (!self || closed_) return;
     Trickles() ? Close("it sends too slowly") : Review(loop_.Steady() - active_at_);

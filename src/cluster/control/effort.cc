@@ -42,6 +42,11 @@ bool AnyIsBusy(const std::map<NodeId, pb::Effort>& efforts) {
                              [](const auto& node) { return node.second.cpu() > kBusyShare; });
 }
 
+bool MostAreIdle(const std::map<NodeId, pb::Effort>& efforts) {
+  const auto idle = [](const auto& node) { return node.second.cpu() < kIdleShare; };
+  return 2 * std::ranges::count_if(efforts, idle) > std::ssize(efforts);
+}
+
 std::map<NodeId, double> SlownessOf(const std::map<NodeId, pb::Effort>& efforts) {
   struct Average {
     double cpu = 0;

@@ -31,6 +31,9 @@ class EffortMeter {
 // If so, evening the nodes out is worth more moves.
 bool AnyIsBusy(const std::map<NodeId, pb::Effort>& efforts);
 
+// If so, it is worth few.
+bool MostAreIdle(const std::map<NodeId, pb::Effort>& efforts);
+
 // Each node's CPU use over what the average node would use for its work. It is 1 for nodes that are
 // about average, and for all in a cluster that is nearly idle.
 std::map<NodeId, double> SlownessOf(const std::map<NodeId, pb::Effort>& efforts);

@@ -241,6 +241,9 @@ bool Placement::MoveOne(int64_t Load::* role, const Filter& may_move) {
   for (const auto& [burden, to] : by_burden) {
     const double gap = most - burden;
     if (gap <= (busy_ ? kImbalanceWhenBusy : kImbalance) * most) break;
+    // Each move is a change of the state that all nodes read, which light loads do not repay.
+    if (groups_ && idle_ && nodes_[from].handicap == 1 && gap < kHeavyLoad && 3 * burden > most)
+      break;
     if (spared_.contains(to)) continue;
     const double slowness = nodes_[to].handicap * (nodes_[from].slowness + nodes_[to].slowness) / 2;
     pb::Tenure* best = nullptr;

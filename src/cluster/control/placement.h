@@ -33,6 +33,8 @@ class Placement {
   bool Repair();
   // Nodes have little CPU to spare, so Balance leaves less imbalance alone.
   void set_busy(bool busy) { busy_ = busy; }
+  // Most have plenty, so it leaves much more.
+  void set_idle(bool idle) { idle_ = idle; }
   // Balance gives this node nothing more.
   void Spare(NodeId node) { spared_.insert(node); }
   // Moves a few tenures: those whose copies share a zone, and then from the busiest nodes to the
@@ -72,6 +74,7 @@ class Placement {
   bool spans_zones_ = false;
   bool groups_ = false;  // There are enough nodes for that to matter, and some load is known.
   bool busy_ = false;
+  bool idle_ = false;
   std::set<NodeId> spared_;
   int64_t usual_load_ = 1;
   // The load that costs as much as what each node does beside its streams.

@@ -51,6 +51,7 @@ Placement PlacementOf(pb::ControlState& state, const Peers& peers) {
       state, failing, [&peers](TenureId tenure) { return peers.reports().Of(tenure).load(); },
       SlownessOf(efforts));
   placement.set_busy(AnyIsBusy(efforts));
+  placement.set_idle(MostAreIdle(efforts));
   return placement;
 }
 
