@@ -87,7 +87,10 @@ struct Slicing::Job {
       saved =
           PackSlicer(*slicer, snapshot ? Slicer::As::kAnotherRelease : Slicer::As::kThisRelease);
     }
-    return pack ? Engine{nullptr, saved, bytes} : Engine{std::move(slicer), {}, bytes};
+    // The next job may be twice as long.
+    const uint64_t grown = bytes - std::min(bytes, engine.last_bytes.value_or(bytes));
+    const uint64_t next = bytes + 2 * grown;
+    return pack ? Engine{nullptr, saved, next, bytes} : Engine{std::move(slicer), {}, next, bytes};
   }
 };
 

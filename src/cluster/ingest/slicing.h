@@ -45,7 +45,8 @@ class Slicing {
   struct Engine {
     std::shared_ptr<Slicer> slicer;
     Bytes packed;
-    uint64_t unpacked_bytes = 0;
+    uint64_t unpacked_bytes = 0;         // With room to go on growing.
+    std::optional<uint64_t> last_bytes;  // Without.
   };
   struct Snapshot {
     pb::CheckpointHead head;
