@@ -328,7 +328,7 @@ void Slicing::Slice(uint64_t limit, bool truncate) {
                                 .filing_shift = context_.options.filing_shift});
   *job->at.mutable_mark() = copy_.MarkAt(end);
   // Charged now, so that the slicers that start before this job ends see the change.
-  ChargeSlicer(pack || turn_ ? 0 : engine_.unpacked_bytes);
+  ChargeSlicer(turn_ ? 0 : engine_.unpacked_bytes);
   job->engine = std::exchange(engine_, {});
   if (restore) {
     inputs.insert(inputs.begin(), {.location = copy_.checkpoint_location()});
