@@ -211,19 +211,59 @@ The other sites that were higher late than early held messages and answers that 
 partition held, until its limit of 2.5 MB. The swings of several MB that failed the soak are compute threads coming and going with their buffers. Open files also rise, two for each
 stored file, until the disk is full.
 
+## Why the file stays, and slicers that take turns
+
+With a linker in place of partitions we meant to delete the file. Then we measured what the loads that overflow are made of.
+
+| Load | Its largest part that cannot be divided | Heap at its `--memory` | Peak with no cap |
+|---|---|--:|--:|
+| The rounds `cap` and `rush` | One slicer of 10,000 threads: 60 to 80 MB | 26 MB | 167 to 198 MB |
+| The round `crowd` | 180,000 hops that wait, at one linker | 26 MB | 381 MB |
+| `overflow_on_a_tmpfs` | 240,000 such hops | 26 MB | 601 MB |
+
+Back-pressure cannot help there, since only more input releases a waiting hop, and a slicer's result must not depend on `--memory`.
+
+| Way | Verdict |
+|---|---|
+| Delete it, and pass the limit | In a container the same input then kills the stitcher at every start |
+| Delete it, and shed by memory | Loses requests, and results would depend on the machine |
+| Delete it, and raise the least `--memory` to 512M | Breaks small clusters that work today |
+| Leave its pages mapped, and let the kernel reclaim them | It would end the thrashing: `cap` took 20 CPU-seconds a node for 11 s of data, against 4 for 60 s with room, mostly in faults, unmapping and signals. But the resident size is what we promise and what operators watch. Not built |
+| **Keep it for those loads, and bound all else** | Chosen |
+
+The rest was not bounded. `threads` had 917 MB of slicers in a share of 128, because of the rule above that a slicer larger than the share stays unpacked: that was meant for one, and all twelve were.
+And a packed slicer was unpacked and packed again for every 16 batches at most, with a carry for other releases that nobody would read.
+
+Now a slicer that does not fit asks for a turn, and keeps it until another waits and it has caught up or done 64 batches. So one large slicer alone is never packed, and the cost of packing falls as the backlog grows.
+If even the packed ones do not fit, each waits in its checkpoint on disk. The first seconds of `threads`, on a machine with a load average of 60 to 110, in single runs:
+
+| Step | `--memory` | Most allocated | Most in the file |
+|---|--:|--:|--:|
+| Before | 512M | 1,019 MB, and rising | 756 MB |
+| Turns | 512M | 384 | 77 |
+| A new slicer starts with short jobs, and batches wait on disk | 608M | 561 | 156 |
+| A slicer reserves twice its last growth | 608M | 465 | 97 |
+| It counts until it has been packed, not until it is told to be | 608M | Not logged; 347 resident | 0 |
+
+The third row was a surprise: with more memory, more slicers began at once. We blamed their growth, which was a part. The main hole was that one on its way to be packed had given its share back, and the next took it.
+
+Turns put streams seconds apart, and the pacer then took a replay's hosts for late and linked every window twice. It now treats turns as it does tight memory.
+
+The file counts against `--disk` at once, but for a third of it at most: it shrinks only as windows are sealed, so it must never stop that.
+
 ## How the cap is divided, and the peaks under it
 
 | Of `--memory` | For | When it is short |
 |---|---|---|
 | 1/16 | Batches on their way | Collectors get less credit |
 | 1/8 | Sliced records of open windows | Streams far ahead of the seal are held near real time, and then records go to disk |
-| 1/4 | Slicers: about 1 MB a host, and 80 MB for one with 20,000 busy threads | Those beyond it are packed between batches. That makes slicing at least 2.5 times as dear |
+| 1/4 | Slicers: about 1 MB a host, and 80 MB for one with 20,000 busy threads | Those beyond it take turns |
 | 1/8 | Packed slicers while they work | They take turns |
 | 3/8 | The [join](../docs/join.md), provisional results and queries | Lists of requests take turns, one for each 512 MB |
 | 1/16 | Large HTTP answers that wait for their readers | Further ones get 503 |
 
 Some things cannot be divided, such as one window of the join. So when the heap nears three quarters of the limit, all slicers are
-packed, and beyond that its new pages go to a temporary file in the data folder. That is slow, and is not counted in `--disk`. The
+packed, and beyond that its new pages go to a temporary file in the data folder. That is slow. The
 stitcher logs it, and `status --json` shows it as `overflow_bytes`. The cap fails if that disk is full or is a tmpfs.
 
 `python3 -m lab.faults.memory` fails if a peak passes the limit. One run each, on a busy 32-vCPU AMD EPYC VM:
