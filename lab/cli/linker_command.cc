@@ -1,4 +1,4 @@
-// Times the linker and its assemblers, or holds them against the join's partitions.
+// Times the linker and its assemblers, or holds one linker against several.
 #include <nlohmann/json.hpp>
 
 #include "base/core/error.h"
@@ -92,7 +92,7 @@ int Check(const HostWindows& lots, const Flags& flags) {
   for (const std::optional<StreamId> missing : absentees | std::views::take(1 + flags.missing)) {
     HostWindows present = lots;
     std::erase_if(present, [&](const auto& lot) { return lot.first.stream == missing; });
-    const Account expected = ByPartitions(present, windows);
+    const Account expected = BySeveral(present, windows);
     const Account linked = ByLinker(present, windows, flags.options);
     const std::vector<std::string> different = Differences(linked, expected);
     const bool same_digests = linked.Digests() == expected.Digests();
@@ -122,7 +122,7 @@ Command::Run Declare(CLI::App& command) {
   command.add_option("PATH", flags->paths, "Recordings, or folders of them")->required();
   AddSizeFlag(command, "--task-size", flags->options.task_bytes, "Of the hops in one task");
   command.add_option("--repeats", flags->repeats, "The fastest counts")->check(CLI::PositiveNumber);
-  command.add_flag("--check", flags->check, "Instead, compare with the join's partitions");
+  command.add_flag("--check", flags->check, "Instead, compare with several linkers");
   command.add_option("--missing", flags->missing, "With --check, leave out so many hosts in turn");
   return [flags] {
     const HostWindows lots = SliceRecordings(flags->paths);

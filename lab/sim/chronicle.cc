@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "analysis/join/local_join.h"
+#include "analysis/skeleton/local_join.h"
 #include "analysis/slice/slicer.h"
 #include "cluster/control/departures.h"
 #include "cluster/results/store/catalog.h"

@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "analysis/join/local_join.h"
+#include "analysis/skeleton/local_join.h"
 #include "analysis/slice/slicer.h"
 #include "cluster/results/link/link_service.h"
 #include "lab/sim/trial.h"

@@ -1,6 +1,8 @@
 #include "lab/sim/nemesis.h"
 
 #include "base/core/log.h"
+#include "cluster/results/link/link_service.h"
+#include "cluster/results/link/post.h"
 #include "lab/sim/stranger.h"
 #include "trace/protocol/methods.h"
 
@@ -38,6 +40,7 @@ Nemesis::Nemesis(Rig& rig, Nanos duration)
   for (const Fault fault : {&Nemesis::HalfCut, &Nemesis::Straggle}) {
     if (world_.Chance(0.1)) faults_.push_back(fault);
   }
+  if (world_.Chance(0.25)) faults_.push_back(&Nemesis::StrikeInMidStep);
   for (const Fault fault : {&Nemesis::CutZonesPower, &Nemesis::WipeZone}) {
     if (rig.options().zones > 0 && world_.Chance(0.5)) faults_.push_back(fault);
   }
@@ -192,6 +195,36 @@ void Nemesis::Straggle() {
       machine.cpu_sharers = 1;
       machine.read_lag = 0;
     });
+  });
+}
+
+// A step takes a few milliseconds here, so a fault at any moment would seldom meet one.
+void Nemesis::StrikeInMidStep() {
+  constexpr std::array kMethods = {results::kStart.name, results::kDeliver.name,
+                                   results::kLink.name,  results::kLetter.name,
+                                   results::kSupply.name, results::kPut.name};
+  if (world_.on_call) return;
+  const std::string_view awaited = kMethods[world_.Random() % kMethods.size()];
+  const auto struck = std::make_shared<bool>();
+  world_.on_call = [=, this](auto& from, auto& to, std::string_view method, Message&) {
+    if (method != awaited || std::exchange(*struck, true)) return;
+    const std::string address = world_.Chance(0.7) ? to : from;
+    const auto victim = std::ranges::find(rig_.servers, address,
+                                          [](auto& one) { return one.machine.address(); });
+    if (victim == rig_.servers.end()) return;
+    ++active_;
+    world_.After(world_.Between(0, 5 * kMillisecond), [this, awaited, &server = *victim] {
+      world_.running = "nemesis";
+      Log("cuts the power of {} at {}", server.machine.address(), awaited);
+      server.machine.CutPower();
+      RestartLater(server);
+      --active_;
+    });
+  };
+  ++active_;
+  world_.After(kSecond, [this] {
+    world_.on_call = nullptr;
+    --active_;
   });
 }
 

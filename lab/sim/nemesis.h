@@ -38,6 +38,7 @@ class Nemesis {
   void Isolate();
   void HalfCut();
   void Straggle();
+  void StrikeInMidStep();
   void CutZonesPower();
   void WipeZone();
   void LoseMessages();

@@ -31,6 +31,7 @@ Rig::Options DrawOptions(uint64_t seed) {
   Rig::Options options{.seed = seed, .nodes = kNodes[dice.Random() % kNodes.size()]};
   options.replay = dice.Chance(0.15);
   if (seed % 3 == 0) options.node.partition_bytes = 1000 << seed % 7;
+  if (seed % 4 == 1) options.node.linker_bytes = 100 << seed % 7;
   if (seed % 5 < 2) options.zones = static_cast<int>(2 + seed % 5);
   // Little memory makes records spill, and steps short.
   if (dice.Chance(0.3)) options.node.memory = 1 << 20;

@@ -14,6 +14,7 @@ constexpr Nanos kBeforeUpgrade = 16 * kSecond;
 Rig::Options OptionsOf(uint64_t seed, Nanos filing_shift) {
   Rig::Options options{.seed = seed, .nodes = seed % 4 == 1 ? 1 : 3, .duration = 20 * kSecond};
   options.node.filing_shift = filing_shift;
+  if (seed % 16 == 0) options.node.linker_bytes = 100;
   return options;
 }
 

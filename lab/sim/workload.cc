@@ -2,7 +2,7 @@
 
 #include <mutex>
 
-#include "analysis/join/local_join.h"
+#include "analysis/skeleton/local_join.h"
 #include "analysis/slice/slicer.h"
 #include "base/sim/world.h"
 

@@ -1,1 +1,1 @@
-stitch_library(join DEPS graph explain ext_absl SHARDS 4)
+stitch_library(join DEPS graph explain ext_absl)

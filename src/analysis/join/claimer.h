@@ -11,8 +11,7 @@
 
 #include "analysis/join/leads.h"
 #include "analysis/join/matcher.h"
-#include "analysis/join/message.h"
-#include "analysis/join/remainder.h"
+#include "analysis/join/pull.h"
 #include "analysis/join/tree.h"
 
 namespace stitch::join {
@@ -26,7 +25,7 @@ namespace stitch::join {
 template <typename Hops>
 class Claimer {
  public:
-  // `index` is the partition in the RootPlace of the requests that begin here.
+  // `index` is the linker in the RootPlace of the requests that begin here.
   Claimer(Hops& hops, uint32_t index, const Run& run, Matcher& matcher)
       : hops_(hops), index_(index), run_(run), matcher_(matcher) {}
 
@@ -57,7 +56,6 @@ class Claimer {
 
   // One for each request that begins here.
   std::map<Window, std::vector<RootNote>> TakeNotes() { return std::move(notes_); }
-  size_t MemoryBytes() const { return children_.MemoryBytes(); }
 
  private:
   static constexpr size_t kBatch = 16;
@@ -75,10 +73,7 @@ class Claimer {
   }
 
   void Claim(const HeldHop& held, RootPlace root, Window window, Purpose purpose, int depth) {
-    if (!held.key.guard()) {
-      if (purpose == kGuard) throw Contradiction();
-      hops_.Take(held, root, window, purpose);
-    }
+    hops_.Take(held, root, window, purpose);
     if (depth == kMaxDepth || purpose == kDrop) return;
     const Pull::Context context{held.window(), window, purpose == kRoot ? kCallee : purpose,
                                 static_cast<uint8_t>(depth + 1)};
@@ -143,7 +138,6 @@ class Claimer {
       if (context.purpose != kOpen && ClaimChildren(pulls[i], calls[i])) continue;
       if (IsBooking(context.purpose)) continue;
       if (const HeldHop* open = matcher_.FindOpenHop(call, run_.Visible(context.window))) {
-        if (context.purpose == kGuard) throw Contradiction();
         Claim(*open, root, context.window, kOpen, context.depth);
       }
     }

@@ -6,7 +6,6 @@
 
 #include "analysis/join/columns.h"
 #include "analysis/join/keys.h"
-#include "analysis/join/trails.h"
 #include "base/core/error.h"
 
 namespace stitch::join {
@@ -20,7 +19,7 @@ constexpr size_t kMembersAhead = 16;
 
 }  // namespace
 
-Forest::Forest(std::span<const std::string_view> bundles, size_t older) {
+Forest::Forest(std::span<const std::string_view> bundles) {
   size_t bytes = 0;
   for (const std::string_view some : bundles) bytes += some.size();
   std::vector<Member> arrived;
@@ -29,8 +28,7 @@ Forest::Forest(std::span<const std::string_view> bundles, size_t older) {
   for (size_t i = 0; i < bundles.size(); ++i) {
     reader_.Read(bundles[i], [&](PackedHop hop, uint64_t tag) {
       const auto role = static_cast<Role>(tag % 3);
-      arrived.emplace_back() = {hop, static_cast<uint32_t>(tag / 3), reader_.bundles() - 1, role,
-                                i < older};
+      arrived.emplace_back() = {hop, static_cast<uint32_t>(tag / 3), reader_.bundles() - 1, role};
       roots += role == Role::kRoot ? 1 : 0;
     });
   }
@@ -61,7 +59,7 @@ uint64_t Forest::HashOf(uint32_t request) const {
                            : HashOfRequest(root.link, hop.low_start());
 }
 
-uint32_t Forest::Member::trail_size() const { return SizeOfTrail(hop); }
+uint32_t Forest::Member::trail_size() const { return hop.outline().request_size; }
 
 Tree& Forest::Link(uint32_t request) {
   Member& first = members_[starts_[request]];
@@ -104,23 +102,6 @@ void Forest::Copy(std::span<const uint32_t> requests, WireWriter& out) const {
     }
   }
   writer.Finish(out);
-}
-
-void Forest::CopyLatestHops(std::span<const uint32_t> requests, WireWriter& out) const {
-  if (requests.empty()) return;
-  std::vector<const Member*> latest;
-  for (const uint32_t request : requests) {
-    for (const Member& member : MembersOf(request)) {
-      if (!member.older && member.role != Role::kOpen) latest.push_back(&member);
-    }
-  }
-  // In the order in which they came, each bundle's labels are written once.
-  std::ranges::sort(latest, {}, [](const Member* member) {
-    return std::pair(member->bundle, member->hop.bytes().data());
-  });
-  BundleWriter writer(out);
-  for (const Member* member : latest) writer.Add(member->hop, 0);
-  writer.End();
 }
 
 }  // namespace stitch::join

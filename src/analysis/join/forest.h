@@ -21,12 +21,11 @@ inline constexpr size_t kTypicalHopBytes = 64;
 // A tree does not depend on the order or the bundles in which its hops came. All throws Error.
 class Forest {
  public:
-  // The bytes must outlive it. The first `older` have hops of earlier windows than the requests'.
-  explicit Forest(std::span<const std::string_view> bundles, size_t older = 0);
+  // The bytes must outlive it.
+  explicit Forest(std::span<const std::string_view> bundles);
 
   uint32_t size() const { return starts_.size() - 1; }
   PackedHop root(uint32_t request) const { return members_[starts_[request]].hop; }
-  bool RootIsOlder(uint32_t request) const { return members_[starts_[request]].older; }
   // For requests that version 3 or older stored, where hops with one link had another order.
   void BreakTiesByFingerprint() { ties_by_fingerprint_ = true; }
   // For those of version 4 or older, whose ids depend on all of their roots' events.
@@ -45,8 +44,6 @@ class Forest {
   // The columns of these requests alone, numbered by their place in the list. Each must have
   // been linked.
   void Copy(std::span<const uint32_t> requests, WireWriter& out) const;
-  // Their closed hops that are not from earlier windows, tagged as in a host window.
-  void CopyLatestHops(std::span<const uint32_t> requests, WireWriter& out) const;
 
  private:
   struct Member {
@@ -58,7 +55,6 @@ class Forest {
     uint32_t request = 0;
     uint32_t bundle = 0;
     Role role = Role::kRoot;
-    bool older = false;
     bool counts_partly = false;  // Link sets it on a root that leaves hops out.
   };
 

@@ -1,4 +1,4 @@
-// The names that partitions must agree on without talking to each other.
+// The names that linkers must agree on without talking to each other.
 #pragma once
 
 #include <cstdint>
@@ -11,18 +11,14 @@
 
 namespace stitch::join {
 
-// A shard is whole in one partition, however many there are. So a limit on each shard bounds a
-// partition, and yet cuts the same hops with any count of them.
+// A shard is whole in one linker, however many there are. So a limit on each shard bounds a
+// linker, and yet cuts the same hops with any count of them.
 inline constexpr size_t kShards = 1024;
 
 inline size_t ShardOf(uint64_t connection) { return ((Mix(connection) >> 32) * kShards) >> 32; }
 
-inline size_t PartitionOfShard(size_t shard, size_t partitions) {
-  return shard * partitions / kShards;
-}
-
-inline size_t PartitionOf(uint64_t connection, size_t partitions) {
-  return PartitionOfShard(ShardOf(connection), partitions);
+inline size_t LinkerOf(uint64_t connection, size_t linkers) {
+  return ShardOf(connection) * linkers / kShards;
 }
 
 // Orders links by connection and then position, in one comparison.
@@ -39,7 +35,7 @@ inline bool WroteBytes(const CallRange& call) {
   return call.size > 0 && call.link.connection != 0 && !call.lead;
 }
 
-// With its window, a request's id. It ends in the root's shard, which says where it is stored.
+// With its window, a request's id. It ends in the root's shard, as it always has.
 inline uint64_t HashOfRoot(Link root, uint64_t rest) {
   const uint64_t hash = Mix(Mix(root.connection, root.position), rest);
   return hash - hash % kShards + ShardOf(root.connection);

@@ -1,15 +1,15 @@
 #include "analysis/join/matcher.h"
-#include "analysis/join/ranges.h"
 
 #include <algorithm>
 #include <array>
 #include <optional>
 
+#include "analysis/join/ranges.h"
+#include "base/core/error.h"
+
 namespace stitch::join {
 namespace {
 
-// A key takes at least this many bytes of a share.
-constexpr size_t kLeastKeyBytes = 13;
 constexpr size_t kHopsAhead = 8;
 
 auto LinkOrder(const HeldHop& held) { return OrderOf(held.key.link); }
@@ -111,25 +111,14 @@ Matcher::WindowKeys& Matcher::AddKeys(Window window, std::span<const Input> inpu
   size_t bytes = 0;
   for (const auto& [buffer, skeletons] : inputs) {
     keys.buffers.insert(keys.buffers.end(), {buffer, skeletons});
-    bytes += skeletons.size() / sizeof(Skeleton) * kLeastKeyBytes;
-    bytes += shares.emplace_back(Share::Decode(buffer.view())).keys.size();
-    bytes += shares.back().guards.size();
-    keys.lots.push_back({shares.back().origin, window});
+    bytes += skeletons.size();
+    keys.lots.push_back({window, shares.emplace_back(Share::Decode(buffer.view())).stream});
   }
-  keys.hops.reserve(bytes / kLeastKeyBytes);
+  keys.hops.reserve(bytes / sizeof(Skeleton));
   for (size_t i = 0; i < shares.size(); ++i) {
     ForEachSkeleton(inputs[i].skeletons.view(), [&](const Skeleton& hop) {
       (hop.open() ? keys.open_hops : keys.hops).emplace_back() = {HopKey::Of(hop), &keys.lots[i]};
     });
-    HopKey key;
-    for (WireReader in(shares[i].keys); !in.done();) {
-      key.ReadNext(in);
-      (key.open() ? keys.open_hops : keys.hops).emplace_back() = {key, &keys.lots[i]};
-    }
-    for (WireReader in(shares[i].guards); !in.done();) {
-      key.ReadGuard(in);
-      keys.hops.emplace_back() = {key, &keys.lots[i]};
-    }
   }
   std::ranges::sort(keys.open_hops, {}, LinkOrder);
   return keys;
@@ -144,18 +133,17 @@ void Matcher::Read(Window window, std::span<const Input> inputs) {
     AddCovers(call, IdOf(call, window), window, covers);
   };
   std::vector<Probe> probes;
-  for (const Share& share : keys.shares) {
+  for (auto input = inputs.begin(); const Share& share : keys.shares) {
     for (const uint64_t server : share.servers) servers_.Add({server, window});
     for (WireReader in(share.probes); !in.done();) probes.push_back(in.Fixed<Probe>());
     ForEachRange(share.calls, cover);
-  }
-  for (const Input& input : inputs) {
-    ForEachSkeleton(input.skeletons.view(), [&](const Skeleton& hop) {
+    ForEachSkeleton(share.whole ? input->skeletons.view() : "", [&](const Skeleton& hop) {
       if (!hop.open()) ForEachRange(hop.ranges(), cover);
     });
+    ++input;
   }
   origins_.Read(window, keys.shares, keys.open_hops);
-  // It must not see aliases, which other partitions do not have yet.
+  // It must not see aliases, which other linkers do not have yet.
   origins_.Examine(window, keys.shares, keys.hops, servers_);
   FindAliases(keys, probes);
 
@@ -175,7 +163,6 @@ void Matcher::Read(Window window, std::span<const Input> inputs) {
   std::erase_if(undecided_, [&](HeldHop* held) {
     if (held->fate.state != Fate::kPending) return false;
     held->fate = fate_under(calls.Find(held->key.link), held->key.link);
-    if (held->key.guard() && held->fate.state != Fate::kPending) throw Contradiction();
     return held->fate.state == Fate::kChild;
   });
   for (size_t index = 0; HeldHop & held : keys.hops) {
@@ -187,7 +174,6 @@ void Matcher::Read(Window window, std::span<const Input> inputs) {
     const Fate* marked = MarkOf(held);
     held.fate =
         marked != nullptr ? *marked : fate_under(callers_.Find(held.key.link), held.key.link);
-    if (held.key.guard() && held.fate.state != Fate::kPending) throw Contradiction();
     if (held.fate.state == Fate::kSettled) settled_before_.push_back(&held);
     if (held.fate.undecided()) undecided_.push_back(&held);
   }
@@ -214,25 +200,18 @@ void Matcher::FindAliases(const WindowKeys& keys, const std::vector<Probe>& prob
 void Matcher::Decide(const Run& run, Window window, std::vector<Root>& roots) {
   const bool flush = run.Flushes(window);
   const CoverIndex open_calls = OpenCalls(run.Visible(window));
-  const CoverIndex were_open = run.drafts ? OpenCalls(window) : CoverIndex();
   std::erase_if(undecided_, [&](HeldHop* held) {
     if (held->window() > window && !flush) return false;
     Purpose purpose = BookAs(Unmatched::kUnclaimed);
     const std::optional<Origin> origin =
         origins_.OriginOf(held->key.link.connection, std::max(window, held->window()));
-    if (held->key.guard()) {
-      if (held->window() != window || origin == Origin::kInternal ||
-          open_calls.Find(held->key.link))
-        throw Contradiction();
-      purpose = kGuard;
-    } else if (held->fate.state == Fate::kPending) {
-      // One that waits until the horizon is booked by its home.
+    if (held->fate.state == Fate::kPending) {
+      // One that waits until the horizon is booked when it expires.
       if (open_calls.Find(held->key.link)) return held->window() + kHorizonWindows <= window;
-      purpose = held->key.set_up() ? BookAs(Unmatched::kSetUp) : kRoot;
+      purpose = held->key.set_up ? BookAs(Unmatched::kSetUp) : kRoot;
     }
     held->fate.state = Fate::kSettled;
-    roots.emplace_back() = {
-        held, window, purpose, {origin, run.drafts && were_open.Find(held->key.link) != nullptr}};
+    roots.emplace_back() = {held, window, purpose, {origin}};
     return true;
   });
 }
@@ -329,47 +308,6 @@ const HeldHop* Matcher::FindOpenHop(const CallRange& call, Window window) const 
   return nullptr;
 }
 
-void Matcher::CheckUntraced(const Run& run, const std::map<Window, Suspects>& suspects) const {
-  for (const WindowKeys& keys : windows_) {
-    if (!run.Reaches(keys.window)) continue;
-    for (const Share& share : keys.shares) {
-      for (WireReader in(share.untraced); !in.done();) {
-        const auto key = in.Fixed<uint64_t>();
-        const Window visible = run.Visible(keys.window);
-        const TimeSpan began{StartOf(keys.window - 1), StartOf(keys.window + 1)};
-        if (std::in_range<Guise>(key)
-                ? suspects.at(run.Booking(keys.window)).OriginOf(key, began) != Origin::kOutside
-                : servers_.Contains(key, keys.window, visible)) {
-          throw Contradiction();
-        }
-      }
-    }
-  }
-}
-
-void Matcher::Leave(const Run& run, bool with_servers, PieceBuilders& pieces) const {
-  for (const WindowKeys& keys : windows_) {
-    if (keys.window != run.Booking(keys.window)) continue;
-    RemainderWriter& remainder = pieces[keys.window].remainder();
-    for (const Share& share : keys.shares) {
-      remainder.probes.Raw(share.probes);
-      remainder.open_calls.Raw(share.open_calls);
-      remainder.uses.Raw(share.uses);
-      remainder.specimens.Raw(share.specimens);
-      if (with_servers) remainder.attendances.Raw(share.attendances);
-    }
-  }
-  if (!with_servers) return;
-  for (const Sighting& sighting : origins_.sightings().all()) {
-    // The others are made again, from the specimens.
-    if (sighting.met == 0 || sighting.window != run.Booking(sighting.window)) continue;
-    pieces[sighting.window].remainder().sightings.Fixed(sighting);
-  }
-  servers_.ForEachIn(run.windows, [&](const SeenServer& server) {
-    pieces[server.window].remainder().servers.Fixed(server.key);
-  });
-}
-
 void Matcher::Close(const Run& run) {
   for (WindowKeys& keys : windows_) {
     if (!run.Reaches(keys.window)) continue;
@@ -392,14 +330,14 @@ void Matcher::Compact(WindowKeys& keys) {
   keys.open_hops = std::vector<HeldHop>();
   keys.shares = std::vector<Share>();
   std::string calls;
-  for (const HeldHop& held : keys.hops) calls += held.key.calls;
+  for (const HeldHop& held : keys.hops) calls += held.key.record;
   keys.buffers = {Bytes(std::move(calls))};
   WireReader in(keys.buffers.front().view());
-  for (HeldHop& held : keys.hops) held.key.calls = in.Raw(held.key.calls.size());
+  for (HeldHop& held : keys.hops) held.key.record = in.Raw(held.key.record.size());
   keys.hops.shrink_to_fit();
 }
 
-Residue Matcher::Save(bool with_servers) const {
+Residue Matcher::Save() const {
   Residue residue;
   for (const WindowKeys& keys : windows_) {
     for (const HeldHop& held : keys.hops) {
@@ -413,25 +351,11 @@ Residue Matcher::Save(bool with_servers) const {
     }
   }
   callers_.Save(frontier_, residue);
-  if (with_servers) servers_.Save(frontier_, residue);
-  origins_.Save(frontier_, with_servers, residue);
+  servers_.Save(frontier_, residue);
+  origins_.Save(frontier_, residue);
   return residue;
 }
 
 bool Matcher::idle() const { return unread_.empty() && waiting_.empty() && windows_.empty(); }
-
-size_t Matcher::MemoryBytes() const {
-  size_t bytes = callers_.MemoryBytes() + servers_.MemoryBytes() + origins_.MemoryBytes();
-  const auto add = [&](const std::vector<Input>& inputs) {
-    for (const Input& input : inputs) bytes += input.share.size() + input.skeletons.size();
-  };
-  for (const auto& [window, inputs] : waiting_) add(inputs);
-  for (const auto& [window, inputs] : unread_) add(inputs);
-  for (const WindowKeys& keys : windows_) {
-    for (const Bytes& buffer : keys.buffers) bytes += buffer.size();
-    bytes += keys.hops.capacity() * sizeof(HeldHop);
-  }
-  return bytes;
-}
 
 }  // namespace stitch::join

@@ -7,10 +7,10 @@
 #include <tuple>
 #include <vector>
 
+#include "analysis/join/buckets.h"
 #include "analysis/join/callers.h"
-#include "analysis/join/message.h"
 #include "analysis/join/origins.h"
-#include "analysis/join/piece_builder.h"
+#include "analysis/join/pull.h"
 #include "analysis/join/run.h"
 #include "analysis/join/share.h"
 #include "analysis/join/traced_servers.h"
@@ -27,7 +27,7 @@ struct Root {
   RootNote note;
 };
 
-// Holds the keys of the hops on one partition's connections, and gives each its parent or makes it
+// Holds the keys of the hops on one linker's connections, and gives each its parent or makes it
 // a root.
 //
 // It reads the records window by window, and needs no message. Pulls never change what it decides,
@@ -37,7 +37,6 @@ class Matcher {
   Matcher(Window lookahead, WaitingLimits limits)
       : limits_(limits), callers_(std::max(lookahead, kSkewWindows)) {}
 
-  // A lot's keys and calls are either in its share, or else in skeletons beside it.
   struct Input {
     Bytes share;
     Bytes skeletons;
@@ -62,14 +61,9 @@ class Matcher {
   void Spend(const SpentCall& call) { callers_.Spend(call); }
   TracedServers& servers() { return servers_; }
   Origins& origins() { return origins_; }
-  // Other addresses of traced servers, which only this partition has found so far.
+  // Other addresses of traced servers, which only this linker has found so far.
   std::vector<SeenServer> TakeAliases() { return std::exchange(aliases_, {}); }
 
-  // Once all aliases and sightings are known. Throws Contradiction if a whole request called a
-  // traced server, or may not be from outside.
-  void CheckUntraced(const Run& run, const std::map<Window, Suspects>& suspects) const;
-  // Adds all that it has of the run's windows to their remainders, except for the hops' keys.
-  void Leave(const Run& run, bool with_servers, PieceBuilders& pieces) const;
   // Of the windows before `end`. Close frees the open hops of all that the run reaches.
   void ForEachOpenHop(Window end, const auto& visit) const {
     for (const WindowKeys& keys : windows_) {
@@ -88,9 +82,8 @@ class Matcher {
   // Frees the hops that are settled or have expired.
   void Close(const Run& run);
 
-  Residue Save(bool with_servers) const;
+  Residue Save() const;
   bool idle() const;
-  size_t MemoryBytes() const;
 
  private:
   // The records of one window.

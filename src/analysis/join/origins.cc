@@ -55,7 +55,6 @@ void Origins::Read(Window window, std::span<const Share> shares,
   };
   for (const Share& share : shares) {
     attendances += share.attendances;
-    for (WireReader in(share.sightings); !in.done();) sightings_.Add(in.Fixed<Sighting>());
     for (WireReader in(share.uses); !in.done();) {
       const auto [connection, side, process] = ConnectionUse::Decode(in);
       side == ConnectionUse::kServing ? keep(connection) : add(connection, process);
@@ -79,7 +78,7 @@ void Origins::Examine(Window window, std::span<const Share> shares, std::span<co
   if (specimens.empty()) return;
   for (const HeldHop& held : hops) {
     const auto found = seen.find(held.key.link.connection);
-    if (found == seen.end() || held.key.guard()) continue;
+    if (found == seen.end()) continue;
     found->second = std::max(found->second.value_or(0), held.key.guise);
   }
   const auto note = [&](const Sighting& sighting) {
@@ -143,7 +142,7 @@ void Origins::Close(Window frontier) {
   sightings_.Forget(frontier);
 }
 
-void Origins::Save(Window frontier, bool with_streams, Residue& residue) const {
+void Origins::Save(Window frontier, Residue& residue) const {
   for (const auto& [window, clients] : clients_) {
     if (window >= frontier) break;
     for (const auto& [connection, process] : clients) {
@@ -153,18 +152,9 @@ void Origins::Save(Window frontier, bool with_streams, Residue& residue) const {
   std::ranges::sort(residue.clients, {}, [](const KnownClient& client) {
     return std::pair(client.window, client.connection);
   });
-  if (!with_streams) return;
   std::ranges::copy_if(sightings_.all(), std::back_inserter(residue.sightings),
                        [&](const Sighting& sighting) { return sighting.window < frontier; });
   residue.roll = settled_roll_.Encode();
-}
-
-size_t Origins::MemoryBytes() const {
-  size_t bytes = 2 * (roll_.MemoryBytes() + sightings_.all().size() * sizeof(Sighting));
-  for (const auto& [window, clients] : clients_) {
-    bytes += clients.capacity() * sizeof(Clients::value_type);
-  }
-  return bytes;
 }
 
 }  // namespace stitch::join

@@ -21,6 +21,7 @@
 #include "analysis/join/residue.h"
 #include "analysis/join/roll.h"
 #include "analysis/join/run.h"
+#include "analysis/join/share.h"
 #include "analysis/join/sightings.h"
 #include "analysis/join/traced_servers.h"
 
@@ -29,13 +30,7 @@ namespace stitch::join {
 // What matching has found out about a root's caller.
 struct RootNote {
   std::optional<Origin> origin;  // If a host has told of calling on its connection.
-  // Only in drafts: its own window has an open call to it, whose host may lack the next window.
-  bool called = false;
 };
-
-inline Guises GuisesOf(const Hop& hop) {
-  return stitch::GuisesOf(hop.host, hop.client, hop.server);
-}
 
 // What the guises of one window's roots say, where no host has told of their connections.
 class Suspects {
@@ -43,15 +38,6 @@ class Suspects {
   // For a hop that began within `began`.
   Origin OriginOf(Guise guise, TimeSpan began) const;
   Origin OriginOf(Guises guises, TimeSpan began) const;
-
-  // The guises count only if the note has no origin.
-  Origin OriginOfRoot(const auto& hop, Guises guises, const RootNote& note) const {
-    const Nanos began = WrappingSum(hop.start, hop.clock_offset);
-    const Origin origin = note.origin ? *note.origin : OriginOf(guises, {began, began});
-    // Its beginning may have been listed already, or have been a call's.
-    return origin == Origin::kOutside && hop.doubts.Has(Doubt::kStartUnseen) ? Origin::kUnknown
-                                                                             : origin;
-  }
 
   // Hosts are missing of which nothing is known, so any client may be one.
   void SuspectAll() { anyone_ = true; }
@@ -64,7 +50,7 @@ class Suspects {
   absl::flat_hash_set<Guise> never_met_;
 };
 
-// One partition's part. It has the connections of its own shards, and all streams.
+// One linker's part. It has the connections of its own shards, and all streams.
 class Origins {
  public:
   // These two throw Error. Residues come first, and then windows in order.
@@ -74,7 +60,7 @@ class Origins {
   void Examine(Window window, std::span<const Share> shares, std::span<const HeldHop> hops,
                const TracedServers& servers);
 
-  // Those that only this partition has made so far, and the others'.
+  // Those that only this linker has made so far, and the others'.
   std::vector<Sighting> TakeNews() { return std::exchange(news_, {}); }
   void Add(const Sighting& sighting) { sightings_.Add(sighting); }
   const Sightings& sightings() const { return sightings_; }
@@ -88,9 +74,7 @@ class Origins {
   std::map<Window, Suspects> TakeSuspects(const Run& run);
   // The windows before `frontier` are settled. Save gives what those have left.
   void Close(Window frontier);
-  void Save(Window frontier, bool with_streams, Residue& residue) const;
-
-  size_t MemoryBytes() const;
+  void Save(Window frontier, Residue& residue) const;
 
  private:
   // The process that calls on each connection, or kServer.

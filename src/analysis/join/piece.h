@@ -1,4 +1,4 @@
-// A piece is one join partition's share of a window's result.
+// A piece is one task's share of a window's result.
 #pragma once
 
 #include <cstdint>
@@ -34,18 +34,7 @@ struct Piece {
   Bytes summary;       // Summary::Encode
   Bytes slow_graphs;   // The slowest requests, and a few typical ones.
   Bytes other_graphs;  // All the rest.
-
-  // A join that drafts splits a window's result. If no more records come, all are final as they
-  // are.
-  enum Role : uint8_t {
-    kWhole,  // Requests that late hosts leave alone. It is a part of every later result too.
-    kRest,
-    kHeld,  // Roots that may be callees of late hosts. No provisional answer shows them.
-  };
-  Role role = kRest;
-  Bytes remainder;  // What a later join must read in place of this one's records.
-
-  Bytes index;  // Of its requests, for MayHold.
+  Bytes index;         // Of its requests, for MayHold.
 };
 
 // Decodes `slow_graphs` or `other_graphs`. The request is valid during the call. Throws Error.

@@ -48,24 +48,8 @@ void PieceBuilder::Book(PackedHop hop, Unmatched reason) {
 
 Piece PieceBuilder::Finish() {
   head_.digest += Digest(head_.ledger, window_);
-  return {window_,
-          std::move(head_),
-          Bytes(summary_.Encode()),
-          slow_,
-          other_,
-          Piece::kRest,
-          remainder_ ? remainder_->Finish() : Bytes(),
-          Bytes(index_.Finish())};
-}
-
-std::vector<Piece> PieceBuilders::Finish() {
-  std::vector<Piece> pieces;
-  pieces.reserve(builders_.size());
-  for (auto& [name, builder] : builders_) {
-    pieces.emplace_back(builder.Finish()).role = name.second;
-  }
-  builders_.clear();
-  return pieces;
+  return {window_, std::move(head_), Bytes(summary_.Encode()),
+          slow_,   other_,           Bytes(index_.Finish())};
 }
 
 }  // namespace stitch::join

@@ -1,14 +1,9 @@
 #pragma once
 
-#include <map>
-#include <optional>
-#include <vector>
-
 #include "analysis/explain/selector.h"
 #include "analysis/explain/summary.h"
 #include "analysis/graph/packed_hop.h"
 #include "analysis/join/piece.h"
-#include "analysis/join/remainder.h"
 
 namespace stitch::join {
 
@@ -23,8 +18,6 @@ class PieceBuilder {
   void AddOpenHop(PackedHop hop);
   void Book(PackedHop hop, Unmatched reason);
   Ledger& ledger() { return head_.ledger; }
-  // For a run that drafts.
-  RemainderWriter& remainder() { return remainder_ ? *remainder_ : remainder_.emplace(); }
 
   Piece Finish();
 
@@ -35,22 +28,7 @@ class PieceBuilder {
   RequestIndexWriter index_;
   Bytes slow_;
   Bytes other_;
-  std::optional<RemainderWriter> remainder_;
   Hop open_hop_;
-};
-
-// A builder for each window that has anything.
-class PieceBuilders {
- public:
-  PieceBuilder& operator[](Window window) { return Of(window, Piece::kRest); }
-  PieceBuilder& Of(Window window, Piece::Role role) {
-    return builders_.try_emplace({window, role}, window).first->second;
-  }
-
-  std::vector<Piece> Finish();
-
- private:
-  std::map<std::pair<Window, Piece::Role>, PieceBuilder> builders_;
 };
 
 }  // namespace stitch::join

@@ -1,13 +1,9 @@
 #include "analysis/join/residue.h"
 
-#include <map>
-
 #include "analysis/graph/fields.h"
-#include "analysis/join/partition.h"
 #include "base/core/version.h"
 
-namespace stitch {
-namespace join {
+namespace stitch::join {
 namespace {
 
 constexpr uint8_t kOldestVersion = 2;
@@ -125,7 +121,7 @@ void ForEachList(Self& residue, Visit visit) {
 
 }  // namespace
 
-uint64_t Residue::Digest() const {
+uint64_t Residue::Digest(bool with_common) const {
   uint64_t digest = 0;
   uint64_t list = 0;
   WireWriter out;
@@ -141,8 +137,9 @@ uint64_t Residue::Digest() const {
   add(recent_covers);
   add(lingering_covers);
   add(spent);
-  add(servers);
   add(clients);
+  if (!with_common) return digest;
+  add(servers);
   add(sightings);
   return digest + (roll.empty() ? 0 : HashBytes(roll));
 }
@@ -175,43 +172,4 @@ Residue Residue::Decode(std::string_view bytes) {
   return residue;
 }
 
-}  // namespace join
-
-std::vector<Bytes> SplitResidue(const Bytes& residue, LotName origin, size_t partitions) {
-  using namespace join;
-  const Residue whole = Residue::Decode(residue.view());
-  std::vector<Residue> parts(
-      partitions, {.servers = whole.servers, .sightings = whole.sightings, .roll = whole.roll});
-  const auto part = [&](uint64_t connection) -> Residue& {
-    return parts[PartitionOf(connection, partitions)];
-  };
-  std::map<Window, Splitter> lots;
-  for (const auto& [bundles, window] : whole.waiting) {
-    lots.try_emplace(window, window, origin, partitions).first->second.AddWaiting(bundles);
-  }
-  for (const auto& [bundles, window] : whole.trails) {
-    lots.try_emplace(window, window, origin, partitions).first->second.AddTrails(bundles);
-  }
-  std::vector<Bytes> kept;
-  for (auto& [window, lot] : lots) {
-    for (auto to = parts.begin(); Bytes & share : lot.Finish()) {
-      to++->shares.push_back({kept.emplace_back(std::move(share)).view(), window});
-    }
-  }
-  for (const Mark& mark : whole.marks) part(mark.link.connection).marks.push_back(mark);
-  for (const Cover& cover : whole.recent_covers) {
-    part(cover.connection).recent_covers.push_back(cover);
-  }
-  for (const Cover& cover : whole.lingering_covers) {
-    part(cover.connection).lingering_covers.push_back(cover);
-  }
-  for (const KnownClient& one : whole.clients) part(one.connection).clients.push_back(one);
-  for (const SpentCall& spent : whole.spent) part(spent.connection).spent.push_back(spent);
-
-  std::vector<Bytes> shares;
-  shares.reserve(partitions);
-  for (const Residue& share : parts) shares.emplace_back(share.Encode());
-  return shares;
-}
-
-}  // namespace stitch
+}  // namespace stitch::join

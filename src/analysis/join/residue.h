@@ -1,4 +1,4 @@
-// What a partition carries from one window to the next: docs/formats/join.md.
+// What a linker carries from one window to the next: docs/formats/join.md.
 #pragma once
 
 #include <string>
@@ -47,20 +47,21 @@ struct WindowBytes {
 };
 
 struct Residue {
-  std::vector<WindowBytes> waiting;  // Bundles of hops. SplitResidue turns them into `shares`.
-  std::vector<WindowBytes> shares;
+  std::vector<WindowBytes> waiting;  // Bundles of hops, from a release before 0.4.0.
+  std::vector<WindowBytes> shares;   // Pushes of the skeletons that wait.
   std::vector<Mark> marks;
   std::vector<Cover> recent_covers;
   std::vector<Cover> lingering_covers;
   std::vector<SpentCall> spent;
   std::vector<SeenServer> servers;
-  std::vector<WindowBytes> trails;  // Bundles.
+  std::vector<WindowBytes> trails;  // Like `waiting`.
   std::vector<KnownClient> clients;
   std::vector<Sighting> sightings;
   std::string roll;
 
-  // Of all but the bundles. It adds up over partitions, however many there are.
-  uint64_t Digest() const;
+  // Of all but the hops. It adds up over linkers, however many there are, if only one counts the
+  // servers, sightings and roll that all have.
+  uint64_t Digest(bool with_common) const;
   // Empty if there is nothing.
   std::string Encode() const;
   // It has views into `bytes`. Throws Error.

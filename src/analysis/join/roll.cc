@@ -159,13 +159,4 @@ Roll Roll::Decode(std::string_view bytes) {
   return roll;
 }
 
-size_t Roll::MemoryBytes() const {
-  size_t bytes = 0;
-  for (const auto& [id, stream] : streams_) {
-    bytes += sizeof stream + stream.portrait->names.size() * sizeof(Portrait::Traced) +
-             stream.portrait->guises.size() * sizeof(Guise);
-  }
-  return bytes;
-}
-
 }  // namespace stitch::join

@@ -35,7 +35,6 @@ class Roll {
   // The same bytes for the same state, and none if it is empty.
   std::string Encode() const;
   static Roll Decode(std::string_view bytes);
-  size_t MemoryBytes() const;
 
  private:
   struct Stream {

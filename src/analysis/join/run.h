@@ -11,7 +11,6 @@ struct Run {
   WindowRange windows;
   Window lookahead = 0;
   bool everything = false;
-  bool drafts = false;  // Hosts may be missing, so it leaves a remainder of each window.
 
   Window last() const { return windows.end - 1; }
   // Nothing may be left open after this window.

@@ -7,7 +7,7 @@
 
 #include "analysis/explain/summary.h"
 #include "analysis/graph/host_window.h"
-#include "analysis/join/local_join.h"
+#include "analysis/join/piece.h"
 
 namespace stitch::testing {
 

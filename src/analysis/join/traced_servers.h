@@ -40,12 +40,6 @@ class TracedServers {
     return found->second;
   }
 
-  void ForEachIn(WindowRange windows, const auto& visit) const {
-    for (const auto& [key, window] : seen_) {
-      if (window >= windows.begin && window < windows.end) visit(SeenServer{key, window});
-    }
-  }
-
   // Keeps only what requests from `frontier` on can tell apart.
   void Forget(Window frontier) {
     for (auto entry = seen_.begin(); entry != seen_.end();) {
@@ -61,8 +55,6 @@ class TracedServers {
       if (window < frontier) residue.servers.push_back({key, window});
     }
   }
-
-  size_t MemoryBytes() const { return seen_.size() * 2 * sizeof(SeenServer); }
 
  private:
   absl::btree_set<std::pair<uint64_t, Window>> seen_;

@@ -44,8 +44,6 @@ struct BasicTree {
   };
 
   uint64_t hash = 0;
-  bool in_one_window =
-      true;  // No hop has a lead, is open, or is from a window before the request's.
   // Breadth first: by parent, then by call, then in the order of the call's bytes.
   std::vector<Branch> branches;
   std::vector<Trail> trails;      // Breadth first too.

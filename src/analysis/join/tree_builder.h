@@ -12,7 +12,7 @@
 
 namespace stitch::join {
 
-// A Member has `hop`, `role`, `older` as in a Parcel, `prefix()` with its `link` and `calls`,
+// A Member has `hop`, `role`, `prefix()` with its `link` and `calls`,
 // `bytes()` and `trail_size()`.
 template <typename Member>
 class TreeBuilder {
@@ -33,7 +33,6 @@ class TreeBuilder {
     SortCallees(rank);
     tree_.branches.resize(1);
     tree_.branches[0] = {root.hop};
-    tree_.in_one_window = !root.older;
     tree_.lost.clear();
     callers_.resize(1);
     callers_[0] = {root.prefix().calls};
@@ -166,7 +165,6 @@ class TreeBuilder {
       bytes_ += member.bytes();
       if (tree_.branches.size() == kMaxTreeHops || bytes_ > kMaxTreeBytes) return false;
       callee.next_free = ++index;
-      if (member.older || member.role == Role::kOpen) tree_.in_one_window = false;
       tree_.branches.emplace_back() = {member.hop, call.node, call.call,
                                        member.role == Role::kOpen};
       callers_.emplace_back() = {callee.calls, depth};
@@ -176,8 +174,6 @@ class TreeBuilder {
   }
 
   void AttachTrails() {
-    // A late host may yet bring a trail.
-    tree_.in_one_window = false;
     for (Caller& caller : callers_) caller.depth = 0;
     for (uint32_t node = 0; node < callers_.size(); ++node) {
       const int depth = callers_[node].depth;

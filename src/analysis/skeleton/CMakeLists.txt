@@ -1,1 +1,1 @@
-stitch_library(skeleton DEPS join)
+stitch_library(skeleton DEPS join SHARDS 4)

@@ -7,10 +7,10 @@ namespace stitch::linking {
 
 // A hop or trail that a linker holds. It is valid until the run is closed.
 struct Held {
-  static Held Of(const join::HeldHop& held) { return {&Skeleton::At(held.key.calls), held.lot}; }
+  static Held Of(const join::HeldHop& held) { return {&Skeleton::At(held.key.record), held.lot}; }
 
   const Skeleton* operator->() const { return skeleton; }
-  HopName name() const { return {{lot->window, lot->origin.lot}, skeleton->id}; }
+  HopName name() const { return {*lot, skeleton->id}; }
 
   const Skeleton* skeleton = nullptr;
   const join::Lot* lot = nullptr;

@@ -1,8 +1,19 @@
 #include "analysis/skeleton/linker.h"
 
 #include "analysis/skeleton/planning.h"
+#include "base/core/error.h"
 
 namespace stitch::linking {
+namespace {
+
+// A hop that was cut where its stream seemed to end has other events than the whole one.
+uint64_t DigestOf(Held hop, bool trail) {
+  const uint64_t name = Mix(Mix(hop.lot->stream, hop.lot->window), hop->id);
+  return Mix(Mix(name, uint64_t{hop->bytes} << 8 | hop->bits),
+             trail ? hop->trail.precedence : hop->events.checksum);
+}
+
+}  // namespace
 
 Linker::Linker(const LinkerOptions& options, std::string_view residue)
     : options_(options), matcher_(options.lookahead, options.waiting) {
@@ -17,6 +28,8 @@ Linker::Linker(const LinkerOptions& options, std::string_view residue)
   matcher_.AddResidue(decoded);
 }
 
+Linker::~Linker() = default;
+
 void Linker::Add(Arrival arrival) {
   const Window window = arrival.lot.window;
   if (arrival.ledger != Ledger()) ledgers_[window] += arrival.ledger;
@@ -24,10 +37,34 @@ void Linker::Add(Arrival arrival) {
   trails_.Add(arrival.lot, std::move(arrival.trails));
 }
 
-Plan Linker::Link(WindowRange windows, bool everything, bool strangers) {
-  STITCH_CHECK(frontier_ <= windows.begin && windows.begin < windows.end);
-  const join::Run run{windows, options_.lookahead, everything};
-  std::map<Window, Gathering> gatherings = Gather(run, matcher_, trails_);
+Plan Linker::Link(WindowRange windows, bool everything) {
+  STITCH_CHECK(options_.seat.linkers == 1);
+  Begin(windows, everything);
+  Excerpts none;
+  return Finish({}, none);
+}
+
+Outbox Linker::Begin(WindowRange windows, bool everything) {
+  STITCH_CHECK(!gatherer_ && frontier_ <= windows.begin && windows.begin < windows.end);
+  run_ = {windows, options_.lookahead, everything};
+  gatherer_ = std::make_unique<Gatherer>(run_, options_.seat, matcher_, trails_);
+  gatherer_->Begin();
+  return gatherer_->TakePulls();
+}
+
+Outbox Linker::Pull(std::span<const Bytes> letters) {
+  gatherer_->Serve(letters);
+  return gatherer_->TakePulls();
+}
+
+Outbox Linker::Lend(std::span<const Bytes> letters, const Lender& lend) {
+  if (Pull(letters).asks) throw Error("the linkers ended a round early");
+  return gatherer_->TakeMembers(lend);
+}
+
+Plan Linker::Finish(std::span<const Bytes> letters, Excerpts& borrowed, bool strangers) {
+  const join::Run& run = run_;
+  std::map<Window, Gathering> gatherings = gatherer_->Finish(letters, borrowed);
   while (!ledgers_.empty() && run.Reaches(ledgers_.begin()->first)) {
     const auto ledger = ledgers_.extract(ledgers_.begin());
     gatherings[run.Booking(ledger.key())].ledger += ledger.mapped();
@@ -40,11 +77,8 @@ Plan Linker::Link(WindowRange windows, bool everything, bool strangers) {
              {window, run.Visible(window), matcher_.servers(), suspects[window]},
              options_.task_bytes, plan);
   }
-  // There is no other linker to tell.
-  matcher_.TakeAliases();
-  matcher_.origins().TakeNews();
-
-  frontier_ = windows.end;
+  gatherer_.reset();
+  frontier_ = run.windows.end;
   matcher_.Close(run);
   matcher_.servers().Forget(frontier_);
   trails_.Close(run);
@@ -58,7 +92,7 @@ std::map<LotId, OfLot> Linker::GroupWaiting(const auto& add) const {
   const auto visit = [&](Held hop, bool trail) {
     const LotId lot = hop.name().lot;
     if (last == lots.end() || last->first != lot) last = lots.try_emplace(lot).first;
-    add(last->second, *hop.skeleton, trail);
+    add(last->second, hop, trail);
   };
   matcher_.ForEachWaiting(frontier_, [&](const auto& hop) { visit(Held::Of(hop), false); });
   trails_.ForEachBefore(frontier_, [&](Held trail) { visit(trail, true); });
@@ -66,22 +100,24 @@ std::map<LotId, OfLot> Linker::GroupWaiting(const auto& add) const {
 }
 
 Linker::Saved Linker::Save() const {
-  const auto lots = GroupWaiting<std::array<SkeletonWriter, 2>>(
-      [](auto& writers, const Skeleton& hop, bool trail) { writers[trail].Add(hop); });
-  join::Residue residue = matcher_.Save(true);
-  uint64_t digest = residue.Digest();
+  join::Residue residue = matcher_.Save();
+  uint64_t digest = residue.Digest(options_.seat.index == 0);
+  const auto lots =
+      GroupWaiting<std::array<SkeletonWriter, 2>>([&](auto& writers, Held hop, bool trail) {
+        writers[trail].Add(*hop.skeleton);
+        digest += DigestOf(hop, trail);
+      });
   std::vector<Bytes> pushes;
   for (const auto& [lot, writers] : lots) {
     const std::string_view push = pushes.emplace_back(MakePush(lot, writers[0], writers[1])).view();
     residue.shares.push_back({push, lot.window});
-    digest += HashBytes(push);
   }
   return {Bytes(residue.Encode()), digest};
 }
 
 HopsByLot Linker::Waiting() const {
   return GroupWaiting<std::vector<uint32_t>>(
-      [](auto& ids, const Skeleton& hop, bool) { ids.push_back(hop.id); });
+      [](auto& ids, Held hop, bool) { ids.push_back(hop->id); });
 }
 
 }  // namespace stitch::linking

@@ -1,28 +1,35 @@
-// Links all hosts' hops into requests in one place, from their skeletons alone: docs/join.md.
+// Links all hosts' hops into requests, from their skeletons alone: docs/join.md.
 //
-//   a stream's owner   MakePush, and a Stock of the same host window
+//   a stream's owner   MakePushes, and a Stock of the same host window
 //   a linker           Add each Arrival, and Link: a Plan of Tasks
-//   any assembler      OrdersOf a task, each Stock's Supply, and Assemble: a Piece
+//   any assembler      each Stock's Supply for a task's orders, and Assemble: a Piece
 //
-// LocalLinker does all of that within one process.
+// LocalLinker does all of that within one process. Where one linker is too slow, several divide the
+// connections, with the same requests, ledger and digests.
 #pragma once
 
 #include <map>
+#include <memory>
 #include <vector>
 
 #include "analysis/join/matcher.h"
+#include "analysis/skeleton/letters.h"
 #include "analysis/skeleton/push.h"
 #include "analysis/skeleton/trail_skeletons.h"
 
 namespace stitch::linking {
+
+class Gatherer;
 
 // Plans depend on all of these.
 struct LinkerOptions {
   Window lookahead = kSkewWindows;
   WaitingLimits waiting;
   size_t task_bytes = 2 << 20;
+  Seat seat;
 };
 
+// After an Error it is of no use.
 class Linker {
  public:
   // What is unsettled from the linked windows, and what was claimed from later ones. A new linker
@@ -30,22 +37,31 @@ class Linker {
   // how windows are linked again with a late host.
   struct Saved {
     Bytes residue;
-    uint64_t digest = 0;  // Two linkers with the same go on alike, whatever each has read before.
+    // Linkers whose digests have the same sum go on alike, however many they are and whatever they
+    // have read before.
+    uint64_t digest = 0;
   };
 
-  // Throws Error if the residue is damaged.
   explicit Linker(const LinkerOptions& options = {}, std::string_view residue = {});
+  ~Linker();
 
   // In any order, and once for each lot.
   void Add(Arrival arrival);
-  // Links the next windows, with the result of linking them one by one. It reads the pushes up to
-  // `lookahead` windows later, and a host whose push is not there counts as missing. `everything`
-  // says that none follow, so nothing may stay open. With `strangers`, hosts are missing that have
-  // never said who they are, so only proof makes a root one from outside. After an Error the linker
-  // is of no use.
-  Plan Link(WindowRange windows, bool everything = false, bool strangers = false);
+  // For a lone linker. Links the next windows, with the result of linking them one by one. It reads
+  // the pushes up to `lookahead` windows later, and a host whose push is not there counts as
+  // missing. `everything` says that none follow, so nothing may stay open.
+  Plan Link(WindowRange windows, bool everything = false);
 
-  // These two come after a Link.
+  // The same for several. Each does this, and gets the others' letters of the call before:
+  //   Begin, then Pull until a round in which none asks, then Lend, then Finish
+  Outbox Begin(WindowRange windows, bool everything);
+  Outbox Pull(std::span<const Bytes> letters);
+  Outbox Lend(std::span<const Bytes> letters, const Lender& lend);
+  // The plan may name the lots in `borrowed`. With `strangers`, hosts are missing that have never
+  // said who they are, so only proof makes a root one from outside.
+  Plan Finish(std::span<const Bytes> letters, Excerpts& borrowed, bool strangers = false);
+
+  // These two come between runs.
   Saved Save() const;
   // The hops of the linked windows that a later plan may name.
   HopsByLot Waiting() const;
@@ -53,7 +69,7 @@ class Linker {
   bool idle() const { return matcher_.idle() && trails_.empty(); }
 
  private:
-  // Calls `add(of_lot, skeleton, is_trail)` for each hop that waits.
+  // Calls `add(of_lot, hop, is_trail)` for each hop that waits.
   template <typename OfLot>
   std::map<LotId, OfLot> GroupWaiting(const auto& add) const;
 
@@ -62,6 +78,8 @@ class Linker {
   join::Matcher matcher_;
   TrailSkeletons trails_;
   std::map<Window, Ledger> ledgers_;
+  join::Run run_;
+  std::unique_ptr<Gatherer> gatherer_;  // During a run.
 };
 
 }  // namespace stitch::linking

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "analysis/graph/doubts.h"
-#include "analysis/join/tangle_test.h"
+#include "analysis/skeleton/tangle_test.h"
 #include "analysis/skeleton/testing.h"
 #include "base/core/error.h"
 
@@ -84,15 +84,19 @@ TEST(Assembler, MakesTheSameBytesAgainAndRefusesOtherHops) {
   EXPECT_THROW(assemble(WindowWith(HopBuilder("store", {7}))), Error);
 }
 
-TEST(Assembler, CountsOpenHopsAsThePartitionsDo) {
+TEST(Assembler, CountsOpenHops) {
   HostWindowWriter writer;
   writer.AddOpenHop(HopBuilder("store", {2}).Spend(Kind::kLock, 5 * kSecond));
   const Bytes hung(writer.Finish());
   const Task task = ByLinker({{{20, 1}, hung}}, {20, 21}).plan.at(0);
   const Parcel parcel = Stock(hung).Supply(OrdersOf(task).at(0));
-  LocalJoin join(1, kSkewWindows);
-  join.AddRecords(20, {&hung, 1});
-  const Bytes expected = join.Settle({20, 21}, true).at(0).summary;
+  Summary summary;
+  HostWindow::Decode(hung.view()).ForEachHop([&](PackedHop packed, bool) {
+    Hop hop;
+    packed.Decode(hop);
+    summary.AddOpenHop(20, hop);
+  });
+  const Bytes expected(summary.Encode());
   EXPECT_EQ(Assemble(task, {&parcel, 1}).summary.view(), expected.view());
   EXPECT_NE(Assemble({.window = 20}, {}).summary.view(), expected.view());
 }
@@ -152,7 +156,7 @@ void Adorn(testing::RandomRecords& dice, Hop& hop, HostWindowWriter& writer) {
   writer.AddTrail(trail);
 }
 
-TEST(Linker, AgreesWithThePartitionsAtTheLimitOfWaits) {
+TEST(Linker, SeveralAgreeAtTheLimitOfWaits) {
   for (const uint32_t waits : {250, 260}) {
     HopBuilder worker("worker", {1});
     for (uint32_t wait = 0; wait < waits; ++wait)
@@ -165,7 +169,7 @@ TEST(Linker, AgreesWithThePartitionsAtTheLimitOfWaits) {
     writer.AddTrail(trail);
     const HostWindows lots = {{{0, 1}, WindowWith(worker)}, {{0, 2}, Bytes(writer.Finish())}};
     const Account linked = ByLinker(lots, {0, 1});
-    EXPECT_THAT(Differences(linked, ByPartitions(lots, {0, 1})), IsEmpty());
+    EXPECT_THAT(Differences(linked, BySeveral(lots, {0, 1})), IsEmpty());
     EXPECT_EQ(linked.requests.begin()->find("store=") != std::string::npos, waits == 250);
   }
 }
@@ -178,8 +182,9 @@ HostWindows LotsOf(const testing::RandomRecords& tangle) {
   return lots;
 }
 
-TEST(Linker, AgreesWithThePartitionsOnTangledRecords) {
+TEST(Linker, OneAndSeveralAgreeOnTangledRecords) {
   const uint64_t first = GTEST_FLAG_GET(random_seed) * uint64_t{1000};
+  uint64_t sum = 0;
   size_t requests = 0;
   size_t followed = 0;
   for (uint64_t seed = first; seed < first + 200; ++seed) {
@@ -187,7 +192,7 @@ TEST(Linker, AgreesWithThePartitionsOnTangledRecords) {
     testing::RandomRecords tangle(seed, seed % 4 == 0 ? nullptr : Adorn);
     const HostWindows lots = LotsOf(tangle);
     const LinkerOptions options{static_cast<Window>(tangle.Below(2)), tangle.limits(), 500};
-    const Account expected = ByPartitions(lots, {0, tangle.end()}, options);
+    const Account expected = BySeveral(lots, {0, tangle.end()}, options);
     const Account steady = ByLinker(lots, {0, tangle.end()}, options);
     ASSERT_THAT(Differences(steady, expected), IsEmpty());
     ASSERT_EQ(steady.Digests(), expected.Digests());
@@ -195,7 +200,13 @@ TEST(Linker, AgreesWithThePartitionsOnTangledRecords) {
     ASSERT_TRUE(ByLinker(lots, {0, tangle.end()}, options, step, true).plan == steady.plan);
     requests += steady.requests.size();
     followed += steady.followed;
+    for (const std::string& line : steady.requests) sum += HashBytes(line);
+    for (const auto& [window, head] : steady.heads) {
+      for (const Tally& tally : head.ledger.unmatched) sum = sum * 3 + tally.count * window;
+    }
   }
+  // As the join of partitions had it, which moved whole hops. Only a new rule may change it.
+  if (first == 0) EXPECT_EQ(sum, 0x397f4646c8012c7bU);
   EXPECT_GT(requests, 10'000);
   EXPECT_GT(followed, 500);
 }

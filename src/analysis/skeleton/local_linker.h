@@ -1,7 +1,9 @@
 // Owners, a linker and assemblers within one process. All throws Error.
 #pragma once
 
-#include "analysis/join/local_join.h"
+#include <functional>
+
+#include "analysis/join/piece.h"
 #include "analysis/skeleton/linker.h"
 #include "analysis/skeleton/supply.h"
 
@@ -18,9 +20,11 @@ class LocalLinker {
     Stock stock;
   };
 
+  // Calls `work` once with each number below `count`, in any order or at once, and then returns.
+  using ForEach = std::function<void(size_t count, const std::function<void(size_t)>& work)>;
+
   // `for_each` runs the tasks.
-  explicit LocalLinker(LocalJoin::ForEach for_each = LocalJoin::InOrder,
-                       const LinkerOptions& options = {})
+  explicit LocalLinker(ForEach for_each, const LinkerOptions& options = {})
       : for_each_(std::move(for_each)), linker_(options) {}
 
   void Add(Lot lot);
@@ -28,7 +32,7 @@ class LocalLinker {
   std::vector<Piece> Settle(WindowRange windows, bool everything);
 
  private:
-  LocalJoin::ForEach for_each_;
+  ForEach for_each_;
   Linker linker_;
   Stocks stocks_;
 };

@@ -8,16 +8,12 @@
 
 #include "analysis/graph/skeleton.h"
 #include "analysis/join/forest.h"
+#include "analysis/join/held_hop.h"
 #include "base/core/bytes.h"
 
 namespace stitch::linking {
 
-// A lot is the hops and trails of one host window. Either copy of the stream can supply them.
-struct LotId {
-  Window window = 0;
-  StreamId stream = 0;
-  auto operator<=>(const LotId&) const = default;
-};
+using LotId = join::Lot;
 
 struct HopName {
   LotId lot;
@@ -27,6 +23,8 @@ struct HopName {
 
 // With the ids of each rising.
 using HopsByLot = std::map<LotId, std::vector<uint32_t>>;
+// Some whole hops of each, as from Stock::Excerpt.
+using Excerpts = std::map<LotId, Bytes>;
 
 // What one task wants of one lot. Each list is in order.
 struct Order {

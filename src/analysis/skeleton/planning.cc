@@ -42,9 +42,9 @@ class TaskWriter {
 
   [[gnu::always_inline]] Order& OrderOf(uint32_t task, const join::Lot& lot) {
     std::vector<Order>& orders = plan_[task].orders;
-    const uint64_t key = Mix(Mix(lot.origin.lot, task) + lot.window);
+    const uint64_t key = Mix(Mix(lot.stream, task) + lot.window);
     const auto [place, added] = places_.Find(key, orders.size());
-    return added ? orders.emplace_back(Order{{lot.window, lot.origin.lot}}) : orders[place];
+    return added ? orders.emplace_back(Order{lot}) : orders[place];
   }
 
   void SortOrders() {
@@ -63,7 +63,7 @@ class TaskWriter {
 };
 
 // Where a request is assembled.
-struct Seat {
+struct Place {
   uint64_t bytes = 0;
   uint32_t task = 0;
   uint32_t index = 0;
@@ -82,9 +82,9 @@ void AddTasks(Gathering gathering, const Surroundings& surroundings, size_t task
     plan[task].bytes += hop->bytes;
   }
   std::vector<Member>& roots = gathering.roots;
-  std::vector<Seat> seats(roots.size());
+  std::vector<Place> places(roots.size());
   for (const auto* members : {&roots, &gathering.others}) {
-    for (const Member& member : *members) seats[member.request].bytes += member.bytes;
+    for (const Member& member : *members) places[member.request].bytes += member.bytes;
   }
 
   // The requests of one entry host stay together, so a task needs hops from fewer hosts.
@@ -98,23 +98,23 @@ void AddTasks(Gathering gathering, const Surroundings& surroundings, size_t task
       roots.empty() ? std::vector<uint64_t>()
                     : surroundings.servers.AllOf(surroundings.window, surroundings.visible);
   for (const Member& root : roots) {
-    Seat& seat = seats[root.request];
-    Task& task = plan[seat.task = tasks.TaskWithRoom()];
+    Place& place = places[root.request];
+    Task& task = plan[place.task = tasks.TaskWithRoom()];
     if (task.requests == 0) task.servers = servers;
-    seat.index = task.requests++;
-    task.bytes += seat.bytes;
+    place.index = task.requests++;
+    task.bytes += place.bytes;
     task.events += gathering.events[root.request];
     const std::optional<Origin> told = gathering.notes[root.request].origin;
     const Origin origin =
         told ? *told
              : surroundings.suspects.OriginOf(root.hop->guises, {root.hop->start, root.hop->start});
-    if (origin != Origin::kOutside) task.origins.emplace_back(seat.index, origin);
+    if (origin != Origin::kOutside) task.origins.emplace_back(place.index, origin);
   }
   for (const auto* members : {&roots, &gathering.others}) {
     for (const Member& member : *members) {
-      const Seat& seat = seats[member.request];
-      tasks.OrderOf(seat.task, *member.hop.lot).of_requests.emplace_back() = {
-          member.id, static_cast<uint32_t>(TagOf(seat.index, member.role))};
+      const Place& place = places[member.request];
+      tasks.OrderOf(place.task, *member.hop.lot).of_requests.emplace_back() = {
+          member.id, static_cast<uint32_t>(TagOf(place.index, member.role))};
     }
   }
   tasks.SortOrders();

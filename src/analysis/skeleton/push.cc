@@ -15,9 +15,13 @@ constexpr size_t kMostHeadBytes = 96;
 // It reads only the first bytes of a closed hop.
 class SkeletonMaker {
  public:
+  explicit SkeletonMaker(join::Splitter& splitter) : splitter_(splitter) {}
+
   [[gnu::always_inline]] void Add(PackedHop packed, join::LotTag tag, bool trail,
-                                  SkeletonWriter& out) {
+                                  std::span<SkeletonWriter> linkers) {
     const PackedHop::Outline hop = packed.outline();
+    SkeletonWriter& out =
+        linkers[linkers.size() == 1 ? 0 : join::LinkerOf(hop.link.connection, linkers.size())];
     Skeleton skeleton{.link = hop.link, .id = tag.id, .bytes = hop.body_bytes};
     if (trail) {
       skeleton.trail = {join::PrecedenceOf(packed), hop.request_size};
@@ -30,6 +34,7 @@ class SkeletonMaker {
     skeleton.guises = GuisesOf(hop);
     skeleton.bits =
         (tag.open ? Skeleton::kOpen : 0) | (hop.flags & kHopSetUp ? Skeleton::kSetUp : 0);
+    if (!tag.open) splitter_.AddCalls(hop.calls);
     out.Add(skeleton, tag.open ? Awaited(packed, hop.calls) : hop.calls);
   }
 
@@ -54,20 +59,18 @@ class SkeletonMaker {
     return from.substr(0, from.size() - in.left());
   }
 
+  join::Splitter& splitter_;
   HashIndex<Guises> guises_;  // By place and the client's address.
   Hop open_hop_;
 };
 
-Bytes Encode(LotId lot, const HostWindow& rest, const SkeletonWriter& hops,
+Bytes Encode(Window window, std::string_view share, const SkeletonWriter& hops,
              const SkeletonWriter& trails) {
-  join::Splitter splitter(lot.window, {.lot = lot.stream}, 1);
-  splitter.Add(rest);
-  const Bytes share = splitter.Finish().front();
   WireWriter out;
   out.Open(share.size() + hops.size() + trails.size() + kMostHeadBytes);
   out.Fixed(kVersion);
-  out.Signed(lot.window);
-  out.String(share.view());
+  out.Signed(window);
+  out.String(share);
   trails.AppendTo(out);
   hops.AppendTo(out);
   return Bytes(out.Take());
@@ -75,26 +78,31 @@ Bytes Encode(LotId lot, const HostWindow& rest, const SkeletonWriter& hops,
 
 }  // namespace
 
-Bytes MakePush(LotId lot, std::string_view host_window) {
-  HostWindow host = HostWindow::Decode(host_window);
-  SkeletonMaker maker;
+std::vector<Bytes> MakePushes(LotId lot, std::string_view host_window, size_t linkers) {
+  const HostWindow host = HostWindow::Decode(host_window);
+  join::Splitter splitter(host, linkers);
+  SkeletonMaker maker(splitter);
   join::LotTag tag;
-  const auto take = [&](std::string_view& bundle, bool trail) {
-    SkeletonWriter out;
-    if (!trail) out.Reserve(bundle.size() / 2);
-    BundleReader().Read(std::exchange(bundle, {}), [&](PackedHop hop, uint64_t next) {
+  const auto take = [&](std::string_view bundle, bool trail) {
+    std::vector<SkeletonWriter> out(linkers);
+    for (SkeletonWriter& one : out) one.Reserve(trail ? 0 : bundle.size() / 2 / linkers);
+    BundleReader().Read(bundle, [&](PackedHop hop, uint64_t next) {
       tag.ReadNext(next);
       maker.Add(hop, tag, trail, out);
     });
     return out;
   };
-  const SkeletonWriter hops = take(host.bundle, false);
-  const SkeletonWriter trails = take(host.trails, true);
-  return Encode(lot, host, hops, trails);
+  const std::vector<SkeletonWriter> hops = take(host.bundle, false);
+  const std::vector<SkeletonWriter> trails = take(host.trails, true);
+  std::vector<Bytes> pushes;
+  pushes.reserve(linkers);
+  for (size_t i = 0; i < linkers; ++i)
+    pushes.push_back(Encode(lot.window, splitter.Finish(lot.stream, i), hops[i], trails[i]));
+  return pushes;
 }
 
 Bytes MakePush(LotId lot, const SkeletonWriter& hops, const SkeletonWriter& trails) {
-  return Encode(lot, {}, hops, trails);
+  return Encode(lot.window, join::Splitter({}, 1).Finish(lot.stream, 0), hops, trails);
 }
 
 Arrival::Arrival(std::string_view push) {
@@ -105,9 +113,8 @@ Arrival::Arrival(std::string_view push) {
     throw Error("a push of skeletons is of no window");
   share = Bytes(std::string(in.String()));
   const join::Share decoded = join::Share::Decode(share.view());
-  lot.stream = decoded.origin.lot;
-  WireReader cargo(decoded.cargo);
-  ledger = DecodeLedger(cargo);
+  lot.stream = decoded.stream;
+  ledger = decoded.ledger;
   trails = Bytes(ReadSkeletons(in, true));
   hops = Bytes(ReadSkeletons(in, false));
 }

@@ -7,7 +7,11 @@
 
 namespace stitch::linking {
 
-Bytes MakePush(LotId lot, std::string_view host_window);
+// One for each linker.
+std::vector<Bytes> MakePushes(LotId lot, std::string_view host_window, size_t linkers);
+inline Bytes MakePush(LotId lot, std::string_view host_window) {
+  return MakePushes(lot, host_window, 1).front();
+}
 // One that has only these skeletons.
 Bytes MakePush(LotId lot, const SkeletonWriter& hops, const SkeletonWriter& trails);
 

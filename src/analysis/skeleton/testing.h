@@ -1,4 +1,4 @@
-// Holds a linker against the join's partitions, for tests and the lab.
+// Holds a lone linker against several, for tests and the lab.
 #pragma once
 
 #include <fmt/format.h>
@@ -9,9 +9,9 @@
 #include <set>
 
 #include "analysis/explain/owner.h"
-#include "analysis/join/local_join.h"
 #include "analysis/skeleton/assemble.h"
 #include "analysis/skeleton/linker.h"
+#include "analysis/skeleton/local_join.h"
 
 namespace stitch::linking {
 
@@ -66,9 +66,9 @@ inline std::vector<std::string> Differences(const Account& linked, const Account
   return lines;
 }
 
-inline Account ByPartitions(const HostWindows& lots, WindowRange windows,
-                            const LinkerOptions& options = {}) {
-  LocalJoin join(3, options.lookahead, LocalJoin::InOrder, options.waiting);
+inline Account BySeveral(const HostWindows& lots, WindowRange windows,
+                         const LinkerOptions& options = {}) {
+  LocalJoin join(3, options.lookahead, options.waiting);
   for (const auto& [lot, bytes] : lots) join.AddRecords(lot.window, {&bytes, 1});
   Account account;
   for (const Piece& piece : join.Settle(windows, true)) {

@@ -14,7 +14,7 @@ Window LastWindowOf(const Skeleton& trail, Window window) {
 void TrailSkeletons::Add(LotId lot, Bytes records) {
   if (records.empty()) return;
   OfWindow& held = windows_[lot.window];
-  held.lots[lot.stream] = {{{.lot = lot.stream}, lot.window}, std::move(records)};
+  held.lots[lot.stream] = {lot, std::move(records)};
   held.by_link.clear();
 }
 

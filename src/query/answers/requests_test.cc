@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "analysis/join/testing.h"
+#include "analysis/skeleton/local_join.h"
 #include "query/answers/fake_results_test.h"
 #include "query/answers/holders_client.h"
 #include "query/answers/local_answerer.h"

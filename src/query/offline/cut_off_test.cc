@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "analysis/join/testing.h"
+#include "analysis/skeleton/local_join.h"
 #include "query/answers/answers.h"
 #include "query/offline/spilled_results.h"
 

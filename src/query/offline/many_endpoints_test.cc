@@ -6,6 +6,7 @@
 #include <set>
 
 #include "analysis/join/testing.h"
+#include "analysis/skeleton/local_join.h"
 #include "query/answers/answers.h"
 #include "query/answers/bookmarks.h"
 #include "query/offline/spilled_results.h"

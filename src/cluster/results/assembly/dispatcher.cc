@@ -18,12 +18,13 @@ std::shared_ptr<const linking::Stock> Share(Bytes excerpt) {
 // Neighbours share lots, so each partition gets a run. The first takes turns, so that all disks
 // fill alike when there are few tasks.
 std::map<uint32_t, std::span<const linking::Task>> Deal(std::span<const linking::Task> tasks,
-                                                        uint32_t partitions, uint64_t turn) {
-  if (partitions <= 1) return {{0, tasks}};
+                                                        uint32_t first, uint32_t partitions,
+                                                        uint64_t turn) {
+  if (partitions == 0) return {{0, tasks}};
   std::map<uint32_t, std::span<const linking::Task>> dealt;
-  for (uint32_t left = partitions - 1; left > 0; --left) {
+  for (uint32_t left = partitions; left > 0; --left) {
     const auto run = FirstWeighing(tasks, (WeightOf(tasks) + left - 1) / left);
-    dealt[1 + (turn + left) % (partitions - 1)] = run;
+    dealt[first + (turn + left) % partitions] = run;
     tasks = tasks.subspan(run.size());
   }
   return dealt;
@@ -59,7 +60,7 @@ struct Carry {
 
 class Dispatcher::Work {
  public:
-  Work(Context& context, Held waiting) : context_(context) {
+  Work(Context& context, linking::Excerpts waiting) : context_(context) {
     const auto held = std::make_shared<HeldStocks>();
     const auto index = [held, waiting = std::move(waiting)] {
       for (const auto& [lot, excerpt] : waiting) (*held)[lot] = Share(excerpt);
@@ -70,6 +71,10 @@ class Dispatcher::Work {
 
   void Run(Step step, std::function<void(Outcome)> done) {
     steps_.emplace_back(std::move(step), std::move(done));
+    Advance();
+  }
+  void WhenHeld(std::function<void(std::shared_ptr<const HeldStocks>)> next) {
+    when_held_ = std::move(next);
     Advance();
   }
 
@@ -87,6 +92,7 @@ class Dispatcher::Work {
   void Advance() {
     const auto next = std::ranges::find(steps_, false, &Running::begun);
     if (held_ && next != steps_.end() && failure_.error.empty()) Begin(*next);
+    if (held_ && when_held_ && failure_.error.empty()) std::exchange(when_held_, nullptr)(held_);
     while (!steps_.empty()) {
       Running& first = steps_.front();
       if (!first.carried || !first.jobs.empty()) {
@@ -104,13 +110,14 @@ class Dispatcher::Work {
   void Begin(Running& running) {
     Step& step = running.step;
     running.begun = true;
+    if (!step.borrowed.empty()) Borrow(std::move(step.borrowed));
     const Suppliers suppliers{std::exchange(held_, nullptr),
                               std::make_shared<LotSources>(std::move(step.sources)), step.seam,
                               step.yields, step.patience};
     const auto plan = std::make_shared<const linking::Plan>(std::move(step.plan));
-    const uint32_t partitions = step.placement.partitions();
-    const Bytes owners = partitions > 1 ? EncodeOwners(*suppliers.owners) : Bytes();
-    for (const auto& [partition, tasks] : Deal(*plan, partitions, turn_++)) {
+    const uint32_t partitions = step.partitions;
+    const Bytes owners = partitions > 0 ? EncodeOwners(*suppliers.owners) : Bytes();
+    for (const auto& [partition, tasks] : Deal(*plan, step.first_partition, partitions, turn_++)) {
       running.jobs.try_emplace(partition, context_, crew_,
                                Job{plan, tasks, suppliers, step.placement, partition, step.windows},
                                owners, [this, &running, partition](JobResult result) {
@@ -118,8 +125,14 @@ class Dispatcher::Work {
                                });
     }
     running.hedges = 1 + running.jobs.size() / kJobsForAHedge;
-    if (partitions > 1) Watch();
+    if (partitions > 0) Watch();
     CarryOver(running, suppliers);
+  }
+
+  void Borrow(HeldStocks borrowed) {
+    const auto held = std::make_shared<HeldStocks>(*held_);
+    held->merge(borrowed);
+    held_ = held;
   }
 
   void CarryOver(Running& running, const Suppliers& suppliers) {
@@ -199,6 +212,7 @@ class Dispatcher::Work {
   Crew crew_{context_};
   std::list<Running> steps_;
   std::shared_ptr<const HeldStocks> held_;  // Null while a step carries it over.
+  std::function<void(std::shared_ptr<const HeldStocks>)> when_held_;
   uint64_t charged_ = 0;
   uint64_t turn_ = context_.loop.Random() >> 1;
   Setback failure_;
@@ -207,13 +221,17 @@ class Dispatcher::Work {
   Lifetime lifetime_;
 };
 
-Dispatcher::Dispatcher(Context& context, Held waiting)
+Dispatcher::Dispatcher(Context& context, linking::Excerpts waiting)
     : work_(std::make_unique<Work>(context, std::move(waiting))) {}
 
 Dispatcher::~Dispatcher() = default;
 
 void Dispatcher::Run(Step step, std::function<void(Outcome)> done) {
   work_->Run(std::move(step), std::move(done));
+}
+
+void Dispatcher::WhenHeld(std::function<void(std::shared_ptr<const HeldStocks>)> next) {
+  work_->WhenHeld(std::move(next));
 }
 
 }  // namespace stitch::results

@@ -10,7 +10,7 @@
 #include "analysis/skeleton/plan.h"
 #include "cluster/results/context.h"
 #include "cluster/results/store/placement.pb.h"
-#include "cluster/results/supply/lots.h"
+#include "cluster/results/supply/errand.h"
 
 namespace stitch::results {
 
@@ -18,17 +18,17 @@ namespace stitch::results {
 // the next. It runs beside the linker. Destroying it abandons its work.
 class Dispatcher {
  public:
-  // Some hops of a lot, as from Stock::Excerpt.
-  using Held = std::map<linking::LotId, Bytes>;
-
   struct Step {
     WindowRange windows;
     linking::Plan plan;          // Its tasks are all in `windows`.
     linking::HopsByLot waiting;  // Linker::Waiting, after the link.
     // Of every lot that they name and that the dispatcher does not hold.
     LotSources sources;
-    // The tasks are dealt out to the partitions from 1 on, each of which is stored even if it gets
-    // none. If there is only partition 0, their entries go into the outcome instead.
+    HeldStocks borrowed;  // From other linkers, for this plan alone.
+    // The tasks are dealt out to so many partitions, each of which is stored even if it gets none.
+    // With no partition, their entries go into the outcome instead.
+    uint32_t first_partition = 0;
+    uint32_t partitions = 0;
     wire::Placement placement;
     wire::Seam seam;  // As in PushesRequest.
     bool yields = false;
@@ -37,7 +37,7 @@ class Dispatcher {
   struct Outcome {
     std::map<Window, PieceHead> heads;  // Summed over each window's tasks.
     std::vector<Entry> entries;         // For partition 0.
-    Held waiting;                       // At least the step's `waiting`.
+    linking::Excerpts waiting;          // At least the step's `waiting`.
     wire::Floors wanted;
     // After an error the dispatcher is of no use.
     std::string error;
@@ -45,11 +45,13 @@ class Dispatcher {
   };
 
   // `waiting` is from the outcome of the step before the first.
-  Dispatcher(Context& context, Held waiting);
+  Dispatcher(Context& context, linking::Excerpts waiting);
   ~Dispatcher();
 
   // Steps are given in order, and overlap. `done` is called in that order, in a task of its own.
   void Run(Step step, std::function<void(Outcome)> done);
+  // Calls `next`, perhaps at once, with the hops that wait after all the steps so far.
+  void WhenHeld(std::function<void(std::shared_ptr<const HeldStocks>)> next);
 
  private:
   class Work;

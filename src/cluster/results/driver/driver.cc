@@ -1,7 +1,10 @@
 #include "cluster/results/driver/driver.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
+#include "analysis/join/waiting_limits.h"
 #include "base/core/log.h"
 #include "cluster/control/state.h"
 
@@ -19,7 +22,6 @@ constexpr Nanos kMostPauseForAWindow = kWindowLength * 2 / 5;
 constexpr size_t kMostUnstored = 3;
 constexpr Nanos kPostponement = 50 * kMillisecond;
 constexpr Nanos kQuickSurvey = 200 * kMillisecond;
-constexpr Nanos kProbation = 20 * kSecond;
 constexpr Nanos kLostAfter = 30 * kSecond;
 // A step that catches up covers at most this many windows with records,
 constexpr uint32_t kStepWindows = 64;
@@ -30,8 +32,6 @@ constexpr uint64_t kStepBytes = 32 << 20;
 constexpr Window kTailWindows = 3;
 // Who a host is shows in so many windows.
 constexpr Window kAcquainted = 2;
-// The partitions are made fewer once a quarter of them would have done for so long.
-constexpr Nanos kLongCalm = 600 * kSecond;
 
 // Adds what `from` lacks within `windows`.
 void CopyLacks(const wire::Stretch& from, WindowRange windows, wire::Stretch& to) {
@@ -50,8 +50,6 @@ Driver::Driver(Context& context, const Pending& pending, Options options)
       patience_(options_.setbacks.patience()),
       era_(context.loop.Random() | 1),
       seal_(options_.seal),
-      epoch_(context.view.state().epoch()),
-      steady_since_(context.loop.Steady()),
       stored_before_(options_.first),
       laggards_(options_.setbacks.laggards()) {
   // The window before gives a cold start the callees that ended in it.
@@ -59,82 +57,40 @@ Driver::Driver(Context& context, const Pending& pending, Options options)
   position_ = {first, first, context.view.state().roster_revision()};
   if (options_.cold) return;
   const wire::Catalog& sealed = context.catalogs.sealed;
-  bool linked = false;
   if (const wire::Stretch* before = pending.EndingAt(first)) {
     start_ = before->era();
     digest_ = before->digest();
-    linked = before->linked();
+    start_linkers_ = before->linkers();
   } else if (!sealed.eras().empty()) {
     start_ = *sealed.eras().rbegin();
     digest_ = sealed.digest();
-    linked = sealed.linked();
+    start_linkers_ = sealed.linkers();
   }
-  if (linked) start_.set_partitions(1);
+  if (start_linkers_ > 0) start_.set_partitions(start_linkers_);
 }
 
 bool Driver::Broken() {
-  const pb::ControlState& state = context_.view.state();
-  const Nanos now = context_.loop.Steady();
-  const Sites fit = FitSites(context_);
-  if (std::exchange(fit_, fit.size()) != fit.size()) steady_since_ = now;
-  if (std::exchange(epoch_, state.epoch()) != epoch_) {
-    steady_since_ = now;
-    const pb::Member* linker = FindById(state.members(), linker_.id());
-    outdated_ |= linker_.id() != 0 && (linker == nullptr || !linker->live() ||
-                                       linker->incarnation() != linker_.incarnation());
-    const std::vector<std::string> live = LiveAddresses(state, false);
-    outdated_ |= std::ranges::any_of(
-        suppliers_, [&](const std::string& one) { return std::ranges::count(live, one) == 0; });
-  }
-  if (const size_t nodes = layout_.nodes.size(); nodes > 0) {
-    moving_ |= !std::ranges::all_of(layout_.nodes, [&](auto& one) { return fit.contains(one); });
-    moving_ |= nodes < std::min<size_t>(CopiesOf(state), fit.size());
-    outdated_ |= nodes > 1 && !layout_.SpansZones() && SpanZones(fit);
-    // A node that crashes again and again must not start an era each time: each adds to every seal.
-    moving_ |= now - steady_since_ >= kProbation &&
-               Layout::NodesFor(layout_.partitions, fit.size()) > nodes;
-  }
-  return breakdown_ || outdated_ || (moving_ && Idle());
+  team_.Review();
+  const bool unsupplied = std::ranges::any_of(context_.view.state().members(), [&](auto& one) {
+    const auto it = suppliers_.find(one.address());
+    return !one.live() && it != suppliers_.end() && it->second == one.id();
+  });
+  return breakdown_ || unsupplied || team_.broken() || (team_.outgrown() && Idle());
 }
 
 bool Driver::CanJoin() const {
-  return !gathering_ && !moving_ && context_.loop.Steady() >= not_before_ &&
-         linked_.size() <
-             (context_.budget.tight() ? 1 : kMostUnstored - (plan_.goal.yields ? 1 : 0));
+  const size_t most = context_.budget.tight() ? 1 : kMostUnstored - (plan_.goal.yields ? 1 : 0);
+  return !pushing_ && !team_.outgrown() && linked_.size() < most &&
+         context_.loop.Steady() >= not_before_;
 }
 
 void Driver::Join(Goal goal) {
-  STITCH_CHECK(!std::exchange(gathering_, true));
+  STITCH_CHECK(!std::exchange(pushing_, true));
   plan_ = {.goal = goal};
-  if (started_) return Gather();
-  if (!ChooseLinker()) return Postpone();
+  if (started_) return Push();
+  const size_t linkers = options_.linkers > 0 ? options_.linkers : start_linkers_;
+  if (!team_.ChooseLinkers(linkers, laggards_, options_.busy)) return Postpone();
   start_.id() == 0 ? Start({}) : FindResidue(false);
-}
-
-std::vector<Layout::Candidate> Driver::Candidates() const {
-  std::vector<Layout::Candidate> candidates;
-  for (const auto& [address, zone] : FitSites(context_)) {
-    const auto used = context_.disk_used.find(address);
-    candidates.push_back({address, used == context_.disk_used.end() ? 0 : used->second,
-                          address == linker_.address(), zone});
-  }
-  return candidates;
-}
-
-// Its disk is the first of the layout, so the emptiest is best. If the coordinator links, one death
-// can take both.
-bool Driver::ChooseLinker() {
-  const pb::ControlState& state = context_.view.state();
-  const std::vector<Layout::Candidate> candidates = Candidates();
-  const auto best = std::ranges::min_element(candidates, {}, [&](const Layout::Candidate& one) {
-    return std::tuple(laggards_.contains(one.address), one.address == options_.avoid,
-                      one.disk_used);
-  });
-  if (best == candidates.end()) return false;
-  linker_ = *std::ranges::find_if(state.members(), [&](const pb::Member& member) {
-    return member.live() && member.address() == best->address;
-  });
-  return true;
 }
 
 // Mostly any one copy will do, and then no slow node is waited for.
@@ -176,10 +132,11 @@ void Driver::FindResidue(bool thorough) {
 bool Driver::LostForGood(const Inventory& inventory) {
   const Nanos now = context_.loop.Steady();
   auto& [seal, since] = context_.residue_missing;
+  const uint64_t epoch = context_.view.state().epoch();
   const bool all_heard = std::ssize(inventory.nodes) == context_.view.state().members_size() &&
                          std::ranges::none_of(inventory.nodes, &Inventory::Node::unwilling);
-  if (!all_heard || seal != std::pair(position_.next, epoch_))
-    context_.residue_missing = {{position_.next, epoch_}, now};
+  if (!all_heard || seal != std::pair(position_.next, epoch))
+    context_.residue_missing = {{position_.next, epoch}, now};
   return now - since >= kLostAfter;
 }
 
@@ -188,19 +145,35 @@ void Driver::Start(const wire::StartRequest& residue) {
   request.set_era(era_);
   request.set_slot(options_.slot);
   request.set_window(position_.next);
-  *request.mutable_seam() = context_.catalogs.sealed.seam();
+  *request.mutable_seam() = seam_;
   request.set_timeout_ns(patience_);
-  const auto next = [this, asked_at = context_.loop.Steady()](const Letter<wire::Status>& reply) {
-    if (!reply.head.error().empty()) {
-      return Fail(reply.head.error(), {.timed_out = context_.loop.Steady() - asked_at >= patience_,
-                                       .laggards = {linker_.address()}});
+  const std::vector<std::string>& linkers = team_.linkers();
+  request.mutable_linkers()->Assign(linkers.begin(), linkers.end());
+  request.set_may_shed(!team_.MayHaveMoreLinkers());
+  request.set_own_residue(start_linkers_ == linkers.size() &&
+                          std::cmp_equal(residue.residue_size(), linkers.size()));
+  auto requests = ToEach(linkers, request);
+  for (int seat = 0; auto& [address, letter] : requests) {
+    if (request.own_residue()) {
+      letter.head.clear_residue();
+      *letter.head.add_residue() = residue.residue(seat);
     }
+    letter.head.set_seat(seat++);
+  }
+  const auto next = [this,
+                     asked_at = context_.loop.Steady()](const Replies<wire::Status>& replies) {
+    Breakdown breakdown{.timed_out = context_.loop.Steady() - asked_at >= patience_};
+    for (size_t seat = 0; seat < replies.each.size(); ++seat) {
+      if (!replies.each[seat].head.error().empty())
+        breakdown.laggards.insert(team_.linkers()[seat]);
+    }
+    if (!replies.error.empty()) return Fail(replies.error, breakdown);
     started_ = true;
     // The goal is old by now.
-    gathering_ = false;
+    pushing_ = false;
     options_.changed();
   };
-  CallOne(context_.network, linker_.address(), kStart, {request},
+  CallAll(context_.network, kStart, std::move(requests),
           2 * patience_ * (context_.budget.tight() ? kOverflowSlowness : 1), lifetime_.Guard(next));
 }
 
@@ -213,7 +186,7 @@ bool Driver::ChooseOwners() {
   const pb::ControlState& state = context_.view.state();
   const Window reach = plan_.goal.reach;
   plan_.roster_revision = state.roster_revision();
-  std::map<NodeId, wire::GatherRequest::Owner*> owners;
+  std::map<NodeId, size_t> places;
   for (const pb::Tenure& tenure : state.roster()) {
     if (tenure.ending() == pb::COPIES_LOST) plan_.stretch.add_lost(tenure.id());
     if (tenure.id() > position_.roster_revision) {
@@ -238,85 +211,90 @@ bool Driver::ChooseOwners() {
       plan_.ownerless.push_back(tenure.id());
       continue;
     }
-    wire::GatherRequest::Owner*& owner = owners[member->id()];
-    if (owner == nullptr) {
-      owner = plan_.request.add_owners();
-      owner->set_address(member->address());
-      owner->set_laggard(Hurried() && laggards_.contains(member->address()));
+    const auto [place, added] = places.try_emplace(member->id(), places.size());
+    if (added) {
+      plan_.owners.push_back({member->address(), {}});
+      plan_.owner_ids.push_back(member->id());
     }
-    owner->add_tenures(tenure.id());
+    plan_.owners[place->second].second.head.add_tenures(tenure.id());
   }
   return true;
 }
 
-void Driver::Gather() {
+void Driver::Push() {
   plan_.began = context_.loop.Steady();
   // Its first step needs a window more than owners always give.
   const bool cold = position_.next < options_.first;
   if (cold) plan_.goal.reach = std::min(plan_.goal.reach, options_.first + 1 + kSkewWindows);
   plan_.goal.everything &= !cold;
   if (!ChooseOwners()) return Postpone();
-  wire::GatherRequest& request = plan_.request;
-  request.set_era(era_);
-  request.set_number(++gathers_);
-  request.set_deadline_ns(Deadline());
+  plan_.deadline = Deadline();
+  const std::vector<std::string>& linkers = team_.linkers();
   const uint64_t room = std::min({kStepBytes, context_.budget.limit(Budget::kResultMemory) / 24,
                                   context_.budget.limit(Budget::kResultDisk) / 96});
-  wire::PushesRequest& ask = *request.mutable_ask();
+  wire::PushesRequest ask;
   *ask.mutable_windows() = ToWire(WindowRange{position_.read_before, plan_.goal.reach});
   ask.set_most_windows(plan_.goal.yields ? kYieldingStepWindows : kStepWindows);
-  ask.set_most_bytes(cold ? UINT64_MAX : room / std::max(request.owners_size(), 1));
+  ask.set_most_bytes(cold ? UINT64_MAX
+                          : room * linkers.size() / std::max<size_t>(plan_.owners.size(), 1));
   ask.set_yields(plan_.goal.yields);
+  *ask.mutable_seam() = seam_;
+  ask.mutable_seam()->clear_missed();
   ask.set_presumes(!plan_.late.empty());
-  const auto next = [this](const Letter<wire::GatherReply>& reply) {
-    if (!reply.head.error().empty()) {
-      const bool silent = context_.loop.Steady() - plan_.began >= plan_.request.deadline_ns();
-      return Fail(reply.head.error(),
-                  silent ? Breakdown{.timed_out = true, .laggards = {linker()}} : Breakdown());
-    }
-    if (reply.head.owners_size() != plan_.request.owners_size())
-      return Fail("the linker's manifest is malformed");
-    if (ForgiveSilence(reply.head)) Link(reply.head);
-  };
-  CallOne(context_.network, linker_.address(), kGather, {request}, 2 * request.deadline_ns(),
-          lifetime_.Guard(next));
+  ask.mutable_linkers()->Assign(linkers.begin(), linkers.end());
+  // So that an owner has time to say which linker is slow.
+  ask.set_timeout_ns(plan_.deadline * 3 / 4);
+  wire::Delivery& delivery = *ask.mutable_delivery();
+  delivery.set_era(era_);
+  delivery.set_step(++steps_);
+  delivery.set_linked_step(linked_step_);
+  for (auto& [address, request] : plan_.owners) {
+    delivery.set_owner(address);
+    request.head.MergeFrom(ask);
+  }
+  AskForPushes(context_, plan_.owners, Hurried() ? laggards_ : std::set<std::string>(),
+               plan_.deadline, lifetime_.Guard([this](const Manifest& manifest) {
+                 if (ForgiveSilence(manifest)) Link(manifest);
+               }));
 }
 
-bool Driver::ForgiveSilence(const wire::GatherReply& gathered) {
+bool Driver::ForgiveSilence(const Manifest& manifest) {
+  const bool timed_out = context_.loop.Steady() - plan_.began >= plan_.deadline / 2;
+  if (auto unreached = UnreachedLinkers(plan_.owners, manifest); !unreached.empty()) {
+    Fail(fmt::format("{} did not take the owners' pushes", *unreached.begin()),
+         {.timed_out = timed_out, .laggards = timed_out ? unreached : std::set<std::string>()});
+    return false;
+  }
+  std::string unsupplied;
   bool waits = false;
-  for (int i = 0; i < gathered.owners_size(); ++i) {
-    const wire::GatherRequest::Owner& owner = plan_.request.owners(i);
-    const std::string& error = gathered.owners(i).error();
+  for (auto reply = manifest.begin(); const auto& [address, request] : plan_.owners) {
+    const std::string& error = reply++->error();
     if (error.empty()) {
-      laggards_.erase(owner.address());
+      laggards_.erase(address);
       continue;
     }
-    laggards_.insert(owner.address());
-    // The linker has read a window ahead, whose hops that owner would have to supply.
-    if (Hurried() && suppliers_.contains(owner.address())) {
-      Fail(error, {.laggards = laggards_});
-      return false;
-    }
-    waits |= !Hurried() && !std::ranges::all_of(owner.tenures(), [&](TenureId tenure) {
+    laggards_.insert(address);
+    // The linkers have read a window ahead, whose hops that owner would have to supply.
+    if (Hurried() && suppliers_.contains(address)) unsupplied = error;
+    waits |= !Hurried() && !std::ranges::all_of(request.head.tenures(), [&](TenureId tenure) {
       return plan_.late.contains(tenure);
     });
   }
-  if (!waits) return true;
-  if (context_.loop.Steady() - plan_.began < plan_.request.deadline_ns()) {
-    Postpone();
-  } else {
-    Fail("an owner did not push its records", {.timed_out = true});
+  if (!unsupplied.empty()) {
+    Fail(unsupplied, {.laggards = laggards_});
+  } else if (waits) {
+    timed_out ? Fail("an owner did not push its records", {.timed_out = true}) : Postpone();
   }
-  return false;
+  return unsupplied.empty() && !waits;
 }
 
-Window Driver::ReachOf(const wire::GatherReply& gathered) const {
+Window Driver::ReachOf(const Manifest& manifest) const {
   Window reach = plan_.goal.reach;
-  for (int i = 0; i < gathered.owners_size(); ++i) {
-    const wire::PushesReply& owner = gathered.owners(i);
+  for (size_t i = 0; i < manifest.size(); ++i) {
+    const wire::PushesReply& owner = manifest[i];
     if (!owner.error().empty()) continue;
     reach = std::min(reach, owner.reach());
-    for (int index = 0; const TenureId tenure : plan_.request.owners(i).tenures()) {
+    for (int index = 0; const TenureId tenure : plan_.owners[i].second.head.tenures()) {
       const Window passed = owner.tenures(index++).complete_before();
       // A new owner may not yet have sliced as far as the old one did.
       if (!plan_.late.contains(tenure)) reach = std::min(reach, passed);
@@ -332,34 +310,16 @@ Window Driver::ReachOf(const wire::GatherReply& gathered) const {
   return reach;
 }
 
-void Driver::Lay(const wire::GatherReply& gathered) {
-  const Nanos now = context_.loop.Steady();
-  const size_t needed =
-      1 + gathered.most_bytes() / BytesForAPartition(context_.options, context_.budget);
-  if (layout_.nodes.empty()) {
-    // With room to grow. Beside others, the linker's own partition has no pieces.
-    layout_ = Layout::Choose(Candidates(), needed * 3 / 2);
-    if (layout_.partitions > 1) ++layout_.partitions;
-    busy_at_ = now;
-  }
-  const size_t assembled = std::max<size_t>(layout_.partitions - 1, 1);
-  if (4 * needed > assembled || assembled == 1) busy_at_ = now;
-  linked_bytes_ += gathered.bytes();
-  const bool spares = assembled < layout_.nodes.size();
-  const bool filled = linked_bytes_ > BytesBeforeMoving(context_.budget) * assembled;
-  moving_ |= (spares && (needed > assembled || filled)) || now - busy_at_ > kLongCalm;
-}
-
-void Driver::NoteLacks(const wire::GatherReply& gathered, Window reach) {
+void Driver::NoteLacks(const Manifest& manifest, Window reach) {
   const auto lack = [&](TenureId tenure, WindowRange windows, std::optional<uint64_t> end = {}) {
     const Window first = std::max(position_.read_before, plan_.first_windows.at(tenure));
     AddLack(plan_.stretch, tenure, Overlap(windows, {first, reach}), end);
   };
   for (const TenureId tenure : plan_.ownerless) lack(tenure, {0, reach});
   suppliers_.clear();
-  for (int i = 0; i < gathered.owners_size(); ++i) {
-    const wire::PushesReply& owner = gathered.owners(i);
-    for (int index = 0; const TenureId tenure : plan_.request.owners(i).tenures()) {
+  for (size_t i = 0; i < manifest.size(); ++i) {
+    const wire::PushesReply& owner = manifest[i];
+    for (int index = 0; const TenureId tenure : plan_.owners[i].second.head.tenures()) {
       Window unread = 0;
       if (owner.error().empty()) {
         const wire::PushesReply::Tenure& own = owner.tenures(index++);
@@ -369,7 +329,7 @@ void Driver::NoteLacks(const wire::GatherReply& gathered, Window reach) {
           lack(tenure, {unread, unread + kTailWindows}, own.presumed_end());
           unread += kTailWindows;
         }
-        if (unread >= reach) suppliers_.insert(plan_.request.owners(i).address());
+        if (unread >= reach) suppliers_[plan_.owners[i].first] = plan_.owner_ids[i];
       }
       lack(tenure, {unread, reach});
     }
@@ -377,12 +337,8 @@ void Driver::NoteLacks(const wire::GatherReply& gathered, Window reach) {
 }
 
 wire::Placement Driver::Place(const wire::Stretch& stretch) const {
-  wire::Placement placement;
+  wire::Placement placement = team_.Place();
   placement.set_era(era_);
-  placement.set_partitions(layout_.partitions);
-  placement.mutable_addresses()->Assign(layout_.nodes.begin(), layout_.nodes.end());
-  placement.mutable_zones()->Assign(layout_.zones.begin(), layout_.zones.end());
-  placement.set_copies(std::min<int>(CopiesOf(context_.view.state()), layout_.nodes.size()));
   placement.set_seal(seal_);
   // One block that is dated too early would expire all results before it.
   placement.set_written(std::max(context_.view.NowOrLater(), StartOf(WindowsOf(stretch).end)));
@@ -391,22 +347,36 @@ wire::Placement Driver::Place(const wire::Stretch& stretch) const {
   return placement;
 }
 
-void Driver::Link(const wire::GatherReply& gathered) {
+void Driver::Link(const Manifest& manifest) {
   const pb::ControlState& state = context_.view.state();
   const Goal& goal = plan_.goal;
-  const Window reach = ReachOf(gathered);
+  const Window reach = ReachOf(manifest);
   const bool drained = goal.everything && reach == goal.reach;
   const Position after{drained ? reach : reach - kSkewWindows, reach, plan_.roster_revision,
                        drained};
   const WindowRange kept{std::max(position_.next, options_.first), after.next};
   if (plan_.stranger && plan_.stranger->second >= reach) plan_.stranger.reset();
   if (Empty(kept) || FitSites(context_).empty()) return Postpone();
-  Lay(gathered);
-  NoteLacks(gathered, reach);
+  std::map<Window, uint64_t> bytes;
+  wire::LinkRequest request;
+  for (size_t i = 0; i < manifest.size(); ++i) {
+    if (!manifest[i].error().empty() || manifest[i].bytes().empty()) continue;
+    request.add_owners(plan_.owners[i].first);
+    for (const auto& [window, some] : manifest[i].bytes()) bytes[window] += some;
+  }
+  uint64_t largest = 0;
+  uint64_t all = 0;
+  for (const auto& [window, some] : bytes) {
+    largest = std::max(largest, some);
+    all += window < reach ? some : 0;
+  }
+  team_.Weigh(largest, all, residue_bytes_);
+  const wire::Placement disks = team_.Place();
+  NoteLacks(manifest, reach);
 
   wire::Stretch& stretch = plan_.stretch;
-  stretch.MergeFrom(StretchOf(era_, layout_.partitions, kept));
-  stretch.set_linked(true);
+  stretch.MergeFrom(StretchOf(era_, disks.partitions(), kept));
+  stretch.set_linkers(team_.linkers().size());
   stretch.set_read_before(reach);
   stretch.set_roster_revision(after.roster_revision);
   stretch.set_drained(drained);
@@ -424,11 +394,10 @@ void Driver::Link(const wire::GatherReply& gathered) {
     stretch.set_useless(true);
     stretch.set_unfit(true);
   }
-  if (std::ssize(layout_.nodes) >= CopiesOf(state)) stretch.set_whole_in(state.epoch());
+  if (disks.addresses_size() >= CopiesOf(state)) stretch.set_whole_in(state.epoch());
 
-  wire::LinkRequest request;
   request.set_era(era_);
-  request.set_gathered(gathers_);
+  request.set_step(linked_step_ = steps_);
   request.set_read_before(reach);
   *request.mutable_windows() = ToWire(WindowRange{position_.next, after.next});
   request.set_first_kept(kept.begin);
@@ -438,31 +407,15 @@ void Driver::Link(const wire::GatherReply& gathered) {
   *request.mutable_placement() = Place(stretch);
   request.set_deadline_ns(Deadline());
   const Nanos now = context_.loop.Steady();
-  const auto next = [this, &linked = linked_.emplace_back(Step{stretch}), began = plan_.began, now,
-                     slow = goal.yields ? patience_ : 2 * kWindowLength](
-                        const Letter<wire::LinkReply>& letter) {
-    const wire::LinkReply& reply = letter.head;
-    const Nanos took = context_.loop.Steady() - now;
-    if (!reply.error().empty()) {
-      return Fail(reply.error(), {.timed_out = took >= patience_,
-                                  .laggards = {reply.silent().begin(), reply.silent().end()}});
-    }
-    wire::Stretch& done = linked.step.stretch;
-    done.set_digest(reply.digest());
-    done.set_ledger(reply.ledger());
-    done.set_data_from(reply.data_from());
-    linked.step.wanted = reply.wanted();
-    linked.stored = true;
-    if (now - began + took >= slow && complaints_.Due(now)) {
-      Log("a join of {} windows on {} took {} ms to gather, and {} ms to link, assemble and store",
-          WindowsOf(done).end - WindowsOf(done).begin, linker(), (now - began) / kMillisecond,
-          took / kMillisecond);
-    }
-    options_.changed();
-  };
+  Linked& linked = linked_.emplace_back(Step{stretch}, plan_.began, now,
+                                        goal.yields ? patience_ : 2 * kWindowLength);
   // Long enough for the steps before it, and to try other assemblers and disks.
   const Nanos timeout = 6 * patience_ * (context_.budget.tight() ? kOverflowSlowness : 1);
-  CallOne(context_.network, linker_.address(), kLink, {request}, timeout, lifetime_.Guard(next));
+  linked.unanswered = team_.linkers().size();
+  for (const std::string& linker : team_.linkers()) {
+    CallOne(context_.network, linker, kLink, {request}, timeout,
+            lifetime_.Guard([this, &linked](const auto& reply) { Note(linked, reply.head); }));
+  }
 
   if (goal.yields) {
     const Nanos excess = std::clamp(context_.AgeOfPending(), kFreshAge, kStaleAge) - kFreshAge;
@@ -470,13 +423,40 @@ void Driver::Link(const wire::GatherReply& gathered) {
                             std::min<Window>(kept.end - kept.begin, kYieldingStepWindows);
   }
   position_ = after;
-  gathering_ = false;
+  pushing_ = false;
+  options_.changed();
+}
+
+void Driver::Note(Linked& linked, const wire::LinkReply& reply) {
+  const Nanos now = context_.loop.Steady();
+  if (!reply.error().empty()) {
+    if (reply.error().ends_with(kTooManyWait)) team_.NoteCramped();
+    return Fail(reply.error(), {.timed_out = now - linked.pushed_at >= patience_,
+                                .laggards = {reply.silent().begin(), reply.silent().end()}});
+  }
+  wire::Stretch& stretch = linked.step.stretch;
+  stretch.set_digest(stretch.digest() + reply.digest());
+  if (!reply.ledger().empty()) {
+    stretch.set_ledger(reply.ledger());
+    stretch.set_data_from(reply.data_from());
+  }
+  Raise(linked.step.wanted, reply.wanted());
+  linked.residue_bytes += reply.residue_bytes();
+  if (--linked.unanswered > 0) return;
+  residue_bytes_ = linked.residue_bytes;
+  if (now - linked.began >= linked.slow && complaints_.Due(now)) {
+    Log("a join of {} windows took {} ms to push, and {} ms to link, assemble and store; its "
+        "linkers are {}",
+        WindowsOf(stretch).end - WindowsOf(stretch).begin,
+        (linked.pushed_at - linked.began) / kMillisecond, (now - linked.pushed_at) / kMillisecond,
+        fmt::join(team_.linkers(), ", "));
+  }
   options_.changed();
 }
 
 std::optional<Driver::Step> Driver::TakeStored(uint64_t seal) {
   seal_ = seal;
-  if (linked_.empty() || !linked_.front().stored) return std::nullopt;
+  if (linked_.empty() || linked_.front().unanswered > 0) return std::nullopt;
   Step step = std::move(linked_.front().step);
   linked_.pop_front();
   step.stretch.set_follows(std::exchange(digest_, step.stretch.digest()));
@@ -485,7 +465,7 @@ std::optional<Driver::Step> Driver::TakeStored(uint64_t seal) {
 }
 
 void Driver::Postpone() {
-  gathering_ = false;
+  pushing_ = false;
   not_before_ = context_.loop.Steady() + kPostponement;
 }
 

@@ -5,21 +5,22 @@
 
 #include "base/core/throttle.h"
 #include "base/runtime/lifetime.h"
-#include "cluster/results/driver/layout.h"
 #include "cluster/results/driver/pending.h"
+#include "cluster/results/driver/pushes.h"
 #include "cluster/results/driver/schedule.h"
 #include "cluster/results/driver/setbacks.h"
+#include "cluster/results/driver/team.h"
 #include "cluster/results/link/link_service.h"
 #include "cluster/results/store/inventory.h"
 
 namespace stitch::results {
 
-// Paces one node's linker through consecutive steps, each of a run of windows:
+// Takes one era's linkers through consecutive steps, each of a run of windows:
 //
-//   (start, from a stored residue) -> gather -> link
+//   (start, from stored residues) -> the owners push -> link
 //
-// The next step is gathered while earlier ones are linked, assembled and stored. Only commands and
-// manifests pass through here. After a breakdown a new driver starts from a stored residue, with a
+// The next step is pushed while earlier ones are linked, assembled and stored. Only commands and
+// manifests pass through here. After a breakdown a new driver starts from stored residues, with a
 // new era. Destroying it abandons its work.
 class Driver {
  public:
@@ -29,8 +30,9 @@ class Driver {
     Window first = 0;
     // Or else from none, so that its first step can never be sealed.
     bool cold = false;
-    uint64_t seal = 0;  // As for TakeStored.
-    std::string avoid;  // The other driver's linker.
+    uint64_t seal = 0;              // As for TakeStored.
+    size_t linkers = 0;             // 0: as many as made those residues.
+    std::vector<std::string> busy;  // The other driver's linkers.
     Setbacks setbacks;
     Task changed;  // What the calls below return may have changed.
   };
@@ -51,9 +53,9 @@ class Driver {
 
   const Position& position() const { return position_; }
   // It has no step under way.
-  bool Idle() const { return !gathering_ && linked_.empty(); }
+  bool Idle() const { return !pushing_ && linked_.empty(); }
   uint64_t era() const { return era_; }
-  std::string linker() const { return linker_.address(); }
+  const Team& team() const { return team_; }
   // The end of the steps that have been taken.
   Window stored_before() const { return stored_before_; }
   const std::optional<Breakdown>& breakdown() const { return breakdown_; }
@@ -61,10 +63,12 @@ class Driver {
   bool Broken();
 
  private:
-  // Of the step that is being gathered.
+  // Of the step that is being pushed.
   struct Plan {
     Goal goal;
-    wire::GatherRequest request;
+    Addressed<wire::PushesRequest> owners;
+    std::vector<NodeId> owner_ids;
+    Nanos deadline = 0;
     std::map<TenureId, Window> first_windows;  // Of all that may have records for it.
     std::set<TenureId> late;                   // It goes without what they lack.
     std::vector<TenureId> ownerless;
@@ -75,22 +79,24 @@ class Driver {
   };
   struct Linked {
     Step step;
-    bool stored = false;
+    Nanos began = 0;
+    Nanos pushed_at = 0;
+    Nanos slow = 0;  // It is logged if it takes so long.
+    size_t unanswered = 0;
+    uint64_t residue_bytes = 0;
   };
 
-  std::vector<Layout::Candidate> Candidates() const;
-  bool ChooseLinker();
   void FindResidue(bool thorough);
   bool LostForGood(const Inventory& inventory);
   void Start(const wire::StartRequest& residue);
-  void Gather();
+  void Push();
   bool ChooseOwners();
   // Whether the step may go on without the owners that did not answer.
-  bool ForgiveSilence(const wire::GatherReply& gathered);
-  Window ReachOf(const wire::GatherReply& gathered) const;
-  void Lay(const wire::GatherReply& gathered);
-  void NoteLacks(const wire::GatherReply& gathered, Window reach);
-  void Link(const wire::GatherReply& gathered);
+  bool ForgiveSilence(const Manifest& manifest);
+  Window ReachOf(const Manifest& manifest) const;
+  void NoteLacks(const Manifest& manifest, Window reach);
+  void Link(const Manifest& manifest);
+  void Note(Linked& linked, const wire::LinkReply& reply);
   wire::Placement Place(const wire::Stretch& stretch) const;
   // Whether fresh answers wait for the step, so that it must not wait long for any one node.
   bool Hurried() const { return plan_.goal.live && !plan_.goal.yields; }
@@ -103,28 +109,24 @@ class Driver {
   const Options options_;
   const Nanos patience_;
   const uint64_t era_;
+  const wire::Seam seam_ = context_.catalogs.sealed.seam();
   Lifetime lifetime_;
   uint64_t seal_;
-  uint64_t epoch_;      // The latest seen, like the next.
-  size_t fit_ = 0;      // How many members it could use.
-  Nanos steady_since_;  // When either changed.
-  pb::Member linker_;
+  Team team_{context_};
   bool started_ = false;
-  Layout layout_;  // From the first step on.
-  uint64_t linked_bytes_ = 0;
-  Nanos busy_at_ = 0;    // When a window last needed more than a few of the partitions.
-  bool moving_ = false;  // It takes no more steps, since another layout would be better.
-  bool outdated_ = false;
   Position position_;
   Window stored_before_;
-  wire::Era start_;      // Whose residue it starts from, with a partition for each part of that.
+  wire::Era start_;  // Whose residue it starts from, with a partition for each part of that.
+  uint32_t start_linkers_ = 0;
+  uint64_t residue_bytes_ = 0;
   uint64_t digest_ = 0;  // Of the latest residue.
   // What it lacked of the windows that it has read and not linked, and who pushed the rest.
   wire::Stretch unsettled_;
-  std::set<std::string> suppliers_;
+  std::map<std::string, NodeId> suppliers_;
   std::set<std::string> laggards_;
-  uint64_t gathers_ = 0;
-  bool gathering_ = false;
+  uint64_t steps_ = 0;
+  uint64_t linked_step_ = 0;
+  bool pushing_ = false;
   Nanos not_before_ = 0;
   Throttle complaints_{5 * kSecond};
   std::optional<Breakdown> breakdown_;

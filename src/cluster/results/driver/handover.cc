@@ -1,8 +1,8 @@
 #include "cluster/results/driver/handover.h"
 
+#include "analysis/skeleton/carry.h"
 #include "base/core/log.h"
 #include "cluster/control/state.h"
-#include "cluster/results/link/carry.h"
 
 namespace stitch::results {
 namespace {
@@ -159,7 +159,7 @@ void Handover::ReadNext() {
   });
   const auto add = [taken = taken_](const Parts& parts) {
     for (const Entry& entry : DecodeBlock(parts).entries) {
-      entry.field == Field::kResidue ? Carry::Decode({&entry.bytes, 1}).AddTo(*taken)
+      entry.field == Field::kResidue ? linking::Carry::Decode(entry.bytes).AddTo(*taken)
                                      : taken->AddGraphs(entry.bytes.view());
     }
   };

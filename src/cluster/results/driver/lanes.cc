@@ -57,6 +57,10 @@ std::vector<wire::Era> Lanes::Running() const {
 void Lanes::Tend(Lane& lane, const Sealing& sealing, wire::Floors& wanted) {
   if (!lane.driver) return;
   const uint64_t version = pending_.version();
+  // A repair's windows may have had more load than the lead's have.
+  const size_t linkers = lane.driver->team().wanted_linkers();
+  if (linkers > 0)
+    linkers_ = &lane == &lead_ && !repair_.driver ? linkers : std::max(linkers_, linkers);
   if (const auto& breakdown = lane.driver->breakdown()) {
     lane.setbacks.Note(*breakdown, context_.loop.Steady());
     pending_.GiveUp(breakdown->residue_gone, lane.driver->stored_before());
@@ -90,13 +94,15 @@ bool Lanes::Ready(const Lane& lane) const {
 void Lanes::Start(Lane& lane, Window first, bool cold) {
   Drop(lane);
   const auto& other = (&lane == &lead_ ? repair_ : lead_).driver;
-  const Driver::Options options{.slot = lane.slot,
-                                .first = first,
-                                .cold = cold,
-                                .seal = next_seal_,
-                                .avoid = other ? other->linker() : "",
-                                .setbacks = lane.setbacks,
-                                .changed = changed_};
+  const Driver::Options options{
+      .slot = lane.slot,
+      .first = first,
+      .cold = cold,
+      .seal = next_seal_,
+      .linkers = linkers_,
+      .busy = other ? other->team().linkers() : std::vector<std::string>(),
+      .setbacks = lane.setbacks,
+      .changed = changed_};
   lane.driver = std::make_unique<Driver>(context_, pending_, options);
 }
 

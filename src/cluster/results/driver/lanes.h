@@ -83,6 +83,7 @@ class Lanes {
   Nanos outdated_at_ = 0;  // When late records had last come.
   uint64_t dropped_ = 0;
   uint64_t next_seal_ = 0;
+  size_t linkers_ = 0;  // For the next driver.
 };
 
 }  // namespace stitch::results

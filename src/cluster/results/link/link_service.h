@@ -10,24 +10,24 @@
 namespace stitch::results {
 
 inline constexpr Method<wire::StartRequest, wire::Status> kStart{"peer.results.start"};
-inline constexpr Method<wire::GatherRequest, wire::GatherReply> kGather{"peer.results.gather"};
 inline constexpr Method<wire::LinkRequest, wire::LinkReply> kLink{"peer.results.link"};
 
-// A node's side of linking. It does what a LinkDriver tells it, and all its state is a cache.
+class Session;
+
+// A node's side of linking. It does what a Driver tells it, and all its state is a cache.
 class LinkService {
  public:
   explicit LinkService(Context& context);
+  ~LinkService();
 
   // Frees the linkers that their drivers have left.
   void Tick();
 
  private:
-  class Session;
-
   Session& Find(uint64_t era) const;
 
   Context& context_;
-  std::array<std::shared_ptr<Session>, 2> slots_;
+  std::array<std::unique_ptr<Session>, 2> slots_;
 };
 
 }  // namespace stitch::results

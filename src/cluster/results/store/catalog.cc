@@ -173,8 +173,8 @@ wire::Stretch StretchOf(uint64_t era, uint32_t partitions, WindowRange windows) 
 std::vector<Series> DurableSeriesOf(const wire::Stretch& stretch) {
   std::vector<Series> all;
   for (const Category category : {Category::kResidue, Category::kKept, Category::kGraphs}) {
-    const bool one = category == Category::kResidue && stretch.linked();
-    for (uint32_t i = 0; i < (one ? 1 : stretch.era().partitions()); ++i) {
+    const bool residue = category == Category::kResidue && stretch.linkers() > 0;
+    for (uint32_t i = 0; i < (residue ? stretch.linkers() : stretch.era().partitions()); ++i) {
       all.push_back({stretch.era().id(), i, category});
     }
   }
@@ -200,7 +200,7 @@ void Extend(wire::Catalog& catalog, const wire::Stretch& stretch) {
   if (catalog.data_from() == 0) catalog.set_data_from(stretch.data_from());
   catalog.set_digest(stretch.digest());
   catalog.set_drained(stretch.drained());
-  catalog.set_linked(stretch.linked());
+  catalog.set_linkers(stretch.linkers());
 
   Ledger total = LedgerOf(catalog);
   SetTotal(catalog, total += LedgerOf(stretch));
@@ -284,7 +284,7 @@ std::vector<EraSpan> Catalogs::Spans(Category category, WindowRange windows) con
     if (!Empty(part)) spans.push_back({era.id(), era.partitions(), false, part});
   }
   if (category == Category::kResidue) {
-    if (sealed.linked() && !spans.empty()) spans.back().partitions = 1;
+    if (sealed.linkers() > 0 && !spans.empty()) spans.back().partitions = sealed.linkers();
     return spans;
   }
   windows.begin = std::max(windows.begin, EndOf(sealed));

@@ -114,7 +114,8 @@ class Placing : public std::enable_shared_from_this<Placing> {
 };
 
 std::vector<Block> BlocksOf(const wire::Placement& placement, uint32_t partition,
-                            WindowRange windows, std::span<const Entry> entries) {
+                            WindowRange windows, std::span<const Entry> entries,
+                            bool only_residue) {
   std::multimap<std::pair<Window, Field>, const Entry*> sorted;
   for (const Entry& entry : entries) sorted.insert({{entry.window, entry.field}, &entry});
   std::vector<Block> blocks;
@@ -126,11 +127,38 @@ std::vector<Block> BlocksOf(const wire::Placement& placement, uint32_t partition
       if (CategoryOf(entry->field) == category) block.entries.push_back(*entry);
     }
   };
-  add(Category::kKept);
+  if (!only_residue) add(Category::kKept);
   if (placement.sketch() || placement.has_age_ns()) return blocks;
-  add(Category::kGraphs);
-  if (partition == 0) add(Category::kResidue);
+  if (!only_residue) add(Category::kGraphs);
+  if (only_residue || partition == 0) add(Category::kResidue);
   return blocks;
+}
+
+void Store(Context& context, const wire::Placement& placement, uint32_t partition,
+           WindowRange windows, std::vector<Entry> entries, bool only_residue,
+           std::function<void(wire::PutReply)> done) {
+  const auto put = std::make_shared<Letter<wire::PutRequest>>();
+  put->head.set_seal(placement.seal());
+  put->head.set_age_ns(placement.age_ns());
+  if (!placement.sketch()) put->head.set_durable_from(windows.begin);
+  Attempt(
+      context.loop, Loop::Pool::kCompute,
+      [=, entries = std::move(entries)] {
+        if (partition >= placement.partitions() || placement.addresses().empty() ||
+            placement.zones_size() != placement.addresses_size()) {
+          throw Error("a placement has no disk for partition {}", partition);
+        }
+        put->parts = EncodeBlocks(BlocksOf(placement, partition, windows, entries, only_residue));
+      },
+      [=, &context, done = std::move(done)](const std::string& error) {
+        if (error.empty()) {
+          return std::make_shared<Placing>(context, placement, partition, std::move(*put), done)
+              ->Continue();
+        }
+        wire::PutReply reply;
+        reply.set_error(error);
+        done(reply);
+      });
 }
 
 }  // namespace
@@ -152,28 +180,13 @@ void AddEntries(const Piece& piece, std::vector<Entry>& entries) {
 void StorePartition(Context& context, const wire::Placement& placement, uint32_t partition,
                     WindowRange windows, std::vector<Entry> entries,
                     std::function<void(wire::PutReply)> done) {
-  const auto put = std::make_shared<Letter<wire::PutRequest>>();
-  put->head.set_seal(placement.seal());
-  put->head.set_age_ns(placement.age_ns());
-  if (!placement.sketch()) put->head.set_durable_from(windows.begin);
-  Attempt(
-      context.loop, Loop::Pool::kCompute,
-      [=, entries = std::move(entries)] {
-        if (partition >= placement.partitions() || placement.addresses().empty() ||
-            placement.zones_size() != placement.addresses_size()) {
-          throw Error("a placement has no disk for partition {}", partition);
-        }
-        put->parts = EncodeBlocks(BlocksOf(placement, partition, windows, entries));
-      },
-      [=, &context, done = std::move(done)](const std::string& error) {
-        if (error.empty()) {
-          return std::make_shared<Placing>(context, placement, partition, std::move(*put), done)
-              ->Continue();
-        }
-        wire::PutReply reply;
-        reply.set_error(error);
-        done(reply);
-      });
+  Store(context, placement, partition, windows, std::move(entries), false, std::move(done));
+}
+
+void StoreResidue(Context& context, const wire::Placement& placement, uint32_t partition,
+                  WindowRange windows, std::vector<Entry> entries,
+                  std::function<void(wire::PutReply)> done) {
+  Store(context, placement, partition, windows, std::move(entries), true, std::move(done));
 }
 
 }  // namespace stitch::results

@@ -18,5 +18,9 @@ void AddEntries(const Piece& piece, std::vector<Entry>& entries);
 void StorePartition(Context& context, const wire::Placement& placement, uint32_t partition,
                     WindowRange windows, std::vector<Entry> entries,
                     std::function<void(wire::PutReply)> done);
+// The same for the residue of a linker other than the first, whose seat is the partition.
+void StoreResidue(Context& context, const wire::Placement& placement, uint32_t partition,
+                  WindowRange windows, std::vector<Entry> entries,
+                  std::function<void(wire::PutReply)> done);
 
 }  // namespace stitch::results

@@ -11,8 +11,8 @@
 
 namespace stitch::results {
 
-inline constexpr Method<wire::PushesRequest, wire::PushesReply> kPushes{"peer.results.pushes",
-                                                                        kBulk};
+inline constexpr Method<wire::PushesRequest, wire::PushesReply> kPushes{"peer.results.pushes"};
+inline constexpr Method<wire::DeliverRequest, wire::Status> kDeliver{"peer.results.deliver", kBulk};
 inline constexpr Method<wire::SupplyRequest, wire::Status> kSupply{"peer.results.supply", kBulk};
 
 inline Loop::Pool PoolOf(bool yields) { return yields ? Loop::Pool::kSpare : Loop::Pool::kCompute; }

@@ -102,6 +102,7 @@ Window Supplier::ReachOf(const wire::PushesRequest& request) const {
 
 void Supplier::Push(const wire::PushesRequest& request, const Network::Respond& respond) {
   context_.RequireOpen();
+  if (request.linkers().empty()) throw Error("pushes are asked for no linker");
   const Window begin = request.windows().begin();
   wire::PushesReply reply;
   reply.set_reach(ReachOf(request));
@@ -139,31 +140,44 @@ void Supplier::MakePushes(const wire::PushesRequest& request, wire::PushesReply 
   struct Making {
     std::vector<Lot> lots;
     std::vector<linking::LotId> names;
-    Parts pushes;
+    Addressed<wire::DeliverRequest> deliveries;
   };
   const auto making = std::make_shared<Making>(std::move(lots));
-  std::map<TenureId, uint32_t> places;
-  for (uint32_t place = 0; const TenureId tenure : request.tenures()) places[tenure] = place++;
+  wire::DeliverRequest head;
+  *head.mutable_delivery() = request.delivery();
+  head.set_yields(request.yields());
   for (const auto& [key, records, stock] : making->lots) {
     const pb::Tenure* tenure = FindById(context_.view.state().roster(), key.tenure);
     if (!tenure) return respond(Failure("a stream has left the roster"));
     making->names.push_back({key.window, LotStreamOf(*tenure)});
-    wire::PushesReply::Lot& told = *reply.add_lots();
-    told.set_tenure(places.at(key.tenure));
-    told.set_window(key.window);
-    told.set_bytes(records.size());
+    wire::DeliverRequest::Lot& told = *head.add_lots();
+    told.set_tenure(key.tenure);
+    if (key.presumed_end) told.set_presumed_end(*key.presumed_end);
+    (*reply.mutable_bytes())[key.window] += records.size();
   }
+  making->deliveries = ToEach({request.linkers().begin(), request.linkers().end()}, head);
   const auto make = [making, seam = request.seam()] {
     for (auto name = making->names.begin(); Lot & lot : making->lots) {
       lot.stock = StockOf(std::move(lot.records), seam);
-      making->pushes.push_back(linking::MakePush(*name++, lot.stock->bytes().view()));
+      auto pushes =
+          linking::MakePushes(*name++, lot.stock->bytes().view(), making->deliveries.size());
+      for (auto push = pushes.begin(); auto& [linker, delivery] : making->deliveries)
+        delivery.parts.push_back(std::move(*push++));
     }
   };
+  const auto delivered = [reply, linkers = request.linkers(),
+                          respond](const Replies<wire::Status>& replies) mutable {
+    reply.set_error(replies.error);
+    for (int i = 0; i < linkers.size(); ++i) {
+      if (!replies.each[i].head.error().empty()) reply.add_unreached(linkers[i]);
+    }
+    respond(Pack(reply));
+  };
   Attempt(context_.loop, PoolOf(request.yields()), make,
-          [this, making, reply = std::move(reply), respond](const std::string& error) {
+          [=, this, timeout = request.timeout_ns()](const std::string& error) {
             if (!error.empty()) return respond(Failure(error));
             Shelve(making->lots);
-            respond(Pack(reply, std::move(making->pushes)));
+            CallAll(context_.network, kDeliver, std::move(making->deliveries), timeout, delivered);
           });
 }
 

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "analysis/join/testing.h"
+#include "analysis/skeleton/local_join.h"
 
 namespace stitch {
 namespace {
@@ -50,9 +51,8 @@ class FollowerTest : public ::testing::Test {
       }
       testing::AddPieces(join->Settle({window, window + 1}, false), settled);
       if (!restart) continue;
-      const std::vector<Bytes> residues = join->Residues();
-      join = std::make_unique<LocalJoin>(1 + window % 4, kSkewWindows);
-      join->AddResidues(residues);
+      const std::vector<Bytes> residues = join->Carries();
+      join = std::make_unique<LocalJoin>(1 + window % 4, kSkewWindows, WaitingLimits(), residues);
       added = window + 1;
     }
     EXPECT_TRUE(join->idle());

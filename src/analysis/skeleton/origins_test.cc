@@ -5,6 +5,7 @@
 
 #include "analysis/graph/doubts.h"
 #include "analysis/join/testing.h"
+#include "analysis/skeleton/local_join.h"
 
 namespace stitch {
 namespace {
@@ -75,7 +76,6 @@ class Origins : public ::testing::Test {
 
   static void AddShown(const std::vector<Piece>& pieces, Found& found) {
     for (const Piece& piece : pieces) {
-      if (piece.role == Piece::kHeld) continue;
       ForEachRequest(piece.slow_graphs.view(), [&](const Request& request) {
         found[piece.window] = request.origin;
         EXPECT_EQ(request.complete, request.origin == kOutside);
@@ -91,13 +91,12 @@ class Origins : public ::testing::Test {
     Found found;
     std::vector<Bytes> residues;
     for (Window begin = 0; begin <= records_.rbegin()->first; begin += step) {
-      LocalJoin join(1 + begin % 3, kSkewWindows);
-      join.AddResidues(residues);
+      LocalJoin join(1 + begin % 3, kSkewWindows, {}, residues);
       for (const auto& [window, some] : records_) {
         if (window >= begin && window < begin + step + kSkewWindows) join.AddRecords(window, some);
       }
       AddShown(join.Settle({begin, begin + step}, false), found);
-      residues = join.Residues();
+      residues = join.Carries();
     }
     return found;
   }
@@ -222,15 +221,14 @@ TEST_F(Origins, WhileAHostIsLateTheyAreShownAsUnknownAndThenDecided) {
   auto late = std::exchange(records_, {});
   for (Window window = 0; window < 10; ++window) records_.insert(late.extract(window));
   Call({12, 14});
-  LocalJoin draft(2, kSkewWindows), again(3, kSkewWindows);
-  for (const auto& [window, some] : records_) draft.AddRecords(window, some);
-  Topology topology;
-  const std::vector<Piece> pieces = draft.Settle({0, 18}, false, &topology, true);
+  LocalJoin early(2, kSkewWindows), again(3, kSkewWindows);
+  for (const auto& [window, some] : records_) early.AddRecords(window, some);
+  const std::vector<Piece> pieces = early.Settle({0, 18}, false);
   Found provisional, final;
   AddShown(pieces, provisional);
   EXPECT_EQ(provisional, (Found{{12, kUnknown}, {14, kUnknown}}));
 
-  for (const Piece& piece : pieces) again.AddRecords(piece.window, {}, {&piece.remainder, 1});
+  for (const auto& [window, some] : records_) again.AddRecords(window, some);
   for (const auto& [window, some] : late) again.AddRecords(window, some);
   AddShown(again.Settle({0, 18}, false), final);
   EXPECT_EQ(final, (Found{{12, kInternal}, {14, kOutside}}));
@@ -243,9 +241,8 @@ TEST_F(Origins, ALateHostsLastWindowShowsItsLocalCalleeAsInternal) {
   Use(0, {ConnectionIn(0), ConnectionUse::kCalledByServer});
   LocalJoin join(1, kSkewWindows);
   join.AddRecords(0, records_[0]);
-  Topology topology;
   Found shown;
-  AddShown(join.Settle({0, 3}, false, &topology, true), shown);
+  AddShown(join.Settle({0, 3}, false), shown);
   EXPECT_EQ(shown, (Found{{0, kInternal}}));
 }
 

@@ -3,8 +3,9 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
-#include "analysis/join/tangle_test.h"
+#include "analysis/skeleton/tangle_test.h"
 #include "base/core/error.h"
 
 namespace stitch {
@@ -16,7 +17,7 @@ class Tangle : public testing::RandomRecords {
  public:
   using RandomRecords::RandomRecords;
 
-  // With `steady`: one partition, one window at a time, and no restart.
+  // With `steady`: one linker, one window at a time, and no restart.
   Windows Settle(Window lookahead, bool steady) {
     Windows outcome;
     std::optional<LocalJoin> join;
@@ -24,10 +25,9 @@ class Tangle : public testing::RandomRecords {
     const Window longest_run = steady ? 1 : 1 << Below(9);
     for (Window frontier = 0; frontier < end_;) {
       if (!join || (!steady && Below(3) == 0)) {
-        std::vector<Bytes> residues = join ? join->Residues() : std::vector<Bytes>();
+        std::vector<Bytes> residues = join ? join->Carries() : std::vector<Bytes>();
         std::ranges::shuffle(residues, random_);
-        join.emplace(steady ? 1 : 1 + Below(7), lookahead, LocalJoin::InOrder, limits());
-        join->AddResidues(residues);
+        join.emplace(steady ? 1 : 1 + Below(7), lookahead, limits(), residues);
         added = frontier;
       }
       const Window end = std::min<Window>(frontier + 1 + Below(longest_run), end_);
@@ -76,7 +76,7 @@ size_t ExpectAllAccountedFor(const Windows& outcome) {
   return callees;
 }
 
-TEST(DeterminismTest, PartitionsRunsOrderAndRestartsChangeNothing) {
+TEST(DeterminismTest, LinkersRunsOrderAndRestartsChangeNothing) {
   const uint64_t first = GTEST_FLAG_GET(random_seed) * uint64_t{1000};
   size_t callees = 0;
   for (uint64_t seed = first; seed < first + 150; ++seed) {
@@ -93,6 +93,23 @@ TEST(DeterminismTest, PartitionsRunsOrderAndRestartsChangeNothing) {
   EXPECT_GT(callees, 5000);
 }
 
+TEST(DeterminismTest, TheResiduesOfAnyNumberOfLinkersHaveOneDigest) {
+  std::set<uint64_t> digests;
+  for (uint64_t seed = 0; seed < 30; ++seed) {
+    const Tangle tangle(seed);
+    std::array<LocalJoin, 2> joins = {{{1, kSkewWindows}, {2 + seed % 5, kSkewWindows}}};
+    for (LocalJoin& join : joins) {
+      for (const auto& [window, records] : tangle.records()) join.AddRecords(window, records);
+    }
+    for (Window window = 0; window < std::min<Window>(tangle.end(), 20); ++window) {
+      for (LocalJoin& join : joins) join.Settle({window, window + 1}, false);
+      ASSERT_EQ(joins[0].Digest(), joins[1].Digest()) << seed;
+      digests.insert(joins[0].Digest());
+    }
+  }
+  EXPECT_GT(digests.size(), 200);
+}
+
 TEST(DeterminismTest, ARestartTellsApartTwoConnectionsThatAFirewallMadeAlike) {
   std::array<HostWindowWriter, 2> windows;
   for (const uint32_t window : {0, 1}) {
@@ -105,8 +122,7 @@ TEST(DeterminismTest, ARestartTellsApartTwoConnectionsThatAFirewallMadeAlike) {
   LocalJoin before(1, kSkewWindows);
   for (const Window window : {0, 1}) before.AddRecords(window, {&records[window], 1});
   before.Settle({0, 1}, false);
-  LocalJoin after(1, kSkewWindows);
-  after.AddResidues(before.Residues());
+  LocalJoin after(1, kSkewWindows, {}, before.Carries());
   after.AddRecords(1, {&records[1], 1});
   EXPECT_EQ(after.Settle({1, 2}, true).at(0).head.ledger.in_graphs.count, 2);
 }
@@ -133,8 +149,7 @@ TEST(DeterminismTest, DamagedBytesAreRefusedOrHarmless) {
         LocalJoin before(2, 0);
         before.AddRecords(window, std::vector{records[0], records[1], tangle.Damage(records[2])});
         before.Settle({window, window + 1}, false);
-        LocalJoin after(2, 0);
-        after.AddResidues(std::vector{tangle.Damage(before.Residues()[0])});
+        LocalJoin after(2, 0, {}, std::vector{tangle.Damage(before.Carries()[0])});
         after.Settle({window + 1, window + 2}, true);
       });
     }
@@ -142,35 +157,26 @@ TEST(DeterminismTest, DamagedBytesAreRefusedOrHarmless) {
   EXPECT_GT(refused, 1000);
 }
 
-// Two partitions, of which the first gets one damaged share or message. False if it refuses that.
+// Two linkers, which get one damaged push or letter. False if they refuse that.
 bool SettleWithDamage(Tangle& tangle, int victim) {
-  const auto to = [&](size_t partition, const Bytes& bytes) {
-    return partition == 0 && !bytes.empty() && victim-- == 0 ? tangle.Damage(bytes) : bytes;
-  };
-  std::array<Partition, 2> partitions = {{{0, 2, kSkewWindows}, {1, 2, kSkewWindows}}};
+  LocalJoin join(2, kSkewWindows);
+  join.post = [&](const Bytes& bytes) { return victim-- == 0 ? tangle.Damage(bytes) : bytes; };
   try {
-    for (const auto& [window, records] : tangle.records() | std::views::take(3)) {
-      const std::vector<Bytes> shares = SplitRecords(window, records, {.home = window % 2 == 0}, 2);
-      for (const size_t i : {0, 1}) partitions[i].AddRecords(window, to(i, shares[i]));
-    }
-    std::array out = {partitions[0].Begin({0, 400}, true), partitions[1].Begin({0, 400}, true)};
-    const auto inbox = [&](size_t i) { return std::array{to(i, out[1 - i].messages[i])}; };
-    while (out[0].asks || out[1].asks) {
-      out = {partitions[0].Step(inbox(0)), partitions[1].Step(inbox(1))};
-    }
-    for (const size_t i : {0, 1}) partitions[i].Finish(inbox(i));
+    for (const auto& [window, records] : tangle.records() | std::views::take(3))
+      join.AddRecords(window, records);
+    join.Settle({0, 400}, true);
     return true;
   } catch (const Error&) {
     return false;
   }
 }
 
-TEST(DeterminismTest, DamagedSharesAndMessagesAreRefusedOrHarmless) {
+TEST(DeterminismTest, DamagedPushesAndLettersAreRefusedOrHarmless) {
   int refused = 0;
   for (uint64_t seed = 0; seed < 100; ++seed) {
     Tangle tangle(seed);
     ASSERT_TRUE(SettleWithDamage(tangle, -1));
-    for (int trial = 0; trial < 60; ++trial) refused += !SettleWithDamage(tangle, trial % 6);
+    for (int trial = 0; trial < 60; ++trial) refused += !SettleWithDamage(tangle, trial % 24);
   }
   EXPECT_GT(refused, 1000);
 }

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "analysis/join/testing.h"
+#include "analysis/skeleton/local_join.h"
 
 namespace stitch::testing {
 

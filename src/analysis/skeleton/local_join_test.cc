@@ -1,4 +1,3 @@
-#include "analysis/join/partition.h"
 #include "analysis/graph/link_time.h"
 
 #include <fmt/core.h>
@@ -9,6 +8,7 @@
 
 #include "analysis/join/testing.h"
 #include "analysis/join/tree.h"
+#include "analysis/skeleton/local_join.h"
 #include "base/core/error.h"
 
 namespace stitch {
@@ -28,7 +28,7 @@ class JoinTest : public ::testing::Test {
   // Settles windows one at a time, and describes each request as "window: the steps of its path".
   std::vector<std::string> Settle(Window lookahead = kSkewWindows) {
     for (auto& [window, writer] : writers_) records_[window] = Bytes(writer.Finish());
-    LocalJoin join(partitions_, lookahead, LocalJoin::InOrder, limits_);
+    LocalJoin join(linkers_, lookahead, limits_);
     for (const auto& [window, records] : records_) join.AddRecords(window, {&records, 1});
     for (Window window = 0; window < 3 * kHorizonWindows; ++window) {
       testing::AddPieces(join.Settle({window, window + 1}, false), settled_);
@@ -60,7 +60,7 @@ class JoinTest : public ::testing::Test {
     return settled_[window].head.ledger.unmatched[static_cast<size_t>(reason)].count;
   }
 
-  size_t partitions_ = 3;
+  size_t linkers_ = 3;
   WaitingLimits limits_;
   std::map<Window, HostWindowWriter> writers_;
   std::map<Window, Bytes> records_;
@@ -278,8 +278,8 @@ TEST_F(JoinTest, ManySlowRequestsCanShareOneConnection) {
   for (const auto& request : requests_) EXPECT_EQ(request.nodes.size(), kCalls + 1);
 }
 
-TEST_F(JoinTest, APartitionThatIsShortOfMemoryShedsItsBusiestConnectionAndCountsThat) {
-  partitions_ = 1;
+TEST_F(JoinTest, ALinkerThatIsShortOfMemoryShedsItsBusiestConnectionAndCountsThat) {
+  linkers_ = 1;
   limits_.in_all = 4096;
   HopBuilder busy("a", {1, 0});
   for (uint32_t i = 0; i < 200; ++i) {
@@ -468,9 +468,8 @@ TEST(JoinRunTest, WaitingCalleeIsNoRootWhenPartsOfTheResidueAreLost) {
   for (const Window window : {0, 1}) before.AddRecords(window, {&records[window], 1});
   before.Settle({0, 1}, false);
 
-  // The first partition is the hops' home, and has the fates of a quarter of them.
-  LocalJoin after(4, kSkewWindows);
-  after.AddResidues(std::array{before.Residues()[0]});
+  // The first linker has a quarter of the hops, and few of their callers.
+  LocalJoin after(4, kSkewWindows, {}, std::array{before.Carries()[0]});
   std::map<Window, testing::Settled> settled;
   testing::AddPieces(after.Settle({1, 2}, true), settled);
   for (const Bytes& graphs : settled[1].graphs) {
@@ -479,7 +478,11 @@ TEST(JoinRunTest, WaitingCalleeIsNoRootWhenPartsOfTheResidueAreLost) {
   }
   Tally booked = settled[1].head.ledger.in_graphs;
   for (const Tally& tally : settled[1].head.ledger.unmatched) booked += tally;
-  EXPECT_EQ(booked.count, 2 * kCallers);
+  uint64_t kept = 0;
+  for (uint64_t i = 1; i <= kCallers; ++i)
+    kept += (join::LinkerOf(i, 4) == 0) + (join::LinkerOf(100 + i, 4) == 0);
+  EXPECT_GT(kept, 4);
+  EXPECT_EQ(booked.count, kept);
 }
 
 TEST(JoinRunTest, YearsOfEmptyWindowsCostNothing) {

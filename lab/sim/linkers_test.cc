@@ -1,0 +1,81 @@
+// How many nodes link, and what their deaths cost.
+#include "cluster/results/link/link_service.h"
+#include "lab/sim/play_test.h"
+
+namespace stitch::trials {
+namespace {
+
+// Keeps the linkers of the latest era.
+class Eras {
+ public:
+  explicit Eras(Rig& rig) : rig_(rig) {
+    rig.world.on_call = [this](auto&, auto&, std::string_view method, const Message& message) {
+      if (method != results::kStart.name) return;
+      const auto start = *Unpack<results::wire::StartRequest>(message);
+      ids.insert(start.era());
+      linkers.assign(start.linkers().begin(), start.linkers().end());
+    };
+  }
+  ~Eras() { rig_.world.on_call = nullptr; }
+
+  std::set<uint64_t> ids;
+  std::vector<std::string> linkers;
+
+ private:
+  Rig& rig_;
+};
+
+Nanos OldestAnswer(Rig& rig, Nanos duration) {
+  Nanos oldest = 0;
+  Window newest = WindowOf(rig.now()) - 3;
+  for (const Nanos end = rig.now() + duration; rig.now() < end;) {
+    rig.world.RunFor(kSecond / 10);
+    try {
+      newest = std::max(newest, rig.Reader(*rig.AnyReady()).GetExtent().windows.end);
+    } catch (const Error&) {
+      // The last answer only gets older.
+      newest = std::max<Window>(newest, 0);
+    }
+    oldest = std::max(oldest, rig.now() - StartOf(newest));
+  }
+  return oldest;
+}
+
+TEST(Linkers, OneIsEnoughForALightLoadAndMoreShareAHeavyOne) {
+  for (const bool heavy : {false, true}) {
+    Rig::Options options{.seed = 3, .nodes = 7, .duration = 30 * kSecond};
+    if (heavy) options.node.linker_bytes = 2000;
+    Play(options, [heavy](Rig& rig, Checker& checker) {
+      const Eras eras(rig);
+      checker.Watch(15 * kSecond);
+      const size_t settled = eras.ids.size();
+      EXPECT_LT(OldestAnswer(rig, 10 * kSecond), 2 * kSecond);
+      EXPECT_EQ(eras.ids.size(), settled);
+      EXPECT_EQ(eras.linkers.size() > 2, heavy);
+      EXPECT_EQ(eras.linkers.size() == 1, !heavy);
+      checker.Conclude();
+    });
+  }
+}
+
+TEST(Linkers, TheDeathOfOneCostsASecondOrTwoAndChangesNoResult) {
+  for (const uint64_t bytes : {2000, 1 << 20}) {
+    for (const uint64_t seed : {2, 3, 8}) {
+      Rig::Options options{.seed = seed, .nodes = 7, .zones = 3, .duration = 30 * kSecond};
+      options.node.linker_bytes = bytes;
+      Play(options, [](Rig& rig, Checker& checker) {
+        const Eras eras(rig);
+        checker.Watch(15 * kSecond);
+        Rig::Server& victim = *std::ranges::find(rig.servers, eras.linkers.back(),
+                                                 [](auto& one) { return one.machine.address(); });
+        victim.machine.CutPower();
+        EXPECT_LT(OldestAnswer(rig, 10 * kSecond), 4 * kSecond);
+        victim.machine.Restart();
+        checker.Conclude();
+      });
+    }
+  }
+}
+
+}  // namespace
+}  // namespace stitch::trials

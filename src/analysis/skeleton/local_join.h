@@ -1,0 +1,45 @@
+// Several linkers within one process, as a cluster has them. For tests and the lab.
+#pragma once
+
+#include <deque>
+#include <span>
+#include <vector>
+
+#include "analysis/join/piece.h"
+#include "analysis/skeleton/linker.h"
+#include "analysis/skeleton/supply.h"
+
+namespace stitch {
+
+// All throws Error.
+class LocalJoin {
+ public:
+  // `carries` are those of any earlier linkers.
+  LocalJoin(size_t linkers, Window lookahead, WaitingLimits waiting = {},
+            std::span<const Bytes> carries = {});
+
+  void AddRecords(Window window, std::span<const Bytes> host_windows);
+  std::vector<Piece> Settle(WindowRange windows, bool everything);
+
+  std::vector<Bytes> Carries() const;
+  uint64_t Digest() const;
+  bool idle() const;
+  uint64_t rounds() const { return rounds_; }  // Of pulls.
+
+  // Sees each push and letter, and may change it.
+  std::function<Bytes(const Bytes&)> post = [](const Bytes& bytes) { return bytes; };
+
+ private:
+  using Stocks = std::map<linking::LotId, linking::Stock>;
+
+  std::vector<std::vector<Bytes>> Deliver(const std::vector<linking::Outbox>& outboxes) const;
+  // As one linker would get them.
+  const linking::Stock& Find(size_t linker, linking::LotId lot) const;
+
+  std::deque<linking::Linker> linkers_;
+  Stocks owned_;  // Of the windows that are not linked.
+  std::vector<Stocks> held_;
+  uint64_t rounds_ = 0;
+};
+
+}  // namespace stitch

@@ -1,0 +1,62 @@
+#include "cluster/results/driver/pushes.h"
+
+#include <map>
+
+namespace stitch::results {
+namespace {
+
+// A laggard's pushes are taken if they come so soon after the others'.
+constexpr Nanos kGrace = 30 * kMillisecond;
+
+struct Asking {
+  void Conclude() {
+    if (done) std::exchange(done, nullptr)(manifest);
+  }
+
+  std::function<void(Manifest)> done;
+  Manifest manifest;
+  size_t left = 0;
+  size_t awaited = 0;
+};
+
+}  // namespace
+
+void AskForPushes(Context& context, const Addressed<wire::PushesRequest>& owners,
+                  const std::set<std::string>& laggards, Nanos deadline,
+                  std::function<void(Manifest)> done) {
+  const auto asking =
+      std::make_shared<Asking>(std::move(done), Manifest(owners.size()), owners.size());
+  if (owners.empty()) return context.loop.Post([asking] { asking->Conclude(); });
+  for (size_t index = 0; const auto& [address, request] : owners) {
+    const bool awaited = !laggards.contains(address);
+    asking->awaited += awaited;
+    asking->manifest[index].set_error(fmt::format("{}: no answer", address));
+    const auto note = [&loop = context.loop, asking, awaited, index = index++,
+                       tenures = request.head.tenures_size()](Letter<wire::PushesReply> reply) {
+      if (!reply.head.error().empty() || reply.head.tenures_size() == tenures)
+        asking->manifest[index] = std::move(reply.head);
+      if (--asking->left == 0) return asking->Conclude();
+      if (awaited && --asking->awaited == 0) loop.After(kGrace, [asking] { asking->Conclude(); });
+    };
+    CallOne(context.network, address, kPushes, request, deadline, note);
+  }
+}
+
+std::set<std::string> UnreachedLinkers(const Addressed<wire::PushesRequest>& owners,
+                                       const Manifest& manifest) {
+  std::map<std::string, int> votes;
+  for (const wire::PushesReply& reply : manifest) {
+    for (const std::string& linker : reply.unreached()) ++votes[linker];
+  }
+  std::set<std::string> unreached;
+  for (auto [linker, against] : votes) {
+    for (size_t i = 0; i < owners.size(); ++i) {
+      against -= owners[i].first != linker && !manifest[i].bytes().empty() &&
+                 std::ranges::count(manifest[i].unreached(), linker) == 0;
+    }
+    if (against > 0) unreached.insert(linker);
+  }
+  return unreached;
+}
+
+}  // namespace stitch::results

@@ -1,0 +1,119 @@
+#include "cluster/results/driver/team.h"
+
+#include <algorithm>
+
+#include "cluster/control/state.h"
+
+namespace stitch::results {
+namespace {
+
+// Every pair of them exchanges letters, and all wait for the slowest.
+constexpr size_t kMostLinkers = 32;
+constexpr Nanos kProbation = 20 * kSecond;
+// They are made fewer once a quarter of them would have done for so long.
+constexpr Nanos kLongCalm = 600 * kSecond;
+
+}  // namespace
+
+Team::Team(Context& context)
+    : context_(context),
+      epoch_(context.view.state().epoch()),
+      steady_since_(context.loop.Steady()) {}
+
+size_t Team::MostLinkers() const { return std::min(kMostLinkers, FitSites(context_).size()); }
+
+std::vector<Layout::Candidate> Team::Candidates() const {
+  std::vector<Layout::Candidate> candidates;
+  for (const auto& [address, zone] : FitSites(context_)) {
+    const auto used = context_.disk_used.find(address);
+    candidates.push_back({address, used == context_.disk_used.end() ? 0 : used->second,
+                          std::ranges::count(linkers_, address) > 0, zone});
+  }
+  return candidates;
+}
+
+// Their disks are the first of the layout, so the emptiest are best.
+bool Team::ChooseLinkers(size_t wanted, const std::set<std::string>& laggards,
+                         const std::vector<std::string>& busy) {
+  std::vector<Layout::Candidate> candidates = Candidates();
+  if (candidates.empty()) return false;
+  std::ranges::sort(candidates, {}, [&](const Layout::Candidate& one) {
+    return std::tuple(laggards.contains(one.address), std::ranges::count(busy, one.address),
+                      one.disk_used, one.address);
+  });
+  const size_t prompt = std::ranges::count_if(
+      candidates, [&](const auto& one) { return !laggards.contains(one.address); });
+  wanted_linkers_ = std::max<size_t>(wanted, 1);
+  candidates.resize(std::min({wanted_linkers_, kMostLinkers, std::max<size_t>(prompt, 1)}));
+  for (const Layout::Candidate& one : candidates) {
+    linkers_.push_back(one.address);
+    members_.push_back(*std::ranges::find_if(context_.view.state().members(), [&](auto& member) {
+      return member.live() && member.address() == one.address;
+    }));
+  }
+  return true;
+}
+
+void Team::Weigh(uint64_t window_bytes, uint64_t step_bytes, uint64_t residue_bytes) {
+  const Nanos now = context_.loop.Steady();
+  const size_t count = linkers_.size();
+  const size_t partitions =
+      1 + window_bytes / BytesForAPartition(context_.options, context_.budget);
+  const uint64_t for_a_linker =
+      std::min(context_.options.linker_bytes, context_.budget.limit(Budget::kResultMemory) / 12);
+  const size_t linkers = 1 + (window_bytes + residue_bytes) / for_a_linker;
+  if (layout_.nodes.empty()) {
+    // With room to grow. Beside others, the first partition has no pieces.
+    layout_ = Layout::Choose(Candidates(), partitions * 3 / 2);
+    const size_t each = (layout_.partitions + count - 1) / count;
+    layout_.partitions = each * count == 1 ? 1 : 1 + each * count;
+    busy_at_ = now;
+  }
+  const size_t assembled = std::max<size_t>(layout_.partitions - 1, 1);
+  if ((4 * partitions > assembled || assembled == 1) && 2 * linkers > count) busy_at_ = now;
+  linked_bytes_ += step_bytes;
+  const bool spares = assembled < layout_.nodes.size();
+  const bool filled = linked_bytes_ > BytesBeforeMoving(context_.budget) * assembled;
+  const bool calm = now - busy_at_ > kLongCalm;
+  const bool short_handed = linkers > wanted_linkers_ && MayHaveMoreLinkers();
+  // The letters among several cost about half as much again.
+  if (calm || linkers > wanted_linkers_) wanted_linkers_ = linkers == 1 ? 1 : linkers * 3 / 2;
+  outgrown_ |= calm || short_handed || (spares && (partitions > assembled || filled));
+}
+
+void Team::Review() {
+  const pb::ControlState& state = context_.view.state();
+  const Nanos now = context_.loop.Steady();
+  const Sites fit = FitSites(context_);
+  if (std::exchange(fit_, fit.size()) != fit.size()) steady_since_ = now;
+  if (std::exchange(epoch_, state.epoch()) != epoch_) {
+    steady_since_ = now;
+    broken_ |= std::ranges::any_of(members_, [&](const pb::Member& was) {
+      const pb::Member* is = FindById(state.members(), was.id());
+      return is == nullptr || !is->live() || is->incarnation() != was.incarnation();
+    });
+  }
+  const size_t nodes = layout_.nodes.size();
+  if (nodes == 0) return;
+  const auto is_fit = [&](const std::string& one) { return fit.contains(one); };
+  broken_ |= nodes > 1 && !layout_.SpansZones() && SpanZones(fit);
+  outgrown_ |= !std::ranges::all_of(layout_.nodes, is_fit) ||
+               !std::ranges::all_of(linkers_, is_fit) ||
+               nodes < std::min<size_t>(CopiesOf(state), fit.size());
+  // A node that crashes again and again must not start an era each time: each adds to every seal.
+  const size_t assembled = std::max<size_t>(layout_.partitions - 1, 1);
+  outgrown_ |= now - steady_since_ >= kProbation &&
+               (Layout::NodesFor(std::min(assembled, nodes), fit.size()) > nodes ||
+                linkers_.size() < std::min({wanted_linkers_, kMostLinkers, fit.size() / 2}));
+}
+
+wire::Placement Team::Place() const {
+  wire::Placement placement;
+  placement.set_partitions(layout_.partitions);
+  placement.mutable_addresses()->Assign(layout_.nodes.begin(), layout_.nodes.end());
+  placement.mutable_zones()->Assign(layout_.zones.begin(), layout_.zones.end());
+  placement.set_copies(std::min<int>(CopiesOf(context_.view.state()), layout_.nodes.size()));
+  return placement;
+}
+
+}  // namespace stitch::results

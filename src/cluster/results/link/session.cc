@@ -1,0 +1,360 @@
+#include "cluster/results/link/session.h"
+
+#include "analysis/graph/fields.h"
+#include "analysis/skeleton/carry.h"
+#include "cluster/control/state.h"
+#include "cluster/results/store/placing.h"
+
+namespace stitch::results {
+namespace {
+
+// A residue must fit into one message. Shedding loses requests, so memory sets no lower limit.
+constexpr size_t kMostWaitingBytes = 96 << 20;
+// For so long, a lot is asked of the node that pushed it, even if its stream has moved.
+constexpr Nanos kJustPushed = 2 * kSecond;
+// Skeletons, the matcher's tables and the plan take about so many times the bytes of the pushes.
+constexpr uint64_t kUnpackingFactor = 6;
+// Another linker may itself be waiting for an owner, or for the step before.
+constexpr int kDeadlinesForALetter = 3;
+// And its heads for other assemblers and disks.
+constexpr int kTimeoutsForHeads = 6;
+constexpr uint32_t kHeadsRound = UINT32_MAX;
+// That of a seam's missed hops.
+constexpr StreamId kMissedStream = 1;
+
+using Heads = std::map<Window, PieceHead>;
+
+Bytes Encode(const Heads& heads) {
+  WireWriter out;
+  for (const auto& [window, head] : heads) {
+    out.Signed(window);
+    head.Encode(out);
+  }
+  return Bytes(out.Take());
+}
+
+// Adds each window's head to the entries, and their sums to the reply.
+void AddHeads(Heads heads, std::span<const Bytes> others, std::vector<Entry>& entries,
+              wire::LinkReply& reply) {
+  for (const Bytes& some : others) {
+    for (WireReader in(some.view()); !in.done();) {
+      PieceHead& sum = heads[in.Signed()];
+      sum += PieceHead::Decode(in);
+    }
+  }
+  Ledger ledger;
+  WireWriter out;
+  for (const auto& [window, head] : heads) {
+    head.Encode(out);
+    entries.push_back({window, Field::kHead, Bytes(std::string(out.view()))});
+    out.Clear();
+    ledger += head.ledger;
+  }
+  EncodeLedger(ledger, out);
+  reply.set_ledger(out.Take());
+  if (!heads.empty()) reply.set_data_from(heads.begin()->first + 1);
+}
+
+}  // namespace
+
+struct Session::Pushed {
+  linking::Arrival arrival;
+  LotSource source;
+  size_t bytes = 0;
+};
+
+struct Session::Step {
+  // For the job that ends the linking.
+  void Finish(linking::Linker& linker, std::span<const Bytes> letters) {
+    linking::Excerpts borrowed;
+    work.plan = linker.Finish(letters, borrowed, request.strangers());
+    for (const auto& [lot, hops] : borrowed)
+      work.borrowed[lot] = std::make_shared<linking::Stock>(linking::Stock::OfExcerpt(hops));
+    std::erase_if(work.plan, [&](const auto& task) { return task.window < request.first_kept(); });
+    work.waiting = linker.Waiting();
+    saved = linker.Save();
+  }
+  WindowRange kept() const { return {request.first_kept(), request.windows().end()}; }
+
+  wire::LinkRequest request;
+  Network::Respond respond;
+  std::vector<linking::Arrival> arrivals;
+  uint64_t pushed_bytes = 0;
+  bool begun = false;
+  uint32_t rounds = 0;
+  linking::Outbox outbox;
+  Dispatcher::Step work;
+  linking::Linker::Saved saved;
+  Dispatcher::Outcome outcome;
+  wire::LinkReply reply;
+};
+
+Session::Session(Context& context, const wire::StartRequest& request, Network::Respond respond)
+    : context_(context),
+      start_(request),
+      starting_(std::move(respond)),
+      linker_(std::make_shared<std::optional<linking::Linker>>()) {
+  Addressed<wire::ReadRequest> reads;
+  for (const auto& part : request.residue()) {
+    wire::ReadRequest read;
+    *read.mutable_series() = part.series();
+    *read.mutable_windows() = ToWire(WindowRange{request.window() - 1, request.window()});
+    read.set_fields(Bit(Field::kResidue));
+    reads.push_back({part.address(), {read}});
+  }
+  CallAll(context_.network, kRead, std::move(reads), request.timeout_ns(),
+          lifetime_.Guard([this](const Replies<wire::ReadReply>& replies) {
+            replies.error.empty() ? Restore(replies) : Fail({replies.error});
+          }));
+}
+
+Session::~Session() {
+  Fail({"its linker was replaced"});
+  context_.budget.Add(Budget::kResultMemory, -static_cast<int64_t>(charged_));
+  // Freeing a large one takes a while.
+  context_.loop.Offload(Loop::Pool::kCompute, [old = linker_]() mutable { old.reset(); }, [] {});
+}
+
+Nanos Session::IdleFor() const {
+  return starting_ || !steps_.empty() ? 0 : context_.loop.Steady() - used_at_;
+}
+
+void Session::RequireSound() const {
+  if (!error_.empty()) throw Error("{}", error_);
+  if (starting_) throw Error("its linker has not started");
+}
+
+void Session::Offload(bool yields, Task work, Task then) {
+  Attempt(context_.loop, PoolOf(yields), std::move(work),
+          lifetime_.Guard([this, then = std::move(then)](const std::string& error) {
+            error.empty() ? then() : Fail({error});
+          }));
+}
+
+void Session::Restore(const Replies<wire::ReadReply>& replies) {
+  linking::LinkerOptions options{
+      .waiting = {.in_all = kMostWaitingBytes, .may_shed = start_.may_shed()},
+      .seat = {start_.seat(), static_cast<uint32_t>(start_.linkers_size())}};
+  options.task_bytes = std::min<size_t>(options.task_bytes, context_.options.partition_bytes);
+  const auto held = std::make_shared<linking::Excerpts>();
+  const auto restore = [linker = linker_, held, options, start = start_, replies] {
+    std::vector<Bytes> stored;
+    for (const auto& reply : replies.each) {
+      for (const Entry& entry : DecodeBlock(reply.parts).entries) stored.push_back(entry.bytes);
+    }
+    linking::Carry carry = start.own_residue() && stored.size() == 1
+                               ? linking::Carry::Decode(stored[0])
+                               : linking::Carry::Divide(stored, options.seat);
+    linker->emplace(options, carry.residue.view());
+    *held = std::move(carry.hops);
+    const wire::Seam& seam = start.seam();
+    if (seam.missed().empty() || seam.window() != start.window()) return;
+    const linking::LotId lot{seam.window(), kMissedStream};
+    const auto pushes =
+        linking::MakePushes(lot, join::RecordsOf(seam.missed()), options.seat.linkers);
+    (*linker)->Add(linking::Arrival(pushes[options.seat.index].view()));
+    (*held)[lot] = Bytes(seam.missed());
+  };
+  Offload(false, restore, [this, held] {
+    dispatcher_.emplace(context_, std::move(*held));
+    used_at_ = context_.loop.Steady();
+    std::exchange(starting_, nullptr)({});
+  });
+}
+
+void Session::Deliver(Letter<wire::DeliverRequest> request, const Network::Respond& respond) {
+  const wire::Delivery delivery = request.head.delivery();
+  if (request.head.lots_size() != std::ssize(request.parts))
+    throw Error("its pushes are malformed");
+  used_at_ = context_.loop.Steady();
+  // The driver has passed over those.
+  if (delivery.step() > std::exchange(latest_step_, std::max(latest_step_, delivery.step())))
+    delivered_.erase(delivered_.upper_bound(delivery.linked_step()), delivered_.end());
+  const auto pushes = std::make_shared<std::vector<Pushed>>();
+  const bool yields = request.head.yields();
+  const auto read = [pushes, request = std::move(request)] {
+    for (auto part = request.parts.begin(); const auto& lot : request.head.lots()) {
+      LotSource source{request.head.delivery().owner(), lot.tenure()};
+      if (lot.has_presumed_end()) source.presumed_end = lot.presumed_end();
+      pushes->push_back({linking::Arrival(part->view()), std::move(source), part->size()});
+      ++part;
+    }
+  };
+  const auto keep = lifetime_.Guard([this, pushes, delivery] {
+    if (delivery.step() < latest_step_) return;
+    delivered_[delivery.step()][delivery.owner()] = std::move(*pushes);
+  });
+  Attempt(context_.loop, PoolOf(yields), read, [keep, respond](const std::string& error) {
+    if (error.empty()) keep();
+    respond(error.empty() ? Message() : Failure(error));
+  });
+}
+
+void Session::Link(const wire::LinkRequest& request, const Network::Respond& respond) {
+  used_at_ = context_.loop.Steady();
+  const StepPtr step = steps_.emplace_back(std::make_shared<Step>(request, respond));
+  auto delivered = std::move(delivered_[request.step()]);
+  delivered_.erase(delivered_.begin(), delivered_.upper_bound(request.step()));
+  if (request.windows().begin() != next_ || request.windows().end() <= next_)
+    return Fail({"it has missed a step"});
+  next_ = request.windows().end();
+  for (const std::string& owner : request.owners()) {
+    if (!delivered.contains(owner)) return Fail({"it lacks an owner's pushes"});
+    for (Pushed& pushed : delivered[owner]) {
+      if (pushed.arrival.lot.window >= request.read_before()) continue;
+      sources_[pushed.arrival.lot] = {std::move(pushed.source), used_at_};
+      step->pushed_bytes += pushed.bytes;
+      step->arrivals.push_back(std::move(pushed.arrival));
+    }
+  }
+  Charge();
+  BeginNext();
+}
+
+void Session::BeginNext() {
+  const auto next = std::ranges::find(steps_, false, [](const auto& one) { return one->begun; });
+  if (linking_ || next == steps_.end()) return;
+  const StepPtr step = *next;
+  linking_ = step->begun = true;
+  const bool alone = start_.linkers_size() == 1;
+  const auto begin = [linker = linker_, step, alone] {
+    for (linking::Arrival& one : std::exchange(step->arrivals, {})) (*linker)->Add(std::move(one));
+    step->outbox = (*linker)->Begin(FromWire(step->request.windows()), step->request.everything());
+    if (alone) step->Finish(**linker, {});
+  };
+  Offload(step->request.yields(), begin,
+          [this, step, alone] { alone ? Dispatch(step) : Exchange(step, false); });
+}
+
+void Session::Exchange(const StepPtr& step, bool lent) {
+  const Post::Round round{step->request.step(), step->rounds++};
+  const Nanos timeout = kDeadlinesForALetter * step->request.deadline_ns();
+  const linking::Outbox outbox = std::exchange(step->outbox, {});
+  for (uint32_t seat = 0; seat < outbox.letters.size(); ++seat) {
+    if (seat != start_.seat()) post_.Send(round, seat, outbox.letters[seat], outbox.asks, timeout);
+  }
+  const auto next = [this, step, lent, asked = outbox.asks](const Post::Inbox& inbox) {
+    const bool yields = step->request.yields();
+    const auto linker = linker_;
+    if (lent) {
+      return Offload(
+          yields, [=] { step->Finish(**linker, inbox.letters); }, [=, this] { Dispatch(step); });
+    }
+    if (asked || inbox.asks) {
+      return Offload(
+          yields, [=] { step->outbox = (*linker)->Pull(inbox.letters); },
+          [=, this] { Exchange(step, false); });
+    }
+    dispatcher_->WhenHeld([=, this](const std::shared_ptr<const HeldStocks>& held) {
+      const auto lend = [held](linking::LotId lot, std::span<const uint32_t> ids) {
+        const auto stock = held->find(lot);
+        if (stock == held->end()) throw Error("a linker lacks a hop that waited");
+        return stock->second->Excerpt(ids);
+      };
+      Offload(
+          yields, [=] { step->outbox = (*linker)->Lend(inbox.letters, lend); },
+          [=, this] { Exchange(step, true); });
+    });
+  };
+  post_.Await(round, timeout, lifetime_.Guard(next));
+}
+
+// The dispatcher holds what a step leaves of its own windows.
+LotSources Session::TakeSources(const wire::LinkRequest& request) {
+  const pb::ControlState& state = context_.view.state();
+  LotSources sources;
+  for (const auto& [lot, pushed] : sources_) {
+    if (lot.window >= request.read_before()) break;
+    LotSource& source = sources[lot] = pushed.source;
+    if (context_.loop.Steady() - pushed.pushed_at < kJustPushed) continue;
+    const pb::Tenure* tenure = FindById(state.roster(), source.tenure);
+    const pb::Member* owner = tenure ? FindById(state.members(), tenure->owner()) : nullptr;
+    if (owner != nullptr) source.address = owner->address();
+  }
+  sources_.erase(sources_.begin(), sources_.lower_bound({request.windows().end()}));
+  return sources;
+}
+
+void Session::Dispatch(const StepPtr& step) {
+  const wire::LinkRequest& request = step->request;
+  Dispatcher::Step work = std::move(step->work);
+  work.windows = step->kept();
+  work.sources = TakeSources(request);
+  work.placement = request.placement();
+  work.partitions = (request.placement().partitions() - 1) / start_.linkers_size();
+  work.first_partition = 1 + start_.seat() * work.partitions;
+  work.seam = start_.seam();
+  work.seam.clear_missed();
+  work.yields = request.yields();
+  work.patience = request.deadline_ns();
+  dispatcher_->Run(std::move(work), lifetime_.Guard([this, step](Dispatcher::Outcome outcome) {
+    if (!outcome.error.empty()) return Fail({outcome.error, outcome.silent});
+    step->outcome = std::move(outcome);
+    SumHeads(step);
+  }));
+  residue_bytes_ = step->saved.residue.size();
+  linking_ = false;
+  BeginNext();
+}
+
+// Partition 0 comes last, since it has the sums of all the others' heads.
+void Session::SumHeads(const StepPtr& step) {
+  const Post::Round round{step->request.step(), kHeadsRound};
+  const Nanos timeout = step->request.placement().timeout_ns();
+  if (start_.seat() != 0) {
+    post_.Send(round, 0, Encode(step->outcome.heads), false, timeout);
+    return Store(step, {});
+  }
+  post_.Await(round, kTimeoutsForHeads * timeout, lifetime_.Guard([this, step](Post::Inbox inbox) {
+    Store(step, std::move(inbox.letters));
+  }));
+}
+
+void Session::Store(const StepPtr& step, std::vector<Bytes> heads) {
+  const auto encode = [step, heads = std::move(heads), first = start_.seat() == 0] {
+    Dispatcher::Outcome& outcome = step->outcome;
+    if (first) AddHeads(std::move(outcome.heads), heads, outcome.entries, step->reply);
+    const Bytes carry =
+        linking::Carry{std::move(step->saved.residue), std::move(outcome.waiting)}.Encode();
+    if (!carry.empty()) outcome.entries.push_back({step->kept().end - 1, Field::kResidue, carry});
+    step->reply.set_digest(step->saved.digest);
+    step->reply.set_residue_bytes(carry.size());
+    *step->reply.mutable_wanted() = outcome.wanted;
+  };
+  const auto stored = lifetime_.Guard([this, step](const wire::PutReply& reply) {
+    if (!reply.error().empty()) return Fail({reply.error()});
+    Raise(*step->reply.mutable_wanted(), reply.wanted());
+    std::erase(steps_, step);
+    Charge();
+    used_at_ = context_.loop.Steady();
+    step->respond(Pack(step->reply));
+  });
+  Offload(step->request.yields(), encode, [this, step, stored] {
+    const auto store = start_.seat() == 0 ? StorePartition : StoreResidue;
+    store(context_, step->request.placement(), start_.seat(), step->kept(),
+          std::move(step->outcome.entries), stored);
+  });
+}
+
+void Session::Charge() {
+  uint64_t bytes = residue_bytes_;
+  for (const StepPtr& step : steps_) bytes += step->pushed_bytes;
+  bytes *= kUnpackingFactor;
+  context_.budget.Add(Budget::kResultMemory,
+                      static_cast<int64_t>(bytes - std::exchange(charged_, bytes)));
+}
+
+void Session::Fail(const Setback& setback) {
+  if (!error_.empty()) return;
+  lifetime_.Reset();
+  error_ = setback.error;
+  dispatcher_.reset();
+  delivered_.clear();
+  wire::LinkReply reply;
+  reply.set_error(error_);
+  reply.mutable_silent()->Assign(setback.silent.begin(), setback.silent.end());
+  for (const StepPtr& step : std::exchange(steps_, {})) step->respond(Pack(reply));
+  if (starting_) std::exchange(starting_, nullptr)(Failure(error_));
+}
+
+}  // namespace stitch::results
