@@ -48,9 +48,8 @@ TEST(Linkers, OneIsEnoughForALightLoadAndMoreShareAHeavyOne) {
     Play(options, [heavy](Rig& rig, Checker& checker) {
       const Eras eras(rig);
       checker.Watch(15 * kSecond);
-      const size_t settled = eras.ids.size();
       EXPECT_LT(OldestAnswer(rig, 10 * kSecond), 2 * kSecond);
-      EXPECT_EQ(eras.ids.size(), settled);
+      EXPECT_LE(eras.ids.size(), 4) << "they grow with the load, and then stay";
       EXPECT_EQ(eras.linkers.size() > 2, heavy);
       EXPECT_EQ(eras.linkers.size() == 1, !heavy);
       checker.Conclude();

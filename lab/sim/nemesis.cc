@@ -200,8 +200,8 @@ void Nemesis::Straggle() {
 
 // A step takes a few milliseconds here, so a fault at any moment would seldom meet one.
 void Nemesis::StrikeInMidStep() {
-  constexpr std::array kMethods = {results::kStart.name, results::kDeliver.name,
-                                   results::kLink.name,  results::kLetter.name,
+  constexpr std::array kMethods = {results::kStart.name,  results::kDeliver.name,
+                                   results::kLink.name,   results::kLetter.name,
                                    results::kSupply.name, results::kPut.name};
   if (world_.on_call) return;
   const std::string_view awaited = kMethods[world_.Random() % kMethods.size()];
@@ -209,8 +209,8 @@ void Nemesis::StrikeInMidStep() {
   world_.on_call = [=, this](auto& from, auto& to, std::string_view method, Message&) {
     if (method != awaited || std::exchange(*struck, true)) return;
     const std::string address = world_.Chance(0.7) ? to : from;
-    const auto victim = std::ranges::find(rig_.servers, address,
-                                          [](auto& one) { return one.machine.address(); });
+    const auto victim =
+        std::ranges::find(rig_.servers, address, [](auto& one) { return one.machine.address(); });
     if (victim == rig_.servers.end()) return;
     ++active_;
     world_.After(world_.Between(0, 5 * kMillisecond), [this, awaited, &server = *victim] {
