@@ -20,6 +20,8 @@ constexpr Nanos kFreshAge = 2000 * kMillisecond;
 constexpr Nanos kStaleAge = 3000 * kMillisecond;
 constexpr Nanos kMostPauseForAWindow = kWindowLength * 2 / 5;
 constexpr size_t kMostUnstored = 3;
+// Until it is stored, a step takes about so many times the bytes of its records and residue.
+constexpr uint64_t kMemoryFactor = 8;
 constexpr Nanos kPostponement = 50 * kMillisecond;
 constexpr Nanos kQuickSurvey = 200 * kMillisecond;
 constexpr Nanos kLostAfter = 30 * kSecond;
@@ -80,7 +82,9 @@ bool Driver::Broken() {
 
 bool Driver::CanJoin() const {
   const size_t most = context_.budget.tight() ? 1 : kMostUnstored - (plan_.goal.yields ? 1 : 0);
-  return !pushing_ && !team_.outgrown() && linked_.size() < most &&
+  const bool fits = linked_.empty() || (linked_.size() + 1) * step_memory_ <=
+                                           context_.budget.limit(Budget::kResultMemory);
+  return !pushing_ && !team_.outgrown() && linked_.size() < most && fits &&
          context_.loop.Steady() >= not_before_;
 }
 
@@ -371,6 +375,7 @@ void Driver::Link(const Manifest& manifest) {
     all += window < reach ? some : 0;
   }
   team_.Weigh(largest, all, residue_bytes_);
+  step_memory_ = kMemoryFactor * (all + residue_bytes_) / team_.linkers().size();
   const wire::Placement disks = team_.Place();
   NoteLacks(manifest, reach);
 

@@ -119,7 +119,8 @@ class Driver {
   wire::Era start_;  // Whose residue it starts from, with a partition for each part of that.
   uint32_t start_linkers_ = 0;
   uint64_t residue_bytes_ = 0;
-  uint64_t digest_ = 0;  // Of the latest residue.
+  uint64_t step_memory_ = 0;  // Of the latest, at each linker.
+  uint64_t digest_ = 0;       // Of the latest residue.
   // What it lacked of the windows that it has read and not linked, and who pushed the rest.
   wire::Stretch unsettled_;
   std::map<std::string, NodeId> suppliers_;
