@@ -17,6 +17,11 @@ constexpr Window kLeastWindows = 2;
 // Longer than a step takes on a busy cluster.
 constexpr Nanos kShelfLife = 8 * kSecond;
 
+// Other nodes wait for it, and it is little. So even a repair's goes ahead of the repairs here.
+Loop::Pool SupplyPoolOf(bool yields) {
+  return yields ? Loop::Pool::kQuestion : Loop::Pool::kCompute;
+}
+
 std::shared_ptr<const linking::Stock> StockOf(Bytes records, const wire::Seam& seam) {
   if (!seam.repeated().empty()) {
     const std::span repeated(seam.repeated().data(), seam.repeated_size());
@@ -173,7 +178,7 @@ void Supplier::MakePushes(const wire::PushesRequest& request, wire::PushesReply 
     }
     respond(Pack(reply));
   };
-  Attempt(context_.loop, PoolOf(request.yields()), make,
+  Attempt(context_.loop, SupplyPoolOf(request.yields()), make,
           [=, this, timeout = request.timeout_ns()](const std::string& error) {
             if (!error.empty()) return respond(Failure(error));
             Shelve(making->lots);
@@ -237,7 +242,7 @@ void Supplier::MakeParcels(const Letter<wire::SupplyRequest>& request, std::vect
       making->parcels.String(parcel.open.view());
     }
   };
-  Attempt(context_.loop, PoolOf(request.head.yields()), make,
+  Attempt(context_.loop, SupplyPoolOf(request.head.yields()), make,
           [this, making, respond](const std::string& error) {
             if (!error.empty()) return respond(Failure(error));
             Shelve(making->lots);
