@@ -45,3 +45,30 @@ Beats and ticks now fall on multiples of their period by the wall clock, so a wa
 They then took 2.7, 2.7 and 3.2%, against a median of 0.8%, though on a quieter machine. Just after the change, on a far busier one, they took 4.3 to 5.6% against 1.3%. Half of what is left is sending replies.
 
 With 10,000 hosts on 128 simulated nodes and a model of the join, the planner's death stops acknowledgements for 1.4 s. Real stitchers with that share, 78 hosts of 1,000 events/s each, took 7 to 14% of a core and 70 MB.
+
+## Another try, for 0.4.0
+
+The aim was a third of what wire, logs and kernel cost. It was missed: we took off about a quarter, and on short replays the new join's traffic ate some of that.
+These are ns an event outside the compute threads' own code, by `perf record`, on a machine with a load of 60 to 80:
+
+| Load | 7023a36a | Now | Of all CPU, now |
+|---|--:|--:|--:|
+| 12 live hosts of the real mix, once warm | 29 | 23 | 11% |
+| nginx at its own pace | 104 | 82 | 25% |
+| Redis at full speed, which takes 0.7 s | 63 | 62 | 18% |
+
+| Change | Gain by itself | Kept |
+|---|---|---|
+| The first eighth of the heap in huge pages, never returned | In three alternating runs, faults fell from 41,000 to under 800. They cost 10 ns an event before and 3 after for nginx, and 18 and 5 for Redis | Yes |
+| `MADV_POPULATE_WRITE` | A first touch of 4 KiB took 1.7 to 2.1 µs against 2.5 to 3.1, and 0.7 to 1.3 in huge pages | No |
+| [Fewer ticks and syncs](light-hosts.md) | Disk threads' kernel time went from 23 to 14 ns at nginx's pace, together with the new join | Yes |
+| Touching the heap at the start | Not built. It would only move the cost out of the benchmark | |
+| Longer gathering for busy hosts | Not built. All of a window's slicing would come after its end | |
+
+Huge pages had lost the first time, and we do not know what differs: this time the pages are also never returned. The price is that a stitcher stays at up to a tenth of `--memory` after a burst.
+
+**The roofline.** The live hosts send 1.8 bytes an event. With the second copy and the join's skeletons, hops and pieces, 6.5 bytes cross a socket and about 5 go to a disk. At the 0.65 ns a byte that we measured for loopback, and
+the 0.5 that [a direct write](stitcher-memory.md#direct-writes-after-all) took, that is 7 ns. Interrupts that land on compute threads add 3. Of the other 13, seven are the loop's own code, spread over hundreds of functions that run cold.
+
+In the Redis replay the batches were nine calls and 3.7 MB, of 28 MB on the wire. The rest of that run's cost is the join's bytes, its files' syncs, and the fixed cost of three processes for the better part of a second.
+So the path of a batch has little left to give. The next step would be fewer bytes in `supply`, which is the join's largest flow.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/sim/world.h"
+#include "trace/event/cadence.h"
 #include "trace/ship/shipper.h"
 
 namespace stitch {
@@ -43,7 +44,8 @@ struct Producer {
     if (shipper.AsksForDefinitions(next)) defined_again.push_back(next.sequence + 1);
     ++next.sequence;
     next.first_event += kEvents;
-    if (!next.last) loop.After(kPeriod, [this] { Produce(); });
+    const Nanos due = WindowDueAfter(next.progress, shipper.clock_offset()) + kMillisecond;
+    if (!next.last) loop.After(light ? due - loop.Steady() : kPeriod, [this] { Produce(); });
     closed = next.last;
   }
 
@@ -51,6 +53,7 @@ struct Producer {
   Shipper shipper;
   const StreamId stream;
   BatchHeader next;
+  bool light = false;  // It cuts one batch for each window instead.
   bool closed = false;
   std::vector<uint64_t> defined_again;  // The batches from which it would have.
 };
