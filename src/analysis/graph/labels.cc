@@ -54,7 +54,7 @@ void Labels::Encode(std::string_view bitmap, WireWriter& out) const {
 void Labels::Absent() { throw Error("a hop refers to a label that is not there"); }
 
 uint32_t LabelWriter::IndexOf(uint64_t number, std::string_view text) {
-  Recent& recent = recent_[Mix(number) % recent_.size()];
+  Recent& recent = recent_[Mix(number + (text.size() << 48)) % recent_.size()];
   if (recent.text_end != 0 && recent.number == number &&
       labels_.view().substr(recent.text_end - recent.text_size, recent.text_size) == text) {
     return recent.index;

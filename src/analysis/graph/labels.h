@@ -74,7 +74,7 @@ class LabelWriter {
   void Clear();
 
  private:
-  // Comparing a text with the last of its number costs less than hashing it.
+  // Comparing a text with the last of its number and size costs less than hashing it.
   struct Recent {
     uint64_t number = 0;
     uint32_t index = 0;

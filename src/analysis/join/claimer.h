@@ -45,7 +45,9 @@ class Claimer {
 
   // Until the queue stays empty.
   void ServeAll(std::vector<Pull>& queue) {
-    for (std::vector<Pull> pulls; !queue.empty(); pulls.clear()) {
+    std::vector<Pull> pulls;
+    pulls.reserve(queue.capacity());
+    for (; !queue.empty(); pulls.clear()) {
       pulls.swap(queue);
       GroupByWindow(pulls);
       for (size_t i = 0; i < pulls.size(); i += kBatch) {

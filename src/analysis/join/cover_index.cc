@@ -6,6 +6,8 @@
 namespace stitch::join {
 namespace {
 
+constexpr int kMostSteps = 3;
+
 [[gnu::always_inline]] bool Before(const Cover& a, const Cover& b) {
   if (a.connection != b.connection) return a.connection < b.connection;
   if (a.stream != b.stream) return a.stream < b.stream;
@@ -112,9 +114,13 @@ const Cover* CoverIndex::FindExactly(Link link) const {
   // Most buckets have one connection's calls, and those are mostly of one size.
   const uint64_t offset = link.position - bucket.front().first;
   const uint64_t span = uint64_t{bucket.back().first - bucket.front().first} + 1;
-  const Cover& guess =
-      bucket[std::min((offset * (bucket.size() - 1) + span / 2) / span, bucket.size() - 1)];
-  if (has_it(guess)) return &guess;
+  const size_t last = bucket.size() - 1;
+  size_t guess = std::min((offset * last + span / 2) / span, last);
+  for (int steps = 0; steps < kMostSteps && guess <= last; ++steps) {
+    if (has_it(bucket[guess])) return &bucket[guess];
+    if (bucket[guess].connection != link.connection) break;
+    guess += bucket[guess].first < link.position ? 1 : -1;
+  }
   const auto order = [](Link of) {
     return OrderOf(of) | static_cast<unsigned __int128>(of.stream) << 32;
   };

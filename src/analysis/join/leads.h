@@ -26,9 +26,6 @@ inline bool IsStall(Nanos duration, uint8_t flags) {
 inline Window LastWindowOfTrail(Window window, bool stall) {
   return window + (stall ? kTrailWindowsOfStall : kTrailWindows);
 }
-inline Window LastWindowOfTrail(Window window, Nanos duration, uint8_t flags) {
-  return LastWindowOfTrail(window, IsStall(duration, flags));
-}
 
 // Calls `visit(link, index)` for the leads among `ranges` that are followed at this depth.
 void ForEachLead(auto ranges, size_t depth, const auto& visit) {
@@ -49,18 +46,6 @@ const Item* FindTrail(std::span<const Item> items, Link lead) {
                                  [](const Item& item) { return OrderOf(item.link); });
     if (after == items.begin() || after[-1].link.connection != lead.connection) continue;
     if (lead.position - after[-1].link.position < after[-1].trail_size()) return &after[-1];
-  }
-  return nullptr;
-}
-
-// The same for a request of `window`, in a map from windows to what has `Sorted(window)`. Each item
-// has its `last` window.
-template <typename Item>
-const Item* FindTrail(auto& windows, Link lead, Window window, Window visible) {
-  for (auto at = windows.lower_bound(window - kTrailWindowsOfStall);
-       at != windows.end() && at->first <= visible; ++at) {
-    const Item* trail = FindTrail<Item>(at->second.Sorted(at->first), lead);
-    if (trail != nullptr && trail->last >= window) return trail;
   }
   return nullptr;
 }

@@ -15,27 +15,39 @@ void TrailSkeletons::Add(LotId lot, Bytes records) {
   if (records.empty()) return;
   OfWindow& held = windows_[lot.window];
   held.lots[lot.stream] = {lot, std::move(records)};
-  held.by_link.clear();
+  held.by_connection.reset();
 }
 
-std::span<const TrailSkeletons::Trail> TrailSkeletons::OfWindow::Sorted(Window window) {
-  if (!by_link.empty()) return by_link;
-  ForEach([&](Held held) {
-    by_link.push_back({held->link, LastWindowOf(*held.skeleton, window), held});
-  });
-  std::ranges::sort(by_link, [](const Trail& a, const Trail& b) {
+std::span<const TrailSkeletons::Trail> TrailSkeletons::OfWindow::On(uint64_t connection,
+                                                                    Window window) {
+  if (by_connection) return (*by_connection)[Mix(connection)];
+  std::vector<Trail> all;
+  ForEach(
+      [&](Held held) { all.push_back({held->link, LastWindowOf(*held.skeleton, window), held}); });
+  const auto before = [](const Trail& a, const Trail& b) {
     const auto rank = [](const Trail& of) {
       return std::tuple(of.last, of.held->trail.precedence, of.held.name());
     };
     const auto order = join::OrderOf(a.link) <=> join::OrderOf(b.link);
     return std::is_eq(order) ? rank(a) < rank(b) : std::is_lt(order);
-  });
-  return by_link;
+  };
+  by_connection
+      .emplace(all, 2 * all.size(), [](const Trail& of) { return Mix(of.link.connection); })
+      .EditEach([&](std::span<Trail> some) {
+        std::ranges::sort(some, before);
+        return some.size();
+      });
+  return On(connection, window);
 }
 
 std::optional<Held> TrailSkeletons::Find(Link lead, Window window, const join::Run& run) {
-  const auto* trail = join::FindTrail<Trail>(windows_, lead, window, run.Visible(window));
-  return trail != nullptr ? std::optional(trail->held) : std::nullopt;
+  for (auto at = windows_.lower_bound(window - join::kTrailWindowsOfStall);
+       at != windows_.end() && at->first <= run.Visible(window); ++at) {
+    const std::span<const Trail> near = at->second.On(lead.connection, at->first);
+    const Trail* trail = near.empty() ? nullptr : join::FindTrail(near, lead);
+    if (trail != nullptr && trail->last >= window) return trail->held;
+  }
+  return std::nullopt;
 }
 
 void TrailSkeletons::Close(const join::Run& run) {
@@ -48,7 +60,7 @@ void TrailSkeletons::Close(const join::Run& run) {
       });
       if (kept.size() == some.records.size()) continue;
       some.records = Bytes(std::move(kept));
-      held.by_link = std::vector<Trail>();
+      held.by_connection.reset();
     }
     std::erase_if(held.lots, [](const auto& one) { return one.second.records.empty(); });
   }

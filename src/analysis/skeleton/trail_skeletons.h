@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "analysis/join/buckets.h"
 #include "analysis/join/run.h"
 #include "analysis/skeleton/held.h"
 
@@ -44,10 +45,11 @@ class TrailSkeletons {
                         [&](const Skeleton& trail) { visit(Held{&trail, &some.lot}); });
       }
     }
-    std::span<const Trail> Sorted(Window window);
+    // In the order of their links, those on this connection and perhaps others.
+    std::span<const Trail> On(uint64_t connection, Window window);
 
     std::map<StreamId, OfLot> lots;
-    std::vector<Trail> by_link;  // Empty until a request asks.
+    std::optional<join::Buckets<Trail>> by_connection;  // Once a request asks.
   };
 
   std::map<Window, OfWindow> windows_;
