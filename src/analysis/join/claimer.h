@@ -31,12 +31,7 @@ class Claimer {
 
   void ClaimRoots() {
     const std::vector<Root> roots = matcher_.FindRoots(run_);
-    children_ = matcher_.Children();
-    const auto earlier = [&](const Matcher::Child& child) {
-      return child.window < run_.windows.begin;
-    };
-    many_wait_ =
-        std::cmp_greater_equal(std::ranges::count_if(children_.items(), earlier), kManyWaiting);
+    children_ = matcher_.IndexChildren(run_);
     for (size_t i = 0; i < roots.size(); ++i) {
       Hops::Prefetch(roots[std::min(i + kBatch, roots.size() - 1)].held->key);
       Start(roots[i]);
@@ -97,14 +92,14 @@ class Claimer {
   // A slow request's callees lie in many windows. Taking the requests in turn would read every page
   // of an overflowed heap many times.
   void GroupByWindow(std::vector<Pull>& pulls) const {
-    if (!many_wait_ || pulls.size() < kManyWaiting / 8) return;
+    if (children_.from_earlier_runs < kManyWaiting || pulls.size() < kManyWaiting / 8) return;
     std::vector<std::pair<Window, size_t>> order;
     order.reserve(pulls.size());
     for (const Pull& pull : pulls) {
       const CallId call = IdOf(pull.call, pull.context.call_window);
-      const auto children = children_[call];
-      const auto child = std::ranges::find(children, call, &Matcher::Child::parent);
-      order.emplace_back(child == children.end() ? 0 : child->window, order.size());
+      const HeldHop* child = children_.FirstOf(call);
+      while (child != nullptr && child->fate.parent != call) child = child->sibling;
+      order.emplace_back(child == nullptr ? 0 : child->window(), order.size());
     }
     std::ranges::sort(order);
     std::vector<Pull> grouped;
@@ -113,23 +108,25 @@ class Claimer {
     pulls = std::move(grouped);
   }
 
-  // A pull costs four cache misses, one after the other. A batch of pulls has them side by side.
+  // A pull costs three cache misses, one after the other. A batch of pulls has them side by side.
   void Serve(std::span<const Pull> pulls) {
     std::array<CallId, kBatch> ids{};
     const std::span<CallId> calls(ids.data(), pulls.size());
     for (size_t i = 0; i < pulls.size(); ++i) {
       calls[i] = IdOf(pulls[i].call, pulls[i].context.call_window);
-      children_.PrefetchIndex(calls[i]);
+      children_.Prefetch(calls[i]);
     }
-    for (const CallId call : calls) children_.PrefetchItems(call);
     for (const CallId call : calls) {
-      for (const Matcher::Child& child : children_[call]) {
-        __builtin_prefetch(&child.held->key);
-        __builtin_prefetch(&child.held->fate);
+      if (const HeldHop* child = children_.FirstOf(call)) {
+        __builtin_prefetch(&child->key.record);
+        __builtin_prefetch(&child->sibling);
       }
     }
     for (const CallId call : calls) {
-      for (const Matcher::Child& child : children_[call]) Hops::Prefetch(child.held->key);
+      if (const HeldHop* child = children_.FirstOf(call)) {
+        Hops::Prefetch(child->key);
+        __builtin_prefetch(child->sibling);
+      }
     }
     for (size_t i = 0; i < pulls.size(); ++i) {
       const auto& [call, root, context] = pulls[i];
@@ -149,8 +146,9 @@ class Claimer {
     const Pull::Context& context = pull.context;
     matcher_.Spend({pull.call.link.connection, call, context.call_window});
     bool claimed = false;
-    for (const auto& [parent, held, window] : children_[call]) {
-      if (parent != call || held->fate.state != Fate::kChild) continue;
+    for (HeldHop* held = children_.FirstOf(call); held != nullptr; held = held->sibling) {
+      if (held->fate.parent != call || held->fate.state != Fate::kChild) continue;
+      const Window window = held->window();
       if (context.window > window + kHorizonWindows) continue;
       const bool visible = window <= run_.Visible(context.window);
       held->fate.state = visible || run_.Reaches(window) ? Fate::kSettled : Fate::kOrphan;
@@ -168,8 +166,7 @@ class Claimer {
   const uint32_t index_;
   const Run run_;
   Matcher& matcher_;
-  Buckets<Matcher::Child> children_;
-  bool many_wait_ = false;
+  Children children_;
   std::map<Window, std::vector<RootNote>> notes_;
 };
 

@@ -59,6 +59,7 @@ struct HeldHop {
   HopKey key;
   const Lot* lot = nullptr;
   Fate fate;
+  HeldHop* sibling = nullptr;  // For Children.
 
   Window window() const { return lot->window; }
 };

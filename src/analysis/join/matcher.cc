@@ -266,18 +266,18 @@ const Matcher::WindowKeys* Matcher::KeysOf(Window window) const {
   return found == keys_by_window_.end() ? nullptr : found->second;
 }
 
-Buckets<Matcher::Child> Matcher::Children() {
-  std::vector<Child> children;
+Children Matcher::IndexChildren(const Run& run) {
   size_t hops = 0;
   for (const WindowKeys& keys : windows_) hops += keys.hops.size();
-  children.reserve(hops);
+  Children children(hops);
   for (WindowKeys& keys : windows_) {
     for (HeldHop& held : keys.hops) {
-      if (held.fate.state == Fate::kChild)
-        children.emplace_back() = {held.fate.parent, &held, keys.window};
+      if (held.fate.state != Fate::kChild) continue;
+      children.Add(held);
+      children.from_earlier_runs += keys.window < run.windows.begin;
     }
   }
-  return {children, children.size(), [](const Child& child) { return child.parent; }};
+  return children;
 }
 
 const HeldHop* Matcher::FindOpenHop(const CallRange& call, Window window) const {

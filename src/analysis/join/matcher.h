@@ -7,8 +7,8 @@
 #include <tuple>
 #include <vector>
 
-#include "analysis/join/buckets.h"
 #include "analysis/join/callers.h"
+#include "analysis/join/children.h"
 #include "analysis/join/origins.h"
 #include "analysis/join/pull.h"
 #include "analysis/join/run.h"
@@ -51,12 +51,7 @@ class Matcher {
   std::vector<Root> FindRoots(const Run& run);
 
   // Between FindRoots and Close: the hops that wait for a pull, and ones that are open.
-  struct Child {
-    CallId parent = 0;
-    HeldHop* held = nullptr;
-    Window window = 0;
-  };
-  Buckets<Child> Children();
+  Children IndexChildren(const Run& run);
   const HeldHop* FindOpenHop(const CallRange& call, Window window) const;
   void Spend(const SpentCall& call) { callers_.Spend(call); }
   TracedServers& servers() { return servers_; }
