@@ -310,8 +310,9 @@ void Slicing::Slice(uint64_t limit, bool truncate) {
   if (restore && engine_.unpacked_bytes == 0) {
     engine_.unpacked_bytes = kUnpackingFactor * copy_.checkpoint_location().size;
   }
-  const bool pack = turn_ ? context_.queue.contended() && end >= std::min(limit, turn_ends_)
-                          : engine_.slicer && !Fits();
+  const bool turn_over =
+      end >= std::min(limit, turn_ends_) ? context_.queue.contended() : context_.queue.overdrawn();
+  const bool pack = turn_ ? turn_over : engine_.slicer && !Fits();
   const bool snapshot = SnapshotDue() || (pack && !snapshot_ && MustStow());
   if (inputs.empty() && !truncate && !snapshot && !(pack && engine_.slicer)) return;
   if (!engine_.slicer && !turn_ && !Fits()) return AskForTurn();

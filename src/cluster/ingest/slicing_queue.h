@@ -42,8 +42,9 @@ class SlicingQueue {
   void Run(Job job);
   // It waits in line with the jobs that take memory. `granted` is called in a task of its own.
   void AskForTurn(uint64_t bytes, std::function<void(std::unique_ptr<Turn>)> granted);
-  // Whether those who have turns should end them soon.
-  bool contended() const { return !awaiting_memory_.empty() || (turns_ > 1 && used_ > Room()); }
+  // Whether those who have turns should end them soon, and whether at once, since they have grown.
+  bool contended() const { return !awaiting_memory_.empty() || overdrawn(); }
+  bool overdrawn() const { return turns_ > 1 && used_ > Room(); }
   // Whether fresh jobs have lately been slow, so that there is no CPU to spare.
   bool strained() const { return loop_.Steady() < strained_until_; }
   // For jobs that take memory, while the process has none to spare.

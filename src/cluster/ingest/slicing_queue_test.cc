@@ -47,7 +47,7 @@ TEST(SlicingQueue, ATurnLastsUntilItIsGivenUpAndShowsWhenOthersWait) {
   ASSERT_EQ(turns.size(), 2);
   EXPECT_FALSE(queue.contended());
   turns[0]->Resize(7);
-  EXPECT_TRUE(queue.contended());
+  EXPECT_TRUE(queue.overdrawn());
 }
 
 TEST(SlicingQueue, SmallJobsShareAThreadAndLargeOnesDoNot) {
