@@ -156,9 +156,9 @@ def test_replies_in_several_buffers_keep_their_frames_whether_the_body_is_copied
     status, body = b"HTTP/1.1 503 No\r\n", b"x" * 3000
     replies = [
         [status + b"A: %b\r\n%b: %d\r\n\r\n" % (b"h:" * pad, name, size), body[:size]]
-        for pad in range(5)
+        for pad in (*range(5), 230, 300)
         for name in (b"Content-Length", b"content-length")
-        for size in (2, 256, 257, 3000)
+        for size in (2, 0, 256, 257, 3000)
     ]
     # What follows these heads is more than a body of that length.
     chunked = b"X-Content-Length: 3012\r\nTransfer-Encoding: chunked\r\n\r\n"
@@ -171,8 +171,13 @@ def test_replies_in_several_buffers_keep_their_frames_whether_the_body_is_copied
             client.sendall(GET)
             server.recv(999)
             client.recv(os.writev(server.fileno(), buffers), socket.MSG_WAITALL)
-    _, server = Frames.of_only_connection(recorder.trace)
-    assert server.statuses() == {"ok": 1, "failed": len(replies)} and not server.having(LOST)
+        client.sendall(2 * GET)  # Two replies of one size must not pass for one.
+        server.recv(999)
+        client.recv(server.send(2 * b"".join(replies[0])), socket.MSG_WAITALL)
+    client, server = Frames.of_only_connection(recorder.trace)
+    assert server.statuses() == {"ok": 1, "failed": len(replies) + 2} and not server.having(LOST)
+    for edge in BEGINS, ENDS:
+        assert client.places("read", edge) == server.places("write", edge)
 
 
 def test_a_reply_with_a_long_head_keeps_its_frames(record):

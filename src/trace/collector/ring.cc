@@ -44,12 +44,16 @@ void Expand(const event_record& record, const call_notes& notes, Nanos time, Nan
     entry.flags = record.flags & ~kOfExit;
   }
   Append(record, record.type == EV_ENTER ? entered : time, out);
-  if ((marks & (MARK_EXCERPT | MARK_NO_EXCERPT)) == 0) return;
+  if ((marks & (MARK_EXCERPT | MARK_NO_EXCERPT | MARK_WHOLE_REPLY)) == 0) return;
   Event& frame = Append(record, time, out);
   frame.type = Type::kFrame;
   frame.syscall = ring;
   frame.flags = (marks & MARK_EXCERPT) != 0 ? 0 : EXCERPT_NONE;
   if ((marks & MARK_EXCERPT) != 0) frame.value = static_cast<int32_t>(notes.excerpt);
+  if ((marks & MARK_WHOLE_REPLY) == 0) return;
+  frame.syscall = notes.excerpt;
+  frame.value = record.op == OP_READ ? static_cast<int32_t>(notes.began) : 0;
+  frame.flags |= EXCERPT_WHOLE_REPLY;
 }
 
 }  // namespace

@@ -122,6 +122,12 @@ struct neighbour_time {
   __u64 time;
 };
 
+// See framing/bpf/whole_replies.h. Its searches look a little past what it has read.
+enum { READ_HEAD_BYTES = 512 };
+struct reply_head {
+  __u8 bytes[READ_HEAD_BYTES + 64];
+} __attribute__((aligned(64)));
+
 // The state of one CPU's ring of events. `head` and `tail` count slots from the first ever.
 struct cpu_state {
   __u64 head;           // Slots handed out.
@@ -144,7 +150,8 @@ struct cpu_state {
   __u64 last_traced;     // and the id of the thread that they took it from, or 0 if it was idle.
   struct neighbour_time rivals[2];  // The two of them that have had most of the time since then.
   __u64 visits[1 << VISIT_BITS];    // The marks of arrivals that were just handled.
-} __attribute__((aligned(64)));
+  struct reply_head reply_head;
+};
 
 // Says that the object with some tag has this id, and is defined in this epoch. It is written once
 // an epoch and takes no lock: a mix of two writes fails the check.
@@ -178,7 +185,9 @@ enum {
   MARK_EARLY = 4,  // or a little before its bytes could be read.
   MARK_EXCERPT = 8,
   MARK_NO_EXCERPT = 16,  // One was wanted.
-  MARK_NOTES = 32        // The next slot has call_notes.
+  MARK_NOTES = 32,       // The next slot has call_notes.
+  MARK_WHOLE_REPLY =
+      64  // In place of an excerpt. `excerpt` is its status, and `began` a read's `written`.
 };
 
 // As far as `marks` say. Without these, all are 0.

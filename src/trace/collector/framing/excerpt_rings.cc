@@ -44,9 +44,16 @@ const char* ExcerptRings::Find(uint16_t ring, uint32_t place) {
   return at;
 }
 
-std::optional<ExcerptRings::Taken> ExcerptRings::Take(const Event& event) {
+std::optional<ExcerptRings::Taken> ExcerptRings::Take(const Event& event, const Event& before) {
   Taken taken{{event.op == Op::kRead ? kIn : kOut, event.position}};
   Transfer& transfer = taken.transfer;
+  if ((event.flags & EXCERPT_WHOLE_REPLY) != 0) {
+    if (before.type != Type::kExit || before.object != event.object) return std::nullopt;
+    transfer.size = before.value;
+    transfer.whole_reply = event.syscall;
+    if (event.value != 0) taken.written = event.value;
+    return taken;
+  }
   if ((event.flags & EXCERPT_NONE) != 0) {
     transfer.size = event.value;
     return taken;

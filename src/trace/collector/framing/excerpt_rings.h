@@ -27,7 +27,7 @@ class ExcerptRings {
 
   // The transfer that the kernel's event stands for, until the next call. Nothing if it has been
   // overwritten.
-  std::optional<Taken> Take(const Event& event);
+  std::optional<Taken> Take(const Event& event, const Event& before);
 
   // Gives the kernel the room of all that it has written. Returns whether a ring was filling fast.
   bool Release();

@@ -78,7 +78,7 @@ class Framers : public Extension {
     events_.clear();
     for (const Event& event : harvest.events) {
       if (event.type == Type::kFrame) {
-        Frame(event);
+        Frame(event, &event == harvest.events.data() ? event : (&event)[-1]);
         continue;
       }
       if (event.type == Type::kServes && !links_.Admit(event, events_)) [[unlikely]]
@@ -157,7 +157,7 @@ class Framers : public Extension {
     return &connection;
   }
 
-  void Frame(const Event& event) {
+  void Frame(const Event& event, const Event& before) {
     Connection* connection = ConnectionOf(event.object);
     if (connection == nullptr) return FrameDatagram(event);
     connection->closed = false;
@@ -171,7 +171,7 @@ class Framers : public Extension {
     Layer& layer = connection->layers[plaintext ? 1 : 0];
     const bool had_http =
         layer.framing() == Framing::kHttp1;  // A reply that opens a tunnel ends it.
-    auto taken = connection->ignored ? std::nullopt : rings_->Take(event);
+    auto taken = connection->ignored ? std::nullopt : rings_->Take(event, before);
     if (taken) {
       if (plaintext) taken->transfer.position = layer.next_position(taken->transfer.side);
       taken->transfer.time = event.time;
@@ -207,7 +207,7 @@ class Framers : public Extension {
     const uint32_t of_resolver = word(COPY_HEAD, COPY_HEAD);
     const bool resolves = programs_->bss->orders[event.object % ORDER_SLOTS] == of_resolver;
     const bool sent = event.op == Op::kWrite;
-    const auto taken = rings_->Take(event);
+    const auto taken = rings_->Take(event, event);
     if (!taken || taken->transfer.head().empty()) {
       if (resolves && !sent) AddFrame(event, {.flags = kFrameLost}, Framing::kDns);
       return;
@@ -229,7 +229,7 @@ class Framers : public Extension {
     if (!transfer.crowded) return false;
     const auto loses = [](const Edge& edge) { return (edge.flags & kFrameLost) != 0; };
     return std::ranges::any_of(report_.edges, loses) ||
-           (transfer.pieces.empty() && !report_.payload &&
+           (transfer.pieces.empty() && transfer.whole_reply == 0 && !report_.payload &&
             (layer.framing() != Framing::kUnknown || transfer.position == 0 || layer.unseen()));
   }
 

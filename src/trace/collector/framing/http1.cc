@@ -5,6 +5,7 @@
 #include <charconv>
 #include <cstring>
 
+#include "trace/collector/bpf/records.h"
 #include "trace/collector/framing/ordered_framer.h"
 
 namespace stitch::framing {
@@ -69,9 +70,10 @@ class Http1 : public OrderedFramer {
  public:
   explicit Http1(Side client) : OrderedFramer(Framing::kHttp1, client) {}
 
-  uint32_t Order(Side /*side*/) const override {
+  uint32_t Order(Side side) const override {
     if (pushing()) return COPY_NOTHING;
-    return needs_all() ? COPY_MOST : COPY_HEAD;
+    if (needs_all()) return COPY_MOST;
+    return side != client() && came_whole_ ? COPY_STATUS : COPY_HEAD;
   }
 
   bool in_exchange() const override { return reply_owed() || reply_.message.part > Part::kHeaders; }
@@ -118,6 +120,13 @@ class Http1 : public OrderedFramer {
     return Step(request_, cursor, report);
   }
   bool StepReply(Cursor& cursor, Report& report) override {
+    const Transfer& transfer = cursor.transfer();
+    if (transfer.whole_reply != 0 && reply_.message.part == Part::kStartLine &&
+        !reply_.lines.inside()) {
+      reply_.message = {Part::kHeaders, transfer.position, transfer.whole_reply, 0};
+      cursor.Finish();
+      return BeginReply(cursor, report);
+    }
     const bool followed = Step(reply_, cursor, report);
     // A reply begins once its head is whole. Until then its client has nothing.
     const Part part = reply_.message.part;
@@ -300,6 +309,10 @@ class Http1 : public OrderedFramer {
       return report.control = report.finished = true;
     }
     MarkReply(report);
+    const Transfer& transfer = cursor.transfer();
+    const uint32_t head = cursor.position() - transfer.position;
+    came_whole_ = transfer.whole_reply != 0 ||
+                  (head <= READ_HEAD_BYTES && message.length == transfer.size - head);
     const bool tunnel = *method == kConnect && code < 300;
     if (!tunnel && code != 101 && code != 204 && code != 304 && *method != kHead) {
       report.edges.back().bounded = message.length && !message.chunked;
@@ -338,6 +351,7 @@ class Http1 : public OrderedFramer {
   Direction request_;
   Direction reply_;
   RequestHead head_;
+  bool came_whole_ = false;  // The last reply did, so that the kernel could have read it.
 };
 
 }  // namespace

@@ -41,7 +41,8 @@ class Layer {
   }
   // Whether it is the start of an HTTP reply, though no request was seen.
   bool IsStrayReply(const Transfer& transfer) const {
-    return !framer_ && transfer.side != client_ && transfer.head().starts_with("HTTP/1.");
+    return !framer_ && transfer.side != client_ &&
+           (transfer.whole_reply != 0 || transfer.head().starts_with("HTTP/1."));
   }
   // No byte of it has been copied yet, so it may have any protocol.
   bool unseen() const { return unseen_; }

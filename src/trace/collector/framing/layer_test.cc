@@ -60,6 +60,22 @@ TEST(Http1, FindsTheEndOfChunksThatWereNotCopied) {
   EXPECT_EQ(server.layer.Order(kOut), COPY_HEAD);
 }
 
+TEST(Http1, LeavesRepliesToTheKernelWhileTheyComeWhole) {
+  Server server;
+  server.Reads(kGet);
+  server.Writes(kOk);
+  EXPECT_EQ(server.layer.Order(kOut), COPY_STATUS);
+  EXPECT_EQ(server.layer.Order(kIn), COPY_HEAD);
+  server.Reads(kGet);
+  EXPECT_EQ(server.WritesWholeReply(503, 100), "BE!");
+  // A body that holds a reply is only a body.
+  server.Reads(kGet);
+  EXPECT_EQ(server.Writes("HTTP/1.1 200 OK\r\nContent-Length: 100\r\n\r\n"), "B");
+  EXPECT_EQ(server.layer.Order(kOut), COPY_HEAD);
+  EXPECT_EQ(server.WritesWholeReply(503, 100), "E");
+  EXPECT_EQ(server.WritesWholeReply(200, 100), "lost");
+}
+
 TEST(Http1, AsksForMoreOnceHeadersWereTooLong) {
   Server server;
   server.Reads(kGet);

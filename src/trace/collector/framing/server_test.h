@@ -19,6 +19,12 @@ class Server {
     return Take(kOut, bytes.size(), {{0, bytes.substr(0, HEAD_BYTES)}, {tail, bytes.substr(tail)}});
   }
 
+  // One that the kernel has read.
+  std::string WritesWholeReply(uint16_t status, uint32_t size) {
+    whole_reply_ = status;
+    return Take(kOut, size, {});
+  }
+
   std::string ReadsHead(std::string_view bytes) {
     return Take(kIn, bytes.size(), {{0, bytes.substr(0, HEAD_BYTES)}});
   }
@@ -35,7 +41,8 @@ class Server {
 
   std::string Take(Side side, uint32_t size, const std::vector<Piece>& pieces,
                    std::optional<uint32_t> written = {}) {
-    layer.Take({side, layer.next_position(side), size, pieces, false, false, time, crowded},
+    layer.Take({side, layer.next_position(side), size, pieces, false, false, time, crowded,
+                std::exchange(whole_reply_, 0)},
                written, report);
     std::vector<std::string> words;
     words.reserve(report.edges.size());
@@ -86,6 +93,8 @@ class Server {
                    : edge.status == Status::kClientError ? "?"
                                                          : "");
   }
+
+  uint16_t whole_reply_ = 0;
 };
 
 inline std::string Number(uint32_t number, int bytes) {

@@ -42,7 +42,8 @@ struct Transfer {
   bool overtakes = false;  // A read, while a write is under way.
   bool overtaken = false;  // That write.
   Nanos time = 0;
-  bool crowded = false;  // It may have found the ring of excerpts full.
+  bool crowded = false;      // It may have found the ring of excerpts full.
+  uint16_t whole_reply = 0;  // The status, if it is one HTTP/1 reply. It then has no pieces.
 };
 
 // A place in a transfer.

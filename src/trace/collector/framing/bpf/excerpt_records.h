@@ -7,10 +7,11 @@
 enum {
   COPY_UNDECIDED,  // As COPY_FRAMES if it looks like HTTP/2, and else mostly as COPY_MOST.
   COPY_NOTHING,
-  COPY_SHORT,  // Only transfers of up to SHORT_BYTES.
-  COPY_HEAD,   // HEAD_BYTES and the tail.
-  COPY_MOST,   // MOST_BYTES and the tail.
-  COPY_FRAMES  // All but the inside of long DATA frames of HTTP/2.
+  COPY_SHORT,   // Only transfers of up to SHORT_BYTES.
+  COPY_HEAD,    // HEAD_BYTES and the tail.
+  COPY_MOST,    // MOST_BYTES and the tail.
+  COPY_FRAMES,  // All but the inside of long DATA frames of HTTP/2.
+  COPY_STATUS   // Nothing of a whole HTTP/1 reply, whose status is told, and else as COPY_HEAD.
 };
 
 enum {
@@ -55,5 +56,7 @@ enum { EXCERPT_RING_SLACK = LONGEST_EXCERPT + 64 };
 // is the ring, and its `value` the place of the last excerpt. Its `flags` are these.
 enum {
   EXCERPT_PLAINTEXT = 1,
-  EXCERPT_NONE = 2  // Nothing could be copied, and `value` is the transfer's size.
+  EXCERPT_NONE = 2,        // Nothing was copied, and `value` is the transfer's size.
+  EXCERPT_WHOLE_REPLY = 4  // With that. `syscall` is its status, and a read's `value` is `written`.
+                           // Its exit is just before.
 };

@@ -5,7 +5,7 @@
 #include "trace/collector/bpf/files.h"
 #include "trace/collector/framing/bpf/excerpt_records.h"
 #include "trace/collector/framing/bpf/frame_walk.h"
-#include "trace/collector/framing/bpf/reply_length.h"
+#include "trace/collector/framing/bpf/whole_replies.h"
 
 const volatile u32 excerpt_bytes;  // That a ring has room for. 0 if nothing is copied.
 const volatile u32 excerpt_mask;   // Its own memory has one byte more than this.
@@ -119,20 +119,7 @@ static __always_inline struct excerpt* spilled_excerpt(u32 ring, u32 place) {
   return (void*)(block + at);
 }
 
-// Whether these bytes are a reply's whole head, and the `rest` of their transfer is just its body.
-static __always_inline bool is_head_of_the_rest(const u8* copy, u64 bytes, u32 rest) {
-  const u32 blank_line = 0x0a0d0a0d;
-  const u64 version = 0x002e312f50545448;  // "HTTP/1."
-  u64 last = bytes - 8;
-  barrier_var(last);
-  if (rest == 0 || last > HEAD_BYTES) return false;
-  barrier_var(last);
-  return word_at(copy) << 8 == version << 8 && word_at(copy + last) >> 32 == blank_line &&
-         declared_length((const struct reply_head*)copy, bytes) == rest;
-}
-
-// Copies up to `bytes` from the first span. Returns false if no more is needed, the ring is full or
-// memory is absent.
+// Copies up to `bytes` from the first span. Returns false if the ring is full or memory is absent.
 static __always_inline bool copy_excerpt(struct copying* copying, u64 bytes) {
   u32 index = this_ring();
   struct cpu_state* state = bpf_map_lookup_elem(&cpus, &index);
@@ -175,9 +162,9 @@ static __always_inline bool copy_excerpt(struct copying* copying, u64 bytes) {
   advance(copying, bytes);
   u8* copy = (u8*)(excerpt + 1);
   if (!copying->walking) {
-    if (!first || *copy != HTTP_REPLY || copying->allowance >= HEAD_BYTES) return true;
-    copying->allowance += REPLY_HEAD_BYTES - HEAD_BYTES;
-    return !is_head_of_the_rest(copy, bytes, copying->bytes - bytes);
+    if (first && *copy == HTTP_REPLY && copying->allowance < HEAD_BYTES)
+      copying->allowance += REPLY_HEAD_BYTES - HEAD_BYTES;
+    return true;
   }
   copying->walking = walk_excerpt(&copying->walk, (void*)copy, bytes);
   // A short connection is over before its orders come, so these two are spared here.
@@ -438,6 +425,17 @@ static __always_inline void excerpt_datagram(struct thread* thread, struct event
     excerpt_call(thread, exit, notes, COPY_HEAD);
 }
 
+static __always_inline u32 status_of_call(const struct thread* thread, struct pt_regs* regs,
+                                          u32 bytes) {
+  struct user_span first = {regs->second, bytes};
+  if (thread->buffers == BUFFERS_VECTOR) {
+    bpf_probe_read_user(&first, sizeof(first), (void*)first.address);
+  } else if (thread->buffers != BUFFERS_ONE) {
+    return 0;
+  }
+  return status_of_whole_reply(first.address, first.bytes < bytes ? first.bytes : bytes, bytes);
+}
+
 // The kernel's own TLS puts other bytes on the wire than those of the call.
 static __always_inline struct pending_excerpt excerpt_exit(struct thread* thread,
                                                            struct pt_regs* regs,
@@ -450,6 +448,11 @@ static __always_inline struct pending_excerpt excerpt_exit(struct thread* thread
     return pending;
   u32 order = order_for(target->id, order_shift(false, target->direction & 1), exit->value);
   if (order == COPY_NOTHING) return pending;
+  if (order == COPY_STATUS && (notes->excerpt = status_of_call(thread, regs, exit->value))) {
+    exit->marks |= MARK_WHOLE_REPLY;
+    if (target->direction == IN) notes->began = written_by_now(target);
+    return pending;
+  }
   pending = begin_excerpt(thread, regs, (u32)exit->value, notes, order);
   if (pending.bytes) {
     exit->marks |= MARK_EXCERPT;
