@@ -125,7 +125,8 @@ struct neighbour_time {
 // See framing/bpf/whole_replies.h. Its searches look a little past what it has read.
 enum { READ_HEAD_BYTES = 512 };
 struct reply_head {
-  __u8 bytes[READ_HEAD_BYTES + 64];
+  __u8 bytes[READ_HEAD_BYTES + 60];
+  __u32 length_at;
 } __attribute__((aligned(64)));
 
 // The state of one CPU's ring of events. `head` and `tail` count slots from the first ever.

@@ -46,18 +46,29 @@ __noinline u32 length_at(const struct reply_head* head, u64 at) {
   return 0;
 }
 
-// The size of the reply whose head lies in the first `bytes`, or 0 if that does not tell.
-__noinline u32 size_of_reply(const struct reply_head* head, u32 bytes) {
+// The size of the head, or 0 if it does not end in what can be read.
+__noinline u32 size_of_head(const struct reply_head* head) {
   if (!head) return 0;
-  u32 length = 0;
-#pragma nounroll
-  for (u32 at = 8; at < READ_HEAD_BYTES; at += 8) {
-    u64 name = find_pair(head->bytes + at, 'h', ':');
-    if (unlikely(name)) length = length_at(head, at + place_of(name)) ?: length;
+#pragma clang loop unroll_count(4)
+  for (u64 at = 0; at < READ_HEAD_BYTES; at += 8) {
     u64 blank_line = find_pair(head->bytes + at, '\n', '\r');
-    if (likely(!blank_line)) continue;
-    u32 end = at + place_of(blank_line) + 3;
-    return length && end <= bytes ? end + length - 1 : 0;
+    if (unlikely(blank_line)) return at + place_of(blank_line) + 3;
+  }
+  return 0;
+}
+
+// As length_at, for a head of this size. Mostly that stands where the last head had it.
+__noinline u32 declared_length(struct reply_head* head, u32 size) {
+  if (!head) return 0;
+  u32 length = head->length_at < size ? length_at(head, head->length_at) : 0;
+  if (likely(length)) return length;
+#pragma nounroll
+  for (u32 at = 8; at < READ_HEAD_BYTES && at < size; at += 8) {
+    u64 name = find_pair(head->bytes + at, 'h', ':');
+    if (!name) continue;
+    head->length_at = at + place_of(name);
+    length = length_at(head, head->length_at);
+    if (length) return length;
   }
   return 0;
 }
@@ -77,6 +88,9 @@ __noinline u32 status_of_whole_reply(u64 address, u64 visible, u32 transfer_byte
     return 0;
   u32 hundreds = bytes[9] - '0', tens = bytes[10] - '0', ones = bytes[11] - '0';
   if (hundreds - 2 > 3 || tens > 9 || ones > 9) return 0;
-  if (size_of_reply(&state->reply_head, visible) != transfer_bytes) return 0;
+  u32 head = size_of_head(&state->reply_head);
+  if (head == 0 || head > visible ||
+      declared_length(&state->reply_head, head) != transfer_bytes - head + 1)
+    return 0;
   return 100 * hundreds + 10 * tens + ones;
 }
