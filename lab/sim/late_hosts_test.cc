@@ -154,6 +154,33 @@ TEST(LateHosts, TheCalleesOfALateHostAreNoRequests) {
   }
 }
 
+// The first window that has the host again is read before the last one without it is linked.
+TEST(LateHosts, TheWindowsInWhichACallerReturnsInventNoRequests) {
+  Play({.seed = kPlainSeed, .duration = 40 * kSecond}, [](Rig& rig, Observer& observer) {
+    std::set<Window> doubted;
+    const auto count = rig.world.on_call;
+    rig.world.on_call = [&](auto& from, auto& to, std::string_view method, Message& message) {
+      count(from, to, method, message);
+      if (method != results::kLink.name) return;
+      const auto link = *Unpack<results::wire::LinkRequest>(message);
+      if (link.strangers()) doubted.insert(link.windows().begin());
+    };
+    for (int outage = 0; outage < 4; ++outage) {
+      Lag(rig, "gateway", kForEver);
+      observer.Watch(3 * kSecond);
+      Lag(rig, "gateway", 0);
+      for (int look = 0; look < 40; ++look) {
+        rig.world.RunFor(kSecond / 12);
+        for (const WindowInfo& info : observer.Reader().Windows(kAllTime)) {
+          EXPECT_LE(RequestsIn({info}), observer.Made({info.window, info.window + 1}) + 2);
+        }
+      }
+    }
+    EXPECT_GE(doubted.size(), 4);
+    rig.world.on_call = count;
+  });
+}
+
 TEST(LateHosts, WhoCallsWhomIsRememberedWhenEveryStitcherRestarts) {
   Play({.seed = kPlainSeed, .duration = 35 * kSecond}, [](Rig& rig, Observer& observer) {
     rig.hosts.back().lag = kForEver;

@@ -21,7 +21,7 @@ Origin Suspects::OriginOf(Guise guise, TimeSpan began) const {
            WrappingDifference(began.since, kSlack) < time.until;
   };
   const bool unwatched = found != unwatched_.end() && std::ranges::any_of(found->second, touches);
-  return unwatched || anyone_ ? Origin::kUnknown : Origin::kOutside;
+  return unwatched ? Origin::kUnknown : Origin::kOutside;
 }
 
 Origin Suspects::OriginOf(Guises guises, TimeSpan began) const {

@@ -39,13 +39,9 @@ class Suspects {
   Origin OriginOf(Guise guise, TimeSpan began) const;
   Origin OriginOf(Guises guises, TimeSpan began) const;
 
-  // Hosts are missing of which nothing is known, so any client may be one.
-  void SuspectAll() { anyone_ = true; }
-
  private:
   friend class Origins;
 
-  bool anyone_ = false;
   absl::flat_hash_map<Guise, std::vector<TimeSpan>> unwatched_;
   absl::flat_hash_set<Guise> never_met_;
 };

@@ -79,6 +79,7 @@ class Divider {
     Take(part.lingering_covers, all_.lingering_covers, &join::Cover::connection);
     Take(part.spent, all_.spent, &join::SpentCall::connection);
     Take(part.clients, all_.clients, &join::KnownClient::connection);
+    std::ranges::copy(part.entrances, std::back_inserter(all_.entrances));
     // Each part that has these has them all.
     if (all_.servers.empty()) all_.servers = part.servers;
     if (all_.sightings.empty()) all_.sightings = part.sightings;

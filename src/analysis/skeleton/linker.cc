@@ -26,6 +26,7 @@ Linker::Linker(const LinkerOptions& options, std::string_view residue)
     trails_.Add(waiting.lot, waiting.trails);
   }
   matcher_.AddResidue(decoded);
+  for (const join::Entrance& entrance : decoded.entrances) entrances_.Add(entrance);
 }
 
 Linker::~Linker() = default;
@@ -72,16 +73,17 @@ Plan Linker::Finish(std::span<const Bytes> letters, Excerpts& borrowed, bool str
   Plan plan;
   auto suspects = matcher_.origins().TakeSuspects(run);
   for (auto& [window, gathering] : gatherings) {
-    if (strangers) suspects[window].SuspectAll();
-    AddTasks(std::move(gathering),
-             {window, run.Visible(window), matcher_.servers(), suspects[window]},
-             options_.task_bytes, plan);
+    AddTasks(
+        std::move(gathering),
+        {window, run.Visible(window), matcher_.servers(), suspects[window], entrances_, strangers},
+        options_.task_bytes, plan);
   }
   gatherer_.reset();
   frontier_ = run.windows.end;
   matcher_.Close(run);
   matcher_.servers().Forget(frontier_);
   trails_.Close(run);
+  entrances_.Forget(frontier_);
   return plan;
 }
 
@@ -101,6 +103,7 @@ std::map<LotId, OfLot> Linker::GroupWaiting(const auto& add) const {
 
 Linker::Saved Linker::Save() const {
   join::Residue residue = matcher_.Save();
+  entrances_.Save(residue);
   uint64_t digest = residue.Digest(options_.seat.index == 0);
   const auto lots =
       GroupWaiting<std::array<SkeletonWriter, 2>>([&](auto& writers, Held hop, bool trail) {

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "analysis/join/matcher.h"
+#include "analysis/skeleton/entrances.h"
 #include "analysis/skeleton/letters.h"
 #include "analysis/skeleton/push.h"
 #include "analysis/skeleton/trail_skeletons.h"
@@ -57,8 +58,9 @@ class Linker {
   Outbox Begin(WindowRange windows, bool everything);
   Outbox Pull(std::span<const Bytes> letters);
   Outbox Lend(std::span<const Bytes> letters, const Lender& lend);
-  // The plan may name the lots in `borrowed`. With `strangers`, hosts are missing that have never
-  // said who they are, so only proof makes a root one from outside.
+  // The plan may name the lots in `borrowed`. With `strangers`, calls are missing that the roll
+  // does not know of. Then a root is from outside only by proof, or on a host that has had such
+  // before. That result must never be final.
   Plan Finish(std::span<const Bytes> letters, Excerpts& borrowed, bool strangers = false);
 
   // These two come between runs.
@@ -77,6 +79,7 @@ class Linker {
   Window frontier_ = INT64_MIN;  // Earlier windows are linked.
   join::Matcher matcher_;
   TrailSkeletons trails_;
+  Entrances entrances_;
   std::map<Window, Ledger> ledgers_;
   join::Run run_;
   std::unique_ptr<Gatherer> gatherer_;  // During a run.

@@ -68,6 +68,20 @@ TEST(Linker, KeepsOnlyTheSkeletonOfAHopThatWaitsForItsCaller) {
   EXPECT_TRUE(after.idle());
 }
 
+TEST(Linker, AmongStrangersOnlyAHostThatHasBeenEnteredHasRequestsFromOutside) {
+  Linker before;
+  before.Add(Pushed({0, 10}, kGateway));
+  before.Link({0, 1});
+  Linker after({}, before.Save().residue.view());
+  after.Add(Pushed({5, 10}, WindowWith(HopBuilder("gateway", {8}))));
+  after.Add(Pushed({5, 20}, WindowWith(HopBuilder("store", {9}))));
+  after.Begin({1, 6}, false);
+  Excerpts none;
+  const Task task = after.Finish({}, none, true).at(0);
+  EXPECT_EQ(task.requests, 2);
+  EXPECT_THAT(task.origins, ElementsAre(std::pair(1, Origin::kUnknown)));
+}
+
 TEST(Assembler, MakesTheSameBytesAgainAndRefusesOtherHops) {
   const Task task = ByLinker({{{0, 10}, kGateway}, {{0, 20}, kStore}}, {0, 1}).plan.at(0);
   const auto assemble = [&](const Bytes& store) {

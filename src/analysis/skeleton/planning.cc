@@ -97,7 +97,7 @@ void AddTasks(Gathering gathering, const Surroundings& surroundings, size_t task
   const std::vector<uint64_t> servers =
       roots.empty() ? std::vector<uint64_t>()
                     : surroundings.servers.AllOf(surroundings.window, surroundings.visible);
-  for (const Member& root : roots) {
+  for (const join::Lot* entered = nullptr; const Member& root : roots) {
     Place& place = places[root.request];
     Task& task = plan[place.task = tasks.TaskWithRoom()];
     if (task.requests == 0) task.servers = servers;
@@ -105,9 +105,15 @@ void AddTasks(Gathering gathering, const Surroundings& surroundings, size_t task
     task.bytes += place.bytes;
     task.events += gathering.events[root.request];
     const std::optional<Origin> told = gathering.notes[root.request].origin;
-    const Origin origin =
+    Origin origin =
         told ? *told
              : surroundings.suspects.OriginOf(root.hop->guises, {root.hop->start, root.hop->start});
+    if (const join::Lot* lot = root.hop.lot;
+        !told && origin == Origin::kOutside && lot != entered) {
+      if (!surroundings.strangers) surroundings.entrances.Add({lot->stream, surroundings.window});
+      surroundings.entrances.Has(lot->stream) ? void(entered = lot)
+                                              : void(origin = Origin::kUnknown);
+    }
     if (origin != Origin::kOutside) task.origins.emplace_back(place.index, origin);
   }
   for (const auto* members : {&roots, &gathering.others}) {

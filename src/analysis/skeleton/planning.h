@@ -1,6 +1,7 @@
 // The second half of linking: from the hops of each request to tasks.
 #pragma once
 
+#include "analysis/skeleton/entrances.h"
 #include "analysis/skeleton/gathering.h"
 
 namespace stitch::linking {
@@ -11,6 +12,8 @@ struct Surroundings {
   Window visible = 0;  // As in Run.
   const join::TracedServers& servers;
   const join::Suspects& suspects;
+  Entrances& entrances;
+  bool strangers = false;  // As for Linker::Finish.
 };
 
 // Appends the window's tasks. Each is filled until it has `task_bytes`.

@@ -34,12 +34,20 @@ constexpr uint64_t kStepBytes = 32 << 20;
 constexpr Window kTailWindows = 3;
 // Who a host is shows in so many windows.
 constexpr Window kAcquainted = 2;
+constexpr Window kStrangerWindows = WindowOf(30 * kSecond);
 
 // Adds what `from` lacks within `windows`.
 void CopyLacks(const wire::Stretch& from, WindowRange windows, wire::Stretch& to) {
   for (const wire::Stretch::Lack& lack : from.lacks()) {
     const WindowRange part = Overlap(FromWire(lack.windows()), windows);
     if (!Empty(part)) *(*to.add_lacks() = lack).mutable_windows() = ToWire(part);
+  }
+}
+
+void NoteEnds(const wire::Stretch& stretch, std::map<TenureId, Window>& ends) {
+  for (const wire::Stretch::Lack& lack : stretch.lacks()) {
+    for (const TenureId tenure : lack.tenures())
+      ends[tenure] = std::max(ends[tenure], lack.windows().end());
   }
 }
 
@@ -186,6 +194,22 @@ Nanos Driver::Deadline() const {
   return Hurried() ? options_.setbacks.Deadline(context_.loop.Steady()) : patience_;
 }
 
+bool Driver::IsStranger(const pb::Tenure& tenure, Progress progress) const {
+  // One that is back says that it has been watching all along, also in the windows without it.
+  if (std::min(progress.complete_before, progress.data_before) > position_.read_before) {
+    const auto lack = lacked_before_.find(tenure.id());
+    if (lack != lacked_before_.end() && lack->second + kSkewWindows > position_.next) return true;
+    if (tenure.id() > position_.roster_revision && tenure.first_window() < position_.read_before)
+      return true;
+  }
+  if (progress.complete_before >= std::min(plan_.goal.reach, tenure.first_window() + kAcquainted))
+    return false;
+  // In the end one that never sends is as untraced, unless no entrance is known without it.
+  const Window data_from = context_.catalogs.sealed.data_from();
+  return position_.next < tenure.first_window() + kStrangerWindows || data_from == 0 ||
+         tenure.first_window() < data_from + kAcquainted;
+}
+
 bool Driver::ChooseOwners() {
   const pb::ControlState& state = context_.view.state();
   const Window reach = plan_.goal.reach;
@@ -203,12 +227,7 @@ bool Driver::ChooseOwners() {
     if (spent || tenure.first_window() >= reach) continue;
     plan_.first_windows[tenure.id()] = tenure.first_window();
     if (progress.complete_before < reach) plan_.late.insert(tenure.id());
-    // A host that joins later was untraced until then, so its callees have been requests anyway.
-    const Window data_from = context_.catalogs.sealed.data_from();
-    if (progress.complete_before < std::min(reach, tenure.first_window() + kAcquainted) &&
-        (data_from == 0 || tenure.first_window() < data_from + kAcquainted)) {
-      plan_.stranger = {tenure.id(), progress.complete_before};
-    }
+    if (IsStranger(tenure, progress)) plan_.strangers[tenure.id()] = progress.complete_before;
     const pb::Member* member = FindById(state.members(), tenure.owner());
     if (member == nullptr || !member->live()) {
       if (!Hurried() && !plan_.late.contains(tenure.id())) return false;
@@ -359,7 +378,6 @@ void Driver::Link(const Manifest& manifest) {
   const Position after{drained ? reach : reach - kSkewWindows, reach, plan_.roster_revision,
                        drained};
   const WindowRange kept{std::max(position_.next, options_.first), after.next};
-  if (plan_.stranger && plan_.stranger->second >= reach) plan_.stranger.reset();
   if (Empty(kept) || FitSites(context_).empty()) return Postpone();
   std::map<Window, uint64_t> bytes;
   wire::LinkRequest request;
@@ -388,11 +406,12 @@ void Driver::Link(const Manifest& manifest) {
   stretch.set_unfit(position_.next < kept.begin);
   CopyLacks(std::exchange(unsettled_, {}), {kept.begin, kEndOfTime}, stretch);
   CopyLacks(stretch, {after.next, kEndOfTime}, unsettled_);
-  // No stream ends there, so the step is linked again whatever becomes of that one.
-  if (plan_.stranger) {
-    const auto [tenure, passed] = *plan_.stranger;
-    AddLack(stretch, tenure, {std::max(kept.begin, passed), reach}, UINT64_MAX);
-  }
+  std::erase_if(lacked_before_, [&](const auto& one) { return one.second < kept.begin; });
+  NoteEnds(stretch, lacked_before_);
+  // No stream ends there, so the step is linked again whatever becomes of them.
+  for (const auto& [tenure, passed] : plan_.strangers)
+    AddLack(stretch, tenure, {passed < reach ? std::max(kept.begin, passed) : kept.begin, reach},
+            UINT64_MAX);
   const bool may_change = goal.unsound || stretch.unfit() || !stretch.lacks().empty();
   if (context_.crowded && may_change && !drained) {
     stretch.set_kind(wire::Stretch::SKETCH);
@@ -408,7 +427,7 @@ void Driver::Link(const Manifest& manifest) {
   request.set_first_kept(kept.begin);
   request.set_everything(drained);
   request.set_yields(goal.yields);
-  request.set_strangers(plan_.stranger.has_value());
+  request.set_strangers(!plan_.strangers.empty());
   *request.mutable_placement() = Place(stretch);
   request.set_deadline_ns(Deadline());
   const Nanos now = context_.loop.Steady();

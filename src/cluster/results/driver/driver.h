@@ -72,7 +72,8 @@ class Driver {
     std::map<TenureId, Window> first_windows;  // Of all that may have records for it.
     std::set<TenureId> late;                   // It goes without what they lack.
     std::vector<TenureId> ownerless;
-    std::optional<std::pair<TenureId, Window>> stranger;  // With how far it has come.
+    // Those whose missing calls the roll does not show, with how far they have come.
+    std::map<TenureId, Window> strangers;
     wire::Stretch stretch;
     uint64_t roster_revision = 0;
     Nanos began = 0;
@@ -94,6 +95,7 @@ class Driver {
   // Whether the step may go on without the owners that did not answer.
   bool ForgiveSilence(const Manifest& manifest);
   Window ReachOf(const Manifest& manifest) const;
+  bool IsStranger(const pb::Tenure& tenure, Progress progress) const;
   void NoteLacks(const Manifest& manifest, Window reach);
   void Link(const Manifest& manifest);
   void Note(Linked& linked, const wire::LinkReply& reply);
@@ -124,6 +126,7 @@ class Driver {
   // What it lacked of the windows that it has read and not linked, and who pushed the rest.
   wire::Stretch unsettled_;
   std::map<std::string, NodeId> suppliers_;
+  std::map<TenureId, Window> lacked_before_;  // Where the latest lack of each ends.
   std::set<std::string> laggards_;
   uint64_t steps_ = 0;
   uint64_t linked_step_ = 0;
