@@ -165,6 +165,8 @@ TEST(LateHosts, TheWindowsInWhichACallerReturnsInventNoRequests) {
       const auto link = *Unpack<results::wire::LinkRequest>(message);
       if (link.strangers()) doubted.insert(link.windows().begin());
     };
+    // So the repair does not take the place of the lead at once.
+    rig.hosts.back().lag = kForEver;
     for (int outage = 0; outage < 4; ++outage) {
       Lag(rig, "gateway", kForEver);
       observer.Watch(3 * kSecond);
@@ -172,12 +174,13 @@ TEST(LateHosts, TheWindowsInWhichACallerReturnsInventNoRequests) {
       for (int look = 0; look < 40; ++look) {
         rig.world.RunFor(kSecond / 12);
         for (const WindowInfo& info : observer.Reader().Windows(kAllTime)) {
-          EXPECT_LE(RequestsIn({info}), observer.Made({info.window, info.window + 1}) + 2);
+          EXPECT_LE(RequestsIn({info}), observer.Made({info.window, info.window + 1}));
         }
       }
     }
-    EXPECT_GE(doubted.size(), 4);
+    EXPECT_THAT(doubted, Not(IsEmpty()));
     rig.world.on_call = count;
+    rig.hosts.back().lag = 0;
   });
 }
 

@@ -15,7 +15,8 @@ struct Skeleton {
     kOpen = 1,
     kSetUp = 2,  // As in Hop::flags.
     kTrail = 4,
-    kStall = 8,  // A trail that is kept for long: see leads.h.
+    kStall = 8,           // A trail that is kept for long: see leads.h.
+    kTruncated = kStall,  // For a hop, as in Hop::flags.
   };
   struct Trail {
     uint64_t precedence = 0;  // Among the trails that have its link.

@@ -42,7 +42,8 @@ Plan Linker::Link(WindowRange windows, bool everything) {
   STITCH_CHECK(options_.seat.linkers == 1);
   Begin(windows, everything);
   Excerpts none;
-  return Finish({}, none);
+  Caution calm;
+  return Finish({}, none, calm);
 }
 
 Outbox Linker::Begin(WindowRange windows, bool everything) {
@@ -63,7 +64,7 @@ Outbox Linker::Lend(std::span<const Bytes> letters, const Lender& lend) {
   return gatherer_->TakeMembers(lend);
 }
 
-Plan Linker::Finish(std::span<const Bytes> letters, Excerpts& borrowed, bool strangers) {
+Plan Linker::Finish(std::span<const Bytes> letters, Excerpts& borrowed, Caution& caution) {
   const join::Run& run = run_;
   std::map<Window, Gathering> gatherings = gatherer_->Finish(letters, borrowed);
   while (!ledgers_.empty() && run.Reaches(ledgers_.begin()->first)) {
@@ -75,7 +76,7 @@ Plan Linker::Finish(std::span<const Bytes> letters, Excerpts& borrowed, bool str
   for (auto& [window, gathering] : gatherings) {
     AddTasks(
         std::move(gathering),
-        {window, run.Visible(window), matcher_.servers(), suspects[window], entrances_, strangers},
+        {window, run.Visible(window), matcher_.servers(), suspects[window], entrances_, caution},
         options_.task_bytes, plan);
   }
   gatherer_.reset();

@@ -58,10 +58,8 @@ class Linker {
   Outbox Begin(WindowRange windows, bool everything);
   Outbox Pull(std::span<const Bytes> letters);
   Outbox Lend(std::span<const Bytes> letters, const Lender& lend);
-  // The plan may name the lots in `borrowed`. With `strangers`, calls are missing that the roll
-  // does not know of. Then a root is from outside only by proof, or on a host that has had such
-  // before. That result must never be final.
-  Plan Finish(std::span<const Bytes> letters, Excerpts& borrowed, bool strangers = false);
+  // The plan may name the lots in `borrowed`.
+  Plan Finish(std::span<const Bytes> letters, Excerpts& borrowed, Caution& caution);
 
   // These two come between runs.
   Saved Save() const;

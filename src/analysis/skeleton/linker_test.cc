@@ -77,7 +77,8 @@ TEST(Linker, AmongStrangersOnlyAHostThatHasBeenEnteredHasRequestsFromOutside) {
   after.Add(Pushed({5, 20}, WindowWith(HopBuilder("store", {9}))));
   after.Begin({1, 6}, false);
   Excerpts none;
-  const Task task = after.Finish({}, none, true).at(0);
+  Caution caution{.strangers = true};
+  const Task task = after.Finish({}, none, caution).at(0);
   EXPECT_EQ(task.requests, 2);
   EXPECT_THAT(task.origins, ElementsAre(std::pair(1, Origin::kUnknown)));
 }

@@ -65,7 +65,8 @@ std::vector<Piece> LocalJoin::Settle(WindowRange windows, bool everything) {
   std::vector<Piece> pieces;
   for (size_t i = 0; i < count; ++i) {
     Excerpts borrowed;
-    const Plan plan = linkers_[i].Finish(inboxes[i], borrowed);
+    Caution calm;
+    const Plan plan = linkers_[i].Finish(inboxes[i], borrowed, calm);
     for (const auto& [lot, hops] : borrowed) held_[i].emplace(lot, Stock::OfExcerpt(hops));
     for (const linking::Task& task : plan) {
       std::vector<Parcel> parcels;

@@ -108,9 +108,16 @@ void AddTasks(Gathering gathering, const Surroundings& surroundings, size_t task
     Origin origin =
         told ? *told
              : surroundings.suspects.OriginOf(root.hop->guises, {root.hop->start, root.hop->start});
+    if (Caution& caution = surroundings.caution;
+        origin == Origin::kOutside && !caution.presumed.empty() &&
+        (root.hop->bits & Skeleton::kTruncated) && caution.presumed.contains(*root.hop.lot)) {
+      caution.cut.insert(*root.hop.lot);
+      origin = Origin::kUnknown;
+    }
     if (const join::Lot* lot = root.hop.lot;
         !told && origin == Origin::kOutside && lot != entered) {
-      if (!surroundings.strangers) surroundings.entrances.Add({lot->stream, surroundings.window});
+      if (!surroundings.caution.strangers)
+        surroundings.entrances.Add({lot->stream, surroundings.window});
       surroundings.entrances.Has(lot->stream) ? void(entered = lot)
                                               : void(origin = Origin::kUnknown);
     }

@@ -13,7 +13,7 @@ struct Surroundings {
   const join::TracedServers& servers;
   const join::Suspects& suspects;
   Entrances& entrances;
-  bool strangers = false;  // As for Linker::Finish.
+  Caution& caution;
 };
 
 // Appends the window's tasks. Each is filled until it has `task_bytes`.

@@ -32,8 +32,9 @@ class SkeletonMaker {
     skeleton.events = hop.events;
     skeleton.start = hop.cluster_start;
     skeleton.guises = GuisesOf(hop);
-    skeleton.bits =
-        (tag.open ? Skeleton::kOpen : 0) | (hop.flags & kHopSetUp ? Skeleton::kSetUp : 0);
+    skeleton.bits = (tag.open ? Skeleton::kOpen : 0) |
+                    (hop.flags & kHopSetUp ? Skeleton::kSetUp : 0) |
+                    (hop.flags & kHopTruncated ? Skeleton::kTruncated : 0);
     if (!tag.open) splitter_.AddCalls(hop.calls);
     out.Add(skeleton, tag.open ? Awaited(packed, hop.calls) : hop.calls);
   }

@@ -32,6 +32,8 @@ constexpr uint32_t kYieldingStepWindows = 16;
 constexpr uint64_t kStepBytes = 32 << 20;
 // A stream that ends has records in no more than so many further windows.
 constexpr Window kTailWindows = 3;
+// No stream ends there. So a step that presumes it is linked again, whatever becomes of the stream.
+constexpr uint64_t kNoEnd = UINT64_MAX;
 // Who a host is shows in so many windows.
 constexpr Window kAcquainted = 2;
 constexpr Window kStrangerWindows = WindowOf(30 * kSecond);
@@ -408,10 +410,9 @@ void Driver::Link(const Manifest& manifest) {
   CopyLacks(stretch, {after.next, kEndOfTime}, unsettled_);
   std::erase_if(lacked_before_, [&](const auto& one) { return one.second < kept.begin; });
   NoteEnds(stretch, lacked_before_);
-  // No stream ends there, so the step is linked again whatever becomes of them.
   for (const auto& [tenure, passed] : plan_.strangers)
     AddLack(stretch, tenure, {passed < reach ? std::max(kept.begin, passed) : kept.begin, reach},
-            UINT64_MAX);
+            kNoEnd);
   const bool may_change = goal.unsound || stretch.unfit() || !stretch.lacks().empty();
   if (context_.crowded && may_change && !drained) {
     stretch.set_kind(wire::Stretch::SKETCH);
@@ -463,6 +464,10 @@ void Driver::Note(Linked& linked, const wire::LinkReply& reply) {
   if (!reply.ledger().empty()) {
     stretch.set_ledger(reply.ledger());
     stretch.set_data_from(reply.data_from());
+  }
+  for (const TenureId tenure : reply.cut()) {
+    const Window end = stretch.read_before();
+    AddLack(stretch, tenure, {end - 1, end}, kNoEnd);
   }
   Raise(linked.step.wanted, reply.wanted());
   linked.residue_bytes += reply.residue_bytes();

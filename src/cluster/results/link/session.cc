@@ -67,7 +67,7 @@ struct Session::Step {
   // For the job that ends the linking.
   void Finish(linking::Linker& linker, std::span<const Bytes> letters) {
     linking::Excerpts borrowed;
-    work.plan = linker.Finish(letters, borrowed, request.strangers());
+    work.plan = linker.Finish(letters, borrowed, caution);
     for (const auto& [lot, hops] : borrowed)
       work.borrowed[lot] = std::make_shared<linking::Stock>(linking::Stock::OfExcerpt(hops));
     std::erase_if(work.plan, [&](const auto& task) { return task.window < request.first_kept(); });
@@ -82,6 +82,8 @@ struct Session::Step {
   uint64_t pushed_bytes = 0;
   bool begun = false;
   uint32_t rounds = 0;
+  linking::Caution caution;
+  std::map<linking::LotId, TenureId> presumed;
   linking::Outbox outbox;
   Dispatcher::Step work;
   linking::Linker::Saved saved;
@@ -207,6 +209,12 @@ void Session::Link(const wire::LinkRequest& request, const Network::Respond& res
       step->arrivals.push_back(std::move(pushed.arrival));
     }
   }
+  step->caution.strangers = request.strangers();
+  for (const auto& [lot, pushed] : sources_) {
+    if (!pushed.source.presumed_end) continue;
+    step->caution.presumed.insert(lot);
+    step->presumed[lot] = pushed.source.tenure;
+  }
   Charge();
   BeginNext();
 }
@@ -280,6 +288,7 @@ void Session::Dispatch(const StepPtr& step) {
   Dispatcher::Step work = std::move(step->work);
   work.windows = step->kept();
   work.sources = TakeSources(request);
+  for (const linking::LotId lot : step->caution.cut) step->reply.add_cut(step->presumed.at(lot));
   work.placement = request.placement();
   work.partitions = (request.placement().partitions() - 1) / start_.linkers_size();
   work.first_partition = 1 + start_.seat() * work.partitions;
