@@ -33,6 +33,7 @@ TEST(BlameSample, TakesTheSlowTheRareAndTheFailedAndFewOthers) {
   for (const auto& one : Choose(requests)) chosen.insert(one);
   EXPECT_LT(chosen.size(), requests.size() / 7);
   std::vector<Nanos> latencies;
+  latencies.reserve(requests.size());
   for (const Request& request : requests) latencies.push_back(request.latency);
   std::ranges::sort(latencies, std::greater());
   for (uint32_t index = 0; const Request& request : requests) {

@@ -18,7 +18,9 @@ class Children {
   }
   // The chain that has all of this call's children, and maybe others.
   HeldHop* FirstOf(CallId call) const { return firsts_[SlotOf(call)]; }
-  void Prefetch(CallId call) const { __builtin_prefetch(&firsts_[SlotOf(call)]); }
+  void Prefetch(CallId call) const {
+    __builtin_prefetch(static_cast<const void*>(&firsts_[SlotOf(call)]));
+  }
 
   size_t from_earlier_runs = 0;
 

@@ -119,7 +119,7 @@ class Claimer {
     for (const CallId call : calls) {
       if (const HeldHop* child = children_.FirstOf(call)) {
         __builtin_prefetch(&child->key.record);
-        __builtin_prefetch(&child->sibling);
+        __builtin_prefetch(static_cast<const void*>(&child->sibling));
       }
     }
     for (const CallId call : calls) {
