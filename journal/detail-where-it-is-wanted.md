@@ -41,7 +41,7 @@ The assembler chooses, since it has the roots and a task follows from the record
 | Choice | Why |
 |---|---|
 | The chance falls as 1 over the rank | One rule serves every percentile. A threshold plus a flat 3% would be exact at p99 and poor at p95 |
-| It stops falling after the slowest eighth | Without that, a p50 rise of 1 ms on an overloaded HAProxy gave a lock 20% for 29%, and with it 23%. A rise of the median is a small difference of two large sums. It took assembly on nginx from about 800 to 900 ns |
+| It stops falling after the slowest eighth | Without that, a p50 rise of 1 ms on an overloaded HAProxy gave a lock 20% for 29%, and with it 24%. A rise of the median is a small difference of two large sums. By the profile it costs 20 to 30 ns a hop on nginx, and in overloaded gRPC it took back half of the sample's gain |
 | Requests with stacks, and failed ones, are ranked apart | Stacks are sparse already. A twentieth of them would name no function |
 | A draw by hash, not every nth request | A balancer's round robin has a period too |
 | All are walked in a task of up to 128 requests | Light traffic stays exact, and saves a second decoding |
@@ -60,7 +60,7 @@ A callee's own time used to come from one request in eight. It now comes from th
 
 In the last, one ledger of a hundred had the lock or the slow disk, which shows only at p99.9. There both builds gave the same sentence, with the host. Six more simulated incidents on 30 hosts agreed too, with the first version of the sample.
 
-The 5.5 points miss the aim of 2. It is that rise of 1 ms on HAProxy: the first cause stays, and the second falls just out of the sentence, though it is still listed. Only more requests would help, since the two causes are kinds of time within one tier, which nothing shows before the walk. By the square-root law it would take nearly all of them.
+The 5.5 points miss the aim of 2. It is that rise of 1 ms on HAProxy: the first cause stays at 40%, the second falls from 29 to 24% and so out of the verdict's sentence, and a queue is listed with 5%. Only more requests would help, since these are kinds of time within one tier, which nothing shows before the walk. By the square-root law it would take nearly all of them.
 
 ## What each change gained
 
