@@ -15,8 +15,7 @@ namespace {
 // A site in one block. Its counts are kept as short as they are, since there are so many.
 struct Cell {
   const Scale::Block* block = nullptr;
-  uint32_t counts = 0;  // Where they begin in SiteSeries::counts_.
-  uint32_t fates = 0;   // In SiteSeries::fates_.
+  uint32_t counts = 0;  // Where they begin in SiteSeries::counts_: fates, and then buckets.
   uint8_t first = 0;    // Bucket.
   uint8_t end = 0;
   std::array<float, 2> levels{};  // Rough ones: of latency, and of all ill fates together.
@@ -45,7 +44,8 @@ class SiteSeries {
  public:
   struct Line {
     std::map<const Scale*, std::vector<Cell>> cells;
-    double requests = 0;  // In the search's range.
+    std::pair<const Scale*, std::vector<Cell>*> filling;  // The last of those.
+    double requests = 0;                                  // In the search's range.
   };
 
   SiteSeries(const Series& series, const Search& search) : search_(search) {
@@ -64,10 +64,10 @@ class SiteSeries {
     const auto cells = line.cells.find(&scale);
     if (cells == line.cells.end()) return timeline;
     for (const Cell& cell : cells->second) {
-      SiteCounts counts;
-      std::copy_n(counts_.begin() + cell.counts, cell.end - cell.first,
-                  counts.buckets.begin() + cell.first);
-      Outcomes outcomes{fates_[cell.fates], counts.Spread()};
+      WireReader in(counts_.view().substr(cell.counts));
+      SiteCounts counts{Fates::Decode(in)};
+      for (size_t i = cell.first; i < cell.end; ++i) counts.buckets[i] = in.Varint();
+      Outcomes outcomes{counts, counts.Spread()};
       outcomes.slowest = outcomes.histogram.Percentile(100);
       timeline.push_back({cell.block->windows, std::move(outcomes), 1});
     }
@@ -90,12 +90,13 @@ class SiteSeries {
 
   void Add(const Scale& scale, const Scale::Block& block, const SiteCounts& counts, Line& line) {
     const auto& buckets = counts.buckets;
-    Cell cell{&block, static_cast<uint32_t>(counts_.size()), 0, 0, SiteCounts::kBuckets};
+    Cell cell{&block, static_cast<uint32_t>(counts_.size()), 0, SiteCounts::kBuckets};
     while (cell.end > 0 && buckets[cell.end - 1] == 0) --cell.end;
     if (cell.end == 0) return;
     while (buckets[cell.first] == 0) ++cell.first;
     const std::span used(buckets.begin() + cell.first, buckets.begin() + cell.end);
-    counts_.insert(counts_.end(), used.begin(), used.end());
+    counts.Encode(counts_);
+    for (const uint64_t count : used) counts_.Varint(count);
     const auto all = static_cast<double>(std::reduce(used.begin(), used.end()));
     int top = cell.end - 1;
     double beyond = all * (1 - search_.percentile / 100);
@@ -106,19 +107,18 @@ class SiteSeries {
         Histogram::LowerBound(SiteCounts::kFirst + top * SiteCounts::kWidth + within)))};
     if (const uint64_t ill = counts.failed + counts.refused; ill > 0)
       cell.levels[1] = std::log1p(ill / (all - counts.unseen) / Policy::kShareSlack);
-    if (counts.failed + counts.refused + counts.unseen > 0) {
-      cell.fates = fates_.size();
-      fates_.push_back(counts);
+    if (std::exchange(line.filling.first, &scale) != &scale) {
+      line.filling.second = &line.cells[&scale];
+      line.filling.second->reserve(&scale.blocks.back() - &block + 1);
     }
-    line.cells[&scale].push_back(cell);
+    line.filling.second->push_back(cell);
     if (&scale == counted_ && Meet(block.windows, search_.range)) line.requests += all;
   }
 
   const Search& search_;
   const Scale* counted_ = nullptr;
   std::map<Site, Line> lines_;
-  std::deque<uint64_t> counts_;
-  std::deque<Fates> fates_{1};
+  WireWriter counts_;
 };
 
 // Any host has a bad moment. It must last, and be large beside what a request takes.

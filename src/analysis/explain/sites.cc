@@ -63,9 +63,11 @@ struct RowReader {
     }
     site.name.resize(std::min<uint64_t>(lead >> 2, site.name.size()));
     site.name += in.String();
-    counts = {Fates::Decode(in)};
-    const uint64_t first = in.Varint();
-    const size_t size = in.Count();
+    // In place: copying the fates or all the buckets took a third of a long search's time.
+    new (static_cast<Fates*>(&counts)) Fates(Fates::Decode(in));
+    std::fill_n(counts.buckets.begin() + first, size, 0);
+    first = in.Varint();
+    size = in.Count();
     if (first > SiteCounts::kBuckets || first + size > SiteCounts::kBuckets)
       throw Error("a head's sites are damaged");
     for (size_t i = 0; i < size; ++i) counts.buckets[first + i] = in.Varint();
@@ -75,6 +77,8 @@ struct RowReader {
   WireReader in;
   Site site{};
   SiteCounts counts{};
+  uint64_t first = 0;  // Of the buckets that were read.
+  size_t size = 0;
 };
 
 Bytes Merge(std::span<const Bytes> parts) {

@@ -8,7 +8,6 @@ namespace {
 // A piece keeps its slowest requests for long, and a few that stand for the rest.
 constexpr size_t kSlowOneIn = 100;
 constexpr size_t kLeastSlow = 4;
-constexpr size_t kTypical = 2;
 // A small piece keeps fewer, or a quiet cluster would keep nearly every request.
 constexpr size_t kFewSlowOneIn = 8;
 constexpr size_t kSmallPiece = 64;

@@ -8,6 +8,9 @@
 
 namespace stitch::join {
 
+// Beside the slowest of each origin, a piece's slow graphs have up to so many others.
+inline constexpr size_t kTypical = 2;
+
 // Some of a forest's requests, on their way into one piece.
 class Group {
  public:

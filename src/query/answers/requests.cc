@@ -48,9 +48,10 @@ struct Shortfall {
 // Visits the requests of each window that pass, and perhaps some that are a little too fast. It
 // reads only the slow graphs if they will do. Returns whether some window had fewer than it should.
 Shortfall ForEachWithRequests(Results& results, std::span<const WindowInfo> windows,
-                              RequestFilter filter,
+                              const RequestFilter& exact,
                               const std::function<void(const WindowInfo&, WindowRequests)>& visit) {
-  const int bucket = Histogram::BucketOf(filter.least);
+  const int bucket = Histogram::BucketOf(exact.least);
+  RequestFilter filter = exact;
   filter.least = Histogram::LowerBound(bucket);
   const auto wanted = [&](const WindowInfo& info) {
     return OutcomesIn(info, filter).histogram.CountFrom(bucket);
@@ -60,7 +61,7 @@ Shortfall ForEachWithRequests(Results& results, std::span<const WindowInfo> wind
   for (const WindowInfo& info : windows) {
     if (wanted(info) > 0 && only_some(info)) partly.push_back(info.window);
   }
-  std::vector<Picked> slow = results.Pick(partly, filter, true);
+  std::vector<Picked> slow = results.Pick(partly, exact, true);
   std::map<Window, WindowRequests> at_hand;
   std::deque<const WindowInfo*> whole;
   for (auto next = slow.begin(); const WindowInfo& info : windows) {
@@ -87,7 +88,7 @@ Shortfall ForEachWithRequests(Results& results, std::span<const WindowInfo> wind
         together.push_back(whole.front()->window);
         requests += whole.front()->head.requests;
       }
-      std::ranges::move(results.Pick(together, filter, false), std::back_inserter(read));
+      std::ranges::move(results.Pick(together, exact, false), std::back_inserter(read));
     }
     WindowRequests all(std::move(read.front()), filter);
     read.pop_front();

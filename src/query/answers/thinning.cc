@@ -77,6 +77,9 @@ class Thinning {
         if (Length(searched) > 0) KeepIncidents({.percentile = percentile, .range = searched});
       }
     }
+    // A question about a longer range searches longer blocks, and finds other baselines.
+    const WindowRange around{range_.begin - kThinnedAtOnce, range_.end + 2 * kThinnedAtOnce};
+    KeepIncidents({.range = Common(around, extent_.windows)});
     std::vector<WindowRange> parts;
     for (auto at = cuts_.begin(); *at < range_.end; ++at) parts.push_back({*at, *std::next(at)});
     for (size_t i = 0; const Summary& sum : results_.SummarizeEach(parts)) {
@@ -119,6 +122,8 @@ class Thinning {
       CutEvery(1, {*edge - 1, *edge + 1});
       CutEvery(kSpanFactor, {*edge - kSpanFactor, *edge + kSpanFactor});
     }
+    for (const Window edge : {incident.baseline.begin, incident.baseline.end})
+      CutEvery(kSpanFactor, {edge, edge + 1});
     for (const WindowRange pause : incident.earlier) Cut(pause);
     CutAt(incident);
   }

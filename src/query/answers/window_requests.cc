@@ -1,5 +1,7 @@
 #include "query/answers/window_requests.h"
 
+#include "analysis/explain/histogram.h"
+
 namespace stitch {
 
 Picked PickFrom(const Bytes& graphs, const RequestFilter& filter) {
@@ -7,9 +9,12 @@ Picked PickFrom(const Bytes& graphs, const RequestFilter& filter) {
   const std::vector<RequestOutline> all = stored.Outlines();
   std::vector<uint32_t> passing;
   Picked picked;
+  // They are counted as heads count them, in whole buckets.
+  RequestFilter counted = filter;
+  counted.least = Histogram::LowerBound(Histogram::BucketOf(filter.least));
   for (const RequestOutline& request : all) {
-    if (!filter.Passes(request)) continue;
-    if (stored.Passes(request.index, filter.selector)) {
+    if (!counted.Passes(request)) continue;
+    if (request.latency >= filter.least && stored.Passes(request.index, filter.selector)) {
       passing.push_back(request.index);
     } else {
       ++picked.left_out;

@@ -126,9 +126,9 @@ std::vector<Bytes> ReadGraphs(const Gatherer& gatherer, Gatherer::Query query, W
   return graphs;
 }
 
-// Adds to the graphs of each window. Windows that follow each other are one read.
-void AddGraphs(const Gatherer& gatherer, Category category, std::span<const Window> windows,
-               const RequestFilter& filter, std::vector<Picked>& picked) {
+// Windows that follow each other are one read.
+std::vector<Picked> PickEach(const Gatherer& gatherer, std::span<const Window> windows,
+                             const RequestFilter& filter, bool slow_only) {
   std::vector<WindowRange> runs;
   std::vector<size_t> firsts;
   for (size_t i = 0; i < windows.size(); ++i) {
@@ -138,16 +138,34 @@ void AddGraphs(const Gatherer& gatherer, Category category, std::span<const Wind
     }
     ++runs.back().end;
   }
-  Gatherer::Query query{category, kGraphFields};
+  std::vector<Picked> picked(windows.size());
+  const auto of = [&](size_t run, Window window) -> Picked& {
+    return picked.at(firsts[run] + (window - runs[run].begin));
+  };
+  Gatherer::Query query{.fields = kGraphFields};
   // Otherwise nearly all pass, and the holder need not open them.
-  if (filter.least > 0 || filter.entry || !filter.selector.empty() ||
-      filter.origin.value_or(Origin::kOutside) != Origin::kOutside) {
+  const bool filters = filter.least > 0 || filter.entry || !filter.selector.empty() ||
+                       filter.origin.value_or(Origin::kOutside) != Origin::kOutside;
+  if (filters)
     std::tie(query.reduction, query.filter) = std::pair(wire::ReadRequest::PICK, &filter);
-  }
-  gatherer.ReadEach(query, runs, [&](size_t run, const Entry& entry) {
-    Picked& own = picked.at(firsts[run] + (entry.window - runs[run].begin));
-    query.filter != nullptr ? AddPicked(entry, own) : own.graphs.push_back(entry.bytes);
-  });
+  std::map<uint32_t, WindowSet> have_more;  // By partition.
+  const auto add = [&](size_t run, uint32_t partition, const Entry& entry) {
+    Picked& own = of(run, entry.window);
+    if (!filters) return own.graphs.push_back(entry.bytes);
+    if (entry.field != Field::kIndex) return AddPicked(entry, own);
+    have_more[partition] += AsInterval({entry.window, entry.window + 1});
+  };
+  gatherer.ReadEach(query, runs, add);
+  if (slow_only) return picked;
+  query.category = Category::kGraphs;
+  query.is_wanted = [&](size_t run, const EraSpan& span, uint32_t partition) {
+    if (!filters || intersects(have_more[partition], AsInterval(span.windows))) return true;
+    for (Window window = span.windows.begin; window < span.windows.end; ++window)
+      of(run, window).left_out += Picked::kUncounted;
+    return false;
+  };
+  gatherer.ReadEach(query, runs, add);
+  return picked;
 }
 
 }  // namespace
@@ -259,10 +277,7 @@ std::vector<Bytes> ClusterResults::Graphs(Window window, bool slow_only) {
 std::vector<Picked> ClusterResults::Pick(std::span<const Window> windows,
                                          const RequestFilter& filter, bool slow_only) {
   return Retrying(Survey::kLatest, [&](const Gatherer& gatherer) {
-    std::vector<Picked> picked(windows.size());
-    AddGraphs(gatherer, Category::kKept, windows, filter, picked);
-    if (!slow_only) AddGraphs(gatherer, Category::kGraphs, windows, filter, picked);
-    return picked;
+    return PickEach(gatherer, windows, filter, slow_only);
   });
 }
 

@@ -58,11 +58,18 @@ void Gatherer::Read(const Query& query, WindowRange windows,
 
 void Gatherer::ReadEach(const Query& query, std::span<const WindowRange> ranges,
                         const std::function<void(size_t, const Entry&)>& visit) const {
+  ReadEach(query, ranges, [&](size_t range, uint32_t, const Entry& entry) { visit(range, entry); });
+}
+
+void Gatherer::ReadEach(const Query& query, std::span<const WindowRange> ranges,
+                        const std::function<void(size_t, uint32_t, const Entry&)>& visit) const {
   std::vector<Item> items;
   for (size_t range = 0; range < ranges.size(); ++range) {
     for (const EraSpan& span : catalogs_.Spans(query.category, ranges[range])) {
       const uint32_t partitions = query.one_partition() ? 1 : span.partitions;
-      for (uint32_t i = 0; i < partitions; ++i) items.push_back({span, i, range});
+      for (uint32_t i = 0; i < partitions; ++i) {
+        if (!query.is_wanted || query.is_wanted(range, span, i)) items.push_back({span, i, range});
+      }
     }
   }
   for (std::span rest(items); !rest.empty();) {
@@ -70,7 +77,8 @@ void Gatherer::ReadEach(const Query& query, std::span<const WindowRange> ranges,
     rest = rest.subspan(wave.size());
     ReadAll(query, wave);
     for (Item& item : wave) {
-      for (const Entry& entry : std::exchange(item.entries, {})) visit(item.range, entry);
+      for (const Entry& entry : std::exchange(item.entries, {}))
+        visit(item.range, item.partition, entry);
     }
   }
 }

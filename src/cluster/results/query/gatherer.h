@@ -59,6 +59,8 @@ class Gatherer {
     std::span<const Window> spans;  // Of heads, for each range.
     const RequestFilter* filter = nullptr;
     size_t most = 0;
+    // If set, it says which partitions are read for the part of a range that a span has.
+    std::function<bool(size_t range, const EraSpan&, uint32_t partition)> is_wanted;
     std::span<const uint64_t> keys;
 
     // The first partition has the heads of them all.
@@ -75,6 +77,10 @@ class Gatherer {
   // The same for several ranges at once. `visit` is told which an entry is for.
   void ReadEach(const Query& query, std::span<const WindowRange> ranges,
                 const std::function<void(size_t range, const Entry&)>& visit) const;
+
+  // And which partition it is from.
+  void ReadEach(const Query& query, std::span<const WindowRange> ranges,
+                const std::function<void(size_t, uint32_t, const Entry&)>& visit) const;
 
   const Catalogs& catalogs() const { return catalogs_; }
   const wire::Survey& home() const { return home_; }

@@ -9,6 +9,19 @@ constexpr int kJobsOfALane = 2;
 constexpr uint64_t kCacheShare = 128;  // Of the node's memory.
 constexpr size_t kLeastCached = 64;    // Larger replies than that allows are not.
 constexpr size_t kBytesOfAnItem = 256;
+// Under a quota, CPU that seems free may be what the join needs next. So while the newest live
+// result is older than is usual, a read of graphs is followed by a rest.
+constexpr Nanos kUsualAge = 1500 * kMillisecond;
+constexpr Nanos kLiveAge = 30 * kSecond;
+constexpr int kRestForAJob = 4;
+constexpr Nanos kLongestRest = 250 * kMillisecond;
+
+bool AnswersAge(const Context& context) {
+  const auto& [sealed, provisional] = context.catalogs;
+  const Nanos age =
+      context.view.Now() - StartOf(std::max(EndOf(sealed), EndOfPending(provisional)));
+  return age > kUsualAge && age < kLiveAge && !context.view.state().roster().empty();
+}
 
 }  // namespace
 
@@ -45,11 +58,16 @@ void QuestionQueue::RunNext(Lane& lane) {
         [&store = context_.store, request = job->second.request, reply] {
           *reply = ReplyOf(Reduce(store, request));
         },
-        [this, &lane, job, reply](const std::string& error) {
-          --lane.running;
+        [this, &lane, job, reply, began = context_.loop.Steady()](const std::string& error) {
           if (error.empty()) Remember(job->first, *reply);
           Finish(job, error.empty() ? *reply : Failure(error));
-          RunNext(lane);
+          const Task next = [this, &lane] {
+            --lane.running;
+            RunNext(lane);
+          };
+          if (&lane == lanes_.data() || !AnswersAge(context_)) return next();
+          const Nanos took = context_.loop.Steady() - began;
+          context_.loop.After(std::min(kRestForAJob * took, kLongestRest), next);
         });
   }
 }

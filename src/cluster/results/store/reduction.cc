@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "analysis/join/group.h"
 #include "cluster/results/store/heads.h"
 #include "cluster/results/store/peak_search.h"
 #include "cluster/results/store/rollup.h"
@@ -18,7 +19,7 @@ RequestFilter FromWire(const wire::Filter& wired) {
   RequestFilter filter{.least = wired.least_ns()};
   Selector& selector = filter.selector;
   if (wired.has_entry()) filter.entry = wired.entry();
-  if (wired.has_origin()) filter.origin = static_cast<Origin>(wired.origin());
+  if (wired.has_origin()) filter.origin = static_cast<Origin>(wired.origin() % kOriginNames.size());
   if (wired.has_endpoint()) selector.endpoint = wired.endpoint();
   if (wired.has_tier()) selector.tier = wired.tier();
   if (wired.has_host()) selector.host = wired.host();
@@ -73,6 +74,29 @@ std::optional<Bytes> Find(BlockStore& store, const Series& series, RequestId id,
   return std::nullopt;
 }
 
+// Whether a piece may have a request that passes beside these, its slow graphs.
+bool MayHaveOthers(const Entry& slow, const RequestFilter& filter) {
+  std::array<size_t, kOriginNames.size()> too_fast{};
+  for (const RequestOutline& request : join::StoredRequests(slow.bytes.view()).Outlines())
+    too_fast[static_cast<size_t>(request.origin)] += request.latency < filter.least ? 1 : 0;
+  return (filter.origin ? too_fast.at(static_cast<size_t>(*filter.origin))
+                        : std::ranges::min(too_fast)) <= join::kTypical;
+}
+
+// The same for all of one window's pieces on Category::kKept.
+bool MayHaveOthers(BlockStore& store, const Block& slow, const RequestFilter& filter) {
+  const Block peaks = ReadSome(store, slow.series, slow.windows, {Bit(Field::kPeaks)});
+  if (peaks.entries.size() != slow.entries.size()) return true;  // An earlier release's.
+  const PeakKeys keys = filter.KeysOfPeaks();
+  for (size_t i = 0; i < slow.entries.size(); ++i) {
+    if (keys.BoundIn(peaks.entries[i].bytes.view()) >= filter.least &&
+        (filter.least == 0 || MayHaveOthers(slow.entries[i], filter))) {
+      return true;
+    }
+  }
+  return false;
+}
+
 // It stops after about as many bytes as a plain read, so that no job is long.
 Block Pick(BlockStore& store, const Series& series, WindowRange windows, uint32_t fields,
            const RequestFilter& filter) {
@@ -99,6 +123,8 @@ Block Pick(BlockStore& store, const Series& series, WindowRange windows, uint32_
       add(window, some.left_out, some.graphs.empty() ? "" : some.graphs[0].view());
       bytes += entry.bytes.size();
     }
+    if (block && series.category == Category::kKept && MayHaveOthers(store, *block, filter))
+      picked.entries.push_back({window, Field::kIndex});
   }
   return picked;
 }

@@ -17,7 +17,8 @@ std::optional<Bytes> FindIn(BlockStore& store, const Series& series, RequestId i
 
 Message ReplyOf(const Block& block);
 
-// These read an entry of the reductions PICK and PEAKS.
+// These read an entry of the reductions PICK and PEAKS. PICK also has an empty Field::kIndex for
+// each window whose slow graphs may not be all that pass.
 void AddPicked(const Entry& entry, Picked& picked);
 void AddPeaks(const Entry& entry, std::vector<Peak>& peaks);
 

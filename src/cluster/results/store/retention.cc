@@ -74,7 +74,8 @@ bool Awaited(const SegmentInfo& info, const wire::Catalog& sealed) {
     return era.id() == info.series.era && info.windows.end > era.windows().begin();
   };
   const bool expired = info.windows.end <= sealed.floors().kept();
-  return (info.seal > sealed.version() && !expired) || std::ranges::any_of(sealed.pending(), keeps) ||
+  return (info.seal > sealed.version() && !expired) ||
+         std::ranges::any_of(sealed.pending(), keeps) ||
          std::ranges::any_of(sealed.running(), wrote);
 }
 
@@ -114,15 +115,16 @@ Filter KeptOf(const Needs& needs, const wire::Catalog& sealed, bool thinned) {
 // In bytes a nanosecond, over that part of `windows` which they reach into.
 double RateOf(std::span<const SegmentInfo> segments, const Filter& chosen,
               const wire::Catalog& sealed, WindowRange windows = {0, INT64_MAX}) {
-  uint64_t bytes = 0;
+  double bytes = 0;
   const Window end = std::min(EndOf(sealed), windows.end);
   Window first = end;
   for (const SegmentInfo& info : segments) {
     if (!chosen(info)) continue;
-    bytes += info.bytes;
+    const auto [from, to] = info.windows;
+    bytes += 1.0 * info.bytes * (to - std::max(from, windows.begin)) / (to - from);
     first = std::min(first, std::max({info.windows.begin, sealed.data_from() - 1, windows.begin}));
   }
-  return static_cast<double>(bytes) / static_cast<double>(StartOf(end - first) + 1);
+  return bytes / static_cast<double>(StartOf(end - first) + 1);
 }
 
 double KeptRoom(double graphs_rate, double limit, const NodeOptions& options) {
@@ -256,12 +258,12 @@ Forecast ForecastOf(std::span<const SegmentInfo> segments, const Catalogs& catal
       RateOf(segments, KeptOf(needs, sealed, false), sealed, {thinned_before, INT64_MAX});
   const double thin = RateOf(segments, KeptOf(needs, sealed, true), sealed, {0, thinned_before});
   const double room = KeptRoom(graphs, bytes, options);
-  const Nanos unthinned = thin == 0 ? lasts(room, whole, options.keep_summaries)
-                                    : lasts(room * kLeastUnthinnedShare, whole,
-                                            std::min(options.thin_after, options.keep_summaries));
+  const bool thins = sealed.has_thinned();
+  const Nanos unthinned = thins ? lasts(room * kLeastUnthinnedShare, whole,
+                                        std::min(options.thin_after, options.keep_summaries))
+                                : lasts(room, whole, options.keep_summaries);
   double used = whole * static_cast<double>(unthinned);
-  const Nanos thinned =
-      thin == 0 ? 0 : lasts(room - used, thin, options.keep_summaries - unthinned);
+  const Nanos thinned = thins ? lasts(room - used, thin, options.keep_summaries - unthinned) : 0;
   used += thin * static_cast<double>(thinned);
   const Nanos summaries = unthinned + thinned;
   const double left = bytes * kFinalShare - used;

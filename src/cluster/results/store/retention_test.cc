@@ -195,6 +195,21 @@ TEST_F(RetentionTest, OnlyThisReleasesResultsWithoutGraphsAreReplacedAndOnlyOnce
   EXPECT_EQ(store_.Held()[Series{kEra}], WindowSet(Interval(0, 20)) + Interval(60, 100));
 }
 
+TEST_F(RetentionTest, TheForecastCountsOnThinningOnceItHasBegun) {
+  const auto lasts = [&] { return ForecastOf(store_.Segments(), catalogs_, kRoomy, options_); };
+  const Nanos before = lasts().summaries;
+  wire::Catalog& sealed = catalogs_.sealed;
+  sealed.set_release(kClusterFormat);
+  sealed.mutable_floors()->set_graphs(60);
+  sealed.mutable_floors()->set_thin(60);
+  ASSERT_TRUE(Replace(sealed, {StretchOf(8, 1, {0, 60}).era(), 101}));
+  EXPECT_EQ(lasts().summaries, options_.keep_summaries) << "it holds none that is thinned";
+  const Block thin{{8}, {0, 60}, 0, {{0, Field::kHead, Bytes(std::string(6000, 'x'))}}};
+  store_.Append({&thin, 1}, 1);
+  EXPECT_GT(lasts().summaries, 4 * before);
+  EXPECT_LT(lasts().summaries, 8 * before);
+}
+
 TEST(Allowance, FitsASmallFileSystemButIgnoresAPassingShortage) {
   constexpr uint64_t kGiB = 1 << 30;
   Allowance allowance(12 * kGiB);
