@@ -46,6 +46,7 @@ struct Context {
   bool crowded = false;     // On some node, results that are not sealed have filled their share.
   bool starved = false;     // Some node has said so, and the sealer has yet to act on it.
   std::set<std::string> unfit;  // The addresses of nodes whose disks fail, hang or have no space.
+  Nanos linking_until = 0;      // It counts as a linker's node up to this steady time.
   std::optional<Replacement> replacement;  // For the sealer.
   // By address, for the coordinator: the share of its limit for results that each node uses.
   std::map<std::string, double> disk_used;

@@ -24,6 +24,7 @@ LinkService::LinkService(Context& context) : context_(context) {
     session.Deliver(std::move(request), respond);
   });
   Serve(context.network, kLink, [this](const auto& request, const auto& respond) {
+    context_.linking_until = context_.loop.Steady() + 5 * kSecond;
     Find(request.head.era()).Link(request.head, respond);
   });
   Serve(context.network, kLetter, [this](const auto& request, const auto& respond) {

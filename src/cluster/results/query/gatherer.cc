@@ -132,16 +132,18 @@ std::optional<Gatherer::Request> Gatherer::NextRead(const Query& query, Item& it
 }
 
 // Heads are in one series, and every question reads them. So homes differ in the copy that they
-// ask, and one that has a copy asks itself.
+// ask, and one that has a copy asks itself. A linker's node is spared, if another copy will do.
 Inventory::Source Gatherer::Choose(const Query& query, const Series& series,
                                    WindowRange windows) const {
-  if (!query.one_partition()) return inventory_.Find(series, windows, attempt_);
   const auto home = std::ranges::find(inventory_.nodes, home_address_, &Inventory::Node::address);
-  if (attempt_ == 0 && home != inventory_.nodes.end() && !home->hung &&
+  if (query.one_partition() && attempt_ == 0 && home != inventory_.nodes.end() && !home->hung &&
       Reach(home->Held(series), windows.begin) >= windows.end) {
     return {&*home, windows.end};
   }
-  return inventory_.Find(series, windows, HashBytes(home_address_) + attempt_);
+  uint64_t turn = query.one_partition() ? HashBytes(home_address_) : 0;
+  const Inventory::Node* first = inventory_.Find(series, windows, turn).node;
+  if (first != nullptr && first->links) ++turn;
+  return inventory_.Find(series, windows, turn + attempt_);
 }
 
 Gatherer::Request Gatherer::RequestFor(const Query& query, const Series& series, Window begin,

@@ -249,6 +249,7 @@ void Holder::Survey(const wire::SurveyRequest& request, const Network::Respond& 
   survey.set_seal(context_.catalogs.sealed.version());
   survey.set_unwilling(Unwilling());
   survey.set_shown_from(shown_from_);
+  survey.set_links(context_.loop.Steady() < context_.linking_until);
   survey.set_hung(DiskWait() >= kHungAfter);
   *survey.mutable_fullness() = fullness();
   if (request.with_stand_ins()) *survey.mutable_stand_ins() = ToWire(context_.store.StandIns());

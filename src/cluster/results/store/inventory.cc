@@ -58,6 +58,7 @@ void TakeSurvey(Network& network, const std::vector<std::string>& addresses, Win
               node.unwilling = survey.unwilling();
               node.unverified = survey.unverified();
               node.hung = survey.hung();
+              node.links = survey.links();
               node.fullness = survey.fullness();
               node.holdings = FromWire(survey.holdings());
               node.stand_ins = FromWire(survey.stand_ins());

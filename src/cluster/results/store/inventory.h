@@ -26,6 +26,7 @@ struct Inventory {
     bool unwilling = false;
     bool unverified = false;  // It may hold less than it thinks.
     bool hung = false;
+    bool links = false;
   };
   struct Source {
     const Node* node = nullptr;  // None holds it.
