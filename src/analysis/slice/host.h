@@ -128,7 +128,7 @@ struct Host {
   Pool<OpenCall> calls;
   size_t slices = 0;  // In all jobs.
   size_t spans = 0;   // In all timelines, as of the last upkeep.
-  uint32_t upkeeps = 0;
+  Nanos swept = 0;
   uint64_t tickets = 0;
   std::vector<Closed> closed;  // Hops that are yet to be filed, in order.
   std::vector<Id> unread;      // Sockets that may have arrivals.

@@ -110,7 +110,7 @@ void Slicer::State::Push(std::string_view bytes, std::vector<SlicedWindow>& out)
   }
   filing.BookLoss(std::max(header.begin, host.last_gap), TakeLosses(header));
   AdvanceTo(header.progress, out);
-  slice::Tidy(host);
+  slice::Tidy(host, batch.tails);
   if (header.last) Finish(true, out);
 }
 

@@ -19,8 +19,7 @@ constexpr size_t kMaxSpans = 3 << 16;
 constexpr size_t kMaxSpansPerTimeline = 1 << 15;
 // In all the lists of inputs, or in all those of arrivals, messages and waiting hops and calls.
 constexpr size_t kMaxListed = 1 << 18;
-constexpr uint32_t kUpkeepsPerSweep = 4;
-constexpr Nanos kIdleAfter = 100 * kMillisecond;
+constexpr Nanos kSweepPeriod = 350 * kMillisecond;
 constexpr Nanos kLapse = kDefinitionPeriod + kSecond;
 // Events that no request has claimed for this long are background.
 constexpr Nanos kLooseFor = kSecond;
@@ -116,13 +115,17 @@ class History {
   size_t in_short_ = 0;
 };
 
-void TidyThreads(Host& host, Nanos horizon, Nanos seen_since, History& history) {
+// What a busy thread needs after each batch. Its history then stays in the cache.
+void TidyActive(Host& host, Nanos horizon, Thread& thread) {
+  if (host.now - thread.work.marked > kLooseFor) Loosen(host, thread);
+  thread.sched.timeline.Forget(std::min(horizon, TrailHorizon(host, thread)));
+}
+
+void TidyThreads(Host& host, Nanos horizon, History& history) {
   const Nanos cut_off = CutOff(host.threads, kMaxThreads);
   size_t listed = 0;
   std::vector<std::pair<Timeline*, Nanos>> stale;  // Before that time, perhaps.
   const auto tidy = [&](Thread& thread) {
-    if (thread.seen < seen_since && thread.work.events.count + thread.work.idle_events.count == 0)
-      return false;
     const bool gone = thread.ended ||
                       ((!thread.info.traced || IsTask(thread)) && host.now - thread.seen > kLapse);
     const bool doomed = (gone && thread.seen < horizon - kLooseFor) || thread.seen <= cut_off;
@@ -142,7 +145,6 @@ void TidyThreads(Host& host, Nanos horizon, Nanos seen_since, History& history) 
     return false;
   };
   host.threads.RemoveIf(tidy, [&](const Thread& thread) {
-    if (thread.seen < seen_since) return;
     __builtin_prefetch(&thread.sched.timeline);
     __builtin_prefetch(&thread.link.inputs);
     __builtin_prefetch(&thread.info.traced);
@@ -200,19 +202,25 @@ void TidyObjects(Host& host, Nanos horizon, History& history) {
 
 }  // namespace
 
-void Tidy(Host& host) {
+void Tidy(Host& host, std::span<const MarkedBatch::Tail> active) {
   const Nanos horizon = FindHorizon(host);
   DropUnclaimedJobs(host, horizon);
   host.samples.Forget(horizon);
   ForgetTransfers(host, horizon);
   ForgetDelays(host, horizon);
-  History history;
   // A host may have tens of thousands of idle connections and threads, too many to visit after
   // every batch.
-  const bool sweep = ++host.upkeeps % kUpkeepsPerSweep == 0 || host.objects.size() > kMaxObjects ||
+  const bool sweep = host.now - host.swept >= kSweepPeriod || host.objects.size() > kMaxObjects ||
                      host.threads.size() > kMaxThreads;
-  TidyThreads(host, horizon, sweep ? 0 : host.now - kIdleAfter, history);
-  if (!sweep) return;
+  if (!sweep) {
+    for (const auto& [id, run] : active) {
+      if (Thread* thread = host.threads.Find(id)) TidyActive(host, horizon, *thread);
+    }
+    return;
+  }
+  host.swept = host.now;
+  History history;
+  TidyThreads(host, horizon, history);
   TidyObjects(host, horizon, history);
   TidyHandles(host);
   host.spans = history.Limit();

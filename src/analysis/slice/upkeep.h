@@ -3,6 +3,7 @@
 #pragma once
 
 #include "analysis/slice/host.h"
+#include "trace/event/batch.h"
 
 namespace stitch::slice {
 
@@ -16,7 +17,8 @@ inline bool Overflowing(const Host& host, size_t eighths = 8) {
 }
 
 // Forgets history, work and ids that no open or future hop can need.
-void Tidy(Host& host);
+// `active` has the threads of the last batch.
+void Tidy(Host& host, std::span<const MarkedBatch::Tail> active);
 
 size_t EstimateMemory(const Host& host);
 

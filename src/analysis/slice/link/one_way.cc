@@ -57,6 +57,7 @@ std::vector<Candidate> FindCandidates(Host& host) {
       // One that was held until its client left or its process died stays a request.
       if (reader == nullptr || hop.hung_up - hop.read > kLookAfter + kFilingPeriod) continue;
       if (reader->link.answered > hop.last_read) hop.overtaken = std::min(hop.overtaken, host.now);
+      if (hop.request == Request::kWhole && IsSurelyOwedAReply(hop)) continue;
       const Nanos since =
           hop.overtaken != kNever ? hop.last_read : ListeningSince(*reader, hop, false);
       if (since != 0 && LastStep(host, *host.jobs.Find(hop.job)) != kNever) {

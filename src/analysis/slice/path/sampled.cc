@@ -9,8 +9,6 @@ namespace {
 
 // A long path through a busy host is told well enough by this many.
 constexpr size_t kMostSamples = 128;
-// A sleep is kept even so if it lasts this part of the time.
-constexpr int kLongSleepParts = 32;
 // The collector samples a sleep outside a poll once in so long.
 constexpr Nanos kSleepPeriod = 5 * kMillisecond;
 
@@ -22,37 +20,31 @@ bool MayBeIdle(const Owner& owner) {
 
 }  // namespace
 
-void SampledTime::Index(std::span<const Sample> samples) {
-  samples_.clear();
-  const size_t stride = samples.size() / kMostSamples + 1;
-  const Nanos long_sleep = (samples.back().end - samples.front().end) / kLongSleepParts;
-  for (size_t i = 0, next = 0; i < samples.size() && samples_.size() < 2 * kMostSamples; ++i) {
-    if (i < next && samples[i].end - samples[i].begin <= long_sleep) continue;
-    next = i + stride;
-    samples_.push_back(samples[i]);
-    threads_ |= Bit(samples[i].thread);
+void SampledTime::Prepare(std::span<const Sample> during, Nanos grain) {
+  lulls_ = {};
+  ends_ = {during.front().end, during.back().end};
+  grain_ = grain;
+  if (during.size() > kMostSamples) {
+    threads_ = UINT64_MAX;
+    grain_ = std::max<Nanos>(grain, (ends_.end - ends_.begin) / kMostSamples);
+  } else {
+    for (const Sample& sample : during) threads_ |= Bit(sample.thread);
   }
-  sorted_ = false;
 }
 
 void SampledTime::NoteThread(Nanos begin, Nanos end, Owner owner, bool of_holder) {
   const Id thread = of_holder ? owner.holder : owner.actor;
   const Kind kind = of_holder ? owner.doing : owner.kind;
-  // Many a path has none of the threads that were sampled.
-  if (!std::exchange(sorted_, true)) {
-    std::ranges::sort(samples_, {}, [](const Sample& one) {
-      return std::tie(one.thread, one.end, one.begin, one.stack, one.reason);
-    });
-  }
-  auto sample =
-      std::ranges::lower_bound(samples_, std::pair(thread, begin), {},
-                               [](const Sample& one) { return std::pair(one.thread, one.end); });
-  lulls_[of_holder] = {
-      thread, sample != samples_.begin() && sample[-1].thread == thread ? sample[-1].end : 0,
-      sample != samples_.end() && sample->thread == thread ? sample->begin : INT64_MAX};
-  for (; sample != samples_.end() && sample->thread == thread && sample->begin < end; ++sample) {
+  const auto samples = samples_.Of(thread);
+  auto at = std::ranges::lower_bound(samples, std::max(begin, ends_.begin), {}, &Sample::end);
+  lulls_[of_holder] = {thread, at != samples.begin() ? at[-1].end : 0,
+                       at != samples.end() ? at[0].begin : INT64_MAX};
+  for (Nanos next = begin; at != samples.end() && at[0].begin < end && at[0].end <= ends_.end;
+       ++at) {
+    const Sample* const sample = &*at;
     const bool ran = sample->begin == sample->end;
-    if (ran != (kind == Kind::kCpu)) continue;
+    if (ran != (kind == Kind::kCpu) || sample->end < next) continue;
+    if (ran) next = sample->end + grain_;
     const Nanos weight = ran ? 1 : std::min(end, sample->end) - std::max(begin, sample->begin);
     if (weight <= 0) continue;
     const auto same = std::ranges::find_if(seen_, [&](const Seen& seen) {

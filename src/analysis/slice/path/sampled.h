@@ -3,8 +3,8 @@
 #include <span>
 #include <vector>
 
+#include "analysis/slice/host.h"
 #include "analysis/slice/path/share.h"
-#include "analysis/slice/sched/samples.h"
 
 namespace stitch::slice {
 
@@ -13,12 +13,15 @@ namespace stitch::slice {
 // its samples are.
 class SampledTime {
  public:
-  // With the samples that end during the path.
-  void Begin(std::span<const Sample> samples) {
+  explicit SampledTime(Samples& samples) : samples_(samples) {}
+
+  // Only the samples that end during the path count. Of a thread's on a CPU, one in each `grain`
+  // does.
+  void Begin(Interval path, Nanos grain) {
     threads_ = 0;
-    lulls_ = {};
     seen_.clear();
-    if (!samples.empty()) Index(samples);
+    if (const auto during = samples_.Between(path.begin, path.end); !during.empty())
+      Prepare(during, grain);
   }
 
   // The path has this stretch.
@@ -60,14 +63,15 @@ class SampledTime {
            (lull.thread != thread || begin <= lull.after || end > lull.until);
   }
 
-  void Index(std::span<const Sample> samples);
+  void Prepare(std::span<const Sample> during, Nanos grain);
 
   void NoteThread(Nanos begin, Nanos end, Owner owner, bool of_holder);
   void SplitShares(std::vector<Share>& shares, size_t first);
 
-  uint64_t threads_ = 0;         // A bit for each that may have a sample.
-  std::vector<Sample> samples_;  // By thread, then time, once they are needed.
-  bool sorted_ = false;
+  Samples& samples_;
+  uint64_t threads_ = 0;  // A bit for each that may have a sample.
+  Interval ends_;         // Of the first sample and the last.
+  Nanos grain_ = 0;
   std::vector<Seen> seen_;
   std::array<Lull, 2> lulls_{};  // The last one found for an actor, and for a holder.
 };

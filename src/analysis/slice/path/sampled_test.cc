@@ -69,10 +69,16 @@ TEST_F(Sampled, TheTwoHalvesOfASleepAreOne) {
 }
 
 TEST(SampledTime, AShortStallLendsNothingToTheIdleTimeAroundIt) {
-  const slice::Sample stall{kSecond, kSecond + 20 * kMillisecond, 1, 2, Reason::kKernelLock};
+  slice::Samples samples;
+  samples.Add({.time = kSecond + 20 * kMillisecond,
+               .object = 2,
+               .position = 20'000,
+               .op = Op::kSleep,
+               .flags = static_cast<uint8_t>(Reason::kKernelLock)},
+              1);
   const auto sampled_time = [&](const slice::Owner& owner) {
-    slice::SampledTime sampled;
-    sampled.Begin({&stall, 1});
+    slice::SampledTime sampled(samples);
+    sampled.Begin({0, 3 * kSecond}, 0);
     sampled.Note(0, 3 * kSecond, owner);
     std::vector<slice::Share> shares = {{3 * kSecond, owner}};
     sampled.Split(shares, 0);

@@ -485,13 +485,17 @@ Thread* PresentHolder(Host& host, const Thread& waiter, const Object& lock) {
 
 Thread* StoredOwner(Host& host, const Thread& waiter) {
   if (waiter.sched.owner_hint == 0) return nullptr;
-  Thread* holder = nullptr;
+  const auto fits = [&](const Thread& thread) {
+    return thread.info.tid == waiter.sched.owner_hint && thread.info.process == waiter.info.process;
+  };
+  Object* const lock = host.objects.Find(waiter.object);
+  Thread* holder = lock != nullptr ? host.threads.Find(lock->futex.owner) : nullptr;
+  if (holder != nullptr && fits(*holder) && !holder->ended) return holder;
+  holder = nullptr;
   host.threads.ForEach([&](Thread& thread) {
-    if (thread.info.tid == waiter.sched.owner_hint && thread.info.process == waiter.info.process &&
-        (holder == nullptr || !thread.ended)) {
-      holder = &thread;
-    }
+    if (fits(thread) && (holder == nullptr || !thread.ended)) holder = &thread;
   });
+  if (lock != nullptr && holder != nullptr) lock->futex.owner = holder->id;
   return holder;
 }
 

@@ -31,8 +31,7 @@ void Samples::Add(const Event& event, Id thread) {
     }
   }
   if (asleep == 0) Score(sample);
-  if (samples_.size() == kMaxSamples)
-    samples_.erase(samples_.begin(), samples_.begin() + kMaxSamples / 4);
+  if (samples_.size() == kMaxSamples) Drop(kMaxSamples / 4);
   samples_.push_back(sample);
 }
 
@@ -60,7 +59,23 @@ std::span<const Sample> Samples::Between(Nanos begin, Nanos end) const {
 }
 
 void Samples::Forget(Nanos time) {
-  samples_.erase(samples_.begin(), std::ranges::lower_bound(samples_, time, {}, &Sample::end));
+  Drop(std::ranges::lower_bound(samples_, time, {}, &Sample::end) - samples_.begin());
+}
+
+void Samples::Drop(size_t count) {
+  samples_.erase(samples_.begin(), samples_.begin() + count);
+  dropped_ += count;
+  if (dropped_ <= samples_.size()) return;
+  places_.clear();
+  dropped_ = indexed_ = 0;
+}
+
+std::span<const uint32_t> Samples::PlacesOf(Id thread) {
+  for (indexed_ = std::max(indexed_, dropped_); indexed_ - dropped_ < samples_.size(); ++indexed_)
+    places_[samples_[indexed_ - dropped_].thread].push_back(indexed_);
+  const auto found = places_.find(thread);
+  if (found == places_.end()) return {};
+  return {std::ranges::lower_bound(found->second, dropped_), found->second.end()};
 }
 
 }  // namespace stitch::slice

@@ -1,9 +1,13 @@
 // The stacks that the collector has sampled lately: see trace/event/sample.h.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
+#include <ranges>
 #include <span>
 #include <vector>
 
+#include "analysis/slice/small_vector.h"
 #include "trace/event/event.h"
 #include "trace/event/reason.h"
 
@@ -24,6 +28,12 @@ class Samples {
 
   // Those that end in this time, in order.
   std::span<const Sample> Between(Nanos begin, Nanos end) const;
+
+  // Those of one thread, in order.
+  auto Of(Id thread) {
+    return std::views::transform(
+        PlacesOf(thread), [this](uint32_t place) -> auto& { return samples_[place - dropped_]; });
+  }
 
   // May drop those that end before `time`.
   void Forget(Nanos time);
@@ -46,9 +56,16 @@ class Samples {
   };
 
   void Score(const Sample& sample);
+  void Drop(size_t count);
+  std::span<const uint32_t> PlacesOf(Id thread);
 
   std::vector<Sample> samples_;
   std::vector<Collector> collectors_;  // By thread.
+
+  // An index that catches up when it is asked. Places count the dropped samples too.
+  absl::flat_hash_map<Id, SmallVector<uint32_t, 2>> places_;
+  uint32_t dropped_ = 0;
+  uint32_t indexed_ = 0;
 };
 
 }  // namespace stitch::slice

@@ -58,6 +58,7 @@ struct Futex {
   Nanos left = 0;  // When a waiter last returned, perhaps to try again.
   uint32_t waiters = 0;
   Id acquirer = 0;  // The last to be let through, if it has not released since.
+  Id owner = 0;     // The thread whose tid it was last found to hold.
   Id sleeper = 0;
   Id last_woken = 0;
   Nanos last_wake = 0;
