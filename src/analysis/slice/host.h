@@ -18,6 +18,15 @@
 
 namespace stitch::slice {
 
+// Where the hop that is being built lists a thread, a lock or a stack. No checkpoint has this.
+struct Listing {
+  template <typename Archive>
+  void Transfer(Archive&) {}
+
+  uint64_t hop : 48 = 0;
+  uint64_t index : 16 = 0;
+};
+
 // Whatever runs requests one step after another. Every part may read the fields at the top, which
 // restate events. Each of the rest belongs to the folder of its name.
 struct Thread {
@@ -31,6 +40,7 @@ struct Thread {
   Id object = 0;
   bool slept = false;
   bool ended = false;
+  Listing listing;
 
   Carrier carrier;
   OpenSlice work;
@@ -63,6 +73,7 @@ struct Object {
   uint32_t checked_for = 0;  // See NoteCheck in link/model.h.
   Nanos seen = 0;
   Swept swept;
+  Listing listing;
   ObjectInfo info;
   SocketPath path;
   Connection connection;

@@ -25,7 +25,7 @@ class Sums {
 
   // Valid until the next Drain.
   [[gnu::always_inline]] Nanos& Of(Owner owner) {
-    uint16_t slot = (owner.Hash() * 0x9e3779b97f4a7c15) >> (64 - kSlotBits);
+    uint16_t slot = SlotOf(owner);
     for (; slots_[slot] != 0; slot = (slot + 1) % slots_.size()) {
       Entry& entry = entries_[slots_[slot] - 1];
       if (entry.owner == owner) return entry.duration;
@@ -37,6 +37,18 @@ class Sums {
     return entry.duration;
   }
 
+  // 0 if it has no sum of its own.
+  Nanos Find(Owner owner) const {
+    for (uint16_t slot = SlotOf(owner); slots_[slot] != 0; slot = (slot + 1) % slots_.size()) {
+      if (entries_[slots_[slot] - 1].owner == owner) return entries_[slots_[slot] - 1].duration;
+    }
+    return 0;
+  }
+  const std::vector<Entry>& entries() const { return entries_; }
+
+  void Clear() {
+    Drain([](const Owner&, Nanos) {});
+  }
   // Hands each sum to `take`, and forgets it.
   template <typename Take>
   void Drain(Take take) {
@@ -50,6 +62,9 @@ class Sums {
  private:
   static constexpr int kSlotBits = 11;
 
+  static uint16_t SlotOf(Owner owner) {
+    return owner.Hash() * 0x9e3779b97f4a7c15 >> (64 - kSlotBits);
+  }
   [[gnu::noinline]] Nanos& OfTheRest() { return Of({}); }
 
   std::array<uint16_t, 1 << kSlotBits> slots_{};

@@ -33,7 +33,9 @@ void NameCollections(Host& host, Interval hop, std::span<const Detail> waits,
     const Thread* thread = host.threads.Find(id);
     return thread != nullptr && IsHelper(*thread) && !IsTask(*thread) && !thread->link.juggles;
   };
-  const auto collects = [&](Id id) { return host.samples.IsCollector(id) && in_background(id); };
+  const auto collects = [&](Id id) {
+    return id < kFirstTaskId && host.samples.IsCollector(id) && in_background(id);
+  };
   // The thread whose time it is. One that took another's CPU is no part of the chain.
   const auto worker = [](const Owner& owner) {
     return owner.kind == Kind::kRunqueue || owner.holder == 0 ? owner.actor : owner.holder;

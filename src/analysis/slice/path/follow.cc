@@ -141,7 +141,6 @@ void PathFinder::AddInputWait(Nanos begin, Nanos end, const Activity& activity) 
 
 // `owner` names a holder. Where that was itself in a long wait, the time goes on to what ended it.
 void PathFinder::AddHeld(Nanos begin, Nanos end, Owner owner) {
-  if (points_ && !points_.AnyIn(begin, end)) return;
   const bool waits = owner.doing == Kind::kNetwork || owner.doing == Kind::kLock ||
                      owner.doing == Kind::kWait || owner.doing == Kind::kIpc ||
                      (owner.doing == Kind::kSleep && owner.lock == 0);
@@ -183,12 +182,11 @@ void PathFinder::AddHeld(Nanos begin, Nanos end, Owner owner) {
     if (source == nullptr || source->info.kind != ObjectKind::kOther || source->info.label.empty())
       return AddAwaited(begin, end, owner, *holder, whole);
   }
-  const Interval part = {std::max(begin, whole.begin), std::min({end, whole.end, visible_until_})};
-  const Nanos walked = points_.Weigh(part.begin, part.end);
-  const uint8_t wait = nesting_ < kMaxNesting && walked > 0 ? WaitIndex(owner) : 0;
+  const uint8_t wait = nesting_ < kMaxNesting ? WaitIndex(owner) : 0;
   if (wait == 0) return Add(begin, end, owner);
 
-  const Nanos length = points_.Weigh(begin, std::min(end, visible_until_));
+  const Interval part = {std::max(begin, whole.begin), std::min({end, whole.end, visible_until_})};
+  const Nanos length = std::min(end, visible_until_) - begin;
   const size_t first = nested_.size();
   const auto outer = std::tuple(thread_, behind_, visible_until_, nesting_);
   std::tie(thread_, behind_, visible_until_, nesting_) =
@@ -200,7 +198,7 @@ void PathFinder::AddHeld(Nanos begin, Nanos end, Owner owner) {
   // What names nobody says no more than `owner` does.
   Nanos left = length;
   for (auto& [detail, duration] : std::span(nested_).subspan(first)) {
-    const double share = static_cast<double>(duration) / static_cast<double>(walked);
+    const double share = static_cast<double>(duration) / static_cast<double>(part.end - part.begin);
     duration =
         std::min(left, static_cast<Nanos>(share * static_cast<double>(length)) / kTick * kTick);
     left -= duration;
@@ -220,11 +218,15 @@ void PathFinder::AddHeld(Nanos begin, Nanos end, Owner owner) {
 // A call that is taken for another request's may have been late because the loop stalled.
 bool PathFinder::WasStalled(const Timeline& loop, Nanos from, Nanos to) {
   Nanos stalled = 0;
-  loop.Survey<16>(from, to, [&](Nanos begin, Nanos end, const Activity& activity, bool) {
-    const ptrdiff_t index = IsRest(activity) ? -1 : loop.Before(std::midpoint(begin, end) + 1);
-    if (index < 0) return;
-    const Nanos until = index + 1 < std::ssize(loop) ? loop[index + 1].start : to;
-    if (until - loop[index].start >= kShortestStall) stalled += end - begin;
+  loop.Survey(from, to, [&](Nanos begin, Nanos end, const Activity& activity, bool sampled) {
+    if (IsRest(activity)) return;
+    Nanos whole = end - begin;
+    if (sampled || begin == from || end == to) {
+      const ptrdiff_t index = loop.Before(std::midpoint(begin, end) + 1);
+      if (index < 0) return;
+      whole = (index + 1 < std::ssize(loop) ? loop[index + 1].start : to) - loop[index].start;
+    }
+    if (whole >= kShortestStall) stalled += end - begin;
   });
   return stalled >= (to - from) / 2;
 }
@@ -257,13 +259,11 @@ bool PathFinder::AddParked(const Thread& thread, Nanos from, Nanos to) {
   if (AddPipelined(from, woken)) return true;
   behind_ = wait;
   steps_ -= kStepsPerChain;
-  if (grain_ != 0) points_ = PointsOver({from, woken}, woken - from);
   // The hop's next slice may begin with the wake, before the loop has read anything.
   const Nanos reached = WalkChain(from, woken, std::min(work_->end, to + kShortestStall));
   behind_ = 0;
   thread_ = thread.id;
   Add(from, reached, parked);
-  points_ = {};
   return true;
 }
 
@@ -313,7 +313,7 @@ bool PathFinder::AddWoken(Nanos begin, Nanos end, const Activity& wait) {
 // The thread acted on what it woke for by `acted`. Returns the time that it got to.
 Nanos PathFinder::WalkChain(Nanos floor, Nanos end, Nanos acted) {
   Nanos timer = 0;  // When the one expired that the chain is waiting for.
-  for (int spans = 0; end > floor && points_.ReachBack(end); ++spans) {
+  for (int spans = 0; end > floor; ++spans) {
     const Thread* thread = host_.threads.Find(thread_);
     if (thread == nullptr || !thread->info.traced) break;
     const Timeline& timeline = thread->sched.timeline;
@@ -398,7 +398,7 @@ Nanos PathFinder::SampleChain(const Timeline& timeline, Nanos floor, Nanos end) 
     if (IsRest(before.activity) && !IsPause(before.activity, rest, work_->end)) break;
   }
   floor = std::max(floor, timeline[index].start);
-  Survey(timeline, floor, end, [&](Nanos begin, Nanos until, const Activity& activity, bool) {
+  timeline.Survey(floor, end, [&](Nanos begin, Nanos until, const Activity& activity, bool) {
     KeepOrder(begin, until);
     const Kind kind =
         IsRest(activity) && activity.state != State::kTimer ? Kind::kWait : KindOf(activity.state);
@@ -411,7 +411,6 @@ Nanos PathFinder::SampleChain(const Timeline& timeline, Nanos floor, Nanos end) 
 // stretches that are short beside their distance from that end.
 void PathFinder::KeepOrder(Nanos begin, Nanos end) {
   ++walked_;
-  if (in_order_) ChooseGrain(work_->end - begin, true);
   if (!in_order_ || flushed_ - begin < (work_->end - flushed_) / 2 + kLongWait / 2) return;
   Flush();
   flushed_ = end;
@@ -419,13 +418,11 @@ void PathFinder::KeepOrder(Nanos begin, Nanos end) {
 
 std::vector<Share>& PathFinder::FindTrail(Work& work) {
   Begin(work, true);
-  sampled_.Begin({work.start, work.end}, 0);
   in_order_ = true;
   flushed_ = work.end;
   walked_ = 0;
   work.start = WalkChain(work.start, work.end, work.end);
   ChargeForSpans(host_, walked_);
-  ChargeForStretches();
   Flush();
   return shares_;
 }

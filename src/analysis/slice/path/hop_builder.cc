@@ -20,6 +20,7 @@ namespace {
 
 constexpr size_t kMaxWorkers = 64;
 constexpr size_t kMaxHolders = 256;
+constexpr size_t kMaxActors = UINT16_MAX;
 constexpr size_t kMaxLocks = 32;
 constexpr size_t kMaxStacks = 32;
 // Input that was dropped sooner than this, with nothing done for it, was a farewell.
@@ -71,6 +72,35 @@ bool HasRemark(const Share& share) {
           share.lead) != 0;
 }
 
+void KeepHeaviestHolders(std::vector<Share>& shares) {
+  thread_local Sums<Owner> sums, places;
+  thread_local std::vector<std::pair<Nanos, Id>> ranked;
+  sums.Clear();
+  for (const Share& share : shares) sums.Add({.holder = share.owner.holder}, share.duration);
+  if (sums.entries().size() <= kMaxHolders) return;
+  ranked.clear();
+  for (const auto& entry : sums.entries()) ranked.emplace_back(-entry.duration, entry.owner.holder);
+  std::ranges::nth_element(ranked, ranked.begin() + kMaxHolders);
+  size_t kept = 0;
+  places.Clear();
+  for (Share share : shares) {
+    Id& holder = share.owner.holder;
+    if (std::pair(-sums.Find({.holder = holder}), holder) >= ranked[kMaxHolders]) holder = 0;
+    if (share.call != kNone) {
+      places.Clear();
+    } else if (holder == 0 && !HasRemark(share)) {
+      Nanos& place = places.Of(share.owner);  // Of the first share with this owner, from 1.
+      if (place != 0 && shares[place - 1].owner == share.owner) {
+        shares[place - 1].duration += share.duration;
+        continue;
+      }
+      place = static_cast<Nanos>(kept) + 1;
+    }
+    shares[kept++] = share;
+  }
+  shares.resize(kept);
+}
+
 template <typename T, typename Key>
 void SortMostlySorted(std::vector<T>& items, Key key) {
   if (!std::ranges::is_sorted(items, {}, key)) std::ranges::sort(items, {}, key);
@@ -79,9 +109,9 @@ void SortMostlySorted(std::vector<T>& items, Key key) {
 }  // namespace
 
 uint32_t HopBuilder::ActorIndex(Id thread) {
-  if (thread == 0) return kNone;
-  const uint32_t hint = actor_hints_[thread % actor_hints_.size()];
-  return hint < actors_.size() && actors_[hint] == thread ? hint : FindActor(thread);
+  Thread* const known = host_.threads.Find(thread);
+  if (known == nullptr) return kNone;
+  return known->listing.hop == serial_ ? known->listing.index : AddActor(*known);
 }
 
 Hop* HopBuilder::Take(OpenHop& open) {
@@ -305,9 +335,9 @@ void HopBuilder::Describe(const OpenHop& open, bool follow) {
   ActorIndex(open.reader);
   ActorIndex(work_.last_thread);
   for (const Slice& slice : work_.slices) {
-    if (actors_.size() < kMaxWorkers) ActorIndex(slice.thread);
+    if (hop_.actors.size() < kMaxWorkers) ActorIndex(slice.thread);
   }
-  hop_.workers = actors_.size();
+  hop_.workers = hop_.actors.size();
   SetShares(finder_.Find(work_, follow));
 }
 
@@ -315,11 +345,9 @@ void HopBuilder::ClearPath() {
   hop_.actors.clear();
   hop_.locks.clear();
   hop_.stacks.clear();
-  actors_.clear();
   trouble_ = Reason::kNone;
-  locks_.clear();
   labels_.clear();
-  stacks_.clear();
+  ++serial_;
 }
 
 void HopBuilder::SetShares(std::vector<Share>& shares) {
@@ -439,82 +467,44 @@ Hop* HopBuilder::TrailOf(const Writing& message) {
   return &hop_;
 }
 
-void HopBuilder::KeepHeaviestHolders(std::vector<Share>& shares) {
-  std::vector<std::pair<Nanos, Id>> holders;
-  for (const Share& share : shares) sums_.Add({.holder = share.owner.holder}, share.duration);
-  sums_.Drain([&](const Owner& owner, Nanos sum) { holders.emplace_back(-sum, owner.holder); });
-  if (holders.size() <= kMaxHolders) return;
-  std::ranges::sort(holders);
-  holders.resize(kMaxHolders);
-  std::ranges::sort(holders, {}, &std::pair<Nanos, Id>::second);
-
-  std::vector<Share> kept;
-  const auto flush = [&] {
-    sums_.Drain([&](const Owner& owner, Nanos sum) { kept.push_back({sum, owner}); });
-  };
-  for (Share& share : shares) {
-    if (!std::ranges::binary_search(holders, share.owner.holder, {},
-                                    &std::pair<Nanos, Id>::second)) {
-      share.owner.holder = 0;
-    }
-    if (share.call == kNone && share.reason == Reason::kNone &&
-        share.stack + share.holder_stack + share.behind + share.lead == 0) {
-      sums_.Add(share.owner, share.duration);
-    } else {
-      if (share.call != kNone) flush();
-      kept.push_back(share);
-    }
-  }
-  flush();
-  shares = std::move(kept);
-}
-
-uint32_t HopBuilder::FindActor(Id thread) {
-  const size_t slot = thread % actor_hints_.size();
-  const size_t hint = actor_hints_[slot];
-  if (hint < actors_.size() && actors_[hint] % actor_hints_.size() == slot) {
-    const auto found = std::ranges::find(actors_, thread);
-    if (found != actors_.end()) return found - actors_.begin();
-  }
-  const Thread* known = host_.threads.Find(thread);
-  if (known == nullptr) return kNone;
-  const size_t index = actor_hints_[slot] = actors_.size();
-  actors_.push_back(thread);
-  hop_.actors.emplace_back() = {known->info.name, TidDuring(*known, {work_.start, work_.end}),
-                                known->info.pid,  known->info.inner_pid,
-                                known->info.unit, known->info.task};
-  return index;
+uint32_t HopBuilder::AddActor(Thread& thread) {
+  if (hop_.actors.size() == kMaxActors) return kNone;
+  thread.listing = {serial_, hop_.actors.size()};
+  const ThreadInfo& info = thread.info;
+  hop_.actors.emplace_back() = {info.name, TidDuring(thread, {work_.start, work_.end}),
+                                info.pid,  info.inner_pid,
+                                info.unit, info.task};
+  return thread.listing.index;
 }
 
 uint32_t HopBuilder::FindStack(Id object) {
-  const auto found = std::ranges::find(stacks_, object);
-  if (found != stacks_.end()) return found - stacks_.begin();
-  const Object* known = host_.objects.Find(object);
-  if (known == nullptr || known->info.kind != ObjectKind::kStack || stacks_.size() == kMaxStacks)
-    return kNone;
-  stacks_.push_back(object);
+  Object* const known = host_.objects.Find(object);
+  if (known == nullptr || known->info.kind != ObjectKind::kStack) return kNone;
+  if (known->listing.hop == serial_) return known->listing.index;
+  if (hop_.stacks.size() == kMaxStacks) return kNone;
+  known->listing = {serial_, hop_.stacks.size()};
   hop_.stacks.emplace_back(known->info.label);
-  return stacks_.size() - 1;
+  return known->listing.index;
 }
 
 uint32_t HopBuilder::FindLock(Id object) {
-  const auto found = std::ranges::find(locks_, object);
-  if (found != locks_.end()) return found - locks_.begin();
-  const Object* known = host_.objects.Find(object);
-  if (known == nullptr || locks_.size() == kMaxLocks) return kNone;
+  Object* const known = host_.objects.Find(object);
+  if (known == nullptr || known->info.kind == ObjectKind::kStack) return kNone;
+  if (known->listing.hop == serial_) return known->listing.index;
+  if (hop_.locks.size() == kMaxLocks) return kNone;
   uint64_t address = 0;
   if (known->info.kind == ObjectKind::kFutex) {
     // Both words of a condition variable get one name.
     address = known->futex.counter ? known->info.key & ~uint64_t{7}
                                    : known->info.key - known->futex.offset;
   }
-  locks_.push_back(object);
+  known->listing = {serial_, hop_.locks.size()};
   std::string_view label = known->info.label;
   // With no address and no such mark, it would be hidden as a file's name.
   if (known->info.kind == ObjectKind::kEndpoint)
     label = labels_.emplace_front(kVetted + known->info.label);
   hop_.locks.push_back({address, label});
-  return locks_.size() - 1;
+  return known->listing.index;
 }
 
 }  // namespace stitch::slice

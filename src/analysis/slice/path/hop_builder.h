@@ -53,9 +53,8 @@ class HopBuilder {
   void PackShares();
   void AddDelays();
 
-  void KeepHeaviestHolders(std::vector<Share>& shares);
   [[gnu::always_inline]] inline uint32_t ActorIndex(Id thread);
-  uint32_t FindActor(Id thread);
+  uint32_t AddActor(Thread& thread);
   uint32_t LockIndex(Id object) { return object == 0 ? kNone : FindLock(object); }
   uint32_t FindLock(Id object);
   uint32_t StackIndex(Id object) { return object == 0 ? kNone : FindStack(object); }
@@ -71,13 +70,8 @@ class HopBuilder {
   Work work_;
   std::vector<Job*> tree_;
   std::vector<Made> calls_;
-  std::vector<Id> actors_;
-  // For the ids with each remainder, where in `actors_` the last of them is, if any is.
-  std::array<uint16_t, 512> actor_hints_{};
-  std::vector<Id> locks_;
-  std::vector<Id> stacks_;
+  uint64_t serial_ = 0;  // Of the path in hand: see Listing.
   std::forward_list<std::string> labels_;
-  Sums<Owner> sums_;
 };
 
 }  // namespace stitch::slice

@@ -1,6 +1,7 @@
 #include "analysis/slice/path/sampled.h"
 
 #include <algorithm>
+#include <bitset>
 #include <tuple>
 #include <utility>
 
@@ -12,6 +13,10 @@ constexpr size_t kMostSamples = 128;
 // The collector samples a sleep outside a poll once in so long.
 constexpr Nanos kSleepPeriod = 5 * kMillisecond;
 
+constexpr size_t kFilterBits = 1024;
+
+size_t BitOf(const Owner& owner) { return Mix(owner.Hash()) % kFilterBits; }
+
 // It may be a loop that is idle in its poll, where no sample is ever taken.
 bool MayBeIdle(const Owner& owner) {
   return (owner.holder != 0 ? owner.doing : owner.kind) == Kind::kWait &&
@@ -20,13 +25,13 @@ bool MayBeIdle(const Owner& owner) {
 
 }  // namespace
 
-void SampledTime::Prepare(std::span<const Sample> during, Nanos grain) {
+void SampledTime::Prepare(std::span<const Sample> during) {
   lulls_ = {};
   ends_ = {during.front().end, during.back().end};
-  grain_ = grain;
+  grain_ = 0;
   if (during.size() > kMostSamples) {
     threads_ = UINT64_MAX;
-    grain_ = std::max<Nanos>(grain, (ends_.end - ends_.begin) / kMostSamples);
+    grain_ = (ends_.end - ends_.begin) / Nanos{kMostSamples};
   } else {
     for (const Sample& sample : during) threads_ |= Bit(sample.thread);
   }
@@ -62,7 +67,10 @@ void SampledTime::NoteThread(Nanos begin, Nanos end, Owner owner, bool of_holder
 }
 
 void SampledTime::SplitShares(std::vector<Share>& shares, size_t first) {
+  std::bitset<kFilterBits> sampled;
+  for (const Seen& seen : seen_) sampled[BitOf(seen.owner)] = true;
   for (const size_t end = shares.size(); first < end; ++first) {
+    if (!sampled[BitOf(shares[first].owner)]) continue;
     Share whole = shares[first];
     // Where there is a holder, what it did is the news, and the waiter just keeps its usual place.
     const bool by_holder = whole.owner.holder != 0;

@@ -15,13 +15,12 @@ class SampledTime {
  public:
   explicit SampledTime(Samples& samples) : samples_(samples) {}
 
-  // Only the samples that end during the path count. Of a thread's on a CPU, one in each `grain`
-  // does.
-  void Begin(Interval path, Nanos grain) {
+  // Only the samples that end during the path count.
+  void Begin(Interval path) {
     threads_ = 0;
     seen_.clear();
     if (const auto during = samples_.Between(path.begin, path.end); !during.empty())
-      Prepare(during, grain);
+      Prepare(during);
   }
 
   // The path has this stretch.
@@ -63,7 +62,7 @@ class SampledTime {
            (lull.thread != thread || begin <= lull.after || end > lull.until);
   }
 
-  void Prepare(std::span<const Sample> during, Nanos grain);
+  void Prepare(std::span<const Sample> during);
 
   void NoteThread(Nanos begin, Nanos end, Owner owner, bool of_holder);
   void SplitShares(std::vector<Share>& shares, size_t first);
@@ -71,7 +70,7 @@ class SampledTime {
   Samples& samples_;
   uint64_t threads_ = 0;  // A bit for each that may have a sample.
   Interval ends_;         // Of the first sample and the last.
-  Nanos grain_ = 0;
+  Nanos grain_ = 0;       // Of a stretch's samples on a CPU, one in so long counts.
   std::vector<Seen> seen_;
   std::array<Lull, 2> lulls_{};  // The last one found for an actor, and for a holder.
 };

@@ -78,7 +78,7 @@ TEST(SampledTime, AShortStallLendsNothingToTheIdleTimeAroundIt) {
               1);
   const auto sampled_time = [&](const slice::Owner& owner) {
     slice::SampledTime sampled(samples);
-    sampled.Begin({0, 3 * kSecond}, 0);
+    sampled.Begin({0, 3 * kSecond});
     sampled.Note(0, 3 * kSecond, owner);
     std::vector<slice::Share> shares = {{3 * kSecond, owner}};
     sampled.Split(shares, 0);

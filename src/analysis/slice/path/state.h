@@ -104,7 +104,7 @@ struct Crew {
   uint32_t workers = 0;
 };
 
-// Bounds how many trails are filed, or paths walked in full: see transfers.cc and coarse.cc.
+// Bounds how many trails are filed: see trails.cc.
 struct Allowance {
   Nanos spent_until = 0;
 };
@@ -121,7 +121,6 @@ struct HostPath {
   std::vector<Crew> crews;
   Allowance for_replies;
   Allowance for_messages;
-  Allowance for_paths;
 };
 
 }  // namespace stitch::slice

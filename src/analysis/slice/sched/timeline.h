@@ -154,8 +154,9 @@ class Timeline {
   // As WalkBack with no stop, at a bounded cost. A range of many spans is cut into equal parts, and
   // each is reported as whatever was going on at its middle. `visit` is also told whether that is
   // so.
-  template <ptrdiff_t kMostParts = 128, typename Visit>
+  template <typename Visit>
   void Survey(Nanos from, Nanos to, Visit visit) const {
+    constexpr ptrdiff_t kMostParts = 128;
     const ptrdiff_t last = Before(to);
     // Most ranges are short, and the far span is seldom in the cache.
     constexpr ptrdiff_t kFewParts = 6;
