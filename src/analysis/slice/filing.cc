@@ -249,7 +249,6 @@ void Filing::AddNotices(HostWindowWriter& writer, Nanos until) {
     Stamp(hop);
     writer.AddOpenHop(hop, builder_.segments());
   };
-  builder_.BeginNotices();
   for (const Stuck& stuck : FindStuckHops(host_)) add(builder_.Peek(stuck));
   // The join forgets an answered call after one window, unless it is told that the callee is open.
   host_.hops.ForEach([&](OpenHop& hop) {

@@ -140,24 +140,22 @@ void PathFinder::AddHolders(Nanos begin, Nanos end, const Activity& wait) {
     if (holder == nullptr) {
       Add(released, end, unnamed);
     } else {
-      Survey(holder->sched.timeline, released, end,
-             [&](Nanos from, Nanos to, const Activity& doing, bool) {
-               add(from, to, holder->id, doing);
-             });
+      holder->sched.timeline.Survey(released, end,
+                                    [&](Nanos from, Nanos to, const Activity& doing, bool) {
+                                      add(from, to, holder->id, doing);
+                                    });
     }
     end = released;
   }
-  const auto add_hold = [&](Nanos from, Nanos to, const Activity& hold, bool) {
-    add(from, to, hold.other, hold);
-  };
-  if (points_) return Survey(lock->futex.holders, begin, end, add_hold);
   int steps = 0;
   lock->futex.holders.WalkBack(begin, end, [&](Nanos from, Nanos to, const Activity& hold) {
     add(from, to, hold.other, hold);
     end = from;
     return ++steps < kMaxSteps;
   });
-  lock->futex.long_holders.Survey(begin, end, add_hold);
+  lock->futex.long_holders.Survey(
+      begin, end,
+      [&](Nanos from, Nanos to, const Activity& hold, bool) { add(from, to, hold.other, hold); });
 }
 
 // Follows the CPU back from thread to thread. One that is not traced has no history, and gets the
@@ -166,7 +164,6 @@ void PathFinder::AddEvictors(Nanos begin, Nanos end, const Activity& wait) {
   Owner owner = {.actor = thread_, .kind = Kind::kRunqueue};
   Id last = wait.other;
   for (int steps = 0; end - begin >= kShortestEviction && steps < kMaxSteps; ++steps) {
-    if (!points_.ReachBack(end)) return;
     const Thread* holder = host_.threads.Find(last);
     if (holder == nullptr || last == thread_) break;
     Span run = {begin};
@@ -245,12 +242,12 @@ Interval PathFinder::AddStoppedFeeder(Nanos begin, Nanos end) {
     Owner owner = {.actor = sleeper->id, .holder = waker->id, .kind = Kind::kWait};
     const Object* word = host_.objects.Find(sleep.object);
     if (word != nullptr && word->futex.shared) owner.lock = sleep.object;
-    Survey(waker->sched.timeline, stop.begin, stop.end,
-           [&](Nanos from, Nanos to, const Activity& doing, bool) {
-             owner.doing = KindOf(AsHolder(doing, to - from));
-             owner.syscall = doing.syscall;
-             Add(from, to, owner);
-           });
+    waker->sched.timeline.Survey(stop.begin, stop.end,
+                                 [&](Nanos from, Nanos to, const Activity& doing, bool) {
+                                   owner.doing = KindOf(AsHolder(doing, to - from));
+                                   owner.syscall = doing.syscall;
+                                   Add(from, to, owner);
+                                 });
     return stop;
   }
   return {end, end};
@@ -298,7 +295,7 @@ void PathFinder::AddWakers(Nanos begin, Nanos end, const Activity& wait) {
                        last != nullptr && last->link.reads_requests;
   Nanos before = end;
   int steps = 0;
-  for (Id waker = first; end > begin && points_.ReachBack(end) && steps++ < kMaxSteps;) {
+  for (Id waker = first; end > begin && steps++ < kMaxSteps;) {
     const Thread* holder = host_.threads.Find(std::exchange(waker, 0));
     if (holder == nullptr) break;
     if (!holder->info.traced) {
@@ -334,7 +331,7 @@ void PathFinder::AddWakers(Nanos begin, Nanos end, const Activity& wait) {
       held.syscall = doing.syscall;
       AddHeld(from, to, held);
       end = from;
-      return ++steps < kMaxSteps && points_.ReachBack(end);
+      return ++steps < kMaxSteps;
     });
   }
   Add(begin, end, owner);

@@ -23,9 +23,6 @@ constexpr size_t kMaxHolders = 256;
 constexpr size_t kMaxActors = UINT16_MAX;
 constexpr size_t kMaxLocks = 32;
 constexpr size_t kMaxStacks = 32;
-// What a window's notices may walk in full, beyond the first few of each.
-constexpr int kStretchesOfNotices = 4096;
-constexpr int kFreeStretches = 16;
 // Input that was dropped sooner than this, with nothing done for it, was a farewell.
 constexpr Nanos kShortestUnanswered = 10 * kMillisecond;
 constexpr Nanos kShortestConnectTimeout = 50 * kMillisecond;
@@ -140,7 +137,7 @@ Hop* HopBuilder::Take(OpenHop& open) {
       calls_.empty() && (open.end - open.start < kShortestUnanswered || !AsksForReply(open));
   Hop* hop = (unanswered && trivial) || open.request == Request::kNone ? nullptr : &hop_;
   if (hop != nullptr) {
-    Describe(open, Depth::kFollowed);
+    Describe(open, true);
     if (!host_.path.unsent.empty() || !host_.path.ways.empty()) AddDelays();
     PackShares();
     hop_.first_of_program =
@@ -156,8 +153,6 @@ Hop* HopBuilder::Take(OpenHop& open) {
   host_.hops.Remove(open);
   return hop;
 }
-
-void HopBuilder::BeginNotices() { stretches_left_ = kStretchesOfNotices; }
 
 Hop& HopBuilder::Peek(const Stuck& stuck) {
   OpenHop& open = *stuck.hop;
@@ -178,7 +173,7 @@ Hop& HopBuilder::Peek(const Stuck& stuck) {
       Gather(open);
     }
   }
-  return FinishPeek(open, DepthOfNotice(), stuck.answered);
+  return FinishPeek(open, stuck.answered);
 }
 
 Hop& HopBuilder::PeekLate(OpenHop& open) {
@@ -188,16 +183,16 @@ Hop& HopBuilder::PeekLate(OpenHop& open) {
   calls_.clear();
   hop_.flags = open.flags | kHopSetUp;
   hop_.doubts = open.doubts;
-  return FinishPeek(open, Depth::kWhole);
+  return FinishPeek(open);
 }
 
-Hop& HopBuilder::FinishPeek(OpenHop& open, Depth depth, Nanos answered) {
+Hop& HopBuilder::FinishPeek(OpenHop& open, Nanos answered) {
   CollectTree(host_, *host_.jobs.Find(open.job), tree_);
   Gather(open);
   for (Made& made : calls_) {
     if (made.open->call.start < answered) made.end = std::min(made.end, answered);
   }
-  Describe(open, depth);
+  Describe(open, false);
   PackShares();
   hop_.events = {};
   return hop_;
@@ -220,7 +215,7 @@ Hop& HopBuilder::Peek(const Unread& request) {
             .server = info.local,
             .start = arrivals[0].time,
             .read = host_.now},
-           DepthOfNotice());
+           false);
   PackShares();
   hop_.events = {};
   return hop_;
@@ -271,7 +266,7 @@ bool HopBuilder::WasGivenUp(const OpenCall& dial) const {
          std::ranges::none_of(calls_, stood_in);
 }
 
-void HopBuilder::Describe(const OpenHop& open, Depth depth) {
+void HopBuilder::Describe(const OpenHop& open, bool follow) {
   work_.start = open.start;
   work_.replied = open.writer != 0 && work_.end <= open.end;
   work_.handler = open.stream != 0 || !work_.replied ? open.handler : 0;
@@ -343,9 +338,7 @@ void HopBuilder::Describe(const OpenHop& open, Depth depth) {
     if (hop_.actors.size() < kMaxWorkers) ActorIndex(slice.thread);
   }
   hop_.workers = hop_.actors.size();
-  SetShares(finder_.Find(work_, depth));
-  if (depth == Depth::kWhole && stretches_left_ > 0)
-    stretches_left_ -= std::max(finder_.stretches() - kFreeStretches, 0);
+  SetShares(finder_.Find(work_, follow));
 }
 
 void HopBuilder::ClearPath() {

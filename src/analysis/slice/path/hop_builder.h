@@ -20,9 +20,6 @@ class HopBuilder {
   // events unmatched. The result is valid until the next call, and lacks the host and clock offset.
   Hop* Take(OpenHop& open);
 
-  // Before a window's notices. The first few of them are walked in full.
-  void BeginNotices();
-
   // A hop that is still open, up to now.
   Hop& Peek(const Stuck& stuck);
 
@@ -48,10 +45,9 @@ class HopBuilder {
   };
 
   void Gather(const OpenHop& open);
-  Hop& FinishPeek(OpenHop& open, Depth depth, Nanos answered = 0);
-  Depth DepthOfNotice() const { return stretches_left_ > 0 ? Depth::kWhole : Depth::kCoarse; }
+  Hop& FinishPeek(OpenHop& open, Nanos answered = 0);
   bool WasGivenUp(const OpenCall& dial) const;
-  void Describe(const OpenHop& open, Depth depth);
+  void Describe(const OpenHop& open, bool follow);
   void ClearPath();
   void SetShares(std::vector<Share>& shares);
   void PackShares();
@@ -74,8 +70,7 @@ class HopBuilder {
   Work work_;
   std::vector<Job*> tree_;
   std::vector<Made> calls_;
-  int stretches_left_ = 0;  // For notices.
-  uint64_t serial_ = 0;     // Of the path in hand: see Listing.
+  uint64_t serial_ = 0;  // Of the path in hand: see Listing.
   std::forward_list<std::string> labels_;
 };
 

@@ -43,14 +43,10 @@ void PathFinder::Begin(const Work& work, bool follow) {
   waits_.clear();
   leads_.clear();
   queued_ = {};
-  stretches_ = 0;
-  grain_ = 0;
 }
 
-std::vector<Share>& PathFinder::Find(const Work& work, Depth depth) {
-  const bool follow = depth == Depth::kFollowed;
+std::vector<Share>& PathFinder::Find(const Work& work, bool follow) {
   Begin(work, follow);
-  if (depth == Depth::kCoarse) BeginCoarsely();
   if (work.handler != 0 || work.last_thread >= kFirstTaskId) WalkTasks();
   for (stalls_ = 0; cursor_ > work.start && stalls_ < 2 * kMaxStalls;) {
     const Nanos before = cursor_;
@@ -154,9 +150,7 @@ bool PathFinder::FollowHelper(Nanos begin, const Activity& activity) {
     if (work_->calls[i].end > end && work_->calls[i].end <= cursor_) return false;
   }
   if (activity.state == State::kWait) {
-    if (grain_ != 0 && end < cursor_) points_ = PointsOver({end, cursor_}, cursor_ - end);
     AddWakers(end, cursor_, activity);
-    points_ = {};
   } else {
     Add(end, cursor_, {.actor = thread_, .kind = Kind::kIpc});
   }
@@ -351,7 +345,6 @@ void PathFinder::AddCall(size_t index) {
 }
 
 void PathFinder::AddOwn(Nanos begin, Nanos end, const Activity& activity) {
-  if (grain_ != 0 && AddCoarsely({{begin, end}, activity, thread_, in_hand_, false})) return;
   Owner owner = {.actor = thread_, .syscall = activity.syscall, .kind = KindOf(activity.state)};
   switch (activity.state) {
     case State::kPreempted:
@@ -391,15 +384,6 @@ void PathFinder::AddOwn(Nanos begin, Nanos end, const Activity& activity) {
 
 // A deep queue is many requests that each waited through many others, so it is only sampled.
 void PathFinder::AddQueued(const Timeline& timeline, Nanos from, Nanos to) {
-  if (grain_ != 0 && (points_ || MaySample(timeline, from, to))) {
-    const Points outer = points_;
-    if (!outer) points_ = PointsOver({from, to}, to - from);
-    Survey(timeline, from, to, [&](Nanos begin, Nanos end, const Activity& activity, bool) {
-      AddQueued(begin, end, activity);
-    });
-    points_ = outer;
-    return;
-  }
   // Most spans are runs and short waits for a CPU, so those two sums are looked up only once.
   const std::array<Owner, 2> common = {
       Owner{.actor = thread_, .kind = Kind::kRunqueue},
@@ -413,7 +397,6 @@ void PathFinder::AddQueued(const Timeline& timeline, Nanos from, Nanos to) {
       Nanos*& sum = sums[ran];
       if (sum == nullptr) sum = &sums_.Of(common[ran]);
       *sum += end - begin;
-      ++stretches_;
       sampled_.Note(begin, end, common[ran]);
     } else if (sampled && KindOf(activity.state) == Kind::kRunqueue) {
       // Of those that had the CPU, the last or busiest is known, or else the first.
@@ -430,7 +413,6 @@ void PathFinder::AddQueued(const Timeline& timeline, Nanos from, Nanos to) {
 }
 
 void PathFinder::AddQueued(Nanos begin, Nanos end, const Activity& activity) {
-  if (grain_ != 0 && AddCoarsely({{begin, end}, activity, thread_, in_hand_, true})) return;
   Owner owner = {.actor = thread_, .kind = Kind::kQueue};
   switch (activity.state) {
     case State::kUnknown:
@@ -498,42 +480,33 @@ void PathFinder::Add(Nanos begin, Nanos end, Owner owner) {
     return AddDetail(begin, end, {owner});
   if (begin < host_.last_gap) [[unlikely]]
     return AddNearGap(begin, end, owner);
-  const Nanos weight = points_.Weigh(begin, end);
-  if (weight <= 0) return;
-  sums_.Add(owner, weight);
-  NoteSamples(begin, end, owner);
-}
-
-void PathFinder::NoteSamples(Nanos begin, Nanos end, const Owner& owner) {
-  ++stretches_;
-  // A holder's function counts only within its hold. Any other is told by all that a point is for.
-  const Nanos margin = owner.kind == Kind::kLock ? 0 : points_.each() / 2;
-  sampled_.Note(begin - margin, end + margin, owner);
+  if (end <= begin) return;
+  sums_.Add(owner, end - begin);
+  sampled_.Note(begin, end, owner);
 }
 
 void PathFinder::AddNearGap(Nanos begin, Nanos end, Owner owner) {
   Nanos lost = 0;
   for (const Interval& gap : host_.gaps) {
-    lost += std::max<Nanos>(0, points_.Weigh(std::max(begin, gap.begin), std::min(end, gap.end)));
+    lost += std::max<Nanos>(0, std::min(end, gap.end) - std::max(begin, gap.begin));
   }
   if (lost > 0) sums_.Add({}, lost);
-  if (const Nanos seen = points_.Weigh(begin, end) - lost; seen > 0) sums_.Add(owner, seen);
+  if (end - begin > lost) sums_.Add(owner, end - begin - lost);
 }
 
 void PathFinder::AddDetail(Nanos begin, Nanos end, Detail detail) {
   end = std::min(end, visible_until_);
-  const Nanos weight = points_.Weigh(begin, end);
-  if (weight <= 0) return;
+  if (end <= begin) return;
   detail.behind = behind_;
   if (std::ranges::any_of(
           host_.gaps, [&](const Interval& gap) { return gap.begin < end && gap.end > begin; })) {
     detail = {};
   }
-  NoteSamples(begin, end, detail.owner);
+  sampled_.Note(begin, end, detail.owner);
   if (nesting_ > 0) {
-    nested_.emplace_back(detail, weight);
+    nested_.emplace_back(detail, end - begin);
   } else {
-    Sum(detail, weight);
+    Sum(detail, end - begin);
   }
 }
 
@@ -544,7 +517,6 @@ void PathFinder::Sum(const Detail& detail, Nanos duration) {
 }
 
 void PathFinder::Flush() {
-  if (grain_ != 0) ExpandStrata();
   const size_t first = shares_.size();
   sums_.Drain(
       [&](const Owner& owner, Nanos duration) { shares_.emplace_back() = {duration, owner}; });

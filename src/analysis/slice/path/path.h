@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "analysis/slice/host.h"
-#include "analysis/slice/path/points.h"
 #include "analysis/slice/path/pools.h"
 #include "analysis/slice/path/sampled.h"
 #include "analysis/slice/path/share.h"
@@ -35,19 +34,13 @@ inline constexpr Nanos kShortestEviction = 100 * kMicrosecond;
 
 inline constexpr size_t kMaxLeads = 8;
 
-enum class Depth : uint8_t {
-  kCoarse,  // Who was behind its waits is sampled: see coarse.cc.
-  kWhole,
-  kFollowed,  // Long waits go on to what ended them.
-};
-
 class PathFinder {
  public:
   explicit PathFinder(Host& host) : host_(host), sampled_(host.samples) {}
 
   // The shares, the latest first, summed by owner between waits for calls. Valid until the next
-  // call.
-  std::vector<Share>& Find(const Work& work, Depth depth);
+  // call. With `follow`, long waits go on to what ended them.
+  std::vector<Share>& Find(const Work& work, bool follow);
   // The same for what led up to a write by the last thread at the end. The start is moved to where
   // that is no longer known.
   std::vector<Share>& FindTrail(Work& work);
@@ -57,8 +50,6 @@ class PathFinder {
   const std::vector<Lead>& leads() const { return leads_; }
   // The path's longest wait for a place in a pool.
   const Queued& queued() const { return queued_; }
-  // What it cost to find.
-  int stretches() const { return stretches_; }
 
  private:
   void Begin(const Work& work, bool follow);
@@ -89,42 +80,9 @@ class PathFinder {
   void AddStalled(Nanos begin, Nanos end, const Activity& stall);
   void Add(Nanos begin, Nanos end, Owner owner);
   [[gnu::noinline]] void AddNearGap(Nanos begin, Nanos end, Owner owner);
-  void NoteSamples(Nanos begin, Nanos end, const Owner& owner);
   [[gnu::noinline]] void AddDetail(Nanos begin, Nanos end, Detail detail);
   void Sum(const Detail& detail, Nanos duration);
   void Flush();
-
-  // As Timeline::Survey. With points, it visits just the spans that hold any.
-  template <typename Visit>
-  void Survey(const Timeline& timeline, Nanos from, Nanos to, Visit visit) const {
-    if (!points_) return timeline.Survey(from, to, visit);
-    for (Nanos end = to; points_.AnyIn(from, end);) {
-      const ptrdiff_t index = timeline.Before(points_.LastBefore(end) + 1);
-      const Nanos next = index + 1 < std::ssize(timeline) ? timeline[index + 1].start : to;
-      end = index < 0 ? from : std::max(from, timeline[index].start);
-      visit(end, std::min(next, to), index < 0 ? Activity() : timeline[index].activity, false);
-    }
-  }
-
-  // See coarse.cc.
-  struct Stretch {
-    Interval time;
-    Activity activity;
-    Id thread = 0;
-    bool in_hand = false;
-    bool queued = false;  // It is for AddQueued, and not AddOwn.
-  };
-  struct Stratum {
-    Nanos time = 0;
-    Stretch drawn;
-  };
-  void BeginCoarsely();
-  Points PointsOver(Interval time, Nanos weight);
-  bool MaySample(const Timeline& timeline, Nanos from, Nanos to) const;
-  // Says whether it has dealt with the stretch.
-  bool AddCoarsely(const Stretch& stretch);
-  void ExpandStrata();
-  void Expand(const Stretch& stretch, Nanos weight);
 
   // See task_path.cc.
   void WalkTasks();
@@ -182,12 +140,6 @@ class PathFinder {
   Sums<Owner> sums_;
   SampledTime sampled_;
   std::vector<Share> shares_;
-
-  int stretches_ = 0;
-  Nanos grain_ = 0;  // If the path is coarse, the time that one point stands for.
-  uint64_t seed_ = 0;
-  Points points_;  // Of the stretch in hand.
-  std::array<Stratum, 2 * kKindNames.size()> strata_;
 
   int steps_ = 0;                 // How many more holders may be followed.
   uint8_t behind_ = 0;            // The wait whose place is being filled.
