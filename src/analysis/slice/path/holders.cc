@@ -147,6 +147,7 @@ void PathFinder::AddHolders(Nanos begin, Nanos end, const Activity& wait) {
     }
     end = released;
   }
+  end = std::min(end, visible_until_);
   int steps = 0;
   lock->futex.holders.WalkBack(begin, end, [&](Nanos from, Nanos to, const Activity& hold) {
     add(from, to, hold.other, hold);

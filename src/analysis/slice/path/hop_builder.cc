@@ -21,6 +21,7 @@ namespace {
 constexpr size_t kMaxWorkers = 64;
 constexpr size_t kMaxHolders = 256;
 constexpr size_t kMaxActors = UINT16_MAX;
+constexpr size_t kFewShares = 16;
 constexpr size_t kMaxLocks = 32;
 constexpr size_t kMaxStacks = 32;
 // Input that was dropped sooner than this, with nothing done for it, was a farewell.
@@ -364,6 +365,13 @@ void HopBuilder::SetShares(std::vector<Share>& shares) {
 void HopBuilder::PackShares() {
   const std::span<const Share> shares = *shares_;
   const uint32_t opening = trouble_ != Reason::kNone ? 1 : 0;
+  // A crowd's threads are seldom in the cache.
+  for (const Share& share : shares.subspan(std::min(shares.size(), kFewShares))) {
+    if (const Thread* holder = host_.threads.Find(share.owner.holder)) {
+      Prefetch(holder->info);
+      Prefetch(holder->task.holds);
+    }
+  }
   Nanos bits = 0;
   for (const Share& share : shares) bits |= share.duration;
   SegmentPacker packer(hop_, opening + finder_.waits().size() + shares.size(), bits,
@@ -439,10 +447,11 @@ Hop& HopBuilder::AsTrail(const Writing& reply) {
                           call.evidence,
                           call.server});
   }
-  hop_.calls.clear();
   hop_.events = {};
   hop_.link = reply.link;
   hop_.request_size = reply.size;
+  if (hop_.calls.empty()) return hop_;
+  hop_.calls.clear();
   PackShares();
   return hop_;
 }

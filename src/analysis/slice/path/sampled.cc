@@ -26,7 +26,7 @@ bool MayBeIdle(const Owner& owner) {
 }  // namespace
 
 void SampledTime::Prepare(std::span<const Sample> during) {
-  lulls_ = {};
+  if (++path_ == 0) lulls_ = {};
   ends_ = {during.front().end, during.back().end};
   grain_ = 0;
   if (during.size() > kMostSamples) {
@@ -42,8 +42,8 @@ void SampledTime::NoteThread(Nanos begin, Nanos end, Owner owner, bool of_holder
   const Kind kind = of_holder ? owner.doing : owner.kind;
   const auto samples = samples_.Of(thread);
   auto at = std::ranges::lower_bound(samples, std::max(begin, ends_.begin), {}, &Sample::end);
-  lulls_[of_holder] = {thread, at != samples.begin() ? at[-1].end : 0,
-                       at != samples.end() ? at[0].begin : INT64_MAX};
+  lulls_[thread % lulls_.size()] = {thread, path_, at != samples.begin() ? at[-1].end : 0,
+                                    at != samples.end() ? at[0].begin : INT64_MAX};
   for (Nanos next = begin; at != samples.end() && at[0].begin < end && at[0].end <= ends_.end;
        ++at) {
     const Sample* const sample = &*at;

@@ -50,16 +50,17 @@ class SampledTime {
   // A time in which a thread has no sample. A path has many stretches for each sample.
   struct Lull {
     Id thread = 0;
+    uint32_t path = 0;
     Nanos after = 0;
     Nanos until = 0;
   };
 
   static uint64_t Bit(Id thread) { return uint64_t{1} << thread % 64; }
   bool MayHaveSample(Id thread, Kind kind, Nanos begin, Nanos end, bool of_holder) const {
-    const Lull& lull = lulls_[of_holder];
+    const Lull& lull = lulls_[thread % lulls_.size()];
     return (threads_ & Bit(thread)) != 0 && kind != Kind::kRunqueue && kind != Kind::kThrottled &&
            (of_holder || kind != Kind::kUnknown) &&
-           (lull.thread != thread || begin <= lull.after || end > lull.until);
+           (lull.thread != thread || lull.path != path_ || begin <= lull.after || end > lull.until);
   }
 
   void Prepare(std::span<const Sample> during);
@@ -72,7 +73,8 @@ class SampledTime {
   Interval ends_;         // Of the first sample and the last.
   Nanos grain_ = 0;       // Of a stretch's samples on a CPU, one in so long counts.
   std::vector<Seen> seen_;
-  std::array<Lull, 2> lulls_{};  // The last one found for an actor, and for a holder.
+  uint32_t path_ = 0;              // Counts those with samples.
+  std::array<Lull, 128> lulls_{};  // The last one found, by thread.
 };
 
 }  // namespace stitch::slice
