@@ -8,6 +8,7 @@ set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
 
 option(STITCH_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSanitizer" OFF)
+option(STITCH_COUNT "Count what the hot libraries do, for tools/train" OFF)
 
 add_compile_options(-O2 -g1 -Wall -Wextra -Werror -Wno-missing-field-initializers
                     -ffile-prefix-map=${CMAKE_SOURCE_DIR}/=)
@@ -26,6 +27,7 @@ include_directories(SYSTEM ${CMAKE_BINARY_DIR}/generated)
 
 enable_testing()
 include(cmake/third_party.cmake)
+include(cmake/profile.cmake)
 include(cmake/targets.cmake)
 
 file(GLOB parts CONFIGURE_DEPENDS src/*/*/CMakeLists.txt lab/*/CMakeLists.txt web/CMakeLists.txt)

@@ -3,7 +3,7 @@ JOBS ?= $(shell nproc)
 CONFIGURE = cmake -G Ninja -DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clang++-19 \
 	-DCMAKE_CXX_COMPILER_LAUNCHER=ccache
 
-.PHONY: all package arm64 arm64-guests faults overhead demo suite test unit sanitize e2e guests known known-quick lint format test-deps clean
+.PHONY: all profile package arm64 arm64-guests faults overhead demo suite test unit sanitize e2e guests known known-quick lint format test-deps clean
 
 all: build/build.ninja
 	ninja -C build -j$(JOBS) stitch stitch-lab
@@ -14,6 +14,13 @@ build/build.ninja: tools/packages/build.txt
 
 build-asan/build.ninja: build/build.ninja
 	$(CONFIGURE) -B build-asan -DSTITCH_SANITIZE=ON
+
+# Renews cmake/stitch.profdata. Do it before a release, and after large changes to the hot libraries.
+profile: build/build.ninja
+	tools/install-packages profile
+	$(CONFIGURE) -B build-count -DSTITCH_COUNT=ON
+	ninja -C build-count -j$(JOBS) stitch stitch-lab
+	tools/train build-count/bin cmake/stitch.profdata
 
 # DEMO and SUITE hold flags, such as DEMO="--seed 7 --culprit order-2".
 # Scenarios have no network, so their compilers are fetched first.
@@ -97,4 +104,4 @@ format:
 	tools/lint --format
 
 clean:
-	rm -rf build build-asan build-arm64 dist
+	rm -rf build build-asan build-arm64 build-count dist

@@ -1,0 +1,52 @@
+# Paths in a backlog
+
+## The problem
+
+Overloaded servers cost the slicer 4 to 30 times as much for each event as calm ones. The rules were not the cause: walking paths and packing them took 70 to 85% of the samples.
+Thousands of hops wait through the same thousands of spans, and each walks them all.
+
+| Recording of 12 s | Shares a hop | Threads named a hop | Shares under 1% of their hop | Notices of open hops, part of the CPU |
+|---|--:|--:|--:|--:|
+| Overloaded gRPC | 159 | 94 | 94% | 40% |
+| HAProxy before a starved Python | 50 | 13 | 88% | 2% |
+| Overloaded nginx | 17 | 10 | 53% | 20% |
+
+We had blamed the likelihood model for HAProxy and for `lock_behind_jdk_client_futures`. It had 3% and about 12% of their samples.
+
+## Method
+
+`stitch-lab slice`, old and new at the same time on one CPU of a 32-vCPU AMD EPYC VM at a load of 50 to 90. Answers were compared with `stitch profile`, and request by request with `stitch requests --json`.
+
+## Sampling every path: fast, and rejected
+
+Past a budget for each host, a path looked at 8 evenly spaced instants, with a phase of its own. Short waits of one kind were pooled, and one was drawn by its length to stand for them. Waits for calls stayed exact. The commit is LOSER.
+
+| | gRPC | HAProxy | nginx | `lock_behind_jdk_client_futures` |
+|---|--:|--:|--:|--:|
+| Slicer's time, with the first four changes below | 0.22 | 0.39 | 0.66 | 0.09 |
+| Error of one request's tiers, in points of its latency: p50, p99 | 0, 0.2 | 0, 2.8 | 0, 7.7 | 0, 0 |
+| Of its kinds | 2.3, 31 | 12, 43 | 3.0, 21 | 18, 69 |
+| Requests whose largest kind stayed | 94% | 82% | 99.6% | 73% |
+| Holders of over 10% that were still named | 80% | 96% | 92% | 57% |
+
+At 12 instants no share of `profile` moved by more than a tenth of a point, and at 8 no case of the corpus got worse. On that evidence we nearly kept it. Only the comparison of single requests showed the price: `show` would call a thread
+that held a lock for a moment the holder of an eighth of the request. The product is for explaining each slow request, so ended hops are walked in full.
+
+Two milder forms were weighed on paper. Folding light holders after a full walk saves only the packing, and makes them nameless or wrong. Walking a hop only when `show` asks needs its host's history, or its batches, for as long as its graph is kept.
+
+## What was kept
+
+Notices of open hops are sampled, at 16 instants, once a window's notices have walked 4,096 spans. They are made again for each window, and the exact hop replaces them. A simple hang has too few spans to count.
+
+| Change | What it removed |
+|---|---|
+| Samples are indexed by thread once, not copied and sorted for each hop | 8% on gRPC. Long hops now see all of their threads' sleeps, not one in so many |
+| A thread, lock or stack notes its own place in the hop in hand | Linear searches through up to 256 of them |
+| The heaviest holders are found by selection, and only those that lose their names are summed again | 16% on gRPC |
+| Between sweeps, only the batch's threads are tidied | 2 to 3% wherever there are goroutines or many threads |
+| A request that is surely owed a reply is no candidate for a one-way message | A walk of all threads every 50 ms: 2% on gRPC |
+| A lock remembers the thread whose tid it holds | A walk of all threads for each hung request: 24% of the corpus's `stall_then_calm` |
+
+Those are shares of `perf` samples before the change; the changes were not timed apart.
+
+RESULTS
