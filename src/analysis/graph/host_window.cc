@@ -16,6 +16,22 @@ constexpr size_t kMaxDialled = 16;
 constexpr size_t kMostHeadBytes =
     256;  // As a rule. It saves growing a large buffer for a few bytes.
 
+// As AsKnownTo, which hashes a local address anew each time. Valid until the next call.
+const Endpoint& Known(std::string_view host, const Endpoint& endpoint) {
+  struct Entry {
+    std::string host;
+    Endpoint endpoint, known;
+  };
+  thread_local std::array<Entry, 16> recent;
+  Entry& entry = recent[(endpoint.port + endpoint.address.back()) % recent.size()];
+  if (entry.endpoint != endpoint || entry.host != host) {
+    entry.host = host;
+    entry.endpoint = endpoint;
+    entry.known = AsKnownTo(host, endpoint);
+  }
+  return entry.known;
+}
+
 void PutBundle(const WireWriter& hops, const LabelWriter& label_writer, WireWriter& out) {
   WireWriter labels;
   label_writer.Encode(labels);
@@ -137,14 +153,14 @@ void HostWindowWriter::Pack(const Hop& hop, const PackedSegments& segments, bool
 
 void HostWindowWriter::AddServer(std::string_view host, const Endpoint& at) {
   if (IsNameless(at) || servers_.size() == kMaxServers) return;
-  const Endpoint server = AsKnownTo(host, at);
+  const Endpoint& server = Known(host, at);
   if (std::ranges::find(servers_, server) == servers_.end()) servers_.push_back(server);
 }
 
 void HostWindowWriter::AddDialled(std::string_view host, const Call& call) {
   const bool exchanged = call.answered && call.size > 0 && call.link.connection != 0;
   if (dialled_.size() == kMaxDialled || !exchanged || IsNameless(call.server)) return;
-  const Endpoint server = AsKnownTo(host, call.server);
+  const Endpoint& server = Known(host, call.server);
   if (std::ranges::find(dialled_, server, &Dialled::server) == dialled_.end()) {
     dialled_.push_back({call.link.connection, server});
   }
