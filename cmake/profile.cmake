@@ -12,7 +12,8 @@ if(STITCH_COUNT)
 elseif(STITCH_SANITIZE OR CMAKE_CROSSCOMPILING)
   set(PROFILED "")
 else()
-  list(APPEND PROFILE_FLAGS -fprofile-use=${PROFILE} -Wno-backend-plugin)
+  file(RELATIVE_PATH from_build ${CMAKE_BINARY_DIR} ${PROFILE})  # So checkouts share ccache.
+  list(APPEND PROFILE_FLAGS -fprofile-use=${from_build} -Wno-backend-plugin)
   # The slicer is many small functions in many files. They are optimised together once, and not
   # again for each program that links them.
   set(OPTIMISED_WHOLE slice)

@@ -19,7 +19,7 @@ We had blamed the likelihood model for HAProxy and for `lock_behind_jdk_client_f
 
 ## Sampling every path: fast, and rejected
 
-Past a budget for each host, a path looked at 8 evenly spaced instants, with a phase of its own. Short waits of one kind were pooled, and one was drawn by its length to stand for them. Waits for calls stayed exact. The commit is LOSER.
+Past a budget for each host, a path looked at 8 evenly spaced instants, with a phase of its own. Short waits of one kind were pooled, and one was drawn by its length to stand for them. Waits for calls stayed exact. The commit is "Sample the paths of hops in a backlog".
 
 | | gRPC | HAProxy | nginx | `lock_behind_jdk_client_futures` |
 |---|--:|--:|--:|--:|
@@ -34,19 +34,29 @@ that held a lock for a moment the holder of an eighth of the request. The produc
 
 Two milder forms were weighed on paper. Folding light holders after a full walk saves only the packing, and makes them nameless or wrong. Walking a hop only when `show` asks needs its host's history, or its batches, for as long as its graph is kept.
 
-## What was kept
+## Sampling only open hops: rejected too
 
-Notices of open hops are sampled, at 16 instants, once a window's notices have walked 4,096 spans. They are made again for each window, and the exact hop replaces them. A simple hang has too few spans to count.
+Notices of open hops are made again for each window, and the exact hop replaces them. So the commit "Sample the paths of open hops in a backlog" sampled those alone, at 16 instants. With the exact changes below it took gRPC to 0.58, against 0.70 without.
+But a caller that times out takes its callee's notice into a final request, and a backlog is just where callers do. The callee cannot know which notices those are.
+
+A wrong guess on the way: we blamed it for gRPC's kinds, which moved by up to 30 points in single requests. They moved just as much without it. That host has more spans than its limit, so old ones are summed, and the sweep that does it had
+moved by a few batches. With the old moment the sums were the same to a thousandth. So in such an overload the exact walk is itself rougher than it looks.
+
+## What was kept
 
 | Change | What it removed |
 |---|---|
 | Samples are indexed by thread once, not copied and sorted for each hop | 8% on gRPC. Long hops now see all of their threads' sleeps, not one in so many |
 | A thread, lock or stack notes its own place in the hop in hand | Linear searches through up to 256 of them |
 | The heaviest holders are found by selection, and only those that lose their names are summed again | 16% on gRPC |
-| Between sweeps, only the batch's threads are tidied | 2 to 3% wherever there are goroutines or many threads |
+| A holder's own wait for a lock is walked only where it shows | Most of 30% on the JDK's futures |
+| The trail of a hop with no calls reuses its packed segments | 3% |
+| Between sweeps, which now go by the clock, only the batch's threads are tidied | 2 to 3% wherever there are goroutines or many threads |
 | A request that is surely owed a reply is no candidate for a one-way message | A walk of all threads every 50 ms: 2% on gRPC |
 | A lock remembers the thread whose tid it holds | A walk of all threads for each hung request: 24% of the corpus's `stall_then_calm` |
 
 Those are shares of `perf` samples before the change; the changes were not timed apart.
 
-RESULTS
+TOGETHER
+
+The aim was a third, and is missed. The floor of a full walk is its output: a span costs a miss of the cache in another thread's timeline, and a share costs about 40 ns to name and pack. For gRPC's 14 million shares that alone is a seventh of the old time.
