@@ -27,3 +27,27 @@ for a longer build, so it was removed.
 Two more tries showed nothing beyond a noise of 15% in `python3 -m lab.bench --cases fleet`, four
 runs each: dropping the log's pages after every sync (14.1 to 17.4 M events per CPU-second, against
 13.2 to 16.1), and that with huge pages for the heap (13.0 to 16.0).
+
+## A profile after all
+
+By 0.4.0 the slicer was a hundred files of small rules, its profile was flat, and the repository had a corpus of real recordings to train on. So we measured again. The slicer alone was trained on the corpus and timed on
+`lab.bench`'s recordings, which it had not seen. Both builds ran at once on one CPU of a 32-vCPU AMD EPYC VM at a load of 50.
+
+| Against `-O3` with an inlining threshold of 1000 | nginx | PostgreSQL | Redis | gRPC | Simulated fleet |
+|---|--:|--:|--:|--:|--:|
+| `-O2` and a profile | 0.92 | 0.91 | 0.89 | 0.97 | 0.96 |
+| and ThinLTO | 0.86 | 0.87 | 0.82 | 0.96 | 0.93 |
+
+The corpus has little Go, and goroutines cost misses of the cache more than instructions.
+
+| Way to build it | Why or why not |
+|---|---|
+| Train in every build | It compiles the hot libraries twice, which lengthens CI |
+| Train only in `make package` | What ships would not be what was tested |
+| **Keep the profile, 0.7 MB, in the repository** (chosen) | Every build uses it. It goes stale by degrees: a function that has changed is compiled as if there were none. `make profile` renews it |
+| ThinLTO in each program's link | Every test that links the slicer would optimise it again, for about half a minute of CPU, and ccache cannot keep that |
+| **ThinLTO once, into one object for the slicer's library** (chosen) | The work is only moved from its files' compiles. Calls into `graph` and `event` are not inlined |
+
+The profile covers the seven libraries that `stitch audit --input` exercises. The cluster's and the collector's own code has none, since training those needs a live run. Nor has the build for arm64.
+
+Three traps: a profile names local functions by their files' whole paths unless told otherwise; mold aborts when only some libraries have counters; and an absolute path to the profile keeps checkouts from sharing ccache.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Overloaded servers cost the slicer 4 to 30 times as much for each event as calm ones. The rules were not the cause: walking paths and packing them took 70 to 85% of the samples.
+Overloaded servers cost the slicer 4 to 16 times as much for each event as calm ones. The rules were not the cause: walking paths and packing them took 70 to 85% of the samples.
 Thousands of hops wait through the same thousands of spans, and each walks them all.
 
 | Recording of 12 s | Shares a hop | Threads named a hop | Shares under 1% of their hop | Notices of open hops, part of the CPU |
@@ -11,7 +11,7 @@ Thousands of hops wait through the same thousands of spans, and each walks them 
 | HAProxy before a starved Python | 50 | 13 | 88% | 2% |
 | Overloaded nginx | 17 | 10 | 53% | 20% |
 
-We had blamed the likelihood model for HAProxy and for `lock_behind_jdk_client_futures`. It had 3% and about 12% of their samples.
+We had blamed the likelihood model for HAProxy and for `lock_behind_jdk_client_futures`. It had about 3% of their samples.
 
 ## Method
 
@@ -57,6 +57,4 @@ moved by a few batches. With the old moment the sums were the same to a thousand
 
 Those are shares of `perf` samples before the change; the changes were not timed apart.
 
-TOGETHER
-
-The aim was a third, and is missed. The floor of a full walk is its output: a span costs a miss of the cache in another thread's timeline, and a share costs about 40 ns to name and pack. For gRPC's 14 million shares that alone is a seventh of the old time.
+The aim was a third, and is missed. The floor of a full walk is its output: a span costs a miss of the cache in another thread's timeline, and a share costs about 50 ns to name and pack. For gRPC's 14 million shares that alone is a sixth of the old time.

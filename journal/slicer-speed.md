@@ -158,3 +158,15 @@ Every digest stayed the same for the same batches, on eleven recordings. The sam
 
 Three were dropped on paper. Peeking from an entry at its exit would save 3 instructions an event, since each event still needs its own checksum. A second set of rules for the plain exchange might save 80, but every mend of a rule would have to be made twice;
 `TakeWholeTurn` instead has the compiler specialise the one set, and a test compares the two. And a list of the threads that stirred would spare the upkeep 3% on grpc, but any rule that forgot the list would make a restored slicer differ.
+
+## What 0.4.0 looked at and left
+
+On calm nginx no source line has 2% of the samples, and only three have 1%. Decoding is 12%, the rules 49%, and walking and packing 31%. Halving that needs hops that are not walked at all, and
+[sampling them](paths-in-a-backlog.md) made single requests too rough. What remained was [the compiler](compiler-options.md#a-profile-after-all).
+
+| Looked at | Found |
+|---|---|
+| Checkpoints, one each 10 s | 3 to 8 ms with zstd for a busy nginx, which is 2% of slicing it. For Go they take 50 ms and 8%, since they hold over a second's goroutines. Half is zstd. Not changed |
+| The simulated fleet's inert events | They already come in runs that cost one addition. Its profile is that of the real recordings: hops, wakes and futexes |
+| The likelihood model | About a third of `node_to_node_http2`, and 3% of a starved HAProxy, which it had been blamed for. Not changed |
+| Fields, functions and rules that nothing reads | A search by name found none |
