@@ -44,3 +44,9 @@ The second was not the linking. A step waited for a thread about ten times in a 
 Then light jobs were encoded there too, and its own jobs doubled like any other; we did not measure those two apart. The simulator charges every job alike, so it overstates the first of them.
 
 With 9 stitchers and 54 simulated hosts, the linker's node took 0.153 cores and the others 0.098 to 0.116. So from five members on, it assembles only as a last resort.
+
+That is not enough under equal quotas. Five stitchers with nine hosts, each held to 70% busy at under a tenth of a core, gave answers 2.8 s old where the partitions gave 2.0: the linker's node was throttled in 84% of
+its periods, and the others in 46 to 70%. Its profile is flat. With one of the five at half speed, answers were 18 s old at p99 and final results did not recover. At that size a stream is half of a node, so none can
+be moved off the linker. The full size could not be run on our busy machine, whose generator fell up to 72 s behind.
+
+A stitcher gets 13 of the join's messages a window among 8, and 15 among 32.

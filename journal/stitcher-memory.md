@@ -247,6 +247,18 @@ If even the packed ones do not fit, each waits in its checkpoint on disk. The fi
 
 The third row was a surprise: with more memory, more slicers began at once. We blamed their growth, which was a part. The main hole was that one on its way to be packed had given its share back, and the next took it.
 
+That 0 was luck, from a run of 15 s. The next had 660 MB allocated: many small slicers had been given turns, and each grew for its 64 batches. Turns now end at once when they outgrow their room, and
+the most was then 410 MB, with 37 in the file. Steps of the join also overlap only while eight times their bytes fit.
+
+So the aim of no overflow at the documented size was missed. These loads still use the file for moments, while one of their windows is joined:
+
+| Load, on one stitcher | `--memory` by the sizing rule | Most in the file | Seen to catch up |
+|---|--:|--:|---|
+| `threads` | 608M | 37 MB | Not within 70 s, of which it got 59 |
+| `slow` | 992M | 92 MB | Not within 200 s; its slicers had ended, and the join went on steadily. With 8G it needs 136 CPU-seconds |
+| 8 hosts of 10,000 threads with 20 calls a request | 576M | 232 MB | In 141 s, with 4% of its events past the limit on waiting hops |
+| 24 such hosts with 50 calls, in a cgroup of that size | 704M | 447 MB | No. It was never killed |
+
 Turns put streams seconds apart, and the pacer then took a replay's hosts for late and linked every window twice. It now treats turns as it does tight memory.
 
 The file counts against `--disk` at once, but for a third of it at most: it shrinks only as windows are sealed, so it must never stop that.

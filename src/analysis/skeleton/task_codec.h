@@ -1,5 +1,5 @@
-// Tasks and orders as stitchers of one release send them: docs/formats/skeletons.md. Nothing stores
-// them. The decoders throw Error.
+// Tasks and orders as stitchers of one release send them. Nothing stores them, so they have no
+// version. The decoders throw Error.
 #pragma once
 
 #include "analysis/skeleton/supply.h"
