@@ -16,3 +16,6 @@ The call that began nearest wins, in whichever window it is. If that one is stil
 On a busy machine `graphs/firewall_quick_port_reuse` has bursts in which a port recurs within 1 ms, which the starts cannot tell apart. Up to 412 of the 12,000 are then wrong.
 
 **Tests.** `JoinTest.ALaterCallFromTheSamePortTakesNoCalleeThatWasGivenUp`, `JoinTest.CallsFromAPortThatIsSoonUsedAgainKeepTheirCallees`, `graphs/firewall_quick_port_reuse`.
+
+**Later.** A call with two callees at one position is now `ambiguous`. In a run with 23 wrong graphs of 12,000, 3 said `complete` and now none does. Finer starts were not built: real clocks differ by more than the millisecond that they would resolve.
+Three calls within that time could still pass their callees along unmarked, which was not seen.

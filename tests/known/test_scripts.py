@@ -95,7 +95,7 @@ SCRIPTS = [
     script("graphs/feed_waits_for_work", SLOW),
     script("graphs/firewall_backlog", SLOW),
     script("graphs/firewall_port_reuse", SLOW),
-    script("graphs/firewall_quick_port_reuse", OPEN, SLOW),
+    script("graphs/firewall_quick_port_reuse", SLOW),
     script("graphs/firewall_syn_retry", SLOW),
     script("graphs/frozen_in_a_sleep", SLOW),
     script("graphs/go_client_timeout", SLOW),

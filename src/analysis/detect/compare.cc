@@ -127,31 +127,31 @@ std::optional<Nanos> FallSince(const Series& series, const Incident& main) {
   return last.histogram.Percentile(main.gauge.percentile, last.slowest);
 }
 
-std::optional<Incident> Remainder(const Series& series, const Incident& rise, Window begin) {
-  const Scale* earlier = series.ShortestOver(rise.baseline);
-  const Scale* later = series.ShortestOver(rise.range);
-  if (earlier == nullptr || later == nullptr) return std::nullopt;
-  const Gauge& gauge = rise.gauge;
-  const Timeline before = earlier->Of(rise.traffic);
-  const Timeline timeline = later->Of(rise.traffic);
-  const TimeBlocks blocks = BlocksIn(timeline, {begin, rise.range.end});
-  Incident rest = rise;
-  rest.test = TestRise(gauge, blocks, BlocksIn(before, rise.baseline), 1);
-  const double level = gauge.Level(blocks);
-  // A backlog that drains is best told by what brought it about.
-  const auto middle = [&](TimeBlocks some) { return Quantile(gauge.Levels(some), 0.5); };
-  const size_t third = blocks.size() / 3 + 1;
-  if (!rest.test.is_rise() ||
-      middle(blocks.last(third)) < middle(blocks.first(third)) - Policy::kDyingAway) {
-    return std::nullopt;
-  }
-  // The first may hold the last requests of what came before.
-  const auto slow = std::find_if(blocks.begin() + 1, blocks.end(), [&](const TimeBlock& block) {
-    return gauge.Level(block.outcomes) >= level - rest.test.height / 2;
+Timeline SlowBlocks(const Series& series, const Incident& rise) {
+  const WindowRange all = {rise.lasted().begin, rise.range.end};
+  const Scale* scale = series.ShortestOver(all);
+  Timeline blocks = scale != nullptr ? scale->Of(rise.traffic) : Timeline();
+  std::erase_if(blocks, [&](const TimeBlock& block) {
+    return !Meet(block.windows, all) ||
+           rise.gauge.Level(block.outcomes) <= rise.Halfway(2 * Policy::kLeastHeight);
   });
-  const bool lull = slow != blocks.begin() + 1 && slow != blocks.end();
-  rest.began = rest.range.begin = lull ? slow->windows.begin : begin;
-  return rest.test.height > Policy::kOver * rise.test.height ? std::optional(rest) : std::nullopt;
+  return blocks;
+}
+
+Incident PartOf(const Incident& rise, TimeBlocks slow) {
+  Incident part = rise;
+  part.range = WindowsOf(slow);
+  part.began = part.range.begin;
+  part.now = SumOf(slow);
+  part.test.height = rise.gauge.Level(part.now) - rise.gauge.Level(rise.usual);
+  part.rank *= std::min(part.test.height / rise.test.height, 1.0);
+  return part;
+}
+
+bool DiesAway(const Gauge& gauge, TimeBlocks slow) {
+  const auto middle = [&](TimeBlocks some) { return Quantile(gauge.Levels(some), 0.5); };
+  const size_t third = slow.size() / 3 + 1;
+  return middle(slow.last(third)) < middle(slow.first(third)) - Policy::kDyingAway;
 }
 
 }  // namespace stitch

@@ -25,7 +25,11 @@ std::optional<Incident> UsualPause(const Series& series, const Search& search,
 // The percentile at the range's end, if most of the baseline was twice as slow.
 std::optional<Nanos> FallSince(const Series& series, const Incident& main);
 
-// The part of a rise from `begin` on, if that is a rise by itself and is not dying away.
-std::optional<Incident> Remainder(const Series& series, const Incident& rise, Window begin);
+// The blocks of a rise that are slow themselves, from its start.
+Timeline SlowBlocks(const Series& series, const Incident& rise);
+// The part of it that some of those make up.
+Incident PartOf(const Incident& rise, TimeBlocks slow);
+// Whether they get quicker, as while a backlog drains.
+bool DiesAway(const Gauge& gauge, TimeBlocks slow);
 
 }  // namespace stitch

@@ -127,7 +127,7 @@ void AddStops(const Series& series, const Search& search, std::vector<Incident>&
 // Length counts for as much again as the harm that comes with it, but only up to ten seconds.
 void Incident::Weigh() {
   const auto length = static_cast<double>(std::max<Window>(Length(range), 1));
-  const double counted = std::min<double>(length, Policy::kLongestLull);
+  const double counted = std::min<double>(length * (1 + earlier.size()), Policy::kLongestLull);
   rank = test.weight * std::cbrt(counted * counted / length);
 }
 

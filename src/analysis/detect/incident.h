@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <optional>
 #include <set>
 
@@ -17,6 +18,10 @@ struct Incident {
   }
   bool of_failures() const { return kind == Kind::kFailures || kind == Kind::kRefusals; }
   WindowRange lasted() const { return {began.value_or(range.begin), ended.value_or(range.end)}; }
+  // Halfway to it, but at most that much over the usual.
+  double Halfway(double most = INFINITY) const {
+    return gauge.Level(usual) + std::min(test.height / 2, most);
+  }
   // Sets `rank` by its height, and less by its harm and its length.
   void Weigh();
 

@@ -73,7 +73,7 @@ History::History(TimeBlocks blocks, const Gauge& gauge, double searches)
     if (!test.is_rise()) continue;
     rises_.push_back({WindowsOf(stretch), test, began});
   }
-  FindRecurrence(calm);
+  FindRecurrence(LatestPauses(calm));
 }
 
 // Errors are often quicker than any work, so an outage would be the calmest time of all. Returns
@@ -168,8 +168,7 @@ std::vector<History::Stretch> History::LatestPauses(double calm) const {
 
 // Each pause makes the next look usual. So all are tested together, against what came before the
 // first, if that was calm for long enough to show that they are new.
-void History::FindRecurrence(double calm) {
-  const std::vector<Stretch> pauses = LatestPauses(calm);
+void History::FindRecurrence(std::span<const Stretch> pauses) {
   if (pauses.size() < 2) return;
   const WindowRange all = WindowsOf({pauses.front().begin, pauses.back().end});
   Rise rise{WindowsOf(pauses.back()), {}, all.begin};
@@ -180,7 +179,12 @@ void History::FindRecurrence(double calm) {
   const auto outlasts = [&](const Rise& each) {
     return is_in_it(each) && each.windows.end - each.windows.begin >= rise.period();
   };
-  if (std::ranges::any_of(rises_, outlasts)) return;
+  if (const auto lasting = std::ranges::find_if(rises_, outlasts); lasting != rises_.end()) {
+    const auto is_later = [&](const Stretch& one) {
+      return WindowsOf(one).begin >= lasting->windows.end;
+    };
+    return FindRecurrence({std::ranges::find_if(pauses, is_later), pauses.end()});
+  }
   bool regular = pauses.size() > 2;
   for (size_t i = 1; i < pauses.size(); ++i) {
     const Window gap = WindowsOf(pauses[i]).begin - WindowsOf(pauses[i - 1]).begin;
@@ -193,7 +197,15 @@ void History::FindRecurrence(double calm) {
                  Mark::kBrief);
   }
   const bool is_new = all.begin - blocks_.front().windows.begin >= 2 * rise.period();
-  if (rise.test = Test(pauses.back(), surprise); is_new && rise.test.is_rise()) {
+  // Any two or three may have been picked out by chance, but a longer run is the only one there is.
+  const double for_looks =
+      pauses.size() > Policy::kFewPauses ? std::log(Policy::kMostLooks / Policy::kLeastLooks) : 0;
+  // By chance, too few requests may have met the last one.
+  for (const Stretch& pause : pauses.last(std::min(pauses.size(), Policy::kFewPauses))) {
+    const RiseTest test = Test(pause, surprise + for_looks);
+    if (test.is_rise() || !rise.test.is_rise()) rise.test = test;
+  }
+  if (is_new && rise.test.is_rise()) {
     std::erase_if(rises_, is_in_it);
     rises_.insert(std::ranges::lower_bound(rises_, all.begin, {}, &Rise::began), rise);
     return;
@@ -213,7 +225,12 @@ std::vector<History::Stretch> History::Candidates(double calm) const {
   const auto misfit = [](double sum, double count) {
     return count == 0 ? 0 : count * std::log(sum / count);
   };
-  const auto all = static_cast<double>(levels_.size());
+  const auto score = [&](size_t begin, size_t end, size_t all) {
+    const double inside = sums[end] - sums[begin], length = end - begin;
+    if (inside * all <= sums[all] * length) return 0.0;
+    return misfit(sums[all], all) - misfit(inside, length) -
+           misfit(sums[all] - inside, all - length);
+  };
   const WindowRange block = blocks_[blocks_.size() / 2].windows;
   const size_t lull =
       std::max<size_t>(Policy::kLongestLull / (block.end - block.begin), Policy::kLullBlocks);
@@ -228,13 +245,11 @@ std::vector<History::Stretch> History::Candidates(double calm) const {
         if (sum <= 0 || marks_[at] != Mark::kCalm) break;
         if (sum > best) std::tie(best, end) = std::pair(sum, at + 1);
       }
-      const double inside = sums[end] - sums[begin];
-      const auto length = static_cast<double>(end - begin);
-      if (inside * all > sums.back() * length) {
-        found.push_back({begin, end,
-                         misfit(sums.back(), all) - misfit(inside, length) -
-                             misfit(sums.back() - inside, all - length)});
-      }
+      // Greater rises after it lower its rank. They must not hide it, or it would make them seem
+      // usual.
+      if (end > begin)
+        found.push_back(
+            {begin, end, std::max(score(begin, end, levels_.size()), score(begin, end, end) / 2)});
       begin = std::max(end, begin + 1);
     }
   }

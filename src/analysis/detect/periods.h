@@ -57,7 +57,7 @@ class History {
   Window SetOnsetApart(const Stretch& stretch, double calm);
   std::vector<Stretch> Candidates(double calm) const;
   std::vector<Stretch> LatestPauses(double calm) const;
-  void FindRecurrence(double calm);
+  void FindRecurrence(std::span<const Stretch> pauses);
   TimeBlocks CalmUntil(size_t end, Window length) const;
   RiseTest Test(const Stretch& stretch) const { return Test(stretch, SurpriseOf(stretch)); }
   RiseTest Test(const Stretch& stretch, double surprise) const;

@@ -76,6 +76,7 @@ struct Policy {
   static constexpr double kLeastScore = 1;
   static constexpr double kBriefRise = 16;   // Blocks times height.
   static constexpr double kPauseHeight = 2;  // Seven times the calm.
+  static constexpr size_t kFewPauses = 3;
   static constexpr Window kLongestPeriod = 90 * kSecondWindows;
   static constexpr double kOutage = 0.25;       // So much more fails (bug-recovery-was-a-rise.md).
   static constexpr double kTrafficBegins = 25;  // Times the rate before.

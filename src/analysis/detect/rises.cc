@@ -10,8 +10,6 @@ namespace {
 
 using Track = Tracks::Track;
 
-double Halfway(const Incident& rise) { return rise.gauge.Level(rise.usual) + rise.test.height / 2; }
-
 auto Above(const Gauge& gauge, double level) {
   return [=](const TimeBlock& block) { return gauge.Level(block.outcomes) > level; };
 }
@@ -21,7 +19,7 @@ bool WasJudgedIn(const Track& shorter, const Incident& rise) {
   const TimeBlocks before = BlocksIn(shorter.timeline, {shorter.from, *rise.began});
   if (before.size() < Policy::kJudgingCalm)
     return !before.empty() && rise.baseline.begin >= shorter.from;
-  const auto slow = std::ranges::count_if(before, Above(rise.gauge, Halfway(rise)));
+  const auto slow = std::ranges::count_if(before, Above(rise.gauge, rise.Halfway()));
   return 2 * slow < std::ssize(before);
 }
 
@@ -38,7 +36,8 @@ bool IsDrift(const Incident& rise, const Track& own, std::span<const Track> all)
       step < Policy::kStep * rise.test.height) {
     return true;
   }
-  const auto slow = Above(gauge, std::max(Halfway(rise), gauge.Level(rise.now) - Policy::kTwofold));
+  const auto slow =
+      Above(gauge, std::max(rise.Halfway(), gauge.Level(rise.now) - Policy::kTwofold));
   return std::ranges::any_of(std::array{1, 7}, [&](int days) {
     const Window then = rise.range.end - kMinuteWindows * 1440 * days;
     const auto track = std::ranges::find_if(all, [&](auto& each) { return each.from <= then; });
@@ -54,14 +53,14 @@ bool IsTooShort(TimeBlocks calm, const Incident& rise, const Track& shortest) {
   const Timeline& now = shortest.timeline;
   return now.empty() || rise.usual.histogram.Count() * (100 - rise.gauge.percentile) < 100 ||
          ArrivalsPerWindow(now) > Policy::kLikeLoad * ArrivalsPerWindow(calm) ||
-         std::ranges::count_if(now, Above(rise.gauge, Halfway(rise))) <
+         std::ranges::count_if(now, Above(rise.gauge, rise.Halfway())) <
              Policy::kMuchOfTheTime * now.size();
 }
 
 // Shorter blocks tell when a rise ended, and in long ones two rises with a true calm between them
 // are one. Returns whether anything is left of it.
 bool Settle(Incident& rise, std::span<const Track> shorter, std::span<const Incident> known) {
-  const double halfway = Halfway(rise);
+  const double halfway = rise.Halfway();
   Window end = rise.range.end + rise.precision;
   for (const Incident& other : known) {
     if (!Meet(other.lasted(), rise.lasted())) continue;
@@ -84,6 +83,12 @@ bool Settle(Incident& rise, std::span<const Track> shorter, std::span<const Inci
 // Sparse traffic may simply not have been heard from, and a rise that comes and goes may be back.
 std::optional<Window> EndOf(const Incident& rise, const Track& track, Window now, Window pause) {
   const Window end = rise.range.end;
+  Window last = rise.range.begin;
+  for (const TimeBlock& block : BlocksIn(track.timeline, rise.range)) {
+    if (!Above(rise.gauge, rise.Halfway())(block)) continue;
+    pause = std::max(pause, std::min(block.windows.begin - last, Policy::kLongestLull) / 2);
+    last = block.windows.end;
+  }
   const Window calm = std::ssize(BlocksIn(track.timeline, {end, now})) * track.span;
   const bool over = calm >= Policy::kLull / 2 && end + Policy::kLull + 2 * pause <= now;
   return over ? std::optional(end) : std::nullopt;
@@ -248,7 +253,7 @@ WindowRange AroundItsStart(const Incident& rise) {
 void RedateEnd(Incident& rise, TimeBlocks blocks) {
   const Window rough = rise.range.end;
   for (const TimeBlock& block : blocks) {
-    if (Above(rise.gauge, Halfway(rise))(block) && block.windows.end > rise.range.begin) {
+    if (Above(rise.gauge, rise.Halfway())(block) && block.windows.end > rise.range.begin) {
       rise.ended = rise.range.end = block.windows.end;
     } else if (block.windows.begin >= rough) {
       return;
@@ -257,9 +262,8 @@ void RedateEnd(Incident& rise, TimeBlocks blocks) {
 }
 
 void Redate(Incident& rise, TimeBlocks blocks, Window span) {
-  const double slow = std::min(Halfway(rise), rise.gauge.Level(rise.usual) + 1);
   blocks = BlocksIn(blocks, AroundItsStart(rise));
-  const auto first = std::ranges::find_if(blocks, Above(rise.gauge, slow));
+  const auto first = std::ranges::find_if(blocks, Above(rise.gauge, rise.Halfway(1)));
   rise.precision = span;
   if (first == blocks.end()) return;
   if (rise.range.begin == rise.began && first->windows.begin < rise.range.end)

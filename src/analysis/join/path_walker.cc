@@ -72,6 +72,13 @@ void PathWalker::Outline(const Tree& tree) {
   // Calls stand in the order of their callers, so each caller is placed before its callees.
   for (Served& served : served_) {
     if (served.end != 0) Place(served);
+    // Behind a firewall, two callees may be of two connections that had the same port.
+    for (uint32_t node = served.next + 1; node < served.end; ++node) {
+      const Link link = nodes[node].hop.link;
+      if (rules_ >= BlameRules::kVersion5 && IsKeyByAddresses(link.connection) &&
+          link.position == nodes[node - 1].hop.link.position)
+        request_.doubts.Add(Doubt::kAmbiguous);
+    }
   }
 }
 

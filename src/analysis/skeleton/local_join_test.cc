@@ -136,6 +136,16 @@ TEST_F(JoinTest, CallsFromAPortThatIsSoonUsedAgainKeepTheirCallees) {
                                              "8: second.cpu=2 b.cpu=3500000000"));
 }
 
+TEST_F(JoinTest, ACallThatTakesTheCalleeOfAnotherFromItsPortIsIncomplete) {
+  constexpr Link kLink = {kThroughFirewall, 0};
+  Add(0, HopBuilder("a", {1, 0}, 0).Call(kLink, 1));
+  Add(0, HopBuilder("first", kLink, 0).Spend(Kind::kCpu, 1));
+  Add(0, HopBuilder("b", {2, 0}, 1000).Call(kLink, 1));
+  Add(0, HopBuilder("second", kLink, 1000).Spend(Kind::kCpu, 1));
+  EXPECT_THAT(Settle(), ::testing::ElementsAre(::testing::EndsWith("incomplete"),
+                                               ::testing::EndsWith("incomplete")));
+}
+
 TEST_F(JoinTest, EndsBehindAFirewallMeetDespiteSkewOrAStreamAtOneEnd) {
   Add(5, HopBuilder("a", {1, 0}, StartOf(5)).Call({kThroughFirewall, 0}, 1));
   Add(4, HopBuilder("early", {kThroughFirewall, 0}, StartOf(4)).Spend(Kind::kCpu, 1));

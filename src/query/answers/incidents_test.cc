@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/core/known_bug.h"
 #include "query/answers/fake_results_test.h"
 #include "query/answers/local_answerer.h"
 
@@ -149,6 +150,47 @@ TEST(Incidents, OnlyPausesOfOneCauseCountAsItsTimes) {
   EXPECT_NEAR(Seconds(why["began_ns"]), 130, 1);
 }
 
+// Two or three incidents, each steady or in pulses with one of these periods. With an odd seed the
+// calm has busy moments. A bare `why` must tell of the last, from its own start.
+void ExpectTheLastOfSeveral(uint32_t seed, const std::vector<int>& periods) {
+  constexpr std::array kKinds = {Kind::kSleep, Kind::kLock, Kind::kDisk, Kind::kCpu};
+  std::mt19937 dice(seed);
+  const auto pick = [&](const std::vector<int>& among) { return among[dice() % among.size()]; };
+  const Workload usual = With(Calls(kRead, 60), [=](Nanos now, Request& request) {
+    if (seed % 2 == 1 && Mix(now / (kSecond / 10), seed) % 150 == 0)
+      Workload::Spend(request, 1, {20 * kMillisecond, Kind::kRunqueue, 0});
+  });
+  FakeResults results;
+  int now = 90, began = 0;
+  Kind kind{};
+  results.Add(usual, 0, now);
+  for (int each = 0, count = pick({2, 3}); each < count; ++each) {
+    began = now + (each > 0 ? pick({6, 12, 20, 45}) : 0);
+    const int ended = began + pick({15, 30});
+    const Nanos period = pick(periods) * kSecond;
+    const Nanos delay = pick({period == 0 ? 40 : 200, 150, 400}) * kMillisecond;
+    kind = kKinds[(seed + each) % kKinds.size()];
+    const auto trouble = [=](Nanos at, Request& request) {
+      const Nanos into = period == 0 ? 0 : (at - began * kSecond) % period;
+      Workload::Spend(request, 1, {delay - into, kind, 0});
+    };
+    results.Add(usual, std::exchange(now, ended), began).Add(With(usual, trouble), began, ended);
+  }
+  const Json why = results.Why();
+  SCOPED_TRACE(fmt::format("seed {}: {}", seed, why["verdict"].dump()));
+  ASSERT_NE(why["began_ns"], nullptr);
+  EXPECT_EQ(why["causes"][0]["kind"], kKindNames[static_cast<size_t>(kind)]);
+  EXPECT_NEAR(Seconds(why["began_ns"]), began, 6);
+}
+
+TEST(Incidents, ThatFollowEachOtherCloselyKeepTheirOwnStarts) {
+  for (uint32_t seed = 0; seed < 30; ++seed) ExpectTheLastOfSeveral(seed, {0, 1, 3});
+}
+
+TEST(Incidents, SoDoAFewBriefPauses) {
+  KnownBug("they pass for noise", [] { ExpectTheLastOfSeveral(9, {0, 1, 3, 5}); });
+}
+
 TEST(Incidents, ATailThatIsOftenAsSlowHidesNoneThatSlowsAllRequests) {
   const Workload usual = Calls(kRead, 30, 30 * kMillisecond);
   FakeResults results;
@@ -229,7 +271,7 @@ TEST(Why, TellsAFallASmallRiseAndNoBaselineFromNoise) {
   EXPECT_THAT(why(35, 2)["verdict"], HasSubstr(": it fell"));
   EXPECT_THAT(why(100, 35)["verdict"], HasSubstr(": a small rise"));
   EXPECT_THAT(why(62, 35)["verdict"], HasSubstr(": no rise beyond noise"));
-  EXPECT_EQ(why(35, 35)["state"], "too_little_data");
+  EXPECT_THAT([&] { why(35, 35); }, ThrowsMessage<UsageError>(HasSubstr("the range itself")));
 }
 
 TEST(Incidents, ANewFloodOfRefusalsIsOne) {

@@ -262,7 +262,7 @@ std::vector<Finding> Inquiry::Events(std::vector<Incident> incidents, size_t mos
       SplitUnlikePauses(finding, pending);
       if (finding.about.of_failures()) finding.failing = finding.about;
       if (went_on && finding.about.ended && finding.tells_end) finding.about.rank *= Policy::kOver;
-      SplitWhereItsCauseWent(finding, pending);
+      SplitWhereItsCauseChanged(finding, pending);
       // An earlier one may have turned out to be over.
       const auto lesser = std::ranges::find_if(events, [&](const Finding& other) {
         return other.about.ended && !other.failures_first &&
@@ -318,33 +318,54 @@ void Inquiry::SplitUnlikePauses(Finding& finding, std::vector<Incident>& pending
     latest.ended = latest.range.end;
 }
 
-// One rise may be two incidents in a row, and the slowest requests those of the first. If its cause
-// has gone, the finding is about the time since then.
-void Inquiry::SplitWhereItsCauseWent(Finding& finding, std::vector<Incident>& pending) {
-  Incident whole = finding.about;
-  Window gone_by = whole.range.end - Policy::kLongestLull;  // A cause may pause for less.
-  if (!splits_ || !finding.rose() || whole.kind != kSlow || whole.site || whole.ended ||
-      !whole.earlier.empty() || gone_by <= whole.range.begin) {
+// One rise may be several incidents in a row. If its end has another cause than its start, the
+// finding is about the time since that cause came.
+void Inquiry::SplitWhereItsCauseChanged(Finding& finding, std::vector<Incident>& pending) {
+  const Incident whole = finding.about;
+  if (!splits_ || !finding.rose() || whole.kind != kSlow || whole.site || !whole.earlier.empty())
     return;
-  }
-  const auto without_it = [&](Window begin) -> std::optional<Finding> {
-    const std::optional<Incident> rest = Remainder(reader_.series(), whole, begin);
-    if (!rest) return std::nullopt;
-    Finding later = examiner_.Examine(*rest);
-    return HasItsOwnCause(later, finding) ? std::optional(std::move(later)) : std::nullopt;
+  const Timeline blocks = SlowBlocks(reader_.series(), whole);
+  const TimeBlocks slow = blocks;
+  // A cause may pause for less.
+  size_t since = BlocksIn(slow, {INT64_MIN, whole.range.end - Policy::kLongestLull}).size();
+  if (since == 0 || since == slow.size()) return;
+  const auto examine = [&](TimeBlocks some) { return examiner_.Examine(PartOf(whole, some)); };
+  const Finding last = examine(slow.subspan(since));
+  const Window start = slow[0].windows.begin;
+  const Finding first = examine(BlocksIn(slow.first(since), {start, start + Policy::kLull}));
+  if (!HasItsOwnCause(last, first)) return;
+  const Owner& cause = last.verdict.causes[0].owner;
+  if (HasCause(first, cause)) return;
+  const auto shows_it = [&](const Finding& one) {
+    return !one.verdict.causes.empty() && MayBeOne(one.verdict.causes[0].owner, cause);
   };
-  std::optional<Finding> present = without_it(gone_by);
-  if (!present) return;
-  for (Window seen_at = whole.range.begin; gone_by - seen_at > kSecondWindows;) {
-    const Window middle = std::midpoint(seen_at, gone_by);
-    std::optional<Finding> longer = without_it(middle);
-    (longer ? gone_by : seen_at) = middle;
-    if (longer) present = std::move(longer);
+  for (size_t before = 0; since - before > 1;) {
+    // A busy moment shows neither cause.
+    const size_t middle = std::midpoint(before, since);
+    size_t at = middle;
+    Finding there = examine(slow.subspan(at, 1));
+    while (IsBlip(there) && !shows_it(there) && at + 1 < std::min(since, middle + 3))
+      there = examine(slow.subspan(++at, 1));
+    shows_it(there) ? since = at : before = at;
   }
-  if (finding.failing) examiner_.AddFailures(*finding.failing, *present);
-  finding = std::move(*present);
-  whole.ended = whole.range.end = gone_by;
-  pending.push_back(whole);
+  // A backlog that drains is best told by what brought it about.
+  const bool at_once = slow[since].windows.begin - slow[since - 1].windows.end <= kSecondWindows &&
+                       whole.gauge.Level(slow[since].outcomes) <
+                           whole.gauge.Level(slow[since - 1].outcomes) + Policy::kTwofold;
+  const Incident rest = PartOf(whole, slow.subspan(since));
+  if (at_once && (DiesAway(whole.gauge, slow.subspan(since)) ||
+                  rest.test.height <= Policy::kOver * whole.test.height))
+    return;
+  Incident now = rest;
+  now.range = {std::max(rest.range.begin, whole.range.begin), whole.range.end};
+  Finding present = examiner_.Examine(now);
+  if (!HasItsOwnCause(present, first)) return;
+  if (finding.failing) examiner_.AddFailures(*finding.failing, present);
+  finding = std::move(present);
+  Incident past = PartOf(whole, slow.first(since));
+  past.ended = past.range.end;
+  if (!whole.ended && finding.tells_end) past.rank *= Policy::kOver;
+  if (Meet(past.range, reader_.search().range)) pending.push_back(past);
 }
 
 Finding Inquiry::Why() {

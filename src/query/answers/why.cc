@@ -146,7 +146,7 @@ Answer AnswerFrom(Results& results, const Parameters& parameters, Extent extent,
     const Window given = Length(*asked.baseline);
     if (asked.range) asked.baseline = Beside(*asked.baseline, *asked.range);
     if (given > 0 && Length(*asked.baseline) == 0)
-      AddNote(note, "The baseline is the range itself.");
+      throw UsageError("baseline: it is the range itself. Give another time, or leave it out");
   }
 
   if (known_from) {

@@ -43,5 +43,9 @@ if LIVE:
         each.join()
     keep(len(slow))
 found = rig.requests()
-wrong = sum([hop.get("trace_id") for hop in r["hops"]] != [r.get("trace_id")] * 2 for r in found)
-verdict(not wrong, f"{wrong} of {len(found)} graphs are wrong; {kept()} were slow")
+wrong = [r for r in found if [hop.get("trace_id") for hop in r["hops"]] != [r.get("trace_id")] * 2]
+unmarked = sum(request["complete"] for request in wrong)
+verdict(
+    not unmarked and len(wrong) <= globals().get("MAY_BE_WRONG", 0) * len(found),
+    f"{len(wrong)} of {len(found)} graphs are wrong, {unmarked} as complete; {kept()} were slow",
+)
