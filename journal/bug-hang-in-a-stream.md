@@ -22,3 +22,6 @@ A reply of 16 KiB or more may wait for its client's flow control, with nothing u
 | A client that left a feed inside TLS made it `failed`: Go closes at the alert, before the FIN | An HTTP client's goodbye counts as its leaving | `InMidReply.NotIfItsClientHasSaidGoodbye`, `graphs/client_leaves_a_feed` |
 | A feed that idled in `BLPOP` hung, as it had in HTTP/1 | A call that is no request by itself holds no reply up. So a reply that hangs in Redis's `AUTH` is now missed | `InMidReply.AFeedThatWaitsForWorkIsNoHang`, `graphs/feed_waits_for_work` |
 | A feed that its client cancelled after 3 s was a slow request | It ends at its head, unless it has a length or had stalled in a call | `InMidReply.AStreamThatItsClientLeavesWhileItFlowsWasAFeed`, `graphs/short_visit_to_a_feed` |
+
+**gRPC, later.** The events of one stream cannot tell a hang from a watch, but its method's history can. A method whose last streams all ended by themselves within 10 s now promises an end, as a head with chunks does.
+One that is cancelled, or becomes a feed, takes that back. `AGrpcStreamMayHangToo` now has such a method beside a watch. Its first form, one stream with no history, stays a limit.

@@ -13,3 +13,6 @@
 The holder and the time are right in each. The waiting function would tell, but the slicer decides nothing from names. Nothing was built.
 
 **Tests.** `Kinds.*`, expected to fail.
+
+**musl, later.** Its semaphore and its read-write lock both keep their scope in their third word. The semaphore keeps the futex call's own flag there, and the lock the opposite. So the collector reads that word for a private wait on -1,
+and reports a semaphore's as later versions sleep, on the top bit alone. One that is shared between processes stays a lock. The pool stays too: with one place in use it is a lock in all but name.

@@ -371,6 +371,11 @@ def test_a_word_in_the_waiters_own_stack_is_marked(record, workload):
     assert [e["flags"] for e in waits] == [["timed", "on_stack"], ["timed"]]
 
 
+def test_a_semaphore_of_old_musl_sleeps_as_one_of_later_musl(record, workload):
+    waits = record("--", workload, "musl").finish().find(type="enter", op="futex_wait")
+    assert [e["value"] for e in waits] == [-(2**31), -1]
+
+
 def test_a_wait_for_several_futexes_names_none(record):
     word = address_of(memory := mmap.mmap(-1, 4096, mmap.MAP_PRIVATE))
     memory[0], flags, waitv = 2, 2 | FUTEX_PRIVATE, 449

@@ -46,6 +46,14 @@ static void local(void) {
   syscall(SYS_futex, &turn, FUTEX_WAIT_PRIVATE, 2, &moment);
 }
 
+// Sleeps on -1 as a semaphore of musl 1.2.3 does, and then as its read-write lock does.
+static void musl(void) {
+  const struct timespec moment = {0, 1000};
+  static int semaphore[3] = {-1, 1, FUTEX_PRIVATE_FLAG}, lock[3] = {-1, 1, 0};
+  syscall(SYS_futex, semaphore, FUTEX_WAIT_PRIVATE, -1, &moment);
+  syscall(SYS_futex, lock, FUTEX_WAIT_PRIVATE, -1, &moment);
+}
+
 static void* play(void* side) {
   const int me = side != 0;
   for (int i = 0; i < count; i++) {
@@ -174,6 +182,7 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "locks") == 0) locks(), getchar();
   if (strcmp(argv[1], "leaderless") == 0) locks(), pthread_exit(0);
   if (strcmp(argv[1], "local") == 0) local();
+  if (strcmp(argv[1], "musl") == 0) musl();
   if (strcmp(argv[1], "blocked") == 0) blocked();
   if (strcmp(argv[1], "uring") == 0) uring();
   if (strcmp(argv[1], "unix") == 0) unix_writes();

@@ -70,7 +70,6 @@ with run.Run(pathlib.Path(sys.argv[1]), 1) as lab:
     expect(entries == {"order"}, f"requests enter at {entries}")
 
 
-@known_bug("a proxy is blamed when the network drops its back end's larger replies")
 def test_no_proxy_is_blamed_for_dropped_replies(tmp_path):
     incident = "mtu-black-hole"
     command = [sys.executable, "-m", "lab.firsts", tmp_path, "--round=4", "--only", incident]

@@ -86,6 +86,7 @@ SCRIPTS = [
     script("graphs/blocking_call_with_a_timeout", SLOW),
     script("graphs/calls_after_leaving", SLOW),
     script("graphs/client_leaves_a_feed", SLOW),
+    script("graphs/connection_for_each_query", SLOW),
     script("graphs/data_beside_a_futex", SLOW),
     script("graphs/dns_lookups", SLOW),
     script("graphs/download_takes_calls", OPEN, SLOW),

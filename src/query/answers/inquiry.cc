@@ -84,6 +84,30 @@ bool FailAlike(const Failures& one, const Failures& other) {
   return a.tier == b.tier && (!a.tier.empty() || a.peer == b.peer);
 }
 
+// Its first cause is a wait that leads nowhere, or time that was not seen.
+bool IsDeadEnd(const Finding& finding) {
+  if (finding.verdict.causes.empty()) return false;
+  const Owner& owner = finding.verdict.causes[0].owner;
+  return owner.kind == Kind::kUnknown ||
+         (owner.kind == Kind::kWait && !HasHolder(owner) && owner.lock == 0 &&
+          owner.label.empty() && owner.reason == Reason::kNone);
+}
+
+// Requests that wait for nothing known are mostly held up by others, whose cause may be plain.
+void LeadWithAKnownCause(std::vector<Finding>& events) {
+  if (events.empty() || !IsDeadEnd(events[0])) return;
+  const Finding& first = events[0];
+  const auto known = std::ranges::find_if(events, [&](const Finding& other) {
+    return other.rose() && other.entry() == first.entry() && !IsDeadEnd(other) &&
+           BeganTogether(other.about, first.about) && HasItsOwnCause(other, first) &&
+           other.verdict.rise >= Policy::kGoneShare * first.verdict.rise;
+  });
+  if (known == events.end()) return;
+  if (!known->failing)
+    std::tie(known->failing, known->failures) = std::pair(first.failing, first.failures);
+  std::rotate(events.begin(), known, known + 1);
+}
+
 // A range that has both would pass one off as the other.
 bool HasTwoInTurn(const std::vector<Finding>& events) {
   return std::ranges::any_of(events, [&](const Finding& other) {
@@ -377,6 +401,7 @@ Finding Inquiry::Why() {
     blip_.clear();
     events = Events(OverTheRange(series, search, incidents_), 1 + kMostOthers);
   }
+  LeadWithAKnownCause(events);
   Finding finding = events.empty()
                         ? examiner_.Examine(CompareMain(series, search, reader_.searching()))
                         : std::move(events[0]);

@@ -33,8 +33,9 @@ enum class Reason : uint8_t {
   kRefused,
   kFullPool,
   kOverslept,
+  kLogin,
 };
-inline constexpr std::array<std::string_view, 25> kReasonNames = {
+inline constexpr std::array<std::string_view, 26> kReasonNames = {
     "",
     "memory reclaim",
     "reading back pages that memory reclaim evicted",
@@ -59,7 +60,8 @@ inline constexpr std::array<std::string_view, 25> kReasonNames = {
     "a client that is slow to send its request",
     "connections that are refused",
     "a full pool",
-    "a frozen cgroup, for an unknown part of a sleep"};
+    "a frozen cgroup, for an unknown part of a sleep",
+    "connecting and logging in for the call"};
 
 // Whether a thread that counts as throttled was in fact held for this reason, and by no quota.
 constexpr bool IsStop(Reason reason) {

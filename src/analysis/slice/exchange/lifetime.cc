@@ -118,6 +118,7 @@ void CloseIfQuiet(Host& host, OpenHop& hop) {
   if (hop.streaming) {
     const Rest rest = RestOfReply(host, hop);
     if (rest == Rest::kDue) return;
+    if (rest == Rest::kFeed && hop.stream != 0) NoteStreamsEnd(host, hop, false);
     if (rest == Rest::kFeed) return BeginFeed(host, hop);
     hop.streaming = false;
     hop.request = Request::kGuessed;

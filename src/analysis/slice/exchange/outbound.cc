@@ -214,7 +214,8 @@ void ExitCall(Host& host, Thread& thread, Object& object, const Event& event) {
   OpenCall* open = LastCall(host, socket);
   if (open == nullptr || socket.guesses.unanswered >= kOneWayTurns) return;
   Call& call = open->call;
-  open->set_up = false;
+  const bool greeted = event.position == 0 && socket.has_read;
+  if (std::exchange(open->set_up, false) || greeted) open->logged_in = thread.entered;
   if (call.size == 0) {
     call.link = {object.info.key, event.position};
     call.sent = thread.entered;

@@ -52,6 +52,7 @@ struct Habits {
 
   Usual count;        // Of the calls that a request has made by its reply.
   Usual final_count;  // And that it has in the end, if guesses had a part in that.
+  Usual ends;         // Whether a stream's reply ends by itself, and is no feed.
   Usual turn_calls;   // Those of a pool's worker that was woken for it.
   Nanos bare = 0;  // When a request was last answered with no call, and not straight after another.
 };

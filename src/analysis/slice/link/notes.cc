@@ -6,6 +6,7 @@
 #include "analysis/slice/link/migrating.h"
 #include "analysis/slice/link/relays.h"
 #include "analysis/slice/link/resolvers.h"
+#include "analysis/slice/link/routes.h"
 #include "analysis/slice/link/verdict.h"
 #include "analysis/slice/work/calls.h"
 #include "trace/event/syscall.h"
@@ -97,6 +98,15 @@ bool ClaimForClose(Host& host, Thread& thread, OpenHop& hop) {
   if (Job* job = host.jobs.Find(thread.work.job)) Extend(*job, Rule::kNoMark);
   ClaimForReply(host, thread, hop);
   return true;
+}
+
+void NoteStreamsEnd(Host& host, const OpenHop& hop, bool by_itself) {
+  if (Habits* habits = KeepHabits(host.processes[hop.process], &hop)) habits->ends.Note(by_itself);
+}
+
+bool UsuallyEnds(Host& host, const OpenHop& hop) {
+  const Habits* habits = OwnHabits(host.processes[hop.process], &hop);
+  return habits != nullptr && habits->ends.Fits(true);
 }
 
 void ClaimForFeed(Host& host, OpenHop& hop) {

@@ -34,6 +34,10 @@ inline void NoteReplying(Host& host, Thread& thread, OpenHop& hop) {
 void NoteLateReply(Host& host, Thread& thread);
 // Whether the thread, which closes the hop's connection with no reply, thereby names its work.
 bool ClaimForClose(Host& host, Thread& thread, OpenHop& hop);
+// The reply on the hop's stream has ended by itself, or else was left or has become a feed.
+void NoteStreamsEnd(Host& host, const OpenHop& hop, bool by_itself);
+// Whether its endpoint's have lately all done so.
+bool UsuallyEnds(Host& host, const OpenHop& hop);
 // The hop's feed has ended by itself.
 void ClaimForFeed(Host& host, OpenHop& hop);
 // Whether something other than word of its client's leaving has led the thread to close the hop's

@@ -2,7 +2,6 @@
 #include <sys/syscall.h>
 
 #include "analysis/slice/trace_test.h"
-#include "base/core/known_bug.h"
 
 namespace stitch {
 namespace {
@@ -319,13 +318,26 @@ TEST_F(InMidReply, AFeedThatWaitsForWorkIsNoHang) {
   for (const Hop& hop : sliced.hops) EXPECT_EQ(hop.end, hop.start);
 }
 
-// A watch that awaits its next event in a blocking call has the very same events.
+// A watch that awaits its next event in a blocking call has the very same events, but never ends.
 TEST_F(InMidReply, AGrpcStreamMayHangToo) {
-  BeginStream(1, {kHttp2});
+  const Id method = trace.Named(ObjectKind::kEndpoint, "POST /Rows/Export");
+  const Id watch = trace.Named(ObjectKind::kEndpoint, "POST /Rows/Watch");
+  const auto begin = [&](Id endpoint, int32_t stream) {
+    trace.Receive(thread, client).Frame(thread, kHttp2, kFrameBegins | kFrameEnds, 0, stream);
+    trace.Add({0, thread, client, endpoint, stream, Type::kNote});
+    trace.Write(thread, client).Frame(thread, kHttp2, kFrameBegins, 0, stream);
+    trace.Write(thread, client).Frame(thread, kHttp2, kFrameMore, 0, stream);
+  };
+  for (int32_t stream = 1; stream < 16; stream += 2) {
+    trace.At(100 * stream), begin(method, stream);
+    trace.Write(thread, client).Frame(thread, kHttp2, kFrameEnds, 0, stream);
+  }
+  trace.At(2'000), begin(watch, 17), trace.Write(thread, y);
+  SleepUntil(3'000), begin(method, 19);
   trace.Write(thread, x).Block(thread, Op::kRead, x);
   const Sliced sliced = SliceAt(20 * kSeconds);
-  KnownBug("a hang after the head of a gRPC reply is not reported",
-           [&] { EXPECT_FALSE(sliced.open_hops.empty()); });
+  ASSERT_FALSE(sliced.open_hops.empty());
+  for (const Hop& hop : sliced.open_hops) EXPECT_EQ(hop.stream, 19);
 }
 
 TEST_F(InMidReply, AProxyAwaitsTheRestOfItsAnswer) {

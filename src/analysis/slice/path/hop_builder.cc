@@ -416,8 +416,14 @@ void HopBuilder::PackShares() {
 
 // Adds what the sockets showed of the hop's calls, its request and its reply.
 void HopBuilder::AddDelays() {
-  for (Call& call : hop_.calls) {
-    if (call.end - call.start >= kShortestDelay / 2) AddEvidence(host_, call);
+  for (size_t i = 0; i < hop_.calls.size(); ++i) {
+    Call& call = hop_.calls[i];
+    if (call.end - call.start < kShortestDelay / 2) continue;
+    AddEvidence(host_, call);
+    // No callee covers the quick exchanges that led up to the request.
+    const Nanos login = calls_[i].open->logged_in - call.start;
+    if (call.reason == Reason::kNone && login >= kShortestDelay / 2)
+      std::tie(call.reason, call.transit) = std::pair(Reason::kLogin, login);
   }
   const Unsent* unsent = FindUnsent(host_, hop_.link.connection, {hop_.start, hop_.end});
   // Other streams' bytes may keep a connection's queue from ever being empty.

@@ -39,6 +39,7 @@ struct OpenCall {
   Call call;            // Its end is 0 while the caller still waits.
   uint32_t turn = 0;    // That thread's.
   Nanos connected = 0;  // When `connect` returned, until the first write.
+  Nanos logged_in = 0;  // When it went on from a greeting, handshake or login.
   bool shared =
       false;  // It overlapped another call on its connection, with no frames to part them.
   bool framed = false;   // A frame has told of its request.

@@ -130,6 +130,15 @@ static __always_inline u32 owner_hint(u64 address, u32 command, u32 expected) {
   return mutex.users != 0 ? mutex.owner : 0;
 }
 
+// Up to musl 1.2.3 a semaphore sleeps on -1, as a read-write lock does. Both keep their scope 8
+// bytes on, but only the semaphore keeps it as the call's flag. It is reported as later ones sleep.
+static __always_inline u32 awaited_value(u64 address, u32 operation, u32 expected) {
+  u32 scope = 0;
+  if (expected != ~0U || operation != (FUTEX_WAIT | FUTEX_PRIVATE)) return expected;
+  bpf_probe_read_user(&scope, sizeof(scope), (void*)(address + 8));
+  return scope == FUTEX_PRIVATE ? 1U << 31 : expected;
+}
+
 struct futex_call {
   u64 address;
   u32 operation;  // A command, and FUTEX_PRIVATE.
@@ -177,6 +186,8 @@ static __always_inline void begin_futex(struct thread* thread, struct pt_regs* r
   notes->entry_value = bit & inheriting ? command == FUTEX_UNLOCK_PI : call.value;
   if (bit & waits) {
     if (call.timed) thread->flags |= FLAG_TIMED;
+    if (!(bit & inheriting))
+      notes->entry_value = awaited_value(call.address, call.operation, call.value);
     notes->entry_position = owner_hint(call.address, command, call.value);
     if (!notes->entry_position && call.address - regs->sp < NEAREST_FRAMES)
       thread->flags |= FLAG_ON_STACK;

@@ -153,7 +153,8 @@ class Sampler : public Extension {
     for (const uint64_t address :
          std::span(record.kernel, record.kernel_bytes / sizeof(uint64_t))) {
       StackFrame frame = KernelFrame(address - 1);
-      if (frame.reason == Reason::kRefault && !refaults_.Prevail(static_cast<Nanos>(record.time))) {
+      if (frame.reason == Reason::kRefault &&
+          !refaults_.Prevail(record.pid, static_cast<Nanos>(record.time))) {
         frame.reason = Reason::kNone;
       }
       if (!IsKernelPlumbing(frame.name)) frames.push_back(std::move(frame));

@@ -121,7 +121,7 @@ void PlaceCall(Host& host, Object& object, OpenCall* call, const Event& frame) {
   call->call.size = std::max(Ahead(socket.written, position), 1);
   if (frame.flags & kFrameInTls) call->call.link.stream = frame.value;
   call->call.server = object.info.remote;
-  call->set_up = false;
+  if (std::exchange(call->set_up, false)) call->logged_in = frame.time;
   call->shared = !InStep(socket);
 }
 
@@ -236,7 +236,7 @@ void WriteReplyFrame(Host& host, Thread& thread, Object& object, const Event& fr
     BeginReply(host, socket, *exchange, frame);
     host.processes[hop->process].exchange.replying = host.now;
   }
-  if (!ends) ReplyOf(socket, *exchange).lulls |= frame.flags & kFrameMore;
+  if (!ends) NoteMoreOfReply(host, ReplyOf(socket, *exchange), *hop, frame);
   if (!ByMessage(socket)) {
     // The hop must not fall quiet between a frame inside TLS and its write.
     if ((frame.flags & kFrameInTls) && !hop->serving) hop->end = time;
@@ -244,6 +244,7 @@ void WriteReplyFrame(Host& host, Thread& thread, Object& object, const Event& fr
     return;
   }
   const bool first = hop->serving;
+  if (ends && !first) NoteStreamsEnd(host, *hop, true);
   if (HasGivenUp(socket) && hop->serving) [[unlikely]]
     hop->outcome = Outcome::kClientLeft;
   ClaimForReply(host, thread, *hop);

@@ -111,6 +111,16 @@ void BeginReply(const Host& host, Socket& socket, Exchange& exchange, const Even
                                .flowed = host.now};
 }
 
+void NoteMoreOfReply(Host& host, OpenReply& reply, const OpenHop& hop, const Event& frame) {
+  // The head of a gRPC stream promises no end, but its method's earlier streams may.
+  if (hop.stream != 0 && UsuallyEnds(host, hop)) {
+    reply.delimited = true;
+    reply.flowed = host.now;
+  } else {
+    reply.lulls |= frame.flags & kFrameMore;
+  }
+}
+
 void EndReplyEarly(Host& host, Thread* thread, Socket& socket, OpenHop& hop, Outcome outcome) {
   if (!HasFrames(host, socket)) return;
   const OpenReply* reply = FindReply(socket, hop);
@@ -123,10 +133,11 @@ void EndReplyEarly(Host& host, Thread* thread, Socket& socket, OpenHop& hop, Out
     if (by_server) hop.status = Status::kFailed;
   }
   // Every stream has a last frame, but a feed's client may leave without it.
-  if (hop.stream != 0 && !by_server && reply == nullptr) return;
+  if (hop.stream != 0 && !by_server && reply == nullptr) return NoteStreamsEnd(host, hop, false);
   if (hop.stream != 0 && !by_server && !reply->bounded &&
       (reply->lulls || host.now - hop.end < kStall || CallOut(host, hop) == nullptr)) {
     hop.end = hop.replied;
+    NoteStreamsEnd(host, hop, false);
     return hop.doubts.Add(Doubt::kSubscription);
   }
   if (thread != nullptr && (hop.stream == 0 || (hop.handler == 0 && hop.writer == thread->id)))

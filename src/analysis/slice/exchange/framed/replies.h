@@ -17,6 +17,8 @@ void NoteAside(Host& host, Thread& thread, Object& object, const Event& frame);
 
 // At either end: a frame begins a reply, and does not end it.
 void BeginReply(const Host& host, Socket& socket, Exchange& exchange, const Event& frame);
+// The frame, which may be that one, does not end it.
+void NoteMoreOfReply(Host& host, OpenReply& reply, const OpenHop& hop, const Event& frame);
 
 // The connection is closed, or the stream cancelled, before the hop's reply has had a last frame.
 // `thread` did that or read of it, or is null.
