@@ -5,7 +5,8 @@ nothing is lost any more, but answers still get 4 to 20 s old in those faults. T
 
 **The test for this step.** Split linking from assembly within one process. Go on only if links and tiers stay the same, for gRPC and followed waits too, at under 500 ns a hop.
 
-**Result.** They are the same in every request that we have. Linking takes 400 to 440 ns a hop on real servers, and 620 for 600 simulated hosts, which misses the figure. Go on. `--input` now works this way, and the cluster does not yet.
+**Result.** They are the same in every request that we have. Linking takes 400 to 440 ns a hop on real servers, and 620 for 600 simulated hosts, which misses the figure. Go on. `--input` and the cluster now work this way: [the driver](the-linking-driver.md) has the cluster's half.
+Skeletons have since lost their segments, and tiers are the assemblers' again, so the figures below are of the first form.
 
 ## The design
 
@@ -79,27 +80,6 @@ So the split buys isolation, and as yet no CPU. A window of 600 hosts has 437,00
 
 On that busy machine, keeping trails in their pushes' own buffers and not sorting them to save them took saving from 286 to about 100 ns. Prefetching covers came with it, as did tcmalloc, and together they took linking from 873 to about 690. We did not measure those apart.
 
-## What the cluster must still decide
+## What rebuilding would save
 
-1. **Rebuilding only the tasks that changed saves nothing.** Without one host of 600, 95 to 97% of the planned requests were as with it, but only 1 or 2 of 113 tasks. Every task has some request through that host.
-   Either pieces do not follow from the records alone, and a second link adds tasks for just the changed requests, as drafts do today. Or a provisional window is only linked, its heads and slowest requests are made from the plan, and the rest is assembled once, when it is final.
-   We would build the second first: it has no drafts. But `why` then needs sums from a sample while a dead host holds up the seal.
-2. **An id no longer says which piece has its request.** `Holder::Find` goes by the root's shard. Put ids in each piece's index, or ask all of a window's holders.
-3. **Waiting hops outlive the seal.** A residue has only their skeletons, so their streams' logs must keep what `Linker::Waiting` lists for up to 60 s, with two copies, and after the stream has ended. Today a sealed window's records are dropped. The simpler way is a task that copies them beside the residue.
-4. **One linker's limit** is about 800,000 hops a window, and half that with room to catch up. Planning each request is independent, and can go to threads first. Beyond that, shard by connection: `Claimer::Ask` is where a pull would leave for another linker.
-5. **Roots that may be a late host's callees** are held back today by `Topology` and `RootNote::called`. The linker has only the origin `unknown`. Check that this is enough before deleting those.
-6. **An upgrade** must turn the old residue's bundles into a lot of their own. `Linker` refuses such a residue now.
-
-## The order of building, for five people
-
-Keep the old driver until the new one has passed the simulator and the fault rig. Agree first on two messages, a task and a manifest, which takes all five.
-
-| | First, each alone | Then | Done when |
-|---|---|---|---|
-| A. Owners | Push each window when it is sliced. Serve orders from memory or the log, on either copy | Point 3. Then the slicer writes skeletons itself, which should save most of the push's cost | A stream moves or ends while its hops wait, and no digest changes |
-| B. Linkers | The role and its twin in another zone; the deadline; the manifest of the pushes that were read | Link again from the seal's residue. Points 5 and 4 | The simulator kills linkers among its other faults |
-| C. Assemblers | Encode tasks and orders. Give a task to the idlest, reserve its memory, and give it out again when it is late | Fresh windows first, then questions, then repair | A stitcher at a quarter of its speed costs under a second |
-| D. Results | A catalog of tasks' pieces in place of eras; their two copies; the seal by manifest. Point 2 | Point 6. Then delete the old driver, `Partition`, `Puller`, `LotStore`, `Trails`, remainders and guards | Every released folder opens whole |
-| E. Detail | Heads from the plan. Stored requests with tiers and no detail. The plan's choice of detail, with weights | Point 1. The call table needs each call's status and operation, which skeletons lack | The suite's verdicts stay, at half the CPU |
-
-A, B and C meet when one window goes through in the simulator, and D's seal makes it final. E can work through `--input` until then.
+Without one host of 600, 95 to 97% of the planned requests were as with it, but only 1 or 2 of 113 tasks. Every task has some request through that host. So rebuilding only the tasks that changed saves nothing.

@@ -11,12 +11,14 @@ from lab.faults.rounds import Round, play
 SCRIPTS = {
     "stitchers": ["kill: a stitcher", "pause: a stitcher", "roll back: a stitcher"],
     "disks": ["wipe: a stitcher", "wipe: an etcd member", "kill everything"],
+    "linkers": ["pause: a stitcher", "kill: a stitcher"],
 }
 
 
 @pytest.mark.parametrize("script", SCRIPTS)
 def test_faults_under_load_change_no_answer(tmp_path, script):
     plan = Round(tmp_path, seed=1, seconds=12, hosts=6, rate=30_000, script=SCRIPTS[script])
+    plan.flags = ["--linker-size=4K"] if script == "linkers" else []
     outcome = play(plan)
     assert outcome.violations == []
     assert outcome.faults == SCRIPTS[script]

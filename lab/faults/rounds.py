@@ -24,6 +24,7 @@ class Round:
     rate: int = 60_000
     mounted: bool = False  # Gives each member a tmpfs that can be filled. Needs a mount namespace.
     script: list[str] = field(default_factory=list)  # These faults, instead of random ones.
+    flags: list[str] = field(default_factory=list)  # For each stitcher.
 
 
 @dataclass
@@ -62,7 +63,8 @@ def inflict(plan: Round, harm: Harm, until: float, outcome: Outcome) -> None:
 
 def play(plan: Round) -> Outcome:
     outcome = Outcome()
-    with disks(plan), Cluster(plan.folder / "cluster", plan.nodes) as cluster:
+    flags = ["--", *plan.flags]
+    with disks(plan), Cluster(plan.folder / "cluster", plan.nodes, flags=flags) as cluster:
         fleet = Fleet(hosts=plan.hosts, seconds=plan.seconds, seed=plan.seed, rate=plan.rate)
         witness = Witness(cluster)
         load = fleet.stream(cluster)

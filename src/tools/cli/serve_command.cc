@@ -199,6 +199,8 @@ Command::Run Declare(CLI::App& command) {
                   "Keep slow requests and sums of blame this long");
   AddDurationFlag(command, "--thin-after", flags->node.thin_after,
                   "Then keep coarser sums, and of slow requests only examples");
+  AddSizeFlag(command, "--linker-size", flags->node.linker_bytes,
+              "One more stitcher links for so much of sliced data in a window");
   AddSecurityFlags(command, flags->security);
   command.footer(
       "Examples:\n  stitch serve --data /var/lib/stitch/data\n"
