@@ -38,7 +38,7 @@ The oracle for the linker was the partitions. Now one linker is held against sev
 
 ## Wrong guess: origins alone would do
 
-We expected the roll to make every callee of a missing host `unknown`. Four cases got through. The old topology and held pieces had hidden them all without anyone knowing that they were four.
+We expected the roll to make every callee of a missing host `unknown`. Five cases got through. The old topology and held pieces had hidden them all alike.
 
 | Case | How we knew | Now |
 |---|---|---|
@@ -46,6 +46,7 @@ We expected the roll to make every callee of a missing host `unknown`. Four case
 | A caller that has never sent is on no roll | 74 requests in `AWholeTierThatIsLateFromTheStart` | While it is a stranger, only a host that has had outside requests before has them. That set is in the residue, and in no digest |
 | A late host's first window is read ahead while the one before still lacks it. It says that it has been watching all along | We take this to be why the client witness once saw 584 requests in a window that ended with 537. Its logs were gone | That step is one with strangers too |
 | A host's presumed end cuts its open requests short, in an earlier window than they end in | 11 requests for 6, in the test that we wrote for the case above | They are `unknown` |
+| A lead that is far behind skips ahead, with no residue and so no roll | Windows with 3 to 9 times the usual requests, on overloaded stitchers | It takes the roll from the last residue. If none is in reach, every missing host is a stranger |
 
 A step that was so cautious must never be final. It gets a lack with an end that no stream has, so the existing review links it again whatever becomes of that host. That costs a second join of a few windows for a dead
 entry host with requests in flight, and none for others.

@@ -193,18 +193,48 @@ TEST(LateHosts, TheWindowsInWhichACallerReturnsInventNoRequests) {
 
 TEST(LateHosts, NorDoThoseInWhichTwoStitchersDie) {
   for (size_t first = 0; first < 4; ++first) {
-    Play({.seed = kPlainSeed, .nodes = 5, .duration = 25 * kSecond},
-         [first](Rig& rig, Observer& observer) {
-           for (const size_t victim : {first, first + 1}) rig.servers[victim].machine.CutPower();
-           for (int look = 0; look < 100; ++look) {
-             if (look == 50) {
-               for (const size_t victim : {first, first + 1}) rig.servers[victim].machine.Restart();
-             }
-             rig.world.RunFor(kSecond / 10);
-             observer.ExpectNoRequestTooMany();
-           }
-         });
+    const auto scenario = [first](Rig& rig, Checker& checker) {
+      Observer observer(rig, checker);
+      checker.Watch(9 * kSecond);
+      for (const size_t victim : {first, first + 1}) rig.servers[victim].machine.CutPower();
+      for (int look = 0; look < 100; ++look) {
+        for (const size_t victim : {first, first + 1}) {
+          if (look == 50) rig.servers[victim].machine.Restart();
+        }
+        rig.world.RunFor(kSecond / 10);
+        observer.ExpectNoRequestTooMany();
+      }
+      checker.Conclude();
+    };
+    EXPECT_EQ(
+        RunTrial({.seed = kPlainSeed, .nodes = 5, .duration = 25 * kSecond}, scenario).violation,
+        "");
   }
+}
+
+TEST(LateHosts, NorThoseAfterTheJoinSkipsAheadWithoutACaller) {
+  Play({.seed = kPlainSeed, .duration = 35 * kSecond}, [](Rig& rig, Observer& observer) {
+    observer.Watch(2 * kSecond);
+    Lag(rig, "gateway", kForEver);
+    const auto count = rig.world.on_call;
+    rig.world.on_call = [&](auto&, auto&, std::string_view method, Message& message) {
+      if (method != results::kLink.name) return;
+      results::wire::LinkRequest other;
+      other.set_era(2);
+      message.head += other.SerializeAsString();
+    };
+    rig.world.RunFor(8 * kSecond);
+    rig.world.on_call = count;
+    for (int look = 0; look < 50; ++look) {
+      rig.world.RunFor(kSecond / 10);
+      observer.ExpectNoRequestTooMany();
+    }
+    EXPECT_THAT(rig.log(), HasSubstr("the join is behind"));
+    Lag(rig, "gateway", 0);
+    rig.hosts.back().lag = 2 * kSecond;
+    observer.Watch(5 * kSecond);
+    rig.hosts.back().lag = 0;
+  });
 }
 
 TEST(LateHosts, WhoCallsWhomIsRememberedWhenEveryStitcherRestarts) {

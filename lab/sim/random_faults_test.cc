@@ -121,13 +121,14 @@ TEST(PlantedBugs, AResidueThatIsNotLoadedIsCaught) {
   const auto forget_residues = [](Rig& rig, Checker& checker) {
     rig.world.on_call = [](auto&, auto&, std::string_view method, Message& request) {
       if (method != results::kStart.name) return;
-      auto start = *Unpack<results::wire::StartRequest>(request);
-      start.clear_residue();
-      request = Pack(start);
+      // Appended, since a call without its stamps is dropped.
+      results::wire::StartRequest forgetful;
+      forgetful.set_cold(true);
+      request.head += forgetful.SerializeAsString();
     };
     CutAllPowerMidway(rig, checker);
   };
-  EXPECT_NE(Violations([](auto&) {}, forget_residues), "");
+  EXPECT_THAT(Violations([](auto&) {}, forget_residues), ContainsRegex("differs from a clean"));
 }
 
 TEST(PlantedBugs, AnEarlySealIsCaught) {

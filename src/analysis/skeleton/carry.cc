@@ -164,6 +164,15 @@ Carry Carry::Divide(std::span<const Bytes> stored, Seat seat) {
   return divider.Finish();
 }
 
+Carry Carry::Acquaintances() const {
+  const join::Residue all = join::Residue::Decode(residue.view());
+  const join::Residue known{.servers = all.servers,
+                            .sightings = all.sightings,
+                            .roll = all.roll,
+                            .entrances = all.entrances};
+  return {Bytes(known.Encode())};
+}
+
 void Carry::AddTo(join::Taken& taken) const {
   const join::Residue decoded = join::Residue::Decode(residue.view());
   taken.AddMarks(decoded.marks);

@@ -18,6 +18,8 @@ struct Carry {
   // residues of all partitions of a release before 0.4.0.
   static Carry Divide(std::span<const Bytes> stored, Seat seat);
 
+  // Without all that waits: what it knows of hosts and servers, for a linker that skips windows.
+  Carry Acquaintances() const;
   void AddTo(join::Taken& taken) const;
 
   Bytes residue;  // As the linker saved it.

@@ -67,9 +67,12 @@ Driver::Driver(Context& context, const Pending& pending, Options options)
   // The window before gives a cold start the callees that ended in it.
   const Window first = options_.first - (options_.cold ? 1 : 0);
   position_ = {first, first, context.view.state().roster_revision()};
-  if (options_.cold) return;
   const wire::Catalog& sealed = context.catalogs.sealed;
-  if (const wire::Stretch* before = pending.EndingAt(first)) {
+  const wire::Stretch* before = options_.cold ? nullptr : pending.EndingAt(first);
+  for (const wire::Stretch& stretch : pending.all()) {
+    if (options_.cold && !stretch.useless() && WindowsOf(stretch).end <= first) before = &stretch;
+  }
+  if (before != nullptr) {
     start_ = before->era();
     digest_ = before->digest();
     start_linkers_ = before->linkers();
@@ -78,6 +81,7 @@ Driver::Driver(Context& context, const Pending& pending, Options options)
     digest_ = sealed.digest();
     start_linkers_ = sealed.linkers();
   }
+  if (!options_.cold) start_.mutable_windows()->set_end(first);
   if (start_linkers_ > 0) start_.set_partitions(start_linkers_);
 }
 
@@ -109,10 +113,10 @@ void Driver::Join(Goal goal) {
 
 // Mostly any one copy will do, and then no slow node is waited for.
 void Driver::FindResidue(bool thorough) {
-  const WindowRange last{position_.next - 1, position_.next};
+  const WindowRange last{start_.windows().end() - 1, start_.windows().end()};
   const auto choose = [this, last, thorough](const Inventory& inventory) {
     const Window sealed_before = EndOf(inventory.catalogs.sealed);
-    if (sealed_before > position_.next) return Fail("the seal has moved past it");
+    if (sealed_before > options_.first) return Fail("the seal has moved past it");
     wire::StartRequest residue;
     for (uint32_t partition = 0; partition < start_.partitions(); ++partition) {
       const Series series{start_.id(), partition, Category::kResidue};
@@ -124,6 +128,7 @@ void Driver::FindResidue(bool thorough) {
     }
     const size_t missing = start_.partitions() - residue.residue_size();
     if (missing == 0) return Start(residue);
+    if (options_.cold) return Start({});
     if (!thorough) return FindResidue(true);
     if (sealed_before < position_.next) {
       return Fail("no live node holds the residue that it starts from",
@@ -159,6 +164,11 @@ void Driver::Start(const wire::StartRequest& residue) {
   request.set_era(era_);
   request.set_slot(options_.slot);
   request.set_window(position_.next);
+  request.set_residue_end(start_.windows().end());
+  request.set_cold(options_.cold);
+  for (const pb::Tenure& tenure : context_.view.state().roster()) {
+    if (options_.cold && residue.residue().empty()) forgotten_.insert(tenure.id());
+  }
   *request.mutable_seam() = seam_;
   request.set_timeout_ns(patience_);
   const std::vector<std::string>& linkers = team_.linkers();
@@ -197,6 +207,7 @@ Nanos Driver::Deadline() const {
 }
 
 bool Driver::IsStranger(const pb::Tenure& tenure, Progress progress) const {
+  if (forgotten_.contains(tenure.id()) && progress.complete_before < plan_.goal.reach) return true;
   // One that is back says that it has been watching all along, also in the windows without it.
   if (std::min(progress.complete_before, progress.data_before) > position_.read_before) {
     const auto lack = lacked_before_.find(tenure.id());
@@ -354,6 +365,7 @@ void Driver::NoteLacks(const Manifest& manifest, Window reach) {
           lack(tenure, {unread, unread + kTailWindows}, own.presumed_end());
           unread += kTailWindows;
         }
+        if (unread >= reach) forgotten_.erase(tenure);
         if (unread >= reach) suppliers_[plan_.owners[i].first] = plan_.owner_ids[i];
       }
       lack(tenure, {unread, reach});

@@ -28,7 +28,7 @@ class Driver {
     uint32_t slot = 0;
     // It starts from the residue of the stretch or the seal that ends here.
     Window first = 0;
-    // Or else from none, so that its first step can never be sealed.
+    // Or else it skips to there, so that its first step can never be sealed.
     bool cold = false;
     uint64_t seal = 0;              // As for TakeStored.
     size_t linkers = 0;             // 0: as many as made those residues.
@@ -120,6 +120,8 @@ class Driver {
   Window stored_before_;
   wire::Era start_;  // Whose residue it starts from, with a partition for each part of that.
   uint32_t start_linkers_ = 0;
+  std::set<TenureId>
+      forgotten_;  // A cold start that has no residue knows none, until it reads them.
   uint64_t residue_bytes_ = 0;
   uint64_t step_memory_ = 0;  // Of the latest, at each linker.
   uint64_t digest_ = 0;       // Of the latest residue.

@@ -100,7 +100,7 @@ Session::Session(Context& context, const wire::StartRequest& request, Network::R
   for (const auto& part : request.residue()) {
     wire::ReadRequest read;
     *read.mutable_series() = part.series();
-    *read.mutable_windows() = ToWire(WindowRange{request.window() - 1, request.window()});
+    *read.mutable_windows() = ToWire(WindowRange{request.residue_end() - 1, request.residue_end()});
     read.set_fields(Bit(Field::kResidue));
     reads.push_back({part.address(), {read}});
   }
@@ -147,6 +147,7 @@ void Session::Restore(const Replies<wire::ReadReply>& replies) {
     linking::Carry carry = start.own_residue() && stored.size() == 1
                                ? linking::Carry::Decode(stored[0])
                                : linking::Carry::Divide(stored, options.seat);
+    if (start.cold()) carry = carry.Acquaintances();
     linker->emplace(options, carry.residue.view());
     *held = std::move(carry.hops);
     const wire::Seam& seam = start.seam();
