@@ -28,6 +28,9 @@ Each change was then replayed on the same recordings. Figures count the hops of 
 | A request may take a whole chain of loose calls in one trade, and an unseen further call is expected to have the size of the one before | `Mends.CallsOfATimersSizeStayWithTheirRequests`, which 0.3.0's `TakeBackFromTimer` passed. `node_timer_in_place_of_a_call` has 10 wrong hops in 2,389 for 7, all but one marked, and 41 doubts for 55 |
 | A loop that passes over many results of its pool has `unclaimed_call` | With a varying number of calls through `to_thread`, wrong with no doubt fell from 448 to 26. A saturated pool gains 47 needless doubts in 7,353 |
 
+Seed 5 was recorded after all of that, at a load of 70 to 90. Of `complete` requests, 32 of 60,455 were wrong in streams (99.95%), and 30 of 40,292 in schedulers (99.93%). No `proven` link was wrong.
+The old rules could not be run on those recordings, whose format had changed. Single runs still miss the aim, such as `lock_behind_a_clients_loop` with 14 of 3,591.
+
 ## Python's pools: a fact to read
 
 A worker's outermost frames never move, so user space finds the address of one variable, `work_item` of `concurrent.futures` or `future` of AnyIO. From there the walk that already existed goes on, with four more rules:

@@ -293,6 +293,9 @@ void HopBuilder::Describe(const OpenHop& open, bool follow) {
     Call& call = hop_.calls.emplace_back(made->call);
     call.end = end;
     if (made->set_up) call.size = 0;
+    // No callee covers the quick exchanges that led up to the request.
+    if (const Nanos login = made->logged_in - call.start; login >= kShortestDelay / 2)
+      std::tie(call.reason, call.transit) = std::pair(Reason::kLogin, login);
     if (LeavesItsCallee(open, *made)) {
       call.answered = false;
       if (call.outcome == Outcome::kUnknown) call.outcome = Outcome::kClientLeft;
@@ -416,14 +419,8 @@ void HopBuilder::PackShares() {
 
 // Adds what the sockets showed of the hop's calls, its request and its reply.
 void HopBuilder::AddDelays() {
-  for (size_t i = 0; i < hop_.calls.size(); ++i) {
-    Call& call = hop_.calls[i];
-    if (call.end - call.start < kShortestDelay / 2) continue;
-    AddEvidence(host_, call);
-    // No callee covers the quick exchanges that led up to the request.
-    const Nanos login = calls_[i].open->logged_in - call.start;
-    if (call.reason == Reason::kNone && login >= kShortestDelay / 2)
-      std::tie(call.reason, call.transit) = std::pair(Reason::kLogin, login);
+  for (Call& call : hop_.calls) {
+    if (call.end - call.start >= kShortestDelay / 2) AddEvidence(host_, call);
   }
   const Unsent* unsent = FindUnsent(host_, hop_.link.connection, {hop_.start, hop_.end});
   // Other streams' bytes may keep a connection's queue from ever being empty.
