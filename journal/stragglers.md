@@ -48,6 +48,11 @@ waits for seconds while it works off its backlog, so it took two more steps. Tho
 | 82% | Overloaded, 96% | 16%, 41% |
 | 87%, which is all that is left | Overloaded, 97% | 17%, 49%, with final results 27 s behind before they recover |
 
+That is the simulator alone: the machine was never idle enough to repeat the real runs.
+
+A planner of 32 that was held to 5% of a core under 1,000 light hosts, which is about what it needs, gave answers up to 2.6 s old in one run and 7.1 s at p99 in another. Under 2,000 hosts relief came after 6 s, and answers
+were up to 13 s old: joins went on failing on the relieved owner while its streams moved. No sound stitcher was marked down. A quicker first step was not tried, since a false one lasts five minutes.
+
 ## Tried and dropped
 
 In the simulator, a stitcher whose log met `--disk` counted as failing, and its streams moved to two others that were nearly as full. We let it count so only while two others had room. Of 95 seeds with tight disks that mended
