@@ -29,7 +29,7 @@ Light slicers also save checkpoints less often now, and the join was replaced me
 | The same with a connection for nearly every host, as real collectors have | 0.32% | **0.08%** | 0.05% |
 | A host, of 2,500 on 128, over the whole cluster | Not run | **0.08 to 0.11%** | 0.05% |
 
-The 128 took 3.0 to 3.7 cores, and none was marked down in four runs. Answers were 1.77, 2.07, 2.07 and 2.18 s old at p99, where the aim was 2; the machine's load was 76 to 137, and two of the runs were profiled.
+The 128 took 3.0 to 3.7 cores, and none was marked down in four runs. Answers were 1.77, 2.07, 2.07 and 2.18 s old at p99, where the aim was 2; the machine's load was 76 to 137, and three of the runs were profiled.
 The same slicing cost a third more there than among 16, since 128 processes share the caches. What is left is flat. The largest single items are the join's calls to every owner for every window,
 a walk of the whole roster whenever the results plane is poked (4%), and the planner's reports (a fifth of its 11% of a core).
 
