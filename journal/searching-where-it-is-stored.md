@@ -33,6 +33,25 @@ CPU is that of all stitchers for one question. The machine was shared and at a l
 
 All of those answers were the same bytes before and after, but for `why --host`, whose sample has moved. `Answers.EveryFilterGivesWhatASearchOfAllRequestsDoes` holds lists against a plain search.
 
+## Under quotas
+
+Nine stitchers had CPU quotas that 600 lean hosts filled to 70%, and 20 users asked. The machine was at a load of 80, and could not make 39,000 requests/s, so these are single runs with fewer. Medians in seconds:
+
+| | 15,000 requests/s, 0.13 cores each | 27,000, 0.23 cores each, with the first two changes below |
+|---|--:|--:|
+| `why` | 1.1 | 0.22 |
+| `why --host` | 7.1 | 1.4 |
+| `--slowest 20` | 1.5 | 0.33 |
+| `--slowest 20 --host` | 1.6 | 0.34 |
+| `show` | 0.08 | 0.03 |
+| Age of answers at p99, with no users and with 20 | 3.2, 15.6 | 2.7, 10.9 |
+
+- **Heads count in buckets of 4%.** Where latencies are close, the bucket of a host's 20th slowest holds more than a window's slow graphs, so all its other graphs were opened. Now a holder says whether they can have a match: not if three of its slow graphs are too fast.
+- **A quota hides who is busy.** A question that starts while no fresh job runs uses the time that the next one needs. So reads of graphs rest while answers are over 1.5 s old.
+- **The linker's node was past its quota with no users,** at 1.6 times the others' CPU, and had the heads that every question reads. Questions now go to the other copy. No run measured that.
+
+So answers still aged under 20 users, and that target is not shown to be met.
+
 ## What it costs
 
 A row has six bytes, so 600 hosts add 4 KB to a piece of about a megabyte. The simulator's pieces are tiny, and there a test of a full disk lost the graphs of 8 windows in 240. With rows of eight bytes, which small pieces also kept beside their graphs, it had lost 29.

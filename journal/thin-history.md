@@ -33,6 +33,27 @@ A sum counts with its first window, and callers widen their ranges first. We fir
 |---|--:|--:|---|
 | 20 simulated hosts, 100 requests/s | 1,834 MB | 65 MB | The same words and times |
 | 600 of them, 1,200 requests/s, where only one host's series shows the incident | 6,742 MB | 354 MB | The same |
+| The suite's messy estate of real servers, live, 105 requests/s. Two runs of 11 minutes, each with a lock and with an incident that the busy machine made | 4,260 and 3,350 MB | 320 and 360 MB | The lock: the same. The other: the same cause and times, but see below |
+
+In the first of those runs, "p99 rose 10.1 ms" became 6.31 ms. `incidents` over all 12 minutes searches longer blocks than the thinning did, and its baseline probably fell between cuts. So thinning now also searches 17 minutes around, and cuts 4 s to either side of a baseline's ends.
+In the second run only one figure moved, from 17.4 to 17.5 ms. A range that no search foresaw is still widened, and says so.
+
+So the real estate needs 4.3 + 27 × 0.36 = 14 GB for 28 days, where three default disks have at least 16, and took 119. The brief's load was not run for so long. Its first day takes 0.29 TB, by 40 bytes a request.
+Thinned results hardly grow with requests, and even ten times those of the 600 hosts would make 0.4 TB in all.
+
+## A day of 600 hosts
+
+No fleet could be simulated for a day here: 34 minutes took six. So 256 s of 600 hosts were repeated behind `Results`, with each span's head and summary encoded as a roll-up has them. These are the asking stitcher's CPU times on a busy machine.
+
+| Question about a day | At first, ms | Now |
+|---|--:|--:|
+| `why` and `incidents` | 680 | 530 |
+| `profile` | 150 | 150 |
+| `services` | 2 | 2 |
+| A bare `why` with 28 days behind it | | 180 |
+
+The first two read 4,000 heads of 22 MB, and spend nearly all on the hosts' series: 1.8 M cells. Their counts are now varints, and their lists are reserved. Decoding a row in place only moved the time to the next store, so it is the misses of 600 lists that grow at once.
+A bare `why` misses its 0.1 s for the same reason, since it reads 160 blocks of each length. Those are final and the same for each question, so the next step is to keep their cells.
 
 ## What could go wrong
 
