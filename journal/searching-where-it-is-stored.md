@@ -56,6 +56,8 @@ So answers still aged under 20 users, and that target is not shown to be met.
 
 A row has six bytes, so 600 hosts add 4 KB to a piece of about a megabyte. The simulator's pieces are tiny, and there a test of a full disk lost the graphs of 8 windows in 240. With rows of eight bytes, which small pieces also kept beside their graphs, it had lost 29.
 
+It also left the logs of a late host 330 KB of a tiny disk, where `Overload.WhileAHostIsLateOldGraphsMakeRoomForTheLogs` wants 350. The finest roll-ups are only a cache, so they now give way after the last graph, and the logs get 391.
+
 `--slowest` takes five rounds of calls where it took two, and `why` three. Two of those, and `why`'s, are for heads, which only partition 0 has since the [linker](linking-and-assembly.md) came.
 
 ## Options that were not built

@@ -209,6 +209,10 @@ void Holder::Put(Parts parts, uint64_t seal, BlockStore::Reason reason, Finished
   });
 }
 
+int Holder::FirstLevel(const Catalogs& catalogs, WindowRange needed) const {
+  return IsThinned(catalogs.sealed, needed) ? kFirstThinnedLevel : lends_roll_ups_ ? 2 : 1;
+}
+
 // At once, so that the next copy is weighed against all that this one takes.
 void Holder::RollUpCopy(const Block& copy, const Catalogs& catalogs) {
   if (copy.series.category != Category::kKept) return;
@@ -216,7 +220,7 @@ void Holder::RollUpCopy(const Block& copy, const Catalogs& catalogs) {
   const WindowRange needed = Needs(catalogs).Of(copy.series);
   for (bool more = true; more;) {
     more = RollUp(context_.store, context_.store.Held(), copy.series, needed,
-                  IsThinned(catalogs.sealed, needed));
+                  FirstLevel(catalogs, needed));
   }
 }
 
@@ -410,6 +414,11 @@ void Holder::MakeRoom() {
 
 void Holder::Upkeep() {
   MakeRoom();
+  // With no final graph left to give way, the largest cache does, until the logs have drained.
+  const wire::Catalog& sealed = context_.catalogs.sealed;
+  lends_roll_ups_ = lends_roll_ups_ ? context_.budget.disk_wanted() > 0
+                                    : ClaimOfLogs() > context_.budget.disk_lent() &&
+                                          sealed.floors().graphs() >= EndOf(sealed);
   const auto work = [this, settled = std::exchange(settled_, context_.catalogs),
                      catalogs = context_.catalogs, limit = allowance_.limit(),
                      loan = context_.budget.disk_lent(), failing = Failing(), now = Date()] {
@@ -417,12 +426,16 @@ void Holder::Upkeep() {
     context_.store.RetryUnread();
     if (!failing) context_.store.CompressOne(now - kCompressAfter);
     const std::lock_guard lock(rolling_up_);
+    if (lends_roll_ups_) {
+      context_.store.RemoveIf(
+          [](const SegmentInfo& info) { return info.series.category == Category::kRollup; });
+    }
     const Holdings held = context_.store.Held();
     const Needs needs(catalogs);
     for (const auto& [series, windows] : held) {
       if (series.category != Category::kKept || failing) continue;
       const WindowRange needed = needs.Of(series);
-      RollUp(context_.store, held, series, needed, IsThinned(catalogs.sealed, needed));
+      RollUp(context_.store, held, series, needed, FirstLevel(catalogs, needed));
     }
   };
   Change(work, [this](const std::string& error) {

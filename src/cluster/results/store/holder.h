@@ -72,6 +72,8 @@ class Holder {
   void Upkeep();
   // For writes that --disk keeps refusing.
   void MakeRoom();
+  // Of the roll-ups that a series should have for these, its windows.
+  int FirstLevel(const Catalogs& catalogs, WindowRange needed) const;
   // Blocks.
   void RollUpCopy(const Block& copy, const Catalogs& catalogs);
   // The wall clock, of which `ages_` takes note.
@@ -95,7 +97,8 @@ class Holder {
   uint64_t read_errors_ = 0;
   Catalogs settled_;  // As of the last upkeep, so that a reader has time to use what it was told.
   std::atomic<Window> shown_from_ = 0;
-  bool unwritable_ = false;  // As of the last try to save the ages.
+  bool unwritable_ = false;                   // As of the last try to save the ages.
+  std::atomic<bool> lends_roll_ups_ = false;  // The logs have the room of their lowest level.
   std::mutex rolling_up_;
   Scrubber scrubber_{context_};
   QuestionQueue questions_{context_};

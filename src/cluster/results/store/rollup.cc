@@ -12,8 +12,6 @@ using Visitor = std::function<void(const Entry&)>;
 
 constexpr uint32_t kRolledUp =
     Bit(Field::kSummary) | Bit(Field::kHead) | Bit(Field::kHeadRun) | Bit(Field::kPeaks);
-constexpr int kFirstThinnedLevel = 3;
-static_assert(SpanOf(kFirstThinnedLevel - 1) == kLongestThinSum);
 
 // The sum of a single summary is that summary, byte for byte.
 class Sum {
@@ -153,10 +151,9 @@ Bytes SummarizeAcross(const std::function<std::optional<Bytes>(WindowRange)>& as
 }
 
 bool RollUp(BlockStore& store, const Holdings& held, const Series& kept, WindowRange windows,
-            bool thinned) {
+            int first_level) {
   bool stored = false;
-  for (int from = 0, level = thinned ? kFirstThinnedLevel : 1; level <= kRollupLevels;
-       from = level++) {
+  for (int from = 0, level = first_level; level <= kRollupLevels; from = level++) {
     const WindowRange missing = FirstMissing(held, kept, from, level, windows);
     if (Empty(missing) || !store.HasSpace()) continue;
     Block page =

@@ -34,9 +34,13 @@ Bytes SummarizeSeries(BlockStore& store, const Series& kept, WindowRange windows
 Bytes SummarizeAcross(const std::function<std::optional<Bytes>(WindowRange)>& ask,
                       WindowRange windows);
 
+// Lower levels would only repeat thinned results.
+inline constexpr int kFirstThinnedLevel = 3;
+static_assert(SpanOf(kFirstThinnedLevel - 1) == kLongestThinSum);
+
 // Stores a bounded amount of the roll-ups that are missing within `windows`, which must be settled.
-// Returns whether it stored any. The lowest levels would only repeat `thinned` results.
+// Returns whether it stored any. It leaves out the levels below `first_level`.
 bool RollUp(BlockStore& store, const Holdings& held, const Series& kept, WindowRange windows,
-            bool thinned = false);
+            int first_level = 1);
 
 }  // namespace stitch::results
