@@ -94,7 +94,7 @@ class Sampler : public Extension {
           std::ranges::none_of(*own, &StackFrame::own)) {
         programs_->bss->deep_processes[record.process % DEEP_PROCESSES] = record.process;
       }
-      unnamed_ |= !own;
+      unnamed_ += !own;
       if (own) frames.insert(frames.end(), own->begin(), own->end());
       Report(record, frames, own && !own->empty());
     }
@@ -105,7 +105,8 @@ class Sampler : public Extension {
   }
 
   void Step(Harvest& harvest) override {
-    harvest.wary |= std::exchange(unnamed_, false);  // Each poll has only so long for naming.
+    constexpr int kManyUnnamed = 8;  // Each poll has only so long for naming.
+    harvest.wary |= std::exchange(unnamed_, 0) >= kManyUnnamed;
     constexpr int kTopUpsPerSecond = 10;
     constexpr Nanos kTopUpPeriod = kSecond / kTopUpsPerSecond;
     const auto top_ups = static_cast<int>(std::min(
@@ -205,7 +206,7 @@ class Sampler : public Extension {
   absl::flat_hash_map<Id, std::pair<uint64_t, std::vector<StackFrame>>> sleeps_;
   absl::flat_hash_map<uint64_t, Known> stacks_;  // By the hash of the label.
   std::vector<Event> made_;
-  bool unnamed_ = false;  // Some sample of this poll was.
+  int unnamed_ = 0;  // Samples of this poll.
   Nanos topped_up_ = 0;
   BlindSet blind_ = 0;
 };

@@ -37,6 +37,7 @@ enum {
   UV_STREAM_WATCHER = 136,
   UV_STREAM_FD = 184,
 };
+enum { EAGER_QUESTIONS = 32 };  // About one thread. After so many it will hardly run a loop.
 enum { PYTHON_MOST_STEPS = 64, PYTHON_MOST_KEYS = 64 };
 
 struct python_keys {
@@ -133,7 +134,7 @@ __noinline int ask_about_task(const struct thread* thread, u64 subject, u32 aske
   if (!record) return false;
   *record = (struct task_question_record){{subject, thread->process, asked}, example, thread->pid};
   submit(record);
-  tell_news();
+  if (asked != ASK_THREAD || thread->tasks.asked < EAGER_QUESTIONS) tell_news();
   return true;
 }
 
