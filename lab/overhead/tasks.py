@@ -9,6 +9,7 @@ from collections import Counter
 from pathlib import Path
 
 from lab.suite import alike
+from lab.suite.proxies import FRONT
 from lab.suite.run import Run
 
 SHOPS = {
@@ -26,7 +27,7 @@ SHOPS = {
 class Profiled(Run):
     def collector(self, host: str, tier: str) -> list[object]:
         perf = ["perf", "record", "-qgN", "-F4000", f"--output={self.folder}/perf.data", "--"]
-        return [*(perf if host == alike.FRONT else []), *super().collector(host, tier)]
+        return [*(perf if host == FRONT else []), *super().collector(host, tier)]
 
 
 def shares(profile: Path) -> tuple[float, float]:
