@@ -22,7 +22,6 @@ Hops with just their own calls, on seed 9 and a busy machine, with the same reco
 | Virtual threads | 48% | 100% |
 
 On CPython 3.11 to 3.14, 26 of 28 runs had over 99% of their 4,500 calls right, and the others 98.97 and 98.3%. The misses that were looked at came before the collector had learnt the types.
-The reader's own cost to the service has not been measured.
 
 ## Choices
 
@@ -44,3 +43,22 @@ Those three were made together, and not measured apart. Before them, trust neede
 **A greenlet's child proves nothing.** It may be a worker that a request happened to start. It counts only if something is linked to its end.
 
 **Content must vary.** A server that is asked for `/` and calls `/` seemed to pass its requests on, and a fifth of them got others' calls. A repeated value now counts toward trust only if it differs from the last.
+
+## What the walks cost
+
+The limit was 2% of the service. `python3 -m lab.overhead.tasks` gave these shares of its samples, in one run each at a load of 70 to 100.
+
+| Service | At first | With no walk at the answer to a linked call | And fewer reads and lookups |
+|---|--:|--:|--:|
+| aiohttp | 1.9% | | 1.3% |
+| Uvicorn and streams | 3.2% | | 2.2% |
+| Uvicorn and a pool of threads | 4.2% | | 3.0% |
+| Bare streams on uvloop | 8.6% | 4.6% | 3.7% |
+| aiohttp on uvloop | 2.6% | | 1.2% |
+| Starlette and HTTPX on uvloop | 1.0% | | 0.5% |
+
+The slicer never used the answer's walk once the call's had succeeded. Three services that do next to nothing besides their calls stay over the limit. Half of a walk is reads of single words and a third is lookups of rules,
+so reading objects whole and a direct table of rules might take off a third. A budget would keep the limit, and lose links.
+
+The collector's own reading took 6.3% beside a pool of threads, and now 1.2%: its search for a greenlet made a system call for each word that was no address. Types were learnt that much later, too, so 68 to 94% of that scenario's graphs had been right, and now 98.6% are.
+Naming functions fell from up to 3% to 0.3% for Node.js. We did not change it: samples are now named two dozen at a time, and the earlier figure was from another machine.
