@@ -21,6 +21,7 @@ profile: build/build.ninja
 	$(CONFIGURE) -B build-count -DSTITCH_COUNT=ON
 	ninja -C build-count -j$(JOBS) stitch stitch-lab
 	tools/train build-count/bin cmake/stitch.profdata
+	tools/train-collector build-count/bin cmake/collector.profdata
 
 # DEMO and SUITE hold flags, such as DEMO="--seed 7 --culprit order-2".
 # Scenarios have no network, so their compilers are fetched first.

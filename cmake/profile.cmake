@@ -1,8 +1,8 @@
 # The libraries that every event or hop passes through are compiled by a profile, which
 # `make profile` renews. A function that has changed since is compiled as usual. See
 # journal/compiler-options.md.
-set(PROFILED base event graph slice explain join skeleton)
-set(PROFILE ${CMAKE_CURRENT_LIST_DIR}/stitch.profdata)
+set(PROFILED base event graph slice explain join skeleton collector)
+set(PROFILES ${CMAKE_CURRENT_LIST_DIR})
 # Or a profile would name local functions by the folder that it was made in.
 set(PROFILE_FLAGS "SHELL:-mllvm -static-func-full-module-prefix=false")
 
@@ -12,8 +12,7 @@ if(STITCH_COUNT)
 elseif(STITCH_SANITIZE OR CMAKE_CROSSCOMPILING)
   set(PROFILED "")
 else()
-  file(RELATIVE_PATH from_build ${CMAKE_BINARY_DIR} ${PROFILE})  # So checkouts share ccache.
-  list(APPEND PROFILE_FLAGS -fprofile-use=${from_build} -Wno-backend-plugin)
+  list(APPEND PROFILE_FLAGS -Wno-backend-plugin)
   # The slicer is many small functions in many files. They are optimised together once, and not
   # again for each program that links them.
   set(OPTIMISED_WHOLE slice)
@@ -44,7 +43,13 @@ function(add_static_library name sources deps)
   if(name IN_LIST PROFILED)
     target_compile_options(${compiled} PRIVATE ${PROFILE_FLAGS})
     if(NOT STITCH_COUNT)
-      set_source_files_properties(${sources} PROPERTIES OBJECT_DEPENDS ${PROFILE})
+      set(profile ${PROFILES}/stitch.profdata)
+      if(name STREQUAL collector)  # Only a live run trains it.
+        set(profile ${PROFILES}/collector.profdata)
+      endif()
+      file(RELATIVE_PATH from_build ${CMAKE_BINARY_DIR} ${profile})  # So checkouts share ccache.
+      target_compile_options(${compiled} PRIVATE -fprofile-use=${from_build})
+      set_source_files_properties(${sources} PROPERTIES OBJECT_DEPENDS ${profile})
     endif()
   endif()
 endfunction()

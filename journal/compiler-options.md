@@ -48,6 +48,6 @@ The corpus has little Go, and goroutines cost misses of the cache more than inst
 | ThinLTO in each program's link | Every test that links the slicer would optimise it again, for about half a minute of CPU, and ccache cannot keep that |
 | **ThinLTO once, into one object for the slicer's library** (chosen) | The work is only moved from its files' compiles. Calls into `graph` and `event` are not inlined |
 
-The profile covers the seven libraries that `stitch audit --input` exercises. The cluster's and the collector's own code has none, since training those needs a live run. Nor has the build for arm64.
+The profile covers the seven libraries that `stitch audit --input` exercises. The collector has a second one, from tracing the benchmark's servers at a fifth of their rates, which saves it 5 to 12% on the same kinds of server. The cluster's own code has none. Nor has the build for arm64.
 
 Three traps: a profile names local functions by their files' whole paths unless told otherwise; mold aborts when only some libraries have counters; and an absolute path to the profile keeps checkouts from sharing ccache.

@@ -71,6 +71,7 @@ So even the roofline of this design is 0.57 of 0.3.0, before sampling and the fi
 | An HTTP head's lines in one loop, names of routes in a plain buffer, omissions by a table | 10% of the instructions |
 | [Replies read in the kernel](replies-in-place.md) | 9% under a saturated nginx |
 | Events made in their place, with prefetches | 1%. We had expected 8: the profile blames stalls on the instruction that meets them |
+| [A compiler's profile](compiler-options.md#a-profile-after-all) | 12% for nginx, 7% for Node.js and Redis, 5% for Java and PostgreSQL. It was trained on these servers |
 | Huge pages for the heap | 3% for 5 MB. Not kept |
 
 The cache of statements takes a text only when it comes a second time, since most with literals never do. It keeps shapes and no text.
