@@ -134,6 +134,7 @@ struct Host {
   HostExchange exchange;
   HostPath path;
   HostTasks tasks;
+  FreedIndex freed;
   Pool<OpenHop> hops;
   Pool<Job> jobs;
   Pool<OpenCall> calls;

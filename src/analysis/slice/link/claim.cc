@@ -182,6 +182,22 @@ Job* StrandedJob(Host& host, const Thread& worker) {
   return loose && last->edge.rule != Rule::kNoMark ? last : nullptr;
 }
 
+// In order. Some may have been freed again since, or be gone. Thousands of hung requests end
+// together, and one look at all threads does for them all.
+std::span<const std::pair<Nanos, Id>> FreedWithin(Host& host, Interval time) {
+  auto& [made, threads] = host.freed;
+  if (made < time.end) {
+    made = host.now;
+    threads.clear();
+    host.threads.ForEach([&](const Thread& thread) {
+      if (thread.link.freed != 0) host.freed.threads.emplace_back(thread.link.freed, thread.id);
+    });
+    std::ranges::sort(threads);
+  }
+  return {std::ranges::lower_bound(threads, std::pair(time.begin, Id{0})),
+          std::ranges::lower_bound(threads, std::pair(time.end, Id{0}))};
+}
+
 }  // namespace
 
 void StartServing(Host& host, Thread& reader, OpenHop& hop) {
@@ -261,16 +277,12 @@ void ClaimForHang(Host& host, const OpenHop& hop) {
   if (hop.end - hop.read < kLongestHandOff || reader == nullptr || !reader->link.juggles ||
       IsTask(*reader) || !first.children.empty() || !AsksForReply(hop))
     return;
-  Job* best = nullptr;
-  Nanos soonest = hop.read + kLongestHandOff;
-  host.threads.ForEach([&](const Thread& worker) {
-    if (worker.info.process != hop.process || worker.link.freed < hop.read ||
-        worker.link.freed >= soonest)
-      return;
-    if (Job* job = StrandedJob(host, worker))
-      std::tie(best, soonest) = std::pair(job, worker.link.freed);
-  });
-  if (best != nullptr) Attach(host, *best, &first, Rule::kWake);
+  for (const auto& [time, id] : FreedWithin(host, {hop.read, hop.read + kLongestHandOff})) {
+    const Thread* worker = host.threads.Find(id);
+    if (worker == nullptr || worker->link.freed != time || worker->info.process != hop.process)
+      continue;
+    if (Job* job = StrandedJob(host, *worker)) return Attach(host, *job, &first, Rule::kWake);
+  }
 }
 
 void NoteReply(Host& host, Thread& thread, OpenHop& hop) {

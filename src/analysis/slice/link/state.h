@@ -134,6 +134,16 @@ struct RouteHabits {
   Habits habits;
 };
 
+// The host's threads by when they were last `freed`, as of `made`. It only saves time, and so is
+// not in checkpoints.
+struct FreedIndex {
+  template <typename Archive>
+  void Transfer(Archive&) {}
+
+  Nanos made = 0;
+  std::vector<std::pair<Nanos, Id>> threads;
+};
+
 struct ProcessLink {
   Habits habits;
   Relays relays;
