@@ -51,3 +51,6 @@ The corpus has little Go, and goroutines cost misses of the cache more than inst
 The profile covers the seven libraries that `stitch audit --input` exercises. The collector has a second one, from tracing the benchmark's servers at a fifth of their rates, which saves it 5 to 12% on the same kinds of server. The cluster's own code has none. Nor has the build for arm64.
 
 Three traps: a profile names local functions by their files' whole paths unless told otherwise; mold aborts when only some libraries have counters; and an absolute path to the profile keeps checkouts from sharing ccache.
+
+As built, `stitch-lab slice` takes 0.87 of 7023a36a's time on nginx and PostgreSQL, 0.83 on Redis, 0.90 on the chatty service and 0.92 on gRPC and the fleet. That includes the
+[small savings in paths](paths-in-a-backlog.md#what-was-kept). An earlier run gave 0.93, 0.88, 0.82, 0.84, 0.96 and 0.95. On 0.3.0's recordings it takes 0.88 to 1.0 of 0.3.0's time, so it has won back what the new rules cost and little more.

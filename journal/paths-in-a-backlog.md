@@ -54,7 +54,12 @@ moved by a few batches. With the old moment the sums were the same to a thousand
 | Between sweeps, which now go by the clock, only the batch's threads are tidied | 2 to 3% wherever there are goroutines or many threads |
 | A request that is surely owed a reply is no candidate for a one-way message | A walk of all threads every 50 ms: 2% on gRPC |
 | A lock remembers the thread whose tid it holds | A walk of all threads for each hung request: 24% of the corpus's `stall_then_calm` |
+| Hung requests that end together share one sorted list of workers | A walk of all threads for each: `stitch-lab crowd --threads 20000` takes 0.44 of the time, with the same digest |
 
-Those are shares of `perf` samples before the change; the changes were not timed apart.
+Those are shares of `perf` samples before the change; only the last was timed by itself. All together, with [the compiler's profile](compiler-options.md#a-profile-after-all), in two runs:
+
+| Against 7023a36a | gRPC | HAProxy | nginx | JDK futures | `stall_then_calm` |
+|---|--:|--:|--:|--:|--:|
+| Slicer's time | 0.68, 0.70 | 0.87, 0.90 | 0.92, 0.94 | 0.72, 0.74 | 0.53 (one run) |
 
 The aim was a third, and is missed. The floor of a full walk is its output: a span costs a miss of the cache in another thread's timeline, and a share costs about 50 ns to name and pack. For gRPC's 14 million shares that alone is a sixth of the old time.
