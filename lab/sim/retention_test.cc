@@ -92,6 +92,8 @@ TEST(Retention, AFullClusterCanShrink) {
   EXPECT_EQ(verdict.violation, "") << verdict.log;
 }
 
+// The disk just has room for all results, so any that the logs took would cost graphs. On a fuller
+// one, the results that wait for the seal take their place by design.
 TEST(Retention, LogsThatWaitForEtcdTakeNoRoomFromGraphs) {
   const auto graphs_from = [](Nanos outage) {
     Window from = 0;
@@ -105,6 +107,7 @@ TEST(Retention, LogsThatWaitForEtcdTakeNoRoomFromGraphs) {
       rig.world.faults.etcd_away = false;
       checker.Conclude();
       from = FloorsOf(rig).second;
+      EXPECT_EQ(from, FloorsOf(rig).first) << "graphs have expired";
     });
     EXPECT_EQ(verdict.violation, "") << verdict.log;
     return from;
