@@ -103,7 +103,7 @@ void CheckFinalCount(Host& host, OpenHop& hop) {
   constexpr int32_t kMostly = 12;
   Process& process = host.processes[hop.process];
   ProcessLink& link = process.link;
-  if (link.contested < kEnoughHops && ++link.contested == kEnoughHops) link.seasoned = hop.end;
+  if (link.seasoned == kNever && ++link.contested == kEnoughHops) link.seasoned = hop.end;
   const auto calls = static_cast<int32_t>(CountCalls(host, *host.jobs.Find(hop.job)));
   const Usual usual = OnlyHabitsOf(process, hop).final_count;
   // Until a process has shown its ways, a request with no call may have lost it to one with
