@@ -44,9 +44,9 @@ We expected the roll to make every callee of a missing host `unknown`. Five case
 |---|---|---|
 | The callee's clock is 450 ms behind, so it seems to begin while its caller was still watched | One request in `TheCalleesOfALateHostAreNoRequests`. A dead host's final results had the same fault | A host that is not back is unwatched from half a second earlier |
 | A caller that has never sent is on no roll | 74 requests in `AWholeTierThatIsLateFromTheStart` | While it is a stranger, only a host that has had outside requests before has them. That set is in the residue, and in no digest |
-| A late host's first window is read ahead while the one before still lacks it. It says that it has been watching all along | We take this to be why the client witness once saw 584 requests in a window that ended with 537. Its logs were gone | That step is one with strangers too |
+| A late host's first window is read ahead while the one before still lacks it. It says that it has been watching all along | We take this to be why the client witness once saw 584 requests in a window that ended with 537. Its logs were gone | That step is one with strangers too. We first told it by the coordinator's idea of the host's progress, which an owner can be ahead of, and a storm of faults found 10 invented requests. It now goes by the manifest |
 | A host's presumed end cuts its open requests short, in an earlier window than they end in | 11 requests for 6, in the test that we wrote for the case above | They are `unknown` |
-| A lead that is far behind skips ahead, with no residue and so no roll | Windows with 3 to 9 times the usual requests, on overloaded stitchers | It takes the roll from the last residue. If none is in reach, every missing host is a stranger |
+| A lead that is far behind skips ahead, with no residue and so no roll | Windows with 3 to 9 times the usual requests, on overloaded stitchers | It takes the roll from the last residue. If none is in reach, every missing host is a stranger, also for all drivers that go on from there. We forgot those at first |
 
 A step that was so cautious must never be final. It gets a lack with an end that no stream has, so the existing review links it again whatever becomes of that host. That costs a second join of a few windows for a dead
 entry host with requests in flight, and none for others.

@@ -89,10 +89,12 @@ class Observer {
     return requests;
   }
 
-  void ExpectNoRequestTooMany() {
+  // From `none_from` on, every entry host is missing.
+  void ExpectNoRequestTooMany(Window none_from = kEndOfTime) {
     try {
       for (const WindowInfo& info : Reader().Windows(kAllTime))
-        EXPECT_LE(RequestsIn({info}), Made({info.window, info.window + 1})) << info.window;
+        EXPECT_LE(RequestsIn({info}), Made({info.window, std::min(info.window + 1, none_from)}))
+            << info.window;
     } catch (const Error&) {
       return;  // A fault may cost time.
     }
@@ -209,6 +211,31 @@ TEST(LateHosts, NorDoThoseInWhichTwoStitchersDie) {
     EXPECT_EQ(
         RunTrial({.seed = kPlainSeed, .nodes = 5, .duration = 25 * kSecond}, scenario).violation,
         "");
+  }
+}
+
+// The cold start has no residue, and the drivers after it have only what that one left.
+TEST(LateHosts, NorThoseAfterBothCopiesOfTheResidueWereAwayWithoutACaller) {
+  for (size_t first = 0; first < 4; ++first) {
+    const auto scenario = [first](Rig& rig, Checker& checker) {
+      Observer observer(rig, checker);
+      checker.Watch(9 * kSecond);
+      Lag(rig, "gateway", kForEver);
+      const Window cut = observer.Now();
+      for (int look = 0; look < 150; ++look) {
+        for (const size_t victim : {first, first + 1}) {
+          if (look == 10) rig.servers[victim].machine.CutPower();
+          if (look == 100) rig.servers[victim].machine.Restart();
+        }
+        if (look == 75) rig.servers[(first + 3) % 5].machine.Restart();
+        rig.world.RunFor(kSecond / 10);
+        observer.ExpectNoRequestTooMany(cut + 2);
+      }
+      Lag(rig, "gateway", 0);
+      checker.Conclude();
+    };
+    const Rig::Options options{.seed = kPlainSeed, .nodes = 5, .duration = 60 * kSecond};
+    EXPECT_EQ(RunTrial(options, scenario).violation, "");
   }
 }
 

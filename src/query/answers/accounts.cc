@@ -132,6 +132,10 @@ Page AnswerAudit(Results& results, const Question& question, Nanos now) {
     WriteLost(json, lost);
     WriteMissing(json, audit.missing);
     json.Field("balanced", balanced).Field("caught_up", audit.caught_up);
+    if (audit.background_before_upgrade >
+        ledger.unmatched[static_cast<size_t>(Unmatched::kBackground)].count) {
+      json.Field("background_before_upgrade", audit.background_before_upgrade);
+    }
   });
   return page;
 }

@@ -65,6 +65,7 @@ struct Audit {
   bool caught_up = false;     // Every stream has ended and every window is final.
   uint64_t copies_lost = 0;   // Acknowledged, and then destroyed: sealed ones may be among them.
   std::vector<Missing> missing;
+  uint64_t background_before_upgrade = 0;  // Which may have taken some back.
 };
 
 // A window has a request that may be as slow as this.

@@ -130,7 +130,10 @@ void Audit(const Json& audit, Exposition& out) {
       .Reasons(audit["lost"]);
   out.Family("events_in_graphs_total", "Events in final request graphs.")
       .Sample(audit["in_graphs"]);
-  out.Family("events_unmatched_total", "Events settled in no graph.").Reasons(audit["unmatched"]);
+  Json unmatched = audit["unmatched"];
+  if (audit.contains("background_before_upgrade"))
+    unmatched["background"] = audit["background_before_upgrade"];
+  out.Family("events_unmatched_total", "Events settled in no graph.").Reasons(unmatched);
   out.Family("events_open", "Events that no final window has settled yet.").Sample(audit["open"]);
   out.Family("audit_balanced", "1 if every acknowledged event is accounted for.")
       .Sample(audit["balanced"] == true);

@@ -46,13 +46,6 @@ void CopyLacks(const wire::Stretch& from, WindowRange windows, wire::Stretch& to
   }
 }
 
-void NoteEnds(const wire::Stretch& stretch, std::map<TenureId, Window>& ends) {
-  for (const wire::Stretch::Lack& lack : stretch.lacks()) {
-    for (const TenureId tenure : lack.tenures())
-      ends[tenure] = std::max(ends[tenure], lack.windows().end());
-  }
-}
-
 }  // namespace
 
 Driver::Driver(Context& context, const Pending& pending, Options options)
@@ -76,6 +69,8 @@ Driver::Driver(Context& context, const Pending& pending, Options options)
     start_ = before->era();
     digest_ = before->digest();
     start_linkers_ = before->linkers();
+    forgetful_ = before->forgetful();
+    CopyLacks(*before, {first - kSkewWindows, first}, lacked_);
   } else if (!sealed.eras().empty()) {
     start_ = *sealed.eras().rbegin();
     digest_ = sealed.digest();
@@ -166,9 +161,7 @@ void Driver::Start(const wire::StartRequest& residue) {
   request.set_window(position_.next);
   request.set_residue_end(start_.windows().end());
   request.set_cold(options_.cold);
-  for (const pb::Tenure& tenure : context_.view.state().roster()) {
-    if (options_.cold && residue.residue().empty()) forgotten_.insert(tenure.id());
-  }
+  forgetful_ |= options_.cold && residue.residue().empty();
   *request.mutable_seam() = seam_;
   request.set_timeout_ns(patience_);
   const std::vector<std::string>& linkers = team_.linkers();
@@ -206,21 +199,21 @@ Nanos Driver::Deadline() const {
   return Hurried() ? options_.setbacks.Deadline(context_.loop.Steady()) : patience_;
 }
 
-bool Driver::IsStranger(const pb::Tenure& tenure, Progress progress) const {
-  if (forgotten_.contains(tenure.id()) && progress.complete_before < plan_.goal.reach) return true;
-  // One that is back says that it has been watching all along, also in the windows without it.
-  if (std::min(progress.complete_before, progress.data_before) > position_.read_before) {
-    const auto lack = lacked_before_.find(tenure.id());
-    if (lack != lacked_before_.end() && lack->second + kSkewWindows > position_.next) return true;
-    if (tenure.id() > position_.roster_revision && tenure.first_window() < position_.read_before)
-      return true;
+// It goes by the manifest, since an owner may be further than the coordinator has heard.
+bool Driver::IsStranger(TenureId tenure, Window complete_before, Window unread,
+                        Window reach) const {
+  if (forgetful_ && complete_before < reach) return true;
+  if (plan_.newcomers.contains(tenure) &&
+      complete_before < std::min(reach, plan_.first_windows.at(tenure) + kAcquainted)) {
+    return true;
   }
-  if (progress.complete_before >= std::min(plan_.goal.reach, tenure.first_window() + kAcquainted))
-    return false;
-  // In the end one that never sends is as untraced, unless no entrance is known without it.
-  const Window data_from = context_.catalogs.sealed.data_from();
-  return position_.next < tenure.first_window() + kStrangerWindows || data_from == 0 ||
-         tenure.first_window() < data_from + kAcquainted;
+  // One that is back says that it has been watching all along, also in the windows without it.
+  return unread > position_.read_before &&
+         std::ranges::any_of(lacked_.lacks(), [&](const wire::Stretch::Lack& lack) {
+           const auto found = std::ranges::find(lack.tenures(), tenure);
+           if (found == lack.tenures().end()) return false;
+           return lack.presumed_ends().empty() || complete_before > lack.windows().begin();
+         });
 }
 
 bool Driver::ChooseOwners() {
@@ -240,7 +233,14 @@ bool Driver::ChooseOwners() {
     if (spent || tenure.first_window() >= reach) continue;
     plan_.first_windows[tenure.id()] = tenure.first_window();
     if (progress.complete_before < reach) plan_.late.insert(tenure.id());
-    if (IsStranger(tenure, progress)) plan_.strangers[tenure.id()] = progress.complete_before;
+    // In the end one that never sends is as untraced, unless no entrance is known without it.
+    const Window data_from = context_.catalogs.sealed.data_from();
+    const Window acquainted = tenure.first_window() + kAcquainted;
+    if ((progress.complete_before < acquainted || position_.read_before < acquainted) &&
+        (position_.next < tenure.first_window() + kStrangerWindows || data_from == 0 ||
+         tenure.first_window() < data_from + kAcquainted)) {
+      plan_.newcomers.insert(tenure.id());
+    }
     const pb::Member* member = FindById(state.members(), tenure.owner());
     if (member == nullptr || !member->live()) {
       if (!Hurried() && !plan_.late.contains(tenure.id())) return false;
@@ -351,24 +351,27 @@ void Driver::NoteLacks(const Manifest& manifest, Window reach) {
     const Window first = std::max(position_.read_before, plan_.first_windows.at(tenure));
     AddLack(plan_.stretch, tenure, Overlap(windows, {first, reach}), end);
   };
-  for (const TenureId tenure : plan_.ownerless) lack(tenure, {0, reach});
+  const auto note = [&](TenureId tenure, const wire::PushesReply::Tenure& own) {
+    Window unread = own.complete_before();
+    // A stream that has stopped mostly stays so. Then its pushes are what its end will add.
+    if (own.has_presumed_end()) {
+      lack(tenure, {unread, unread + kTailWindows}, own.presumed_end());
+      unread += kTailWindows;
+    }
+    lack(tenure, {unread, reach});
+    if (IsStranger(tenure, own.complete_before(), unread, reach))
+      plan_.strangers[tenure] = own.complete_before();
+    return unread >= reach;
+  };
+  // So far it has those of tenures that came too late for what was read ahead.
+  CopyLacks(plan_.stretch, {0, kEndOfTime}, lacked_);
+  for (const TenureId tenure : plan_.ownerless) note(tenure, {});
   suppliers_.clear();
   for (size_t i = 0; i < manifest.size(); ++i) {
-    const wire::PushesReply& owner = manifest[i];
+    const bool answered = manifest[i].error().empty();
     for (int index = 0; const TenureId tenure : plan_.owners[i].second.head.tenures()) {
-      Window unread = 0;
-      if (owner.error().empty()) {
-        const wire::PushesReply::Tenure& own = owner.tenures(index++);
-        unread = own.complete_before();
-        // A stream that has stopped mostly stays so. Then its pushes are what its end will add.
-        if (own.has_presumed_end()) {
-          lack(tenure, {unread, unread + kTailWindows}, own.presumed_end());
-          unread += kTailWindows;
-        }
-        if (unread >= reach) forgotten_.erase(tenure);
-        if (unread >= reach) suppliers_[plan_.owners[i].first] = plan_.owner_ids[i];
-      }
-      lack(tenure, {unread, reach});
+      if (note(tenure, answered ? manifest[i].tenures(index++) : wire::PushesReply::Tenure()))
+        suppliers_[plan_.owners[i].first] = plan_.owner_ids[i];
     }
   }
 }
@@ -420,8 +423,9 @@ void Driver::Link(const Manifest& manifest) {
   stretch.set_unfit(position_.next < kept.begin);
   CopyLacks(std::exchange(unsettled_, {}), {kept.begin, kEndOfTime}, stretch);
   CopyLacks(stretch, {after.next, kEndOfTime}, unsettled_);
-  std::erase_if(lacked_before_, [&](const auto& one) { return one.second < kept.begin; });
-  NoteEnds(stretch, lacked_before_);
+  lacked_.Clear();
+  CopyLacks(stretch, {after.next - kSkewWindows, kEndOfTime}, lacked_);
+  stretch.set_forgetful(forgetful_);
   for (const auto& [tenure, passed] : plan_.strangers)
     AddLack(stretch, tenure, {passed < reach ? std::max(kept.begin, passed) : kept.begin, reach},
             kNoEnd);

@@ -74,6 +74,7 @@ class Driver {
     std::vector<TenureId> ownerless;
     // Those whose missing calls the roll does not show, with how far they have come.
     std::map<TenureId, Window> strangers;
+    std::set<TenureId> newcomers;  // They are strangers until their first windows are read.
     wire::Stretch stretch;
     uint64_t roster_revision = 0;
     Nanos began = 0;
@@ -95,7 +96,7 @@ class Driver {
   // Whether the step may go on without the owners that did not answer.
   bool ForgiveSilence(const Manifest& manifest);
   Window ReachOf(const Manifest& manifest) const;
-  bool IsStranger(const pb::Tenure& tenure, Progress progress) const;
+  bool IsStranger(TenureId tenure, Window complete_before, Window unread, Window reach) const;
   void NoteLacks(const Manifest& manifest, Window reach);
   void Link(const Manifest& manifest);
   void Note(Linked& linked, const wire::LinkReply& reply);
@@ -120,15 +121,14 @@ class Driver {
   Window stored_before_;
   wire::Era start_;  // Whose residue it starts from, with a partition for each part of that.
   uint32_t start_linkers_ = 0;
-  std::set<TenureId>
-      forgotten_;  // A cold start that has no residue knows none, until it reads them.
+  bool forgetful_ = false;  // As in a Stretch.
   uint64_t residue_bytes_ = 0;
   uint64_t step_memory_ = 0;  // Of the latest, at each linker.
   uint64_t digest_ = 0;       // Of the latest residue.
   // What it lacked of the windows that it has read and not linked, and who pushed the rest.
   wire::Stretch unsettled_;
   std::map<std::string, NodeId> suppliers_;
-  std::map<TenureId, Window> lacked_before_;  // Where the latest lack of each ends.
+  wire::Stretch lacked_;  // Its lacks are those of the windows that were read last.
   std::set<std::string> laggards_;
   uint64_t steps_ = 0;
   uint64_t linked_step_ = 0;

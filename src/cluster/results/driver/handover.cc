@@ -240,6 +240,7 @@ wire::Catalog Handover::Conclude() const {
   const Tally rest = join::Unaccounted(total, to_be_booked);
   Log("the last release cut the streams elsewhere, which makes {:+} events of background",
       static_cast<int64_t>(rest.count));
+  seam.set_background(total.unmatched[static_cast<size_t>(Unmatched::kBackground)].count);
   join::BookUnaccounted(rest, total);
   SetTotal(catalog, total);
   return catalog;

@@ -378,6 +378,7 @@ Audit ClusterResults::GetAudit() {
       audit.copies_lost = reply.lost(kCopiesLost);
     std::copy_n(reply.lost().begin(), std::min<size_t>(reply.lost_size(), audit.lost.size()),
                 audit.lost.begin());
+    audit.background_before_upgrade = reply.sealed().seam().background();
     audit.missing = MissingOf(reply.missing());
     return audit;
   });
