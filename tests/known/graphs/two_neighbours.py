@@ -16,7 +16,7 @@ import http.server, os, time
 os.nice(19)
 class Handler(http.server.BaseHTTPRequestHandler):
     def do_GET(self):
-        until = time.thread_time() + 0.005
+        until = time.thread_time() + 0.02
         while time.thread_time() < until: pass
         self.send_response(204), self.end_headers()
 http.server.HTTPServer(("127.0.0.1", 8001), Handler).serve_forever()
