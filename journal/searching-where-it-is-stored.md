@@ -48,9 +48,10 @@ Nine stitchers had CPU quotas that 600 lean hosts filled to 70%, and 20 users as
 
 - **Heads count in buckets of 4%.** Where latencies are close, the bucket of a host's 20th slowest holds more than a window's slow graphs, so all its other graphs were opened. Now a holder says whether they can have a match: not if three of its slow graphs are too fast.
 - **A quota hides who is busy.** A question that starts while no fresh job runs uses the time that the next one needs. So reads of graphs rest while answers are over 1.5 s old.
-- **The linker's node was past its quota with no users,** at 1.6 times the others' CPU, and had the heads that every question reads. Questions now go to the other copy. No run measured that.
+- **The linker's node was past its quota with no users,** at 1.6 times the others' CPU, and had the heads that every question reads. Questions now go to the other copy. That was not measured by itself.
 
-So answers still aged under 20 users, and that target is not shown to be met.
+One last run had all three changes and the full 39,000 requests/s, on 0.15 cores each. Answers were 10 s old before anybody asked, so reads of graphs rested throughout: the medians were 0.74, 13.4, 4.8, 6.1 and 0.08 s, and answers grew 60 s old.
+No question failed in any run. But **the target is missed under quotas,** and was not tried on whole cores.
 
 ## What it costs
 
