@@ -91,12 +91,18 @@ class Observer {
 
   // From `none_from` on, every entry host is missing.
   void ExpectNoRequestTooMany(Window none_from = kEndOfTime) {
+    for (const WindowInfo& info : Reader().Windows(kAllTime)) {
+      EXPECT_LE(RequestsIn({info}), Made({info.window, std::min(info.window + 1, none_from)}))
+          << info.window;
+    }
+  }
+  // The same while stitchers are down. Returns whether there was an answer.
+  bool TryToCount(Window none_from = kEndOfTime) {
     try {
-      for (const WindowInfo& info : Reader().Windows(kAllTime))
-        EXPECT_LE(RequestsIn({info}), Made({info.window, std::min(info.window + 1, none_from)}))
-            << info.window;
+      ExpectNoRequestTooMany(none_from);
+      return true;
     } catch (const Error&) {
-      return;  // A fault may cost time.
+      return false;
     }
   }
 
@@ -199,13 +205,15 @@ TEST(LateHosts, NorDoThoseInWhichTwoStitchersDie) {
       Observer observer(rig, checker);
       checker.Watch(9 * kSecond);
       for (const size_t victim : {first, first + 1}) rig.servers[victim].machine.CutPower();
+      int answered = 0;
       for (int look = 0; look < 100; ++look) {
         for (const size_t victim : {first, first + 1}) {
           if (look == 50) rig.servers[victim].machine.Restart();
         }
         rig.world.RunFor(kSecond / 10);
-        observer.ExpectNoRequestTooMany();
+        answered += observer.TryToCount();
       }
+      EXPECT_GT(answered, 40);
       checker.Conclude();
     };
     EXPECT_EQ(
@@ -222,6 +230,7 @@ TEST(LateHosts, NorThoseAfterBothCopiesOfTheResidueWereAwayWithoutACaller) {
       checker.Watch(9 * kSecond);
       Lag(rig, "gateway", kForEver);
       const Window cut = observer.Now();
+      int answered = 0;
       for (int look = 0; look < 150; ++look) {
         for (const size_t victim : {first, first + 1}) {
           if (look == 10) rig.servers[victim].machine.CutPower();
@@ -229,8 +238,9 @@ TEST(LateHosts, NorThoseAfterBothCopiesOfTheResidueWereAwayWithoutACaller) {
         }
         if (look == 75) rig.servers[(first + 3) % 5].machine.Restart();
         rig.world.RunFor(kSecond / 10);
-        observer.ExpectNoRequestTooMany(cut + 2);
+        answered += observer.TryToCount(cut + 2);
       }
+      EXPECT_GT(answered, 40);
       Lag(rig, "gateway", 0);
       checker.Conclude();
     };

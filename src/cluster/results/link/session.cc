@@ -223,7 +223,7 @@ void Session::Link(const wire::LinkRequest& request, const Network::Respond& res
 void Session::BeginNext() {
   const auto next = std::ranges::find(steps_, false, [](const auto& one) { return one->begun; });
   if (linking_ || next == steps_.end()) return;
-  const StepPtr step = *next;
+  const StepPtr& step = *next;
   linking_ = step->begun = true;
   const bool alone = start_.linkers_size() == 1;
   const auto begin = [linker = linker_, step, alone] {
