@@ -129,6 +129,18 @@ ROUNDS = {
         faults=("late_host", "late_tier", "late_host+kill", "late_tier+kill", "late_tier+pause")
         * 4,
     ),
+    # Every stitcher links, so each fault hits a linker. Without its residue the join skips ahead.
+    "linkers": Round(
+        5,
+        (*ROOMY, "--linker-size=4K"),
+        hosts=9,
+        rate=3_000,
+        fleet_flags=("--shape=real",),
+        apart=True,
+        opening=("late_tier+kill_two", "mute+etcd_pause", "drain", "late_host+kill_all"),
+        faults=("late_tier+kill_two", "late_host+split", "mute+etcd_pause", "one_way+etcd_pause")
+        * 4,
+    ),
     # The slicers of these hosts alone need more than the stitchers have.
     "cap": Round(
         3,
