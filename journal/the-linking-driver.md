@@ -53,6 +53,15 @@ entry host with requests in flight, and none for others.
 
 A first form made every root `unknown` while a stranger was missing. It could only be used at a cluster's start, since a new host that dies at once would have blinded `why` for 15 minutes.
 
+An older fault of final results came to light with these. A host that is given up and returns before the seal has a new slicer, which lacks its long-lived sockets for up to 10 s. It reported its server's calls as those of
+a process that serves nothing, which proved 423 callees to be from outside. Keeping the stream's earlier portrait in the roll was not enough: it made no difference to that count. A blind slicer now says nothing of such calls.
+
+## What is missed
+
+- `catch_up` still fails. On four stitchers at 70% of a CPU quota, on a shared machine, answers were up to 9.5 s old and final results 78 s behind at the end. A repair assembles every request again, where drafts kept the whole ones,
+  and under a quota its low priority spares the lead nothing. Skipping ahead then repeats work.
+- A lone linker's node is about 40% busier than the rest, and only the balancer evens that.
+
 ## What else failed
 
 - A linker with no work for 3 s was freed, though a call to it was open. With jobs of 8 s its driver then waited 48 s for an answer, and the overload test did not recover. It now answers all that waits, and is never idle meanwhile.

@@ -47,6 +47,10 @@ void Roll::Stream::Add(Window window, Attendance attendance) {
                 [&](const TimeSpan& watch) { return watch.until < EarliestStart(window); });
   heard = window;
   gone = attendance.gone;
+  // A slicer that has begun in mid-stream has yet to see which of its processes serve.
+  const bool blind = std::ranges::none_of(
+      attendance.watches, [&](const TimeSpan& watch) { return watch.since < StartOf(window + 1); });
+  if (blind && !portrait->names.empty()) return;
   if (attendance.portrait) portrait = std::make_shared<Portrait>(std::move(*attendance.portrait));
 }
 

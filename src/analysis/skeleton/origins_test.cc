@@ -137,6 +137,14 @@ TEST_F(Origins, WhatBeganBetweenTwoCollectorsIsUnknownHoweverLongThatTakes) {
                                {590, kOutside}}));
 }
 
+TEST_F(Origins, AStreamThatGoesOnWithABlindSlicerIsStillKnownByItsLooks) {
+  Watch(kFirst, {0, 10});
+  Tell(12,
+       [](HostWindowWriter& writer) { writer.SetAttendance({kFirst, 0, false, {}, Portrait()}); });
+  Call({14});
+  EXPECT_EQ(Requests(), (Found{{14, kUnknown}}));
+}
+
 TEST_F(Origins, SoIsWhatBeganInAGapOrInWindowsWhoseCopiesAreLost) {
   Watch(kFirst, {0, 10});
   Watch(kFirst, {20, 60});

@@ -83,14 +83,15 @@ Guise Contacts::NoteServersCall(const Used& call, TracedName process) {
   return guise;
 }
 
-void Contacts::Tell(Window window, HostWindowWriter& writer) {
+void Contacts::Tell(Window window, bool blind, HostWindowWriter& writer) {
   const uint64_t host = HashBytes(host_);
   absl::flat_hash_set<Guise> sampled;
   std::erase_if(calls_, [&](const Used& call) {
     if (call.window > window) return false;
     const TracedName process = Mix(host, call.pid) | 1;
     if (!servers_.Has(call.process)) {
-      writer.AddUse({call.connection, ConnectionUse::kCalledByOther, process});
+      // It may serve on sockets that the slicer does not know yet.
+      if (!blind) writer.AddUse({call.connection, ConnectionUse::kCalledByOther, process});
       return true;
     }
     writer.AddUse({call.connection, ConnectionUse::kCalledByServer});

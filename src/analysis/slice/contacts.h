@@ -27,7 +27,7 @@ class Contacts {
   }
 
   // Adds the connections that were used up to the end of `window`.
-  void Tell(Window window, HostWindowWriter& writer);
+  void Tell(Window window, bool blind, HostWindowWriter& writer);
   // Whether one of its servers has made a call, as of that.
   bool calls_out() const { return !guises_.entries.empty(); }
   // If it is due in that window. Any change is, in the stream's `last`.

@@ -260,7 +260,7 @@ void Filing::AddNotices(HostWindowWriter& writer, Nanos until) {
 
 void Filing::Attend(HostWindowWriter& writer) {
   Contacts& contacts = host_.contacts;
-  contacts.Tell(next_, writer);
+  contacts.Tell(next_, vigil_.BeginsAfter(next_), writer);
   const bool gone = ending_ && vigil_.watching();
   const bool jumps = WindowAt(host_.now) > next_ + kMaxOpenWindows;
   const bool missed = (contacts.calls_out() && !jumps) || vigil_.has_news();

@@ -14,6 +14,10 @@ class Vigil {
   // Whether a watch has ended, and Take has yet to say so.
   bool has_news() const { return watches_.size() > (watching() ? 1 : 0); }
 
+  bool BeginsAfter(Window window) const {
+    return !watches_.empty() && watches_.front().since >= StartOf(window + 1);
+  }
+
   void Begin(Nanos time) { watches_.push_back({time}); }
   void End(Nanos time) {
     if (watching()) watches_.back().until = time;
