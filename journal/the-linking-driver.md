@@ -34,7 +34,7 @@ divides the old one's residues.
 This brings barriers back, but only among a few nodes and only above 500,000 hops a window. Without it, deleting the old driver would have made the largest fleet smaller.
 It has run in the simulator and in the fault rig with small windows. Its speed at 5,000 hosts has not been measured here.
 
-The oracle for the linker was the partitions. Now one linker is held against several, and both against a sum of 200 tangled cases that the partitions gave just before they went.
+The oracle for the linker was the partitions. Now one linker is held against several, and both against a sum of 200 tangled cases that the partitions gave just before they went. One new doubt, of two callees behind a firewall, has changed it since; without that rule it is still the same.
 
 ## Wrong guess: origins alone would do
 

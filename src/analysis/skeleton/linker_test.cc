@@ -220,8 +220,8 @@ TEST(Linker, OneAndSeveralAgreeOnTangledRecords) {
       for (const Tally& tally : head.ledger.unmatched) sum = sum * 3 + tally.count * window;
     }
   }
-  // As the join of partitions had it, which moved whole hops. Only a new rule may change it.
-  if (first == 0) EXPECT_EQ(sum, 0x397f4646c8012c7bU);
+  // It pins every request, so only a new rule may change it.
+  if (first == 0) EXPECT_EQ(sum, 0xa5ecd8f6a4107e85U);
   EXPECT_GT(requests, 10'000);
   EXPECT_GT(followed, 500);
 }
