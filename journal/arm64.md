@@ -43,4 +43,15 @@ Two compiler flags matter for digests: `char` is unsigned on arm64, and the comp
 
 The guests' nine tests passed on 6.1 and 6.12 as soon as they booted, with functions of Java, Python and Node.js, Go, TLS and nginx's pointers.
 
+## What else was run
+
+Three files of the collector's own tests ran once inside a 6.12 guest, at 20 s a test. Of the 65 that finished, 35 passed, and six more once the tests' own x86-64 numbers of calls were replaced. The other failures were not all explained:
+
+- Fourteen wait on such numbers, or need Go, Node.js, or a controller of CPU that the guest lacked.
+- Two of native stacks end before the emulated collector has read their files, or lacked the name of the spin above. A longer run of the same program had the right stacks.
+- Two have four processes race to write to one pipe or Unix socket, and got a wrong position that was not marked unsure. **They fail alike in an x86-64 guest.** Our guess is the bound on the time between a call's bytes and its exit, which an emulated CPU passes.
+- Six were not looked into, such as one that makes 10,000 connections against a small ring.
+
+An arm64 stitcher under the user-mode emulator took an x86-64 fleet's batches and answered as `--input` does, and an x86-64 one then opened its folder. Stitchers of both kinds have not run side by side: that emulator has 32 timers, and etcd's client alone starts 32 threads.
+
 The build and its guests take about as long as half of CI, so CI only compiles the kernel side for arm64 and checks its stack.

@@ -54,15 +54,20 @@ def test_both_kinds_of_machine_give_the_same_digests_and_verdicts(case, tmp_path
         assert ours or question == "why"
 
 
-def test_stitchers_of_both_kinds_share_a_cluster_and_a_folder(tmp_path):
-    recordings = tmp_path / "recordings"
+def test_an_arm64_stitcher_takes_an_x86_fleet_and_leaves_a_folder_that_x86_reads(tmp_path):
+    """The emulator has too few timers for etcd's client, and cannot tell who calls without TLS."""
+    recordings, certs = tmp_path / "recordings", tmp_path / "certs"
     Fleet(hosts=6, seconds=4, seed=3, rate=100_000, start=1767225600).record(recordings)
-    with Cluster(tmp_path / "cluster") as cluster:
-        for node in cluster.nodes[:2]:
+    subprocess.run([STITCH, "certs", f"--output={certs}", "--http-hosts=127.0.0.1"], check=True)
+    with Cluster(tmp_path / "cluster", 1, [f"--tls={certs}"]) as cluster:
+        (node,) = cluster.nodes
+        for program in ["taskset", "3", *EMULATED], [STITCH]:
             node.kill()
-            # Each thread has a timer, and the emulator has only 32.
-            node.command[:1] = ["taskset", "3", *EMULATED]
+            node.command[: node.command.index("serve")] = program
             node.start()
-        cluster.json("replay", "--speed=max", str(recordings))
-        cluster.settle(600)
-        assert differences(cluster, recordings) == []
+            if program != [STITCH]:
+                cluster.client_flags = [f"--certs={certs}/collector"]
+                cluster.json("replay", "--speed=max", str(recordings))
+            cluster.client_flags = [f"--certs={certs}/reader"]
+            cluster.settle(600)
+            assert differences(cluster, recordings) == []
