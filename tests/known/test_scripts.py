@@ -158,7 +158,7 @@ SCRIPTS = [
     script("graphs/tls_reply_ended_by_close", SLOW),
     script("graphs/traced_or_not", SLOW),
     script("graphs/two_byte_tls_message", SLOW),
-    script("graphs/two_neighbours", SLOW),
+    script("graphs/two_neighbours", OPEN, SLOW),
     script("graphs/unawaited_call", OPEN),
     script("graphs/vanish_after_stream", SLOW),
     script("graphs/varying_calls", SLOW),
