@@ -25,7 +25,7 @@ from pathlib import Path
 from typing import Any
 
 from lab.cluster import STITCH, wait_until
-from lab.guest.boot import KERNELS, MACHINE, REPOSITORY, kernel_folder, write_initramfs
+from lab.guest.boot import KERNELS, MACHINE, PROGRAMS, REPOSITORY, kernel_folder, write_initramfs
 
 __all__ = ["KERNELS", "MACHINE", "Guest", "Recording", "Service"]
 
@@ -131,7 +131,7 @@ class Guest:
     def _boot(self) -> "subprocess.Popen[bytes]":
         kernel = kernel_folder(self.kernel)
         (root := self._work / "root").mkdir()
-        seen = {Path("/usr"): MACHINE.root / "usr"}
+        seen = {Path("/usr"): MACHINE.root / "usr", PROGRAMS: MACHINE.program.parent}
         for path in REPOSITORY, MACHINE.program.parent, kernel.resolve().parents[1]:
             seen[path] = path
         for name in "alternatives", "ssl/openssl.cnf", "java-*", "ld.so.cache":

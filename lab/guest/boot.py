@@ -10,6 +10,7 @@ from lab.cluster import STITCH
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 KERNELS = "6.1", "6.12"
+PROGRAMS = Path("/opt/stitch")  # In a guest. The units would not see a build in /tmp or /home.
 
 
 @dataclass(frozen=True)
@@ -110,7 +111,7 @@ def write_initramfs(kernel: Path, folder: Path, work: Path) -> Path:
         (tree / name).write_text(text)
     for name, source in copies.items():
         shutil.copy(source, tree / name)
-    (tree / "files/usr/bin/stitch").symlink_to(MACHINE.program)
+    (tree / "files/usr/bin/stitch").symlink_to(PROGRAMS / MACHINE.program.name)
     (tree / "init").chmod(0o755)
     pack = "find . | cpio --quiet -o -H newc > ../initramfs.cpio"
     subprocess.run(pack, shell=True, check=True, cwd=tree)
