@@ -1,4 +1,4 @@
-"""The README's known issues name the tests that are expected to fail, and no others."""
+"""docs/known-issues.md names the tests that are expected to fail, and no others."""
 
 import re
 
@@ -21,8 +21,8 @@ def python_tests():
 
 
 @SLOW
-def test_the_readme_names_every_open_bug_and_no_other():
-    issues = (ROOT / "README.md").read_text().partition("## Known issues")[2]
+def test_the_manual_names_every_open_bug_and_no_other():
+    issues = (ROOT / "docs/known-issues.md").read_text()
     last_cells = " ".join(re.findall(r"([^|]*)\|$", issues, re.M))
     scripts = [each.id for each in SCRIPTS if OPEN in each.marks or CERTAIN in each.marks]
     assert set(re.findall(r"`(.+?)`", last_cells)) == {*scripts, *unit_tests(), *python_tests()}
