@@ -1,6 +1,6 @@
 # The libraries that every event or hop passes through are compiled by a profile, which
 # `make profile` renews. A function that has changed since is compiled as usual. See
-# journal/compiler-options.md.
+# journal/product/compiler-options.md.
 set(PROFILED base event graph slice explain join skeleton collector)
 set(PROFILES ${CMAKE_CURRENT_LIST_DIR})
 # Or a profile would name local functions by the folder that it was made in.

@@ -1,5 +1,6 @@
 // A list of plain values that keeps its first few in itself. Unlike absl::InlinedVector it always
-// holds a pointer to them, so no access branches on where they are: see journal/slicer-speed.md.
+// holds a pointer to them, so no access branches on where they are: see
+// journal/slicer/slicer-speed.md.
 #pragma once
 
 #include <algorithm>

@@ -2,7 +2,8 @@
 //
 // The kernel's priorities cannot do that alone. Under a container's quota a nice thread runs on an
 // idle core, and uses up the time of all. So such a job starts only on a core that those before it
-// leave free, and the cores are counted by how fast fresh jobs run. See journal/cpu-precedence.md.
+// leave free, and the cores are counted by how fast fresh jobs run. See
+// journal/cluster/cpu-precedence.md.
 #pragma once
 
 #include <array>

@@ -3,7 +3,7 @@
 // Hosts that are over a window apart do not join, so it matters more that they keep one time than
 // that it is right. Once some collector keeps it, this time follows the agreed one by running a
 // little fast or slow. Only if that is too far away does it step, and each step has a new epoch.
-// See journal/clock-epochs.md.
+// See journal/cluster/clock-epochs.md.
 #pragma once
 
 #include <cstdint>

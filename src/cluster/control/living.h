@@ -1,5 +1,5 @@
 // Which members the planner marks live. One sick member's word must not cost sound ones their
-// place: see journal/who-is-down.md.
+// place: see journal/cluster/who-is-down.md.
 #pragma once
 
 #include <set>

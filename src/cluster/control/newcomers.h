@@ -3,7 +3,7 @@
 // Each window has one deadline for them: just after its own end, or the latest that was set for it
 // or for an earlier one. A collector that says that it is coming sets one, and so does the end of
 // a time in which one could not have said so. A deadline never holds up an earlier window, so the
-// waits do not add up. See journal/one-deadline.md.
+// waits do not add up. See journal/cluster/one-deadline.md.
 #pragma once
 
 #include <map>

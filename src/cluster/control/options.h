@@ -29,7 +29,8 @@ struct NodeOptions {
   uint64_t memory = uint64_t{2} << 30;
   uint64_t disk = uint64_t{20} << 30;
   int threads = 2;  // That run offloaded work other than the disk's.
-  // A host that could send and does not for this long is given up: see journal/dead-hosts.md.
+  // A host that could send and does not for this long is given up: see
+  // journal/cluster/dead-hosts.md.
   Nanos silence_limit = 15 * 60 * kSecond;
   // The same while the logs are so full that waiting for it keeps other hosts from sending.
   Nanos pressed_silence_limit = 90 * kSecond;

@@ -2,7 +2,7 @@
 //
 // Each step of a member's `relief` takes a tenth of its streams, if the others have room for them.
 // While it has any, the member goes last in line for planning and coordinating, and the join does
-// without it. See journal/stragglers.md.
+// without it. See journal/cluster/stragglers.md.
 #pragma once
 
 #include <map>

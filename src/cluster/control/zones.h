@@ -1,5 +1,5 @@
 // Zones: groups of members that may fail together. The two copies of everything are kept apart
-// whenever the members that can take them allow it. See journal/zones.md.
+// whenever the members that can take them allow it. See journal/cluster/zones.md.
 #pragma once
 
 #include <string_view>

@@ -6,7 +6,8 @@
 //
 // Slicers that do not fit into memory are packed, and take turns. A turn lasts until the slicer has
 // caught up or is some seconds further, so packing costs less the further they are behind. If even
-// the packed ones do not fit, they wait in their checkpoints. See journal/stitcher-memory.md.
+// the packed ones do not fit, they wait in their checkpoints. See
+// journal/cluster/stitcher-memory.md.
 #pragma once
 
 #include <map>

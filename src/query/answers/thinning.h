@@ -1,6 +1,6 @@
 // What is kept of old results: every window's head, so the same incidents are found; sums of blame
 // that are cut only where those incidents and their baselines begin and end, and else every 32 s;
-// and examples. See journal/thin-history.md.
+// and examples. See journal/cluster/thin-history.md.
 #pragma once
 
 #include <map>

@@ -1,6 +1,6 @@
 // Two programs run for every packet of the machine, and on many hosts never have anything to do.
 // Each comes off its tracepoint after some calm seconds, and is back within a poll of being needed.
-// See journal/fewer-hooks.md.
+// See journal/collector/fewer-hooks.md.
 #pragma once
 
 #include <cstdint>

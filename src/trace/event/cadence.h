@@ -3,7 +3,7 @@
 // No answer depends on a batch until its window is complete, and each one costs its collector and
 // two stitchers far more than a few hundred events do. So a light host cuts one for each window.
 // All hosts do that at the same instant of cluster time, so that their batches share the stitchers'
-// wake-ups and syncs. See journal/light-hosts.md.
+// wake-ups and syncs. See journal/cluster/light-hosts.md.
 #pragma once
 
 #include <cstddef>

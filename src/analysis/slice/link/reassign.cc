@@ -18,7 +18,7 @@ constexpr Nanos kLongestDispute = kEmitDelay - kFilingPeriod;
 // A call that no request has this long after its answer was for none.
 constexpr Nanos kStrayAfter = 500 * kMillisecond;
 
-// These were fitted to the suite: see journal/one-linker.md. First, margins.
+// These were fitted to the suite: see journal/slicer/one-linker.md. First, margins.
 constexpr Cost kClose = 5 * kBit, kSafe = 6 * kBit, kDisputed = 12 * kBit;
 // A step that is so much less likely than usual is rather a mistake.
 constexpr Cost kOdd = 10 * kBit;

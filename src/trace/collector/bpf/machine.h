@@ -1,4 +1,5 @@
-// All that differs between x86-64 and arm64 in the kernel's programs. See journal/arm64.md.
+// All that differs between x86-64 and arm64 in the kernel's programs. See
+// journal/collector/arm64.md.
 #pragma once
 
 #include <asm/unistd.h>

@@ -14,7 +14,8 @@ namespace {
 
 constexpr Nanos kCheckPeriod = kSecond;
 // A switch of goroutines costs about two probes. A process that does little else, and much of it,
-// would be slowed severalfold, so it goes without them for a while. See journal/goroutines.md.
+// would be slowed severalfold, so it goes without them for a while. See
+// journal/collector/goroutines.md.
 constexpr Nanos kLeastWorkPerSwitch = 10 * kMicrosecond;
 constexpr Nanos kRareSwitch = 20 * kMicrosecond;
 constexpr Nanos kRespite = 60 * kSecond;

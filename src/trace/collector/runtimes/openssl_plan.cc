@@ -1,6 +1,6 @@
 // SSL_read, SSL_write and their _ex forms differ with each version and compiler, but all go through
 // the table that TLS_method returns. The probes go in what that names, ssl3_read and ssl3_write,
-// which have hardly changed since OpenSSL 1.1.1. See journal/openssl-probes.md.
+// which have hardly changed since OpenSSL 1.1.1. See journal/collector/openssl-probes.md.
 #include "trace/collector/runtimes/openssl_plan.h"
 
 #include <algorithm>

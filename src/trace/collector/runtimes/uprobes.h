@@ -51,7 +51,7 @@ class Uprobes {
 
 // What all of a collector's probes share. A probe is tied to a task and an inode, and both can
 // outlast the code that it was planned for: a service may exec a shell that writes the next
-// release over its file and execs that. See journal/safe-probes.md.
+// release over its file and execs that. See journal/collector/safe-probes.md.
 class Prober {
  public:
   // With `risky`, probes also go where nothing keeps them out of a rewritten program.

@@ -1,5 +1,5 @@
 // Copies the parts of a transfer that hold its framing, for the framers in the collector's process.
-// One copy costs the application less than a parser here would: see journal/framing.md.
+// One copy costs the application less than a parser here would: see journal/collector/framing.md.
 #pragma once
 
 #include "trace/collector/bpf/files.h"

@@ -1,64 +1,0 @@
-# Linking calls by what the program knows
-
-## The problem
-
-Timing cannot tell like requests apart in a loop that holds them back, or whose requests make a varying number of calls. `lab/suite/alike.py` has such servers: 32 clients, messages of one size, and a truth that stitch does not read.
-But nginx, asyncio, gevent and the JVM record whose work a call is, and many calls repeat an id of their request.
-
-## Result
-
-Hops with just their own calls, on seed 9 and a busy machine, with the same recordings replayed both ways. Each run includes its cold start. No `proven` link was wrong.
-
-| Server | [The model](one-linker.md) alone | With the fact |
-|---|--:|--:|
-| nginx with `limit_req`, a mirror, or a related path | 100% | 100% |
-| With `auth_request`: plain, HTTP/2, 200 clients, no lengths | 98, 98, 91, 26% | 100% |
-| With `X-Accel-Redirect`; with a cache that refreshes | 99; 83% | 100% |
-| HAProxy's `maxconn`: cookies, a trace id, neither | 99.8, 99.5, 99.3% | 100% |
-| HAProxy's `send-proxy` | 1% | 100% |
-| Node.js with timers and queues, and `traceparent` | 56% | 100% |
-| asyncio and uvloop, under four servers and three clients | 26 to 43% | 98.8 to 99.7% |
-| gevent, with children and grandchildren | 67% | 99.4% |
-| Virtual threads | 48% | 100% |
-
-On CPython 3.11 to 3.14, 26 of 28 runs had over 99% of their 4,500 calls right, and the others 98.97 and 98.3%. The misses that were looked at came before the collector had learnt the types.
-
-## Choices
-
-**One event for all.** Tasks could have used the steps of goroutines. But without probes only system calls are seen, and no wakes, so a task's timeline would be guesswork. The slicer also ignores a carrier's futexes,
-which would lose the interpreter's lock and Java's. So the collector finds the client's connection itself, and sends `kServes`, as it does for nginx.
-
-**Types are learnt on demand.** Scanning the heap for them takes seconds, and misses later imports. Instead the kernel side asks about each type that it meets, and user space answers from that type's own members and keys.
-Rules go by attributes' names, so one serves many libraries. The price is a round trip for each step of a walk.
-
-| Hops right under Starlette, HTTPX and uvloop on 3.11, the longest walk | |
-|---|--:|
-| At first | 57% |
-| Polling faster while questions come, asking again if the example object has died, and trusting a task whose client has a request open | 99% |
-
-Those three were made together, and not measured apart. Before them, trust needed a call straight after its request's read, which a saturated loop seldom makes.
-
-**The walk runs at the answer too.** A new task may write before anything awaits it, and uvloop writes outside any task. There it starts from the transport, so nothing is remembered between calls, and no freed task is followed.
-
-**A greenlet's child proves nothing.** It may be a worker that a request happened to start. It counts only if something is linked to its end.
-
-**Content must vary.** A server that is asked for `/` and calls `/` seemed to pass its requests on, and a fifth of them got others' calls. A repeated value now counts toward trust only if it differs from the last.
-
-## What the walks cost
-
-The limit was 2% of the service. `python3 -m lab.overhead.tasks` gave these shares of its samples, in one run each at a load of 70 to 100.
-
-| Service | At first | With no walk at the answer to a linked call | And fewer reads and lookups |
-|---|--:|--:|--:|
-| aiohttp | 1.9% | | 1.3% |
-| Uvicorn and streams | 3.2% | | 2.2% |
-| Uvicorn and a pool of threads | 4.2% | | 3.0% |
-| Bare streams on uvloop | 8.6% | 4.6% | 3.7% |
-| aiohttp on uvloop | 2.6% | | 1.2% |
-| Starlette and HTTPX on uvloop | 1.0% | | 0.5% |
-
-The slicer never used the answer's walk once the call's had succeeded. Three services that do next to nothing besides their calls stay over the limit. Half of a walk is reads of single words and a third is lookups of rules,
-so reading objects whole and a direct table of rules might take off a third. A budget would keep the limit, and lose links.
-
-The collector's own reading took 6.3% beside a pool of threads, and now 1.2%: its search for a greenlet made a system call for each word that was no address. Types were learnt that much later, too, so 68 to 94% of that scenario's graphs had been right, and now 98.6% are.
-Naming functions fell from up to 3% to 0.3% for Node.js. We did not change it: samples are now named two dozen at a time, and the earlier figure was from another machine.
