@@ -1,0 +1,201 @@
+# The journal
+
+Each entry records one design decision: the problem, how we knew of it, the options with their numbers, what failed, and why we chose as we did.
+An entry tells of its own time, and is not rewritten when the code moves on. For today's product, read [the manual](../README.md#manual).
+
+To see why stitch has its shape, read these five first: [whose request](slicer/whose-request.md), [linking and assembly](join/linking-and-assembly.md),
+[two copies without consensus](cluster/replication.md), [incidents](answers/incidents.md) and [the roofline](product/roofline.md).
+
+## The collector
+
+| Key question | Entry |
+|---|---|
+| How are threads and connections named, when pids and descriptors recur? | [How the collector names things](collector/collector-identity.md) |
+| How few kernel hooks are enough? | [One hook for a system call](collector/one-hook.md) |
+| How are events encoded, to be small and quick to decode? | [How a batch is encoded](collector/batch-encoding.md) |
+| Where are messages parsed? | [Where messages are parsed](collector/framing.md) |
+| How can probes be on by default and harm no program? | [Probes that are safe and on by default](collector/safe-probes.md) |
+| How is a request followed through Go's scheduler? | [Following goroutines](collector/goroutines.md) |
+| What do nginx, asyncio and the JVM know of whose call it is? | [Linking calls by what the program knows](collector/links-from-facts.md) |
+| How are Java's, Python's and Node.js's functions named with no restart? | [Functions in Java, Python and Node.js](collector/runtime-functions.md) |
+| How is a statement named while its literals stay on the host? | [Statements as operations](collector/statements.md) |
+| Where did the collector's CPU and memory go? | [The collector sleeps, and its rings grow only in bursts](collector/sleeping-collector.md) |
+
+Also:
+[arm64](collector/arm64.md);
+[Assumptions about other software, checked](collector/checked-assumptions.md);
+[Four things that the collector saw and did not tell](collector/collector-blind-spots.md);
+[What an event costs](collector/collector-cost.md);
+[Programs that are preempted](collector/collector-preemption.md);
+[What a second reader found in the collector](collector/collector-review.md);
+[A DNS lookup is a call](collector/dns-lookups.md);
+[Ids and names of endpoints that give nothing away](collector/endpoint-ids.md);
+[Fewer hooks, and the level without system calls](collector/fewer-hooks.md);
+[MongoDB, Kafka and AMQP](collector/framers-of-brokers.md);
+[A new process's TLS in a narrow scope: not mended](collector/inherited-probes.md);
+[What a Java thread waits for](collector/java-locks.md);
+[Where the probes in OpenSSL go](collector/openssl-probes.md);
+[Reading a reply's status where it is](collector/replies-in-place.md);
+[Stacks: from "on the CPU" to a function](collector/stacks.md).
+
+## The slicer, which turns one host's events into hops
+
+| Key question | Entry |
+|---|---|
+| Which request was a call made for? | [Whose request is this](slicer/whose-request.md) |
+| Would plain matching of timestamps do as well? | [The matching rules against plain timestamp matching](slicer/timestamp-matching.md) |
+| What decides the links that nothing proves? | [One model for the calls that nothing proves](slicer/one-linker.md) |
+| When may a request be called `complete`? | [Why requests were `complete` and wrong](slicer/complete-means-exact.md) |
+| When does an exchange end, and who left first? | [An exchange ends by its connection's states](slicer/ends-of-connections.md) |
+| Who held the lock, and who had the CPU? | [Who held the lock, and who had the CPU](slicer/who-held-it.md) |
+| How far is a wait followed? | [Following a wait to what ended it](slicer/following.md) |
+| How is a full pool told from a slow server behind it? | [A full pool is a cause of its own](slicer/full-pools.md) |
+| How can the slicer's state change between releases? | [A checkpoint is a carry and a rest](slicer/checkpoint-carry.md) |
+| What makes slicing quick? | [The slicer's speed](slicer/slicer-speed.md) |
+
+Also:
+[Two threads that wake each other are no convoy](slicer/false-convoys.md);
+[False proofs](slicer/false-proofs.md);
+[Wrong guesses that have no better one](slicer/guesses-that-stay.md);
+[Messages in the slicer](slicer/messages-in-the-slicer.md);
+[Paths in a backlog](slicer/paths-in-a-backlog.md);
+[Quiet events](slicer/quiet-events.md);
+[The slicer's rules in full](slicer/slicer-rules.md);
+[Waits that named nothing, or the wrong thing](slicer/waits-that-named-nothing.md).
+
+Designs that have been replaced, in whole or in part:
+[Assigning calls together](slicer/assigning-calls.md).
+
+## The join, which links hops into requests
+
+| Key question | Entry |
+|---|---|
+| How can the join do without barriers? | [Link in one place, and assemble anywhere](join/linking-and-assembly.md) |
+| What happens when a stitcher misses the deadline? | [The driver that links by a deadline](join/the-linking-driver.md) |
+| How can any stitcher take over another's work? | [Assemblers that any stitcher can stand in for](join/assemblers.md) |
+| Is a hop with no known caller a request? | [A hop with no known caller gets an origin](join/origins.md) |
+| Must every request be stored whole? | [Store every request whole, and sample only the sums](join/detail-where-it-is-wanted.md) |
+| How are graphs stored? | [Stored graphs in columns](join/graphs-in-columns.md) |
+
+Also:
+[Aligning recordings](join/alignment.md);
+[Where an answer's two seconds go](join/answer-age.md);
+[What passes between the stages](join/contracts-between-stages.md);
+[What a hop's contents cost](join/cost-of-a-hop.md);
+[The join's CPU and bytes](join/join-speed.md);
+[Moving each hop once](join/move-once.md);
+[Firewalls that rewrite sequence numbers](join/rewritten-sequence-numbers.md);
+[Sealing a result as it stands](join/sealing-as-it-stands.md);
+[2,503 unclaimed events](join/unclaimed-events.md);
+[The seam between two releases](join/upgrade-seam.md).
+
+Designs that have been replaced, in whole or in part:
+[The join: match first, pull second](join/join.md);
+[One join in steady state](join/one-join.md);
+[Late hosts without a second join](join/late-hosts.md);
+[How many partitions](join/partitions-by-load.md).
+
+## The cluster
+
+| Key question | Entry |
+|---|---|
+| How does an acknowledged batch survive, and count once? | [Two copies without consensus](cluster/replication.md) |
+| What gives way when memory or disk runs short? | [Memory, disk and the late host](cluster/flow-control.md) |
+| Who decides that a stitcher is down? | [Who is marked down, and who surveys](cluster/who-is-down.md) |
+| How is a starved stitcher recognised? | [A stitcher that is short of CPU](cluster/stragglers.md) |
+| What survives the loss of a zone? | [Zones](cluster/zones.md) |
+| How does an etcd member with an old disk come back? | [An etcd member that comes back](cluster/etcd-members.md) |
+| How long does a window wait for a new collector? | [One deadline for collectors that are not on the roster](cluster/one-deadline.md) |
+| What keeps a final answer from changing? | [What a final answer shows is sealed with it](cluster/sealed-absences.md) |
+| What is kept of last month? | [History costs by its incidents](cluster/thin-history.md) |
+| What does a nearly idle host cost? | [What a light host costs](cluster/light-hosts.md) |
+
+Also:
+[Agreed time](cluster/agreed-time.md);
+[The baseline, and what limits scale](cluster/baseline-and-scale.md);
+[Churn at 600 hosts, on separate machines](cluster/churn-on-separate-machines.md);
+[Collectors keep one time, and its steps are numbered](cluster/clock-epochs.md);
+[Why these faults of the cluster stay open](cluster/cluster-bugs-left-open.md);
+[Control traffic that follows change](cluster/control-traffic.md);
+[Counting what never arrives](cluster/counting-what-never-arrives.md);
+[Fresh windows, then questions, then repair](cluster/cpu-precedence.md);
+[Hosts that die, are replaced or are traced twice](cluster/dead-hosts.md);
+[Naming each event's owner](cluster/deep-audit.md);
+[What the loop, the disk and the kernel cost](cluster/loop-and-disk.md);
+[A loss with no number has a host and a time](cluster/missing-intervals.md);
+[Naming the cluster in every call](cluster/naming-the-cluster.md);
+[Hosts that are shut down or scaled away](cluster/ordinary-shutdown.md);
+[Storing results: eras and surveys](cluster/results-plane.md);
+[The shipper and its spool](cluster/shipping.md);
+[Memory that no budget counts](cluster/stitcher-memory.md);
+[The loop and the transport](cluster/transport.md);
+[Every way in which a stitcher deletes, and its evidence](cluster/what-deletes-results.md).
+
+## Answers
+
+| Key question | Entry |
+|---|---|
+| When does an incident begin and end? | [Detection as a list of incidents](answers/incidents.md) |
+| What is a rise, and what is chance? | [One test for noise](answers/one-test-for-noise.md) |
+| Whose fault is a queue? | [Shares move along edges](answers/edges-not-neighbours.md) |
+| How is a dead dependency named? | [One table of all calls](answers/calls-and-failures.md) |
+| How do searches stay out of the join's way? | [Search where the requests are stored](answers/searching-where-it-is-stored.md) |
+| What is answered between incidents? | [Services, profiles, canaries and objectives](answers/everyday-questions.md) |
+| Why has the page no framework? | [The web page: no framework, and one screen](answers/page.md) |
+
+Also:
+[A page that holds still, and admits when it is old](answers/a-page-that-holds-still.md);
+[Rounds, not bytes](answers/answer-speed.md);
+[Crowds and counts](answers/crowds-and-counts.md);
+[Spans that join the application's trace, and do not wait for a dead host](answers/exported-spans.md);
+[Incidents that follow each other closely](answers/incidents-in-a-row.md);
+[Like with like](answers/like-with-like.md);
+[Listing a week's incidents, and saving one](answers/past-incidents.md).
+
+Designs that have been replaced, in whole or in part:
+[Naming the culprit](answers/why.md);
+[Short rises](answers/short-rises.md).
+
+## The product as a whole
+
+| Key question | Entry |
+|---|---|
+| What is the least that an event could cost? | [What an event could cost a stitcher](product/roofline.md) |
+| What does a compiler's profile gain? | [Link-time and profile-guided optimisation](product/compiler-options.md) |
+| How does each host get a certificate of its own? | [A certificate for each host, and named users](product/host-certificates.md) |
+| Which wrong answers are limits, and which are bugs? | [A limit, or a bug](product/limits-or-bugs.md) |
+
+Also:
+[What 0.3.0 costs in CPU, against 0.2.0](product/cost-against-0.2.0.md);
+[What the fixes to requests and verdicts cost in CPU](product/cost-of-the-fixes-to-requests.md);
+[The first release's performance, as its manual gave it](product/first-release-performance.md);
+[The image, the chart and older C libraries](product/packaging-for-containers.md);
+[Who may change a cluster, and replacing its keys](product/rights-and-certificates.md);
+[Default tiers are workloads](product/tiers-by-workload.md).
+
+## The lab
+
+| Key question | Entry |
+|---|---|
+| How do we know that an answer is right? | [Truth, and how it is graded](lab/truth-and-grading.md) |
+| How often is it right on what it has never met? | [First tries on an independent estate](lab/first-tries.md) |
+| How can the rules be changed safely? | [A corpus of recordings](lab/corpus.md) |
+| How are whole stitchers run under seeded faults? | [Simulating whole stitchers](lab/simulation.md) |
+| What does a checker find that knows only the manual? | [A checker that knows only the manual](lab/independent-check.md) |
+| Why did tests fail by chance? | [Tests that fail by chance](lab/tests-that-fail-by-chance.md) |
+
+Also:
+[Checking the new join from outside](lab/checking-the-new-join.md);
+[A lab that does not flatter](lab/fair-lab.md);
+[The fleet simulator](lab/fleet-simulator.md);
+[Tests of bugs that are still open](lab/known-issues.md);
+[An outside round: does the answer name what to change?](lab/outside-round-names.md);
+[What faults on real processes found](lab/real-faults.md);
+[A second estate for first tries](lab/ticket-seller-estate.md);
+[Servers that stitch had not seen](lab/unseen-servers.md);
+[Checking an upgrade whose rules have changed](lab/upgrade-check.md).
+
+## Bug notes
+
+A short note on each bug gives its symptom, its cause, and the fix or why there is none. They are sorted by part:
+[collector](bugs/collector), [shipping](bugs/shipping), [slicer](bugs/slicer), [join](bugs/join), [cluster](bugs/cluster), [answers](bugs/answers), [page](bugs/page), [product](bugs/product), [lab](bugs/lab).
