@@ -49,15 +49,20 @@ def _none(what: str, count: int, whole: int, note: str = "") -> Row:
 
 def _graph_rows(results: Results) -> list[Row]:
     everything = _total(results, *Shape)
-    rows = [_none("Wrong links marked proven", everything["wrong_proven"], everything["links"])]
+    complete = everything["complete"]
+    truly = complete - everything["false_complete"]
+    measured = f"{percent(truly, complete)} of {complete}"
+    rows = [
+        _none("Wrong links marked proven", everything["wrong_proven"], everything["links"]),
+        _at_least("`complete` requests that are exact", 99.9, truly, complete, measured),
+    ]
     for shape, target in EXACT_TARGETS.items():
         n = _total(results, shape)
         measured = (
             f"{percent(n['exact'], n['requests'])} of {n['requests']}; "
             f"slowest 1%: {percent(n['slow_exact'], n['slow'])}; "
-            f"links wrong {percent(n['wrong'], n['links'])}, "
-            f"missing {percent(n['missing'], n['links'])}, "
-            f"proven {percent(n['right_proven'], n['links'])}"
+            f"`complete`: {percent(n['complete'], n['requests'])}; "
+            f"links proven: {percent(n['right_proven'], n['links'])}"
         )
         what = f"Exact graphs: {shape.value}"
         rows.append(_at_least(what, target, n["exact"], n["requests"], measured))
