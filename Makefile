@@ -3,7 +3,7 @@ JOBS ?= $(shell nproc)
 CONFIGURE = cmake -G Ninja -DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clang++-19 \
 	-DCMAKE_CXX_COMPILER_LAUNCHER=ccache
 
-.PHONY: all profile package arm64 arm64-guests faults overhead demo suite test unit sanitize e2e guests known known-quick lint format test-deps clean
+.PHONY: all profile package arm64 arm64-guests faults overhead demo suite test unit sanitize e2e guests live live-deps live-quick known lint format test-deps clean
 
 all: build/build.ninja
 	ninja -C build -j$(JOBS) stitch stitch-lab
@@ -57,7 +57,7 @@ arm64-guests: arm64
 	STITCH_TEST_MACHINE=arm64 $(MAKE) guests
 
 test: test-deps
-	$(MAKE) unit lint sanitize e2e guests known-quick
+	$(MAKE) unit lint sanitize e2e guests live-quick
 
 test-deps:
 	tools/install-packages build test demo servers known guest
@@ -77,14 +77,13 @@ e2e: all
 	tools/fetch-test-tools
 	/usr/bin/python3 -m pytest -rs tests/test_accuracy.py
 	/usr/bin/python3 -m pytest -rs --durations=10 -n $(shell expr $(JOBS) / 8) --dist loadfile tests \
-		--ignore tests/test_accuracy.py --ignore tests/known --ignore tests/guest
+		--ignore tests/test_accuracy.py --ignore tests/live --ignore tests/known --ignore tests/guest
 
 # The package on Debian's kernels, under QEMU.
 guests: all
 	/usr/bin/python3 -m pytest -rs -n $(JOBS) tests/guest
 
-# The README's known issues. Here a script that fails to show anything is an error, and not a skip.
-known: all test-deps
+live-deps: all test-deps
 	tools/install-packages suite firsts firsts-tickets brokers
 	tools/fetch-current mongodb
 	tools/fetch-current rabbitmq-server
@@ -92,10 +91,17 @@ known: all test-deps
 	tools/fetch-test-tools
 	tools/build-release f5fd572
 	tools/build-release 1a6a978
+
+# Mended bugs, on real servers and clusters.
+live: live-deps
+	/usr/bin/python3 -m pytest -rs tests/live
+
+# Open bugs. Here a script that fails to show anything is an error, and not a skip.
+known: live-deps
 	KNOWN_STRICT=1 /usr/bin/python3 -m pytest -rxXs tests/known
 
-known-quick: all
-	/usr/bin/python3 -m pytest -rXs -m 'not slow' tests/known
+live-quick: all
+	/usr/bin/python3 -m pytest -rXs -m 'not slow' tests/live tests/known
 
 lint: build/build.ninja
 	ninja -C build -j$(JOBS)

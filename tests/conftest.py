@@ -8,9 +8,14 @@ import pytest
 
 from lab.cluster import STITCH
 from tests.browser import Page
+from tests.live.support.runner import start_scripts
 from tests.processes import output
 
 REPOSITORY = Path(__file__).resolve().parents[1]
+
+
+def pytest_configure(config):
+    config.addinivalue_line("markers", "slow: only `make live` or `make known` runs it")
 
 
 @pytest.fixture(scope="session")
@@ -19,6 +24,13 @@ def tracing_works():
     if doctor.returncode != 0:
         stop = pytest.fail if os.environ.get("CI") == "true" else pytest.skip
         stop(f"TRACING IS NOT TESTED: BPF cannot be loaded here.\n{doctor.stdout}{doctor.stderr}")
+
+
+@pytest.fixture(scope="session")
+def script_runs(request, tracing_works):
+    if os.geteuid() != 0:
+        pytest.skip("namespaces need root")
+    yield from start_scripts(request.session.items)
 
 
 @pytest.fixture(scope="session")

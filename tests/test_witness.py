@@ -27,7 +27,7 @@ def history(tmp_path_factory):
 def test_a_cluster_under_faults_keeps_its_promises(history):
     assert of_kind(history, "fault")
     assert len(last(history, "requests")) > 300
-    # tests/known/test_rounds.py has that one, in a round that is long enough to harm two disks.
+    # tests/live/test_slow_rounds.py has that one, in a round long enough to harm two disks.
     others = [check for check in CHECKS if check is not raw_events_outlast_disks]
     assert violations(history, others) == {}
 

@@ -1,6 +1,6 @@
 """Records and scores one case. As a program, it prints a score by the build in STITCH_TEST_BIN.
 
-A case is NAME.tar.xz, which holds a folder `recordings`. NAME is a script of tests/known, such as
+A case is NAME.tar.xz, which holds a folder `recordings`. NAME is a script of tests/live, such as
 graphs/hang_ups, or `scenarios/` and a scenario of the suite. A folder of the suite is a case too.
 """
 

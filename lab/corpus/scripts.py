@@ -1,4 +1,4 @@
-"""Runs a script of tests/known, on real servers or on what it once recorded."""
+"""Runs a script of tests/live or tests/known, on real servers or on what it once recorded."""
 
 import os
 import subprocess
@@ -11,9 +11,10 @@ Done = subprocess.CompletedProcess[str]
 
 
 def _run(prefix: list[str], name: str, folder: Path, **variables: str) -> Done:
+    (script,) = ROOT.glob(f"tests/*/{name}.py")
     variables |= {"PYTHONPATH": str(ROOT), "STITCH_CONFIG": "", "TMPDIR": str(folder)}
     return subprocess.run(
-        [*prefix, sys.executable, "-B", str(ROOT / f"tests/known/{name}.py")],
+        [*prefix, sys.executable, "-B", str(script)],
         cwd=folder,
         env=os.environ | variables,
         stdout=subprocess.PIPE,

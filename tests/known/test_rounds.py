@@ -1,4 +1,4 @@
-"""Rounds of the independent check that are slow, or fail. See docs/independent-check.md."""
+"""Rounds of the independent check that fail. See docs/independent-check.md."""
 
 import subprocess
 import sys
@@ -11,12 +11,6 @@ from lab.witness.history import read
 from tests.known.mark import expect, known_bug
 
 pytestmark = pytest.mark.slow
-
-
-def test_every_deep_audit_has_a_verdict(tmp_path):
-    flags = "--seed=3", "--seconds=100", "--rounds=replay", f"--keep={tmp_path}"
-    subprocess.run([sys.executable, "-m", "lab.witness", *flags], cwd=ROOT)
-    assert violations(read(tmp_path / "replay/history.jsonl")) == {}
 
 
 @known_bug("with most of its heap on disk, a cluster does not catch up")

@@ -11,8 +11,8 @@ from types import SimpleNamespace
 
 from lab.overhead.tracers import cpu_ns
 from lab.suite.machine import cpu_limiter
-from tests.known.cluster import Cluster
-from tests.known.script import CONTROL, DIR, kill, log, verdict
+from tests.live.support.cluster import Cluster
+from tests.live.support.script import CONTROL, DIR, kill, log, verdict
 
 BUSY = 0.35 if CONTROL else 0.7
 

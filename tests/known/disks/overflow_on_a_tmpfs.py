@@ -6,8 +6,8 @@ What overflows to a tmpfs is memory too. CONTROL=1: the folder is on a disk.
 import os
 import time
 
-from tests.known.cluster import Cluster
-from tests.known.script import CONTROL, DIR, LAB, STITCH, need, run, spawn, verdict
+from tests.live.support.cluster import Cluster
+from tests.live.support.script import CONTROL, DIR, LAB, STITCH, need, run, spawn, verdict
 
 LIMIT = 64 << 20
 os.mkdir("node0")

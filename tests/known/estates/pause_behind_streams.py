@@ -3,6 +3,6 @@
 HAProxy calls two Node.js servers, which call Jetty and a pipelined Redis.
 """
 
-from tests.known.estates.rig import judge_graphs
+from tests.live.support.estates import judge_graphs
 
 judge_graphs("jvm_pause", hops={5, 6})

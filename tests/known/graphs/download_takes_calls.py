@@ -7,8 +7,8 @@ CONTROL=1: they call before they reply.
 import threading
 import time
 
-from tests.known.graphs.rig import Rig, get
-from tests.known.script import CONTROL, LIVE, need, verdict, write
+from tests.live.support.graphs import Rig, get
+from tests.live.support.script import CONTROL, LIVE, need, verdict, write
 
 STORE = "require('http').createServer((q, r) => setTimeout(() => r.end('x'), 3)).listen(8002)"
 FRONT = f"""const http = require('http'), agent = new http.Agent({{keepAlive: true}});

@@ -9,8 +9,8 @@ import socket
 import time
 from pathlib import Path
 
-from tests.known.graphs.rig import Rig
-from tests.known.script import CONTROL, STITCH, need, released, verdict
+from tests.live.support.graphs import Rig
+from tests.live.support.script import CONTROL, STITCH, need, released, verdict
 
 rig = Rig(STITCH if CONTROL else released("1a6a978"))
 back_end = socket.create_server(("127.0.0.1", 9000))

@@ -9,8 +9,8 @@ import threading
 import time
 from pathlib import Path
 
-from tests.known.graphs.rig import Rig
-from tests.known.script import CONTROL, LIVE, need, run, verdict
+from tests.live.support.graphs import Rig
+from tests.live.support.script import CONTROL, LIVE, need, run, verdict
 
 GO = """package main
 import ("crypto/tls"; "io"; "net/http"; "time")

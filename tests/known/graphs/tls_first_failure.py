@@ -3,9 +3,9 @@
 CONTROL=1: sslmode=disable.
 """
 
-from tests.known.graphs.rig import Rig
-from tests.known.graphs.tls_login import TIMES, connect_and_fail
-from tests.known.script import verdict
+from tests.live.graphs.tls_login import TIMES, connect_and_fail
+from tests.live.support.graphs import Rig
+from tests.live.support.script import verdict
 
 failed = sum(bool(request.get("failed")) for request in connect_and_fail(Rig()))
 verdict(failed == TIMES, f"{failed} of {TIMES} failing queries are failed")

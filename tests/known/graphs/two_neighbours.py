@@ -8,8 +8,8 @@ import shutil
 import sys
 import time
 
-from tests.known.graphs.rig import Rig, get
-from tests.known.script import CONTROL, LIVE, need, spawn, verdict
+from tests.live.support.graphs import Rig, get
+from tests.live.support.script import CONTROL, LIVE, need, spawn, verdict
 
 SERVER = """
 import http.server, os, time

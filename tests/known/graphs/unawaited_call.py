@@ -3,8 +3,8 @@
 CONTROL=1 leaves that call out. The client's latency is the same.
 """
 
-from tests.known.graphs.rig import Rig, draw, get, median
-from tests.known.script import LIVE, keep, kept, verdict, write
+from tests.live.support.graphs import Rig, draw, get, median
+from tests.live.support.script import LIVE, keep, kept, verdict, write
 
 APP = """
 const http = require('http');

@@ -7,9 +7,9 @@ import threading
 import time
 from contextlib import suppress
 
-from tests.known.script import CONTROL
-from tests.known.verdicts.rig import run
-from tests.known.verdicts.servers import get
+from tests.live.support.script import CONTROL
+from tests.live.support.servers import get
+from tests.live.support.verdicts import run
 
 
 def app(path):

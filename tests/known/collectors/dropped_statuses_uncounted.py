@@ -1,5 +1,0 @@
-"""As pause_drops_statuses, but each request must be `failed`, or a loss must be counted."""
-
-import runpy
-
-runpy.run_module("tests.known.collectors.pause_drops_statuses")

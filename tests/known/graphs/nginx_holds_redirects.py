@@ -1,5 +1,0 @@
-"""As nginx_connects, but each first answer has X-Accel-Redirect, and so leads to a second call."""
-
-import runpy
-
-runpy.run_module("tests.known.graphs.nginx_connects", {"REDIRECT": True})

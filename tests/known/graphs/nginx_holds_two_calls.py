@@ -1,5 +1,0 @@
-"""As nginx_connects, but each request makes a call for `auth_request` first."""
-
-import runpy
-
-runpy.run_module("tests.known.graphs.nginx_connects", {"AUTH": True})

@@ -1,0 +1,51 @@
+"""With --behind-firewall, a slow request loses its callee once its client port is used again.
+
+CONTROL=1 leaves the flag out.
+"""
+
+import http.client
+import sys
+import threading
+import time
+
+from tests.live.support.graphs import Rig, get
+from tests.live.support.script import CONTROL, LIVE, keep, kept, verdict
+
+RATE = 1000
+SLOW = """
+import http.server, time
+class Handler(http.server.BaseHTTPRequestHandler):
+    def do_GET(self): time.sleep(4); self.send_response(204); self.end_headers()
+http.server.ThreadingHTTPServer(("127.0.0.1", 8003), Handler).serve_forever()
+"""
+EDGE = """server { listen 127.0.0.1:8001; keepalive_requests 999999;
+    location / { proxy_pass http://127.0.2.1:8002; }
+    location /report { auth_request /check; proxy_pass http://127.0.0.1:8003; } }"""
+
+rig = Rig()
+if LIVE:
+    flags = ["--name-routes", *([] if CONTROL else ["--behind-firewall=127.0.2.0/24"])]
+    rig.plain("slow", [sys.executable, "-c", SLOW], 8003)
+    rig.host(
+        "auth", rig.nginx("auth", "server { listen 127.0.2.1:8002; return 204; }"), 8002, flags
+    )
+    rig.host("edge", rig.nginx("edge", EDGE), 8001, flags)
+    link, began, slow = http.client.HTTPConnection("127.0.0.1", 8001), time.time(), []
+    for i in range(12 * RATE):
+        traced = {"headers": {"traceparent": f"00-{i + 1:032x}-{1:016x}-01"}}
+        if i % 50 == 0 and i < 8 * RATE:
+            slow.append(threading.Thread(target=get, args=[8001, "/report"], kwargs=traced))
+            slow[-1].start()
+        else:
+            get(8001, "/pay", link=link, **traced)
+        time.sleep(max(0, began + i / RATE - time.time()))
+    for each in slow:
+        each.join()
+    keep(len(slow))
+found = rig.requests()
+wrong = [r for r in found if [hop.get("trace_id") for hop in r["hops"]] != [r.get("trace_id")] * 2]
+unmarked = sum(request["complete"] for request in wrong)
+verdict(
+    not unmarked and len(wrong) <= globals().get("MAY_BE_WRONG", 0) * len(found),
+    f"{len(wrong)} of {len(found)} graphs are wrong, {unmarked} as complete; {kept()} were slow",
+)

@@ -1,0 +1,17 @@
+"""`otlp` ignores a Retry-After of a day.
+
+CONTROL=1: an hour.
+"""
+
+from tests.live.support.cluster import Cluster
+from tests.live.support.readers import Receiver
+from tests.live.support.script import CONTROL, need, verdict
+
+cluster = Cluster(1, etcds=0)
+cluster.fleet("f", 3, 5, "--shape=lean", "--rate=2000", "--flat-out").wait()
+cluster.settle()
+receiver = Receiver()
+receiver.busy, receiver.retry_after = True, 3600 if CONTROL else 86400
+cluster.cli("otlp", "--endpoint", receiver.url, "--patience=4s")
+need(receiver.refused, "nothing was sent")
+verdict(receiver.refused == 1, f"{receiver.refused} posts in 4 s")

@@ -1,0 +1,22 @@
+"""Runs the scripts in the folders beside this file. Each guards against a bug that was mended."""
+
+import pytest
+
+from tests.live.support.runner import SLOW, judge, scripts_beside
+
+QUICK = {
+    "disks/lone_full_disk",
+    "estates/stray_calls",
+    "graphs/statements",
+    "readers/export_beside_a_late_host",
+    "readers/time_of_day_and_zone",
+    "readers/why_tier_long_range",
+}
+SCRIPTS = [
+    pytest.param(name, marks=[] if name in QUICK else [SLOW]) for name in scripts_beside(__file__)
+]
+
+
+@pytest.mark.parametrize("name", SCRIPTS)
+def test_script(request, script_runs, name):
+    judge(request.node, script_runs[name])

@@ -1,0 +1,18 @@
+"""Rounds of the independent check that are slow. See docs/independent-check.md."""
+
+import subprocess
+import sys
+
+import pytest
+
+from lab.suite.job import ROOT
+from lab.witness.checks import violations
+from lab.witness.history import read
+
+pytestmark = pytest.mark.slow
+
+
+def test_every_deep_audit_has_a_verdict(tmp_path):
+    flags = "--seed=3", "--seconds=100", "--rounds=replay", f"--keep={tmp_path}"
+    subprocess.run([sys.executable, "-m", "lab.witness", *flags], cwd=ROOT)
+    assert violations(read(tmp_path / "replay/history.jsonl")) == {}
