@@ -1,4 +1,4 @@
-// Where the whole time of the requests at one percentile goes. docs/everyday.md has the method.
+// Where the whole time of the requests at one percentile goes. docs/commands.md has the method.
 #pragma once
 
 #include <span>

@@ -1,4 +1,4 @@
-// Finds incidents in series. docs/why.md states the rules, and policy.h has the thresholds.
+// Finds incidents in series, as docs/design/incidents.md says. policy.h has the thresholds.
 #pragma once
 
 #include <vector>

@@ -1,4 +1,4 @@
-// Tells a rise from noise. docs/why.md states the test and its rate of false alarms.
+// Tells a rise from noise. docs/design/incidents.md states the test and its rate of false alarms.
 #pragma once
 
 #include "analysis/detect/gauge.h"

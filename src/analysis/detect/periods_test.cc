@@ -206,7 +206,7 @@ Timeline Calm(Window windows, uint64_t seed) {
   return Make(windows, extra, seed, sort == 1 ? 3 : 30);
 }
 
-// These two measure the rates that docs/why.md states.
+// These two measure the rates that docs/design/incidents.md states.
 TEST(Noise, SeldomPassesForARiseInTheLatestMinute) {
   int alarms = 0;
   for (uint64_t seed = 0; seed < 1000; ++seed) {

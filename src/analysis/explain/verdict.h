@@ -1,4 +1,4 @@
-// Where the rise of a percentile went. docs/why.md describes the method.
+// Where the rise of a percentile went. docs/design/incidents.md describes the method.
 #pragma once
 
 #include <optional>

@@ -1,4 +1,4 @@
-// Says where a request came from, when no call covers its root: docs/join.md.
+// Says where a request came from, when no call covers its root: docs/design/join.md.
 //
 // Each host tells of every connection that its processes used as clients, whether or not it knows
 // for which request. That is proof. Without it the client is untraced, unless it looks like a

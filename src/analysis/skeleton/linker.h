@@ -1,4 +1,4 @@
-// Links all hosts' hops into requests, from their skeletons alone: docs/join.md.
+// Links all hosts' hops into requests, from their skeletons alone: docs/design/join.md.
 //
 //   a stream's owner   MakePushes, and a Stock of the same host window
 //   a linker           Add each Arrival, and Link: a Plan of Tasks

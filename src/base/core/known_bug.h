@@ -1,4 +1,4 @@
-// For a unit test that shows a bug which is still open. The README lists those bugs.
+// For a unit test that shows a bug which is still open. docs/known-issues.md lists those bugs.
 #pragma once
 
 #include <gtest/gtest-spi.h>
@@ -24,7 +24,7 @@ inline void KnownBug(std::string_view reason, const std::function<void()>& check
     ASSERT_FALSE(result.fatally_failed()) << result;
     if (result.failed() && shown.empty()) shown = result.message();
   }
-  ASSERT_FALSE(shown.empty()) << "Mended, so take it out of KnownBug and the README: " << reason;
+  ASSERT_FALSE(shown.empty()) << "Mended, so take it out of KnownBug and the manual: " << reason;
   GTEST_SKIP() << "Known bug: " << reason << "\n" << shown;
 }
 

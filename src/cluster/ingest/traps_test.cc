@@ -1,4 +1,4 @@
-// Known ways in which replicated logs have lost data. docs/promises.md numbers them alike.
+// Known ways in which replicated logs have lost data. The journal's replication.md lists them.
 #include <gmock/gmock.h>
 
 #include "analysis/graph/host_window.h"

@@ -41,7 +41,7 @@ int Doctor() {
     if (known) {
       fmt::print("ok       knows the functions of {}\n", release);
     } else {
-      fmt::print("BLIND    cannot see the functions of {}: docs/stacks.md lists the known ones\n",
+      fmt::print("BLIND    cannot see the functions of {}: docs/support.md lists the known ones\n",
                  release);
     }
   }

@@ -1,7 +1,7 @@
 // A collector's network, which keeps it to one cluster when another answers at a known address.
 //
 // What a stranger acknowledges is lost to our cluster, while waiting in the spool loses nothing. So
-// a collector goes over only to what looks like a successor: see docs/shipping.md.
+// a collector goes over only to what looks like a successor: see docs/collector.md.
 #pragma once
 
 #include <map>
