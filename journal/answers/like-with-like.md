@@ -1,6 +1,6 @@
 # Like with like
 
-`why` subtracted the baseline's slowest requests from the range's. That is right only while both are the same work. [why.md](../../docs/why.md#what-is-usual) has today's rules.
+`why` subtracted the baseline's slowest requests from the range's. That is right only while both are the same work. [why.md](../../docs/design/incidents.md#explanation) has today's rules.
 
 | Option | Result |
 |---|---|

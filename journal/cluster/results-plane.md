@@ -46,7 +46,7 @@ in a crash loop still has that effect. Moving old eras out of the seal into a st
 
 ## Pace, copies and reads
 
-Every live stitcher runs one partition of the [join](../../docs/join.md). The first of them also paces the steps and moves the
+Every live stitcher runs one partition of the [join](../../docs/design/join.md). The first of them also paces the steps and moves the
 seal; no hop or graph passes through it. In a healthy cluster a window is final about a second after its end.
 
 Backlogs are sliced and joined on threads of low priority. They also pause while the newest answer is

@@ -271,7 +271,7 @@ The file counts against `--disk` at once, but for a third of it at most: it shri
 | 1/8 | Sliced records of open windows | Streams far ahead of the seal are held near real time, and then records go to disk |
 | 1/4 | Slicers: about 1 MB a host, and 80 MB for one with 20,000 busy threads | Those beyond it take turns |
 | 1/8 | Packed slicers while they work | They take turns |
-| 3/8 | The [join](../../docs/join.md), provisional results and queries | Lists of requests take turns, one for each 512 MB |
+| 3/8 | The [join](../../docs/design/join.md), provisional results and queries | Lists of requests take turns, one for each 512 MB |
 | 1/16 | Large HTTP answers that wait for their readers | Further ones get 503 |
 
 Some things cannot be divided, such as one window of the join. So when the heap nears three quarters of the limit, all slicers are

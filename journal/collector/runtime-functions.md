@@ -56,7 +56,7 @@ A name is masked if its code has no source file. The first rule turned jBCrypt i
 
 ## Cost
 
-[The manual](../../docs/stacks.md#cost) has the figures. A build without readers took 0.2 to 0.3% in the kernel for all three, so only Python adds to what the application itself pays. Two runs of one build differed up to threefold on that busy machine.
+[The manual](../../docs/performance.md#the-cost-of-tracing) has the figures. A build without readers took 0.2 to 0.3% in the kernel for all three, so only Python adds to what the application itself pays. Two runs of one build differed up to threefold on that busy machine.
 
 ## What went wrong
 

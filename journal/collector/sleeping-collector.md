@@ -77,5 +77,5 @@ So even the roofline of this design is 0.57 of 0.3.0, before sampling and the fi
 The cache of statements takes a text only when it comes a second time, since most with literals never do. It keeps shapes and no text.
 What could still halve it is to keep a call's entry, exit, frame and note as one record from the ring to the batch. They are now made four, and joined again by the encoder.
 
-[The manual](../../docs/collector.md#cost) has the final figures. Java and PostgreSQL gain least, since naming Java's frames is new and a quarter of that host's cost. Its reads are system calls, which the other collectors on the machine made dearer.
+[The manual](../../docs/performance.md#the-cost-of-tracing) has the final figures. Java and PostgreSQL gain least, since naming Java's frames is new and a quarter of that host's cost. Its reads are system calls, which the other collectors on the machine made dearer.
 Before the profile, at a load of 80, three runs gave 0.67 to 0.73 for nginx, 0.89 to 0.95 for PostgreSQL, 0.55 to 0.65 for Redis and 0.77 to 0.88 for gRPC. The final runs, at a load of 100 to 150, were no better.

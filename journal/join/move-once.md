@@ -85,7 +85,7 @@ A hop stays on the stitcher that sliced it until its request takes it. Only keys
 | Pull, once for each level | The partition that matched a hop | Those of its calls' connections | Which request wants their callees |
 | Fetch, with the pulls | The same | The hop's stitcher | Where to send it |
 | Parcel, a round later | The hop's stitcher | The root's partition | The hop |
-| Lead, with the pulls | The partition that matched a hop | That of each [trail](../../docs/following.md) that it names | Which request wants a copy. The trail's own leads follow |
+| Lead, with the pulls | The partition that matched a hop | That of each [trail](../../docs/design/slicer.md) that it names | Which request wants a copy. The trail's own leads follow |
 
 `stitch-lab join PATH` times the join alone on one thread, and prints its CPU time and the bytes that it moves and stores for each hop.
 With `--late` it lets each host be late in turn, and says how many requests were whole and whether the final result is the same.

@@ -51,5 +51,5 @@ The table has nanoseconds of CPU for each replayed event, frames, tasks and samp
 
 Every run of 904e6ce passed the lab's check. 0.2.0's lab failed `nginx`, `redis` and `haproxy` because `why` named a cause with no planned incident, which the later lab allows if the clients saw the rise too.
 
-In the same runs, 904e6ce also replayed its own recordings, which gives [the manual's figures](../../docs/performance.md#events-per-cpu-second): 2.8 to 6.7 M events per CPU-second. Before the fixes, another VM gave 3.8 to 6.8 M.
+In the same runs, 904e6ce also replayed its own recordings, which gives [the manual's figures](../../docs/performance.md#the-stitchers-cpu): 2.8 to 6.7 M events per CPU-second. Before the fixes, another VM gave 3.8 to 6.8 M.
 The cases are 2 to 26% lower now, and 0.2.0 is 0 to 10% lower here than it published. So a part of that fall is probably the fixes', above all in `redis`.

@@ -7,7 +7,7 @@ python3 -m lab.bench --cases live --hosts 360 --nodes 8 --seconds 70 --kill-at 2
 
 CPU is user and system time of all stitcher processes, with two synced copies, the join and stored
 results; etcd's is left out. `--quick` checks the audit and the verdict but not each graph.
-[The collector](../../docs/collector.md) has its own page, and disk per day is under [retention](../../docs/retention.md).
+[The collector](../../docs/collector.md) has its own page, and disk per day is under [retention](../../docs/operations.md#retention).
 
 ## Inputs
 

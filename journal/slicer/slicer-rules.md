@@ -1,6 +1,6 @@
 # The slicer's rules in full
 
-[The manual](../../docs/stitching.md) gives the outline. These are the rules with their thresholds. [Whose request](whose-request.md), [who held it](who-held-it.md)
+[The manual](../../docs/design/slicer.md) gives the outline. These are the rules with their thresholds. [Whose request](whose-request.md), [who held it](who-held-it.md)
 and [assigning calls](assigning-calls.md) say how they came about. [Connections' states](ends-of-connections.md) have since replaced those for closes and feeds.
 
 ## Hops and calls
@@ -10,7 +10,7 @@ and [assigning calls](assigning-calls.md) say how they came about. [Connections'
 | Hop | When its first byte reached an accepted socket, read or not | On entry to its last write, or when that write last got a CPU if it blocked |
 | Call | On entry to `connect` or to its first write | When the last of the answer arrived, or when the caller gave up |
 
-Each connection has one framer, by what the collector's [frames](../../docs/framing.md) show.
+Each connection has one framer, by what the collector's [frames](../../docs/support.md#protocols) show.
 
 | Framer | A hop or a call is | For |
 |---|---|---|
@@ -75,7 +75,7 @@ had one candidate. Any other is `inferred`.
 | Worker that hands its result back | The order of hand-backs. Where two overlap: the calls' sizes, or the order of starts if that has the wider margin. A worker whose start was not seen began with its call. | inferred |
 | Executors and futures | The wake that starts a task, the wake that returns it, the order in which requests began to wait, and the usual number, servers and size of their calls. | inferred |
 | Child processes, and workers behind pipes or socket pairs | The fork, or the bytes. | inferred |
-| Goroutines | [What their runtime tells](../../docs/runtimes.md#go). | proven, or for pools inferred |
+| Goroutines | [What their runtime tells](../../docs/support.md#languages). | proven, or for pools inferred |
 | Requests that move between threads unseen: Go without probes, Tokio, Erlang, Netty, staged pipelines, Java's HTTP client | Order, count and size across the whole process. A worker that a loop wakes right after a read keeps that request. | inferred, `unsplit` |
 | io_uring | As an event loop. | inferred, `unsplit` |
 
@@ -92,7 +92,7 @@ which, how soon, in what order, on which thread and after whose wake. These link
 
 ## Where the time went
 
-The path is walked back from the reply. Of calls made at once, the one whose answer came last is on it. A long wait is then [followed](../../docs/following.md) to what ended it.
+The path is walked back from the reply. Of calls made at once, the one whose answer came last is on it. A long wait is then [followed](../../docs/design/slicer.md) to what ended it.
 
 | Kind | The thread was | Holder |
 |---|---|---|

@@ -6,7 +6,7 @@ leave with their folders, and recordings made with mode 0644.
 **Cause.** Names were taken for the programmer's. Nobody had asked of each string who chooses it.
 
 **Fix.** Files and sockets get a keyed id unless `--name-routes` is given. Threads' names lose what looks like data, and a thread that has read from a socket keeps its earlier
-name. [The manual](../../../docs/collector.md#what-leaves-the-host) lists every string. Recordings have mode 0600.
+name. [The manual](../../../docs/privacy.md) lists every string. Recordings have mode 0600.
 
 Stored bytes are not rewritten, since sealed results must stay as they are. A vetted file label begins with `/`, which no file's name can, and anything else is shown as `file`.
 
