@@ -11,7 +11,7 @@ from selenium import webdriver
 from selenium.webdriver import ActionChains, Keys
 from selenium.webdriver.chrome.service import Service
 
-from lab.cluster import wait_until
+from lab.rig.waiting import wait_until
 
 
 class Page:

@@ -2,16 +2,12 @@ import os
 import re
 import shutil
 import subprocess
-from pathlib import Path
 
 import pytest
 
-from lab.cluster import STITCH
+from lab.rig.programs import ROOT, STITCH, output
 from tests.browser import Page
 from tests.live.support.runner import start_scripts
-from tests.processes import output
-
-REPOSITORY = Path(__file__).resolve().parents[1]
 
 
 def pytest_configure(config):
@@ -37,15 +33,15 @@ def script_runs(request, tracing_works):
 def conda_tools():
     if not shutil.which("micromamba"):
         pytest.skip("needs micromamba, for Helm, Kubernetes and an older C library")
-    output(REPOSITORY / "tools/fetch-conda-tools")
-    return REPOSITORY / "build/conda-tools"
+    output(ROOT / "tools/fetch-conda-tools")
+    return ROOT / "build/conda-tools"
 
 
 @pytest.fixture(scope="session")
 def packages(tmp_path_factory):
     """The folder that `make package` would write."""
     folder = tmp_path_factory.mktemp("dist")
-    output(REPOSITORY / "tools/package", STITCH, folder)
+    output(ROOT / "tools/package", STITCH, folder)
     return folder
 
 
@@ -81,5 +77,5 @@ def page(browser):
 @pytest.fixture(scope="session")
 def tools():
     """The folder with Prometheus and Alertmanager."""
-    output(REPOSITORY / "tools/fetch-test-tools")
-    return REPOSITORY / "build/test-tools/usr/bin"
+    output(ROOT / "tools/fetch-test-tools")
+    return ROOT / "build/test-tools/usr/bin"

@@ -4,8 +4,8 @@ import json
 import subprocess
 from pathlib import Path
 
-from lab.cluster import wait_until
-from tests.processes import output
+from lab.rig.programs import output
+from lab.rig.waiting import wait_until
 
 
 class Node:

@@ -1,14 +1,14 @@
 """A simulated fleet's recordings, asked directly or through a cluster that has taken them in."""
 
 import json
-import subprocess
 from contextlib import contextmanager
 
-from lab.cluster import STITCH, STITCH_LAB, Cluster
+from lab.rig.cluster import Cluster
+from lab.rig.programs import STITCH, STITCH_LAB, output, run
 
 
 def stitch(*arguments, code=0):
-    result = subprocess.run([STITCH, *map(str, arguments)], capture_output=True, text=True)
+    result = run(STITCH, *arguments, timeout=600)
     assert result.returncode == code, result.stderr
     return result.stdout if code == 0 else result.stdout + result.stderr
 
@@ -20,7 +20,7 @@ def lines(*arguments):
 def record_lock_incident(folder, *flags):
     """Ten seconds, with the incident from 6 to 9."""
     fleet = [STITCH_LAB, "fleet", "--seconds=10", "--seed=3", "--shape=lean", *flags]
-    subprocess.run([*fleet, "--output", folder], check=True, capture_output=True)
+    output(*fleet, "--output", folder)
     return folder
 
 

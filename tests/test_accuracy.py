@@ -16,13 +16,16 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from lab.cluster import STITCH, Cluster, wait_until
 from lab.grade.product import Source, time_range
 from lab.grade.report import grade
 from lab.grade.truth import Truth
 from lab.grade.verdict import judge
+from lab.rig.cluster import Cluster
+from lab.rig.namespaces import ISOLATE
+from lab.rig.programs import ROOT, STITCH
+from lab.rig.waiting import wait_until
 from lab.suite import machine, payments
-from lab.suite.job import ISOLATE, ROOT, Job
+from lab.suite.job import Job
 from lab.suite.run import Run
 from lab.suite.scenario import SCENARIOS, Purpose
 from lab.suite.table import EXACT_TARGETS
@@ -139,8 +142,9 @@ def test_a_message_that_needs_no_reply_is_no_long_request(tracing_works, tmp_pat
 
 def test_a_firewall_that_collectors_were_not_told_of_is_named(tracing_works, tmp_path):
     script = """import pathlib, sys
-from lab.suite import machine, patterns, run
-machine.enter_new_network()
+from lab.rig.namespaces import enter_new_network
+from lab.suite import patterns, run
+enter_new_network()
 with run.Run(pathlib.Path(sys.argv[1]), 1) as lab:
     patterns.across_a_firewall(lab)"""
     subprocess.run([*ISOLATE, sys.executable, "-c", script, tmp_path], cwd=ROOT, check=True)

@@ -12,15 +12,15 @@ import ssl
 import subprocess
 import threading
 from contextlib import contextmanager
-from pathlib import Path
 
 import pytest
 
-from lab.cluster import STITCH, Cluster, wait_until
-from lab.suite.run import free_address
+from lab.rig.cluster import Cluster
+from lab.rig.network import free_address
+from lab.rig.programs import ROOT, STITCH
+from lab.rig.waiting import wait_until
 from tests.replays import lines, record_lock_incident, replayed, stitch
 
-ROOT = Path(__file__).resolve().parents[1]
 TOOLS = ROOT / "build/test-tools"
 START = 1_767_225_600
 HOSTILE = 'a"\\\x1b[2J;'

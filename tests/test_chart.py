@@ -2,14 +2,15 @@
 
 import json
 import subprocess
-from pathlib import Path
 
 import pytest
 import yaml
 
-from lab.cluster import STITCH, wait_until
+from lab.rig.network import free_port
+from lab.rig.processes import running
+from lab.rig.programs import ROOT, STITCH, output
+from lab.rig.waiting import wait_until
 from tests.containers import SHOP_TIERS, Node, find_the_slow_container
-from tests.processes import free_port, output, running
 
 IMAGE = "--set=image.repository=registry.example/stitch"
 ENROL = "--set=collector.enrol=true"
@@ -92,7 +93,7 @@ def test_stitchers_learn_their_zones(conda_tools, kubernetes, tmp_path):
         return json.loads(output(*kubectl, "create", "-f=-", input=json.dumps(item)))
 
     zones = '--set-json=stitcher.zones={"EU_1a": 2}'
-    chart = Path(__file__).parents[1] / "packaging/helm"
+    chart = ROOT / "packaging/helm"
     output(conda_tools / "bin/helm", kubernetes, "install", "s", chart, IMAGE, zones)
     create("Node", {"name": "far", "labels": {label: "eu-1b"}})
     found = {}

@@ -5,11 +5,13 @@ import os
 import shutil
 import signal
 import subprocess
-import urllib.request
 
 import pytest
 
-from lab.cluster import STITCH, Cluster, wait_until
+from lab.rig.api import get
+from lab.rig.cluster import Cluster
+from lab.rig.programs import STITCH
+from lab.rig.waiting import wait_until
 
 
 @pytest.fixture(scope="module")
@@ -112,8 +114,7 @@ def test_a_full_etcd_shows_in_the_status_the_metrics_and_an_export(cluster, coll
     receiver = f"--endpoint=http://{cluster.nodes[0].http}"
     export = start(STITCH, "otlp", f"--cluster={cluster.address}", "--follow", receiver)
     for node in cluster.nodes:
-        with urllib.request.urlopen(f"http://{node.http}/metrics") as reply:
-            assert "\nstitch_meta_store_writable 0\n" in reply.read().decode()
+        assert "\nstitch_meta_store_writable 0\n" in get(node.http, "/metrics").body
     assert any("etcd is unreachable or full" in line for line in export.stderr)
     export.kill()
     revision = json.loads(etcdctl("del", "x", "--write-out=json").stdout)["header"]["revision"]

@@ -7,8 +7,10 @@ import time
 
 import pytest
 
-from lab.cluster import STITCH, STITCH_LAB, Cluster, wait_until
-from lab.faults.load import Fleet, differences
+from lab.rig.cluster import Cluster
+from lab.rig.fleet import Fleet, differences
+from lab.rig.programs import STITCH, STITCH_LAB, run
+from lab.rig.waiting import wait_until
 
 
 @pytest.fixture(scope="module")
@@ -16,12 +18,6 @@ def recordings(tmp_path_factory):
     folder = tmp_path_factory.mktemp("recordings")
     events = Fleet(hosts=6, seconds=4, seed=3, rate=100_000, start=1767225600).record(folder)
     return folder, events["events"]
-
-
-def stitch(*arguments):
-    return subprocess.run(
-        [STITCH, *map(str, arguments)], capture_output=True, text=True, timeout=60
-    )
 
 
 @pytest.mark.parametrize("nodes", [1, 3])
@@ -41,9 +37,9 @@ def test_a_cluster_answers_as_input_does_also_after_a_restart(tmp_path, recordin
 
 def test_up_ends_its_children_and_refuses_a_second_use_of_its_folder_or_ports(tmp_path):
     with Cluster(tmp_path / "a", 2) as cluster:
-        assert "in use" in stitch("up", "--data", tmp_path / "a").stderr
+        assert "in use" in run(STITCH, "up", "--data", tmp_path / "a").stderr
         port = cluster.nodes[0].listen.split(":")[1]
-        assert "in use" in stitch("up", "--data", tmp_path / "b", "--port", port).stderr
+        assert "in use" in run(STITCH, "up", "--data", tmp_path / "b", "--port", port).stderr
         for member in cluster.nodes[0], cluster.etcd[0]:
             again = subprocess.run(member.command, capture_output=True, text=True)
             assert (again.returncode, "in use" in again.stderr) == (1, True)
@@ -52,11 +48,11 @@ def test_up_ends_its_children_and_refuses_a_second_use_of_its_folder_or_ports(tm
         assert cluster.up.wait() == 0
         assert not any(member.alive() for member in cluster.nodes + cluster.etcd)
         assert not (tmp_path / "a/cluster.json").exists()
-    assert "--nodes 2" in stitch("up", "--data", tmp_path / "a", "--nodes", 3).stderr
+    assert "--nodes 2" in run(STITCH, "up", "--data", tmp_path / "a", "--nodes", 3).stderr
 
 
 def test_up_says_why_a_stitcher_did_not_start(tmp_path):
-    result = stitch("up", "--nodes=1", "--data", tmp_path, "--", "--token-file=/no/such/file")
+    result = run(STITCH, "up", "--nodes=1", "--data", tmp_path, "--", "--token-file=/no/such/file")
     assert result.returncode == 1
     assert "/no/such/file" in result.stderr
 
@@ -97,7 +93,7 @@ def test_up_takes_limits_from_the_settings_but_no_cluster(tmp_path):
     ],
 )
 def test_serve_refuses_a_senseless_flag_before_it_writes(tmp_path, flag):
-    assert stitch("serve", "--data", tmp_path / "data", flag).returncode == 2
+    assert run(STITCH, "serve", "--data", tmp_path / "data", flag).returncode == 2
     assert not (tmp_path / "data").exists()
 
 
@@ -181,7 +177,7 @@ def test_settings_come_from_a_file_and_the_environment(tmp_path, monkeypatch):
         settings.write_text(f'cluster = "{cluster.address}"\n')
         monkeypatch.setenv("STITCH_CONFIG", str(settings))
         monkeypatch.setenv("STITCH_JSON", "1")
-        assert json.loads(stitch("status").stdout)["nodes"][0]["memory_limit"] == 768 << 20
+        assert json.loads(run(STITCH, "status").stdout)["nodes"][0]["memory_limit"] == 768 << 20
         settings.write_text("clusters = 1\n")
-        result = stitch("status")
+        result = run(STITCH, "status")
         assert (result.returncode, "'clusters'" in result.stderr) == (2, True)

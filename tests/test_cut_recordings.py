@@ -6,8 +6,10 @@ import subprocess
 
 import pytest
 
-from lab.cluster import STITCH, STITCH_LAB, Cluster, wait_until
-from tests.processes import output, running
+from lab.rig.cluster import Cluster
+from lab.rig.processes import running
+from lab.rig.programs import STITCH, STITCH_LAB, output
+from lab.rig.waiting import wait_until
 
 
 @pytest.fixture(scope="module")

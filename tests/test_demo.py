@@ -2,16 +2,17 @@
 
 import subprocess
 import sys
-from pathlib import Path
 
 import pytest
+
+from lab.rig.programs import ROOT
 
 
 def verdict(*flags):
     """The demonstration itself fails unless the application's log bears its verdict out."""
     done = subprocess.run(
         [sys.executable, "-m", "lab.demo", *flags],
-        cwd=Path(__file__).parents[1],
+        cwd=ROOT,
         capture_output=True,
         text=True,
         timeout=600,

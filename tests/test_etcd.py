@@ -11,10 +11,14 @@ from pathlib import Path
 
 import pytest
 
-from lab.cluster import STITCH, Cluster, Member, wait_until
 from lab.faults.harm import empty
-from lab.faults.load import Fleet, differences
-from tests.processes import free_port, running
+from lab.rig.cluster import Cluster
+from lab.rig.fleet import Fleet, differences
+from lab.rig.members import etcd_member
+from lab.rig.network import free_port
+from lab.rig.processes import running
+from lab.rig.programs import STITCH
+from lab.rig.waiting import wait_until
 
 
 def etcdctl(member, *arguments):
@@ -52,9 +56,7 @@ def cluster(tmp_path):
 def test_a_member_moves_to_another_address(cluster, tmp_path):
     first, second, old = cluster.etcd
     address = old.listen.replace("127.0.0.1", "127.0.0.2")
-    members = f"--members={first.listen},{second.listen},{address}"
-    command = [STITCH, "etcd", f"--data={tmp_path}/new", f"--listen={address}", members]
-    new = Member({"pid": 0, "listen": address, "data": tmp_path / "new", "command": command})
+    new = etcd_member(tmp_path / "new", address, f"{first.listen},{second.listen},{address}")
     cluster.etcd.append(new)
     assert "still running" in refusal(new, f"--replaces={old.listen}")
     old.kill()
@@ -62,7 +64,7 @@ def test_a_member_moves_to_another_address(cluster, tmp_path):
     assert f"--replaces {old.listen}" in refusal(new)
     assert roll(first) == {first.listen, second.listen, old.listen}
 
-    command.append(f"--replaces={old.listen}")
+    new.command.append(f"--replaces={old.listen}")
     new.start()
     await_majority(new)
     first.kill()
@@ -78,11 +80,7 @@ def test_members_keep_their_data_beside_another_cluster(cluster, tmp_path):
     for member in others:
         wait_until((member.data / "member/cluster").exists, "a member to note its cluster")
     gone.kill()
-    flags = [f"--data={tmp_path}/other", f"--listen={gone.listen}", f"--members={gone.listen}"]
-    command = [STITCH, "etcd", *flags, "--bootstrap"]
-    stranger = Member(
-        {"pid": 0, "listen": gone.listen, "data": tmp_path / "other", "command": command}
-    )
+    stranger = etcd_member(tmp_path / "other", gone.listen, gone.listen, "--bootstrap")
     cluster.etcd.append(stranger)
     stranger.start()
     await_majority(stranger)

@@ -13,8 +13,11 @@ from statistics import median
 
 import pytest
 
-from lab.cluster import STITCH, Cluster, wait_until
-from tests.processes import free_port, running
+from lab.rig.cluster import Cluster
+from lab.rig.network import free_port
+from lab.rig.processes import running
+from lab.rig.programs import STITCH
+from lab.rig.waiting import wait_until
 from tests.replays import stitch
 
 WEBS = ["web-1", "web-2", "web-3"]

@@ -2,11 +2,12 @@
 
 import pytest
 
-from lab.cluster import Cluster, wait_until
 from lab.faults.harm import empty
-from lab.faults.load import Fleet, differences
 from lab.faults.observe import Witness
 from lab.faults.rounds import Round, play
+from lab.rig.cluster import Cluster
+from lab.rig.fleet import Fleet, differences
+from lab.rig.waiting import wait_until
 
 SCRIPTS = {
     "stitchers": ["kill: a stitcher", "pause: a stitcher", "roll back: a stitcher"],

@@ -10,9 +10,11 @@ from pathlib import Path
 import pytest
 from selenium.webdriver import Keys
 
-from lab.cluster import STITCH, Cluster
+from lab.rig.cluster import Cluster
+from lab.rig.hosts import start_traced
+from lab.rig.network import free_port
+from lab.rig.programs import STITCH, output
 from lab.suite.run import Run
-from tests.processes import free_port, output, start_traced
 from tests.test_answers import decode_spans, receiver
 
 TRACE = "4bf92f3577b34da6a3ce929d0e0e4736"

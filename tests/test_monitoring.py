@@ -13,10 +13,14 @@ from types import SimpleNamespace
 import pytest
 import yaml
 
-from lab.cluster import STITCH_LAB, Cluster, wait_until
-from tests.processes import free_port, output, running
+from lab.rig.api import get
+from lab.rig.cluster import Cluster
+from lab.rig.network import free_port
+from lab.rig.processes import running
+from lab.rig.programs import ROOT, STITCH_LAB, output
+from lab.rig.waiting import wait_until
 
-PACKAGING = Path(__file__).resolve().parents[1] / "packaging"
+PACKAGING = ROOT / "packaging"
 HOSTILE = 'a"\\\x1b[2J;{{'
 
 
@@ -101,11 +105,8 @@ def watched(tools, tmp_path_factory):
             stack.enter_context(running(command, cwd=folder))
 
         def query(expression):
-            url = f"http://{prometheus}/api/v1/query?query={urllib.parse.quote(expression)}"
-            try:
-                return json.load(urllib.request.urlopen(url))["data"]["result"]
-            except OSError:
-                return None
+            answer = get(prometheus, f"query?query={urllib.parse.quote(expression)}").lines()
+            return answer and answer[0]["data"]["result"]
 
         yield SimpleNamespace(cluster=cluster, alerts=alerts, query=query)
 
@@ -139,9 +140,7 @@ def test_the_metrics_are_well_formed_and_are_those_that_the_rules_use(watched, t
     assert hosts == {host["host"] for host in watched.cluster.json("status")["hosts"]}
     status = watched.cluster.run("status")
     assert "\\x1b[2J" in status and "\x1b" not in status
-    metrics = (
-        urllib.request.urlopen(f"http://{watched.cluster.nodes[0].http}/metrics").read().decode()
-    )
+    metrics = get(watched.cluster.nodes[0].http, "/metrics").body
     output(tools / "promtool", "check", "metrics", input=metrics)
     for name in re.findall(r"stitch_\w+", (PACKAGING / "alerts.yml").read_text()):
         assert f"# TYPE {re.sub('_(bucket|count)$', '', name)} " in metrics

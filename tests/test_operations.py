@@ -3,13 +3,15 @@
 import json
 import signal
 import subprocess
-import urllib.request
 from pathlib import Path
 from typing import Any
 
 import pytest
 
-from lab.cluster import STITCH, STITCH_LAB, Cluster, wait_until
+from lab.rig.api import get
+from lab.rig.cluster import Cluster
+from lab.rig.programs import STITCH, STITCH_LAB
+from lab.rig.waiting import wait_until
 
 
 def fleet(*flags: str) -> list[str]:
@@ -98,11 +100,7 @@ def test_the_counters_of_the_cluster_do_not_fall_at_a_restart(
         node = cluster.nodes[0]
 
         def scrape(name: str) -> list[float]:
-            try:
-                with urllib.request.urlopen(f"http://{node.http}/metrics") as reply:
-                    lines = reply.read().decode().splitlines()
-            except OSError:
-                return []
+            lines = get(node.http, "/metrics").body.splitlines()
             return [float(line.split()[1]) for line in lines if line.startswith(name + " ")]
 
         replay = [STITCH, "replay", f"--cluster={cluster.address}", str(recordings)]

@@ -8,8 +8,7 @@ from contextlib import contextmanager
 
 import pytest
 
-from lab.cluster import STITCH, STITCH_LAB
-from tests.processes import output
+from lab.rig.programs import STITCH, STITCH_LAB, output
 
 
 @pytest.fixture(scope="module")

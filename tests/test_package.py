@@ -7,10 +7,9 @@ import subprocess
 
 import pytest
 
-from lab.cluster import STITCH, STITCH_LAB
-from tests.conftest import REPOSITORY
+from lab.rig.programs import ROOT, STITCH, STITCH_LAB
+from lab.rig.programs import output as run
 from tests.containers import SHOP_TIERS, Node, find_the_slow_container
-from tests.processes import output as run
 
 
 def test_the_packaged_program_stitches_recordings(packages, tmp_path):
@@ -84,6 +83,6 @@ def test_an_upgrade_restarts_what_ran_or_was_stopped_by_it(tmp_path, serve, coll
         (tmp_path / name).write_text(f"#!/bin/sh\n{body}\n")
         (tmp_path / name).chmod(0o755)
     script = f"""mount -t tmpfs none /run && mkdir -p /run/systemd/system &&
-        PATH={tmp_path} {REPOSITORY}/packaging/debian/postinst configure 0.2.0 2>&1"""
+        PATH={tmp_path} {ROOT}/packaging/debian/postinst configure 0.2.0 2>&1"""
     said = run("unshare", "--mount", "--map-root-user", "sh", "-c", script)
     assert re.sub(r"stitch-|\.service", "", said).splitlines() == steps

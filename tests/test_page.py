@@ -11,8 +11,10 @@ import pytest
 from selenium.webdriver import Keys
 from selenium.webdriver.support.select import Select
 
-from lab.cluster import STITCH, STITCH_LAB, Cluster, wait_until
-from tests.processes import output, running
+from lab.rig.cluster import Cluster
+from lab.rig.processes import running
+from lab.rig.programs import STITCH, STITCH_LAB, output
+from lab.rig.waiting import wait_until
 
 HOSTILE = "<img src=x onerror=alert(1)>&\"'"
 START = 1_767_225_600

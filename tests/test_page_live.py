@@ -6,8 +6,10 @@ import signal
 import pytest
 from selenium.webdriver import ActionChains, Keys
 
-from lab.cluster import STITCH_LAB, Cluster, wait_until
-from tests.processes import running
+from lab.rig.cluster import Cluster
+from lab.rig.processes import running
+from lab.rig.programs import STITCH_LAB
+from lab.rig.waiting import wait_until
 
 
 @pytest.fixture(scope="module")

@@ -6,8 +6,10 @@ import subprocess
 
 import pytest
 
-from lab.cluster import STITCH, Cluster, wait_until
-from lab.faults.load import Fleet
+from lab.rig.cluster import Cluster
+from lab.rig.fleet import Fleet
+from lab.rig.programs import STITCH
+from lab.rig.waiting import wait_until
 
 START = 1767225601
 

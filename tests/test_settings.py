@@ -4,7 +4,7 @@ import subprocess
 
 import pytest
 
-from lab.cluster import STITCH
+from lab.rig.programs import STITCH
 
 
 def test_a_link_that_leads_nowhere_is_no_wish_for_the_defaults():

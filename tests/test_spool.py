@@ -5,7 +5,9 @@ import sys
 
 import pytest
 
-from lab.cluster import STITCH, Cluster, wait_until
+from lab.rig.cluster import Cluster
+from lab.rig.programs import STITCH
+from lab.rig.waiting import wait_until
 
 # Sleeps for random times, so that its events do not compress to nothing.
 BUSY = "import random, time\nwhile True: time.sleep(random.random() / 5000)"

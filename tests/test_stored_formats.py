@@ -14,8 +14,10 @@ from pathlib import Path
 
 import pytest
 
-from lab.cluster import STITCH, Cluster, wait_until
-from lab.faults.load import Fleet
+from lab.rig.cluster import Cluster
+from lab.rig.fleet import Fleet
+from lab.rig.programs import STITCH
+from lab.rig.waiting import wait_until
 
 ARCHIVES = Path(__file__).with_name("stored")
 # Results expire by age, and an archive only gets older.

@@ -16,8 +16,10 @@ from pathlib import Path
 
 import pytest
 
-from lab.cluster import STITCH, Cluster, wait_until
-from tests.processes import running
+from lab.rig.cluster import Cluster
+from lab.rig.processes import running
+from lab.rig.programs import STITCH
+from lab.rig.waiting import wait_until
 from tests.test_stored_formats import KEEP, assert_holds, final_answers, unpack
 
 ARCHIVES = Path(__file__).with_name("stored") / "traffic"

@@ -3,7 +3,7 @@
 import pytest
 
 from lab.bench.thinning import PART, fill, thin, verdicts
-from lab.cluster import Cluster
+from lab.rig.cluster import Cluster
 
 
 @pytest.mark.parametrize("incident", ["lock", "stall"])

@@ -7,14 +7,16 @@ import shutil
 import ssl
 import subprocess
 import time
-import urllib.request
 
 import pytest
 
-from lab.cluster import STITCH, STITCH_LAB, Cluster, wait_until
 from lab.faults.harm import empty
-from lab.faults.load import Fleet, differences
-from tests.processes import running
+from lab.rig.api import get
+from lab.rig.cluster import Cluster
+from lab.rig.fleet import Fleet, differences
+from lab.rig.processes import running
+from lab.rig.programs import STITCH, STITCH_LAB
+from lab.rig.waiting import wait_until
 
 TOKEN = "0123456789abcdef"
 
@@ -147,8 +149,8 @@ def test_certificates_are_replaced_under_load_and_the_old_keys_are_shut_out(tmp_
         cluster.client_flags = [f"--certs={live}/reader"]
 
         def days_left():
-            metrics = urllib.request.urlopen(f"http://{cluster.nodes[0].http}/metrics").read()
-            found = re.findall(r'expiry_timestamp_seconds{use="(\w+)"} (\S+)', metrics.decode())
+            metrics = get(cluster.nodes[0].http, "/metrics").body
+            found = re.findall(r'expiry_timestamp_seconds{use="(\w+)"} (\S+)', metrics)
             return {use: round((float(at) - time.time()) / 86400) for use, at in found}
 
         def reloads(node):

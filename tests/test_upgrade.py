@@ -12,8 +12,12 @@ from pathlib import Path
 
 import pytest
 
-from lab.cluster import STITCH, Cluster, wait_until
-from tests.processes import free_port, output, running, start_traced
+from lab.rig.cluster import Cluster
+from lab.rig.hosts import start_traced
+from lab.rig.network import free_port
+from lab.rig.processes import running
+from lab.rig.programs import STITCH, output
+from lab.rig.waiting import wait_until
 from tests.test_stored_formats import ARCHIVES, assert_holds
 
 # Building a release takes minutes, so only the oldest is tried unasked. 0.2.0 is 1a6a978.
@@ -97,7 +101,7 @@ def test_nothing_is_lost_and_old_results_read_as_before(
         archive.extractall(tmp_path / "stored")
     fleet = json.loads((tmp_path / "stored/expected.json").read_text())["fleet"]
     with ExitStack() as stack:
-        monkeypatch.setattr("lab.cluster.STITCH", released)
+        monkeypatch.setattr("lab.rig.cluster.STITCH", released)
         cluster = stack.enter_context(Cluster(tmp_path / "cluster", nodes=3))
         front, back = free_port(), free_port()
         collectors = [

@@ -5,8 +5,11 @@ import http.client
 import subprocess
 from pathlib import Path
 
-from lab.cluster import STITCH, Cluster, wait_until
-from tests.processes import free_port, running
+from lab.rig.cluster import Cluster
+from lab.rig.network import free_port
+from lab.rig.processes import running
+from lab.rig.programs import STITCH
+from lab.rig.waiting import wait_until
 
 SHARED, PROXYS = "shared-0123456789abcdef", "proxy-0123456789abcdef"
 USER = "X-Forwarded-User"

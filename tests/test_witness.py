@@ -3,10 +3,10 @@
 import copy
 import subprocess
 import sys
-from pathlib import Path
 
 import pytest
 
+from lab.rig.programs import ROOT
 from lab.witness.checks import CHECKS, raw_events_outlast_disks, violations
 from lab.witness.history import SECOND, WINDOW, of_kind, read
 from lab.witness.upgrade import choose
@@ -16,9 +16,7 @@ from lab.witness.upgrade import choose
 def history(tmp_path_factory):
     folder = tmp_path_factory.mktemp("witness")
     flags = ["--rounds=replay", "--seconds=12", f"--keep={folder}"]
-    run = subprocess.run(
-        [sys.executable, "-m", "lab.witness", *flags], cwd=Path(__file__).parents[1], timeout=600
-    )
+    run = subprocess.run([sys.executable, "-m", "lab.witness", *flags], cwd=ROOT, timeout=600)
     history = read(folder / "replay/history.jsonl")
     assert run.returncode == bool(violations(history))
     return history

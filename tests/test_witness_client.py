@@ -4,11 +4,11 @@ import copy
 import subprocess
 import sys
 import time
-from pathlib import Path
 
 import pytest
 
-from lab.cluster import Cluster
+from lab.rig.cluster import Cluster
+from lab.rig.programs import ROOT
 from lab.witness.checks import violations
 from lab.witness.client.checks import CHECKS
 from lab.witness.history import SECOND, last_of, of_kind, read
@@ -25,7 +25,7 @@ def history(tmp_path_factory):
         http = ",".join(node.http for node in cluster.nodes)
         command = [sys.executable, "-m", "lab.witness.client", folder / "run", *LOAD.split()]
         command += ["--visit-every=8", f"--cluster={cluster.address}", f"--http={http}"]
-        with subprocess.Popen(command, cwd=Path(__file__).parents[1]):
+        with subprocess.Popen(command, cwd=ROOT):
             time.sleep(17)
             cluster.nodes[0].kill()
             cluster.nodes[0].start()

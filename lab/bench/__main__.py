@@ -15,8 +15,8 @@ from tempfile import TemporaryDirectory
 from lab.bench import inputs
 from lab.bench.check import check, hops_of_a_request
 from lab.bench.watch import watch
-from lab.cluster import Cluster
 from lab.grade.truth import Json
+from lab.rig.cluster import Cluster
 
 # Hosts and seconds. A lean host serves far more requests, and each one is graded.
 CASES = {"fleet": (60, 20), "lean": (12, 20), "real": (30, 10), "live": (30, 60)}

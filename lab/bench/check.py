@@ -5,12 +5,12 @@ import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
-from lab.cluster import STITCH
 from lab.grade.graphs import score_graphs
 from lab.grade.product import Source
 from lab.grade.report import percent
 from lab.grade.truth import Json, Truth
 from lab.grade.verdict import judge
+from lab.rig.programs import STITCH
 
 
 def stream_requests(address: str, *flags: str) -> Iterator[Json]:

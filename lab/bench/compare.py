@@ -13,8 +13,8 @@ from collections import defaultdict
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from lab.cluster import BIN
 from lab.grade.truth import Json
+from lab.rig.programs import BIN
 
 FIGURES = (
     "cpu_us_per_request",

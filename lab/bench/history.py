@@ -10,7 +10,7 @@ from tempfile import TemporaryDirectory
 from lab.bench.inputs import fleet_command
 from lab.bench.questions import time_questions
 from lab.bench.watch import watch
-from lab.cluster import Cluster
+from lab.rig.cluster import Cluster
 
 
 def stored_per_request(data: Path, requests: int) -> dict[str, int]:

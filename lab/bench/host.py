@@ -12,9 +12,8 @@ import subprocess
 import time
 from pathlib import Path
 
-from lab.cluster import STITCH, STITCH_LAB
 from lab.grade.truth import thin_out
-from lab.suite.run import flags
+from lab.rig.programs import STITCH, STITCH_LAB, flags
 
 ROLES = "ledger", "order", "gateway"
 PEERS = 3

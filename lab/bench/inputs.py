@@ -7,10 +7,11 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
-from lab.cluster import STITCH_LAB, Process
 from lab.grade.truth import Json
+from lab.rig.programs import STITCH_LAB, flags
+from lab.rig.usage import Process
 from lab.suite import middle, payments, proxies, stores
-from lab.suite.run import Run, flags
+from lab.suite.run import Run
 
 COLLECTORS_COST = "collectors.json"
 
@@ -79,7 +80,7 @@ WORKLOADS = {
 
 def _confine(pid: int, cpus: list[int]) -> None:
     """All threads of the processes below `pid`."""
-    for child in Run.children(pid):
+    for child in Process(pid).children():
         for task in Path(f"/proc/{child}/task").iterdir():
             os.sched_setaffinity(int(task.name), cpus)
         _confine(child, cpus)

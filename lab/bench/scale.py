@@ -10,8 +10,9 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 
 from lab.bench.inputs import fleet_command
-from lab.cluster import Cluster, wait_until
 from lab.grade.truth import Json
+from lab.rig.cluster import Cluster
+from lab.rig.waiting import wait_until
 
 HOSTS_OF_A_FLEET = 1000
 

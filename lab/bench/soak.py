@@ -11,8 +11,9 @@ from tempfile import TemporaryDirectory
 from urllib.request import urlopen
 
 from lab.bench.inputs import fleet_command
-from lab.cluster import Cluster, Member
 from lab.grade.truth import Json
+from lab.rig.cluster import Cluster
+from lab.rig.members import Member
 
 # The last quarter of the run may stand this far above the second.
 ALLOWED_GROWTH = 1.10

@@ -14,7 +14,8 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 
 from lab.bench.inputs import simulate
-from lab.cluster import STITCH, Cluster
+from lab.rig.cluster import Cluster
+from lab.rig.programs import STITCH
 
 # A command, and the path of the API that gives the same. ID is the slowest request.
 QUESTIONS = [

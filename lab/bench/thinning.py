@@ -9,7 +9,8 @@ from tempfile import TemporaryDirectory
 from typing import Any
 
 from lab.bench.inputs import fleet_command
-from lab.cluster import Cluster, wait_until
+from lab.rig.cluster import Cluster
+from lab.rig.waiting import wait_until
 
 PART = 256  # The seconds that are thinned at once.
 START = 7_000_000 * PART

@@ -9,10 +9,9 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from lab.cluster import BIN
 from lab.corpus.case import CORPUS, SCORES, Score, find_cases, record
 from lab.corpus.compare import GUARDED, Scores, changes, comparison
-from lab.suite.job import ROOT
+from lab.rig.programs import BIN, ROOT
 
 
 def parse_options() -> argparse.Namespace:

@@ -13,13 +13,13 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import TypedDict
 
-from lab.cluster import STITCH, STITCH_LAB
 from lab.corpus.scripts import last_line, run_live, run_recorded
 from lab.grade.product import Source
 from lab.grade.report import grade
 from lab.grade.rules import score_rules
 from lab.grade.truth import Truth
-from lab.suite.job import ROOT, Job
+from lab.rig.programs import ROOT, STITCH, STITCH_LAB
+from lab.suite.job import Job
 from lab.suite.scenario import SCENARIOS, Purpose
 
 CORPUS = ROOT / "tests/corpus"

@@ -5,9 +5,8 @@ import subprocess
 import sys
 from pathlib import Path
 
-from lab.suite.job import ISOLATE, ROOT
-
-Done = subprocess.CompletedProcess[str]
+from lab.rig.namespaces import ISOLATE
+from lab.rig.programs import ROOT, Done
 
 
 def _run(prefix: list[str], name: str, folder: Path, **variables: str) -> Done:

@@ -9,10 +9,11 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Optional
 
-from lab.cluster import STITCH, Cluster
 from lab.grade.product import Source, time_range
 from lab.grade.report import grade
 from lab.grade.truth import Truth, thin_out
+from lab.rig.cluster import Cluster
+from lab.rig.programs import STITCH
 from lab.suite import payments
 from lab.suite.run import CALM_SECONDS, INCIDENT_SECONDS, Run
 

@@ -1,1 +1,1 @@
-"""Faults against real processes under load. See docs/faults.md."""
+"""Faults against real processes under load. See docs/lab.md."""

@@ -8,8 +8,10 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from lab.cluster import Cluster, Member, wait_until
 from lab.faults.observe import etcd_is_healthy, is_whole
+from lab.rig.cluster import Cluster
+from lab.rig.members import Member
+from lab.rig.waiting import wait_until
 
 
 def empty(folder: Path) -> None:

@@ -8,12 +8,14 @@ import sys
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from lab.cluster import STITCH, STITCH_LAB, Cluster, Member
-from lab.faults.observe import OPENER
+from lab.rig.cluster import Cluster
+from lab.rig.members import Member
+from lab.rig.programs import STITCH, STITCH_LAB
 
 FLEET = "fleet --threads=3 --truth-every=1000000 --seconds=15"
 READERS = 100
@@ -49,7 +51,10 @@ CASES = {
 def read_slowly(node: Member, question: str) -> bool:
     """Whether it was served."""
     try:
-        with OPENER.open(f"http://{node.http}/api/v1/{question}", timeout=120) as reply:
+        with closing(http.client.HTTPConnection(node.http, timeout=120)) as connection:
+            connection.request("GET", f"/api/v1/{question}")
+            if (reply := connection.getresponse()).status != 200:
+                return False
             time.sleep(8)
             return bool(reply.read(20 << 20))
     except (OSError, http.client.HTTPException):

@@ -1,32 +1,20 @@
 """Looks at a cluster as its users do, while it is being harmed."""
 
-import http.client
 import itertools
-import json
 import threading
-import urllib.request
 from typing import Any
 
-from lab.cluster import Cluster, Member
-
-OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-
-
-def get(url: str) -> list[Any] | None:
-    """The lines of a JSON answer, or None if there is none now."""
-    try:
-        with OPENER.open(url, timeout=2) as reply:
-            return [json.loads(line) for line in reply.read().splitlines()]
-    except (OSError, http.client.HTTPException):
-        return None
+from lab.rig.api import get
+from lab.rig.cluster import Cluster
+from lab.rig.members import Member
 
 
 def ask(node: Member, question: str) -> list[Any] | None:
-    return get(f"http://{node.http}/api/v1/{question}")
+    return get(node.http, question, 2).lines()
 
 
 def etcd_is_healthy(member: Member) -> bool:
-    return get(f"http://{member.listen}/health") == [{"health": "true"}]
+    return get(member.listen, "/health", 2).lines() == [{"health": "true"}]
 
 
 def status(node: Member) -> Any:

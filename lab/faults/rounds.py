@@ -8,10 +8,10 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from lab.cluster import Cluster
 from lab.faults.harm import Harm
-from lab.faults.load import Fleet, differences
 from lab.faults.observe import Witness
+from lab.rig.cluster import Cluster
+from lab.rig.fleet import Fleet, differences
 
 
 @dataclass

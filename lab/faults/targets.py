@@ -15,9 +15,12 @@ from pathlib import Path
 from typing import Any
 
 from lab.bench.watch import spread
-from lab.cluster import STITCH, STITCH_LAB, Cluster, Member, wait_until
-from lab.faults.load import Fleet, differences
 from lab.faults.observe import ask, is_whole, status
+from lab.rig.cluster import Cluster
+from lab.rig.fleet import Fleet, differences
+from lab.rig.members import Member
+from lab.rig.programs import STITCH, STITCH_LAB
+from lab.rig.waiting import wait_until
 
 Row = dict[str, Any]
 

@@ -1,7 +1,6 @@
 """Runs incidents on a fresh estate each, and grades a bare `stitch why` on them. Needs root."""
 
 import argparse
-import ctypes
 import json
 import os
 import signal
@@ -14,11 +13,13 @@ from pathlib import Path
 
 from lab.firsts.estate import Estate
 from lab.firsts.grading import Incident, Json, grade, grade_function
-from lab.firsts.programs import ROOT, shell
+from lab.firsts.programs import shell
 from lab.firsts.shop import incidents as shop
 from lab.firsts.shop.estate import Shop
 from lab.firsts.tickets import round3, round4
 from lab.firsts.tickets.estate import Tickets
+from lab.rig.namespaces import enter_new_network, keep_mounts_private, keep_shared_memory_private
+from lab.rig.programs import ROOT
 
 ROUNDS: dict[int, tuple[type[Estate], list[Incident]]] = {
     1: (Shop, shop.ROUNDS[1]),
@@ -26,20 +27,15 @@ ROUNDS: dict[int, tuple[type[Estate], list[Incident]]] = {
     3: (Tickets, round3.INCIDENTS),
     4: (Tickets, round4.INCIDENTS),
 }
-CLONE_NEWNS, CLONE_NEWIPC, CLONE_NEWNET = 0x20000, 0x8000000, 0x40000000
 CALM = Incident("calm", "", "nothing happens, so silence is right", ())
-
-
-def enter_new_namespaces() -> None:
-    if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNS | CLONE_NEWIPC | CLONE_NEWNET):
-        raise OSError(ctypes.get_errno(), "cannot make namespaces")
-    shell("mount --make-rprivate /")
 
 
 def play(kind: type[Estate], incident: Incident, results: Path, options: Options) -> None:
     calm, length = options.seconds
     results.mkdir(parents=True)
-    enter_new_namespaces()
+    keep_mounts_private()
+    keep_shared_memory_private()
+    enter_new_network()
     with kind(results) as estate, (results / "clients.txt").open("w") as clients:
         estate.start()
         shell(f"{estate.customers} {estate.warm_up}")

@@ -3,15 +3,15 @@
 import os
 import signal
 import socket
-import subprocess
 import tempfile
-import time
 from abc import abstractmethod
-from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from lab.firsts.programs import shell
+from lab.rig.hosts import await_tracing, record_command
+from lab.rig.processes import Child, spawn
+from lab.rig.waiting import wait_until
 
 CONTROLLERS = ("cpu", "cpuacct", "freezer", "blkio", "memory")
 OUTSIDE = "outside"  # Runs what is not traced.
@@ -26,14 +26,6 @@ def hosts_of(stages: list[Stage], *others: str) -> list[str]:
 
 def tier_of(host: str) -> str:
     return host.rpartition("-")[0]
-
-
-def wait_for(what: str, ready: Callable[[], bool]) -> None:
-    deadline = time.monotonic() + 60
-    while not ready():
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"gave up waiting for {what}")
-        time.sleep(0.05)
 
 
 def listens(address: tuple[str, int]) -> bool:
@@ -72,8 +64,8 @@ class Estate(ExitStack):
         super().__init__()
         self.results = results
         self.work = Path(self.enter_context(tempfile.TemporaryDirectory(prefix="firsts-")))
-        self.children: list[subprocess.Popen[bytes]] = []
-        self.recorders: list[subprocess.Popen[bytes]] = []
+        self.children: list[Child] = []
+        self.recorders: list[Child] = []
 
     def cgroup(self, host: str, controller: str = "cpu") -> Path:
         return Path("/sys/fs/cgroup", controller, self.work.name, host)
@@ -84,12 +76,8 @@ class Estate(ExitStack):
     def run(self, host: str, command: str) -> None:
         """Starts a shell command on a host."""
         joins = "".join(f"echo $$ >{self.cgroup(host, c)}/cgroup.procs;" for c in CONTROLLERS)
-        with (self.results / f"{host}.log").open("ab") as log:
-            self.children.append(
-                subprocess.Popen(
-                    ["sh", "-c", joins + command], cwd=self.work, stdout=log, stderr=log
-                )
-            )
+        log = self.results / f"{host}.log"
+        self.children.append(spawn(["sh", "-c", joins + command], log, cwd=self.work))
 
     def switch_on(self, incident: str) -> None:
         """Every service polls this file, as it would a feature flag."""
@@ -99,7 +87,7 @@ class Estate(ExitStack):
     def start(self) -> None:
         self.work.chmod(0o755)
         self.switch_on("")
-        shell("mount -t tmpfs shm /dev/shm; ip link set lo up")
+        shell("mount -t tmpfs shm /dev/shm")
         self.callback(shell, "umount /dev/shm")
         self.prepare()
         for controller in CONTROLLERS:
@@ -114,7 +102,7 @@ class Estate(ExitStack):
             for host, command, _ in stage:
                 self.run(host, command)
             for host, _, address in stage:
-                wait_for(host, lambda: address is None or listens(address))
+                wait_until(lambda: address is None or listens(address), host, 60)
             self.finish_stage(number)
 
     def name_java_methods(self) -> None:
@@ -125,19 +113,14 @@ class Estate(ExitStack):
 
     def trace(self, stitch: Path) -> None:
         self.name_java_methods()
+        (self.results / "recordings").mkdir(exist_ok=True)
         for host in self.hosts:
-            flags = f"--host {host} --tier {tier_of(host)} --cgroup {self.cgroup(host)}".split()
             output = self.results / "recordings" / f"{host}.stitch"
-            output.parent.mkdir(exist_ok=True)
-            with (self.results / f"{host}.record.log").open("wb") as log:
-                self.recorders.append(
-                    subprocess.Popen(
-                        [str(stitch), "record", "--output", str(output), *flags], stderr=log
-                    )
-                )
+            flags = f"--tier={tier_of(host)}", f"--cgroup={self.cgroup(host)}"
+            command = record_command(output, host, *flags, program=str(stitch))
+            self.recorders.append(spawn(command, self.results / f"{host}.record.log"))
         for host in self.hosts:
-            path = self.results / f"{host}.record.log"
-            wait_for(f"the collector of {host}", lambda: "tracing as host" in path.read_text())
+            await_tracing(self.results / f"{host}.record.log", 60)
 
     def kill_all(self) -> bool:
         """Ends what is in the estate's own cgroups, and says whether they were empty."""
@@ -155,6 +138,6 @@ class Estate(ExitStack):
             recorder.wait()
         for host in self.hosts:
             (self.cgroup(host, "freezer") / "freezer.state").write_text("THAWED")
-        wait_for("the hosts to end", self.kill_all)
+        wait_until(self.kill_all, "the hosts to end", 60)
         for child in self.children:
             child.wait()

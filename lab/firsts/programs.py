@@ -8,7 +8,8 @@ import tempfile
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
-ROOT = Path(__file__).resolve().parents[2]
+from lab.rig.programs import ROOT
+
 COMMON = Path(__file__).resolve().parent / "common"
 BUILT = ROOT / "build/firsts"
 AS_NOBODY = "setpriv --reuid nobody --regid nogroup --clear-groups"

@@ -1,11 +1,10 @@
 """Asks stitch, through its command line."""
 
 import json
-import subprocess
 from dataclasses import dataclass
 
-from lab.cluster import STITCH
 from lab.grade.truth import Json
+from lab.rig.programs import STITCH, run
 
 
 @dataclass(frozen=True)
@@ -14,9 +13,7 @@ class Source:
     value: str
 
     def text(self, *command: str) -> str:
-        done = subprocess.run(
-            [STITCH, *command, self.flag, self.value], capture_output=True, text=True, timeout=900
-        )
+        done = run(STITCH, *command, self.flag, self.value, timeout=900)
         # An audit that does not balance fails, but still has an answer.
         if done.returncode != 0 and not (command[0] == "audit" and done.stdout):
             raise RuntimeError(f"stitch {command[0]} ended with {done.returncode}: {done.stderr}")

@@ -12,9 +12,9 @@ from bisect import bisect_left
 from collections import Counter, defaultdict
 from pathlib import Path
 
-from lab.cluster import STITCH_LAB
 from lab.grade.hops import HopIndex
 from lab.grade.truth import NO_REQUEST, Json, Truth
+from lab.rig.programs import STITCH_LAB
 
 # (rule, "links" | "wrong" | "proven" | "wrong_proven") counts calls. With "" for the rule,
 # "hops", "exact", "sure" and "sure_exact" count hops: a sure one has no doubts.

@@ -15,11 +15,11 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Optional
 
-from lab.cluster import STITCH
 from lab.grade.graphs import score_graphs
 from lab.grade.holders import score_holders
 from lab.grade.report import percent
 from lab.grade.truth import Json, Truth
+from lab.rig.programs import STITCH
 
 
 @dataclass

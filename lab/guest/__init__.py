@@ -24,8 +24,9 @@ from itertools import count
 from pathlib import Path
 from typing import Any
 
-from lab.cluster import STITCH, wait_until
 from lab.guest.boot import KERNELS, MACHINE, PROGRAMS, REPOSITORY, kernel_folder, write_initramfs
+from lab.rig.programs import STITCH
+from lab.rig.waiting import wait_until
 
 __all__ = ["KERNELS", "MACHINE", "Guest", "Recording", "Service"]
 

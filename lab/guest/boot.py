@@ -6,7 +6,7 @@ import subprocess
 from dataclasses import dataclass
 from pathlib import Path
 
-from lab.cluster import STITCH
+from lab.rig.programs import STITCH
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 KERNELS = "6.1", "6.12"

@@ -12,9 +12,9 @@ from contextlib import ExitStack
 from pathlib import Path
 from statistics import median
 
-from lab.cluster import STITCH
 from lab.overhead.programs import count_runs, counts
 from lab.overhead.tracers import cpu_ns, family, threads
+from lab.rig.programs import STITCH
 
 DEPTH, SETTLING, SECONDS, ROUNDS = 60, 5, 2, 5
 # The command, then the file with a hole for its functions, and the function that calls the next.

@@ -14,8 +14,8 @@ from statistics import median
 from tempfile import TemporaryDirectory
 from typing import Iterator, Optional
 
-from lab.cluster import STITCH
 from lab.grade.truth import Json
+from lab.rig.programs import ROOT, STITCH
 from lab.suite import middle, payments, proxies
 from lab.suite.middle import http
 from lab.suite.patterns import certificate
@@ -83,9 +83,7 @@ def _measure(run: Run, name: str, host: str, entry: str, rounds: int) -> None:
 
 def _measure_one_hit(folder: Path, rounds: int) -> None:
     """Two goroutines that only wake each other, before the collector takes their probes away."""
-    program = middle.build_go(
-        middle.ROOT / "tests/collector/goroutines", folder / "spin", "current"
-    )
+    program = middle.build_go(ROOT / "tests/collector/goroutines", folder / "spin", "current")
     costs = []
     for _ in range(rounds):
         pipe = subprocess.PIPE

@@ -13,10 +13,12 @@ from pathlib import Path
 from typing import Optional
 
 from lab.bench.inputs import WORKLOADS
-from lab.cluster import STITCH, wait_until
 from lab.overhead.tracers import cpu_ns
+from lab.rig.processes import Child
+from lab.rig.programs import STITCH
+from lab.rig.waiting import wait_until
 from lab.suite import proxies
-from lab.suite.run import Process, Run
+from lab.suite.run import Run
 
 SETTLING = 7  # Binaries have been read, and spare hooks have come off.
 
@@ -39,7 +41,7 @@ class SideBySide(Run):
     def __init__(self, folder: Path, builds: list[str]) -> None:
         super().__init__(folder, seed=1)
         self.builds = builds
-        self.recorders: dict[tuple[str, int], Process] = {}  # By host and build.
+        self.recorders: dict[tuple[str, int], Child] = {}  # By host and build.
 
     def serve(self, host: str, tier: Optional[str], address: str, *command: object) -> str:
         super().serve(host, None, address, *command)

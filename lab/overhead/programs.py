@@ -13,10 +13,10 @@ import time
 from contextlib import ExitStack
 from pathlib import Path
 
-from lab.cluster import STITCH
 from lab.overhead.slices import replies
 from lab.overhead.tracers import cpu_ns, family
 from lab.overhead.workloads import nginx
+from lab.rig.programs import STITCH
 
 SYS_BPF, BPF_ENABLE_STATS = 321, 32
 SETTLING, SECONDS = 7, 3  # Spare hooks come off after five seconds.

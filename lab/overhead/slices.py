@@ -17,10 +17,10 @@ from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
-from lab.cluster import STITCH
 from lab.overhead.__main__ import show
 from lab.overhead.tracers import cpu_ns, family
 from lab.overhead.workloads import Workload, nginx, payments
+from lab.rig.programs import STITCH
 
 SETTLING = 0.05  # Seconds after a switch.
 

@@ -13,8 +13,9 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
-from lab.cluster import STITCH_LAB, wait_until
-from lab.suite.run import free_address, is_listening, port_of
+from lab.rig.network import free_address, is_listening, port_of
+from lab.rig.programs import STITCH_LAB
+from lab.rig.waiting import wait_until
 
 NGINX = """
 daemon off; pid {scratch}/nginx.pid; error_log stderr; worker_processes {workers};

@@ -9,11 +9,12 @@ import sys
 import time
 
 from lab.grade.truth import append_lines
+from lab.rig.network import free_address, port_of
 from lab.suite import proxies
 from lab.suite.middle import SERVICES, current
 from lab.suite.patterns import on_node, proxied
 from lab.suite.proxies import FRONT
-from lab.suite.run import Run, free_address, port_of
+from lab.suite.run import Run
 from lab.suite.scenario import Purpose, Shape, scenario
 
 LIMITED = "limit_req zone=all burst=2000;"

@@ -3,10 +3,11 @@
 import socket
 import sys
 
+from lab.rig.network import free_address, port_of
 from lab.suite import machine, middle, payments, proxies, stores
 from lab.suite.incidents import blocking, in_go, in_service, inject, java_trouble, proxied
 from lab.suite.middle import http, trouble_file
-from lab.suite.run import Run, free_address, port_of
+from lab.suite.run import Run
 from lab.suite.services.python_backends import split_address
 
 

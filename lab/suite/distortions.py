@@ -7,10 +7,10 @@ import time
 from pathlib import Path
 from typing import Callable
 
-from lab.cluster import STITCH_LAB
 from lab.grade.truth import append_lines, read_lines
+from lab.rig.programs import STITCH_LAB, flags
 from lab.suite import machine, payments
-from lab.suite.run import CALM_SECONDS, Run, flags
+from lab.suite.run import CALM_SECONDS, Run
 from lab.suite.scenario import Purpose, Shape, scenario
 
 TRUE_CLOCKS = "true-clocks"  # A folder in which a run keeps its recordings as they were.

@@ -9,10 +9,11 @@ from contextlib import ExitStack
 from typing import Callable, Optional, Sequence
 
 from lab.grade.truth import Json
+from lab.rig.network import free_address, port_of
 from lab.suite import machine, middle, payments, proxies, stores
 from lab.suite.middle import http, trouble_file
 from lab.suite.proxies import FRONT
-from lab.suite.run import CALM_SECONDS, INCIDENT_SECONDS, Run, free_address, port_of
+from lab.suite.run import CALM_SECONDS, INCIDENT_SECONDS, Run
 from lab.suite.scenario import Purpose, Shape, scenario
 from lab.suite.services.python_backends import connect_database, split_address
 

@@ -11,12 +11,11 @@ from pathlib import Path
 from lab.grade.product import Source
 from lab.grade.report import Report, grade
 from lab.grade.truth import Truth
+from lab.rig.namespaces import ISOLATE, start_loopback
+from lab.rig.programs import ROOT
 from lab.suite.distortions import TRUE_CLOCKS
 from lab.suite.run import Run
 from lab.suite.scenario import SCENARIOS
-
-ROOT = Path(__file__).resolve().parents[2]
-ISOLATE = "setsid unshare --net --pid --mount-proc --kill-child".split()
 
 for _module in "patterns", "incidents", "servers", "streams", "chains", "messy", "alike":
     importlib.import_module(f"lab.suite.{_module}")
@@ -70,6 +69,6 @@ class Job:
 
 
 if __name__ == "__main__":
-    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    start_loopback()
     with Run(Path(sys.argv[3]), int(sys.argv[2])) as run:
         SCENARIOS[sys.argv[1]].script(run)

@@ -1,6 +1,5 @@
 """What a scenario does to the machine around its hosts, inside the run's own namespaces."""
 
-import ctypes
 import fcntl
 import multiprocessing
 import os
@@ -14,7 +13,10 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Callable, Iterator, Optional
 
-from lab.suite.run import NICENESS, Run, port_of
+from lab.rig.clocks import follow_clock, set_clock
+from lab.rig.namespaces import enter_new_network
+from lab.rig.network import nft, port_of
+from lab.suite.run import NICENESS, Run
 
 MIRROR = "10.9.0.2"  # A packet sent here comes back from here.
 FIREWALLED = "10.9.1.2"
@@ -43,14 +45,6 @@ def reuse_pids(run: Run) -> None:
     beside(run, wind_back)
 
 
-def enter_new_network() -> None:
-    """What is started from now on has a network namespace of its own."""
-    clone_newnet = 0x40000000
-    if ctypes.CDLL(None).unshare(clone_newnet) != 0:
-        raise RuntimeError("cannot make a network namespace")
-    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-
-
 @contextmanager
 def client_ports(first: int, count: int) -> Iterator[None]:
     """Meanwhile, this network namespace has no others for new connections."""
@@ -72,7 +66,7 @@ def behind_nat(address: str) -> str:
           type nat hook postrouting priority 100; tcp dport {port} snat to 127.8.8.8 fully-random
         }}
       }}"""
-    subprocess.run(["/usr/sbin/nft", "-f", "-"], input=rules.encode(), check=True)
+    nft(rules)
     return f"127.9.9.9:{port}"
 
 
@@ -196,11 +190,5 @@ def disk_limiter(run: Run, pid: int, rate: int, way: str = "write") -> Callable[
 def set_wall_clock(run: Run, host: str, seconds: float) -> None:
     """Puts the wall clock of a host's collector off by so much. Call it first before the start."""
     offset = run.scratch / f"{host}.clock"
-    offset.with_suffix(".new").write_text(f"{seconds:+}\n")
-    offset.with_suffix(".new").replace(offset)
-    run.collector_environment[host] = {
-        "LD_PRELOAD": str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))),
-        "FAKETIME_TIMESTAMP_FILE": str(offset),
-        "FAKETIME_NO_CACHE": "1",
-        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-    }
+    set_clock(offset, seconds)
+    run.collector_environment[host] = follow_clock(offset, at_once=True)

@@ -5,11 +5,12 @@ from contextlib import suppress
 from typing import Mapping
 from urllib.request import urlopen
 
-from lab.cluster import STITCH_LAB
 from lab.grade.truth import NO_REQUEST
+from lab.rig.network import free_address
+from lab.rig.programs import STITCH_LAB, flags
 from lab.suite import middle, payments, proxies, stores
 from lab.suite.middle import http
-from lab.suite.run import Run, flags, free_address
+from lab.suite.run import Run
 from lab.suite.scenario import Purpose, Shape, scenario
 
 messy = scenario(Purpose.INCIDENT, Shape.PROXY)

@@ -12,12 +12,13 @@ import sys
 from pathlib import Path
 
 from lab.grade.truth import Json, append_lines
+from lab.rig.network import free_address, port_of
+from lab.rig.programs import ROOT, flags
 from lab.suite import wire
 from lab.suite.proxies import apache_config
-from lab.suite.run import Run, flags, free_address, port_of
+from lab.suite.run import Run
 
 SERVICES = Path(__file__).parent / "services"
-ROOT = SERVICES.parents[2]
 NETTY = "netty-buffer netty-common netty-resolver netty-transport jctools-core"
 JAVA_LIBRARIES = {
     "Service": "",

@@ -3,10 +3,12 @@
 import subprocess
 import time
 
+from lab.rig.namespaces import enter_new_network
+from lab.rig.network import free_address, port_of
 from lab.suite import machine, middle, payments, proxies, stores
 from lab.suite.middle import http, trouble_file
 from lab.suite.proxies import FRONT
-from lab.suite.run import Run, free_address, port_of
+from lab.suite.run import Run
 from lab.suite.scenario import Purpose, Shape, scenario
 
 blocking = scenario(Purpose.PATTERN, Shape.BLOCKING)
@@ -267,7 +269,7 @@ def equal_addresses_in_two_namespaces(run: Run) -> None:
     """Two pairs of hosts have connections with the same addresses and ports, at the same time."""
     loads = []
     for number in 1, 2:
-        machine.enter_new_network()
+        enter_new_network()
         ledger = payments.host(run, f"ledger-{number}", options={"listen": "127.0.0.1:7001"})
         with machine.client_ports(7100, 8):
             service = middle.python(

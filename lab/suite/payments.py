@@ -5,10 +5,11 @@ import shutil
 from typing import Mapping, Optional, Sequence
 from urllib.request import urlopen
 
-from lab.cluster import STITCH_LAB, wait_until
 from lab.grade.truth import NO_REQUEST
+from lab.rig.network import free_address, is_listening
+from lab.rig.programs import STITCH_LAB, flags
+from lab.rig.waiting import wait_until
 from lab.suite.run import CALM_SECONDS, INCIDENT_SECONDS, Run
-from lab.suite.run import flags, free_address, is_listening
 
 Options = Mapping[str, object]
 

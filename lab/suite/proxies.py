@@ -4,8 +4,9 @@ import json
 from pathlib import Path
 from typing import Optional, Sequence
 
-from lab.cluster import wait_until
-from lab.suite.run import Run, free_address, port_of
+from lab.rig.network import free_address, port_of
+from lab.rig.waiting import wait_until
+from lab.suite.run import Run
 
 FRONT = "front"
 

@@ -2,58 +2,23 @@
 
 import os
 import random
-import socket
-import subprocess
 from contextlib import ExitStack, suppress
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Optional, Sequence
 
-from lab.cluster import STITCH, STITCH_LAB, wait_until
 from lab.grade.truth import Json, append_lines
+from lab.rig.hosts import await_tracing, collect_command, record_command
+from lab.rig.network import is_listening
+from lab.rig.processes import Child, spawn, stop
+from lab.rig.programs import STITCH_LAB, flags
+from lab.rig.usage import Process
+from lab.rig.waiting import wait_until
 
-Process = subprocess.Popen[bytes]
 CALM_SECONDS = 5
 INCIDENT_SECONDS = 4
 NICENESS = -15
 SESSION_GROUP = Path("/proc/self/autogroup")
-
-
-def free_address() -> str:
-    with socket.socket() as probe:
-        probe.bind(("127.0.0.1", 0))
-        return f"127.0.0.1:{probe.getsockname()[1]}"
-
-
-def port_of(address: str) -> int:
-    return int(address.rpartition(":")[2])
-
-
-def is_listening(address: str) -> bool:
-    """Asks the kernel, since a connection would show in the recording."""
-    if address.startswith("/"):
-        return os.path.exists(address)
-    rows = "".join(Path("/proc/net", name).read_text() for name in ("tcp", "tcp6")).splitlines()
-    ending = f":{port_of(address):04X}"
-    return any(row[1].endswith(ending) and row[3] == "0A" for row in map(str.split, rows))
-
-
-def flags(**values: object) -> list[str]:
-    """flags(hand_back=True, seed=1) is ["--hand-back", "--seed=1"]."""
-    return [
-        f"--{name.replace('_', '-')}" + ("" if value is True else f"={value}")
-        for name, value in values.items()
-        if value is not False
-    ]
-
-
-def stop(process: Process) -> None:
-    process.terminate()
-    try:
-        process.wait(60)
-    except subprocess.TimeoutExpired:
-        process.kill()
-        raise
 
 
 class Run(ExitStack):
@@ -70,7 +35,7 @@ class Run(ExitStack):
         self.collector_environment: dict[str, dict[str, str]] = {}  # By host.
         self.collector_flags: list[str] = []
         self._cluster = cluster
-        self._hosts: dict[str, Process] = {}
+        self._hosts: dict[str, Child] = {}
         with suppress(PermissionError):
             self._raise_priority()
 
@@ -84,36 +49,20 @@ class Run(ExitStack):
             self.callback(SESSION_GROUP.write_text, words[-1])
             SESSION_GROUP.write_text(str(NICENESS))
 
-    def spawn(self, name: str, command: Sequence[object]) -> Process:
+    def spawn(self, name: str, command: Sequence[object]) -> Child:
         """Starts an untraced process, with its output in NAME.log."""
-        with (self.folder / f"{name}.log").open("a") as log:
-            process = subprocess.Popen(
-                [str(word) for word in command],
-                stdin=subprocess.DEVNULL,
-                stdout=log,
-                stderr=log,
-            )
+        process = spawn(command, self.folder / f"{name}.log")
         self.callback(stop, process)
         return process
 
     def collector(self, host: str, tier: str) -> list[object]:
         """The command that traces a host, less its scope."""
         if self._cluster is None:
-            target = ["record", f"--output={self.folder / host}.stitch"]
+            command = record_command(self.folder / f"{host}.stitch", host)
         else:
-            target = [
-                "collect",
-                *flags(cluster=self._cluster, spool=self.scratch / f"{host}.spool"),
-            ]
+            command = collect_command(self._cluster, self.scratch / f"{host}.spool", host)
         settings = map("=".join, self.collector_environment.get(host, {}).items())
-        return [
-            "env",
-            *settings,
-            STITCH,
-            *target,
-            *flags(host=host, tier=tier),
-            *self.collector_flags,
-        ]
+        return ["env", *settings, *command, f"--tier={tier}", *self.collector_flags]
 
     def serve(self, host: str, tier: Optional[str], address: str, *command: object) -> str:
         """Starts a server, traced unless it has no tier, and waits until it listens."""
@@ -135,18 +84,12 @@ class Run(ExitStack):
     def attach(self, host: str, tier: str) -> None:
         """Begins to record a server that was started untraced."""
         self.spawn(host, [*self.collector(host, tier), f"--pid={self._hosts[host].pid}"])
-        log = self.folder / f"{host}.log"
-        wait_until(lambda: "tracing as host" in log.read_text(), f"collector of {host}")
+        await_tracing(self.folder / f"{host}.log")
 
     def await_probes(self, host: str, subject: str) -> None:
         """A collector places them a moment after a program starts, and logs their subject."""
         log = self.folder / f"{host}.log"
         wait_until(lambda: subject in log.read_text(), f"probes in {host}", 20)
-
-    @staticmethod
-    def children(pid: int) -> list[int]:
-        lists = Path(f"/proc/{pid}/task").glob("*/children")
-        return [int(child) for path in lists for child in path.read_text().split()]
 
     def collectors(self) -> list[int]:
         """The pids of those that were started with their servers."""
@@ -154,14 +97,14 @@ class Run(ExitStack):
 
     def pid(self, host: str) -> int:
         """Of a traced host's first process."""
-        return self.children(self._hosts[host].pid)[0]
+        return Process(self._hosts[host].pid).children()[0]
 
     def threads(self, host: str) -> dict[int, str]:
         """The names of that process's threads, by tid."""
         tasks = Path(f"/proc/{self.pid(host)}/task").iterdir()
         return {int(task.name): (task / "comm").read_text().strip() for task in tasks}
 
-    def start_load(self, peers: Sequence[str], host: str = "load", **options: object) -> Process:
+    def start_load(self, peers: Sequence[str], host: str = "load", **options: object) -> Child:
         """`options` are the generator's flags, and `traced`."""
         tracer = [*self.collector(host, "load"), "--"] if options.pop("traced", False) else []
         common = flags(peers=",".join(peers), host=host, truth=self.folder, seed=self.seed)

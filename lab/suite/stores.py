@@ -3,9 +3,10 @@
 import subprocess
 from pathlib import Path
 
-from lab.cluster import wait_until
 from lab.grade.truth import Json
-from lab.suite.run import Run, free_address, port_of
+from lab.rig.network import free_address, port_of
+from lab.rig.waiting import wait_until
+from lab.suite.run import Run
 from lab.suite.services.python_backends import connect_database
 
 ACCOUNTS = 10_000

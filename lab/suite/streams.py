@@ -8,6 +8,7 @@ from typing import Any
 from urllib.request import urlopen
 
 from lab.grade.truth import NO_REQUEST, Json
+from lab.rig.usage import Process
 from lab.suite import middle, payments, proxies, stores, wire
 from lab.suite.middle import http
 from lab.suite.patterns import certificate
@@ -232,7 +233,7 @@ def python_pipelines_redis(run: Run) -> None:
 def node_pipelines_postgres(run: Run) -> None:
     service = middle.node(run, [stores.postgres(run)], pipelined=True)
     time.sleep(0.3)  # Until the database has forked for its connection.
-    _load_with_stalls(run, service, max(run.children(run.pid("postgres"))))
+    _load_with_stalls(run, service, max(Process(run.pid("postgres")).children()))
 
 
 @on_streams

@@ -6,9 +6,9 @@ import time
 from collections import Counter
 from pathlib import Path
 
-from lab.cluster import Cluster
 from lab.grade.truth import Json, Truth
 from lab.grade.verdict import judge
+from lab.rig.cluster import Cluster
 from lab.suite import messy, proxies
 from lab.suite.run import Run
 

@@ -10,7 +10,8 @@ from contextlib import suppress
 from typing import Iterator, Optional
 
 from lab.grade.truth import Json, append_lines
-from lab.suite.run import Run, port_of
+from lab.rig.network import port_of
+from lab.suite.run import Run
 
 HOP_BASE = 16
 PREFACE_BYTES, FRAME_HEADER_BYTES = 24, 9

@@ -1,4 +1,4 @@
-"""python3 -m lab.witness --seed 1. See docs/independent-check.md."""
+"""python3 -m lab.witness --seed 1. See docs/lab.md."""
 
 import argparse
 import multiprocessing

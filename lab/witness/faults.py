@@ -9,14 +9,17 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
-from lab.cluster import STITCH
+from lab.rig.api import get
+from lab.rig.members import Member
+from lab.rig.processes import Daemon
+from lab.rig.programs import STITCH
+from lab.rig.relay import CLIENT
 from lab.witness import hosts, progress
 from lab.witness.history import DISK_FAULTS, SECOND
 from lab.witness.lists import hoarding
 from lab.witness.plans import Round
-from lab.witness.readers import ask, get
-from lab.witness.relay import CLIENT
-from lab.witness.rig import Process, Rig
+from lab.witness.readers import ask
+from lab.witness.stage import Client, Stage
 
 Fault = contextlib.AbstractContextManager[None]
 DAY = 86_400
@@ -24,30 +27,30 @@ DAY = 86_400
 
 class Faults:
     def __init__(
-        self, rig: Rig, seed: str, senders: Sequence[Process], plan: Round, start: int
+        self, stage: Stage, seed: str, senders: Sequence[Client], plan: Round, start: int
     ) -> None:
         """`senders` are the load's, and then the real collectors. The load begins at `start`."""
         self._disks = plan.disks
         self._opening = plan.opening
         self._watched = progress.PASSED if plan.watched else ()
-        self._rig = rig
+        self._stage = stage
         self._dice = random.Random(seed)
-        self._kinds: dict[str, Callable[[list[Process]], Fault]] = {
+        self._kinds: dict[str, Callable[[list[Member]], Fault]] = {
             "kill": lambda nodes: self._down(nodes[:1]),
             "kill_two": lambda nodes: self._down(nodes[:2]),
-            "kill_all": lambda nodes: self._down(nodes + rig.etcd),
+            "kill_all": lambda nodes: self._down(nodes + stage.etcd),
             "pause": lambda nodes: self._paused(nodes[:1]),
             "wipe": lambda nodes: self._down(nodes[:1], self._wipe),
             "roll_back": lambda nodes: self._down(nodes[:1], self._roll_back),
             "damage": lambda nodes: self._down(nodes[:1], self._damage),
-            "cut_off": lambda nodes: self._cut(nodes[:1], nodes[1:] + rig.etcd),
+            "cut_off": lambda nodes: self._cut(nodes[:1], nodes[1:] + stage.etcd),
             "split": lambda nodes: self._cut(nodes[:2], nodes[2:]),
             "one_way": lambda nodes: self._cut(nodes[:1], nodes[1:2], both_ways=False),
             "mute": lambda nodes: self._cut(nodes[:1], nodes[1:], both_ways=False),
-            "no_etcd": lambda nodes: self._cut(nodes[:1], rig.etcd),
+            "no_etcd": lambda nodes: self._cut(nodes[:1], stage.etcd),
             "no_acks": lambda nodes: self._severed({(node.name, CLIENT) for node in nodes}),
-            "etcd_kill": lambda _: self._down(self._dice.sample(rig.etcd, 1)),
-            "etcd_pause": lambda _: self._late(*self._dice.sample(rig.etcd, 2)),
+            "etcd_kill": lambda _: self._down(self._dice.sample(stage.etcd, 1)),
+            "etcd_pause": lambda _: self._late(*self._dice.sample(stage.etcd, 2)),
             "late_host": lambda _: self._late(self._dice.choice(senders)),
         }
         self._deck = [*self._kinds, *plan.faults]
@@ -56,18 +59,18 @@ class Faults:
             "power_cut_all": self._power_cut,
             "flaky": self._flaky,
             "drain": lambda nodes: self._drained(nodes[0]),
-            "etcd_recover": lambda _: self._recovered(*self._dice.sample(rig.etcd, 3)),
+            "etcd_recover": lambda _: self._recovered(*self._dice.sample(stage.etcd, 3)),
             "wrong_clock": lambda nodes: self._wrong_clock(self._dice.choice(nodes)),
             "uncallable": lambda nodes: self._uncallable(nodes[0]),
-            "hoard": lambda nodes: hoarding(rig, nodes[0], start),
+            "hoard": lambda nodes: hoarding(stage, nodes[0], start),
             "kill_replay": lambda _: hosts.replay_killed(senders[0]),
-            "retire": lambda _: hosts.retired(rig, senders[1]),
-            "silence": lambda _: hosts.silent(rig, senders[1]),
-            "kill_collector": lambda _: hosts.collector_killed(rig, senders[2]),
+            "retire": lambda _: hosts.retired(stage, senders[1]),
+            "silence": lambda _: hosts.silent(stage, senders[1]),
+            "kill_collector": lambda _: hosts.collector_killed(stage, senders[2]),
             "late_tier": lambda _: self._late_tier(senders, start),
-            "replace": lambda _: hosts.replaced(rig, senders[2]),
-            "double": lambda _: hosts.doubled(rig, senders[1]),
-            "deaths": lambda _: hosts.dying(rig),
+            "replace": lambda _: hosts.replaced(stage, senders[2]),
+            "double": lambda _: hosts.doubled(stage, senders[1]),
+            "deaths": lambda _: hosts.dying(stage),
         }
 
     def run(self, until: int) -> None:
@@ -76,7 +79,7 @@ class Faults:
         while time.time_ns() < until:
             deck = deck or self._shuffle()
             self._inflict(deck.pop())
-            self._rig.wait(self._dice.uniform(0.5, 3))
+            self._stage.wait(self._dice.uniform(0.5, 3))
 
     def _shuffle(self) -> list[list[str]]:
         deck = [kinds.split("+") for kinds in self._deck]
@@ -91,29 +94,29 @@ class Faults:
         if kinds[0] in DISK_FAULTS:
             self._disks -= 1
             kinds = kinds if self._disks >= 0 else kinds[1:] or ["kill"]
-        nodes = self._dice.sample(self._rig.nodes, len(self._rig.nodes))
+        nodes = self._dice.sample(self._stage.nodes, len(self._stage.nodes))
         seconds = self._dice.choice([0.3, 1.5, 3, 5, 8])
         if not self._saved(nodes[0]).exists() or self._dice.random() < 0.3:
             self._save_disks()
         watched = len(kinds) == 1 and kinds[0] in self._watched
         needs_whole = watched or kinds[0] in (*DISK_FAULTS, "drain", "etcd_recover")
         if needs_whole and not self._await(self._whole):
-            self._rig.history.add("skipped", faults=kinds)
+            self._stage.history.add("skipped", faults=kinds)
             return
         ends_etcd = {"etcd_kill", "etcd_recover", "kill_all"} & set(kinds)
         if ends_etcd and not self._await(self._etcd_whole):
-            self._rig.history.add("skipped", faults=kinds)
+            self._stage.history.add("skipped", faults=kinds)
             return
-        self._rig.history.add("fault", faults=kinds, nodes=[node.name for node in nodes])
+        self._stage.history.add("fault", faults=kinds, nodes=[node.name for node in nodes])
         with contextlib.ExitStack() as stack:
             for index, kind in enumerate(kinds):
                 turn = index % len(nodes)
                 stack.enter_context(self._kinds[kind](nodes[turn:] + nodes[:turn]))
-            self._rig.wait(seconds)
+            self._stage.wait(seconds)
             if watched:
-                progress.watch(self._rig, kinds[0], nodes[-1].name)
-        self._rig.history.add("mended", held=sorted(self._rig.links.held))
-        self._rig.links.held.clear()
+                progress.watch(self._stage, kinds[0], nodes[-1].name)
+        self._stage.history.add("mended", held=sorted(self._stage.links.held))
+        self._stage.links.held.clear()
 
     def _await(self, condition: Callable[[], bool]) -> bool:
         """Whether it holds twice running, since a status may be a second old."""
@@ -122,62 +125,68 @@ class Faults:
             before, held = held, condition()
             if before and held:
                 return True
-            self._rig.wait(1.2)
+            self._stage.wait(1.2)
         return False
 
     def _whole(self) -> bool:
-        answers = [ask(self._rig, node, "status") for node in self._rig.http]
+        answers = [ask(self._stage, node, "status") for node in self._stage.http]
         return all(answer and not answer["repairing"] for answer in answers)
 
     def _etcd_whole(self) -> bool:
-        rig = self._rig
-        return all(get(rig.ip, p, "/health", 2, rig.tls("etcd"))[0] == 200 for p in rig.etcd_ports)
+        tls = self._stage.tls("etcd")
+        return all(get(one.listen, "/health", 2, tls).status == 200 for one in self._stage.etcd)
 
     @contextlib.contextmanager
     def _down(
-        self, members: list[Process], harm: Callable[[Process], None] = lambda _: None
+        self, members: list[Member], harm: Callable[[Member], None] = lambda _: None
     ) -> Iterator[None]:
         for member in members:
             member.signal(signal.SIGSTOP)  # So that all end at one instant.
         for member in members:
-            member.kill()
+            self._stage.kill(member)
             harm(member)
         yield
         for member in members:
-            member.start()
+            self._stage.start(member)
 
-    def _power_cut(self, nodes: list[Process]) -> Fault:
+    def _power_cut(self, nodes: list[Member]) -> Fault:
         for node in nodes:
             node.signal(signal.SIGSTOP)
         for node in nodes:
-            self._rig.disks[node.name].cut_power()
-        return self._down(nodes, lambda node: self._rig.disks[node.name].restore_power())
+            self._stage.disks[node.name].cut_power()
+        return self._down(nodes, lambda node: self._stage.disks[node.name].restore_power())
 
     @contextlib.contextmanager
-    def _drained(self, node: Process) -> Iterator[None]:
-        rig = self._rig
-        node.wanted = False
-        command = [STITCH, "drain", f"--cluster={rig.address}", *rig.role("stitcher"), "--wait=90"]
-        address = rig.address.split(",")[rig.nodes.index(node)]
+    def _drained(self, node: Member) -> Iterator[None]:
+        stage = self._stage
+        self._stage.wanted.discard(node)
+        command = [
+            STITCH,
+            "drain",
+            f"--cluster={stage.address}",
+            *stage.role("stitcher"),
+            "--wait=90",
+        ]
+        address = stage.address.split(",")[stage.nodes.index(node)]
         try:
             subprocess.run([*command, address], check=True, capture_output=True)
             node.child.wait(30)
         except subprocess.SubprocessError as error:
-            node.kill()
+            self._stage.kill(node)
             raise TimeoutError(f"{node.name} to drain") from error
         yield
         self._wipe(node)
-        node.start()
+        self._stage.start(node)
 
     @contextlib.contextmanager
-    def _recovered(self, survivor: Process, *lost: Process) -> Iterator[None]:
+    def _recovered(self, survivor: Member, *lost: Member) -> Iterator[None]:
         """By the manual's steps. A survivor that lacked a write would rightly stop the cluster."""
-        with self._paused(self._rig.nodes):
+        with self._paused(self._stage.nodes):
             time.sleep(1)
             for member in lost:
-                member.kill()
+                self._stage.kill(member)
                 self._wipe(member)
-        survivor.wanted = False
+        self._stage.wanted.discard(survivor)
         survivor.signal(signal.SIGTERM)
         survivor.child.wait()
         yield
@@ -185,17 +194,17 @@ class Faults:
         if survivor.child.wait() != 0:
             raise TimeoutError("etcd to be recovered")
         for member in survivor, *lost:
-            member.start()
+            self._stage.start(member)
 
     @contextlib.contextmanager
-    def _flaky(self, nodes: list[Process]) -> Iterator[None]:
+    def _flaky(self, nodes: list[Member]) -> Iterator[None]:
         names = [CLIENT, *(node.name for node in nodes)]
-        self._rig.links.flaky = {(a, b) for a in names for b in names}
+        self._stage.links.flaky = {(a, b) for a in names for b in names}
         yield
-        self._rig.links.flaky = set()
+        self._stage.links.flaky = set()
 
     @contextlib.contextmanager
-    def _paused(self, members: list[Process]) -> Iterator[None]:
+    def _paused(self, members: Sequence[Daemon]) -> Iterator[None]:
         for member in members:
             member.signal(signal.SIGSTOP)
         yield
@@ -203,69 +212,69 @@ class Faults:
             member.signal(signal.SIGCONT)
 
     @contextlib.contextmanager
-    def _late(self, *needed: Process) -> Iterator[None]:
+    def _late(self, *needed: Daemon) -> Iterator[None]:
         """Freezes what the seal must wait for: a sender, or most of etcd."""
-        with self._paused(list(needed)):
-            self._rig.wait(0.1)
+        with self._paused(needed):
+            self._stage.wait(0.1)
             since = time.time_ns()
             yield
-            if all(process.child.poll() is None for process in needed):
-                self._rig.history.add("frozen", who=needed[0].name, since=since)
+            if all(process.alive() for process in needed):
+                self._stage.history.add("frozen", who=needed[0].name, since=since)
 
     @contextlib.contextmanager
-    def _late_tier(self, senders: Sequence[Process], start: int) -> Iterator[None]:
+    def _late_tier(self, senders: Sequence[Client], start: int) -> Iterator[None]:
         """One that calls another, once the cluster has seen that it does."""
         tier = self._dice.choice(["gateway", "order"])
-        progress.await_seal(self._rig, start + 2 * SECOND)
+        progress.await_seal(self._stage, start + 2 * SECOND)
         with self._late(*(sender for sender in senders if tier in sender.name)):
-            self._rig.wait(2)
+            self._stage.wait(2)
             yield
-            self._rig.wait(4)  # For previews by those that were down.
+            self._stage.wait(4)  # For previews by those that were down.
 
     @contextlib.contextmanager
-    def _wrong_clock(self, node: Process) -> Iterator[None]:
+    def _wrong_clock(self, node: Member) -> Iterator[None]:
         """The largest error is past every default age of retention."""
         error = self._dice.choice([-1, 1]) * self._dice.choice([15, 600, 40 * DAY])
-        self._rig.set_clock(node, error)
-        self._rig.wait(2)
+        self._stage.set_clock(node, error)
+        self._stage.wait(2)
         yield
-        self._rig.wait(3)  # Those that were down start with it.
-        self._rig.set_clock(node, 0)
-        self._rig.wait(2)
+        self._stage.wait(3)  # Those that were down start with it.
+        self._stage.set_clock(node, 0)
+        self._stage.wait(2)
 
     @contextlib.contextmanager
-    def _uncallable(self, node: Process) -> Iterator[None]:
-        self._rig.links.uncallable.add(node.name)
+    def _uncallable(self, node: Member) -> Iterator[None]:
+        self._stage.links.uncallable.add(node.name)
         yield
-        self._rig.links.uncallable.clear()
+        self._stage.links.uncallable.clear()
 
-    def _cut(self, these: list[Process], those: list[Process], both_ways: bool = True) -> Fault:
+    def _cut(self, these: list[Member], those: list[Member], both_ways: bool = True) -> Fault:
         links = {(a.name, b.name) for a in these for b in those}
         return self._severed(links | {(b, a) for a, b in links if both_ways})
 
     @contextlib.contextmanager
     def _severed(self, links: set[tuple[str, str]]) -> Iterator[None]:
-        self._rig.links.cut |= links
+        self._stage.links.cut |= links
         yield
-        self._rig.links.cut -= links
+        self._stage.links.cut -= links
 
-    def _saved(self, node: Process) -> Path:
-        return self._rig.folder / f"{node.name}.saved"
+    def _saved(self, node: Member) -> Path:
+        return self._stage.folder / f"{node.name}.saved"
 
     def _save_disks(self) -> None:
-        for node in self._rig.nodes:
+        for node in self._stage.nodes:
             shutil.rmtree(self._saved(node), ignore_errors=True)
             with self._paused([node]), contextlib.suppress(shutil.Error):
                 shutil.copytree(node.data, self._saved(node))
 
-    def _wipe(self, node: Process) -> None:
+    def _wipe(self, node: Member) -> None:
         shutil.rmtree(node.data)
 
-    def _roll_back(self, node: Process) -> None:
+    def _roll_back(self, node: Member) -> None:
         self._wipe(node)
         shutil.copytree(self._saved(node), node.data)
 
-    def _damage(self, node: Process) -> None:
+    def _damage(self, node: Member) -> None:
         files = sorted(p for p in node.data.rglob("*") if p.is_file() and p.stat().st_size > 1024)
         for path in self._dice.sample(files, min(3, len(files))):
             content = bytearray(path.read_bytes())

@@ -4,7 +4,7 @@ import time
 
 from lab.witness.history import SECOND, WINDOW
 from lab.witness.readers import ask
-from lab.witness.rig import Rig
+from lab.witness.stage import Stage
 
 # The manual says that a whole cluster goes on past each of these.
 PASSED = (
@@ -22,15 +22,15 @@ PASSED = (
 PATIENCE = 60 * SECOND
 
 
-def await_seal(rig: Rig, end: int) -> None:
+def await_seal(stage: Stage, end: int) -> None:
     def passed() -> bool:
-        status = ask(rig, "node-0", "status")
+        status = ask(stage, "node-0", "status")
         return bool(status) and (status["final_before_ns"] or 0) >= end
 
-    rig.wait_for(f"the seal to reach {end}", passed)
+    stage.wait_for(f"the seal to reach {end}", passed)
 
 
-def watch(rig: Rig, fault: str, node: str) -> None:
+def watch(stage: Stage, fault: str, node: str) -> None:
     """Waits until `node` shows a window that is yet to come: final, or without etcd in any state.
 
     It needs hosts that send in real time.
@@ -39,7 +39,7 @@ def watch(rig: Rig, fault: str, node: str) -> None:
     wanted = (began + 3 * SECOND) // WINDOW * WINDOW
     shown = False
     while not shown and time.time_ns() < began + PATIENCE:
-        rig.wait(0.3)
-        rows = ask(rig, node, "windows", (wanted, wanted + PATIENCE)) or []
+        stage.wait(0.3)
+        rows = ask(stage, node, "windows", (wanted, wanted + PATIENCE)) or []
         shown = any(row["final"] or fault == "etcd_pause" for row in rows)
-    rig.history.add("progress", fault=fault, node=node, began=began, shown=shown)
+    stage.history.add("progress", fault=fault, node=node, began=began, shown=shown)

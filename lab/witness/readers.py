@@ -1,19 +1,17 @@
 """Clients that keep asking each stitcher, and record every answer."""
 
-import http.client
 import json
 import random
 import re
-import ssl
 import threading
 import time
 import zlib
 from typing import Any, Protocol
 from urllib.parse import urlencode
 
+from lab.rig.api import get
 from lab.witness.history import OTHER_ORIGINS, SECOND, WINDOW, Entry, History, abridge
-from lab.witness.relay import Address
-from lab.witness.rig import Rig
+from lab.witness.stage import Stage
 
 _ROW = ("start_ns", "final", "digest", "requests", "events", "lost")
 _HOST = ("host", "stream", "state", "acknowledged", "lost", "progress_ns")
@@ -25,30 +23,11 @@ _FILTERED |= dict.fromkeys(OTHER_ORIGINS, "requests")
 
 class Stitchers(Protocol):
     history: History
-
-    def http_address(self, node: str) -> Address:
-        ...
+    http: dict[str, str]  # Their addresses, by name.
 
 
 def span(begin: int, end: int) -> str:
     return "..".join(f"{ns // SECOND}.{ns % SECOND:09d}" for ns in (begin, end))
-
-
-def get(
-    ip: str, port: int, path: str, timeout: float, tls: ssl.SSLContext | None = None
-) -> tuple[int, str, str | None]:
-    """The status, body and note. The status is 0 if no whole answer came."""
-    connection = http.client.HTTPConnection(ip, port, timeout=timeout)
-    if tls:
-        connection = http.client.HTTPSConnection(ip, port, timeout=timeout, context=tls)
-    try:
-        connection.request("GET", path)
-        reply = connection.getresponse()
-        return reply.status, reply.read().decode(), reply.getheader("Stitch-Note")
-    except (OSError, http.client.HTTPException) as error:
-        return 0, repr(error), None
-    finally:
-        connection.close()
 
 
 def shorten(question: str, lines: list[Entry]) -> Any:
@@ -72,7 +51,7 @@ def shorten(question: str, lines: list[Entry]) -> Any:
 
 
 def ask(
-    rig: Stitchers,
+    stage: Stitchers,
     node: str,
     question: str,
     *ranges: tuple[int, int],
@@ -85,7 +64,7 @@ def ask(
     if question == "show":
         path = f"requests/{parameters['id']}"
     asked = time.time_ns()
-    status, body, note = get(*rig.http_address(node), f"/api/v1/{path}", 120 if last else 5)
+    reply = get(stage.http[node], path, 120 if last else 5)
     call: Entry = {
         "node": node,
         "asked": asked,
@@ -93,51 +72,53 @@ def ask(
         "last": last,
         "parameters": parameters,
     }
-    if status != 200:
-        rig.history.add("refusal", question=question, status=status, error=body, **call)
+    if reply.status != 200:
+        stage.history.add(
+            "refusal", question=question, status=reply.status, error=reply.body, **call
+        )
         return None
-    lines = body.encode().splitlines()
+    lines = reply.body.encode().splitlines()
     answer = shorten(question, [json.loads(line) for line in lines])
     if question == "requests" and last:
         call["checksums"] = [zlib.crc32(line) for line in lines]
-    rig.history.add(question, answer=answer, note=note, **call)
+    stage.history.add(question, answer=answer, note=reply.note, **call)
     return answer
 
 
-def scrape(rig: Stitchers, node: str) -> None:
+def scrape(stage: Stitchers, node: str) -> None:
     """Records the counters that are of the whole cluster."""
-    status, body, _ = get(*rig.http_address(node), "/metrics", 5)
-    if status == 200:
-        counters = re.findall(r"^stitch_(events_\w+_total\S*) (\S+)$", body, re.MULTILINE)
-        rig.history.add("metrics", node=node, answer={key: float(n) for key, n in counters})
+    reply = get(stage.http[node], "/metrics", 5)
+    if reply.status == 200:
+        counters = re.findall(r"^stitch_(events_\w+_total\S*) (\S+)$", reply.body, re.MULTILINE)
+        stage.history.add("metrics", node=node, answer={key: float(n) for key, n in counters})
 
 
 def keep_reading(
-    rig: Rig, node: str, seed: int, start: int, behind: int, done: threading.Event
+    stage: Stage, node: str, seed: int, start: int, behind: int, done: threading.Event
 ) -> None:
     """The load's dates are `behind` the clock."""
     dice = random.Random(f"{seed} {node}")
     sealed = start
     while not done.wait(0.25):
         now = (time.time_ns() - behind) // WINDOW * WINDOW
-        ask(rig, node, "windows", (sealed - 10 * SECOND, now + SECOND))
-        status = ask(rig, node, "status")
+        ask(stage, node, "windows", (sealed - 10 * SECOND, now + SECOND))
+        status = ask(stage, node, "status")
         sealed = max(sealed, status and status["final_before_ns"] or 0)
         old = dice.randrange(start, sealed + 1, WINDOW)
         edge = sealed + WINDOW * dice.randint(-2, 1)
         window = dice.choice([old, edge, edge, now - 3 * WINDOW])
-        listed = ask(rig, node, "requests", (window, window + WINDOW))
-        ask(rig, node, "audit")
-        scrape(rig, node)
+        listed = ask(stage, node, "requests", (window, window + WINDOW))
+        ask(stage, node, "audit")
+        scrape(stage, node)
         if dice.random() < 0.3:
             step = 5 * SECOND
             at = dice.choice([old, edge]) // step * step
-            ask(rig, node, "why", (at - step, at), (at - 2 * step, at - step))
-            ask(rig, node, "windows", (old - step, old + step))
-            ask(rig, node, "why")
+            ask(stage, node, "why", (at - step, at), (at - 2 * step, at - step))
+            ask(stage, node, "windows", (old - step, old + step))
+            ask(stage, node, "why")
         if listed and listed[0]["final"]:
-            ask(rig, node, "show", id=listed[0]["id"])
+            ask(stage, node, "show", id=listed[0]["id"])
         if old < sealed and dice.random() < 0.3:
-            ask(rig, node, "slowest", (old, sealed), slowest=dice.choice([1, 8, 30]))
-            ask(rig, node, "heatmap", (old, now), columns=dice.choice([2, 10, 240]))
-            ask(rig, node, "blame", (old, min(old + 5 * SECOND, sealed)))
+            ask(stage, node, "slowest", (old, sealed), slowest=dice.choice([1, 8, 30]))
+            ask(stage, node, "heatmap", (old, now), columns=dice.choice([2, 10, 240]))
+            ask(stage, node, "blame", (old, min(old + 5 * SECOND, sealed)))

@@ -16,15 +16,16 @@ from concurrent.futures import ThreadPoolExecutor
 from itertools import product
 from pathlib import Path
 
-from lab.cluster import BIN, STITCH
+from lab.rig.namespaces import keep_mounts_private
+from lab.rig.network import host_and_port
+from lab.rig.programs import BIN, STITCH
 from lab.witness import upgrade
-from lab.witness.disks import keep_mounts_private
 from lab.witness.faults import Faults
 from lab.witness.history import OTHER_ORIGINS, SECOND, Entry, History
 from lab.witness.lists import keep_listing, page_through
 from lab.witness.plans import ROUNDS, Round
 from lab.witness.readers import ask, keep_reading, scrape, shorten, span
-from lab.witness.rig import TRAFFIC, Process, Rig
+from lab.witness.stage import TRAFFIC, Client, Stage
 
 CROWD_START = 1_767_225_600 * SECOND  # The date of all its recordings.
 AUDITS_AT_ONCE = 6
@@ -43,19 +44,19 @@ def run(name: str, seed: int, seconds: int, folder: Path, released: Path | None)
     programs = released if released and plan.upgrade else BIN
     if plan.file_systems:
         keep_mounts_private()
-    rig = Rig(folder, history, plan.nodes, list(plan.flags), plan.tls, plan.file_systems)
+    stage = Stage(folder, history, plan.nodes, list(plan.flags), plan.tls, plan.file_systems)
     if plan.slow_node:
-        rig.nodes[0].command[:0] = ["taskset", "-c", str(max(os.sched_getaffinity(0)))]
+        stage.nodes[0].command[:0] = ["taskset", "-c", str(max(os.sched_getaffinity(0)))]
     if plan.fake_clocks:
-        rig.fake_clocks()
-    upgrade.install(rig, str(programs / "stitch"))
+        stage.fake_clocks()
+    upgrade.install(stage, str(programs / "stitch"))
     try:
-        rig.start()
-        _Run(rig, plan, seed, seconds, programs).play()
+        stage.bootstrap()
+        _Run(stage, plan, seed, seconds, programs).play()
     except TimeoutError as error:
         history.add("stuck", what=str(error))
     finally:
-        rig.close()
+        stage.close()
 
 
 def _lines(*command: str) -> list[Entry]:
@@ -78,13 +79,13 @@ def _ended(connection: socket.socket) -> bool:
 
 
 class _Run:
-    def __init__(self, rig: Rig, plan: Round, seed: int, seconds: int, programs: Path) -> None:
+    def __init__(self, stage: Stage, plan: Round, seed: int, seconds: int, programs: Path) -> None:
         """`programs` make and send the load."""
-        self.rig, self.plan, self.seed = rig, plan, seed
+        self.stage, self.plan, self.seed = stage, plan, seed
         self.stitch, self.lab = str(programs / "stitch"), str(programs / "stitch-lab")
-        self.cluster = f"--cluster={rig.address}"
-        self.recordings = rig.folder / "recordings"
-        self.rig.wait_for("a first start", self.all_joined)
+        self.cluster = f"--cluster={stage.address}"
+        self.recordings = stage.folder / "recordings"
+        self.stage.wait_for("a first start", self.all_joined)
         soon = (int(time.time()) + 3) * SECOND
         self.start = CROWD_START if plan.crowd else soon
         self.behind = soon - self.start
@@ -100,40 +101,40 @@ class _Run:
         senders = [self.send_live()] if self.plan.hold_back else self.send_recordings()
         collectors = [self.collect(size) for size in self.plan.spools]
         hosts = self.plan.hosts + len(collectors)
-        self.rig.wait_for("every host to be on the roster", lambda: self.roster() == hosts)
+        self.stage.wait_for("every host to be on the roster", lambda: self.roster() == hosts)
         if self.plan.upgrade:
-            upgrade.perform(self.rig, self.before_upgrade)
+            upgrade.perform(self.stage, self.before_upgrade)
         with self.reading():
             seed = f"{self.seed} {self.plan}"
-            faults = Faults(self.rig, seed, senders + collectors, self.plan, self.start)
+            faults = Faults(self.stage, seed, senders + collectors, self.plan, self.start)
             faults.run(self.end + self.behind)
             self.finish_senders(senders)
             for collector in collectors:
                 self.finish_collector(collector)
-            self.rig.wait_for("every event to be settled", self.settled)
+            self.stage.wait_for("every event to be settled", self.settled)
         with ThreadPoolExecutor() as pool:
             offline = pool.submit(self.ask_recordings)
             self.ask_last()
         offline.result()
         if self.plan.upgrade:
-            upgrade.ask_again(self.rig, self.before_upgrade)
+            upgrade.ask_again(self.stage, self.before_upgrade)
         if not self.plan.expires:
             self.deep_audit([collector.name for collector in collectors])
-        if self.rig.killed_streams:
+        if self.stage.killed_streams:
             self.count_killed()
         if self.plan.silent_callers:
             self.call_silently()
 
     @contextlib.contextmanager
     def reading(self) -> Iterator[None]:
-        rig, seed, start, done = self.rig, self.seed, self.start, threading.Event()
-        with ThreadPoolExecutor(len(rig.http) + 1) as pool:
+        stage, seed, start, done = self.stage, self.seed, self.start, threading.Event()
+        with ThreadPoolExecutor(len(stage.http) + 1) as pool:
             readers = [
-                pool.submit(keep_reading, rig, node, seed, start, self.behind, done)
-                for node in rig.http
+                pool.submit(keep_reading, stage, node, seed, start, self.behind, done)
+                for node in stage.http
             ]
             if not self.plan.expires:
-                readers.append(pool.submit(keep_listing, rig, seed, start, done))
+                readers.append(pool.submit(keep_listing, stage, seed, start, done))
             try:
                 yield
             finally:
@@ -142,84 +143,84 @@ class _Run:
             reader.result()
 
     def all_joined(self) -> bool:
-        status = ask(self.rig, "node-0", "status")
+        status = ask(self.stage, "node-0", "status")
         return bool(status) and sum(node["live"] for node in status["nodes"]) == self.plan.nodes
 
     def roster(self) -> int:
-        status = ask(self.rig, "node-0", "status")
+        status = ask(self.stage, "node-0", "status")
         return len(status["hosts"]) if status else 0
 
     def settled(self) -> bool:
-        audits = [ask(self.rig, node, "audit") for node in self.rig.http]
+        audits = [ask(self.stage, node, "audit") for node in self.stage.http]
         return all(audit and audit["caught_up"] and audit["open"] == 0 for audit in audits)
 
     def record(self) -> None:
         flags = [f"--output={self.recordings}", "--truth-every=1000000"]
-        self.rig.history.add("made", **json.loads(subprocess.check_output(self.fleet + flags)))
+        self.stage.history.add("made", **json.loads(subprocess.check_output(self.fleet + flags)))
 
     def record_crowd(self) -> None:
         command = [self.lab, "crowd", f"--hosts={self.plan.hosts}", *self.plan.crowd]
         command += [f"--length={self.seconds}s", f"--output={self.recordings}"]
         subprocess.run(command, check=True)
         (audit,) = _lines(STITCH, "audit", f"--input={self.recordings}")
-        self.rig.history.add("made", events=audit["acknowledged"], start_ns=self.start)
+        self.stage.history.add("made", events=audit["acknowledged"], start_ns=self.start)
 
-    def send_recordings(self) -> list[Process]:
+    def send_recordings(self) -> list[Client]:
         if self.plan.crowd:
             self.record_crowd()
         else:
             self.record()
-        self.rig.history.add("pace", delay=time.time_ns() - self.start, until=self.end)
-        command = [self.stitch, "replay", self.cluster, "--json", *self.rig.role("collector")]
+        self.stage.history.add("pace", delay=time.time_ns() - self.start, until=self.end)
+        command = [self.stitch, "replay", self.cluster, "--json", *self.stage.role("collector")]
         paths = sorted(self.recordings.glob("*.stitch")) if self.plan.apart else [self.recordings]
-        return [self.rig.client(f"sender-{path.stem}", [*command, str(path)]) for path in paths]
+        return [self.stage.client(f"sender-{path.stem}", [*command, str(path)]) for path in paths]
 
-    def send_live(self) -> Process:
+    def send_live(self) -> Client:
         delay = self.plan.hold_back * SECOND
-        self.rig.history.add("pace", delay=delay, until=self.end - delay)
+        self.stage.history.add("pace", delay=delay, until=self.end - delay)
         flags = [self.cluster, f"--hold-back={self.plan.hold_back}"]
-        sender = self.rig.client("sender", self.fleet + flags)
+        sender = self.stage.client("sender", self.fleet + flags)
         self.record()
         return sender
 
-    def collect(self, size: str) -> Process:
+    def collect(self, size: str) -> Client:
         flags = f"--spool-size={size}", *TRAFFIC
-        return self.rig.collector(f"real-{size}", *flags, program=self.stitch)
+        return self.stage.collector(f"real-{size}", *flags, program=self.stitch)
 
-    def finish_senders(self, senders: list[Process]) -> None:
+    def finish_senders(self, senders: list[Client]) -> None:
         for sender in senders:
-            self.rig.wait_for(f"{sender.name} to end", lambda: sender.child.poll() is not None)
+            self.stage.wait_for(f"{sender.name} to end", lambda: not sender.alive())
         reports = [json.loads(sender.output.read_text() or "{}") for sender in senders]
-        self.rig.history.add(
+        self.stage.history.add(
             "sender",
             code=max((sender.child.returncode for sender in senders), key=abs),
             report={"acknowledged": sum(report.get("acknowledged", 0) for report in reports)},
         )
 
-    def finish_collector(self, collector: Process) -> None:
+    def finish_collector(self, collector: Client) -> None:
         assert collector.child.stdin
         collector.child.stdin.close()
-        self.rig.wait_for("a collector to end", lambda: collector.child.poll() is not None)
+        self.stage.wait_for("a collector to end", lambda: not collector.alive())
         events, lost = re.findall(r"(\d+) events, (\d+) lost", collector.log.read_text())[-1]
-        self.rig.history.add("collector", host=collector.name, events=int(events), lost=int(lost))
+        self.stage.history.add("collector", host=collector.name, events=int(events), lost=int(lost))
 
     def ask_last(self) -> None:
-        for node in self.rig.http:
+        for node in self.stage.http:
             for question in "audit", "status", "windows", "requests", "why", *OTHER_ORIGINS:
                 only = {"origin": question} if question in OTHER_ORIGINS else {}
-                self.rig.wait_for(
+                self.stage.wait_for(
                     f"{node} to answer {question}",
-                    lambda: ask(self.rig, node, question, last=True, **only) is not None,
+                    lambda: ask(self.stage, node, question, last=True, **only) is not None,
                 )
             whole = (self.start, self.end)
-            scrape(self.rig, node)
-            ask(self.rig, node, "blame", whole, last=True)
-            ask(self.rig, node, "heatmap", whole, last=True, columns=4)
-            for row in (ask(self.rig, node, "slowest", whole, last=True, slowest=30) or [])[:3]:
-                ask(self.rig, node, "show", last=True, id=row["id"])
+            scrape(self.stage, node)
+            ask(self.stage, node, "blame", whole, last=True)
+            ask(self.stage, node, "heatmap", whole, last=True, columns=4)
+            for row in (ask(self.stage, node, "slowest", whole, last=True, slowest=30) or [])[:3]:
+                ask(self.stage, node, "show", last=True, id=row["id"])
         if not self.plan.expires:
             (hurry := threading.Event()).set()
-            page_through(self.rig, random.Random(self.seed), whole, 0, hurry)
+            page_through(self.stage, random.Random(self.seed), whole, 0, hurry)
 
     def ask_recordings(self) -> None:
         source = f"--input={self.recordings}"
@@ -228,14 +229,14 @@ class _Run:
         if self.plan.upgrade:
             old = _lines(self.stitch, "requests", source)
             whole = (self.start - SECOND, self.end + SECOND)
-            answers["requests"] = upgrade.expected(self.rig, whole, old, answers["requests"])
+            answers["requests"] = upgrade.expected(self.stage, whole, old, answers["requests"])
         clean = {question: shorten(question, lines) for question, lines in answers.items()}
         (alone,) = _lines(STITCH, "audit", f"--input={self.recordings / self.listed_host}.stitch")
-        self.rig.history.add("clean", listed=alone["acknowledged"], **clean)
+        self.stage.history.add("clean", listed=alone["acknowledged"], **clean)
 
     def audit_ranges(self) -> dict[int, str]:
         """Flags that cover all windows, by their start."""
-        windows = ask(self.rig, "node-0", "windows")
+        windows = ask(self.stage, "node-0", "windows")
         step = 30 * SECOND
         begins = range(windows[0]["start_ns"], windows[-1]["start_ns"] + 1, step)
         return {begin: f"--range={span(begin, begin + step)}" for begin in begins}
@@ -243,19 +244,19 @@ class _Run:
     def count_killed(self) -> None:
         """A killed collector reports nothing, so its events are counted in the raw batches."""
         events: Counter[str] = Counter()
-        hosts = set(self.rig.killed_streams.values())
+        hosts = set(self.stage.killed_streams.values())
         for period, host in product(self.audit_ranges().values(), hosts):
             command = [STITCH, "deep-audit", self.cluster, period, f"--host={host}", "--list"]
             done = subprocess.run([*command, "--json"], capture_output=True, text=True)
             if done.returncode and "no raw events of that host" not in done.stderr:
-                self.rig.history.add("stuck", what=f"a deep audit of {host}: {done.stderr}")
+                self.stage.history.add("stuck", what=f"a deep audit of {host}: {done.stderr}")
             for run in map(json.loads, done.stdout.splitlines()[:-1]):
                 events[run["stream"]] = max(events[run["stream"]], run["first"] + run["count"])
-        for stream in self.rig.killed_streams:
-            self.rig.history.add("killed_stream", stream=stream, events=events[stream])
+        for stream in self.stage.killed_streams:
+            self.stage.history.add("killed_stream", stream=stream, events=events[stream])
 
     def open_events(self, period: str, host: str) -> int:
-        got = _deep_audit(self.cluster, *self.rig.role("stitcher"), period, f"--host={host}")
+        got = _deep_audit(self.cluster, *self.stage.role("stitcher"), period, f"--host={host}")
         return int(got["summary"].get("open", 0))
 
     def deep_audit(self, real_hosts: list[str]) -> None:
@@ -264,7 +265,7 @@ class _Run:
         def audit(begin: int, period: str, host: str | None) -> Entry:
             flags = [period, f"--host={host}"] if host else [period]
             listing = ["--list"] if host else []
-            got = _deep_audit(self.cluster, *self.rig.role("stitcher"), *flags, *listing)
+            got = _deep_audit(self.cluster, *self.stage.role("stitcher"), *flags, *listing)
             suspects = real_hosts if not host and got["summary"].get("open") else []
             return got | {
                 "begin": begin,
@@ -278,10 +279,10 @@ class _Run:
         with ThreadPoolExecutor(AUDITS_AT_ONCE) as pool:
             hosts = (None, self.listed_host)
             for done in [pool.submit(audit, *one, host) for one in ranges for host in hosts]:
-                self.rig.history.add("deep_audit", **done.result())
+                self.stage.history.add("deep_audit", **done.result())
 
     def call_silently(self) -> None:
         """Connections that never send a byte must be ended, on both of a stitcher's ports."""
-        ports = (*self.rig.ports.values(), *self.rig.http.values())
-        callers = [socket.create_connection((self.rig.ip, port)) for port in ports]
-        self.rig.wait_for("silent connections to be ended", lambda: all(map(_ended, callers)))
+        addresses = [each for node in self.stage.nodes for each in (node.listen, node.http)]
+        callers = [socket.create_connection(host_and_port(each)) for each in addresses]
+        self.stage.wait_for("silent connections to be ended", lambda: all(map(_ended, callers)))

@@ -1,53 +1,57 @@
 """The upgrade from an earlier release, under load, while that release's senders go on."""
 
-import json
 from collections import Counter
 from collections.abc import Iterator
 from functools import partial
 from typing import Any
 
-from lab.cluster import STITCH
+from lab.rig.api import get
+from lab.rig.programs import STITCH
 from lab.witness.history import SECOND, WINDOW, Entry, at, digest, of_kind, read
 from lab.witness.previews import WINDOW_DIGITS
 from lab.witness.progress import await_seal
-from lab.witness.readers import ask, get, span
-from lab.witness.rig import Rig
+from lab.witness.readers import ask, span
+from lab.witness.stage import Stage
 
 # From the old stitchers' end. The fleet, and so their checkpoints, may be 3 s ahead of the clock.
 RELEARNING = 5 * SECOND
 
 
-def install(rig: Rig, program: str) -> None:
+def install(stage: Stage, program: str) -> None:
     """For each stitcher's next start."""
-    for node in rig.nodes:
+    for node in stage.nodes:
         node.command[node.command.index("serve") - 1] = program
 
 
-def perform(rig: Rig, period: tuple[int, int]) -> None:
+def perform(stage: Stage, period: tuple[int, int]) -> None:
     """Once `period` is final. Stitchers are killed, so that the new ones find work half done."""
-    await_seal(rig, period[1])
-    rig.history.add("before_upgrade", results=_results(rig, "node-0", period))
-    status: Entry = rig.wait_for("the old release's seal", partial(ask, rig, "node-0", "status"))
-    audit: Entry = rig.wait_for("the old release's audit", partial(ask, rig, "node-0", "audit"))
-    for node in rig.nodes:
-        node.kill()
-    rig.history.add("stopped", sealed=status["final_before_ns"], late=audit["unmatched"]["late"])
-    install(rig, STITCH)
-    rig.wait(3)
-    rig.history.add("upgraded")
-    for node in rig.nodes:
-        node.start()
+    await_seal(stage, period[1])
+    stage.history.add("before_upgrade", results=_results(stage, "node-0", period))
+    status: Entry = stage.wait_for(
+        "the old release's seal", partial(ask, stage, "node-0", "status")
+    )
+    audit: Entry = stage.wait_for("the old release's audit", partial(ask, stage, "node-0", "audit"))
+    for node in stage.nodes:
+        stage.kill(node)
+    stage.history.add("stopped", sealed=status["final_before_ns"], late=audit["unmatched"]["late"])
+    install(stage, STITCH)
+    stage.wait(3)
+    stage.history.add("upgraded")
+    for node in stage.nodes:
+        stage.start(node)
 
 
-def ask_again(rig: Rig, period: tuple[int, int]) -> None:
-    for node in rig.http:
-        rig.history.add("after_upgrade", node=node, results=_results(rig, node, period))
+def ask_again(stage: Stage, period: tuple[int, int]) -> None:
+    for node in stage.http:
+        stage.history.add("after_upgrade", node=node, results=_results(stage, node, period))
 
 
-def expected(rig: Rig, period: tuple[int, int], old: list[Entry], new: list[Entry]) -> list[Entry]:
+def expected(
+    stage: Stage, period: tuple[int, int], old: list[Entry], new: list[Entry]
+) -> list[Entry]:
     """The final requests that are due, given each release's `--input`."""
-    (stopped,) = of_kind(read(rig.folder / "history.jsonl"), "stopped")
-    return choose(stopped, _results(rig, "node-0", period)["requests"], old, new)
+    (stopped,) = of_kind(read(stage.folder / "history.jsonl"), "stopped")
+    return choose(stopped, _results(stage, "node-0", period)["requests"], old, new)
 
 
 def choose(stopped: Entry, listed: list[Entry], old: list[Entry], new: list[Entry]) -> list[Entry]:
@@ -101,14 +105,12 @@ def _without_habits(request: Entry) -> Entry:
     return request | doubts(request) | {"complete": truthful, "blame": blame, "hops": hops}
 
 
-def _results(rig: Rig, node: str, period: tuple[int, int]) -> Entry:
+def _results(stage: Stage, node: str, period: tuple[int, int]) -> Entry:
     def lines(question: str) -> list[Entry]:
-        path = f"/api/v1/{question}?range={span(*period)}"
-        status, body, _ = get(rig.ip, rig.http[node], path, 60)
-        return [json.loads(line) for line in body.splitlines()] if status == 200 else []
+        return get(stage.http[node], f"{question}?range={span(*period)}").lines() or []
 
     return {
-        question: rig.wait_for(f"{node} to list {question}", lambda: lines(question))
+        question: stage.wait_for(f"{node} to list {question}", lambda: lines(question))
         for question in ("windows", "requests")
     }
 

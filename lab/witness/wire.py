@@ -6,7 +6,7 @@ import ssl
 import struct
 from dataclasses import dataclass
 
-from lab.witness.relay import Address
+from lab.rig.relay import Address
 
 _GREETING = b"stitch\n\x01"
 _CALL, _REPLY = 0, 1

@@ -5,8 +5,10 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from lab.cluster import STITCH, Cluster, wait_until
-from tests.processes import running
+from lab.rig.cluster import Cluster
+from lab.rig.processes import running
+from lab.rig.programs import STITCH
+from lab.rig.waiting import wait_until
 
 BUSY = "/usr/bin/python3", "-c", "import time\nwhile True: time.sleep(0.02)"
 

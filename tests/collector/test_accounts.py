@@ -7,7 +7,8 @@ import urllib.request
 
 import pytest
 
-from lab.cluster import Cluster, wait_until
+from lab.rig.cluster import Cluster
+from lab.rig.waiting import wait_until
 from tests.collector.live import collecting
 
 

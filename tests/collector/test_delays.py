@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 from tracing import Task, in_new_network, needs
 
-from lab.cluster import wait_until
+from lab.rig.waiting import wait_until
 
 HELD_BACK, CLOSED_WINDOW, CONGESTED, SENT, ROUND_TRIP, RETRANSMITTED, LISTEN_QUEUE_FULL = range(7)
 OPEN, ENDED = 7, 8

@@ -7,9 +7,10 @@ from pathlib import Path
 
 import pytest
 
-from lab.cluster import STITCH, Cluster, wait_until
+from lab.rig.cluster import Cluster
+from lab.rig.programs import STITCH, output
+from lab.rig.waiting import wait_until
 from tests.collector.live import await_line, collecting
-from tests.processes import output
 
 
 def act(cluster: Cluster, certs: Path, command: str, *arguments: str) -> str:

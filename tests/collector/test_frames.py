@@ -16,7 +16,7 @@ import pytest
 from framing import BEGINS, CONTROL, ENDS, GOODBYE, IN_TLS, LOST, MORE, RESET, Frames, connected
 from tracing import Task
 
-from lab.cluster import wait_until
+from lab.rig.waiting import wait_until
 from lab.suite.stores import AS_NOBODY
 
 

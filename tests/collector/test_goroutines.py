@@ -7,7 +7,8 @@ from pathlib import Path
 
 import pytest
 
-from lab.cluster import STITCH, wait_until
+from lab.rig.programs import STITCH
+from lab.rig.waiting import wait_until
 from lab.suite.middle import build_go
 
 SOURCE = Path(__file__).with_name("goroutines")

@@ -14,7 +14,8 @@ import pytest
 from test_goroutines import breakpoints, next_line
 from test_stacks import native
 
-from lab.cluster import STITCH, wait_until
+from lab.rig.programs import STITCH
+from lab.rig.waiting import wait_until
 from lab.suite.middle import build_go
 
 PIPES = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}

@@ -13,7 +13,9 @@ import pytest
 from tracing import wait_blocked
 
 import lab.overhead
-from lab.cluster import STITCH, Cluster, wait_until
+from lab.rig.cluster import Cluster
+from lab.rig.programs import STITCH
+from lab.rig.waiting import wait_until
 
 CONTAINER = "unshare", "--pid", "--fork", "--kill-child"
 SYS_READ = 0

@@ -9,7 +9,8 @@ from collections import defaultdict
 import pytest
 from tracing import LIBC, Task, in_child, needs, reap, wait_blocked
 
-from lab.cluster import STITCH, wait_until
+from lab.rig.programs import STITCH
+from lab.rig.waiting import wait_until
 
 SYS_READ, SYS_EXIT, SYS_GETPPID = 0, 60, 110
 

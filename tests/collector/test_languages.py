@@ -8,7 +8,8 @@ from contextlib import contextmanager
 import pytest
 from tracing import Trace
 
-from lab.cluster import STITCH, wait_until
+from lab.rig.programs import STITCH
+from lab.rig.waiting import wait_until
 from lab.suite.middle import current
 from tests.collector import languages
 

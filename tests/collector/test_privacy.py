@@ -18,7 +18,9 @@ from card_numbers import CARD, NAME
 from framing import connected
 from tracing import Trace, in_new_network
 
-from lab.cluster import STITCH, Cluster, wait_until
+from lab.rig.cluster import Cluster
+from lab.rig.programs import STITCH
+from lab.rig.waiting import wait_until
 from tests.test_answers import receiver
 
 ZSTD = ctypes.CDLL("libzstd.so.1")

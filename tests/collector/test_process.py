@@ -14,7 +14,9 @@ from threading import get_native_id
 import pytest
 from tracing import LIBC, Task, Trace, in_child, reap, wait_blocked
 
-from lab.cluster import STITCH, Cluster, wait_until
+from lab.rig.cluster import Cluster
+from lab.rig.programs import STITCH
+from lab.rig.waiting import wait_until
 
 SYS_WAIT4, SYS_GETPPID, PR_SET_NAME = 61, 110, 15
 

@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 from tracing import Task
 
-from lab.cluster import STITCH
+from lab.rig.programs import STITCH
 from lab.suite.middle import build_go
 
 PYTHON = """

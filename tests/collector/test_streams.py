@@ -15,7 +15,8 @@ import sys
 import pytest
 from tracing import LIBC, Task, in_child, in_new_network, needs, reap, wait_blocked
 
-from lab.cluster import STITCH, wait_until
+from lab.rig.programs import STITCH
+from lab.rig.waiting import wait_until
 
 SYS_READ, SYS_RECVFROM = 0, 45
 

@@ -8,9 +8,10 @@ import sys
 import pytest
 import tls_servers
 
-from lab.cluster import STITCH, wait_until
 from lab.guest.boot import REPOSITORY
-from lab.suite.run import free_address, is_listening
+from lab.rig.network import free_address, is_listening
+from lab.rig.programs import STITCH
+from lab.rig.waiting import wait_until
 
 STREAMS = 60
 BEGINS, ENDS, LOST = 1, 2, 32

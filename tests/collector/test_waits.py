@@ -26,7 +26,8 @@ from tracing import (
     wait_blocked,
 )
 
-from lab.cluster import STITCH, wait_until
+from lab.rig.programs import STITCH
+from lab.rig.waiting import wait_until
 
 CPU = str(max(os.sched_getaffinity(0)))
 SYS_READ, SYS_FCNTL, SYS_FLOCK, SYS_SIGTIMEDWAIT = 0, 72, 73, 128

@@ -5,10 +5,11 @@ import tarfile
 
 import pytest
 
-from lab.cluster import STITCH, Cluster
 from lab.corpus.case import CORPUS
-from lab.faults.load import Fleet, differences
 from lab.guest.boot import ARM64, MACHINE
+from lab.rig.cluster import Cluster
+from lab.rig.fleet import Fleet, differences
+from lab.rig.programs import STITCH
 from tests.collector.tracing import Trace
 
 pytestmark = pytest.mark.skipif(MACHINE is not ARM64, reason="needs the build for arm64")

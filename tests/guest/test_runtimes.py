@@ -2,8 +2,8 @@
 
 import shlex
 
-from lab.cluster import wait_until
 from lab.guest import PATIENCE
+from lab.rig.waiting import wait_until
 from tests.collector import languages
 from tests.collector.tracing import Trace
 

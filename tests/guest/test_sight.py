@@ -8,8 +8,9 @@ from pathlib import Path
 
 import pytest
 
-from lab.cluster import STITCH, wait_until
 from lab.guest import MACHINE
+from lab.rig.programs import STITCH
+from lab.rig.waiting import wait_until
 from lab.suite.middle import build_go
 from tests.collector import tls_servers
 

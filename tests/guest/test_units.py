@@ -2,7 +2,7 @@
 
 import json
 
-from lab.cluster import wait_until
+from lab.rig.waiting import wait_until
 
 
 def test_the_units_trace_a_server_into_a_stitcher(guest):

@@ -1,11 +1,11 @@
-"""Rounds of the independent check that fail. See docs/independent-check.md."""
+"""Rounds of the independent check that fail. See docs/lab.md."""
 
 import subprocess
 import sys
 
 import pytest
 
-from lab.suite.job import ROOT
+from lab.rig.programs import ROOT
 from lab.witness.checks import violations
 from lab.witness.history import read
 from tests.known.mark import expect, known_bug

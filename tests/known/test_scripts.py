@@ -13,8 +13,7 @@ OPEN = known_bug("a known issue")
 CERTAIN = known_bug("a known issue", certain=True)
 QUICK = {"estates/pause_behind_streams": [CERTAIN], "graphs/unawaited_call": [OPEN]}
 SCRIPTS = [
-    pytest.param(name, marks=QUICK.get(name, [OPEN, SLOW]), id=name)
-    for name in scripts_beside(__file__)
+    pytest.param(name, marks=QUICK.get(name, [OPEN, SLOW])) for name in scripts_beside(__file__)
 ]
 
 

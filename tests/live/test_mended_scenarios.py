@@ -6,12 +6,12 @@ import sys
 
 import pytest
 
-from lab.cluster import STITCH
-from lab.suite.job import ISOLATE, ROOT, Job
+from lab.rig.namespaces import ISOLATE
+from lab.rig.programs import ROOT, STITCH, output
+from lab.suite.job import Job
 from lab.suite.scenario import SCENARIOS
 from lab.suite.table import EXACT_TARGETS
 from tests.known.mark import expect
-from tests.processes import output
 
 SEED = 2711
 pytestmark = [pytest.mark.slow, pytest.mark.usefixtures("tracing_works")]
@@ -39,8 +39,9 @@ def test_p99_is_the_clients(tmp_path):
 
 def test_firewall_makes_no_requests(tmp_path):
     script = """import pathlib, sys
-from lab.suite import machine, patterns, run
-machine.enter_new_network()
+from lab.rig import namespaces
+from lab.suite import patterns, run
+namespaces.enter_new_network()
 with run.Run(pathlib.Path(sys.argv[1]), 1) as lab:
     patterns.across_a_firewall(lab)"""
     subprocess.run([*ISOLATE, sys.executable, "-c", script, tmp_path], cwd=ROOT, check=True)

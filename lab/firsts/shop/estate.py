@@ -6,8 +6,9 @@ import tempfile
 from pathlib import Path
 
 from lab.firsts import programs
-from lab.firsts.estate import OUTSIDE, Estate, Stage, hosts_of, wait_for
+from lab.firsts.estate import OUTSIDE, Estate, Stage, hosts_of
 from lab.firsts.programs import AS_NOBODY, shell
+from lab.rig.waiting import wait_until
 
 SERVICES = Path(__file__).resolve().parent / "services"
 BUILT = programs.BUILT / "shop"
@@ -97,7 +98,7 @@ class Shop(Estate):
     def finish_stage(self, number: int) -> None:
         if number == 0:
             ready = [f"{POSTGRES}/pg_isready", "-qh", "127.0.1.10", "-U", "shop", "-d", "postgres"]
-            wait_for("the database", lambda: subprocess.call(ready) == 0)
+            wait_until(lambda: subprocess.call(ready) == 0, "the database", 60)
         else:
             shell(f"{REDIS} debug populate 600000 session")
 

@@ -5,8 +5,9 @@ import tempfile
 from pathlib import Path
 
 from lab.firsts import programs
-from lab.firsts.estate import OUTSIDE, Estate, Stage, hosts_of, wait_for
+from lab.firsts.estate import OUTSIDE, Estate, Stage, hosts_of
 from lab.firsts.programs import shell
+from lab.rig.waiting import wait_until
 
 SERVICES = Path(__file__).resolve().parent / "services"
 BUILT = programs.BUILT / "tickets"
@@ -178,7 +179,7 @@ class Tickets(Estate):
             follow = "change master to master_host='127.0.3.18', master_user='root'; start slave"
             shell(f'{REPLICA} -e "{follow}"', self.work)
             ask = [*MYSQL.split(), "-e", "show status like 'Rpl_semi_sync_master_clients'"]
-            wait_for("the replica", lambda: subprocess.check_output(ask).split()[-1] == b"1")
+            wait_until(lambda: subprocess.check_output(ask).split()[-1] == b"1", "the replica", 60)
 
     def start_background(self) -> None:
         for host, command in NUISANCES:

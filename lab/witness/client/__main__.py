@@ -1,4 +1,4 @@
-"""Loads a running cluster, reads from it, and judges the record. See docs/independent-check.md."""
+"""Loads a running cluster, reads from it, and judges the record. See docs/lab.md."""
 
 import argparse
 import dataclasses

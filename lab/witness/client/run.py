@@ -10,7 +10,7 @@ from lab.witness.client.load import Load, Plan
 from lab.witness.client.watch import Watch
 from lab.witness.history import SECOND, History
 from lab.witness.readers import ask
-from lab.witness.rig import PATIENCE
+from lab.witness.stage import PATIENCE
 
 
 def run(plan: Plan, cluster: str, http: list[str], folder: Path) -> None:

@@ -1,7 +1,6 @@
 """Readers that follow a cluster while it is loaded. Results may expire, so they keep up with it."""
 
 import random
-import socket
 import threading
 import time
 from collections.abc import Callable
@@ -10,7 +9,6 @@ from functools import partial
 from lab.witness.client.load import KNOWN_HOST
 from lab.witness.history import SECOND, WINDOW, Entry, History
 from lab.witness.readers import ask, scrape
-from lab.witness.relay import Address
 
 STRIDE = 2 * SECOND  # Of final results, read at once.
 _OF_FINALS: dict[str, Entry] = {
@@ -25,14 +23,11 @@ class Watch:
         """The load runs from `start` to `end`."""
         self.history = history
         self.nodes = http
+        self.http = dict(zip(http, http))
         self.read_before = start - SECOND  # Every final window before this has been recorded.
         self.sealed = self.read_before
         self._start, self._end = start, end
         self._dice = random.Random(seed)
-
-    def http_address(self, node: str) -> Address:
-        host, _, port = node.rpartition(":")
-        return socket.gethostbyname(host), int(port)
 
     def readers(self, done: threading.Event) -> list[Callable[[], None]]:
         """Each needs a thread, so that a stitcher that hangs delays no other's answers."""

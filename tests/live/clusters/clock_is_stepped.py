@@ -8,20 +8,18 @@ STEP=20: by so many seconds. CONTROL=1: by none.
 import os
 import time
 from collections import Counter
+from pathlib import Path
 from unittest.mock import patch
 
+from lab.rig.clocks import follow_clock, set_clock
 from tests.live.support.cluster import Cluster
 from tests.live.support.readers import Load, web
-from tests.live.support.script import CONTROL, need, stop, verdict, write
+from tests.live.support.script import CONTROL, need, stop, verdict
 
 STEP = 0 if CONTROL else int(os.environ.get("STEP", 3))
-FAKE = {
-    "LD_PRELOAD": "/usr/lib/x86_64-linux-gnu/faketime/libfaketimeMT.so.1",
-    "FAKETIME_TIMESTAMP_FILE": write("clock", "+0"),
-    "FAKETIME_CACHE_DURATION": "1",
-    "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-}
-with patch.dict(os.environ, FAKE):
+CLOCK = Path("clock").resolve()
+set_clock(CLOCK, 0)
+with patch.dict(os.environ, follow_clock(CLOCK, at_once=False)):
     cluster = Cluster(1, etcds=0)
 collectors = []
 for i in range(3):
@@ -30,7 +28,7 @@ for i in range(3):
 time.sleep(3)
 load = Load([8000, 8001, 8002], ["/pay"], 60, 80 if STEP > 5 else 30, threads=3)
 time.sleep(3)
-write("clock", f"+{STEP}")
+set_clock(CLOCK, STEP)
 time.sleep(6)
 collectors.append(web(cluster, "front-3", "front", 8003, 8010))
 made = len(Load([8003], ["/pay"], 20, 15, threads=1).wait()) + len(load.wait())

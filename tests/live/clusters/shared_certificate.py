@@ -6,8 +6,8 @@ CONTROL=1: the second has a reader's certificate.
 import subprocess
 from pathlib import Path
 
-from lab.cluster import Cluster
-from lab.faults.load import Fleet
+from lab.rig.cluster import Cluster
+from lab.rig.fleet import Fleet
 from tests.live.support.script import CONTROL, STITCH, need, verdict
 
 subprocess.run([STITCH, "certs", "--output=certs"], check=True)

@@ -33,7 +33,7 @@ told = cluster.json(0, f"why?range=5m&baseline={start}..{start + calm}")
 need(told["state"] == "rise", "no incident")
 log("with periods:", told["verdict"])
 bare = cluster.json(0, "why")
-series = "stitch_verdict_latency_seconds{" in cluster.get(0, "/metrics")[1]
+series = "stitch_verdict_latency_seconds{" in cluster.get(0, "/metrics").body
 verdict(
     bare["state"] == "rise" and series,
     (

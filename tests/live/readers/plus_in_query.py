@@ -35,7 +35,8 @@ for name, query in (
     ("range", encode(range=f"{minute(began + 600)}..")),
 ):
     want = 0 if query.endswith("..") else made
-    status, body = cluster.get(0, "requests?" + query)
+    reply = cluster.get(0, "requests?" + query)
+    status, body = reply.status, reply.body
     got = len(body.splitlines()) if status == 200 else None
     log(
         f"requests?{query}: status {status}, {got} requests of {want}",

@@ -1,14 +1,19 @@
 """Stitchers as separate processes, on fixed ports of a script's own network."""
 
-import http.client
 import json
-import subprocess
-from collections import namedtuple
+from pathlib import Path
 
+from lab.rig.api import get
+from lab.rig.hosts import collect_command
+from lab.rig.members import etcd_member, stitcher
+from lab.rig.network import nft
 from tests.live.support.script import DIR, LAB, STITCH, run, spawn, until
 
 RPC_PORT, ETCD_PORT, HTTP_PORT = 22000, 22100, 22200
-Reply = namedtuple("Reply", "status body")
+
+
+def http(i):
+    return f"127.0.0.1:{HTTP_PORT + i}"
 
 
 class Cluster:
@@ -37,36 +42,24 @@ class Cluster:
         return f"{DIR}/node{i}"
 
     def start_etcd(self, i, *flags):
-        place = f"--data={DIR}/etcd{i}", f"--listen=127.0.0.1:{ETCD_PORT + 2 * i}"
-        command = [STITCH, "etcd", *place, f"--members={self.members}", *flags]
-        self.etcd[i] = spawn(command, f"etcd{i}")
+        place = Path(DIR, f"etcd{i}"), f"127.0.0.1:{ETCD_PORT + 2 * i}"
+        self.etcd[i] = spawn(etcd_member(*place, self.members, *flags).command, f"etcd{i}")
 
     def start(self, i):
         """Its group is its port, by which `cut` tells its packets from the others'."""
-        command = [self.program, "serve", f"--data={self.data(i)}", f"--listen={self.addr(i)}"]
-        command += [f"--http=127.0.0.1:{HTTP_PORT + i}", *self.flags]
-        command += [f"--etcd={self.members}"] if self.members else []
-        self.node[i] = spawn(command, f"node{i}", group=RPC_PORT + i)
+        flags = [*self.flags, *([f"--etcd={self.members}"] if self.members else [])]
+        node = stitcher(Path(self.data(i)), self.addr(i), http(i), *flags, program=self.program)
+        self.node[i] = spawn(node.command, node.name, group=RPC_PORT + i)
 
-    def get(self, i, path, timeout=20):
-        """The status is 0 if there was no reply."""
-        link = http.client.HTTPConnection("127.0.0.1", HTTP_PORT + i, timeout=timeout)
-        try:
-            link.request("GET", path if path.startswith("/") else f"/api/v1/{path}")
-            reply = link.getresponse()
-            return Reply(reply.status, reply.read().decode())
-        except (OSError, http.client.HTTPException) as error:
-            return Reply(0, repr(error))
-        finally:
-            link.close()
+    def get(self, i, path):
+        return get(http(i), path, 20)
 
     def json(self, i, path):
-        status, body = self.get(i, path)
-        return json.loads(body) if status == 200 else None
+        reply = self.get(i, path)
+        return json.loads(reply.body) if reply.status == 200 else None
 
     def lines(self, i, path):
-        status, body = self.get(i, path)
-        return list(map(json.loads, body.splitlines())) if status == 200 else None
+        return self.get(i, path).lines()
 
     def cli(self, command, *words, timeout=60):
         return run(STITCH, command, "--cluster", self.addrs, *words, timeout=timeout)
@@ -78,10 +71,8 @@ class Cluster:
         return spawn([LAB, "fleet", f"--cluster={self.addrs}", *size, *seed, *flags], name)
 
     def collect(self, host, *command, flags=()):
-        place = f"--cluster={self.addrs}", f"--host={host}", f"--spool={DIR}/spool-{host}"
-        return spawn(
-            [self.program, "collect", *place, "--ring-size=256K", *flags, "--", *command], host
-        )
+        collect = collect_command(self.addrs, f"{DIR}/spool-{host}", host, program=self.program)
+        return spawn([*collect, "--ring-size=256K", *flags, "--", *command], host)
 
     def seal_lag(self, status):
         return (status["now_ns"] - (status["final_before_ns"] or status["now_ns"])) / 1e9
@@ -107,4 +98,4 @@ def cut(i):
       meta skgid {RPC_PORT}-{ETCD_PORT - 1} tcp dport {RPC_PORT + i} drop
     }}
     }}"""
-    subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+    nft(rules)

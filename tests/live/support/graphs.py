@@ -9,6 +9,7 @@ import statistics
 import subprocess
 import time
 
+from lab.rig.hosts import record_command
 from tests.live.support.script import (
     DIR,
     LIVE,
@@ -66,9 +67,9 @@ class Rig:
 
     def host(self, tier, command, port=None, flags=("--name-routes",)):
         """Traces `command`, or a running process if that is a number, as the host TIER-1."""
-        names = f"--output=recordings/{tier}.stitch", f"--host={tier}-1", f"--tier={tier}"
+        record = record_command(f"recordings/{tier}.stitch", f"{tier}-1", program=self.collector)
         scope = [f"--pid={command}"] if isinstance(command, int) else ["--", *command]
-        process = spawn([self.collector, "record", *names, *flags, *scope], tier)
+        process = spawn([*record, f"--tier={tier}", *flags, *scope], tier)
         self.hosts.append(process)
         until(lambda: "tracing as" in err(process) and (not port or listening(port)), 30, tier)
         time.sleep(0.4)

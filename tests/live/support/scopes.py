@@ -2,12 +2,13 @@
 
 from pathlib import Path
 
-from tests.live.support.script import STITCH, err, spawn, until
+from lab.rig.hosts import collect_command
+from tests.live.support.script import err, spawn, until
 
 
 def collect(cluster, host, scope):
-    place = f"--cluster={cluster.addrs}", f"--host={host}", f"--spool=spool-{host}"
-    collector = spawn([STITCH, "collect", *place, "--ring-size=4M", scope], host)
+    command = collect_command(cluster.addrs, f"spool-{host}", host, "--ring-size=4M", scope)
+    collector = spawn(command, host)
     until(lambda: "tracing as" in err(collector), 40, host)
     return collector
 

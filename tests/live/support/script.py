@@ -14,11 +14,14 @@ import traceback
 from contextlib import suppress
 from pathlib import Path
 
-from lab.cluster import BIN, wait_until
+from lab.rig import processes
+from lab.rig.network import listening
+from lab.rig.programs import ROOT, STITCH, STITCH_LAB, run
+from lab.rig.waiting import wait_until
 from tests.live.support.outcome import BROKEN, HELD, RIG_FAILED
 
-STITCH, LAB = str(BIN / "stitch"), str(BIN / "stitch-lab")
-ROOT = Path(__file__).resolve().parents[3]
+__all__ = ["ROOT", "STITCH", "listening", "run"]
+LAB = STITCH_LAB
 DIR = os.getcwd()
 CONTROL = bool(os.environ.get("CONTROL"))
 LIVE = not os.environ.get("REPLAY")
@@ -33,15 +36,8 @@ def log(*words):
 
 def spawn(command, name, **options):
     """Starts a process, which writes to NAME.out and NAME.log, and ends with the script."""
-    with open(f"{name}.out", "ab") as output, open(f"{name}.log", "ab") as errors:
-        process = subprocess.Popen(
-            list(map(str, command)),
-            stdin=subprocess.DEVNULL,
-            stdout=output,
-            stderr=errors,
-            start_new_session=True,
-            **options,
-        )
+    files = Path(f"{name}.log"), Path(f"{name}.out")
+    process = processes.spawn(command, *files, start_new_session=True, **options)
     process.name = name
     _processes.append(process)
     return process
@@ -63,17 +59,11 @@ def kill(process, number=signal.SIGKILL):
             process.wait()
 
 
-def stop(processes):
+def stop(children):
     """Asks them to end, the latest first."""
-    for process in reversed(processes):
-        process.terminate()
+    for child in reversed(children):
         with suppress(subprocess.TimeoutExpired):
-            process.wait(8)
-        process.kill()
-
-
-def run(*command, timeout=60):
-    return subprocess.run(list(map(str, command)), capture_output=True, text=True, timeout=timeout)
+            processes.stop(child, 8)
 
 
 def write(name, text):
@@ -90,12 +80,6 @@ def keep(facts):
 
 def kept():
     return ast.literal_eval(Path("recordings/facts.txt").read_text())
-
-
-def listening(port):
-    tables = Path("/proc/net/tcp").read_text() + Path("/proc/net/tcp6").read_text()
-    rows = map(str.split, tables.splitlines())
-    return any(row[1].endswith(f":{port:04X}") and row[3] == "0A" for row in rows)
 
 
 def until(condition, seconds, what):

@@ -5,8 +5,10 @@ import time
 from collections import Counter
 from datetime import datetime, timezone
 
+from lab.rig.hosts import collect_command
+from lab.rig.network import nft
 from tests.live.support.cluster import RPC_PORT
-from tests.live.support.script import STITCH, err, run, spawn, until
+from tests.live.support.script import err, run, spawn, until
 
 SECOND = 10**9
 CUT_OFF = 23000  # The group of the collectors that `cut_off` concerns.
@@ -50,9 +52,8 @@ def visit(places, pause):
 
 
 def collect(cluster, host, server, *flags, log=None, **options):
-    command = [STITCH, "collect", f"--cluster={cluster.addrs}", f"--pid={server.pid}", *flags]
-    names = f"--host={host}", f"--tier={host}", f"--spool=spool-{host}"
-    process = spawn([*command, *names], log or f"collect-{host}", **options)
+    command = collect_command(cluster.addrs, f"spool-{host}", host, f"--tier={host}", *flags)
+    process = spawn([*command, f"--pid={server.pid}"], log or f"collect-{host}", **options)
     until(lambda: "tracing as" in err(process), 60, "a collector")
     return process
 
@@ -60,11 +61,11 @@ def collect(cluster, host, server, *flags, log=None, **options):
 def cut_off():
     chain = "chain out { type filter hook output priority 0; "
     rule = f"meta skgid {CUT_OFF} tcp dport {RPC_PORT} drop"
-    run("nft", f"table inet off {{ {chain}{rule}; }}; }}").check_returncode()
+    nft(f"table inet off {{ {chain}{rule}; }}; }}")
 
 
 def heal():
-    run("nft", "delete table inet off").check_returncode()
+    nft("delete table inet off")
 
 
 def now():

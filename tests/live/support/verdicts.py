@@ -9,6 +9,8 @@ import threading
 import time
 from pathlib import Path
 
+from lab.rig.cluster import Cluster
+from lab.rig.hosts import collect_command, record_command
 from tests.live.support.load import Load, Sample
 from tests.live.support.script import (
     DIR,
@@ -54,20 +56,16 @@ class Case:
         self.calm_from = self.change = self.end = None
         os.makedirs("recordings", exist_ok=True)
         if live:
-            sizes = "--nodes=3", "--memory=512M", "--disk=1G"
-            spawn([STITCH, "up", "--data=cluster", *sizes], "up")
-            description = Path("cluster/cluster.json")
-            until(description.exists, 60, "the cluster")
-            self.cluster = json.loads(description.read_text())["cluster"]
+            self.cluster = Cluster(Path("cluster"), 3, ["--memory=512M", "--disk=1G"]).address
 
     def trace(self, host, command, port=None, **variables):
         """Traces `command` as `host`, whose tier is its name up to the dash."""
-        sink = ["record", f"--output=recordings/{host}.stitch"]
+        sink = record_command(f"recordings/{host}.stitch", host)
         if self.cluster:
-            sink = ["collect", f"--cluster={self.cluster}", f"--spool=spool-{host}"]
-        flags = f"--host={host}", f"--tier={host.split('-')[0]}", "--ring-size=1M", "--name-routes"
+            sink = collect_command(self.cluster, f"spool-{host}", host)
+        flags = f"--tier={host.split('-')[0]}", "--ring-size=1M", "--name-routes"
         variables = os.environ | {"KNOWN_HOST": host, **variables}
-        process = spawn([STITCH, *sink, *flags, "--", *command], host, env=variables)
+        process = spawn([*sink, *flags, "--", *command], host, env=variables)
         self.hosts.append(process)
         until(lambda: listening(port) if port else "tracing as" in err(process), 60, host)
 

@@ -1,23 +1,14 @@
 """File systems of their own for the stitchers, on which a power cut drops what was not synced."""
 
-import ctypes
 import fcntl
 import os
 import struct
 import subprocess
 from pathlib import Path
 
-_CLONE_NEWNS = 0x20000
 _SHUTDOWN = 0x8004587D  # XFS_IOC_GOINGDOWN, which ext4 shares.
 _NO_LOG_FLUSH = 2
 _SIZE = 4 << 30  # Of a sparse file.
-
-
-def keep_mounts_private() -> None:
-    """They then end with this process. Call it before any thread starts."""
-    if ctypes.CDLL(None, use_errno=True).unshare(_CLONE_NEWNS) != 0:
-        raise OSError(ctypes.get_errno(), "cannot have mounts of its own")
-    subprocess.run(["mount", "--make-rprivate", "/"], check=True)
 
 
 class Disk:

@@ -7,7 +7,8 @@ import time
 from pathlib import Path
 from typing import Any
 
-from lab.cluster import STITCH, STITCH_LAB, Cluster
+from lab.rig.cluster import Cluster
+from lab.rig.programs import STITCH, STITCH_LAB
 
 
 class Fleet:

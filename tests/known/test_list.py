@@ -2,8 +2,8 @@
 
 import re
 
-from lab.suite.job import ROOT
-from tests.known.test_scripts import CERTAIN, OPEN, SCRIPTS, SLOW
+from lab.rig.programs import ROOT
+from tests.live.support.runner import scripts_beside
 
 
 def unit_tests():
@@ -20,9 +20,8 @@ def python_tests():
         yield from re.findall(r"^@known_bug.*?^def (\w+)", path.read_text(), re.M | re.S)
 
 
-@SLOW
 def test_the_manual_names_every_open_bug_and_no_other():
     issues = (ROOT / "docs/known-issues.md").read_text()
     last_cells = " ".join(re.findall(r"([^|]*)\|$", issues, re.M))
-    scripts = [each.id for each in SCRIPTS if OPEN in each.marks or CERTAIN in each.marks]
+    scripts = scripts_beside(__file__)
     assert set(re.findall(r"`(.+?)`", last_cells)) == {*scripts, *unit_tests(), *python_tests()}

@@ -1,0 +1,1 @@
+"""Starts, harms and asks real processes, for every test and experiment."""
