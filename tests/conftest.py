@@ -14,6 +14,22 @@ def pytest_configure(config):
     config.addinivalue_line("markers", "slow: only `make live` or `make known` runs it")
 
 
+@pytest.fixture
+def tmp_path(request, tmp_path):
+    """It stays only if the test fails. All of them would take 13 GB."""
+    failures = request.session.testsfailed
+    yield tmp_path
+    if request.session.testsfailed == failures:
+        shutil.rmtree(tmp_path, ignore_errors=True)
+
+
+@pytest.fixture(scope="session", autouse=True)
+def shared_folders_stay_only_on_failure(request, tmp_path_factory):
+    yield
+    if not request.session.testsfailed:
+        shutil.rmtree(tmp_path_factory.getbasetemp(), ignore_errors=True)
+
+
 @pytest.fixture(scope="session")
 def tracing_works():
     doctor = subprocess.run([STITCH, "doctor"], capture_output=True, text=True)
