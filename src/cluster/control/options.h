@@ -46,7 +46,7 @@ struct NodeOptions {
   // The join has a partition for so many bytes of records in a window, up to one on each node.
   uint64_t partition_bytes = 4 << 20;
   // And a linker for so many, in its window and in its residue.
-  uint64_t linker_bytes = 64 << 20;
+  uint64_t linker_bytes = 16 << 20;
   // Tests change these two, to stand for another release.
   uint32_t format = kClusterFormat;
   Nanos filing_shift = 0;
