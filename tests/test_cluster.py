@@ -36,7 +36,7 @@ def test_a_cluster_answers_as_input_does_also_after_a_restart(tmp_path, recordin
 
 
 def test_up_ends_its_children_and_refuses_a_second_use_of_its_folder_or_ports(tmp_path):
-    with Cluster(tmp_path / "a", 2) as cluster:
+    with Cluster(tmp_path / "a", 2, ["--port=0"]) as cluster:
         assert "in use" in run(STITCH, "up", "--data", tmp_path / "a").stderr
         port = cluster.nodes[0].listen.split(":")[1]
         assert "in use" in run(STITCH, "up", "--data", tmp_path / "b", "--port", port).stderr

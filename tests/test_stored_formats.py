@@ -16,6 +16,8 @@ import pytest
 
 from lab.rig.cluster import Cluster
 from lab.rig.fleet import Fleet
+from lab.rig.ports import borrow_ports, return_ports
+from lab.rig.processes import running
 from lab.rig.programs import STITCH
 from lab.rig.waiting import wait_until
 
@@ -31,7 +33,8 @@ def unpack(path, folder):
         archive.extractall(folder)
     # `up` goes back to the ports that the folder was made with, which may be taken here.
     layout = folder / "cluster/layout.json"
-    layout.write_text(json.dumps(json.loads(layout.read_text()) | {"port": 0}))
+    return_ports(port := borrow_ports())
+    layout.write_text(json.dumps(json.loads(layout.read_text()) | {"port": port}))
     return json.loads((folder / "expected.json").read_text())
 
 
@@ -98,6 +101,17 @@ def test_a_data_folder_keeps_its_results_and_goes_on(stored):
         assert audit["balanced"]
         assert audit["acknowledged"] == expected["fleet"]["events"]
         assert len(cluster.lines("requests")) == expected["fleet"]["requests"]
+
+
+def test_callees_of_a_host_that_is_late_after_an_upgrade_are_no_requests(stored):
+    folder, expected = stored
+    callees = [folder / f"fleet/{tier}-1.stitch" for tier in ("order", "ledger")]
+    with Cluster(folder / "cluster", 1, KEEP) as cluster, running(
+        [STITCH, "replay", f"--cluster={cluster.address}", "--speed=max", *callees]
+    ):
+        unsent = expected["final_ns"] + 6 * 10**9
+        wait_until(lambda: cluster.lines("windows")[-1]["end_ns"] > unsent, "a preview")
+        assert {request["hops"][0]["tier"] for request in cluster.lines("requests")} == {"gateway"}
 
 
 def write_data_folder(folder):

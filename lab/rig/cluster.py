@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from lab.rig.members import Member
+from lab.rig.ports import borrow_ports, return_ports
 from lab.rig.programs import STITCH, run
 from lab.rig.waiting import wait_until
 
@@ -31,6 +32,11 @@ class Cluster:
         self.client_flags: list[str] = []
         self.nodes: list[Member] = []
         self.etcd: list[Member] = []
+        layout = data / "layout.json"
+        made = json.loads(layout.read_text()) if layout.exists() else None
+        self._port = borrow_ports(made["port"] if made else 0)
+        if not made and not any(flag.startswith("--port=") for flag in flags):
+            flags = [f"--port={self._port}", *flags]
         self.up = subprocess.Popen([STITCH, "up", f"--nodes={nodes}", f"--data={data}", *flags])
         try:
             file = data / "cluster.json"
@@ -56,6 +62,7 @@ class Cluster:
         self.up.wait()
         for member in self.nodes + self.etcd:
             member.kill()
+        return_ports(self._port)
 
     def run(self, command: str, *arguments: str, node: Member | None = None) -> str:
         """The output of a command that takes --cluster. Raises RuntimeError if it fails."""
