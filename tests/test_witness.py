@@ -170,6 +170,17 @@ def upgrade(history, after):
     note(history, "after_upgrade", results={"requests": after})
 
 
+def refuse_old_rules(history, stopped, host=None, **changes):
+    """The old release `stopped` so many seconds into a range, whose pieces are all refused."""
+    whole = next(entry for entry in of_kind(history, "deep_audit") if entry["host"] == host)
+    history.remove(whole)
+    refusal = {"error": "an earlier release sliced that range", "summary": {}, "runs": []}
+    for begin in range(whole["begin"], whole["end"], 2 * SECOND):
+        history.append(whole | refusal | {"begin": begin, "end": begin + 2 * SECOND} | changes)
+    if stopped is not None:
+        note(history, "stopped", late=0, time=whole["begin"] + stopped * SECOND)
+
+
 def make_late(history):
     note(history, "stopped", late=0, time=0)
     add(last(history, "audit")["unmatched"], "late")
@@ -202,6 +213,11 @@ DOCTORS = [
     ("deep_audit_agrees", lambda h: refuse_in_both(h, sheds=False)),
     ("deep_audit_agrees", lambda h: refuse_after_the_end(h, clean={"events": 1})),
     ("deep_audit_agrees", lambda h: refuse_after_the_end(h, summary={"passed": False})),
+    ("deep_audit_agrees", lambda h: refuse_old_rules(h, None)),
+    ("deep_audit_agrees", lambda h: refuse_old_rules(h, 4)),
+    ("deep_audit_agrees", lambda h: refuse_old_rules(h, 30, host="gateway-1")),
+    ("deep_audit_agrees", lambda h: refuse_old_rules(h, 30, summary={"passed": False})),
+    ("deep_audit_agrees", lambda h: refuse_old_rules(h, 30, end=2**63)),
     ("final_waits_for_hosts", seal_early),
     ("final_waits_for_hosts", seal_while_frozen),
     ("blame_adds_up", lambda h: add(last(h, "requests")[0], "tiers")),
@@ -274,6 +290,7 @@ def test_a_doctored_history_fails(history, check, doctor):
     [
         ("deep_audit_agrees", lambda h: leave_open(h, "silent", on_host=2, late=2)),
         ("deep_audit_agrees", refuse_after_the_end),
+        ("deep_audit_agrees", lambda h: refuse_old_rules(h, 30)),
         ("streams_end_for_cause", lambda h: show_host(h, "retiring", cause="retired")),
         ("shedding_is_counted", lambda h: shed(h, "over_limit")),
         ("previews_invent_nothing", lambda h: preview(h, "requests", last(h, "requests")[:9])),

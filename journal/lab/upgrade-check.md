@@ -34,3 +34,15 @@ A frozen collector makes one batch of 8 s, and `deep-audit` counted its margins 
 
 Not mended: with seed 2, in one of two runs, a provisional window had 19 requests for a moment after two stitchers were killed, and 18 before and after.
 It also holds the frozen collector's last request, which is `internal`. That this one was counted as from outside is a guess.
+
+## A deep audit across the seam
+
+`deep_audit_agrees` failed in 1 of 7 upgrades from 0.3.0 (seed 5 of 1 to 7): the deep audit of the 30 s around the seam said that an earlier release had sliced them. Was the product wrong, or the check?
+We started that cluster again and asked host by host. The six simulated hosts passed. The real collector's range was refused, and yet each 2 s of it passed, so every event had one owner.
+The likely reason, which we did not trace, is that a long range is sliced in one go by the new rules from a checkpoint well before the seam, while the stitcher went on from the last one. The manuals of 0.3.0 and 0.4.0 both allow that refusal, so the check was wrong.
+
+| Option | Why not, or why |
+|---|---|
+| Excuse the refusal | 30 s would go unchecked, with up to 28 s of the new release in them |
+| Begin the ranges after the seam | The old windows would go unchecked in the six runs of seven in which they pass |
+| Ask for a refused range again in pieces of 2 s (chosen) | Only a piece that begins within 5 s of the old stitchers' end, or earlier, may be refused, and only with that message. The simulated host that is followed event by event may never be |

@@ -17,7 +17,7 @@ from lab.witness.history import (
     of_kind,
 )
 from lab.witness.previews import previews_fit_their_windows, previews_invent_nothing
-from lab.witness.upgrade import old_results_stay, upgrade_makes_nothing_late
+from lab.witness.upgrade import old_results_stay, rightly_refused, upgrade_makes_nothing_late
 from lab.witness.views import lists_agree, short_cuts_agree
 
 Found = Iterator[str]
@@ -172,6 +172,8 @@ def raw_events_outlast_disks(history: list[Entry]) -> Found:
 def deep_audit_agrees(history: list[Entry]) -> Found:
     """It fails in any way that the last check does not report. No part passes alone."""
     audits = [e for e in of_kind(history, "deep_audit") if not _rightly_empty(e, history)]
+    refused = [entry for entry in audits if rightly_refused(entry, history)]
+    audits = [entry for entry in audits if entry not in refused]
     failed = [entry for entry in audits if entry["error"] is not None]
     for entry in failed:
         if not _went_with_two_disks(entry, history):
@@ -186,6 +188,9 @@ def deep_audit_agrees(history: list[Entry]) -> Found:
     # A range takes whole batches, so neighbouring ranges overlap a little.
     totals = last_of(history, "audit")[0]["answer"]
     events = sum(entry["summary"]["events"] for entry in audits if not entry["host"])
+    for row in last_of(history, "windows")[0]["answer"]:
+        if any(entry["begin"] <= row["start_ns"] < entry["end"] for entry in refused):
+            events += row["events"]
     if events < totals["acknowledged"]:
         yield f"the deep audit saw {events} of {totals['acknowledged']} events"
     # Late events are settled when they come, which can be long after their range.

@@ -21,7 +21,7 @@ from lab.rig.network import host_and_port
 from lab.rig.programs import BIN, STITCH
 from lab.witness import upgrade
 from lab.witness.faults import Faults
-from lab.witness.history import OTHER_ORIGINS, SECOND, Entry, History
+from lab.witness.history import OTHER_ORIGINS, SECOND, WINDOW, Entry, History
 from lab.witness.lists import keep_listing, page_through
 from lab.witness.plans import ROUNDS, Round
 from lab.witness.readers import ask, keep_reading, scrape, shorten, span
@@ -72,6 +72,10 @@ def _deep_audit(*flags: str) -> Entry:
         "summary": summary,
         "runs": [(run["first"], run["count"], run["request"]) for run in runs],
     }
+
+
+def _cut(begin: int, end: int, step: int) -> list[tuple[int, int]]:
+    return [(at, min(at + step, end)) for at in range(begin, end, step)]
 
 
 def _ended(connection: socket.socket) -> bool:
@@ -234,18 +238,17 @@ class _Run:
         (alone,) = _lines(STITCH, "audit", f"--input={self.recordings / self.listed_host}.stitch")
         self.stage.history.add("clean", listed=alone["acknowledged"], **clean)
 
-    def audit_ranges(self) -> dict[int, str]:
-        """Flags that cover all windows, by their start."""
+    def audit_ranges(self) -> list[tuple[int, int]]:
+        """They cover all windows."""
         windows = ask(self.stage, "node-0", "windows")
-        step = 30 * SECOND
-        begins = range(windows[0]["start_ns"], windows[-1]["start_ns"] + 1, step)
-        return {begin: f"--range={span(begin, begin + step)}" for begin in begins}
+        return _cut(windows[0]["start_ns"], windows[-1]["start_ns"] + WINDOW, 30 * SECOND)
 
     def count_killed(self) -> None:
         """A killed collector reports nothing, so its events are counted in the raw batches."""
         events: Counter[str] = Counter()
         hosts = set(self.stage.killed_streams.values())
-        for period, host in product(self.audit_ranges().values(), hosts):
+        for (begin, end), host in product(self.audit_ranges(), hosts):
+            period = f"--range={span(begin, end)}"
             command = [STITCH, "deep-audit", self.cluster, period, f"--host={host}", "--list"]
             done = subprocess.run([*command, "--json"], capture_output=True, text=True)
             if done.returncode and "no raw events of that host" not in done.stderr:
@@ -262,24 +265,31 @@ class _Run:
     def deep_audit(self, real_hosts: list[str]) -> None:
         """Of every host in sum, and of one host event by event."""
 
-        def audit(begin: int, period: str, host: str | None) -> Entry:
+        def audit(begin: int, end: int, host: str | None) -> list[Entry]:
+            period = f"--range={span(begin, end)}"
             flags = [period, f"--host={host}"] if host else [period]
             listing = ["--list"] if host else []
             got = _deep_audit(self.cluster, *self.stage.role("stitcher"), *flags, *listing)
+            if upgrade.refuses_other_rules(got) and not host and end - begin > upgrade.AUDIT_PIECE:
+                pieces = _cut(begin, end, upgrade.AUDIT_PIECE)
+                return [entry for piece in pieces for entry in audit(*piece, None)]
             suspects = real_hosts if not host and got["summary"].get("open") else []
-            return got | {
+            got |= {
                 "begin": begin,
+                "end": end,
                 "sent": begin + self.behind,
                 "host": host,
                 "clean": _deep_audit(f"--input={self.recordings}", *flags)["summary"],
                 "open_by_host": {name: self.open_events(period, name) for name in suspects},
             }
+            return [got]
 
-        ranges = self.audit_ranges().items()
+        ranges = self.audit_ranges()
         with ThreadPoolExecutor(AUDITS_AT_ONCE) as pool:
             hosts = (None, self.listed_host)
             for done in [pool.submit(audit, *one, host) for one in ranges for host in hosts]:
-                self.stage.history.add("deep_audit", **done.result())
+                for entry in done.result():
+                    self.stage.history.add("deep_audit", **entry)
 
     def call_silently(self) -> None:
         """Connections that never send a byte must be ended, on both of a stitcher's ports."""

@@ -15,6 +15,7 @@ from lab.witness.stage import Stage
 
 # From the old stitchers' end. The fleet, and so their checkpoints, may be 3 s ahead of the clock.
 RELEARNING = 5 * SECOND
+AUDIT_PIECE = 2 * SECOND  # A range that a deep audit refuses is asked for again in these.
 
 
 def install(stage: Stage, program: str) -> None:
@@ -113,6 +114,21 @@ def _results(stage: Stage, node: str, period: tuple[int, int]) -> Entry:
         question: stage.wait_for(f"{node} to list {question}", lambda: lines(question))
         for question in ("windows", "requests")
     }
+
+
+def refuses_other_rules(audit: Entry) -> bool:
+    return "an earlier release sliced" in (audit["error"] or "") and not audit["summary"]
+
+
+def rightly_refused(audit: Entry, history: list[Entry]) -> bool:
+    """The manual lets a deep audit refuse what the last release sliced.
+
+    Both slice the simulated hosts alike, so the audit of one of those alone owes a verdict.
+    """
+    ends = [stopped["time"] + RELEARNING for stopped in of_kind(history, "stopped")]
+    if audit["host"] or not refuses_other_rules(audit) or audit["begin"] >= max(ends, default=0):
+        return False
+    return bool(audit["end"] - audit["begin"] <= AUDIT_PIECE)
 
 
 def old_results_stay(history: list[Entry]) -> Iterator[str]:
