@@ -1,9 +1,12 @@
 # The front door to the build. CMake and Ninja do the work.
 JOBS ?= $(shell nproc)
+LAST_RELEASE = 981d946c
 CONFIGURE = cmake -G Ninja -DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clang++-19 \
 	-DCMAKE_CXX_COMPILER_LAUNCHER=ccache
 
-.PHONY: all profile package arm64 arm64-guests faults overhead demo suite test unit sanitize e2e guests live live-deps live-quick known lint format test-deps clean
+.PHONY: all profile package arm64 arm64-guests faults overhead demo suite test test-deps test-tools \
+	last-release built unit-tests idle-work unit sanitize e2e guests live live-deps live-quick known \
+	lint format clean
 
 all: build/build.ninja
 	ninja -C build -j$(JOBS) stitch stitch-lab
@@ -56,39 +59,55 @@ arm64:
 arm64-guests: arm64
 	STITCH_TEST_MACHINE=arm64 $(MAKE) guests
 
-test: test-deps
-	$(MAKE) unit lint sanitize e2e guests live-quick
+# Tests that need a quiet machine come after all the compiling.
+test: test-deps build-asan/build.ninja
+	$(MAKE) -j2 built test-tools
+	$(MAKE) -j2 unit-tests idle-work
+	$(MAKE) e2e guests live-quick
+
+unit-tests:
+	$(MAKE) -j1 --old-file=built unit sanitize
+
+# It takes the cores that links and the last unit tests leave idle.
+idle-work:
+	chrt --idle 0 $(MAKE) -j1 --old-file=built lint last-release
 
 test-deps:
 	tools/install-packages build test demo servers known guest
 
-unit: build/build.ninja
+test-tools:
+	tools/fetch-current go-nocgo
+	tools/fetch-test-tools
+	tools/fetch-kernels
+
+last-release:
+	tools/build-release $(LAST_RELEASE)
+
+built: build/build.ninja
 	ninja -C build -j$(JOBS)
+
+unit: built
 	ctest --test-dir build -j$(JOBS) --output-on-failure
 
 sanitize: build-asan/build.ninja
 	ninja -C build-asan -j$(JOBS)
 	ctest --test-dir build-asan -j$(JOBS) --output-on-failure
 
-# Many of these start clusters and traced servers, so a file gets eight cores. The scenarios of
+# Many of these start clusters and traced servers, so a file gets four cores. The scenarios of
 # accuracy share out all the cores among themselves, and so run alone.
-e2e: all
-	tools/fetch-current go-nocgo
-	tools/fetch-test-tools
+e2e: all test-tools last-release
 	/usr/bin/python3 -m pytest -rs tests/test_accuracy.py
-	/usr/bin/python3 -m pytest -rs --durations=10 -n $(shell expr $(JOBS) / 8) --dist loadfile tests \
+	/usr/bin/python3 -m pytest -rs --durations=10 -n $(shell expr $(JOBS) / 4) --dist loadfile tests \
 		--ignore tests/test_accuracy.py --ignore tests/live --ignore tests/known --ignore tests/guest
 
 # The package on Debian's kernels, under QEMU.
 guests: all
 	/usr/bin/python3 -m pytest -rs -n $(JOBS) tests/guest
 
-live-deps: all test-deps
+live-deps: all test-deps test-tools last-release
 	tools/install-packages suite firsts firsts-tickets brokers
 	tools/fetch-current mongodb
 	tools/fetch-current rabbitmq-server
-	tools/fetch-current go-nocgo
-	tools/fetch-test-tools
 	tools/build-release f5fd572
 	tools/build-release 1a6a978
 
@@ -103,8 +122,7 @@ known: live-deps
 live-quick: all
 	/usr/bin/python3 -m pytest -rXs -m 'not slow' tests/live tests/known
 
-lint: build/build.ninja
-	ninja -C build -j$(JOBS)
+lint: built
 	tools/lint
 
 format:
