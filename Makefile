@@ -6,7 +6,7 @@ CONFIGURE = cmake -G Ninja -DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clan
 
 .PHONY: all profile package arm64 arm64-guests faults overhead demo suite test test-deps test-tools \
 	last-release built unit-tests idle-work unit sanitize e2e guests live live-deps live-quick known \
-	lint format clean
+	stored lint format clean
 
 all: build/build.ninja
 	ninja -C build -j$(JOBS) stitch stitch-lab
@@ -25,6 +25,10 @@ profile: build/build.ninja
 	ninja -C build-count -j$(JOBS) stitch stitch-lab
 	tools/train build-count/bin cmake/stitch.profdata
 	tools/train-collector build-count/bin cmake/collector.profdata
+
+# Adds this version's archives to tests/stored. Do it on the last build of a release.
+stored: all test-deps test-tools
+	/usr/bin/python3 -m tests.stored
 
 # DEMO and SUITE hold flags, such as DEMO="--seed 7 --culprit order-2".
 # Scenarios have no network, so their compilers are fetched first.

@@ -1,21 +1,17 @@
 """What each release stored must open whole in every later one.
 
-A release adds its own archive with `python3 -m tests.test_stored_formats VERSION`. An archive is
-never rewritten. One more, of 0.3.0 with checkpoints of version 7, keeps that reader tested.
+A release adds its own archive with `make stored`, and it is never rewritten. One more, of 0.3.0
+with checkpoints of version 7, keeps that reader tested.
 """
 
 import json
-import shutil
 import subprocess
-import sys
 import tarfile
-import tempfile
 from pathlib import Path
 
 import pytest
 
 from lab.rig.cluster import Cluster
-from lab.rig.fleet import Fleet
 from lab.rig.ports import borrow_ports, return_ports
 from lab.rig.processes import running
 from lab.rig.programs import STITCH
@@ -24,7 +20,6 @@ from lab.rig.waiting import wait_until
 ARCHIVES = Path(__file__).with_name("stored")
 # Results expire by age, and an archive only gets older.
 KEEP = ["--", "--keep-graphs=36500d", "--keep-summaries=36500d"]
-BUSY = "import time\nwhile True: time.sleep(0.002)"
 
 
 def unpack(path, folder):
@@ -112,53 +107,3 @@ def test_callees_of_a_host_that_is_late_after_an_upgrade_are_no_requests(stored)
         unsent = expected["final_ns"] + 6 * 10**9
         wait_until(lambda: cluster.lines("windows")[-1]["end_ns"] > unsent, "a preview")
         assert {request["hops"][0]["tier"] for request in cluster.lines("requests")} == {"gateway"}
-
-
-def write_data_folder(folder):
-    fleet = Fleet(hosts=3, seconds=24, seed=1, rate=8000, start=1767225600).record(folder / "fleet")
-    (folder / "fleet/fleet.truth.jsonl").unlink()
-    with Cluster(folder / "cluster", 1, KEEP) as cluster:
-        replay = subprocess.Popen(
-            [STITCH, "replay", f"--cluster={cluster.address}", folder / "fleet"]
-        )
-        final_ns = 1767225615 * 10**9
-        ends = lambda: [w["end_ns"] for w in cluster.lines("windows") if w["final"]]  # noqa: E731
-        wait_until(lambda: max(ends(), default=0) >= final_ns, "final windows")
-        answers = final_answers(cluster, final_ns)
-        cluster.nodes[0].kill()
-        replay.kill()
-    for log in folder.glob("cluster/*.log"):
-        log.unlink()
-    return {"fleet": fleet, "final_ns": final_ns, "answers": answers}
-
-
-def write_spool(folder):
-    with Cluster(folder / "away", 1) as cluster, subprocess.Popen(
-        [sys.executable, "-c", BUSY]
-    ) as busy:
-        cluster.nodes[0].kill()
-        flags = [f"--cluster={cluster.address}", f"--spool={folder}/spool", f"--pid={busy.pid}"]
-        with subprocess.Popen([STITCH, "collect", "--host=one", *flags]) as collector:
-            wait_until(lambda: len(list(folder.glob("spool/*.batches"))) >= 3, "a spool")
-            collector.kill()
-        busy.kill()
-    shutil.rmtree(folder / "away")
-    with tempfile.TemporaryDirectory() as copy:
-        shutil.copytree(folder / "spool", Path(copy, "spool"))
-        return {"spooled": deliver_spool(Path(copy))["acknowledged"]}
-
-
-def write_archive(version):
-    with tempfile.TemporaryDirectory() as name:
-        folder = Path(name)
-        recording = folder / "python.stitch"
-        traced = ["--", sys.executable, "-c", "import asyncio; asyncio.run(asyncio.sleep(0.3))"]
-        subprocess.check_call([STITCH, "record", "--host=one", f"--output={recording}", *traced])
-        expected = {"recording": dump(recording)} | write_spool(folder) | write_data_folder(folder)
-        (folder / "expected.json").write_text(json.dumps(expected))
-        with tarfile.open(ARCHIVES / f"{version}.tar.xz", "x:xz") as archive:
-            archive.add(folder, ".")
-
-
-if __name__ == "__main__":
-    write_archive(sys.argv[1])
