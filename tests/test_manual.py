@@ -50,3 +50,8 @@ def test_the_examples_print_what_the_manual_shows(tmp_path):
         printed = subprocess.check_output([ROOT / "build/bin/stitch", *words], text=True)
         for line in shown.splitlines():
             assert line.removesuffix("...") in printed, command
+
+
+def test_every_page_that_the_code_names_exists():
+    mentions = git("grep", "-oIE", r"docs/[a-z/-]+\.md", "--", ":!*.md")
+    assert [each for each in mentions if not (ROOT / each.partition(":")[2]).exists()] == []
