@@ -8,6 +8,7 @@
 #include <tuple>
 
 #include "analysis/explain/branches.h"
+#include "analysis/explain/pools.h"
 
 namespace stitch {
 namespace {
@@ -16,6 +17,7 @@ namespace {
 constexpr double kLeastExcess = 0.25;
 // From this much more load on, a pool may not keep up even with its ordinary work.
 constexpr double kMoreLoad = 1.5;
+constexpr double kLeastOfAPool = 0.1;  // Less new work than so many of its places cannot fill it.
 constexpr double kSomewhatSlower = 1.5;
 constexpr double kMoreOfTheQuota = 2;
 // A lock gives way to what its holder met only if requests met that too: this much more of it than
@@ -133,16 +135,58 @@ class Edges {
   // taken to be like those of the requests that made such calls themselves.
   void AddStay(const Stay& stay, std::vector<Stay>& stays) {
     const Owner& wait = stay.wait;
+    if (stay.work && wait.kind == Kind::kQueue && wait.doing == Kind::kSleep) {
+      const std::map<Owner, double>& slower = InPlaceOfRest(LastTier(wait.route));
+      if (!slower.empty()) return AddLike(stay, slower, stays);
+    }
     const auto [known, added] = beyond_.try_emplace({LastTier(wait.route), wait.awaited});
     if (added && !wait.awaited.empty()) known->second = Beyond(LastTier(wait.route), wait.awaited);
     if (stay.work || known->second.empty()) return stays.push_back(stay);
-    for (const auto& [owner, part] : known->second) {
+    AddLike(stay, known->second, stays);
+  }
+
+  static void AddLike(const Stay& stay, const std::map<Owner, double>& parts,
+                      std::vector<Stay>& stays) {
+    for (const auto& [owner, part] : parts) {
       Stay& like = stays.emplace_back(stay);
       like.work = owner;
-      like.work->endpoint = wait.endpoint;
+      like.work->endpoint = stay.wait.endpoint;
       like.amount.Scale(part);
       if (owner.kind != Kind::kExternal) like.amount.inferred = like.amount.ns;
     }
+  }
+
+  // Workers may sleep between requests, as on a connection that they keep open. That shows only
+  // while others queue, so nothing says that it is new. If requests hold the workers plainly
+  // longer, and not by sleeping, it gives way to what they are slower at, in parts of the whole.
+  const std::map<Owner, double>& InPlaceOfRest(std::string_view tier) {
+    const auto [known, added] = in_place_of_rest_.try_emplace(tier);
+    std::map<Owner, double>& parts = known->second;
+    if (!added) return parts;
+    const auto pool = FullPoolOf(tier, comparison_.all_range, comparison_.all_baseline);
+    if (!pool || !pool->peer.empty() || !pool->occupant) return parts;
+    const Pool::Occupant& occupant = *pool->occupant;
+    if (!occupant.timed || occupant.baseline.held == 0 ||
+        occupant.range.held < kPlainlySlower * occupant.baseline.held)
+      return parts;
+    double total = 0;
+    double asleep = 0;
+    for (const auto& [index, band] : now_.profile.bands) {
+      for (const auto& [owner, ns, example, inferred] : band.rows) {
+        if (owner.felt.known() || owner.kind == Kind::kQueue || !PassesThrough(owner.route, tier))
+          continue;
+        const double gain = ns * Slower(PlaceOf(owner), now_.work, before_.work);
+        if (gain <= 0) continue;
+        parts[owner] += gain;
+        total += gain;
+        asleep += owner.kind == Kind::kSleep ? gain : 0;
+      }
+    }
+    for (auto& [owner, part] : parts) part /= total;
+    const double places =
+        occupant.range.per_second * (occupant.range.held - occupant.baseline.held) / kSecond;
+    if (asleep >= kLeastExcess * total || places < kLeastOfAPool * pool->places) parts.clear();
+    return parts;
   }
 
   // Where the time of a tier's calls to a peer went, in parts of the whole.
@@ -546,6 +590,7 @@ class Edges {
   Everyone before_;
   std::map<Place, std::vector<std::pair<Owner, double>>> owners_at_;
   std::map<std::pair<std::string_view, std::string_view>, std::map<Owner, double>> beyond_;
+  std::map<std::string_view, std::map<Owner, double>> in_place_of_rest_;
   Amounts moved_;
 };
 

@@ -79,6 +79,26 @@ TEST(Pools, NoEndpointIsNamedIfAnothersCallsWentUnlinked) {
   EXPECT_EQ(pool.occupant.value_or(Pool::Occupant()).endpoint, "");
 }
 
+// Requests queue for 4 workers that sleep between requests, and then wait so long for a CPU.
+Estate Lingering(Nanos starved) {
+  return Estate([=](Draft& request, int, bool incident) {
+    if (!incident) return;
+    request.hop(0).actors = {{"worker", 1, 1}};
+    request.hop(0).queued = {Ms(300), 4};
+    request.Spend(0,
+                  {.duration = Ms(300), .kind = Kind::kQueue, .holder = 0, .doing = Kind::kSleep});
+    request.Spend(0, {starved, Kind::kRunqueue, 0});
+  });
+}
+
+TEST(Pools, SleepBetweenRequestsGivesWayToWhatTheyGotSlowerAt) {
+  EXPECT_THAT(Lingering(Ms(20)).Why().causes.at(0), Blames(Kind::kRunqueue, "web", "web-1"));
+}
+
+TEST(Pools, SleepBetweenRequestsStaysIfTheirOwnTimeFillsLittle) {
+  EXPECT_THAT(Lingering(Ms(1)).Why().causes.at(0), Blames(Kind::kSleep, "web", "web-1"));
+}
+
 TEST(Pools, AnOpenHopThatNamesNothingTakesNoTimeFromOne) {
   Estate estate([](Draft& request, int, bool incident) {
     if (incident) request.Spend(0, {Ms(2000), Kind::kQueue});
