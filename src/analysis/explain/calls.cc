@@ -4,7 +4,9 @@
 #include "analysis/explain/calls.h"
 
 #include <algorithm>
+#include <cmath>
 
+#include "analysis/explain/shares.h"
 #include "analysis/explain/work.h"
 
 namespace stitch {
@@ -19,10 +21,15 @@ constexpr double kLeastNewPart = 0.05;
 constexpr double kLeastCalls = 10;  // Fewer tell neither how common a call is, nor how long.
 constexpr double kAsFast = 2;       // A call that takes up to so many times as long is no slower.
 constexpr double kLeastShare = 0.3;
+constexpr double kMost = 0.5;
 constexpr double kNearlyAll = 0.8;
 
 bool IsForOthers(Kind kind) {
   return kind == Kind::kQueue || kind == Kind::kRunqueue || kind == Kind::kWait;
+}
+
+bool IsForACpu(const Owner& owner) {
+  return owner.kind == Kind::kRunqueue || (owner.kind == Kind::kThrottled && !IsStop(owner.reason));
 }
 
 // The calls of one endpoint from one route to the next, or with no callee to untraced peers.
@@ -40,7 +47,8 @@ struct CallSite {
   bool IsAtCaller(const Owner& owner) const { return LastTier(owner.route) == LastTier(caller); }
   // The callee's side is judged whole, since its time moves between kinds when calls come quickly.
   std::optional<Kind> PartOf(const Owner& owner) const {
-    if (IsBelow(owner)) return IsForOthers(owner.kind) ? Kind::kQueue : Kind::kNetwork;
+    if (IsBelow(owner))
+      return IsForOthers(owner.kind) || IsForACpu(owner) ? Kind::kQueue : Kind::kNetwork;
     return IsAtCaller(owner) ? std::optional(owner.kind) : std::nullopt;
   }
 
@@ -134,14 +142,27 @@ struct TimeAtSite {
   double others_work = 0;
 };
 
+// Whether one program that serves no requests had the CPUs for which the callee waited.
+bool HasNoisyNeighbour(const CallSite& site, const Work& work, const Amounts& rise) {
+  std::map<std::string_view, double> taken;
+  for (const auto& [owner, amount] : rise) {
+    if (site.IsBelow(owner) && IsForACpu(owner))
+      taken[work.IsHeldByItsOwn(owner) ? "" : owner.holder] += amount.ns;
+  }
+  return !Leading(taken, kMost).value_or("").empty();
+}
+
 // The owners in `rise` whose time comes of the number of calls.
-Items ComingOfMore(const CallSite& site, const Period& range, const Period& baseline,
-                   const Amounts& rise) {
+Items ComingOfMore(const CallSite& site, const Cause::Calls& calls, const Period& range,
+                   const Period& baseline, const Amounts& rise) {
   TimeAtSite now(site, range);
   TimeAtSite before(site, baseline);
   const bool is_new = before.calls < kLeastCalls;
+  // A flood slows each call too. It is still the cause while it is by far the greater change.
+  const double flooded = std::max(kAsFast, std::sqrt(Part(calls.range, calls.baseline)));
   const auto as_fast = [&](Kind part) {
-    return is_new ? part == Kind::kNetwork : now.per_call[part] <= kAsFast * before.per_call[part];
+    const double most = part == Kind::kNetwork ? flooded : kAsFast;
+    return is_new ? part == Kind::kNetwork : now.per_call[part] <= most * before.per_call[part];
   };
   Items items;
   if (!as_fast(Kind::kNetwork)) return items;
@@ -151,6 +172,8 @@ Items ComingOfMore(const CallSite& site, const Period& range, const Period& base
       now.work + now.others_work >= kMoreCalls * (before.work + before.others_work) &&
       gain >= kNearlyAll * (gain + now.others_work - before.others_work);
   const Work work(range.profile, 0);
+  // A callee that is given several times the work runs short of CPUs, whoever else uses them.
+  const bool overloads = crowds && !HasNoisyNeighbour(site, work, rise);
   for (const auto& entry : rise) {
     const auto& [owner, amount] = entry;
     const std::optional<Kind> part = site.PartOf(owner);
@@ -163,7 +186,7 @@ Items ComingOfMore(const CallSite& site, const Period& range, const Period& base
                                   owner.doing == Kind::kLock || owner.doing == Kind::kNetwork) &&
                                  (!is_new || site.IsBelow(owner) || owner.doing == Kind::kNetwork);
     if ((its_work && (owner.endpoint == site.endpoint || (crowds && 2 * caused > amount.ns))) ||
-        (crowds && behind_requests)) {
+        (crowds && behind_requests) || (overloads && site.IsBelow(owner) && IsForACpu(owner))) {
       items.push_back(&entry);
     }
   }
@@ -208,7 +231,7 @@ std::optional<Cause> TakeMoreCalls(const Period& range, const Period& baseline,
   for (const CallSite& site : SitesOf(range.profile)) {
     const std::optional<Cause::Calls> calls = Multiplied(site, range, baseline, typical);
     if (!calls || TimeAt(site, rise) < least) continue;
-    Items items = ComingOfMore(site, range, baseline, rise);
+    Items items = ComingOfMore(site, *calls, range, baseline, rise);
     if (Sum(items) < least && TimeOf(site.endpoint, rise) < least) continue;
     if (cause.calls &&
         std::pair(Sum(items), calls->range) <= std::pair(Sum(taken), cause.calls->range)) {

@@ -1,0 +1,43 @@
+#include "analysis/explain/estate_test.h"
+#include "analysis/explain/why_test.h"
+
+namespace stitch::testing {
+namespace {
+
+// One request in 25 asked the database, and now all do. Each query then has `more` there.
+Estate Flood(const Segment& more) {
+  return Estate([&](Draft& request, int number, bool incident) {
+    if (!incident && number % 25 != 0) return;
+    const uint32_t db = request.CallHost(0, "db-1", 1);
+    request.hop(db).actors = {{"postgres", 1, 1}, {"backup", 2, 2}};
+    request.Spend(db, {Ms(2), Kind::kCpu, 0});
+    if (incident) request.Spend(db, more);
+  });
+}
+
+TEST(MoreCalls, AreTheCauseOfTheirCalleesLackOfCpus) {
+  for (const Kind kind : {Kind::kRunqueue, Kind::kThrottled}) {
+    const Cause first = Flood({Ms(100), kind, 0}).Why().causes.at(0);
+    EXPECT_EQ(first.calls.value_or(Cause::Calls()).range, 1);
+    EXPECT_GT(first.share, 0.9);
+  }
+}
+
+TEST(MoreCalls, LeaveANoisyNeighbourItsShare) {
+  EXPECT_THAT(Flood({.duration = Ms(100),
+                     .kind = Kind::kRunqueue,
+                     .actor = 0,
+                     .holder = 1,
+                     .doing = Kind::kCpu})
+                  .Why()
+                  .causes.at(0),
+              Blames(Kind::kRunqueue, "db", "db-1"));
+}
+
+TEST(MoreCalls, AreTheCauseOnlyWhileTheyAreByFarTheGreaterChange) {
+  EXPECT_TRUE(Flood({Ms(6), Kind::kCpu, 0}).Why().causes.at(0).calls);
+  EXPECT_FALSE(Flood({Ms(60), Kind::kCpu, 0}).Why().causes.at(0).calls);
+}
+
+}  // namespace
+}  // namespace stitch::testing
