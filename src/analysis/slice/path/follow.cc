@@ -219,7 +219,9 @@ void PathFinder::AddHeld(Nanos begin, Nanos end, Owner owner) {
 bool PathFinder::WasStalled(const Timeline& loop, Nanos from, Nanos to) {
   Nanos stalled = 0;
   loop.Survey(from, to, [&](Nanos begin, Nanos end, const Activity& activity, bool sampled) {
-    if (IsRest(activity)) return;
+    // While it waits for one peer or a child, it sees to nothing else.
+    const bool blocked = activity.state == State::kSocket || activity.state == State::kPipe;
+    if (IsRest(activity) && !blocked) return;
     Nanos whole = end - begin;
     if (sampled || begin == from || end == to) {
       const ptrdiff_t index = loop.Before(std::midpoint(begin, end) + 1);

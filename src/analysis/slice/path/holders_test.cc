@@ -373,6 +373,18 @@ TEST_F(Holders, APollThatIgnoresInputUntilAChildEndsWaitsForThatChild) {
   EXPECT_EQ(Spent(three.hops.at(2), Kind::kIpc, "child"), 50'000);
 }
 
+TEST_F(Holders, ALoopThatAwaitsAChildHoldsUpTheRequestsThatItHasInHand) {
+  const Id child = trace.Thread("child", 2);
+  const Id other = trace.Inbound();
+  trace.At(20).Receive(waiter, other).Write(waiter, other).Block(waiter, Op::kPoll);
+  trace.At(5000).Unblock(waiter).Block(child, Op::kSleep).Block(waiter, Op::kPoll);
+  trace.At(6000).Arrive(other);
+  trace.At(55'000).Unblock(child).Wake(waiter, child).On(waiter).Exit(waiter, 1);
+  trace.Poll(waiter).Read(waiter, other).Write(waiter, other).Write(waiter, client);
+  const Sliced three = trace.Slice();
+  EXPECT_EQ(Spent(three.hops.at(0), Kind::kIpc, "child"), 50'000);
+}
+
 class BlockedLoop : public Holders {
  protected:
   // The loop rests in `own`. A handler then waits 50 ms in a plain poll, and a request for it.
