@@ -35,6 +35,19 @@ inline std::string_view OwnFunction(std::string_view stack) {
   return frame.starts_with('[') ? "" : frame;
 }
 
+// The library's function that the application's innermost one called, without its mark.
+inline std::string_view LibraryEntry(std::string_view stack) {
+  const std::string_view whole = stack;
+  std::string_view entry;
+  for (; stack.starts_with(kForeignFrame); stack = Callers(stack))
+    entry = FirstFrame(stack).substr(1);
+  // libc's say no more than the kind of time and its system call do.
+  const bool of_libc = entry.starts_with('_') || entry.starts_with("pthread_") ||
+                       entry.starts_with("sem_") || entry.starts_with("std::_") ||
+                       (Callers(whole) == stack && entry.find_first_of(".:") == entry.npos);
+  return stack.empty() || entry.starts_with('[') || of_libc ? "" : entry;
+}
+
 // As people read them, without the mark of a foreign frame.
 inline std::vector<std::string_view> FrameNames(std::string_view stack) {
   std::vector<std::string_view> names;

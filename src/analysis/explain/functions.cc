@@ -6,6 +6,7 @@
 
 #include "analysis/explain/amounts.h"
 #include "analysis/explain/frames.h"
+#include "analysis/explain/shares.h"
 
 namespace stitch {
 namespace {
@@ -63,8 +64,10 @@ ByStack TimesByStack(const Owner& cause, bool of_holder, const Period& range,
                      const Period& baseline, Bands bands) {
   ByStack times;
   for (const auto& [name, endpoint] : range.profile.endpoints) {
-    const auto usual = baseline.profile.endpoints.find(name);
-    if (usual == baseline.profile.endpoints.end()) continue;
+    // All of a new endpoint's time is new, but it counts only for a cause that is its own.
+    if (!baseline.profile.endpoints.contains(name) &&
+        (name != cause.endpoint || name.find('/') == name.npos))
+      continue;
     const auto requests = static_cast<double>(endpoint.latencies.Count());
     const auto below = [&, &latencies = endpoint.latencies](int band) {
       return 1 - latencies.CountFrom(4 * band) / std::max(requests, 1.0);
@@ -95,7 +98,7 @@ ByStack TimesByStack(const Owner& cause, bool of_holder, const Period& range,
       }
     };
     add(endpoint, &Times::range);
-    add(usual->second, &Times::baseline);
+    add(baseline.profile.Of(name), &Times::baseline);
   }
   return times;
 }
@@ -227,9 +230,15 @@ Located LocateIn(const ByStack& by_stack, bool computes, const Period& range,
                  const Period& baseline) {
   if (by_stack.empty()) return {};
   Located located{RisenFunction(by_stack)};
+  std::map<std::string_view, double> entries;
+  for (const auto& [stack, times] : by_stack) {
+    if (Has(stack, located.function)) entries[LibraryEntry(stack)] += times.gain();
+  }
+  located.entry = Leading(entries, kMost).value_or("");
   double most = 0;
   for (const auto& [stack, times] : by_stack) {
     if (located.function.empty() || times.gain() <= most || !Has(stack, located.function)) continue;
+    if (!located.entry.empty() && LibraryEntry(stack) != located.entry) continue;
     most = times.gain();
     located.stack = stack;
   }
@@ -311,6 +320,19 @@ std::vector<StackTime> Heaviest(const ByStack& by_stack, const Profile& range) {
 }
 
 }  // namespace
+
+Located SeenIn(const Profile::Endpoint& endpoint, std::string_view tier) {
+  std::map<std::string_view, double> functions;
+  std::map<std::string_view, std::map<std::string_view, double>> entries;
+  for (const auto& [key, sampled] : endpoint.samples) {
+    const std::string_view function = OwnFunction(key.stack);
+    if (key.of_holder || key.place.tier != tier || function.empty()) continue;
+    functions[function] += sampled.ns;
+    entries[function][LibraryEntry(key.stack)] += sampled.ns;
+  }
+  const std::string_view function = Leading(functions, kMost).value_or("");
+  return {.function = function, .entry = Leading(entries[function], kMost).value_or("")};
+}
 
 std::vector<StackTime> StacksOf(const Owner& cause, bool of_holder, const Period& period,
                                 Bands bands, double ns) {

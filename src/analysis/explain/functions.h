@@ -21,6 +21,7 @@ struct Located {
   std::string_view stack;         // The one with that function that rose most.
   std::vector<StackTime> stacks;  // The heaviest, of all that were sampled.
   double part = 1;                // Of the cause's time.
+  std::string_view entry{};       // The library's function in which `function` spent that time.
 };
 
 // The requests whose samples count: some bands of the range.
@@ -36,6 +37,9 @@ struct Bands {
 // one for each function that has a large part, the largest first.
 std::vector<Located> Locate(const Owner& cause, bool of_holder, const Period& range,
                             const Period& baseline, std::vector<Bands> tries);
+
+// The function that has most of an endpoint's samples in a tier, of those that show any.
+Located SeenIn(const Profile::Endpoint& endpoint, std::string_view tier);
 
 // With no baseline: the heaviest stacks of a cause that takes `ns` of each request in `bands`.
 // Those of all requests have more samples, and are used if the cause takes about as long in them.

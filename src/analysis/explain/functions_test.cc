@@ -22,6 +22,47 @@ TEST(Functions, NamesTheOneThatRoseInTheSlowRequests) {
   EXPECT_EQ(why.Causes().at(0).where.function, "rebuild");
 }
 
+TEST(Functions, NamesTheLibraryCallThatHasTheNewTime) {
+  const auto signs = [](std::string_view stack) {
+    return
+        [=](Nanos, Request& request) { Workload::SpendIn(request, 1, stack, 20 * kMillisecond); };
+  };
+  for (const auto& [stack, entry] : {std::pair("~[libcrypto]\n~Key.load\nsign\n", "Key.load"),
+                                     {"~[libcrypto]\nsign\n", ""},
+                                     {"~futex_wait\n~pthread_cond_wait\nsign\n", ""}}) {
+    const Why why({.workers = 64}, {.workers = 64, .trouble = signs(stack)}, 2);
+    EXPECT_EQ(why.Causes().at(0).where.function, "sign");
+    EXPECT_EQ(why.Causes().at(0).where.entry, entry);
+  }
+}
+
+TEST(Functions, NamesThatOfANewEndpoint) {
+  const auto serves = [](bool exports) {
+    return [=](Nanos now, Request& request) {
+      const bool dear = exports && now % 20 == 0;
+      request.nodes[0].hop.route = dear ? Route{2, "GET /export"} : Route{1, "GET /"};
+      if (dear) Workload::SpendIn(request, 1, "export\n", 50 * kMillisecond);
+    };
+  };
+  const Why why({.workers = 64, .trouble = serves(false)}, {.workers = 64, .trouble = serves(true)},
+                2);
+  EXPECT_EQ(why.Causes().at(0).where.function, "export");
+}
+
+TEST(Functions, NamesWhereThreadsAwaitAPlaceInAPool) {
+  const auto borrows = [](Nanos, Request& request) {
+    request.nodes[1].hop.stacks = {"~[libc]\n~Pool.borrow\ninvoice\n"};
+    Workload::Spend(request, 1,
+                    {.duration = 20 * kMillisecond,
+                     .kind = Kind::kQueue,
+                     .actor = 0,
+                     .reason = Reason::kFullPool,
+                     .stack = 0});
+  };
+  const Why why({.workers = 64}, {.workers = 64, .trouble = borrows}, 2);
+  EXPECT_EQ(why.Causes().at(0).where.entry, "Pool.borrow");
+}
+
 TEST(Functions, GivesEachOfTwoItsOwnShare) {
   for (const Nanos render : {30, 50}) {
     const Why why({.workers = 128, .trouble = Computes(1, 0)},

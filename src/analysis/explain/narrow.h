@@ -10,9 +10,20 @@
 #include "analysis/explain/functions.h"
 #include "analysis/explain/operations.h"
 #include "analysis/explain/pools.h"
+#include "analysis/explain/scene.h"
 #include "analysis/explain/spread.h"
 
 namespace stitch {
+
+// New connections, for each hop that makes such calls.
+struct Reconnects {
+  std::string caller;
+  std::string callee;  // A tier, or else an address.
+  double baseline = 0;
+  double range = 0;
+  Nanos cost = 0;        // How much later each hop's calls are served.
+  bool is_most = false;  // That is most of what those hops got slower by.
+};
 
 struct Cause {
   struct Calls {  // For each request.
@@ -51,6 +62,10 @@ struct Cause {
   Located where;
   Located holder_where;
   Located ahead_where;  // At the owner's `ahead`.
+  // These two are of the cause's own wait, or of the heaviest in `via`.
+  std::optional<Blocker> blocker;
+  std::optional<Ceiling> ceiling;
+  std::optional<Reconnects> reconnects;  // If they are the cause. `via` is then as for `calls`.
 };
 
 // The hosts known in each tier.

@@ -95,8 +95,10 @@ void NameFunctions(const Period& range, const Period& baseline, const std::vecto
     const auto alone = [](const std::vector<Located>& parts) {
       return parts[0].part >= kMostOfIt ? parts[0] : Located{.stacks = parts[0].stacks};
     };
-    // A queued request has no thread yet.
-    const std::vector<Located> own = locate(owner.kind != Kind::kQueue, owner, false);
+    // A request that is queued for a worker has no thread yet.
+    const bool for_a_place = owner.reason == Reason::kFullPool;
+    const std::vector<Located> own =
+        locate(owner.kind != Kind::kQueue || for_a_place, owner, false);
     // Only traced threads are sampled, and they may be few of those that had a CPU.
     const bool crowd = owner.kind == Kind::kRunqueue && owner.holder.empty();
     const Place& ahead = owner.ahead;
@@ -105,7 +107,7 @@ void NameFunctions(const Period& range, const Period& baseline, const std::vecto
     cause.ahead_where = alone(locate(
         ahead.known(), {.route = ahead.tier, .host = ahead.host, .kind = ahead.kind}, false));
     // A lock or a pool is one cause, wherever its waiters or its workers were.
-    if (IsSync(owner.kind) || HasHolder(owner)) {
+    if (IsSync(owner.kind) || HasHolder(owner) || for_a_place) {
       causes.push_back(cause);
       continue;
     }

@@ -38,7 +38,8 @@ struct Verdict {
   std::vector<Cause> causes;
   std::vector<EndpointCounts> endpoints;
   std::optional<MixShift> mix;
-  std::optional<Cause> more_calls;  // Calls that multiplied, but do not account for the time.
+  std::optional<Cause> more_calls;       // Calls that multiplied, but do not account for the time.
+  std::optional<Reconnects> reconnects;  // Likewise.
 };
 
 TierHosts HostsOf(const Period& range, const Period& baseline);

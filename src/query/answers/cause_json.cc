@@ -100,6 +100,29 @@ void WriteCause(JsonWriter& json, const Cause& cause) {
     });
   }
   if (cause.pool) json.Object("pool", [&] { WritePool(json, *cause.pool); });
+  if (const auto& blocker = cause.blocker) {
+    json.Object("blocker", [&] {
+      json.Field("holds", std::array{"event_loop", "workers", "lock"}[blocker->held])
+          .Field("tier", blocker->tier)
+          .Field("host", blocker->host)
+          .IfAny("endpoint", blocker->endpoint)
+          .IfAny("function", blocker->function);
+    });
+  }
+  if (const auto& ceiling = cause.ceiling) {
+    json.Object("limit", [&] {
+      json.Field("tier", ceiling->tier)
+          .Field("callee", ceiling->callee)
+          .Field("calls", ceiling->calls);
+    });
+  }
+  if (const auto& found = cause.reconnects) {
+    json.Object("new_connections", [&] {
+      json.Field("callee", found->callee)
+          .Field("baseline", Rounded(found->baseline))
+          .Field("range", Rounded(found->range));
+    });
+  }
   if (const auto& client = cause.holder_serves) {
     json.Object("holder_serves", [&] {
       json.IfAny("tier", client->tier)

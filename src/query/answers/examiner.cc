@@ -5,6 +5,8 @@
 
 #include "analysis/detect/periods.h"
 #include "query/answers/call_text.h"
+#include "query/answers/closer_look.h"
+#include "query/answers/holders_client.h"
 #include "query/answers/reading.h"
 #include "query/answers/selection.h"
 
@@ -316,6 +318,22 @@ void Examiner::AddFailures(const Incident& failing, Finding& finding) {
     failures.range = gauge.ShareIn(now).value();
     failures.baseline = gauge.ShareIn(usual).value();
   }
+}
+
+void Examiner::AddWhatGraphsTell(Results& all, Finding& finding) {
+  NameHoldersClient(all, extent_, finding.verdict);
+  LookCloser(all, extent_, finding);
+  if (finding.verdict.causes.empty()) return;
+  // A thread is not sampled while it waits for a peer, but it is on its way there and back.
+  Cause& first = finding.verdict.causes[0];
+  std::optional<Blocker>& blocker = first.blocker;
+  if (!blocker || blocker->endpoint.empty() || blocker->held != Blocker::kLoop ||
+      (first.tier() == blocker->tier && !first.where.function.empty()))
+    return;
+  const Period range = Read(finding.about.range, kAllTraffic);
+  const Located seen = SeenIn(range.profile.Of(blocker->endpoint), blocker->tier);
+  blocker->function = seen.function;
+  blocker->entry = seen.entry;
 }
 
 // One that served through all of the baseline is no news.

@@ -32,6 +32,8 @@ class Examiner {
 
   Finding Examine(const Incident& incident);
   void AddFailures(const Incident& failing, Finding& finding);
+  // `all` has the requests that the question leaves out too.
+  void AddWhatGraphsTell(Results& all, Finding& finding);
   void AddLaunch(Finding& finding) const;
   void NoteWhatIsLeftOut(Finding& finding) const;
 

@@ -19,6 +19,7 @@ class Inquiry {
   // The `most` greatest, oldest first.
   std::vector<Finding> Incidents(size_t most);
 
+  Examiner& examiner() { return examiner_; }
   SeriesReader& reader() { return reader_; }
 
  private:

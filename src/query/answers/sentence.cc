@@ -121,13 +121,16 @@ std::string HolderName(const Owner& owner) {
   return name;
 }
 
-std::string In(const Located& where) {
+std::string In(const Located& where, uint16_t syscall = Segment::kNoSyscall) {
   if (!where.library.empty()) return fmt::format(" in the library function {}", where.library);
   if (where.function.empty()) return "";
-  const std::string_view innermost = OwnFunction(where.stack);
-  return innermost.empty() || innermost == where.function
-             ? fmt::format(" in {}", where.function)
-             : fmt::format(" in {} (which calls {})", where.function, innermost);
+  std::vector<std::string_view> called = {OwnFunction(where.stack), where.entry};
+  std::erase_if(called, [&](auto name) {
+    return name.empty() || name == where.function || name == SyscallName(syscall);
+  });
+  return called.empty() ? fmt::format(" in {}", where.function)
+                        : fmt::format(" in {} (which calls {})", where.function,
+                                      fmt::join(called, ", and that "));
 }
 
 std::string HolderDoing(const Cause& cause) {
@@ -160,7 +163,9 @@ std::string Serving(const Cause::Client& client) {
 
 std::string Holder(const Cause& cause) {
   const Owner& owner = cause.owner;
-  const Located& where = cause.holder_where;
+  const bool told = cause.holder_where.function == cause.ahead_where.function;
+  const Located where =
+      told && !cause.ahead_where.function.empty() ? Located() : cause.holder_where;
   if (!HasHolder(owner)) {
     const std::string syscall = SyscallName(owner.syscall);
     return syscall.empty() ? "" : fmt::format(" (in {})", syscall);
@@ -177,7 +182,61 @@ std::string Holder(const Cause& cause) {
   }
   const bool obvious = doing.empty() || owner.kind == Kind::kRunqueue;
   return fmt::format(", {} {}{}{}{}", role, HolderName(owner), obvious ? "" : " (" + doing + ")",
-                     In(where), cause.holder_serves ? Serving(*cause.holder_serves) : "");
+                     In(where, owner.syscall),
+                     cause.holder_serves ? Serving(*cause.holder_serves) : "");
+}
+
+std::string AwaitedText(const Blocker& blocker) {
+  const auto& [tier, host, address, process] = blocker.awaited;
+  if (!process.empty()) return "waiting for the process " + ShownThreadName(process);
+  if (!tier.empty() || !address.empty()) return "waiting for " + PeerText(address, {tier, host});
+  return blocker.doing == Kind::kUnknown ? "" : std::string(Activity(blocker.doing));
+}
+
+// "app's event loop on app-1 is blocked by GET /quote in quote, for 80 ms a request, waiting for.."
+std::string BlockerText(const Cause& cause, const Blocker& blocker, std::string_view is) {
+  constexpr std::array kHeld = {"event loop", "workers", "lock"};
+  const auto lock =
+      std::ranges::find(cause.via, Kind::kLock, [](auto& via) { return via.owner.kind; });
+  const bool on_file = blocker.held == Blocker::kLock && lock != cause.via.end() &&
+                       lock->owner.lock == 0 && !lock->owner.label.empty();
+  std::string text =
+      fmt::format("{}'s {}{} on {} {}{}", blocker.tier, on_file ? "file " : "", kHeld[blocker.held],
+                  blocker.host, is, blocker.held == Blocker::kLoop ? "blocked" : "held");
+  if (!blocker.endpoint.empty()) {
+    const std::string in = In({.function = blocker.function, .entry = blocker.entry});
+    text += fmt::format(" by {}{}, for {} at a time", EndpointText(blocker.endpoint),
+                        in.empty() ? "" : ", seen" + in, DurationText(blocker.each));
+  }
+  return text;
+}
+
+// What graphs added to a cause, as a clause to follow it.
+std::string CloserText(const Cause& cause) {
+  if (const auto& ceiling = cause.ceiling) {
+    return fmt::format(", while {} is at a limit of {} {} to {} at a time", ceiling->tier,
+                       ceiling->calls, ceiling->calls == 1 ? "call" : "calls", ceiling->callee);
+  }
+  if (!cause.blocker) return "";
+  const Blocker& blocker = *cause.blocker;
+  if (cause.owner.kind == Kind::kLock) {
+    std::string text;
+    if (!blocker.awaited.process.empty()) text = ", with its holder " + AwaitedText(blocker);
+    if (!blocker.endpoint.empty() && blocker.endpoint != blocker.victim)
+      text += fmt::format(", while {} has the lock", EndpointText(blocker.endpoint));
+    return text;
+  }
+  const bool others = !blocker.victim.empty() && blocker.victim != blocker.endpoint;
+  return fmt::format(", while {}{}",
+                     BlockerText(cause, blocker, blocker.held == Blocker::kWorker ? "are " : "is "),
+                     others ? fmt::format(", so that {} waits", EndpointText(blocker.victim)) : "");
+}
+
+std::string ReconnectsText(const Reconnects& found, std::string_view host = "") {
+  const std::string count = Count(found.range);
+  return fmt::format("{}{}{} opening {} new connection{} to {} a request, was {}", found.caller,
+                     host.empty() ? "" : " on ", host, count, count == "1" ? "" : "s", found.callee,
+                     Count(found.baseline));
 }
 
 std::string Between(const Cause& cause) {
@@ -250,8 +309,8 @@ std::string Shares(const Finding& finding) {
   std::string text = fmt::format("{}{:.0f}% of it is {}",
                                  first.share < kScattered ? "it has no one cause, and only " : "",
                                  100 * first.share, Describe(first));
-  const bool told =
-      first.pool || (first.operation && first.operation->name == first.owner.endpoint);
+  const bool told = first.pool || first.blocker ||
+                    (first.operation && first.operation->name == first.owner.endpoint);
   if (!first.owner.endpoint.empty() && !told && !finding.about.traffic.endpoint &&
       SparesAnEndpoint(finding.verdict)) {
     // Its waits may be behind the work of any endpoint, or of none.
@@ -294,14 +353,25 @@ std::string Percent(double part) { return Count(100 * part) + "%"; }
 
 std::string Describe(const Cause& cause) {
   const Owner& owner = cause.owner;
+  if (cause.reconnects) {
+    return fmt::format("{}, which takes {}{}", ReconnectsText(*cause.reconnects, owner.host),
+                       DurationText(cause.reconnects->cost),
+                       2 * cause.via[0].ns > cause.ns ? In(cause.via[0].where) : "");
+  }
+  if (cause.blocker && owner.kind == Kind::kQueue) {
+    const std::string awaited = AwaitedText(*cause.blocker);
+    return BlockerText(cause, *cause.blocker, "") + (awaited.empty() ? "" : ", " + awaited) +
+           (cause.blocker->endpoint.empty() ? In(cause.holder_where) : "");
+  }
   if (cause.calls && cause.calls->in_a_row) {
     return fmt::format("{} making its calls to {} in a row, which ran side by side before",
                        LastTier(owner.route), owner.label);
   }
   if (cause.pool && owner.kind == Kind::kQueue) {
     const std::string occupant = OccupantText(*cause.pool, "them");
-    return fmt::format("{} queued for a full pool of {}{}",
-                       Who({.route = owner.route, .host = owner.host}), PlacesText(*cause.pool),
+    return fmt::format("{} queued{} for a full pool of {}{}",
+                       Who({.route = owner.route, .host = owner.host}), In(cause.where),
+                       PlacesText(*cause.pool),
                        occupant.empty() ? "" : fmt::format(" ({})", occupant));
   }
   if (cause.calls) {
@@ -313,7 +383,7 @@ std::string Describe(const Cause& cause) {
   }
   // Where there is a holder, the waiters' own place is no news, unless nothing else says what for.
   const std::string own_place =
-      HasHolder(owner) && owner.kind != Kind::kWait ? "" : In(cause.where);
+      HasHolder(owner) && owner.kind != Kind::kWait ? "" : In(cause.where, owner.syscall);
   std::string text = IsBetweenTiers(owner) ? Between(cause)
                                            : fmt::format("{} {}{}{}", Who(owner), What(cause),
                                                          own_place, Holder(cause));
@@ -323,7 +393,10 @@ std::string Describe(const Cause& cause) {
     text += fmt::format(", {}{}", owner.reason == Reason::kSpinning ? "" : link,
                         ReasonText(owner.reason));
   }
-  if (!cause.pool) return WithOperation(cause, text);
+  // Whoever gives a place back wakes a waiter, and would be its holder.
+  if (owner.reason == Reason::kFullPool && !HasHolder(owner))
+    text += " to which nothing was given back: its places have leaked, or their holders are stuck";
+  if (!cause.pool) return WithOperation(cause, text) + CloserText(cause);
   if (cause.operation && cause.operation->name != owner.endpoint) text = WithOperation(cause, text);
   const std::string places = fmt::format("{}'s {}", cause.pool->tier, PlacesText(*cause.pool));
   return cause.pool->occupant
@@ -352,6 +425,7 @@ std::string RiseText(const Finding& finding) {
   std::string text = fmt::format("{} rose {}; {}", Subject(finding), DurationText(verdict.rise),
                                  verdict.mix ? MixText(finding) : Shares(finding));
   if (verdict.more_calls) text += "; it comes with " + Describe(*verdict.more_calls);
+  if (verdict.reconnects) text += "; it comes with " + ReconnectsText(*verdict.reconnects);
   if (!verdict.mix && LoadRose(finding)) {
     text += fmt::format("; load rose from {} to {} requests a second", Count(UsualLoad(finding)),
                         Count(verdict.range.per_second));
@@ -378,6 +452,7 @@ std::string_view ChangeOf(const Finding& finding) {
   const Verdict& verdict = finding.verdict;
   if (verdict.causes.empty()) return "";
   if (verdict.mix) return "mix";
+  if (verdict.causes[0].reconnects) return "more_connections";
   if (const auto& calls = verdict.causes[0].calls)
     return calls->in_a_row ? "in_a_row" : "more_calls";
   const Owner& first = verdict.causes[0].owner;
@@ -395,8 +470,8 @@ std::vector<std::string> CauseDoubts(const Finding& finding) {
     if (first.doubtful > first.ns / 2)
       doubts.emplace_back("some links on the way to it are inferred");
     const bool waits = owner.kind == Kind::kQueue || owner.kind == Kind::kWait;
-    if (waits && !IsBehindARequest(owner) && !first.calls && !first.pool &&
-        owner.reason == Reason::kNone &&
+    if (waits && !IsBehindARequest(owner) && !first.calls && !first.pool && !first.blocker &&
+        !first.ceiling && !first.reconnects && owner.reason == Reason::kNone &&
         (IsRemote(owner.doing) || owner.doing == Kind::kWait || owner.doing == Kind::kUnknown)) {
       doubts.emplace_back("nothing that ended that wait was seen to be slower");
     }

@@ -24,7 +24,7 @@ std::string FailureCause(const Failures& failures);
 // Whether a cause rests on links that are not proven.
 Evidence EvidenceOf(const Cause& cause);
 
-// Of the rise: slower, more_calls, in_a_row, mix or load. Empty if there is none.
+// Of the rise: slower, more_calls, more_connections, in_a_row, mix or load. Empty if there is none.
 std::string_view ChangeOf(const Finding& finding);
 
 // What the first cause leaves open, each as a clause.

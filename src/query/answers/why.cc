@@ -9,7 +9,6 @@
 #include "query/answers/cut_off.h"
 #include "query/answers/finding_json.h"
 #include "query/answers/finding_text.h"
-#include "query/answers/holders_client.h"
 #include "query/answers/inquiry.h"
 #include "query/answers/known_names.h"
 #include "query/answers/parameters.h"
@@ -181,7 +180,7 @@ Answer AnswerFrom(Results& results, const Parameters& parameters, Extent extent,
   if (!finding.rose() && endpoint && !finding.failures)
     CheckEndpointGoesOn(reader.series(), reader.search(), finding.about.range);
   DropCausesOfNoise(finding);
-  NameHoldersClient(results, extent, finding.verdict);
+  inquiry.examiner().AddWhatGraphsTell(results, finding);
   if (known_from > finding.about.range.begin - kLongIncident && !finding.about.test.is_rise())
     finding.lost_before = known_from;
   // With no collector left, the last incident is worth telling, but a calm says nothing of now.

@@ -16,7 +16,8 @@ std::string Causes(const Json& causes) {
   for (const Json& cause : causes) {
     std::vector<std::string> row =
         WithOwner({PercentCell(cause.at("share")), DurationCell(cause.at("ns"))}, cause);
-    if (cause.contains("calls")) row.back() = Cell(cause.at("text"));
+    if (cause.contains("calls") || cause.contains("new_connections"))
+      row.back() = Cell(cause.at("text"));
     table.Add(row);
     for (const Json& via : cause.at("via")) {
       table.Add(WithOwner({"", "(" + DurationCell(via.at("ns")) + ")"}, via, "  via "));
@@ -42,11 +43,13 @@ std::string Endpoints(const Json& why) {
   return table.Text();
 }
 
-// From the cause's function outward.
+// From what the cause's function called, outward.
 std::string Stack(const Json& frames, const Json& function) {
   constexpr ptrdiff_t kShown = 4;
+  constexpr ptrdiff_t kCalled = 2;
   const auto first = function.is_null() ? frames.begin() : std::ranges::find(frames, function);
-  const std::vector<std::string> shown(first, first + std::min(frames.end() - first, kShown));
+  const std::vector<std::string> shown(first - std::min(first - frames.begin(), kCalled),
+                                       first + std::min(frames.end() - first, kShown));
   return fmt::to_string(fmt::join(shown, " < "));
 }
 

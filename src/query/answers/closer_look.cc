@@ -1,0 +1,138 @@
+#include "query/answers/closer_look.h"
+
+#include <algorithm>
+
+#include "analysis/explain/reconnects.h"
+#include "analysis/join/piece.h"
+
+namespace stitch {
+namespace {
+
+constexpr Window kSceneWindows = 8;
+constexpr size_t kSceneRequests = 512;  // Of each window, the slowest.
+constexpr Nanos kMostTurns = 32;        // A quicker request than this part of a wait is not read.
+constexpr Window kSampleWindows = 16;
+constexpr size_t kSampleRequests = 256;
+constexpr double kFelt = 0.1;  // Of a cause's time, in waits that it brought about.
+
+// Copies of requests. Their names are valid as long as this is.
+class Requests {
+ public:
+  // Of each window, the `most` that come first by `order`.
+  Requests(Results& results, const Extent& extent, WindowRange range, const RequestFilter& filter,
+           size_t most, const auto& order) {
+    std::vector<Window> windows;
+    for (Window window = std::max(range.begin, extent.windows.begin);
+         window < std::min(range.end, extent.windows.end); ++window)
+      windows.push_back(window);
+    for (Picked& picked : results.Pick(windows, filter, range.begin < extent.graphs_from)) {
+      auto& list = opened_.emplace_back(std::move(picked), filter).list();
+      std::ranges::sort(list, {}, order);
+      for (const auto& one : std::span(list).first(std::min(list.size(), most)))
+        all_.push_back(one.Decode());
+    }
+  }
+
+  std::span<const Request> all() const { return all_; }
+
+ private:
+  std::list<WindowRequests> opened_;
+  std::vector<Request> all_;
+};
+
+bool IsForOthers(const Owner& owner) {
+  return (owner.kind == Kind::kQueue || IsSync(owner.kind)) &&
+         (owner.reason == Reason::kNone || owner.reason == Reason::kFullPool);
+}
+
+// Where requests felt the cause as a wait for others: itself, or the heaviest that it led to.
+std::optional<Place> WaitOf(const Cause& cause) {
+  if (cause.calls) return std::nullopt;
+  if (IsForOthers(cause.owner) && (cause.owner.kind != Kind::kWait || 2 * cause.caused < cause.ns))
+    return PlaceOf(cause.owner);
+  for (const Cause& wait : cause.via) {
+    if (IsForOthers(wait.owner) && wait.ns >= kFelt * cause.ns) return PlaceOf(wait.owner);
+  }
+  return std::nullopt;
+}
+
+// The example's host in that tier, unless the place has one.
+std::string_view HostOf(const Place& place, const Request& example) {
+  for (const Node& node : OwnNodes(example)) {
+    if (place.host.empty() && node.hop.tier == place.tier) return node.hop.host;
+  }
+  return place.host;
+}
+
+// It is none that requests wait behind their like, unless that stops a whole loop.
+bool IsNews(const Blocker& blocker) {
+  const bool stalls = blocker.doing != Kind::kCpu && blocker.doing != Kind::kUnknown;
+  return (blocker.held == Blocker::kLoop && stalls) ||
+         (blocker.held == Blocker::kLock && !blocker.awaited.process.empty()) ||
+         (!blocker.endpoint.empty() && blocker.endpoint != blocker.victim);
+}
+
+void LookAtTheWait(Results& results, const Extent& extent, const Request& example, Cause& cause) {
+  std::optional<Place> wait = WaitOf(cause);
+  if (!wait || cause.pool || cause.holder_serves) return;
+  wait->host = HostOf(*wait, example);
+  const Window last = example.id.window;
+  const WindowRange range = {std::max(WindowOf(example.start) - 1, last - kSceneWindows), last + 2};
+  const Requests there(
+      results, extent, range, {example.latency / kMostTurns, {}, {.host = std::string(wait->host)}},
+      kSceneRequests, [](const RequestOutline& one) { return std::pair(-one.latency, one.id); });
+  const Scene scene{there.all(), StartOf(range.begin)};
+  const std::optional<Blocker> blocker =
+      wait->kind == Kind::kWait ? std::nullopt : FindBlocker(scene, *wait);
+  if (blocker && IsNews(*blocker)) {
+    cause.blocker = blocker;
+  } else if (wait->kind == cause.owner.kind && wait->tier == cause.tier() &&
+             wait->kind != Kind::kLock) {
+    cause.ceiling = FindCeiling(scene, *wait);
+  }
+}
+
+// Late windows, whose graphs are kept longest. Not the very last, in which things may have turned.
+WindowRange SampleOf(WindowRange period, double per_second) {
+  const Window end = period.end - std::min(kOpenWindows, (period.end - period.begin) / 4);
+  const auto needed =
+      static_cast<Window>(1.0 * kSampleRequests * kSecond / kWindowLength / (per_second + 1));
+  return {std::max(end - std::min(needed + 1, kSampleWindows), period.begin), end};
+}
+
+void LookAtConnections(Results& results, const Extent& extent, const Request& example,
+                       Finding& finding) {
+  const Cause& first = finding.verdict.causes[0];
+  const std::string_view host = HostOf({first.tier(), first.owner.host}, example);
+  const auto node =
+      std::ranges::find(example.nodes, host, [](auto& each) { return each.hop.host; });
+  const Incident& about = finding.about;
+  if (node == example.nodes.end() || !MayHaveConnected(example, node->hop.tier)) return;
+  const WindowRange now = SampleOf(about.range, finding.verdict.range.per_second);
+  const WindowRange before = SampleOf(about.baseline, finding.verdict.baseline.per_second);
+  if (std::min(now.begin, before.begin) < extent.graphs_from) return;
+  const auto sample = [&](WindowRange range) {
+    return Requests(results, extent, range, {.selector = {.host = std::string(host)}},
+                    kSampleRequests, [](const RequestOutline& one) { return one.id; });
+  };
+  if (const auto found = FindReconnects(node->hop.tier, sample(now).all(), sample(before).all()))
+    BlameReconnects(*found, finding.verdict);
+}
+
+}  // namespace
+
+void LookCloser(Results& results, const Extent& extent, Finding& finding) try {
+  std::vector<Cause>& causes = finding.verdict.causes;
+  if (causes.empty() || causes[0].examples.empty()) return;
+  const std::optional<Bytes> graph = results.Graph(causes[0].examples[0]);
+  if (!graph) return;
+  ForEachRequest(graph->view(), [&](const Request& example) {
+    LookAtTheWait(results, extent, example, causes[0]);
+    if (MayBeConnecting(causes[0].owner) && !finding.verdict.explains_hang())
+      LookAtConnections(results, extent, example, finding);
+  });
+} catch (const ResultsUnknown&) {
+  return;
+}
+
+}  // namespace stitch

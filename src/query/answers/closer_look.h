@@ -1,0 +1,11 @@
+// Adds to a verdict's first cause what only graphs can tell. It stands without, if they are gone.
+#pragma once
+
+#include "query/answers/finding.h"
+#include "query/answers/results.h"
+
+namespace stitch {
+
+void LookCloser(Results& results, const Extent& extent, Finding& finding);
+
+}  // namespace stitch

@@ -1,0 +1,33 @@
+#include "query/answers/sentence.h"
+
+#include <gmock/gmock.h>
+
+namespace stitch {
+namespace {
+
+using ::testing::HasSubstr;
+
+TEST(Sentence, SuspectsALeakOnlyIfNobodyGaveAPlaceBack) {
+  Owner wait{.route = "web", .kind = Kind::kQueue, .reason = Reason::kFullPool};
+  EXPECT_THAT(Describe(wait), HasSubstr("leaked"));
+  wait.doing = Kind::kNetwork;
+  EXPECT_THAT(Describe(wait), Not(HasSubstr("leaked")));
+}
+
+TEST(Sentence, SaysWhatBlocksALoop) {
+  const Cause cause{.owner = {.route = "web", .host = "web-1", .kind = Kind::kQueue},
+                    .blocker = Blocker{.held = Blocker::kLoop,
+                                       .tier = "web",
+                                       .host = "web-1",
+                                       .awaited = {"rates", "rates-1"},
+                                       .endpoint = "GET /price",
+                                       .each = 80 * kMillisecond,
+                                       .function = "price",
+                                       .entry = "urlopen"}};
+  EXPECT_EQ(Describe(cause),
+            "web's event loop on web-1 blocked by GET /price, seen in price (which calls urlopen), "
+            "for 80 ms at a time, waiting for rates on rates-1");
+}
+
+}  // namespace
+}  // namespace stitch
