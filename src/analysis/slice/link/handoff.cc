@@ -9,6 +9,7 @@
 #include "analysis/slice/link/relays.h"
 #include "analysis/slice/link/resolvers.h"
 #include "analysis/slice/link/timers.h"
+#include "analysis/slice/link/verdict.h"
 #include "analysis/slice/sched/activity.h"
 
 namespace stitch::slice {
@@ -154,6 +155,7 @@ void EnterChannelWrite(Host& host, Thread& thread, Object& channel) {
     job = Finish(host, thread);
     thread.link.posts = true;
     if (job != nullptr && !thread.link.forked) HandBack(host, thread, *job);
+    if (job != nullptr && !NoteResult(host, thread, *job)) return;
   } else if (carries_work && thread.link.reads_requests) {
     job = ChooseJob(host, thread).job;
     if (job != nullptr) MarkOutput(host, thread, *job);

@@ -163,6 +163,10 @@ struct ProcessLink {
   Nanos seasoned = kNever;  // When those had been filed.
   Nanos starved = 0;        // When one of them was last answered with no call.
   Nanos miscounted = 0;     // When a request then had an unusual number.
+  // These three are of the calls that a pool makes for a loop.
+  Nanos pool_guessed = 0;  // When one that the collector did not name was last made or handed back.
+  uint32_t pool_credit = 0;  // Such results since there was last a reason to distrust their order.
+  Usual pool_named;          // Whether the collector names them.
   Nanos side_job = 0;  // When a pool's worker was last found to have called for no open request.
   std::vector<RouteHabits> routes;
 };

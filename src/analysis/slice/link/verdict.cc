@@ -20,6 +20,7 @@ thread_local LinkObserver link_observer = nullptr;
 
 // How long a request may still be in a queue after its client has gone.
 constexpr Nanos kAbandonedFor = 5 * kSecond;
+constexpr uint32_t kEnoughResults = 16;
 
 // Whether what the hop's threads did can have been for nothing else, as far as the process goes. A
 // pool's worker that drops a request leaves no mark between that one and its next.
@@ -42,6 +43,20 @@ bool HasResultsLeftOver(Host& host, const Thread& loop, const OpenHop& hop) {
            return passed && job.link.finished >= hop.read && !job.parent && !job.calls.empty() &&
                   ++left > few;
          }) != nullptr;
+}
+
+// A loop's replies tell whose a pool's results are only if each request has one. That must show in
+// many results, of which none was left over or went to a request that is younger than its call. A
+// mistake moves every later result along, so all the requests in hand are rivals.
+void CheckResults(Host& host, const Thread& loop, ProcessLink& link, OpenHop& hop) {
+  if (loop.link.inbox != 0 && !hop.plan.pending && HasResultsLeftOver(host, loop, hop)) {
+    hop.doubts.Add(Doubt::kUnclaimedCall);
+    link.pool_credit = 0;
+  }
+  if (link.pool_guessed < hop.read || !loop.link.juggles) return;
+  const auto too_old = [&](Ref<Job> job) { return !BeganAfter(host, *host.jobs.Find(job), hop); };
+  if (std::ranges::any_of(host.jobs.Find(hop.job)->children, too_old)) link.pool_credit = 0;
+  if (link.pool_credit < kEnoughResults) hop.doubts.Add(Doubt::kAmbiguous);
 }
 
 // Where calls are dealt by count, a request with an unusual number shows a mistake, which any other
@@ -82,9 +97,24 @@ void NoteGuess(Host& host, const Thread& thread, const Job& job, const OpenCall&
   Process& process = host.processes[thread.info.process];
   if (process.serving.size() < 2 || thread.link.foretold) return;
   process.link.guessed = host.now;
+  if (thread.link.posts) process.link.pool_guessed = host.now;
   if ((job.edge.rule == Rule::kOwed || job.edge.rule == Rule::kDealt) &&
       call.plan.call.at.time == 0)
     process.link.dealt = host.now;
+}
+
+bool NoteResult(Host& host, const Thread& worker, const Job& job) {
+  if (job.calls.empty()) return true;
+  Process& process = host.processes[worker.info.process];
+  ProcessLink& link = process.link;
+  const bool named = host.calls.Find(job.calls.back())->plan.named.Binds();
+  const bool odd = !named && link.pool_named.Fits(1);
+  link.pool_named.Note(named);
+  if (named || process.serving.size() < 2) return true;
+  link.pool_guessed = host.now;
+  // The collector has yet to read a new thread. Otherwise such a call is rather for no request.
+  link.pool_credit = odd && !worker.link.named ? 0 : std::min(link.pool_credit + 1, kEnoughResults);
+  return !odd;
 }
 
 void NoteServed(Host& host, Process& process, OpenHop& hop) {
@@ -93,9 +123,7 @@ void NoteServed(Host& host, Process& process, OpenHop& hop) {
   hop.plan.contested = link.guessed >= hop.read && AsksForReply(hop);
   if (hop.plan.contested && host.jobs.Find(hop.job)->children.empty()) link.starved = host.now;
   const Thread* loop = hop.writer == hop.reader ? host.threads.Find(hop.reader) : nullptr;
-  if (loop != nullptr && loop->link.inbox != 0 && !hop.plan.pending &&
-      HasResultsLeftOver(host, *loop, hop))
-    hop.doubts.Add(Doubt::kUnclaimedCall);
+  if (loop != nullptr) CheckResults(host, *loop, link, hop);
 }
 
 void CheckFinalCount(Host& host, OpenHop& hop) {

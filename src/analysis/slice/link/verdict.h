@@ -12,6 +12,8 @@ bool IsProven(const Process& process, const OpenHop& hop, const Job& job, const 
 
 // Nothing proves that the thread's new call is `job`'s.
 void NoteGuess(Host& host, const Thread& thread, const Job& job, const OpenCall& call);
+// A worker is done with `job`. Returns whether the order of replies may decide whose it is.
+bool NoteResult(Host& host, const Thread& worker, const Job& job);
 // The hop has its reply.
 void NoteServed(Host& host, Process& process, OpenHop& hop);
 // Doubts a hop that guesses have left with an unlikely number of calls.
