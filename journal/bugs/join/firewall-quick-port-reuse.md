@@ -18,4 +18,15 @@ On a busy machine `graphs/firewall_quick_port_reuse` has bursts in which a port 
 **Tests.** `JoinTest.ALaterCallFromTheSamePortTakesNoCalleeThatWasGivenUp`, `JoinTest.CallsFromAPortThatIsSoonUsedAgainKeepTheirCallees`, `graphs/firewall_quick_port_reuse`.
 
 **Later.** A call with two callees at one position is now `ambiguous`. In a run with 23 wrong graphs of 12,000, 3 said `complete` and now none does. Finer starts were not built: real clocks differ by more than the millisecond that they would resolve.
-Three calls within that time could still pass their callees along unmarked, which was not seen.
+
+**Three in a row.** If every callee moves along by one, the calls in the middle have one each, and said `complete`. Now each end doubts a request that begins within 12 ms of one on an earlier connection with its addresses.
+That is twice the 5 ms by which clocks may differ, and two units. The earlier request may have been filed, and needs no mark: a wrong pair has the later of two rivals at one of its ends (`Reuse.*`).
+
+| Option | |
+|---|---|
+| The linker marks a hop whose second nearest call is nearly as near | Its rival may come in a later window, after the hop was taken. The mark would also have to go through plans, residues and stored graphs |
+| Hold each hop back for 12 ms, to mark the earlier rival too | It would only add doubts to graphs that are right, or that lack a callee and say so |
+| Starts in units of 16 µs | Right on one machine, where tests run, and nowhere else |
+| **Each slicer marks the later one** | Taken. No format changes |
+
+The live test had allowed 5% of graphs to be wrong. Now none may be, unless its port did recur within 3 ms.

@@ -157,6 +157,13 @@ class Trace {
     return ids_;
   }
 
+  // All such connections have the same addresses.
+  Id ThroughFirewall(bool accepted) {
+    Object(ObjectKind::kTcp, accepted);
+    objects_.back().key = kByAddresses;
+    return ids_;
+  }
+
   // The client's end of an inbound connection.
   Id ClientOf(Id inbound) {
     Outbound();

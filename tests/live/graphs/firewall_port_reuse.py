@@ -4,12 +4,14 @@ CONTROL=1 leaves the flag out.
 """
 
 import http.client
+import json
 import sys
 import threading
 import time
+from itertools import pairwise
 
 from tests.live.support.graphs import Rig, get
-from tests.live.support.script import CONTROL, LIVE, keep, kept, verdict
+from tests.live.support.script import CONTROL, LAB, LIVE, keep, kept, run, verdict
 
 RATE = 1000
 SLOW = """
@@ -45,7 +47,21 @@ if LIVE:
 found = rig.requests()
 wrong = [r for r in found if [hop.get("trace_id") for hop in r["hops"]] != [r.get("trace_id")] * 2]
 unmarked = sum(request["complete"] for request in wrong)
+# A busy machine makes calls in bursts, in which a port can recur sooner than links' times resolve.
+hops = map(json.loads, run(LAB, "links", "recordings").stdout.splitlines())
+callees = sorted((hop["client"], hop["start_mono_ns"]) for hop in hops if hop["host"] == "auth-1")
+rivals = [
+    start
+    for (client, first), (next_client, second) in pairwise(callees)
+    if client == next_client and second - first < 3e6
+    for start in (first, second)
+]
+unexcused = sum(
+    not any(root["start_mono_ns"] <= start <= root["end_mono_ns"] for start in rivals)
+    for root in (request["hops"][0] for request in wrong)
+)
 verdict(
-    not unmarked and len(wrong) <= globals().get("MAY_BE_WRONG", 0) * len(found),
-    f"{len(wrong)} of {len(found)} graphs are wrong, {unmarked} as complete; {kept()} were slow",
+    not unmarked and not unexcused,
+    f"{len(wrong)} of {len(found)} graphs are wrong, {unmarked} as complete and {unexcused} with "
+    f"no rival; {sum(not each['complete'] for each in found)} are doubted; {kept()} were slow",
 )

@@ -6,6 +6,7 @@
 #include "analysis/slice/exchange/framed/replies.h"
 #include "analysis/slice/exchange/gaps.h"
 #include "analysis/slice/exchange/guessed/evidence.h"
+#include "analysis/slice/exchange/reuse.h"
 #include "analysis/slice/exchange/socket.h"
 #include "analysis/slice/exchange/survey.h"
 #include "analysis/slice/link/notes.h"
@@ -53,6 +54,7 @@ OpenHop& AddHop(Host& host, Thread& thread, Object& object, uint32_t position, N
   hop.reader = thread.id;
   hop.link = {object.info.key, position};
   if (IsKeyByAddresses(object.info.key)) hop.evidence = Evidence::kInferred;
+  if (HasRival(host, object, position, arrival)) hop.doubts.Add(Doubt::kAmbiguous);
   hop.client = object.info.remote;
   hop.server = object.info.local;
   hop.start = arrival;

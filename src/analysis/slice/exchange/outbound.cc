@@ -6,6 +6,7 @@
 #include "analysis/slice/exchange/framed/exchanges.h"
 #include "analysis/slice/exchange/framed/messages.h"
 #include "analysis/slice/exchange/guessed/handshake.h"
+#include "analysis/slice/exchange/reuse.h"
 #include "analysis/slice/exchange/socket.h"
 #include "analysis/slice/link/notes.h"
 #include "analysis/slice/path/transfers.h"
@@ -219,6 +220,7 @@ void ExitCall(Host& host, Thread& thread, Object& object, const Event& event) {
   if (call.size == 0) {
     call.link = {object.info.key, event.position};
     call.sent = thread.entered;
+    open->has_rival = HasRival(host, object, event.position, call.sent);
     // The server may read a PROXY line together with the first request.
     if (event.position == socket.control_end && !socket.has_read) call.link.position = 0;
     if (socket.framed == 0 && socket.unplaced != 0) [[unlikely]] {

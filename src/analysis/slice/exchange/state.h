@@ -174,11 +174,20 @@ struct Doorman {
   Id thread = 0;
 };
 
+// See reuse.h.
+struct AddressUse {
+  uint64_t key = 0;
+  Id socket = 0;
+  bool accepted = false;
+  Nanos time = 0;
+};
+
 struct HostExchange {
   bool has_states = false;            // Its collector reports the states of sockets.
   std::vector<NamedTrace> traces;     // The latest, by id.
   std::vector<Ref<OpenHop>> dropped;  // Unread, just now. Their clients may send them again.
   std::array<Doorman, 61> doormen{};
+  std::vector<AddressUse> address_uses;  // The latest.
 };
 
 struct ProcessExchange {

@@ -248,6 +248,7 @@ void HopBuilder::Gather(const OpenHop& open) {
       if (OnlySetsUp(made) && (end == call.start || call.answered) &&
           call.outcome != Outcome::kRefused)
         continue;
+      if (made.has_rival) hop_.doubts.Add(Doubt::kAmbiguous);
       if (made.shared) hop_.doubts.Add(Doubt::kUnsplit);
       calls_.emplace_back() = {&made, end, IsProven(process, open, *job, made, end, work_.end)};
     }

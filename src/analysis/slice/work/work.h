@@ -42,11 +42,12 @@ struct OpenCall {
   Nanos logged_in = 0;  // When it went on from a greeting, handshake or login.
   bool shared =
       false;  // It overlapped another call on its connection, with no frames to part them.
-  bool framed = false;   // A frame has told of its request.
-  bool set_up = false;   // Frames have told that all its bytes so far only set its connection up.
-  bool expired = false;  // Its caller gave up on a timer.
-  Id operation = 0;      // The object that names what it asks.
-  Ref<Job> lookups;      // Those that led to it: see link/resolvers.h.
+  bool framed = false;     // A frame has told of its request.
+  bool set_up = false;     // Frames have told that all its bytes so far only set its connection up.
+  bool expired = false;    // Its caller gave up on a timer.
+  bool has_rival = false;  // For its callee: see exchange/reuse.h.
+  Id operation = 0;        // The object that names what it asks.
+  Ref<Job> lookups;        // Those that led to it: see link/resolvers.h.
   Leg plan;
   bool unfinished = false;  // Frames have begun its answer and not ended it.
   Sequel sequel = Sequel::kNone;

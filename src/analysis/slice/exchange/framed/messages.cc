@@ -9,6 +9,7 @@
 #include "analysis/slice/exchange/inbound.h"
 #include "analysis/slice/exchange/lifetime.h"
 #include "analysis/slice/exchange/outbound.h"
+#include "analysis/slice/exchange/reuse.h"
 #include "analysis/slice/exchange/socket.h"
 #include "analysis/slice/link/notes.h"
 #include "analysis/slice/path/transfers.h"
@@ -278,7 +279,10 @@ void WriteCallFrame(Host& host, Thread& thread, Object& object, const Event& fra
   if (ByMessage(socket)) {
     call = CallForMessage(host, thread, object, frame);
     PlaceCall(host, object, call, frame);
-    if (call != nullptr) call->call.sent = DepartureOf(host, thread, frame);
+    if (call != nullptr) {
+      call->call.sent = DepartureOf(host, thread, frame);
+      call->has_rival = HasRival(host, object, call->call.link.position, call->call.sent);
+    }
   } else if (!(frame.flags & kFrameInTls)) {
     call = LastCall(host, socket);
     socket.unplaced = frame.position + 1;
