@@ -17,6 +17,7 @@ A script's folder now says whether its bug is open, so there is no list in which
 
 `test_stored_traffic` failed by chance beside other tests. It starts `stitch up` twice on a folder, which returns to its first ports, while a new cluster takes the lowest that are free.
 Two other files do the same. Retrying would wait for another test's end, and a network namespace for each test needs root. So each test process reserves ports, above those that `up` reaches by itself.
+That ends a second cause too, which we saw only later: a stitcher rightly refuses a folder while a copy of it runs at the address that it was stored with. So archives are written at ports that tests do not open them on.
 
 ## The gate
 

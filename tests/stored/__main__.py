@@ -20,6 +20,8 @@ from tests.test_stored_formats import ARCHIVES, KEEP, deliver_spool, dump, final
 from tests.test_stored_traffic import ENTRY, outcome
 
 BUSY = "import time\nwhile True: time.sleep(0.002)"
+# Not on the rig's ports: a stitcher refuses a folder while a copy of it runs at its old address.
+FLAGS = ["--port=0", *KEEP]
 NAMES = ["--name-routes", "--name-statements"]
 SHOWN = 40
 
@@ -27,7 +29,7 @@ SHOWN = 40
 def write_data_folder(folder):
     fleet = Fleet(hosts=3, seconds=24, seed=1, rate=8000, start=1767225600).record(folder / "fleet")
     (folder / "fleet/fleet.truth.jsonl").unlink()
-    with Cluster(folder / "cluster", 1, KEEP) as cluster:
+    with Cluster(folder / "cluster", 1, FLAGS) as cluster:
         replay = subprocess.Popen(
             [STITCH, "replay", f"--cluster={cluster.address}", folder / "fleet"]
         )
@@ -87,7 +89,7 @@ def write_traffic(folder):
     with tempfile.TemporaryDirectory() as name:
         scratch = Path(name)
         record_traffic(scratch / "recordings")
-        with Cluster(folder / "cluster", 1, [*KEEP, "--keep-events=0s"]) as cluster, running(
+        with Cluster(folder / "cluster", 1, [*FLAGS, "--keep-events=0s"]) as cluster, running(
             [STITCH, "replay", f"--cluster={cluster.address}", "--shift", scratch / "recordings"]
         ):
 
