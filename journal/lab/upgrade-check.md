@@ -52,3 +52,9 @@ The likely reason, which we did not trace, is that a long range is sliced in one
 Not mended: with seed 1, all stitchers were killed 1.3 s after the upgrade. Once they were back, and while the gateways were still late, the first window after the seal listed six hops of `order-2` as provisional requests. Its final requests were right.
 Our guess: 0.3.0's residue has no roll, so a stream that has not yet spoken under the new release is no absentee, and `Driver::IsStranger` knows only new tenures and cold starts. Then a tenure should be a stranger until it is `kAcquainted` windows past the seam.
 Three tries to bring it about failed: a lone stitcher on each stored archive with only the callees sending (kept as a test); three stitchers with a silent gateway, restarted in pairs; and the same with their unsealed results deleted.
+
+## Fresh archives
+
+The stored archives were written by builds from shortly before each release. So we built f5fd572, 1a6a978 and 981d946c, and had each write new ones, with 11 real hosts for the traffic.
+Their recordings, spools, final windows and requests were whole and unchanged. The unsealed windows came to the same events, and the same number of entering requests, as under the old release.
+`stacks` was the same for 0.1.0 and 0.2.0. For 0.3.0 its total was, but 5.8 ms of 125 s had left `java;[cpu]`, most of it for `postgres;java`. We did not find out why.
