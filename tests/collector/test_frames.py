@@ -140,7 +140,7 @@ def test_http_in_vectors_files_and_long_chunks(record, tmp_path):
             with open(tmp_path / "body", "rb") as body:
                 server.sendfile(body)
             client.makefile("rb").read(len(OK) + 42 + 50_000)
-            time.sleep(0.2)  # The kernel then has its orders.
+            time.sleep(0.05)  # The kernel then has its orders.
         for _ in range(3):
             exchange(client, server, GET, chunked + b"4\r\nabcd\r\n" * 30_000 + b"0\r\n\r\n")
     client, server = Frames.of_only_connection(recorder.trace)
@@ -166,7 +166,7 @@ def test_replies_in_several_buffers_keep_their_frames_whether_the_body_is_copied
     replies.append([status + b"Content-Length: 3000\r\n", b"A: b\r\n\r\n", body])
     with record() as recorder, connected() as (client, server):
         exchange(client, server, GET, OK)
-        time.sleep(0.2)  # The kernel then has its orders.
+        recorder.await_text("frame")  # The kernel then has its orders.
         for buffers in replies:
             client.sendall(GET)
             server.recv(999)
@@ -184,7 +184,7 @@ def test_a_reply_with_a_long_head_keeps_its_frames(record):
     head = b"HTTP/1.1 503 No\r\nPolicy: " + b"p" * 5000 + b"\r\nContent-Length: 0\r\n\r\n"
     with record() as recorder, connected() as (client, server):
         exchange(client, server, GET, OK)
-        time.sleep(0.2)  # The kernel then has its orders.
+        time.sleep(0.05)  # The kernel then has its orders.
         exchange(client, server, GET, head)
     _, server = Frames.of_only_connection(recorder.trace)
     assert server.statuses() == {"ok": 1, "failed": 1}

@@ -387,6 +387,19 @@ def test_racing_writers_are_right_or_unsure(record, kind):
             assert struct.unpack_from("i", stream, write["position"])[0] == write["thread"]["pid"]
 
 
+def test_a_write_that_is_slow_to_return_is_right_or_unsure(record, workload):
+    with record() as recorder:
+        subprocess.run([workload, "overtake", "20"], check=True)
+        recorder.await_text("unsure")  # From the first race on, calls are seen at their start.
+        with subprocess.Popen([workload, "overtake", "50"]) as racer:
+            pass
+    exits = recorder.trace.find(type="exit", op="write")
+    writes = [e for e in exits if e["thread"]["pid"] == racer.pid]
+    sure = [e for e in writes if "unsure" not in e["flags"]]
+    assert all(e["position"] % 2 == (e["thread"]["tid"] != racer.pid) for e in sure)
+    assert len(writes) == 101 and writes[-1] in sure
+
+
 def test_a_unix_connection_under_two_collectors(record):
     needs("sk_data_ready")
     path = f"\0stitch-test-{os.getpid()}"

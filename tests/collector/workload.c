@@ -1,5 +1,5 @@
 // usage: workload locks | leaderless | naps | local | uring | unix | calls N | connections N |
-// pingpong N | blocked N | crowd N | spin MILLISECONDS
+// pingpong N | blocked N | crowd N | overtake N | spin MILLISECONDS
 #define _GNU_SOURCE
 #include <linux/futex.h>
 #include <linux/io_uring.h>
@@ -10,6 +10,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
@@ -169,6 +170,35 @@ static void crowd(void) {
   for (int i = 0; i < 4; i++) pthread_join(threads[i], 0);
 }
 
+static int shared[2];
+
+static void* overtake_each(void* unused) {
+  pin(1);
+  for (int round = 0, queued = 0; round < count; round++) {
+    while (queued <= 2 * round) usleep(50), ioctl(shared[0], FIONREAD, &queued);
+    write(shared[1], "b", 1);
+    turn = round + 1;
+  }
+  return unused;
+}
+
+// In each round one thread writes "a" and stays in that call, while another writes "b".
+static void overtake(void) {
+  static struct iovec letter = {"a", 1}, nothing[1024];
+  static struct mmsghdr messages[1024] = {{{.msg_iov = &letter, .msg_iovlen = 1}}};
+  for (int i = 1; i < 1024; i++)
+    messages[i].msg_hdr = (struct msghdr){.msg_iov = nothing, .msg_iovlen = 1024};
+  socketpair(AF_UNIX, SOCK_STREAM, 0, shared);
+  pthread_t other;
+  pthread_create(&other, 0, overtake_each, 0);
+  pin(0);
+  for (int round = 0; round < count; round++) {
+    sendmmsg(shared[1], messages, 1024, 0);
+    while (turn == round) usleep(100);
+  }
+  write(shared[1], "a", 1);
+}
+
 // Mostly in user code, and sometimes in the kernel.
 static void spin(void) {
   while (clock() < count * (CLOCKS_PER_SEC / 1000)) {
@@ -188,6 +218,7 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "unix") == 0) unix_writes();
   if (strcmp(argv[1], "connections") == 0) connections();
   if (strcmp(argv[1], "crowd") == 0) crowd();
+  if (strcmp(argv[1], "overtake") == 0) overtake();
   if (strcmp(argv[1], "spin") == 0) spin();
   while (strcmp(argv[1], "naps") == 0) usleep(20000);
   for (int i = 0; strcmp(argv[1], "calls") == 0 && i < count; i++) syscall(SYS_getppid);

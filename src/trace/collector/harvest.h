@@ -28,6 +28,7 @@ struct Harvest {
   // Since the start. These leave no hole.
   uint64_t unseen = 0;    // Switches, wakes and arrivals at which the kernel ran no program.
   uint64_t uncopied = 0;  // Transfers that found the ring of excerpts full.
+  bool raced = false;     // Two threads may have been in calls on one pipe or Unix socket at once.
   bool wary = false;      // The next poll should not wait for news,
   bool hurry = false;     // or should come even sooner.
 

@@ -119,6 +119,7 @@ void Probe::Load(const CollectorOptions& options) {
     bpf_program__set_autoload(program, features.transfers);
     bpf_program__set_autoattach(program, false);
   }
+  bpf_program__set_autoattach(programs_->progs.before_transfer, false);
   programs_->bss->arrivals_doubled = true;
   NextEpoch();
   const size_t own_bytes = std::min(ring_bytes, std::max(ring_bytes / kOwnShare, kLeastOwnBytes));
@@ -246,7 +247,7 @@ void Probe::Poll(Harvest& harvest) {
   harvest.events = merger_.Release(harvest.room, progress_);
   harvest.progress = progress_;
   if (harvest.hole_end != 0) wary_until_ = progress_ + kWaryTime;
-  harvest.wary = progress_ < wary_until_;
+  harvest.wary = progress_ < wary_until_ || task_was_held_;
   harvest.hurry = events_->filling();
 }
 
@@ -261,6 +262,7 @@ std::optional<int> Probe::ArmBell() {
 
 void Probe::StepExtensions(Harvest& harvest) {
   for (const auto& extension : extensions_) extension->Step(harvest);
+  spare_hooks_.StepEntries(*programs_, harvest.raced, harvest.progress);
 }
 
 void Probe::TakeRecord(std::span<const std::byte> bytes, Harvest& harvest) {
@@ -332,6 +334,15 @@ uint64_t Probe::MissedTransfers() {
   return std::max<int64_t>(missed, counted_.missed_transfers);
 }
 
+// The earliest time since the last poll at which the kernel can have skipped an exit.
+Nanos Probe::FirstPossibleSkip(Nanos previous_progress) {
+  const Nanos since = std::atomic_ref(programs_->bss->held_since).exchange(0);
+  const bool all_along =
+      std::exchange(task_was_held_, std::atomic_ref(programs_->bss->tasks_held) > 0 || since != 0);
+  return all_along || since == 0 ? previous_progress
+                                 : std::max(previous_progress, since + clock_shift_);
+}
+
 void Probe::CountLosses(Nanos previous_progress, Harvest& harvest) {
   constexpr Nanos kNever = std::numeric_limits<Nanos>::max();
   if (stand_ins_.valid() &&
@@ -347,7 +358,9 @@ void Probe::CountLosses(Nanos previous_progress, Harvest& harvest) {
   Counters now{.skipped = SkippedRuns(), .missed_transfers = MissedTransfers()};
   harvest.unseen += spare_hooks_.unseen_arrivals() - counted_.unseen_arrivals;
   now.unseen_arrivals = spare_hooks_.unseen_arrivals();
-  Nanos since = calls == 0 && now.skipped == counted_.skipped ? kNever : previous_progress;
+  const Nanos first_skip = FirstPossibleSkip(previous_progress);
+  Nanos since = calls == 0 ? kNever : first_skip;
+  if (now.skipped != counted_.skipped) since = previous_progress;
   for (cpu_state& cpu : events_->states()) {
     if (const std::atomic_ref first(cpu.lost_since); first != 0) {
       since = std::min<Nanos>(since, first.exchange(0) + clock_shift_);

@@ -84,6 +84,7 @@ class Probe {
   uint64_t SkippedRuns() const;
   uint64_t NewlyMissedCalls();
   uint64_t MissedTransfers();
+  Nanos FirstPossibleSkip(Nanos previous_progress);
   void CountLosses(Nanos previous_progress, Harvest& harvest);
 
   const size_t cpus_;
@@ -104,6 +105,7 @@ class Probe {
   int64_t missed_calls_ = 0;
   Nanos definitions_emptied_ = 0;
   Nanos progress_ = 0;
+  bool task_was_held_ = false;  // At the last poll: see bpf/stand_ins.h.
   Nanos wary_until_ = 0;
 };
 

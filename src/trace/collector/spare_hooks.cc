@@ -30,6 +30,18 @@ void SpareHooks::Step(trace_bpf& programs, uint64_t skipped_arrivals, Nanos now)
   StepAcknowledgements(programs, now);
 }
 
+// The races of one poll are unsure each time that it has to come back, so it stays for long.
+void SpareHooks::StepEntries(trace_bpf& programs, bool raced, Nanos now) {
+  constexpr Nanos kStay = 600 * kSecond;
+  bpf_link*& link = programs.links.before_transfer;
+  if (raced) {
+    last_race_ = now;
+    AttachOnce(programs.progs.before_transfer, link);
+  } else if (link != nullptr && now - last_race_ > kStay) {
+    Detach(link);
+  }
+}
+
 // A kernel that has skipped one arrival will skip more, so then it stays for good.
 void SpareHooks::StepStandIn(trace_bpf& programs, uint64_t skipped_arrivals, Nanos now) {
   bpf_link*& link = programs.links.after_data_ready;

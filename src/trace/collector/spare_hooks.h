@@ -1,5 +1,5 @@
-// Two programs run for every packet of the machine, and on many hosts never have anything to do.
-// Each comes off its tracepoint after some calm seconds, and is back within a poll of being needed.
+// Three programs run for every packet or call of the machine, and on many hosts have nothing to do.
+// Each comes off its tracepoint after a calm time, and is back within a poll of being needed.
 // See journal/collector/fewer-hooks.md.
 #pragma once
 
@@ -16,6 +16,9 @@ class SpareHooks {
   // At each poll. `skipped_arrivals` is the kernel's count for the first program on arrivals.
   void Step(trace_bpf& programs, uint64_t skipped_arrivals, Nanos now);
 
+  // After each poll's events have been looked at. `raced` is as in Harvest.
+  void StepEntries(trace_bpf& programs, bool raced, Nanos now);
+
   // Arrivals that the kernel skipped while their stand-in was away.
   uint64_t unseen_arrivals() const { return unseen_arrivals_; }
 
@@ -25,6 +28,7 @@ class SpareHooks {
 
   Nanos started_ = 0;
   Nanos last_unsent_ = 0;
+  Nanos last_race_ = 0;
   Nanos swept_ = 0;
   uint32_t unsent_epoch_ = 0;
   uint64_t unseen_arrivals_ = 0;

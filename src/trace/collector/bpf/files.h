@@ -16,6 +16,12 @@ static __always_inline u64 socket_of(u64 file) {
   return READ_ADDRESS(socket, READ(file, file, private_data), sk);
 }
 
+static __always_inline bool is_pipe_or_unix(u64 file) {
+  if ((READ(inode, READ(file, file, f_inode), i_mode) & S_IFMT) == S_IFIFO) return true;
+  u64 sk = socket_of(file);
+  return sk && socket_kind(sk) == KIND_UNIX;
+}
+
 static __always_inline bool is_eventfd(u64 file) {
   char name[10] = {};
   bpf_probe_read_kernel_str(name, sizeof(name),

@@ -187,6 +187,7 @@ struct task_struct {
   bool throttled;
   unsigned in_iowait : 1;
   int pid, tgid, prio, on_cpu;
+  unsigned short migration_disabled;
   u64 start_time, self_exec_id;
   char comm[16];
   struct task_struct *real_parent, *group_leader;

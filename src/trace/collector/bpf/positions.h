@@ -89,6 +89,7 @@ static __always_inline void count_bytes(const struct target* target, struct obje
   __sync_fetch_and_add(&object->calls[direction], -1);
   if (!sure && bytes > 0) event->flags |= FLAG_UNSURE;
   event->flags |= FLAG_COUNTED | (object->kind == KIND_UNIX ? FLAG_SOCKET : 0);
+  event->flags |= target->prompt * FLAG_PROMPT;
 }
 
 // The bytes end where the socket now stands, unless another call has mixed in. That shows here if

@@ -51,7 +51,8 @@ enum { FLAG_UNSURE = 1, FLAG_BITSET = 2, FLAG_PI = 4, FLAG_TIMED = 8, FLAG_ON_ST
 // of a transfer has some of these flags. The `value` of an entry that uses or opens a socket or
 // pipe is its descriptor plus 1. So is the `position` of the exit of a close, whose `object` is
 // whatever has the descriptor by then.
-enum { FLAG_COUNTED = 32, FLAG_SOCKET = 64, FLAG_KERNEL_TLS = 128 };
+// FLAG_PROMPT is on both ends of a counted transfer that was seen before it could move a byte.
+enum { FLAG_PROMPT = 16, FLAG_COUNTED = 32, FLAG_SOCKET = 64, FLAG_KERNEL_TLS = 128 };
 
 // How to read a system call's arguments.
 enum {
@@ -178,7 +179,7 @@ struct event_record {
   __u16 lap;  // Written last: 1 + the number of times that the ring has wrapped.
 };
 
-// No program runs at the entry to a call. If the thread leaves its CPU, wakes another or forks in
+// Mostly no program runs at a call's entry. If the thread leaves its CPU, wakes another or forks in
 // it, the entry is reported then. Otherwise the exit's record stands for both.
 enum {
   MARK_WITH_ENTRY = 1,

@@ -5,6 +5,19 @@
 
 #include "sockets.h"
 
+s32 tasks_held;  // Off their CPU, perhaps in one of our programs.
+u64 held_since;  // When the first was, since user space cleared this.
+
+// A task cannot migrate while it runs a program. So this dates the skips, which the kernel does not.
+static __always_inline void note_held_programs(struct task_struct* from, struct task_struct* to) {
+  if (!bpf_core_field_exists(from->migration_disabled)) return;
+  if (unlikely(to->migration_disabled) && tasks_held > 0) __sync_fetch_and_add(&tasks_held, -1);
+  if (likely(from->migration_disabled <= 1)) return;  // Once is for this program.
+  __sync_fetch_and_add(&tasks_held, 1);
+  __sync_val_compare_and_swap(&held_since, 0, bpf_ktime_get_ns());
+  tell_news();
+}
+
 enum { TURN_BITS = 16 };
 
 // The programs at a call's exit, in the order in which they run.

@@ -1,4 +1,4 @@
-// System calls. Only their exit has a hook, and the arguments are still in the saved registers.
+// System calls. Mostly only their exit has a hook. The arguments are still in the saved registers.
 #pragma once
 
 #include "arrivals.h"
@@ -100,14 +100,17 @@ static __always_inline bool is_another_call(const struct thread* thread, struct 
          regs->number != __NR_execve && regs->number != __NR_execveat;
 }
 
+static __always_inline u64 event_number(struct pt_regs* regs) {
+  u64 number = regs->number;
+  if (!RENUMBERS_CALLS || number >= SYSCALL_SLOTS) return number;
+  barrier_var(number);
+  return event_numbers[number & (SYSCALL_SLOTS - 1)];
+}
+
 // Notes the call in `thread`, without a look at its arguments.
 static __always_inline struct syscall_rule name_call(struct task_struct* task,
                                                      struct thread* thread, struct pt_regs* regs) {
-  u64 number = regs->number;
-  if (RENUMBERS_CALLS && number < SYSCALL_SLOTS) {
-    barrier_var(number);
-    number = event_numbers[number & (SYSCALL_SLOTS - 1)];
-  }
+  u64 number = event_number(regs);
   // After a stop or a freeze, a timed wait goes on under another number, with the same arguments.
   if (number == SYS_RESTART && thread->syscall) number = thread->syscall;
   if (unlikely((long)number < 0)) number = SYS_SIGRETURN;  // It replaces its own number.
@@ -281,7 +284,7 @@ static __noinline void emit_entry(struct thread* thread, struct event_record* ev
   emit_call(thread, event, notes, defined);
 }
 
-__noinline int report_entry(struct thread* thread, u32 defined) {
+__noinline int report_entry(struct thread* thread, u32 defined, u32 prompt) {
   struct task_struct* task = bpf_get_current_task_btf();
   struct pt_regs* regs = (struct pt_regs*)bpf_task_pt_regs(task);
   if (!thread || !claim_entry(thread, regs)) return 0;
@@ -291,7 +294,12 @@ __noinline int report_entry(struct thread* thread, u32 defined) {
   struct event_record event = {
       .type = EV_ENTER, .value = notes.entry_value, .position = notes.entry_position};
   if (thread->op == OP_FUTEX_WAIT) note_java_wait(thread, &event);
-  date_entry(&thread->target, &event, &notes);
+  if (unlikely(prompt)) {
+    thread->target.prompt = true;
+    if (thread->target.moves) event.flags = FLAG_PROMPT;
+  } else {
+    date_entry(&thread->target, &event, &notes);
+  }
   emit_entry(thread, &event, &notes, defined && (thread->target.id == 0 || thread->target.defined));
   return 0;
 }
@@ -299,10 +307,20 @@ __noinline int report_entry(struct thread* thread, u32 defined) {
 // Before the current thread leaves its CPU or wakes another. The definition needs much stack, and
 // so is made outside that function.
 static __always_inline void enter_call(struct task_struct* task, struct thread* thread) {
-  report_entry(thread, define_thread(task, thread));
+  report_entry(thread, define_thread(task, thread), false);
 }
 
-// The same for a call whose arguments do not matter.
+// At the very start of a call that may move the bytes of a pipe or Unix socket. It then counts as
+// in progress for all of its time: see calls/overlaps.h.
+static __always_inline void enter_counted_call(struct task_struct* task, struct thread* thread,
+                                               struct pt_regs* regs) {
+  struct syscall_rule rule = rule_for(task, event_number(regs));
+  if (rule.op != OP_READ && rule.op != OP_WRITE) return;
+  if (rule.shape == SHAPE_SPLICE || is_pipe_or_unix(file_of(regs->first)))
+    report_entry(thread, define_thread(task, thread), true);
+}
+
+// As enter_call, for a call whose arguments do not matter.
 static __always_inline void enter_plain_call(struct task_struct* task, struct thread* thread) {
   struct pt_regs* regs = (struct pt_regs*)bpf_task_pt_regs(task);
   if (!claim_entry(thread, regs)) return;

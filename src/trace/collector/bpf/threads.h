@@ -19,7 +19,8 @@ struct target {
   u8 direction;
   bool moves;  // The call transfers bytes.
   bool defined;
-  bool late;      // That was at its exit.
+  bool late;      // That was at its exit,
+  bool prompt;    // or before it could move a byte.
   bool known;     // By its shortcut.
   bool datagram;  // The call reads or writes a UDP socket.
 };

@@ -33,6 +33,15 @@ int on_sys_enter(u64* arguments) {
 }
 #endif
 
+// This would slow every call, and is attached only while threads race on a pipe or Unix socket.
+SEC("tp_btf/sys_enter")
+int before_transfer(u64* arguments) {
+  struct task_struct* task = bpf_get_current_task_btf();
+  struct thread* thread = find_thread(task);
+  if (thread) enter_counted_call(task, thread, (struct pt_regs*)arguments[0]);
+  return 0;
+}
+
 SEC("tp_btf/sys_exit")
 int on_sys_exit(u64* arguments) { return at_exit(arguments, TURN_FIRST); }
 
@@ -63,6 +72,7 @@ int on_sched_switch(u64* arguments) {
   struct thread* coming = to->pid ? find_thread(to) : 0;
   struct cpu_state* cpu = this_cpu();
   if (!cpu) return 0;
+  note_held_programs(from, to);
   u64 neighbour = from->pid && !leaving ? address_of(from) : 0;
   if (neighbour) {
     vote(cpu, neighbour, scheduler_time(from, to));

@@ -11,7 +11,7 @@ namespace {
 
 class Calls : public Extension {
  public:
-  explicit Calls(Catalog& catalog) : descriptors_(catalog) {}
+  explicit Calls(Catalog& catalog) : catalog_(catalog), descriptors_(catalog) {}
 
   void Step(Harvest& harvest) override {
     const std::span<Event> events = harvest.events;
@@ -28,11 +28,15 @@ class Calls : public Extension {
       } else if (event.type == Type::kExit) {
         Exit(events, index);
         descriptors_.NoteExit(event.thread);
+        overlaps_.NoteRunning(event);
+      } else if (event.type == Type::kSwitchIn) {
+        overlaps_.NoteRunning(event);
       } else if (event.type == Type::kEnd && std::exchange(event.value, 0) != 0) {
         with_closes_.insert(with_closes_.end(), &events[std::exchange(copied, index)], &event);
         CloseAll(event);
       }
     }
+    harvest.raced = std::exchange(raced_, false);
     if (with_closes_.empty()) return;
     with_closes_.insert(with_closes_.end(), events.begin() + copied, events.end());
     harvest.events = with_closes_;
@@ -43,12 +47,18 @@ class Calls : public Extension {
     if (event.op != Op::kRead && event.op != Op::kWrite && event.op != Op::kConnect) return;
     if (event.value > 0) descriptors_.Use(event.thread, event.value - 1, event.object);
     event.value = 0;
-    overlaps_.Enter(index);
+    if (overlaps_.Enter(index)) NoteRace(event.object);
+  }
+
+  // Nothing goes by the positions of an eventfd.
+  void NoteRace(Id object) {
+    const ObjectInfo* info = raced_ ? nullptr : catalog_.FindObject(object);
+    raced_ |= info != nullptr && info->kind != ObjectKind::kEventFd;
   }
 
   void Exit(std::span<Event> events, size_t index) {
     Event& event = events[index];
-    if (event.flags >= FLAG_COUNTED) overlaps_.Check(index);
+    if (event.flags >= FLAG_COUNTED && overlaps_.Check(index)) NoteRace(event.object);
     if (event.op == Op::kAccept && event.value >= 0)
       descriptors_.Use(event.thread, event.value, event.object);
     if (event.op != Op::kClose) return;
@@ -67,11 +77,13 @@ class Calls : public Extension {
     }
   }
 
+  Catalog& catalog_;
   Descriptors descriptors_;
   Omissions omissions_;
   Overlaps overlaps_;
   Overtaken overtaken_;
   std::vector<Event> with_closes_;
+  bool raced_ = false;
 };
 
 }  // namespace

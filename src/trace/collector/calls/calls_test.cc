@@ -20,12 +20,19 @@ Event Entry(Nanos micros, Id thread) {
   return {kSecond + micros * kMicrosecond, thread, 9, 0, 0, Type::kEnter, Op::kWrite};
 }
 
+Event SwitchIn(Nanos micros, Id thread) {
+  return {.time = kSecond + micros * kMicrosecond, .thread = thread, .type = Type::kSwitchIn};
+}
+
 // A letter for each exit: s for sure and u for unsure.
 std::string Check(std::vector<Event>& events) {
   const auto overlaps = std::make_unique<Overlaps>();
   overlaps->Begin(events);
   for (size_t index = 0; index < events.size(); ++index) {
-    events[index].type == Type::kEnter ? overlaps->Enter(index) : overlaps->Check(index);
+    const Event& event = events[index];
+    if (event.type == Type::kEnter) overlaps->Enter(index);
+    if (event.type == Type::kExit) overlaps->Check(index);
+    if (event.type != Type::kEnter) overlaps->NoteRunning(event);
   }
   std::string letters;
   for (const Event& event : events) {
@@ -48,13 +55,31 @@ TEST(Overlaps, BytesThatNoCallMovedAreForgiven) {
 }
 
 TEST(Overlaps, ThePipeWritesThatAnotherThreadMayHavePassedAreUnsure) {
-  std::vector events = {Write(0, 2, 0, 4, FLAG_COUNTED),
-                        Write(500, 1, 4, 4, FLAG_COUNTED),
-                        Write(520, 1, 8, 4, FLAG_COUNTED),
-                        Write(522, 2, 12, 4, FLAG_COUNTED),
-                        Entry(20'000, 1),
-                        Write(20'003, 1, 16, 4, FLAG_COUNTED)};
-  EXPECT_EQ(Check(events), "suuus");
+  for (const Nanos stall : {2, 5000}) {
+    std::vector events = {Write(0, 2, 0, 4, FLAG_COUNTED),
+                          SwitchIn(400, 1),
+                          Write(500, 1, 4, 4, FLAG_COUNTED),
+                          Write(520, 1, 8, 4, FLAG_COUNTED),
+                          Write(520 + stall, 2, 12, 4, FLAG_COUNTED),
+                          Write(20'003, 1, 16, 4, FLAG_COUNTED | FLAG_PROMPT)};
+    EXPECT_EQ(Check(events), "suuus");
+  }
+}
+
+TEST(Overlaps, ALongerStallReachesBackPastAShorterOne) {
+  std::vector events = {SwitchIn(0, 3),
+                        Write(100, 1, 0, 4, FLAG_COUNTED),
+                        SwitchIn(200, 2),
+                        Write(300, 1, 4, 4, FLAG_COUNTED),
+                        Write(400, 2, 8, 4, FLAG_COUNTED),
+                        Write(500, 3, 12, 4, FLAG_COUNTED)};
+  EXPECT_EQ(Check(events), "uuuu");
+}
+
+TEST(Overlaps, ThreadsThatTakeTurnsAreSureHoweverQuickly) {
+  std::vector events = {Write(0, 2, 0, 4, FLAG_COUNTED), SwitchIn(1, 1), Entry(1, 1),
+                        Write(2, 1, 4, 4, FLAG_COUNTED)};
+  EXPECT_EQ(Check(events), "ss");
 }
 
 TEST(Overlaps, AWriteMayBePassedJustBeforeItIsPreempted) {

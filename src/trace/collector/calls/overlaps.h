@@ -2,7 +2,6 @@
 
 #include <array>
 #include <span>
-#include <vector>
 
 #include "trace/event/event.h"
 
@@ -10,38 +9,55 @@ namespace stitch {
 
 // The kernel side places a transfer's bytes at its exit. Another thread's transfer may have got
 // between the bytes and the exit. This flags the positions for which that may have happened.
+//
+// TCP's own counters show it. Pipes and Unix sockets have none, and a call that was not seen at its
+// start may have moved its bytes at any time since its thread's last event. Once another thread's
+// transfer falls in such a time, the kernel side is to see calls at their start, and then it knows.
+// See journal/collector/racing-writers.md.
 class Overlaps {
  public:
   // Before the checks of these events, in which it may also flag earlier ones.
   void Begin(std::span<Event> events);
 
-  // For an exit with FLAG_COUNTED, FLAG_SOCKET or FLAG_KERNEL_TLS, which it clears.
-  void Check(size_t index);
+  // For an exit with FLAG_COUNTED, FLAG_SOCKET or FLAG_KERNEL_TLS. It clears those, and FLAG_PROMPT.
+  // Returns whether counted calls may have raced.
+  bool Check(size_t index);
 
-  // For the entry to a transfer, whose bytes may have moved just before it was seen.
-  void Enter(size_t index);
+  // The same for the entry to a transfer.
+  bool Enter(size_t index);
+
+  // For each exit, after its check, and each switch in.
+  void NoteRunning(const Event& event) {
+    Thread& thread = ThreadOf(event);
+    if (event.type == Type::kExit || thread.id != event.thread || !thread.in_transfer)
+      thread = {event.time, event.thread};
+  }
 
  private:
-  // The last transfer, or entry to one, in one direction of an object.
+  // The last transfer in one direction of an object.
   struct Last {
     Id object = 0;
-    Id thread = 0;
+    Id thread = 0;  // 0 for TCP.
     Nanos time = 0;
-    Nanos doubted = 0;         // When a transfer last gave cause for doubt.
-    uint32_t end = 0;          // TCP: where the socket stood,
-    uint32_t counted = 0;      // and where the exits so far would have it.
-    Nanos longest_return = 0;  // From a call's bytes to its exit. 0 for TCP.
-    uint64_t serial = 0;       // Of the event, from 1.
+    Nanos doubted = 0;     // TCP: when it last gave cause for doubt. Others: since when it has.
+    uint32_t end = 0;      // TCP: where the socket stood,
+    uint32_t counted = 0;  // and where the exits so far would have it.
+  };
+
+  struct Thread {
+    Nanos free = 0;  // When it was last seen outside a transfer.
+    Id id = 0;
+    bool in_transfer = false;
   };
 
   Last& LastOf(const Event& event);
+  Thread& ThreadOf(const Event& event) { return threads_[event.thread % threads_.size()]; }
   static void CheckTcp(Event& event, Last& last);
-  void CheckCounted(size_t index, Last& last);
+  bool CheckCounted(size_t index, bool prompt, Last& last);
 
   std::span<Event> events_;
-  uint64_t first_serial_ = 1;
-  std::vector<uint64_t> earlier_;  // By event: the serial of the transfer shortly before it, or 0.
   std::array<Last, 1 << 14> lasts_{};
+  std::array<Thread, 1 << 12> threads_{};
 };
 
 }  // namespace stitch
