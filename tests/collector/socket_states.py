@@ -135,7 +135,7 @@ def check_dials(trace):
         ("127.0.0.1:2", "refused"),
         ("192.0.2.2:3", "abandoned"),
         ("192.0.2.2:4", "unanswered"),
-    ]
+    ], (failed, trace.lost)
 
 
 def leave_waiting():

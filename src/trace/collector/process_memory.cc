@@ -3,8 +3,10 @@
 #include <sys/uio.h>
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cerrno>
+#include <cstring>
 
 #include "base/core/descriptor.h"
 
@@ -12,17 +14,59 @@ namespace stitch {
 namespace {
 
 constexpr uint64_t kLowestAddress = 4096;
+constexpr size_t kBlockBytes = 512;  // A part of a page, so all of it is mapped or none.
+constexpr size_t kBlocks = 127;
+
+struct Block {
+  uint64_t glance = 0;
+  uint64_t address = 0;
+  uint32_t pid = 0;
+  bool mapped = false;
+  std::array<char, kBlockBytes> bytes;
+};
+
+thread_local std::vector<Block> blocks;
+thread_local uint64_t glances = 0;
+thread_local bool glancing = false;
 
 }  // namespace
 
+ProcessMemory::Glance::Glance() {
+  blocks.resize(kBlocks);
+  ++glances;
+  glancing = true;
+}
+
+ProcessMemory::Glance::~Glance() { glancing = false; }
+
 ProcessMemory::ProcessMemory(uint32_t pid) : pid_(pid) {
   char byte = 0;
-  if (Copy(kLowestAddress, &byte, 1) == 0 && errno != EFAULT) Must(-1, "read its memory");
+  if (CopyNow(kLowestAddress, &byte, 1) == 0 && errno != EFAULT) Must(-1, "read its memory");
 }
 
 size_t ProcessMemory::Copy(uint64_t address, void* to, size_t bytes) const {
   // A search follows many a word that is no pointer.
   if (address < kLowestAddress || address >> 56 != 0) return 0;
+  if (!glancing || bytes > kBlockBytes) return CopyNow(address, to, bytes);
+  size_t done = 0;
+  while (done < bytes) {
+    const uint64_t offset = (address + done) % kBlockBytes, start = address + done - offset;
+    Block& block = blocks[start / kBlockBytes % kBlocks];
+    if (block.glance != glances || block.address != start || block.pid != pid_) {
+      block.glance = glances;
+      block.address = start;
+      block.pid = pid_;
+      block.mapped = CopyNow(start, block.bytes.data(), kBlockBytes) == kBlockBytes;
+    }
+    if (!block.mapped) break;
+    const size_t part = std::min(bytes - done, kBlockBytes - offset);
+    std::memcpy(static_cast<char*>(to) + done, &block.bytes[offset], part);
+    done += part;
+  }
+  return done;
+}
+
+size_t ProcessMemory::CopyNow(uint64_t address, void* to, size_t bytes) const {
   const iovec ours{to, bytes}, theirs{std::bit_cast<void*>(address), bytes};
   return std::max<ssize_t>(process_vm_readv(static_cast<pid_t>(pid_), &ours, 1, &theirs, 1, 0), 0);
 }

@@ -11,6 +11,16 @@ namespace stitch {
 // holds, so the thread that drains the rings makes none.
 class ProcessMemory {
  public:
+  // While one lasts, its thread reads each block of memory once, and may not see later changes.
+  // Readers follow many small fields that lie close together, and a system call for each was most
+  // of their cost.
+  class Glance {
+   public:
+    Glance();
+    Glance(const Glance&) = delete;
+    ~Glance();
+  };
+
   // Throws Error if the process is gone, or we lack the right.
   explicit ProcessMemory(uint32_t pid);
 
@@ -35,6 +45,7 @@ class ProcessMemory {
 
  private:
   size_t Copy(uint64_t address, void* to, size_t bytes) const;
+  size_t CopyNow(uint64_t address, void* to, size_t bytes) const;
 
   uint32_t pid_;
 };

@@ -149,6 +149,7 @@ std::optional<python_thread> DescribeThread(const CPython& python, uint64_t thre
   python_thread thread = {.loop = loop,
                           .frame = python.PlaceOfFrame(state),
                           .coroutine_type = python.addresses().coroutine_type,
+                          .coroutine_size = python.SizeOf(python.addresses().coroutine_type),
                           .true_object = python.addresses().true_object,
                           .minor = python.minor()};
   if (python.minor() >= 14) {
@@ -169,6 +170,7 @@ std::optional<python_thread> DescribeWorker(const CPython& python, uint64_t thre
     if (const uint64_t job = python.Local(state, function, variable)) {
       return python_thread{.running_task = job,
                            .coroutine_type = python.addresses().coroutine_type,
+                           .coroutine_size = python.SizeOf(python.addresses().coroutine_type),
                            .true_object = python.addresses().true_object,
                            .minor = python.minor(),
                            .worker = id};

@@ -69,6 +69,7 @@ class Tasks : public Extension {
     if (processes_.size() == kMostProcesses) processes_.clear();
     const auto [entry, first] = processes_.try_emplace(record.question.process);
     Process& process = entry->second;
+    const ProcessMemory::Glance glance;
     try {
       if (first && record.pid != 0) process.python = CPython::Find(record.pid);
       if (process.python) return Answer(process, *process.python, record);

@@ -1,6 +1,7 @@
 #include "trace/collector/stacks/background_unwinder.h"
 
 #include "trace/collector/give_way.h"
+#include "trace/collector/process_memory.h"
 
 namespace stitch {
 namespace {
@@ -45,6 +46,7 @@ std::vector<BackgroundUnwinder::Frames> BackgroundUnwinder::Take() {
 void BackgroundUnwinder::UnwindPutOff(std::vector<PutOff>& stacks) {
   const Nanos end = SteadyClock() + kLongestErrand;
   const std::unique_lock lock(unwinding_, std::try_to_lock);
+  const ProcessMemory::Glance glance;  // All of these samples are older.
   for (PutOff& stack : stacks) {
     if (!lock || SteadyClock() > end) return;
     stack.frames = unwinder_.Unwind(stack.kept.stack, Unwinder::Files::kKnownOnly);
@@ -92,6 +94,7 @@ void BackgroundUnwinder::Work(const std::stop_token& stop) {
     lock.unlock();
     {
       const std::lock_guard reading(unwinding_);
+      const ProcessMemory::Glance glance;
       unwinder_.Unwind(next.stack, Unwinder::Files::kMayRead);
     }
     lock.lock();

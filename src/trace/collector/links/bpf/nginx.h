@@ -26,8 +26,10 @@ enum { NGINX_REQUEST_WORDS = 256 };
 enum { NGINX_MOST_MISSES = 8 };
 
 // A read that faults costs a microsecond, and most programs give epoll small numbers.
+static __always_inline bool is_address(u64 word) { return word >> 16 && !(word >> 56); }
+
 static __always_inline u64 word_if_address(u64 address) {
-  return address >> 16 && !(address >> 56) ? user_word(address) : 0;
+  return is_address(address) ? user_word(address) : 0;
 }
 
 #define USER_FIELD(type, address, field) word_if_address((address) + offsetof(struct type, field))

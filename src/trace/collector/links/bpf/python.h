@@ -40,6 +40,23 @@ enum {
 enum { EAGER_QUESTIONS = 32 };  // About one thread. After so many it will hardly run a loop.
 enum { PYTHON_MOST_STEPS = 64, PYTHON_MOST_KEYS = 64 };
 
+static __always_inline void view_object(struct object_view* view, u64 object) {
+  view->start = object - VIEW_BEFORE;
+  if (!is_address(object) ||
+      bpf_probe_read_user(view->words, sizeof(view->words), (void*)view->start) != 0)
+    view->start = 0;
+}
+
+// As word_if_address, from the view if that has it.
+__noinline u64 viewed_word(const struct object_view* view, u64 address) {
+  if (!view) return 0;
+  u64 index = (address - view->start) / sizeof(u64);
+  barrier_var(index);
+  if (index >= VIEW_WORDS || !view->start) return word_if_address(address);
+  barrier_var(index);
+  return view->words[index];
+}
+
 struct python_keys {
   u64 references;
   u8 log_size, log_index_bytes, only_strings;
@@ -71,16 +88,17 @@ __noinline u64 python_item(u64 dict, u64 key) {
 }
 
 // An object's attributes are in an array beside it, until something asks for its dict.
-__noinline u64 python_attribute(u64 object, const struct python_step* step, u64 minor) {
+__noinline u64 python_attribute(const struct object_view* view, u64 object,
+                                const struct python_step* step, u64 minor) {
   enum { BASIC_SIZE = 32, FLAGS = 168, HAS_INLINE_VALUES = 4, VALUES_OF_3_11 = -32 };
   if (!step || step->kind == LEADS_NOWHERE) return 0;
-  if (step->kind == LEADS_BY_FIELD) return word_if_address(object + step->offset);
-  u64 values = minor == 11 ? word_if_address(object + VALUES_OF_3_11) : 0;
-  u64 dict = values ? 0 : word_if_address(object + PY_OWN_DICT);
+  if (step->kind == LEADS_BY_FIELD) return viewed_word(view, object + step->offset);
+  u64 values = minor == 11 ? viewed_word(view, object + VALUES_OF_3_11) : 0;
+  u64 dict = values ? 0 : viewed_word(view, object + PY_OWN_DICT);
   if (minor == 12) {
     values = dict & 1 ? dict + 1 : 0;
   } else if (minor > 12 && !dict) {
-    u64 type = word_if_address(object + PY_TYPE);
+    u64 type = viewed_word(view, object + PY_TYPE);
     if (word_if_address(type + FLAGS) & HAS_INLINE_VALUES)
       values = object + word_if_address(type + BASIC_SIZE);
   }
@@ -94,37 +112,39 @@ static __always_inline u64 python_tuple_item(u64 tuple, u32 index, u64 minor) {
 }
 
 // Whoever awaits a future has added a callback, mostly after any that only tidies up.
-static __always_inline u64 python_callback(u64 future, u64 minor) {
-  u64 next = minor >= 14 ? word_if_address(future + PY_FUTURE_AWAITED_BY) : 0;
+static __always_inline u64 python_callback(const struct object_view* view, u64 future, u64 minor) {
+  u64 next = minor >= 14 ? viewed_word(view, future + PY_FUTURE_AWAITED_BY) : 0;
   if (next) return next;
-  u64 further = word_if_address(future + PY_FUTURE_CALLBACKS);
-  if (!word_if_address(further + PY_SIZE)) return word_if_address(future + PY_FUTURE_CALLBACK);
+  u64 further = viewed_word(view, future + PY_FUTURE_CALLBACKS);
+  if (!word_if_address(further + PY_SIZE)) return viewed_word(view, future + PY_FUTURE_CALLBACK);
   return python_tuple_item(word_if_address(word_if_address(further + PY_LIST_ITEMS)), 0, minor);
 }
 
-static __always_inline u64 take_python_step(u64 at, const struct python_step* step, u64 minor) {
+static __always_inline u64 take_python_step(const struct object_view* view, u64 at,
+                                            const struct python_step* step, u64 minor) {
   switch (step->kind) {
     case LEADS_BY_CLOSURE:
-      at = python_tuple_item(word_if_address(at + PY_FUNCTION_CLOSURE), step->offset, minor);
-      return word_if_address(at + PY_CONTENT);
+      at = python_tuple_item(viewed_word(view, at + PY_FUNCTION_CLOSURE), step->offset, minor);
+      return viewed_word(view, at + PY_CONTENT);
     case LEADS_TO_FIRST:
       // The slots of an empty one still point to futures, which are reused at once.
-      if (!word_if_address(at + PY_SIZE)) return 0;
-      return word_if_address(word_if_address(at + PY_DEQUE_BLOCK) +
-                             8 * (1 + word_if_address(at + PY_DEQUE_INDEX)));
+      if (!viewed_word(view, at + PY_SIZE)) return 0;
+      return word_if_address(viewed_word(view, at + PY_DEQUE_BLOCK) +
+                             8 * (1 + viewed_word(view, at + PY_DEQUE_INDEX)));
     case LEADS_TO_ITEM:
-      return word_if_address(at + PY_SIZE) ? word_if_address(word_if_address(at + PY_LIST_ITEMS))
-                                           : 0;
+      return viewed_word(view, at + PY_SIZE)
+                 ? word_if_address(viewed_word(view, at + PY_LIST_ITEMS))
+                 : 0;
     case LEADS_TO_CALLBACK:
     case LEADS_TO_AWAITER:
-      return python_callback(at, minor);
+      return python_callback(view, at, minor);
     case LEADS_TO_SPAWNER:
       // One whose end nobody waits for may be a worker that its spawner happened to start.
       at += step->offset;
-      if (!word_if_address(word_if_address(at + GEVENT_LINKS_AFTER_SPAWNER) + PY_SIZE)) return 0;
-      return word_if_address(word_if_address(at) + PY_CONTENT);
+      if (!word_if_address(viewed_word(view, at + GEVENT_LINKS_AFTER_SPAWNER) + PY_SIZE)) return 0;
+      return word_if_address(viewed_word(view, at) + PY_CONTENT);
     default:
-      return python_attribute(at, step, minor);
+      return python_attribute(view, at, step, minor);
   }
 }
 
@@ -138,11 +158,12 @@ __noinline int ask_about_task(const struct thread* thread, u64 subject, u32 aske
   return true;
 }
 
-// Null until user space has answered.
+// Null until user space has answered. The thread has viewed the object.
 static __always_inline const struct python_rule* python_rule_for(const struct thread* thread,
                                                                  u64 object, u32 field, u32 asked) {
   static const struct python_rule unanswered;
-  struct task_question question = {word_if_address(object + field), thread->process, asked};
+  struct task_question question = {viewed_word(&thread->view, object + field), thread->process,
+                                   asked};
   if (!question.subject) return 0;
   const struct python_rule* rule = bpf_map_lookup_elem(&python_rules, &question);
   if (rule) return rule;
@@ -153,43 +174,52 @@ static __always_inline const struct python_rule* python_rule_for(const struct th
 }
 
 struct python_walk {
-  const struct thread* thread;
+  struct thread* thread;
   const struct python_thread* python;
   u64 at;
-  u64 fields;  // Those of the last task that was passed.
+  u64 fields;  // Those of the last task that was passed. After a dead end, its arguments.
   u32 dead_ends;
   u32 client;  // Its descriptor plus 1.
 };
 
 // The task that nobody awaits is the server's own, and has the connection among its arguments.
 static __always_inline long try_next_argument(struct python_walk* walk) {
-  enum { ARGUMENTS = 2, BASIC_SIZE = 32, TAG_BITS = 3 };
+  enum { ARGUMENTS = 2, TAG_BITS = 3 };
   if (!walk->fields || walk->dead_ends == ARGUMENTS) return 1;
-  u64 type = walk->python->coroutine_type;
-  u64 coroutine = word_if_address(walk->fields + 8);
-  if (word_if_address(coroutine + PY_TYPE) != type) coroutine = word_if_address(walk->fields + 16);
-  if (word_if_address(coroutine + PY_TYPE) != type) return 1;
-  u64 arguments = coroutine + word_if_address(type + BASIC_SIZE);
-  walk->at = word_if_address(arguments + 8 * walk->dead_ends++) & ~TAG_BITS;
+  if (walk->dead_ends == 0) {
+    const struct object_view* view = &walk->thread->view;
+    u64 type = walk->python->coroutine_type;
+    u64 coroutine = viewed_word(view, walk->fields + 8);
+    if (word_if_address(coroutine + PY_TYPE) != type) {
+      coroutine = viewed_word(view, walk->fields + 16);
+      if (word_if_address(coroutine + PY_TYPE) != type) return 1;
+    }
+    walk->fields = coroutine + walk->python->coroutine_size;
+  }
+  walk->at = word_if_address(walk->fields + 8 * walk->dead_ends++) & ~TAG_BITS;
   return 0;
 }
 
 static long walk_python(u32 index, struct python_walk* walk) {
   u32 asked = walk->dead_ends ? ASK_FOR_SOCKET : ASK_FOR_WAITER;
   u64 at = walk->at, minor = walk->python->minor;
+  struct object_view* view = &walk->thread->view;
+  if (!at) return try_next_argument(walk);
+  view_object(view, at);
   const struct python_rule* rule = python_rule_for(walk->thread, at, PY_TYPE, asked);
   if (rule && rule->step.kind == LEADS_BY_CODE)
     rule = python_rule_for(walk->thread, at, PY_FUNCTION_CODE, asked);
   if (!rule) return try_next_argument(walk);
-  if (rule->unless.kind && python_attribute(at, &rule->unless, minor) == walk->python->true_object)
+  if (rule->unless.kind &&
+      python_attribute(view, at, &rule->unless, minor) == walk->python->true_object)
     return 1;
   if (rule->step.kind == LEADS_TO_UV_SOCKET) {
-    u64 stream = word_if_address(at + rule->step.offset);
+    u64 stream = viewed_word(view, at + rule->step.offset);
     if (word_if_address(stream) == at) walk->client = word_if_address(stream + UV_STREAM_FD) + 1;
     return 1;
   }
   if (rule->step.kind == LEADS_TO_AWAITER) walk->fields = at + rule->step.offset;
-  walk->at = take_python_step(at, &rule->step, minor);
+  walk->at = take_python_step(view, at, &rule->step, minor);
   if (!rule->gives_descriptor) return 0;
   if (walk->at) walk->client = word_if_address(walk->at + PY_DIGITS) + 1;
   return 1;
@@ -208,7 +238,7 @@ static __always_inline u64 python_transport(const struct python_thread* python, 
 }
 
 // Returns the client's descriptor plus 1, or 0.
-__noinline u32 find_asyncio_client(const struct thread* thread, const struct python_thread* python,
+__noinline u32 find_asyncio_client(struct thread* thread, const struct python_thread* python,
                                    u32 fd) {
   if (!thread || !python) return 0;
   struct python_walk walk = {thread, python};

@@ -31,6 +31,7 @@ struct python_thread {
   __u64 watchers;  // Where libuv points to its table of descriptors.
   __u64 frame;     // Where the way to the running frame begins.
   __u64 coroutine_type;
+  __u64 coroutine_size;  // Its arguments follow.
   __u64 true_object;
   __u64 minor;   // Of the version.
   __u64 worker;  // If it is a pool's, the thread's id. `running_task` is then its job's variable.

@@ -39,9 +39,10 @@ __noinline int follow_greenlet(struct thread* thread, u64 greenlet, u32 fd, u32 
   for (int forebear = 0; forebear < MOST_FOREBEARS && greenlet; forebear++) {
     if (follow_task(thread, greenlet, fd, accepted, forebear ? WITNESS_SPAWNER : WITNESS_TASK))
       return true;
+    view_object(&thread->view, greenlet);
     const struct python_rule* rule = python_rule_for(thread, greenlet, PY_TYPE, ASK_FOR_WAITER);
     if (!rule || rule->step.kind != LEADS_TO_SPAWNER) break;
-    greenlet = take_python_step(greenlet, &rule->step, 0);
+    greenlet = take_python_step(&thread->view, greenlet, &rule->step, 0);
   }
   return false;
 }
