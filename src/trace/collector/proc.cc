@@ -25,17 +25,18 @@ fs::path ProcessFolder(uint32_t pid) {
   return "/proc/" + std::to_string(IdInProc(static_cast<int>(pid)));
 }
 
-// A task's numbers, from that in the namespace of /proc inwards.
-std::vector<uint32_t> NumbersOf(const fs::path& folder) {
-  constexpr std::string_view kKey = "NSpid:";
+std::vector<uint32_t> StatusOf(const fs::path& folder, std::string_view key) {
   std::ifstream status(folder / "status");
   for (std::string line; std::getline(status, line);) {
-    if (!line.starts_with(kKey)) continue;
-    std::istringstream numbers(line.substr(kKey.size()));
+    if (!line.starts_with(key)) continue;
+    std::istringstream numbers(line.substr(key.size()));
     return {std::istream_iterator<uint32_t>(numbers), {}};
   }
   return {};
 }
+
+// A task's numbers, from that in the namespace of /proc inwards.
+std::vector<uint32_t> NumbersOf(const fs::path& folder) { return StatusOf(folder, "NSpid:"); }
 
 }  // namespace
 
@@ -82,6 +83,11 @@ std::vector<Mapping> MappedCode(const fs::path& folder) {
     if (code.replaced) code.path.resize(code.path.size() - kDeleted.size());
   }
   return all;
+}
+
+uint64_t LibraryKib(const fs::path& folder) {
+  const std::vector<uint32_t> size = StatusOf(folder, "VmLib:");
+  return size.empty() ? 0 : size[0];
 }
 
 fs::path LinkOf(const fs::path& folder, const Mapping& mapping) {

@@ -29,6 +29,9 @@ struct Mapping {
 };
 std::vector<Mapping> MappedCode(const std::filesystem::path& folder);
 
+// How much of that is outside the program itself, or 0 if the process is gone.
+uint64_t LibraryKib(const std::filesystem::path& folder);
+
 // The link to what is mapped there. To follow it takes CAP_CHECKPOINT_RESTORE.
 std::filesystem::path LinkOf(const std::filesystem::path& folder, const Mapping& mapping);
 // By which we can open the mapped file, though the process be in a container.

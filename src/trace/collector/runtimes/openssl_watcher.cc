@@ -67,6 +67,9 @@ bool OpenSslWatcher::Tend(uint32_t pid, Watched& watched, Nanos now) {
 
 bool OpenSslWatcher::Look(uint32_t pid, Watched& watched, Nanos now) {
   const std::filesystem::path folder = ProcFolder(pid);
+  // Its maps take many times as long to read.
+  const uint64_t library_kib = LibraryKib(folder);
+  if (library_kib != 0 && library_kib == watched.library_kib) return true;
   std::error_code gone;
   const std::string program = std::filesystem::read_symlink(folder / "exe", gone);
   bool settled = true;
@@ -92,6 +95,7 @@ bool OpenSslWatcher::Look(uint32_t pid, Watched& watched, Nanos now) {
         LogOnce(fmt::format("frames inside TLS are not read from {}: {}", code.path, error.what()));
     }
   }
+  watched.library_kib = settled ? library_kib : 0;
   return settled;
 }
 
@@ -128,8 +132,11 @@ std::optional<OpenSslWatcher::Probes> OpenSslWatcher::Place(uint32_t pid,
   const std::optional<Permit> permit = prober_.Allow(
       file, *version, whole_machine_ ? Prober::Tie::kAllIfLeased : Prober::Tie::kProcess);
   if (!permit) return std::nullopt;
-  const std::vector<Uprobes::Site> sites = PlanOpenSslProbes(ElfImage(HeldPath(file)));
+  const std::vector<Uprobes::Site> sites =
+      plans_.contains(*version) ? plans_[*version] : PlanOpenSslProbes(ElfImage(HeldPath(file)));
   if (VersionOf(HeldPath(file)) != version) return std::nullopt;
+  if (plans_.size() == kMaxPlaced) plans_.clear();
+  plans_[*version] = sites;
   const uint32_t task = whole_machine_ && permit->lease ? kEveryProcess : pid;
   auto probes = std::make_shared<const Uprobes>(prober_, programs_.progs.on_openssl_probe, task,
                                                 file, *permit, sites);

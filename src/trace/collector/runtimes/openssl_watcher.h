@@ -33,6 +33,7 @@ class OpenSslWatcher {
     Nanos next_look = 0;
     uint64_t program = 0;  // These two are 0 until it is seen to have the library.
     Nanos born = 0;
+    uint64_t library_kib = 0;  // At the last look that settled all files.
     std::map<std::string, Probes> files;  // By Mapping::inode. Null for one that cannot have any.
   };
 
@@ -52,6 +53,7 @@ class OpenSslWatcher {
   std::map<uint32_t, Watched> watched_;  // By pid.
   // By file and pid, or kEveryProcess.
   std::map<std::pair<FileVersion, uint32_t>, std::weak_ptr<const Uprobes>> placed_;
+  std::map<FileVersion, std::vector<Uprobes::Site>> plans_;
   std::map<std::string, bool> programs_with_it_;
   std::set<std::string> logged_;
 };

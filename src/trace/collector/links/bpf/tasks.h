@@ -78,8 +78,7 @@ static __always_inline bool follow_python(struct thread* thread, u64 self, u32 f
     return reads != accepted ||
            follow_greenlet(thread, word_if_address(python->running_greenlet), fd, accepted);
   }
-  // A new task may write before anything awaits it. Then the answer is looked at too.
-  if (accepted || (reads && socket->linked)) return true;
+  if (accepted) return true;
   u32 client = find_asyncio_client(thread, python, fd);
   u32 id = client ? served_connection(client - 1) : 0;
   socket->linked = id != 0;
@@ -93,6 +92,8 @@ __noinline int find_tasks_client(struct thread* thread, u32 fd) {
   u64 self = thread_pointer();
   struct task_state* state = &thread->tasks;
   if (!socket) return 0;
+  // A new task may write before anything awaits it. Only then is the answer looked at too.
+  if (state->awaits && thread->op == OP_READ && socket->linked) return 0;
   u64 virtual_thread = running_virtual_thread(thread);
   if (virtual_thread) {
     state->carries = true;
