@@ -52,13 +52,13 @@ struct Thread {
 class Encoder {
  public:
   std::string Encode(const Batch& batch, const KnownFiles& files) {
-    events_ = WithTasksSwapped(batch.events);
+    events_ = batch.events;
+    if (FindTiesAndTasks(batch.header)) SwapTasks();
     Numbering<Id> ids;
     ids.Number(
         events_.size(), [events = events_](size_t i) { return events[i].thread; },
         Room(thread_of_, events_.size()));
     threads_.assign(ids.keys().size(), {});
-    FindTies(batch.header);
     Classify(files);
     Separate();
     Attach();
@@ -71,21 +71,23 @@ class Encoder {
   }
 
  private:
-  std::span<const Event> WithTasksSwapped(const std::vector<Event>& events) {
-    if (std::ranges::find(events, Type::kTask, &Event::type) == events.end()) return events;
-    swapped_ = events;
+  void SwapTasks() {
+    swapped_.assign(events_.begin(), events_.end());
     for (Event& event : swapped_) SwapIf(Mask(event.type == Type::kTask), event);
-    return swapped_;
+    events_ = swapped_;
   }
 
-  [[gnu::noinline]] void FindTies(const BatchHeader& header) {
+  // Returns whether there is any task.
+  [[gnu::noinline]] bool FindTiesAndTasks(const BatchHeader& header) {
     const std::span events = events_;
     uint32_t* tie = Room(tie_room_, events.size());
     Nanos previous = header.begin / kTick;
     Nanos disorder = 0;
+    bool tasks = false;
     for (uint32_t i = 0; i < events.size(); ++i) {
       const Nanos step = TickOf(events[i]) - std::exchange(previous, TickOf(events[i]));
       disorder |= step;
+      tasks |= events[i].type == Type::kTask;
       *tie = i;
       tie += step == 0;
     }
@@ -93,6 +95,7 @@ class Encoder {
       throw Error("an event's time is out of order");
     }
     ties_ = {tie_room_.data(), tie};
+    return tasks;
   }
 
   // Takes every event for a marker, and lists those that may be quiet exits. Then looks at those.

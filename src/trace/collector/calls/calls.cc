@@ -16,7 +16,6 @@ class Calls : public Extension {
   void Step(Harvest& harvest) override {
     const std::span<Event> events = harvest.events;
     if (harvest.hole_end != 0) omissions_.Forget(harvest.hole_end);
-    overtaken_.Mend(events);
     overlaps_.Begin(events);
     with_closes_.clear();
     size_t copied = 0;
@@ -26,6 +25,8 @@ class Calls : public Extension {
       if (event.type == Type::kEnter) {
         Enter(event, index);
       } else if (event.type == Type::kExit) {
+        if ((event.flags & FLAG_COUNTED) != 0)
+          overtaken_.Mend(events.first(index + 1).subspan(copied));
         Exit(events, index);
         descriptors_.NoteExit(event.thread);
         overlaps_.NoteRunning(event);

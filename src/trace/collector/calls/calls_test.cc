@@ -105,7 +105,8 @@ TEST(Overtaken, AWriteIsEnteredBeforeItsBytesAreRead) {
   const Event exit = Write(43, 1, 4, 4, FLAG_COUNTED);
   const Event wake = {.time = exit.time, .thread = 1, .object = 2, .type = Type::kWake};
   std::vector events = {read(0, 0), read(10, 4), Entry(40, 1), wake, exit};
-  Overtaken().Mend(events);
+  Overtaken overtaken;
+  for (const size_t end : {1, 2, 5}) overtaken.Mend(std::span(events).first(end));
   EXPECT_EQ(events, (std::vector{read(0, 0), Entry(10, 1), read(10, 4), wake, exit}));
 }
 

@@ -34,17 +34,13 @@ void MoveEntry(std::span<Event> events) {
 }  // namespace
 
 void Overtaken::Mend(std::span<Event> events) {
-  for (size_t index = 0; index < events.size(); ++index) {
-    const Event& event = events[index];
-    if ((event.flags & (FLAG_COUNTED | FLAG_SOCKET)) != FLAG_COUNTED || event.type != Type::kExit ||
-        event.value <= 0)
-      continue;
-    Read& read = last_reads_[event.object % last_reads_.size()];
-    if (event.op == Op::kRead) {
-      read = {event.object, event.position + event.value};
-    } else if (read.object == event.object && IsPast(read.end, event)) {
-      MoveEntry(events.first(index + 1).last(std::min(index + 1, kFarthest)));
-    }
+  const Event& event = events.back();
+  if ((event.flags & (FLAG_COUNTED | FLAG_SOCKET)) != FLAG_COUNTED || event.value <= 0) return;
+  Read& read = last_reads_[event.object % last_reads_.size()];
+  if (event.op == Op::kRead) {
+    read = {event.object, event.position + event.value};
+  } else if (read.object == event.object && IsPast(read.end, event)) {
+    MoveEntry(events.last(std::min(events.size(), kFarthest)));
   }
 }
 

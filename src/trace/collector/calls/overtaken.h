@@ -11,7 +11,7 @@ namespace stitch {
 // bytes. This moves its entry before that read.
 class Overtaken {
  public:
-  // The exits must still have FLAG_COUNTED.
+  // The last of `events` is an exit, which still has the kernel side's flags.
   void Mend(std::span<Event> events);
 
  private:

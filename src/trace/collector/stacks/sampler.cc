@@ -88,14 +88,16 @@ class Sampler : public Extension {
 
   void AddEvents(Nanos shift, std::vector<Event>& events) override {
     auto sample = unwinding_.begin();
-    for (const BackgroundUnwinder::Frames& own : unwinder_.Take()) {
+    for (BackgroundUnwinder::Frames& own : unwinder_.Take()) {
       auto& [record, frames] = *sample++;
       if (own && !own->empty() && own->back().callers_missing &&
           std::ranges::none_of(*own, &StackFrame::own)) {
         programs_->bss->deep_processes[record.process % DEEP_PROCESSES] = record.process;
       }
       unnamed_ += !own;
-      if (own) frames.insert(frames.end(), own->begin(), own->end());
+      if (own)
+        frames.insert(frames.end(), std::move_iterator(own->begin()),
+                      std::move_iterator(own->end()));
       Report(record, frames, own && !own->empty());
     }
     unwinding_.clear();
@@ -134,6 +136,7 @@ class Sampler : public Extension {
     std::atomic_ref(programs_->bss->planned_kinds) |= 1U << plan.kind;
   }
 
+  // One that is only plumbing has no name.
   const StackFrame& KernelFrame(uint64_t address) {
     if (kernel_sites_.size() == kMostKernelSites) kernel_sites_.clear();
     const auto [at, added] = kernel_sites_.try_emplace(address);
@@ -144,7 +147,7 @@ class Sampler : public Extension {
       std::string name = Readable(programs_->bss->kernel_name);
       // Code with no symbol is given as its address, which must stay here.
       if (name.starts_with("0x")) name = "[kernel]";
-      at->second = {.name = name, .reason = ReasonOfKernel(name)};
+      if (!IsKernelPlumbing(name)) at->second = {.name = name, .reason = ReasonOfKernel(name)};
     }
     return at->second;
   }
@@ -153,12 +156,14 @@ class Sampler : public Extension {
     std::vector<StackFrame> frames;
     for (const uint64_t address :
          std::span(record.kernel, record.kernel_bytes / sizeof(uint64_t))) {
-      StackFrame frame = KernelFrame(address - 1);
+      const StackFrame& known = KernelFrame(address - 1);
+      if (known.name.empty()) continue;
+      frames.reserve(kUsualFrames);
+      StackFrame& frame = frames.emplace_back(known);
       if (frame.reason == Reason::kRefault &&
           !refaults_.Prevail(record.pid, static_cast<Nanos>(record.time))) {
         frame.reason = Reason::kNone;
       }
-      if (!IsKernelPlumbing(frame.name)) frames.push_back(std::move(frame));
     }
     return frames;
   }

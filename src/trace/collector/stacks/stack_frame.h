@@ -7,6 +7,8 @@
 
 namespace stitch {
 
+inline constexpr size_t kUsualFrames = 32;  // Few stacks have more.
+
 struct StackFrame {
   std::string name;  // Its function's, or else its file's in brackets.
   bool own = false;

@@ -30,9 +30,10 @@ std::string StackLabel(std::span<const StackFrame> frames) {
         i > 0 && i + 1 < frames.size() && is_like(frames[i - 1]) && is_like(frames[i + 1]);
     if (!frame.own && inside_run) continue;
     if (!(placed && frame.own && frame.named)) label += kForeignFrame;
-    std::string name = frame.name.substr(0, kLongestName);
-    std::ranges::replace(name, '\n', ' ');
-    label += name + '\n';
+    const size_t start = label.size();
+    label.append(frame.name, 0, kLongestName);
+    std::ranges::replace(std::span(label).subspan(start), '\n', ' ');
+    label += '\n';
     ++kept;
   }
   return label;

@@ -171,6 +171,8 @@ std::optional<std::vector<StackFrame>> Unwinder::Walk(const StackCopy& stack,
   static const Site kWithFramePointer;
   std::vector<StackFrame> frames;
   std::vector<uint64_t> seen;
+  frames.reserve(kUsualFrames);
+  seen.reserve(kUsualFrames);
   std::optional<std::pair<uint64_t, Site>> recursion;
   Registers registers(stack);
   RuntimeReader* const reader = ReaderOf(stack.process);
