@@ -117,6 +117,8 @@ def dial():
         ["ip", "route", "add", "192.0.2.0/24", "dev", "lo", "src", "127.0.0.1"], check=True
     )
     with socket.socket() as blocking, pytest.raises(ConnectionRefusedError):
+        with pytest.raises(OSError):
+            blocking.recv(1)  # It is seen with no addresses, as when `connect` is preempted early.
         blocking.connect(("127.0.0.1", 1))
     for address in (("127.0.0.1", 2), ("192.0.2.2", 3)):
         with socket.socket() as polled:

@@ -61,10 +61,13 @@ static __always_inline u32 unread_bytes(u64 sk) {
   return unread > 0 ? unread : 0;
 }
 
-// A refusal may come before `connect` returns, so the socket needs its id by then.
+// A refusal may come before `connect` returns, so the socket needs its id by then. A definition
+// from before this has no addresses.
 static __always_inline void note_dialling(u64 sk) {
   u64 inode = find_thread(bpf_get_current_task_btf()) ? socket_inode(sk) : 0;
-  if (inode != 0 && socket_kind(sk) == KIND_TCP && !is_subflow(sk)) socket_object(sk, inode);
+  if (inode == 0 || socket_kind(sk) != KIND_TCP || is_subflow(sk)) return;
+  struct object* object = socket_object(sk, inode);
+  if (object) object->epoch = 0;
 }
 
 // `close` and `shutdown` mark the socket first, and run in their caller. So does a listener's end.
