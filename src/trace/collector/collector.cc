@@ -21,7 +21,7 @@ namespace {
 
 constexpr Nanos kEpochTime = kSecond;
 constexpr Nanos kShortestEpoch = 100 * kMillisecond;
-// The kernel does not say when it skipped a program, so such a gap is as long as a sleep.
+// A gap that bpf/stand_ins.h cannot date is as long as a sleep.
 constexpr Nanos kLongestSleep = 250 * kMillisecond;
 // An epoch ends early with this many, which bounds the catalog however fast objects come and go.
 constexpr size_t kEpochDefinitions = 1 << 14;

@@ -5,14 +5,22 @@
 
 #include "sockets.h"
 
-s32 tasks_held;  // Off their CPU, perhaps in one of our programs.
+s32 tasks_held;  // Off their CPU, perhaps in our program at an exit.
 u64 held_since;  // When the first was, since user space cleared this.
 
-// A task cannot migrate while it runs a program. So this dates the skips, which the kernel does not.
+// A task cannot migrate while it runs a program. `running` counts the one that asks.
+static __always_inline bool is_held_at_exit(struct task_struct* task, u32 running) {
+  if (!bpf_core_field_exists(task->migration_disabled) ||
+      likely(task->migration_disabled <= running))
+    return false;
+  const struct pt_regs* regs = (struct pt_regs*)bpf_task_pt_regs(task);
+  return (long)regs->number >= 0 && !is_in_call(regs, true);
+}
+
+// This dates the skips, which the kernel does not.
 static __always_inline void note_held_programs(struct task_struct* from, struct task_struct* to) {
-  if (!bpf_core_field_exists(from->migration_disabled)) return;
-  if (unlikely(to->migration_disabled) && tasks_held > 0) __sync_fetch_and_add(&tasks_held, -1);
-  if (likely(from->migration_disabled <= 1)) return;  // Once is for this program.
+  if (unlikely(tasks_held > 0) && is_held_at_exit(to, 0)) __sync_fetch_and_add(&tasks_held, -1);
+  if (!is_held_at_exit(from, 1)) return;
   __sync_fetch_and_add(&tasks_held, 1);
   __sync_val_compare_and_swap(&held_since, 0, bpf_ktime_get_ns());
   tell_news();
