@@ -7,7 +7,7 @@ import subprocess
 from collections import defaultdict
 
 import pytest
-from tracing import LIBC, Task, in_child, needs, reap, wait_blocked
+from tracing import LIBC, Task, in_child, needs, own_number, reap, wait_blocked
 
 from lab.rig.programs import STITCH
 from lab.rig.waiting import wait_until
@@ -115,7 +115,7 @@ def test_a_process_keeps_its_tier_when_its_first_thread_has_ended(record, cgroup
     def run():
         (group / "cgroup.procs").write_text("0")
         Task(lambda: (os.read(gate[0], 1), os.getppid(), os.read(gate[0], 1), os._exit(0)))
-        LIBC.syscall(SYS_EXIT, 0)
+        LIBC.syscall(own_number(SYS_EXIT), 0)
 
     child = in_child(run)
     wait_until(lambda: is_zombie(child), "the first thread to end")

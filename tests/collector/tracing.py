@@ -18,6 +18,12 @@ LIBC = ctypes.CDLL(None, use_errno=True)
 CLONE_NEWNET = 0x40000000
 SYS_FUTEX = 202
 FUTEX_WAIT, FUTEX_WAKE, FUTEX_PRIVATE = 0, 1, 128
+ON_ARM64 = {0: 63, 45: 207, 60: 93, 61: 260, 72: 25, 73: 32, 128: 137, 202: 98, 219: 128}
+
+
+def own_number(syscall):
+    """Events and tests have x86-64's numbers of calls, whatever the machine."""
+    return ON_ARM64.get(syscall, syscall) if os.uname().machine == "aarch64" else syscall
 
 
 class Trace:
@@ -167,7 +173,7 @@ def in_new_network(function):
 
 def wait_blocked(tid, syscall, argument=None):
     """Waits until a thread sleeps in a system call, whose first argument may be given."""
-    wanted = f"{syscall} " + ("" if argument is None else f"{argument:#x} ")
+    wanted = f"{own_number(syscall)} " + ("" if argument is None else f"{argument:#x} ")
 
     def blocked():
         with open(f"/proc/{tid}/syscall") as state:
@@ -177,4 +183,4 @@ def wait_blocked(tid, syscall, argument=None):
 
 
 def futex(address, operation, value, timeout=None):
-    return LIBC.syscall(SYS_FUTEX, ctypes.c_void_p(address), operation, value, timeout)
+    return LIBC.syscall(own_number(SYS_FUTEX), ctypes.c_void_p(address), operation, value, timeout)

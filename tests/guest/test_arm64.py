@@ -55,20 +55,26 @@ def test_both_kinds_of_machine_give_the_same_digests_and_verdicts(case, tmp_path
         assert ours or question == "why"
 
 
-def test_an_arm64_stitcher_takes_an_x86_fleet_and_leaves_a_folder_that_x86_reads(tmp_path):
-    """The emulator has too few timers for etcd's client, and cannot tell who calls without TLS."""
-    recordings, certs = tmp_path / "recordings", tmp_path / "certs"
-    Fleet(hosts=6, seconds=4, seed=3, rate=100_000, start=1767225600).record(recordings)
+def test_stitchers_of_both_kinds_share_a_cluster_and_each_others_folders(tmp_path):
+    """The emulator cannot tell who calls without TLS. It has timers for only 32 threads, so its
+    stitcher is shown a machine with two CPUs."""
+    recordings, certs, cpus = tmp_path / "recordings", tmp_path / "certs", tmp_path / "cpus"
+    Fleet(hosts=12, seconds=4, seed=3, rate=50_000, start=1767225600).record(recordings)
     subprocess.run([STITCH, "certs", f"--output={certs}", "--http-hosts=127.0.0.1"], check=True)
-    with Cluster(tmp_path / "cluster", 1, [f"--tls={certs}"]) as cluster:
-        (node,) = cluster.nodes
-        for program in ["taskset", "3", *EMULATED], [STITCH]:
-            node.kill()
-            node.command[: node.command.index("serve")] = program
-            node.start()
-            if program != [STITCH]:
+    cpus.write_text("0-1\n")
+    shrink = f"for f in possible online; do mount --bind {cpus} /sys/devices/system/cpu/$f; done"
+    small = ["taskset", "3", "unshare", "--mount", "sh", "-ec", f'{shrink}; exec "$@"', "sh"]
+    with Cluster(tmp_path / "cluster", 3, [f"--tls={certs}"]) as cluster:
+        for arm64 in cluster.nodes[:1], cluster.nodes[1:]:
+            for node in cluster.nodes:
+                node.kill()
+                program = [*small, *EMULATED] if node in arm64 else [STITCH]
+                node.command[: node.command.index("serve")] = program
+                node.start()
+            if len(arm64) == 1:
                 cluster.client_flags = [f"--certs={certs}/collector"]
                 cluster.json("replay", "--speed=max", str(recordings))
             cluster.client_flags = [f"--certs={certs}/reader"]
             cluster.settle(600)
+            print(cluster.json("status"))
             assert differences(cluster, recordings) == []

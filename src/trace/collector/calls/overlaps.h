@@ -19,8 +19,8 @@ class Overlaps {
   // Before the checks of these events, in which it may also flag earlier ones.
   void Begin(std::span<Event> events);
 
-  // For an exit with FLAG_COUNTED, FLAG_SOCKET or FLAG_KERNEL_TLS. It clears those, and FLAG_PROMPT.
-  // Returns whether counted calls may have raced.
+  // For an exit with FLAG_COUNTED, FLAG_SOCKET or FLAG_KERNEL_TLS. It clears those, and
+  // FLAG_PROMPT. Returns whether counted calls may have raced.
   bool Check(size_t index);
 
   // The same for the entry to a transfer.

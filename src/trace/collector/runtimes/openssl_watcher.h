@@ -33,7 +33,7 @@ class OpenSslWatcher {
     Nanos next_look = 0;
     uint64_t program = 0;  // These two are 0 until it is seen to have the library.
     Nanos born = 0;
-    uint64_t library_kib = 0;  // At the last look that settled all files.
+    uint64_t library_kib = 0;             // At the last look that settled all files.
     std::map<std::string, Probes> files;  // By Mapping::inode. Null for one that cannot have any.
   };
 
