@@ -14,7 +14,7 @@ static __always_inline bool is_held_at_exit(struct task_struct* task, u32 runnin
       likely(task->migration_disabled <= running))
     return false;
   const struct pt_regs* regs = (struct pt_regs*)bpf_task_pt_regs(task);
-  return (long)regs->number >= 0 && !is_in_call(regs, true);
+  return !(task->flags & PF_KTHREAD) && (long)regs->number >= 0 && !is_in_call(regs, true);
 }
 
 // This dates the skips, which the kernel does not.
