@@ -14,8 +14,8 @@ namespace stitch {
 namespace {
 
 constexpr uint64_t kLowestAddress = 4096;
-constexpr size_t kBlockBytes = 512;  // A part of a page, so all of it is mapped or none.
-constexpr size_t kBlocks = 127;
+constexpr size_t kBlockBytes = 2048;  // A part of a page, so all of it is mapped or none.
+constexpr size_t kBlocks = 61;
 
 struct Block {
   uint64_t glance = 0;

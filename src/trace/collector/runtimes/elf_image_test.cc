@@ -54,7 +54,7 @@ TEST(ElfImage, AFileThatClaimsAHugeTableIsNotRead) {
   const ScratchFolder folder;
   const std::filesystem::path path = WriteLibrary(folder, sizeof(Elf64_Sym) << 26);
   EXPECT_TRUE(ElfImage(path).segments().empty());
-  EXPECT_EQ(Binary(path, true).SiteAt(4096).function, "");
+  EXPECT_EQ(Binary(path, true).SiteAt(4096, true).function, "");
 }
 
 TEST(ElfImage, AFileWhoseUnwindTablesHaveNoSectionLeaksNothing) {
@@ -62,7 +62,7 @@ TEST(ElfImage, AFileWhoseUnwindTablesHaveNoSectionLeaksNothing) {
   constexpr uint64_t kSymbolBytes = sizeof(Elf64_Sym) << 16;
   const std::filesystem::path path = WriteLibrary(folder, kSymbolBytes);
   const size_t before = AllocatedBytes();
-  for (int i = 0; i < 8; ++i) EXPECT_EQ(Binary(path, true).SiteAt(4096).function, "");
+  for (int i = 0; i < 8; ++i) EXPECT_EQ(Binary(path, true).SiteAt(4096, true).function, "");
   EXPECT_LT(AllocatedBytes(), before + kSymbolBytes);
 }
 

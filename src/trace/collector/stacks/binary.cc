@@ -129,8 +129,11 @@ uint64_t Binary::Bias(uint64_t start, uint64_t file_offset) const {
   return start - (code_.address + file_offset - code_.file_offset);
 }
 
-const Site& Binary::SiteAt(uint64_t address) {
-  if (sites_.size() == kMaxSites) sites_.clear();
+const Site& Binary::SiteAt(uint64_t address, bool innermost) {
+  if (sites_.size() == kMaxSites) {
+    sites_.clear();
+    functions_.clear();
+  }
   const auto [at, added] = sites_.try_emplace(address);
   if (added && symbols_) {
     if (!DescribeGo(address, at->second)) {
@@ -138,14 +141,19 @@ const Site& Binary::SiteAt(uint64_t address) {
       ReadUnwindRule(address, at->second);
     }
     // On arm64, glibc's loop has no such instruction.
-    if (Spins(address) || (kArm64 && at->second.function == "pthread_spin_lock"))
+    if ((innermost && Spins(address)) || (kArm64 && at->second.function == "pthread_spin_lock"))
       at->second.reason = Reason::kSpinning;
   }
   return at->second;
 }
 
-void Binary::Name(uint64_t address, Site& site) const {
-  if (const auto symbol = symbols_->FunctionAt(address)) site.function = Readable(symbol->name);
+void Binary::Name(uint64_t address, Site& site) {
+  if (const std::optional<uint64_t> start = symbols_->StartOfFunction(address)) {
+    std::string& name = functions_[*start];
+    if (const auto symbol = name.empty() ? symbols_->FunctionAt(address) : std::nullopt)
+      name = Readable(symbol->name);
+    site.function = name;
+  }
   site.own = own_ && !IsStandard(site.function);
   for (const std::string_view name : inlined_.At(address)) site.inlined.emplace_back(name);
   site.reason = ReasonOfRuntime(site.function);
@@ -197,7 +205,8 @@ std::string Binary::VariableAt(uint64_t address) const {
 
 size_t Binary::MemoryBytes() const {
   constexpr size_t kSiteBytes = 200;
-  return table_bytes_ + inlined_.MemoryBytes() + sites_.size() * kSiteBytes +
+  return table_bytes_ + inlined_.MemoryBytes() +
+         (sites_.size() + functions_.size() / 2) * kSiteBytes +
          (symbols_ ? symbols_->MemoryBytes() : 0);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
 #include <filesystem>
@@ -49,8 +50,8 @@ class Binary {
   // What a process adds to an address, if it maps this offset of the file at `start`.
   uint64_t Bias(uint64_t start, uint64_t file_offset) const;
 
-  // Valid until the next call.
-  const Site& SiteAt(uint64_t address);
+  // Valid until the next call. `innermost` is false for an address within a call's instruction.
+  const Site& SiteAt(uint64_t address, bool innermost);
 
   // Whether that could wait for a file server.
   bool MayStallAt(uint64_t address) const { return remote_ && !sites_.contains(address); }
@@ -73,7 +74,7 @@ class Binary {
   void ReadSegments();
   void ReadGoTables(const std::filesystem::path& path);
   bool DescribeGo(uint64_t address, Site& site) const;
-  void Name(uint64_t address, Site& site) const;
+  void Name(uint64_t address, Site& site);
   void ReadUnwindRule(uint64_t address, Site& site) const;
   bool Spins(uint64_t address) const;
 
@@ -92,6 +93,7 @@ class Binary {
   std::unique_ptr<GoProgram> go_;
   std::string go_module_;
   absl::node_hash_map<uint64_t, Site> sites_;
+  absl::flat_hash_map<uint64_t, std::string> functions_;  // Of those, by their starts.
 };
 
 }  // namespace stitch

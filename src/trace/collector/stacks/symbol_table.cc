@@ -69,11 +69,23 @@ bool SymbolTable::ExportsAny(std::initializer_list<std::string_view> names) cons
   return found;
 }
 
+const SymbolTable::Symbol* SymbolTable::Covering(const std::vector<Symbol>& symbols,
+                                                 uint64_t address) {
+  const auto after = std::ranges::upper_bound(symbols, address, {}, &Symbol::start);
+  return after == symbols.begin() || address - after[-1].start >= after[-1].size ? nullptr
+                                                                                 : &after[-1];
+}
+
+std::optional<uint64_t> SymbolTable::StartOfFunction(uint64_t address) const {
+  const Symbol* found = Covering(functions_, address);
+  return found != nullptr ? std::optional(found->start) : std::nullopt;
+}
+
 std::optional<SymbolTable::Match> SymbolTable::Find(const std::vector<Symbol>& symbols,
                                                     uint64_t address) const {
-  const auto after = std::ranges::upper_bound(symbols, address, {}, &Symbol::start);
-  if (after == symbols.begin() || address - after[-1].start >= after[-1].size) return std::nullopt;
-  const Symbol& found = after[-1];
+  const Symbol* covering = Covering(symbols, address);
+  if (covering == nullptr) return std::nullopt;
+  const Symbol& found = *covering;
   std::array<char, kLongestName + 1> text{};
   const char* name = text.data();
   if (GElf_Sym symbol{}; names_begin_ == 0) {

@@ -25,6 +25,7 @@ class SymbolTable {
   SymbolTable(Dwfl_Module* module, int fd);
 
   std::optional<Match> FunctionAt(uint64_t address) const { return Find(functions_, address); }
+  std::optional<uint64_t> StartOfFunction(uint64_t address) const;
   std::optional<Match> VariableAt(uint64_t address) const { return Find(variables_, address); }
 
   bool ExportsAny(std::initializer_list<std::string_view> names) const;
@@ -38,6 +39,7 @@ class SymbolTable {
     uint32_t name;  // An offset in the names, or in a stripped file libdw's index.
   };
 
+  static const Symbol* Covering(const std::vector<Symbol>& symbols, uint64_t address);
   std::optional<Match> Find(const std::vector<Symbol>& symbols, uint64_t address) const;
 
   Dwfl_Module* module_;

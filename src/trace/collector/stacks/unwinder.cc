@@ -189,7 +189,7 @@ std::optional<std::vector<StackFrame>> Unwinder::Walk(const StackCopy& stack,
       if (binary == nullptr) return std::nullopt;
       const uint64_t address = instruction - binary->Bias(code->start, code->file_offset);
       if (files == Files::kKnownOnly && binary->MayStallAt(address)) return std::nullopt;
-      site = &binary->SiteAt(address);
+      site = &binary->SiteAt(address, registers.innermost());
     }
     const size_t before = frames.size();
     const bool of_kernel = code != nullptr && code->path == "[vdso]";

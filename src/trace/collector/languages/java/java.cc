@@ -60,15 +60,16 @@ class JavaReader : public RuntimeReader {
   void Forget() override {
     code_.Forget();
     methods_ = {};
+    classes_ = {};
   }
   size_t MemoryBytes() const override {
-    return code_.MemoryBytes() + methods_.size() * kBytesForName;
+    return code_.MemoryBytes() + (methods_.size() + classes_.size()) * kBytesForName;
   }
 
  private:
   const JavaMethod& MethodAt(uint64_t address) {
     const auto [known, added] = methods_.try_emplace(address);
-    if (added) known->second = ReadJavaMethod(vm_, address);
+    if (added) known->second = ReadJavaMethod(vm_, address, classes_);
     return known->second;
   }
 
@@ -122,6 +123,7 @@ class JavaReader : public RuntimeReader {
   CodeCache code_;
   java_plan locks_;
   absl::flat_hash_map<uint64_t, JavaMethod> methods_;
+  JavaClasses classes_;
   uint64_t java_caller_ = 0;  // The stack pointer in the frame that called the last Java method.
 };
 

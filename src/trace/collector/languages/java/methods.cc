@@ -76,20 +76,24 @@ std::optional<StackFrame> JavaFrame(std::string type, std::string_view method, b
   return frame;
 }
 
-JavaMethod ReadJavaMethod(const JavaVm& vm, uint64_t address) {
+JavaMethod ReadJavaMethod(const JavaVm& vm, uint64_t address, JavaClasses& classes) {
   const uint64_t constant = vm.Get(address, "Method._constMethod");
   const uint64_t pool = vm.Get(constant, "ConstMethod._constants");
-  const uint64_t type = vm.Get(pool, "ConstantPool._pool_holder");
-  // The class has another pool if an agent has changed it, but that leads back to it too.
-  if (type == 0 ||
-      vm.Get(vm.Get(type, "InstanceKlass._constants"), "ConstantPool._pool_holder") != type)
-    return {UnreadFrame()};
+  auto known = classes.find(pool);
+  if (known == classes.end()) {
+    const uint64_t type = vm.Get(pool, "ConstantPool._pool_holder");
+    // The class has another pool if an agent has changed it, but that leads back to it too.
+    if (type == 0 ||
+        vm.Get(vm.Get(type, "InstanceKlass._constants"), "ConstantPool._pool_holder") != type)
+      return {UnreadFrame()};
+    const std::string name = vm.ClassName(type);
+    known = classes.emplace(pool, JavaClass{name, IsFromFile(vm, type, name)}).first;
+  }
   const uint64_t bytecodes = constant + vm.SizeOf("ConstMethod");
-  const std::string name = vm.ClassName(type);
-  return {
-      JavaFrame(name, vm.SymbolInPool(pool, vm.Get<uint16_t>(constant, "ConstMethod._name_index")),
-                IsFromFile(vm, type, name)),
-      bytecodes, bytecodes + vm.Get<uint16_t>(constant, "ConstMethod._code_size")};
+  const std::string name =
+      vm.SymbolInPool(pool, vm.Get<uint16_t>(constant, "ConstMethod._name_index"));
+  return {JavaFrame(known->second.name, name, known->second.from_file), bytecodes,
+          bytecodes + vm.Get<uint16_t>(constant, "ConstMethod._code_size")};
 }
 
 }  // namespace stitch
