@@ -60,3 +60,11 @@ it then goes on in the very poll in which another event is truly lost, the count
 second gap is not marked. A task that stays preempted in a half-written event holds back progress, and
 the other CPUs' events wait in the collector's memory meanwhile. No real kernel that preempts has been
 tried.
+
+## Dating a skip
+
+The kernel counts skips and does not say when, so a gap began at the last poll. Once the collector [slept for longer](sleeping-collector.md), the first gap grew from 20 ms to 250.
+But a skip needs a task that lies preempted in the program, and such a task cannot migrate. The program at switches sees that in its `migration_disabled`, notes the time and wakes the collector, which polls every 20 ms until none is held. A gap begins at that time.
+
+Two versions were wrong, and both errors cost only CPU. Each program's own run counts in that field, so every switch seemed to hold a task; the test of the bell showed it. Then the kernel's pinned threads passed for held, and an idle collector woke 25 times a second in place of 7.
+No kernel that preempts programs was at hand, so the dating itself has not run. A skip with no time is dated to the last poll, as before.

@@ -31,7 +31,9 @@ A longer sleep must lose nothing, so the kernel side wakes the collector, with o
 A new socket does not ring. Until it has orders more of it is copied, never less.
 
 **One thing is worse.** The kernel counts the programs that it skips, but does not say when. The first such gap is therefore as long as the sleep, up to 250 ms where it was 20. For a minute after any gap the collector polls as before.
-That is also why it does not sleep for a whole window.
+That is also why it does not sleep for a whole window. Such skips have since been [dated](collector-preemption.md#dating-a-skip).
+
+A test's wait for a new socket's orders was raised to 0.2 s with this change. It passes with no wait at all, so nothing was lost there, and it is back at 0.05.
 
 ## Memory
 
