@@ -57,4 +57,5 @@ Three tries to bring it about failed: a lone stitcher on each stored archive wit
 
 The stored archives were written by builds from shortly before each release. So we built f5fd572, 1a6a978 and 981d946c, and had each write new ones, with 11 real hosts for the traffic.
 Their recordings, spools, final windows and requests were whole and unchanged. The unsealed windows came to the same events, and the same number of entering requests, as under the old release.
-`stacks` was the same for 0.1.0 and 0.2.0. For 0.3.0 its total was, but 5.8 ms of 125 s had moved to `java;[cpu]`, most of it from `postgres;java`. We did not find out why.
+`stacks` was the same for 0.1.0 and 0.2.0. For 0.3.0 its total was, but 5.8 ms of 125 s had moved to `java;[cpu]`, most of it from `postgres;java`.
+The stored sums are the same. All 13 rows that moved were waits followed from PostgreSQL back to its client, and `CalledRoute` now draws those where requests call that tier, so that no database seems to call its client. That is meant, and the changelog says so.
