@@ -47,6 +47,7 @@ std::map<Window, PieceHead> Chronicle::Reference(const Workload& workload) const
                                         [](auto& batches) { return batches[0].header.stream; });
     if (host == workload.hosts.end()) continue;
     Slicer slicer(tenure.first_window(), LostAt(tenure.start()));
+    slicer.HoldUntil(tenure.held_until());
     std::vector<SlicedWindow> sliced;
     for (uint64_t at = tenure.start().next_sequence(); at < tenure.end().next_sequence(); ++at) {
       slicer.Push(host->at(at).bytes.view(), sliced);

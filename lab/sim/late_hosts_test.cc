@@ -440,6 +440,37 @@ TEST(LateHosts, WindowsThatAreSealedWithoutAHostSaySoForGood) {
   }
 }
 
+TEST(LateHosts, OneThatIsGivenUpAndReturnsBeforeTheSealLosesOnlyTheRequestsAtTheCut) {
+  for (size_t victim = 0; victim < 3; ++victim) {
+    const auto scenario = [victim](Rig& rig, Checker& checker) {
+      Observer observer(rig, checker);
+      checker.retirement = true;
+      checker.Watch((9 + 3 * victim) * kSecond);
+      rig.hosts.back().lag = kForEver;
+      checker.Watch(2 * kSecond);
+      const Window cut = observer.Now();
+      rig.hosts[victim].lag = kForEver;
+      rig.Retire(rig.hosts[victim]);
+      checker.Watch(15 * kSecond);
+      // So that its slicer is saved and restored while it holds them.
+      rig.hosts[victim].lag = 15 * kSecond;
+      checker.Watch(11 * kSecond);
+      for (Rig::Server& server : rig.servers) server.machine.Restart();
+      Lag(rig, "", 0);
+      checker.Conclude();
+      EXPECT_GT(rig.chronicle.LatestOf(rig.hosts[victim].batches[0].header.stream)->defined_by(),
+                cut);
+      for (const WindowInfo& info : observer.Reader().Windows({cut + 2, kEndOfTime})) {
+        const PieceHead& whole = rig.workload.reference.at(info.window);
+        EXPECT_EQ(RequestsIn({info}), whole.requests) << info.window - cut;
+        EXPECT_EQ(info.head.ledger.in_graphs.count, whole.ledger.in_graphs.count)
+            << info.window - cut;
+      }
+    };
+    EXPECT_EQ(RunTrial({.seed = kPlainSeed, .duration = 45 * kSecond}, scenario).violation, "");
+  }
+}
+
 TEST(LateHosts, HostsThatDieCostNoSecondJoinAndTheSealIsLateByTheLimitAlone) {
   for (uint64_t seed = 0; seed < 6; ++seed) {
     PlayDeaths(seed, [](Rig& rig, Observer& observer) {

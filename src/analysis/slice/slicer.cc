@@ -5,6 +5,7 @@
 #include "analysis/slice/archive.h"
 #include "analysis/slice/exchange/gaps.h"
 #include "analysis/slice/filing.h"
+#include "analysis/slice/foresight.h"
 #include "analysis/slice/handover.h"
 #include "analysis/slice/marker_queue.h"
 #include "analysis/slice/markers.h"
@@ -47,6 +48,7 @@ bool RunsAnything(const slice::Host& host) {
 
 struct Slicer::State {
   void Push(std::string_view bytes, std::vector<SlicedWindow>& out);
+  void PushHeld(std::vector<SlicedWindow>& out);
   void Consume(const MarkedBatch& batch, slice::MarkerQueue& queue, std::vector<SlicedWindow>& out);
   // `serial` is as for slice::Apply, and moves past the events.
   void BookLate(uint32_t count, uint64_t& serial);
@@ -65,7 +67,7 @@ struct Slicer::State {
 
   template <typename Archive>
   void Transfer(Archive& archive) {
-    archive(host, filing, first, lost, next_tick, ended);
+    archive(host, filing, first, lost, next_tick, ended, foresight);
   }
 
   slice::Host host;
@@ -74,6 +76,7 @@ struct Slicer::State {
   LossCounts lost{};
   Nanos next_tick = 0;
   bool ended = false;
+  slice::Foresight foresight;
 };
 
 void Slicer::State::Push(std::string_view bytes, std::vector<SlicedWindow>& out) {
@@ -112,6 +115,12 @@ void Slicer::State::Push(std::string_view bytes, std::vector<SlicedWindow>& out)
   AdvanceTo(header.progress, out);
   slice::Tidy(host, batch.tails);
   if (header.last) Finish(true, out);
+}
+
+void Slicer::State::PushHeld(std::vector<SlicedWindow>& out) {
+  const slice::Foresight held = std::exchange(foresight, {});
+  if (!held.batches.empty()) slice::Define(host, held.Definitions());
+  for (const std::string& batch : held.batches) Push(batch, out);
 }
 
 void Slicer::State::Consume(const MarkedBatch& batch, slice::MarkerQueue& queue,
@@ -210,7 +219,9 @@ slice::carry::Carry Slicer::State::HandOver() const {
   slice::carry::Carry carry{.next_tick = next_tick,
                             .ended = ended,
                             .first = first,
-                            .lost_so_far = {lost.begin(), lost.end()}};
+                            .lost_so_far = {lost.begin(), lost.end()},
+                            .holds_until = foresight.until,
+                            .held = foresight.batches};
   slice::HandOver(host, carry);
   filing.HandOver(carry);
   return carry;
@@ -220,6 +231,7 @@ void Slicer::State::TakeOver(const slice::carry::Carry& carry) {
   next_tick = carry.next_tick;
   ended = carry.ended;
   first = carry.first;
+  foresight = {carry.holds_until, carry.held};
   std::copy_n(carry.lost_so_far.begin(), std::min(carry.lost_so_far.size(), lost.size()),
               lost.begin());
   slice::TakeOver(carry, host);
@@ -279,10 +291,16 @@ std::string Slicer::Checkpoint(As readable) const {
 
 void Slicer::Push(std::string_view batch, std::vector<SlicedWindow>& out) {
   STITCH_CHECK(!state_->ended);
-  state_->Push(batch, out);
+  if (!holds()) return state_->Push(batch, out);
+  if (state_->foresight.Hold(batch)) state_->PushHeld(out);
 }
 
+void Slicer::HoldUntil(Window window) { state_->foresight.until = StartOf(window); }
+
+bool Slicer::holds() const { return state_->foresight.holds(); }
+
 void Slicer::Truncate(std::vector<SlicedWindow>& out) {
+  state_->PushHeld(out);
   if (!state_->ended) state_->Finish(false, out);
 }
 
@@ -291,7 +309,8 @@ void Slicer::ShiftFiling(Nanos shift) { state_->filing.set_shift(shift); }
 void Slicer::CheckInvariants() const { slice::CheckInvariants(state_->host); }
 
 size_t Slicer::MemoryBytes() const {
-  return sizeof(State) + slice::EstimateMemory(state_->host) + state_->filing.MemoryBytes();
+  return sizeof(State) + slice::EstimateMemory(state_->host) + state_->filing.MemoryBytes() +
+         state_->foresight.bytes();
 }
 
 Window Slicer::next_window() const { return state_->filing.next_window(); }

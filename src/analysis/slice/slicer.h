@@ -38,6 +38,11 @@ class Slicer {
   // completes them all.
   void Push(std::string_view batch, std::vector<SlicedWindow>& out);
 
+  // Before the first batch of one that begins in mid-stream: it slices nothing until the batches
+  // have reached that window, and then knows what they define from the start. 0 holds nothing.
+  void HoldUntil(Window window);
+  bool holds() const;
+
   // Ends a stream that sent no last batch. What is open closes as truncated.
   void Truncate(std::vector<SlicedWindow>& out);
 

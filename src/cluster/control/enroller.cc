@@ -42,6 +42,14 @@ Window DefinedBy(const pb::OpenRequest::Stream& stream) {
   return WindowOf(stream.defined_by() == 0 ? latest : std::min(stream.defined_by(), latest)) + 1;
 }
 
+// An id is defined again with its next use, which may be seconds away. But only batches that exist
+// already can be read ahead without delaying an answer.
+Window HeldUntil(const pb::Tenure& tenure, Window now) {
+  const Window defined = tenure.defined_by();
+  if (defined <= tenure.first_window()) return 0;
+  return std::clamp(now, defined + 1, defined + WindowOf(kDefinitionPeriod));
+}
+
 // Each stream has an open tenure, or has ended for good and is in `past`.
 pb::OpenReply Locate(const pb::OpenRequest& request, const pb::ControlState& state,
                      const Departures& past,
@@ -277,6 +285,7 @@ class Admission {
     // A replay that goes on defines everything in its first batch.
     if (start.next_sequence() > 0 && !request.refuse_sealed())
       tenure.set_defined_by(DefinedBy(stream));
+    tenure.set_held_until(HeldUntil(tenure, WindowOf(peers_.Now())));
     const Nanos lead = stream.begin() - peers_.Now();
     tenure.set_replayed(request.refuse_sealed() && (lead < -kLiveLag || lead > kMaxClockLead));
     if (IsOwn(request, stream)) {

@@ -3,6 +3,7 @@
 #include "base/core/compress.h"
 #include "base/core/error.h"
 #include "base/core/wire.h"
+#include "cluster/control/state.h"
 
 namespace stitch {
 
@@ -21,6 +22,13 @@ Checkpoint DecodeCheckpoint(std::string_view bytes) {
     throw Error("a checkpoint is damaged");
   }
   return checkpoint;
+}
+
+std::unique_ptr<Slicer> NewSlicer(const pb::Tenure& tenure) {
+  auto slicer = std::make_unique<Slicer>(tenure.first_window(), LostAt(tenure.start()),
+                                         tenure.damaged_events());
+  slicer->HoldUntil(tenure.held_until());
+  return slicer;
 }
 
 Bytes PackSlicer(const Slicer& slicer, Slicer::As readable) {

@@ -18,6 +18,8 @@ Bytes EncodeCheckpoint(const Checkpoint& checkpoint);
 // The result points into `bytes`. Throws Error.
 Checkpoint DecodeCheckpoint(std::string_view bytes);
 
+// For its first batch.
+std::unique_ptr<Slicer> NewSlicer(const pb::Tenure& tenure);
 Bytes PackSlicer(const Slicer& slicer, Slicer::As readable);
 // Throws Error.
 std::unique_ptr<Slicer> UnpackSlicer(std::string_view packed);

@@ -316,6 +316,7 @@ AssertionResult Rig::Check(const Host& host) const {
       return AssertionFailure() << "batches are lost or repeated around " << tenure.DebugString();
     }
     Slicer slicer(tenure.first_window(), lost);
+    slicer.HoldUntil(tenure.held_until());
     std::vector<SlicedWindow> expected;
     // A tenure may end and leave between two looks at the state, and has then been closed.
     const bool closed = tenure.ending() == pb::CLOSED || tenure.ending() == pb::NOT_ENDED;

@@ -334,8 +334,7 @@ void Slicing::Slice(uint64_t limit, bool truncate) {
   if (restore) {
     inputs.insert(inputs.begin(), {.location = copy_.checkpoint_location()});
   } else if (!job->engine.slicer && job->engine.packed.empty()) {
-    job->engine.slicer = std::make_shared<Slicer>(tenure_.first_window(), LostAt(tenure_.start()),
-                                                  tenure_.damaged_events());
+    job->engine.slicer = NewSlicer(tenure_);
   }
   context_.storage.Load(std::move(inputs), lifetime_.Guard([this, job](std::vector<Bytes> loaded) {
     job->inputs = std::move(loaded);

@@ -72,6 +72,11 @@ class LogReader {
   void ReadBehindPauses(const RawQuery& query) {
     std::map<std::string, Nanos> wanted;
     for (const auto& [owner, found] : found_) {
+      if (found.tenure && !found.batches.empty() &&
+          StartOf(found.tenure->held_until()) > query.until) {
+        Nanos& latest = wanted[found.tenure->host()];
+        latest = std::max(latest, StartOf(found.tenure->held_until()));
+      }
       for (const auto& [sequence, batch] : found.batches) {
         const BatchHeader header = ReadBatchHeader(batch.view());
         const Nanos until = header.progress + header.clock_offset + query.after_pause;
@@ -132,11 +137,9 @@ std::optional<Nanos> StopOf(const Found& found, uint64_t end) {
 
 RawStream StreamOf(const Found& found, Nanos from) {
   RawStream stream;
-  stream.slicer =
-      found.checkpoint.empty()
-          ? std::make_unique<Slicer>(found.tenure->first_window(), LostAt(found.tenure->start()),
-                                     found.tenure->damaged_events())
-          : UnpackSlicer(DecodeCheckpoint(found.checkpoint.view()).slicer);
+  stream.slicer = found.checkpoint.empty()
+                      ? NewSlicer(*found.tenure)
+                      : UnpackSlicer(DecodeCheckpoint(found.checkpoint.view()).slicer);
   const bool ended = found.tenure && found.tenure->ending() != pb::NOT_ENDED;
   uint64_t end = found.first_sequence();
   while (found.batches.contains(end) && !(ended && end == found.tenure->end().next_sequence()))

@@ -154,7 +154,7 @@ Sliced Slice(RawStream& stream, WindowRange range, std::optional<Provenance>& pr
     const BatchHeader header = ReadBatchHeader(batch->view());
     const Nanos begin = header.begin + header.clock_offset;
     const Nanos progress = header.progress + header.clock_offset;
-    if (begin >= StartOf(margin_from + kMargin)) break;
+    if (begin >= StartOf(margin_from + kMargin) && !stream.slicer->holds()) break;
     if (SpansAPause(header) && begin < StartOf(range.end + kMargin))
       margin_from = std::max(margin_from, WindowOf(progress));
     if (!provenance && progress + kRunUp > StartOf(range.begin)) provenance.emplace();

@@ -261,6 +261,10 @@ struct Carry {
   std::vector<Job> jobs;
   std::vector<Call> calls;
   bool has_states = false;
+
+  // As in Foresight.
+  Nanos holds_until = 0;
+  std::vector<std::string> held;
 };
 
 std::string Encode(const Carry& carry);
