@@ -1,14 +1,13 @@
 #include "base/system/event_loop.h"
 
-#include <sched.h>
-
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/post.hpp>
+#include <cmath>
 #include <ctime>
-#include <fstream>
 #include <future>
 
 #include "base/core/log.h"
+#include "base/system/cpu_quota.h"
 
 namespace stitch {
 namespace {
@@ -18,6 +17,8 @@ constexpr int kSpareNice = 5;
 // Disk jobs mostly sleep in a sync, so their number does not follow the cores.
 constexpr int kDiskThreads = 8;
 constexpr Nanos kLongestSleep = 60 * kSecond;
+// A quota may be set or changed at any time.
+constexpr Nanos kQuotaPeriod = kSecond;
 
 std::mt19937_64 SeededGenerator() {
   std::random_device device;
@@ -33,19 +34,6 @@ Nanos ThreadCpuTime() {
 
 }  // namespace
 
-int UsableCores() {
-  cpu_set_t allowed;
-  int cores = sched_getaffinity(0, sizeof allowed, &allowed) == 0
-                  ? CPU_COUNT(&allowed)
-                  : static_cast<int>(std::thread::hardware_concurrency());
-  int64_t quota = 0;
-  int64_t period = 0;
-  if (std::ifstream("/sys/fs/cgroup/cpu.max") >> quota >> period && period > 0) {
-    cores = static_cast<int>(std::min<int64_t>(cores, (quota + period - 1) / period));
-  }
-  return std::max(cores, 1);
-}
-
 std::unique_ptr<SystemLoop> StartLoop(int compute_threads) {
   return std::make_unique<EventLoop>(compute_threads);
 }
@@ -60,8 +48,15 @@ EventLoop::EventLoop(int compute_threads)
       thread_([this] { Run(); }) {}
 
 Nanos EventLoop::CpuPerCore() {
-  static const int kCores = UsableCores();
-  return std::clock() * (kSecond / CLOCKS_PER_SEC) / kCores;
+  if (const Nanos now = Steady(); now >= next_quota_) {
+    next_quota_ = now + kQuotaPeriod;
+    cores_ = AllowedCores();
+    precedence_.set_quota(cores_);
+    // More threads would overdraw the quota, and then the loop stands still until that is repaid.
+    if (!stopping_) compute_pool_->Limit(std::ceil(cores_));
+  }
+  const Nanos cpu = std::clock() * (kSecond / CLOCKS_PER_SEC);
+  return cpu_per_core_ += std::lround(static_cast<double>(cpu - std::exchange(cpu_, cpu)) / cores_);
 }
 
 void EventLoop::Post(Task task) { boost::asio::post(io_, std::move(task)); }

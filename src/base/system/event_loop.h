@@ -49,6 +49,10 @@ class EventLoop final : public SystemLoop {
   std::multimap<Nanos, Task> timers_;
   std::mt19937_64 random_;
   Waits waits_;
+  double cores_ = 1;  // These four are as of the last call of CpuPerCore.
+  Nanos next_quota_ = 0;
+  Nanos cpu_ = 0;
+  Nanos cpu_per_core_ = 0;
   Precedence precedence_;
   std::optional<Timer> next_start_;
   std::optional<ThreadPool> compute_pool_;

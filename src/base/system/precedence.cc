@@ -1,6 +1,7 @@
 #include "base/system/precedence.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace stitch {
 namespace {
@@ -15,7 +16,8 @@ constexpr Nanos kLeastEvidence = 10 * kMillisecond;
 
 void Precedence::Ended(Rank rank, const Run& run) {
   --ranks_[rank].running;
-  ranks_[rank].owed_at = run.began + kPartsOfTime[rank] * run.cpu;
+  ranks_[rank].owed_at = run.began + std::lround(kPartsOfTime[rank] * static_cast<double>(run.cpu) /
+                                                 std::min(quota_, 1.0));
   if (rank == kFresh) CountCores(run);
 }
 
@@ -38,7 +40,7 @@ std::optional<Nanos> Precedence::Start(Nanos now) {
   int busy = 0;
   for (OfRank& rank : ranks_) {
     const auto may_start = [&] {
-      return &rank == &ranks_[kFresh] || busy + rank.running < cores_ ||
+      return &rank == &ranks_[kFresh] || busy + rank.running < std::min<double>(cores_, quota_) ||
              (rank.running == 0 && now >= rank.owed_at);
     };
     for (; !rank.waiting.empty() && may_start(); rank.waiting.pop_front()) {

@@ -26,6 +26,7 @@ class Precedence {
 
   explicit Precedence(int most_cores) : most_cores_(most_cores), cores_(most_cores) {}
 
+  void set_quota(double cores) { quota_ = cores; }
   void Offer(Rank rank, Task start) { ranks_[rank].waiting.push_back(std::move(start)); }
   void Ended(Rank rank, const Run& run);
   // Starts what may run. Unless a job ends or comes first, call it again at the time returned.
@@ -42,6 +43,7 @@ class Precedence {
 
   const int most_cores_;
   int cores_;
+  double quota_ = most_cores_;
   std::array<OfRank, kSpare + 1> ranks_;
   Nanos counted_at_ = 0;
   Nanos fresh_cpu_ = 0;  // Since then, like the next.

@@ -24,8 +24,8 @@ ThreadPool::~ThreadPool() {
 
 void ThreadPool::Run(Task job, bool yields) {
   std::unique_lock lock(mutex_);
-  if (idle_.empty() && workers_.size() < most_threads_) idle_.push_back(&workers_.emplace_back());
-  if (idle_.empty()) return (yields ? yielding_ : waiting_).push_back(std::move(job));
+  if (running() >= most_running_) return (yields ? yielding_ : waiting_).push_back(std::move(job));
+  if (idle_.empty()) idle_.push_back(&workers_.emplace_back());
   Worker& worker = *idle_.back();
   idle_.pop_back();
   worker.job = std::move(job);
@@ -38,6 +38,11 @@ void ThreadPool::Run(Task job, bool yields) {
   }
 }
 
+void ThreadPool::Limit(size_t jobs) {
+  const std::lock_guard lock(mutex_);
+  most_running_ = std::min(jobs, most_threads_);
+}
+
 void ThreadPool::Work(Worker& worker) {
   pthread_setname_np(pthread_self(), name_);
   // On Linux this changes the calling thread alone.
@@ -47,7 +52,7 @@ void ThreadPool::Work(Worker& worker) {
     lock.unlock();
     std::exchange(worker.job, nullptr)();
     lock.lock();
-    if (waiting_.empty() && yielding_.empty()) {
+    if ((waiting_.empty() && yielding_.empty()) || running() > most_running_) {
       idle_.push_back(&worker);
       worker.ended =
           !worker.wake.wait_for(lock, patience_, [&] { return worker.job || stopping_; });

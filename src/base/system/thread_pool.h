@@ -27,6 +27,8 @@ class ThreadPool {
 
   // A job that `yields` is passed by others, but by only a few while it is the oldest.
   void Run(Task job, bool yields);
+  // No job starts while so many run.
+  void Limit(size_t jobs);
 
  private:
   struct Worker {
@@ -36,6 +38,7 @@ class ThreadPool {
     bool ended = true;
   };
 
+  size_t running() const { return workers_.size() - idle_.size(); }
   void Work(Worker& worker);
 
   const char* const name_;
@@ -47,6 +50,7 @@ class ThreadPool {
   std::vector<Worker*> idle_;
   std::deque<Task> waiting_;
   std::deque<Task> yielding_;
+  size_t most_running_ = most_threads_;
   int passes_ = 0;
   bool stopping_ = false;
 };
