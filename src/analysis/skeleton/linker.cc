@@ -64,7 +64,8 @@ Outbox Linker::Lend(std::span<const Bytes> letters, const Lender& lend) {
   return gatherer_->TakeMembers(lend);
 }
 
-Plan Linker::Finish(std::span<const Bytes> letters, Excerpts& borrowed, Caution& caution) {
+Plan Linker::Finish(std::span<const Bytes> letters, Excerpts& borrowed, Caution& caution,
+                    size_t hands) {
   const join::Run& run = run_;
   std::map<Window, Gathering> gatherings = gatherer_->Finish(letters, borrowed);
   while (!ledgers_.empty() && run.Reaches(ledgers_.begin()->first)) {
@@ -77,7 +78,7 @@ Plan Linker::Finish(std::span<const Bytes> letters, Excerpts& borrowed, Caution&
     AddTasks(
         std::move(gathering),
         {window, run.Visible(window), matcher_.servers(), suspects[window], entrances_, caution},
-        options_.task_bytes, plan);
+        options_.task_bytes, hands, plan);
   }
   gatherer_.reset();
   frontier_ = run.windows.end;

@@ -58,8 +58,9 @@ class Linker {
   Outbox Begin(WindowRange windows, bool everything);
   Outbox Pull(std::span<const Bytes> letters);
   Outbox Lend(std::span<const Bytes> letters, const Lender& lend);
-  // The plan may name the lots in `borrowed`.
-  Plan Finish(std::span<const Bytes> letters, Excerpts& borrowed, Caution& caution);
+  // The plan may name the lots in `borrowed`. `hands` is as for AddTasks.
+  Plan Finish(std::span<const Bytes> letters, Excerpts& borrowed, Caution& caution,
+              size_t hands = 1);
 
   // These two come between runs.
   Saved Save() const;

@@ -8,6 +8,9 @@
 namespace stitch::linking {
 namespace {
 
+// Each task costs a summary, a sample and a call to every owner.
+constexpr size_t kLeastSharedBytes = 384 << 10;
+
 void Sort(std::vector<Order::Pick>& picks) {
   constexpr size_t kDense = 8;
   const auto id = [](Order::Pick pick) { return pick.id; };
@@ -72,7 +75,18 @@ struct Place {
 }  // namespace
 
 void AddTasks(Gathering gathering, const Surroundings& surroundings, size_t task_bytes,
-              Plan& plan) {
+              size_t hands, Plan& plan) {
+  std::vector<Member>& roots = gathering.roots;
+  std::vector<Place> places(roots.size());
+  for (const auto* members : {&roots, &gathering.others}) {
+    for (const Member& member : *members) places[member.request].bytes += member.bytes;
+  }
+  if (hands > 1) {
+    size_t all = 0;
+    for (const Place& place : places) all += place.bytes;
+    for (const Held& hop : gathering.open_hops) all += hop->bytes;
+    task_bytes = std::min(task_bytes, std::max(kLeastSharedBytes, all / hands + 1));
+  }
   TaskWriter tasks(surroundings.window, task_bytes, plan);
   plan.back().ledger = gathering.ledger;
   std::ranges::sort(gathering.open_hops, {}, &Held::name);
@@ -80,11 +94,6 @@ void AddTasks(Gathering gathering, const Surroundings& surroundings, size_t task
     const uint32_t task = tasks.TaskWithRoom();
     tasks.OrderOf(task, *hop.lot).open.push_back({hop->id});
     plan[task].bytes += hop->bytes;
-  }
-  std::vector<Member>& roots = gathering.roots;
-  std::vector<Place> places(roots.size());
-  for (const auto* members : {&roots, &gathering.others}) {
-    for (const Member& member : *members) places[member.request].bytes += member.bytes;
   }
 
   // The requests of one entry host stay together, so a task needs hops from fewer hosts.

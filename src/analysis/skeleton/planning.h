@@ -16,7 +16,9 @@ struct Surroundings {
   Caution& caution;
 };
 
-// Appends the window's tasks. Each is filled until it has `task_bytes`.
-void AddTasks(Gathering gathering, const Surroundings& surroundings, size_t task_bytes, Plan& plan);
+// Appends the window's tasks. Each is filled until it has `task_bytes`, or less if that gives work
+// to so many `hands`.
+void AddTasks(Gathering gathering, const Surroundings& surroundings, size_t task_bytes,
+              size_t hands, Plan& plan);
 
 }  // namespace stitch::linking

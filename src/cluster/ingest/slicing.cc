@@ -18,6 +18,7 @@ constexpr Nanos kSlowJoinPatience = 20 * kSecond;
 constexpr Nanos kSpillInterval = 2 * kSecond;
 constexpr Window kJustSliced = 2;
 constexpr Nanos kFresh = 3 * kSecond;
+constexpr Nanos kLongestFailover = 5 * kSecond;
 constexpr Nanos kStoreRetry = 200 * kMillisecond;
 // A job's records are counted against the budget only when it ends.
 constexpr uint64_t kJobBatches = 16;
@@ -101,6 +102,7 @@ Slicing::Slicing(IngestContext& context, const pb::Tenure& tenure, Copy& copy, T
       changed_(std::move(changed)),
       at_(copy.checkpoint()),
       replay_before_(copy.received().next_sequence()),
+      takes_over_(context.peers.Now() - copy.received().progress() < kLongestFailover),
       // Streams that start together must not all save at once.
       next_snapshot_(context.loop.Steady() + context.loop.Random() % kSnapshotInterval) {}
 
@@ -267,7 +269,7 @@ bool Slicing::IsBacklog(const pb::Mark& mark) const {
 
 Nanos Slicing::JobPeriod() const {
   // A slicer that takes turns must use them, and is slow enough as it is.
-  if (!engine_.slicer || turn_) return 0;
+  if (!engine_.slicer || turn_ || takes_over_) return 0;
   // With no room, fresh data comes in only as the backlog is sealed.
   if (context_.flow.DiskFor(tenure_) != pb::DISK_OK) return 0;
   if (context_.flow.Held(at_.next_window())) return kHeldJobPeriod;
@@ -342,6 +344,7 @@ void Slicing::Slice(uint64_t limit, bool truncate) {
     uint64_t input_bytes = whole ? job->engine.unpacked_bytes : 0;
     for (const Bytes& input : job->inputs) input_bytes += input.size();
     context_.queue.Run({.backlog = IsBacklog(job->at.mark()),
+                        .urgent = takes_over_,
                         .work = [job] { job->Run(); },
                         .done = lifetime_.Guard([this, job] { Sliced(*job); }),
                         .input_bytes = input_bytes});
@@ -357,6 +360,7 @@ void Slicing::Sliced(Job& job) {
   ChargeEngine();
   if (job.at.mark().next_sequence() != position()) moved_at_ = context_.loop.Steady();
   at_ = job.at;
+  takes_over_ &= IsBacklog(at_.mark()) && position() < copy_.received().next_sequence();
   for (SlicedWindow& sliced : job.windows) {
     if (sliced.window < context_.control.seal().sealed_before()) {
       resliced_[sliced.window] = sliced.records;

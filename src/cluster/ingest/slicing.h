@@ -90,6 +90,7 @@ class Slicing {
   Nanos started_at_ = 0;    // The latest job.
   Nanos moved_at_ = 0;      // When it last took a batch.
   uint64_t replay_before_;  // Earlier batches were on disk before this slicer began.
+  bool takes_over_;  // Its host is punctual, and answers lack it until this slicer has caught up.
 
   std::map<Window, Bytes> records_;
   uint64_t record_bytes_ = 0;

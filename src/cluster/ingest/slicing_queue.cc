@@ -78,7 +78,8 @@ void SlicingQueue::Dispatch() {
 void SlicingQueue::Start(Job job) {
   used_ += job.bytes;
   if (!job.work) return loop_.Post(std::move(job.done));
-  loop_.Offload(job.backlog ? Loop::Pool::kSpare : Loop::Pool::kBacklog, std::move(job.work),
+  loop_.Offload(job.backlog && !job.urgent ? Loop::Pool::kSpare : Loop::Pool::kBacklog,
+                std::move(job.work),
                 [this, bytes = job.bytes, backlog = job.backlog, begun = loop_.Steady(),
                  done = std::move(job.done)] {
                   used_ -= bytes;

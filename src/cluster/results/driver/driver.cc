@@ -489,7 +489,8 @@ void Driver::Note(Linked& linked, const wire::LinkReply& reply) {
   linked.residue_bytes += reply.residue_bytes();
   if (--linked.unanswered > 0) return;
   residue_bytes_ = linked.residue_bytes;
-  if (now - linked.began >= linked.slow && complaints_.Due(now)) {
+  linked.step.took = now - linked.began;
+  if (linked.step.took >= linked.slow && complaints_.Due(now)) {
     Log("a join of {} windows took {} ms to push, and {} ms to link, assemble and store; its "
         "linkers are {}",
         WindowsOf(stretch).end - WindowsOf(stretch).begin,

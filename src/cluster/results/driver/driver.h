@@ -39,6 +39,7 @@ class Driver {
   struct Step {
     wire::Stretch stretch;
     wire::Floors wanted;  // By the nodes that stored it.
+    Nanos took = 0;
   };
 
   // `pending` must outlive it.

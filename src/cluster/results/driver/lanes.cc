@@ -68,6 +68,7 @@ void Lanes::Tend(Lane& lane, const Sealing& sealing, wire::Floors& wanted) {
   if (lane.driver->Broken() || lane.driver->stored_before() < sealing.proposed_before) Drop(lane);
   while (auto step = lane.driver ? lane.driver->TakeStored(sealing.next_number) : std::nullopt) {
     lane.setbacks.Clear();
+    if (&lane == &lead_) pacer_.NoteStep(step->took);
     Raise(wanted, step->wanted);
     pending_.Add(std::move(step->stretch), sealing.proposed_before);
   }
@@ -136,6 +137,7 @@ void Lanes::Lead(const Front& front, const Sealing& sealing) {
   if (newest > from.next && pacer_.FarBehind(front, from.next, clock, lead_.setbacks.stranded())) {
     if (lead_.driver && !lead_.driver->Idle()) return;
     Log("the join is behind, and leaves {} windows for later", newest - from.next);
+    pacer_.NoteSkip();
     Start(lead_, newest, true);
   } else if (!lead_.driver) {
     const wire::Stretch* before = pending_.EndingAt(from.next);

@@ -10,6 +10,11 @@ constexpr Nanos kSamplePeriod = 50 * kMillisecond;
 // is about as long as hosts pause when their stitcher fails.
 constexpr Nanos kWaitAfterMajority = 1000 * kMillisecond;
 constexpr Nanos kWaitAfterLead = 1400 * kMillisecond;
+// What steps take beyond the first comes off those waits, up to the second.
+constexpr Nanos kQuickStep = 150 * kMillisecond;
+constexpr Nanos kMostHaste = 500 * kMillisecond;
+constexpr int kMostSkips = 2;
+constexpr Nanos kSkipForgottenAfter = 20 * kSecond;
 // A join is far behind if it is so many windows short of where most hosts were a while ago.
 constexpr Window kMostBehind = 6;
 constexpr Nanos kAWhile = 900 * kMillisecond;
@@ -67,6 +72,12 @@ void Pacer::Observe(const Front& front, Window read_before, bool memory_tight, N
   samples_.push_back({steady, passed(0), passed(middle), front.lead, read_before});
   while (samples_.size() > 1 && samples_[1].time <= steady - kPaceSpan) samples_.pop_front();
   if (memory_tight) tight_until_ = steady + kAfterTightMemory;
+  if (steady >= skips_fall_at_) skips_ = 0;
+}
+
+void Pacer::NoteSkip() {
+  skips_ = std::min(skips_ + 1, kMostSkips);
+  skips_fall_at_ = samples_.back().time + kSkipForgottenAfter;
 }
 
 bool Pacer::Live(const Front& front, Window clock) const {
@@ -79,8 +90,10 @@ std::optional<Goal> Pacer::Next(const Front& front, const Position& from, Window
   if (front.passed.empty() || !(live || Stalled())) return with_all;
   const auto punctual = std::ranges::lower_bound(front.passed, from.read_before);
   Window due = punctual == front.passed.end() ? front.lead : std::min(*punctual, front.lead);
-  if (const Sample* then = Before(kWaitAfterMajority)) due = std::max(due, then->majority);
-  if (const Sample* then = Before(kWaitAfterLead)) due = std::max(due, then->lead);
+  // The step after a wait has twice the windows.
+  const Nanos haste = std::clamp<Nanos>(2 * (step_time_ - kQuickStep), 0, kMostHaste);
+  if (const Sample* then = Before(kWaitAfterMajority - haste)) due = std::max(due, then->majority);
+  if (const Sample* then = Before(kWaitAfterLead - haste)) due = std::max(due, then->lead);
   due = std::min(due, clock + kSkewWindows);
   if (due - kSkewWindows <= from.next) return std::nullopt;
   return Goal{.reach = due, .live = live};
@@ -88,7 +101,8 @@ std::optional<Goal> Pacer::Next(const Front& front, const Position& from, Window
 
 bool Pacer::FarBehind(const Front& front, Window next, Window clock, bool stranded) const {
   const Sample* then = Before(kAWhile);
-  return then != nullptr && (stranded ? then->lead : then->majority) - next > kMostBehind &&
+  return then != nullptr &&
+         (stranded ? then->lead : then->majority) - next > kMostBehind << (stranded ? 0 : skips_) &&
          Live(front, clock);
 }
 

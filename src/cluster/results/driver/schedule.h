@@ -47,6 +47,10 @@ class Pacer {
  public:
   // Call it several times a second. The join has read the records before `read_before`.
   void Observe(const Front& front, Window read_before, bool memory_tight, Nanos steady);
+  // How long the latest step of fresh windows took. Late hosts get the less time for that.
+  void NoteStep(Nanos took) { step_time_ += (took - step_time_) / 4; }
+  // The join has skipped ahead. That takes time too, so for a while it must be further behind.
+  void NoteSkip();
   // The next step from there. It waits briefly for hosts that have kept up so far, and not at all
   // for the rest. A replay waits for all, unless it stalls.
   std::optional<Goal> Next(const Front& front, const Position& from, Window clock) const;
@@ -71,6 +75,9 @@ class Pacer {
 
   std::deque<Sample> samples_;
   Nanos tight_until_ = 0;
+  Nanos step_time_ = 0;
+  int skips_ = 0;
+  Nanos skips_fall_at_ = 0;
 };
 
 }  // namespace stitch::results

@@ -10,8 +10,9 @@ namespace {
 
 // A residue must fit into one message. Shedding loses requests, so memory sets no lower limit.
 constexpr size_t kMostWaitingBytes = 96 << 20;
-// For so long, a lot is asked of the node that pushed it, even if its stream has moved.
-constexpr Nanos kJustPushed = 2 * kSecond;
+// For so long, a lot is asked of the node that pushed it, even if its stream has moved. The new
+// owner takes seconds to slice as far.
+constexpr Nanos kJustPushed = kShelfLife * 3 / 4;
 // Skeletons, the matcher's tables and the plan take about so many times the bytes of the pushes.
 constexpr uint64_t kUnpackingFactor = 6;
 // Another linker may itself be waiting for an owner, or for the step before.
@@ -67,7 +68,9 @@ struct Session::Step {
   // For the job that ends the linking.
   void Finish(linking::Linker& linker, std::span<const Bytes> letters) {
     linking::Excerpts borrowed;
-    work.plan = linker.Finish(letters, borrowed, caution);
+    // A fresh window waits for its largest task.
+    const size_t hands = request.yields() ? 1 : work.partitions / (kept().end - kept().begin);
+    work.plan = linker.Finish(letters, borrowed, caution, hands);
     for (const auto& [lot, hops] : borrowed)
       work.borrowed[lot] = std::make_shared<linking::Stock>(linking::Stock::OfExcerpt(hops));
     std::erase_if(work.plan, [&](const auto& task) { return task.window < request.first_kept(); });
@@ -198,7 +201,7 @@ void Session::Link(const wire::LinkRequest& request, const Network::Respond& res
   const StepPtr step = steps_.emplace_back(std::make_shared<Step>(request, respond));
   auto delivered = std::move(delivered_[request.step()]);
   delivered_.erase(delivered_.begin(), delivered_.upper_bound(request.step()));
-  if (request.windows().begin() != next_ || request.windows().end() <= next_)
+  if (request.windows().begin() != next_ || request.windows().end() <= next_ || Empty(step->kept()))
     return Fail({"it has missed a step"});
   next_ = request.windows().end();
   for (const std::string& owner : request.owners()) {
@@ -210,6 +213,7 @@ void Session::Link(const wire::LinkRequest& request, const Network::Respond& res
       step->arrivals.push_back(std::move(pushed.arrival));
     }
   }
+  step->work.partitions = (request.placement().partitions() - 1) / start_.linkers_size();
   step->caution.strangers = request.strangers();
   for (const auto& [lot, pushed] : sources_) {
     if (!pushed.source.presumed_end) continue;
@@ -291,7 +295,6 @@ void Session::Dispatch(const StepPtr& step) {
   work.sources = TakeSources(request);
   for (const linking::LotId lot : step->caution.cut) step->reply.add_cut(step->presumed.at(lot));
   work.placement = request.placement();
-  work.partitions = (request.placement().partitions() - 1) / start_.linkers_size();
   work.first_partition = 1 + start_.seat() * work.partitions;
   work.seam = start_.seam();
   work.seam.clear_missed();

@@ -15,6 +15,9 @@ inline constexpr Method<wire::PushesRequest, wire::PushesReply> kPushes{"peer.re
 inline constexpr Method<wire::DeliverRequest, wire::Status> kDeliver{"peer.results.deliver", kBulk};
 inline constexpr Method<wire::SupplyRequest, wire::Status> kSupply{"peer.results.supply", kBulk};
 
+// An owner keeps what it has pushed for longer than two steps take on a busy cluster.
+inline constexpr Nanos kShelfLife = 8 * kSecond;
+
 inline Loop::Pool PoolOf(bool yields) { return yields ? Loop::Pool::kSpare : Loop::Pool::kCompute; }
 
 // What a tenure's lots are called. Two tenures of one stream may have records in the same window.

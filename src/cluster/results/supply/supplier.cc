@@ -14,8 +14,6 @@ namespace {
 constexpr Window kTailWindows = 3;
 // A linker cannot move on with fewer.
 constexpr Window kLeastWindows = 2;
-// Longer than a step takes on a busy cluster.
-constexpr Nanos kShelfLife = 8 * kSecond;
 
 // Other nodes wait for it, and it is little. So even a repair's goes ahead of the repairs here.
 Loop::Pool SupplyPoolOf(bool yields) {
