@@ -22,4 +22,17 @@ void Attempt(Loop& loop, Loop::Pool pool, Task work, Finished done) {
       [done = std::move(done), error] { done(*error); });
 }
 
+void Pass(Loop& loop, Loop::Pool pool, uint64_t bytes, Task work, Finished done) {
+  constexpr uint64_t kShortBytes = 1 << 20;  // About a millisecond.
+  if (bytes > kShortBytes) return Attempt(loop, pool, std::move(work), std::move(done));
+  loop.Post([work = std::move(work), done = std::move(done)] {
+    try {
+      work();
+    } catch (const Error& error) {
+      return done(error.what());
+    }
+    done({});
+  });
+}
+
 }  // namespace stitch::results

@@ -5,8 +5,7 @@
 namespace stitch::results {
 namespace {
 
-// Well under a millisecond of work.
-constexpr uint64_t kLightJobBytes = 8 << 20;
+constexpr uint64_t kWeightForAByte = 8;  // Of an encoded job.
 
 LotSources DecodeOwners(std::string_view bytes) {
   LotSources owners;
@@ -102,16 +101,7 @@ Job DecodeJob(const Letter<wire::AssembleRequest>& request) {
 }
 
 void Transcode(Loop& loop, uint64_t weight, bool yields, Task work, Finished done) {
-  if (weight > kLightJobBytes)
-    return Attempt(loop, PoolOf(yields), std::move(work), std::move(done));
-  loop.Post([work = std::move(work), done = std::move(done)] {
-    try {
-      work();
-    } catch (const Error& error) {
-      return done(error.what());
-    }
-    done({});
-  });
+  Pass(loop, PoolOf(yields), weight / kWeightForAByte, std::move(work), std::move(done));
 }
 
 wire::AssembleReply EncodeResult(const JobResult& result) {

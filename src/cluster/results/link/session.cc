@@ -129,11 +129,11 @@ void Session::RequireSound() const {
   if (starting_) throw Error("its linker has not started");
 }
 
-void Session::Offload(bool yields, Task work, Task then) {
-  Attempt(context_.loop, PoolOf(yields), std::move(work),
-          lifetime_.Guard([this, then = std::move(then)](const std::string& error) {
-            error.empty() ? then() : Fail({error});
-          }));
+void Session::Offload(bool yields, Task work, Task then, uint64_t bytes) {
+  Pass(context_.loop, PoolOf(yields), bytes, std::move(work),
+       lifetime_.Guard([this, then = std::move(then)](const std::string& error) {
+         error.empty() ? then() : Fail({error});
+       }));
 }
 
 void Session::Restore(const Replies<wire::ReadReply>& replies) {
@@ -178,6 +178,7 @@ void Session::Deliver(Letter<wire::DeliverRequest> request, const Network::Respo
     delivered_.erase(delivered_.upper_bound(delivery.linked_step()), delivered_.end());
   const auto pushes = std::make_shared<std::vector<Pushed>>();
   const bool yields = request.head.yields();
+  const uint64_t bytes = kUnpackingFactor * SizeOf(request.parts);
   const auto read = [pushes, request = std::move(request)] {
     for (auto part = request.parts.begin(); const auto& lot : request.head.lots()) {
       LotSource source{request.head.delivery().owner(), lot.tenure()};
@@ -190,7 +191,7 @@ void Session::Deliver(Letter<wire::DeliverRequest> request, const Network::Respo
     if (delivery.step() < latest_step_) return;
     delivered_[delivery.step()][delivery.owner()] = std::move(*pushes);
   });
-  Attempt(context_.loop, PoolOf(yields), read, [keep, respond](const std::string& error) {
+  Pass(context_.loop, PoolOf(yields), bytes, read, [keep, respond](const std::string& error) {
     if (error.empty()) keep();
     respond(error.empty() ? Message() : Failure(error));
   });
@@ -239,6 +240,7 @@ void Session::BeginNext() {
           [this, step, alone] { alone ? Dispatch(step) : Exchange(step, false); });
 }
 
+// All linkers wait for each round, and it is little. So even those of a repair do not yield.
 void Session::Exchange(const StepPtr& step, bool lent) {
   const Post::Round round{step->request.step(), step->rounds++};
   const Nanos timeout = kDeadlinesForALetter * step->request.deadline_ns();
@@ -247,15 +249,15 @@ void Session::Exchange(const StepPtr& step, bool lent) {
     if (seat != start_.seat()) post_.Send(round, seat, outbox.letters[seat], outbox.asks, timeout);
   }
   const auto next = [this, step, lent, asked = outbox.asks](const Post::Inbox& inbox) {
-    const bool yields = step->request.yields();
     const auto linker = linker_;
     if (lent) {
       return Offload(
-          yields, [=] { step->Finish(**linker, inbox.letters); }, [=, this] { Dispatch(step); });
+          step->request.yields(), [=] { step->Finish(**linker, inbox.letters); },
+          [=, this] { Dispatch(step); });
     }
     if (asked || inbox.asks) {
       return Offload(
-          yields, [=] { step->outbox = (*linker)->Pull(inbox.letters); },
+          false, [=] { step->outbox = (*linker)->Pull(inbox.letters); },
           [=, this] { Exchange(step, false); });
     }
     dispatcher_->WhenHeld([=, this](const std::shared_ptr<const HeldStocks>& held) {
@@ -265,7 +267,7 @@ void Session::Exchange(const StepPtr& step, bool lent) {
         return stock->second->Excerpt(ids);
       };
       Offload(
-          yields, [=] { step->outbox = (*linker)->Lend(inbox.letters, lend); },
+          false, [=] { step->outbox = (*linker)->Lend(inbox.letters, lend); },
           [=, this] { Exchange(step, true); });
     });
   };
@@ -342,11 +344,14 @@ void Session::Store(const StepPtr& step, std::vector<Bytes> heads) {
     used_at_ = context_.loop.Steady();
     step->respond(Pack(step->reply));
   });
-  Offload(step->request.yields(), encode, [this, step, stored] {
+  uint64_t bytes = step->saved.residue.size();
+  for (const auto& [lot, hops] : step->outcome.waiting) bytes += hops.size();
+  const auto put = [this, step, stored] {
     const auto store = start_.seat() == 0 ? StorePartition : StoreResidue;
     store(context_, step->request.placement(), start_.seat(), step->kept(),
           std::move(step->outcome.entries), stored);
-  });
+  };
+  Offload(step->request.yields(), encode, put, bytes);
 }
 
 void Session::Charge() {

@@ -38,8 +38,8 @@ class Session {
   };
 
   void Restore(const Replies<wire::ReadReply>& replies);
-  // Runs `work` off the loop, and unless it fails, `then`.
-  void Offload(bool yields, Task work, Task then);
+  // Runs `work` off the loop, and unless it fails, `then`. `bytes` is as for Pass.
+  void Offload(bool yields, Task work, Task then, uint64_t bytes = UINT64_MAX);
   void BeginNext();
   // Sends the step's outbox, and goes on once the others' are here.
   void Exchange(const StepPtr& step, bool lent);

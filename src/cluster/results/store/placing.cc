@@ -141,8 +141,10 @@ void Store(Context& context, const wire::Placement& placement, uint32_t partitio
   put->head.set_seal(placement.seal());
   put->head.set_age_ns(placement.age_ns());
   if (!placement.sketch()) put->head.set_durable_from(windows.begin);
-  Attempt(
-      context.loop, Loop::Pool::kCompute,
+  uint64_t bytes = 0;
+  for (const Entry& entry : entries) bytes += entry.bytes.size();
+  Pass(
+      context.loop, Loop::Pool::kCompute, bytes,
       [=, entries = std::move(entries)] {
         if (partition >= placement.partitions() || placement.addresses().empty() ||
             placement.zones_size() != placement.addresses_size()) {

@@ -14,6 +14,8 @@ namespace {
 constexpr Window kTailWindows = 3;
 // A linker cannot move on with fewer.
 constexpr Window kLeastWindows = 2;
+// Of hops, for each byte that orders them.
+constexpr uint64_t kBytesForAPick = 32;
 
 // Other nodes wait for it, and it is little. So even a repair's goes ahead of the repairs here.
 Loop::Pool SupplyPoolOf(bool yields) {
@@ -149,6 +151,7 @@ void Supplier::MakePushes(const wire::PushesRequest& request, wire::PushesReply 
   wire::DeliverRequest head;
   *head.mutable_delivery() = request.delivery();
   head.set_yields(request.yields());
+  uint64_t bytes = 0;
   for (const auto& [key, records, stock] : making->lots) {
     const pb::Tenure* tenure = FindById(context_.view.state().roster(), key.tenure);
     if (!tenure) return respond(Failure("a stream has left the roster"));
@@ -157,6 +160,7 @@ void Supplier::MakePushes(const wire::PushesRequest& request, wire::PushesReply 
     told.set_tenure(key.tenure);
     if (key.presumed_end) told.set_presumed_end(*key.presumed_end);
     (*reply.mutable_bytes())[key.window] += records.size();
+    bytes += records.size();
   }
   making->deliveries = ToEach({request.linkers().begin(), request.linkers().end()}, head);
   const auto make = [making, seam = request.seam()] {
@@ -176,12 +180,12 @@ void Supplier::MakePushes(const wire::PushesRequest& request, wire::PushesReply 
     }
     respond(Pack(reply));
   };
-  Attempt(context_.loop, SupplyPoolOf(request.yields()), make,
-          [=, this, timeout = request.timeout_ns()](const std::string& error) {
-            if (!error.empty()) return respond(Failure(error));
-            Shelve(making->lots);
-            CallAll(context_.network, kDeliver, std::move(making->deliveries), timeout, delivered);
-          });
+  Pass(context_.loop, SupplyPoolOf(request.yields()), bytes, make,
+       [=, this, timeout = request.timeout_ns()](const std::string& error) {
+         if (!error.empty()) return respond(Failure(error));
+         Shelve(making->lots);
+         CallAll(context_.network, kDeliver, std::move(making->deliveries), timeout, delivered);
+       });
 }
 
 void Supplier::Supply(Letter<wire::SupplyRequest> request, const Network::Respond& respond) {
@@ -240,12 +244,14 @@ void Supplier::MakeParcels(const Letter<wire::SupplyRequest>& request, std::vect
       making->parcels.String(parcel.open.view());
     }
   };
-  Attempt(context_.loop, SupplyPoolOf(request.head.yields()), make,
-          [this, making, respond](const std::string& error) {
-            if (!error.empty()) return respond(Failure(error));
-            Shelve(making->lots);
-            respond(Pack(wire::Status(), {Bytes(making->parcels.Take())}));
-          });
+  uint64_t bytes = kBytesForAPick * request.parts[0].size();
+  for (const Lot& lot : making->lots) bytes += lot.records.size();
+  Pass(context_.loop, SupplyPoolOf(request.head.yields()), bytes, make,
+       [this, making, respond](const std::string& error) {
+         if (!error.empty()) return respond(Failure(error));
+         Shelve(making->lots);
+         respond(Pack(wire::Status(), {Bytes(making->parcels.Take())}));
+       });
 }
 
 // The earliest windows give way, and are read again when they are ordered.
