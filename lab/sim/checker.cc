@@ -79,6 +79,7 @@ void Checker::Look(Results& results) {
   for (const WindowInfo& info : windows) final.end = info.final ? info.window + 1 : final.end;
   CheckNothingIsFinalEarly(final.end);
   CheckFinalWindowsNeverChange(windows, final);
+  CheckNoRequestIsInvented(windows);
   if (windows.empty()) return;
   const WindowInfo& sample = windows[rig_.world.Random() % windows.size()];
   if (sample.window < before.final_before && sample.final && !retention)
@@ -117,6 +118,16 @@ void Checker::CheckFinalWindowsNeverChange(const std::vector<WindowInfo>& window
             "final window {} vanished", window);
   }
   seen_before_ = std::max(seen_before_, final.end);
+}
+
+void Checker::CheckNoRequestIsInvented(const std::vector<WindowInfo>& windows) const {
+  if (retirement) return;  // A stream's end cuts its requests short, in an earlier window.
+  const auto& reference = rig_.workload.reference;
+  for (const WindowInfo& info : windows) {
+    const uint64_t made = reference.contains(info.window) ? reference.at(info.window).requests : 0;
+    const uint64_t shown = info.head.latencies.CountOf(Origin::kOutside);
+    Require(shown <= made, "window {} shows {} requests of {}", info.window, shown, made);
+  }
 }
 
 void Checker::CheckFinalWindowsFollowFromTheRoster() const {

@@ -33,6 +33,7 @@ class Checker {
   void Look(Results& results);
   void CheckNothingIsFinalEarly(Window final_before) const;
   void CheckFinalWindowsNeverChange(const std::vector<WindowInfo>& windows, WindowRange final);
+  void CheckNoRequestIsInvented(const std::vector<WindowInfo>& windows) const;
   void CheckFinalWindowsFollowFromTheRoster() const;
   void CheckEventsAreCountedOnce(const Audit& audit) const;
   void CheckEventsHaveOneOwner(Results& results, const Audit& audit) const;

@@ -15,10 +15,10 @@ class SlicingQueue {
   struct Job {
     uint64_t bytes = 0;    // That it takes only while it runs.
     bool backlog = false;  // No fresh answer waits for it.
-    bool urgent = false;   // A backlog that takes turns with fresh jobs, since answers lack it.
     Task work;
     Task done;
     uint64_t input_bytes = UINT64_MAX;  // Fresh jobs with little input share a thread's wake-up.
+    bool urgent = false;  // A backlog that takes turns with fresh jobs, since answers lack it.
   };
 
   // Memory for a slicer that has none of its own, from one job to the next.

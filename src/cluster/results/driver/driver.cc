@@ -34,8 +34,6 @@ constexpr uint64_t kStepBytes = 32 << 20;
 constexpr Window kTailWindows = 3;
 // No stream ends there. So a step that presumes it is linked again, whatever becomes of the stream.
 constexpr uint64_t kNoEnd = UINT64_MAX;
-// Who a host is shows in so many windows.
-constexpr Window kAcquainted = 2;
 constexpr Window kStrangerWindows = WindowOf(30 * kSecond);
 
 // Adds what `from` lacks within `windows`.
@@ -76,6 +74,8 @@ Driver::Driver(Context& context, const Pending& pending, Options options)
     digest_ = sealed.digest();
     start_linkers_ = sealed.linkers();
   }
+  before != nullptr ? acquaintance_.Follow(*before)
+                    : acquaintance_.FollowSeal(context.view.state(), EndOf(sealed));
   if (!options_.cold) start_.mutable_windows()->set_end(first);
   if (start_linkers_ > 0) start_.set_partitions(start_linkers_);
 }
@@ -202,11 +202,7 @@ Nanos Driver::Deadline() const {
 // It goes by the manifest, since an owner may be further than the coordinator has heard.
 bool Driver::IsStranger(TenureId tenure, Window complete_before, Window unread,
                         Window reach) const {
-  if (forgetful_ && complete_before < reach) return true;
-  if (plan_.newcomers.contains(tenure) &&
-      complete_before < std::min(reach, plan_.first_windows.at(tenure) + kAcquainted)) {
-    return true;
-  }
+  if ((forgetful_ || plan_.newcomers.contains(tenure)) && complete_before < reach) return true;
   // One that is back says that it has been watching all along, also in the windows without it.
   return unread > position_.read_before &&
          std::ranges::any_of(lacked_.lacks(), [&](const wire::Stretch::Lack& lack) {
@@ -216,8 +212,18 @@ bool Driver::IsStranger(TenureId tenure, Window complete_before, Window unread,
          });
 }
 
+// In the end one that never sends is as untraced, unless no entrance is known without it.
+bool Driver::IsNewcomer(const pb::Tenure& tenure, Progress progress) const {
+  const Window first = tenure.first_window();
+  const Window data_from = context_.catalogs.sealed.data_from();
+  return acquaintance_.Lacks(tenure.id()) && (progress.complete_before >= first + kAcquainted ||
+                                              position_.next < first + kStrangerWindows ||
+                                              data_from == 0 || first < data_from + kAcquainted);
+}
+
 bool Driver::ChooseOwners() {
   const pb::ControlState& state = context_.view.state();
+  acquaintance_.Review(state);
   const Window reach = plan_.goal.reach;
   plan_.roster_revision = state.roster_revision();
   std::map<NodeId, size_t> places;
@@ -230,17 +236,15 @@ bool Driver::ChooseOwners() {
     const Progress progress = context_.view.ProgressOf(tenure);
     const bool spent =
         progress.complete_before >= reach && progress.data_before <= position_.read_before;
+    if (IsNewcomer(tenure, progress)) plan_.newcomers.insert(tenure.id());
+    // One that has ended may still be missing in what was read ahead.
+    if (spent && (forgetful_ || plan_.newcomers.contains(tenure.id())) &&
+        IsStranger(tenure.id(), progress.complete_before, kEndOfTime, reach)) {
+      plan_.strangers[tenure.id()] = progress.complete_before;
+    }
     if (spent || tenure.first_window() >= reach) continue;
     plan_.first_windows[tenure.id()] = tenure.first_window();
     if (progress.complete_before < reach) plan_.late.insert(tenure.id());
-    // In the end one that never sends is as untraced, unless no entrance is known without it.
-    const Window data_from = context_.catalogs.sealed.data_from();
-    const Window acquainted = tenure.first_window() + kAcquainted;
-    if ((progress.complete_before < acquainted || position_.read_before < acquainted) &&
-        (position_.next < tenure.first_window() + kStrangerWindows || data_from == 0 ||
-         tenure.first_window() < data_from + kAcquainted)) {
-      plan_.newcomers.insert(tenure.id());
-    }
     const pb::Member* member = FindById(state.members(), tenure.owner());
     if (member == nullptr || !member->live()) {
       if (!Hurried() && !plan_.late.contains(tenure.id())) return false;
@@ -353,6 +357,8 @@ void Driver::NoteLacks(const Manifest& manifest, Window reach) {
   };
   const auto note = [&](TenureId tenure, const wire::PushesReply::Tenure& own) {
     Window unread = own.complete_before();
+    acquaintance_.NoteRead(tenure, plan_.first_windows.at(tenure),
+                           {position_.read_before, std::min(unread, reach)});
     // A stream that has stopped mostly stays so. Then its pushes are what its end will add.
     if (own.has_presumed_end()) {
       lack(tenure, {unread, unread + kTailWindows}, own.presumed_end());
@@ -426,6 +432,7 @@ void Driver::Link(const Manifest& manifest) {
   lacked_.Clear();
   CopyLacks(stretch, {after.next - kSkewWindows, kEndOfTime}, lacked_);
   stretch.set_forgetful(forgetful_);
+  acquaintance_.Describe(stretch);
   for (const auto& [tenure, passed] : plan_.strangers)
     AddLack(stretch, tenure, {passed < reach ? std::max(kept.begin, passed) : kept.begin, reach},
             kNoEnd);

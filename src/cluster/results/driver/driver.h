@@ -5,6 +5,7 @@
 
 #include "base/core/throttle.h"
 #include "base/runtime/lifetime.h"
+#include "cluster/results/driver/acquaintance.h"
 #include "cluster/results/driver/pending.h"
 #include "cluster/results/driver/pushes.h"
 #include "cluster/results/driver/schedule.h"
@@ -75,7 +76,7 @@ class Driver {
     std::vector<TenureId> ownerless;
     // Those whose missing calls the roll does not show, with how far they have come.
     std::map<TenureId, Window> strangers;
-    std::set<TenureId> newcomers;  // They are strangers until their first windows are read.
+    std::set<TenureId> newcomers;  // They are strangers whenever they are missing.
     wire::Stretch stretch;
     uint64_t roster_revision = 0;
     Nanos began = 0;
@@ -93,6 +94,7 @@ class Driver {
   bool LostForGood(const Inventory& inventory);
   void Start(const wire::StartRequest& residue);
   void Push();
+  bool IsNewcomer(const pb::Tenure& tenure, Progress progress) const;
   bool ChooseOwners();
   // Whether the step may go on without the owners that did not answer.
   bool ForgiveSilence(const Manifest& manifest);
@@ -123,6 +125,7 @@ class Driver {
   wire::Era start_;  // Whose residue it starts from, with a partition for each part of that.
   uint32_t start_linkers_ = 0;
   bool forgetful_ = false;  // As in a Stretch.
+  Acquaintance acquaintance_;
   uint64_t residue_bytes_ = 0;
   uint64_t step_memory_ = 0;  // Of the latest, at each linker.
   uint64_t digest_ = 0;       // Of the latest residue.
