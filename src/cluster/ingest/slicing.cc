@@ -344,10 +344,10 @@ void Slicing::Slice(uint64_t limit, bool truncate) {
     uint64_t input_bytes = whole ? job->engine.unpacked_bytes : 0;
     for (const Bytes& input : job->inputs) input_bytes += input.size();
     context_.queue.Run({.backlog = IsBacklog(job->at.mark()),
-                        .urgent = takes_over_,
                         .work = [job] { job->Run(); },
                         .done = lifetime_.Guard([this, job] { Sliced(*job); }),
-                        .input_bytes = input_bytes});
+                        .input_bytes = input_bytes,
+                        .urgent = takes_over_});
   }));
 }
 

@@ -90,7 +90,7 @@ bool Driver::Broken() {
 }
 
 bool Driver::CanJoin() const {
-  const size_t most = context_.budget.tight() ? 1 : kMostUnstored - (plan_.goal.yields ? 1 : 0);
+  const size_t most = context_.budget.tight() ? 1 : kMostUnstored;
   const bool fits = linked_.empty() || (linked_.size() + 1) * step_memory_ <=
                                            context_.budget.limit(Budget::kResultMemory);
   return !pushing_ && !team_.outgrown() && linked_.size() < most && fits &&

@@ -9,6 +9,9 @@ namespace {
 
 // A repair that is within so many windows of the lead takes its place.
 constexpr Window kCloseBehind = 2;
+// A busy node has time to repair only about as fast as windows come, so more share a long repair.
+constexpr Window kLongRepair = WindowOf(15 * kSecond);
+constexpr size_t kLongRepairWidth = 4;
 // A stream that has not moved for so long is not waited for by a repair.
 constexpr Nanos kStill = 2500 * kMillisecond;
 constexpr Nanos kStillWhileTrailing = 10 * kSecond;
@@ -58,7 +61,7 @@ void Lanes::Tend(Lane& lane, const Sealing& sealing, wire::Floors& wanted) {
   if (!lane.driver) return;
   const uint64_t version = pending_.version();
   // A repair's windows may have had more load than the lead's have.
-  const size_t linkers = lane.driver->team().wanted_linkers();
+  const size_t linkers = lane.driver->team().wanted_linkers() / lane.width;
   if (linkers > 0)
     linkers_ = &lane == &lead_ && !repair_.driver ? linkers : std::max(linkers_, linkers);
   if (const auto& breakdown = lane.driver->breakdown()) {
@@ -92,15 +95,16 @@ bool Lanes::Ready(const Lane& lane) const {
   return lane.driver ? lane.driver->CanJoin() : lane.setbacks.Over(context_.loop.Steady());
 }
 
-void Lanes::Start(Lane& lane, Window first, bool cold) {
+void Lanes::Start(Lane& lane, Window first, bool cold, size_t width) {
   Drop(lane);
+  lane.width = width;
   const auto& other = (&lane == &lead_ ? repair_ : lead_).driver;
   const Driver::Options options{
       .slot = lane.slot,
       .first = first,
       .cold = cold,
       .seal = next_seal_,
-      .linkers = linkers_,
+      .linkers = linkers_ * width,
       .busy = other ? other->team().linkers() : std::vector<std::string>(),
       .setbacks = lane.setbacks,
       .changed = changed_};
@@ -220,7 +224,8 @@ void Lanes::Repair(const Front& front, const Sealing& sealing) {
     next_repair_ = now + kBetweenRepairs;
     Log("joining again from window {}, with the records that have come since",
         stale->windows.begin);
-    Start(repair_, stale->windows.begin, false);
+    const bool wide = live && pacer_.Strained() && head.next - next > kLongRepair;
+    Start(repair_, stale->windows.begin, false, wide ? kLongRepairWidth : 1);
   }
   repaired_at_ = now;
   if (close) {

@@ -75,6 +75,8 @@ void Pacer::Observe(const Front& front, Window read_before, bool memory_tight, N
   if (steady >= skips_fall_at_) skips_ = 0;
 }
 
+bool Pacer::Strained() const { return step_time_ > kQuickStep; }
+
 void Pacer::NoteSkip() {
   skips_ = std::min(skips_ + 1, kMostSkips);
   skips_fall_at_ = samples_.back().time + kSkipForgottenAfter;

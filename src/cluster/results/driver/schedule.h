@@ -49,6 +49,7 @@ class Pacer {
   void Observe(const Front& front, Window read_before, bool memory_tight, Nanos steady);
   // How long the latest step of fresh windows took. Late hosts get the less time for that.
   void NoteStep(Nanos took) { step_time_ += (took - step_time_) / 4; }
+  bool Strained() const;  // Those steps wait for CPUs.
   // The join has skipped ahead. That takes time too, so for a while it must be further behind.
   void NoteSkip();
   // The next step from there. It waits briefly for hosts that have kept up so far, and not at all
