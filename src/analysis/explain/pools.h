@@ -13,6 +13,13 @@ struct Pool {
     double held = 0;        // For each, in all.
   };
   struct Occupant {
+    static constexpr double kMore = 1.5;  // As for a rise in load.
+
+    bool slower() const {
+      return timed && baseline.held > 0 && range.held >= kMore * baseline.held;
+    }
+    bool more() const { return range.per_second >= kMore * baseline.per_second; }
+
     std::string_view endpoint;  // Empty for all requests together.
     double part = 0;            // Of the time for which places were held.
     Demand range;

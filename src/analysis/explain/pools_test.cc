@@ -99,6 +99,20 @@ TEST(Pools, SleepBetweenRequestsStaysIfTheirOwnTimeFillsLittle) {
   EXPECT_THAT(Lingering(Ms(1)).Why().causes.at(0), Blames(Kind::kSleep, "web", "web-1"));
 }
 
+TEST(Pools, RequestsThatAreAsTheyWereAreNotNamedForAJobThatFillsOne) {
+  const Estate estate([](Draft& request, int, bool incident) {
+    request.Spend(0, {Ms(2), Kind::kCpu});
+    if (!incident) return;
+    request.hop(0).actors = {{"worker", 1, 1}};
+    request.hop(0).queued = {Ms(100), 1};
+    request.Spend(0,
+                  {.duration = Ms(100), .kind = Kind::kQueue, .holder = 0, .doing = Kind::kDisk});
+  });
+  const Pool pool = estate.Why().causes.at(0).pool.value_or(Pool());
+  EXPECT_EQ(pool.places, 1);
+  EXPECT_FALSE(pool.occupant);
+}
+
 TEST(Pools, AnOpenHopThatNamesNothingTakesNoTimeFromOne) {
   Estate estate([](Draft& request, int, bool incident) {
     if (incident) request.Spend(0, {Ms(2000), Kind::kQueue});

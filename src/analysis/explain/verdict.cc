@@ -203,7 +203,12 @@ void NamePeerAndPool(const Comparison& comparison, Cause& cause) {
   const Owner& wait = owner.kind != Kind::kQueue && fills ? cause.via[0].owner : owner;
   if (wait.kind != Kind::kQueue) return;
   cause.pool = FullPoolOf(LastTier(wait.route), comparison.all_range, comparison.all_baseline);
-  if (cause.pool && cause.pool->occupant) owner.endpoint = cause.pool->occupant->endpoint;
+  if (!cause.pool) return;
+  // Requests that are as they were have no part in a cause that fills their pool.
+  std::optional<Pool::Occupant>& occupant = cause.pool->occupant;
+  if (occupant && &wait != &owner && occupant->timed && !occupant->slower() && !occupant->more())
+    occupant.reset();
+  if (occupant) owner.endpoint = occupant->endpoint;
 }
 
 void NameOperation(const Comparison& periods, double percentile, Cause& cause) {

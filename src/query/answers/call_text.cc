@@ -12,9 +12,6 @@
 namespace stitch {
 namespace {
 
-// As for a rise in load.
-constexpr double kMore = 1.5;
-
 std::string WhoText(const Culprit& culprit) {
   if (culprit.tier.empty()) {
     if (culprit.peer.empty()) return "a peer with no hop";
@@ -67,8 +64,8 @@ std::string OccupantText(const Pool& pool, std::string_view places) {
   std::string text = endpoint.empty() ? fmt::format("requests hold {}", places)
                                       : fmt::format("{} holds {} of {}", EndpointText(endpoint),
                                                     Percent(part), places);
-  const bool slower = timed && baseline.held > 0 && range.held >= kMore * baseline.held;
-  const bool more = range.per_second >= kMore * baseline.per_second;
+  const bool slower = pool.occupant->slower();
+  const bool more = pool.occupant->more();
   if (slower) {
     text += fmt::format(", for {} a request, was {}", DurationText(std::llround(range.held)),
                         DurationText(std::llround(baseline.held)));
