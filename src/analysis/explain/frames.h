@@ -45,7 +45,9 @@ inline std::string_view LibraryEntry(std::string_view stack) {
   const bool of_libc = entry.starts_with('_') || entry.starts_with("pthread_") ||
                        entry.starts_with("sem_") || entry.starts_with("std::_") ||
                        (Callers(whole) == stack && entry.find_first_of(".:") == entry.npos);
-  return stack.empty() || entry.starts_with('[') || of_libc ? "" : entry;
+  const bool of_cpython = entry.starts_with("PyObject_") || entry.starts_with("PyEval_") ||
+                          entry.starts_with("PyVectorcall_");
+  return stack.empty() || entry.starts_with('[') || of_libc || of_cpython ? "" : entry;
 }
 
 // As people read them, without the mark of a foreign frame.

@@ -155,12 +155,14 @@ std::optional<Reconnects> FindReconnects(std::string_view tier, std::span<const 
 
 void BlameReconnects(const Reconnects& found, Verdict& verdict) {
   std::vector<Cause>& causes = verdict.causes;
-  if (!found.is_most || !MayBeOf(found, causes[0])) {
+  const auto first =
+      std::ranges::find_if(causes, [&](const Cause& each) { return MayBeOf(found, each); });
+  if (!found.is_most || first == causes.end()) {
     verdict.reconnects = found;
     return;
   }
-  Cause joint{.owner = {.route = causes[0].tier(), .kind = Kind::kWait},
-              .examples = causes[0].examples,
+  Cause joint{.owner = {.route = first->tier(), .kind = Kind::kWait},
+              .examples = first->examples,
               .reconnects = found};
   std::erase_if(causes, [&](const Cause& part) {
     if (!MayBeOf(found, part)) return false;
@@ -172,7 +174,10 @@ void BlameReconnects(const Reconnects& found, Verdict& verdict) {
     joint.via.push_back(part);
     return true;
   });
-  causes.insert(causes.begin(), std::move(joint));
+  const auto smaller =
+      std::ranges::find_if(causes, [&](const Cause& each) { return each.share <= joint.share; });
+  if (smaller != causes.begin()) verdict.reconnects = found;
+  causes.insert(smaller, std::move(joint));
   if (verdict.more_calls && MayBeOf(found, *verdict.more_calls)) verdict.more_calls.reset();
 }
 

@@ -13,7 +13,8 @@ constexpr size_t kSceneRequests = 512;  // Of each window, the slowest.
 constexpr Nanos kMostTurns = 32;        // A quicker request than this part of a wait is not read.
 constexpr Window kSampleWindows = 16;
 constexpr size_t kSampleRequests = 256;
-constexpr double kFelt = 0.1;  // Of a cause's time, in waits that it brought about.
+constexpr double kLarge = 0.2;  // Of the rise.
+constexpr double kFelt = 0.1;   // Of a cause's time, in waits that it brought about.
 
 // Copies of requests. Their names are valid as long as this is.
 class Requests {
@@ -25,6 +26,7 @@ class Requests {
     for (Window window = std::max(range.begin, extent.windows.begin);
          window < std::min(range.end, extent.windows.end); ++window)
       windows.push_back(window);
+    if (windows.empty()) return;
     for (Picked& picked : results.Pick(windows, filter, range.begin < extent.graphs_from)) {
       auto& list = opened_.emplace_back(std::move(picked), filter).list();
       std::ranges::sort(list, {}, order);
@@ -46,8 +48,9 @@ bool IsForOthers(const Owner& owner) {
 }
 
 // Where requests felt the cause as a wait for others: itself, or the heaviest that it led to.
+// Nothing if those others are known already.
 std::optional<Place> WaitOf(const Cause& cause) {
-  if (cause.calls) return std::nullopt;
+  if (cause.calls || cause.pool || cause.holder_serves) return std::nullopt;
   if (IsForOthers(cause.owner) && (cause.owner.kind != Kind::kWait || 2 * cause.caused < cause.ns))
     return PlaceOf(cause.owner);
   for (const Cause& wait : cause.via) {
@@ -74,14 +77,24 @@ bool IsNews(const Blocker& blocker) {
 
 void LookAtTheWait(Results& results, const Extent& extent, const Request& example, Cause& cause) {
   std::optional<Place> wait = WaitOf(cause);
-  if (!wait || cause.pool || cause.holder_serves) return;
+  if (!wait) return;
   wait->host = HostOf(*wait, example);
   const Window last = example.id.window;
-  const WindowRange range = {std::max(WindowOf(example.start) - 1, last - kSceneWindows), last + 2};
+  WindowRange range = {std::max(WindowOf(example.start) - 1, last - kSceneWindows), last + 2};
+  // A lock's holder that is named unlike its waiters, and is not numbered as a pool's threads are,
+  // serves no request. The example then tells all.
+  const Owner& owner = cause.owner;
+  const auto is_holder = [&](const Node& node) {
+    return node.hop.workers > 0 && node.hop.actors[0].name == owner.holder;
+  };
+  const bool by_a_job = owner.kind == Kind::kLock && !owner.holder.empty() &&
+                        owner.holder.find_first_of("0123456789") == owner.holder.npos &&
+                        std::ranges::none_of(OwnNodes(example), is_holder);
+  if (by_a_job) range.end = range.begin;
   const Requests there(
       results, extent, range, {example.latency / kMostTurns, {}, {.host = std::string(wait->host)}},
       kSceneRequests, [](const RequestOutline& one) { return std::pair(-one.latency, one.id); });
-  const Scene scene{there.all(), StartOf(range.begin)};
+  const Scene scene{by_a_job ? std::span(&example, 1) : there.all(), StartOf(range.begin)};
   const std::optional<Blocker> blocker =
       wait->kind == Kind::kWait ? std::nullopt : FindBlocker(scene, *wait);
   if (blocker && IsNews(*blocker)) {
@@ -101,9 +114,8 @@ WindowRange SampleOf(WindowRange period, double per_second) {
 }
 
 void LookAtConnections(Results& results, const Extent& extent, const Request& example,
-                       Finding& finding) {
-  const Cause& first = finding.verdict.causes[0];
-  const std::string_view host = HostOf({first.tier(), first.owner.host}, example);
+                       const Place& place, Finding& finding) {
+  const std::string_view host = HostOf(place, example);
   const auto node =
       std::ranges::find(example.nodes, host, [](auto& each) { return each.hop.host; });
   const Incident& about = finding.about;
@@ -123,13 +135,23 @@ void LookAtConnections(Results& results, const Extent& extent, const Request& ex
 
 void LookCloser(Results& results, const Extent& extent, Finding& finding) try {
   std::vector<Cause>& causes = finding.verdict.causes;
-  if (causes.empty() || causes[0].examples.empty()) return;
-  const std::optional<Bytes> graph = results.Graph(causes[0].examples[0]);
-  if (!graph) return;
-  ForEachRequest(graph->view(), [&](const Request& example) {
-    LookAtTheWait(results, extent, example, causes[0]);
-    if (MayBeConnecting(causes[0].owner) && !finding.verdict.explains_hang())
-      LookAtConnections(results, extent, example, finding);
+  const auto with_example = [&](const Cause& cause, const auto& look) {
+    if (cause.examples.empty()) return;
+    if (const std::optional<Bytes> graph = results.Graph(cause.examples[0]))
+      ForEachRequest(graph->view(), look);
+  };
+  for (Cause& cause : std::span(causes).first(std::min<size_t>(causes.size(), 2))) {
+    if (cause.share < kLarge || !WaitOf(cause)) continue;
+    with_example(cause,
+                 [&](const Request& example) { LookAtTheWait(results, extent, example, cause); });
+  }
+  const auto connecting = std::ranges::find_if(causes, MayBeConnecting, &Cause::owner);
+  if (connecting == causes.end() || connecting->share < kLarge / 2 ||
+      finding.verdict.explains_hang())
+    return;
+  const Place place = {connecting->tier(), connecting->owner.host};
+  with_example(*connecting, [&](const Request& example) {
+    LookAtConnections(results, extent, example, place, finding);
   });
 } catch (const ResultsUnknown&) {
   return;

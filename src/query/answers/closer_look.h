@@ -1,4 +1,4 @@
-// Adds to a verdict's first cause what only graphs can tell. It stands without, if they are gone.
+// Adds to a verdict's first causes what only graphs can tell. It stands without, if they are gone.
 #pragma once
 
 #include "query/answers/finding.h"

@@ -211,6 +211,13 @@ std::string BlockerText(const Cause& cause, const Blocker& blocker, std::string_
   return text;
 }
 
+std::string HoldUpText(const Cause& cause, const Blocker& blocker) {
+  const bool others = !blocker.victim.empty() && blocker.victim != blocker.endpoint;
+  return fmt::format("{}{}",
+                     BlockerText(cause, blocker, blocker.held == Blocker::kWorker ? "are " : "is "),
+                     others ? fmt::format(", so that {} waits", EndpointText(blocker.victim)) : "");
+}
+
 // What graphs added to a cause, as a clause to follow it.
 std::string CloserText(const Cause& cause) {
   if (const auto& ceiling = cause.ceiling) {
@@ -226,10 +233,7 @@ std::string CloserText(const Cause& cause) {
       text += fmt::format(", while {} has the lock", EndpointText(blocker.endpoint));
     return text;
   }
-  const bool others = !blocker.victim.empty() && blocker.victim != blocker.endpoint;
-  return fmt::format(", while {}{}",
-                     BlockerText(cause, blocker, blocker.held == Blocker::kWorker ? "are " : "is "),
-                     others ? fmt::format(", so that {} waits", EndpointText(blocker.victim)) : "");
+  return ", while " + HoldUpText(cause, blocker);
 }
 
 std::string ReconnectsText(const Reconnects& found, std::string_view host = "") {
@@ -265,10 +269,19 @@ std::string MixText(const Finding& finding) {
                   EndpointText(endpoint.name), Count(endpoint.baseline.per_second),
                   Count(endpoint.range.per_second));
   if (verdict.causes.empty()) return text;
+  // Its time may well be spent in a healthy server. The news is that it holds others up.
+  Cause first = verdict.causes[0];
+  if (first.blocker && first.blocker->endpoint == endpoint.name &&
+      first.blocker->tier != first.tier()) {
+    text += ", and " + HoldUpText(first, *first.blocker) + ";";
+    first.blocker.reset();
+  } else {
+    text += ", and";
+  }
   const bool its_own = finding.of_mix >= kSecondCause;
-  return fmt::format("{}, and {:.0f}% of {} is {}", text,
+  return fmt::format("{} {:.0f}% of {} is {}", text,
                      100 * (its_own ? finding.of_mix : verdict.causes[0].share),
-                     its_own ? "its time" : "the rise", Describe(verdict.causes[0]));
+                     its_own ? "its time" : "the rise", Describe(first));
 }
 
 // The next if it is large. Else code that rose on the first one's host, where that is only crowded.
@@ -425,7 +438,9 @@ std::string RiseText(const Finding& finding) {
   std::string text = fmt::format("{} rose {}; {}", Subject(finding), DurationText(verdict.rise),
                                  verdict.mix ? MixText(finding) : Shares(finding));
   if (verdict.more_calls) text += "; it comes with " + Describe(*verdict.more_calls);
-  if (verdict.reconnects) text += "; it comes with " + ReconnectsText(*verdict.reconnects);
+  const Cause* second = verdict.causes.empty() ? nullptr : SecondCause(verdict.causes);
+  if (verdict.reconnects && (second == nullptr || !second->reconnects))
+    text += "; it comes with " + ReconnectsText(*verdict.reconnects);
   if (!verdict.mix && LoadRose(finding)) {
     text += fmt::format("; load rose from {} to {} requests a second", Count(UsualLoad(finding)),
                         Count(verdict.range.per_second));
