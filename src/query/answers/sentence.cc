@@ -330,6 +330,13 @@ std::string Shares(const Finding& finding) {
     text += fmt::format(", mostly {} {}", 2 * first.caused > first.ns ? "holding up" : "for",
                         EndpointText(first.owner.endpoint));
   }
+  for (const EndpointCounts& each : finding.verdict.endpoints) {
+    if (first.blocker && each.name == first.blocker->endpoint &&
+        each.range.per_second >= kMoreLoad * each.baseline.per_second) {
+      text += fmt::format("; {} went from {} to {} a second", EndpointText(each.name),
+                          Count(each.baseline.per_second), Count(each.range.per_second));
+    }
+  }
   if (first.calls && !first.via.empty() && 2 * first.via[0].ns > first.ns) {
     text += fmt::format(", and their time is mostly {}", Describe(first.via[0]));
   }

@@ -29,5 +29,14 @@ TEST(Sentence, SaysWhatBlocksALoop) {
             "for 80 ms at a time, waiting for rates on rates-1");
 }
 
+TEST(Sentence, SaysIfTheEndpointThatBlocksHasBecomeMoreCommon) {
+  Finding finding;
+  finding.verdict.causes = {{.owner = {.route = "web", .kind = Kind::kQueue},
+                             .share = 1,
+                             .blocker = Blocker{.endpoint = "GET /price"}}};
+  finding.verdict.endpoints = {{"GET /price", {400, 40}, {100, 10}}};
+  EXPECT_THAT(RiseText(finding), HasSubstr("GET /price went from 10 to 40 a second"));
+}
+
 }  // namespace
 }  // namespace stitch
