@@ -113,6 +113,22 @@ TEST(Pools, RequestsThatAreAsTheyWereAreNotNamedForAJobThatFillsOne) {
   EXPECT_FALSE(pool.occupant);
 }
 
+TEST(Pools, AVictimIsNotNamedIfAnotherKeepsItsConnectionAfterItsLastQuery) {
+  const Estate estate([](Draft& request, int number, bool incident) {
+    const bool verifies = number % 10 == 0;
+    request.hop(0).route = verifies ? Route{1, "GET /verify"} : Route{2, "GET /profile"};
+    if (incident && !verifies) AwaitConnection(request, kPartner);
+    Query(request, Ms(1));
+    if (!verifies) return;
+    const Nanos asking = Ms(incident ? 450 : 8);
+    request.CallPeer(0, kPartner, request.latency, asking);
+    request.Spend(0, {.duration = asking, .kind = Kind::kExternal, .call = 1});
+  });
+  const Pool pool = estate.Why().causes.at(0).pool.value_or(Pool());
+  EXPECT_EQ(pool.places, 10);
+  EXPECT_FALSE(pool.occupant);
+}
+
 TEST(Pools, AnOpenHopThatNamesNothingTakesNoTimeFromOne) {
   Estate estate([](Draft& request, int, bool incident) {
     if (incident) request.Spend(0, {Ms(2000), Kind::kQueue});

@@ -121,6 +121,7 @@ void ShareOut(const Scene& scene, const Waiter& waiter, uint32_t tid, Kind doing
 Blocker::Held HeldIn(const Hop& hop, const Segment& wait) {
   if (wait.kind == Kind::kLock) return Blocker::kLock;
   const Actor& holder = hop.actors[wait.holder];
+  if (wait.actor != kNone && hop.actors[wait.actor].tid != holder.tid) return Blocker::kPlace;
   return hop.queued.ns == 0 && holder.tid == hop.actors[0].tid && holder.task == 0 &&
                  wait.doing != Kind::kWait
              ? Blocker::kLoop

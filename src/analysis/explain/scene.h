@@ -17,7 +17,7 @@ struct Scene {
 
 // What kept the thread, or the lock's holder, that requests waited for.
 struct Blocker {
-  enum Held : uint8_t { kLoop, kWorker, kLock };
+  enum Held : uint8_t { kLoop, kWorker, kLock, kPlace };
   struct Awaited {  // One of: a traced server, an address, or another process on the host.
     std::string tier{};
     std::string host{};

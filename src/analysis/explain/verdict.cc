@@ -193,6 +193,18 @@ std::optional<Period> WithAllTraffic(const Period& period) {
       .windows = period.windows, .profile = period.whole->Read(kAllTraffic), .busy = period.busy};
 }
 
+// Whether the endpoint's requests spend such time themselves, and not only behind others.
+bool MeetsItself(const Profile& profile, std::string_view endpoint, const Owner& cause) {
+  for (const auto& [index, band] : profile.bands) {
+    for (const auto& row : band.rows) {
+      if (row.owner.endpoint == endpoint && !row.owner.felt.known() &&
+          GroupOf(row.owner) == GroupOf(cause))
+        return true;
+    }
+  }
+  return false;
+}
+
 void NamePeerAndPool(const Comparison& comparison, Cause& cause) {
   Owner& owner = cause.owner;
   cause.server = ServerAt(comparison.range.profile, comparison.baseline.profile, cause.tier(),
@@ -206,7 +218,9 @@ void NamePeerAndPool(const Comparison& comparison, Cause& cause) {
   if (!cause.pool) return;
   // Requests that are as they were have no part in a cause that fills their pool.
   std::optional<Pool::Occupant>& occupant = cause.pool->occupant;
-  if (occupant && &wait != &owner && occupant->timed && !occupant->slower() && !occupant->more())
+  if (occupant && &wait != &owner && !occupant->more() &&
+      (occupant->timed ? !occupant->slower()
+                       : !MeetsItself(comparison.all_range.profile, occupant->endpoint, owner)))
     occupant.reset();
   if (occupant) owner.endpoint = occupant->endpoint;
 }

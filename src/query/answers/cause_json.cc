@@ -102,7 +102,7 @@ void WriteCause(JsonWriter& json, const Cause& cause) {
   if (cause.pool) json.Object("pool", [&] { WritePool(json, *cause.pool); });
   if (const auto& blocker = cause.blocker) {
     json.Object("blocker", [&] {
-      json.Field("holds", std::array{"event_loop", "workers", "lock"}[blocker->held])
+      json.Field("holds", std::array{"event_loop", "workers", "lock", "pool"}[blocker->held])
           .Field("tier", blocker->tier)
           .Field("host", blocker->host)
           .IfAny("endpoint", blocker->endpoint)

@@ -50,7 +50,8 @@ bool IsForOthers(const Owner& owner) {
 // Where requests felt the cause as a wait for others: itself, or the heaviest that it led to.
 // Nothing if those others are known already.
 std::optional<Place> WaitOf(const Cause& cause) {
-  if (cause.calls || cause.pool || cause.holder_serves) return std::nullopt;
+  if (cause.calls || (cause.pool && cause.pool->occupant) || cause.holder_serves)
+    return std::nullopt;
   if (IsForOthers(cause.owner) && (cause.owner.kind != Kind::kWait || 2 * cause.caused < cause.ns))
     return PlaceOf(cause.owner);
   for (const Cause& wait : cause.via) {
@@ -99,7 +100,7 @@ void LookAtTheWait(Results& results, const Extent& extent, const Request& exampl
       wait->kind == Kind::kWait ? std::nullopt : FindBlocker(scene, *wait);
   if (blocker && IsNews(*blocker)) {
     cause.blocker = blocker;
-  } else if (wait->kind == cause.owner.kind && wait->tier == cause.tier() &&
+  } else if (!cause.pool && wait->kind == cause.owner.kind && wait->tier == cause.tier() &&
              wait->kind != Kind::kLock) {
     cause.ceiling = FindCeiling(scene, *wait);
   }
@@ -141,7 +142,9 @@ void LookCloser(Results& results, const Extent& extent, Finding& finding) try {
       ForEachRequest(graph->view(), look);
   };
   for (Cause& cause : std::span(causes).first(std::min<size_t>(causes.size(), 2))) {
-    if (cause.share < kLarge || !WaitOf(cause)) continue;
+    const bool told =
+        (causes[0].blocker || causes[0].ceiling) && WaitOf(cause) == WaitOf(causes[0]);
+    if (cause.share < kLarge || !WaitOf(cause) || told) continue;
     with_example(cause,
                  [&](const Request& example) { LookAtTheWait(results, extent, example, cause); });
   }

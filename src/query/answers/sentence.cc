@@ -195,7 +195,7 @@ std::string AwaitedText(const Blocker& blocker) {
 
 // "app's event loop on app-1 is blocked by GET /quote in quote, for 80 ms a request, waiting for.."
 std::string BlockerText(const Cause& cause, const Blocker& blocker, std::string_view is) {
-  constexpr std::array kHeld = {"event loop", "workers", "lock"};
+  constexpr std::array kHeld = {"event loop", "workers", "lock", "pool"};
   const auto lock =
       std::ranges::find(cause.via, Kind::kLock, [](auto& via) { return via.owner.kind; });
   const bool on_file = blocker.held == Blocker::kLock && lock != cause.via.end() &&
@@ -378,7 +378,7 @@ std::string Describe(const Cause& cause) {
                        DurationText(cause.reconnects->cost),
                        2 * cause.via[0].ns > cause.ns ? In(cause.via[0].where) : "");
   }
-  if (cause.blocker && owner.kind == Kind::kQueue) {
+  if (cause.blocker && !cause.pool && owner.kind == Kind::kQueue) {
     const std::string awaited = AwaitedText(*cause.blocker);
     return BlockerText(cause, *cause.blocker, "") + (awaited.empty() ? "" : ", " + awaited) +
            (cause.blocker->endpoint.empty() ? In(cause.holder_where) : "");
@@ -392,7 +392,7 @@ std::string Describe(const Cause& cause) {
     return fmt::format("{} queued{} for a full pool of {}{}",
                        Who({.route = owner.route, .host = owner.host}), In(cause.where),
                        PlacesText(*cause.pool),
-                       occupant.empty() ? "" : fmt::format(" ({})", occupant));
+                       occupant.empty() ? CloserText(cause) : fmt::format(" ({})", occupant));
   }
   if (cause.calls) {
     return WithOperation(
@@ -421,7 +421,7 @@ std::string Describe(const Cause& cause) {
   const std::string places = fmt::format("{}'s {}", cause.pool->tier, PlacesText(*cause.pool));
   return cause.pool->occupant
              ? fmt::format("{}, so that {}", text, OccupantText(*cause.pool, places))
-             : fmt::format("{}, which fills {}", text, places);
+             : fmt::format("{}, which fills {}{}", text, places, CloserText(cause));
 }
 
 std::string HangText(const Finding& finding) {
