@@ -13,7 +13,8 @@ class ProcessMemory {
  public:
   // While one lasts, its thread reads each block of memory once, and may not see later changes.
   // Readers follow many small fields that lie close together, and a system call for each was most
-  // of their cost.
+  // of their cost. A pointer to something newer than the glance may lead to stale bytes, so it is
+  // not for lists that grow.
   class Glance {
    public:
     Glance();

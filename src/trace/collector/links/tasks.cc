@@ -69,7 +69,6 @@ class Tasks : public Extension {
     if (processes_.size() == kMostProcesses) processes_.clear();
     const auto [entry, first] = processes_.try_emplace(record.question.process);
     Process& process = entry->second;
-    const ProcessMemory::Glance glance;
     try {
       if (first && record.pid != 0) process.python = CPython::Find(record.pid);
       if (process.python) return Answer(process, *process.python, record);
@@ -98,6 +97,7 @@ class Tasks : public Extension {
     Nanos& next = process.looked[record.example];
     if (now < next) return;
     next = now + std::min((now - BirthOf(record.pid)) / 16, kLookAgainAfter);
+    const ProcessMemory::Glance glance;  // If it finds nothing, it is asked again.
     const CPython python(record.pid, addresses);
     std::optional<python_thread> thread = DescribeThread(python, question.subject);
     process.has_loop |= thread && thread->loop != 0;

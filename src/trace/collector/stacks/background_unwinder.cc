@@ -94,7 +94,6 @@ void BackgroundUnwinder::Work(const std::stop_token& stop) {
     lock.unlock();
     {
       const std::lock_guard reading(unwinding_);
-      const ProcessMemory::Glance glance;
       unwinder_.Unwind(next.stack, Unwinder::Files::kMayRead);
     }
     lock.lock();

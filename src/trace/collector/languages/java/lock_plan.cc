@@ -10,6 +10,7 @@ namespace {
 // The names of the options that are switched on.
 absl::flat_hash_set<std::string> FlagsOf(const JavaVm& vm) {
   constexpr uint64_t kMost = 4096;
+  const ProcessMemory::Glance glance;
   absl::flat_hash_set<std::string> set;
   const uint64_t first = vm.Static("JVMFlag.flags"), size = vm.SizeOf("JVMFlag");
   for (uint64_t index = std::min(vm.Static("JVMFlag.numFlags"), kMost); index-- > 0;) {

@@ -38,6 +38,7 @@ std::vector<std::array<uint64_t, kColumns>> Table(const Running& process, std::s
 }  // namespace
 
 JavaVm::JavaVm(const Running& process, int release) : memory_(process.memory), release_(release) {
+  const ProcessMemory::Glance glance;
   for (const auto& [type, field, is_static, offset, address] : Table(
            process, "Struct", std::array{"TypeName", "FieldName", "IsStatic", "Offset", "Address"}))
     offsets_[memory_.Text(type) + '.' + memory_.Text(field)] = is_static & 1 ? address : offset;
