@@ -181,6 +181,19 @@ def refuse_old_rules(history, stopped, host=None, **changes):
         note(history, "stopped", late=0, time=whole["begin"] + stopped * SECOND)
 
 
+def derive_twice(history, expires, remark):
+    history[0]["expires"] = expires
+    for answer in 1, 2:
+        note(history, "stacks", answer=answer, ranges=[], parameters={}, note=remark)
+
+
+def thin(history):
+    """Returns the answers of --input."""
+    history[0]["thins"] = True
+    of_kind(history, "slowest")[0]["note"] = "only examples remain"
+    return of_kind(history, "clean")[0]
+
+
 def make_late(history):
     note(history, "stopped", late=0, time=0)
     add(last(history, "audit")["unmatched"], "late")
@@ -234,6 +247,12 @@ DOCTORS = [
     ("short_cuts_agree", lambda h: add(last(h, "show"), "events")),
     ("short_cuts_agree", lambda h: add(last(h, "show"), "path")),
     ("short_cuts_agree", lambda h: add(last(h, "blame"), "ns")),
+    ("derived_answers_stay", lambda h: last(h, "show").update(hash="0")),
+    ("derived_answers_stay", lambda h: derive_twice(h, expires=False, remark="some expired")),
+    ("derived_answers_stay", lambda h: derive_twice(h, expires=True, remark=None)),
+    ("thinning_keeps_counts", lambda h: h[0].update(thins=True)),
+    ("thinning_keeps_counts", lambda h: add(thin(h)["windows"][0], "p99_ns")),
+    ("thinning_keeps_counts", lambda h: thin(h)["incidents"].append(["rose"])),
     ("counters_never_fall", lambda h: note(h, "metrics", answer={"events_acknowledged_total": 1})),
     ("goes_on", lambda h: note(h, "progress", fault="uncallable", shown=False)),
     ("memory_is_bounded", lambda h: note(h, "memory", peak=h[0]["memory"] + 1)),
@@ -244,6 +263,8 @@ DOCTORS = [
     ("deep_audit_agrees", lambda h: leave_open(h, "retired", on_host=1, late=2)),
     ("deep_audit_agrees", lambda h: leave_open(h, "retired", on_host=2, late=1)),
     ("deep_audit_agrees", lambda h: leave_open(h, "unclean_end", on_host=2, late=2)),
+    ("traced_requests_count_once", lambda h: note(h, "traced", host="gateway-1", made=1)),
+    ("traced_requests_count_once", lambda h: note(h, "traced", host="real", made=1)),
     ("counts_once", forget_acknowledged),
     ("loss_is_counted", lambda h: note(h, "ended", host="gone", state="unclean_end")),
     ("final_waits_for_hosts", seal_without_etcd),
@@ -290,6 +311,8 @@ def test_a_doctored_history_fails(history, check, doctor):
     [
         ("deep_audit_agrees", lambda h: leave_open(h, "silent", on_host=2, late=2)),
         ("deep_audit_agrees", refuse_after_the_end),
+        ("derived_answers_stay", lambda h: derive_twice(h, expires=True, remark="some expired")),
+        ("thinning_keeps_counts", thin),
         ("deep_audit_agrees", lambda h: refuse_old_rules(h, 30)),
         ("streams_end_for_cause", lambda h: show_host(h, "retiring", cause="retired")),
         ("shedding_is_counted", lambda h: shed(h, "over_limit")),

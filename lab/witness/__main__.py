@@ -8,7 +8,7 @@ import tempfile
 from collections import Counter
 from pathlib import Path
 
-from lab.witness import rounds
+from lab.witness import plague, rounds
 from lab.witness.checks import CHECKS, report
 from lab.witness.history import Entry, last_of, of_kind, read
 from lab.witness.plans import ROUNDS
@@ -40,6 +40,8 @@ def describe(history: list[Entry]) -> str:
 
 def judge(path: Path) -> bool:
     history = read(path)
+    if ROUNDS[history[0]["name"]].die_every:
+        return plague.judge(path)
     return report(history, CHECKS, describe(history))
 
 

@@ -6,6 +6,7 @@ from itertools import cycle, pairwise
 from typing import Any
 
 from lab.witness.churn import dead_hosts_are_timed_apart, doubles_are_refused
+from lab.witness.derived import derived_answers_stay, thinning_keeps_counts
 from lab.witness.history import (
     DISK_FAULTS,
     OTHER_ORIGINS,
@@ -99,6 +100,20 @@ def counts_once(history: list[Entry]) -> Found:
         for row in entry["answer"]["hosts"]:
             if row["acknowledged"] > killed.get(row["stream"], row["acknowledged"]):
                 yield f"{at(entry)} has {row}, whose batches hold {killed[row['stream']]} events"
+
+
+def traced_requests_count_once(history: list[Entry]) -> Found:
+    """By the traced client's own count. Some may be missing only if events were lost or late."""
+    lists = [entry for one in ("requests", *OTHER_ORIGINS) for entry in last_of(history, one)[:1]]
+    listed = Counter(row["host"] for entry in lists for row in entry["answer"])
+    restarted = {entry["host"] for entry in of_kind(history, "ended") if entry.get("killed")}
+    lossy = {entry["host"] for entry in of_kind(history, "collector") if entry["lost"]}
+    for audit in last_of(history, "audit")[:1]:
+        for entry in of_kind(history, "traced"):
+            host, made = entry["host"], entry["made"]
+            least = 0 if host in lossy or audit["answer"]["unmatched"]["late"] else made
+            if host not in restarted and not least <= listed[host] <= made:
+                yield f"{host} made {made} requests, and {listed[host]} are final"
 
 
 def counters_never_fall(history: list[Entry]) -> Found:
@@ -397,6 +412,7 @@ CHECKS: list[Check] = [
     recovers,
     goes_on,
     counts_once,
+    traced_requests_count_once,
     counters_never_fall,
     streams_end_for_cause,
     accounts_for_events,
@@ -413,6 +429,8 @@ CHECKS: list[Check] = [
     memory_is_bounded,
     short_cuts_agree,
     lists_agree,
+    derived_answers_stay,
+    thinning_keeps_counts,
     previews_invent_nothing,
     previews_fit_their_windows,
     dead_hosts_are_timed_apart,

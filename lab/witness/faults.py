@@ -5,6 +5,7 @@ import random
 import shutil
 import signal
 import subprocess
+import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
@@ -23,6 +24,7 @@ from lab.witness.stage import Client, Stage
 
 Fault = contextlib.AbstractContextManager[None]
 DAY = 86_400
+NEED_TWO_COPIES = (*DISK_FAULTS, "drain", "etcd_recover", "zone_wipe", "late_repair")
 
 
 class Faults:
@@ -53,6 +55,8 @@ class Faults:
             "etcd_pause": lambda _: self._late(*self._dice.sample(stage.etcd, 2)),
             "late_host": lambda _: self._late(self._dice.choice(senders)),
         }
+        if not senders:
+            del self._kinds["late_host"]
         self._deck = [*self._kinds, *plan.faults]
         self._kinds |= {
             "power_cut": lambda nodes: self._power_cut(nodes[:1]),
@@ -71,6 +75,12 @@ class Faults:
             "replace": lambda _: hosts.replaced(stage, senders[2]),
             "double": lambda _: hosts.doubled(stage, senders[1]),
             "deaths": lambda _: hosts.dying(stage),
+            "straggle": lambda nodes: self._straggling(nodes[0]),
+            "late_repair": lambda nodes: self._late_repair(nodes, self._dice.choice(senders)),
+            "zone_kill": lambda nodes: self._down(self._zone(nodes)),
+            "zone_wipe": lambda nodes: self._down(self._zone(nodes), self._wipe),
+            "zone_pause": lambda nodes: self._paused(self._zone(nodes)),
+            "zone_cut_off": self._zone_cut_off,
         }
 
     def run(self, until: int) -> None:
@@ -86,7 +96,8 @@ class Faults:
         for disk in DISK_FAULTS:
             link = self._dice.choice(["cut_off", "one_way", "mute", "no_acks"])
             node = self._dice.choice(["kill", "pause"])
-            deck.append([disk, node, link, "etcd_kill", "late_host"])
+            kinds = disk, node, link, "etcd_kill", "late_host"
+            deck.append([kind for kind in kinds if kind in self._kinds])
         self._dice.shuffle(deck)
         return deck
 
@@ -99,7 +110,7 @@ class Faults:
         if not self._saved(nodes[0]).exists() or self._dice.random() < 0.3:
             self._save_disks()
         watched = len(kinds) == 1 and kinds[0] in self._watched
-        needs_whole = watched or kinds[0] in (*DISK_FAULTS, "drain", "etcd_recover")
+        needs_whole = watched or kinds[0] in NEED_TWO_COPIES
         if needs_whole and not self._await(self._whole):
             self._stage.history.add("skipped", faults=kinds)
             return
@@ -130,7 +141,10 @@ class Faults:
 
     def _whole(self) -> bool:
         answers = [ask(self._stage, node, "status") for node in self._stage.http]
-        return all(answer and not answer["repairing"] for answer in answers)
+        if not all(answer and not answer["repairing"] for answer in answers):
+            return False
+        zones = [zone for answer in answers for zone in answer["zones"]]
+        return not self._stage.zones or all(zone["may_be_lost"] for zone in zones)
 
     def _etcd_whole(self) -> bool:
         tls = self._stage.tls("etcd")
@@ -147,7 +161,47 @@ class Faults:
             harm(member)
         yield
         for member in members:
-            self._stage.start(member)
+            if not member.alive():  # Two faults at once may have hit it.
+                self._stage.start(member)
+
+    def _zone(self, nodes: list[Member]) -> list[Member]:
+        """The members of a zone without the last node, which is the one that is watched."""
+        zones = self._stage.zones
+        name = next(zones[node] for node in nodes if zones[node] != zones[nodes[-1]])
+        return [node for node in nodes if zones[node] == name]
+
+    def _zone_cut_off(self, nodes: list[Member]) -> Fault:
+        zone = self._zone(nodes)
+        return self._cut(zone, [node for node in nodes if node not in zone] + self._stage.etcd)
+
+    @contextlib.contextmanager
+    def _straggling(self, node: Member) -> Iterator[None]:
+        """It runs for a tenth of the time, and never stops for long enough to count as dead."""
+
+        def stutter() -> None:
+            while not done.wait(0.04):
+                with self._paused([node]):
+                    done.wait(0.36)
+
+        done = threading.Event()
+        (thread := threading.Thread(target=stutter)).start()
+        try:
+            self._stage.wait(3)
+            yield
+        finally:
+            done.set()
+            thread.join()
+
+    @contextlib.contextmanager
+    def _late_repair(self, nodes: list[Member], sender: Client) -> Iterator[None]:
+        """While nothing can become final, a disk is lost, and another once `status` allows it."""
+        with self._late(sender):
+            for node in nodes[:2]:
+                if self._await(self._whole):
+                    self._stage.history.add("wiped", who=node.name)
+                    with self._down([node], self._wipe):
+                        self._stage.wait(1)
+            yield
 
     def _power_cut(self, nodes: list[Member]) -> Fault:
         for node in nodes:

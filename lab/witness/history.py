@@ -12,6 +12,7 @@ Entry = dict[str, Any]
 SECOND = 10**9
 WINDOW = SECOND // 2
 DISK_FAULTS = ("wipe", "roll_back", "damage")
+DERIVED = ("stacks", "samples", "services", "profile")  # Worked out when they are asked for.
 OTHER_ORIGINS = ("internal", "unknown")  # A plain list of requests leaves these out.
 
 

@@ -28,6 +28,9 @@ class Round:
     watched: bool = field(default=False, repr=False)  # Whether it must go on during faults.
     fake_clocks: bool = field(default=False, repr=False)
     silent_callers: bool = field(default=False, repr=False)  # Whether they are tried.
+    zones: int = field(default=0, repr=False)  # The stitchers are dealt into so many.
+    speed: int = field(default=1, repr=False)  # Above 1, the load is that much of the past.
+    die_every: float = field(default=0, repr=False)  # With it, the load is that of `client`.
 
     @property
     def memory(self) -> int:
@@ -150,6 +153,47 @@ ROUNDS = {
         crowd=("--threads=10000", "--request=30s"),
         opening=("kill", "hoard", "kill_two"),
         faults=("hoard", "hoard+kill") * 2,
+    ),
+    "zones": Round(
+        6,
+        (*ROOMY, "--linker-size=4K"),
+        hosts=9,
+        rate=3_000,
+        hold_back=1,
+        spools=("64M",),
+        fleet_flags=("--shape=real",),
+        zones=3,
+        opening=("zone_kill", "zone_wipe", "zone_cut_off", "zone_pause", "zone_wipe+late_host"),
+        faults=("zone_kill+etcd_kill", "zone_wipe+kill", "zone_cut_off+late_host", "zone_wipe") * 5,
+        watched=True,
+    ),
+    # Tasks are given out twice, and disks are repaired while a late host holds up the seal.
+    "stragglers": Round(
+        5,
+        (*ROOMY, "--linker-size=4K"),
+        hosts=9,
+        rate=8_000,  # Enough requests for causes to come from a sample.
+        fleet_flags=("--shape=real",),
+        apart=True,
+        opening=("straggle", "straggle+kill", "late_tier+straggle", "wipe+late_tier+straggle"),
+        faults=("straggle+kill", "straggle+straggle", "late_repair", "wipe+straggle+late_host") * 5,
+    ),
+    # Graphs expire and summaries are thinned all through the faults.
+    "thinning": Round(
+        4,
+        ("--memory=256M", "--keep-events=1s", "--keep-graphs=10s", "--thin-after=20s"),
+        hosts=6,
+        rate=200,
+        fleet_flags=("--shape=real", "--incident-from=0.3", "--incident-to=0.32"),
+        expires=True,
+        speed=30,
+    ),
+    "plague": Round(
+        4,
+        ("--memory=512M", "--linker-size=16K", f"--silence-limit={SILENCE_LIMIT}s"),
+        hosts=6,
+        rate=10_000,
+        die_every=0.4,
     ),
     "upgrade": Round(3, ROOMY, hosts=6, rate=15_000, spools=("64M",), disks=1, upgrade=True),
 }

@@ -2,7 +2,7 @@
 
 import time
 
-from lab.witness.history import SECOND, WINDOW
+from lab.witness.history import SECOND, WINDOW, Entry
 from lab.witness.readers import ask
 from lab.witness.stage import Stage
 
@@ -18,14 +18,19 @@ PASSED = (
     "replace",
     "double",
     "etcd_pause",
+    "zone_kill",
+    "zone_pause",
+    "zone_cut_off",
+    "zone_wipe",
 )
 PATIENCE = 60 * SECOND
 
 
 def await_seal(stage: Stage, end: int) -> None:
     def passed() -> bool:
-        status = ask(stage, "node-0", "status")
-        return bool(status) and (status["final_before_ns"] or 0) >= end
+        statuses = (ask(stage, node, "status") for node in stage.http)
+        first: Entry = next(filter(None, statuses), {})  # Another fault may be keeping one down.
+        return (first.get("final_before_ns") or 0) >= end
 
     stage.wait_for(f"the seal to reach {end}", passed)
 

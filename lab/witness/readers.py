@@ -10,10 +10,20 @@ from typing import Any, Protocol
 from urllib.parse import urlencode
 
 from lab.rig.api import get
-from lab.witness.history import OTHER_ORIGINS, SECOND, WINDOW, Entry, History, abridge
+from lab.witness.history import (
+    DERIVED,
+    OTHER_ORIGINS,
+    SECOND,
+    WINDOW,
+    Entry,
+    History,
+    abridge,
+    digest,
+)
 from lab.witness.stage import Stage
 
 _ROW = ("start_ns", "final", "digest", "requests", "events", "lost")
+_FIGURES = ("failed", "p50_ns", "p90_ns", "p99_ns", "sealed_without", "origins")
 _HOST = ("host", "stream", "state", "acknowledged", "lost", "progress_ns")
 _NODE = ("live", "disk_full", "overflow_bytes", "memory_bytes", "memory_limit")
 # Questions with a filter, which are recorded under a name of their own.
@@ -36,13 +46,15 @@ def shorten(question: str, lines: list[Entry]) -> Any:
         return [abridge(line) for line in lines]
     if question == "show":
         return abridge(lines[0]) | {"path": sum(step["ns"] for step in lines[0]["path"])}
+    if question == "incidents":
+        return [[line[key] for key in ("state", "entry", "began_ns", "ended_ns")] for line in lines]
     if question == "blame":
         return {"ns": sum(line["ns"] for line in lines)}
     if question == "heatmap":
         for column in lines[0]["columns"]:
             column["cells"] = sum(count for _, _, count in column["cells"])
     if question == "windows":
-        return [{key: line[key] for key in _ROW} for line in lines]
+        return [{key: line[key] for key in _ROW + _FIGURES} for line in lines]
     if question == "status":
         hosts = [{key: host[key] for key in _HOST} for host in lines[0]["hosts"]]
         nodes = [{key: node.get(key) for key in _NODE} for node in lines[0]["nodes"]]
@@ -78,7 +90,10 @@ def ask(
         )
         return None
     lines = reply.body.encode().splitlines()
-    answer = shorten(question, [json.loads(line) for line in lines])
+    if question in DERIVED:
+        answer = {"lines": len(lines), "hash": digest(reply.body)}
+    else:
+        answer = shorten(question, [json.loads(line) for line in lines])
     if question == "requests" and last:
         call["checksums"] = [zlib.crc32(line) for line in lines]
     stage.history.add(question, answer=answer, note=reply.note, **call)
@@ -96,11 +111,11 @@ def scrape(stage: Stitchers, node: str) -> None:
 def keep_reading(
     stage: Stage, node: str, seed: int, start: int, behind: int, done: threading.Event
 ) -> None:
-    """The load's dates are `behind` the clock."""
+    """The load's dates are `behind` the clock, at first."""
     dice = random.Random(f"{seed} {node}")
     sealed = start
     while not done.wait(0.25):
-        now = (time.time_ns() - behind) // WINDOW * WINDOW
+        now = max(sealed, (time.time_ns() - behind) // WINDOW * WINDOW)
         ask(stage, node, "windows", (sealed - 10 * SECOND, now + SECOND))
         status = ask(stage, node, "status")
         sealed = max(sealed, status and status["final_before_ns"] or 0)
@@ -122,3 +137,22 @@ def keep_reading(
             ask(stage, node, "slowest", (old, sealed), slowest=dice.choice([1, 8, 30]))
             ask(stage, node, "heatmap", (old, now), columns=dice.choice([2, 10, 240]))
             ask(stage, node, "blame", (old, min(old + 5 * SECOND, sealed)))
+
+
+def keep_deriving(stage: Stage, seed: int, period: tuple[int, int], done: threading.Event) -> None:
+    """Returns to a few final ranges and requests again and again, through any stitcher."""
+    dice = random.Random(f"{seed} derived")
+    begins = range(*period, (period[1] - period[0]) // 8 // WINDOW * WINDOW)
+    slowest: dict[int, str] = {}
+    while not done.wait(0.25):
+        node, begin = dice.choice(list(stage.http)), dice.choice(begins)
+        part = begin, begin + 2 * SECOND
+        status = ask(stage, node, "status")
+        if not status or (status["final_before_ns"] or 0) < part[1]:
+            continue
+        for question in DERIVED:
+            ask(stage, node, question, part)
+        for row in ask(stage, node, "slowest", part, slowest=1) or ():
+            slowest.setdefault(begin, row["id"])
+        if begin in slowest:
+            ask(stage, node, "show", id=slowest[begin])

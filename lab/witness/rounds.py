@@ -19,12 +19,12 @@ from pathlib import Path
 from lab.rig.namespaces import keep_mounts_private
 from lab.rig.network import host_and_port
 from lab.rig.programs import BIN, STITCH
-from lab.witness import upgrade
+from lab.witness import plague, upgrade
 from lab.witness.faults import Faults
 from lab.witness.history import OTHER_ORIGINS, SECOND, WINDOW, Entry, History
 from lab.witness.lists import keep_listing, page_through
 from lab.witness.plans import ROUNDS, Round
-from lab.witness.readers import ask, keep_reading, scrape, shorten, span
+from lab.witness.readers import ask, keep_deriving, keep_reading, scrape, shorten, span
 from lab.witness.stage import TRAFFIC, Client, Stage
 
 CROWD_START = 1_767_225_600 * SECOND  # The date of all its recordings.
@@ -40,7 +40,7 @@ def run(name: str, seed: int, seconds: int, folder: Path, released: Path | None)
     plan = ROUNDS[name]
     history = History(folder / "history.jsonl")
     facts = {"expires": plan.expires, "sheds": bool(plan.crowd), "memory": plan.memory}
-    history.add("round", name=name, seed=seed, **facts)
+    history.add("round", name=name, seed=seed, thins=plan.speed > 1, **facts)
     programs = released if released and plan.upgrade else BIN
     if plan.file_systems:
         keep_mounts_private()
@@ -49,14 +49,25 @@ def run(name: str, seed: int, seconds: int, folder: Path, released: Path | None)
         stage.nodes[0].command[:0] = ["taskset", "-c", str(max(os.sched_getaffinity(0)))]
     if plan.fake_clocks:
         stage.fake_clocks()
+    if plan.zones:
+        stage.deal_zones(plan.zones)
     upgrade.install(stage, str(programs / "stitch"))
     try:
         stage.bootstrap()
-        _Run(stage, plan, seed, seconds, programs).play()
+        stage.wait_for("a first start", lambda: _all_joined(stage))
+        if plan.die_every:
+            plague.play(stage, plan, seed, seconds)
+        else:
+            _Run(stage, plan, seed, seconds, programs).play()
     except TimeoutError as error:
         history.add("stuck", what=str(error))
     finally:
         stage.close()
+
+
+def _all_joined(stage: Stage) -> bool:
+    status = ask(stage, "node-0", "status")
+    return bool(status) and sum(node["live"] for node in status["nodes"]) == len(stage.nodes)
 
 
 def _lines(*command: str) -> list[Entry]:
@@ -89,12 +100,13 @@ class _Run:
         self.stitch, self.lab = str(programs / "stitch"), str(programs / "stitch-lab")
         self.cluster = f"--cluster={stage.address}"
         self.recordings = stage.folder / "recordings"
-        self.stage.wait_for("a first start", self.all_joined)
         soon = (int(time.time()) + 3) * SECOND
-        self.start = CROWD_START if plan.crowd else soon
+        self.start = CROWD_START if plan.crowd or plan.speed > 1 else soon
         self.behind = soon - self.start
         self.listed_host = "crowd-0" if plan.crowd else "gateway-1"
         self.seconds = seconds
+        self.faults_end = soon + seconds * SECOND
+        seconds *= plan.speed
         self.end = self.start + seconds * SECOND
         self.before_upgrade = (self.start, self.start + seconds // 4 * SECOND)
         self.fleet = [self.lab, "fleet", f"--seed={seed}", f"--seconds={seconds}", "--threads=1"]
@@ -111,7 +123,7 @@ class _Run:
         with self.reading():
             seed = f"{self.seed} {self.plan}"
             faults = Faults(self.stage, seed, senders + collectors, self.plan, self.start)
-            faults.run(self.end + self.behind)
+            faults.run(self.faults_end)
             self.finish_senders(senders)
             for collector in collectors:
                 self.finish_collector(collector)
@@ -132,11 +144,12 @@ class _Run:
     @contextlib.contextmanager
     def reading(self) -> Iterator[None]:
         stage, seed, start, done = self.stage, self.seed, self.start, threading.Event()
-        with ThreadPoolExecutor(len(stage.http) + 1) as pool:
+        with ThreadPoolExecutor(len(stage.http) + 2) as pool:
             readers = [
                 pool.submit(keep_reading, stage, node, seed, start, self.behind, done)
                 for node in stage.http
             ]
+            readers.append(pool.submit(keep_deriving, stage, seed, (start, self.end), done))
             if not self.plan.expires:
                 readers.append(pool.submit(keep_listing, stage, seed, start, done))
             try:
@@ -145,10 +158,6 @@ class _Run:
                 done.set()
         for reader in readers:
             reader.result()
-
-    def all_joined(self) -> bool:
-        status = ask(self.stage, "node-0", "status")
-        return bool(status) and sum(node["live"] for node in status["nodes"]) == self.plan.nodes
 
     def roster(self) -> int:
         status = ask(self.stage, "node-0", "status")
@@ -174,8 +183,10 @@ class _Run:
             self.record_crowd()
         else:
             self.record()
-        self.stage.history.add("pace", delay=time.time_ns() - self.start, until=self.end)
+        paced = self.end if self.plan.speed == 1 else self.start
+        self.stage.history.add("pace", delay=time.time_ns() - self.start, until=paced)
         command = [self.stitch, "replay", self.cluster, "--json", *self.stage.role("collector")]
+        command.append(f"--speed={self.plan.speed}")
         paths = sorted(self.recordings.glob("*.stitch")) if self.plan.apart else [self.recordings]
         return [self.stage.client(f"sender-{path.stem}", [*command, str(path)]) for path in paths]
 
@@ -207,6 +218,9 @@ class _Run:
         self.stage.wait_for("a collector to end", lambda: not collector.alive())
         events, lost = re.findall(r"(\d+) events, (\d+) lost", collector.log.read_text())[-1]
         self.stage.history.add("collector", host=collector.name, events=int(events), lost=int(lost))
+        self.stage.history.add(
+            "traced", host=collector.name, made=int(collector.output.read_text())
+        )
 
     def ask_last(self) -> None:
         for node in self.stage.http:
@@ -218,6 +232,7 @@ class _Run:
                 )
             whole = (self.start, self.end)
             scrape(self.stage, node)
+            ask(self.stage, node, "incidents", whole, last=True)
             ask(self.stage, node, "blame", whole, last=True)
             ask(self.stage, node, "heatmap", whole, last=True, columns=4)
             for row in (ask(self.stage, node, "slowest", whole, last=True, slowest=30) or [])[:3]:
@@ -230,6 +245,8 @@ class _Run:
         source = f"--input={self.recordings}"
         questions = "audit", "windows", "requests", "why"
         answers = {question: _lines(STITCH, question, source) for question in questions}
+        period = f"--range={span(self.start, self.end)}"
+        answers["incidents"] = _lines(STITCH, "incidents", source, period)
         if self.plan.upgrade:
             old = _lines(self.stitch, "requests", source)
             whole = (self.start - SECOND, self.end + SECOND)

@@ -65,6 +65,7 @@ class Stage:
         self.links = Links(self._owner_of)
         self.etcd: list[Member] = []
         self.nodes: list[Member] = []
+        self.zones: dict[Member, str] = {}
         self.clients: list[Client] = []
         self.wanted: set[Member] = set()  # Those that are restarted if they end.
         self._peaks: Counter[str] = Counter()  # Of resident memory, in any of a member's lives.
@@ -117,6 +118,12 @@ class Stage:
         return next(
             (n.name for n in self.nodes if n in self.wanted and n.has_socket(inode)), CLIENT
         )
+
+    def deal_zones(self, count: int) -> None:
+        """Call it before `start`."""
+        for index, node in enumerate(self.nodes):
+            self.zones[node] = f"zone-{index % count}"
+            node.command.append(f"--zone={self.zones[node]}")
 
     def fake_clocks(self) -> None:
         """Lets `set_clock` work. Call it before `start`."""

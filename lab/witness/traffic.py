@@ -1,4 +1,7 @@
-"""A server and its client, for a real collector to trace. Ends when its input does."""
+"""A server and its client, for a real collector to trace.
+
+When its input ends, it prints how many requests it has made.
+"""
 
 import select
 import socket
@@ -17,12 +20,15 @@ def serve(listener: socket.socket) -> None:
 def main() -> None:
     listener = socket.create_server(("127.0.0.1", 0))
     threading.Thread(target=serve, args=(listener,), daemon=True).start()
+    made = 0
     while not select.select([sys.stdin], [], [], 0)[0]:
         with socket.create_connection(listener.getsockname()) as connection:
             for _ in range(20):
                 connection.sendall(b"ping")
                 connection.recv(100)
+                made += 1
                 time.sleep(0.005)
+    print(made)
 
 
 if __name__ == "__main__":
