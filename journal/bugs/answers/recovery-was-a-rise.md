@@ -11,3 +11,7 @@
 **Cost.** Just after an outage that filled the look-back, a new rise needs some calm since then, or must double the latency.
 
 **Tests.** `History.TakesNoOutageOfQuickErrorsForTheCalm`, `History.FindsARiseOfErrorsThatAreSlowOrUsual`, `Why.TellsALongOutageThatHasEndedByItsOwnTime`.
+
+**Later.** On the payments estate a dead callee failed only the slowest endpoint, a fifth of the traffic. Once that outage was the oldest part of the look-back, it set the calm level, and all since then was a rise.
+A table lock was then told as "1 calls to ledger a request, was 0". Now a run in which five points more fail than is usual is set apart too, but only if it was quicker than the calm:
+steady errors must not use up the baseline (`History.NorOneOfOnlyTheSlowestEndpoint`).

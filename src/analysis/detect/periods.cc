@@ -36,8 +36,9 @@ History::History(TimeBlocks blocks, const Gauge& gauge, double searches)
   if (blocks.empty()) return;
   const auto early = static_cast<ptrdiff_t>(TooEarlyForSlowRequests());
   std::fill_n(marks_.begin(), early, Mark::kApart);
-  const double calm =
-      SetOutagesApart().value_or(CalmLevel({levels_.begin() + early, levels_.end()}));
+  std::optional<double> sound = SetOutagesApart(false);
+  if (const auto again = SetOutagesApart(true)) sound = again;
+  const double calm = sound.value_or(CalmLevel({levels_.begin() + early, levels_.end()}));
   // A slow start has nothing before it to be tested against, and is no baseline either.
   for (size_t at = 0, end = 0; at < levels_.size() && at <= std::max(end, Policy::kLeastCalm);
        ++at) {
@@ -77,12 +78,21 @@ History::History(TimeBlocks blocks, const Gauge& gauge, double searches)
 }
 
 // Errors are often quicker than any work, so an outage would be the calmest time of all. Returns
-// the calm level of the rest, if there was one.
-std::optional<double> History::SetOutagesApart() {
-  const auto fails = [](const TimeBlock& block) {
-    return 2 * block.outcomes.failed >= block.outcomes.histogram.Count();
+// the calm level of the rest, if there was one. A `partial` outage counts only if it was quicker,
+// as when the slowest endpoint fails.
+std::optional<double> History::SetOutagesApart(bool partial) {
+  if (!gauge_.is_latency()) return std::nullopt;
+  const auto share = [](const Outcomes& of) {
+    return of.failed == 0 ? 0 : 1.0 * of.failed / of.histogram.Count();
   };
-  if (!gauge_.is_latency() || std::ranges::none_of(blocks_, fails)) return std::nullopt;
+  double least = 0.5;
+  if (partial) {
+    std::vector<double> shares;
+    for (const TimeBlock& block : blocks_) shares.push_back(share(block.outcomes));
+    least = Quantile(shares, 0.1) + Policy::kPartialOutage;
+  }
+  const auto fails = [&](const TimeBlock& block) { return share(block.outcomes) >= least; };
+  if (std::ranges::none_of(blocks_, fails)) return std::nullopt;
   std::vector<std::pair<Stretch, Outcomes>> failing;
   std::vector<double> sound_levels;
   Outcomes sound;
@@ -98,11 +108,15 @@ std::optional<double> History::SetOutagesApart() {
       sound_levels.insert(sound_levels.end(), levels_.begin() + begin, levels_.begin() + end);
     }
   }
-  const auto share = [](const Outcomes& of) { return 1.0 * of.failed / of.histogram.Count(); };
   if (sound_levels.empty()) return std::nullopt;
   const double calm = CalmLevel(sound_levels);
-  std::erase_if(
-      failing, [&](const auto& run) { return share(run.second) < share(sound) + Policy::kOutage; });
+  std::erase_if(failing, [&](const auto& run) {
+    const auto& [stretch, outcomes] = run;
+    if (!partial) return share(outcomes) < share(sound) + Policy::kOutage;
+    const double level =
+        Quantile({levels_.begin() + stretch.begin, levels_.begin() + stretch.end}, 0.5);
+    return outcomes.failed < Policy::kLeastRequests || level > calm - Policy::kLeastHeight;
+  });
   for (const auto& [stretch, outcomes] : failing) {
     for (size_t at = stretch.begin; at < stretch.end; ++at) {
       if (levels_[at] < calm + Policy::kLadder[0]) marks_[at] = Mark::kApart;

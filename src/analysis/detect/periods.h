@@ -53,7 +53,7 @@ class History {
   enum class Mark : uint8_t { kCalm, kBrief, kApart };
 
   size_t TooEarlyForSlowRequests() const;
-  std::optional<double> SetOutagesApart();
+  std::optional<double> SetOutagesApart(bool partial);
   Window SetOnsetApart(const Stretch& stretch, double calm);
   std::vector<Stretch> Candidates(double calm) const;
   std::vector<Stretch> LatestPauses(double calm) const;

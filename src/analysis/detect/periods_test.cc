@@ -80,6 +80,14 @@ TEST(History, TakesNoOutageOfQuickErrorsForTheCalm) {
   EXPECT_THAT(Rises(timeline), ElementsAre(Found{340, 400, 0, 100}));
 }
 
+TEST(History, NorOneOfOnlyTheSlowestEndpoint) {
+  for (const Window begin : {0, 100}) {
+    Timeline timeline = Make(400, [](Window at) { return (at < 340 ? 40 : 400) * kMillisecond; });
+    Fail(timeline, begin, 240, kMillisecond, 0.2);
+    EXPECT_THAT(Rises(timeline), ElementsAre(Found{340, 400, 240, 340})) << begin;
+  }
+}
+
 TEST(History, FindsARiseOfErrorsThatAreSlowOrUsual) {
   Timeline timeline = Make(200, During(0, 0));
   Fail(timeline, 100, 200, 300 * kMillisecond);

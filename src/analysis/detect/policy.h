@@ -78,6 +78,7 @@ struct Policy {
   static constexpr double kPauseHeight = 2;  // Seven times the calm.
   static constexpr size_t kFewPauses = 3;
   static constexpr Window kLongestPeriod = 90 * kSecondWindows;
+  static constexpr double kPartialOutage = 0.05;
   static constexpr double kOutage = 0.25;       // So much more fails (bug-recovery-was-a-rise.md).
   static constexpr double kTrafficBegins = 25;  // Times the rate before.
   static constexpr size_t kLeastWarmUp = 8;     // Chosen.
