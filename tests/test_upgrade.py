@@ -1,7 +1,6 @@
-"""The upgrade from an earlier release, under load, with its collectors still sending."""
+"""The upgrade from the last release, under load, with its collectors still sending."""
 
 import json
-import os
 import signal
 import subprocess
 import tarfile
@@ -20,8 +19,7 @@ from lab.rig.programs import STITCH, output
 from lab.rig.waiting import wait_until
 from tests.test_stored_formats import ARCHIVES, assert_holds
 
-# Building a release takes minutes, so only the oldest is tried unasked. 0.2.0 is 1a6a978.
-RELEASE = os.environ.get("STITCH_UPGRADE_FROM", "f5fd572")
+RELEASE = "981d946c"  # 0.3.0
 # One tier on one host. With a second port it calls that for each request.
 SERVER = """
 import socket, sys
@@ -141,9 +139,6 @@ def test_nothing_is_lost_and_old_results_read_as_before(
         for node in cluster.nodes:
             upgrade(node)
         await_final(cluster, time.time_ns())
-
-        if RELEASE == "f5fd572":
-            assert "should be upgraded: collectors of 0.1.0" in cluster.run("status")
 
         # From now on stitchers can be replaced one at a time.
         for node in cluster.nodes:

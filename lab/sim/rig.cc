@@ -146,8 +146,8 @@ void Rig::OpenAndDie(const std::string& host) {
   request.mutable_origin()->set_run(world.Random());
   request.mutable_origin()->set_started(world.now());
   request.mutable_census()->set_taken_at(world.now() + 1);
-  client_.process().Tell(server->machine.address(), Network::Lane::kControl, kOpenMethod,
-                         {request.SerializeAsString()}, 2 * kSecond);
+  readers_->Tell(server->machine.address(), Network::Lane::kControl, kOpenMethod,
+                 {request.SerializeAsString()}, 2 * kSecond);
 }
 
 void Rig::Administer(std::string_view method, const std::string& request) {

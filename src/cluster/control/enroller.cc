@@ -36,10 +36,9 @@ bool IsTooLong(const pb::Origin& origin) {
          origin.version().size() > kMaxNameBytes;
 }
 
-// Collectors before 0.3.0 do not tell.
 Window DefinedBy(const pb::OpenRequest::Stream& stream) {
   const Nanos latest = stream.begin() + kDefinitionPeriod;
-  return WindowOf(stream.defined_by() == 0 ? latest : std::min(stream.defined_by(), latest)) + 1;
+  return WindowOf(std::min(stream.defined_by(), latest)) + 1;
 }
 
 // An id is defined again with its next use, which may be seconds away. But only batches that exist
@@ -222,15 +221,6 @@ class Admission {
     return std::nullopt;
   }
 
-  // Whether this cluster acknowledged the stream's earlier batches. Collectors before 0.3.0 do not
-  // tell. Theirs did, if it went away after this one's last sign of use and before its return.
-  bool CameFromHere(const pb::OpenRequest& request, const pb::OpenRequest::Stream& stream) const {
-    if (stream.acknowledged_by() != 0) return stream.acknowledged_by() == state_.cluster();
-    return !request.refuse_sealed() && !stream.unsent() &&
-           std::max(state_.first_open_at(), away_.first) < stream.begin() &&
-           stream.begin() < away_.second;
-  }
-
   // Notes on a host's earlier tenures where the time ends from which their events are missing.
   void Follow(const pb::OpenRequest& request, const pb::OpenRequest::Stream& stream) {
     for (pb::Tenure* other : ever_by_host_[stream.host()]) {
@@ -249,10 +239,6 @@ class Admission {
   void Add(const pb::OpenRequest& request, const pb::OpenRequest::Stream& stream) {
     pb::Departure past = past_.at(stream.stream());
     if (past.ending() == pb::UNCLEAN_END) past = RetractDeath(stream.stream(), past, state_);
-    if (state_.first_open_at() == 0) {
-      const bool used_by_earlier_release = state_.roster_revision() > 0 && away_.first > 0;
-      state_.set_first_open_at(used_by_earlier_release ? 1 : peers_.Now());
-    }
     state_.set_roster_revision(state_.roster_revision() + 1);
     state_.set_collected(!request.refuse_sealed());
     pb::Tenure& tenure = *state_.add_roster();
@@ -263,8 +249,9 @@ class Admission {
     tenure.set_opened_by_heir(Inherits(request, stream.stream()));
     tenure.set_shift(request.shift());
     tenure.set_death_counted(past.death_counted() || IsDeath(past.ending()));
-    const bool was_ours = past.ending() != pb::NOT_ENDED ||
-                          (CameFromHere(request, stream) && stream.begin() > state_.forgotten_by());
+    const bool was_ours =
+        past.ending() != pb::NOT_ENDED ||
+        (stream.acknowledged_by() == state_.cluster() && stream.begin() > state_.forgotten_by());
     tenure.set_follows_loss(was_ours && stream.first_sequence() > past.end().next_sequence());
     // Only a cluster that was put back forgets a stream.
     if (tenure.follows_loss() && past.ending() == pb::NOT_ENDED && away_.first < stream.begin() &&

@@ -114,15 +114,6 @@ class Losses : public ::testing::TestWithParam<uint64_t> {
                  Property(&pb::Missing::from, AllOf(Le(from), Gt(from - 2 * kSecond))),
                  Property(&pb::Missing::to, AllOf(Ge(to - kDelay), Lt(to + 2 * kSecond))));
   }
-  void OpenAsOldCollectors() {
-    rig_.world.on_call = [](auto&, auto&, auto method, Message& message) {
-      if (method != kOpenMethod) return;
-      const std::optional<uint64_t> cluster = TakeStamp(message);
-      auto open = *Unpack<pb::OpenRequest>(message);
-      for (auto& stream : *open.mutable_streams()) stream.clear_acknowledged_by();
-      message = cluster ? Stamped(Pack(open), *cluster) : Pack(open);
-    };
-  }
   struct Backup {
     std::deque<sim::FakeDisk> disks;
     MetaTable etcd;
@@ -377,67 +368,28 @@ TEST_P(Losses, SoAreMoreOfThemThanFitIntoACall) {
 }
 
 // It does not say which cluster it comes from. The last two seeds give it another one.
-TEST_P(Losses, SoIsTheRunningStreamOfAnOldCollectorUnlessItComesFromElsewhere) {
-  OpenAsOldCollectors();
+TEST_P(Losses, ACollectorThatNamesNoClusterIsRefused) {
+  pb::OpenRequest open;
+  open.set_version(kIngestVersion);
+  pb::AppendRequest append;
+  append.set_version(kIngestVersion);
+  append.set_stream(Start(host_).stream);
+  append.set_unclean_end(true);
+  open.add_streams()->set_stream(append.stream());
   rig_.world.RunFor(3 * kSecond);
-  const Backup unused = BackUp();
-  Conclude();
-  host_.Kill();
-  const Backup backup = BackUp();
-  Start(host_);
-  rig_.world.RunFor(5 * kSecond);
-  if (GetParam() == 3) {
-    // This cluster has long run beside its own.
-    pb::OpenRequest request;
-    request.set_version(kIngestVersion);
-    request.add_streams()->set_begin(sim::kEpoch + rig_.world.now());
-    request.mutable_streams(0)->set_first_sequence(7);
-    rig_.Ask<pb::OpenReply>(rig_.node(0), kOpenMethod, request);
-    rig_.world.RunFor(kSecond);
-    ASSERT_EQ(rig_.state().roster().rbegin()->start().next_sequence(), 7);
-    EXPECT_FALSE(rig_.state().roster().rbegin()->follows_loss());
-    return;
-  }
-  Restore(GetParam() == 2 ? unused : backup);
-  Conclude();
-  EXPECT_EQ(status_.acknowledged() == made_, GetParam() < 2);
-}
-
-TEST_P(Losses, AlsoIfTheBackupIsOfAnEarlierRelease) {
-  OpenAsOldCollectors();
-  Conclude();
-  host_.Kill();
-  Backup backup = BackUp();
-  for (auto& [key, entry] : backup.etcd.entries) {
-    if (key < StateLog::ChangeKey(0) || key > StateLog::ChangeKey(UINT64_MAX)) continue;
-    std::string bytes;
-    Decompress(entry.value, 1 << 20, bytes);
-    pb::StateChange change;
-    ASSERT_TRUE(change.ParseFromString(bytes));
-    change.mutable_head()->clear_first_open_at();
-    entry.value = Compress(change.SerializeAsString());
-  }
-  Start(host_);
-  rig_.world.RunFor(5 * kSecond);
-  Restore(backup);
-  Conclude();
-  EXPECT_EQ(status_.acknowledged(), made_);
-}
-
-TEST_P(Losses, NorIsItIfThisClusterWasSealingWhenItsOwnWentAway) {
-  Start(host_);
-  rig_.world.RunFor(5 * kSecond);
-  pb::OpenRequest request;
-  request.set_version(kIngestVersion);
-  request.add_streams()->set_begin(sim::kEpoch + rig_.world.now());
-  request.mutable_streams(0)->set_first_sequence(7);
-  rig_.world.RunFor(3 * kSecond);
-  for (int i = 0; i < rig_.nodes(); ++i) rig_.node(i).Restart();
-  rig_.world.RunFor(5 * kSecond);
-  rig_.Ask<pb::OpenReply>(rig_.node(0), kOpenMethod, request);
-  rig_.world.RunFor(kSecond);
-  ASSERT_EQ(rig_.state().roster().rbegin()->start().next_sequence(), 7);
-  EXPECT_FALSE(rig_.state().roster().rbegin()->follows_loss());
+  const auto call = [&](std::string_view method, Message request) {
+    std::optional<Message> reply;
+    host_.process().Call(AddressOf(rig_.state(), rig_.state().roster(0).owner()),
+                         Network::Lane::kBulk, method, std::move(request), kSecond,
+                         [&](std::optional<Message> message) { reply = std::move(message); });
+    rig_.world.RunFor(2 * kSecond);
+    return reply;
+  };
+  const auto refusal = Unpack<pb::OpenReply>(call(kOpenMethod, Pack(open))).value();
+  EXPECT_EQ(refusal.status(), pb::OpenReply::REFUSED);
+  EXPECT_THAT(refusal.error(), ::testing::HasSubstr("Upgrade this one"));
+  EXPECT_EQ(call(kAppendMethod, Pack(append)).value().head, "");
+  EXPECT_EQ(rig_.state().roster(0).ending(), pb::NOT_ENDED);
 }
 
 TEST_P(Losses, ABackupThatIsPutBackOverNewerFilesIsRefused) {

@@ -120,10 +120,6 @@ std::string AdviceText(const Json& hosts) {
     };
     advise(is_blind, fmt::format("cannot see {}: {}", spot.unseen, spot.remedy));
   }
-  for (const char* version : {"0.1.0", "0.2.0"}) {
-    advise([&](const Json& host) { return host.value("version", Json()) == version; },
-           fmt::format("should be upgraded: collectors of {} are no longer supported", version));
-  }
   return text.empty() ? "" : "\n" + text;
 }
 

@@ -2,6 +2,7 @@
 
 #include "base/core/wire.h"
 #include "trace/protocol/cluster.pb.h"
+#include "trace/protocol/ingest.pb.h"
 #include "trace/protocol/methods.h"
 #include "trace/protocol/rpc.h"
 
@@ -11,6 +12,18 @@ namespace {
 bool IsBetweenStitchers(std::string_view method) {
   return method.starts_with("peer.") && method != kRetireMethod && method != kDrainMethod &&
          method != kRawMethod && method != kRevokeMethod;
+}
+
+// Collectors before 0.3.0 name no cluster. To an append they take this for "try again", and so open
+// their stream. That refusal they log, and keep their spool.
+Message RefusalOfOldCollector(bool opens) {
+  if (!opens) return {};
+  pb::OpenReply reply;
+  reply.set_status(pb::OpenReply::REFUSED);
+  reply.set_error(
+      "the stitchers take collectors of 0.3.0 or later. Upgrade this one and keep its --spool, "
+      "which the new one will deliver");
+  return Pack(reply);
 }
 
 }  // namespace
@@ -54,9 +67,12 @@ void ClusterNetwork::Tell(const std::string& address, Lane lane, std::string_vie
 
 void ClusterNetwork::Handle(std::string_view method, Handler handler) {
   network_.Handle(method, [this, must_name = IsBetweenStitchers(method),
+                           opens = method == kOpenMethod, appends = method == kAppendMethod,
                            handler = std::move(handler)](Message request, Respond respond) {
     const std::optional<ClusterId> theirs = TakeStamp(request);
-    if (!theirs) {
+    if (!theirs && (opens || appends)) {
+      respond(RefusalOfOldCollector(opens));
+    } else if (!theirs) {
       // No reply at all, since an empty one passes for success in some methods.
       if (!must_name) handler(std::move(request), std::move(respond));
     } else if (*theirs != cluster_()) {

@@ -29,7 +29,7 @@ class ClusterNetwork final : public Network {
             Nanos timeout, Done done) override;
   void Tell(const std::string& address, Lane lane, std::string_view method, Message message,
             Nanos timeout) override;
-  // Collectors, readers and operators need not name a cluster. Stitchers must.
+  // Readers and operators need not name a cluster. Stitchers and collectors must.
   void Handle(std::string_view method, Handler handler) override;
   // Tells whoever asks which cluster this is, and its members' addresses.
   void Introduce(std::function<std::vector<std::string>()> members);

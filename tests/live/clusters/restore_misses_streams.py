@@ -1,8 +1,7 @@
 """After a restore from a cold copy, what was acknowledged since must be counted as `copies_lost`.
 
-WAY=old (default): a collector of 0.2.0 starts after the copy, and runs on through the restore.
-WAY=upgraded: one of 0.2.0 runs at the copy, and is upgraded on its spool before the restore.
-  That one leaves no receipt, so nothing can count its events.
+WAY=old (default): a collector of 0.3.0 starts after the copy, and runs on through the restore.
+WAY=upgraded: one of 0.3.0 runs at the copy, and is upgraded on its spool before the restore.
 WAY=many: one of this release is stopped and started 20 times on its spool after the copy.
 CONTROL=1: the collector is of this release; with WAY=many it is restarted 3 times.
 """
@@ -19,7 +18,7 @@ from tests.live.support.readers import Load, web
 from tests.live.support.script import CONTROL, STITCH, kill, need, released, run, until, verdict
 
 WAY = os.environ.get("WAY", "old")
-FIRST = STITCH if CONTROL or WAY == "many" else released("1a6a978")
+FIRST = STITCH if CONTROL or WAY == "many" else released("981d946c")
 cluster = Cluster(1, etcds=0)
 
 

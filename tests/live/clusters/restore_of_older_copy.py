@@ -1,6 +1,6 @@
-"""A cold copy is taken before an upgrade from 0.2.0, and put back after it.
+"""A cold copy is taken before an upgrade from 0.3.0, and put back after it.
 
-A collector of 0.2.0 starts after the copy, and runs on through the restore. What was acknowledged
+A collector of 0.3.0 starts after the copy, and runs on through the restore. What was acknowledged
 since must be counted. CONTROL=1: the copy is of this release.
 """
 
@@ -14,7 +14,7 @@ from tests.live.support.cluster import Cluster
 from tests.live.support.readers import Load, web
 from tests.live.support.script import CONTROL, STITCH, kill, need, released, run, until, verdict
 
-OLD = released("1a6a978")
+OLD = released("981d946c")
 cluster = Cluster(1, etcds=0, program=STITCH if CONTROL else OLD)
 
 

@@ -14,7 +14,7 @@ from tests.live.support.cluster import Cluster
 from tests.live.support.script import CONTROL, STITCH, err, kill, released, stop, until, verdict
 
 NODES, DOWN = int(os.environ.get("NODES", 3)), int(os.environ.get("DOWN", 1))
-program = released("1a6a978") if os.environ.get("OLD") else STITCH
+program = released("981d946c") if os.environ.get("OLD") else STITCH
 cluster = Cluster(NODES, program=program)
 cluster.collect("steady", "sh", "-c", "while sleep 0.5; do :; done")
 until(lambda: cluster.json(0, "status")["final_before_ns"], 60, "a first seal")

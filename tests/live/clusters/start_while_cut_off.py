@@ -22,7 +22,7 @@ from tests.live.support.script import (
 )
 
 HOW = "kill" if CONTROL else os.environ.get("HOW", "collectors")
-cluster = Cluster(3, program=released("1a6a978") if os.environ.get("OLD") else STITCH)
+cluster = Cluster(3, program=released("981d946c") if os.environ.get("OLD") else STITCH)
 cluster.collect("steady", "sh", "-c", "while sleep 0.5; do :; done")
 until(lambda: cluster.json(0, "status")["final_before_ns"], 60, "a first seal")
 counts = [0]

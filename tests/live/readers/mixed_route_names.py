@@ -1,6 +1,6 @@
 """Two entry tiers serve GET /pay.
 
-One collector sends that name, and one of 0.2.0 only its id. `windows` and `heatmap` must
+One collector sends that name, and one of 0.3.0 only its id. `windows` and `heatmap` must
 count both,
 by the name or by the id.
 """
@@ -13,7 +13,7 @@ from tests.live.support.script import log, need, released, verdict
 
 cluster = Cluster(1, etcds=0)
 web(cluster, "web-1", "web", 8001)
-cluster.program = released("1a6a978")
+cluster.program = released("981d946c")
 web(cluster, "api-1", "api", 8002)
 made = len(Load([8001, 8002], ["/pay"], 80, 4).wait())
 time.sleep(3)

@@ -1,6 +1,6 @@
-"""A server fails a steady tenth of its requests. Upgrading its collector from 0.1.0 is no incident.
+"""A server fails a steady tenth of its requests. That a collector begins to see so is no incident.
 
-CONTROL=1: the first collector is of this release too.
+CONTROL=1: the first collector reads statuses too.
 """
 
 import json
@@ -15,7 +15,6 @@ from tests.live.support.script import (
     ROOT,
     STITCH,
     listening,
-    released,
     spawn,
     stop,
     until,
@@ -29,16 +28,16 @@ server = spawn([sys.executable, ROOT / "tests/live/support/app.py", 24000], "ser
 until(lambda: listening(24000), 20, "the server")
 
 
-def collect(program):
+def collect(*flags):
     place = f"--cluster={cluster.addrs}", "--host=web-1", f"--spool={DIR}/spool"
-    return spawn([program, "collect", *place, "--tier=web", f"--pid={server.pid}"], "web-1")
+    return spawn([STITCH, "collect", *place, *flags, "--tier=web", f"--pid={server.pid}"], "web-1")
 
 
-collector = collect(STITCH if CONTROL else released("f5fd572"))
+collector = collect() if CONTROL else collect("--kernel-only")
 Load([24000], ["/orders", "/users/alice"], 100, 1000, threads=8)
 time.sleep(40)
 stop([collector])
-collect(STITCH)
+collect()
 false = []
 for _ in range(5):
     time.sleep(15)
