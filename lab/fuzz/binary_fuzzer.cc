@@ -107,7 +107,9 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   if (input.ConsumeIntegral<uint8_t>() > 240)
     sample.Cut(input.ConsumeIntegralInRange<size_t>(0, sample.size()));
   for (int count = 0; count < 16; ++count) {
-    STITCH_CHECK(binary.SiteAt(sample.AnyInstruction(input)).function.size() <= sample.size());
+    const uint64_t named = sample.AnyInstruction(input);
+    for (const bool innermost : {false, true})
+      STITCH_CHECK(binary.SiteAt(named, innermost).function.size() <= sample.size());
     binary.VariableAt(input.ConsumeIntegral<uint16_t>());
   }
   return 0;
