@@ -5,6 +5,7 @@ import pytest
 from tests.live.support.runner import SLOW, judge, scripts_beside
 
 QUICK = {
+    "clusters/one_name_thrice",
     "disks/lone_full_disk",
     "estates/stray_calls",
     "graphs/statements",

@@ -53,10 +53,11 @@ void RaiseOpenFileLimit() {
 
 std::filesystem::path OwnProgram() { return std::filesystem::read_symlink("/proc/self/exe"); }
 
-void StartAgain() {
+void StartAgain(const std::string& flag) {
   std::vector<std::string> words;
   std::ifstream command("/proc/self/cmdline");
   for (std::string word; std::getline(command, word, '\0');) words.push_back(word);
+  if (!flag.empty()) words.push_back(flag);
   std::vector<char*> arguments(words.size() + 1);
   std::ranges::transform(words, arguments.begin(), [](std::string& word) { return word.data(); });
   // Asio's sockets would stay open.

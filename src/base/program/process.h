@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <string>
 
 #include "base/core/time.h"
 
@@ -21,7 +22,8 @@ void RaiseOpenFileLimit();
 
 std::filesystem::path OwnProgram();
 
-// Runs this program anew in this process, with the same arguments. Returns only if that fails.
-void StartAgain();
+// Runs this program anew in this process, with the same arguments and any further `flag`.
+// Returns only if that fails.
+void StartAgain(const std::string& flag = "");
 
 }  // namespace stitch

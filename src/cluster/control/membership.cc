@@ -193,6 +193,20 @@ void Membership::StopAsACopy() {
                                   AddressOf(control_.state(), control_.self())));
 }
 
+bool Membership::GiveUpSharedName(const pb::ControlState& state) {
+  if (!options_.on_namesake) return false;
+  const auto namesake = std::ranges::find_if(state.members(), [&](const pb::Member& other) {
+    return other.id() != control_.self() && other.host_name() == options_.host_name &&
+           other.host_ip() != options_.host_ip;
+  });
+  if (namesake == state.members().end()) return false;
+  options_.on_namesake();
+  control_.Stop(true, fmt::format("the stitcher's machine at {} is named {:?} too, so this one "
+                                  "starts again and goes by {}",
+                                  namesake->host_ip(), options_.host_name, options_.host_ip));
+  return true;
+}
+
 bool Membership::Register(pb::ControlState& state) {
   const NodeId self = control_.self();
   if (std::ranges::count(state.drained(), self) > 0) {
@@ -202,6 +216,7 @@ bool Membership::Register(pb::ControlState& state) {
                   "this machine again, start it with an empty folder");
     return false;
   }
+  if (GiveUpSharedName(state)) return false;
   static_assert(std::string_view(STITCH_VERSION) == "0.4.0" && kClusterFormat == 4,
                 "a new release needs a new format");
   if (state.format() < options_.format) NoteEarlierSuccessors(state);
@@ -225,6 +240,8 @@ bool Membership::Register(pb::ControlState& state) {
   }
   pb::Member& member = *FindById(members, self);
   member.set_address(options_.address);
+  member.set_host_name(options_.host_name);
+  member.set_host_ip(options_.host_ip);
   member.set_incarnation(incarnation_);
   member.set_live(true);
   member.clear_relief();
@@ -251,6 +268,7 @@ void Membership::FollowState() {
     return control_.Stop(
         true, fmt::format("the node at {} runs on a copy of this data folder", self->address()));
   }
+  if (GiveUpSharedName(control_.state())) return;
   for (const pb::Member& member : members) {
     const pb::Member* was = FindById(known_.members(), member.id());
     if (was && was->live() != member.live()) {

@@ -27,6 +27,8 @@ class Membership {
   // The same by what other members hear. Its beats have been seen to go on up to `last_beat`.
   void AskWitnesses(int tries, uint64_t last_beat, Task done);
   void StopAsACopy();
+  // Stops the node, and returns true, if its address is a name that leads to another machine too.
+  bool GiveUpSharedName(const pb::ControlState& state);
   bool Register(pb::ControlState& state);
   void FollowState();
   void Run(Command command, Network::Respond respond);

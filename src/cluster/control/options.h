@@ -26,6 +26,9 @@ struct NodeOptions {
   uint64_t machine = 0;  // As in ClockRequest.
   bool lone = false;     // It has no etcd, so no other node can join it.
   std::string zone;      // Empty if it has none.
+  // Of its machine, if it listens on a wildcard. They show whether two machines have one name.
+  std::string host_name;
+  std::string host_ip;
   uint64_t memory = uint64_t{2} << 30;
   uint64_t disk = uint64_t{20} << 30;
   int threads = 2;  // That run offloaded work other than the disk's.
@@ -65,6 +68,9 @@ struct NodeOptions {
   std::function<void()> on_misconfigured = [] {};
   // Or if it should be started again at once, which repairs its logs.
   std::function<void()> on_damage = [] {};
+  // Or at `host_ip`, since another machine has its name. Set only if `address` is made of that
+  // name.
+  std::function<void()> on_namesake;
 };
 
 }  // namespace stitch

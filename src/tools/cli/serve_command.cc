@@ -17,7 +17,9 @@
 #include "query/answers/remote.h"
 #include "tools/cli/http_flags.h"
 #include "tools/launch/host_certificates.h"
+#include "tools/launch/own_ip.h"
 #include "tools/launch/ports.h"
+#include "trace/collector/host_name.h"
 #include "trace/collector/secret.h"
 #include "trace/protocol/methods.h"
 #include "trace/protocol/rpc.h"
@@ -109,6 +111,18 @@ int RunStitcher(Flags flags) {
   flags.node.on_misconfigured = [&] { exit_code = 2; };
   std::atomic<bool> damaged = false;
   flags.node.on_damage = [&] { damaged = damaged || !WaitForStop(0); };
+  // With a wildcard it goes by its machine's name, until that proves to be another's too.
+  std::atomic<bool> name_is_shared = false;
+  if (const std::string host = SplitAddress(flags.listen).host;
+      host == "0.0.0.0" || host == "[::]") {
+    flags.node.host_ip =
+        OwnIp(flags.advertise.empty() ? flags.etcd : std::vector<std::string>(), host == "0.0.0.0");
+  }
+  if (!flags.node.host_ip.empty()) {
+    flags.node.host_name = HostName("");
+    if (flags.advertise.empty())
+      flags.node.on_namesake = [&] { name_is_shared = name_is_shared || !WaitForStop(0); };
+  }
   flags.node.on_ready = [&] { Log("ready at {}", flags.node.address); };
   flags.node.on_stop = [&](bool failure, const std::string& message) {
     Log("stopping: {}", message);
@@ -151,6 +165,10 @@ int RunStitcher(Flags flags) {
   Log("the page is at {}", http.url());
   std::thread(KeepThinning, std::ref(results)).detach();
   while (!WaitForStop(60 * kSecond)) {
+  }
+  if (name_is_shared) {
+    StartAgain(fmt::format("--advertise={}:{}", flags.node.host_ip,
+                           SplitAddress(flags.node.address).port));
   }
   if (damaged) StartAgain();
   // A stitcher survives a crash at any instant, so there is nothing to finish; and one that must
