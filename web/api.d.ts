@@ -299,6 +299,7 @@ interface Host {
   acknowledged: number;
   bytes_per_second: number;
   lost: Counts;
+  blind: string[];
 }
 
 interface Status {

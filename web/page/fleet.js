@@ -104,8 +104,8 @@ function hostList(status, filter, pick) {
   });
   // Healthy hosts stay in the order of their names, so that the list holds still.
   /** @type {(host: Host) => number} */
-  const trouble = (host) =>
-      TONES.indexOf(tone(host, status)) * 1e6 + Math.floor((host.lag_ns ?? 0) / BEHIND_NS);
+  const trouble = (host) => TONES.indexOf(tone(host, status)) * 1e6 +
+      Math.floor((host.lag_ns ?? 0) / BEHIND_NS) + (host.blind.length > 0 ? 0.5 : 0);
   const rows = table(matching.sort((a, b) => trouble(b) - trouble(a)).slice(0, MOST_HOSTS), {
     'Host': host => host.host,
     'State': host => chip(
@@ -115,6 +115,7 @@ function hostList(status, filter, pick) {
                                                       words(host.state)),
     '>Lag': host => host.lag_ns !== null && duration(host.lag_ns),
     'Lost': host => losses(host.lost) || el('span.muted', 'none'),
+    'Cannot see': host => host.blind.map(words).join(', '),
     '>Acknowledged': host => count(host.acknowledged),
     '>Sends': host => scaled(isStreaming(host) ? host.bytes_per_second : 0, 'B/s'),
     'Owner': host => host.owner,

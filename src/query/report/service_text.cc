@@ -116,7 +116,11 @@ std::string AdviceText(const Json& hosts) {
   };
   for (const BlindSpot& spot : kBlindSpots) {
     const auto is_blind = [&](const Json& host) {
-      return std::ranges::count(host.value("blind", std::vector<std::string>()), spot.name) > 0;
+      const auto blind = host.value("blind", std::set<std::string, std::less<>>());
+      // A missing right hides OpenSSL too, so another proxy would not help.
+      if (spot.id == Blind::kTls && (blind.contains("other_users") || blind.contains("probes")))
+        return false;
+      return blind.contains(spot.name);
     };
     advise(is_blind, fmt::format("cannot see {}: {}", spot.unseen, spot.remedy));
   }

@@ -1,5 +1,8 @@
+#include <unistd.h>
+
 #include "base/core/error.h"
 #include "base/program/program.h"
+#include "tools/launch/service_rights.h"
 #include "trace/collector/deputy.h"
 #include "trace/collector/languages/readers.h"
 #include "trace/collector/probe.h"
@@ -10,6 +13,13 @@ namespace stitch {
 namespace {
 
 int Doctor() {
+  // What root can see says nothing about the collector that really runs here.
+  if (geteuid() == 0) {
+    for (const Capability& right : WithheldFromService()) {
+      DropCapability(right.number);
+      fmt::print("without  {}: stitch-collect.service is not given it\n", right.name);
+    }
+  }
   bool ready = true;
   for (const Requirement& need : CheckRequirements()) {
     if (need.met) {
