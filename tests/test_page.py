@@ -130,6 +130,11 @@ def test_a_bad_link_is_explained_and_has_a_way_out(page, url, address, error):
     page.see("h1", "rose")
 
 
+def test_an_address_with_a_proxys_user_and_password_works(page, url):
+    page.open(url.replace("//", "//wall:secret@"))
+    page.see("h1", "compactor")
+
+
 def test_recordings_behind_a_token(page, recordings, tmp_path):
     token = tmp_path / "token"
     token.write_text("0123456789abcdef")

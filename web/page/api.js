@@ -34,10 +34,12 @@ async function call(question, parameters, signal) {
   const token = sessionStorage.getItem(TOKEN);
   /** @type {Record<string, string>} */
   const headers = token ? {Authorization: `Bearer ${token}`} : {};
-  const reply =
-      await fetch(`api/v1/${question}?${query(parameters)}`, {headers, signal}).catch(() => {
-        throw new ApiError(0, NO_ANSWER);
-      });
+  // A relative address would inherit any user and password in the page's, which fetch refuses.
+  const url =
+      new URL(`api/v1/${question}?${query(parameters)}`, location.origin + location.pathname);
+  const reply = await fetch(url.href, {headers, signal}).catch(() => {
+    throw new ApiError(0, NO_ANSWER);
+  });
   if (reply.ok) return reply;
   if (reply.status === 401) {
     throw new ApiError(
