@@ -8,7 +8,8 @@ from pathlib import Path
 import pytest
 
 from lab.rig.cluster import Cluster
-from lab.rig.programs import STITCH, output
+from lab.rig.network import free_address
+from lab.rig.programs import STITCH, output, run
 from lab.rig.waiting import wait_until
 from tests.collector.live import await_line, collecting
 
@@ -65,6 +66,13 @@ def test_a_host_speaks_only_as_itself(cluster: Cluster, tmp_path: Path) -> None:
         await_more_events(cluster, "db")
     audit = cluster.settle()
     assert audit["balanced"] and not any(audit["lost"].values())
+
+
+def test_a_cluster_that_is_away_is_complained_of_once(tmp_path: Path) -> None:
+    output(STITCH, "certs", f"--output={tmp_path}/certs")
+    flags = f"--certs={tmp_path}/certs/enrol", f"--output={tmp_path}/own", "--wait=3"
+    done = run(STITCH, "enrol", f"--cluster={free_address()}", *flags)
+    assert (done.returncode, done.stderr.count("trying again")) == (1, 1)
 
 
 def test_one_host_is_revoked_and_its_new_key_loses_nothing(

@@ -73,12 +73,13 @@ void WriteOutages(const Json& why, Exposition& out) {
 void WriteBlame(Answerer& answerer, double requests, Exposition& out) {
   std::map<std::string, std::map<std::string, double>> by_tier;
   std::map<std::string, double> totals;
-  ForEachLine(answerer, {"blame", {{"range", "-1m..now"}}}, [&](std::string_view line) {
+  const auto add = [&](std::string_view line) {
     const Json row = Json::parse(line);
     const std::string tier = row["tier"].is_null() ? "" : row["tier"];
     by_tier[tier][row["kind"]] += Seconds(row["ns"]);
     totals[tier] += Seconds(row["ns"]);
-  });
+  };
+  ForEachLine(answerer, {"blame", {{"range", "-1m..now"}}}, add, [](std::string_view /*note*/) {});
   std::vector<std::pair<std::string, double>> ranked(totals.begin(), totals.end());
   std::ranges::sort(ranked, std::greater(), &decltype(ranked)::value_type::second);
   std::map<std::pair<std::string, std::string>, double> shown;

@@ -12,6 +12,7 @@ using Json = Exposition::Json;
 struct HugeEstate : Answerer {
   Page Ask(const Question& question) override {
     Page page;
+    page.note = "A host is late.";
     Json others;
     for (int i = 0; i < tiers; ++i) {
       const std::string tier = fmt::format("t{}", i);
@@ -45,6 +46,14 @@ TEST(CauseMetrics, LightTiersShareOneLabelAndLoseNoTime) {
   const std::string text = out.Take();
   EXPECT_EQ(Series(text), 21);
   EXPECT_THAT(text, HasSubstr("stitch_blame_seconds{tier=\"(other)\",kind=\"cpu\"} 98\n"));
+}
+
+TEST(CauseMetrics, AScrapeLogsNothing) {
+  HugeEstate estate;
+  Exposition out;
+  ::testing::internal::CaptureStderr();
+  WriteBlame(estate, 10, out);
+  EXPECT_EQ(::testing::internal::GetCapturedStderr(), "");
 }
 
 TEST(CauseMetrics, EachRiseThatGoesOnHasAVerdictAndTheFirstHaveCauses) {

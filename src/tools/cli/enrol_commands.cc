@@ -38,6 +38,7 @@ std::shared_ptr<Flags> AddFlags(CLI::App& command) {
 // Asks until the cluster agrees. Throws Error if it refuses, or the time is up.
 pb::EnrolReply Insist(ClusterClient& client, std::string_view method, const Message& request,
                       const Flags& flags) {
+  std::string logged;
   for (const Nanos deadline = SteadyClock() + flags.wait_seconds * kSecond;;) {
     pb::EnrolReply reply;
     try {
@@ -52,7 +53,8 @@ pb::EnrolReply Insist(ClusterClient& client, std::string_view method, const Mess
     if (reply.status() == pb::EnrolReply::OK) return reply;
     if (reply.status() == pb::EnrolReply::REFUSED || SteadyClock() >= deadline)
       throw Error("host {:?}: {}", flags.host, reply.error());
-    Log("trying again: {}", reply.error());
+    if (std::exchange(logged, reply.error()) != reply.error())
+      Log("trying again for up to {} s: {}", flags.wait_seconds, logged);
     std::this_thread::sleep_for(std::chrono::seconds(1));
   }
 }
