@@ -83,6 +83,9 @@ old disk is gone. So three clones became "1 of 1 live", with one copy. Only the 
 | Call the old member before evicting it | Its address leads to the caller. And one that is only rebooting would still be evicted |
 | Record each member's name and IP address. Those that find their name at another IP address start again, and advertise their own | A replacement machine with the old name, a new IP address and an empty disk no longer evicts its predecessor, which must be drained. That errs towards keeping a disk |
 
+The new steps were then followed on three machines all named `debian`: 3 of 3 were live, also after a
+restart of everything and with one etcd member's folder wiped. Starting again took 0.2 s.
+
 Machines that share both their name and their private IP address still need `--advertise`.
 
 ## Left as it is

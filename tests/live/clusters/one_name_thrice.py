@@ -34,7 +34,8 @@ def whole() -> bool:
 
 def machine(ip: str, name: str) -> Daemon:
     wiring = f"""ip netns add {ip}; ip link add {ip} up master lan type veth peer eth netns {ip}
-        ip -n {ip} address add {ip}/24 dev eth; ip -n {ip} link set eth up; ip -n {ip} link set lo up"""
+        ip -n {ip} address add {ip}/24 dev eth
+        ip -n {ip} link set eth up; ip -n {ip} link set lo up"""
     output("sh", "-ec", wiring)
     serve = f"{STITCH} serve --data={ip} --listen=0.0.0.0:7400 --etcd={ETCD} --insecure"
     inside = f"nsenter --net=/run/netns/{ip} unshare --uts sh -c".split()
