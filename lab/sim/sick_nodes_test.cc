@@ -86,6 +86,19 @@ TEST(SickNode, OneThatIsShortOfCpuHandsOverItsWorkAndGetsItBack) {
   }
 }
 
+TEST(SickNode, WhereAllAreSlowNoneIsTakenForSilent) {
+  Play({.nodes = 4, .duration = 40 * kSecond}, [&](Rig& rig, Checker& checker) {
+    checker.Watch(7 * kSecond);
+    for (Nanos lag = 0; lag < 300 * kMillisecond; lag += 10 * kMillisecond) {
+      for (Rig::Server& server : rig.servers) server.machine.read_lag = lag;
+      rig.world.RunFor(kSecond);
+    }
+    EXPECT_THAT(rig.log(), ::testing::Not(::testing::HasSubstr("a join failed")));
+    for (Rig::Server& server : rig.servers) server.machine.read_lag = 0;
+    checker.Conclude();
+  });
+}
+
 TEST(SickNode, ADeathCostsEachOfTheOthersAFewSurveys) {
   Play({.nodes = 32}, [&](Rig& rig, Checker& checker) {
     rig.world.RunFor(10 * kSecond);

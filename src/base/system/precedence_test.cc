@@ -51,6 +51,14 @@ TEST_F(PrecedenceTest, WithNoCoreFreeEachStillGetsItsShare) {
   EXPECT_EQ(Offer(""), "s");
 }
 
+TEST_F(PrecedenceTest, UnderAQuotaTheSharesAreOfThat) {
+  precedence_.set_quota(0.25);
+  EXPECT_EQ(Offer("fqq"), "fq");
+  const Nanos began = now_;
+  EXPECT_EQ(End('q', kJob, kJob), "");
+  EXPECT_EQ(again_, began + 16 * kJob);
+}
+
 TEST_F(PrecedenceTest, CoresThatAQuotaWithholdsAreNotFree) {
   for (int i = 0; i < 2; ++i) {
     Offer("f");

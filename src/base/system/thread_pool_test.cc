@@ -12,7 +12,8 @@ TEST(ThreadPool, AJobThatYieldsIsPassedButNotStarved) {
   std::promise<void> finished;
   const std::future<void> start = queued.get_future();
   std::string order;
-  ThreadPool pool("test", 1);
+  ThreadPool pool("test", 4);
+  pool.Limit(1);
   pool.Run([&] { start.wait(); }, false);
   for (const char job : std::string("YZabcdef")) {
     pool.Run([&, job] { order += job; }, job < 'a');

@@ -196,7 +196,10 @@ void Driver::Start(const wire::StartRequest& residue) {
 
 Nanos Driver::Deadline() const {
   if (context_.budget.tight()) return patience_ * kOverflowSlowness;
-  return Hurried() ? options_.setbacks.Deadline(context_.loop.Steady()) : patience_;
+  if (!Hurried()) return patience_;
+  // To start again costs about two steps, so it does not pay to give up sooner.
+  return std::max(options_.setbacks.Deadline(context_.loop.Steady()),
+                  std::min(2 * plan_.goal.step_time, patience_));
 }
 
 // It goes by the manifest, since an owner may be further than the coordinator has heard.

@@ -98,7 +98,7 @@ std::optional<Goal> Pacer::Next(const Front& front, const Position& from, Window
   if (const Sample* then = Before(kWaitAfterLead - haste)) due = std::max(due, then->lead);
   due = std::min(due, clock + kSkewWindows);
   if (due - kSkewWindows <= from.next) return std::nullopt;
-  return Goal{.reach = due, .live = live};
+  return Goal{.reach = due, .live = live, .step_time = step_time_};
 }
 
 bool Pacer::FarBehind(const Front& front, Window next, Window clock, bool stranded) const {

@@ -71,6 +71,23 @@ class PacerTest : public ::testing::Test {
   bool tight_ = false;
 };
 
+TEST_F(PacerTest, WaitsLessForLateHostsWhileStepsAreSlow) {
+  EXPECT_EQ(Run(5 * kSecond, {0, 0, 800 * kMillisecond}), 0);
+  for (int step = 0; step < 10; ++step) pacer_.NoteStep(kSecond);
+  EXPECT_GT(Run(5 * kSecond, {0, 0, 800 * kMillisecond}), 0);
+}
+
+TEST_F(PacerTest, GivesAJoinThatHasJustSkippedAheadTheTimeToStart) {
+  Run(5 * kSecond, {0});
+  joins_ = false;
+  Run(6 * kSecond, {0});
+  EXPECT_TRUE(FarBehind());
+  pacer_.NoteSkip();
+  EXPECT_FALSE(FarBehind());
+  Run(3 * kSecond, {0});
+  EXPECT_TRUE(FarBehind());
+}
+
 TEST_F(PacerTest, WaitsForHostsThatAreALittleLate) {
   EXPECT_EQ(Run(10 * kSecond, {0, 100 * kMillisecond, 600 * kMillisecond}), 0);
 }

@@ -10,9 +10,6 @@ namespace {
 
 // A residue must fit into one message. Shedding loses requests, so memory sets no lower limit.
 constexpr size_t kMostWaitingBytes = 96 << 20;
-// For so long, a lot is asked of the node that pushed it, even if its stream has moved. The new
-// owner takes seconds to slice as far.
-constexpr Nanos kJustPushed = kShelfLife * 3 / 4;
 // Skeletons, the matcher's tables and the plan take about so many times the bytes of the pushes.
 constexpr uint64_t kUnpackingFactor = 6;
 // Another linker may itself be waiting for an owner, or for the step before.
@@ -209,7 +206,8 @@ void Session::Link(const wire::LinkRequest& request, const Network::Respond& res
     if (!delivered.contains(owner)) return Fail({"it lacks an owner's pushes"});
     for (Pushed& pushed : delivered[owner]) {
       if (pushed.arrival.lot.window >= request.read_before()) continue;
-      sources_[pushed.arrival.lot] = {std::move(pushed.source), used_at_};
+      sources_[pushed.arrival.lot] = {std::move(pushed.source),
+                                      used_at_ + ShelfLife(request.yields()) * 3 / 4};
       step->pushed_bytes += pushed.bytes;
       step->arrivals.push_back(std::move(pushed.arrival));
     }
@@ -281,7 +279,8 @@ LotSources Session::TakeSources(const wire::LinkRequest& request) {
   for (const auto& [lot, pushed] : sources_) {
     if (lot.window >= request.read_before()) break;
     LotSource& source = sources[lot] = pushed.source;
-    if (context_.loop.Steady() - pushed.pushed_at < kJustPushed) continue;
+    // Even if its stream has moved, since the new owner takes seconds to slice as far.
+    if (context_.loop.Steady() < pushed.shelved_until) continue;
     const pb::Tenure* tenure = FindById(state.roster(), source.tenure);
     const pb::Member* owner = tenure ? FindById(state.members(), tenure->owner()) : nullptr;
     if (owner != nullptr) source.address = owner->address();

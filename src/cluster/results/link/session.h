@@ -34,7 +34,7 @@ class Session {
   using StepPtr = std::shared_ptr<Step>;
   struct Source {
     LotSource source;
-    Nanos pushed_at = 0;
+    Nanos shelved_until = 0;
   };
 
   void Restore(const Replies<wire::ReadReply>& replies);

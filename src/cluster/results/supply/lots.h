@@ -16,7 +16,7 @@ inline constexpr Method<wire::DeliverRequest, wire::Status> kDeliver{"peer.resul
 inline constexpr Method<wire::SupplyRequest, wire::Status> kSupply{"peer.results.supply", kBulk};
 
 // An owner keeps what it has pushed for longer than two steps take on a busy cluster.
-inline constexpr Nanos kShelfLife = 8 * kSecond;
+inline Nanos ShelfLife(bool yields) { return (yields ? 40 : 8) * kSecond; }
 
 inline Loop::Pool PoolOf(bool yields) { return yields ? Loop::Pool::kSpare : Loop::Pool::kCompute; }
 

@@ -181,9 +181,10 @@ void Supplier::MakePushes(const wire::PushesRequest& request, wire::PushesReply 
     respond(Pack(reply));
   };
   Pass(context_.loop, SupplyPoolOf(request.yields()), bytes, make,
-       [=, this, timeout = request.timeout_ns()](const std::string& error) {
+       [=, this, timeout = request.timeout_ns(),
+        yields = request.yields()](const std::string& error) {
          if (!error.empty()) return respond(Failure(error));
-         Shelve(making->lots);
+         Shelve(making->lots, yields);
          CallAll(context_.network, kDeliver, std::move(making->deliveries), timeout, delivered);
        });
 }
@@ -247,22 +248,22 @@ void Supplier::MakeParcels(const Letter<wire::SupplyRequest>& request, std::vect
   uint64_t bytes = kBytesForAPick * request.parts[0].size();
   for (const Lot& lot : making->lots) bytes += lot.records.size();
   Pass(context_.loop, SupplyPoolOf(request.head.yields()), bytes, make,
-       [this, making, respond](const std::string& error) {
+       [this, making, respond, yields = request.head.yields()](const std::string& error) {
          if (!error.empty()) return respond(Failure(error));
-         Shelve(making->lots);
+         Shelve(making->lots, yields);
          respond(Pack(wire::Status(), {Bytes(making->parcels.Take())}));
        });
 }
 
 // The earliest windows give way, and are read again when they are ordered.
-void Supplier::Shelve(const std::vector<Lot>& lots) {
+void Supplier::Shelve(const std::vector<Lot>& lots, bool yields) {
   const uint64_t room =
       context_.budget.limit(Budget::kResultMemory) / (context_.budget.tight() ? 24 : 6);
   for (const Lot& lot : lots) {
     if (const auto before = shelf_.extract(lot.key)) {
       shelf_bytes_ -= before.mapped().stock->MemoryBytes();
     }
-    shelf_[lot.key] = {lot.stock, context_.loop.Steady()};
+    shelf_[lot.key] = {lot.stock, context_.loop.Steady() + ShelfLife(yields)};
     shelf_bytes_ += lot.stock->MemoryBytes();
   }
   while (shelf_bytes_ > room) {
@@ -273,7 +274,7 @@ void Supplier::Shelve(const std::vector<Lot>& lots) {
 
 void Supplier::Sweep() {
   std::erase_if(shelf_, [&](const auto& one) {
-    const bool stale = context_.loop.Steady() - one.second.used_at >= kShelfLife ||
+    const bool stale = context_.loop.Steady() >= one.second.until ||
                        one.first.window < context_.view.seal().sealed_before();
     if (stale) shelf_bytes_ -= one.second.stock->MemoryBytes();
     return stale;

@@ -31,7 +31,7 @@ class Supplier {
   };
   struct Shelved {
     std::shared_ptr<const linking::Stock> stock;
-    Nanos used_at = 0;
+    Nanos until = 0;
   };
   class Reading;
 
@@ -42,7 +42,7 @@ class Supplier {
   void Supply(Letter<wire::SupplyRequest> request, const Network::Respond& respond);
   void MakeParcels(const Letter<wire::SupplyRequest>& request, std::vector<Key> keys,
                    std::vector<Lot> lots, const Network::Respond& respond);
-  void Shelve(const std::vector<Lot>& lots);
+  void Shelve(const std::vector<Lot>& lots, bool yields);
   void Sweep();
 
   Context& context_;
