@@ -9,6 +9,7 @@ Then the host is on no roll until it tells again, 16 s later, and nothing put it
 **Fix.** Each stretch records which tenures its own era has not met, and a successor goes on from that. While one of them is missing, a root is from outside only on a host that has had such before.
 Working it out from the lacks would not do: a repair can seal the first windows while the lead still goes on from a residue without them.
 
-**Wrong guess.** That a frozen collector's last request lost its mark as presumed when an era ended. No seed showed that. The two sightings left no logs, so it is not proven that they had this cause.
+**Not explained.** The sightings of just one too many, such as 591 of 590 while 248 hosts died, probably have another cause: the check leaves out trials in which hosts are given up. Two untested guesses: a presumed end closes a hop
+that has replied in part, which is then not marked as cut; and a cut root that waits past its step loses its mark as presumed.
 
 **Tests.** `Checker::CheckNoRequestIsInvented` in every trial in which no host is given up, and `LateHosts.NorDoesOneThatSendsFromTheStartAndIsAlwaysBehind`.
