@@ -49,8 +49,10 @@ These are the same recordings after the mends, so they are **no longer first tri
 | `php_session_lock` | A file lock held by GET /report, so that GET /products waits | Fixable |
 | `logback_blocked_stdout` | The holder in Logback's `Logger.info`, waiting for the process logshipper | Fixable |
 
-The 11 that were fixable still are.
+The 11 that were fixable still are. The suite's incidents of seed 3801 grade as before: 97 of 110 within 10 points, and 109 ranked first.
 
 Six variants were written after the mends, by their author. Three were right at once: a blocking query and a sleep on a loop, and a call under a Java monitor. In two, a busy machine's other work came first while they were still recording, so the second cause is now examined too. In the sixth a timer ran `execSync`, and the only endpoint was said to hold the worker "as before". Occupants that did not change are no longer named under another cause.
+
+Of three more, a thread pool that one endpoint fills and a pool that has leaked all but one connection were found. The third misled. A handler kept its connection across a call after its last query. No call shows that hold, so the victim was said to have 98% of the pool. Where holds are not timed, an occupant must now meet the cause itself, and otherwise the graphs are asked.
 
 Still open: a sleep of 150 ms on a loop was told as 300 ms at a time. A Node.js server that never has two requests in hand is called one worker, and not a loop.
