@@ -19,7 +19,7 @@ Three plain bugs came up on the way. The slicer took a loop that awaited a child
 
 The three facts from graphs could instead be recorded by the slicer and summed. That would outlive the graphs and reach `incidents`. But it needs a history of each thread's requests, new fields in every hop and summary, and CPU for every request, to serve one question in an incident. It was not built.
 
-Reading graphs costs only when `why` has found a rise. It reads at most 10 windows of one host for a wait, and 16 of each period for connections. The price is that these clauses go when the graphs expire, and that they describe the time around one example. Their cost in a fleet of 600 hosts was not measured. A lock held by a background thread, the commonest case there, reads only the example.
+Reading graphs costs only when `why` has found a rise. It reads at most 10 windows of one host for a wait, and 16 of each period for connections. The price is that these clauses go when the graphs expire, and that they describe the time around one example. Their cost in a fleet of 600 hosts was not measured. A lock held by a background thread reads nothing, unless that thread awaits a pipe. At first it did, and the simulated `why` took 6 rounds of messages instead of 3.
 
 The slicer already finds pools of connections, but missed HAProxy's limit. It needs every connection to be in use. Counting calls in flight needs no connections at all, so it also found a `ForkJoinPool` of 3 threads, and an asyncio semaphore of 4 whose calls each had a new connection.
 

@@ -61,7 +61,8 @@ struct Cause {
   std::optional<Client> holder_serves;
   Located where;
   Located holder_where;
-  Located ahead_where;  // At the owner's `ahead`.
+  Located ahead_where;    // At the owner's `ahead`.
+  bool by_a_job = false;  // It is a lock, whose holder serves no request.
   // These two are of the cause's own wait, or of the heaviest in `via`.
   std::optional<Blocker> blocker;
   std::optional<Ceiling> ceiling;

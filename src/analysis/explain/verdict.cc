@@ -308,9 +308,13 @@ Verdict Explain(const Traffic& traffic, Period range, const Period& baseline, do
   JoinWhatIsOne(verdict.causes);
   verdict.causes.resize(std::min(verdict.causes.size(), kMaxCauses));
   PutWhatIsKnownFirst(verdict.hang, verdict.causes);
+  std::optional<Work> everyone;
   for (Cause& cause : verdict.causes) {
     NamePeerAndPool(comparison, cause);
     NameOperation(comparison, percentile, cause);
+    if (cause.owner.kind != Kind::kLock) continue;
+    if (!everyone) everyone.emplace(comparison.all_range.profile, 0);
+    cause.by_a_job = everyone->IsHeldByAJob(cause.owner);
   }
   return verdict;
 }

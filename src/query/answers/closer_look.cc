@@ -50,6 +50,7 @@ bool IsForOthers(const Owner& owner) {
 // Where requests felt the cause as a wait for others: itself, or the heaviest that it led to.
 // Nothing if those others are known already.
 std::optional<Place> WaitOf(const Cause& cause) {
+  if (cause.by_a_job && cause.owner.doing != Kind::kIpc) return std::nullopt;
   if (cause.calls || (cause.pool && cause.pool->occupant) || cause.holder_serves)
     return std::nullopt;
   if (IsForOthers(cause.owner) && (cause.owner.kind != Kind::kWait || 2 * cause.caused < cause.ns))
@@ -82,20 +83,11 @@ void LookAtTheWait(Results& results, const Extent& extent, const Request& exampl
   wait->host = HostOf(*wait, example);
   const Window last = example.id.window;
   WindowRange range = {std::max(WindowOf(example.start) - 1, last - kSceneWindows), last + 2};
-  // A lock's holder that is named unlike its waiters, and is not numbered as a pool's threads are,
-  // serves no request. The example then tells all.
-  const Owner& owner = cause.owner;
-  const auto is_holder = [&](const Node& node) {
-    return node.hop.workers > 0 && node.hop.actors[0].name == owner.holder;
-  };
-  const bool by_a_job = owner.kind == Kind::kLock && !owner.holder.empty() &&
-                        owner.holder.find_first_of("0123456789") == owner.holder.npos &&
-                        std::ranges::none_of(OwnNodes(example), is_holder);
-  if (by_a_job) range.end = range.begin;
+  if (cause.by_a_job) range.end = range.begin;  // The example tells all.
   const Requests there(
       results, extent, range, {example.latency / kMostTurns, {}, {.host = std::string(wait->host)}},
       kSceneRequests, [](const RequestOutline& one) { return std::pair(-one.latency, one.id); });
-  const Scene scene{by_a_job ? std::span(&example, 1) : there.all(), StartOf(range.begin)};
+  const Scene scene{cause.by_a_job ? std::span(&example, 1) : there.all(), StartOf(range.begin)};
   const std::optional<Blocker> blocker =
       wait->kind == Kind::kWait ? std::nullopt : FindBlocker(scene, *wait);
   if (blocker && IsNews(*blocker)) {
