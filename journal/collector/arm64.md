@@ -54,4 +54,22 @@ Three files of the collector's own tests ran once inside a 6.12 guest, at 20 s a
 
 An arm64 stitcher under the user-mode emulator took an x86-64 fleet's batches and answered as `--input` does, and an x86-64 one then opened its folder. Stitchers of both kinds have not run side by side: that emulator has 32 timers, and etcd's client alone starts 32 threads.
 
+## A second look
+
+With the tests' numbers of calls made portable, all 71 of `test_streams`, `test_waits` and `test_kernel_corners` ran in a 6.12 guest. 60 passed, the [racing writers](racing-writers.md) among them, and four were skipped.
+The earlier six had not been listed by name. None of these seven failures is particular to arm64. QEMU's `-icount shift=0` gives a guest a clock that counts instructions, which tells slowness from faults.
+
+| Test | Cause | Shown by |
+|---|---|---|
+| 10,000 connections | Its limit of 60 s | Passes with that clock |
+| A brief task after a busy neighbour | An emulated turn is not brief | The same |
+| A switch after a neighbour | Times were 161 µs off, and it allows 131 | The same |
+| The neighbour that took the CPU | It stops after 60 s, before the collector has loaded beside it | Passes with a longer one |
+| Packets that interrupt Unix writes | The [stand-in for arrivals](fewer-hooks.md) had come off in the slow start, it seems | Of 1,000 arrivals one early one was missing, and was counted |
+| A sync waits for the disk | The guest has no disk | |
+| Address translation | The guest has no `nft` | |
+
+Stitchers of both kinds now share a cluster in `tests/guest/test_arm64.py`: one arm64 and two x86-64 take a fleet, and then each kind opens the other's folders. All give the audit and digests of `--input`.
+Showing the emulated one only two CPUs still left too many threads for the emulator's timers, so the test gives it dummies. Its checkups of memory therefore do not run.
+
 The build and its guests take about as long as half of CI, so CI only compiles the kernel side for arm64 and checks its stack.

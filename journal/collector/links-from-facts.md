@@ -60,5 +60,16 @@ The limit was 2% of the service. `python3 -m lab.overhead.tasks` gave these shar
 The slicer never used the answer's walk once the call's had succeeded. Three services that do next to nothing besides their calls stay over the limit. Half of a walk is reads of single words and a third is lookups of rules,
 so reading objects whole and a direct table of rules might take off a third. A budget would keep the limit, and lose links.
 
+We then read each object whole, in 160 bytes, and spared an answer one lookup. It took off a sixth at best. We think that the time is in cache misses on waiting tasks' objects, and not in the calls. Alternating runs, at a load of 110:
+
+| Service | Before | After |
+|---|---|---|
+| Uvicorn and streams | 1.7% | 1.4, 1.3, 1.8% |
+| Uvicorn and a pool of threads | 2.1, 3.1% | 2.4, 2.4, 2.9% |
+| Bare streams on uvloop | 3.2, 3.7, 4.4% | 3.1, 3.7% |
+
+Four more runs are left out: they gave under 0.2% or no sample, as when perf misses the programs' names. **Two services stay over the limit.** For bare streams, reads are now half of a walk and lookups 29%, so even free lookups would leave 2.4%, and a direct table of rules was not built.
+Nor was remembering a task's connection: Python gives a dead task's address to the next at once, so a link could be wrong and proven. Beside the pool, [reading in blocks](reading-in-blocks.md) took the collector's own share of a 5 s run from 1.5 to 2.3% down to 0.9 to 1.0%.
+
 The collector's own reading took 6.3% beside a pool of threads, and now 1.2%: its search for a greenlet made a system call for each word that was no address. Types were learnt that much later, too, so 68 to 94% of that scenario's graphs had been right, and now 98.6% are.
 Naming functions fell from up to 3% to 0.3% for Node.js. We did not change it: samples are now named two dozen at a time, and the earlier figure was from another machine.

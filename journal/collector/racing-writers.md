@@ -21,4 +21,6 @@ Eventfds do not ask for it, since nothing goes by their positions. The three bou
 **What is left.** If a poll falls inside the very first race in ten minutes, the transfers that passed the slow call have been sent as sure. The slow call itself is flagged.
 The rest of the poll that finds a race is unsure for that object, which is up to 250 ms.
 
+The program's cost for each call is not known: on a crowded machine, a loop of `getppid` varied by far more. Loading it took the collector's start from 1.9 to 2.2 s, in one run.
+
 One run each of `pool_hands_back`, `nginx_unix_socket` and `haproxy_splice` had 100% exact graphs, and `process_pool` 99.93%.

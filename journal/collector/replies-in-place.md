@@ -29,3 +29,6 @@ Anything else is copied as before, and a connection whose last reply was not who
 
 The intervals are 2 points each way. So the new readers' cost is paid back, and no gain on 0.3.0 is shown.
 What is left of the 7% is 3.4 in the program itself, up to 2 for the clock, and 1.5 for three reads of user memory. With `--kernel-only` the loss was 11%, so 12% would allow one point for all reading of messages, and the three reads alone take more.
+
+Two later runs on a crowded machine, with no further change on this path, gave 11.0 and 12.0% of CPU for a request, against 9.3 and 13.0% for 0.3.0, and 6.6% with `--kernel-only`. Throughput fell by 12 and 10% against 7 and 16%.
+Other collectors were attached again, so these do not show the aim met. The two versions still cannot be told apart.
