@@ -73,6 +73,21 @@ bool IsFinal(const Finding& finding, Window sought, const Extent& extent) {
          !(growing && end == extent.windows.end);
 }
 
+// Thinned results have long sums. If the baseline is mostly the range's own, a calm says nothing.
+void CheckPeriodsAreApart(Results& results, const Extent& extent, const Incident& about) {
+  if (Length(Common(about.range, extent.thinned)) <= 0 ||
+      Length(Common(about.baseline, extent.thinned)) <= 0)
+    return;
+  std::array periods = {about.range, about.baseline};
+  results.Widen(periods);
+  const WindowRange shared = Common(periods[0], periods[1]);
+  if (2 * Length(shared) <= Length(periods[1])) return;
+  throw UsageError(
+      "results this old cannot tell the range from its baseline: both would use the sums of {}. "
+      "Give a --baseline outside that time",
+      RangeText(shared));
+}
+
 void DropCausesOfNoise(Finding& finding) {
   if (finding.rose()) return;
   finding.verdict.causes.clear();
@@ -179,6 +194,8 @@ Answer AnswerFrom(Results& results, const Parameters& parameters, Extent extent,
   SeriesReader& reader = inquiry.reader();
   if (!finding.rose() && endpoint && !finding.failures)
     CheckEndpointGoesOn(reader.series(), reader.search(), finding.about.range);
+  if (asked.range && StateOf(finding) == "calm")
+    CheckPeriodsAreApart(results, extent, finding.about);
   DropCausesOfNoise(finding);
   inquiry.examiner().AddWhatGraphsTell(results, finding);
   if (known_from > finding.about.range.begin - kLongIncident && !finding.about.test.is_rise())
