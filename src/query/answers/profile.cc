@@ -54,7 +54,13 @@ Page AnswerProfile(Results& results, const Question& question, Nanos now) {
   const Histogram& latencies = period.profile.latencies;
   Breakdown breakdown(period, percentile);
   JsonWriter json(page.lines);
-  for (const Cost& cost : breakdown.Costs(SomeAt(breakdown, std::move(sampled)))) {
+  const std::vector<Request> played = SomeAt(breakdown, std::move(sampled));
+  if (played.empty() && latencies.Count() > 0 && range.begin < extent.graphs_from) {
+    AddNote(page.note,
+            "The graphs of these requests have expired, so each gain is the whole time of its "
+            "cause. It is less where calls ran side by side.");
+  }
+  for (const Cost& cost : breakdown.Costs(played)) {
     json.Line([&] {
       WriteCause(json, cost);
       json.Field("gain_ns", std::llround(cost.gain))
