@@ -49,3 +49,5 @@ What is left comes before the types are learnt, which took up to 0.7 s at a load
 | A timer's size weighs only where there is experience | `Shapes.ACallOfAnotherSizeToTheTimersServerIsTheTimers` failed |
 | Look for left-over results at filing | The loop's list had dropped them by then: 448 to 432 |
 | One left-over result is enough | 145 needless doubts in `pool_hands_back_saturated`, and 135 with two |
+| Doubt all requests that are owed a helper's call and handed out their tasks within 0.5 ms of each other | `python_fan_out` went from 10 wrong with no doubt to none, for 177 doubts in 1,125. `futures_saturated`, with none wrong, got 1,290 in 3,483 |
+| A burst of requests with no call counts once against the usual number | No change. The 13 of `lock_behind_erlang` have another cause, which was not found |

@@ -83,9 +83,14 @@ std::optional<Incident> StopOf(const Series& series, const Scale& past, const Tr
   }
   // The same requests have another origin once a caller is traced, or is no longer heard from.
   for (const Origin origin : {Origin::kInternal, Origin::kUnknown}) {
-    const Timeline other = past.Of({traffic.entry, traffic.endpoint, origin});
-    const auto rate_in = [&, blocks = Spliced(other, recent.Of({traffic.entry, traffic.endpoint,
-                                                                origin}))](WindowRange range) {
+    const Traffic other = {traffic.entry, traffic.endpoint, origin};
+    const Timeline blocks = Spliced(past.Of(other), recent.Of(other));
+    // A join that is behind leaves windows out, so these may show at a fraction of their rate.
+    if (origin == Origin::kUnknown && !blocks.empty() &&
+        blocks.back().windows.begin >= busy.end + silent / 2) {
+      return std::nullopt;
+    }
+    const auto rate_in = [&](WindowRange range) {
       return 1.0 * SumOf(BlocksIn(blocks, range)).histogram.Count() / Length(range);
     };
     if (2 * (rate_in({busy.end, *series.heard_until}) - rate_in(busy)) >= rate) return std::nullopt;

@@ -332,6 +332,8 @@ TEST(Incidents, TrafficThatGetsAnotherOriginHasNotStopped) {
   const Workload usual = Calls(kPay, 50);
   const Workload moved = With(usual, [](Nanos, Request& one) { one.origin = Origin::kUnknown; });
   EXPECT_NE(FakeResults().Add(usual, 0, 40).Add(moved, 40, 70).Why()["state"], "stopped");
+  EXPECT_NE(FakeResults().Add(usual, 0, 40).Add(moved, 69, 70).Why()["state"], "stopped")
+      << "the join has left most windows for later";
 }
 
 TEST(Why, DoesNotKnowWhetherTheFirstLongPollsHang) {
