@@ -29,4 +29,4 @@ That is twice the 5 ms by which clocks may differ, and two units. The earlier re
 | Starts in units of 16 µs | Right on one machine, where tests run, and nowhere else |
 | **Each slicer marks the later one** | Taken. No format changes |
 
-The live test had allowed 5% of graphs to be wrong. Now none may be, unless its port did recur within 3 ms.
+The live test allows 5% of graphs to be wrong, and now only those whose port did recur within 3 ms. In three runs 0, 4 and 30 of 12,000 were wrong, all marked, and 2, 1,013 and 519 were doubted.

@@ -61,7 +61,7 @@ unexcused = sum(
     for root in (request["hops"][0] for request in wrong)
 )
 verdict(
-    not unmarked and not unexcused,
+    not unmarked and not unexcused and len(wrong) <= globals().get("MAY_BE_WRONG", 0) * len(found),
     f"{len(wrong)} of {len(found)} graphs are wrong, {unmarked} as complete and {unexcused} with "
     f"no rival; {sum(not each['complete'] for each in found)} are doubted; {kept()} were slow",
 )
