@@ -52,3 +52,8 @@ No calm run was recorded on a quiet machine, where a lone hiccup with one plain 
 The search used to give one stretch, so a high blip could hide a longer rise, and in a recording any rise hid a later hang. Rises are now ranked by
 their length times the logarithm of their height, and the others are noted. Preferring the newest was set aside, since a blip in the last window
 would then beat the incident before it.
+
+## Stalls that recur too quickly
+
+A scrape that blocked an event loop every 1.7 s took p99 from 13 to 400 ms, and after 12 s of noisy calm it passed for noise in three of four recordings. Pauses so close together were merged into one, and so lacked the allowance that a longer run of pauses has for the number of looks.
+Now a stretch has it too if it holds more than three pauses, each twice as tall as everything before it. One of those four recordings is still missed. The suite's 13 calm runs stay calm (`History.FindsFrequentStallsAfterAShortNoisyCalm`).

@@ -306,6 +306,19 @@ double History::SurpriseOf(const Stretch& stretch) const {
                   usual);
 }
 
+// Pauses that recur too quickly to be told apart count as they do in FindRecurrence, if each is
+// twice as tall as all that came before.
+RiseTest History::Test(const Stretch& stretch) const {
+  const double tall =
+      *std::max_element(levels_.begin(), levels_.begin() + stretch.begin) + Policy::kTwofold;
+  size_t pauses = 0;
+  for (size_t at = stretch.begin; at < stretch.end; ++at)
+    pauses += levels_[at] > tall && levels_[at - 1] <= tall;
+  const double for_looks =
+      pauses > Policy::kFewPauses ? std::log(Policy::kMostLooks / Policy::kLeastLooks) : 0;
+  return Test(stretch, SurpriseOf(stretch) + for_looks);
+}
+
 RiseTest History::Test(const Stretch& stretch, double surprise) const {
   const TimeBlocks range = blocks_.subspan(stretch.begin, stretch.end - stretch.begin);
   const TimeBlocks calm = CalmUntil(stretch.begin, 0);

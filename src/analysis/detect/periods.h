@@ -59,7 +59,7 @@ class History {
   std::vector<Stretch> LatestPauses(double calm) const;
   void FindRecurrence(std::span<const Stretch> pauses);
   TimeBlocks CalmUntil(size_t end, Window length) const;
-  RiseTest Test(const Stretch& stretch) const { return Test(stretch, SurpriseOf(stretch)); }
+  RiseTest Test(const Stretch& stretch) const;
   RiseTest Test(const Stretch& stretch, double surprise) const;
   double SurpriseOf(const Stretch& stretch) const;
   WindowRange WindowsOf(const Stretch& stretch) const;

@@ -88,6 +88,15 @@ TEST(History, NorOneOfOnlyTheSlowestEndpoint) {
   }
 }
 
+TEST(History, FindsFrequentStallsAfterAShortNoisyCalm) {
+  const std::vector<Nanos> ms = {33, 7,   23, 9, 19, 9,   13, 9,  10,  8,   8, 10, 6,   8, 17,
+                                 13, 7,   13, 5, 7,  36,  11, 11, 7,   37,  6, 8,  123, 5, 7,
+                                 5,  243, 10, 6, 5,  280, 7,  5,  453, 205, 8, 9,  444, 7, 6};
+  const Timeline timeline =
+      Make(std::ssize(ms), [&](Window at) { return (ms[at] - 4) * kMillisecond; });
+  EXPECT_EQ(History(timeline, kP99, 8).rises().size(), 1);
+}
+
 TEST(History, FindsARiseOfErrorsThatAreSlowOrUsual) {
   Timeline timeline = Make(200, During(0, 0));
   Fail(timeline, 100, 200, 300 * kMillisecond);
