@@ -24,6 +24,8 @@ class BundleReader {
       const Labels& labels = *labels_.emplace_back(std::make_unique<Labels>(in));
       bytes_ += sizeof labels + labels.MemoryBytes();
       while (!hops.done()) {
+        // Each hop's length says where the next is, and the processor does not see that coming.
+        for (const int ahead : {1024, 1088}) __builtin_prefetch(hops.rest().data() + ahead);
         const uint64_t tag = hops.Varint();
         [[clang::always_inline]] visit(PackedHop::Read(hops, labels), tag);
       }

@@ -20,6 +20,17 @@ void ForEachBit(std::string_view bitmap, Visit visit) {
 
 uint64_t HashOf(uint64_t number, std::string_view text) { return Mix(number, HashBytes(text)); }
 
+// Most texts are threads' names, which a call of memcmp takes longer to get to than to compare.
+[[gnu::always_inline]] bool Holds(const char* stored, std::string_view text) {
+  const auto ends_equal = [&](size_t bytes) __attribute__((always_inline)) {
+    const size_t last = text.size() - bytes;
+    return std::memcmp(stored, text.data(), bytes) == 0 &&
+           std::memcmp(stored + last, text.data() + last, bytes) == 0;
+  };
+  if (text.size() < 4 || text.size() > 16) return std::string_view(stored, text.size()) == text;
+  return text.size() >= 8 ? ends_equal(8) : ends_equal(4);
+}
+
 void Put(uint64_t number, std::string_view text, WireWriter& out) {
   out.Varint(number);
   out.String(text);
@@ -54,10 +65,12 @@ void Labels::Encode(std::string_view bitmap, WireWriter& out) const {
 void Labels::Absent() { throw Error("a hop refers to a label that is not there"); }
 
 uint32_t LabelWriter::IndexOf(uint64_t number, std::string_view text) {
-  Recent& recent = recent_[Mix(number + (text.size() << 48)) % recent_.size()];
-  if (recent.text_end != 0 && recent.number == number &&
-      labels_.view().substr(recent.text_end - recent.text_size, recent.text_size) == text) {
-    return recent.index;
+  auto& pair = recent_[Mix(number + (text.size() << 48)) % recent_.size()];
+  for (const Recent& recent : pair) {
+    if (recent.number == number && recent.text_size == text.size() && recent.text_end != 0 &&
+        Holds(labels_.view().data() + recent.text_end - recent.text_size, text)) {
+      return recent.index;
+    }
   }
   const auto [at, added] = by_hash_.try_emplace(HashOf(number, text));
   if (added) {
@@ -65,8 +78,8 @@ uint32_t LabelWriter::IndexOf(uint64_t number, std::string_view text) {
     at->second = {number, static_cast<uint32_t>(by_hash_.size() - 1),
                   static_cast<uint32_t>(labels_.size()), static_cast<uint32_t>(text.size())};
   }
-  recent = at->second;
-  return recent.index;
+  pair = {at->second, pair[0]};
+  return pair[0].index;
 }
 
 void LabelWriter::Encode(WireWriter& out) const {

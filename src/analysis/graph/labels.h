@@ -82,7 +82,7 @@ class LabelWriter {
     uint32_t text_size = 0;
   };
 
-  std::array<Recent, 128> recent_;
+  std::array<std::array<Recent, 2>, 128> recent_;
   absl::flat_hash_map<uint64_t, Recent, std::identity> by_hash_;
   WireWriter labels_;
 };

@@ -31,7 +31,7 @@ class SmallVector {
   SmallVector& operator=(SmallVector&& other) noexcept {
     Release();
     data_ = other.spilled() ? other.data_ : room();
-    if (!other.spilled()) std::copy(other.begin(), other.end(), data_);
+    std::memcpy(room_, other.room_, other.spilled() ? sizeof(uint32_t) : other.size_ * sizeof(T));
     size_ = std::exchange(other.size_, 0);
     capacity_ = std::exchange(other.capacity_, kInline);
     other.data_ = other.room();
@@ -85,15 +85,31 @@ class SmallVector {
     return first;
   }
   [[gnu::always_inline]] T* erase(T* place) { return erase(place, place + 1); }
+  // The same for a long queue, of which it moves the shorter side. So any entry may move.
+  [[gnu::always_inline]] void EraseFromQueue(T* place) {
+    if (!spilled() || place - begin() >= end() - place - 1) return void(erase(place));
+    std::copy_backward(begin(), place, place + 1);
+    set_skipped(skipped() + 1);
+    ++data_;
+    --size_;
+    --capacity_;
+  }
 
  private:
-  static_assert(std::is_trivially_copyable_v<T>);
+  static_assert(std::is_trivially_copyable_v<T> && kInline * sizeof(T) >= sizeof(uint32_t));
 
   T* room() { return reinterpret_cast<T*>(room_); }
-  bool spilled() const { return capacity_ != kInline; }
+  bool spilled() const { return data_ != reinterpret_cast<const T*>(room_); }
+  // Once it has spilled, its room holds the number of unused places before `data_`.
+  uint32_t skipped() const {
+    uint32_t count;
+    std::memcpy(&count, room_, sizeof count);
+    return count;
+  }
+  void set_skipped(uint32_t count) { std::memcpy(room_, &count, sizeof count); }
   void Release() {
     if (spilled()) [[unlikely]]
-      std::allocator<T>().deallocate(data_, capacity_);
+      std::allocator<T>().deallocate(data_ - skipped(), capacity_ + skipped());
   }
   [[gnu::noinline]] void Grow(size_t least) {
     const size_t capacity = std::max<size_t>(least, 2 * size_t{capacity_});
@@ -101,6 +117,7 @@ class SmallVector {
     std::copy(begin(), end(), larger);
     Release();
     data_ = larger;
+    set_skipped(0);
     capacity_ = capacity;
   }
 

@@ -45,5 +45,24 @@ TEST(SmallVector, DoesWhatAVectorDoes) {
   }
 }
 
+TEST(SmallVector, ServesAsAQueueThatGrowsAndDrains) {
+  std::mt19937 random(1);
+  SmallVector<int, 2> small;
+  std::vector<int> plain;
+  for (int step = 0; step < 20'000; ++step) {
+    const bool grows = step / 200 % 2 == 0;
+    if (plain.empty() || random() % 4 < (grows ? 3 : 1)) {
+      small.push_back(step);
+      plain.push_back(step);
+    } else {
+      const size_t index = random() % plain.size() / (1 + step % 3);
+      small.EraseFromQueue(&small[index]);
+      plain.erase(plain.begin() + index);
+    }
+    if (step % 7 == 0) small = std::exchange(small, {});
+    ASSERT_TRUE(std::ranges::equal(small, plain)) << step;
+  }
+}
+
 }  // namespace
 }  // namespace stitch::slice

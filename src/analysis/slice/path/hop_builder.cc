@@ -273,6 +273,7 @@ void HopBuilder::Describe(const OpenHop& open, bool follow) {
   work_.replied = open.writer != 0 && work_.end <= open.end;
   work_.handler = open.stream != 0 || !work_.replied ? open.handler : 0;
   work_.read = open.read;
+  work_.whole = open.request == Request::kWhole && open.stream == 0 ? open.last_read : kNever;
   work_.socket = open.socket;
   work_.operation = open.endpoint;
   work_.request_begin = open.link.position;

@@ -11,6 +11,7 @@ namespace {
 
 // Looking no further back than this keeps a hop of thousands of calls from costing their square.
 constexpr size_t kLookBack = 128;
+constexpr size_t kFewCalls = 8;
 constexpr size_t kMaxTickSpans = 4096;
 constexpr int kMaxGenerations = 2;
 constexpr int kMaxStalls = 8;
@@ -36,6 +37,7 @@ void PathFinder::Begin(const Work& work, bool follow) {
   thread_ = work.last_thread;
   slices_ = work.slices.size();
   calls_ = work.calls.size();
+  series_ = calls_ > kFewCalls && std::ranges::is_sorted(work.calls, {}, &Call::end);
   shares_.clear();
   sampled_.Begin({work.start, work.end});
   steps_ = follow && work.end - work.start >= kLongWait ? kMaxHoldersFollowed : 0;
@@ -80,9 +82,13 @@ std::span<const Slice> PathFinder::RecentSlices() {
   return std::span(work_->slices).first(slices_).last(std::min(slices_, kLookBack));
 }
 
-size_t PathFinder::FirstRecentCall() {
+size_t PathFinder::FirstRecentCall(Nanos since) {
   while (calls_ > 0 && work_->calls[calls_ - 1].start >= cursor_) --calls_;
-  return calls_ - std::min(calls_, kLookBack);
+  const size_t earliest = calls_ - std::min(calls_, kLookBack);
+  if (!series_) return earliest;
+  size_t first = calls_;
+  while (first > earliest && work_->calls[first - 1].end >= since) --first;
+  return first;
 }
 
 void PathFinder::WalkOwn(const Timeline& timeline, Nanos floor) {
@@ -107,7 +113,7 @@ void PathFinder::WalkOwn(const Timeline& timeline, Nanos floor) {
 bool PathFinder::TakeCall(Nanos begin, const Activity& activity) {
   size_t best = kNone;
   Nanos best_end = begin;
-  for (size_t i = FirstRecentCall(); i < calls_; ++i) {
+  for (size_t i = FirstRecentCall(begin); i < calls_; ++i) {
     const Nanos end = work_->calls[i].end;
     if (end <= cursor_ && end > best_end) std::tie(best, best_end) = std::pair(i, end);
   }
@@ -204,7 +210,7 @@ void PathFinder::WalkQueue(const Thread* thread) {
     if (end > ready) std::tie(ready, from) = std::pair(end, slice.thread);
   }
   const Nanos worked = ready;
-  for (size_t i = FirstRecentCall(); i < calls_; ++i) {
+  for (size_t i = FirstRecentCall(worked); i < calls_; ++i) {
     const Nanos end = work_->calls[i].end;
     if (end <= cursor_ && end >= ready) std::tie(ready, call) = std::pair(end, i);
   }
@@ -235,6 +241,7 @@ void PathFinder::WalkQueue(const Thread* thread) {
 }
 
 const Reading* PathFinder::RestOfRequest(Interval wait) const {
+  if (wait.end > work_->whole) return nullptr;
   const Reading* more = FindArrival(host_, work_->socket, wait);
   return more != nullptr && more->last - work_->request_begin < work_->request_size ? more
                                                                                     : nullptr;

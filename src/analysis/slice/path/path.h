@@ -16,6 +16,7 @@ namespace stitch::slice {
 struct Work {
   Nanos start = 0;
   Nanos read = 0;
+  Nanos whole = kNever;  // When all of the request had been read, if frames have told.
   Nanos end = 0;
   Id socket = 0;
   uint32_t request_begin = 0;  // The positions of the request's bytes.
@@ -126,7 +127,8 @@ class PathFinder {
   bool IsLoop(const Thread& thread) const;
 
   std::span<const Slice> RecentSlices();
-  size_t FirstRecentCall();
+  // It may leave out calls that ended before `since`.
+  size_t FirstRecentCall(Nanos since = 0);
 
   Host& host_;
   const Work* work_ = nullptr;
@@ -137,6 +139,7 @@ class PathFinder {
   int generations_ = 0;   // How far AddQueuedOn has gone from child to parent.
   size_t slices_ = 0;     // How many start before the cursor.
   size_t calls_ = 0;
+  bool series_ = false;  // There are many, and they ended in the order of their starts.
   Sums<Owner> sums_;
   SampledTime sampled_;
   std::vector<Share> shares_;

@@ -25,6 +25,7 @@ class SampledTime {
 
   // The path has this stretch.
   void Note(Nanos begin, Nanos end, const Owner& owner) {
+    if (threads_ == 0) return;
     // In a queue, the actor is the thread that was busy with something else.
     if (owner.holder != owner.actor && MayHaveSample(owner.actor, owner.kind, begin, end, false))
       NoteThread(begin, end, owner, false);

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "analysis/graph/hop.h"
+#include "analysis/slice/bookmark.h"
 
 namespace stitch::slice {
 
@@ -110,6 +111,7 @@ struct Allowance {
 };
 
 struct HostPath {
+  Bookmark among_readings;
   std::vector<Reading> readings;  // By time, as are the next three.
   std::vector<Writing> replies;
   std::vector<Writing> messages;

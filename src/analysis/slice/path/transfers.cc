@@ -75,7 +75,8 @@ bool Extend(std::vector<Writing>& writings, const Writing& next, Nanos since) {
 
 std::span<const Reading> ReadingsFrom(const Host& host, Nanos time) {
   const std::vector<Reading>& all = host.path.readings;
-  const std::span later(std::ranges::lower_bound(all, time, {}, &Reading::time), all.end());
+  const std::span later =
+      std::span(all).subspan(host.path.among_readings.LastBefore(all, time, &Reading::time) + 1);
   return later.first(std::min(later.size(), kReadingsSearched));
 }
 

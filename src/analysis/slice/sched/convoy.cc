@@ -16,7 +16,8 @@ constexpr Nanos kPoolLasts = 10 * kSecond;
 
 // The latest first.
 auto Since(std::vector<Passage>& passages, Nanos time) {
-  const auto first = std::ranges::lower_bound(passages, time, {}, &Passage::time);
+  auto first = passages.end();
+  while (first != passages.begin() && first[-1].time >= time) --first;
   return std::span(first, passages.end()) | std::views::reverse;
 }
 

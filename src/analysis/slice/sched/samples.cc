@@ -53,7 +53,7 @@ bool Samples::IsCollector(Id thread) const {
 
 std::span<const Sample> Samples::Between(Nanos begin, Nanos end) const {
   if (samples_.empty() || samples_.back().end < begin) return {};
-  const auto first = std::ranges::lower_bound(samples_, begin, {}, &Sample::end);
+  const auto first = samples_.begin() + (bookmark_.LastBefore(samples_, begin, &Sample::end) + 1);
   if (first->end > end) return {};
   return {first, std::ranges::upper_bound(first, samples_.end(), end, {}, &Sample::end)};
 }
@@ -75,7 +75,10 @@ std::span<const uint32_t> Samples::PlacesOf(Id thread) {
     places_[samples_[indexed_ - dropped_].thread].push_back(indexed_);
   const auto found = places_.find(thread);
   if (found == places_.end()) return {};
-  return {std::ranges::lower_bound(found->second, dropped_), found->second.end()};
+  auto& places = found->second;
+  if (!places.empty() && places.front() < dropped_)
+    places.erase(places.begin(), std::ranges::lower_bound(places, dropped_));
+  return places;
 }
 
 }  // namespace stitch::slice

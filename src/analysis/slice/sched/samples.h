@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "analysis/slice/bookmark.h"
 #include "analysis/slice/small_vector.h"
 #include "trace/event/event.h"
 #include "trace/event/reason.h"
@@ -66,6 +67,7 @@ class Samples {
   absl::flat_hash_map<Id, SmallVector<uint32_t, 2>> places_;
   uint32_t dropped_ = 0;
   uint32_t indexed_ = 0;
+  Bookmark bookmark_;
 };
 
 }  // namespace stitch::slice

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "analysis/graph/hop.h"
+#include "analysis/slice/bookmark.h"
 #include "trace/event/awaited.h"
 
 namespace stitch::slice {
@@ -121,24 +122,7 @@ class Timeline {
   }
 
   // The index of the span that holds the instant just before `time`, or -1 if that is forgotten.
-  ptrdiff_t Before(Nanos time) const {
-    // A question is usually about a time near the last one's, so the search widens from there.
-    const ptrdiff_t size = std::ssize(spans_);
-    if (size == 0 || spans_.back().start < time) return size - 1;
-    ptrdiff_t low = std::min(last_found_, size - 2);
-    ptrdiff_t high = low + 1;
-    for (ptrdiff_t step = 1; low >= 0 && spans_[low].start >= time; step *= 2) {
-      high = std::exchange(low, std::max<ptrdiff_t>(low - step, -1));
-    }
-    for (ptrdiff_t step = 1; spans_[high].start < time; step *= 2) {
-      low = std::exchange(high, std::min(high + step, size - 1));
-    }
-    for (ptrdiff_t left = high - low; left > 1; left -= left / 2) {
-      const ptrdiff_t middle = low + left / 2;
-      low = __builtin_unpredictable(spans_[middle].start < time) ? middle : low;
-    }
-    return last_found_ = low;
-  }
+  ptrdiff_t Before(Nanos time) const { return bookmark_.LastBefore(spans_, time, &Span::start); }
 
   // Calls visit(begin, end, activity) for the parts of [from, to), the latest first, until it
   // returns false. What is forgotten comes as State::kUnknown.
@@ -146,7 +130,8 @@ class Timeline {
   void WalkBack(Nanos from, Nanos to, Visit visit) const {
     for (ptrdiff_t index = Before(to); to > from; --index) {
       const Nanos begin = index < 0 ? from : std::max(from, spans_[index].start);
-      if (!visit(begin, to, index < 0 ? kForgotten : spans_[index].activity)) return;
+      if (!visit(begin, to, index < 0 ? kForgotten : spans_[index].activity))
+        return bookmark_.MoveTo(index);
       to = begin;
     }
   }
@@ -203,7 +188,7 @@ class Timeline {
   static constexpr size_t kFirstSpans = 16;  // Most goroutines never have more.
 
   std::vector<Span> spans_;
-  mutable ptrdiff_t last_found_ = 0;
+  Bookmark bookmark_;
 };
 
 }  // namespace stitch::slice

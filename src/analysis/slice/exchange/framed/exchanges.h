@@ -25,7 +25,7 @@ inline Exchange* FindExchange(Socket& socket, uint32_t stream) {
 // The one whose request the frame is a part of.
 Exchange* ExchangeOfRequest(Socket& socket, const Event& frame);
 inline void RemoveExchange(Socket& socket, Exchange& exchange) {
-  socket.exchanges.erase(&exchange);
+  socket.exchanges.EraseFromQueue(&exchange);
 }
 // The one whose reply the frame is a part of.
 inline Exchange* ExchangeOfReply(Socket& socket, const Event& frame) {

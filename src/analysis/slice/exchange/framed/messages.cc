@@ -360,9 +360,7 @@ void TakeWholeTurn(Host& host, Thread& thread, Object& object, const Event& fram
   socket.guesses.overlapped = 0;
   // With these known, the compiler leaves out all that is for other frames.
   socket.framer = Framer::kTurns;
-  Event whole = frame;
-  whole.flags = kFrameBegins | kFrameEnds;
-  whole.value = 0;
+  const Event whole = WholeFrameOf(frame, frame.syscall);
   [[clang::always_inline]] if (object.info.accepted) {
     frame.op == Op::kRead ? ReadRequestFrame(host, thread, object, whole)
                           : WriteReplyFrame(host, thread, object, whole);
