@@ -1,0 +1,72 @@
+# Where whole stitchers spend a request
+
+**Problem.** For 0.4.0 a request was to cost half of what it did in 0.3.0, and a third in overload. Each stage had been tuned alone, and each showed a large gain. Then the whole showed none.
+These are three alternating runs of `lab.bench --quick --seconds 8` on an idle 32-vCPU VM, with each version recording its own inputs:
+
+| µs a request, geometric mean of the real workloads | | | |
+|---|--:|--:|--:|
+| 0.3.0 | 32.5 | 44.1 | 37.4 |
+| 960b0833 | 38.2 | 37.3 | 39.3 |
+
+The ratios were 1.20 for nginx, 1.18 for Redis, 0.99 for PostgreSQL, 0.98 for the chatty service, 0.87 for gRPC and 0.82 for HAProxy; in overload 1.03 for nginx and 0.87 for gRPC. The simulated fleet gave 20 M events per CPU-second against 19 M.
+The collector took 0.57 to 0.92 of its CPU, but 1.36 on PostgreSQL, and 0.43 to 0.51 of its memory.
+
+**Result. The aims are missed.** We guessed that the running cluster hid some large cost that no stage's own benchmark has: start-up, polling, checkpoints, or work done twice. It does not.
+
+## The account
+
+`perf record` at 10 kHz of three stitchers, user and kernel, from the start of a replay at full speed until all was final. A sample belongs to the file of its outermost function.
+The machine was a 32-vCPU 2.1 GHz Xeon VM at a load of 50, also while it recorded, so these servers had longer queues than on an idle one. One run each of 960b0833's code, in µs a request:
+
+| | nginx | PostgreSQL | Redis | HAProxy | gRPC | Chatty | nginx, overloaded | gRPC, overloaded | Fleet |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Decoding, with zstd | 2.0 | 1.2 | 1.0 | 1.4 | 4.1 | 40 | 2.6 | 3.2 | 15.3 |
+| Rules and upkeep | 9.7 | 5.0 | 9.3 | 4.3 | 20.0 | 159 | 18.6 | 33.8 | 43.8 |
+| Paths and packing | 7.4 | 4.9 | 8.3 | 3.0 | 7.8 | 148 | 34.2 | 111.1 | 24.7 |
+| Linking and trees | 5.1 | 1.9 | 3.4 | 2.7 | 3.1 | 102 | 9.3 | 21.5 | 13.0 |
+| Sums | 2.2 | 1.2 | 1.6 | 1.5 | 2.2 | 62 | 4.5 | 22.9 | 3.7 |
+| Columns, with zstd | 2.3 | 1.0 | 1.6 | 1.1 | 2.0 | 65 | 6.0 | 14.0 | 7.0 |
+| Copies, hashes and the allocator | 2.9 | 1.7 | 2.7 | 2.0 | 3.9 | 79 | 10.3 | 30.4 | 13.1 |
+| The cluster's code and other libraries | 1.4 | 1.5 | 1.8 | 2.3 | 2.5 | 81 | 4.5 | 10.4 | 7.7 |
+| The kernel: new pages | 0.7 | 0.3 | 0.6 | 0.4 | 0.7 | 18 | 2.4 | 5.3 | 3.0 |
+| The kernel: sockets, disk and wake-ups | 2.1 | 2.0 | 2.5 | 2.8 | 3.0 | 95 | 8.7 | 14.3 | 9.8 |
+| The hooks of collectors on the same machine | 0.4 | 0.4 | 0.6 | 0.5 | 0.6 | 26 | 2.5 | 2.4 | 2.0 |
+| **All** | **36.3** | **21.1** | **33.4** | **21.8** | **49.8** | **875** | **103** | **269** | **143** |
+
+No source line has over 1.3% in any calm case.
+
+| Suspect | Found |
+|---|---|
+| Zeroing huge pages, and page faults | 1 to 2%. nginx takes 330 faults, and took 44,000 with 0.3.0 |
+| Checkpoints | Next to none in a replay of a second. At the recorded pace, writing one out is 0.2%, and 0.9 to 1.4% with Go, and its zstd about as much again |
+| Slicing or assembling twice | At the recorded pace, the rows for rules, paths, linking and sums of nginx, PostgreSQL and gRPC stay as they are, within the noise |
+| Idle polling | At that pace a request costs 8 to 15 µs more on those three, mostly in the cluster's code, libraries and the kernel. That is about 1% of a core for each stitcher. The benchmark hardly sees it |
+| The loop and the disk threads | 13% and 7% in calm cases. The largest call is `sendmsg` with 2.5%, and syncs take 1.5% |
+
+## Recordings differ more than versions do
+
+Two clusters ran at once on the same two CPUs, and took the same recordings, which 0.3.0 had made. One run each:
+
+| µs a request | nginx | Redis | PostgreSQL | HAProxy |
+|---|--:|--:|--:|--:|
+| 0.3.0 | 50.2 | 23.5 | 28.1 | 32.2 |
+| 960b0833's code | 44.7 | 23.1 | 25.1 | 27.5 |
+| Ratio | 0.89 | 0.98 | 0.89 | 0.85 |
+
+So on equal input the new code is not slower. But it took 33 µs on its own recording of Redis, with as many events, made while the machine was busier. Paths cost three times as much there, since requests had queued behind each other in Node.js.
+That may be the 1.18 and 1.20 above, together with the 6% more events that the new collector sends for nginx; those recordings were not kept. A comparison in which each side records its own inputs cannot tell differences of under about 20%.
+
+## What failed
+
+| Try | Result |
+|---|---|
+| ThinLTO across all seven hot libraries, with hot code placed together, and a profile trained on the very recordings that were then timed | 0.96 to 1.005 of the time of `stitch windows --input`, with a median of 0.98. It is an upper bound, and the link took minutes |
+| The 128 searches of a sampled queue eight at a time, in step and with no branch | No fewer samples than the one search that widens from the last answer |
+
+## The roofline
+
+[The floor](roofline.md) for this design is 54 ns an event, or about 6 µs for a request of nginx. The best run here took 24. Half of 0.3.0's cost would be 0.56 of today's.
+If paths, packing, sums and columns cost nothing at all, nginx would still be at 0.67, and gRPC at 0.76. In overload a third needs the same and more: without them nginx is at 0.57 and gRPC at 0.45.
+The fleet needs 0.55, and decoding, rules and the last five rows of the account are 0.66 of it.
+
+So no stage can deliver the aim, and neither can [thin requests](../join/detail-where-it-is-wanted.md). It would take fewer events for a request, or rules that run on the hosts.
