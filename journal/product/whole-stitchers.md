@@ -56,6 +56,21 @@ Two clusters ran at once on the same two CPUs, and took the same recordings, whi
 So on equal input the new code is not slower. But it took 33 µs on its own recording of Redis, with as many events, made while the machine was busier. Paths cost three times as much there, since requests had queued behind each other in Node.js.
 That may be the 1.18 and 1.20 above, together with the 6% more events that the new collector sends for nginx; those recordings were not kept. A comparison in which each side records its own inputs cannot tell differences of under about 20%.
 
+## What was changed
+
+These were the largest lines that could go with no change to any answer. The slicer's digests stayed the same on the corpus's 112 recordings, and the windows on the eight real ones above.
+A changed function loses [its profile](compiler-options.md), which costs more than any of these gains: before that was renewed, the slicer was up to 3% slower. So they were not timed apart, and the figures are shares of the samples beforehand, which bound each gain.
+
+| Change | At most |
+|---|---|
+| Reads and samples are searched from where the last search ended, as timelines were | 1.3% on PostgreSQL, 0.7% on Redis |
+| A hop's long series of calls is searched from its end | 1.5% on the chatty service |
+| A reply no longer moves all of its connection's open streams | 1.8% on overloaded gRPC |
+| Labels have two places in their cache, and short ones are compared in line | 0.7%, and 1.2% in overload |
+| No search for the rest of a request that was read whole, nor among samples that were dropped | 0.7% on Redis |
+| Bundles are fetched ahead | 0.6% on nginx |
+| Recent hand-overs of locks are found from the end | 0.5% on the fleet |
+
 ## What failed
 
 | Try | Result |
