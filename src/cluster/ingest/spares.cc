@@ -59,7 +59,7 @@ void Spares::Begin() {
       const auto segment = context_.storage.SegmentAfter(checkpoints, after);
       if (!segment) break;
       // A copy, which does not keep the segment alive.
-      sources_.push_back({*segment, checkpoints});
+      sources_.push_back({*segment, checkpoints, context_.storage.batches.KeysOf(*segment)});
       after = segment->stem;
     }
   }
@@ -79,6 +79,10 @@ void Spares::List(size_t source) {
     return Compare(0);
   }
   const auto list = [this, listing = alone_, from = sources_[source]] {
+    if (from.keys) {
+      for (const RecordKey key : *from.keys) (*listing)[key.owner] += key.index;
+      return;
+    }
     ScanSegment(disk_, from.segment, [&](RecordKey key, const Bytes& payload) {
       const auto [owner, index] = ListedAs(key, payload, from.checkpoints);
       (*listing)[owner] += index;
@@ -129,12 +133,15 @@ void Spares::Read(size_t source) {
   if (source == sources_.size() || alone_->empty() || !busy()) return void(busy_until_ = 0);
   const auto records = std::make_shared<Records>();
   const auto read = [this, records, listing = alone_, from = sources_[source]] {
+    const auto is_alone = [&](RecordKey listed) {
+      const auto own = listing->find(listed.owner);
+      return own != listing->end() && contains(own->second, listed.index);
+    };
+    if (from.keys && std::ranges::none_of(*from.keys, is_alone)) return;
     ScanSegment(disk_, from.segment, [&](RecordKey key, Bytes payload) {
-      const auto [owner, index] = ListedAs(key, payload, from.checkpoints);
-      const auto own = listing->find(owner);
-      if (own == listing->end() || !contains(own->second, index)) return;
-      own->second -= index;
-      if (own->second.empty()) listing->erase(own);
+      const RecordKey listed = ListedAs(key, payload, from.checkpoints);
+      if (!is_alone(listed)) return;
+      if (((*listing)[listed.owner] -= listed.index).empty()) listing->erase(listed.owner);
       records->emplace_back(key, std::move(payload));
     });
   };

@@ -31,6 +31,8 @@ class Spares {
   struct Source {
     LogSegment segment;
     bool checkpoints = false;
+    // If they are known, it is not read to list it. A busy node has gigabytes of batches.
+    std::optional<std::vector<RecordKey>> keys;
   };
   using Records = std::deque<std::pair<RecordKey, Bytes>>;
 

@@ -168,6 +168,13 @@ std::shared_ptr<const LogSegment> RecordLog::SegmentAfter(const std::string& ste
   return first;
 }
 
+std::optional<std::vector<RecordKey>> RecordLog::KeysOf(const LogSegment& segment) const {
+  const auto is_it = [&](const File& file) { return file.segment->stem == segment.stem; };
+  if (const auto live = std::ranges::find_if(live_, is_it); live != live_.end()) return live->keys;
+  const auto retired = std::ranges::find_if(retired_, is_it);
+  return retired == retired_.end() ? std::nullopt : retired->keys;
+}
+
 void RecordLog::Append(RecordKey key, Bytes payload, Stored stored) {
   waiting_bytes_ += kRecordHeaderBytes + payload.size();
   live_bytes_ += kRecordHeaderBytes + payload.size();
@@ -190,7 +197,8 @@ void RecordLog::Schedule() {
 void RecordLog::Commit() {
   committing_ = true;
   commit_began_ = loop_.Steady();
-  if (!std::exchange(open_, true)) live_.push_back({SegmentOf(next_number_++), 0, loop_.Steady()});
+  if (!std::exchange(open_, true))
+    live_.push_back({SegmentOf(next_number_++), 0, loop_.Steady(), std::vector<RecordKey>()});
   File& file = live_.back();
   auto group = std::make_shared<Group>(Group{file.segment});
   while (open_ && !waiting_.empty()) {
@@ -232,6 +240,11 @@ void RecordLog::Committed(Group& group) {
     }
   } else {
     failing_since_.reset();
+    if (auto& keys = live_.back().keys) {
+      for (const Waiting& record : group.records) {
+        if (record.key != kPadding) keys->push_back(record.key);
+      }
+    }
   }
   for (Waiting& record : std::exchange(group.records, {})) {
     const Location location{group.segment, record.offset,
@@ -260,7 +273,7 @@ void RecordLog::Sweep(Nanos keep_for, uint64_t keep_bytes) {
     if (keep_for == 0 || live_bytes_ + file.size > keep_bytes) {
       changes.emplace_back([this, file] { disk_.Remove(LiveName(*file.segment)); });
     } else {
-      retired_.push_back({file.segment, file.size, now});
+      retired_.push_back({file.segment, file.size, now, file.keys});
       retired_bytes_ += file.size;
       changes.emplace_back([this, file] {
         disk_.Rename(LiveName(*file.segment), RetiredName(*file.segment));

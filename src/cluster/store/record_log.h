@@ -65,6 +65,8 @@ class RecordLog {
 
   // The first segment, live or retired, whose stem sorts after this one. Null if there is none.
   std::shared_ptr<const LogSegment> SegmentAfter(const std::string& stem) const;
+  // Those of the records that were synced there. Nothing for a segment from before the start.
+  std::optional<std::vector<RecordKey>> KeysOf(const LogSegment& segment) const;
 
   uint64_t live_bytes() const { return live_bytes_; }
   uint64_t bytes() const { return live_bytes_ + retired_bytes_; }
@@ -79,6 +81,7 @@ class RecordLog {
     std::shared_ptr<const LogSegment> segment;
     uint64_t size = 0;
     Nanos since = 0;  // When it was created, or retired.
+    std::optional<std::vector<RecordKey>> keys;
   };
   struct Waiting {
     RecordKey key;
