@@ -24,6 +24,8 @@ constexpr double kBusy = 0.7;
 // Only more work can show whether the neighbour has gone. The last step back costs most if not.
 constexpr Nanos kEasyFor = 60 * kSecond;
 constexpr Nanos kEasyForLastStep = 300 * kSecond;
+// Or after so long, if a starved member needs its place.
+constexpr Nanos kEasyToGiveWay = 15 * kSecond;
 // The others must be able to take the work.
 constexpr int kMembersForEachRelieved = 4;
 
@@ -103,6 +105,21 @@ uint32_t Stragglers::ReliefAfter(const Spell& spell) const {
   return spell.relief - std::min(back, spell.relief - 1);
 }
 
+bool Stragglers::FreeAPlace(pb::ControlState& state) const {
+  pb::Member* least = nullptr;
+  for (pb::Member& member : *state.mutable_members()) {
+    const auto spell = spells_.find(member.id());
+    // One that has needed more than a first step would only starve again.
+    if (!member.live() || member.relief() == 0 || member.relief() > kMostSteps ||
+        spell == spells_.end() || now_ - spell->second.easy_since < kEasyToGiveWay) {
+      continue;
+    }
+    if (!least || member.relief() < least->relief()) least = &member;
+  }
+  if (least) least->set_relief(0);
+  return least != nullptr;
+}
+
 bool Stragglers::Relieve(pb::ControlState& state) const {
   auto places = std::max(1, state.members_size() / kMembersForEachRelieved) -
                 std::ranges::count_if(state.members(), [](const pb::Member& member) {
@@ -114,7 +131,7 @@ bool Stragglers::Relieve(pb::ControlState& state) const {
     if (found == spells_.end() || found->second.relief != member.relief()) continue;
     const uint32_t relief = member.relief();
     const uint32_t next = ReliefAfter(found->second);
-    if (next == relief || (relief == 0 && places-- <= 0)) continue;
+    if (next == relief || (relief == 0 && places-- <= 0 && !FreeAPlace(state))) continue;
     member.set_relief(next);
     changed = true;
     // Another member may coordinate now.
