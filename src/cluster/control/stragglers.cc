@@ -9,7 +9,9 @@ namespace {
 // median member's. Where all wait, moving work helps nobody.
 constexpr Nanos kLongWait = 100 * kMillisecond;
 constexpr int kTimesTheMedian = 3;
-// One that uses more of its cores is only busy or slow, which SlownessOf sees.
+// One that uses more of its cores than most members do is only busy or slow, which SlownessOf sees.
+// No fixed share tells that, since the kernel's networking may take half. These bound the share.
+constexpr double kGetsLittle = 1.0 / 3;
 constexpr double kGetsItsCores = 0.8;
 // Longer than it takes to catch up after a stall, or for a step to show.
 constexpr Nanos kStarvedFor = 3 * kSecond;
@@ -24,8 +26,6 @@ constexpr double kBusy = 0.7;
 // Only more work can show whether the neighbour has gone. The last step back costs most if not.
 constexpr Nanos kEasyFor = 60 * kSecond;
 constexpr Nanos kEasyForLastStep = 300 * kSecond;
-// Or after so long, if a starved member needs its place.
-constexpr Nanos kEasyToGiveWay = 15 * kSecond;
 // The others must be able to take the work.
 constexpr int kMembersForEachRelieved = 4;
 
@@ -63,10 +63,16 @@ void Stragglers::Observe(const pb::ControlState& state, const BeatOf& beat_of, N
   if (steady - std::exchange(now_, steady) >= kStarvedFor / 2) spells_.clear();
   std::erase_if(spells_, [&](const auto& one) { return !FindById(state.members(), one.first); });
   std::vector<Nanos> waits;
+  std::vector<double> shares;
   for (const pb::Member& member : state.members()) {
-    if (member.live()) waits.push_back(beat_of(member.id()).effort().wait());
+    if (!member.live()) continue;
+    waits.push_back(beat_of(member.id()).effort().wait());
+    shares.push_back(beat_of(member.id()).effort().cpu_while_waiting());
   }
   std::ranges::sort(waits);
+  std::ranges::sort(shares);
+  const double enough =
+      std::clamp(shares.empty() ? 0 : shares[shares.size() / 2], kGetsLittle, kGetsItsCores);
   const Nanos median = waits.empty() ? 0 : waits[(waits.size() - 1) / 2];
   const Nanos limit = std::max(kLongWait, kTimesTheMedian * median);
   others_ = {};
@@ -78,8 +84,8 @@ void Stragglers::Observe(const pb::ControlState& state, const BeatOf& beat_of, N
     const pb::Beat& beat = beat_of(member.id());
     spell.cpu = beat.effort().cpu_while_waiting();
     // A heap that has overflowed waits for its disk, and moving its work would make that worse.
-    const bool starved = beat.effort().wait() > limit && beat.usage().overflow_bytes() == 0 &&
-                         spell.cpu < kGetsItsCores;
+    const bool starved =
+        beat.effort().wait() > limit && beat.usage().overflow_bytes() == 0 && spell.cpu < enough;
     (starved ? spell.easy_since : spell.starved_since) = steady;
     if (steady - spell.starved_since >= kStarvedFor / 2) spell.capacity = spell.cpu;
     if (starved || !member.live() || member.draining() || member.relief() > 0) continue;
@@ -105,21 +111,6 @@ uint32_t Stragglers::ReliefAfter(const Spell& spell) const {
   return spell.relief - std::min(back, spell.relief - 1);
 }
 
-bool Stragglers::FreeAPlace(pb::ControlState& state) const {
-  pb::Member* least = nullptr;
-  for (pb::Member& member : *state.mutable_members()) {
-    const auto spell = spells_.find(member.id());
-    // One that has needed more than a first step would only starve again.
-    if (!member.live() || member.relief() == 0 || member.relief() > kMostSteps ||
-        spell == spells_.end() || now_ - spell->second.easy_since < kEasyToGiveWay) {
-      continue;
-    }
-    if (!least || member.relief() < least->relief()) least = &member;
-  }
-  if (least) least->set_relief(0);
-  return least != nullptr;
-}
-
 bool Stragglers::Relieve(pb::ControlState& state) const {
   auto places = std::max(1, state.members_size() / kMembersForEachRelieved) -
                 std::ranges::count_if(state.members(), [](const pb::Member& member) {
@@ -131,7 +122,7 @@ bool Stragglers::Relieve(pb::ControlState& state) const {
     if (found == spells_.end() || found->second.relief != member.relief()) continue;
     const uint32_t relief = member.relief();
     const uint32_t next = ReliefAfter(found->second);
-    if (next == relief || (relief == 0 && places-- <= 0 && !FreeAPlace(state))) continue;
+    if (next == relief || (relief == 0 && places-- <= 0)) continue;
     member.set_relief(next);
     changed = true;
     // Another member may coordinate now.

@@ -47,8 +47,6 @@ class Stragglers {
   };
 
   uint32_t ReliefAfter(const Spell& spell) const;
-  // Ends the relief of the member that needs it least, if any has been at ease for a while.
-  bool FreeAPlace(pb::ControlState& state) const;
 
   std::map<NodeId, Spell> spells_;
   Others others_;
