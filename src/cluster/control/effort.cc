@@ -37,6 +37,8 @@ void EffortMeter::Observe(Nanos steady, Nanos cpu_per_core, double work, Loop::W
   effort_.set_cpu_while_waiting(std::lerp(used / elapsed, effort_.cpu_while_waiting(), kept));
 }
 
+bool HasJustStarted(const pb::Effort& effort) { return effort.seen() <= 0.3; }
+
 bool AnyIsBusy(const std::map<NodeId, pb::Effort>& efforts) {
   return std::ranges::any_of(efforts,
                              [](const auto& node) { return node.second.cpu() > kBusyShare; });
@@ -55,7 +57,7 @@ std::map<NodeId, double> SlownessOf(const std::map<NodeId, pb::Effort>& efforts)
   std::map<NodeId, Average> settled;
   Average total;
   for (const auto& [node, effort] : efforts) {
-    if (effort.seen() <= 0.3) continue;  // A node that has just started is busy catching up.
+    if (HasJustStarted(effort)) continue;
     const Average& own =
         settled[node] = {effort.cpu() / effort.seen(), effort.work() / effort.seen()};
     total.cpu += own.cpu;

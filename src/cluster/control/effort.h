@@ -28,6 +28,9 @@ class EffortMeter {
   double recent_wait_ = 0;
 };
 
+// It is still busy reading its disk and catching up.
+bool HasJustStarted(const pb::Effort& effort);
+
 // If so, evening the nodes out is worth more moves.
 bool AnyIsBusy(const std::map<NodeId, pb::Effort>& efforts);
 

@@ -11,7 +11,13 @@ namespace {
 // is left alone.
 constexpr double kImbalance = 0.2;
 constexpr double kImbalanceWhenBusy = 0.1;
+constexpr double kImbalanceWhenBehind = 0.4;
+// A repair makes no node look so slow. Such a one may be why results lag.
+constexpr double kVerySlow = 1.25;
 constexpr int kMovesAtOnce = 4;
+// A node must fetch and slice about ten seconds of each stream that it takes, and answers lack that
+// host meanwhile. So it takes no further one in a round once it has this load.
+constexpr int64_t kMostTaken = 512 << 10;
 // A light stream costs its stitchers more in messages than in bytes. An owner's light streams go to
 // a few followers, so that they share those. Others are spread, for the sake of a takeover.
 constexpr size_t kNeighbours = 3;
@@ -217,18 +223,27 @@ bool Placement::Balance(const Filter& may_move) {
   });
   int moves = 0;
   while (moves < std::max<int>(kMovesAtOnce, on_starved / 3) &&
-         (MoveOne(&Load::owned, may_move) || MoveOne(&Load::followed, may_move)))
+         (MoveOne(&Load::owned, may_move, true) || MoveOne(&Load::owned, may_move) ||
+          MoveOne(&Load::followed, may_move))) {
     ++moves;
+  }
   return Regroup(may_move) || moves > 0;
 }
 
-bool Placement::MoveOne(int64_t Load::* role, const Filter& may_move) {
+double Placement::ToleranceOf(const Load& busiest) const {
+  if (behind_ && busiest.handicap == 1 && busiest.slowness < kVerySlow) return kImbalanceWhenBehind;
+  return busy_ ? kImbalanceWhenBusy : kImbalance;
+}
+
+bool Placement::MoveOne(int64_t Load::* role, const Filter& may_move, bool to_follower) {
   const bool owning = role == &Load::owned;
   std::vector<std::pair<double, NodeId>> by_burden;
   by_burden.reserve(nodes_.size());
   for (const auto& [node, load] : nodes_) by_burden.emplace_back(Burden(load, role), node);
   std::ranges::sort(by_burden);
   const auto [most, from] = by_burden.back();
+  // Any other would have to hand the copy on afterwards, which makes two moves of one.
+  if (to_follower && nodes_[from].handicap == 1) return false;
   std::vector<pb::Tenure*> movable;
   for (pb::Tenure& tenure : *state_.mutable_roster()) {
     if ((owning ? tenure.owner() : tenure.follower()) == from && nodes_.contains(tenure.owner()) &&
@@ -240,20 +255,22 @@ bool Placement::MoveOne(int64_t Load::* role, const Filter& may_move) {
   // The idlest may be in the wrong zone for all of them.
   for (const auto& [burden, to] : by_burden) {
     const double gap = most - burden;
-    if (gap <= (busy_ ? kImbalanceWhenBusy : kImbalance) * most) break;
+    if (gap <= ToleranceOf(nodes_[from]) * most) break;
     // Each move is a change of the state that all nodes read, which light loads do not repay.
     if (groups_ && idle_ && nodes_[from].handicap == 1 && gap < kHeavyLoad && 3 * burden > most)
       break;
-    if (spared_.contains(to)) continue;
+    if (spared_.contains(to) || nodes_[to].taken >= kMostTaken) continue;
     const double slowness = nodes_[to].handicap * (nodes_[from].slowness + nodes_[to].slowness) / 2;
     pb::Tenure* best = nullptr;
     for (pb::Tenure* tenure : movable) {
       if (!owning && !MayPair(tenure->owner(), to)) continue;
+      if (to_follower && tenure->follower() != to) continue;
       // The move must narrow the gap by a good part, or noise in the loads would move it back.
       if (3 * slowness * Weight(*tenure) > 2 * gap) continue;
       if (!best || Weight(*tenure) > Weight(*best)) best = tenure;
     }
     if (!best) continue;
+    nodes_[to].taken += Weight(*best);
     const NodeId follower = best->follower();
     if (owning) {
       Assign(*best, to, !nodes_.contains(follower) || MayPair(to, follower) ? follower : from);

@@ -35,6 +35,10 @@ class Placement {
   void set_busy(bool busy) { busy_ = busy; }
   // Most have plenty, so it leaves much more.
   void set_idle(bool idle) { idle_ = idle; }
+  bool idle() const { return idle_; }
+  // Final results lag, so a move has more to copy and holds up their repair. It leaves more then
+  // too.
+  void set_behind(bool behind) { behind_ = behind; }
   // Balance gives this node nothing more.
   void Spare(NodeId node) { spared_.insert(node); }
   // Moves a few tenures: those whose copies share a zone, and then from the busiest nodes to the
@@ -45,6 +49,7 @@ class Placement {
   struct Load {
     int64_t owned = 0;
     int64_t followed = 0;
+    int64_t taken = 0;  // In this round.
     double slowness = 1;
     double handicap = 1;
     std::string zone;
@@ -66,7 +71,10 @@ class Placement {
   bool Separate();
   // Moves light streams' copies to those, and spreads again the ones that have grown heavy there.
   bool Regroup(const Filter& may_move);
-  bool MoveOne(int64_t Load::* role, const Filter& may_move);
+  // With `to_follower`, an owner and its follower swap their roles, so that nothing is copied.
+  bool MoveOne(int64_t Load::* role, const Filter& may_move, bool to_follower = false);
+  // The part of the busiest node's burden by which it must differ from another's.
+  double ToleranceOf(const Load& busiest) const;
 
   pb::ControlState& state_;
   LoadOf load_of_;
@@ -75,6 +83,7 @@ class Placement {
   bool groups_ = false;  // There are enough nodes for that to matter, and some load is known.
   bool busy_ = false;
   bool idle_ = false;
+  bool behind_ = false;
   std::set<NodeId> spared_;
   int64_t usual_load_ = 1;
   // The load that costs as much as what each node does beside its streams.

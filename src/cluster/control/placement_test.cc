@@ -121,6 +121,45 @@ TEST_F(PlacementTest, BusyNodesOfUnequalSpeedEndUpAboutAsBusyAndThenAtRest) {
   EXPECT_LE(late_moves, 3);
 }
 
+TEST_F(PlacementTest, ANodeThatReturnsTakesHeavyStreamsOneAtATime) {
+  load_of_ = [](TenureId) { return 600 << 10; };
+  Make(14, 600);
+  state_.mutable_members(0)->set_relief(4);
+  AddNode();
+  const auto on_it = [](const pb::Tenure& tenure) { return Serves(tenure, 15); };
+  EXPECT_TRUE(Place().Balance());
+  EXPECT_EQ(std::ranges::count_if(state_.roster(), on_it), 1);
+  Settle();
+  EXPECT_GT(std::ranges::count_if(state_.roster(), on_it), 60);
+}
+
+TEST_F(PlacementTest, AStarvedNodeShedsToTheFollowersOfItsStreams) {
+  load_of_ = [](TenureId) { return 600 << 10; };
+  Make(15, 600);
+  state_.mutable_members(0)->set_relief(4);
+  const pb::ControlState before = state_;
+  Placement placement = Place();
+  placement.set_busy(true);
+  placement.set_behind(true);
+  EXPECT_TRUE(placement.Balance());
+  EXPECT_LE(std::ranges::count(state_.roster(), 1, &pb::Tenure::owner), 31);
+  for (int i = 0; i < state_.roster_size(); ++i)
+    EXPECT_TRUE(Serves(before.roster(i), state_.roster(i).owner()));
+}
+
+TEST_F(PlacementTest, WhileFinalResultsLagOnlyALargeImbalanceIsMended) {
+  Make(10, 200);
+  const auto moves = [&](double slowness) {
+    slowness_ = {{3, slowness}};
+    Placement placement = Place();
+    placement.set_behind(true);
+    return placement.Balance();
+  };
+  EXPECT_FALSE(moves(1.2));
+  EXPECT_TRUE(Place().Balance());
+  EXPECT_TRUE(moves(1.3));
+}
+
 TEST_F(PlacementTest, AFailingDiskIsUsedOnlyIfThereIsNoOther) {
   Make(3, 6);
   failing_ = {1};

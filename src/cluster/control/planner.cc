@@ -16,6 +16,11 @@ constexpr Nanos kRoundInterval = kSecond;
 // its hosts, and may cost a second join.
 constexpr Nanos kShaky = 20 * kSecond;
 constexpr Nanos kSilent = 2 * kSecond;
+// For so long, a stream that has not caught up with its last move is not set back by another.
+constexpr Nanos kLongestCatchUp = 60 * kSecond;
+// From this lag of the seal on, the logs hold sliced windows, which a move must copy too.
+constexpr Nanos kBehind = 5 * kSecond;
+constexpr double kClearlySlow = 1.05;
 constexpr Nanos kFormerFor = 24 * 3600 * kSecond;
 
 // The tenure had ended, and its owner now has only what is before `left`.
@@ -36,17 +41,32 @@ bool ForgetFormer(pb::ControlState& state, Nanos now) {
   return state.former_size() != before;
 }
 
+std::map<NodeId, pb::Effort> EffortsOf(const pb::ControlState& state, const Peers& peers) {
+  std::map<NodeId, pb::Effort> efforts;
+  for (const pb::Member& member : state.members()) {
+    // One that gets little CPU would pass for fast.
+    if (member.live() && member.relief() == 0)
+      efforts[member.id()] = peers.BeatOf(member.id()).effort();
+  }
+  return efforts;
+}
+
 }  // namespace
+
+std::vector<NodeId> SlowMembersOf(const pb::ControlState& state, const Peers& peers) {
+  std::vector<NodeId> slow;
+  for (const auto& [node, slowness] : SlownessOf(EffortsOf(state, peers))) {
+    if (slowness > kClearlySlow) slow.push_back(node);
+  }
+  return slow;
+}
 
 Placement PlacementOf(pb::ControlState& state, const Peers& peers) {
   std::set<NodeId> failing;
-  std::map<NodeId, pb::Effort> efforts;
   for (const pb::Member& member : state.members()) {
-    const pb::Beat& beat = peers.BeatOf(member.id());
-    if (beat.disk() == pb::DISK_FAILING) failing.insert(member.id());
-    // One that gets little CPU would pass for fast.
-    if (member.live() && member.relief() == 0) efforts[member.id()] = beat.effort();
+    if (peers.BeatOf(member.id()).disk() == pb::DISK_FAILING) failing.insert(member.id());
   }
+  const std::map<NodeId, pb::Effort> efforts = EffortsOf(state, peers);
   Placement placement(
       state, failing, [&peers](TenureId tenure) { return peers.reports().Of(tenure).load(); },
       SlownessOf(efforts));
@@ -125,15 +145,30 @@ bool Planner::Plan(Control::Edit& edit, bool round) {
   changed |= placement.Repair();
   const bool calm = std::ranges::all_of(
       state.roster(), [](const auto& tenure) { return tenure.whole_epoch() == tenure.epoch(); });
-  if (round && calm) {
-    for (const auto& [node, falls] : falls_) {
-      if (loop_.Steady() < falls.shaky_until) placement.Spare(node);
-    }
-    // The timer of a silent host passes only to its follower.
-    changed |=
-        placement.Balance([&](TenureId id) { return peers_.reports().Of(id).silence() < kSilent; });
+  return (round && calm && Balance(state, placement)) || changed;
+}
+
+bool Planner::Balance(const pb::ControlState& state, Placement& placement) {
+  const Nanos now = loop_.Steady();
+  for (const auto& [node, falls] : falls_) {
+    const bool starting = !placement.idle() && HasJustStarted(peers_.BeatOf(node).effort());
+    if (starting || now < falls.shaky_until) placement.Spare(node);
   }
-  return changed;
+  const std::map<TenureId, Stay> before = std::exchange(stays_, {});
+  Window newest = 0;
+  for (const pb::Tenure& tenure : state.roster()) {
+    const auto known = before.find(tenure.id());
+    Stay stay = known == before.end() ? Stay{tenure.epoch()} : known->second;
+    if (stay.epoch != tenure.epoch()) stay = {tenure.epoch(), now + kLongestCatchUp};
+    stays_.emplace_hint(stays_.end(), tenure.id(), stay);
+    newest = std::max(newest, peers_.reports().Of(tenure.id()).data_before());
+  }
+  placement.set_behind(control_.Lead(newest) > WindowOf(kBehind));
+  return placement.Balance([&](TenureId id) {
+    const pb::Report& report = peers_.reports().Of(id);
+    // The timer of a silent host passes only to its follower.
+    return report.silence() < kSilent && (!report.slowed() || now >= stays_[id].settled_at);
+  });
 }
 
 bool Planner::MarkLiving(pb::ControlState& state) const {

@@ -16,6 +16,7 @@ namespace stitch {
 
 // A placement of `state` under the loads, speeds and disks that `peers` has heard of.
 Placement PlacementOf(pb::ControlState& state, const Peers& peers);
+std::vector<NodeId> SlowMembersOf(const pb::ControlState& state, const Peers& peers);
 
 class Planner {
  public:
@@ -28,6 +29,7 @@ class Planner {
   void NoteFalls();
   bool Chosen() const;
   bool Plan(Control::Edit& edit, bool round);
+  bool Balance(const pb::ControlState& state, Placement& placement);
   bool MarkLiving(pb::ControlState& state) const;
   bool AcceptProposals(pb::ControlState& state) const;
   bool NoteSilences(pb::ControlState& state) const;
@@ -46,6 +48,11 @@ class Planner {
     Nanos shaky_until = 0;
   };
   std::map<NodeId, Falls> falls_;
+  struct Stay {
+    uint64_t epoch = 0;
+    Nanos settled_at = 0;
+  };
+  std::map<TenureId, Stay> stays_;
   Stragglers stragglers_;
   Nanos next_round_ = 0;
   // What the last plan was made from.

@@ -78,6 +78,9 @@ class ClusterView {
   // It reaches neither the meta store nor most members, so it cannot know what is final by now.
   virtual bool CutOff() const = 0;
 
+  // The members that need clearly more CPU for their work than most. Only a watcher knows.
+  virtual std::vector<NodeId> SlowMembers() const = 0;
+
   // Sends this node's progress to the planner now, and not with the next heartbeat.
   virtual void ReportProgress() = 0;
 

@@ -42,6 +42,7 @@ class IngestNode : public ClusterView {
   bool CutOff() const override;
   // The others go on without it. It knows the seal, but takes them and their hosts for down.
   bool LeftOut() const;
+  std::vector<NodeId> SlowMembers() const override { return SlowMembersOf(state(), peers_); }
   void ReportProgress() override { peers_.TellPlanner(); }
   void MoveSeal(pb::Seal next, uint64_t epoch, uint64_t roster_revision,
                 std::function<void(bool)> done) override;

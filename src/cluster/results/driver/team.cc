@@ -32,14 +32,18 @@ std::vector<Layout::Candidate> Team::Candidates() const {
   return candidates;
 }
 
-// Their disks are the first of the layout, so the emptiest are best.
+// Their disks are the first of the layout, so the emptiest are best. But a slow node's is the
+// emptiest of all, since it has the fewest streams.
 bool Team::ChooseLinkers(size_t wanted, const std::set<std::string>& laggards,
                          const std::vector<std::string>& busy) {
   std::vector<Layout::Candidate> candidates = Candidates();
   if (candidates.empty()) return false;
+  std::set<std::string> slow;
+  for (const NodeId node : context_.view.SlowMembers())
+    slow.insert(AddressOf(context_.view.state(), node));
   std::ranges::sort(candidates, {}, [&](const Layout::Candidate& one) {
-    return std::tuple(laggards.contains(one.address), std::ranges::count(busy, one.address),
-                      one.disk_used, one.address);
+    return std::tuple(laggards.contains(one.address), slow.contains(one.address),
+                      std::ranges::count(busy, one.address), one.disk_used, one.address);
   });
   const size_t prompt = std::ranges::count_if(
       candidates, [&](const auto& one) { return !laggards.contains(one.address); });
