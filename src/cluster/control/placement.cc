@@ -195,10 +195,10 @@ bool Placement::Regroup(const Filter& may_move) {
     const bool grouped = std::ranges::count(choices, tenure.follower()) > 0;
     if (grouped ? load < kHeavyLoad : load > kLightLoad) continue;
     if (grouped) {
-      if (load_of_pair(owner, tenure.follower()) < 2 * load) continue;
+      if (behind_ || load_of_pair(owner, tenure.follower()) < 2 * load) continue;
       choices.clear();
       for (const auto& [node, other] : nodes_) {
-        if (MayPair(owner, node) && other.handicap == 1 &&
+        if (MayPair(owner, node) && other.handicap == 1 && other.taken < kMostTaken &&
             load_of_pair(owner, node) + 2 * load < load_of_pair(owner, tenure.follower())) {
           choices.push_back(node);
         }
@@ -209,6 +209,7 @@ bool Placement::Regroup(const Filter& may_move) {
     Assign(tenure, owner, std::ranges::min(choices, {}, [&](NodeId node) {
              return std::pair(load_of_pair(owner, node), nodes_[node].followed);
            }));
+    nodes_[tenure.follower()].taken += load;
     moves += grouped ? kRegroupedForEachNode * kMovesAtOnce : 1;
     if (moves >= kRegroupedForEachNode * nodes_.size()) break;
   }
