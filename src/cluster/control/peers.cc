@@ -199,6 +199,9 @@ void Peers::CompareClocks() {
   if (const Nanos lag = control_.seen().clock_lag()) evidence.made_up.push_back(own + lag);
   for (const auto& [id, peer] : peers_) {
     if (id == control_.self() || !Hears(id) || !peer.steady_lead) continue;
+    // This process has stood still since that beat, and a wrong clock may have been set meanwhile.
+    const Nanos age = now + *peer.steady_lead - peer.beat.steady_clock();
+    if (peer.close && clock_.confirmed() && age > kDeafness) continue;
     evidence.clocks.push_back(peer.Reading(peer.beat.wall_clock()));
     if (const Nanos lag = peer.beat.clock_lag())
       evidence.made_up.push_back(evidence.clocks.back() + lag);
