@@ -527,6 +527,20 @@ TEST(LateHosts, NorDoesOneThatSendsFromTheStartAndIsAlwaysBehind) {
   EXPECT_EQ(verdict.violation, "");
 }
 
+TEST(LateHosts, RequestsAreCountedOnceTheSealKnowsAHostThatIsAlwaysBehind) {
+  const Rig::Options options{.seed = kPlainSeed, .duration = 20 * kSecond};
+  const Verdict verdict = RunTrial(options, [](Rig& rig, Checker& checker) {
+    Observer observer(rig, checker);
+    Lag(rig, "order", 5 * kSecond);
+    checker.Watch(20 * kSecond);
+    const WindowRange fresh{observer.Now() - 9, observer.Now() - 4};
+    EXPECT_EQ(RequestsIn(observer.Reader().Windows(fresh)), observer.Made(fresh));
+    Lag(rig, "order", 0);
+    checker.Conclude();
+  });
+  EXPECT_EQ(verdict.violation, "");
+}
+
 TEST(LateHosts, AHostThatKeepsPausingStartsFewDrivers) {
   Play({.seed = kPlainSeed, .duration = 200 * kSecond}, [](Rig& rig, Observer& observer) {
     for (int pause = 0; pause < 36; ++pause) {

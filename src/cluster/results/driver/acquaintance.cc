@@ -10,6 +10,14 @@ constexpr Window kRetold = WindowOf(60 * kSecond);
 
 }  // namespace
 
+bool SealKnowsMore(const ClusterView& view, const wire::Stretch& stretch) {
+  return stretch.forgetful() || std::ranges::any_of(stretch.unmet(), [&](TenureId id) {
+           const pb::Tenure* tenure = FindById(view.state().roster(), id);
+           return tenure != nullptr &&
+                  view.seal().sealed_before() >= tenure->first_window() + kAcquainted;
+         });
+}
+
 void Acquaintance::Follow(const wire::Stretch& before) {
   revision_ = before.met_revision();
   for (const TenureId tenure : before.unmet()) unmet_[tenure];

@@ -12,6 +12,9 @@ namespace stitch::results {
 // Who a host is shows in so many windows.
 inline constexpr Window kAcquainted = 2;
 
+// Whether the roll of the seal has hosts that the stretch's may lack.
+bool SealKnowsMore(const ClusterView& view, const wire::Stretch& stretch);
+
 class Acquaintance {
  public:
   // The era goes on from that stretch, or from a seal that ends at `end`.

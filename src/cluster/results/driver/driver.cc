@@ -61,7 +61,9 @@ Driver::Driver(Context& context, const Pending& pending, Options options)
   const wire::Catalog& sealed = context.catalogs.sealed;
   const wire::Stretch* before = options_.cold ? nullptr : pending.EndingAt(first);
   for (const wire::Stretch& stretch : pending.all()) {
-    if (options_.cold && !stretch.useless() && WindowsOf(stretch).end <= first) before = &stretch;
+    if (options_.cold && !stretch.useless() && WindowsOf(stretch).end <= first &&
+        !SealKnowsMore(context.view, stretch))
+      before = &stretch;
   }
   if (before != nullptr) {
     start_ = before->era();
@@ -122,9 +124,10 @@ void Driver::FindResidue(bool thorough) {
       *part.mutable_series() = ToWire(series);
     }
     const size_t missing = start_.partitions() - residue.residue_size();
-    if (missing == 0) return Start(residue);
-    if (options_.cold) return Start({});
+    // Every part has the whole roll, which is what a cold start needs.
+    if (missing == 0 || (options_.cold && !residue.residue().empty())) return Start(residue);
     if (!thorough) return FindResidue(true);
+    if (options_.cold) return Start({});
     if (sealed_before < position_.next) {
       return Fail("no live node holds the residue that it starts from",
                   {.stranded = true, .residue_gone = inventory.silent.empty() ? start_.id() : 0});
@@ -454,7 +457,7 @@ void Driver::Link(const Manifest& manifest) {
   request.set_first_kept(kept.begin);
   request.set_everything(drained);
   request.set_yields(goal.yields);
-  request.set_strangers(!plan_.strangers.empty());
+  request.set_strangers(wary_ = !plan_.strangers.empty());
   *request.mutable_placement() = Place(stretch);
   request.set_deadline_ns(Deadline());
   const Nanos now = context_.loop.Steady();

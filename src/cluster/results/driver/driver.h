@@ -56,6 +56,8 @@ class Driver {
   const Position& position() const { return position_; }
   // It has no step under way.
   bool Idle() const { return !pushing_ && linked_.empty(); }
+  // Its latest step had strangers, and so put roots in doubt.
+  bool wary() const { return wary_; }
   uint64_t era() const { return era_; }
   const Team& team() const { return team_; }
   // The end of the steps that have been taken.
@@ -125,6 +127,7 @@ class Driver {
   wire::Era start_;  // Whose residue it starts from, with a partition for each part of that.
   uint32_t start_linkers_ = 0;
   bool forgetful_ = false;  // As in a Stretch.
+  bool wary_ = false;
   Acquaintance acquaintance_;
   uint64_t residue_bytes_ = 0;
   uint64_t step_memory_ = 0;  // Of the latest, at each linker.
