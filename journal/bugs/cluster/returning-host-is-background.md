@@ -10,6 +10,7 @@
 | **The slicer holds its first batches, up to 4 MiB, and first reads the definitions in all of them** | Chosen. It stays a function of the log, so checkpoints and `deep-audit` need little |
 
 The tenure records how far to read: to just after `defined_by`, and up to 10 s further if those batches exist already.
+Checkpoints contain the held batches, and with seed 5327 they filled a disk of 512 KB for good. So it holds a window for each 32 MiB of `--disk` at most.
 
 **What is left.** A connection that was open at the cut and closes before it is defined again is never known. The windows up to `defined_by` still name the host in `sealed_without`.
 

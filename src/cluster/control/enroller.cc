@@ -43,10 +43,13 @@ Window DefinedBy(const pb::OpenRequest::Stream& stream) {
 
 // An id is defined again with its next use, which may be seconds away. But only batches that exist
 // already can be read ahead without delaying an answer.
-Window HeldUntil(const pb::Tenure& tenure, Window now) {
+Window HeldUntil(const pb::Tenure& tenure, Window begin, Window now, uint64_t disk) {
+  // Checkpoints contain what is held, so a busy host takes about 1% of the disk.
+  constexpr uint64_t kDiskForAWindow = 32 << 20;
   const Window defined = tenure.defined_by();
   if (defined <= tenure.first_window()) return 0;
-  return std::clamp(now, defined + 1, defined + WindowOf(kDefinitionPeriod));
+  return std::min<Window>(std::clamp(now, defined + 1, defined + WindowOf(kDefinitionPeriod)),
+                          begin + static_cast<Window>(disk / kDiskForAWindow));
 }
 
 // Each stream has an open tenure, or has ended for good and is in `past`.
@@ -79,12 +82,13 @@ class Admission {
   // `past` has how each stream that is not open last ended, or an empty entry for a new one.
   // `away` is from the end of the final windows that this stitcher found, up to its start.
   Admission(pb::ControlState& state, const pb::Seal& seal, const Peers& peers,
-            const Departures& past, std::pair<Nanos, Nanos> away)
+            const Departures& past, std::pair<Nanos, Nanos> away, uint64_t disk)
       : state_(state),
         seal_(seal),
         peers_(peers),
         past_(past),
         away_(away),
+        disk_(disk),
         placement_(PlacementOf(state, peers)) {
     for (pb::Tenure& tenure : *state.mutable_roster()) Index(tenure);
     for (pb::Tenure& tenure : *state.mutable_former())
@@ -272,7 +276,8 @@ class Admission {
     // A replay that goes on defines everything in its first batch.
     if (start.next_sequence() > 0 && !request.refuse_sealed())
       tenure.set_defined_by(DefinedBy(stream));
-    tenure.set_held_until(HeldUntil(tenure, WindowOf(peers_.Now())));
+    tenure.set_held_until(
+        HeldUntil(tenure, WindowOf(stream.begin()), WindowOf(peers_.Now()), disk_));
     const Nanos lead = stream.begin() - peers_.Now();
     tenure.set_replayed(request.refuse_sealed() && (lead < -kLiveLag || lead > kMaxClockLead));
     if (IsOwn(request, stream)) {
@@ -290,6 +295,7 @@ class Admission {
   const Peers& peers_;
   const Departures& past_;
   const std::pair<Nanos, Nanos> away_;
+  const uint64_t disk_;
   Placement placement_;
   std::map<StreamId, const pb::Tenure*> open_;
   std::map<std::string, std::vector<pb::Tenure*>> ever_by_host_;  // Former ones too.
@@ -440,7 +446,8 @@ void Enroller::Next() {
     // A tenure that another node added meanwhile could have moved a high mark.
     const bool current = edit.state.roster_revision() == round->roster_revision;
     Admission admission(edit.state, control_.seal(), peers_, round->past,
-                        {sealed_at_start_, peers_.Now() - (loop_.Steady() - made_at_)});
+                        {sealed_at_start_, peers_.Now() - (loop_.Steady() - made_at_)},
+                        control_.options().disk);
     for (Call& call : round->calls) {
       call.reply = current ? admission.Admit(call.request) : pb::OpenReply();
     }
