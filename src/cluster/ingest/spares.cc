@@ -141,7 +141,9 @@ void Spares::Read(size_t source) {
     ScanSegment(disk_, from.segment, [&](RecordKey key, Bytes payload) {
       const RecordKey listed = ListedAs(key, payload, from.checkpoints);
       if (!is_alone(listed)) return;
-      if (((*listing)[listed.owner] -= listed.index).empty()) listing->erase(listed.owner);
+      auto& left = (*listing)[listed.owner];
+      left -= listed.index;
+      if (left.empty()) listing->erase(listed.owner);
       records->emplace_back(key, std::move(payload));
     });
   };
