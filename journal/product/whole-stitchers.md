@@ -71,6 +71,27 @@ A changed function loses [its profile](compiler-options.md), which costs more th
 | Bundles are fetched ahead | 0.6% on nginx |
 | Recent hand-overs of locks are found from the end | 0.5% on the fleet |
 
+With a renewed profile and that day's other mends, `stitch windows --input` took 0.955 to 1.014 of the time before, with a median of 0.98: three runs of each of the eight, old and new at once on one CPU.
+
+## The last comparison
+
+Three alternating runs of `lab.bench --quick --seconds 8 --seed 4417` on an idle 32-vCPU AMD EPYC VM, each with recordings of its own. New is cc068b91 with the changes above, and with the collector's profile not yet renewed. Every audit balanced. Ratios are of medians.
+
+| | µs a request: 0.3.0 | New | Ratio | Collector, ns an event: 0.3.0 | New | Ratio | Its MB: 0.3.0; new |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| nginx | 25.5; 26.0; 23.9 | 22.5; 25.2; 21.4 | 0.88 | 336; 364; 329 | 255; 256; 272 | 0.76 | 271; 123 |
+| PostgreSQL | 15.1; 14.2; 13.5 | 14.8; 15.8; 15.1 | 1.07 | 292; 292; 255 | 303; 325; 324 | 1.11 | 256; 128 |
+| Redis | 16.6; 15.7; 15.7 | 16.6; 17.0; 17.0 | 1.08 | 457; 392; 416 | 392; 353; 401 | 0.94 | 275; 138 |
+| HAProxy | 20.5; 20.5; 22.0 | 19.5; 21.0; 19.5 | 0.95 | 602; 564; 620 | 478; 458; 476 | 0.79 | 247; 108 |
+| gRPC | 33.3; 30.1; 39.6 | 33.9; 32.3; 32.3 | 0.97 | 376; 358; 356 | 287; 308; 277 | 0.80 | 269; 135 |
+| Chatty | 776; 891; 1,063 | 920; 891; 833 | 1.00 | 455; 423; 503 | 361; 333; 354 | 0.78 | 246; 111 |
+| nginx, overloaded | 66.5; 74.0; 74.1 | 61.7; 60.3; 54.2 | 0.81 | 873; 846; 1,024 | 491; 512; 456 | 0.56 | 264; 119 |
+| gRPC, overloaded | 396; 359; 272 | 409; 169; 378 | 1.05 | 884; 905; 840 | 970; 799; 897 | 1.01 | 276; 128 |
+| Fleet | 132; 131; 134 | 121; 107; 111 | 0.84 | | | | |
+| Geometric mean of the first six | 38.8; 38.4; 41.0 | 38.7; 40.0; 37.8 | **1.00** | | | | |
+
+So the stitchers cost what they did, and PostgreSQL and Redis are a little worse. The new collector sends 2 to 7% more events for those two. The fleet gave 18.5, 21.1 and 20.1 M events per CPU-second, against 17.0, 17.1 and 16.7.
+
 ## What failed
 
 | Try | Result |
