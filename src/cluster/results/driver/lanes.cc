@@ -131,6 +131,10 @@ Position Lanes::Head() const {
 }
 
 void Lanes::Lead(const Front& front, const Sealing& sealing) {
+  // A cold start needs further windows for its first step, and none follow.
+  if (front.passed.empty() && lead_.driver &&
+      lead_.driver->position().next < lead_.driver->stored_before())
+    Drop(lead_);
   if (!Ready(lead_)) return;
   // What it joined now would lack the hosts that are kept waiting, and be joined again.
   if (repair_.driver && !repair_.driver->Idle() && context_.view.LogsAreFull()) return;
