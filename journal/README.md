@@ -35,6 +35,8 @@ Also:
 [A new process's TLS in a narrow scope: not mended](collector/inherited-probes.md);
 [What a Java thread waits for](collector/java-locks.md);
 [Where the probes in OpenSSL go](collector/openssl-probes.md);
+[Threads that race on a pipe or Unix socket](collector/racing-writers.md);
+[Naming Java's functions cost more than all else had saved](collector/reading-in-blocks.md);
 [Reading a reply's status where it is](collector/replies-in-place.md);
 [Stacks: from "on the CPU" to a function](collector/stacks.md).
 
@@ -60,6 +62,7 @@ Also:
 [Messages in the slicer](slicer/messages-in-the-slicer.md);
 [Paths in a backlog](slicer/paths-in-a-backlog.md);
 [Quiet events](slicer/quiet-events.md);
+[A pool's results went to the wrong requests, and said `complete`](slicer/results-of-a-pool.md);
 [The slicer's rules in full](slicer/slicer-rules.md);
 [Waits that named nothing, or the wrong thing](slicer/waits-that-named-nothing.md).
 
@@ -109,6 +112,8 @@ Designs that have been replaced, in whole or in part:
 | What keeps a final answer from changing? | [What a final answer shows is sealed with it](cluster/sealed-absences.md) |
 | What is kept of last month? | [History costs by its incidents](cluster/thin-history.md) |
 | What does a nearly idle host cost? | [What a light host costs](cluster/light-hosts.md) |
+| Does the linking join hold on separate machines? | [The linking join on separate machines](cluster/linking-on-separate-machines.md) |
+| Where does an answer's time go on busy stitchers? | [Answers' age on busy stitchers](cluster/age-under-quotas.md) |
 
 Also:
 [Agreed time](cluster/agreed-time.md);
@@ -124,6 +129,7 @@ Also:
 [What the loop, the disk and the kernel cost](cluster/loop-and-disk.md);
 [A loss with no number has a host and a time](cluster/missing-intervals.md);
 [Naming the cluster in every call](cluster/naming-the-cluster.md);
+[Refusing collectors before 0.3.0](cluster/old-collectors.md);
 [Hosts that are shut down or scaled away](cluster/ordinary-shutdown.md);
 [Storing results: eras and surveys](cluster/results-plane.md);
 [The shipper and its spool](cluster/shipping.md);
@@ -142,6 +148,7 @@ Also:
 | How do searches stay out of the join's way? | [Search where the requests are stored](answers/searching-where-it-is-stored.md) |
 | What is answered between incidents? | [Services, profiles, canaries and objectives](answers/everyday-questions.md) |
 | Why has the page no framework? | [The web page: no framework, and one screen](answers/page.md) |
+| What must a verdict name, so that someone can act? | [Who occupies a wait](answers/who-occupies-a-wait.md) |
 
 Also:
 [A page that holds still, and admits when it is old](answers/a-page-that-holds-still.md);
@@ -164,11 +171,14 @@ Designs that have been replaced, in whole or in part:
 | What does a compiler's profile gain? | [Link-time and profile-guided optimisation](product/compiler-options.md) |
 | How does each host get a certificate of its own? | [A certificate for each host, and named users](product/host-certificates.md) |
 | Which wrong answers are limits, and which are bugs? | [A limit, or a bug](product/limits-or-bugs.md) |
+| Where does a request's CPU go, and why was it not halved? | [Where whole stitchers spend a request](product/whole-stitchers.md) |
 
 Also:
+[A shorter manual](product/a-shorter-manual.md);
 [What 0.3.0 costs in CPU, against 0.2.0](product/cost-against-0.2.0.md);
 [What the fixes to requests and verdicts cost in CPU](product/cost-of-the-fixes-to-requests.md);
 [The first release's performance, as its manual gave it](product/first-release-performance.md);
+[From nothing to a secured cluster, by the manual alone](product/newcomer.md);
 [The image, the chart and older C libraries](product/packaging-for-containers.md);
 [Who may change a cluster, and replacing its keys](product/rights-and-certificates.md);
 [Default tiers are workloads](product/tiers-by-workload.md).
@@ -189,7 +199,10 @@ Also:
 [A lab that does not flatter](lab/fair-lab.md);
 [The fleet simulator](lab/fleet-simulator.md);
 [Tests of bugs that are still open](lab/known-issues.md);
+[One rig, and a shorter gate](lab/one-rig.md);
 [An outside round: does the answer name what to change?](lab/outside-round-names.md);
+[A third outside round, on the release](lab/outside-round-three.md);
+[A second outside round: 20 more incidents](lab/outside-round-two.md);
 [What faults on real processes found](lab/real-faults.md);
 [A second estate for first tries](lab/ticket-seller-estate.md);
 [Servers that stitch had not seen](lab/unseen-servers.md);
