@@ -1,5 +1,6 @@
 #include "trace/event/marker_reader.h"
 
+#include <tuple>
 #include <utility>
 
 #include "trace/event/body.h"
