@@ -1,5 +1,6 @@
 #include "query/answers/traffic_sums.h"
 
+#include <fmt/format.h>
 #include <algorithm>
 
 #include "query/answers/reading.h"

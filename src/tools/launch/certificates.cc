@@ -1,6 +1,7 @@
 #include "tools/launch/certificates.h"
 
 #include <arpa/inet.h>
+#include <algorithm>
 
 #include <array>
 #include <memory>

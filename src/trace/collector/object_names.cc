@@ -1,6 +1,7 @@
 #include "trace/collector/object_names.h"
 
 #include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "trace/collector/bpf/records.h"
 #include "trace/event/endpoint.h"
