@@ -15,15 +15,12 @@ add_compile_options(-O2 -g1 -Wall -Wextra -Werror -Wno-missing-field-initializer
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL aarch64)
   add_compile_options(-fsigned-char -ffp-contract=off)  # So it computes what x86-64 does.
 endif()
-add_compile_definitions(XXH_INLINE_ALL)
+add_compile_definitions(FMT_HEADER_ONLY XXH_INLINE_ALL)
 add_link_options(-fuse-ld=mold -static-libstdc++ -static-libgcc)
 if(STITCH_SANITIZE)
   add_compile_options(-O1 -fsanitize=address,undefined -fno-sanitize-recover=all
                       -fsanitize-coverage=inline-8bit-counters,pc-table)  # It guides lab/fuzz.
   add_link_options(-fsanitize=address,undefined)
-  link_libraries(fmt)  # Compiling it into each file takes a quarter of the build.
-else()
-  add_compile_definitions(FMT_HEADER_ONLY)  # Debian has no static library of it.
 endif()
 include_directories(src ${CMAKE_SOURCE_DIR})
 include_directories(SYSTEM ${CMAKE_BINARY_DIR}/generated)

@@ -26,6 +26,6 @@ That ends a second cause too, which we saw only later: a stitcher rightly refuse
 | The last sanitized unit test ends at 255 s, and half of them by 30 s | Lint and the last release's build run beside them, in the idle scheduling class | Estimated at 3 minutes |
 | That build took 156 s inside the end-to-end tests, beside some that depend on timing | The same | Quiet, more than time |
 | End-to-end files mostly wait: 1,884 s in all, and the longest 109 s | Eight at once, from four. With four they passed on 22 cores at a load of 60 to 85 | Estimated at 2 to 4 minutes |
-| fmt was compiled into every file | The sanitized build links it | 113 to 86 s of CPU on ten random files |
+| fmt was compiled into every file | The sanitized build links it | 113 to 86 s of CPU on ten random files. Undone: the whole build did not link, for want of `vformat_to` in Debian's library as Clang 19 names it |
 
 Not done: the ordinary build would gain as much from fmt (84 to 63 s), but Debian has no static library of it. Huge pages gave clang-tidy 5%. None of its checks takes over 8% of the time.
