@@ -195,6 +195,7 @@ Also:
 | Why did tests fail by chance? | [Tests that fail by chance](lab/tests-that-fail-by-chance.md) |
 
 Also:
+[Checking 0.4.0 from outside](lab/checking-0.4.0.md);
 [Checking the new join from outside](lab/checking-the-new-join.md);
 [A lab that does not flatter](lab/fair-lab.md);
 [The fleet simulator](lab/fleet-simulator.md);
