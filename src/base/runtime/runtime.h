@@ -35,7 +35,8 @@ class Loop {
 
   virtual Nanos Wall() = 0;        // Unix time. It may step.
   virtual Nanos Steady() = 0;      // For timeouts.
-  virtual Nanos CpuPerCore() = 0;  // The process's CPU time, over the cores that it may use.
+  virtual Nanos CpuPerCore() = 0;  // The process's CPU time, over the cores that it could get.
+  virtual double Cores() = 0;      // How many those were at the last call of that.
   virtual Waits CpuWaits() = 0;
   virtual uint64_t Random() = 0;
 

@@ -100,6 +100,9 @@ void Process::StartJobs() {
 
 Nanos Process::CpuPerCore() { return cpu_time_ / std::max(machine_.cores, 1); }
 
+// As where the kernel does not tell what others take.
+double Process::Cores() { return std::max(machine_.cores, 1); }
+
 void Process::Call(const std::string& address, Lane lane, std::string_view method, Message request,
                    Nanos timeout, Done done) {
   if (!alive_) return;

@@ -26,6 +26,7 @@ class Process : public Loop,
 
   Nanos Wall() override;
   Nanos CpuPerCore() override;
+  double Cores() override;
   Waits CpuWaits() override { return waits_; }
   Nanos Steady() override;
   uint64_t Random() override;

@@ -17,8 +17,10 @@ constexpr int kSpareNice = 5;
 // Disk jobs mostly sleep in a sync, so their number does not follow the cores.
 constexpr int kDiskThreads = 8;
 constexpr Nanos kLongestSleep = 60 * kSecond;
-// A quota may be set or changed at any time.
-constexpr Nanos kQuotaPeriod = kSecond;
+// Quotas and neighbours change at any time, but that matters little to a process that is idle.
+constexpr Nanos kCpuBetweenCounts = 50 * kMillisecond;
+constexpr Nanos kTimeBetweenCounts = 10 * kSecond;
+constexpr double kCoreMemory = 0.5;  // In seconds.
 
 std::mt19937_64 SeededGenerator() {
   std::random_device device;
@@ -47,15 +49,25 @@ EventLoop::EventLoop(int compute_threads)
                   kSpareNice),
       thread_([this] { Run(); }) {}
 
+void EventLoop::CountCores(Nanos cpu) {
+  const double allowed = AllowedCores();
+  precedence_.set_quota(allowed);
+  // More threads would overdraw the quota, and then the loop stands still until that is repaid.
+  if (!stopping_) compute_pool_->Limit(std::ceil(allowed));
+  const Count before = std::exchange(counted_, {Steady(), cpu, ReadCoreTimes()});
+  const double seconds = static_cast<double>(counted_.at - before.at) / kSecond;
+  const double reach = TimeWithinReach(before.times, counted_.times,
+                                       static_cast<double>(cpu - before.cpu) / kSecond);
+  const bool told = before.times.idle + before.times.programs > 0 && reach > 0;
+  cores_ =
+      std::lerp(cores_, told ? reach / seconds : allowed, std::min(seconds / kCoreMemory, 1.0));
+  cores_ = std::min(cores_, allowed);
+}
+
 Nanos EventLoop::CpuPerCore() {
-  if (const Nanos now = Steady(); now >= next_quota_) {
-    next_quota_ = now + kQuotaPeriod;
-    cores_ = AllowedCores();
-    precedence_.set_quota(cores_);
-    // More threads would overdraw the quota, and then the loop stands still until that is repaid.
-    if (!stopping_) compute_pool_->Limit(std::ceil(cores_));
-  }
   const Nanos cpu = std::clock() * (kSecond / CLOCKS_PER_SEC);
+  if (cpu - counted_.cpu >= kCpuBetweenCounts || Steady() - counted_.at >= kTimeBetweenCounts)
+    CountCores(cpu);
   return cpu_per_core_ += std::lround(static_cast<double>(cpu - std::exchange(cpu_, cpu)) / cores_);
 }
 

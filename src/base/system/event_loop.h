@@ -8,6 +8,7 @@
 #include <random>
 #include <thread>
 
+#include "base/system/cpu_quota.h"
 #include "base/system/precedence.h"
 #include "base/system/system.h"
 #include "base/system/thread_pool.h"
@@ -23,6 +24,7 @@ class EventLoop final : public SystemLoop {
 
   Nanos Wall() override { return WallClock(); }
   Nanos CpuPerCore() override;
+  double Cores() override { return cores_; }
   Waits CpuWaits() override { return waits_; }
   Nanos Steady() override { return SteadyClock(); }
   uint64_t Random() override { return random_(); }
@@ -42,6 +44,7 @@ class EventLoop final : public SystemLoop {
   void Run();
   void RunDueTimers();
   void StartJobs();
+  void CountCores(Nanos cpu);
 
   boost::asio::io_context io_{1};
   // Not Asio's timers, each of which costs system calls. These are the reactor's timeout, which is
@@ -49,10 +52,14 @@ class EventLoop final : public SystemLoop {
   std::multimap<Nanos, Task> timers_;
   std::mt19937_64 random_;
   Waits waits_;
-  double cores_ = 1;  // These four are as of the last call of CpuPerCore.
-  Nanos next_quota_ = 0;
+  double cores_ = 1;  // These three are as of the last call of CpuPerCore.
   Nanos cpu_ = 0;
   Nanos cpu_per_core_ = 0;
+  struct Count {
+    Nanos at = 0;
+    Nanos cpu = 0;
+    CoreTimes times;
+  } counted_;
   Precedence precedence_;
   std::optional<Timer> next_start_;
   std::optional<ThreadPool> compute_pool_;
