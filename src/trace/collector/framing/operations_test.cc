@@ -35,11 +35,22 @@ TEST(PostgresOperations, AQueryHasItsShapeAndItsErrorsCode) {
 TEST(PostgresOperations, APreparedStatementIsKnownByItsName) {
   Server server;
   EXPECT_EQ(Asked(server, Parse("", "BEGIN") + Execute("") + Parse("S_1", "select $1 from a")),
-            "select ? from a");
+            "prepare select ? from a");
   Asked(server, Parse("S_2", "select $1 from b"));
   EXPECT_EQ(Asked(server, Execute("S_1") + Execute("S_1")), "select ? from a");
   EXPECT_EQ(Asked(server, Execute("S_1") + Execute("S_0")), "statement prepared earlier");
   EXPECT_EQ(Asked(server, Message('C', "SS_1\0"s) + Execute("S_1")), "statement prepared earlier");
+}
+
+TEST(PostgresOperations, ARoundTripThatOnlyPreparesIsNoExecution) {
+  Server server;
+  EXPECT_EQ(Asked(server, Parse("", "select $1 from a") + Message('D', "S\0"s)),
+            "prepare select ? from a");
+  EXPECT_EQ(Asked(server, Execute("")), "select ? from a");
+  EXPECT_EQ(Asked(server, Parse("", "select $1 from b") + Execute("")), "select ? from b");
+  EXPECT_EQ(Asked(server, Execute("") + Parse("c", "select $1 from c")), "select ? from b");
+  EXPECT_EQ(Asked(server, Parse("", "BEGIN") + Execute("")), "begin");
+  EXPECT_EQ(Asked(server, Parse("", "select 'secret")), "prepare");
 }
 
 TEST(PostgresOperations, ANameIsForgottenIfItMayHaveBeenGivenAgainUnseen) {
@@ -89,6 +100,7 @@ TEST(MysqlOperations, APreparedStatementIsKnownByItsNumber) {
   Server server = LoggedInToMysql();
   for (const char number : {'\1', '\2'}) {
     server.Reads(Packet(0, fmt::format("\x16select ? from t{:d}", number)));
+    EXPECT_EQ(server.operation, fmt::format("prepare select ? from t{:d}", number));
     server.Writes(Packet(1, "\0"s + number + std::string(10, '\0')));
   }
   const auto execute = [&](const std::string& number) {

@@ -26,7 +26,7 @@ uint32_t NumberOf(std::string_view bytes) {
 }  // namespace
 
 void MysqlSession::BeginTurn() {
-  asked_.verb = {};
+  trip_.Begin();
   preparing_ = 0;
 }
 
@@ -34,19 +34,19 @@ void MysqlSession::Take(uint8_t command, std::string_view body, bool whole, Pool
   switch (command) {
     case kQuery:
       if (body.starts_with(kNoAttributes)) body.remove_prefix(kNoAttributes.size());
-      return asked_.Add(pool.ShapeOf(body, Dialect::kMysql, whole));
+      return trip_.Run(pool.ShapeOf(body, Dialect::kMysql, whole));
     case kPrepare:
       ++preparing_;
       prepared_.Set(kLastPrepared, pool.Share(pool.ShapeOf(body, Dialect::kMysql, whole)));
-      return asked_.Add(prepared_[kLastPrepared]);
+      return trip_.Prepare(prepared_[kLastPrepared]);
     case kExecute:
     case kExecuteInBulk:
     case kFetch:
-      return asked_.Add(prepared_[NumberOf(body)]);
+      return trip_.Run(prepared_[NumberOf(body)]);
     case kClose:
       return prepared_.Erase(NumberOf(body));
     case kPing:
-      return asked_.Add({.verb = "ping", .tends = true});
+      return trip_.Run({.verb = "ping", .tends = true});
     default:
       return;
   }

@@ -15,12 +15,12 @@ class MysqlSession {
   // The server has given this number to the statement that it was asked to prepare.
   void NotePrepared(std::string_view number);
 
-  const Statement& asked() const { return asked_; }
-  size_t Footprint() const { return prepared_.Footprint() + asked_.shape.capacity(); }
+  const Statement& asked() { return trip_.Asked(); }
+  size_t Footprint() const { return prepared_.Footprint() + trip_.Footprint(); }
 
  private:
   Prepared prepared_;
-  Statement asked_;
+  RoundTrip trip_;
   int preparing_ = 0;  // In this turn. Of several, we cannot tell which has which number.
 };
 

@@ -17,17 +17,17 @@ uint64_t TakeName(std::string_view& body) { return HashBytes(TakeString(body)); 
 
 void PostgresSession::Take(char letter, std::string_view body, bool whole, Pool& pool) {
   if (letter == 'Q') {
-    asked_.Add(pool.ShapeOf(TakeString(body), Dialect::kPostgres, whole));
+    trip_.Run(pool.ShapeOf(TakeString(body), Dialect::kPostgres, whole));
   } else if (letter == 'P') {
     const uint64_t name = TakeName(body);
     const Statement& statement = pool.ShapeOf(TakeString(body), Dialect::kPostgres, whole);
     statements_.Set(name, pool.Share(statement));
-    asked_.Add(statement);
+    trip_.Prepare(statement);
   } else if (letter == 'B') {
     const uint64_t portal = TakeName(body), name = TakeName(body);
     portals_.Set(portal, statements_.Find(name));
   } else if (letter == 'E') {
-    asked_.Add(portals_[TakeName(body)]);
+    trip_.Run(portals_[TakeName(body)]);
   } else if (letter == 'C' && !body.empty()) {
     Prepared& closed = body[0] == 'S' ? statements_ : portals_;
     body.remove_prefix(1);

@@ -14,4 +14,12 @@ void Statement::Add(const Statement& next) {
   }
 }
 
+const Statement& RoundTrip::Asked() {
+  if (prepared_.verb.empty() || (!run_.verb.empty() && (!run_.tends || prepared_.tends)))
+    return run_;
+  preparing_.shape.clear();
+  if (!prepared_.shape.empty()) preparing_.shape.append("prepare ").append(prepared_.shape);
+  return preparing_;
+}
+
 }  // namespace stitch::statements

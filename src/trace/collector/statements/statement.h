@@ -23,4 +23,24 @@ inline const Statement kUnreadable{"unreadable statement"};
 // Its text passed before the collector looked.
 inline const Statement kPreparedEarlier{"statement prepared earlier"};
 
+// What one round trip asks. If it only prepares a statement it is an operation of its own, so that
+// the statement's calls are its executions.
+class RoundTrip {
+ public:
+  void Begin() { run_.verb = prepared_.verb = {}; }
+  void Run(const Statement& statement) { run_.Add(statement); }
+  void Prepare(const Statement& statement) { prepared_.Add(statement); }
+
+  // Valid until the next call.
+  const Statement& Asked();
+  size_t Footprint() const {
+    return run_.shape.capacity() + prepared_.shape.capacity() + preparing_.shape.capacity();
+  }
+
+ private:
+  Statement run_;
+  Statement prepared_;
+  Statement preparing_{"prepare"};
+};
+
 }  // namespace stitch::statements
