@@ -188,6 +188,32 @@ def test_a_file_lock_passes_between_processes(record, tmp_path, lock, syscall):
     ]
 
 
+def test_a_refused_file_lock_tells_its_bytes_and_kind(record, tmp_path):
+    def try_both():
+        with open(file.name, "w+") as own:
+            fcntl.lockf(own, fcntl.LOCK_SH | fcntl.LOCK_NB, 1, 124)
+            with pytest.raises(OSError):
+                fcntl.lockf(own, fcntl.LOCK_EX | fcntl.LOCK_NB, 2, 119)
+            fcntl.lockf(own, fcntl.LOCK_EX, 3, 7, os.SEEK_END)
+            fcntl.flock(own, fcntl.LOCK_SH)
+
+    with record() as recorder, open(tmp_path / "rows.lock", "w") as file:
+        fcntl.lockf(file, fcntl.LOCK_EX, 1, 120)
+        reap(waiter := in_child(try_both))
+    trace = recorder.trace
+    entries, exits = (
+        trace.find(type=edge, op="file_lock", thread=trace.thread(waiter))
+        for edge in ("enter", "exit")
+    )
+    assert [(e["position"], e["value"], e["flags"]) for e in entries] == [
+        (124, 1, ["shared", "ranged"]),
+        (119, 2, ["ranged"]),
+        (7, 0, []),
+        (0, 0, ["shared", "ranged"]),
+    ]
+    assert [e["value"] for e in exits] == [0, -errno.EAGAIN, 0, 0]
+
+
 def test_a_signal_and_a_pipe_name_their_wakers(record):
     source, sink = os.pipe()
 

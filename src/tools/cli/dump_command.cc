@@ -25,6 +25,7 @@ constexpr std::array kOffs = {"preempted", "sleeping", "disk", "throttled"};
 constexpr std::array kKinds = {"tcp",  "unix",  "pipe",     "eventfd", "futex",
                                "file", "other", "endpoint", "trace",   "stack"};
 constexpr std::array kFlags = {"unsure", "bitset", "pi", "timed", "on_stack"};
+constexpr std::array kLockFlags = {"", "shared", "ranged", "", ""};
 static_assert(kTypes.size() == size_t(kLastType) + 1 && kOps.size() == size_t(Op::kUring) + 1 &&
               kKinds.size() == size_t(kLastObjectKind) + 1);
 
@@ -112,8 +113,9 @@ Json Describe(const Event& event) {
                {"position", event.position},
                {"value", event.value},
                {"flags", Json::array()}});
-  for (size_t bit = 0; bit < kFlags.size(); ++bit) {
-    if ((event.flags >> bit & 1) != 0) line["flags"].push_back(kFlags[bit]);
+  const auto& flags = event.op == Op::kFileLock || event.op == Op::kFileUnlock ? kLockFlags : kFlags;
+  for (size_t bit = 0; bit < flags.size(); ++bit) {
+    if ((event.flags >> bit & 1) != 0) line["flags"].push_back(flags[bit]);
   }
   if (event.op == Op::kFutexWait && AwaitedOf(event) != Awaited::kUnknown)
     line["awaited"] = std::array{"", "lock", "place", "news"}[size_t(AwaitedOf(event))];

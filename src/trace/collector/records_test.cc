@@ -5,6 +5,7 @@
 #include <bit>
 
 #include "trace/event/event.h"
+#include "trace/event/file_lock.h"
 #include "trace/event/reason.h"
 
 namespace stitch {
@@ -70,7 +71,9 @@ TEST(Records, EnumsMirrorTheEventModel) {
                        {FLAG_BITSET, kFutexBitset},
                        {FLAG_PI, kFutexPi},
                        {FLAG_TIMED, kTimed},
-                       {FLAG_ON_STACK, kFutexOnStack}});
+                       {FLAG_ON_STACK, kFutexOnStack},
+                       {FLAG_SHARED, kLockShared},
+                       {FLAG_RANGED, kLockRanged}});
 }
 
 TEST(Records, AnEventRecordIsAnEvent) {

@@ -11,7 +11,8 @@
 #include "trace/collector/links/bpf/tasks.h"
 #include "trace/collector/runtimes/bpf/openssl.h"
 
-enum { LOCK_UN = 8, F_SETLK = 6, F_SETLKW = 7, F_OFD_SETLK = 37, F_OFD_SETLKW = 38, F_UNLCK = 2 };
+enum { LOCK_SH = 1, LOCK_UN = 8, F_RDLCK = 0, F_UNLCK = 2, SEEK_SET = 0 };
+enum { F_SETLK = 6, F_SETLKW = 7, F_OFD_SETLK = 37, F_OFD_SETLKW = 38 };
 enum { SHUT_RD };
 
 // As in event/syscall.h.
@@ -21,7 +22,8 @@ enum { SYS_SIGRETURN = 15, SYS_RESTART = 219, SYS_IO_URING_ENTER = 426 };
 struct user_flock {
   short type;
   short whence;
-  long start;
+  u64 start;
+  u64 bytes;
 };
 
 // A 32-bit program's calls have other numbers, and are all reported as plain.
@@ -58,6 +60,11 @@ static __always_inline void begin_record_lock(struct thread* thread, struct pt_r
   bpf_probe_read_user(&lock, sizeof(lock), (void*)regs->third);
   thread->op = lock.type == F_UNLCK ? OP_FILE_UNLOCK : OP_FILE_LOCK;
   notes->entry_position = lock.start;
+  if (lock.type == F_RDLCK) thread->flags = FLAG_SHARED;
+  if (lock.whence == SEEK_SET && !(lock.start >> 32 | lock.bytes >> 31)) {
+    thread->flags |= FLAG_RANGED;
+    notes->entry_value = lock.bytes;
+  }
   open_target(&thread->target, regs->first, USE_LOCKED);
 }
 
@@ -172,6 +179,7 @@ static __always_inline void begin_call(struct task_struct* task, struct thread* 
       break;
     case SHAPE_FLOCK:
       thread->op = regs->second & LOCK_UN ? OP_FILE_UNLOCK : OP_FILE_LOCK;
+      thread->flags = FLAG_RANGED | (regs->second & LOCK_SH ? FLAG_SHARED : 0);
       open_target(&thread->target, regs->first, USE_LOCKED);
       break;
     case SHAPE_FCNTL:
