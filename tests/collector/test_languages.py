@@ -65,6 +65,17 @@ def test_scripts_have_functions_but_none_that_was_named_at_run_time(record, tmp_
     assert "kowalska" not in str(recorder.trace.objects)
 
 
+@pytest.mark.parametrize("program", ["/usr/bin/python3", "current"])
+def test_a_hang_a_slow_peer_and_a_collection_have_their_functions(record, program):
+    program = current("python=3.15", "python") if program == "current" else program
+    with running(program, languages.HERE / "stuck.py") as shop:
+        with record("--pid", shop.pid) as recorder:
+            shop.stdin.write(b"\n")
+            await_places(recorder, "stuck")
+    collections = recorder.trace.find(type="sample", bits=languages.GARBAGE_COLLECTION)
+    assert {languages.own_function(sample) for sample in collections} - {None} == {"tidy"}
+
+
 def test_kernel_only_reads_no_runtime(record, tmp_path):
     with running("/usr/bin/python3", *languages.arguments("python", tmp_path)) as shop:
         with record("--kernel-only", "--pid", shop.pid) as recorder:

@@ -113,7 +113,8 @@ Json Describe(const Event& event) {
                {"position", event.position},
                {"value", event.value},
                {"flags", Json::array()}});
-  const auto& flags = event.op == Op::kFileLock || event.op == Op::kFileUnlock ? kLockFlags : kFlags;
+  const auto& flags =
+      event.op == Op::kFileLock || event.op == Op::kFileUnlock ? kLockFlags : kFlags;
   for (size_t bit = 0; bit < flags.size(); ++bit) {
     if ((event.flags >> bit & 1) != 0) line["flags"].push_back(flags[bit]);
   }

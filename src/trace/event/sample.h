@@ -2,7 +2,7 @@
 //
 //   value     the id of the thread
 //   object    its stack, or 0 if only the reason is known
-//   op        kOther if it was on a CPU just now, and kSleep if it has just slept
+//   op        kOther if it was on a CPU just now, and kSleep if it has just slept or still does
 //   position  for a sleep, how many microseconds ago that began
 //   flags     a Reason
 #pragma once

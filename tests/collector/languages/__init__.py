@@ -12,6 +12,7 @@ PLACES = {
         *(("Basket.discount", False), ("größe", False), ("apply_rules", False)),
         ("back_off", True),
     },
+    "stuck": {("hang", True), ("ask", True), ("tidy", False), ("count", False)},
     "node": {
         *(("discount", False), ("save", False), ("applyRules", False), ("shop.js:21", False)),
         ("backOff (shop.js:14)", True),

@@ -32,9 +32,12 @@ static __always_inline bool is_32_bit(struct task_struct* task) {
 }
 
 // What pthread_self gives. Here no register has that, but glibc tells the kernel of a field in it.
+enum { ROBUST_HEAD = 0xe0 };
 static __always_inline u64 thread_pointer(void) {
-  const u64 robust_head = 0xe0;
-  return address_of(((struct task_struct*)bpf_get_current_task_btf())->robust_list) - robust_head;
+  return address_of(((struct task_struct*)bpf_get_current_task_btf())->robust_list) - ROBUST_HEAD;
+}
+static __always_inline u64 thread_pointer_of(u64 task) {
+  return READ_ADDRESS(task_struct, task, robust_list) - ROBUST_HEAD;
 }
 
 // Another CPU sees the loads and stores before this one before those after it. BPF has no fence,
@@ -71,6 +74,9 @@ static __always_inline bool is_32_bit(struct task_struct* task) {
 
 static __always_inline u64 thread_pointer(void) {
   return ((struct task_struct*)bpf_get_current_task_btf())->thread.fsbase;
+}
+static __always_inline u64 thread_pointer_of(u64 task) {
+  return READ(task_struct, task, thread.fsbase);
 }
 
 // The processor keeps loads in order, and stores too.

@@ -229,6 +229,7 @@ enum {
   RECORD_SITE,
   RECORD_TASK_QUESTION,
   RECORD_SAMPLE,
+  RECORD_SLEEPER,
   RECORD_GO_STACK,
   RECORD_LEFT,  // The identity of a process that has left the scope.
 };

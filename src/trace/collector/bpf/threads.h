@@ -36,6 +36,7 @@ struct thread {
   u64 sampled_sleep;  // The start of a sleep whose user stack is wanted.
   u32 unsampled_sleep;
   u8 sleep_kind;
+  u8 sleep_looks;       // How often this sleep was sampled while it lasted.
   u8 futex_sleep;       // The kind that its runtime gives its futex wait, or 0.
   u8 stop_reason;       // See stops.h.
   bool in_tls_library;  // And has used no socket there yet: see openssl.h.
@@ -54,6 +55,7 @@ struct thread {
   struct target other;  // The pipe of a splice, whose bytes are counted without an event.
   struct copying copying;
   u64 stopped_since;
+  u64 registers;  // Where they are saved.
   // A name that a thread is given in answer to input may be a request's, so it keeps the one
   // before.
   char kept_name[16];  // Empty if its present one will do.
@@ -268,6 +270,7 @@ static __always_inline struct thread* add_thread(struct task_struct* task, u32 p
   thread->stamp = scope_stamp(task);
   thread->epoch = 0;
   thread->in_call = false;
+  thread->registers = address_of((void*)bpf_task_pt_regs(task));
   thread->id = new_id();
   return thread;
 }

@@ -388,6 +388,17 @@ TEST(Postgres, LoginNoticesAndGoodbyeAreNoRequests) {
   EXPECT_EQ(server.Reads(Message('X')), "goodbye");
 }
 
+TEST(Postgres, ARefusedLoginTellsItsCode) {
+  const auto outcome_of = [](const std::string& code) {
+    Server server;
+    server.Reads(Number(9, 4) + Number(3 << 16, 4) + "u");
+    server.ByteByByte(kOut, Message('E', "SFATAL\0VFATAL\0C"s + code + '\0'));
+    return server.outcome;
+  };
+  EXPECT_EQ(outcome_of("53300"), "failed: PostgreSQL error 53300");
+  EXPECT_EQ(outcome_of("28P01"), "refused: PostgreSQL error 28P01");
+}
+
 TEST(Postgres, ALoginInsideTlsIsToldByItsRecords) {
   for (const int challenges : {0, 2}) {
     Server server;

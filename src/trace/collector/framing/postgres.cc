@@ -189,6 +189,7 @@ class Postgres : public OrderedFramer {
     if (state_.logging_in || letter == 'A' || unasked) {
       if (letter == 'Z' && got == Got::kAll) state_.logging_in = false;
       report.goodbye |= letter == 'E';
+      if (state_.logging_in && letter == 'E' && got == Got::kAll) RefuseLogin(start.view(), report);
       return report.control = true;
     }
     report.payload = true;
@@ -196,6 +197,13 @@ class Postgres : public OrderedFramer {
     if (!reply.open && !BeginReply(cursor.transfer(), report)) return false;
     if (got == Got::kAll) ReadAnswer(start.view(), cursor, report);
     return true;
+  }
+
+  // A login has no frames, so this is the status of its turn.
+  void RefuseLogin(std::string_view error, Report& report) const {
+    report.edges.push_back({.position = state_.reply.position,
+                            .status = StatusOfError(CodeIn(error)),
+                            .code = CodeOfSqlState(CodeIn(error))});
   }
 
   bool BeginReply(const Transfer& transfer, Report& report) {

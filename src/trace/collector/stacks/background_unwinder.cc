@@ -20,11 +20,22 @@ BackgroundUnwinder::Kept::Kept(const StackCopy& given)
   stack.trail = trail;
 }
 
+bool BackgroundUnwinder::Kept::CopySleeper() {
+  constexpr size_t kBytes = 32 << 10;
+  try {
+    stack.bytes = bytes = ProcessMemory(stack.pid).Array<uint8_t>(stack.sp, kBytes);
+    return true;
+  } catch (const Error&) {
+    return false;  // It has ended, or is another user's.
+  }
+}
+
 void BackgroundUnwinder::Add(const StackCopy& stack) {
   // Not started sooner, since the collector forks its command first.
   if (!worker_.joinable())
     worker_ = std::jthread([this](const std::stop_token& stop) { Work(stop); });
   Frames& frames = unwound_.emplace_back();
+  if (stack.sleeper != 0) return put_off_.push_back({unwound_.size() - 1, Kept(stack)});
   if (const std::unique_lock lock(unwinding_, std::try_to_lock); lock) {
     if (unwinder_.ReadsMemoryOf(stack.process))
       return put_off_.push_back({unwound_.size() - 1, Kept(stack)});
@@ -49,6 +60,7 @@ void BackgroundUnwinder::UnwindPutOff(std::vector<PutOff>& stacks) {
   const ProcessMemory::Glance glance;  // All of these samples are older.
   for (PutOff& stack : stacks) {
     if (!lock || SteadyClock() > end) return;
+    if (stack.kept.stack.sleeper != 0 && !stack.kept.CopySleeper()) continue;
     stack.frames = unwinder_.Unwind(stack.kept.stack, Unwinder::Files::kKnownOnly);
     if (!stack.frames) Want(std::move(stack.kept));
   }

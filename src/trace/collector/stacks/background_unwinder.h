@@ -34,6 +34,8 @@ class BackgroundUnwinder {
     Kept(Kept&&) = default;
     Kept& operator=(Kept&&) = default;
 
+    bool CopySleeper();
+
     std::vector<uint8_t> bytes, outer_bytes;
     std::vector<uint64_t> trail;
     StackCopy stack;

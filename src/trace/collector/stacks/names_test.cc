@@ -57,6 +57,15 @@ TEST(StackLabel, KeepsTheEndsOfALibrarysFramesAndAllOfTheApplications) {
   EXPECT_EQ(StackLabel(frames), "~memcpy\n~deflate\npack\nhand le\n");
 }
 
+TEST(StackLabel, KeepsWhereEachLibraryWasEntered) {
+  std::vector frames = {Library("nanosleep"), Library("sqlite3VdbeExec"), Library("sqlite3_step"),
+                        Library("execute"),   Library("PyObject_Call"),   Own("save")};
+  frames[0].code = 0x1000;
+  frames[1].code = frames[2].code = 0x2000;
+  frames[3].code = frames[4].code = 0x3000;
+  EXPECT_EQ(StackLabel(frames), "~nanosleep\n~sqlite3_step\n~PyObject_Call\nsave\n");
+}
+
 TEST(StackLabel, ACallerNeverStandsInForAFunctionWithNoName) {
   const std::vector<StackFrame> frames = {{"[server]", true, false}, Own("main")};
   EXPECT_EQ(StackLabel(frames), "~[server]\n~main\n");

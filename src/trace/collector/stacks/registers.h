@@ -23,6 +23,7 @@ struct StackCopy {
   uint64_t outer_address = 0;
   std::span<const uint8_t> outer_bytes;
   std::span<const uint64_t> trail;  // A runtime's frames that are kept elsewhere, innermost first.
+  uint64_t sleeper = 0;  // The thread's pointer, if it still sleeps and nothing has been copied.
 };
 
 // Steps from a frame to its caller's within a copy of a stack.

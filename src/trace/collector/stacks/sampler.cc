@@ -21,7 +21,7 @@ namespace {
 
 // Not a round number, so that it keeps step with no program's timer.
 constexpr Nanos kSamplePeriod = 10'310 * kMicrosecond;
-constexpr std::array<int, SLEEP_KINDS> kSleepsPerSecond = {100, 30, 50, 30};
+constexpr std::array<int, SLEEP_KINDS> kSleepsPerSecond = {100, 30, 50, 30, 20};
 constexpr Nanos kJustStarted = 2 * kSecond;
 constexpr Nanos kDeepFor = 5 * kSecond;
 constexpr size_t kMostStacks = 4096;
@@ -68,7 +68,16 @@ class Sampler : public Extension {
     return blind_ | (readers_.blind() ? BitOf(Blind::kRuntime) : 0);
   }
 
+  void BeginPoll() override {
+    if (programs_->rodata->kernel_only || topped_up_ < next_look_) return;
+    next_look_ = topped_up_ + kSecond;
+    bpf_test_run_opts run{.sz = sizeof(run)};
+    Must(bpf_prog_test_run_opts(bpf_program__fd(programs_->progs.look_at_sleepers), &run),
+         "look at sleeping threads");
+  }
+
   void Take(uint64_t kind, std::span<const std::byte> bytes) override {
+    if (kind == RECORD_SLEEPER) return TakeSleeper(RecordOf<sleeper_record>(bytes));
     if (kind != RECORD_SAMPLE) return;
     const auto record = RecordOf<sample_record>(bytes);
     std::vector<StackFrame> frames = KernelFrames(record);
@@ -129,6 +138,14 @@ class Sampler : public Extension {
     Id id = 0;
     uint32_t epoch = 0;
   };
+
+  void TakeSleeper(const sleeper_record& record) {
+    StackCopy copy{record.sample.process, record.sample.pid, record.ip, record.sp, record.bp};
+    copy.lr = record.lr;
+    copy.sleeper = record.thread_pointer;
+    unwinder_.Add(copy);
+    unwinding_.emplace_back().first = record.sample;
+  }
 
   // On the unwinder's thread.
   void TellKernel(Id process, const runtime_plan& plan) {
@@ -213,6 +230,7 @@ class Sampler : public Extension {
   std::vector<Event> made_;
   int unnamed_ = 0;  // Samples of this poll.
   Nanos topped_up_ = 0;
+  Nanos next_look_ = 0;
   BlindSet blind_ = 0;
 };
 

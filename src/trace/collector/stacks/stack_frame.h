@@ -7,7 +7,8 @@
 
 namespace stitch {
 
-inline constexpr size_t kUsualFrames = 32;  // Few stacks have more.
+inline constexpr size_t kUsualFrames = 32;    // Few stacks have more.
+inline constexpr uint64_t kRuntimesCode = 1;  // For `code`, in a frame that a runtime has named.
 
 struct StackFrame {
   std::string name;  // Its function's, or else its file's in brackets.

@@ -28,7 +28,11 @@ std::string StackLabel(std::span<const StackFrame> frames) {
     };
     const bool inside_run =
         i > 0 && i + 1 < frames.size() && is_like(frames[i - 1]) && is_like(frames[i + 1]);
-    if (!frame.own && inside_run) continue;
+    // Such as sqlite3_step, between the C library and an interpreter.
+    const bool enters_library = inside_run && placed && &frame < &*first_own && frame.named &&
+                                frame.code != frames[i + 1].code &&
+                                std::min(frame.code, frames[i + 1].code) > kRuntimesCode;
+    if (!frame.own && inside_run && !(enters_library && kept < kMostFrames / 2)) continue;
     if (!(placed && frame.own && frame.named)) label += kForeignFrame;
     const size_t start = label.size();
     label.append(frame.name, 0, kLongestName);

@@ -52,7 +52,6 @@ void TidyRuntimeFrames(std::vector<StackFrame>& frames, size_t first) {
 
 void FinishRuntimeFrames(RuntimeReader& reader, const StackCopy& stack,
                          std::vector<StackFrame>& frames) {
-  constexpr uint64_t kRuntimesCode = 1;
   reader.Finish(stack, frames);
   for (StackFrame& frame : frames) {
     if (frame.code == 0) frame.code = kRuntimesCode;

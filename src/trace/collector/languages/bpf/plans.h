@@ -12,7 +12,10 @@ struct python_plan {
   __u16 frame;
   __u16 caller, code;
   __u16 file, name;
+  __u16 collecting;  // In an interpreter.
 };
+
+enum { PYTHON_COLLECTS = 1 };  // Ends a trail during a garbage collection.
 
 // A frame in a sample's trail is the address of its code object, under a check of what that held.
 enum { PYTHON_CHECK_SHIFT = 48 };

@@ -7,6 +7,7 @@
 #include "trace/collector/languages/frames.h"
 #include "trace/collector/languages/reader.h"
 #include "trace/collector/languages/text.h"
+#include "trace/collector/stacks/bpf/records.h"
 
 namespace stitch {
 namespace {
@@ -17,13 +18,13 @@ constexpr uint64_t kType = 8;  // In any object.
 
 // From 3.13 the runtime begins with a table of offsets for debuggers, and these are places in that.
 constexpr std::array<python_plan, kNewest - kOldest + 1> kLayouts = {{
-    {0, 0, 16, 8, 152, 56, 8, 48, 32, 112, 128},
-    {0, 0, 72, 8, 136, 56, 0, 8, 0, 112, 128},
-    {0, 0, 72, 168, 192, 0, 184, 232, 240, 280, 296},
-    {0, 0, 72, 192, 216, 0, 208, 256, 264, 320, 336},
-    {0, 0, 72, 192, 240, 0, 208, 320, 328, 384, 400},
+    {0, 0, 16, 8, 152, 56, 8, 48, 32, 112, 128, 848},
+    {0, 0, 72, 8, 136, 56, 0, 8, 0, 112, 128, 312},
+    {0, 0, 72, 168, 192, 0, 184, 232, 240, 280, 296, 576},
+    {0, 0, 72, 192, 216, 0, 208, 256, 264, 320, 336, 656},
+    {0, 0, 72, 192, 240, 0, 208, 320, 328, 384, 400, 760},
 }};
-constexpr uint64_t kInterpreters = 40;  // Likewise.
+constexpr uint64_t kInterpreters = 40, kGcOf13 = 80, kGc = 88;  // Likewise.
 constexpr uint64_t kFreeThreaded = 16;
 
 // 0 before 3.11.
@@ -56,9 +57,11 @@ class PythonReader : public RuntimeReader {
     const auto offset = [&](uint16_t given) {
       return minor_ < kFirstWithTable ? given : process.file.Read<uint16_t>(runtime + given);
     };
-    for (uint16_t* field : {&plan_.first_thread, &plan_.next_thread, &plan_.thread_pointer,
-                            &plan_.frame, &plan_.caller, &plan_.code, &plan_.file, &plan_.name})
+    for (uint16_t* field :
+         {&plan_.first_thread, &plan_.next_thread, &plan_.thread_pointer, &plan_.frame,
+          &plan_.caller, &plan_.code, &plan_.file, &plan_.name, &plan_.collecting})
       *field = offset(*field);
+    if (minor_ >= kFirstWithTable) plan_.collecting += offset(minor_ == 13 ? kGcOf13 : kGc);
     plan_.interpreters = runtime + process.bias + offset(kInterpreters);
     plan_.code_type = process.AddressOf("PyCode_Type");
   }
@@ -66,10 +69,17 @@ class PythonReader : public RuntimeReader {
   runtime_plan plan() const override { return {.kind = PLAN_PYTHON, .python = plan_}; }
 
   void Finish(const StackCopy& stack, std::vector<StackFrame>& frames) override {
-    if (stack.trail.empty()) return;
-    frames.erase(std::ranges::find_if(frames, RunsBytecode), frames.end());
-    for (const uint64_t frame : stack.trail) {
-      if (frame == 0) continue;
+    const std::vector<uint64_t> found = TrailOfSleeper(stack.sleeper);
+    const std::span<const uint64_t> trail = found.empty() ? stack.trail : found;
+    if (trail.empty()) return;
+    const auto interpreter = std::ranges::find_if(frames, RunsBytecode);
+    // Other threads can run only outside the interpreter's file meanwhile.
+    if (trail.back() == PYTHON_COLLECTS && interpreter != frames.end() &&
+        frames[0].code == interpreter->code)
+      frames[0].reason = Reason::kGarbageCollection;
+    frames.erase(interpreter, frames.end());
+    for (const uint64_t frame : trail) {
+      if (frame <= PYTHON_COLLECTS) continue;
       const auto [known, added] = names_.try_emplace(frame);
       if (added) known->second = Name(frame);
       frames.push_back(known->second);
@@ -80,6 +90,29 @@ class PythonReader : public RuntimeReader {
   size_t MemoryBytes() const override { return names_.size() * kBytesForName; }
 
  private:
+  // As bpf/frames.h does for a thread that runs.
+  std::vector<uint64_t> TrailOfSleeper(uint64_t thread) const {
+    constexpr int kMostThreads = 1024;
+    if (thread == 0) return {};
+    uint64_t state = memory_.Word(memory_.Word(plan_.interpreters) + plan_.first_thread);
+    for (int passed = 0; memory_.Word(state + plan_.thread_pointer) != thread; ++passed) {
+      if (state == 0 || passed == kMostThreads) return {};
+      state = memory_.Word(state + plan_.next_thread);
+    }
+    if (plan_.c_frame != 0) state = memory_.Word(state + plan_.c_frame);
+    std::vector<uint64_t> trail;
+    for (uint64_t frame = memory_.Word(state + plan_.frame);
+         frame != 0 && trail.size() < TRAIL_FRAMES; frame = memory_.Word(frame + plan_.caller))
+      trail.push_back(Checked(memory_.Word(frame + plan_.code) & ~uint64_t{7}));
+    return trail;
+  }
+
+  // As it stands in a trail, or 0 if it is no code.
+  uint64_t Checked(uint64_t code) const {
+    if (memory_.Word(code + kType) != plan_.code_type) return 0;
+    return python_frame(code, memory_.Word(code + plan_.file), memory_.Word(code + plan_.name));
+  }
+
   std::string String(uint64_t address) const {
     struct Head {
       uint64_t references, type, length, hash;

@@ -43,5 +43,15 @@ struct outer_stack {
   __u8 stack[OUTER_STACK_BYTES];
 };
 
+// A thread that is still asleep. User space reads its stack.
+struct sleeper_record {
+  struct sample_record sample;
+  __u64 ip;
+  __u64 sp;
+  __u64 bp;
+  __u64 lr;
+  __u64 thread_pointer;
+};
+
 // Each kind of sleep has an allowance of its own, so that idle threads cannot crowd out a disk.
-enum { SLEEP_IN_KERNEL, SLEEP_ON_FUTEX, SLEEP_OTHER, SLEEP_ON_LOCK, SLEEP_KINDS };
+enum { SLEEP_IN_KERNEL, SLEEP_ON_FUTEX, SLEEP_OTHER, SLEEP_ON_LOCK, SLEEP_ON_PEER, SLEEP_KINDS };

@@ -4,10 +4,14 @@
 #include "trace/collector/bpf/stack_copies.h"
 #include "trace/collector/bpf/threads.h"
 #include "trace/collector/languages/python/bpf/frames.h"
+#include "trace/collector/links/bpf/nginx.h"
 #include "trace/collector/stacks/bpf/records.h"
 
 // A thread's sleeps are sampled once for each such stretch of them.
 enum { SLEEP_PER_SAMPLE_NS = 5 * 1000 * 1000, STACK_CHUNK_BYTES = 1024 };
+// Every call waits for its peer, so only slow ones are sampled.
+enum { SLOW_PEER_NS = 30 * 1000 * 1000 };
+enum { SYS_POLL = 7, SYS_PPOLL = 271 };  // As in event/syscall.h.
 
 // User space tops these up at each poll.
 s32 sleep_allowances[SLEEP_KINDS] __attribute__((aligned(64)));
@@ -85,11 +89,17 @@ int on_sample_timer(void* context) {
 
 static __always_inline void note_sleep(struct thread* thread, u32 state, u64 now) {
   bool in_kernel = state & TASK_UNINTERRUPTIBLE;
-  // In these a thread waits for work or for a peer, and where it stands tells nothing.
-  bool listens = thread->op == OP_POLL || thread->op == OP_ACCEPT || thread->op == OP_URING ||
-                 (thread->op == OP_READ && thread->target.kind <= KIND_UNIX);
+  // Clients with a timeout wait in `poll`. In other polls a thread waits for work, and where it
+  // stands tells nothing.
+  bool on_peer = thread->op == OP_POLL ? thread->syscall == SYS_POLL || thread->syscall == SYS_PPOLL
+                                       : thread->op == OP_READ && thread->target.kind <= KIND_UNIX;
+  bool listens = on_peer
+                     ? is_accepted_tcp(&thread->target)
+                     : thread->op == OP_POLL || thread->op == OP_ACCEPT || thread->op == OP_URING;
   if (!in_kernel && listens) return;
+  thread->sleep_looks = 0;
   thread->sleep_kind = in_kernel                     ? SLEEP_IN_KERNEL
+                       : on_peer                     ? SLEEP_ON_PEER
                        : thread->op == OP_FUTEX_WAIT ? (thread->futex_sleep ?: SLEEP_ON_FUTEX)
                                                      : SLEEP_OTHER;
   thread->asleep_since = now;
@@ -103,6 +113,7 @@ static __always_inline void note_end_of_sleep(struct task_struct* task, struct t
   if (likely(!since)) return;
   thread->asleep_since = 0;
   u32 kind = thread->sleep_kind;
+  if (kind == SLEEP_ON_PEER && now - since < SLOW_PEER_NS) return;
   // A pool's idle workers sleep on futexes all day, so of those only long sleeps count.
   u64 slept = now - since + (kind == SLEEP_ON_FUTEX ? 0 : thread->unsampled_sleep);
   if (kind != SLEEP_ON_FUTEX) thread->unsampled_sleep = slept < SLEEP_PER_SAMPLE_NS ? slept : 0;
@@ -129,6 +140,49 @@ __noinline int sample_sleeper(struct thread* thread) {
   if (!record) return 0;
   record->slept = since;
   submit(record);
+  return 0;
+}
+
+// How many of each kind the present look may still report.
+static volatile s32 sleeper_room[SLEEP_KINDS];
+
+// A wait with no timeout may never end. It is sampled after 1 s, 2 s, 4 s and so on.
+static long look_at_sleeper(u32 index, const u64* now) {
+  index = (index + hash_index(*now, SEAT_BITS)) % (1 << SEAT_BITS);
+  struct seat* seat = bpf_map_lookup_elem(&seats, &index);
+  if (!seat || !seat->task || !seat->thread.id) return 0;
+  struct thread* thread = &seat->thread;
+  u64 since = thread->asleep_since, kind = thread->sleep_kind;
+  if (!since || since + (JUST_STARTED_NS << (thread->sleep_looks & 31)) > *now) return 0;
+  if (kind != SLEEP_ON_LOCK && (thread->op == OP_SLEEP || (thread->flags & FLAG_TIMED))) return 0;
+  barrier_var(kind);
+  if (kind >= SLEEP_KINDS || sleeper_room[kind]-- <= 0) return 0;
+  struct pt_regs regs = {};
+  bpf_probe_read_kernel(&regs, sizeof(regs), (void*)thread->registers);
+  struct sleeper_record* record = reserve(RECORD_SLEEPER, sizeof(*record));
+  if (!record) return 1;
+  thread->sleep_looks++;
+  record->sample.time = *now;
+  record->sample.slept = since;
+  record->sample.thread = thread->id;
+  record->sample.process = thread->process;
+  record->sample.pid = thread->pid;
+  record->ip = regs.ip;
+  record->sp = regs.sp;
+  record->bp = regs.fp;
+  record->lr = link_register(&regs);
+  record->thread_pointer = thread_pointer_of(seat->task);
+  submit(record);
+  return 0;
+}
+
+// User space runs this each second.
+SEC("raw_tp")
+int look_at_sleepers(void* context) {
+  for (int kind = 0; kind < SLEEP_KINDS; kind++)
+    sleeper_room[kind] = kind == SLEEP_ON_LOCK ? 32 : 8;
+  u64 now = bpf_ktime_get_ns();
+  bpf_loop(1 << SEAT_BITS, look_at_sleeper, &now, 0);
   return 0;
 }
 

@@ -57,5 +57,11 @@ __noinline int note_python_frames(const struct thread* thread, struct trail* tra
     trail->count++;
     frame = runtime_word(frame + plan->python.caller);
   }
+  u32 collecting = runtime_word(runtime_word(plan->python.interpreters) + plan->python.collecting);
+  u64 end = trail->count;
+  barrier_var(end);
+  if (collecting != 1 || end >= TRAIL_FRAMES) return 0;
+  trail->frames[end] = PYTHON_COLLECTS;
+  trail->count += end != 0;
   return 0;
 }
