@@ -1,0 +1,147 @@
+// Fresh windows count the requests from outside, and no others, whatever the join has not read.
+#include <gmock/gmock.h>
+
+#include "cluster/results/link/link_service.h"
+#include "lab/sim/play_test.h"
+
+namespace stitch::trials {
+namespace {
+
+constexpr Nanos kForEver = 1000 * kSecond;
+// Its workload has short requests and close clocks.
+constexpr uint64_t kPlainSeed = 8;
+
+void Lag(Rig& rig, std::string_view tier, Nanos lag) {
+  for (Rig::Host& host : rig.hosts) {
+    if (host.name().starts_with(tier)) host.lag = lag;
+  }
+}
+
+uint64_t Made(const Rig& rig, WindowRange windows) {
+  uint64_t requests = 0;
+  for (const auto& [window, head] : rig.workload.reference) {
+    if (window >= windows.begin && window < windows.end) requests += head.requests;
+  }
+  return requests;
+}
+
+// Runs the world, and returns the most requests from outside that each window was seen to have.
+std::map<Window, uint64_t> Count(Rig& rig, Nanos duration) {
+  std::map<Window, uint64_t> most;
+  for (const Nanos end = rig.now() + duration; rig.now() < end;) {
+    rig.world.RunFor(kSecond / 8);
+    const Rig::Server* home = rig.AnyReady();
+    if (home == nullptr) continue;
+    try {
+      const WindowRange fresh{WindowOf(rig.now() - 4 * kSecond), kEndOfTime};
+      for (const WindowInfo& info : rig.Reader(*home).Windows(fresh)) {
+        most[info.window] = std::max(most[info.window], RequestsIn({info}));
+        Require(most[info.window] <= Made(rig, {info.window, info.window + 1}),
+                "window {} shows {} requests", info.window, most[info.window]);
+      }
+    } catch (const Error&) {
+      continue;  // A fault may cost time.
+    }
+  }
+  return most;
+}
+
+void ExpectAllCounted(Rig& rig) {
+  const WindowRange next{WindowOf(rig.now()), WindowOf(rig.now()) + 4};
+  auto counts = Count(rig, 5 * kSecond);
+  for (Window window = next.begin; window < next.end; ++window)
+    EXPECT_EQ(counts[window], Made(rig, {window, window + 1})) << window;
+}
+
+// Among these pairs are the two that hold the join's state, and the coordinator.
+void PlayWithEachPair(const Rig::Options& options,
+                      const std::function<void(Rig&, Checker&, const Task& cut)>& scenario) {
+  int skips = 0;
+  for (int first = 0; first < options.nodes; ++first) {
+    for (int second = 0; second < first; ++second) {
+      Play(options, [&](Rig& rig, Checker& checker) {
+        rig.world.on_call = [&](auto&, auto&, std::string_view method, const Message& message) {
+          if (method != results::kStart.name) return;
+          const auto start = *Unpack<results::wire::StartRequest>(message);
+          skips += start.cold() && start.residue().empty();
+        };
+        scenario(rig, checker, [&] {
+          for (const int victim : {first, second}) rig.servers[victim].machine.CutPower();
+        });
+      });
+    }
+  }
+  EXPECT_GT(skips, 0);
+}
+
+TEST(Origins, RequestsAreCountedWhileBothCopiesOfTheResidueAreAwayAndHostsAreLate) {
+  const Rig::Options options{.seed = kPlainSeed, .nodes = 5, .duration = 30 * kSecond};
+  int counted = 0;
+  PlayWithEachPair(options, [&](Rig& rig, Checker& checker, const Task& cut) {
+    checker.Watch(9 * kSecond);
+    Lag(rig, "order", kForEver);
+    cut();
+    Count(rig, 12 * kSecond);
+    // A stream whose two copies are away is late too.
+    ClusterResults results = rig.Reader(*rig.AnyReady());
+    const Window end = results.GetExtent().windows.end;
+    const std::vector<std::string> late = results.Windows({end - 1, end}).at(0).waiting_for;
+    if (std::ranges::any_of(late, [](auto& host) { return host.starts_with("gateway"); })) return;
+    ExpectAllCounted(rig);
+    ++counted;
+  });
+  EXPECT_GT(counted, 5);
+}
+
+TEST(Origins, NorAreTheCalleesOfAHostThatWasGivenUpCountedThen) {
+  Rig::Options options{.seed = kPlainSeed, .nodes = 5, .duration = 30 * kSecond};
+  options.node.silence_limit = 3 * kSecond;
+  PlayWithEachPair(options, [](Rig& rig, Checker&, const Task& cut) {
+    rig.world.RunFor(8 * kSecond);
+    Lag(rig, "order", kForEver);
+    Count(rig, 8 * kSecond);
+    cut();
+    Count(rig, 14 * kSecond);
+  });
+}
+
+// One host holds up the seal from the start, and the fresh join never reads the other.
+TEST(Origins, ANewClusterCountsRequestsBeforeAnyWindowIsFinal) {
+  Play({.seed = kPlainSeed, .duration = 20 * kSecond}, [](Rig& rig, Checker& checker) {
+    Lag(rig, "order", 4 * kSecond);
+    rig.world.RunFor(rig.workload.start - rig.now());
+    rig.world.faults.etcd_away = true;
+    Count(rig, 9 * kSecond);
+    ExpectAllCounted(rig);
+    EXPECT_LE(rig.Reader(*rig.AnyReady()).GetExtent().final_before, WindowOf(rig.workload.start));
+    rig.world.faults.etcd_away = false;
+    Lag(rig, "order", 0);
+    checker.Conclude();
+  });
+}
+
+// Hosts stop and go on at any moment, and most workloads' clocks are nearly a window apart.
+TEST(Origins, HostsThatComeAndGoNeverAddARequest) {
+  const char* seeds = std::getenv("STITCH_SEEDS");
+  const auto trial = [](size_t seed) {
+    return RunTrial({.seed = seed, .duration = 30 * kSecond}, [seed](Rig& rig, Checker& checker) {
+      rig.world.RunFor(rig.workload.start - rig.now());
+      while (rig.now() < rig.workload.end) {
+        for (Rig::Host& host : rig.hosts) {
+          if (rig.world.Chance(0.3)) host.lag = rig.world.Chance(0.4) ? kForEver : 0;
+        }
+        for (Rig::Server& server : rig.servers) {
+          if (seed / 8 % 2 == 1 && rig.world.Chance(0.08)) server.machine.Restart();
+        }
+        Count(rig, rig.world.Between(kSecond / 4, 2 * kSecond));
+      }
+      Lag(rig, "", 0);
+      checker.Conclude();
+    });
+  };
+  for (const Verdict& verdict : RunTrials(seeds ? std::stoul(seeds) : 16, 4, trial))
+    ADD_FAILURE() << "seed " << verdict.seed << ": " << verdict.violation;
+}
+
+}  // namespace
+}  // namespace stitch::trials
