@@ -180,7 +180,10 @@ TEST(LateHosts, TheWindowsInWhichACallerReturnsInventNoRequests) {
       count(from, to, method, message);
       if (method != results::kLink.name) return;
       const auto link = *Unpack<results::wire::LinkRequest>(message);
-      if (link.strangers()) doubted.insert(link.windows().begin());
+      for (const auto& unread : link.caution().unread()) {
+        const Window back = unread.windows().rbegin()->end();
+        if (link.windows().begin() < back && back < link.read_before()) doubted.insert(back);
+      }
     };
     // So the repair does not take the place of the lead at once.
     rig.hosts.back().lag = kForEver;

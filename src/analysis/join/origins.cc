@@ -35,6 +35,44 @@ void Origins::Load(const Residue& residue) {
   }
   for (const Sighting& sighting : residue.sightings) sightings_.Add(sighting);
   if (!residue.roll.empty()) roll_ = settled_roll_ = Roll::Decode(residue.roll);
+  for (const StreamId stream : roll_.Streams()) untold_.insert(stream);
+}
+
+void Origins::LoadLooks(std::string_view looks) {
+  for (WireReader in(looks); !in.done();) roll_.Add(Looks::Decode(in));
+  settled_roll_ = roll_;
+}
+
+std::optional<Looks> Origins::LooksOf(StreamId stream) const {
+  std::optional<Looks> looks = roll_.LooksOf(stream);
+  if (looks) {
+    std::ranges::copy(sightings_.Of(stream, looks->heard, INT64_MAX),
+                      std::back_inserter(looks->portrait.guises));
+  }
+  return looks;
+}
+
+std::string Origins::TakeLooks() {
+  WireWriter out;
+  for (const StreamId stream : std::exchange(untold_, {})) {
+    if (const std::optional<Looks> looks = LooksOf(stream)) looks->Encode(out);
+  }
+  return out.Take();
+}
+
+absl::flat_hash_set<Guise> Origins::AllGuises() const {
+  absl::flat_hash_set<Guise> all;
+  for (const StreamId stream : roll_.Streams()) {
+    const std::vector<Guise> guises = LooksOf(stream).value_or(Looks()).portrait.guises;
+    all.insert(guises.begin(), guises.end());
+  }
+  return all;
+}
+
+bool Origins::Add(const Sighting& sighting) {
+  const bool news = sightings_.Add(sighting);
+  if (news) untold_.insert(sighting.stream);
+  return news;
 }
 
 void Origins::Read(Window window, std::span<const Share> shares,
@@ -62,7 +100,7 @@ void Origins::Read(Window window, std::span<const Share> shares,
     for (WireReader in(share.open_calls); !in.done();) keep(CallRange::Decode(in).link.connection);
   }
   for (const HeldHop& held : open_hops) keep(held.key.link.connection);
-  roll_.Add(window, attendances);
+  for (const StreamId stream : roll_.Add(window, attendances)) untold_.insert(stream);
 }
 
 // It reads one window alone, so that reading it again after a restart finds the same.
@@ -82,7 +120,7 @@ void Origins::Examine(Window window, std::span<const Share> shares, std::span<co
     found->second = std::max(found->second.value_or(0), held.key.guise);
   }
   const auto note = [&](const Sighting& sighting) {
-    if (sightings_.Add(sighting)) news_.push_back(sighting);
+    if (Add(sighting)) news_.push_back(sighting);
   };
   for (const auto& [connection, stream, server, expected] : specimens) {
     const std::optional<Guise> guise = seen[connection];

@@ -10,6 +10,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -58,8 +59,15 @@ class Origins {
 
   // Those that only this linker has made so far, and the others'.
   std::vector<Sighting> TakeNews() { return std::exchange(news_, {}); }
-  void Add(const Sighting& sighting) { sightings_.Add(sighting); }
+  // False if it is no news.
+  bool Add(const Sighting& sighting);
   const Sightings& sightings() const { return sightings_; }
+
+  // Encoded Looks from other joins, in place of a residue. Throws Error.
+  void LoadLooks(std::string_view looks);
+  // Those that have changed since the last call, and at first all.
+  std::string TakeLooks();
+  absl::flat_hash_set<Guise> AllGuises() const;
 
   // Before the roots of a window are decided, when just the windows up to `visible` are read.
   void CallRoll(Window window, Window visible);
@@ -77,12 +85,15 @@ class Origins {
   using Clients = absl::flat_hash_map<uint64_t, TracedName>;
   static constexpr TracedName kServer = 0;
 
+  std::optional<Looks> LooksOf(StreamId stream) const;
+
   std::map<Window, Clients> clients_;
   Roll roll_;
   Roll settled_roll_;
   std::map<Window, std::string> unsettled_;  // The attendances that only the first of those has.
   Sightings sightings_;
   std::vector<Sighting> news_;
+  std::set<StreamId> untold_;                          // By TakeLooks.
   std::map<Window, std::vector<Absentee>> absentees_;  // During a run.
   absl::flat_hash_set<TracedName> absent_names_;       // At the last call of the roll.
 };

@@ -89,9 +89,6 @@ void Get(WireReader& in, Sighting& sighting) {
   sighting.met = in.Varint();
 }
 
-void Put(const Entrance& entrance, WireWriter& out) { out.Fixed(entrance.stream); }
-void Get(WireReader& in, Entrance& entrance) { entrance.stream = in.Fixed<StreamId>(); }
-
 template <typename Item>
 void PutAll(const std::vector<Item>& items, WireWriter& out) {
   out.Varint(items.size());
@@ -158,7 +155,6 @@ std::string Residue::Encode() const {
   PutAll(clients, out);
   PutAll(sightings, out);
   out.String(roll);
-  PutAll(entrances, out);
   return out.Take();
 }
 
@@ -173,7 +169,6 @@ Residue Residue::Decode(std::string_view bytes) {
   GetAll(in, residue.clients);
   GetAll(in, residue.sightings);
   residue.roll = in.String();
-  GetAll(in, residue.entrances);
   return residue;
 }
 

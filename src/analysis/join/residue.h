@@ -41,12 +41,6 @@ struct KnownClient {
   Window window = 0;
 };
 
-// A stream that has taken requests from outside. No final result depends on it.
-struct Entrance {
-  StreamId stream = 0;
-  Window window = 0;
-};
-
 struct WindowBytes {
   std::string_view bytes;
   Window window = 0;
@@ -64,9 +58,8 @@ struct Residue {
   std::vector<KnownClient> clients;
   std::vector<Sighting> sightings;
   std::string roll;
-  std::vector<Entrance> entrances;
 
-  // Of all but the hops and entrances. It adds up over linkers, however many there are, if only one
+  // Of all but the hops. It adds up over linkers, however many there are, if only one
   // counts the servers, sightings and roll that all have.
   uint64_t Digest(bool with_common) const;
   // Empty if there is nothing.

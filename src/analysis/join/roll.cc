@@ -30,7 +30,14 @@ void Subtract(const TimeSpan& watch, std::vector<TimeSpan>& times) {
 
 }  // namespace
 
-void Roll::Stream::Add(Window window, Attendance attendance) {
+bool Roll::Stream::Settled() const {
+  return std::ranges::any_of(portrait->names, [&](const Portrait::Traced& traced) {
+    return traced.since + kSettlingWindows <= heard + 1;
+  });
+}
+
+bool Roll::Stream::Add(Window window, Attendance attendance) {
+  const bool news = !Settled() || HourOf(heard) != HourOf(window) || gone != attendance.gone;
   for (const TimeSpan& watch : attendance.watches) {
     const auto known = std::ranges::find(watches, watch.since, &TimeSpan::since);
     if (known != watches.end()) {
@@ -50,20 +57,43 @@ void Roll::Stream::Add(Window window, Attendance attendance) {
   // A slicer that has begun in mid-stream has yet to see which of its processes serve.
   const bool blind = std::ranges::none_of(
       attendance.watches, [&](const TimeSpan& watch) { return watch.since < StartOf(window + 1); });
-  if (blind && !portrait->names.empty()) return;
-  if (attendance.portrait) portrait = std::make_shared<Portrait>(std::move(*attendance.portrait));
+  if (!attendance.portrait || (blind && !portrait->names.empty())) return news;
+  const auto& [names, guises] = *attendance.portrait;
+  if (names == portrait->names && guises == portrait->guises) return news;
+  portrait = std::make_shared<Portrait>(std::move(*attendance.portrait));
+  return true;
 }
 
-void Roll::Add(Window window, std::string_view attendances) {
-  if (attendances.empty()) return;
+void Roll::Add(Looks looks) {
+  streams_.try_emplace(
+      looks.stream,
+      Stream{looks.heard, looks.gone, {}, std::make_shared<Portrait>(std::move(looks.portrait))});
+}
+
+std::vector<StreamId> Roll::Streams() const {
+  std::vector<StreamId> all;
+  for (const auto& [id, stream] : streams_) all.push_back(id);
+  return all;
+}
+
+std::optional<Looks> Roll::LooksOf(StreamId stream) const {
+  const auto found = streams_.find(stream);
+  if (found == streams_.end()) return std::nullopt;
+  const Stream& known = found->second;
+  return Looks{stream, known.heard, known.gone, known.Settled(), *known.portrait};
+}
+
+std::vector<StreamId> Roll::Add(Window window, std::string_view attendances) {
+  std::vector<StreamId> news;
+  if (attendances.empty()) return news;
   uint64_t epoch = 0;
   bool mixed = false;
   for (WireReader in(attendances); !in.done();) {
     Attendance attendance = Attendance::Decode(in);
     if (epoch == 0) epoch = attendance.epoch;
     mixed |= attendance.epoch != 0 && attendance.epoch != epoch;
-    Stream& stream = streams_[attendance.stream];
-    stream.Add(window, std::move(attendance));
+    const StreamId id = attendance.stream;
+    if (streams_[id].Add(window, std::move(attendance))) news.push_back(id);
   }
   if (mixed) {
     const TimeSpan around{StartOf(window - kSkewWindows), StartOf(window + 1 + kSkewWindows)};
@@ -71,6 +101,7 @@ void Roll::Add(Window window, std::string_view attendances) {
     mixed_.back().until = around.until;
   }
   if (window % kForgetOneIn == 0) Forget(window);
+  return news;
 }
 
 std::vector<Absentee> Roll::Absentees(Window window, Window visible) const {

@@ -7,10 +7,11 @@
 #include <absl/container/btree_map.h>
 
 #include <memory>
+#include <optional>
 #include <string_view>
 #include <vector>
 
-#include "analysis/graph/attendance.h"
+#include "analysis/join/looks.h"
 
 namespace stitch::join {
 
@@ -26,8 +27,15 @@ struct Absentee {
 
 class Roll {
  public:
-  // All of a window's Attendances. Windows come in order. Throws Error.
-  void Add(Window window, std::string_view attendances);
+  // All of a window's Attendances. Windows come in order. Returns the streams whose Looks are news.
+  // Throws Error.
+  std::vector<StreamId> Add(Window window, std::string_view attendances);
+  // Of a stream that another join has heard. Until it attends, it has watched nothing.
+  void Add(Looks looks);
+
+  std::vector<StreamId> Streams() const;
+  // Without its sightings. Nothing if it is forgotten.
+  std::optional<Looks> LooksOf(StreamId stream) const;
 
   // For the requests of `window`, once the windows up to `visible` have been added.
   std::vector<Absentee> Absentees(Window window, Window visible) const;
@@ -38,7 +46,9 @@ class Roll {
 
  private:
   struct Stream {
-    void Add(Window window, Attendance attendance);
+    // Returns whether its Looks are news.
+    bool Add(Window window, Attendance attendance);
+    bool Settled() const;
 
     Window heard = 0;
     bool gone = false;

@@ -7,9 +7,6 @@
 namespace stitch::join {
 namespace {
 
-// A sighting is news again in each hour, so that those which stop can be forgotten.
-Window HourOf(Window window) { return window - window % WindowOf(3600 * kSecond); }
-
 bool IsStale(const Sighting& sighting, Window now) {
   return HourOf(sighting.window) < HourOf(now - kRememberedWindows) - WindowOf(3600 * kSecond);
 }

@@ -79,7 +79,6 @@ class Divider {
     Take(part.lingering_covers, all_.lingering_covers, &join::Cover::connection);
     Take(part.spent, all_.spent, &join::SpentCall::connection);
     Take(part.clients, all_.clients, &join::KnownClient::connection);
-    std::ranges::copy(part.entrances, std::back_inserter(all_.entrances));
     // Each part that has these has them all.
     if (all_.servers.empty()) all_.servers = part.servers;
     if (all_.sightings.empty()) all_.sightings = part.sightings;
@@ -166,10 +165,7 @@ Carry Carry::Divide(std::span<const Bytes> stored, Seat seat) {
 
 Carry Carry::Acquaintances() const {
   const join::Residue all = join::Residue::Decode(residue.view());
-  const join::Residue known{.servers = all.servers,
-                            .sightings = all.sightings,
-                            .roll = all.roll,
-                            .entrances = all.entrances};
+  const join::Residue known{.servers = all.servers, .sightings = all.sightings, .roll = all.roll};
   return {Bytes(known.Encode())};
 }
 

@@ -26,7 +26,6 @@ Linker::Linker(const LinkerOptions& options, std::string_view residue)
     trails_.Add(waiting.lot, waiting.trails);
   }
   matcher_.AddResidue(decoded);
-  for (const join::Entrance& entrance : decoded.entrances) entrances_.Add(entrance);
 }
 
 Linker::~Linker() = default;
@@ -74,18 +73,17 @@ Plan Linker::Finish(std::span<const Bytes> letters, Excerpts& borrowed, Caution&
   }
   Plan plan;
   auto suspects = matcher_.origins().TakeSuspects(run);
+  Doubter doubter(caution, matcher_.origins());
   for (auto& [window, gathering] : gatherings) {
-    AddTasks(
-        std::move(gathering),
-        {window, run.Visible(window), matcher_.servers(), suspects[window], entrances_, caution},
-        options_.task_bytes, hands, plan);
+    AddTasks(std::move(gathering),
+             {window, run.Visible(window), matcher_.servers(), suspects[window], doubter},
+             options_.task_bytes, hands, plan);
   }
   gatherer_.reset();
   frontier_ = run.windows.end;
   matcher_.Close(run);
   matcher_.servers().Forget(frontier_);
   trails_.Close(run);
-  entrances_.Forget(frontier_);
   return plan;
 }
 
@@ -105,7 +103,6 @@ std::map<LotId, OfLot> Linker::GroupWaiting(const auto& add) const {
 
 Linker::Saved Linker::Save() const {
   join::Residue residue = matcher_.Save();
-  entrances_.Save(residue);
   uint64_t digest = residue.Digest(options_.seat.index == 0);
   const auto lots =
       GroupWaiting<std::array<SkeletonWriter, 2>>([&](auto& writers, Held hop, bool trail) {

@@ -13,7 +13,7 @@
 #include <vector>
 
 #include "analysis/join/matcher.h"
-#include "analysis/skeleton/entrances.h"
+#include "analysis/skeleton/caution.h"
 #include "analysis/skeleton/letters.h"
 #include "analysis/skeleton/push.h"
 #include "analysis/skeleton/trail_skeletons.h"
@@ -68,6 +68,7 @@ class Linker {
   HopsByLot Waiting() const;
   // It holds nothing, so windows without pushes would all be empty.
   bool idle() const { return matcher_.idle() && trails_.empty(); }
+  join::Origins& origins() { return matcher_.origins(); }
 
  private:
   // Calls `add(of_lot, hop, is_trail)` for each hop that waits.
@@ -78,7 +79,6 @@ class Linker {
   Window frontier_ = INT64_MIN;  // Earlier windows are linked.
   join::Matcher matcher_;
   TrailSkeletons trails_;
-  Entrances entrances_;
   std::map<Window, Ledger> ledgers_;
   join::Run run_;
   std::unique_ptr<Gatherer> gatherer_;  // During a run.

@@ -69,18 +69,21 @@ TEST(Linker, KeepsOnlyTheSkeletonOfAHopThatWaitsForItsCaller) {
 }
 
 TEST(Linker, AmongStrangersOnlyAHostThatHasBeenEnteredHasRequestsFromOutside) {
-  Linker before;
-  before.Add(Pushed({0, 10}, kGateway));
-  before.Link({0, 1});
-  Linker after({}, before.Save().residue.view());
-  after.Add(Pushed({5, 10}, WindowWith(HopBuilder("gateway", {8}))));
-  after.Add(Pushed({5, 20}, WindowWith(HopBuilder("store", {9}))));
-  after.Begin({1, 6}, false);
+  Linker linker;
+  linker.Add(Pushed({0, 10}, kGateway));
+  linker.Begin({0, 1}, false);
   Excerpts none;
-  Caution caution{.strangers = true};
-  const Task task = after.Finish({}, none, caution).at(0);
+  Caution calm;
+  linker.Finish({}, none, calm);
+  linker.Add(Pushed({5, 10}, WindowWith(HopBuilder("gateway", {8}))));
+  linker.Add(Pushed({5, 20}, WindowWith(HopBuilder("store", {9}))));
+  linker.Begin({1, 6}, false);
+  Caution caution{.unread = {{.tenure = 3, .windows = {{1, 7}}, .stranger = true}},
+                  .entrances = {calm.entered.begin(), calm.entered.end()}};
+  const Task task = linker.Finish({}, none, caution).at(0);
   EXPECT_EQ(task.requests, 2);
   EXPECT_THAT(task.origins, ElementsAre(std::pair(1, Origin::kUnknown)));
+  EXPECT_THAT(caution.doubted_for, ElementsAre(3));
 }
 
 TEST(Assembler, MakesTheSameBytesAgainAndRefusesOtherHops) {

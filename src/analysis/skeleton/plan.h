@@ -3,7 +3,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 #include <span>
 #include <vector>
 
@@ -54,18 +53,6 @@ struct Task {
   // In order, the ServerKey of each traced server. A call to one that has no callee has lost it.
   std::vector<uint64_t> servers;
   std::vector<Order> orders;  // By lot.
-};
-
-// What a provisional link must allow for. A root that it puts in doubt is of unknown origin, so
-// that no window shows more requests than it ends with.
-struct Caution {
-  // Calls are missing that the roll does not know of. A root is then from outside only by proof, or
-  // on a host that has had such before.
-  bool strangers = false;
-  // Their streams were presumed to end, so the hops that this cut short may go on.
-  std::set<LotId> presumed;
-
-  std::set<LotId> cut;  // The result: those of them that had such a root.
 };
 
 // In the order of windows, and then of the names of roots. A window with nothing has no task.

@@ -106,7 +106,7 @@ void AddTasks(Gathering gathering, const Surroundings& surroundings, size_t task
   const std::vector<uint64_t> servers =
       roots.empty() ? std::vector<uint64_t>()
                     : surroundings.servers.AllOf(surroundings.window, surroundings.visible);
-  for (const join::Lot* entered = nullptr; const Member& root : roots) {
+  for (const Member& root : roots) {
     Place& place = places[root.request];
     Task& task = plan[place.task = tasks.TaskWithRoom()];
     if (task.requests == 0) task.servers = servers;
@@ -117,18 +117,9 @@ void AddTasks(Gathering gathering, const Surroundings& surroundings, size_t task
     Origin origin =
         told ? *told
              : surroundings.suspects.OriginOf(root.hop->guises, {root.hop->start, root.hop->start});
-    if (Caution& caution = surroundings.caution;
-        origin == Origin::kOutside && !caution.presumed.empty() &&
-        (root.hop->bits & Skeleton::kTruncated) && caution.presumed.contains(*root.hop.lot)) {
-      caution.cut.insert(*root.hop.lot);
+    if (origin == Origin::kOutside &&
+        surroundings.doubter.Doubts(*root.hop.skeleton, *root.hop.lot, told.has_value())) {
       origin = Origin::kUnknown;
-    }
-    if (const join::Lot* lot = root.hop.lot;
-        !told && origin == Origin::kOutside && lot != entered) {
-      if (!surroundings.caution.strangers)
-        surroundings.entrances.Add({lot->stream, surroundings.window});
-      surroundings.entrances.Has(lot->stream) ? void(entered = lot)
-                                              : void(origin = Origin::kUnknown);
     }
     if (origin != Origin::kOutside) task.origins.emplace_back(place.index, origin);
   }

@@ -1,7 +1,7 @@
 // The second half of linking: from the hops of each request to tasks.
 #pragma once
 
-#include "analysis/skeleton/entrances.h"
+#include "analysis/skeleton/caution.h"
 #include "analysis/skeleton/gathering.h"
 
 namespace stitch::linking {
@@ -12,8 +12,7 @@ struct Surroundings {
   Window visible = 0;  // As in Run.
   const join::TracedServers& servers;
   const join::Suspects& suspects;
-  Entrances& entrances;
-  Caution& caution;
+  Doubter& doubter;
 };
 
 // Appends the window's tasks. Each is filled until it has `task_bytes`, or less if that gives work

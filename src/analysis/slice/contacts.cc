@@ -12,10 +12,11 @@ namespace {
 constexpr size_t kMaxEntries = 4096;
 constexpr size_t kMaxCalls = 1 << 17;
 constexpr size_t kMaxSpecimens = 256;
-// Every partition of the join gets a portrait, so a large one is told less often.
+// A portrait is told again and again, for a join that has missed it. A large one is told less
+// often.
 constexpr size_t kEntriesPerWindow = 64;
-// One that has not changed is told again for a join that has missed it.
-constexpr Window kRetellAfter = 32;
+
+TracedName NameOf(uint64_t host, uint32_t pid) { return Mix(host, pid) | 1; }
 
 }  // namespace
 
@@ -44,7 +45,7 @@ void Contacts::Follow(const BatchHeader& header, std::span<const ThreadInfo> thr
   for (const ThreadInfo& thread : threads) {
     if (!thread.traced || (last != nullptr && *last == thread.tier)) continue;
     last = &thread.tier;
-    changed_ |= names_.Note(HashBytes(thread.tier, HashBytes(host_)), now);
+    names_.Note(HashBytes(thread.tier, HashBytes(host_)), now);
   }
 }
 
@@ -52,7 +53,7 @@ void Contacts::NoteRead(const ObjectInfo& socket, const ThreadInfo& thread, Nano
   if (!socket.accepted) return NoteCall(socket, thread, now, true);
   const Window window = WindowOf(now + clock_offset_);
   if (servers_.Note(thread.process, window) && !IsLocal(socket.local)) {
-    changed_ |= addresses_.Note(GuiseOf(host_, socket.local, kAnyPort), window);
+    addresses_.Note(GuiseOf(host_, socket.local, kAnyPort), window);
   }
 }
 
@@ -75,12 +76,18 @@ void Contacts::NoteCall(const ObjectInfo& socket, const ThreadInfo& thread, Nano
 
 Guise Contacts::NoteServersCall(const Used& call, TracedName process) {
   const Guise guise = GuiseOf(host_, call.local, call.remote);
-  changed_ |= names_.Note(process, call.window);
-  if (guises_.Note(guise, call.window)) {
-    changed_ = true;
-    if (!IsLocal(call.local)) addresses_.Note(GuiseOf(host_, call.local, kAnyPort), call.window);
-  }
+  names_.Note(process, call.window);
+  if (guises_.Note(guise, call.window) && !IsLocal(call.local))
+    addresses_.Note(GuiseOf(host_, call.local, kAnyPort), call.window);
   return guise;
+}
+
+void Contacts::NoteCarried(const ObjectInfo& socket, const ThreadInfo& thread, Nanos now) {
+  if (socket.accepted) return NoteRead(socket, thread, now);
+  if (!servers_.Has(thread.process)) return;
+  NoteServersCall(
+      {.window = WindowOf(now + clock_offset_), .local = socket.local, .remote = socket.remote},
+      NameOf(HashBytes(host_), thread.pid));
 }
 
 void Contacts::Tell(Window window, bool blind, HostWindowWriter& writer) {
@@ -88,7 +95,7 @@ void Contacts::Tell(Window window, bool blind, HostWindowWriter& writer) {
   absl::flat_hash_set<Guise> sampled;
   std::erase_if(calls_, [&](const Used& call) {
     if (call.window > window) return false;
-    const TracedName process = Mix(host, call.pid) | 1;
+    const TracedName process = NameOf(host, call.pid);
     if (!servers_.Has(call.process)) {
       // It may serve on sockets that the slicer does not know yet.
       if (!blind) writer.AddUse({call.connection, ConnectionUse::kCalledByOther, process});
@@ -107,9 +114,8 @@ void Contacts::Tell(Window window, bool blind, HostWindowWriter& writer) {
 std::optional<Portrait> Contacts::TakePortrait(Window window, bool last) {
   const size_t entries = names_.entries.size() + guises_.entries.size() + addresses_.entries.size();
   const auto pause = static_cast<Window>(1 + entries / kEntriesPerWindow);
-  if (window < told_ + pause * (changed_ ? 1 : kRetellAfter) && !(last && changed_)) return {};
+  if (window < told_ + pause && !last) return {};
   told_ = window;
-  changed_ = false;
   Portrait portrait;
   for (const Recent::Entry& name : names_.entries) portrait.names.push_back({name.key, name.first});
   if (!calls_out()) return portrait;

@@ -26,11 +26,15 @@ class Contacts {
     if (!socket.accepted) NoteCall(socket, thread, now, false);
   }
 
+  // Another release has handed over the socket, whose last user was the thread. Those that were
+  // accepted come first.
+  void NoteCarried(const ObjectInfo& socket, const ThreadInfo& thread, Nanos now);
+
   // Adds the connections that were used up to the end of `window`.
   void Tell(Window window, bool blind, HostWindowWriter& writer);
   // Whether one of its servers has made a call, as of that.
   bool calls_out() const { return !guises_.entries.empty(); }
-  // If it is due in that window. Any change is, in the stream's `last`.
+  // If it is due in that window. It always is in the stream's `last`.
   std::optional<Portrait> TakePortrait(Window window, bool last);
 
   size_t MemoryBytes() const;
@@ -38,7 +42,7 @@ class Contacts {
   template <typename Archive>
   void Transfer(Archive& archive) {
     archive(stream_, host_, clock_offset_, calls_, recent_calls_, servers_, addresses_, names_,
-            guises_, changed_, told_);
+            guises_, told_);
   }
 
  private:
@@ -79,7 +83,6 @@ class Contacts {
   Recent addresses_;                          // The guises of their addresses, with any port.
   Recent names_;
   Recent guises_;
-  bool changed_ = false;
   Window told_ = 0;
 };
 

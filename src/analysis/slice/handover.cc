@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <map>
 
 #include "analysis/slice/exchange/socket.h"
 #include "analysis/slice/link/inputs.h"
@@ -381,6 +382,24 @@ void Index(const carry::Carry& carry, Taker& taker, Host& host) {
   }
 }
 
+// Its sockets show which processes serve, and whom those call.
+void RecallContacts(const carry::Carry& carry, Host& host) {
+  std::map<Id, const ThreadInfo*> processes;
+  host.threads.ForEach([&](const Thread& thread) {
+    if (thread.info.traced) processes.try_emplace(thread.info.process, &thread.info);
+  });
+  const BatchHeader header{
+      .begin = carry.now, .clock_offset = carry.clock_offset, .host = carry.host};
+  for (const auto& [id, thread] : processes) host.contacts.Follow(header, {thread, 1});
+  for (const bool accepted : {true, false}) {
+    host.objects.ForEach([&](const Object& object) {
+      if (IsConnection(object.info) && object.info.accepted == accepted &&
+          processes.contains(object.user))
+        host.contacts.NoteCarried(object.info, *processes.at(object.user), carry.now);
+    });
+  }
+}
+
 // Most threads of a pool have long been asleep with nothing in hand. Their times and checksums do
 // not compress, and no open hop needs them.
 void Lighten(carry::Thread& thread, carry::Carry& carry) {
@@ -417,6 +436,7 @@ void TakeOver(const carry::Carry& carry, Host& host) {
   Taker taker(carry, host);
   taker(carry, host);
   Index(carry, taker, host);
+  RecallContacts(carry, host);
 }
 
 }  // namespace stitch::slice

@@ -15,7 +15,7 @@ struct Stitcher::Planes {
         disk(folder, options.disk, options.overflow_bytes),
         network(any, [this] { return ingest.cluster(); }),
         ingest(loop, disk, network, meta, budget, options, [this] { Start(); }),
-        results(loop, disk, network, ingest, budget, options) {
+        results(loop, disk, network, meta, ingest, budget, options) {
     network.Introduce([this] { return AddressesOf(ingest.state()); });
   }
 

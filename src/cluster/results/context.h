@@ -10,6 +10,7 @@
 #include "cluster/control/stragglers.h"
 #include "cluster/control/view.h"
 #include "cluster/results/assembly/room.h"
+#include "cluster/results/driver/album.h"
 #include "cluster/results/store/block_store.h"
 #include "cluster/results/store/catalog.h"
 #include "cluster/results/store/copy_count.h"
@@ -39,6 +40,7 @@ struct Context {
   Budget& budget;
   const NodeOptions options;
   BlockStore store;
+  Album album;
   Catalogs catalogs;  // The newest that this node has heard of.
   Room room{loop, budget};
   bool open = false;        // The view is valid, and the store has been opened.

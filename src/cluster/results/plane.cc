@@ -35,15 +35,17 @@ bool CaughtUp(const ClusterView& view, const wire::Catalog& sealed) {
 
 class ResultsPlane::Plane {
  public:
-  Plane(Loop& loop, LimitedDisk& disk, Network& network, ClusterView& view, Budget& budget,
-        const NodeOptions& options)
-      : network_(network, view), context_{loop,
-                                          disk,
-                                          network_,
-                                          view,
-                                          budget,
-                                          options,
-                                          {disk, loop.Random(), SegmentBytes(budget)}} {
+  Plane(Loop& loop, LimitedDisk& disk, Network& network, MetaStore& meta, ClusterView& view,
+        Budget& budget, const NodeOptions& options)
+      : network_(network, view),
+        context_{loop,
+                 disk,
+                 network_,
+                 view,
+                 budget,
+                 options,
+                 {disk, loop.Random(), SegmentBytes(budget)},
+                 {loop, meta, view}} {
     Serve(network_, kAudit, [this](const auto&, const auto& respond) { Audit(respond); });
     Serve(network_, kSeam, [this](const auto& request, const auto& respond) {
       SurveySeam(context_, request.head, respond);
@@ -106,8 +108,10 @@ class ResultsPlane::Plane {
     if (!coordinator || coordinator->id() != context_.view.self()) {
       ReportProgress();
       sealer_.Stop();
+      context_.album.Stop();
       return;
     }
+    context_.album.Poke();
     sealer_.Poke();
     publisher_.Poke();
   }
@@ -155,9 +159,9 @@ class ResultsPlane::Plane {
   Window reported_ = 0;
 };
 
-ResultsPlane::ResultsPlane(Loop& loop, LimitedDisk& disk, Network& network, ClusterView& view,
-                           Budget& budget, const NodeOptions& options)
-    : plane_(std::make_unique<Plane>(loop, disk, network, view, budget, options)) {}
+ResultsPlane::ResultsPlane(Loop& loop, LimitedDisk& disk, Network& network, MetaStore& meta,
+                           ClusterView& view, Budget& budget, const NodeOptions& options)
+    : plane_(std::make_unique<Plane>(loop, disk, network, meta, view, budget, options)) {}
 
 ResultsPlane::~ResultsPlane() = default;
 

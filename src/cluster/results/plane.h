@@ -14,8 +14,8 @@ namespace stitch {
 class ResultsPlane {
  public:
   // Registers the handlers.
-  ResultsPlane(Loop& loop, LimitedDisk& disk, Network& network, ClusterView& view, Budget& budget,
-               const NodeOptions& options);
+  ResultsPlane(Loop& loop, LimitedDisk& disk, Network& network, MetaStore& meta, ClusterView& view,
+               Budget& budget, const NodeOptions& options);
   ~ResultsPlane();
 
   // Call it once the view's self, state and seal are valid.

@@ -32,9 +32,6 @@ constexpr uint32_t kYieldingStepWindows = 16;
 constexpr uint64_t kStepBytes = 32 << 20;
 // A stream that ends has records in no more than so many further windows.
 constexpr Window kTailWindows = 3;
-// No stream ends there. So a step that presumes it is linked again, whatever becomes of the stream.
-constexpr uint64_t kNoEnd = UINT64_MAX;
-constexpr Window kStrangerWindows = WindowOf(30 * kSecond);
 
 // Adds what `from` lacks within `windows`.
 void CopyLacks(const wire::Stretch& from, WindowRange windows, wire::Stretch& to) {
@@ -61,23 +58,17 @@ Driver::Driver(Context& context, const Pending& pending, Options options)
   const wire::Catalog& sealed = context.catalogs.sealed;
   const wire::Stretch* before = options_.cold ? nullptr : pending.EndingAt(first);
   for (const wire::Stretch& stretch : pending.all()) {
-    if (options_.cold && !stretch.useless() && WindowsOf(stretch).end <= first &&
-        !SealKnowsMore(context.view, stretch))
-      before = &stretch;
+    if (options_.cold && !stretch.useless() && WindowsOf(stretch).end <= first) before = &stretch;
   }
   if (before != nullptr) {
     start_ = before->era();
     digest_ = before->digest();
     start_linkers_ = before->linkers();
-    forgetful_ = before->forgetful();
-    CopyLacks(*before, {first - kSkewWindows, first}, lacked_);
   } else if (!sealed.eras().empty()) {
     start_ = *sealed.eras().rbegin();
     digest_ = sealed.digest();
     start_linkers_ = sealed.linkers();
   }
-  before != nullptr ? acquaintance_.Follow(*before)
-                    : acquaintance_.FollowSeal(context.view.state(), EndOf(sealed));
   if (!options_.cold) start_.mutable_windows()->set_end(first);
   if (start_linkers_ > 0) start_.set_partitions(start_linkers_);
 }
@@ -164,7 +155,7 @@ void Driver::Start(const wire::StartRequest& residue) {
   request.set_window(position_.next);
   request.set_residue_end(start_.windows().end());
   request.set_cold(options_.cold);
-  forgetful_ |= options_.cold && residue.residue().empty();
+  if (options_.cold && residue.residue().empty()) request.set_looks(context_.album.Callers());
   *request.mutable_seam() = seam_;
   request.set_timeout_ns(patience_);
   const std::vector<std::string>& linkers = team_.linkers();
@@ -205,31 +196,8 @@ Nanos Driver::Deadline() const {
                   std::min(2 * plan_.goal.step_time, patience_));
 }
 
-// It goes by the manifest, since an owner may be further than the coordinator has heard.
-bool Driver::IsStranger(TenureId tenure, Window complete_before, Window unread,
-                        Window reach) const {
-  if ((forgetful_ || plan_.newcomers.contains(tenure)) && complete_before < reach) return true;
-  // One that is back says that it has been watching all along, also in the windows without it.
-  return unread > position_.read_before &&
-         std::ranges::any_of(lacked_.lacks(), [&](const wire::Stretch::Lack& lack) {
-           const auto found = std::ranges::find(lack.tenures(), tenure);
-           if (found == lack.tenures().end()) return false;
-           return lack.presumed_ends().empty() || complete_before > lack.windows().begin();
-         });
-}
-
-// In the end one that never sends is as untraced, unless no entrance is known without it.
-bool Driver::IsNewcomer(const pb::Tenure& tenure, Progress progress) const {
-  const Window first = tenure.first_window();
-  const Window data_from = context_.catalogs.sealed.data_from();
-  return acquaintance_.Lacks(tenure.id()) && (progress.complete_before >= first + kAcquainted ||
-                                              position_.next < first + kStrangerWindows ||
-                                              data_from == 0 || first < data_from + kAcquainted);
-}
-
 bool Driver::ChooseOwners() {
   const pb::ControlState& state = context_.view.state();
-  acquaintance_.Review(state);
   const Window reach = plan_.goal.reach;
   plan_.roster_revision = state.roster_revision();
   std::map<NodeId, size_t> places;
@@ -242,12 +210,6 @@ bool Driver::ChooseOwners() {
     const Progress progress = context_.view.ProgressOf(tenure);
     const bool spent =
         progress.complete_before >= reach && progress.data_before <= position_.read_before;
-    if (IsNewcomer(tenure, progress)) plan_.newcomers.insert(tenure.id());
-    // One that has ended may still be missing in what was read ahead.
-    if (spent && (forgetful_ || plan_.newcomers.contains(tenure.id())) &&
-        IsStranger(tenure.id(), progress.complete_before, kEndOfTime, reach)) {
-      plan_.strangers[tenure.id()] = progress.complete_before;
-    }
     if (spent || tenure.first_window() >= reach) continue;
     plan_.first_windows[tenure.id()] = tenure.first_window();
     if (progress.complete_before < reach) plan_.late.insert(tenure.id());
@@ -363,20 +325,15 @@ void Driver::NoteLacks(const Manifest& manifest, Window reach) {
   };
   const auto note = [&](TenureId tenure, const wire::PushesReply::Tenure& own) {
     Window unread = own.complete_before();
-    acquaintance_.NoteRead(tenure, plan_.first_windows.at(tenure),
-                           {position_.read_before, std::min(unread, reach)});
+    unread_.NotePushed(tenure, own);
     // A stream that has stopped mostly stays so. Then its pushes are what its end will add.
     if (own.has_presumed_end()) {
       lack(tenure, {unread, unread + kTailWindows}, own.presumed_end());
       unread += kTailWindows;
     }
     lack(tenure, {unread, reach});
-    if (IsStranger(tenure, own.complete_before(), unread, reach))
-      plan_.strangers[tenure] = own.complete_before();
     return unread >= reach;
   };
-  // So far it has those of tenures that came too late for what was read ahead.
-  CopyLacks(plan_.stretch, {0, kEndOfTime}, lacked_);
   for (const TenureId tenure : plan_.ownerless) note(tenure, {});
   suppliers_.clear();
   for (size_t i = 0; i < manifest.size(); ++i) {
@@ -435,13 +392,6 @@ void Driver::Link(const Manifest& manifest) {
   stretch.set_unfit(position_.next < kept.begin);
   CopyLacks(std::exchange(unsettled_, {}), {kept.begin, kEndOfTime}, stretch);
   CopyLacks(stretch, {after.next, kEndOfTime}, unsettled_);
-  lacked_.Clear();
-  CopyLacks(stretch, {after.next - kSkewWindows, kEndOfTime}, lacked_);
-  stretch.set_forgetful(forgetful_);
-  acquaintance_.Describe(stretch);
-  for (const auto& [tenure, passed] : plan_.strangers)
-    AddLack(stretch, tenure, {passed < reach ? std::max(kept.begin, passed) : kept.begin, reach},
-            kNoEnd);
   const bool may_change = goal.unsound || stretch.unfit() || !stretch.lacks().empty();
   if (context_.crowded && may_change && !drained) {
     stretch.set_kind(wire::Stretch::SKETCH);
@@ -457,7 +407,7 @@ void Driver::Link(const Manifest& manifest) {
   request.set_first_kept(kept.begin);
   request.set_everything(drained);
   request.set_yields(goal.yields);
-  request.set_strangers(wary_ = !plan_.strangers.empty());
+  *request.mutable_caution() = unread_.CautionFor(stretch);
   *request.mutable_placement() = Place(stretch);
   request.set_deadline_ns(Deadline());
   const Nanos now = context_.loop.Steady();
@@ -494,10 +444,7 @@ void Driver::Note(Linked& linked, const wire::LinkReply& reply) {
     stretch.set_ledger(reply.ledger());
     stretch.set_data_from(reply.data_from());
   }
-  for (const TenureId tenure : reply.cut()) {
-    const Window end = stretch.read_before();
-    AddLack(stretch, tenure, {end - 1, end}, kNoEnd);
-  }
+  unread_.NoteLinked(reply, stretch);
   Raise(linked.step.wanted, reply.wanted());
   linked.residue_bytes += reply.residue_bytes();
   if (--linked.unanswered > 0) return;

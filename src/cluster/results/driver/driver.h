@@ -5,12 +5,12 @@
 
 #include "base/core/throttle.h"
 #include "base/runtime/lifetime.h"
-#include "cluster/results/driver/acquaintance.h"
 #include "cluster/results/driver/pending.h"
 #include "cluster/results/driver/pushes.h"
 #include "cluster/results/driver/schedule.h"
 #include "cluster/results/driver/setbacks.h"
 #include "cluster/results/driver/team.h"
+#include "cluster/results/driver/unread.h"
 #include "cluster/results/link/link_service.h"
 #include "cluster/results/store/inventory.h"
 
@@ -56,8 +56,6 @@ class Driver {
   const Position& position() const { return position_; }
   // It has no step under way.
   bool Idle() const { return !pushing_ && linked_.empty(); }
-  // Its latest step had strangers, and so put roots in doubt.
-  bool wary() const { return wary_; }
   uint64_t era() const { return era_; }
   const Team& team() const { return team_; }
   // The end of the steps that have been taken.
@@ -76,9 +74,6 @@ class Driver {
     std::map<TenureId, Window> first_windows;  // Of all that may have records for it.
     std::set<TenureId> late;                   // It goes without what they lack.
     std::vector<TenureId> ownerless;
-    // Those whose missing calls the roll does not show, with how far they have come.
-    std::map<TenureId, Window> strangers;
-    std::set<TenureId> newcomers;  // They are strangers whenever they are missing.
     wire::Stretch stretch;
     uint64_t roster_revision = 0;
     Nanos began = 0;
@@ -96,12 +91,10 @@ class Driver {
   bool LostForGood(const Inventory& inventory);
   void Start(const wire::StartRequest& residue);
   void Push();
-  bool IsNewcomer(const pb::Tenure& tenure, Progress progress) const;
   bool ChooseOwners();
   // Whether the step may go on without the owners that did not answer.
   bool ForgiveSilence(const Manifest& manifest);
   Window ReachOf(const Manifest& manifest) const;
-  bool IsStranger(TenureId tenure, Window complete_before, Window unread, Window reach) const;
   void NoteLacks(const Manifest& manifest, Window reach);
   void Link(const Manifest& manifest);
   void Note(Linked& linked, const wire::LinkReply& reply);
@@ -126,16 +119,13 @@ class Driver {
   Window stored_before_;
   wire::Era start_;  // Whose residue it starts from, with a partition for each part of that.
   uint32_t start_linkers_ = 0;
-  bool forgetful_ = false;  // As in a Stretch.
-  bool wary_ = false;
-  Acquaintance acquaintance_;
+  Unread unread_{context_, pending_, options_.first, options_.cold};
   uint64_t residue_bytes_ = 0;
   uint64_t step_memory_ = 0;  // Of the latest, at each linker.
   uint64_t digest_ = 0;       // Of the latest residue.
   // What it lacked of the windows that it has read and not linked, and who pushed the rest.
   wire::Stretch unsettled_;
   std::map<std::string, NodeId> suppliers_;
-  wire::Stretch lacked_;  // Its lacks are those of the windows that were read last.
   std::set<std::string> laggards_;
   uint64_t steps_ = 0;
   uint64_t linked_step_ = 0;

@@ -1,5 +1,6 @@
 #include "cluster/results/driver/handover.h"
 
+#include "analysis/graph/host_window.h"
 #include "analysis/skeleton/carry.h"
 #include "base/core/log.h"
 #include "cluster/control/state.h"
@@ -38,12 +39,18 @@ struct Surveyor : std::enable_shared_from_this<Surveyor> {
     Attempt(
         context.loop, Loop::Pool::kCompute,
         [self, records = std::move(records)] {
-          for (const TenureWindow& one : records) self->survey.Add(one.window, one.records.view());
+          for (const TenureWindow& one : records) self->Take(one);
         },
         [self, next](const std::string& error) {
           if (!error.empty()) return self->respond(Failure(error));
           next ? self->Read(*next) : self->Reply();
         });
+  }
+
+  void Take(const TenureWindow& one) {
+    survey.Add(one.window, one.records.view());
+    WireReader in(HostWindow::Decode(one.records.view()).attendance);
+    if (!in.done()) portrait = Attendance::Decode(in).portrait.value_or(std::move(portrait));
   }
 
   void Read(Window from) {
@@ -64,6 +71,12 @@ struct Surveyor : std::enable_shared_from_this<Surveyor> {
     reply.set_missed(std::string(survey.missed()));
     reply.mutable_repeated()->Assign(survey.repeated().begin(), survey.repeated().end());
     reply.set_data_before(tail.data_before);
+    if (const pb::Tenure* own = FindById(context.view.state().roster(), tenure)) {
+      const bool settled = tail.complete_before >= own->first_window() + join::kSettlingWindows;
+      WireWriter out;
+      join::Looks{own->stream(), tail.data_before - 1, false, settled, portrait}.Encode(out);
+      reply.set_looks(out.Take());
+    }
     respond(Pack(reply));
   }
 
@@ -72,6 +85,7 @@ struct Surveyor : std::enable_shared_from_this<Surveyor> {
   const Network::Respond respond;
   Tail tail;
   join::SeamSurvey survey;
+  Portrait portrait;
 };
 
 }  // namespace
@@ -101,6 +115,7 @@ bool Handover::Due(const Context& context) {
 }
 
 std::optional<wire::Catalog> Handover::Poke() {
+  if (concluded_ && !context_.album.stored()) return std::nullopt;
   if (concluded_ || busy_ || context_.loop.Steady() < not_before_) return concluded_;
   busy_ = true;
   if (taken_) {
@@ -194,7 +209,8 @@ void Handover::AskOwners() {
   CallAll(context_.network, kSeam, std::move(requests), kTimeout,
           lifetime_.Guard([this, asked](const Replies<wire::SeamReply>& replies) {
             for (size_t i = 0; i < asked.size(); ++i) {
-              if (replies.each[i].head.error().empty()) surveyed_[asked[i]] = replies.each[i].head;
+              const wire::SeamReply& reply = replies.each[i].head;
+              if (reply.error().empty()) context_.album.Add((surveyed_[asked[i]] = reply).looks());
             }
             if (!replies.error.empty()) return Pause(replies.error);
             concluded_ = Conclude();

@@ -18,7 +18,6 @@ constexpr Nanos kStillWhileTrailing = 10 * kSecond;
 // Hosts that were cut off together return a little apart, and each would start the repair again.
 constexpr Nanos kGathering = 750 * kMillisecond;
 constexpr Nanos kGainSpan = 2 * kSecond;
-constexpr Nanos kBetweenLessons = 10 * kSecond;
 constexpr Nanos kBetweenRepairs = 3 * kSecond;
 // Nodes free a partition that stays idle for much longer.
 constexpr Nanos kIdleRepair = 15 * kSecond;
@@ -153,11 +152,6 @@ void Lanes::Lead(const Front& front, const Sealing& sealing) {
     // With nothing fresh to show, it is quicker to let the repair come here.
     if (before != nullptr && before->useless() && !goal->live) return;
     Start(lead_, from.next, before != nullptr && before->useless());
-  } else if (lead_.driver->wary() && context_.loop.Steady() >= next_lesson_ &&
-             !pending_.all().empty() && SealKnowsMore(context_.view, pending_.all().back())) {
-    // Otherwise its roots stay in doubt until a repair has caught up with it.
-    next_lesson_ = context_.loop.Steady() + kBetweenLessons;
-    Start(lead_, pending_.end(), true);
   }
   goal->unsound = Trailing() || !pending_.SoundBefore(lead_.driver->stored_before()) ||
                   (context_.crowded && !pending_.all().empty() && sealing.stuck);

@@ -80,7 +80,6 @@ class Lanes {
   Nanos stale_since_ = 0;  // 0 while nothing is.
   Nanos next_repair_ = 0;  // When another driver may start.
   Nanos repaired_at_ = 0;
-  Nanos next_lesson_ = 0;  // When the lead may next start again for the roll of the seal.
   Nanos next_span_ = 0;
   Nanos outdated_at_ = 0;  // When late records had last come.
   uint64_t dropped_ = 0;

@@ -41,8 +41,6 @@ void Append(wire::Stretch& stretch, const wire::Stretch& step) {
   stretch.set_read_before(step.read_before());
   stretch.set_digest(step.digest());
   stretch.set_drained(step.drained());
-  *stretch.mutable_unmet() = step.unmet();
-  stretch.set_met_revision(step.met_revision());
   if (stretch.data_from() == 0) stretch.set_data_from(step.data_from());
   Ledger ledger = LedgerOf(stretch);
   SetLedger(stretch, ledger += LedgerOf(step));

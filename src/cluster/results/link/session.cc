@@ -53,6 +53,27 @@ void AddHeads(Heads heads, std::span<const Bytes> others, std::vector<Entry>& en
   if (!heads.empty()) reply.set_data_from(heads.begin()->first + 1);
 }
 
+linking::Caution CautionOf(const wire::Caution& told) {
+  linking::Caution caution{.entrances = {told.entrances().begin(), told.entrances().end()},
+                           .carried_from = told.carried_from()};
+  for (const wire::Caution::Unread& unread : told.unread()) {
+    std::vector<WindowRange> windows;
+    for (const wire::Range& range : unread.windows()) windows.push_back(FromWire(range));
+    caution.unread.push_back({unread.tenure(),
+                              unread.stream(),
+                              std::move(windows),
+                              {unread.guises().begin(), unread.guises().end()},
+                              unread.stranger()});
+  }
+  return caution;
+}
+
+void TellResults(const linking::Caution& caution, wire::LinkReply& reply) {
+  reply.mutable_doubted_for()->Assign(caution.doubted_for.begin(), caution.doubted_for.end());
+  reply.set_doubted_for_residue(caution.doubted_for_residue);
+  reply.mutable_entered()->Assign(caution.entered.begin(), caution.entered.end());
+}
+
 }  // namespace
 
 struct Session::Pushed {
@@ -73,6 +94,7 @@ struct Session::Step {
     std::erase_if(work.plan, [&](const auto& task) { return task.window < request.first_kept(); });
     work.waiting = linker.Waiting();
     saved = linker.Save();
+    looks = linker.origins().TakeLooks();
   }
   WindowRange kept() const { return {request.first_kept(), request.windows().end()}; }
 
@@ -83,7 +105,7 @@ struct Session::Step {
   bool begun = false;
   uint32_t rounds = 0;
   linking::Caution caution;
-  std::map<linking::LotId, TenureId> presumed;
+  std::string looks;
   linking::Outbox outbox;
   Dispatcher::Step work;
   linking::Linker::Saved saved;
@@ -149,6 +171,7 @@ void Session::Restore(const Replies<wire::ReadReply>& replies) {
                                : linking::Carry::Divide(stored, options.seat);
     if (start.cold()) carry = carry.Acquaintances();
     linker->emplace(options, carry.residue.view());
+    if (!start.looks().empty()) (*linker)->origins().LoadLooks(start.looks());
     *held = std::move(carry.hops);
     const wire::Seam& seam = start.seam();
     if (seam.missed().empty() || seam.window() != start.window()) return;
@@ -213,11 +236,9 @@ void Session::Link(const wire::LinkRequest& request, const Network::Respond& res
     }
   }
   step->work.partitions = (request.placement().partitions() - 1) / start_.linkers_size();
-  step->caution.strangers = request.strangers();
+  step->caution = CautionOf(request.caution());
   for (const auto& [lot, pushed] : sources_) {
-    if (!pushed.source.presumed_end) continue;
-    step->caution.presumed.insert(lot);
-    step->presumed[lot] = pushed.source.tenure;
+    if (pushed.source.presumed_end) step->caution.presumed[lot] = pushed.source.tenure;
   }
   Charge();
   BeginNext();
@@ -294,7 +315,8 @@ void Session::Dispatch(const StepPtr& step) {
   Dispatcher::Step work = std::move(step->work);
   work.windows = step->kept();
   work.sources = TakeSources(request);
-  for (const linking::LotId lot : step->caution.cut) step->reply.add_cut(step->presumed.at(lot));
+  TellResults(step->caution, step->reply);
+  if (start_.seat() == 0) step->reply.set_looks(std::move(step->looks));
   work.placement = request.placement();
   work.first_partition = 1 + start_.seat() * work.partitions;
   work.seam = start_.seam();

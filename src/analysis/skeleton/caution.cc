@@ -1,0 +1,61 @@
+#include "analysis/skeleton/caution.h"
+
+#include <algorithm>
+
+namespace stitch::linking {
+
+Doubter::Doubter(Caution& caution, const join::Origins& origins)
+    : caution_(caution), origins_(origins) {
+  for (const Caution::Unread& unread : caution.unread) {
+    if (unread.windows.empty()) continue;
+    by_stream_[unread.stream] = &unread;
+    if (unread.stranger) stranger_ = &unread;
+    for (const Guise guise : unread.guises) by_guise_[guise].push_back(&unread);
+  }
+}
+
+bool Doubter::Doubts(const Skeleton& root, join::Lot lot, bool proven) {
+  if ((root.bits & Skeleton::kTruncated) && caution_.presumed.contains(lot)) {
+    caution_.doubted_for.insert(caution_.presumed.at(lot));
+    return true;
+  }
+  if (proven) return false;
+  if (const Caution::Unread* suspect = FindSuspect(root, lot.stream)) {
+    caution_.doubted_for.insert(suspect->tenure);
+    return true;
+  }
+  if (caution_.carried_from != 0 && WindowOf(root.start) < caution_.carried_from &&
+      LooksTraced(root)) {
+    return caution_.doubted_for_residue = true;
+  }
+  if (stranger_ == nullptr && std::exchange(last_entered_, lot.stream) != lot.stream)
+    caution_.entered.insert(lot.stream);
+  return false;
+}
+
+const Caution::Unread* Doubter::FindSuspect(const Skeleton& root, StreamId stream) {
+  if (by_stream_.empty()) return nullptr;
+  const Window began = WindowOf(root.start);
+  const auto has_call = [&](WindowRange windows) {
+    return windows.begin - kSkewWindows <= began && began < windows.end + kSkewWindows;
+  };
+  for (const Guise guise : root.guises) {
+    const auto found = by_guise_.find(guise);
+    if (found == by_guise_.end()) continue;
+    for (const Caution::Unread* caller : found->second) {
+      if (std::ranges::any_of(caller->windows, has_call)) return caller;
+    }
+  }
+  // A call is forgotten unless its callee's host says in each window that it is still at work.
+  const auto own = by_stream_.find(stream);
+  if (own != by_stream_.end() && began < own->second->windows.back().end && LooksTraced(root))
+    return own->second;
+  return caution_.entrances.contains(stream) ? nullptr : stranger_;
+}
+
+bool Doubter::LooksTraced(const Skeleton& root) {
+  if (!traced_) traced_ = origins_.AllGuises();
+  return std::ranges::any_of(root.guises, [&](Guise guise) { return traced_->contains(guise); });
+}
+
+}  // namespace stitch::linking

@@ -1,0 +1,65 @@
+// What a provisional link must allow for. A root that it puts in doubt is of unknown origin, so
+// that no window shows more requests than it ends with.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "analysis/graph/skeleton.h"
+#include "analysis/join/origins.h"
+
+namespace stitch::linking {
+
+struct Caution {
+  // Records that the linker has gone without.
+  struct Unread {
+    uint64_t tenure = 0;
+    StreamId stream = 0;  // Of its lots, like those below.
+    std::vector<WindowRange> windows;
+    std::vector<Guise> guises;
+    bool stranger = false;  // It may have any other guise.
+  };
+
+  std::vector<Unread> unread;
+  // The streams that are known to take requests from outside. No stranger puts theirs in doubt.
+  absl::flat_hash_set<StreamId> entrances;
+  // Its residue may lack the calls of earlier windows.
+  Window carried_from = 0;
+  // With their tenures, which were presumed to end. The hops that this cut short may go on.
+  std::map<join::Lot, uint64_t> presumed;
+
+  // The results. A link that has doubted a root is not final as it stands.
+  std::set<uint64_t> doubted_for;  // Tenures.
+  bool doubted_for_residue = false;
+  std::set<StreamId> entered;  // Those that took requests from outside, with no stranger about.
+};
+
+// Applies a Caution to one run.
+class Doubter {
+ public:
+  Doubter(Caution& caution, const join::Origins& origins);
+
+  // For a root that is from outside by the records that were read. If it is `proven`, a host has
+  // told of its client.
+  bool Doubts(const Skeleton& root, join::Lot lot, bool proven);
+
+ private:
+  // The records that may have its caller, or null.
+  const Caution::Unread* FindSuspect(const Skeleton& root, StreamId stream);
+  bool LooksTraced(const Skeleton& root);
+
+  Caution& caution_;
+  const join::Origins& origins_;
+  absl::flat_hash_map<Guise, std::vector<const Caution::Unread*>> by_guise_;
+  absl::flat_hash_map<StreamId, const Caution::Unread*> by_stream_;
+  const Caution::Unread* stranger_ = nullptr;
+  std::optional<absl::flat_hash_set<Guise>> traced_;
+  std::optional<StreamId> last_entered_;
+};
+
+}  // namespace stitch::linking

@@ -1,0 +1,159 @@
+#include "cluster/results/driver/album.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+#include "analysis/join/roll.h"
+#include "base/core/error.h"
+#include "base/core/version.h"
+
+namespace stitch::results {
+namespace {
+
+constexpr uint8_t kVersion = 1;
+constexpr size_t kMostWrites = 100;
+constexpr size_t kMostWriteBytes = 256 << 10;
+constexpr Nanos kRetryDelay = 500 * kMillisecond;
+constexpr Nanos kForgetPeriod = 60 * kSecond;
+// The meta store is told only the hour.
+constexpr Window kEntranceWindows = WindowOf(2 * 3600 * kSecond);
+
+std::string Encode(const Album::Page& page) {
+  WireWriter out;
+  out.Fixed(kVersion);
+  page.looks.Encode(out);
+  out.Signed(page.entered);
+  return out.Take();
+}
+
+Album::Page Decode(std::string_view bytes) {
+  WireReader in(bytes);
+  ExpectVersion(in, kVersion, "a stream's looks");
+  return {join::Looks::Decode(in), in.Signed()};
+}
+
+}  // namespace
+
+std::string Album::Prefix() const {
+  return fmt::format("stitch/looks/{:016x}/", view_.state().cluster());
+}
+
+void Album::Poke() {
+  if (!std::exchange(started_, true)) {
+    for (int group = 0; group < kGroups; ++group) Read(group);
+  }
+  if (!read()) return;
+  if (loop_.Steady() >= next_forget_) Forget();
+  if (!unwritten_.empty() && loop_.Steady() >= next_write_) Write();
+}
+
+void Album::Stop() {
+  if (!std::exchange(started_, false)) return;
+  lifetime_.Reset();
+  pages_.clear();
+  unwritten_.clear();
+  groups_read_ = 0;
+  next_write_ = 0;
+}
+
+void Album::Read(int group) {
+  const auto take = [this, group](const std::optional<MetaStore::Outcome>& outcome) {
+    if (!outcome) return loop_.After(kRetryDelay, lifetime_.Guard([=, this] { Read(group); }));
+    for (const MetaStore::Entry& entry : outcome->entries) {
+      try {
+        Merge(Decode(entry.value));
+      } catch (const Error&) {
+        continue;  // The next join that reads the stream replaces it.
+      }
+    }
+    ++groups_read_;
+  };
+  meta_.Run({.reads = {fmt::format("{}{:x}", Prefix(), group)}}, lifetime_.Guard(take));
+}
+
+void Album::Write() {
+  MetaStore::Transaction transaction;
+  std::vector<StreamId> streams;
+  size_t bytes = 0;
+  while (!unwritten_.empty() && streams.size() < kMostWrites && bytes < kMostWriteBytes) {
+    const StreamId stream = streams.emplace_back(unwritten_.extract(unwritten_.begin()).value());
+    auto& write = transaction.writes.emplace_back(fmt::format("{}{:016x}", Prefix(), stream));
+    if (pages_.contains(stream)) bytes += write.value.emplace(Encode(pages_.at(stream))).size();
+  }
+  next_write_ = INT64_MAX;
+  meta_.Run(std::move(transaction), lifetime_.Guard([this, streams](const auto& outcome) {
+    if (!outcome) unwritten_.insert(streams.begin(), streams.end());
+    next_write_ = outcome ? 0 : loop_.Steady() + kRetryDelay;
+  }));
+}
+
+void Album::Forget() {
+  next_forget_ = loop_.Steady() + kForgetPeriod;
+  absl::flat_hash_set<StreamId> on_roster;
+  for (const pb::Tenure& tenure : view_.state().roster()) on_roster.insert(tenure.stream());
+  const Window oldest = join::HourOf(view_.seal().sealed_before() - join::kRememberedWindows);
+  std::erase_if(pages_, [&](const auto& one) {
+    const join::Looks& looks = one.second.looks;
+    const bool may_call = !looks.gone && !looks.portrait.guises.empty() && looks.heard >= oldest;
+    if (may_call || on_roster.contains(one.first)) return false;
+    unwritten_.insert(one.first);
+    return true;
+  });
+}
+
+bool Album::Merge(Page told) {
+  const auto [place, added] = pages_.try_emplace(told.looks.stream, Page{{told.looks.stream}});
+  auto& [looks, entered] = place->second;
+  Portrait& known = looks.portrait;
+  auto& [names, guises] = told.looks.portrait;
+  // Each join may have seen others, so they add up. Those that all have dropped go with the hour.
+  const bool new_hour = join::HourOf(told.looks.heard) > join::HourOf(looks.heard);
+  if (!new_hour || guises.empty()) std::ranges::copy(known.guises, std::back_inserter(guises));
+  std::ranges::sort(guises);
+  guises.erase(std::ranges::unique(guises).begin(), guises.end());
+  if (names.empty() || told.looks.heard < looks.heard) names = known.names;
+
+  const bool changed = added || new_hour || names != known.names || guises != known.guises ||
+                       told.looks.gone > looks.gone || told.looks.settled > looks.settled;
+  known = std::move(told.looks.portrait);
+  looks.heard = std::max(looks.heard, told.looks.heard);
+  looks.gone |= told.looks.gone;
+  looks.settled |= told.looks.settled;
+  entered = std::max(entered, told.entered);
+  return changed;
+}
+
+void Album::Add(std::string_view looks) {
+  for (WireReader in(looks); !in.done();) {
+    Page told{join::Looks::Decode(in)};
+    const StreamId stream = told.looks.stream;
+    if (Merge(std::move(told))) unwritten_.insert(stream);
+  }
+}
+
+void Album::NoteEntered(StreamId stream, Window window) {
+  Window& entered = pages_.try_emplace(stream, Page{{stream}}).first->second.entered;
+  if (join::HourOf(window) > join::HourOf(entered)) unwritten_.insert(stream);
+  entered = std::max(entered, window);
+}
+
+const join::Looks* Album::Find(StreamId stream) const {
+  const auto found = pages_.find(stream);
+  return found == pages_.end() ? nullptr : &found->second.looks;
+}
+
+bool Album::IsEntrance(StreamId stream, Window now) const {
+  const auto found = pages_.find(stream);
+  return found != pages_.end() && found->second.entered >= now - kEntranceWindows;
+}
+
+std::string Album::Callers() const {
+  WireWriter out;
+  for (const auto& [stream, page] : pages_) {
+    if (!page.looks.gone && !page.looks.portrait.guises.empty()) page.looks.Encode(out);
+  }
+  return out.Take();
+}
+
+}  // namespace stitch::results
