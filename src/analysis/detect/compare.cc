@@ -141,7 +141,7 @@ Timeline SlowBlocks(const Series& series, const Incident& rise) {
 Incident PartOf(const Incident& rise, TimeBlocks slow) {
   Incident part = rise;
   part.range = WindowsOf(slow);
-  part.began = part.range.begin;
+  part.began = part.range.begin - WindowOf(slow[0].outcomes.slowest);
   part.now = SumOf(slow);
   part.test.height = rise.gauge.Level(part.now) - rise.gauge.Level(rise.usual);
   part.rank *= std::min(part.test.height / rise.test.height, 1.0);

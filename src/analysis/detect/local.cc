@@ -128,7 +128,8 @@ bool Matters(const Incident& rise, const Timeline& timeline, Nanos usual_request
   const size_t blocks = std::ranges::count_if(gauge.Levels(BlocksIn(timeline, rise.lasted())),
                                               [&](double level) { return level > halfway; });
   const size_t least = Policy::kSiteBlocks - (rise.of_failures() ? 1 : 0);
-  if (blocks < least || Length(rise.lasted()) < Policy::kLull + Policy::kBrief ||
+  if (blocks < least || Length(rise.baseline) == 0 ||
+      Length(rise.lasted()) < Policy::kLull + Policy::kBrief ||
       rise.test.height < Policy::kSiteHeight) {
     return false;
   }

@@ -25,6 +25,38 @@ bool HasNewEndpoints(TimeBlocks range, TimeBlocks before) {
   return 2 * std::popcount(now & ~known) >= std::popcount(now);
 }
 
+// The lengths of the runs that reach `level`.
+std::vector<Window> BurstsOf(const std::vector<double>& levels, double level) {
+  std::vector<Window> bursts;
+  for (size_t at = 0; at < levels.size(); ++at) {
+    if (levels[at] < level) continue;
+    ++(at > 0 && levels[at - 1] >= level ? bursts.back() : bursts.emplace_back());
+  }
+  return bursts;
+}
+
+// Bursts are too few for their blocks to be trials, so precedent decides where it is plain. A few
+// low ones are usual if there were others. Tall ones are new if they would have shown before.
+std::optional<double> SurpriseOfBursts(const std::vector<double>& own,
+                                       const std::vector<double>& usual) {
+  const double calm = Quantile(usual, 0.5);
+  const double tallest = std::ranges::max(usual);
+  const std::vector<Window> low = BurstsOf(own, calm + Policy::kBurstHeight);
+  if (usual.size() >= Policy::kJudgingCalm &&
+      BurstsOf(usual, calm + Policy::kBurstHeight).size() > 1 &&
+      std::ranges::max(own) < std::min(calm + Policy::kPauseHeight, tallest + 1) && !low.empty() &&
+      low.size() <= 2 * Policy::kFewPauses && std::ranges::max(low) < Policy::kLull &&
+      (std::ssize(own) <= Policy::kLongestLull ||
+       Quantile(own, 0.25) < calm + Policy::kLeastHeight)) {
+    return 0;
+  }
+  const size_t pauses =
+      BurstsOf(own, std::max(calm + Policy::kPauseHeight, tallest + Policy::kTwofold)).size();
+  if (pauses >= Policy::kFewPauses && usual.size() * pauses >= Policy::kFewPauses * own.size())
+    return Policy::kCertain;
+  return std::nullopt;
+}
+
 }  // namespace
 
 History::History(TimeBlocks blocks, const Gauge& gauge, double searches)
@@ -57,17 +89,27 @@ History::History(TimeBlocks blocks, const Gauge& gauge, double searches)
   // An earlier rise may hide a later one until it has been found itself.
   for (size_t before = 1; before != found.size();) {
     before = found.size();
-    for (const Stretch& stretch : Candidates(calm)) {
-      const auto marks = std::span(marks_).subspan(stretch.begin, stretch.end - stretch.begin);
+    for (Stretch stretch : Candidates(calm)) {
+      auto marks = std::span(marks_).subspan(stretch.begin, stretch.end - stretch.begin);
       if (std::ranges::count(marks, Mark::kCalm) != std::ssize(marks)) continue;
       const RiseTest test = Test(stretch);
       if (!test.is_rise()) continue;
+      stretch.begin = AfterItsFoot(stretch);
+      marks = marks.last(stretch.end - stretch.begin);
       std::ranges::fill(
           marks, marks.size() * test.height < Policy::kBriefRise ? Mark::kBrief : Mark::kApart);
-      found.push_back(stretch);
+      found.push_back({stretch.begin, stretch.end, test.height});
     }
   }
   std::ranges::sort(found, {}, &Stretch::begin);
+  // The pulses of one rise may have been found apart.
+  for (size_t i = found.size(); i-- > 1;) {
+    if (WindowsOf(found[i]).begin - WindowsOf(found[i - 1]).end < Policy::kLull &&
+        std::abs(found[i].score - found[i - 1].score) < Policy::kTwofold) {
+      found[i - 1].end = found[i].end;
+      found.erase(found.begin() + i);
+    }
+  }
   for (const Stretch& stretch : found) {
     const Window began = SetOnsetApart(stretch, calm);
     const RiseTest test = Test(stretch);
@@ -123,6 +165,28 @@ std::optional<double> History::SetOutagesApart(bool partial) {
     }
   }
   return failing.empty() ? std::nullopt : std::optional(calm);
+}
+
+// Usual slow requests may come close together just before a rise. They are no part of it if they
+// are none by themselves, and the time that is lost then multiplies in one step, unlike a ramp's.
+size_t History::AfterItsFoot(const Stretch& stretch) const {
+  if (!gauge_.is_latency()) return stretch.begin;
+  const double usual = MeanOf(SumOf(CalmUntil(stretch.begin, 0)).histogram);
+  std::vector<double> sums = {0};
+  for (size_t at = stretch.begin; at < stretch.end; ++at)
+    sums.push_back(sums.back() + std::max(MeanOf(blocks_[at].outcomes.histogram) - usual, 0.0));
+  const auto lost = [&](size_t from, size_t to) { return (sums[to] - sums[from]) / (to - from); };
+  const size_t all = sums.size() - 1;
+  size_t foot = 0;
+  double best = Policy::kFootStep;
+  for (size_t at = Policy::kLeastFoot; at + Policy::kLullBlocks <= all; ++at) {
+    const double step =
+        std::min({lost(at, at + 1), lost(at, std::min(at + at / 2, all)), lost(at, all) / 2}) /
+        std::max(lost(0, at), lost(at / 2, at));
+    if (step > best) std::tie(best, foot) = std::pair(step, at);
+  }
+  const Stretch first = {stretch.begin, stretch.begin + foot};
+  return foot == 0 || Test(first, Policy::kCertain).is_rise() ? first.begin : first.end;
 }
 
 // Requests count where they end. While a rise's first ones were under way, the blocks had only
@@ -302,21 +366,9 @@ double History::SurpriseOf(const Stretch& stretch) const {
     if (marks_[at - 1] != Mark::kApart)
       usual.insert(usual.end(), 1 + blocks_[at - 1].stalled, levels_[at - 1]);
   }
-  return Surprise(gauge_.Trials(blocks_.subspan(stretch.begin, stretch.end - stretch.begin)),
-                  usual);
-}
-
-// Pauses that recur too quickly to be told apart count as they do in FindRecurrence, if each is
-// twice as tall as all that came before.
-RiseTest History::Test(const Stretch& stretch) const {
-  const double tall =
-      *std::max_element(levels_.begin(), levels_.begin() + stretch.begin) + Policy::kTwofold;
-  size_t pauses = 0;
-  for (size_t at = stretch.begin; at < stretch.end; ++at)
-    pauses += levels_[at] > tall && levels_[at - 1] <= tall;
-  const double for_looks =
-      pauses > Policy::kFewPauses ? std::log(Policy::kMostLooks / Policy::kLeastLooks) : 0;
-  return Test(stretch, SurpriseOf(stretch) + for_looks);
+  const std::vector<double> own =
+      gauge_.Trials(blocks_.subspan(stretch.begin, stretch.end - stretch.begin));
+  return usual.empty() ? 0 : SurpriseOfBursts(own, usual).value_or(Surprise(own, usual));
 }
 
 RiseTest History::Test(const Stretch& stretch, double surprise) const {

@@ -54,12 +54,13 @@ class History {
 
   size_t TooEarlyForSlowRequests() const;
   std::optional<double> SetOutagesApart(bool partial);
+  size_t AfterItsFoot(const Stretch& stretch) const;
   Window SetOnsetApart(const Stretch& stretch, double calm);
   std::vector<Stretch> Candidates(double calm) const;
   std::vector<Stretch> LatestPauses(double calm) const;
   void FindRecurrence(std::span<const Stretch> pauses);
   TimeBlocks CalmUntil(size_t end, Window length) const;
-  RiseTest Test(const Stretch& stretch) const;
+  RiseTest Test(const Stretch& stretch) const { return Test(stretch, SurpriseOf(stretch)); }
   RiseTest Test(const Stretch& stretch, double surprise) const;
   double SurpriseOf(const Stretch& stretch) const;
   WindowRange WindowsOf(const Stretch& stretch) const;

@@ -5,8 +5,6 @@
 #include <functional>
 #include <random>
 
-#include "base/core/known_bug.h"
-
 namespace stitch {
 namespace {
 
@@ -95,6 +93,18 @@ TEST(History, FindsFrequentStallsAfterAShortNoisyCalm) {
   const Timeline timeline =
       Make(std::ssize(ms), [&](Window at) { return (ms[at] - 4) * kMillisecond; });
   EXPECT_EQ(History(timeline, kP99, 8).rises().size(), 1);
+}
+
+TEST(History, FindsThemAtAnyPeriodUnlessTheCalmHadTheirLike) {
+  for (uint64_t seed = 0; seed < 60; ++seed) {
+    std::mt19937_64 random(seed);
+    std::lognormal_distribution<> noise(std::log(6e6), 1);
+    const auto extra = [&](Window at) -> Nanos {
+      const bool stalls = at >= 20 && (at - 20) % (2 + seed % 3) == 0;
+      return stalls ? (250 + random() % 200) * kMillisecond : std::min(noise(random), 1e8);
+    };
+    EXPECT_EQ(History(Make(32, extra, seed, 100), kP99, 8).rises().size(), 1) << seed;
+  }
 }
 
 TEST(History, FindsARiseOfErrorsThatAreSlowOrUsual) {
@@ -231,17 +241,7 @@ TEST(Noise, SeldomPassesForARiseInTheLatestMinute) {
     alarms += !rises.empty() && rises.back()[1] > 360 ? 1 : 0;
   }
   RecordProperty("alarms", alarms);
-  EXPECT_LE(alarms, 10);
-}
-
-TEST(Noise, NeverPassesForARise) {
-  const auto passes = [](uint64_t seed) {
-    const std::vector<Found> rises = Rises(Calm(480, seed));
-    return !rises.empty() && rises.back()[1] > 360;
-  };
-  uint64_t seed = 3;  // Those with the longer bursts.
-  while (seed < 1000 && !passes(seed)) seed += 4;
-  KnownBug("a usual burst of up to 2 s is now and then a rise", [&] { EXPECT_GE(seed, 1000); });
+  EXPECT_EQ(alarms, 0);
 }
 
 TEST(Noise, SeldomPassesForARiseBetweenGivenPeriods) {

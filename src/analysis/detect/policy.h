@@ -74,7 +74,10 @@ struct Policy {
   static constexpr size_t kMostUsual = 360;
   static constexpr size_t kCandidatesTested = 24;
   static constexpr double kLeastScore = 1;
-  static constexpr double kBriefRise = 16;   // Blocks times height.
+  static constexpr size_t kLeastFoot = 6;
+  static constexpr double kFootStep = 3;
+  static constexpr double kBriefRise = 16;  // Blocks times height.
+  static constexpr double kBurstHeight = 0.5;
   static constexpr double kPauseHeight = 2;  // Seven times the calm.
   static constexpr size_t kFewPauses = 3;
   static constexpr Window kLongestPeriod = 90 * kSecondWindows;
@@ -86,9 +89,7 @@ struct Policy {
   // Baselines of any age (incidents.md).
   static constexpr size_t kJudgingCalm = 60;  // Short blocks with so many need no longer ones.
   static constexpr double kStep = 0.6;        // Under twofold, so much must come at once.
-  // A baseline with fewer requests beyond the percentile is thin (bug-lucky-first-seconds.md).
-  static constexpr double kThinTail = 3;
-  // One that is shorter than a block may be from before the service was in use
+  // A baseline that is shorter than a block may be from before the service was in use
   // (bug-baseline-inside-the-incident.md).
   static constexpr double kLikeLoad = 2;
   static constexpr double kMuchOfTheTime = 0.2;

@@ -94,41 +94,6 @@ std::optional<Window> EndOf(const Incident& rise, const Track& track, Window now
   return over ? std::optional(end) : std::nullopt;
 }
 
-// A few lucky requests make a usual slow path look new. They do show the middle request, though. If
-// that rose later, and what came before is no rise by itself, the incident began then.
-void DateByTheMiddleRequest(Incident& rise, TimeBlocks blocks, const History& history,
-                            double searches) {
-  const double tail = rise.usual.histogram.Count() * (1 - rise.gauge.percentile / 100);
-  for (const Rise& later : history.rises()) {
-    const TimeBlocks between = BlocksIn(blocks, {rise.range.begin, later.began});
-    if (!Meet(later.windows, rise.range) || between.empty()) continue;
-    // The usual slow requests of its first blocks only came close together. It may begin in the
-    // last.
-    const TimeBlocks early = between.first(between.size() - 1);
-    if (rise.began == rise.range.begin && !early.empty() &&
-        rise.gauge.Level(early) < rise.gauge.Level(rise.usual) + Policy::kLeastHeight) {
-      rise.began = rise.range.begin = between.back().windows.begin;
-      rise.now = SumOf(BlocksIn(blocks, rise.range));
-      return;
-    }
-    if (tail >= Policy::kThinTail || later.began < rise.range.begin + Policy::kLull ||
-        TestRise(rise.gauge, between, BlocksIn(blocks, rise.baseline), searches * blocks.size())
-            .is_rise()) {
-      continue;
-    }
-    rise.range = later.windows;
-    rise.began = later.began;
-    rise.baseline = *history.CalmBefore(later.windows);
-    const auto [now, usual] =
-        std::pair(BlocksIn(blocks, rise.range), BlocksIn(blocks, rise.baseline));
-    std::tie(rise.now, rise.usual) = std::pair(SumOf(now), SumOf(usual));
-    rise.test = TestRise(rise.gauge, now, usual, 1);
-    if (!rise.test.is_rise())
-      std::tie(rise.gauge, rise.test) = std::pair(Gauge::Latency(50), later.test);
-    return;
-  }
-}
-
 // Each with its baseline, and the gauge to tell it by. A tail that is often as slow hides a rise of
 // all requests. The middle one shows it, and counts if it lost as much as would matter in the tail.
 std::vector<std::tuple<Rise, WindowRange, Gauge>> RisesOf(const History& own, const History& middle,
@@ -172,7 +137,6 @@ void AddRises(std::span<const Track> tracks, size_t index, const Gauge& gauge, c
     rise.usual = SumOf(calm);
     rise.precision = track.span;
     rise.earlier = each.earlier;
-    DateByTheMiddleRequest(rise, track.timeline, middle, searches);
     rise.Weigh();
     if (index > 0) {
       const auto judged = [&](const Track& other) {
@@ -191,6 +155,44 @@ void AddRises(std::span<const Track> tracks, size_t index, const Gauge& gauge, c
     rise.ended = EndOf(rise, at_its_end, search.range.end, pause);
     found.push_back(std::move(rise));
   }
+}
+
+// Failures need no calm before them. Those that the very first requests meet are set against the
+// calm that follows. Until there is one, they must be too many to be any service's usual share.
+std::optional<Incident> FailingFromTheStart(std::span<const Track> tracks, const Gauge& gauge,
+                                            Window now, double searches) {
+  Window first = INT64_MAX;
+  for (const Track& each : tracks) {
+    if (!each.timeline.empty()) first = std::min(first, each.timeline[0].windows.end);
+  }
+  const Track& track = *std::ranges::find_if(
+      tracks, [&](const Track& each) { return each.from < first && !each.timeline.empty(); });
+  const Window began = track.timeline[0].windows.begin;
+  Incident outage{Incident::KindOf(gauge), gauge, {}, {began, began}, {began, began}, {}, began};
+  for (const TimeBlock& block : track.timeline) {
+    const TimeBlocks lull = BlocksIn(track.timeline, {outage.range.end, block.windows.begin});
+    if (std::ssize(lull) * track.span >= Policy::kLongestLull) break;
+    if (gauge.ShareIn(block.outcomes).value() >= Policy::kPartialOutage)
+      outage.range.end = block.windows.end;
+  }
+  const TimeBlocks during = BlocksIn(track.timeline, outage.range);
+  outage.now = SumOf(during);
+  const Gauge::Share share = gauge.ShareIn(outage.now);
+  if (Length(outage.range) < Policy::kLull || share.hits < Policy::kLeastRequests)
+    return std::nullopt;
+  if (gauge.fate != Fate::kRefused && share.value() >= Policy::kOutage)
+    outage.test = TestRise(gauge, outage.now, {{}, outage.now.histogram}, Policy::kCertain, 1);
+  if ((outage.ended = EndOf(outage, track, now, 0))) {
+    const Window length = std::max(Policy::kBaselineWindows, Length(outage.range));
+    const TimeBlocks calm = BlocksIn(track.timeline, {*outage.ended, *outage.ended + length});
+    if (!calm.empty()) outage.baseline = WindowsOf(calm);
+    outage.usual = SumOf(calm);
+    if (!outage.test.is_rise()) outage.test = TestRise(gauge, during, calm, searches);
+  }
+  outage.from_the_start = true;
+  outage.Weigh();
+  outage.rank *= Policy::kVeryOld;
+  return outage.test.is_rise() ? std::optional(outage) : std::nullopt;
 }
 
 }  // namespace
@@ -234,6 +236,14 @@ std::vector<Incident> Tracks::Rises(const Gauge& gauge, const Search& search,
   for (size_t index = 0; index < tracks.size(); ++index) {
     if (index == 0 || tracks[index].from < tracks[0].from)
       AddRises(tracks, index, gauge, search, searches, found);
+  }
+  if (!gauge.is_latency() && !search.baseline) {
+    const auto outage = FailingFromTheStart(tracks_, gauge, search.range.end, searches);
+    const auto had_a_calm = [&](const Incident& rise) {
+      return Meet(rise.lasted(), outage->range) &&
+             2 * gauge.ShareIn(rise.usual).value() < gauge.ShareIn(outage->now).value();
+    };
+    if (outage && std::ranges::none_of(found, had_a_calm)) found.push_back(*outage);
   }
   std::erase_if(found, [&](const Incident& rise) { return !Meet(rise.lasted(), search.range); });
   if (!search.baseline || found.empty()) return found;

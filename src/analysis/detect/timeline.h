@@ -44,6 +44,13 @@ inline Outcomes SumOf(TimeBlocks blocks) {
   return sum;
 }
 
+inline double MeanOf(const Histogram& latencies) {
+  double time = 0;
+  latencies.ForEach(
+      [&](int bucket, uint64_t count) { time += 1.0 * Histogram::LowerBound(bucket) * count; });
+  return time / std::max<uint64_t>(latencies.Count(), 1);
+}
+
 // There must be one.
 inline WindowRange WindowsOf(TimeBlocks blocks) {
   return {blocks.front().windows.begin, blocks.back().windows.end};

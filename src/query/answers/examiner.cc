@@ -9,6 +9,7 @@
 #include "query/answers/holders_client.h"
 #include "query/answers/reading.h"
 #include "query/answers/selection.h"
+#include "query/answers/words.h"
 
 namespace stitch {
 namespace {
@@ -215,6 +216,40 @@ Finding Examiner::Examine(const Incident& incident) {
              : ExamineAt(incident, incident.gauge.percentile);
 }
 
+bool Examiner::IsWidened(WindowRange range) const {
+  return Length(summaries_.at({range.begin, range.end}).second) > Length(range);
+}
+
+// The sums of thinned results reach beyond a period. Its heads still count it exactly.
+void Examiner::Recount(const Incident& incident, double percentile, Verdict& verdict) const {
+  const auto recount = [&](WindowRange windows, Verdict::Side& side, auto of_endpoint) {
+    const Scale* scale = reader_.series().ShortestOver(windows);
+    if (scale == nullptr || !IsWidened(windows)) return;
+    const EntryLatencies heads = scale->SumOver(windows);
+    const Period period{.windows = windows, .busy = scale->BusyWindowsIn(windows)};
+    const auto count = [&](const Traffic& traffic, auto& counts) {
+      const Outcomes own = heads.OutcomesOf(traffic);
+      counts.requests = own.histogram.Count();
+      counts.per_second = period.PerSecond(counts.requests);
+      counts.latency = own.histogram.Percentile(percentile, own.slowest);
+      return own.failed;
+    };
+    const Verdict::Side wide = side;
+    count(incident.traffic, side);
+    side.incomplete = wide.incomplete * side.requests / std::max<uint64_t>(wide.requests, 1);
+    if (&side == &verdict.range && verdict.hang.requests > 0) side.latency = wide.latency;
+    for (EndpointCounts& each : verdict.endpoints) {
+      (each.*of_endpoint).failed =
+          count({incident.traffic.entry, each.name, incident.traffic.origin}, each.*of_endpoint);
+    }
+    const bool both = verdict.range.latency > 0 && verdict.baseline.requests > 0;
+    if (both || verdict.hang.requests == 0)
+      verdict.rise = both ? verdict.range.latency - verdict.baseline.latency : 0;
+  };
+  recount(incident.range, verdict.range, &EndpointCounts::range);
+  recount(incident.baseline, verdict.baseline, &EndpointCounts::baseline);
+}
+
 Finding Examiner::ExamineAt(const Incident& incident, double percentile) {
   Fetch({incident.range, incident.baseline, End()});
   Period range = Read(incident.range, incident.traffic);
@@ -227,6 +262,7 @@ Finding Examiner::ExamineAt(const Incident& incident, double percentile) {
   std::map<std::string_view, uint64_t> entries = range.profile.entries;
   for (const auto& [name, count] : baseline.profile.entries) entries[name] += count;
   Verdict verdict = Explain(incident.traffic, range, baseline, percentile);
+  Recount(incident, percentile, verdict);
   const double of_mix =
       verdict.mix && !verdict.causes.empty() && !verdict.causes[0].calls
           ? PartOfItsTime(range.profile, verdict.mix->endpoint.name, verdict.causes[0].owner)
@@ -313,7 +349,7 @@ void Examiner::AddFailures(const Incident& failing, Finding& finding) {
   const Outcomes now = OutcomesOf(HeadsOver(failing.range), traffic);
   const Outcomes usual = OutcomesOf(HeadsOver(failing.baseline), traffic);
   const Gauge& gauge = failing.gauge;
-  if (gauge.fate == Fate::kRefused ||
+  if (gauge.fate == Fate::kRefused || IsWidened(failing.range) || IsWidened(failing.baseline) ||
       (gauge.fate == Fate::kError && now.unseen + usual.unseen > 0)) {
     failures.range = gauge.ShareIn(now).value();
     failures.baseline = gauge.ShareIn(usual).value();
@@ -369,7 +405,10 @@ void Examiner::NoteWhatIsLeftOut(Finding& finding) const {
        {std::pair("range", about.range), {"baseline", about.baseline}}) {
     const auto stored = summaries_.find({asked.begin, asked.end});
     const WindowRange used = stored == summaries_.end() ? asked : stored->second.second;
-    NoteWidened(asked, used, finding.note);
+    if (Length(used) > Length(asked)) {
+      AddNote(finding.note, fmt::format("The {}'s own blame has expired, so that of {} is used.",
+                                        name, RangeText(used)));
+    }
     gathered_.NoteShortfall(used, about.traffic, name, finding.note);
   }
   const EntryLatencies& heads = reader_.series().total;

@@ -45,6 +45,8 @@ class Examiner {
   WindowRange End() const;                // Where a hang would show.
   std::vector<HangStart> OpenAtTheEnd();  // Those that the question allows.
   bool FindWhatIsUsual(OpenRequests& open);
+  bool IsWidened(WindowRange range) const;
+  void Recount(const Incident& incident, double percentile, Verdict& verdict) const;
   Finding ExamineAt(const Incident& incident, double percentile);
   Finding ExamineSite(const Incident& incident);
 

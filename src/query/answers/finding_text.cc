@@ -58,13 +58,16 @@ std::string FailureText(const Finding& finding) {
         "{} refused with a client error{}", over ? "were" : "are",
         failing.now.refusal == 0 ? "" : fmt::format(" such as {}", CodeText(failing.now.refusal)));
   }
+  const std::string before =
+      failing.from_the_start ? "from the start of the results"
+                             : fmt::format("against {} {}", usual == 0 ? "none" : Percent(usual),
+                                           finding.peers > 0 ? "on its peers" : "before");
   std::string text = fmt::format(
-      "{} of {} {}{}, against {} {}", Percent(now),
+      "{} of {} {}{}, {}", Percent(now),
       failing.site                ? WorkAt(*failing.site)
       : failures.endpoint.empty() ? "requests"
                                   : EndpointText(failures.endpoint),
-      verb, over && finding.rose() ? " until " + TimeText(StartOf(*failing.ended)) : "",
-      usual == 0 ? "none" : Percent(usual), finding.peers > 0 ? "on its peers" : "before");
+      verb, over && finding.rose() ? " until " + TimeText(StartOf(*failing.ended)) : "", before);
   const std::string cause = FailureCause(failures);
   return cause.empty() ? text : fmt::format("{}; {}", text, cause);
 }

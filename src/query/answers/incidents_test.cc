@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include "base/core/known_bug.h"
 #include "query/answers/fake_results_test.h"
 #include "query/answers/local_answerer.h"
 
@@ -188,7 +187,7 @@ TEST(Incidents, ThatFollowEachOtherCloselyKeepTheirOwnStarts) {
 }
 
 TEST(Incidents, SoDoAFewBriefPauses) {
-  KnownBug("they pass for noise", [] { ExpectTheLastOfSeveral(9, {0, 1, 3, 5}); });
+  for (const uint32_t seed : {9, 39, 156}) ExpectTheLastOfSeveral(seed, {0, 1, 3, 5});
 }
 
 TEST(Incidents, ATailThatIsOftenAsSlowHidesNoneThatSlowsAllRequests) {
@@ -286,6 +285,49 @@ TEST(Incidents, ANewFloodOfRefusalsIsOne) {
               ContainsRegex("^[34].% of .* are refused .* 429, against none"));
   EXPECT_EQ(why(4, 429)["state"], "calm");
   EXPECT_EQ(why(0, 404)["state"], "calm");
+}
+
+TEST(Incidents, AnOutageNeedsNoCalmBeforeIt) {
+  const Workload usual = Calls(kPay, 10);
+  for (const auto [tenths, length] : {std::pair(10, 20), {4, 100}, {10, 400}}) {
+    FakeResults results;
+    results.Add(Answering(usual, tenths, Status::kFailed), 0, length);
+    for (const Json& why : {results.Why(), results.Why({{"range", "-10s..now"}})})
+      EXPECT_THAT(why["verdict"], ContainsRegex("fail, from the start .* begin in gateway"));
+    EXPECT_EQ(Incidents(results).at(0)["ended_ns"], nullptr);
+    for (const auto [from, to] : {std::pair(0, 30), {30, 600}}) {
+      const std::vector<Json> list = Incidents(results.Add(usual, length + from, length + to));
+      ASSERT_EQ(list.size(), 1) << length << " " << to;
+      EXPECT_EQ(list[0]["state"], "failures");
+      EXPECT_EQ(Seconds(list[0]["began_ns"]), 0);
+      EXPECT_NEAR(Seconds(list[0]["ended_ns"]), length, 2);
+    }
+  }
+}
+
+TEST(Incidents, FailuresFromTheStartMayBeUsualAndHideNoLaterOne) {
+  const auto failing = [](int tenths) {
+    return Answering(Calls(kPay, 100), tenths, Status::kFailed);
+  };
+  FakeResults few;
+  EXPECT_EQ(Incidents(few.Add(failing(1), 0, 60)).size(), 0);
+  EXPECT_EQ(Incidents(few.Add(failing(0), 60, 90)).size(), 1) << "they were not usual after all";
+  FakeResults many;
+  many.Add(failing(4), 0, 60).Add(Sleeping(failing(4), 30), 60, 80);
+  EXPECT_EQ(many.Why()["causes"][0]["kind"], "sleep");
+  EXPECT_EQ(Seconds(Incidents(many).at(1)["began_ns"]), 60);
+}
+
+TEST(Incidents, ASlightRiseJustBeforeOneDoesNotDateItButTheFootOfARampDoes) {
+  const Workload usual = Calls(kRead, 60);
+  FakeResults step;
+  step.Add(usual, 0, 10).Add(Calls(kRead, 60, 6 * kMillisecond), 10, 30);
+  step.Add(Sleeping(usual, 60), 30, 50).extent.live = false;
+  EXPECT_NEAR(Seconds(step.Why()["began_ns"]), 30, 1);
+  const Workload ramp = With(usual, [](Nanos now, Request& request) {
+    Workload::Spend(request, 1, {(now - 10 * kSecond) / 100, Kind::kSleep, 0});
+  });
+  EXPECT_NEAR(Seconds(FakeResults().Add(usual, 0, 10).Add(ramp, 10, 50).Why()["began_ns"]), 10, 1);
 }
 
 TEST(Why, CountsFailuresOnlyAmongStatusesThatWereSeen) {

@@ -30,6 +30,7 @@ bool BeganTogether(const Incident& a, const Incident& b) {
 }
 
 bool MayBeOneEvent(const Incident& a, const Incident& b) {
+  if ((a.from_the_start || b.from_the_start) && !BeganTogether(a, b)) return false;
   return (a.traffic.entry == b.traffic.entry || IsOfAPart(a) || IsOfAPart(b)) &&
          (Meet(a.range, b.lasted()) || Meet(a.lasted(), b.range));
 }
@@ -42,9 +43,9 @@ bool MayHaveItsOwnCause(const Incident& other, const Incident& lead) {
          !(BeganTogether(other, lead) && (IsOfAPart(other) || !other.traffic.endpoint));
 }
 
-bool HasCause(const Finding& finding, const Owner& owner) {
+bool HasCause(const Finding& finding, const Owner& owner, double share = Policy::kGoneShare) {
   const auto is_it = [&](const Cause& cause) {
-    return cause.share >= Policy::kGoneShare && MayBeOne(cause.owner, owner);
+    return cause.share >= share && MayBeOne(cause.owner, owner);
   };
   return std::ranges::any_of(finding.verdict.causes, [&](const Cause& cause) {
     return is_it(cause) || std::ranges::any_of(cause.via, is_it);
@@ -286,7 +287,8 @@ std::vector<Finding> Inquiry::Events(std::vector<Incident> incidents, size_t mos
       SplitUnlikePauses(finding, pending);
       if (finding.about.of_failures()) finding.failing = finding.about;
       if (went_on && finding.about.ended && finding.tells_end) finding.about.rank *= Policy::kOver;
-      SplitWhereItsCauseChanged(finding, pending);
+      if (splits_ || reader_.searching()) SplitWhereItsCauseCame(true, finding, pending);
+      if (splits_) SplitWhereItsCauseCame(false, finding, pending);
       // An earlier one may have turned out to be over.
       const auto lesser = std::ranges::find_if(events, [&](const Finding& other) {
         return other.about.ended && !other.failures_first &&
@@ -342,48 +344,51 @@ void Inquiry::SplitUnlikePauses(Finding& finding, std::vector<Incident>& pending
     latest.ended = latest.range.end;
 }
 
-// One rise may be several incidents in a row. If its end has another cause than its start, the
-// finding is about the time since that cause came.
-void Inquiry::SplitWhereItsCauseChanged(Finding& finding, std::vector<Incident>& pending) {
+// One rise may be several incidents in a row. If its start lacks the cause of its end, the finding
+// is about the time since that came. So it is if a slight `foot` lacks the cause of the whole.
+void Inquiry::SplitWhereItsCauseCame(bool foot, Finding& finding, std::vector<Incident>& pending) {
   const Incident whole = finding.about;
-  if (!splits_ || !finding.rose() || whole.kind != kSlow || whole.site || !whole.earlier.empty())
-    return;
+  if (!finding.rose() || whole.kind != kSlow || whole.site || !whole.earlier.empty()) return;
   const Timeline blocks = SlowBlocks(reader_.series(), whole);
   const TimeBlocks slow = blocks;
+  const auto examine = [&](size_t from, size_t to) {
+    return examiner_.Examine(PartOf(whole, slow.subspan(from, to - from)));
+  };
+  const auto count_before = [&](Window end) { return BlocksIn(slow, {INT64_MIN, end}).size(); };
   // A cause may pause for less.
-  size_t since = BlocksIn(slow, {INT64_MIN, whole.range.end - Policy::kLongestLull}).size();
+  size_t since = count_before(whole.range.end - (foot ? Policy::kBrief : Policy::kLongestLull));
   if (since == 0 || since == slow.size()) return;
-  const auto examine = [&](TimeBlocks some) { return examiner_.Examine(PartOf(whole, some)); };
-  const Finding last = examine(slow.subspan(since));
-  const Window start = slow[0].windows.begin;
-  const Finding first = examine(BlocksIn(slow.first(since), {start, start + Policy::kLull}));
-  if (!HasItsOwnCause(last, first)) return;
+  const size_t early = std::min(since, count_before(slow[0].windows.begin + Policy::kLull));
+  const Gauge& gauge = whole.gauge;
+  if (foot && gauge.Level(slow.first(early)) > gauge.Level(whole.now) - 2 * Policy::kTwofold)
+    return;
+  const Finding first = examine(0, early);
+  const Finding last = foot ? finding : examine(since, slow.size());
+  if (foot ? last.verdict.causes.empty() || IsDeadEnd(last) : !HasItsOwnCause(last, first)) return;
   const Owner& cause = last.verdict.causes[0].owner;
   if (HasCause(first, cause)) return;
-  const auto shows_it = [&](const Finding& one) {
-    return !one.verdict.causes.empty() && MayBeOne(one.verdict.causes[0].owner, cause);
-  };
   for (size_t before = 0; since - before > 1;) {
-    // A busy moment shows neither cause.
-    const size_t middle = std::midpoint(before, since);
-    size_t at = middle;
-    Finding there = examine(slow.subspan(at, 1));
-    while (IsBlip(there) && !shows_it(there) && at + 1 < std::min(since, middle + 3))
-      there = examine(slow.subspan(++at, 1));
-    shows_it(there) ? since = at : before = at;
+    // A tall cause shows in any blocks that have it. A busy moment shows neither.
+    size_t at = std::midpoint(before, since);
+    Finding there = examine(foot ? before : at, at + 1);
+    for (int tries = 0; !foot && tries < 2 && at + 1 < since && IsBlip(there); ++tries, ++at)
+      there = examine(at + 1, at + 2);
+    (HasCause(there, cause, foot ? Policy::kGoneShare : Policy::kScatteredShare) ? since : before) =
+        at;
   }
   // A backlog that drains is best told by what brought it about.
-  const bool at_once = slow[since].windows.begin - slow[since - 1].windows.end <= kSecondWindows &&
-                       whole.gauge.Level(slow[since].outcomes) <
-                           whole.gauge.Level(slow[since - 1].outcomes) + Policy::kTwofold;
+  const bool at_once =
+      slow[since].windows.begin - slow[since - 1].windows.end <= kSecondWindows &&
+      gauge.Level(slow[since].outcomes) < gauge.Level(slow[since - 1].outcomes) + Policy::kTwofold;
   const Incident rest = PartOf(whole, slow.subspan(since));
-  if (at_once && (DiesAway(whole.gauge, slow.subspan(since)) ||
-                  rest.test.height <= Policy::kOver * whole.test.height))
+  if (!foot && at_once &&
+      (DiesAway(gauge, slow.subspan(since)) ||
+       rest.test.height <= Policy::kOver * whole.test.height))
     return;
   Incident now = rest;
   now.range = {std::max(rest.range.begin, whole.range.begin), whole.range.end};
   Finding present = examiner_.Examine(now);
-  if (!HasItsOwnCause(present, first)) return;
+  if (!foot && !HasItsOwnCause(present, first)) return;
   if (finding.failing) examiner_.AddFailures(*finding.failing, present);
   finding = std::move(present);
   Incident past = PartOf(whole, slow.first(since));

@@ -27,7 +27,7 @@ class Inquiry {
   std::vector<Finding> Events(std::vector<Incident> incidents, size_t most_examined);
   Finding TakeEvent(std::vector<Incident>& pending);
   void SplitUnlikePauses(Finding& finding, std::vector<Incident>& pending);
-  void SplitWhereItsCauseChanged(Finding& finding, std::vector<Incident>& pending);
+  void SplitWhereItsCauseCame(bool foot, Finding& finding, std::vector<Incident>& pending);
   void AddHints(Finding& finding);
   void AddCircumstances(Finding& finding);
 

@@ -61,31 +61,19 @@ void GoBackTo(Window end, Extent& extent) {
 }
 
 // A range that was cut off at the newest result will grow until every stream is ended and sealed.
-// So will a baseline that is sought after it, up to `sought`.
-bool IsFinal(const Finding& finding, Window sought, const Extent& extent) {
+// So will a baseline that is sought after it, up to `sought`. An empty range stays so only if all
+// that was asked for is before the first result.
+bool IsFinal(const Finding& finding, const Parameters& parameters, Window sought,
+             const Extent& extent) {
   const Incident& about = finding.about;
-  if (about.range.end < std::min(extent.windows.begin, extent.final_before)) return true;
+  const std::optional<WindowRange> asked = parameters.Range("range", extent.windows);
+  if (Length(about.range) == 0 && (!asked || asked->end > extent.windows.begin)) return false;
   const Window end = std::max({about.range.end, about.baseline.end,
                                finding.failing ? finding.failing->range.end : 0,
                                std::min(sought, extent.windows.end)});
   const bool growing = extent.live || extent.draining;
-  return about.range.begin < about.range.end && end <= extent.final_before &&
+  return Length(extent.windows) > 0 && std::max(end, extent.windows.begin) <= extent.final_before &&
          !(growing && end == extent.windows.end);
-}
-
-// Thinned results have long sums. If the baseline is mostly the range's own, a calm says nothing.
-void CheckPeriodsAreApart(Results& results, const Extent& extent, const Incident& about) {
-  if (Length(Common(about.range, extent.thinned)) <= 0 ||
-      Length(Common(about.baseline, extent.thinned)) <= 0)
-    return;
-  std::array periods = {about.range, about.baseline};
-  results.Widen(periods);
-  const WindowRange shared = Common(periods[0], periods[1]);
-  if (2 * Length(shared) <= Length(periods[1])) return;
-  throw UsageError(
-      "results this old cannot tell the range from its baseline: both would use the sums of {}. "
-      "Give a --baseline outside that time",
-      RangeText(shared));
 }
 
 void DropCausesOfNoise(Finding& finding) {
@@ -130,7 +118,7 @@ Page AnswerAgainstPeers(Results& results, const Parameters& parameters, const Ex
   JsonWriter json(page.lines);
   json.Line([&] {
     WriteFinding(json, finding);
-    WriteState(json, IsFinal(finding, 0, extent),
+    WriteState(json, IsFinal(finding, parameters, 0, extent),
                last.empty() ? std::vector<std::string>() : last[0].waiting_for,
                SealedWithout(range, extent), note);
   });
@@ -194,8 +182,6 @@ Answer AnswerFrom(Results& results, const Parameters& parameters, Extent extent,
   SeriesReader& reader = inquiry.reader();
   if (!finding.rose() && endpoint && !finding.failures)
     CheckEndpointGoesOn(reader.series(), reader.search(), finding.about.range);
-  if (asked.range && StateOf(finding) == "calm")
-    CheckPeriodsAreApart(results, extent, finding.about);
   DropCausesOfNoise(finding);
   inquiry.examiner().AddWhatGraphsTell(results, finding);
   if (known_from > finding.about.range.begin - kLongIncident && !finding.about.test.is_rise())
@@ -215,8 +201,9 @@ Answer AnswerFrom(Results& results, const Parameters& parameters, Extent extent,
   for (const WindowRange used : {finding.about.range, finding.about.baseline}) {
     NoteAbsences(used, extent, note);
   }
-  const bool final = !known_from && (asked.of_the_past ? extent.windows.end <= final_before
-                                                       : IsFinal(finding, reader.sought(), extent));
+  const bool final =
+      !known_from && (asked.of_the_past ? extent.windows.end <= final_before
+                                        : IsFinal(finding, parameters, reader.sought(), extent));
   // The extent moves on, so a final answer may not quote it.
   const bool empty = finding.verdict.range.requests + finding.verdict.hang.requests == 0;
   if (empty && !final && extent.windows.begin < extent.windows.end) {

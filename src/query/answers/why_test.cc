@@ -1,23 +1,58 @@
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "query/answers/fake_results_test.h"
 
 namespace stitch::testing {
 namespace {
 
-TEST(ThinnedWhy, ComparesNoSumWithItself) {
+TEST(ThinnedWhy, CountsThePeriodsThatWereAskedFor) {
   struct Thinned : FakeResults {
     void Widen(std::span<WindowRange> ranges) override {
       const WindowRange first = Workload::Windows(0, 20);
-      for (WindowRange& range : ranges)
-        range = range.begin < first.end ? first : Workload::Windows(20, 40);
+      for (WindowRange& range : ranges) {
+        if (range.end <= extent.thinned.end)
+          range = range.begin < first.end ? first : Workload::Windows(20, 40);
+      }
     }
-  } results;
-  results.Add(Calls({1, "GET /"}, 50), 0, 40);
-  results.extent.thinned = results.extent.windows;
-  EXPECT_THROW(results.Why({{"range", Between(10, 20)}, {"baseline", Between(0, 10)}}), UsageError);
-  EXPECT_EQ(results.Why({{"range", Between(25, 35)}, {"baseline", Between(0, 10)}})["state"],
-            "calm");
+  };
+  for (const double from : {10, 25}) {
+    Thinned results;
+    results.Add(Calls({1, "GET /"}, 50), 0, 22);
+    results.Add(Calls({1, "GET /"}, 80, 30 * kMillisecond), 22, 35);
+    results.Add(Calls({1, "GET /"}, 50, 60 * kMillisecond), 35, 40);
+    const auto why = [&] {
+      return results.Why({{"range", Between(from, from + 5)}, {"baseline", Between(5, 10)}});
+    };
+    const Json before = why();
+    results.extent.thinned = results.extent.windows;
+    const Json after = why();
+    for (const char* key : {"state", "range", "baseline", "rise_ns", "endpoints"})
+      EXPECT_EQ(after[key], before[key]) << key;
+    EXPECT_THAT(after["note"], ::testing::HasSubstr("blame has expired"));
+  }
+}
+
+TEST(Why, IsFinalAboutAnEmptyRangeOnlyOnceItStaysTheSame) {
+  for (const double end : {-70, -3, 0, 2}) {
+    FakeResults results;
+    std::optional<Json> settled;
+    const auto ask = [&] {
+      const Question question{"why", {{"range", Between(end - 5, end)}}};
+      const Json why =
+          Json::parse(AnswerWhy(results, question, StartOf(results.extent.windows.end)).lines);
+      if (!settled && why["final"]) settled = why;
+      EXPECT_EQ(why, settled.value_or(why)) << end;
+    };
+    const Window first = Workload::Windows(0, 1).begin;
+    results.extent.windows = {first, first};
+    results.extent.final_before = first;
+    ask();
+    for (int now = 0; now < 80; now += 4) {
+      results.Add(Calls({1, "GET /"}, 20), now, now + 4);
+      ask();
+    }
+    EXPECT_TRUE(settled) << end;
+  }
 }
 
 }  // namespace
