@@ -1,6 +1,7 @@
 #include "base/system/cpu_quota.h"
 
 #include <gtest/gtest.h>
+#include <sched.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -42,6 +43,24 @@ TEST(CpuQuota, WithNoneTheAffinityCounts) {
                        {"sys/fs/cgroup/cpu/cpu.cfs_quota_us", "-1\n"},
                        {"sys/fs/cgroup/cpu/cpu.cfs_period_us", "100000\n"}}),
             CoresWith({}));
+}
+
+TEST(CpuQuota, WhatOthersTakeIsOutOfReachButForAFairShare) {
+  EXPECT_DOUBLE_EQ(TimeWithinReach({}, {.idle = 1.5, .programs = 0.5}, 0.5), 2);
+  EXPECT_DOUBLE_EQ(TimeWithinReach({}, {.idle = 0.25, .programs = 0.5}, 0.5), 0.75) << "stolen";
+  EXPECT_DOUBLE_EQ(TimeWithinReach({}, {.idle = 1, .programs = 1}, 0.5), 1.5);
+  EXPECT_DOUBLE_EQ(TimeWithinReach({}, {.idle = 0, .programs = 2}, 0.01), 0.8);
+}
+
+TEST(CpuQuota, OnlyTheCoresOfItsAffinityAreRead) {
+  const fs::path root = fs::path(::testing::TempDir()) / ("times-" + std::to_string(getpid()));
+  fs::create_directories(root / "proc");
+  std::ofstream(root / "proc/stat") << "cpu  0 9 9 9 9 9 9 9\ncpu" << sched_getcpu()
+                                    << " 100 100 100 400 100 50 50 50\ncpu1023 9 9 9 9 9 9 9 9\n";
+  const CoreTimes times = ReadCoreTimes(root);
+  fs::remove_all(root);
+  EXPECT_DOUBLE_EQ(times.idle, 5);
+  EXPECT_DOUBLE_EQ(times.programs, 3);
 }
 
 }  // namespace

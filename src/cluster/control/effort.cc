@@ -20,7 +20,9 @@ constexpr double kSlowest = 2;
 
 }  // namespace
 
-void EffortMeter::Observe(Nanos steady, Nanos cpu_per_core, double work, Loop::Waits waits) {
+void EffortMeter::Observe(Nanos steady, Nanos cpu_per_core, double work, Loop::Waits waits,
+                          double cores) {
+  effort_.set_cores(cores);
   const double elapsed = steady - std::exchange(observed_at_, steady);
   const double used = cpu_per_core - std::exchange(cpu_per_core_, cpu_per_core);
   const Loop::Waits before = std::exchange(waits_, waits);

@@ -16,7 +16,8 @@ inline constexpr double kFollowerWork = 0.4;
 // Smooths one node's CPU use and its work alike, so that their ratio holds while streams move.
 class EffortMeter {
  public:
-  void Observe(Nanos steady, Nanos cpu_per_core, double work, Loop::Waits waits = {});
+  void Observe(Nanos steady, Nanos cpu_per_core, double work, Loop::Waits waits = {},
+               double cores = 1);
   const pb::Effort& effort() const { return effort_; }
 
  private:

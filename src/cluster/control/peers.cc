@@ -248,7 +248,8 @@ void Peers::MeasureEffort() {
   for (const TenureId tenure : followed_[control_.self()]) {
     work += kFollowerWork * reports_.Of(tenure).load();
   }
-  meter_.Observe(loop_.Steady(), loop_.CpuPerCore(), work, loop_.CpuWaits());
+  const Nanos cpu = loop_.CpuPerCore();
+  meter_.Observe(loop_.Steady(), cpu, work, loop_.CpuWaits(), loop_.Cores());
 }
 
 void Peers::Announce() {
@@ -401,6 +402,7 @@ bool Peers::Receive(pb::Beat beat, bool prompt) {
   }
   if (beat.number() <= peer.beat.number()) return true;
   control_.NoteRevision(beat.meta_revision());
+  if (!beat.prepared().empty()) reports_.NoteProposal();
   for (const pb::Report& report : beat.relayed()) reports_.Note(report);
   if (beat.has_overview()) {
     const auto& disks = beat.overview().disks();

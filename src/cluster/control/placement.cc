@@ -7,16 +7,11 @@
 namespace stitch {
 namespace {
 
-// A move holds up its stream's acknowledgements and repeats some slicing, so a little imbalance
-// is left alone.
+// A move costs a checkpoint and a copy, so a little imbalance is left alone.
 constexpr double kImbalance = 0.2;
 constexpr double kImbalanceWhenBusy = 0.1;
-constexpr double kImbalanceWhenBehind = 0.4;
-// A repair makes no node look so slow. Such a one may be why results lag.
-constexpr double kVerySlow = 1.25;
 constexpr int kMovesAtOnce = 4;
-// A node must fetch and slice about ten seconds of each stream that it takes, and answers lack that
-// host meanwhile. So it takes no further one in a round once it has this load.
+// Preparing competes with a node's own streams, so it takes no further one once it has this load.
 constexpr int64_t kMostTaken = 512 << 10;
 // A light stream costs its stitchers more in messages than in bytes. An owner's light streams go to
 // a few followers, so that they share those. Others are spread, for the sake of a takeover.
@@ -53,6 +48,10 @@ Placement::Placement(pb::ControlState& state, const std::set<NodeId>& failing, L
       }
     }
   }
+  for (const pb::Member& member : state.members()) {
+    if (member.live() && member.draining() && !failing.contains(member.id()))
+      leaving_.insert(member.id());
+  }
   spans_zones_ = SpanZones(nodes_, [](const auto& node) { return node.second.zone; });
   int64_t sum = 0;
   int64_t known = 0;
@@ -62,7 +61,12 @@ Placement::Placement(pb::ControlState& state, const std::set<NodeId>& failing, L
   }
   if (known > 0) usual_load_ = sum / known;
   groups_ = known > 0 && nodes_.size() > 2 * kNeighbours;
-  for (const pb::Tenure& tenure : state.roster()) Count(tenure, 1);
+  for (const pb::Tenure& tenure : state.roster()) {
+    Count(tenure, 1);
+    for (const NodeId node : {tenure.next_owner(), tenure.next_follower()}) {
+      if (nodes_.contains(node) && MustPrepare(tenure, node)) nodes_[node].taken += Weight(tenure);
+    }
+  }
   for (const auto& [node, load] : nodes_) {
     shared_load_ += load.owned * kSharedWork / (1 - kSharedWork) / std::ssize(nodes_);
   }
@@ -80,9 +84,11 @@ int64_t Placement::Weight(const pb::Tenure& tenure) const {
 
 void Placement::Count(const pb::Tenure& tenure, int sign) {
   const int64_t weight = sign * Weight(tenure);
-  if (nodes_.contains(tenure.owner())) nodes_[tenure.owner()].owned += weight;
-  if (nodes_.contains(tenure.follower())) nodes_[tenure.follower()].followed += weight;
-  pairs_[{tenure.owner(), tenure.follower()}] += weight;
+  const NodeId owner = IsMoving(tenure) ? tenure.next_owner() : tenure.owner();
+  const NodeId follower = IsMoving(tenure) ? tenure.next_follower() : tenure.follower();
+  if (nodes_.contains(owner)) nodes_[owner].owned += weight;
+  if (nodes_.contains(follower)) nodes_[follower].followed += weight;
+  pairs_[{owner, follower}] += weight;
 }
 
 void Placement::Assign(pb::Tenure& tenure, NodeId owner, NodeId follower) {
@@ -90,7 +96,21 @@ void Placement::Assign(pb::Tenure& tenure, NodeId owner, NodeId follower) {
   tenure.set_owner(owner);
   tenure.set_follower(follower);
   tenure.set_epoch(tenure.epoch() + 1);
+  tenure.clear_next_owner();
+  tenure.clear_next_follower();
   Count(tenure, 1);
+}
+
+void Placement::SetPlan(pb::Tenure& tenure, NodeId owner, NodeId follower) {
+  Count(tenure, -1);
+  tenure.set_next_owner(owner);
+  tenure.set_next_follower(follower);
+  Count(tenure, 1);
+}
+
+// A light stream is caught up with sooner than another change of the state is made.
+void Placement::Plan(pb::Tenure& tenure, NodeId owner, NodeId follower) {
+  IsLight(tenure) ? Assign(tenure, owner, follower) : SetPlan(tenure, owner, follower);
 }
 
 NodeId Placement::Idlest(int64_t Load::* role) const {
@@ -153,13 +173,34 @@ void Placement::PlaceNew(pb::Tenure& tenure) {
 }
 
 bool Placement::Repair() {
+  const auto can_serve = [&](NodeId owner, NodeId follower) {
+    return nodes_.contains(owner) && (copies_ == 1 ? follower == 0 : nodes_.contains(follower));
+  };
+  const auto can_wait = [&](NodeId node) {
+    return nodes_.contains(node) || leaving_.contains(node);
+  };
+  bool changed = false;
+  for (pb::Tenure& tenure : *state_.mutable_roster()) {
+    if (IsMoving(tenure) && !can_serve(tenure.next_owner(), tenure.next_follower())) {
+      SetPlan(tenure, 0, 0);
+      changed = true;
+    }
+    if (can_serve(tenure.owner(), tenure.follower())) continue;
+    const bool waits = can_wait(tenure.owner()) && can_wait(tenure.follower());
+    if (waits && IsMoving(tenure)) continue;
+    const NodeId owner = ChooseOwner(tenure);
+    const NodeId follower = ChooseFollower(tenure, owner);
+    waits ? Plan(tenure, owner, follower) : Assign(tenure, owner, follower);
+    changed = true;
+  }
+  return changed;
+}
+
+bool Placement::Complete(const std::function<bool(const pb::Tenure&)>& due) {
   bool moved = false;
   for (pb::Tenure& tenure : *state_.mutable_roster()) {
-    const bool has_follower =
-        copies_ == 1 ? tenure.follower() == 0 : nodes_.contains(tenure.follower());
-    if (nodes_.contains(tenure.owner()) && has_follower) continue;
-    const NodeId owner = ChooseOwner(tenure);
-    Assign(tenure, owner, ChooseFollower(tenure, owner));
+    if (!IsMoving(tenure) || (tenure.ending() == pb::NOT_ENDED && !due(tenure))) continue;
+    Assign(tenure, tenure.next_owner(), tenure.next_follower());
     moved = true;
   }
   return moved;
@@ -169,10 +210,10 @@ bool Placement::Separate() {
   int moves = 0;
   for (pb::Tenure& tenure : *state_.mutable_roster()) {
     if (!nodes_.contains(tenure.owner()) || !nodes_.contains(tenure.follower()) ||
-        MayPair(tenure.owner(), tenure.follower())) {
+        MayPair(tenure.owner(), tenure.follower()) || IsMoving(tenure)) {
       continue;
     }
-    Assign(tenure, tenure.owner(), ChooseFollower(tenure, tenure.owner()));
+    Plan(tenure, tenure.owner(), ChooseFollower(tenure, tenure.owner()));
     if (++moves == std::max<int>(kMovesAtOnce, nodes_.size())) break;
   }
   return moves > 0;
@@ -188,14 +229,14 @@ bool Placement::Regroup(const Filter& may_move) {
     const NodeId owner = tenure.owner();
     const int64_t load = load_of_(tenure.id());
     if (!nodes_.contains(owner) || tenure.ending() != pb::NOT_ENDED || load == 0 ||
-        tenure.whole_epoch() != tenure.epoch()) {
+        tenure.whole_epoch() != tenure.epoch() || IsMoving(tenure)) {
       continue;
     }
     std::vector<NodeId> choices = NeighboursOf(owner);
     const bool grouped = std::ranges::count(choices, tenure.follower()) > 0;
     if (grouped ? load < kHeavyLoad : load > kLightLoad) continue;
     if (grouped) {
-      if (behind_ || load_of_pair(owner, tenure.follower()) < 2 * load) continue;
+      if (load_of_pair(owner, tenure.follower()) < 2 * load) continue;
       choices.clear();
       for (const auto& [node, other] : nodes_) {
         if (MayPair(owner, node) && other.handicap == 1 && other.taken < kMostTaken &&
@@ -206,9 +247,9 @@ bool Placement::Regroup(const Filter& may_move) {
     }
     std::erase_if(choices, [&](NodeId node) { return spared_.contains(node); });
     if (choices.empty() || !may_move(tenure.id())) continue;
-    Assign(tenure, owner, std::ranges::min(choices, {}, [&](NodeId node) {
-             return std::pair(load_of_pair(owner, node), nodes_[node].followed);
-           }));
+    Plan(tenure, owner, std::ranges::min(choices, {}, [&](NodeId node) {
+           return std::pair(load_of_pair(owner, node), nodes_[node].followed);
+         }));
     nodes_[tenure.follower()].taken += load;
     moves += grouped ? kRegroupedForEachNode * kMovesAtOnce : 1;
     if (moves >= kRegroupedForEachNode * nodes_.size()) break;
@@ -231,11 +272,6 @@ bool Placement::Balance(const Filter& may_move) {
   return Regroup(may_move) || moves > 0;
 }
 
-double Placement::ToleranceOf(const Load& busiest) const {
-  if (behind_ && busiest.handicap == 1 && busiest.slowness < kVerySlow) return kImbalanceWhenBehind;
-  return busy_ ? kImbalanceWhenBusy : kImbalance;
-}
-
 bool Placement::MoveOne(int64_t Load::* role, const Filter& may_move, bool to_follower) {
   const bool owning = role == &Load::owned;
   std::vector<std::pair<double, NodeId>> by_burden;
@@ -248,19 +284,19 @@ bool Placement::MoveOne(int64_t Load::* role, const Filter& may_move, bool to_fo
   std::vector<pb::Tenure*> movable;
   for (pb::Tenure& tenure : *state_.mutable_roster()) {
     if ((owning ? tenure.owner() : tenure.follower()) == from && nodes_.contains(tenure.owner()) &&
-        tenure.whole_epoch() == tenure.epoch() && Weight(tenure) > 0 && may_move(tenure.id()) &&
-        (owning || !IsLight(tenure))) {
+        tenure.whole_epoch() == tenure.epoch() && !IsMoving(tenure) && Weight(tenure) > 0 &&
+        may_move(tenure.id()) && (owning || !IsLight(tenure))) {
       movable.push_back(&tenure);
     }
   }
   // The idlest may be in the wrong zone for all of them.
   for (const auto& [burden, to] : by_burden) {
     const double gap = most - burden;
-    if (gap <= ToleranceOf(nodes_[from]) * most) break;
+    if (gap <= (busy_ ? kImbalanceWhenBusy : kImbalance) * most) break;
     // Each move is a change of the state that all nodes read, which light loads do not repay.
     if (groups_ && idle_ && nodes_[from].handicap == 1 && gap < kHeavyLoad && 3 * burden > most)
       break;
-    if (spared_.contains(to) || nodes_[to].taken >= kMostTaken) continue;
+    if (spared_.contains(to) || (!to_follower && nodes_[to].taken >= kMostTaken)) continue;
     const double slowness = nodes_[to].handicap * (nodes_[from].slowness + nodes_[to].slowness) / 2;
     pb::Tenure* best = nullptr;
     for (pb::Tenure* tenure : movable) {
@@ -274,9 +310,9 @@ bool Placement::MoveOne(int64_t Load::* role, const Filter& may_move, bool to_fo
     nodes_[to].taken += Weight(*best);
     const NodeId follower = best->follower();
     if (owning) {
-      Assign(*best, to, !nodes_.contains(follower) || MayPair(to, follower) ? follower : from);
+      Plan(*best, to, !nodes_.contains(follower) || MayPair(to, follower) ? follower : from);
     } else {
-      Assign(*best, best->owner(), to);
+      Plan(*best, best->owner(), to);
     }
     return true;
   }

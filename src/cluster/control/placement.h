@@ -1,4 +1,7 @@
 // Chooses each tenure's owner and follower. Pure.
+//
+// A move that can wait is only planned at first, so that no host is late for it. See
+// journal/cluster/planned-moves.md.
 #pragma once
 
 #include <functional>
@@ -29,16 +32,16 @@ class Placement {
 
   // Places a tenure that has no batches yet.
   void PlaceNew(pb::Tenure& tenure);
-  // Moves tenures off the nodes that cannot serve them. These two return whether any moved.
+  // Moves tenures off the nodes that cannot serve them, or drain. Like the next and Balance, it
+  // returns whether it changed any.
   bool Repair();
+  // Makes the planned moves that are `due`. Repair must come first.
+  bool Complete(const std::function<bool(const pb::Tenure&)>& due);
   // Nodes have little CPU to spare, so Balance leaves less imbalance alone.
   void set_busy(bool busy) { busy_ = busy; }
   // Most have plenty, so it leaves much more.
   void set_idle(bool idle) { idle_ = idle; }
   bool idle() const { return idle_; }
-  // Final results lag, so a move has more to copy and holds up their repair. It leaves more then
-  // too.
-  void set_behind(bool behind) { behind_ = behind; }
   // Balance gives this node nothing more.
   void Spare(NodeId node) { spared_.insert(node); }
   // Moves a few tenures: those whose copies share a zone, and then from the busiest nodes to the
@@ -49,7 +52,7 @@ class Placement {
   struct Load {
     int64_t owned = 0;
     int64_t followed = 0;
-    int64_t taken = 0;  // In this round.
+    int64_t taken = 0;  // In this round, or by moves that are still planned.
     double slowness = 1;
     double handicap = 1;
     std::string zone;
@@ -60,6 +63,8 @@ class Placement {
   double Burden(const Load& load, int64_t Load::* role) const;
   void Count(const pb::Tenure& tenure, int sign);
   void Assign(pb::Tenure& tenure, NodeId owner, NodeId follower);
+  void SetPlan(pb::Tenure& tenure, NodeId owner, NodeId follower);
+  void Plan(pb::Tenure& tenure, NodeId owner, NodeId follower);
   NodeId Idlest(int64_t Load::* role) const;
   NodeId ChooseOwner(const pb::Tenure& tenure) const;
   NodeId ChooseFollower(const pb::Tenure& tenure, NodeId owner) const;
@@ -73,8 +78,6 @@ class Placement {
   bool Regroup(const Filter& may_move);
   // With `to_follower`, an owner and its follower swap their roles, so that nothing is copied.
   bool MoveOne(int64_t Load::* role, const Filter& may_move, bool to_follower = false);
-  // The part of the busiest node's burden by which it must differ from another's.
-  double ToleranceOf(const Load& busiest) const;
 
   pb::ControlState& state_;
   LoadOf load_of_;
@@ -83,8 +86,8 @@ class Placement {
   bool groups_ = false;  // There are enough nodes for that to matter, and some load is known.
   bool busy_ = false;
   bool idle_ = false;
-  bool behind_ = false;
   std::set<NodeId> spared_;
+  std::set<NodeId> leaving_;  // They drain, and can serve until others are prepared.
   int64_t usual_load_ = 1;
   // The load that costs as much as what each node does beside its streams.
   double shared_load_ = 0;

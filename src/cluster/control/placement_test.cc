@@ -29,10 +29,17 @@ class PlacementTest : public ::testing::Test {
 
   Placement Place() { return {state_, failing_, load_of_, slowness_}; }
 
+  // Returns whether anything moved.
+  static bool Balance(Placement placement) {
+    const bool moved = placement.Balance();
+    placement.Complete([](const pb::Tenure&) { return true; });
+    return moved;
+  }
+
   // Returns the number of rounds that moved anything.
   int Settle() {
     int rounds = 0;
-    for (; rounds < 1000 && Place().Balance(); ++rounds) {
+    for (; rounds < 1000 && Balance(Place()); ++rounds) {
       for (pb::Tenure& tenure : *state_.mutable_roster()) MarkWhole(state_, tenure);
     }
     return rounds;
@@ -114,7 +121,7 @@ TEST_F(PlacementTest, BusyNodesOfUnequalSpeedEndUpAboutAsBusyAndThenAtRest) {
     slowness_ = SlownessOf(efforts);
     Placement placement = Place();
     placement.set_busy(AnyIsBusy(efforts));
-    late_moves += placement.Balance() && round >= 100;
+    late_moves += Balance(placement) && round >= 100;
     for (pb::Tenure& tenure : *state_.mutable_roster()) MarkWhole(state_, tenure);
   }
   EXPECT_LT(busiest, 0.6 * 1.08);
@@ -128,6 +135,7 @@ TEST_F(PlacementTest, ANodeThatReturnsTakesHeavyStreamsOneAtATime) {
   AddNode();
   const auto on_it = [](const pb::Tenure& tenure) { return Serves(tenure, 15); };
   EXPECT_TRUE(Place().Balance());
+  Balance(Place());
   EXPECT_EQ(std::ranges::count_if(state_.roster(), on_it), 1);
   Settle();
   EXPECT_GT(std::ranges::count_if(state_.roster(), on_it), 60);
@@ -140,24 +148,38 @@ TEST_F(PlacementTest, AStarvedNodeShedsToTheFollowersOfItsStreams) {
   const pb::ControlState before = state_;
   Placement placement = Place();
   placement.set_busy(true);
-  placement.set_behind(true);
-  EXPECT_TRUE(placement.Balance());
+  EXPECT_TRUE(Balance(placement));
   EXPECT_LE(std::ranges::count(state_.roster(), 1, &pb::Tenure::owner), 31);
   for (int i = 0; i < state_.roster_size(); ++i)
     EXPECT_TRUE(Serves(before.roster(i), state_.roster(i).owner()));
 }
 
-TEST_F(PlacementTest, WhileFinalResultsLagOnlyALargeImbalanceIsMended) {
-  Make(10, 200);
-  const auto moves = [&](double slowness) {
-    slowness_ = {{3, slowness}};
-    Placement placement = Place();
-    placement.set_behind(true);
-    return placement.Balance();
+TEST_F(PlacementTest, ADrainingNodeServesUntilTheNextOnesArePreparedUnlessItGoesDown) {
+  Make(4, 8);
+  const auto on_it = [&] {
+    return std::ranges::count_if(state_.roster(), [](auto& tenure) { return Serves(tenure, 1); });
   };
-  EXPECT_FALSE(moves(1.2));
+  const auto before = on_it();
+  state_.mutable_members(0)->set_draining(true);
+  EXPECT_TRUE(Place().Repair());
+  EXPECT_FALSE(Place().Repair());
+  EXPECT_EQ(on_it(), before);
+  EXPECT_EQ(std::ranges::count_if(state_.roster(), IsMoving), before);
+  state_.mutable_members(0)->set_live(false);
+  EXPECT_TRUE(Place().Repair());
+  EXPECT_EQ(on_it(), 0);
+  EXPECT_EQ(std::ranges::count_if(state_.roster(), IsMoving), 0);
+}
+
+TEST_F(PlacementTest, AMoveToANodeThatGoesDownIsCalledOff) {
+  Make(3, 12);
+  AddNode();
+  const pb::ControlState before = state_;
   EXPECT_TRUE(Place().Balance());
-  EXPECT_TRUE(moves(1.3));
+  state_.mutable_members(3)->set_live(false);
+  EXPECT_TRUE(Place().Repair());
+  state_.mutable_members(3)->set_live(true);
+  EXPECT_EQ(state_.DebugString(), before.DebugString());
 }
 
 TEST_F(PlacementTest, AFailingDiskIsUsedOnlyIfThereIsNoOther) {

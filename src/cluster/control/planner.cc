@@ -16,10 +16,8 @@ constexpr Nanos kRoundInterval = kSecond;
 // its hosts, and may cost a second join.
 constexpr Nanos kShaky = 20 * kSecond;
 constexpr Nanos kSilent = 2 * kSecond;
-// For so long, a stream that has not caught up with its last move is not set back by another.
-constexpr Nanos kLongestCatchUp = 60 * kSecond;
-// From this lag of the seal on, the logs hold sliced windows, which a move must copy too.
-constexpr Nanos kBehind = 5 * kSecond;
+// A move is then made all the same, since its owner may be too slow to bring the next ones level.
+constexpr Nanos kLongestPreparation = 10 * kSecond;
 constexpr double kClearlySlow = 1.05;
 constexpr Nanos kFormerFor = 24 * 3600 * kSecond;
 
@@ -143,32 +141,37 @@ bool Planner::Plan(Control::Edit& edit, bool round) {
   Placement placement = PlacementOf(state, peers_);
   if (!placement.possible()) return changed;
   changed |= placement.Repair();
+  changed |= CompleteMoves(placement);
   const bool calm = std::ranges::all_of(
       state.roster(), [](const auto& tenure) { return tenure.whole_epoch() == tenure.epoch(); });
-  return (round && calm && Balance(state, placement)) || changed;
+  return (round && calm && Balance(placement)) || changed;
 }
 
-bool Planner::Balance(const pb::ControlState& state, Placement& placement) {
+bool Planner::CompleteMoves(Placement& placement) {
+  const Nanos now = loop_.Steady();
+  std::map<TenureId, Nanos> before = std::exchange(planned_at_, {});
+  return placement.Complete([&](const pb::Tenure& tenure) {
+    const auto is_prepared = [&](NodeId node) {
+      return node == 0 || !MustPrepare(tenure, node) ||
+             std::ranges::count(peers_.BeatOf(node).prepared(), tenure.id()) > 0;
+    };
+    const Nanos since = before.try_emplace(tenure.id(), now).first->second;
+    const bool due = now - since >= kLongestPreparation ||
+                     (is_prepared(tenure.next_owner()) && is_prepared(tenure.next_follower()));
+    if (!due) planned_at_[tenure.id()] = since;
+    return due;
+  });
+}
+
+bool Planner::Balance(Placement& placement) const {
   const Nanos now = loop_.Steady();
   for (const auto& [node, falls] : falls_) {
     const bool starting = !placement.idle() && HasJustStarted(peers_.BeatOf(node).effort());
     if (starting || now < falls.shaky_until) placement.Spare(node);
   }
-  const std::map<TenureId, Stay> before = std::exchange(stays_, {});
-  Window newest = 0;
-  for (const pb::Tenure& tenure : state.roster()) {
-    const auto known = before.find(tenure.id());
-    Stay stay = known == before.end() ? Stay{tenure.epoch()} : known->second;
-    if (stay.epoch != tenure.epoch()) stay = {tenure.epoch(), now + kLongestCatchUp};
-    stays_.emplace_hint(stays_.end(), tenure.id(), stay);
-    newest = std::max(newest, peers_.reports().Of(tenure.id()).data_before());
-  }
-  placement.set_behind(control_.Lead(newest) > WindowOf(kBehind));
-  return placement.Balance([&](TenureId id) {
-    const pb::Report& report = peers_.reports().Of(id);
-    // The timer of a silent host passes only to its follower.
-    return report.silence() < kSilent && (!report.slowed() || now >= stays_[id].settled_at);
-  });
+  // The timer of a silent host passes only to its follower.
+  return placement.Balance(
+      [&](TenureId id) { return peers_.reports().Of(id).silence() < kSilent; });
 }
 
 bool Planner::MarkLiving(pb::ControlState& state) const {

@@ -29,7 +29,8 @@ class Planner {
   void NoteFalls();
   bool Chosen() const;
   bool Plan(Control::Edit& edit, bool round);
-  bool Balance(const pb::ControlState& state, Placement& placement);
+  bool CompleteMoves(Placement& placement);
+  bool Balance(Placement& placement) const;
   bool MarkLiving(pb::ControlState& state) const;
   bool AcceptProposals(pb::ControlState& state) const;
   bool NoteSilences(pb::ControlState& state) const;
@@ -48,11 +49,7 @@ class Planner {
     Nanos shaky_until = 0;
   };
   std::map<NodeId, Falls> falls_;
-  struct Stay {
-    uint64_t epoch = 0;
-    Nanos settled_at = 0;
-  };
-  std::map<TenureId, Stay> stays_;
+  std::map<TenureId, Nanos> planned_at_;  // Of those that are moving.
   Stragglers stragglers_;
   Nanos next_round_ = 0;
   // What the last plan was made from.

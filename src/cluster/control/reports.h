@@ -28,6 +28,7 @@ class Reports {
   bool KnowsEveryMark() const;
   // Counts the reports that asked for a change of the state.
   uint64_t proposals() const { return proposals_; }
+  void NoteProposal() { ++proposals_; }
 
   // Sums up every tenure's progress, in a size that follows the number of late ones.
   pb::Overview Summarize() const;

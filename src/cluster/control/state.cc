@@ -35,7 +35,8 @@ std::vector<std::string> AddressesOf(const pb::ControlState& state) {
 }
 
 bool Involves(const pb::Tenure& tenure, NodeId node) {
-  return Serves(tenure, node) || std::ranges::count(tenure.missing(), node) > 0 ||
+  return Serves(tenure, node) || MustPrepare(tenure, node) ||
+         std::ranges::count(tenure.missing(), node) > 0 ||
          std::ranges::any_of(tenure.holders(), [&](const auto& h) { return h.node() == node; });
 }
 

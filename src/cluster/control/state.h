@@ -45,6 +45,14 @@ inline bool Serves(const pb::Tenure& tenure, NodeId node) {
   return tenure.owner() == node || tenure.follower() == node;
 }
 
+inline bool IsMoving(const pb::Tenure& tenure) { return tenure.next_owner() != 0; }
+
+// Whether the node has a copy to take or a slicer to start before the tenure moves.
+inline bool MustPrepare(const pb::Tenure& tenure, NodeId node) {
+  return node != tenure.owner() && (node == tenure.next_owner() ||
+                                    (node == tenure.next_follower() && node != tenure.follower()));
+}
+
 // Whether it has ended, and may yet get batches back from a disk: see salvage.h.
 inline bool AwaitsDisk(const pb::Tenure& tenure) {
   return tenure.ending() != pb::NOT_ENDED && (!tenure.missing().empty() || tenure.regaining());

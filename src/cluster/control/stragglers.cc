@@ -9,12 +9,15 @@ namespace {
 // median member's. Where all wait, moving work helps nobody.
 constexpr Nanos kLongWait = 100 * kMillisecond;
 constexpr int kTimesTheMedian = 3;
-// One that uses more of its cores than most members do is only busy or slow, which SlownessOf sees.
+// One that uses more cores than most members do is only busy or slow, which SlownessOf sees.
 // No fixed share tells that, since the kernel's networking may take half. These bound the share.
 constexpr double kGetsLittle = 1.0 / 3;
 constexpr double kGetsItsCores = 0.8;
 // Longer than it takes to catch up after a stall, or for a step to show.
 constexpr Nanos kStarvedFor = 3 * kSecond;
+// One that can get less than this part of most members' cores is not just catching up.
+constexpr double kDeprived = 0.75;
+constexpr Nanos kDeprivedFor = 600 * kMillisecond;
 // Each step makes a member's streams count so many times as much. The most at once take a third.
 constexpr double kStep = 1.1;
 constexpr uint32_t kMostSteps = 4;
@@ -23,7 +26,9 @@ constexpr uint32_t kMostRelief = 6 * kMostSteps;
 // on a relieved member must do its part.
 constexpr double kFull = 0.95;
 constexpr double kBusy = 0.7;
-// Only more work can show whether the neighbour has gone. The last step back costs most if not.
+// With this part of most members' cores, a deprived one's neighbour has gone.
+constexpr double kRestored = 0.95;
+// Otherwise only more work can show that. The last step back costs most if it has not.
 constexpr Nanos kEasyFor = 60 * kSecond;
 constexpr Nanos kEasyForLastStep = 300 * kSecond;
 // The others must be able to take the work.
@@ -64,46 +69,58 @@ void Stragglers::Observe(const pb::ControlState& state, const BeatOf& beat_of, N
   std::erase_if(spells_, [&](const auto& one) { return !FindById(state.members(), one.first); });
   std::vector<Nanos> waits;
   std::vector<double> shares;
+  std::vector<double> cores;
   for (const pb::Member& member : state.members()) {
     if (!member.live()) continue;
     waits.push_back(beat_of(member.id()).effort().wait());
     shares.push_back(beat_of(member.id()).effort().cpu_while_waiting());
+    cores.push_back(beat_of(member.id()).effort().cores());
   }
   std::ranges::sort(waits);
   std::ranges::sort(shares);
-  const double enough =
-      std::clamp(shares.empty() ? 0 : shares[shares.size() / 2], kGetsLittle, kGetsItsCores);
+  std::ranges::sort(cores);
+  usual_cores_ = cores.empty() ? 0 : cores[cores.size() / 2];
+  const double enough = usual_cores_ * std::clamp(shares.empty() ? 0 : shares[shares.size() / 2],
+                                                  kGetsLittle, kGetsItsCores);
   const Nanos median = waits.empty() ? 0 : waits[(waits.size() - 1) / 2];
   const Nanos limit = std::max(kLongWait, kTimesTheMedian * median);
   others_ = {};
   for (const pb::Member& member : state.members()) {
     Spell& spell = spells_.try_emplace(member.id(), Spell{0, steady, steady}).first->second;
     if (spell.relief != member.relief() || !member.live()) {
-      spell = {member.relief(), steady, steady, member.relief() == 0 ? 0 : spell.capacity};
+      if (member.relief() == 0) spell = {};
+      spell.relief = member.relief();
+      spell.starved_since = spell.easy_since = steady;
     }
     const pb::Beat& beat = beat_of(member.id());
-    spell.cpu = beat.effort().cpu_while_waiting();
+    spell.cores = beat.effort().cores();
+    spell.cpu = beat.effort().cpu_while_waiting() * spell.cores;
     // A heap that has overflowed waits for its disk, and moving its work would make that worse.
     const bool starved =
         beat.effort().wait() > limit && beat.usage().overflow_bytes() == 0 && spell.cpu < enough;
     (starved ? spell.easy_since : spell.starved_since) = steady;
-    if (steady - spell.starved_since >= kStarvedFor / 2) spell.capacity = spell.cpu;
+    if (starved) spell.deprived = spell.cores < kDeprived * usual_cores_;
+    if (starved && (spell.deprived || steady - spell.starved_since >= kStarvedFor / 2))
+      spell.capacity = spell.cpu;
     if (starved || !member.live() || member.draining() || member.relief() > 0) continue;
     ++others_.count;
-    others_.cpu += (spell.cpu - others_.cpu) / others_.count;
+    others_.cpu += (beat.effort().cpu_while_waiting() - others_.cpu) / others_.count;
   }
 }
 
 uint32_t Stragglers::ReliefAfter(const Spell& spell) const {
-  if (now_ - spell.starved_since >= kStarvedFor) {
+  if (now_ - spell.starved_since >=
+      (spell.deprived && spell.relief == 0 ? kDeprivedFor : kStarvedFor)) {
     if (others_.cpu >= kFull) return spell.relief;
     // Its work is about that of one of them.
     const double room = others_.count * (kFull - others_.cpu) / std::max(others_.cpu, 0.01);
     return std::min(spell.relief + std::max(StepsIn(1 + room), 1U), kMostRelief);
   }
   const Nanos easy = now_ - spell.easy_since;
-  if (spell.relief <= 1) return easy >= kEasyForLastStep ? 0 : spell.relief;
-  uint32_t back = easy >= kEasyFor ? kMostSteps : 0;
+  const bool restored = spell.deprived && spell.cores >= std::max(kRestored * usual_cores_,
+                                                                  spell.capacity / kDeprived);
+  if (spell.relief <= 1) return easy >= (restored ? kEasyFor : kEasyForLastStep) ? 0 : spell.relief;
+  uint32_t back = easy >= (restored ? kStarvedFor : kEasyFor) ? kMostSteps : 0;
   // It went on shedding while it worked off its backlog, and now uses less of what it can get.
   if (easy >= kStarvedFor && others_.cpu >= kBusy) {
     back = std::max(back, StepsIn(others_.cpu * spell.capacity / std::max(spell.cpu, 0.01)));

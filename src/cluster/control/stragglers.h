@@ -36,9 +36,11 @@ class Stragglers {
     uint32_t relief = 0;
     Nanos starved_since = 0;
     Nanos easy_since = 0;
-    // Shares of its cores: what it used when it was last starved, and what it uses now.
+    // In cores: what it used when it was last starved, what it uses now, and what it could.
     double capacity = 0;
     double cpu = 0;
+    double cores = 0;
+    bool deprived = false;  // It could get clearly fewer than most members, when last starved.
   };
   // The members that take what a starved one sheds.
   struct Others {
@@ -50,6 +52,7 @@ class Stragglers {
 
   std::map<NodeId, Spell> spells_;
   Others others_;
+  double usual_cores_ = 0;
   Nanos now_ = 0;
 };
 

@@ -9,6 +9,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "cluster/ingest/storage.h"
@@ -55,6 +56,8 @@ class Copy : public std::enable_shared_from_this<Copy> {
   void CacheFrom(uint64_t sequence);
   uint64_t cached_bytes() const { return cached_bytes_; }
 
+  // As another node last told it, while it was the owner.
+  std::optional<uint64_t> committed;
   // Runs, never from within a call, when the holdings have changed or a write has failed.
   Task on_change = [] {};
 

@@ -10,6 +10,12 @@ namespace {
 // In windows past the oldest open one. The first leaves room for the skew and a step of the join.
 constexpr Window kUrgentLead = 8;
 constexpr Window kFarLead = 60;
+// Priorities hold back only a backlog's slicing. Taking and copying it costs as much, so it is
+// paced while this node is busy, and more so once answers are old. What a failover leaves is not.
+constexpr Nanos kFailover = 4 * kSecond;
+constexpr double kBusyShare = 0.5;
+constexpr double kBusyPace = 4;
+constexpr double kHeldPace = 2.5;
 constexpr Nanos kSealSpeedPeriod = 1500 * kMillisecond;
 
 // What is in memory may all go to disk at once, so it must fit into the disk's reserve too.
@@ -66,6 +72,15 @@ bool Flow::HoldsBackOthers(const pb::Tenure& tenure) const {
 bool Flow::FarAhead(const pb::Tenure& tenure) const {
   const bool short_of_memory = budget_.used(Budget::kRecordMemory) > RecordLimit() / 2;
   return LeadOf(tenure) >= (short_of_memory ? kUrgentLead : kFarLead);
+}
+
+double Flow::CatchUpPace(const pb::Tenure& tenure, const pb::Mark& received) const {
+  // With no room, fresh data comes in only as the backlog is sealed.
+  if (tenure.replayed() || peers_.Now() - received.progress() < kFailover ||
+      DiskFor(tenure) != pb::DISK_OK)
+    return 0;
+  if (WindowOf(received.progress()) < held_before_) return kHeldPace;
+  return peers_.BeatOf(control_.self()).effort().cpu_while_waiting() > kBusyShare ? kBusyPace : 0;
 }
 
 pb::DiskLevel Flow::DiskFor(const pb::Tenure& tenure) const {

@@ -36,9 +36,10 @@ class Flow {
   bool SealGains() const { return seal_gains_; }
   // Whether every tenure is well past the seal, so that it waits for the join alone.
   bool JoinLags() const { return join_lags_; }
-  // As in ClusterView, and whether that applies to a slicer that has come so far.
+  // As in ClusterView.
   void HoldBacklog(Window before) { held_before_ = before; }
-  bool Held(Window complete_before) const { return complete_before < held_before_; }
+  // The most times real time at which a host that has sent so far may catch up. 0 for any speed.
+  double CatchUpPace(const pb::Tenure& tenure, const pb::Mark& received) const;
   // The worse of the owner's and the follower's.
   pb::DiskLevel DiskFor(const pb::Tenure& tenure) const;
   bool RecordsMustSpill() const {

@@ -58,18 +58,25 @@ void IngestPlane::FollowState() {
   replicas_.FollowState(remains_);
   spares_.FollowState();
   flow_.set_copies(replicas_.size());
-  auto before = std::exchange(owners_, {});
-  for (const pb::Tenure& tenure : context_.control.state().roster()) {
-    if (tenure.owner() != context_.control.self()) continue;
-    std::unique_ptr<OwnedTenure>& owner = owners_[tenure.id()] = std::move(before[tenure.id()]);
-    if (!owner) {
-      owner =
-          std::make_unique<OwnedTenure>(context_, replicas_.Of(tenure.id()), tenure, on_progress_);
-    }
+  const NodeId self = context_.control.self();
+  const auto& roster = context_.control.state().roster();
+  std::erase_if(owners_, [&](const auto& owner) {
+    const pb::Tenure* tenure = FindById(roster, owner.first);
+    if (tenure && tenure->owner() == self) return false;
+    owner.second->Resign();
+    return true;
+  });
+  auto were_coming = std::exchange(coming_, {});
+  for (const pb::Tenure& tenure : roster) {
+    const TenureId id = tenure.id();
+    const bool owns = tenure.owner() == self;
+    if (!owns && !MustPrepare(tenure, self)) continue;
+    std::unique_ptr<OwnedTenure>& owner = (owns ? owners_ : coming_)[id];
+    if (!owns && tenure.next_owner() != self) continue;
+    if (!owner) owner = std::move(were_coming[id]);
+    if (!owner)
+      owner = std::make_unique<OwnedTenure>(context_, replicas_.Of(id), tenure, on_progress_);
     owner->Follow(tenure);
-  }
-  for (const auto& [id, owner] : before) {
-    if (owner) owner->Resign();
   }
 }
 
@@ -79,7 +86,7 @@ void IngestPlane::Tick() {
   queue_.set_one_at_a_time(context_.budget.tight());
   flow_.Tick(context_.loop.Steady());
   const bool pressed = flow_.RecordsMustSpill() || context_.budget.tight();
-  bool busy = pressed;
+  bool busy = pressed || !coming_.empty();
   uint64_t record_bytes = 0;
   const Nanos now = context_.loop.Steady();
   for (const auto& [id, owner] : owners_) {
@@ -88,6 +95,11 @@ void IngestPlane::Tick() {
     // The batches of a collector that runs do it often enough.
     if (pressed || !resting || now - owner->appended_at() > kWindowLength + kTickInterval)
       owner->Advance();
+    record_bytes += owner->slicing().record_bytes();
+  }
+  for (const auto& [id, owner] : coming_) {
+    if (!owner) continue;
+    owner->Advance();
     record_bytes += owner->slicing().record_bytes();
   }
   context_.budget.Set(Budget::kRecordMemory, record_bytes);
@@ -150,6 +162,11 @@ void IngestPlane::Describe(pb::Beat& beat) const {
   beat.set_disk(storage_.level());
   *beat.mutable_counters() = counters_;
   storage_.Count(*beat.mutable_counters());
+  for (const auto& [id, owner] : coming_) {
+    const Copy& copy = *replicas_.Of(id);
+    const bool level = copy.committed && copy.durable().next_sequence() >= *copy.committed;
+    if (owner ? owner->prepared() : level) beat.add_prepared(id);
+  }
   if (!beat.has_reports()) return;
   for (const auto& [id, owner] : owners_) *beat.add_reports() = owner->Report();
 }

@@ -61,6 +61,8 @@ class IngestPlane {
   RawService raw_;
   Spares spares_;
   std::map<TenureId, std::unique_ptr<OwnedTenure>> owners_;
+  // The tenures that are moving here. Null for those that it is only to follow.
+  std::map<TenureId, std::unique_ptr<OwnedTenure>> coming_;
 };
 
 }  // namespace stitch

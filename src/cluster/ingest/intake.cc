@@ -17,6 +17,8 @@ using Reply = pb::AppendReply;
 // replay at full speed waits for the others, while a live host never waits for a late one.
 constexpr double kPace = 1.25;
 constexpr Nanos kPaceBurst = kSecond;
+// For a host that catches up at a pace. Fresh batches wait behind a longer call.
+constexpr uint64_t kPacedCredit = 1 << 20;
 // A collector that is known to be gone gets this long for what may still be on its way.
 constexpr Nanos kLastWords = kSecond;
 // One whose connection has ended is back within this time, if need be through another stitcher.
@@ -54,13 +56,12 @@ Reply ReplyAfterEnd(const pb::Tenure& tenure) {
 
 Intake::Intake(IngestContext& context, const pb::Tenure& tenure, Copy& copy,
                const Replicator& replicator, const Slicing& slicing)
-    : context_(context),
-      tenure_(tenure),
-      copy_(copy),
-      replicator_(replicator),
-      slicing_(slicing),
-      silence_(std::max(context.peers.reports().Of(tenure.id()).silence(), tenure.silence())),
-      watched_at_(context.loop.Steady()) {}
+    : context_(context), tenure_(tenure), copy_(copy), replicator_(replicator), slicing_(slicing) {}
+
+void Intake::Begin() {
+  silence_ = std::max(context_.peers.reports().Of(tenure_.id()).silence(), tenure_.silence());
+  watched_at_ = context_.loop.Steady();
+}
 
 void Intake::BeginEpoch() { closing_ = pb::NOT_ENDED; }
 
@@ -89,8 +90,12 @@ uint64_t Intake::Credit() const {
   if (disk >= pb::DISK_EXHAUSTED) return copy_.BytesFrom(0) == 0;
   if (!live_ && context_.loop.Steady() < paced_until_ && flow.FarAhead(tenure_)) return 0;
   if (copy_.BytesFrom(slicing_.position()) >= flow.DiskAllowance()) return 0;
-  return std::min<uint64_t>(flow.Allowance() - std::min(flow.Allowance(), copy_.cached_bytes()),
-                            kMaxCredit);
+  uint64_t most = kMaxCredit;
+  if (flow.CatchUpPace(tenure_, copy_.received()) > 0) {
+    if (context_.loop.Steady() < catches_up_at_) return 0;
+    most = kPacedCredit;
+  }
+  return std::min(flow.Allowance() - std::min(flow.Allowance(), copy_.cached_bytes()), most);
 }
 
 void Intake::Append(const AppendCall& call, Network::Respond respond) {
@@ -179,6 +184,10 @@ Reply::Status Intake::TakeOne(const Bytes& batch) {
   const double seconds = std::clamp(1e-9 * header.progress - 1e-9 * header.begin, 0.0, 1.0);
   paced_until_ = std::max(paced_until_, context_.loop.Steady() - kPaceBurst);
   if (context_.flow.FarAhead(tenure_)) paced_until_ += std::lround(seconds / kPace * kSecond);
+  if (const double pace = context_.flow.CatchUpPace(tenure_, copy_.received()); pace > 0) {
+    catches_up_at_ =
+        std::max(catches_up_at_, called_at_ - kCreditWait) + std::lround(seconds / pace * kSecond);
+  }
   const double decay = 1 - seconds / kLoadMemorySeconds;
   recent_bytes_ = recent_bytes_ * decay + batch.size();
   recent_seconds_ = recent_seconds_ * decay + seconds;

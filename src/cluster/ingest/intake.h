@@ -28,6 +28,8 @@ class Intake {
   Intake(IngestContext& context, const pb::Tenure& tenure, Copy& copy, const Replicator& replicator,
          const Slicing& slicing);
 
+  // Call this when the node has become the owner.
+  void Begin();
   void Append(const AppendCall& call, Network::Respond respond);
   void BeginEpoch();
   // Answers the waiting call if its time has come, and watches for the long silence.
@@ -75,12 +77,13 @@ class Intake {
   std::shared_ptr<const bool> hung_up_;  // Of its own collector's latest call.
   uint64_t granted_ = 0;
   pb::Ending closing_ = pb::NOT_ENDED;
-  Nanos silence_;
-  Nanos watched_at_;
+  Nanos silence_ = 0;
+  Nanos watched_at_ = 0;
   Nanos called_at_ = 0;
   std::optional<Nanos> denied_at_;  // When a call last waited in vain for credit.
   Nanos paced_until_ = 0;
-  bool live_ = true;  // Its batches are about now.
+  Nanos catches_up_at_ = 0;  // When a host that is held to a pace may send again.
+  bool live_ = true;         // Its batches are about now.
   double recent_bytes_ = 0;
   double recent_seconds_ = 0;
 };

@@ -17,11 +17,13 @@ OwnedTenure::OwnedTenure(IngestContext& context, std::shared_ptr<Copy> copy,
       copy_(std::move(copy)),
       tenure_(tenure),
       on_progress_(std::move(on_progress)),
-      replicator_(context, tenure_, *copy_, [this] { Advance(); }),
+      replicator_(
+          context, tenure_, *copy_, [this] { Advance(); },
+          [this](uint64_t sequence) { return slicing_.Shortcut(sequence); }),
       slicing_(context, tenure_, *copy_, [this] { Advance(); }),
       intake_(context, tenure_, *copy_, replicator_, slicing_) {
   copy_->on_change = [this] { Advance(); };
-  replicator_.BeginEpoch();
+  if (owns()) TakeOver();
 }
 
 OwnedTenure::~OwnedTenure() {
@@ -29,12 +31,29 @@ OwnedTenure::~OwnedTenure() {
   copy_->CacheFrom(UINT64_MAX);
 }
 
+void OwnedTenure::TakeOver() {
+  replicator_.BeginEpoch();
+  slicing_.TakeOver();
+  intake_.Begin();
+}
+
+void OwnedTenure::Prepare() {
+  if (!copy_->committed) return;
+  if (!prepared_) slicing_.TakeOver();
+  slicing_.Advance(std::min(*copy_->committed, copy_->durable().next_sequence()), false);
+  if (slicing_.position() >= *copy_->committed && !std::exchange(prepared_, true))
+    context_.peers.TellPlanner();
+}
+
 void OwnedTenure::Follow(const pb::Tenure& tenure) {
   if (tenure.ending() != tenure_.ending() && tenure.ending() != pb::CLOSED) {
     Log("stream {:016x} of host {:?} has ended before batch {}: {}", tenure.stream(), tenure.host(),
         tenure.end().next_sequence(), EndingName(tenure.ending()));
   }
-  if (std::exchange(tenure_, tenure).epoch() != tenure.epoch()) {
+  const pb::Tenure before = std::exchange(tenure_, tenure);
+  if (owns() && before.owner() != tenure.owner()) {
+    TakeOver();
+  } else if (owns() && before.epoch() != tenure.epoch()) {
     replicator_.BeginEpoch();
     intake_.BeginEpoch();
   }
@@ -48,6 +67,7 @@ void OwnedTenure::Append(const AppendCall& call, Network::Respond respond) {
 
 void OwnedTenure::Advance() {
   if (context_.control.stopped()) return;
+  if (!owns()) return Prepare();
   replicator_.Advance();
 
   // What an earlier owner acknowledged can be sliced while the follower still catches up.

@@ -11,6 +11,8 @@ namespace stitch {
 
 // All that a node does for a tenure that it owns. Each part looks at the others and does what is
 // due, so Advance may be called at any time, and must be called now and then.
+//
+// The next owner of a planned move has one too, which only slices what the owner has committed.
 class OwnedTenure {
  public:
   // `on_progress` is called when the slicer has completed a window.
@@ -31,9 +33,14 @@ class OwnedTenure {
   void Resign() { intake_.Dismiss(); }
 
   pb::Report Report() const;
+  // Whether a next owner has caught up.
+  bool prepared() const { return prepared_; }
   const Slicing& slicing() const { return slicing_; }
 
  private:
+  bool owns() const { return tenure_.owner() == context_.control.self(); }
+  void TakeOver();
+  void Prepare();
   bool Destroyed() const;
   bool AwaitsSuccessor();
 
@@ -46,6 +53,7 @@ class OwnedTenure {
   Intake intake_;
   Window reported_window_ = 0;
   bool proposing_ = false;
+  bool prepared_ = false;
   std::optional<Nanos> awaits_until_;
 };
 

@@ -69,8 +69,10 @@ void Replicas::Store(const pb::CopyRequest& request, std::vector<Bytes> parts,
   const pb::Tenure& tenure = *FindById(context_.control.state().roster(), request.tenure());
   // Credits hold back new batches, and this holds back a rebuild. Its owner still serves the
   // records, so windows seal and make room.
-  if (context_.storage.level() >= pb::DISK_EXHAUSTED && tenure.whole_epoch() != tenure.epoch() &&
-      !parts.empty() && !context_.flow.Urgent(tenure)) {
+  const bool rebuilds =
+      tenure.whole_epoch() != tenure.epoch() || !Serves(tenure, context_.control.self());
+  if (context_.storage.level() >= pb::DISK_EXHAUSTED && rebuilds && !parts.empty() &&
+      !context_.flow.Urgent(tenure)) {
     return respond({});
   }
   if (request.chunk().windows().empty()) {
@@ -80,6 +82,7 @@ void Replicas::Store(const pb::CopyRequest& request, std::vector<Bytes> parts,
     }
     parts.resize(taken);
   }
+  Admit(request)->committed = request.committed();
   Admit(request)->Accept(request.chunk(), std::move(parts), [=, this] {
     pb::CopyReply reply;
     if (const auto copy = Admit(request)) {

@@ -10,6 +10,7 @@ constexpr Nanos kRetryDelay = 100 * kMillisecond;
 // A dead node ends the epoch sooner than this, so it matters only for a lost message.
 constexpr Nanos kBaseTimeout = kSecond;
 constexpr Nanos kTimeoutPerByte = 1000;
+constexpr Nanos kShortcutPatience = 2 * kSecond;
 
 bool Same(const pb::Holdings& a, const pb::Holdings& b) {
   return a.next_sequence() == b.next_sequence() && a.checkpoint() == b.checkpoint() &&
@@ -18,11 +19,13 @@ bool Same(const pb::Holdings& a, const pb::Holdings& b) {
 
 }  // namespace
 
-Replicator::Replicator(IngestContext& context, const pb::Tenure& tenure, Copy& copy, Task changed)
+Replicator::Replicator(IngestContext& context, const pb::Tenure& tenure, Copy& copy, Task changed,
+                       Shortcut shortcut)
     : context_(context),
       tenure_(tenure),
       copy_(copy),
       changed_(std::move(changed)),
+      shortcut_(std::move(shortcut)),
       committed_(tenure.start().next_sequence()) {}
 
 void Replicator::BeginEpoch() {
@@ -72,6 +75,10 @@ void Replicator::Fetch(std::vector<pb::Member> sources) {
 
 void Replicator::Advance() {
   if (!recovered_) return;
+  // A node drops its copy when its move is called off.
+  std::erase_if(links_, [&](const auto& link) {
+    return !link.second.pushing && !Involves(tenure_, link.first);
+  });
   const pb::ControlState& state = context_.control.state();
   const bool was_active = std::exchange(active_, false);
   uint64_t on_all = copy_.durable().next_sequence();
@@ -95,16 +102,23 @@ void Replicator::Advance() {
   }
   active_ = true;
   committed_ = std::max(committed_, on_all);
+  for (const NodeId node : {tenure_.next_owner(), tenure_.next_follower()}) {
+    if (node != 0 && !Serves(tenure_, node)) Level(node);
+  }
 }
 
 std::optional<uint64_t> Replicator::Level(NodeId node) {
-  Link& link = links_[node];
+  Link& link = links_.try_emplace(node, context_.loop.Steady()).first->second;
   const pb::Member* member = FindById(context_.control.state().members(), node);
   if (member && !link.pushing) Push(*member, link);
   return link.holdings ? std::optional(link.holdings->next_sequence()) : std::nullopt;
 }
 
 void Replicator::Push(const pb::Member& member, Link& link) {
+  if (link.holdings && context_.loop.Steady() - link.made_at < kShortcutPatience &&
+      shortcut_(link.holdings->next_sequence())) {
+    return;
+  }
   // An empty chunk asks what the node has.
   Copy::Parcel parcel =
       link.holdings ? copy_.Beyond(*link.holdings, context_.flow.Allowance()) : Copy::Parcel();
@@ -112,6 +126,7 @@ void Replicator::Push(const pb::Member& member, Link& link) {
   link.pushing = true;
   pb::CopyRequest request;
   *request.mutable_chunk() = parcel.chunk;
+  request.set_committed(committed_);
   const Task resume = [this, &link] {
     link.pushing = false;
     changed_();

@@ -4,6 +4,7 @@
 //   3. is then active, and commits each batch that both disks have synced.
 // Until the planner has recorded the new pair, a later owner may recover from an old holder. So
 // each of those must have a batch too, and if one is down the owner waits for the planner.
+// The nodes of a planned move are brought level too, but nothing waits for them.
 #pragma once
 
 #include <map>
@@ -18,8 +19,12 @@ namespace stitch {
 
 class Replicator {
  public:
+  // Whether a copy that lacks the batches from this one on had better wait for a new checkpoint.
+  using Shortcut = std::function<bool(uint64_t sequence)>;
+
   // `tenure` is kept up to date by the caller. `changed` is called when anything below has changed.
-  Replicator(IngestContext& context, const pb::Tenure& tenure, Copy& copy, Task changed);
+  Replicator(IngestContext& context, const pb::Tenure& tenure, Copy& copy, Task changed,
+             Shortcut shortcut);
 
   void BeginEpoch();
   // Call this when the tenure or the copy has changed.
@@ -34,6 +39,7 @@ class Replicator {
   using OnReply = std::function<void(const pb::CopyReply&, std::vector<Bytes> parts)>;
   // Another copy that is kept level.
   struct Link {
+    Nanos made_at = 0;
     std::optional<pb::Holdings> holdings;
     bool pushing = false;
   };
@@ -52,6 +58,7 @@ class Replicator {
   const pb::Tenure& tenure_;
   Copy& copy_;
   Task changed_;
+  Shortcut shortcut_;
   Lifetime epoch_;
 
   std::optional<uint64_t> recovered_;  // No batch from this one on was acknowledged before.

@@ -1,5 +1,7 @@
 #include "cluster/ingest/rig_test.h"
 
+#include <array>
+
 #include "analysis/slice/trace_test.h"
 #include "cluster/control/stragglers.h"
 #include "trace/protocol/methods.h"
@@ -16,9 +18,9 @@ constexpr Nanos kBatchLength = 100 * kMillisecond;
 constexpr Window kLargestStep = 20;
 
 // A server whose requests are often open across a batch's or a window's end.
-const std::vector<std::string>& Serving(int seconds, int requests_per_second) {
-  static std::map<std::pair<int, int>, std::vector<std::string>> made;
-  std::vector<std::string>& batches = made[{seconds, requests_per_second}];
+const std::vector<std::string>& Serving(int seconds, int requests_per_second, int plain_calls) {
+  static std::map<std::array<int, 3>, std::vector<std::string>> made;
+  std::vector<std::string>& batches = made[{seconds, requests_per_second, plain_calls}];
   if (!batches.empty()) return batches;
   Trace trace;
   const Id thread = trace.Thread("worker");
@@ -26,6 +28,8 @@ const std::vector<std::string>& Serving(int seconds, int requests_per_second) {
   const Nanos period = kSecond / requests_per_second / kUnit;
   for (int i = 0; i < seconds * requests_per_second; ++i) {
     trace.At(i * period + Mix(i) % (period / 2)).Receive(thread, socket, 1 + Mix(i, 1) % 999);
+    for (int call = 0; call < plain_calls; ++call)
+      trace.Call(thread, Op::kOther, 0, Mix(i, call) % INT32_MAX);
     trace.At((i + 1) * period - 1 - Mix(i, 2) % (period / 4)).Write(thread, socket);
   }
   return batches = trace.Encode();
@@ -88,7 +92,8 @@ void Rig::Start(sim::Machine& machine, NodeOptions options) {
 void Rig::AddHost() {
   Host& host = hosts.emplace_back(Host{fmt::format("host{}", hosts.size()), world.Random()});
   const Nanos past = options_.full_speed ? 86400 * kSecond : 0;
-  for (const std::string& batch : Serving(options_.seconds, options_.requests_per_second)) {
+  for (const std::string& batch :
+       Serving(options_.seconds, options_.requests_per_second, options_.plain_calls)) {
     BatchHeader header = ReadBatchHeader(batch);
     header.stream = host.stream;
     header.host = host.name;

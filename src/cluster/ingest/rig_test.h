@@ -28,6 +28,7 @@ class Rig {
     int hosts = 4;
     int seconds = 20;
     int requests_per_second = 10;
+    int plain_calls = 0;      // In each request. They make batches larger, and not records.
     bool full_speed = false;  // The streams are dated in the past, and sent at once.
     NodeOptions node;
   };

@@ -11,23 +11,21 @@ namespace {
 
 // A new owner slices again from the last stored checkpoint, so these bound its work.
 constexpr Nanos kSnapshotInterval = 10 * kSecond;
+constexpr uint64_t kMostUncovered = 1 << 20;
+constexpr uint64_t kCheckpointsUncovered = 6;  // Or so many times its size, if that is more.
+constexpr Nanos kLeastSnapshotInterval = 3 * kSecond;
 constexpr Nanos kSealPatience = 4 * kSecond;
 // A join that lags is short of CPU or network, and a spill would take more of both.
 constexpr Nanos kSlowJoinPatience = 20 * kSecond;
 // Records that wait for a late host go to disk this often, once the join has had time to read them.
 constexpr Nanos kSpillInterval = 2 * kSecond;
 constexpr Window kJustSliced = 2;
-constexpr Nanos kFresh = 3 * kSecond;
-constexpr Nanos kLongestFailover = 5 * kSecond;
+// A stream that is no further behind does not yield. Each window that is joined without it needs a
+// repair, which costs more than catching up.
+constexpr Nanos kFresh = 10 * kSecond;
 constexpr Nanos kStoreRetry = 200 * kMillisecond;
 // A job's records are counted against the budget only when it ends.
 constexpr uint64_t kJobBatches = 16;
-// A backlog that must yield to fresh data gets so many batches in each period, and so still
-// shrinks: at three times real time while this node is short of CPU, and twice once answers are
-// old.
-constexpr int64_t kBatchesOfAPeriod = 4;
-constexpr Nanos kStrainedJobPeriod = 130 * kMillisecond;
-constexpr Nanos kHeldJobPeriod = 190 * kMillisecond;
 // A busy collector sends several times in this long. A light one is late only after longer.
 constexpr Nanos kRest = 400 * kMillisecond;
 // A slicer that is restored takes about so many times the size of its checkpoint.
@@ -41,6 +39,8 @@ constexpr uint64_t kTightJobBatches = 2;
 constexpr uint64_t kLightBytes = 256 << 10;
 constexpr Nanos kDelayForAStream = 50 * kMillisecond;
 constexpr Nanos kMostDelay = 30 * kSecond;
+// Fewer batches are copied sooner than a checkpoint is made to stand for them.
+constexpr uint64_t kLeastShortcut = 512 << 10;
 
 }  // namespace
 
@@ -101,10 +101,10 @@ Slicing::Slicing(IngestContext& context, const pb::Tenure& tenure, Copy& copy, T
       copy_(copy),
       changed_(std::move(changed)),
       at_(copy.checkpoint()),
-      replay_before_(copy.received().next_sequence()),
-      takes_over_(context.peers.Now() - copy.received().progress() < kLongestFailover),
       // Streams that start together must not all save at once.
-      next_snapshot_(context.loop.Steady() + context.loop.Random() % kSnapshotInterval) {}
+      next_snapshot_(context.loop.Steady() + context.loop.Random() % kSnapshotInterval) {
+  TakeOver();
+}
 
 Slicing::~Slicing() {
   ChargeSlicer(0);
@@ -230,7 +230,23 @@ void Slicing::Forget(Window before) {
   resliced_.erase(resliced_.begin(), resliced_.lower_bound(sealed_before - join::kSeamWindows));
 }
 
+void Slicing::TakeOver() {
+  replay_before_ = copy_.received().next_sequence();
+  takes_over_ = context_.peers.Now() - copy_.received().progress() < kFresh;
+}
+
+bool Slicing::Shortcut(uint64_t sequence) {
+  const uint64_t saved = copy_.BytesFrom(sequence) - copy_.BytesFrom(std::max(sequence, limit_));
+  const uint64_t instead = record_bytes_ + copy_.checkpoint_location().size;
+  const bool soon = !takes_turns_ && (takes_over_ || !IsBacklog(at_.mark()));
+  const bool pays = soon && saved > kLeastShortcut + 2 * instead;
+  shortcut_ |= pays;
+  return pays;
+}
+
 void Slicing::Advance(uint64_t limit, bool truncate) {
+  limit_ = limit;
+  const bool shortcut = std::exchange(shortcut_, false);
   if (!running_ && RankOf(copy_.checkpoint()) > RankOf(at_)) {
     // Another owner has been further.
     engine_ = {};
@@ -247,35 +263,16 @@ void Slicing::Advance(uint64_t limit, bool truncate) {
   // New batches would wait too long behind a replay or for a turn to be worth their memory. On
   // disk more of them may wait, which makes turns longer.
   copy_.CacheFrom(position() < replay_before_ || takes_turns_ ? UINT64_MAX : position());
-  StoreSnapshot();
+  StoreSnapshot(shortcut);
   SpillRecords();
   if (running_ || at_.finished()) return;
-  if (const Nanos period = JobPeriod(); period > 0) {
-    const Nanos waited = context_.loop.Steady() - started_at_;
-    if (waited < period) return;
-    const uint64_t end =
-        position() + std::min<uint64_t>(waited * kBatchesOfAPeriod / period, kJobBatches);
-    truncate &= limit <= end;
-    limit = std::min(limit, end);
-  }
   const bool yields = context_.flow.RecordsMustSpill() && !context_.flow.Urgent(tenure_) &&
                       position() >= replay_before_;
-  yields ? Slice(position(), false) : Slice(limit, truncate);
+  yields ? Slice(position(), false, shortcut) : Slice(limit, truncate, shortcut);
 }
 
 bool Slicing::IsBacklog(const pb::Mark& mark) const {
   return !tenure_.replayed() && context_.peers.Now() - mark.progress() > kFresh;
-}
-
-Nanos Slicing::JobPeriod() const {
-  // A slicer that takes turns must use them, and is slow enough as it is.
-  if (!engine_.slicer || turn_ || takes_over_) return 0;
-  // With no room, fresh data comes in only as the backlog is sealed.
-  if (context_.flow.DiskFor(tenure_) != pb::DISK_OK) return 0;
-  if (context_.flow.Held(at_.next_window())) return kHeldJobPeriod;
-  // After a failover, answers lack this host until it has caught up.
-  const bool yields = IsBacklog(at_.mark()) && position() >= replay_before_;
-  return yields && context_.queue.strained() ? kStrainedJobPeriod : 0;
 }
 
 bool Slicing::Pressed() const {
@@ -289,17 +286,21 @@ bool Slicing::WaitsForLateHost() const {
   return !records_.empty() && !flow.Urgent(tenure_) && !flow.JoinLags() && !flow.SealGains();
 }
 
-bool Slicing::SnapshotDue() const {
+bool Slicing::SnapshotDue(bool wanted) const {
   const uint64_t uncovered = copy_.BytesFrom(0) - copy_.BytesFrom(position());
   const Nanos delay =
       std::min(kMostDelay, kDelayForAStream * (std::ssize(context_.control.state().roster()) - 1));
-  const Nanos due = next_snapshot_ + (uncovered < kLightBytes ? delay : 0);
+  Nanos due = next_snapshot_ + (uncovered < kLightBytes ? delay : 0);
+  if (uncovered >=
+      std::max(kMostUncovered, kCheckpointsUncovered * copy_.checkpoint_location().size))
+    due -= kSnapshotInterval - kLeastSnapshotInterval;
   return !snapshot_ && uncovered > 0 &&
-         (context_.loop.Steady() >= due || context_.flow.DiskFor(tenure_) != pb::DISK_OK ||
+         (wanted || context_.loop.Steady() >= due ||
+          context_.flow.DiskFor(tenure_) != pb::DISK_OK ||
           uncovered >= context_.flow.DiskAllowance() / 2);
 }
 
-void Slicing::Slice(uint64_t limit, bool truncate) {
+void Slicing::Slice(uint64_t limit, bool truncate, bool shortcut) {
   // A new slicer grows by leaps, and its memory counts only when a job ends.
   const uint64_t most = std::min(context_.budget.tight() ? kTightJobBatches : kJobBatches,
                                  1 + position() - tenure_.start().next_sequence());
@@ -315,12 +316,12 @@ void Slicing::Slice(uint64_t limit, bool truncate) {
   const bool turn_over =
       end >= std::min(limit, turn_ends_) ? context_.queue.contended() : context_.queue.overdrawn();
   const bool pack = turn_ ? turn_over : engine_.slicer && !Fits();
-  const bool snapshot = SnapshotDue() || (pack && !snapshot_ && MustStow());
+  const bool snapshot =
+      SnapshotDue(shortcut && end >= limit_) || (pack && !snapshot_ && MustStow());
   if (inputs.empty() && !truncate && !snapshot && !(pack && engine_.slicer)) return;
   if (!engine_.slicer && !turn_ && !Fits()) return AskForTurn();
 
   running_ = true;
-  started_at_ = context_.loop.Steady();
   const auto job =
       std::make_shared<Job>(Job{.at = at_,
                                 .restore = restore,
@@ -406,7 +407,7 @@ void Slicing::SpillRecords() {
   }));
 }
 
-void Slicing::StoreSnapshot() {
+void Slicing::StoreSnapshot(bool wanted) {
   const Nanos now = context_.loop.Steady();
   if (!snapshot_ || storing_ || now < next_store_) return;
   pb::CheckpointHead& head = snapshot_->head;
@@ -415,7 +416,7 @@ void Slicing::StoreSnapshot() {
   const bool overdue = now - snapshot_->taken_at >= patience || WaitsForLateHost();
   const bool can_wait = (!overdue || context_.flow.SealGains()) && !Pressed() &&
                         copy_.BytesFrom(0) < 2 * context_.flow.DiskAllowance();
-  if (!sealed && can_wait) return;
+  if (!sealed && can_wait && !wanted) return;
 
   std::vector<Bytes> parts;
   pb::Chunk chunk = RecordsBefore(head.next_window(), parts);

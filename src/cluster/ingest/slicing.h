@@ -30,6 +30,10 @@ class Slicing {
 
   // Starts whatever is due. Batches before `limit` may be sliced; with `truncate`, none follows.
   void Advance(uint64_t limit, bool truncate);
+  // The batches that the copy has by now were another owner's, and answers may wait for them.
+  void TakeOver();
+  // As in Replicator. If so, the next Advance works towards that checkpoint.
+  bool Shortcut(uint64_t sequence);
 
   uint64_t position() const { return at_.mark().next_sequence(); }
   Progress progress() const;
@@ -63,15 +67,14 @@ class Slicing {
   void AskForTurn();
   void Forget(Window before);
   bool IsBacklog(const pb::Mark& mark) const;
-  Nanos JobPeriod() const;
   bool Pressed() const;
   bool WaitsForLateHost() const;
-  bool SnapshotDue() const;
-  void Slice(uint64_t limit, bool truncate);
+  bool SnapshotDue(bool wanted) const;
+  void Slice(uint64_t limit, bool truncate, bool shortcut);
   void Sliced(Job& job);
   pb::Chunk RecordsBefore(Window end, std::vector<Bytes>& parts);
   void SpillRecords();
-  void StoreSnapshot();
+  void StoreSnapshot(bool wanted);
 
   IngestContext& context_;
   const pb::Tenure& tenure_;
@@ -86,11 +89,13 @@ class Slicing {
   uint64_t turn_ends_ = 0;     // Before this batch, if others wait.
   uint64_t slicer_bytes_ = 0;  // As charged to the budget.
   pb::CheckpointHead at_;
-  bool running_ = false;    // Or waiting for its turn.
-  Nanos started_at_ = 0;    // The latest job.
-  Nanos moved_at_ = 0;      // When it last took a batch.
-  uint64_t replay_before_;  // Earlier batches were on disk before this slicer began.
-  bool takes_over_;  // Its host is punctual, and answers lack it until this slicer has caught up.
+  bool running_ = false;  // Or waiting for its turn.
+  Nanos moved_at_ = 0;    // When it last took a batch.
+  uint64_t limit_ = 0;    // As in the last Advance.
+  bool shortcut_ = false;
+  uint64_t replay_before_ = 0;  // Earlier batches were on disk before this slicer began.
+  // Its host is punctual, and answers lack it until this slicer has caught up.
+  bool takes_over_ = false;
 
   std::map<Window, Bytes> records_;
   uint64_t record_bytes_ = 0;

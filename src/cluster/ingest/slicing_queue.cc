@@ -8,9 +8,6 @@ namespace {
 // About a millisecond of slicing. A job counts for some more than its input, for the upkeep.
 constexpr uint64_t kGatheredBytes = 32 << 10;
 constexpr uint64_t kBytesOfAJob = 1 << 10;
-// Priorities do nothing under a container's CPU quota, which shows only in how long jobs take.
-constexpr Nanos kSlowJob = 80 * kMillisecond;
-constexpr Nanos kStrainedFor = 2 * kSecond;
 
 }  // namespace
 
@@ -80,12 +77,8 @@ void SlicingQueue::Start(Job job) {
   if (!job.work) return loop_.Post(std::move(job.done));
   loop_.Offload(job.backlog && !job.urgent ? Loop::Pool::kSpare : Loop::Pool::kBacklog,
                 std::move(job.work),
-                [this, bytes = job.bytes, backlog = job.backlog, begun = loop_.Steady(),
-                 done = std::move(job.done)] {
+                [this, bytes = job.bytes, backlog = job.backlog, done = std::move(job.done)] {
                   used_ -= bytes;
-                  if (!backlog && loop_.Steady() - begun >= kSlowJob) {
-                    strained_until_ = loop_.Steady() + kStrainedFor;
-                  }
                   --(backlog ? backlog_ : fresh_);
                   done();
                   Dispatch();

@@ -46,8 +46,6 @@ class SlicingQueue {
   // Whether those who have turns should end them soon, and whether at once, since they have grown.
   bool contended() const { return !awaiting_memory_.empty() || overdrawn(); }
   bool overdrawn() const { return turns_ > 1 && used_ > Room(); }
-  // Whether fresh jobs have lately been slow, so that there is no CPU to spare.
-  bool strained() const { return loop_.Steady() < strained_until_; }
   // For jobs that take memory, while the process has none to spare.
   void set_one_at_a_time(bool on) { one_at_a_time_ = on; }
 
@@ -62,7 +60,6 @@ class SlicingQueue {
   const uint64_t memory_;
   const int threads_;
   bool one_at_a_time_ = false;
-  Nanos strained_until_ = 0;
   uint64_t used_ = 0;
   int turns_ = 0;
   // Jobs that run, or wait for memory.

@@ -66,22 +66,6 @@ TEST(SlicingQueue, SmallJobsShareAThreadAndLargeOnesDoNot) {
   }
 }
 
-TEST(SlicingQueue, IsStrainedForAWhileAfterASlowFreshJob) {
-  sim::World world(1);
-  sim::Machine& machine = world.AddMachine("node");
-  machine.Start([](sim::Process&) { return nullptr; });
-  SlicingQueue queue(machine.process(), 10, 8);
-  for (const bool backlog : {true, false}) {
-    queue.Run({0, backlog, [] {}, [] {}});
-    machine.Pause(200 * kMillisecond);
-    world.RunFor(300 * kMillisecond);
-    EXPECT_EQ(queue.strained(), !backlog);
-  }
-  queue.Run({0, false, [] {}, [] {}});
-  world.RunFor(2 * kSecond);
-  EXPECT_FALSE(queue.strained());
-}
-
 TEST(SlicingQueue, ABacklogGetsOneThreadBesideFreshJobsAndAllWhenTheyAreDone) {
   sim::World world(1);
   sim::Machine& machine = world.AddMachine("node");

@@ -51,5 +51,22 @@ TEST(Stragglers, ShedNoMoreThanTheOthersCanTake) {
   }
 }
 
+TEST(CatchingUp, GoesAtAPaceOnlyOnABusyNode) {
+  for (const double busy : {0.0, 0.7}) {
+    Rig rig({.nodes = 1, .hosts = 1, .seconds = 50, .requests_per_second = 20000});
+    rig.node(0).cores = 1;
+    rig.node(0).compute_time = 2 * kMillisecond;
+    KeepBusy(rig, busy);
+    rig.hosts[0].lag = sim::kForever;
+    rig.world.RunFor(36 * kSecond);
+    rig.hosts[0].lag = 0;
+    const auto caught_up = [&] {
+      return sim::kEpoch + rig.world.now() - StartOf(rig.sealed_before()) < 2 * kSecond;
+    };
+    EXPECT_EQ(rig.world.RunUntil(caught_up, 2 * kSecond), busy == 0);
+    EXPECT_TRUE(rig.world.RunUntil(caught_up, 10 * kSecond));
+  }
+}
+
 }  // namespace
 }  // namespace stitch
