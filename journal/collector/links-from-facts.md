@@ -73,3 +73,24 @@ Nor was remembering a task's connection: Python gives a dead task's address to t
 
 The collector's own reading took 6.3% beside a pool of threads, and now 1.2%: its search for a greenlet made a system call for each word that was no address. Types were learnt that much later, too, so 68 to 94% of that scenario's graphs had been right, and now 98.6% are.
 Naming functions fell from up to 3% to 0.3% for Node.js. We did not change it: samples are now named two dozen at a time, and the earlier figure was from another machine.
+
+### Shorter walks
+
+A walk for bare streams on uvloop had about 26 reads and 13 lookups, and nearly all of its samples were on the first touch of a cache line. So we went for fewer lines.
+These are shares of that service in runs of 20,000 requests, two builds at once, on a Xeon VM at a load of 50 to 90. Runs of one build differ by up to 0.4 points.
+
+| Change | Share |
+|---|--:|
+| Before | 4.6, 5.0% |
+| Recent rules in a direct table, each in one line; the dict of running tasks in one or two reads; no lookup of the socket | 4.2, 4.3% |
+| That, with 80 bytes of each object read in place of 160 | 4.3% |
+| That first change, with the way from a call's socket to its `StreamReader` remembered for a second | 3.8% |
+| All three | 2.9% |
+| **And the way from a client's reader or transport to its socket, and the thread's description** | 2.6% |
+
+Tasks and futures are still never remembered. What is remembered belongs to one connection until that is closed, and counts only while the kernel's socket is still the same.
+
+The pool of threads went only from 3.1 to 2.7%. Its walk passes objects that the loop has just made on another CPU, and each is new for each call.
+The collector's own reading there was mostly one search for greenlets in each new thread, which is now made only if the process has that library.
+
+perf's names of BPF programs were wrong whenever another collector had ended during a run, which was why some runs had no sample. The tool now goes by the address that our own program was given.

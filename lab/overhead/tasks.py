@@ -31,16 +31,20 @@ class Profiled(Run):
 
 
 def shares(profile: Path) -> tuple[float, float]:
-    script = ["perf", "script", "--fields=comm,ip,sym", f"--input={profile}"]
+    script = ["perf", "script", "--fields=comm,ip,sym", "--show-bpf-events", f"--input={profile}"]
+    text = subprocess.check_output(script, text=True, errors="replace")
+    # perf confuses the names of programs that have had the same address.
+    ((start, size),) = re.findall(r"stitch .* addr (\w+) len (\d+) .* 0x0 .*_tasks_client", text)
+    walk = range(int(start, 16), int(start, 16) + int(size))
     samples: Counter[str] = Counter()
-    for stack in subprocess.check_output(script, text=True, errors="replace").split("\n\n"):
+    for stack in re.sub(r"(?m)^.*PERF_RECORD.*\n", "", text).split("\n\n"):
         if stack.lstrip().startswith("stitch"):
             samples["reading"] += "process_vm_readv" in stack
         else:
             samples["service"] += 1
-            samples["walks"] += "find_tasks_client" in stack
+            samples["walks"] += any(int(at, 16) in walk for at in re.findall(r"\tf\w{15}", stack))
     if not samples["walks"]:
-        raise RuntimeError("no walk was sampled, or perf missed the programs' names")
+        raise RuntimeError("no walk was sampled")
     return samples["walks"] / samples["service"], samples["reading"] / samples["service"]
 
 

@@ -53,10 +53,7 @@ struct object {
   bool paired;
   bool exact[2];  // `bytes` can be trusted. TCP: `key` can, by the first.
   bool udp;
-  union {
-    bool named;   // A file that was locked: its name is sent.
-    bool linked;  // A socket: the client of its last call is known. See links/bpf/tasks.h.
-  };
+  bool named;        // A file that was locked: its name is sent.
   u8 rechecks;       // A Unix socket: how often the repair of its counts is still to be checked.
   u32 unseen_calls;  // As of when `exact` was last judged.
   struct surveyed surveyed;

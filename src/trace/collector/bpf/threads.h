@@ -65,7 +65,9 @@ struct thread {
   bool name_in_doubt;  // As in thread_record.
   bool was_told;       // It has read from a pipe or the like, or may have a request's arguments.
   bool of_server;      // What started it is known to have had input.
+  struct python_thread python;
   struct object_view view;
+  struct python_rule rule;  // For that object.
 };
 
 // A thread's state is in the seat that its task's address leads to, which takes no helper call to

@@ -205,7 +205,7 @@ int on_exec(u64* arguments) {
   thread->kept_name[0] = thread->has_input = thread->was_named = 0;
   thread->after_input = thread->name_in_doubt = false;
   thread->was_told = thread->of_server;
-  thread->tasks.awaits = false;
+  thread->tasks.awaits = thread->tasks.described = 0;
   thread->epoch = 0;
   emit_for(task, thread, EV_EXEC);
   tell_news();

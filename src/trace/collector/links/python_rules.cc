@@ -136,16 +136,16 @@ uint64_t LoopInDict(const CPython& python, uint64_t state) {
 
 }  // namespace
 
-std::optional<python_thread> DescribeThread(const CPython& python, uint64_t thread_pointer) {
+std::optional<python_thread> DescribeHub(const CPython& python, uint64_t thread_pointer) {
+  const uint64_t greenlet = PlaceOfRunningGreenlet(python, thread_pointer);
+  return greenlet != 0 ? std::optional(python_thread{greenlet}) : std::nullopt;
+}
+
+std::optional<python_thread> DescribeLoop(const CPython& python, uint64_t state) {
   const ProcessMemory& memory = python.memory();
-  const uint64_t state = python.ThreadState(thread_pointer);
-  if (state == 0) return std::nullopt;
   const uint64_t place = python.minor() >= 13 ? PlaceOfLoop(python, state) : 0;
   const uint64_t loop = python.minor() >= 13 ? memory.Read(place) : LoopInDict(python, state);
-  if (python.Base(python.TypeOf(loop), "AbstractEventLoop") == 0) {
-    const uint64_t greenlet = PlaceOfRunningGreenlet(python, thread_pointer);
-    return greenlet != 0 ? std::optional(python_thread{greenlet}) : std::nullopt;
-  }
+  if (python.Base(python.TypeOf(loop), "AbstractEventLoop") == 0) return std::nullopt;
   python_thread thread = {.loop = loop,
                           .frame = python.PlaceOfFrame(state),
                           .coroutine_type = python.addresses().coroutine_type,
@@ -163,9 +163,7 @@ std::optional<python_thread> DescribeThread(const CPython& python, uint64_t thre
 }
 
 // The outermost frames of a thread stay where they are for as long as it lives.
-std::optional<python_thread> DescribeWorker(const CPython& python, uint64_t thread_pointer,
-                                            uint64_t id) {
-  const uint64_t state = python.ThreadState(thread_pointer);
+std::optional<python_thread> DescribeWorker(const CPython& python, uint64_t state, uint64_t id) {
   for (const auto& [function, variable] : kWorkers) {
     if (const uint64_t job = python.Local(state, function, variable)) {
       return python_thread{.running_task = job,
@@ -181,10 +179,14 @@ std::optional<python_thread> DescribeWorker(const CPython& python, uint64_t thre
 
 std::optional<python_rule> RuleFor(const CPython& python, const task_question& question,
                                    uint64_t example) {
-  if (question.asked == ASK_FOR_SOCKET) return TowardSocket(python, question.subject, example);
-  if (python.Base(question.subject, "uvloop.loop.UVStream") != 0)
-    return RuleOfUvTransport(python, question.subject, example);
-  return python_rule{TowardWaiter(python, question.subject, example)};
+  const uint64_t type = question.subject;
+  const bool of_uv = python.Base(type, "uvloop.loop.UVStream") != 0;
+  std::optional<python_rule> rule = question.asked == ASK_FOR_SOCKET
+                                        ? TowardSocket(python, type, example)
+                                    : of_uv ? RuleOfUvTransport(python, type, example)
+                                            : python_rule{TowardWaiter(python, type, example)};
+  if (rule) rule->lasts = of_uv || rule->gives_descriptor || python.NameOf(type) == "StreamReader";
+  return rule;
 }
 
 }  // namespace stitch::links

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <bpf/bpf.h>
 
+#include <algorithm>
 #include <condition_variable>
 #include <thread>
 
@@ -19,6 +20,13 @@ constexpr size_t kMostProcesses = 1 << 12;
 constexpr size_t kMostQuestions = 1 << 12;
 // Finding a thread's loop takes some hundred reads.
 constexpr Nanos kLookAgainAfter = 10 * kSecond;
+
+// A search for them takes a thousand reads.
+bool HasGreenlets(uint32_t pid) {
+  return std::ranges::any_of(MappedCode(ProcFolder(pid)), [](const auto& code) {
+    return code.path.find("greenlet") != code.path.npos;
+  });
+}
 
 class Tasks : public Extension {
  public:
@@ -99,10 +107,12 @@ class Tasks : public Extension {
     next = now + std::min((now - BirthOf(record.pid)) / 16, kLookAgainAfter);
     const ProcessMemory::Glance glance;  // If it finds nothing, it is asked again.
     const CPython python(record.pid, addresses);
-    std::optional<python_thread> thread = DescribeThread(python, question.subject);
+    const uint64_t state = python.ThreadState(question.subject);
+    if (state == 0) return;
+    std::optional<python_thread> thread = DescribeLoop(python, state);
     process.has_loop |= thread && thread->loop != 0;
-    if (!thread && process.has_loop)
-      thread = DescribeWorker(python, question.subject, record.example);
+    if (!thread && process.has_loop) thread = DescribeWorker(python, state, record.example);
+    if (!thread && HasGreenlets(record.pid)) thread = DescribeHub(python, question.subject);
     if (thread) bpf_map_update_elem(threads_, &question, &*thread, BPF_ANY);
   }
 

@@ -88,7 +88,7 @@ void Binary::ReadGoTables(const std::filesystem::path& path) {
   if (go_) go_module_ = MainModuleOf(*go_);
 }
 
-bool Binary::DescribeGo(uint64_t address, Site& site) const {
+bool Binary::DescribeGo(uint64_t address, CodeSite& site) const {
   const auto function = go_ ? go_->FunctionAt(address) : std::nullopt;
   const auto frame_size = function ? go_->FrameSize(address) : std::nullopt;
   if (!frame_size) return false;
@@ -102,8 +102,8 @@ bool Binary::DescribeGo(uint64_t address, Site& site) const {
   constexpr std::array<std::string_view, 6> kLast = {"runtime.goexit",      "runtime.mstart",
                                                      "runtime.mcall",       "runtime.morestack",
                                                      "runtime.systemstack", "runtime.asmcgocall"};
-  site.base = std::ranges::count(kLast, site.function) != 0 ? Site::Base::kOutermost
-                                                            : Site::Base::kStackPointer;
+  site.base = std::ranges::count(kLast, site.function) != 0 ? CodeSite::Base::kOutermost
+                                                            : CodeSite::Base::kStackPointer;
   // On arm64 a frame ends with the return address, and on x86-64 it follows that.
   site.frame_size = static_cast<int32_t>(*frame_size + (kArm64 ? 0 : sizeof(address)));
   if (kArm64) site.saved_return = -site.frame_size;
@@ -129,7 +129,7 @@ uint64_t Binary::Bias(uint64_t start, uint64_t file_offset) const {
   return start - (code_.address + file_offset - code_.file_offset);
 }
 
-const Site& Binary::SiteAt(uint64_t address, bool innermost) {
+const CodeSite& Binary::SiteAt(uint64_t address, bool innermost) {
   if (sites_.size() == kMaxSites) {
     sites_.clear();
     functions_.clear();
@@ -147,7 +147,7 @@ const Site& Binary::SiteAt(uint64_t address, bool innermost) {
   return at->second;
 }
 
-void Binary::Name(uint64_t address, Site& site) {
+void Binary::Name(uint64_t address, CodeSite& site) {
   if (const std::optional<uint64_t> start = symbols_->StartOfFunction(address)) {
     std::string& name = functions_[*start];
     if (const auto symbol = name.empty() ? symbols_->FunctionAt(address) : std::nullopt)
@@ -159,7 +159,7 @@ void Binary::Name(uint64_t address, Site& site) {
   site.reason = ReasonOfRuntime(site.function);
 }
 
-void Binary::ReadUnwindRule(uint64_t address, Site& site) const {
+void Binary::ReadUnwindRule(uint64_t address, CodeSite& site) const {
   Dwarf_Frame* found = nullptr;
   if (unwind_tables_ == nullptr || dwarf_cfi_addrframe(unwind_tables_, address, &found) != 0)
     return;
@@ -168,7 +168,7 @@ void Binary::ReadUnwindRule(uint64_t address, Site& site) const {
   Dwarf_Op* rule = nullptr;
   size_t steps = 0;
   site.has_rule = true;
-  site.base = Site::Base::kOutermost;
+  site.base = CodeSite::Base::kOutermost;
   // 0 if the register is unchanged, and nothing if it is lost or its rule is unusual.
   const auto saved_at = [&](int number) -> std::optional<int32_t> {
     if (dwarf_frame_register(found, number, room.data(), &rule, &steps) != 0) return std::nullopt;
@@ -180,7 +180,8 @@ void Binary::ReadUnwindRule(uint64_t address, Site& site) const {
   if (!saved_return) return;
   if (dwarf_frame_cfa(found, &rule, &steps) != 0 || steps != 1 || rule->atom != DW_OP_bregx) return;
   if (rule->number != kStackPointer && rule->number != kFramePointer) return;
-  site.base = rule->number == kStackPointer ? Site::Base::kStackPointer : Site::Base::kFramePointer;
+  site.base =
+      rule->number == kStackPointer ? CodeSite::Base::kStackPointer : CodeSite::Base::kFramePointer;
   site.frame_size = static_cast<int32_t>(rule->number2);
   site.saved_frame_pointer = saved_at(kFramePointer).value_or(0);
   site.saved_return = *saved_return;

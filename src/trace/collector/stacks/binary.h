@@ -21,7 +21,7 @@ struct Dwarf_CFI_s;
 namespace stitch {
 
 // One instruction: whose it is, and how to get from there to the caller.
-struct Site {
+struct CodeSite {
   // The register that the caller's stack pointer is at a fixed distance from.
   enum class Base : uint8_t { kFramePointer, kStackPointer, kOutermost };
 
@@ -51,7 +51,7 @@ class Binary {
   uint64_t Bias(uint64_t start, uint64_t file_offset) const;
 
   // Valid until the next call. `innermost` is false for an address within a call's instruction.
-  const Site& SiteAt(uint64_t address, bool innermost);
+  const CodeSite& SiteAt(uint64_t address, bool innermost);
 
   // Whether that could wait for a file server.
   bool MayStallAt(uint64_t address) const { return remote_ && !sites_.contains(address); }
@@ -73,9 +73,9 @@ class Binary {
 
   void ReadSegments();
   void ReadGoTables(const std::filesystem::path& path);
-  bool DescribeGo(uint64_t address, Site& site) const;
-  void Name(uint64_t address, Site& site);
-  void ReadUnwindRule(uint64_t address, Site& site) const;
+  bool DescribeGo(uint64_t address, CodeSite& site) const;
+  void Name(uint64_t address, CodeSite& site);
+  void ReadUnwindRule(uint64_t address, CodeSite& site) const;
   bool Spins(uint64_t address) const;
 
   bool own_;
@@ -92,7 +92,7 @@ class Binary {
   InlinedCalls inlined_;
   std::unique_ptr<GoProgram> go_;
   std::string go_module_;
-  absl::node_hash_map<uint64_t, Site> sites_;
+  absl::node_hash_map<uint64_t, CodeSite> sites_;
   absl::flat_hash_map<uint64_t, std::string> functions_;  // Of those, by their starts.
 };
 

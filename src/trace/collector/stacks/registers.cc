@@ -28,10 +28,11 @@ std::optional<uint64_t> Registers::Read(uint64_t address) const {
   return word ? word : WordAt(stack_.outer_bytes, address - stack_.outer_address);
 }
 
-Registers::Step Registers::Return(const Site& site) {
-  const uint64_t caller = (site.base == Site::Base::kStackPointer ? sp_ : bp_) + site.frame_size;
+Registers::Step Registers::Return(const CodeSite& site) {
+  const uint64_t caller =
+      (site.base == CodeSite::Base::kStackPointer ? sp_ : bp_) + site.frame_size;
   const bool in_register = site.saved_return == 0;
-  if (site.base == Site::Base::kOutermost || (in_register ? !innermost_ : caller <= sp_))
+  if (site.base == CodeSite::Base::kOutermost || (in_register ? !innermost_ : caller <= sp_))
     return Step::kOutermost;
   const auto returns_to = in_register ? stack_.lr : Read(caller + site.saved_return);
   if (!returns_to) return Step::kNotCopied;
@@ -43,14 +44,14 @@ Registers::Step Registers::Return(const Site& site) {
   return *returns_to != 0 ? Step::kCaller : Step::kOutermost;
 }
 
-bool Registers::Resume(uint64_t call, const Site& site) {
+bool Registers::Resume(uint64_t call, const CodeSite& site) {
   if (sp_ >= stack_.outer_address) return false;
   for (uint64_t at = stack_.outer_address + kWord; const auto word = Read(at); at += kWord) {
     if (Unsigned(*word) != call + 1) continue;
     ip_ = call;
     sp_ = at - site.saved_return;
     // A function that keeps a frame pointer saves its caller's next to the return address.
-    if (site.base == Site::Base::kFramePointer) bp_ = Read(at - kWord).value_or(0);
+    if (site.base == CodeSite::Base::kFramePointer) bp_ = Read(at - kWord).value_or(0);
     return true;
   }
   return false;

@@ -44,12 +44,12 @@ class Registers {
   std::optional<uint64_t> Read(uint64_t address) const;
 
   enum class Step : uint8_t { kCaller, kOutermost, kNotCopied };
-  Step Return(const Site& site);
+  Step Return(const CodeSite& site);
   void SkipTo(uint64_t sp) { sp_ = std::max(sp_, sp); }
 
   // Skips what was not copied of a recursion, to its next frame that the outer part has. `call` is
   // where the recursion calls itself, and `site` describes that.
-  bool Resume(uint64_t call, const Site& site);
+  bool Resume(uint64_t call, const CodeSite& site);
 
  private:
   const StackCopy& stack_;

@@ -28,7 +28,7 @@ StackFrame FrameOfCompiled(std::string_view entry) {
   return {std::move(name), own, true};
 }
 
-void AddFrames(const Site& site, std::string_view path, std::vector<StackFrame>& frames) {
+void AddFrames(const CodeSite& site, std::string_view path, std::vector<StackFrame>& frames) {
   if (IsInterpreter(site.function)) return frames.push_back(InterpretedFrame());
   StackFrame frame{site.function, site.own, !site.function.empty(), site.reason};
   if (!frame.named) frame.name = "[" + std::string(path.substr(path.rfind('/') + 1)) + "]";
@@ -167,12 +167,12 @@ std::optional<std::vector<StackFrame>> Unwinder::Unwind(const StackCopy& stack, 
 std::optional<std::vector<StackFrame>> Unwinder::Walk(const StackCopy& stack,
                                                       const AddressSpace& space, Files files,
                                                       bool& met_new_code) {
-  static const Site kWithFramePointer;
+  static const CodeSite kWithFramePointer;
   std::vector<StackFrame> frames;
   std::vector<uint64_t> seen;
   frames.reserve(kUsualFrames);
   seen.reserve(kUsualFrames);
-  std::optional<std::pair<uint64_t, Site>> recursion;
+  std::optional<std::pair<uint64_t, CodeSite>> recursion;
   Registers registers(stack);
   RuntimeReader* const reader = ReaderOf(stack.process);
   // If the application is written in a runtime's language, all native code is a library's.
@@ -180,7 +180,7 @@ std::optional<std::vector<StackFrame>> Unwinder::Walk(const StackCopy& stack,
   for (size_t steps = 0; steps < kMaxSteps && frames.size() < kMaxFrames; ++steps) {
     const uint64_t instruction = registers.instruction();
     const AddressSpace::Code* code = space.CodeAt(instruction);
-    const Site* site = &kWithFramePointer;
+    const CodeSite* site = &kWithFramePointer;
     const bool in_file = code != nullptr && code->path.starts_with('/');
     if (in_file) {
       Binary* binary = BinaryOf(space, *code, files);

@@ -18,8 +18,8 @@ constexpr Nanos kCallerTrusted = 200 * kMillisecond;
 // Below an interpreted frame's pointer.
 constexpr uint64_t kCallersStack = 8, kMethod = 24, kBytecode = kArm64 ? 72 : 64;
 
-Site SiteWithFrame(int32_t bytes) {
-  return {.base = Site::Base::kStackPointer,
+CodeSite SiteWithFrame(int32_t bytes) {
+  return {.base = CodeSite::Base::kStackPointer,
           .frame_size = bytes,
           .saved_frame_pointer = bytes > 8 ? -16 : 0,
           .saved_return = bytes > 0 ? -8 : 0};
@@ -112,11 +112,11 @@ class JavaReader : public RuntimeReader {
 
   // Routines, such as those that copy arrays, keep a frame pointer. Adapters and the stubs of
   // virtual calls have no frame.
-  Site SiteOfStub(const CodeBlob& blob, const Registers& registers) const {
+  CodeSite SiteOfStub(const CodeBlob& blob, const Registers& registers) const {
     const bool bare = registers.innermost() && blob.kind != CodeBlob::Kind::kRoutines &&
                       code_.Contains(registers.BareReturn());
     if (blob.frame_bytes > 0) return SiteWithFrame(blob.frame_bytes);
-    return bare ? SiteWithFrame(kBareFrame) : Site();
+    return bare ? SiteWithFrame(kBareFrame) : CodeSite();
   }
 
   JavaVm vm_;

@@ -40,11 +40,15 @@ enum {
 enum { EAGER_QUESTIONS = 32 };  // About one thread. After so many it will hardly run a loop.
 enum { PYTHON_MOST_STEPS = 64, PYTHON_MOST_KEYS = 64 };
 
+static __always_inline void view_bytes(struct object_view* view, u64 start, u64 bytes) {
+  view->start = start;
+  view->bytes =
+      is_address(start) && !bpf_probe_read_user(view->words, bytes, (void*)start) ? bytes : 0;
+}
+
 static __always_inline void view_object(struct object_view* view, u64 object) {
-  view->start = object - VIEW_BEFORE;
-  if (!is_address(object) ||
-      bpf_probe_read_user(view->words, sizeof(view->words), (void*)view->start) != 0)
-    view->start = 0;
+  enum { BEFORE = 32, AFTER = 48 };  // All that most steps need.
+  view_bytes(view, object - BEFORE, BEFORE + AFTER);
 }
 
 // As word_if_address, from the view if that has it.
@@ -52,7 +56,7 @@ __noinline u64 viewed_word(const struct object_view* view, u64 address) {
   if (!view) return 0;
   u64 index = (address - view->start) / sizeof(u64);
   barrier_var(index);
-  if (index >= VIEW_WORDS || !view->start) return word_if_address(address);
+  if (index >= VIEW_WORDS || address - view->start >= view->bytes) return word_if_address(address);
   barrier_var(index);
   return view->words[index];
 }
@@ -85,6 +89,23 @@ __noinline u64 python_item(u64 dict, u64 key) {
   bpf_loop(head.entries < PYTHON_MOST_KEYS ? head.entries : PYTHON_MOST_KEYS, try_python_key,
            &search, 0);
   return search.value;
+}
+
+// The same in the dict of running tasks, which is mostly empty or has one loop as its last entry.
+static __always_inline u64 running_task_of(struct object_view* view, u64 dict, u64 loop) {
+  enum { HEAD_WORDS = sizeof(struct python_keys) / sizeof(u64), SMALL_ENTRIES = 5 };
+  view_bytes(view, dict + PY_SIZE, PY_DICT_VALUES - PY_SIZE);
+  if (!viewed_word(view, dict + PY_SIZE)) return 0;
+  view_bytes(view, viewed_word(view, dict + PY_DICT_KEYS), sizeof(view->words));
+  const struct python_keys* head = (void*)view->words;
+  u64 last = head->entries - 1;
+  barrier_var(last);
+  if (view->bytes && head->log_index_bytes == 3 && !head->only_strings && last < SMALL_ENTRIES) {
+    barrier_var(last);
+    const u64* entry = &view->words[HEAD_WORDS + 1 + 3 * last];
+    if (entry[1] == loop) return entry[2];
+  }
+  return python_item(dict, loop);
 }
 
 // An object's attributes are in an array beside it, until something asks for its dict.
@@ -158,51 +179,118 @@ __noinline int ask_about_task(const struct thread* thread, u64 subject, u32 aske
   return true;
 }
 
-// Null until user space has answered. The thread has viewed the object.
-static __always_inline const struct python_rule* python_rule_for(const struct thread* thread,
-                                                                 u64 object, u32 field, u32 asked) {
+// Rules that were used in this epoch, each in one cache line. As with shortcuts, a mix of two
+// writes fails the check.
+struct recent_rule {
+  u64 check;
+  struct python_rule rule;
+} __attribute__((aligned(64)));
+
+enum { RECENT_RULE_BITS = 10 };
+static struct recent_rule recent_rules[1 << RECENT_RULE_BITS];
+
+static __always_inline u64 check_of_rule(const struct python_rule* rule, u64 tag) {
+  const u64* words = (const u64*)rule;
+  u64 sum = spread(words[0] + spread(words[1] + spread(words[2] + spread(words[3] + words[4]))));
+  return tag + sum + epoch;
+}
+
+// Puts the rule in `thread`. Returns false until user space has answered.
+__noinline int find_python_rule(struct thread* thread, u64 subject, u32 asked, u64 example) {
   static const struct python_rule unanswered;
-  struct task_question question = {viewed_word(&thread->view, object + field), thread->process,
-                                   asked};
-  if (!question.subject) return 0;
+  if (!thread || !subject) return false;
+  struct python_rule* own = &thread->rule;
+  u64 tag = spread(subject) + spread(spread(thread->process) + asked);
+  struct recent_rule* recent = &recent_rules[hash_index(tag, RECENT_RULE_BITS)];
+  *own = recent->rule;
+  barrier();
+  if (likely(recent->check == check_of_rule(own, tag))) return true;
+  struct task_question question = {subject, thread->process, asked};
   const struct python_rule* rule = bpf_map_lookup_elem(&python_rules, &question);
-  if (rule) return rule;
-  bpf_map_update_elem(&python_rules, &question, &unanswered, BPF_NOEXIST);
-  if (!ask_about_task(thread, question.subject, asked, object))
-    bpf_map_delete_elem(&python_rules, &question);
-  return 0;
+  if (!rule) {
+    bpf_map_update_elem(&python_rules, &question, &unanswered, BPF_NOEXIST);
+    if (!ask_about_task(thread, subject, asked, example))
+      bpf_map_delete_elem(&python_rules, &question);
+    return false;
+  }
+  *own = *rule;
+  barrier();
+  if (own->step.kind == LEADS_NOWHERE) return true;  // Its answer may be yet to come.
+  recent->rule = *own;
+  recent->check = check_of_rule(own, tag);
+  return true;
+}
+
+// Null until user space has answered. The thread has viewed the object.
+static __always_inline const struct python_rule* python_rule_for(struct thread* thread, u64 object,
+                                                                 u32 field, u32 asked) {
+  u64 subject = viewed_word(&thread->view, object + field);
+  return find_python_rule(thread, subject, asked, object) ? &thread->rule : 0;
 }
 
 struct python_walk {
   struct thread* thread;
-  const struct python_thread* python;
   u64 at;
   u64 fields;  // Those of the last task that was passed. After a dead end, its arguments.
   u32 dead_ends;
-  u32 client;  // Its descriptor plus 1.
+  u32 awaited;    // It has passed a future.
+  u32 client;     // Its descriptor plus 1,
+  u32 client_id;  // or its id.
+  // Objects that last as long as a connection: the farthest of the call's, and the nearest of the
+  // client's.
+  u64 lasting[2];
 };
+
+// Spares the next walks of this epoch their first and last steps. A call's socket, by its id, leads
+// to its lasting object, and a client's lasting object to its socket.
+struct stride {
+  u64 check;
+  u64 to;
+};
+enum { STRIDE_BITS = 12 };
+static struct stride strides[1 << STRIDE_BITS];
+
+static __always_inline struct stride* stride_from(const struct thread* thread, u64 from) {
+  return &strides[hash_index(from + thread->process, STRIDE_BITS)];
+}
+
+static __always_inline u64 check_of_stride(const struct thread* thread, u64 object, u32 socket) {
+  return spread(object + spread((u64)socket << 32 | thread->process)) + epoch;
+}
 
 // The task that nobody awaits is the server's own, and has the connection among its arguments.
 static __always_inline long try_next_argument(struct python_walk* walk) {
   enum { ARGUMENTS = 2, TAG_BITS = 3 };
   if (!walk->fields || walk->dead_ends == ARGUMENTS) return 1;
+  struct object_view* view = &walk->thread->view;
   if (walk->dead_ends == 0) {
-    const struct object_view* view = &walk->thread->view;
-    u64 type = walk->python->coroutine_type;
-    u64 coroutine = viewed_word(view, walk->fields + 8);
-    if (word_if_address(coroutine + PY_TYPE) != type) {
-      coroutine = viewed_word(view, walk->fields + 16);
+    u64 type = walk->thread->python.coroutine_type;
+    view_bytes(view, walk->fields + 8, 16);
+    u64 coroutine = viewed_word(view, walk->fields + 8),
+        next = viewed_word(view, walk->fields + 16);
+    view_bytes(view, coroutine + PY_TYPE, sizeof(view->words));
+    if (viewed_word(view, coroutine + PY_TYPE) != type) {
+      coroutine = next;
       if (word_if_address(coroutine + PY_TYPE) != type) return 1;
     }
-    walk->fields = coroutine + walk->python->coroutine_size;
+    walk->fields = coroutine + walk->thread->python.coroutine_size;
   }
-  walk->at = word_if_address(walk->fields + 8 * walk->dead_ends++) & ~TAG_BITS;
+  walk->at = viewed_word(view, walk->fields + 8 * walk->dead_ends++) & ~TAG_BITS;
   return 0;
+}
+
+// 0 if that socket has been closed.
+__noinline u32 known_client(const struct thread* thread, u64 object) {
+  if (!thread) return 0;
+  struct stride stride = *stride_from(thread, object);
+  u64 bases;
+  u32 id = stride.to ? take_tcp_shortcut(stride.to, epoch, &bases) : 0;
+  return stride.check == check_of_stride(thread, object, id) ? id : 0;
 }
 
 static long walk_python(u32 index, struct python_walk* walk) {
   u32 asked = walk->dead_ends ? ASK_FOR_SOCKET : ASK_FOR_WAITER;
-  u64 at = walk->at, minor = walk->python->minor;
+  u64 at = walk->at, minor = walk->thread->python.minor;
   struct object_view* view = &walk->thread->view;
   if (!at) return try_next_argument(walk);
   view_object(view, at);
@@ -210,14 +298,22 @@ static long walk_python(u32 index, struct python_walk* walk) {
   if (rule && rule->step.kind == LEADS_BY_CODE)
     rule = python_rule_for(walk->thread, at, PY_FUNCTION_CODE, asked);
   if (!rule) return try_next_argument(walk);
+  if (rule->lasts && !walk->dead_ends) {
+    if (!walk->awaited) walk->lasting[0] = at;
+  } else if (rule->lasts && !walk->lasting[1]) {
+    walk->lasting[1] = at;
+    walk->client_id = known_client(walk->thread, at);
+    if (walk->client_id) return 1;
+  }
   if (rule->unless.kind &&
-      python_attribute(view, at, &rule->unless, minor) == walk->python->true_object)
+      python_attribute(view, at, &rule->unless, minor) == walk->thread->python.true_object)
     return 1;
   if (rule->step.kind == LEADS_TO_UV_SOCKET) {
     u64 stream = viewed_word(view, at + rule->step.offset);
     if (word_if_address(stream) == at) walk->client = word_if_address(stream + UV_STREAM_FD) + 1;
     return 1;
   }
+  walk->awaited |= rule->step.kind == LEADS_TO_CALLBACK || rule->step.kind == LEADS_TO_AWAITER;
   if (rule->step.kind == LEADS_TO_AWAITER) walk->fields = at + rule->step.offset;
   walk->at = take_python_step(view, at, &rule->step, minor);
   if (!rule->gives_descriptor) return 0;
@@ -237,14 +333,37 @@ static __always_inline u64 python_transport(const struct python_thread* python, 
   return word_if_address(frame + (python->minor >= 14 ? 80 : 72)) & ~3;
 }
 
-// Returns the client's descriptor plus 1, or 0.
-__noinline u32 find_asyncio_client(struct thread* thread, const struct python_thread* python,
-                                   u32 fd) {
-  if (!thread || !python) return 0;
-  struct python_walk walk = {thread, python};
-  walk.at = python->current_tasks ? python_item(python->current_tasks, python->loop)
-                                  : word_if_address(python->running_task) & ~3;
+// The id of the descriptor's socket, or 0 unless that was accepted.
+__noinline u32 served_connection(const struct thread* thread, u32 fd, u64 lasting) {
+  u64 sk = socket_of(file_of(fd)), bases;
+  u32 id = take_tcp_shortcut(sk, epoch, &bases);
+  if (thread && id && READ(sock, sk, sk_max_ack_backlog) != 0) {
+    if (lasting)
+      *stride_from(thread, lasting) = (struct stride){check_of_stride(thread, lasting, id), sk};
+    return id;
+  }
+  const struct object* open = find_object(sk, 0);
+  return open && open->accepted ? open->id : 0;
+}
+
+// Returns the id of the client's connection, or 0.
+__noinline u32 find_asyncio_client(struct thread* thread, u32 fd) {
+  if (!thread) return 0;
+  const struct python_thread* python = &thread->python;
+  struct python_walk walk = {thread};
+  walk.at = python->current_tasks
+                ? running_task_of(&thread->view, python->current_tasks, python->loop)
+                : word_if_address(python->running_task) & ~3;
+  // uvloop writes all that its tasks have left, after they have run.
+  struct stride* first = !walk.at && python->watchers ? stride_from(thread, thread->target.id) : 0;
+  if (first) {
+    walk.at = first->to;
+    if (first->check != check_of_stride(thread, walk.at, thread->target.id)) walk.at = 0;
+  }
   if (!walk.at) walk.at = python_transport(python, fd);
   bpf_loop(PYTHON_MOST_STEPS, walk_python, &walk, 0);
-  return walk.client;
+  if (first)
+    *first = (struct stride){check_of_stride(thread, walk.lasting[0], thread->target.id),
+                             walk.lasting[0]};
+  return walk.client ? served_connection(thread, walk.client - 1, walk.lasting[1]) : walk.client_id;
 }

@@ -60,5 +60,6 @@ struct python_step {
 struct python_rule {
   struct python_step step;
   struct python_step unless;  // If this leads to True, the way ends.
-  __u64 gives_descriptor;
+  __u32 gives_descriptor;
+  __u32 lasts;  // Such an object belongs to one connection, until that is closed.
 };

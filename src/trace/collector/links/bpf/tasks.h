@@ -6,6 +6,10 @@
 
 enum { MOST_FOREBEARS = 4 };
 
+// Sockets whose last call has a known client, each at its id modulo the size.
+enum { LINKED_SOCKETS = 1 << 12 };
+static u32 linked_sockets[LINKED_SOCKETS];
+
 // By task and process: the connection from which it last read a request.
 struct task_client {
   u32 fd, id;
@@ -47,23 +51,19 @@ __noinline int follow_greenlet(struct thread* thread, u64 greenlet, u32 fd, u32 
   return false;
 }
 
-// The id of the descriptor's socket, or 0 unless that was accepted.
-__noinline u32 served_connection(u32 fd) {
-  u64 sk = socket_of(file_of(fd)), bases;
-  u32 id = take_tcp_shortcut(sk, epoch, &bases);
-  if (id && READ(sock, sk, sk_max_ack_backlog) != 0) return id;
-  const struct object* open = find_object(sk, 0);
-  return open && open->accepted ? open->id : 0;
-}
-
 // Returns false if it is worth asking about the thread again, since its loop may be a new one.
-static __always_inline bool follow_python(struct thread* thread, u64 self, u32 fd,
-                                          struct object* socket) {
-  bool accepted = socket->accepted;
+static __always_inline bool follow_python(struct thread* thread, u64 self, u32 fd, bool accepted) {
   struct task_question question = {self, thread->process, ASK_THREAD};
-  const struct python_thread* python = bpf_map_lookup_elem(&python_threads, &question);
-  // A later thread may have got the same pointer, and its frames are elsewhere.
-  if (python && python->worker && python->worker != thread->id) python = 0;
+  const struct python_thread* python = &thread->python;
+  if (thread->tasks.described != epoch) {
+    const struct python_thread* told = bpf_map_lookup_elem(&python_threads, &question);
+    // A later thread may have got the same pointer, and its frames are elsewhere.
+    if (told && (!told->worker || told->worker == thread->id)) {
+      thread->python = *told;
+    } else {
+      python = 0;
+    }
+  }
   thread->tasks.known = python != 0;
   thread->tasks.awaits = python && !python->running_greenlet;
   if (!python) {
@@ -79,28 +79,33 @@ static __always_inline bool follow_python(struct thread* thread, u64 self, u32 f
            follow_greenlet(thread, word_if_address(python->running_greenlet), fd, accepted);
   }
   if (accepted) return true;
-  u32 client = find_asyncio_client(thread, python, fd);
-  u32 id = client ? served_connection(client - 1) : 0;
-  socket->linked = id != 0;
+  u32 id = find_asyncio_client(thread, fd);
+  thread->tasks.described = id ? epoch : 0;
+  linked_sockets[thread->target.id % LINKED_SOCKETS] = id ? thread->target.id : 0;
   if (id) emit_serving(thread, thread->target.id, id, 0, WITNESS_TASK);
   return id != 0;
 }
 
 __noinline int find_tasks_client(struct thread* thread, u32 fd) {
   if (!thread) return 0;
-  struct object* socket = find_object(thread->target.address, 0);
   u64 self = thread_pointer();
   struct task_state* state = &thread->tasks;
-  if (!socket) return 0;
+  u32 id = thread->target.id;
   // A new task may write before anything awaits it. Only then is the answer looked at too.
-  if (state->awaits && thread->op == OP_READ && socket->linked) return 0;
+  if (state->awaits && thread->op == OP_READ && linked_sockets[id % LINKED_SOCKETS] == id) return 0;
+  bool accepted = is_accepted_tcp(&thread->target);
+  if (thread->target.kind != KIND_TCP || !state->awaits) {
+    const struct object* socket = find_object(thread->target.address, 0);
+    if (!socket) return 0;
+    accepted = socket->accepted;
+  }
   u64 virtual_thread = running_virtual_thread(thread);
   if (virtual_thread) {
     state->carries = true;
-    if ((thread->op == OP_READ) == socket->accepted)
-      follow_task(thread, virtual_thread, fd, socket->accepted, WITNESS_TASK);
+    if ((thread->op == OP_READ) == accepted)
+      follow_task(thread, virtual_thread, fd, accepted, WITNESS_TASK);
   }
-  if (state->carries || follow_python(thread, self, fd, socket) || state->skips) return 0;
+  if (state->carries || follow_python(thread, self, fd, accepted) || state->skips) return 0;
   ask_about_task(thread, self, ASK_THREAD, thread->id);
   state->skips = state->asked += state->asked < 255;
   return 0;
