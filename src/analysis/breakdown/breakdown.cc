@@ -58,6 +58,46 @@ bool IsEndpoint(std::string_view operation) {
 Breakdown::Breakdown(const Period& period, double percentile)
     : period_(period), typical_(TypicalAround(period.profile, percentile)) {}
 
+// Sums forget a peer that has a small part of the time. The sample shows which ones those are.
+void Breakdown::NameLightPeers(std::span<const Request> sample) {
+  struct Wait {
+    double ns = 0;          // In a mean request, beyond what the sums name.
+    std::string_view host;  // If only one waits.
+  };
+  std::map<std::string_view, std::map<std::string_view, Wait>> waits;  // By tier and peer.
+  for (const Request& request : sample) {
+    for (const Step& step : request.path) {
+      if (step.kind != Kind::kExternal) continue;
+      const Hop& hop = request.nodes[step.node].hop;
+      const uint32_t call = hop.segments[step.segment].call;
+      if (call == kNone) continue;
+      Wait& wait = waits[hop.tier][*names_.insert(EndpointText(hop.calls[call].server)).first];
+      if (wait.ns == 0) wait.host = *names_.emplace(hop.host).first;
+      if (wait.host != hop.host) wait.host = {};
+      wait.ns += 1.0 * step.duration / sample.size();
+    }
+  }
+  Amounts nameless;
+  for (const auto& [owner, amount] : typical_.amounts) {
+    if (owner.kind != Kind::kExternal) continue;
+    owner.label.empty() ? void(nameless[owner] = amount)
+                        : void(waits[LastTier(owner.route)][owner.label].ns -= amount.ns);
+  }
+  for (const auto& [owner, amount] : nameless) {
+    auto& peers = waits[LastTier(owner.route)];
+    std::erase_if(peers, [](const auto& each) { return each.second.ns <= 0; });
+    double all = 0;
+    for (const auto& [peer, wait] : peers) all += wait.ns;
+    if (!peers.empty()) typical_.amounts.erase(owner);
+    for (const auto& [peer, wait] : peers) {
+      Owner named = owner;
+      named.label = peer;
+      if (named.host.empty()) named.host = wait.host;
+      typical_.amounts[named].Add(amount, wait.ns / all);
+    }
+  }
+}
+
 std::vector<Cause> Breakdown::ByOperation(const Cause& cause, const Profile& sample) const {
   const Owner& owner = cause.owner;
   std::map<std::string_view, double> times;
@@ -118,6 +158,7 @@ std::vector<Located> Breakdown::ByFunction(const Cause& cause, bool of_holder) c
 
 std::vector<Cost> Breakdown::Costs(std::span<const Request> sample) {
   for (const Request& request : sample) of_sample_.Add(request);
+  NameLightPeers(sample);
   const Profile sampled = of_sample_.Read(kAllTraffic);
   const double total = Total(typical_.amounts);
   std::vector<Cost> costs;

@@ -1,7 +1,9 @@
 // Where the whole time of the requests at one percentile goes. docs/commands.md has the method.
 #pragma once
 
+#include <set>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "analysis/explain/narrow.h"
@@ -26,12 +28,14 @@ class Breakdown {
   std::vector<Cost> Costs(std::span<const Request> sample);
 
  private:
+  void NameLightPeers(std::span<const Request> sample);
   std::vector<Cause> ByOperation(const Cause& cause, const Profile& sample) const;
   std::vector<Located> ByFunction(const Cause& cause, bool of_holder) const;
 
   const Period& period_;
   Typical typical_;
   Summary of_sample_;
+  std::set<std::string, std::less<>> names_;
 };
 
 }  // namespace stitch

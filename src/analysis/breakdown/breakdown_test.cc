@@ -44,6 +44,20 @@ void Query(Draft& request, std::string_view host, Nanos start, Nanos ns,
   if (!beside) request.Spend(0, {ns, Kind::kNetwork, kNone, request.nodes[node].call}, false);
 }
 
+TEST(Breakdown, APeerWithLittleOfTheTimeIsNamed) {
+  const Profiled profiled([](Draft& request, int) {
+    for (uint32_t call = 0; const Nanos ns : {Ms(30), Ms(0.4), Ms(0.2)}) {
+      request.CallPeer(0, 1 + call, request.latency, ns);
+      request.Spend(0, {ns, Kind::kExternal, kNone, call++});
+    }
+  });
+  ASSERT_EQ(profiled.costs.size(), 3);
+  EXPECT_EQ(profiled.costs[1].owner.label, "10.0.0.2:80");
+  EXPECT_EQ(profiled.costs[1].owner.host, "web-1");
+  EXPECT_NEAR(profiled.costs[1].ns, Ms(0.4), Ms(0.02));
+  EXPECT_EQ(profiled.costs[2].owner.label, "10.0.0.3:80");
+}
+
 TEST(Breakdown, AParallelCallBoundsTheGain) {
   const auto gain = [](std::string_view other_host) {
     const Profiled profiled([&](Draft& request, int) {
