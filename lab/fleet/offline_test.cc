@@ -13,6 +13,7 @@
 #include "lab/fleet/fleet.h"
 #include "query/answers/answers.h"
 #include "query/answers/bookmarks.h"
+#include "query/answers/request_json.h"
 #include "query/offline/inputs.h"
 #include "trace/event/recording.h"
 
@@ -94,6 +95,35 @@ std::multiset<std::vector<int64_t>> Paths(Results& results) {
     }
   }
   return paths;
+}
+
+TEST_F(OfflineTest, OneHostsRequestsAreTheSameWhenOnlyTheyAreUnpacked) {
+  options_.hosts = 60;
+  options_.duration = kSecond;
+  const auto results = StitchRecordings({Record("many")});
+  size_t spared = 0;
+  for (const WindowInfo& info : results->Windows(results->GetExtent().windows)) {
+    for (const Bytes& graphs : results->Graphs(info.window, false)) {
+      std::map<std::string, std::set<std::string>> by_host;
+      size_t all = 0;
+      ForEachRequest(graphs.view(), [&](const Request& request) {
+        ++all;
+        const std::string line = RequestLine(request, true, Detail::kWaterfall);
+        for (const Node& node : OwnNodes(request)) by_host[std::string(node.hop.host)].insert(line);
+      });
+      for (const auto& [host, lines] : by_host) {
+        const RequestFilter filter{.selector = {.host = host}};
+        WindowRequests picked(PickFrom(graphs, filter), filter);
+        std::set<std::string> found;
+        for (const auto& one : picked.list())
+          found.insert(RequestLine(one.Decode(), true, Detail::kWaterfall));
+        EXPECT_TRUE(found == lines) << host;
+        EXPECT_EQ(picked.candidates(), all) << host;
+        spared += join::StoredRequests(graphs.view(), host).LeftOut(Origin::kOutside);
+      }
+    }
+  }
+  EXPECT_GT(spared, options_.hosts * Sum(*results).requests / 2);
 }
 
 TEST_F(OfflineTest, PathsDoNotDependOnWhichEventsAreQuiet) {

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "cluster/results/calls.h"
 #include "lab/sim/trial.h"
 #include "query/answers/local_answerer.h"
 
@@ -20,7 +21,12 @@ class Asker {
     std::set<std::string> stitchers;
     for (const Rig::Server& server : rig_.servers) stitchers.insert(server.machine.address());
     std::set<Nanos> sent;
-    rig_.world.on_call = [&](const auto& from, const auto& to, std::string_view method, Message&) {
+    picks = 0;
+    rig_.world.on_call = [&](const auto& from, const auto& to, std::string_view method,
+                             Message& message) {
+      results::wire::ReadRequest read;
+      if (method == results::kRead.name && read.ParseFromString(message.head))
+        picks += read.reduction() == results::wire::ReadRequest::PICK ? 1 : 0;
       // The home is where the question is answered, so calls to it cross no network.
       if (method.starts_with("peer.results.") && !stitchers.contains(from) &&
           to != rig_.servers[0].machine.address()) {
@@ -37,6 +43,7 @@ class Asker {
   }
 
   size_t rounds = 0;  // Of the last question.
+  size_t picks = 0;   // Its reads of filtered graphs.
   Nanos took = 0;
 
  private:
@@ -72,6 +79,20 @@ TEST(Answers, WhyTakesThreeRoundsAndAHeatMapTwo) {
   });
 }
 
+TEST(Answers, AHostsSumsAreMadeOnceAndDoNotDependOnEarlierQuestions) {
+  WhenSettled([](Rig& rig, Asker& asker) {
+    for (const Rig::Host& host : rig.hosts) {
+      const Question why{"why", {{"host", host.name()}}};
+      Asker fresh(rig);
+      const std::vector<Json> first = fresh.Ask(why);
+      EXPECT_EQ(asker.Ask(why), first);
+      EXPECT_EQ(asker.Ask(why), first);
+      EXPECT_GT(fresh.picks, 0);
+      EXPECT_EQ(asker.picks, 0);
+    }
+  });
+}
+
 TEST(Answers, ShowTakesOneRoundAndWaitsForNoStitcherInParticular) {
   WhenSettled([](Rig& rig, Asker& asker) {
     const std::vector<Json> requests = asker.Ask({"requests"});
@@ -102,6 +123,7 @@ TEST(Answers, TheSlowestRequestsAreThoseOfTheWholeListAndTakeFiveRounds) {
     }
     asker.Ask({"requests", {{"slowest", "3"}}});
     EXPECT_LE(asker.rounds, 5);
+    EXPECT_LE(asker.picks, 7) << "one for each peak";
   });
 }
 

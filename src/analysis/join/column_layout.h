@@ -29,6 +29,10 @@ enum Column : uint8_t {
   kColumns,
 };
 
+// With so many bundles, few requests have a hop of any one. Then the columns are followed by where
+// the labels begin in kTexts, so that a reader can tell at once which hops it wants.
+inline constexpr size_t kManyBundles = 32;
+
 // A hop's first byte of kShapes is its role, plus this if it is stored whole.
 inline constexpr uint8_t kWhole = 4;
 inline constexpr uint8_t kShortChecksum = 8;  // Or plus this.

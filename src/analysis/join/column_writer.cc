@@ -113,6 +113,7 @@ class ColumnWriter::Encoder {
 
   void Finish(WireWriter& out) {
     CloseColumns();
+    const size_t labels_from = columns_[kTexts].size();
     WireWriter labels;
     for (const Bundle& bundle : bundles_) {
       labels.Clear();
@@ -130,6 +131,7 @@ class ColumnWriter::Encoder {
       out.Varint(2 * (gains ? packed : plain).size() + (gains ? 1 : 0));
       out.Raw(gains ? packed : plain);
     }
+    if (bundles_.size() >= kManyBundles) out.Varint(labels_from);
   }
 
  private:

@@ -1,7 +1,9 @@
 #include "analysis/join/columns.h"
 
 #include <array>
+#include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "analysis/join/column_layout.h"
@@ -38,7 +40,17 @@ class Decoder {
       in_.emplace_back(head % 2 == 1 ? plain : bytes);
     }
     if (version3_) old_slots_.resize(1 << kOldSlotBits);
+    trailer_ = in.rest();
   }
+
+  void WantOnly(std::string_view name) {
+    if (trailer_.empty()) return;
+    WireReader labels = in_[kTexts];
+    labels.Raw(WireReader(trailer_).Varint());
+    while (!labels.done()) unwanted_.push_back(labels.String().find(name) == name.npos);
+  }
+
+  std::vector<bool>& taken() { return taken_; }
 
   std::string Bundles() {
     while (!in_[kBundles].done()) {
@@ -50,11 +62,14 @@ class Decoder {
       GetHop();
       if (known != 0) in_[kShapes] = next;
     }
+    EndRequest();
     WireWriter out;
     for (const Bundle& bundle : bundles_) {
+      const std::string_view labels = in_[kTexts].String();
+      if (bundle.hops.size() == 0) continue;
       out.Fixed<uint32_t>(bundle.hops.size());
       out.Raw(bundle.hops.view());
-      out.Raw(in_[kTexts].String());
+      out.Raw(labels);
     }
     return out.Take();
   }
@@ -63,7 +78,26 @@ class Decoder {
   struct Bundle {
     WireWriter hops;
     Clock clock;
+    bool wanted = true;
   };
+  struct Pending {
+    uint32_t bundle = 0;
+    Role role = Role::kRoot;
+    std::optional<std::string_view> whole;
+    HopFields fields;
+  };
+
+  void EndRequest() {
+    if (hops_ == 0) return;
+    for (const Pending& hop : std::span(pending_).first(wanted_ ? hops_ : 0)) {
+      WireWriter& out = bundles_[hop.bundle].hops;
+      out.Varint(TagOf(requests_, hop.role));
+      hop.whole ? out.String(*hop.whole) : hop.fields.Write(out);
+    }
+    requests_ += wanted_ ? 1 : 0;
+    taken_.push_back(std::exchange(wanted_, false));
+    hops_ = 0;
+  }
 
   void GetHop() {
     const uint64_t number = in_[kBundles].Varint();
@@ -72,16 +106,21 @@ class Decoder {
     if (number > bundles_.size() || role > Role::kOpen) Damaged();
     if (number == bundles_.size()) {
       bundles_.emplace_back().clock.offset = version3_ ? 0 : in_[kNoise].Fixed<uint32_t>();
+      bundles_.back().wanted = number >= unwanted_.size() || !unwanted_[number];
     }
     if (role == Role::kRoot) {
-      ++requests_;
+      EndRequest();
       unpaired_.Clear();
     }
     Bundle& bundle = bundles_[number];
-    bundle.hops.Varint(TagOf(requests_ - 1, role));
-    if (kind & kWhole) return bundle.hops.String(GetString(kTexts));
-    GetFields(role, kind & kShortChecksum, bundle.clock);
-    fields_.Write(bundle.hops);
+    wanted_ |= bundle.wanted;
+    if (hops_ == pending_.size()) pending_.emplace_back();
+    Pending& hop = pending_[hops_++];
+    hop.bundle = number;
+    hop.role = role;
+    hop.whole.reset();
+    if (kind & kWhole) return void(hop.whole = GetString(kTexts));
+    GetFields(hop.fields, role, kind & kShortChecksum, bundle.clock);
   }
 
   std::string_view GetString(Column column) { return in_[column].Raw(in_[kShapes].Varint()); }
@@ -91,8 +130,7 @@ class Decoder {
     return in_[size > most ? kTexts : kShapes].Raw(size);
   }
 
-  void GetFields(Role role, bool short_checksum, Clock& clock) {
-    HopFields& hop = fields_;
+  void GetFields(HopFields& hop, Role role, bool short_checksum, Clock& clock) {
     hop.references = GetString(kReferences);
     hop.checksum =
         short_checksum ? in_[kNoise].Fixed<StoredChecksum>() : in_[kNoise].Fixed<uint64_t>();
@@ -113,11 +151,10 @@ class Decoder {
     }
     hop.TimeSegments();
     hop.duration = hop.segments_end + excess;
-    GetLinksAndTimes(role, clock);
+    GetLinksAndTimes(hop, role, clock);
   }
 
-  void GetLinksAndTimes(Role role, Clock& clock) {
-    HopFields& hop = fields_;
+  void GetLinksAndTimes(HopFields& hop, Role role, Clock& clock) {
     int64_t step = version3_ ? in_[kSteps].Signed() : 0;
     hop.request_size = in_[kShapes].Varint() << 32;
     const Half own = GetLink(0, 0, &hop.client);
@@ -210,19 +247,33 @@ class Decoder {
   std::array<std::string, kColumns> plain_;
   std::vector<WireReader> in_;
   std::vector<WireReader> shapes_;  // Where each begins.
-  HopFields fields_;
+  std::string_view trailer_;
+  std::vector<bool> unwanted_;    // By bundle.
+  std::vector<bool> taken_;       // By request.
+  std::vector<Pending> pending_;  // The first `hops_` are those of the request in hand.
+  size_t hops_ = 0;
+  bool wanted_ = false;
   std::vector<Connection<std::string_view>> connections_;
   std::vector<uint32_t> old_slots_;  // 1 plus a connection's number.
   Unpaired unpaired_;
   uint32_t root_start_ = 0;
   std::vector<Bundle> bundles_;
-  uint32_t requests_ = 0;
+  uint32_t requests_ = 0;  // That were written.
 };
 
 }  // namespace
 
 std::string BundlesFromColumns(std::string_view columns, uint8_t version) {
   return Decoder(columns, version).Bundles();
+}
+
+std::string BundlesWithName(std::string_view columns, std::string_view name,
+                            std::vector<bool>& taken) {
+  Decoder decoder(columns, kGraphsVersion);
+  decoder.WantOnly(name);
+  std::string bundles = decoder.Bundles();
+  taken = std::move(decoder.taken());
+  return bundles;
 }
 
 }  // namespace stitch::join

@@ -7,6 +7,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "analysis/join/forest.h"
 
@@ -35,5 +36,9 @@ class ColumnWriter {
 // The bundles of those requests, which are numbered in the order in which they were added. Throws
 // Error.
 std::string BundlesFromColumns(std::string_view columns, uint8_t version = kGraphsVersion);
+// The same for the requests that have `name` in a label of some hop's bundle, and perhaps others.
+// `taken` is set to tell, for each of all the requests, whether it is one of those.
+std::string BundlesWithName(std::string_view columns, std::string_view name,
+                            std::vector<bool>& taken);
 
 }  // namespace stitch::join

@@ -1,6 +1,8 @@
 #include "analysis/join/graphs.h"
 
 #include <algorithm>
+#include <array>
+#include <numeric>
 
 #include "analysis/graph/fields.h"
 #include "analysis/join/blame.h"
@@ -15,6 +17,19 @@ namespace {
 
 constexpr uint8_t kOldestVersion = 2;
 constexpr std::string_view kWhat = "a block of stored requests";
+
+// Those of some requests, which are numbered by their place in the list.
+Findings Renumbered(const Findings& findings, std::span<const uint32_t> requests) {
+  Findings renumbered;
+  for (uint32_t number = 0; number < requests.size(); ++number) {
+    for (const Unserved& one : findings.UnservedOf(requests[number])) {
+      renumbered.unserved.push_back({number, one.call});
+    }
+    const Origin origin = findings.OriginOf(requests[number]);
+    if (origin != Origin::kOutside) renumbered.origins.emplace_back(number, origin);
+  }
+  return renumbered;
+}
 
 struct Stored {
   explicit Stored(std::string_view graphs) : in(graphs) {
@@ -36,9 +51,13 @@ struct Stored {
   }
 
   // Once only. The forest is valid as long as this is.
-  Forest Open() {
+  Forest Open(std::string_view name = "") {
     std::string_view bundles;
-    if (version > 2) {
+    if (version == kGraphsVersion && !name.empty()) {
+      std::vector<bool> taken;
+      bundles = plain = BundlesWithName(in.rest(), name, taken);
+      KeepFindings(taken);
+    } else if (version > 2) {
       bundles = plain = BundlesFromColumns(in.rest(), version);
     } else if (const size_t size = in.Varint(); size > 0) {
       DecompressLz4(in.rest(), size, kWhat, plain);
@@ -53,6 +72,15 @@ struct Stored {
   }
   bool Has(uint32_t request) const { return !std::ranges::binary_search(others, request); }
 
+  void KeepFindings(const std::vector<bool>& taken) {
+    std::vector<uint32_t> kept;
+    for (uint32_t request = 0; request < taken.size(); ++request) {
+      taken[request] ? kept.push_back(request)
+                     : void(++left_out[static_cast<size_t>(findings.OriginOf(request))]);
+    }
+    findings = Renumbered(findings, kept);
+  }
+
   WireReader in;
   uint8_t version = 0;
   BlameRules rules = kPresentRules;
@@ -60,6 +88,7 @@ struct Stored {
   std::vector<uint32_t> others;  // In version 2: requests that are here, but count elsewhere.
   Findings findings;
   std::string plain;
+  std::array<uint64_t, kOriginNames.size()> left_out{};
 };
 
 }  // namespace
@@ -87,14 +116,7 @@ const Request& Findings::Blame(uint32_t request, Tree& tree, Window window, Blam
 
 Bytes StoreRequests(std::span<const uint32_t> requests, Window window, const Forest& forest,
                     const Findings& findings, BlameRules rules) {
-  Findings renumbered;
-  for (uint32_t number = 0; number < requests.size(); ++number) {
-    for (const Unserved& one : findings.UnservedOf(requests[number])) {
-      renumbered.unserved.push_back({number, one.call});
-    }
-    const Origin origin = findings.OriginOf(requests[number]);
-    if (origin != Origin::kOutside) renumbered.origins.emplace_back(number, origin);
-  }
+  const Findings renumbered = Renumbered(findings, requests);
   WireWriter out;
   out.Fixed(kGraphsVersion);
   out.Fixed(rules);
@@ -113,15 +135,24 @@ Bytes StoreRequests(std::span<const uint32_t> requests, Window window, const For
 }
 
 struct StoredRequests::State {
+  State(std::string_view graphs, std::string_view name)
+      : stored(graphs), forest(stored.Open(name)) {}
+
   Stored stored;
-  Forest forest = stored.Open();
+  Forest forest;
   Blamer blamer{stored.rules};
   Hop root{};
 };
 
-StoredRequests::StoredRequests(std::string_view graphs)
-    : state_(graphs.empty() ? nullptr : new State{Stored(graphs)}) {}
+StoredRequests::StoredRequests(std::string_view graphs, std::string_view name)
+    : state_(graphs.empty() ? nullptr : new State(graphs, name)) {}
 StoredRequests::~StoredRequests() = default;
+
+uint64_t StoredRequests::LeftOut(std::optional<Origin> origin) const {
+  if (!state_) return 0;
+  const auto& counts = state_->stored.left_out;
+  return origin ? counts[static_cast<size_t>(*origin)] : std::reduce(counts.begin(), counts.end());
+}
 
 std::vector<StoredRequests::Outline> StoredRequests::Outlines() const {
   std::vector<Outline> outlines;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -52,9 +53,13 @@ class StoredRequests {
     Origin origin = Origin::kOutside;
   };
 
-  explicit StoredRequests(std::string_view graphs);
+  // With the `name` of a host or tier it is quicker, and may leave out the requests that did not
+  // pass through there.
+  explicit StoredRequests(std::string_view graphs, std::string_view name = "");
   ~StoredRequests();
 
+  // How many of that origin, or of any.
+  uint64_t LeftOut(std::optional<Origin> origin) const;
   std::vector<Outline> Outlines() const;
   // Valid until the next call.
   const Request& Decode(uint32_t index);

@@ -7,6 +7,7 @@
 
 #include "base/runtime/runtime.h"
 #include "query/answers/results.h"
+#include "query/answers/selected_windows.h"
 
 namespace stitch {
 
@@ -41,12 +42,15 @@ class ClusterResults : public Results {
   std::vector<Bytes> Graphs(Window window, bool slow_only) override;
   std::vector<Picked> Pick(std::span<const Window> windows, const RequestFilter& filter,
                            bool slow_only) override;
+  std::vector<Picked> PickAt(std::span<const Peak> peaks, std::span<const Window> windows,
+                             const RequestFilter& filter, bool slow_only) override;
   std::vector<Peak> PeaksOf(WindowRange range, const RequestFilter& filter, size_t most) override;
   std::vector<Window> WindowsThatMayHold(WindowRange range,
                                          std::span<const uint64_t> keys) override;
   std::optional<Bytes> Graph(RequestId id) override;
   std::optional<Bytes> FinalGraph(RequestId id) override;
   Audit GetAudit() override;
+  SelectedWindows* selected_windows() override { return &selected_windows_; }
 
   // Thins some of the results that are due, if home is the coordinator. Returns whether it did.
   bool ThinSome();
@@ -66,6 +70,7 @@ class ClusterResults : public Results {
   Network& network_;
   std::string home_;
   Wait wait_;
+  SelectedWindows selected_windows_;
   std::mutex mutex_;
   uint64_t surveys_ = 0;  // That have begun.
   std::shared_ptr<const results::Gatherer> latest_;

@@ -125,21 +125,22 @@ void Check(const Known& known, const std::optional<std::string>& entry, const Se
 
 }  // namespace
 
-void CheckNames(Results& results, const Question& question) {
+bool CheckNames(Results& results, const Question& question) {
   const auto text = [&](const char* name) -> std::optional<std::string> {
     const auto at = question.parameters.find(name);
     return at == question.parameters.end() ? std::nullopt : std::optional(at->second);
   };
   const std::optional<std::string> entry = text("entry");
   const Selector selector{text("endpoint"), text("tier"), text("host")};
-  if ((!entry && selector.empty()) || text("after")) return;
+  if ((!entry && selector.empty()) || text("after")) return false;
   const Extent extent = results.GetExtent();
   const auto check = [&](WindowRange range) {
     Known known(results, extent, range, entry);
     // A list of a tier that is only called is truly empty. A verdict would be of nothing.
     if (entry && known.tiers.contains(*entry) && question.name != "why") known.entries[*entry];
-    if (known.entries.empty() && range.begin == extent.windows.begin) return;
+    if (known.entries.empty() && range.begin == extent.windows.begin) return false;
     Check(known, entry, selector, std::bind_front(IsInOlderResults, std::ref(results), extent));
+    return true;
   };
   // Nearly every name that is asked for is in use, so the latest minute is tried first.
   const Window latest = std::max(extent.windows.begin, extent.windows.end - kMinuteWindows);
@@ -149,9 +150,29 @@ void CheckNames(Results& results, const Question& question) {
     } catch (const NotFound&) {
       if (begin == extent.windows.begin) throw;
     } catch (const Error&) {
-      return;  // The name may be in what cannot be read. The answer itself tells if that matters.
+      break;  // The name may be in what cannot be read. The answer itself tells if that matters.
     }
   }
+  return false;
+}
+
+void NameChecker::Check(Results& results, const Question& question, Nanos now) {
+  constexpr size_t kMost = 1024;
+  std::string key = question.name;
+  for (const char* name : {"entry", "endpoint", "tier", "host"}) {
+    if (const auto at = question.parameters.find(name); at != question.parameters.end())
+      key += fmt::format(" {}={:?}", name, at->second);
+  }
+  std::unique_lock lock(mutex_);
+  if (std::abs(now - since_) > StartOf(kMinuteWindows) || passed_.size() >= kMost) {
+    passed_.clear();
+    since_ = now;
+  }
+  if (passed_.contains(key)) return;
+  lock.unlock();
+  if (!CheckNames(results, question)) return;
+  lock.lock();
+  passed_.insert(std::move(key));
 }
 
 void CheckEndpointGoesOn(const Series& series, const Search& search, WindowRange range) {

@@ -4,7 +4,6 @@
 
 #include "query/answers/answers.h"
 #include "query/answers/awaited.h"
-#include "query/answers/known_names.h"
 #include "query/answers/words.h"
 #include "trace/protocol/admin.pb.h"
 
@@ -20,7 +19,7 @@ Page LocalAnswerer::Ask(const Question& question) {
   const Nanos now = now_();
   bookmarks_.Expire(now);
   if (question.name == "requests" || answers.contains(question.name))
-    CheckNames(results_, question);
+    names_.Check(results_, question, now);
   if (question.name == "requests") {
     lists_.Acquire();
     const absl::Cleanup release = [this] { lists_.Release(); };

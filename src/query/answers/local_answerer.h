@@ -5,6 +5,7 @@
 #include "base/core/semaphore.h"
 #include "query/answers/answers.h"
 #include "query/answers/bookmarks.h"
+#include "query/answers/known_names.h"
 #include "query/answers/question.h"
 #include "query/answers/results.h"
 
@@ -38,6 +39,7 @@ class LocalAnswerer : public Answerer {
   KeyedId keyed_id_;
   Semaphore lists_;
   Bookmarks bookmarks_;
+  NameChecker names_;
 };
 
 }  // namespace stitch

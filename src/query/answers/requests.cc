@@ -47,8 +47,9 @@ struct Shortfall {
 
 // Visits the requests of each window that pass, and perhaps some that are a little too fast. It
 // reads only the slow graphs if they will do. Returns whether some window had fewer than it should.
+// All that pass are at the `peaks`, if there are any.
 Shortfall ForEachWithRequests(Results& results, std::span<const WindowInfo> windows,
-                              const RequestFilter& exact,
+                              const RequestFilter& exact, std::span<const Peak> peaks,
                               const std::function<void(const WindowInfo&, WindowRequests)>& visit) {
   const int bucket = Histogram::BucketOf(exact.least);
   RequestFilter filter = exact;
@@ -61,13 +62,14 @@ Shortfall ForEachWithRequests(Results& results, std::span<const WindowInfo> wind
   for (const WindowInfo& info : windows) {
     if (wanted(info) > 0 && only_some(info)) partly.push_back(info.window);
   }
-  std::vector<Picked> slow = results.Pick(partly, exact, true);
+  std::vector<Picked> slow = results.PickAt(peaks, partly, exact, true);
   std::map<Window, WindowRequests> at_hand;
   std::deque<const WindowInfo*> whole;
   for (auto next = slow.begin(); const WindowInfo& info : windows) {
     if (wanted(info) == 0) continue;
+    const bool has_all = only_some(info) && next->whole;
     WindowRequests some(only_some(info) ? std::move(*next++) : Picked(), filter);
-    if (some.candidates() >= wanted(info)) {
+    if (has_all || some.candidates() >= wanted(info)) {
       at_hand.emplace(info.window, std::move(some));
     } else {
       whole.push_back(&info);
@@ -88,7 +90,7 @@ Shortfall ForEachWithRequests(Results& results, std::span<const WindowInfo> wind
         together.push_back(whole.front()->window);
         requests += whole.front()->head.requests;
       }
-      std::ranges::move(results.Pick(together, exact, false), std::back_inserter(read));
+      std::ranges::move(results.PickAt(peaks, together, exact, false), std::back_inserter(read));
     }
     WindowRequests all(std::move(read.front()), filter);
     read.pop_front();
@@ -189,7 +191,7 @@ class Listing {
     std::vector<WindowInfo> unread;
     uint64_t in_unread = 0;
     const auto read = [&] {
-      fell_short_ |= ForEachWithRequests(results_, std::exchange(unread, {}), filter_, add);
+      fell_short_ |= ForEachWithRequests(results_, std::exchange(unread, {}), filter_, {}, add);
       in_unread = 0;
     };
     const auto next = [&](WindowInfo& info) {
@@ -289,14 +291,14 @@ class SlowestSearch {
     size_t at_once = floor > 0 ? kWindowsAtOnce : kWindowsAtOnce / 8;
     std::set<Window> met;
     std::set<Window> unread;
-    for (const auto& [window, latency] : peaks) {
+    for (const auto& [window, latency, layout, partition] : peaks) {
       if (latency < std::max(floor, filter_.least)) break;
       if (met.insert(window).second && MayHold(window, range)) unread.insert(window);
       if (unread.size() < at_once) continue;
-      Read(std::exchange(unread, {}), floor);
+      Read(std::exchange(unread, {}), floor, peaks);
       at_once = std::min<size_t>(2 * at_once, kQuietWindowsAtOnce);
     }
-    Read(unread, floor);
+    Read(unread, floor, peaks);
   }
 
   // Peaks know no trace and few clients, and those of earlier releases nothing of a selector.
@@ -313,7 +315,7 @@ class SlowestSearch {
     return std::ranges::binary_search(likely->second, window);
   }
 
-  void Read(const std::set<Window>& windows, Nanos floor) {
+  void Read(const std::set<Window>& windows, Nanos floor, std::span<const Peak> peaks) {
     std::vector<WindowRange> runs;
     for (const Window window : windows) {
       if (runs.empty() || runs.back().end != window) runs.push_back({window, window});
@@ -324,8 +326,8 @@ class SlowestSearch {
       std::ranges::move(some, std::back_inserter(infos));
     RequestFilter filter = filter_;
     filter.least = std::max(filter.least, floor);
-    fell_short_ |=
-        ForEachWithRequests(results_, infos, filter, [&](const WindowInfo& info, auto requests) {
+    fell_short_ |= ForEachWithRequests(
+        results_, infos, filter, peaks, [&](const WindowInfo& info, auto requests) {
           std::ranges::sort(requests.list(), std::greater(), &RequestOutline::latency);
           for (const WindowRequests::One& request : requests.list()) Add(request, info.final);
         });

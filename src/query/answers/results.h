@@ -72,7 +72,12 @@ struct Audit {
 struct Peak {
   Window window = 0;
   Nanos latency = 0;
+  // Which of the window's pieces has it, while the window is stored in that layout. 0: any.
+  uint64_t layout = 0;
+  uint32_t partition = 0;
 };
+
+class SelectedWindows;
 
 // Every live stitcher has answered, and none has these windows.
 struct ResultsUnknown : Error {
@@ -115,6 +120,11 @@ class Results {
   // stored.
   virtual std::vector<Picked> Pick(std::span<const Window> windows, const RequestFilter& filter,
                                    bool slow_only);
+  // The same, if all that pass are at these peaks. A cluster then reads only their pieces.
+  virtual std::vector<Picked> PickAt(std::span<const Peak>, std::span<const Window> windows,
+                                     const RequestFilter& filter, bool slow_only) {
+    return Pick(windows, filter, slow_only);
+  }
   // Where the slowest requests that pass may be: up to `most` peaks, the slowest first, perhaps
   // several of one window. If there are so many, no other request that passes is slower than the
   // last. Otherwise no other window has one.
@@ -125,6 +135,8 @@ class Results {
   // A quick way to a request that is final. It may miss one, and needs no GetExtent before it.
   virtual std::optional<Bytes> FinalGraph(RequestId) { return std::nullopt; }
   virtual Audit GetAudit() = 0;
+  // Where questions leave their sums for the next, if anywhere.
+  virtual SelectedWindows* selected_windows() { return nullptr; }
 
  protected:
   // For windows that come in order.

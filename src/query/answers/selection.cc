@@ -19,6 +19,8 @@ constexpr uint64_t kRequestsPicked = 50'000;
 constexpr double kMostPass = 0.9;
 constexpr Window kLongestRead = 32768;
 constexpr uint64_t kRequestsAtOnce = 16384;
+constexpr uint64_t kMostAtOnce = 8 * kRequestsAtOnce;  // In case all of a later window pass.
+constexpr uint64_t kBytesAtOnce = 4 << 20;
 
 // "10.0.0.1", "10.0.0.1:80", "::1" or "[::1]:80".
 Endpoint ParseClient(const std::string& text) {
@@ -50,6 +52,23 @@ TraceId ParseTraceId(const std::string& text) {
     throw UsageError("trace_id: \"{}\" is not a trace id, which is 32 hex digits", Printable(text));
   }
   return *trace;
+}
+
+std::shared_ptr<const SelectedWindows::Sums> SumOf(WindowInfo info,
+                                                   std::span<const WindowRequests::One> requests) {
+  info.head = {.requests = requests.size(), .ledger = info.head.ledger};
+  const auto sums = std::make_shared<SelectedWindows::Sums>();
+  sums->info = std::move(info);
+  if (requests.empty()) return sums;
+  Summary summary;
+  for (const WindowRequests::One& one : requests) {
+    const Request& request = one.Decode();
+    sums->info.head.latencies.Add(request);
+    summary.Add(request);
+  }
+  sums->info.head.latencies.TakeSites();
+  sums->summary = summary.Encode();
+  return sums;
 }
 
 }  // namespace
@@ -89,7 +108,9 @@ SelectedResults::SelectedResults(Results& all, const Extent& extent, Selector se
     : all_(all),
       extent_(extent),
       selector_(std::move(selector)),
-      longest_read_(std::max(kLongestRead, longest_period)) {}
+      kept_(selector_.is_of_root() || selector_.trace ? nullptr : all.selected_windows()),
+      longest_read_(std::max(kLongestRead, longest_period)),
+      at_once_(kRequestsAtOnce) {}
 
 std::string SelectedResults::Note(WindowRange range, WindowRange baseline) const {
   if (not_shown_) return std::string(kNotShownYet);
@@ -141,28 +162,60 @@ void SelectedResults::Make(WindowRange range) {
       std::bit_ceil(1 + requests / (1 + (kRequestsRead - std::min(read_, kRequestsRead)) * 2 / 3));
   covered_.push_back(range);
 
-  const std::vector<Window> likely = all_.WindowsThatMayHold(range, selector_.Keys());
   std::erase_if(unread, [&](const WindowInfo& info) {
-    const bool skipped = info.window % stride != 0 && info.window != range.end - 1;
-    if (!skipped && std::ranges::binary_search(likely, info.window)) return false;
-    if (skipped) counts_[info.window].skipped = info.head.requests;
-    // It may have none of the requests just because their host is late, or lost their events.
-    if (!info.waiting_for.empty() || LostEvents(info.head.ledger.lost) > 0) Keep(info, {});
+    if (info.window % stride == 0 || info.window == range.end - 1) return false;
+    counts_[info.window].skipped = info.head.requests;
+    Keep(SumOf(info, {}));
     return true;
   });
-  auto next = unread.begin();
-  while (next != unread.end() && read_ < kRequestsRead) {
+  // Indexes spare a read for each of many small windows. The read of a large one looks at its own.
+  if (stride == 1 && !unread.empty()) {
+    const std::vector<Window> likely = all_.WindowsThatMayHold(
+        {unread.front().window, unread.back().window + 1}, selector_.Keys());
+    std::erase_if(unread, [&](const WindowInfo& info) {
+      if (std::ranges::binary_search(likely, info.window)) return false;
+      Keep(SumOf(info, {}));
+      return true;
+    });
+  }
+  std::vector<Window> sampled;
+  // What is at hand counts as read, so that an answer does not depend on earlier questions.
+  std::erase_if(unread, [&](const WindowInfo& info) {
+    if (read_ >= kRequestsRead) {
+      counts_[info.window].skipped = info.head.requests;
+      return true;
+    }
+    read_ += info.head.requests;
+    if (stride > 1) sampled.push_back(info.window);
+    const Made made = kept_ != nullptr ? kept_->Find(KeyOf(info.window)) : nullptr;
+    if (made) Keep(made);
+    return made != nullptr;
+  });
+  Read(unread);
+  for (const Window window : sampled) {
+    const auto made = made_.find(window);
+    // Its index ruled it out, so it cost nothing.
+    if (made == made_.end() || made->second->info.head.requests == 0)
+      read_ -= counts_[window].requests;
+  }
+}
+
+// The first round shows how much passes, and so how many windows the next has room for.
+void SelectedResults::Read(std::span<WindowInfo> unread) {
+  for (auto next = unread.begin(); next != unread.end();) {
     std::vector<Window> windows;
     uint64_t together = 0;
-    for (auto at = next; at != unread.end() && together < kRequestsAtOnce; ++at) {
+    for (auto at = next; at != unread.end() && together < at_once_; ++at) {
       windows.push_back(at->window);
       together += at->head.requests;
     }
-    read_ += together;
-    for (Picked& graphs : all_.Pick(windows, {.selector = selector_}, false))
-      Add(std::move(*next++), std::move(graphs));
+    uint64_t bytes = 1;
+    for (Picked& picked : all_.Pick(windows, {.selector = selector_}, false)) {
+      for (const Bytes& graphs : picked.graphs) bytes += graphs.size();
+      Add(std::move(*next++), std::move(picked));
+    }
+    at_once_ = std::clamp(together * kBytesAtOnce / bytes, kRequestsAtOnce, kMostAtOnce);
   }
-  for (; next != unread.end(); ++next) counts_[next->window].skipped = next->head.requests;
 }
 
 void SelectedResults::Add(WindowInfo info, Picked graphs) {
@@ -172,20 +225,17 @@ void SelectedResults::Add(WindowInfo info, Picked graphs) {
     counts_[info.window].skipped = info.head.requests;
     return;
   }
-  Keep(std::move(info), requests.list());
+  const Made made = SumOf(std::move(info), requests.list());
+  if (kept_ != nullptr && made->info.final) kept_->Keep(KeyOf(made->info.window), made);
+  Keep(made);
 }
 
-void SelectedResults::Keep(WindowInfo info, std::span<const WindowRequests::One> requests) {
-  info.head = {.ledger = info.head.ledger};
-  Summary summary;
-  for (const WindowRequests::One& one : requests) {
-    const Request& request = one.Decode();
-    info.head.latencies.Add(request);
-    summary.Add(request);
-  }
-  found_ += info.head.requests = requests.size();
-  const Window window = info.window;
-  made_[window] = {std::move(info), summary.Encode()};
+void SelectedResults::Keep(const Made& made) {
+  const WindowInfo& info = made->info;
+  found_ += info.head.requests;
+  // It may have none of the requests just because their host is late, or lost their events.
+  if (info.head.requests > 0 || !info.waiting_for.empty() || LostEvents(info.head.ledger.lost) > 0)
+    made_[info.window] = made;
 }
 
 std::vector<WindowInfo> SelectedResults::Windows(WindowRange range,
@@ -193,16 +243,26 @@ std::vector<WindowInfo> SelectedResults::Windows(WindowRange range,
   Make(range);
   std::vector<WindowInfo> infos;
   for (auto at = made_.lower_bound(range.begin); at != made_.end() && at->first < range.end; ++at) {
-    infos.emplace_back(at->second.info).head.latencies.KeepEndpoints(wanted);
+    infos.emplace_back(at->second->info).head.latencies.KeepEndpoints(wanted);
   }
   return infos;
 }
 
 Summary SelectedResults::Summarize(WindowRange range) {
-  Summary summary;
-  for (const WindowInfo& info : Windows(range)) summary.Merge(made_[info.window].summary);
-  summary.AddOpenHopsOf(all_.Summarize(range));
-  return summary;
+  return std::move(SummarizeEach({&range, 1})[0]);
+}
+
+std::vector<Summary> SelectedResults::SummarizeEach(std::span<const WindowRange> ranges,
+                                                    const Traffic&) {
+  std::vector<Summary> summaries = all_.SummarizeEach(ranges);
+  for (size_t i = 0; i < ranges.size(); ++i) {
+    const Summary of_all = std::exchange(summaries[i], {});
+    for (const WindowInfo& info : Windows(ranges[i])) {
+      if (info.head.requests > 0) summaries[i].Merge(made_[info.window]->summary);
+    }
+    summaries[i].AddOpenHopsOf(of_all);
+  }
+  return summaries;
 }
 
 }  // namespace stitch

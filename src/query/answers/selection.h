@@ -7,6 +7,7 @@
 #include "analysis/explain/selector.h"
 #include "query/answers/parameters.h"
 #include "query/answers/results.h"
+#include "query/answers/selected_windows.h"
 #include "query/answers/window_requests.h"
 
 namespace stitch {
@@ -45,15 +46,14 @@ class SelectedResults : public Results {
   std::vector<WindowInfo> Windows(WindowRange range,
                                   const EntryLatencies::Wanted& wanted = {}) override;
   Summary Summarize(WindowRange range) override;
+  std::vector<Summary> SummarizeEach(std::span<const WindowRange> ranges,
+                                     const Traffic& only = kAllTraffic) override;
   std::vector<Bytes> Graphs(Window, bool) override { return {}; }
   std::optional<Bytes> Graph(RequestId) override { return std::nullopt; }
   Audit GetAudit() override { return all_.GetAudit(); }
 
  private:
-  struct Made {
-    WindowInfo info;
-    std::string summary;
-  };
+  using Made = std::shared_ptr<const SelectedWindows::Sums>;
 
   struct Counts {
     uint64_t requests = 0;
@@ -61,13 +61,19 @@ class SelectedResults : public Results {
   };
 
   void Make(WindowRange range);
+  void Read(std::span<WindowInfo> unread);
   void Add(WindowInfo info, Picked graphs);
-  void Keep(WindowInfo info, std::span<const WindowRequests::One> requests);
+  void Keep(const Made& made);
+  SelectedWindows::Key KeyOf(Window window) const {
+    return {window, selector_.tier, selector_.host};
+  }
 
   Results& all_;
   Extent extent_;
   Selector selector_;
+  SelectedWindows* kept_;  // May be null.
   Window longest_read_;
+  uint64_t at_once_;  // Requests in a round.
   std::map<Window, Made> made_;
   std::map<Window, Counts> counts_;
   std::vector<WindowRange> covered_;

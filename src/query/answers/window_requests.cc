@@ -3,12 +3,21 @@
 #include "analysis/explain/histogram.h"
 
 namespace stitch {
+namespace {
+
+// What is left out unread must still be counted, and only its origin is known.
+std::string_view NameToOpen(const RequestFilter& filter) {
+  const auto& name = filter.selector.host ? filter.selector.host : filter.selector.tier;
+  return name && filter.least == 0 && !filter.entry ? std::string_view(*name) : "";
+}
+
+}  // namespace
 
 Picked PickFrom(const Bytes& graphs, const RequestFilter& filter) {
-  join::StoredRequests stored(graphs.view());
+  join::StoredRequests stored(graphs.view(), NameToOpen(filter));
   const std::vector<RequestOutline> all = stored.Outlines();
   std::vector<uint32_t> passing;
-  Picked picked;
+  Picked picked{.left_out = stored.LeftOut(filter.origin)};
   // They are counted as heads count them, in whole buckets.
   RequestFilter counted = filter;
   counted.least = Histogram::LowerBound(Histogram::BucketOf(filter.least));
@@ -21,7 +30,8 @@ Picked PickFrom(const Bytes& graphs, const RequestFilter& filter) {
     }
   }
   if (passing.empty()) return picked;
-  if (2 * passing.size() > all.size() || !stored.has_present_rules()) return {{graphs}};
+  if (2 * passing.size() > all.size() + stored.LeftOut({}) || !stored.has_present_rules())
+    return {{graphs}};
   picked.graphs = {stored.Copy(passing)};
   return picked;
 }
@@ -29,7 +39,8 @@ Picked PickFrom(const Bytes& graphs, const RequestFilter& filter) {
 WindowRequests::WindowRequests(Picked picked, const RequestFilter& filter)
     : graphs_(std::move(picked.graphs)), candidates_(picked.left_out) {
   for (const Bytes& part : graphs_) {
-    join::StoredRequests& stored = stored_.emplace_back(part.view());
+    join::StoredRequests& stored = stored_.emplace_back(part.view(), NameToOpen(filter));
+    candidates_ += stored.LeftOut(filter.origin);
     for (const RequestOutline& request : stored.Outlines()) {
       if (!filter.Passes(request)) continue;
       ++candidates_;

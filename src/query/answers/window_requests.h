@@ -33,6 +33,7 @@ struct Picked {
   std::vector<Bytes> graphs;
   // How many more passed but for the selector. Graphs that an index ruled out add kUncounted.
   uint64_t left_out = 0;
+  bool whole = false;  // Only the slow graphs were read, but no other can pass.
 };
 
 // At most one string of graphs, which is a copy if few pass.

@@ -126,9 +126,23 @@ std::vector<Bytes> ReadGraphs(const Gatherer& gatherer, Gatherer::Query query, W
   return graphs;
 }
 
+uint64_t LayoutOf(const EraSpan& span) { return Mix(span.era, span.provisional) | 1; }
+
+// Whether a partition may have one of the peaks, which are by window. With none, any may.
+bool MayHavePeak(std::span<const Peak> peaks, const EraSpan& span, uint32_t partition) {
+  const auto from = [&](Window window) {
+    return std::ranges::lower_bound(peaks, window, {}, &Peak::window);
+  };
+  return peaks.empty() ||
+         std::any_of(from(span.windows.begin), from(span.windows.end), [&](const Peak& peak) {
+           return peak.layout != LayoutOf(span) || peak.partition == partition;
+         });
+}
+
 // Windows that follow each other are one read.
-std::vector<Picked> PickEach(const Gatherer& gatherer, std::span<const Window> windows,
-                             const RequestFilter& filter, bool slow_only) {
+std::vector<Picked> PickEach(const Gatherer& gatherer, std::span<const Peak> peaks,
+                             std::span<const Window> windows, const RequestFilter& filter,
+                             bool slow_only) {
   std::vector<WindowRange> runs;
   std::vector<size_t> firsts;
   for (size_t i = 0; i < windows.size(); ++i) {
@@ -144,19 +158,29 @@ std::vector<Picked> PickEach(const Gatherer& gatherer, std::span<const Window> w
   };
   Gatherer::Query query{.fields = kGraphFields};
   // Otherwise nearly all pass, and the holder need not open them.
-  const bool filters = filter.least > 0 || filter.entry || !filter.selector.empty() ||
+  const bool filters = !peaks.empty() || filter.least > 0 || filter.entry ||
+                       !filter.selector.empty() ||
                        filter.origin.value_or(Origin::kOutside) != Origin::kOutside;
   if (filters)
     std::tie(query.reduction, query.filter) = std::pair(wire::ReadRequest::PICK, &filter);
   std::map<uint32_t, WindowSet> have_more;  // By partition.
-  const auto add = [&](size_t run, uint32_t partition, const Entry& entry) {
+  const auto add = [&](size_t run, const EraSpan&, uint32_t partition, const Entry& entry) {
     Picked& own = of(run, entry.window);
     if (!filters) return own.graphs.push_back(entry.bytes);
     if (entry.field != Field::kIndex) return AddPicked(entry, own);
     have_more[partition] += AsInterval({entry.window, entry.window + 1});
   };
+  query.is_wanted = [&](size_t, const EraSpan& span, uint32_t partition) {
+    return MayHavePeak(peaks, span, partition);
+  };
   gatherer.ReadEach(query, runs, add);
-  if (slow_only) return picked;
+  if (slow_only) {
+    for (size_t i = 0; filters && i < windows.size(); ++i) {
+      picked[i].whole = std::ranges::none_of(
+          have_more, [&](const auto& each) { return contains(each.second, windows[i]); });
+    }
+    return picked;
+  }
   query.category = Category::kGraphs;
   query.is_wanted = [&](size_t run, const EraSpan& span, uint32_t partition) {
     if (!filters || intersects(have_more[partition], AsInterval(span.windows))) return true;
@@ -276,8 +300,16 @@ std::vector<Bytes> ClusterResults::Graphs(Window window, bool slow_only) {
 
 std::vector<Picked> ClusterResults::Pick(std::span<const Window> windows,
                                          const RequestFilter& filter, bool slow_only) {
+  return PickAt({}, windows, filter, slow_only);
+}
+
+std::vector<Picked> ClusterResults::PickAt(std::span<const Peak> peaks,
+                                           std::span<const Window> windows,
+                                           const RequestFilter& filter, bool slow_only) {
+  std::vector by_window(peaks.begin(), peaks.end());
+  std::ranges::sort(by_window, {}, &Peak::window);
   return Retrying(Survey::kLatest, [&](const Gatherer& gatherer) {
-    return PickEach(gatherer, windows, filter, slow_only);
+    return PickEach(gatherer, by_window, windows, filter, slow_only);
   });
 }
 
@@ -288,9 +320,13 @@ std::vector<Peak> ClusterResults::PeaksOf(WindowRange range, const RequestFilter
   std::vector<Peak> peaks = Retrying(Survey::kLatest, [&](const Gatherer& gatherer) {
     own_from = UpgradedAt(gatherer.catalogs().sealed);
     std::vector<Peak> found;
-    gatherer.Read({.reduction = wire::ReadRequest::PEAKS, .filter = &filter, .most = most},
-                  Overlap(range, {own_from, kEndOfTime}),
-                  [&](const Entry& entry) { AddPeaks(entry, found); });
+    const WindowRange own = Overlap(range, {own_from, kEndOfTime});
+    gatherer.ReadEach({.reduction = wire::ReadRequest::PEAKS, .filter = &filter, .most = most},
+                      {&own, 1},
+                      [&](size_t, const EraSpan& span, uint32_t partition, const Entry& entry) {
+                        for (const Peak& peak : DecodePeaks(entry))
+                          found.push_back({peak.window, peak.latency, LayoutOf(span), partition});
+                      });
     return found;
   });
   std::ranges::copy(Results::PeaksOf(Overlap(range, {0, own_from}), filter, most),

@@ -58,11 +58,14 @@ void Gatherer::Read(const Query& query, WindowRange windows,
 
 void Gatherer::ReadEach(const Query& query, std::span<const WindowRange> ranges,
                         const std::function<void(size_t, const Entry&)>& visit) const {
-  ReadEach(query, ranges, [&](size_t range, uint32_t, const Entry& entry) { visit(range, entry); });
+  ReadEach(query, ranges, [&](size_t range, const EraSpan&, uint32_t, const Entry& entry) {
+    visit(range, entry);
+  });
 }
 
-void Gatherer::ReadEach(const Query& query, std::span<const WindowRange> ranges,
-                        const std::function<void(size_t, uint32_t, const Entry&)>& visit) const {
+void Gatherer::ReadEach(
+    const Query& query, std::span<const WindowRange> ranges,
+    const std::function<void(size_t, const EraSpan&, uint32_t, const Entry&)>& visit) const {
   std::vector<Item> items;
   for (size_t range = 0; range < ranges.size(); ++range) {
     for (const EraSpan& span : catalogs_.Spans(query.category, ranges[range])) {
@@ -78,7 +81,7 @@ void Gatherer::ReadEach(const Query& query, std::span<const WindowRange> ranges,
     ReadAll(query, wave);
     for (Item& item : wave) {
       for (const Entry& entry : std::exchange(item.entries, {}))
-        visit(item.range, item.partition, entry);
+        visit(item.range, item.span, item.partition, entry);
     }
   }
 }

@@ -78,9 +78,10 @@ class Gatherer {
   void ReadEach(const Query& query, std::span<const WindowRange> ranges,
                 const std::function<void(size_t range, const Entry&)>& visit) const;
 
-  // And which partition it is from.
-  void ReadEach(const Query& query, std::span<const WindowRange> ranges,
-                const std::function<void(size_t, uint32_t, const Entry&)>& visit) const;
+  // And which era and partition it is from.
+  void ReadEach(
+      const Query& query, std::span<const WindowRange> ranges,
+      const std::function<void(size_t, const EraSpan&, uint32_t, const Entry&)>& visit) const;
 
   const Catalogs& catalogs() const { return catalogs_; }
   const wire::Survey& home() const { return home_; }

@@ -23,6 +23,14 @@ bool AnswersAge(const Context& context) {
   return age > kUsualAge && age < kLiveAge && !context.view.state().roster().empty();
 }
 
+// The slow graphs of a few windows are as little work as a summary.
+bool IsLong(const wire::ReadRequest& request) {
+  const bool few_slow = FromWire(request.series()).category == Category::kKept &&
+                        request.windows().end() - request.windows().begin() <= kSpanFactor;
+  return (request.fields() & (kGraphFields | Bit(Field::kIndex))) != 0 && !few_slow &&
+         request.reduction() != wire::ReadRequest::FIND;
+}
+
 }  // namespace
 
 void QuestionQueue::Read(wire::ReadRequest request, const Network::Respond& respond) {
@@ -33,8 +41,7 @@ void QuestionQueue::Read(wire::ReadRequest request, const Network::Respond& resp
     cache_.splice(cache_.begin(), cache_, found->second);
     return respond(found->second->reply);
   }
-  Lane& lane = lanes_[(request.fields() & (kGraphFields | Bit(Field::kIndex))) != 0 &&
-                      request.reduction() != wire::ReadRequest::FIND];
+  Lane& lane = lanes_[IsLong(request)];
   const auto [job, added] = jobs_.try_emplace(std::move(key), std::move(request));
   job->second.deadline = std::max(job->second.deadline, deadline);
   job->second.callers.push_back(respond);

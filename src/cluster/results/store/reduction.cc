@@ -131,9 +131,9 @@ Block Pick(BlockStore& store, const Series& series, WindowRange windows, uint32_
 
 Bytes Encode(std::span<const Peak> peaks) {
   WireWriter out;
-  for (const auto& [window, latency] : peaks) {
-    out.Signed(window);
-    out.Signed(latency);
+  for (const Peak& peak : peaks) {
+    out.Signed(peak.window);
+    out.Signed(peak.latency);
   }
   return Bytes(out.Take());
 }
@@ -209,8 +209,10 @@ void AddPicked(const Entry& entry, Picked& picked) {
   if (!in.done()) picked.graphs.push_back(entry.bytes.Share(in.rest()));
 }
 
-void AddPeaks(const Entry& entry, std::vector<Peak>& peaks) {
+std::vector<Peak> DecodePeaks(const Entry& entry) {
+  std::vector<Peak> peaks;
   for (WireReader in(entry.bytes.view()); !in.done();) peaks.push_back({in.Signed(), in.Signed()});
+  return peaks;
 }
 
 }  // namespace stitch::results

@@ -20,6 +20,6 @@ Message ReplyOf(const Block& block);
 // These read an entry of the reductions PICK and PEAKS. PICK also has an empty Field::kIndex for
 // each window whose slow graphs may not be all that pass.
 void AddPicked(const Entry& entry, Picked& picked);
-void AddPeaks(const Entry& entry, std::vector<Peak>& peaks);
+std::vector<Peak> DecodePeaks(const Entry& entry);
 
 }  // namespace stitch::results
