@@ -94,3 +94,17 @@ The pool of threads went only from 3.1 to 2.7%. Its walk passes objects that the
 The collector's own reading there was mostly one search for greenlets in each new thread, which is now made only if the process has that library.
 
 perf's names of BPF programs were wrong whenever another collector had ended during a run, which was why some runs had no sample. The tool now goes by the address that our own program was given.
+
+### Learning without the polls
+
+The wrong links that were left all lay in a run's first 100 ms. Each question waited for the collector's next poll, 5 ms for a type and 20 for a thread, and a walk needs a dozen in turn.
+Questions now have a ring of their own, which wakes the thread that answers them. That also deleted a queue, its lock, and the faster polling.
+
+| Exact graphs, one run each of 3,000 requests | Before | After |
+|---|--:|--:|
+| Uvicorn and a pool of threads | 98.9% | 99.4% |
+| AnyIO's threads | 98.5% | 99.3% |
+| Bare streams on uvloop | 99.0% | 99.9% |
+| gevent | 99.9% | 100% |
+
+In the first row the share of proven links was 92% after and 95% before. We did not find out whether that is chance.

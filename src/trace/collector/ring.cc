@@ -58,14 +58,14 @@ void Expand(const event_record& record, const call_notes& notes, Nanos time, Nan
 
 }  // namespace
 
-Mapping::Mapping(int fd, size_t offset, size_t size, bool writable)
+SharedMap::SharedMap(int fd, size_t offset, size_t size, bool writable)
     : address_(mmap(nullptr, size, PROT_READ | (writable ? PROT_WRITE : 0),
                     MAP_SHARED | MAP_POPULATE, fd, offset)),
       size_(size) {
   Must(address_ == MAP_FAILED ? -1 : 0, "map the kernel's memory");
 }
 
-Mapping::~Mapping() { munmap(address_, size_); }
+SharedMap::~SharedMap() { munmap(address_, size_); }
 
 RecordRing::RecordRing(int fd, size_t size)
     : size_(size),

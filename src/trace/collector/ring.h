@@ -19,11 +19,11 @@ namespace stitch {
 inline constexpr int kLooksAtOpenRecord = 2000;
 
 // A shared mapping of a BPF map.
-class Mapping {
+class SharedMap {
  public:
-  Mapping(int fd, size_t offset, size_t size, bool writable);
-  Mapping(const Mapping&) = delete;
-  ~Mapping();
+  SharedMap(int fd, size_t offset, size_t size, bool writable);
+  SharedMap(const SharedMap&) = delete;
+  ~SharedMap();
 
   template <typename T>
   T* as() const {
@@ -66,8 +66,8 @@ class RecordRing {
  private:
   size_t size_;
   size_t page_;
-  Mapping consumer_;
-  Mapping producer_;
+  SharedMap consumer_;
+  SharedMap producer_;
 };
 
 // The rings of events, one for each CPU. bpf/output.h has the writing side.
@@ -91,8 +91,8 @@ class EventRings {
 
   size_t cpus_;
   int bits_;
-  Mapping events_;
-  Mapping states_;
+  SharedMap events_;
+  SharedMap states_;
   Spills spills_;
   // The block that was last read, twice: a record that the first copy has finished is whole in the
   // second.

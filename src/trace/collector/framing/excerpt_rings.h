@@ -39,8 +39,8 @@ class ExcerptRings {
   size_t rings_;
   size_t ring_bytes_;
   size_t own_bytes_;
-  Mapping excerpts_;
-  Mapping states_;
+  SharedMap excerpts_;
+  SharedMap states_;
   Spills spills_;
   absl::node_hash_map<std::pair<uint16_t, uint32_t>, spill_block> blocks_;  // Read in this poll.
   std::vector<uint32_t> polled_;  // By ring: its head at the start of this poll.

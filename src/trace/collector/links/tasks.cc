@@ -2,22 +2,26 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <bpf/bpf.h>
+#include <poll.h>
+#include <sys/eventfd.h>
 
 #include <algorithm>
-#include <condition_variable>
+#include <array>
 #include <thread>
 
+#include "base/core/descriptor.h"
 #include "base/core/log.h"
 #include "trace/collector/give_way.h"
 #include "trace/collector/links/python_rules.h"
 #include "trace/collector/proc.h"
 #include "trace/collector/programs.h"
+#include "trace/collector/ring.h"
 
 namespace stitch::links {
 namespace {
 
 constexpr size_t kMostProcesses = 1 << 12;
-constexpr size_t kMostQuestions = 1 << 12;
+constexpr int kLongestPauseMillis = 20;
 // Finding a thread's loop takes some hundred reads.
 constexpr Nanos kLookAgainAfter = 10 * kSecond;
 
@@ -33,43 +37,28 @@ class Tasks : public Extension {
   void Start(trace_bpf& programs) override {
     threads_ = bpf_map__fd(programs.maps.python_threads);
     rules_ = bpf_map__fd(programs.maps.python_rules);
+    asked_ = bpf_map__fd(programs.maps.task_questions);
+    questions_.emplace(asked_, bpf_map__max_entries(programs.maps.task_questions));
     worker_ = std::jthread([this](const std::stop_token& stop) { Work(stop); });
   }
-
-  void Take(uint64_t kind, std::span<const std::byte> bytes) override {
-    if (kind != RECORD_TASK_QUESTION) return;
-    const auto record = RecordOf<task_question_record>(bytes);
-    if (record.question.asked != ASK_THREAD) hurry_until_ = SteadyClock() + kSecond / 4;
-    const std::lock_guard lock(mutex_);
-    if (questions_.size() == kMostQuestions) {
-      bpf_map_delete_elem(rules_, &record.question);  // So it will be asked again.
-      return;
-    }
-    questions_.push_back(record);
-    asked_.notify_one();
-  }
-
-  // Each answer lets a walk go one step further, to the next question.
-  void Step(Harvest& harvest) override { harvest.hurry |= SteadyClock() < hurry_until_; }
 
  private:
   struct Process {
     std::optional<CPython::Addresses> python;
     absl::flat_hash_map<uint64_t, Nanos> looked;  // By thread.
     bool has_loop = false;                        // Else no task awaits its pools' jobs.
+    int pause = 0;                                // After a question that must be asked again.
   };
 
   void Work(const std::stop_token& stop) {
     GiveWay(100 * kMillisecond);
-    std::unique_lock lock(mutex_);
-    while (asked_.wait(lock, stop, [&] { return !questions_.empty(); })) {
-      const auto questions = std::exchange(questions_, {});
-      lock.unlock();
-      for (const task_question_record& record : questions) {
-        if (stop.stop_requested()) return;
-        Consider(record);
-      }
-      lock.lock();
+    const std::stop_callback wake(stop, [&] { eventfd_write(stopped_.get(), 1); });
+    while (!stop.stop_requested()) {
+      std::array<pollfd, 2> waits = {{{asked_, POLLIN}, {stopped_.get(), POLLIN}}};
+      poll(waits.data(), waits.size(), kSecond / kMillisecond);
+      questions_->Drain([&](std::span<const std::byte> bytes) {
+        if (!stop.stop_requested()) Consider(RecordOf<task_question_record>(bytes));
+      });
     }
   }
 
@@ -97,6 +86,9 @@ class Tasks : public Extension {
       const auto rule = RuleFor(CPython(record.pid, addresses), question, record.example);
       rule ? bpf_map_update_elem(rules_, &question, &*rule, BPF_ANY)
            : bpf_map_delete_elem(rules_, &question);
+      // No example of some types will ever do.
+      if (!rule) std::this_thread::sleep_for(std::chrono::milliseconds(process.pause));
+      if (!rule) process.pause = std::min(process.pause + 1, kLongestPauseMillis);
       return;
     }
     if (process.looked.size() == kMostProcesses) process.looked.clear();
@@ -116,14 +108,13 @@ class Tasks : public Extension {
     if (thread) bpf_map_update_elem(threads_, &question, &*thread, BPF_ANY);
   }
 
-  Nanos hurry_until_ = 0;
   int threads_ = -1;
   int rules_ = -1;
   absl::flat_hash_map<Id, Process> processes_;  // The worker's.
 
-  std::mutex mutex_;
-  std::condition_variable_any asked_;
-  std::vector<task_question_record> questions_;  // Guarded by mutex_.
+  int asked_ = -1;
+  std::optional<RecordRing> questions_;
+  Descriptor stopped_{eventfd(0, EFD_CLOEXEC), "make an eventfd"};
   std::jthread worker_;
 };
 

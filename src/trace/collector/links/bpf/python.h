@@ -16,6 +16,13 @@
 ANSWER_TABLE(python_threads, python_thread, 1 << 13);
 ANSWER_TABLE(python_rules, python_rule, 1 << 14);
 
+// Each answer lets a walk go one step further, to the next question. So these do not wait for a
+// poll.
+struct {
+  __uint(type, BPF_MAP_TYPE_RINGBUF);
+  __uint(max_entries, 1 << 17);
+} task_questions SEC(".maps");
+
 // These offsets are the same from 3.11 to 3.14.
 enum {
   PY_TYPE = 8,
@@ -171,11 +178,11 @@ static __always_inline u64 take_python_step(const struct object_view* view, u64 
 
 __noinline int ask_about_task(const struct thread* thread, u64 subject, u32 asked, u64 example) {
   if (!thread) return false;
-  struct task_question_record* record = reserve(RECORD_TASK_QUESTION, sizeof(*record));
+  struct task_question_record* record = bpf_ringbuf_reserve(&task_questions, sizeof(*record), 0);
   if (!record) return false;
   *record = (struct task_question_record){{subject, thread->process, asked}, example, thread->pid};
-  submit(record);
-  if (asked != ASK_THREAD || thread->tasks.asked < EAGER_QUESTIONS) tell_news();
+  bool eager = asked != ASK_THREAD || thread->tasks.asked < EAGER_QUESTIONS;
+  bpf_ringbuf_submit(record, eager ? BPF_RB_FORCE_WAKEUP : BPF_RB_NO_WAKEUP);
   return true;
 }
 
