@@ -13,6 +13,7 @@
 #include "analysis/join/matcher.h"
 #include "analysis/join/pull.h"
 #include "analysis/join/tree.h"
+#include "base/core/give_way.h"
 
 namespace stitch::join {
 
@@ -47,6 +48,7 @@ class Claimer {
       GroupByWindow(pulls);
       for (size_t i = 0; i < pulls.size(); i += kBatch) {
         Serve(std::span(pulls).subspan(i, std::min(kBatch, pulls.size() - i)));
+        GiveWay();
       }
     }
   }

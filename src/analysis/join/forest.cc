@@ -7,6 +7,7 @@
 #include "analysis/join/columns.h"
 #include "analysis/join/keys.h"
 #include "base/core/error.h"
+#include "base/core/give_way.h"
 
 namespace stitch::join {
 namespace {
@@ -95,6 +96,7 @@ std::pair<uint64_t, uint64_t> Forest::TieBreak(const Member& member) const {
 void Forest::Copy(std::span<const uint32_t> requests, WireWriter& out) const {
   ColumnWriter writer(2 * requests.size() > size());
   for (const uint32_t request : requests) {
+    GiveWay();
     for (const Member& member : MembersOf(request)) {
       (&member)[kMembersAhead].hop.Prefetch();
       writer.Add(member.hop, member.role, member.bundle);

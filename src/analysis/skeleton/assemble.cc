@@ -4,6 +4,7 @@
 #include "analysis/graph/doubts.h"
 #include "analysis/join/group.h"
 #include "base/core/error.h"
+#include "base/core/give_way.h"
 
 namespace stitch::linking {
 namespace {
@@ -24,13 +25,16 @@ class Assembler {
     ExpectAsPlanned(forest_.size() == task_.requests);
     for (uint32_t index = 0; index < task_.requests; ++index) Assemble(index);
     ExpectAsPlanned(events_ == task_.events);
-    for (const auto& [index, weight] : sample_.Choose())
+    for (const auto& [index, weight] : sample_.Choose()) {
+      GiveWay();
       piece_.AddBlame(findings_.Blame(index, forest_.Link(index), task_.window, blamer_), weight);
+    }
     group_.Store(task_.window, forest_, findings_);
   }
 
  private:
   void Assemble(uint32_t index) {
+    GiveWay();
     join::Tree& tree = forest_.Link(index);
     const Request& request = blamer_.DecodeHops(tree);
     tree.origin = OriginOf(index, request.nodes[0].hop);

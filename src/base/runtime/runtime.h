@@ -31,6 +31,14 @@ class Loop {
     Nanos time = 0;
   };
 
+  // The cores that it may use, and for how long jobs have taken them all so far, whether they ran
+  // or waited for a CPU.
+  struct Load {
+    double cores = 1;
+    Nanos fresh = 0;  // By kCompute and kBacklog.
+    Nanos any = 0;
+  };
+
   virtual ~Loop() = default;
 
   virtual Nanos Wall() = 0;        // Unix time. It may step.
@@ -38,6 +46,7 @@ class Loop {
   virtual Nanos CpuPerCore() = 0;  // The process's CPU time, over the cores that it could get.
   virtual double Cores() = 0;      // How many those were at the last call of that.
   virtual Waits CpuWaits() = 0;
+  virtual Load CpuLoad() = 0;
   virtual uint64_t Random() = 0;
 
   // Runs `task` on the loop. This is the one call that any thread may make.

@@ -87,6 +87,7 @@ void Process::StartJobs() {
       const Nanos time = world_.Between(0, machine_.compute_time);
       ++busy_cores_;
       cpu_time_ += time;
+      taken_ += time * machine_.cpu_sharers / std::max(machine_.cores, 1);
       After(time * machine_.cpu_sharers, [this, time, job = std::move(jobs.front())] {
         waits_ = {waits_.jobs + 1, waits_.time + world_.now() - job.offered - time};
         job.work();

@@ -28,6 +28,7 @@ class Process : public Loop,
   Nanos CpuPerCore() override;
   double Cores() override;
   Waits CpuWaits() override { return waits_; }
+  Load CpuLoad() override { return {1, taken_, taken_}; }
   Nanos Steady() override;
   uint64_t Random() override;
   void Post(Task task) override { After(0, std::move(task)); }
@@ -76,6 +77,7 @@ class Process : public Loop,
   std::array<std::deque<Job>, 2> jobs_;
   int busy_cores_ = 0;
   Nanos cpu_time_ = 0;
+  Nanos taken_ = 0;
   Waits waits_;
   std::map<uint64_t, Done> calls_;
   std::map<std::string, Handler, std::less<>> handlers_;

@@ -28,12 +28,6 @@ std::mt19937_64 SeededGenerator() {
   return std::mt19937_64(seed);
 }
 
-Nanos ThreadCpuTime() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return time.tv_sec * kSecond + time.tv_nsec;
-}
-
 }  // namespace
 
 std::unique_ptr<SystemLoop> StartLoop(int compute_threads) {
@@ -43,6 +37,7 @@ std::unique_ptr<SystemLoop> StartLoop(int compute_threads) {
 EventLoop::EventLoop(int compute_threads)
     : random_(SeededGenerator()),
       precedence_(compute_threads),
+      spare_time_(compute_threads),
       compute_pool_(std::in_place, "stitch-compute", compute_threads),
       disk_pool_(std::in_place, "stitch-disk", kDiskThreads),
       spare_pool_(std::in_place, "stitch-spare", 2 * compute_threads, ThreadPool::kPatience,
@@ -52,6 +47,7 @@ EventLoop::EventLoop(int compute_threads)
 void EventLoop::CountCores(Nanos cpu) {
   const double allowed = AllowedCores();
   precedence_.set_quota(allowed);
+  spare_time_.set_cores(allowed);
   // More threads would overdraw the quota, and then the loop stands still until that is repaid.
   if (!stopping_) compute_pool_->Limit(std::ceil(allowed));
   const Count before = std::exchange(counted_, {Steady(), cpu, ReadCoreTimes()});
@@ -68,7 +64,9 @@ Nanos EventLoop::CpuPerCore() {
   const Nanos cpu = std::clock() * (kSecond / CLOCKS_PER_SEC);
   if (cpu - counted_.cpu >= kCpuBetweenCounts || Steady() - counted_.at >= kTimeBetweenCounts)
     CountCores(cpu);
-  return cpu_per_core_ += std::lround(static_cast<double>(cpu - std::exchange(cpu_, cpu)) / cores_);
+  const Nanos needed = std::max(cpu - spare_time_.used(), cpu_);
+  return cpu_per_core_ +=
+         std::lround(static_cast<double>(needed - std::exchange(cpu_, needed)) / cores_);
 }
 
 void EventLoop::Post(Task task) { boost::asio::post(io_, std::move(task)); }
@@ -87,7 +85,7 @@ void EventLoop::Offload(Pool pool, Task work, Task done) {
               done = std::move(done)]() mutable {
     Precedence::Run run;
     if (timed) run = {.began = Steady(), .cpu = ThreadCpuTime()};
-    work();
+    pool == Pool::kSpare ? spare_time_.Run(work) : work();
     if (timed) run = {run.began, Steady(), ThreadCpuTime() - run.cpu};
     // `work` goes back too, so that what it holds is destroyed on the loop.
     Post([=, this, work = std::exchange(work, nullptr), done = std::exchange(done, nullptr)] {

@@ -10,6 +10,7 @@
 
 #include "base/system/cpu_quota.h"
 #include "base/system/precedence.h"
+#include "base/system/spare_time.h"
 #include "base/system/system.h"
 #include "base/system/thread_pool.h"
 
@@ -26,6 +27,7 @@ class EventLoop final : public SystemLoop {
   Nanos CpuPerCore() override;
   double Cores() override { return cores_; }
   Waits CpuWaits() override { return waits_; }
+  Load CpuLoad() override { return precedence_.LoadAt(Steady()); }
   Nanos Steady() override { return SteadyClock(); }
   uint64_t Random() override { return random_(); }
   void Post(Task task) override;
@@ -61,6 +63,7 @@ class EventLoop final : public SystemLoop {
     CoreTimes times;
   } counted_;
   Precedence precedence_;
+  SpareTime spare_time_;
   std::optional<Timer> next_start_;
   std::optional<ThreadPool> compute_pool_;
   std::optional<ThreadPool> disk_pool_;

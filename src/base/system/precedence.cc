@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace stitch {
 namespace {
@@ -52,7 +53,17 @@ std::optional<Nanos> Precedence::Start(Nanos now) {
     }
     busy += rank.running;
   }
+  LoadAt(now);
+  const double threads = std::min<double>(std::ceil(quota_), most_cores_);
+  fresh_share_ = std::min(ranks_[kFresh].running / threads, 1.0);
+  any_share_ = std::min(busy / threads, 1.0);
   return again;
+}
+
+Loop::Load Precedence::LoadAt(Nanos now) {
+  const auto elapsed = static_cast<double>(now - std::exchange(loaded_at_, now));
+  return load_ = {quota_, load_.fresh + std::lround(elapsed * fresh_share_),
+                  load_.any + std::lround(elapsed * any_share_)};
 }
 
 }  // namespace stitch

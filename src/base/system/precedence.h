@@ -31,6 +31,7 @@ class Precedence {
   void Ended(Rank rank, const Run& run);
   // Starts what may run. Unless a job ends or comes first, call it again at the time returned.
   std::optional<Nanos> Start(Nanos now);
+  Loop::Load LoadAt(Nanos now);
 
  private:
   struct OfRank {
@@ -48,6 +49,10 @@ class Precedence {
   Nanos counted_at_ = 0;
   Nanos fresh_cpu_ = 0;  // Since then, like the next.
   Nanos fresh_time_ = 0;
+  Loop::Load load_;
+  Nanos loaded_at_ = 0;
+  double fresh_share_ = 0;  // Of the cores since then, like the next.
+  double any_share_ = 0;
 };
 
 }  // namespace stitch

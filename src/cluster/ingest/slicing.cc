@@ -3,6 +3,7 @@
 #include "analysis/join/seam.h"
 #include "analysis/slice/slicer.h"
 #include "base/core/error.h"
+#include "base/core/give_way.h"
 #include "cluster/control/state.h"
 #include "cluster/ingest/checkpoint.h"
 
@@ -67,7 +68,10 @@ struct Slicing::Job {
                                       : engine.packed.view());
       }
       slicer->ShiftFiling(filing_shift);
-      for (size_t i = restore; i < inputs.size(); ++i) slicer->Push(inputs[i].view(), windows);
+      for (size_t i = restore; i < inputs.size(); ++i) {
+        slicer->Push(inputs[i].view(), windows);
+        GiveWay();
+      }
       if (truncate && !at.mark().last()) slicer->Truncate(windows);
       at.set_finished(truncate || at.mark().last());
       at.set_next_window(slicer->next_window());

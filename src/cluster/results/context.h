@@ -11,6 +11,8 @@
 #include "cluster/control/view.h"
 #include "cluster/results/assembly/room.h"
 #include "cluster/results/driver/album.h"
+#include "cluster/results/driver/loads.h"
+#include "cluster/results/patient_network.h"
 #include "cluster/results/store/block_store.h"
 #include "cluster/results/store/catalog.h"
 #include "cluster/results/store/copy_count.h"
@@ -43,6 +45,7 @@ struct Context {
   Album album;
   Catalogs catalogs;  // The newest that this node has heard of.
   Room room{loop, budget};
+  PatientNetwork patient{loop, network};
   bool open = false;        // The view is valid, and the store has been opened.
   uint64_t conditions = 0;  // It changes with any node's Holder::Condition.
   bool crowded = false;     // On some node, results that are not sealed have filled their share.
@@ -52,6 +55,7 @@ struct Context {
   std::optional<Replacement> replacement;  // For the sealer.
   // By address, for the coordinator: the share of its limit for results that each node uses.
   std::map<std::string, double> disk_used;
+  Loads loads;
   // At this frontier and epoch, no member has had all of the residue since this steady time.
   std::pair<std::pair<Window, uint64_t>, Nanos> residue_missing;
 };

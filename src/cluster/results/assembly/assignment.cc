@@ -16,12 +16,13 @@ constexpr Nanos kProbeTimeout = 200 * kMillisecond;
 
 }  // namespace
 
-Assignment::Assignment(Context& context, Crew& crew, Job job, Bytes owners,
+Assignment::Assignment(Context& context, Crew& crew, Job job, Bytes owners, std::string favourite,
                        std::function<void(JobResult)> done)
     : context_(context),
       crew_(crew),
       job_(std::make_shared<Job>(std::move(job))),
       owners_(std::move(owners)),
+      favourite_(std::move(favourite)),
       weight_(WeightOf(job_->tasks)),
       done_(std::move(done)) {
   GiveOut();
@@ -31,8 +32,7 @@ void Assignment::GiveOut() {
   if (job_->partition == 0 || job_->tasks.empty() || tried_.size() >= kMostChosen) {
     return GiveTo(context_.options.address);
   }
-  const auto& disks = job_->placement.addresses();
-  GiveTo(crew_.Choose(disks[static_cast<int>(job_->partition) % disks.size()], tried_));
+  GiveTo(crew_.Choose(favourite_, tried_));
 }
 
 void Assignment::GiveTo(const std::string& address) {

@@ -14,7 +14,7 @@ namespace stitch::results {
 class Assignment {
  public:
   // `owners` is from EncodeOwners. `done` is called in a later task, and may destroy it.
-  Assignment(Context& context, Crew& crew, Job job, Bytes owners,
+  Assignment(Context& context, Crew& crew, Job job, Bytes owners, std::string favourite,
              std::function<void(JobResult)> done);
   ~Assignment() { CancelAll(); }
 
@@ -42,6 +42,7 @@ class Assignment {
   Crew& crew_;
   const std::shared_ptr<const Job> job_;
   const Bytes owners_;
+  const std::string favourite_;
   const uint64_t weight_;
   const std::function<void(JobResult)> done_;
   std::list<Try> tries_;  // Those under way, oldest first.

@@ -8,8 +8,6 @@ namespace {
 // It doubles while a node stays slow, since each try costs a late window.
 constexpr Nanos kLeastShun = 4 * kSecond;
 constexpr Nanos kMostShun = 64 * kSecond;
-// Among more, the linking is a share of the work by itself.
-constexpr int kFewMembers = 4;
 constexpr double kFading = 0.125;
 
 }  // namespace
@@ -27,11 +25,9 @@ bool Crew::IsFit(const pb::Member& member) const {
 
 std::string Crew::Choose(const std::string& favourite,
                          const std::vector<std::string>& tried) const {
-  const bool spares_itself = context_.view.state().members_size() > kFewMembers;
   const auto rank = [&](const pb::Member& member) {
-    return std::tuple(spares_itself && member.id() == context_.view.self(),
-                      member.address() != favourite, HandOf(member.address()).busy,
-                      Mix(member.id(), HashBytes(favourite)));
+    return std::tuple(member.address() != favourite, member.id() == context_.view.self(),
+                      HandOf(member.address()).busy, Mix(member.id(), HashBytes(favourite)));
   };
   const pb::Member* best = nullptr;
   for (const pb::Member& member : context_.view.state().members()) {

@@ -115,14 +115,16 @@ class Dispatcher::Work {
                               std::make_shared<LotSources>(std::move(step.sources)), step.seam,
                               step.yields, step.patience};
     const auto plan = std::make_shared<const linking::Plan>(std::move(step.plan));
-    const uint32_t partitions = step.partitions;
+    const uint32_t partitions = step.assemblers.size();
     const Bytes owners = partitions > 0 ? EncodeOwners(*suppliers.owners) : Bytes();
     for (const auto& [partition, tasks] : Deal(*plan, step.first_partition, partitions, turn_++)) {
-      running.jobs.try_emplace(partition, context_, crew_,
-                               Job{plan, tasks, suppliers, step.placement, partition, step.windows},
-                               owners, [this, &running, partition](JobResult result) {
-                                 Finished(running, partition, std::move(result));
-                               });
+      running.jobs.try_emplace(
+          partition, context_, crew_,
+          Job{plan, tasks, suppliers, step.placement, partition, step.windows}, owners,
+          partition == 0 ? "" : step.assemblers[partition - step.first_partition],
+          [this, &running, partition](JobResult result) {
+            Finished(running, partition, std::move(result));
+          });
     }
     running.hedges = 1 + running.jobs.size() / kJobsForAHedge;
     if (partitions > 0) Watch();
@@ -153,7 +155,7 @@ class Dispatcher::Work {
       return context_.loop.Post(
           carrying_.Guard([this, setback = Setback{error.what()}] { Fail(setback); }));
     }
-    carry->errand.Run(context_.network, carrying_.Guard(fetched));
+    carry->errand.Run(context_.patient, carrying_.Guard(fetched));
   }
 
   void Hold(std::shared_ptr<const HeldStocks> held) {

@@ -25,10 +25,10 @@ class Dispatcher {
     // Of every lot that they name and that the dispatcher does not hold.
     LotSources sources;
     HeldStocks borrowed;  // From other linkers, for this plan alone.
-    // The tasks are dealt out to so many partitions, each of which is stored even if it gets none.
-    // With no partition, their entries go into the outcome instead.
+    // The tasks are dealt out to a partition for each assembler, each of which is stored even if it
+    // gets none. With no partition, their entries go into the outcome instead.
     uint32_t first_partition = 0;
-    uint32_t partitions = 0;
+    std::vector<std::string> assemblers;
     wire::Placement placement;
     wire::Seam seam;  // As in PushesRequest.
     bool yields = false;

@@ -42,7 +42,7 @@ class Doing : public std::enable_shared_from_this<Doing> {
     } catch (const Error& error) {
       return Fail({error.what()});
     }
-    errand_->Run(context_.network, [self = shared_from_this()](Setback setback) {
+    errand_->Run(context_.patient, [self = shared_from_this()](Setback setback) {
       setback.error.empty() ? self->Assemble() : self->Fail(std::move(setback));
     });
   }

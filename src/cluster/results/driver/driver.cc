@@ -13,12 +13,9 @@ namespace {
 
 // Work on a heap that has overflowed to disk takes longer, and starting it again makes that worse.
 constexpr int kOverflowSlowness = 8;
-// A step that yields is put off while answers are old. But they may be so for other reasons, and
-// the backlog must shrink. So the pause is only a part of its windows' time, which rises from
-// nothing at the first age to the most at the second.
-constexpr Nanos kFreshAge = 2000 * kMillisecond;
-constexpr Nanos kStaleAge = 3000 * kMillisecond;
-constexpr Nanos kMostPauseForAWindow = kWindowLength * 2 / 5;
+// A third of a step's work is on the loops and disks, where it cannot yield. So one that should is
+// put off while fresh work is short of CPU, but no longer than this.
+constexpr Nanos kMostPauseForAWindow = 4 * kWindowLength;
 constexpr size_t kMostUnstored = 3;
 // Until it is stored, a step takes about so many times the bytes of its records and residue.
 constexpr uint64_t kMemoryFactor = 8;
@@ -27,7 +24,7 @@ constexpr Nanos kQuickSurvey = 200 * kMillisecond;
 constexpr Nanos kLostAfter = 30 * kSecond;
 // A step that catches up covers at most this many windows with records,
 constexpr uint32_t kStepWindows = 64;
-constexpr uint32_t kYieldingStepWindows = 16;
+constexpr uint32_t kYieldingStepWindows = 6;
 // and about this many bytes of them.
 constexpr uint64_t kStepBytes = 32 << 20;
 // A stream that ends has records in no more than so many further windows.
@@ -86,8 +83,9 @@ bool Driver::CanJoin() const {
   const size_t most = context_.budget.tight() ? 1 : kMostUnstored;
   const bool fits = linked_.empty() || (linked_.size() + 1) * step_memory_ <=
                                            context_.budget.limit(Budget::kResultMemory);
-  return !pushing_ && !team_.outgrown() && linked_.size() < most && fits &&
-         context_.loop.Steady() >= not_before_;
+  return !pushing_ && !linking_ && !team_.outgrown() && linked_.size() < most && fits &&
+         context_.loop.Steady() >= not_before_ &&
+         (context_.loop.Steady() >= yields_until_ || !context_.loads.Full());
 }
 
 void Driver::Join(Goal goal) {
@@ -95,7 +93,7 @@ void Driver::Join(Goal goal) {
   plan_ = {.goal = goal};
   if (started_) return Push();
   const size_t linkers = options_.linkers > 0 ? options_.linkers : start_linkers_;
-  if (!team_.ChooseLinkers(linkers, laggards_, options_.busy)) return Postpone();
+  if (!team_.ChooseLinkers(linkers, laggards_, options_.busy, options_.former)) return Postpone();
   start_.id() == 0 ? Start({}) : FindResidue(false);
 }
 
@@ -283,7 +281,7 @@ bool Driver::ForgiveSilence(const Manifest& manifest) {
     }
     laggards_.insert(address);
     // The linkers have read a window ahead, whose hops that owner would have to supply.
-    if (Hurried() && suppliers_.contains(address)) unsupplied = error;
+    if (Hurried() && suppliers_.contains(address) && error != kStillPushing) unsupplied = error;
     waits |= !Hurried() && !std::ranges::all_of(request.head.tenures(), [&](TenureId tenure) {
       return plan_.late.contains(tenure);
     });
@@ -411,20 +409,33 @@ void Driver::Link(const Manifest& manifest) {
   *request.mutable_placement() = Place(stretch);
   request.set_deadline_ns(Deadline());
   const Nanos now = context_.loop.Steady();
-  Linked& linked = linked_.emplace_back(Step{stretch}, plan_.began, now,
-                                        goal.yields ? patience_ : 2 * kWindowLength);
+  Linked& linked = linked_.emplace_back(Step{stretch}, plan_.began, now, goal.yields);
   // Long enough for the steps before it, and to try other assemblers and disks.
   const Nanos timeout = 6 * patience_ * (context_.budget.tight() ? kOverflowSlowness : 1);
   linked.unanswered = team_.linkers().size();
-  for (const std::string& linker : team_.linkers()) {
+  const std::vector<std::string> assemblers = team_.ChooseAssemblers(goal.yields);
+  for (auto own = assemblers.begin(); const std::string& linker : team_.linkers()) {
+    const auto first =
+        std::exchange(own, own + std::ssize(assemblers) / std::ssize(team_.linkers()));
+    request.mutable_assemblers()->Assign(first, own);
     CallOne(context_.network, linker, kLink, {request}, timeout,
             lifetime_.Guard([this, &linked](const auto& reply) { Note(linked, reply.head); }));
   }
 
+  // Steps that would queue at the linkers are made one, which has the rounds only once.
+  if (goal.step_time > kWindowLength / 2) {
+    linking_ = true;
+    wire::LinkingRequest ask;
+    ask.set_era(era_);
+    CallOne(context_.network, team_.linkers()[0], kLinking, {ask}, Deadline(),
+            lifetime_.Guard([this](const auto&) {
+              linking_ = false;
+              options_.changed();
+            }));
+  }
   if (goal.yields) {
-    const Nanos excess = std::clamp(context_.AgeOfPending(), kFreshAge, kStaleAge) - kFreshAge;
-    not_before_ = now + kMostPauseForAWindow * excess / (kStaleAge - kFreshAge) *
-                            std::min<Window>(kept.end - kept.begin, kYieldingStepWindows);
+    yields_until_ =
+        now + kMostPauseForAWindow * std::min<Window>(kept.end - kept.begin, kYieldingStepWindows);
   }
   position_ = after;
   pushing_ = false;
@@ -450,7 +461,8 @@ void Driver::Note(Linked& linked, const wire::LinkReply& reply) {
   if (--linked.unanswered > 0) return;
   residue_bytes_ = linked.residue_bytes;
   linked.step.took = now - linked.began;
-  if (linked.step.took >= linked.slow && complaints_.Due(now)) {
+  if (linked.step.took >= (linked.yields ? 4 * patience_ : 2 * kWindowLength) &&
+      complaints_.Due(now)) {
     Log("a join of {} windows took {} ms to push, and {} ms to link, assemble and store; its "
         "linkers are {}",
         WindowsOf(stretch).end - WindowsOf(stretch).begin,

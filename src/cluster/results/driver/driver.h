@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <map>
 
@@ -31,9 +32,10 @@ class Driver {
     Window first = 0;
     // Or else it skips to there, so that its first step can never be sealed.
     bool cold = false;
-    uint64_t seal = 0;              // As for TakeStored.
-    size_t linkers = 0;             // 0: as many as made those residues.
-    std::vector<std::string> busy;  // The other driver's linkers.
+    uint64_t seal = 0;                // As for TakeStored.
+    size_t linkers = 0;               // 0: as many as made those residues.
+    std::vector<std::string> busy;    // The other driver's linkers.
+    std::vector<std::string> former;  // Those of the driver before it.
     Setbacks setbacks;
     Task changed;  // What the calls below return may have changed.
   };
@@ -56,6 +58,7 @@ class Driver {
   const Position& position() const { return position_; }
   // It has no step under way.
   bool Idle() const { return !pushing_ && linked_.empty(); }
+  bool Yielding() const { return std::ranges::any_of(linked_, &Linked::yields); }
   uint64_t era() const { return era_; }
   const Team& team() const { return team_; }
   // The end of the steps that have been taken.
@@ -82,7 +85,7 @@ class Driver {
     Step step;
     Nanos began = 0;
     Nanos pushed_at = 0;
-    Nanos slow = 0;  // It is logged if it takes so long.
+    bool yields = false;
     size_t unanswered = 0;
     uint64_t residue_bytes = 0;
   };
@@ -130,7 +133,9 @@ class Driver {
   uint64_t steps_ = 0;
   uint64_t linked_step_ = 0;
   bool pushing_ = false;
+  bool linking_ = false;
   Nanos not_before_ = 0;
+  Nanos yields_until_ = 0;
   Throttle complaints_{5 * kSecond};
   std::optional<Breakdown> breakdown_;
   Plan plan_;

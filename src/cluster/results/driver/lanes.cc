@@ -9,9 +9,6 @@ namespace {
 
 // A repair that is within so many windows of the lead takes its place.
 constexpr Window kCloseBehind = 2;
-// A busy node has time to repair only about as fast as windows come, so more share a long repair.
-constexpr Window kLongRepair = WindowOf(15 * kSecond);
-constexpr size_t kLongRepairWidth = 4;
 // A stream that has not moved for so long is not waited for by a repair.
 constexpr Nanos kStill = 2500 * kMillisecond;
 constexpr Nanos kStillWhileTrailing = 10 * kSecond;
@@ -36,6 +33,7 @@ wire::Floors Lanes::Poke(const Sealing& sealing) {
   Tend(lead_, sealing, wanted);
   Tend(repair_, sealing, wanted);
   const Front front = Front::Of(context_.view);
+  if (pending_.outdated()) pacer_.NoteLateRecords(context_.loop.Steady());
   pacer_.Observe(front, Head().read_before, context_.budget.rationed(), context_.loop.Steady());
   Repair(front, sealing);
   Lead(front, sealing);
@@ -61,7 +59,7 @@ void Lanes::Tend(Lane& lane, const Sealing& sealing, wire::Floors& wanted) {
   if (!lane.driver) return;
   const uint64_t version = pending_.version();
   // A repair's windows may have had more load than the lead's have.
-  const size_t linkers = lane.driver->team().wanted_linkers() / lane.width;
+  const size_t linkers = lane.driver->team().wanted_linkers();
   if (linkers > 0)
     linkers_ = &lane == &lead_ && !repair_.driver ? linkers : std::max(linkers_, linkers);
   if (const auto& breakdown = lane.driver->breakdown()) {
@@ -95,24 +93,26 @@ bool Lanes::Ready(const Lane& lane) const {
   return lane.driver ? lane.driver->CanJoin() : lane.setbacks.Over(context_.loop.Steady());
 }
 
-void Lanes::Start(Lane& lane, Window first, bool cold, size_t width) {
+void Lanes::Start(Lane& lane, Window first, bool cold) {
   Drop(lane);
-  lane.width = width;
   const auto& other = (&lane == &lead_ ? repair_ : lead_).driver;
   const Driver::Options options{
       .slot = lane.slot,
       .first = first,
       .cold = cold,
       .seal = next_seal_,
-      .linkers = linkers_ * width,
+      .linkers = linkers_,
       .busy = other ? other->team().linkers() : std::vector<std::string>(),
+      .former = lane.linkers,
       .setbacks = lane.setbacks,
       .changed = changed_};
   lane.driver = std::make_unique<Driver>(context_, pending_, options);
 }
 
 void Lanes::Drop(Lane& lane) {
-  if (std::exchange(lane.driver, nullptr)) ++dropped_;
+  if (!lane.driver) return;
+  lane.linkers = std::exchange(lane.driver, nullptr)->team().linkers();
+  ++dropped_;
 }
 
 Position Lanes::Head() const {
@@ -228,16 +228,17 @@ void Lanes::Repair(const Front& front, const Sealing& sealing) {
     next_repair_ = now + kBetweenRepairs;
     Log("joining again from window {}, with the records that have come since",
         stale->windows.begin);
-    const bool wide = live && pacer_.Strained() && head.next - next > kLongRepair;
-    Start(repair_, stale->windows.begin, false, wide ? kLongRepairWidth : 1);
+    Start(repair_, stale->windows.begin, false);
   }
   repaired_at_ = now;
-  if (close) {
+  // Fresh steps must not queue behind those that yield.
+  if (close && !repair_.driver->Yielding()) {
     std::swap(lead_, repair_);
     return Drop(repair_);
   }
+  if (reach - kSkewWindows <= next) return;
   repair_.driver->Join({.reach = reach,
-                        .yields = live && !context_.view.LogsAreFull(),
+                        .yields = live && !close && !context_.view.LogsAreFull(),
                         .live = live,
                         .unsound = !stale->at_the_seal});
 }

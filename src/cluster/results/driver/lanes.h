@@ -42,7 +42,7 @@ class Lanes {
     std::unique_ptr<Driver> driver;
     uint32_t slot = 0;
     Setbacks setbacks;
-    size_t width = 1;  // Its driver has so many times the linkers that real time needs.
+    std::vector<std::string> linkers;  // Of its latest driver that was dropped.
   };
   struct Motion {
     Window passed = 0;
@@ -58,7 +58,7 @@ class Lanes {
   // Whether the repair goes on behind the lead, and makes all final results.
   bool Trailing() const;
   bool Ready(const Lane& lane) const;
-  void Start(Lane& lane, Window first, bool cold, size_t width = 1);
+  void Start(Lane& lane, Window first, bool cold);
   void Drop(Lane& lane);
   // Where the lead stands, or would start.
   Position Head() const;

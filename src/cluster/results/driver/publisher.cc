@@ -34,11 +34,12 @@ void Publisher::Hear(const std::vector<std::string>& addresses,
   conditions_ = 0;
   forecast_.Clear();
   context_.crowded = false;
+  std::map<std::string, wire::Load> loads;
   for (auto address = addresses.begin(); const auto& [reply, parts] : replies.each) {
     if (reply.unfit()) context_.unfit.insert(*address);
     if (!reply.unfit() && reply.error().empty()) context_.unfit.erase(*address);
     if (reply.error().empty()) context_.disk_used[*address] = reply.disk_used();
-    ++address;
+    loads[*address++] = reply.load();
     want_(reply.wanted());
     context_.crowded |= reply.crowded();
     context_.starved |= reply.starved();
@@ -49,6 +50,7 @@ void Publisher::Hear(const std::vector<std::string>& addresses,
     }
     conditions_ = Mix(conditions_, reply.error().empty() ? reply.condition() : UINT64_MAX);
   }
+  context_.loads.Hear(loads, context_.loop.Steady());
 }
 
 }  // namespace stitch::results

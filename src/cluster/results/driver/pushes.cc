@@ -5,7 +5,7 @@
 namespace stitch::results {
 namespace {
 
-// A laggard's pushes are taken if they come so soon after the others'.
+// A laggard's pushes are taken if they come within twice the others' time, and so much more.
 constexpr Nanos kGrace = 30 * kMillisecond;
 
 struct Asking {
@@ -30,15 +30,21 @@ void AskForPushes(Context& context, const Addressed<wire::PushesRequest>& owners
   for (size_t index = 0; const auto& [address, request] : owners) {
     const bool awaited = !laggards.contains(address);
     asking->awaited += awaited;
-    asking->manifest[index].set_error(fmt::format("{}: no answer", address));
-    const auto note = [&loop = context.loop, asking, awaited, index = index++,
+    asking->manifest[index].set_error(std::string(kStillPushing));
+    const auto note = [&loop = context.loop, asking, awaited, deadline,
+                       began = context.loop.Steady(), index = index++,
                        tenures = request.head.tenures_size()](Letter<wire::PushesReply> reply) {
       if (!reply.head.error().empty() || reply.head.tenures_size() == tenures)
         asking->manifest[index] = std::move(reply.head);
       if (--asking->left == 0) return asking->Conclude();
-      if (awaited && --asking->awaited == 0) loop.After(kGrace, [asking] { asking->Conclude(); });
+      const auto conclude = [asking] { asking->Conclude(); };
+      const Nanos took = loop.Steady() - began;
+      if (awaited && --asking->awaited == 0)
+        loop.After(std::min(took + kGrace, deadline), conclude);
+      // While most are slow, the cause is a linker.
+      if (asking->left == (asking->manifest.size() - 1) / 2) loop.After(deadline * 3 / 2, conclude);
     };
-    CallOne(context.network, address, kPushes, request, deadline, note);
+    CallOne(context.patient, address, kPushes, request, deadline, note);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <functional>
 #include <set>
 #include <string>
+#include <string_view>
 
 #include "cluster/results/context.h"
 #include "cluster/results/supply/lots.h"
@@ -12,6 +13,9 @@ namespace stitch::results {
 // What the owners have delivered to every linker, in the order in which they were asked. One that
 // has not, by the deadline, has an error.
 using Manifest = std::vector<wire::PushesReply>;
+
+// The error of one that may only be slow.
+inline constexpr std::string_view kStillPushing = "an owner was not waited for";
 
 // Has the owners push, and calls `done` in a later task. Laggards are asked too, but not waited
 // for.

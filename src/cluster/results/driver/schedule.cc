@@ -10,6 +10,8 @@ constexpr Nanos kSamplePeriod = 50 * kMillisecond;
 // is about as long as hosts pause when their stitcher fails.
 constexpr Nanos kWaitAfterMajority = 1000 * kMillisecond;
 constexpr Nanos kWaitAfterLead = 1400 * kMillisecond;
+constexpr Nanos kWaitAfterNearlyAll = 50 * kMillisecond;
+constexpr size_t kFewOneIn = 6;
 // What steps take beyond the first comes off those waits, up to the second.
 constexpr Nanos kQuickStep = 150 * kMillisecond;
 constexpr Nanos kMostHaste = 500 * kMillisecond;
@@ -69,13 +71,14 @@ void Pacer::Observe(const Front& front, Window read_before, bool memory_tight, N
     return front.passed.empty() ? front.lead : std::min(front.passed[rank], front.lead);
   };
   const size_t middle = front.passed.empty() ? 0 : (front.passed.size() - 1) / 2;
-  samples_.push_back({steady, passed(0), passed(middle), front.lead, read_before});
+  const size_t count = front.passed.size();
+  const size_t late = std::ranges::lower_bound(front.passed, read_before) - front.passed.begin();
+  const size_t few = std::min(late + (count - late) / kFewOneIn, middle);
+  samples_.push_back({steady, passed(0), passed(few), passed(middle), front.lead, read_before});
   while (samples_.size() > 1 && samples_[1].time <= steady - kPaceSpan) samples_.pop_front();
   if (memory_tight) tight_until_ = steady + kAfterTightMemory;
   if (steady >= skips_fall_at_) skips_ = 0;
 }
-
-bool Pacer::Strained() const { return step_time_ > kQuickStep; }
 
 void Pacer::NoteSkip() {
   skips_ = std::min(skips_ + 1, kMostSkips);
@@ -96,6 +99,11 @@ std::optional<Goal> Pacer::Next(const Front& front, const Position& from, Window
   const Nanos haste = std::clamp<Nanos>(2 * (step_time_ - kQuickStep), 0, kMostHaste);
   if (const Sample* then = Before(kWaitAfterMajority - haste)) due = std::max(due, then->majority);
   if (const Sample* then = Before(kWaitAfterLead - haste)) due = std::max(due, then->lead);
+  // A window that will be joined again anyway gains little by the last few.
+  const bool repeated = live && punctual != front.passed.begin() && late_records_at_ &&
+                        samples_.back().time - *late_records_at_ < kWindowLength;
+  if (const Sample* then = Before(kWaitAfterNearlyAll); then && repeated && haste > 0)
+    due = std::max(due, then->nearly_all);
   due = std::min(due, clock + kSkewWindows);
   if (due - kSkewWindows <= from.next) return std::nullopt;
   return Goal{.reach = due, .live = live, .step_time = step_time_};

@@ -50,7 +50,8 @@ class Pacer {
   void Observe(const Front& front, Window read_before, bool memory_tight, Nanos steady);
   // How long the latest step of fresh windows took. Late hosts get the less time for that.
   void NoteStep(Nanos took) { step_time_ += (took - step_time_) / 4; }
-  bool Strained() const;  // Those steps wait for CPUs.
+  // Some host that was left out has sent more.
+  void NoteLateRecords(Nanos steady) { late_records_at_ = steady; }
   // The join has skipped ahead. That takes time too, so for a while it must be further behind.
   void NoteSkip();
   // The next step from there. It waits briefly for hosts that have kept up so far, and not at all
@@ -65,6 +66,7 @@ class Pacer {
   struct Sample {
     Nanos time = 0;
     Window slowest = 0;
+    Window nearly_all = 0;  // Of those that have kept up.
     Window majority = 0;
     Window lead = 0;
     Window read_before = 0;
@@ -78,6 +80,7 @@ class Pacer {
   std::deque<Sample> samples_;
   Nanos tight_until_ = 0;
   Nanos step_time_ = 0;
+  std::optional<Nanos> late_records_at_;
   int skips_ = 0;
   Nanos skips_fall_at_ = 0;
 };

@@ -1,6 +1,7 @@
 #include "cluster/results/driver/team.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "cluster/control/state.h"
 
@@ -35,15 +36,20 @@ std::vector<Layout::Candidate> Team::Candidates() const {
 // Their disks are the first of the layout, so the emptiest are best. But a slow node's is the
 // emptiest of all, since it has the fewest streams.
 bool Team::ChooseLinkers(size_t wanted, const std::set<std::string>& laggards,
-                         const std::vector<std::string>& busy) {
+                         const std::vector<std::string>& busy,
+                         const std::vector<std::string>& former) {
   std::vector<Layout::Candidate> candidates = Candidates();
   if (candidates.empty()) return false;
   std::set<std::string> slow;
   for (const NodeId node : context_.view.SlowMembers())
     slow.insert(AddressOf(context_.view.state(), node));
   std::ranges::sort(candidates, {}, [&](const Layout::Candidate& one) {
-    return std::tuple(laggards.contains(one.address), slow.contains(one.address),
-                      std::ranges::count(busy, one.address), one.disk_used, one.address);
+    // One that has linked seems slow for that, and others have taken some of its streams.
+    const bool linked = std::ranges::count(former, one.address) > 0;
+    const double load = context_.loads.Busy(one.address);
+    return std::tuple(laggards.contains(one.address), load > Loads::kFull,
+                      !linked && slow.contains(one.address), std::ranges::count(busy, one.address),
+                      !linked, std::max(load, Loads::kAtEase), one.disk_used, one.address);
   });
   const size_t prompt = std::ranges::count_if(
       candidates, [&](const auto& one) { return !laggards.contains(one.address); });
@@ -63,8 +69,11 @@ void Team::Weigh(uint64_t window_bytes, uint64_t step_bytes, uint64_t residue_by
   const size_t count = linkers_.size();
   const size_t partitions =
       1 + window_bytes / BytesForAPartition(context_.options, context_.budget);
+  // A linker is one thread, which a quota may slow.
+  const double speed = std::min(context_.loads.UsualCores(), 1.0);
   const uint64_t for_a_linker =
-      std::min(context_.options.linker_bytes, context_.budget.limit(Budget::kResultMemory) / 12);
+      std::min<uint64_t>(std::ceil(static_cast<double>(context_.options.linker_bytes) * speed),
+                         context_.budget.limit(Budget::kResultMemory) / 12);
   const size_t linkers = 1 + (window_bytes + residue_bytes) / for_a_linker;
   if (layout_.nodes.empty()) {
     // With room to grow. Beside others, the first partition has no pieces.
@@ -101,6 +110,10 @@ void Team::Review() {
   if (nodes == 0) return;
   const auto is_fit = [&](const std::string& one) { return fit.contains(one); };
   broken_ |= nodes > 1 && !layout_.SpansZones() && SpanZones(fit);
+  for (size_t i = 0; i < nodes; ++i) {
+    const auto site = fit.find(layout_.nodes[i]);
+    broken_ |= site != fit.end() && site->second != layout_.zones[i];
+  }
   outgrown_ |= !std::ranges::all_of(layout_.nodes, is_fit) ||
                !std::ranges::all_of(linkers_, is_fit) ||
                nodes < std::min<size_t>(CopiesOf(state), fit.size());
@@ -109,6 +122,13 @@ void Team::Review() {
   outgrown_ |= now - steady_since_ >= kProbation &&
                (Layout::NodesFor(std::min(assembled, nodes), fit.size()) > nodes ||
                 linkers_.size() < std::min({wanted_linkers_, kMostLinkers, fit.size() / 2}));
+}
+
+std::vector<std::string> Team::ChooseAssemblers(bool yields) {
+  std::vector<std::string> disks;
+  for (size_t partition = 1; partition < layout_.partitions; ++partition)
+    disks.push_back(layout_.nodes[partition % layout_.nodes.size()]);
+  return context_.loads.Deal(std::move(disks), FitSites(context_), yields);
 }
 
 wire::Placement Team::Place() const {

@@ -16,10 +16,10 @@ class Team {
  public:
   explicit Team(Context& context);
 
-  // As many as there can be, up to `wanted`, and if possible none of those two sets. False if no
-  // node is fit.
+  // As many as there can be, up to `wanted`, and if possible none of those two sets, and else the
+  // `former`. False if no node is fit.
   bool ChooseLinkers(size_t wanted, const std::set<std::string>& laggards,
-                     const std::vector<std::string>& busy);
+                     const std::vector<std::string>& busy, const std::vector<std::string>& former);
   // Takes note of a step's records, and with the first chooses the disks.
   void Weigh(uint64_t window_bytes, uint64_t step_bytes, uint64_t residue_bytes);
   // Too many hops wait for these linkers.
@@ -36,6 +36,8 @@ class Team {
   size_t wanted_linkers() const { return wanted_linkers_; }  // For the next era.
   // Only with its disks, copies and partitions.
   wire::Placement Place() const;
+  // For one step's jobs, from partition 1 on.
+  std::vector<std::string> ChooseAssemblers(bool yields);
 
  private:
   size_t MostLinkers() const;

@@ -27,6 +27,9 @@ LinkService::LinkService(Context& context) : context_(context) {
     context_.linking_until = context_.loop.Steady() + 5 * kSecond;
     Find(request.head.era()).Link(request.head, respond);
   });
+  Serve(context.network, kLinking, [this](const auto& request, const auto& respond) {
+    Find(request.head.era()).WhenFree(respond);
+  });
   Serve(context.network, kLetter, [this](const auto& request, const auto& respond) {
     Find(request.head.era()).post().Receive(request);
     respond({});

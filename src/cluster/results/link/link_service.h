@@ -13,6 +13,7 @@ inline constexpr Method<wire::StartRequest, wire::Status> kStart{"peer.results.s
 inline constexpr Method<wire::LinkRequest, wire::LinkReply> kLink{"peer.results.link"};
 
 class Session;
+inline constexpr Method<wire::LinkingRequest, wire::Status> kLinking{"peer.results.linking"};
 
 // A node's side of linking. It does what a Driver tells it, and all its state is a cache.
 class LinkService {

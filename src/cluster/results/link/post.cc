@@ -16,7 +16,7 @@ void Post::Send(Round round, uint32_t seat, Bytes letter, bool asks, Nanos timeo
   head.set_round(round.number);
   head.set_seat(seat_);
   head.set_asks(asks);
-  CallOne(context_.network, linkers_[seat], kLetter, {head, {std::move(letter)}}, timeout,
+  CallOne(context_.patient, linkers_[seat], kLetter, {head, {std::move(letter)}}, timeout,
           lifetime_.Guard([this, seat](const Letter<wire::Status>& reply) {
             if (!reply.head.error().empty()) fail_({reply.head.error(), {linkers_[seat]}});
           }));

@@ -12,8 +12,10 @@ namespace {
 constexpr size_t kMostWaitingBytes = 96 << 20;
 // Skeletons, the matcher's tables and the plan take about so many times the bytes of the pushes.
 constexpr uint64_t kUnpackingFactor = 6;
+// Serving a letter's pulls takes as long as a pass over so many times its bytes.
+constexpr uint64_t kPullFactor = 3;
 // Another linker may itself be waiting for an owner, or for the step before.
-constexpr int kDeadlinesForALetter = 3;
+constexpr int kDeadlinesForALetter = PatientNetwork::kMostTimeouts + 2;
 // And its heads for other assemblers and disks.
 constexpr int kTimeoutsForHeads = 6;
 constexpr uint32_t kHeadsRound = UINT32_MAX;
@@ -87,7 +89,8 @@ struct Session::Step {
   void Finish(linking::Linker& linker, std::span<const Bytes> letters) {
     linking::Excerpts borrowed;
     // A fresh window waits for its largest task.
-    const size_t hands = request.yields() ? 1 : work.partitions / (kept().end - kept().begin);
+    const size_t hands =
+        request.yields() ? 1 : work.assemblers.size() / (kept().end - kept().begin);
     work.plan = linker.Finish(letters, borrowed, caution, hands);
     for (const auto& [lot, hops] : borrowed)
       work.borrowed[lot] = std::make_shared<linking::Stock>(linking::Stock::OfExcerpt(hops));
@@ -103,6 +106,7 @@ struct Session::Step {
   std::vector<linking::Arrival> arrivals;
   uint64_t pushed_bytes = 0;
   bool begun = false;
+  bool pulled = false;
   uint32_t rounds = 0;
   linking::Caution caution;
   std::string looks;
@@ -235,13 +239,23 @@ void Session::Link(const wire::LinkRequest& request, const Network::Respond& res
       step->arrivals.push_back(std::move(pushed.arrival));
     }
   }
-  step->work.partitions = (request.placement().partitions() - 1) / start_.linkers_size();
+  step->work.assemblers = {request.assemblers().begin(), request.assemblers().end()};
   step->caution = CautionOf(request.caution());
   for (const auto& [lot, pushed] : sources_) {
     if (pushed.source.presumed_end) step->caution.presumed[lot] = pushed.source.tenure;
   }
   Charge();
   BeginNext();
+}
+
+void Session::WhenFree(Network::Respond respond) {
+  when_free_ = std::move(respond);
+  TellIfFree();
+}
+
+void Session::TellIfFree() {
+  if (when_free_ && (steps_.empty() || steps_.back()->pulled))
+    std::exchange(when_free_, nullptr)({});
 }
 
 void Session::BeginNext() {
@@ -265,7 +279,8 @@ void Session::Exchange(const StepPtr& step, bool lent) {
   const Nanos timeout = kDeadlinesForALetter * step->request.deadline_ns();
   const linking::Outbox outbox = std::exchange(step->outbox, {});
   for (uint32_t seat = 0; seat < outbox.letters.size(); ++seat) {
-    if (seat != start_.seat()) post_.Send(round, seat, outbox.letters[seat], outbox.asks, timeout);
+    if (seat != start_.seat())
+      post_.Send(round, seat, outbox.letters[seat], outbox.asks, 2 * step->request.deadline_ns());
   }
   const auto next = [this, step, lent, asked = outbox.asks](const Post::Inbox& inbox) {
     const auto linker = linker_;
@@ -277,8 +292,10 @@ void Session::Exchange(const StepPtr& step, bool lent) {
     if (asked || inbox.asks) {
       return Offload(
           false, [=] { step->outbox = (*linker)->Pull(inbox.letters); },
-          [=, this] { Exchange(step, false); });
+          [=, this] { Exchange(step, false); }, kPullFactor * SizeOf(inbox.letters));
     }
+    step->pulled = true;
+    TellIfFree();
     dispatcher_->WhenHeld([=, this](const std::shared_ptr<const HeldStocks>& held) {
       const auto lend = [held](linking::LotId lot, std::span<const uint32_t> ids) {
         const auto stock = held->find(lot);
@@ -287,7 +304,7 @@ void Session::Exchange(const StepPtr& step, bool lent) {
       };
       Offload(
           false, [=] { step->outbox = (*linker)->Lend(inbox.letters, lend); },
-          [=, this] { Exchange(step, true); });
+          [=, this] { Exchange(step, true); }, step->pushed_bytes / 4 + residue_bytes_);
     });
   };
   post_.Await(round, timeout, lifetime_.Guard(next));
@@ -318,7 +335,7 @@ void Session::Dispatch(const StepPtr& step) {
   TellResults(step->caution, step->reply);
   if (start_.seat() == 0) step->reply.set_looks(std::move(step->looks));
   work.placement = request.placement();
-  work.first_partition = 1 + start_.seat() * work.partitions;
+  work.first_partition = 1 + start_.seat() * work.assemblers.size();
   work.seam = start_.seam();
   work.seam.clear_missed();
   work.yields = request.yields();
@@ -330,6 +347,8 @@ void Session::Dispatch(const StepPtr& step) {
   }));
   residue_bytes_ = step->saved.residue.size();
   linking_ = false;
+  step->pulled = true;
+  TellIfFree();
   BeginNext();
 }
 
@@ -393,6 +412,7 @@ void Session::Fail(const Setback& setback) {
   reply.set_error(error_);
   reply.mutable_silent()->Assign(setback.silent.begin(), setback.silent.end());
   for (const StepPtr& step : std::exchange(steps_, {})) step->respond(Pack(reply));
+  TellIfFree();
   if (starting_) std::exchange(starting_, nullptr)(Failure(error_));
 }
 

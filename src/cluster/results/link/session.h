@@ -27,6 +27,8 @@ class Session {
   void RequireSound() const;
   void Deliver(Letter<wire::DeliverRequest> request, const Network::Respond& respond);
   void Link(const wire::LinkRequest& request, const Network::Respond& respond);
+  // Responds once another step would hardly have to wait for those that it has.
+  void WhenFree(Network::Respond respond);
 
  private:
   struct Pushed;
@@ -41,6 +43,7 @@ class Session {
   // Runs `work` off the loop, and unless it fails, `then`. `bytes` is as for Pass.
   void Offload(bool yields, Task work, Task then, uint64_t bytes = UINT64_MAX);
   void BeginNext();
+  void TellIfFree();
   // Sends the step's outbox, and goes on once the others' are here.
   void Exchange(const StepPtr& step, bool lent);
   void Dispatch(const StepPtr& step);
@@ -55,6 +58,7 @@ class Session {
   Lifetime lifetime_;
   Post post_{context_, start_, [this](const Setback& setback) { Fail(setback); }};
   Network::Respond starting_;
+  Network::Respond when_free_;
   Nanos used_at_ = context_.loop.Steady();
   std::string error_;
 

@@ -56,6 +56,7 @@ Holder::Holder(Context& context)
     reply.set_crowded(usage_.crowded || context_.loop.Steady() < crowded_until_);
     reply.set_disk_used(static_cast<double>(context_.budget.used(Budget::kResultDisk)) /
                         static_cast<double>(context_.budget.limit(Budget::kResultDisk)));
+    *reply.mutable_load() = ReportLoad(context_.loop);
     reply.set_starved(std::exchange(starved_, false));
     respond(Pack(reply));
   });

@@ -185,7 +185,7 @@ void Supplier::MakePushes(const wire::PushesRequest& request, wire::PushesReply 
         yields = request.yields()](const std::string& error) {
          if (!error.empty()) return respond(Failure(error));
          Shelve(making->lots, yields);
-         CallAll(context_.network, kDeliver, std::move(making->deliveries), timeout, delivered);
+         CallAll(context_.patient, kDeliver, std::move(making->deliveries), timeout, delivered);
        });
 }
 

@@ -1,0 +1,59 @@
+// What the coordinator knows of how busy the members are.
+//
+// Every step waits for its slowest node, and assembly is the one part of it that any node can do.
+// So a node that is busier than the rest hands on a growing share of its partitions' jobs, until it
+// is level with them.
+#pragma once
+
+#include <array>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/runtime/runtime.h"
+#include "cluster/results/results.pb.h"
+#include "cluster/results/store/copy_count.h"
+
+namespace stitch::results {
+
+wire::Load ReportLoad(Loop& loop);
+
+class Loads {
+ public:
+  // A node that is less busy holds nobody up.
+  static constexpr double kAtEase = 0.5;
+  static constexpr double kFull = 0.9;
+
+  // Of all live members. One that did not answer has an empty report.
+  void Hear(const std::map<std::string, wire::Load>& reports, Nanos steady);
+
+  // The cores that the median member may use. 1 until any is known.
+  double UsualCores() const;
+  // The share of the time for which fresh work has lately taken all its cores.
+  double Busy(const std::string& address) const;
+  // Whether that leaves no time on a quarter of the members.
+  bool Full() const;
+  // An assembler for the job of each of these disks, from among the `fit`.
+  std::vector<std::string> Deal(std::vector<std::string> disks, const Sites& fit, bool yields);
+
+ private:
+  // For the lead, or for the repair.
+  struct Share {
+    double busy = 0;
+    double shed = 0;  // Of its own jobs.
+    // Parts of a job that it has yet to hand on, and to take.
+    double to_give = 0;
+    double to_take = 0;
+  };
+  struct Node {
+    wire::Load report;
+    std::array<Share, 2> shares;
+  };
+
+  void Level(bool yields, double seconds);
+
+  std::map<std::string, Node> nodes_;
+  Nanos heard_at_ = 0;
+};
+
+}  // namespace stitch::results
