@@ -6,8 +6,11 @@
 namespace stitch {
 namespace {
 
-constexpr Nanos kMemory = 20 * kSecond;
+constexpr Nanos kMemory = 8 * kSecond;
 constexpr Nanos kMemoryOfWaits = kSecond;
+// A full node needs more than it uses. That counts once its jobs wait so long, and wholly at twice.
+constexpr Nanos kQueueing = 150 * kMillisecond;
+constexpr double kMostUnmet = 0.2;
 // Below about this share of its cores, a node's speed does not matter and cannot be told.
 constexpr double kIdleShare = 0.1;
 constexpr double kNoise = 0.1;
@@ -28,7 +31,9 @@ void EffortMeter::Observe(Nanos steady, Nanos cpu_per_core, double work, Loop::W
   const Loop::Waits before = std::exchange(waits_, waits);
   if (elapsed <= 0 || elapsed > kMemory) return;
   const double part = elapsed / kMemory;
-  effort_.set_cpu(effort_.cpu() + part * (used / elapsed - effort_.cpu()));
+  const double unmet =
+      kMostUnmet * std::clamp(static_cast<double>(effort_.wait()) / kQueueing - 1, 0.0, 1.0);
+  effort_.set_cpu(effort_.cpu() + part * ((1 + unmet) * used / elapsed - effort_.cpu()));
   effort_.set_work(effort_.work() + part * (work - effort_.work()));
   effort_.set_seen(effort_.seen() + part * (1 - effort_.seen()));
 
@@ -39,7 +44,7 @@ void EffortMeter::Observe(Nanos steady, Nanos cpu_per_core, double work, Loop::W
   effort_.set_cpu_while_waiting(std::lerp(used / elapsed, effort_.cpu_while_waiting(), kept));
 }
 
-bool HasJustStarted(const pb::Effort& effort) { return effort.seen() <= 0.3; }
+bool HasJustStarted(const pb::Effort& effort) { return effort.seen() <= 0.55; }
 
 bool AnyIsBusy(const std::map<NodeId, pb::Effort>& efforts) {
   return std::ranges::any_of(efforts,

@@ -131,7 +131,8 @@ bool Planner::Plan(Control::Edit& edit, bool round) {
   pb::ControlState& state = edit.state;
   bool changed = MarkLiving(state);
   changed |= RemoveDrained(state);
-  changed |= stragglers_.Relieve(state);
+  const bool relieved = stragglers_.Relieve(state);
+  changed |= relieved;
   changed |= AcceptProposals(state);
   changed |= Salvage(control_, peers_, state);
   changed |= round && NoteSilences(state);
@@ -144,7 +145,7 @@ bool Planner::Plan(Control::Edit& edit, bool round) {
   changed |= CompleteMoves(placement);
   const bool calm = std::ranges::all_of(
       state.roster(), [](const auto& tenure) { return tenure.whole_epoch() == tenure.epoch(); });
-  return (round && calm && Balance(placement)) || changed;
+  return ((round || relieved) && calm && Balance(placement)) || changed;
 }
 
 bool Planner::CompleteMoves(Placement& placement) {

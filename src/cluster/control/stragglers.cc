@@ -83,7 +83,6 @@ void Stragglers::Observe(const pb::ControlState& state, const BeatOf& beat_of, N
   const double enough = usual_cores_ * std::clamp(shares.empty() ? 0 : shares[shares.size() / 2],
                                                   kGetsLittle, kGetsItsCores);
   const Nanos median = waits.empty() ? 0 : waits[(waits.size() - 1) / 2];
-  const Nanos limit = std::max(kLongWait, kTimesTheMedian * median);
   others_ = {};
   for (const pb::Member& member : state.members()) {
     Spell& spell = spells_.try_emplace(member.id(), Spell{0, steady, steady}).first->second;
@@ -95,11 +94,13 @@ void Stragglers::Observe(const pb::ControlState& state, const BeatOf& beat_of, N
     const pb::Beat& beat = beat_of(member.id());
     spell.cores = beat.effort().cores();
     spell.cpu = beat.effort().cpu_while_waiting() * spell.cores;
+    const bool deprived = spell.cores < kDeprived * usual_cores_;
+    const Nanos limit = std::max(kLongWait, (deprived ? 1 : kTimesTheMedian) * median);
     // A heap that has overflowed waits for its disk, and moving its work would make that worse.
     const bool starved =
         beat.effort().wait() > limit && beat.usage().overflow_bytes() == 0 && spell.cpu < enough;
     (starved ? spell.easy_since : spell.starved_since) = steady;
-    if (starved) spell.deprived = spell.cores < kDeprived * usual_cores_;
+    if (starved) spell.deprived = deprived;
     if (starved && (spell.deprived || steady - spell.starved_since >= kStarvedFor / 2))
       spell.capacity = spell.cpu;
     if (starved || !member.live() || member.draining() || member.relief() > 0) continue;

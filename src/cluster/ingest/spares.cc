@@ -58,8 +58,11 @@ void Spares::Begin() {
     for (std::string after; context_.options.raw_retention > 0;) {
       const auto segment = context_.storage.SegmentAfter(checkpoints, after);
       if (!segment) break;
+      auto keys =
+          (checkpoints ? context_.storage.checkpoints : context_.storage.batches).KeysOf(*segment);
+      if (keys && std::ranges::count(*keys, kTenureNote, &RecordKey::index) > 0) keys.reset();
       // A copy, which does not keep the segment alive.
-      sources_.push_back({*segment, checkpoints, context_.storage.batches.KeysOf(*segment)});
+      sources_.push_back({*segment, checkpoints, std::move(keys)});
       after = segment->stem;
     }
   }
@@ -80,7 +83,8 @@ void Spares::List(size_t source) {
   }
   const auto list = [this, listing = alone_, from = sources_[source]] {
     if (from.keys) {
-      for (const RecordKey key : *from.keys) (*listing)[key.owner] += key.index;
+      for (const RecordKey key : *from.keys)
+        (*listing)[ListedAs(key, {}, from.checkpoints).owner] += key.index;
       return;
     }
     ScanSegment(disk_, from.segment, [&](RecordKey key, const Bytes& payload) {
@@ -137,7 +141,10 @@ void Spares::Read(size_t source) {
       const auto own = listing->find(listed.owner);
       return own != listing->end() && contains(own->second, listed.index);
     };
-    if (from.keys && std::ranges::none_of(*from.keys, is_alone)) return;
+    if (from.keys && std::ranges::none_of(*from.keys, is_alone, [&](RecordKey key) {
+          return ListedAs(key, {}, from.checkpoints);
+        }))
+      return;
     ScanSegment(disk_, from.segment, [&](RecordKey key, Bytes payload) {
       const RecordKey listed = ListedAs(key, payload, from.checkpoints);
       if (!is_alone(listed)) return;
