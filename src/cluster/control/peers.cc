@@ -243,11 +243,14 @@ Nanos Peers::NowOrLater() const {
 }
 
 void Peers::MeasureEffort() {
+  // Or a node whose hosts are cut off would pass for fast, and be overloaded when they return.
+  const auto load_of = [&](TenureId tenure) -> double {
+    const pb::Report& report = reports_.Of(tenure);
+    return report.silence() < kSuspicion ? report.load() : 0;
+  };
   double work = 0;
-  for (const TenureId tenure : owned_) work += reports_.Of(tenure).load();
-  for (const TenureId tenure : followed_[control_.self()]) {
-    work += kFollowerWork * reports_.Of(tenure).load();
-  }
+  for (const TenureId tenure : owned_) work += load_of(tenure);
+  for (const TenureId tenure : followed_[control_.self()]) work += kFollowerWork * load_of(tenure);
   const Nanos cpu = loop_.CpuPerCore();
   meter_.Observe(loop_.Steady(), cpu, work, loop_.CpuWaits(), loop_.Cores());
 }
