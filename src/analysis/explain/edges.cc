@@ -8,6 +8,7 @@
 #include <tuple>
 
 #include "analysis/explain/branches.h"
+#include "analysis/explain/computing.h"
 #include "analysis/explain/pools.h"
 
 namespace stitch {
@@ -111,6 +112,7 @@ class Edges {
     for (const auto& [pool, stays] : pools) Share(pool, stays);
     PassLocks();
     PassCpus();
+    PassUnreadReplies();
     UniteLocks();
     return std::move(moved_);
   }
@@ -242,6 +244,7 @@ class Edges {
   }
 
   std::optional<Stay> StayOf(const Owner& owner, const Amount& amount) const {
+    if (owner.reason == Reason::kNewWorker) return std::nullopt;
     if (owner.kind == Kind::kQueue) {
       // As with a lock, the wait tells of such a holder best.
       if (owner.reason == Reason::kFullPool && now_.work.IsHeldByAJob(owner)) return std::nullopt;
@@ -408,11 +411,29 @@ class Edges {
     double own = 0;
     double named = 0;  // The own ones too.
     double known = 0;  // Also those with too little time each to keep their names.
+    std::map<std::string_view, double> by_name;
+    std::map<std::string_view, const Owner*> servers;  // Those of other tiers, at their own work.
   };
+
+  bool PlainlyComputesMore(std::string_view tier) {
+    const auto [known, added] = computes_more_.try_emplace(tier);
+    if (added) known->second = stitch::PlainlyComputesMore(tier, now_.profile, before_.profile);
+    return known->second;
+  }
+
+  // Another tier on the same machine, whose new computing has crowded it. Or null.
+  const Owner* CrowdingTier(const Evictors& had) {
+    for (const auto& [name, work] : had.servers) {
+      if (had.by_name.at(name) >= kLeastExcess * had.named &&
+          PlainlyComputesMore(LastTier(work->route)))
+        return work;
+    }
+    return nullptr;
+  }
 
   // The part of a wait for a CPU that comes of its own tier's computing more than it did.
   // Contention itself makes code somewhat slower, so that must be plain.
-  double PartOfItsOwnCode(const Owner& wait, const Evictors& had) const {
+  double PartOfItsOwnCode(const Owner& wait, const Evictors& had) {
     const Place cpu{LastTier(wait.route), "", Kind::kCpu};
     // A quota is used up by all requests, and not by the slow ones alone.
     if (wait.kind == Kind::kThrottled && wait.reason == Reason::kNone)
@@ -427,7 +448,12 @@ class Edges {
       part = left ? 1 : HasHolder(wait) ? part : had.own / had.known;
     }
     part += (1 - part) * AsUsualForItsComputing(PlaceOf(wait));
-    return part * std::max(throughout, ComputesMore(cpu, slow_, usual_, kPlainlySlower));
+    part *= std::max(throughout, ComputesMore(cpu, slow_, usual_, kPlainlySlower));
+    // Where it mostly evicts itself, a neighbour that is named has only the time that it took.
+    const bool stretched = wait.holder.empty() || 2 * had.own < had.named;
+    return stretched && PlainlyComputesMore(cpu.tier)
+               ? std::max(part, PartDueToComputing(cpu.tier, slow_, usual_))
+               : part;
   }
 
   // Other edges may lead to a wait for a CPU, so this comes after them.
@@ -440,10 +466,21 @@ class Edges {
       had.own += own ? amount.ns : 0;
       had.named += own || !wait.holder.empty() ? amount.ns : 0;
       had.known += amount.ns;
+      had.by_name[wait.holder] += amount.ns;
+      if (const Owner* work = own ? nullptr : now_.work.WorkOfHolder(wait))
+        had.servers[wait.holder] = work;
     }
     for (const auto& [wait, amount] : std::exchange(moved_, {})) {
       const double part = PartOfItsOwnCode(wait, evictors[PlaceOf(wait)]);
-      if (part < 1) moved_[wait].Add(amount, 1 - part);
+      if (const Owner* other = CrowdingTier(evictors[PlaceOf(wait)])) {
+        Give({.route = other->route,
+              .host = other->host,
+              .kind = Kind::kCpu,
+              .endpoint = wait.endpoint},
+             FeltOf(wait), amount, 1 - part);
+      } else if (part < 1) {
+        moved_[wait].Add(amount, 1 - part);
+      }
       if (part <= 0) continue;
       const bool named = now_.work.IsHeldByItsOwn(wait);
       Owner code = named ? OccupantOf(wait)
@@ -453,6 +490,23 @@ class Edges {
       if (!named) given.inferred = given.ns;
       Give(code, FeltOf(wait), given, part);
     }
+  }
+
+  // A caller that computes does not read meanwhile, and its callee's reply waits.
+  void PassUnreadReplies() {
+    std::vector<std::pair<Owner, Owner>> passed;
+    for (const auto& [wait, amount] : moved_) {
+      if (wait.reason != Reason::kClosedWindow || wait.kind != Kind::kNetwork) continue;
+      const size_t own = LastTier(wait.route).size() + IsRoute(wait.route);
+      const std::string_view caller = LastTier(wait.route.substr(0, wait.route.size() - own));
+      const auto code = std::ranges::max_element(moved_, {}, [&](const auto& each) {
+        return GroupOf(each.first) == Group(caller, Kind::kCpu) ? each.second.ns : 0;
+      });
+      if (GroupOf(code->first) == Group(caller, Kind::kCpu) && PlainlyComputesMore(caller))
+        passed.emplace_back(wait, code->first);
+    }
+    for (const auto& [wait, code] : passed)
+      Add(code, FeltOf(wait), moved_.extract(wait).mapped(), 1);
   }
 
   void Keep(const Owner& owner, const Amount& amount, double part) {
@@ -591,6 +645,7 @@ class Edges {
   std::map<Place, std::vector<std::pair<Owner, double>>> owners_at_;
   std::map<std::pair<std::string_view, std::string_view>, std::map<Owner, double>> beyond_;
   std::map<std::string_view, std::map<Owner, double>> in_place_of_rest_;
+  std::map<std::string_view, bool> computes_more_;
   Amounts moved_;
 };
 

@@ -180,7 +180,10 @@ class OpenHops {
   static bool Occupies(const Owner& other, const Owner& wait) {
     if (other.host != wait.host || other.route != wait.route || other.kind == Kind::kQueue)
       return false;
-    if (wait.kind == Kind::kQueue) return other.kind == wait.doing || wait.doing == Kind::kUnknown;
+    if (wait.kind == Kind::kQueue) {
+      return other.kind == wait.doing || wait.doing == Kind::kUnknown ||
+             (other.kind == Kind::kLock && wait.doing == Kind::kWait);
+    }
     return IsSync(wait.kind) && wait.holder_tid != 0 && other.tid == wait.holder_tid &&
            (other.lock == 0 || other.lock != wait.lock);
   }

@@ -60,6 +60,17 @@ Items ExtractWithNameless(Items& items, Field field, const Value& value) {
   return taken;
 }
 
+// Where newcomers pass a lock's queue, only its last few holders are known. If they are many, they
+// stand for the rest.
+Items WithAHolder(const Items& items, Kind kind) {
+  Items known = items;
+  const double unknown = Sum(Extract(known, &Owner::doing, Kind::kUnknown));
+  const auto threads = Ranked(known, &Owner::holder_tid);
+  const bool sample = kind == Kind::kLock && !known.empty() && unknown > Sum(known) &&
+                      (threads.empty() || threads[0].second < kMost * Sum(known));
+  return sample ? known : items;
+}
+
 void DescribeHolder(const Items& items, Owner& owner) {
   // A long hold leaves a convoy of short ones behind, so its holder may have under half.
   const auto holders = Ranked(items, &Owner::holder);
@@ -232,7 +243,7 @@ class Narrower {
         Adopt(Adopt(items, &Owner::pid, kNearlyAll, owner), &Owner::inner_pid, kMost, owner);
         Adopt(named, &Owner::tid, kNearlyAll, owner);
       }
-      DescribeHolder(items, owner);
+      DescribeHolder(WithAHolder(items, owner.kind), owner);
     }
     Cause cause{.owner = owner, .ns = Sum(items), .examples = BestExamples(items)};
     if (owner.kind == Kind::kExternal) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "analysis/explain/amounts.h"
+#include "analysis/explain/ceased.h"
 #include "analysis/explain/functions.h"
 #include "analysis/explain/operations.h"
 #include "analysis/explain/pools.h"
@@ -36,6 +37,7 @@ struct Cause {
     std::string host;
     std::string address;
     std::string operation;
+    bool idle = false;  // That has ended, and the holder is waiting for the client's next.
   };
 
   std::string_view tier() const { return caller.empty() ? LastTier(owner.route) : caller; }
@@ -46,6 +48,7 @@ struct Cause {
   double caused = 0;    // The part of `ns` that was spent in the waits of `via`,
   double inferred = 0;  // and the part that is reached through a link which is not proven.
   double doubtful = 0;  // As in Amount.
+  double joined = 0;    // The part of `caused` that was a cause of its own at first.
   double share = 0;
   std::vector<RequestId> examples;
   std::vector<Cause> via;
@@ -61,7 +64,10 @@ struct Cause {
   std::optional<Client> holder_serves;
   Located where;
   Located holder_where;
-  Located ahead_where;    // At the owner's `ahead`.
+  Located ahead_where;  // At the owner's `ahead`.
+  Located seen;         // If the time is that of new processes: where their requests were.
+  std::string waiting;  // With no `operation`, that of a lock's waiter in an example.
+  std::optional<CeasedCalls> ceased;
   bool by_a_job = false;  // It is a lock, whose holder serves no request.
   // These two are of the cause's own wait, or of the heaviest in `via`.
   std::optional<Blocker> blocker;

@@ -17,6 +17,7 @@ constexpr size_t kMaxCauses = 10;
 constexpr double kRegularCall = 0.1;  // For each request.
 constexpr double kMostOfIt = 0.6;
 constexpr double kNearlyAll = 0.8;
+constexpr double kLongestConvoy = 3;  // Times the waits for the hold that began it.
 constexpr double kFewIncomplete = 0.2;
 constexpr double kFillsAPool = 0.25;  // Of a cause's time, in the queue that it brought about.
 
@@ -140,15 +141,52 @@ bool IsOfItsCollection(const Cause& wait, const Cause& larger) {
          (wait.owner.host.empty() || wait.owner.host == larger.owner.host);
 }
 
-void JoinWhatIsOne(std::vector<Cause>& causes) {
+// A request that keeps a lock spends that time itself, and its waiters spend it again. And where
+// requests are held up by a disk or for a CPU, so are they while they have their usual locks.
+bool IsOfTheSameHolds(const Cause& smaller, const Cause& larger) {
+  const bool waits = IsSync(smaller.owner.kind);
+  const Cause& wait = waits ? smaller : larger;
+  const Cause& work = waits ? larger : smaller;
+  const Owner& lock = wait.owner;
+  if (&larger >= &smaller || wait.calls || work.calls || !IsSync(lock.kind) ||
+      IsSync(work.owner.kind) || lock.doing != work.owner.kind || lock.route != work.owner.route ||
+      !(smaller.owner.host.empty() || lock.host == work.owner.host))
+    return false;
+  const bool by_its_like = lock.holder.empty() || lock.thread.empty() || lock.holder == lock.thread;
+  if (lock.doing == Kind::kDisk || lock.doing == Kind::kRunqueue || lock.doing == Kind::kThrottled)
+    return waits && by_its_like && (lock.holder_tid == 0 || lock.doing == Kind::kDisk);
+  return !work.where.function.empty() && work.where.function == wait.holder_where.function;
+}
+
+// Threads that one computing thread keeps from a lock, as from an interpreter's, hold each other up
+// at whatever else they share.
+bool IsOfItsConvoy(const Cause& wait, const Cause& lock) {
+  const auto computes = [](Kind kind) { return kind == Kind::kCpu || kind == Kind::kRunqueue; };
+  const Owner& own = wait.owner;
+  return lock.owner.kind == Kind::kLock && lock.owner.holder_tid != 0 &&
+         computes(lock.owner.doing) && kLongestConvoy * lock.ns >= wait.ns && !wait.calls &&
+         IsSync(own.kind) && own.lock == 0 && own.label.empty() && own.reason == Reason::kNone &&
+         (own.holder.empty() || own.holder == lock.owner.thread) && &wait != &lock &&
+         (IsSync(own.doing) || (computes(own.doing) && own.holder_tid == 0)) &&
+         own.route == lock.owner.route && (own.host.empty() || own.host == lock.owner.host);
+}
+
+// Requests that were given up, or cut off, before a full pool's worker read them have no hop there.
+bool IsInItsBacklog(const Cause& call, const Cause& pool) {
+  return call.owner.kind == Kind::kUnknown && pool.pool && pool.pool->peer.empty() &&
+         call.server.tier == pool.pool->tier && kLongestConvoy * pool.ns >= call.ns &&
+         (pool.tier() != call.server.tier || pool.owner.host == call.server.host);
+}
+
+void JoinWhatIsOne(std::vector<Cause>& causes, bool (*is_part)(const Cause&, const Cause&)) {
   for (size_t index = 0; index < causes.size(); ++index) {
     const Cause& wait = causes[index];
-    const auto work = std::ranges::find_if(causes, [&](const Cause& cause) {
-      return IsWaitForItsCpu(wait, cause) || IsOfItsCollection(wait, cause);
-    });
+    const auto work =
+        std::ranges::find_if(causes, [&](const Cause& cause) { return is_part(wait, cause); });
     if (work == causes.end()) continue;
     work->ns += wait.ns;
     work->caused += wait.ns;
+    work->joined += wait.ns;
     work->inferred += wait.inferred;
     work->doubtful += wait.doubtful;
     work->share = std::min(work->share + wait.share, 1.0);
@@ -210,8 +248,8 @@ void NamePeerAndPool(const Comparison& comparison, Cause& cause) {
   cause.server = ServerAt(comparison.range.profile, comparison.baseline.profile, cause.tier(),
                           owner.awaited.empty() ? owner.label : owner.awaited)
                      .value_or(Server());
-  const bool fills =
-      !cause.calls && !cause.via.empty() && cause.via[0].ns >= kFillsAPool * cause.ns;
+  const bool fills = !cause.calls && !cause.via.empty() &&
+                     cause.via[0].ns >= kFillsAPool * (cause.ns - cause.joined);
   const Owner& wait = owner.kind != Kind::kQueue && fills ? cause.via[0].owner : owner;
   if (wait.kind != Kind::kQueue) return;
   cause.pool = FullPoolOf(LastTier(wait.route), comparison.all_range, comparison.all_baseline);
@@ -305,17 +343,23 @@ Verdict Explain(const Traffic& traffic, Period range, const Period& baseline, do
   }
   const Bands around = {typical.parts.begin()->first, typical.parts.rbegin()->first};
   NameFunctions(range, baseline, {around, {slow.first_band()}}, verdict.causes);
-  JoinWhatIsOne(verdict.causes);
+  for (const auto is_part : {IsWaitForItsCpu, IsOfItsCollection, IsOfItsConvoy, IsOfTheSameHolds})
+    JoinWhatIsOne(verdict.causes, is_part);
   verdict.causes.resize(std::min(verdict.causes.size(), kMaxCauses));
   PutWhatIsKnownFirst(verdict.hang, verdict.causes);
   std::optional<Work> everyone;
   for (Cause& cause : verdict.causes) {
     NamePeerAndPool(comparison, cause);
     NameOperation(comparison, percentile, cause);
+    cause.ceased = FindCeasedCalls(cause.owner, comparison.all_range, comparison.all_baseline);
+    if (cause.owner.reason == Reason::kJustStarted && cause.owner.pid == 0 &&
+        2 * cause.caused < cause.ns)
+      cause.seen = SeenIn(range.profile.Of(cause.owner.endpoint), cause.tier());
     if (cause.owner.kind != Kind::kLock) continue;
     if (!everyone) everyone.emplace(comparison.all_range.profile, 0);
     cause.by_a_job = everyone->IsHeldByAJob(cause.owner);
   }
+  if (verdict.hang.requests == 0) JoinWhatIsOne(verdict.causes, IsInItsBacklog);
   return verdict;
 }
 

@@ -8,6 +8,7 @@
 #include "analysis/explain/counts.h"
 #include "analysis/explain/hangs.h"
 #include "analysis/explain/narrow.h"
+#include "analysis/explain/restarts.h"
 
 namespace stitch {
 
@@ -40,6 +41,7 @@ struct Verdict {
   std::optional<MixShift> mix;
   std::optional<Cause> more_calls;       // Calls that multiplied, but do not account for the time.
   std::optional<Reconnects> reconnects;  // Likewise.
+  std::optional<Restarts> restarts;      // Where the first cause is, or the failures begin.
 };
 
 TierHosts HostsOf(const Period& range, const Period& baseline);

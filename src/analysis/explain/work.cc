@@ -22,8 +22,11 @@ void Work::Add(const Profile::Band& band, double part) {
   for (const auto& [route, count] : band.hops) hops_[LastTier(route)] += part * count;
   for (const Row& row : band.rows) {
     const Owner& owner = row.owner;
-    if (owner.felt.known()) continue;
     const double ns = part * row.ns;
+    with_queues_[{LastTier(owner.route), owner.kind == Kind::kQueue ? owner.doing : owner.kind}] +=
+        ns;
+    if (owner.felt.known()) continue;
+    if (owner.pid != 0) by_process_.try_emplace({owner.thread, owner.pid}, &owner);
     by_group_[{LastTier(owner.route), owner.kind}] += ns;
     if (owner.kind != Kind::kQueue) by_route_[{owner.route, owner.endpoint}] += ns;
     by_endpoint_[{{LastTier(owner.route), owner.kind}, owner.endpoint}] += ns;

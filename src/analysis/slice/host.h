@@ -90,6 +90,7 @@ struct Process {
   Nanos wrote_late = 0;               // When it last wrote something that might get a trail.
   Nanos new_program = 0;              // When its program was started, until that has served.
   Passages passages;
+  Shift shift;
   ProcessLink link;
   ProcessTasks tasks;
   ProcessExchange exchange;
@@ -133,6 +134,7 @@ struct Host {
   Contacts contacts;
   HostExchange exchange;
   HostPath path;
+  HostSched sched;
   HostTasks tasks;
   FreedIndex freed;
   Pool<OpenHop> hops;

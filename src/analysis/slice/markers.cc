@@ -21,6 +21,8 @@
 #include "analysis/slice/path/transfers.h"
 #include "analysis/slice/programs.h"
 #include "analysis/slice/sched/activity.h"
+#include "analysis/slice/sched/file_locks.h"
+#include "analysis/slice/sched/shifts.h"
 #include "analysis/slice/tasks/carriers.h"
 #include "analysis/slice/work/jobs.h"
 #include "trace/event/endpoint.h"
@@ -120,6 +122,8 @@ void Enter(Host& host, Thread& thread, const Event& event, uint64_t checksum) {
     if (!thread.sched.wants_lock) NoteSleeper(host, thread, futex);
   } else if constexpr (op == Op::kFutexWake) {
     EnterFutexWake(host, thread, event);
+  } else if constexpr (op == Op::kFileLock || op == Op::kFileUnlock) {
+    EnterFileLock(thread, event);
   }
 }
 
@@ -176,13 +180,11 @@ void Exit(Host& host, Thread& thread, const Event& event, uint64_t checksum) {
   } else if constexpr (op == Op::kClose) {
     if (Object* object = Touch(host, event.object)) Close(host, thread, *object, event);
   } else if constexpr (op == Op::kFileLock || op == Op::kFileUnlock) {
-    Object* file = event.value == 0 ? Touch(host, event.object) : nullptr;
-    if (file != nullptr && (op == Op::kFileLock || file->futex.acquirer == thread.id)) {
-      file->futex.acquirer = op == Op::kFileLock ? thread.id : 0;
-    }
+    if (Object* file = Touch(host, event.object)) ExitFileLock(host, thread, *file, event);
   } else if constexpr (op == Op::kSync) {
     NoteSync(thread, event.time, Segment::kNoSyscall);
   } else if constexpr (op == Op::kAccept) {
+    NoteAccept(host, thread);
     if (thread.slept) {
       MarkPause(host, thread, thread.entered);
       MarkResume(thread, thread.sched.woken);
@@ -250,6 +252,7 @@ void ApplyOther(Host& host, Thread& thread, const Event& event, uint64_t checksu
     if (event.object == thread.id) return;
     NoteSharing(host, thread, event.object);
     InheritProgram(host, thread, host.threads[event.object]);
+    BeginShift(host, thread, host.threads[event.object]);
     NoteBirth(host.threads[event.object], thread, event.time);
     Fork(host, thread, host.threads[event.object]);
   } else if constexpr (type == Type::kExec) {
@@ -259,6 +262,7 @@ void ApplyOther(Host& host, Thread& thread, const Event& event, uint64_t checksu
     CloseSlice(host, thread);
     thread.work.job = {};
     thread.ended = true;
+    EndShift(host, thread);
   }
 }
 

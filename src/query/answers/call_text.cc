@@ -21,10 +21,6 @@ std::string WhoText(const Culprit& culprit) {
   return PeerText(culprit.peer, {culprit.tier, culprit.host});
 }
 
-std::string Quoted(std::string_view operation) {
-  return IsEndpointId(operation) ? EndpointText(operation) : fmt::format("\"{}\"", operation);
-}
-
 std::string HowText(const Culprit& culprit) {
   if (culprit.code != 0) {
     // The sentence has already said what an entry tier was asked.
@@ -44,6 +40,10 @@ std::string HowText(const Culprit& culprit) {
 }
 
 }  // namespace
+
+std::string Quoted(std::string_view operation) {
+  return IsEndpointId(operation) ? EndpointText(operation) : fmt::format("\"{}\"", operation);
+}
 
 std::string PeerText(std::string_view address, const Server& server) {
   if (server.tier.empty()) return fmt::format("{}{}", IsDns(address) ? "DNS at " : "", address);

@@ -8,6 +8,8 @@
 
 namespace stitch {
 
+std::string Quoted(std::string_view operation);
+
 inline bool IsDns(std::string_view address) { return address.ends_with(":53"); }
 
 // "fraud on fraud-1 (10.9.0.20:8000)", or the address alone if no traced server is known there.

@@ -129,6 +129,12 @@ void WriteCause(JsonWriter& json, const Cause& cause) {
           .IfAny("host", client->host)
           .IfAny("address", client->address)
           .IfAny("operation", client->operation);
+      if (client->idle) json.Field("idle", true);
+    });
+  }
+  if (const auto& ceased = cause.ceased) {
+    json.Object("ceased_calls", [&] {
+      json.Field("callee", ceased->callee).Field("since_ns", StartOf(ceased->last + 1));
     });
   }
   if (const Place& ahead = cause.owner.ahead; ahead.known()) {

@@ -4,6 +4,7 @@
 
 #include "analysis/explain/reconnects.h"
 #include "analysis/join/piece.h"
+#include "query/answers/graph_sample.h"
 
 namespace stitch {
 namespace {
@@ -13,6 +14,8 @@ constexpr size_t kSceneRequests = 512;  // Of each window, the slowest.
 constexpr Nanos kMostTurns = 32;        // A quicker request than this part of a wait is not read.
 constexpr Window kSampleWindows = 16;
 constexpr size_t kSampleRequests = 256;
+constexpr uint64_t kTenureRequests = 4096;
+constexpr double kMoreRestarts = 3;
 constexpr double kLarge = 0.2;  // Of the rise.
 constexpr double kFelt = 0.1;   // Of a cause's time, in waits that it brought about.
 
@@ -124,9 +127,46 @@ void LookAtConnections(Results& results, const Extent& extent, const Request& ex
     BlameReconnects(*found, finding.verdict);
 }
 
+// Where requests wait for a process to start, or fail as they do when one has ended.
+Place PlaceOfRestarts(const Finding& finding) {
+  if (const auto& causes = finding.verdict.causes;
+      !causes.empty() && causes[0].owner.reason == Reason::kNewWorker)
+    return PlaceOf(causes[0].owner);
+  if (!finding.failures || finding.failures->culprits.empty()) return {};
+  const Culprit& first = finding.failures->culprits[0];
+  const bool gone = first.outcome == Outcome::kRefused || first.outcome == Outcome::kServerClosed ||
+                    first.outcome == Outcome::kDroppedUnread;
+  return gone ? Place{first.tier, first.host} : Place();
+}
+
+void CountRestarts(Results& results, const Extent& extent, Finding& finding) {
+  const Place place = PlaceOfRestarts(finding);
+  if (place.host.empty()) return;
+  const Tenures none(place.tier, place.host);
+  const auto read = [&](WindowRange range) {
+    Tenures tenures = none;
+    GraphSample(results, extent, range, kTenureRequests,
+                {.selector = {.host = std::string(place.host)}})
+        .ForEach([&](auto requests) {
+          for (const auto& one : requests) tenures.Add(one.Decode());
+        });
+    return tenures;
+  };
+  const WindowRange range = finding.about.range;
+  const WindowRange baseline = finding.about.baseline;
+  const Tenures before = read(baseline);
+  const int count = read(range).Replacements(before);
+  if (count > 1 && count * (baseline.end - baseline.begin) >=
+                       kMoreRestarts * before.Replacements(none) * (range.end - range.begin)) {
+    finding.verdict.restarts = {std::string(place.tier), std::string(place.host), count,
+                                StartOf(range.end - range.begin)};
+  }
+}
+
 }  // namespace
 
 void LookCloser(Results& results, const Extent& extent, Finding& finding) try {
+  CountRestarts(results, extent, finding);
   std::vector<Cause>& causes = finding.verdict.causes;
   const auto with_example = [&](const Cause& cause, const auto& look) {
     if (cause.examples.empty()) return;

@@ -114,6 +114,13 @@ void WriteFinding(JsonWriter& json, const Finding& finding) {
   WriteTime(json, "began_ns", about.test.is_rise() ? about.began : std::nullopt);
   WriteTime(json, "ended_ns", about.ended);
   WriteSite(json, about.site);
+  if (const auto& restarts = finding.verdict.restarts) {
+    json.Object("restarts", [&] {
+      json.Field("tier", restarts->tier)
+          .Field("host", restarts->host)
+          .Field("count", restarts->count);
+    });
+  }
   if (finding.launch) json.Object("started", [&] { WriteLaunch(json, *finding.launch); });
   json.IfAny("peers", finding.peers);
   if (!about.earlier.empty()) {

@@ -214,7 +214,9 @@ std::string Sentence(const Finding& finding) {
                     IsOfAPart(finding) ? "one of them" : "it"));
   }
   std::string text = parts.empty() ? CalmText(finding) : fmt::to_string(fmt::join(parts, "; "));
-  if (const std::optional<Launch>& launch = finding.launch) {
+  if (finding.verdict.restarts) {
+    text += "; " + RestartsText(*finding.verdict.restarts);
+  } else if (const std::optional<Launch>& launch = finding.launch) {
     text += fmt::format("; {} on {} was started anew, and has served since {}", launch->tier,
                         launch->host, TimeText(StartOf(launch->window)));
   }

@@ -2,31 +2,51 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
+#include "analysis/explain/shares.h"
 #include "analysis/join/piece.h"
 
 namespace stitch {
 namespace {
 
-// The hop of a request that waited longest for the holder.
+constexpr double kMost = 0.6;
+constexpr Window kLookBack = 8;  // From the start of a wait, for the statement that took the lock.
+constexpr size_t kMostRead = 8192;
+
+// The hop of a request that waited longest for a holder. Its times and the holder's are of one
+// host, and so of one clock.
 struct Waiter {
   Nanos waited = 0;
   Nanos start = 0;
   Nanos end = 0;
+  uint32_t holder = 0;
+  Window first = 0;
+  std::string operation;
+  std::set<std::string> awaited;                // The peers that holders waited for.
   std::map<std::string, Cause::Client> traced;  // By address: where the holder's trails led.
 };
+
+std::string OperationOf(const Hop& hop) {
+  return hop.route.name == "statement prepared earlier" ? "" : EndpointName(hop.route);
+}
 
 Waiter WaiterIn(const Request& request, const Owner& lock) {
   Waiter waiter;
   for (const Node& node : OwnNodes(request)) {
     const Hop& hop = node.hop;
-    Nanos waited = 0;
+    std::map<uint32_t, Nanos> by_holder;
+    std::set<std::string> awaited;
+    for (const Lead& lead : hop.leads) awaited.insert(EndpointText(lead.peer));
     for (const Segment& segment : hop.segments) {
-      if (IsSync(segment.kind) && segment.holder != kNone &&
-          hop.actors[segment.holder].tid == lock.holder_tid)
-        waited += segment.duration;
+      if (hop.host == lock.host && IsSync(segment.kind) && segment.holder != kNone)
+        by_holder[hop.actors[segment.holder].tid] += segment.duration;
     }
-    if (hop.host == lock.host && waited > waiter.waited) waiter = {waited, hop.start, hop.end};
+    for (const auto& [tid, waited] : by_holder) {
+      if (waited > waiter.waited && (lock.holder_tid == 0 || lock.holder_tid == tid))
+        waiter = {waited,           hop.start, hop.end, tid, WindowOf(request.start),
+                  OperationOf(hop), awaited};
+    }
   }
   for (const Step& step : request.path) {
     const Node& trail = request.nodes[step.node];
@@ -41,15 +61,13 @@ Waiter WaiterIn(const Request& request, const Owner& lock) {
   return waiter;
 }
 
-// Both hops are of one host, and so of one clock.
-bool IsHolders(const Hop& hop, const Owner& lock, const Waiter& waiter) {
-  const Nanos overlap = std::min(hop.end, waiter.end) - std::max(hop.start, waiter.start);
-  return hop.host == lock.host && 2 * overlap >= waiter.waited && hop.workers > 0 &&
-         hop.actors[0].tid == lock.holder_tid &&
-         std::ranges::none_of(hop.segments, [&](const Segment& segment) {
-           return segment.kind == Kind::kQueue && 2 * segment.duration >= overlap;
-         });
-}
+// One of the holder's own hops.
+struct Served {
+  Nanos overlap = 0;  // With the wait. Negative if it ended so long before.
+  Nanos end = 0;
+  std::string address;  // Of its client.
+  Cause::Client client;
+};
 
 Cause::Client ClientOf(const Request& request, const Node& node, const Waiter& waiter) {
   Cause::Client client;
@@ -62,48 +80,104 @@ Cause::Client ClientOf(const Request& request, const Node& node, const Waiter& w
   } else if (!IsUnix(node.hop.server)) {
     client.address = address;
   }
-  client.operation = EndpointName(node.hop.route);
+  client.operation = OperationOf(node.hop);
   return client;
 }
 
+std::vector<Served> ServedBy(Results& results, const Extent& extent, const Owner& lock,
+                             const Waiter& waiter, WindowRange range, Nanos least) {
+  std::vector<Window> windows;
+  for (Window window = std::max(range.begin, extent.windows.begin);
+       window < std::min(range.end, extent.windows.end); ++window)
+    windows.push_back(window);
+  std::vector<Served> served;
+  if (windows.empty()) return served;
+  const RequestFilter filter{least, {}, {.host = std::string(lock.host)}};
+  size_t read = 0;
+  for (Picked& picked :
+       results.Pick(windows, filter, windows[0] < extent.graphs_from) | std::views::reverse) {
+    if (read >= kMostRead) break;
+    for (WindowRequests requests(std::move(picked), filter); const auto& one : requests.list()) {
+      const Request& request = one.Decode();
+      ++read;
+      for (const Node& node : OwnNodes(request)) {
+        const Hop& hop = node.hop;
+        if (hop.host != lock.host || hop.workers == 0 || hop.actors[0].tid != waiter.holder ||
+            hop.start >= waiter.end)
+          continue;
+        const Nanos overlap = std::min(hop.end, waiter.end) - std::max(hop.start, waiter.start);
+        const auto queued = [&](const Segment& segment) {
+          return segment.kind == Kind::kQueue && 4 * segment.duration >= waiter.waited;
+        };
+        if (std::ranges::none_of(hop.segments, queued))
+          served.push_back(
+              {overlap, hop.end, EndpointText(hop.client), ClientOf(request, node, waiter)});
+      }
+    }
+  }
+  return served;
+}
+
 // A holder that is named as its waiters are is one of the same server's sessions.
-std::optional<Cause::Client> HoldersClient(Results& results, const Extent& extent,
-                                           const Cause& cause) try {
+bool IsHeldByItsLike(const Owner& lock) {
+  return IsSync(lock.kind) && lock.reason == Reason::kNone && lock.holder_task == 0 &&
+         !lock.holder.empty() && (lock.thread.empty() || lock.holder == lock.thread);
+}
+
+// Between two statements of one connection, a session has what the earlier ones took.
+std::optional<Cause::Client> IdleSession(const std::vector<Served>& served, const Waiter& waiter) {
+  std::map<std::string, double> operations;
+  const Served* last = nullptr;
+  for (const Served& one : served) {
+    if (one.address != served[0].address) return std::nullopt;
+    if (one.end > waiter.end - waiter.waited / 2) continue;
+    if (one.overlap > 0) ++operations[one.client.operation];
+    if (last == nullptr || one.end > last->end) last = &one;
+  }
+  if (served.empty()) return std::nullopt;
+  Cause::Client client = served[0].client;
+  client.operation =
+      Leading(operations, kMost).value_or(last != nullptr ? last->client.operation : "");
+  client.idle = true;
+  return client;
+}
+
+void NameClient(Results& results, const Extent& extent, Cause& cause) {
   const Owner& lock = cause.owner;
-  if (lock.kind != Kind::kLock || lock.holder_tid == 0 || lock.holder_task != 0 ||
-      lock.holder != lock.thread || cause.examples.empty())
-    return std::nullopt;
+  const bool awaits = lock.doing == Kind::kNetwork;
+  if (!IsHeldByItsLike(lock) || cause.examples.empty() || (lock.holder_tid == 0 && !awaits)) return;
   const RequestId example = cause.examples[0];
   Waiter waiter;
   if (const std::optional<Bytes> graph = results.Graph(example))
     ForEachRequest(graph->view(), [&](const Request& each) { waiter = WaiterIn(each, lock); });
-  if (waiter.waited == 0) return std::nullopt;
+  if (waiter.waited == 0) return;
+  const auto served_in = [&](Window begin, Window end, Nanos least) {
+    return ServedBy(results, extent, lock, waiter, {begin, end}, least);
+  };
 
-  // The holder's request ends about when its waiters do.
-  std::vector<Window> windows;
-  for (Window window = example.window - 1; window <= example.window + 1; ++window) {
-    if (window >= extent.windows.begin && window < extent.windows.end) windows.push_back(window);
+  // The holder's last request ends about when its waiters do.
+  const Window near = example.window - 1;
+  std::vector<Served> served = served_in(near, near + 3, awaits ? 0 : waiter.waited / 2);
+  if (awaits) {
+    std::ranges::move(served_in(waiter.first - kLookBack, std::min(waiter.first + 2, near), 0),
+                      std::back_inserter(served));
   }
-  std::vector<Cause::Client> clients;
-  const RequestFilter filter{waiter.waited / 2, {}, {.host = std::string(lock.host)}};
-  for (Picked& slow : results.Pick(windows, filter, true)) {
-    for (WindowRequests requests(std::move(slow), filter); const auto& one : requests.list()) {
-      const Request& request = one.Decode();
-      for (const Node& node : OwnNodes(request)) {
-        if (IsHolders(node.hop, lock, waiter)) clients.push_back(ClientOf(request, node, waiter));
-      }
-    }
+  const auto is_awaited = [&](const Served& one) { return waiter.awaited.contains(one.address); };
+  const auto is_long = [&](const Served& one) { return 2 * one.overlap >= waiter.waited; };
+  if (lock.holder_tid != 0 && std::ranges::count_if(served, is_long) == 1) {
+    cause.holder_serves = std::ranges::find_if(served, is_long)->client;
+  } else if (awaits && std::ranges::any_of(served, is_awaited)) {
+    cause.holder_serves = IdleSession(served, waiter);
   }
-  return clients.size() == 1 ? std::optional(clients[0]) : std::nullopt;
-} catch (const ResultsUnknown&) {
-  return std::nullopt;  // The verdict stands without it.
+  if (cause.holder_serves && !cause.operation) cause.waiting = waiter.operation;
 }
 
 }  // namespace
 
-void NameHoldersClient(Results& results, const Extent& extent, Verdict& verdict) {
-  if (verdict.causes.empty()) return;
-  verdict.causes[0].holder_serves = HoldersClient(results, extent, verdict.causes[0]);
+void NameHoldersClient(Results& results, const Extent& extent, Verdict& verdict) try {
+  if (!verdict.causes.empty()) NameClient(results, extent, verdict.causes[0]);
+} catch (const ResultsUnknown&) {
+  return;  // The verdict stands without it.
 }
 
 }  // namespace stitch

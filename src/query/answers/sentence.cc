@@ -9,6 +9,7 @@
 #include "analysis/explain/frames.h"
 #include "analysis/graph/host_window.h"
 #include "query/answers/call_text.h"
+#include "query/answers/glossary.h"
 #include "query/answers/words.h"
 
 namespace stitch {
@@ -18,6 +19,7 @@ constexpr double kSecondCause = 0.25;  // The share from which the sentence name
 constexpr double kScattered = 0.35;
 constexpr double kDoubtful = 0.2;
 constexpr double kMoreLoad = 1.5;
+constexpr double kMoreForALimit = 1.2;  // Any rise may cross a rate limit.
 constexpr double kDeviations = 3;
 
 // Both in the order of Kind.
@@ -82,8 +84,15 @@ std::string_view BareWait(uint16_t syscall) {
   return name.starts_with("wait") ? "waiting for a child process" : "waiting to be resumed";
 }
 
+// An event loop has put the request aside, and goes on with it when a time is up.
+bool IsOwnTimer(const Owner& owner) {
+  return owner.kind == Kind::kSleep && SyscallName(owner.syscall).starts_with("epoll");
+}
+
 std::string What(const Cause& cause) {
   const Owner& owner = cause.owner;
+  if (IsOwnTimer(owner)) return "sleeping on a timer with which the server itself delays requests";
+  if (IsTheGil(owner)) return "waiting on Python's interpreter lock (the GIL)";
   if (owner.kind == Kind::kNetwork) return "waiting for their reply to leave";
   if (owner.kind == Kind::kUnknown && !owner.label.empty()) {
     return fmt::format("waiting for {}, with no known cause", PeerText(owner.label, cause.server));
@@ -156,6 +165,11 @@ std::string HolderDoing(const Cause& cause) {
 
 std::string Serving(const Cause::Client& client) {
   const std::string who = PeerText(client.address, {client.tier, client.host});
+  if (client.idle) {
+    return fmt::format(", in a session that {} keeps open with the lock{}",
+                       who.empty() ? "its client" : who,
+                       client.operation.empty() ? "" : " after " + Quoted(client.operation));
+  }
   if (client.operation.empty()) return who.empty() ? "" : " while it serves " + who;
   return fmt::format(" while it serves \"{}\"{}{}", client.operation, who.empty() ? "" : " from ",
                      who);
@@ -331,7 +345,9 @@ std::string Shares(const Finding& finding) {
                         EndpointText(first.owner.endpoint));
   }
   for (const EndpointCounts& each : finding.verdict.endpoints) {
-    if (first.blocker && each.name == first.blocker->endpoint &&
+    const bool limited = (first.ceiling || IsOwnTimer(first.owner)) &&
+                         each.name == first.owner.endpoint && finding.verdict.endpoints.size() > 1;
+    if ((limited || (first.blocker && each.name == first.blocker->endpoint)) &&
         each.range.per_second >= kMoreLoad * each.baseline.per_second) {
       text += fmt::format("; {} went from {} to {} a second", EndpointText(each.name),
                           Count(each.baseline.per_second), Count(each.range.per_second));
@@ -353,7 +369,7 @@ double UsualLoad(const Finding& finding) {
 
 // Requests count where they end, so a stall's all come at once. That is no load. Nor is the end
 // of a pause in traffic, or what few requests do by chance.
-bool LoadRose(const Finding& finding) {
+bool LoadRose(const Finding& finding, double times = kMoreLoad) {
   const Verdict& verdict = finding.verdict;
   const double length = StartOf(finding.about.range.end - finding.about.range.begin);
   const double growth =
@@ -361,7 +377,7 @@ bool LoadRose(const Finding& finding) {
   const double chance = std::sqrt(1.0 / verdict.range.requests + 1.0 / verdict.baseline.requests);
   // Traffic may have begun at the very end of the baseline's first window.
   const Window windows = finding.about.baseline.end - finding.about.baseline.begin;
-  return growth * (windows - 1) >= kMoreLoad * windows && std::log(growth) >= kDeviations * chance;
+  return growth * (windows - 1) >= times * windows && std::log(growth) >= kDeviations * chance;
 }
 
 }  // namespace
@@ -377,6 +393,17 @@ std::string Describe(const Cause& cause) {
     return fmt::format("{}, which takes {}{}", ReconnectsText(*cause.reconnects, owner.host),
                        DurationText(cause.reconnects->cost),
                        2 * cause.via[0].ns > cause.ns ? In(cause.via[0].where) : "");
+  }
+  if (IsASessionsLock(cause)) {
+    Cause lock = cause;
+    lock.owner.kind = Kind::kLock;
+    return Describe(lock);
+  }
+  if (owner.reason == Reason::kNewWorker) {
+    return fmt::format(
+        "requests queued at {}{}{} for new worker processes that are starting up{}{}",
+        LastTier(owner.route), owner.host.empty() ? "" : " on ", owner.host, In(cause.holder_where),
+        Gloss(cause));
   }
   if (cause.blocker && !cause.pool && owner.kind == Kind::kQueue) {
     const std::string awaited = AwaitedText(*cause.blocker);
@@ -402,8 +429,13 @@ std::string Describe(const Cause& cause) {
                            Count(cause.calls->baseline)));
   }
   // Where there is a holder, the waiters' own place is no news, unless nothing else says what for.
-  const std::string own_place =
-      HasHolder(owner) && owner.kind != Kind::kWait ? "" : In(cause.where, owner.syscall);
+  const bool says_what_for = owner.reason == Reason::kFullPool ||
+                             owner.reason == Reason::kDeadlock ||
+                             (owner.kind == Kind::kLock && owner.lock == 0 &&
+                              !cause.holder_serves && cause.holder_where.function.empty());
+  const std::string own_place = HasHolder(owner) && owner.kind != Kind::kWait && !says_what_for
+                                    ? ""
+                                    : In(cause.where, owner.syscall);
   std::string text = IsBetweenTiers(owner) ? Between(cause)
                                            : fmt::format("{} {}{}{}", Who(owner), What(cause),
                                                          own_place, Holder(cause));
@@ -416,6 +448,15 @@ std::string Describe(const Cause& cause) {
   // Whoever gives a place back wakes a waiter, and would be its holder.
   if (owner.reason == Reason::kFullPool && !HasHolder(owner))
     text += " to which nothing was given back: its places have leaked, or their holders are stuck";
+  text += Gloss(cause);
+  if (!cause.seen.function.empty()) text += ", for requests that are seen" + In(cause.seen);
+  if (!cause.waiting.empty()) text += ", for " + Quoted(cause.waiting);
+  if (cause.ceased) {
+    text += fmt::format(
+        "; no request has come through a call to {} since {}{}", cause.ceased->callee,
+        TimeText(StartOf(cause.ceased->last + 1)),
+        owner.reason == Reason::kFullPool ? "" : ", as when the connections of a pool have leaked");
+  }
   if (!cause.pool) return WithOperation(cause, text) + CloserText(cause);
   if (cause.operation && cause.operation->name != owner.endpoint) text = WithOperation(cause, text);
   const std::string places = fmt::format("{}'s {}", cause.pool->tier, PlacesText(*cause.pool));
@@ -448,11 +489,19 @@ std::string RiseText(const Finding& finding) {
   const Cause* second = verdict.causes.empty() ? nullptr : SecondCause(verdict.causes);
   if (verdict.reconnects && (second == nullptr || !second->reconnects))
     text += "; it comes with " + ReconnectsText(*verdict.reconnects);
-  if (!verdict.mix && LoadRose(finding)) {
-    text += fmt::format("; load rose from {} to {} requests a second", Count(UsualLoad(finding)),
-                        Count(verdict.range.per_second));
+  const bool timer = !verdict.causes.empty() && IsOwnTimer(verdict.causes[0].owner);
+  if (!verdict.mix && LoadRose(finding, timer ? kMoreForALimit : kMoreLoad)) {
+    text += fmt::format("; load rose from {} to {} requests a second{}", Count(UsualLoad(finding)),
+                        Count(verdict.range.per_second),
+                        timer ? ", so that timer may be a rate limit's" : "");
   }
   return text;
+}
+
+std::string RestartsText(const Restarts& restarts) {
+  return fmt::format(
+      "processes of {} on {} keep ending and starting again: at least {} times in {}",
+      restarts.tier, restarts.host, restarts.count, AgeText(restarts.within));
 }
 
 std::string FailureCause(const Failures& failures) {
@@ -493,7 +542,8 @@ std::vector<std::string> CauseDoubts(const Finding& finding) {
       doubts.emplace_back("some links on the way to it are inferred");
     const bool waits = owner.kind == Kind::kQueue || owner.kind == Kind::kWait;
     if (waits && !IsBehindARequest(owner) && !first.calls && !first.pool && !first.blocker &&
-        !first.ceiling && !first.reconnects && owner.reason == Reason::kNone &&
+        !first.ceiling && !first.reconnects && !first.holder_serves && !first.ceased &&
+        owner.reason == Reason::kNone &&
         (IsRemote(owner.doing) || owner.doing == Kind::kWait || owner.doing == Kind::kUnknown)) {
       doubts.emplace_back("nothing that ended that wait was seen to be slower");
     }

@@ -30,4 +30,6 @@ std::string_view ChangeOf(const Finding& finding);
 // What the first cause leaves open, each as a clause.
 std::vector<std::string> CauseDoubts(const Finding& finding);
 
+std::string RestartsText(const Restarts& restarts);
+
 }  // namespace stitch

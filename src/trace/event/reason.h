@@ -34,8 +34,10 @@ enum class Reason : uint8_t {
   kFullPool,
   kOverslept,
   kLogin,
+  kNewWorker,
+  kDeadlock,
 };
-inline constexpr std::array<std::string_view, 26> kReasonNames = {
+inline constexpr std::array<std::string_view, 28> kReasonNames = {
     "",
     "memory reclaim",
     "reading back pages that memory reclaim evicted",
@@ -61,7 +63,9 @@ inline constexpr std::array<std::string_view, 26> kReasonNames = {
     "connections that are refused",
     "a full pool",
     "a frozen cgroup, for an unknown part of a sleep",
-    "connecting and logging in for the call"};
+    "connecting and logging in for the call",
+    "a worker process that has yet to start up",
+    "a deadlock"};
 
 // Whether a thread that counts as throttled was in fact held for this reason, and by no quota.
 constexpr bool IsStop(Reason reason) {

@@ -171,6 +171,15 @@ void PathFinder::AddHeld(Nanos begin, Nanos end, Owner owner) {
     if (activity.state == State::kPoll) owner.doing = Kind::kWait;
     return Add(begin, end, owner);
   }
+  // A session may keep a lock over many quick statements. The last tells who its client is.
+  if (on_socket && whole.end - whole.begin < kLongWait && leads_.empty() &&
+      owner.kind != Kind::kQueue && work_->end - work_->start >= kLongestPickUp &&
+      work_->end - whole.end < kLongestPickUp) {
+    const Reading* input = FindInput(host_, *holder, whole, whole.end + kLongestPickUp);
+    const Object* source = input != nullptr ? host_.objects.Find(input->socket) : nullptr;
+    if (source != nullptr && source->info.accepted && input->asked != 0)
+      return AddDetail(begin, end, {owner, 0, LeadIndex(*input, end - begin, Evidence::kProven)});
+  }
   if (!IsWait(activity.state) || whole.end - whole.begin < kLongWait) return Add(begin, end, owner);
   // A thread that ends another's read of a connection has only called it off.
   if (activity.state == State::kSocket && activity.other != 0 && !IsTask(*holder))
@@ -327,26 +336,20 @@ Nanos PathFinder::WalkChain(Nanos floor, Nanos end, Nanos acted) {
         (activity.reason != Reason::kMissedSwitch || end - start > (work_->end - end) / 2))
       break;
     const Nanos begin = std::max(floor, start);
-    if (spans == kMaxChainSpans) return SampleChain(timeline, floor, end);
+    if (spans == kMaxChainSpans) return SampleChain(timeline, floor, end, timer);
     KeepOrder(begin, end);
     const Owner own = {.actor = thread_, .syscall = activity.syscall, .kind = Kind::kWait};
-    const auto sleep = [&] {
-      // A timer of the waiting request's own process is as good as its own.
-      const uint8_t behind = std::exchange(behind_, 0);
-      Add(begin, end, {.actor = thread_, .syscall = activity.syscall, .kind = Kind::kSleep});
-      behind_ = behind;
-    };
     if (!IsRest(activity)) {
       AddOwn(begin, end, activity);
     } else if (activity.state == State::kTimer) {
       timer = end;
-      sleep();
+      AddTimer(begin, end, activity);
     } else if (activity.other != 0 && activity.other != thread_) {
       thread_ = activity.other;
       acted = end;
       continue;
     } else if (timer != 0 && activity.state == State::kPoll && TimesOutBy(activity, start, timer)) {
-      sleep();
+      AddTimer(begin, end, activity);
     } else if (end - start < kShortestRest || (host_.now - end > kEveryReadingKept &&
                                                IsPause(activity, {start, end}, work_->end))) {
       Add(begin, end, own);
@@ -383,6 +386,13 @@ Nanos PathFinder::WalkChain(Nanos floor, Nanos end, Nanos acted) {
   return end;
 }
 
+// A timer of the waiting request's own process is as good as its own.
+void PathFinder::AddTimer(Nanos begin, Nanos end, const Activity& poll) {
+  const uint8_t behind = std::exchange(behind_, 0);
+  Add(begin, end, {.actor = thread_, .syscall = poll.syscall, .kind = Kind::kSleep});
+  behind_ = behind;
+}
+
 // The chain has come to input. The wait that was being followed goes on in the writer's trail.
 void PathFinder::AddOwnWait(Nanos begin, Nanos end, Owner owner, uint8_t lead) {
   if (in_order_ && lead != 0) Flush();
@@ -391,17 +401,24 @@ void PathFinder::AddOwnWait(Nanos begin, Nanos end, Owner owner, uint8_t lead) {
   behind_ = behind;
 }
 
-// The rest of a long busy time, back to the thread's last long rest.
-Nanos PathFinder::SampleChain(const Timeline& timeline, Nanos floor, Nanos end) {
+// The rest of a long busy time, back to the thread's last long rest. If the chain is waiting for a
+// `timer`, polls that were set to end by then are no rests.
+Nanos PathFinder::SampleChain(const Timeline& timeline, Nanos floor, Nanos end, Nanos timer) {
+  const auto for_timer = [&](const Activity& poll, Nanos begin) {
+    return timer != 0 && IsPoll(poll) && poll.other == 0 && TimesOutBy(poll, begin, timer);
+  };
   ptrdiff_t index = timeline.Before(end);
   for (; index > 0 && timeline[index].start > floor; --index) {
     const Span& before = timeline[index - 1];
     const Interval rest = {before.start, timeline[index].start};
-    if (IsRest(before.activity) && !IsPause(before.activity, rest, work_->end)) break;
+    if (IsRest(before.activity) && !IsPause(before.activity, rest, work_->end) &&
+        !for_timer(before.activity, rest.begin))
+      break;
   }
   floor = std::max(floor, timeline[index].start);
   timeline.Survey(floor, end, [&](Nanos begin, Nanos until, const Activity& activity, bool) {
     KeepOrder(begin, until);
+    if (for_timer(activity, floor)) return AddTimer(begin, until, activity);
     const Kind kind =
         IsRest(activity) && activity.state != State::kTimer ? Kind::kWait : KindOf(activity.state);
     Add(begin, until, {.actor = thread_, .kind = kind});

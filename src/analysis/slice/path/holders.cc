@@ -23,6 +23,7 @@ constexpr Nanos kLongestHandOver = 50 * kMillisecond;
 bool SameQueue(Host& host, const Activity& wait, const Activity& earlier) {
   if (earlier.state != wait.state || earlier.other == 0) return false;
   if (earlier.object == wait.object) return true;
+  if (wait.awaited == Awaited::kLock && earlier.awaited != Awaited::kLock) return false;
   const Object* one = host.objects.Find(wait.object);
   const Object* other = host.objects.Find(earlier.object);
   if (wait.state != State::kWait || one == nullptr || other == nullptr) return false;
@@ -157,6 +158,22 @@ void PathFinder::AddHolders(Nanos begin, Nanos end, const Activity& wait) {
   lock->futex.long_holders.Survey(
       begin, end,
       [&](Nanos from, Nanos to, const Activity& hold, bool) { add(from, to, hold.other, hold); });
+}
+
+// For a wait that goes on. Says whether it is one that cannot end.
+bool PathFinder::AddDeadlock(Nanos begin, const Activity& wait) {
+  const Thread* waiter = wait.state >= State::kMutex ? host_.threads.Find(thread_) : nullptr;
+  const Thread* holder = waiter != nullptr ? DeadlockedBy(host_, *waiter) : nullptr;
+  if (holder == nullptr) return false;
+  AddDetail(begin, host_.now,
+            {.owner = {.actor = thread_,
+                       .lock = wait.state == State::kMutex ? wait.object : 0,
+                       .holder = holder->id,
+                       .kind = Kind::kLock,
+                       .doing = Kind::kLock},
+             .reason = Reason::kDeadlock});
+  Flush();  // An open hop is known by its latest share.
+  return true;
 }
 
 // Follows the CPU back from thread to thread. One that is not traced has no history, and gets the

@@ -141,6 +141,8 @@ Hop* HopBuilder::Take(OpenHop& open) {
     Describe(open, true);
     if (!host_.path.unsent.empty() || !host_.path.ways.empty()) AddDelays();
     PackShares();
+    Nanos& served = host_.processes[open.process].shift.served;
+    served = std::max(served, open.end);
     hop_.first_of_program =
         !(open.flags & kHopSetUp) && ServesItsFirst(host_, host_.processes[open.process]);
     if (!(open.flags & kHopSetUp))

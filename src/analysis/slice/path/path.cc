@@ -217,9 +217,11 @@ void PathFinder::WalkQueue(const Thread* thread) {
   for (size_t i = FirstRecentCall(); call == kNone && worked < cursor_ && i < calls_; ++i) {
     if (work_->calls[i].end > cursor_) std::tie(ready, call) = std::pair(cursor_, i);
   }
+  const Nanos since = ready;
   if (timeline == nullptr) {
     Add(ready, cursor_, {});
   } else {
+    if (cursor_ - ready >= kLongWait) ready = AddStartUps(*thread, {ready, cursor_});
     // Only a thread that had the hop in hand can have set a timer for it, or sent it to a pool.
     in_hand_ = call != kNone || (from == thread_ && worked > work_->start);
     if (in_hand_ && call == kNone) AddErrand(*timeline, ready);
@@ -235,7 +237,7 @@ void PathFinder::WalkQueue(const Thread* thread) {
       AddQueued(*timeline, sent, cursor_);
     }
   }
-  cursor_ = ready;
+  cursor_ = since;
   thread_ = from;
   if (call != kNone) AddCall(call);
 }
@@ -352,6 +354,8 @@ void PathFinder::AddCall(size_t index) {
 }
 
 void PathFinder::AddOwn(Nanos begin, Nanos end, const Activity& activity) {
+  if (end == host_.now && AddDeadlock(begin, activity)) [[unlikely]]
+    return;
   Owner owner = {.actor = thread_, .syscall = activity.syscall, .kind = KindOf(activity.state)};
   switch (activity.state) {
     case State::kPreempted:

@@ -76,6 +76,7 @@ class PathFinder {
   void AddQueuedOn(Id parent, Nanos begin, Nanos end);
   void AddEvictors(Nanos begin, Nanos end, const Activity& wait);
   void AddHolders(Nanos begin, Nanos end, const Activity& wait);
+  bool AddDeadlock(Nanos begin, const Activity& wait);
   Interval AddStoppedFeeder(Nanos begin, Nanos end);
   void AddWakers(Nanos begin, Nanos end, const Activity& wait);
   void AddStalled(Nanos begin, Nanos end, const Activity& stall);
@@ -84,6 +85,9 @@ class PathFinder {
   [[gnu::noinline]] void AddDetail(Nanos begin, Nanos end, Detail detail);
   void Sum(const Detail& detail, Nanos duration);
   void Flush();
+
+  // See start_ups.cc.
+  Nanos AddStartUps(const Thread& worker, Interval wait);
 
   // See task_path.cc.
   void WalkTasks();
@@ -115,7 +119,8 @@ class PathFinder {
   bool AddPipelined(Nanos from, Nanos woken);
   bool AddWoken(Nanos begin, Nanos end, const Activity& wait);
   Nanos WalkChain(Nanos floor, Nanos end, Nanos acted);
-  Nanos SampleChain(const Timeline& timeline, Nanos floor, Nanos end);
+  Nanos SampleChain(const Timeline& timeline, Nanos floor, Nanos end, Nanos timer);
+  void AddTimer(Nanos begin, Nanos end, const Activity& poll);
   void KeepOrder(Nanos begin, Nanos end);
   uint8_t WaitIndex(const Owner& owner);
   uint8_t LeadIndex(const Reading& reading, Nanos span, Evidence evidence);

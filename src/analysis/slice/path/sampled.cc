@@ -5,6 +5,8 @@
 #include <tuple>
 #include <utility>
 
+#include "analysis/slice/sched/activity.h"
+
 namespace stitch::slice {
 namespace {
 
@@ -40,6 +42,8 @@ void SampledTime::Prepare(std::span<const Sample> during) {
 void SampledTime::NoteThread(Nanos begin, Nanos end, Owner owner, bool of_holder) {
   const Id thread = of_holder ? owner.holder : owner.actor;
   const Kind kind = of_holder ? owner.doing : owner.kind;
+  // A loop's idle time may be a surveyed stretch, whose samples are of the turns within it.
+  if (kind == Kind::kSleep && IsEpoll(owner.syscall)) return;
   const auto samples = samples_.Of(thread);
   auto at = std::ranges::lower_bound(samples, std::max(begin, ends_.begin), {}, &Sample::end);
   lulls_[thread % lulls_.size()] = {thread, path_, at != samples.begin() ? at[-1].end : 0,

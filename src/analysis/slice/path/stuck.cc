@@ -8,6 +8,7 @@
 #include "analysis/graph/host_window.h"
 #include "analysis/slice/connections.h"
 #include "analysis/slice/path/transfers.h"
+#include "analysis/slice/sched/activity.h"
 #include "analysis/slice/work/calls.h"
 #include "analysis/slice/work/jobs.h"
 
@@ -106,10 +107,12 @@ std::vector<Stuck> FindStuckHops(Host& host) {
       // A dispatcher keeps the last request that it read as its job.
       const bool dispatched =
           !thread.link.replies && thread.link.reads_requests && thread.work.resumed != 0;
-      if (!dispatched && !thread.ended &&
-          (worker == nullptr || thread.work.marked > worker->work.marked)) {
+      // A thread that it once woke, as a compiler's, may have run since.
+      const auto rank = [](const Thread& one) {
+        return std::pair(SleepsForALock(one), one.work.marked);
+      };
+      if (!dispatched && !thread.ended && (worker == nullptr || rank(thread) > rank(*worker)))
         worker = &thread;
-      }
     } else if (!thread.link.reads_requests && (thread.link.replies || thread.link.posts) &&
                !LooksIdle(thread, job)) {
       pools[thread.info.process].busy.push_back(&thread);

@@ -2,6 +2,8 @@
 
 #include <sys/signalfd.h>
 
+#include <algorithm>
+#include <array>
 #include <cerrno>
 
 #include "analysis/slice/connections.h"
@@ -38,10 +40,6 @@ State SleepInIo(Host& host, const Thread& thread) {
   if (IsConnection(object->info)) return State::kSocket;
   if (IsChannel(object->info)) return State::kPipe;
   return object->info.kind == ObjectKind::kFile ? State::kDisk : State::kWait;
-}
-
-bool IsEpoll(uint16_t syscall) {
-  return syscall == sys::epoll_wait || syscall == sys::epoll_pwait || syscall == sys::epoll_pwait2;
 }
 
 bool RestsInEpoll(const Thread& thread) {
@@ -327,6 +325,10 @@ void RecordUnfinishedHold(Host& host, const Thread& waiter, Object& lock) {
 
 }  // namespace
 
+bool IsEpoll(uint16_t syscall) {
+  return syscall == sys::epoll_wait || syscall == sys::epoll_pwait || syscall == sys::epoll_pwait2;
+}
+
 void NoteRunning(Thread& thread, Nanos time) {
   // A gap leaves no state. Any other should have ended with a switch.
   const bool missed = thread.sched.state != State::kUnknown;
@@ -499,6 +501,20 @@ Thread* StoredOwner(Host& host, const Thread& waiter) {
   return holder;
 }
 
+const Thread* DeadlockedBy(Host& host, const Thread& waiter) {
+  std::array<const Thread*, 8> chain = {&waiter};
+  for (size_t steps = 1; steps < chain.size(); ++steps) {
+    const Thread& last = *chain[steps - 1];
+    // A JVM has one waiter of a monitor try again every second.
+    const bool lasts = host.now - last.sched.retry_since >= kSecond / 2 || last.sched.timed_out;
+    const Thread* owner = lasts && SleepsForALock(last) ? StoredOwner(host, last) : nullptr;
+    if (owner == nullptr || owner == &last) break;
+    if (std::ranges::count(chain, owner) > 0) return chain[1];
+    chain[steps] = owner;
+  }
+  return nullptr;
+}
+
 Futex& EnterFutexWait(Host& host, Thread& thread, const Event& event) {
   Object& object = FutexOf(host, thread, event);
   Futex& futex = object.futex;
@@ -527,6 +543,7 @@ void ExitFutexWait(Host& host, Thread& thread, const Event& event) {
   Futex& futex = object.futex;
   futex.waiters -= futex.waiters > 0;
   futex.left = event.time;
+  thread.sched.timed_out = event.value == -ETIMEDOUT;
   if (thread.sched.wants_lock) {
     if (event.value == -ETIMEDOUT) RecordUnfinishedHold(host, thread, object);
     if (event.value == 0) futex.acquirer = thread.id;

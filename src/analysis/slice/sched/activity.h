@@ -5,6 +5,8 @@
 
 namespace stitch::slice {
 
+bool IsEpoll(uint16_t syscall);
+
 // The thread is on a CPU. If no event said so, what it did since it was last seen is unknown.
 void NoteRunning(Thread& thread, Nanos time);
 
@@ -39,6 +41,14 @@ bool NoteAlarm(Host& host, Thread& thread, const Object& source, const Event& re
 Thread* PresentHolder(Host& host, const Thread& waiter, const Object& lock);
 // The owner that the lock named when the waiter's last wait began, or null.
 Thread* StoredOwner(Host& host, const Thread& waiter);
+
+inline bool SleepsForALock(const Thread& thread) {
+  return thread.sched.state == State::kMutex ||
+         (thread.sched.state == State::kWait && thread.op == Op::kFutexWait &&
+          thread.sched.awaited == Awaited::kLock);
+}
+// The owner of the lock that the thread sleeps for, if the owners of such locks lead to a circle.
+const Thread* DeadlockedBy(Host& host, const Thread& waiter);
 
 // A freezer had caught the thread in its last sleep, which only the thaw ended.
 void NoteOverslept(Host& host, Id sleeper);

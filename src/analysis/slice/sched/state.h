@@ -16,6 +16,12 @@ struct Silence {
   Endpoint peer;
 };
 
+struct FileRange {
+  uint32_t first = 0;
+  uint32_t last = 0;
+  bool shared = false;
+};
+
 struct ThreadSched {
   State state = State::kUnknown;
 
@@ -47,6 +53,9 @@ struct ThreadSched {
   Id asking = 0;           // The connection of its last call.
   Id last_connection = 0;  // On which it read an answer, if it has made no call or reply since.
   Timeline timeline;
+  bool timed_out = false;  // Its last wait on a futex.
+  bool accepts = false;
+  FileRange locking;              // Of the file lock that it is taking or releasing.
   Nanos epolled = 0;              // When it last left an epoll, if it rests in those.
   std::vector<Silence> silences;  // The latest few, by time.
 };
@@ -96,6 +105,35 @@ struct Passages {
   Nanos pool_shown = 0;
   // The latest in which a request went on after a long sleep.
   std::vector<Passage> releases;
+};
+
+// Of a process that was seen to be forked: see shifts.h.
+struct Shift {
+  Id first_thread = 0;
+  Id parent = 0;
+  Id relieved = 0;            // The worker that had ended last, of the same parent.
+  Nanos ready = 0;            // Its first accept.
+  Nanos served = 0;           // The end of its last hop.
+  std::vector<Id> vacancies;  // Its own workers that have ended, and were not replaced.
+};
+
+struct FileTry {
+  Nanos time = 0;
+  Id thread = 0;
+  Id file = 0;
+  FileRange bytes;
+  Id holder = 0;  // If it was refused.
+};
+
+// The latest few of each, by time.
+struct FileLocks {
+  std::vector<FileTry> held;
+  std::vector<FileTry> refused;  // At most one of each thread.
+};
+
+struct HostSched {
+  FileLocks file_locks;
+  Nanos last_ready = 0;  // Of any Shift.
 };
 
 }  // namespace stitch::slice

@@ -1,0 +1,20 @@
+// A pool whose connections have leaked shows in no wait: nothing ends those. It shows in the calls
+// that are no longer made.
+#pragma once
+
+#include <optional>
+
+#include "analysis/explain/profile.h"
+
+namespace stitch {
+
+struct CeasedCalls {
+  std::string_view callee;  // A tier, or else an address.
+  Window last = 0;
+};
+
+// For a wait that nothing was seen to end. The periods must have all traffic.
+std::optional<CeasedCalls> FindCeasedCalls(const Owner& wait, const Period& range,
+                                           const Period& baseline);
+
+}  // namespace stitch

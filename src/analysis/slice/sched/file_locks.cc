@@ -1,0 +1,81 @@
+#include "analysis/slice/sched/file_locks.h"
+
+#include <algorithm>
+#include <cerrno>
+#include <ranges>
+
+#include "trace/event/file_lock.h"
+
+namespace stitch::slice {
+namespace {
+
+constexpr size_t kMostKept = 64;
+constexpr size_t kMostSpansPerTry = 32;
+
+template <typename T>
+void Remember(std::vector<T>& latest, const T& one) {
+  if (latest.size() == kMostKept) latest.erase(latest.begin());
+  latest.push_back(one);
+}
+
+bool Overlap(FileRange a, FileRange b) { return a.first <= b.last && b.first <= a.last; }
+
+Id LastToTake(const FileLocks& locks, const FileTry& refused) {
+  for (const FileTry& held : locks.held | std::views::reverse) {
+    if (held.file == refused.file && Overlap(held.bytes, refused.bytes) &&
+        !(held.bytes.shared && refused.bytes.shared) && held.thread != refused.thread)
+      return held.thread;
+  }
+  return 0;
+}
+
+// The thread has tried again, so its sleeps since the refusal were a wait for that lock.
+void CountSleepsAsWait(Thread& thread, const FileTry& refused) {
+  Timeline& timeline = thread.sched.timeline;
+  const auto first = static_cast<size_t>(timeline.Before(refused.time) + 1);
+  if (timeline.size() - first > kMostSpansPerTry) return;
+  for (size_t index = first; index < timeline.size(); ++index) {
+    Activity& sleep = timeline[index].activity;
+    if (sleep.state == State::kSleep || (sleep.state == State::kTimer && !thread.link.juggles))
+      sleep = {refused.holder, refused.file, sleep.syscall, State::kBlocked};
+  }
+}
+
+}  // namespace
+
+void EnterFileLock(Thread& thread, const Event& entry) {
+  const uint32_t size = entry.flags & kLockRanged ? entry.value : 1;
+  thread.sched.locking = {entry.position, size == 0 ? UINT32_MAX : entry.position + size - 1,
+                          (entry.flags & kLockShared) != 0};
+}
+
+void ExitFileLock(Host& host, Thread& thread, Object& file, const Event& exit) {
+  FileLocks& locks = host.sched.file_locks;
+  FileTry now = {host.now, thread.id, file.id, thread.sched.locking};
+  if (exit.value == 0) {
+    std::erase_if(locks.held, [&](const FileTry& held) {
+      return held.file == file.id && held.thread == thread.id &&
+             held.bytes.first >= now.bytes.first && held.bytes.last <= now.bytes.last;
+    });
+  }
+  if (exit.op == Op::kFileUnlock) {
+    if (exit.value == 0 && file.futex.acquirer == thread.id) file.futex.acquirer = 0;
+    return;
+  }
+  const bool refused = exit.value == -EAGAIN || exit.value == -EACCES;
+  // A try may take other bytes of the file on its way to the one that it wants.
+  const auto last = std::ranges::find(locks.refused, thread.id, &FileTry::thread);
+  if (last != locks.refused.end() && (refused || Overlap(last->bytes, now.bytes))) {
+    if (last->file == file.id) CountSleepsAsWait(thread, *last);
+    locks.refused.erase(last);
+  }
+  if (refused) {
+    now.holder = LastToTake(locks, now);
+    Remember(locks.refused, now);
+  } else if (exit.value == 0) {
+    file.futex.acquirer = thread.id;
+    Remember(locks.held, now);
+  }
+}
+
+}  // namespace stitch::slice
