@@ -16,8 +16,8 @@ namespace {
 using namespace results;
 
 constexpr uint64_t kSegmentBytes = 64 << 20;
-constexpr Window kBlockWindows = 2;  // As a live cluster's steps have.
-constexpr Window kEdgeWindows = 4;   // At each end of a run, in which its traffic is not steady.
+constexpr Window kBlockWindows = 4;
+constexpr Window kEdgeWindows = 4;  // At each end of a run, in which its traffic is not steady.
 
 struct Flags {
   std::filesystem::path data;
@@ -40,8 +40,11 @@ void Fill(BlockStore& store, const Series& made, WindowRange windows, Window per
   Block block{made, {windows.begin, windows.begin}, WallClock()};
   for (Window window = windows.begin; window < windows.end; ++window) {
     const Window back = (windows.end + size - 1 - window) % period;
-    for (const Entry& entry : own[back < size ? size - 1 - back : window % (size / 2)])
-      block.entries.emplace_back(entry).window = window;
+    for (const Entry& entry : own[back < size ? size - 1 - back : window % (size / 2)]) {
+      // A search for the slowest would have to open hundreds of equal peaks.
+      if (back < size || entry.field != Field::kPeaks)
+        block.entries.emplace_back(entry).window = window;
+    }
     if (++block.windows.end % kBlockWindows != 0 && block.windows.end < windows.end) continue;
     store.Append({&block, 1}, 0);
     block.entries.clear();

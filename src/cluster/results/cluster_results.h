@@ -32,6 +32,8 @@ class ClusterResults : public Results {
                                   const EntryLatencies::Wanted& wanted = {}) override;
   std::vector<WindowInfo> Totals(WindowRange range, Window span,
                                  const EntryLatencies::Wanted& wanted = {}) override;
+  std::vector<WindowInfo> BareTotals(WindowRange range, Window span,
+                                     const EntryLatencies::Wanted& wanted) override;
   std::vector<std::vector<WindowInfo>> TotalsEach(std::span<const WindowRange> ranges,
                                                   std::span<const Window> spans,
                                                   const EntryLatencies::Wanted& wanted) override;

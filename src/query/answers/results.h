@@ -102,7 +102,12 @@ class Results {
   // quick with a multiple of a power of kSpanFactor.
   virtual std::vector<WindowInfo> Totals(WindowRange range, Window span,
                                          const EntryLatencies::Wanted& wanted = {});
-  // Several of those, which a cluster reads at the same time. A span of 1 gives Windows.
+  // The same, but perhaps without sites, which are most of a large fleet's heads.
+  virtual std::vector<WindowInfo> BareTotals(WindowRange range, Window span,
+                                             const EntryLatencies::Wanted& wanted) {
+    return Totals(range, span, wanted);
+  }
+  // Several Totals, which a cluster reads at the same time. A span of 1 gives Windows.
   virtual std::vector<std::vector<WindowInfo>> TotalsEach(std::span<const WindowRange> ranges,
                                                           std::span<const Window> spans,
                                                           const EntryLatencies::Wanted& wanted);

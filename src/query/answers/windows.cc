@@ -163,7 +163,7 @@ Page AnswerHeatmap(Results& results, const Question& question, Nanos now) {
   EndpointWatch watch;
   const EntryLatencies::Wanted of_endpoint = EndpointOf(traffic);
   std::vector<WindowInfo> columns =
-      results.Totals(range, step, [&](std::string_view tier, const auto& each) {
+      results.BareTotals(range, step, [&](std::string_view tier, const auto& each) {
         return watch.Admits(tier, each) || (of_endpoint && of_endpoint(tier, each));
       });
   // The range was cut at the newest result, and its last column may have more to come.

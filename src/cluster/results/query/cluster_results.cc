@@ -84,16 +84,20 @@ void AddWaiting(const Gatherer& gatherer, WindowRange range,
   }
 }
 
+// What totals have beside their latencies.
+enum class Beside : uint8_t { kNothing, kSites, kSitesAndWaiting };
+
 std::vector<std::vector<WindowInfo>> ReadTotals(const Gatherer& gatherer,
                                                 std::span<const WindowRange> ranges,
                                                 std::span<const Window> spans,
                                                 const EntryLatencies::Wanted& wanted,
-                                                bool with_waiting) {
+                                                Beside beside) {
   const Window final_before = EndOf(gatherer.catalogs().sealed);
   std::vector<std::map<Window, WindowInfo>> each(ranges.size());
   const auto add = [&](size_t index, Window window, PieceHead head) {
     const auto& [sums, range, span] = std::tie(each[index], ranges[index], spans[index]);
     head.latencies.KeepEndpoints(wanted);
+    if (beside == Beside::kNothing) head.latencies.TakeSites();
     const Window first = RoundDown(window, span);
     if (!sums.empty() && sums.rbegin()->first == first)
       return void(sums.rbegin()->second.head += head);
@@ -108,7 +112,8 @@ std::vector<std::vector<WindowInfo>> ReadTotals(const Gatherer& gatherer,
       [&](size_t index, const Entry& run) { ForEachHead(run, std::bind_front(add, index)); });
   std::vector<std::vector<WindowInfo>> lists(ranges.size());
   for (size_t i = 0; i < ranges.size(); ++i) {
-    if (with_waiting && spans[i] == 1) AddWaiting(gatherer, ranges[i], each[i]);
+    if (beside == Beside::kSitesAndWaiting && spans[i] == 1)
+      AddWaiting(gatherer, ranges[i], each[i]);
     for (auto& [window, info] : each[i]) lists[i].push_back(std::move(info));
   }
   return lists;
@@ -239,7 +244,14 @@ std::vector<WindowInfo> ClusterResults::Windows(WindowRange range,
 std::vector<WindowInfo> ClusterResults::Totals(WindowRange range, Window span,
                                                const EntryLatencies::Wanted& wanted) {
   return Retrying(Survey::kLatest, [&](const Gatherer& gatherer) {
-    return std::move(ReadTotals(gatherer, {&range, 1}, {&span, 1}, wanted, false)[0]);
+    return std::move(ReadTotals(gatherer, {&range, 1}, {&span, 1}, wanted, Beside::kSites)[0]);
+  });
+}
+
+std::vector<WindowInfo> ClusterResults::BareTotals(WindowRange range, Window span,
+                                                   const EntryLatencies::Wanted& wanted) {
+  return Retrying(Survey::kLatest, [&](const Gatherer& gatherer) {
+    return std::move(ReadTotals(gatherer, {&range, 1}, {&span, 1}, wanted, Beside::kNothing)[0]);
   });
 }
 
@@ -247,7 +259,7 @@ std::vector<std::vector<WindowInfo>> ClusterResults::TotalsEach(
     std::span<const WindowRange> ranges, std::span<const Window> spans,
     const EntryLatencies::Wanted& wanted) {
   return Retrying(Survey::kLatest, [&](const Gatherer& gatherer) {
-    return ReadTotals(gatherer, ranges, spans, wanted, true);
+    return ReadTotals(gatherer, ranges, spans, wanted, Beside::kSitesAndWaiting);
   });
 }
 
