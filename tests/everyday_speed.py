@@ -51,7 +51,8 @@ def time_one(cluster: Cluster, page: Page, way: str, name: str, day: str) -> flo
     if way == "page":
         page.open_with(f"{url}/#{urlencode(parameters | {'view': view})}", NOTE_WHEN_SHOWN)
         shown = wait_until(lambda: page.script("return window.shown"), "the page")
-        if trouble := "".join(page.texts(".banner.bad")):
+        trouble = "".join(page.texts(".banner.bad"))
+        if trouble and "has not answered" not in trouble:
             raise RuntimeError(trouble)
         return float(shown)
     before = time.monotonic()

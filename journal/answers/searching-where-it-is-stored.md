@@ -77,3 +77,30 @@ We expected filtering at the holders to halve the CPU of `why --host`. It saves 
 That was 480 ns a hop. We estimate the floor with this format at 60: zstd, and the state that each hop carries to the next. Not writing out the hops that are not wanted would save about a third.
 So the first `why --host` about a host still costs as much, now spread over all holders and below fresh work. Its sample is also thin in time: at 80,000 requests/s it is eight windows of four minutes.
 The next step is a sample that takes every window's slow graphs, which are a hundredth, with weights.
+
+## Second pass: the same answers for less
+
+With 20 users under quotas, `why --host` took 5.5 s at the median and `--slowest 20 --host` 3.0 s. We had thought that the first question about a host was the cost. A profile of repeated ones said otherwise: with every reply cached at the holders,
+the asking stitcher still unpacked and summed the sample anew (a third of the CPU), in two rounds for each window. And the search for the slowest asked all nine partitions about each of its 29 windows, twice.
+
+Nine stitchers held 80 s of 600 lean hosts at 39,000 requests/s. Both programs read the same folders, and every answer was the same bytes. CPU of all stitchers for one question, in ms, at a load of 80; one run before and two after:
+
+| Question | Before | After | What gains |
+|---|--:|--:|---|
+| `why --host`, the first | 618 | 349, 377 | The reader of columns writes out only requests that have a hop in one of that host's bundles. A varint after the columns says where the labels are |
+| The same again | 60 | 9.2, 9.6 | A host's sums of final windows are kept, up to 8 MB: 20 ms by the old profile. Most of the rest was their calls |
+| `--slowest 20 --host`, the first | 65 | 26, 38 | A peak names its piece, and only that is read |
+| The same again | 12.5 | 4.5, 5.5 | That, and names that passed are not checked again for a minute: 2 ms by the old profile |
+
+A first `why --host` also takes about 8 rounds for its graphs where it took 30, and small reads of slow graphs no longer queue or rest behind large ones. Those two save time only, and were not measured alone.
+
+Under quotas of 70%, with 20 users, one run each. Medians in seconds:
+
+| | `why` | `why --host` | `--slowest 20` | With `--host` | Age at p99, with no users and with 20 |
+|---|--:|--:|--:|--:|--:|
+| Before | 0.64 | 5.5 | 0.90 | 3.0 | 3.9, 30 |
+| After | 0.60 | 0.78 | 0.38 | 0.43 | 3.1, 7.1 |
+
+Those users all ask about one host. The first question about a host took 2.0 s there, down from 4.6, so 20 users with a host each would still miss the target. What is left is the state that each hop carries to the next (40%) and zstd (14%).
+
+Provisional windows are not kept: a partition that is briefly missing cannot be told from one that has no match. The weighted sample of slow graphs was set aside on paper, since the test for noise counts requests, and it would change the answers.

@@ -45,7 +45,8 @@ void Fill(BlockStore& store, const Series& made, WindowRange windows, Window per
       if (back < size || entry.field != Field::kPeaks)
         block.entries.emplace_back(entry).window = window;
     }
-    if (++block.windows.end % kBlockWindows != 0 && block.windows.end < windows.end) continue;
+    ++block.windows.end;
+    if (block.windows.end % kBlockWindows != 0 && block.windows.end < windows.end) continue;
     store.Append({&block, 1}, 0);
     block.entries.clear();
     block.windows.begin = block.windows.end;

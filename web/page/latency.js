@@ -252,12 +252,13 @@ export function latencyView(route) {
             el('div.bar', el('h2', 'Latency ', slots.date.element), slots.menus.element),
             chart.element, slots.failures.element, el('div.bar', heatmapKey(), hint),
             el('div.bar', periods(route, chart), slots.actions.element)),
-         slots.incidents.element,
+         !route.against && slots.incidents.element,
          el('div.columns',
             el('div.view', card('Causes of the rise', slots.causes.element),
                card('Tiers', slots.tiers.element)),
             el('div.view', slots.endpoints.element,
-               card('Slowest requests in the range', slots.slowest.element))));
+               card('Slowest requests in the range', slots.slowest.element))),
+         !!route.against && slots.incidents.element);
   results.hidden = true;
 
   /** @type {(why: Why, signal: AbortSignal) => Promise<void>} */
@@ -301,8 +302,8 @@ export function latencyView(route) {
     incidents = {key, at: Date.now()};
   }
 
-  /** @param {AbortSignal} signal */
-  async function refresh(signal) {
+  /** @type {(signal: AbortSignal, ready?: () => void) => Promise<boolean>} */
+  async function refresh(signal, ready) {
     const {span, range, baseline, at, percentile, entry, endpoint, tier, host} = route;
     // The cluster's troubles are shown even if they keep it from answering the rest.
     const checked = askStatus(signal).then(status => {
@@ -359,6 +360,8 @@ export function latencyView(route) {
     slots.actions.show(route, map, why);
     slots.causes.show(why, map.live && present);
     slots.endpoints.show(why.endpoints ?? []);
+    // A comparison with peers does not wait for the searches below it.
+    if (route.against) ready?.();
     await Promise.all([showDetails(why, signal), showIncidents(why, map, signal)]);
     return true;
   }

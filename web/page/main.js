@@ -17,7 +17,8 @@ import {slot, textIsSelected} from './slot.js';
  * @typedef {object} View
  * @property {string} title
  * @property {HTMLElement} element
- * @property {(signal: AbortSignal) => Promise<boolean>} refresh True if the data may change.
+ * @property {(signal: AbortSignal, ready: () => void) => Promise<boolean>} refresh True if the
+ *     data may change. It may call `ready` once only the foot of the view is still to come.
  */
 
 const REFRESH_MS = 2000;
@@ -129,7 +130,9 @@ class Refresher {
     this.giveUpAt = askedAt + GIVE_UP_MS;
     this.signal.onabort = () => this.attempt.abort();
     try {
-      this.again = await this.view.refresh(this.attempt.signal);
+      this.again = await this.view.refresh(this.attempt.signal, () => {
+        if (!this.signal.aborted && !this.top) this.mount();
+      });
       this.error = null;
       this.shownAt = askedAt;
     } catch (error) {

@@ -1,5 +1,9 @@
 #include "query/answers/graph_sample.h"
 
+#include <algorithm>
+#include <future>
+#include <list>
+
 #include "query/answers/reading.h"
 #include "query/answers/traffic_sums.h"
 
@@ -8,6 +12,8 @@ namespace {
 
 constexpr Window kMostWindows = 2048;
 constexpr Window kMostRuns = 32;  // Windows that follow each other are one read.
+constexpr size_t kBytesOfAPart = 1 << 20;
+constexpr size_t kMostParts = 4;
 
 }  // namespace
 
@@ -32,7 +38,26 @@ GraphSample::GraphSample(Results& results, const Extent& extent, WindowRange ran
 }
 
 void GraphSample::ForEach(const std::function<void(std::span<const WindowRequests::One>)>& visit) {
-  for (const Picked& graphs : graphs_) visit(opened_.emplace_back(graphs, filter_).list());
+  // Unpacking is most of the work, so a large sample's later parts get threads of their own.
+  size_t bytes = 0;
+  for (const Picked& picked : graphs_) {
+    for (const Bytes& graphs : picked.graphs) bytes += graphs.size();
+  }
+  const size_t parts = std::min(1 + bytes / kBytesOfAPart, kMostParts);
+  const auto open = [&](size_t part) {
+    std::list<WindowRequests> opened;
+    for (size_t i = graphs_.size() * part / parts; i < graphs_.size() * (part + 1) / parts; ++i)
+      opened.emplace_back(graphs_[i], filter_);
+    return opened;
+  };
+  std::vector<std::future<std::list<WindowRequests>>> coming(parts);
+  for (size_t part = 0; part < parts; ++part)
+    coming[part] = std::async(part == 0 ? std::launch::deferred : std::launch::async, open, part);
+  for (auto& part : coming) {
+    std::list<WindowRequests> opened = part.get();
+    for (WindowRequests& requests : opened) visit(requests.list());
+    opened_.splice(opened_.end(), opened);
+  }
 }
 
 void GraphSample::Note(std::string& note) const {
