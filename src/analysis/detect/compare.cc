@@ -19,12 +19,12 @@ Incident Compare(const Timeline& timeline, const Gauge& gauge, const Searched& s
       compared.note = "No stretch stands out, so the range is the later half.";
     }
     const auto rise = std::ranges::find_if(
-        history.rises(), [&](const Rise& each) { return Meet(each.windows, range); });
+        history.rises(), [&](const Incident& each) { return Meet(each.range, range); });
     const TimeBlocks after = BlocksIn(timeline, {range.end, INT64_MAX});
     if (const auto calm = history.CalmBefore(compared.range)) {
       compared.baseline = *calm;
     } else if (rise != history.rises().end()) {
-      compared.baseline = *history.CalmBefore(rise->windows);
+      compared.baseline = rise->baseline;
       compared.range.begin = compared.baseline.end;
       compared.note = "Nothing precedes the range, so its own calm start is the baseline.";
     } else if (const TimeBlocks before = BlocksIn(timeline, {0, compared.range.begin});
@@ -100,21 +100,6 @@ Incident CompareMain(const Series& series, const Search& search, bool open) {
                  open);
 }
 
-std::optional<Incident> UsualPause(const Series& series, const Search& search,
-                                   const Incident& main) {
-  const Timeline timeline = series.main().Of(main.traffic);
-  const History history(timeline, main.gauge);
-  const auto& pause = history.usual_pause();
-  if (search.baseline || !pause || pause->latest.windows.end <= search.range.begin)
-    return std::nullopt;
-  return Incident{.gauge = main.gauge,
-                  .traffic = main.traffic,
-                  .range = pause->latest.windows,
-                  .baseline = pause->calm,
-                  .test = pause->latest.test,
-                  .earlier = pause->latest.earlier};
-}
-
 std::optional<Nanos> FallSince(const Series& series, const Incident& main) {
   const Timeline timeline = series.main().Of(main.traffic);
   const TimeBlocks range = BlocksIn(timeline, main.range);
@@ -132,8 +117,7 @@ Timeline SlowBlocks(const Series& series, const Incident& rise) {
   const Scale* scale = series.ShortestOver(all);
   Timeline blocks = scale != nullptr ? scale->Of(rise.traffic) : Timeline();
   std::erase_if(blocks, [&](const TimeBlock& block) {
-    return !Meet(block.windows, all) ||
-           rise.gauge.Level(block.outcomes) <= rise.Halfway(2 * Policy::kLeastHeight);
+    return !Meet(block.windows, all) || !rise.ShowsIn(2 * Policy::kLeastHeight)(block);
   });
   return blocks;
 }
@@ -141,7 +125,7 @@ Timeline SlowBlocks(const Series& series, const Incident& rise) {
 Incident PartOf(const Incident& rise, TimeBlocks slow) {
   Incident part = rise;
   part.range = WindowsOf(slow);
-  part.began = part.range.begin - WindowOf(slow[0].outcomes.slowest);
+  part.began = FirstArrival(slow[0]);
   part.now = SumOf(slow);
   part.test.height = rise.gauge.Level(part.now) - rise.gauge.Level(rise.usual);
   part.rank *= std::min(part.test.height / rise.test.height, 1.0);

@@ -18,10 +18,6 @@ std::vector<Incident> OverTheRange(const Series& series, const Search& search,
 // The main traffic's latency, whether or not it rose. If the range is `open`, it may be cut in two.
 Incident CompareMain(const Series& series, const Search& search, bool open);
 
-// A pause of that traffic which has always recurred, and did in the range.
-std::optional<Incident> UsualPause(const Series& series, const Search& search,
-                                   const Incident& main);
-
 // The percentile at the range's end, if most of the baseline was twice as slow.
 std::optional<Nanos> FallSince(const Series& series, const Incident& main);
 

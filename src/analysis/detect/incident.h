@@ -18,9 +18,14 @@ struct Incident {
   }
   bool of_failures() const { return kind == Kind::kFailures || kind == Kind::kRefusals; }
   WindowRange lasted() const { return {began.value_or(range.begin), ended.value_or(range.end)}; }
-  // Halfway to it, but at most that much over the usual.
-  double Halfway(double most = INFINITY) const {
-    return gauge.Level(usual) + std::min(test.height / 2, most);
+  // Tells whether a block is halfway to it, or at least `most` over the usual.
+  auto ShowsIn(double most = INFINITY) const {
+    const double level = gauge.Level(usual) + std::min(test.height / 2, most);
+    return [=, this](const TimeBlock& block) { return gauge.Level(block.outcomes) > level; };
+  }
+  double gain() const { return std::exp(gauge.Level(now)) - std::exp(gauge.Level(usual)); }
+  Window period() const {
+    return earlier.empty() ? 0 : (range.begin - earlier[0].begin) / std::ssize(earlier);
   }
   // Sets `rank` by its height, and less by its harm and its length.
   void Weigh();

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <ranges>
 
 namespace stitch {
 namespace {
@@ -66,112 +67,85 @@ History::History(TimeBlocks blocks, const Gauge& gauge, double searches)
       levels_(gauge.Levels(blocks)),
       marks_(blocks.size()) {
   if (blocks.empty()) return;
-  const auto early = static_cast<ptrdiff_t>(TooEarlyForSlowRequests());
-  std::fill_n(marks_.begin(), early, Mark::kApart);
-  std::optional<double> sound = SetOutagesApart(false);
-  if (const auto again = SetOutagesApart(true)) sound = again;
-  const double calm = sound.value_or(CalmLevel({levels_.begin() + early, levels_.end()}));
-  // A slow start has nothing before it to be tested against, and is no baseline either.
-  for (size_t at = 0, end = 0; at < levels_.size() && at <= std::max(end, Policy::kLeastCalm);
-       ++at) {
-    if (levels_[at] > calm + 1) std::fill_n(marks_.begin(), end = at + 1, Mark::kApart);
-  }
-  // Nor is a warm-up, which is less slow but lasts, and ends in a calm that lasts too.
-  const auto warm =
-      std::ranges::search_n(levels_, Policy::kLullBlocks, calm + Policy::kLadder[1], std::less());
-  if (const auto cold = warm.begin() - levels_.begin();
-      !warm.empty() && std::cmp_greater_equal(cold, Policy::kLeastWarmUp) &&
-      *std::min_element(levels_.begin(), levels_.begin() + Policy::kLeastWarmUp) >
-          calm + Policy::kLadder[1]) {
-    std::fill_n(marks_.begin(), cold, Mark::kApart);
-  }
+  SetApartWhatIsNoCalm();
   std::vector<Stretch> found;
   // An earlier rise may hide a later one until it has been found itself.
   for (size_t before = 1; before != found.size();) {
     before = found.size();
-    for (Stretch stretch : Candidates(calm)) {
-      auto marks = std::span(marks_).subspan(stretch.begin, stretch.end - stretch.begin);
-      if (std::ranges::count(marks, Mark::kCalm) != std::ssize(marks)) continue;
-      const RiseTest test = Test(stretch);
-      if (!test.is_rise()) continue;
-      stretch.begin = AfterItsFoot(stretch);
-      marks = marks.last(stretch.end - stretch.begin);
-      std::ranges::fill(
-          marks, marks.size() * test.height < Policy::kBriefRise ? Mark::kBrief : Mark::kApart);
-      found.push_back({stretch.begin, stretch.end, test.height});
+    for (const Stretch& each : Candidates()) {
+      if (*std::max_element(marks_.begin() + each.begin, marks_.begin() + each.end) !=
+              Mark::kCalm ||
+          !Test(each).test.is_rise()) {
+        continue;
+      }
+      const Stretch rise = found.emplace_back(WithItsPulses({AfterItsFoot(each), each.end}));
+      const double size = (rise.end - rise.begin) * (gauge.Level(BlocksOf(rise)) - calm_);
+      std::fill(marks_.begin() + rise.begin, marks_.begin() + rise.end,
+                size < Policy::kBriefRise ? Mark::kBrief : Mark::kApart);
     }
   }
   std::ranges::sort(found, {}, &Stretch::begin);
-  // The pulses of one rise may have been found apart.
-  for (size_t i = found.size(); i-- > 1;) {
-    if (WindowsOf(found[i]).begin - WindowsOf(found[i - 1]).end < Policy::kLull &&
-        std::abs(found[i].score - found[i - 1].score) < Policy::kTwofold) {
-      found[i - 1].end = found[i].end;
-      found.erase(found.begin() + i);
-    }
-  }
   for (const Stretch& stretch : found) {
-    const Window began = SetOnsetApart(stretch, calm);
-    const RiseTest test = Test(stretch);
-    if (!test.is_rise()) continue;
-    rises_.push_back({WindowsOf(stretch), test, began});
+    const Window began = SetOnsetApart(stretch);
+    if (Incident rise = Test(stretch); rise.test.is_rise())
+      rises_.emplace_back(std::move(rise)).began = began;
   }
-  FindRecurrence(LatestPauses(calm));
+  FindRecurrence(LatestPauses());
 }
 
-// Errors are often quicker than any work, so an outage would be the calmest time of all. Returns
-// the calm level of the rest, if there was one. A `partial` outage counts only if it was quicker,
-// as when the slowest endpoint fails.
-std::optional<double> History::SetOutagesApart(bool partial) {
-  if (!gauge_.is_latency()) return std::nullopt;
-  const auto share = [](const Outcomes& of) {
-    return of.failed == 0 ? 0 : 1.0 * of.failed / of.histogram.Count();
-  };
-  double least = 0.5;
-  if (partial) {
-    std::vector<double> shares;
-    for (const TimeBlock& block : blocks_) shares.push_back(share(block.outcomes));
-    least = Quantile(shares, 0.1) + Policy::kPartialOutage;
+void History::SetApartWhatIsNoCalm() {
+  calm_ = CalmLevel(levels_);
+  // Requests that take seconds, such as long polls, may have come from the very start. The blocks
+  // before the first of them could end only look calm.
+  const auto slow = std::ranges::find_if(
+      blocks_, [](const TimeBlock& block) { return block.outcomes.slowest >= kSecond; });
+  size_t start = 0;
+  if (gauge_.is_latency() && slow != blocks_.end() &&
+      gauge_.Level(slow->outcomes) > calm_ + Policy::kPauseHeight &&
+      std::abs(FirstArrival(*slow) - blocks_[0].windows.begin) <= kSecondWindows) {
+    start = slow - blocks_.begin();
+    calm_ = CalmLevel({levels_.begin() + start, levels_.end()});
   }
-  const auto fails = [&](const TimeBlock& block) { return share(block.outcomes) >= least; };
-  if (std::ranges::none_of(blocks_, fails)) return std::nullopt;
-  std::vector<std::pair<Stretch, Outcomes>> failing;
-  std::vector<double> sound_levels;
-  Outcomes sound;
-  for (size_t begin = 0, end = 0; begin < blocks_.size(); begin = end) {
-    const bool failed = fails(blocks_[begin]);
-    while (end < blocks_.size() && fails(blocks_[end]) == failed) ++end;
-    const Outcomes run = SumOf(blocks_.subspan(begin, end - begin));
-    if (run.histogram.Count() < Policy::kLeastRequests) continue;
-    if (failed) {
-      failing.emplace_back(Stretch{begin, end}, run);
-    } else {
-      sound += run;
-      sound_levels.insert(sound_levels.end(), levels_.begin() + begin, levels_.begin() + end);
-    }
+  if (gauge_.is_latency()) SetOutagesApart();
+  // A slow start has nothing before it to be tested against, and is no baseline either.
+  for (size_t at = 0, end = 0; at < levels_.size() && at <= std::max(end, Policy::kLeastCalm);
+       ++at) {
+    if (levels_[at] > calm_ + 1) start = std::max(start, end = at + 1);
   }
-  if (sound_levels.empty()) return std::nullopt;
-  const double calm = CalmLevel(sound_levels);
-  std::erase_if(failing, [&](const auto& run) {
-    const auto& [stretch, outcomes] = run;
-    if (!partial) return share(outcomes) < share(sound) + Policy::kOutage;
-    const double level =
-        Quantile({levels_.begin() + stretch.begin, levels_.begin() + stretch.end}, 0.5);
-    return outcomes.failed < Policy::kLeastRequests || level > calm - Policy::kLeastHeight;
-  });
-  for (const auto& [stretch, outcomes] : failing) {
-    for (size_t at = stretch.begin; at < stretch.end; ++at) {
-      if (levels_[at] < calm + Policy::kLadder[0]) marks_[at] = Mark::kApart;
-    }
+  // Nor is a warm-up, which is less slow but lasts, and ends in a calm that lasts too.
+  const double warm = calm_ + Policy::kLadder[1];
+  const auto calm = std::ranges::search_n(levels_, Policy::kLullBlocks, warm, std::less());
+  if (!calm.empty() && std::ranges::min(levels_ | std::views::take(Policy::kLeastWarmUp)) > warm)
+    start = std::max<size_t>(start, calm.begin() - levels_.begin());
+  std::fill_n(marks_.begin(), start, Mark::kApart);
+}
+
+// Errors are often quicker than any work, so an outage would be the calmest time of all, even one
+// of only the slowest endpoint.
+void History::SetOutagesApart() {
+  std::vector<double> shares;
+  for (const TimeBlock& block : blocks_)
+    shares.push_back(1.0 * block.outcomes.failed / block.outcomes.histogram.Count());
+  const double outage = std::min(Quantile(shares, 0.1) + Policy::kPartialOutage, 0.5);
+  std::vector<double> sound;
+  std::vector<double> failing;
+  for (size_t at = 0; at < shares.size(); ++at)
+    (shares[at] < outage ? sound : failing).push_back(levels_[at]);
+  if (std::min(sound.size(), failing.size()) < Policy::kLullBlocks ||
+      Quantile(failing, 0.3) > CalmLevel(sound) - Policy::kLeastHeight) {
+    return;
   }
-  return failing.empty() ? std::nullopt : std::optional(calm);
+  calm_ = CalmLevel(sound);
+  for (size_t at = 0; at < shares.size(); ++at) {
+    if (shares[at] >= outage && levels_[at] < calm_ + Policy::kLadder[0]) marks_[at] = Mark::kApart;
+  }
 }
 
 // Usual slow requests may come close together just before a rise. They are no part of it if they
 // are none by themselves, and the time that is lost then multiplies in one step, unlike a ramp's.
 size_t History::AfterItsFoot(const Stretch& stretch) const {
   if (!gauge_.is_latency()) return stretch.begin;
-  const double usual = MeanOf(SumOf(CalmUntil(stretch.begin, 0)).histogram);
+  const double usual = MeanOf(SumOf(CalmUntil(stretch.begin)).histogram);
   std::vector<double> sums = {0};
   for (size_t at = stretch.begin; at < stretch.end; ++at)
     sums.push_back(sums.back() + std::max(MeanOf(blocks_[at].outcomes.histogram) - usual, 0.0));
@@ -186,59 +160,58 @@ size_t History::AfterItsFoot(const Stretch& stretch) const {
     if (step > best) std::tie(best, foot) = std::pair(step, at);
   }
   const Stretch first = {stretch.begin, stretch.begin + foot};
-  return foot == 0 || Test(first, Policy::kCertain).is_rise() ? first.begin : first.end;
+  return foot == 0 || Test(first, Policy::kCertain).test.is_rise() ? first.begin : first.end;
+}
+
+// Tall pulses beside a rise are its own, if the calm has none. They would make later ones usual.
+History::Stretch History::WithItsPulses(const Stretch& rise) const {
+  Stretch stretch = rise;
+  const double tall = std::max(calm_ + Policy::kPauseHeight, gauge_.Level(BlocksOf(stretch)) - 1);
+  const auto is_near = [&](size_t at) {
+    const auto [begin, end] = WindowsOf(BlocksOf(stretch));
+    return marks_[at] == Mark::kCalm &&
+           Meet(blocks_[at].windows, {begin - Policy::kLongestLull, end + Policy::kLongestLull});
+  };
+  for (size_t at = stretch.end; at < blocks_.size() && is_near(at); ++at)
+    stretch.end = levels_[at] >= tall ? at + 1 : stretch.end;
+  for (size_t at = stretch.begin - 1; at >= Policy::kLeastCalm && is_near(at); --at)
+    stretch.begin = levels_[at] >= tall ? at : stretch.begin;
+  const std::vector<double> calm = gauge_.Levels(CalmUntil(stretch.begin));
+  return calm.size() >= Policy::kEnoughCalm && std::ranges::max(calm) < tall ? stretch : rise;
 }
 
 // Requests count where they end. While a rise's first ones were under way, the blocks had only
 // those that it spared, and so are no baseline. Returns when the rise began.
-Window History::SetOnsetApart(const Stretch& stretch, double calm) {
-  const TimeBlocks range = blocks_.subspan(stretch.begin, stretch.end - stretch.begin);
-  const Window first = range.front().windows.begin;
-  const Nanos excess = std::min<Nanos>(range.front().outcomes.slowest,
-                                       std::exp(gauge_.Level(SumOf(range))) - std::exp(calm));
-  if (!gauge_.is_latency() || excess < kSecond) return first;
-  Window began = std::min(first, range.front().windows.end - WindowOf(excess));
-  if (!rises_.empty()) began = std::max(began, rises_.back().windows.end);
-  const std::vector<Mark> marks = marks_;
+Window History::SetOnsetApart(const Stretch& stretch) {
+  const TimeBlock& first = blocks_[stretch.begin];
+  const Nanos excess = std::min<Nanos>(first.outcomes.slowest,
+                                       std::exp(gauge_.Level(BlocksOf(stretch))) - std::exp(calm_));
+  if (excess < kSecond) return first.windows.begin;
+  const Window began =
+      std::clamp(first.windows.end - WindowOf(excess),
+                 rises_.empty() ? INT64_MIN : rises_.back().range.end, first.windows.begin);
   const size_t from = BlocksIn(blocks_, {INT64_MIN, began}).size();
   std::replace(marks_.begin() + from, marks_.begin() + stretch.begin, Mark::kCalm, Mark::kBrief);
-  // If it began before these blocks, longer ones have its calm.
-  if (from > 0 && !Test(stretch).is_rise()) marks_ = marks;
   return began;
 }
 
-// Requests that take seconds, such as long polls, may have come from the very start. The blocks
-// before the first of them could end only look calm.
-size_t History::TooEarlyForSlowRequests() const {
-  const auto slow = std::ranges::find_if(
-      blocks_, [](const TimeBlock& block) { return block.outcomes.slowest >= kSecond; });
-  if (slow == blocks_.end() || !gauge_.is_latency()) return 0;
-  const Window came = slow->windows.begin - WindowOf(slow->outcomes.slowest);
-  const size_t index = slow - blocks_.begin();
-  const bool matters = levels_[index] > CalmLevel(levels_) + Policy::kPauseHeight;
-  return matters && std::abs(came - blocks_.front().windows.begin) <= kSecondWindows ? index : 0;
-}
-
-WindowRange History::WindowsOf(const Stretch& stretch) const {
-  return {blocks_[stretch.begin].windows.begin, blocks_[stretch.end - 1].windows.end};
-}
-
-// The last tall burst, and those of like height that lead up to it. Each has its height as score.
-std::vector<History::Stretch> History::LatestPauses(double calm) const {
+// The last tall burst, and those of like height that lead up to it. Each has its level as score.
+std::vector<History::Stretch> History::LatestPauses() const {
   std::vector<Stretch> pauses;
   for (size_t at = 0; at < levels_.size(); ++at) {
-    const double height = levels_[at] - calm;
-    if (height < Policy::kPauseHeight) continue;
-    if (pauses.empty() || at > pauses.back().end + Policy::kLullBlocks) pauses.push_back({at});
+    if (levels_[at] < calm_ + Policy::kPauseHeight) continue;
+    if (pauses.empty() || at > pauses.back().end + Policy::kLullBlocks)
+      pauses.push_back({at, at, levels_[at]});
     pauses.back().end = at + 1;
-    pauses.back().score = std::max(pauses.back().score, height);
+    pauses.back().score = std::max(pauses.back().score, levels_[at]);
   }
   if (pauses.empty()) return pauses;
   const double latest = pauses.back().score;
   std::erase_if(pauses, [&](const Stretch& one) { return std::abs(one.score - latest) > 1; });
   auto first = pauses.end() - 1;
   while (first != pauses.begin() &&
-         WindowsOf(*first).begin - WindowsOf(first[-1]).end <= Policy::kLongestPeriod) {
+         blocks_[first->begin].windows.begin - blocks_[first[-1].end - 1].windows.end <=
+             Policy::kLongestPeriod) {
     --first;
   }
   return {first, pauses.end()};
@@ -248,56 +221,39 @@ std::vector<History::Stretch> History::LatestPauses(double calm) const {
 // first, if that was calm for long enough to show that they are new.
 void History::FindRecurrence(std::span<const Stretch> pauses) {
   if (pauses.size() < 2) return;
-  const WindowRange all = WindowsOf({pauses.front().begin, pauses.back().end});
-  Rise rise{WindowsOf(pauses.back()), {}, all.begin};
-  for (size_t i = 0; i + 1 < pauses.size(); ++i) rise.earlier.push_back(WindowsOf(pauses[i]));
-  const auto is_in_it = [&](const Rise& each) {
-    return each.windows.begin < all.end && all.begin < each.windows.end;
-  };
-  const auto outlasts = [&](const Rise& each) {
-    return is_in_it(each) && each.windows.end - each.windows.begin >= rise.period();
-  };
-  if (const auto lasting = std::ranges::find_if(rises_, outlasts); lasting != rises_.end()) {
-    const auto is_later = [&](const Stretch& one) {
-      return WindowsOf(one).begin >= lasting->windows.end;
-    };
-    return FindRecurrence({std::ranges::find_if(pauses, is_later), pauses.end()});
-  }
-  bool regular = pauses.size() > 2;
-  for (size_t i = 1; i < pauses.size(); ++i) {
-    const Window gap = WindowsOf(pauses[i]).begin - WindowsOf(pauses[i - 1]).begin;
-    regular &= std::abs(gap - rise.period()) <= 1 + rise.period() / 4;
-  }
+  const Stretch whole = {pauses.front().begin, pauses.back().end};
+  const WindowRange all = WindowsOf(BlocksOf(whole));
   const std::vector<Mark> marks = marks_;
-  const double surprise = SurpriseOf({pauses.front().begin, pauses.back().end});
-  for (const Stretch& pause : pauses) {
-    std::replace(marks_.begin() + pause.begin, marks_.begin() + pause.end, Mark::kCalm,
-                 Mark::kBrief);
+  for (const Stretch& one : pauses)
+    std::replace(marks_.begin() + one.begin, marks_.begin() + one.end, Mark::kCalm, Mark::kBrief);
+  Incident rise = Test(pauses.back(), Policy::kCertain);
+  for (const Stretch& pause : pauses.first(pauses.size() - 1))
+    rise.earlier.push_back(WindowsOf(BlocksOf(pause)));
+  const auto outlasts = [&](const Incident& each) {
+    return Meet(each.range, all) && Length(each.range) >= rise.period();
+  };
+  const auto is_off = [&](WindowRange one, WindowRange next) {
+    return std::abs(next.begin - one.begin - rise.period()) > 1 + rise.period() / 4;
+  };
+  if (rise.test.is_rise() && std::ranges::none_of(rises_, outlasts)) {
+    if (const RiseTest test = Test(pauses.back(), SurpriseOf(whole)).test;
+        test.is_rise() && all.begin - blocks_[0].windows.begin >= 2 * rise.period()) {
+      std::tie(rise.test, rise.began) = std::pair(test, all.begin);
+      std::erase_if(rises_, [&](const Incident& each) { return Meet(each.range, all); });
+      rises_.insert(std::ranges::lower_bound(rises_, rise.began, {}, &Incident::began), rise);
+      return;
+    }
+    if (pauses.size() > 2 && std::ranges::adjacent_find(rise.earlier, is_off) == rise.earlier.end())
+      usual_pause_ = rise;
   }
-  const bool is_new = all.begin - blocks_.front().windows.begin >= 2 * rise.period();
-  // Any two or three may have been picked out by chance, but a longer run is the only one there is.
-  const double for_looks =
-      pauses.size() > Policy::kFewPauses ? std::log(Policy::kMostLooks / Policy::kLeastLooks) : 0;
-  // By chance, too few requests may have met the last one.
-  for (const Stretch& pause : pauses.last(std::min(pauses.size(), Policy::kFewPauses))) {
-    const RiseTest test = Test(pause, surprise + for_looks);
-    if (test.is_rise() || !rise.test.is_rise()) rise.test = test;
-  }
-  if (is_new && rise.test.is_rise()) {
-    std::erase_if(rises_, is_in_it);
-    rises_.insert(std::ranges::lower_bound(rises_, all.begin, {}, &Rise::began), rise);
-    return;
-  }
-  rise.test = Test(pauses.back(), Policy::kCertain);
-  if (regular && rise.test.is_rise()) usual_pause_ = {rise, *CalmBefore(rise.windows)};
   marks_ = marks;
 }
 
 // Best first, by how much better two mean heights fit than one.
-std::vector<History::Stretch> History::Candidates(double calm) const {
+std::vector<History::Stretch> History::Candidates() const {
   std::vector<double> sums = {0};
   for (size_t at = 0; at < levels_.size(); ++at) {
-    const double over = marks_[at] == Mark::kCalm ? std::max(levels_[at] - calm, 0.0) : 0;
+    const double over = marks_[at] == Mark::kCalm ? std::max(levels_[at] - calm_, 0.0) : 0;
     sums.push_back(sums.back() + over + 0.1);
   }
   const auto misfit = [](double sum, double count) {
@@ -319,7 +275,7 @@ std::vector<History::Stretch> History::Candidates(double calm) const {
       double best = 0;
       double sum = 0;
       for (size_t at = begin; at < levels_.size() && at <= end + lull; ++at) {
-        sum += levels_[at] - calm - height;
+        sum += levels_[at] - calm_ - height;
         if (sum <= 0 || marks_[at] != Mark::kCalm) break;
         if (sum > best) std::tie(best, end) = std::pair(sum, at + 1);
       }
@@ -366,33 +322,36 @@ double History::SurpriseOf(const Stretch& stretch) const {
     if (marks_[at - 1] != Mark::kApart)
       usual.insert(usual.end(), 1 + blocks_[at - 1].stalled, levels_[at - 1]);
   }
-  const std::vector<double> own =
-      gauge_.Trials(blocks_.subspan(stretch.begin, stretch.end - stretch.begin));
+  const std::vector<double> own = gauge_.Trials(BlocksOf(stretch));
   return usual.empty() ? 0 : SurpriseOfBursts(own, usual).value_or(Surprise(own, usual));
 }
 
-RiseTest History::Test(const Stretch& stretch, double surprise) const {
-  const TimeBlocks range = blocks_.subspan(stretch.begin, stretch.end - stretch.begin);
-  const TimeBlocks calm = CalmUntil(stretch.begin, 0);
-  if (surprise < 1 || calm.size() < Policy::kLeastCalm) return {};
-  const Outcomes now = SumOf(range);
-  Outcomes before = SumOf(calm);
+Incident History::Test(const Stretch& stretch, std::optional<double> surprise) const {
+  const TimeBlocks range = BlocksOf(stretch);
+  const TimeBlocks calm = CalmUntil(stretch.begin);
+  Incident rise{Incident::KindOf(gauge_), gauge_, {}, WindowsOf(range)};
+  if (!surprise) surprise = SurpriseOf(stretch);
+  // The real traffic may have begun, and what came before was only probes.
+  if (surprise < 1 || calm.size() < Policy::kLeastCalm ||
+      (ArrivalsPerWindow(range) > Policy::kTrafficBegins * ArrivalsPerWindow(calm) &&
+       HasNewEndpoints(range, calm))) {
+    return rise;
+  }
+  rise.baseline = WindowsOf(calm);
+  rise.now = SumOf(range);
+  rise.usual = SumOf(calm);
   // A slow request that is no part of the calm still shows that such requests are not new.
   for (const TimeBlock& block : blocks_.first(stretch.begin))
-    before.slowest = std::max(before.slowest, block.outcomes.slowest);
-  // The real traffic has begun, and what came before was only probes.
-  if (ArrivalsPerWindow(range) > Policy::kTrafficBegins * ArrivalsPerWindow(calm) &&
-      HasNewEndpoints(range, calm)) {
-    return {};
-  }
-  return TestRise(gauge_, now, before, surprise,
-                  searches_ * std::min(blocks_.size(), Policy::kMostLooks));
+    rise.usual.slowest = std::max(rise.usual.slowest, block.outcomes.slowest);
+  rise.test = TestRise(gauge_, rise.now, rise.usual, *surprise,
+                       searches_ * std::min(blocks_.size(), Policy::kMostLooks));
+  return rise;
 }
 
 std::optional<WindowRange> History::CalmBefore(WindowRange range) const {
   const TimeBlocks calm =
       CalmUntil(BlocksIn(blocks_, {INT64_MIN, range.begin}).size(), range.end - range.begin);
-  return calm.empty() ? std::nullopt : std::optional(stitch::WindowsOf(calm));
+  return calm.empty() ? std::nullopt : std::optional(WindowsOf(calm));
 }
 
 }  // namespace stitch

@@ -39,8 +39,8 @@ using Found = std::array<Window, 4>;
 std::vector<Found> Rises(const Timeline& timeline) {
   const History history(timeline, kP99);
   std::vector<Found> found;
-  for (const Rise& rise : history.rises()) {
-    const WindowRange windows = rise.windows;
+  for (const Incident& rise : history.rises()) {
+    const WindowRange windows = rise.range;
     const WindowRange calm = *history.CalmBefore(windows);
     found.push_back({windows.begin, windows.end, calm.begin, calm.end});
   }
@@ -120,8 +120,8 @@ TEST(History, DatesARiseOfVerySlowRequestsToTheirStart) {
   const Timeline timeline = Make(300, During(200, 300, 30 * kSecond));
   const History history(timeline, kP99);
   ASSERT_EQ(history.rises().size(), 1);
-  EXPECT_NEAR(history.rises()[0].began, 140, 3);
-  EXPECT_EQ(history.CalmBefore(history.rises()[0].windows)->end, history.rises()[0].began);
+  EXPECT_NEAR(*history.rises()[0].began, 140, 3);
+  EXPECT_EQ(history.CalmBefore(history.rises()[0].range)->end, history.rises()[0].began);
 }
 
 TEST(History, TakesRecurringBurstsAsOneIncident) {
@@ -175,11 +175,11 @@ TEST(History, FollowsANewPauseThatRecursToItsLatestTime) {
     });
     const History history(timeline, kP99);
     ASSERT_EQ(history.rises().size(), 1);
-    const Rise& rise = history.rises()[0];
-    EXPECT_THAT(rise.windows, ::testing::FieldsAre(450, 451));
+    const Incident& rise = history.rises()[0];
+    EXPECT_THAT(rise.range, ::testing::FieldsAre(450, 451));
     EXPECT_EQ(rise.began, 210);
     EXPECT_EQ(rise.period(), period);
-    EXPECT_THAT(*history.CalmBefore(rise.windows), ::testing::FieldsAre(451 - period, 450));
+    EXPECT_THAT(*history.CalmBefore(rise.range), ::testing::FieldsAre(451 - period, 450));
   }
 }
 
@@ -188,8 +188,7 @@ TEST(History, TakesAPauseThatHasAlwaysRecurredAsUsual) {
   for (const Found& rise : Rises(Make(360, pauses)))
     EXPECT_EQ(rise[0], 15) << "only the first is news";
   const Timeline timeline = Make(360, pauses);
-  EXPECT_THAT(History(timeline, kP99).usual_pause().value().latest.windows,
-              ::testing::FieldsAre(345, 346));
+  EXPECT_THAT(History(timeline, kP99).usual_pause().value().range, ::testing::FieldsAre(345, 346));
   const auto both = [&](Window window) {
     return pauses(window) + During(340, 360, 400 * kMillisecond)(window);
   };
@@ -213,7 +212,7 @@ TEST(History, FindsWhenRequestsBeganToFail) {
     block.outcomes.failed = block.windows.begin < 50 ? block.windows.begin % 3 : 40;
   const History history(timeline, Gauge::Of(Fate::kError));
   ASSERT_EQ(history.rises().size(), 1);
-  EXPECT_THAT(history.rises()[0].windows, ::testing::FieldsAre(50, 60));
+  EXPECT_THAT(history.rises()[0].range, ::testing::FieldsAre(50, 60));
 }
 
 // Calm traffic of several sorts: steady; sparse; with a burst of 1 to 16 ms in one window of ten;

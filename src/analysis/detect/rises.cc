@@ -10,16 +10,12 @@ namespace {
 
 using Track = Tracks::Track;
 
-auto Above(const Gauge& gauge, double level) {
-  return [=](const TimeBlock& block) { return gauge.Level(block.outcomes) > level; };
-}
-
 // Shorter blocks have had enough of the same calm before it, and their word stands.
 bool WasJudgedIn(const Track& shorter, const Incident& rise) {
   const TimeBlocks before = BlocksIn(shorter.timeline, {shorter.from, *rise.began});
   if (before.size() < Policy::kJudgingCalm)
     return !before.empty() && rise.baseline.begin >= shorter.from;
-  const auto slow = std::ranges::count_if(before, Above(rise.gauge, rise.Halfway()));
+  const auto slow = std::ranges::count_if(before, rise.ShowsIn());
   return 2 * slow < std::ssize(before);
 }
 
@@ -36,8 +32,10 @@ bool IsDrift(const Incident& rise, const Track& own, std::span<const Track> all)
       step < Policy::kStep * rise.test.height) {
     return true;
   }
-  const auto slow =
-      Above(gauge, std::max(rise.Halfway(), gauge.Level(rise.now) - Policy::kTwofold));
+  const auto slow = [&](const TimeBlock& block) {
+    return gauge.Level(rise.now) - gauge.Level(block.outcomes) <
+           std::min(rise.test.height / 2, Policy::kTwofold);
+  };
   return std::ranges::any_of(std::array{1, 7}, [&](int days) {
     const Window then = rise.range.end - kMinuteWindows * 1440 * days;
     const auto track = std::ranges::find_if(all, [&](auto& each) { return each.from <= then; });
@@ -53,19 +51,17 @@ bool IsTooShort(TimeBlocks calm, const Incident& rise, const Track& shortest) {
   const Timeline& now = shortest.timeline;
   return now.empty() || rise.usual.histogram.Count() * (100 - rise.gauge.percentile) < 100 ||
          ArrivalsPerWindow(now) > Policy::kLikeLoad * ArrivalsPerWindow(calm) ||
-         std::ranges::count_if(now, Above(rise.gauge, rise.Halfway())) <
-             Policy::kMuchOfTheTime * now.size();
+         std::ranges::count_if(now, rise.ShowsIn()) < Policy::kMuchOfTheTime * now.size();
 }
 
 // Shorter blocks tell when a rise ended, and in long ones two rises with a true calm between them
 // are one. Returns whether anything is left of it.
 bool Settle(Incident& rise, std::span<const Track> shorter, std::span<const Incident> known) {
-  const double halfway = rise.Halfway();
   Window end = rise.range.end + rise.precision;
   for (const Incident& other : known) {
     if (!Meet(other.lasted(), rise.lasted())) continue;
     if (other.began <= AroundItsStart(rise).end + Policy::kLongestLull) return false;
-    if (rise.gauge.Level(other.usual) < halfway &&
+    if (!rise.ShowsIn()({other.baseline, other.usual}) &&
         Length(other.baseline) >= Policy::kBaselineWindows - Policy::kLongestLull) {
       rise.range.end = end = std::min(end, other.baseline.begin);
     }
@@ -74,7 +70,7 @@ bool Settle(Incident& rise, std::span<const Track> shorter, std::span<const Inci
     if (track.from >= rise.range.end || track.timeline.empty()) break;
     if (track.from <= AroundItsStart(rise).begin) Redate(rise, track.timeline, track.span);
     const auto blocks = BlocksIn(track.timeline, {rise.range.begin, end}) | std::views::reverse;
-    const auto last = std::ranges::find_if(blocks, Above(rise.gauge, halfway));
+    const auto last = std::ranges::find_if(blocks, rise.ShowsIn());
     rise.range.end = end = last == blocks.end() ? track.from : last->windows.end;
   }
   return Length(rise.range) > 0;
@@ -85,7 +81,7 @@ std::optional<Window> EndOf(const Incident& rise, const Track& track, Window now
   const Window end = rise.range.end;
   Window last = rise.range.begin;
   for (const TimeBlock& block : BlocksIn(track.timeline, rise.range)) {
-    if (!Above(rise.gauge, rise.Halfway())(block)) continue;
+    if (!rise.ShowsIn()(block)) continue;
     pause = std::max(pause, std::min(block.windows.begin - last, Policy::kLongestLull) / 2);
     last = block.windows.end;
   }
@@ -94,55 +90,45 @@ std::optional<Window> EndOf(const Incident& rise, const Track& track, Window now
   return over ? std::optional(end) : std::nullopt;
 }
 
-// Each with its baseline, and the gauge to tell it by. A tail that is often as slow hides a rise of
-// all requests. The middle one shows it, and counts if it lost as much as would matter in the tail.
-std::vector<std::tuple<Rise, WindowRange, Gauge>> RisesOf(const History& own, const History& middle,
-                                                          TimeBlocks blocks, const Gauge& gauge) {
-  std::vector<std::tuple<Rise, WindowRange, Gauge>> all;
-  for (const Rise& rise : own.rises()) all.emplace_back(rise, *own.CalmBefore(rise.windows), gauge);
-  for (const Rise& rise : middle.rises()) {
-    const auto meets = [&](const Rise& other) { return Meet(other.windows, rise.windows); };
-    if (Length(rise.windows) < Policy::kLull || std::ranges::any_of(own.rises(), meets)) continue;
-    const WindowRange calm = *middle.CalmBefore(rise.windows);
-    const Outcomes now = SumOf(BlocksIn(blocks, rise.windows));
-    const Outcomes usual = SumOf(BlocksIn(blocks, calm));
+// A tail that is often as slow hides a rise of all requests. The middle one shows it, and counts if
+// it lost as much as would matter in the tail.
+void AddThoseOfTheMedian(TimeBlocks blocks, const Gauge& tail, double searches,
+                         std::vector<Incident>& rises) {
+  const History middle(blocks, Gauge::Latency(50), searches);
+  for (const Incident& rise : middle.rises()) {
+    const auto meets = [&](const Incident& other) { return Meet(other.range, rise.range); };
     const auto rose = [&](const Gauge& by) {
-      return by.Level(now) >= by.Level(usual) + Policy::kLeastHeight;
+      return by.Level(rise.now) >= by.Level(rise.usual) + Policy::kLeastHeight;
     };
     // A median may only have slipped from quick requests to slow ones.
-    if (rose(Gauge::Latency(90)) &&
-        now.histogram.Percentile(50) - usual.histogram.Percentile(50) >=
-            std::expm1(Policy::kLeastHeight) * std::exp(gauge.Level(usual))) {
-      all.emplace_back(rise, calm, rose(gauge) ? gauge : Gauge::Latency(50));
+    if (Length(rise.range) >= Policy::kLull && std::ranges::none_of(rises, meets) &&
+        rose(Gauge::Latency(90)) &&
+        rise.gain() >= std::expm1(Policy::kLeastHeight) * std::exp(tail.Level(rise.usual))) {
+      rises.emplace_back(rise).gauge = rose(tail) ? tail : rise.gauge;
     }
   }
-  return all;
 }
 
 void AddRises(std::span<const Track> tracks, size_t index, const Gauge& gauge, const Search& search,
               double searches, std::vector<Incident>& found) {
   const Track& track = tracks[index];
   const auto shorter = tracks.first(index);
-  const History history(track.timeline, gauge, searches);
-  const bool of_tail = index == 0 && gauge.is_latency() && gauge.percentile > 50;
-  const History middle(of_tail ? track.timeline : TimeBlocks(), Gauge::Latency(50), searches);
-  for (const auto& [each, before, shown] : RisesOf(history, middle, track.timeline, gauge)) {
-    if (!Meet({each.began, each.windows.end + track.span - 1}, search.range)) continue;
-    TimeBlocks calm = BlocksIn(track.timeline, before);
+  std::vector<Incident> rises = History(track.timeline, gauge, searches).rises();
+  if (index == 0 && gauge.is_latency() && gauge.percentile > 50)
+    AddThoseOfTheMedian(track.timeline, gauge, searches, rises);
+  for (Incident& rise : rises) {
+    if (!Meet({*rise.began, rise.range.end + track.span - 1}, search.range)) continue;
+    TimeBlocks calm = BlocksIn(track.timeline, rise.baseline);
     // It may have begun late in the last block.
-    if (track.span > 1 && calm.size() > 1) calm = calm.first(calm.size() - 1);
-    Incident rise{Incident::KindOf(gauge), shown,     {},        each.windows,
-                  WindowsOf(calm),         each.test, each.began};
-    rise.now = SumOf(BlocksIn(track.timeline, rise.range));
-    rise.usual = SumOf(calm);
+    if (track.span > 1) calm = calm.first(calm.size() - 1);
+    std::tie(rise.baseline, rise.usual) = std::pair(WindowsOf(calm), SumOf(calm));
     rise.precision = track.span;
-    rise.earlier = each.earlier;
     rise.Weigh();
     if (index > 0) {
       const auto judged = [&](const Track& other) {
         return other.span < track.span && WasJudgedIn(other, rise);
       };
-      const bool usual_by_now = !each.earlier.empty() && rise.range.begin >= shorter.back().from;
+      const bool usual_by_now = !rise.earlier.empty() && rise.range.begin >= shorter.back().from;
       if (usual_by_now || std::ranges::any_of(shorter, judged) || IsDrift(rise, track, tracks) ||
           (track.span == shorter.back().span && IsTooShort(calm, rise, shorter.front())) ||
           !Settle(rise, shorter, found)) {
@@ -151,7 +137,7 @@ void AddRises(std::span<const Track> tracks, size_t index, const Gauge& gauge, c
     }
     const Track& at_its_end = *std::ranges::find_if(
         tracks, [&](const Track& other) { return other.from <= rise.range.end; });
-    const Window pause = std::max(each.period(), track.span > 1 ? Policy::kLull / 2 : 0);
+    const Window pause = std::max(rise.period(), track.span > 1 ? Policy::kLull / 2 : 0);
     rise.ended = EndOf(rise, at_its_end, search.range.end, pause);
     found.push_back(std::move(rise));
   }
@@ -263,7 +249,7 @@ WindowRange AroundItsStart(const Incident& rise) {
 void RedateEnd(Incident& rise, TimeBlocks blocks) {
   const Window rough = rise.range.end;
   for (const TimeBlock& block : blocks) {
-    if (Above(rise.gauge, rise.Halfway())(block) && block.windows.end > rise.range.begin) {
+    if (rise.ShowsIn()(block) && block.windows.end > rise.range.begin) {
       rise.ended = rise.range.end = block.windows.end;
     } else if (block.windows.begin >= rough) {
       return;
@@ -273,7 +259,7 @@ void RedateEnd(Incident& rise, TimeBlocks blocks) {
 
 void Redate(Incident& rise, TimeBlocks blocks, Window span) {
   blocks = BlocksIn(blocks, AroundItsStart(rise));
-  const auto first = std::ranges::find_if(blocks, Above(rise.gauge, rise.Halfway(1)));
+  const auto first = std::ranges::find_if(blocks, rise.ShowsIn(1));
   rise.precision = span;
   if (first == blocks.end()) return;
   if (rise.range.begin == rise.began && first->windows.begin < rise.range.end)

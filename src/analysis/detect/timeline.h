@@ -25,6 +25,10 @@ struct TimeBlock {
   Window stalled = 0;      // The empty blocks just before it, through which its requests waited.
 };
 
+inline Window FirstArrival(const TimeBlock& block) {
+  return block.windows.begin - WindowOf(block.outcomes.slowest);
+}
+
 // In order, and of one length but for the first and last. Blocks with no requests are left out.
 using Timeline = std::vector<TimeBlock>;
 using TimeBlocks = std::span<const TimeBlock>;

@@ -2,15 +2,12 @@
 
 #include <algorithm>
 
+#include "analysis/detect/timeline.h"
+
 namespace stitch {
 namespace {
 
-double TimeOf(const Histogram& latencies) {
-  double time = 0;
-  latencies.ForEach(
-      [&](int bucket, uint64_t count) { time += 1.0 * Histogram::LowerBound(bucket) * count; });
-  return time;
-}
+double TimeOf(const Histogram& latencies) { return MeanOf(latencies) * latencies.Count(); }
 
 double Part(double some, double all) { return all > 0 ? some / all : 0; }
 

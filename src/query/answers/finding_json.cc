@@ -2,7 +2,6 @@
 
 #include <ranges>
 
-#include "analysis/detect/periods.h"
 #include "query/answers/cause_json.h"
 #include "query/answers/finding_text.h"
 #include "query/answers/request_json.h"
@@ -124,8 +123,7 @@ void WriteFinding(JsonWriter& json, const Finding& finding) {
   if (finding.launch) json.Object("started", [&] { WriteLaunch(json, *finding.launch); });
   json.IfAny("peers", finding.peers);
   if (!about.earlier.empty()) {
-    json.Field("times", about.earlier.size() + 1)
-        .Field("period_ns", StartOf(PeriodOf(about.earlier, about.range)));
+    json.Field("times", about.earlier.size() + 1).Field("period_ns", StartOf(about.period()));
   }
   if (const std::optional<Silence>& silence = finding.silence; finding.is_down()) {
     json.Object("stopped", [&] {

@@ -4,7 +4,6 @@
 
 #include <ranges>
 
-#include "analysis/detect/periods.h"
 #include "query/answers/sentence.h"
 #include "query/answers/words.h"
 
@@ -143,7 +142,7 @@ std::string When(const Finding& finding) {
   std::string text;
   if (!about.earlier.empty()) {
     text = fmt::format("; it has come {} times, about every {}", about.earlier.size() + 1,
-                       DurationText(StartOf(PeriodOf(about.earlier, about.range))));
+                       DurationText(StartOf(about.period())));
   }
   if (about.began && *about.began < about.range.begin) {
     text += fmt::format("; it began at {}, {} {}", TimeText(StartOf(*about.began)),

@@ -339,8 +339,7 @@ void Inquiry::SplitUnlikePauses(Finding& finding, std::vector<Incident>& pending
     return true;
   });
   latest.began = earlier.empty() ? latest.range.begin : earlier[0].begin;
-  if (latest.range.end + Policy::kLull + 2 * PeriodOf(earlier, latest.range) <=
-      reader_.search().range.end)
+  if (latest.range.end + Policy::kLull + 2 * latest.period() <= reader_.search().range.end)
     latest.ended = latest.range.end;
 }
 
@@ -488,12 +487,15 @@ void Inquiry::AddHints(Finding& finding) {
                   [&](const Incident& each) { return each.kind != kSlow || IsOfAPart(each); });
     return incidents.empty() ? std::nullopt : std::optional(Ranked(std::move(incidents))[0]);
   };
-  if (const auto pause = UsualPause(series, reader_.search(), about)) {
-    Incident latest = *pause;
-    latest.earlier.clear();
+  std::optional<Incident> pause =
+      History(series.main().Of(about.traffic), about.gauge).usual_pause();
+  if (pause && !asked_.baseline && Meet(pause->range, reader_.search().range)) {
+    const Window period = pause->period();
+    pause->earlier.clear();
+    pause->traffic = about.traffic;
     note("A pause recurs about every {}, and did before. At --range {}, {}.",
-         DurationText(StartOf(PeriodOf(pause->earlier, pause->range))), RangeText(pause->range),
-         Sentence(examiner_.Examine(latest)));
+         DurationText(StartOf(period)), RangeText(pause->range),
+         Sentence(examiner_.Examine(*pause)));
   } else if (const auto rise = asked_.range ? greatest(incidents_) : std::nullopt) {
     note("The clearest rise here is at --range {}.", RangeText(rise->range));
   } else if (asked_.percentile < kTail) {
