@@ -27,9 +27,6 @@ Incident Compare(const Timeline& timeline, const Gauge& gauge, const Searched& s
       compared.baseline = rise->baseline;
       compared.range.begin = compared.baseline.end;
       compared.note = "Nothing precedes the range, so its own calm start is the baseline.";
-    } else if (const TimeBlocks before = BlocksIn(timeline, {0, compared.range.begin});
-               !before.empty()) {
-      compared.baseline = WindowsOf(before);
     } else if (!after.empty()) {
       compared.baseline = WindowsOf(after);
       compared.note = "Nothing precedes the range, so the baseline follows it.";
@@ -42,24 +39,6 @@ Incident Compare(const Timeline& timeline, const Gauge& gauge, const Searched& s
   return compared;
 }
 
-// `parts` are the incidents of its own series, in order.
-void Date(Incident& whole, const Timeline& timeline, std::span<const Incident> parts,
-          const Search& search) {
-  const Incident& first = parts.front();
-  const Incident& last = std::ranges::max(parts, {}, [](auto& each) { return each.range.end; });
-  if (!search.baseline) whole.began = first.began;
-  if (!search.baseline && first.began < whole.baseline.begin + Length(whole.baseline) / 2 &&
-      first.earlier.empty()) {
-    std::tie(whole.baseline, whole.usual) = std::pair(first.baseline, first.usual);
-    whole.test = TestRise(whole.gauge, whole.now, whole.usual, first.test.z * first.test.z / 2, 1);
-  }
-  whole.precision = first.precision;
-  // What is left may be slow too, if less so.
-  const TimeBlocks rest = BlocksIn(timeline, {last.range.end, search.range.end});
-  if (!TestRise(whole.gauge, rest, BlocksIn(timeline, whole.baseline), 1).is_rise())
-    whole.ended = last.ended;
-}
-
 }  // namespace
 
 std::vector<Incident> OverTheRange(const Series& series, const Search& search,
@@ -68,14 +47,16 @@ std::vector<Incident> OverTheRange(const Series& series, const Search& search,
   for (const Searched& searched : TrafficsOf(series.total, search)) {
     const Timeline all = series.main().Of(searched.traffic);
     for (const Gauge& gauge : GaugesOf(all, search.percentile)) {
-      const Timeline timeline = gauge.Seen(all);
-      Incident whole = Compare(timeline, gauge, searched, search, false);
-      std::vector<Incident> parts;
-      std::ranges::copy_if(incidents, std::back_inserter(parts), [&](const Incident& each) {
-        return each.kind == whole.kind && each.gauge.fate == gauge.fate &&
-               each.traffic == whole.traffic;
-      });
-      if (!parts.empty()) Date(whole, timeline, parts, search);
+      Incident whole = Compare(gauge.Seen(all), gauge, searched, search, false);
+      for (Window last = 0; const Incident& part : incidents) {
+        if (part.kind != whole.kind || part.gauge.fate != gauge.fate ||
+            part.traffic != whole.traffic)
+          continue;
+        if (!whole.began && !search.baseline)
+          std::tie(whole.began, whole.precision) = std::pair(part.began, part.precision);
+        if (part.range.end >= std::exchange(last, std::max(last, part.range.end)))
+          whole.ended = part.ended;
+      }
       whole.Weigh();
       if (whole.test.is_rise() && whole.test.height >= searched.least_height)
         found.push_back(std::move(whole));

@@ -168,9 +168,8 @@ History::Stretch History::WithItsPulses(const Stretch& rise) const {
   Stretch stretch = rise;
   const double tall = std::max(calm_ + Policy::kPauseHeight, gauge_.Level(BlocksOf(stretch)) - 1);
   const auto is_near = [&](size_t at) {
-    const auto [begin, end] = WindowsOf(BlocksOf(stretch));
     return marks_[at] == Mark::kCalm &&
-           Meet(blocks_[at].windows, {begin - Policy::kLongestLull, end + Policy::kLongestLull});
+           Meet(blocks_[at].windows, Around(WindowsOf(BlocksOf(stretch)), Policy::kLongestLull));
   };
   for (size_t at = stretch.end; at < blocks_.size() && is_near(at); ++at)
     stretch.end = levels_[at] >= tall ? at + 1 : stretch.end;
@@ -259,7 +258,8 @@ std::vector<History::Stretch> History::Candidates() const {
   const auto misfit = [](double sum, double count) {
     return count == 0 ? 0 : count * std::log(sum / count);
   };
-  const auto score = [&](size_t begin, size_t end, size_t all) {
+  const size_t all = levels_.size();
+  const auto score = [&](size_t begin, size_t end) {
     const double inside = sums[end] - sums[begin], length = end - begin;
     if (inside * all <= sums[all] * length) return 0.0;
     return misfit(sums[all], all) - misfit(inside, length) -
@@ -279,11 +279,7 @@ std::vector<History::Stretch> History::Candidates() const {
         if (sum <= 0 || marks_[at] != Mark::kCalm) break;
         if (sum > best) std::tie(best, end) = std::pair(sum, at + 1);
       }
-      // Greater rises after it lower its rank. They must not hide it, or it would make them seem
-      // usual.
-      if (end > begin)
-        found.push_back(
-            {begin, end, std::max(score(begin, end, levels_.size()), score(begin, end, end) / 2)});
+      if (end > begin) found.push_back({begin, end, score(begin, end)});
       begin = std::max(end, begin + 1);
     }
   }

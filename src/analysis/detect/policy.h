@@ -59,7 +59,6 @@ struct Policy {
   static constexpr size_t kSteadyBlocks = 120;
   static constexpr double kSteadyHeight = 0.3;
   static constexpr double kSteadyTailDegree = 100;
-  static constexpr size_t kOddBlocks = 3;
   static constexpr double kLongestBurst = 5;
   static constexpr double kNear = 0.8;  // A usual block with this part of a height reaches it.
 
@@ -74,21 +73,23 @@ struct Policy {
   static constexpr size_t kMostUsual = 360;
   static constexpr size_t kCandidatesTested = 24;
   static constexpr double kLeastScore = 1;
-  static constexpr size_t kLeastFoot = 6;
-  static constexpr double kFootStep = 3;
   static constexpr double kBriefRise = 16;  // Blocks times height.
-  static constexpr double kBurstHeight = 0.5;
-  static constexpr double kPauseHeight = 2;  // Seven times the calm.
-  static constexpr size_t kFewPauses = 3;
-  static constexpr Window kLongestPeriod = 90 * kSecondWindows;
   static constexpr double kPartialOutage = 0.05;
   static constexpr double kOutage = 0.25;       // So much more fails (bug-recovery-was-a-rise.md).
   static constexpr double kTrafficBegins = 25;  // Times the rate before.
   static constexpr size_t kLeastWarmUp = 8;     // Chosen.
 
+  // Bursts, pauses, and what comes just before a rise (bursts-and-starts.md).
+  static constexpr double kBurstHeight = 0.5;
+  static constexpr double kPauseHeight = 2;  // Seven times the calm.
+  static constexpr size_t kFewPauses = 3;
+  static constexpr Window kLongestPeriod = 90 * kSecondWindows;
+  static constexpr size_t kJudgingCalm = 60;  // It shows that bursts are usual.
+  static constexpr size_t kLeastFoot = 6;
+  static constexpr double kFootStep = 3;  // Times the time that is lost.
+
   // Baselines of any age (incidents.md).
-  static constexpr size_t kJudgingCalm = 60;  // Short blocks with so many need no longer ones.
-  static constexpr double kStep = 0.6;        // Under twofold, so much must come at once.
+  static constexpr double kStep = 0.6;  // Under twofold, so much must come at once.
   // A baseline that is shorter than a block may be from before the service was in use
   // (bug-baseline-inside-the-incident.md).
   static constexpr double kLikeLoad = 2;

@@ -10,15 +10,6 @@ namespace {
 
 using Track = Tracks::Track;
 
-// Shorter blocks have had enough of the same calm before it, and their word stands.
-bool WasJudgedIn(const Track& shorter, const Incident& rise) {
-  const TimeBlocks before = BlocksIn(shorter.timeline, {shorter.from, *rise.began});
-  if (before.size() < Policy::kJudgingCalm)
-    return !before.empty() && rise.baseline.begin >= shorter.from;
-  const auto slow = std::ranges::count_if(before, rise.ShowsIn());
-  return 2 * slow < std::ssize(before);
-}
-
 // Latency drifts with the hour, so what is under twofold must have come as a step. Nor are the busy
 // hours of each day or week an incident, unless one has lasted since then.
 bool IsDrift(const Incident& rise, const Track& own, std::span<const Track> all) {
@@ -49,8 +40,7 @@ bool IsDrift(const Incident& rise, const Track& own, std::span<const Track> all)
 // So short a calm may be from before the service was in use, or lie between two usual pauses.
 bool IsTooShort(TimeBlocks calm, const Incident& rise, const Track& shortest) {
   const Timeline& now = shortest.timeline;
-  return now.empty() || rise.usual.histogram.Count() * (100 - rise.gauge.percentile) < 100 ||
-         ArrivalsPerWindow(now) > Policy::kLikeLoad * ArrivalsPerWindow(calm) ||
+  return now.empty() || ArrivalsPerWindow(now) > Policy::kLikeLoad * ArrivalsPerWindow(calm) ||
          std::ranges::count_if(now, rise.ShowsIn()) < Policy::kMuchOfTheTime * now.size();
 }
 
@@ -125,11 +115,12 @@ void AddRises(std::span<const Track> tracks, size_t index, const Gauge& gauge, c
     rise.precision = track.span;
     rise.Weigh();
     if (index > 0) {
+      // Shorter blocks have had the same calm, and their word stands.
       const auto judged = [&](const Track& other) {
-        return other.span < track.span && WasJudgedIn(other, rise);
+        return other.span < track.span && !other.timeline.empty() &&
+               other.from <= rise.baseline.begin;
       };
-      const bool usual_by_now = !rise.earlier.empty() && rise.range.begin >= shorter.back().from;
-      if (usual_by_now || std::ranges::any_of(shorter, judged) || IsDrift(rise, track, tracks) ||
+      if (std::ranges::any_of(shorter, judged) || IsDrift(rise, track, tracks) ||
           (track.span == shorter.back().span && IsTooShort(calm, rise, shorter.front())) ||
           !Settle(rise, shorter, found)) {
         continue;
@@ -184,16 +175,8 @@ std::optional<Incident> FailingFromTheStart(std::span<const Track> tracks, const
 }  // namespace
 
 Tracks::Tracks(const Series& series, const std::function<Timeline(const Scale&)>& timeline_in) {
-  for (const Scale& scale : series.scales) {
-    Timeline timeline = timeline_in(scale);
-    // What has come since a long pause may be a part of one long block, so it keeps its short ones.
-    if (const Track* first = tracks_.empty() ? nullptr : tracks_.data();
-        first != nullptr && !first->timeline.empty() &&
-        first->timeline[0].windows.begin >= first->from + Policy::kBaselineWindows / 2) {
-      timeline = Spliced(std::move(timeline), first->timeline);
-    }
-    tracks_.push_back({scale.span, scale.from, std::move(timeline)});
-  }
+  for (const Scale& scale : series.scales)
+    tracks_.push_back({scale.span, scale.from, timeline_in(scale)});
   if (series.start.empty()) return;
   // A short calm after an install is lost in the first of the long blocks.
   Track last = tracks_.back();

@@ -8,12 +8,7 @@
 namespace stitch {
 namespace {
 
-using Hints = std::vector<std::pair<double, Suspect>>;
-
-// With room for an incident to be seen to end.
-WindowRange Widened(WindowRange range) {
-  return {range.begin - kMinuteWindows, range.end + kMinuteWindows};
-}
+using Hints = std::vector<std::pair<double, WindowRange>>;
 
 // Blocks that have far more slow or failed requests than the middle one.
 void AddHints(TimeBlocks blocks, const Gauge& gauge, Hints& hints) {
@@ -29,26 +24,23 @@ void AddHints(TimeBlocks blocks, const Gauge& gauge, Hints& hints) {
   const double usual = Quantile(shares, 0.5);
   for (size_t i = 0; i < blocks.size(); ++i) {
     const double more = (shares[i] - 2 * usual) * blocks[i].outcomes.histogram.Count();
-    if (more >= Policy::kLeastRequests) hints.push_back({more, {blocks[i].windows}});
+    if (more >= Policy::kLeastRequests) hints.emplace_back(more, blocks[i].windows);
   }
 }
 
 }  // namespace
 
-std::vector<Suspect> TakeSuspects(const Series& series, const Search& search, size_t most,
-                                  std::vector<Incident>& incidents) {
+std::vector<WindowRange> TakeSuspects(const Series& series, const Search& search, size_t most,
+                                      std::vector<Incident>& incidents) {
   if (series.main().span <= Policy::kLull) return {};
   const auto is_vague = [](const Incident& each) {
     return each.precision > Policy::kLull && each.ended &&
            Length(each.lasted()) <= Policy::kFewBlocks * each.precision;
   };
-  const auto around = [](const Incident& each) {
-    return WindowRange{each.lasted().begin - each.precision, each.lasted().end + each.precision};
-  };
   Hints hints;
   for (const Incident& each : incidents | std::views::filter(is_vague))
-    hints.push_back(
-        {each.gauge.Harmed(each.now, each.usual), {around(each), each.site.has_value()}});
+    hints.emplace_back(each.gauge.Harmed(each.now, each.usual),
+                       Around(each.lasted(), each.precision));
   for (const Searched& searched : TrafficsOf(series.total, search)) {
     Timeline timeline = series.main().Of(searched.traffic);
     std::erase_if(timeline, [&](const TimeBlock& block) {
@@ -64,25 +56,23 @@ std::vector<Suspect> TakeSuspects(const Series& series, const Search& search, si
   }
 
   std::ranges::stable_sort(hints, std::greater(), &Hints::value_type::first);
-  std::vector<Suspect> suspects;
+  std::vector<WindowRange> suspects;
   for (auto [harmed, next] : hints) {
-    next.range = Common(Widened(next.range), search.range);
-    std::erase_if(suspects, [&next = next](const Suspect& other) {
-      if (!Meet(other.range, next.range)) return false;
-      next = {{std::min(next.range.begin, other.range.begin),
-               std::max(next.range.end, other.range.end)},
-              next.sites || other.sites};
+    // With room for an incident to be seen to end.
+    next = Common(Around(next, kMinuteWindows), search.range);
+    std::erase_if(suspects, [&next = next](WindowRange other) {
+      if (!Meet(other, next)) return false;
+      next = {std::min(next.begin, other.begin), std::max(next.end, other.end)};
       return true;
     });
     if (suspects.size() < most) suspects.push_back(next);
   }
   // No shorter blocks would be read for one so long.
   std::erase_if(suspects,
-                [&](const Suspect& each) { return 2 * Length(each.range) > Length(search.range); });
+                [&](const WindowRange each) { return 2 * Length(each) > Length(search.range); });
   std::erase_if(incidents, [&](const Incident& each) {
-    return is_vague(each) && std::ranges::any_of(suspects, [&](const Suspect& suspect) {
-             return suspect.sites >= each.site.has_value() &&
-                    Length(Common(suspect.range, each.lasted())) == Length(each.lasted());
+    return is_vague(each) && std::ranges::any_of(suspects, [&](const WindowRange suspect) {
+             return Length(Common(suspect, each.lasted())) == Length(each.lasted());
            });
   });
   return suspects;

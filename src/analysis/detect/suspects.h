@@ -9,13 +9,8 @@
 
 namespace stitch {
 
-struct Suspect {
-  WindowRange range;
-  bool sites = false;  // A host or an edge stood out.
-};
-
 // At most `most` stretches, which do not overlap. The incidents that they stand for are taken out.
-std::vector<Suspect> TakeSuspects(const Series& series, const Search& search, size_t most,
-                                  std::vector<Incident>& incidents);
+std::vector<WindowRange> TakeSuspects(const Series& series, const Search& search, size_t most,
+                                      std::vector<Incident>& incidents);
 
 }  // namespace stitch

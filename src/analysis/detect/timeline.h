@@ -13,6 +13,7 @@ inline constexpr std::array kAllOrigins = {Origin::kOutside, Origin::kInternal, 
 
 constexpr Window Length(WindowRange range) { return range.end - range.begin; }
 constexpr bool Meet(WindowRange a, WindowRange b) { return a.begin < b.end && b.begin < a.end; }
+constexpr WindowRange Around(WindowRange of, Window by) { return {of.begin - by, of.end + by}; }
 constexpr WindowRange Common(WindowRange a, WindowRange b) {
   const Window begin = std::max(a.begin, b.begin);
   return {begin, std::max(begin, std::min(a.end, b.end))};

@@ -31,7 +31,7 @@ class List {
 
   // Those that began before `from` are left to the search of a longer range.
   void Search(Asked asked, Window from = 0) {
-    std::vector<Suspect> suspects;
+    std::vector<WindowRange> suspects;
     {
       Inquiry inquiry(results_, extent_, asked);
       suspects = inquiry.TakeSuspects(looks_);
@@ -41,9 +41,9 @@ class List {
         if (each.about.lasted().begin >= from && !IsAmongTheFirst(known, each)) Add(each);
       }
     }
-    for (const Suspect& suspect : suspects) {
-      std::tie(asked.range, asked.sites) = std::tie(suspect.range, suspect.sites);
-      Search(asked, suspect.range.begin);
+    for (const WindowRange suspect : suspects) {
+      asked.range = suspect;
+      Search(asked, suspect.begin);
     }
   }
 

@@ -230,14 +230,6 @@ Finding Inquiry::TakeEvent(std::vector<Incident>& pending) {
   reader_.Sharpen(*lead);
   Finding finding = examiner_.Examine(*lead);
   alike.erase(lead);
-  // Of those that count a tier's hung requests, one may have only long polls at its percentile.
-  for (const Incident& other : alike) {
-    if (other.kind != kHang || finding.verdict.hang.requests == 0 ||
-        finding.verdict.explains_hang())
-      continue;
-    if (Finding hang = examiner_.Examine(other); hang.verdict.explains_hang())
-      finding = std::move(hang);
-  }
 
   const bool blip = reader_.search().range.begin != finding.about.range.begin || !asked_.range
                         ? IsBlip(finding)
@@ -379,15 +371,10 @@ void Inquiry::SplitWhereItsCauseCame(bool foot, Finding& finding, std::vector<In
   const bool at_once =
       slow[since].windows.begin - slow[since - 1].windows.end <= kSecondWindows &&
       gauge.Level(slow[since].outcomes) < gauge.Level(slow[since - 1].outcomes) + Policy::kTwofold;
-  const Incident rest = PartOf(whole, slow.subspan(since));
-  if (!foot && at_once &&
-      (DiesAway(gauge, slow.subspan(since)) ||
-       rest.test.height <= Policy::kOver * whole.test.height))
-    return;
-  Incident now = rest;
-  now.range = {std::max(rest.range.begin, whole.range.begin), whole.range.end};
+  if (!foot && at_once && DiesAway(gauge, slow.subspan(since))) return;
+  Incident now = PartOf(whole, slow.subspan(since));
+  now.range = {std::max(now.range.begin, whole.range.begin), whole.range.end};
   Finding present = examiner_.Examine(now);
-  if (!foot && !HasItsOwnCause(present, first)) return;
   if (finding.failing) examiner_.AddFailures(*finding.failing, present);
   finding = std::move(present);
   Incident past = PartOf(whole, slow.first(since));

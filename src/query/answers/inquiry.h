@@ -13,7 +13,7 @@ class Inquiry {
   // The greatest, with the others beside it. Or else the comparison that shows none.
   Finding Why();
   // Leaves some stretches to inquiries of their own.
-  std::vector<Suspect> TakeSuspects(size_t most) {
+  std::vector<WindowRange> TakeSuspects(size_t most) {
     return stitch::TakeSuspects(reader_.series(), reader_.search(), most, incidents_);
   }
   // The `most` greatest, oldest first.

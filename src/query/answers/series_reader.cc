@@ -35,8 +35,7 @@ SeriesReader::SeriesReader(Results& results, const Extent& extent, const Asked& 
               .among = asked.among,
               .percentile = asked.percentile,
               .baseline = asked.baseline,
-              .sites = asked.sites && !asked.traffic.endpoint && asked.tier.empty() &&
-                       asked.host.empty(),
+              .sites = !asked.traffic.endpoint && asked.tier.empty() && asked.host.empty(),
               .cut_off = searching_ && !extent.live} {
   const auto [first, end] = extent.windows;
   const Window latest = extent.live ? kMinuteWindows : Policy::kLongestScan;
