@@ -10,6 +10,7 @@
 #include <ranges>
 
 #include "analysis/detect/rises.h"
+#include "analysis/detect/suspects.h"
 
 namespace stitch {
 namespace {
@@ -89,8 +90,10 @@ std::vector<Incident> LocalRises(const Series& series, const Search& search) {
     for (size_t index = 0; const Scale::Block& block : scale.blocks) {
       const bool in_range = Meet(block.windows, search.range);
       if (index++ % (1 + scale.blocks.size() / Policy::kEnoughCalm) != 0 && !in_range) continue;
+      auto next = sites.begin();
       ForEachSite(block, [&](const Site& site, const SiteCounts& counts) {
-        Glance& glance = sites[site];
+        if (next == sites.end() || next->first != site) next = sites.try_emplace(site).first;
+        Glance& glance = (next++)->second;
         const double requests = glance.Add(counts, search.percentile, in_range);
         if (!counts_requests || !in_range) return;
         glance.requests += requests;
@@ -136,10 +139,13 @@ std::vector<Incident> LocalRises(const Series& series, const Search& search) {
 
   std::vector<Incident> found;
   for (auto& [site, timelines] : suspects) {
-    const Tracks tracks(series, [&](const Scale& scale) { return std::move(timelines[&scale]); });
+    const Tracks tracks(series, [&](const Scale& scale) { return timelines[&scale]; });
     const bool minor = of_tier[site.tier] < Policy::kMinorEntry * requests.Count();
     for (const Gauge& gauge : GaugesOf(tracks.Over(search.range.begin), search.percentile)) {
       if (gauge.is_latency() && !is_local(site)) continue;
+      if (series.main().span > Policy::kLull)
+        AddHints(timelines[&series.main()], {.gauge = gauge, .site = site}, Policy::kTwofold,
+                 found);
       for (Incident& rise : tracks.Rises(gauge, search, sites.size())) {
         if (Matters(rise, tracks.Over(*rise.began), requests.Percentile(search.percentile)) &&
             rise.test.height >= (minor ? Policy::kMinorHeight : Policy::kSiteHeight)) {

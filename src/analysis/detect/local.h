@@ -8,6 +8,7 @@
 
 namespace stitch {
 
+// In long blocks there are also hints, which are no rises: see suspects.h.
 std::vector<Incident> LocalRises(const Series& series, const Search& search);
 
 }  // namespace stitch

@@ -6,14 +6,12 @@
 #include "analysis/detect/detect.h"
 
 namespace stitch {
-namespace {
 
-using Hints = std::vector<std::pair<double, WindowRange>>;
-
-// Blocks that have far more slow or failed requests than the middle one.
-void AddHints(TimeBlocks blocks, const Gauge& gauge, Hints& hints) {
-  const int slow = Histogram::BucketOf(
-      std::llround(std::exp(Quantile(gauge.Levels(blocks), 0.5) + Policy::kLeastHeight)));
+void AddHints(TimeBlocks blocks, Incident hint, double height, std::vector<Incident>& hints) {
+  if (blocks.empty()) return;
+  const Gauge& gauge = hint.gauge;
+  const int slow =
+      Histogram::BucketOf(std::llround(std::exp(Quantile(gauge.Levels(blocks), 0.5) + height)));
   std::vector<double> shares;
   for (const TimeBlock& block : blocks) {
     const Histogram& all = block.outcomes.histogram;
@@ -23,12 +21,11 @@ void AddHints(TimeBlocks blocks, const Gauge& gauge, Hints& hints) {
   }
   const double usual = Quantile(shares, 0.5);
   for (size_t i = 0; i < blocks.size(); ++i) {
-    const double more = (shares[i] - 2 * usual) * blocks[i].outcomes.histogram.Count();
-    if (more >= Policy::kLeastRequests) hints.emplace_back(more, blocks[i].windows);
+    hint.range = blocks[i].windows;
+    hint.rank = (shares[i] - 2 * usual) * blocks[i].outcomes.histogram.Count();
+    if (hint.rank >= Policy::kLeastRequests) hints.push_back(hint);
   }
 }
-
-}  // namespace
 
 std::vector<WindowRange> TakeSuspects(const Series& series, const Search& search, size_t most,
                                       std::vector<Incident>& incidents) {
@@ -37,30 +34,31 @@ std::vector<WindowRange> TakeSuspects(const Series& series, const Search& search
     return each.precision > Policy::kLull && each.ended &&
            Length(each.lasted()) <= Policy::kFewBlocks * each.precision;
   };
-  Hints hints;
-  for (const Incident& each : incidents | std::views::filter(is_vague))
-    hints.emplace_back(each.gauge.Harmed(each.now, each.usual),
-                       Around(each.lasted(), each.precision));
+  std::vector<Incident> hints;
+  for (const Incident& each : incidents) {
+    if (each.site && !each.test.is_rise()) hints.push_back(each);
+    if (is_vague(each)) hints.emplace_back(each).rank = each.gauge.Harmed(each.now, each.usual);
+  }
   for (const Searched& searched : TrafficsOf(series.total, search)) {
-    Timeline timeline = series.main().Of(searched.traffic);
-    std::erase_if(timeline, [&](const TimeBlock& block) {
-      return !Meet(block.windows, search.range) ||
-             std::ranges::any_of(incidents, [&](const Incident& each) {
-               return !is_vague(each) && each.traffic.entry == searched.traffic.entry &&
-                      Meet(each.lasted(), block.windows);
-             });
-    });
-    if (timeline.empty()) continue;
+    const Timeline timeline = series.main().Of(searched.traffic);
     for (const Gauge& gauge : GaugesOf(timeline, search.percentile))
-      AddHints(timeline, gauge, hints);
+      AddHints(timeline, {.gauge = gauge, .traffic = searched.traffic}, Policy::kLeastHeight,
+               hints);
   }
 
-  std::ranges::stable_sort(hints, std::greater(), &Hints::value_type::first);
+  std::ranges::stable_sort(hints, std::greater(), &Incident::rank);
   std::vector<WindowRange> suspects;
-  for (auto [harmed, next] : hints) {
+  for (const Incident& hint : hints) {
+    const auto explains_it = [&](const Incident& each) {
+      return each.test.is_rise() && !is_vague(each) && each.traffic.entry == hint.traffic.entry &&
+             (!each.site || each.site == hint.site) && Meet(each.lasted(), hint.range);
+    };
+    if (!Meet(hint.range, search.range) ||
+        (!is_vague(hint) && std::ranges::any_of(incidents, explains_it)))
+      continue;
     // With room for an incident to be seen to end.
-    next = Common(Around(next, kMinuteWindows), search.range);
-    std::erase_if(suspects, [&next = next](WindowRange other) {
+    WindowRange next = Common(Around(hint.lasted(), hint.precision + kMinuteWindows), search.range);
+    std::erase_if(suspects, [&](WindowRange other) {
       if (!Meet(other, next)) return false;
       next = {std::min(next.begin, other.begin), std::max(next.end, other.end)};
       return true;

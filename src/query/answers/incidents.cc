@@ -33,7 +33,9 @@ class List {
   void Search(Asked asked, Window from = 0) {
     std::vector<WindowRange> suspects;
     {
-      Inquiry inquiry(results_, extent_, asked);
+      Extent near = extent_;
+      near.windows.begin = std::max(near.windows.begin, from - Policy::kLookBack);
+      Inquiry inquiry(results_, near, asked);
       suspects = inquiry.TakeSuspects(looks_);
       looks_ -= suspects.size();
       const size_t known = rows_.size();

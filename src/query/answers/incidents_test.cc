@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/core/known_bug.h"
 #include "query/answers/fake_results_test.h"
 #include "query/answers/local_answerer.h"
 
@@ -188,6 +189,10 @@ TEST(Incidents, ThatFollowEachOtherCloselyKeepTheirOwnStarts) {
 
 TEST(Incidents, SoDoAFewBriefPauses) {
   for (const uint32_t seed : {9, 39, 156}) ExpectTheLastOfSeveral(seed, {0, 1, 3, 5});
+}
+
+TEST(Incidents, EvenTwoPausesJustAfterAnother) {
+  KnownBug("they pass for its end", [] { ExpectTheLastOfSeveral(2179, {0, 1, 3, 5}); });
 }
 
 TEST(Incidents, ATailThatIsOftenAsSlowHidesNoneThatSlowsAllRequests) {
@@ -460,6 +465,26 @@ TEST(Fleet, OneSlowHostIsAnIncidentThoughItMovesNoPercentile) {
   const std::vector<Json> list = Incidents(results.Add(Fleet(600), 70, 90));
   ASSERT_EQ(list.size(), 1);
   EXPECT_NEAR(Seconds(list[0]["ended_ns"]), 70, 4);
+}
+
+TEST(Fleet, ShortIncidentsOfOneHostAreListedHoursLater) {
+  Workload calm = Fleet(12);
+  Workload slow = Fleet(12, [](Request& request) {
+    Workload::Spend(request, 2, {40 * kMillisecond, Kind::kDisk, 0});
+  });
+  calm.rate = slow.rate = 24;
+  // Those of another host always own the entry's percentile.
+  const auto usually = [](Nanos, Request& request) {
+    if (request.nodes[2].hop.host == "ledger-1")
+      Workload::Spend(request, 0, {200 * kMillisecond, Kind::kSleep, 0});
+  };
+  FakeResults results;
+  results.Add(With(calm, usually), 0, 600).Add(With(slow, usually), 600, 630);
+  results.Add(With(calm, usually), 630, 1500).Add(With(calm, usually), 50'000, 50'060);
+  const std::vector<Json> list = Incidents(results);
+  ASSERT_EQ(list.size(), 1);
+  EXPECT_EQ(list[0]["site"]["host"], "ledger-7");
+  EXPECT_NEAR(Seconds(list[0]["began_ns"]), 600, 4);
 }
 
 TEST(Fleet, OneHostThatFailsEverythingIsAnIncidentAmongUsualFailures) {

@@ -152,8 +152,11 @@ Inquiry::Inquiry(Results& results, const Extent& extent, const Asked& asked)
       examiner_(results, extent_, asked_, reader_) {
   Series& series = reader_.series();
   incidents_ = Detect(series, reader_.search());
-  for (Incident& each : incidents_) {
-    if (each.site) each.traffic.entry = examiner_.EntryOf(*each.site);
+  for (std::map<std::string, std::string_view> entries; Incident & each : incidents_) {
+    if (!each.site) continue;
+    const auto [entry, is_new] = entries.try_emplace(each.site->tier);
+    if (is_new) entry->second = examiner_.EntryOf(*each.site);
+    each.traffic.entry = entry->second;
   }
   std::erase_if(incidents_, [&](const Incident& each) {
     return asked.traffic.entry && each.traffic.entry != asked.traffic.entry;
@@ -173,7 +176,7 @@ Inquiry::Inquiry(Results& results, const Extent& extent, const Asked& asked)
 std::vector<Incident> Inquiry::Ranked(std::vector<Incident> incidents) const {
   const WindowRange range = reader_.search().range;
   const bool of_now = extent_.live && reader_.searching();
-  std::erase_if(incidents, [](const Incident& each) { return each.kind == kStop; });
+  std::erase_if(incidents, [](const Incident& each) { return !each.test.is_rise(); });
   for (Incident& each : incidents) {
     const Window age = each.kind == kHang ? 0 : range.begin - each.lasted().begin;
     const bool rests =
