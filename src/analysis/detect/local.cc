@@ -55,7 +55,7 @@ struct Glance {
     levels.reserve(cells.size());
     for (const Cell& cell : cells) levels.push_back(cell.levels[of]);
     const double bar =
-        std::min((levels[0] + levels[1]) / 2, Quantile(levels, 0.2)) + Policy::kSiteHeight / 2;
+        std::min((levels[0] + levels[1]) / 2, Quantile(levels, 0.2)) + 0.75 * Policy::kSiteHeight;
     double sum = 0;
     double most = 0;
     for (const Cell& cell : cells) {
@@ -86,10 +86,12 @@ std::vector<Incident> LocalRises(const Series& series, const Search& search) {
   std::map<std::pair<Window, size_t>, std::multimap<double, Site>> ranked;  // By span and level.
   std::map<std::string, double> of_tier;
   for (const Scale& scale : series.scales) {
+    // A rise too old for shorter blocks fills an eighth of these, so a sample of the past will do.
+    const size_t stride = 1 + scale.blocks.size() / Policy::kEnoughCalm;
     const bool counts_requests = of_tier.empty() && scale.Covers(search.range);
     for (size_t index = 0; const Scale::Block& block : scale.blocks) {
       const bool in_range = Meet(block.windows, search.range);
-      if (index++ % (1 + scale.blocks.size() / Policy::kEnoughCalm) != 0 && !in_range) continue;
+      if (index++ % stride != 0 && !in_range) continue;
       auto next = sites.begin();
       ForEachSite(block, [&](const Site& site, const SiteCounts& counts) {
         if (next == sites.end() || next->first != site) next = sites.try_emplace(site).first;

@@ -159,7 +159,8 @@ std::optional<Incident> FailingFromTheStart(std::span<const Track> tracks, const
     return std::nullopt;
   if (gauge.fate != Fate::kRefused && share.value() >= Policy::kOutage)
     outage.test = TestRise(gauge, outage.now, {{}, outage.now.histogram}, Policy::kCertain, 1);
-  if ((outage.ended = EndOf(outage, track, now, 0))) {
+  outage.ended = EndOf(outage, track, now, 0);
+  if (outage.ended) {
     const Window length = std::max(Policy::kBaselineWindows, Length(outage.range));
     const TimeBlocks calm = BlocksIn(track.timeline, {*outage.ended, *outage.ended + length});
     if (!calm.empty()) outage.baseline = WindowsOf(calm);
