@@ -85,7 +85,7 @@ void Plan(const Sample& sample) {
       for (const go_site& site : std::span(plan.settings.sites, plan.site_count))
         STITCH_CHECK(program->image().FileOffset(site.address) < sample.size());
     } else {
-      for (const Uprobes::CodeSite& site : PlanOpenSslProbes(ElfImage(sample.path())))
+      for (const Uprobes::Site& site : PlanOpenSslProbes(ElfImage(sample.path())))
         STITCH_CHECK(site.offset < sample.size());
     }
   } catch (const Error&) {
