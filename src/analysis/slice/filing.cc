@@ -107,6 +107,7 @@ void Filing::BookLoss(Nanos time, const LossCounts& lost) {
 }
 
 void Filing::File(OpenHop& open) {
+  SettleLinks(host_, open);
   SettleHop(host_, open);
   AdoptLookups(host_, open);
   const std::optional<Writing> reply = TakeReply(host_, open);
@@ -182,7 +183,6 @@ void Filing::FileFirstClosed(size_t count) {
     OpenHop& hop = *host_.hops.Find(closed[i].hop);
     hop.plan.held = hop.plan.pending;
     if (hop.plan.held) continue;
-    SettleLinks(host_, hop);
     File(hop);
   }
   closed.erase(closed.begin(), closed.begin() + count);

@@ -58,7 +58,7 @@ void ReadRequest(Host& host, Thread& thread, Object& object, const Event& event)
   const bool framed = socket.framed != 0;
   if (!socket.has_read && event.position == 0 && socket.replied == 0 && !framed)
     socket.tls = Tls::kPossible;
-  if (socket.tls == Tls::kPossible && socket.replied != 0) DetectHandshake(host, socket, event);
+  if (socket.tls == Tls::kPossible && socket.replied != 0) DetectHandshake(host, object, event);
   if (OpenHop* last = host.hops.Find(socket.hop)) {
     last->owed = false;
     if (last->alerted != 0 && !socket.arrivals.empty() &&

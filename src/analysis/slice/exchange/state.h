@@ -199,6 +199,7 @@ struct ProcessExchange {
   Id child = 0;
   // The sizes of its latest writes in answer to the end of a TLS handshake.
   std::array<uint32_t, 4> tickets{};
+  uint16_t plain_port = 0;       // Where it last had a dialogue that was surely no TLS.
   bool ended_handshake = false;  // It has read the end of one with no request.
 };
 

@@ -30,7 +30,8 @@ bool MayTake(Host& host, const Job& job, const OpenHop& hop) {
 }
 
 // The hop's own input, or else one that has only just come. The reply bears the first guess out if
-// the former is the oldest answer in hand, or the newest input.
+// the former is the oldest answer in hand, or the newest input. Streams are answered in batches, in
+// the order in which they became ready, so there only the oldest does.
 Job* FindAnswer(Host& host, const Thread& thread, const OpenHop& hop, bool& from_pool) {
   Job* own = nullptr;
   Job* other = nullptr;
@@ -49,9 +50,10 @@ Job* FindAnswer(Host& host, const Thread& thread, const OpenHop& hop, bool& from
   });
   if (Model* model = hop.plan.pending ? ModelOf(host.processes[hop.process]) : nullptr) {
     const bool follows =
-        own != nullptr && (IsBoundElsewhere(host, *own, nullptr) ||
-                           (own->last >= thread.link.idled &&
-                            (in_turn || thread.link.inputs.back().job == own->self)));
+        own != nullptr &&
+        (IsBoundElsewhere(host, *own, nullptr) ||
+         (own->last >= thread.link.idled &&
+          (in_turn || (hop.stream == 0 && thread.link.inputs.back().job == own->self))));
     NoteVerdict(host, *model, follows);
   }
   if (own != nullptr && !own->hop) return own;
@@ -91,7 +93,7 @@ Job* FindReplyJob(Host& host, const Thread& thread, OpenHop& hop) {
   // A loop's call for another request, which is still out, did not lead to this reply.
   const bool elsewhere = thread.link.reads_requests &&
                          (thread.work.resumed != 0 || (current->parent && current->waiting > 0));
-  return !elsewhere && free(*current) ? current : nullptr;
+  return !elsewhere && !GoesOnByItself(thread, hop) && free(*current) ? current : nullptr;
 }
 
 // A connection that a loop has only just opened, or has only greeted, is left for a later request.

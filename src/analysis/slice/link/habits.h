@@ -50,10 +50,9 @@ struct Habits {
   Usual growth;             // By how much a request's first call is longer than the request.
   Usual helper_growth;
 
-  Usual count;        // Of the calls that a request has made by its reply.
-  Usual final_count;  // And that it has in the end, if guesses had a part in that.
-  Usual ends;         // Whether a stream's reply ends by itself, and is no feed.
-  Usual turn_calls;   // Those of a pool's worker that was woken for it.
+  Usual count;       // Of a request's calls, where guesses have a part in that.
+  Usual ends;        // Whether a stream's reply ends by itself, and is no feed.
+  Usual turn_calls;  // Those of a pool's worker that was woken for it.
   Nanos bare = 0;  // When a request was last answered with no call, and not straight after another.
 };
 

@@ -1,4 +1,5 @@
 #include "analysis/slice/trace_test.h"
+#include "base/core/known_bug.h"
 
 namespace stitch {
 namespace {
@@ -75,6 +76,31 @@ TEST_F(FanOut, AWakeGivesNoRequestACallThatIsOlderThanIt) {
   trace.At(230).Signal(helpers[0], late.future, late.thread);
   const Sliced sliced = trace.At(300).Write(a.thread, a.client).Slice();
   EXPECT_EQ(Callees(sliced.hops.end()[-3]), calls);
+}
+
+TEST_F(FanOut, AnUnusualNumberOfCallsMarksTheRequestsThatWereInHandToo) {
+  trace.At(210);
+  Call(helpers[0], 0), Call(helpers[1], 1), Call(helpers[0], 0);
+  const Sliced sliced =
+      trace.At(300).Write(a.thread, a.client).At(310).Write(b.thread, b.client).At(500'000).Slice();
+  EXPECT_EQ(sliced.hops.end()[-2].calls.size(), 2);
+  for (size_t i = 0; i < sliced.hops.size(); ++i)
+    EXPECT_EQ(sliced.hops[i].doubts.Has(Doubt::kAmbiguous), i + 2 >= sliced.hops.size()) << i;
+}
+
+// The later request gave its tasks first. All were done before either thread had to wait.
+TEST_F(FanOut, TasksThatAreGivenOutOfTurnAreRightOrInDoubt) {
+  trace.At(210);
+  const std::vector<uint64_t> of_b = {Call(helpers[0], 0), Call(helpers[1], 1)};
+  Call(helpers[0], 0), Call(helpers[1], 1);
+  const Hop hop = trace.At(300)
+                      .Write(a.thread, a.client)
+                      .Write(b.thread, b.client)
+                      .At(500'000)
+                      .Slice()
+                      .hops.back();
+  KnownBug("two requests swap their tasks' calls unmarked",
+           [&] { EXPECT_TRUE(Callees(hop) == of_b || !hop.doubts.empty()); });
 }
 
 }  // namespace

@@ -167,6 +167,8 @@ void NoteMoreOfCall(Host& host, Thread& thread, OpenCall& call) {
   if (!IsTask(thread) && (thread.link.serving > 1 || call.thread != thread.id))
     Extend(job, Rule::kConnection);
   if (!Undivided(host, thread)) Extend(job, Rule::kTimer);
+  if (OnlySetsUp(call) && !job.edge.Proves() && !call.plan.named.Binds())
+    NoteGuess(host, thread, job, call);
   job.link.ticket = 0;
   MarkOutput(host, thread, job);
 }

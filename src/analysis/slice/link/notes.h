@@ -43,6 +43,11 @@ void ClaimForFeed(Host& host, OpenHop& hop);
 // Whether something other than word of its client's leaving has led the thread to close the hop's
 // connection. A poll can give that word with no read, as it does in nginx.
 bool ClosesUnprompted(const Host& host, const Thread& thread, const OpenHop& hop);
+// Whether the thread has polled since the hop's arrival, and has awaited nothing since its read.
+inline bool MayHavePolledFor(const Thread& thread, const OpenHop& hop) {
+  return thread.link.polled >= hop.start && thread.link.idled <= hop.read &&
+         thread.link.heard < hop.read;
+}
 // Whether the job has a call out, and has led to no write of a reply yet.
 inline bool AwaitsAnswerForReply(const Job& job) { return job.waiting > 0 && !job.link.confirmed; }
 // Whether a thread with no other request waits for more from the hop's client.

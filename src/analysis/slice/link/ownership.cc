@@ -69,7 +69,9 @@ Choice ChooseOnLoop(Host& host, Thread& thread, Process& process, const Outgoing
   leg.like_timers = timers && leg.size == thread.link.timer_size;
   Job* const current = CurrentJob(host, thread);
   Job* best = nullptr;
-  Likelihood::Guess least = {model.strays.Of(leg)};
+  // A thread that serves one request at a time, and has no work of its own, can have no stray call.
+  const bool alone = !thread.link.juggles && !thread.link.own_timer && !thread.link.rang;
+  Likelihood::Guess least = {alone ? INT32_MAX : model.strays.Of(leg)};
   const auto weigh = [&](Job& job) {
     // The loop's own work competes for a call only right after its own input.
     if (IsErrand(job) || (IsStray(job) && job.last < thread.link.idled)) return false;

@@ -4,6 +4,7 @@
 
 #include "analysis/slice/link/model.h"
 #include "analysis/slice/link/planner.h"
+#include "analysis/slice/link/verdict.h"
 #include "analysis/slice/work/calls.h"
 #include "analysis/slice/work/jobs.h"
 #include "trace/event/window.h"
@@ -33,7 +34,7 @@ bool IsFixed(Host& host, const OpenCall& call, const Job& job, const OpenHop* ho
   const Thread* reader = hop != nullptr ? host.threads.Find(hop->reader) : nullptr;
   return reader != nullptr && !reader->link.juggles && !reader->link.own_timer &&
          job.edge.rule != Rule::kConnection && call.thread == reader->id &&
-         call.plan.answer.at.thread == reader->id &&
+         (call.plan.answer.at.thread == reader->id || call.expired) &&
          (hop->writer == 0 || hop->writer == reader->id);
 }
 
@@ -54,6 +55,7 @@ class Settlement {
  private:
   void Release(OpenHop& hop) {
     hop.plan.pending = false;
+    CheckCount(*host_, hop);
     if (std::exchange(hop.plan.held, false)) host_->closed.push_back({host_->now, hop.self});
   }
 
@@ -86,8 +88,10 @@ class Settlement {
       Job& job = *host_->jobs.Find(call->job);
       const OpenHop* hop = HopOf(*host_, job);
       if ((hop != nullptr && !hop->plan.pending) || job.edge.rule == Rule::kRuntime) continue;
-      if (!OnlySetsUp(*call)) calls_.push_back(call);
-      if (OnlySetsUp(*call) && host_->now - call->call.start < kStrayAfter) dials_.push_back(ref);
+      // An attempt that was given up stands for the call, or requests would soon seem to make none.
+      const bool dial = OnlySetsUp(*call) && !call->expired;
+      if (!dial) calls_.push_back(call);
+      if (dial && host_->now - call->call.start < kStrayAfter) dials_.push_back(ref);
     }
     const auto time = [](const OpenCall* call) {
       return std::pair(call->plan.call.at.time, call->self.serial);

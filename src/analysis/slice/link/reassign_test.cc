@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <cerrno>
 #include <numeric>
 #include <random>
 
@@ -85,6 +86,49 @@ TEST(Reassign, ACloseCallMarksBothRivalsAndNoOthers) {
     EXPECT_EQ(hops[i].doubts.Has(Doubt::kAmbiguous), close) << i;
     EXPECT_TRUE(close || Callees(hops[i]) == std::vector{called[i]}) << i;
   }
+}
+
+// Two streams come in one read and are answered in one write. Their workers mostly call well apart.
+TEST(Reassign, WorkersThatCallAtTheSameMomentLeaveBothRequestsInDoubt) {
+  constexpr int kRounds = 300;
+  Trace trace;
+  const Id loop = trace.Thread("loop"), client = trace.Inbound();
+  const std::array workers = {trace.Thread("worker"), trace.Thread("worker")};
+  const std::array servers = {trace.Outbound(), trace.Outbound()};
+  for (int round = 1; round <= kRounds; ++round) {
+    const Nanos start = round * Nanos{5'000}, apart = round == kRounds ? 20 : 110;
+    trace.At(start).Poll(loop).Receive(loop, client, 200);
+    for (const int i : {0, 1})
+      trace.Frame(loop, Framing::kHttp2, kWhole, 100 * i, 4 * round + 2 * i + 1);
+    for (const int i : {0, 1}) trace.At(start + 1'000 + i * apart).Write(workers[i], servers[i]);
+    for (const int i : {0, 1}) trace.At(start + 2'000 + i * apart).Receive(workers[i], servers[i]);
+    trace.At(start + 3'000).Poll(loop).Write(loop, client);
+    for (const int i : {0, 1})
+      trace.Frame(loop, Framing::kHttp2, kWhole, 50 * i, 4 * round + 2 * i + 1);
+  }
+  const std::vector<Hop> hops = trace.At(3'000'000).Slice().hops;
+  ASSERT_EQ(hops.size(), 2 * kRounds);
+  for (size_t i = kRounds; i < hops.size(); ++i)
+    EXPECT_EQ(hops[i].doubts.Has(Doubt::kAmbiguous), i + 2 >= hops.size()) << i;
+}
+
+// Each thread tests its pooled connection with a poll, as a loop with a timer seems to.
+TEST(Reassign, AThreadKeepsTheConnectsThatItGivesUp) {
+  Trace trace;
+  const std::array threads = {trace.Thread("worker"), trace.Thread("worker")};
+  const std::array clients = {trace.Inbound(), trace.Inbound()};
+  for (Nanos turn = 0; turn < 400; ++turn) {
+    const Id thread = threads[turn % 2], server = trace.Unconnected();
+    trace.At(turn * 40'000).Receive(thread, clients[turn % 2]);
+    trace.Enter(thread, Op::kPoll, 0, 0, kTimed).Exit(thread);
+    trace.At(turn * 40'000 + (turn < 200 ? 10 : 2'000))
+        .Call(thread, Op::kConnect, server, -EINPROGRESS);
+    trace.Block(thread, Op::kPoll, 0, 64, kTimed).At(turn * 40'000 + 70'000).Unblock(thread, 0);
+    trace.Call(thread, Op::kClose, server).Write(thread, clients[turn % 2]);
+  }
+  const std::vector<Hop> hops = trace.At(17'000'000).Slice().hops;
+  ASSERT_EQ(hops.size(), 400);
+  for (const Hop& hop : hops) ASSERT_TRUE(hop.calls.size() == 1 && hop.doubts.empty()) << hop.start;
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include "analysis/slice/link/inputs.h"
 #include "analysis/slice/link/model.h"
+#include "analysis/slice/work/calls.h"
 
 namespace stitch::slice {
 namespace {
@@ -15,12 +16,6 @@ constexpr int kRepliesPerTry = 8192;
 constexpr Nanos kDoubtLasts = 60 * kSecond;
 constexpr int kMaxStages = 4;
 constexpr int kMaxSpans = 32;
-
-bool HasCalls(const Host& host, const Job& job) {
-  return !job.calls.empty() || std::ranges::any_of(job.children, [&](Ref<Job> child) {
-    return HasCalls(host, *host.jobs.Find(child));
-  });
-}
 
 // What threads sleep on in the middle of a request, such as an interpreter's lock, passes on none.
 bool PassedWork(Host& host, const Activity& sleep) {
@@ -101,7 +96,7 @@ void NoteRelay(Host& host, const Thread& writer, Process& process, const OpenHop
 void NoteMiss(const Host& host, Process& process) {
   Relays& relays = process.link.relays;
   relays.shown = host.now;
-  if (!Migrates(process)) process.link.dealt = process.link.miscounted = host.now;
+  if (!Migrates(process)) process.link.dealt = host.now;
   relays.score += kPerMiss;
   if (Migrates(process))
     relays.score = std::max(relays.score - kPerMiss, kScoreToMigrate + kRepliesPerTry);

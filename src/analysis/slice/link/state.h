@@ -158,11 +158,12 @@ struct ProcessLink {
 
   Nanos dealt =
       0;  // When a worker's call was last given to one of several requests by count alone.
-  Nanos guessed = 0;        // When any guess last placed a call, with several requests in hand.
-  uint32_t contested = 0;   // The hops that were in hand at such a time, up to a few.
-  Nanos seasoned = kNever;  // When those had been filed.
-  Nanos starved = 0;        // When one of them was last answered with no call.
-  Nanos miscounted = 0;     // When a request then had an unusual number.
+  Nanos guessed = 0;  // When any guess last placed a call, with several requests in hand.
+  std::vector<std::array<Nanos, 2>>
+      miscounts;  // The times of the latest requests with an unusual number.
+  Ref<OpenCall> last_guess;
+  int32_t counted = 0;      // The requests whose calls were, up to a few.
+  Nanos seasoned = kNever;  // When those had ended.
   // These three are of the calls that a pool makes for a loop.
   Nanos pool_guessed = 0;  // When one that the collector did not name was last made or handed back.
   uint32_t pool_credit = 0;  // Such results since there was last a reason to distrust their order.

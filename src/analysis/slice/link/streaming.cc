@@ -1,6 +1,7 @@
 #include "analysis/slice/link/streaming.h"
 
 #include <algorithm>
+#include <ranges>
 #include <tuple>
 #include <vector>
 
@@ -18,9 +19,23 @@ bool MayBeStreams(const Host& host, const Thread& thread, const Job& job, Nanos 
   return first.start >= since && !(thread.link.own_timer && first.server == thread.link.timer_peer);
 }
 
+// A download may be given a call before its pace shows. If it then needs none for far longer than
+// it had run by then, that was not its own either.
+void DisownEarlyGuess(Host& host, const OpenHop& hop) {
+  const Job& first = *host.jobs.Find(hop.job);
+  const auto early = [&](Ref<Job> ref) {
+    const Job& job = *host.jobs.Find(ref);
+    return job.start > hop.replied && job.edge.rule != Rule::kAfterReply &&
+           host.now - job.last > std::max(kStall, 2 * (job.last - hop.replied));
+  };
+  if (!std::ranges::all_of(first.children | std::views::reverse, early)) return;
+  const auto jobs = first.children;
+  for (const Ref<Job> job : jobs) Attach(host, *host.jobs.Find(job), nullptr, Rule::kTimer);
+}
+
 }  // namespace
 
-Job* FindStreamedAnswer(Host& host, const Thread& thread, const OpenHop& hop) {
+Job* FindStreamedAnswer(Host& host, const Thread& thread, OpenHop& hop) {
   // One that has yet to begin its reply has the better claim, and its own rules.
   const std::vector<Ref<OpenHop>>& serving = host.processes[hop.process].serving;
   const Nanos rival = serving.empty() ? kNever : host.hops.Find(serving[0])->read;
@@ -28,15 +43,20 @@ Job* FindStreamedAnswer(Host& host, const Thread& thread, const OpenHop& hop) {
     return MayBeStreams(host, thread, job, hop.end) &&
            host.calls.Find(job.calls[0])->call.start < rival;
   };
-  Job* fresh = FindInput(
+  if (GoesOnByItself(thread, hop)) return nullptr;
+  Job* answer = FindInput(
       host, thread, 0, [&](const Job& job) { return job.last >= thread.link.idled && fits(job); });
   // A download goes on at its own pace, so it shows nothing of a call that the loop has slept on.
   // That is rather one that another request left behind its reply.
-  const bool others_replied = thread.link.freed > hop.end;
-  if (fresh != nullptr) return fresh;
   const Flow flow = FlowOf(host, hop);
-  if (others_replied && flow.steady && (flow.bounded || thread.link.rang)) return nullptr;
-  return FindInput(host, thread, 0, fits);
+  const bool own_pace = flow.steady && (flow.bounded || thread.link.rang);
+  if (answer == nullptr && (thread.link.freed <= hop.end || !own_pace))
+    answer = FindInput(host, thread, 0, fits);
+  if (answer == nullptr && own_pace && thread.link.answered > hop.read) DisownEarlyGuess(host, hop);
+  hop.plan.self_paced = answer == nullptr && flow.steady &&
+                        (hop.plan.self_paced || thread.link.idled > hop.end) &&
+                        !HasCalls(host, *host.jobs.Find(hop.job));
+  return answer;
 }
 
 void ClaimForStalls(Host& host) {

@@ -6,8 +6,14 @@
 
 namespace stitch::slice {
 
+// Whether the reply is a download that has needed no call, on a loop that has served others since.
+// A call whose answer comes just as it writes is then rather one that those left behind.
+inline bool GoesOnByItself(const Thread& thread, const OpenHop& hop) {
+  return hop.plan.self_paced && thread.link.answered > hop.read;
+}
+
 // The thread goes on with the hop's reply. Returns the job of the answer that led to that, if any.
-Job* FindStreamedAnswer(Host& host, const Thread& thread, const OpenHop& hop);
+Job* FindStreamedAnswer(Host& host, const Thread& thread, OpenHop& hop);
 
 // Replies that have stalled take the calls that have been out ever since, in order.
 void ClaimForStalls(Host& host);

@@ -137,6 +137,16 @@ TEST_F(BesideADownload, AShortReplyMayHaveSleptAfterItsCall) {
   EXPECT_THAT(CalleesOfReply(100, true), ElementsAre(x));
 }
 
+TEST_F(BesideADownload, OneThatHasGoneOnWithNoCallTakesNoneWhoseAnswerComesJustAsItWrites) {
+  Begin(client, kChunked);
+  for (const Nanos time : {500, 1'000}) SleepUntil(time).Write(thread, client, 10'000);
+  SleepUntil(2'000).Receive(thread, other).Frame(thread, kHttp, kFrameBegins | kFrameEnds);
+  trace.Write(thread, other).Frame(thread, kHttp, kFrameBegins | kFrameEnds);
+  SleepUntil(3'000, 0).Write(thread, x);
+  SleepUntil(4'000).Receive(thread, x), End(client);
+  EXPECT_THAT(Callees(SliceAt(kSeconds).hops.at(0)), IsEmpty());
+}
+
 TEST_F(InMidReply, AConnectAndItsFirstWriteAreOneCall) {
   Begin(client, kWithLength);
   trace.At(10).Call(thread, Op::kConnect, x).At(20).Write(thread, x).At(90).Receive(thread, x);

@@ -21,6 +21,8 @@ thread_local LinkObserver link_observer = nullptr;
 // How long a request may still be in a queue after its client has gone.
 constexpr Nanos kAbandonedFor = 5 * kSecond;
 constexpr uint32_t kEnoughResults = 16;
+// The order of two threads' steps says nothing if they are closer than this.
+constexpr Nanos kCallsRace = 100 * kMicrosecond, kAnswersRace = 30 * kMicrosecond;
 
 // Whether what the hop's threads did can have been for nothing else, as far as the process goes. A
 // pool's worker that drops a request leaves no mark between that one and its next.
@@ -59,18 +61,26 @@ void CheckResults(Host& host, const Thread& loop, ProcessLink& link, OpenHop& ho
   if (link.pool_credit < kEnoughResults) hop.doubts.Add(Doubt::kAmbiguous);
 }
 
-// Where calls are dealt by count, a request with an unusual number shows a mistake, which any other
-// in hand may have had part in.
-void CheckCount(Host& host, Process& process, OpenHop& hop) {
-  const auto calls = static_cast<int32_t>(CountCalls(host, *host.jobs.Find(hop.job)));
-  Learn(process, &hop, [&](Habits& of) { of.count.Note(calls); });
-  const Usual usual = OnlyHabitsOf(process, hop).count;
-  const bool dealt = process.link.dealt >= hop.read;
-  if (dealt && !usual.Fits(calls)) process.link.miscounted = host.now;
-  constexpr int32_t kNearlyAlways = 24;
-  const bool odd = usual.RulesOut(calls) && usual.agreement > kNearlyAlways;
-  if ((odd && process.serving.size() > 1) || (dealt && process.link.miscounted >= hop.read))
-    hop.doubts.Add(Doubt::kAmbiguous);
+bool IsGuessed(const Host& host, const Process& process, const OpenCall& open) {
+  return open.plan.named.edge.rule == Rule::kUnknown && open.plan.hint == 0 &&
+         (Migrates(process) || !host.jobs.Find(open.job)->edge.Proves());
+}
+
+// Two workers that call at the same moment may have taken their requests in either order. Only the
+// order of the replies is then left to go by. Returns the other request if that fails too.
+OpenHop* RivalInRace(const Host& host, const Process& process, const OpenHop& hop,
+                     const OpenCall& own) {
+  const OpenCall* racer = host.calls.Find(own.racer);
+  OpenHop* other = racer != nullptr ? HopOf(host, *host.jobs.Find(racer->job)) : nullptr;
+  if (other == nullptr || other == &hop || !IsGuessed(host, process, *racer)) return nullptr;
+  const auto may_go = [](const OpenCall& open, const OpenHop& from, const OpenHop& to) {
+    return open.plan.answer.at.thread != from.writer && open.call.start >= to.read &&
+           (to.serving || (open.call.end != 0 && open.call.end <= to.end));
+  };
+  const Nanos lead = (racer->plan.answer.at.time - own.plan.answer.at.time) *
+                     (own.call.start <= racer->call.start ? 1 : -1);
+  return lead < kAnswersRace && may_go(own, hop, *other) && may_go(*racer, *other, hop) ? other
+                                                                                        : nullptr;
 }
 
 }  // namespace
@@ -93,14 +103,22 @@ bool IsProven(const Process& process, const OpenHop& hop, const Job& job, const 
          job.link.confirmed && call.call.answered && (left ? call.call.start : end) <= hop_end;
 }
 
-void NoteGuess(Host& host, const Thread& thread, const Job& job, const OpenCall& call) {
+void NoteGuess(Host& host, const Thread& thread, const Job& job, OpenCall& call) {
   Process& process = host.processes[thread.info.process];
+  ProcessLink& link = process.link;
   if (process.serving.size() < 2 || thread.link.foretold) return;
-  process.link.guessed = host.now;
-  if (thread.link.posts) process.link.pool_guessed = host.now;
-  if ((job.edge.rule == Rule::kOwed || job.edge.rule == Rule::kDealt) &&
-      call.plan.call.at.time == 0)
-    process.link.dealt = host.now;
+  link.guessed = host.now;
+  if (thread.link.posts) link.pool_guessed = host.now;
+  if (call.plan.call.at.time == 0) {
+    if (job.edge.rule == Rule::kOwed || job.edge.rule == Rule::kDealt) link.dealt = host.now;
+    return;
+  }
+  OpenCall* last = host.calls.Find(std::exchange(link.last_guess, call.self));
+  if (last == nullptr || last->thread == call.thread || last->call.server != call.call.server ||
+      call.call.start - last->call.start >= kCallsRace)
+    return;
+  call.racer = last->self;
+  if (!last->racer) last->racer = call.self;
 }
 
 bool NoteResult(Host& host, const Thread& worker, const Job& job) {
@@ -119,27 +137,58 @@ bool NoteResult(Host& host, const Thread& worker, const Job& job) {
 
 void NoteServed(Host& host, Process& process, OpenHop& hop) {
   ProcessLink& link = process.link;
-  if (link.dealt != 0 || link.has_helpers) CheckCount(host, process, hop);
   hop.plan.contested = link.guessed >= hop.read && AsksForReply(hop);
-  if (hop.plan.contested && host.jobs.Find(hop.job)->children.empty()) link.starved = host.now;
+  if (!hop.plan.pending) CheckCount(host, hop);
   const Thread* loop = hop.writer == hop.reader ? host.threads.Find(hop.reader) : nullptr;
   if (loop != nullptr) CheckResults(host, *loop, link, hop);
 }
 
-void CheckFinalCount(Host& host, OpenHop& hop) {
-  constexpr uint32_t kEnoughHops = 8;
-  constexpr int32_t kMostly = 12;
+void CheckCount(Host& host, OpenHop& hop) {
+  constexpr int32_t kEnoughHops = 8;
+  constexpr size_t kMaxMiscounts = 16;
   Process& process = host.processes[hop.process];
   ProcessLink& link = process.link;
-  if (link.seasoned == kNever && ++link.contested == kEnoughHops) link.seasoned = hop.end;
-  const auto calls = static_cast<int32_t>(CountCalls(host, *host.jobs.Find(hop.job)));
-  const Usual usual = OnlyHabitsOf(process, hop).final_count;
-  // Until a process has shown its ways, a request with no call may have lost it to one with
-  // several.
-  const bool uneven = calls == 0 || (calls > 1 && link.starved >= hop.read);
-  if ((hop.read < link.seasoned && uneven) || (usual.RulesOut(calls) && usual.agreement > kMostly))
-    hop.doubts.Add(Doubt::kAmbiguous);
-  Learn(process, &hop, [&](Habits& of) { of.final_count.Note(calls); });
+  if ((!hop.plan.contested && link.dealt == 0 && !link.has_helpers) ||
+      (hop.streaming && !hop.closed))
+    return;
+  int32_t calls = 0;
+  ForEachCall(host, hop.job, [&](const OpenCall& open) {
+    calls += (!OnlySetsUp(open) || open.expired) && open.call.start >= hop.read &&
+             open.call.start <= hop.end;
+  });
+  const int32_t before = std::exchange(hop.plan.calls, calls);
+  if (calls == before) return;
+  const Usual usual = OnlyHabitsOf(process, hop).count;
+  // Until a process has shown its ways, any difference may be a call that went to another request.
+  const bool uneven = calls == 0 || (usual.value != 0 && calls != usual.value);
+  const bool odd =
+      link.dealt >= hop.read
+          ? !usual.Fits(calls)
+          : hop.plan.contested && (hop.read < link.seasoned ? uneven : usual.RulesOut(calls));
+  if (before < 0) {
+    Learn(process, &hop, [&](Habits& of) { of.count.Note(calls); });
+    if (link.seasoned == kNever && ++link.counted == kEnoughHops) link.seasoned = hop.end;
+  }
+  if (!odd || (calls > 0 && std::cmp_greater_equal(hop.plan.named, calls))) return;
+  hop.doubts.Add(Doubt::kAmbiguous);
+  if (link.miscounts.size() == kMaxMiscounts) link.miscounts.erase(link.miscounts.begin());
+  link.miscounts.push_back({hop.read, hop.end});
+}
+
+void SettleLinks(Host& host, OpenHop& hop) {
+  if (hop.plan.named > kMaxLegs) LeaveOutUnnamed(host, hop);
+  if (!hop.plan.contested) return;
+  CheckCount(host, hop);
+  const Process& process = host.processes[hop.process];
+  ForEachCall(host, hop.job, [&](const OpenCall& open) {
+    if (!IsGuessed(host, process, open)) return;
+    for (const auto& [begin, end] : process.link.miscounts) {
+      if (open.call.start >= begin && open.call.start <= end) hop.doubts.Add(Doubt::kAmbiguous);
+    }
+    if (OpenHop* rival = RivalInRace(host, process, hop, open)) {
+      for (OpenHop* each : {&hop, rival}) each->doubts.Add(Doubt::kAmbiguous);
+    }
+  });
 }
 
 bool HasHiddenSteps(const Process& process, const OpenHop& hop) {

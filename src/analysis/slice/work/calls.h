@@ -11,8 +11,15 @@ void RemoveCall(Host& host, OpenCall& call);
 // The call is `job`'s after all.
 void MoveCall(Host& host, OpenCall& call, Job& job);
 
-// Those of the job and of all that are under it.
+// Visits the calls of the job and of all that are under it.
+template <typename Visit>
+void ForEachCall(const Host& host, Ref<Job> ref, const Visit& visit) {
+  const Job& job = *host.jobs.Find(ref);
+  for (const Ref<OpenCall> call : job.calls) visit(*host.calls.Find(call));
+  for (const Ref<Job> child : job.children) ForEachCall(host, child, visit);
+}
 size_t CountCalls(const Host& host, const Job& job);
+bool HasCalls(const Host& host, const Job& job);
 // A call of the hop's that has had no answer at all, and is no wait for work, nor its loop's own.
 const OpenCall* CallOut(const Host& host, const OpenHop& hop);
 // Whether the call's request, if it has one, has yet to end its reply.

@@ -67,11 +67,13 @@ struct Leg {
 struct HopPlan {
   Intake request;
   Issue reply;
-  uint32_t index = 0;      // Among the hops in hand, at the last tick.
-  uint32_t named = 0;      // How often the collector has named it for a call.
-  bool pending = false;    // Its calls may yet change.
-  bool contested = false;  // While it and another were in hand, a guess placed a call.
-  bool held = false;       // It would have been filed otherwise.
+  uint32_t index = 0;       // Among the hops in hand, at the last tick.
+  uint32_t named = 0;       // How often the collector has named it for a call.
+  int32_t calls = -1;       // When they were last counted.
+  bool pending = false;     // Its calls may yet change.
+  bool contested = false;   // While it and another were in hand, a guess placed a call.
+  bool self_paced = false;  // Its reply is a download that has gone on with no call.
+  bool held = false;        // It would have been filed otherwise.
 };
 
 }  // namespace stitch::slice

@@ -48,6 +48,7 @@ struct OpenCall {
   bool has_rival = false;  // For its callee: see exchange/reuse.h.
   Id operation = 0;        // The object that names what it asks.
   Ref<Job> lookups;        // Those that led to it: see link/resolvers.h.
+  Ref<OpenCall> racer;     // Another thread began that at the same moment: see link/verdict.cc.
   Leg plan;
   bool unfinished = false;  // Frames have begun its answer and not ended it.
   Sequel sequel = Sequel::kNone;

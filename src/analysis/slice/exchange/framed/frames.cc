@@ -97,7 +97,11 @@ void TakeStatusOfTurn(Host& host, Object& object, const Event& frame) {
   const std::pair told(FrameDetail::Unpack(frame.syscall).status, std::exchange(socket.code, 0));
   if (told.first == Status::kUnknown) return;
   if (OpenHop* hop = host.hops.Find(socket.hop)) std::tie(hop->status, hop->code) = told;
-  if (OpenCall* open = LastCall(host, socket)) std::tie(open->call.status, open->call.code) = told;
+  OpenCall* open = LastCall(host, socket);
+  if (open == nullptr) return;
+  std::tie(open->call.status, open->call.code) = told;
+  // A login was turned down.
+  if (open->set_up && told.first >= Status::kClientError) open->call.outcome = Outcome::kRefused;
 }
 
 // A request that asked for HTTP/2 is answered as its first stream.

@@ -62,6 +62,24 @@ TEST_F(Guesses, TheSizesOfAHandshakeDoNotMakeOne) {
   KnownBug("with no byte read, plain requests pass for a handshake", [&] { EXPECT_EQ(untold, 2); });
 }
 
+TEST_F(Guesses, NorDoTheyAtAPortThatHasSpokenPlainly) {
+  const Id first = trace.Inbound(80), second = trace.Inbound(80);
+  for (const Nanos time : {0, 20})
+    trace.At(time).Receive(loop, first).At(time + 10).Write(loop, first);
+  trace.At(100).Receive(loop, second, 300).At(110).Write(loop, second, 900);
+  trace.At(120).Receive(loop, second, 80).At(130).Write(loop, second, 900);
+  EXPECT_EQ(std::ranges::count(trace.At(kSeconds).Slice().hops, 0, &Hop::flags), 4);
+}
+
+// As in recordings older than 0.3.0, no event tells of the client's FIN.
+TEST_F(Guesses, ARequestWhoseClientMayHaveLeftBeforeTheAcceptHasNotFailed) {
+  trace.At(0).Arrive(client);
+  LoopAt(50'000).Read(loop, client).Frame(loop, Framing::kHttp1, kFrameBegins | kFrameEnds);
+  const Hop hop = trace.At(50'050).Call(loop, Op::kClose, client).At(kSeconds).Slice().hops.at(0);
+  EXPECT_NE(hop.status, Status::kFailed);
+  EXPECT_TRUE(hop.doubts.Has(Doubt::kWhoLeftUnseen));
+}
+
 TEST_F(Guesses, AMessageToAFeedIsARequestOnlyInDoubt) {
   trace.At(10).Receive(loop, client).At(30).Write(loop, client).Poll(loop);
   for (Nanos second = 1; second < 9; ++second)

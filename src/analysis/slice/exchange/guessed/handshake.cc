@@ -4,7 +4,8 @@
 
 namespace stitch::slice {
 
-void DetectHandshake(Host& host, Socket& socket, const Event& event) {
+void DetectHandshake(Host& host, Object& object, const Event& event) {
+  Socket& socket = SocketOf(object);
   socket.tls = Tls::kNo;
   uint32_t size = event.value;
   for (const Arrival& arrival : socket.arrivals) {
@@ -12,7 +13,12 @@ void DetectHandshake(Host& host, Socket& socket, const Event& event) {
     size = arrival.end - event.position;
     if (size != kChangeCipherSpecSize) break;
   }
-  if (!MayBeHandshake(event.position, socket.written, size)) return;
+  // A port speaks TLS on all its connections or on none.
+  uint16_t& plain_port = host.processes[object.user].exchange.plain_port;
+  const uint16_t port = object.info.local.port;
+  if (event.position < kShortestHello && MayBeRequest(socket, size)) plain_port = port;
+  if (!MayBeHandshake(event.position, socket.written, size) || (port != 0 && port == plain_port))
+    return;
   OpenHop* hello = host.hops.Find(socket.hop);
   if (hello != nullptr && !host.jobs.Find(hello->job)->children.empty()) return;
   if (hello != nullptr) hello->flags |= kHopSetUp;

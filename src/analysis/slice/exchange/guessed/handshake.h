@@ -8,10 +8,11 @@ namespace stitch::slice {
 
 // The record that mimics TLS 1.2, which some clients write by itself before the rest of a flight.
 inline constexpr uint32_t kChangeCipherSpecSize = 6;
+inline constexpr uint32_t kShortestHello = 180;
 
 // A certificate makes the server's flight long, and a ticket for resuming makes the hello long.
 inline bool MayBeHellos(uint32_t client_hello, uint32_t server_flight) {
-  return client_hello >= 180 && client_hello <= 2500 && server_flight >= 130 &&
+  return client_hello >= kShortestHello && client_hello <= 2500 && server_flight >= 130 &&
          client_hello + server_flight >= 700;
 }
 
@@ -37,7 +38,7 @@ inline bool MayBeTlsAlert(uint32_t size) { return size == 24 || size == 31; }
 
 // The client's first flight has been answered. If its second looks like the end of a handshake,
 // the first was no request.
-void DetectHandshake(Host& host, Socket& socket, const Event& event);
+void DetectHandshake(Host& host, Object& object, const Event& event);
 
 // A hop that began with the end of a handshake is a request from the first byte past it.
 void SkipHandshake(const Socket& socket, OpenHop& hop, const Event& event, const Arrived& arrived);

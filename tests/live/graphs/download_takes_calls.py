@@ -1,6 +1,6 @@
 """Node.js sends a long download, while other requests each make a call after their replies.
 
-The download makes none. It gets the few whose answers come just as it writes.
+The download makes none, though some of their answers come just as it writes.
 CONTROL=1: they call before they reply.
 """
 
