@@ -25,7 +25,8 @@ void DisownEarlyGuess(Host& host, const OpenHop& hop) {
   const Job& first = *host.jobs.Find(hop.job);
   const auto early = [&](Ref<Job> ref) {
     const Job& job = *host.jobs.Find(ref);
-    return job.start > hop.replied && job.edge.rule != Rule::kAfterReply &&
+    const bool guessed = ref != first.children[0] || job.edge.rule != Rule::kAfterReply;
+    return guessed && job.start > hop.replied && job.waiting == 0 &&
            host.now - job.last > std::max(kStall, 2 * (job.last - hop.replied));
   };
   if (!std::ranges::all_of(first.children | std::views::reverse, early)) return;
@@ -43,7 +44,10 @@ Job* FindStreamedAnswer(Host& host, const Thread& thread, OpenHop& hop) {
     return MayBeStreams(host, thread, job, hop.end) &&
            host.calls.Find(job.calls[0])->call.start < rival;
   };
-  if (GoesOnByItself(thread, hop)) return nullptr;
+  if (GoesOnByItself(thread, hop)) {
+    DisownEarlyGuess(host, hop);
+    return nullptr;
+  }
   Job* answer = FindInput(
       host, thread, 0, [&](const Job& job) { return job.last >= thread.link.idled && fits(job); });
   // A download goes on at its own pace, so it shows nothing of a call that the loop has slept on.
@@ -52,10 +56,9 @@ Job* FindStreamedAnswer(Host& host, const Thread& thread, OpenHop& hop) {
   const bool own_pace = flow.steady && (flow.bounded || thread.link.rang);
   if (answer == nullptr && (thread.link.freed <= hop.end || !own_pace))
     answer = FindInput(host, thread, 0, fits);
-  if (answer == nullptr && own_pace && thread.link.answered > hop.read) DisownEarlyGuess(host, hop);
-  hop.plan.self_paced = answer == nullptr && flow.steady &&
-                        (hop.plan.self_paced || thread.link.idled > hop.end) &&
-                        !HasCalls(host, *host.jobs.Find(hop.job));
+  const bool unaided =
+      answer == nullptr && flow.steady && (hop.plan.self_paced || thread.link.idled > hop.end);
+  hop.plan.self_paced = unaided && (thread.link.rang || !HasCalls(host, *host.jobs.Find(hop.job)));
   return answer;
 }
 
