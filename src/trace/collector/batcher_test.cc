@@ -62,6 +62,18 @@ TEST_F(BatcherTest, ALightHostCutsOneBatchForEachWindowAndABusyOneTenASecond) {
   EXPECT_NEAR(batches_in_five_seconds(kStart + 5 * kSecond, 2000), 50, 1);
 }
 
+TEST_F(BatcherTest, AReaderThatBeginsLateIsToldOfConnectionsThatHaveClosedSince) {
+  constexpr Id kSocket = 4;
+  catalog.Define(ObjectInfo{.id = kSocket, .kind = ObjectKind::kTcp});
+  Add({{.time = kStart + kUnit, .thread = kThread, .object = kSocket, .op = Op::kRead}}, 100);
+  Add({{.time = kStart + 101 * kUnit, .thread = kThread, .object = kSocket, .op = Op::kClose}},
+      200);
+  catalog.TellAgain();
+  Add({}, 300);
+  EXPECT_THAT(batches.at(1).objects, SizeIs(0));
+  EXPECT_THAT(batches.at(2).objects, ElementsAre(Field(&ObjectInfo::id, kSocket)));
+}
+
 TEST_F(BatcherTest, DefinesOnceAPeriod) {
   Add({At(1)}, 100);
   Add({At(101)}, 200);

@@ -226,6 +226,21 @@ void Catalog::ForgetWhatWasSent() {
   told_.fill(0);
 }
 
+void Catalog::TellAgain() {
+  // The oldest are those that were open already. More would crowd others out of the reader.
+  constexpr size_t kMost = 4000;
+  ForgetWhatWasSent();
+  std::vector<Id> told;
+  for (const auto& [id, entry] : objects_) {
+    const bool connects =
+        entry.info.kind == ObjectKind::kTcp || entry.info.kind == ObjectKind::kUnix;
+    if (entry.era != 0 && connects) told.push_back(id);
+  }
+  std::ranges::sort(told);
+  told.resize(std::min(told.size(), kMost));
+  changed_.insert(changed_.begin(), told.begin(), told.end());
+}
+
 void Catalog::NextEpoch() {
   ++epoch_;
   fresh_ = 0;

@@ -65,6 +65,9 @@ class Catalog {
 
   // The reader may have missed any definition.
   void ForgetWhatWasSent();
+  // The same for one that may begin with the last few seconds. Their connections count as changes,
+  // since some have closed and will not be introduced again.
+  void TellAgain();
 
   // Drops what the kernel did not define in the last few epochs. Events that were stamped before
   // the previous call must have been introduced.

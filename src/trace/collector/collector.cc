@@ -111,7 +111,7 @@ void Collector::Dismantle() {
   Log("not waiting any longer for traced programs' files to close; a file server may be down");
 }
 
-void Collector::DefineAgain() { catalog_->ForgetWhatWasSent(); }
+void Collector::DefineAgain() { catalog_->TellAgain(); }
 
 int Collector::Run(const BatchSink& sink) {
   try {
