@@ -49,7 +49,7 @@ The likely reason, which we did not trace, is that a long range is sliced in one
 
 ## Callees in the first preview
 
-Not mended: with seed 1, all stitchers were killed 1.3 s after the upgrade. Once they were back, and while the gateways were still late, the first window after the seal listed six hops of `order-2` as provisional requests. Its final requests were right.
+[Since mended](../join/the-album.md): with seed 1, all stitchers were killed 1.3 s after the upgrade. Once they were back, and while the gateways were still late, the first window after the seal listed six hops of `order-2` as provisional requests. Its final requests were right.
 Our guess: 0.3.0's residue has no roll, so a stream that has not yet spoken under the new release is no absentee, and `Driver::IsStranger` knows only new tenures and cold starts. Then a tenure should be a stranger until it is `kAcquainted` windows past the seam.
 Three tries to bring it about failed: a lone stitcher on each stored archive with only the callees sending (kept as a test); three stitchers with a silent gateway, restarted in pairs; and the same with their unsealed results deleted.
 

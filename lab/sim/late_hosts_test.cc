@@ -5,6 +5,7 @@
 
 #include "analysis/skeleton/local_join.h"
 #include "analysis/slice/slicer.h"
+#include "base/core/known_bug.h"
 #include "cluster/results/link/link_service.h"
 #include "lab/sim/trial.h"
 #include "query/answers/local_answerer.h"
@@ -27,6 +28,7 @@ constexpr Nanos kForEver = 1000 * kSecond;
 // Its workload has short requests and close clocks, and the next one long requests and far clocks.
 constexpr uint64_t kPlainSeed = 8;
 constexpr uint64_t kSkewedSeed = 2;
+constexpr uint64_t kFewThreadsSeed = 1;
 
 // Follows a trial as a user would, and counts what is linked.
 class Observer {
@@ -443,35 +445,114 @@ TEST(LateHosts, WindowsThatAreSealedWithoutAHostSaySoForGood) {
   }
 }
 
+// Each request that began in `first` or later is as in a run with no cut. But the new slicer does
+// not know what a thread was asleep for, so the events of its first wake-up may be background.
+void ExpectUnbrokenRequests(const Rig& rig, ClusterResults results, std::string_view host,
+                            Window first) {
+  LocalJoin join(1, kSkewWindows);
+  const WindowRange windows{WindowOf(rig.workload.start), WindowOf(rig.workload.end) + 2};
+  for (const std::vector<QueuedBatch>& batches : rig.workload.hosts) {
+    Slicer slicer(windows.begin);
+    std::vector<SlicedWindow> sliced;
+    for (const QueuedBatch& batch : batches) slicer.Push(batch.bytes.view(), sliced);
+    for (const SlicedWindow& one : sliced) join.AddRecords(one.window, {&one.records, 1});
+  }
+  using Facts = std::tuple<Nanos, Origin, size_t, Tally>;
+  const auto facts_of = [](const Request& one) {
+    return Facts(one.latency, one.origin, OwnNodes(one).size(), one.events);
+  };
+  std::map<RequestId, Facts> shown;
+  for (Window window = first; window < windows.end; ++window) {
+    for (const Bytes& graphs : results.Graphs(window, false))
+      ForEachRequest(graphs.view(), [&](const Request& one) { shown[one.id] = facts_of(one); });
+  }
+  const std::vector<Piece> pieces = join.Settle(windows, true);
+  const auto for_each = [&](const auto& visit) {
+    for (const Piece& piece : pieces) {
+      for (const Bytes& graphs : {piece.slow_graphs, piece.other_graphs}) {
+        ForEachRequest(graphs.view(), [&](const Request& one) {
+          if (one.start < StartOf(first)) return;
+          std::vector<uint32_t> threads;
+          for (const Node& node : OwnNodes(one)) {
+            for (uint32_t i = 0; i < node.hop.workers && node.hop.host == host; ++i)
+              threads.push_back(node.hop.actors[i].tid);
+          }
+          visit(one, threads);
+        });
+      }
+    }
+  };
+  std::map<uint32_t, std::set<Nanos>> starts;
+  for_each([&](const Request& one, const std::vector<uint32_t>& threads) {
+    for (const uint32_t thread : threads) starts[thread].insert(one.start);
+  });
+  int whole = 0;
+  for_each([&](const Request& one, const std::vector<uint32_t>& threads) {
+    const bool wakes = std::ranges::any_of(
+        threads, [&](uint32_t thread) { return *starts[thread].begin() == one.start; });
+    Facts facts = shown[one.id];
+    if (wakes) std::get<Tally>(facts) = one.events;
+    whole += !wakes && !threads.empty();
+    EXPECT_EQ(facts, facts_of(one)) << host << " " << WindowOf(one.start) - first;
+  });
+  if (rig.options().seed == kFewThreadsSeed) EXPECT_GT(whole, 50);
+}
+
+// The host is given up, and returns before the seal. `check` gets the windows in which its
+// batches have yet to define everything again.
+void PlayReturn(uint64_t seed, size_t victim,
+                const std::function<void(Rig&, Observer&, WindowRange)>& check) {
+  const auto scenario = [&](Rig& rig, Checker& checker) {
+    Observer observer(rig, checker);
+    checker.retirement = true;
+    checker.Watch((9 + 3 * victim) * kSecond);
+    rig.hosts.back().lag = kForEver;
+    checker.Watch(2 * kSecond);
+    const Window cut = observer.Now();
+    rig.hosts[victim].lag = kForEver;
+    rig.Retire(rig.hosts[victim]);
+    checker.Watch(15 * kSecond);
+    // So that its slicer is saved and restored while it holds them.
+    rig.hosts[victim].lag = 15 * kSecond;
+    checker.Watch(11 * kSecond);
+    for (Rig::Server& server : rig.servers) server.machine.Restart();
+    Lag(rig, "", 0);
+    checker.Conclude();
+    const Window defined =
+        rig.chronicle.LatestOf(rig.hosts[victim].batches[0].header.stream)->defined_by();
+    EXPECT_GT(defined, cut);
+    check(rig, observer, {cut, defined});
+  };
+  EXPECT_EQ(RunTrial({.seed = seed, .duration = 45 * kSecond}, scenario).violation, "");
+}
+
 TEST(LateHosts, OneThatIsGivenUpAndReturnsBeforeTheSealLosesOnlyTheRequestsAtTheCut) {
   for (size_t victim = 0; victim < 3; ++victim) {
-    const auto scenario = [victim](Rig& rig, Checker& checker) {
-      Observer observer(rig, checker);
-      checker.retirement = true;
-      checker.Watch((9 + 3 * victim) * kSecond);
-      rig.hosts.back().lag = kForEver;
-      checker.Watch(2 * kSecond);
-      const Window cut = observer.Now();
-      rig.hosts[victim].lag = kForEver;
-      rig.Retire(rig.hosts[victim]);
-      checker.Watch(15 * kSecond);
-      // So that its slicer is saved and restored while it holds them.
-      rig.hosts[victim].lag = 15 * kSecond;
-      checker.Watch(11 * kSecond);
-      for (Rig::Server& server : rig.servers) server.machine.Restart();
-      Lag(rig, "", 0);
-      checker.Conclude();
-      EXPECT_GT(rig.chronicle.LatestOf(rig.hosts[victim].batches[0].header.stream)->defined_by(),
-                cut);
+    PlayReturn(kPlainSeed, victim, [victim](Rig& rig, Observer& observer, WindowRange blind) {
+      const Window cut = blind.begin;
       for (const WindowInfo& info : observer.Reader().Windows({cut + 2, kEndOfTime})) {
         const PieceHead& whole = rig.workload.reference.at(info.window);
         EXPECT_EQ(RequestsIn({info}), whole.requests) << info.window - cut;
+        // Each request here is the first of some thread in a large pool.
         EXPECT_GE(info.head.ledger.in_graphs.count, whole.ledger.in_graphs.count * 9 / 10)
             << info.window - cut;
       }
-    };
-    EXPECT_EQ(RunTrial({.seed = kPlainSeed, .duration = 45 * kSecond}, scenario).violation, "");
+      ExpectUnbrokenRequests(rig, observer.Reader(), rig.hosts[victim].name(), cut + 2);
+    });
+    PlayReturn(kFewThreadsSeed, victim, [victim](Rig& rig, Observer& observer, WindowRange blind) {
+      ExpectUnbrokenRequests(rig, observer.Reader(), rig.hosts[victim].name(), blind.end);
+    });
   }
+}
+
+// These hosts send batches that were made before, as a replay does. This one is cut in the middle
+// of a period of definitions.
+TEST(LateHosts, SoDoesAReplayWhoseConnectionsFallOutOfUse) {
+  PlayReturn(kFewThreadsSeed, 2, [](Rig& rig, Observer& observer, WindowRange blind) {
+    KnownBug("a running replay does not define them again", [&] {
+      ExpectUnbrokenRequests(rig, observer.Reader(), rig.hosts[2].name(), blind.begin + 2);
+    });
+  });
 }
 
 TEST(LateHosts, HostsThatDieCostNoSecondJoinAndTheSealIsLateByTheLimitAlone) {

@@ -1,8 +1,10 @@
 // Fresh windows count the requests from outside, and no others, whatever the join has not read.
 #include <gmock/gmock.h>
 
+#include "base/core/known_bug.h"
 #include "cluster/results/link/link_service.h"
 #include "lab/sim/play_test.h"
+#include "query/answers/local_answerer.h"
 
 namespace stitch::trials {
 namespace {
@@ -26,7 +28,7 @@ uint64_t Made(const Rig& rig, WindowRange windows) {
 }
 
 // Runs the world, and returns the most requests from outside that each window was seen to have.
-std::map<Window, uint64_t> Count(Rig& rig, Nanos duration) {
+std::map<Window, uint64_t> MostShown(Rig& rig, Nanos duration) {
   std::map<Window, uint64_t> most;
   for (const Nanos end = rig.now() + duration; rig.now() < end;) {
     rig.world.RunFor(kSecond / 8);
@@ -36,13 +38,19 @@ std::map<Window, uint64_t> Count(Rig& rig, Nanos duration) {
       const WindowRange fresh{WindowOf(rig.now() - 4 * kSecond), kEndOfTime};
       for (const WindowInfo& info : rig.Reader(*home).Windows(fresh)) {
         most[info.window] = std::max(most[info.window], RequestsIn({info}));
-        Require(most[info.window] <= Made(rig, {info.window, info.window + 1}),
-                "window {} shows {} requests", info.window, most[info.window]);
       }
     } catch (const Error&) {
       continue;  // A fault may cost time.
     }
   }
+  return most;
+}
+
+// The same, and none may have more than were made.
+std::map<Window, uint64_t> Count(Rig& rig, Nanos duration) {
+  const std::map<Window, uint64_t> most = MostShown(rig, duration);
+  for (const auto& [window, count] : most)
+    Require(count <= Made(rig, {window, window + 1}), "window {} shows {} requests", window, count);
   return most;
 }
 
@@ -120,6 +128,87 @@ TEST(Origins, ANewClusterCountsRequestsBeforeAnyWindowIsFinal) {
   });
 }
 
+// It has shown nothing of itself, and the seal waits for it.
+TEST(Origins, NorDoesAHostThatDiesAtOnceBlindANewClusterForLong) {
+  Play({.seed = kPlainSeed, .duration = 40 * kSecond}, [](Rig& rig, Checker&) {
+    Rig::Host& host = rig.hosts.back();
+    rig.world.RunUntil([&] { return host.offered > 0; }, kForEver);
+    host.lag = kForEver;
+    rig.world.RunFor(32 * kSecond);
+    ExpectAllCounted(rig);
+  });
+}
+
+TEST(Origins, NorOneThatNeverSends) {
+  Play({.seed = kPlainSeed}, [](Rig& rig, Checker&) {
+    rig.hosts.back().lag = kForEver;
+    rig.world.RunFor(10 * kSecond);
+    KnownBug("it may be anyone's caller", [&] { ExpectAllCounted(rig); });
+  });
+}
+
+TEST(Origins, WindowsThatAreNotJoinedYetAreNoOutage) {
+  for (const std::string_view late : {"nobody", "gateway", "order"}) {
+    Play({.seed = kPlainSeed + 1, .duration = 50 * kSecond}, [late](Rig& rig, Checker&) {
+      rig.world.RunFor(28 * kSecond);
+      Lag(rig, late, kForEver);
+      // At first no link succeeds, and then only those of fresh windows.
+      const Nanos resumed = rig.now() + 12 * kSecond;
+      rig.world.on_call = [&](auto&, auto&, std::string_view method, Message& message) {
+        if (method != results::kLink.name) return;
+        const Window first = Unpack<results::wire::LinkRequest>(message)->windows().begin();
+        results::wire::LinkRequest other;
+        other.set_era(2);
+        if (first < WindowOf(resumed)) message.head += other.SerializeAsString();
+      };
+      for (int look = 0; look < 44; ++look) {
+        rig.world.RunFor(kSecond / 2);
+        ClusterResults results = rig.Reader(rig.servers[0]);
+        const std::string why = LocalAnswerer(results).Ask({"why"}).lines;
+        ASSERT_THAT(why, ::testing::Not(::testing::HasSubstr("stopped"))) << late << look;
+      }
+      const Extent extent = rig.Reader(rig.servers[0]).GetExtent();
+      EXPECT_GT(extent.windows.end, WindowOf(resumed) + 8);
+      EXPECT_LT(extent.final_before, WindowOf(resumed));
+    });
+  }
+}
+
+// Some of these hosts die for good. A window must not show more than it is sealed with.
+TEST(Origins, NorDoHostsThatAreGivenUpAddARequest) {
+  const char* seeds = std::getenv("STITCH_SEEDS");
+  const auto trial = [](size_t seed) {
+    Rig::Options options{.seed = seed, .nodes = 4, .duration = 24 * kSecond};
+    options.node.silence_limit = 8 * kSecond;
+    if (seed % 3 == 0) options.node.linker_bytes = 200;
+    return RunTrial(options, [](Rig& rig, Checker&) {
+      rig.world.RunFor(rig.workload.start - rig.now());
+      std::map<Window, uint64_t> most;
+      while (rig.now() < rig.workload.end) {
+        for (Rig::Host& host : rig.hosts) {
+          if (rig.world.Chance(0.04)) host.lag = kForEver;
+        }
+        for (Rig::Server& server : rig.servers) {
+          if (!rig.world.Chance(server.machine.up() ? 0.1 : 0.25)) continue;
+          server.machine.up() ? server.machine.CutPower() : server.machine.Restart();
+        }
+        for (const auto& [window, count] :
+             MostShown(rig, rig.world.Between(kSecond / 4, 2 * kSecond)))
+          most[window] = std::max(most[window], count);
+      }
+      for (Rig::Server& server : rig.servers) server.machine.Restart();
+      rig.world.RunFor(40 * kSecond);
+      for (const WindowInfo& info : rig.Reader(rig.servers[0]).Windows(kAllTime)) {
+        Require(info.final && most[info.window] <= RequestsIn({info}),
+                "window {} showed {} requests, and has {}", info.window, most[info.window],
+                RequestsIn({info}));
+      }
+    });
+  };
+  for (const Verdict& verdict : RunTrials(seeds ? std::stoul(seeds) : 8, 4, trial))
+    ADD_FAILURE() << "seed " << verdict.seed << ": " << verdict.violation << "\n" << verdict.log;
+}
+
 // Hosts stop and go on at any moment, and most workloads' clocks are nearly a window apart.
 TEST(Origins, HostsThatComeAndGoNeverAddARequest) {
   const char* seeds = std::getenv("STITCH_SEEDS");
@@ -140,7 +229,7 @@ TEST(Origins, HostsThatComeAndGoNeverAddARequest) {
     });
   };
   for (const Verdict& verdict : RunTrials(seeds ? std::stoul(seeds) : 16, 4, trial))
-    ADD_FAILURE() << "seed " << verdict.seed << ": " << verdict.violation;
+    ADD_FAILURE() << "seed " << verdict.seed << ": " << verdict.violation << "\n" << verdict.log;
 }
 
 }  // namespace

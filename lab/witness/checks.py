@@ -257,13 +257,16 @@ def final_never_changes(history: list[Entry]) -> Found:
                 yield f"{key} is final in {at(entry)}, and missing at the end"
     for entry in of_kind(history, "why"):
         verdict = entry["answer"]
-        if verdict["final"] and "expired" not in (verdict["note"] or ""):
-            for period in (verdict[key] for key in ("range", "baseline") if verdict[key]):
-                traffic = verdict["entry"], verdict["origin"]
-                key = ("period", period["from_ns"], period["to_ns"], *traffic)
-                yield from same(key, entry, period)
-            if entry["ranges"] or entry["last"]:
-                yield from same(("why", str(entry["ranges"])), entry, verdict)
+        note = verdict["note"] or ""
+        if not verdict["final"] or "expired" in note.replace("own blame has expired", ""):
+            continue
+        for period in (verdict[key] for key in ("range", "baseline") if verdict[key]):
+            key = (period["from_ns"], period["to_ns"], verdict["entry"], verdict["origin"])
+            yield from same(("figures", *key), entry, period | {"incomplete": None})
+            if "expired" not in note:
+                yield from same(("period", *key), entry, period)
+        if "expired" not in note and (entry["ranges"] or entry["last"]):
+            yield from same(("why", str(entry["ranges"])), entry, verdict)
 
 
 def final_stays_final(history: list[Entry]) -> Found:

@@ -8,28 +8,22 @@ namespace stitch::join {
 // What stays true is told again in each hour, so that what has stopped can be forgotten.
 inline Window HourOf(Window window) { return window - window % WindowOf(3600 * kSecond); }
 
-// Whom a host calls shows in so many windows.
-inline constexpr Window kSettlingWindows = 2;
-
 struct Looks {
   void Encode(WireWriter& out) const {
     out.Fixed(stream);
     out.Signed(heard);
     out.Fixed<uint8_t>(gone);
-    out.Fixed<uint8_t>(settled);
     portrait.Encode(out);
   }
   // Throws Error.
   static Looks Decode(WireReader& in) {
-    return {in.Fixed<StreamId>(), in.Signed(), in.Fixed<uint8_t>() != 0, in.Fixed<uint8_t>() != 0,
-            Portrait::Decode(in)};
+    return {in.Fixed<StreamId>(), in.Signed(), in.Fixed<uint8_t>() != 0, Portrait::Decode(in)};
   }
 
   StreamId stream = 0;
-  Window heard = 0;      // It attended this window, and perhaps later ones.
-  bool gone = false;     // As in an Attendance.
-  bool settled = false;  // The portrait is of more than its first moments.
-  Portrait portrait;     // With the guises in which its calls were sighted, too.
+  Window heard = 0;   // It attended this window, and perhaps later ones.
+  bool gone = false;  // As in an Attendance.
+  Portrait portrait;  // With the guises in which its calls were sighted, too.
 };
 
 }  // namespace stitch::join

@@ -38,9 +38,15 @@ void Origins::Load(const Residue& residue) {
   for (const StreamId stream : roll_.Streams()) untold_.insert(stream);
 }
 
-void Origins::LoadLooks(std::string_view looks) {
-  for (WireReader in(looks); !in.done();) roll_.Add(Looks::Decode(in));
-  settled_roll_ = roll_;
+bool Origins::LoadLooks(std::string_view looks) {
+  bool lacked = false;
+  for (WireReader in(looks); !in.done();) {
+    const Looks one = Looks::Decode(in);
+    if (!roll_.Add(one)) continue;
+    settled_roll_.Add(one);
+    lacked = true;
+  }
+  return lacked;
 }
 
 std::optional<Looks> Origins::LooksOf(StreamId stream) const {

@@ -30,14 +30,8 @@ void Subtract(const TimeSpan& watch, std::vector<TimeSpan>& times) {
 
 }  // namespace
 
-bool Roll::Stream::Settled() const {
-  return std::ranges::any_of(portrait->names, [&](const Portrait::Traced& traced) {
-    return traced.since + kSettlingWindows <= heard + 1;
-  });
-}
-
 bool Roll::Stream::Add(Window window, Attendance attendance) {
-  const bool news = !Settled() || HourOf(heard) != HourOf(window) || gone != attendance.gone;
+  const bool news = HourOf(heard) != HourOf(window) || gone != attendance.gone;
   for (const TimeSpan& watch : attendance.watches) {
     const auto known = std::ranges::find(watches, watch.since, &TimeSpan::since);
     if (known != watches.end()) {
@@ -64,10 +58,14 @@ bool Roll::Stream::Add(Window window, Attendance attendance) {
   return true;
 }
 
-void Roll::Add(Looks looks) {
-  streams_.try_emplace(
-      looks.stream,
-      Stream{looks.heard, looks.gone, {}, std::make_shared<Portrait>(std::move(looks.portrait))});
+bool Roll::Add(const Looks& looks) {
+  Stream& stream = streams_[looks.stream];
+  if (!stream.portrait->guises.empty()) return false;
+  stream = {std::max(stream.heard, looks.heard),
+            looks.gone,
+            {},
+            std::make_shared<Portrait>(looks.portrait)};
+  return true;
 }
 
 std::vector<StreamId> Roll::Streams() const {
@@ -80,7 +78,7 @@ std::optional<Looks> Roll::LooksOf(StreamId stream) const {
   const auto found = streams_.find(stream);
   if (found == streams_.end()) return std::nullopt;
   const Stream& known = found->second;
-  return Looks{stream, known.heard, known.gone, known.Settled(), *known.portrait};
+  return Looks{stream, known.heard, known.gone, *known.portrait};
 }
 
 std::vector<StreamId> Roll::Add(Window window, std::string_view attendances) {

@@ -31,7 +31,8 @@ class Roll {
   // Throws Error.
   std::vector<StreamId> Add(Window window, std::string_view attendances);
   // Of a stream that another join has heard. Until it attends, it has watched nothing.
-  void Add(Looks looks);
+  // False if the roll knows it as a caller already.
+  bool Add(const Looks& looks);
 
   std::vector<StreamId> Streams() const;
   // Without its sightings. Nothing if it is forgotten.
@@ -48,7 +49,6 @@ class Roll {
   struct Stream {
     // Returns whether its Looks are news.
     bool Add(Window window, Attendance attendance);
-    bool Settled() const;
 
     Window heard = 0;
     bool gone = false;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "analysis/join/tree.h"
+
 namespace stitch::linking {
 
 Doubter::Doubter(Caution& caution, const join::Origins& origins)
@@ -9,7 +11,7 @@ Doubter::Doubter(Caution& caution, const join::Origins& origins)
   for (const Caution::Unread& unread : caution.unread) {
     if (unread.windows.empty()) continue;
     by_stream_[unread.stream] = &unread;
-    if (unread.stranger) stranger_ = &unread;
+    if (unread.stranger) strangers_.push_back(&unread);
     for (const Guise guise : unread.guises) by_guise_[guise].push_back(&unread);
   }
 }
@@ -28,9 +30,21 @@ bool Doubter::Doubts(const Skeleton& root, join::Lot lot, bool proven) {
       LooksTraced(root)) {
     return caution_.doubted_for_residue = true;
   }
-  if (stranger_ == nullptr && std::exchange(last_entered_, lot.stream) != lot.stream)
-    caution_.entered.insert(lot.stream);
+  if (std::exchange(last_entered_, lot.stream) != lot.stream) caution_.entered.insert(lot.stream);
   return false;
+}
+
+// One hop of each order is sample enough.
+void Doubter::NoteCalled(const Plan& plan) {
+  const auto is_callee = [](uint32_t tag) {
+    return tag == join::TagOf(tag / 3, join::Role::kCallee);
+  };
+  for (const Task& task : plan) {
+    for (const Order& order : task.orders) {
+      if (!order.of_requests.empty() && is_callee(order.of_requests[0].tag))
+        caution_.called.insert(order.lot.stream);
+    }
+  }
 }
 
 const Caution::Unread* Doubter::FindSuspect(const Skeleton& root, StreamId stream) {
@@ -50,7 +64,12 @@ const Caution::Unread* Doubter::FindSuspect(const Skeleton& root, StreamId strea
   const auto own = by_stream_.find(stream);
   if (own != by_stream_.end() && began < own->second->windows.back().end && LooksTraced(root))
     return own->second;
-  return caution_.entrances.contains(stream) ? nullptr : stranger_;
+  if (!caution_.strangers_callees.contains(stream)) return nullptr;
+  // Earlier roots count too, or its callees would become entrances while it starts.
+  const auto stranger = std::ranges::find_if(strangers_, [&](const Caution::Unread* one) {
+    return began < one->windows.back().end + kSkewWindows;
+  });
+  return stranger == strangers_.end() ? nullptr : *stranger;
 }
 
 bool Doubter::LooksTraced(const Skeleton& root) {

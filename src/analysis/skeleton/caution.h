@@ -12,6 +12,7 @@
 
 #include "analysis/graph/skeleton.h"
 #include "analysis/join/origins.h"
+#include "analysis/skeleton/plan.h"
 
 namespace stitch::linking {
 
@@ -26,8 +27,7 @@ struct Caution {
   };
 
   std::vector<Unread> unread;
-  // The streams that are known to take requests from outside. No stranger puts theirs in doubt.
-  absl::flat_hash_set<StreamId> entrances;
+  absl::flat_hash_set<StreamId> strangers_callees;  // The streams that a stranger may call.
   // Its residue may lack the calls of earlier windows.
   Window carried_from = 0;
   // With their tenures, which were presumed to end. The hops that this cut short may go on.
@@ -36,7 +36,8 @@ struct Caution {
   // The results. A link that has doubted a root is not final as it stands.
   std::set<uint64_t> doubted_for;  // Tenures.
   bool doubted_for_residue = false;
-  std::set<StreamId> entered;  // Those that took requests from outside, with no stranger about.
+  std::set<StreamId> entered;            // Those that took requests from outside,
+  absl::flat_hash_set<StreamId> called;  // and some of those that took calls.
 };
 
 // Applies a Caution to one run.
@@ -47,6 +48,7 @@ class Doubter {
   // For a root that is from outside by the records that were read. If it is `proven`, a host has
   // told of its client.
   bool Doubts(const Skeleton& root, join::Lot lot, bool proven);
+  void NoteCalled(const Plan& plan);
 
  private:
   // The records that may have its caller, or null.
@@ -57,7 +59,7 @@ class Doubter {
   const join::Origins& origins_;
   absl::flat_hash_map<Guise, std::vector<const Caution::Unread*>> by_guise_;
   absl::flat_hash_map<StreamId, const Caution::Unread*> by_stream_;
-  const Caution::Unread* stranger_ = nullptr;
+  std::vector<const Caution::Unread*> strangers_;
   std::optional<absl::flat_hash_set<Guise>> traced_;
   std::optional<StreamId> last_entered_;
 };

@@ -81,6 +81,7 @@ Plan Linker::Finish(std::span<const Bytes> letters, Excerpts& borrowed, Caution&
              {window, run.Visible(window), matcher_.servers(), suspects[window], doubter},
              options_.task_bytes, hands, plan);
   }
+  doubter.NoteCalled(plan);
   gatherer_.reset();
   frontier_ = run.windows.end;
   matcher_.Close(run);

@@ -75,11 +75,12 @@ TEST(Linker, AmongStrangersOnlyAHostThatHasBeenEnteredHasRequestsFromOutside) {
   Excerpts none;
   Caution calm;
   linker.Finish({}, none, calm);
+  EXPECT_THAT(calm.entered, ElementsAre(10));
   linker.Add(Pushed({5, 10}, WindowWith(HopBuilder("gateway", {8}))));
   linker.Add(Pushed({5, 20}, WindowWith(HopBuilder("store", {9}))));
   linker.Begin({1, 6}, false);
   Caution caution{.unread = {{.tenure = 3, .windows = {{1, 7}}, .stranger = true}},
-                  .entrances = {calm.entered.begin(), calm.entered.end()}};
+                  .strangers_callees = {20}};
   const Task task = linker.Finish({}, none, caution).at(0);
   EXPECT_EQ(task.requests, 2);
   EXPECT_THAT(task.origins, ElementsAre(std::pair(1, Origin::kUnknown)));

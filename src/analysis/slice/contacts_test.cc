@@ -107,6 +107,24 @@ TEST_F(Contacts, NorIsTheTimeUntilASlicerThatJoinsLateHasAllDefinitions) {
             ReadBatchHeader(batches[0]).begin + kDefinitionPeriod);
 }
 
+// After an upgrade, the windows in which the new slicer began are sealed already.
+TEST_F(Contacts, AnyOneWindowTellsWhomTheHostCalls) {
+  Sliced sliced = trace.At(5 * kSeconds).Slice();
+  sliced.windows = {sliced.windows.at(4)};
+  EXPECT_TRUE(Told(sliced).Calls(7, 5432));
+}
+
+TEST_F(Contacts, SoDoesAStreamThatSendsNothingAfterAnUpgrade) {
+  const std::vector<std::string> batches = trace.At(3 * kSeconds).Encode();
+  Slicer old(WindowOf(begin));
+  std::vector<SlicedWindow> windows;
+  for (const std::string& batch : std::span(batches).first(20)) old.Push(batch, windows);
+  windows.clear();
+  Slicer::Restore(old.Checkpoint(), Slicer::As::kAnotherRelease)->Truncate(windows);
+  const Told told{Sliced(windows)};
+  EXPECT_TRUE(told.Calls(7, 5432) && told.Calls(7, kAnyPort));
+}
+
 TEST_F(Contacts, EveryPodOfALargeNodeHasItsGuises) {
   constexpr uint8_t kPods = 110;
   for (uint8_t pod = 1; pod <= kPods; ++pod) {

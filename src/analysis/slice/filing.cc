@@ -64,9 +64,10 @@ void Filing::TakeOver(const carry::Carry& carry) {
   clock_offset_ = carry.clock_offset;
   next_ = carry.next_window;
   taken_over_ = carry.now;
-  // A stream that never sends again must still tell the join whose calls are missing.
+  // A stream that never sends again must still tell the join whose calls are missing. So its
+  // watch is not empty.
   stream_ = HashBytes(host_name_);
-  if (!host_name_.empty()) vigil_.Begin(std::max(carry.now + clock_offset_, StartOf(next_)));
+  if (!host_name_.empty()) vigil_.Begin(std::max(carry.now + clock_offset_ - 1, StartOf(next_)));
   for (const std::string& window : carry.windows) {
     WireWriter saved;
     saved.String(window);

@@ -386,7 +386,8 @@ void Index(const carry::Carry& carry, Taker& taker, Host& host) {
 void RecallContacts(const carry::Carry& carry, Host& host) {
   std::map<Id, const ThreadInfo*> processes;
   host.threads.ForEach([&](const Thread& thread) {
-    if (thread.info.traced) processes.try_emplace(thread.info.process, &thread.info);
+    if (thread.info.id != 0 && thread.info.traced)
+      processes.try_emplace(thread.info.process, &thread.info);
   });
   const BatchHeader header{
       .begin = carry.now, .clock_offset = carry.clock_offset, .host = carry.host};

@@ -24,16 +24,19 @@ std::string Encode(const Album::Page& page) {
   out.Fixed(kVersion);
   page.looks.Encode(out);
   out.Signed(page.entered);
+  out.Fixed<uint8_t>(page.called);
   return out.Take();
 }
 
 Album::Page Decode(std::string_view bytes) {
   WireReader in(bytes);
   ExpectVersion(in, kVersion, "a stream's looks");
-  return {join::Looks::Decode(in), in.Signed()};
+  return {join::Looks::Decode(in), in.Signed(), in.Fixed<uint8_t>() != 0};
 }
 
 }  // namespace
+
+bool Album::Page::IsEntrance(Window now) const { return entered >= now - kEntranceWindows; }
 
 std::string Album::Prefix() const {
   return fmt::format("stitch/looks/{:016x}/", view_.state().cluster());
@@ -94,9 +97,9 @@ void Album::Forget() {
   for (const pb::Tenure& tenure : view_.state().roster()) on_roster.insert(tenure.stream());
   const Window oldest = join::HourOf(view_.seal().sealed_before() - join::kRememberedWindows);
   std::erase_if(pages_, [&](const auto& one) {
-    const join::Looks& looks = one.second.looks;
-    const bool may_call = !looks.gone && !looks.portrait.guises.empty() && looks.heard >= oldest;
-    if (may_call || on_roster.contains(one.first)) return false;
+    const Page& page = one.second;
+    if ((page.MayCall() && page.looks.heard >= oldest) || on_roster.contains(one.first))
+      return false;
     unwritten_.insert(one.first);
     return true;
   });
@@ -104,7 +107,7 @@ void Album::Forget() {
 
 bool Album::Merge(Page told) {
   const auto [place, added] = pages_.try_emplace(told.looks.stream, Page{{told.looks.stream}});
-  auto& [looks, entered] = place->second;
+  auto& [looks, entered, called] = place->second;
   Portrait& known = looks.portrait;
   auto& [names, guises] = told.looks.portrait;
   // Each join may have seen others, so they add up. Those that all have dropped go with the hour.
@@ -115,11 +118,11 @@ bool Album::Merge(Page told) {
   if (names.empty() || told.looks.heard < looks.heard) names = known.names;
 
   const bool changed = added || new_hour || names != known.names || guises != known.guises ||
-                       told.looks.gone > looks.gone || told.looks.settled > looks.settled;
+                       told.looks.gone > looks.gone;
   known = std::move(told.looks.portrait);
   looks.heard = std::max(looks.heard, told.looks.heard);
   looks.gone |= told.looks.gone;
-  looks.settled |= told.looks.settled;
+  called |= told.called;
   entered = std::max(entered, told.entered);
   return changed;
 }
@@ -138,20 +141,20 @@ void Album::NoteEntered(StreamId stream, Window window) {
   entered = std::max(entered, window);
 }
 
-const join::Looks* Album::Find(StreamId stream) const {
-  const auto found = pages_.find(stream);
-  return found == pages_.end() ? nullptr : &found->second.looks;
+void Album::NoteCalled(StreamId stream) {
+  Page& page = pages_.try_emplace(stream, Page{{stream}}).first->second;
+  if (!std::exchange(page.called, true)) unwritten_.insert(stream);
 }
 
-bool Album::IsEntrance(StreamId stream, Window now) const {
+const Album::Page* Album::Find(StreamId stream) const {
   const auto found = pages_.find(stream);
-  return found != pages_.end() && found->second.entered >= now - kEntranceWindows;
+  return found == pages_.end() ? nullptr : &found->second;
 }
 
 std::string Album::Callers() const {
   WireWriter out;
   for (const auto& [stream, page] : pages_) {
-    if (!page.looks.gone && !page.looks.portrait.guises.empty()) page.looks.Encode(out);
+    if (page.MayCall()) page.looks.Encode(out);
   }
   return out.Take();
 }

@@ -17,8 +17,12 @@ namespace stitch::results {
 class Album {
  public:
   struct Page {
+    bool MayCall() const { return !looks.gone && !looks.portrait.guises.empty(); }
+    bool IsEntrance(Window now) const;
+
     join::Looks looks;
-    Window entered = 0;  // When it last took a request from outside.
+    Window entered = 0;   // When it last took a request from outside.
+    bool called = false;  // A traced host has been seen to call it.
   };
 
   Album(Loop& loop, MetaStore& meta, const ClusterView& view)
@@ -32,13 +36,13 @@ class Album {
   // Any number of encoded Looks. Throws Error.
   void Add(std::string_view looks);
   void NoteEntered(StreamId stream, Window window);
+  void NoteCalled(StreamId stream);
 
   // Until then it may lack any stream.
   bool read() const { return groups_read_ == kGroups; }
   bool stored() const { return unwritten_.empty() && next_write_ == 0; }
   // Null if no join has heard of it.
-  const join::Looks* Find(StreamId stream) const;
-  bool IsEntrance(StreamId stream, Window now) const;
+  const Page* Find(StreamId stream) const;
   // The encoded Looks of all whose servers make calls.
   std::string Callers() const;
 

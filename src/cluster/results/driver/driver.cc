@@ -153,7 +153,6 @@ void Driver::Start(const wire::StartRequest& residue) {
   request.set_window(position_.next);
   request.set_residue_end(start_.windows().end());
   request.set_cold(options_.cold);
-  if (options_.cold && residue.residue().empty()) request.set_looks(context_.album.Callers());
   *request.mutable_seam() = seam_;
   request.set_timeout_ns(patience_);
   const std::vector<std::string>& linkers = team_.linkers();

@@ -72,9 +72,8 @@ struct Surveyor : std::enable_shared_from_this<Surveyor> {
     reply.mutable_repeated()->Assign(survey.repeated().begin(), survey.repeated().end());
     reply.set_data_before(tail.data_before);
     if (const pb::Tenure* own = FindById(context.view.state().roster(), tenure)) {
-      const bool settled = tail.complete_before >= own->first_window() + join::kSettlingWindows;
       WireWriter out;
-      join::Looks{own->stream(), tail.data_before - 1, false, settled, portrait}.Encode(out);
+      join::Looks{own->stream(), tail.data_before - 1, false, portrait}.Encode(out);
       reply.set_looks(out.Take());
     }
     respond(Pack(reply));

@@ -10,11 +10,17 @@ namespace {
 
 // No stream ends there. So a step that presumes it is linked again, whatever becomes of the stream.
 constexpr uint64_t kNoEnd = UINT64_MAX;
-// A host that has opened a stream, and sent next to nothing for so long, is as if untraced.
+// A stranger that has been silent for so long is taken to call only where traced hosts do.
 constexpr Window kStrangerWindows = WindowOf(30 * kSecond);
 
 // No root from `next` on was called in an earlier window.
 Window EarliestCall(Window next) { return next - kHorizonWindows - kSkewWindows; }
+
+// No join has seen it at work, so nobody knows what its calls would look like.
+bool IsStranger(const Album::Page* page) {
+  return page == nullptr ||
+         (page->looks.portrait.guises.empty() && !page->called && page->entered == 0);
+}
 
 }  // namespace
 
@@ -57,20 +63,35 @@ void Unread::NotePushed(TenureId tenure, const wire::PushesReply::Tenure& told) 
     lacked.windows += std::exchange(lacked.presumed, {});
 }
 
-// Whether nobody knows what its calls look like.
-bool Unread::IsStranger(const pb::Tenure& tenure, Window now) const {
-  const join::Looks* looks = context_.album.Find(tenure.stream());
-  if (looks != nullptr && looks->settled) return false;
-  if (!context_.album.read()) return true;
-  const Window first = tenure.first_window();
-  const auto [complete_before, data_before] = context_.view.ProgressOf(tenure);
-  // One that is idle has no more to tell.
-  if (complete_before >= first + join::kSettlingWindows)
-    return data_before > (looks != nullptr ? looks->heard + 1 : 0);
-  // Those that the cluster began with were never untraced.
+bool Unread::MayCallAnyone(const pb::Tenure& stranger, Window now) const {
+  const Window first = stranger.first_window();
+  const Window silent_since = std::max(first, context_.view.ProgressOf(stranger).complete_before);
+  if (!context_.album.read() || now < silent_since + kStrangerWindows) return true;
+  // If it has been missing from the cluster's start, no call to its callees may ever have shown.
   const Window data_from = context_.catalogs.sealed.data_from();
-  return now < first + kStrangerWindows || data_from == 0 ||
-         first < data_from + join::kSettlingWindows;
+  return context_.album.Find(stranger.stream()) == nullptr &&
+         (data_from == 0 || first <= data_from + kSkewWindows);
+}
+
+// A stream that has ended is missing no more, though its host may go on calling. The roll sees to
+// that, but only if it has heard of the stream.
+std::string Unread::TakeLooks(const wire::Stretch& step) {
+  WireWriter out;
+  for (auto& [id, lacked] : lacked_) {
+    const pb::Tenure* tenure = FindById(context_.view.state().roster(), id);
+    if (tenure != nullptr) lacked.stream = tenure->stream();
+    if (lacked.told || (tenure != nullptr && tenure->ending() == pb::NOT_ENDED)) continue;
+    const Album::Page* page = context_.album.Find(lacked.stream);
+    if (IsStranger(page)) {
+      if (tenure != nullptr)
+        lacked.windows += AsInterval({WindowsOf(step).begin, step.read_before()});
+    } else if (page->MayCall()) {
+      page->looks.Encode(out);
+      lacked.told = true;
+    }
+  }
+  return !std::exchange(stepped_, true) && carried_from_ != 0 ? context_.album.Callers()
+                                                              : out.Take();
 }
 
 wire::Caution Unread::CautionFor(const wire::Stretch& step) {
@@ -79,29 +100,38 @@ wire::Caution Unread::CautionFor(const wire::Stretch& step) {
   AddLacks(step, {0, kEndOfTime});
   wire::Caution caution;
   caution.set_carried_from(carried_from_);
+  caution.set_looks(TakeLooks(step));
+  for (auto& [id, lacked] : lacked_) {
+    for (WindowSet* some : {&lacked.windows, &lacked.presumed})
+      *some -= AsInterval({0, EarliestCall(now)});
+  }
+  std::erase_if(lacked_, [](const auto& one) {
+    return one.second.windows.empty() && one.second.presumed.empty();
+  });
   bool strangers = false;
-  for (auto at = lacked_.begin(); at != lacked_.end();) {
-    const pb::Tenure* tenure = FindById(roster, at->first);
-    auto& [windows, presumed, end] = at->second;
-    for (WindowSet* some : {&windows, &presumed}) *some -= AsInterval({0, EarliestCall(now)});
-    if (tenure == nullptr || (windows.empty() && presumed.empty())) {
-      at = lacked_.erase(at);
-      continue;
-    }
-    ++at;
-    if (windows.empty()) continue;
+  bool anyone_is_called = false;
+  for (const auto& [id, lacked] : lacked_) {
+    const pb::Tenure* tenure = FindById(roster, id);
+    if (tenure == nullptr || lacked.windows.empty()) continue;
     wire::Caution::Unread& unread = *caution.add_unread();
     unread.set_tenure(tenure->id());
     unread.set_stream(LotStreamOf(*tenure));
-    for (const Interval run : windows) *unread.add_windows() = ToWire(AsRange(run));
-    if (const join::Looks* looks = context_.album.Find(tenure->stream()))
-      unread.mutable_guises()->Assign(looks->portrait.guises.begin(), looks->portrait.guises.end());
-    unread.set_stranger(IsStranger(*tenure, now));
-    strangers |= unread.stranger();
+    for (const Interval run : lacked.windows) *unread.add_windows() = ToWire(AsRange(run));
+    const Album::Page* page = context_.album.Find(tenure->stream());
+    if (IsStranger(page)) {
+      unread.set_stranger(strangers = true);
+      anyone_is_called |= MayCallAnyone(*tenure, now);
+    } else {
+      const std::vector<Guise>& guises = page->looks.portrait.guises;
+      unread.mutable_guises()->Assign(guises.begin(), guises.end());
+    }
   }
   if (!strangers) return caution;
   for (const pb::Tenure& tenure : roster) {
-    if (context_.album.IsEntrance(tenure.stream(), now)) caution.add_entrances(LotStreamOf(tenure));
+    const Album::Page* page = context_.album.Find(tenure.stream());
+    if (page != nullptr && page->IsEntrance(now)) continue;
+    if (anyone_is_called || (page != nullptr && page->called))
+      caution.add_strangers_callees(LotStreamOf(tenure));
   }
   return caution;
 }
@@ -110,10 +140,12 @@ void Unread::NoteLinked(const wire::LinkReply& reply, wire::Stretch& step) {
   const Window end = step.read_before();
   for (const TenureId tenure : reply.doubted_for()) AddLack(step, tenure, {end - 1, end}, kNoEnd);
   if (reply.doubted_for_residue()) step.set_unfit(true);
-  context_.album.Add(reply.looks());
+  Album& album = context_.album;
+  album.Add(reply.looks());
   for (const pb::Tenure& tenure : context_.view.state().roster()) {
-    if (std::ranges::binary_search(reply.entered(), LotStreamOf(tenure)))
-      context_.album.NoteEntered(tenure.stream(), end);
+    const StreamId lots = LotStreamOf(tenure);
+    if (std::ranges::binary_search(reply.entered(), lots)) album.NoteEntered(tenure.stream(), end);
+    if (std::ranges::binary_search(reply.called(), lots)) album.NoteCalled(tenure.stream());
   }
 }
 

@@ -28,14 +28,18 @@ class Unread {
     // These were read as they would be if the tenure ended before that batch.
     WindowSet presumed;
     uint64_t presumed_end = 0;
+    StreamId stream = 0;
+    bool told = false;  // By TakeLooks.
   };
 
   void AddLacks(const wire::Stretch& stretch, WindowRange within);
-  bool IsStranger(const pb::Tenure& tenure, Window now) const;
+  std::string TakeLooks(const wire::Stretch& step);
+  bool MayCallAnyone(const pb::Tenure& stranger, Window now) const;
 
   Context& context_;
   std::map<TenureId, Lacked> lacked_;
   Window carried_from_ = 0;  // As in a Caution.
+  bool stepped_ = false;
 };
 
 }  // namespace stitch::results

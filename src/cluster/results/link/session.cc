@@ -56,8 +56,9 @@ void AddHeads(Heads heads, std::span<const Bytes> others, std::vector<Entry>& en
 }
 
 linking::Caution CautionOf(const wire::Caution& told) {
-  linking::Caution caution{.entrances = {told.entrances().begin(), told.entrances().end()},
-                           .carried_from = told.carried_from()};
+  linking::Caution caution{
+      .strangers_callees = {told.strangers_callees().begin(), told.strangers_callees().end()},
+      .carried_from = told.carried_from()};
   for (const wire::Caution::Unread& unread : told.unread()) {
     std::vector<WindowRange> windows;
     for (const wire::Range& range : unread.windows()) windows.push_back(FromWire(range));
@@ -74,6 +75,8 @@ void TellResults(const linking::Caution& caution, wire::LinkReply& reply) {
   reply.mutable_doubted_for()->Assign(caution.doubted_for.begin(), caution.doubted_for.end());
   reply.set_doubted_for_residue(caution.doubted_for_residue);
   reply.mutable_entered()->Assign(caution.entered.begin(), caution.entered.end());
+  reply.mutable_called()->Assign(caution.called.begin(), caution.called.end());
+  std::ranges::sort(*reply.mutable_called());
 }
 
 }  // namespace
@@ -175,7 +178,6 @@ void Session::Restore(const Replies<wire::ReadReply>& replies) {
                                : linking::Carry::Divide(stored, options.seat);
     if (start.cold()) carry = carry.Acquaintances();
     linker->emplace(options, carry.residue.view());
-    if (!start.looks().empty()) (*linker)->origins().LoadLooks(start.looks());
     *held = std::move(carry.hops);
     const wire::Seam& seam = start.seam();
     if (seam.missed().empty() || seam.window() != start.window()) return;
@@ -266,6 +268,8 @@ void Session::BeginNext() {
   const bool alone = start_.linkers_size() == 1;
   const auto begin = [linker = linker_, step, alone] {
     for (linking::Arrival& one : std::exchange(step->arrivals, {})) (*linker)->Add(std::move(one));
+    step->caution.doubted_for_residue =
+        (*linker)->origins().LoadLooks(step->request.caution().looks());
     step->outbox = (*linker)->Begin(FromWire(step->request.windows()), step->request.everything());
     if (alone) step->Finish(**linker, {});
   };
