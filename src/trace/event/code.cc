@@ -15,7 +15,7 @@ constexpr size_t kStateSize = 5;
 constexpr auto kRedisErrors = std::to_array<std::string_view>(
     {"ERR",        "ASK",     "BUSY",     "CLUSTERDOWN", "CROSSSLOT", "EXECABORT", "LOADING",
      "MASTERDOWN", "MISCONF", "MOVED",    "NOAUTH",      "NOGROUP",   "NOPERM",    "NOREPLICAS",
-     "NOSCRIPT",   "OOM",     "READONLY", "TRYAGAIN",    "WRONGPASS", "WRONGTYPE"});
+     "NOSCRIPT",   "OOM",     "READONLY", "TRYAGAIN",    "WRONGPASS", "WRONGTYPE", "MAXCLIENTS"});
 
 std::string SqlState(uint32_t number) {
   std::string state(kStateSize, '0');

@@ -129,6 +129,9 @@ TEST(RedisOperations, OnlyKnownWordsAreTold) {
   server.Writes("-SECRET\r\n");
   EXPECT_EQ(server.operation, "other command");
   EXPECT_EQ(server.outcome, "refused: Redis error ERR");
+  server.Reads("*1\r\n$4\r\nPING\r\n");
+  server.Writes("-ERR max number of clients reached\r\n");
+  EXPECT_EQ(server.outcome, "failed: Redis error MAXCLIENTS");
 }
 
 }  // namespace

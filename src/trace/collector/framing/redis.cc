@@ -55,8 +55,8 @@ bool IsIncidental(std::string_view command, std::string_view text) {
 }
 
 Status StatusOfError(std::string_view error) {
-  const bool servers = IsAnyOf(error, {"BUSY", "CLUSTERDOWN", "LOADING", "MASTERDOWN", "MISCONF",
-                                       "NOREPLICAS", "OOM", "READONLY", "TRYAGAIN"});
+  const bool servers = IsAnyOf(error, {"BUSY", "CLUSTERDOWN", "LOADING", "MASTERDOWN", "MAXCLIENTS",
+                                       "MISCONF", "NOREPLICAS", "OOM", "READONLY", "TRYAGAIN"});
   return servers ? Status::kFailed : Status::kClientError;
 }
 
@@ -240,7 +240,10 @@ class Redis : public OrderedFramer {
     if (request && !outermost && line[0] != '$') return false;
     if (outermost) value.open = 1;
     if (outermost && line[0] == '-') {
-      const std::string_view error = line.substr(1, line.find(' ') - 1);
+      // A full server has no word of its own for that, so it gets that of its setting.
+      const std::string_view error = line.starts_with("-ERR max number of clients")
+                                         ? "MAXCLIENTS"
+                                         : line.substr(1, line.find(' ') - 1);
       value.status = StatusOfError(error);
       value.code = CodeOfRedis(error);
     }
