@@ -103,17 +103,15 @@ bool IsSound(std::string_view bytes) {
   }
 }
 
-uint32_t CountEvents(const std::vector<Event>& events) {
-  return std::ranges::count_if(events, [](const Event& event) { return event.type != Type::kGap; });
-}
-
 }  // namespace
 
 std::string EncodeBatch(const Batch& batch, KnownFiles& files) {
   for (const ObjectInfo& object : batch.objects) files.Learn(object);
   BatchHeader header = batch.header;
-  header.events = CountEvents(batch.events);
-  return Assemble(header, kBatchVersion, EncodeBody(batch, files));
+  uint32_t gaps = 0;
+  const std::string body = EncodeBody(batch, files, gaps);
+  header.events = batch.events.size() - gaps;
+  return Assemble(header, kBatchVersion, body);
 }
 
 std::string EncodeBatch(const Batch& batch) {

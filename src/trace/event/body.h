@@ -9,7 +9,8 @@
 
 namespace stitch {
 
-std::string EncodeBody(const Batch& batch, const KnownFiles& files);
+// Also counts its gap markers.
+std::string EncodeBody(const Batch& batch, const KnownFiles& files, uint32_t& gaps);
 
 // These need the header filled in, and throw Error.
 

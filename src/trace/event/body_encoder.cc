@@ -1,5 +1,7 @@
 // Parts a batch's events into markers and quiet ones, and writes who made each and when.
+#include <algorithm>
 #include <bit>
+#include <utility>
 
 #include "trace/event/body.h"
 #include "trace/event/columns.h"
@@ -16,12 +18,15 @@ constexpr Nanos TickOf(const Event& event) {
   return event.time >> std::countr_zero<uint64_t>(kTick);
 }
 
-// Whether the event is an exit that may be quiet.
-bool IsInertExit(const Event& event, const KnownFiles& files) {
-  const auto bit = [](Op op) { return uint32_t{1} << static_cast<int>(op) % 32; };
-  const uint32_t ops = bit(Op::kOther) | bit(Op::kFutexWake) |
-                       ((bit(Op::kRead) | bit(Op::kWrite)) & Mask(files.Has(event.object)));
-  return (ops & bit(event.op) & Mask(event.type == Type::kExit)) != 0;
+bool MayBeQuiet(const Event& exit, const KnownFiles& files) {
+  return IsTransfer(Type::kExit, exit.op) ? files.Has(exit.object)
+                                          : exit.op == Op::kOther || exit.op == Op::kFutexWake;
+}
+
+// But for its time.
+bool IsEntryOf(const Event& entry, const Event& exit) {
+  return ((KindOf(exit) ^ KindOf(entry) ^ static_cast<uint64_t>(Type::kExit)) |
+          (exit.object ^ entry.object) | static_cast<uint32_t>(entry.value) | entry.position) == 0;
 }
 
 // As far as a batch keeps them.
@@ -31,39 +36,38 @@ bool IsSame(const Event& a, const Event& b) {
          a.flags == b.flags && a.syscall == b.syscall;
 }
 
-enum Role : uint32_t { kMarker, kQuietEntry, kLoneExit, kPairedExit };
-
-struct Note {
-  uint32_t previous;  // Its thread's event before this one.
-  Role role;
-};
-
-constexpr uint32_t kNoEvent = UINT32_MAX;
+constexpr uint32_t kNone = UINT32_MAX;
 
 struct Thread {
-  uint32_t last = kNoEvent;
-  uint32_t quiet_events = 0;
-  uint32_t quiet_exits = 0;
-  uint32_t events = 0;
+  uint32_t last = kNone;  // Its last two events.
+  uint32_t before = kNone;
+  uint32_t row = 0;      // Of its last marker,
+  uint32_t run = 0;      // and since then.
   uint32_t markers = 0;  // Less those that are another's companions.
-  uint32_t run = 0;      // Since its last marker.
+  uint32_t quiet_exits = 0;
+};
+
+struct QuietExit {
+  uint32_t event;
+  uint32_t thread;
+  uint32_t previous;      // Its thread's event before it.
+  uint32_t before_entry;  // If that is quiet too, the one before that.
 };
 
 class Encoder {
  public:
-  std::string Encode(const Batch& batch, const KnownFiles& files) {
+  std::string Encode(const Batch& batch, const KnownFiles& files, uint32_t& gaps) {
     events_ = batch.events;
-    if (FindTiesAndTasks(batch.header)) SwapTasks();
-    Numbering<Id> ids;
-    ids.Number(
-        events_.size(), [events = events_](size_t i) { return events[i].thread; },
-        Room(thread_of_, events_.size()));
-    threads_.assign(ids.keys().size(), {});
-    Classify(files);
-    Separate();
-    Attach();
+    ids_ = {};
+    sets_ = {};
+    sets_.Of(0);
+    threads_.clear();
+    companions_.clear();
+    quiet_.assign(events_.size() / 64 + 1, 0);
+    gaps = Part(batch.header, files);
+    GroupByThread();
     WireWriter out;
-    WriteThreads(batch, ids, out);
+    WriteThreads(batch, out);
     WriteMarkers(batch.header, out);
     WriteQuietEvents(out);
     WriteTies(out);
@@ -71,159 +75,110 @@ class Encoder {
   }
 
  private:
-  void SwapTasks() {
-    swapped_.assign(events_.begin(), events_.end());
-    for (Event& event : swapped_) SwapIf(Mask(event.type == Type::kTask), event);
-    events_ = swapped_;
-  }
-
-  // Returns whether there is any task.
-  [[gnu::noinline]] bool FindTiesAndTasks(const BatchHeader& header) {
+  // Lists the markers and the quiet exits. An entry is a marker until its exit says otherwise.
+  // Returns the number of gaps.
+  [[gnu::noinline]] uint32_t Part(const BatchHeader& header, const KnownFiles& files) {
     const std::span events = events_;
-    uint32_t* tie = Room(tie_room_, events.size());
-    Nanos previous = header.begin / kTick;
-    Nanos disorder = 0;
-    bool tasks = false;
+    Row* const rows = Room(marker_room_, events.size());
+    QuietExit* quiet = Room(quiet_room_, events.size());
+    uint32_t count = 0, gaps = 0;
+    bool holes = false;
+    Nanos tick = header.begin / kTick, disorder = 0;
     for (uint32_t i = 0; i < events.size(); ++i) {
-      const Nanos step = TickOf(events[i]) - std::exchange(previous, TickOf(events[i]));
-      disorder |= step;
-      tasks |= events[i].type == Type::kTask;
-      *tie = i;
-      tie += step == 0;
+      const Event& event = events[i];
+      disorder |= TickOf(event) - std::exchange(tick, TickOf(event));
+      const uint32_t number = ids_.Of(event.thread, [&] { threads_.emplace_back(); });
+      Thread& thread = threads_[number];
+      const uint32_t previous = std::exchange(thread.last, i);
+      const uint32_t before = std::exchange(thread.before, previous);
+      uint32_t set = 0;
+      if (event.type != Type::kExit) {
+        gaps += event.type == Type::kGap;
+      } else if (MayBeQuiet(event, files) && thread.run == 0 && LeavesOnCpu(previous)) {
+        const bool paired =
+            event.op != Op::kFutexWake && IsEntryOf(events[previous], event) && LeavesOnCpu(before);
+        *quiet++ = {i, number, previous, paired ? before : kNone};
+        ++thread.quiet_exits;
+        MarkQuiet(i);
+        if (paired) {
+          MarkQuiet(previous);
+          thread.run = rows[thread.row].run.bits + QuietRun::Of(1).bits;
+          --thread.markers;
+          rows[thread.row].event = kNone;
+          holes |= thread.row + 1 != count;
+          count -= thread.row + 1 == count;
+        }
+        thread.run =
+            (thread.run + QuietRun::Of(1).bits) | (event.op == Op::kWrite) * QuietRun::kWrote;
+        continue;
+      } else if (IsTransfer(event.type, event.op) && companions_.size() + 1 < kMaxCompanions) {
+        Companions some = CompanionsAfter(events.subspan(i));
+        some.entry = i != 0 && previous == i - 1 && TickOf(events[previous]) == tick &&
+                     IsEntryOf(events[previous], event);
+        set = sets_.Of(std::bit_cast<uint64_t>(some), [&] { companions_.push_back(some); });
+        if (some.entry) {
+          thread.run = rows[--count].run.bits;
+          --thread.markers;
+        }
+        thread.last += some.events() - uint32_t{some.entry};
+      }
+      thread.row = count;
+      rows[count++] = {i, number, {std::exchange(thread.run, 0)}, set};
+      ++thread.markers;
+      i = thread.last;
     }
-    if (disorder < 0 || previous > header.progress / kTick) {
+    if (disorder < 0 || tick > header.progress / kTick)
       throw Error("an event's time is out of order");
-    }
-    ties_ = {tie_room_.data(), tie};
-    return tasks;
+    const auto is_hole = [](const Row& row) { return row.event == kNone; };
+    markers_ = {rows, holes ? std::remove_if(rows, rows + count, is_hole) : rows + count};
+    quiet_exits_ = {quiet_room_.data(), quiet};
+    return gaps;
   }
 
-  // Takes every event for a marker, and lists those that may be quiet exits. Then looks at those.
-  [[gnu::noinline]] void Classify(const KnownFiles& files) {
-    const std::span events = events_;
-    Note* const notes = Room(notes_, events.size());
-    Thread* const threads = threads_.data();
-    const uint32_t* const thread_of = thread_of_.data();
-    uint32_t* const exits = Room(index_room_, events.size());
-    uint32_t* exit = exits;
-    for (uint32_t i = 0; i < events.size(); ++i) {
-      Thread& thread = threads[thread_of[i]];
-      notes[i] = {std::exchange(thread.last, i), kMarker};
-      ++thread.events;
-      *exit = i;
-      exit += IsInertExit(events[i], files);
-    }
-    uint32_t* kept = exits;
-    for (const uint32_t i : std::span(exits, exit)) {
-      if (Quieten(i)) *kept++ = i;
-    }
+  // A thread's first event stays a marker, and so does one after a switch-out, which tells when the
+  // thread came back.
+  bool LeavesOnCpu(uint32_t event) const {
+    return event != kNone && events_[event].type != Type::kSwitchOut;
   }
 
-  // Makes this exit quiet if it can be, with its entry if that can be. A thread's first event stays
-  // a marker, and so does one after a switch-out, which tells when the thread came back.
-  bool Quieten(uint32_t i) {
-    const auto on_cpu = [&](uint32_t event) {
-      return event != kNoEvent && events_[event].type != Type::kSwitchOut;
-    };
-    Note* const notes = notes_.data();
-    const uint32_t previous = notes[i].previous;
-    if (!on_cpu(previous) || notes[previous].role != kMarker) return false;
-    const Event& exit = events_[i];
-    const Event& entry = events_[previous];
-    const uint64_t differences =
-        (KindOf(exit) ^ KindOf(entry) ^ static_cast<uint64_t>(Type::kExit)) |
-        (exit.object ^ entry.object) | static_cast<uint32_t>(entry.value) | entry.position |
-        (exit.op == Op::kFutexWake);
-    const bool paired = on_cpu(notes[previous].previous) && differences == 0;
-    notes[previous].role = paired ? kQuietEntry : kMarker;
-    notes[i].role = paired ? kPairedExit : kLoneExit;
-    Thread& thread = threads_[thread_of_[i]];
-    thread.quiet_events += 1 + paired;
-    ++thread.quiet_exits;
-    return true;
+  void MarkQuiet(uint32_t event) { quiet_[event / 64] |= uint64_t{1} << event % 64; }
+
+  // Of the first of `events`.
+  Companions CompanionsAfter(std::span<const Event> events) const {
+    if (events.size() < 2 || !IsSame(events[1], WholeFrameOf(events[0], events[1].syscall)))
+      return {};
+    // Very many endpoints must not fill the table.
+    const bool noted = events.size() > 2 && companions_.size() < kMaxCompanions / 2 &&
+                       IsSame(events[2], NoteOf(events[0], events[2].position));
+    return {false, true, events[1].syscall, noted ? events[2].position : 0};
   }
 
-  // Lists the markers in the order of time, and the quiet exits thread by thread.
-  [[gnu::noinline]] void Separate() {
+  [[gnu::noinline]] void GroupByThread() {
+    marker_starts_.clear();
     exit_starts_.clear();
-    uint32_t markers = 0;
-    uint32_t exits = 0;
-    for (Thread& thread : threads_) {
-      markers += thread.markers = thread.events - thread.quiet_events;
+    uint32_t markers = 0, exits = 0;
+    for (const Thread& thread : threads_) {
+      marker_starts_.push_back(std::exchange(markers, markers + thread.markers));
       exit_starts_.push_back(std::exchange(exits, exits + thread.quiet_exits));
     }
-    markers_ = {Room(marker_room_, markers + 1), markers};
-    exits_ = {Room(exit_room_, exits), exits};
+    Row* const rows = Room(exit_room_, exits);
+    QuietExit* const grouped = Room(grouped_room_, exits);
     std::vector<uint32_t> places = exit_starts_;
-    for (const uint32_t i : std::span(index_room_.data(), exits)) {
-      exit_room_[places[thread_of_[i]]++] = {i, thread_of_[i], {}};
+    for (const QuietExit& exit : quiet_exits_) {
+      const uint32_t place = places[exit.thread]++;
+      rows[place] = {exit.event, exit.thread, {}};
+      grouped[place] = exit;
     }
-    Row* marker = marker_room_.data();
-    const std::span events = events_;
-    Thread* const threads = threads_.data();
-    for (uint32_t i = 0; i < events.size(); ++i) {
-      const uint32_t quiet = Mask(notes_[i].role != kMarker);
-      const uint32_t thread = thread_of_[i];
-      const uint32_t run = threads[thread].run;
-      threads[thread].run =
-          ((run + QuietRun::Of(1).bits) | (events[i].op == Op::kWrite) * QuietRun::kWrote) & quiet;
-      *marker = {i, thread, {run}};
-      marker += quiet + 1;
-    }
+    exits_ = {rows, exits};
+    quiet_exits_ = {grouped, exits};
   }
 
-  // Takes the companions of reads and writes off the list of markers.
-  [[gnu::noinline]] void Attach() {
-    companions_.clear();
-    Numbering<uint64_t> numbers;
-    numbers.Of(0);
-    const Row* const end = markers_.data() + markers_.size();
-    Row* const first = marker_room_.data();
-    Row* kept = first;
-    for (const Row* row = first; row != end; ++row) {
-      const Event& event = events_[row->event];
-      Row marker = *row;
-      if (IsTransfer(event.type, event.op) && companions_.size() + 1 < kMaxCompanions) {
-        const Companions some =
-            CompanionsOf(marker, kept != first ? kept - 1 : nullptr, {row + 1, end});
-        marker.companions = numbers.Of(std::bit_cast<uint64_t>(some));
-        if (marker.companions > companions_.size()) companions_.push_back(some);
-        if (some.entry) marker.run = (--kept)->run;
-        row += some.events() - uint32_t{some.entry};
-        threads_[marker.thread].markers -= some.events();
-      }
-      *kept++ = marker;
-    }
-    markers_ = {first, kept};
-    marker_starts_.clear();
-    for (uint32_t start = 0; const Thread& thread : threads_)
-      marker_starts_.push_back(std::exchange(start, start + thread.markers));
-  }
-
-  Companions CompanionsOf(const Row& row, const Row* before, std::span<const Row> after) const {
-    const Event& exit = events_[row.event];
-    Companions some;
-    some.entry =
-        before != nullptr && row.run.empty() && IsSame(events_[before->event], EntryOf(exit));
-    if (after.empty() || !after[0].run.empty()) return some;
-    const Event& frame = events_[after[0].event];
-    if (!IsSame(frame, WholeFrameOf(exit, frame.syscall))) return some;
-    some.frame = true;
-    some.detail = frame.syscall;
-    // Very many endpoints must not fill the table.
-    if (after.size() < 2 || !after[1].run.empty() || companions_.size() >= kMaxCompanions / 2)
-      return some;
-    const Event& note = events_[after[1].event];
-    if (IsSame(note, NoteOf(exit, note.position))) some.note = note.position;
-    return some;
-  }
-
-  void WriteThreads(const Batch& batch, const Numbering<Id>& ids, WireWriter& out) const {
+  void WriteThreads(const Batch& batch, WireWriter& out) const {
     WireWriter table;
     WriteDefinitions(batch, table);
     table.Varint(threads_.size());
     for (size_t i = 0; i < threads_.size(); ++i) {
-      table.Varint(ids.keys()[i]);
+      table.Varint(ids_.keys()[i]);
       table.Varint(threads_[i].markers);
       table.Varint(threads_[i].run);
     }
@@ -246,67 +201,70 @@ class Encoder {
   }
 
   void WriteQuietEvents(WireWriter& out) {
-    const auto since_previous = [events = events_.data(), notes = notes_.data()](uint32_t i) {
-      return TickOf(events[i]) - TickOf(events[notes[i].previous]);
+    const auto ticks = [events = events_.data()](uint32_t from, uint32_t to) {
+      return TickOf(events[to]) - TickOf(events[from]);
     };
-    uint32_t* const entries = Room(index_room_, exits_.size());
+    const std::span exits = quiet_exits_;
+    QuietExit* const paired = quiet_room_.data();
     size_t count = 0;
-    for (const Row& row : exits_) {
-      entries[count] = notes_[row.event].previous;
-      count += notes_[row.event].role == kPairedExit;
+    for (const QuietExit& exit : exits) {
+      paired[count] = exit;
+      count += exit.before_entry != kNone;
     }
     WriteSmallNumbers(
-        count, [=](size_t i) { return since_previous(entries[i]); }, Texture::kNoisy, out);
+        count, [=](size_t i) { return ticks(paired[i].before_entry, paired[i].previous); },
+        Texture::kNoisy, out);
     WriteSmallNumbers(
-        exits_.size(), [=, rows = exits_](size_t i) { return since_previous(rows[i].event); },
+        exits.size(), [=](size_t i) { return ticks(exits[i].previous, exits[i].event); },
         Texture::kNoisy, out);
     EncodeLane(events_.data(), exits_, exit_starts_, {}, out);
   }
 
   // The order within each tick that has a quiet event and some other.
   void WriteTies(WireWriter& out) {
-    std::vector<uint32_t> order;
-    for (size_t i = 0; i < ties_.size();) {
-      const uint32_t begin = std::max(ties_[i], 1U) - 1;
-      uint32_t end = ties_[i++] + 1;
-      for (; i < ties_.size() && ties_[i] == end; ++i) ++end;
-      const std::span tick(notes_.data() + begin, end - begin);
-      if (tick.size() < 2 ||
-          std::ranges::none_of(tick, [](const Note& note) { return note.role != kMarker; })) {
-        continue;
-      }
-      if (tick.size() == 2) {
-        order.push_back(thread_of_[begin] > thread_of_[begin + 1]);
-      } else {
-        order.insert(order.end(), thread_of_.begin() + begin, thread_of_.begin() + end);
+    const std::span events = events_;
+    uint32_t* order = Room(order_room_, events.size());
+    size_t end = 0;
+    for (size_t word = 0; word < quiet_.size(); ++word) {
+      for (uint64_t bits = quiet_[word]; bits != 0; bits &= bits - 1) {
+        size_t begin = 64 * word + std::countr_zero(bits);
+        if (begin < end) continue;
+        const Nanos tick = TickOf(events[begin]);
+        end = begin + 1;
+        while (begin > 0 && TickOf(events[begin - 1]) == tick) --begin;
+        while (end < events.size() && TickOf(events[end]) == tick) ++end;
+        if (end - begin == 2) {
+          const Id first = events[begin].thread, second = events[begin + 1].thread;
+          *order++ = first != second && ids_.Of(first) > ids_.Of(second);
+        } else if (end - begin > 2) {
+          for (size_t i = begin; i < end; ++i) *order++ = ids_.Of(events[i].thread);
+        }
       }
     }
-    WriteVarints(order, Texture::kNoisy, out);
+    WriteVarints({order_room_.data(), order}, Texture::kNoisy, out);
   }
 
   std::span<const Event> events_;
-  std::vector<Event> swapped_;
-  std::span<const uint32_t> ties_;  // Events with the time of the one before.
   std::span<const Row> markers_;
   std::span<const Row> exits_;
+  std::span<const QuietExit> quiet_exits_;
+  Numbering<Id> ids_;
   std::vector<Thread> threads_;
   std::vector<uint32_t> marker_starts_;  // By thread.
   std::vector<uint32_t> exit_starts_;
+  Numbering<uint64_t> sets_;
   std::vector<Companions> companions_;
-  std::vector<Note> notes_;  // By event.
-  std::vector<uint32_t> thread_of_;
-  std::vector<uint32_t> tie_room_;
-  // The quiet exits in the order of time, and later the entries.
-  std::vector<uint32_t> index_room_;
-  std::vector<Row> marker_room_;
-  std::vector<Row> exit_room_;
+  std::vector<uint64_t> quiet_;  // A bit for each event.
+  std::vector<QuietExit> quiet_room_, grouped_room_;
+  std::vector<Row> marker_room_, exit_room_;
+  std::vector<uint32_t> order_room_;
 };
 
 }  // namespace
 
-std::string EncodeBody(const Batch& batch, const KnownFiles& files) {
+std::string EncodeBody(const Batch& batch, const KnownFiles& files, uint32_t& gaps) {
   thread_local Encoder encoder;
-  return encoder.Encode(batch, files);
+  return encoder.Encode(batch, files, gaps);
 }
 
 }  // namespace stitch

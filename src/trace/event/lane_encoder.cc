@@ -1,5 +1,8 @@
 #include "trace/event/lane_encoder.h"
 
+#include <array>
+#include <utility>
+
 #include "trace/event/columns.h"
 #include "trace/event/numbering.h"
 
@@ -25,6 +28,7 @@ struct Family {
   Majority object;
   Majority value;
   uint32_t track = 0;
+  std::array<uint32_t, kVariations> forms{};  // Their numbers, plus 1.
 };
 
 // Small values are errors, and 0 to 2. A key holds them biased, above the event's kind.
@@ -39,159 +43,116 @@ uint64_t FamilyKey(const Event& event, uint64_t companions) {
          uint64_t{biased & Mask(biased <= kValueBias + 2)} << kValueShift;
 }
 
-// Each loop here does one thing. A loop that looks a key up and then stores by the result would
-// make the next row's loads wait for that address.
+// As a row has them: see kSwapped.
+struct Places {
+  explicit Places(const Event& event) {
+    const uint32_t difference = (event.object ^ event.position) & Mask(event.type == Type::kTask);
+    object = event.object ^ difference;
+    position = event.position ^ difference;
+  }
+
+  uint32_t object, position;
+};
+
 class LaneEncoder {
  public:
-  LaneEncoder(const Event* events, std::span<const Row> rows) : events_(events), rows_(rows) {
-    thread_local std::vector<uint32_t> scratch;
-    uint32_t* next = Room(scratch, 6 * rows.size());
-    for (uint32_t** column : {&family_of_, &object_of_, &varies_, &list_, &chosen_, &forms_of_}) {
-      *column = std::exchange(next, next + rows.size());
-    }
-  }
+  LaneEncoder(const Event* events, std::span<const Row> rows) : events_(events), rows_(rows) {}
 
   void Encode(std::span<const uint32_t> starts, std::span<const Companions> companions,
               WireWriter& out) {
-    FindFamilies();
-    WireWriter values;
-    WriteVarints(ListValuesAndChoose(), Texture::kRepetitive, values);
-    WireWriter lists;
-    NumberObjects();
-    WriteVarints(ListObjects(starts.size()), Texture::kNoisy, lists);
-    lists.Raw(values.view());
-    WriteVarints(ListPositions(), Texture::kNoisy, lists);
-    WriteVarints(ListRuns(), Texture::kNoisy, lists);
-    FindForms({starts.begin(), starts.end()});
+    thread_local std::vector<uint32_t> scratch;
+    const size_t count = rows_.size();
+    uint32_t* const forms = Room(scratch, 5 * count);
+    const Lists first = {forms + count, forms + 2 * count, forms + 3 * count, forms + 4 * count};
+    Vote();
+    const Lists end = List(starts, forms, first);
     WriteTables(companions, out);
-    WriteSmallNumbers(
-        rows_.size(), [forms = forms_of_](size_t i) { return forms[i]; }, Texture::kRepetitive,
-        out);
-    out.Raw(lists.view());
+    WriteSmallNumbers(count, [=](size_t i) { return forms[i]; }, Texture::kRepetitive, out);
+    WriteVarints({first.objects, end.objects}, Texture::kNoisy, out);
+    WriteVarints({first.values, end.values}, Texture::kRepetitive, out);
+    WriteVarints({first.positions, end.positions}, Texture::kNoisy, out);
+    WriteVarints({first.runs, end.runs}, Texture::kNoisy, out);
   }
 
  private:
-  void FindFamilies() {
-    Numbering<uint64_t> numbering;
-    numbering.Number(
-        rows_.size(),
-        [events = events_, rows = rows_](size_t i) {
-          return FamilyKey(events[rows[i].event], rows[i].companions);
-        },
-        family_of_);
-    families_.resize(numbering.keys().size());
-    for (size_t i = 0; i < families_.size(); ++i) {
-      const uint64_t key = numbering.keys()[i];
-      families_[i].value.value = static_cast<uint32_t>(key >> kValueShift) - kValueBias;
-      families_[i].track = TrackOf(static_cast<Type>(key), static_cast<Op>(key >> 8));
-    }
+  struct Lists {
+    uint32_t *objects, *values, *positions, *runs;
+  };
+
+  [[gnu::always_inline]] Family& FamilyOf(const Event& event, uint32_t companions) {
+    return families_[keys_.Of(FamilyKey(event, companions), [&] { AddFamily(event); })];
+  }
+
+  [[gnu::noinline]] void AddFamily(const Event& event) {
+    families_.push_back({{Places(event).object},
+                         {static_cast<uint32_t>(event.value)},
+                         TrackOf(event.type, event.op)});
+  }
+
+  [[gnu::always_inline]] uint32_t NumberOf(Id object) {
+    return objects_.Of(object, [&] { predictions_.emplace_back(); });
+  }
+
+  void Vote() {
     for (size_t i = 0; i < rows_.size(); i += kRowsPerVote) {
       const Event& event = events_[rows_[i].event];
-      Family& family = families_[family_of_[i]];
-      family.object.Vote(event.object);
+      Family& family = FamilyOf(event, rows_[i].companions);
+      family.object.Vote(Places(event).object);
       family.value.Vote(event.value);
     }
   }
 
-  // Also chooses the rows that have a position, or an object other than their family's.
-  std::span<const uint32_t> ListValuesAndChoose() {
-    const std::span rows = rows_;
-    const Family* const families = families_.data();
-    uint32_t* listed = list_;
-    uint32_t* chosen = chosen_;
-    for (uint32_t i = 0; i < rows.size(); ++i) {
-      const Event& event = events_[rows[i].event];
-      const Family& family = families[family_of_[i]];
-      const uint32_t value = event.value;
-      const uint32_t other_value = value != family.value.value;
-      const uint32_t other_object = event.object != family.object.value;
-      const uint32_t wanted = (other_object | event.position) != 0;
-      varies_[i] = other_value * kValueListed | other_object * kObjectListed;
-      *listed = value;
-      listed += other_value;
-      *chosen = i;
-      chosen += wanted;
-    }
-    chosen_count_ = chosen - chosen_;
-    return {list_, listed};
-  }
-
-  void NumberObjects() {
-    objects_.Of(0);
-    objects_.Number(
-        chosen_count_,
-        [events = events_, rows = rows_, chosen = chosen_](size_t i) {
-          return events[rows[chosen[i]].event].object;
-        },
-        object_of_);
-  }
-
-  std::span<const uint32_t> ListObjects(size_t threads) {
-    std::vector<uint32_t> last_listed(threads);
-    uint32_t* listed = list_;
-    for (size_t i = 0; i < chosen_count_; ++i) {
-      const uint32_t row = chosen_[i];
-      const uint32_t object = object_of_[i];
-      const uint32_t other = varies_[row] & kObjectListed;
-      uint32_t& last = last_listed[rows_[row].thread];
-      const uint32_t repeated = other & (object == last);
-      last = Select(-other, object, last);
-      varies_[row] += repeated * (kObjectRepeated - kObjectListed);
-      *listed = object;
-      listed += other - repeated;
-    }
-    return {list_, listed};
-  }
-
-  std::span<const uint32_t> ListPositions() {
-    std::vector<uint32_t> predictions(objects_.keys().size() * kTracks);
-    uint32_t* listed = list_;
-    for (size_t i = 0; i < chosen_count_; ++i) {
-      const uint32_t row = chosen_[i];
-      const Event& event = events_[rows_[row].event];
-      uint32_t& prediction =
-          predictions[object_of_[i] * kTracks + families_[family_of_[row]].track];
-      const uint32_t placed = Mask(event.position != 0);
-      const uint32_t surprise = (event.position - prediction) & placed;
-      const uint32_t surprised = surprise != 0;
-      prediction = Select(placed, Predict(event.position, event.value), prediction);
-      varies_[row] |=
-          (kPositionPredicted & placed) - surprised * (kPositionPredicted - kPositionListed);
-      *listed = surprise;
-      listed += surprised;
-    }
-    return {list_, listed};
-  }
-
-  std::span<const uint32_t> ListRuns() {
-    uint32_t* listed = list_;
-    for (const Row& row : rows_) {
-      *listed = row.run.bits;
-      listed += !row.run.empty();
-    }
-    return {list_, listed};
-  }
-
-  // `places` has where each thread's forms begin.
-  void FindForms(std::vector<uint32_t> places) {
-    std::vector<uint32_t> known(families_.size() * kVariations);  // Numbers of forms, plus 1.
-    const std::span rows = rows_;
-    for (size_t i = 0; i < rows.size(); ++i) {
-      const uint32_t varies = varies_[i] | uint32_t{!rows[i].run.empty()} * kRunListed;
-      uint32_t& form = known[family_of_[i] * kVariations + varies];
+  // Returns the ends of the lists. `forms` are grouped by thread.
+  [[gnu::noinline]] Lists List(std::span<const uint32_t> starts, uint32_t* forms, Lists next) {
+    struct Thread {
+      uint32_t place;
+      uint32_t last_listed = 0;
+    };
+    std::vector<Thread> threads;
+    threads.reserve(starts.size());
+    for (const uint32_t start : starts) threads.push_back({start});
+    NumberOf(0);
+    for (const Row row : rows_) {
+      const Event& event = events_[row.event];
+      const auto [object, position] = Places(event);
+      const int32_t value = event.value;
+      Family& family = FamilyOf(event, row.companions);
+      Thread& thread = threads[row.thread];
+      const uint32_t other_value = static_cast<uint32_t>(value) != family.value.value;
+      const uint32_t other_object = object != family.object.value;
+      uint32_t varies = other_value * kValueListed | uint32_t{!row.run.empty()} * kRunListed;
+      *next.values = value;
+      next.values += other_value;
+      *next.runs = row.run.bits;
+      next.runs += !row.run.empty();
+      if ((other_object | position) != 0) {
+        const uint32_t number = NumberOf(object);
+        const uint32_t repeated = other_object & (number == thread.last_listed);
+        thread.last_listed = Select(-other_object, number, thread.last_listed);
+        varies |= other_object * kObjectListed + repeated * (kObjectRepeated - kObjectListed);
+        *next.objects = number;
+        next.objects += other_object - repeated;
+        if (position != 0) {
+          const uint32_t surprise = position - std::exchange(predictions_[number][family.track],
+                                                             Predict(position, value));
+          varies |= surprise != 0 ? kPositionListed : kPositionPredicted;
+          *next.positions = surprise;
+          next.positions += surprise != 0;
+        }
+      }
+      uint32_t& form = family.forms[varies];
       if (form == 0) [[unlikely]]
-        form = AddForm(i, varies);
-      forms_of_[places[rows[i].thread]++] = form - 1;
+        form = AddForm(event, row.companions, family, varies);
+      forms[thread.place++] = form - 1;
     }
+    return next;
   }
 
-  [[gnu::noinline]] uint32_t AddForm(size_t row, uint8_t varies) {
-    const Event& event = events_[rows_[row].event];
-    const Family& family = families_[family_of_[row]];
+  [[gnu::noinline]] uint32_t AddForm(const Event& event, uint16_t companions, const Family& family,
+                                     uint8_t varies) {
     if (event.type == Type::kTask) varies |= kSwapped;
-    forms_.push_back({event.type, event.op, event.flags, varies, event.syscall,
-                      static_cast<uint16_t>(rows_[row].companions),
-                      objects_.Of(family.object.value), static_cast<int32_t>(family.value.value)});
+    forms_.push_back({event.type, event.op, event.flags, varies, event.syscall, companions,
+                      NumberOf(family.object.value), static_cast<int32_t>(family.value.value)});
     return forms_.size();
   }
 
@@ -211,16 +172,10 @@ class LaneEncoder {
   const Event* events_;
   std::span<const Row> rows_;
   Numbering<Id> objects_;
+  std::vector<std::array<uint32_t, kTracks>> predictions_;  // By object.
+  Numbering<uint64_t> keys_;
   std::vector<Family> families_;
   std::vector<Form> forms_;
-  // Each of these has room for a number for each row.
-  uint32_t* family_of_ = nullptr;
-  uint32_t* varies_ = nullptr;
-  uint32_t* forms_of_ = nullptr;  // Grouped by thread.
-  uint32_t* chosen_ = nullptr;
-  uint32_t* object_of_ = nullptr;  // For each chosen row.
-  uint32_t* list_ = nullptr;       // The column in the making.
-  size_t chosen_count_ = 0;
 };
 
 }  // namespace

@@ -16,8 +16,7 @@ struct Row {
 };
 
 // `starts` has, for each thread, the number of rows of all earlier threads. `companions` is the
-// table that the rows refer to, from its second entry on. Steps of tasks must be swapped: see
-// kSwapped.
+// table that the rows refer to, from its second entry on.
 void EncodeLane(const Event* events, std::span<const Row> rows, std::span<const uint32_t> starts,
                 std::span<const Companions> companions, WireWriter& out);
 

@@ -10,32 +10,19 @@ namespace stitch::body {
 template <typename Key>
 class Numbering {
  public:
-  // Sets numbers[i] to the number of key_at(i).
-  template <typename KeyAt>
-  void Number(size_t count, KeyAt key_at, uint32_t* numbers) {
-    for (size_t i = 0; i < count;) {
-      const Slot* const slots = slots_.data();
-      const int shift = shift_;
-      for (; i < count; ++i) {
-        const Key key = key_at(i);
-        const Slot& slot = slots[Home(key, shift)];
-        if (slot.key != key || slot.number == kEmpty) [[unlikely]]
-          break;
-        numbers[i] = slot.number;
-      }
-      if (i == count) return;
-      numbers[i] = Of(key_at(i));
-      ++i;
-    }
+  // Calls `if_new` for a key's first use.
+  template <typename IfNew>
+  [[gnu::always_inline]] uint32_t Of(Key key, IfNew if_new) {
+    const Slot& slot = slots_[Home(key, shift_)];
+    if (slot.key == key && slot.number != kEmpty) [[likely]]
+      return slot.number;
+    const size_t known = keys_.size();
+    const uint32_t number = FindOrAdd(key);
+    if (number == known) if_new();
+    return number;
   }
-
   uint32_t Of(Key key) {
-    Slot& slot = Find(key);
-    if (slot.number != kEmpty) return slot.number;
-    slot = {key, static_cast<uint32_t>(keys_.size())};
-    keys_.push_back(key);
-    if (keys_.size() * kSlotsPerKey > slots_.size()) Grow();
-    return keys_.size() - 1;
+    return Of(key, [] {});
   }
 
   const std::vector<Key>& keys() const { return keys_; }
@@ -50,13 +37,22 @@ class Numbering {
     uint32_t number = kEmpty;
   };
 
-  static size_t Home(Key key, int shift) { return key * uint64_t{0x9e3779b97f4a7c15} >> shift; }
+  static size_t Home(Key key, int64_t shift) { return key * uint64_t{0x9e3779b97f4a7c15} >> shift; }
 
   Slot& Find(Key key) {
     size_t at = Home(key, shift_);
     while (slots_[at].number != kEmpty && slots_[at].key != key)
       at = (at + 1) & (slots_.size() - 1);
     return slots_[at];
+  }
+
+  [[gnu::noinline]] uint32_t FindOrAdd(Key key) {
+    Slot& slot = Find(key);
+    if (slot.number != kEmpty) return slot.number;
+    slot = {key, static_cast<uint32_t>(keys_.size())};
+    keys_.push_back(key);
+    if (keys_.size() * kSlotsPerKey > slots_.size()) Grow();
+    return keys_.size() - 1;
   }
 
   void Grow() {
@@ -66,7 +62,7 @@ class Numbering {
   }
 
   std::vector<Slot> slots_ = std::vector<Slot>(1 << kFirstBits);
-  int shift_ = 64 - kFirstBits;
+  int64_t shift_ = 64 - kFirstBits;
   std::vector<Key> keys_;
 };
 
