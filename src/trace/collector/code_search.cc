@@ -7,6 +7,8 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
+#include <cstring>
 #include <fstream>
 #include <set>
 #include <vector>
@@ -27,8 +29,7 @@ class Search {
  public:
   Search(const Words& words, const std::stop_token& stop) : stop_(stop), left_(words.size()) {
     for (const std::string& word : words) {
-      uint32_t start = 0;
-      for (const char letter : word.substr(0, kShortestSoughtWord)) start = Shift(start, letter);
+      const uint32_t start = StartAt(word.data());
       by_start_[start].push_back(word);
       starts_[SlotOf(start)] = true;
     }
@@ -41,33 +42,60 @@ class Search {
     constexpr size_t kBlock = 1 << 16, kOverlap = 32;
     if (std::error_code gone; done() || !fs::is_regular_file(path, gone)) return;
     std::ifstream file(path);
-    std::string text(kOverlap, 0);
+    std::string text(kOverlap + kBlock + 128, 0);
     while (file && !done()) {
-      text.erase(0, text.size() - kOverlap);
-      text.resize(kOverlap + kBlock, 0);
-      bytes_ += file.read(&text[kOverlap], kBlock).gcount();
-      Scan(std::string_view(text).substr(0, 2 * kOverlap + file.gcount()), kOverlap / 2);
+      text.copy(text.data(), kOverlap, kBlock);
+      const size_t count = file.read(&text[kOverlap], kBlock).gcount();
+      bytes_ += count;
+      std::fill_n(&text[kOverlap + count], kOverlap, 0);
+      Scan({text.data(), kOverlap + std::min(count + kOverlap, kBlock)}, kOverlap / 2);
     }
   }
 
  private:
-  static uint32_t Shift(uint32_t letters, char next) { return letters << 8 | (next | 0x20); }
+  static uint32_t StartAt(const char* text) {
+    static_assert(kShortestSoughtWord == sizeof(uint32_t));
+    uint32_t letters = 0;
+    std::memcpy(&letters, text, sizeof letters);
+    return letters | 0x20202020;
+  }
+
+  // A bit for each of 64 bytes, which is set for letters and a few marks.
+  static uint64_t LettersAt(const char* text) {
+    constexpr uint64_t kOnes = 0x0101010101010101, kGather = 0x0102040810204080;
+    uint64_t letters = 0;
+#pragma unroll
+    for (int at = 0; at < 64; at += 8) {
+      uint64_t bytes = 0;
+      std::memcpy(&bytes, text + at, sizeof bytes);
+      letters |= (bytes >> 6 & ~(bytes >> 7) & kOnes) * kGather >> 56 << at;
+    }
+    return letters;
+  }
 
   static size_t SlotOf(uint32_t start) { return start * 0x9e3779b1 >> 18; }
 
-  // For words that begin at least `margin` from both ends.
+  // For words that begin at least `margin` from both ends. It looks 64 bytes past the end.
   void Scan(std::string_view text, size_t margin) {
-    uint32_t start = 0;
-    for (size_t at = margin; at + margin < text.size() + kShortestSoughtWord; ++at) {
-      start = Shift(start, text[at]);
-      if (!starts_[SlotOf(start)]) [[likely]]
-        continue;
-      const auto alike = by_start_.find(start);
-      if (alike == by_start_.end()) continue;
-      left_ -= std::erase_if(alike->second, [&](const std::string& word) {
-        return StandsAt(text, at + 1 - kShortestSoughtWord, word) && found_.insert(word).second;
-      });
+    constexpr size_t kStride = 64 - kShortestSoughtWord + 1;
+    for (size_t first = margin; first + margin <= text.size(); first += kStride) {
+      uint64_t runs = LettersAt(&text[first]);
+      runs &= runs >> 1;
+      for (runs &= runs >> 2; runs != 0; runs &= runs - 1) {
+        const size_t at = first + std::countr_zero(runs);
+        const uint32_t start = StartAt(text.data() + at);
+        if (starts_[SlotOf(start)] && at + margin <= text.size()) [[unlikely]]
+          Try(start, text, at);
+      }
     }
+  }
+
+  void Try(uint32_t start, std::string_view text, size_t at) {
+    const auto alike = by_start_.find(start);
+    if (alike == by_start_.end()) return;
+    left_ -= std::erase_if(alike->second, [&](const std::string& word) {
+      return StandsAt(text, at, word) && found_.insert(word).second;
+    });
   }
 
   static bool StandsAt(std::string_view text, size_t at, std::string_view word) {
