@@ -5,6 +5,8 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
+#include <numeric>
 
 #include "trace/collector/stacks/table_sizes.h"
 
@@ -53,10 +55,26 @@ SymbolTable::SymbolTable(Dwfl_Module* module, int fd) : module_(module), fd_(fd)
     }
   }
   for (std::vector<Symbol>* symbols : {&functions_, &variables_}) {
-    std::ranges::sort(*symbols, {},
-                      [](const Symbol& one) { return std::pair(one.start, one.name); });
-    symbols->shrink_to_fit();
+    *symbols = Sorted(*symbols);
   }
+}
+
+// A large program has 100,000, in no order. They are spread evenly enough to be dealt into piles.
+std::vector<SymbolTable::Symbol> SymbolTable::Sorted(const std::vector<Symbol>& symbols) {
+  if (symbols.empty()) return {};
+  const auto [first, last] = std::ranges::minmax(symbols, {}, &Symbol::start);
+  const int shift = std::bit_width((last.start - first.start) / (symbols.size() + 1));
+  const auto pile_of = [&](const Symbol& one) { return (one.start - first.start) >> shift; };
+  std::vector<uint32_t> places(pile_of(last) + 2);
+  for (const Symbol& one : symbols) ++places[pile_of(one)];
+  std::partial_sum(places.begin(), places.end(), places.begin());
+  std::vector<Symbol> sorted(symbols.size());
+  for (const Symbol& one : symbols) sorted[--places[pile_of(one)]] = one;
+  for (size_t pile = 0; pile + 1 < places.size(); ++pile) {
+    std::ranges::sort(sorted.begin() + places[pile], sorted.begin() + places[pile + 1], {},
+                      [](const Symbol& one) { return std::pair(one.start, one.name); });
+  }
+  return sorted;
 }
 
 bool SymbolTable::ExportsAny(std::initializer_list<std::string_view> names) const {
@@ -64,7 +82,9 @@ bool SymbolTable::ExportsAny(std::initializer_list<std::string_view> names) cons
   ForEachSymbol(file_, SHT_DYNSYM, [&](const GElf_Sym& symbol, size_t section) {
     const char* name =
         symbol.st_shndx == SHN_UNDEF ? nullptr : elf_strptr(file_, section, symbol.st_name);
-    found |= name != nullptr && std::ranges::count(names, name) != 0;
+    // Most are of C++, and long.
+    found |=
+        name != nullptr && name[0] != '_' && std::ranges::count(names, std::string_view(name)) != 0;
   });
   return found;
 }

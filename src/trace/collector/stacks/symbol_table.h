@@ -28,6 +28,7 @@ class SymbolTable {
   std::optional<uint64_t> StartOfFunction(uint64_t address) const;
   std::optional<Match> VariableAt(uint64_t address) const { return Find(variables_, address); }
 
+  // No name may begin with `_`.
   bool ExportsAny(std::initializer_list<std::string_view> names) const;
 
   size_t MemoryBytes() const { return (functions_.size() + variables_.size()) * sizeof(Symbol); }
@@ -39,6 +40,7 @@ class SymbolTable {
     uint32_t name;  // An offset in the names, or in a stripped file libdw's index.
   };
 
+  static std::vector<Symbol> Sorted(const std::vector<Symbol>& symbols);
   static const Symbol* Covering(const std::vector<Symbol>& symbols, uint64_t address);
   std::optional<Match> Find(const std::vector<Symbol>& symbols, uint64_t address) const;
 
