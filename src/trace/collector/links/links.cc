@@ -11,6 +11,7 @@ namespace {
 
 // More requests than this with the same content say too little to be worth an event.
 constexpr size_t kMostTied = 8;
+static_assert(kMostTied < Bearers::kMostInHand);
 constexpr size_t kFarthestRead = 256;  // In events.
 constexpr Nanos kRemembered = 300 * kSecond;
 

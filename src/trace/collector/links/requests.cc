@@ -9,6 +9,26 @@ uint64_t KeyOf(Id process, uint64_t hash) { return hash + process; }
 
 }  // namespace
 
+void Bearers::Add(const InHand& request) {
+  if (in_hand.size() < kMostInHand) return in_hand.push_back(request);
+  if (!backlog) backlog = std::make_unique<decltype(backlog)::element_type>();
+  backlog->emplace_hint(backlog->end(), request.name.turn, request);
+}
+
+void Bearers::Remove(const RequestName& name) {
+  const auto found = std::ranges::find(in_hand, name, &InHand::name);
+  if (found == in_hand.end()) {
+    auto waiting = backlog->lower_bound(name.turn);
+    while (waiting->second.name != name) ++waiting;
+    backlog->erase(waiting);
+    return;
+  }
+  in_hand.erase(found);
+  if (!backlog || backlog->empty()) return;
+  in_hand.push_back(backlog->begin()->second);
+  backlog->erase(backlog->begin());
+}
+
 RequestName Requests::Begin(Id process, uint32_t turn, const Event& frame, const Marks& marks) {
   Client& client = clients_[frame.object];
   const RequestName name = {frame.object, static_cast<uint32_t>(frame.value), ++client.begun, turn};
@@ -17,10 +37,11 @@ RequestName Requests::Begin(Id process, uint32_t turn, const Event& frame, const
     return name;
   }
   ++open_;
-  client.open.push_back({name, process, marks});
+  if (name.stream != 0) End(name.socket, name.stream, frame.time);
+  (name.stream == 0 ? client.open.emplace_back() : client.streams[name.stream]) = {name, process,
+                                                                                   marks};
   for (size_t mark = 0; mark < kMarks; ++mark) {
-    if (marks[mark] != 0)
-      bearers_[KeyOf(process, marks[mark])].in_hand.push_back({name, frame.thread});
+    if (marks[mark] != 0) bearers_[KeyOf(process, marks[mark])].Add({name, frame.thread});
   }
   return name;
 }
@@ -31,7 +52,7 @@ void Requests::Retire(const Open& request, Nanos now) {
     if (request.marks[mark] == 0) continue;
     const auto found = bearers_.find(KeyOf(request.process, request.marks[mark]));
     Bearers& bearers = found->second;
-    bearers.in_hand.erase(std::ranges::find(bearers.in_hand, request.name, &Bearers::InHand::name));
+    bearers.Remove(request.name);
     if (IsId(mark)) {
       ++bearers.answered;
       bearers.last_answered = request.name;
@@ -45,19 +66,22 @@ void Requests::Retire(const Open& request, Nanos now) {
 void Requests::End(Id socket, uint32_t stream, Nanos now) {
   const auto client = clients_.find(socket);
   if (client == clients_.end()) return;
-  auto& open = client->second.open;
-  const auto found =
-      std::ranges::find(open, stream, [](const Open& one) { return one.name.stream; });
-  if (found == open.end()) return;
-  Retire(*found, now);
-  open.erase(found);
+  auto& [begun, open, streams] = client->second;
+  if (stream != 0) {
+    if (const auto found = streams.extract(stream)) Retire(found.mapped(), now);
+  } else if (!open.empty()) {
+    Retire(open.front(), now);
+    open.erase(open.begin());
+  }
 }
 
 void Requests::EndAll(Id socket, Nanos now) {
   const auto client = clients_.find(socket);
   if (client == clients_.end()) return;
   for (const Open& request : client->second.open) Retire(request, now);
+  for (const auto& [stream, request] : client->second.streams) Retire(request, now);
   client->second.open.clear();
+  client->second.streams.clear();
 }
 
 void Requests::Forget(Id socket, Nanos now) {
@@ -79,7 +103,8 @@ Bearers* Requests::Find(Id process, uint64_t hash) {
 
 bool Requests::HasOpen(Id socket) const {
   const auto client = clients_.find(socket);
-  return client != clients_.end() && !client->second.open.empty();
+  return client != clients_.end() &&
+         !(client->second.open.empty() && client->second.streams.empty());
 }
 
 uint32_t Requests::Later(const RequestName& name) const {

@@ -1,10 +1,12 @@
 // The requests that each process has in hand or has lately answered, by their marks.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <deque>
+#include <memory>
 
 #include "trace/collector/links/marks.h"
 #include "trace/event/event.h"
@@ -28,8 +30,15 @@ struct Bearers {
     uint32_t calls = 0;  // That were linked to it by this mark.
   };
 
+  static constexpr size_t kMostInHand = 16;
+
+  void Add(const InHand& request);
+  void Remove(const RequestName& name);
+
   absl::InlinedVector<InHand, 1> in_hand;  // The oldest first.
-  uint32_t answered = 0;                   // Lately. Only ids are kept so.
+  // The rest, by turn. An overloaded server has thousands for one target.
+  std::unique_ptr<absl::btree_multimap<uint32_t, InHand>> backlog;
+  uint32_t answered = 0;  // Lately. Only ids are kept so.
   RequestName last_answered;
 };
 
@@ -67,7 +76,8 @@ class Requests {
   };
   struct Client {
     uint32_t begun = 0;
-    absl::InlinedVector<Open, 1> open;
+    absl::InlinedVector<Open, 1> open;  // Those with no stream.
+    absl::flat_hash_map<uint32_t, Open> streams;
   };
 
   void Retire(const Open& request, Nanos now);
