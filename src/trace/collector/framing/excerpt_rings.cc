@@ -37,11 +37,18 @@ const char* ExcerptRings::Find(uint16_t ring, uint32_t place) {
   const bool kept =
       own_bytes_ < ring_bytes_ && static_cast<int32_t>(place - state.excerpts_read) >= 0;
   if (!kept && std::atomic_ref(state.excerpts_head) - place > own_bytes_) return nullptr;
-  const char* at =
-      excerpts_.as<char>() + ring * (own_bytes_ + EXCERPT_RING_SLACK) + (place & (own_bytes_ - 1));
-  // Another CPU wrote the excerpts, and those of the next transfers follow this one.
-  for (size_t ahead = 512; ahead < 768; ahead += 64) __builtin_prefetch(at + ahead);
-  return at;
+  return InOwnMemory(ring, place);
+}
+
+const char* ExcerptRings::InOwnMemory(uint16_t ring, uint32_t place) const {
+  return excerpts_.as<char>() + ring * (own_bytes_ + EXCERPT_RING_SLACK) +
+         (place & (own_bytes_ - 1));
+}
+
+void ExcerptRings::Prefetch(const Event& event) const {
+  const bool copied = event.type == Type::kFrame && (event.flags & EXCERPT_NONE) == 0;
+  const char* at = InOwnMemory(copied ? event.syscall : 0, copied ? event.value : 0);
+  for (size_t line = 0; line < 256; line += 64) __builtin_prefetch(at + line);
 }
 
 std::optional<ExcerptRings::Taken> ExcerptRings::Take(const Event& event, const Event& before) {

@@ -32,7 +32,11 @@ class ExcerptRings {
   // Gives the kernel the room of all that it has written. Returns whether a ring was filling fast.
   bool Release();
 
+  // For any event, a little before it may be taken.
+  void Prefetch(const Event& event) const;
+
  private:
+  const char* InOwnMemory(uint16_t ring, uint32_t place) const;
   // Null if it has been overwritten.
   const char* Find(uint16_t ring, uint32_t place);
 

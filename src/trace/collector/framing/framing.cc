@@ -76,22 +76,7 @@ class Framers : public Extension {
     notes_.book().KeepIn(harvest.book_folder);
     events_ = std::move(harvest.room);
     events_.clear();
-    for (const Event& event : harvest.events) {
-      if (event.type == Type::kFrame) {
-        Frame(event, &event == harvest.events.data() ? event : (&event)[-1]);
-        continue;
-      }
-      if (event.type == Type::kServes && !links_.Admit(event, events_)) [[unlikely]]
-        continue;
-      events_.push_back(event);
-      if (!held_.empty() && event.op == Op::kWrite && event.type == Type::kExit) [[unlikely]]
-        ReleaseLink(event);
-      if (event.op == Op::kClose && event.type == Type::kExit) NoteClose(event);
-      if (event.type == Type::kState) [[unlikely]]
-        NoteReport(event);
-      if (MayEndReply(event) && event.object != 0) [[unlikely]]
-        MarkEndOfReply(events_.back());
-    }
+    PassAll(harvest.events);
     harvest.events = harvest.room = std::move(events_);
     harvest.lost[static_cast<size_t>(Loss::kRingFull)] += std::exchange(missed_, 0);
     harvest.hurry |= rings_->Release();
@@ -103,6 +88,59 @@ class Framers : public Extension {
   BlindSet blind() const override { return unread_tls_.blind(); }
 
  private:
+  // Whether Pass would do more than copy it, while nothing is held. Types come in no pattern, so
+  // this takes no branch.
+  static bool MayMatter(const Event& event) {
+    enum : uint8_t { kNever, kAlways, kIfZero };
+    static constexpr auto kWhen = [] {
+      std::array<std::array<uint8_t, 32>, 32> when{};
+      for (const Type type : {Type::kFrame, Type::kServes, Type::kState})
+        when[static_cast<size_t>(type)].fill(kAlways | kIfZero);
+      auto& exits = when[static_cast<size_t>(Type::kExit)];
+      exits[static_cast<size_t>(Op::kClose)] = kAlways | kIfZero;
+      exits[static_cast<size_t>(Op::kRead)] = kIfZero;
+      return when;
+    }();
+    const uint8_t when = kWhen[static_cast<size_t>(event.type)][static_cast<size_t>(event.op) % 32];
+    return ((when >> int{event.value == 0} & 1) | int{event.syscall == sys::shutdown}) != 0;
+  }
+
+  // The list of those that matter lets it fetch their bytes ahead, which another CPU has written.
+  void PassAll(std::span<const Event> events) {
+    constexpr size_t kAhead = 4;
+    if (listed_.size() < events.size()) listed_.resize(events.size());
+    uint32_t* const listed = listed_.data();
+    size_t count = 0;
+    for (uint32_t at = 0; at < events.size(); ++at) {
+      listed[count] = at;
+      count += size_t{MayMatter(events[at])};
+    }
+    const Event* next = events.data();
+    const auto copy_until = [&](const Event* end) {
+      for (; !held_.empty() && next != end; ++next) Pass(*next);
+      events_.insert(events_.end(), std::exchange(next, end), end);
+    };
+    for (size_t one = 0; one < count; ++one) {
+      const Event& coming = events[listed[std::min(one + kAhead, count - 1)]];
+      connections_.prefetch(coming.object);
+      rings_->Prefetch(coming);
+      copy_until(&events[listed[one]]);
+      next->type == Type::kFrame ? Frame(*next, next == events.data() ? *next : next[-1])
+                                 : Pass(*next);
+      ++next;
+    }
+    copy_until(events.data() + events.size());
+  }
+
+  void Pass(const Event& event) {
+    if (event.type == Type::kServes && !links_.Admit(event, events_)) return;
+    events_.push_back(event);
+    if (!held_.empty() && event.op == Op::kWrite && event.type == Type::kExit) ReleaseLink(event);
+    if (event.op == Op::kClose && event.type == Type::kExit) NoteClose(event);
+    if (event.type == Type::kState) NoteReport(event);
+    if (MayEndReply(event) && event.object != 0) MarkEndOfReply(events_.back());
+  }
+
   void NoteClose(const Event& event) {
     const auto found = connections_.find(event.object);
     if (found == connections_.end()) return;
@@ -382,6 +420,7 @@ class Framers : public Extension {
   Report report_;
   UnreadTls unread_tls_;
   std::vector<Event> events_;
+  std::vector<uint32_t> listed_;
   uint64_t uncopied_ = 0;
   uint64_t missed_ = 0;  // Servers' transfers whose frames are lost, in this step.
   Nanos crowded_ = 0;    // Transfers until then may have found the ring of excerpts full.
