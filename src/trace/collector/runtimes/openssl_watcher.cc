@@ -50,7 +50,8 @@ bool OpenSslWatcher::Tend() {
 }
 
 bool OpenSslWatcher::Tend(uint32_t pid, Watched& watched, Nanos now) {
-  if (watched.program == 0 && now < watched.next_look) return true;
+  if (now < watched.next_look && (watched.program == 0 || now < watched.next_check)) return true;
+  watched.next_check = now + std::min((now - watched.began) / 4, kSecond);
   if (!IsRunning(pid)) {
     if (watched.program != 0) patience_.Ended(watched.program, now - watched.born, now);
     return false;

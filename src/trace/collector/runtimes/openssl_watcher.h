@@ -31,6 +31,7 @@ class OpenSslWatcher {
     Id process = 0;
     Nanos began = 0;
     Nanos next_look = 0;
+    Nanos next_check = 0;  // That it still runs.
     uint64_t program = 0;  // These two are 0 until it is seen to have the library.
     Nanos born = 0;
     uint64_t library_kib = 0;             // At the last look that settled all files.
