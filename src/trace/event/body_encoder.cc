@@ -86,6 +86,8 @@ class Encoder {
     Nanos tick = header.begin / kTick, disorder = 0;
     for (uint32_t i = 0; i < events.size(); ++i) {
       const Event& event = events[i];
+      __builtin_prefetch(
+          &events[std::min<size_t>(i + 48, events.size() - 1)]);  // Of earlier polls.
       disorder |= TickOf(event) - std::exchange(tick, TickOf(event));
       const uint32_t number = ids_.Of(event.thread, [&] { threads_.emplace_back(); });
       Thread& thread = threads_[number];

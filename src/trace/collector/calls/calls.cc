@@ -19,12 +19,17 @@ class Calls : public Extension {
     overlaps_.Begin(events);
     with_closes_.clear();
     size_t copied = 0;
+    uint64_t unseen = 0;
     for (size_t index = 0; index < events.size(); ++index) {
+      // An exit mostly follows its entry, and the processor foresees that better in one turn.
+      if (events[index].type == Type::kEnter) {
+        Enter(events[index], index);
+        if (index + 1 == events.size() || events[index + 1].type == Type::kEnter) continue;
+        ++index;
+      }
       Event& event = events[index];
-      harvest.unseen += omissions_.Before(event);
-      if (event.type == Type::kEnter) {
-        Enter(event, index);
-      } else if (event.type == Type::kExit) {
+      unseen += omissions_.Before(event);
+      if (event.type == Type::kExit) {
         if ((event.flags & FLAG_COUNTED) != 0)
           overtaken_.Mend(events.first(index + 1).subspan(copied));
         Exit(events, index);
@@ -37,6 +42,7 @@ class Calls : public Extension {
         CloseAll(event);
       }
     }
+    harvest.unseen += unseen;
     harvest.raced = std::exchange(raced_, false);
     if (with_closes_.empty()) return;
     with_closes_.insert(with_closes_.end(), events.begin() + copied, events.end());
