@@ -18,7 +18,11 @@ constexpr std::string_view kTerminate = "X\0\0\0\4"sv;
 // A connection's first messages have a length and one of these codes, and no letter.
 constexpr uint32_t kVersion3 = 3 << 16, kCancel = 80877102, kAskTls = 80877103, kAskGss = 80877104;
 
-bool IsAnyOf(char letter, std::string_view letters) { return letters.find(letter) != letters.npos; }
+[[gnu::always_inline]] inline bool IsAnyOf(char letter, std::string_view letters) {
+  bool found = false;
+  for (const char one : letters) found |= one == letter;
+  return found;
+}
 
 bool IsOpening(const Transfer& transfer) {
   const std::string_view head = transfer.head();
@@ -107,7 +111,7 @@ class Postgres : public OrderedFramer {
     if (!direction.in_body) {
       if (start.size() == 0) direction.position = cursor.position();
       if (const Got got = start.Fill(cursor, kHeaderBytes); got != Got::kAll) return got;
-      const uint32_t length = BigEndian(start.view().substr(1, 4));
+      const uint32_t length = BigEndian({&start.view()[1], 4});
       if (length < 4 || length >> 30 != 0) return Got::kHidden;
       if (reply && start.view()[0] == 'E' && start.Fill(cursor, 1 + length) == Got::kPart)
         return Got::kPart;

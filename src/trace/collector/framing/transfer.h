@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <cstring>
 #include <span>
 #include <string>
 #include <string_view>
@@ -88,8 +89,21 @@ template <size_t capacity>
 class Gathered {
  public:
   // Takes bytes until it has `wanted`, or is full.
-  Got Fill(Cursor& cursor, size_t wanted) {
+  [[gnu::always_inline]] Got Fill(Cursor& cursor, size_t wanted) {
     wanted = std::min(wanted, capacity);
+    const std::string_view visible = cursor.Visible();
+    if (size_ != 0 || visible.size() <= wanted - 1) return FillInParts(cursor, wanted);
+    std::memcpy(bytes_.data(), visible.data(), wanted);
+    size_ = cursor.Advance(wanted);
+    return Got::kAll;
+  }
+
+  std::string_view view() const { return {bytes_.data(), size_}; }
+  size_t size() const { return size_; }
+  void Clear() { size_ = 0; }
+
+ private:
+  Got FillInParts(Cursor& cursor, size_t wanted) {
     while (size_ < wanted) {
       if (cursor.done()) return Got::kPart;
       const size_t count = cursor.Visible().copy(bytes_.data() + size_, wanted - size_);
@@ -99,11 +113,6 @@ class Gathered {
     return Got::kAll;
   }
 
-  std::string_view view() const { return {bytes_.data(), size_}; }
-  size_t size() const { return size_; }
-  void Clear() { size_ = 0; }
-
- private:
   std::array<char, capacity> bytes_{};
   uint8_t size_ = 0;
 };

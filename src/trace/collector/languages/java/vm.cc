@@ -48,7 +48,7 @@ JavaVm::JavaVm(const Running& process, int release) : memory_(process.memory), r
 
 uint64_t JavaVm::Offset(std::string_view field) const {
   for (const auto name : std::views::split(field, ' ')) {
-    const auto found = offsets_.find(std::string(name.begin(), name.end()));
+    const auto found = offsets_.find(absl::string_view(name.data(), name.size()));
     if (found != offsets_.end()) return found->second;
   }
   throw Error("its tables lack {}", field);
