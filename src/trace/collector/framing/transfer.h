@@ -4,7 +4,6 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
-#include <cstring>
 #include <span>
 #include <string>
 #include <string_view>
@@ -93,7 +92,7 @@ class Gathered {
     wanted = std::min(wanted, capacity);
     const std::string_view visible = cursor.Visible();
     if (size_ != 0 || visible.size() <= wanted - 1) return FillInParts(cursor, wanted);
-    std::memcpy(bytes_.data(), visible.data(), wanted);
+    visible.copy(bytes_.data(), wanted);
     size_ = cursor.Advance(wanted);
     return Got::kAll;
   }

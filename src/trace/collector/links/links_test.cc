@@ -72,6 +72,18 @@ TEST_F(Echo, AnIdCountsOnlyOnceItHasAgreed) {
   EXPECT_EQ(Call(Trace(1, 9)), kNobody);
 }
 
+TEST_F(Echo, TheLastOfABacklogIsStillFound) {
+  PassSomeOn();
+  for (stream = 1; stream <= 100; ++stream) Ask(kB, {}, "/orders");
+  for (int turn = 1; turn < 100; ++turn) {
+    stream = turn * 37 % 101;
+    Reply(kB);
+  }
+  stream = 0;
+  EXPECT_EQ(Call({}, "/orders"), Named(kB, Witness::kContent));
+  EXPECT_EQ(last.value, 100 * 37 % 101);
+}
+
 TEST_F(Echo, ATargetThatNeverVariesIsNoSignOfBeingPassedOn) {
   for (int request = 0; request < 10; ++request) {
     Ask(kA, {}, "/");
