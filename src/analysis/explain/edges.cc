@@ -10,6 +10,7 @@
 #include "analysis/explain/branches.h"
 #include "analysis/explain/computing.h"
 #include "analysis/explain/pools.h"
+#include "trace/event/syscall.h"
 
 namespace stitch {
 namespace {
@@ -140,11 +141,20 @@ class Edges {
     if (stay.work && wait.kind == Kind::kQueue && wait.doing == Kind::kSleep) {
       const std::map<Owner, double>& slower = InPlaceOfRest(LastTier(wait.route));
       if (!slower.empty()) return AddLike(stay, slower, stays);
+      if (Lingers(wait)) return stays.push_back({wait, std::nullopt, stay.felt, stay.amount});
     }
     const auto [known, added] = beyond_.try_emplace({LastTier(wait.route), wait.awaited});
     if (added && !wait.awaited.empty()) known->second = Beyond(LastTier(wait.route), wait.awaited);
     if (stay.work || known->second.empty()) return stays.push_back(stay);
     AddLike(stay, known->second, stays);
+  }
+
+  // Polls that time out for no request are a worker's wait for more on a connection that it keeps.
+  bool Lingers(const Owner& wait) const {
+    const std::string_view tier = LastTier(wait.route);
+    return (wait.syscall == sys::poll || wait.syscall == sys::ppoll) &&
+           now_.work.Of({tier, "", Kind::kSleep}) < kLeastOfAPool * now_.work.Under(tier) &&
+           FullPoolOf(tier, comparison_.all_range, comparison_.all_baseline);
   }
 
   static void AddLike(const Stay& stay, const std::map<Owner, double>& parts,

@@ -29,7 +29,7 @@ constexpr std::array<Forget, 9> kDetails = {
     [](Key& key) { key.holder = key.holder_pid = key.holder_inner_pid = key.holder_unit = 0; },
     [](Key& key) { key.lock = key.unit = 0; },
     [](Key& key) {
-      key.label = key.awaited = 0;
+      key.label = key.awaited = key.stack = key.holder_stack = 0;
       key.syscall = Segment::kNoSyscall;
       key.ahead = {};
     },

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 #include <set>
 #include <tuple>
 
@@ -250,6 +251,49 @@ void FollowAbandoned(const OpenHops& open, Profile& profile) {
   }
 }
 
+// A call that ended while it was still unread in a server's backlog has no hop there. It waited for
+// what those did that came through.
+void FollowIntoBacklogs(const Profile& baseline, Profile& profile) {
+  const auto slow = std::ranges::subrange(profile.bands.lower_bound(BandOf(kLeastHang / 2)),
+                                          profile.bands.end()) |
+                    std::views::values;
+  std::map<Place, std::map<Owner, Example>> backlogs;  // Each with the sum of its time.
+  std::map<Place, double> totals;
+  for (const OpenWait& wait : profile.open) {
+    if (wait.owner.kind == Kind::kQueue && wait.owner.endpoint.empty())
+      backlogs[PlaceOf(wait.owner)];
+  }
+  if (backlogs.empty()) return;
+  for (const Profile::Band& band : slow) {
+    for (auto [owner, ns, example, inferred] : band.rows) {
+      const auto backlog = backlogs.find(owner.felt.known() ? owner.felt : PlaceOf(owner));
+      if (backlog == backlogs.end()) continue;
+      owner.endpoint = {};
+      Example& sum = backlog->second[owner];
+      sum = {sum.ns + ns, example.ns > 0 ? example.id : sum.id};
+      totals[backlog->first] += ns;
+    }
+  }
+  for (Profile::Band& band : slow) {
+    for (const auto& row : std::exchange(band.rows, {})) {
+      const Owner& call = row.owner;
+      const Server server = ServerAt(profile, baseline, LastTier(call.route),
+                                     call.kind == Kind::kUnknown ? call.label : "")
+                                .value_or(Server());
+      const auto total = totals.find({server.tier, server.host, Kind::kQueue});
+      if (total == totals.end() || total->second < row.example.ns || total->second == 0) {
+        band.rows.push_back(row);
+        continue;
+      }
+      for (const auto& [owner, sum] : backlogs[total->first]) {
+        const auto part = static_cast<Nanos>(row.ns * (sum.ns / total->second));
+        const Example example = {sum.id != RequestId() ? part : 0, sum.id};
+        band.rows.emplace_back(owner, part, example, part).owner.endpoint = call.endpoint;
+      }
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<HangStart> HangStarts(const Period& period) {
@@ -295,6 +339,7 @@ std::vector<OpenWait> NewWaits(const Period& baseline, const Period& range) {
 
 Hang AddHungRequests(const Traffic& traffic, const Period& baseline, Period& range) {
   const OpenHops open(range);
+  FollowIntoBacklogs(baseline.profile, range.profile);
   FollowAbandoned(open, range.profile);
   std::vector<const OpenWait*> roots = open.Roots();
   std::erase_if(roots, [&](const OpenWait* root) {

@@ -64,9 +64,10 @@ struct Cause {
   std::optional<Client> holder_serves;
   Located where;
   Located holder_where;
-  Located ahead_where;  // At the owner's `ahead`.
-  Located seen;         // If the time is that of new processes: where their requests were.
-  std::string waiting;  // With no `operation`, that of a lock's waiter in an example.
+  Located ahead_where;      // At the owner's `ahead`.
+  Located seen;             // If the time is that of new processes: where their requests were.
+  std::string waiting;      // With no `operation`, that of a lock's waiter in an example.
+  std::string next_callee;  // Of a wait that names nothing: whom an example called after it.
   std::optional<CeasedCalls> ceased;
   bool by_a_job = false;  // It is a lock, whose holder serves no request.
   // These two are of the cause's own wait, or of the heaviest in `via`.

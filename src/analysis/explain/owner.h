@@ -57,6 +57,8 @@ struct BasicOwner {
   BasicPlace<Name> ahead{};  // For a lock, where its holder's own wait led.
   Name endpoint{};
   Name awaited{};  // The peer that the holder was waiting for, where no trail leads on.
+  Name stack{};    // These two are only of open hops: from the library's entry on.
+  Name holder_stack{};
 
   auto operator<=>(const BasicOwner&) const = default;
 };

@@ -4,6 +4,7 @@
 #include <ranges>
 #include <tuple>
 
+#include "analysis/explain/frames.h"
 #include "analysis/explain/request_adder.h"
 #include "analysis/explain/summary_tables.h"
 
@@ -66,6 +67,17 @@ const Segment& WaitOf(const Hop& hop) {
   const Segment& longest = *std::ranges::max_element(
       hop.segments, {}, [](const Segment& one) { return one.call == kNone ? one.duration : 0; });
   return longest.call == kNone && longest.duration > last.duration ? longest : last;
+}
+
+// The application's innermost few frames, and the one that they called.
+std::string_view AroundOwnCode(std::string_view stack) {
+  constexpr int kFrames = 4;
+  if (OwnFunction(stack).empty()) return "";
+  while (stack.starts_with(kForeignFrame) && Callers(stack).starts_with(kForeignFrame))
+    stack = Callers(stack);
+  std::string_view rest = stack;
+  for (int frame = 0; frame < kFrames; ++frame) rest = Callers(rest);
+  return stack.substr(0, stack.size() - rest.size());
 }
 
 void ReadTable(const TrafficTable& table, std::string_view endpoint, const SummaryTables& tables,
@@ -173,6 +185,8 @@ void Summary::AddOpenHop(Window window, const Hop& hop) {
   row.owner.route = tables.routes[tables.Route(0, hop.tier)];
   row.owner.task = 0;
   row.owner.endpoint = intern(EndpointName(hop.route));
+  row.owner.stack = intern(AroundOwnCode(StackAt(hop, wait.stack)));
+  row.owner.holder_stack = intern(AroundOwnCode(StackAt(hop, wait.holder_stack)));
   row.arrived.Add(HashOf(hop.link));
   if (wait.call != kNone) {
     row.owner.label = intern(EndpointText(hop.calls[wait.call].server));

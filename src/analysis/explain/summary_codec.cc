@@ -44,9 +44,9 @@ template <typename K>
     name(place->host);
     kind(place->kind);
   }
-  name(key.awaited);
+  for (auto* field : {&key.awaited, &key.stack, &key.holder_stack}) name(*field);
 }
-constexpr size_t kOptionalFields = 29;
+constexpr size_t kOptionalFields = 31;
 
 // So that kUnknown is 0.
 uint64_t Flipped(Kind kind) {

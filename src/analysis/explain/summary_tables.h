@@ -82,7 +82,9 @@ BasicOwner<To> Renamed(const BasicOwner<From>& owner, Rename&& rename) {
           place(owner.behind),
           place(owner.ahead),
           rename(owner.endpoint),
-          rename(owner.awaited)};
+          rename(owner.awaited),
+          rename(owner.stack),
+          rename(owner.holder_stack)};
 }
 
 // Of a few values that are at hand in registers.
@@ -115,8 +117,9 @@ inline uint64_t KeyOf(const Endpoint& server) {
   return HashOfFields(Pair(key.route, key.host), key.lock, Pair(key.label, key.thread),
                       Pair(key.tid, key.pid), Pair(key.holder, key.endpoint),
                       Pair(key.holder_tid, key.holder_pid), Pair(key.unit, key.holder_unit),
-                      key.holder_task, key.awaited, Pair(key.felt.tier, key.felt.host),
-                      Pair(key.behind.tier, key.behind.host), Pair(key.ahead.tier, key.ahead.host),
+                      key.holder_task, key.awaited, Pair(key.stack, key.holder_stack),
+                      Pair(key.felt.tier, key.felt.host), Pair(key.behind.tier, key.behind.host),
+                      Pair(key.ahead.tier, key.ahead.host),
                       Pair(Quad(key.kind, key.doing, key.reason, key.felt.kind),
                            Quad(key.behind.kind, key.ahead.kind, key.syscall, 0)));
 }

@@ -4,6 +4,7 @@
 
 #include "analysis/explain/branches.h"
 #include "analysis/explain/edges.h"
+#include "analysis/explain/frames.h"
 #include "analysis/explain/gains.h"
 #include "analysis/explain/shares.h"
 #include "analysis/explain/summary.h"
@@ -103,12 +104,17 @@ void NameFunctions(const Period& range, const Period& baseline, const std::vecto
     // Only traced threads are sampled, and they may be few of those that had a CPU.
     const bool crowd = owner.kind == Kind::kRunqueue && owner.holder.empty();
     const Place& ahead = owner.ahead;
-    cause.where = alone(own);
-    cause.holder_where = alone(locate(HasHolder(owner) && !crowd, owner, true));
+    // Where requests hang says more than where others got through.
+    const bool hangs = !cause.where.function.empty();
+    const auto add = [](Located& hung, const Located& sampled) {
+      if (hung.function.empty() || hung.function == sampled.function) hung = sampled;
+    };
+    add(cause.where, alone(own));
+    add(cause.holder_where, alone(locate(HasHolder(owner) && !crowd, owner, true)));
     cause.ahead_where = alone(locate(
         ahead.known(), {.route = ahead.tier, .host = ahead.host, .kind = ahead.kind}, false));
     // A lock or a pool is one cause, wherever its waiters or its workers were.
-    if (IsSync(owner.kind) || HasHolder(owner) || for_a_place) {
+    if (IsSync(owner.kind) || HasHolder(owner) || for_a_place || hangs) {
       causes.push_back(cause);
       continue;
     }
@@ -171,14 +177,31 @@ bool IsOfItsConvoy(const Cause& wait, const Cause& lock) {
          own.route == lock.owner.route && (own.host.empty() || own.host == lock.owner.host);
 }
 
-// Requests that were given up, or cut off, before a full pool's worker read them have no hop there.
-bool IsInItsBacklog(const Cause& call, const Cause& pool) {
-  return call.owner.kind == Kind::kUnknown && pool.pool && pool.pool->peer.empty() &&
-         call.server.tier == pool.pool->tier && kLongestConvoy * pool.ns >= call.ns &&
-         (pool.tier() != call.server.tier || pool.owner.host == call.server.host);
+// A worker that is idle, while the thread that feeds it has no CPU, tells of no holder.
+bool IsOfItsBacklog(const Cause& queue, const Cause& stall) {
+  return queue.owner.kind == Kind::kQueue && !HasHolder(queue.owner) &&
+         queue.owner.reason == Reason::kNone && stall.ns >= 2 * queue.ns &&
+         (stall.owner.kind == Kind::kRunqueue || stall.owner.kind == Kind::kThrottled) &&
+         queue.owner.route == stall.owner.route && queue.owner.host == stall.owner.host;
 }
 
-void JoinWhatIsOne(std::vector<Cause>& causes, bool (*is_part)(const Cause&, const Cause&)) {
+// On a busy machine, a thread that requests wait for may itself wait longer for a CPU than it
+// computes. That comes of the computing, if it is new and by itself outlasts any usual request.
+bool IsOfANewHold(const Cause& wait, const Cause& hold, const Profile& baseline) {
+  const Owner& held = hold.owner;
+  if (wait.owner.kind != Kind::kRunqueue || wait.caused < kNearlyAll * wait.ns ||
+      !IsSync(held.kind) || held.doing != Kind::kCpu || held.route != wait.owner.route ||
+      held.host != wait.owner.host || hold.ns < (1 - kNearlyAll) * wait.ns ||
+      hold.ns < baseline.latencies.Percentile(99.9))
+    return false;
+  return held.reason == Reason::kGarbageCollection ||
+         (!hold.holder_where.function.empty() &&
+          std::ranges::none_of(baseline.stacks, [&](std::string_view stack) {
+            return OwnFunction(stack) == hold.holder_where.function;
+          }));
+}
+
+void JoinWhatIsOne(std::vector<Cause>& causes, const auto& is_part) {
   for (size_t index = 0; index < causes.size(); ++index) {
     const Cause& wait = causes[index];
     const auto work =
@@ -196,9 +219,23 @@ void JoinWhatIsOne(std::vector<Cause>& causes, bool (*is_part)(const Cause&, con
   std::ranges::stable_sort(causes, std::greater(), &Cause::ns);
 }
 
+Located MostlyAt(const std::map<std::string_view, double>& stacks) {
+  std::map<std::string_view, double> functions;
+  for (const auto& [stack, ns] : stacks) functions[OwnFunction(stack)] += stack.empty() ? 0 : ns;
+  const std::string_view function = Leading(functions, 1 - kMostOfIt).value_or("");
+  Located where;
+  double most = 0;
+  for (const auto& [stack, ns] : stacks) {
+    if (function.empty() || OwnFunction(stack) != function || ns <= most) continue;
+    most = ns;
+    where = {.function = function, .stack = stack, .entry = LibraryEntry(stack)};
+  }
+  return where;
+}
+
 void CountOpenHops(const std::vector<OpenWait>& waits, Cause& cause) {
   const Owner& own = cause.owner;
-  std::map<std::string_view, double> asked;
+  std::map<std::string_view, double> asked, stacks, holder_stacks;
   for (const OpenWait& wait : waits) {
     const Owner& other = wait.owner;
     const bool same =
@@ -211,6 +248,13 @@ void CountOpenHops(const std::vector<OpenWait>& waits, Cause& cause) {
     cause.open_hops += wait.hops;
     cause.open_ns = std::max(cause.open_ns, wait.longest);
     asked[other.endpoint] += wait.ns;
+    stacks[other.stack] += wait.ns;
+    if (own.holder_tid == 0 || own.holder_tid == other.holder_tid)
+      holder_stacks[other.holder_stack] += wait.ns;
+  }
+  if (own.kind != Kind::kCpu && own.kind != Kind::kRunqueue) {
+    cause.where = MostlyAt(stacks);
+    if (HasHolder(own) && own.doing != Kind::kCpu) cause.holder_where = MostlyAt(holder_stacks);
   }
   const std::string_view operation = Leading(asked, kNearlyAll).value_or("");
   if (!operation.empty() && operation != own.endpoint) cause.operation = {operation};
@@ -343,7 +387,11 @@ Verdict Explain(const Traffic& traffic, Period range, const Period& baseline, do
   }
   const Bands around = {typical.parts.begin()->first, typical.parts.rbegin()->first};
   NameFunctions(range, baseline, {around, {slow.first_band()}}, verdict.causes);
-  for (const auto is_part : {IsWaitForItsCpu, IsOfItsCollection, IsOfItsConvoy, IsOfTheSameHolds})
+  JoinWhatIsOne(verdict.causes, [&](const Cause& wait, const Cause& hold) {
+    return IsOfANewHold(wait, hold, baseline.profile);
+  });
+  for (const auto is_part :
+       {IsWaitForItsCpu, IsOfItsCollection, IsOfItsConvoy, IsOfTheSameHolds, IsOfItsBacklog})
     JoinWhatIsOne(verdict.causes, is_part);
   verdict.causes.resize(std::min(verdict.causes.size(), kMaxCauses));
   PutWhatIsKnownFirst(verdict.hang, verdict.causes);
@@ -359,7 +407,6 @@ Verdict Explain(const Traffic& traffic, Period range, const Period& baseline, do
     if (!everyone) everyone.emplace(comparison.all_range.profile, 0);
     cause.by_a_job = everyone->IsHeldByAJob(cause.owner);
   }
-  if (verdict.hang.requests == 0) JoinWhatIsOne(verdict.causes, IsInItsBacklog);
   return verdict;
 }
 

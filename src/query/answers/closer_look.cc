@@ -80,6 +80,20 @@ bool IsNews(const Blocker& blocker) {
          (!blocker.endpoint.empty() && blocker.endpoint != blocker.victim);
 }
 
+std::string CalleeAfter(const Request& request, const Place& wait) {
+  const auto waited = [&](const Step& step) {
+    const Hop& hop = request.nodes[step.node].hop;
+    return step.behind == kNone && Place{hop.tier, hop.host, step.kind} == wait ? step.duration : 0;
+  };
+  const auto longest = std::ranges::max_element(request.path, {}, waited);
+  if (longest == request.path.end() || waited(*longest) == 0) return "";
+  for (const Segment& later :
+       std::span(request.nodes[longest->node].hop.segments).subspan(longest->segment)) {
+    if (later.call != kNone) return CalleeName(request, longest->node, later.call);
+  }
+  return "";
+}
+
 void LookAtTheWait(Results& results, const Extent& extent, const Request& example, Cause& cause) {
   std::optional<Place> wait = WaitOf(cause);
   if (!wait) return;
@@ -98,6 +112,8 @@ void LookAtTheWait(Results& results, const Extent& extent, const Request& exampl
   } else if (!cause.pool && wait->kind == cause.owner.kind && wait->tier == cause.tier() &&
              wait->kind != Kind::kLock) {
     cause.ceiling = FindCeiling(scene, *wait);
+    if (wait->kind == Kind::kWait && cause.owner.holder.empty() && cause.owner.label.empty())
+      cause.next_callee = CalleeAfter(example, *wait);
   }
 }
 

@@ -98,6 +98,13 @@ std::string Gloss(const Cause& cause) {
       return ", in SQLite's wait for a lock that another connection has";
     if (owner.kind == Kind::kLock && owner.lock == 0) return ", which is SQLite's lock";
   }
+  if (cause.open_hops > 0 && owner.kind == Kind::kWait && !HasHolder(owner) && !cause.ceased) {
+    if (cause.where.entry.find("Future") != std::string_view::npos)
+      return ", for tasks that never finish, as when their executor's own threads wait for more";
+    if (!cause.where.function.empty() && cause.where.entry.empty() && owner.lock != 0 &&
+        owner.label.find("PyThread_acquire_lock") != std::string_view::npos)
+      return ", at a lock that is never released";
+  }
   if (IsSync(owner.kind) && owner.reason == Reason::kNone &&
       (owner.holder == "VM Thread" || owner.label.ends_with("WaitBarrier::wait")))
     return ", in a pause of the whole JVM, as for a garbage collection";

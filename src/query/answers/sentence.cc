@@ -95,7 +95,10 @@ std::string What(const Cause& cause) {
   if (IsTheGil(owner)) return "waiting on Python's interpreter lock (the GIL)";
   if (owner.kind == Kind::kNetwork) return "waiting for their reply to leave";
   if (owner.kind == Kind::kUnknown && !owner.label.empty()) {
-    return fmt::format("waiting for {}, with no known cause", PeerText(owner.label, cause.server));
+    const std::string peer = PeerText(owner.label, cause.server);
+    return cause.open_hops > 0 && cause.server.tier.empty()
+               ? fmt::format("waiting for {}, which has not answered", peer)
+               : fmt::format("waiting for {}, with no known cause", peer);
   }
   if (owner.kind == Kind::kWait && !owner.label.empty() && !HasHolder(owner) && owner.lock == 0) {
     return fmt::format("waiting for input from {}", PeerText(owner.label, cause.server));
@@ -237,6 +240,10 @@ std::string CloserText(const Cause& cause) {
   if (const auto& ceiling = cause.ceiling) {
     return fmt::format(", while {} is at a limit of {} {} to {} at a time", ceiling->tier,
                        ceiling->calls, ceiling->calls == 1 ? "call" : "calls", ceiling->callee);
+  }
+  if (!cause.next_callee.empty()) {
+    return fmt::format(", before they call {}, as behind a limiter, lock or pool in the process",
+                       cause.next_callee);
   }
   if (!cause.blocker) return "";
   const Blocker& blocker = *cause.blocker;
@@ -415,7 +422,10 @@ std::string Describe(const Cause& cause) {
                        LastTier(owner.route), owner.label);
   }
   if (cause.pool && owner.kind == Kind::kQueue) {
-    const std::string occupant = OccupantText(*cause.pool, "them");
+    const bool linger = owner.doing == Kind::kSleep && SyscallName(owner.syscall).ends_with("poll");
+    const std::string occupant =
+        linger ? "they idle between requests, as on connections that they keep open"
+               : OccupantText(*cause.pool, "them");
     return fmt::format("{} queued{} for a full pool of {}{}",
                        Who({.route = owner.route, .host = owner.host}), In(cause.where),
                        PlacesText(*cause.pool),

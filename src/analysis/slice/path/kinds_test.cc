@@ -49,6 +49,13 @@ TEST_F(Kinds, APoolThatNoRuntimeTellsOfIsNoLock) {
   KnownBug("a small pool is called a lock", [&] { EXPECT_EQ(kind, Kind::kWait); });
 }
 
+TEST_F(Kinds, APoolOfPythonIsNoLock) {
+  for (Id& word : words) word = trace.Named(ObjectKind::kFutex, "in PyThread_acquire_lock_timed");
+  AllSleep();
+  EachWakesTheNext();
+  EXPECT_EQ(OfFirstWait(), Kind::kWait);
+}
+
 TEST_F(Kinds, ALockThatLetsItsReadersInTogetherIsALock) {
   AllSleep(Awaited::kLock);
   for (size_t i = 0; i < threads.size(); ++i)

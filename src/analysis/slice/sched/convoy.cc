@@ -157,7 +157,10 @@ void NoteConvoy(Host& host, Thread& waker, Thread& thread) {
     NoteBurst(host, waker, thread);
     if (passed_on && waker.sched.pooled) MarkPooled(thread, host.now);
   }
-  if (passed_on && !thread.sched.pooled) futex.relay = earlier->futex.relay = true;
+  // CPython's locks are shared. A word of one sleeper's is a condition's, as in a queue or pool.
+  const bool condition =
+      passed_on && host.objects[thread.object].info.label.ends_with("PyThread_acquire_lock_timed");
+  if (passed_on && !thread.sched.pooled && !condition) futex.relay = earlier->futex.relay = true;
 }
 
 }  // namespace stitch::slice
