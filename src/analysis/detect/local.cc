@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <cmath>
+#include <future>
 #include <map>
 #include <numeric>
 #include <ranges>
@@ -67,6 +68,7 @@ struct Glance {
 
   std::vector<Cell> cells;  // Of the scale in hand.
   double requests = 0;      // In the search's range.
+  std::array<double, 2> excess{};
 };
 
 // Any host has a bad moment. It must last, and be large beside what a request takes.
@@ -79,35 +81,51 @@ bool Matters(const Incident& rise, const Timeline& timeline, Nanos usual_request
                                             : std::expm1(Policy::kLeastHeight) * usual_request);
 }
 
+// The quick pass over one scale.
+std::map<Site, Glance> GlancesAt(const Scale& scale, const Search& search) {
+  std::map<Site, Glance> sites;
+  for (size_t index = 0; const Scale::Block& block : scale.blocks) {
+    const bool in_range = Meet(block.windows, search.range);
+    if (index++ % (1 + scale.blocks.size() / Policy::kEnoughCalm) != 0 && !in_range) continue;
+    auto next = sites.begin();
+    ForEachSite(block, [&](const Site& site, const SiteCounts& counts) {
+      if (next == sites.end() || next->first != site) next = sites.try_emplace(site).first;
+      Glance& glance = (next++)->second;
+      glance.requests += glance.Add(counts, search.percentile, in_range) * (in_range ? 1 : 0);
+    });
+  }
+  for (Glance& glance : sites | std::views::values) {
+    glance.excess = {glance.Excess(0), glance.Excess(1)};
+    glance.cells = std::vector<Glance::Cell>();
+  }
+  return sites;
+}
+
+// A day of a large fleet has a million rows in several scales, which then get a thread each.
+std::launch LaunchFor(const Scale& scale) {
+  const bool many = scale.span > 1 && 2 * std::ssize(scale.blocks) >= Policy::kRangeBlocks;
+  return many ? std::launch::async : std::launch::deferred;
+}
+
 }  // namespace
 
 std::vector<Incident> LocalRises(const Series& series, const Search& search) {
+  std::vector<std::future<std::map<Site, Glance>>> glances;
+  for (const Scale& scale : series.scales)
+    glances.push_back(std::async(LaunchFor(scale), [&] { return GlancesAt(scale, search); }));
   std::map<Site, Glance> sites;
   std::map<std::pair<Window, size_t>, std::multimap<double, Site>> ranked;  // By span and level.
   std::map<std::string, double> of_tier;
-  for (const Scale& scale : series.scales) {
-    // A rise too old for shorter blocks fills an eighth of these, so a sample of the past will do.
-    const size_t stride = 1 + scale.blocks.size() / Policy::kEnoughCalm;
+  for (auto next = glances.begin(); const Scale& scale : series.scales) {
     const bool counts_requests = of_tier.empty() && scale.Covers(search.range);
-    for (size_t index = 0; const Scale::Block& block : scale.blocks) {
-      const bool in_range = Meet(block.windows, search.range);
-      if (index++ % stride != 0 && !in_range) continue;
-      auto next = sites.begin();
-      ForEachSite(block, [&](const Site& site, const SiteCounts& counts) {
-        if (next == sites.end() || next->first != site) next = sites.try_emplace(site).first;
-        Glance& glance = (next++)->second;
-        const double requests = glance.Add(counts, search.percentile, in_range);
-        if (!counts_requests || !in_range) return;
-        glance.requests += requests;
-        if (site.sort == Site::kHost) of_tier[site.tier] += requests;
-      });
-    }
-    for (auto& [site, glance] : sites) {
+    for (const auto& [site, glance] : (next++)->get()) {
+      const double requests = counts_requests ? glance.requests : 0;
+      sites[site].requests += requests;
+      if (site.sort == Site::kHost && requests > 0) of_tier[site.tier] += requests;
       for (const size_t of : {0, 1}) {
-        if (const double excess = glance.Excess(of); excess > Policy::kSiteHeight)
-          ranked[{scale.span, of}].emplace(-excess, site);
+        if (glance.excess[of] > Policy::kSiteHeight)
+          ranked[{scale.span, of}].emplace(-glance.excess[of], site);
       }
-      glance.cells.clear();
     }
   }
 
@@ -132,12 +150,22 @@ std::vector<Incident> LocalRises(const Series& series, const Search& search) {
         if (!names.contains(site.name) || !suspects.contains(site)) return;
         Outcomes outcomes{counts, counts.Spread()};
         outcomes.slowest = outcomes.histogram.Percentile(100);
-        suspects[site][&scale].push_back({block.windows, std::move(outcomes), 1});
+        suspects.at(site).at(&scale).push_back({block.windows, std::move(outcomes), 1});
       });
     }
   };
-  std::ranges::for_each(series.scales, read);
-  std::ranges::for_each(series.start, read);
+  std::vector<const Scale*> scales;
+  for (const auto* list : {&series.scales, &series.start}) {
+    for (const Scale& scale : *list) {
+      scales.push_back(&scale);
+      for (auto& timelines : suspects | std::views::values) timelines[&scale];
+    }
+  }
+  std::vector<std::future<void>> reads;
+  reads.reserve(scales.size());
+  for (const Scale* scale : scales)
+    reads.push_back(std::async(LaunchFor(*scale), read, std::cref(*scale)));
+  for (std::future<void>& each : reads) each.get();
 
   std::vector<Incident> found;
   for (auto& [site, timelines] : suspects) {
