@@ -111,6 +111,7 @@ std::launch LaunchFor(const Scale& scale) {
 
 std::vector<Incident> LocalRises(const Series& series, const Search& search) {
   std::vector<std::future<std::map<Site, Glance>>> glances;
+  glances.reserve(series.scales.size());
   for (const Scale& scale : series.scales)
     glances.push_back(std::async(LaunchFor(scale), [&] { return GlancesAt(scale, search); }));
   std::map<Site, Glance> sites;
