@@ -100,6 +100,7 @@ Under quotas of 70%, with 20 users, one run each. Medians in seconds:
 |---|--:|--:|--:|--:|--:|
 | Before | 0.64 | 5.5 | 0.90 | 3.0 | 3.9, 30 |
 | After | 0.60 | 0.78 | 0.38 | 0.43 | 3.1, 7.1 |
+| After, again, at a load of 90 | 0.48 | 0.51 | 0.24 | 0.27 | 9.8, 40 |
 
 Those users all ask about one host. The first question about a host took 2.0 s there, down from 4.6, so 20 users with a host each would still miss the target. What is left is the state that each hop carries to the next (40%) and zstd (14%).
 
