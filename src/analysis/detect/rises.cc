@@ -137,7 +137,7 @@ void AddRises(std::span<const Track> tracks, size_t index, const Gauge& gauge, c
 // Failures need no calm before them. Those that the very first requests meet are set against the
 // calm that follows. Until there is one, they must be too many to be any service's usual share.
 std::optional<Incident> FailingFromTheStart(std::span<const Track> tracks, const Gauge& gauge,
-                                            Window now, double searches) {
+                                            WindowRange asked, double searches) {
   Window first = INT64_MAX;
   for (const Track& each : tracks) {
     if (!each.timeline.empty()) first = std::min(first, each.timeline[0].windows.end);
@@ -155,11 +155,12 @@ std::optional<Incident> FailingFromTheStart(std::span<const Track> tracks, const
   const TimeBlocks during = BlocksIn(track.timeline, outage.range);
   outage.now = SumOf(during);
   const Gauge::Share share = gauge.ShareIn(outage.now);
-  if (Length(outage.range) < Policy::kLull || share.hits < Policy::kLeastRequests)
+  if (Length(Common(outage.range, asked)) < std::min(Policy::kLull, Length(asked)) ||
+      share.hits < Policy::kLeastRequests)
     return std::nullopt;
   if (gauge.fate != Fate::kRefused && share.value() >= Policy::kOutage)
     outage.test = TestRise(gauge, outage.now, {{}, outage.now.histogram}, Policy::kCertain, 1);
-  outage.ended = EndOf(outage, track, now, 0);
+  outage.ended = EndOf(outage, track, asked.end, 0);
   if (outage.ended) {
     const Window length = std::max(Policy::kBaselineWindows, Length(outage.range));
     const TimeBlocks calm = BlocksIn(track.timeline, {*outage.ended, *outage.ended + length});
@@ -208,7 +209,7 @@ std::vector<Incident> Tracks::Rises(const Gauge& gauge, const Search& search,
       AddRises(tracks, index, gauge, search, searches, found);
   }
   if (!gauge.is_latency() && !search.baseline) {
-    const auto outage = FailingFromTheStart(tracks_, gauge, search.range.end, searches);
+    const auto outage = FailingFromTheStart(tracks_, gauge, search.range, searches);
     const auto had_a_calm = [&](const Incident& rise) {
       return Meet(rise.lasted(), outage->range) &&
              2 * gauge.ShareIn(rise.usual).value() < gauge.ShareIn(outage->now).value();

@@ -18,7 +18,6 @@ struct Asked {
   std::string_view tier;     // If the results have only requests that pass through there.
   std::string_view host;
   std::set<Traffic> among;  // Unless empty, no other traffic is searched.
-  bool sites = true;        // Hosts and edges are searched too.
   // The part of a period's requests that the results were made from.
   std::function<double(WindowRange)> part_read = [](WindowRange) { return 1.0; };
 };

@@ -317,6 +317,7 @@ TEST(Incidents, FailuresFromTheStartMayBeUsualAndHideNoLaterOne) {
   FakeResults few;
   EXPECT_EQ(Incidents(few.Add(failing(1), 0, 60)).size(), 0);
   EXPECT_EQ(Incidents(few.Add(failing(0), 60, 90)).size(), 1) << "they were not usual after all";
+  EXPECT_EQ(Incidents(few, {{"range", Between(59.7, 90)}}).size(), 0);
   FakeResults many;
   many.Add(failing(4), 0, 60).Add(Sleeping(failing(4), 30), 60, 80);
   EXPECT_EQ(many.Why()["causes"][0]["kind"], "sleep");
