@@ -1,5 +1,6 @@
 // Unwinds and names HotSpot's frames, which need no frame pointers: the code cache has their sizes.
 #include <charconv>
+#include <ranges>
 
 #include "trace/collector/languages/frames.h"
 #include "trace/collector/languages/java/code_cache.h"
@@ -130,7 +131,8 @@ class JavaReader : public RuntimeReader {
 // From the text that `java -Xinternalversion` prints. 0 if it has none.
 int NumberOf(const ElfImage& file) {
   constexpr std::string_view kBefore = " Server VM (";
-  for (const ElfImage::Segment& segment : file.segments()) {
+  // The constants follow the code, which is most of the file.
+  for (const ElfImage::Segment& segment : file.segments() | std::views::reverse) {
     const std::string_view bytes = segment.bytes;
     const auto* found = static_cast<const char*>(
         memmem(bytes.data(), bytes.size(), kBefore.data(), kBefore.size()));
