@@ -1,6 +1,7 @@
 #include "cluster/ingest/flow.h"
 
 #include <algorithm>
+#include <vector>
 
 #include "trace/protocol/methods.h"
 
@@ -36,6 +37,14 @@ void Flow::Tick(Nanos now) {
   seal_gains_ = sealed_then_ != 0 && StartOf(sealed - sealed_then_) > (now - measured_at_) * 3 / 2;
   measured_at_ = now;
   sealed_then_ = sealed;
+  std::vector<Window> leads;
+  for (const pb::Tenure& tenure : control_.state().roster()) {
+    if (tenure.ending() == pb::NOT_ENDED) leads.push_back(LeadOf(tenure));
+  }
+  if (leads.empty()) return;
+  const auto middle = leads.begin() + (std::ssize(leads) - 1) / 2;
+  std::ranges::nth_element(leads, middle);
+  middle_lead_ = *middle;
 }
 
 uint64_t Flow::Allowance() const {
@@ -70,6 +79,8 @@ bool Flow::HoldsBackOthers(const pb::Tenure& tenure) const {
 }
 
 bool Flow::FarAhead(const pb::Tenure& tenure) const {
+  // The seal may be waiting for such a host to catch up with the others.
+  if (!tenure.replayed() && LeadOf(tenure) + kUrgentLead < middle_lead_) return false;
   const bool short_of_memory = budget_.used(Budget::kRecordMemory) > RecordLimit() / 2;
   return LeadOf(tenure) >= (short_of_memory ? kUrgentLead : kFarLead);
 }

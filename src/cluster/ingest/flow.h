@@ -58,6 +58,7 @@ class Flow {
   Nanos measured_at_ = 0;
   Window sealed_then_ = 0;
   Window held_before_ = 0;
+  Window middle_lead_ = 0;  // Of the tenures, lately.
   bool seal_gains_ = false;
   bool join_lags_ = false;
 };

@@ -68,5 +68,15 @@ TEST(CatchingUp, GoesAtAPaceOnlyOnABusyNode) {
   }
 }
 
+TEST(CatchingUp, IsNotHeldBackByASealThatStandsStill) {
+  Rig rig({.hosts = 5, .seconds = 100, .node = {.memory = 1 << 20}});
+  rig.world.RunFor(3 * kSecond);
+  rig.hosts[0].lag = rig.hosts[1].lag = sim::kForever;
+  rig.world.RunFor(80 * kSecond);
+  rig.hosts[1].lag = 0;
+  rig.world.RunFor(100 * kMillisecond);
+  EXPECT_LT(rig.TimeToResume(1), 3 * kSecond);
+}
+
 }  // namespace
 }  // namespace stitch
