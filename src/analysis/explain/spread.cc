@@ -30,14 +30,14 @@ Spread::Sums::Sums(const Profile& profile, int first_band) {
   }
 }
 
-double Spread::Sums::RequestsAt(const Peers& peers) const {
+double Spread::Sums::RequestsAt(const AlikeOwners& peers) const {
   double requests = 0;
   for (const auto& [key, visits] : visits_)
     requests += key.first == peers.group.first && !peers.beside.contains(key.second) ? visits : 0;
   return requests;
 }
 
-double Spread::Sums::TimeAt(const Peers& peers, bool nameless) const {
+double Spread::Sums::TimeAt(const AlikeOwners& peers, bool nameless) const {
   const auto group = time_.find(peers.group);
   if (group == time_.end()) return 0;
   const Owner& like = peers.like;
@@ -59,7 +59,7 @@ Spread::Spread(const Profile& range, const Profile& baseline, int first_band)
       slow_now_(range, first_band),
       slow_before_(baseline, first_band) {}
 
-double Spread::RiseOf(const Peers& peers) const {
+double Spread::RiseOf(const AlikeOwners& peers) const {
   if (peers.hosts <= peers.beside.size() || slow_now_.requests() == 0) return 0;
   const bool many = peers.hosts >= kManyHosts;
   // A balancer may have moved requests to them, from a host that is slow.

@@ -13,7 +13,7 @@ namespace stitch {
 
 // The hosts of a tier beside some, and their time with the label and holder of `like`, if it has
 // them.
-struct Peers {
+struct AlikeOwners {
   Group group;
   Owner like;
   std::set<std::string_view> beside;
@@ -28,7 +28,7 @@ class Spread {
 
   // How much more than usual a request spends there: of all that go there, or of the slow ones if
   // that is more.
-  double RiseOf(const Peers& peers) const;
+  double RiseOf(const AlikeOwners& peers) const;
 
  private:
   // Of a period's requests from one band on. All is divided by the number in the whole period.
@@ -38,9 +38,9 @@ class Spread {
     Sums(const Profile& profile, int first_band);
 
     double requests() const { return requests_; }
-    double RequestsAt(const Peers& peers) const;
+    double RequestsAt(const AlikeOwners& peers) const;
     // Nameless time counts only if asked for.
-    double TimeAt(const Peers& peers, bool nameless) const;
+    double TimeAt(const AlikeOwners& peers, bool nameless) const;
 
    private:
     double requests_ = 0;

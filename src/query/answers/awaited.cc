@@ -5,17 +5,17 @@
 namespace stitch {
 namespace {
 
-thread_local const Awaited* current = nullptr;
+thread_local const AwaitedAnswer* current = nullptr;
 
 }  // namespace
 
-Awaited::Awaited(std::function<bool()> has_left) : has_left_(std::move(has_left)) {
+AwaitedAnswer::AwaitedAnswer(std::function<bool()> has_left) : has_left_(std::move(has_left)) {
   current = this;
 }
 
-Awaited::~Awaited() { current = nullptr; }
+AwaitedAnswer::~AwaitedAnswer() { current = nullptr; }
 
-void Awaited::RequireWaiting() {
+void AwaitedAnswer::RequireWaiting() {
   if (current != nullptr && current->has_left_())
     throw Error("the question was given up, since its client has closed the connection or left");
 }

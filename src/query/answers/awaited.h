@@ -6,11 +6,11 @@
 namespace stitch {
 
 // While one lives, its thread works for a caller that may leave.
-class Awaited {
+class AwaitedAnswer {
  public:
-  explicit Awaited(std::function<bool()> has_left);
-  ~Awaited();
-  Awaited(const Awaited&) = delete;
+  explicit AwaitedAnswer(std::function<bool()> has_left);
+  ~AwaitedAnswer();
+  AwaitedAnswer(const AwaitedAnswer&) = delete;
 
   // Throws Error if this thread's caller has left.
   static void RequireWaiting();

@@ -15,7 +15,7 @@ Page LocalAnswerer::Ask(const Question& question) {
       {"heatmap", AnswerHeatmap},   {"audit", AnswerAudit},     {"extent", AnswerExtent},
       {"blame", AnswerBlame},       {"samples", AnswerSamples}, {"incidents", AnswerIncidents},
       {"services", AnswerServices}, {"profile", AnswerProfile}};
-  Awaited::RequireWaiting();
+  AwaitedAnswer::RequireWaiting();
   const Nanos now = now_();
   bookmarks_.Expire(now);
   if (question.name == "requests" || answers.contains(question.name))

@@ -164,7 +164,7 @@ QueryService::QueryService(Loop& loop, Network& network, Answerer& answerer)
     boost::asio::post(lane.threads, [&waiting = lane.waiting, &loop, &answerer,
                                      head = std::move(request.head), respond,
                                      deadline = SteadyClock() + kAskTimeout]() mutable {
-      const Awaited awaited([&] { return SteadyClock() >= deadline; });
+      const AwaitedAnswer awaited([&] { return SteadyClock() >= deadline; });
       loop.Post([respond = std::move(respond), reply = Reply(answerer, head)] { respond(reply); });
       --waiting;
     });

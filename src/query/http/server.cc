@@ -212,7 +212,7 @@ class HttpServer::Listener {
                                   : request.target.starts_with("/metrics") ? scrapes_
                                                                            : probes_;
         reply = co_await On(pool, [this, request, has_left = WhetherLeft(stream)] {
-          const Awaited awaited(has_left);
+          const AwaitedAnswer awaited(has_left);
           return routes_.Answer(request);
         });
         if (question && !Fits(*reply)) reply = Refuse();

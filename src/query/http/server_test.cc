@@ -31,7 +31,7 @@ struct HttpServerTest : ::testing::Test, Answerer {
     if (question.name == "endless") {
       const absl::Cleanup tell = [this] { ended.Release(); };
       for (begun.Release();; std::this_thread::sleep_for(std::chrono::milliseconds(10)))
-        Awaited::RequireWaiting();
+        AwaitedAnswer::RequireWaiting();
     }
     if (question.name == "first" || question.name == "slow") {
       begun.Release();

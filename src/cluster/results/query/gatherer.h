@@ -17,7 +17,7 @@ struct BlockingCalls {
   // Runs `start` on the loop, and returns what it passes to its callback.
   template <typename Result>
   Result Await(std::function<void(std::function<void(Result)>)> start) const {
-    Awaited::RequireWaiting();
+    AwaitedAnswer::RequireWaiting();
     const auto promise = std::make_shared<std::promise<Result>>();
     std::future<Result> future = promise->get_future();
     loop.Post([start = std::move(start), promise] {

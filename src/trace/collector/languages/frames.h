@@ -7,13 +7,13 @@
 
 namespace stitch {
 
-enum class Source : uint8_t {
+enum class CodeSource : uint8_t {
   kApplication,
   kLibrary,
   kMadeAtRunTime,  // So its name may hold a request's data.
 };
 
-StackFrame FrameOf(std::string_view function, Source source);
+StackFrame FrameOf(std::string_view function, CodeSource source);
 
 // It may be the application's, so no caller is named in its place.
 inline StackFrame UnreadFrame() { return {"[unread function]", true}; }

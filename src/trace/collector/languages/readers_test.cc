@@ -30,9 +30,9 @@ TEST(RuntimeNames, ThoseMadeAtRunTimeKeepOnlyCommonWords) {
   EXPECT_EQ(JavaFrame("check_kowalska", "run", false).value().name, "check_*.run");
   EXPECT_EQ(JavaFrame("Kowalska+0x7f3a", "run", true).value().name, "*.run");
   EXPECT_FALSE(JavaFrame("jdk/proxy1/$Proxy0", "run", false).value().own);
-  EXPECT_EQ(FrameOf("pay_4929173065021187", Source::kApplication).name, "pay_*");
-  EXPECT_EQ(FrameOf("X25519.sign", Source::kApplication).name, "X25519.sign");
-  EXPECT_FALSE(FrameOf("two\nlines", Source::kApplication).named);
+  EXPECT_EQ(FrameOf("pay_4929173065021187", CodeSource::kApplication).name, "pay_*");
+  EXPECT_EQ(FrameOf("X25519.sign", CodeSource::kApplication).name, "X25519.sign");
+  EXPECT_FALSE(FrameOf("two\nlines", CodeSource::kApplication).named);
 }
 
 // A real runtime that has no function of its own, stopped once it has printed a line.

@@ -65,11 +65,11 @@ std::optional<StackFrame> JavaFrame(std::string type, std::string_view method, b
   const size_t address = type.find("+0x");
   if (type.find("$$Lambda") != type.npos || type.starts_with("java.lang.invoke.LambdaForm$"))
     return std::nullopt;
-  Source source = Source::kApplication;
+  CodeSource source = CodeSource::kApplication;
   if (address != type.npos || !from_file) {
-    source = Source::kMadeAtRunTime;
+    source = CodeSource::kMadeAtRunTime;
   } else if (AnyWord(kLibraries, [&](auto package) { return type.starts_with(package); })) {
-    source = Source::kLibrary;
+    source = CodeSource::kLibrary;
   }
   StackFrame frame = FrameOf(fmt::format("{}.{}", type.substr(0, address), method), source);
   if (frame.name == "java.lang.Runtime.gc") frame.reason = Reason::kGarbageCollection;

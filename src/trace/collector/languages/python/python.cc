@@ -33,13 +33,13 @@ uint32_t MinorOf(const ElfImage& file) {
   return version.size() >= 4 && version[3] == 3 ? static_cast<uint8_t>(version[2]) : 0;
 }
 
-Source SourceOf(const std::string& file) {
-  if (file.starts_with("<frozen ")) return Source::kLibrary;
-  if (!file.ends_with(".py")) return Source::kMadeAtRunTime;
+CodeSource SourceOf(const std::string& file) {
+  if (file.starts_with("<frozen ")) return CodeSource::kLibrary;
+  if (!file.ends_with(".py")) return CodeSource::kMadeAtRunTime;
   const bool installed = std::ranges::any_of(
       std::array{"/lib/python3", "/lib64/python3", "/site-packages/", "/dist-packages/"},
       [&](const char* folder) { return absl::StrContains(file, folder); });
-  return installed ? Source::kLibrary : Source::kApplication;
+  return installed ? CodeSource::kLibrary : CodeSource::kApplication;
 }
 
 bool RunsBytecode(const StackFrame& frame) {
