@@ -147,6 +147,20 @@ TEST(Origins, NorOneThatNeverSends) {
   });
 }
 
+TEST(Origins, SteadyHostsCostEtcdNoWrites) {
+  Play({.seed = kPlainSeed, .duration = 30 * kSecond}, [](Rig& rig, Checker&) {
+    int writes = 0;
+    rig.world.on_transaction = [&](const MetaStore::Transaction& transaction) {
+      for (const auto& write : transaction.writes) writes += write.key.starts_with("stitch/looks/");
+    };
+    rig.world.RunFor(rig.workload.start + 10 * kSecond - rig.now());
+    EXPECT_GE(std::exchange(writes, 0), rig.hosts.size());
+    rig.servers[InOrderOfId(rig)[0]].machine.CutPower();
+    rig.world.RunFor(15 * kSecond);
+    EXPECT_EQ(writes, 0);
+  });
+}
+
 TEST(Origins, WindowsThatAreNotJoinedYetAreNoOutage) {
   for (const std::string_view late : {"nobody", "gateway", "order"}) {
     Play({.seed = kPlainSeed + 1, .duration = 50 * kSecond}, [late](Rig& rig, Checker&) {

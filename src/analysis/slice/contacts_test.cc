@@ -1,5 +1,6 @@
 // What a stream tells the join of itself and of its connections.
 #include "analysis/slice/trace_test.h"
+#include "base/core/known_bug.h"
 
 namespace stitch {
 namespace {
@@ -123,6 +124,14 @@ TEST_F(Contacts, SoDoesAStreamThatSendsNothingAfterAnUpgrade) {
   Slicer::Restore(old.Checkpoint(), Slicer::As::kAnotherRelease)->Truncate(windows);
   const Told told{Sliced(windows)};
   EXPECT_TRUE(told.Calls(7, 5432) && told.Calls(7, kAnyPort));
+}
+
+TEST(FirstCalls, OfAHostThatHasOnlyServedAreExpected) {
+  Trace trace;
+  const Id thread = trace.Thread("store");
+  const Id client = trace.Inbound(5432, 1);
+  const Told told(trace.At(10).Receive(thread, client).Write(thread, client).Slice());
+  KnownBug("its address is not told", [&] { EXPECT_TRUE(told.Calls(1, kAnyPort)); });
 }
 
 TEST_F(Contacts, EveryPodOfALargeNodeHasItsGuises) {
