@@ -29,6 +29,7 @@ class Loop {
   struct Waits {
     int64_t jobs = 0;
     Nanos time = 0;
+    Nanos compute_cpu = 0;  // And the CPU time of the kCompute jobs.
   };
 
   // The cores that it may use, and for how long jobs have taken them all so far, whether they ran

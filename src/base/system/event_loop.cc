@@ -91,7 +91,8 @@ void EventLoop::Offload(Pool pool, Task work, Task done) {
     Post([=, this, work = std::exchange(work, nullptr), done = std::exchange(done, nullptr)] {
       if (!timed) return done();
       if (rank == Precedence::kFresh) {
-        waits_ = {waits_.jobs + 1, waits_.time + Steady() - offered - run.cpu};
+        waits_ = {waits_.jobs + 1, waits_.time + Steady() - offered - run.cpu,
+                  waits_.compute_cpu + (pool == Pool::kCompute ? run.cpu : 0)};
       }
       precedence_.Ended(rank, run);
       done();

@@ -11,6 +11,8 @@ constexpr Nanos kMemoryOfWaits = kSecond;
 // A full node needs more than it uses. That counts once its jobs wait so long, and wholly at twice.
 constexpr Nanos kQueueing = 150 * kMillisecond;
 constexpr double kMostUnmet = 0.2;
+// A job of the join costs its loop some more.
+constexpr double kJoinFactor = 1.25;
 // Below about this share of its cores, a node's speed does not matter and cannot be told.
 constexpr double kIdleShare = 0.1;
 constexpr double kNoise = 0.1;
@@ -34,6 +36,9 @@ void EffortMeter::Observe(Nanos steady, Nanos cpu_per_core, double work, Loop::W
   const double unmet =
       kMostUnmet * std::clamp(static_cast<double>(effort_.wait()) / kQueueing - 1, 0.0, 1.0);
   effort_.set_cpu(effort_.cpu() + part * ((1 + unmet) * used / elapsed - effort_.cpu()));
+  const double join = static_cast<double>(waits.compute_cpu - before.compute_cpu) / cores;
+  effort_.set_join(effort_.join() +
+                   part * (std::min(kJoinFactor * join, used) / elapsed - effort_.join()));
   effort_.set_work(effort_.work() + part * (work - effort_.work()));
   effort_.set_seen(effort_.seen() + part * (1 - effort_.seen()));
 
@@ -60,13 +65,14 @@ std::map<NodeId, double> SlownessOf(const std::map<NodeId, pb::Effort>& efforts)
   struct Average {
     double cpu = 0;
     double work = 0;
+    double join = 0;
   };
   std::map<NodeId, Average> settled;
   Average total;
   for (const auto& [node, effort] : efforts) {
     if (HasJustStarted(effort)) continue;
-    const Average& own =
-        settled[node] = {effort.cpu() / effort.seen(), effort.work() / effort.seen()};
+    const Average& own = settled[node] = {
+        effort.cpu() / effort.seen(), effort.work() / effort.seen(), effort.join() / effort.seen()};
     total.cpu += own.cpu;
     total.work += own.work;
   }
@@ -75,7 +81,9 @@ std::map<NodeId, double> SlownessOf(const std::map<NodeId, pb::Effort>& efforts)
   std::map<NodeId, double> slowness;
   for (const auto& [node, own] : settled) {
     const double part = kSharedWork / settled.size() + (1 - kSharedWork) * own.work / total.work;
-    const double ratio = (own.cpu + kIdleShare) / (total.cpu * part + kIdleShare);
+    // The join gives its jobs to those with time to spare, which must not make them seem slow.
+    const double cpu = own.cpu - own.join + total.join / settled.size();
+    const double ratio = (cpu + kIdleShare) / (total.cpu * part + kIdleShare);
     const double clear = std::clamp(1.0, ratio - noise, ratio + noise);
     slowness[node] = std::clamp(clear, kFastest, kSlowest);
   }
