@@ -13,7 +13,6 @@
 #include "analysis/join/matcher.h"
 #include "analysis/join/pull.h"
 #include "analysis/join/tree.h"
-#include "base/core/give_way.h"
 
 namespace stitch::join {
 
@@ -48,7 +47,6 @@ class Claimer {
       GroupByWindow(pulls);
       for (size_t i = 0; i < pulls.size(); i += kBatch) {
         Serve(std::span(pulls).subspan(i, std::min(kBatch, pulls.size() - i)));
-        GiveWay();
       }
     }
   }

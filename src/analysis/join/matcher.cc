@@ -6,7 +6,6 @@
 
 #include "analysis/join/ranges.h"
 #include "base/core/error.h"
-#include "base/core/give_way.h"
 
 namespace stitch::join {
 namespace {
@@ -71,7 +70,6 @@ std::vector<Root> Matcher::FindRoots(const Run& run) {
     while (!unread_.empty() && unread_.begin()->first <= run.Visible(window)) {
       auto records = unread_.extract(unread_.begin());
       Read(records.key(), records.mapped());
-      GiveWay();
     }
     origins_.CallRoll(window, run.Visible(window));
     Decide(run, window, roots);

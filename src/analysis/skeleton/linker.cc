@@ -2,7 +2,6 @@
 
 #include "analysis/skeleton/planning.h"
 #include "base/core/error.h"
-#include "base/core/give_way.h"
 
 namespace stitch::linking {
 namespace {
@@ -76,7 +75,6 @@ Plan Linker::Finish(std::span<const Bytes> letters, Excerpts& borrowed, Caution&
   auto suspects = matcher_.origins().TakeSuspects(run);
   Doubter doubter(caution, matcher_.origins());
   for (auto& [window, gathering] : gatherings) {
-    GiveWay();
     AddTasks(std::move(gathering),
              {window, run.Visible(window), matcher_.servers(), suspects[window], doubter},
              options_.task_bytes, hands, plan);

@@ -24,7 +24,7 @@ constexpr Nanos kQuickSurvey = 200 * kMillisecond;
 constexpr Nanos kLostAfter = 30 * kSecond;
 // A step that catches up covers at most this many windows with records,
 constexpr uint32_t kStepWindows = 64;
-constexpr uint32_t kYieldingStepWindows = 6;
+constexpr uint32_t kYieldingStepWindows = 8;
 // and about this many bytes of them.
 constexpr uint64_t kStepBytes = 32 << 20;
 // A stream that ends has records in no more than so many further windows.

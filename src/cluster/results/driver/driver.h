@@ -34,7 +34,7 @@ class Driver {
     bool cold = false;
     uint64_t seal = 0;                // As for TakeStored.
     size_t linkers = 0;               // 0: as many as made those residues.
-    std::vector<std::string> busy;    // The other driver's linkers.
+    std::vector<std::string> busy;    // Nodes, once for each other burden.
     std::vector<std::string> former;  // Those of the driver before it.
     Setbacks setbacks;
     Task changed;  // What the calls below return may have changed.

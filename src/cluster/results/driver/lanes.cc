@@ -3,17 +3,20 @@
 #include <algorithm>
 
 #include "base/core/log.h"
+#include "cluster/control/state.h"
 
 namespace stitch::results {
 namespace {
 
 // A repair that is within so many windows of the lead takes its place.
 constexpr Window kCloseBehind = 2;
+constexpr Window kLeastBehindABacklog = 4;
 // A stream that has not moved for so long is not waited for by a repair.
 constexpr Nanos kStill = 2500 * kMillisecond;
 constexpr Nanos kStillWhileTrailing = 10 * kSecond;
 // Hosts that were cut off together return a little apart, and each would start the repair again.
 constexpr Nanos kGathering = 750 * kMillisecond;
+constexpr Nanos kMostDelay = 20 * kSecond;
 constexpr Nanos kGainSpan = 2 * kSecond;
 constexpr Nanos kBetweenRepairs = 3 * kSecond;
 // Nodes free a partition that stays idle for much longer.
@@ -93,19 +96,19 @@ bool Lanes::Ready(const Lane& lane) const {
   return lane.driver ? lane.driver->CanJoin() : lane.setbacks.Over(context_.loop.Steady());
 }
 
-void Lanes::Start(Lane& lane, Window first, bool cold) {
+void Lanes::Start(Lane& lane, Window first, bool cold, std::vector<std::string> busy) {
   Drop(lane);
   const auto& other = (&lane == &lead_ ? repair_ : lead_).driver;
-  const Driver::Options options{
-      .slot = lane.slot,
-      .first = first,
-      .cold = cold,
-      .seal = next_seal_,
-      .linkers = linkers_,
-      .busy = other ? other->team().linkers() : std::vector<std::string>(),
-      .former = lane.linkers,
-      .setbacks = lane.setbacks,
-      .changed = changed_};
+  if (other) std::ranges::copy(other->team().linkers(), std::back_inserter(busy));
+  const Driver::Options options{.slot = lane.slot,
+                                .first = first,
+                                .cold = cold,
+                                .seal = next_seal_,
+                                .linkers = linkers_,
+                                .busy = std::move(busy),
+                                .former = lane.linkers,
+                                .setbacks = lane.setbacks,
+                                .changed = changed_};
   lane.driver = std::make_unique<Driver>(context_, pending_, options);
 }
 
@@ -175,7 +178,8 @@ Lanes::Stragglers Lanes::WatchStragglers(const Front& front) {
     if (new_span) motion.behind = {behind, motion.behind[0]};
     motions_.emplace_hint(motions_.end(), tenure.id(), motion);
     if (now - motion.at < patience) found.slowest = std::min(found.slowest, passed);
-    found.gaining |= head - passed > kCloseBehind && behind + 1 < motion.behind[1];
+    if (head - passed > kCloseBehind && behind + 1 < motion.behind[1])
+      found.gaining.push_back(AddressOf(context_.view.state(), tenure.owner()));
   }
   return found;
 }
@@ -185,9 +189,11 @@ void Lanes::Repair(const Front& front, const Sealing& sealing) {
   if (pending_.Sound() == pending_.all().size() && !Trailing()) {
     stale_since_ = 0;
     motions_.clear();
+    context_.loads.set_backlogged({});
     return Drop(repair_);
   }
   const auto [moving, gaining] = WatchStragglers(front);
+  context_.loads.set_backlogged({gaining.begin(), gaining.end()});
   const auto stale = pending_.FirstStale(lead_.driver ? lead_.driver->stored_before() : kEndOfTime);
   const bool goes_on =
       stale && repair_.driver && repair_.driver->stored_before() == stale->windows.begin;
@@ -207,12 +213,6 @@ void Lanes::Repair(const Front& front, const Sealing& sealing) {
   const Window slowest = front.passed.empty() ? kEndOfTime : front.passed.front();
   const Window clock = WindowOf(context_.view.Now());
   const bool live = pacer_.Live(front, clock);
-  // The lead lacks those streams until they are there, and each such window needs a repair. So they
-  // get the time first, unless final results are getting as late as they may be.
-  const Nanos lag = StartOf(front.lead - stale->windows.begin);
-  const Nanos most =
-      std::min(context_.options.silence_limit, context_.options.pressed_silence_limit);
-  if (live && gaining && lag < most * 5 / 6) return;
   // With no disk to spare, only what can be sealed is worth joining.
   if (context_.crowded && (!stale->at_the_seal || sealing.stuck)) return;
   const Window next = goes_on ? repair_.driver->position().next : stale->windows.begin;
@@ -222,13 +222,17 @@ void Lanes::Repair(const Front& front, const Sealing& sealing) {
   const Window reach = std::min({stale->windows.end + kSkewWindows, bound, head.read_before});
   const bool close = head.next - next <= kCloseBehind && !Trailing() && bound >= head.read_before;
   if (!close && reach - kSkewWindows <= next) return;
+  // Behind a stream that is catching up, small steps would only take its time.
+  if (live && !gaining.empty() && reach == bound && reach - next <= kLeastBehindABacklog) return;
   if (!goes_on) {
     const bool final = stale->at_the_seal && reach <= slowest;
     if (!repair_.setbacks.Over(now) || (!final && now - stale_since_ < kGathering)) return;
+    // Its linkers are best chosen once it shows who has time.
+    if (live && context_.loads.Full() && now - stale_since_ < kMostDelay) return;
     next_repair_ = now + kBetweenRepairs;
     Log("joining again from window {}, with the records that have come since",
         stale->windows.begin);
-    Start(repair_, stale->windows.begin, false);
+    Start(repair_, stale->windows.begin, false, gaining);
   }
   repaired_at_ = now;
   // Fresh steps must not queue behind those that yield.

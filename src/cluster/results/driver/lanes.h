@@ -58,7 +58,7 @@ class Lanes {
   // Whether the repair goes on behind the lead, and makes all final results.
   bool Trailing() const;
   bool Ready(const Lane& lane) const;
-  void Start(Lane& lane, Window first, bool cold);
+  void Start(Lane& lane, Window first, bool cold, std::vector<std::string> busy = {});
   void Drop(Lane& lane);
   // Where the lead stands, or would start.
   Position Head() const;
@@ -66,7 +66,8 @@ class Lanes {
   void Repair(const Front& front, const Sealing& sealing);
   struct Stragglers {
     Window slowest = kEndOfTime;  // Of the open streams that have moved lately.
-    bool gaining = false;         // Some are far behind the lead, and coming closer.
+    // The owner of each that is far behind the lead, and coming closer.
+    std::vector<std::string> gaining;
   };
   Stragglers WatchStragglers(const Front& front);
 

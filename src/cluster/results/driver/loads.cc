@@ -77,11 +77,14 @@ double Loads::Busy(const std::string& address) const {
 
 bool Loads::Full() const {
   const auto full = [](const auto& one) { return one.second.shares[false].busy > kFull; };
-  return 4 * std::ranges::count_if(nodes_, full) > std::ssize(nodes_);
+  return 4 * std::ranges::count_if(nodes_, full) > std::ssize(nodes_) ||
+         2 * backlogged_.size() > nodes_.size();
 }
 
-std::vector<std::string> Loads::Deal(std::vector<std::string> disks, const Sites& fit,
-                                     bool yields) {
+std::vector<std::string> Loads::Deal(std::vector<std::string> disks, Sites fit, bool yields) {
+  if (backlogged_.size() * (yields ? 1 : 3) <= fit.size() - yields && !fit.empty()) {
+    for (const std::string& owner : backlogged_) fit.erase(owner);
+  }
   for (std::string& assembler : disks) {
     Share& own = nodes_[assembler].shares[yields];
     if ((own.to_give += fit.contains(assembler) ? own.shed : 1) < 1) continue;

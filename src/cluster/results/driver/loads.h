@@ -7,7 +7,9 @@
 
 #include <array>
 #include <map>
+#include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/runtime/runtime.h"
@@ -27,14 +29,17 @@ class Loads {
   // Of all live members. One that did not answer has an empty report.
   void Hear(const std::map<std::string, wire::Load>& reports, Nanos steady);
 
+  // These own streams that are catching up. Until they have, every new window needs a repair too.
+  void set_backlogged(std::set<std::string> owners) { backlogged_ = std::move(owners); }
+
   // The cores that the median member may use. 1 until any is known.
   double UsualCores() const;
   // The share of the time for which fresh work has lately taken all its cores.
   double Busy(const std::string& address) const;
-  // Whether that leaves no time on a quarter of the members.
+  // Whether that leaves no time on a quarter of the members, or most have a backlog.
   bool Full() const;
   // An assembler for the job of each of these disks, from among the `fit`.
-  std::vector<std::string> Deal(std::vector<std::string> disks, const Sites& fit, bool yields);
+  std::vector<std::string> Deal(std::vector<std::string> disks, Sites fit, bool yields);
 
  private:
   // For the lead, or for the repair.
@@ -53,6 +58,7 @@ class Loads {
   void Level(bool yields, double seconds);
 
   std::map<std::string, Node> nodes_;
+  std::set<std::string> backlogged_;
   Nanos heard_at_ = 0;
 };
 

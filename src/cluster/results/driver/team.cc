@@ -10,6 +10,8 @@ namespace {
 
 // Every pair of them exchanges letters, and all wait for the slowest.
 constexpr size_t kMostLinkers = 32;
+// Among more, coordinating is a share of the work by itself.
+constexpr size_t kFewMembers = 4;
 constexpr Nanos kProbation = 20 * kSecond;
 // They are made fewer once a quarter of them would have done for so long.
 constexpr Nanos kLongCalm = 600 * kSecond;
@@ -43,13 +45,15 @@ bool Team::ChooseLinkers(size_t wanted, const std::set<std::string>& laggards,
   std::set<std::string> slow;
   for (const NodeId node : context_.view.SlowMembers())
     slow.insert(AddressOf(context_.view.state(), node));
+  const bool spares_itself = candidates.size() > kFewMembers;
   std::ranges::sort(candidates, {}, [&](const Layout::Candidate& one) {
     // One that has linked seems slow for that, and others have taken some of its streams.
     const bool linked = std::ranges::count(former, one.address) > 0;
     const double load = context_.loads.Busy(one.address);
-    return std::tuple(laggards.contains(one.address), load > Loads::kFull,
-                      !linked && slow.contains(one.address), std::ranges::count(busy, one.address),
-                      !linked, std::max(load, Loads::kAtEase), one.disk_used, one.address);
+    return std::tuple(
+        laggards.contains(one.address), load > Loads::kFull, !linked && slow.contains(one.address),
+        std::ranges::count(busy, one.address), !linked, std::max(load, Loads::kAtEase),
+        spares_itself && one.address == context_.options.address, one.disk_used, one.address);
   });
   const size_t prompt = std::ranges::count_if(
       candidates, [&](const auto& one) { return !laggards.contains(one.address); });

@@ -156,7 +156,7 @@ void Session::RequireSound() const {
 }
 
 void Session::Offload(bool yields, Task work, Task then, uint64_t bytes) {
-  Pass(context_.loop, PoolOf(yields), bytes, std::move(work),
+  Pass(context_.loop, AwaitedPoolOf(yields), bytes, std::move(work),
        lifetime_.Guard([this, then = std::move(then)](const std::string& error) {
          error.empty() ? then() : Fail({error});
        }));
@@ -217,10 +217,11 @@ void Session::Deliver(Letter<wire::DeliverRequest> request, const Network::Respo
     if (delivery.step() < latest_step_) return;
     delivered_[delivery.step()][delivery.owner()] = std::move(*pushes);
   });
-  Pass(context_.loop, PoolOf(yields), bytes, read, [keep, respond](const std::string& error) {
-    if (error.empty()) keep();
-    respond(error.empty() ? Message() : Failure(error));
-  });
+  Pass(context_.loop, AwaitedPoolOf(yields), bytes, read,
+       [keep, respond](const std::string& error) {
+         if (error.empty()) keep();
+         respond(error.empty() ? Message() : Failure(error));
+       });
 }
 
 void Session::Link(const wire::LinkRequest& request, const Network::Respond& respond) {

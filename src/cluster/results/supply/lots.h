@@ -20,6 +20,11 @@ inline Nanos ShelfLife(bool yields) { return (yields ? 40 : 8) * kSecond; }
 
 inline Loop::Pool PoolOf(bool yields) { return yields ? Loop::Pool::kSpare : Loop::Pool::kCompute; }
 
+// For the lesser work that other nodes wait for. A repair's goes ahead of its assembly.
+inline Loop::Pool AwaitedPoolOf(bool yields) {
+  return yields ? Loop::Pool::kQuestion : Loop::Pool::kCompute;
+}
+
 // What a tenure's lots are called. Two tenures of one stream may have records in the same window.
 inline StreamId LotStreamOf(const pb::Tenure& tenure) {
   return tenure.stream() + tenure.start().next_sequence();

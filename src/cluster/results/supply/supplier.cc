@@ -17,11 +17,6 @@ constexpr Window kLeastWindows = 2;
 // Of hops, for each byte that orders them.
 constexpr uint64_t kBytesForAPick = 32;
 
-// Other nodes wait for it, and it is little. So even a repair's goes ahead of the repairs here.
-Loop::Pool SupplyPoolOf(bool yields) {
-  return yields ? Loop::Pool::kQuestion : Loop::Pool::kCompute;
-}
-
 std::shared_ptr<const linking::Stock> StockOf(Bytes records, const wire::Seam& seam) {
   if (!seam.repeated().empty()) {
     const std::span repeated(seam.repeated().data(), seam.repeated_size());
@@ -180,7 +175,7 @@ void Supplier::MakePushes(const wire::PushesRequest& request, wire::PushesReply 
     }
     respond(Pack(reply));
   };
-  Pass(context_.loop, SupplyPoolOf(request.yields()), bytes, make,
+  Pass(context_.loop, AwaitedPoolOf(request.yields()), bytes, make,
        [=, this, timeout = request.timeout_ns(),
         yields = request.yields()](const std::string& error) {
          if (!error.empty()) return respond(Failure(error));
@@ -247,7 +242,7 @@ void Supplier::MakeParcels(const Letter<wire::SupplyRequest>& request, std::vect
   };
   uint64_t bytes = kBytesForAPick * request.parts[0].size();
   for (const Lot& lot : making->lots) bytes += lot.records.size();
-  Pass(context_.loop, SupplyPoolOf(request.head.yields()), bytes, make,
+  Pass(context_.loop, AwaitedPoolOf(request.head.yields()), bytes, make,
        [this, making, respond, yields = request.head.yields()](const std::string& error) {
          if (!error.empty()) return respond(Failure(error));
          Shelve(making->lots, yields);
