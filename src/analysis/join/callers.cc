@@ -53,6 +53,13 @@ Fate Callers::FateUnder(const Cover& cover) const {
   return {Fate::kChild, cover.call, cover.window};
 }
 
+void Callers::Withdraw(const absl::flat_hash_set<CallId>& calls) {
+  std::vector<Cover> lingering;
+  std::ranges::copy_if(lingering_.covers(), std::back_inserter(lingering),
+                       [&](const Cover& cover) { return !calls.contains(cover.call); });
+  SetLingering(lingering);
+}
+
 void Callers::Save(Window frontier, Residue& residue) const {
   for (const Recent& recent : recent_) {
     if (recent.window >= frontier) break;

@@ -35,6 +35,9 @@ class Callers {
     if (IsLive(call)) spent_.emplace(call.call, call);
   }
 
+  // These calls no longer linger.
+  void Withdraw(const absl::flat_hash_set<CallId>& calls);
+
   // Saves what the windows before `frontier` left. Load takes the sum of all shares at once.
   void Save(Window frontier, Residue& residue) const;
   void Load(const Residue& residue);

@@ -54,6 +54,7 @@ class Matcher {
   Children IndexChildren(const Run& run);
   const HeldHop* FindOpenHop(const CallRange& call, Window window) const;
   void Spend(const SpentCall& call) { callers_.Spend(call); }
+  void Withdraw(const absl::flat_hash_set<CallId>& calls) { callers_.Withdraw(calls); }
   TracedServers& servers() { return servers_; }
   Origins& origins() { return origins_; }
   // Other addresses of traced servers, which only this linker has found so far.

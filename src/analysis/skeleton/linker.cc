@@ -1,5 +1,6 @@
 #include "analysis/skeleton/linker.h"
 
+#include "analysis/join/ranges.h"
 #include "analysis/skeleton/planning.h"
 #include "base/core/error.h"
 
@@ -35,6 +36,29 @@ void Linker::Add(Arrival arrival) {
   if (arrival.ledger != Ledger()) ledgers_[window] += arrival.ledger;
   matcher_.AddRecords(window, {std::move(arrival.share), std::move(arrival.hops)});
   trails_.Add(arrival.lot, std::move(arrival.trails));
+}
+
+void Linker::AddPresumed(Arrival arrival, uint64_t tenure) {
+  Presumed& presumed = presumed_[arrival.lot] = {tenure};
+  const auto note = [&](const CallRange& call) {
+    if (!call.answered) presumed.unanswered.push_back(join::IdOf(call, arrival.lot.window));
+  };
+  join::ForEachRange(join::Share::Decode(arrival.share.view()).calls, note);
+  ForEachSkeleton(arrival.hops.view(),
+                  [&](const Skeleton& hop) { join::ForEachRange(hop.ranges(), note); });
+  Add(std::move(arrival));
+}
+
+void Linker::Withdraw(uint64_t tenure) {
+  absl::flat_hash_set<join::CallId> calls;
+  std::erase_if(presumed_, [&](const auto& one) {
+    const auto& [lot, presumed] = one;
+    if (presumed.tenure != tenure || lot.window >= frontier_) return false;
+    calls.insert(presumed.unanswered.begin(), presumed.unanswered.end());
+    trails_.Remove(lot);
+    return true;
+  });
+  if (!calls.empty()) matcher_.Withdraw(calls);
 }
 
 Plan Linker::Link(WindowRange windows, bool everything) {
@@ -85,6 +109,7 @@ Plan Linker::Finish(std::span<const Bytes> letters, Excerpts& borrowed, Caution&
   matcher_.Close(run);
   matcher_.servers().Forget(frontier_);
   trails_.Close(run);
+  presumed_.erase(presumed_.begin(), presumed_.lower_bound({frontier_ - kHorizonWindows}));
   return plan;
 }
 

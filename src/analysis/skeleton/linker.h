@@ -48,6 +48,12 @@ class Linker {
 
   // In any order, and once for each lot.
   void Add(Arrival arrival);
+  // The same for a lot that exists only if that tenure has ended.
+  void AddPresumed(Arrival arrival, uint64_t tenure);
+  // It had not, so what its linked lots have left is dropped. The calls that its end cut short
+  // would keep this residue from agreeing with a repair's until the horizon. The next run does not
+  // follow from the last residue, and must never be final.
+  void Withdraw(uint64_t tenure);
   // For a lone linker. Links the next windows, with the result of linking them one by one. It reads
   // the pushes up to `lookahead` windows later, and a host whose push is not there counts as
   // missing. `everything` says that none follow, so nothing may stay open.
@@ -75,11 +81,17 @@ class Linker {
   template <typename OfLot>
   std::map<LotId, OfLot> GroupWaiting(const auto& add) const;
 
+  struct Presumed {
+    uint64_t tenure = 0;
+    std::vector<join::CallId> unanswered;
+  };
+
   const LinkerOptions options_;
   Window frontier_ = INT64_MIN;  // Earlier windows are linked.
   join::Matcher matcher_;
   TrailSkeletons trails_;
   std::map<Window, Ledger> ledgers_;
+  std::map<LotId, Presumed> presumed_;
   join::Run run_;
   std::unique_ptr<Gatherer> gatherer_;  // During a run.
 };

@@ -18,6 +18,12 @@ void TrailSkeletons::Add(LotId lot, Bytes records) {
   held.by_connection.reset();
 }
 
+void TrailSkeletons::Remove(LotId lot) {
+  const auto held = windows_.find(lot.window);
+  if (held != windows_.end() && held->second.lots.erase(lot.stream) > 0)
+    held->second.by_connection.reset();
+}
+
 std::span<const TrailSkeletons::Trail> TrailSkeletons::OfWindow::On(uint64_t connection,
                                                                     Window window) {
   if (by_connection) return (*by_connection)[Mix(connection)];

@@ -14,6 +14,7 @@ namespace stitch::linking {
 class TrailSkeletons {
  public:
   void Add(LotId lot, Bytes records);
+  void Remove(LotId lot);
   // For a request of `window`.
   std::optional<Held> Find(Link lead, Window window, const join::Run& run);
   // Forgets those that no later request may have.

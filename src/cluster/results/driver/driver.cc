@@ -323,14 +323,24 @@ void Driver::NoteLacks(const Manifest& manifest, Window reach) {
   const auto note = [&](TenureId tenure, const wire::PushesReply::Tenure& own) {
     Window unread = own.complete_before();
     unread_.NotePushed(tenure, own);
+    if (const auto tail = tails_.find(tenure);
+        tail != tails_.end() && unread > tail->second.begin && unread != kEndOfTime &&
+        position_.next >= tail->second.end) {
+      plan_.woken.push_back(tenure);
+      tails_.erase(tail);
+    }
     // A stream that has stopped mostly stays so. Then its pushes are what its end will add.
     if (own.has_presumed_end()) {
       lack(tenure, {unread, unread + kTailWindows}, own.presumed_end());
+      tails_.try_emplace(tenure, WindowRange{unread}).first->second.end =
+          std::min(unread + kTailWindows, reach);
       unread += kTailWindows;
     }
     lack(tenure, {unread, reach});
     return unread >= reach;
   };
+  std::erase_if(tails_,
+                [&](const auto& one) { return one.second.end + kHorizonWindows < position_.next; });
   for (const TenureId tenure : plan_.ownerless) note(tenure, {});
   suppliers_.clear();
   for (size_t i = 0; i < manifest.size(); ++i) {
@@ -386,7 +396,7 @@ void Driver::Link(const Manifest& manifest) {
   stretch.set_read_before(reach);
   stretch.set_roster_revision(after.roster_revision);
   stretch.set_drained(drained);
-  stretch.set_unfit(position_.next < kept.begin);
+  stretch.set_unfit(position_.next < kept.begin || !plan_.woken.empty());
   CopyLacks(std::exchange(unsettled_, {}), {kept.begin, kEndOfTime}, stretch);
   CopyLacks(stretch, {after.next, kEndOfTime}, unsettled_);
   const bool may_change = goal.unsound || stretch.unfit() || !stretch.lacks().empty();
@@ -404,10 +414,14 @@ void Driver::Link(const Manifest& manifest) {
   request.set_first_kept(kept.begin);
   request.set_everything(drained);
   request.set_yields(goal.yields);
+  request.mutable_woken()->Assign(plan_.woken.begin(), plan_.woken.end());
   *request.mutable_caution() = unread_.CautionFor(stretch);
   *request.mutable_placement() = Place(stretch);
   request.set_deadline_ns(Deadline());
   const Nanos now = context_.loop.Steady();
+  // Where all are slow, another would do no better.
+  request.set_replaceable(Hurried() && team_.MayHaveMoreLinkers() &&
+                          options_.setbacks.RecentMisses(now) == 0);
   Linked& linked = linked_.emplace_back(Step{stretch}, plan_.began, now, goal.yields);
   // Long enough for the steps before it, and to try other assemblers and disks.
   const Nanos timeout = 6 * patience_ * (context_.budget.tight() ? kOverflowSlowness : 1);

@@ -77,6 +77,7 @@ class Driver {
     std::map<TenureId, Window> first_windows;  // Of all that may have records for it.
     std::set<TenureId> late;                   // It goes without what they lack.
     std::vector<TenureId> ownerless;
+    std::vector<TenureId> woken;  // They were presumed to end, and did not.
     wire::Stretch stretch;
     uint64_t roster_revision = 0;
     Nanos began = 0;
@@ -129,6 +130,7 @@ class Driver {
   // What it lacked of the windows that it has read and not linked, and who pushed the rest.
   wire::Stretch unsettled_;
   std::map<std::string, NodeId> suppliers_;
+  std::map<TenureId, WindowRange> tails_;  // Those that the linkers have had.
   std::set<std::string> laggards_;
   uint64_t steps_ = 0;
   uint64_t linked_step_ = 0;

@@ -24,6 +24,7 @@ wire::Load ReportLoad(Loop& loop) {
   report.set_cores(load.cores);
   report.set_fresh_ns(load.fresh);
   report.set_any_ns(load.any);
+  report.set_cpu_ns(loop.CpuPerCore());
   report.set_steady_ns(loop.Steady());
   return report;
 }
@@ -42,10 +43,13 @@ void Loads::Hear(const std::map<std::string, wire::Load>& reports, Nanos steady)
     if (before.cores() == 0 || elapsed <= 0) continue;
     const std::array taken{report.fresh_ns() - before.fresh_ns(),
                            report.any_ns() - before.any_ns()};
+    // On several cores, the loop and the kernel may fill one while no job waits.
+    const Nanos cpu = report.cpu_ns() - before.cpu_ns();
     for (const bool yields : {false, true}) {
       double& busy = node.shares[yields].busy;
-      busy = std::lerp(std::clamp(ToSeconds(taken[yields]) / ToSeconds(elapsed), 0.0, 1.0), busy,
-                       std::exp(-ToSeconds(elapsed)));
+      busy = std::lerp(
+          std::clamp(ToSeconds(std::max(taken[yields], cpu)) / ToSeconds(elapsed), 0.0, 1.0), busy,
+          std::exp(-ToSeconds(elapsed)));
     }
   }
   for (const bool yields : {false, true}) Level(yields, seconds);

@@ -32,13 +32,12 @@ class Setbacks {
   // How long fresh windows wait for an owner. It doubles each time that one is missed, and then
   // shrinks again slowly.
   Nanos Deadline(Nanos steady) const;
+  int RecentMisses(Nanos steady) const;
   // These two are as in the last breakdown.
   const std::set<std::string>& laggards() const { return laggards_; }
   bool stranded() const { return stranded_; }
 
  private:
-  int RecentMisses(Nanos steady) const;
-
   int failures_ = 0;  // In a row, like the next.
   int timeouts_ = 0;
   Nanos not_before_ = 0;

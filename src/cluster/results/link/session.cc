@@ -268,12 +268,26 @@ void Session::BeginNext() {
   linking_ = step->begun = true;
   const bool alone = start_.linkers_size() == 1;
   const auto begin = [linker = linker_, step, alone] {
-    for (linking::Arrival& one : std::exchange(step->arrivals, {})) (*linker)->Add(std::move(one));
+    for (const TenureId tenure : step->request.woken()) (*linker)->Withdraw(tenure);
+    for (linking::Arrival& one : std::exchange(step->arrivals, {})) {
+      const auto presumed = step->caution.presumed.find(one.lot);
+      presumed == step->caution.presumed.end()
+          ? (*linker)->Add(std::move(one))
+          : (*linker)->AddPresumed(std::move(one), presumed->second);
+    }
     step->caution.doubted_for_residue =
         (*linker)->origins().LoadLooks(step->request.caution().looks());
     step->outbox = (*linker)->Begin(FromWire(step->request.windows()), step->request.everything());
     if (alone) step->Finish(**linker, {});
   };
+  if (step->request.replaceable()) {
+    context_.loop.After(2 * step->request.deadline_ns(),
+                        lifetime_.Guard([this, weak = std::weak_ptr(step)] {
+                          const StepPtr late = weak.lock();
+                          if (late && late->rounds == 0 && !late->pulled)
+                            Fail({"its linking is stuck", {context_.options.address}});
+                        }));
+  }
   Offload(step->request.yields(), begin,
           [this, step, alone] { alone ? Dispatch(step) : Exchange(step, false); });
 }
