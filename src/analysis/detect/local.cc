@@ -2,8 +2,6 @@
 // searched as an entry tier is, with the chance of a false alarm shared among them all.
 #include "analysis/detect/local.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <cmath>
 #include <future>
 #include <map>
@@ -16,37 +14,26 @@
 namespace stitch {
 namespace {
 
-// A dead callee has no hop, so its calls move to a site with no past. Their sum has one.
-void ForEachSite(const Scale::Block& block, const auto& visit) {
-  std::map<std::string, SiteCounts> calls;
-  block.sites.ForEach([&](const Site& site, const SiteCounts& counts) {
-    visit(site, counts);
-    if (site.sort != Site::kHost) calls[site.tier] += counts;
-  });
-  for (const auto& [tier, counts] : calls) visit(Site{Site::kCalls, tier}, counts);
-}
-
 // What the quick pass keeps of a site.
 struct Glance {
   struct Cell {
     bool in_range = false;
-    std::array<double, 2> levels{};  // Rough ones: of latency, and of all ill fates together.
+    std::array<float, 2> levels{};  // Rough ones: of latency, and of all ill fates together.
   };
 
-  // Returns its requests.
-  double Add(const SiteCounts& counts, double percentile, bool in_range) {
+  void Add(const SiteCounts& counts, double percentile, bool in_range) {
     const auto& buckets = counts.buckets;
     const auto all = static_cast<double>(std::reduce(buckets.begin(), buckets.end()));
-    if (all == 0) return 0;
+    if (all == 0) return;
     int top = SiteCounts::kBuckets - 1;
     double beyond = all * (1 - percentile / 100);
     while (top > 0 && beyond >= buckets[top]) beyond -= buckets[top--];
     const int bucket = SiteCounts::kFirst + SiteCounts::kWidth * (top + 1 - beyond / buckets[top]);
-    const double ill = (counts.failed + counts.refused) / std::max(all - counts.unseen, 1.0);
-    cells.push_back({in_range,
-                     {std::log(Policy::kLatencySlack + Histogram::LowerBound(bucket)),
-                      std::log1p(ill / Policy::kShareSlack)}});
-    return all;
+    const float ill =
+        (counts.failed + counts.refused) / std::max(all - counts.unseen, 1.0) / Policy::kShareSlack;
+    const float latency = Policy::kLatencySlack + Histogram::LowerBound(bucket);
+    cells.push_back({in_range, {std::log(latency), ill > 0 ? std::log1p(ill) : 0}});
+    requests += in_range ? all : 0;
   }
 
   // How much and how long the levels stand out, in a stretch that reaches into the range.
@@ -66,8 +53,8 @@ struct Glance {
     return most;
   }
 
-  std::vector<Cell> cells;  // Of the scale in hand.
-  double requests = 0;      // In the search's range.
+  std::vector<Cell> cells;
+  double requests = 0;  // In the search's range.
   std::array<double, 2> excess{};
 };
 
@@ -81,18 +68,30 @@ bool Matters(const Incident& rise, const Timeline& timeline, Nanos usual_request
                                             : std::expm1(Policy::kLeastHeight) * usual_request);
 }
 
-// The quick pass over one scale.
-std::map<Site, Glance> GlancesAt(const Scale& scale, const Search& search) {
+// The quick pass over one scale. A rise that is too old for shorter blocks fills an eighth of
+// these, so a sample of those before the range will do.
+std::map<Site, Glance> GlancesAt(const Scale& scale, const Scale& main, const Search& search) {
+  // Longer blocks hint at what is older.
+  const WindowRange range =
+      scale.span >= main.span
+          ? search.range
+          : Common(search.range, {search.range.end - Policy::kPastBlocks * scale.span, INT64_MAX});
   std::map<Site, Glance> sites;
   for (size_t index = 0; const Scale::Block& block : scale.blocks) {
-    const bool in_range = Meet(block.windows, search.range);
+    const bool in_range = Meet(block.windows, range);
     if (index++ % (1 + scale.blocks.size() / Policy::kEnoughCalm) != 0 && !in_range) continue;
     auto next = sites.begin();
-    ForEachSite(block, [&](const Site& site, const SiteCounts& counts) {
+    const auto add = [&](const Site& site, const SiteCounts& counts) {
       if (next == sites.end() || next->first != site) next = sites.try_emplace(site).first;
-      Glance& glance = (next++)->second;
-      glance.requests += glance.Add(counts, search.percentile, in_range) * (in_range ? 1 : 0);
+      (next++)->second.Add(counts, search.percentile, in_range);
+    };
+    // A dead callee has no hop, so its calls move to a site with no past. Their sum has one.
+    std::map<std::string, SiteCounts> calls;
+    block.sites.ForEach([&](const Site& site, const SiteCounts& counts) {
+      add(site, counts);
+      if (site.sort != Site::kHost) calls[site.tier] += counts;
     });
+    for (const auto& [tier, counts] : calls) add({Site::kCalls, tier}, counts);
   }
   for (Glance& glance : sites | std::views::values) {
     glance.excess = {glance.Excess(0), glance.Excess(1)};
@@ -113,7 +112,8 @@ std::vector<Incident> LocalRises(const Series& series, const Search& search) {
   std::vector<std::future<std::map<Site, Glance>>> glances;
   glances.reserve(series.scales.size());
   for (const Scale& scale : series.scales)
-    glances.push_back(std::async(LaunchFor(scale), [&] { return GlancesAt(scale, search); }));
+    glances.push_back(
+        std::async(LaunchFor(scale), [&] { return GlancesAt(scale, series.main(), search); }));
   std::map<Site, Glance> sites;
   std::map<std::pair<Window, size_t>, std::multimap<double, Site>> ranked;  // By span and level.
   std::map<std::string, double> of_tier;
@@ -136,40 +136,32 @@ std::vector<Incident> LocalRises(const Series& series, const Search& search) {
     return site.sort != Site::kCalls &&
            sites[site].requests < Policy::kLocal * std::max<double>(requests.Count(), peers);
   };
-  std::map<Site, std::map<const Scale*, Timeline>> suspects;
-  absl::flat_hash_set<std::string_view> names;  // Theirs, which are quicker to test.
+  std::set<Site> picked;
   for (const auto& [key, list] : ranked) {
     for (size_t taken = 0; const Site& site : list | std::views::values) {
       if ((key.second == 1 || is_local(site)) && taken++ < Policy::kSitesTested)
-        names.insert(suspects.try_emplace(site).first->first.name);
+        picked.insert(site);
     }
   }
-  if (suspects.empty()) return {};
+  if (picked.empty()) return {};
+  const std::vector<Site> suspects(picked.begin(), picked.end());
+  std::vector<std::map<const Scale*, Timeline>> all(suspects.size());
   const auto read = [&](const Scale& scale) {
     for (const Scale::Block& block : scale.blocks) {
-      ForEachSite(block, [&](const Site& site, const SiteCounts& counts) {
-        if (!names.contains(site.name) || !suspects.contains(site)) return;
+      for (auto own = all.begin(); const SiteCounts& counts : block.sites.Of(suspects)) {
         Outcomes outcomes{counts, counts.Spread()};
         outcomes.slowest = outcomes.histogram.Percentile(100);
-        suspects.at(site).at(&scale).push_back({block.windows, std::move(outcomes), 1});
-      });
+        Timeline& timeline = (*own++)[&scale];
+        if (outcomes.slowest > 0) timeline.push_back({block.windows, std::move(outcomes), 1});
+      }
     }
   };
-  std::vector<const Scale*> scales;
-  for (const auto* list : {&series.scales, &series.start}) {
-    for (const Scale& scale : *list) {
-      scales.push_back(&scale);
-      for (auto& timelines : suspects | std::views::values) timelines[&scale];
-    }
-  }
-  std::vector<std::future<void>> reads;
-  reads.reserve(scales.size());
-  for (const Scale* scale : scales)
-    reads.push_back(std::async(LaunchFor(*scale), read, std::cref(*scale)));
-  for (std::future<void>& each : reads) each.get();
+  std::ranges::for_each(series.scales, read);
+  std::ranges::for_each(series.start, read);
 
   std::vector<Incident> found;
-  for (auto& [site, timelines] : suspects) {
+  for (auto own = all.begin(); const Site& site : suspects) {
+    auto& timelines = *own++;
     const Tracks tracks(series, [&](const Scale& scale) { return timelines[&scale]; });
     const bool minor = of_tier[site.tier] < Policy::kMinorEntry * requests.Count();
     for (const Gauge& gauge : GaugesOf(tracks.Over(search.range.begin), search.percentile)) {

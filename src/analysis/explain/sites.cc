@@ -1,5 +1,8 @@
 #include "analysis/explain/sites.h"
 
+#include <bit>
+#include <bitset>
+
 #include "base/core/error.h"
 #include "base/core/hash.h"
 #include "trace/event/endpoint.h"
@@ -55,6 +58,11 @@ class RowWriter {
 
 struct RowReader {
   bool Next() {
+    if (!NextSite()) return false;
+    ReadCounts();
+    return true;
+  }
+  bool NextSite() {
     if (in.done()) return false;
     const uint64_t lead = in.Varint();
     if ((lead & 3) != kSameGroup) {
@@ -63,6 +71,14 @@ struct RowReader {
     }
     site.name.resize(std::min<uint64_t>(lead >> 2, site.name.size()));
     site.name += in.String();
+    return true;
+  }
+  void SkipCounts() {
+    for (int fates = std::popcount(in.Varint()); fates > 0; --fates) in.Varint();
+    in.Varint();
+    for (size_t buckets = in.Count(); buckets > 0; --buckets) in.Varint();
+  }
+  void ReadCounts() {
     // In place: copying the fates or all the buckets took a third of a long search's time.
     new (static_cast<Fates*>(&counts)) Fates(Fates::Decode(in));
     std::fill_n(counts.buckets.begin() + first, size, 0);
@@ -71,7 +87,6 @@ struct RowReader {
     if (first > SiteCounts::kBuckets || first + size > SiteCounts::kBuckets)
       throw Error("a head's sites are damaged");
     for (size_t i = 0; i < size; ++i) counts.buckets[first + i] = in.Varint();
-    return true;
   }
 
   WireReader in;
@@ -109,6 +124,12 @@ SiteCounts& SiteCounts::operator+=(const SiteCounts& other) {
 
 Histogram SiteCounts::Spread() const {
   Histogram histogram;
+  const auto first = std::ranges::find_if(buckets, std::identity());
+  if (first == buckets.end()) return histogram;
+  // So it grows only once.
+  const auto end = std::find_if(buckets.rbegin(), buckets.rend(), std::identity()).base();
+  for (const auto edge : {first, end})
+    histogram.Add(Histogram::LowerBound(kFirst + (edge - buckets.begin()) * kWidth), 0);
   for (int bucket = 0; bucket < kBuckets; ++bucket) {
     const auto up_to = [&](int part) { return (buckets[bucket] * part + kWidth / 2) / kWidth; };
     for (int part = 0; part < kWidth && buckets[bucket] > 0; ++part) {
@@ -202,6 +223,34 @@ Sites& Sites::operator+=(const Sites& other) {
 void Sites::ForEach(const std::function<void(const Site&, const SiteCounts&)>& visit) const {
   const Bytes packed = Packed();
   for (RowReader rows{WireReader(packed.view())}; rows.Next();) visit(rows.site, rows.counts);
+}
+
+std::vector<SiteCounts> Sites::Of(std::span<const Site> wanted) const {
+  std::bitset<4096> names;
+  const auto mark = [&](std::string_view name) {
+    size_t sum = 0;
+    for (const unsigned char byte : name) sum = 33 * sum + byte;
+    return sum % names.size();
+  };
+  for (const Site& site : wanted) names.set(mark(site.name));
+  std::vector<SiteCounts> sums(wanted.size());
+  const Bytes packed = Packed();
+  RowReader rows{WireReader(packed.view())};
+  const auto add_to = [&](const Site& site) {
+    const auto at = std::ranges::lower_bound(wanted, site);
+    if (at != wanted.end() && *at == site) sums[at - wanted.begin()] += rows.counts;
+  };
+  while (rows.NextSite()) {
+    const bool is_host = rows.site.sort == Site::kHost;
+    if (is_host && !names[mark(rows.site.name)]) {
+      rows.SkipCounts();
+      continue;
+    }
+    rows.ReadCounts();
+    add_to(rows.site);
+    if (!is_host) add_to({Site::kCalls, rows.site.tier});
+  }
+  return sums;
 }
 
 Sites Sites::Decode(WireReader& in) {

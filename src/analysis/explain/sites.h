@@ -5,6 +5,7 @@
 #include <array>
 #include <functional>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -59,6 +60,8 @@ class Sites {
 
   // In order. Throws Error if what was decoded is damaged.
   void ForEach(const std::function<void(const Site&, const SiteCounts&)>& visit) const;
+  // Those of a few sites, which are in order. It is far quicker, since it skips the others' counts.
+  std::vector<SiteCounts> Of(std::span<const Site> wanted) const;
 
   void Encode(WireWriter& out) const { out.String(Packed().view()); }
   static Sites Decode(WireReader& in);

@@ -54,6 +54,14 @@ TEST(Sites, CountEachHostAndEdge) {
   }
   EXPECT_EQ(peers.dropped, requests);
   EXPECT_NEAR(peers.Spread().Percentile(50), 40 * kMillisecond, 8 * kMillisecond);
+
+  const std::vector<SiteCounts> some =
+      sites.Of(std::vector<Site>{{Site::kHost, "ledger", "ledger-2"},
+                                 {Site::kHost, "ledger", "none"},
+                                 {Site::kCalls, "order"}});
+  EXPECT_EQ(some[0].buckets, (rows[{Site::kHost, "ledger", "ledger-2"}].buckets));
+  EXPECT_EQ(some[1].Spread().Count(), 0);
+  EXPECT_EQ(some[2].buckets, (peers += edge).buckets);
 }
 
 TEST(Sites, PastTheLimitOfPeersTheSumIsTheSameInAnyParts) {
