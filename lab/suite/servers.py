@@ -224,7 +224,7 @@ def slow_name_server(run: Run) -> None:
 
 @blocking
 def sqlite_is_busy(run: Run) -> None:
-    _chore(run, "sqlite", "sleep")
+    _chore(run, "sqlite", "lock")
 
 
 @blocking

@@ -6,11 +6,22 @@ namespace stitch {
 namespace {
 
 constexpr double kLeastMissing = 20;  // Calls that would have been made since, at the usual rate.
+constexpr Nanos kFarSlower = 5;
 
 struct Use {
   double usual = 0;
   Window last = 0;
 };
+
+Nanos MedianOf(const Profile& profile, std::string_view caller, std::string_view callee) {
+  Histogram times;
+  for (const Profile::Endpoint& endpoint : profile.endpoints | std::views::values) {
+    for (const auto& [key, sums] : endpoint.table) {
+      if (key.callee == callee && LastTier(key.caller) == caller) times += sums.latencies;
+    }
+  }
+  return times.Percentile(50);
+}
 
 }  // namespace
 
@@ -40,6 +51,10 @@ std::optional<CeasedCalls> FindCeasedCalls(const Owner& wait, const Period& rang
     most = missing;
     ceased = {callee, use.last};
   }
+  if (!ceased) return ceased;
+  const Nanos takes = MedianOf(range.profile, "", ceased->callee);
+  const Nanos took = MedianOf(baseline.profile, LastTier(wait.route), ceased->callee);
+  if (takes > kFarSlower * took) ceased = {ceased->callee, ceased->last, takes, took};
   return ceased;
 }
 

@@ -11,6 +11,9 @@ namespace stitch {
 struct CeasedCalls {
   std::string_view callee;  // A tier, or else an address.
   Window last = 0;
+  // If it still serves calls that no request waits for, and far more slowly: the medians.
+  Nanos takes = 0;
+  Nanos took = 0;
 };
 
 // For a wait that nothing was seen to end. The periods must have all traffic.

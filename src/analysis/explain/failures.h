@@ -22,6 +22,7 @@ struct Culprit {
   Code code = 0;
   std::optional<Window> last_answer{};  // If a traced server at `peer` has given none since.
   std::optional<RequestId> example{};
+  Reason shortage = Reason::kNone;  // As that example shows.
 };
 
 struct Failures {

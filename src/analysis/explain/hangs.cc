@@ -119,7 +119,8 @@ class OpenHops {
         // Only a deadlock is so deep.
         if (next.empty() || depth >= kMostDepth) {
           Owner owner = wait->owner;
-          if (!owner.label.empty() && IsRemote(owner.kind)) owner.kind = Kind::kUnknown;
+          if (!owner.label.empty() && IsRemote(owner.kind) && owner.reason != Reason::kRefused)
+            owner.kind = Kind::kUnknown;
           owner.felt = felt;
           ends[owner] += part;
           continue;

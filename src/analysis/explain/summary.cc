@@ -192,6 +192,8 @@ void Summary::AddOpenHop(Window window, const Hop& hop) {
     row.owner.label = intern(EndpointText(hop.calls[wait.call].server));
     row.awaited.Add(HashOf(hop.calls[wait.call].link));
     if (wait.actor != kNone) row.owner.tid = hop.actors[wait.actor].tid;  // It may hold a lock.
+  } else if (wait.kind == Kind::kExternal && wait.lead != kNone) {
+    row.owner.label = intern(EndpointText(hop.leads[wait.lead].peer));
   } else if (wait.kind == Kind::kWait || wait.kind == Kind::kUnknown) {
     // Another of its threads may have made the call.
     for (const Call& call : hop.calls) {

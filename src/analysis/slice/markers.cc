@@ -18,6 +18,7 @@
 #include "analysis/slice/link/named.h"
 #include "analysis/slice/link/timers.h"
 #include "analysis/slice/path/delays.h"
+#include "analysis/slice/path/outages.h"
 #include "analysis/slice/path/transfers.h"
 #include "analysis/slice/programs.h"
 #include "analysis/slice/sched/activity.h"
@@ -152,6 +153,10 @@ void Exit(Host& host, Thread& thread, const Event& event, uint64_t checksum) {
     if constexpr (op == Op::kWrite) EnterWrite(host, thread, event);
   }
   thread.work.events += {1, checksum};
+  if constexpr (op == Op::kOther || op == Op::kAccept || op == Op::kWrite) {
+    if (ShortageOf(event.value) != Reason::kNone) [[unlikely]]
+      NoteShortage(host, thread, event);
+  }
   if (op == Op::kUring ||
       ((op == Op::kRead || op == Op::kWrite) && event.syscall == sys::io_uring_enter)) [[unlikely]]
     NoteRing(host, thread, op);

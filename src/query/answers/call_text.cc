@@ -106,12 +106,15 @@ std::string Describe(const Culprit& culprit) {
   std::string text;
   if (culprit.outcome == Outcome::kRefused) {
     text = fmt::format("connections to {} are refused", who);
+    if (culprit.code != 0) text += " with " + CodeText(culprit.code);
   } else if (!culprit.tier.empty() && culprit.peer.empty()) {
     text = fmt::format("the errors begin in {}{}{}", who, how.empty() ? "" : ", which ", how);
   } else {
     text = how.empty() ? fmt::format("calls to {} fail", who) : fmt::format("{} {}", who, how);
     if (!culprit.caller.empty()) text += fmt::format(" when {} calls it", culprit.caller);
   }
+  if (culprit.shortage != Reason::kNone)
+    text += fmt::format(", because of {}", kReasonNames[static_cast<size_t>(culprit.shortage)]);
   if (culprit.last_answer)
     text += "; it last answered at " + TimeText(StartOf(*culprit.last_answer));
   return text;

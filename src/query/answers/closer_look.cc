@@ -155,6 +155,21 @@ Place PlaceOfRestarts(const Finding& finding) {
   return gone ? Place{first.tier, first.host} : Place();
 }
 
+void FindShortage(Results& results, Culprit& culprit) {
+  const std::optional<Bytes> graph =
+      culprit.example ? results.Graph(*culprit.example) : std::nullopt;
+  if (!graph) return;
+  ForEachRequest(graph->view(), [&](const Request& request) {
+    for (const Node& node : OwnNodes(request)) {
+      for (const Segment& segment : node.hop.segments) {
+        if (node.hop.tier == culprit.tier &&
+            (segment.reason == Reason::kNoDescriptors || segment.reason == Reason::kDiskFull))
+          culprit.shortage = segment.reason;
+      }
+    }
+  });
+}
+
 void CountRestarts(Results& results, const Extent& extent, Finding& finding) {
   const Place place = PlaceOfRestarts(finding);
   if (place.host.empty()) return;
@@ -182,6 +197,8 @@ void CountRestarts(Results& results, const Extent& extent, Finding& finding) {
 }  // namespace
 
 void LookCloser(Results& results, const Extent& extent, Finding& finding) try {
+  if (finding.failures && !finding.failures->culprits.empty())
+    FindShortage(results, finding.failures->culprits[0]);
   CountRestarts(results, extent, finding);
   std::vector<Cause>& causes = finding.verdict.causes;
   const auto with_example = [&](const Cause& cause, const auto& look) {

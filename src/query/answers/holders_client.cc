@@ -121,7 +121,8 @@ std::vector<Served> ServedBy(Results& results, const Extent& extent, const Owner
 // A holder that is named as its waiters are is one of the same server's sessions.
 bool IsHeldByItsLike(const Owner& lock) {
   return IsSync(lock.kind) && lock.reason == Reason::kNone && lock.holder_task == 0 &&
-         !lock.holder.empty() && (lock.thread.empty() || lock.holder == lock.thread);
+         !lock.holder.empty() &&
+         (lock.thread.empty() ? lock.doing == Kind::kNetwork : lock.holder == lock.thread);
 }
 
 // Between two statements of one connection, a session has what the earlier ones took.

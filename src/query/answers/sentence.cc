@@ -264,6 +264,18 @@ std::string ReconnectsText(const Reconnects& found, std::string_view host = "") 
                      Count(found.baseline));
 }
 
+std::string CeasedText(const CeasedCalls& calls, const Owner& wait) {
+  if (calls.takes > 0) {
+    return fmt::format(", until they give up on {}, which takes {} to answer, was {}", calls.callee,
+                       DurationText(calls.takes), DurationText(calls.took));
+  }
+  return fmt::format("; no request has come through a call to {} since {}{}", calls.callee,
+                     TimeText(StartOf(calls.last + 1)),
+                     wait.reason == Reason::kFullPool
+                         ? ""
+                         : ", as when a pool's connections to it have leaked or are all stuck");
+}
+
 std::string Between(const Cause& cause) {
   const Owner& owner = cause.owner;
   if (owner.kind == Kind::kExternal) {
@@ -461,12 +473,7 @@ std::string Describe(const Cause& cause) {
   text += Gloss(cause);
   if (!cause.seen.function.empty()) text += ", for requests that are seen" + In(cause.seen);
   if (!cause.waiting.empty()) text += ", for " + Quoted(cause.waiting);
-  if (cause.ceased) {
-    text += fmt::format(
-        "; no request has come through a call to {} since {}{}", cause.ceased->callee,
-        TimeText(StartOf(cause.ceased->last + 1)),
-        owner.reason == Reason::kFullPool ? "" : ", as when the connections of a pool have leaked");
-  }
+  if (cause.ceased) text += CeasedText(*cause.ceased, owner);
   if (!cause.pool) return WithOperation(cause, text) + CloserText(cause);
   if (cause.operation && cause.operation->name != owner.endpoint) text = WithOperation(cause, text);
   const std::string places = fmt::format("{}'s {}", cause.pool->tier, PlacesText(*cause.pool));

@@ -8,6 +8,7 @@
 #include "trace/event/definitions.h"
 #include "trace/event/lane_encoder.h"
 #include "trace/event/numbering.h"
+#include "trace/event/reason.h"
 
 namespace stitch {
 namespace {
@@ -19,6 +20,8 @@ constexpr Nanos TickOf(const Event& event) {
 }
 
 bool MayBeQuiet(const Event& exit, const KnownFiles& files) {
+  if (ShortageOf(exit.value) != Reason::kNone) [[unlikely]]
+    return false;
   return IsTransfer(Type::kExit, exit.op) ? files.Has(exit.object)
                                           : exit.op == Op::kOther || exit.op == Op::kFutexWake;
 }

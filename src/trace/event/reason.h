@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <cerrno>
 #include <cstdint>
 #include <string_view>
 
@@ -36,8 +37,10 @@ enum class Reason : uint8_t {
   kLogin,
   kNewWorker,
   kDeadlock,
+  kNoDescriptors,
+  kDiskFull,
 };
-inline constexpr std::array<std::string_view, 28> kReasonNames = {
+inline constexpr std::array<std::string_view, 30> kReasonNames = {
     "",
     "memory reclaim",
     "reading back pages that memory reclaim evicted",
@@ -65,7 +68,15 @@ inline constexpr std::array<std::string_view, 28> kReasonNames = {
     "a frozen cgroup, for an unknown part of a sleep",
     "connecting and logging in for the call",
     "a worker process that has yet to start up",
-    "a deadlock"};
+    "a deadlock",
+    "running out of file descriptors (too many open files)",
+    "a full disk"};
+
+// What a system call with this result ran out of. Its exit is never a quiet event.
+constexpr Reason ShortageOf(int32_t result) {
+  if (result == -EMFILE || result == -ENFILE) return Reason::kNoDescriptors;
+  return result == -ENOSPC ? Reason::kDiskFull : Reason::kNone;
+}
 
 // Whether a thread that counts as throttled was in fact held for this reason, and by no quota.
 constexpr bool IsStop(Reason reason) {

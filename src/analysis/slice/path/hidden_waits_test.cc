@@ -97,6 +97,39 @@ TEST(Timers, ThatOthersInterruptManyTimesAreStillASleep) {
   EXPECT_GT(Spent(sliced.hops.at(0), Kind::kSleep), 950'000);
 }
 
+TEST(Shortages, AreToldOfTheRequestsThatFail) {
+  Trace trace;
+  const Id worker = trace.Thread("worker");
+  const Id client = trace.Inbound();
+  Nanos now = 0;
+  for (const Status status : {Status::kOk, Status::kFailed}) {
+    constexpr uint8_t kWhole = kFrameBegins | kFrameEnds;
+    trace.At(now += 100).Receive(worker, client).Frame(worker, Framing::kHttp1, kWhole);
+    trace.At(now += 10).Call(worker, Op::kOther).Call(worker, Op::kOther, 0, -EMFILE);
+    trace.At(now += 10).Write(worker, client).Frame(worker, Framing::kHttp1, kWhole, 0, 0, status);
+  }
+  const Sliced sliced = trace.Slice();
+  EXPECT_EQ(SpentFor(sliced.hops.at(0), Reason::kNoDescriptors), 0);
+  EXPECT_EQ(SpentFor(sliced.hops.at(1), Reason::kNoDescriptors), 20);
+}
+
+TEST(LostServers, ExplainAWaitOnlyIfTheProcessUsedThem) {
+  for (const uint16_t refusing : {6379, 4317}) {
+    Trace trace;
+    const Id worker = trace.Thread("worker");
+    const Id dialler = trace.Thread("dialler");
+    const Id client = trace.Inbound();
+    const Id cache = trace.Outbound(6379);
+    trace.At(10).Receive(worker, client).Write(worker, cache);
+    trace.At(50).Receive(worker, cache).Write(worker, client).Call(worker, Op::kClose, cache);
+    trace.At(2'000'000).Receive(worker, client).Await(worker, trace.Object(ObjectKind::kFutex));
+    trace.At(2'100'000).Call(dialler, Op::kConnect, trace.Outbound(refusing), -ECONNREFUSED);
+    const Sliced sliced =
+        trace.At(2'500'000).Unblock(worker, -ETIMEDOUT).Write(worker, client).Slice();
+    EXPECT_EQ(SpentFor(sliced.hops.at(1), Reason::kRefused), refusing == 6379 ? 500'000 : 0);
+  }
+}
+
 Nanos TimeInDeadlock(bool circle) {
   Trace trace;
   const std::array threads = {trace.Thread("a"), trace.Thread("b"), trace.Thread("busy")};

@@ -8,6 +8,7 @@
 #include "analysis/slice/link/verdict.h"
 #include "analysis/slice/path/collections.h"
 #include "analysis/slice/path/delays.h"
+#include "analysis/slice/path/outages.h"
 #include "analysis/slice/path/stops.h"
 #include "analysis/slice/path/transfers.h"
 #include "analysis/slice/programs.h"
@@ -347,6 +348,10 @@ void HopBuilder::Describe(const OpenHop& open, bool follow) {
   }
   hop_.workers = hop_.actors.size();
   SetShares(finder_.Find(work_, follow));
+  if (host_.path.shortage.last >= hop_.start) [[unlikely]]
+    NameShortage(host_, open, {hop_.start, hop_.end}, *shares_);
+  if (!host_.path.refusals.empty()) [[unlikely]]
+    NameLostServer(host_, open, *shares_, hop_);
 }
 
 void HopBuilder::ClearPath() {

@@ -14,6 +14,7 @@ constexpr Nanos kStaysFull = kSecond;
 constexpr size_t kFullOneIn = 3;
 constexpr size_t kTurnsJudged = 64;
 constexpr size_t kMostTurns = 1 << 14;
+constexpr size_t kMostFormerPools = 128;
 constexpr Nanos kCountLasts = 500 * kMillisecond;
 
 uint64_t PoolKey(Id process, const Endpoint& server) {
@@ -186,9 +187,18 @@ void ForgetPools(Host& host, Nanos horizon) {
                 std::max(std::ranges::lower_bound(turns, horizon, {}, &Turn::taken),
                          turns.end() - static_cast<ptrdiff_t>(std::min(turns.size(), kMostTurns))));
   }
-  std::erase_if(host.path.pools, [](const ConnectionPool& pool) {
-    return pool.sockets.empty() && pool.turns.empty();
+  std::erase_if(host.path.pools, [&](const ConnectionPool& pool) {
+    if (!pool.sockets.empty() || !pool.turns.empty()) return false;
+    std::vector<uint64_t>& former = host.path.former_pools;
+    if (std::erase(former, pool.key) == 0 && former.size() == kMostFormerPools)
+      former.erase(former.begin());
+    former.push_back(pool.key);
+    return true;
   });
+}
+
+bool HadConnections(const Host& host, Id process, const Endpoint& server) {
+  return std::ranges::count(host.path.former_pools, PoolKey(process, server)) > 0;
 }
 
 }  // namespace stitch::slice

@@ -32,4 +32,7 @@ inline bool IsWorker(const Thread& thread) {
 
 void ForgetPools(Host& host, Nanos horizon);
 
+// Whether the process has called that server, on connections that it no longer uses.
+bool HadConnections(const Host& host, Id process, const Endpoint& server);
+
 }  // namespace stitch::slice

@@ -99,6 +99,15 @@ struct Refusal {
   Endpoint server;
 };
 
+// A process's system calls kept failing for want of something.
+struct Shortage {
+  Id process = 0;
+  Reason reason = Reason::kNone;
+  bool in_accept = false;
+  Nanos since = 0;
+  Nanos last = 0;
+};
+
 struct Crew {
   Id process = 0;
   Nanos counted = 0;
@@ -116,10 +125,12 @@ struct HostPath {
   std::vector<Writing> replies;
   std::vector<Writing> messages;
   std::vector<Unsent> unsent;
-  std::vector<Way> ways;              // By key.
-  std::vector<ConnectionPool> pools;  // By key.
-  Nanos last_full = 0;                // Of any.
-  std::vector<Refusal> refusals;      // By the time at which each attempt began.
+  std::vector<Way> ways;               // By key.
+  std::vector<ConnectionPool> pools;   // By key.
+  Nanos last_full = 0;                 // Of any.
+  std::vector<Refusal> refusals;       // By the time at which each attempt began.
+  std::vector<uint64_t> former_pools;  // The keys of the latest.
+  Shortage shortage;                   // The latest.
   std::vector<Crew> crews;
   Allowance for_replies;
   Allowance for_messages;

@@ -1,0 +1,20 @@
+// What befalls a whole process, and shows in no one request's events.
+#pragma once
+
+#include <span>
+
+#include "analysis/slice/host.h"
+#include "analysis/slice/path/share.h"
+
+namespace stitch::slice {
+
+void NoteShortage(Host& host, const Thread& thread, const Event& exit);
+
+// Gives that as a reason in a hop that failed meanwhile, or that waited to be accepted.
+void NameShortage(const Host& host, const OpenHop& open, Interval hop, std::span<Share> shares);
+
+// A client may hold requests back while it tries to connect again. So a long wait that names
+// nothing, in a hop that lacks its usual call, is for a server that now refuses its process.
+void NameLostServer(Host& host, const OpenHop& open, std::span<Share> shares, Hop& hop);
+
+}  // namespace stitch::slice
