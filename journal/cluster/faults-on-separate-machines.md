@@ -9,3 +9,6 @@
 2. At what load do answers stay under 3 s old, and become final within 60 s of each fault?
 
 The smallest cluster for that has 15 stitchers, six machines that simulate hosts, and one for etcd and the users.
+
+Run 1 showed a repair that never ended, returning hosts that were held back, and linkers with two partitions each. None of those had shown on one machine.
+So run 2 asks whether their mends hold there, and what the loss of a zone does.

@@ -6,7 +6,8 @@
 namespace stitch {
 namespace {
 
-constexpr Nanos kMemory = 8 * kSecond;
+constexpr Nanos kMemory = 20 * kSecond;
+constexpr Nanos kMemoryWhenFull = 6 * kSecond;
 constexpr Nanos kMemoryOfWaits = kSecond;
 // A full node needs more than it uses. That counts once its jobs wait so long, and wholly at twice.
 constexpr Nanos kQueueing = 150 * kMillisecond;
@@ -18,6 +19,7 @@ constexpr double kIdleShare = 0.1;
 constexpr double kNoise = 0.1;
 // From this share of its cores on, the busiest node is the first to fall behind in any trouble.
 constexpr double kBusyShare = 0.5;
+constexpr double kShortShare = 0.85;
 constexpr double kNoiseWhenBusy = 0.03;
 // A node that took many more streams than the rest would run out of link, disk or memory first.
 constexpr double kFastest = 0.75;
@@ -32,10 +34,10 @@ void EffortMeter::Observe(Nanos steady, Nanos cpu_per_core, double work, Loop::W
   const double used = cpu_per_core - std::exchange(cpu_per_core_, cpu_per_core);
   const Loop::Waits before = std::exchange(waits_, waits);
   if (elapsed <= 0 || elapsed > kMemory) return;
-  const double part = elapsed / kMemory;
-  const double unmet =
-      kMostUnmet * std::clamp(static_cast<double>(effort_.wait()) / kQueueing - 1, 0.0, 1.0);
-  effort_.set_cpu(effort_.cpu() + part * ((1 + unmet) * used / elapsed - effort_.cpu()));
+  const double full = std::clamp(static_cast<double>(effort_.wait()) / kQueueing - 1, 0.0, 1.0);
+  const double part = std::min(elapsed / std::lerp<double>(kMemory, kMemoryWhenFull, full), 1.0);
+  effort_.set_cpu(effort_.cpu() +
+                  part * ((1 + kMostUnmet * full) * used / elapsed - effort_.cpu()));
   const double join = static_cast<double>(waits.compute_cpu - before.compute_cpu) / cores;
   effort_.set_join(effort_.join() +
                    part * (std::min(kJoinFactor * join, used) / elapsed - effort_.join()));
@@ -49,7 +51,9 @@ void EffortMeter::Observe(Nanos steady, Nanos cpu_per_core, double work, Loop::W
   effort_.set_cpu_while_waiting(std::lerp(used / elapsed, effort_.cpu_while_waiting(), kept));
 }
 
-bool HasJustStarted(const pb::Effort& effort) { return effort.seen() <= 0.55; }
+bool HasJustStarted(const pb::Effort& effort) { return effort.seen() <= 0.3; }
+
+bool IsShort(const pb::Effort& effort) { return effort.cpu() > kShortShare * effort.seen(); }
 
 bool AnyIsBusy(const std::map<NodeId, pb::Effort>& efforts) {
   return std::ranges::any_of(efforts,

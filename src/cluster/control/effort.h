@@ -32,6 +32,9 @@ class EffortMeter {
 // It is still busy reading its disk and catching up.
 bool HasJustStarted(const pb::Effort& effort);
 
+// It has next to no time for a backlog.
+bool IsShort(const pb::Effort& effort);
+
 // If so, evening the nodes out is worth more moves.
 bool AnyIsBusy(const std::map<NodeId, pb::Effort>& efforts);
 

@@ -154,6 +154,19 @@ TEST_F(PlacementTest, AStarvedNodeShedsToTheFollowersOfItsStreams) {
     EXPECT_TRUE(Serves(before.roster(i), state_.roster(i).owner()));
 }
 
+TEST_F(PlacementTest, WhileFinalResultsLagOnlyALargeImbalanceIsMended) {
+  Make(10, 200);
+  const auto moves = [&](double slowness) {
+    slowness_ = {{3, slowness}};
+    Placement placement = Place();
+    placement.LetBe(3);
+    return Balance(placement);
+  };
+  EXPECT_FALSE(moves(1.2));
+  EXPECT_TRUE(Balance(Place()));
+  EXPECT_TRUE(moves(1.7));
+}
+
 TEST_F(PlacementTest, ADrainingNodeServesUntilTheNextOnesArePreparedUnlessItGoesDown) {
   Make(4, 8);
   const auto on_it = [&] {

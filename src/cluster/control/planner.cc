@@ -18,6 +18,8 @@ constexpr Nanos kShaky = 20 * kSecond;
 constexpr Nanos kSilent = 2 * kSecond;
 // A move is then made all the same, since its owner may be too slow to bring the next ones level.
 constexpr Nanos kLongestPreparation = 10 * kSecond;
+// From this lag of the seal on, a repair is under way or to come.
+constexpr Nanos kBehind = 5 * kSecond;
 constexpr double kClearlySlow = 1.05;
 constexpr Nanos kFormerFor = 24 * 3600 * kSecond;
 
@@ -169,6 +171,15 @@ bool Planner::Balance(Placement& placement) const {
   for (const auto& [node, falls] : falls_) {
     const bool starting = !placement.idle() && HasJustStarted(peers_.BeatOf(node).effort());
     if (starting || now < falls.shaky_until) placement.Spare(node);
+  }
+  const auto is_far_past_the_seal = [&](const pb::Tenure& tenure) {
+    return control_.Lead(peers_.reports().Of(tenure.id()).data_before()) > WindowOf(kBehind);
+  };
+  if (std::ranges::any_of(control_.state().roster(), is_far_past_the_seal)) {
+    for (const pb::Member& member : control_.state().members()) {
+      const pb::Effort& effort = peers_.BeatOf(member.id()).effort();
+      if (!IsShort(effort)) placement.LetBe(member.id());
+    }
   }
   // The timer of a silent host passes only to its follower.
   return placement.Balance(

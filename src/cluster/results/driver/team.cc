@@ -16,6 +16,13 @@ constexpr Nanos kProbation = 20 * kSecond;
 // They are made fewer once a quarter of them would have done for so long.
 constexpr Nanos kLongCalm = 600 * kSecond;
 
+// Each linker has as many partitions. Those that are more than the nodes fall to linkers' disks, so
+// a few more linkers are better.
+size_t Dividing(size_t nodes, size_t linkers) {
+  const size_t each = nodes / linkers;
+  return each < 2 ? linkers : (nodes + each - 1) / each;
+}
+
 }  // namespace
 
 Team::Team(Context& context)
@@ -94,7 +101,8 @@ void Team::Weigh(uint64_t window_bytes, uint64_t step_bytes, uint64_t residue_by
   const bool calm = now - busy_at_ > kLongCalm;
   const bool short_handed = linkers > wanted_linkers_ && MayHaveMoreLinkers();
   // The letters among several cost about half as much again.
-  if (calm || linkers > wanted_linkers_) wanted_linkers_ = linkers == 1 ? 1 : linkers * 3 / 2;
+  if (calm || linkers > wanted_linkers_)
+    wanted_linkers_ = linkers == 1 ? 1 : Dividing(layout_.nodes.size(), linkers * 3 / 2);
   outgrown_ |= calm || short_handed || (spares && (partitions > assembled || filled));
 }
 
