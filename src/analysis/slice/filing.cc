@@ -48,32 +48,12 @@ void Filing::Follow(const BatchHeader& header) {
   clock_offset_ = header.clock_offset;
 }
 
-void Filing::HandOver(carry::Carry& carry) const {
-  carry.host = host_name_;
-  carry.clock_offset = clock_offset_;
-  carry.next_window = next_;
-  for (const HostWindowWriter& writer : writers_) {
-    WireWriter saved;
-    writer.Save(saved);
-    carry.windows.emplace_back(WireReader(saved.view()).String());
-  }
-}
-
-void Filing::TakeOver(const carry::Carry& carry) {
-  host_name_ = carry.host;
-  clock_offset_ = carry.clock_offset;
-  next_ = carry.next_window;
-  taken_over_ = carry.now;
+void Filing::TakeOver() {
+  taken_over_ = host_.now;
   // A stream that never sends again must still tell the join whose calls are missing. So its
   // watch is not empty.
   stream_ = HashBytes(host_name_);
-  if (!host_name_.empty()) vigil_.Begin(std::max(carry.now + clock_offset_ - 1, StartOf(next_)));
-  for (const std::string& window : carry.windows) {
-    WireWriter saved;
-    saved.String(window);
-    WireReader in(saved.view());
-    writers_.emplace_back().Load(in);
-  }
+  if (!host_name_.empty()) vigil_.Begin(std::max(host_.now + clock_offset_ - 1, StartOf(next_)));
 }
 
 HostWindowWriter& Filing::WriterOf(Window window) {

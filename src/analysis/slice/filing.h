@@ -3,12 +3,12 @@
 
 #include <deque>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "analysis/graph/host_window.h"
 #include "analysis/slice/path/hop_builder.h"
 #include "analysis/slice/slicer.h"
-#include "analysis/slice/stored/carry.h"
 #include "analysis/slice/vigil.h"
 
 namespace stitch::slice {
@@ -18,8 +18,11 @@ class Filing {
   explicit Filing(Host& host) : host_(host), builder_(host) {}
 
   void Begin(Window first) { next_ = first; }
-  void HandOver(carry::Carry& carry) const;
-  void TakeOver(const carry::Carry& carry);
+  // What another release takes over, and what follows once this one has.
+  static auto Carried(auto& self) {
+    return std::tie(self.host_name_, self.clock_offset_, self.next_, self.writers_);
+  }
+  void TakeOver();
   void Follow(const BatchHeader& header);
   void set_shift(Nanos shift) { shift_ = shift; }
 

@@ -4,11 +4,9 @@
 
 #include "analysis/slice/archive.h"
 #include "analysis/slice/exchange/gaps.h"
-#include "analysis/slice/filing.h"
-#include "analysis/slice/foresight.h"
-#include "analysis/slice/handover.h"
 #include "analysis/slice/marker_queue.h"
 #include "analysis/slice/markers.h"
+#include "analysis/slice/stored/carry.h"
 #include "analysis/slice/upkeep.h"
 #include "analysis/slice/work/invariants.h"
 #include "base/core/error.h"
@@ -46,7 +44,7 @@ bool RunsAnything(const slice::Host& host) {
 
 }  // namespace
 
-struct Slicer::State {
+struct Slicer::State : slice::StreamState {
   void Push(std::string_view bytes, std::vector<SlicedWindow>& out);
   void PushHeld(std::vector<SlicedWindow>& out);
   void Consume(const MarkedBatch& batch, slice::MarkerQueue& queue, std::vector<SlicedWindow>& out);
@@ -60,8 +58,6 @@ struct Slicer::State {
   LossCounts TakeLosses(const BatchHeader& header, Nanos part = 1, Nanos whole = 1);
   // It is `closed` if it has had its last batch.
   void Finish(bool closed, std::vector<SlicedWindow>& out);
-  slice::carry::Carry HandOver() const;
-  void TakeOver(const slice::carry::Carry& carry);
   // Differs between releases, and between builds whose states have other fields.
   static uint64_t Layout();
 
@@ -69,14 +65,6 @@ struct Slicer::State {
   void Transfer(Archive& archive) {
     archive(host, filing, first, lost, next_tick, ended, foresight);
   }
-
-  slice::Host host;
-  slice::Filing filing{host};
-  Window first = 0;
-  LossCounts lost{};
-  Nanos next_tick = 0;
-  bool ended = false;
-  slice::Foresight foresight;
 };
 
 void Slicer::State::Push(std::string_view bytes, std::vector<SlicedWindow>& out) {
@@ -215,29 +203,6 @@ void Slicer::State::Finish(bool closed, std::vector<SlicedWindow>& out) {
   ended = true;
 }
 
-slice::carry::Carry Slicer::State::HandOver() const {
-  slice::carry::Carry carry{.next_tick = next_tick,
-                            .ended = ended,
-                            .first = first,
-                            .lost_so_far = {lost.begin(), lost.end()},
-                            .holds_until = foresight.until,
-                            .held = foresight.batches};
-  slice::HandOver(host, carry);
-  filing.HandOver(carry);
-  return carry;
-}
-
-void Slicer::State::TakeOver(const slice::carry::Carry& carry) {
-  next_tick = carry.next_tick;
-  ended = carry.ended;
-  first = carry.first;
-  foresight = {carry.holds_until, carry.held};
-  std::copy_n(carry.lost_so_far.begin(), std::min(carry.lost_so_far.size(), lost.size()),
-              lost.begin());
-  slice::TakeOver(carry, host);
-  filing.TakeOver(carry);
-}
-
 uint64_t Slicer::State::Layout() {
   static const uint64_t kHash = [] {
     slice::Layout layout{HashBytes(STITCH_VERSION)};
@@ -266,10 +231,10 @@ std::unique_ptr<Slicer> Slicer::Restore(std::string_view checkpoint, As as) {
   auto slicer = std::make_unique<Slicer>(0);
   State& state = *slicer->state_;
   if (version <= slice::carry::kLastUntaggedVersion) {
-    state.TakeOver(slice::carry::ReadUntagged(version, in.rest()));
+    slice::carry::ReadUntagged(version, in.rest(), state);
   } else if (const std::string_view carry = in.String();
              as == As::kAnotherRelease || in.Fixed<uint64_t>() != State::Layout()) {
-    state.TakeOver(slice::carry::Decode(carry));
+    slice::carry::Decode(carry, state);
   } else {
     slice::Archive{in}(state);
   }
@@ -281,7 +246,7 @@ std::string Slicer::Checkpoint(As readable) const {
   out.Fixed(kCheckpointVersion);
   out.Fixed(uint64_t{0});
   const size_t head = out.size();
-  out.String(readable == As::kAnotherRelease ? Encode(state_->HandOver()) : "");
+  out.String(readable == As::kAnotherRelease ? slice::carry::Encode(*state_) : "");
   out.Fixed(State::Layout());
   slice::Archive archive(out);
   archive(*state_);

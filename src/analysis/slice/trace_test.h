@@ -69,7 +69,7 @@ inline Sliced SliceThroughUpgrades(const std::vector<std::string>& batches, auto
   }
   slicer->Truncate(windows);
   Sliced sliced(std::move(windows));
-  EXPECT_EQ(sliced.Settled(), sliced.ledger.arrived) << "handover.cc leaves out some events";
+  EXPECT_EQ(sliced.Settled(), sliced.ledger.arrived) << "stored/fields.h leaves out some events";
   return sliced;
 }
 

@@ -62,10 +62,10 @@ TEST(Version4, LocksKeepTheirAddressAndHolder) {
 }
 
 TEST(Version4, WaitersCarryOver) {
-  const auto carry =
-      slice::carry::ReadUntagged(4, ReleasedCheckpoint().substr(kVersionAndChecksum));
-  EXPECT_EQ(std::ranges::find(carry.objects, kLock, &slice::carry::Object::id)->lock.waiters, 1);
-  EXPECT_TRUE(std::ranges::find(carry.threads, kSecondThread, &slice::carry::Thread::id)->queued);
+  const auto state = std::make_unique<slice::StreamState>();
+  slice::carry::ReadUntagged(4, ReleasedCheckpoint().substr(kVersionAndChecksum), *state);
+  EXPECT_EQ(state->host.objects[kLock].futex.waiters, 1);
+  EXPECT_TRUE(state->host.threads[kSecondThread].sched.queued);
 }
 
 TEST(Carry, OnlyTheHopsThatWereOpenAreInDoubt) {
@@ -112,11 +112,12 @@ TEST(Carry, HasNoHistoryOfAThreadAtRest) {
     if (!ReadBatchHeader(batch).last) slicer.Push(batch, windows);
   }
   const std::string rest = slicer.Checkpoint().substr(kVersionAndChecksum);
-  const auto carry = slice::carry::Decode(WireReader(rest).String());
-  const auto& carried = *std::ranges::find(carry.threads, worker, &slice::carry::Thread::id);
+  const auto state = std::make_unique<slice::StreamState>();
+  slice::carry::Decode(WireReader(rest).String(), *state);
+  const slice::Thread& carried = state->host.threads[worker];
   EXPECT_EQ(carried.info.name, "worker");
-  EXPECT_EQ(carried.timeline.size(), 1);
-  EXPECT_EQ(carried.events.count + carried.idle_events.count, 0);
+  EXPECT_EQ(carried.sched.timeline.size(), 1);
+  EXPECT_EQ(carried.work.events.count + carried.work.idle_events.count, 0);
 }
 
 // As a later release might write it: with fields that this one lacks, and another rest.

@@ -12,91 +12,54 @@ constexpr size_t kUnmatchedReasons = 8, kLossReasons = 6;
 void Untagged::Read(Skip skip) {
   for (size_t left = skip.numbers; left > 0; --left) in_.Varint();
 }
-void Untagged::Read(SkipList list) { Read(Skip{in_.Count() * list.numbers}); }
-void Untagged::Read(RefTo ref) { (*this)(Skip{1}, ref.serial); }
-void Untagged::Read(RefsTo refs) {
-  Each([&] { Read(RefTo{refs.serials.emplace_back()}); });
+
+// Version 4 lacks kStalled.
+void Untagged::Read(State& state) {
+  const uint64_t number = in_.Varint();
+  state = static_cast<State>(Since(5) || number < 7 ? number : number + 1);
 }
-void Untagged::Read(std::string& text) {
-  Each([&] { text += static_cast<char>(in_.Varint()); });
-}
-void Untagged::Read(std::array<uint8_t, 16>& bytes) {
-  for (uint8_t& byte : bytes) Read(byte);
-}
-void Untagged::Read(Tally& tally) { (*this)(tally.count, tally.checksum); }
-void Untagged::Read(Endpoint& endpoint) { (*this)(endpoint.address, endpoint.port); }
+
 void Untagged::Read(ObjectInfo& info) {
   (*this)(info.id, info.kind, info.accepted, info.paired, info.key, info.process, info.local,
           info.remote, info.label);
 }
-void Untagged::Read(std::vector<Arrival>& arrivals) {
-  arrivals.resize(in_.Count());
-  for (Arrival& arrival : arrivals) (*this)(arrival.time, arrival.end);
-}
 
-void Untagged::ReadInputs(size_t thread) {
-  Each([&] {
-    Input& input = inputs_.emplace_back(Input{thread});
-    (*this)(RefTo{input.job}, input.ticket);
+void Untagged::Read(Timeline& timeline) {
+  ReadList(timeline, [&](Span& span) {
+    Activity& activity = span.activity;
+    (*this)(span.start, activity.other, activity.object, activity.syscall, activity.state);
+    if (Since(5)) (*this)(activity.reason, Skip{2});
   });
 }
 
-void Untagged::ReadSpans(std::vector<Span>& spans) {
-  spans.resize(in_.Count());
-  for (Span& span : spans) {
-    (*this)(span.start, span.other, span.object, span.syscall, span.state);
-    if (Since(5)) {
-      (*this)(span.reason, Skip{2});
-    } else {
-      span.state = StateOfVersion4(span.state);
-    }
-  }
+void Untagged::Read(Futex& lock) {
+  (*this)(lock.holders, lock.long_holders, lock.released, Skip{1}, lock.waiters, lock.acquirer,
+          lock.sleeper, Skip{4}, lock.twin, lock.shared, lock.counter, Skip{4}, lock.feed,
+          lock.offset);
 }
 
-void Untagged::ReadLock(Lock& lock) {
-  ReadSpans(lock.holders);
-  ReadSpans(lock.long_holders);
-  (*this)(lock.released, Skip{1}, lock.waiters, lock.acquirer, lock.sleeper, Skip{4}, lock.twin,
-          lock.shared, lock.counter, Skip{4}, lock.feed, lock.offset);
+void Untagged::ReadGapsAndWindows() {
+  Host& host = state_.host;
+  Ledger& ledger = host.ledger;
+  const auto [name, clock_offset, next_window, windows] = Filing::Carried(state_.filing);
+  (*this)(host.gaps, host.last_gap, ledger.arrived, ledger.in_graphs,
+          std::span(ledger.unmatched).first<kUnmatchedReasons>(),
+          std::span(ledger.lost).first<kLossReasons>(), next_window);
+  ReadList(windows, [&](HostWindowWriter& window) { window.Load(in_); });
+  (*this)(name, clock_offset, Skip{2});
 }
 
-void Untagged::ReadWork(Job& job) {
-  (*this)(job.events, RefsTo{job.children});
-  job.slices.resize(in_.Count());
-  for (Slice& slice : job.slices) (*this)(slice.start, slice.end, slice.thread, slice.aside);
-  Read(RefsTo{job.calls});
-}
-
-void Untagged::ReadGapsAndWindows(Carry& carry) {
-  carry.gaps.resize(in_.Count());
-  for (Gap& gap : carry.gaps) (*this)(gap.begin, gap.end);
-  (*this)(carry.last_gap, carry.arrived, carry.in_graphs);
-  carry.unmatched.resize(kUnmatchedReasons);
-  for (Tally& tally : carry.unmatched) Read(tally);
-  carry.lost.resize(kLossReasons);
-  for (uint64_t& count : carry.lost) Read(count);
-  Read(carry.next_window);
-  Each([&] { carry.windows.emplace_back(in_.String()); });
-  (*this)(carry.host, carry.clock_offset, Skip{2});
-}
-
-void Untagged::ReadEnd(Carry& carry) {
-  Read(carry.first);
-  carry.lost_so_far.resize(kLossReasons);
-  for (uint64_t& count : carry.lost_so_far) Read(count);
-  (*this)(carry.next_tick, carry.ended);
+void Untagged::ReadEnd() {
+  (*this)(state_.first, std::span(state_.lost).first<kLossReasons>(), state_.next_tick,
+          state_.ended);
   if (!in_.done()) throw Error("the checkpoint is damaged");
-  for (const Input& input : inputs_) {
-    if (tickets_[input.job] == input.ticket)
-      carry.threads[input.thread].inputs.push_back(input.job);
-  }
+  state_.host.calls.ForEach([](OpenCall& open) { open.call.outcome = Outcome::kUnknown; });
+  takeover_.Finish();
 }
 
-Carry ReadUntagged(uint8_t version, std::string_view state) {
-  Untagged in(version, state);
-  Carry carry;
-  version == 4 ? ReadVersion4(in, carry) : ReadVersions5To8(in, carry);
-  return carry;
+void ReadUntagged(uint8_t version, std::string_view bytes, StreamState& state) {
+  Untagged in(version, bytes, state);
+  version == 4 ? ReadVersion4(in, state.host) : ReadVersions5To8(in, state.host);
 }
 
 }  // namespace stitch::slice::carry

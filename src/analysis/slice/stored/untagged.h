@@ -2,10 +2,9 @@
 // a varint, and a list is a count and its items. These layouts never change.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
+#include "analysis/slice/exchange/socket.h"
 #include "analysis/slice/stored/carry.h"
-#include "base/core/wire.h"
+#include "analysis/slice/stored/takeover.h"
 
 namespace stitch::slice::carry {
 
@@ -16,17 +15,11 @@ struct Skip {
 struct SkipList {
   size_t numbers;
 };
-// A slot and a serial, and a list of those.
-struct RefTo {
-  Serial& serial;
-};
-struct RefsTo {
-  std::vector<Serial>& serials;
-};
 
 class Untagged {
  public:
-  Untagged(uint8_t version, std::string_view state) : version_(version), in_(state) {}
+  Untagged(uint8_t version, std::string_view bytes, StreamState& state)
+      : version_(version), in_(bytes), state_(state), takeover_(state) {}
 
   template <typename... Fields>
   void operator()(Fields&&... fields) {
@@ -38,56 +31,56 @@ class Untagged {
   void Each(auto read) {
     for (size_t left = in_.Count(); left > 0; --left) read();
   }
-  void EachInPool(auto read) {
+  void ReadList(auto& items, auto read) {
+    Each([&] { ReadItem(items, read); });
+  }
+  template <typename T>
+  void ReadList(Pool<T>& pool, auto read) {
     Each([&] {
-      if (in_.Varint() != 0) read();
+      if (in_.Varint() != 0) ReadItem(pool, read);
     });
     (*this)(SkipList{1}, Skip{1});
   }
 
-  // A thread lists each input with a ticket. It is void unless its job still has that one.
-  void ReadInputs(size_t thread);
-  void ReadTicket(Serial job) { tickets_[job] = in_.Varint(); }
-
-  void ReadLock(Lock& lock);
-  void ReadSpans(std::vector<Span>& spans);
-  void ReadWork(Job& job);
-  void ReadGapsAndWindows(Carry& carry);
-  void ReadEnd(Carry& carry);
+  void ReadGapsAndWindows();
+  void ReadEnd();
 
  private:
-  struct Input {
-    size_t thread = 0;
-    Serial job = 0;
-    uint64_t ticket = 0;
-  };
-
   template <typename T>
-    requires std::is_scalar_v<T>
-  void Read(T& number) {
-    number = static_cast<T>(in_.Varint());
+  void Read(T& value) {
+    if constexpr (std::is_scalar_v<T>) {
+      value = static_cast<T>(in_.Varint());
+    } else {
+      if constexpr (requires { value.resize(0); }) value.resize(in_.Count());
+      for (auto& item : value) Read(item);
+    }
+  }
+  // A slot and a serial.
+  template <typename T>
+  void Read(Ref<T>& ref) {
+    in_.Varint();
+    takeover_.Refer(in_.Varint(), ref);
   }
   void Read(Skip skip);
-  void Read(SkipList list);
-  void Read(RefTo ref);
-  void Read(RefsTo refs);
-  void Read(std::string& text);
-  void Read(std::array<uint8_t, 16>& bytes);
-  void Read(Tally& tally);
-  void Read(Endpoint& endpoint);
+  void Read(SkipList list) { Read(Skip{in_.Count() * list.numbers}); }
+  void Read(Tally& tally) { (*this)(tally.count, tally.checksum); }
+  void Read(Endpoint& endpoint) { (*this)(endpoint.address, endpoint.port); }
+  void Read(Arrival& arrival) { (*this)(arrival.time, arrival.end); }
+  void Read(Input& input) { (*this)(input.job, input.ticket); }
+  void Read(Slice& slice) { (*this)(slice.start, slice.end, slice.thread, slice.aside); }
+  void Read(Interval& gap) { (*this)(gap.begin, gap.end); }
+  void Read(State& state);
   void Read(ObjectInfo& info);
-  void Read(std::vector<Arrival>& arrivals);
+  void Read(Timeline& timeline);
+  void Read(Futex& lock);
 
   uint8_t version_;
   WireReader in_;
-  std::vector<Input> inputs_;
-  absl::flat_hash_map<Serial, uint64_t> tickets_;
+  StreamState& state_;
+  Takeover takeover_;
 };
 
-// That version lacks the state kStalled.
-constexpr Choice StateOfVersion4(Choice state) { return state < 7 ? state : state + 1; }
-
-void ReadVersion4(Untagged& in, Carry& carry);
-void ReadVersions5To8(Untagged& in, Carry& carry);
+void ReadVersion4(Untagged& in, Host& host);
+void ReadVersions5To8(Untagged& in, Host& host);
 
 }  // namespace stitch::slice::carry

@@ -4,37 +4,39 @@
 namespace stitch::slice::carry {
 namespace {
 
-void Read(Untagged& in, Thread& thread, size_t index) {
+void Read(Untagged& in, Thread& thread) {
   in(thread.id, thread.op, thread.syscall, thread.seen, thread.entered, thread.object, thread.slept,
-     thread.ended, thread.task, Skip{3});
-  in(thread.events, thread.before_call, RefTo{thread.job}, thread.marked, thread.attached,
-     thread.resumed, thread.idle_events);
-  in(thread.state, thread.wants_lock, thread.queued, Skip{1}, thread.owner_hint, Skip{17});
-  in.ReadSpans(thread.timeline);
+     thread.ended, thread.carrier.task, Skip{3});
+  in(thread.work.events, thread.work.before_call, thread.work.job, thread.work.marked,
+     thread.work.attached, thread.work.resumed, thread.work.idle_events);
+  in(thread.sched.state, thread.sched.wants_lock, thread.sched.queued, Skip{1},
+     thread.sched.owner_hint, Skip{17});
+  in(thread.sched.timeline);
   in(in.SkipSince(8, 1));
-  in.ReadInputs(index);
-  in(Skip{10}, SkipList{2}, Skip{11}, thread.reads_requests, Skip{1}, thread.juggles, Skip{19},
-     thread.replies, Skip{1}, thread.posts, Skip{2}, in.SkipSince(7, 6), in.SkipSince(8, 18));
+  in(thread.link.inputs);
+  in(Skip{10}, SkipList{2}, Skip{11}, thread.link.reads_requests, Skip{1}, thread.link.juggles,
+     Skip{19}, thread.link.replies, Skip{1}, thread.link.posts, Skip{2}, in.SkipSince(7, 6),
+     in.SkipSince(8, 18));
   ThreadInfo& info = thread.info;
   in(info.id, info.process, info.tid, info.pid, info.traced, info.name, info.tier, info.inner_pid,
      info.unit, info.task);
-  in(thread.carrier, Skip{1}, RefTo{thread.charge}, Skip{2}, thread.role, Skip{7},
-     thread.only_reads, Skip{1}, thread.awaited, in.SkipSince(7, 1));
+  in(thread.task.carrier, Skip{1}, thread.task.charge.request, Skip{2}, thread.task.role, Skip{7},
+     thread.task.only_reads, Skip{1}, thread.task.awaited, in.SkipSince(7, 1));
 }
 
-void Read(Untagged& in, Reply& reply) {
+void Read(Untagged& in, OpenReply& reply) {
   in(reply.bounded, reply.lulls, reply.position, reply.flowed, reply.delimited, Skip{1});
 }
 
-void Read(Untagged& in, Connection& socket) {
+void Read(Untagged& in, Socket& socket) {
   in(socket.arrivals, socket.events, socket.read, socket.arrived, socket.written, socket.has_read,
-     Skip{1}, socket.overlapped, Skip{3}, socket.turn_over, socket.tls, Skip{6}, RefTo{socket.hop},
-     RefsTo{socket.waiting}, socket.replied, RefsTo{socket.calls}, Skip{1}, socket.finished,
-     Skip{3}, socket.framer, socket.framed, Skip{3}, socket.unplaced);
+     Skip{1}, socket.guesses.overlapped, Skip{3}, socket.turn_over, socket.tls, Skip{6}, socket.hop,
+     socket.guesses.waiting, socket.replied, socket.calls, Skip{1}, socket.left, Skip{3},
+     socket.framer, socket.framed, Skip{3}, socket.unplaced);
   in.Each([&] {
     Exchange& exchange = socket.exchanges.emplace_back();
-    in(exchange.stream, RefTo{exchange.hop}, RefTo{exchange.call}, exchange.asked,
-       exchange.replying, exchange.over, Skip{1});
+    in(exchange.stream, exchange.hop, exchange.call, exchange.asked, exchange.replying,
+       exchange.over, Skip{1});
     if (in.Since(8)) Read(in, exchange.reply);
     in(in.SkipSince(8, 1));
   });
@@ -48,9 +50,9 @@ void Read(Untagged& in, Connection& socket) {
 void Read(Untagged& in, Object& object) {
   in(object.id, object.user, object.closed, object.seen, object.info, Skip{6}, in.SkipSince(7, 2),
      in.SkipSince(8, 1));
-  Read(in, object.connection);
-  in.ReadLock(object.lock);
-  in(SkipList{6}, object.piped, Skip{2}, object.peer, Skip{1}, SkipList{3});
+  Read(in, SocketOf(object));
+  in(object.futex);
+  in(SkipList{6}, object.channel.written, Skip{2}, object.channel.peer, Skip{1}, SkipList{3});
 }
 
 void SkipProcess(Untagged& in) {
@@ -64,8 +66,8 @@ void SkipProcess(Untagged& in) {
   in(in.SkipSince(7, 4));
 }
 
-void Read(Untagged& in, Hop& hop) {
-  in(RefTo{hop.self}, RefTo{hop.job}, hop.socket, hop.process, hop.reader, hop.handler, hop.writer,
+void Read(Untagged& in, OpenHop& hop) {
+  in(hop.self, hop.job, hop.socket, hop.process, hop.reader, hop.handler, hop.writer,
      hop.link.connection, hop.link.position, hop.link.stream, hop.request_size, hop.evidence,
      hop.flags, hop.serving, hop.closed, hop.streaming, hop.request, hop.status, hop.stream,
      hop.endpoint, hop.route, hop.trace, hop.client, hop.server, hop.start, hop.read, hop.last_read,
@@ -73,48 +75,49 @@ void Read(Untagged& in, Hop& hop) {
 }
 
 void Read(Untagged& in, Job& job) {
-  in(RefTo{job.self}, RefTo{job.hop}, RefTo{job.parent}, job.process, job.thread, job.waiting,
-     Skip{2}, job.start, job.last, Skip{5});
-  in.ReadTicket(job.self);
+  in(job.self, job.hop, job.parent, job.process, job.thread, job.waiting, Skip{2}, job.start,
+     job.last, Skip{5});
+  in(job.link.ticket);
   in(Skip{5}, in.SkipSince(7, 1));
-  in.ReadWork(job);
+  in(job.events, job.children, job.slices, job.calls);
 }
 
-void Read(Untagged& in, Call& call) {
-  in(RefTo{call.self}, RefTo{call.job}, call.thread, call.link.connection, call.link.position,
-     call.link.stream, call.size, call.start, call.end, call.answered, Skip{1}, call.server,
-     Skip{3}, call.connected, call.shared, call.framed, call.set_up, Skip{18});
-  if (in.Since(7)) in(call.unfinished);
+void Read(Untagged& in, OpenCall& open) {
+  in(open.self, open.job, open.thread, open.call.link.connection, open.call.link.position,
+     open.call.link.stream, open.call.size, open.call.start, open.call.end, open.call.answered,
+     Skip{1}, open.call.server, Skip{3}, open.connected, open.shared, open.framed, open.set_up,
+     Skip{18});
+  if (in.Since(7)) in(open.unfinished);
   in(in.SkipSince(8, 3));
 }
 
 }  // namespace
 
-void ReadVersions5To8(Untagged& in, Carry& carry) {
-  in(carry.now);
-  in.Each([&, index = size_t{0}]() mutable { Read(in, carry.threads.emplace_back(), index++); });
-  in.Each([&] { Read(in, carry.objects.emplace_back()); });
+void ReadVersions5To8(Untagged& in, Host& host) {
+  const auto read = [&](auto& entry) { Read(in, entry); };
+  in(host.now);
+  in.ReadList(host.threads, read);
+  in.ReadList(host.objects, read);
   in.Each([&] { SkipProcess(in); });
   // Samples, and recent reads and writes.
   in(SkipList{5}, SkipList{in.Since(7) ? 8U : 7U}, SkipList{8}, SkipList{8}, SkipList{5},
      SkipList{4}, Skip{2});
-  in.Each([&] {
-    Handle& handle = carry.handles.emplace_back();
+  in.ReadList(host.tasks.handles, [&](Handle& handle) {
     in(handle.id, handle.process, handle.seen, handle.task, handle.socket, Skip{4}, SkipList{3});
   });
-  in(carry.tasks_started);
-  in.EachInPool([&] { Read(in, carry.hops.emplace_back()); });
-  in.EachInPool([&] { Read(in, carry.jobs.emplace_back()); });
-  in.EachInPool([&] { Read(in, carry.calls.emplace_back()); });
+  in(host.tasks.started);
+  in.ReadList(host.hops, read);
+  in.ReadList(host.jobs, read);
+  in.ReadList(host.calls, read);
   in(Skip{4}, SkipList{3}, SkipList{1}, SkipList{1}, SkipList{17});
-  in.ReadGapsAndWindows(carry);
+  in.ReadGapsAndWindows();
   // Where the host serves, and whom it calls.
   if (in.Since(7)) {
     in(SkipList{18}, SkipList{18}, SkipList{18}, Skip{2});
   } else if (in.Since(6)) {
     in(SkipList{18});
   }
-  in.ReadEnd(carry);
+  in.ReadEnd();
 }
 
 }  // namespace stitch::slice::carry

@@ -1,0 +1,87 @@
+#include "analysis/slice/stored/takeover.h"
+
+#include <algorithm>
+#include <map>
+
+#include "analysis/slice/exchange/socket.h"
+#include "analysis/slice/link/inputs.h"
+
+namespace stitch::slice::carry {
+namespace {
+
+// Makes again the lists and counts that follow from what was carried.
+void Index(Host& host) {
+  host.jobs.ForEach([&](const Job& job) { host.slices += job.slices.size(); });
+  host.threads.ForEach(
+      [](Thread& thread) { thread.info.id = thread.info.process != 0 ? thread.id : 0; });
+  host.objects.ForEach([&](Object& object) {
+    object.info.id = object.id;
+    if (SocketOf(object).left != 0) SocketOf(object).phase = Phase::kPeerLeft;
+    SocketOf(object).listed = !SocketOf(object).arrivals.empty();
+    if (SocketOf(object).listed) host.unread.push_back(object.id);
+  });
+  std::vector<OpenHop*> hops;
+  host.hops.ForEach([&](OpenHop& hop) { hops.push_back(&hop); });
+  std::ranges::sort(hops, {}, [](const OpenHop* hop) { return std::pair(hop->read, hop->self); });
+  for (OpenHop* hop : hops) {
+    // Releases before 0.4.0 had only these flags.
+    if (hop->flags & kHopTouchesGap) hop->doubts.Add(Doubt::kGap);
+    if (hop->flags & kHopTruncated) hop->doubts.Add(Doubt::kEndUnseen);
+    if (hop->flags & kHopUnsplit) hop->doubts.Add(Doubt::kUnsplit);
+    if (hop->closed) host.closed.push_back({host.now, hop->self});
+    if (!hop->serving) continue;
+    Process& process = host.processes[hop->process];
+    process.seen = host.now;
+    process.serving.push_back(hop->self);
+    ++host.threads[hop->reader].link.serving;
+  }
+}
+
+void RenewTickets(Host& host) {
+  std::vector<std::pair<Thread*, Job*>> inputs;
+  host.threads.ForEach([&](Thread& thread) {
+    for (const Input& input : std::exchange(thread.link.inputs, {})) {
+      if (Job* job = JobOf(host, input)) inputs.emplace_back(&thread, job);
+    }
+  });
+  host.jobs.ForEach([](Job& job) { job.link.ticket = 0; });
+  for (const auto& [thread, job] : inputs) AddInput(host, *thread, *job);
+}
+
+// Its sockets show which processes serve, and whom those call.
+void RecallContacts(Host& host, const Filing& filing) {
+  std::map<Id, const ThreadInfo*> processes;
+  host.threads.ForEach([&](const Thread& thread) {
+    if (thread.info.id != 0 && thread.info.traced)
+      processes.try_emplace(thread.info.process, &thread.info);
+  });
+  const BatchHeader header{.begin = host.now,
+                           .clock_offset = filing.clock_offset(),
+                           .host = std::get<0>(Filing::Carried(filing))};
+  for (const auto& [id, thread] : processes) host.contacts.Follow(header, {thread, 1});
+  for (const bool accepted : {true, false}) {
+    host.objects.ForEach([&](const Object& object) {
+      if (IsConnection(object.info) && object.info.accepted == accepted &&
+          processes.contains(object.user))
+        host.contacts.NoteCarried(object.info, *processes.at(object.user), host.now);
+    });
+  }
+}
+
+}  // namespace
+
+void Takeover::Finish() {
+  const auto drop_gone = [](auto& pool) {
+    pool.ForEach([&](auto& entry) {
+      if (!entry.self) pool.Remove(entry);
+    });
+  };
+  Host& host = state_.host;
+  drop_gone(host.hops), drop_gone(host.jobs), drop_gone(host.calls);
+  Index(host);
+  RenewTickets(host);
+  RecallContacts(host, state_.filing);
+  state_.filing.TakeOver();
+}
+
+}  // namespace stitch::slice::carry
