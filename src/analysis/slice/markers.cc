@@ -171,7 +171,7 @@ void Exit(Host& host, Thread& thread, const Event& event, uint64_t checksum) {
       if (event.value > 0) {
         ExitRead(host, thread, *object, event);
       } else if (IsConnection(object->info)) {
-        ReadEnd(host, thread, *object, event);
+        ReadEnd(host, *object, event);
       } else if (event.value == -ECONNREFUSED) {
         RefuseLookups(host, thread, *object);
       }

@@ -168,9 +168,8 @@ void TakeState(Host& host, Thread& thread, Object& object, const Event& event) {
   }
 }
 
-void ReadEnd(Host& host, Thread& thread, Object& object, const Event& event) {
+void ReadEnd(Host& host, Object& object, const Event& event) {
   Socket& socket = SocketOf(object);
-  if (OpenHop* hop = host.hops.Find(socket.hop)) NoteListening(thread, *hop);
   // A signal interrupted it. The kernel's own codes for a restart come after all others.
   constexpr int kFirstRestartCode = 512;
   if (event.value == -EINTR || event.value <= -kFirstRestartCode) return;

@@ -15,7 +15,7 @@ namespace stitch::slice {
 // An event of Type::kState.
 void TakeState(Host& host, Thread& thread, Object& object, const Event& event);
 // A read found the connection closed or broken, or was interrupted.
-void ReadEnd(Host& host, Thread& thread, Object& object, const Event& event);
+void ReadEnd(Host& host, Object& object, const Event& event);
 // The thread has closed a descriptor of the connection. Others may remain.
 void CloseDescriptor(Host& host, Thread& thread, Object& object, const Event& event);
 

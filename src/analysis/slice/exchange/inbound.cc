@@ -79,7 +79,7 @@ void ReadRequest(Host& host, Thread& thread, Object& object, const Event& event)
     Discard(host, *hop);
   }
   if (hop == nullptr || !(hop->serving || IsMoreOfRequest(host, socket, *hop)) || arrived.skipped ||
-      hop->last_read <= host.last_gap || (!framed && WasOneWay(host, thread, *hop, arrived))) {
+      hop->last_read <= host.last_gap || (!framed && WasOneWay(host, *hop, arrived))) {
     socket.guesses.may_resume |= socket.guesses.pushes == 0;
     if (hop != nullptr) CloseHop(host, *hop);
     hop = &OpenHopOn(host, thread, object, event.position, arrived.first);

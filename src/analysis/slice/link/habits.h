@@ -53,7 +53,6 @@ struct Habits {
   Usual count;       // Of a request's calls, where guesses have a part in that.
   Usual ends;        // Whether a stream's reply ends by itself, and is no feed.
   Usual turn_calls;  // Those of a pool's worker that was woken for it.
-  Nanos bare = 0;  // When a request was last answered with no call, and not straight after another.
 };
 
 }  // namespace stitch::slice

@@ -59,15 +59,10 @@ void HandBack(Host& host, Thread& worker, Job& job) {
 // The thread has done a task for the one that it now wakes.
 void ReturnTask(Host& host, Thread& helper, Thread& thread) {
   Job* owner = LiveJob(host, thread.work.job);
-  // An interpreter's lock is handed over with such wakes too, until it is known for what it is.
-  const Ref<Job> in_hand =
-      helper.link.last_handed_back ? helper.link.last_handed_back : helper.work.job;
-  if (Job* task = LiveJob(host, in_hand); task && owner && CannotBeFor(host, *task, *owner)) return;
-  // One that relays other threads' results may have read something else since.
-  if (Job* result = LiveJob(host, std::exchange(helper.link.last_handed_back, {})))
-    MarkOutput(host, helper, *result);
   Job* done = LiveJob(host, helper.work.job);
   if (done == nullptr || (done->calls.empty() && !done->parent)) return;
+  // An interpreter's lock is handed over with such wakes too, until it is known for what it is.
+  if (owner != nullptr && CannotBeFor(host, *done, *owner)) return;
   // It may only be saying that it has begun.
   if (owner != nullptr && (done->calls.empty() || done->waiting > 0)) {
     return ConfirmTask(host, *done, *owner);
@@ -106,8 +101,6 @@ void Deliver(Host& host, Thread& thread, Object& channel, const Message& message
   if (message.finished) {
     thread.link.inbox = channel.id;
     thread.link.tasked = host.now;
-    if (IsHelper(thread) && !job->parent && !job->hop && !job->calls.empty())
-      thread.link.last_handed_back = job->self;
   } else {
     job = &AddJob(host, thread, job, thread.link.reads_requests ? Rule::kOtherThread : Rule::kPipe);
     thread.link.began = thread.link.freed = host.now;

@@ -5,6 +5,7 @@
 #include "analysis/slice/link/inputs.h"
 #include "analysis/slice/link/relays.h"
 #include "analysis/slice/link/routes.h"
+#include "analysis/slice/work/calls.h"
 
 namespace stitch::slice {
 namespace {
@@ -19,11 +20,11 @@ std::span<const Ref<OpenHop>> OldestServing(const Process& process) {
 
 // Only those to `server`, if that is given.
 size_t CountHelperCalls(const Host& host, const Job& job, const Endpoint* server = nullptr) {
-  size_t count = !job.link.task ? 0 : std::ranges::count_if(job.calls, [&](Ref<OpenCall> ref) {
-    return server == nullptr || host.calls.Find(ref)->call.server == *server;
+  size_t count = 0;
+  ForEachCall(host, job.self, [&](const OpenCall& open) {
+    count +=
+        host.jobs.Find(open.job)->link.task && (server == nullptr || open.call.server == *server);
   });
-  for (const Ref<Job> child : job.children)
-    count += CountHelperCalls(host, *host.jobs.Find(child), server);
   return count;
 }
 
@@ -120,7 +121,6 @@ Job* JobForHelper(Host& host, Thread& thread, const Endpoint& server) {
   if (std::ranges::none_of(OldestServing(process), uses_helpers)) return current;
 
   Job* parent = current != nullptr ? &RootOf(host, *current) : nullptr;
-  if (current != nullptr && current->waiting > 0) return current;
   if (parent == nullptr || !IsOwed(host, *parent, server)) {
     Job* owed = MostOwed(host, process, server, host.now);
     // A job that no request took must not keep the calls that follow a later request.

@@ -51,7 +51,6 @@ void AdoptErrand(Host& host, Thread& thread, Job& job) {
 }
 
 void RestoreInput(Host& host, Thread& thread, Job& job) {
-  if (job.link.ticket != 0) return;
   DropVoidInputs(host, thread);
   job.link.ticket = kOldestTicket;
   thread.link.inputs.insert(thread.link.inputs.begin(), {job.self, job.link.ticket});

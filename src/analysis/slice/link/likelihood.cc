@@ -265,10 +265,6 @@ void Likelihood::Reset(const Experience& own, const Experience& of_process) {
         static_cast<int16_t>(std::max(Log(uint64_t{same[1]} * kRivals) - Log(same[0]), 0)), 0};
   }
   growths_ = own.courses > 0 ? own.growths : of_process.growths;
-  // A call that no request has made yet is likeliest to repeat the one before.
-  for (size_t call = 1; call < kSizedCalls; ++call) {
-    if (std::ranges::max(counts.same_growth[call]) == 0) growths_[call] = growths_[call - 1];
-  }
   // Another endpoint's calls may go through a library that the collector cannot follow.
   for (size_t sort = 0; sort < kServers; ++sort) {
     const auto [unnamed, named] = own.namings[sort];

@@ -17,16 +17,6 @@ size_t CallsBefore(const Host& host, const Job& job, Nanos time) {
   return std::ranges::lower_bound(job.calls, time, {}, start) - job.calls.begin();
 }
 
-// The thread's finished job for another request of the hop's reader, if it has just answered that.
-Job* JobOfLastReply(const Host& host, const Thread& thread, const OpenHop& hop) {
-  Job* last = thread.work.resumed == 0 ? host.jobs.Find(thread.work.job) : nullptr;
-  const OpenHop* earlier = last != nullptr ? HopOf(host, *last) : nullptr;
-  if (earlier == nullptr || earlier->writer != thread.id || earlier->reader != hop.reader)
-    return nullptr;
-  if (last->hop && !last->children.empty()) last = host.jobs.Find(last->children.back());
-  return last->thread == thread.id && last->waiting == 0 ? last : nullptr;
-}
-
 // The job with the calls since `time`, which is split off if there are earlier ones. Null for none.
 Job* PartSince(Host& host, Job& job, Nanos time) {
   const size_t older = CallsBefore(host, job, time);
@@ -53,29 +43,6 @@ Job& LeaveOutSideJob(Host& host, const Thread& worker, Process& process, Job& jo
 }
 
 }  // namespace
-
-void ShareBatch(Host& host, Thread& thread, Process& process, OpenHop& hop) {
-  Job& first = *host.jobs.Find(hop.job);
-  const Job* current = CurrentJob(host, thread);
-  const bool bare = first.children.empty() && first.calls.empty() &&
-                    (current == nullptr || current->calls.empty());
-  if (!bare) return;
-  Job* last = JobOfLastReply(host, thread, hop);
-  if (last == nullptr) return Learn(process, &hop, [&](Habits& of) { of.bare = host.now; });
-  const OpenHop& earlier = *HopOf(host, *last);
-  const Habits& own = OnlyHabitsOf(process, hop);
-  // The mean of one endpoint does not depend on which of its requests got the calls.
-  const size_t least = hop.route == earlier.route ? 1 : 0;
-  const size_t owed = std::max(own.calls.Rounded(), least);
-  const size_t kept = std::max({OnlyHabitsOf(process, earlier).calls.Rounded(), size_t{1},
-                                CallsBefore(host, *last, hop.read)});
-  if (Lately(host, own.bare) || owed == 0 || last->calls.size() < kept + owed) return;
-  // Calls that were made at once are one request's.
-  const OpenCall& from = *host.calls.Find(last->calls[kept]);
-  if (from.call.start < host.calls.Find(last->calls[kept - 1])->call.end) return;
-  Extend(*last, Rule::kNoMark);
-  Attach(host, SplitJob(host, *last, from), &first, Rule::kNoMark);
-}
 
 Job& LeaveOutOtherWork(Host& host, const Thread& thread, Process& process, Job& job, OpenHop& hop) {
   if (job.thread != thread.id || job.calls.empty() || job.hop || job.link.worker != 0) return job;

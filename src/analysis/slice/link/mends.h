@@ -5,10 +5,6 @@
 
 namespace stitch::slice {
 
-// A thread that goes straight from one reply to another may have made the calls for both before
-// either. The earlier request keeps as many as is usual, and this one takes the rest.
-void ShareBatch(Host& host, Thread& thread, Process& process, OpenHop& hop);
-
 // The reply follows from `job`, which may have begun with work for something else. Returns the part
 // that is taken for the request's.
 Job& LeaveOutOtherWork(Host& host, const Thread& thread, Process& process, Job& job, OpenHop& hop);

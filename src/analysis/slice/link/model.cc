@@ -6,6 +6,7 @@
 #include <bit>
 
 #include "analysis/slice/connections.h"
+#include "analysis/slice/link/routes.h"
 #include "analysis/slice/link/timers.h"
 #include "analysis/slice/work/calls.h"
 #include "analysis/slice/work/jobs.h"
@@ -81,16 +82,11 @@ void LearnFromGuess(Host& host, Model& model, OpenHop& hop) {
   if (model.all.experience.courses >= kLessonsPerUpdate &&
       Mix(hop.plan.reply.rank) % kRepliesPerLesson != 0)
     return;
-  thread_local std::vector<Job*> tree;
-  CollectTree(host, *host.jobs.Find(hop.job), tree);
   absl::InlinedVector<const Leg*, kSizedCalls> legs;
-  for (const Job* job : tree) {
-    for (const Ref<OpenCall> ref : job->calls) {
-      OpenCall& call = *host.calls.Find(ref);
-      call.plan.size = call.call.size;
-      if (call.plan.call.at.time >= hop.read && legs.size() < kMaxLegs) legs.push_back(&call.plan);
-    }
-  }
+  ForEachCall(host, hop.job, [&](OpenCall& call) {
+    call.plan.size = call.call.size;
+    if (call.plan.call.at.time >= hop.read && legs.size() < kMaxLegs) legs.push_back(&call.plan);
+  });
   std::ranges::sort(legs, {}, [](const Leg* leg) {
     return std::tuple(leg->call.at.time, leg->call.sort, leg->call.rank);
   });
@@ -146,16 +142,7 @@ Course CourseOf(const Host& host, const Model& model, const OpenHop& hop) {
 
 void Learn(Model& model, const OpenHop& hop, const Course& course, std::span<const Leg* const> legs,
            bool sure) {
-  std::vector<EndpointModel>& endpoints = model.endpoints;
-  auto own = std::ranges::find(endpoints, hop.route, &EndpointModel::route);
-  if (own == endpoints.end()) {
-    own = endpoints.size() < kMaxEndpoints
-              ? endpoints.emplace(endpoints.end())
-              : std::ranges::min_element(endpoints, {}, &EndpointModel::used);
-    *own = {hop.route};
-  }
-  own->used = hop.read;
-  for (EndpointModel* each : {&model.all, &*own}) {
+  for (EndpointModel* each : {&model.all, &KeepRoute(model.endpoints, kMaxEndpoints, hop)}) {
     each->experience.Learn(course, legs, sure);
     const uint32_t lessons = each->experience.courses;
     if (lessons % kLessonsPerUpdate == 0 || std::popcount(lessons) <= 1 + (lessons < 64)) {

@@ -138,19 +138,14 @@ void TakeServes(Host& host, Thread& thread, Object& connection, const Event& eve
 
 void LeaveOutUnnamed(Host& host, OpenHop& hop) {
   constexpr int kOutnumbered = 4;
-  std::vector<Job*> tree;
-  CollectTree(host, *host.jobs.Find(hop.job), tree);
   std::vector<OpenCall*> named, guessed;
-  for (const Job* job : tree) {
-    for (const Ref<OpenCall> ref : job->calls) {
-      OpenCall* call = host.calls.Find(ref);
-      if (call->plan.named.Binds()) {
-        named.push_back(call);
-      } else if (!job->edge.Proves()) {
-        guessed.push_back(call);
-      }
+  ForEachCall(host, hop.job, [&](OpenCall& call) {
+    if (call.plan.named.Binds()) {
+      named.push_back(&call);
+    } else if (!host.jobs.Find(call.job)->edge.Proves()) {
+      guessed.push_back(&call);
     }
-  }
+  });
   if (guessed.empty() || guessed.size() * kOutnumbered > named.size()) return;
   const Call& first = std::ranges::min(named, {}, [](auto* one) { return one->call.start; })->call;
   Thread* reader = host.threads.Find(hop.reader);

@@ -14,13 +14,6 @@
 namespace stitch::slice {
 namespace {
 
-template <typename Test>
-bool AnyCall(const Host& host, Ref<Job> ref, Test test) {
-  const Job& job = *host.jobs.Find(ref);
-  return std::ranges::any_of(job.calls, [&](auto call) { return test(*host.calls.Find(call)); }) ||
-         std::ranges::any_of(job.children, [&](auto child) { return AnyCall(host, child, test); });
-}
-
 // A new connection may have been ready ever since its thread last slept in a poll. If most of the
 // time to the first write came after that, it was the thread's and not the network's.
 void SkipWaitForThread(const Host& host, const Thread& thread, OpenCall& open) {

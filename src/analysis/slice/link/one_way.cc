@@ -23,10 +23,9 @@ Nanos LastStep(const Host& host, const Job& job) {
 }
 
 // Since when a thread with no other request has been waiting for more on the hop's connection.
-Nanos ListeningSince(const Thread& reader, const OpenHop& hop, bool ready) {
+Nanos ListeningSince(const Thread& reader, const OpenHop& hop) {
   if (reader.link.juggles) return 0;
-  if (reader.work.resumed != 0)
-    return ready || reader.link.drained == hop.socket ? reader.work.marked : 0;
+  if (reader.work.resumed != 0) return reader.link.drained == hop.socket ? reader.work.marked : 0;
   const bool reads = reader.op == Op::kRead || reader.op == Op::kPeek;
   return reads && reader.object == hop.socket ? reader.entered : 0;
 }
@@ -58,8 +57,7 @@ std::vector<Candidate> FindCandidates(Host& host) {
       if (reader == nullptr || hop.hung_up - hop.read > kLookAfter + kFilingPeriod) continue;
       if (reader->link.answered > hop.last_read) hop.overtaken = std::min(hop.overtaken, host.now);
       if (hop.request == Request::kWhole && IsSurelyOwedAReply(hop)) continue;
-      const Nanos since =
-          hop.overtaken != kNever ? hop.last_read : ListeningSince(*reader, hop, false);
+      const Nanos since = hop.overtaken != kNever ? hop.last_read : ListeningSince(*reader, hop);
       if (since != 0 && LastStep(host, *host.jobs.Find(hop.job)) != kNever) {
         candidates.push_back({&hop, since});
       }
@@ -69,14 +67,6 @@ std::vector<Candidate> FindCandidates(Host& host) {
 }
 
 }  // namespace
-
-void NoteListening(const Thread& thread, OpenHop& hop) {
-  // Where another thread may be at work on it, only a look at all of them can tell.
-  if (hop.serving && hop.reader == thread.id && thread.link.replies && thread.link.inbox == 0 &&
-      hop.let_go == 0) {
-    hop.let_go = ListeningSince(thread, hop, true);
-  }
-}
 
 void FindOneWayMessages(Host& host) {
   const std::vector<Candidate> candidates = FindCandidates(host);

@@ -8,9 +8,6 @@
 
 namespace stitch::slice {
 
-// The thread's read of an accepted connection has returned, with more input or with its end.
-void NoteListening(const Thread& thread, OpenHop& hop);
-
 // Sets `OpenHop::let_go` where the state of the threads now shows it. Called at each tick.
 void FindOneWayMessages(Host& host);
 

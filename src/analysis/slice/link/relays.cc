@@ -83,7 +83,7 @@ void NoteNudge(Host& host, const Thread& thread, const Thread& reader) {
 void NoteRelay(Host& host, const Thread& writer, Process& process, const OpenHop& hop) {
   Relays& relays = process.link.relays;
   relays.score = std::max(relays.score - 1, 0);
-  if (relays.answers == 0 || Migrates(process) || HasCalls(host, *host.jobs.Find(hop.job))) return;
+  if (relays.answers == 0 || Migrates(process) || HasCalls(host, hop.job)) return;
   const auto missed = std::ranges::find_if(relays.answered, [&](Ref<OpenCall> ref) {
     const OpenCall* open = host.calls.Find(ref);
     return open != nullptr && WasFor(host, *open, hop, writer);

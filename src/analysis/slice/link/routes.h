@@ -2,15 +2,39 @@
 // the whole process stand in until it has shown them.
 #pragma once
 
+#include <algorithm>
+
 #include "analysis/slice/host.h"
 #include "analysis/slice/work/jobs.h"
 
 namespace stitch::slice {
 
+// The entry of the hop's endpoint. A new one may take the place of the one unused for longest.
+template <typename Entry>
+Entry& KeepRoute(std::vector<Entry>& entries, size_t most, const OpenHop& hop) {
+  auto own = std::ranges::find(entries, hop.route, &Entry::route);
+  if (own == entries.end()) {
+    own = entries.size() < most ? entries.emplace(entries.end())
+                                : std::ranges::min_element(entries, {}, &Entry::used);
+    *own = {hop.route};
+  }
+  own->used = hop.read;
+  return *own;
+}
+
 // Those of the hop's endpoint, if it has one and they are kept.
-Habits* OwnHabits(Process& process, const OpenHop* hop);
-// The same, but they are kept from now on, if need be in place of those unused for longest.
-Habits* KeepHabits(Process& process, const OpenHop* hop);
+inline Habits* OwnHabits(Process& process, const OpenHop* hop) {
+  for (RouteHabits& each : process.link.routes) {
+    if (hop != nullptr && each.route == hop->route) return &each.habits;
+  }
+  return nullptr;
+}
+
+// The same, but they are kept from now on.
+inline Habits* KeepHabits(Process& process, const OpenHop* hop) {
+  constexpr size_t kMaxRoutes = 32;
+  return hop->route != 0 ? &KeepRoute(process.link.routes, kMaxRoutes, *hop).habits : nullptr;
+}
 
 // Those of the hop's endpoint, even if it has shown none yet, for where another's would mislead.
 inline const Habits& OnlyHabitsOf(Process& process, const OpenHop& hop) {

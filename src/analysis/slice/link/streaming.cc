@@ -58,7 +58,7 @@ Job* FindStreamedAnswer(Host& host, const Thread& thread, OpenHop& hop) {
     answer = FindInput(host, thread, 0, fits);
   const bool unaided =
       answer == nullptr && flow.steady && (hop.plan.self_paced || thread.link.idled > hop.end);
-  hop.plan.self_paced = unaided && (thread.link.rang || !HasCalls(host, *host.jobs.Find(hop.job)));
+  hop.plan.self_paced = unaided && (thread.link.rang || !HasCalls(host, hop.job));
   return answer;
 }
 

@@ -57,12 +57,6 @@ size_t CountCalls(const Host& host, const Job& job) {
   return count;
 }
 
-bool HasCalls(const Host& host, const Job& job) {
-  return !job.calls.empty() || std::ranges::any_of(job.children, [&](Ref<Job> child) {
-    return HasCalls(host, *host.jobs.Find(child));
-  });
-}
-
 const OpenCall* CallOut(const Host& host, const OpenHop& hop) {
   thread_local std::vector<Job*> tree;
   CollectTree(host, *host.jobs.Find(hop.job), tree);

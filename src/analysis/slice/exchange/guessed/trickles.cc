@@ -36,12 +36,11 @@ void CheckTrickle(Host& host, Socket& socket, Nanos before, const Arrived& arriv
   }
 }
 
-bool WasOneWay(Host& host, const Thread& thread, OpenHop& hop, const Arrived& arrived) {
+bool WasOneWay(const Host& host, const OpenHop& hop, const Arrived& arrived) {
   if (arrived.first - hop.last_read < kPauseBetweenMessages ||
       hop.request_size >= uint32_t{kSmallMessage} || (hop.flags & kHopSetUp)) {
     return false;
   }
-  NoteListening(thread, hop);
   return LetGoAt(host, hop) != 0;
 }
 

@@ -16,7 +16,7 @@ bool EndsAsStream(Host& host, Socket& socket, OpenHop& hop, const Event& event);
 void CheckTrickle(Host& host, Socket& socket, Nanos before, const Arrived& arrived);
 
 // Whether the hop was a message that needed no reply, and the read is of the next one.
-bool WasOneWay(Host& host, const Thread& thread, OpenHop& hop, const Arrived& arrived);
+bool WasOneWay(const Host& host, const OpenHop& hop, const Arrived& arrived);
 
 // Whether the hop is only bytes that had come before the last reply, and has led to nothing. If no
 // reply follows, they were the end of a request that was answered before it was read in full.
