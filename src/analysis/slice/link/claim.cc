@@ -96,6 +96,20 @@ Job* FindReplyJob(Host& host, const Thread& thread, OpenHop& hop) {
   return !elsewhere && !GoesOnByItself(thread, hop) && free(*current) ? current : nullptr;
 }
 
+// A connection that a loop has only just opened, or has only greeted, is left for a later request.
+void LeaveSetUps(Host& host, const OpenHop& hop) {
+  const auto guesses = host.jobs.Find(hop.job)->children;
+  for (const Ref<Job> ref : guesses) {
+    Job& job = *host.jobs.Find(ref);
+    for (size_t i = job.calls.size(); job.waiting > 0 && i-- > 0;) {
+      OpenCall& call = *host.calls.Find(job.calls[i]);
+      if (call.call.end == 0 && OnlySetsUp(call) && !call.plan.named.Binds() &&
+          call.thread == hop.reader && (call.set_up || host.now - call.call.start < kFilingPeriod))
+        MoveCall(host, call, AddJob(host, host.threads[hop.reader], nullptr, Rule::kConnection));
+    }
+  }
+}
+
 // `job` is the hop's after all. What was taken for the hop's in its place goes where `job` was.
 void Swap(Host& host, Job& job, OpenHop& hop) {
   Job& first = *host.jobs.Find(hop.job);
@@ -214,6 +228,7 @@ void ClaimForReply(Host& host, Thread& thread, OpenHop& hop) {
     MarkOutput(host, thread, *host.jobs.Find(hop.job));
     return NoteReply(host, thread, hop);
   }
+  if (hop.serving && hop.plan.pending && thread.link.juggles) LeaveSetUps(host, hop);
   Job* job = FindReplyJob(host, thread, hop);
   Job* answer = hop.streaming && (job == nullptr || (HopOf(host, *job) == &hop &&
                                                      !IsBoundElsewhere(host, *job, nullptr)))

@@ -1,7 +1,6 @@
 #include "analysis/slice/link/planner.h"
 
 #include <algorithm>
-#include <bitset>
 #include <utility>
 
 namespace stitch::slice {
@@ -11,8 +10,7 @@ constexpr size_t kMostOffers = 128;
 constexpr size_t kReach = 256;
 constexpr size_t kNearest = 12;
 constexpr size_t kMaxCuts = 8;
-constexpr int kRounds = 2;
-constexpr int kPasses = 3;
+constexpr int kPasses = 2;
 // A trade that gains less than this more often fits a flaw of the model than the truth.
 constexpr Cost kAboutAsLikely = 8 * kBit;
 constexpr Cost kUntestedOrder = 16 * kBit;
@@ -62,23 +60,11 @@ void Planner::Improve(const Strays& strays, std::span<const Course> courses,
   for (size_t i = 0; i < legs.size(); ++i) Give(&legs[i], owners[i]);
   if (courses.empty() || std::ranges::all_of(legs, &Leg::fixed)) return;
   ListPoints();
-  // A cut that changed nothing would again change nothing, until another has.
-  std::bitset<2 * kMaxCuts + 1> futile;
-  const auto deal = [&](size_t number, Cut cut) {
-    if (futile[number]) return false;
-    const bool changed = Deal(cut);
-    changed ? futile.reset() : futile.set(number);
-    return changed;
-  };
-  for (int round = 0; round < kRounds; ++round) {
-    bool changed = deal(0, {kMaxLegs, 1});
-    const size_t most = std::ranges::max_element(plans_, {}, &Legs::size)->size();
-    if (most <= 1 && std::ranges::count(owners, kNobody) == 0) break;
-    for (size_t from = 0; from + 1 < std::min<size_t>(most, kMaxCuts); ++from) {
-      changed |= deal(2 * from + 2, {from, kMaxLegs});
-      changed |= deal(2 * from + 1, {from, 1});
-    }
-    if (!changed) break;
+  Deal({kMaxLegs, 1});
+  const size_t most = std::ranges::max_element(plans_, {}, &Legs::size)->size();
+  for (size_t from = 0; from + 1 < std::min(most, kMaxCuts); ++from) {
+    Deal({from, kMaxLegs});
+    Deal({from, 1});
   }
   TradeAll();
 }
@@ -191,20 +177,15 @@ void Planner::OfferBlock(const Block& block) {
   }
 }
 
-// Returns whether any call changed hands.
-bool Planner::Deal(Cut cut) {
+void Planner::Deal(Cut cut) {
   TakeBlocks(cut);
   offered_.assign(courses_.size(), nullptr);
   assignment_.Reset(courses_.size());
   for (const Block& block : blocks_) OfferBlock(block);
   assignment_.Solve();
-  bool changed = false;
   for (size_t row = 0; row < blocks_.size(); ++row) {
-    const uint32_t owner = assignment_.ColumnOf(row);
-    changed |= owner != blocks_[row].owner;
-    for (const Leg* leg : blocks_[row].legs) Give(leg, owner);
+    for (const Leg* leg : blocks_[row].legs) Give(leg, assignment_.ColumnOf(row));
   }
-  return changed;
 }
 
 // A rival has an input from which one of the course's outputs could have followed about as well.

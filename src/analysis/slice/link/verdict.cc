@@ -144,7 +144,7 @@ void NoteServed(Host& host, Process& process, OpenHop& hop) {
 }
 
 void CheckCount(Host& host, OpenHop& hop) {
-  constexpr int32_t kEnoughHops = 8;
+  constexpr int32_t kEnoughHops = 8, kMostly = 12;
   constexpr size_t kMaxMiscounts = 16;
   Process& process = host.processes[hop.process];
   ProcessLink& link = process.link;
@@ -161,16 +161,19 @@ void CheckCount(Host& host, OpenHop& hop) {
   const Usual usual = OnlyHabitsOf(process, hop).count;
   // Until a process has shown its ways, any difference may be a call that went to another request.
   const bool uneven = calls == 0 || (usual.value != 0 && calls != usual.value);
-  const bool odd =
-      link.dealt >= hop.read
-          ? !usual.Fits(calls)
-          : hop.plan.contested && (hop.read < link.seasoned ? uneven : usual.RulesOut(calls));
+  const bool unusual =
+      usual.RulesOut(calls) && (usual.agreement > kMostly || link.counted < 2 * kMostly);
+  const bool odd = link.dealt >= hop.read
+                       ? !usual.Fits(calls)
+                       : hop.plan.contested && (hop.read < link.seasoned ? uneven : unusual);
   if (before < 0) {
     Learn(process, &hop, [&](Habits& of) { of.count.Note(calls); });
-    if (link.seasoned == kNever && ++link.counted == kEnoughHops) link.seasoned = hop.end;
+    if (link.counted < 2 * kMostly && ++link.counted == kEnoughHops) link.seasoned = hop.end;
   }
   if (!odd || (calls > 0 && std::cmp_greater_equal(hop.plan.named, calls))) return;
   hop.doubts.Add(Doubt::kAmbiguous);
+  // On one loop, each of the others has its own reply to bear it out.
+  if (hop.read >= link.seasoned && link.dealt < hop.read && !Migrates(process)) return;
   if (link.miscounts.size() == kMaxMiscounts) link.miscounts.erase(link.miscounts.begin());
   link.miscounts.push_back({hop.read, hop.end});
 }

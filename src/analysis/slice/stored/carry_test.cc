@@ -102,6 +102,24 @@ TEST(Carry, AHangOutlastsAnUpgradeWithItsLockAndItsCall) {
   }
 }
 
+TEST(Carry, ALoopKeepsTheRequestsThatItHasYetToActOn) {
+  Trace trace;
+  const Id loop = trace.Thread("loop");
+  const std::array clients = {trace.Inbound(), trace.Inbound()};
+  for (const Id client : clients) trace.At(10).Receive(loop, client);
+  std::vector<SlicedWindow> windows;
+  Slicer slicer(0);
+  slicer.Push(trace.At(300'000).Encode()[0], windows);
+  const std::string rest = slicer.Checkpoint().substr(kVersionAndChecksum);
+  const auto state = std::make_unique<slice::StreamState>();
+  slice::carry::Decode(WireReader(rest).String(), *state);
+  slice::Host& host = state->host;
+  const std::vector<slice::Input>& inputs = host.threads[loop].link.inputs;
+  ASSERT_EQ(inputs.size(), clients.size());
+  for (size_t i = 0; i < clients.size(); ++i)
+    EXPECT_EQ(host.hops.Find(host.jobs.Find(inputs[i].job)->hop)->socket, clients[i]);
+}
+
 TEST(Carry, HasNoHistoryOfAThreadAtRest) {
   Trace trace;
   const Id worker = trace.Thread("worker"), feed = trace.Object(ObjectKind::kFutex);

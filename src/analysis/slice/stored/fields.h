@@ -31,9 +31,9 @@ auto Fields(Is<Thread> auto& thread) {
       thread.slept, thread.ended, thread.sched.state, thread.sched.wants_lock, thread.sched.queued,
       thread.sched.owner_hint, thread.sched.timeline, thread.work.events, thread.work.before_call,
       thread.work.idle_events, thread.work.job, thread.work.marked, thread.work.attached,
-      thread.work.resumed, thread.link.reads_requests, thread.link.juggles, thread.link.replies,
-      thread.link.posts, thread.carrier.task, thread.task.carrier, thread.task.charge.request,
-      thread.task.role, thread.task.only_reads, thread.task.awaited);
+      thread.work.resumed, thread.link.inputs, thread.link.reads_requests, thread.link.juggles,
+      thread.link.replies, thread.link.posts, thread.carrier.task, thread.task.carrier,
+      thread.task.charge.request, thread.task.role, thread.task.only_reads, thread.task.awaited);
 }
 
 auto Fields(Is<OpenReply> auto& reply) {
