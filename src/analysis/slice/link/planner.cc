@@ -1,6 +1,7 @@
 #include "analysis/slice/link/planner.h"
 
 #include <algorithm>
+#include <bitset>
 #include <utility>
 
 namespace stitch::slice {
@@ -10,6 +11,7 @@ constexpr size_t kMostOffers = 128;
 constexpr size_t kReach = 256;
 constexpr size_t kNearest = 12;
 constexpr size_t kMaxCuts = 8;
+constexpr int kRounds = 2;
 constexpr int kPasses = 2;
 // A trade that gains less than this more often fits a flaw of the model than the truth.
 constexpr Cost kAboutAsLikely = 8 * kBit;
@@ -60,11 +62,23 @@ void Planner::Improve(const Strays& strays, std::span<const Course> courses,
   for (size_t i = 0; i < legs.size(); ++i) Give(&legs[i], owners[i]);
   if (courses.empty() || std::ranges::all_of(legs, &Leg::fixed)) return;
   ListPoints();
-  Deal({kMaxLegs, 1});
-  const size_t most = std::ranges::max_element(plans_, {}, &Legs::size)->size();
-  for (size_t from = 0; from + 1 < std::min(most, kMaxCuts); ++from) {
-    Deal({from, kMaxLegs});
-    Deal({from, 1});
+  // A cut that changed nothing would again change nothing, until another has.
+  std::bitset<2 * kMaxCuts + 1> futile;
+  const auto deal = [&](size_t number, Cut cut) {
+    if (futile[number]) return false;
+    const bool changed = Deal(cut);
+    changed ? futile.reset() : futile.set(number);
+    return changed;
+  };
+  for (int round = 0; round < kRounds; ++round) {
+    bool changed = deal(0, {kMaxLegs, 1});
+    const size_t most = std::ranges::max_element(plans_, {}, &Legs::size)->size();
+    if (most <= 1 && std::ranges::count(owners, kNobody) == 0) break;
+    for (size_t from = 0; from + 1 < std::min<size_t>(most, kMaxCuts); ++from) {
+      changed |= deal(2 * from + 2, {from, kMaxLegs});
+      changed |= deal(2 * from + 1, {from, 1});
+    }
+    if (!changed) break;
   }
   TradeAll();
 }
@@ -177,15 +191,20 @@ void Planner::OfferBlock(const Block& block) {
   }
 }
 
-void Planner::Deal(Cut cut) {
+// Returns whether any call changed hands.
+bool Planner::Deal(Cut cut) {
   TakeBlocks(cut);
   offered_.assign(courses_.size(), nullptr);
   assignment_.Reset(courses_.size());
   for (const Block& block : blocks_) OfferBlock(block);
   assignment_.Solve();
+  bool changed = false;
   for (size_t row = 0; row < blocks_.size(); ++row) {
-    for (const Leg* leg : blocks_[row].legs) Give(leg, assignment_.ColumnOf(row));
+    const uint32_t owner = assignment_.ColumnOf(row);
+    changed |= owner != blocks_[row].owner;
+    for (const Leg* leg : blocks_[row].legs) Give(leg, owner);
   }
+  return changed;
 }
 
 // A rival has an input from which one of the course's outputs could have followed about as well.

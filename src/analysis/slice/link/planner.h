@@ -60,7 +60,7 @@ class Planner {
   template <typename Visit>
   void ForEachPrompt(const Issue& output, size_t nearest, Visit visit) const;
 
-  void Deal(Cut cut);
+  bool Deal(Cut cut);
   void TakeBlocks(Cut cut);
   void OfferBlock(const Block& block);
   void Offer(const Block& block, uint32_t course);
