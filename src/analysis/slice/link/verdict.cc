@@ -148,7 +148,8 @@ void CheckCount(Host& host, OpenHop& hop) {
   constexpr size_t kMaxMiscounts = 16;
   Process& process = host.processes[hop.process];
   ProcessLink& link = process.link;
-  if ((!hop.plan.contested && link.dealt == 0 && !link.has_helpers) ||
+  const bool learning = link.counted < 2 * kMostly && AsksForReply(hop);
+  if ((!hop.plan.contested && !learning && link.dealt == 0 && !link.has_helpers) ||
       (hop.streaming && !hop.closed))
     return;
   int32_t calls = 0;
@@ -161,14 +162,14 @@ void CheckCount(Host& host, OpenHop& hop) {
   const Usual usual = OnlyHabitsOf(process, hop).count;
   // Until a process has shown its ways, any difference may be a call that went to another request.
   const bool uneven = calls == 0 || (usual.value != 0 && calls != usual.value);
-  const bool unusual =
-      usual.RulesOut(calls) && (usual.agreement > kMostly || link.counted < 2 * kMostly);
+  const bool unusual = usual.RulesOut(calls) && (usual.agreement > kMostly || learning);
   const bool odd = link.dealt >= hop.read
                        ? !usual.Fits(calls)
                        : hop.plan.contested && (hop.read < link.seasoned ? uneven : unusual);
   if (before < 0) {
     Learn(process, &hop, [&](Habits& of) { of.count.Note(calls); });
-    if (link.counted < 2 * kMostly && ++link.counted == kEnoughHops) link.seasoned = hop.end;
+    link.counted += learning;
+    if (learning && link.counted == kEnoughHops) link.seasoned = hop.end;
   }
   if (!odd || (calls > 0 && std::cmp_greater_equal(hop.plan.named, calls))) return;
   hop.doubts.Add(Doubt::kAmbiguous);
