@@ -39,6 +39,16 @@ A portrait is now in every window, unless it is large. At an upgrade, a slicer r
 - **That only a start with no residue needs the album in its roll.** One seed of 240 still showed 3 requests for 0, just after two hosts were given up. Now a lacked stream that ends is added to the roll, and so are all callers after a break in the chain. Such a step is never sealed. Then none of 600 seeds had a request too many.
 - **That a host is known after two windows.** In `plague` a quiet host has about two requests a second, so one in eight has shown nothing by then, while a busy one is known after one batch. Now it goes by what was seen.
 
+## With the witness
+
+Each run had 100 s of load, on a machine with a load of 50 to 120 on 32 cores. None previewed a request too many: `upgrade` with seed 1 twice and with 7104, `plague` with 4001, 4005 and 7103, and `stragglers` with 4001.
+The old rules did not fail `plague` 4001 on counts either when we ran it again, so the simulation is the better evidence there.
+
+Two later `upgrade` runs failed on 3 and 5 final requests that differ from `--input`. Seven of them show offline: a slicer that has taken over marks them `ambiguous`. The eighth, in the seam's first window, was not explained.
+
+In `plague` 4005, `why` said that the gateways were down, about a range in which its own figures had 6,008 requests. We had looked for that only in windows that are not joined yet, where it does not happen.
+A read passes over provisional results that no live stitcher holds, so we infer that those windows' heads were out of reach, and they seemed empty. Such a window now waits for every host: `Origins.NorAreThoseWhoseResultsAreOutOfReach`.
+
 ## What is left
 
 A host that is silent from a new cluster's start may be the gateway of all the others, and nothing recorded tells that from a dead leaf. Requests stay `unknown` then.

@@ -188,6 +188,27 @@ TEST(Origins, WindowsThatAreNotJoinedYetAreNoOutage) {
   }
 }
 
+TEST(Origins, NorAreThoseWhoseResultsAreOutOfReach) {
+  const Rig::Options options{.seed = kPlainSeed + 1, .nodes = 4, .duration = 50 * kSecond};
+  int out_of_reach = 0;
+  PlayWithEachPair(options, [&](Rig& rig, Checker&, const Task& cut) {
+    rig.world.RunFor(10 * kSecond);
+    rig.hosts.back().lag = kForEver;
+    const WindowRange range{WindowOf(rig.now()) + 4, WindowOf(rig.now()) + 10};
+    rig.world.RunFor(8 * kSecond);
+    cut();
+    rig.world.RunFor(12 * kSecond);
+    const std::vector<WindowInfo> windows = rig.Reader(*rig.AnyReady()).Windows(range);
+    out_of_reach += RequestsIn(windows) == 0;
+    // `why` tells of no outage where the entry tier's hosts are awaited.
+    for (const WindowInfo& info : windows) {
+      if (RequestsIn({info}) < Made(rig, {info.window, info.window + 1}))
+        EXPECT_THAT(info.waiting_for, ::testing::Contains(::testing::StartsWith("gateway")));
+    }
+  });
+  EXPECT_GT(out_of_reach, 0);
+}
+
 // Some of these hosts die for good. A window must not show more than it is sealed with.
 TEST(Origins, NorDoHostsThatAreGivenUpAddARequest) {
   const char* seeds = std::getenv("STITCH_SEEDS");

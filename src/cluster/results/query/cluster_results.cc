@@ -55,13 +55,15 @@ Extent ExtentOf(const Gatherer& gatherer) {
   return extent;
 }
 
-std::vector<std::string> WaitingFor(const wire::Survey& home, Window window) {
+// One that is out of reach lacks every host, and must not pass for a quiet one.
+std::vector<std::string> WaitingFor(const wire::Survey& home, Window window, bool out_of_reach) {
   std::vector<std::string> hosts;
   for (const auto& host : home.hosts()) {
     const bool lacking = std::ranges::any_of(host.lacking(), [&](const wire::Range& range) {
       return range.begin() <= window && window < range.end();
     });
-    if (lacking || host.complete_before() <= window + kSkewWindows) hosts.push_back(host.name());
+    if (out_of_reach || lacking || host.complete_before() <= window + kSkewWindows)
+      hosts.push_back(host.name());
   }
   std::ranges::sort(hosts);
   hosts.erase(std::ranges::unique(hosts).begin(), hosts.end());
@@ -73,13 +75,17 @@ void AddWaiting(const Gatherer& gatherer, WindowRange range,
                 std::map<Window, WindowInfo>& windows) {
   const Extent extent = ExtentOf(gatherer);
   range = Overlap(range, Overlap(extent.windows, {extent.final_before, extent.windows.end}));
+  const WindowSet out_of_reach = Empty(range) ? WindowSet() : gatherer.OutOfReach(range);
+  const auto waiting_for = [&](Window window) {
+    return WaitingFor(gatherer.home(), window, contains(out_of_reach, window));
+  };
   for (auto at = windows.lower_bound(range.begin); at != windows.end(); ++at) {
-    at->second.waiting_for = WaitingFor(gatherer.home(), at->first);
+    at->second.waiting_for = waiting_for(at->first);
   }
   range.begin = std::max(range.begin, extent.windows.end - kWaitingWindows);
   for (Window window = range.begin; window < range.end; ++window) {
     if (windows.contains(window)) continue;
-    WindowInfo empty{.window = window, .waiting_for = WaitingFor(gatherer.home(), window)};
+    WindowInfo empty{.window = window, .waiting_for = waiting_for(window)};
     if (!empty.waiting_for.empty()) windows[window] = std::move(empty);
   }
 }

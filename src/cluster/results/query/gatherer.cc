@@ -178,6 +178,18 @@ Bytes Gatherer::SummarizeSplit(const Query& query, const Series& series,
   return SummarizeAcross(ask, windows);
 }
 
+WindowSet Gatherer::OutOfReach(WindowRange windows) const {
+  WindowSet all;
+  for (const EraSpan& span : catalogs_.Spans(Category::kKept, windows)) {
+    if (span.sealed) continue;
+    WindowSet missing(AsInterval(span.windows));
+    for (const Inventory::Node& node : inventory_.nodes)
+      missing -= node.Held(span.Of(0, Category::kKept));
+    all += missing;
+  }
+  return all;
+}
+
 Window Gatherer::NextHeld(const Series& series, WindowRange windows) const {
   Window next = windows.end;
   for (const Inventory::Node& node : inventory_.nodes) {

@@ -83,6 +83,9 @@ class Gatherer {
       const Query& query, std::span<const WindowRange> ranges,
       const std::function<void(size_t, const EraSpan&, uint32_t, const Entry&)>& visit) const;
 
+  // The provisional windows whose heads no stitcher that answers holds.
+  WindowSet OutOfReach(WindowRange windows) const;
+
   const Catalogs& catalogs() const { return catalogs_; }
   const wire::Survey& home() const { return home_; }
 
