@@ -177,6 +177,18 @@ bool IsOfItsConvoy(const Cause& wait, const Cause& lock) {
          own.route == lock.owner.route && (own.host.empty() || own.host == lock.owner.host);
 }
 
+// The same lock may be met by a loop that others queue for, or have lost its holder in a summary.
+bool IsForTheSameLock(const Cause& rest, const Cause& lock) {
+  const Owner& own = rest.owner;
+  const bool same = own.lock != 0
+                        ? own.lock == lock.owner.lock && own.holder == lock.owner.holder
+                        : !HasHolder(own) && !own.label.empty() && own.label == lock.owner.label &&
+                              rest.where.function == lock.where.function;
+  return &lock < &rest && same && lock.owner.kind == Kind::kLock && !own.host.empty() &&
+         own.kind == (own.lock != 0 ? Kind::kQueue : Kind::kLock) &&
+         own.route == lock.owner.route && own.host == lock.owner.host;
+}
+
 // A worker that is idle, while the thread that feeds it has no CPU, tells of no holder.
 bool IsOfItsBacklog(const Cause& queue, const Cause& stall) {
   return queue.owner.kind == Kind::kQueue && !HasHolder(queue.owner) &&
@@ -390,8 +402,8 @@ Verdict Explain(const Traffic& traffic, Period range, const Period& baseline, do
   JoinWhatIsOne(verdict.causes, [&](const Cause& wait, const Cause& hold) {
     return IsOfANewHold(wait, hold, baseline.profile);
   });
-  for (const auto is_part :
-       {IsWaitForItsCpu, IsOfItsCollection, IsOfItsConvoy, IsOfTheSameHolds, IsOfItsBacklog})
+  for (const auto is_part : {IsWaitForItsCpu, IsOfItsCollection, IsForTheSameLock, IsOfItsConvoy,
+                             IsOfTheSameHolds, IsOfItsBacklog})
     JoinWhatIsOne(verdict.causes, is_part);
   verdict.causes.resize(std::min(verdict.causes.size(), kMaxCauses));
   PutWhatIsKnownFirst(verdict.hang, verdict.causes);
