@@ -199,7 +199,10 @@ std::vector<History::Stretch> History::LatestPauses() const {
   std::vector<Stretch> pauses;
   for (size_t at = 0; at < levels_.size(); ++at) {
     if (levels_[at] < calm_ + Policy::kPauseHeight) continue;
-    if (pauses.empty() || at > pauses.back().end + Policy::kLullBlocks)
+    const auto lull = [](const Stretch& after) {
+      return std::clamp<size_t>(after.end - after.begin, Policy::kLullBlocks, Policy::kLull);
+    };
+    if (pauses.empty() || at > pauses.back().end + lull(pauses.back()))
       pauses.push_back({at, at, levels_[at]});
     pauses.back().end = at + 1;
     pauses.back().score = std::max(pauses.back().score, levels_[at]);

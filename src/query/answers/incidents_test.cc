@@ -195,6 +195,41 @@ TEST(Incidents, EvenTwoPausesJustAfterAnother) {
   KnownBug("they pass for its end", [] { ExpectTheLastOfSeveral(2179, {0, 1, 3, 5}); });
 }
 
+// Two short incidents, 6 to 9 s apart. The second spares the quicker endpoint.
+void ExpectBothOfTwo(uint32_t seed) {
+  std::mt19937 dice(seed);
+  const auto pick = [&](const std::vector<int>& among) { return among[dice() % among.size()]; };
+  const int ended = 40 + pick({8, 12}), began = ended + pick({6, 8, 9});
+  const int end = began + pick({6, 9, 12});
+  const Nanos first = pick({150, 300}) * kMillisecond, second = pick({60, 150}) * kMillisecond;
+  const Nanos period = pick({0, 1}) * kSecond + 1;
+  const auto story = [&](const Route& route, double rate, Nanos usual) {
+    return With(Calls(route, rate, usual), [=](Nanos now, Request& request) {
+      if (seed % 2 == 1 && Mix(now / (kSecond / 10), seed) % 100 == 0)
+        Workload::Spend(request, 1, {25 * kMillisecond, Kind::kRunqueue, 0});
+      if (now >= 40 * kSecond && now < ended * kSecond)
+        Workload::Spend(request, 2, {first - now % period, Kind::kLock, 0});
+      if (now >= began * kSecond && now < end * kSecond && route.id == kPay.id)
+        Workload::Spend(request, 1, {second, Kind::kSleep, 0});
+    });
+  };
+  const int now = end + pick({0, 15});
+  FakeResults results;
+  results.Add(story(kRead, 60, 0), 0, now).Add(story(kPay, 20, 20 * kMillisecond), 0, now);
+  const std::vector<Json> list = Incidents(results);
+  for (const auto& wanted : {std::pair("on a lock", 40), {"sleeping", began}}) {
+    const auto is_it = [&](const Json& each) {
+      return each["verdict"].dump().find(wanted.first) != std::string::npos &&
+             std::abs(Seconds(each["began_ns"]) - wanted.second) < 5;
+    };
+    EXPECT_EQ(std::ranges::count_if(list, is_it), 1) << "seed " << seed << ": " << wanted.first;
+  }
+}
+
+TEST(Incidents, OneEndpointsRiseSwallowsNoLaterOneOfItsTier) {
+  for (uint32_t seed = 0; seed < 12; ++seed) ExpectBothOfTwo(seed);
+}
+
 TEST(Incidents, ATailThatIsOftenAsSlowHidesNoneThatSlowsAllRequests) {
   const Workload usual = Calls(kRead, 30, 30 * kMillisecond);
   FakeResults results;

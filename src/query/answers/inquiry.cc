@@ -253,6 +253,8 @@ Finding Inquiry::TakeEvent(std::vector<Incident>& pending) {
       } else if (!finding.failing && !finding.about.of_failures()) {
         examiner_.AddFailures(other, finding);
       }
+    } else if (compared < Policy::kCausesCompared && AddItsOtherEvents(other, finding, pending)) {
+      ++compared;
     } else if (MayHaveItsOwnCause(other, finding.about) && ++compared <= Policy::kCausesCompared) {
       Incident beside = other;
       // Those periods' summaries are at hand.
@@ -268,6 +270,26 @@ Finding Inquiry::TakeEvent(std::vector<Incident>& pending) {
   if (finding.about.of_failures()) examiner_.AddFailures(finding.about, finding);
   finding.failures_first = first.of_failures() && finding.verdict.hang.requests == 0;
   return finding;
+}
+
+// A rise of other traffic may join the finding's event to one just before or after it. Returns
+// whether it does.
+bool Inquiry::AddItsOtherEvents(const Incident& rise, const Finding& finding,
+                                std::vector<Incident>& pending) {
+  const WindowRange own = Around(finding.about.lasted(), kSecondWindows);
+  if (rise.kind != kSlow || rise.site || !rise.earlier.empty() ||
+      Length(rise.range) < Length(Common(rise.range, own)) + Policy::kLull)
+    return false;
+  const Timeline slow = SlowBlocks(reader_.series(), rise);
+  const size_t known = pending.size();
+  for (const TimeBlocks some :
+       {BlocksIn(slow, {rise.range.begin, own.begin}), BlocksIn(slow, {own.end, INT64_MAX})}) {
+    if (some.empty() || Length(WindowsOf(some)) < Policy::kLull) continue;
+    Incident part = PartOf(rise, some);
+    if (part.range.begin < own.begin) part.ended = part.range.end;
+    if (HasItsOwnCause(examiner_.Examine(part), finding)) pending.push_back(part);
+  }
+  return pending.size() > known;
 }
 
 std::vector<Finding> Inquiry::Events(std::vector<Incident> incidents, size_t most_examined) {

@@ -26,6 +26,8 @@ class Inquiry {
   std::vector<Incident> Ranked(std::vector<Incident> incidents) const;
   std::vector<Finding> Events(std::vector<Incident> incidents, size_t most_examined);
   Finding TakeEvent(std::vector<Incident>& pending);
+  bool AddItsOtherEvents(const Incident& rise, const Finding& finding,
+                         std::vector<Incident>& pending);
   void SplitUnlikePauses(Finding& finding, std::vector<Incident>& pending);
   void SplitWhereItsCauseCame(bool foot, Finding& finding, std::vector<Incident>& pending);
   void AddHints(Finding& finding);
