@@ -230,6 +230,27 @@ TEST(Linker, OneAndSeveralAgreeOnTangledRecords) {
   EXPECT_GT(followed, 500);
 }
 
+TEST(Linker, AgreesWithARepairOnceAPresumedEndIsWithdrawn) {
+  const auto with_call = [](StreamId stream, bool answered) {
+    const Bytes records =
+        WindowWith(HopBuilder("gateway", {stream, 1}).Call({stream + 100, 1}, kMs, 10, answered));
+    return Arrival(MakePush({0, stream}, records.view()).view());
+  };
+  Linker lead;
+  Linker repair;
+  lead.AddPresumed(with_call(1, false), 7);
+  repair.Add(with_call(1, true));
+  for (Linker* linker : {&lead, &repair}) {
+    // This one stays dead.
+    linker->AddPresumed(with_call(2, false), 8);
+    linker->Link({0, 4});
+  }
+  EXPECT_NE(lead.Save().digest, repair.Save().digest);
+  lead.Withdraw(7);
+  for (Linker* linker : {&lead, &repair}) linker->Link({4, 5});
+  EXPECT_EQ(lead.Save().digest, repair.Save().digest);
+}
+
 TEST(Linker, DamagedPushesAndResiduesAreRefusedOrHarmless) {
   int refused = 0;
   for (uint64_t seed = 0; seed < 100; ++seed) {

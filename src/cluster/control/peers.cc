@@ -242,11 +242,19 @@ Nanos Peers::NowOrLater() const {
   return clocks[clocks.size() / 2];
 }
 
+bool Peers::HasBacklog(const pb::Tenure& tenure) const {
+  constexpr Nanos kFarBehind = 10 * kSecond;
+  const pb::Report& report = reports_.Of(tenure.id());
+  return !tenure.replayed() && report.silence() < kSuspicion && report.complete_before() > 0 &&
+         report.complete_before() < WindowOf(Now() - kFarBehind);
+}
+
 void Peers::MeasureEffort() {
   // Or a node whose hosts are cut off would pass for fast, and be overloaded when they return.
   const auto load_of = [&](TenureId tenure) -> double {
     const pb::Report& report = reports_.Of(tenure);
-    return report.silence() < kSuspicion ? report.load() : 0;
+    const pb::Tenure* listed = FindById(control_.state().roster(), tenure);
+    return report.silence() < kSuspicion && !(listed && HasBacklog(*listed)) ? report.load() : 0;
   };
   double work = 0;
   for (const TenureId tenure : owned_) work += load_of(tenure);

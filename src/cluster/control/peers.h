@@ -70,6 +70,8 @@ class Peers {
   const Reports& reports() const { return reports_; }
   // As in ClusterView.
   Progress ProgressOf(const pb::Tenure& tenure) const;
+  // Its host is back, and so far behind that it is sliced in spare time.
+  bool HasBacklog(const pb::Tenure& tenure) const;
 
  private:
   struct Peer {

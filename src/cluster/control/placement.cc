@@ -273,6 +273,34 @@ bool Placement::Balance(const Filter& may_move) {
   return Regroup(may_move) || moves > 0;
 }
 
+bool Placement::SpreadSilent(const Filter& silent) {
+  std::map<NodeId, int64_t> owed;
+  std::vector<pb::Tenure*> movable;
+  for (pb::Tenure& tenure : *state_.mutable_roster()) {
+    if (Weight(tenure) == 0 || IsLight(tenure) || !silent(tenure.id())) continue;
+    owed[IsMoving(tenure) ? tenure.next_owner() : tenure.owner()] += Weight(tenure);
+    const auto to = nodes_.find(tenure.follower());
+    if (to != nodes_.end() && to->second.handicap == 1 && !spared_.contains(to->first) &&
+        nodes_.contains(tenure.owner()) && tenure.whole_epoch() == tenure.epoch() &&
+        !IsMoving(tenure)) {
+      movable.push_back(&tenure);
+    }
+  }
+  bool moved = false;
+  for (pb::Tenure* tenure : movable) {
+    const NodeId from = tenure->owner();
+    const NodeId to = tenure->follower();
+    const int64_t weight = Weight(*tenure);
+    if (5 * weight > 4 * (owed[from] - owed[to]) || nodes_[to].taken >= kMostTaken) continue;
+    owed[from] -= weight;
+    owed[to] += weight;
+    nodes_[to].taken += weight;
+    Plan(*tenure, to, from);
+    moved = true;
+  }
+  return moved;
+}
+
 bool Placement::MoveOne(int64_t Load::* role, const Filter& may_move, bool to_follower) {
   const bool owning = role == &Load::owned;
   std::vector<std::pair<double, NodeId>> by_burden;

@@ -49,6 +49,10 @@ class Placement {
   // Moves a few tenures: those whose copies share a zone, and then from the busiest nodes to the
   // idlest, if they differ by much. It also regroups followers.
   bool Balance(const Filter& may_move = [](TenureId) { return true; });
+  // Hosts that were cut off together return together, and final results wait for the owner with the
+  // largest backlog. So their streams are evened out meanwhile, by swapping roles with their
+  // followers.
+  bool SpreadSilent(const Filter& silent);
 
  private:
   struct Load {

@@ -63,6 +63,26 @@ class PlacementTest : public ::testing::Test {
   Placement::LoadOf load_of_ = [](TenureId) { return 0; };
 };
 
+TEST_F(PlacementTest, HostsThatAreCutOffTogetherAreSpreadBeforeTheyReturn) {
+  load_of_ = [](TenureId) { return 400 << 10; };
+  Make(9, 54);
+  std::set<TenureId> cut;
+  for (pb::Tenure& tenure : *state_.mutable_roster()) {
+    MarkWhole(state_, tenure);
+    if (tenure.owner() == 1) cut.insert(tenure.id());
+  }
+  const auto silent = [&](TenureId id) { return cut.contains(id); };
+  EXPECT_TRUE(Place().SpreadSilent(silent));
+  Place().Complete([](const pb::Tenure&) { return true; });
+  std::map<NodeId, int> owned;
+  for (pb::Tenure& tenure : *state_.mutable_roster()) {
+    MarkWhole(state_, tenure);
+    owned[tenure.owner()] += silent(tenure.id());
+  }
+  EXPECT_EQ(std::ranges::max(owned | std::views::values), 1);
+  EXPECT_FALSE(Place().SpreadSilent(silent));
+}
+
 TEST_F(PlacementTest, ADeadNodesStreamsGoToTheirFollowersAllOverTheCluster) {
   Make(32, 1000);
   const pb::ControlState before = state_;

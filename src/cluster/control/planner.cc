@@ -16,6 +16,7 @@ constexpr Nanos kRoundInterval = kSecond;
 // its hosts, and may cost a second join.
 constexpr Nanos kShaky = 20 * kSecond;
 constexpr Nanos kSilent = 2 * kSecond;
+constexpr Nanos kCutOff = 8 * kSecond;
 // A move is then made all the same, since its owner may be too slow to bring the next ones level.
 constexpr Nanos kLongestPreparation = 10 * kSecond;
 // From this lag of the seal on, a repair is under way or to come.
@@ -181,9 +182,15 @@ bool Planner::Balance(Placement& placement) const {
       if (!IsShort(effort)) placement.LetBe(member.id());
     }
   }
+  for (const pb::Tenure& tenure : control_.state().roster()) {
+    if (peers_.HasBacklog(tenure)) placement.Spare(tenure.owner());
+  }
+  const auto silence = [&](TenureId id) { return peers_.reports().Of(id).silence(); };
+  if (!placement.idle() &&
+      placement.SpreadSilent([&](TenureId id) { return silence(id) >= kCutOff; }))
+    return true;
   // The timer of a silent host passes only to its follower.
-  return placement.Balance(
-      [&](TenureId id) { return peers_.reports().Of(id).silence() < kSilent; });
+  return placement.Balance([&](TenureId id) { return silence(id) < kSilent; });
 }
 
 bool Planner::MarkLiving(pb::ControlState& state) const {

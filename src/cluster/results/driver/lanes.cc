@@ -10,7 +10,8 @@ namespace {
 
 // A repair that is within so many windows of the lead takes its place.
 constexpr Window kCloseBehind = 2;
-constexpr Window kLeastBehindABacklog = 4;
+constexpr Window kLeastBehindABacklog = 8;
+constexpr Window kLongBacklog = WindowOf(10 * kSecond);
 // A stream that has not moved for so long is not waited for by a repair.
 constexpr Nanos kStill = 2500 * kMillisecond;
 constexpr Nanos kStillWhileTrailing = 10 * kSecond;
@@ -178,7 +179,10 @@ Lanes::Stragglers Lanes::WatchStragglers(const Front& front) {
     if (new_span) motion.behind = {behind, motion.behind[0]};
     motions_.emplace_hint(motions_.end(), tenure.id(), motion);
     if (now - motion.at < patience) found.slowest = std::min(found.slowest, passed);
-    if (head - passed > kCloseBehind && behind + 1 < motion.behind[1])
+    if (head - passed > kCloseBehind &&
+        (behind + 1 < motion.behind[1] ||
+         (head - passed > kLongBacklog && now - motion.at < kStill &&
+          context_.loads.Full(AddressOf(context_.view.state(), tenure.owner())))))
       found.gaining.push_back(AddressOf(context_.view.state(), tenure.owner()));
   }
   return found;

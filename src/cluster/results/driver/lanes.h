@@ -66,7 +66,7 @@ class Lanes {
   void Repair(const Front& front, const Sealing& sealing);
   struct Stragglers {
     Window slowest = kEndOfTime;  // Of the open streams that have moved lately.
-    // The owner of each that is far behind the lead, and coming closer.
+    // The owner of each that is far behind the lead, and coming closer or short of CPU.
     std::vector<std::string> gaining;
   };
   Stragglers WatchStragglers(const Front& front);

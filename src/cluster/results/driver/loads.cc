@@ -79,6 +79,11 @@ double Loads::Busy(const std::string& address) const {
   return found == nodes_.end() ? 0 : found->second.shares[false].busy;
 }
 
+bool Loads::Full(const std::string& address) const {
+  const auto found = nodes_.find(address);
+  return found != nodes_.end() && found->second.shares[true].busy > kFull;
+}
+
 bool Loads::Full() const {
   const auto full = [](const auto& one) { return one.second.shares[false].busy > kFull; };
   return 4 * std::ranges::count_if(nodes_, full) > std::ssize(nodes_) ||

@@ -38,6 +38,8 @@ class Loads {
   double Busy(const std::string& address) const;
   // Whether that leaves no time on a quarter of the members, or most have a backlog.
   bool Full() const;
+  // Whether all its work does so on this one.
+  bool Full(const std::string& address) const;
   // An assembler for the job of each of these disks, from among the `fit`.
   std::vector<std::string> Deal(std::vector<std::string> disks, Sites fit, bool yields);
 
