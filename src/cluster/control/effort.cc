@@ -19,7 +19,7 @@ constexpr double kIdleShare = 0.1;
 constexpr double kNoise = 0.1;
 // From this share of its cores on, the busiest node is the first to fall behind in any trouble.
 constexpr double kBusyShare = 0.5;
-constexpr double kShortShare = 0.85;
+constexpr double kShortShare = 0.8;
 constexpr double kNoiseWhenBusy = 0.03;
 // A node that took many more streams than the rest would run out of link, disk or memory first.
 constexpr double kFastest = 0.75;
@@ -53,7 +53,9 @@ void EffortMeter::Observe(Nanos steady, Nanos cpu_per_core, double work, Loop::W
 
 bool HasJustStarted(const pb::Effort& effort) { return effort.seen() <= 0.3; }
 
-bool IsShort(const pb::Effort& effort) { return effort.cpu() > kShortShare * effort.seen(); }
+bool IsShort(const pb::Effort& effort) {
+  return effort.cpu() - effort.join() > kShortShare * effort.seen();
+}
 
 bool AnyIsBusy(const std::map<NodeId, pb::Effort>& efforts) {
   return std::ranges::any_of(efforts,

@@ -32,7 +32,7 @@ class EffortMeter {
 // It is still busy reading its disk and catching up.
 bool HasJustStarted(const pb::Effort& effort);
 
-// It has next to no time for a backlog.
+// It has next to no time for a backlog, even if others do its part of the join.
 bool IsShort(const pb::Effort& effort);
 
 // If so, evening the nodes out is worth more moves.

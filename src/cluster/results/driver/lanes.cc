@@ -25,6 +25,7 @@ constexpr Nanos kIdleRepair = 15 * kSecond;
 // Each repair adds eras to the catalog, and every long question reads them all. So once there have
 // been many, the next repair stays until no host has been late for a while.
 constexpr int kManyEras = 20;
+constexpr int kManyErasWhenBusy = 100;
 constexpr Nanos kManyErasWithin = 600 * kSecond;
 constexpr Nanos kCalmAgain = 60 * kSecond;
 
@@ -87,9 +88,11 @@ void Lanes::Review() {
 
 bool Lanes::Trailing() const {
   const auto& eras = context_.catalogs.sealed.eras();
+  // A busy cluster has no time to join everything twice.
+  const int many = context_.loads.AtEase() ? kManyEras : kManyErasWhenBusy;
   return repair_.driver && context_.loop.Steady() - outdated_at_ < kCalmAgain &&
-         eras.size() > kManyEras &&
-         EndOf(context_.catalogs.sealed) - eras[eras.size() - kManyEras].windows().begin() <
+         eras.size() > many &&
+         EndOf(context_.catalogs.sealed) - eras[eras.size() - many].windows().begin() <
              WindowOf(kManyErasWithin);
 }
 
@@ -207,6 +210,10 @@ void Lanes::Repair(const Front& front, const Sealing& sealing) {
     // One whose residue has come to agree is done. One that follows a late host may have more soon.
     const bool done = !repair_.driver->Idle() &&
                       (!stale || stale->windows.begin > repair_.driver->stored_before());
+    // Holes that are long past do not grow any more.
+    if (stale && stale->windows.begin > repair_.driver->stored_before() &&
+        front.lead - stale->windows.begin > kLongBacklog)
+      next_repair_ = now;
     if (done) Drop(repair_);
   }
   if (repair_.driver && repair_.driver->Idle() && now - repaired_at_ > kIdleRepair) {

@@ -84,6 +84,11 @@ bool Loads::Full(const std::string& address) const {
   return found != nodes_.end() && found->second.shares[true].busy > kFull;
 }
 
+bool Loads::AtEase() const {
+  const auto easy = [](const auto& one) { return one.second.shares[false].busy <= kAtEase; };
+  return 2 * std::ranges::count_if(nodes_, easy) >= std::ssize(nodes_);
+}
+
 bool Loads::Full() const {
   const auto full = [](const auto& one) { return one.second.shares[false].busy > kFull; };
   return 4 * std::ranges::count_if(nodes_, full) > std::ssize(nodes_) ||

@@ -36,6 +36,7 @@ class Loads {
   double UsualCores() const;
   // The share of the time for which fresh work has lately taken all its cores.
   double Busy(const std::string& address) const;
+  bool AtEase() const;  // Most members are.
   // Whether that leaves no time on a quarter of the members, or most have a backlog.
   bool Full() const;
   // Whether all its work does so on this one.
