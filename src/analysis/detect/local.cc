@@ -14,6 +14,10 @@
 namespace stitch {
 namespace {
 
+bool IsOfThePast(Window span, const Series& series) {
+  return span > std::max(series.main().span, Policy::kLull);
+}
+
 // What the quick pass keeps of a site.
 struct Glance {
   struct Cell {
@@ -37,7 +41,7 @@ struct Glance {
   }
 
   // How much and how long the levels stand out, in a stretch that reaches into the range.
-  double Excess(size_t of) const {
+  double Excess(size_t of, double most_of_one) const {
     if (cells.size() <= Policy::kSiteBlocks) return 0;
     std::vector<double> levels;
     levels.reserve(cells.size());
@@ -47,7 +51,7 @@ struct Glance {
     double sum = 0;
     double most = 0;
     for (const Cell& cell : cells) {
-      sum = std::max(sum + cell.levels[of] - bar, 0.0);
+      sum = std::max(sum + std::min(cell.levels[of] - bar, most_of_one), 0.0);
       if (cell.levels[of] > bar && cell.in_range) most = std::max(most, sum);
     }
     return most;
@@ -70,10 +74,10 @@ bool Matters(const Incident& rise, const Timeline& timeline, Nanos usual_request
 
 // The quick pass over one scale. A rise that is too old for shorter blocks fills an eighth of
 // these, so a sample of those before the range will do.
-std::map<Site, Glance> GlancesAt(const Scale& scale, const Scale& main, const Search& search) {
+std::map<Site, Glance> GlancesAt(const Scale& scale, const Series& series, const Search& search) {
   // Longer blocks hint at what is older.
   const WindowRange range =
-      scale.span >= main.span
+      scale.span >= series.main().span
           ? search.range
           : Common(search.range, {search.range.end - Policy::kPastBlocks * scale.span, INT64_MAX});
   std::map<Site, Glance> sites;
@@ -93,8 +97,10 @@ std::map<Site, Glance> GlancesAt(const Scale& scale, const Scale& main, const Se
     });
     for (const auto& [tier, counts] : calls) add({Site::kCalls, tier}, counts);
   }
+  // One block of the past shows nothing that shorter ones do not.
+  const double most = IsOfThePast(scale.span, series) ? Policy::kSiteHeight : INFINITY;
   for (Glance& glance : sites | std::views::values) {
-    glance.excess = {glance.Excess(0), glance.Excess(1)};
+    glance.excess = {glance.Excess(0, most), glance.Excess(1, most)};
     glance.cells = std::vector<Glance::Cell>();
   }
   return sites;
@@ -113,7 +119,7 @@ std::vector<Incident> LocalRises(const Series& series, const Search& search) {
   glances.reserve(series.scales.size());
   for (const Scale& scale : series.scales)
     glances.push_back(
-        std::async(LaunchFor(scale), [&] { return GlancesAt(scale, series.main(), search); }));
+        std::async(LaunchFor(scale), [&] { return GlancesAt(scale, series, search); }));
   std::map<Site, Glance> sites;
   std::map<std::pair<Window, size_t>, std::multimap<double, Site>> ranked;  // By span and level.
   std::map<std::string, double> of_tier;
@@ -136,32 +142,35 @@ std::vector<Incident> LocalRises(const Series& series, const Search& search) {
     return site.sort != Site::kCalls &&
            sites[site].requests < Policy::kLocal * std::max<double>(requests.Count(), peers);
   };
-  std::set<Site> picked;
+  // Only a site that stands out in the blocks of the past needs them read.
+  std::map<Site, std::map<const Scale*, Timeline>> suspects;
+  std::set<Site> lasting;
   for (const auto& [key, list] : ranked) {
     for (size_t taken = 0; const Site& site : list | std::views::values) {
-      if ((key.second == 1 || is_local(site)) && taken++ < Policy::kSitesTested)
-        picked.insert(site);
+      if ((key.second == 0 && !is_local(site)) || taken++ >= Policy::kSitesTested) continue;
+      suspects[site];
+      if (IsOfThePast(key.first, series)) lasting.insert(site);
     }
   }
-  if (picked.empty()) return {};
-  const std::vector<Site> suspects(picked.begin(), picked.end());
-  std::vector<std::map<const Scale*, Timeline>> all(suspects.size());
-  const auto read = [&](const Scale& scale) {
+  const auto read = [&](const Scale& scale, const auto& some) {
+    const std::vector<Site> wanted(some.begin(), some.end());
+    if (wanted.empty()) return;
     for (const Scale::Block& block : scale.blocks) {
-      for (auto own = all.begin(); const SiteCounts& counts : block.sites.Of(suspects)) {
+      for (auto site = wanted.begin(); const SiteCounts& counts : block.sites.Of(wanted)) {
         Outcomes outcomes{counts, counts.Spread()};
         outcomes.slowest = outcomes.histogram.Percentile(100);
-        Timeline& timeline = (*own++)[&scale];
+        Timeline& timeline = suspects[*site++][&scale];
         if (outcomes.slowest > 0) timeline.push_back({block.windows, std::move(outcomes), 1});
       }
     }
   };
-  std::ranges::for_each(series.scales, read);
-  std::ranges::for_each(series.start, read);
+  for (const Scale& scale : series.scales)
+    IsOfThePast(scale.span, series) ? read(scale, lasting)
+                                    : read(scale, suspects | std::views::keys);
+  for (const Scale& scale : series.start) read(scale, lasting);
 
   std::vector<Incident> found;
-  for (auto own = all.begin(); const Site& site : suspects) {
-    auto& timelines = *own++;
+  for (auto& [site, timelines] : suspects) {
     const Tracks tracks(series, [&](const Scale& scale) { return timelines[&scale]; });
     const bool minor = of_tier[site.tier] < Policy::kMinorEntry * requests.Count();
     for (const Gauge& gauge : GaugesOf(tracks.Over(search.range.begin), search.percentile)) {

@@ -503,24 +503,39 @@ TEST(Fleet, OneSlowHostIsAnIncidentThoughItMovesNoPercentile) {
   EXPECT_NEAR(Seconds(list[0]["ended_ns"]), 70, 4);
 }
 
-TEST(Fleet, ShortIncidentsOfOneHostAreListedHoursLater) {
-  Workload calm = Fleet(12);
-  Workload slow = Fleet(12, [](Request& request) {
-    Workload::Spend(request, 2, {40 * kMillisecond, Kind::kDisk, 0});
+// ledger-7 is slower by `ms`. The requests of another host always own the entry's percentile.
+Workload SmallFleet(Nanos ms) {
+  Workload fleet = Fleet(12, [=](Request& request) {
+    Workload::Spend(request, 2, {ms * kMillisecond, Kind::kDisk, 0});
   });
-  calm.rate = slow.rate = 24;
-  // Those of another host always own the entry's percentile.
-  const auto usually = [](Nanos, Request& request) {
+  fleet.rate = 24;
+  return With(fleet, [](Nanos, Request& request) {
     if (request.nodes[2].hop.host == "ledger-1")
       Workload::Spend(request, 0, {200 * kMillisecond, Kind::kSleep, 0});
-  };
+  });
+}
+
+TEST(Fleet, ShortIncidentsOfOneHostAreListedHoursLater) {
   FakeResults results;
-  results.Add(With(calm, usually), 0, 600).Add(With(slow, usually), 600, 630);
-  results.Add(With(calm, usually), 630, 1500).Add(With(calm, usually), 50'000, 50'060);
+  results.Add(SmallFleet(0), 0, 600).Add(SmallFleet(60), 600, 630);
+  results.Add(SmallFleet(0), 630, 1500).Add(SmallFleet(0), 50'000, 50'060);
   const std::vector<Json> list = Incidents(results);
   ASSERT_EQ(list.size(), 1);
   EXPECT_EQ(list[0]["site"]["host"], "ledger-7");
   EXPECT_NEAR(Seconds(list[0]["began_ns"]), 600, 4);
+}
+
+TEST(Fleet, OneSlowHostStaysAnIncidentAsItAges) {
+  for (const double began : {60, 400}) {
+    FakeResults results;
+    results.Add(SmallFleet(0), 0, began);
+    for (double now = began; const double age : {300, 600, 630, 680, 1000}) {
+      const Json why =
+          results.Add(SmallFleet(60), std::exchange(now, began + age), began + age).Why();
+      ASSERT_EQ(why["state"], "rise") << began << " " << age;
+      EXPECT_NEAR(Seconds(why["began_ns"]), began, 32) << age;
+    }
+  }
 }
 
 TEST(Fleet, OneHostThatFailsEverythingIsAnIncidentAmongUsualFailures) {
