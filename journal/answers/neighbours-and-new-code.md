@@ -25,6 +25,10 @@ A collector's threads or an executor's may wait for a CPU longer than they compu
 
 A wrong guess: that a lock whose holder lacks a CPU should always join the wait for a CPU. It put a compiler ahead of the thread that kept the GIL, 55% to 43%. Such convoys now join the one computing holder first, which gives 63%.
 
+## A tail that hides the rest
+
+In one recording every request lost 376 ms to a slow peer, and a neighbour's burst gave the slowest 1 s more. The p99 was truly the neighbour's, and the peer went unmentioned. Where neighbours lead and the median has risen by a fifth as much, it is explained too, and a different cause is added to the sentence.
+
 ## The suite
 
 Shares were also too small where one cause was told twice: a request's own sleep beside the lock that it held meanwhile, a disk beside the lock whose holders waited for it, and a CPU beside the idle workers behind it. Those are now joined.

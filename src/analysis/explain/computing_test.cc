@@ -71,5 +71,19 @@ TEST(Neighbours, ThatAreAnotherTierGiveWayToItsSlowerCode) {
   EXPECT_EQ(first.where.function, "scan");
 }
 
+TEST(Neighbours, ThatHaveTheTailDoNotHideWhatSlowsAll) {
+  for (const Nanos sleep : {Nanos{0}, 100 * kMillisecond}) {
+    const auto trouble = [=](Nanos now, Request& request) {
+      Workload::Spend(request, 2, {sleep, Kind::kSleep, 0});
+      if (now % 20 == 0) Evict(request, 300 * kMillisecond);
+    };
+    const Why why({.rate = 100}, {.workers = 64, .rate = 100, .trouble = trouble});
+    const Verdict verdict = why.Ask();
+    EXPECT_EQ(verdict.causes.at(0).owner.kind, Kind::kRunqueue);
+    EXPECT_EQ(verdict.of_median.value_or(Cause()).owner.kind,
+              sleep > 0 ? Kind::kSleep : Kind::kUnknown);
+  }
+}
+
 }  // namespace
 }  // namespace stitch::testing

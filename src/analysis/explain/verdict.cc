@@ -337,6 +337,23 @@ void NameOperation(const Comparison& periods, double percentile, Cause& cause) {
                       periods.all_range, periods.all_baseline, percentile);
 }
 
+// A neighbour's few bursts may make the tail while something else slows every request. Waits for
+// other requests may be only its backlog.
+std::optional<Cause> OtherCauseOfMedian(const Verdict& tail, const Traffic& traffic,
+                                        const Period& range, const Period& baseline) {
+  const Nanos rise =
+      range.profile.latencies.Percentile(50) - baseline.profile.latencies.Percentile(50);
+  if (tail.causes.empty() || tail.causes[0].owner.kind != Kind::kRunqueue ||
+      rise < (1 - kNearlyAll) * tail.rise)
+    return std::nullopt;
+  const Verdict median = Explain(traffic, range, baseline, 50);
+  if (median.causes.empty() || median.causes[0].share < kMostOfIt) return std::nullopt;
+  const Cause& first = median.causes[0];
+  const bool apart = first.owner.kind != Kind::kRunqueue && first.owner.kind != Kind::kQueue &&
+                     2 * first.caused < first.ns;
+  return apart ? std::optional(first) : std::nullopt;
+}
+
 }  // namespace
 
 TierHosts HostsOf(const Period& range, const Period& baseline) {
@@ -419,6 +436,8 @@ Verdict Explain(const Traffic& traffic, Period range, const Period& baseline, do
     if (!everyone) everyone.emplace(comparison.all_range.profile, 0);
     cause.by_a_job = everyone->IsHeldByAJob(cause.owner);
   }
+  if (percentile > 50 && verdict.hang.requests == 0)
+    verdict.of_median = OtherCauseOfMedian(verdict, traffic, range, baseline);
   return verdict;
 }
 

@@ -41,7 +41,8 @@ struct Verdict {
   std::optional<MixShift> mix;
   std::optional<Cause> more_calls;       // Calls that multiplied, but do not account for the time.
   std::optional<Reconnects> reconnects;  // Likewise.
-  std::optional<Restarts> restarts;      // Where the first cause is, or the failures begin.
+  std::optional<Cause> of_median;    // If neighbours have the tail, but most requests lose to this.
+  std::optional<Restarts> restarts;  // Where the first cause is, or the failures begin.
 };
 
 TierHosts HostsOf(const Period& range, const Period& baseline);

@@ -502,6 +502,10 @@ std::string RiseText(const Finding& finding) {
   if (verdict.explains_hang()) return fmt::format("{}: {}", HangText(finding), HungShares(verdict));
   std::string text = fmt::format("{} rose {}; {}", Subject(finding), DurationText(verdict.rise),
                                  verdict.mix ? MixText(finding) : Shares(finding));
+  if (const auto& cause = verdict.of_median) {
+    text += fmt::format("; but most requests lose {} to {}", DurationText(std::llround(cause->ns)),
+                        Describe(*cause));
+  }
   if (verdict.more_calls) text += "; it comes with " + Describe(*verdict.more_calls);
   const Cause* second = verdict.causes.empty() ? nullptr : SecondCause(verdict.causes);
   if (verdict.reconnects && (second == nullptr || !second->reconnects))

@@ -26,7 +26,7 @@ def main(case):
     case.drive(24000, lambda t: {"/": 40})
     case.judge(
         "the worker of app-1 exits after every 60 requests",
-        whole=lambda answer: "starting up" in answer["causes"][0]["text"]
+        whole=lambda answer: "of it is requests queued at app on app-1 for new" in answer["verdict"]
         and answer.get("restarts", {}).get("count", 0) >= 2,
     )
 
