@@ -31,7 +31,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   DecodeBatch(EncodeBatch(original, files), batch);
   STITCH_CHECK(batch == original);
 
-  const std::string body = EncodeBody(original, files);
+  uint32_t gaps = 0;
+  const std::string body = EncodeBody(original, files, gaps);
   WireWriter damaged;
   std::string room;
   for (WireReader columns(body); !columns.done();) {
