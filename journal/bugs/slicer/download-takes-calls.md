@@ -11,4 +11,4 @@ A download in chunks that a poll wakes is left as it was: one that is compressed
 
 **Cost.** On a busy loop, a download with a length that sleeps between its own call's answer and its next write loses that call, whose callee then counts as a request.
 
-**Tests.** `BesideADownload.*`. `graphs/download_takes_calls` is expected to fail for those that remain.
+**Tests.** `BesideADownload.*`. `graphs/download_takes_calls`, since [the rest were mended](../../slicer/rivals.md#a-download).
