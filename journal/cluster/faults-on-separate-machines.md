@@ -12,3 +12,5 @@ The smallest cluster for that has 15 stitchers, six machines that simulate hosts
 
 Run 1 showed a repair that never ended, returning hosts that were held back, and linkers with two partitions each. None of those had shown on one machine.
 So run 2 asks whether their mends hold there, and what the loss of a zone does.
+
+At 52% run 2 came close and missed. Run 3 asks whether 21 stitchers are enough, for the sizing rule.

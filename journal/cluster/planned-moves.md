@@ -17,7 +17,7 @@ A move changed the epoch first. The host then got no acknowledgement until the n
 The switch is the same change of epoch as before, so no promise rests on the plan. The next owner slices only what the owner has committed. If it is not prepared in 10 s, the move is made the old way.
 A drain and a change of zones use plans too. Light streams do not, since a plan is one more change of the state.
 
-Two rules against the harm of moves could then go: a wide tolerance while finals lag, and a minute's rest for a stream that had moved.
+A minute's rest for a stream that had moved could then go. We also dropped the wide tolerance while finals lag, and had to bring it back for nodes that are not full: under a small quota a move takes a second's spare CPU.
 
 ## A death
 
@@ -37,7 +37,7 @@ We blamed priorities: a stream that was 3 s behind became a backlog, and waited 
 The 40 s had another cause, which showed only on separate machines. After a cut of 45 s, some hosts stood at 19 s behind for 15 s, on machines that were a third idle. A stream that is over 15 s old and 30 s past the seal is held to 1.25 times
 real time, which is meant for replays. But the repair, and so the seal, waits for hosts that are catching up. A live host that is behind the middle one is no longer held.
 
-A backlog's slicing was paced, and its batches were not, so 45 s of them came at once. On a real network they cost as much as the slicing. The pace is now in the credit: four times real time on a node that is over half busy.
+A backlog's slicing was paced, and its batches were not, so 45 s of them came at once. On a real network they cost as much as the slicing. The pace is now in the credit: four times real time on a node that is over 30% busy.
 
 ## Seeing who is busy
 
@@ -48,8 +48,8 @@ The share of CPU was the process's time over its allowed cores. It is now over t
 | The machine's busy share | A machine at half speed would have to shed most of its streams to look like the rest |
 | Own time over own and idle time | Right beside a hypervisor or a tunnel. Beside a program that spins it is always 100%, hence the floor |
 
-A member that has a quarter fewer cores than most is not just catching up after a stall, so it is relieved after 0.6 s and not 3. A halved quota used to get no relief until others were full. When its cores are back, so are its streams.
-The balancer's memory is 8 s in place of 20, and a node whose jobs queue counts as up to a fifth busier than it can show.
+A member that has a third fewer cores than most is not just catching up after a stall, so it is relieved after 0.6 s and not 3. At a quarter, one that was merely busy with its network was relieved too. A halved quota used to get no relief until others were full. When its cores are back, so are its streams.
+A node whose jobs queue counts as up to a fifth busier than it can show, and is remembered for 6 s in place of 20. With 8 s for all, streams went back and forth on noise.
 
 Four stitchers with a core each took 150 replayed hosts, and a program then spun on one core:
 

@@ -263,6 +263,9 @@ Turns put streams seconds apart, and the pacer then took a replay's hosts for la
 
 The file counts against `--disk` at once, but for a third of it at most: it shrinks only as windows are sealed, so it must never stop that.
 
+A later profile of `cap` had 82% of the CPU in the kernel, and three fifths of it on threads that do not slice. We guessed that those did little but take the timer's signal, and made it eight times rarer where faults are counted.
+The round still did not settle, and a stitcher reached its 64 MB, so that was taken back. Each read fault maps 16 pages, which fills the 17 MB left for the file that much sooner.
+
 ## How the cap is divided, and the peaks under it
 
 | Of `--memory` | For | When it is short |

@@ -16,7 +16,7 @@ constexpr double kGetsItsCores = 0.8;
 // Longer than it takes to catch up after a stall, or for a step to show.
 constexpr Nanos kStarvedFor = 3 * kSecond;
 // One that can get less than this part of most members' cores is not just catching up.
-constexpr double kDeprived = 0.75;
+constexpr double kDeprived = 0.65;
 constexpr Nanos kDeprivedFor = 600 * kMillisecond;
 // Each step makes a member's streams count so many times as much. The most at once take a third.
 constexpr double kStep = 1.1;

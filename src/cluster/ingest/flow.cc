@@ -14,7 +14,7 @@ constexpr Window kFarLead = 60;
 // Priorities hold back only a backlog's slicing. Taking and copying it costs as much, so it is
 // paced while this node is busy, and more so once answers are old. What a failover leaves is not.
 constexpr Nanos kFailover = 4 * kSecond;
-constexpr double kBusyShare = 0.5;
+constexpr double kBusyShare = 0.3;
 constexpr double kBusyPace = 4;
 constexpr double kHeldPace = 2.5;
 constexpr Nanos kSealSpeedPeriod = 1500 * kMillisecond;

@@ -102,7 +102,8 @@ void Team::Weigh(uint64_t window_bytes, uint64_t step_bytes, uint64_t residue_by
   const bool short_handed = linkers > wanted_linkers_ && MayHaveMoreLinkers();
   // The letters among several cost about half as much again.
   if (calm || linkers > wanted_linkers_)
-    wanted_linkers_ = linkers == 1 ? 1 : Dividing(layout_.nodes.size(), linkers * 3 / 2);
+    wanted_linkers_ =
+        linkers == 1 ? 1 : Dividing(Layout::NodesFor(partitions, fit_), linkers * 3 / 2);
   outgrown_ |= calm || short_handed || (spares && (partitions > assembled || filled));
 }
 
