@@ -17,7 +17,7 @@ import {slot, textIsSelected} from './slot.js';
  * @typedef {object} View
  * @property {string} title
  * @property {HTMLElement} element
- * @property {(signal: AbortSignal, ready: () => void) => Promise<boolean>} refresh True if the
+ * @property {(signal: AbortSignal, ready?: () => void) => Promise<boolean>} refresh True if the
  *     data may change. It may call `ready` once only the foot of the view is still to come.
  */
 
