@@ -23,6 +23,8 @@ For the other tier: if a process that serves requests had a quarter of the evict
 
 A collector's threads or an executor's may wait for a CPU longer than they compute. One recording gave 67% to "various threads" and 33% to the collection. That wait now joins the pause or the new function, if the computing alone outlasts the baseline's p99.9.
 
+Node.js collects on the thread that made the garbage. Its wait for a CPU meanwhile took 55% from `renderMetrics`, and now joins the function that rose.
+
 A wrong guess: that a lock whose holder lacks a CPU should always join the wait for a CPU. It put a compiler ahead of the thread that kept the GIL, 55% to 43%. Such convoys now join the one computing holder first, which gives 63%.
 
 ## A tail that hides the rest

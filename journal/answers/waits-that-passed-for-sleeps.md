@@ -20,6 +20,7 @@ Each round had found new kinds, so mending those four would not do. 57 more inci
 | Errors begin in a tier | A system call failed with `EMFILE`, `ENFILE` or `ENOSPC` | That shortage |
 | A wait that nothing ends | The process is refused by a server that it used, and the hop lacks its usual call | That server |
 | The same, or a time-out | No request comes through a usual call any more | That callee, and its latency if it still answers |
+| More calls, in a pool's backlog | Other endpoints lack as many | The pool: those calls were linked to the wrong requests |
 | Workers sleep in `ppoll` | No request spends that time | A full pool whose workers idle on kept connections |
 
 `glossary.cc` turns a few well-known frames into words, such as the GIL, a full collection and a heap inspection. It moves no share. It only suggests a full heap, since nothing reads the heap's size.

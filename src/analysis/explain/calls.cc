@@ -98,6 +98,19 @@ std::vector<CallSite> SitesOf(const Profile& profile) {
   return sites;
 }
 
+// In a backlog, calls may be linked to another endpoint's requests. That one then lacks as many.
+bool AreOthersCalls(const CallSite& site, const Period& range, const Period& baseline) {
+  const auto surplus = [&](std::string_view endpoint) {
+    const CallSite at{endpoint, site.caller, site.callee};
+    return at.CallsIn(range) -
+           at.RequestsIn(range) * Part(at.CallsIn(baseline), at.RequestsIn(baseline));
+  };
+  double lacking = 0;
+  for (const auto& [name, endpoint] : range.profile.endpoints)
+    lacking -= std::min(surplus(name), 0.0);
+  return lacking >= kMost * surplus(site.endpoint);
+}
+
 std::optional<Cause::Calls> Multiplied(const CallSite& site, const Period& range,
                                        const Period& baseline, const Typical& typical) {
   if (site.RequestsIn(baseline) == 0 || site.CallsIn(range) < kLeastCalls) return std::nullopt;
@@ -230,7 +243,7 @@ std::optional<Cause> TakeMoreCalls(const Period& range, const Period& baseline,
   Items taken;
   for (const CallSite& site : SitesOf(range.profile)) {
     const std::optional<Cause::Calls> calls = Multiplied(site, range, baseline, typical);
-    if (!calls || TimeAt(site, rise) < least) continue;
+    if (!calls || TimeAt(site, rise) < least || AreOthersCalls(site, range, baseline)) continue;
     Items items = ComingOfMore(site, *calls, range, baseline, rise);
     if (Sum(items) < least && TimeOf(site.endpoint, rise) < least) continue;
     if (cause.calls &&

@@ -460,7 +460,8 @@ class Edges {
     part += (1 - part) * AsUsualForItsComputing(PlaceOf(wait));
     part *= std::max(throughout, ComputesMore(cpu, slow_, usual_, kPlainlySlower));
     // Where it mostly evicts itself, a neighbour that is named has only the time that it took.
-    const bool stretched = wait.holder.empty() || 2 * had.own < had.named;
+    const bool stretched =
+        wait.holder.empty() || now_.work.IsHeldByItsOwn(wait) || 2 * had.own < had.named;
     return stretched && PlainlyComputesMore(cpu.tier)
                ? std::max(part, PartDueToComputing(cpu.tier, slow_, usual_))
                : part;

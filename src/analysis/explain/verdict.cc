@@ -126,12 +126,16 @@ void NameFunctions(const Period& range, const Period& baseline, const std::vecto
   }
 }
 
-// Samples of the threads that had the CPU may show them in the very function that rose.
+// Samples of the threads that had the CPU may show them in the very function that rose. Or it is
+// the collection of that function's garbage which lacks a CPU.
 bool IsWaitForItsCpu(const Cause& wait, const Cause& work) {
   return wait.owner.kind == Kind::kRunqueue && work.owner.kind == Kind::kCpu &&
          work.owner.route == wait.owner.route &&
          (work.owner.host.empty() || work.owner.host == wait.owner.host) &&
-         !work.where.function.empty() && work.where.function == wait.holder_where.function;
+         !work.where.function.empty() &&
+         (work.where.function == wait.holder_where.function ||
+          (wait.owner.reason == Reason::kGarbageCollection &&
+           work.ns >= (1 - kNearlyAll) * wait.ns));
 }
 
 // One collection stops some threads at a barrier and others at a lock, and its own threads wait for
@@ -419,7 +423,7 @@ Verdict Explain(const Traffic& traffic, Period range, const Period& baseline, do
   JoinWhatIsOne(verdict.causes, [&](const Cause& wait, const Cause& hold) {
     return IsOfANewHold(wait, hold, baseline.profile);
   });
-  for (const auto is_part : {IsWaitForItsCpu, IsOfItsCollection, IsForTheSameLock, IsOfItsConvoy,
+  for (const auto is_part : {IsOfItsCollection, IsWaitForItsCpu, IsForTheSameLock, IsOfItsConvoy,
                              IsOfTheSameHolds, IsOfItsBacklog})
     JoinWhatIsOne(verdict.causes, is_part);
   verdict.causes.resize(std::min(verdict.causes.size(), kMaxCauses));
