@@ -66,13 +66,8 @@ void Callers::Save(Window frontier, Residue& residue) const {
     std::ranges::copy(recent.index.covers(), std::back_inserter(residue.recent_covers));
   }
   std::ranges::copy(lingering_.covers(), std::back_inserter(residue.lingering_covers));
-  // Those that stand in the order of their covers are stored as a bit each.
-  auto left = spent_;
-  for (const Cover& cover : residue.recent_covers) {
-    if (const auto spent = left.extract(cover.call)) residue.spent.push_back(spent.mapped());
-  }
-  for (const auto& [id, call] : left) residue.spent.push_back(call);
-  std::ranges::sort(std::span(residue.spent).last(left.size()), {}, &SpentCall::call);
+  for (const auto& [id, call] : spent_) residue.spent.push_back(call);
+  std::ranges::sort(residue.spent, {}, &SpentCall::call);
 }
 
 void Callers::Load(const Residue& residue) {

@@ -1,7 +1,5 @@
 #include "analysis/join/residue.h"
 
-#include <span>
-
 #include "analysis/graph/fields.h"
 #include "base/core/version.h"
 
@@ -110,67 +108,15 @@ void GetAll(WireReader& in, std::vector<Item>& items) {
   }
 }
 
-// Recent covers and their spent calls are most of a residue, and most of those follows from the
-// rest.
-enum CoverBit : uint8_t {
-  kNewWindow = 1,
-  kNewConnection = 2,
-  kUnusual = 4,  // Its call's id does not follow from its bytes.
-  kSpent = 8,
-  kLingers = 16,
-  kOnlyStreamless = 32,
-  kWithStream = 64,
-};
-
-CallId UsualId(const Cover& cover) {
-  return IdOf(
-      {.link = {cover.connection, cover.first, cover.stream}, .size = cover.last - cover.first + 1},
-      cover.window);
-}
-
-// Returns the spent calls that it has not told of.
-std::vector<SpentCall> PackCovers(std::span<const Cover> covers, std::span<const SpentCall> spent,
-                                  WireWriter& out) {
-  out.Varint(covers.size());
-  for (Cover before; const Cover& cover : covers) {
-    const bool is_spent = !spent.empty() && spent[0].call == cover.call &&
-                          spent[0].connection == cover.connection &&
-                          spent[0].window == cover.window;
-    if (is_spent) spent = spent.subspan(1);
-    const uint8_t bits = (cover.window != before.window ? kNewWindow : 0) |
-                         (cover.connection != before.connection ? kNewConnection : 0) |
-                         (cover.call != UsualId(cover) ? kUnusual : 0) | (is_spent ? kSpent : 0) |
-                         (cover.lingers ? kLingers : 0) |
-                         (cover.only_streamless ? kOnlyStreamless : 0) |
-                         (cover.stream != 0 ? kWithStream : 0);
-    out.Fixed(bits);
-    if (bits & kNewWindow) out.Signed(cover.window - before.window);
-    if (bits & kNewConnection) out.Fixed(cover.connection);
-    bits& kNewConnection ? out.Fixed(cover.first) : out.Varint(cover.first - before.last);
-    out.Varint(cover.last - cover.first);
-    if (bits & kWithStream) out.Varint(cover.stream);
-    if (bits & kUnusual) out.Fixed(cover.call);
-    before = cover;
-  }
-  return {spent.begin(), spent.end()};
-}
-
-void UnpackCovers(WireReader& in, Residue& residue) {
-  Cover cover;
-  uint64_t window = 0;
-  for (size_t left = in.Count(); left > 0; --left) {
-    const auto bits = in.Fixed<uint8_t>();
-    if (bits & kNewWindow) cover.window = static_cast<Window>(window += in.Signed());
-    if (bits & kNewConnection) cover.connection = in.Fixed<uint64_t>();
-    cover.first = bits & kNewConnection ? in.Fixed<uint32_t>() : cover.last + in.Varint();
-    cover.last = cover.first + in.Varint();
-    cover.lingers = bits & kLingers;
-    cover.only_streamless = bits & kOnlyStreamless;
-    cover.stream = bits & kWithStream ? in.Varint() : 0;
-    cover.call = bits & kUnusual ? in.Fixed<CallId>() : UsualId(cover);
-    residue.recent_covers.push_back(cover);
-    if (bits & kSpent) residue.spent.push_back({cover.connection, cover.call, cover.window});
-  }
+template <typename Self, typename Visit>
+void ForEachList(Self& residue, Visit visit) {
+  visit(residue.waiting);
+  visit(residue.shares);
+  visit(residue.marks);
+  visit(residue.recent_covers);
+  visit(residue.lingering_covers);
+  visit(residue.spent);
+  visit(residue.servers);
 }
 
 }  // namespace
@@ -199,19 +145,12 @@ uint64_t Residue::Digest(bool with_common) const {
 }
 
 std::string Residue::Encode() const {
-  const size_t items = waiting.size() + shares.size() + marks.size() + recent_covers.size() +
-                       lingering_covers.size() + spent.size() + servers.size() + trails.size() +
-                       clients.size() + sightings.size() + roll.size();
+  size_t items = trails.size() + clients.size() + sightings.size() + roll.size();
+  ForEachList(*this, [&](const auto& list) { items += list.size(); });
   if (items == 0) return {};
   WireWriter out;
   out.Fixed(kVersion);
-  const std::vector<SpentCall> other_spent = PackCovers(recent_covers, spent, out);
-  PutAll(waiting, out);
-  PutAll(shares, out);
-  PutAll(marks, out);
-  PutAll(lingering_covers, out);
-  PutAll(other_spent, out);
-  PutAll(servers, out);
+  ForEachList(*this, [&](const auto& list) { PutAll(list, out); });
   PutAll(trails, out);
   PutAll(clients, out);
   PutAll(sightings, out);
@@ -224,14 +163,7 @@ Residue Residue::Decode(std::string_view bytes) {
   if (bytes.empty()) return residue;
   WireReader in(bytes);
   const uint8_t version = ReadVersion(in, kOldestVersion, kVersion, "the join's residue");
-  if (version >= 5) UnpackCovers(in, residue);
-  GetAll(in, residue.waiting);
-  GetAll(in, residue.shares);
-  GetAll(in, residue.marks);
-  if (version < 5) GetAll(in, residue.recent_covers);
-  GetAll(in, residue.lingering_covers);
-  GetAll(in, residue.spent);
-  GetAll(in, residue.servers);
+  ForEachList(residue, [&](auto& list) { GetAll(in, list); });
   if (!in.done()) GetAll(in, residue.trails);
   if (version < 5) return residue;
   GetAll(in, residue.clients);
