@@ -53,10 +53,9 @@ Fate Callers::FateUnder(const Cover& cover) const {
   return {Fate::kChild, cover.call, cover.window};
 }
 
-void Callers::Withdraw(const absl::flat_hash_set<CallId>& calls) {
+void Callers::Withdraw(const std::function<bool(const Cover&)>& gone) {
   std::vector<Cover> lingering;
-  std::ranges::copy_if(lingering_.covers(), std::back_inserter(lingering),
-                       [&](const Cover& cover) { return !calls.contains(cover.call); });
+  std::ranges::copy_if(lingering_.covers(), std::back_inserter(lingering), std::not_fn(gone));
   SetLingering(lingering);
 }
 

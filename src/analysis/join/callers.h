@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <deque>
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -35,8 +36,8 @@ class Callers {
     if (IsLive(call)) spent_.emplace(call.call, call);
   }
 
-  // These calls no longer linger.
-  void Withdraw(const absl::flat_hash_set<CallId>& calls);
+  // The covers for which it holds no longer linger.
+  void Withdraw(const std::function<bool(const Cover&)>& gone);
 
   // Saves what the windows before `frontier` left. Load takes the sum of all shares at once.
   void Save(Window frontier, Residue& residue) const;

@@ -87,7 +87,9 @@ std::vector<Root> Matcher::FindRoots(const Run& run) {
 void Matcher::LoadResidues() {
   callers_.Load(std::exchange(residue_, {}));
   for (const auto& [window, inputs] : std::exchange(waiting_, {})) {
-    for (HeldHop& held : AddKeys(window, inputs).hops) {
+    WindowKeys& keys = AddKeys(window, inputs);
+    keys.waited = true;
+    for (HeldHop& held : keys.hops) {
       // Its mark was in another part of the residue. If that is lost, it may be anyone's callee.
       const Fate* marked = MarkOf(held);
       held.fate = marked != nullptr ? *marked : Fate{Fate::kOrphan};
@@ -142,6 +144,7 @@ void Matcher::Read(Window window, std::span<const Input> inputs) {
     });
     ++input;
   }
+  if (frontier_ == INT64_MIN) OrphanForsaken(window, covers);
   origins_.Read(window, keys.shares, keys.open_hops);
   // It must not see aliases, which other linkers do not have yet.
   origins_.Examine(window, keys.shares, keys.hops, servers_);
@@ -178,6 +181,28 @@ void Matcher::Read(Window window, std::span<const Input> inputs) {
     if (held.fate.undecided()) undecided_.push_back(&held);
   }
   callers_.Retire(window, keys.open_hops);
+}
+
+// The linker that left the residue may have read a caller that this one lacks. Its callees would
+// wait until the horizon, and keep the residue from agreeing with a repair's.
+void Matcher::OrphanForsaken(Window window, std::span<const Cover> covers) {
+  std::vector<HeldHop*> expectant;
+  absl::flat_hash_set<CallId> missing;
+  for (WindowKeys& keys : windows_) {
+    if (!keys.waited) continue;
+    for (HeldHop& held : keys.hops) {
+      if (held.fate.state != Fate::kChild || held.fate.parent_window != window) continue;
+      expectant.push_back(&held);
+      missing.insert(held.fate.parent);
+    }
+  }
+  if (expectant.empty()) return;
+  for (const Cover& cover : covers) missing.erase(cover.call);
+  for (HeldHop* held : expectant) {
+    if (!missing.contains(held->fate.parent)) continue;
+    held->fate = {Fate::kOrphan};
+    undecided_.push_back(held);
+  }
 }
 
 // It reads one window alone, so that reading it again after a restart finds the same.

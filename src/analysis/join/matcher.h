@@ -54,7 +54,7 @@ class Matcher {
   Children IndexChildren(const Run& run);
   const HeldHop* FindOpenHop(const CallRange& call, Window window) const;
   void Spend(const SpentCall& call) { callers_.Spend(call); }
-  void Withdraw(const absl::flat_hash_set<CallId>& calls) { callers_.Withdraw(calls); }
+  void Withdraw(const auto& gone) { callers_.Withdraw(gone); }
   TracedServers& servers() { return servers_; }
   Origins& origins() { return origins_; }
   // Other addresses of traced servers, which only this linker has found so far.
@@ -90,12 +90,14 @@ class Matcher {
     std::vector<HeldHop> hops;
     std::vector<HeldHop> open_hops;  // By link.
     std::vector<Share> shares;       // Until the window is settled.
+    bool waited = false;             // It is from a residue.
   };
 
   void LoadResidues();
   WindowKeys& AddKeys(Window window, std::span<const Input> inputs);
   void Read(Window window, std::span<const Input> inputs);
   const Fate* MarkOf(const HeldHop& held) const;
+  void OrphanForsaken(Window window, std::span<const Cover> covers);
   void FindAliases(const WindowKeys& keys, const std::vector<Probe>& probes);
   void Decide(const Run& run, Window window, std::vector<Root>& roots);
   void Shed(Window window, std::vector<Root>& roots);

@@ -58,7 +58,14 @@ void Linker::Withdraw(uint64_t tenure) {
     trails_.Remove(lot);
     return true;
   });
-  if (!calls.empty()) matcher_.Withdraw(calls);
+  if (!calls.empty())
+    matcher_.Withdraw([&](const join::Cover& cover) { return calls.contains(cover.call); });
+}
+
+void Linker::Withdraw(WindowRange windows) {
+  matcher_.Withdraw([&](const join::Cover& cover) {
+    return cover.window >= windows.begin && cover.window < windows.end;
+  });
 }
 
 Plan Linker::Link(WindowRange windows, bool everything) {

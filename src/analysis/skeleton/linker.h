@@ -54,6 +54,8 @@ class Linker {
   // would keep this residue from agreeing with a repair's until the horizon. The next run does not
   // follow from the last residue, and must never be final.
   void Withdraw(uint64_t tenure);
+  // The same if an earlier linker had those lots: it drops all that lingers of their windows.
+  void Withdraw(WindowRange windows);
   // For a lone linker. Links the next windows, with the result of linking them one by one. It reads
   // the pushes up to `lookahead` windows later, and a host whose push is not there counts as
   // missing. `everything` says that none follow, so nothing may stay open.

@@ -246,8 +246,35 @@ TEST(Linker, AgreesWithARepairOnceAPresumedEndIsWithdrawn) {
     linker->Link({0, 4});
   }
   EXPECT_NE(lead.Save().digest, repair.Save().digest);
+  Linker heir({}, lead.Save().residue.view());
+  heir.Link({4, 5});
+  EXPECT_EQ(join::Residue::Decode(heir.Save().residue.view()).lingering_covers.size(), 2);
+  heir.Withdraw(WindowRange{0, 1});
+  EXPECT_EQ(join::Residue::Decode(heir.Save().residue.view()).lingering_covers.size(), 0);
   lead.Withdraw(7);
   for (Linker* linker : {&lead, &repair}) linker->Link({4, 5});
+  EXPECT_EQ(lead.Save().digest, repair.Save().digest);
+}
+
+TEST(Linker, AgreesWithARepairThoughItRestartedWithoutACallerThatWasReadAhead) {
+  const auto arrival = [](LotId lot, const Hop& hop) {
+    return Arrival(MakePush(lot, WindowWith(hop).view()).view());
+  };
+  HopBuilder caller("gateway", {1, 1});
+  caller.Call({2, 1}, kMs);
+  Linker before;
+  before.Add(arrival({0, 2}, HopBuilder("order", {2, 1}).Spend(Kind::kCpu, kMs)));
+  before.Add(arrival({1, 1}, caller));
+  before.Link({0, 1});
+  ASSERT_EQ(before.Waiting().size(), 1);
+  Linker lead({}, before.Save().residue.view());
+  Linker repair({}, before.Save().residue.view());
+  repair.Add(arrival({1, 1}, caller));
+  for (Linker* linker : {&lead, &repair}) {
+    linker->Add(arrival({3, 1}, HopBuilder("gateway", {1, 50}).Spend(Kind::kCpu, kMs)));
+    linker->Link({1, 6});
+  }
+  EXPECT_THAT(lead.Waiting(), IsEmpty());
   EXPECT_EQ(lead.Save().digest, repair.Save().digest);
 }
 

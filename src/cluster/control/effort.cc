@@ -57,6 +57,12 @@ bool IsShort(const pb::Effort& effort) {
   return effort.cpu() - effort.join() > kShortShare * effort.seen();
 }
 
+bool AnyHasRoom(const std::map<NodeId, pb::Effort>& efforts) {
+  return std::ranges::any_of(efforts, [](const auto& node) {
+    return node.second.cpu() <= kShortShare * node.second.seen();
+  });
+}
+
 bool AnyIsBusy(const std::map<NodeId, pb::Effort>& efforts) {
   return std::ranges::any_of(efforts,
                              [](const auto& node) { return node.second.cpu() > kBusyShare; });

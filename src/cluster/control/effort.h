@@ -35,6 +35,8 @@ bool HasJustStarted(const pb::Effort& effort);
 // It has next to no time for a backlog, even if others do its part of the join.
 bool IsShort(const pb::Effort& effort);
 
+bool AnyHasRoom(const std::map<NodeId, pb::Effort>& efforts);
+
 // If so, evening the nodes out is worth more moves.
 bool AnyIsBusy(const std::map<NodeId, pb::Effort>& efforts);
 

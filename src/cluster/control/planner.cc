@@ -177,9 +177,10 @@ bool Planner::Balance(Placement& placement) const {
     return control_.Lead(peers_.reports().Of(tenure.id()).data_before()) > WindowOf(kBehind);
   };
   if (std::ranges::any_of(control_.state().roster(), is_far_past_the_seal)) {
-    for (const pb::Member& member : control_.state().members()) {
-      const pb::Effort& effort = peers_.BeatOf(member.id()).effort();
-      if (!IsShort(effort)) placement.LetBe(member.id());
+    const std::map<NodeId, pb::Effort> efforts = EffortsOf(control_.state(), peers_);
+    const bool room = AnyHasRoom(efforts);
+    for (const auto& [node, effort] : efforts) {
+      if (!room || !IsShort(effort)) placement.LetBe(node);
     }
   }
   for (const pb::Tenure& tenure : control_.state().roster()) {

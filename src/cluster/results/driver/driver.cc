@@ -325,9 +325,8 @@ void Driver::NoteLacks(const Manifest& manifest, Window reach) {
     unread_.NotePushed(tenure, own);
     if (const auto tail = tails_.find(tenure);
         tail != tails_.end() && unread > tail->second.begin && unread != kEndOfTime &&
-        position_.next >= tail->second.end) {
-      plan_.woken.push_back(tenure);
-      tails_.erase(tail);
+        position_.next >= std::max(tail->second.end, options_.first + 1)) {
+      plan_.woken.insert(tails_.extract(tail));
     }
     // A stream that has stopped mostly stays so. Then its pushes are what its end will add.
     if (own.has_presumed_end()) {
@@ -414,7 +413,10 @@ void Driver::Link(const Manifest& manifest) {
   request.set_first_kept(kept.begin);
   request.set_everything(drained);
   request.set_yields(goal.yields);
-  request.mutable_woken()->Assign(plan_.woken.begin(), plan_.woken.end());
+  for (const auto& [tenure, tail] : plan_.woken) {
+    request.add_woken(tenure);
+    if (tail.begin < options_.first) *request.add_woken_windows() = ToWire(tail);
+  }
   *request.mutable_caution() = unread_.CautionFor(stretch);
   *request.mutable_placement() = Place(stretch);
   request.set_deadline_ns(Deadline());

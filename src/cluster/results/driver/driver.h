@@ -26,6 +26,8 @@ namespace stitch::results {
 // new era. Destroying it abandons its work.
 class Driver {
  public:
+  // The windows of those that were presumed, and not withdrawn since.
+  using Tails = std::map<TenureId, WindowRange>;
   struct Options {
     uint32_t slot = 0;
     // It starts from the residue of the stretch or the seal that ends here.
@@ -36,6 +38,7 @@ class Driver {
     size_t linkers = 0;               // 0: as many as made those residues.
     std::vector<std::string> busy;    // Nodes, once for each other burden.
     std::vector<std::string> former;  // Those of the driver before it.
+    Tails tails;                      // Likewise.
     Setbacks setbacks;
     Task changed;  // What the calls below return may have changed.
   };
@@ -59,6 +62,7 @@ class Driver {
   // It has no step under way.
   bool Idle() const { return !pushing_ && linked_.empty(); }
   bool Yielding() const { return std::ranges::any_of(linked_, &Linked::yields); }
+  const Tails& tails() const { return tails_; }
   uint64_t era() const { return era_; }
   const Team& team() const { return team_; }
   // The end of the steps that have been taken.
@@ -77,7 +81,7 @@ class Driver {
     std::map<TenureId, Window> first_windows;  // Of all that may have records for it.
     std::set<TenureId> late;                   // It goes without what they lack.
     std::vector<TenureId> ownerless;
-    std::vector<TenureId> woken;  // They were presumed to end, and did not.
+    Tails woken;  // They were presumed to end, and did not.
     wire::Stretch stretch;
     uint64_t roster_revision = 0;
     Nanos began = 0;
@@ -130,7 +134,7 @@ class Driver {
   // What it lacked of the windows that it has read and not linked, and who pushed the rest.
   wire::Stretch unsettled_;
   std::map<std::string, NodeId> suppliers_;
-  std::map<TenureId, WindowRange> tails_;  // Those that the linkers have had.
+  Tails tails_ = options_.tails;
   std::set<std::string> laggards_;
   uint64_t steps_ = 0;
   uint64_t linked_step_ = 0;

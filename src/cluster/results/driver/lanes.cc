@@ -10,6 +10,8 @@ namespace {
 
 // A repair that is within so many windows of the lead takes its place.
 constexpr Window kCloseBehind = 2;
+constexpr Window kSpurt = 6;
+constexpr Nanos kSpurtAfter = 6 * kSecond;
 constexpr Window kLeastBehindABacklog = 8;
 constexpr Window kLongBacklog = WindowOf(10 * kSecond);
 // A stream that has not moved for so long is not waited for by a repair.
@@ -17,6 +19,8 @@ constexpr Nanos kStill = 2500 * kMillisecond;
 constexpr Nanos kStillWhileTrailing = 10 * kSecond;
 // Hosts that were cut off together return a little apart, and each would start the repair again.
 constexpr Nanos kGathering = 750 * kMillisecond;
+// From a window's end until it is stored.
+constexpr Nanos kLateAnswer = 1900 * kMillisecond;
 constexpr Nanos kMostDelay = 20 * kSecond;
 constexpr Nanos kGainSpan = 2 * kSecond;
 constexpr Nanos kBetweenRepairs = 3 * kSecond;
@@ -74,7 +78,11 @@ void Lanes::Tend(Lane& lane, const Sealing& sealing, wire::Floors& wanted) {
   if (lane.driver->Broken() || lane.driver->stored_before() < sealing.proposed_before) Drop(lane);
   while (auto step = lane.driver ? lane.driver->TakeStored(sealing.next_number) : std::nullopt) {
     lane.setbacks.Clear();
-    if (&lane == &lead_) pacer_.NoteStep(step->took);
+    if (&lane == &lead_) {
+      pacer_.NoteStep(step->took);
+      context_.loads.set_late(context_.view.Now() - StartOf(WindowsOf(step->stretch).begin + 1) >
+                              kLateAnswer);
+    }
     Raise(wanted, step->wanted);
     pending_.Add(std::move(step->stretch), sealing.proposed_before);
   }
@@ -111,6 +119,7 @@ void Lanes::Start(Lane& lane, Window first, bool cold, std::vector<std::string> 
                                 .linkers = linkers_,
                                 .busy = std::move(busy),
                                 .former = lane.linkers,
+                                .tails = std::exchange(lane.tails, {}),
                                 .setbacks = lane.setbacks,
                                 .changed = changed_};
   lane.driver = std::make_unique<Driver>(context_, pending_, options);
@@ -118,6 +127,7 @@ void Lanes::Start(Lane& lane, Window first, bool cold, std::vector<std::string> 
 
 void Lanes::Drop(Lane& lane) {
   if (!lane.driver) return;
+  if (&lane == &lead_) lane.tails = lane.driver->tails();
   lane.linkers = std::exchange(lane.driver, nullptr)->team().linkers();
   ++dropped_;
 }
@@ -252,8 +262,11 @@ void Lanes::Repair(const Front& front, const Sealing& sealing) {
     return Drop(repair_);
   }
   if (reach - kSkewWindows <= next) return;
+  // One whose residue will not agree could otherwise stay a step behind the lead for good.
+  const bool spurts = close || (head.next - next <= kSpurt && now - stale_since_ >= kSpurtAfter &&
+                                !Trailing() && bound >= head.read_before && !context_.loads.Full());
   repair_.driver->Join({.reach = reach,
-                        .yields = live && !close && !context_.view.LogsAreFull(),
+                        .yields = live && !spurts && !context_.view.LogsAreFull(),
                         .live = live,
                         .unsound = !stale->at_the_seal});
 }

@@ -42,7 +42,8 @@ class Lanes {
     std::unique_ptr<Driver> driver;
     uint32_t slot = 0;
     Setbacks setbacks;
-    std::vector<std::string> linkers;  // Of its latest driver that was dropped.
+    std::vector<std::string> linkers;  // Of its latest driver that was dropped, like the next.
+    Driver::Tails tails;
   };
   struct Motion {
     Window passed = 0;

@@ -91,7 +91,7 @@ bool Loads::AtEase() const {
 
 bool Loads::Full() const {
   const auto full = [](const auto& one) { return one.second.shares[false].busy > kFull; };
-  return 4 * std::ranges::count_if(nodes_, full) > std::ssize(nodes_) ||
+  return (late_ && !AtEase()) || 4 * std::ranges::count_if(nodes_, full) > std::ssize(nodes_) ||
          2 * backlogged_.size() > nodes_.size();
 }
 

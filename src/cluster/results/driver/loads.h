@@ -31,13 +31,15 @@ class Loads {
 
   // These own streams that are catching up. Until they have, every new window needs a repair too.
   void set_backlogged(std::set<std::string> owners) { backlogged_ = std::move(owners); }
+  void set_late(bool late) { late_ = late; }  // Whether fresh answers are.
 
   // The cores that the median member may use. 1 until any is known.
   double UsualCores() const;
   // The share of the time for which fresh work has lately taken all its cores.
   double Busy(const std::string& address) const;
   bool AtEase() const;  // Most members are.
-  // Whether that leaves no time on a quarter of the members, or most have a backlog.
+  // Whether that leaves no time on a quarter of the members, or most have a backlog, or most are
+  // busy and answers late.
   bool Full() const;
   // Whether all its work does so on this one.
   bool Full(const std::string& address) const;
@@ -62,6 +64,7 @@ class Loads {
 
   std::map<std::string, Node> nodes_;
   std::set<std::string> backlogged_;
+  bool late_ = false;
   Nanos heard_at_ = 0;
 };
 

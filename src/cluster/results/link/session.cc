@@ -269,6 +269,8 @@ void Session::BeginNext() {
   const bool alone = start_.linkers_size() == 1;
   const auto begin = [linker = linker_, step, alone] {
     for (const TenureId tenure : step->request.woken()) (*linker)->Withdraw(tenure);
+    for (const wire::Range& tail : step->request.woken_windows())
+      (*linker)->Withdraw(FromWire(tail));
     for (linking::Arrival& one : std::exchange(step->arrivals, {})) {
       const auto presumed = step->caution.presumed.find(one.lot);
       presumed == step->caution.presumed.end()
