@@ -59,6 +59,8 @@ std::vector<Root> Matcher::FindRoots(const Run& run) {
       if (held.fate.undecided()) undecided_.push_back(&held);
     }
   }
+  if (frontier_ == INT64_MIN && !unread_.contains(run.windows.begin))
+    OrphanForsaken(run.windows.begin, {});
   std::vector<Root> roots;
   for (Window window = run.windows.begin; window <= run.last(); ++window) {
     if (undecided_.empty()) {

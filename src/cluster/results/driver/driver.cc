@@ -84,8 +84,11 @@ bool Driver::CanJoin() const {
   const bool fits = linked_.empty() || (linked_.size() + 1) * step_memory_ <=
                                            context_.budget.limit(Budget::kResultMemory);
   return !pushing_ && !linking_ && !team_.outgrown() && linked_.size() < most && fits &&
-         context_.loop.Steady() >= not_before_ &&
-         (context_.loop.Steady() >= yields_until_ || !context_.loads.Full());
+         context_.loop.Steady() >= not_before_;
+}
+
+bool Driver::MustYield() const {
+  return context_.loop.Steady() < yields_until_ && context_.loads.Full();
 }
 
 void Driver::Join(Goal goal) {

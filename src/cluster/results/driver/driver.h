@@ -52,6 +52,8 @@ class Driver {
   Driver(Context& context, const Pending& pending, Options options);
 
   bool CanJoin() const;
+  // Its next step should wait, unless it has become the lead.
+  bool MustYield() const;
   // Joins as much toward `goal` as one step should, which may be nothing yet. It goes without the
   // tenures that have not come as far as the goal.
   void Join(Goal goal);

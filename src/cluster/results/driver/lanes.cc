@@ -230,6 +230,7 @@ void Lanes::Repair(const Front& front, const Sealing& sealing) {
     return Drop(repair_);
   }
   if (!stale || (!goes_on && now < next_repair_) || (goes_on && !Ready(repair_))) return;
+  if (goes_on && repair_.driver->MustYield()) return;
 
   const Window slowest = front.passed.empty() ? kEndOfTime : front.passed.front();
   const Window clock = WindowOf(context_.view.Now());

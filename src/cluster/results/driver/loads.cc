@@ -96,12 +96,14 @@ bool Loads::Full() const {
 }
 
 std::vector<std::string> Loads::Deal(std::vector<std::string> disks, Sites fit, bool yields) {
-  if (backlogged_.size() * (yields ? 1 : 3) <= fit.size() - yields && !fit.empty()) {
+  // A fresh window waits for the node with most jobs, so it can do without only a few.
+  if (yields ? backlogged_.size() < fit.size() : 3 * backlogged_.size() <= fit.size()) {
     for (const std::string& owner : backlogged_) fit.erase(owner);
   }
   for (std::string& assembler : disks) {
     Share& own = nodes_[assembler].shares[yields];
-    if ((own.to_give += fit.contains(assembler) ? own.shed : 1) < 1) continue;
+    own.to_give += fit.contains(assembler) ? own.shed : 1;
+    if (own.to_give < 1) continue;
     own.to_give -= 1;
     // The others take turns, each as often as it has room.
     Share* taker = nullptr;
