@@ -11,3 +11,5 @@
 **Cost.** It is provisional for up to a minute longer.
 
 **Tests.** `Why.IsNotFinalWhileItsBaselineMayStillFollow`, `readers/final_why_changes`.
+
+**Again, for an empty range.** Before a cluster's first result, any range is cut to nothing at its own start, and that passed for a time before all results. It is now final only if all that was asked for lies before the first result, and its baseline is final too (`Why.IsFinalAboutAnEmptyRangeOnlyOnceItStaysTheSame`).

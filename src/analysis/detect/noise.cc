@@ -76,7 +76,11 @@ double Surprise(std::vector<double> range, const std::vector<double>& in_order,
   std::ranges::sort(usual, std::greater());
   const size_t upper = usual.size() / 2;
   const double middle = usual[upper];
-  const double own_spread = (usual[upper / 2] - middle) / std::numbers::ln2;
+  // From the upper quartile, or from a high block that is not the one odd burst.
+  const size_t high = std::min(upper / 2, Policy::kOddBlocks);
+  const double own_spread =
+      std::max((usual[upper / 2] - middle) / std::numbers::ln2,
+               (usual[high] - middle) / std::log((upper + 1.0) / (high + 0.5)));
   const double spread = (own_spread * upper + Policy::kUsualSpread * Policy::kSpreadBlocks) /
                         (upper + Policy::kSpreadBlocks);
   const auto trials = static_cast<double>(range.size());

@@ -59,6 +59,7 @@ struct Policy {
   static constexpr size_t kSteadyBlocks = 120;
   static constexpr double kSteadyHeight = 0.3;
   static constexpr double kSteadyTailDegree = 100;
+  static constexpr size_t kOddBlocks = 3;
   static constexpr double kLongestBurst = 5;
   static constexpr double kNear = 0.8;  // A usual block with this part of a height reaches it.
 

@@ -230,6 +230,48 @@ TEST(Incidents, OneEndpointsRiseSwallowsNoLaterOneOfItsTier) {
   for (uint32_t seed = 0; seed < 12; ++seed) ExpectBothOfTwo(seed);
 }
 
+// Three incidents of unlike sorts in a row. The list must have each once, from its own start.
+void ExpectEachOfThree(uint32_t seed) {
+  std::mt19937 dice(seed);
+  const auto pick = [&](const std::vector<int>& among) { return among[dice() % among.size()]; };
+  const auto failing_down_to = [](int last) {
+    return With(Calls(kPay, 20), [=](Nanos now, Request& request) {
+      for (int node = 0; node <= last && now % (4 - last) == 0; ++node)
+        request.nodes[node].hop.status = Status::kFailed;
+    });
+  };
+  const Workload read = Calls(kRead, 60), pay = Calls(kPay, 20);
+  std::vector<std::tuple<std::string, Workload, Workload>> sorts = {
+      {"the disk", Calls(kRead, 60, 200 * kMillisecond), Calls(kPay, 20, 200 * kMillisecond)},
+      {"sleeping", read, Sleeping(pay, 80)},
+      {"begin in order", read, failing_down_to(1)},
+      {"begin in ledger", read, failing_down_to(2)},
+      {"429", Answering(read, 5, Status::kClientError, 429), pay}};
+  std::ranges::shuffle(sorts, dice);
+  FakeResults results;
+  std::map<std::string, int> starts;
+  int now = 0;
+  for (const auto& [text, reads, pays] : std::span(sorts).first(3)) {
+    const int began = starts[text] = now == 0 ? 60 : now + pick({7, 15, 30});
+    results.Add(read, now, began).Add(pay, now, began);
+    now = began + pick({8, 12, 25});
+    results.Add(reads, began, now).Add(pays, began, now);
+  }
+  const int end = now + pick({1, 20});
+  const std::vector<Json> list = Incidents(results.Add(read, now, end).Add(pay, now, end));
+  for (const auto& start : starts) {
+    const auto is_it = [&](const Json& each) {
+      return each["verdict"].dump().find(start.first) != std::string::npos &&
+             std::abs(Seconds(each["began_ns"]) - start.second) < 3;
+    };
+    EXPECT_EQ(std::ranges::count_if(list, is_it), 1) << "seed " << seed << ": " << start.first;
+  }
+}
+
+TEST(Incidents, OutagesAndRisesInARowStayApart) {
+  for (const uint32_t seed : {0, 1, 2, 12, 41, 52, 96}) ExpectEachOfThree(seed);
+}
+
 TEST(Incidents, ATailThatIsOftenAsSlowHidesNoneThatSlowsAllRequests) {
   const Workload usual = Calls(kRead, 30, 30 * kMillisecond);
   FakeResults results;

@@ -1,5 +1,6 @@
 #include "query/answers/inquiry.h"
 
+#include <functional>
 #include <numeric>
 #include <ranges>
 
@@ -29,10 +30,16 @@ bool BeganTogether(const Incident& a, const Incident& b) {
          Policy::kLongestLull + std::max(a.precision, b.precision);
 }
 
+// A pause that recurs has no part in what happens between its times.
+bool IsDuring(WindowRange range, const Incident& incident) {
+  return Meet(range, incident.earlier.empty() ? incident.lasted() : incident.range) ||
+         std::ranges::any_of(incident.earlier, std::bind_front(Meet, range));
+}
+
 bool MayBeOneEvent(const Incident& a, const Incident& b) {
   if ((a.from_the_start || b.from_the_start) && !BeganTogether(a, b)) return false;
   return (a.traffic.entry == b.traffic.entry || IsOfAPart(a) || IsOfAPart(b)) &&
-         (Meet(a.range, b.lasted()) || Meet(a.lasted(), b.range));
+         (IsDuring(a.range, b) || IsDuring(b.range, a));
 }
 
 bool MayHaveItsOwnCause(const Incident& other, const Incident& lead) {
@@ -300,12 +307,21 @@ std::vector<Finding> Inquiry::Events(std::vector<Incident> incidents, size_t mos
     if (finding.supply && !finding.failures && finding.verdict.hang.requests == 0) {
       idle_ = SupplyText(finding);
     } else if (finding.about.test.is_rise()) {
+      const std::optional<Window> began = finding.about.began;
       const bool went_on = !finding.about.ended;
       SplitUnlikePauses(finding, pending);
       if (finding.about.of_failures()) finding.failing = finding.about;
+      if (splits_) SplitUnlikeOutages(finding, pending);
       if (went_on && finding.about.ended && finding.tells_end) finding.about.rank *= Policy::kOver;
       if (splits_ || reader_.searching()) SplitWhereItsCauseCame(true, finding, pending);
       if (splits_) SplitWhereItsCauseCame(false, finding, pending);
+      // Its failures may belong to what was split off.
+      if (finding.about.began != began && finding.failing && finding.failing->ended &&
+          finding.failing->ended <= finding.about.began) {
+        pending.push_back(*std::exchange(finding.failing, {}));
+        finding.failures.reset();
+        finding.failures_first = false;
+      }
       // An earlier one may have turned out to be over.
       const auto lesser = std::ranges::find_if(events, [&](const Finding& other) {
         return other.about.ended && !other.failures_first &&
@@ -358,6 +374,31 @@ void Inquiry::SplitUnlikePauses(Finding& finding, std::vector<Incident>& pending
   latest.began = earlier.empty() ? latest.range.begin : earlier[0].begin;
   if (latest.range.end + Policy::kLull + 2 * latest.period() <= reader_.search().range.end)
     latest.ended = latest.range.end;
+}
+
+// Failures that come back after a lull go on only if their culprit is the same.
+void Inquiry::SplitUnlikeOutages(Finding& finding, std::vector<Incident>& pending) {
+  const Incident whole = finding.about;
+  if (!whole.of_failures() || whole.site || !whole.earlier.empty() || whole.from_the_start) return;
+  const Timeline blocks = SlowBlocks(reader_.series(), whole);
+  size_t since = 0;
+  for (size_t at = 1; at < blocks.size(); ++at) {
+    if (blocks[at].windows.begin - blocks[at - 1].windows.end >= Policy::kLull) since = at;
+  }
+  if (since == 0) return;
+  const auto examine = [&](TimeBlocks some) {
+    Finding part = examiner_.Examine(PartOf(whole, some));
+    examiner_.AddFailures(part.about, part);
+    return part;
+  };
+  Finding past = examine(TimeBlocks(blocks).first(since));
+  Finding present = examine(TimeBlocks(blocks).subspan(since));
+  if (FailAlike(*past.failures, *present.failures) ||
+      whole.gauge.Harmed(present.about.now, whole.usual) < Policy::kLeastRequests)
+    return;
+  finding = std::move(present);
+  past.about.ended = past.about.range.end;
+  if (Meet(past.about.range, reader_.search().range)) pending.push_back(past.about);
 }
 
 // One rise may be several incidents in a row. If its start lacks the cause of its end, the finding

@@ -28,6 +28,7 @@ class Inquiry {
   Finding TakeEvent(std::vector<Incident>& pending);
   bool AddItsOtherEvents(const Incident& rise, const Finding& finding,
                          std::vector<Incident>& pending);
+  void SplitUnlikeOutages(Finding& finding, std::vector<Incident>& pending);
   void SplitUnlikePauses(Finding& finding, std::vector<Incident>& pending);
   void SplitWhereItsCauseCame(bool foot, Finding& finding, std::vector<Incident>& pending);
   void AddHints(Finding& finding);
