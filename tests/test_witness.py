@@ -187,6 +187,12 @@ def derive_twice(history, expires, remark):
         note(history, "stacks", answer=answer, ranges=[], parameters={}, note=remark)
 
 
+def judge_host(history, kind, **changes):
+    verdict = {"final": True, "range": {"requests": 9}, "baseline": None, "causes": []}
+    note(history, "host_why", answer=verdict, ranges=[], parameters={})
+    note(history, kind, answer=verdict | changes, ranges=[], parameters={}, question="[[], {}]")
+
+
 def thin(history):
     """Returns the answers of --input."""
     history[0]["thins"] = True
@@ -247,6 +253,8 @@ DOCTORS = [
     ("short_cuts_agree", lambda h: add(last(h, "show"), "events")),
     ("short_cuts_agree", lambda h: add(last(h, "show"), "path")),
     ("short_cuts_agree", lambda h: add(last(h, "blame"), "ns")),
+    ("host_verdicts_stay", lambda h: judge_host(h, "host_why", causes=[{}])),
+    ("host_verdicts_stay", lambda h: judge_host(h, "clean_host_why", range={"requests": 8})),
     ("derived_answers_stay", lambda h: last(h, "show").update(hash="0")),
     ("derived_answers_stay", lambda h: derive_twice(h, expires=False, remark="some expired")),
     ("derived_answers_stay", lambda h: derive_twice(h, expires=True, remark=None)),

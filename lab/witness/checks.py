@@ -17,6 +17,7 @@ from lab.witness.history import (
     last_of,
     of_kind,
 )
+from lab.witness.host_verdicts import host_verdicts_stay
 from lab.witness.previews import previews_fit_their_windows, previews_invent_nothing
 from lab.witness.upgrade import old_results_stay, rightly_refused, upgrade_makes_nothing_late
 from lab.witness.views import lists_agree, short_cuts_agree
@@ -265,6 +266,8 @@ def final_never_changes(history: list[Entry]) -> Found:
             yield from same(("figures", *key), entry, period | {"incomplete": None})
             if "expired" not in note:
                 yield from same(("period", *key), entry, period)
+        if entry["ranges"]:
+            yield from same(("rise", str(entry["ranges"])), entry, verdict["rise_ns"])
         if "expired" not in note and (entry["ranges"] or entry["last"]):
             yield from same(("why", str(entry["ranges"])), entry, verdict)
 
@@ -433,6 +436,7 @@ CHECKS: list[Check] = [
     short_cuts_agree,
     lists_agree,
     derived_answers_stay,
+    host_verdicts_stay,
     thinning_keeps_counts,
     previews_invent_nothing,
     previews_fit_their_windows,

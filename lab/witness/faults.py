@@ -15,7 +15,7 @@ from lab.rig.members import Member
 from lab.rig.processes import Daemon
 from lab.rig.programs import STITCH
 from lab.rig.relay import CLIENT
-from lab.witness import hosts, progress
+from lab.witness import hosts, moves, progress
 from lab.witness.history import DISK_FAULTS, SECOND
 from lab.witness.lists import hoarding
 from lab.witness.plans import Round
@@ -24,7 +24,8 @@ from lab.witness.stage import Client, Stage
 
 Fault = contextlib.AbstractContextManager[None]
 DAY = 86_400
-NEED_TWO_COPIES = (*DISK_FAULTS, "drain", "etcd_recover", "zone_wipe", "late_repair")
+DRAINS = ("drain", "leave", "leaver_dies", "join", "joiner_dies")
+NEED_TWO_COPIES = (*DISK_FAULTS, *DRAINS, "etcd_recover", "zone_wipe", "late_repair")
 
 
 class Faults:
@@ -81,6 +82,10 @@ class Faults:
             "zone_wipe": lambda nodes: self._down(self._zone(nodes), self._wipe),
             "zone_pause": lambda nodes: self._paused(self._zone(nodes)),
             "zone_cut_off": self._zone_cut_off,
+            "leave": lambda nodes: moves.leaving(stage, nodes[0]),
+            "join": lambda nodes: moves.joining(stage, nodes[0]),
+            "leaver_dies": lambda nodes: self._dies_in("leave", nodes),
+            "joiner_dies": lambda nodes: self._dies_in("join", nodes),
         }
 
     def run(self, until: int) -> None:
@@ -163,6 +168,11 @@ class Faults:
         for member in members:
             if not member.alive():  # Two faults at once may have hit it.
                 self._stage.start(member)
+
+    @contextlib.contextmanager
+    def _dies_in(self, kind: str, nodes: list[Member]) -> Iterator[None]:
+        with self._kinds[kind](nodes), self._down(nodes[:1]):
+            yield
 
     def _zone(self, nodes: list[Member]) -> list[Member]:
         """The members of a zone without the last node, which is the one that is watched."""

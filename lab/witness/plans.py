@@ -28,6 +28,7 @@ class Round:
     watched: bool = field(default=False, repr=False)  # Whether it must go on during faults.
     fake_clocks: bool = field(default=False, repr=False)
     silent_callers: bool = field(default=False, repr=False)  # Whether they are tried.
+    asks_of_hosts: bool = field(default=False, repr=False)  # With `why --host`.
     zones: int = field(default=0, repr=False)  # The stitchers are dealt into so many.
     speed: int = field(default=1, repr=False)  # Above 1, the load is that much of the past.
     die_every: float = field(default=0, repr=False)  # With it, the load is that of `client`.
@@ -177,6 +178,19 @@ ROUNDS = {
         apart=True,
         opening=("straggle", "straggle+kill", "late_tier+straggle", "wipe+late_tier+straggle"),
         faults=("straggle+kill", "straggle+straggle", "late_repair", "wipe+straggle+late_host") * 5,
+    ),
+    # Faults come as streams begin to move. Callers are late while etcd cannot describe them.
+    "moves": Round(
+        5,
+        (*ROOMY, "--linker-size=4K"),
+        hosts=12,
+        rate=5_000,
+        fleet_flags=("--shape=real",),
+        apart=True,
+        asks_of_hosts=True,
+        opening=("leave+kill", "leaver_dies", "join+wipe", "late_tier+etcd_pause+kill_two")
+        + ("leave+wipe", "joiner_dies", "leave+kill_all", "join+cut_off"),
+        faults=("leave+pause", "leave+split", "leave+etcd_pause", "join+kill_two", "join+kill") * 8,
     ),
     # Graphs expire and summaries are thinned all through the faults.
     "thinning": Round(

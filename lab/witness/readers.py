@@ -27,7 +27,7 @@ _FIGURES = ("failed", "p50_ns", "p90_ns", "p99_ns", "sealed_without", "origins")
 _HOST = ("host", "stream", "state", "acknowledged", "lost", "progress_ns")
 _NODE = ("live", "disk_full", "overflow_bytes", "memory_bytes", "memory_limit")
 # Questions with a filter, which are recorded under a name of their own.
-_FILTERED = {"slowest": "requests", "known": "requests", "entered": "windows"}
+_FILTERED = {"slowest": "requests", "known": "requests", "entered": "windows", "host_why": "why"}
 _FILTERED |= dict.fromkeys(OTHER_ORIGINS, "requests")
 
 

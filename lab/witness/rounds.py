@@ -19,7 +19,7 @@ from pathlib import Path
 from lab.rig.namespaces import keep_mounts_private
 from lab.rig.network import host_and_port
 from lab.rig.programs import BIN, STITCH
-from lab.witness import plague, upgrade
+from lab.witness import host_verdicts, plague, upgrade
 from lab.witness.faults import Faults
 from lab.witness.history import OTHER_ORIGINS, SECOND, WINDOW, Entry, History
 from lab.witness.lists import keep_listing, page_through
@@ -132,6 +132,8 @@ class _Run:
             offline = pool.submit(self.ask_recordings)
             self.ask_last()
         offline.result()
+        if self.plan.asks_of_hosts:
+            host_verdicts.ask_recordings(self.stage, self.recordings)
         if self.plan.upgrade:
             upgrade.ask_again(self.stage, self.before_upgrade)
         if not self.plan.expires:
@@ -152,6 +154,9 @@ class _Run:
             readers.append(pool.submit(keep_deriving, stage, seed, (start, self.end), done))
             if not self.plan.expires:
                 readers.append(pool.submit(keep_listing, stage, seed, start, done))
+            if self.plan.asks_of_hosts:
+                period = start, self.end
+                readers.append(pool.submit(host_verdicts.keep_asking, stage, seed, period, done))
             try:
                 yield
             finally:
