@@ -42,3 +42,4 @@ A connect that is given up now counts as a call, and a thread with one request a
 Before 0.3.0 a FIN that came before the accept had no event. A first request that was read late after a poll, and closed at once, now has the outcome `unknown`. So has one that its server did drop in that way, there and on a Unix socket.
 
 With `--kernel-only`, a port that has had a dialogue too short for TLS is no longer judged by the sizes of a handshake. One whose every connection has those sizes still is.
+Both ends must learn that: with the server alone, a callee that had been hidden was listed with no caller.

@@ -39,6 +39,7 @@ and only the stored archive noticed. A unit test now does.
 | No `LeaveSetUps` | 446 fewer wrong hops, nearly all where links were ignored, but 14 more in `asyncio_fan_out` as it is recorded |
 | The planner deals in one round, not two (214cd85f) | A sixth less of its time, for 17 more wrong hops in 210,000 and a point of doubts behind the JDK's client |
 | It offers a call to 4 neighbours, not 12 | No gain beyond the noise, and up to 3 points of doubts |
+| It remembers each plan's cost, and weighs a rival only once | The same output, and no gain |
 | It deals nothing, or nothing of a request, while no step is surprising | 8 to 19% less time, for up to 1,070 more wrong hops |
 
 ## Where it stands

@@ -237,7 +237,8 @@ void ExitCall(Host& host, Thread& thread, Object& object, const Event& event) {
     socket.guesses.first_call = open->self;
   } else if (socket.tls == Tls::kPossible && socket.has_read &&
              call.size != kChangeCipherSpecSize) {
-    socket.tls = MayBeHandshake(call.link.position, socket.read, call.size) ? Tls::kYes : Tls::kNo;
+    socket.tls = IsHandshake(host, object, call.link.position, socket.read, call.size) ? Tls::kYes
+                                                                                       : Tls::kNo;
     if (socket.tls == Tls::kYes) MergeHandshake(host, socket, *open);
   } else if (socket.tls == Tls::kYes && !socket.records && !open->framed &&
              MayBeTlsAlert(call.size)) {

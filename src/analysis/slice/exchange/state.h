@@ -199,8 +199,9 @@ struct ProcessExchange {
   Id child = 0;
   // The sizes of its latest writes in answer to the end of a TLS handshake.
   std::array<uint32_t, 4> tickets{};
-  uint16_t plain_port = 0;       // Where it last had a dialogue that was surely no TLS.
   bool ended_handshake = false;  // It has read the end of one with no request.
+  // Some ports that it calls, and some that it serves, which surely speak no TLS.
+  std::array<std::array<uint16_t, 7>, 2> plain_ports{};
 };
 
 }  // namespace stitch::slice

@@ -71,6 +71,19 @@ TEST_F(Guesses, NorDoTheyAtAPortThatHasSpokenPlainly) {
   EXPECT_EQ(std::ranges::count(trace.At(kSeconds).Slice().hops, 0, &Hop::flags), 4);
 }
 
+TEST_F(Guesses, NorAtItsClients) {
+  const Id first = trace.Outbound(80), second = trace.Outbound(80);
+  Nanos time = 0;
+  for (const auto& [server, size] :
+       {std::pair(first, 100), {first, 100}, {second, 300}, {second, 80}}) {
+    trace.At(time += 100).Receive(loop, client).Write(loop, server, size);
+    trace.At(time + 50).Receive(loop, server, 900).Write(loop, client);
+  }
+  const Sliced sliced = trace.At(kSeconds).Slice();
+  ASSERT_EQ(sliced.hops.size(), 4);
+  for (const Hop& hop : sliced.hops) EXPECT_EQ(hop.calls.size(), 1);
+}
+
 // As in recordings older than 0.3.0, no event tells of the client's FIN.
 TEST_F(Guesses, ARequestWhoseClientMayHaveLeftBeforeTheAcceptHasNotFailed) {
   trace.At(0).Arrive(client);

@@ -4,6 +4,16 @@
 
 namespace stitch::slice {
 
+bool IsHandshake(Host& host, const Object& object, uint32_t hello, uint32_t flight,
+                 uint32_t finished) {
+  const ObjectInfo& info = object.info;
+  const uint16_t port = (info.accepted ? info.local : info.remote).port;
+  auto& ports = host.processes[object.user].exchange.plain_ports[info.accepted ? 1 : 0];
+  uint16_t& plain = ports[port % ports.size()];
+  if (hello < kShortestHello && MayBeRequest(SocketOf(object), finished)) plain = port;
+  return MayBeHandshake(hello, flight, finished) && (port == 0 || port != plain);
+}
+
 void DetectHandshake(Host& host, Object& object, const Event& event) {
   Socket& socket = SocketOf(object);
   socket.tls = Tls::kNo;
@@ -13,12 +23,7 @@ void DetectHandshake(Host& host, Object& object, const Event& event) {
     size = arrival.end - event.position;
     if (size != kChangeCipherSpecSize) break;
   }
-  // A port speaks TLS on all its connections or on none.
-  uint16_t& plain_port = host.processes[object.user].exchange.plain_port;
-  const uint16_t port = object.info.local.port;
-  if (event.position < kShortestHello && MayBeRequest(socket, size)) plain_port = port;
-  if (!MayBeHandshake(event.position, socket.written, size) || (port != 0 && port == plain_port))
-    return;
+  if (!IsHandshake(host, object, event.position, socket.written, size)) return;
   OpenHop* hello = host.hops.Find(socket.hop);
   if (hello != nullptr && !host.jobs.Find(hello->job)->children.empty()) return;
   if (hello != nullptr) hello->flags |= kHopSetUp;

@@ -34,6 +34,11 @@ inline bool MayBeHandshake(uint32_t client_hello, uint32_t server_flight,
   }
 }
 
+// The same, unless the port has had a dialogue that began too short for one. A port speaks TLS on
+// all its connections or on none.
+bool IsHandshake(Host& host, const Object& object, uint32_t hello, uint32_t flight,
+                 uint32_t finished);
+
 inline bool MayBeTlsAlert(uint32_t size) { return size == 24 || size == 31; }
 
 // The client's first flight has been answered. If its second looks like the end of a handshake,
