@@ -22,7 +22,7 @@ class Handler(http.server.BaseHTTPRequestHandler):
 http.server.HTTPServer(("127.0.0.1", 8001), Handler).serve_forever()
 """
 PIN = ["taskset", "-c", str(max(os.sched_getaffinity(0)))]
-NAMES = "left", "right"
+NAMES = os.environ.get("NEIGHBOURS", "left right").split()
 SPIN = "while [ ! -e go ]; do sleep 0.1; done; while :; do :; done"
 
 rig = Rig()
@@ -48,6 +48,6 @@ for request in found:
     ]
     if sum(took) > 20e6:  # The scheduler may owe the server a whole request's time.
         waited += 1
-        fair += min(took) > 0.3 * sum(took)
+        fair += min(took) > 0.6 * sum(took) / len(NAMES)
 need(waited >= 6, "the server hardly waited")
-verdict(fair >= waited * 5 // 6, f"{fair} of {waited} share their wait evenly between the two")
+verdict(fair >= waited * 5 // 6, f"{fair} of {waited} share their wait evenly between them")
