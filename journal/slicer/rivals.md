@@ -11,7 +11,8 @@ Erlang, Java's gRPC and Python's executors had requests that were `complete` and
 | Two workers called within microseconds, and the model took their order for evidence | Both requests are marked, unless the answers then came well apart in the same order |
 | Node.js answers streams in batches. A reply whose answer was the newest input passed for bearing its guess out | On a stream only the oldest does. `lock_behind_http2` went from 10 wrong to none |
 
-Hops that were wrong with no doubt fell from 179 to 91, and doubts from 34,095 to 32,057.
+Hops that were wrong with no doubt fell from 179 to 91, and doubts from 34,095 to 32,057. On 129 runs of a later seed, they fell from 68 to 51 and from 3,316 to 2,424.
+There `node_varies_its_calls`, which is exact, gained 35 needless doubts in 2,000, and `netty_calls_on_any_loop` has 15 more wrong hops, but 5 fewer that are unmarked.
 
 ## What failed
 

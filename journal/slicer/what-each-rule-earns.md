@@ -55,3 +55,14 @@ Lines of `src/analysis/slice`, less its tests, with blanks and comments:
 | All | 15,526 | 19,673 | 19,705 |
 
 New causes and mended links added as much meanwhile as was deleted. To reach the aim, features or mended bugs would have to go.
+
+Nor is it as fast everywhere. Twelve runs of the suite were recorded with 0.3.0, and both builds sliced each at the same time on one CPU of a busy machine, three times. The compiler's profile was older than the code.
+
+| Runs | CPU time, against 0.3.0 |
+|---|---|
+| Nine, with threads, Go, Java, proxies and plain Node.js | 0.8 to 1.2 |
+| `python_grpc_streams` | 1.2 to 1.3 |
+| `asyncio_sequential` | 1.4 to 1.6 |
+| `http2_streams` | 1.5 to 1.7 |
+
+In the last two, the planner is a quarter and a half of the time. Those recordings lack the collector's links.
