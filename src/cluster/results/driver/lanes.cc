@@ -157,6 +157,9 @@ void Lanes::Lead(const Front& front, const Sealing& sealing) {
   const Window clock = WindowOf(context_.view.Now());
   const Position from = Head();
   std::optional<Goal> goal = pacer_.Next(front, from, clock);
+  // Linkers read their residues while the next window waits for its hosts. They link nothing yet.
+  if (!goal && !lead_.driver && !lead_.linkers.empty() && pacer_.Live(front, clock))
+    goal = {.reach = from.next, .live = true};
   if (!goal) return;
   const Window newest = goal->reach - kSkewWindows - 1;
   if (newest > from.next && pacer_.FarBehind(front, from.next, clock, lead_.setbacks.stranded())) {
