@@ -30,6 +30,10 @@ TEST(RandomFaults, BreakNoPromise) {
                        [](size_t i) { return RunTrial(DrawOptions(i + 1), RandomFaults); }));
 }
 
+TEST(RandomFaults, NorWhenAStepIsStoredBeforeTheOneThatMetAHost) {
+  EXPECT_EQ(RunTrial(DrawOptions(4718), RandomFaults).violation, "");
+}
+
 TEST(RandomFaults, ASeedRepeatsItsRun) {
   const auto run = [] {
     return RunTrial(DrawOptions(75), [](Rig& rig, Checker& checker) {

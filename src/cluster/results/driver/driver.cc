@@ -474,6 +474,7 @@ void Driver::Note(Linked& linked, const wire::LinkReply& reply) {
     stretch.set_data_from(reply.data_from());
   }
   unread_.NoteLinked(reply, stretch);
+  linked.replies.push_back(reply);
   Raise(linked.step.wanted, reply.wanted());
   linked.residue_bytes += reply.residue_bytes();
   if (--linked.unanswered > 0) return;
@@ -494,6 +495,8 @@ std::optional<Driver::Step> Driver::TakeStored(uint64_t seal) {
   seal_ = seal;
   if (linked_.empty() || linked_.front().unanswered > 0) return std::nullopt;
   Step step = std::move(linked_.front().step);
+  for (const wire::LinkReply& reply : linked_.front().replies)
+    unread_.Learn(reply, step.stretch.read_before());
   linked_.pop_front();
   step.stretch.set_follows(std::exchange(digest_, step.stretch.digest()));
   stored_before_ = WindowsOf(step.stretch).end;

@@ -95,6 +95,7 @@ class Driver {
     bool yields = false;
     size_t unanswered = 0;
     uint64_t residue_bytes = 0;
+    std::vector<wire::LinkReply> replies;
   };
 
   void FindResidue(bool thorough);

@@ -140,6 +140,9 @@ void Unread::NoteLinked(const wire::LinkReply& reply, wire::Stretch& step) {
   const Window end = step.read_before();
   for (const TenureId tenure : reply.doubted_for()) AddLack(step, tenure, {end - 1, end}, kNoEnd);
   if (reply.doubted_for_residue()) step.set_unfit(true);
+}
+
+void Unread::Learn(const wire::LinkReply& reply, Window end) {
   Album& album = context_.album;
   album.Add(reply.looks());
   for (const pb::Tenure& tenure : context_.view.state().roster()) {

@@ -21,6 +21,9 @@ class Unread {
   wire::Caution CautionFor(const wire::Stretch& step);
   // For each linker's reply to it.
   void NoteLinked(const wire::LinkReply& reply, wire::Stretch& step);
+  // For the same replies, in the order of steps and all of one at once. A stream that is known to
+  // serve passes for no caller until its looks have come.
+  void Learn(const wire::LinkReply& reply, Window end);
 
  private:
   struct Lacked {
