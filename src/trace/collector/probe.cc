@@ -101,8 +101,6 @@ void Probe::Load(const CollectorOptions& options) {
   struct stat pid_namespace{};
   Must(stat("/proc/self/ns/pid", &pid_namespace), "read /proc/self/ns/pid");
   programs_->rodata->pid_namespace = pid_namespace.st_ino;
-  if (const std::string_view name = program_invocation_short_name; name.starts_with("trial"))
-    programs_->rodata->trial = name.back() - '0';
   programs_->rodata->own_pid = getpid();
   programs_->rodata->kernel_only = options.kernel_only;
   programs_->rodata->name_routes = options.name_routes;

@@ -11,7 +11,6 @@ const volatile u32 pid_namespace;  // The collector's: its inode number.
 const volatile u32 own_pid;
 const volatile u32 kernel_only;  // Read no byte of a message, and place no uprobe.
 const volatile u32 name_routes;
-const volatile u32 trial;
 const volatile u32 rings;
 const volatile u32 ring_slots;  // A CPU's ring has room for so many,
 const volatile u32 ring_bits;   // and memory of its own for 2 to this power.
@@ -147,7 +146,7 @@ static __always_inline struct open_record fill_record(struct event_record* recor
                                                       const struct event_record* event, u16 lap) {
   // Stamped after the slot is taken: a reader that finds a ring empty at some time then knows that
   // nothing earlier can come.
-  u64 now = record->time = event->time ?: bpf_ktime_get_ns();
+  u64 now = record->time = bpf_ktime_get_ns();
   record->thread = event->thread;
   record->object = event->object;
   record->position = event->position;

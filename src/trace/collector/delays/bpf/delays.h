@@ -23,7 +23,7 @@ struct tcp_rack___delays {
 };
 struct tcp_sock___delays {
   u32 snd_nxt, snd_una, write_seq, snd_wnd, snd_cwnd, mss_cache, packets_out, srtt_us;
-  u64 tcp_mstamp, tcp_wstamp_ns, tcp_clock_cache;
+  u64 tcp_mstamp, tcp_wstamp_ns;
   struct tcp_rack___delays rack;
 };
 struct inet_connection_sock___delays {

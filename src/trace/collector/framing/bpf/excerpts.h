@@ -427,7 +427,6 @@ static __always_inline void excerpt_datagram(struct thread* thread, struct event
 
 static __always_inline u32 status_of_call(const struct thread* thread, struct pt_regs* regs,
                                           u32 bytes) {
-  if (trial & 2) return 200;  // A bound on any cheaper way to read it.
   struct user_span first = {regs->second, bytes};
   if (thread->buffers == BUFFERS_VECTOR) {
     bpf_probe_read_user(&first, sizeof(first), (void*)first.address);
