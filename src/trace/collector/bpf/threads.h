@@ -66,6 +66,7 @@ struct thread {
   bool was_told;       // It has read from a pipe or the like, or may have a request's arguments.
   bool of_server;      // What started it is known to have had input.
   struct python_thread python;
+  struct python_walk walk;
   struct object_view view;
   struct python_rule rule;  // For that object.
 };

@@ -235,19 +235,6 @@ static __always_inline const struct python_rule* python_rule_for(struct thread* 
   return find_python_rule(thread, subject, asked, object) ? &thread->rule : 0;
 }
 
-struct python_walk {
-  struct thread* thread;
-  u64 at;
-  u64 fields;  // Those of the last task that was passed. After a dead end, its arguments.
-  u32 dead_ends;
-  u32 awaited;    // It has passed a future.
-  u32 client;     // Its descriptor plus 1,
-  u32 client_id;  // or its id.
-  // Objects that last as long as a connection: the farthest of the call's, and the nearest of the
-  // client's.
-  u64 lasting[2];
-};
-
 // Spares the next walks of this epoch their first and last steps. A call's socket, by its id, leads
 // to its lasting object, and a client's lasting object to its socket.
 struct stride {
@@ -266,12 +253,13 @@ static __always_inline u64 check_of_stride(const struct thread* thread, u64 obje
 }
 
 // The task that nobody awaits is the server's own, and has the connection among its arguments.
-static __always_inline long try_next_argument(struct python_walk* walk) {
+static __always_inline long try_next_argument(struct thread* thread) {
+  struct python_walk* walk = &thread->walk;
   enum { ARGUMENTS = 2, TAG_BITS = 3 };
   if (!walk->fields || walk->dead_ends == ARGUMENTS) return 1;
-  struct object_view* view = &walk->thread->view;
+  struct object_view* view = &thread->view;
   if (walk->dead_ends == 0) {
-    u64 type = walk->thread->python.coroutine_type;
+    u64 type = thread->python.coroutine_type;
     view_bytes(view, walk->fields + 8, 16);
     u64 coroutine = viewed_word(view, walk->fields + 8),
         next = viewed_word(view, walk->fields + 16);
@@ -280,7 +268,7 @@ static __always_inline long try_next_argument(struct python_walk* walk) {
       coroutine = next;
       if (word_if_address(coroutine + PY_TYPE) != type) return 1;
     }
-    walk->fields = coroutine + walk->thread->python.coroutine_size;
+    walk->fields = coroutine + thread->python.coroutine_size;
   }
   walk->at = viewed_word(view, walk->fields + 8 * walk->dead_ends++) & ~TAG_BITS;
   return 0;
@@ -295,25 +283,28 @@ __noinline u32 known_client(const struct thread* thread, u64 object) {
   return stride.check == check_of_stride(thread, object, id) ? id : 0;
 }
 
-static long walk_python(u32 index, struct python_walk* walk) {
+// Returns whether the walk is over.
+__noinline int walk_python(struct thread* thread) {
+  if (!thread) return 1;
+  struct python_walk* walk = &thread->walk;
   u32 asked = walk->dead_ends ? ASK_FOR_SOCKET : ASK_FOR_WAITER;
-  u64 at = walk->at, minor = walk->thread->python.minor;
-  struct object_view* view = &walk->thread->view;
-  if (!at) return try_next_argument(walk);
+  u64 at = walk->at, minor = thread->python.minor;
+  struct object_view* view = &thread->view;
+  if (!at) return try_next_argument(thread);
   view_object(view, at);
-  const struct python_rule* rule = python_rule_for(walk->thread, at, PY_TYPE, asked);
+  const struct python_rule* rule = python_rule_for(thread, at, PY_TYPE, asked);
   if (rule && rule->step.kind == LEADS_BY_CODE)
-    rule = python_rule_for(walk->thread, at, PY_FUNCTION_CODE, asked);
-  if (!rule) return try_next_argument(walk);
+    rule = python_rule_for(thread, at, PY_FUNCTION_CODE, asked);
+  if (!rule) return try_next_argument(thread);
   if (rule->lasts && !walk->dead_ends) {
     if (!walk->awaited) walk->lasting[0] = at;
   } else if (rule->lasts && !walk->lasting[1]) {
     walk->lasting[1] = at;
-    walk->client_id = known_client(walk->thread, at);
+    walk->client_id = known_client(thread, at);
     if (walk->client_id) return 1;
   }
   if (rule->unless.kind &&
-      python_attribute(view, at, &rule->unless, minor) == walk->thread->python.true_object)
+      python_attribute(view, at, &rule->unless, minor) == thread->python.true_object)
     return 1;
   if (rule->step.kind == LEADS_TO_UV_SOCKET) {
     u64 stream = viewed_word(view, at + rule->step.offset);
@@ -326,6 +317,10 @@ static long walk_python(u32 index, struct python_walk* walk) {
   if (!rule->gives_descriptor) return 0;
   if (walk->at) walk->client = word_if_address(walk->at + PY_DIGITS) + 1;
   return 1;
+}
+
+static long walk_in_loop(u32 index, struct thread** thread) {
+  return stop_unless(!walk_python(*thread));
 }
 
 // The transport that the loop itself is reading or writing.
@@ -357,20 +352,23 @@ __noinline u32 served_connection(const struct thread* thread, u32 fd, u64 lastin
 __noinline u32 find_asyncio_client(struct thread* thread, u32 fd) {
   if (!thread) return 0;
   const struct python_thread* python = &thread->python;
-  struct python_walk walk = {thread};
-  walk.at = python->current_tasks
-                ? running_task_of(&thread->view, python->current_tasks, python->loop)
-                : word_if_address(python->running_task) & ~3;
+  struct python_walk* walk = &thread->walk;
+  *walk = (struct python_walk){};
+  walk->at = python->current_tasks
+                 ? running_task_of(&thread->view, python->current_tasks, python->loop)
+                 : word_if_address(python->running_task) & ~3;
   // uvloop writes all that its tasks have left, after they have run.
-  struct stride* first = !walk.at && python->watchers ? stride_from(thread, thread->target.id) : 0;
+  struct stride* first = !walk->at && python->watchers ? stride_from(thread, thread->target.id) : 0;
   if (first) {
-    walk.at = first->to;
-    if (first->check != check_of_stride(thread, walk.at, thread->target.id)) walk.at = 0;
+    walk->at = first->to;
+    if (first->check != check_of_stride(thread, walk->at, thread->target.id)) walk->at = 0;
   }
-  if (!walk.at) walk.at = python_transport(python, fd);
-  bpf_loop(PYTHON_MOST_STEPS, walk_python, &walk, 0);
+  if (!walk->at) walk->at = python_transport(python, fd);
+  struct thread* held = thread;
+  bpf_loop(PYTHON_MOST_STEPS, walk_in_loop, &held, 0);
   if (first)
-    *first = (struct stride){check_of_stride(thread, walk.lasting[0], thread->target.id),
-                             walk.lasting[0]};
-  return walk.client ? served_connection(thread, walk.client - 1, walk.lasting[1]) : walk.client_id;
+    *first = (struct stride){check_of_stride(thread, walk->lasting[0], thread->target.id),
+                             walk->lasting[0]};
+  return walk->client ? served_connection(thread, walk->client - 1, walk->lasting[1])
+                      : walk->client_id;
 }

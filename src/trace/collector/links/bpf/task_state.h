@@ -13,6 +13,19 @@ struct object_view {
   u64 words[VIEW_WORDS];
 };
 
+// On the stack, Linux 6.18 would try all of its values, and give up.
+struct python_walk {
+  u64 at;
+  u64 fields;  // Those of the last task that was passed. After a dead end, its arguments.
+  u32 dead_ends;
+  u32 awaited;    // It has passed a future.
+  u32 client;     // Its descriptor plus 1,
+  u32 client_id;  // or its id.
+  // Objects that last as long as a connection: the farthest of the call's, and the nearest of the
+  // client's.
+  u64 lasting[2];
+};
+
 struct task_state {
   bool known;     // It runs tasks of CPython.
   bool awaits;    // They are asyncio's, whose own reads and replies tell nothing.
