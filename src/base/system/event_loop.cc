@@ -20,6 +20,8 @@ constexpr Nanos kLongestSleep = 60 * kSecond;
 // Quotas and neighbours change at any time, but that matters little to a process that is idle.
 constexpr Nanos kCpuBetweenCounts = 50 * kMillisecond;
 constexpr Nanos kTimeBetweenCounts = 10 * kSecond;
+// A timer that is so late is the first sign.
+constexpr Nanos kStandstill = 50 * kMillisecond;
 constexpr double kCoreMemory = 0.5;  // In seconds.
 
 std::mt19937_64 SeededGenerator() {
@@ -45,6 +47,7 @@ EventLoop::EventLoop(int compute_threads)
       thread_([this] { Run(); }) {}
 
 void EventLoop::CountCores(Nanos cpu) {
+  stood_still_ = false;
   const double allowed = AllowedCores();
   precedence_.set_quota(allowed);
   spare_time_.set_cores(allowed);
@@ -62,7 +65,8 @@ void EventLoop::CountCores(Nanos cpu) {
 
 Nanos EventLoop::CpuPerCore() {
   const Nanos cpu = std::clock() * (kSecond / CLOCKS_PER_SEC);
-  if (cpu - counted_.cpu >= kCpuBetweenCounts || Steady() - counted_.at >= kTimeBetweenCounts)
+  if (stood_still_ || cpu - counted_.cpu >= kCpuBetweenCounts ||
+      Steady() - counted_.at >= kTimeBetweenCounts)
     CountCores(cpu);
   const Nanos needed = std::max(cpu - spare_time_.used(), cpu_);
   return cpu_per_core_ +=
@@ -154,6 +158,7 @@ void EventLoop::Run() {
 void EventLoop::RunDueTimers() {
   const Nanos now = Steady();
   while (!timers_.empty() && timers_.begin()->first < now) {
+    stood_still_ |= now - std::max(timers_.begin()->first, counted_.at) > kStandstill;
     timers_.extract(timers_.begin()).mapped()();
   }
 }

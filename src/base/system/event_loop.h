@@ -62,6 +62,7 @@ class EventLoop final : public SystemLoop {
     Nanos cpu = 0;
     CoreTimes times;
   } counted_;
+  bool stood_still_ = false;  // Since then.
   Precedence precedence_;
   SpareTime spare_time_;
   std::optional<Timer> next_start_;

@@ -18,6 +18,11 @@ constexpr Nanos kStarvedFor = 3 * kSecond;
 // One that can get less than this part of most members' cores is not just catching up.
 constexpr double kDeprived = 0.65;
 constexpr Nanos kDeprivedFor = 600 * kMillisecond;
+// No stall looks like this little, short of one for which it is marked down.
+constexpr double kNextToNone = 0.1;
+// With less than this part of what it was using, its jobs need not be seen to wait.
+constexpr double kCutShort = 0.8;
+constexpr Nanos kMemoryOfUse = 10 * kSecond;
 // Each step makes a member's streams count so many times as much. The most at once take a third.
 constexpr double kStep = 1.1;
 constexpr uint32_t kMostSteps = 4;
@@ -65,7 +70,8 @@ double HandicapOf(const pb::Member& member) { return std::pow(kStep, member.reli
 
 void Stragglers::Observe(const pb::ControlState& state, const BeatOf& beat_of, Nanos steady) {
   // After a gap, nothing is known to have lasted.
-  if (steady - std::exchange(now_, steady) >= kStarvedFor / 2) spells_.clear();
+  const Nanos elapsed = steady - std::exchange(now_, steady);
+  if (elapsed >= kStarvedFor / 2) spells_.clear();
   std::erase_if(spells_, [&](const auto& one) { return !FindById(state.members(), one.first); });
   std::vector<Nanos> waits;
   std::vector<double> shares;
@@ -96,9 +102,12 @@ void Stragglers::Observe(const pb::ControlState& state, const BeatOf& beat_of, N
     spell.cpu = beat.effort().cpu_while_waiting() * spell.cores;
     const bool deprived = spell.cores < kDeprived * usual_cores_;
     const Nanos limit = std::max(kLongWait, (deprived ? 1 : kTimesTheMedian) * median);
+    spell.used = std::lerp(spell.used, spell.cpu,
+                           std::min(static_cast<double>(elapsed) / kMemoryOfUse, 1.0));
+    const bool lacks = beat.effort().wait() > limit ||
+                       (deprived && spell.relief == 0 && spell.cores < kCutShort * spell.used);
     // A heap that has overflowed waits for its disk, and moving its work would make that worse.
-    const bool starved =
-        beat.effort().wait() > limit && beat.usage().overflow_bytes() == 0 && spell.cpu < enough;
+    const bool starved = lacks && beat.usage().overflow_bytes() == 0 && spell.cpu < enough;
     (starved ? spell.easy_since : spell.starved_since) = steady;
     if (starved) spell.deprived = deprived;
     if (starved && (spell.deprived || steady - spell.starved_since >= kStarvedFor / 2))
@@ -110,8 +119,10 @@ void Stragglers::Observe(const pb::ControlState& state, const BeatOf& beat_of, N
 }
 
 uint32_t Stragglers::ReliefAfter(const Spell& spell) const {
-  if (now_ - spell.starved_since >=
-      (spell.deprived && spell.relief == 0 ? kDeprivedFor : kStarvedFor)) {
+  Nanos patience = kStarvedFor;
+  if (spell.deprived && spell.relief == 0)
+    patience = spell.cores < kNextToNone * usual_cores_ ? 1 : kDeprivedFor;
+  if (now_ - spell.starved_since >= patience) {
     if (others_.cpu >= kFull) return spell.relief;
     // Its work is about that of one of them.
     const double room = others_.count * (kFull - others_.cpu) / std::max(others_.cpu, 0.01);

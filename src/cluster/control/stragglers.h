@@ -40,6 +40,7 @@ class Stragglers {
     double capacity = 0;
     double cpu = 0;
     double cores = 0;
+    double used = 0;        // Over the last several seconds.
     bool deprived = false;  // It could get clearly fewer than most members, when last starved.
   };
   // The members that take what a starved one sheds.
