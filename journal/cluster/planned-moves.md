@@ -61,3 +61,6 @@ Four stitchers with a core each took 150 replayed hosts, and a program then spun
 In the first, hosts were late for two seconds, and the repair did the rest. A replay is about 0.4 s ahead of a live fleet.
 
 A node whose hosts were cut off passed for fast, and was overloaded when they returned. Silent hosts no longer count as work.
+
+A planner whose quota was cut to a quarter of its use was relieved only after 3 to 4 s, and answers were 3.6 and 3.0 s old at p99. Its jobs are few and short, so their waits say little.
+A member with a tenth of the usual cores, and little more than it was using, is now relieved at once. That took 0.7 s, and gave 2.0 s.

@@ -168,6 +168,7 @@ TEST_F(PlacementTest, AStarvedNodeShedsToTheFollowersOfItsStreams) {
   const pb::ControlState before = state_;
   Placement placement = Place();
   placement.set_busy(true);
+  placement.LetBe(1);
   EXPECT_TRUE(Balance(placement));
   EXPECT_LE(std::ranges::count(state_.roster(), 1, &pb::Tenure::owner), 31);
   for (int i = 0; i < state_.roster_size(); ++i)

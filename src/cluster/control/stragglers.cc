@@ -22,7 +22,8 @@ constexpr Nanos kDeprivedFor = 600 * kMillisecond;
 constexpr double kNextToNone = 0.1;
 // With less than this part of what it was using, its jobs need not be seen to wait.
 constexpr double kCutShort = 0.8;
-constexpr Nanos kMemoryOfUse = 10 * kSecond;
+constexpr double kRoomForBursts = 3;  // In place of that, for one with next to none.
+constexpr Nanos kMemoryOfUse = 8 * kSecond;
 // Each step makes a member's streams count so many times as much. The most at once take a third.
 constexpr double kStep = 1.1;
 constexpr uint32_t kMostSteps = 4;
@@ -104,8 +105,9 @@ void Stragglers::Observe(const pb::ControlState& state, const BeatOf& beat_of, N
     const Nanos limit = std::max(kLongWait, (deprived ? 1 : kTimesTheMedian) * median);
     spell.used = std::lerp(spell.used, spell.cpu,
                            std::min(static_cast<double>(elapsed) / kMemoryOfUse, 1.0));
+    const double needed = spell.cores < kNextToNone * usual_cores_ ? kRoomForBursts : kCutShort;
     const bool lacks = beat.effort().wait() > limit ||
-                       (deprived && spell.relief == 0 && spell.cores < kCutShort * spell.used);
+                       (deprived && spell.relief == 0 && spell.cores < needed * spell.used);
     // A heap that has overflowed waits for its disk, and moving its work would make that worse.
     const bool starved = lacks && beat.usage().overflow_bytes() == 0 && spell.cpu < enough;
     (starved ? spell.easy_since : spell.starved_since) = steady;

@@ -51,6 +51,21 @@ TEST(Stragglers, ShedNoMoreThanTheOthersCanTake) {
   }
 }
 
+TEST(Stragglers, WhileFinalResultsLagASlowNodeShedsOnlyIfItIsNearlyFull) {
+  for (const double busy : {0.45, 0.7}) {
+    Rig rig({.nodes = 4, .hosts = 80, .seconds = 30, .requests_per_second = 2});
+    for (int i = 0; i < rig.nodes(); ++i) {
+      rig.node(i).cores = 1;
+      rig.node(i).compute_time = (i == 3 ? 2600 : 2000) * kMicrosecond;
+    }
+    KeepBusy(rig, busy);
+    rig.hosts[0].lag = sim::kForever;
+    rig.world.RunFor(25 * kSecond);
+    const NodeId slow = rig.IngestOf(rig.node(3))->self();
+    EXPECT_EQ(std::ranges::count(rig.state().roster(), slow, &pb::Tenure::owner) < 20, busy > 0.5);
+  }
+}
+
 TEST(CatchingUp, GoesAtAPaceOnlyOnABusyNode) {
   for (const double busy : {0.0, 0.7}) {
     Rig rig({.nodes = 1, .hosts = 1, .seconds = 50, .requests_per_second = 20000});

@@ -10,6 +10,10 @@ namespace {
 
 // Every pair of them exchanges letters, and all wait for the slowest.
 constexpr size_t kMostLinkers = 32;
+// A smaller difference may come from the sizes of their hosts.
+constexpr int64_t kFewStreams = 5;
+// While final results are older, a change of linkers would hold up their repair.
+constexpr Nanos kPromptSeal = 4 * kSecond;
 // Among more, coordinating is a share of the work by itself.
 constexpr size_t kFewMembers = 4;
 constexpr Nanos kProbation = 20 * kSecond;
@@ -42,6 +46,24 @@ std::vector<Layout::Candidate> Team::Candidates() const {
   return candidates;
 }
 
+// The balancer has found that out, and has left it with fewer streams.
+std::string SlowLinker(const pb::ControlState& state, const std::vector<NodeId>& slow_members,
+                       const std::vector<std::string>& linkers) {
+  std::vector<std::pair<int64_t, NodeId>> streams;
+  for (const pb::Member& member : state.members()) {
+    if (std::ranges::count(linkers, member.address()) == 0) continue;
+    streams.emplace_back(std::ranges::count(state.roster(), member.id(), &pb::Tenure::owner),
+                         member.id());
+  }
+  if (streams.empty()) return "";
+  std::ranges::sort(streams);
+  const auto [fewest, node] = streams.front();
+  const int64_t usual = streams[streams.size() / 2].first;
+  const bool slow = usual - fewest >= std::max(usual / 4, kFewStreams) &&
+                    std::ranges::count(slow_members, node) > 0;
+  return slow ? AddressOf(state, node) : "";
+}
+
 // Their disks are the first of the layout, so the emptiest are best. But a slow node's is the
 // emptiest of all, since it has the fewest streams.
 bool Team::ChooseLinkers(size_t wanted, const std::set<std::string>& laggards,
@@ -52,10 +74,12 @@ bool Team::ChooseLinkers(size_t wanted, const std::set<std::string>& laggards,
   std::set<std::string> slow;
   for (const NodeId node : context_.view.SlowMembers())
     slow.insert(AddressOf(context_.view.state(), node));
+  const std::string replaced =
+      SlowLinker(context_.view.state(), context_.view.SlowMembers(), former);
   const bool spares_itself = candidates.size() > kFewMembers;
   std::ranges::sort(candidates, {}, [&](const Layout::Candidate& one) {
     // One that has linked seems slow for that, and others have taken some of its streams.
-    const bool linked = std::ranges::count(former, one.address) > 0;
+    const bool linked = std::ranges::count(former, one.address) > 0 && one.address != replaced;
     const double load = context_.loads.Busy(one.address);
     return std::tuple(
         laggards.contains(one.address), load > Loads::kFull, !linked && slow.contains(one.address),
@@ -135,6 +159,11 @@ void Team::Review() {
   outgrown_ |= now - steady_since_ >= kProbation &&
                (Layout::NodesFor(std::min(assembled, nodes), fit.size()) > nodes ||
                 linkers_.size() < std::min({wanted_linkers_, kMostLinkers, fit.size() / 2}));
+  if (now - steady_since_ < kProbation || now - compared_at_ < kSecond) return;
+  compared_at_ = now;
+  outgrown_ |= context_.view.Now() - StartOf(context_.view.seal().sealed_before()) < kPromptSeal &&
+               3 * linkers_.size() <= 2 * fit.size() &&
+               !SlowLinker(state, context_.view.SlowMembers(), linkers_).empty();
 }
 
 std::vector<std::string> Team::ChooseAssemblers(bool yields) {

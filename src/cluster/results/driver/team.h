@@ -10,6 +10,10 @@
 
 namespace stitch::results {
 
+// One of the linkers whose machine is much slower than the others'. Empty if there is none.
+std::string SlowLinker(const pb::ControlState& state, const std::vector<NodeId>& slow_members,
+                       const std::vector<std::string>& linkers);
+
 // The nodes of one era: its linkers, and the disks of its partitions. They follow the load, and the
 // era ends when others would be better.
 class Team {
@@ -53,6 +57,7 @@ class Team {
   Layout layout_;
   uint64_t linked_bytes_ = 0;
   Nanos busy_at_ = 0;  // When a window last needed more than a few of the partitions or linkers.
+  Nanos compared_at_ = 0;  // Its linkers' speeds.
   bool broken_ = false;
   bool outgrown_ = false;
 };
