@@ -32,6 +32,8 @@ def keep_asking(stage: Stage, seed: int, period: tuple[int, int], done: threadin
 
 def ask_recordings(stage: Stage, recordings: Path) -> None:
     final = _final(read(stage.folder / "history.jsonl"))
+    if not final:
+        raise TimeoutError("a final verdict about a host")
     for entry in final[:: len(final) // COMPARED + 1]:
         periods = {key: span(*one) for key, one in zip(("range", "baseline"), entry["ranges"])}
         flags = [f"--{key}={value}" for key, value in (entry["parameters"] | periods).items()]

@@ -146,7 +146,7 @@ class _Run:
     @contextlib.contextmanager
     def reading(self) -> Iterator[None]:
         stage, seed, start, done = self.stage, self.seed, self.start, threading.Event()
-        with ThreadPoolExecutor(len(stage.http) + 2) as pool:
+        with ThreadPoolExecutor(len(stage.http) + 3) as pool:
             readers = [
                 pool.submit(keep_reading, stage, node, seed, start, self.behind, done)
                 for node in stage.http
