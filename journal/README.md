@@ -30,6 +30,7 @@ Also:
 [What a second reader found in the collector](collector/collector-review.md);
 [A DNS lookup is a call](collector/dns-lookups.md);
 [Ids and names of endpoints that give nothing away](collector/endpoint-ids.md);
+[Five facts that vague verdicts lacked](collector/facts-for-vague-verdicts.md);
 [Fewer hooks, and the level without system calls](collector/fewer-hooks.md);
 [MongoDB, Kafka and AMQP](collector/framers-of-brokers.md);
 [A new process's TLS in a narrow scope: not mended](collector/inherited-probes.md);
@@ -63,8 +64,10 @@ Also:
 [Paths in a backlog](slicer/paths-in-a-backlog.md);
 [Quiet events](slicer/quiet-events.md);
 [A pool's results went to the wrong requests, and said `complete`](slicer/results-of-a-pool.md);
+[Marking the rivals that the model is sure of](slicer/rivals.md);
 [The slicer's rules in full](slicer/slicer-rules.md);
-[Waits that named nothing, or the wrong thing](slicer/waits-that-named-nothing.md).
+[Waits that named nothing, or the wrong thing](slicer/waits-that-named-nothing.md);
+[What each rule earns, and why the slicer did not shrink](slicer/what-each-rule-earns.md).
 
 Designs that have been replaced, in whole or in part:
 [Assigning calls together](slicer/assigning-calls.md).
@@ -87,8 +90,10 @@ Also:
 [What a hop's contents cost](join/cost-of-a-hop.md);
 [The join's CPU and bytes](join/join-speed.md);
 [Moving each hop once](join/move-once.md);
+[Repairs on a busy cluster](join/repairs-on-a-busy-cluster.md);
 [Firewalls that rewrite sequence numbers](join/rewritten-sequence-numbers.md);
 [Sealing a result as it stands](join/sealing-as-it-stands.md);
+[What a provisional join knows of the hosts that it lacks](join/the-album.md);
 [2,503 unclaimed events](join/unclaimed-events.md);
 [The seam between two releases](join/upgrade-seam.md).
 
@@ -126,11 +131,13 @@ Also:
 [Fresh windows, then questions, then repair](cluster/cpu-precedence.md);
 [Hosts that die, are replaced or are traced twice](cluster/dead-hosts.md);
 [Naming each event's owner](cluster/deep-audit.md);
+[Faults on separate machines, with planned moves](cluster/faults-on-separate-machines.md);
 [What the loop, the disk and the kernel cost](cluster/loop-and-disk.md);
 [A loss with no number has a host and a time](cluster/missing-intervals.md);
 [Naming the cluster in every call](cluster/naming-the-cluster.md);
 [Refusing collectors before 0.3.0](cluster/old-collectors.md);
 [Hosts that are shut down or scaled away](cluster/ordinary-shutdown.md);
+[Moves that make no host late](cluster/planned-moves.md);
 [Storing results: eras and surveys](cluster/results-plane.md);
 [The shipper and its spool](cluster/shipping.md);
 [Memory that no budget counts](cluster/stitcher-memory.md);
@@ -153,11 +160,14 @@ Also:
 Also:
 [A page that holds still, and admits when it is old](answers/a-page-that-holds-still.md);
 [Rounds, not bytes](answers/answer-speed.md);
+[Bursts, pauses and starts](answers/bursts-and-starts.md);
 [Crowds and counts](answers/crowds-and-counts.md);
 [Spans that join the application's trace, and do not wait for a dead host](answers/exported-spans.md);
 [Incidents that follow each other closely](answers/incidents-in-a-row.md);
 [Like with like](answers/like-with-like.md);
-[Listing a week's incidents, and saving one](answers/past-incidents.md).
+[A busy machine stretches new code, and is not its cause](answers/neighbours-and-new-code.md);
+[Listing a week's incidents, and saving one](answers/past-incidents.md);
+[Waits that passed for sleeps](answers/waits-that-passed-for-sleeps.md).
 
 Designs that have been replaced, in whole or in part:
 [Naming the culprit](answers/why.md);
