@@ -14,3 +14,5 @@ Run 1 showed a repair that never ended, returning hosts that were held back, and
 So run 2 asks whether their mends hold there, and what the loss of a zone does.
 
 At 52% run 2 came close and missed. Run 3 asks whether 21 stitchers are enough, for the sizing rule.
+
+Run 3 missed by 0.2 s. The last runs ask what the final code does at the target's own loads, and whether 24 stitchers hold.
