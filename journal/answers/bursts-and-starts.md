@@ -22,13 +22,13 @@ Two open bugs pulled opposite ways. Usual bursts passed for a rise, and new stal
 
 | Simulated | Before | After |
 |---|--:|--:|
-| Stalls every 1 to 2 s after 10 s of noisy calm, missed | 142 of 500 | 20 of 2,000 |
+| Stalls every 1 to 2 s after 10 s of noisy calm, missed | 142 of 500 | 19 of 2,000 |
 | Calm minutes with bursts of up to 2 s, called a rise | 16 of 500 | 1 of 2,000 |
 
 In the misses that we read, the calm had a spike of about a third of the stalls' height or more. These seeds were also used to make the rules.
 Asking that an earlier burst be as tall *and* as long left 12 of 500: heights and lengths vary apart. Taking them apart left 41 of 2,000, and a limit on slow blocks 9, all clusters of bursts.
 
-The cost: in bursty traffic, a mild incident is told only after 5 s. With under 30 s of history there is no precedent, and a ninth of such bursty histories still show a rise, as about as many did before.
+The cost: in bursty traffic, a mild incident is told only after 5 s. With under 30 s of history there is no precedent, and a tenth of such bursty histories still show a rise, as about as many did before.
 
 ## Pauses after an incident
 
@@ -43,6 +43,8 @@ On 200 further seeds, 1 fails: three pauses that begin 6 s after an incident (`I
 
 On the payments estate, two incidents 8 s apart were once listed as one. Those stories had one endpoint, and could not show it. With two endpoints, **76 of 200** lacked an incident.
 A quick endpoint had only the first, and led. Its tier's rise held both, and was dropped as the same event. Now what a rise has before or after the event is examined by itself, and kept if it has its own cause. That leaves 2 of 200, both of 6 s and beside busy moments.
+
+Stories that mix errors, refusals and rises failed in 15 of 200. Two outages under 10 s apart were one, whatever their culprits, and an event between two pauses was taken for a part of them. With both mended, none of 200 fails.
 
 ## First long polls
 

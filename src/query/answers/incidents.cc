@@ -1,3 +1,6 @@
+#include <deque>
+#include <memory>
+
 #include "query/answers/answers.h"
 #include "query/answers/finding_json.h"
 #include "query/answers/holders_client.h"
@@ -10,6 +13,7 @@ namespace {
 
 constexpr Window kWeek = 7 * 24 * 60 * kMinuteWindows;
 constexpr size_t kMostIncidents = 100;
+constexpr size_t kLooksAtOnce = 4;
 
 // To the page's view of it.
 std::string LinkTo(const Finding& finding) {
@@ -29,23 +33,21 @@ class List {
  public:
   List(Results& results, const Extent& extent) : results_(results), extent_(extent) {}
 
-  // Those that began before `from` are left to the search of a longer range.
-  void Search(Asked asked, Window from = 0) {
-    std::vector<WindowRange> suspects;
-    {
-      Extent near = extent_;
-      near.windows.begin = std::max(near.windows.begin, from - Policy::kLookBack);
-      Inquiry inquiry(results_, near, asked);
-      suspects = inquiry.TakeSuspects(looks_);
-      looks_ -= suspects.size();
-      const size_t known = rows_.size();
-      for (Finding& each : inquiry.Incidents(kMostIncidents - std::min(known, kMostIncidents))) {
-        if (each.about.lasted().begin >= from && !IsAmongTheFirst(known, each)) Add(each);
+  void Search(Asked asked) {
+    std::deque<WindowRange> suspects;
+    std::deque<std::pair<std::unique_ptr<Inquiry>, Window>> begun;
+    begun.emplace_back(std::make_unique<Inquiry>(results_, extent_, asked, std::launch::deferred),
+                       0);
+    while (!begun.empty()) {
+      std::ranges::copy(Take(*begun[0].first, begun[0].second), std::back_inserter(suspects));
+      for (begun.pop_front(); !suspects.empty() && begun.size() < kLooksAtOnce;
+           suspects.pop_front()) {
+        const Window from = asked.range.emplace(suspects[0]).begin;
+        Extent near = extent_;
+        near.windows.begin = std::max(near.windows.begin, from - Policy::kLookBack);
+        begun.emplace_back(std::make_unique<Inquiry>(results_, near, asked, std::launch::async),
+                           from);
       }
-    }
-    for (const WindowRange suspect : suspects) {
-      asked.range = suspect;
-      Search(asked, suspect.begin);
     }
   }
 
@@ -64,6 +66,19 @@ class List {
     std::string entry;
     std::string line{};
   };
+
+  // Those that began before `from` are left to the search of a longer range. Returns where to look
+  // again.
+  std::vector<WindowRange> Take(Inquiry& inquiry, Window from) {
+    inquiry.Complete();
+    std::vector<WindowRange> suspects = inquiry.TakeSuspects(looks_);
+    looks_ -= suspects.size();
+    const size_t known = rows_.size();
+    for (Finding& each : inquiry.Incidents(kMostIncidents - std::min(known, kMostIncidents))) {
+      if (each.about.lasted().begin >= from && !IsAmongTheFirst(known, each)) Add(each);
+    }
+    return suspects;
+  }
 
   bool IsAmongTheFirst(size_t count, const Finding& finding) const {
     return std::ranges::any_of(std::span(rows_).first(count), [&](const Row& row) {

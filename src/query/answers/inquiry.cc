@@ -151,14 +151,18 @@ void NoteOthers(std::span<Finding> others, Finding& finding) {
 
 }  // namespace
 
-Inquiry::Inquiry(Results& results, const Extent& extent, const Asked& asked)
+Inquiry::Inquiry(Results& results, const Extent& extent, const Asked& asked, std::launch launch)
     : results_(results),
       extent_(extent),
       asked_(asked),
       reader_(results, extent, asked),
-      examiner_(results, extent_, asked_, reader_) {
+      examiner_(results, extent_, asked_, reader_),
+      detected_(std::async(launch, [this] { return Detect(reader_.series(), reader_.search()); })) {
+}
+
+void Inquiry::Complete() {
   Series& series = reader_.series();
-  incidents_ = Detect(series, reader_.search());
+  incidents_ = detected_.get();
   for (std::map<std::string, std::string_view> entries; Incident & each : incidents_) {
     if (!each.site) continue;
     const auto [entry, is_new] = entries.try_emplace(each.site->tier);
@@ -166,7 +170,7 @@ Inquiry::Inquiry(Results& results, const Extent& extent, const Asked& asked)
     each.traffic.entry = entry->second;
   }
   std::erase_if(incidents_, [&](const Incident& each) {
-    return asked.traffic.entry && each.traffic.entry != asked.traffic.entry;
+    return asked_.traffic.entry && each.traffic.entry != asked_.traffic.entry;
   });
   const std::vector<Incident> ranked = Ranked(incidents_);
   std::vector<WindowRange> next;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <future>
+
 #include "analysis/detect/suspects.h"
 #include "query/answers/examiner.h"
 
@@ -8,7 +10,13 @@ namespace stitch {
 // The incidents that bear on one question: fetched, ranked, and told once each.
 class Inquiry {
  public:
-  Inquiry(Results& results, const Extent& extent, const Asked& asked);
+  Inquiry(Results& results, const Extent& extent, const Asked& asked)
+      : Inquiry(results, extent, asked, std::launch::deferred) {
+    Complete();
+  }
+  // Only reads the series and launches their search. The next call must be Complete.
+  Inquiry(Results& results, const Extent& extent, const Asked& asked, std::launch launch);
+  void Complete();
 
   // The greatest, with the others beside it. Or else the comparison that shows none.
   Finding Why();
@@ -43,6 +51,7 @@ class Inquiry {
   bool splits_ = false;  // A rise that goes on is cut in two where its cause changed.
   std::string blip_;     // The greatest, as a note.
   std::string idle_;     // The same for requests that only wait for work.
+  std::future<std::vector<Incident>> detected_;
 };
 
 }  // namespace stitch
