@@ -3,7 +3,7 @@
 **Problem.** After any fault on a busy cluster, final results fell 80 s behind or more, and answers got up to a minute old: [under quotas](../cluster/age-under-quotas.md), and [on separate machines](../cluster/linking-on-separate-machines.md).
 Both entries concluded that a repair must rebuild only what changed.
 
-**Result.** That was the wrong remedy, and was not built. The time went to a lone linker, to repairs that took it from fresh work, to a repair that could not end, and to streams that were moved back and forth. RESULT
+**Result.** That was the wrong remedy, and was not built. The time went to a lone linker, to repairs that took it from fresh work, to a repair that could not end, and to streams that were moved back and forth. A busy cluster no longer collapses, and at 60% it catches up. **At 70% every script still fails.**
 
 All figures are single runs of nine stitchers with 54 hosts of 300,000 events/s, each under a quota of about 0.2 cores, on five cores of a VM whose others had a load of 40 to 110. "70%" is how the quota was set.
 Under it the same calm traffic then took 71 to 85%, by throttling, further linkers and the machine's noise. That spread is as large as the room that a fault leaves.
@@ -41,11 +41,12 @@ It would pay only while a few hosts stay late for long. That came from moves, wh
 | A slow answer ended an era, whose restart made the next one slow | `PatientNetwork` asks the node whether it is there. An owner that is only slow is left out of the step | 4 failed joins and 8 skips became none |
 | Steps of one window queued for 600 to 980 ms at the linkers | The next is pushed when they are nearly free, and short rounds run on the loop | Mostly under 100 ms |
 | A repair took the lead's place with steps under way that still yielded | It finishes those first | Stalls of 1.1 and 1.9 s went. The pauses had brought this out |
-| On 15 machines, the repair of a 2 s hole took 80 s | See below | It ends about 3 s after the hole |
+| On 15 machines, the repair of a 2 s hole took 80 s | See below | At 58%, with one of nine frozen, finals were back within 8 s, and had still trailed by 4.5 s after 16 |
 | A node with few streams took more assembly, seemed slow for it, and lost more: 3 to 10 streams a node | Slowness counts each node at the mean of the join's CPU | Our own fault, and not the only cause of moves |
 | The repair waited for the slowest backlog, while most nodes were idle | It follows behind, and spares the backlogs' owners | **Worse** alone: their share of its supply took their spare time, and they never caught up |
 | Two nodes had five of the nine returning hosts, and seemed fast, since spare time is not counted | Silent streams are spread by swaps with their followers. A backlog is no work, and its owner is given nothing | At 60%, backlogs ended after 23 s, from over 60. Finals were still 35 s behind |
 | Each move copies all unsealed windows, and made new holes | While finals lag, only a node that its own streams fill gives any away | At 60%, final 35 s after the return |
+| A repair's supply and copies made full nodes late | Its next step waits while a quarter of them are full, or answers are late, for up to 2 s a window | Not measured apart. At first a repair kept that pause after it became the lead, which stopped answers for 2 s |
 
 ### A repair that could not end
 
@@ -58,11 +59,15 @@ The repair has no such calls. In the simulator it is so quick that it always ove
 | Graft the repair's long-lived items onto the lead | It covers real time-outs too, but is of use only while the two are close. Not built |
 | **The lead drops those calls when the host goes on** | That step is marked unfit, so the digests still vouch for all that is sealed |
 
-A hole that has a true unanswered call, a stall, or a server that is seldom called still keeps the two apart, for 10 to 60 s or until the repair overtakes. So does a restart of the lead between a pause and its end.
+A hole that has a true unanswered call, a stall, or a server that is seldom called still keeps the two apart, for 10 to 60 s or until the repair overtakes.
+
+That was only half of it: on 15 machines the next repair trailed for 55 s again. Printing each list of both residues showed two hops that waited for ever. The old era had read their caller ahead, and the new one began without that host.
+A callee whose caller's window is read without it now becomes an orphan. A new lead also inherits the presumed tails, and a repair that stays just behind stops yielding, so that it overtakes.
 
 ### The residue
 
-It was 1.8 MB for 4.3 MB of records, and about three quarters were the last window's calls: 23 bytes for each one's cover, and 16 to say that it is spent. The call's id follows from its cover, and being spent is a bit. RESIDUE
+It is 1.8 MB for 4.3 MB of records, and **is still written twice with every step**. From the code, we took three quarters of it for the last window's covers and their spent marks, and packed those ("Pack a residue's recent calls").
+That saved nothing, and was taken back: with a window of lookahead, no cover is recent. A count shows two windows of trails, which are 30 times as many as the hops that wait.
 Storing it only at every fourth step would save more, but final results and each restart would be up to 2 s later.
 
 ## Tried and dropped
@@ -73,4 +78,20 @@ Storing it only at every fourth step would save more, but final results and each
 
 ## The scripts
 
-SCRIPTS
+Answers' age at p99 (for `catch_up` the greatest), and final results' lag at the end, in seconds. The limits are 3, and 5 or 3. Each pair is one run of one of the last few builds, and none has the quicker relief or the replacing of slow linkers that came after.
+
+| Script | Before, at 70% | At 70% | At 60% |
+|---|---|---|---|
+| `hosts_cut_off` | 52.6, 98; or 4.7, 100 in the earlier entry | 4.4, 74 | **2.4, 1.4**; 2.9, 14 |
+| `catch_up` | 3.4, 82 | 3.8, 94 | **2.2, 1.2** |
+| `stitcher_dies` | 5.0, 28 | 3.9, 31 | 3.2, 1.6; 3.1, 1.7; 3.9, 1.3 |
+| `straggler` | 12.3, 46 | 5.9, 41 | 3.2, 1.0; 3.4, 1.3 |
+
+Only the 52.6 was measured again. `slow_planner` gave 3.7, 3.9 and 3.4 s for 5.7, all before its relief. Two more runs at 60% overlapped and starved their generators, and are left out.
+At 60%, ages pass 3 s only in a fault's first ten seconds. Every script that audits was exact, and no final window changed.
+
+## What is left
+
+- At 70% the CPU is simply gone: without one node of nine the rest are over 90% busy, and a repair needs 23 points more. Only a cheaper join, or one that is thinner while it is provisional, would change that.
+- A repair starts again if a stream moves while its old owner has dropped the windows that it pushed.
+- Of the last 2,100 seeds of the simulation, at becdfdab, two failed and were not mended. 10706 shows 7 requests in a new cluster's first provisional window of 5. 10994 never recovers, with a `--disk` too small for what is not final.
