@@ -7,6 +7,7 @@
 #include "analysis/slice/path/path.h"
 #include "analysis/slice/path/transfers.h"
 #include "analysis/slice/sched/activity.h"
+#include "trace/event/syscall.h"
 
 namespace stitch::slice {
 namespace {
@@ -76,7 +77,16 @@ enum class Hands : uint8_t {
   kSession,  // It awaited its own client, whose transaction may hold a lock between requests.
 };
 
+// Java, Python and libpq await the answer to a call in a poll, where others block in the read. A
+// poll that another thread ends is a loop's.
+bool PollsForAnAnswer(const Thread& thread, const Activity& doing) {
+  return doing.state == State::kPoll && doing.other == 0 && thread.sched.asking != 0 &&
+         !thread.link.reads_requests && !thread.link.juggles &&
+         (doing.syscall == sys::poll || doing.syscall == sys::ppoll);
+}
+
 Hands HandsOf(Host& host, const Thread& waker, const Activity& doing, Interval span) {
+  if (PollsForAnAnswer(waker, doing)) return Hands::kFull;
   if (doing.state == State::kUnborn || doing.state == State::kIdle ||
       (doing.state == State::kPoll && (!waker.link.replies || waker.link.juggles))) {
     return Hands::kEmpty;
