@@ -133,8 +133,25 @@ std::string HolderName(const Owner& owner) {
   return name;
 }
 
+// Code without frame pointers shows no callers. A second name then helps to tell the library.
+std::string InLibrary(const Located& where) {
+  constexpr double kLeastPart = 0.1;
+  std::string text = fmt::format(" in the library function {}", where.library);
+  if (!Callers(where.stack).empty()) return text;
+  double gain = 0;
+  for (const StackTime& time : where.stacks) gain += std::max(time.range - time.baseline, 0.0);
+  for (const StackTime& time : where.stacks) {
+    const std::vector<std::string_view> names = FrameNames(time.stack);
+    if (names.size() == 1 && names[0] != where.library && !names[0].starts_with('[') &&
+        time.range - time.baseline > std::max(kLeastPart * gain, 2 * time.baseline)) {
+      return fmt::format("{} (and less in {})", text, names[0]);
+    }
+  }
+  return text;
+}
+
 std::string In(const Located& where, uint16_t syscall = Segment::kNoSyscall) {
-  if (!where.library.empty()) return fmt::format(" in the library function {}", where.library);
+  if (!where.library.empty()) return InLibrary(where);
   if (where.function.empty()) return "";
   std::vector<std::string_view> called = {OwnFunction(where.stack), where.entry};
   std::erase_if(called, [&](auto name) {

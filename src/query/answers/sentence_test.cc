@@ -14,6 +14,18 @@ TEST(Sentence, SuspectsALeakOnlyIfNobodyGaveAPlaceBack) {
   EXPECT_THAT(Describe(wait), Not(HasSubstr("leaked")));
 }
 
+TEST(Sentence, NamesASecondLibraryFunctionIfNoCallerIsKnown) {
+  Cause cause{.owner = {.route = "web", .kind = Kind::kCpu}};
+  cause.where = {
+      .library = "Step",
+      .stack = "~Step\n",
+      .stacks = {
+          {"~Usual\n", 52, 50}, {"~Step\n", 12, 0}, {"~[libm]\n", 4, 0}, {"~ZipBlock\n", 3, 0}}};
+  EXPECT_THAT(Describe(cause), HasSubstr("library function Step (and less in ZipBlock)"));
+  cause.where.stacks.back().range = 1;
+  EXPECT_THAT(Describe(cause), Not(HasSubstr("and less")));
+}
+
 TEST(Sentence, SaysWhatBlocksALoop) {
   const Cause cause{.owner = {.route = "web", .host = "web-1", .kind = Kind::kQueue},
                     .blocker = Blocker{.held = Blocker::kLoop,
