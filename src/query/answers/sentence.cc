@@ -93,7 +93,7 @@ std::string What(const Cause& cause) {
   const Owner& owner = cause.owner;
   if (IsOwnTimer(owner)) return "sleeping on a timer with which the server itself delays requests";
   if (IsTheGil(owner)) return "waiting on Python's interpreter lock (the GIL)";
-  if (owner.kind == Kind::kNetwork) return "waiting for their reply to leave";
+  if (owner.kind == Kind::kNetwork) return "waiting for their request or reply to leave";
   if (owner.kind == Kind::kUnknown && !owner.label.empty()) {
     const std::string peer = PeerText(owner.label, cause.server);
     return cause.open_hops > 0 && cause.server.tier.empty()

@@ -86,5 +86,48 @@ TEST_F(SlowClient, ALoopIsToBlameOnlyOnceTheRequestIsWhole) {
   EXPECT_EQ(Spent(hop, Kind::kQueue), 10'000);
 }
 
+// It passes a request on piece by piece, and corks them.
+struct CorkingProxy : SlowClient {
+  void BackEndSays(SocketDelay delay) {
+    trace.Add({0, 0, back_end, 0, 0, Type::kSocket, Op::kOther, static_cast<uint8_t>(delay)});
+  }
+  void PassOn() { trace.Write(server, back_end), BackEndSays(SocketDelay::kHeldBack); }
+  const Hop& Finish(Nanos sent) {
+    trace.Block(server, Op::kPoll).At(sent), BackEndSays(SocketDelay::kSent);
+    trace.At(sent + 500).Arrive(back_end).Unblock(server).Read(server, back_end);
+    trace.Write(server, client);
+    return First();
+  }
+  static Nanos For(const Hop& hop, Reason reason) {
+    Nanos sum = 0;
+    for (const Segment& segment : hop.segments)
+      sum += segment.reason == reason ? segment.duration : 0;
+    return sum / kUnit;
+  }
+
+  const Id back_end = trace.Outbound();
+};
+
+TEST_F(CorkingProxy, IsToBlameOnlyOnceTheRequestIsWhole) {
+  for (const Nanos at : {50'010, 100'010}) {
+    PassOn();
+    trace.Block(server, Op::kPoll).At(at).Arrive(client).Unblock(server).Read(server, client);
+  }
+  PassOn();
+  const Hop& hop = Finish(140'010);
+  EXPECT_EQ(For(hop, Reason::kSlowSender), 100'000);
+  EXPECT_EQ(For(hop, Reason::kHeldBack), 40'000);
+}
+
+TEST_F(CorkingProxy, LeavesItToTheCalleeIfTheRestLayUnread) {
+  PassOn();
+  trace.Block(server, Op::kPoll).At(20).Arrive(client);
+  trace.At(100'010).Unblock(server).Read(server, client);
+  PassOn();
+  const Hop& hop = Finish(100'020);
+  EXPECT_EQ(For(hop, Reason::kSlowSender) + For(hop, Reason::kHeldBack), 0);
+  EXPECT_EQ(Longest(hop).call, 0);
+}
+
 }  // namespace
 }  // namespace stitch

@@ -29,6 +29,26 @@ bool AwaitsPeer(const Activity& activity) {
   return IsPoll(activity) || activity.state == State::kSocket;
 }
 
+// The part of a hop's request that was read while a call was out.
+struct Upload {
+  Nanos read = 0;     // When the last of it was, or else the call's start.
+  Nanos awaited = 0;  // For how long there was none to read, and the client had leave to send it.
+};
+
+Upload UploadDuring(const Host& host, const Work& work, Interval call) {
+  Upload upload = {.read = call.begin};
+  const std::vector<Reading>& all = host.path.readings;
+  for (auto piece = std::ranges::upper_bound(all, call.begin, {}, &Reading::time);
+       piece != all.end() && piece->time <= std::min(call.end, work.whole); ++piece) {
+    if (piece->socket != work.socket || piece->last - work.request_begin >= work.request_size)
+      continue;
+    const Nanos since = std::max({upload.read, piece->asked, all.front().time});
+    upload.awaited += std::max<Nanos>(piece->readable - since, 0);
+    upload.read = piece->time;
+  }
+  return upload;
+}
+
 }  // namespace
 
 void PathFinder::Begin(const Work& work, bool follow) {
@@ -344,11 +364,25 @@ void PathFinder::AddCall(size_t index) {
   const Unsent* unsent = cursor_ - start >= kShortestDelay ? FindUnsent(host_, call) : nullptr;
   // Otherwise the callee says why it was slow to read.
   const bool held = unsent != nullptr && unsent->reason == Reason::kHeldBack;
-  const Nanos sent = held ? std::clamp(unsent->end, start, cursor_) : start;
+  Nanos sent = held ? std::clamp(unsent->end, start, cursor_) : start;
+  // A proxy loses nothing by holding a piece back while more of the request is to come.
+  Nanos received = start;
+  if (held) {
+    const Upload upload = UploadDuring(host_, *work_, {start, cursor_});
+    if (upload.awaited >= kShortestDelay && 2 * upload.awaited >= upload.read - start) {
+      received = std::min(upload.read, sent);
+    } else if (upload.read > start && sent - upload.read < kShortestDelay) {
+      sent = start;
+    }
+  }
   if (sent < cursor_)
     shares_.emplace_back() = {cursor_ - sent, owner, static_cast<uint32_t>(index)};
-  if (start < sent)
-    shares_.push_back({.duration = sent - start, .owner = owner, .reason = unsent->reason});
+  if (received < sent)
+    shares_.push_back({.duration = sent - received, .owner = owner, .reason = unsent->reason});
+  if (start < received) {
+    shares_.push_back(
+        {.duration = received - start, .owner = owner, .reason = Reason::kSlowSender});
+  }
   cursor_ = std::min(cursor_, start);
   thread_ = work_->call_threads[index];
 }
