@@ -94,4 +94,5 @@ At 60%, ages pass 3 s only in a fault's first ten seconds. Every script that aud
 
 - At 70% the CPU is simply gone: without one node of nine the rest are over 90% busy, and a repair needs 23 points more. Only a cheaper join, or one that is thinner while it is provisional, would change that.
 - A repair starts again if a stream moves while its old owner has dropped the windows that it pushed.
-- Of the last 2,100 seeds of the simulation, at becdfdab, two failed and were not mended. 10706 shows 7 requests in a new cluster's first provisional window of 5. 10994 never recovers, with a `--disk` too small for what is not final.
+- Of the last 2,100 seeds of the simulation, at becdfdab, two failed. 10706 showed 7 requests in a provisional window of 5: for a repair from window 0, every host had been an entrance within the hour. That is mended.
+  10994 is not. It never recovers, and says that its `--disk` is too small for what is not final.

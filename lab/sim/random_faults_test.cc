@@ -34,6 +34,10 @@ TEST(RandomFaults, NorWhenAStepIsStoredBeforeTheOneThatMetAHost) {
   EXPECT_EQ(RunTrial(DrawOptions(4718), RandomFaults).violation, "");
 }
 
+TEST(RandomFaults, NorWhenANewClustersFirstWindowsAreRepairedWithoutTheirCallers) {
+  EXPECT_EQ(RunTrial(DrawOptions(10706), RandomFaults).violation, "");
+}
+
 TEST(RandomFaults, ASeedRepeatsItsRun) {
   const auto run = [] {
     return RunTrial(DrawOptions(75), [](Rig& rig, Checker& checker) {

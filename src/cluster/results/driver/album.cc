@@ -36,7 +36,9 @@ Album::Page Decode(std::string_view bytes) {
 
 }  // namespace
 
-bool Album::Page::IsEntrance(Window now) const { return entered >= now - kEntranceWindows; }
+bool Album::Page::IsEntrance(Window now) const {
+  return entered != 0 && entered >= now - kEntranceWindows;
+}
 
 std::string Album::Prefix() const {
   return fmt::format("stitch/looks/{:016x}/", view_.state().cluster());
