@@ -82,7 +82,7 @@ Answers' age at p99 (for `catch_up` the greatest), and final results' lag at the
 
 | Script | Before, at 70% | At 70% | At 60% |
 |---|---|---|---|
-| `hosts_cut_off` | 52.6, 98; or 4.7, 100 in the earlier entry | 4.4, 74 | **2.4, 1.4**; 2.9, 14 |
+| `hosts_cut_off` | 52.6, 98; or 4.7, 100 in the earlier entry | 4.4, 74; 4.7, 82 | **2.4, 1.4**; 2.9, 14 |
 | `catch_up` | 3.4, 82 | 3.8, 94 | **2.2, 1.2** |
 | `stitcher_dies` | 5.0, 28 | 3.9, 31 | 3.2, 1.6; 3.1, 1.7; 3.9, 1.3 |
 | `straggler` | 12.3, 46 | 5.9, 41 | 3.2, 1.0; 3.4, 1.3 |

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "base/core/known_bug.h"
 #include "cluster/results/link/link_service.h"
 #include "lab/sim/trial.h"
 
@@ -36,6 +37,11 @@ TEST(RandomFaults, NorWhenAStepIsStoredBeforeTheOneThatMetAHost) {
 
 TEST(RandomFaults, NorWhenANewClustersFirstWindowsAreRepairedWithoutTheirCallers) {
   EXPECT_EQ(RunTrial(DrawOptions(10706), RandomFaults).violation, "");
+}
+
+TEST(RandomFaults, LeaveNoSmallDiskFullForGood) {
+  KnownBug("what is not final can fill a small --disk, and then nothing becomes final",
+           [] { EXPECT_EQ(RunTrial(DrawOptions(10994), RandomFaults).violation, ""); });
 }
 
 TEST(RandomFaults, ASeedRepeatsItsRun) {
