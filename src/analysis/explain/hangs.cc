@@ -180,8 +180,12 @@ class OpenHops {
   // Whether `other` is a hop of the thread that holds `wait` up, or of the pool that it is queued
   // for.
   static bool Occupies(const Owner& other, const Owner& wait) {
-    if (other.host != wait.host || other.route != wait.route || other.kind == Kind::kQueue)
-      return false;
+    if (other.host != wait.host || other.route != wait.route) return false;
+    // One that waits for a place in another pool keeps its worker meanwhile.
+    if (other.kind == Kind::kQueue) {
+      return other.reason == Reason::kFullPool && wait.kind == Kind::kQueue &&
+             wait.reason != Reason::kFullPool && wait.doing == Kind::kWait;
+    }
     if (wait.kind == Kind::kQueue) {
       return other.kind == wait.doing || wait.doing == Kind::kUnknown ||
              (other.kind == Kind::kLock && wait.doing == Kind::kWait);

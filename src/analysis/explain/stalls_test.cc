@@ -24,6 +24,22 @@ TEST(Hangs, NameTheFunctionInWhichOpenHopsWait) {
   EXPECT_EQ(verdict.causes.at(0).where.entry, "Future.get");
 }
 
+TEST(Hangs, FollowAQueueThroughWorkersThatWaitForAConnection) {
+  const Segment call{.duration = 9 * kSecond, .kind = Kind::kNetwork, .call = 0};
+  Why why({.rate = 50}, {.rate = 1e-6});
+  why.Open("gateway", call, 500);
+  why.Open("order", call, 10, 1001);
+  why.Open("order", {.duration = 8 * kSecond, .kind = Kind::kWait}, 1, 1011);
+  why.Open("order", {.duration = 8 * kSecond, .kind = Kind::kQueue, .reason = Reason::kFullPool},
+           89, 1012);
+  why.Open("order", {.duration = 7 * kSecond, .kind = Kind::kQueue, .doing = Kind::kWait}, 400,
+           1101);
+  why.Open("ledger", {.duration = 9 * kSecond, .kind = Kind::kDisk}, 10, 2001);
+  const Cause cause = why.Causes().at(0);
+  EXPECT_THAT(cause, Blames(Kind::kDisk, "ledger", "ledger-0"));
+  EXPECT_GT(cause.share, 0.95);
+}
+
 TEST(CeasedCalls, AreToldOnlyIfNoRequestMakesThem) {
   for (const bool leaked : {false, true}) {
     const auto time_out = [=](Nanos, Request& request) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <span>
+#include <tuple>
 
 #include "analysis/graph/host_window.h"
 #include "analysis/slice/connections.h"
@@ -26,6 +27,13 @@ bool LooksIdle(const Thread& thread, const Job* job) {
          (job == nullptr &&
           (thread.sched.state == State::kWait || thread.sched.state == State::kPipe ||
            thread.sched.state == State::kPoll));
+}
+
+// Only a wake ties it to a request, and it is asleep again for nothing known, as a compiler's is.
+bool HasDozedOff(Host& host, const Thread& thread) {
+  const Job* job = host.jobs.Find(thread.work.job);
+  return job != nullptr && job->link.prompted && thread.sched.state == State::kWait &&
+         thread.sched.awaited == Awaited::kUnknown;
 }
 
 // The thread that wrote last, if it has turned to nothing else.
@@ -108,8 +116,8 @@ std::vector<Stuck> FindStuckHops(Host& host) {
       const bool dispatched =
           !thread.link.replies && thread.link.reads_requests && thread.work.resumed != 0;
       // A thread that it once woke, as a compiler's, may have run since.
-      const auto rank = [](const Thread& one) {
-        return std::pair(SleepsForALock(one), one.work.marked);
+      const auto rank = [&](const Thread& one) {
+        return std::tuple(SleepsForALock(one), !HasDozedOff(host, one), one.work.marked);
       };
       if (!dispatched && !thread.ended && (worker == nullptr || rank(thread) > rank(*worker)))
         worker = &thread;

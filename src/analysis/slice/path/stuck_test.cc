@@ -69,6 +69,21 @@ TEST(StuckTest, ARequestWhoseAnswerLiesUnreadWaitsForItsBlockedLoop) {
   EXPECT_NE(wait_of(blocker).call, kNone);
 }
 
+TEST(StuckTest, AThreadThatARequestOnceWokeIsNotItsWorker) {
+  Trace trace;
+  const Id worker = trace.Thread("worker"), compiler = trace.Thread("compiler");
+  const Id tasks = trace.Object(ObjectKind::kFutex), pool = trace.Object(ObjectKind::kFutex);
+  trace.Await(compiler, tasks);
+  trace.At(100).Receive(worker, trace.Inbound());
+  trace.At(110).Signal(worker, tasks, compiler);
+  trace.At(120).Await(worker, pool);
+  trace.At(500).Await(compiler, tasks);
+  const Sliced sliced = trace.At(2 * kSecond / kUnit).Slice();
+  ASSERT_FALSE(sliced.open_hops.empty());
+  const Hop& hop = sliced.open_hops.back();
+  EXPECT_EQ(hop.actors[Longest(hop).actor].name, "worker");
+}
+
 TEST(StuckTest, ManyEndpointsShareABoundedReport) {
   EXPECT_EQ(Told({600, 600, 600, 600, 600, 48}),
             (std::vector<size_t>{400, 400, 400, 400, 400, 48}));
