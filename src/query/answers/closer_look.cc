@@ -143,11 +143,13 @@ void LookAtConnections(Results& results, const Extent& extent, const Request& ex
     BlameReconnects(*found, finding.verdict);
 }
 
+bool AwaitsANewWorker(const Verdict& verdict) {
+  return !verdict.causes.empty() && verdict.causes[0].owner.reason == Reason::kNewWorker;
+}
+
 // Where requests wait for a process to start, or fail as they do when one has ended.
 Place PlaceOfRestarts(const Finding& finding) {
-  if (const auto& causes = finding.verdict.causes;
-      !causes.empty() && causes[0].owner.reason == Reason::kNewWorker)
-    return PlaceOf(causes[0].owner);
+  if (AwaitsANewWorker(finding.verdict)) return PlaceOf(finding.verdict.causes[0].owner);
   if (!finding.failures || finding.failures->culprits.empty()) return {};
   const Culprit& first = finding.failures->culprits[0];
   const bool gone = first.outcome == Outcome::kRefused || first.outcome == Outcome::kServerClosed ||
@@ -183,8 +185,13 @@ void CountRestarts(Results& results, const Extent& extent, Finding& finding) {
         });
     return tenures;
   };
-  const WindowRange range = finding.about.range;
-  const WindowRange baseline = finding.about.baseline;
+  // Failures may far outlast the rise that they are told with.
+  const bool outlast =
+      finding.failing && Length(finding.failing->range) > Length(finding.about.range);
+  const Incident& about =
+      outlast && !AwaitsANewWorker(finding.verdict) ? *finding.failing : finding.about;
+  const WindowRange range = about.range;
+  const WindowRange baseline = about.baseline;
   const Tenures before = read(baseline);
   const int count = read(range).Replacements(before);
   if (count > 1 && count * (baseline.end - baseline.begin) >=

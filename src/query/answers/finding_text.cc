@@ -204,6 +204,9 @@ std::string Sentence(const Finding& finding) {
     parts.insert(finding.failures_first ? parts.begin() : parts.end(),
                  FailureText(finding) + (finding.rose() ? "" : When(finding)));
   }
+  const std::optional<Restarts>& restarts = finding.verdict.restarts;
+  const bool with_failures = restarts && finding.failures && finding.failures_first;
+  if (with_failures) parts[0] += "; " + RestartsText(*restarts);
   if (finding.stopped()) {
     if (!parts.empty()) parts[0].insert(0, "earlier, ");
     parts.insert(
@@ -213,10 +216,10 @@ std::string Sentence(const Finding& finding) {
                     IsOfAPart(finding) ? "one of them" : "it"));
   }
   std::string text = parts.empty() ? CalmText(finding) : fmt::to_string(fmt::join(parts, "; "));
-  if (finding.verdict.restarts) {
-    text += "; " + RestartsText(*finding.verdict.restarts);
+  if (restarts) {
+    if (!with_failures) text += "; " + RestartsText(*restarts);
   } else if (const std::optional<Launch>& launch = finding.launch) {
-    text += fmt::format("; {} on {} was started anew, and has served since {}", launch->tier,
+    text += fmt::format("; {} on {} was started anew, and began to serve at {}", launch->tier,
                         launch->host, TimeText(StartOf(launch->window)));
   }
   text += OriginText(*finding.about.traffic.origin);

@@ -2,6 +2,7 @@
 
 #include "analysis/join/testing.h"
 #include "analysis/skeleton/local_join.h"
+#include "query/answers/closer_look.h"
 #include "query/answers/fake_results_test.h"
 #include "query/answers/holders_client.h"
 #include "query/answers/local_answerer.h"
@@ -126,6 +127,27 @@ TEST_F(Joined, ANameThatSomeCollectorSendsFindsItsKeyedIdAndAGuessDoesNot) {
   Bookmarks bookmarks;
   const Question guess{"requests", {{"endpoint", "GET /users/alice"}}};
   EXPECT_EQ(AnswerRequests(*this, bookmarks, guess, 0, kSecond, Keyed).lines, "");
+}
+
+TEST(Restarts, AreCountedForAsLongAsFailuresGoOn) {
+  struct ANewProcessInEachWindow : testing::FakeResults {
+    std::vector<Bytes> Graphs(Window window, bool /*slow_only*/) override {
+      testing::HopBuilder builder("web", {1}, StartOf(window));
+      builder.Spend(Kind::kCpu, 10).hop().actors[0].pid += std::max<Window>(window - kWindow, 0);
+      HostWindowWriter host;
+      host.AddHop(builder);
+      const Bytes records(host.Finish());
+      LocalJoin join(1, kSkewWindows);
+      join.AddRecords(window, {&records, 1});
+      return {join.Settle({window, window + 1}, false).at(0).slow_graphs};
+    }
+  } results;
+  Finding finding{.about = {.range = {kWindow, kWindow + 2}, .baseline = {kWindow - 9, kWindow}}};
+  finding.failing = finding.about;
+  finding.failing->range.end = kWindow + 9;
+  finding.failures = {.culprits = {{.tier = "web", .host = "web", .outcome = Outcome::kRefused}}};
+  LookCloser(results, results.extent, finding);
+  EXPECT_EQ(finding.verdict.restarts.value_or(Restarts()).count, 8);
 }
 
 }  // namespace

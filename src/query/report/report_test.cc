@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "analysis/explain/workload_test.h"
+#include "query/answers/fake_results_test.h"
 #include "query/answers/request_json.h"
 
 namespace stitch {
@@ -13,6 +14,18 @@ namespace {
 TEST(Report, AnAnswerOfAnEarlierReleaseAbortsNothing) {
   for (const auto render : {WhyText, StatusText, WindowRow, RequestRow, ShowText, AuditText})
     EXPECT_THROW(render("{}"), nlohmann::json::out_of_range);
+}
+
+TEST(WhyText, GivesNoEndWhileFailuresGoOn) {
+  const testing::Workload failing{.rate = 100, .trouble = [](Nanos, Request& request) {
+                                    request.nodes[0].hop.status = Status::kFailed;
+                                  }};
+  const Route read{1, "GET /read"};
+  testing::FakeResults results;
+  results.Add(testing::Calls(read, 100), 0, 60).Add(failing, 30, 60);
+  const auto why = results.Add(testing::Calls(read, 50, 300 * kMillisecond), 35, 40).Why();
+  EXPECT_THAT(WhyText(why.dump()),
+              ::testing::HasSubstr("and failures go on, though the rise ended"));
 }
 
 TEST(Report, ALockWithManyHoldersIsWhereMostOfTheTimeWent) {

@@ -74,6 +74,15 @@ std::string Coverage(const Json& why) {
   return text;
 }
 
+std::string Ending(const Json& why) {
+  const Json& ended = why.at("ended_ns");
+  if (ended.is_null()) return "";
+  const Json failures = why.value("failures", Json());
+  const Json last = failures.is_null() ? ended : failures.value("ended_ns", ended);
+  if (last.is_null()) return ", and failures go on, though the rise ended " + TimeText(ended);
+  return ", and ended " + TimeText(std::max(ended, last));
+}
+
 }  // namespace
 
 std::string WhyText(std::string_view line) {
@@ -85,10 +94,7 @@ std::string WhyText(std::string_view line) {
   facts.Add({"range", Side(why, "range")});
   facts.Add({why.contains("peers") ? "peers" : "baseline", Side(why, "baseline")});
   if (!why.at("began_ns").is_null()) {
-    facts.Add(
-        {"began",
-         TimeText(why.at("began_ns")) +
-             (why.at("ended_ns").is_null() ? "" : ", and ended " + TimeText(why.at("ended_ns")))});
+    facts.Add({"began", TimeText(why.at("began_ns")) + Ending(why)});
   }
   if (why.at("entries").size() > 1) {
     facts.Add({"entry", fmt::format("{} of {} (choose with --entry)",
