@@ -44,7 +44,7 @@ A portrait is now in every window, unless it is large. At an upgrade, a slicer r
 Each run had 100 s of load, on a machine with a load of 50 to 120 on 32 cores. None previewed a request too many: `upgrade` with seed 1 twice and with 7104, `plague` with 4001, 4005 and 7103, and `stragglers` with 4001.
 The old rules did not fail `plague` 4001 on counts either when we ran it again, so the simulation is the better evidence there.
 
-Two later `upgrade` runs failed on 3 and 5 final requests that differ from `--input`. Seven of them show offline: a slicer that has taken over marks them `ambiguous`. The eighth, in the seam's first window, was not explained. Both seeds passed after 17bc5461.
+Two later `upgrade` runs failed on 3 and 5 final requests that differ from `--input`. Seven of them show offline: a slicer that has taken over marks them `ambiguous`. The eighth, in the seam's first window, was not explained, but [a later one like it](../bugs/slicer/sleep-across-an-upgrade.md) was. Both seeds passed after 17bc5461.
 
 In `plague` 4005, `why` said that the gateways were down, about a range in which its own figures had 6,008 requests. We had looked for that only in windows that are not joined yet, where it does not happen.
 A read passes over provisional results that no live stitcher holds, so we infer that those windows' heads were out of reach, and they seemed empty. Such a window now waits for every host: `Origins.NorAreThoseWhoseResultsAreOutOfReach`. That seed then passed, though with 9 faults in place of 19.

@@ -102,6 +102,31 @@ TEST(Carry, AHangOutlastsAnUpgradeWithItsLockAndItsCall) {
   }
 }
 
+TEST(Carry, AWorkerThatSleptThroughAnUpgradeWasIdle) {
+  // The first is at rest by the checkpoint, and the second is not.
+  for (const Nanos asleep : {100, 1'950'000}) {
+    Trace trace;
+    const Id reader = trace.Thread("reader"), worker = trace.Thread("worker");
+    const Id feed = trace.Object(ObjectKind::kFutex), client = trace.Inbound();
+    const auto serve = [&](Nanos start) {
+      trace.At(start).Receive(reader, client).Poll(reader);
+      trace.At(start + 10).Signal(reader, feed, worker).Poll(reader);
+      trace.At(start + 50).Write(worker, client);
+    };
+    trace.At(1).Await(worker, feed);
+    serve(10);
+    trace.At(asleep).Await(worker, feed);
+    serve(2'300'000);
+    const Sliced sliced = SliceThroughUpgrades(
+        trace.Encode(), [](size_t index) { return index == kBatchesBeforeUpgrade; });
+    ASSERT_EQ(sliced.hops.size(), 2);
+    for (const Hop& hop : sliced.hops) {
+      EXPECT_EQ(Spent(hop, Kind::kQueue), 10);
+      EXPECT_EQ(Spent(hop, Kind::kQueue, "worker"), 0);
+    }
+  }
+}
+
 TEST(Carry, ALoopKeepsTheRequestsThatItHasYetToActOn) {
   Trace trace;
   const Id loop = trace.Thread("loop");

@@ -48,6 +48,14 @@ void RenewTickets(Host& host) {
   for (const auto& [thread, job] : inputs) AddInput(host, *thread, *job);
 }
 
+// How a sleep ends says what it was for, and the rules then find it by its start.
+void RecallLastSleep(Thread& thread) {
+  ThreadSched& sched = thread.sched;
+  size_t after = sched.timeline.size();
+  while (after > 0 && sched.timeline[after - 1].activity.state < State::kSleep) --after;
+  if (after > 0) sched.retry_since = sched.timeline[after - 1].start;
+}
+
 // Its sockets show which processes serve, and whom those call.
 void RecallContacts(Host& host, const Filing& filing) {
   std::map<Id, const ThreadInfo*> processes;
@@ -80,6 +88,7 @@ void Takeover::Finish() {
   drop_gone(host.hops), drop_gone(host.jobs), drop_gone(host.calls);
   Index(host);
   RenewTickets(host);
+  host.threads.ForEach(RecallLastSleep);
   RecallContacts(host, state_.filing);
   state_.filing.TakeOver();
 }
