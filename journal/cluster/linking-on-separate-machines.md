@@ -91,6 +91,8 @@ It is now less than the median member uses. In runs 7 and 8 only the machine at 
 
 ## What is left
 
+[Later runs](faults-on-separate-machines.md) followed these up.
+
 1. **A few hosts that were moved stay late for 40 s.** In runs 7 and 8 that began when the restarted stitcher took streams back, and finals went from 10 s behind to 50. The spreading of followers was not yet paced then. It is now, which has not been run at this size.
    A move also stops acknowledgements until the new copy is level, and a takeover that falls behind becomes a backlog that yields.
 2. **A repair gains little on real time** while a third of the CPU is idle, since each step waits for the busiest machine, which is 95% busy or more. The balancer sees only the process's CPU, and not what the hypervisor or the tunnel takes.

@@ -64,3 +64,15 @@ A node whose hosts were cut off passed for fast, and was overloaded when they re
 
 A planner whose quota was cut to a quarter of its use was relieved only after 3 to 4 s, and answers were 3.6 and 3.0 s old at p99. Its jobs are few and short, so their waits say little.
 A member with a tenth of the usual cores, and little more than it was using, is now relieved at once. That took 0.7 s, and gave 2.0 s.
+
+## Under quotas
+
+Nine stitchers with a fifth of a core each still fail their drills. These are single runs, with the first [changes to repairs](../join/repairs-on-a-busy-cluster.md) too, whose entry has later ones. Compilers may have shared the cores.
+
+| | Age at p99: before, after | Finals at the end: before, after |
+|---|---|---|
+| `straggler` | 4.1 s, 4.0 s | 31 s, 1.2 s |
+| `stitcher_dies` | 5.5 s, 12.9 s | 22 s, 41 s |
+| `zone_lost` | 6.0 s, 5.7 s | 46 s, 70 s |
+
+`cost_by_size` gave 1.2% of a core for each added stitcher, and later 0.8%. Next to nothing was changed for it, and the machine's load differed.
