@@ -28,6 +28,7 @@ Also:
 [What an event costs](collector/collector-cost.md);
 [Programs that are preempted](collector/collector-preemption.md);
 [What a second reader found in the collector](collector/collector-review.md);
+[What hosts pay: the last pass for 0.4.0](collector/cost-on-hosts.md);
 [A DNS lookup is a call](collector/dns-lookups.md);
 [Ids and names of endpoints that give nothing away](collector/endpoint-ids.md);
 [Five facts that vague verdicts lacked](collector/facts-for-vague-verdicts.md);
@@ -167,6 +168,7 @@ Also:
 [Like with like](answers/like-with-like.md);
 [A busy machine stretches new code, and is not its cause](answers/neighbours-and-new-code.md);
 [Listing a week's incidents, and saving one](answers/past-incidents.md);
+[The size and speed of detection](answers/size-and-speed-of-detection.md);
 [Waits that passed for sleeps](answers/waits-that-passed-for-sleeps.md).
 
 Designs that have been replaced, in whole or in part:
