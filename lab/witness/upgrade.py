@@ -16,6 +16,7 @@ from lab.witness.stage import Stage
 # From the old stitchers' end. The fleet, and so their checkpoints, may be 3 s ahead of the clock.
 RELEARNING = 5 * SECOND
 AUDIT_PIECE = 2 * SECOND  # A range that a deep audit refuses is asked for again in these.
+KEPT_WHOLE = 10  # Requests that are not as due. Their hashes would not say how.
 
 
 def install(stage: Stage, program: str) -> None:
@@ -52,7 +53,12 @@ def expected(
 ) -> list[Entry]:
     """The final requests that are due, given each release's `--input`."""
     (stopped,) = of_kind(read(stage.folder / "history.jsonl"), "stopped")
-    return choose(stopped, _results(stage, "node-0", period)["requests"], old, new)
+    listed = _results(stage, "node-0", period)["requests"]
+    due = choose(stopped, listed, old, new)
+    shown = {_root(row): row for row in listed}
+    for row in [row for row in due if shown.get(_root(row)) != row][:KEPT_WHOLE]:
+        stage.history.add("undue", due=row, listed=shown.get(_root(row)))
+    return due
 
 
 def choose(stopped: Entry, listed: list[Entry], old: list[Entry], new: list[Entry]) -> list[Entry]:
