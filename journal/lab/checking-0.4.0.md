@@ -39,9 +39,9 @@ In no run was an event lost or counted twice, and no final window or request cha
 
 The checker was wrong once: it waited for a seal by asking only the stitcher that it had just wiped. It now asks the first that answers.
 
-## The last check
+## The check on ee36b0b8
 
-It ran on ee36b0b8, with 100 s of load a round (50 for `power` and `tls`): 18 runs and 335 faults. One mend of the join came after it, 04623fc2.
+[A later one](#the-last-check) says what became of the open findings. This one had 100 s of load a round (50 for `power` and `tls`): 18 runs and 335 faults. One mend of the join came after it, 04623fc2.
 
 | Result | Rounds |
 |---|---|
@@ -75,3 +75,48 @@ Every change to an existing test, check or score from c7a2a376 to ee36b0b8 was r
 | `ThePipeWritesThatAnotherThreadMayHavePassedAreUnsure` has a switch added to its input (da48b20c) | A little, with reason. A gap in time alone no longer makes a write sure, so the test no longer asks for that. It now also demands doubt after a stall 2,500 times as long |
 | `tasks_that_await_threads` scores 2,335 `complete` in place of 2,408 (8b726fcd) | A trade: the 26 falsely complete graphs are gone, and 47 right ones are doubted |
 | Waits in `test_frames.py` are shorter, and the arm64 cluster has three stitchers | No |
+
+## The last check
+
+The cluster changed again after 9f308f90, so we asked which promises each change could break.
+
+| Change | At risk | Checked by |
+|---|---|---|
+| A move is prepared before it is made | 1 and 2: for a while a stream has more copies, and two slicers | The new round `moves`. It kills, wipes or cuts off stitchers just as one begins to drain or joins |
+| Checkpoints are more frequent | 2, and the raw events that a deep audit needs | `deep_audit_agrees`, `raw_events_outlast_disks` and `power` |
+| Repairs run in spare time and reuse work; a slow owner ends no era | 3: a provisional result could be sealed, or the seal could stand | `equals_a_clean_run` and `recovers`, in `stragglers`, `linkers` and `previews` |
+| Origins come from what etcd keeps of hosts | 3, and previews while etcd is away | `previews_*`. In `moves` a tier is late while etcd is frozen and two stitchers die |
+| Sums for `why --host` are kept | 3: a provisional sum could outlive its window | The new `host_verdicts_stay`, in `moves`. One run had 269 final answers to 116 questions, of which 95 were also answered provisionally. Eight are compared with `--input` |
+
+It ran on 677eaf78, six rounds at a time at a load of 60 to 110: 26 runs and 507 faults. The rounds were as long as before, and the four that lack memory had 130 s.
+No final window or request changed. In the 22 runs that reached their end, no event was lost or counted twice.
+
+| Result | Rounds |
+|---|---|
+| Failed anew, on promise 5 | `crowd`, `throng`, `rush` and `cap`, seed 3101. With `--memory 64M` they peaked at 65.2, 64.8, 64.1 and 65.9 MB. `cap` on 9f308f90 peaked at 64.2, so the fault is older than these changes. [It was once 57](../cluster/stitcher-memory.md). Open |
+| Failed as known | The same four did not settle, so their totals were not judged |
+| Failed anew | `upgrade`, seed 1. One of 3,981 final requests, from 0.55 s before the old stitchers' end, differed from `--input`, though not in its id, latency or events. Its previews were right |
+| Passed, with seed 4101 | All 18 rounds but those four, `moves` and `upgrade` among them |
+| Passed, with the seeds that had failed | `thinning` 4001, `hosts` 4005 and `plague` 4001. In the two plagues answers were 12 and 6.5 s old at p99. The machine was less busy than before, so that issue stays listed |
+
+The history had only that request's hash, we had deleted the data folders, and 18 short upgrades did not show it again. The round now records such a request whole.
+A take-over from each of 1,020 checkpoints of 0.3.0 then showed a fault of that sort in 96: a sleep that began before the checkpoint was not taken for idleness. ac57a2a2 mends that. In 2 a carried hop is still `ambiguous` too, which is open.
+On b8626fea, which has that mend and one more of the join (d57233d0), `upgrade` 1, `previews` 4101 and `moves` 4101 passed. One pass of `upgrade` says little, since the checkpoint differs from run to run.
+
+The new round was wrong twice. It took for a crash a stitcher's refusal to start on a folder that was drained while it was down. And its reader of verdicts had no thread, so the check passed on nothing. A round with no final verdict now fails.
+`power` did not start at first, for want of `xfsprogs`.
+
+### Tests that changed from 9f308f90 to b8626fea
+
+docs/promises.md did not change. The advice on load went from 45% busy, or 55% with zones, to under 40%, as measured.
+
+| Change | Weaker? |
+|---|---|
+| `AStarvedNodeShedsToTheFollowersOfItsStreams` no longer had final results lag (3f633210) | Yes, without reason. It was put back |
+| `WhileFinalResultsLag*` wants a move at a slowness of 1.7, in place of 1.3 (3f633210) | Yes, with reason: that threshold was deleted, since streams moved on noise. The test does not cover what replaced it in the planner |
+| `SlicingQueue.IsStrained*` went (ec36c0f6) | With its code. Two tests of `CatchingUp` cover the new pacing |
+| The witness compares only the figures of a thinned verdict | Yes, with reason: its note says that the blame has expired. We added `rise_ns` to them |
+| `node_fan_out` scores 1,976 `complete` in place of 1,989, and `node_varies_its_calls_traced` one less (713313ed) | A trade, which the commit does not mention: three others gain 83, and no `exact` falls |
+| `sqlite_is_busy` wants `lock` in place of `sleep`, and `APreparedStatement*` the verb `prepare` | No. Both are as the manual has it |
+| `ComparesNoSumWithItself` wants the right figures in place of a refusal. `Noise` allows no alarm in place of ten. `LateHosts` compares each request | Stricter |
+| `AmongStrangers*`, `TheWindowsInWhichACallerReturns*`, `Carry` and `two_neighbours` follow changed interfaces or names | No. The deleted rules of linking and detection took no test with them |
