@@ -17,4 +17,4 @@
 
 **Left.** A background holder that awaits its answer in `epoll` or `select` still counts as idle. A subscriber that polls for news, and then takes the lock in passing, can be blamed for its poll, as one that blocks in a read could before.
 
-**Test.** `Sleepers.ABackgroundThreadThatPollsForAnAnswerStillHoldsTheLock`.
+**Test.** `PollingHolder.*`.

@@ -1,5 +1,6 @@
 // A client that is slow to read or to send is no fault of its server.
 #include "analysis/slice/trace_test.h"
+#include "base/core/known_bug.h"
 #include "trace/event/socket_delay.h"
 
 namespace stitch {
@@ -117,6 +118,14 @@ TEST_F(CorkingProxy, IsToBlameOnlyOnceTheRequestIsWhole) {
   const Hop& hop = Finish(140'010);
   EXPECT_EQ(For(hop, Reason::kSlowSender), 100'000);
   EXPECT_EQ(For(hop, Reason::kHeldBack), 40'000);
+}
+
+TEST_F(CorkingProxy, IsItselfToBlameForWritingSlowly) {
+  PassOn();
+  trace.Block(server, Op::kPoll, 0, 100, kTimed).At(100'010).Unblock(server, 0);
+  PassOn();
+  const Hop& hop = Finish(100'020);
+  KnownBug("the cork is blamed", [&] { EXPECT_LE(For(hop, Reason::kHeldBack), 10); });
 }
 
 TEST_F(CorkingProxy, LeavesItToTheCalleeIfTheRestLayUnread) {

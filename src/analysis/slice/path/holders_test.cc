@@ -3,6 +3,7 @@
 #include <cerrno>
 
 #include "analysis/slice/trace_test.h"
+#include "base/core/known_bug.h"
 #include "trace/event/syscall.h"
 
 namespace stitch {
@@ -199,20 +200,32 @@ TEST_F(Sleepers, ANewcomerThatTakesTheLockInPassingDoesNotHideItsHolder) {
   EXPECT_EQ(Spent(sliced.hops.at(2), Kind::kLock, "slow"), 9000);
 }
 
-TEST_F(Sleepers, ABackgroundThreadThatPollsForAnAnswerStillHoldsTheLock) {
-  trace.Write(slow, sockets[0]);
-  for (const Nanos part_arrives : {5010, 9010}) {
-    Event poll = {0, slow, 0, 0, 1, Type::kEnter, Op::kPoll, 0, sys::ppoll};
-    trace.Add(poll).Off(slow, Off::kSleeping);
-    poll.type = Type::kExit;
-    trace.At(part_arrives).Wake(slow).On(slow).Add(poll).Receive(slow, sockets[0]);
+struct PollingHolder : Sleepers {
+  Sliced AwaitAnAnswerIn(uint16_t syscall) {
+    trace.Write(slow, sockets[0]);
+    for (const Nanos part_arrives : {5010, 9010}) {
+      Event poll = {0, slow, 0, 0, 1, Type::kEnter, Op::kPoll, 0, syscall};
+      trace.Add(poll).Off(slow, Off::kSleeping);
+      poll.type = Type::kExit;
+      trace.At(part_arrives).Wake(slow).On(slow).Add(poll).Receive(slow, sockets[0]);
+    }
+    for (size_t i = 0; i < threads.size(); ++i) {
+      trace.At(9010 + 10 * i).Signal(i == 0 ? slow : threads[i - 1], words[i], threads[i]);
+    }
+    return trace.At(9900).Write(threads[2], clients[2]).Slice();
   }
-  for (size_t i = 0; i < threads.size(); ++i) {
-    trace.At(9010 + 10 * i).Signal(i == 0 ? slow : threads[i - 1], words[i], threads[i]);
-  }
-  const Sliced sliced = trace.At(9900).Write(threads[2], clients[2]).Slice();
+};
+
+TEST_F(PollingHolder, StillHoldsTheLock) {
+  const Sliced sliced = AwaitAnAnswerIn(sys::ppoll);
   EXPECT_EQ(Spent(sliced.hops.at(2), Kind::kLock, "slow"), 9000);
   EXPECT_EQ(Longest(sliced.hops.at(2)).doing, Kind::kNetwork);
+}
+
+TEST_F(PollingHolder, SoDoesOneInEpoll) {
+  const Sliced sliced = AwaitAnAnswerIn(sys::epoll_wait);
+  KnownBug("it passes for idle",
+           [&] { EXPECT_EQ(Spent(sliced.hops.at(2), Kind::kLock, "slow"), 9000); });
 }
 
 TEST_F(Sleepers, ThatPoolsNextConvoyNeedNotShowIt) {
