@@ -53,7 +53,8 @@ Only those minutes have graphs, and there is one partition. The times are in [th
 | Half of `incidents` is two passes over the hosts' rows | Each long scale has a thread | 1.1 s to 0.85 s; `why` 0.57 to 0.37 |
 | The same | A table of logarithms, no `memcmp`, and skipping empty buckets | 4% of the CPU, within the noise. Not kept |
 
-`incidents` is still at the limit, and over it on the page. The first one after a restart takes 1.5 to 2 s, since each segment's index is rebuilt with a read for each block.
+`incidents` was then still at the limit, and over it on the page. The first one after a restart took 1.5 to 2 s, since each segment's index is rebuilt with a read for each block.
+With [its closer looks on threads](size-and-speed-of-detection.md), the page took 1.47 s at a load of 62 on 32 cores, and 0.74 s at a load of 30. There the slowest of seven calls of the API, which began with the first after a restart, took 0.76 s.
 
 ## Against the servers' own logs
 
