@@ -52,5 +52,5 @@ A read passes over provisional results that no live stitcher holds, so we infer 
 ## What is left
 
 A host that is silent from a new cluster's start may be the gateway of all the others, and nothing recorded tells that from a dead leaf. Requests stay `unknown` then.
-A host that has served but never called, and first calls while it is late, still makes provisional requests. So does a new pod of a late host.
+A host that has served but never called, and first calls while it is late, still makes provisional requests once it is 30 s late. So does a new pod of a late host.
 The album could have the addresses at which a host serves. But then an untraced client on a dead database's machine would count for nothing for 15 minutes, and those windows would be joined twice. That was not built.

@@ -147,6 +147,16 @@ TEST(Origins, NorOneThatNeverSends) {
   });
 }
 
+// They might be making their first calls, but not to where requests are known to enter.
+TEST(Origins, LateHostsThatHaveOnlyServedHideNoRequest) {
+  Play({.seed = kPlainSeed, .duration = 20 * kSecond}, [](Rig& rig, Checker&) {
+    rig.world.RunFor(8 * kSecond);
+    Lag(rig, "ledger", kForEver);
+    Count(rig, 4 * kSecond);
+    ExpectAllCounted(rig);
+  });
+}
+
 TEST(Origins, SteadyHostsCostEtcdNoWrites) {
   Play({.seed = kPlainSeed, .duration = 30 * kSecond}, [](Rig& rig, Checker&) {
     int writes = 0;

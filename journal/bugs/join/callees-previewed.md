@@ -10,3 +10,11 @@ results alone, so that a topology of an earlier release hides nothing.
 **Cost.** While a host is late, the first requests that an untraced process on a traced host sends to a service are hidden until final.
 
 **Test.** `Remainder.ARootIsHeldIfItsClientIsATracedHostThatHasNotEnteredThereBefore` and `clusters/callees_previewed`.
+
+## It came back
+
+[Origins](../../join/origins.md) replaced the topology, and a host that has never called has no guise. The script is among the slow ones, which CI does not run, so nobody saw it fail: 74 of 74 callees on 9f308f90, where 0.3.0 passes.
+
+**Fix.** For its first 30 s of silence such a host is [a stranger](../../join/the-album.md), so roots are doubted at every host that is no known entrance. The script passes again. `Origins.LateHostsThatHaveOnlyServedHideNoRequest` guards the cost.
+
+**Not built.** Keeping it a stranger for good. A dead database would then hide an untraced client of an inner service until the silence limit. So after 30 s its callees still count.

@@ -118,9 +118,11 @@ wire::Caution Unread::CautionFor(const wire::Stretch& step) {
     unread.set_stream(LotStreamOf(*tenure));
     for (const Interval run : lacked.windows) *unread.add_windows() = ToWire(AsRange(run));
     const Album::Page* page = context_.album.Find(tenure->stream());
-    if (IsStranger(page)) {
+    const bool calls_anyone = MayCallAnyone(*tenure, now);
+    // One that has only served may be making its first call.
+    if (IsStranger(page) || (calls_anyone && page->looks.portrait.guises.empty())) {
       unread.set_stranger(strangers = true);
-      anyone_is_called |= MayCallAnyone(*tenure, now);
+      anyone_is_called |= calls_anyone;
     } else {
       const std::vector<Guise>& guises = page->looks.portrait.guises;
       unread.mutable_guises()->Assign(guises.begin(), guises.end());
