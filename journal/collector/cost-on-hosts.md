@@ -27,6 +27,18 @@ We expected the encoder's fewer passes to halve it. A pass with no branch costs 
 | ThinLTO of the collector, with a profile | 1%, 3% and -1% in three cases |
 | Remembering which of Java's branches lead to traps | 157 ms for the thread that names frames, before and after |
 
+### The result
+
+Three alternating runs on an idle 32-vCPU EPYC VM, one case at a time, with a renewed profile. Frames and samples count as events here, which in `lab.bench` they do not.
+
+| ns an event | 0.3.0 | This version | Ratio | [In the release's noisier runs](../product/whole-stitchers.md#the-release) |
+|---|--:|--:|--:|--:|
+| nginx | 262, 259, 244 | 171, 189, 172 | 0.66 | 0.85 |
+| Java and PostgreSQL | 236, 252, 247 | 234, 256, 241 | 0.98 | 1.26 |
+| Overloaded gRPC | 350, 478, 397 | 279, 328, 317 | 0.80 | 0.72 |
+
+**The aim is missed, and PostgreSQL is not shown to be no worse.** Only overloaded gRPC's gain shows in both. The two builds differ in one more way, whose effect we did not measure: here the encoder's profile came from live collectors, and in the release it comes from simulated fleets.
+
 ### The roofline
 
 With `--kernel-only`, which has no framer, link or runtime's name, Java and PostgreSQL take 0.55 of the default's CPU. That is what reading, ordering, checking and encoding each event costs in this design.

@@ -90,6 +90,8 @@ These are shares of that service in runs of 20,000 requests, two builds at once,
 
 Tasks and futures are still never remembered. What is remembered belongs to one connection until that is closed, and counts only while the kernel's socket is still the same.
 
+**Both services stay over the limit.** On an idle EPYC VM, Uvicorn with streams took 1.7 to 1.8% in the kernel, and 0.5 to 0.7% in the collector over its first 3,000 requests.
+
 The pool of threads went only from 3.1 to 2.7%. Its walk passes objects that the loop has just made on another CPU, and each is new for each call.
 The collector's own reading there was mostly one search for greenlets in each new thread, which is now made only if the process has that library.
 
@@ -107,4 +109,4 @@ Questions now have a ring of their own, which wakes the thread that answers them
 | Bare streams on uvloop | 99.0% | 99.9% |
 | gevent | 99.9% | 100% |
 
-In the first row the share of proven links was 92% after and 95% before. We did not find out whether that is chance.
+In the first row the share of proven links was 92% in both runs after, and 95% in the one before. We did not find out why.

@@ -92,6 +92,24 @@ Three alternating runs of `lab.bench --quick --seconds 8 --seed 4417` on an idle
 
 So the stitchers cost what they did, and PostgreSQL and Redis are a little worse. The new collector sends 2 to 7% more events for those two. The fleet gave 18.5, 21.1 and 20.1 M events per CPU-second, against 17.0, 17.1 and 16.7.
 
+## The release
+
+The same for 58db2b40, with both profiles renewed and seed 8821. Two cases ran at once, each on 16 of the vCPUs. The VM's own host was busy in the new version's last two runs and 0.3.0's last: the vCPUs waited 45 to 74 s in each, against 9 to 13. Every audit and verdict was right.
+
+| | µs a request: 0.3.0 | New | Ratio | Collector, ns an event: 0.3.0 | New | Ratio | Its MB: 0.3.0; new |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| nginx | 26.9; 23.0; 25.5 | 25.9; 22.7; 23.9 | 0.94 | 353; 321; 318 | 242; 285; 274 | 0.85 | 258; 126 |
+| PostgreSQL | 15.1; 17.9; 14.8 | 16.7; 15.4; 16.0 | 1.06 | 259; 287; 258 | 326; 291; 393 | 1.26 | 256; 125 |
+| Redis | 19.1; 15.7; 26.3 | 18.2; 18.2; 18.8 | 0.95 | 454; 422; 729 | 371; 319; 411 | 0.82 | 276; 139 |
+| HAProxy | 24.0; 21.0; 19.5 | 17.5; 24.0; 79.9 | 1.14 | 612; 716; 589 | 450; 432; 1,030 | 0.74 | 246; 111 |
+| gRPC | 30.4; 42.6; 40.4 | 32.3; 46.0; 41.4 | 1.02 | 382; 349; 344 | 269; 343; 342 | 0.98 | 277; 133 |
+| Chatty | 1,040; 973; 1,879 | 1,007; 1,007; 1,074 | 0.97 | 574; 498; 452 | 337; 311; 376 | 0.68 | 246; 112 |
+| nginx, overloaded | 96.6; 82.7; 71.6 | 68.1; 65.8; 67.5 | 0.82 | 776; 1,093; 1,061 | 527; 457; 487 | 0.46 | 253; 121 |
+| gRPC, overloaded | 306; 397; 252 | 314; 364; 311 | 1.03 | 944; 968; 926 | 729; 637; 681 | 0.72 | 262; 130 |
+| Fleet | 134; 122; 144 | 132; 120; 118 | 0.89 | | | | |
+
+The geometric mean of the first six ratios is 1.01 for the stitchers, and 0.87 for [the collector](../collector/cost-on-hosts.md).
+
 ## What failed
 
 | Try | Result |
