@@ -16,5 +16,8 @@ need(run(LAB, "crowd", f"--output={tape}", *load).returncode == 0, "no recording
 offline = json.loads(run(STITCH, "audit", f"--input={tape}", "--json").stdout)
 cluster = Cluster(1, memory="1G" if CONTROL else "64M")
 cluster.cli("replay", "--speed=max", tape, timeout=120)
-audit = cluster.settle()
+try:
+    audit = cluster.settle()
+except TimeoutError as error:
+    verdict(False, str(error))
 verdict(audit == offline, f"{audit['unmatched']['over_limit']} events are over_limit")
