@@ -2,7 +2,6 @@
 
 #include <thread>
 
-#include "base/core/known_bug.h"
 #include "cluster/results/link/link_service.h"
 #include "lab/sim/trial.h"
 
@@ -40,8 +39,7 @@ TEST(RandomFaults, NorWhenANewClustersFirstWindowsAreRepairedWithoutTheirCallers
 }
 
 TEST(RandomFaults, LeaveNoSmallDiskFullForGood) {
-  KnownBug("what is not final can fill a small --disk, and then nothing becomes final",
-           [] { EXPECT_EQ(RunTrial(DrawOptions(10994), RandomFaults).violation, ""); });
+  EXPECT_EQ(RunTrial(DrawOptions(10994), RandomFaults).violation, "");
 }
 
 TEST(RandomFaults, ASeedRepeatsItsRun) {

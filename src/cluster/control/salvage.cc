@@ -3,8 +3,6 @@
 namespace stitch {
 namespace {
 
-// No more than the lead up to which a host still gets credit when the logs are full.
-constexpr Window kAtTheSeal = 8;
 // A stream that is acknowledged so close to the clock has gone on from its present copies.
 constexpr Nanos kFlowing = kSecond;
 
@@ -65,7 +63,7 @@ void NoteMissingHolders(const pb::ControlState& state, pb::Tenure& tenure) {
 bool Salvage(const Control& control, const Peers& peers, pb::ControlState& state) {
   const auto holds_up_the_seal = [&](const pb::Tenure& tenure) {
     return tenure.ending() == pb::NOT_ENDED &&
-           control.Lead(peers.reports().ProgressOf(tenure).complete_before) < kAtTheSeal;
+           control.Lead(peers.reports().ProgressOf(tenure).complete_before) < kAwaitedWindows;
   };
   const bool held_up = std::ranges::any_of(state.roster(), holds_up_the_seal);
   bool changed = false;

@@ -21,6 +21,10 @@ using TenureId = uint64_t;
 
 inline constexpr Window kEndOfTime = std::numeric_limits<Window>::max() / kWindowLength / 2;
 
+// The seal waits only for streams that are within so many windows of it, which leaves room for the
+// skew and a step of the join. Those always get credit.
+inline constexpr Window kAwaitedWindows = 8;
+
 struct Progress {
   // The tenure's records of earlier windows are decided. kEndOfTime once its slicer has ended.
   Window complete_before = 0;

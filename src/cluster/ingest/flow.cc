@@ -8,8 +8,7 @@
 namespace stitch {
 namespace {
 
-// In windows past the oldest open one. The first leaves room for the skew and a step of the join.
-constexpr Window kUrgentLead = 8;
+// In windows past the oldest open one.
 constexpr Window kFarLead = 60;
 // Priorities hold back only a backlog's slicing. Taking and copying it costs as much, so it is
 // paced while this node is busy, and more so once answers are old. What a failover leaves is not.
@@ -29,7 +28,7 @@ uint64_t LimitOf(const Budget& budget, Budget::Account account) {
 void Flow::Tick(Nanos now) {
   // Half of the lead, so that hosts a little apart are not taken for late ones.
   join_lags_ = std::ranges::all_of(control_.state().roster(), [&](const pb::Tenure& tenure) {
-    return LeadOf(tenure) >= kUrgentLead / 2;
+    return LeadOf(tenure) >= kAwaitedWindows / 2;
   });
   if (now - measured_at_ < kSealSpeedPeriod) return;
   const Window sealed = control_.seal().sealed_before();
@@ -64,7 +63,7 @@ Window Flow::LeadOf(const pb::Tenure& tenure) const {
   return control_.Lead(peers_.ProgressOf(tenure).complete_before);
 }
 
-bool Flow::Urgent(const pb::Tenure& tenure) const { return LeadOf(tenure) < kUrgentLead; }
+bool Flow::Urgent(const pb::Tenure& tenure) const { return LeadOf(tenure) < kAwaitedWindows; }
 
 bool Flow::HoldsBackOthers(const pb::Tenure& tenure) const {
   const auto full = [&](NodeId node) {
@@ -80,9 +79,9 @@ bool Flow::HoldsBackOthers(const pb::Tenure& tenure) const {
 
 bool Flow::FarAhead(const pb::Tenure& tenure) const {
   // The seal may be waiting for such a host to catch up with the others.
-  if (!tenure.replayed() && LeadOf(tenure) + kUrgentLead < middle_lead_) return false;
+  if (!tenure.replayed() && LeadOf(tenure) + kAwaitedWindows < middle_lead_) return false;
   const bool short_of_memory = budget_.used(Budget::kRecordMemory) > RecordLimit() / 2;
-  return LeadOf(tenure) >= (short_of_memory ? kUrgentLead : kFarLead);
+  return LeadOf(tenure) >= (short_of_memory ? kAwaitedWindows : kFarLead);
 }
 
 double Flow::CatchUpPace(const pb::Tenure& tenure, const pb::Mark& received) const {

@@ -38,10 +38,11 @@ constexpr Nanos kCalmAgain = 60 * kSecond;
 wire::Floors Lanes::Poke(const Sealing& sealing) {
   next_seal_ = sealing.next_number;
   wire::Floors wanted;
+  const Front front = Front::Of(context_.view);
+  WatchSlowest(front);
   Review();
   Tend(lead_, sealing, wanted);
   Tend(repair_, sealing, wanted);
-  const Front front = Front::Of(context_.view);
   if (pending_.outdated()) pacer_.NoteLateRecords(context_.loop.Steady());
   pacer_.Observe(front, Head().read_before, context_.budget.rationed(), context_.loop.Steady());
   Repair(front, sealing);
@@ -67,15 +68,17 @@ std::vector<wire::Era> Lanes::Running() const {
 void Lanes::Tend(Lane& lane, const Sealing& sealing, wire::Floors& wanted) {
   if (!lane.driver) return;
   const uint64_t version = pending_.version();
-  // A repair's windows may have had more load than the lead's have.
-  const size_t linkers = lane.driver->team().wanted_linkers();
-  if (linkers > 0)
-    linkers_ = &lane == &lead_ && !repair_.driver ? linkers : std::max(linkers_, linkers);
+  if (const size_t linkers = lane.driver->team().wanted_linkers()) lane.wanted_linkers = linkers;
   if (const auto& breakdown = lane.driver->breakdown()) {
     lane.setbacks.Note(*breakdown, context_.loop.Steady());
     pending_.GiveUp(breakdown->residue_gone, lane.driver->stored_before());
   }
-  if (lane.driver->Broken() || lane.driver->stored_before() < sealing.proposed_before) Drop(lane);
+  if (lane.driver->Broken() || lane.driver->stored_before() < sealing.proposed_before) {
+    // It only changes its nodes, and the seal must not wait for that.
+    if (&lane == &repair_ && !lane.driver->breakdown() && lane.driver->team().outgrown())
+      next_repair_ = 0;
+    Drop(lane);
+  }
   while (auto step = lane.driver ? lane.driver->TakeStored(sealing.next_number) : std::nullopt) {
     lane.setbacks.Clear();
     if (&lane == &lead_) {
@@ -89,8 +92,18 @@ void Lanes::Tend(Lane& lane, const Sealing& sealing, wire::Floors& wanted) {
   if (pending_.version() != version) Review();
 }
 
+void Lanes::WatchSlowest(const Front& front) {
+  const Window passed = front.passed.empty() ? 0 : front.passed.front();
+  if (passed != slowest_.passed) slowest_ = {passed, context_.loop.Steady()};
+}
+
+// The seal must never wait for more than its next window from a host: that may be dead, or get no
+// credit until the seal moves. One that moves freely will soon have passed a whole stretch.
 void Lanes::Review() {
-  pending_.Review(context_.view, Trailing() ? repair_.driver->stored_before() : kEndOfTime);
+  const bool stopped =
+      context_.view.LogsAreFull() || context_.loop.Steady() - slowest_.at >= kStill;
+  pending_.Review(context_.view, Trailing() ? repair_.driver->stored_before() : kEndOfTime,
+                  stopped ? slowest_.passed - kSkewWindows : 0);
   if (pending_.outdated()) outdated_at_ = context_.loop.Steady();
 }
 
@@ -112,11 +125,13 @@ void Lanes::Start(Lane& lane, Window first, bool cold, std::vector<std::string> 
   Drop(lane);
   const auto& other = (&lane == &lead_ ? repair_ : lead_).driver;
   if (other) std::ranges::copy(other->team().linkers(), std::back_inserter(busy));
+  // A repair has the lead's hosts, and the late ones too.
+  const size_t linkers = std::max(lane.wanted_linkers, lead_.wanted_linkers);
   const Driver::Options options{.slot = lane.slot,
                                 .first = first,
                                 .cold = cold,
                                 .seal = next_seal_,
-                                .linkers = linkers_,
+                                .linkers = linkers,
                                 .busy = std::move(busy),
                                 .former = lane.linkers,
                                 .tails = std::exchange(lane.tails, {}),
@@ -233,27 +248,31 @@ void Lanes::Repair(const Front& front, const Sealing& sealing) {
     return Drop(repair_);
   }
   if (!stale || (!goes_on && now < next_repair_) || (goes_on && !Ready(repair_))) return;
-  if (goes_on && repair_.driver->MustYield()) return;
+  // Where hosts wait for the seal, there is no fresh work to make way for.
+  const bool urgent = context_.view.LogsAreFull();
+  if (goes_on && !urgent && repair_.driver->MustYield()) return;
 
   const Window slowest = front.passed.empty() ? kEndOfTime : front.passed.front();
   const Window clock = WindowOf(context_.view.Now());
   const bool live = pacer_.Live(front, clock);
+  const bool polite = live && !urgent;
   // With no disk to spare, only what can be sealed is worth joining.
   if (context_.crowded && (!stale->at_the_seal || sealing.stuck)) return;
   const Window next = goes_on ? repair_.driver->position().next : stale->windows.begin;
-  const Window bound =
-      context_.crowded || (!live && slowest > next + kSkewWindows) ? slowest : moving;
+  // What can be final comes first, in steps of its own.
+  const bool only_final = context_.crowded || urgent;
+  const Window bound = only_final || slowest > next + kSkewWindows ? slowest : moving;
   const Position head = Head();
   const Window reach = std::min({stale->windows.end + kSkewWindows, bound, head.read_before});
   const bool close = head.next - next <= kCloseBehind && !Trailing() && bound >= head.read_before;
   if (!close && reach - kSkewWindows <= next) return;
   // Behind a stream that is catching up, small steps would only take its time.
-  if (live && !gaining.empty() && reach == bound && reach - next <= kLeastBehindABacklog) return;
+  if (polite && !gaining.empty() && reach == bound && reach - next <= kLeastBehindABacklog) return;
   if (!goes_on) {
     const bool final = stale->at_the_seal && reach <= slowest;
     if (!repair_.setbacks.Over(now) || (!final && now - stale_since_ < kGathering)) return;
     // Its linkers are best chosen once it shows who has time.
-    if (live && context_.loads.Full() && now - stale_since_ < kMostDelay) return;
+    if (polite && context_.loads.Full() && now - stale_since_ < kMostDelay) return;
     next_repair_ = now + kBetweenRepairs;
     Log("joining again from window {}, with the records that have come since",
         stale->windows.begin);
@@ -269,10 +288,8 @@ void Lanes::Repair(const Front& front, const Sealing& sealing) {
   // One whose residue will not agree could otherwise stay a step behind the lead for good.
   const bool spurts = close || (head.next - next <= kSpurt && now - stale_since_ >= kSpurtAfter &&
                                 !Trailing() && bound >= head.read_before && !context_.loads.Full());
-  repair_.driver->Join({.reach = reach,
-                        .yields = live && !spurts && !context_.view.LogsAreFull(),
-                        .live = live,
-                        .unsound = !stale->at_the_seal});
+  repair_.driver->Join(
+      {.reach = reach, .yields = polite && !spurts, .live = live, .unsound = !stale->at_the_seal});
 }
 
 }  // namespace stitch::results

@@ -42,6 +42,7 @@ class Lanes {
     std::unique_ptr<Driver> driver;
     uint32_t slot = 0;
     Setbacks setbacks;
+    size_t wanted_linkers = 0;         // For its next driver.
     std::vector<std::string> linkers;  // Of its latest driver that was dropped, like the next.
     Driver::Tails tails;
   };
@@ -55,6 +56,7 @@ class Lanes {
 
   // Records the lane's finished steps.
   void Tend(Lane& lane, const Sealing& sealing, wire::Floors& wanted);
+  void WatchSlowest(const Front& front);
   void Review();
   // Whether the repair goes on behind the lead, and makes all final results.
   bool Trailing() const;
@@ -86,7 +88,7 @@ class Lanes {
   Nanos outdated_at_ = 0;  // When late records had last come.
   uint64_t dropped_ = 0;
   uint64_t next_seal_ = 0;
-  size_t linkers_ = 0;  // For the next driver.
+  Motion slowest_;  // Of all open streams.
 };
 
 }  // namespace stitch::results

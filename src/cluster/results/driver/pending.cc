@@ -167,7 +167,7 @@ bool Pending::CanExtend(size_t index, const wire::Stretch& step) const {
   return length(last) < std::min(most, 2 * length(all_[index - 1]));
 }
 
-void Pending::Review(const ClusterView& view, Window stale_from) {
+void Pending::Review(const ClusterView& view, Window stale_from, Window final_before) {
   outdated_ = false;
   verdicts_.clear();
   std::pair before(sealed_before_, sealed_digest_);
@@ -175,9 +175,10 @@ void Pending::Review(const ClusterView& view, Window stale_from) {
     const Verdict verdict = ReviewLacks(stretch, view);
     outdated_ |= verdict == Verdict::kStale;
     const bool follows = before == std::pair(WindowsOf(stretch).begin, stretch.follows());
-    verdicts_.push_back(follows && !stretch.unfit() && WindowsOf(stretch).end <= stale_from
-                            ? verdict
-                            : Verdict::kStale);
+    const bool straddles = verdict == Verdict::kWaiting && WindowsOf(stretch).begin < final_before;
+    const bool stands =
+        follows && !stretch.unfit() && !straddles && WindowsOf(stretch).end <= stale_from;
+    verdicts_.push_back(stands ? verdict : Verdict::kStale);
     before = {WindowsOf(stretch).end, stretch.digest()};
   }
 }

@@ -44,8 +44,10 @@ class Pending {
   // apart.
   void Add(wire::Stretch step, Window fixed);
   // Brings the lacks up to date with the roster and its progress. The calls below go by that.
-  // Windows from `stale_from` on are joined again in any case.
-  void Review(const ClusterView& view, Window stale_from = kEndOfTime);
+  // Windows from `stale_from` on are joined again in any case. So is a stretch that waits for a
+  // host and begins before `final_before`: its first windows could be final, and it is sealed only
+  // whole.
+  void Review(const ClusterView& view, Window stale_from, Window final_before);
 
   // Whether some stretch lacks records that have come.
   bool outdated() const { return outdated_; }
