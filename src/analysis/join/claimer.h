@@ -70,7 +70,7 @@ class Claimer {
   }
 
   void Claim(const HeldHop& held, RootPlace root, Window window, Purpose purpose, int depth) {
-    hops_.Take(held, root, window, purpose);
+    purpose == kKeep ? matcher_.Keep(held, window) : hops_.Take(held, root, window, purpose);
     if (depth == kMaxDepth || purpose == kDrop) return;
     const Pull::Context context{held.window(), window, purpose == kRoot ? kCallee : purpose,
                                 static_cast<uint8_t>(depth + 1)};
@@ -134,11 +134,24 @@ class Claimer {
         AskForTrails(hops_.TakeTrail(pulls[i]), root, context.window, context.depth + 1);
         continue;
       }
+      if (context.purpose == kKeep) [[unlikely]] {
+        KeepChildren(pulls[i], calls[i]);
+        continue;
+      }
       if (context.purpose != kOpen && ClaimChildren(pulls[i], calls[i])) continue;
       if (IsBooking(context.purpose)) continue;
       if (const HeldHop* open = matcher_.FindOpenHop(call, run_.Visible(context.window))) {
         Claim(*open, root, context.window, kOpen, context.depth);
       }
+    }
+  }
+
+  // A later window's pull may have claimed them already.
+  void KeepChildren(const Pull& pull, CallId call) {
+    const Pull::Context& context = pull.context;
+    for (const HeldHop* held = children_.FirstOf(call); held != nullptr; held = held->sibling) {
+      if (held->fate.parent == call && held->window() <= run_.Visible(context.window))
+        Claim(*held, pull.root, context.window, kKeep, context.depth);
     }
   }
 
@@ -149,7 +162,6 @@ class Claimer {
     for (HeldHop* held = children_.FirstOf(call); held != nullptr; held = held->sibling) {
       if (held->fate.parent != call || held->fate.state != Fate::kChild) continue;
       const Window window = held->window();
-      if (context.window > window + kHorizonWindows) continue;
       const bool visible = window <= run_.Visible(context.window);
       held->fate.state = visible || run_.Reaches(window) ? Fate::kSettled : Fate::kOrphan;
       if (visible) {
@@ -157,6 +169,8 @@ class Claimer {
         Claim(*held, pull.root, context.window, context.purpose, context.depth);
       } else if (run_.Reaches(window)) {
         Start({held, run_.Booking(window), BookAs(Unmatched::kUnclaimed)});
+      } else if (Run::Sweeps(run_.last())) {
+        Start({held, run_.last(), kKeep});
       }
     }
     return claimed;

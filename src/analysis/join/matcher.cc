@@ -76,6 +76,8 @@ std::vector<Root> Matcher::FindRoots(const Run& run) {
     origins_.CallRoll(window, run.Visible(window));
     Decide(run, window, roots);
     Shed(window, roots);
+    if (!Run::Sweeps(window)) continue;
+    for (const HeldHop* held : undecided_) roots.emplace_back() = {held, window, kKeep};
   }
   callers_.Retire(run.last() + run.lookahead, {});
   for (const HeldHop* held : std::exchange(settled_before_, {})) {
@@ -233,8 +235,7 @@ void Matcher::Decide(const Run& run, Window window, std::vector<Root>& roots) {
     const std::optional<Origin> origin =
         origins_.OriginOf(held->key.link.connection, std::max(window, held->window()));
     if (held->fate.state == Fate::kPending) {
-      // One that waits until the horizon is booked when it expires.
-      if (open_calls.Find(held->key.link)) return held->window() + kHorizonWindows <= window;
+      if (open_calls.Find(held->key.link)) return false;
       purpose = held->key.set_up ? BookAs(Unmatched::kSetUp) : kRoot;
     }
     held->fate.state = Fate::kSettled;
@@ -335,13 +336,33 @@ const HeldHop* Matcher::FindOpenHop(const CallRange& call, Window window) const 
   return nullptr;
 }
 
+void Matcher::Keep(const HeldHop& held, Window sweep) {
+  if (held.window() + kHorizonWindows > sweep) return;
+  Window& latest = kept_[&held];
+  latest = std::max(latest, sweep);
+}
+
+void Matcher::Expire(const Run& run, const std::function<void(const HeldHop&, Window)>& book) {
+  for (WindowKeys& keys : windows_) {
+    const Window first = Run::SweepFrom(std::max(keys.window + kHorizonWindows, run.windows.begin));
+    if (!run.Reaches(first)) continue;
+    for (HeldHop& held : keys.hops) {
+      if (held.fate.state == Fate::kSettled) continue;
+      const auto kept = kept_.find(&held);
+      const Window sweep = kept == kept_.end() ? first : Run::SweepFrom(kept->second + 1);
+      if (!run.Reaches(sweep)) continue;
+      held.fate.state = Fate::kSettled;
+      book(held, run.Booking(sweep));
+    }
+  }
+  kept_ = {};
+}
+
 void Matcher::Close(const Run& run) {
   for (WindowKeys& keys : windows_) {
     if (!run.Reaches(keys.window)) continue;
-    const bool expired = run.Reaches(keys.window + kHorizonWindows);
-    const size_t gone = std::erase_if(keys.hops, [&](const HeldHop& held) {
-      return expired || held.fate.state == Fate::kSettled;
-    });
+    const size_t gone = std::erase_if(
+        keys.hops, [](const HeldHop& held) { return held.fate.state == Fate::kSettled; });
     if (gone > 0 || keys.window >= frontier_) Compact(keys);
   }
   std::erase_if(windows_, [&](const WindowKeys& keys) {

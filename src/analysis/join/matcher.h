@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <functional>
 #include <list>
 #include <map>
 #include <tuple>
@@ -19,7 +20,7 @@
 
 namespace stitch::join {
 
-// A hop whose tree is to be pulled in `window`: for a request, or else to be booked as unmatched.
+// A hop whose tree is to be pulled in `window`: for a request, to be kept, or to be booked.
 struct Root {
   const HeldHop* held = nullptr;  // Valid until Matcher::Close.
   Window window = 0;
@@ -32,6 +33,10 @@ struct Root {
 //
 // It reads the records window by window, and needs no message. Pulls never change what it decides,
 // except that a late callee is an orphan, so a whole run can be matched before any pull.
+//
+// A hop waits for as long as a call above it is open. Only pulls can tell, since its callers may be
+// at other linkers. So at each sweep the hops without a parent pull their trees to keep them. What
+// they do not reach is in a cycle, too deep, or has lost its parent.
 class Matcher {
  public:
   Matcher(Window lookahead, WaitingLimits limits)
@@ -53,6 +58,7 @@ class Matcher {
   // Between FindRoots and Close: the hops that wait for a pull, and ones that are open.
   Children IndexChildren(const Run& run);
   const HeldHop* FindOpenHop(const CallRange& call, Window window) const;
+  void Keep(const HeldHop& held, Window sweep);
   void Spend(const SpentCall& call) { callers_.Spend(call); }
   void Withdraw(const auto& gone) { callers_.Withdraw(gone); }
   TracedServers& servers() { return servers_; }
@@ -75,7 +81,10 @@ class Matcher {
     }
   }
 
-  // Frees the hops that are settled or have expired.
+  // After all pulls: settles the hops that are past the horizon and were not kept, and tells
+  // in which window.
+  void Expire(const Run& run, const std::function<void(const HeldHop&, Window)>& book);
+  // Frees the hops that are settled.
   void Close(const Run& run);
 
   Residue Save() const;
@@ -117,6 +126,7 @@ class Matcher {
   std::map<Window, const WindowKeys*> keys_by_window_;  // During a run.
   std::vector<HeldHop*> undecided_;                     // During a run: pending hops and orphans.
   std::vector<const HeldHop*> settled_before_;          // During a run: ones that were added again.
+  absl::flat_hash_map<const HeldHop*, Window> kept_;    // During a run: the latest sweep.
   Callers callers_;
   TracedServers servers_;
   Origins origins_;

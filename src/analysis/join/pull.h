@@ -14,6 +14,7 @@ enum Purpose : uint8_t {
   kCallee,
   kOpen,  // A pull for this claims nothing, since it is made under an open hop.
   kDrop,  // The hop was settled before a restart.
+  kKeep,  // It waits under a call that is still open, and must not expire.
   kBook,
 };
 constexpr bool IsBooking(Purpose purpose) { return purpose >= kBook; }

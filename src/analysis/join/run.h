@@ -15,12 +15,18 @@ struct Run {
   Window last() const { return windows.end - 1; }
   // Nothing may be left open after this window.
   bool Flushes(Window window) const { return everything && window == last(); }
+  // In such a window, the hops that no request can claim any more expire.
+  static bool Sweeps(Window window) { return window % kSweepWindows == 0; }
+  static Window SweepFrom(Window window) {
+    return (window + kSweepWindows - 1) / kSweepWindows * kSweepWindows;
+  }
   // The latest window whose records may bear on the result of `window`.
   Window Visible(Window window) const { return Flushes(window) ? kEndOfTime : window + lookahead; }
   // Whether what is due in `window` is booked in this run, and if so, where.
   bool Reaches(Window window) const { return everything || window < windows.end; }
   Window Booking(Window window) const { return std::clamp(window, windows.begin, last()); }
 
+  static constexpr Window kSweepWindows = WindowOf(10 * kSecond);
   static constexpr Window kEndOfTime = INT64_MAX / 2;
 };
 

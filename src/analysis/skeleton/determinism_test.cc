@@ -93,6 +93,52 @@ TEST(DeterminismTest, LinkersRunsOrderAndRestartsChangeNothing) {
   EXPECT_GT(callees, 5000);
 }
 
+// Each hop of a random tree ends up to `longest` windows after its last callee, and so its root may
+// last for an hour.
+TEST(DeterminismTest, ARequestOfAnyLengthHasAllItsHops) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    std::mt19937_64 random(seed);
+    const size_t count = 2 + random() % 12;
+    const Window longest = kHorizonWindows << seed % 5 >> 1;
+    std::vector<testing::HopBuilder> hops;
+    hops.reserve(count);
+    for (size_t i = 0; i < count; ++i) hops.emplace_back("a", Link{i + 1});
+    std::vector<Window> ends(count);
+    std::vector<size_t> parents(count);
+    for (size_t i = count - 1; i > 0; --i) {
+      parents[i] = i - 1 - random() % std::min<size_t>(i, 3);
+      hops[parents[i]].Call({i + 1}, 10);
+      ends[parents[i]] = std::max<Window>(ends[parents[i]], ends[i] + random() % longest);
+    }
+    std::map<Window, HostWindowWriter> writers;
+    for (size_t i = 0; i < count; ++i) {
+      writers[ends[i]].AddHop(hops[i].Spend(Kind::kCpu, 10));
+      for (Window open = 0; i > 0 && open < ends[parents[i]]; ++open)
+        writers[open].AddOpenCall({i + 1}, 10);
+    }
+    std::map<Window, Bytes> records;
+    for (auto& [window, writer] : writers) records[window] = Bytes(writer.Finish());
+    Windows outcome;
+    std::vector<Bytes> residues;
+    for (Window frontier = 0, end = 0; frontier <= ends[0]; frontier = end) {
+      end = frontier + 1 + random() % 100;
+      LocalJoin join(1 + random() % 4, kSkewWindows, {}, residues);
+      for (Window window = frontier; window < end + kSkewWindows; ++window) {
+        if (records.contains(window)) join.AddRecords(window, {&records[window], 1});
+      }
+      testing::AddPieces(join.Settle({frontier, end}, false), outcome);
+      residues = join.Carries();
+    }
+    std::vector<size_t> sizes;
+    for (const auto& [window, settled] : outcome) {
+      for (const Bytes& graphs : settled.graphs)
+        ForEachRequest(graphs.view(),
+                       [&](const Request& one) { sizes.push_back(one.nodes.size()); });
+    }
+    EXPECT_EQ(sizes, std::vector{count}) << "seed " << seed << ", " << ends[0] << " windows";
+  }
+}
+
 TEST(DeterminismTest, TheResiduesOfAnyNumberOfLinkersHaveOneDigest) {
   std::set<uint64_t> digests;
   for (uint64_t seed = 0; seed < 30; ++seed) {

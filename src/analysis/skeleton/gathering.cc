@@ -103,9 +103,8 @@ std::map<Window, Gathering> Gatherer::Finish(std::span<const Bytes> letters, Exc
   matcher_.ForEachOpenHop(end, [&](const join::HeldHop& held) {
     Of(run_.Booking(held.window())).open_hops.push_back(Held::Of(held));
   });
-  matcher_.ForEachWaiting(end - kHorizonWindows, [&](const join::HeldHop& held) {
-    Of(run_.Booking(held.window() + kHorizonWindows))
-        .Book(*Held::Of(held).skeleton, Unmatched::kOverLimit);
+  matcher_.Expire(run_, [&](const join::HeldHop& held, Window window) {
+    Of(window).Book(*Held::Of(held).skeleton, Unmatched::kOverLimit);
   });
   return std::move(windows_);
 }

@@ -225,7 +225,7 @@ TEST(Linker, OneAndSeveralAgreeOnTangledRecords) {
     }
   }
   // It pins every request, so only a new rule may change it.
-  if (first == 0) EXPECT_EQ(sum, 0xa5ecd8f6a4107e85U);
+  if (first == 0) EXPECT_EQ(sum, 0x7946a15fbffaafc7U);
   EXPECT_GT(requests, 10'000);
   EXPECT_GT(followed, 500);
 }

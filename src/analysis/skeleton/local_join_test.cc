@@ -251,11 +251,10 @@ TEST_F(JoinTest, CalleeWaitsWhileItsCallerIsOpen) {
   EXPECT_THAT(Settle(), ElementsAre("100: b.cpu=10 a.lock=900"));
 }
 
-TEST_F(JoinTest, CalleeStopsWaitingAtTheHorizon) {
+TEST_F(JoinTest, ACalleeWhoseCallerNeverEndsIsARequestOnceTheCallIsGone) {
   Add(1, HopBuilder("b", {2, 0}).Spend(Kind::kCpu, 10));
   Notice({1, 200}, {2, 0});
-  EXPECT_THAT(Settle(), ElementsAre());
-  EXPECT_EQ(Booked(1 + kHorizonWindows, Unmatched::kOverLimit), 1);
+  EXPECT_THAT(Settle(), ElementsAre("199: b.cpu=10"));
 }
 
 TEST_F(JoinTest, WaitingHopsPastTheLimitGoWithTheirCalleesAndTheOldestStay) {

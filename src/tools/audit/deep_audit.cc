@@ -74,9 +74,8 @@ class Claims {
   Verdict Of(const PackedHop::Outline& hop, Window window) {
     const Window horizon = window + kHorizonWindows + kSkewWindows;
     const uint64_t id = IdOf(hop.link, hop.cluster_start, hop.events);
-    while (!claims_.contains(id) && next_ < std::min(horizon, extent_.final_before)) {
-      ReadWindow(next_++);
-    }
+    // Its request may have gone on for any time.
+    while (!claims_.contains(id) && next_ < extent_.final_before) ReadWindow(next_++);
     if (const auto at = claims_.find(id); at != claims_.end()) {
       at->second.expected = false;
       return at->second.verdict;
@@ -111,12 +110,13 @@ class Claims {
         for (const Node& node : request.nodes) {
           const Hop& hop = node.hop;
           if (node.open || hop.events.count == 0 || (host_ && *host_ != hop.host)) continue;
+          const Nanos start = WrappingSum(hop.start, hop.clock_offset);
+          if (WindowOf(start) > range_.end + kHorizonWindows) continue;
           const bool inside =
               window < range_.end && WindowOf(hop.end + hop.clock_offset) > range_.begin;
           if (inside) hosts_.emplace(hop.host);
           const auto [at, added] =
-              claims_.emplace(IdOf(hop.link, WrappingSum(hop.start, hop.clock_offset), hop.events),
-                              Claim{{request.id}, inside});
+              claims_.emplace(IdOf(hop.link, start, hop.events), Claim{{request.id}, inside});
           if (!added) at->second.verdict = {.reason = kSeveral};
         }
       });
