@@ -1,6 +1,9 @@
 #include "trace/collector/statements/shape.h"
 
+#include <absl/strings/str_replace.h>
 #include <gtest/gtest.h>
+
+#include <random>
 
 #include "trace/collector/statements/prepared.h"
 
@@ -92,6 +95,117 @@ TEST(Shape, ALongStatementIsTheSameWhereverItIsCut) {
   const std::string sql = start + R"(1, 'x'), (2, 'it\'s secret'), (3, lower('z')), (4, 'y'))";
   for (size_t size = start.size(); size < sql.size(); ++size)
     EXPECT_EQ(Cut(sql.substr(0, size)), "insert into t (a, b) values ...") << size;
+}
+
+TEST(Shape, AListOfCastsOrCallsIsTheSameAtAnyLength) {
+  for (const std::string item : {"'a'::uuid", "cast('a' as uuid)", "unhex('a')", "_binary 'a'",
+                                 "date '2020-01-02'", "('a'::uuid, 2)", "'{a}'::text[]"}) {
+    std::string items = item;
+    const auto shapes = [&] {
+      return Postgres("select 1 from t where a in (" + items + ") or b = any(array[" + items +
+                      "])");
+    };
+    const std::string of_one = shapes();
+    for (int count = 0; count < 5; ++count) {
+      items += count % 2 == 0 ? ", " + item : "," + item;
+      EXPECT_EQ(shapes(), of_one);
+    }
+  }
+  EXPECT_EQ(Postgres("insert into t values (1, now()), (2, default), (3, now()), (4, default)"),
+            "insert into t values (?, now()), (?, default)");
+  EXPECT_EQ(Postgres("select f(a, a), b[1] from t where c in (d, dd, e.d)"),
+            "select f(a, a), b[?] from t where c in (d, dd, e.d)");
+}
+
+TEST(Shape, AStatementWithLimitsIsThatStatement) {
+  EXPECT_EQ(Mysql("SET STATEMENT max_statement_time=5, sql_mode='' FOR select a from t for update"),
+            "select a from t for update");
+  EXPECT_EQ(Mysql("set password for alice = 'a'"), "set");
+}
+
+TEST(Shape, AnApostropheInAValueChangesNoShapeWithTheUsualSetting) {
+  EXPECT_EQ(Mysql(R"(update t set a='O\'Brien', b='x' where c='D\'Arcy' and d=1)"),
+            "update t set a=?, b=? where c=? and d=?");
+  EXPECT_EQ(Mysql(R"(update t set a='James\' hearing' WHERE d=1)"), "update t set a=? where d=?");
+  EXPECT_EQ(Postgres(R"(update t set a='C:\', b='x' where d=1)"),
+            "update t set a=?, b=? where d=?");
+}
+
+// Writes statements as a driver does for a session's setting.
+class Driver {
+ public:
+  Driver(Dialect dialect, Escapes escapes)
+      : mysql_(dialect == Dialect::kMysql), escapes_(escapes) {}
+
+  std::string Statement() {
+    std::string sql = "select a";
+    for (size_t count = 1 + random_() % 3; count > 0; --count) {
+      sql += ", " + Hidden();
+      sql += Pick({"", "", "b", " b", "as b", " or b", "or b"});
+      if (mysql_) sql += Pick({"", "", "", "", ", \\N", ", $b$", ", 1--b", ", $b"});
+      if (escapes_ == Escapes::kInSingleQuotes && mysql_) sql += Pick({"", R"(, "b\")"});
+    }
+    return sql;
+  }
+
+ private:
+  std::string Pick(std::initializer_list<const char*> all) {
+    return all.begin()[random_() % all.size()];
+  }
+
+  std::string Value() {
+    std::string value;
+    for (size_t count = random_() % 6; count > 0; --count) {
+      value += Pick({" secret ", "secret", " or secret", ", secret", "'", "'", "\"", "`", "\\", " ",
+                     ";", "$b$", "/*", "*/", "-- ", "#", "\n"});
+    }
+    return value;
+  }
+
+  std::string Quoted(const std::string& quote, bool escapes) {
+    const std::string escaped = (escapes && random_() % 4 != 0 ? "\\" : quote) + quote;
+    return quote +
+           absl::StrReplaceAll(Value(), {{quote, escaped}, {"\\", escapes ? "\\\\" : "\\"}}) +
+           quote;
+  }
+
+  std::string Hidden() {
+    const size_t way = random_() % 6;
+    if (way == 0) return "1 -- " + absl::StrReplaceAll(Value(), {{"\n", ""}}) + "\n";
+    if (way == 1 && !mysql_) return "E" + Quoted("'", true) + "\n" + Quoted("'", true);
+    if (way == 1 && escapes_ != Escapes::kInSingleQuotes)
+      return Quoted("\"", escapes_ == Escapes::kEverywhere);
+    return Quoted("'", escapes_ != Escapes::kNowhere);
+  }
+
+  std::mt19937 random_{1};
+  bool mysql_;
+  Escapes escapes_;
+};
+
+TEST(Shape, HasNoValueOfAValidStatementWhateverTheSetting) {
+  for (const Dialect dialect : {Dialect::kPostgres, Dialect::kMysql}) {
+    for (const Escapes escapes :
+         {Escapes::kNowhere, Escapes::kInSingleQuotes, Escapes::kEverywhere}) {
+      Driver driver(dialect, escapes);
+      for (int count = 0; count < 20'000; ++count) {
+        const std::string sql = driver.Statement();
+        ASSERT_EQ(ShapeOf(sql, dialect).shape.find("sec"), sql.npos) << sql;
+        ASSERT_EQ(ShapeOf(sql.substr(0, count % 50), dialect, false).shape.find("sec"), sql.npos)
+            << sql;
+      }
+    }
+  }
+}
+
+TEST(Shape, NorOfOneWithAStrayQuoteUnderTheUsualSetting) {
+  for (const Dialect dialect : {Dialect::kPostgres, Dialect::kMysql}) {
+    Driver driver(dialect, dialect == Dialect::kMysql ? Escapes::kEverywhere : Escapes::kNowhere);
+    for (int count = 0; count < 20'000; ++count) {
+      const std::string sql = driver.Statement() + ", '";
+      ASSERT_EQ(ShapeOf(sql, dialect).shape.find("sec"), sql.npos) << sql;
+    }
+  }
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace stitch::statements {
 namespace {
@@ -59,8 +60,9 @@ Token::Kind SqlLexer::SkipComment() {
 
 Token::Kind SqlLexer::Read() {
   const unsigned char first = At(0);
+  const bool continues = std::exchange(after_escaped_, false);
   // In MySQL only a rare setting makes a name of what is between double quotes.
-  if (first == '\'' || (mysql_ && first == '"')) return ReadString(false);
+  if (first == '\'' || (mysql_ && first == '"')) return ReadString(continues);
   if (first == '"' || (mysql_ && first == '`')) return ReadQuotedName();
   if (first == '$') return ReadDollars();
   if (first == '?' || absl::ascii_isdigit(At(first == '.' ? 1 : 0))) {
@@ -69,10 +71,19 @@ Token::Kind SqlLexer::Read() {
   }
   if (IsOfName(first)) return ReadWord();
   // Each was meant as a part of a comment.
-  if (rest_.starts_with("*/") && At(2) != '*') return Kind::kMalformed;
-  if (rest_.starts_with("--") && !absl::ascii_isdigit(At(2))) return Kind::kMalformed;
+  if (rest_.starts_with("*/") && At(2) != '*') return SkipOdd();
+  if (rest_.starts_with("--") && !absl::ascii_isdigit(At(2))) return SkipOdd();
+  if (first == '\\' && At(1) != 'N') return Kind::kMalformed;
+  if (mysql_ && first == '[') return Kind::kUncertain;  // MariaDB can take it for a name's quote.
+  if (kSigns.find(static_cast<char>(first)) == kSigns.npos) return SkipOdd();
   rest_.remove_prefix(1);
-  return kSigns.find(static_cast<char>(first)) != kSigns.npos ? Kind::kSign : Kind::kMalformed;
+  return Kind::kSign;
+}
+
+Token::Kind SqlLexer::SkipOdd() {
+  odd_ = true;
+  rest_.remove_prefix(1);
+  return Kind::kLiteral;
 }
 
 // As in E'..', x'..', U&'..' and _utf8'..', it may be the start of a string.
@@ -82,12 +93,17 @@ Token::Kind SqlLexer::ReadWord() {
   while (IsOfName(At(size))) ++size;
   const bool prefix = size == 1 || first == '_';
   if (size == 1 && first == 'u' && At(1) == '&' && At(2) == '\'') ++size;
+  // In GBK and Shift JIS, that quote's byte may be the second half of a character.
+  if (mysql_ && At(size) == '`' && At(size - 1) >= kFirstBeyondAscii) return Kind::kUncertain;
   rest_.remove_prefix(size);
   return prefix && At(0) == '\'' ? ReadString(!mysql_ && first == 'e') : Kind::kWord;
 }
 
 Token::Kind SqlLexer::ReadString(bool always_escapes) {
   const char quote = rest_[0];
+  const bool escapes = always_escapes || escapes_ == Escapes::kEverywhere ||
+                       (escapes_ == Escapes::kInSingleQuotes && quote == '\'');
+  after_escaped_ = always_escapes;
   for (size_t at = rest_.find(quote, 1); at != rest_.npos; at = rest_.find(quote, at + 1)) {
     const size_t before = rest_.find_last_not_of('\\', at - 1);
     const size_t backslashes = at - 1 - before;
@@ -95,7 +111,7 @@ Token::Kind SqlLexer::ReadString(bool always_escapes) {
     if (backslashes != 0 && At(before) >= kFirstBeyondAscii) return Kind::kUncertain;
     if (backslashes % 2 == 1) {
       setting_matters_ |= !always_escapes;
-      if (escapes_ || always_escapes) continue;
+      if (escapes) continue;
     }
     if (At(at + 1) == At(0)) {
       ++at;
@@ -103,7 +119,8 @@ Token::Kind SqlLexer::ReadString(bool always_escapes) {
     }
     rest_.remove_prefix(at + 1);
     // As in 'O'Brien', whose quote an application has failed to escape.
-    return IsOfName(At(0)) ? Kind::kMalformed : Kind::kLiteral;
+    odd_ |= IsOfName(At(0));
+    return Kind::kLiteral;
   }
   return Kind::kUnclosed;
 }
@@ -116,7 +133,8 @@ Token::Kind SqlLexer::ReadDollars() {
   }
   size_t end = 1;
   while (IsOfName(At(end)) && At(end) != '$') ++end;
-  if (At(end) != '$') return end == rest_.size() ? Kind::kUnclosed : Kind::kMalformed;
+  if (At(end) != '$') return end == rest_.size() && !mysql_ ? Kind::kUnclosed : SkipOdd();
+  if (mysql_) return Kind::kUncertain;  // Only its latest versions have such strings.
   return SkipThrough(rest_.substr(0, end + 1), end + 1);
 }
 

@@ -8,6 +8,9 @@ namespace stitch::statements {
 
 enum class Dialect : uint8_t { kPostgres, kMysql };
 
+// A session's setting: in which plain strings a backslash escapes a quote.
+enum class Escapes : uint8_t { kNowhere, kInSingleQuotes, kEverywhere };
+
 struct Token {
   enum class Kind : uint8_t {
     kWord,
@@ -16,7 +19,7 @@ struct Token {
     kSign,        // One character.
     kEnd,
     kUnclosed,   // The text ends inside quotes or a comment.
-    kMalformed,  // No statement goes on like this.
+    kMalformed,  // No server accepts this.
     kUncertain,  // What it is depends on the character set, or on the server's version.
   };
 
@@ -27,14 +30,16 @@ struct Token {
 
 class SqlLexer {
  public:
-  // `escapes` is the session's setting: whether a backslash in a plain string escapes a quote.
-  SqlLexer(std::string_view text, Dialect dialect, bool escapes)
+  SqlLexer(std::string_view text, Dialect dialect, Escapes escapes)
       : rest_(text), mysql_(dialect == Dialect::kMysql), escapes_(escapes) {}
 
   Token Next();
 
-  // Whether the other setting would have ended a string elsewhere, so far.
+  // Whether another setting would have ended a string elsewhere, so far.
   bool setting_matters() const { return setting_matters_; }
+  // Whether it has passed something that a server may accept, but that more often shows a value
+  // which is badly quoted.
+  bool odd() const { return odd_; }
 
  private:
   using Kind = Token::Kind;
@@ -47,6 +52,7 @@ class SqlLexer {
   Kind ReadString(bool always_escapes);
   Kind ReadDollars();
   Kind ReadQuotedName();
+  Kind SkipOdd();
   void SkipNumber();
   Kind SkipThrough(std::string_view end, size_t from);
 
@@ -54,7 +60,9 @@ class SqlLexer {
 
   std::string_view rest_;
   bool mysql_;
-  bool escapes_;
+  Escapes escapes_;
+  bool after_escaped_ = false;  // The last token was a string like E'..', which the next continues.
+  bool odd_ = false;
   bool setting_matters_ = false;
 };
 
