@@ -28,6 +28,7 @@
 #include "analysis/slice/work/jobs.h"
 #include "trace/event/endpoint.h"
 #include "trace/event/names.h"
+#include "trace/event/plain_data.h"
 #include "trace/event/socket_delay.h"
 #include "trace/event/syscall.h"
 
@@ -385,9 +386,12 @@ void Define(Host& host, const Batch& batch) {
   host.contacts.Follow(batch.header, batch.threads);
   for (const ThreadInfo& info : batch.threads) {
     Thread& thread = host.threads[info.id];
-    const bool vetted = thread.info.name == info.name;
+    const bool vetted = thread.info.name == info.name && thread.info.tier == info.tier;
     thread.info = info;
-    if (!vetted) thread.info.name = WithoutData(info.name);  // An older collector does not.
+    if (!vetted) {  // An older collector does not.
+      thread.info.name = WithoutData(info.name);
+      thread.info.tier = NameWithoutPlainData(info.tier);
+    }
     thread.seen = std::max(thread.seen, batch.header.begin);
   }
   for (const ObjectInfo& info : batch.objects) {

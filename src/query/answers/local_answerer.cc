@@ -5,11 +5,21 @@
 #include "query/answers/answers.h"
 #include "query/answers/awaited.h"
 #include "query/answers/words.h"
+#include "trace/event/plain_data.h"
 #include "trace/protocol/admin.pb.h"
 
 namespace stitch {
 
-Page LocalAnswerer::Ask(const Question& question) {
+// Results are final, and may have names that an older collector should not have sent.
+Page LocalAnswerer::Ask(const Question& question) try {
+  Page page = Answer(question);
+  for (std::string* text : {&page.lines, &page.note}) *text = WithoutPlainData(std::move(*text));
+  return page;
+} catch (const NotFound& error) {
+  throw NotFound("{}", WithoutPlainData(error.what()));
+}
+
+Page LocalAnswerer::Answer(const Question& question) {
   static const std::map<std::string, Page (*)(Results&, const Question&, Nanos now)> answers = {
       {"why", AnswerWhy},           {"show", AnswerShow},       {"windows", AnswerWindows},
       {"heatmap", AnswerHeatmap},   {"audit", AnswerAudit},     {"extent", AnswerExtent},

@@ -33,6 +33,8 @@ class LocalAnswerer : public Answerer {
   Page Ask(const Question& question) override;
 
  private:
+  Page Answer(const Question& question);
+
   Results& results_;
   GetStatus status_;
   std::function<Nanos()> now_;

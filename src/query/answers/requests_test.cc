@@ -150,5 +150,25 @@ TEST(Restarts, AreCountedForAsLongAsFailuresGoOn) {
   EXPECT_EQ(finding.verdict.restarts.value_or(Restarts()).count, 8);
 }
 
+TEST_F(Joined, NoAnswerShowsTheDataThatAnOlderCollectorSentInNames) {
+  testing::HopBuilder builder("web", {1}, StartOf(kWindow));
+  Hop& hop = builder.Spend(Kind::kCpu, kMillisecond).hop();
+  hop.tier = "export-dupont@example.com";
+  hop.actors[0].unit = "export-4929173065528841.service";
+  hop.stacks = {"rule_4929173065528841\ndupont@example.com:1:11\n"};
+  hop.segments[0].stack = 0;
+  host.AddHop(builder);
+  Settle();
+  const Json listed = Lines({"requests"}).at(0);
+  std::string shown = listed.dump() + Json(Lines({"show", {{"id", listed["id"]}}})).dump();
+  try {
+    Lines({"requests", {{"tier", "export"}}});
+  } catch (const NotFound& error) {
+    shown += error.what();
+  }
+  EXPECT_THAT(shown, AllOf(HasSubstr("export-*.service"), HasSubstr("rule_*"), HasSubstr("nearest"),
+                           Not(HasSubstr("49291730")), Not(HasSubstr("dupont"))));
+}
+
 }  // namespace
 }  // namespace stitch

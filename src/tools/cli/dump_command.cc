@@ -6,6 +6,7 @@
 #include "trace/event/awaited.h"
 #include "trace/event/endpoint.h"
 #include "trace/event/names.h"
+#include "trace/event/plain_data.h"
 #include "trace/event/recording.h"
 #include "trace/event/socket_state.h"
 
@@ -56,9 +57,9 @@ Json Describe(const ThreadInfo& thread) {
           {"pid", thread.pid},
           {"traced", thread.traced},
           {"name", WithoutData(thread.name)},
-          {"tier", thread.tier},
+          {"tier", NameWithoutPlainData(thread.tier)},
           {"inner_pid", thread.inner_pid},
-          {"unit", thread.unit},
+          {"unit", NameWithoutPlainData(thread.unit)},
           {"task", thread.task}};
 }
 
@@ -77,6 +78,8 @@ Json Describe(const ObjectInfo& object, uint8_t version) {
                {"kind", kKinds[size_t(object.kind)]},
                {"key", fmt::format("{:#x}", object.key)},
                {"label", ShownLabel(object, version)}};
+  if (object.kind == ObjectKind::kStack || object.kind == ObjectKind::kFutex)
+    line["label"] = NameWithoutPlainData(object.label);
   if (object.kind == ObjectKind::kFutex) line["process"] = object.process;
   if (object.kind == ObjectKind::kTcp || object.kind == ObjectKind::kUnix)
     line["accepted"] = object.accepted;

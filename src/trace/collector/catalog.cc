@@ -47,7 +47,7 @@ void Catalog::Store(Entry<Info>& entry, Info info) {
 
 template <typename Info>
 void Catalog::Tell(Entry<Info>& entry, std::vector<Info>& definitions) {
-  if (std::exchange(entry.era, era_) != era_) definitions.push_back(entry.info);
+  if (std::exchange(entry.era, era_) != era_) definitions.push_back(gate_.Pass(entry.info));
   const size_t slot = entry.info.id % told_.size();
   if (!entry.on_ruled_port && slot != 0) told_[slot] = entry.info.id;
 }
@@ -79,8 +79,8 @@ void Catalog::Define(const thread_record& record) {
     const Cgroups& cgroups = cgroups_[record.cgroups].value;
     facts.cgroups = cgroups.paths;
     facts.unit = cgroups.unit;
-    if (names_units_) info.unit = cgroups.unit.name;
-    if (names_units_ && record.own_pid != record.pid) info.inner_pid = record.own_pid;
+    info.unit = cgroups.unit.name;
+    if (record.own_pid != record.pid) info.inner_pid = record.own_pid;
     info.tier = tiers_.TierOf(facts);
     tids_[{record.process, record.own_tid}] = {record.tid, epoch_};
   }

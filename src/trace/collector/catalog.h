@@ -9,6 +9,7 @@
 
 #include "trace/collector/bpf/records.h"
 #include "trace/collector/firewalls.h"
+#include "trace/collector/gate.h"
 #include "trace/collector/object_names.h"
 #include "trace/collector/thread_names.h"
 #include "trace/collector/tiers.h"
@@ -20,16 +21,13 @@ namespace stitch {
 // A cache: the kernel defines an id again in each epoch in which it is used.
 class Catalog {
  public:
-  // `salt` is the same for all collectors on a machine, and differs between machines. Without
-  // `names_units`, a thread's definition says nothing of its container or service. For
-  // `names_objects`, see ObjectNames.
-  Catalog(TierRules tiers, uint64_t salt, Firewalls firewalls = {}, bool names_units = true,
-          bool names_objects = false)
+  // `salt` is the same for all collectors on a machine, and differs between machines.
+  Catalog(TierRules tiers, uint64_t salt, Firewalls firewalls = {}, Gate gate = {})
       : tiers_(std::move(tiers)),
         salt_(salt),
         firewalls_(std::move(firewalls)),
-        names_units_(names_units),
-        object_names_(names_objects) {}
+        gate_(gate),
+        object_names_(gate.names_routes()) {}
 
   void UseSecret(const std::string& secret) { object_names_.UseSecret(secret); }
 
@@ -112,7 +110,7 @@ class Catalog {
   TierRules tiers_;
   uint64_t salt_;
   Firewalls firewalls_;
-  bool names_units_;
+  Gate gate_;
   ObjectNames object_names_;
   ThreadNames thread_names_;
   absl::flat_hash_map<Id, Entry<ThreadInfo>> threads_;

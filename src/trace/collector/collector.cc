@@ -83,8 +83,8 @@ Collector::Collector(const CollectorOptions& options)
       host_(HostName(options.host)),
       cgroup_(options.cgroup),
       catalog_(std::make_shared<Catalog>(TiersOf(options), BootSalt(),
-                                         Firewalls(options.firewalled), !options.kernel_only,
-                                         options.name_routes)),
+                                         Firewalls(options.firewalled),
+                                         Gate(options.kernel_only, options.name_routes))),
       watch_(options.command, options.pid),
       scope_(ChooseScope(options, watch_.pid())),
       probe_(LoadProbe(options, *catalog_)) {

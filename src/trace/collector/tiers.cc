@@ -47,7 +47,8 @@ bool TierRules::Matches(const Rule& rule, const ProcessFacts& process) {
     return !name.empty() && fnmatch(rule.pattern.c_str(), name.c_str(), 0) == 0;
   };
   if (rule.by == By::kProgram) return fits(process.program) || fits(process.command);
-  if (rule.by == By::kUnit) return fits(process.unit.name) || fits(process.unit.workload);
+  if (const Unit& unit = process.unit; rule.by == By::kUnit)
+    return fits(unit.name) || fits(unit.workload) || std::ranges::any_of(unit.aliases, fits);
   return std::ranges::any_of(process.cgroups, [&](const std::string& path) {
     return fnmatch(rule.pattern.c_str(), path.c_str(), FNM_LEADING_DIR) == 0;
   });

@@ -16,9 +16,11 @@ struct Unit {
   // "namespace/pod/container", a Docker container's name, a systemd unit, or else the last name in
   // a cgroup's path.
   std::string name;
-  // What all its replicas are called, if that is known: "namespace/container", Compose's
-  // "project/service", or a service's name.
+  // What all its replicas are called, if that is known: "namespace/container",
+  // "namespace/deployment/container", Compose's "project/service", or a service's name.
   std::string workload;
+  // What else a rule may call it. These may hold users' data, and stay on the host.
+  std::vector<std::string> aliases;
 };
 
 class UnitNames {
@@ -37,12 +39,15 @@ class UnitNames {
   };
 
   Unit Find(const std::vector<std::string>& cgroups);
+  Unit ServiceOf(const std::string& stem);
+  Unit NameService(const std::string& stem) const;
   Unit ContainerOf(const std::string& id);
   Unit FromKubelet(const std::string& id) const;
   Unit FromDocker(const std::string& id) const;
 
   std::filesystem::path root_;
   absl::flat_hash_map<std::string, Container> containers_;
+  absl::flat_hash_map<std::string, Unit> services_;
   std::vector<std::string> own_cgroups_;
 };
 

@@ -3,9 +3,11 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <array>
 
 #include "trace/collector/thread_names.h"
 #include "trace/event/names.h"
+#include "trace/event/plain_data.h"
 
 namespace stitch {
 
@@ -14,11 +16,32 @@ StackFrame FrameOf(std::string_view function, CodeSource source) {
   constexpr int kLongNumber = 6;
   if (function.empty() || std::ranges::any_of(function, absl::ascii_iscntrl)) return UnreadFrame();
   if (source == CodeSource::kMadeAtRunTime) return {WithCommonWords(function), false, true};
-  const bool numbered =
-      !std::ranges::search_n(function, kLongNumber, true, {}, absl::ascii_isdigit).empty();
-  return {numbered || function.find('@') != function.npos ? WithoutData(function)
-                                                          : std::string(function),
+  const bool has_data =
+      function.find('@') != function.npos || WithoutNumbers(function, kLongNumber) != function;
+  return {has_data ? WithoutData(function) : std::string(function),
           source == CodeSource::kApplication, true};
+}
+
+CodeSource SourceOfPython(std::string_view file) {
+  if (file.starts_with("<frozen ")) return CodeSource::kLibrary;
+  if (!file.ends_with(".py")) return CodeSource::kMadeAtRunTime;
+  const bool installed = std::ranges::any_of(
+      std::array{"/lib/python3", "/lib64/python3", "/site-packages/", "/dist-packages/"},
+      [&](const char* folder) { return file.find(folder) != file.npos; });
+  return installed ? CodeSource::kLibrary : CodeSource::kApplication;
+}
+
+CodeSource SourceOfScript(std::string_view url) {
+  if (url.starts_with("node:")) return CodeSource::kLibrary;
+  if (!url.starts_with('/') && !url.starts_with("file:")) return CodeSource::kMadeAtRunTime;
+  const std::string_view path = PathOfScript(url);
+  return path.find("/node_modules/") != path.npos || path.starts_with("/usr/share/nodejs/")
+             ? CodeSource::kLibrary
+             : CodeSource::kApplication;
+}
+
+std::string_view PathOfScript(std::string_view url) {
+  return url.substr(0, url.find_first_of("?#"));
 }
 
 }  // namespace stitch

@@ -15,6 +15,12 @@ enum class CodeSource : uint8_t {
 
 StackFrame FrameOf(std::string_view function, CodeSource source);
 
+// From the name that Python or V8 has for a function's file.
+CodeSource SourceOfPython(std::string_view file);
+CodeSource SourceOfScript(std::string_view url);
+// Of a script that is a file: its URL without a query.
+std::string_view PathOfScript(std::string_view url);
+
 // It may be the application's, so no caller is named in its place.
 inline StackFrame UnreadFrame() { return {"[unread function]", true}; }
 

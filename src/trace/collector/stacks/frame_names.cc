@@ -67,13 +67,6 @@ std::string BareName(std::string_view signature) {
   return name.substr(name.rfind(' ') + 1);
 }
 
-// A script is known by a URL, which may have a query, or be the source itself.
-std::string_view ScriptName(std::string_view place) {
-  if (place.starts_with(" data:")) return "data:";
-  place = place.substr(0, place.find_first_of("?#"));
-  return place.substr(place.rfind('/') + 1);
-}
-
 // A symbol can refer to its own earlier parts, so one of 300 bytes can stand for terabytes. Such a
 // one, like any that is not understood, gives nothing.
 std::string Demangled(const std::string& symbol) {
@@ -142,17 +135,19 @@ CompiledName NameOfCompiled(std::string_view entry) {
   // Python: "py::function:/path/file.py".
   if (entry.starts_with("py::")) {
     entry.remove_prefix(4);
-    return {std::string(entry.substr(0, entry.find(':'))),
-            !ContainsAny(entry, {"/lib/python", ":<frozen"})};
+    const std::string_view name = entry.substr(0, entry.find(':'));
+    return {std::string(name),
+            SourceOfPython(entry.substr(std::min(name.size() + 1, entry.size())))};
   }
-  // The JVM: "void com.shop.Cart.add(int)".
+  // The JVM: "void com.shop.Cart.add(int)". A hidden class has its address after its name.
   if (const size_t open = entry.find('('); entry.ends_with(')') && entry.find(':') == entry.npos) {
     entry = entry.substr(0, open);
     entry.remove_prefix(entry.rfind(' ') + 1);
-    return {std::string(entry),
-            entry.find('.') != entry.npos &&
-                !StartsWithAny(entry, {"java.", "javax.", "jakarta.", "jdk.", "sun.", "com.sun.",
-                                       "kotlin.", "scala."})};
+    const bool own = entry.find('.') != entry.npos &&
+                     !StartsWithAny(entry, {"java.", "javax.", "jakarta.", "jdk.", "sun.",
+                                            "com.sun.", "kotlin.", "scala."});
+    if (ContainsAny(entry, {"/0x", "+0x"})) return {std::string(entry), CodeSource::kMadeAtRunTime};
+    return {std::string(entry), own ? CodeSource::kApplication : CodeSource::kLibrary};
   }
   // V8: "JS:*function /path/file.js:3:1". Other entries, such as a regular expression's, may hold
   // data, so they keep only their kind.
@@ -162,8 +157,14 @@ CompiledName NameOfCompiled(std::string_view entry) {
   }
   entry.remove_prefix(std::min(entry.find_first_not_of(":*~^+", kind.size()), entry.size()));
   const std::string_view name = entry.substr(0, entry.find(' '));
-  return {std::string(name.empty() ? ScriptName(entry) : name),
-          !ContainsAny(entry, {" node:", "/node_modules/"})};
+  // A name may have blanks, as "get total" does.
+  const size_t place = std::min({entry.find(" /"), entry.find(" file:"), entry.find(" node:")});
+  const bool in_file = place != entry.npos && (!name.empty() || place == 0);
+  const CodeSource source =
+      in_file ? SourceOfScript(entry.substr(place + 1)) : CodeSource::kMadeAtRunTime;
+  if (!name.empty() || !in_file) return {std::string(name.empty() ? "eval" : name), source};
+  const std::string_view path = PathOfScript(entry.substr(1));
+  return {std::string(path.substr(path.rfind('/') + 1)), source};
 }
 
 bool IsInterpreter(std::string_view name) {

@@ -4,6 +4,7 @@
 #include <string>
 #include <string_view>
 
+#include "trace/collector/languages/frames.h"
 #include "trace/collector/runtimes/go_program.h"
 #include "trace/event/reason.h"
 
@@ -24,7 +25,7 @@ bool IsOwnGo(std::string_view function, std::string_view module);
 
 struct CompiledName {
   std::string name;
-  bool own = false;
+  CodeSource source = CodeSource::kLibrary;
 };
 // From an entry in the symbol map that a JVM, Node.js or Python publishes.
 CompiledName NameOfCompiled(std::string_view entry);

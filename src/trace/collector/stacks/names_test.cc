@@ -31,8 +31,9 @@ TEST(FrameNames, ASymbolThatDoublesWithEachTypeIsLeftAsItIs) {
 
 TEST(FrameNames, PublishedMapsTellTheApplicationFromItsLibraries) {
   const auto read = [](std::string_view entry) {
-    const auto [name, own] = NameOfCompiled(entry);
-    return (own ? "" : "~") + name;
+    const auto [name, source] = NameOfCompiled(entry);
+    const StackFrame frame = FrameOf(name, source);
+    return (frame.own ? "" : "~") + frame.name;
   };
   EXPECT_EQ(read("py::score:/srv/risk.py"), "score");
   EXPECT_EQ(read("py::loads:/usr/lib/python3.12/json/__init__.py"), "~loads");
@@ -42,7 +43,12 @@ TEST(FrameNames, PublishedMapsTellTheApplicationFromItsLibraries) {
   EXPECT_EQ(read("JS:~emit node:events:467:44"), "~emit");
   EXPECT_EQ(read("JS:* /srv/app.js:3:1"), "app.js:3:1");
   EXPECT_EQ(read("JS:* file:///srv/rule.mjs?key=a/4111:3:1"), "rule.mjs");
-  EXPECT_EQ(read("JS:* data:text/javascript,pay(4111):1:1"), "data:");
+  EXPECT_EQ(read("JS:* data:text/javascript,pay(4111):1:1"), "~*");
+  EXPECT_EQ(read("JS:* templates/marguerite:1:11"), "~*");
+  EXPECT_EQ(read("JS:*renderMarguerite evalmachine.<anonymous>:1:11"), "~*");
+  EXPECT_EQ(read("JS:*rule_4111111111111111 /srv/rules.js:1:11"), "rule_*");
+  EXPECT_EQ(read("JS:*get total /srv/app.js:3:1"), "get");
+  EXPECT_EQ(read("py::render_marguerite:<template>"), "~render_*");
   EXPECT_EQ(read("RegExp:4111111111111111"), "~RegExp");
   EXPECT_EQ(read("RegExp.> src: '4111111111111111' flags: ''"), "~RegExp.>");
 }

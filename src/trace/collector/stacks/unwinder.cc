@@ -24,8 +24,8 @@ StackFrame InterpretedFrame() { return {"[interpreted code]", true}; }
 StackFrame FrameOfCompiled(std::string_view entry) {
   if (entry.empty()) return {"[compiled code with no symbol map]", true};
   if (IsInterpreter(entry)) return InterpretedFrame();
-  auto [name, own] = NameOfCompiled(entry);
-  return {std::move(name), own, true};
+  const auto [name, source] = NameOfCompiled(entry);
+  return FrameOf(name, source);
 }
 
 void AddFrames(const CodeSite& site, std::string_view path, std::vector<StackFrame>& frames) {

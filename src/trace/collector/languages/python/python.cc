@@ -33,15 +33,6 @@ uint32_t MinorOf(const ElfImage& file) {
   return version.size() >= 4 && version[3] == 3 ? static_cast<uint8_t>(version[2]) : 0;
 }
 
-CodeSource SourceOf(const std::string& file) {
-  if (file.starts_with("<frozen ")) return CodeSource::kLibrary;
-  if (!file.ends_with(".py")) return CodeSource::kMadeAtRunTime;
-  const bool installed = std::ranges::any_of(
-      std::array{"/lib/python3", "/lib64/python3", "/site-packages/", "/dist-packages/"},
-      [&](const char* folder) { return absl::StrContains(file, folder); });
-  return installed ? CodeSource::kLibrary : CodeSource::kApplication;
-}
-
 bool RunsBytecode(const StackFrame& frame) {
   return frame.name == "_PyEval_EvalFrameDefault" || frame.name.starts_with("_TAIL_CALL_");
 }
@@ -137,7 +128,7 @@ class PythonReader : public RuntimeReader {
     // A lambda or a comprehension counts as the function that it is written in.
     name.resize(std::min(name.find(".<locals>.<"), name.size()));
     if (name == "<module>" && file.ends_with(".py")) name = file.substr(file.rfind('/') + 1);
-    return FrameOf(name, SourceOf(file));
+    return FrameOf(name, SourceOfPython(file));
   }
 
   ProcessMemory memory_;

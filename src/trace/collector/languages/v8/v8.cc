@@ -66,12 +66,11 @@ class V8Reader : public RuntimeReader {
     const std::optional<std::string> url = heap_.FileOf(function);
     if (!url || url->starts_with("node:"))
       return anonymous ? StackFrame{"[Node.js]"} : FrameOf(name, CodeSource::kLibrary);
-    if (!url->starts_with('/') && !url->starts_with("file:"))
-      return FrameOf(anonymous ? "eval" : name, CodeSource::kMadeAtRunTime);
-    const std::string path = url->substr(0, url->find_first_of("?#"));
+    const CodeSource source = SourceOfScript(*url);
+    if (source == CodeSource::kMadeAtRunTime) return FrameOf(anonymous ? "eval" : name, source);
+    const std::string_view path = PathOfScript(*url);
     if (anonymous) name = path.substr(path.rfind('/') + 1);
-    if (absl::StrContains(path, "/node_modules/") || path.starts_with("/usr/share/nodejs/"))
-      return FrameOf(name, CodeSource::kLibrary);
+    if (source == CodeSource::kLibrary) return FrameOf(name, source);
     if (const int64_t line = anonymous ? heap_.LineOf(function) : 0)
       name += fmt::format(":{}", line);
     if (const std::string around = anonymous ? heap_.NameAround(function) : ""; !around.empty())
