@@ -37,6 +37,7 @@ def workload(tmp_path_factory):
 def cgroup():
     """Makes a cgroup in a v1 hierarchy with that mount option, or for "cgroup2" in v2."""
     made = []
+    letters = str(os.getpid()).translate(str.maketrans("0123456789", "ghijklmnop"))  # No data.
 
     def make(option, name="a"):
         mounts = [line.split() for line in Path("/proc/mounts").read_text().splitlines()]
@@ -45,7 +46,7 @@ def cgroup():
         ]
         if not roots:
             pytest.skip(f"this machine has no {option} hierarchy")
-        made.append(Path(roots[0], f"stitch-test-{os.getpid()}-{name}"))
+        made.append(Path(roots[0], f"stitch-test-{letters}-{name}"))
         made[-1].mkdir()
         return made[-1]
 

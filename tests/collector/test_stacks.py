@@ -233,7 +233,7 @@ def test_a_process_has_its_unit_its_inner_pid_and_the_name_that_it_was_run_by(
     (tmp_path / "server").symlink_to("check-files")
     unit = cgroup("cgroup2", "x" * 40 + ".service")
     script = f"echo $$ > {unit}/cgroup.procs; exec unshare --pid --fork {tmp_path}/server"
-    trace = record("--", "sh", "-c", script).finish()
+    trace = record("--tier-by-program", "--", "sh", "-c", script).finish()
     servers = [thread for thread in trace.threads if thread["tier"] == "server"]
     assert {(thread["unit"], thread["inner_pid"]) for thread in servers} == {(unit.name, 1)}
 

@@ -168,9 +168,9 @@ class Writer {
 class Preamble {
  public:
   bool EndsWith(const Token& token) {
-    constexpr std::array<std::string_view, 3> kWords = {"set", "statement", "for"};
+    constexpr std::array kWords = {"set", "statement", "for"};
     if (words_ >= kWords.size()) return false;
-    if (absl::EqualsIgnoreCase({token.text.data(), token.text.size()}, kWords[words_].data()))
+    if (absl::EqualsIgnoreCase({token.text.data(), token.text.size()}, kWords[words_]))
       return ++words_ == kWords.size();
     if (words_ + 1 < kWords.size()) words_ = kWords.size();
     return false;
@@ -248,8 +248,8 @@ Statement ShapeOf(std::string_view sql, Dialect dialect, bool whole) {
   using State = Reading::State;
   const bool mysql = dialect == Dialect::kMysql;
   Reading usual = Read(sql, dialect, mysql ? Escapes::kEverywhere : Escapes::kNowhere, whole);
-  if (!usual.setting_matters)
-    return usual.state == State::kSound ? std::move(usual.statement) : kUnreadable;
+  if (!usual.setting_matters && usual.state == State::kSound) return std::move(usual.statement);
+  if (!usual.setting_matters) return kUnreadable;
   const std::array readings = {std::move(usual),
                                Read(sql, dialect, Escapes::kInSingleQuotes, whole),
                                Read(sql, dialect, Escapes::kNowhere, whole)};

@@ -1,6 +1,7 @@
 #include "trace/collector/statements/shape.h"
 
 #include <absl/strings/str_replace.h>
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -102,8 +103,7 @@ TEST(Shape, AListOfCastsOrCallsIsTheSameAtAnyLength) {
                                  "date '2020-01-02'", "('a'::uuid, 2)", "'{a}'::text[]"}) {
     std::string items = item;
     const auto shapes = [&] {
-      return Postgres("select 1 from t where a in (" + items + ") or b = any(array[" + items +
-                      "])");
+      return Postgres(fmt::format("select 1 where a in ({0}) or b = any(array[{0}])", items));
     };
     const std::string of_one = shapes();
     for (int count = 0; count < 5; ++count) {
