@@ -1,6 +1,7 @@
-"""The upgrade from the last release, under load, with its collectors still sending."""
+"""The upgrade from the last release under load, with the stitchers or the collectors first."""
 
 import json
+import os
 import signal
 import subprocess
 import tarfile
@@ -19,7 +20,7 @@ from lab.rig.programs import STITCH, output
 from lab.rig.waiting import wait_until
 from tests.test_stored_formats import ARCHIVES, assert_holds
 
-RELEASE = "981d946c"  # 0.3.0
+RELEASE = os.environ.get("FROM", "d043e59c")  # 0.4.0. 0.3.0 is 981d946c.
 # One tier on one host. With a second port it calls that for each request.
 SERVER = """
 import socket, sys
@@ -165,3 +166,32 @@ def test_nothing_is_lost_and_old_results_read_as_before(
         for program in STITCH, released:
             assert_holds([ask(program, cluster, *question) for question in questions], stored)
             assert_holds(ask(program, cluster, "show", example), shown)
+
+
+def test_a_collector_that_is_upgraded_first_loses_nothing(
+    released, tracing_works, tmp_path, monkeypatch
+):
+    with ExitStack() as stack:
+        monkeypatch.setattr("lab.rig.cluster.STITCH", released)
+        cluster = stack.enter_context(Cluster(tmp_path / "cluster", nodes=1))
+        monkeypatch.undo()
+        port = free_port()
+        server = ["/usr/bin/python3", "-c", SERVER, port]
+        collector = start_traced(stack, server, STITCH, cluster, "front")[1]
+        client = stack.enter_context(running(["/usr/bin/python3", "-c", CLIENT, port], **PIPES))
+
+        def has_answered():
+            taken = any(
+                host["acknowledged"] for host in ask(released, cluster, "status")[0]["hosts"]
+            )
+            return taken or "cannot go on" in (cluster.data / "front.log").read_text()
+
+        wait_until(has_answered, "the old stitcher to take or refuse a batch")
+        upgrade(cluster.nodes[0])
+        await_final(cluster, time.time_ns())
+        asked = int(client.communicate()[0])
+        collector.terminate()
+        assert collector.wait(60) == 0
+        audit = cluster.settle()
+        assert audit["balanced"] and not any(audit["lost"].values())
+        assert len(cluster.lines("requests", "--entry=front")) == asked

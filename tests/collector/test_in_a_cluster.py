@@ -228,3 +228,21 @@ def test_a_second_collector_of_a_daemon_exits_and_holds_up_no_window(stack, tmp_
     assert "already traces" in (cluster.data / "second.log").read_text()
     exited = time.time_ns()
     wait_until(lambda: cluster.json("status")["final_before_ns"] > exited, "the seal")
+
+
+def test_a_refused_collector_finishes_the_stream_in_its_spool(stack, tmp_path, cgroup):
+    cluster = stack.enter_context(Cluster(tmp_path / "cluster", nodes=1))
+    scope = "--cgroup", cgroup("pids")
+    collect(stack, cluster, "first", *scope)
+    wait_until(lambda: cluster.json("status")["hosts"], "the first collector")
+    cluster.nodes[0].kill()
+    killed = collect(stack, cluster, "second", *scope)
+    wait_until(lambda: list(cluster.data.glob("second/*.batches")), "a spool")
+    killed.kill()
+    killed.wait()
+    refused = collect(stack, cluster, "second", *scope)
+    cluster.nodes[0].start()
+    assert refused.wait(60) == 1
+    assert not list(cluster.data.glob("second/*.batches"))
+    exited = time.time_ns()
+    wait_until(lambda: (cluster.json("status")["final_before_ns"] or 0) > exited, "the seal")

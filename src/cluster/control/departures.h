@@ -1,6 +1,6 @@
 // The high marks of streams that have left the roster, which tell a retry from a new batch.
 //
-// Only the latest are kept. The state records the time up to which some were deleted, and a stream
+// Only the latest are kept. The state records the time up to which some were deleted, and a replay
 // that the cluster does not know may bring no batch from before then: so none can count twice.
 #pragma once
 

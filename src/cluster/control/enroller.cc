@@ -120,15 +120,17 @@ class Admission {
     return request.has_origin() && !Inherits(request, stream.stream());
   }
 
-  // A running collector's tenure that has the events of some process of the caller's, or null.
+  // The tenure of the oldest running collector that has the events of some process of the caller's.
   const pb::Tenure* Rival(const pb::OpenRequest& request) {
+    const pb::Tenure* rival = nullptr;
     for (const pb::Tenure* other : by_boot_[request.origin().boot()]) {
       if (other->ending() == pb::NOT_ENDED && Overlaps(request, *other) &&
-          RunsBeside(request, *other)) {
-        return other;
+          RunsBeside(request, *other) &&
+          (!rival || other->origin().started() < rival->origin().started())) {
+        rival = other;
       }
     }
-    return nullptr;
+    return rival;
   }
 
   // Gives a live collector's new tenure its place behind those of the collectors before it.
@@ -216,6 +218,7 @@ class Admission {
                         "of some of these processes, and their requests would count twice",
                         rival->host()));
         refusal.set_duplicate(true);
+        refusal.set_duplicate_from(rival->origin().started());
         return refusal;
       }
     }

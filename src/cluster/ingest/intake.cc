@@ -161,7 +161,10 @@ Reply::Status Intake::TakeOne(const Bytes& batch) {
       header.first_event != tail.next_event()) {
     throw Error("its events are numbered from {}, not {}", header.first_event, tail.next_event());
   }
-  if (tail.progress() == 0 && !tenure_.unsent() &&
+  // A spool has only what its collector has not seen acknowledged. A replay may send anything
+  // again.
+  const bool spooled = tenure_.has_origin() || tenure_.opened_by_heir();
+  if (tail.progress() == 0 && !tenure_.unsent() && !spooled &&
       ClusterTimeOf(header) <= context_.control.state().forgotten_by() &&
       context_.control.state().forgotten_by() != 0) {
     throw Error("it is so old that the cluster no longer knows whether it has counted it");

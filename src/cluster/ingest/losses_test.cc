@@ -71,7 +71,7 @@ class Losses : public ::testing::TestWithParam<uint64_t> {
     EXPECT_TRUE(rig_.world.RunUntil([&] { return running.closed && running.shipper.drained(); },
                                     200 * kSecond));
     made_ += running.next.first_event;
-    EXPECT_TRUE(HasOnlyReceipts(host.disk()));
+    EXPECT_TRUE(has_gone_over_ || HasOnlyReceipts(host.disk()));
   }
   // Runs a successor if need be, and closes it.
   void Conclude() {
@@ -132,6 +132,12 @@ class Losses : public ::testing::TestWithParam<uint64_t> {
       rig_.node(i).Restart();
     }
   }
+  void Rebuild() {
+    Backup empty;
+    for (int i = 0; i < rig_.nodes(); ++i) empty.disks.emplace_back(rig_.world);
+    Restore(empty);
+    has_gone_over_ = true;
+  }
   size_t TenuresOf(StreamId stream) const {
     return std::ranges::count(rig_.tenures, stream,
                               [](const auto& t) { return t.second.stream(); });
@@ -151,6 +157,7 @@ class Losses : public ::testing::TestWithParam<uint64_t> {
   std::optional<Nanos> booted_;
   uint64_t scope_ = 1;
   std::vector<uint64_t> also_running_;
+  bool has_gone_over_ = false;  // So the spool may keep batches for the cluster that it left.
   uint64_t runs_ = 0;
   uint64_t made_ = 0;
   pb::ClusterStatus status_;
@@ -607,6 +614,82 @@ TEST_P(Losses, TheSpoolOfASecondCollectorAddsNothingToTheFirstOnesWindows) {
   EXPECT_EQ(rig_.tenures.size(), 3);
 }
 
+TEST_P(Losses, ARefusedCollectorFinishesTheStreamsThatItFound) {
+  sim::Machine& first = rig_.world.AddMachine("first");
+  Start(first);
+  also_running_ = {runs_};
+  rig_.world.RunFor(2 * kSecond);
+  CutOff();
+  Start(host_);
+  rig_.world.RunFor(3 * kSecond);
+  host_.Kill();
+  const Shipper& refused = Start(host_).shipper;
+  rig_.world.blocked.clear();
+  ASSERT_TRUE(rig_.world.RunUntil([&] { return refused.drained(); }, 8 * kSecond));
+  EXPECT_TRUE(refused.failure());
+  host_.Kill();
+  rig_.world.RunFor(5 * kSecond);
+  EXPECT_GT(StartOf(rig_.sealed_before()), Now() - 3 * kSecond);
+}
+
+// With every other seed the cluster had known it, and has given it up.
+TEST_P(Losses, ACollectorThatALaterOneHasOustedDeliversWhatItHadAlone) {
+  RunCutOff(kLimit + 5 * kSecond);
+  const uint64_t alone = producer().next.first_event;
+  also_running_ = {runs_, runs_ + 1};
+  sim::Machine& later = rig_.world.AddMachine("later");
+  Start(later);
+  rig_.world.RunFor(3 * kSecond);
+  rig_.world.blocked.clear();
+  ASSERT_TRUE(rig_.world.RunUntil([&] { return producer().shipper.drained(); }, 8 * kSecond));
+  EXPECT_TRUE(producer().shipper.failure());
+  EXPECT_TRUE(HasOnlyReceipts(host_.disk()));
+  host_.Kill();
+  Close(later);
+  Conclude();
+  EXPECT_NEAR(status_.acknowledged(), made_ + alone, Producer::kEvents);
+  EXPECT_THAT(status_.lost(), ::testing::Each(0));
+}
+
+// The seed says whether the collector restarts under the other cluster, and whether it is away
+// then.
+TEST_P(Losses, WhatWaitedForAClusterIsStillThereAfterAnotherHasHadItsPlace) {
+  const StreamId stream = Start(host_).stream;
+  rig_.world.RunFor(3 * kSecond);
+  CutOff();
+  rig_.world.RunFor(10 * kSecond);
+  const uint64_t waited = producer().next.first_event;
+  const Backup ours = BackUp();
+  Rebuild();
+  rig_.world.blocked.clear();
+  rig_.world.RunFor(10 * kSecond);
+  ASSERT_GT(producer().shipper.counts().acknowledged, waited);
+  if (GetParam() % 2 == 1) host_.Restart();
+  rig_.world.RunFor(10 * kSecond);
+  if (GetParam() >= 2) Stop();
+  Restore(ours);
+  Conclude();
+  EXPECT_GE(status_.acknowledged() - status_.lost(kCopiesLost), waited);
+  const auto first = std::ranges::find(status_.hosts(), stream, &pb::ClusterStatus::Host::stream);
+  ASSERT_NE(first, status_.hosts().end());
+  EXPECT_GE(first->acknowledged(), waited);
+  EXPECT_EQ(Lost(Loss::kSpoolDamaged), 0);
+}
+
+TEST_P(Losses, WhatWaitedForAClusterThatIsGoneMakesRoomForNewBatches) {
+  Start(host_, 256 << 10);
+  rig_.world.RunFor(3 * kSecond);
+  CutOff();
+  rig_.world.RunFor(20 * kSecond);
+  Rebuild();
+  rig_.world.blocked.clear();
+  rig_.world.RunFor(10 * kSecond);
+  const std::string kept = BatchFiles().at(0);
+  CutOff();
+  ASSERT_TRUE(rig_.world.RunUntil([&] { return BatchFiles().at(0) != kept; }, 300 * kSecond));
+  EXPECT_EQ(producer().shipper.counts().lost, 0);
+}
+
 TEST(Opens, ThatWaitForTheMetaStoreComeBeforeTheSealOfThatTime) {
   for (uint64_t seed = 0; seed < 6; ++seed) {
     // With so many nodes the first one seals, as in a real cluster.
@@ -835,6 +918,24 @@ TEST(ForgottenMarks, DoNotShutOutAnOldStreamThatWasNeverSent) {
   for (int i = 0; i < rig.nodes(); ++i) rig.world.blocked.emplace("host", rig.node(i).address());
   const Producer& producer = Producer::Start(host, {.cluster = {"node0", "node1", "node2"}});
   ASSERT_TRUE(rig.world.RunUntil([&] { return rig.state().forgotten_by() > 0; }, 30 * kSecond));
+  const uint64_t made = producer.next.first_event;
+  rig.world.blocked.clear();
+  rig.world.RunFor(10 * kSecond);
+  EXPECT_EQ(producer.shipper.counts().lost, 0);
+  EXPECT_GT(producer.shipper.counts().acknowledged, made);
+}
+
+TEST(ForgottenMarks, DoNotShutOutTheSpoolOfAHostThatReturns) {
+  Rig rig(
+      {.hosts = 1, .seconds = 20, .node = {.silence_limit = 3 * kSecond, .kept_departures = 0}});
+  const Producer& producer = Producer::Start(
+      rig.world.AddMachine("host"),
+      {.cluster = {"node0", "node1", "node2"},
+       .introduce = [](pb::OpenRequest& request) { request.mutable_origin()->set_boot(1); }});
+  rig.world.RunFor(3 * kSecond);
+  for (int i = 0; i < rig.nodes(); ++i) rig.world.blocked.emplace("host", rig.node(i).address());
+  rig.world.RunFor(30 * kSecond);
+  ASSERT_GT(rig.state().forgotten_by(), sim::kEpoch + 10 * kSecond);
   const uint64_t made = producer.next.first_event;
   rig.world.blocked.clear();
   rig.world.RunFor(10 * kSecond);

@@ -17,7 +17,7 @@ constexpr int kAddressesNoted = 8;
 }  // namespace
 
 Allegiance::Allegiance(Loop& loop, Network& network, const std::vector<std::string>& seeds,
-                       Task went_over)
+                       std::function<void(ClusterId)> went_over)
     : loop_(loop),
       network_(network),
       seeds_(seeds.begin(), seeds.end()),
@@ -127,11 +127,12 @@ void Allegiance::Conclude(const Roll& roll) {
     usurped_since_ = loop_.Steady();
   }
   if (best != roll.end() && best->first != cluster_ && Succeeds(best->second, roll)) {
-    const bool first = cluster_ == 0;
+    const ClusterId from = cluster_;
+    const bool first = from == 0;
     if (!first) Log("going over to the cluster at {}", *best->second.addresses.begin());
     Join(best->first, best->second);
     tentative_ = (first || hasty_) && !HasMostSeeds(best->second);
-    if (!first) went_over_();
+    if (!first) went_over_(from);
   } else if (const auto ours = roll.find(cluster_); ours != roll.end()) {
     if (!misdirected_) {
       addresses_ = ours->second.addresses;

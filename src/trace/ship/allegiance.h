@@ -1,6 +1,6 @@
 // A collector's network, which keeps it to one cluster when another answers at a known address.
 //
-// What a stranger acknowledges is lost to our cluster, while waiting in the spool loses nothing. So
+// What is made for a stranger is lost to our cluster, while waiting in the spool loses nothing. So
 // a collector goes over only to what looks like a successor: see docs/collector.md.
 #pragma once
 
@@ -23,7 +23,8 @@ class Allegiance final : public Network {
   static constexpr Nanos kPatience = 60 * kSecond;
 
   Allegiance(
-      Loop& loop, Network& network, const std::vector<std::string>& seeds, Task went_over = [] {});
+      Loop& loop, Network& network, const std::vector<std::string>& seeds,
+      std::function<void(ClusterId from)> went_over = [](ClusterId) {});
 
   // Starts out with the cluster of an earlier process. If that still runs while the seeds name
   // another elsewhere, `misdirected` is told so, in words for a user.
@@ -65,7 +66,7 @@ class Allegiance final : public Network {
   Loop& loop_;
   Network& network_;
   const std::set<std::string> seeds_;
-  const Task went_over_;
+  const std::function<void(ClusterId from)> went_over_;
   ClusterNetwork stamped_;
   ClusterId cluster_ = 0;
   std::set<std::string> addresses_;  // At which our cluster has answered.

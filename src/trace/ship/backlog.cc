@@ -36,13 +36,15 @@ void Backlog::Add(QueuedBatch batch, Nanos now) {
 
 void Backlog::Acknowledge(uint64_t sequence) {
   next_sequence_ = std::max(next_sequence_, sequence);
+  if (next_sequence_ >= passed_over_.first)
+    next_sequence_ = std::max(next_sequence_, std::exchange(passed_over_, {}).second);
   for (; !spent_.empty() && spent_.front().segment.end <= next_sequence_; spent_.pop_front()) {
     acknowledged_ = spent_.front().extent;
-    spool_->Remove(spent_.front().segment);
+    Release(spent_.front());
   }
   for (; !files_.empty() && files_.front().segment.end <= next_sequence_; files_.pop_front()) {
     acknowledged_ = files_.front().extent;
-    spool_->Remove(files_.front().segment);
+    Release(files_.front());
     loaded_.reset();
   }
   while (loaded_ && !loaded_->empty() && loaded_->front().header.sequence < next_sequence_) {
@@ -60,10 +62,30 @@ void Backlog::Acknowledge(uint64_t sequence) {
 }
 
 void Backlog::Clear() {
-  for (const File& file : std::exchange(spent_, {})) spool_->Remove(file.segment);
-  for (const File& file : std::exchange(files_, {})) spool_->Remove(file.segment);
+  for (const File& file : std::exchange(spent_, {})) Release(file);
+  for (const File& file : std::exchange(files_, {})) Release(file);
   loaded_.reset();
   while (!fresh_.empty()) PopFresh();
+}
+
+void Backlog::Release(const File& file) {
+  file.segment.first < keep_before_ ? kept_.push_back(file) : spool_->Remove(file.segment);
+}
+
+void Backlog::KeepBefore(uint64_t sequence) {
+  keep_before_ = sequence;
+  for (const File& file : std::exchange(kept_, {})) Release(file);
+}
+
+void Backlog::Rewind() {
+  passed_over_ = {kept_.back().segment.end, next_sequence_};
+  next_sequence_ = kept_.front().segment.first;
+  for (auto* earlier : {&spent_, &kept_}) {
+    files_.insert(files_.begin(), earlier->begin(), earlier->end());
+    earlier->clear();
+  }
+  loaded_.reset();
+  acknowledged_ = {};
 }
 
 uint64_t Backlog::size() const {

@@ -19,8 +19,13 @@ class Backlog {
   void Add(QueuedBatch batch, Nanos now);
   // Drops the batches before `sequence`, and those added later too.
   void Acknowledge(uint64_t sequence);
-  // Drops everything.
+  // Drops everything that waits.
   void Clear();
+  // The files of the batches before `sequence` stay on disk when those are dropped. 0 deletes them.
+  void KeepBefore(uint64_t sequence);
+  // Makes what was kept wait again. The batches that were dropped behind it are passed over.
+  void Rewind();
+  bool keeps() const { return !kept_.empty(); }
   // Starts to write what is in memory, if any of it came before `before`.
   void Spill(Nanos before);
 
@@ -53,6 +58,7 @@ class Backlog {
 
   static Extent Through(const QueuedBatch& batch);
   void PopFresh();
+  void Release(const File& file);
   void Spilled(const SpoolSegment& segment, Extent extent);
   void Load();
 
@@ -63,6 +69,9 @@ class Backlog {
   // later process finds the damage too.
   std::deque<File> spent_;
   std::deque<File> files_;
+  std::deque<File> kept_;
+  uint64_t keep_before_ = 0;
+  std::pair<uint64_t, uint64_t> passed_over_;      // Sequence numbers, from and before.
   std::optional<std::deque<QueuedBatch>> loaded_;  // What is left of the first file.
   std::deque<QueuedBatch> fresh_;
   std::deque<Nanos> arrivals_;  // Of `fresh_`.

@@ -52,8 +52,8 @@ class Sender::Impl {
   ~Impl() { loop_->Stop(); }
 
   // Runs `attempt` on the loop, now and after each change, until it returns true.
-  void Until(const std::function<bool()>& attempt) {
-    Waiter waiter{attempt};
+  void Until(const std::function<bool()>& attempt, bool draining = false) {
+    Waiter waiter{attempt, draining && live_};
     std::future<void> done = waiter.done.get_future();
     loop_->Post([&] {
       if (!Settle(waiter)) waiters_.push_back(&waiter);
@@ -72,15 +72,14 @@ class Sender::Impl {
  private:
   struct Waiter {
     const std::function<bool()>& attempt;
+    const bool ignores_failure;
     std::promise<void> done;
   };
 
   bool Settle(Waiter& waiter) {
     std::exception_ptr failure;
     try {
-      // A duplicate's batches must be out of the spool first, or the next collector sends them.
-      if (shipper_->failure() && live_ && !shipper_->spool_idle()) return false;
-      if (shipper_->failure()) throw Error("{}", *shipper_->failure());
+      if (shipper_->failure() && !waiter.ignores_failure) throw Error("{}", *shipper_->failure());
       if (!live_ && !shipper_->ever_answered() && !last_trouble_.empty() &&
           SteadyClock() - started_ > kFirstContactLimit) {
         throw Error("cannot reach the cluster: {}", last_trouble_);
@@ -194,18 +193,21 @@ bool Sender::Drain(Nanos patience) {
   bool drained = false;
   uint64_t progress = 0;
   Nanos since = SteadyClock();
-  impl_->Until([&] {
+  const auto until = [&](const std::function<bool()>& attempt) { impl_->Until(attempt, true); };
+  until([&] {
     if (shipper.progress() != progress) since = SteadyClock();
     progress = shipper.progress();
     drained = shipper.drained();
-    return drained || SteadyClock() - since > patience;
+    return drained || shipper.misdirected() || SteadyClock() - since > patience;
   });
-  if (drained) return true;
-  impl_->loop().Await([&] { shipper.DipIntoReserve(); });
-  impl_->Until([&] { return shipper.spool_idle(); });
-  impl_->loop().Await([&] { shipper.Flush(); });
-  impl_->Until([&] { return shipper.spool_idle(); });
-  return false;
+  if (!drained) {
+    impl_->loop().Await([&] { shipper.DipIntoReserve(); });
+    until([&] { return shipper.spool_idle(); });
+    impl_->loop().Await([&] { shipper.Flush(); });
+    until([&] { return shipper.spool_idle(); });
+  }
+  impl_->Until([] { return true; });  // Throws if it has failed.
+  return drained;
 }
 
 ShipCounts Sender::counts() const {

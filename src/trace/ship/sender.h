@@ -66,7 +66,8 @@ class Sender {
   bool Offer(std::string batch, const std::function<void()>& define_again = [] {});
 
   // Waits until all is acknowledged, and returns true; or until nothing has been for `patience`,
-  // and returns false with the rest in the spool.
+  // and returns false with the rest in the spool. A live Sender does so even after a failure, since
+  // a stream that it leaves open holds up final results, and throws only then.
   bool Drain(Nanos patience);
 
   ShipCounts counts() const;

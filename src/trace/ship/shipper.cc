@@ -25,10 +25,7 @@ Shipper::Shipper(Loop& loop, Network& network, Disk* spool, Options options)
     : loop_(loop),
       options_(std::move(options)),
       any_cluster_(network),
-      network_(loop, network, options_.cluster,
-               [this] {
-                 if (spool_) spool_->NoteAgain();
-               }),
+      network_(loop, network, options_.cluster, std::bind_front(&Shipper::GoOver, this)),
       directory_(loop, network_, options_.cluster,
                  {[this](const std::string& address) {
                     if (clock_) clock_->NoteSilence();
@@ -45,7 +42,7 @@ Shipper::Shipper(Loop& loop, Network& network, Disk* spool, Options options)
     return options_.live && !failure_ && std::ranges::none_of(uplinks_, &Uplink::enrolled);
   };
   context_.cluster = [this] { return network_.home().cluster(); };
-  context_.broken = [this](StreamId stream, const std::string& why) {
+  context_.refused = [this](StreamId stream, const std::string& why) {
     Refused(fmt::format("stream {:016x} cannot go on: {}", stream, why));
   };
   context_.started = [this] {
@@ -58,10 +55,14 @@ Shipper::Shipper(Loop& loop, Network& network, Disk* spool, Options options)
   if (spool != nullptr) {
     context_.spool =
         &spool_.emplace(loop, *spool, options_.spool_bytes / 4, [this] { return network_.home(); });
-    network_.Recall(spool_->former_home(), std::bind_front(&Shipper::GiveUp, this));
+    network_.Recall(spool_->former_home(), [this](const std::string& why) {
+      misdirected_ = true;
+      GiveUp(why, INT64_MAX);
+    });
     for (const auto& [stream, leftover] : spool_->TakeLeftovers()) {
       inherited_.emplace_back(context_, stream, leftover);
     }
+    if (const ClusterId former = spool_->former_home().cluster()) GoOver(former);
   }
   if (options_.live || !inherited_.empty()) {
     clock_.emplace(loop, network_, directory_, [this] { SettleEarlyOffsets(); }, origin_.boot());
@@ -96,6 +97,10 @@ bool Shipper::Offer(QueuedBatch batch) {
     first.sequence = 0;
     source.numbering.Restart(first.stream, batch.header);
     source.uplink = &StartUplink(first);
+  }
+  if (!HasRoom(batch)) {
+    for (auto* uplinks : {&uplinks_, &inherited_})
+      std::ranges::for_each(*uplinks, &Uplink::CancelDebt);
   }
   // A new stream needs the definitions again, and only a drop makes the caller send them.
   if ((broken && !batch.header.last) || !HasRoom(batch)) {
@@ -252,20 +257,33 @@ void Shipper::Show(std::vector<pb::Receipt> receipts) {
 void Shipper::Introduce(pb::OpenRequest& request) const {
   options_.introduce(request);
   // A cluster that was restored may have one that is delivered as open, and must not wait for it.
-  for (const Uplink& uplink : inherited_) {
-    if (!uplink.delivered()) request.add_inherited(uplink.stream());
+  for (const auto* uplinks : {&uplinks_, &inherited_}) {
+    for (const Uplink& uplink : *uplinks) {
+      if (uplink.inherited() && !uplink.delivered()) request.add_inherited(uplink.stream());
+    }
   }
 }
 
 void Shipper::OpenRefused(const pb::OpenReply& reply) {
   was_refused_ = true;
   if (!reply.duplicate()) return Refused(reply.error());
-  GiveUp(reply.error());
+  GiveUp(reply.error(), reply.duplicate_from());
 }
 
-void Shipper::GiveUp(const std::string& why) {
+void Shipper::GoOver(ClusterId from) {
+  if (!spool_) return;
+  for (auto* uplinks : {&uplinks_, &inherited_}) {
+    for (Uplink& uplink : *uplinks) uplink.GoOver(from);
+  }
+  if (from != context_.cluster()) spool_->NoteAgain();
+}
+
+void Shipper::GiveUp(const std::string& why, Nanos duplicate_from) {
   failure_ = why;
-  for (Uplink& uplink : uplinks_) uplink.Finish();
+  for (Uplink& uplink : uplinks_) {
+    origin_.started() < duplicate_from ? uplink.Bequeath(duplicate_from) : uplink.Finish();
+  }
+  options_.changed();
 }
 
 void Shipper::Refused(const std::string& error) {

@@ -74,8 +74,9 @@ class Shipper {
   uint64_t progress() const;
   ShipCounts counts() const;
   // Why a stream cannot be delivered. A live one fails only if it would duplicate another, or
-  // its spool is of another cluster.
+  // its spool is of another cluster. In the first case, what it holds is still delivered.
   const std::optional<std::string>& failure() const { return failure_; }
+  bool misdirected() const { return misdirected_; }
 
  private:
   // One of the caller's streams.
@@ -97,8 +98,9 @@ class Shipper {
   void Show(std::vector<pb::Receipt> receipts);
   void Introduce(pb::OpenRequest& request) const;
   void OpenRefused(const pb::OpenReply& reply);
-  // Ends our own streams, and leaves the inherited ones in the spool.
-  void GiveUp(const std::string& why);
+  void GoOver(ClusterId from);
+  // Ends our own streams. From `duplicate_from` on, another collector has their events.
+  void GiveUp(const std::string& why, Nanos duplicate_from);
   void Refused(const std::string& error);
 
   Loop& loop_;
@@ -117,6 +119,7 @@ class Shipper {
   Nanos clock_offset_ = loop_.Wall() - started_;
   uint64_t ticks_ = 0;
   bool was_refused_ = false;
+  bool misdirected_ = false;
   // A restore may have taken away streams that had ended. It shows at a start, or in that the
   // cluster has lost our own stream.
   bool receipts_due_ = true;

@@ -73,6 +73,10 @@ struct Cluster {
     if (const auto found = streams.find(request.stream());
         node == owner && found != streams.end()) {
       Stream& stream = found->second;
+      if (!reads_batches && !message.parts.empty()) {
+        reply.set_status(pb::AppendReply::MALFORMED);
+        return {reply.SerializeAsString()};
+      }
       for (const Bytes& part : message.parts) {
         if (!stream.unclean_end) Store(stream, part.view());
       }
@@ -89,6 +93,7 @@ struct Cluster {
   std::string owner = "a";
   StreamId refused = 0;
   int opens = 0;
+  bool reads_batches = true;  // One of an earlier release does not.
 };
 
 class Shipping : public ::testing::TestWithParam<int> {
@@ -362,6 +367,21 @@ TEST_P(Shipping, ASpoolThatIsRefusedDoesNotKeepTheLiveStreamFromItsOwner) {
   const StreamId spooled = std::exchange(cluster_.refused, 0);
   Close(host_);
   EXPECT_FALSE(cluster_.streams[spooled].batches.empty());
+}
+
+TEST_P(Shipping, WhatAStitcherCannotReadWaitsForItsUpgrade) {
+  const StreamId first = Start(host_).stream;
+  world_.RunFor(world_.Between(0, 3 * kSecond));
+  cluster_.reads_batches = false;
+  world_.RunFor(20 * kSecond);
+  const uint64_t produced = host_.program<Producer>().next.sequence;
+  world_.RunFor(2 * kSecond);
+  if (GetParam() % 2 == 1) host_.Restart();
+  world_.RunFor(20 * kSecond);
+  cluster_.reads_batches = true;
+  EXPECT_EQ(Close(host_).lost, 0);
+  EXPECT_GE(cluster_.streams[first].batches.size(), produced);
+  EXPECT_EQ(cluster_.streams.size(), 1 + GetParam() % 2);
 }
 
 // Later versions must go on reading it. Never make it again.

@@ -27,8 +27,9 @@ struct SpoolSegment {
 struct EarlyOffset {
   Nanos offset = 0;
   bool measured = false;  // Otherwise it rests on the host's own wall clock.
-  uint64_t clock = 0;     // As in SpoolNote, like the next.
+  uint64_t clock = 0;     // As in SpoolNote, like the next two.
   pb::Origin origin;
+  pb::Debt debt;
 };
 
 // How far a stream has come, so that a later process can count what never reaches the cluster.

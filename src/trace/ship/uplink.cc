@@ -9,6 +9,8 @@ namespace stitch {
 namespace {
 
 constexpr Nanos kRetryPause = 150 * kMillisecond;
+// A stitcher may be upgraded at any time, and then read what it has refused.
+constexpr Nanos kRefusalPause = 2 * kSecond;
 // A slow call is left to run while we ask whether the owner has changed. So the timeout can be long
 // enough never to add load to a busy cluster, and failover still does not wait for it.
 constexpr Nanos kSuspectAfter = 2 * kCreditWait;
@@ -24,6 +26,14 @@ constexpr size_t kGatherBytes = 256 << 10;
 constexpr Nanos kOrphanWatch = 1500 * kMillisecond;
 // A file that cannot be read keeps the other streams from the cluster for no longer.
 constexpr Nanos kLongestHold = 30 * kSecond;
+
+// Closes a stream in place of the batch with that header.
+QueuedBatch EndInsteadOf(BatchHeader header) {
+  header.progress = header.begin;
+  header.last = true;
+  const Bytes bytes(EncodeBatch({header}));
+  return {ReadBatchHeader(bytes.view()), bytes};
+}
 
 }  // namespace
 
@@ -53,6 +63,7 @@ Uplink::Uplink(Context& context, StreamId stream, const Leftover& leftover)
   unsent_ = leftover.early && !early_.measured;
   known_ = reckoned_ = leftover.reckoning.value_or(Reckoning());
   acknowledged_by_ = context_.cluster();
+  backlog_.KeepBefore(early_.debt.before());
   backlog_.Adopt(leftover);
   context_.loop.Post([this] { Step(); });
 }
@@ -85,7 +96,47 @@ void Uplink::NoteDrops(const LossCounts& lost) {
   dropping_ = true;
 }
 
+void Uplink::Bequeath(Nanos end) {
+  if (orphan_ || finished_) return;
+  BatchHeader next = *upcoming_;
+  next.sequence = backlog_.next_sequence() + backlog_.size();
+  next.first_event = added_events_;
+  next.lost = known_.lost;
+  if (!closed_) Add(EndInsteadOf(next));
+  end_ = end;
+  orphan_ = true;
+  upcoming_.reset();
+  context_.loop.Post([this] { Step(); });
+}
+
+void Uplink::GoOver(uint64_t from) {
+  const uint64_t to = context_.cluster();
+  if (early_.debt.cluster() == to) {
+    if (backlog_.keeps()) {
+      backlog_.Rewind();
+      orphan_ |= std::exchange(finished_, false);
+      ended_ = seems_dead_ = left_open_ = false;
+      watched_sequence_.reset();
+      Redirect("");
+      Pause(0);
+    }
+    CancelDebt();
+  } else if (from != to && early_.debt.cluster() == 0 && !backlog_.empty()) {
+    early_.debt.set_cluster(from);
+    early_.debt.set_before(backlog_.next_sequence() + backlog_.size());
+    backlog_.KeepBefore(early_.debt.before());
+    context_.spool->Note(stream_, early_, [] {});
+  }
+}
+
+void Uplink::CancelDebt() {
+  if (std::exchange(early_.debt, {}).cluster() == 0) return;
+  backlog_.KeepBefore(0);
+  finished_ ? context_.spool->Forget(stream_) : context_.spool->Note(stream_, early_, [] {});
+}
+
 bool Uplink::AsksForDefinitions() {
+  if (inherited()) return false;
   const bool stalls = !std::exchange(spooling_, backlog_.uses_spool()) && spooling_;
   const bool has_asked = defined_again_ && defined_again_->first >= backlog_.next_sequence();
   if (!(std::exchange(needs_definitions_, false) || stalls) || has_asked) return false;
@@ -185,7 +236,7 @@ void Uplink::Step() {
 }
 
 // An inherited stream holds the seal back for its successor, which needs the cluster's time first.
-bool Uplink::MayEnd() const { return upcoming_ || !context_.joining(); }
+bool Uplink::MayEnd() const { return !inherited() || !context_.joining(); }
 
 bool Uplink::Gather(const std::deque<QueuedBatch>& oldest) {
   if (context_.memory_bytes > context_.gather_bytes || orphan_ || credit_ == 0 ||
@@ -245,9 +296,9 @@ bool Uplink::Describe(pb::OpenRequest::Stream& stream) {
   stream.set_host(header.host);
   stream.set_unsent(unsent_);
   stream.set_acknowledged_by(acknowledged_by_);
-  if (!upcoming_ && early_.origin.boot() != 0) *stream.mutable_origin() = early_.origin;
+  if (inherited() && early_.origin.boot() != 0) *stream.mutable_origin() = early_.origin;
   stream.set_first_sequence(backlog_.next_sequence());
-  if (!upcoming_) stream.set_end_sequence(backlog_.next_sequence() + backlog_.size());
+  if (inherited()) stream.set_end_sequence(backlog_.next_sequence() + backlog_.size());
   if (!oldest->empty() && header.sequence > backlog_.next_sequence()) {
     stream.set_first_sequence(header.sequence);
     stream.set_behind_damage(header.first_event);
@@ -272,7 +323,7 @@ void Uplink::Append(const std::deque<QueuedBatch>& oldest) {
   request.set_stream(stream_);
   request.set_first_sequence(backlog_.next_sequence());
   request.set_unclean_end(seems_dead_);
-  request.set_inherited(!upcoming_);
+  request.set_inherited(inherited());
   if (on_other_kernel_) request.set_heir(context_.host);
   if (on_other_kernel_ && machine_) request.set_heir_machine(*machine_);
   if (!oldest.empty() && oldest.front().header.sequence > backlog_.next_sequence()) {
@@ -282,8 +333,10 @@ void Uplink::Append(const std::deque<QueuedBatch>& oldest) {
   const std::string address = request.relay() ? context_.directory.Pick(1)[0] : owner_;
   Message message = Pack(request);
   uint64_t size = 0;
-  const BatchHeader* newest = nullptr;
-  for (const auto& [header, bytes] : oldest) {
+  std::optional<BatchHeader> newest;
+  for (const QueuedBatch& batch : oldest) {
+    if (newest && newest->last) break;
+    const auto [header, bytes] = batch.header.progress > end_ ? EndInsteadOf(batch.header) : batch;
     if (header.sequence != backlog_.next_sequence() + message.parts.size()) break;
     if (header.last && !MayEnd()) break;
     Bytes part = bytes;
@@ -295,9 +348,9 @@ void Uplink::Append(const std::deque<QueuedBatch>& oldest) {
     if (credit_ == 0 || (size > 0 && size + part.size() > credit_)) break;
     size += part.size();
     message.parts.push_back(std::move(part));
-    newest = &header;
+    newest = header;
   }
-  if (newest != nullptr) DraftReceipt(*newest);
+  if (newest) DraftReceipt(*newest);
   unsent_ &= message.parts.empty();
   busy_ = true;
   gather_until_.reset();
@@ -376,8 +429,8 @@ void Uplink::Take(const pb::AppendReply& reply) {
       if (!ended_) Redirect("");
       break;
     case pb::AppendReply::MALFORMED:
-      Break(reply.error());
-      Pause(kRetryPause);
+      context_.refused(stream_, reply.error());
+      Pause(kRefusalPause);
       break;
     case pb::AppendReply::NOT_OPEN:
       ended_ |= orphan_ && !had_batches;
@@ -482,14 +535,14 @@ void Uplink::Break(const std::string& why) {
   known_.made_events = known_.spooled_events = std::max(known_.made_events, added_events_);
   backlog_.Clear();
   context_.loop.Post([this] { Step(); });
-  context_.broken(stream_, fmt::format("{} (batches given up: {})", why, given_up));
+  context_.refused(stream_, fmt::format("{} (batches given up: {})", why, given_up));
 }
 
 void Uplink::Finish() {
   finished_ = true;
   ++calls_;
   backlog_.Clear();
-  if (context_.spool != nullptr) context_.spool->Forget(stream_);
+  if (context_.spool != nullptr && !backlog_.keeps()) context_.spool->Forget(stream_);
   if (orphan_) context_.show_receipts();
   context_.changed();
 }

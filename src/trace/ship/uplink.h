@@ -24,7 +24,7 @@ class Uplink {
     std::function<bool()> joining;
     Task show_receipts;  // A stream has a new tenure, or an inherited one is finished.
     Task changed;        // There may be room, or an uplink has been enrolled, broken or finished.
-    std::function<void(StreamId, const std::string& why)> broken;
+    std::function<void(StreamId, const std::string& why)> refused;
   };
 
   // For a new stream, whose first batch has the header `first`.
@@ -50,6 +50,15 @@ class Uplink {
   // Nothing is sent until the early offset is a measured one. It goes to each batch whose own is 0.
   void SettleEarlyOffset(Nanos offset);
 
+  // The collector has left the cluster `from`. What waited for that one goes to the next too, but
+  // stays in the spool, and waits again if the collector returns.
+  void GoOver(uint64_t from);
+  // Deletes that, for lack of room.
+  void CancelDebt();
+
+  // Ends the stream behind the batches that it has. It is then sent like an inherited one, but only
+  // up to `end`, on its own clock.
+  void Bequeath(Nanos end);
   // Drops what it holds, also from the spool, and tells the cluster nothing more.
   void Finish();
 
@@ -59,6 +68,7 @@ class Uplink {
   const EarlyOffset& early() const { return early_; }
   Reckoning reckoning() const;
   bool enrolled() const { return enrolled_; }
+  bool inherited() const { return !upcoming_; }
   bool finished() const { return finished_; }
   bool delivered() const { return finished_ && !left_to_its_maker_; }
   // It has nothing to tell the cluster.
@@ -106,6 +116,7 @@ class Uplink {
   uint64_t added_events_ = 0;
   uint64_t damaged_events_ = 0;  // As the cluster has counted them.
   uint64_t acknowledged_before_damage_ = 0;
+  Nanos end_ = INT64_MAX;
   bool closed_ = false;  // The last batch was added.
   bool unsent_ = true;   // No process has sent a batch of it.
   uint64_t acknowledged_by_ = 0;
