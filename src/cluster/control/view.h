@@ -132,7 +132,8 @@ class ClusterView {
   virtual void SetHoldsResults(bool holds) = 0;
   // For the status: how long every graph, and how long summaries are expected to be kept.
   virtual void SetRetention(Nanos graphs, Nanos summaries) = 0;
-  virtual void SetResultsHealth(const ResultsHealth& health) = 0;
+  // It is called for each status and beat, so that neither repeats an old answer.
+  virtual void TakeResultsHealthFrom(std::function<ResultsHealth()> health) = 0;
 };
 
 // Whether the members that are not heard could go on sealing by themselves.

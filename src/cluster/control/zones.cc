@@ -5,8 +5,8 @@ namespace {
 
 using Node = pb::ClusterStatus::Node;
 
-const char* WhyNeeded(const std::string& zone, const pb::ControlState& state,
-                      const ResultsHealth& results, const pb::ClusterStatus& status) {
+const char* WhyNeeded(const std::string& zone, const pb::ControlState& state, bool results_apart,
+                      const pb::ClusterStatus& status) {
   const auto& nodes = status.nodes();
   if (std::ranges::any_of(nodes, &std::string::empty, &Node::zone))
     return "some stitcher has no --zone";
@@ -23,15 +23,14 @@ const char* WhyNeeded(const std::string& zone, const pb::ControlState& state,
   const auto would_last = [&](const pb::Tenure& tenure) {
     return std::ranges::any_of(tenure.holders(), is_outside);
   };
-  return results.apart && std::ranges::all_of(state.roster(), would_last)
+  return results_apart && std::ranges::all_of(state.roster(), would_last)
              ? ""
              : "some copies have yet to move to another zone";
 }
 
 }  // namespace
 
-void DescribeZones(const pb::ControlState& state, const ResultsHealth& results,
-                   pb::ClusterStatus& status) {
+void DescribeZones(const pb::ControlState& state, bool results_apart, pb::ClusterStatus& status) {
   std::map<std::string, uint32_t> sizes;
   for (const Node& node : status.nodes()) ++sizes[node.zone()];
   sizes.erase("");
@@ -40,7 +39,7 @@ void DescribeZones(const pb::ControlState& state, const ResultsHealth& results,
     pb::ClusterStatus::Zone& zone = *status.add_zones();
     zone.set_name(name);
     zone.set_stitchers(size);
-    zone.set_needed_because(WhyNeeded(name, state, results, status));
+    zone.set_needed_because(WhyNeeded(name, state, results_apart, status));
   }
 }
 

@@ -21,7 +21,6 @@ bool SpanZones(const Range& members, ZoneOf zone_of = {}) {
 }
 
 // Sets the status's `zones`, once its `nodes` and `repairing` are settled.
-void DescribeZones(const pb::ControlState& state, const ResultsHealth& results,
-                   pb::ClusterStatus& status);
+void DescribeZones(const pb::ControlState& state, bool results_apart, pb::ClusterStatus& status);
 
 }  // namespace stitch

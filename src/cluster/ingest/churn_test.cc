@@ -66,7 +66,9 @@ TEST(DeadHosts, StayInTheStatusUntilTheyAreRetired) {
     }
     return found;
   };
-  rig.IngestOf(rig.node(0))->SetResultsHealth({.whole_in = rig.state().epoch()});
+  rig.IngestOf(rig.node(0))->TakeResultsHealthFrom([epoch = rig.state().epoch()] {
+    return ResultsHealth{.whole_in = epoch};
+  });
   EXPECT_FALSE(StatusOf(rig).repairing());
   // The second lost events.
   EXPECT_THAT(states(), ElementsAre(Pair("host0", "silent"), Pair("host1", "closed")));

@@ -131,9 +131,9 @@ void IngestNode::AddOwnFacts(pb::ClusterStatus& status) const {
   status.set_silence_limit(options_.silence_limit);
   status.set_keeps_graphs(retention_.first);
   status.set_keeps_summaries(retention_.second);
-  status.set_results_lost(results_health_.lost);
+  status.set_results_lost(results_health_().lost);
   status.set_repairing(status.epoch() > state().epoch() || MayLackACopy());
-  DescribeZones(state(), results_health_, status);
+  DescribeZones(state(), results_health_().apart, status);
 }
 
 bool IngestNode::MayLackACopy() const {
@@ -141,7 +141,7 @@ bool IngestNode::MayLackACopy() const {
   const auto short_of_copies = [&](const pb::Tenure& tenure) {
     return peers_.CopiesAtHand(tenure) < CopiesOf(state());
   };
-  return results_health_.whole_in != state().epoch() || ingest_.CopiesSpentBatches() ||
+  return results_health_().whole_in != state().epoch() || ingest_.CopiesSpentBatches() ||
          std::ranges::any_of(state().members(), unheard) ||
          std::ranges::any_of(state().roster(), short_of_copies);
 }
@@ -151,12 +151,25 @@ bool IngestNode::MayLackACopy() const {
 void IngestNode::Confirm(pb::ClusterStatus status, OnStatus done) {
   if (status.repairing()) return done(std::move(status));
   peers_.CallRoll([this, status = std::move(status), done = std::move(done)](bool all) mutable {
-    const auto doubts = [&](const pb::Member& member) {
-      return member.live() && peers_.BeatOf(member.id()).whole_in() != state().epoch();
+    bool whole = all;
+    bool apart = true;
+    uint64_t version = 0;
+    for (const pb::Member& member : state().members()) {
+      if (!member.live()) continue;
+      const pb::Beat& beat = peers_.BeatOf(member.id());
+      whole &= beat.whole_in() == state().epoch();
+      apart &= beat.results_apart();
+      version = std::max(version, beat.state_version());
+    }
+    auto judge = [=, this, epoch = state().epoch()](bool) mutable {
+      // In a later state, a stream may have other holders.
+      const bool current = state().version() >= version && state().epoch() == epoch;
+      status.set_repairing(!whole || !current || MayLackACopy());
+      DescribeZones(state(), apart && results_health_().apart, status);
+      done(std::move(status));
     };
-    status.set_repairing(!all || MayLackACopy() || std::ranges::any_of(state().members(), doubts));
-    DescribeZones(state(), results_health_, status);
-    done(std::move(status));
+    whole&& state().version() < version&& control_.reachable() ? control_.Sync(judge)
+                                                               : judge(false);
   });
 }
 
@@ -213,7 +226,9 @@ bool IngestNode::LogsAreFull() const {
 void IngestNode::Describe(pb::Beat& beat) const {
   ingest_.Describe(beat);
   if (!ingest_.CopiesSpentBatches()) {
-    beat.set_whole_in(results_health_.whole_in.value_or(0));
+    const ResultsHealth health = results_health_();
+    beat.set_whole_in(health.whole_in.value_or(0));
+    beat.set_results_apart(health.apart);
     beat.set_spare_in(spare_in_);
   }
   pb::NodeUsage& usage = *beat.mutable_usage();

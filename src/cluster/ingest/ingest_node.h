@@ -73,7 +73,9 @@ class IngestNode : public ClusterView {
   bool LogsAreFull() const override;
   void SetHoldsResults(bool holds) override { spare_in_ = holds ? 0 : state().epoch(); }
   void SetRetention(Nanos graphs, Nanos summaries) override { retention_ = {graphs, summaries}; }
-  void SetResultsHealth(const ResultsHealth& health) override { results_health_ = health; }
+  void TakeResultsHealthFrom(std::function<ResultsHealth()> health) override {
+    results_health_ = std::move(health);
+  }
 
  private:
   void Boot(Disk& disk, Task ready);
@@ -109,7 +111,7 @@ class IngestNode : public ClusterView {
   uint64_t acknowledged_ = 0;  // As the planner last said.
   bool notifying_ = false;
   uint64_t spare_in_ = 0;
-  ResultsHealth results_health_;
+  std::function<ResultsHealth()> results_health_ = [] { return ResultsHealth(); };
   Throttle doubt_complaints_{60 * kSecond};
   std::pair<Nanos, Nanos> retention_;
 };

@@ -204,7 +204,8 @@ void Rig::Tick() {
     if (IngestNode* ingest = IngestOf(*node)) {
       Observe(*ingest);
       ingest->SetHoldsResults(false);
-      ingest->SetResultsHealth({.whole_in = ingest->state().epoch()});
+      ingest->TakeResultsHealthFrom(
+          [epoch = ingest->state().epoch()] { return ResultsHealth{.whole_in = epoch}; });
       const Budget& budget = node->program<Program>().budget;
       peak_memory = std::max(
           peak_memory, budget.used(Budget::kBatchMemory) + budget.used(Budget::kRecordMemory));

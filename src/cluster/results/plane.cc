@@ -75,6 +75,11 @@ class ResultsPlane::Plane {
     if (!ReadSeal()) return;
     context_.open = true;
     context_.view.Watch([this] { Poke(); });
+    context_.view.TakeResultsHealthFrom([this] {
+      ResultsHealth health = repairer_.Health();
+      health.apart &= !sealer_.MaySealTogether();
+      return health;
+    });
     holder_.Start();
     repairer_.Survey();
     Tick();

@@ -1,5 +1,7 @@
 #include "cluster/results/driver/driver.h"
 
+#include "cluster/control/zones.h"
+
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -408,6 +410,7 @@ void Driver::Link(const Manifest& manifest) {
     stretch.set_unfit(true);
   }
   if (disks.addresses_size() >= CopiesOf(state)) stretch.set_whole_in(state.epoch());
+  stretch.set_together(!stitch::SpanZones(disks.zones()));
 
   request.set_era(era_);
   request.set_step(linked_step_ = steps_);

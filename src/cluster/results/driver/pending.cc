@@ -156,7 +156,7 @@ bool Pending::CanExtend(size_t index, const wire::Stretch& step) const {
   const wire::Stretch& last = all_[index];
   if (index == 0 || !alike(last) || !alike(all_[index - 1]) || last.drained() ||
       WindowsOf(last).end != WindowsOf(step).begin || last.unfit() != step.unfit() ||
-      last.useless() || last.whole_in() != step.whole_in() ||
+      last.useless() || last.whole_in() != step.whole_in() || last.together() != step.together() ||
       last.roster_revision() != step.roster_revision() || last.lost_size() != step.lost_size()) {
     return false;
   }
@@ -265,10 +265,11 @@ wire::Stretch* Pending::Find(uint64_t era, Window end) {
   return found != nullptr && found->era().id() == era ? &all_[found - all_.data()] : nullptr;
 }
 
-void Pending::NoteWhole(uint64_t era, Window end, uint64_t epoch) {
+void Pending::NoteWhole(uint64_t era, Window end, uint64_t epoch, bool apart) {
   wire::Stretch* stretch = Find(era, end);
   if (stretch == nullptr) return;
   stretch->set_whole_in(epoch);
+  stretch->set_together(!apart);
   ++version_;
 }
 

@@ -64,7 +64,7 @@ class Pending {
   const std::vector<wire::Stretch>& all() const { return all_; }
 
   // These are for the stretch that ends at `end`, if it is still of that era.
-  void NoteWhole(uint64_t era, Window end, uint64_t epoch);
+  void NoteWhole(uint64_t era, Window end, uint64_t epoch, bool apart);
   void GiveUp(uint64_t era, Window end);
 
   // It grows with every change.

@@ -44,6 +44,12 @@ void Sealer::Stop() {
   base_.reset();
 }
 
+bool Sealer::MaySealTogether() const {
+  if (!base_) return false;
+  return (proposal_ && proposal_->together) ||
+         SpanZones(FitSites(context_)) != SpanZones(StayingSites(context_.view.state()));
+}
+
 void Sealer::FollowSeal() {
   const pb::Seal& seal = context_.view.seal();
   if (std::exchange(base_, seal.number()) == seal.number()) return;
@@ -96,6 +102,10 @@ void Sealer::Propose() {
                        thin->conditions == context_.conditions && Replace(catalog, *thin);
   if (!Expire(catalog, wanted_) && !thinned && final == 0 && versions == listed_) return;
   listed_ = versions;
+  const bool together =
+      std::any_of(all.begin(), all.begin() + final, std::mem_fn(&wire::Stretch::together)) ||
+      (thinned && thin->together);
+  if (together && SpanZones(StayingSites(state))) catalog.set_together_in(catalog.version() + 1);
 
   catalog.clear_pending();
   size_t bytes = 0;
@@ -122,6 +132,7 @@ void Sealer::Offer(wire::Catalog catalog, Window read_before) {
   proposal_->seal.set_number(catalog.version());
   proposal_->seal.set_sealed_before(EndOf(catalog));
   proposal_->seal.set_read_before(std::max(read_before, context_.view.seal().read_before()));
+  proposal_->together = catalog.together_in() == catalog.version();
   SetPayload(proposal_->seal, SerializeInPages(std::move(catalog)));
   proposal_->epoch = state.epoch();
   proposal_->roster_revision = state.roster_revision();
@@ -192,7 +203,7 @@ void Sealer::NoteCopies(const Inventory& inventory, const std::vector<wire::Stre
       }
       gone |= now - short_since_.second >= kCopyPatience;
     }
-    if (whole) pending_.NoteWhole(stretch.era().id(), windows.end, state.epoch());
+    if (whole) pending_.NoteWhole(stretch.era().id(), windows.end, state.epoch(), apart);
     if (!whole && gone && inventory.silent.empty())
       pending_.GiveUp(stretch.era().id(), windows.end);
   }

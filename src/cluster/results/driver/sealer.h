@@ -19,6 +19,8 @@ class Sealer {
   void Poke();
   // This node no longer coordinates.
   void Stop();
+  // Whether the next seal may take results whose copies are in one zone.
+  bool MaySealTogether() const;
   void Want(const wire::Floors& floors) { Raise(wanted_, floors); }
 
  private:
@@ -26,6 +28,7 @@ class Sealer {
     pb::Seal seal;
     uint64_t epoch = 0;
     uint64_t roster_revision = 0;
+    bool together = false;
     bool in_flight = false;
   };
 

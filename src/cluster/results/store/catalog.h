@@ -62,6 +62,7 @@ struct Replacement {
   uint64_t last_seal = 0;  // That may name it. After that its holders delete it.
   uint64_t epoch = 0;      // Those copies count while this and Context::conditions stay the same.
   uint64_t conditions = 0;
+  bool together = false;  // They may be in one zone.
 };
 // Puts it in place of the eras that have its windows, if the next seal may. Returns whether it did.
 bool Replace(wire::Catalog& catalog, const Replacement& replacement);

@@ -30,7 +30,8 @@ Repairer::Situation Repairer::Now() const {
   for (const wire::Stretch& stretch : context_.catalogs.sealed.pending()) {
     if (!stretch.unfit() && stretch.whole_in() != epoch) in_doubt_before = WindowsOf(stretch).end;
   }
-  return {context_.conditions, holder_.Condition(), in_doubt_before};
+  return {context_.conditions, holder_.Condition(), in_doubt_before,
+          context_.catalogs.sealed.together_in()};
 }
 
 bool Repairer::Overtaken() {
@@ -38,8 +39,16 @@ bool Repairer::Overtaken() {
          context_.conditions != planned_for_.conditions || holder_.Condition() != planned_for_.own;
 }
 
+bool Repairer::CoversTheSeal() const { return seal_ >= context_.catalogs.sealed.together_in(); }
+
+ResultsHealth Repairer::Health() {
+  if (Overtaken()) found_ = {.lost = found_.lost};
+  found_.apart &= CoversTheSeal();
+  return found_;
+}
+
 void Repairer::Tick() {
-  if (Overtaken()) context_.view.SetResultsHealth({.lost = lost_});
+  Health();  // A change counts even if it is undone before anyone asks.
   if (context_.view.state().epoch() != epoch_) {
     calm_until_.reset();
     Survey();
@@ -81,16 +90,16 @@ void Repairer::Survey() {
 void Repairer::Take(const wire::PlanReply& reply, bool draining) {
   if (!reply.error().empty()) {
     context_.view.SetHoldsResults(true);
-    context_.view.SetResultsHealth({});
+    found_ = {};
     not_lost_at_ = context_.loop.Steady();
-    lost_ = false;
     return SurveyLater();
   }
   seal_ = reply.seal();
   RepairPlan plan = FromWire(reply);
   Report(plan, draining);
   DropSurplus(std::move(plan.surplus));
-  const bool calm = plan.verified && plan.apart && plan.lost.empty() && !draining;
+  const bool calm =
+      plan.verified && plan.apart && CoversTheSeal() && plan.lost.empty() && !draining;
   calm ? Rest() : Follow(std::move(plan));
 }
 
@@ -107,12 +116,11 @@ void Repairer::Report(const RepairPlan& plan, bool draining) {
   lost_surveys_ = not_lost_at_ >= reported_at_ ? 0 : lost_surveys_ + 1;
   reported_at_ = now;
   const bool lost = now - not_lost_at_ >= kLostAfter && lost_surveys_ >= kLostSurveys;
-  if (!std::exchange(lost_, lost) && lost)
+  if (!found_.lost && lost)
     Log("every copy of a part of {} series of final results is gone", plan.lost.size());
-  ResultsHealth health{.lost = lost, .apart = plan.apart};
+  found_ = {.lost = lost, .apart = plan.apart};
   if (plan.verified && plan.whole && (plan.lost.empty() || lost) && !Overtaken())
-    health.whole_in = epoch_;
-  context_.view.SetResultsHealth(health);
+    found_.whole_in = epoch_;
 }
 
 void Repairer::DropSurplus(Holdings surplus) {

@@ -17,12 +17,15 @@ class Repairer {
   void Survey();
   // Call it often. It plans again once members have changed, or the condition of some disk.
   void Tick();
+  // What the last survey found, less whatever may have changed since.
+  ResultsHealth Health();
 
  private:
   struct Situation {
     uint64_t conditions = 0;
     uint64_t own = 0;
     Window in_doubt_before = 0;  // The end of the pending results that may lack a copy.
+    uint64_t together_in = 0;    // As in the catalog.
 
     bool operator==(const Situation&) const = default;
   };
@@ -31,6 +34,8 @@ class Repairer {
   Nanos Period() const;
   // Whether some disk's condition has been seen to change since the survey began, even if back.
   bool Overtaken();
+  // Whether the survey saw all results that were sealed with their copies in one zone.
+  bool CoversTheSeal() const;
   // The next step, which is dropped if the members change first.
   template <typename F>
   auto UnlessOutdated(F step);
@@ -56,7 +61,7 @@ class Repairer {
   Nanos reported_at_ = 0;
   int lost_surveys_ = 0;  // Since that doubt.
   bool overtaken_ = false;
-  bool lost_ = false;
+  ResultsHealth found_;
 };
 
 }  // namespace stitch::results

@@ -1,6 +1,7 @@
 #include "cluster/results/store/thin_keeper.h"
 
 #include "cluster/control/state.h"
+#include "cluster/control/zones.h"
 #include "cluster/results/store/placing.h"
 #include "cluster/results/store/rollup.h"
 
@@ -45,6 +46,7 @@ wire::Placement ThinKeeper::Place(WindowRange windows, uint64_t bytes) {
   const Window longest = SpanOf(kRollupLevels);
   std::optional<wire::Placement> placement = std::exchange(placement_, std::nullopt);
   const bool goes_on = placement && last_.epoch == state.epoch() &&
+                       last_.together != SpanZones(FitSites(context_)) &&
                        last_.era.windows().end() == windows.begin && windows.begin % longest != 0 &&
                        era_bytes_ < context_.budget.limit(Budget::kResultDisk) / kErasOnADisk;
   era_bytes_ = (goes_on ? era_bytes_ : 0) + bytes;
@@ -75,7 +77,8 @@ void ThinKeeper::Keep(Block block, const Network::Respond& respond) {
   for (const Entry& entry : block.entries) bytes += entry.bytes.size();
   const wire::Placement placement = Place(block.windows, bytes);
   last_ = {StretchOf(placement.era(), 1, block.windows).era(), placement.seal(),
-           context_.view.state().epoch(), context_.conditions};
+           context_.view.state().epoch(), context_.conditions,
+           !stitch::SpanZones(placement.zones())};
   StorePartition(context_, placement, 0, block.windows, std::move(block.entries),
                  [this, placement, respond](const wire::PutReply& reply) {
                    busy_ = reply.error().empty();
