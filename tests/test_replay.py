@@ -50,6 +50,20 @@ def test_a_killed_replay_goes_on_and_counts_once(tmp_path, flags, later):
             assert cluster.json("audit")["in_graphs"] > events / 2
 
 
+@pytest.mark.parametrize("flags, later", [([], False), (["--shift"], True)])
+def test_a_stopped_replay_goes_on_and_counts_once(tmp_path, flags, later):
+    events = record(tmp_path / "in", 4)
+    with Cluster(tmp_path / "cluster", 1) as cluster:
+        with start(cluster, *flags, "--speed=0.1", tmp_path / "in") as replay:
+            replay.terminate()
+            assert replay.wait(30) == 1
+        if later:
+            assert {entry["reason"] for entry in cluster.settle()["missing"]} == {"retired"}
+        cluster.run("replay", *flags, "--speed=max", str(tmp_path / "in"))
+        audit = cluster.settle()
+        assert (audit["acknowledged"], audit["missing"]) == (events, [])
+
+
 def test_a_shifted_replay_that_has_ended_can_be_sent_anew(tmp_path):
     events = record(tmp_path / "in", 1)
     with Cluster(tmp_path / "cluster", 1) as cluster:
@@ -69,6 +83,8 @@ def test_recordings_an_hour_apart_are_taken_and_an_interrupt_closes_them_all(tmp
             replay.send_signal(signal.SIGINT)
             assert replay.wait(30) == 1
         wait_until(lambda: states(cluster) <= {"closed"}, "the streams to be closed")
+        status = cluster.json("status")
+        assert status["final_before_ns"] < status["now_ns"] + 60 * 10**9
 
 
 def test_an_interrupt_ends_a_replay_whose_cluster_is_gone(tmp_path):

@@ -117,6 +117,31 @@ def test_one_host_is_revoked_and_its_new_key_loses_nothing(
         cluster.run("revoke", "cache")
 
 
+def test_neither_the_shared_certificate_nor_one_from_before_a_restore_sends_as_a_host(
+    tmp_path: Path,
+) -> None:
+    output(STITCH, "certs", f"--output={tmp_path}/certs")
+    web, copy = tmp_path / "web-certs", tmp_path / "copy"
+    with start(tmp_path, 1) as cluster:
+        node = cluster.nodes[0]
+        assert enrol(cluster, "web", web) == ""
+        with collecting(cluster, tmp_path / "web", f"--certs={tmp_path}/certs/collector") as shared:
+            await_line(tmp_path / "web", "the shared certificate may not send as it")
+            shared.kill()
+        node.kill()
+        shutil.copytree(node.data, copy)
+        shutil.rmtree(node.data)
+        copy.rename(node.data)
+        node.start()
+        with collecting(cluster, tmp_path / "web", f"--certs={web}"):
+            await_line(tmp_path / "web", "from before the cluster was restored")
+            assert cluster.json("status")["hosts"] == []
+            cluster.run("revoke", "db")
+            assert "has been revoked" in enrol(cluster, "db", tmp_path / "db-certs")
+            assert enrol(cluster, "web", web) == ""
+            await_more_events(cluster, "web")
+
+
 def test_a_host_goes_from_the_shared_certificate_to_its_own_and_on_to_a_new_set(
     tmp_path: Path,
 ) -> None:
@@ -140,6 +165,10 @@ def test_a_host_goes_from_the_shared_certificate_to_its_own_and_on_to_a_new_set(
                     shutil.copytree(steps / step, certs, dirs_exist_ok=True)
                     wait_until(lambda: reloads() > before, "a reload")
                     assert enrol(cluster, "web", own) == ""
+                    if step == "step-2":
+                        stray = f"--output={tmp_path}/stray", "--host=stray"
+                        old = steps / "step-1/stitcher"
+                        assert "being replaced" in act(cluster, old, "enrol", *stray)
                     await_more_events(cluster, "web")
         audit = cluster.settle()
         assert not any(audit["lost"].values()) and audit["unmatched"]["late"] == 0

@@ -95,6 +95,8 @@ class Disk {
   virtual uint64_t FreeBytes() = 0;
   // When the file was made, which no copy can keep. 0 if the file system does not tell.
   virtual Nanos BirthOf(const std::string& /*name*/) { return 0; }
+  // When it was last written, which a copy may keep. 0 likewise.
+  virtual Nanos LastWriteOf(const std::string& /*name*/) { return 0; }
   // Frees the memory that caches a synced file. Later reads show what is on the disk.
   virtual void Uncache(const std::string& name) = 0;
 };
@@ -103,13 +105,20 @@ class Disk {
 struct HostIdentity {
   std::string host;
   uint64_t enrolment = 0;  // A random number, which a renewal keeps.
+  uint64_t era = 0;        // Of the cluster that signed it: see ControlState.
+};
+
+struct CallersCertificate {
+  std::optional<HostIdentity> own;  // If it is one host's.
+  bool shared = false;              // It is the one for all collectors.
+  std::string authority;            // Stands for the root of its chain.
 };
 
 struct Message {
   std::string head;          // A protocol buffer.
   std::vector<Bytes> parts;  // Bulk data, which is not copied on the way to the socket.
-  // Of a request that came with such a certificate. It is never sent.
-  std::shared_ptr<const HostIdentity> caller;
+  // Of a request that came with one. It is never sent.
+  std::shared_ptr<const CallersCertificate> caller;
   // Of a request from another process: turns true when that end closes the connection in order, as
   // its kernel does when it dies. A lost link or machine leaves it false.
   std::shared_ptr<const bool> hung_up;

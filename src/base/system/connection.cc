@@ -111,16 +111,23 @@ void Connection::Flush(Done done) {
 std::string Connection::PeerRole() {
   if (!tls_) {
     const std::optional<uid_t> user = UserAtOtherEnd(socket_);
-    return user == 0 || user == geteuid() ? kStitcherRole : kLocalUserRole;
+    if (user == 0 || user == geteuid()) return kStitcherRole;
+    return user && user == UserNamed(kCollectorsUser) ? kLocalCollectorRole : kLocalUserRole;
   }
   return PeerName(NID_commonName);
 }
 
-std::shared_ptr<const HostIdentity> Connection::PeerHost() {
-  if (!tls_ || PeerRole() != kHostRole) return nullptr;
-  const auto identity = std::make_shared<HostIdentity>(PeerName(NID_userId));
-  ParseNumber(PeerName(NID_serialNumber), identity->enrolment);
-  return identity;
+std::shared_ptr<const CallersCertificate> Connection::PeerCertificate() {
+  if (!tls_) return nullptr;
+  const auto certificate = std::make_shared<CallersCertificate>();
+  certificate->shared = PeerRole() == kCollectorRole;
+  certificate->authority = RootOf(SSL_get0_verified_chain(tls_.get()));
+  if (PeerRole() == kHostRole) {
+    HostIdentity& own = certificate->own.emplace(PeerName(NID_userId));
+    ParseNumber(PeerName(NID_serialNumber), own.enrolment);
+    ParseNumber(PeerName(NID_dnQualifier), own.era);
+  }
+  return certificate;
 }
 
 std::string Connection::PeerName(int kind) const {

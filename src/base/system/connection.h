@@ -40,8 +40,8 @@ class Connection {
   void Shake(Side side, Done done);
   // That of its certificate. Without TLS, root and our own user have a stitcher's rights.
   std::string PeerRole();
-  // Null unless that is kHostRole.
-  std::shared_ptr<const HostIdentity> PeerHost();
+  // Null without TLS.
+  std::shared_ptr<const CallersCertificate> PeerCertificate();
   // Why the handshake refused the other end's certificate, if it did.
   std::string CertificateFault() const;
   // When that certificate, or an authority's above it, runs out.

@@ -232,12 +232,8 @@ class FolderDisk final : public Disk {
     posix_fadvise(Open(name, 0)->fd, 0, 0, POSIX_FADV_DONTNEED);
   }
 
-  Nanos BirthOf(const std::string& name) override {
-    const fs::path path = folder_.path / name;
-    struct statx status{};
-    if (statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME, &status) != 0) Fail("examine", path, errno);
-    return status.stx_btime.tv_sec * kSecond + status.stx_btime.tv_nsec;
-  }
+  Nanos BirthOf(const std::string& name) override { return TimeOf(name, &statx::stx_btime); }
+  Nanos LastWriteOf(const std::string& name) override { return TimeOf(name, &statx::stx_mtime); }
 
   uint64_t FreeBytes() override {
     std::error_code error;
@@ -247,6 +243,14 @@ class FolderDisk final : public Disk {
   }
 
  private:
+  Nanos TimeOf(const std::string& name, statx_timestamp statx::* time) const {
+    const fs::path path = folder_.path / name;
+    struct statx status{};
+    if (statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME | STATX_MTIME, &status) != 0)
+      Fail("examine", path, errno);
+    return (status.*time).tv_sec * kSecond + (status.*time).tv_nsec;
+  }
+
   // `write` is given the file's size, and returns false with errno set.
   void Extend(const std::string& name, const std::function<bool(OpenFile&, uint64_t)>& write) {
     const auto file = Open(name, O_CREAT);

@@ -20,7 +20,11 @@ constexpr Nanos kAcceptPause = 100 * kMillisecond;
 
 std::string Refusal(std::string_view role, std::string_view method) {
   if (role == kEnrolRole) return "this certificate is only good for `stitch enrol`";
-  if (role == kLocalUserRole)
+  if (role == kLocalUserRole && MayCall(kLocalCollectorRole, method)) {
+    return fmt::format("without --certs, only root, the stitcher's own user and {} may send events",
+                       kCollectorsUser);
+  }
+  if (role == kLocalUserRole || role == kLocalCollectorRole)
     return fmt::format("only root and the stitcher's own user may call {}", method);
   return fmt::format("a {}'s certificate may not call {}", role, method);
 }
@@ -43,7 +47,7 @@ class Callee final : public Pipe {
  private:
   size_t Greeted() override {
     role_ = trusts_all_ ? kStitcherRole : connection_.PeerRole();
-    host_ = connection_.PeerHost();
+    certificate_ = connection_.PeerCertificate();
     return role_ == kStitcherRole ? kMaxMessageBytes : kMaxClientMessageBytes;
   }
   void Closed(const std::string& /*why*/) override {}
@@ -68,7 +72,7 @@ class Callee final : public Pipe {
   void Dispatch(const Network::Handler& handler, Frame frame) {
     WireTraffic::Flows& flows = traffic_.Of(frame.text);
     flows.in.Add(frame.message);
-    frame.message.caller = host_;
+    frame.message.caller = certificate_;
     frame.message.hung_up = hung_up_;
     try {
       handler(std::move(frame.message),
@@ -101,7 +105,7 @@ class Callee final : public Pipe {
   const Handlers& handlers_;
   WireTraffic& traffic_;
   std::string role_;
-  std::shared_ptr<const HostIdentity> host_;
+  std::shared_ptr<const CallersCertificate> certificate_;
 };
 
 // The other descriptors are for files and for the process's own calls.

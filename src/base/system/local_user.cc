@@ -4,7 +4,9 @@
 #include <linux/netlink.h>
 #include <linux/sock_diag.h>
 #include <netinet/tcp.h>
+#include <pwd.h>
 
+#include <array>
 #include <cstring>
 
 #include "base/core/descriptor.h"
@@ -65,6 +67,14 @@ std::optional<uid_t> UserAtOtherEnd(const boost::asio::ip::tcp::socket& socket) 
 } catch (const Error& error) {
   LogLine(error.what());
   return std::nullopt;
+}
+
+std::optional<uid_t> UserNamed(const char* name) {
+  passwd entry{};
+  passwd* found = nullptr;
+  std::array<char, 4096> strings{};
+  getpwnam_r(name, &entry, strings.data(), strings.size(), &found);
+  return found != nullptr ? std::optional(found->pw_uid) : std::nullopt;
 }
 
 }  // namespace stitch

@@ -11,4 +11,7 @@ namespace stitch {
 // The user who made the other end's socket. Nothing if the kernel knows of no such open socket.
 std::optional<uid_t> UserAtOtherEnd(const boost::asio::ip::tcp::socket& socket);
 
+// Nothing if this machine has no such user.
+std::optional<uid_t> UserNamed(const char* name);
+
 }  // namespace stitch

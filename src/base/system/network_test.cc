@@ -187,6 +187,17 @@ TEST_F(RawPort, AStitcherSaysNothingToAnotherUsersProcess) {
               HasSubstr("neither root nor"));
 }
 
+TEST_F(RawPort, AnotherUserMayNotActAsACollector) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can act as another user";
+  Tcp::socket socket = Connect(peer.Serve());
+  ASSERT_EQ(fchown(socket.native_handle(), 65534, 65534), 0);
+  const std::string call = std::string(kGreeting) + Encoded({Frame::Kind::kCall, 1, "ingest.echo"});
+  boost::asio::write(socket, boost::asio::buffer(call));
+  EXPECT_EQ(Read(socket, kGreeting.size()), kGreeting);
+  const std::string echo = Encoded({Frame::Kind::kReply, 1});
+  EXPECT_NE(Read(socket, echo.size()), echo);
+}
+
 TEST_F(RawPort, AReplyIsNotServedAsACall) {
   Tcp::socket socket = Connect(peer.Serve());
   const std::string frames = std::string(kGreeting) +

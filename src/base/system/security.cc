@@ -20,6 +20,7 @@ std::string ReadPem(const Security& security, const char* name) {
     throw Error("cannot read {} as PEM: --certs takes one role's folder from `stitch certs`",
                 path.string());
   }
+  if (!text.view().ends_with('\n')) text << '\n';
   return text.str();
 }
 
@@ -29,9 +30,9 @@ std::string SuspectTls(std::string_view cause) {
 }
 
 bool MayCall(std::string_view role, std::string_view method) {
-  const bool local = role == kLocalUserRole;
+  const bool local = role == kLocalUserRole || role == kLocalCollectorRole;
   return role == kStitcherRole ||
-         ((local || role == kCollectorRole || role == kHostRole) &&
+         ((role == kLocalCollectorRole || role == kCollectorRole || role == kHostRole) &&
           method.starts_with("ingest.")) ||
          (role == kEnrolRole && method.starts_with("enrol.")) ||
          ((local || role == kReaderRole) && method.starts_with("query."));

@@ -27,16 +27,19 @@ inline constexpr const char* kCollectorRole = "collector";
 inline constexpr const char* kReaderRole = "reader";
 inline constexpr const char* kEtcdRole = "etcd";
 inline constexpr const char* kEnrolRole = "enrol";  // It can only ask for the next.
-// A collector of one host, whose name is in the subject's UID, and its enrolment in serialNumber.
+// A collector of one host, whose name is in the subject's UID, its enrolment in serialNumber
+// and its era in dnQualifier.
 inline constexpr const char* kHostRole = "host";
-// Without TLS, a user of this machine who is neither root nor the stitcher's own. The spaces keep
-// it apart from the roles of certificates.
+// Without TLS, the packaged collector's user, and any other who is neither root nor the stitcher's
+// own. The spaces keep them apart from the roles of certificates.
+inline constexpr const char* kCollectorsUser = "stitch-collect";
+inline constexpr const char* kLocalCollectorRole = "the collector's user";
 inline constexpr const char* kLocalUserRole = "another local user";
 
 // Servers are known by their role and not by their address, so one certificate serves any host.
 std::string ServerName(std::string_view role);
 
-// One file of the folder. Throws Error.
+// One file of the folder, with a line end at its end. Throws Error.
 std::string ReadPem(const Security& security, const char* name);
 
 // The error for a port that accepts and then hangs up or babbles, which is the only sign that one

@@ -36,4 +36,13 @@ void TrustHostAuthorities(boost::asio::ssl::context& context) {
   }
 }
 
+std::string FingerprintOf(const X509* certificate) {
+  const ASN1_BIT_STRING* key = X509_get0_pubkey_bitstr(certificate);
+  return {key->data, key->data + key->length};
+}
+
+std::string RootOf(const STACK_OF(X509) * chain) {
+  return FingerprintOf(sk_X509_value(chain, sk_X509_num(chain) - 1));
+}
+
 }  // namespace stitch

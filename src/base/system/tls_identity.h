@@ -14,4 +14,9 @@ void UseIdentity(boost::asio::ssl::context& context, const std::string& chain,
 // name. Throws boost::system::system_error.
 void TrustHostAuthorities(boost::asio::ssl::context& context);
 
+// Stands for a certificate's key.
+std::string FingerprintOf(const X509* certificate);
+// That of a verified chain's last.
+std::string RootOf(const STACK_OF(X509) * chain);
+
 }  // namespace stitch

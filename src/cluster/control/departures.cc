@@ -2,32 +2,25 @@
 
 #include <fmt/core.h>
 
+#include "cluster/control/meta_reads.h"
+
 namespace stitch {
 namespace {
 
 constexpr std::string_view kPrefix = "stitch/departed/";
-constexpr size_t kReadAtOnce = 100;
 // The mark of a stream that may go on is kept so much longer than that of one that cannot.
 constexpr Nanos kMayReturnFor = 30 * 86400 * kSecond;
 
 std::string KeyOf(StreamId stream) { return fmt::format("{}{:016x}", kPrefix, stream); }
 
-// Reads the last of `prefixes`, and goes on with the rest.
-void Read(MetaStore& meta, std::vector<std::string> prefixes, Departures found, OnDepartures done) {
-  if (prefixes.empty()) return done(std::move(found));
-  const auto last = prefixes.end() - std::min(prefixes.size(), kReadAtOnce);
-  MetaStore::Transaction transaction{.reads = {last, prefixes.end()}};
-  prefixes.erase(last, prefixes.end());
-  meta.Run(std::move(transaction),
-           [&meta, prefixes = std::move(prefixes), found = std::move(found),
-            done = std::move(done)](std::optional<MetaStore::Outcome> outcome) mutable {
-             if (!outcome) return done(std::nullopt);
-             for (const MetaStore::Entry& entry : outcome->entries) {
-               const StreamId stream = std::strtoull(&entry.key[kPrefix.size()], nullptr, 16);
-               found[stream].ParseFromString(entry.value);
-             }
-             Read(meta, std::move(prefixes), std::move(found), std::move(done));
-           });
+void Read(MetaStore& meta, std::vector<std::string> prefixes, OnDepartures done) {
+  ReadPrefixes(meta, std::move(prefixes), [done = std::move(done)](const auto& entries) {
+    if (!entries) return done(std::nullopt);
+    Departures found;
+    for (const MetaStore::Entry& entry : *entries)
+      found[std::strtoull(&entry.key[kPrefix.size()], nullptr, 16)].ParseFromString(entry.value);
+    done(std::move(found));
+  });
 }
 
 }  // namespace
@@ -37,6 +30,7 @@ pb::Departure DepartureOf(const pb::Tenure& tenure) {
   departure.set_ending(tenure.ending());
   *departure.mutable_end() = tenure.end();
   departure.set_death_counted(tenure.death_counted());
+  if (!tenure.host().empty()) departure.set_host(HashBytes(tenure.host()));
   return departure;
 }
 
@@ -47,11 +41,11 @@ MetaStore::Transaction::Write StoreDeparture(const pb::Tenure& tenure) {
 void ReadDepartures(MetaStore& meta, std::vector<StreamId> streams, OnDepartures done) {
   std::vector<std::string> keys(streams.size());
   std::ranges::transform(streams, keys.begin(), KeyOf);
-  Read(meta, std::move(keys), {}, std::move(done));
+  Read(meta, std::move(keys), std::move(done));
 }
 
 void ReadDepartureGroup(MetaStore& meta, uint8_t group, OnDepartures done) {
-  Read(meta, {fmt::format("{}{:02x}", kPrefix, group)}, {}, std::move(done));
+  Read(meta, {fmt::format("{}{:02x}", kPrefix, group)}, std::move(done));
 }
 
 std::vector<MetaStore::Transaction::Write> ForgetDepartures(const Departures& group, size_t kept,

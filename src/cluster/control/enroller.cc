@@ -6,8 +6,9 @@
 #include <ranges>
 #include <set>
 
-#include "cluster/control/missing.h"
 #include "cluster/control/planner.h"
+#include "cluster/control/registrar.h"
+#include "cluster/control/restores.h"
 #include "cluster/control/stragglers.h"
 #include "cluster/control/succession.h"
 #include "trace/protocol/methods.h"
@@ -17,7 +18,7 @@ namespace stitch {
 namespace {
 
 constexpr Nanos kForwardTimeout = 3 * kSecond;
-constexpr Nanos kSettleRetry = 200 * kMillisecond;
+constexpr Nanos kSettlePeriod = kSecond;
 constexpr Nanos kLongestReplay = 366 * 86400 * kSecond;
 // What is admitted at once must fit into one request to etcd, which takes 1.5 MiB.
 constexpr size_t kMostWaitingBytes = 256 << 10;
@@ -76,6 +77,20 @@ pb::OpenReply Locate(const pb::OpenRequest& request, const pb::ControlState& sta
   return reply;
 }
 
+bool HasUncountedDeath(const pb::Tenure& tenure) {
+  return tenure.ending() == pb::SILENT && !tenure.went_on() &&
+         tenure.gone_by() > tenure.end().progress();
+}
+
+// An account changes a tenure's ending only while that has its stream's latest mark.
+bool NoteCounted(TenureId id, Control::Edit& edit) {
+  pb::Tenure* tenure = FindById(*edit.state.mutable_roster(), id);
+  if (!tenure) tenure = FindById(*edit.state.mutable_former(), id);
+  if (!tenure || !HasUncountedDeath(*tenure)) return false;
+  tenure->clear_gone_by();
+  return true;
+}
+
 // Adds the tenures of requests to one version of the state.
 class Admission {
  public:
@@ -95,8 +110,8 @@ class Admission {
       ever_by_host_[tenure.host()].push_back(&tenure);
   }
 
-  pb::OpenReply Admit(const pb::OpenRequest& request) {
-    if (std::optional<pb::OpenReply> refusal = Check(request)) return *refusal;
+  pb::OpenReply Admit(const pb::OpenRequest& request, const HostNames& enrolled) {
+    if (std::optional<pb::OpenReply> refusal = Check(request, enrolled)) return *refusal;
     std::vector<const pb::OpenRequest::Stream*> added;
     for (const pb::OpenRequest::Stream& stream : request.streams()) {
       if (NeedsTenure(request, stream)) Add(request, *added.emplace_back(&stream));
@@ -188,7 +203,7 @@ class Admission {
     return IsOwn(request, stream) || stream.end_sequence() > past.end().next_sequence();
   }
 
-  std::optional<pb::OpenReply> Check(const pb::OpenRequest& request) {
+  std::optional<pb::OpenReply> Check(const pb::OpenRequest& request, const HostNames& enrolled) {
     size_t added = 0;
     const auto was_given_up = [&](StreamId stream) {
       const pb::Ending ending = past_.contains(stream) ? past_.at(stream).ending() : pb::NOT_ENDED;
@@ -211,6 +226,12 @@ class Admission {
       }
       if (!NeedsTenure(request, stream)) continue;
       ++added;
+      if (request.certificate() == pb::OpenRequest::SHARED && enrolled.contains(stream.host()))
+        return Reply(pb::OpenReply::REFUSED, RefusalOfShared(stream.host()));
+      const uint64_t host = past_.at(stream.stream()).host();
+      if (request.certificate() != pb::OpenRequest::OTHER && host != 0 &&
+          host != HashBytes(stream.host()))
+        return Reply(pb::OpenReply::REFUSED, "the stream is another host's");
       if (const pb::Tenure* rival = IsOwn(request, stream) ? Rival(request) : nullptr) {
         pb::OpenReply refusal = Reply(
             pb::OpenReply::REFUSED,
@@ -240,6 +261,11 @@ class Admission {
                  other->succeeded_at() <= peers_.reports().AcknowledgedOf(*other).progress()) {
         other->set_succeeded_at(stream.begin());
       }
+      // A collector that was given up as silent has died, if the caller has taken its place.
+      if (other->ending() == pb::SILENT && IsOwn(request, stream)) {
+        other->set_gone_by(
+            std::max(other->gone_by(), GoneBy(request, stream.host(), *other, peers_.Now())));
+      }
     }
   }
 
@@ -253,6 +279,7 @@ class Admission {
     tenure.set_stream(stream.stream());
     tenure.set_host(stream.host());
     tenure.set_unsent(stream.unsent());
+    tenure.set_own_certificate(request.certificate() == pb::OpenRequest::OWN);
     tenure.set_opened_by_heir(Inherits(request, stream.stream()));
     tenure.set_shift(request.shift());
     tenure.set_death_counted(past.death_counted() || IsDeath(past.ending()));
@@ -313,6 +340,7 @@ struct Enroller::Round {
   std::vector<Call> calls;
   uint64_t roster_revision = 0;  // When `past` was gathered.
   Departures past;
+  HostNames enrolled;  // Of the names that the shared certificate asks for.
 };
 
 Enroller::Enroller(Loop& loop, Network& network, Control& control, Peers& peers,
@@ -341,6 +369,7 @@ Enroller::Enroller(Loop& loop, Network& network, Control& control, Peers& peers,
 void Enroller::Start() {
   started_ = true;
   sealed_at_start_ = StartOf(control_.seal().sealed_before());
+  SettleReplaced();
 }
 
 std::string Enroller::FaultOf(const pb::OpenRequest& request) const {
@@ -435,9 +464,11 @@ void Enroller::Next() {
   auto round = std::make_shared<Round>(
       Round{std::exchange(waiting_, {}), control_.state().roster_revision()});
   std::vector<StreamId> absent;
+  HostNames shared;
   for (const Call& call : round->calls) {
     for (const pb::OpenRequest::Stream& stream : call.request.streams()) {
       const pb::Tenure* tenure = control_.TenureOf(stream.stream());
+      if (call.request.certificate() == pb::OpenRequest::SHARED) shared.insert(stream.host());
       if (!tenure) {
         if (round->past.try_emplace(stream.stream()).second) absent.push_back(stream.stream());
       } else if (tenure->ending() != pb::NOT_ENDED) {
@@ -452,48 +483,42 @@ void Enroller::Next() {
                         {sealed_at_start_, peers_.Now() - (loop_.Steady() - made_at_)},
                         control_.options().disk);
     for (Call& call : round->calls) {
-      call.reply = current ? admission.Admit(call.request) : pb::OpenReply();
+      call.reply = current ? admission.Admit(call.request, round->enrolled) : pb::OpenReply();
     }
     return current && edit.state.roster_revision() != round->roster_revision;
   };
   ReadDepartures(control_.meta(), absent, [=, this](std::optional<Departures> departures) {
     if (!departures) return Finish(*round, false);
     for (const auto& [stream, departure] : *departures) round->past[stream] = departure;
-    control_.Update(admit, [=, this](bool ok) { Finish(*round, ok); });
+    FindEnrolled(control_.meta(), shared, [=, this](std::optional<HostNames> enrolled) {
+      if (!enrolled) return Finish(*round, false);
+      round->enrolled = *enrolled;
+      control_.Update(admit, [=, this](bool ok) { Finish(*round, ok); });
+    });
   });
-}
-
-// A collector that was given up as silent has died, if the caller has taken its place.
-void Enroller::NoteSuccession(const pb::OpenRequest& request) {
-  if (!request.has_origin() || request.streams().empty()) return;
-  for (const auto* tenures : {&control_.state().roster(), &control_.state().former()}) {
-    for (const pb::Tenure& other : *tenures) {
-      if (other.ending() != pb::SILENT || GoneBy(request, request.streams(0).host(), other,
-                                                 peers_.Now()) <= other.end().progress()) {
-        continue;
-      }
-      if (std::ranges::count(replaced_, other.stream()) > 0) continue;
-      replaced_.push_back(other.stream());
-      if (replaced_.size() == 1) SettleReplaced();
-    }
-  }
 }
 
 // One at a time, since each makes the others start again. No collector will ask a second time.
 void Enroller::SettleReplaced() {
-  pb::AccountRequest account;
-  account.set_stream(replaced_.front());
-  accountant_.Settle(account, pb::REPLACED, [this](const pb::AccountReply& reply) {
-    if (!reply.done()) return loop_.After(kSettleRetry, [this] { SettleReplaced(); });
-    replaced_.pop_front();
-    if (!replaced_.empty()) SettleReplaced();
-  });
+  const auto again = [this] { loop_.After(kSettlePeriod, [this] { SettleReplaced(); }); };
+  if (peers_.Planner() != control_.self()) return again();
+  for (const auto* tenures : {&control_.state().roster(), &control_.state().former()}) {
+    const auto dead = std::ranges::find_if(*tenures, HasUncountedDeath);
+    if (dead == tenures->end()) continue;
+    pb::AccountRequest account;
+    account.set_stream(dead->stream());
+    return accountant_.Settle(account, pb::REPLACED, [=, this, id = dead->id()](const auto& reply) {
+      if (!reply.done()) return again();
+      control_.Update(std::bind_front(NoteCounted, id),
+                      [=, this](bool ok) { ok ? SettleReplaced() : again(); });
+    });
+  }
+  again();
 }
 
 void Enroller::Finish(Round& round, bool ok) {
   if (control_.state().roster_revision() != round.roster_revision) peers_.Announce();
   for (const Call& call : round.calls) {
-    if (ok && call.reply.status() == pb::OpenReply::OK) NoteSuccession(call.request);
     call.respond(Pack(ok ? call.reply : Reply(pb::OpenReply::RETRY, "the meta store is away")));
   }
   running_ = false;

@@ -4,7 +4,6 @@
 // compare-and-swap. A fleet that starts at once then costs a few changes of the state, not a race.
 #pragma once
 
-#include <deque>
 #include <memory>
 #include <vector>
 
@@ -33,7 +32,6 @@ class Enroller {
   void Receive(pb::OpenRequest request, Network::Respond respond);
   Network::Respond Expect(const pb::OpenRequest& request, Network::Respond respond);
   std::string FaultOf(const pb::OpenRequest& request) const;
-  void NoteSuccession(const pb::OpenRequest& request);
   void SettleReplaced();
   void Next();
   void Finish(Round& round, bool ok);
@@ -48,7 +46,6 @@ class Enroller {
   Nanos sealed_at_start_ = 0;
   bool started_ = false;
   bool running_ = false;
-  std::deque<StreamId> replaced_;  // Their deaths are yet to be counted, the first's right now.
   std::vector<Call> waiting_;
   size_t waiting_bytes_ = 0;
 };

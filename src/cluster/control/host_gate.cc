@@ -1,19 +1,23 @@
 #include "cluster/control/host_gate.h"
 
-#include <set>
-
+#include "cluster/control/registrar.h"
+#include "cluster/control/restores.h"
 #include "trace/protocol/methods.h"
 #include "trace/protocol/rpc.h"
 
 namespace stitch {
 namespace {
 
+template <typename Head>
+Head HeadOf(const Message& message) {
+  return Unpack<Head>(Message{message.head}).value_or(Head());
+}
+
 // The hosts for which one call speaks: by their names, or by their streams.
 class Claims {
  public:
-  explicit Claims(const Control& control) : control_(control) {}
-
-  std::set<std::string> Of(std::string_view method, const Message& message) && {
+  Claims(const Control& control, std::string_view method, const Message& message)
+      : control_(control) {
     if (method == kAppendMethod) AddAppend(message);
     if (method == kOpenMethod) {
       const auto open = HeadOf<pb::OpenRequest>(message);
@@ -25,58 +29,100 @@ class Claims {
       const auto shown = HeadOf<pb::ReceiptsRequest>(message);
       for (const pb::Receipt& receipt : shown.receipts()) Add(receipt.stream(), shown.host());
     }
-    return std::move(hosts_);
   }
 
+  HostNames hosts;
+  HostNames enrolled;  // Those of them whose own certificate has opened one of the streams.
+
  private:
-  template <typename Head>
-  static Head HeadOf(const Message& message) {
-    return Unpack<Head>(Message{message.head}).value_or(Head());
+  void Add(const pb::Tenure& tenure) {
+    hosts.insert(tenure.host());
+    if (tenure.own_certificate()) enrolled.insert(tenure.host());
   }
 
   void Add(StreamId stream, const std::string& host) {
-    hosts_.insert(host);
-    if (const pb::Tenure* tenure = control_.TenureOf(stream)) hosts_.insert(tenure->host());
+    hosts.insert(host);
+    if (const pb::Tenure* tenure = control_.TenureOf(stream)) Add(*tenure);
     for (const pb::Tenure& former : control_.state().former()) {
-      if (former.stream() == stream) hosts_.insert(former.host());
+      if (former.stream() == stream) Add(former);
     }
   }
 
   void AddAppend(const Message& message) {
     const pb::Tenure* tenure = control_.TenureOf(HeadOf<pb::AppendRequest>(message).stream());
-    if (tenure) hosts_.insert(tenure->host());
+    if (tenure) Add(*tenure);
     try {
-      for (const Bytes& batch : message.parts) hosts_.insert(ReadBatchHeader(batch.view()).host);
+      for (const Bytes& batch : message.parts) hosts.insert(ReadBatchHeader(batch.view()).host);
     } catch (const Error&) {
       return;  // The owner takes neither a damaged batch nor those behind it.
     }
   }
 
   const Control& control_;
-  std::set<std::string> hosts_;
 };
+
+// Empty if the call is allowed, like the next.
+std::string FaultOfOwn(const std::string& host, HostNames others) {
+  others.erase(host);
+  if (others.empty()) return "";
+  return fmt::format("the certificate of host {:?} may not send as host {:?}", host,
+                     others.begin()->substr(0, kMaxNameBytes));
+}
+
+// As far as the state tells. An append must not need the meta store, so it keeps to the name that
+// was looked up when its stream was opened.
+std::string FaultOfShared(std::string_view method, const Claims& claims) {
+  if (!claims.enrolled.empty()) return RefusalOfShared(*claims.enrolled.begin());
+  return method == kAppendMethod && claims.hosts.size() > 1 ? "a stream has only one host" : "";
+}
+
+void RequireValid(const HostIdentity& own, const pb::ControlState& state) {
+  if (FindById(state.revoked(), own.enrolment))
+    throw Error("the certificate of host {:?} has been revoked", own.host);
+  if (!AdmitsEra(own.era, state)) {
+    throw Error(
+        "the certificate of host {:?} is from before the cluster was restored or rebuilt, and may "
+        "have been revoked: run `stitch enrol` again",
+        own.host);
+  }
+}
 
 }  // namespace
 
-// A call that fails is like one that is lost, so its collector keeps its batches.
 void HostGate::Handle(std::string_view method, Handler handler) {
-  network_.Handle(method, [this, method = std::string(method), handler = std::move(handler)](
-                              Message request, Respond respond) {
-    if (!request.caller) return handler(std::move(request), std::move(respond));
-    const auto& [host, enrolment] = *request.caller;
-    if (FindById(control_.state().revoked(), enrolment))
-      throw Error("the certificate of host {:?} has been revoked", host);
-    std::set<std::string> others = Claims(control_).Of(method, request);
-    others.erase(host);
-    if (others.empty()) return handler(std::move(request), std::move(respond));
+  network_.Handle(method,
+                  std::bind_front(&HostGate::Admit, this, std::string(method), std::move(handler)));
+}
+
+// A call that fails is like one that is lost, so its collector keeps its batches.
+void HostGate::Admit(std::string_view method, const Handler& handler, Message request,
+                     Respond respond) {
+  const std::shared_ptr<const CallersCertificate> caller = request.caller;
+  if (!caller || (!caller->own && !caller->shared))
+    return handler(std::move(request), std::move(respond));
+  if (caller->own) RequireValid(*caller->own, control_.state());
+  const Claims claims(control_, method, request);
+  const std::string fault =
+      caller->own ? FaultOfOwn(caller->own->host, claims.hosts) : FaultOfShared(method, claims);
+  if (method == kOpenMethod && !fault.empty()) {
+    // With this reply, a collector opens its other streams one by one.
     pb::OpenReply refusal;
     refusal.set_status(pb::OpenReply::REFUSED);
-    refusal.set_error(fmt::format("the certificate of host {:?} may not send as host {:?}", host,
-                                  others.begin()->substr(0, kMaxNameBytes)));
-    // With this reply, a collector opens its other streams one by one.
-    if (method == kOpenMethod) return respond(Pack(refusal));
-    throw Error("{}", refusal.error());
-  });
+    refusal.set_error(fault);
+    return respond(Pack(refusal));
+  }
+  if (!fault.empty()) throw Error("{}", fault);
+  if (method == kOpenMethod) {
+    // The seal must wait for it even while its name cannot be looked up, so the enroller does that.
+    auto open = HeadOf<pb::OpenRequest>(request);
+    open.set_certificate(caller->own ? pb::OpenRequest::OWN : pb::OpenRequest::SHARED);
+    request.head = open.SerializeAsString();
+  } else if (caller->shared && method != kAppendMethod) {
+    return FindEnrolled(control_.meta(), claims.hosts, [=](const auto& enrolled) {
+      enrolled && enrolled->empty() ? handler(request, respond) : respond({});
+    });
+  }
+  handler(std::move(request), std::move(respond));
 }
 
 }  // namespace stitch

@@ -1,5 +1,5 @@
 // A caller with a host's own certificate speaks only as that host, and not at all once it is
-// revoked.
+// revoked. One with the shared certificate does not speak as a host that has its own.
 #pragma once
 
 #include "cluster/control/control.h"
@@ -9,7 +9,7 @@ namespace stitch {
 // Stands before each handler that is registered through it.
 class HostGate final : public Network {
  public:
-  HostGate(Network& network, const Control& control) : network_(network), control_(control) {}
+  HostGate(Network& network, Control& control) : network_(network), control_(control) {}
 
   void Call(const std::string& address, Lane lane, std::string_view method, Message request,
             Nanos timeout, Done done) override {
@@ -22,8 +22,10 @@ class HostGate final : public Network {
   void Handle(std::string_view method, Handler handler) override;
 
  private:
+  void Admit(std::string_view method, const Handler& handler, Message request, Respond respond);
+
   Network& network_;
-  const Control& control_;
+  Control& control_;
 };
 
 }  // namespace stitch

@@ -31,7 +31,9 @@ class Gate : public testing::Test, public Network {
         tenure.set_stream(stream);
         tenure.set_left_at(left);
         tenure.set_host(stream == kOwn ? "web" : "db");
+        tenure.set_own_certificate(stream != kOwn);
       }
+      edit.departures.push_back({"stitch/enrolled/2/db", "\x09........"});
       edit.state.add_revoked()->set_id(kRevoked);
       return true;
     };
@@ -42,16 +44,18 @@ class Gate : public testing::Test, public Network {
   void Call(const std::string&, Lane, std::string_view, Message, Nanos, Done) override {}
   void Handle(std::string_view, Handler handler) override { handler_ = std::move(handler); }
 
-  bool Passes(std::string_view method, Message request, uint64_t enrolment = 1) {
+  bool Passes(std::string_view method, Message request,
+              const CallersCertificate& caller = {HostIdentity{"web", 1}}) {
     bool passed = false;
     HostGate gate(*this, machine_.program<Control>());
     gate.Handle(method, [&](const Message&, const Respond&) { passed = true; });
-    request.caller = std::make_shared<HostIdentity>("web", enrolment);
+    request.caller = std::make_shared<CallersCertificate>(caller);
     try {
       handler_(std::move(request), [](const Message&) {});
     } catch (const Error&) {
       return false;
     }
+    world_.RunFor(kSecond);
     return passed;
   }
 
@@ -96,7 +100,31 @@ TEST_F(Gate, LooksAtEachBatchOfAnAppend) {
 
 TEST_F(Gate, TellsARevokedCertificateNotEvenTheTime) {
   EXPECT_TRUE(Passes(kClockMethod, {}));
-  EXPECT_FALSE(Passes(kClockMethod, {}, kRevoked));
+  EXPECT_FALSE(Passes(kClockMethod, {}, {HostIdentity{"web", kRevoked}}));
+}
+
+TEST_F(Gate, NorOneThatAnotherClusterSigned) {
+  EXPECT_FALSE(Passes(kClockMethod, {}, {HostIdentity{.host = "web", .enrolment = 1, .era = 5}}));
+}
+
+TEST_F(Gate, KeepsTheSharedCertificateFromAnEnrolledHostsNameAndStreams) {
+  for (const StreamId stream : {kOwn, kOthers, kOthersFormer, kNew}) {
+    for (const std::string host : {"web", "db"}) {
+      pb::AccountRequest account;
+      account.set_stream(stream);
+      account.set_host(host);
+      EXPECT_EQ(Passes(kAccountMethod, Pack(account), {.shared = true}),
+                host == "web" && (stream == kOwn || stream == kNew))
+          << stream << host;
+      if (stream != kOwn && stream != kOthers) continue;
+      pb::AppendRequest append;
+      append.set_stream(stream);
+      const Bytes batch(EncodeBatch({.header = {.stream = stream, .host = host}}));
+      EXPECT_EQ(Passes(kAppendMethod, Pack(append, {batch}), {.shared = true}),
+                host == "web" && stream == kOwn)
+          << stream << host;
+    }
+  }
 }
 
 }  // namespace

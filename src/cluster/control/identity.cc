@@ -57,6 +57,10 @@ std::optional<pb::Identity> LoadIdentity(Disk& disk) {
                 identity->format(), kFolderFormat);
   }
   MakeRoomToUpgrade(disk);
+  // Releases before 0.4.0 left no mark, but wrote this file for as long as they ran.
+  const Nanos written = disk.LastWriteOf(kFile);
+  if (FindMark(disk).empty() && written != 0 && written < disk.BirthOf(kFile))
+    disk.Append(fmt::format("{}{}", kMark, written), {});
   identity->set_format(kFolderFormat);
   SaveIdentity(disk, *identity);
   return identity;

@@ -5,6 +5,7 @@
 #include "base/core/log.h"
 #include "cluster/control/beat.pb.h"
 #include "cluster/control/missing.h"
+#include "cluster/control/restores.h"
 #include "trace/protocol/methods.h"
 #include "trace/protocol/rpc.h"
 
@@ -127,8 +128,8 @@ Membership::Membership(Loop& loop, Network& network, Control& control, Peers& pe
   });
 }
 
-void Membership::Join(Task joined) {
-  const auto finish = [this, joined](bool ok) {
+void Membership::Join(std::optional<Nanos> on_copy_since, Task joined) {
+  const auto finish = [=, this](bool ok) {
     if (control_.stopped()) return;
     if (ok) {
       joined_ = true;
@@ -136,13 +137,14 @@ void Membership::Join(Task joined) {
       return joined();
     }
     if (!std::exchange(complained_, true)) Log("waiting for the meta store");
-    loop_.After(kJoinRetry, [this, joined] { Join(joined); });
+    loop_.After(kJoinRetry, [=, this] { Join(on_copy_since, joined); });
   };
   // Reading comes first, so that nothing is written to a store that has gone back.
-  control_.Sync([this, finish](bool synced) {
+  control_.Sync([=, this](bool synced) {
     if (!synced) return finish(false);
-    RuleOutOriginal(kIdentifyTries, [this, finish] {
-      control_.Update([this](Control::Edit& edit) { return Register(edit.state); }, finish);
+    RuleOutOriginal(kIdentifyTries, [=, this] {
+      control_.Update(
+          [=, this](Control::Edit& edit) { return Register(on_copy_since, edit.state); }, finish);
     });
   });
 }
@@ -207,7 +209,7 @@ bool Membership::GiveUpSharedName(const pb::ControlState& state) {
   return true;
 }
 
-bool Membership::Register(pb::ControlState& state) {
+bool Membership::Register(std::optional<Nanos> on_copy_since, pb::ControlState& state) {
   const NodeId self = control_.self();
   if (std::ranges::count(state.drained(), self) > 0) {
     options_.on_misconfigured();
@@ -221,10 +223,14 @@ bool Membership::Register(pb::ControlState& state) {
                 "a new release needs a new format");
   if (state.format() < options_.format) NoteEarlierSuccessors(state);
   state.set_format(options_.format);  // It stops every stitcher of an earlier release.
-  if (state.cluster() == 0) state.set_cluster(loop_.Random() | 1);
+  if (state.cluster() == 0) {
+    state.set_cluster(loop_.Random() | 1);
+    state.add_eras(state.cluster());
+  }
   if (state.secret().empty()) state.set_secret(options_.secret);
   auto& members = *state.mutable_members();
-  if (!FindById(members, self)) {
+  const bool was_member = FindById(members, self) != nullptr;
+  if (!was_member) {
     // A new disk at a known address: the old disk is gone, and nothing should wait for it.
     EraseIf(members, [&](const auto& other) { return other.address() == options_.address; });
     const bool others_stay = !std::ranges::all_of(members, &pb::Member::draining);
@@ -242,7 +248,11 @@ bool Membership::Register(pb::ControlState& state) {
   member.set_address(options_.address);
   member.set_host_name(options_.host_name);
   member.set_host_ip(options_.host_ip);
+  // A write that seemed to fail may have been made.
+  const bool again = member.incarnation() == incarnation_;
   member.set_incarnation(incarnation_);
+  if (on_copy_since && was_member && !again)
+    NoteCopiedFolder(member, control_.seal().sealed_before(), *on_copy_since, state);
   member.set_live(true);
   member.clear_relief();
   member.set_zone(options_.zone);
@@ -252,6 +262,21 @@ bool Membership::Register(pb::ControlState& state) {
     if (Serves(tenure, self)) tenure.set_epoch(tenure.epoch() + 1);
   }
   return true;
+}
+
+void Membership::DisproveRestore() {
+  if (!Disproves(control_.self(), control_.state()) || std::exchange(disproving_, true)) return;
+  const auto retract = [this](Control::Edit& edit) {
+    if (!Disproves(control_.self(), edit.state)) return false;
+    RetractRestore(edit.state);
+    return true;
+  };
+  control_.Update(retract, [this](bool) {
+    loop_.After(kJoinRetry, [this] {
+      disproving_ = false;
+      DisproveRestore();
+    });
+  });
 }
 
 void Membership::FollowState() {
@@ -269,6 +294,7 @@ void Membership::FollowState() {
         true, fmt::format("the node at {} runs on a copy of this data folder", self->address()));
   }
   if (GiveUpSharedName(control_.state())) return;
+  DisproveRestore();
   for (const pb::Member& member : members) {
     const pb::Member* was = FindById(known_.members(), member.id());
     if (was && was->live() != member.live()) {

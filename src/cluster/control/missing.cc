@@ -6,7 +6,6 @@ namespace stitch {
 namespace {
 
 constexpr size_t kUncleanEnd = static_cast<size_t>(Loss::kUncleanEnd);
-constexpr int kMostRestores = 8;
 
 // Empty if the number of all its events is known.
 std::string ReasonOf(const pb::Tenure& tenure) {
@@ -58,28 +57,6 @@ void NoteEarlierSuccessors(pb::ControlState& state) {
       if (next != tenures.end()) ended->set_succeeded_at(StartOf((*next)->first_window() + 1));
     }
   }
-}
-
-void NoteRestore(Nanos from, Nanos to, pb::ControlState& state) {
-  auto& restores = *state.mutable_restores();
-  if (!restores.empty() && from < restores.rbegin()->to()) return;  // It is the same one.
-  if (restores.size() == kMostRestores) restores.erase(restores.begin());
-  pb::Missing& restore = *restores.Add();
-  restore.set_from(from);
-  restore.set_to(to);
-  restore.set_reason("restore");
-}
-
-void NoteCopiedFolder(NodeId node, Window sealed_before, Nanos now, pb::ControlState& state) {
-  if (state.copied_at() != sealed_before) state.clear_copied();
-  state.set_copied_at(sealed_before);
-  if (std::ranges::count(state.copied(), node) == 0) state.add_copied(node);
-  if (2 * state.copied_size() <= state.members_size()) return;
-  state.clear_copied();
-  // If nothing was sealed since an earlier restore, this one covers it.
-  EraseIf(*state.mutable_restores(),
-          [&](const pb::Missing& restore) { return restore.to() > StartOf(sealed_before); });
-  NoteRestore(StartOf(sealed_before), now, state);
 }
 
 }  // namespace stitch

@@ -12,9 +12,4 @@ google::protobuf::RepeatedPtrField<pb::Missing> ListMissing(const pb::ControlSta
 // tenures that are still known, to within a window.
 void NoteEarlierSuccessors(pb::ControlState& state);
 
-// The cluster was put back to a copy from `from`, and started again at `to`.
-void NoteRestore(Nanos from, Nanos to, pb::ControlState& state);
-// A member has started from a copy of its folder. If most do at one seal, that is a restore.
-void NoteCopiedFolder(NodeId node, Window sealed_before, Nanos now, pb::ControlState& state);
-
 }  // namespace stitch

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <string>
+#include <vector>
 
 #include "base/core/time.h"
 
@@ -17,6 +18,8 @@ struct HostIdentity;
 // Signs the hosts' own certificates.
 struct HostAuthority {
   Nanos expiry = 0;  // Of all that it signs.
+  // Still trusted while a set is replaced. Their holders must get nothing that outlasts them.
+  std::vector<std::string> replaced;
   // The key and the result are in PEM. Throws Error.
   std::function<std::string(const HostIdentity&, const std::string& public_key)> sign;
 };

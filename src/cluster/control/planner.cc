@@ -36,10 +36,12 @@ void NoteDestruction(const pb::Mark& left, pb::Tenure& tenure) {
 }
 
 bool ForgetFormer(pb::ControlState& state, Nanos now) {
-  const int before = state.former_size();
+  const int before = state.former_size() + state.restores_size();
   EraseIf(*state.mutable_former(),
           [&](const pb::Tenure& tenure) { return now - tenure.left_at() > kFormerFor; });
-  return state.former_size() != before;
+  EraseIf(*state.mutable_restores(),
+          [&](const pb::Missing& restore) { return now - restore.to() > kFormerFor; });
+  return state.former_size() + state.restores_size() != before;
 }
 
 std::map<NodeId, pb::Effort> EffortsOf(const pb::ControlState& state, const Peers& peers) {

@@ -1,6 +1,8 @@
 #include "cluster/control/registrar.h"
 
 #include "base/core/log.h"
+#include "cluster/control/meta_reads.h"
+#include "cluster/control/restores.h"
 #include "trace/protocol/methods.h"
 #include "trace/protocol/rpc.h"
 
@@ -20,12 +22,40 @@ pb::EnrolReply Reply(pb::EnrolReply::Status status, const std::string& error = "
 
 Message TryAgain() { return Pack(Reply(pb::EnrolReply::RETRY, "the meta store is away")); }
 
+// Reads are by prefix, so no key may begin another.
+std::string KeyOf(const std::string& host) {
+  return fmt::format("stitch/enrolled/{}/{}", host.size(), host);
+}
+
 }  // namespace
+
+void FindEnrolled(MetaStore& meta, const HostNames& hosts,
+                  std::function<void(std::optional<HostNames>)> done) {
+  std::vector<std::string> keys(hosts.size());
+  std::ranges::transform(hosts, keys.begin(), KeyOf);
+  ReadPrefixes(meta, std::move(keys), [=](const auto& entries) {
+    if (!entries) return done(std::nullopt);
+    HostNames enrolled;
+    for (const std::string& host : hosts) {
+      if (std::ranges::count(*entries, KeyOf(host), &MetaStore::Entry::key) > 0)
+        enrolled.insert(host);
+    }
+    done(std::move(enrolled));
+  });
+}
+
+std::string RefusalOfShared(const std::string& host) {
+  return fmt::format("host {:?} has been enrolled, so the shared certificate may not send as it",
+                     host);
+}
 
 Registrar::Registrar(Loop& loop, Network& network, Control& control)
     : loop_(loop), control_(control) {
-  Serve<pb::EnrolRequest>(network, kEnrolMethod, [this](auto request, auto, auto respond) {
-    Read(request.host(), respond, std::bind_front(&Registrar::Enrol, this, request, respond));
+  network.Handle(kEnrolMethod, [this](const Message& message, const Network::Respond& respond) {
+    const auto request = Unpack<pb::EnrolRequest>(message).value_or(pb::EnrolRequest());
+    const std::string vouched_by = message.caller ? message.caller->authority : "";
+    Read(request.host(), respond,
+         std::bind_front(&Registrar::Enrol, this, request, vouched_by, respond));
   });
   Serve<pb::RevokeRequest>(network, kRevokeMethod, [this](auto request, auto, auto respond) {
     Read(request.host(), respond, std::bind_front(&Registrar::Revoke, this, request, respond));
@@ -39,8 +69,7 @@ void Registrar::Read(const std::string& host, const Network::Respond& respond,
                               fmt::format("a host's name has 1 to {} bytes", kMaxNameBytes))));
   }
   if (!control_.reachable() || control_.stopped()) return respond(TryAgain());
-  // Reads are by prefix, so no key may begin another.
-  Record record{fmt::format("stitch/enrolled/{}/{}", host.size(), host)};
+  Record record{KeyOf(host)};
   control_.meta().Run({.reads = {record.key}}, [=](const auto& outcome) mutable {
     if (!outcome) return respond(TryAgain());
     try {
@@ -64,9 +93,11 @@ void Registrar::Write(const Record& record, const pb::EnrolReply& reply,
                       });
 }
 
-void Registrar::Enrol(const pb::EnrolRequest& request, const Network::Respond& respond,
-                      Record record) {
+void Registrar::Enrol(const pb::EnrolRequest& request, const std::string& vouched_by,
+                      const Network::Respond& respond, Record record) {
   const HostAuthority authority = control_.options().host_authority();
+  if (std::ranges::count(authority.replaced, vouched_by) > 0)
+    throw Error("its --certs is of the set that is being replaced: give the new set's `enrol`");
   if (request.public_key().size() > kMaxKeyBytes) throw Error("the key is too long");
   pb::Enrolment& enrolment = record.enrolment;
   const bool renews = record.revision != 0 && enrolment.public_key() == request.public_key();
@@ -86,7 +117,8 @@ void Registrar::Enrol(const pb::EnrolRequest& request, const Network::Respond& r
   }
   enrolment.set_expiry(std::max(enrolment.expiry(), authority.expiry));
   pb::EnrolReply reply = Reply(pb::EnrolReply::OK);
-  reply.set_certificate(authority.sign({request.host(), enrolment.id()}, request.public_key()));
+  reply.set_certificate(authority.sign(
+      {request.host(), enrolment.id(), CurrentEra(control_.state())}, request.public_key()));
   Log("{} host {:?}", renews ? "renewing the certificate of" : "enrolling", request.host());
   Write(record, reply, respond);
 }
@@ -94,8 +126,11 @@ void Registrar::Enrol(const pb::EnrolRequest& request, const Network::Respond& r
 // The state comes first: a name that is free could be enrolled again, and its old id forgotten.
 void Registrar::Revoke(const pb::RevokeRequest& request, const Network::Respond& respond,
                        Record record) {
-  if (record.revision == 0) throw Error("no such host has been enrolled");
+  // A restore may have taken its record. Its certificate is then refused already, but not its name.
+  if (record.revision == 0 && control_.state().restores().empty())
+    throw Error("no such host has been enrolled, so no certificate of its own is taken");
   record.enrolment.set_state(request.free_name() ? pb::Enrolment::FREE : pb::Enrolment::BARRED);
+  if (record.enrolment.id() == 0) return Write(record, Reply(pb::EnrolReply::OK), respond);
   pb::ControlState::Revoked added;
   added.set_id(record.enrolment.id());
   added.set_expiry(record.enrolment.expiry());

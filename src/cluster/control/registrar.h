@@ -1,11 +1,21 @@
-// Serves "enrol.host" and "peer.revoke". The meta store has a key for each enrolled host, which
-// only these two read. Every stitcher knows the revoked ones from the state.
+// Serves "enrol.host" and "peer.revoke". The meta store has a key for each enrolled host.
+// Every stitcher knows the revoked ones from the state.
 #pragma once
+
+#include <set>
 
 #include "cluster/control/control.h"
 #include "trace/protocol/enrol.pb.h"
 
 namespace stitch {
+
+using HostNames = std::set<std::string>;
+
+// Those of `hosts` that have been enrolled or revoked. Nothing if the store does not answer.
+void FindEnrolled(MetaStore& meta, const HostNames& hosts,
+                  std::function<void(std::optional<HostNames>)> done);
+// Why the shared certificate may not speak as one of those.
+std::string RefusalOfShared(const std::string& host);
 
 class Registrar {
  public:
@@ -23,7 +33,8 @@ class Registrar {
             std::function<void(Record)> then);
   // Responds with `reply`, unless the record has changed since it was read.
   void Write(const Record& record, const pb::EnrolReply& reply, const Network::Respond& respond);
-  void Enrol(const pb::EnrolRequest& request, const Network::Respond& respond, Record record);
+  void Enrol(const pb::EnrolRequest& request, const std::string& vouched_by,
+             const Network::Respond& respond, Record record);
   void Revoke(const pb::RevokeRequest& request, const Network::Respond& respond, Record record);
 
   Loop& loop_;

@@ -164,6 +164,22 @@ TEST_F(Collectors, ASecondOnTheSameProcessesIsRefusedUnderAnyName) {
   EXPECT_EQ(Open(inner).status(), pb::OpenReply::OK) << "on another machine";
 }
 
+TEST(Roster, NoHostReopensAnothersStreamThatHasLeftIt) {
+  Rig rig({.hosts = 2, .seconds = 30});
+  rig.world.RunFor(3 * kSecond);
+  rig.hosts[0].lag = sim::kForever;
+  rig.world.RunFor(kSecond);
+  rig.Retire(0);
+  ASSERT_TRUE(rig.world.RunUntil([&] { return rig.state().departures() > 0; }, 30 * kSecond));
+  for (const std::string& host : {std::string("other"), rig.hosts[0].name}) {
+    pb::OpenRequest request = rig.OpenRequestOf(0);
+    request.set_certificate(pb::OpenRequest::OWN);
+    request.mutable_streams(0)->set_host(host);
+    EXPECT_EQ(rig.Ask<pb::OpenReply>(rig.node(0), kOpenMethod, request).status(),
+              host == "other" ? pb::OpenReply::REFUSED : pb::OpenReply::OK);
+  }
+}
+
 TEST(Clones, ACopyOfADataFolderCannotStopItsOriginal) {
   Rig rig({});
   rig.world.RunFor(3 * kSecond);

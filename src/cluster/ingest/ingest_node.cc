@@ -3,7 +3,6 @@
 #include "base/core/error.h"
 #include "base/core/log.h"
 #include "cluster/control/identity.h"
-#include "cluster/control/missing.h"
 #include "cluster/control/status.h"
 #include "cluster/control/zones.h"
 #include "trace/protocol/methods.h"
@@ -88,7 +87,7 @@ void IngestNode::Boot(Disk& disk, Task ready) {
     planner_.Start();
     newcomers_.Start();
     enroller_.Start();
-    if (start->copied) ReportCopiedFolder(disk, seal().sealed_before());
+    if (start->copied) loop_.Offload(Loop::Pool::kDisk, [&disk] { MarkFolder(disk); }, [] {});
     informed_by_ = loop_.Steady() + kReportPatience;
     AwaitReports();
     ready();
@@ -96,18 +95,7 @@ void IngestNode::Boot(Disk& disk, Task ready) {
   loop_.Offload(Loop::Pool::kDisk, read_disk, [=, this] {
     if (!start->error.empty()) return control_.Stop(true, start->error);
     control_.Start(start->identity);
-    membership_.Join(serve);
-  });
-}
-
-void IngestNode::ReportCopiedFolder(Disk& disk, Window sealed_before) {
-  const auto note = [=, this](Control::Edit& edit) {
-    NoteCopiedFolder(self(), sealed_before, Now(), edit.state);
-    return true;
-  };
-  control_.Update(note, [=, this, &disk](bool ok) {
-    if (ok) return loop_.Offload(Loop::Pool::kDisk, [&disk] { MarkFolder(disk); }, [] {});
-    loop_.After(kSecond, [=, this, &disk] { ReportCopiedFolder(disk, sealed_before); });
+    membership_.Join(start->copied ? std::optional(Now()) : std::nullopt, serve);
   });
 }
 

@@ -79,7 +79,6 @@ class IngestNode : public ClusterView {
 
  private:
   void Boot(Disk& disk, Task ready);
-  void ReportCopiedFolder(Disk& disk, Window sealed_before);
   void Describe(pb::Beat& beat) const;
   void Notify();
   bool MissesMost() const;

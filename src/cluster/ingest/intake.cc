@@ -102,6 +102,7 @@ void Intake::Append(const AppendCall& call, Network::Respond respond) {
   const auto& [request, batches, hung_up] = call;
   if (!request.inherited()) hung_up_ = request.relayed() ? nullptr : hung_up;
   called_at_ = context_.loop.Steady();
+  leaving_ = request.leaving();
   Dismiss();
   call_ = {std::move(respond), called_at_ + kCreditWait, batches.empty()};
   if (!replicator_.active()) {
@@ -244,6 +245,8 @@ void Intake::WatchSilence() {
   if (!context_.control.reachable()) return;
   if (IsReplaced()) {
     Close(pb::REPLACED);
+  } else if (leaving_ && now - called_at_ >= kLeavePatience) {
+    Close(pb::RETIRED);
   } else if (silence_ >= context_.options.silence_limit ||
              (silence_ >= context_.options.pressed_silence_limit &&
               context_.flow.HoldsBackOthers(tenure_))) {

@@ -81,6 +81,7 @@ class Intake {
   Nanos watched_at_ = 0;
   Nanos called_at_ = 0;
   std::optional<Nanos> denied_at_;  // When a call last waited in vain for credit.
+  bool leaving_ = false;            // As in the latest call.
   Nanos paced_until_ = 0;
   Nanos catches_up_at_ = 0;  // When a host that is held to a pace may send again.
   bool live_ = true;         // Its batches are about now.

@@ -4,6 +4,7 @@
 #include "base/core/compress.h"
 #include "base/runtime/unreadable.h"
 #include "cluster/control/missing.h"
+#include "cluster/control/restores.h"
 #include "cluster/ingest/rig_test.h"
 #include "trace/protocol/cluster_network.h"
 #include "trace/protocol/methods.h"
@@ -829,6 +830,68 @@ TEST_P(Losses, OfHostsThatWereGivenUpAreAllCountedIfTheirSuccessorsComeTogether)
   start_all();
   Conclude();
   EXPECT_EQ(Lost(Loss::kUncleanEnd), hosts.size());
+}
+
+TEST_P(Losses, OfAHostThatWasGivenUpAreCountedThoughTheStitchersDieAsItsSuccessorComes) {
+  Start(host_);
+  rig_.world.RunFor(3 * kSecond);
+  Kill();
+  host_.ReplaceDisk(sim::FakeDisk(rig_.world));
+  rig_.world.RunFor(2 * kLimit);
+  const Shipper& successor = Start(host_).shipper;
+  const auto written = [&, before = rig_.world.etcd.entries.at("stitch/control/head/stamp").value] {
+    return rig_.world.etcd.entries.at("stitch/control/head/stamp").value != before;
+  };
+  ASSERT_TRUE(rig_.world.RunUntil(written, 5 * kSecond));
+  for (int i = 0; i < rig_.nodes(); ++i) rig_.node(i).Restart();
+  Conclude();
+  EXPECT_TRUE(successor.enrolled());
+  EXPECT_EQ(Lost(Loss::kUncleanEnd), 1);
+}
+
+// The seed says how many start first.
+TEST_P(Losses, OfARestoreHaveATimeHoweverItsStitchersStart) {
+  rig_.AddNode();
+  Conclude();
+  host_.Kill();
+  const uint64_t era = CurrentEra(rig_.state());
+  const Backup backup = BackUp();
+  Restore(backup);
+  for (int i = 1 + GetParam(); i < rig_.nodes(); ++i) rig_.node(i).Kill();
+  Start(host_);
+  rig_.world.RunFor(15 * kSecond);
+  for (int i = 1 + GetParam(); i < rig_.nodes(); ++i) rig_.node(i).Restart();
+  Conclude();
+  EXPECT_THAT(status_.missing(), ElementsAre(::testing::Property(&pb::Missing::reason, "restore")));
+  EXPECT_FALSE(AdmitsEra(era, rig_.state()));
+  for (int i = 0; i < rig_.nodes(); ++i) {
+    rig_.node(i).clock_error = 25 * 3600 * kSecond;
+    rig_.node(i).Kill();
+  }
+  host_.Kill();
+  for (int i = 0; i < rig_.nodes(); ++i) rig_.node(i).Restart();
+  EXPECT_TRUE(rig_.world.RunUntil([&] { return rig_.state().restores().empty(); }, 200 * kSecond));
+}
+
+// With every other seed the others are down meanwhile.
+TEST_P(Losses, FoldersThatAreMovedOneAtATimeAreNoRestore) {
+  Conclude();
+  host_.Kill();
+  const uint64_t era = CurrentEra(rig_.state());
+  for (int moved = 0; moved < rig_.nodes(); ++moved) {
+    for (int i = 0; GetParam() % 2 == 1 && i < rig_.nodes(); ++i) rig_.node(i).Kill();
+    rig_.node(moved).Kill();
+    rig_.node(moved).ReplaceDisk(rig_.node(moved).disk());
+    rig_.node(moved).Restart();
+    rig_.world.RunFor(3 * kSecond);
+    for (int i = 0; i < rig_.nodes(); ++i) {
+      if (!rig_.node(i).up()) rig_.node(i).Restart();
+    }
+    rig_.world.RunFor(3 * kSecond);
+  }
+  Conclude();
+  EXPECT_EQ(status_.missing_size(), 0);
+  EXPECT_TRUE(AdmitsEra(era, rig_.state()));
 }
 
 TEST_P(Losses, OfBothCopiesDoNotMakeTheSpoolLate) {

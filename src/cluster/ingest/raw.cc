@@ -66,6 +66,9 @@ void RawService::Read(const pb::RawRequest& request, Network::Respond respond) c
     if (request.from().empty()) {
       *end.mutable_tenures() = control_.state().roster();
       end.mutable_tenures()->Add(departed_.begin(), departed_.end());
+      for (const pb::Tenure& former : control_.state().former()) {
+        if (former.ending() == pb::COPIES_LOST) *end.add_tenures() = former;
+      }
     }
     return respond(Pack(end));
   }

@@ -50,6 +50,7 @@ struct Slicing::Job {
   pb::CheckpointHead at;
   bool restore = false;  // The first input is a checkpoint.
   bool truncate = false;
+  bool replayed = false;
   bool snapshot = false;
   bool pack = false;
   uint64_t growth = 0;  // A slicer that grows by more is packed too, since no room was set aside.
@@ -76,7 +77,9 @@ struct Slicing::Job {
       at.set_finished(truncate || at.mark().last());
       at.set_next_window(slicer->next_window());
       if (!windows.empty()) at.set_data_before(windows.back().window + 1);
-      if (at.finished()) at.set_data_before(at.next_window());
+      // A recording that has not begun may be due much later, and must not draw the seal there.
+      if (at.finished() && !(replayed && at.mark().progress() == 0))
+        at.set_data_before(at.next_window());
       engine = at.finished() ? Engine() : PutAway(std::move(slicer));
     } catch (const Error& failure) {
       error = failure.what();
@@ -330,6 +333,7 @@ void Slicing::Slice(uint64_t limit, bool truncate, bool shortcut) {
       std::make_shared<Job>(Job{.at = at_,
                                 .restore = restore,
                                 .truncate = truncate,
+                                .replayed = tenure_.replayed(),
                                 .snapshot = snapshot,
                                 .pack = pack,
                                 .growth = turn_ ? UINT64_MAX : context_.flow.SlicerShare(),

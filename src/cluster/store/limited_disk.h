@@ -32,6 +32,7 @@ class LimitedDisk final : public Disk {
   void SyncFolder() override { disk_.SyncFolder(); }
   uint64_t FreeBytes() override { return disk_.FreeBytes(); }
   Nanos BirthOf(const std::string& name) override { return disk_.BirthOf(name); }
+  Nanos LastWriteOf(const std::string& name) override { return disk_.LastWriteOf(name); }
   void Uncache(const std::string& name) override { disk_.Uncache(name); }
 
   // The most by which a write would have passed the limit since the last call.

@@ -113,10 +113,10 @@ Page AnswerAudit(Results& results, const Question& question, Nanos now) {
       audit.caught_up ? audit.acknowledged == ledger.arrived.count && settled == ledger.arrived
                       : audit.acknowledged >= ledger.arrived.count &&
                             ledger.arrived.count >= settled.count && audit.copies_lost == 0;
-  // What was sealed before its copies went is not lost, but only the end shows how much that is.
-  const uint64_t absent = audit.acknowledged - std::min(audit.acknowledged, ledger.arrived.count);
+  // What was settled before its copies went is not lost, but only the end shows how much that is.
+  const uint64_t absent = audit.acknowledged - std::min(audit.acknowledged, settled.count);
   std::vector<uint64_t> lost(audit.lost.begin(), audit.lost.end());
-  lost.push_back(audit.caught_up ? std::min(audit.copies_lost, absent) : audit.copies_lost);
+  lost.push_back(audit.caught_up && audit.copies_lost > 0 ? absent : audit.copies_lost);
   Page page;
   JsonWriter json(page.lines);
   json.Line([&] {

@@ -1341,6 +1341,15 @@ TEST(Audit, BalancesOnlyIfCountsAndChecksumsAgree) {
   EXPECT_FALSE(balanced(9, {6, 1}, false));
 }
 
+TEST(Audit, CountsAsLostWithTheDisksAllThatIsInNoResult) {
+  for (const uint64_t copies_lost : {3, 12}) {
+    FakeResults results;
+    results.audit = {12, {.arrived = {10, 77}, .in_graphs = {6, 1}}, {}, true};
+    results.audit.copies_lost = copies_lost;
+    EXPECT_EQ(Json::parse(AnswerAudit(results, {"audit"}, 0).lines)["lost"]["copies_lost"], 6);
+  }
+}
+
 TEST(Parameters, ReadEveryFormOfTime) {
   const auto range = [](const std::string& text) {
     const Question question{"why", {{"range", text}}};

@@ -89,6 +89,8 @@ class LogReader {
   }
 
   const std::map<uint64_t, Found>& found() const { return found_; }
+  // All that any node has told of, also those with nothing left to slice.
+  const std::vector<pb::Tenure>& tenures() const { return tenures_; }
 
  private:
   void Scan(pb::RawRequest request, const std::function<void(Found&, const Bytes&)>& visit) {
@@ -100,6 +102,7 @@ class LogReader {
           throw Error("{} could not read its log", node);
         }
         for (const pb::Tenure& tenure : reply->tenures()) {
+          tenures_.push_back(tenure);
           std::optional<pb::Tenure>& known = found_[RecordOwner(tenure)].tenure;
           if (!known || EndBound(tenure) < EndBound(*known)) known = tenure;
         }
@@ -113,6 +116,7 @@ class LogReader {
   ClusterClient& client_;
   std::vector<std::string> nodes_;
   std::map<uint64_t, Found> found_;  // By record owner.
+  std::vector<pb::Tenure> tenures_;
 };
 
 // A stream with batches in the range must have all since the place at which its slicer starts.
@@ -133,6 +137,19 @@ std::optional<Nanos> StopOf(const Found& found, uint64_t end) {
   }
   const BatchHeader header = ReadBatchHeader(found.batches.at(end - 1).view());
   return header.last ? std::nullopt : std::optional(header.progress + header.clock_offset);
+}
+
+// What it lost lies between its first window and that of its stream's next tenure.
+bool LostCopiesWithin(const RawQuery& query, const pb::Tenure& lost,
+                      const std::vector<pb::Tenure>& all) {
+  const auto goes_on_earlier = [&](const pb::Tenure& next) {
+    return next.stream() == lost.stream() && next.id() > lost.id() &&
+           StartOf(next.first_window()) < query.from;
+  };
+  const bool ends_earlier = lost.destroyed_events() > 0 && lost.end().progress() < query.from;
+  return lost.ending() == pb::COPIES_LOST && query.host.value_or(lost.host()) == lost.host() &&
+         StartOf(lost.first_window()) < query.until && !ends_earlier &&
+         std::ranges::none_of(all, goes_on_earlier);
 }
 
 RawStream StreamOf(const Found& found, Nanos from) {
@@ -169,6 +186,10 @@ RawSource ClusterSource(ClusterClient& client) {
       RequireStart(found, query.from);
       const bool named = found.tenure && found.tenure->host() == query.host;
       if (!query.host || named || !found.batches.empty()) visit(StreamOf(found, query.from));
+    }
+    for (const pb::Tenure& tenure : reader.tenures()) {
+      if (!LostCopiesWithin(query, tenure, reader.tenures())) continue;
+      visit({.next = [] { return std::optional<Bytes>(); }, .lost_copies = true});
     }
   };
 }

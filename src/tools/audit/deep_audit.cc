@@ -192,6 +192,7 @@ class Auditor {
     const Sliced sliced = Slice(stream, range_, provenance);
     const Nanos needed = StartOf(std::min(range_.end + kMargin, claims_.final_before()));
     cut_short_ |= stream.stops_at && *stream.stops_at < needed;
+    lost_copies_ |= stream.lost_copies;
     if (!sliced.host.empty()) hosts_.insert(sliced.host);
     claims_.ReachBackTo(sliced.begin);
     std::vector<Tally> owners;
@@ -240,7 +241,8 @@ class Auditor {
       audit_.windows_differing +=
           graphs_differ || (every_host && booked[window].arrived != arrived_[window]);
     }
-    const bool missing = cut_short_ || !std::ranges::includes(hosts_, claims_.hosts());
+    const bool missing = cut_short_ || (lost_copies_ && !audit_.passed()) ||
+                         !std::ranges::includes(hosts_, claims_.hosts());
     if (missing && !certain) {
       throw Error(
           "some raw batches of that range have expired, went with a disk or are on a stitcher "
@@ -272,6 +274,7 @@ class Auditor {
   std::map<Window, Tally> arrived_;
   std::set<std::string> hosts_;  // With any batch.
   bool cut_short_ = false;       // Some stream lacks batches that it must have had.
+  bool lost_copies_ = false;
   DeepAudit audit_;
 };
 

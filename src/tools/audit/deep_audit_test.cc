@@ -210,6 +210,23 @@ TEST_F(DeepAuditTest, SaysThatBatchesExpiredUnlessTheFaultIsCertain) {
   }
 }
 
+TEST_F(DeepAuditTest, SaysThatBatchesWentWithADiskThoughTheirHostHasOthers) {
+  const auto run = [&](bool cut) {
+    const RawSource source = [&](const RawQuery& query, const auto& visit) {
+      (cut ? CutShort(path_) : RecordingsSource({path_}))(query, [&](RawStream stream) {
+        stream.truncated |= cut;
+        stream.stops_at.reset();
+        stream.lost_copies = true;
+        visit(std::move(stream));
+      });
+    };
+    return RunDeepAudit(*results_, source, results_->GetExtent().windows, {}, [](const auto&) {});
+  };
+  EXPECT_TRUE(run(false).passed());
+  EXPECT_THAT([&] { run(true); },
+              ::testing::ThrowsMessage<Error>(::testing::HasSubstr("went with a disk")));
+}
+
 TEST_F(DeepAuditTest, GraphsThatExpireBeforeOrMeanwhileAreNoFault) {
   for (const int look : {1, 2}) {
     Tampered expired(*results_, 0);

@@ -19,6 +19,7 @@ struct RawStream {
   bool truncated = false;                      // The stream was ended there without its consent.
   // The cluster time at which the batches stop although the stream goes on, if they do.
   std::optional<Nanos> stops_at;
+  bool lost_copies = false;  // It stands for batches that are gone, and may have been of that time.
 };
 
 struct RawQuery {

@@ -41,7 +41,7 @@ Command::Run Declare(CLI::App& command) {
                                  : "{} events sent, {} acknowledged, {} lost, in {:.1f} s{}"),
         counts.sent, counts.acknowledged, counts.lost, static_cast<double>(duration) / kSecond,
         '\n');
-    if (interrupted) throw Error("interrupted: the streams were closed early");
+    if (interrupted) throw Error("interrupted. Run this again to go on");
     return 0;
   };
 }

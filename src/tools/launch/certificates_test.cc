@@ -7,6 +7,8 @@
 
 #include "base/core/testing.h"
 #include "base/system/testing.h"
+#include "tools/launch/host_certificates.h"
+#include "tools/launch/x509.h"
 
 namespace stitch {
 namespace {
@@ -135,6 +137,57 @@ TEST_F(Certificates, KeysArePrivateAndNeverOverwritten) {
             fs::perms::owner_read | fs::perms::owner_write);
   EXPECT_THROW(MakeCertificates(Of("ours").certs, {}, 1), Error);
   EXPECT_THROW(TestPeer{Of("ours")}, Error);
+}
+
+TEST_F(Certificates, EachStepOfAReplacementWorksWithFilesAsPeopleKeepThem) {
+  for (const std::string ending : {"", " ", "\r\n"}) {
+    const ScratchFolder work;
+    const fs::path old = work.path() / "old";
+    MakeCertificates(old, {}, 1);
+    for (const fs::path& file : fs::recursive_directory_iterator(old)) {
+      if (file.extension() != ".pem") continue;
+      std::string text = ReadPem({file.parent_path()}, file.filename().c_str());
+      std::ofstream(file) << text.replace(text.size() - 1, 1, ending);
+    }
+    MakeReplacement(work.path(), old, {}, 1, {});
+    fs::path before = old;
+    for (const char* step : {"step-1", "step-2", "step-3"}) {
+      TestPeer server({work.path() / step / "stitcher"});
+      TestPeer client({std::exchange(before, work.path() / step) / "reader"});
+      EXPECT_EQ(client.Outcome(server.Serve(), "query.echo"), "answered") << step;
+      EXPECT_EQ(LoadHostAuthority(before / "stitcher").replaced.empty(),
+                step != std::string("step-2"));
+    }
+  }
+}
+
+TEST_F(Certificates, TheHostsAuthorityMayHaveAnyKindOfKeyAndItsFileOnlyThat) {
+  using namespace x509;
+  const Security stitcher = Of("ours/stitcher");
+  for (EVP_PKEY* key :
+       {EVP_PKEY_Q_keygen(nullptr, nullptr, "ED25519"), EVP_EC_gen("P-384"), EVP_RSA_gen(2048)}) {
+    const Identity own =
+        Issue(Own(key, EVP_PKEY_free), {{NID_commonName, EVP_PKEY_get0_type_name(key)}}, nullptr,
+              {{NID_basic_constraints, "CA:TRUE"}}, WallClock() + 3600 * kSecond);
+    std::ofstream(stitcher.certs / kHostAuthorityFile) << PrivatePem(own.key);
+    EXPECT_THAT([&] { LoadHostAuthority(stitcher.certs); },
+                ::testing::ThrowsMessage<Error>(HasSubstr("no certificate for the key")));
+    std::ofstream(stitcher.certs / "ca.pem", std::ios::app) << CertificatePem(own);
+    const Security host{scratch_.path() / "web"};
+    WriteHostFolder(
+        host.certs, "web", Of("ours/enrol").certs,
+        std::bind_front(LoadHostAuthority(stitcher.certs).sign, HostIdentity{"web", 1, 2}));
+    TestPeer server(stitcher);
+    EXPECT_EQ(TestPeer(host).Outcome(server.Serve(), "ingest.echo"), "answered");
+  }
+}
+
+TEST(Security, WithoutTlsOnlyTheCollectorsUserMaySendEventsToo) {
+  for (const char* role : {kLocalUserRole, kLocalCollectorRole}) {
+    EXPECT_EQ(MayCall(role, "ingest.open"), role == kLocalCollectorRole);
+    EXPECT_TRUE(MayCall(role, "query.status"));
+    EXPECT_FALSE(MayCall(role, "peer.retire"));
+  }
 }
 
 TEST(Security, AnAddressBeyondLoopbackNeedsTlsOrConsent) {

@@ -1,7 +1,6 @@
 #include "tools/launch/etcd_door.h"
 
 #include <fcntl.h>
-#include <pwd.h>
 
 #include <array>
 #include <boost/asio/local/stream_protocol.hpp>
@@ -67,7 +66,7 @@ class Passage : public std::enable_shared_from_this<Passage> {
 class Keeper {
  public:
   explicit Keeper(std::vector<EtcdDoor> doors) {
-    if (const passwd* user = getpwnam(kPackagedUser)) users_.insert(user->pw_uid);
+    if (const auto user = UserNamed(kPackagedUser)) users_.insert(*user);
     for (EtcdDoor& door : doors) {
       Tcp::endpoint bound;
       socklen_t size = bound.capacity();

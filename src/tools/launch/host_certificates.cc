@@ -8,6 +8,7 @@
 #include "base/core/error.h"
 #include "base/system/expiry.h"
 #include "base/system/system.h"
+#include "base/system/tls_identity.h"
 #include "tools/launch/x509.h"
 #include "trace/event/batch.h"
 
@@ -16,18 +17,49 @@ namespace stitch {
 namespace fs = std::filesystem;
 using namespace x509;
 
+namespace {
+
+Identity HostsSigner(const fs::path& certs) {
+  const std::string pem = ReadPem({certs}, kHostAuthorityFile);
+  Key key;
+  try {
+    key = ParsePrivateKey(pem);
+  } catch (const Error&) {
+    throw Error("the stitcher's {} must hold a key in PEM, with no password", kHostAuthorityFile);
+  }
+  for (const auto& certificate : ParseCertificates(pem + ReadPem({certs}, "ca.pem"))) {
+    if (EVP_PKEY_eq(X509_get0_pubkey(certificate.get()), key.get()) == 1) return {key, certificate};
+  }
+  throw Error("the stitcher's ca.pem has no certificate for the key in {}", kHostAuthorityFile);
+}
+
+// A set that replaces another lists the old authority first.
+std::vector<std::string> ReplacedAuthorities(const fs::path& certs) {
+  const Certificates trusted = ParseCertificates(ReadPem({certs}, "ca.pem"));
+  const std::string own = RootAmong(trusted, ParseCertificates(ReadPem({certs}, "cert.pem")));
+  std::vector<std::string> replaced;
+  for (const auto& authority : trusted) {
+    if (FingerprintOf(authority.get()) == own) break;
+    replaced.push_back(FingerprintOf(authority.get()));
+  }
+  return replaced;
+}
+
+}  // namespace
+
 HostAuthority LoadHostAuthority(const fs::path& certs) {
   if (std::error_code none; certs.empty() || !fs::exists(certs / kHostAuthorityFile, none)) {
     throw Error("the stitcher's --certs has no {}: make a new set with `stitch certs --replaces`",
                 kHostAuthorityFile);
   }
-  const std::string pem = ReadPem({certs}, kHostAuthorityFile);
-  const Identity authority{ParsePrivateKey(pem), ParseCertificate(pem)};
+  const Identity authority = HostsSigner(certs);
   const Nanos expiry = ExpiryOf(authority.certificate.get());
-  return {expiry, [=](const HostIdentity& identity, const std::string& public_key) {
+  return {expiry, ReplacedAuthorities(certs),
+          [=](const HostIdentity& identity, const std::string& public_key) {
             const Attributes name{{NID_commonName, kHostRole},
                                   {NID_userId, identity.host},
-                                  {NID_serialNumber, std::to_string(identity.enrolment)}};
+                                  {NID_serialNumber, std::to_string(identity.enrolment)},
+                                  {NID_dnQualifier, std::to_string(identity.era)}};
             return CertificatePem(
                 Issue(ParsePublicKey(public_key), name, &authority, ExtensionsOfRole(""), expiry));
           }};

@@ -7,7 +7,8 @@
 
 namespace stitch {
 
-// In a stitcher's folder: the certificate and the key of the authority for hosts.
+// In a stitcher's folder: the key of the authority for hosts. Its certificate is there too, or in
+// ca.pem.
 inline constexpr const char* kHostAuthorityFile = "hosts.pem";
 
 // As the folder has it now. Throws Error.

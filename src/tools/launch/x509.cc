@@ -4,6 +4,7 @@
 #include <openssl/pem.h>
 
 #include "base/core/error.h"
+#include "base/system/tls_identity.h"
 
 namespace stitch::x509 {
 namespace {
@@ -55,11 +56,15 @@ Identity Issue(Key key, const Attributes& name, const Identity* issuer,
   X509V3_CTX context{};
   X509V3_set_ctx(&context, signer.certificate.get(), certificate, nullptr, nullptr, 0);
   for (const auto& [kind, value] : extensions) {
+    if (kind == NID_authority_key_identifier &&
+        X509_get0_subject_key_id(signer.certificate.get()) == nullptr)
+      continue;
     const auto extension =
         Own(X509V3_EXT_conf_nid(nullptr, &context, kind, value.c_str()), X509_EXTENSION_free);
     Check(X509_add_ext(certificate, extension.get(), -1));
   }
-  Check(X509_sign(certificate, signer.key.get(), EVP_sha256()) > 0);
+  // With the key's usual digest, since some kinds take no other.
+  Check(X509_sign(certificate, signer.key.get(), nullptr) > 0);
   return subject;
 }
 
@@ -97,6 +102,31 @@ Key ParsePrivateKey(const std::string& pem) {
 
 Key ParsePublicKey(const std::string& pem) {
   return Parse(pem, PEM_read_bio_PUBKEY, EVP_PKEY_free);
+}
+
+Certificates ParseCertificates(const std::string& pem) {
+  const auto text = Own(BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())), BIO_free_all);
+  Certificates all;
+  while (X509* next = PEM_read_bio_X509(text.get(), nullptr, nullptr, nullptr))
+    all.push_back(Own(next, X509_free));
+  ERR_clear_error();
+  return all;
+}
+
+std::string RootAmong(const Certificates& trusted, const Certificates& chain) {
+  const auto store = Own(X509_STORE_new(), X509_STORE_free);
+  for (const auto& certificate : trusted)
+    Check(X509_STORE_add_cert(store.get(), certificate.get()));
+  const auto links = Own<STACK_OF(X509)>(sk_X509_new_null(), [](auto* all) { sk_X509_free(all); });
+  for (const auto& certificate : chain) Check(sk_X509_push(links.get(), certificate.get()) > 0);
+  const auto check = Own(X509_STORE_CTX_new(), X509_STORE_CTX_free);
+  Check(!chain.empty() &&
+        X509_STORE_CTX_init(check.get(), store.get(), chain[0].get(), links.get()) == 1);
+  if (X509_verify_cert(check.get()) != 1) {
+    throw Error("ca.pem does not vouch for cert.pem: {}",
+                X509_verify_cert_error_string(X509_STORE_CTX_get_error(check.get())));
+  }
+  return RootOf(X509_STORE_CTX_get0_chain(check.get()));
 }
 
 }  // namespace stitch::x509

@@ -42,4 +42,9 @@ std::shared_ptr<X509> ParseCertificate(const std::string& pem);
 Key ParsePrivateKey(const std::string& pem);
 Key ParsePublicKey(const std::string& pem);
 
+using Certificates = std::vector<std::shared_ptr<X509>>;
+Certificates ParseCertificates(const std::string& pem);
+// The fingerprint of the one among `trusted` on which the first of `chain` rests.
+std::string RootAmong(const Certificates& trusted, const Certificates& chain);
+
 }  // namespace stitch::x509

@@ -79,18 +79,6 @@ class Track {
 
   std::string Encode() const { return ReplaceBatchHeader(bytes_->view(), header()); }
 
-  // Instead of the next batch.
-  std::string EncodeEarlyEnd() const {
-    Batch batch{header()};
-    batch.header.progress = batch.header.begin;
-    batch.header.last = true;
-    // One that has not begun may be due much later.
-    if (batch.header.sequence == 0) {
-      batch.header.clock_offset -= std::max<Nanos>(begin() - WallClock(), 0);
-    }
-    return EncodeBatch(batch);
-  }
-
  private:
   RecordingReader reader_;
   std::optional<Bytes> bytes_;
@@ -191,12 +179,12 @@ ReplayOutcome Replay(const ReplayOptions& options) {
     sender.Send(track->Encode());
     if (track->Advance()) due.emplace(track->end(), track);
   }
-  for (const auto& [time, track] : due) sender.Send(track->EncodeEarlyEnd());
+  if (!due.empty()) sender.Leave();
   if (!sender.Drain(kPatience)) {
     throw Error("the cluster has acknowledged nothing for {} s. Run this again to go on",
                 kPatience / kSecond);
   }
-  ReplayOutcome outcome{sender.counts(), SteadyClock() - started, WaitForStop(0)};
+  ReplayOutcome outcome{sender.counts(), SteadyClock() - started, !due.empty()};
   outcome.counts.sent += sent_before;
   outcome.counts.acknowledged += sent_before;
   outcome.counts.lost += lost;

@@ -18,7 +18,7 @@ struct ReplayOptions {
 struct ReplayOutcome {
   ShipCounts counts;  // `lost` includes what the recordings say that their collectors lost.
   Nanos duration = 0;
-  bool interrupted = false;  // A stop was requested, so the streams were closed early.
+  bool interrupted = false;  // A stop was requested, and a later run can go on.
 };
 
 // Returns when all is acknowledged. Throws Error; for a bad recording, before anything is sent.

@@ -39,6 +39,8 @@ inline constexpr Nanos kLiveLag = 15 * kSecond;
 // A running owner answers an append within about this long, with RETRY if need be. So a collector
 // that has waited for twice as long, plus the time to send, should ask another node.
 inline constexpr Nanos kCreditWait = 500 * kMillisecond;
+// A replay that is stopped and run again within this time goes on with no seam.
+inline constexpr Nanos kLeavePatience = 10 * kSecond;
 // A collector that needs a tenure asks another stitcher at least this often, answered or not.
 inline constexpr Nanos kOpenPeriod = 500 * kMillisecond;
 

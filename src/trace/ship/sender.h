@@ -65,6 +65,10 @@ class Sender {
   // `define_again` is called, on this thread, if the definitions are needed although it is kept.
   bool Offer(std::string batch, const std::function<void()>& define_again = [] {});
 
+  // No more will be handed over. The streams that are not closed hold up no window for long, and a
+  // later process can go on with them. Call Drain next.
+  void Leave();
+
   // Waits until all is acknowledged, and returns true; or until nothing has been for `patience`,
   // and returns false with the rest in the spool. A live Sender does so even after a failure, since
   // a stream that it leaves open holds up final results, and throws only then.

@@ -56,6 +56,8 @@ class Shipper {
   bool Offer(QueuedBatch batch);
   // After an offer. If so, the batches that follow must define each id anew.
   bool AsksForDefinitions(const BatchHeader& offered);
+  // As in Uplink, for every stream.
+  void Leave();
   // Starts to move all that waits in memory to the spool.
   void Flush();
   // Lets the spool use half of what it leaves free on its disk, since the process is about to end.

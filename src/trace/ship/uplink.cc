@@ -96,6 +96,11 @@ void Uplink::NoteDrops(const LossCounts& lost) {
   dropping_ = true;
 }
 
+void Uplink::Leave() {
+  leaving_ = !closed_;
+  Step();
+}
+
 void Uplink::Bequeath(Nanos end) {
   if (orphan_ || finished_) return;
   BatchHeader next = *upcoming_;
@@ -218,7 +223,7 @@ void Uplink::Step() {
   if (ended_ && !backlog_.empty()) return Break("the cluster has ended it");
   if (closed_ && backlog_.empty() && !orphan_ && !ended_) return Break("its last batch is damaged");
   if (enrolling_ && !enrolled_) return Locate();
-  if (busy_ || (backlog_.empty() && !orphan_)) return;
+  if (busy_ || (backlog_.empty() && !orphan_ && !leaving_)) return;
   const std::deque<QueuedBatch>* oldest = backlog_.Oldest();
   if (oldest == nullptr) {
     if (holding_) context_.loop.After(kLongestHold, [this] { EndHold(); });
@@ -239,7 +244,7 @@ void Uplink::Step() {
 bool Uplink::MayEnd() const { return !inherited() || !context_.joining(); }
 
 bool Uplink::Gather(const std::deque<QueuedBatch>& oldest) {
-  if (context_.memory_bytes > context_.gather_bytes || orphan_ || credit_ == 0 ||
+  if (context_.memory_bytes > context_.gather_bytes || orphan_ || leaving_ || credit_ == 0 ||
       oldest.size() != backlog_.size())
     return false;
   const BatchHeader& first = oldest.front().header;
@@ -323,6 +328,7 @@ void Uplink::Append(const std::deque<QueuedBatch>& oldest) {
   request.set_stream(stream_);
   request.set_first_sequence(backlog_.next_sequence());
   request.set_unclean_end(seems_dead_);
+  request.set_leaving(leaving_ && backlog_.empty());
   request.set_inherited(inherited());
   if (on_other_kernel_) request.set_heir(context_.host);
   if (on_other_kernel_ && machine_) request.set_heir_machine(*machine_);
@@ -418,6 +424,9 @@ void Uplink::Acknowledge(uint64_t sequence) {
 void Uplink::Take(const pb::AppendReply& reply) {
   const bool had_batches = !backlog_.empty();
   Acknowledge(reply.next_sequence());
+  const bool heard =
+      reply.status() != pb::AppendReply::RETRY && reply.status() != pb::AppendReply::NOT_OWNER;
+  if (heard && !had_batches) leaving_ = false;
   switch (reply.status()) {
     case pb::AppendReply::OK:
       credit_ = std::min<uint64_t>(reply.credit(), kMaxCredit);

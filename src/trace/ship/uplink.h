@@ -56,6 +56,9 @@ class Uplink {
   // Deletes that, for lack of room.
   void CancelDebt();
 
+  // Once all is acknowledged, tells the cluster not to wait long for more. A later process may go
+  // on.
+  void Leave();
   // Ends the stream behind the batches that it has. It is then sent like an inherited one, but only
   // up to `end`, on its own clock.
   void Bequeath(Nanos end);
@@ -72,7 +75,9 @@ class Uplink {
   bool finished() const { return finished_; }
   bool delivered() const { return finished_ && !left_to_its_maker_; }
   // It has nothing to tell the cluster.
-  bool at_rest() const { return finished_ || left_open_ || (!orphan_ && backlog_.empty()); }
+  bool at_rest() const {
+    return finished_ || left_open_ || (!orphan_ && !leaving_ && backlog_.empty());
+  }
   // It has dropped what it held, and takes no more batches.
   bool broken() const { return broken_; }
   // Of the batches that went through Add.
@@ -117,8 +122,9 @@ class Uplink {
   uint64_t damaged_events_ = 0;  // As the cluster has counted them.
   uint64_t acknowledged_before_damage_ = 0;
   Nanos end_ = INT64_MAX;
-  bool closed_ = false;  // The last batch was added.
-  bool unsent_ = true;   // No process has sent a batch of it.
+  bool closed_ = false;   // The last batch was added.
+  bool leaving_ = false;  // The cluster has yet to be told.
+  bool unsent_ = true;    // No process has sent a batch of it.
   uint64_t acknowledged_by_ = 0;
   std::optional<pb::Receipt> draft_;    // For the newest batch that was sent.
   std::optional<pb::Receipt> receipt_;  // For one that is acknowledged, until the spool has it.
