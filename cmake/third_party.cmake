@@ -13,6 +13,7 @@ function(static_package name)
 endfunction()
 
 static_package(zstd libzstd)
+static_package(zlib zlib)
 static_package(lz4 liblz4)
 static_package(absl absl_flat_hash_map absl_flat_hash_set absl_btree absl_inlined_vector absl_time)
 static_package(protobuf protobuf)

@@ -31,7 +31,9 @@ Verbs that take users' names as bare words (`SET ROLE`, `GRANT`, `LISTEN`) there
 
 A cut text cannot show which setting is sound, so its shape stops at the first string where it matters. It also stops before the last list, or a bulk insert would have one shape for each place of the cut.
 
-## MySQL keeps taking turns
+## MySQL kept taking turns
+
+Since 0.4.0 it [has frames](mysql-frames.md).
 
 A full framer must find the end of each result, which depends on capabilities from the login (`DEPRECATE_EOF`, MariaDB's cached metadata) that an older connection has not shown.
 Turns were already exact for it. So the framer only walks packet headers, reports a status for the turn, and finds its place again at each reply. The price: replies are now copied, as PostgreSQL's are.

@@ -180,14 +180,16 @@ def test_replies_in_several_buffers_keep_their_frames_whether_the_body_is_copied
         assert client.places("read", edge) == server.places("write", edge)
 
 
-def test_a_reply_with_a_long_head_keeps_its_frames(record):
-    head = b"HTTP/1.1 503 No\r\nPolicy: " + b"p" * 5000 + b"\r\nContent-Length: 0\r\n\r\n"
+@pytest.mark.parametrize("size", [5000, 30000])
+def test_a_reply_with_a_long_head_keeps_its_frames(record, size):
+    head = b"HTTP/1.1 503 No\r\nPolicy: " + b"p" * size + b"\r\nContent-Length: 0\r\n\r\n"
     with record() as recorder, connected() as (client, server):
         exchange(client, server, GET, OK)
         time.sleep(0.05)  # The kernel then has its orders.
         exchange(client, server, GET, head)
     _, server = Frames.of_only_connection(recorder.trace)
     assert server.statuses() == {"ok": 1, "failed": 1}
+    assert not server.having(LOST)
 
 
 @pytest.mark.parametrize("version", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3])

@@ -20,6 +20,6 @@ endfunction()
 
 bpf_skeleton(trace)
 bpf_skeleton(trace_without_casts -DWITHOUT_CASTS)
-stitch_library(collector DEPS event heap program ext_absl ext_bpf ext_capstone ext_nghttp2 ext_openssl SOURCES ${skeletons})
+stitch_library(collector DEPS event heap program ext_absl ext_bpf ext_capstone ext_nghttp2 ext_openssl ext_zlib ext_zstd SOURCES ${skeletons})
 # Clang 19 warns about the inside of libstdc++ 12's stable_sort.
 target_compile_options(collector PRIVATE -Wno-deprecated-declarations)

@@ -18,9 +18,10 @@ enum class Framing : uint8_t {
   kMongo,
   kKafka,
   kDns,  // An exchange is one query id.
+  kMysql,
 };
-inline constexpr std::array<std::string_view, 9> kFramingNames = {
-    "unknown", "http1", "redis", "postgres", "http2", "push", "mongo", "kafka", "dns"};
+inline constexpr std::array<std::string_view, 10> kFramingNames = {
+    "unknown", "http1", "redis", "postgres", "http2", "push", "mongo", "kafka", "dns", "mysql"};
 
 // Whether the nth reply answers the nth request.
 constexpr bool IsOrdered(Framing framing) {
@@ -65,7 +66,7 @@ struct FrameDetail {
   }
 
   // With kUnknown, only what is no request is reported, and the rest takes turns. That is so for
-  // MySQL, and for TLS of which only the records are seen.
+  // TLS of which only the records are seen.
   Framing framing = Framing::kUnknown;
   Status status = Status::kUnknown;
   bool bounded =

@@ -31,7 +31,7 @@ struct Operation {
   std::string subject;  // Such as a topic. It is named as a part of a path is.
 };
 
-// Becomes a Type::kFrame event, unless it has nothing but an operation.
+// Becomes a Type::kFrame event.
 struct Edge {
   uint32_t position = 0;
   uint32_t stream = 0;

@@ -271,7 +271,7 @@ class Framers : public Extension {
             (layer.framing() != Framing::kUnknown || transfer.position == 0 || layer.unseen()));
   }
 
-  Event AddFrame(Event event, const Edge& edge, Framing framing) {
+  Event AddFrame(Event event, const Edge& edge, Framing framing, bool accepted = false) {
     const bool plaintext = (event.flags & EXCERPT_PLAINTEXT) != 0;
     if (!plaintext) event.position = edge.position;
     event.value = static_cast<int32_t>(edge.stream);
@@ -282,10 +282,10 @@ class Framers : public Extension {
       events_.push_back(
           {event.time, event.thread, event.object, edge.code, event.value, Type::kCode});
     // Inside TLS, a command with no reply is told before its write, but is about that write.
-    if (plaintext && event.op == Op::kWrite && edge.framing == Framing::kUnknown &&
+    if (plaintext && event.op == Op::kWrite && !accepted && IsOrdered(edge.framing) &&
         (edge.flags & kFrameGoodbye)) {
       held_[event.object] = event;
-    } else if (edge.flags != 0 || edge.operation < 0) {
+    } else {
       events_.push_back(event);
     }
     return event;
@@ -293,8 +293,8 @@ class Framers : public Extension {
 
   void AddEdge(const Event& transfer, const Edge& edge, const Connection& connection) {
     const bool of_record = !(transfer.flags & EXCERPT_PLAINTEXT) && (edge.flags & kFrameInTls);
-    const Event event =
-        AddFrame(transfer, edge, of_record ? connection.layers[1].framing() : edge.framing);
+    const Framing framing = of_record ? connection.layers[1].framing() : edge.framing;
+    const Event event = AddFrame(transfer, edge, framing, connection.accepted);
     AddNotes(event, edge);
     if (edge.framing == Framing::kHttp1 || edge.framing == Framing::kHttp2)
       Link(event, edge, connection.accepted);
@@ -302,12 +302,9 @@ class Framers : public Extension {
 
   void AddNotes(const Event& frame, const Edge& edge) {
     const bool served = frame.op == Op::kRead;
-    // Inside TLS, a call with no frames begins only with the write that follows.
-    const bool early = !served && frame.flags == kFrameInTls;
     const auto add = [&](Id id) {
-      if (id == 0) return;
-      (early ? held_[frame.object] : events_.emplace_back()) = {
-          frame.time, frame.thread, frame.object, id, frame.value, Type::kNote};
+      if (id != 0)
+        events_.push_back({frame.time, frame.thread, frame.object, id, frame.value, Type::kNote});
     };
     if (edge.operation >= 0) add(notes_.OperationOf(report_.operations[edge.operation]));
     if (edge.head < 0) return;
@@ -413,7 +410,7 @@ class Framers : public Extension {
   std::optional<ExcerptRings> rings_;
   Notes notes_;
   links::Links links_;
-  // By socket: the link, note or frame of a call inside TLS, which begins only with the write that
+  // By socket: the link or frame of a call inside TLS, which begins only with the write that
   // follows.
   absl::flat_hash_map<Id, Event> held_;
   absl::flat_hash_map<Id, Connection> connections_;

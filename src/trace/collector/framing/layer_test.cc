@@ -101,6 +101,17 @@ TEST(Http1, ARequestWhoseHeadWasNotAllCopiedStillGetsItsStatus) {
   }
 }
 
+TEST(Http1, NotesEveryKindOfTraceId) {
+  for (const std::string header :
+       {"Traceparent: 00-12345678-1", "b3: 12345678", "X-B3-TraceId: 12345678",
+        "Uber-Trace-Id: 12345678:1", "x-amzn-trace-id: Root=12345678",
+        "x-cloud-trace-context: 12345678/1", "x-datadog-trace-id: 12345678"}) {
+    Server server;
+    server.Reads("GET / HTTP/1.1\r\n" + header + "\r\n\r\n");
+    EXPECT_NE(server.report.heads.at(0).marks[links::kTrace], 0) << header;
+  }
+}
+
 TEST(Http1, SaysWhetherAReplyHasALength) {
   Server server;
   server.Reads(kGet + kGet);
@@ -434,6 +445,45 @@ TEST(Postgres, AFlushIsAnsweredWithoutReadyForQuery) {
   EXPECT_EQ(server.Writes(Message('1') + Message('t', "t") + Message('T', "T")), "BE");
 }
 
+TEST(Postgres, WhatIsSkippedAfterAnErrorIsOwedNoReply) {
+  const std::string flushed = kExecute + Message('H'), error = Message('E', "SERROR\0C22012\0"s);
+  // The error comes after any number of the later messages.
+  const std::vector later = {flushed, kExecute, flushed, flushed, Message('S')};
+  for (size_t before = 0; before <= later.size(); ++before) {
+    Server server;
+    std::string asked = server.Reads(flushed), answered;
+    for (size_t at = 0; at <= later.size(); ++at) {
+      if (at == before) answered = server.Writes(error);
+      if (at < later.size()) asked += server.Reads(later[at]);
+    }
+    answered += server.Writes(kReady);
+    EXPECT_EQ(std::ranges::count(asked, 'E'), std::ranges::count(answered, 'E')) << before;
+    EXPECT_FALSE(server.layer.in_exchange()) << before;
+    EXPECT_EQ(server.Reads(kQuery), "BE");
+    EXPECT_EQ(server.Writes(kReady), "BE");
+  }
+}
+
+TEST(Postgres, ABatchThatIsAnsweredBeforeItsFlushEndsWithItsSync) {
+  Server server;
+  server.Reads(kQuery), server.Writes(kReady);
+  server.Reads(kExecute);
+  EXPECT_EQ(server.Writes(kDone), "B");
+  EXPECT_EQ(server.Reads(Message('H')), "");
+  EXPECT_EQ(server.Reads(Message('S')), "E");
+  EXPECT_EQ(server.Writes(kReady), "E");
+  EXPECT_FALSE(server.layer.in_exchange());
+}
+
+TEST(Postgres, AnEmptyQueryIsAPing) {
+  Server server;
+  for (const bool works : {false, true}) {
+    server.Reads(kQuery);
+    EXPECT_EQ(server.Writes((works ? kDone : "") + Message('I') + kReady), "BE");
+    EXPECT_EQ(server.report.edges.at(0).incidental, !works);
+  }
+}
+
 TEST(Postgres, ACopyIsOneExchange) {
   Server server;
   EXPECT_EQ(server.Reads(kExecute + Message('S')), "BE");
@@ -484,51 +534,6 @@ std::string Command(std::initializer_list<std::string> words) {
   return bytes;
 }
 
-const std::string kGreeting = Packet(0, "\x0a"s + "10.11.6-MariaDB" + std::string(60, '\0'));
-const std::string kNoRows = Packet(1, std::string(7, '\0'));
-
-TEST(Mysql, CommandsWithNoReplyAreNoRequests) {
-  Server server;
-  EXPECT_EQ(server.Writes(kGreeting), "");
-  EXPECT_EQ(server.Reads(Packet(1, "\x18\0\0\0"s + std::string(80, 'u'))), "");
-  EXPECT_EQ(server.Writes(Packet(2, std::string(7, '\0'))), "");
-  EXPECT_EQ(server.Reads(Packet(0, "\3select 1")), "");
-  EXPECT_EQ(server.Writes(kNoRows), "");
-  EXPECT_EQ(server.Reads(Packet(0, "\x19\1\0\0\0"s)), "goodbye");
-  EXPECT_EQ(server.Reads(Packet(0, "\x19\1\0\0\0"s) + Packet(0, "\3select 1")), "");
-  EXPECT_EQ(server.Take(kIn, 500, {}), "");
-  EXPECT_EQ(server.ByteByByte(kIn, Packet(0, "\1")), "goodbye");
-}
-
-TEST(Mysql, AnOlderConnectionIsKnownByAReply) {
-  Server server;
-  EXPECT_EQ(server.Reads(Packet(0, "\1")), "");
-  server.Writes(kNoRows);
-  EXPECT_EQ(server.Reads(Packet(0, "\1")), "goodbye");
-  EXPECT_EQ(server.Reads(Packet(0, "\x12" + std::string(20, '\0'))), "push");
-}
-
-TEST(Mysql, ACompressedPacketIsNoCommand) {
-  const auto wrapped = [](char plain_length, const std::string& body) {
-    return Packet(0, body).insert(4, {plain_length, 0, 0});
-  };
-  Server server;
-  server.Writes(kGreeting);
-  server.Reads(Packet(1, "\x20" + std::string(80, '\0')));
-  EXPECT_EQ(server.Reads(wrapped(0x12, std::string(40, '\x12'))), "");
-  EXPECT_EQ(server.Reads(wrapped(0, Packet(0, "\3select 1"))), "");
-  EXPECT_EQ(server.Reads(wrapped(0, Packet(0, "\x19\1\0\0\0"s))), "goodbye");
-  EXPECT_EQ(server.ByteByByte(kIn, wrapped(0, Packet(0, "\1"))), "goodbye");
-}
-
-TEST(Mysql, GivesWayToTls) {
-  Server server;
-  server.Writes(kGreeting);
-  EXPECT_EQ(server.Reads(Packet(1, std::string(32, '\0'))), "") << "the login's hop begins here";
-  server.Reads("\x16\3\1\0\2hi"s);
-  EXPECT_EQ(server.report.edges.at(0).flags, kFrameControl | kFrameInTls);
-}
-
 TEST(Redis, CountsNestedValues) {
   Server server;
   const std::string set = Command({"SET", "a", "*1\r\n"});
@@ -566,6 +571,33 @@ TEST(Redis, ASubscriptionAnswersNothingWhileItLasts) {
   EXPECT_EQ(server.Reads(Command({"GET", "a"})), "BE");
   EXPECT_EQ(Server().Writes(Command({"message", "a", "b"})), "push");
   EXPECT_EQ(Server().Reads(Command({"REPLCONF", "ACK", "7"})), "push");
+}
+
+TEST(Redis, AnUnsubscribeIsOwedNoReply) {
+  const std::string get = Command({"GET", "a"}), leave = Command({"UNSUBSCRIBE", "a", "b"});
+  const std::string confirmed = Command({"unsubscribe", "a", "0"}).substr(1);
+  const std::string mixed = get + Command({"SUBSCRIBE", "a"}) + leave + get;
+  for (const char type : {'*', '>'}) {
+    Server server;
+    server.Reads(Command({"HELLO"}));
+    server.Writes(type == '*' ? "*0\r\n" : "%0\r\n");
+    server.Reads(leave);
+    server.Writes(Repeated(type + confirmed, 2));
+    EXPECT_EQ(server.Reads(get), "BE");
+    EXPECT_EQ(server.Writes(":1\r\n"), "BE");
+    EXPECT_FALSE(server.layer.reply_owed());
+    if (type == '*') continue;
+    EXPECT_EQ(server.Reads(mixed), "BE BE");
+    EXPECT_EQ(server.Writes(":1\r\n>" + confirmed + ":1\r\n"), "BE BE");
+  }
+}
+
+TEST(Redis, APlainPingMayBeAllThatAConnectionHas) {
+  Server redis, nats;
+  EXPECT_EQ(redis.Reads("PING\r\n"), "BE");
+  EXPECT_TRUE(redis.report.edges.at(0).incidental);
+  nats.Reads("PING\r\n");
+  EXPECT_EQ(nats.Writes("PONG\r\n"), "push");
 }
 
 TEST(Redis, LoginsPingsAndWaitsForWorkAreIncidental) {

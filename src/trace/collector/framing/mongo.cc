@@ -1,5 +1,6 @@
 // MongoDB. A message has its length, its id, the id that it answers and its kind. A command and its
 // reply are each a BSON document.
+#include "trace/collector/framing/inflate.h"
 #include "trace/collector/framing/sized_framer.h"
 #include "trace/collector/statements/commands.h"
 
@@ -7,6 +8,8 @@ namespace stitch::framing {
 namespace {
 
 constexpr size_t kHeaderBytes = 16;
+// An error's code follows its labels and its text.
+constexpr size_t kBytesRead = 1024;
 constexpr uint32_t kLongestMessage = 64 << 20;
 enum Opcode : uint32_t { kQuery = 2004, kCompressed = 2012, kMessage = 2013 };
 constexpr uint32_t kMoreToCome = 2;  // Its sender goes on with no answer.
@@ -37,6 +40,20 @@ bool IsRequest(std::string_view head) {
   const uint32_t opcode = OpcodeOf(head);
   return head.size() >= kHeaderBytes && MessageLength(head) != 0 && AnswersTo(head) == 0 &&
          (opcode == kMessage || opcode == kQuery || opcode == kCompressed);
+}
+
+constexpr size_t kCodecAt = kHeaderBytes + 8;
+Codec CodecOf(std::string_view message) {
+  return static_cast<Codec>(NumberAt(message, kCodecAt, 1));
+}
+
+// The start of the message that a kCompressed one holds, in `room`. Any other is left as it is, and
+// so is one that cannot be read.
+std::string_view Inflated(std::string_view message, std::string& room) {
+  if (OpcodeOf(message) != kCompressed) return message;
+  room = InflateStart(CodecOf(message), From(message, kCodecAt + 1), kBytesRead);
+  if (room.empty()) return message;
+  return room.insert(0, message.substr(kHeaderBytes, 4)).insert(0, message.substr(0, 12));
 }
 
 // As much as is seen of a kMessage's document. Lists of further documents may come before it.
@@ -127,9 +144,17 @@ class Mongo : public SizedFramer {
 
   uint32_t LengthOf(std::string_view bytes) const override { return MessageLength(bytes); }
 
-  // Drivers use kQuery only to say hello, and never compress that or a login.
+  // Zstandard gives nothing before the end of a block.
+  size_t BytesWanted(std::string_view start) const override {
+    const bool zstd = OpcodeOf(start) == kCompressed && CodecOf(start) == Codec::kZstd;
+    return zstd ? BodyStart::kLongest : kBytesRead;
+  }
+
+  // Drivers use kQuery only to say hello.
   Question ReadQuestion(std::string_view start) override {
     if (!IsRequest(start)) return {};
+    std::string room;
+    start = Inflated(start, room);
     if (HasMoreToCome(start)) return {Asks::kNothing};
     bool incidental =
         OpcodeOf(start) == kQuery && From(start, kHeaderBytes + 4).starts_with("admin.$cmd");
@@ -149,6 +174,8 @@ class Mongo : public SizedFramer {
 
   std::optional<Answer> ReadAnswer(std::string_view start, uint32_t kind) override {
     if (kind != 0 && AnswersTo(start) != kind) return std::nullopt;
+    std::string room;
+    start = Inflated(start, room);
     if (OpcodeOf(start) != kMessage) return Answer{};
     const std::string_view body = BodyOf(start), cursor = Find(body, "cursor");
     // An open cursor with nothing to give is a change stream, or the tail of a collection.

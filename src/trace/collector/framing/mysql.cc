@@ -1,98 +1,93 @@
-// MySQL and MariaDB. They take turns, so it is enough to tell the commands that have no reply, and
-// each turn's statement and status. A login stays an exchange, so that a slow one is the server's
-// time.
+// MySQL and MariaDB. An exchange is a command and all its results. Each turn of a login is an
+// incidental one, so that a slow login is the server's time.
 #include <utility>
 
-#include "trace/collector/framing/framer.h"
+#include "trace/collector/framing/inflate.h"
+#include "trace/collector/framing/mysql_reply.h"
+#include "trace/collector/framing/ordered_framer.h"
 #include "trace/collector/statements/mysql_session.h"
 #include "trace/collector/statements/shape.h"
 
 namespace stitch::framing {
 namespace {
 
-// A length of three bytes, and a number that counts the packets of one exchange from 0.
-constexpr size_t kHeaderBytes = 4;
-// With compression packets are wrapped in one more header, and their length before it, or 0 if they
-// were left as they are.
+using namespace std::string_view_literals;
+using mysql::Answer;
+using mysql::ErrorOf;
+using mysql::kHeaderBytes;
+using mysql::LengthOf;
+
+// With compression the packets are cut into wrappers. A wrapper's header is a packet's, and then
+// the length of what it holds, or 0 if that was left as it is.
 constexpr size_t kWrapperBytes = kHeaderBytes + 3;
-constexpr uint8_t kZlib = 0x20,
-                  kZstd = 0x04;  // In the first and the last byte of the capabilities.
-constexpr uint8_t kGreeting = 10, kOk = 0, kError = 0xff;
-constexpr uint32_t kProgress = 0xffff;  // In the place of an error's number.
-constexpr uint32_t kPreparedBytes = 12;
+constexpr size_t kMostUnwrapped = 256 << 10;
+// Of a login's capabilities.
+constexpr uint32_t kZlib = 1 << 5, kVersion41 = 1 << 9, kTls = 1 << 11, kZstd = 1 << 26;
+constexpr uint32_t kAskTlsBytes = 32;
+constexpr uint8_t kGreeting = 10, kOk = 0;
+
 enum Command : uint8_t {
   kQuit = 1,
   kQuery = 3,
+  kListFields = 4,
+  kStatistics = 9,
+  kPing = 0x0e,
+  kChangeUser = 0x11,
   kBinlogDump = 0x12,
   kPrepare = 0x16,
+  kExecute = 0x17,
   kSendLongData = 0x18,
   kCloseStatement = 0x19,
-  kBinlogDumpByGtid = 0x1e
+  kSetOption = 0x1b,
+  kFetch = 0x1c,
+  kBinlogDumpByGtid = 0x1e,
+  kResetConnection = 0x1f
 };
-constexpr uint32_t kAskTlsBytes = 32;
 
-uint8_t ByteAt(std::string_view bytes, size_t at) { return bytes[at]; }
+uint8_t ByteAt(std::string_view bytes, size_t at) { return at < bytes.size() ? bytes[at] : 0; }
 
-uint32_t LengthOf(std::string_view header) {
-  return ByteAt(header, 0) | ByteAt(header, 1) << 8 | ByteAt(header, 2) << 16;
+bool IsOnePacket(const Transfer& transfer) {
+  return transfer.head().size() > kHeaderBytes &&
+         kHeaderBytes + LengthOf(transfer.head()) == transfer.size;
 }
 
 bool IsGreeting(const Transfer& transfer) {
   const std::string_view head = transfer.head();
-  return head.size() > kHeaderBytes + 32 && kHeaderBytes + LengthOf(head) == transfer.size &&
-         head[3] == 0 && head[4] == kGreeting && head[5] >= '1' && head[5] <= '9';
-}
-
-// 0 if the packet is no error.
-uint32_t ErrorOf(std::string_view packet) {
-  if (packet.size() < kHeaderBytes + 3 || ByteAt(packet, kHeaderBytes) != kError) return 0;
-  const uint32_t number = ByteAt(packet, kHeaderBytes + 1) | ByteAt(packet, kHeaderBytes + 2) << 8;
-  return number != kProgress ? number : 0;
-}
-
-// These blame the server, its limits or other transactions. All others blame the statement, its
-// data or its user's rights.
-Status StatusOfError(uint32_t number) {
-  constexpr auto kServers = std::to_array<uint32_t>(
-      {1021, 1024, 1026, 1030, 1034, 1037, 1038, 1040, 1041, 1047, 1053, 1114,
-       1129, 1135, 1158, 1159, 1160, 1161, 1180, 1194, 1203, 1205, 1206, 1213,
-       1226, 1290, 1317, 1461, 1637, 1836, 1927, 1969, 3024, 3101, 3572, 4031});
-  return std::ranges::count(kServers, number) != 0 ? Status::kFailed : Status::kClientError;
+  return IsOnePacket(transfer) && head.size() > kHeaderBytes + 32 && head[3] == 0 &&
+         head[4] == kGreeting && head[5] >= '1' && head[5] <= '9';
 }
 
 // A server that turns a client away sends an error in place of its greeting. Later errors have a
 // mark before their state.
 bool IsError(const Transfer& transfer) {
   const std::string_view head = transfer.head();
-  if (ErrorOf(head) == 0 || kHeaderBytes + LengthOf(head) != transfer.size) return false;
-  return head[3] == 0 ? StatusOfError(ErrorOf(head)) == Status::kFailed
+  if (ErrorOf(head) == 0 || !IsOnePacket(transfer)) return false;
+  return head[3] == 0 ? mysql::StatusOfError(ErrorOf(head)) == Status::kFailed
                       : head[3] == 1 && head.substr(kHeaderBytes + 3).starts_with('#');
 }
 
-// The error that the transfer ends with, if any.
-std::string_view ErrorAtEnd(const Transfer& transfer) {
-  constexpr size_t kShortest = kHeaderBytes + 9, kLongest = kShortest + 512;
-  const std::string_view tail = transfer.has_tail() ? transfer.pieces.back().bytes : "";
-  for (size_t size = kShortest; size <= std::min(kLongest, tail.size()); ++size) {
-    const std::string_view packet = tail.substr(tail.size() - size);
-    if (kHeaderBytes + LengthOf(packet) == size && ErrorOf(packet) != 0 &&
-        packet[kHeaderBytes + 3] == '#')
-      return packet;
-  }
-  return "";
+// The capabilities, if the transfer has the login with which a client begins inside TLS. A server
+// reads its header apart.
+std::optional<uint32_t> LoginInTls(const Transfer& transfer) {
+  constexpr size_t kZerosAt = 9, kZeros = 19;
+  const bool has_header = transfer.position == 0 && IsOnePacket(transfer);
+  if (!has_header && transfer.position != kHeaderBytes) return std::nullopt;
+  const std::string_view body = transfer.head().substr(has_header ? kHeaderBytes : 0);
+  const uint32_t capabilities = LittleEndian(body.substr(0, 4));
+  const bool login = body.size() > kAskTlsBytes && (~capabilities & (kVersion41 | kTls)) == 0 &&
+                     body.substr(kZerosAt, kZeros).find_first_not_of('\0') == body.npos;
+  return login ? std::optional(capabilities) : std::nullopt;
 }
 
-// Inside TLS, this is the first that the server says.
 bool EndsLogin(const Transfer& transfer) {
   const std::string_view head = transfer.head();
-  return head.size() >= kHeaderBytes + 7 && kHeaderBytes + LengthOf(head) == transfer.size &&
-         head[3] > 1 && head[3] < 8 && LengthOf(head.substr(kHeaderBytes)) == 0;
+  return IsOnePacket(transfer) && head.size() >= kHeaderBytes + 7 && head[3] > 1 && head[3] < 8 &&
+         LengthOf(head.substr(kHeaderBytes)) == 0;
 }
 
 bool IsStatement(const Transfer& transfer) {
   const std::string_view head = transfer.head();
-  if (head.size() <= kHeaderBytes + 1 || kHeaderBytes + LengthOf(head) != transfer.size ||
-      head[3] != 0 || (head[4] != kQuery && head[4] != kPrepare))
+  if (!IsOnePacket(transfer) || head[3] != 0 || (head[4] != kQuery && head[4] != kPrepare))
     return false;
   return !statements::ShapeOf(head.substr(kHeaderBytes + 1), statements::Dialect::kMysql, false)
               .shape.empty();
@@ -113,166 +108,359 @@ bool IsReply(const Transfer& transfer) {
   return ok || packets >= kFewestOfResult;
 }
 
-class Mysql : public Framer {
+Answer AnswerTo(std::string_view command) {
+  constexpr size_t kCursorAt = 5;
+  switch (ByteAt(command, 0)) {
+    case kExecute:
+      return (ByteAt(command, kCursorAt) & 7) != 0 ? Answer::kCursor : Answer::kResults;
+    case kListFields:
+    case kFetch:
+      return Answer::kRows;
+    case kPrepare:
+      return Answer::kPrepared;
+    case kChangeUser:
+      return Answer::kLogin;
+    case kStatistics:
+      return Answer::kOnePacket;
+    default:
+      return Answer::kResults;
+  }
+}
+
+bool TendsConnection(uint8_t command) {
+  return command == kPing || command == kChangeUser || command == kSetOption ||
+         command == kResetConnection;
+}
+
+class Mysql : public OrderedFramer {
  public:
-  Mysql(Side client, bool greeted) : client_(client), first_packet_(greeted) {}
+  // What the client sends next.
+  enum class Stage : uint8_t { kLogin, kBodyOfLogin, kRestOfLogin, kCommands };
+
+  Mysql(Side client, Stage stage, uint32_t capabilities = 0)
+      : OrderedFramer(Framing::kMysql, client), stage_(stage), capabilities_(capabilities) {}
 
   void Take(const Transfer& transfer, Report& report) override {
-    if (transfer.side != client_) return TakeReply(transfer, report);
-    for (Cursor cursor(transfer); !cursor.done() && !pushing_;) {
-      if (left_ == 0) {
-        // A server reads the header first, and then the command.
-        Got got = start_.Fill(cursor, kHeaderBytes);
-        if (got == Got::kAll) {
-          wrapped_ |= compresses_ && ByteAt(start_.view(), 3) == 0;
-          if (BytesOfPacket() < BytesNeeded()) return Lose(client_, report);
-          got = start_.Fill(cursor, BytesNeeded());
-        }
-        if (got == Got::kPart) break;
-        if (got == Got::kHidden) return Lose(client_, report);
-        BeginPacket(transfer, report);
-      }
-      (asks_ ? report.payload : report.control) = true;
-      left_ -= command_ ? body_.Advance(cursor, left_) : cursor.Advance(left_);
-      if (report.finished) return;
-      if (left_ == 0 && command_) EndCommand(transfer, report);
-      report.goodbye = !asks_;
+    if (transfer.side == client()) {
+      if (stage_ == Stage::kBodyOfLogin) return TakeBodyOfLogin(transfer, report);
+      // The end of that reply has passed unseen.
+      if (state_.rows_hidden) Lose(transfer.side, report);
     }
+    const bool followed = in_step();
+    OrderedFramer::Take(transfer, report);
+    if (!followed && transfer.side != client()) TellErrorOfTurn(transfer, report);
   }
 
-  // The client's next transfer is taken to begin a packet, and so is the start of the next reply.
   void Lose(Side side, Report& report) override {
-    reply_.lost = true;
-    if (side != client_) return;
-    session_.BeginTurn();
-    start_.Clear();
-    left_ = 0;
-    first_packet_ = false;
-    report.payload = true;
+    if (stage_ == Stage::kLogin) stage_ = Stage::kRestOfLogin;
+    state_.rows_hidden = false;
+    OrderedFramer::Lose(side, report);
   }
-
-  Framing framing() const override { return pushing_ ? Framing::kPush : Framing::kUnknown; }
-  bool recognised() const override { return true; }
 
   // An error may follow any number of rows.
-  uint32_t Order(Side /*side*/) const override { return pushing_ ? COPY_NOTHING : COPY_MOST; }
+  uint32_t Order(Side /*side*/) const override { return pushing() ? COPY_NOTHING : COPY_MOST; }
 
-  size_t Footprint() const override { return 512 + body_.Footprint() + session_.Footprint(); }
+  bool in_exchange() const override { return reply_owed() || state_.reply.open(); }
+
+  size_t Footprint() const override {
+    return OrderedFramer::Footprint() + sizeof *this + state_.body.Footprint() +
+           state_.tail.capacity() + state_.wrappers[kIn].body.Footprint() +
+           state_.wrappers[kOut].body.Footprint() + session_.Footprint();
+  }
 
  private:
-  struct Reply {
-    // As far as the number of a prepared statement, or of an error.
-    Gathered<kWrapperBytes + kHeaderBytes + 5> start;
-    uint32_t left = 0;
-    bool begun = false;
-    bool told = false;
-    bool lost = false;
+  // Of a client's packet.
+  enum class Role : uint8_t { kUnknown, kLogin, kCommand, kUnanswered, kFile };
+
+  struct Packet {
+    Gathered<mysql::Reply::kBytesRead> start;
+    uint32_t position = 0;
+    std::optional<uint32_t> left;  // After `start`, once that is read.
+    bool continues = false;        // The one before was of the greatest length.
   };
 
-  void TakeReply(const Transfer& transfer, Report& report) {
-    const size_t header = wrapped_ ? kWrapperBytes : kHeaderBytes;
-    auto& start = reply_.start;
-    reply_.begun = true;
-    for (Cursor cursor(transfer); !cursor.done() && !reply_.lost && !pushing_;) {
-      if (reply_.left == 0) {
-        Got got = start.Fill(cursor, header);
-        if (got == Got::kAll) got = start.Fill(cursor, header + LengthOf(start.view()));
-        reply_.lost = got == Got::kHidden;
-        if (got != Got::kAll) break;
-        if (IsReadable(start.view())) ReadAnswer(Unwrapped(start.view()), transfer, report);
-        reply_.left = header + LengthOf(start.view()) - start.size();
-        start.Clear();
-      }
-      reply_.left -= cursor.Advance(reply_.left);
+  struct Wrapper {
+    Gathered<kWrapperBytes> header;
+    uint32_t position = 0;
+    std::optional<uint32_t> left;
+    BodyStart body;
+  };
+
+  struct State {
+    Packet asked;
+    Role role = Role::kUnknown;
+    BodyStart body;
+    bool sends_file = false;
+    Packet answered;
+    bool unasked = false;
+    mysql::Reply reply;
+    bool rows_hidden = false;
+    std::string tail;  // Of those.
+    std::array<Wrapper, 2> wrappers;
+  };
+
+  void TakeBodyOfLogin(const Transfer& body, Report& report) {
+    stage_ = Stage::kRestOfLogin;
+    const uint32_t header = body.size | 2 << 24;
+    const Piece piece{0, {reinterpret_cast<const char*>(&header), kHeaderBytes}};
+    OrderedFramer::Take({client(), 0, kHeaderBytes, {&piece, 1}}, report);
+    OrderedFramer::Take(body, report);
+  }
+
+  bool BeginsRequest(const Transfer& transfer) const override {
+    const std::string_view head = transfer.head();
+    return head.size() >= kHeaderBytes && (head[3] == 0 || stage_ != Stage::kCommands);
+  }
+
+  void Restart() override { state_ = {}; }
+
+  bool StepRequest(Cursor& cursor, Report& report) override {
+    // The first packet with the number 0 is a command.
+    if (const std::string_view next = cursor.Visible();
+        state_.asked.start.size() == 0 && next.size() >= kHeaderBytes && next[3] == 0)
+      EndLogin();
+    return wrapped_ ? Unwrap(cursor, report, &Mysql::StepCommand) : StepCommand(cursor, report);
+  }
+
+  bool StepReply(Cursor& cursor, Report& report) override {
+    return wrapped_ ? Unwrap(cursor, report, &Mysql::StepAnswer) : StepAnswer(cursor, report);
+  }
+
+  void EndLogin() {
+    stage_ = Stage::kCommands;
+    wrapped_ = (capabilities_ & (kZlib | kZstd)) != 0;
+  }
+
+  // Reads on in a wrapper, and at its end gives what it holds to `step`.
+  bool Unwrap(Cursor& cursor, Report& report, bool (Mysql::*step)(Cursor&, Report&)) {
+    Wrapper& wrapper = state_.wrappers[cursor.transfer().side];
+    if (!wrapper.left) {
+      if (wrapper.header.size() == 0) wrapper.position = cursor.position();
+      if (const Got got = wrapper.header.Fill(cursor, kWrapperBytes); got != Got::kAll)
+        return got == Got::kPart;
+      wrapper.left = LengthOf(wrapper.header.view());
     }
-    if (reply_.lost) ReadAnswer(ErrorAtEnd(transfer), transfer, report);
-  }
-
-  void ReadAnswer(std::string_view packet, const Transfer& transfer, Report& report) {
-    if (packet.size() <= kHeaderBytes) return;
-    if (packet[3] == 1 && packet[kHeaderBytes] == kOk && LengthOf(packet) == kPreparedBytes)
-      session_.NotePrepared(packet.substr(kHeaderBytes + 1));
-    if (const uint32_t error = ErrorOf(packet); error != 0) {
-      report.edges.push_back({.position = transfer.position,
-                              .status = StatusOfError(error),
-                              .code = MakeCode(CodeFamily::kMysql, error)});
-    } else if (!reply_.told && !first_packet_) {
-      report.edges.push_back({.position = transfer.position, .status = Status::kOk});
+    *wrapper.left -= wrapper.body.Advance(cursor, *wrapper.left, MOST_BYTES);
+    if (wrapper.left != 0) return true;
+    const uint32_t size = LengthOf(wrapper.header.view().substr(kHeaderBytes));
+    const Codec codec = size == 0                                       ? Codec::kNone
+                        : wrapper.body.view().starts_with("\x28\xb5"sv) ? Codec::kZstd
+                                                                        : Codec::kZlib;
+    Transfer inner = cursor.transfer();
+    inner.size = size != 0 ? size : LengthOf(wrapper.header.view());
+    const std::string plain =
+        InflateStart(codec, wrapper.body.view(), std::min<size_t>(inner.size, kMostUnwrapped));
+    const Piece piece{0, plain};
+    inner.pieces = {&piece, plain.empty() ? 0U : 1U};
+    wrapper.header.Clear();
+    wrapper.body.Clear();
+    wrapper.left.reset();
+    for (Cursor inside(inner); !inside.done();) {
+      if (!(this->*step)(inside, report)) return false;
     }
-    reply_.told = true;
+    if (pushing()) cursor.Finish();
+    return true;
   }
 
-  void EndCommand(const Transfer& transfer, Report& report) {
-    session_.Take(*command_, body_.view(), body_.whole(), report.prepared);
-    if (!asks_ || pushing_ || session_.asked().verb.empty()) return;
-    report.edges.push_back({transfer.position});
-    report.AddOperation(session_.asked());
+  uint32_t PlaceOf(const Cursor& cursor) const {
+    return wrapped_ ? state_.wrappers[cursor.transfer().side].position : cursor.position();
   }
 
-  bool IsReadable(std::string_view start) const {
-    return !wrapped_ || LengthOf(start.substr(kHeaderBytes)) == 0;
-  }
-  std::string_view Unwrapped(std::string_view start) const {
-    return start.substr(wrapped_ ? kWrapperBytes : 0);
-  }
-
-  size_t BytesOfPacket() const {
-    return (wrapped_ ? kWrapperBytes : kHeaderBytes) + LengthOf(start_.view());
-  }
-  // As far as the command, or the login's capabilities.
-  size_t BytesNeeded() const {
-    return (wrapped_ ? kWrapperBytes : 0) + kHeaderBytes + (first_packet_ ? 4 : 1);
+  // Reads the header and up to `wanted` bytes in all.
+  Got ReadStart(Packet& packet, Cursor& cursor, size_t wanted) const {
+    if (packet.left) return Got::kAll;
+    if (packet.start.size() == 0) packet.position = PlaceOf(cursor);
+    Got got = packet.start.Fill(cursor, kHeaderBytes);
+    if (got != Got::kAll) return got;
+    const size_t size = kHeaderBytes + LengthOf(packet.start.view());
+    if (!packet.continues) got = packet.start.Fill(cursor, std::min(size, wanted));
+    if (got == Got::kAll) packet.left = size - packet.start.size();
+    return got;
   }
 
-  void BeginPacket(const Transfer& transfer, Report& report) {
-    const std::string_view start = start_.view();
-    const std::string_view packet = Unwrapped(start);
-    const uint32_t length = LengthOf(packet);
-    const uint8_t first = ByteAt(packet, kHeaderBytes);
-    // A wrapper may hold several commands, and a later one may have a reply.
-    const bool command = IsReadable(start) && ByteAt(start, 3) == 0 &&
-                         BytesOfPacket() == start.size() - packet.size() + kHeaderBytes + length;
-    left_ = BytesOfPacket() - start.size();
-    if (std::exchange(first_packet_, false)) {
-      report.finished = length == kAskTlsBytes;
-      compresses_ = (first & kZlib) != 0 || (ByteAt(packet, kHeaderBytes + 3) & kZstd) != 0;
+  static void EndPacket(Packet& packet) {
+    packet = {.continues = LengthOf(packet.start.view()) == mysql::kLongestPacket};
+  }
+
+  bool StepCommand(Cursor& cursor, Report& report) {
+    Packet& packet = state_.asked;
+    if (const Got got = ReadStart(packet, cursor, kHeaderBytes); got != Got::kAll)
+      return got == Got::kPart;
+    *packet.left -=
+        state_.body.Advance(cursor, *packet.left, state_.sends_file ? 0 : BodyStart::kLongest);
+    if (state_.role == Role::kUnknown) {
+      if (packet.left != 0 && state_.body.view().empty() && !state_.sends_file)
+        return state_.body.whole();
+      if (!BeginCommand(cursor, report)) return false;
+      if (pushing() || report.finished) return true;
     }
-    command_ = command ? std::optional(first) : std::nullopt;
-    start_.Clear();
-    body_.Clear();
-    const bool unanswered = (first == kQuit && length == 1) ||
-                            (first == kCloseStatement && length == 5) || first == kSendLongData;
-    asks_ = !(command && unanswered);
-    if (asks_ && reply_.begun) {
-      reply_ = {};
-      session_.BeginTurn();
-    }
-    pushing_ = command && (first == kBinlogDump || first == kBinlogDumpByGtid) && length > 10;
-    if (pushing_) report.edges.push_back({transfer.position, 0, kFrameControl, Framing::kPush});
+    const bool unanswered = state_.role == Role::kUnanswered;
+    (unanswered ? report.control : report.payload) = true;
+    report.goodbye |= unanswered;
+    if (packet.left != 0) return true;
+    const uint32_t position = packet.position, length = LengthOf(packet.start.view());
+    EndPacket(packet);
+    if (packet.continues && state_.role != Role::kFile) return true;
+    EndCommand(position, length, report);
+    state_.role = Role::kUnknown;
+    state_.body.Clear();
+    return true;
   }
 
-  Side client_;
-  bool first_packet_;
-  bool pushing_ = false;
-  bool asks_ = false;
-  bool compresses_ = false;  // From its first command on, when `wrapped_` is set.
+  bool BeginCommand(Cursor& cursor, Report& report) {
+    const std::string_view header = state_.asked.start.view();
+    const uint8_t command = ByteAt(state_.body.view(), 0);
+    if (state_.sends_file) {
+      state_.role = Role::kFile;
+    } else if (stage_ == Stage::kLogin && LengthOf(header) == kAskTlsBytes) {
+      // With no frame, the handshake is a part of the login's first turn.
+      report.finished = report.payload = true;
+    } else if (header[3] != 0) {
+      if (stage_ == Stage::kCommands && !changes_user_) return false;
+      state_.role = Role::kLogin;
+    } else if (command == kBinlogDump || command == kBinlogDumpByGtid) {
+      StartPushing(cursor, report);
+    } else {
+      changes_user_ = command == kChangeUser;
+      const bool unanswered =
+          command == kQuit || command == kCloseStatement || command == kSendLongData;
+      state_.role = unanswered ? Role::kUnanswered : Role::kCommand;
+    }
+    if (state_.role == Role::kLogin || state_.role == Role::kCommand)
+      Mark(state_.asked.position, kFrameBegins, Status::kUnknown, report);
+    return true;
+  }
+
+  void EndCommand(uint32_t position, uint32_t length, Report& report) {
+    if (state_.role == Role::kFile) {
+      state_.sends_file = length != 0;
+      return;
+    }
+    const std::string_view body = state_.body.view();
+    const bool login = state_.role == Role::kLogin;
+    if (!login && !body.empty()) {
+      if (!in_exchange()) session_.BeginTurn();
+      session_.Take(body[0], body.substr(1), state_.body.whole(), report.prepared);
+    }
+    if (state_.role == Role::kUnanswered) return;
+    OweReply(static_cast<uint32_t>(login ? Answer::kLogin : AnswerTo(body)));
+    Mark(position, kFrameEnds, Status::kUnknown, report);
+    report.edges.back().incidental = login || TendsConnection(ByteAt(body, 0));
+    if (!login) return report.AddOperation(session_.asked());
+    if (stage_ != Stage::kLogin) return;
+    stage_ = Stage::kRestOfLogin;
+    capabilities_ = LittleEndian(body.substr(0, 4));
+  }
+
+  bool StepAnswer(Cursor& cursor, Report& report) {
+    Packet& packet = state_.answered;
+    mysql::Reply& reply = state_.reply;
+    if (state_.rows_hidden) return StepHiddenRows(cursor, report);
+    if (!packet.left) {
+      const Got got = ReadStart(packet, cursor, mysql::Reply::kBytesRead);
+      if (got == Got::kPart) return true;
+      if (got == Got::kHidden) return StepHiddenRows(cursor, report);
+      if (!reply.open() && !packet.continues && !BeginReply(cursor.transfer(), report))
+        return false;
+    }
+    (state_.unasked ? report.control : report.payload) = true;
+    *packet.left -= cursor.Advance(*packet.left);
+    if (packet.left != 0) return true;
+    if (reply.open() && !packet.continues) {
+      const bool asked_for_file = reply.awaits_file();
+      reply.Take(packet.start.view(), cursor.Visible());
+      if (!asked_for_file && reply.awaits_file()) state_.sends_file = true;
+      if (!reply.open()) EndReply(packet.position, report);
+      if (!reply.open() && ByteAt(packet.start.view(), kHeaderBytes) == kOk) EndLogin();
+    }
+    EndPacket(packet);
+    return true;
+  }
+
+  bool BeginReply(const Transfer& transfer, Report& report) {
+    const std::string_view start = state_.answered.start.view();
+    // A server says why it closes an idle connection, or refuses a command that is too long.
+    const bool farewell = ErrorOf(start) != 0 && !reply_owed() && !transfer.overtakes;
+    state_.unasked = farewell || state_.reply.TakeStraggler(start);
+    if (farewell && state_.role == Role::kCommand) return false;
+    report.goodbye |= farewell;
+    if (state_.unasked) return true;
+    // What a reply to an unseen command consists of is a guess, which a packet too many refutes.
+    if (!reply_owed() && !wrapped_ && start[3] != 1) return false;
+    const std::optional<uint32_t> kind = TakeRequest(transfer);
+    if (!kind) return false;
+    const auto answer = static_cast<Answer>(*kind);
+    if (answer == Answer::kPrepared)
+      session_.NotePrepared(
+          ErrorOf(start) == 0 && start.size() > kHeaderBytes ? start.substr(kHeaderBytes + 1) : "");
+    state_.reply.Begin(answer);
+    Mark(state_.answered.position, kFrameBegins, Status::kUnknown, report);
+    return true;
+  }
+
+  // Not all of a long result may be copied. The server sends its end at once.
+  bool StepHiddenRows(Cursor& cursor, Report& report) {
+    const Transfer& transfer = cursor.transfer();
+    if (!state_.reply.open() || reply_owed() || !transfer.has_tail()) return false;
+    std::string& tail = state_.tail;
+    if (!std::exchange(state_.rows_hidden, true)) tail.clear();
+    uint32_t end = 0;
+    for (const Piece& piece : transfer.pieces) {
+      if (piece.offset != std::exchange(end, piece.offset + piece.bytes.size())) tail.clear();
+      tail += Last(piece.bytes, mysql::kLongestError);
+      tail = std::string(Last(tail, mysql::kLongestError));
+    }
+    cursor.Finish();
+    report.payload = true;
+    state_.reply.TakeTail(tail);
+    if (state_.reply.open()) return true;
+    EndReply(wrapped_ ? PlaceOf(cursor) : cursor.position() - 1, report);
+    state_.answered = {};
+    state_.rows_hidden = false;
+    return true;
+  }
+
+  static std::string_view Last(std::string_view bytes, size_t count) {
+    return bytes.substr(bytes.size() - std::min(bytes.size(), count));
+  }
+
+  void EndReply(uint32_t position, Report& report) const {
+    Mark(position, kFrameEnds, state_.reply.status(), report);
+    report.edges.back().code = state_.reply.code();
+  }
+
+  // With no frames, the slicer gives it to the last turn.
+  static void TellErrorOfTurn(const Transfer& transfer, Report& report) {
+    const std::string_view tail = transfer.has_tail() ? transfer.pieces.back().bytes : "";
+    const uint32_t error = ErrorOf(IsError(transfer) ? transfer.head() : mysql::ErrorAtEnd(tail));
+    if (error == 0) return;
+    report.edges.push_back({.position = transfer.position,
+                            .status = mysql::StatusOfError(error),
+                            .code = MakeCode(CodeFamily::kMysql, error)});
+  }
+
+  Stage stage_;
+  uint32_t capabilities_;
   bool wrapped_ = false;
-  Gathered<kWrapperBytes + kHeaderBytes + 1> start_;
-  uint32_t left_ = 0;
-  std::optional<uint8_t> command_;  // Of the client's packet.
-  BodyStart body_;
-  Reply reply_;
+  bool changes_user_ = false;  // The last command does, and so a login goes on.
+  State state_;
   statements::MysqlSession session_;
 };
 
 }  // namespace
 
 std::unique_ptr<Framer> RecogniseMysql(const Transfer& transfer, Side client) {
-  if (transfer.side != client && IsGreeting(transfer)) return std::make_unique<Mysql>(client, true);
-  const bool mysql = transfer.side == client
-                         ? IsStatement(transfer)
-                         : IsReply(transfer) || IsError(transfer) || EndsLogin(transfer);
-  return mysql ? std::make_unique<Mysql>(client, false) : nullptr;
+  using Stage = Mysql::Stage;
+  if (transfer.side == client) {
+    if (const auto capabilities = LoginInTls(transfer)) {
+      const Stage stage = transfer.position == 0 ? Stage::kRestOfLogin : Stage::kBodyOfLogin;
+      return std::make_unique<Mysql>(client, stage, *capabilities);
+    }
+    return IsStatement(transfer) ? std::make_unique<Mysql>(client, Stage::kCommands) : nullptr;
+  }
+  if (IsGreeting(transfer)) return std::make_unique<Mysql>(client, Stage::kLogin);
+  const bool mysql = IsReply(transfer) || IsError(transfer) || EndsLogin(transfer);
+  return mysql ? std::make_unique<Mysql>(client, Stage::kCommands) : nullptr;
 }
 
 }  // namespace stitch::framing

@@ -69,10 +69,12 @@ Server LoggedInToMysql() {
 
 TEST(MysqlOperations, AnErrorMayFollowRows) {
   Server server = LoggedInToMysql();
-  server.ByteByByte(kIn, Packet(0, "\3\0\1SELECT a FROM b WHERE c = \"d\""s));
+  const std::string query = Packet(0, "\3\0\1SELECT a FROM b WHERE c = \"d\""s);
+  server.Reads(query.substr(0, 4));
+  server.ByteByByte(kIn, query.substr(4));
   EXPECT_EQ(server.operation, "select a from b where c = ?");
   server.Writes(Packet(1, "\1") + Packet(2, "\3def" + std::string(40, '\xff')));
-  EXPECT_EQ(server.outcome, "ok");
+  EXPECT_EQ(server.outcome, "") << "it is not over";
   server.ByteByByte(kOut, Packet(3, "\1a") + Packet(4, "\xff\xb5\4#HY000Lock wait timeout"));
   EXPECT_EQ(server.outcome, "failed: MySQL error 1205");
   server.Reads(Packet(0, "\3insert into b values (1)"));
@@ -92,7 +94,8 @@ TEST(MysqlOperations, AnErrorIsFoundAfterRowsThatWereNotCopied) {
 TEST(MysqlOperations, InsideTlsTheEndOfTheLoginShowsTheProtocol) {
   Server server;
   server.Writes(Packet(3, "\0\0\0\2\0\0\0"s));
-  server.ByteByByte(kIn, Packet(0, "\3select 1"));
+  server.Reads(Packet(0, "\3select 1").substr(0, 4));
+  server.Reads("\3select 1");
   EXPECT_EQ(server.operation, "select ?");
 }
 

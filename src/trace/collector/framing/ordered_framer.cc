@@ -63,6 +63,11 @@ std::optional<uint32_t> OrderedFramer::TakeRequest(const Transfer& reply) {
   return kind;
 }
 
+std::optional<uint32_t> OrderedFramer::NextKind() const {
+  if (!reply_owed()) return std::nullopt;
+  return !kinds_.empty() && kinds_.front().request == replies_ + 1 ? kinds_.front().kind : 0;
+}
+
 void OrderedFramer::StartPushing(Cursor& cursor, Report& report) {
   pushing_ = true;
   in_step_ = false;

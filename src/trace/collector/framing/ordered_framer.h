@@ -37,6 +37,9 @@ class OrderedFramer : public Framer {
   // The kind of the next reply's request, or nothing if there is none.
   std::optional<uint32_t> TakeRequest(const Transfer& reply);
 
+  // The same, but it stays owed.
+  std::optional<uint32_t> NextKind() const;
+
   // Reports that neither end answers the other from here on, until StopPushing.
   void StartPushing(Cursor& cursor, Report& report);
   void StopPushing() { pushing_ = after_request_ = false; }

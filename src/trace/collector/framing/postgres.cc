@@ -89,13 +89,16 @@ class Postgres : public OrderedFramer {
     bool logging_in = false;
     bool asked_for_encryption = false;
     bool spare_sync = false;  // The server ignores the Sync that came with a COPY FROM.
+    bool skipping = false;    // After an error it ignores all up to the next Sync.
     bool rows_hidden = false;
     bool answered_early = false;
     uint32_t messages = 0;  // Of the open request.
     uint32_t awaited = kReady;
     Status status = Status::kOk;
     Code code = 0;
-    BodyStart body;  // Of the client's message.
+    bool had_empty = false;  // The reply has answered a query with nothing in it, as pings are,
+    bool had_work = false;   // or another.
+    BodyStart body;          // Of the client's message.
     statements::PostgresSession session;
   };
 
@@ -151,8 +154,10 @@ class Postgres : public OrderedFramer {
       report.goodbye |= dropped;
       return (dropped ? report.control : report.payload) = true;
     }
-    report.payload = true;
     if (!IsAnyOf(letter, "QFPBDECSH")) return false;
+    if (letter == 'S') state_.skipping = false;
+    if (state_.skipping && !request.open) return report.goodbye = report.control = true;
+    report.payload = true;
     if (!std::exchange(request.open, true)) {
       state_.messages = 0;
       state_.session.BeginExchange();
@@ -161,7 +166,9 @@ class Postgres : public OrderedFramer {
     if (got == Got::kPart) return true;
     state_.session.Take(letter, state_.body.view(), state_.body.whole(), report.prepared);
     if (IsAnyOf(letter, "PBDEC")) ++state_.messages;
-    if (IsAnyOf(letter, "QFS") || (letter == 'H' && cursor.done())) {
+    // Answers that have passed, or will never come, cannot be counted. The Sync ends those.
+    const bool flushes = letter == 'H' && cursor.done() && !state_.answered_early;
+    if (!state_.skipping && (IsAnyOf(letter, "QFS") || flushes)) {
       request.open = false;
       const uint32_t kind = letter == 'H' ? state_.messages : letter == 'S' ? kReadyAfterSync : 0;
       if (std::exchange(state_.answered_early, false)) {
@@ -218,12 +225,14 @@ class Postgres : public OrderedFramer {
     state_.awaited = *kind;
     state_.status = Status::kOk;
     state_.code = 0;
+    state_.had_empty = state_.had_work = false;
     state_.reply.open = true;
     Mark(state_.reply.position, kFrameBegins, Status::kUnknown, report);
     return true;
   }
 
-  bool counted() const { return state_.awaited != kReady && state_.awaited != kReadyAfterSync; }
+  static bool IsCount(uint32_t kind) { return kind != kReady && kind != kReadyAfterSync; }
+  bool counted() const { return IsCount(state_.awaited); }
 
   void ReadAnswer(std::string_view message, Cursor& cursor, Report& report) {
     const char letter = message[0];
@@ -232,11 +241,24 @@ class Postgres : public OrderedFramer {
       state_.code = CodeOfSqlState(CodeIn(message));
     }
     if (letter == 'G') state_.spare_sync = state_.awaited == kReadyAfterSync;
+    state_.had_empty |= letter == 'I';
+    state_.had_work |= IsAnyOf(letter, "CEs");
     const bool fatal = letter == 'E' && message.find("FATAL\0"sv) != message.npos;
     if (letter == 'Z' || letter == 'W' || fatal ||
         (counted() && (letter == 'E' || (IsAnyOf(letter, "123TnCIs") && --state_.awaited == 0))))
       EndReply(state_.reply.position, report);
+    if (letter == 'E' && counted() && !fatal) SkipToSync(cursor.transfer(), report);
     if (letter == 'W') StartPushing(cursor, report);  // Replication.
+  }
+
+  // The error is all the answer that the flushed requests after it get. They were never run.
+  void SkipToSync(const Transfer& transfer, Report& report) {
+    while (IsCount(NextKind().value_or(kReady))) {
+      TakeRequest(transfer);
+      Mark(state_.reply.position, kFrameBegins | kFrameEnds, Status::kUnknown, report);
+      report.edges.back().incidental = true;
+    }
+    state_.skipping = !reply_owed();
   }
 
   // Not all of a long result may be copied. The server sends at once what ends in ReadyForQuery.
@@ -260,6 +282,7 @@ class Postgres : public OrderedFramer {
     state_.reply.open = false;
     Mark(position, kFrameEnds, state_.status, report);
     report.edges.back().code = state_.code;
+    report.edges.back().incidental = state_.had_empty && !state_.had_work && !state_.rows_hidden;
   }
 
   State state_;

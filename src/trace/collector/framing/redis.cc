@@ -33,16 +33,20 @@ std::string_view FirstWord(const Transfer& transfer) {
 // A command may also be a plain line. Memcached's are alike, but never in capitals.
 bool StartsWithCommand(const Transfer& transfer) {
   const std::string_view head = transfer.head();
-  const std::string_view word = head.substr(0, head.substr(0, 8).find(' '));
+  const std::string_view word = head.substr(0, head.substr(0, 8).find_first_of(" \r"));
   return !FirstWord(transfer).empty() ||
          (!head.empty() && absl::ascii_isupper(head[0]) && transfer.EndsWith("\r\n") &&
-          IsAnyOf(word,
-                  {"GET", "SET", "DEL", "INCR", "DECR", "INCRBY", "MGET", "MSET", "HGET", "HSET",
-                   "LPUSH", "RPUSH", "LPOP", "RPOP", "SADD", "ZADD", "EXISTS", "EXPIRE", "EVAL"}));
+          IsAnyOf(word, {"GET",  "SET",  "DEL",    "INCR",   "DECR",  "INCRBY", "MGET",
+                         "MSET", "HGET", "HSET",   "LPUSH",  "RPUSH", "LPOP",   "RPOP",
+                         "SADD", "ZADD", "EXISTS", "EXPIRE", "EVAL",  "PING",   "AUTH"}));
 }
 
 bool Subscribes(std::string_view command) {
   return IsAnyOf(command, {"SUBSCRIBE", "PSUBSCRIBE", "SSUBSCRIBE"});
+}
+
+bool Unsubscribes(std::string_view command) {
+  return IsAnyOf(command, {"UNSUBSCRIBE", "PUNSUBSCRIBE", "SUNSUBSCRIBE"});
 }
 
 // Whether it only tends its connection, or waits until there is something to take.
@@ -69,12 +73,17 @@ class Redis : public OrderedFramer {
     if (pushing() && subscribed_ && request) {
       // A pool may use the connection for commands again.
       const std::string_view command = FirstWord(transfer);
-      if (!command.empty() && !Subscribes(command) &&
-          !IsAnyOf(command, {"UNSUBSCRIBE", "PUNSUBSCRIBE", "SUNSUBSCRIBE", "PING", "QUIT"}))
+      if (!command.empty() && !Subscribes(command) && !Unsubscribes(command) &&
+          !IsAnyOf(command, {"PING", "QUIT"}))
         StopPushing();
     } else if (!pushing() && !in_step() && !request && IsPublished(transfer)) {
       Cursor cursor(transfer);
       subscribed_ = true;
+      StartPushing(cursor, report);
+    } else if (!pushing() && !request && !reply_.value.begun &&
+               transfer.head().starts_with("PONG\r\n")) {
+      // NATS has the same ping.
+      Cursor cursor(transfer);
       StartPushing(cursor, report);
     }
     OrderedFramer::Take(transfer, report);
@@ -145,7 +154,10 @@ class Redis : public OrderedFramer {
     const std::string_view command = words_[0].view();
     // A long command is reported from when its name is known.
     if (!value.begun && (whole || (value.strings > 2 && !IsAnyOf(command, {"CLIENT"})))) {
-      subscribed_ = Subscribes(command);
+      // These get any number of confirmations. Version 3 pushes them, so that commands may go on.
+      const bool confirmed = Subscribes(command) || Unsubscribes(command);
+      const bool among_commands = Unsubscribes(command) || reply_owed() || !cursor.done();
+      subscribed_ = confirmed && !(version3_ && among_commands);
       if (subscribed_ || IsAnyOf(command, {"MONITOR", "PSYNC", "SYNC", "REPLCONF"})) {
         about_to_push_ = reply_owed() || reply_.value.begun;
         if (!about_to_push_) StartPushing(cursor, report);
@@ -153,7 +165,7 @@ class Redis : public OrderedFramer {
         return true;
       }
       value.begun = true;
-      value.unasked = !GetsReply();
+      value.unasked = !GetsReply() || confirmed;
       if (!value.unasked) {
         OweReply();
         Mark(value.position, kFrameBegins, Status::kUnknown, report);
@@ -206,6 +218,7 @@ class Redis : public OrderedFramer {
     if (!value.begun) {
       value.begun = true;
       value.unasked = cursor.Visible().starts_with('>');
+      version3_ |= cursor.Visible().substr(0, 1).find_first_of(">%_#,(~=|") == 0;
       if (!value.unasked && !TakeRequest(cursor.transfer())) return false;
       if (!value.unasked) Mark(cursor.position(), kFrameBegins, Status::kUnknown, report);
     }
@@ -276,6 +289,7 @@ class Redis : public OrderedFramer {
   Direction request_;
   Direction reply_;
   std::array<Word, 3> words_;  // The starts of the command's first strings.
+  bool version3_ = false;      // A reply had one of its types.
   bool subscribed_ = false;
   bool about_to_push_ = false;  // Once the earlier commands have had their replies.
   Replies replies_ = Replies::kOn;

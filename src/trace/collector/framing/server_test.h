@@ -1,6 +1,7 @@
 #pragma once
 
 #include <fmt/format.h>
+#include <zlib.h>
 
 #include "trace/collector/framing/layer.h"
 
@@ -101,6 +102,18 @@ inline std::string Number(uint32_t number, int bytes) {
   std::string text;
   while (bytes-- > 0) text += static_cast<char>(number >> 8 * bytes);
   return text;
+}
+
+inline std::string Little(uint64_t number, size_t bytes = 4) {
+  return {reinterpret_cast<const char*>(&number), bytes};
+}
+
+inline std::string Deflated(const std::string& plain) {
+  uLongf size = compressBound(plain.size());
+  std::string packed(size, '\0');
+  compress(reinterpret_cast<Bytef*>(packed.data()), &size,
+           reinterpret_cast<const Bytef*>(plain.data()), plain.size());
+  return packed.substr(0, size);
 }
 
 // PostgreSQL's.

@@ -7,14 +7,19 @@ uint32_t SizedFramer::Order(Side side) const {
   return needs_all() ? COPY_MOST : COPY_HEAD;
 }
 
-Got SizedFramer::ReadStart(Message& message, Cursor& cursor) const {
-  if (message.start.size() == 0) message.position = cursor.position();
-  if (const Got got = message.start.Fill(cursor, kLengthBytes); got != Got::kAll) return got;
-  const uint32_t length = LengthOf(message.start.view().substr(0, kLengthBytes));
+Got SizedFramer::ReadStart(Message& message, Cursor& cursor) {
+  BodyStart& start = message.start;
+  if (start.view().empty()) message.position = cursor.position();
+  if (const Got got = start.Fill(cursor, kLengthBytes); got != Got::kAll) return got;
+  const uint32_t length = LengthOf(start.view().substr(0, kLengthBytes));
   if (length == 0) return Got::kHidden;
-  const Got got = message.start.Fill(cursor, length);
-  if (got == Got::kAll) message.left = length - message.start.size();
-  return got;
+  if (const Got got = start.Fill(cursor, std::min(length, kStartBytes)); got != Got::kAll)
+    return got;
+  const Got got = start.Fill(cursor, std::min<size_t>(length, BytesWanted(start.view())));
+  if (got == Got::kPart) return got;
+  if (got == Got::kHidden) NeedAll();
+  message.left = length - start.view().size();
+  return Got::kAll;
 }
 
 bool SizedFramer::StepRequest(Cursor& cursor, Report& report) {
@@ -32,7 +37,7 @@ bool SizedFramer::StepRequest(Cursor& cursor, Report& report) {
   report.goodbye |= !asks;
   *request_.left -= cursor.Advance(*request_.left);
   if (request_.left != 0) return true;
-  request_ = {};
+  request_.Clear();
   if (!asks) return true;
   Mark(cursor.position() - 1, kFrameEnds, Status::kUnknown, report);
   report.edges.back().incidental = question_.asks == Asks::kIncidental;
@@ -42,7 +47,7 @@ bool SizedFramer::StepRequest(Cursor& cursor, Report& report) {
 
 bool SizedFramer::StepReply(Cursor& cursor, Report& report) {
   report.payload = true;
-  if (reply_.start.size() == 0) {
+  if (reply_.start.view().empty()) {
     const std::optional<uint32_t> kind = TakeRequest(cursor.transfer());
     if (!kind) return false;
     awaited_ = *kind;
@@ -56,7 +61,7 @@ bool SizedFramer::StepReply(Cursor& cursor, Report& report) {
   }
   *reply_.left -= cursor.Advance(*reply_.left);
   if (reply_.left != 0) return true;
-  reply_ = {};
+  reply_.Clear();
   Mark(cursor.position() - 1, kFrameEnds, answer_.status, report);
   report.edges.back().code = answer_.code;
   if (answer_.pushes_follow) StartPushing(cursor, report);

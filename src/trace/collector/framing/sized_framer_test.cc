@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "base/core/compress.h"
 #include "trace/collector/framing/server_test.h"
 
 namespace stitch::framing {
@@ -7,9 +8,6 @@ namespace {
 
 using namespace std::string_literals;
 
-std::string Little(uint64_t number, size_t bytes = 4) {
-  return {reinterpret_cast<const char*>(&number), bytes};
-}
 std::string Field(char type, const std::string& name, const std::string& value) {
   return type + name + '\0' + value;
 }
@@ -53,6 +51,39 @@ TEST(Mongo, FollowsMessagesThatComeInParts) {
   EXPECT_EQ(server.ReadsHead(insert.substr(16)), "BE");
   EXPECT_EQ(server.report.edges[0].position, 0);
   EXPECT_EQ(server.ByteByByte(kOut, Mongo(90, 7, Failure(91))), "BE!");
+}
+
+TEST(Mongo, ACompressedMessageIsReadLikeAnother) {
+  // Snappy's has a literal, a copy that repeats its zero and another literal.
+  const auto snappy = [](const std::string& plain) {
+    const auto literal = [](const std::string& text) {
+      return "\xf4" + Little(text.size() - 1, 2) + text;
+    };
+    return "\x80\1" + literal(plain.substr(0, 1)) + "\1\1" + literal(plain.substr(5));
+  };
+  const auto packed = [&](const std::string& message, char codec) {
+    const std::string plain = message.substr(16);
+    const std::array forms = {plain, snappy(plain), Deflated(plain), Compress(plain)};
+    return Little(25 + forms[codec].size()) + message.substr(4, 8) + Little(2012) + Little(2013) +
+           Little(plain.size()) + codec + forms[codec];
+  };
+  std::string noise;
+  for (uint32_t count = 0; count < 900; ++count) noise += Little(count * 2654435761U);
+  for (char codec = 0; codec < 4; ++codec) {
+    Server server;
+    EXPECT_EQ(server.Reads(packed(Mongo(7, 0, kFind + Text("comment", noise)), codec)), "BE");
+    EXPECT_EQ(server.operation, "find orders");
+    EXPECT_EQ(server.ByteByByte(kOut, packed(Mongo(90, 7, Failure(50)), codec)), "BE!");
+    server.Reads(packed(Mongo(8, 0, Field(0x10, "ping", Little(1))), codec));
+    EXPECT_TRUE(server.report.edges.at(0).incidental);
+  }
+}
+
+TEST(Mongo, AnErrorsCodeMayFollowALongText) {
+  Server server;
+  server.Reads(Mongo(7, 0, kFind));
+  EXPECT_EQ(server.Writes(Mongo(90, 7, Text("label", std::string(600, 'a')) + Failure(112))),
+            "BE!");
 }
 
 TEST(Mongo, AMonitorsHellosAreNoRequests) {

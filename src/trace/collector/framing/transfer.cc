@@ -38,6 +38,17 @@ uint32_t BodyStart::Advance(Cursor& cursor, uint32_t bytes, size_t wanted) {
   return bytes - left + cursor.Advance(left);
 }
 
+Got BodyStart::Fill(Cursor& cursor, size_t wanted) {
+  while (bytes_.size() < wanted) {
+    if (cursor.done()) return Got::kPart;
+    const std::string_view part = cursor.Visible().substr(0, wanted - bytes_.size());
+    if (part.empty()) return Got::kHidden;
+    bytes_ += part;
+    cursor.Advance(part.size());
+  }
+  return Got::kAll;
+}
+
 void BodyStart::Clear() {
   constexpr size_t kUsual = 1024;
   bytes_.clear();

@@ -123,6 +123,8 @@ class BodyStart {
 
   // As Cursor::Advance. It keeps no more than the first `wanted` bytes of the body.
   uint32_t Advance(Cursor& cursor, uint32_t bytes, size_t wanted = kLongest);
+  // Or, as Gathered::Fill, it takes only bytes that it keeps.
+  Got Fill(Cursor& cursor, size_t wanted);
   void Clear();
 
   std::string_view view() const { return bytes_; }
@@ -164,6 +166,12 @@ class LineReader {
 inline uint32_t BigEndian(std::string_view bytes) {
   uint32_t number = 0;
   for (const char byte : bytes) number = number << 8 | static_cast<uint8_t>(byte);
+  return number;
+}
+
+inline uint32_t LittleEndian(std::string_view bytes) {
+  uint32_t number = 0;
+  for (size_t at = bytes.size(); at-- > 0;) number = number << 8 | static_cast<uint8_t>(bytes[at]);
   return number;
 }
 

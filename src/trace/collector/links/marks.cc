@@ -2,6 +2,8 @@
 
 #include <absl/strings/match.h>
 
+#include <algorithm>
+
 #include "base/core/hash.h"
 
 namespace stitch::links {
@@ -28,6 +30,17 @@ constexpr IdHeader kIdHeaders[] = {{"traceparent", kTrace, "-", '-'},
                                    {"x-request-id", kRequestId},
                                    {"x-correlation-id", kRequestId}};
 
+constexpr std::string_view kUserHeaders[] = {"cookie", "authorization"};
+
+// For the low bits of a name's first letter, a bit for those of its second.
+constexpr auto kStarts = [] {
+  std::array<uint32_t, 32> starts{};
+  const auto add = [&](std::string_view name) { starts[name[0] & 31] |= 1U << (name[1] & 31); };
+  for (const IdHeader& header : kIdHeaders) add(header.name);
+  for (const std::string_view name : kUserHeaders) add(name);
+  return starts;
+}();
+
 bool IsNamed(std::string_view name, std::string_view known) {
   return name.size() == known.size() &&
          absl::EqualsIgnoreCase({name.data(), name.size()}, {known.data(), known.size()});
@@ -35,8 +48,12 @@ bool IsNamed(std::string_view name, std::string_view known) {
 
 }  // namespace
 
+bool Marks::MayMatter(std::string_view start) {
+  return start.size() < 2 || (kStarts[start[0] & 31] >> (start[1] & 31) & 1) != 0;
+}
+
 void Marks::NoteHeader(std::string_view name, std::string_view value) {
-  if (IsNamed(name, "cookie") || IsNamed(name, "authorization")) {
+  if (std::ranges::any_of(kUserHeaders, [&](auto known) { return IsNamed(name, known); })) {
     // HTTP/2 may send each cookie by itself, and a proxy then joins them.
     for (size_t at = 0; at < value.size();) {
       const std::string_view part = value.substr(at, value.find("; ", at) - at);

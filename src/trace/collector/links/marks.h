@@ -15,12 +15,7 @@ inline constexpr bool IsId(size_t mark) { return mark <= kRequestId; }
 class Marks {
  public:
   // Whether a header that starts so can matter, in either case.
-  static bool MayMatter(std::string_view start) {
-    if (start.size() < 2) return true;
-    const int first = start[0] | ' ';
-    return first == 'x' || first == 'b' || first == 'c' || first == 't' ||
-           (first == 'a' && (start[1] | ' ') == 'u');
-  }
+  static bool MayMatter(std::string_view start);
 
   void NoteHeader(std::string_view name, std::string_view value);
   // After the headers.

@@ -25,12 +25,8 @@ uint32_t NumberOf(std::string_view bytes) {
 
 }  // namespace
 
-void MysqlSession::BeginTurn() {
-  trip_.Begin();
-  preparing_ = 0;
-}
-
 void MysqlSession::Take(uint8_t command, std::string_view body, bool whole, Pool& pool) {
+  trip_.Begin();
   switch (command) {
     case kQuery:
       if (body.starts_with(kNoAttributes)) body.remove_prefix(kNoAttributes.size());
@@ -53,7 +49,7 @@ void MysqlSession::Take(uint8_t command, std::string_view body, bool whole, Pool
 }
 
 void MysqlSession::NotePrepared(std::string_view number) {
-  if (preparing_ != 0)
+  if (preparing_ != 0 && !number.empty())
     prepared_.Set(NumberOf(number), preparing_ == 1 ? prepared_.Find(kLastPrepared) : nullptr);
 }
 

@@ -119,6 +119,31 @@ static __always_inline struct excerpt* spilled_excerpt(u32 ring, u32 place) {
   return (void*)(block + at);
 }
 
+struct head_search {
+  const u8* bytes;
+  u32 end;
+  bool found;
+};
+
+static long search_head(u32 index, struct head_search* search) {
+  u64 at = (u64)index * 8;
+  barrier_var(at);
+  if (at >= search->end || at > WALKED_BYTES - 16) return 1;
+  barrier_var(at);
+  u64 blank_line = find_pair(search->bytes + at, '\n', '\r');
+  search->found = blank_line && at + place_of(blank_line) + 1 < search->end;
+  return stop_unless(!blank_line);
+}
+
+// How much more to copy of what may be an HTTP/1 reply, after these first bytes. Its head says how
+// it will end, so all of that is needed.
+__noinline u32 allowance_of_reply(const struct walked* first, u32 count) {
+  if (!first) return 0;
+  struct head_search search = {first->bytes, count};
+  bpf_loop(WALKED_BYTES / 8, search_head, &search, 0);
+  return search.found ? REPLY_HEAD_BYTES - HEAD_BYTES : MOST_BYTES;
+}
+
 // Copies up to `bytes` from the first span. Returns false if the ring is full or memory is absent.
 static __always_inline bool copy_excerpt(struct copying* copying, u64 bytes) {
   u32 index = this_ring();
@@ -161,15 +186,18 @@ static __always_inline bool copy_excerpt(struct copying* copying, u64 bytes) {
   bool first = copying->offset == 0;
   advance(copying, bytes);
   u8* copy = (u8*)(excerpt + 1);
-  if (!copying->walking) {
-    if (first && *copy == HTTP_REPLY && copying->allowance < HEAD_BYTES)
-      copying->allowance += REPLY_HEAD_BYTES - HEAD_BYTES;
-    return true;
-  }
-  copying->walking = walk_excerpt(&copying->walk, (void*)copy, bytes);
+  bool walked = copying->walking;
+  if (walked) copying->walking = walk_excerpt(&copying->walk, (void*)copy, bytes);
+  if (copying->walking) return true;
   // A short connection is over before its orders come, so these two are spared here.
-  if (!copying->walking && (*copy == TLS_DATA_RECORD || *copy == HTTP_REPLY))
+  if (walked && (*copy == TLS_DATA_RECORD || *copy == HTTP_REPLY))
     copying->allowance = REPLY_HEAD_BYTES - HEAD_BYTES;
+  if (first && *copy == HTTP_REPLY && (walked || copying->allowance < HEAD_BYTES)) {
+    if (walked) copying->allowance = 0;
+    copying->allowance += copying->bytes > REPLY_HEAD_BYTES - HEAD_BYTES
+                              ? allowance_of_reply((void*)copy, bytes)
+                              : REPLY_HEAD_BYTES - HEAD_BYTES;
+  }
   return true;
 }
 
