@@ -21,7 +21,7 @@ enum class Witness : uint8_t {
   kContent,   // It repeats something that no other request in hand has. That proves nothing.
   kOldest,    // It repeats something that a few have, of which this is the next in line.
   kTask,      // The task that serves this connection makes or awaits the call.
-  kSpawner,   // It has started the task that does. That proves nothing.
+  kSpawner,   // A task that it started, or that only has its connection, does. That is no proof.
 };
 
 }  // namespace stitch

@@ -131,6 +131,11 @@ void TakeServes(Host& host, Thread& thread, Object& connection, const Event& eve
   if (!agrees) Correct(host, thread, *call, hop, edge.rule);
   call->plan.named = {hop != nullptr ? hop->self : Ref<OpenHop>(), edge};
   if (hop != nullptr) ++hop->plan.named, call->carries_on = false;
+  // The task may be left over from the connection's last request, unless this one led straight
+  // here.
+  if (edge.rule == Rule::kSpawner && hop != nullptr && hop->plan.named == 1 &&
+      hop->link.position != 0 && thread.link.idled > hop->last_read)
+    hop->doubts.Add(Doubt::kAmbiguous);
   // A connection that was opened before the request came is no part of its call.
   if (hop != nullptr && call->call.start < hop->read)
     call->plan.call.at.time = call->call.start = std::max(thread.entered, hop->read);

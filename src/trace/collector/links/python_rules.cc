@@ -1,5 +1,6 @@
 #include "trace/collector/links/python_rules.h"
 
+#include <algorithm>
 #include <span>
 
 namespace stitch::links {
@@ -20,6 +21,11 @@ constexpr Names kOwnAttributes[] = {{"Event", "_waiters"},
                                     {"Future", "_done_callbacks"}};
 // Uvicorn's task goes on after its reply, when the connection may have another request.
 constexpr std::string_view kOver = "response_complete";
+// A transport keeps the number of its descriptor, which the next connection gets.
+constexpr std::string_view kClosed = "_closing";
+// Any task may have a connection, and outlive the request that gave it that. The one that serves it
+// has its StreamReader, or an object with one of these: uvicorn's, aiohttp's or Sanic's.
+constexpr std::string_view kOfServers[] = {kOver, "_task_handler", "recv_buffer"};
 // The callbacks by which tasks are joined, and the variable that leads on.
 constexpr Names kClosures[] = {{"gather.<locals>._done_callback", "outer"},
                                {"shield.<locals>._inner_done_callback", "outer"},
@@ -101,8 +107,16 @@ python_rule TowardSocket(const CPython& python, uint64_t type, uint64_t example)
   if (python.Base(type, "uvloop.loop.UVStream") != 0) return {{0, 24, LEADS_TO_UV_SOCKET}};
   for (const std::string_view attribute : kTowardSocket) {
     const python_step step = Attribute(python, type, example, attribute);
-    if (step.kind != LEADS_NOWHERE)
-      return {step, Attribute(python, type, example, kOver), attribute == kTowardSocket[0]};
+    if (step.kind == LEADS_NOWHERE) continue;
+    const bool last = attribute == kTowardSocket[0];
+    const auto has = [&](std::string_view name) {
+      return Attribute(python, type, example, name).kind != LEADS_NOWHERE;
+    };
+    return {
+        .step = step,
+        .unless = Attribute(python, type, example, last ? kClosed : kOver),
+        .gives_descriptor = last,
+        .serves = python.NameOf(type) == "StreamReader" || std::ranges::any_of(kOfServers, has)};
   }
   return {};
 }

@@ -270,6 +270,7 @@ static __always_inline long try_next_argument(struct thread* thread) {
     }
     walk->fields = coroutine + thread->python.coroutine_size;
   }
+  walk->serves = false;
   walk->at = viewed_word(view, walk->fields + 8 * walk->dead_ends++) & ~TAG_BITS;
   return 0;
 }
@@ -296,6 +297,7 @@ __noinline int walk_python(struct thread* thread) {
   if (rule && rule->step.kind == LEADS_BY_CODE)
     rule = python_rule_for(thread, at, PY_FUNCTION_CODE, asked);
   if (!rule) return try_next_argument(thread);
+  walk->serves |= rule->serves != 0;
   if (rule->lasts && !walk->dead_ends) {
     if (!walk->awaited) walk->lasting[0] = at;
   } else if (rule->lasts && !walk->lasting[1]) {

@@ -60,6 +60,7 @@ struct python_step {
 struct python_rule {
   struct python_step step;
   struct python_step unless;  // If this leads to True, the way ends.
-  __u32 gives_descriptor;
-  __u32 lasts;  // Such an object belongs to one connection, until that is closed.
+  __u16 gives_descriptor;
+  __u16 lasts;   // Such an object belongs to one connection, until that is closed.
+  __u32 serves;  // A task that has such an object serves the connection's present request.
 };

@@ -18,7 +18,8 @@ struct python_walk {
   u64 at;
   u64 fields;  // Those of the last task that was passed. After a dead end, its arguments.
   u32 dead_ends;
-  u32 awaited;    // It has passed a future.
+  bool awaited;   // It has passed a future,
+  bool serves;    // and an object whose rule says so.
   u32 client;     // Its descriptor plus 1,
   u32 client_id;  // or its id.
   // Objects that last as long as a connection: the farthest of the call's, and the nearest of the

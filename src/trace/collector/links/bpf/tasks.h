@@ -82,7 +82,8 @@ static __always_inline bool follow_python(struct thread* thread, u64 self, u32 f
   u32 id = find_asyncio_client(thread, fd);
   thread->tasks.described = id ? epoch : 0;
   linked_sockets[thread->target.id % LINKED_SOCKETS] = id ? thread->target.id : 0;
-  if (id) emit_serving(thread, thread->target.id, id, 0, WITNESS_TASK);
+  u32 witness = thread->walk.serves ? WITNESS_TASK : WITNESS_SPAWNER;
+  if (id) emit_serving(thread, thread->target.id, id, 0, witness);
   return id != 0;
 }
 
