@@ -104,6 +104,12 @@ void Filing::File(OpenHop& open) {
     if (WindowOf(hop->start + clock_offset_) <= earlier) {
       WriterOf(earlier).AddUse({hop->link.connection, ConnectionUse::kServing});
     }
+    // A caller that gave up on it looks there for its callee.
+    if (StartOf(earlier + 1) + kEmitDelay - (hop->start + clock_offset_) >= kStuckAfter) {
+      const uint8_t flags = std::exchange(hop->flags, hop->flags | kHopSetUp);
+      WriterOf(earlier).AddOpenHop(*hop, builder_.segments());
+      hop->flags = flags;
+    }
     for (const Call& call : hop->calls) {
       if (call.size > 0 && WindowOf(call.start + clock_offset_) <= earlier) {
         WriterOf(earlier).AddOpenCall(link_time::StampedOpen(call, clock_offset_), call.size);

@@ -134,7 +134,10 @@ void CloseIfQuiet(Host& host, OpenHop& hop) {
   // A reply ends when its last byte leaves.
   if (IsHeldBack(host, hop)) return;
   const Thread* writer = host.threads.Find(hop.writer);
-  if (writer != nullptr && quiet < kLongestWork && StillAtWork(host, hop, *writer)) return;
+  // Where no frame has ended the reply, this may be a pause in it.
+  const bool in_time = quiet < kLongestWork ||
+                       (!whole_reply && !hop.serving && host.now - hop.start < kLongestDoubt);
+  if (writer != nullptr && in_time && StillAtWork(host, hop, *writer)) return;
   CloseHop(host, hop);
 }
 

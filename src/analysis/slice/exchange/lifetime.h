@@ -27,10 +27,11 @@ inline void Conclude(OpenHop& hop, Outcome outcome) {
 // The client has gone. A reply may still be written, so the hop is only left to fall quiet.
 void HangUp(Host& host, OpenHop& hop);
 void CloseHop(Host& host, OpenHop& hop);
-// Whether it has replied, and is filed too late to meet its caller unless the join is told of it.
+// Whether it has replied, and may be filed too late to meet its caller unless the join is told of
+// it. A caller that gave up has ended sooner.
 inline bool IsLate(const Host& host, const OpenHop& hop) {
   return hop.writer != 0 && !hop.streaming && hop.end > hop.start &&
-         host.now - hop.end > kLatestFiling && hop.request != Request::kNone &&
+         host.now - hop.start >= kStuckAfter && hop.request != Request::kNone &&
          (hop.feed == 0 || hop.request < Request::kPartial);
 }
 // A hop with a reply closes once it has been quiet for a while.

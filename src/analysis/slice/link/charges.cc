@@ -120,6 +120,7 @@ Job& OwnJob(Host& host, Thread& task) {
         task.task.role == Role::kChild && task.task.charge.edge.rule == Rule::kHandBack;
     job = &AddJob(host, task, adrift ? nullptr : RequestOf(host, task), task.task.charge.edge);
     job->link.confirmed = true;
+    if (task.task.role == Role::kBorrowed) job->link.began = host.now;
     task.task.calls = job->self;
   }
   return *job;
@@ -267,8 +268,10 @@ void NoteWaker(Host& host, Thread* waker, Thread& task, uint32_t depth) {
   task.task.resting_depth = std::min(depth, task.task.resting_depth);
   if (waker->task.role == Role::kReturned) return;
   if (waker->task.charge.request == task.task.charge.request) {
-    if (waker->task.role == Role::kBorrowed && waker->task.lender == task.id)
+    if (waker->task.role == Role::kBorrowed && waker->task.lender == task.id) {
       waker->task.role = Role::kReturned;
+      if (Job* job = host.jobs.Find(waker->task.calls)) job->link.finished = host.now;
+    }
     if (task.task.role == Role::kReturned) task.task.role = Role::kBorrowed;
     return;
   }
@@ -312,6 +315,20 @@ void TakeLibraryStep(Host& host, Thread& task, const Event& event) {
       break;
     default:
       break;
+  }
+}
+
+// A worker that finds a job in its queue takes it with no mark. So if it never reports back, only a
+// turn of the usual length is known to be all for the request that woke it.
+void CheckUnreturnedTurns(Host& host, OpenHop& hop) {
+  Process& process = host.processes[hop.process];
+  for (const Ref<Job> ref : host.jobs.Find(hop.job)->children) {
+    const Job& job = *host.jobs.Find(ref);
+    if (job.link.began == 0 || job.link.finished != 0 || job.edge.rule != Rule::kWake) continue;
+    const auto calls = static_cast<int32_t>(job.calls.size());
+    if (calls > 1 && !OnlyHabitsOf(process, hop).side_calls.MostlyIs(calls))
+      hop.doubts.Add(Doubt::kAmbiguous);
+    if (calls > 0) Learn(process, &hop, [&](Habits& of) { of.side_calls.Note(calls); });
   }
 }
 

@@ -31,4 +31,7 @@ bool SharesRequest(const Host& host, const Thread& task, const OpenCall& call);
 // The job of a call that the task writes. `stream` is 0 unless it is known.
 Job& JobForTask(Host& host, Thread& task, Object& socket, uint32_t stream);
 
+// Before a hop of tasks is filed.
+void CheckUnreturnedTurns(Host& host, OpenHop& hop);
+
 }  // namespace stitch::slice

@@ -28,13 +28,14 @@ struct RecentMean {
 
 // A value that is nearly always the same, if there is one.
 struct Usual {
-  static constexpr int32_t kAgreed = 4;
+  static constexpr int32_t kAgreed = 4, kMostly = 12;
 
   void Note(int32_t seen) {
     agreement = std::clamp(agreement + (seen == value ? 1 : -3), 0, 32);
     if (agreement == 0) value = seen;
   }
   bool Fits(int32_t seen) const { return agreement >= kAgreed && seen == value; }
+  bool MostlyIs(int32_t seen) const { return agreement > kMostly && seen == value; }
   bool RulesOut(int32_t seen) const { return agreement >= kAgreed && seen != value; }
   int Votes(int32_t seen) const { return Fits(seen) - RulesOut(seen); }
 
@@ -53,6 +54,7 @@ struct Habits {
   Usual count;       // Of a request's calls, where guesses have a part in that.
   Usual ends;        // Whether a stream's reply ends by itself, and is no feed.
   Usual turn_calls;  // Those of a pool's worker that was woken for it.
+  Usual side_calls;  // The same, if it did not report back.
 };
 
 }  // namespace stitch::slice

@@ -101,6 +101,20 @@ Job* MostOwed(Host& host, const Process& process, const Endpoint& server, Nanos 
   return best;
 }
 
+// The task that the helper was last given, if its request has replied without it. The helper has
+// not looked for another since, so it is still at that.
+Job* OutlivingTask(Host& host, const Thread& helper, const Endpoint& server) {
+  Job* job = host.jobs.Find(helper.work.job);
+  const OpenHop* hop = job != nullptr ? HopOf(host, *job) : nullptr;
+  if (hop == nullptr || hop->serving || hop->writer == 0 || job->hop ||
+      helper.work.marked <= host.last_gap)
+    return nullptr;
+  if (job->calls.empty()) return helper.link.forked || job->link.prompted ? job : nullptr;
+  const Call& last = host.calls.Find(job->calls.back())->call;
+  const bool under_way = last.end == 0 || last.end > hop->end;
+  return under_way || IsOwed(host, RootOf(host, *job), server) ? job : nullptr;
+}
+
 }  // namespace
 
 bool TakesTasks(const Host& host, const Thread& thread) {
@@ -111,6 +125,10 @@ bool TakesTasks(const Host& host, const Thread& thread) {
 Job* JobForHelper(Host& host, Thread& thread, const Endpoint& server) {
   Process& process = host.processes[thread.info.process];
   process.link.has_helpers = true;
+  if (Job* task = OutlivingTask(host, thread, server)) {
+    task->link.task = true;
+    return task;
+  }
   Job* current = CurrentJob(host, thread);
   const OpenHop* hop = current != nullptr ? HopOf(host, *current) : nullptr;
   if (hop != nullptr && !HasOwnThread(host, *hop)) return current;

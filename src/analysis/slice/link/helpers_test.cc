@@ -88,6 +88,27 @@ TEST_F(FanOut, AnUnusualNumberOfCallsMarksTheRequestsThatWereInHandToo) {
     EXPECT_EQ(sliced.hops[i].doubts.Has(Doubt::kAmbiguous), i + 2 >= sliced.hops.size()) << i;
 }
 
+TEST_F(FanOut, ATaskThatOutlivesItsRequestStaysWithIt) {
+  trace.At(202).Signal(a.thread, queue, helpers[0]).Await(a.thread, a.future).At(210);
+  const Id slow = trace.Outbound(80);
+  trace.Write(helpers[0], slow).At(220).Unblock(a.thread, -ETIMEDOUT).Write(a.thread, a.client);
+  trace.At(230).Receive(helpers[0], slow);
+  const Id late = Call(helpers[0], 1);
+  const Sliced sliced = trace.At(300).Write(b.thread, b.client).Slice();
+  EXPECT_EQ(Callees(sliced.hops.end()[-2]), (std::vector<uint64_t>{slow, late}));
+  EXPECT_TRUE(sliced.hops.back().calls.empty());
+}
+
+TEST_F(FanOut, SoDoesAThreadThatItStarted) {
+  const Id child = trace.Thread("child");
+  trace.At(202).Add({.thread = a.thread, .object = child, .type = Type::kFork});
+  trace.At(203).Write(a.thread, a.client).At(210);
+  const Id late = Call(child, 0);
+  const Sliced sliced = trace.At(300).Write(b.thread, b.client).Slice();
+  EXPECT_EQ(Callees(sliced.hops.end()[-2]), std::vector<uint64_t>{late});
+  EXPECT_TRUE(sliced.hops.back().calls.empty());
+}
+
 // The later request gave its tasks first. All were done before either thread had to wait.
 TEST_F(FanOut, TasksThatAreGivenOutOfTurnAreRightOrInDoubt) {
   trace.At(210);

@@ -1,5 +1,6 @@
 #include "analysis/slice/link/verdict.h"
 
+#include "analysis/slice/link/charges.h"
 #include "analysis/slice/link/inputs.h"
 #include "analysis/slice/link/observer.h"
 #include "analysis/slice/link/relays.h"
@@ -144,7 +145,7 @@ void NoteServed(Host& host, Process& process, OpenHop& hop) {
 }
 
 void CheckCount(Host& host, OpenHop& hop) {
-  constexpr int32_t kEnoughHops = 8, kMostly = 12;
+  constexpr int32_t kEnoughHops = 8, kMostly = Usual::kMostly;
   constexpr size_t kMaxMiscounts = 16;
   Process& process = host.processes[hop.process];
   ProcessLink& link = process.link;
@@ -181,6 +182,7 @@ void CheckCount(Host& host, OpenHop& hop) {
 
 void SettleLinks(Host& host, OpenHop& hop) {
   if (hop.plan.named > kMaxLegs) LeaveOutUnnamed(host, hop);
+  if (hop.reader >= kFirstTaskId) CheckUnreturnedTurns(host, hop);
   if (!hop.plan.contested) return;
   CheckCount(host, hop);
   const Process& process = host.processes[hop.process];

@@ -55,6 +55,23 @@ TEST_F(Tasks, ACallBelongsToTheRequestThatStartedItsTask) {
   EXPECT_EQ(Spent(sliced.hops[0], Kind::kUnknown), 0);
 }
 
+// Each job of a queue has so many calls. The last request's worker goes on to another's job.
+TEST_F(Tasks, AWorkersTurnThatMayHoldAnothersJobIsInDoubt) {
+  constexpr int kWorker = 9, kRequests = 20;
+  Nanos now = 0;
+  for (int request = 1; request <= kRequests; ++request) {
+    Run(now += 200'000, 1), t.Receive(carrier, a), Step(kReady, kWorker), t.Write(carrier, a);
+    Run(now += 10, kWorker);
+    for (int call = 0; call < (request == kRequests ? 4 : 2); ++call)
+      t.Write(carrier, x).At(now += 10).Receive(carrier, x);
+    Idle(now += 10);
+  }
+  const Sliced sliced = t.Slice();
+  ASSERT_EQ(sliced.hops.at(kRequests - 2).calls.size(), 2);
+  EXPECT_TRUE(sliced.hops[kRequests - 2].doubts.empty());
+  EXPECT_TRUE(sliced.hops.back().doubts.Has(Doubt::kAmbiguous));
+}
+
 TEST_F(Tasks, ARequestThatAWatcherReadsIsItsHandlersNext) {
   Run(10, 1), t.Receive(carrier, a), Start(2), t.At(15).Write(carrier, a);
   Run(20, 2), t.Receive(carrier, a), Step(kReady, 1);

@@ -91,7 +91,14 @@ void TakeStray(Host& host, Thread& thread, Object& object, const Event& frame) {
   hop->status = NumberOf(code) >= 500 ? Status::kFailed : Status::kClientError;
 }
 
-// A protocol that is left to take turns may still tell how each has ended.
+// A reply that was under way will end at its last write, which may be only a pause.
+void TakeLoss(Host& host, Object& object) {
+  OpenHop* hop = host.hops.Find(SocketOf(object).hop);
+  if (hop != nullptr && hop->streaming) hop->doubts.Add(Doubt::kFramesLost);
+  DropExchanges(host, object);
+}
+
+// With no frames, a framer may still tell how a turn has ended.
 void TakeStatusOfTurn(Host& host, Object& object, const Event& frame) {
   Socket& socket = SocketOf(object);
   const std::pair told(FrameDetail::Unpack(frame.syscall).status, std::exchange(socket.code, 0));
@@ -128,7 +135,7 @@ void TakeFrame(Host& host, Thread& thread, Object& object, const Event& frame) {
   if (framing != Framing::kUnknown && frame.op == Op::kWrite && (frame.flags & kFrameInTls))
     socket.announced = !(frame.flags & (kFrameControl | kFrameLost));
   if (socket.framed != 0 && socket.framed <= host.last_gap) DropExchanges(host, object);
-  if (frame.flags & kFrameLost) return DropExchanges(host, object);
+  if (frame.flags & kFrameLost) return TakeLoss(host, object);
   if (frame.position == 0) socket.idlings = kIdlingsToTrust;  // It is seen from its start.
   if (frame.flags & kFrameControl) TakeControl(host, thread, object, frame);
   if (framing == Framing::kUnknown) return TakeStatusOfTurn(host, object, frame);
