@@ -5,6 +5,7 @@
 #include "analysis/slice/link/inputs.h"
 #include "analysis/slice/link/relays.h"
 #include "analysis/slice/link/routes.h"
+#include "analysis/slice/link/timers.h"
 #include "analysis/slice/work/calls.h"
 
 namespace stitch::slice {
@@ -101,6 +102,22 @@ Job* MostOwed(Host& host, const Process& process, const Endpoint& server, Nanos 
   return best;
 }
 
+// Whether the last sleep of the request's thread ran to its time limit. Sleeps for an interpreter's
+// lock do not count.
+bool GaveUpAWait(Host& host, const OpenHop& hop) {
+  const Thread* owner = host.threads.Find(hop.reader);
+  bool expired = false;
+  if (owner == nullptr) return false;
+  owner->sched.timeline.WalkBack(hop.read, hop.end, [&](Nanos, Nanos, const Activity& activity) {
+    if (activity.state != State::kTimer && activity.state != State::kWait) return true;
+    const Object* awaited = host.objects.Find(activity.object);
+    if (awaited != nullptr && awaited->futex.by_helpers) return true;
+    expired = activity.state == State::kTimer;
+    return false;
+  });
+  return expired;
+}
+
 // The task that the helper was last given, if its request has replied without it. The helper has
 // not looked for another since, so it is still at that.
 Job* OutlivingTask(Host& host, const Thread& helper, const Endpoint& server) {
@@ -109,9 +126,13 @@ Job* OutlivingTask(Host& host, const Thread& helper, const Endpoint& server) {
   if (hop == nullptr || hop->serving || hop->writer == 0 || job->hop ||
       helper.work.marked <= host.last_gap)
     return nullptr;
-  if (job->calls.empty()) return helper.link.forked || job->link.prompted ? job : nullptr;
-  const Call& last = host.calls.Find(job->calls.back())->call;
-  const bool under_way = last.end == 0 || last.end > hop->end;
+  const Call* last = job->calls.empty() ? nullptr : &host.calls.Find(job->calls.back())->call;
+  const bool under_way = last == nullptr || last->end == 0 || last->end > hop->end;
+  // A new thread that sleeps has a business of its own.
+  if (helper.link.forked && job->edge.rule == Rule::kFork)
+    return under_way && !Idled(helper, job->start, host.now, {State::kTimer}) ? job : nullptr;
+  // Unless the request gave up a wait, it was rather given the wrong task.
+  if (!GaveUpAWait(host, *hop) || (last == nullptr && !job->link.prompted)) return nullptr;
   return under_way || IsOwed(host, RootOf(host, *job), server) ? job : nullptr;
 }
 
