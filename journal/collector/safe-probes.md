@@ -17,9 +17,15 @@ Our tests ran as root on 7.3, which needs none of what follows. There were two c
 
 The first three were weighed and not built. An earlier note had turned a lease down because "the deploy waits". Only a deploy that writes a running program's file in place does, and that is the one that would crash.
 
-The lease is taken before the file is read for its plan, and closed after the last link. Its signal is `SIGCONT`, which does nothing to a running collector and wakes a stopped one.
-What is left is a collector that cannot run for the kernel's 45 s, as in a frozen cgroup, just while such a write happens. A second process that holds the links and gets `SIGKILL` would close
-that for cgroup v2. It would take a process for each file, and the order in which a dying process closes its descriptors.
+The lease is taken before the file is read for its plan. It is then handed, with the links, to a keeper: one process for each file, for which the lease's signal is `SIGKILL`.
+That ends a process in a frozen cgroup of v2 too. A dying process closes its files in no useful order, but what a file held is closed in a later round. So the lease lies in the queue of a socket
+that lies in another's, two levels below the links.
+
+| Also weighed | Why not |
+|---|---|
+| `SIGCONT` to the collector, as at first | It wakes a stopped one, but not a frozen one |
+| One keeper for all files | A write to one file would take every Go program's probes away |
+| A fork of the collector | Each would pin a copy of its memory. A keeper is our program run again, which stops in its first constructor |
 
 **Versions are no longer compared.** Links of many count if the kernel refuses a negative pid, which came with their fix. Whether it checks instructions is tried on five bytes in a memfd. If it does, no lease is taken.
 

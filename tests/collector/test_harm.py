@@ -196,16 +196,27 @@ def test_probes_are_removed_when_no_thread_can_be_started(record, releases, cgro
         os.killpg(crowd.pid, signal.SIGKILL)
 
 
-def test_the_file_of_a_program_that_has_ended_is_let_go(record, tmp_path):
-    program = native(tmp_path, source="int main(void) { for (volatile int i;; i = 0); }")
+SPINNER = """int getppid(void);
+int main(void) { for (;; getppid()) for (volatile int i = 0; i < 9000000; i++); }"""
 
-    with record() as recorder:
-        with subprocess.Popen(program) as process:
-            try:
-                wait_until(lambda: holds(recorder, program), "the collector to read the program")
-            finally:
-                process.kill()
-        wait_until(lambda: not holds(recorder, program), "the collector to let go", 20)
+
+def test_a_collector_that_can_start_no_thread_still_names_functions(record, cgroup, tmp_path):
+    own, traced = cgroup("pids"), cgroup("cgroup2", "traced")
+    enter = "sh", "-c", f'echo $$ > {own}/cgroup.procs; exec "$@"', "sh"
+    script = f"echo $$ > {traced}/cgroup.procs; exec {native(tmp_path, source=SPINNER)}"
+    with record("--cgroup", traced, wrapper=enter) as recorder, ExitStack() as stack:
+        (own / "pids.max").write_text("1")
+        stack.callback(stack.enter_context(subprocess.Popen(["sh", "-c", script])).kill)
+        recorder.await_text('label="main', "--no-events")
+
+
+def test_the_file_of_a_program_is_not_kept_open_once_it_has_been_read(record, tmp_path):
+    program = native(tmp_path, source=SPINNER)
+    with subprocess.Popen(program) as process, ExitStack() as stack:
+        stack.callback(process.kill)
+        with record("--pid", process.pid) as recorder:
+            recorder.await_text('label="main', "--no-events")
+            wait_until(lambda: not holds(recorder, program), "the collector to let go", 20)
 
 
 def holds(recorder, file):
@@ -258,6 +269,34 @@ def test_a_library_keeps_its_names_through_a_deploy_and_is_let_go_once_unloaded(
             print(file=process.stdin, flush=True)
             wait_until(lambda: not holds(recorder, plugin), "the collector to let go", 20)
     assert not [one for one in recorder.trace.objects if "innocent" in one["label"]]
+
+
+RELOADER = """#include <dlfcn.h>
+#include <poll.h>
+#include <stdio.h>
+int main(int count, char** words) {
+  do {
+    void* plugin = dlopen(words[1], RTLD_NOW);
+    void (*work)(void) = dlsym(plugin, "work");
+    for (struct pollfd input = {0, POLLIN}; poll(&input, 1, 0) == 0;) work();
+    dlclose(plugin);
+  } while (getchar() != EOF);
+}"""
+
+
+def test_a_library_that_is_loaded_again_after_a_deploy_has_its_new_names(record, tmp_path):
+    def library(name):
+        source = WORK.replace("work", name) + f"void work(void) {{ {name}(); }}"
+        return native(tmp_path, "-O0", "-shared", "-fPIC", source=source).rename(tmp_path / name)
+
+    plugin, later = library("former"), library("latter")
+    with subprocess.Popen([native(tmp_path, source=RELOADER), plugin], **PIPES) as process:
+        with record("--pid", process.pid) as recorder:
+            recorder.await_text('label="former', "--no-events")
+            later.rename(plugin)
+            print(file=process.stdin, flush=True)
+            dump = [STITCH, "dump", "--no-events", recorder.path]
+            wait_until(lambda: b'"latter' in subprocess.check_output(dump), "the new name", 30)
 
 
 COUNTING = """import signal, sys

@@ -294,3 +294,55 @@ def test_stripped_go_is_named_through_leaves_and_inlined_calls(record, tmp_path,
         on_cpu[function] += 0 if asleep else count
     assert {function for function, _ in on_cpu.most_common(2)} == {"main.sign", "shop/cart.keep"}
     assert on_cpu["main.main"] < on_cpu["shop/cart.keep"] / 10
+
+
+TWO_SEGMENTS = """
+__attribute__((noinline)) void usual(void) { for (volatile int i = 0; i < 9000000; i++); }
+__attribute__((noinline, section(".hot"))) void apart(void) {
+  for (volatile int i = 0; i < 9000000; i++);
+}
+int getppid(void);
+int main(void) { for (;; getppid()) usual(), apart(); }"""
+
+
+def test_each_segment_of_code_has_its_own_functions(record, tmp_path):
+    program = native(tmp_path, "-Wl,--section-start=.hot=0x18000", source=TWO_SEGMENTS)
+    with subprocess.Popen(program) as process:
+        try:
+            with record("--pid", process.pid) as recorder:
+                for function in "usual", "apart":
+                    recorder.await_text(f'label="{function}\\nmain', "--no-events")
+        finally:
+            process.kill()
+
+
+REUSED_LOCK = """#include <pthread.h>
+#include <poll.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <unistd.h>
+#define USER(name) void* name(void* lock) { \\
+  for (struct pollfd input = {0, POLLIN}; poll(&input, 1, 0) == 0; usleep(500)) \\
+    pthread_mutex_lock(lock), usleep(2000), pthread_mutex_unlock(lock); \\
+  return #name; }
+USER(former) USER(latter)
+int main(void) {
+  pthread_mutex_t* lock = malloc(sizeof *lock);
+  void* (*users[])(void*) = {former, latter};
+  for (int life = 0; life < 2; life++, getchar()) {
+    pthread_t threads[2];
+    pthread_mutex_init(lock, 0);
+    for (int i = 0; i < 2; i++) pthread_create(&threads[i], 0, users[life], lock);
+    for (int i = 0; i < 2; i++) pthread_join(threads[i], 0);
+    pthread_mutex_destroy(lock);
+  }
+}"""
+
+
+def test_a_lock_in_the_place_of_another_gets_its_own_name(record, tmp_path):
+    program = native(tmp_path, source=REUSED_LOCK)
+    with subprocess.Popen(program, stdin=subprocess.PIPE, bufsize=0) as process:
+        with record("--pid", process.pid) as recorder:
+            recorder.await_text('label="in former"', "--no-events")
+            process.stdin.write(b"\n")
+            recorder.await_text('label="in latter"', "--no-events")

@@ -113,16 +113,18 @@ def test_a_stopped_collectors_probes_stay_out_of_files_that_are_rewritten(guest,
         recording.service.await_log("reading frames inside TLS from /run")
         collector = recording.service.show("MainPID")
         (guest.folder / "collector").write_text(collector)
-        for file, pid in processes.items():
-            assert breakpoints(guest, pid, f"/run/{file}") > 0
-            guest.run(
-                f"""kill -STOP {collector}; kill -HUP {pid}
-                until [ -e {file}.new ]; do sleep .1; done
-                until grep -q ' r-xp .*/run/{file}' /proc/{pid}/maps; do sleep .1; done"""
-            )
-            assert breakpoints(guest, pid, f"/run/{file}") == 0
-            guest.run(f"kill -CONT {collector}")
-            wait_until(lambda: breakpoints(guest, pid, f"/run/{file}"), "new probes")
+        frozen = f"/sys/fs/cgroup{recording.service.show('ControlGroup')}/cgroup.freeze"
+        for halt in f"kill -STOP {collector}", f"echo 1 > {frozen}":
+            for file, pid in processes.items():
+                assert breakpoints(guest, pid, f"/run/{file}") > 0
+                guest.run(
+                    f"""rm -f {file}.new; {halt}; kill -HUP {pid}
+                    until [ -e {file}.new ]; do sleep .1; done
+                    until grep -q ' r-xp .*/run/{file}' /proc/{pid}/maps; do sleep .1; done"""
+                )
+                assert breakpoints(guest, pid, f"/run/{file}") == 0
+                guest.run(f"echo 0 > {frozen}; kill -CONT {collector}")
+                wait_until(lambda: breakpoints(guest, pid, f"/run/{file}"), "new probes")
 
 
 def test_doctor_says_what_the_rights_of_an_older_unit_hide(guest):

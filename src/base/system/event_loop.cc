@@ -103,7 +103,11 @@ void EventLoop::Offload(Pool pool, Task work, Task done) {
       StartJobs();
     });
   };
-  if (!timed) return disk_pool_->Run(std::move(job), false);
+  try {
+    if (!timed) return disk_pool_->Run(std::move(job), false);
+  } catch (const std::system_error&) {
+    return job();  // NOLINT(bugprone-use-after-move): a limit on tasks must not stop a spool.
+  }
   precedence_.Offer(rank, [=, this, job = std::move(job)]() mutable {
     auto& threads = rank == Precedence::kFresh ? compute_pool_ : spare_pool_;
     threads->Run(std::move(job), pool == Pool::kBacklog);

@@ -18,24 +18,28 @@ ThreadPool::~ThreadPool() {
   }
   for (Worker& worker : workers_) {
     worker.wake.notify_one();
-    worker.thread.join();
+    if (worker.thread.joinable()) worker.thread.join();
   }
 }
 
-void ThreadPool::Run(Task job, bool yields) {
+void ThreadPool::Run(Task&& job, bool yields) {
   std::unique_lock lock(mutex_);
-  if (running() >= most_running_) return (yields ? yielding_ : waiting_).push_back(std::move(job));
+  std::deque<Task>& queue = yields ? yielding_ : waiting_;
+  if (running() >= most_running_) return queue.push_back(std::move(job));
   if (idle_.empty()) idle_.push_back(&workers_.emplace_back());
   Worker& worker = *idle_.back();
-  idle_.pop_back();
-  worker.job = std::move(job);
-  if (std::exchange(worker.ended, false)) {
-    if (worker.thread.joinable()) worker.thread.join();
-    worker.thread = std::thread([this, &worker] { Work(worker); });
-  } else {
-    lock.unlock();
-    worker.wake.notify_one();
+  try {
+    if (worker.ended && worker.thread.joinable()) worker.thread.join();
+    if (worker.ended) worker.thread = std::thread([this, &worker] { Work(worker); });
+  } catch (const std::system_error&) {
+    if (running() == 0) throw;
+    return queue.push_back(std::move(job));
   }
+  idle_.pop_back();
+  worker.ended = false;
+  worker.job = std::move(job);
+  lock.unlock();
+  worker.wake.notify_one();
 }
 
 void ThreadPool::Limit(size_t jobs) {

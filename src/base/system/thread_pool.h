@@ -26,7 +26,8 @@ class ThreadPool {
   ~ThreadPool();
 
   // A job that `yields` is passed by others, but by only a few while it is the oldest.
-  void Run(Task job, bool yields);
+  // If no thread runs and none can be started, it throws std::system_error and leaves `job` whole.
+  void Run(Task&& job, bool yields);
   // No job starts while so many run.
   void Limit(size_t jobs);
 

@@ -4,6 +4,8 @@
 
 #include <future>
 
+#include "base/system/system.h"
+
 namespace stitch {
 namespace {
 
@@ -33,6 +35,41 @@ TEST(ThreadPool, AnIdleThreadEndsAndAnotherTakesItsPlace) {
     pool.Run([shared] { shared->set_value_at_thread_exit(); }, false);
     EXPECT_EQ(ended.wait_for(std::chrono::minutes(10)), std::future_status::ready);
   }
+}
+
+// No thread can be started while one of these lasts.
+class NoThreads {
+ public:
+  NoThreads() { SetStack(size_t{1} << 60); }
+  ~NoThreads() { SetStack(8 << 20); }
+
+ private:
+  static void SetStack(size_t bytes) {
+    pthread_attr_t attributes;
+    pthread_attr_init(&attributes);
+    pthread_attr_setstacksize(&attributes, bytes);
+    pthread_setattr_default_np(&attributes);
+    pthread_attr_destroy(&attributes);
+  }
+};
+
+TEST(ThreadPool, AJobWaitsForABusyThreadIfNoOtherCanBeStarted) {
+  std::promise<void> queued, finished;
+  ThreadPool pool("test", 4);
+  pool.Run([&] { queued.get_future().wait(); }, false);
+  const NoThreads limit;
+  EXPECT_NO_THROW(pool.Run([&] { finished.set_value(); }, false));
+  queued.set_value();
+  EXPECT_EQ(finished.get_future().wait_for(std::chrono::minutes(1)), std::future_status::ready);
+}
+
+TEST(ThreadPool, ALoopDoesItsOwnWorkOnDiskIfNoThreadCanBeStarted) {
+  std::promise<void> finished;
+  const auto loop = StartLoop();
+  const NoThreads limit;
+  loop->Post([&] { loop->Offload(Loop::Pool::kDisk, [] {}, [&] { finished.set_value(); }); });
+  EXPECT_EQ(finished.get_future().wait_for(std::chrono::minutes(1)), std::future_status::ready);
+  loop->Stop();
 }
 
 }  // namespace

@@ -11,6 +11,7 @@ namespace {
 
 constexpr uint32_t kDefinitionEpochs = 3;
 constexpr uint32_t kNoteEpochs = 3600;
+constexpr uint32_t kUnlabelledEpochs = 30;  // For which a lock's callers await their description.
 constexpr size_t kMaxNotes = 1 << 15;
 
 template <size_t size>
@@ -166,6 +167,22 @@ void Catalog::Label(Id object, std::string label) {
   labels_[object] = {std::move(label), epoch_};
 }
 
+bool Catalog::NoteWait(Id futex, uint32_t caller) {
+  auto& [name, epoch] = lock_names_[futex];
+  epoch = epoch_;
+  const bool undescribed = name.NoteWait(caller, epoch_);
+  if (labels_.contains(futex) || !name.text().empty()) Label(futex, name.text());
+  return undescribed;
+}
+
+void Catalog::DescribeCaller(Id futex, uint32_t caller, std::string text) {
+  const auto found = lock_names_.find(futex);
+  if (found == lock_names_.end()) return;
+  LockName& name = found->second.value;
+  name.Describe(caller, std::move(text));
+  Label(futex, name.text());
+}
+
 void Catalog::NoteServing(Id thread, uint16_t port) {
   const auto server = threads_.find(thread);
   if (server == threads_.end()) return;
@@ -251,6 +268,9 @@ void Catalog::NextEpoch() {
   DropNotes(processes_, epoch_);
   DropNotes(programs_, epoch_);
   DropNotes(labels_, epoch_);
+  absl::erase_if(lock_names_, [&](const auto& item) {
+    return !labels_.contains(item.first) && epoch_ - item.second.epoch > kUnlabelledEpochs;
+  });
   DropOlder(cgroups_, epoch_, kDefinitionEpochs);
   DropNotes(tids_, epoch_);
 }

@@ -10,6 +10,7 @@
 #include "trace/collector/bpf/records.h"
 #include "trace/collector/firewalls.h"
 #include "trace/collector/gate.h"
+#include "trace/collector/lock_name.h"
 #include "trace/collector/object_names.h"
 #include "trace/collector/thread_names.h"
 #include "trace/collector/tiers.h"
@@ -46,7 +47,9 @@ class Catalog {
   void Hold(Id object, int change);
   uint32_t epoch() const { return epoch_; }
   void Label(Id object, std::string label);
-  bool HasLabel(Id object) const { return labels_.contains(object); }
+  // These two label a futex as LockName says.
+  bool NoteWait(Id futex, uint32_t caller);
+  void DescribeCaller(Id futex, uint32_t caller, std::string text);
 
   // Adds to `batch` the definitions that `event` needs. Clears an owner's tid that is none.
   void Introduce(Event& event, Batch& batch);
@@ -119,6 +122,7 @@ class Catalog {
   // By thread_record::program_file: its name in the last process that had it open.
   absl::flat_hash_map<uint64_t, Note<std::string>> programs_;
   absl::flat_hash_map<Id, Note<std::string>> labels_;
+  absl::flat_hash_map<Id, Note<LockName>> lock_names_;
   absl::flat_hash_map<Id, Note<Cgroups>> cgroups_;
   UnitNames unit_names_;
   // From a process and a tid in its own PID namespace, to that in ours.

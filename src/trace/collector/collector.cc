@@ -116,7 +116,7 @@ void Collector::DefineAgain() { catalog_->TellAgain(); }
 int Collector::Run(const BatchSink& sink) {
   try {
     return Trace(sink);
-  } catch (const Error& error) {
+  } catch (const std::exception& error) {
     Dismantle();
     if (has_command_ && !exit_code_) {
       Log("tracing has stopped, and the command runs on: {}", error.what());
@@ -196,9 +196,10 @@ void Collector::Step(Batcher& batcher) {
   for (const thread_record& record : harvest_.threads) catalog_->Define(record);
   for (const object_record& record : harvest_.objects) catalog_->Define(record);
   for (const site_record& site : harvest_.sites) {
-    if (!catalog_->HasLabel(site.id)) labeler_->Ask(site);
+    if (catalog_->NoteWait(site.id, site.caller)) labeler_->Ask(site);
   }
-  for (auto& [futex, label] : labeler_->TakeAnswers()) catalog_->Label(futex, std::move(label));
+  for (auto& [futex, caller, text] : labeler_->TakeAnswers())
+    catalog_->DescribeCaller(futex, caller, std::move(text));
   probe_->StepExtensions(harvest_);
   batcher.CountLoss(harvest_.lost);
   batcher.SetMissedSwitches(harvest_.unseen);

@@ -4,13 +4,13 @@
 #include <linux/capability.h>
 #include <linux/perf_event.h>
 #include <sys/prctl.h>
-#include <sys/socket.h>
 #include <sys/syscall.h>
 
 #include <array>
 #include <fstream>
 #include <mutex>
 
+#include "trace/collector/letters.h"
 #include "trace/collector/requirements.h"
 
 namespace stitch::deputy {
@@ -60,42 +60,6 @@ int CarryOut(const Order& order, int file) {
   return order.target == 0 ? OpenEvent(event, -1, 0) : OpenEvent(event, order.target, -1);
 }
 
-// A message with room for one descriptor.
-template <typename Body>
-struct Letter {
-  explicit Letter(Body& body) : span{&body, sizeof body} {}
-  Letter(const Letter&) = delete;
-
-  iovec span;
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
-  msghdr head{.msg_iov = &span,
-              .msg_iovlen = 1,
-              .msg_control = control.data(),
-              .msg_controllen = CMSG_LEN(sizeof(int))};
-};
-
-template <typename Body>
-bool Send(int line, Body body, int file) {
-  Letter letter(body);
-  cmsghdr* rights = CMSG_FIRSTHDR(&letter.head);
-  rights->cmsg_len = CMSG_LEN(sizeof file);
-  rights->cmsg_level = SOL_SOCKET;
-  rights->cmsg_type = SCM_RIGHTS;
-  std::memcpy(CMSG_DATA(rights), &file, sizeof file);
-  if (file < 0) letter.head.msg_controllen = 0;
-  return TEMP_FAILURE_RETRY(sendmsg(line, &letter.head, MSG_NOSIGNAL)) == sizeof body;
-}
-
-template <typename Body>
-bool Receive(int line, Body& body, int& file) {
-  Letter letter(body);
-  if (TEMP_FAILURE_RETRY(recvmsg(line, &letter.head, MSG_CMSG_CLOEXEC)) != sizeof body)
-    return false;
-  if (const cmsghdr* rights = CMSG_FIRSTHDR(&letter.head))
-    std::memcpy(&file, CMSG_DATA(rights), sizeof file);
-  return true;
-}
-
 [[noreturn]] void Serve(int line) {
   prctl(PR_SET_NAME, "stitch-deputy");
   prctl(PR_SET_DUMPABLE, 0);  // So that the collector's user cannot write to our memory.
@@ -104,10 +68,10 @@ bool Receive(int line, Body& body, int& file) {
   for (;;) {
     Order order;
     int file = -1;
-    if (!Receive(line, order, file)) _exit(0);
+    if (!ReceiveLetter(line, order, file)) _exit(0);
     const int result = CarryOut(order, file);
     const int event = order.kind == Order::kLease ? -1 : result;
-    Send(line, result < 0 ? errno : 0, event);
+    SendLetter(line, result < 0 ? errno : 0, event);
     for (const int used : {file, event}) {
       if (used >= 0) close(used);
     }
@@ -119,7 +83,7 @@ int Ask(const Order& order, int file) {
   if (child.capabilities == 0) return CarryOut(order, file);
   const std::lock_guard lock(child.mutex);
   int error = ECHILD, result = 0;
-  if (Send(child.line.get(), order, file)) Receive(child.line.get(), error, result);
+  if (SendLetter(child.line.get(), order, file)) ReceiveLetter(child.line.get(), error, result);
   // The kernel leaves out a descriptor for which we have no room.
   if (error == 0 && result == 0 && order.kind != Order::kLease) error = EMFILE;
   errno = error;
@@ -135,10 +99,8 @@ void Appoint() {
   if (wider == 0 || HasCapability(CAP_SETUID) || !HasCapability(CAP_BPF) ||
       !HasCapability(CAP_PERFMON))
     return;
-  std::array<int, 2> ends{};
-  Must(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), "make a socket pair");
-  TheChild().line = Descriptor(ends[0], "");
-  const Descriptor theirs(ends[1], "");
+  auto [ours, theirs] = MakeLine();
+  TheChild().line = std::move(ours);
   if (Must(fork(), "start the collector's deputy") == 0) Serve(theirs.get());
   TheChild().capabilities = wider;
   for (const int capability : kWider) DropCapability(capability);

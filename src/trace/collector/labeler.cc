@@ -1,6 +1,7 @@
 #include "trace/collector/labeler.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "trace/collector/give_way.h"
 #include "trace/collector/stacks/frame_names.h"
@@ -54,7 +55,7 @@ void Labeler::Ask(const site_record& site) {
   }
 }
 
-std::vector<std::pair<Id, std::string>> Labeler::TakeAnswers() {
+std::vector<Labeler::Answer> Labeler::TakeAnswers() {
   const std::lock_guard lock(mutex_);
   return std::exchange(answers_, {});
 }
@@ -80,7 +81,7 @@ void Labeler::Work(const std::stop_token& stop) {
     lock.unlock();
     std::string label = Describe(site, unwinder);
     lock.lock();
-    if (!label.empty()) answers_.emplace_back(site.id, std::move(label));
+    if (!label.empty()) answers_.push_back({site.id, site.caller, std::move(label)});
   }
 }
 

@@ -23,7 +23,6 @@ namespace {
 // The kernel's fast clock may lag a little behind ours while it is being adjusted.
 constexpr Nanos kClockSlack = 20 * kMicrosecond;
 
-constexpr int kSitesPerEpoch = 256;
 constexpr Nanos kWaryTime = 60 * kSecond;  // After a loss. Frequent polls keep the next gap short.
 
 // A ring's own memory: what a saturated CPU fills between two polls.
@@ -209,7 +208,7 @@ void Probe::TraceOwnThread() {
 
 void Probe::NextEpoch() {
   ++std::atomic_ref(programs_->bss->epoch);
-  std::atomic_ref(programs_->bss->site_allowance).store(kSitesPerEpoch);
+  std::atomic_ref(programs_->bss->site_allowance).store(SITES_PER_EPOCH);
 }
 
 BlindSet Probe::blind() const {
@@ -343,6 +342,13 @@ Nanos Probe::FirstPossibleSkip(Nanos previous_progress) {
                                  : std::max(previous_progress, since + clock_shift_);
 }
 
+// Not valid if no thread can be had. Missed calls are counted as lost until one can.
+std::shared_future<Probe::Programs> Probe::StartStandIns() const try {
+  return std::async(std::launch::async, &Probe::AttachStandIns, this);
+} catch (const std::system_error&) {
+  return {};
+}
+
 void Probe::CountLosses(Nanos previous_progress, Harvest& harvest) {
   constexpr Nanos kNever = std::numeric_limits<Nanos>::max();
   if (stand_ins_.valid() &&
@@ -350,8 +356,7 @@ void Probe::CountLosses(Nanos previous_progress, Harvest& harvest) {
     stand_ins_.get();  // Throws if they failed.
   const uint64_t calls = NewlyMissedCalls();
   if (calls != 0) {
-    if (!stand_ins_.valid())
-      stand_ins_ = std::async(std::launch::async, &Probe::AttachStandIns, this);
+    if (!stand_ins_.valid()) stand_ins_ = StartStandIns();
     ++std::atomic_ref(programs_->bss->unseen_calls);
   }
   harvest.uncopied = 0;

@@ -53,6 +53,7 @@ class Probe {
 
   // Those of bpf/stand_ins.h for system calls. Poll attaches them once the kernel has skipped one.
   [[nodiscard]] Programs AttachStandIns() const;
+  [[nodiscard]] std::shared_future<Programs> StartStandIns() const;
 
   // The kernel defines each id again before its next use.
   void NextEpoch();

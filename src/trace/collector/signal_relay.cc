@@ -16,8 +16,11 @@ int SignalRelay::Owed(int signal, const signal_history& ours, const signal_histo
     const auto sent = static_cast<Nanos>(ours.times[judged % SIGNAL_TIMES]);
     // That one has yet to be read. The two clocks may differ by a little.
     if (now - sent < kSignalSpread - kMillisecond) break;
-    owed += std::ranges::none_of(commands.times, [&](uint64_t time) {
-      return time != 0 && std::abs(static_cast<Nanos>(time) - sent) <= kSignalSpread;
+    // Its own workers, or a timer, may have sent the command a like signal just then.
+    const uint32_t sender = ours.senders[judged % SIGNAL_TIMES];
+    owed += std::ranges::none_of(commands.times, [&](const auto& time) {
+      return time != 0 && commands.senders[&time - commands.times] == sender &&
+             std::abs(static_cast<Nanos>(time) - sent) <= kSignalSpread;
     });
   }
   return owed;

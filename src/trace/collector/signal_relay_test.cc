@@ -7,10 +7,12 @@
 namespace stitch {
 namespace {
 
-signal_history SentAt(std::initializer_list<Nanos> milliseconds) {
+signal_history SentAt(std::initializer_list<Nanos> milliseconds, uint32_t sender = 1) {
   signal_history history{};
-  for (const Nanos time : milliseconds)
+  for (const Nanos time : milliseconds) {
+    history.senders[history.count % SIGNAL_TIMES] = sender;
     history.times[history.count++ % SIGNAL_TIMES] = time * kMillisecond;
+  }
   return history;
 }
 
@@ -36,6 +38,10 @@ TEST(SignalRelay, PassesOnWhatTheKernelSideDidNotSee) {
   SignalRelay relay;
   EXPECT_EQ(relay.Owed(SIGURG, {}, {}, kSecond), 1);
   EXPECT_EQ(relay.Owed(SIGURG, SentAt({2000}), SentAt({2000}), 3 * kSecond), 0);
+}
+
+TEST(SignalRelay, PassesOnWhatTheCommandGotOnlyFromAnotherSender) {
+  EXPECT_EQ(SignalRelay().Owed(SIGUSR1, SentAt({1000}), SentAt({990, 1010}, 2), 3 * kSecond), 1);
 }
 
 }  // namespace

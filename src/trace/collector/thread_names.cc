@@ -101,8 +101,12 @@ bool ThreadNames::IsKnown(std::string word, bool goes_on, const thread_record& t
   if (program.absent.contains(word) || program.wanted.size() >= kMostSought) return false;
   program.wanted.insert(std::move(word));
   // Not started sooner, since the collector forks its command first.
-  if (!worker_.joinable())
-    worker_ = std::jthread([this](const std::stop_token& stop) { Work(stop); });
+  try {
+    if (!worker_.joinable())
+      worker_ = std::jthread([this](const std::stop_token& stop) { Work(stop); });
+  } catch (const std::system_error&) {
+    return false;  // The word stays masked until a thread can be had.
+  }
   asked_.notify_one();
   return false;
 }

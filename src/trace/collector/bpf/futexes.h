@@ -64,6 +64,7 @@ static __always_inline void send_site(const struct thread* thread, struct object
   record->pid = thread->pid;
   record->process = thread->process;
   record->waits = object->waits;
+  record->caller = object->bytes[OUT];
   record->address = address;
   record->ip = regs->ip;
   record->sp = regs->sp;
@@ -75,17 +76,47 @@ static __always_inline void send_site(const struct thread* thread, struct object
 
 // A futex is described at its first wait, within an allowance since many are used only once, and
 // again ever more rarely, in case user space was too busy.
-static __always_inline bool wants_site(struct object* object) {
+// It is also described when it has another caller, since that may be a new lock in a freed one's
+// place.
+static __always_inline bool wants_site(struct object* object, u32 caller) {
+  enum { KEPT_FOR_FIRST_WAITS = SITES_PER_EPOCH / 2 };
   u32 waits = ++object->waits;
-  if (waits > 1) return (waits & (waits - 1)) == 0;
-  return site_allowance > 0 && __sync_fetch_and_add(&site_allowance, -1) > 0;
+  if (waits == 1 || caller != object->bytes[OUT]) {
+    s32 kept = waits == 1 ? 0 : KEPT_FOR_FIRST_WAITS;
+    if (site_allowance > kept && __sync_fetch_and_add(&site_allowance, -1) > kept) {
+      object->waits = 1;
+    } else if (waits == 1 || (waits & (waits - 1)) != 0) {
+      return false;
+    }
+    object->bytes[OUT] = caller;
+    return true;
+  }
+  return (waits & (waits - 1)) == 0;
+}
+
+// A hash of the stack's depth, and of the program's addresses near its top.
+__noinline u32 caller_hash(void) {
+  struct address_filter filter = filter_of_current();
+  u64 words[12];
+  bpf_probe_read_user(words, sizeof(words), (void*)filter.sp);
+  u64 hash = filter.sp & 0xfff;
+#pragma unroll
+  for (int at = 0; at < 12; at++) {
+    u64 offset = words[at] - filter.code;
+    // No branch, so that the verifier has one path to walk.
+    u64 inside = (__s64)(~offset & (offset - filter.code_bytes)) >> 63;
+    barrier_var(inside);
+    hash = spread(hash) + (offset & inside);
+  }
+  return spread(hash) >> 32;
 }
 
 __noinline int open_futex(struct thread* thread, u64 address, u32 is_private) {
   if (!thread) return 0;
   struct target* target = &thread->target;
-  // Waits have a tag of their own, so that one in each epoch gets as far as `wants_site`.
-  u64 tag = address + spread(thread->process) + (thread->op == OP_FUTEX_WAIT);
+  // Each caller's waits have a tag of their own, so that one in each epoch gets to `wants_site`.
+  u32 caller = thread->op == OP_FUTEX_WAIT ? caller_hash() | 1 : 0;
+  u64 tag = address + spread(thread->process + ((u64)caller << 32));
   target->epoch = epoch;
   u64 unused;
   if (is_private && (target->id = take_shortcut(tag, tag, target->epoch, &unused))) {
@@ -109,7 +140,7 @@ __noinline int open_futex(struct thread* thread, u64 address, u32 is_private) {
   }
   aim(target, object, 0);
   if (is_private) leave_shortcut(tag, tag, object, 0);
-  if (thread->op == OP_FUTEX_WAIT && wants_site(object)) send_site(thread, object, address);
+  if (thread->op == OP_FUTEX_WAIT && wants_site(object, caller)) send_site(thread, object, address);
   return 0;
 }
 

@@ -39,6 +39,7 @@ struct object {
   u64 token;
   u64 key;       // As in ObjectInfo.
   u32 bytes[2];  // So far, where we count them. A private futex: its process, in the first.
+                 // A futex: the last caller that was reported, in the second.
   s32 calls[2];  // In progress, where we count the bytes.
   union {
     u32 arrived;    // A socket: the position of the last arrival.

@@ -108,12 +108,14 @@ struct cession {
   __u64 calls;  // That it and its heirs have made in the scope.
 };
 
+enum { SITES_PER_EPOCH = 256 };
 enum { SIGNAL_SLOTS = 128, SIGNAL_TIMES = 8 };
 
 // How often a process was sent one signal. The nth time is at n modulo SIGNAL_TIMES, from 0.
 struct signal_history {
   __u64 count;
   __u64 times[SIGNAL_TIMES];
+  __u32 senders[SIGNAL_TIMES];  // Processes.
 };
 
 enum { VISIT_BITS = 6 };
@@ -285,7 +287,8 @@ struct site_record {
   __u32 pid;
   __u32 process;
   __u32 stack_bytes;
-  __u32 waits;  // On this futex so far. A private one counts about one an epoch.
+  __u32 waits;   // On this futex so far. A private one counts about one an epoch.
+  __u32 caller;  // Differs between places in the code.
   __u64 address;
   __u64 ip;
   __u64 sp;

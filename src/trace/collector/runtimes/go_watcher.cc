@@ -32,16 +32,16 @@ std::shared_ptr<const GoNames> GoWatcher::NamesOf(Id process) {
 }
 
 bool GoWatcher::Tend() {
-  std::vector<uint32_t> gone, in_the_way;
+  std::vector<uint32_t> gone, unprobed;
   for (auto& [pid, watched] : watched_) {
-    if (watched.tls_probes && watched.tls_probes->HoldUpAWriter()) {
-      in_the_way.push_back(pid);
+    if (watched.tls_probes && watched.tls_probes->are_gone()) {
+      unprobed.push_back(pid);
     } else if (!IsRunning(pid) || !PlaceIfDue(pid, watched) || !Check(pid, watched)) {
       gone.push_back(pid);
     }
   }
   for (const uint32_t pid : gone) End(pid);
-  for (const uint32_t pid : in_the_way) {
+  for (const uint32_t pid : unprobed) {
     const Id process = watched_.at(pid).process;
     End(pid);
     Begin(process, pid);

@@ -35,11 +35,13 @@ bool OpenSslWatcher::Tend() {
   for (const auto& [key, placed] : placed_) {
     const Probes probes = placed.lock();
     leased |= probes->has_lease();
-    if (!probes->HoldUpAWriter()) continue;
+    if (!probes->are_gone()) continue;
     for (auto& [pid, watched] : watched_) {
       if (std::erase_if(watched.files, [&](const auto& file) { return file.second == probes; }) !=
-          0)
+          0) {
         watched.next_look = now + kFirstLook;
+        watched.library_kib = 0;
+      }
     }
   }
   for (auto entry = watched_.begin(); entry != watched_.end();)

@@ -78,18 +78,16 @@ bool GetsBreakpoint(const Descriptor& file, std::array<uint8_t, 5> code) {
 
 }  // namespace
 
-LinkOfOne LinkOne(const bpf_program* program, uint32_t task, const Descriptor& file,
-                  const ProbeSite& site) {
-  const int event = deputy::OpenUprobe(file, site.offset, task);
-  if (event < 0 && errno == EACCES) throw Error("this kernel takes CAP_SYS_ADMIN for a probe");
-  bpf_perf_event_opts options;
+Descriptor LinkOne(const bpf_program* program, uint32_t task, const Descriptor& file,
+                   const ProbeSite& site) {
+  const int opened = deputy::OpenUprobe(file, site.offset, task);
+  if (opened < 0 && errno == EACCES) throw Error("this kernel takes CAP_SYS_ADMIN for a probe");
+  const Descriptor event(opened, "place a probe");
+  bpf_link_create_opts options;
   Clear(options);
-  options.bpf_cookie = site.cookie;
-  bpf_link* link =
-      bpf_program__attach_perf_event_opts(program, Must(event, "place a probe"), &options);
-  if (link != nullptr) return {link, bpf_link__destroy};
-  const Descriptor unused(event, "");
-  throw Error("cannot attach to a probe: {}", std::strerror(errno));
+  options.perf_event.bpf_cookie = site.cookie;
+  return {bpf_link_create(bpf_program__fd(program), event.get(), BPF_PERF_EVENT, &options),
+          "attach to a probe"};
 }
 
 void PrepareForLinksOfMany(bpf_program* program) {

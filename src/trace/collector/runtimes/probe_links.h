@@ -3,12 +3,10 @@
 
 #include <cstdint>
 #include <filesystem>
-#include <memory>
 #include <span>
 
 #include "base/core/descriptor.h"
 
-struct bpf_link;
 struct bpf_program;
 
 namespace stitch {
@@ -22,9 +20,8 @@ struct ProbeSite {
 constexpr uint32_t kEveryProcess = 0;
 
 // A perf event. It takes CAP_SYS_ADMIN, may be tied to any thread, and is slow to remove.
-using LinkOfOne = std::unique_ptr<bpf_link, int (*)(bpf_link*)>;
-LinkOfOne LinkOne(const bpf_program* program, uint32_t task, const Descriptor& file,
-                  const ProbeSite& site);
+Descriptor LinkOne(const bpf_program* program, uint32_t task, const Descriptor& file,
+                   const ProbeSite& site);
 
 // It is tied to a process, and its program must have been prepared for it before it was loaded.
 void PrepareForLinksOfMany(bpf_program* program);

@@ -74,8 +74,10 @@ class Runtimes : public Extension {
     }
     const std::vector<std::string_view> functions = FunctionsOf(*program, stack);
     if (stack.is_lock == 0) return DefineStack(stack.id, functions, program->main_module());
-    if (!functions.empty() && !catalog_.HasLabel(stack.id))
-      catalog_.Label(stack.id, fmt::format("in {}", functions.front()));
+    if (functions.empty()) return;
+    const auto caller = static_cast<uint32_t>(HashBytes(functions.front()));
+    if (catalog_.NoteWait(stack.id, caller))
+      catalog_.DescribeCaller(stack.id, caller, fmt::format("in {}", functions.front()));
   }
 
   void Step(Harvest& harvest) override {

@@ -35,16 +35,16 @@ bool HasMarkIn(const Descriptor& file, off_t begin, off_t end) {
   return lock.l_type != F_UNLCK && lock.l_len == 1;
 }
 
-// While we hold it, whoever opens the file to write waits, and we are woken even if stopped. Null
-// while somebody has it open to write.
-std::shared_ptr<const Descriptor> Lease(const Descriptor& file) {
+// While we hold it, whoever opens the file to write waits, and `keeper` is killed. Null while
+// somebody has it open to write.
+std::shared_ptr<const Descriptor> Lease(const Descriptor& file, const Keeper& keeper) {
   struct statfs system{};
   if (fstatfs(file.get(), &system) != 0 || !IsLocalFileSystem(system.f_type))
     throw Error("its file server could rewrite it unnoticed (see --risky-probes)");
   auto lease = std::make_shared<const Descriptor>(
       open(HeldPath(file).c_str(), O_RDONLY | O_CLOEXEC), "open it");
-  Must(fcntl(lease->get(), F_SETOWN, getpid()), "ask for a lease's signal");
-  Must(fcntl(lease->get(), F_SETSIG, SIGCONT), "choose a lease's signal");
+  Must(fcntl(lease->get(), F_SETOWN, keeper.pid()), "ask for a lease's signal");
+  Must(fcntl(lease->get(), F_SETSIG, SIGKILL), "choose a lease's signal");
   if (deputy::Lease(*lease) == 0) return lease;
   if (errno == EAGAIN) return nullptr;
   throw Error("cannot guard it against being rewritten: {} (see --risky-probes)",
@@ -61,7 +61,7 @@ Prober::Prober(bool risky) {
 bool Prober::NeedsNoLease() {
   if (!needs_no_lease_) {
     Uprobes::Links trial;
-    needs_no_lease_ = KernelChecksInstructions(trial.all);
+    needs_no_lease_ = KernelChecksInstructions(trial.held.emplace_back());
     Remove(std::move(trial));
   }
   return *needs_no_lease_;
@@ -83,8 +83,11 @@ std::optional<Permit> Prober::Allow(const Descriptor& file, const FileVersion& v
   if (permit.mark == nullptr) return std::nullopt;
   if (tie == Tie::kMortalThread || (tie == Tie::kProcess && NeedsNoLease())) return permit;
   try {
-    permit.lease = Lease(file);
+    permit.keeper = KeeperOf(version);
+    if (permit.keeper == nullptr) return std::nullopt;
+    permit.lease = Lease(file, *permit.keeper);
   } catch (const Error&) {
+    permit.keeper = nullptr;
     if (!NeedsNoLease()) throw;
     return permit;
   }
@@ -112,6 +115,14 @@ std::shared_ptr<const Descriptor> Prober::Mark(const FileVersion& file) {
   return mark;
 }
 
+// Null while no process can be started.
+std::shared_ptr<const Keeper> Prober::KeeperOf(const FileVersion& file) {
+  std::erase_if(keepers_, [](const auto& entry) { return entry.second.expired(); });
+  auto keeper = keepers_[file].lock();
+  if (keeper == nullptr || keeper->has_ended()) keepers_[file] = keeper = Keeper::Start();
+  return keeper;
+}
+
 void Prober::Remove(Uprobes::Links links) {
   std::erase_if(removals_, [](const std::future<void>& removal) {
     return removal.wait_for(std::chrono::seconds(0)) != std::future_status::timeout;
@@ -128,22 +139,27 @@ void Prober::Remove(Uprobes::Links links) {
 Uprobes::Uprobes(Prober& prober, const bpf_program* program, uint32_t task, const Descriptor& file,
                  Permit permit, std::span<const Site> sites)
     : prober_(prober), links_{.permit = std::move(permit)} {
-  STITCH_CHECK(task != kEveryProcess || links_.permit.lease != nullptr);
+  const auto lease = std::move(links_.permit.lease);  // A writer must never wait for us.
+  STITCH_CHECK(task != kEveryProcess || lease != nullptr);
   if (sites.empty()) return;
   // One more may be held for the mark or the program.
-  descriptors_ = (links_.permit.lease ? 2 : 1) + (prober.links_of_many_ ? 1 : 2 * sites.size());
+  descriptors_ = (has_lease() ? 2 : 1) + (prober.links_of_many_ ? 1 : sites.size());
   if (prober.descriptors_ + descriptors_ > MostDescriptors())
     throw Error("the collector's limit on open files allows no more probes");
   if (prober.links_of_many_) {
-    links_.all = LinkMany(program, task, file, sites);
+    links_.held.push_back(LinkMany(program, task, file, sites));
   } else {
-    for (const Site& site : sites) links_.each.push_back(LinkOne(program, task, file, site));
+    for (const Site& site : sites) links_.held.push_back(LinkOne(program, task, file, site));
+  }
+  if (lease != nullptr) {
+    std::vector<int> links;
+    for (const Descriptor& link : links_.held) links.push_back(link.get());
+    Descriptor handle =
+        links_.permit.keeper->Keep(links, std::array{lease->get(), links_.permit.mark->get()});
+    links_.held.clear();
+    links_.held.push_back(std::move(handle));
   }
   prober.descriptors_ += descriptors_;
-}
-
-bool Uprobes::HoldUpAWriter() const {
-  return links_.permit.lease && fcntl(links_.permit.lease->get(), F_GETLEASE) != F_RDLCK;
 }
 
 Uprobes::~Uprobes() {

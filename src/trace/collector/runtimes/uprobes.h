@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "trace/collector/runtimes/file_version.h"
+#include "trace/collector/runtimes/keeper.h"
 #include "trace/collector/runtimes/probe_links.h"
 
 namespace stitch {
@@ -16,7 +17,8 @@ class Prober;
 // What makes it safe to probe one version of a file. Probes keep it until they are gone.
 struct Permit {
   std::shared_ptr<const Descriptor> mark;
-  std::shared_ptr<const Descriptor> lease;  // Null if none is needed.
+  std::shared_ptr<const Keeper> keeper;  // These two are null if no lease is needed.
+  std::shared_ptr<const Descriptor> lease;
 };
 
 // Breakpoints in one file. The kernel removes them when these close, however we end.
@@ -31,17 +33,16 @@ class Uprobes {
   Uprobes(const Uprobes&) = delete;
   ~Uprobes();
 
-  // Somebody waits to write the file until these are gone. Ask a few times a second.
-  bool HoldUpAWriter() const;
-  bool has_lease() const { return links_.permit.lease != nullptr; }
+  // They have gone with their keeper, as when somebody has opened the file to write.
+  bool are_gone() const { return has_lease() && links_.permit.keeper->has_ended(); }
+  bool has_lease() const { return links_.permit.keeper != nullptr; }
 
  private:
   friend Prober;
 
   struct Links {
-    Permit permit;  // First, so that it goes last.
-    Descriptor all;
-    std::vector<LinkOfOne> each;
+    Permit permit;                 // First, so that it goes last.
+    std::vector<Descriptor> held;  // The links, or what their keeper gave for them.
   };
 
   Prober& prober_;
@@ -78,12 +79,14 @@ class Prober {
 
   bool NeedsNoLease();
   std::shared_ptr<const Descriptor> Mark(const FileVersion& file);
+  std::shared_ptr<const Keeper> KeeperOf(const FileVersion& file);
   void Remove(Uprobes::Links links);
 
   std::optional<bool> needs_no_lease_;  // The trial holds up forks, so it waits for a need.
   bool links_of_many_ = false;
   size_t descriptors_ = 0;
   std::map<FileVersion, std::weak_ptr<const Descriptor>> marks_;
+  std::map<FileVersion, std::weak_ptr<const Keeper>> keepers_;
   // The kernel takes its time over a removal, but can do many at once.
   std::deque<std::future<void>> removals_;
 };

@@ -10,11 +10,13 @@
 #include <sstream>
 
 #include "base/core/descriptor.h"
-#include "base/core/hash.h"
+#include "trace/collector/stacks/closed_file.h"
 
 namespace stitch {
 namespace {
 
+// A library can be unloaded at any time, and its next release take its path and its addresses.
+constexpr Nanos kTrusted = 50 * kMillisecond;
 // A runtime only ever adds to its map, so the end has the code that is in use.
 constexpr off_t kMostMapBytes = 4 << 20;
 
@@ -40,11 +42,6 @@ std::string TailOfOwnFile(const std::filesystem::path& path, const std::filesyst
   const off_t from = status.st_size - std::ssize(text);
   text.resize(std::max<ssize_t>(pread(fd, text.data(), text.size(), from), 0));
   return from == 0 ? text : text.substr(text.find('\n') + 1);
-}
-
-// It changes when the path leads to another file, or the file is written. 0 if there is none.
-uint64_t StampOf(const struct stat& file) {
-  return file.st_ino == 0 ? 0 : Mix(Mix(file.st_ino, file.st_mtim.tv_sec), file.st_mtim.tv_nsec);
 }
 
 struct stat StatusOf(const std::filesystem::path& path) {
@@ -76,7 +73,8 @@ void AddressSpace::ReadMaps() {
     struct stat status{};
     if (code.path.starts_with('/')) stat(PathOf(code).c_str(), &status);
     code.file = fmt::format("{} {}.{}", code.inode, status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
-    code.stamp = StampOf(status);
+    if (status.st_ino != 0) code.stamp = StampOf(PathOf(code));
+    code.checked = read_at_;
     bytes_ += sizeof(Code) + code.path.size() + code.inode.size() + code.file.size();
     code_.push_back(std::move(code));
   }
@@ -125,7 +123,7 @@ bool AddressSpace::gone() const {
 }
 
 bool AddressSpace::PathStillLeadsTo(const Code& code) const {
-  return StampOf(StatusOf(PathOf(code))) == code.stamp;
+  return StampOf(PathOf(code)) == code.stamp;
 }
 
 const AddressSpace::Code* AddressSpace::CodeOf(const std::string& file) const {
@@ -139,7 +137,19 @@ bool AddressSpace::StillMaps(const Code& code) const {
   return std::filesystem::read_symlink(LinkOf(folder_, code), gone)
              .native()
              .starts_with(code.path) &&
-         StatusOf(folder_ / "exe").st_ino == program_inode_;
+         StatusOf(folder_ / "exe").st_ino == program_inode_ && PathStillLeadsTo(code);
+}
+
+bool AddressSpace::IsOutOfDate(const Code& code) const {
+  const Nanos now = SteadyClock();
+  if (now - code.checked < kTrusted) return false;
+  if (!PathStillLeadsTo(code) && !gone()) return true;
+  code.checked = now;
+  return false;
+}
+
+std::vector<std::filesystem::path> AddressSpace::PathsOf(const Code& code) const {
+  return {PathOf(code), LinkOf(folder_, code)};
 }
 
 bool AddressSpace::MayBeOwn(const Code& code) const {

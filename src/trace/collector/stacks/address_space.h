@@ -16,6 +16,7 @@ class AddressSpace {
   struct Code : Mapping {
     std::string file;  // Its device, inode and time of change.
     uint64_t stamp = 0;
+    mutable Nanos checked = 0;
   };
 
   // Blocks while it reads the process's files.
@@ -28,6 +29,8 @@ class AddressSpace {
   std::string_view CompiledAt(uint64_t address) const;
 
   std::filesystem::path PathOf(const Code& code) const;
+  // With one that holds after a deploy, but takes more rights.
+  std::vector<std::filesystem::path> PathsOf(const Code& code) const;
   // Whether it is the program, or a library that is not the system's.
   bool MayBeOwn(const Code& code) const;
 
@@ -38,6 +41,8 @@ class AddressSpace {
   // By Code::file. Null if it had none.
   const Code* CodeOf(const std::string& file) const;
   bool StillMaps(const Code& code) const;
+  // Whether the process runs on and the path has another file by now. It looks only now and then.
+  bool IsOutOfDate(const Code& code) const;
   // A deploy may have put another file in its place since the maps were read.
   bool PathStillLeadsTo(const Code& code) const;
   Nanos read_at() const { return read_at_; }

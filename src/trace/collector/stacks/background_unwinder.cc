@@ -30,10 +30,10 @@ bool BackgroundUnwinder::Kept::CopySleeper() {
   }
 }
 
+BackgroundUnwinder::BackgroundUnwinder(Readers* readers)
+    : unwinder_(readers), worker_([this](const std::stop_token& stop) { Work(stop); }) {}
+
 void BackgroundUnwinder::Add(const StackCopy& stack) {
-  // Not started sooner, since the collector forks its command first.
-  if (!worker_.joinable())
-    worker_ = std::jthread([this](const std::stop_token& stop) { Work(stop); });
   Frames& frames = unwound_.emplace_back();
   if (stack.sleeper != 0) return put_off_.push_back({unwound_.size() - 1, Kept(stack)});
   if (const std::unique_lock lock(unwinding_, std::try_to_lock); lock) {

@@ -18,8 +18,9 @@ class BackgroundUnwinder {
  public:
   using Frames = std::optional<std::vector<StackFrame>>;
 
-  // `readers` may be null, and otherwise outlives this.
-  explicit BackgroundUnwinder(Readers* readers) : unwinder_(readers) {}
+  // `readers` may be null, and otherwise outlives this. The threads start now, since a traced
+  // command may later take all that its cgroup allows.
+  explicit BackgroundUnwinder(Readers* readers);
 
   void Add(const StackCopy& stack);
 

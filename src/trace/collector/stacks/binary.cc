@@ -9,7 +9,9 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 
+#include "base/core/descriptor.h"
 #include "base/core/machine.h"
 #include "trace/collector/file_systems.h"
 #include "trace/collector/stacks/frame_names.h"
@@ -51,7 +53,9 @@ Binary::Binary(const std::filesystem::path& path, bool own)
   if (stat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return;
   const int fd = open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK);
   if (fd < 0) return;
-  file_.emplace(fd, "");
+  const Descriptor file(fd, "");
+  opened_ = true;
+  file_ = ClosedFile(fd, path);
   struct statfs system{};
   remote_ = fstatfs(fd, &system) != 0 || !IsLocalFileSystem(system.f_type);
   // Read, not mapped: a mapped file that is cut short would kill us.
@@ -69,13 +73,14 @@ Binary::Binary(const std::filesystem::path& path, bool own)
   void** given = nullptr;
   dwfl_module_info(module, &given, nullptr, nullptr, nullptr, nullptr, nullptr, nullptr);
   *given = elf_;
-  symbols_.emplace(module, fd);
+  symbols_.emplace(module, fd, file_);
   Dwarf_Addr bias = 0;
   if (HasModestUnwindTables(elf_, fd)) unwind_tables_ = dwfl_module_eh_cfi(module, &bias);
   is_runtime_ = IsRuntime(*symbols_);
   own_ = own_ && !is_runtime_;
   if (path.filename() == "exe") ReadGoTables(path);
   if (own_ && !go_) inlined_ = InlinedCalls(fd);
+  elf_cntl(elf_, ELF_C_FDDONE);
 }
 
 void Binary::ReadGoTables(const std::filesystem::path& path) {
@@ -121,15 +126,21 @@ void Binary::ReadSegments() {
     if (header.p_type != PT_LOAD) continue;
     const uint64_t lead = header.p_offset & kPageMask;
     segments_.push_back({header.p_offset - lead, header.p_vaddr - lead, header.p_memsz + lead});
-    if (header.p_flags & PF_X) code_ = segments_.back();
+    if (header.p_flags & PF_X) code_.push_back(segments_.back());
   }
 }
 
 uint64_t Binary::Bias(uint64_t start, uint64_t file_offset) const {
-  return start - (code_.address + file_offset - code_.file_offset);
+  // Two segments may share a page of the file, at which only the later one's mapping begins.
+  Segment mapped{};
+  for (const Segment& code : code_) {
+    if (file_offset - code.file_offset < code.size && code.file_offset >= mapped.file_offset)
+      mapped = code;
+  }
+  return start - (mapped.address + file_offset - mapped.file_offset);
 }
 
-const CodeSite& Binary::SiteAt(uint64_t address, bool innermost) {
+const CodeSite& Binary::SiteAt(uint64_t address, bool innermost, const ClosedFile::Paths& paths) {
   if (sites_.size() == kMaxSites) {
     sites_.clear();
     functions_.clear();
@@ -137,26 +148,32 @@ const CodeSite& Binary::SiteAt(uint64_t address, bool innermost) {
   const auto [at, added] = sites_.try_emplace(address);
   if (added && symbols_) {
     if (!DescribeGo(address, at->second)) {
-      Name(address, at->second);
       ReadUnwindRule(address, at->second);
+      if (!Name(address, paths, at->second))  // Another process may still lead to it.
+        return unnamed_ = std::move(sites_.extract(at).mapped());
     }
     // On arm64, glibc's loop has no such instruction.
-    if ((innermost && Spins(address)) || (kArm64 && at->second.function == "pthread_spin_lock"))
+    if ((innermost && Spins(address, paths)) ||
+        (kArm64 && at->second.function == "pthread_spin_lock"))
       at->second.reason = Reason::kSpinning;
   }
   return at->second;
 }
 
-void Binary::Name(uint64_t address, CodeSite& site) {
+bool Binary::Name(uint64_t address, const ClosedFile::Paths& paths, CodeSite& site) {
+  bool reached = true;
   if (const std::optional<uint64_t> start = symbols_->StartOfFunction(address)) {
     std::string& name = functions_[*start];
-    if (const auto symbol = name.empty() ? symbols_->FunctionAt(address) : std::nullopt)
+    if (const auto symbol = name.empty() ? symbols_->FunctionAt(address, paths) : std::nullopt) {
+      reached = !symbol->name.empty();
       name = Readable(symbol->name);
+    }
     site.function = name;
   }
   site.own = own_ && !IsStandard(site.function);
   for (const std::string_view name : inlined_.At(address)) site.inlined.emplace_back(name);
   site.reason = ReasonOfRuntime(site.function);
+  return reached;
 }
 
 void Binary::ReadUnwindRule(uint64_t address, CodeSite& site) const {
@@ -189,17 +206,19 @@ void Binary::ReadUnwindRule(uint64_t address, CodeSite& site) const {
 
 // A loop that waits for a lock spends nearly all of its time in a `pause`, so it is interrupted
 // just after that. arm64 has `yield` and `isb` for it.
-bool Binary::Spins(uint64_t address) const {
-  uint32_t before = 0;
-  const auto offset =
-      static_cast<off_t>(address - code_.address + code_.file_offset - sizeof(before));
-  if (pread(file_->get(), &before, sizeof(before), offset) != sizeof(before)) return false;
+bool Binary::Spins(uint64_t address, const ClosedFile::Paths& paths) const {
+  const auto code =
+      std::ranges::find_if(code_, [&](auto& one) { return address - one.address < one.size; });
+  if (code == code_.end()) return false;
+  std::array<char, sizeof(uint32_t)> bytes{};
+  file_.Read(paths, address - code->address + code->file_offset - bytes.size(), bytes);
+  const auto before = std::bit_cast<uint32_t>(bytes);
   return kArm64 ? before == 0xd503203f || before == 0xd5033fdf : before >> 16 == 0x90f3;
 }
 
-std::string Binary::VariableAt(uint64_t address) const {
-  const auto symbol = symbols_ ? symbols_->VariableAt(address) : std::nullopt;
-  if (!symbol) return "";
+std::string Binary::VariableAt(uint64_t address, const ClosedFile::Paths& paths) const {
+  const auto symbol = symbols_ ? symbols_->VariableAt(address, paths) : std::nullopt;
+  if (!symbol || symbol->name.empty()) return "";
   return Readable(symbol->name) +
          (symbol->offset == 0 ? "" : fmt::format("+{:#x}", symbol->offset));
 }

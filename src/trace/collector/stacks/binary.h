@@ -9,7 +9,6 @@
 #include <string>
 #include <vector>
 
-#include "base/core/descriptor.h"
 #include "trace/collector/runtimes/go_program.h"
 #include "trace/collector/stacks/inlined_calls.h"
 #include "trace/collector/stacks/symbol_table.h"
@@ -51,15 +50,16 @@ class Binary {
   uint64_t Bias(uint64_t start, uint64_t file_offset) const;
 
   // Valid until the next call. `innermost` is false for an address within a call's instruction.
-  const CodeSite& SiteAt(uint64_t address, bool innermost);
+  const CodeSite& SiteAt(uint64_t address, bool innermost, const ClosedFile::Paths& paths = {});
 
   // Whether that could wait for a file server.
   bool MayStallAt(uint64_t address) const { return remote_ && !sites_.contains(address); }
 
   // "ledger_mutex", "accounts+0x40" or nothing.
-  std::string VariableAt(uint64_t address) const;
+  std::string VariableAt(uint64_t address, const ClosedFile::Paths& paths = {}) const;
 
-  bool opened() const { return file_.has_value(); }
+  bool opened() const { return opened_; }
+  bool is_remote() const { return remote_; }
   // Whether it is an interpreter or a virtual machine.
   bool is_runtime() const { return is_runtime_; }
   size_t MemoryBytes() const;
@@ -74,18 +74,20 @@ class Binary {
   void ReadSegments();
   void ReadGoTables(const std::filesystem::path& path);
   bool DescribeGo(uint64_t address, CodeSite& site) const;
-  void Name(uint64_t address, CodeSite& site);
+  // False if the file is out of reach.
+  bool Name(uint64_t address, const ClosedFile::Paths& paths, CodeSite& site);
   void ReadUnwindRule(uint64_t address, CodeSite& site) const;
-  bool Spins(uint64_t address) const;
+  bool Spins(uint64_t address, const ClosedFile::Paths& paths) const;
 
   bool own_;
   bool is_runtime_ = false;
   bool remote_ = false;
-  std::optional<Descriptor> file_;
+  bool opened_ = false;
+  ClosedFile file_;
   Elf* elf_ = nullptr;  // `session_` owns it.
   std::unique_ptr<Dwfl, void (*)(Dwfl*)> session_;
   std::vector<Segment> segments_;
-  Segment code_{};
+  std::vector<Segment> code_;
   Dwarf_CFI_s* unwind_tables_ = nullptr;
   size_t table_bytes_ = 0;
   std::optional<SymbolTable> symbols_;
@@ -93,6 +95,7 @@ class Binary {
   std::unique_ptr<GoProgram> go_;
   std::string go_module_;
   absl::node_hash_map<uint64_t, CodeSite> sites_;
+  CodeSite unnamed_;
   absl::flat_hash_map<uint64_t, std::string> functions_;  // Of those, by their starts.
 };
 

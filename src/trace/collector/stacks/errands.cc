@@ -4,9 +4,9 @@
 
 namespace stitch {
 
+Errands::Errands() : worker_([this](const std::stop_token& stop) { Work(stop); }) {}
+
 bool Errands::Run(std::function<void()> errand, Nanos most) {
-  if (!worker_.joinable())
-    worker_ = std::jthread([this](const std::stop_token& stop) { Work(stop); });
   std::unique_lock lock(mutex_);
   if (errand_) return false;
   errand_ = std::move(errand);

@@ -12,6 +12,8 @@ namespace stitch {
 // For work that is nearly always quick, on behalf of a thread that must never wait long.
 class Errands {
  public:
+  Errands();
+
   // Runs `errand` on another thread, and returns whether it ended in time. If not it goes on, and
   // later ones are refused until it has.
   bool Run(std::function<void()> errand, Nanos most);

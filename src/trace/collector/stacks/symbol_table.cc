@@ -1,7 +1,6 @@
 #include "trace/collector/stacks/symbol_table.h"
 
 #include <elfutils/libdwfl.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -33,7 +32,8 @@ size_t ForEachSymbol(Elf* file, uint32_t type, Visit visit) {
 
 }  // namespace
 
-SymbolTable::SymbolTable(Dwfl_Module* module, int fd) : module_(module), fd_(fd) {
+SymbolTable::SymbolTable(Dwfl_Module* module, int fd, const ClosedFile& names)
+    : module_(module), names_(names) {
   GElf_Addr bias = 0;
   file_ = dwfl_module_getelf(module, &bias);
   const auto add = [&](const GElf_Sym& symbol, uint32_t name) {
@@ -42,10 +42,10 @@ SymbolTable::SymbolTable(Dwfl_Module* module, int fd) : module_(module), fd_(fd)
     (type == STT_OBJECT ? variables_ : functions_)
         .push_back({symbol.st_value, static_cast<uint32_t>(symbol.st_size), name});
   };
-  const size_t names = ForEachSymbol(
+  const size_t section = ForEachSymbol(
       file_, SHT_SYMTAB, [&](const GElf_Sym& symbol, size_t) { add(symbol, symbol.st_name); });
   if (GElf_Shdr header{};
-      names != 0 && gelf_getshdr(elf_getscn(file_, names), &header) != nullptr) {
+      section != 0 && gelf_getshdr(elf_getscn(file_, section), &header) != nullptr) {
     names_begin_ = header.sh_offset;
   } else if (HasModestHiddenSymbols(file_, fd)) {
     // It still has the symbols that it exports, and perhaps a compressed table. libdw knows both.
@@ -102,7 +102,8 @@ std::optional<uint64_t> SymbolTable::StartOfFunction(uint64_t address) const {
 }
 
 std::optional<SymbolTable::Match> SymbolTable::Find(const std::vector<Symbol>& symbols,
-                                                    uint64_t address) const {
+                                                    uint64_t address,
+                                                    const ClosedFile::Paths& paths) const {
   const Symbol* covering = Covering(symbols, address);
   if (covering == nullptr) return std::nullopt;
   const Symbol& found = *covering;
@@ -110,9 +111,8 @@ std::optional<SymbolTable::Match> SymbolTable::Find(const std::vector<Symbol>& s
   const char* name = text.data();
   if (GElf_Sym symbol{}; names_begin_ == 0) {
     name = dwfl_module_getsym(module_, static_cast<int>(found.name), &symbol, nullptr);
-  } else if (pread(fd_, text.data(), kLongestName, static_cast<off_t>(names_begin_ + found.name)) <=
-             0) {
-    return std::nullopt;
+  } else {
+    names_.Read(paths, names_begin_ + found.name, std::span(text).first(kLongestName));
   }
   if (name == nullptr) return std::nullopt;
   return Match{name, address - found.start};

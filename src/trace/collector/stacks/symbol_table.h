@@ -7,6 +7,8 @@
 #include <string_view>
 #include <vector>
 
+#include "trace/collector/stacks/closed_file.h"
+
 struct Dwfl_Module;
 struct Elf;
 
@@ -17,16 +19,20 @@ namespace stitch {
 class SymbolTable {
  public:
   struct Match {
-    std::string name;  // Mangled.
+    std::string name;  // Mangled. Empty if the file is out of reach.
     uint64_t offset;
   };
 
-  // `module` and its file `fd` must outlive this.
-  SymbolTable(Dwfl_Module* module, int fd);
+  // `module` and `names` must outlive this. They and `fd` are of one file.
+  SymbolTable(Dwfl_Module* module, int fd, const ClosedFile& names);
 
-  std::optional<Match> FunctionAt(uint64_t address) const { return Find(functions_, address); }
+  std::optional<Match> FunctionAt(uint64_t address, const ClosedFile::Paths& paths) const {
+    return Find(functions_, address, paths);
+  }
   std::optional<uint64_t> StartOfFunction(uint64_t address) const;
-  std::optional<Match> VariableAt(uint64_t address) const { return Find(variables_, address); }
+  std::optional<Match> VariableAt(uint64_t address, const ClosedFile::Paths& paths) const {
+    return Find(variables_, address, paths);
+  }
 
   // No name may begin with `_`.
   bool ExportsAny(std::initializer_list<std::string_view> names) const;
@@ -42,10 +48,11 @@ class SymbolTable {
 
   static std::vector<Symbol> Sorted(const std::vector<Symbol>& symbols);
   static const Symbol* Covering(const std::vector<Symbol>& symbols, uint64_t address);
-  std::optional<Match> Find(const std::vector<Symbol>& symbols, uint64_t address) const;
+  std::optional<Match> Find(const std::vector<Symbol>& symbols, uint64_t address,
+                            const ClosedFile::Paths& paths) const;
 
   Dwfl_Module* module_;
-  int fd_;
+  const ClosedFile& names_;
   Elf* file_ = nullptr;
   uint64_t names_begin_ = 0;  // In the file, or 0 if it is stripped.
   std::vector<Symbol> functions_;

@@ -11,7 +11,7 @@ constexpr size_t kMaxFrames = 192;
 constexpr size_t kMaxSteps = 2048;  // A recursion takes many, and adds no frames.
 constexpr size_t kMostSpaceBytes = 12 << 20;
 constexpr size_t kMostBinaryBytes = 32 << 20;
-constexpr size_t kMostBinaries = 128;  // Each holds a descriptor.
+constexpr size_t kMostBinaries = 128;
 // A process's maps are read again when they are this old, or sooner if they lack an instruction.
 constexpr Nanos kOldMaps = 60 * kSecond;
 constexpr Nanos kSuspectMaps = 3 * kSecond;
@@ -188,7 +188,12 @@ std::optional<std::vector<StackFrame>> Unwinder::Walk(const StackCopy& stack,
       if (binary == nullptr) return std::nullopt;
       const uint64_t address = instruction - binary->Bias(code->start, code->file_offset);
       if (files == Files::kKnownOnly && binary->MayStallAt(address)) return std::nullopt;
-      site = &binary->SiteAt(address, registers.innermost());
+      if ((files == Files::kMayRead || !binary->is_remote()) && space.IsOutOfDate(*code)) {
+        spaces_.erase(stack.process);
+        met_new_code = true;
+        return std::nullopt;
+      }
+      site = &binary->SiteAt(address, registers.innermost(), [&] { return space.PathsOf(*code); });
     }
     const size_t before = frames.size();
     const bool of_kernel = code != nullptr && code->path == "[vdso]";
@@ -237,7 +242,8 @@ std::string Unwinder::VariableAt(Id process, uint32_t pid, uint64_t address) {
   const AddressSpace::Code* code = space.FileBelow(address);
   const Binary* binary = code != nullptr ? BinaryOf(space, *code, Files::kMayRead) : nullptr;
   if (binary == nullptr) return "";
-  return binary->VariableAt(address - binary->Bias(code->start, code->file_offset));
+  return binary->VariableAt(address - binary->Bias(code->start, code->file_offset),
+                            [&] { return space.PathsOf(*code); });
 }
 
 }  // namespace stitch

@@ -34,7 +34,7 @@ class Unwinder {
   // Blocks. The symbol of the variable at `address`, or nothing.
   std::string VariableAt(Id process, uint32_t pid, uint64_t address);
 
-  // Closes the files that no process uses any more, which would keep their space and volume in use.
+  // Forgets the files that no process uses any more. That of a Go program is open until then.
   // Call it every kSweepPeriod.
   void Sweep();
   static constexpr Nanos kSweepPeriod = kSecond;

@@ -1,0 +1,44 @@
+#include "trace/collector/stacks/closed_file.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include "base/core/descriptor.h"
+#include "base/core/hash.h"
+
+namespace stitch {
+namespace {
+
+uint64_t Stamp(const struct stat& file) {
+  return Mix(Mix(file.st_ino, file.st_mtim.tv_sec), Mix(file.st_mtim.tv_nsec, file.st_size));
+}
+
+uint64_t Stamp(int fd) {
+  struct stat status{};
+  return fstat(fd, &status) == 0 ? Stamp(status) : 0;
+}
+
+}  // namespace
+
+ClosedFile::ClosedFile(int fd, std::filesystem::path path)
+    : path_(std::move(path)), stamp_(Stamp(fd)) {}
+
+size_t ClosedFile::Read(const Paths& paths, uint64_t offset, std::span<char> bytes) const {
+  for (const std::filesystem::path& path : paths ? paths() : std::vector{path_}) {
+    // The process chooses what stands there, and to open a device may have effects.
+    const int fd =
+        StampOf(path) == stamp_ ? open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK) : -1;
+    if (fd < 0) continue;
+    const Descriptor file(fd, "");
+    if (Stamp(fd) != stamp_) continue;
+    return std::max<ssize_t>(pread(fd, bytes.data(), bytes.size(), static_cast<off_t>(offset)), 0);
+  }
+  return 0;
+}
+
+uint64_t StampOf(const std::filesystem::path& path) {
+  struct stat status{};
+  return stat(path.c_str(), &status) == 0 ? Stamp(status) : 0;
+}
+
+}  // namespace stitch
