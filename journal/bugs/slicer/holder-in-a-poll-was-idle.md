@@ -15,6 +15,7 @@
 | Require that the next read is marked as an answer | Only an answer's first part is, and this one came in many, each after a poll |
 | Keep the owner that the JVM names in each span | It changes the checkpoint's format, and helps only Java |
 
-**Left.** A background holder that awaits its answer in `epoll` or `select` still counts as idle. A subscriber that polls for news, and then takes the lock in passing, can be blamed for its poll, as one that blocks in a read could before.
+**The first fix had faults,** which its author listed. A holder in `epoll` or `select` still counted as idle, and a subscriber that took the lock in passing was blamed for its poll.
+Every kind of poll now counts, unless a hand-over at its end shows that the lock was another's.
 
-**Test.** `PollingHolder.*`.
+**Tests.** `PollingHolder.*`, `Sleepers.ASubscriberThatTakesTheLockInPassingIsNotBlamedForItsPoll`.

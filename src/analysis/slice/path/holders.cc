@@ -7,7 +7,6 @@
 #include "analysis/slice/path/path.h"
 #include "analysis/slice/path/transfers.h"
 #include "analysis/slice/sched/activity.h"
-#include "trace/event/syscall.h"
 
 namespace stitch::slice {
 namespace {
@@ -29,6 +28,14 @@ bool SameQueue(Host& host, const Activity& wait, const Activity& earlier) {
   const Object* other = host.objects.Find(earlier.object);
   if (wait.state != State::kWait || one == nullptr || other == nullptr) return false;
   return !one->futex.shared && !other->futex.shared;
+}
+
+// Whether the thread had the file to itself at `time`, or was the last to have had it.
+bool WasLastOwner(const Object& file, Id thread, Nanos time) {
+  const Timeline& owners = file.futex.holders;
+  ptrdiff_t index = owners.Before(time);
+  if (index > 0 && owners[index].activity.state == State::kWoken) --index;
+  return thread != 0 && index >= 0 && owners[index].activity.other == thread;
 }
 
 // Whether the thread neither serves requests nor makes calls for them.
@@ -74,19 +81,20 @@ const Thread* WorkerOf(Host& host, Id asker, Nanos since, Nanos end) {
 enum class Hands : uint8_t {
   kFull,
   kEmpty,
-  kSession,  // It awaited its own client, whose transaction may hold a lock between requests.
+  // It awaited an answer, which may be a subscriber's news. Or it awaited its own client, whose
+  // transaction may hold a lock between requests.
+  kUnsure,
 };
 
 // Java, Python and libpq await the answer to a call in a poll, where others block in the read. A
 // poll that another thread ends is a loop's.
 bool PollsForAnAnswer(const Thread& thread, const Activity& doing) {
   return doing.state == State::kPoll && doing.other == 0 && thread.sched.asking != 0 &&
-         !thread.link.reads_requests && !thread.link.juggles &&
-         (doing.syscall == sys::poll || doing.syscall == sys::ppoll);
+         !thread.link.reads_requests && !thread.link.juggles;
 }
 
 Hands HandsOf(Host& host, const Thread& waker, const Activity& doing, Interval span) {
-  if (PollsForAnAnswer(waker, doing)) return Hands::kFull;
+  if (PollsForAnAnswer(waker, doing)) return Hands::kUnsure;
   if (doing.state == State::kUnborn || doing.state == State::kIdle ||
       (doing.state == State::kPoll && (!waker.link.replies || waker.link.juggles))) {
     return Hands::kEmpty;
@@ -97,7 +105,7 @@ Hands HandsOf(Host& host, const Thread& waker, const Activity& doing, Interval s
   const Reading* input = FindInput(host, waker, span, span.end + kLongestHandOver);
   const Object* source = input != nullptr ? host.objects.Find(input->socket) : nullptr;
   if (source == nullptr || !source->info.accepted) return Hands::kFull;
-  return input->thread == waker.id && input->asked != 0 ? Hands::kSession : Hands::kEmpty;
+  return input->thread == waker.id && input->asked != 0 ? Hands::kUnsure : Hands::kEmpty;
 }
 
 // Whether the thread that was let through soon had to wait again.
@@ -281,6 +289,31 @@ Interval PathFinder::AddStoppedFeeder(Nanos begin, Nanos end) {
   return {end, end};
 }
 
+// A thread that finds a file's lock free takes it without a wait, so the chain of wakers does not
+// show when it did. Returns the time before which the owners are not known.
+Nanos PathFinder::AddFileOwners(Nanos begin, Nanos end, const Object& file, const Owner& unnamed) {
+  int steps = 0;
+  file.futex.holders.WalkBack(begin, end, [&](Nanos since, Nanos until, const Activity& hold) {
+    const Thread* holder = host_.threads.Find(hold.other);
+    if (hold.state == State::kUnknown || (hold.other != 0 && holder == nullptr)) return false;
+    if (holder == nullptr || holder->id == thread_) {
+      Add(since, until, unnamed);
+    } else {
+      holder->sched.timeline.Survey(since, until,
+                                    [&](Nanos from, Nanos to, const Activity& doing, bool) {
+                                      Owner held = unnamed;
+                                      held.holder = holder->id;
+                                      held.doing = KindOf(AsHolder(doing, to - from));
+                                      held.syscall = doing.syscall;
+                                      AddHeld(from, to, held);
+                                    });
+    }
+    end = since;
+    return ++steps < kMaxSteps;
+  });
+  return end;
+}
+
 // Blames the waker for as long as it was not itself waiting for the same thing, then its waker.
 void PathFinder::AddWakers(Nanos begin, Nanos end, const Activity& wait) {
   Owner owner = {.actor = thread_, .lock = wait.object, .syscall = wait.syscall};
@@ -321,6 +354,11 @@ void PathFinder::AddWakers(Nanos begin, Nanos end, const Activity& wait) {
   // A word of the sleeper's own may stand for a lock or a pool.
   const bool in_turn = wait.state == State::kWait && (object == nullptr || !object->futex.shared) &&
                        last != nullptr && last->link.reads_requests;
+  // The log of owners lacks those that are not traced, so it must agree with the wake.
+  if (wait.state == State::kBlocked && object != nullptr && WasLastOwner(*object, first, end)) {
+    const Nanos known_from = AddFileOwners(begin, end, *object, owner);
+    return Add(begin, known_from, owner);
+  }
   Nanos before = end;
   int steps = 0;
   for (Id waker = first; end > begin && steps++ < kMaxSteps;) {

@@ -3,7 +3,6 @@
 #include <cerrno>
 
 #include "analysis/slice/trace_test.h"
-#include "base/core/known_bug.h"
 #include "trace/event/syscall.h"
 
 namespace stitch {
@@ -224,8 +223,21 @@ TEST_F(PollingHolder, StillHoldsTheLock) {
 
 TEST_F(PollingHolder, SoDoesOneInEpoll) {
   const Sliced sliced = AwaitAnAnswerIn(sys::epoll_wait);
-  KnownBug("it passes for idle",
-           [&] { EXPECT_EQ(Spent(sliced.hops.at(2), Kind::kLock, "slow"), 9000); });
+  EXPECT_EQ(Spent(sliced.hops.at(2), Kind::kLock, "slow"), 9000);
+}
+
+TEST_F(Sleepers, ASubscriberThatTakesTheLockInPassingIsNotBlamedForItsPoll) {
+  const Id subscriber = trace.At(0).Thread("subscriber");
+  Event poll = {0, subscriber, 0, 0, 1, Type::kEnter, Op::kPoll, 0, sys::ppoll};
+  trace.Write(subscriber, sockets[0]).Add(poll).Off(subscriber, Off::kSleeping);
+  poll.type = Type::kExit;
+  trace.At(9010).Signal(slow, words[0], threads[0]);
+  trace.At(9015).Wake(subscriber).On(subscriber).Add(poll).Receive(subscriber, sockets[0]);
+  trace.At(9020).Await(threads[0], words[0]).At(9030).Signal(subscriber, words[1], threads[1]);
+  for (size_t i = 2; i < threads.size(); ++i)
+    trace.At(9020 + 10 * i).Signal(threads[i - 1], words[i], threads[i]);
+  const Sliced sliced = trace.At(9900).Write(threads[2], clients[2]).Slice();
+  EXPECT_EQ(Spent(sliced.hops.at(2), Kind::kLock, "slow"), 9000);
 }
 
 TEST_F(Sleepers, ThatPoolsNextConvoyNeedNotShowIt) {
@@ -320,6 +332,17 @@ TEST_F(Holders, AFileLockIsHeldByWhoeverUnlocksIt) {
   const Hop hop = Reply();
   EXPECT_EQ(Spent(hop, Kind::kLock, "slow"), 790);
   EXPECT_EQ(hop.locks.at(0).address, 0);
+}
+
+TEST_F(Holders, AThreadThatFoundAFileLockFreeIsNotBlamedForTheTimeBefore) {
+  const Id file = trace.Object(ObjectKind::kFile);
+  trace.Call(slow, Op::kFileLock, file).Block(waiter, Op::kFileLock, file);
+  trace.At(700).Call(slow, Op::kFileUnlock, file).Call(quick, Op::kFileLock, file);
+  trace.At(800).Enter(quick, Op::kFileUnlock, file);
+  trace.Wake(waiter, quick).Exit(quick).On(waiter).Exit(waiter);
+  const Hop hop = Reply();
+  EXPECT_EQ(Spent(hop, Kind::kLock, "slow"), 690);
+  EXPECT_EQ(Spent(hop, Kind::kLock, "quick"), 100);
 }
 
 TEST_F(Holders, ALockThatIsNeverReleasedIsNamedWhileHeld) {

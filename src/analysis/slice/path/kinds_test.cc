@@ -49,6 +49,15 @@ TEST_F(Kinds, APoolThatNoRuntimeTellsOfIsNoLock) {
   KnownBug("a small pool is called a lock", [&] { EXPECT_EQ(kind, Kind::kWait); });
 }
 
+TEST_F(Kinds, AMonitorIsALockThoughItsWaitersWordWasOnceAnothers) {
+  const uint8_t flags = kFutexBitset | static_cast<int>(Awaited::kLock) << kAwaitedShift;
+  trace.At(13).Block(threads[1], Op::kFutexWait, words[0], 0, flags);
+  trace.At(15).Signal(holder, words[0], threads[1]);
+  trace.At(20).Block(threads[0], Op::kFutexWait, words[0], 0, flags);
+  trace.At(9'000).Signal(holder, words[0], threads[0]);
+  EXPECT_EQ(OfFirstWait(), Kind::kLock);
+}
+
 TEST_F(Kinds, APoolOfPythonIsNoLock) {
   for (Id& word : words) word = trace.Named(ObjectKind::kFutex, "in PyThread_acquire_lock_timed");
   AllSleep();

@@ -79,6 +79,7 @@ class PathFinder {
   bool AddDeadlock(Nanos begin, const Activity& wait);
   Interval AddStoppedFeeder(Nanos begin, Nanos end);
   void AddWakers(Nanos begin, Nanos end, const Activity& wait);
+  Nanos AddFileOwners(Nanos begin, Nanos end, const Object& file, const Owner& unnamed);
   void AddStalled(Nanos begin, Nanos end, const Activity& stall);
   void Add(Nanos begin, Nanos end, Owner owner);
   [[gnu::noinline]] void AddNearGap(Nanos begin, Nanos end, Owner owner);

@@ -221,6 +221,16 @@ Object& FutexOf(Host& host, Thread& thread, const Event& event) {
   return *object;
 }
 
+// A runtime that tells what is awaited gives each thread a word of its own. When the thread ends,
+// the word goes to a new one.
+void NoteSleeper(Host& host, Futex& futex, const Thread& thread, const Event& wait) {
+  if (futex.sleeper != thread.id) {
+    const Thread* former = host.threads.Find(std::exchange(futex.sleeper, thread.id));
+    futex.shared |= former != nullptr && !former->ended;
+  }
+  if (AwaitedOf(wait) != Awaited::kUnknown) futex.shared = false;
+}
+
 // The whole of a call that waits for a lock is part of the wait, even if it never slept. Only a
 // long wait for a CPU is left as that.
 void CountCallAsWait(Thread& thread, Nanos time) {
@@ -518,7 +528,7 @@ const Thread* DeadlockedBy(Host& host, const Thread& waiter) {
 Futex& EnterFutexWait(Host& host, Thread& thread, const Event& event) {
   Object& object = FutexOf(host, thread, event);
   Futex& futex = object.futex;
-  if (futex.sleeper != thread.id) futex.shared |= std::exchange(futex.sleeper, thread.id) != 0;
+  NoteSleeper(host, futex, thread, event);
   const bool bitset = event.flags & kFutexBitset;
   // Memory that held a condition variable may come to hold a mutex.
   futex.counter =

@@ -20,6 +20,19 @@ void Remember(std::vector<T>& latest, const T& one) {
 
 bool Overlap(FileRange a, FileRange b) { return a.first <= b.last && b.first <= a.last; }
 
+// A flock counts as a lock on the first byte.
+bool IsAll(FileRange bytes) {
+  return bytes.first == 0 && (bytes.last == 0 || bytes.last == UINT32_MAX);
+}
+
+// It is unknown while several may have parts or shares of the file.
+void NoteOwner(Object& file, Nanos time, const Activity& owner) {
+  Timeline& owners = file.futex.holders;
+  if (owner.state != State::kUnknown ||
+      (!owners.empty() && owners.back().activity.state != State::kUnknown))
+    owners.Append(time, owner);
+}
+
 Id LastToTake(const FileLocks& locks, const FileTry& refused) {
   for (const FileTry& held : locks.held | std::views::reverse) {
     if (held.file == refused.file && Overlap(held.bytes, refused.bytes) &&
@@ -59,7 +72,10 @@ void ExitFileLock(Host& host, Thread& thread, Object& file, const Event& exit) {
     });
   }
   if (exit.op == Op::kFileUnlock) {
-    if (exit.value == 0 && file.futex.acquirer == thread.id) file.futex.acquirer = 0;
+    if (exit.value == 0 && file.futex.acquirer == thread.id) {
+      file.futex.acquirer = 0;
+      NoteOwner(file, host.now, IsAll(now.bytes) ? Activity{.state = State::kWoken} : Activity{});
+    }
     return;
   }
   const bool refused = exit.value == -EAGAIN || exit.value == -EACCES;
@@ -74,6 +90,9 @@ void ExitFileLock(Host& host, Thread& thread, Object& file, const Event& exit) {
     Remember(locks.refused, now);
   } else if (exit.value == 0) {
     file.futex.acquirer = thread.id;
+    const bool sole = IsAll(now.bytes) && !now.bytes.shared;
+    NoteOwner(file, host.now,
+              sole ? Activity{.other = thread.id, .state = State::kRunning} : Activity{});
     Remember(locks.held, now);
   }
 }

@@ -61,6 +61,7 @@ struct ThreadSched {
 };
 
 struct Futex {
+  // A file has in `holders` only who had all of it to itself, or State::kWoken while it was free.
   Timeline holders;  // While it had waiters: who held it, as `other`, and what that thread did.
   Timeline long_holders;  // The same, with the short holds left unknown.
   Nanos released = 0;
