@@ -178,7 +178,7 @@ bool Catalog::NoteWait(Id futex, uint32_t caller) {
 void Catalog::DescribeCaller(Id futex, uint32_t caller, std::string text) {
   const auto found = lock_names_.find(futex);
   if (found == lock_names_.end()) return;
-  LockName& name = found->second.value;
+  LockNamer& name = found->second.value;
   name.Describe(caller, std::move(text));
   Label(futex, name.text());
 }

@@ -10,7 +10,7 @@
 #include "trace/collector/bpf/records.h"
 #include "trace/collector/firewalls.h"
 #include "trace/collector/gate.h"
-#include "trace/collector/lock_name.h"
+#include "trace/collector/lock_namer.h"
 #include "trace/collector/object_names.h"
 #include "trace/collector/thread_names.h"
 #include "trace/collector/tiers.h"
@@ -47,7 +47,7 @@ class Catalog {
   void Hold(Id object, int change);
   uint32_t epoch() const { return epoch_; }
   void Label(Id object, std::string label);
-  // These two label a futex as LockName says.
+  // These two label a futex as LockNamer says.
   bool NoteWait(Id futex, uint32_t caller);
   void DescribeCaller(Id futex, uint32_t caller, std::string text);
 
@@ -122,7 +122,7 @@ class Catalog {
   // By thread_record::program_file: its name in the last process that had it open.
   absl::flat_hash_map<uint64_t, Note<std::string>> programs_;
   absl::flat_hash_map<Id, Note<std::string>> labels_;
-  absl::flat_hash_map<Id, Note<LockName>> lock_names_;
+  absl::flat_hash_map<Id, Note<LockNamer>> lock_names_;
   absl::flat_hash_map<Id, Note<Cgroups>> cgroups_;
   UnitNames unit_names_;
   // From a process and a tid in its own PID namespace, to that in ours.

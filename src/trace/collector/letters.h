@@ -19,9 +19,9 @@ inline std::pair<Descriptor, Descriptor> MakeLine() {
 
 // A message with room for one descriptor.
 template <typename Body>
-struct Letter {
-  explicit Letter(Body& body) : span{&body, sizeof body} {}
-  Letter(const Letter&) = delete;
+struct Envelope {
+  explicit Envelope(Body& body) : span{&body, sizeof body} {}
+  Envelope(const Envelope&) = delete;
 
   iovec span;
   alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
@@ -33,7 +33,7 @@ struct Letter {
 
 template <typename Body>
 bool SendLetter(int line, Body body, int file) {
-  Letter letter(body);
+  Envelope letter(body);
   cmsghdr* rights = CMSG_FIRSTHDR(&letter.head);
   rights->cmsg_len = CMSG_LEN(sizeof file);
   rights->cmsg_level = SOL_SOCKET;
@@ -45,7 +45,7 @@ bool SendLetter(int line, Body body, int file) {
 
 template <typename Body>
 bool ReceiveLetter(int line, Body& body, int& file) {
-  Letter letter(body);
+  Envelope letter(body);
   if (TEMP_FAILURE_RETRY(recvmsg(line, &letter.head, MSG_CMSG_CLOEXEC)) != sizeof body)
     return false;
   if (const cmsghdr* rights = CMSG_FIRSTHDR(&letter.head))

@@ -1,17 +1,17 @@
-#include "trace/collector/lock_name.h"
+#include "trace/collector/lock_namer.h"
 
 #include <gtest/gtest.h>
 
 namespace stitch {
 namespace {
 
-std::string AfterWait(LockName& name, uint32_t caller, uint32_t epoch) {
+std::string AfterWait(LockNamer& name, uint32_t caller, uint32_t epoch) {
   if (name.NoteWait(caller, epoch)) name.Describe(caller, "in f" + std::to_string(caller));
   return name.text();
 }
 
-TEST(LockName, IsNeverThatOfAFreedLockOnceANewCallerWaits) {
-  LockName name;
+TEST(LockNamer, IsNeverThatOfAFreedLockOnceANewCallerWaits) {
+  LockNamer name;
   EXPECT_EQ(AfterWait(name, 1, 0), "in f1");
   EXPECT_TRUE(name.NoteWait(2, 0));
   EXPECT_EQ(name.text(), "");
@@ -19,8 +19,8 @@ TEST(LockName, IsNeverThatOfAFreedLockOnceANewCallerWaits) {
   EXPECT_EQ(name.text(), "in f2");
 }
 
-TEST(LockName, FollowsAnyOrderOfLocksWithinTwoEpochs) {
-  LockName name;
+TEST(LockNamer, FollowsAnyOrderOfLocksWithinTwoEpochs) {
+  LockNamer name;
   for (uint32_t life = 0; life < 200; ++life) {
     const uint32_t caller = life * life % 23 + 1;
     AfterWait(name, caller, 2 * life);
@@ -28,8 +28,8 @@ TEST(LockName, FollowsAnyOrderOfLocksWithinTwoEpochs) {
   }
 }
 
-TEST(LockName, IsSteadyWithManyCallers) {
-  LockName name;
+TEST(LockNamer, IsSteadyWithManyCallers) {
+  LockNamer name;
   for (uint32_t epoch = 0; epoch < 9; ++epoch) {
     for (uint32_t caller = 1; caller < 20; ++caller) {
       const std::string text = AfterWait(name, caller, epoch);
@@ -38,8 +38,8 @@ TEST(LockName, IsSteadyWithManyCallers) {
   }
 }
 
-TEST(LockName, OfAVariableHoldsForNewCallers) {
-  LockName name;
+TEST(LockNamer, OfAVariableHoldsForNewCallers) {
+  LockNamer name;
   name.NoteWait(1, 0);
   name.Describe(1, "ledger_mutex");
   name.NoteWait(2, 0);

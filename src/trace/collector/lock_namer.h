@@ -9,7 +9,7 @@ namespace stitch {
 // The name of the lock at one address: its variable, or "in" and a function that waits for it.
 // Nothing tells when a lock is freed and another takes its place, but for the new callers. So a
 // function names it only for as long as it goes on waiting.
-class LockName {
+class LockNamer {
  public:
   // `caller` stands for a place in the code. Returns whether that still needs a description.
   bool NoteWait(uint32_t caller, uint32_t epoch);
