@@ -153,6 +153,7 @@ Uprobes::Uprobes(Prober& prober, const bpf_program* program, uint32_t task, cons
   }
   if (lease != nullptr) {
     std::vector<int> links;
+    links.reserve(links_.held.size());
     for (const Descriptor& link : links_.held) links.push_back(link.get());
     Descriptor handle =
         links_.permit.keeper->Keep(links, std::array{lease->get(), links_.permit.mark->get()});
