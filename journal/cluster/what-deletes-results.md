@@ -6,9 +6,10 @@ Deleting cannot be undone, so each path was listed and held to the strongest evi
 |---|---|
 | A floor rises by age | That much of the node's own running time ([why](../bugs/cluster/fast-clock-deletes-results.md)) |
 | By space | New results, a drain, or ten minutes after a member was given up. Never the copies of a member that is away ([why](../bugs/cluster/repair-pushes-out-history.md)) |
-| For a small file system | Two minutes of readings, also after a start ([why](../bugs/cluster/restart-on-tight-disk.md)) |
+| For a small file system | Too few other stitchers with room, and two minutes of readings, also after a start ([why](../bugs/cluster/restart-on-tight-disk.md)) |
 | For results that are not sealed | Their bytes on the disk. They take the place that they will have once final |
-| For the logs | A live host that holds up the seal ([why](../bugs/cluster/logs-take-graphs.md)) |
+| For a write that frees space | 6 s of refusals, with retired logs and pending results already gone ([why](one-disk-account.md)) |
+| Graphs, so that summaries can be thinned | Summaries near the end of their room ([why](../bugs/cluster/deleted-not-thinned.md)) |
 | Past 5,000,000 eras | The catalog would not fit into one reply of etcd. Four weeks have fewer windows ([why](../bugs/cluster/restarts-expire-history.md)) |
 | A file of final results goes | A seal of this cluster with a floor past it |
 | A failed attempt's file, or a residue | A seal with its number, which does not list it |
@@ -22,4 +23,4 @@ All releases have the same shares of `--disk` for final results, so an upgrade d
 
 ## What was left
 
-The loan for a late host stays. Without it the host is given up sooner, and final results are wrong for good, which is worse than losing the oldest graphs early.
+Nothing is deleted for the logs, the heap's overflow or files that cannot be removed. Results that wait for the seal do take the place of the oldest graphs, as they would once final.

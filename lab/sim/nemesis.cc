@@ -284,8 +284,10 @@ void Nemesis::FailDisk() {
   victim.disk_harmed = true;
   Log("makes the disk of {} fail", victim.machine.address());
   victim.machine.disk().faults.error = world_.Chance(0.5) ? 0.05 : 0.5;
+  victim.machine.disk().faults.locked = rig_.options().seed % 3 == 1;
   UndoLater([this, &victim] {
     victim.machine.disk().faults.error = 0;
+    victim.machine.disk().faults.locked = false;
     RestartLater(victim);
   });
 }

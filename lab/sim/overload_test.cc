@@ -55,15 +55,22 @@ TEST(Overload, CollectorsAreSlowedWhichShowsAndTheClusterRecoversByItself) {
   EXPECT_EQ(verdict.violation, "") << verdict.log;
 }
 
-// Returns the most that any logs held by the time that other hosts were slowed for a late one.
-uint64_t FillLogs(NodeOptions node) {
+struct Filled {
+  uint64_t logs = 0;  // The most that any held.
+  Window graphs_from = 0;
+};
+
+// Holds a host back from 100 s on, until others have been slowed for it, or just waits
+// `for_as_long`.
+Filled FillLogs(NodeOptions node, Nanos& for_as_long) {
   node.silence_limit = node.pressed_silence_limit = 900 * kSecond;
   const Rig::Options options{.duration = 200 * kSecond, .node = node};
-  uint64_t most = 0;
+  Filled filled;
   const Verdict verdict = RunTrial(options, [&](Rig& rig, Checker& checker) {
     checker.retention = true;
     checker.Watch(100 * kSecond);
-    rig.hosts[0].lag = 1000 * kSecond;
+    const Nanos began = rig.now();
+    if (for_as_long == 0) rig.hosts[0].lag = 1000 * kSecond;
     const auto log_bytes = [&](Rig::Server& server) {
       uint64_t bytes = 0;
       for (const Disk::Entry& file : server.machine.disk().List()) {
@@ -71,25 +78,31 @@ uint64_t FillLogs(NodeOptions node) {
       }
       return bytes;
     };
-    while (SlowedHosts(rig) == 0 && rig.now() < rig.workload.end) {
+    const Nanos end = for_as_long == 0 ? rig.workload.end : began + for_as_long;
+    while (SlowedHosts(rig) == 0 && rig.now() < end) {
       checker.Watch(kSecond);
-      for (Rig::Server& server : rig.servers) most = std::max(most, log_bytes(server));
+      for (Rig::Server& server : rig.servers)
+        filled.logs = std::max(filled.logs, log_bytes(server));
     }
-    const Extent extent = rig.Reader(rig.servers[0]).GetExtent();
-    EXPECT_GE(extent.graphs_from, extent.final_before) << "final graphs are left";
+    for_as_long = rig.now() - began;
+    filled.graphs_from = rig.Reader(rig.servers[0]).GetExtent().graphs_from;
     rig.hosts[0].lag = 0;
     checker.Conclude();
   });
   EXPECT_EQ(verdict.violation, "") << verdict.log;
-  return most;
+  return filled;
 }
 
-// The logs' own share fills at a quarter. Summaries never give way, so how much more the logs get
-// depends on how large those are.
-TEST(Overload, WhileAHostIsLateOldGraphsMakeRoomForTheLogs) {
+// The logs' own share fills at a quarter.
+TEST(Overload, WhileAHostIsLateTheLogsBorrowFreeRoomAndTakeNoneFromGraphs) {
   constexpr uint64_t kDisk = 1 << 20;
-  EXPECT_GT(FillLogs({.disk = kDisk}), kDisk / 3);
-  EXPECT_GT(FillLogs({.disk = kDisk, .keep_summaries = 30 * kSecond}), kDisk / 3);
+  Nanos wait = 0;
+  const Window late = FillLogs({.disk = kDisk}, wait).graphs_from;
+  EXPECT_LE(late, FillLogs({.disk = kDisk}, wait).graphs_from);
+  wait = 0;
+  EXPECT_GT(
+      FillLogs({.disk = kDisk, .keep_graphs = kSecond, .keep_summaries = 30 * kSecond}, wait).logs,
+      kDisk / 3);
 }
 
 }  // namespace

@@ -115,6 +115,42 @@ TEST(Retention, LogsThatWaitForEtcdTakeNoRoomFromGraphs) {
   EXPECT_EQ(graphs_from(15 * kSecond), graphs_from(0));
 }
 
+// The disks have room for all results, and a good part of them is in use. `fault` is called with
+// whether it begins or ends.
+void ExpectAllResultsToOutlast(const std::function<void(Rig&, uint64_t& overflow, bool)>& fault) {
+  uint64_t overflow = 0;
+  const Rig::Options options{
+      .duration = 110 * kSecond,
+      .node = {
+          .disk = 2600 << 10, .partition_bytes = 1, .overflow_bytes = [&] { return overflow; }}};
+  const Verdict verdict = RunTrial(options, [&](Rig& rig, Checker& checker) {
+    checker.Watch(55 * kSecond);
+    fault(rig, overflow, true);
+    checker.Watch(45 * kSecond);
+    fault(rig, overflow, false);
+    checker.Conclude();
+    EXPECT_EQ(FloorsOf(rig).second, FloorsOf(rig).first) << "graphs have expired";
+    rig.world.RunFor(80 * kSecond);
+    for (const auto status = rig.servers[0].node().Status(); const auto& node : status.nodes()) {
+      EXPECT_FALSE(node.disk_full());
+      sim::FakeDisk& disk = rig.world.Find(node.address())->disk();
+      EXPECT_NEAR(node.usage().disk_bytes(), disk.UsedBytes(), Disk::kBlockBytes);
+    }
+  });
+  EXPECT_EQ(verdict.violation, "") << verdict.log;
+}
+
+TEST(Retention, AFolderThatRefusesChangesForAWhileCostsNoResultAndNoRoom) {
+  ExpectAllResultsToOutlast([](Rig& rig, uint64_t&, bool on) {
+    rig.servers[1].disk_harmed = true;
+    rig.servers[1].machine.disk().faults.locked = on;
+  });
+}
+
+TEST(Retention, AHeapThatOverflowsCostsNoResult) {
+  ExpectAllResultsToOutlast([](Rig&, uint64_t& overflow, bool on) { overflow = on ? 3 << 20 : 0; });
+}
+
 TEST(Retention, CopiesForAStitcherThatWasAwayGoWhenItIsBack) {
   ExpectNoLoss({.duration = 5 * kSecond}, [](Rig& rig, Checker&) {
     const uint64_t before = ResultBytes(rig);

@@ -33,6 +33,7 @@ std::vector<Disk::Entry> FakeDisk::List() {
 
 void FakeDisk::Append(const std::string& name, const std::vector<Bytes>& parts) {
   BeforeWrite();
+  if (!folder_.contains(name)) RequireUnlocked(name);
   if (folder_.try_emplace(name, std::make_shared<File>()).second) history_.push_back(folder_);
   std::string bytes;
   for (const Bytes& part : parts) bytes += part.view();
@@ -74,12 +75,14 @@ void FakeDisk::Uncache(const std::string& name) {
 void FakeDisk::Rename(const std::string& from, const std::string& to) {
   BeforeWrite();
   Find(from);
+  RequireUnlocked(from);
   folder_[to] = folder_.extract(from).mapped();
   history_.push_back(folder_);
 }
 
 void FakeDisk::Remove(const std::string& name) {
   BeforeWrite();
+  if (folder_.contains(name)) RequireUnlocked(name);
   if (folder_.erase(name) > 0) history_.push_back(folder_);
 }
 
@@ -124,6 +127,10 @@ FakeDisk::File& FakeDisk::Find(const std::string& name) {
 void FakeDisk::BeforeWrite() {
   // The hook may replace itself.
   if (const Task hook = faults.before_write) hook();
+}
+
+void FakeDisk::RequireUnlocked(const std::string& name) const {
+  if (faults.locked) throw Error("{}: Input/output error", name);
 }
 
 void FakeDisk::Tear(File& file) {

@@ -16,6 +16,7 @@ class FakeDisk : public Disk {
   struct Faults {
     uint64_t capacity = uint64_t{1} << 40;  // An append past it writes a part and throws.
     double error = 0;                       // The chance that a read, append or sync throws.
+    bool locked = false;                    // No file can be made, renamed or removed.
     // A planted bug: Sync does nothing for the files whose names it accepts.
     std::function<bool(const std::string& name)> skips_sync;
     // Called before each call that changes anything.
@@ -61,6 +62,7 @@ class FakeDisk : public Disk {
 
   File& Find(const std::string& name);
   void BeforeWrite();
+  void RequireUnlocked(const std::string& name) const;
   void Tear(File& file);
 
   Scheduler* scheduler_;

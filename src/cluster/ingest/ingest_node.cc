@@ -21,9 +21,10 @@ constexpr Nanos kReportPoll = 20 * kMillisecond;
 
 }  // namespace
 
-IngestNode::IngestNode(Loop& loop, Disk& disk, Network& network, MetaStore& meta, Budget& budget,
-                       const NodeOptions& options, Task ready)
+IngestNode::IngestNode(Loop& loop, LimitedDisk& disk, Network& network, MetaStore& meta,
+                       Budget& budget, const NodeOptions& options, Task ready)
     : loop_(loop),
+      disk_(disk),
       network_(network),
       budget_(budget),
       options_(options),
@@ -223,7 +224,7 @@ void IngestNode::Describe(pb::Beat& beat) const {
   usage.set_memory_bytes(budget_.memory_used());
   usage.set_memory_limit(budget_.memory_limit());
   usage.set_overflow_bytes(options_.overflow_bytes());
-  usage.set_disk_bytes(budget_.disk_used() + usage.overflow_bytes());
+  usage.set_disk_bytes(disk_.used());
   usage.set_disk_limit(budget_.disk_limit());
 }
 

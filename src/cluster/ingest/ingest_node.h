@@ -18,7 +18,7 @@ namespace stitch {
 class IngestNode : public ClusterView {
  public:
   // `ready` is called once the view is valid.
-  IngestNode(Loop& loop, Disk& disk, Network& network, MetaStore& meta, Budget& budget,
+  IngestNode(Loop& loop, LimitedDisk& disk, Network& network, MetaStore& meta, Budget& budget,
              const NodeOptions& options, Task ready);
 
   bool ready() const { return ready_ && !control_.stopped(); }
@@ -90,6 +90,7 @@ class IngestNode : public ClusterView {
   void RuleOutLostSeal(Task done);
 
   Loop& loop_;
+  const LimitedDisk& disk_;
   Network& network_;
   Budget& budget_;
   const NodeOptions& options_;

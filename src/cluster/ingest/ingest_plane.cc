@@ -14,8 +14,8 @@ constexpr Nanos kRelayTimeout = 3 * kSecond;
 
 }  // namespace
 
-IngestPlane::IngestPlane(Loop& loop, Disk& disk, Network& network, Control& control, Peers& peers,
-                         Budget& budget, const NodeOptions& options, Task on_progress)
+IngestPlane::IngestPlane(Loop& loop, LimitedDisk& disk, Network& network, Control& control,
+                         Peers& peers, Budget& budget, const NodeOptions& options, Task on_progress)
     : on_progress_(std::move(on_progress)),
       storage_(loop, disk, control, budget, options.raw_retention),
       flow_(control, peers, storage_, budget),

@@ -15,7 +15,7 @@ namespace stitch {
 class IngestPlane {
  public:
   // `on_progress` is called when a slicer here has completed a window.
-  IngestPlane(Loop& loop, Disk& disk, Network& network, Control& control, Peers& peers,
+  IngestPlane(Loop& loop, LimitedDisk& disk, Network& network, Control& control, Peers& peers,
               Budget& budget, const NodeOptions& options, Task on_progress);
 
   // Blocks while it reads the logs. It must come first, and nothing else may run meanwhile.

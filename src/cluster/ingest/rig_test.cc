@@ -41,13 +41,15 @@ struct Rig::Program {
   Program(sim::Process& process, NodeOptions node_options)
       : options(std::move(node_options)),
         budget(options.memory, options.disk),
+        disk(process.disk(), options.disk, options.overflow_bytes),
         network(process, [this] { return ingest.cluster(); }),
-        ingest(process, process.disk(), network, process, budget, options, [] {}) {
+        ingest(process, disk, network, process, budget, options, [] {}) {
     network.Introduce([this] { return AddressesOf(ingest.state()); });
   }
 
   NodeOptions options;
   Budget budget;
+  LimitedDisk disk;
   ClusterNetwork network;
   IngestNode ingest;
 };

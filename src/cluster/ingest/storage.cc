@@ -27,7 +27,8 @@ uint64_t SegmentBytes(const Budget& budget) {
 
 }  // namespace
 
-Storage::Storage(Loop& loop, Disk& disk, Control& control, Budget& budget, Nanos raw_retention)
+Storage::Storage(Loop& loop, LimitedDisk& disk, Control& control, Budget& budget,
+                 Nanos raw_retention)
     : batches(loop, disk, "batches", SegmentBytes(budget), RecordLog::Reads::kSeldom),
       windows(loop, disk, "windows", SegmentBytes(budget) / 2),
       checkpoints(loop, disk, "checkpoints", SegmentBytes(budget) / 2),
@@ -110,16 +111,25 @@ uint64_t Storage::reserve() const {
 }
 
 pb::DiskLevel Storage::level() const {
-  if (loop_.Steady() < failing_until_ || batches.write_time() > kHungAfter) return pb::DISK_FAILING;
+  if (loop_.Steady() < failing_until_ || batches.write_time() > kHungAfter || budget_.cramped())
+    return pb::DISK_FAILING;
   const uint64_t needed = live_bytes() - std::min(live_bytes(), budget_.disk_lent());
   const uint64_t limit = budget_.limit(Budget::kLogDisk);
-  if (needed > limit / 5 * 4 || free_bytes_ < reserve() / 2) return pb::DISK_EXHAUSTED;
-  if (needed > limit / 5 * 3 || free_bytes_ < reserve()) return pb::DISK_RESERVE;
+  if (needed > limit / 5 * 4 || free_bytes_ < reserve() / 2 || disk_.Exhausted())
+    return pb::DISK_EXHAUSTED;
+  if (needed > limit / 5 * 3 || free_bytes_ < reserve() || disk_.Spare() < 0)
+    return pb::DISK_RESERVE;
   return pb::DISK_OK;
 }
 
 void Storage::Sweep() {
-  const uint64_t room = free_bytes_ < 2 * reserve() ? 0 : budget_.limit(Budget::kLogDisk) / 2;
+  // What is kept only for audits goes well before anything else must wait.
+  const int64_t allowed = static_cast<int64_t>(windows.bytes() + checkpoints.bytes() +
+                                               batches.bytes() + spare_bytes() - disk_.reserve()) +
+                          disk_.Spare();
+  const uint64_t room = free_bytes_ < 2 * reserve()
+                            ? 0
+                            : std::clamp<int64_t>(allowed, 0, budget_.limit(Budget::kLogDisk) / 2);
   windows.Sweep(0, 0);
   const uint64_t left = room - std::min(room, windows.bytes() + batches.live_bytes());
   // A checkpoint is retired before the batches that follow it, and they are useless without it.
@@ -143,7 +153,7 @@ void Storage::Tick() {
     }
   }
   Sweep();
-  // Asked for well before the reserve begins, since deleting graphs takes a seal.
+  // Asked for well before the reserve begins, since the results answer only now and then.
   budget_.set_disk_wanted(live_bytes() -
                           std::min(live_bytes(), budget_.limit(Budget::kLogDisk) / 5 * 2));
 

@@ -12,6 +12,7 @@
 #include "cluster/control/control.h"
 #include "cluster/ingest/replication.pb.h"
 #include "cluster/store/budget.h"
+#include "cluster/store/limited_disk.h"
 #include "cluster/store/record_log.h"
 #include "trace/event/batch.h"
 
@@ -40,7 +41,7 @@ inline constexpr int64_t kTenureNote = -1;
 
 class Storage {
  public:
-  Storage(Loop& loop, Disk& disk, Control& control, Budget& budget, Nanos raw_retention);
+  Storage(Loop& loop, LimitedDisk& disk, Control& control, Budget& budget, Nanos raw_retention);
 
   // Blocks, and must come first. The result is by RecordOwner.
   std::map<uint64_t, Remains> Recover(NodeId self);
@@ -77,7 +78,7 @@ class Storage {
   uint64_t reserve() const;
 
   Loop& loop_;
-  Disk& disk_;
+  LimitedDisk& disk_;
   Control& control_;
   Budget& budget_;
   const Nanos raw_retention_;

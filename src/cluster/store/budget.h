@@ -32,12 +32,16 @@ class Budget {
   void Set(Account account, uint64_t bytes) { used_[account] = bytes; }
   void Add(Account account, int64_t bytes) { used_[account] += bytes; }
 
-  // While windows stay open the logs may want more than their share. The results then make room by
-  // dropping their oldest graphs, and lend it as it comes free.
+  // While windows stay open the logs may want more than their share. The results lend them what
+  // they do not use.
   uint64_t disk_wanted() const { return disk_wanted_; }
   void set_disk_wanted(uint64_t bytes) { disk_wanted_ = bytes; }
   uint64_t disk_lent() const { return disk_lent_; }
   void set_disk_lent(uint64_t bytes) { disk_lent_ = bytes; }
+
+  // Other programs have long left the file system next to no room, so work should go elsewhere.
+  bool cramped() const { return cramped_; }
+  void set_cramped(bool cramped) { cramped_ = cramped; }
 
   // Whether the process as a whole is near its limit, so that all who can give memory up should.
   bool tight() const { return tight_; }
@@ -50,7 +54,6 @@ class Budget {
   uint64_t memory_limit() const { return memory_; }
   uint64_t disk_limit() const { return disk_; }
   uint64_t memory_used() const { return std::reduce(used_.begin(), used_.begin() + kLogDisk); }
-  uint64_t disk_used() const { return std::reduce(used_.begin() + kLogDisk, used_.end()); }
 
  private:
   using Amounts = std::array<uint64_t, kResultDisk + 1>;
@@ -61,6 +64,7 @@ class Budget {
   Amounts used_{};
   uint64_t disk_wanted_ = 0;
   uint64_t disk_lent_ = 0;
+  bool cramped_ = false;
   bool tight_ = false;
   bool taking_turns_ = false;
 };

@@ -1,10 +1,18 @@
 #include "cluster/store/limited_disk.h"
 
+#include <algorithm>
 #include <utility>
 
-#include "base/core/error.h"
-
 namespace stitch {
+namespace {
+
+// A checkpoint, a residue and a step cannot be divided.
+constexpr uint64_t kReservedWrites = 3;
+
+// Its writer removes it before each use.
+bool IsDraft(const std::string& name) { return name.ends_with(".new"); }
+
+}  // namespace
 
 std::vector<Disk::Entry> LimitedDisk::List() {
   std::vector<Entry> files = disk_.List();
@@ -32,10 +40,47 @@ void LimitedDisk::Rename(const std::string& from, const std::string& to) {
   used_ += sizes_[to] = Forget(from);
 }
 
-void LimitedDisk::Remove(const std::string& name) {
+void LimitedDisk::Remove(const std::string& name) try {
   disk_.Remove(name);
   const std::lock_guard lock(mutex_);
   Forget(name);
+} catch (const Error&) {
+  const std::lock_guard lock(mutex_);
+  if (!IsDraft(name)) unremoved_.insert(name);
+  throw;
+}
+
+void LimitedDisk::RetryRemoves() {
+  std::unique_lock lock(mutex_);
+  const std::set<std::string> names = unremoved_;
+  lock.unlock();
+  for (const std::string& name : names) {
+    try {
+      Remove(name);
+    } catch (const Error&) {
+      continue;
+    }
+  }
+}
+
+uint64_t LimitedDisk::used() const {
+  const std::lock_guard lock(mutex_);
+  return used_ + overflow_();
+}
+
+uint64_t LimitedDisk::reserve() const {
+  const std::lock_guard lock(mutex_);
+  return Reserve();
+}
+
+int64_t LimitedDisk::Spare() const {
+  const std::lock_guard lock(mutex_);
+  return Room() - static_cast<int64_t>(Reserve() + overflow_());
+}
+
+bool LimitedDisk::Exhausted() const {
+  const std::lock_guard lock(mutex_);
+  return std::cmp_less(Room(), Reserve() / 2);
 }
 
 uint64_t LimitedDisk::TakeShortfall() {
@@ -53,24 +98,43 @@ void LimitedDisk::Charge(const std::string& name, const std::vector<Bytes>& part
   uint64_t bytes = 0;
   for (const Bytes& part : parts) bytes += part.size();
   // The last block is for the drafts of small files, without which a node could not start.
-  const bool small_draft = name.ends_with(".new") && bytes < kBlockBytes / 4;
+  const bool small_draft = IsDraft(name) && bytes < kBlockBytes / 4;
   const std::lock_guard lock(mutex_);
   if (used_ <= limit_ / 4 * 3) overdraft_.reset();
-  // The heap's overflow shrinks only as windows are sealed, so it must leave room for that.
-  const uint64_t most = limit_ + overdraft_.value_or(0) - std::min(unnamed_(), limit_ / 3);
-  if (const uint64_t needed = used_ + bytes + kBlockBytes; needed > most && !small_draft) {
-    shortfall_ = std::max(shortfall_, needed - most);
-    throw Error("cannot write {}: No space left within --disk", name);
+  largest_ = std::max(largest_, bytes);
+  if (std::cmp_greater(bytes, Room()) && !small_draft) {
+    const uint64_t lacking = bytes - Room();
+    uint64_t unremoved = 0;
+    for (const std::string& file : unremoved_) unremoved += sizes_[file];
+    if (unremoved >= lacking)
+      throw Error("cannot write {}: files that cannot be removed fill --disk", name);
+    shortfall_ = std::max(shortfall_, lacking - unremoved);
+    throw DiskFull("cannot write {}: No space left within --disk", name);
   }
+  unremoved_.erase(name);
   sizes_[name] += bytes;
   used_ += bytes;
+  written_ += bytes;
+  if (written_ < limit_) return;
+  largest_before_ = std::exchange(largest_, 0);
+  written_ = 0;
 }
 
 uint64_t LimitedDisk::Forget(const std::string& name) {
+  unremoved_.erase(name);
   const auto file = sizes_.extract(name);
   const uint64_t size = file ? file.mapped() : 0;
   used_ -= size;
   return size;
+}
+
+int64_t LimitedDisk::Room() const {
+  return static_cast<int64_t>(limit_ + overdraft_.value_or(0) - used_ - kBlockBytes);
+}
+
+uint64_t LimitedDisk::Reserve() const {
+  const uint64_t least = std::min<uint64_t>(limit_ / 10, 256 << 20);
+  return std::clamp(kReservedWrites * std::max(largest_, largest_before_), least, limit_ / 4);
 }
 
 }  // namespace stitch

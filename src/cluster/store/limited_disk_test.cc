@@ -8,21 +8,54 @@
 namespace stitch {
 namespace {
 
-TEST(LimitedDisk, CountsTheHeapsOverflowUpToAThirdOfItsLimit) {
-  sim::World world(1);
-  sim::FakeDisk folder(world);
-  uint64_t overflow = 0;
-  LimitedDisk disk(folder, 900'000, [&] { return overflow; });
-  disk.List();
-  const auto write = [&](size_t bytes) { disk.Append("file", {Bytes(std::string(bytes, 'x'))}); };
-  overflow = 900'000;
-  write(550'000);
-  EXPECT_THROW(write(100'000), Error);
-  overflow = 200'000;
-  write(100'000);
-  EXPECT_THROW(write(100'000), Error);
-  overflow = 0;
-  write(200'000);
+class LimitedDiskTest : public ::testing::Test {
+ protected:
+  LimitedDiskTest() { disk_.List(); }
+
+  void Write(const std::string& name, size_t kilobytes) {
+    while (kilobytes-- > 0) disk_.Append(name, {Bytes(std::string(1000, 'x'))});
+  }
+
+  sim::World world_{1};
+  sim::FakeDisk folder_{world_};
+  uint64_t overflow_ = 0;
+  LimitedDisk disk_{folder_, 900'000 + Disk::kBlockBytes, [this] { return overflow_; }};
+};
+
+TEST_F(LimitedDiskTest, TheHeapsOverflowTakesAllRoomButTheReserve) {
+  Write("file", 300);
+  const int64_t spare = disk_.Spare();
+  EXPECT_EQ(spare, 600'000 - disk_.reserve());
+  overflow_ = 700'000;
+  EXPECT_EQ(disk_.Spare(), spare - 700'000);
+  EXPECT_EQ(disk_.used(), 1'000'000);
+  Write("checkpoint", 50);
+  EXPECT_FALSE(disk_.Exhausted());
+  EXPECT_EQ(disk_.TakeShortfall(), 0);
+}
+
+TEST_F(LimitedDiskTest, TheReserveHoldsAFewOfTheLargestWrites) {
+  disk_.Append("residue", {Bytes(std::string(70'000, 'x'))});
+  EXPECT_EQ(disk_.reserve(), 210'000);
+  Write("file", 730);
+  EXPECT_TRUE(disk_.Exhausted());
+  Write("file", 100);
+  EXPECT_THROW(Write("file", 1), DiskFull);
+  EXPECT_EQ(disk_.TakeShortfall(), 1000);
+}
+
+TEST_F(LimitedDiskTest, AFileThatCouldNotBeRemovedIsNoShortageAndGoesLater) {
+  Write("old", 500);
+  Write("new", 400);
+  folder_.faults.locked = true;
+  EXPECT_THROW(disk_.Remove("old"), Error);
+  disk_.RetryRemoves();
+  EXPECT_THROW(Write("new", 1), Error);
+  EXPECT_EQ(disk_.TakeShortfall(), 0);
+  folder_.faults.locked = false;
+  disk_.RetryRemoves();
+  EXPECT_EQ(disk_.used(), 400'000);
+  EXPECT_EQ(folder_.UsedBytes(), 400'000);
 }
 
 }  // namespace

@@ -11,6 +11,7 @@
 #include "base/core/hash.h"
 #include "base/core/log.h"
 #include "base/runtime/unreadable.h"
+#include "cluster/store/limited_disk.h"
 
 namespace stitch {
 namespace {
@@ -97,8 +98,9 @@ struct RecordLog::Group {
   std::shared_ptr<const LogSegment> segment;
   std::vector<Waiting> records;
   std::optional<std::string> error;
+  bool refused = false;
 
-  void Write(Disk& disk, Reads reads) const {
+  void Write(Disk& disk, Reads reads) try {
     std::vector<Bytes> parts;
     for (const Waiting& record : records) {
       parts.emplace_back(
@@ -109,6 +111,9 @@ struct RecordLog::Group {
                             : disk.Append(LiveName(*segment), parts);
     disk.Sync(LiveName(*segment));
     if (records.front().offset == 0) disk.SyncFolder();
+  } catch (const Error& thrown) {
+    error = thrown.what();
+    refused = dynamic_cast<const DiskFull*>(&thrown) != nullptr;
   }
 };
 
@@ -211,8 +216,7 @@ void RecordLog::Commit() {
   }
   Pad(*group, file);
   loop_.Offload(
-      Loop::Pool::kDisk,
-      [this, group] { group->error = Try([&] { group->Write(disk_, reads_); }); },
+      Loop::Pool::kDisk, [this, group] { group->Write(disk_, reads_); },
       [this, group] { Committed(*group); });
 }
 
@@ -233,10 +237,11 @@ void RecordLog::Committed(Group& group) {
     // without them. So this file is never written again, and the gap in the numbers marks it.
     open_ = false;
     ++next_number_;
-    ++errors_;
-    if (!failing_since_) {
+    if (!failing_since_ && (!group.refused || refusals_.Due(loop_.Steady())))
       Log("cannot write the log: {}", *group.error);
-      failing_since_ = loop_.Steady();
+    if (!group.refused) {
+      ++errors_;
+      failing_since_ = failing_since_.value_or(loop_.Steady());
     }
   } else {
     failing_since_.reset();
@@ -276,7 +281,8 @@ void RecordLog::Sweep(Nanos keep_for, uint64_t keep_bytes) {
       retired_.push_back({file.segment, file.size, now, file.keys});
       retired_bytes_ += file.size;
       changes.emplace_back([this, file] {
-        disk_.Rename(LiveName(*file.segment), RetiredName(*file.segment));
+        const std::string name = LiveName(*file.segment);
+        if (Try([&] { disk_.Rename(name, RetiredName(*file.segment)); })) return disk_.Remove(name);
         disk_.Uncache(RetiredName(*file.segment));
       });
     }
@@ -292,8 +298,7 @@ void RecordLog::Sweep(Nanos keep_for, uint64_t keep_bytes) {
   sweeping_ = true;
   loop_.Offload(
       Loop::Pool::kDisk,
-      // A file that a failed write never created cannot be removed. Any other that stays behind is
-      // found at the next start.
+      // The disk's account tries again to remove a file that stays behind.
       [changes = std::move(changes)] { std::ranges::for_each(changes, Try); },
       [this] { sweeping_ = false; });
 }

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/core/bytes.h"
+#include "base/core/throttle.h"
 #include "base/runtime/runtime.h"
 #include "cluster/store/record_format.h"
 
@@ -73,7 +74,7 @@ class RecordLog {
   uint64_t errors() const { return errors_; }
   // How long the write that is under way has taken so far.
   Nanos write_time() const;
-  // Since when every write has failed, on the steady clock.
+  // Since when every write has failed, on the steady clock. A full --disk is no failure.
   std::optional<Nanos> failing_since() const { return failing_since_; }
 
  private:
@@ -120,6 +121,7 @@ class RecordLog {
   uint64_t retired_bytes_ = 0;
   uint64_t errors_ = 0;
   std::optional<Nanos> failing_since_;
+  Throttle refusals_{60 * kSecond};
 };
 
 }  // namespace stitch

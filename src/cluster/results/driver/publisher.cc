@@ -24,7 +24,10 @@ void Publisher::Poke() {
   *request.mutable_provisional() = catalogs.provisional;
   request.set_conditions(conditions_);
   *request.mutable_forecast() = forecast_;
-  const std::vector<std::string> addresses = LiveAddresses(context_.view.state(), false);
+  const pb::ControlState& state = context_.view.state();
+  const auto members = std::ranges::count(state.members(), false, &pb::Member::draining);
+  request.set_too_few_disks(members - cramped_ < CopiesOf(state));
+  const std::vector<std::string> addresses = LiveAddresses(state, false);
   CallAll(context_.network, kPublish, ToEach(addresses, request), kPeriod,
           [this, addresses](const auto& replies) { Hear(addresses, replies); });
 }
@@ -32,6 +35,7 @@ void Publisher::Poke() {
 void Publisher::Hear(const std::vector<std::string>& addresses,
                      const Replies<wire::PublishReply>& replies) {
   conditions_ = 0;
+  cramped_ = 0;
   forecast_.Clear();
   context_.crowded = false;
   std::map<std::string, wire::Load> loads;
@@ -42,6 +46,7 @@ void Publisher::Hear(const std::vector<std::string>& addresses,
     loads[*address++] = reply.load();
     want_(reply.wanted());
     context_.crowded |= reply.crowded();
+    cramped_ += reply.cramped();
     context_.starved |= reply.starved();
     if (const wire::Forecast& own = reply.forecast(); own.summaries() != 0) {
       if (forecast_.summaries() == 0) forecast_ = own;

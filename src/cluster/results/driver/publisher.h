@@ -27,6 +27,7 @@ class Publisher {
   Nanos due_ = 0;
   uint64_t conditions_ = 0;
   wire::Forecast forecast_;
+  int cramped_ = 0;  // Nodes.
 };
 
 }  // namespace stitch::results

@@ -362,7 +362,15 @@ void BlockStore::RemoveIf(const std::function<bool(const SegmentInfo&)>& unwante
     indexes_.remove_if(
         [&](const auto& cached) { return std::ranges::count(names, cached.first) > 0; });
   }
-  for (const std::string& name : names) disk_.Remove(name);
+  std::exception_ptr failure;
+  for (const std::string& name : names) {
+    try {
+      disk_.Remove(name);
+    } catch (const Error&) {
+      failure = std::current_exception();
+    }
+  }
+  if (failure) std::rethrow_exception(failure);
 }
 
 Holdings BlockStore::Held() const {

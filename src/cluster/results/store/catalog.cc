@@ -237,13 +237,17 @@ bool Expire(wire::Catalog& catalog, const wire::Floors& wanted) {
   return true;
 }
 
-WindowRange DueForThinning(const wire::Catalog& catalog) {
+WindowRange Thinnable(const wire::Catalog& catalog) {
   if (catalog.release() != kClusterFormat || catalog.eras().empty()) return {};
-  const wire::Floors& floors = catalog.floors();
   // The last window stays, for its residue.
-  return {std::max({catalog.thinned().end(), floors.kept(), catalog.seam().own_from(),
+  return {std::max({catalog.thinned().end(), catalog.floors().kept(), catalog.seam().own_from(),
                     catalog.eras(0).windows().begin()}),
-          std::min({floors.thin(), floors.graphs(), EndOf(catalog) - 1})};
+          EndOf(catalog) - 1};
+}
+
+WindowRange DueForThinning(const wire::Catalog& catalog) {
+  const WindowRange all = Thinnable(catalog);
+  return {all.begin, std::min({all.end, catalog.floors().thin(), catalog.floors().graphs()})};
 }
 
 bool Replace(wire::Catalog& catalog, const Replacement& replacement) {

@@ -51,7 +51,9 @@ void Extend(wire::Catalog& catalog, const wire::Stretch& stretch);
 // whether that changed anything.
 bool Expire(wire::Catalog& catalog, const wire::Floors& wanted);
 
-// The windows that may be thinned next. None is of an earlier release.
+// The windows that are not thinned, and could be. None is of an earlier release.
+WindowRange Thinnable(const wire::Catalog& catalog);
+// Those of them that the floors allow it for.
 WindowRange DueForThinning(const wire::Catalog& catalog);
 inline bool IsThinned(const wire::Catalog& catalog, WindowRange windows) {
   return windows.begin >= catalog.thinned().begin() && windows.end <= catalog.thinned().end();

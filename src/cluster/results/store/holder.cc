@@ -24,16 +24,27 @@ constexpr Nanos kHungAfter = 4 * kSecond;
 constexpr Nanos kWaitForRoom = 2 * kSecond;
 constexpr Nanos kRoomPoll = 25 * kMillisecond;
 constexpr Nanos kCrowdedAfterRefusal = 5 * kSecond;
-// Writers that --disk has refused try again within the first. Results give way to them after the
-// second. If too few are left, what is pending does after the third, and nothing can after the
-// last.
+// Writers that --disk has refused try again within the first. What is pending gives way to them
+// after the second, and final results after as long again. If those are too few, what is pending
+// keeps giving way from the third on, and nothing can after the last.
 constexpr Nanos kShortAfterRefusal = 12 * kSecond;
 constexpr Nanos kLastingShortage = 3 * kSecond;
 constexpr Nanos kStarvingShortage = 20 * kSecond;
 constexpr Nanos kHopelessShortage = 60 * kSecond;
-constexpr Window kAtTheSeal = 4;
 const char* const kAgesFile = "ages";
 constexpr Nanos kAgesSavePeriod = 10 * kSecond;
+
+// Of the roll-ups that a series should have for these, its windows.
+int FirstLevel(const Catalogs& catalogs, WindowRange needed) {
+  return IsThinned(catalogs.sealed, needed) ? kFirstThinnedLevel : 1;
+}
+
+// The window at which the next results to become final begin, or kEndOfTime if any may be those.
+Window NextToSeal(const Catalogs& catalogs) {
+  if (!catalogs.sealed.eras().empty()) return EndOf(catalogs.sealed);
+  const auto& pending = catalogs.provisional.pending();
+  return pending.empty() ? kEndOfTime : WindowsOf(pending[0]).begin;
+}
 
 }  // namespace
 
@@ -47,12 +58,15 @@ Holder::Holder(Context& context)
     context_.conditions = request.head.conditions();
     context_.view.SetRetention(request.head.forecast().graphs(),
                                request.head.forecast().summaries());
+    if (request.head.too_few_disks() && context_.budget.cramped()) allowance_.Yield();
     wire::PublishReply reply;
+    reply.set_cramped(context_.budget.cramped());
     reply.mutable_forecast()->set_graphs(usage_.forecast.graphs);
     reply.mutable_forecast()->set_summaries(usage_.forecast.summaries);
     *reply.mutable_wanted() = usage_.wanted;
     reply.set_condition(Condition());
-    reply.set_unfit(Failing() || unwritable_ || usage_.free < SegmentBytes(context_.budget));
+    reply.set_unfit(Failing() || unwritable_ || context_.budget.cramped() ||
+                    usage_.free < SegmentBytes(context_.budget));
     reply.set_crowded(usage_.crowded || context_.loop.Steady() < crowded_until_);
     reply.set_disk_used(static_cast<double>(context_.budget.used(Budget::kResultDisk)) /
                         static_cast<double>(context_.budget.limit(Budget::kResultDisk)));
@@ -93,7 +107,7 @@ void Holder::Start() {
   settled_ = context_.catalogs;
   // Copies may have stretched the limit in the last run.
   const wire::Survey::Fullness fullness =
-      FullnessOf(context_.store.Segments(), settled_, allowance_.limit(), context_.options, 0);
+      FullnessOf(context_.store.Segments(), settled_, allowance_.limit(), context_.options);
   if (fullness.kept() >= 100) allowance_.Stretch();
   saved_lead_ = ages_.Present() - context_.loop.Steady();
   scrubber_.Start();
@@ -125,27 +139,14 @@ bool Holder::Failing() const {
   return context_.loop.Steady() < failing_until_ || DiskWait() >= kHungAfter;
 }
 
-// Graphs are deleted only to go on waiting for a live host, whose events would else be late. A
-// replay can wait, and logs that wait for etcd or the join would get the room as they drain.
-uint64_t Holder::ClaimOfLogs() const {
-  const Budget& budget = context_.budget;
-  if (budget.disk_wanted() == 0) return 0;
-  const auto holds_up_the_seal = [&](const pb::Tenure& tenure) {
-    return !tenure.replayed() && context_.view.ProgressOf(tenure).complete_before <
-                                     EndOf(context_.catalogs.sealed) + kAtTheSeal;
-  };
-  return std::ranges::any_of(context_.view.state().roster(), holds_up_the_seal)
-             ? budget.disk_wanted()
-             : LoanFromGraphs(allowance_.limit(), budget.disk_lent());
-}
-
 bool Holder::HasRoomFor(uint64_t bytes) const {
   const Budget& budget = context_.budget;
   const uint64_t share = budget.limit(Budget::kLogDisk);
   // The logs may still grow by what is on its way to them.
   const uint64_t logs =
       std::max(share + budget.disk_lent(), budget.used(Budget::kLogDisk) + share / 5);
-  return usage_.bytes + arriving_ + bytes + logs <= budget.disk_limit();
+  return usage_.bytes + arriving_ + bytes + logs <= budget.disk_limit() &&
+         std::cmp_less_equal(arriving_ + bytes, context_.disk.Spare());
 }
 
 // Steps can come much faster than upkeep removes what they replace, above all their residues.
@@ -159,12 +160,13 @@ void Holder::Admit(Letter<wire::PutRequest> request, Nanos deadline, Finished do
                       loan = context_.budget.disk_lent()] { SweepBy(catalogs, limit, loan); };
   Change(sweep, [=, this, sealed = context_.catalogs.sealed](const std::string&) {
     // What the seal waits for is never refused, since only the seal frees space.
-    const bool needed = request.head.durable_from() <= EndOf(sealed);
+    const bool needed = request.head.has_durable_from() &&
+                        request.head.durable_from() <= NextToSeal(context_.catalogs);
     wire::Floors floors = sealed.floors();
     const bool may_free =
         !needed || (Raise(floors, usage_.wanted) && floors.graphs() <= EndOf(sealed));
     const Nanos now = context_.loop.Steady();
-    if (HasRoomFor(bytes) || !request.head.has_durable_from() ||
+    if (HasRoomFor(bytes) || (!request.head.has_durable_from() && !context_.disk.Exhausted()) ||
         (needed && (!may_free || now >= deadline))) {
       return Put(request.parts, request.head.seal(), BlockStore::Reason::kNew, done,
                  request.head.age_ns());
@@ -202,16 +204,10 @@ void Holder::Put(Parts parts, uint64_t seal, BlockStore::Reason reason, Finished
   };
   Change(append, [this, bytes, done = std::move(done)](const std::string& error) {
     arriving_ -= bytes;
-    if (!error.empty()) {
-      if (!Failing()) Log("cannot store results: {}", error);
-      failing_until_ = context_.loop.Steady() + kShunAfterFailure;
-    }
+    if (!error.empty() && failure_complaints_.Due(context_.loop.Steady()))
+      Log("cannot store results: {}", error);
     done(error);
   });
-}
-
-int Holder::FirstLevel(const Catalogs& catalogs, WindowRange needed) const {
-  return IsThinned(catalogs.sealed, needed) ? kFirstThinnedLevel : lends_roll_ups_ ? 2 : 1;
 }
 
 // At once, so that the next copy is weighed against all that this one takes.
@@ -352,17 +348,23 @@ void Holder::Change(Task work, Finished done) {
                         ages_.DateBefore(context_.options.keep_summaries),
                         ages_.DateBefore(context_.options.thin_after)};
   const auto usage = std::make_shared<std::optional<Usage>>();
-  const auto change = [this, work = std::move(work), usage, catalogs = context_.catalogs,
+  const auto full = std::make_shared<bool>();
+  const auto change = [this, work = std::move(work), usage, full, catalogs = context_.catalogs,
                        limit = allowance_.limit(), stretched = allowance_.stretched(), cutoffs,
-                       logs_want = ClaimOfLogs(), loan = context_.budget.disk_lent()] {
-    work();
+                       loan = context_.budget.disk_lent()] {
+    try {
+      work();
+    } catch (const DiskFull&) {
+      *full = true;
+      throw;
+    }
     const std::vector<SegmentInfo> segments = context_.store.Segments();
-    *usage = Usage{
-        .free = context_.disk.FreeBytes(),
-        .wanted = WantedFloors(segments, catalogs, stretched, context_.options, cutoffs, logs_want),
-        .fullness = FullnessOf(segments, catalogs, limit, context_.options, logs_want),
-        .forecast = ForecastOf(segments, catalogs, limit, context_.options),
-        .crowded = Crowded(segments, catalogs, limit, loan)};
+    *usage = Usage{.final = FinalBytes(segments, catalogs),
+                   .free = context_.disk.FreeBytes(),
+                   .wanted = WantedFloors(segments, catalogs, stretched, context_.options, cutoffs),
+                   .fullness = FullnessOf(segments, catalogs, limit, context_.options),
+                   .forecast = ForecastOf(segments, catalogs, limit, context_.options),
+                   .crowded = Crowded(segments, catalogs, limit, loan)};
     (*usage)->thin = WantedThinning(segments, catalogs, limit, context_.options, cutoffs);
     for (const SegmentInfo& segment : segments) {
       (*usage)->bytes += segment.bytes;
@@ -370,16 +372,19 @@ void Holder::Change(Task work, Finished done) {
         (*usage)->residue = std::max((*usage)->residue, segment.bytes);
     }
   };
-  UseDisk(change, [this, usage, done = std::move(done)](const std::string& error) {
+  UseDisk(change, [this, usage, full, done = std::move(done)](const std::string& error) {
+    const Nanos now = context_.loop.Steady();
+    if (*full) crowded_until_ = now + kCrowdedAfterRefusal;
+    if (!*full && !error.empty()) failing_until_ = now + kShunAfterFailure;
     if (*usage) {
       usage_ = **usage;
       usage_.wanted.set_thin(usage_.thin.before);
       usage_.wanted.set_thin_age_ns(ages_.AgeOf(usage_.thin.written));
       Raise(usage_.wanted, forced_);
-      // The heap's overflow file takes from --disk, as another program does from the file system.
-      const uint64_t disk = context_.budget.disk_limit();
-      const uint64_t left = disk - std::min(disk, usage_.bytes + context_.options.overflow_bytes());
-      allowance_.Observe(usage_.bytes, std::min(usage_.free, left), context_.loop.Steady());
+      // The heap's overflow passes, however long it lasts.
+      const uint64_t free = usage_.free + context_.options.overflow_bytes();
+      allowance_.Observe(usage_.bytes, free, now, usage_.final);
+      context_.budget.set_cramped(allowance_.Outgrown() && free < context_.disk.reserve());
       context_.budget.Set(Budget::kResultDisk, usage_.bytes);
       context_.budget.set_disk_lent(LoanToLogs(allowance_.limit(), context_.budget.disk_wanted(),
                                                usage_.bytes + usage_.residue));
@@ -397,11 +402,19 @@ void Holder::MakeRoom() {
   const uint64_t lacking = context_.disk.TakeShortfall();
   if (lacking == 0) return;
   const Nanos now = context_.loop.Steady();
-  if (now >= std::exchange(short_until_, now + kShortAfterRefusal)) short_since_ = now;
+  if (now >= std::exchange(short_until_, now + kShortAfterRefusal)) {
+    short_since_ = now;
+    pending_gave_way_ = false;
+  }
   if (now - short_since_ < kLastingShortage) return;
-  if (const auto floors = FloorsThatFree(context_.store.Segments(), context_.catalogs, lacking)) {
+  if (!std::exchange(pending_gave_way_, true)) {
+    starved_ = true;
+    short_since_ = now;
+  } else if (const auto floors =
+                 FloorsThatFree(context_.store.Segments(), context_.catalogs, lacking)) {
     Raise(forced_, *floors);
     short_since_ = now;
+    pending_gave_way_ = false;
   } else if (now - short_since_ < kHopelessShortage) {
     starved_ = now - short_since_ >= kStarvingShortage;
   } else if (context_.disk.Overdraw(lacking)) {
@@ -415,26 +428,19 @@ void Holder::MakeRoom() {
 
 void Holder::Upkeep() {
   MakeRoom();
-  // With no final graph left to give way, the largest cache does, until the logs have drained.
-  const wire::Catalog& sealed = context_.catalogs.sealed;
-  lends_roll_ups_ = lends_roll_ups_ ? context_.budget.disk_wanted() > 0
-                                    : ClaimOfLogs() > context_.budget.disk_lent() &&
-                                          sealed.floors().graphs() >= EndOf(sealed);
   const auto work = [this, settled = std::exchange(settled_, context_.catalogs),
                      catalogs = context_.catalogs, limit = allowance_.limit(),
-                     loan = context_.budget.disk_lent(), failing = Failing(), now = Date()] {
+                     loan = context_.budget.disk_lent(),
+                     resting = Failing() || context_.disk.Exhausted(), now = Date()] {
+    context_.disk.RetryRemoves();
     SweepBy(settled, limit, loan);
     context_.store.RetryUnread();
-    if (!failing) context_.store.CompressOne(now - kCompressAfter);
+    if (!resting) context_.store.CompressOne(now - kCompressAfter);
     const std::lock_guard lock(rolling_up_);
-    if (lends_roll_ups_) {
-      context_.store.RemoveIf(
-          [](const SegmentInfo& info) { return info.series.category == Category::kRollup; });
-    }
     const Holdings held = context_.store.Held();
     const Needs needs(catalogs);
     for (const auto& [series, windows] : held) {
-      if (series.category != Category::kKept || failing) continue;
+      if (series.category != Category::kKept || resting) continue;
       const WindowRange needed = needs.Of(series);
       RollUp(context_.store, held, series, needed, FirstLevel(catalogs, needed));
     }
@@ -442,9 +448,8 @@ void Holder::Upkeep() {
   Change(work, [this](const std::string& error) {
     if (!error.empty()) Log("cannot look after stored results: {}", error);
     const uint64_t read_errors = context_.store.read_errors();
-    if (std::exchange(read_errors_, read_errors) != read_errors || !error.empty()) {
+    if (std::exchange(read_errors_, read_errors) != read_errors)
       failing_until_ = context_.loop.Steady() + kShunAfterFailure;
-    }
     context_.loop.After(kUpkeepPeriod, [this] { Upkeep(); });
   });
 }

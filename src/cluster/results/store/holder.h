@@ -40,6 +40,7 @@ class Holder {
  private:
   struct Usage {
     uint64_t bytes = 0;
+    uint64_t final = 0;
     uint64_t residue = 0;  // The largest. The next step needs as much again, so that is not lent.
     uint64_t free = UINT64_MAX;
     wire::Floors wanted;
@@ -50,10 +51,9 @@ class Holder {
   };
 
   bool Unwilling() const {
-    return Failing() || usage_.bytes + context_.budget.disk_lent() >= allowance_.limit();
+    return Failing() || context_.disk.Exhausted() || context_.budget.cramped() ||
+           usage_.bytes + context_.budget.disk_lent() >= allowance_.limit();
   }
-  // The bytes for which graphs give way to the logs.
-  uint64_t ClaimOfLogs() const;
   bool HasRoomFor(uint64_t bytes) const;
   // Puts a step's blocks once there is room, or no more can be made.
   void Admit(Letter<wire::PutRequest> request, Nanos deadline, Finished done);
@@ -65,15 +65,14 @@ class Holder {
   void UseDisk(Task work, Finished done);
   // Replies with what `read` returns off the loop.
   void ReplyFromDisk(std::function<Message()> read, const Network::Respond& respond);
-  // Runs `work` on the store off the loop, and then takes note of what the store uses.
+  // Runs `work` on the store off the loop, and then takes note of what the store uses, or of the
+  // error.
   void Change(Task work, Finished done);
   // Blocks.
   void SweepBy(const Catalogs& catalogs, uint64_t limit, uint64_t loan);
   void Upkeep();
   // For writes that --disk keeps refusing.
   void MakeRoom();
-  // Of the roll-ups that a series should have for these, its windows.
-  int FirstLevel(const Catalogs& catalogs, WindowRange needed) const;
   // Blocks.
   void RollUpCopy(const Block& copy, const Catalogs& catalogs);
   // The wall clock, of which `ages_` takes note.
@@ -89,16 +88,17 @@ class Holder {
   uint64_t arriving_ = 0;      // Bytes that are being put.
   Nanos crowded_until_ = 0;
   Nanos failing_until_ = 0;
-  Nanos short_since_ = 0;  // Of room within --disk, like the next two.
+  Nanos short_since_ = 0;  // Of room within --disk, like the next.
   Nanos short_until_ = 0;
   Throttle shortage_complaints_{60 * kSecond};
+  Throttle failure_complaints_{10 * kSecond};
   wire::Floors forced_;
-  bool starved_ = false;  // As in the next PublishReply.
+  bool pending_gave_way_ = false;  // In this shortage.
+  bool starved_ = false;           // As in the next PublishReply.
   uint64_t read_errors_ = 0;
   Catalogs settled_;  // As of the last upkeep, so that a reader has time to use what it was told.
   std::atomic<Window> shown_from_ = 0;
-  bool unwritable_ = false;                   // As of the last try to save the ages.
-  std::atomic<bool> lends_roll_ups_ = false;  // The logs have the room of their lowest level.
+  bool unwritable_ = false;  // As of the last try to save the ages.
   std::mutex rolling_up_;
   Scrubber scrubber_{context_};
   QuestionQueue questions_{context_};

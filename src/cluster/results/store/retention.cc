@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "query/answers/thinning.h"
+
 namespace stitch::results {
 namespace {
 
@@ -19,6 +21,8 @@ constexpr double kMostLoanShare = 0.4;
 // leave the rest of the most to those that are, since thinning takes time.
 constexpr double kLeastUnthinnedShare = 0.5;
 constexpr double kMostUnthinnedShare = 0.85;
+// Of the limit. Kept results may pass their room by this while they wait to be thinned.
+constexpr double kThinningLeeway = 0.1;
 
 // Of the limit. It takes the final share to four fifths.
 constexpr double kLeeway = 1.0 / 15;
@@ -127,16 +131,15 @@ double RateOf(std::span<const SegmentInfo> segments, const Filter& chosen,
   return bytes / static_cast<double>(StartOf(end - first) + 1);
 }
 
-double KeptRoom(double graphs_rate, double limit, const NodeOptions& options) {
+double KeptRoom(double graphs, double limit) {
   // Files go whole, so graphs outlive their age a little.
-  const double graphs = 1.25 * graphs_rate * static_cast<double>(options.keep_graphs);
-  return std::max(limit * kKeptShare, limit * kFinalShare - graphs);
+  return std::max(limit * kKeptShare, limit * kFinalShare - 1.25 * graphs);
 }
 
 // The bytes that final results may take.
 struct Rooms {
   Rooms(std::span<const SegmentInfo> segments, const Catalogs& catalogs, const Needs& needs,
-        uint64_t limit, const NodeOptions& options, uint64_t logs_want) {
+        uint64_t limit, const NodeOptions& options) {
     const auto bytes = static_cast<double>(limit);
     const double unsealed = BytesOf(segments, [&](const SegmentInfo& info) {
       const bool seals_residue = info.series.category == Category::kResidue && Counts(info, needs);
@@ -144,17 +147,43 @@ struct Rooms {
     });
     const double lent = std::clamp(unsealed / bytes - kLeastProvisionalShare / 2, 0.0,
                                    kMostProvisionalShare - kLeastProvisionalShare);
-    kept = KeptRoom(RateOf(segments, FinalOf(needs, true), catalogs.sealed), bytes, options);
-    all = bytes * (kFinalShare - lent) - static_cast<double>(LoanToLogs(limit, logs_want, 0));
+    const Filter graphs = FinalOf(needs, true);
+    const double at_their_age =
+        RateOf(segments, graphs, catalogs.sealed) * static_cast<double>(options.keep_graphs);
+    kept = KeptRoom(std::min(at_their_age, BytesOf(segments, graphs)), bytes);
+    all = bytes * (kFinalShare - lent);
   }
 
   double kept = 0;
   double all = 0;  // Graphs have what the kept leave of this.
 };
 
+// The window before which results must be thinned for the kept to stay within `room`, or 0. They
+// are thinned in large parts, so it may be later than the room alone asks.
+Window ThinForRoom(std::span<const SegmentInfo> segments, const wire::Catalog& sealed,
+                   const Needs& needs, double room) {
+  const double thinned = BytesOf(segments, KeptOf(needs, sealed, true));
+  const auto leaving = [&](double bytes) {
+    return KeepLatest(segments, KeptOf(needs, sealed, false), bytes).floor;
+  };
+  const Window least =
+      leaving(std::max(room * kLeastUnthinnedShare, room * kMostUnthinnedShare - thinned));
+  const Window most = std::min(leaving(room * kLeastUnthinnedShare / 2), EndOf(sealed) - 1);
+  const Window before = RoundDown(std::min(least + kThinnedAtOnce - 1, most), kThinnedAtOnce);
+  return before > Thinnable(sealed).begin && before <= Thinnable(sealed).end ? before : 0;
+}
+
+uint64_t ShareOfRoom(uint64_t room) {
+  // The log needs the rest.
+  return std::max(room / 5 * 3, kLeastAllowance);
+}
+
 }  // namespace
 
-void Allowance::Observe(uint64_t used, uint64_t free, Nanos steady) {
+void Allowance::Observe(uint64_t used, uint64_t free, Nanos steady, uint64_t final) {
+  if (!period_began_) held_ = std::llround(static_cast<double>(final) / kFinalShare);
+  // With a margin, since neither kind may use all of the final share.
+  held_ = std::min(configured_, std::max(held_, std::min(ShareOfRoom(used + free), final / 3 * 5)));
   // One reading cannot tell whether a shortage will pass, so at first all that is stored has room.
   if (!period_began_) room_ = std::llround(static_cast<double>(used) / kFinalShare) / 3 * 5 + free;
   if (!period_began_ || steady - *period_began_ >= kRoomPeriod) {
@@ -164,12 +193,11 @@ void Allowance::Observe(uint64_t used, uint64_t free, Nanos steady) {
   room_ = std::max(room_, used + free);
 }
 
-uint64_t Allowance::limit() const {
-  if (!period_began_) return configured_;
-  // The log needs the rest.
-  const uint64_t share = std::max(room_, room_before_) / 5 * 3;
-  return std::min(configured_, std::max(share, kLeastAllowance));
+uint64_t Allowance::Share() const {
+  return period_began_ ? ShareOfRoom(std::max(room_, room_before_)) : configured_;
 }
+
+uint64_t Allowance::limit() const { return std::min(configured_, std::max(Share(), held_)); }
 
 void Allowance::Stretch() { leeway_ = std::llround(static_cast<double>(limit()) * kLeeway); }
 
@@ -183,33 +211,43 @@ uint64_t LoanToLogs(uint64_t limit, uint64_t wanted, uint64_t used) {
   return std::min<uint64_t>(wanted, std::clamp(free, 0.0, bytes * kMostLoanShare));
 }
 
-uint64_t LoanFromGraphs(uint64_t limit, uint64_t loan) {
-  return loan - std::min<uint64_t>(loan, static_cast<double>(limit) * kLeastProvisionalShare);
+uint64_t FinalBytes(std::span<const SegmentInfo> segments, const Catalogs& catalogs) {
+  const Needs needs(catalogs);
+  return std::llround(BytesOf(segments, FinalOf(needs, false)) +
+                      BytesOf(segments, FinalOf(needs, true)));
 }
 
 wire::Floors WantedFloors(std::span<const SegmentInfo> segments, const Catalogs& catalogs,
-                          uint64_t limit, const NodeOptions& options, Cutoffs cutoffs,
-                          uint64_t logs_want) {
+                          uint64_t limit, const NodeOptions& options, Cutoffs cutoffs) {
   const Needs needs(catalogs);
-  const Rooms rooms(segments, catalogs, needs, limit, options, logs_want);
-  const Cut kept = KeepLatest(segments, FinalOf(needs, false), rooms.kept, cutoffs.summaries);
-  const Cut graphs = KeepLatest(segments, FinalOf(needs, true),
-                                rooms.all - static_cast<double>(kept.bytes), cutoffs.graphs);
+  const Rooms rooms(segments, catalogs, needs, limit, options);
+  const Window thin = ThinForRoom(segments, catalogs.sealed, needs, rooms.kept);
+  const double leeway = thin == 0 ? 0 : static_cast<double>(limit) * kThinningLeeway;
+  const Cut kept =
+      KeepLatest(segments, FinalOf(needs, false), rooms.kept + leeway, cutoffs.summaries);
+  const Cut graphs =
+      KeepLatest(segments, FinalOf(needs, true),
+                 rooms.all - std::min(static_cast<double>(kept.bytes), rooms.kept), cutoffs.graphs);
   wire::Floors floors;
   floors.set_kept(kept.floor);
-  floors.set_graphs(graphs.floor);
+  // What is thinned has no graphs.
+  floors.set_graphs(std::max(graphs.floor, thin));
   return floors;
 }
 
 Thinning WantedThinning(std::span<const SegmentInfo> segments, const Catalogs& catalogs,
                         uint64_t limit, const NodeOptions& options, Cutoffs cutoffs) {
   const Needs needs(catalogs);
-  const double room = Rooms(segments, catalogs, needs, limit, options, 0).kept;
-  const double thinned = BytesOf(segments, KeptOf(needs, catalogs.sealed, true));
-  const Cut cut = KeepLatest(
-      segments, KeptOf(needs, catalogs.sealed, false),
-      std::max(room * kLeastUnthinnedShare, room * kMostUnthinnedShare - thinned), cutoffs.thin);
-  return {cut.floor, cut.written};
+  const double room = Rooms(segments, catalogs, needs, limit, options).kept;
+  const Filter whole = KeptOf(needs, catalogs.sealed, false);
+  const Cut old = KeepLatest(segments, whole, INFINITY, cutoffs.thin);
+  Thinning thinning{ThinForRoom(segments, catalogs.sealed, needs, room)};
+  if (thinning.before <= old.floor) return {old.floor, old.written};
+  for (const SegmentInfo& info : segments) {
+    if (whole(info) && info.windows.begin < thinning.before)
+      thinning.written = std::max(thinning.written, info.written);
+  }
+  return thinning;
 }
 
 std::optional<wire::Floors> FloorsThatFree(std::span<const SegmentInfo> segments,
@@ -230,9 +268,9 @@ std::optional<wire::Floors> FloorsThatFree(std::span<const SegmentInfo> segments
 }
 
 wire::Survey::Fullness FullnessOf(std::span<const SegmentInfo> segments, const Catalogs& catalogs,
-                                  uint64_t limit, const NodeOptions& options, uint64_t logs_want) {
+                                  uint64_t limit, const NodeOptions& options) {
   const Needs needs(catalogs);
-  const Rooms rooms(segments, catalogs, needs, limit, options, logs_want);
+  const Rooms rooms(segments, catalogs, needs, limit, options);
   const double kept = BytesOf(segments, FinalOf(needs, false));
   const double all = kept + BytesOf(segments, FinalOf(needs, true));
   const auto percent = [](double bytes, double room) {
@@ -257,7 +295,7 @@ Forecast ForecastOf(std::span<const SegmentInfo> segments, const Catalogs& catal
   const double whole =
       RateOf(segments, KeptOf(needs, sealed, false), sealed, {thinned_before, INT64_MAX});
   const double thin = RateOf(segments, KeptOf(needs, sealed, true), sealed, {0, thinned_before});
-  const double room = KeptRoom(graphs, bytes, options);
+  const double room = KeptRoom(graphs * static_cast<double>(options.keep_graphs), bytes);
   const bool thins = sealed.has_thinned();
   const Nanos unthinned = thins ? lasts(room * kLeastUnthinnedShare, whole,
                                         std::min(options.thin_after, options.keep_summaries))

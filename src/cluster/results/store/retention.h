@@ -11,13 +11,18 @@
 namespace stitch::results {
 
 // The bytes that results may take: the configured limit, or less on a file system that is too small
-// for it. Space that others take counts only after minutes, so a passing shortage deletes nothing.
+// for it. Space that others take counts only after minutes, and then only stops results growing.
 class Allowance {
  public:
   explicit Allowance(uint64_t configured) : configured_(configured) {}
 
-  void Observe(uint64_t used, uint64_t free, Nanos steady);
+  // Of the bytes that results use, `final` are to keep their room.
+  void Observe(uint64_t used, uint64_t free, Nanos steady, uint64_t final = 0);
   uint64_t limit() const;
+  // Whether the limit is over the file system's share, for the sake of those.
+  bool Outgrown() const { return held_ > Share(); }
+  // Lets it fall to that share, which deletes final results.
+  void Yield() { held_ = 0; }
 
   // Copies may pass the share of final results by a little, and must push nothing out. So the limit
   // that floors follow is stretched for them, and comes back only as new results are stored.
@@ -26,7 +31,10 @@ class Allowance {
   uint64_t stretched() const { return limit() + leeway_; }
 
  private:
+  uint64_t Share() const;
+
   uint64_t configured_;
+  uint64_t held_ = 0;
   uint64_t leeway_ = 0;
   std::optional<Nanos> period_began_;
   uint64_t room_ = 0;         // The most that was ours or free in this period,
@@ -36,8 +44,7 @@ class Allowance {
 // How much of `limit` the logs may have now, if they want so much and results use so much.
 uint64_t LoanToLogs(uint64_t limit, uint64_t wanted, uint64_t used);
 
-// The part of a loan that graphs must leave room for, when no more is to be made.
-uint64_t LoanFromGraphs(uint64_t limit, uint64_t loan);
+uint64_t FinalBytes(std::span<const SegmentInfo> segments, const Catalogs& catalogs);
 
 // Results with earlier dates have reached their age.
 struct Cutoffs {
@@ -46,11 +53,9 @@ struct Cutoffs {
   Nanos thin = 0;
 };
 
-// The floors that would bring these segments within `limit` bytes and their ages. What the logs
-// want of the limit is taken from the graphs alone.
+// The floors that would bring these segments within `limit` bytes and their ages.
 wire::Floors WantedFloors(std::span<const SegmentInfo> segments, const Catalogs& catalogs,
-                          uint64_t limit, const NodeOptions& options, Cutoffs cutoffs,
-                          uint64_t logs_want = 0);
+                          uint64_t limit, const NodeOptions& options, Cutoffs cutoffs);
 
 // Results are thinned when they are old, or sooner if they would else be deleted for room.
 struct Thinning {
@@ -73,7 +78,7 @@ inline constexpr uint32_t kBrim = 103;
 
 // At 100, more bytes of that kind would raise a floor, unless the limit is stretched.
 wire::Survey::Fullness FullnessOf(std::span<const SegmentInfo> segments, const Catalogs& catalogs,
-                                  uint64_t limit, const NodeOptions& options, uint64_t logs_want);
+                                  uint64_t limit, const NodeOptions& options);
 
 // How long results would be kept if they went on coming at the average rate of those that are.
 // It counts on thinning only once some have been thinned.

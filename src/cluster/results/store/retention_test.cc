@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/sim/fake_disk.h"
+#include "query/answers/thinning.h"
 
 namespace stitch::results {
 namespace {
@@ -159,7 +160,7 @@ TEST_F(RetentionTest, WhatIsShownMayGiveWayAndNothingPendingIsDeleted) {
   EXPECT_EQ(FirstHeld(graphs), 100);
 }
 
-TEST_F(RetentionTest, ResultsAreThinnedForTheirAgeOrBeforeAnyWouldBeDeleted) {
+TEST_F(RetentionTest, ResultsAreThinnedForTheirAge) {
   const auto thinning = [&](uint64_t limit, Nanos age) {
     return WantedThinning(store_.Segments(), catalogs_, limit, options_,
                           {.thin = 100 * kHour - age});
@@ -167,9 +168,41 @@ TEST_F(RetentionTest, ResultsAreThinnedForTheirAgeOrBeforeAnyWouldBeDeleted) {
   EXPECT_EQ(thinning(kRoomy, 24 * kHour).before, 76);
   EXPECT_EQ(thinning(kRoomy, 24 * kHour).written, 75 * kHour);
   EXPECT_EQ(thinning(kRoomy, 200 * kHour).before, 0);
-  constexpr uint64_t kTight = 250'000;
-  EXPECT_EQ(WantedFloors(store_.Segments(), catalogs_, kTight, options_, {}).kept(), 0);
-  EXPECT_GT(thinning(kTight, 200 * kHour).before, 0);
+}
+
+// The thinner is played here: it takes what is due some windows later, and leaves a twentieth.
+TEST(Thinning, ComesBeforeDeletingWhateverTheSizeOfGraphs) {
+  constexpr uint64_t kKept = 1000;
+  constexpr Window kStep = 8;
+  for (const uint64_t graphs : {10, 300, 1000, 20'000}) {
+    for (const uint64_t fit : {800, 1300, 3000}) {
+      const uint64_t limit = fit * kKept * 100 / 45;
+      Catalogs catalogs;
+      wire::Catalog& sealed = catalogs.sealed;
+      sealed.set_release(kClusterFormat);
+      std::vector<SegmentInfo> segments;
+      for (Window end = kStep; std::cmp_less(end, 3 * fit); end += kStep) {
+        const WindowRange step{end - kStep, end};
+        segments.push_back(
+            {.series = {kEra, 0, Category::kKept}, .windows = step, .bytes = kStep * kKept});
+        segments.push_back(
+            {.series = {kEra, 0, Category::kGraphs}, .windows = step, .bytes = kStep * graphs});
+        Extend(sealed, StretchOf(kEra, 1, step));
+        wire::Floors floors = WantedFloors(segments, catalogs, limit, {}, {});
+        floors.set_thin(WantedThinning(segments, catalogs, limit, {}, {}).before);
+        Expire(sealed, floors);
+        ASSERT_EQ(sealed.floors().kept(), 0) << graphs << " " << fit << " " << end;
+        ASSERT_LE(FinalBytes(segments, catalogs), limit / 100 * 85);
+        WindowRange due = DueForThinning(sealed);
+        due.end = RoundDown(due.end, kThinnedAtOnce);
+        if (Empty(due) || end % (10 * kStep) != 0) continue;
+        const uint64_t era = kEra + end;
+        ASSERT_TRUE(Replace(sealed, {StretchOf(era, 1, due).era(), 1}));
+        segments.push_back(
+            {.series = {era}, .windows = due, .bytes = (due.end - due.begin) * kKept / 20});
+      }
+    }
+  }
 }
 
 TEST_F(RetentionTest, OnlyThisReleasesResultsWithoutGraphsAreReplacedAndOnlyOnce) {
@@ -222,6 +255,19 @@ TEST(Allowance, FitsASmallFileSystemButIgnoresAPassingShortage) {
   EXPECT_EQ(allowance.limit(), 3 * kGiB);
   allowance.Observe(kGiB, 100 * kGiB, now);
   EXPECT_EQ(allowance.limit(), 12 * kGiB);
+}
+
+TEST(Allowance, ALastingShortageTakesNoRoomFromFinalResultsUntilTheyMustYield) {
+  constexpr uint64_t kGiB = 1 << 30;
+  Allowance allowance(12 * kGiB);
+  allowance.Observe(0, 100 * kGiB, 0);
+  allowance.Observe(3 * kGiB, 97 * kGiB, 0, 3 * kGiB);
+  for (Nanos now = 0; now < 600 * kSecond; now += kSecond)
+    allowance.Observe(3 * kGiB, 0, now, 3 * kGiB);
+  EXPECT_EQ(allowance.limit(), 5 * kGiB);
+  EXPECT_TRUE(allowance.Outgrown());
+  allowance.Yield();
+  EXPECT_LT(allowance.limit(), 2 * kGiB);
 }
 
 TEST(Allowance, AShortageAtTheStartTakesTimeToCountToo) {
