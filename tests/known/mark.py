@@ -1,4 +1,4 @@
-"""Marks a test that shows a bug which is still open. docs/known-issues.md lists those bugs."""
+"""Marks a test that shows a bug which is still open. README.md lists those bugs."""
 
 import pytest
 

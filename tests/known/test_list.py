@@ -1,4 +1,4 @@
-"""docs/known-issues.md names the tests that are expected to fail, and no others."""
+"""The README's known issues name the tests that are expected to fail, and no others."""
 
 import re
 
@@ -21,7 +21,7 @@ def python_tests():
 
 
 def test_the_manual_names_every_open_bug_and_no_other():
-    issues = (ROOT / "docs/known-issues.md").read_text()
+    issues = (ROOT / "README.md").read_text().split("\n## Known issues\n")[1]
     last_cells = " ".join(re.findall(r"([^|]*)\|$", issues, re.M))
     scripts = scripts_beside(__file__)
     assert set(re.findall(r"`(.+?)`", last_cells)) == {*scripts, *unit_tests(), *python_tests()}

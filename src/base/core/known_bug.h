@@ -1,4 +1,4 @@
-// For a unit test that shows a bug which is still open. docs/known-issues.md lists those bugs.
+// For a unit test that shows a bug which is still open. README.md lists those bugs.
 #pragma once
 
 #include <gtest/gtest-spi.h>
