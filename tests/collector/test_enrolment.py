@@ -115,6 +115,9 @@ def test_one_host_is_revoked_and_its_new_key_loses_nothing(
     assert "the host has been revoked" in enrol(cluster, "db", new)
     with pytest.raises(RuntimeError, match="no such host"):
         cluster.run("revoke", "cache")
+    assert "the host has been revoked" in enrol(cluster, "cache", tmp_path / "cache")
+    cluster.run("revoke", "cache", "--free-name")
+    assert enrol(cluster, "cache", tmp_path / "cache") == ""
 
 
 def test_neither_the_shared_certificate_nor_one_from_before_a_restore_sends_as_a_host(

@@ -7,7 +7,7 @@
 **Cause.** The gate admitted any certificate that was not on the list of the revoked, and that list went back with the copy.
 
 **Fix.** A host's certificate names the cluster's era. A new cluster has its own, and the write by which a stitcher joins from a copied folder begins another. Certificates of other eras are refused until `stitch enrol` renews them. Those of 0.4.0 have era 0, which an upgraded cluster keeps.
-While a restore is listed, `revoke` also bars a name of which there is no record.
+`revoke` also bars a name of which there is no record. Unless a restore is listed it then exits with 1, since the name may be a slip.
 
 | Option | Why not |
 |---|---|

@@ -126,11 +126,17 @@ void Registrar::Enrol(const pb::EnrolRequest& request, const std::string& vouche
 // The state comes first: a name that is free could be enrolled again, and its old id forgotten.
 void Registrar::Revoke(const pb::RevokeRequest& request, const Network::Respond& respond,
                        Record record) {
-  // A restore may have taken its record. Its certificate is then refused already, but not its name.
-  if (record.revision == 0 && control_.state().restores().empty())
-    throw Error("no such host has been enrolled, so no certificate of its own is taken");
   record.enrolment.set_state(request.free_name() ? pb::Enrolment::FREE : pb::Enrolment::BARRED);
-  if (record.enrolment.id() == 0) return Write(record, Reply(pb::EnrolReply::OK), respond);
+  // A restore or a rebuild may have taken its record. Only the first can be told from a slip.
+  if (record.enrolment.id() == 0) {
+    const bool doubtful = record.revision == 0 && control_.state().restores().empty();
+    if (doubtful && request.free_name()) throw Error("no such host has been enrolled");
+    const pb::EnrolReply unknown =
+        Reply(pb::EnrolReply::REFUSED,
+              "no such host has been enrolled in this cluster, so none of its certificates is "
+              "taken. The name is now barred, until `stitch revoke --free-name`");
+    return Write(record, doubtful ? unknown : Reply(pb::EnrolReply::OK), respond);
+  }
   pb::ControlState::Revoked added;
   added.set_id(record.enrolment.id());
   added.set_expiry(record.enrolment.expiry());

@@ -328,7 +328,8 @@ void Uplink::Append(const std::deque<QueuedBatch>& oldest) {
   request.set_stream(stream_);
   request.set_first_sequence(backlog_.next_sequence());
   request.set_unclean_end(seems_dead_);
-  request.set_leaving(leaving_ && backlog_.empty());
+  said_leaving_ = leaving_ && backlog_.empty();
+  request.set_leaving(said_leaving_);
   request.set_inherited(inherited());
   if (on_other_kernel_) request.set_heir(context_.host);
   if (on_other_kernel_ && machine_) request.set_heir_machine(*machine_);
@@ -424,9 +425,8 @@ void Uplink::Acknowledge(uint64_t sequence) {
 void Uplink::Take(const pb::AppendReply& reply) {
   const bool had_batches = !backlog_.empty();
   Acknowledge(reply.next_sequence());
-  const bool heard =
-      reply.status() != pb::AppendReply::RETRY && reply.status() != pb::AppendReply::NOT_OWNER;
-  if (heard && !had_batches) leaving_ = false;
+  if (reply.status() != pb::AppendReply::RETRY && reply.status() != pb::AppendReply::NOT_OWNER)
+    leaving_ &= !said_leaving_;
   switch (reply.status()) {
     case pb::AppendReply::OK:
       credit_ = std::min<uint64_t>(reply.credit(), kMaxCredit);

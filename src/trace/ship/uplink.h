@@ -122,9 +122,10 @@ class Uplink {
   uint64_t damaged_events_ = 0;  // As the cluster has counted them.
   uint64_t acknowledged_before_damage_ = 0;
   Nanos end_ = INT64_MAX;
-  bool closed_ = false;   // The last batch was added.
-  bool leaving_ = false;  // The cluster has yet to be told.
-  bool unsent_ = true;    // No process has sent a batch of it.
+  bool closed_ = false;        // The last batch was added.
+  bool leaving_ = false;       // The cluster has yet to be told.
+  bool said_leaving_ = false;  // In the latest call.
+  bool unsent_ = true;         // No process has sent a batch of it.
   uint64_t acknowledged_by_ = 0;
   std::optional<pb::Receipt> draft_;    // For the newest batch that was sent.
   std::optional<pb::Receipt> receipt_;  // For one that is acknowledged, until the spool has it.
