@@ -27,13 +27,20 @@ class Fields {
   }
   uint32_t Number(size_t bytes) { return BigEndian(Take(bytes)); }
   uint32_t Varint() {
-    const uint32_t low = Number(1);
-    return low < 128 ? low : low - 128 + (Varint() << 7);
+    uint32_t number = 0;
+    for (uint32_t shift = 0, byte = 128; byte >= 128 && shift < 32; shift += 7) {
+      byte = Number(1);
+      number |= (byte & 127) << shift;
+    }
+    return number;
   }
   uint32_t Count(bool compact) { return compact ? Varint() : Number(4); }
   std::string_view String(bool compact) {
     const uint32_t size = compact ? (Varint() - 1) & kNull : Number(2);
     return Take(size == kNull ? 0 : size);
+  }
+  void SkipTags() {
+    for (uint32_t left = Varint(); left != 0 && whole_; --left) Varint(), Take(Varint());
   }
   bool whole() const { return whole_; }
 
@@ -82,6 +89,41 @@ Status StatusOfError(uint32_t error) {
   return std::ranges::count(kBrokers, error) != 0 ? Status::kFailed : Status::kClientError;
 }
 
+// Of a write's partitions, as many as are seen.
+std::optional<uint32_t> WorstError(Fields& fields, uint32_t version) {
+  const bool compact = version >= kCompact;
+  const auto each = [&](const auto& read) {
+    for (uint32_t left = fields.Count(compact) - (compact ? 1 : 0); left != 0 && fields.whole();
+         --left) {
+      read();
+      if (compact) fields.SkipTags();
+    }
+  };
+  std::optional<uint32_t> worst;
+  const auto read_partition = [&] {
+    fields.Number(4);
+    const uint32_t error = fields.Number(2);
+    if (fields.whole() && (!worst || StatusOfError(error) > StatusOfError(*worst))) worst = error;
+    fields.Take(version >= 5 ? 24 : version >= 2 ? 16 : 8);  // Its offsets and time.
+    if (version < 8) return;
+    each([&] { fields.Number(4), fields.String(compact); });  // The records at fault.
+    fields.String(compact);
+  };
+  if (compact) fields.SkipTags();
+  each([&] {
+    version >= kTopicIds ? fields.Take(16) : fields.String(compact);
+    each(read_partition);
+  });
+  return worst;
+}
+
+std::optional<uint32_t> ErrorOfTransaction(Fields& fields, uint32_t version) {
+  if (version >= 3) fields.SkipTags();
+  fields.Number(4);  // For how long it was throttled.
+  const uint32_t error = fields.Number(2);
+  return fields.whole() ? std::optional(error) : std::nullopt;
+}
+
 class Kafka : public SizedFramer {
  public:
   explicit Kafka(Side client) : SizedFramer(Framing::kKafka, client) {}
@@ -106,8 +148,8 @@ class Kafka : public SizedFramer {
 
  private:
   // A kind has the low bits of the id, a bit that is always set, and above those 1 + the version of
-  // a Produce.
-  static constexpr uint32_t kIds = 1 << 16, kVersionUnit = 2 * kIds;
+  // a Produce or of the end of a transaction.
+  static constexpr uint32_t kIds = 1 << 16, kVersionUnit = 2 * kIds, kOfTransaction = 1 << 30;
 
   bool BeginsRequest(const Transfer& transfer) const override {
     return transfer.size == kLengthBytes || StartsWithRequest(transfer.head());
@@ -121,7 +163,9 @@ class Kafka : public SizedFramer {
     const Header header(fields);
     if (!header.plausible()) return {};
     const uint32_t kind = kIds + header.id % kIds;
-    if (header.kind == kEndTransaction) return {Asks::kRequest, kind, {{"end transaction"}}};
+    const uint32_t versioned = kind + (header.version + 1) * kVersionUnit;
+    if (header.kind == kEndTransaction)
+      return {Asks::kRequest, versioned + kOfTransaction, {{"end transaction"}}};
     if (header.kind != kProduce) return {Asks::kIncidental, kind};
     if (header.version >= kCompact) fields.Varint();
     if (header.version >= 3) fields.String(header.version >= kCompact);  // Its transaction.
@@ -131,25 +175,22 @@ class Kafka : public SizedFramer {
     const std::string topic(header.version < kTopicIds ? fields.String(header.version >= kCompact)
                                                        : "");
     return {unacknowledged ? Asks::kNothing : Asks::kRequest,
-            kind + (header.version + 1) * kVersionUnit,
+            versioned,
             {{"produce"}, fields.whole() ? topic : ""}};
   }
 
-  // The status of a write is that of its first partition.
+  // Some thirty partitions.
+  size_t BytesWanted(std::string_view /*start*/) const override { return 1024; }
+
   std::optional<Answer> ReadAnswer(std::string_view start, uint32_t kind) override {
     Fields fields(start.substr(kLengthBytes));
     if (fields.Number(4) % kIds != kind % kIds && kind != 0) return std::nullopt;
     if (kind < kVersionUnit) return Answer{};
-    const uint32_t version = kind / kVersionUnit - 1;
-    const bool compact = version >= kCompact;
-    if (compact) fields.Varint();
-    fields.Count(compact);
-    version >= kTopicIds ? fields.Take(16) : fields.String(compact);
-    fields.Count(compact);
-    fields.Number(4);
-    const uint32_t error = fields.Number(2);
-    if (!fields.whole()) return Answer{};
-    return Answer{StatusOfError(error), error == 0 ? 0 : MakeCode(CodeFamily::kKafka, error)};
+    const uint32_t version = kind % kOfTransaction / kVersionUnit - 1;
+    const auto error =
+        kind >= kOfTransaction ? ErrorOfTransaction(fields, version) : WorstError(fields, version);
+    if (!error) return Answer{};
+    return Answer{StatusOfError(*error), error == 0 ? 0 : MakeCode(CodeFamily::kKafka, *error)};
   }
 
   uint32_t length_ = 0;

@@ -192,6 +192,7 @@ class Mysql : public OrderedFramer {
     BodyStart body;
     bool sends_file = false;
     Packet answered;
+    uint8_t number = 0;  // Of the last packet.
     bool unasked = false;
     mysql::Reply reply;
     bool rows_hidden = false;
@@ -286,8 +287,7 @@ class Mysql : public OrderedFramer {
     Packet& packet = state_.asked;
     if (const Got got = ReadStart(packet, cursor, kHeaderBytes); got != Got::kAll)
       return got == Got::kPart;
-    *packet.left -=
-        state_.body.Advance(cursor, *packet.left, state_.sends_file ? 0 : BodyStart::kLongest);
+    *packet.left -= state_.body.Advance(cursor, *packet.left);
     if (state_.role == Role::kUnknown) {
       if (packet.left != 0 && state_.body.view().empty() && !state_.sends_file)
         return state_.body.whole();
@@ -360,6 +360,7 @@ class Mysql : public OrderedFramer {
       const Got got = ReadStart(packet, cursor, mysql::Reply::kBytesRead);
       if (got == Got::kPart) return true;
       if (got == Got::kHidden) return StepHiddenRows(cursor, report);
+      if (BeginsTooSoon(packet)) return false;
       if (!reply.open() && !packet.continues && !BeginReply(cursor.transfer(), report))
         return false;
     }
@@ -375,6 +376,13 @@ class Mysql : public OrderedFramer {
     }
     EndPacket(packet);
     return true;
+  }
+
+  // Whether its number shows it to begin the next reply, so that the end of the last was missed.
+  bool BeginsTooSoon(const Packet& packet) {
+    const uint8_t number = packet.start.view()[3];
+    const uint8_t before = std::exchange(state_.number, number);
+    return !wrapped_ && state_.reply.open() && reply_owed() && number == 1 && before != 0;
   }
 
   bool BeginReply(const Transfer& transfer, Report& report) {

@@ -234,6 +234,16 @@ TEST(Mysql, EveryReplyEndsWithItsLastByteHoweverItIsCutOrPacked) {
   }
 }
 
+TEST(Mysql, AnEndThatIsMissedShiftsNoLaterReply) {
+  Server server = LoggedIn();
+  server.Reads(kSelect);
+  EXPECT_EQ(server.Writes(Packet(1, "\1") + Packet(2, "a form that is not known")), "B");
+  server.Reads(kSelect);
+  EXPECT_EQ(server.Writes(kNoRows), "lost");
+  EXPECT_EQ(server.Reads(kSelect), "BE");
+  EXPECT_EQ(server.Writes(kNoRows), "BE");
+}
+
 TEST(Mysql, AnEofThatWasNotAwaitedBeginsNoReply) {
   Server server = LoggedIn();
   server.Reads(Packet(0, "\x16select 1") + kSelect);

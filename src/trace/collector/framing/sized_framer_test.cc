@@ -142,6 +142,29 @@ TEST(Kafka, ReadsTheCompactVersions) {
   }
 }
 
+TEST(Kafka, AWriteFailsIfAnyPartitionDoes) {
+  const auto partition = [](uint32_t error) {
+    return Number(0, 4) + Number(error, 2) + std::string(24, 'o');
+  };
+  const auto plain = [&](uint32_t error) { return "\0\1t\0\0\0\1"s + partition(error); };
+  // With a record at fault, a message and a tag.
+  const auto compact = [&](uint32_t error) {
+    return "\2t\2" + partition(error) + "\2four\2m\0\2m\1\0\3tag\0"s;
+  };
+  Server server;
+  server.Reads(Produce(1) + Kafka(0, 9, 2, "\0\0\xff\xff"s));
+  EXPECT_EQ(server.Writes(Sized(Number(1, 4) + Number(3, 4) + plain(0) + plain(19) + plain(3))),
+            "BE!");
+  EXPECT_EQ(server.Writes(Sized(Number(2, 4) + "\0\3"s + compact(3) + compact(19))), "BE!");
+}
+
+TEST(Kafka, TheEndOfATransactionHasAStatus) {
+  Server server;
+  server.Reads(Kafka(26, 2, 1) + Kafka(26, 3, 2));
+  EXPECT_EQ(server.Writes(Sized(Number(1, 4) + Number(0, 4) + Number(48, 2))), "BE?");
+  EXPECT_EQ(server.Writes(Sized(Number(2, 4) + '\0' + Number(0, 4) + Number(7, 2))), "BE!");
+}
+
 TEST(Kafka, IsFoundByABrokerThatReadsTheLengthFirst) {
   Server server;
   for (const uint32_t kind : {1, 12}) {  // A fetch and a heartbeat.
