@@ -8,6 +8,8 @@
 
 **Fix.** Only root, the stitcher's user and `stitch-collect` may call `ingest.` methods. Others may still read results.
 
+At first this shut out the packaged collector in the guests, whose kernels cannot load `tcp_diag` and so named no caller. The stitcher now falls back on `/proc/net/tcp`: `test_the_units_trace_a_server_into_a_stitcher`.
+
 **Cost.** A collector or a replay of any other user needs certificates or `--insecure`. A collector that is refused spools.
 
 **Tests.** `RawPort.AnotherUserMayNotActAsACollector` and `Security.WithoutTlsOnlyTheCollectorsUserMaySendEventsToo`.

@@ -1,5 +1,6 @@
 #include "base/system/local_user.h"
 
+#include <absl/strings/str_split.h>
 #include <linux/inet_diag.h>
 #include <linux/netlink.h>
 #include <linux/sock_diag.h>
@@ -8,9 +9,11 @@
 
 #include <array>
 #include <cstring>
+#include <fstream>
 
 #include "base/core/descriptor.h"
 #include "base/core/log.h"
+#include "base/core/number.h"
 
 namespace stitch {
 namespace {
@@ -26,14 +29,8 @@ void Fill(const Endpoint& end, __be16& port, __be32* address) {
   }
 }
 
-}  // namespace
-
 // TCP has no SO_PEERCRED, so this asks for the socket as `ss` does.
-std::optional<uid_t> UserAtOtherEnd(const boost::asio::ip::tcp::socket& socket) try {
-  boost::system::error_code gone;
-  const Endpoint ours = socket.local_endpoint(gone);
-  const Endpoint theirs = socket.remote_endpoint(gone);
-  if (gone) return std::nullopt;
+std::optional<uid_t> AskForUser(const Endpoint& ours, const Endpoint& theirs) try {
   struct {
     nlmsghdr header;
     inet_diag_req_v2 body;
@@ -67,6 +64,42 @@ std::optional<uid_t> UserAtOtherEnd(const boost::asio::ip::tcp::socket& socket) 
 } catch (const Error& error) {
   LogLine(error.what());
   return std::nullopt;
+}
+
+std::string AsInProc(const Endpoint& end) {
+  __be16 port = 0;
+  std::array<__be32, 4> words{};
+  Fill(end, port, words.data());
+  std::string text;
+  for (int i = 0; i < (end.address().is_v4() ? 1 : 4); ++i) text += fmt::format("{:08X}", words[i]);
+  return fmt::format("{}:{:04X}", text, end.port());
+}
+
+// Far slower, but it needs no module of the kernel.
+std::optional<uid_t> LookUpUser(const Endpoint& ours, const Endpoint& theirs) {
+  constexpr size_t kUser = 7, kInode = 9;
+  const std::string wanted =
+      fmt::format(" {} {} {:02X} ", AsInProc(theirs), AsInProc(ours), int{TCP_ESTABLISHED});
+  std::ifstream table(theirs.address().is_v4() ? "/proc/net/tcp" : "/proc/net/tcp6");
+  for (std::string line; std::getline(table, line);) {
+    if (line.find(wanted) == std::string::npos) continue;
+    const std::vector<std::string> fields = absl::StrSplit(line, ' ', absl::SkipEmpty());
+    uid_t user = 0;
+    if (fields.size() > kInode && fields[kInode] != "0" && ParseNumber(fields[kUser], user))
+      return user;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::optional<uid_t> UserAtOtherEnd(const boost::asio::ip::tcp::socket& socket) {
+  boost::system::error_code gone;
+  const Endpoint ours = socket.local_endpoint(gone);
+  const Endpoint theirs = socket.remote_endpoint(gone);
+  if (gone) return std::nullopt;
+  const std::optional<uid_t> user = AskForUser(ours, theirs);
+  return user ? user : LookUpUser(ours, theirs);
 }
 
 std::optional<uid_t> UserNamed(const char* name) {
