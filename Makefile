@@ -112,6 +112,7 @@ live-deps: all test-deps test-tools last-release
 	tools/install-packages suite firsts firsts-tickets brokers
 	tools/fetch-current mongodb
 	tools/fetch-current rabbitmq-server
+	tools/fetch-conda-tools
 	tools/build-release f5fd572
 	tools/build-release 1a6a978
 	tools/build-release 981d946c
