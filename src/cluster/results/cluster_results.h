@@ -27,6 +27,7 @@ class ClusterResults : public Results {
   ClusterResults(Loop& loop, Network& network, std::string home, Wait wait = WaitAMinute);
 
   Extent GetExtent() override;
+  std::optional<Extent> KnownExtent() override;
   // Throws UsageError for more than kMostWindows that have anything.
   std::vector<WindowInfo> Windows(WindowRange range,
                                   const EntryLatencies::Wanted& wanted = {}) override;

@@ -4,11 +4,47 @@
 
 #include "query/answers/answers.h"
 #include "query/answers/awaited.h"
+#include "query/answers/reading.h"
+#include "query/answers/typed_range.h"
 #include "query/answers/words.h"
 #include "trace/event/plain_data.h"
 #include "trace/protocol/admin.pb.h"
 
 namespace stitch {
+namespace {
+
+// Whether results of the time that was asked for have expired or been thinned between the two.
+bool LostSome(const Question& question, Nanos now, const Extent& before, const Extent& after) {
+  const std::array<WindowRange, 3> changes = {
+      {{before.windows.begin, after.expired ? after.windows.begin : 0},
+       {before.graphs_from, after.graphs_from > after.windows.begin ? after.graphs_from : 0},
+       {std::max(before.thinned.end, after.thinned.begin), after.thinned.end}}};
+  return std::ranges::any_of(question.parameters, [&](const auto& parameter) {
+    const auto& [name, text] = parameter;
+    if (name != "range" && name != "baseline") return false;
+    const WindowRange asked = ParseRange(name, text, now, {0, after.windows.end});
+    return std::ranges::any_of(changes, [&](WindowRange change) {
+      return std::max(change.begin, asked.begin) < std::min(change.end, asked.end);
+    });
+  });
+}
+
+// An answer goes by the extent that it read first, so it cannot know what went while it was
+// reading.
+Page OfOneExtent(Results& results, const Question& question, Nanos now,
+                 const std::function<Page()>& answer) {
+  for (bool again = false;; again = true) {
+    const std::optional<Extent> before = results.KnownExtent();
+    Page page = answer();
+    if (!before || !LostSome(question, now, *before, results.KnownExtent().value_or(*before)))
+      return page;
+    if (!again) continue;
+    AddNote(page.note, "Some of these results expired while they were being read.");
+    return page;
+  }
+}
+
+}  // namespace
 
 // Results are final, and may have names that an older collector should not have sent.
 Page LocalAnswerer::Ask(const Question& question) try {
@@ -36,7 +72,8 @@ Page LocalAnswerer::Answer(const Question& question) {
     return AnswerRequests(results_, bookmarks_, question, now_(), kPageTime, keyed_id_);
   }
   if (const auto at = answers.find(question.name); at != answers.end()) {
-    return at->second(results_, question, now);
+    return OfOneExtent(results_, question, now,
+                       [&] { return at->second(results_, question, now); });
   }
   if (question.name != "status")
     throw NotFound("no question is named \"{}\"", Printable(question.name));

@@ -59,6 +59,10 @@ Page AnswerProfile(Results& results, const Question& question, Nanos now) {
     AddNote(page.note,
             "The graphs of these requests have expired, so each gain is the whole time of its "
             "cause. It is less where calls ran side by side.");
+  } else if (latencies.Count() > 0 && range.begin < extent.graphs_from) {
+    AddNote(
+        page.note,
+        "The graphs of some of these requests have expired, so the gains are those of the rest.");
   }
   for (const Cost& cost : breakdown.Costs(played)) {
     json.Line([&] {

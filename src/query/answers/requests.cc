@@ -446,6 +446,9 @@ Page AnswerRequests(Results& results, Bookmarks& bookmarks, const Question& ques
   // Graphs may have expired while they were being read.
   const Shortfall shortfall = slowest ? search.fell_short() : listing.fell_short();
   const Extent latest = shortfall.any ? results.GetExtent() : extent;
+  // And windows may have become final.
+  if (const std::optional<Extent> known = results.KnownExtent())
+    NoteAbsences({std::max(range.begin, extent.final_before), range.end}, *known, note);
   if (shortfall.provisional) AddNote(note, kNotShownYet);
   NoteExpiredGraphs(range, latest.graphs_from, latest, note);
   if (by_name && !keyed_id) NoteUnnamed(results, range, *endpoint, note);

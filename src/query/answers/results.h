@@ -94,6 +94,8 @@ class Results {
 
   // The calls that follow answer as of this one, or later.
   virtual Extent GetExtent() = 0;
+  // The latest that any call has answered as of, at no cost. Nothing if it cannot have changed.
+  virtual std::optional<Extent> KnownExtent() { return std::nullopt; }
   // Windows that have nothing and wait for nobody may be left out. Their heads may have thousands
   // of endpoints each, so they keep only those that are wanted.
   virtual std::vector<WindowInfo> Windows(WindowRange range,

@@ -242,6 +242,13 @@ auto ClusterResults::Retrying(Survey survey, F answer) {
 
 Extent ClusterResults::GetExtent() { return Retrying(Survey::kNew, ExtentOf); }
 
+std::optional<Extent> ClusterResults::KnownExtent() {
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<const Gatherer> latest = latest_;
+  lock.unlock();
+  return latest ? ExtentOf(*latest) : Extent();
+}
+
 std::vector<WindowInfo> ClusterResults::Windows(WindowRange range,
                                                 const EntryLatencies::Wanted& wanted) {
   return std::move(TotalsEach({&range, 1}, std::array<Window, 1>{1}, wanted)[0]);
