@@ -45,6 +45,23 @@ TEST(BadDisks, WithOneHungTheOthersAnswerAndSeal) {
   }
 }
 
+TEST(BadDisks, OneThatKeepsStallingHoldsUpNoResults) {
+  for (size_t victim = 0; victim < 3; ++victim) {
+    Play({.duration = 60 * kSecond}, [&](Rig& rig, Checker& checker) {
+      checker.Watch(10 * kSecond);
+      sim::Machine& slow = rig.servers[victim].machine;
+      const Nanos usual = std::exchange(slow.disk_time, 3800 * kMillisecond);
+      rig.world.RunFor(30 * kSecond);
+      for (int look = 0; look < 15; ++look) {
+        EXPECT_LT(SealLag(rig, rig.servers[(victim + 1) % 3]), 3 * kSecond) << victim;
+        rig.world.RunFor(kSecond);
+      }
+      slow.disk_time = usual;
+      checker.Conclude();
+    });
+  }
+}
+
 TEST(BadDisks, AStitcherWhoseOwnIsHungAnswersFromTheOthers) {
   Play({.nodes = 2, .duration = 10 * kSecond}, [](Rig& rig, Checker& checker) {
     checker.Conclude();

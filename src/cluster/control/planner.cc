@@ -1,5 +1,7 @@
 #include "cluster/control/planner.h"
 
+#include "cluster/store/disk_pace.h"
+
 #include <vector>
 
 #include "cluster/control/living.h"
@@ -66,9 +68,13 @@ std::vector<NodeId> SlowMembersOf(const pb::ControlState& state, const Peers& pe
 
 Placement PlacementOf(pb::ControlState& state, const Peers& peers) {
   std::set<NodeId> failing;
+  std::set<NodeId> slow;
   for (const pb::Member& member : state.members()) {
     if (peers.BeatOf(member.id()).disk() == pb::DISK_FAILING) failing.insert(member.id());
+    if (member.live() && peers.BeatOf(member.id()).disk_slow()) slow.insert(member.id());
   }
+  const size_t live = std::ranges::count_if(state.members(), &pb::Member::live);
+  if (AreFew(slow.size(), live)) failing.merge(slow);
   const std::map<NodeId, pb::Effort> efforts = EffortsOf(state, peers);
   Placement placement(
       state, failing, [&peers](TenureId tenure) { return peers.reports().Of(tenure).load(); },

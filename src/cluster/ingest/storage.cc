@@ -41,6 +41,7 @@ Storage::Storage(Loop& loop, LimitedDisk& disk, Control& control, Budget& budget
       raw_retention_(raw_retention) {
   // A backlog, or a disk that is nearly full, replaces checkpoints many times in a tick.
   for (RecordLog* log : {&batches, &checkpoints}) log->OnFull([this] { Sweep(); });
+  batches.OnWritten([this](Nanos began) { budget_.disk_pace().NoteWrite(began, loop_.Steady()); });
 }
 
 std::map<uint64_t, Remains> Storage::Recover(NodeId self) {

@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <numeric>
 
+#include "cluster/store/disk_pace.h"
+
 namespace stitch {
 
 // Divides a node's memory and disk. Shares are fixed, so that no part can starve the one that would
@@ -43,6 +45,8 @@ class Budget {
   bool cramped() const { return cramped_; }
   void set_cramped(bool cramped) { cramped_ = cramped; }
 
+  DiskPace& disk_pace() { return disk_pace_; }
+
   // Whether the process as a whole is near its limit, so that all who can give memory up should.
   bool tight() const { return tight_; }
   void set_tight(bool tight) { tight_ = tight; }
@@ -64,6 +68,7 @@ class Budget {
   Amounts used_{};
   uint64_t disk_wanted_ = 0;
   uint64_t disk_lent_ = 0;
+  DiskPace disk_pace_;
   bool cramped_ = false;
   bool tight_ = false;
   bool taking_turns_ = false;

@@ -232,6 +232,7 @@ void RecordLog::Pad(Group& group, File& file) {
 }
 
 void RecordLog::Committed(Group& group) {
+  on_written_(commit_began_);
   if (group.error) {
     // After a failed sync the kernel may have dropped the pages, and a second sync would succeed
     // without them. So this file is never written again, and the gap in the numbers marks it.

@@ -64,6 +64,9 @@ class RecordLog {
   // Called after each commit that fills a segment, when earlier ones may have come free.
   void OnFull(Task full) { on_full_ = std::move(full); }
 
+  // Called after each commit, with the steady time at which it began.
+  void OnWritten(std::function<void(Nanos)> written) { on_written_ = std::move(written); }
+
   // The first segment, live or retired, whose stem sorts after this one. Null if there is none.
   std::shared_ptr<const LogSegment> SegmentAfter(const std::string& stem) const;
   // Those of the records that were synced there. Nothing for a segment from before the start.
@@ -104,6 +107,7 @@ class RecordLog {
   const uint64_t segment_bytes_;
   const Reads reads_;
   Task on_full_ = [] {};
+  std::function<void(Nanos)> on_written_ = [](Nanos) {};
   uint64_t salt_ = 0;
   uint64_t next_number_ = 0;
 

@@ -38,10 +38,13 @@ void Publisher::Hear(const std::vector<std::string>& addresses,
   cramped_ = 0;
   forecast_.Clear();
   context_.crowded = false;
+  const size_t slow =
+      std::ranges::count_if(replies.each, [](const auto& reply) { return reply.head.slow(); });
   std::map<std::string, wire::Load> loads;
   for (auto address = addresses.begin(); const auto& [reply, parts] : replies.each) {
-    if (reply.unfit()) context_.unfit.insert(*address);
-    if (!reply.unfit() && reply.error().empty()) context_.unfit.erase(*address);
+    const bool unfit = reply.unfit() || (reply.slow() && AreFew(slow, addresses.size()));
+    if (unfit) context_.unfit.insert(*address);
+    if (!unfit && reply.error().empty()) context_.unfit.erase(*address);
     if (reply.error().empty()) context_.disk_used[*address] = reply.disk_used();
     loads[*address++] = reply.load();
     want_(reply.wanted());

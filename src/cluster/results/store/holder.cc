@@ -60,6 +60,7 @@ Holder::Holder(Context& context)
                                request.head.forecast().summaries());
     if (request.head.too_few_disks() && context_.budget.cramped()) allowance_.Yield();
     wire::PublishReply reply;
+    reply.set_slow(context_.budget.disk_pace().Slow(context_.loop.Steady()));
     reply.set_cramped(context_.budget.cramped());
     reply.mutable_forecast()->set_graphs(usage_.forecast.graphs);
     reply.mutable_forecast()->set_summaries(usage_.forecast.summaries);
@@ -128,7 +129,9 @@ Nanos Holder::Date() {
 void Holder::SaveAges() {
   Date();
   UseDisk([this, ages = ages_.Encode()] { SaveSmallFile(context_.disk, kAgesFile, ages); },
-          [this, lead = ages_.Present() - context_.loop.Steady()](const std::string& error) {
+          [this, began = context_.loop.Steady(),
+           lead = ages_.Present() - context_.loop.Steady()](const std::string& error) {
+            context_.budget.disk_pace().NoteWrite(began, context_.loop.Steady());
             unwritable_ = !error.empty();
             if (!unwritable_) saved_lead_ = lead;
             context_.loop.After(kAgesSavePeriod, [this] { SaveAges(); });
