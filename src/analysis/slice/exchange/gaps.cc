@@ -6,6 +6,7 @@
 #include "analysis/slice/exchange/socket.h"
 #include "analysis/slice/link/one_way.h"
 #include "analysis/slice/work/jobs.h"
+#include "trace/event/socket_state.h"
 
 namespace stitch::slice {
 namespace {
@@ -46,6 +47,18 @@ bool KeepsItsFrames(Host& host, const OpenHop& hop, const Interval& gap, Nanos g
   return true;
 }
 
+// Whether the hop was taken to outlast the last gap, but the survey after that has not found its
+// client waiting. Its connection may have been closed there. A later report takes that back.
+bool IsUnconfirmed(Host& host, const OpenHop& hop) {
+  if (hop.last_read > host.last_gap || host.now - host.last_gap < kSurveyPeriod || hop.hung_up != 0)
+    return false;
+  const Object* connection = host.objects.Find(hop.socket);
+  if (connection == nullptr || !HasStates(host, *connection)) return false;
+  const Socket& socket = SocketOf(*connection);
+  return !ByMessage(socket) && socket.surveyed <= host.last_gap && socket.left <= host.last_gap &&
+         socket.arrivals.empty() && (IsSurelyOwedAReply(hop) || socket.replied != 0);
+}
+
 }  // namespace
 
 void NoteGap(Host& host, Nanos time) {
@@ -71,6 +84,7 @@ bool MayHaveEndedInAGap(const Host& host, Nanos since) {
 }
 
 void CloseIfLost(Host& host, OpenHop& hop) {
+  if (hop.serving && IsUnconfirmed(host, hop)) hop.doubts.Add(Doubt::kGap);
   if (!hop.doubts.Has(Doubt::kGap) || !hop.serving || host.now - hop.start < kLongestDoubt) return;
   hop.doubts.Add(Doubt::kEndUnseen);
   CloseHop(host, hop);

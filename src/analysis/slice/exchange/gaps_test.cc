@@ -89,6 +89,20 @@ TEST_F(Gaps, AHangOutlastsAShorterOne) {
   EXPECT_GT(sliced.open_hops.back().end, begin + 3 * kSecond);
 }
 
+TEST_F(Gaps, UnlessTheSurveyFindsNoClientWaiting) {
+  trace.At(100).State(callee, SocketState::kConnected);
+  Ask(kSeconds);
+  trace.At(5 * kSeconds);
+  const auto hangs = [&] {
+    return SliceWithGap(kSecond, Loss::kRingFull).open_hops.back().end > begin + 3 * kSecond;
+  };
+  EXPECT_FALSE(hangs());
+  EXPECT_LE(SliceWithGap(kSecond, Loss::kRingFull).hops.at(1).end, begin + kSecond);
+  survey = {{0, 0, client, 200, 100, Type::kState, Op::kOther,
+             static_cast<uint8_t>(SocketState::kAwaited)}};
+  EXPECT_TRUE(hangs());
+}
+
 TEST_F(Gaps, AlsoOneThatHadOnlyJustBegun) {
   Ask(kSeconds + 50'000);
   trace.At(kSeconds + 250'000);

@@ -102,6 +102,9 @@ class Framer {
   // The reader of the events has missed some, and has forgotten the open requests.
   virtual void Realign(Report& /*report*/) {}
 
+  // Whether it has begun again since, so that what it missed on that side no longer matters.
+  virtual bool HasMovedOn(Side /*side*/) const { return false; }
+
   virtual Framing framing() const = 0;
 
   // Whether it has found its protocol, though it may tell only of what is no request.

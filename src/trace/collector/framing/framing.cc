@@ -5,6 +5,7 @@
 #include <bit>
 
 #include "trace/collector/framing/excerpt_rings.h"
+#include "trace/collector/framing/holes.h"
 #include "trace/collector/framing/layer.h"
 #include "trace/collector/framing/notes.h"
 #include "trace/collector/links/links.h"
@@ -66,11 +67,7 @@ class Framers : public Extension {
   void BeginPoll() override { rings_->BeginPoll(); }
 
   void Step(Harvest& harvest) override {
-    if (harvest.hole_end != 0) {
-      hole_end_ = harvest.hole_end;
-      ++holes_;
-      links_.requests().NoteMissed(hole_end_);
-    }
+    if (harvest.hole_end != 0) holes_.Announce(harvest.hole_begin, harvest.hole_end);
     if (std::exchange(uncopied_, harvest.uncopied) != harvest.uncopied) crowded_ = SteadyClock();
     notes_.UseSecret(harvest.secret);
     notes_.book().KeepIn(harvest.book_folder);
@@ -191,17 +188,18 @@ class Framers : public Extension {
     connection.accepted = info->accepted;
     connection.ignored = info->paired;  // It has no server's end, and so no requests.
     connection.port = info->local.port;
-    connection.holes = holes_;
+    connection.holes = holes_.count();
     return &connection;
   }
 
   void Frame(const Event& event, const Event& before) {
+    if (holes_.Reach(event.time)) links_.requests().NoteMissed(holes_.end());
     Connection* connection = ConnectionOf(event.object);
     if (connection == nullptr) return FrameDatagram(event);
     connection->closed = false;
     connection->used = ticks_;
-    if (connection->holes != holes_) {
-      if (event.time > hole_end_) connection->holes = holes_;
+    if (connection->holes != holes_.count()) {
+      if (event.time > holes_.end()) connection->holes = holes_.count();
       connection->layers[0].NoteHole(!connection->tcp);
       connection->layers[1].NoteHole(true);
     }
@@ -421,8 +419,7 @@ class Framers : public Extension {
   uint64_t uncopied_ = 0;
   uint64_t missed_ = 0;  // Servers' transfers whose frames are lost, in this step.
   Nanos crowded_ = 0;    // Transfers until then may have found the ring of excerpts full.
-  Nanos hole_end_ = 0;
-  uint32_t holes_ = 0;
+  Holes holes_;
   Nanos next_tick_ = 0;
   uint32_t ticks_ = 0;
 };

@@ -66,6 +66,7 @@ void Layer::Frame(const Transfer& transfer, Report& report) {
 void Layer::CatchUp(const Transfer& transfer, Report& report) {
   const uint32_t expected = next_[transfer.side].value_or(transfer.position);
   if (realign_) framer_->Realign(report);
+  if (framer_->HasMovedOn(transfer.side)) return;
   if (broken_[transfer.side] || IsBefore(transfer.position, expected)) {
     framer_->Lose(transfer.side, report);
   } else if (transfer.position != expected) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "trace/collector/framing/holes.h"
 #include "trace/collector/framing/server_test.h"
 
 namespace stitch::framing {
@@ -649,6 +650,34 @@ TEST(Layer, GoesOnLookingIfOnlyAFullRingHasHiddenItsBytes) {
     for (int count = 0; count < 16; ++count) server.Take(kIn, 99, {});
     EXPECT_EQ(server.layer.Order(kIn), crowded ? COPY_UNDECIDED : COPY_NOTHING);
   }
+}
+
+TEST(Layer, TheFirstExchangeAfterAHoleHasItsFrames) {
+  for (const bool was_open : {false, true}) {
+    for (const bool positions_tell : {false, true}) {
+      Server server;
+      server.Reads(kGet);
+      if (!was_open) server.Writes(kOk);
+      server.layer.NoteHole(!positions_tell);
+      server.missed = positions_tell ? 100 : 0;
+      EXPECT_EQ(server.Reads(kGet), "lost BE");
+      EXPECT_EQ(server.Writes("HTTP/1.1 500 No\r\nContent-Length: 0\r\n\r\n"), "BE!");
+    }
+  }
+}
+
+TEST(Holes, CostNothingOfWhatCameBefore) {
+  Holes holes;
+  holes.Announce(100, 200);
+  holes.Announce(150, 300);
+  EXPECT_FALSE(holes.Reach(99));
+  EXPECT_EQ(holes.count(), 0);
+  EXPECT_TRUE(holes.Reach(100));
+  holes.Announce(500, 600);
+  EXPECT_FALSE(holes.Reach(400));
+  EXPECT_EQ(holes.end(), 300);
+  EXPECT_TRUE(holes.Reach(700));
+  EXPECT_EQ(holes.count(), 2);
 }
 
 TEST(Layer, SaysThatItWasEvicted) {

@@ -13,12 +13,17 @@ void OrderedFramer::Take(const Transfer& transfer, Report& report) {
   if (pushing_) return;
   const bool request = transfer.side == client_;
   // A request that follows another is unlikely to be the only open one.
-  const bool first_open = !std::exchange(after_request_, request) && !transfer.overtaken;
+  // But a hole may have hidden the replies between them.
+  const bool after_hole = !transfer.pieces.empty() && std::exchange(after_hole_, false);
+  const bool first_open =
+      (!std::exchange(after_request_, request) || after_hole) && !transfer.overtaken;
+  moved_on_ &= request;
   position_ = transfer.position;
   if (!in_step_) {
     if (!request || !first_open || !BeginsRequest(transfer)) return;
     Restart();
     in_step_ = true;
+    moved_on_ = after_hole;
     requests_ = replies_ = 0;
     kinds_.clear();
   }
@@ -31,10 +36,12 @@ void OrderedFramer::Take(const Transfer& transfer, Report& report) {
 }
 
 void OrderedFramer::Lose(Side /*side*/, Report& report) {
+  moved_on_ = false;
   if (std::exchange(in_step_, false)) Mark(position_, kFrameLost, Status::kUnknown, report);
 }
 
 void OrderedFramer::Realign(Report& report) {
+  after_hole_ = true;
   if (reply_owed()) Lose(client_, report);
 }
 

@@ -15,6 +15,7 @@ class OrderedFramer : public Framer {
   void Take(const Transfer& transfer, Report& report) override;
   void Lose(Side side, Report& report) override;
   void Realign(Report& report) override;
+  bool HasMovedOn(Side side) const override { return moved_on_ && side != client_; }
   Framing framing() const override { return pushing_ ? Framing::kPush : framing_; }
   bool reply_owed() const final { return static_cast<int32_t>(requests_ - replies_) > 0; }
   size_t Footprint() const override { return 1024 + kinds_.capacity() * sizeof(Kind); }
@@ -63,6 +64,8 @@ class OrderedFramer : public Framer {
   bool pushing_ = false;
   bool needs_all_ = false;
   bool after_request_ = false;
+  bool after_hole_ = false;  // No transfer has been seen since events were lost.
+  bool moved_on_ = false;    // The first one began a request, which has had no reply yet.
   uint32_t position_ = 0;
   uint32_t requests_ = 0;
   uint32_t replies_ = 0;

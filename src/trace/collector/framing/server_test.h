@@ -42,7 +42,7 @@ class Server {
 
   std::string Take(Side side, uint32_t size, const std::vector<Piece>& pieces,
                    std::optional<uint32_t> written = {}) {
-    layer.Take({side, layer.next_position(side), size, pieces, false, false, time, crowded,
+    layer.Take({side, layer.next_position(side) + missed, size, pieces, false, false, time, crowded,
                 std::exchange(whole_reply_, 0)},
                written, report);
     std::vector<std::string> words;
@@ -59,6 +59,7 @@ class Server {
   Report report;
   std::string operation;  // The last one that was reported,
   std::string outcome;    // and the last status.
+  uint32_t missed = 0;    // Before each transfer.
   Nanos time = 0;
   bool crowded = false;
 

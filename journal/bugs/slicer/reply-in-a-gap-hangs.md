@@ -1,0 +1,11 @@
+# Slow requests that ended in a gap were a hang
+
+**Found by** the outside check of clients' records, in 0.4.0.
+
+**How it showed.** Requests of 5 to 7 s were listed at 51 s, and `why` blamed a healthy callee for a hang.
+
+**Cause.** What had waited for longer than a gap lasted was taken to outlast it. The survey says nothing of a connection that was closed there.
+
+**Fix.** If the survey has not found the client waiting within a second of the gap, the hop is in doubt: it is no hang, and ends with the gap. A later report takes that back. After a gap in the spool no survey is made at once, so a true hang may be unlisted for up to 8 s. Unix sockets and multiplexed connections are as before.
+
+**Test.** `Gaps.UnlessTheSurveyFindsNoClientWaiting`.
