@@ -75,6 +75,15 @@ def test_a_cluster_that_is_away_is_complained_of_once(tmp_path: Path) -> None:
     assert (done.returncode, done.stderr.count("trying again")) == (1, 1)
 
 
+def test_only_a_certificate_of_this_host_and_set_is_kept(cluster: Cluster, tmp_path: Path) -> None:
+    own = tmp_path / "own"
+    assert enrol(cluster, "web", own) == enrol(cluster, "renamed", own, "--or-keep") == ""
+    assert enrol(cluster, "renamed", own) == ""
+    output(STITCH, "certs", f"--output={tmp_path}/new")
+    flags = f"--certs={tmp_path}/new/enrol", f"--output={own}", "--host=renamed", "--wait=0"
+    assert run(STITCH, "enrol", f"--cluster={cluster.address}", *flags, "--or-keep").returncode == 1
+
+
 def test_one_host_is_revoked_and_its_new_key_loses_nothing(
     cluster: Cluster, tmp_path: Path
 ) -> None:

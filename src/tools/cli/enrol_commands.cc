@@ -63,16 +63,20 @@ int Enrol(Flags flags) {
   const std::filesystem::path& certs = flags.cluster.security.certs;
   if (certs.empty()) throw UsageError("give --certs the folder `enrol` from `stitch certs`");
   flags.host = HostName(flags.host);
-  flags.keep &= std::filesystem::exists(flags.output / "ca.pem");
+  const bool unattended = flags.keep;
+  flags.keep &= IsHostFolder(flags.output, flags.host, certs);
   if (flags.keep) flags.wait_seconds = 0;
   ClusterClient client(flags.cluster);
   try {
-    WriteHostFolder(flags.output, flags.host, certs, [&](const std::string& public_key) {
-      pb::EnrolRequest request;
-      request.set_host(flags.host);
-      request.set_public_key(public_key);
-      return Insist(client, kEnrolMethod, Pack(request), flags).certificate();
-    });
+    WriteHostFolder(
+        flags.output, flags.host, certs,
+        [&](const std::string& public_key) {
+          pb::EnrolRequest request;
+          request.set_host(flags.host);
+          request.set_public_key(public_key);
+          return Insist(client, kEnrolMethod, Pack(request), flags).certificate();
+        },
+        unattended);
     fmt::print("enrolled {:?}: give its collector --certs {}\n", flags.host, flags.output.string());
   } catch (const Error& error) {
     if (!flags.keep) throw;
@@ -100,7 +104,8 @@ Command::Run DeclareEnrol(CLI::App& command) {
       ->type_name("DIR")
       ->required();
   command.add_flag("--or-keep", flags->keep,
-                   "If it has a certificate that cannot be renewed at once, succeed with that");
+                   "If its certificate is of this host and set, and cannot be renewed at once, "
+                   "succeed with that");
   command.footer(
       R"(Run it on the host, as the collector's user. A second run renews the certificate.
 

@@ -45,7 +45,24 @@ std::vector<std::string> ReplacedAuthorities(const fs::path& certs) {
   return replaced;
 }
 
+std::optional<std::string> OwnerOf(const fs::path& folder) {
+  const auto certificate = ParseCertificate(ReadPem({folder}, "cert.pem"));
+  std::array<char, kMaxNameBytes + 1> owner{};
+  if (X509_NAME_get_text_by_NID(X509_get_subject_name(certificate.get()), NID_userId, owner.data(),
+                                owner.size()) < 0)
+    return std::nullopt;
+  return owner.data();
+}
+
 }  // namespace
+
+bool IsHostFolder(const fs::path& folder, const std::string& host, const fs::path& trusting) try {
+  RootAmong(ParseCertificates(ReadPem({folder}, "ca.pem")),
+            ParseCertificates(ReadPem({trusting}, "cert.pem")));
+  return OwnerOf(folder) == host;
+} catch (const Error&) {
+  return false;
+}
 
 HostAuthority LoadHostAuthority(const fs::path& certs) {
   if (std::error_code none; certs.empty() || !fs::exists(certs / kHostAuthorityFile, none)) {
@@ -66,21 +83,20 @@ HostAuthority LoadHostAuthority(const fs::path& certs) {
 }
 
 void WriteHostFolder(const fs::path& folder, const std::string& host, const fs::path& trusting,
-                     const std::function<std::string(const std::string&)>& certify) {
+                     const std::function<std::string(const std::string&)>& certify,
+                     bool may_rename) {
   const auto disk = OpenDisk(folder);
   if (struct stat status{}; stat(folder.c_str(), &status) == 0 && status.st_uid != geteuid()) {
     throw UsageError("{} is another user's, who could not read the files: run this as that user",
                      folder.string());
   }
   if (fs::exists(folder / "cert.pem")) {
-    const auto old = ParseCertificate(ReadPem({folder}, "cert.pem"));
-    std::array<char, kMaxNameBytes + 1> owner{};
-    if (X509_NAME_get_text_by_NID(X509_get_subject_name(old.get()), NID_userId, owner.data(),
-                                  owner.size()) < 0)
+    const std::optional<std::string> owner = OwnerOf(folder);
+    if (!owner)
       throw UsageError("{} has a key that others share: give another --output", folder.string());
-    if (owner.data() != host) {
+    if (owner != host && !may_rename) {
       throw UsageError("{} is of host {:?}: give that as --host, or another --output",
-                       folder.string(), std::string(owner.data()));
+                       folder.string(), *owner);
     }
   }
   const auto replace = [&](const std::string& name, std::string text) {

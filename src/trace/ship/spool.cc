@@ -240,6 +240,18 @@ void Spool::Label(std::map<StreamId, std::string>& names, StreamId stream,
   names[stream] = name;
 }
 
+// On a disk that can make no file, a count of what is being lost is worth the oldest receipt.
+void Spool::WriteReckoning(StreamId stream, const std::string& name) try {
+  Label(reckoning_names_, stream, name);
+} catch (const Error&) {
+  const auto oldest = std::ranges::min_element(
+      receipt_names_, {}, [](const auto& entry) { return ReceiptIn(entry.second).progress(); });
+  if (oldest == receipt_names_.end()) throw;
+  disk_.Rename(oldest->second, name);
+  receipt_names_.erase(oldest);
+  reckoning_names_[stream] = name;
+}
+
 void Spool::Note(StreamId stream, const EarlyOffset& early, Task done) {
   Queue(
       [=, this, home = home_()] {
@@ -273,7 +285,7 @@ void Spool::WriteNote(StreamId stream) {
 void Spool::Reckon(StreamId stream, const Reckoning& reckoning, Task done) {
   Queue(
       [this, stream, name = ReckoningName(stream, reckoning)] {
-        Label(reckoning_names_, stream, name);
+        WriteReckoning(stream, name);
         disk_.SyncFolder();
       },
       [done = std::move(done)](bool) { done(); });

@@ -113,6 +113,7 @@ class Spool {
   void TrimReceipts();
   // Gives the stream's empty file among `names` a new name.
   void Label(std::map<StreamId, std::string>& names, StreamId stream, const std::string& name);
+  void WriteReckoning(StreamId stream, const std::string& name);
   void WriteNote(StreamId stream);
   void WriteFile(const std::string& name, const std::vector<Bytes>& parts);
   void Queue(Task work, std::function<void(bool ok)> done);

@@ -78,5 +78,27 @@ TEST(Spool, KeepsTheLatestReceiptsForLaterProcesses) {
   EXPECT_TRUE(spool.TakeLeftovers().empty());
 }
 
+TEST(Spool, CountsWhatIsLostOnADiskThatCanMakeNoFile) {
+  struct NoInodes : sim::FakeDisk {
+    using FakeDisk::FakeDisk;
+    void Append(const std::string& name, const std::vector<Bytes>& parts) override {
+      if (!List().empty()) throw Error("No space left on device");
+      FakeDisk::Append(name, parts);
+    }
+  };
+  sim::World world(1);
+  NoInodes disk(world);
+  sim::Machine& host = world.AddMachine("host");
+  host.Start([&](sim::Process& process) { return std::make_shared<Spool>(process, disk, 0); });
+  pb::Receipt earlier;
+  earlier.set_stream(1);
+  earlier.mutable_lost()->Resize(kLossNames.size(), 0);
+  host.program<Spool>().KeepReceipt(earlier);
+  for (const uint64_t made : {5, 7}) host.program<Spool>().Reckon(2, {.made_events = made}, [] {});
+  world.RunFor(kSecond);
+  host.Restart();
+  EXPECT_EQ(host.program<Spool>().TakeLeftovers()[2].reckoning, Reckoning{.made_events = 7});
+}
+
 }  // namespace
 }  // namespace stitch
