@@ -59,6 +59,7 @@ void Checker::Watch(Nanos duration) {
     CheckNoStitcherGaveUp();
     const Rig::Server* home = rig_.AnyReady();
     if (home == nullptr) continue;
+    CheckTheSealMoves(home->node().Status());
     try {
       ClusterResults results = rig_.Reader(*home);
       Look(results);
@@ -103,6 +104,7 @@ void Checker::CheckNothingIsFinalEarly(Window final_before) const {
 
 void Checker::CheckFinalWindowsNeverChange(const std::vector<WindowInfo>& windows,
                                            WindowRange final) {
+  const Window cut = FirstCut();
   std::map<Window, uint64_t> digests;
   for (const WindowInfo& info : windows) {
     if (!info.final || info.window < final.begin) continue;
@@ -110,8 +112,9 @@ void Checker::CheckFinalWindowsNeverChange(const std::vector<WindowInfo>& window
     const auto [seen, added] = digests_.try_emplace(info.window, info.head.digest);
     Require(seen->second == info.head.digest, "final window {} changed", info.window);
     Require(!added || info.window >= seen_before_, "window {} was final and empty", info.window);
-    Require(retirement || DigestIn(rig_.workload.reference, info.window) == info.head.digest,
-            "final window {} differs from a clean run's", info.window);
+    Require(
+        info.window >= cut || DigestIn(rig_.workload.reference, info.window) == info.head.digest,
+        "final window {} differs from a clean run's", info.window);
   }
   for (const auto& [window, digest] : digests_) {
     Require(window < final.begin || window >= final.end || digests.contains(window),
@@ -120,13 +123,47 @@ void Checker::CheckFinalWindowsNeverChange(const std::vector<WindowInfo>& window
   seen_before_ = std::max(seen_before_, final.end);
 }
 
+Window Checker::FirstCut() const {
+  return retirement ? rig_.chronicle.FirstCut(rig_.workload) : kEndOfTime;
+}
+
+void Checker::CheckTheSealMoves(const pb::ClusterStatus& status) {
+  const Nanos final_before = status.final_before();
+  if (final_before > moved_.first) moved_ = {final_before, rig_.now()};
+  if (!progress_bound_) return;
+  Nanos sent = rig_.workload.end;
+  for (const Rig::Host& host : rig_.hosts) {
+    if (host.offered == host.batches.size()) continue;
+    const BatchHeader& unsent = host.batches[host.offered].header;
+    sent = std::min(sent, unsent.begin + unsent.clock_offset);
+  }
+  const Window passed = CompleteBefore(sent, 0) - 1 - kSkewWindows;
+  if (StartOf(passed) > rig_.workload.start + kSecond)
+    due_.emplace_back(rig_.now() + *progress_bound_, StartOf(passed));
+  if (overload && std::ranges::any_of(status.hosts(), &pb::ClusterStatus::Host::slowed) &&
+      rig_.now() - moved_.second < *progress_bound_) {
+    for (auto& [by, before] : due_) by = std::max(by, moved_.second + *progress_bound_);
+  }
+  for (; !due_.empty() && due_.front().first <= rig_.now(); due_.pop_front()) {
+    Require(final_before >= due_.front().second,
+            "the seal is {} ms short of what every host had sent {} s ago: {}",
+            (due_.front().second - final_before) / kMillisecond, *progress_bound_ / kSecond,
+            status.ShortDebugString());
+  }
+}
+
 void Checker::CheckNoRequestIsInvented(const std::vector<WindowInfo>& windows) const {
-  if (retirement) return;  // A stream's end cuts its requests short, in an earlier window.
   const auto& reference = rig_.workload.reference;
+  // A stream's end cuts its requests short, in an earlier window. So from there only sums compare.
+  const Window cut = FirstCut();
+  uint64_t left = 0;
+  for (const auto& [window, head] : reference) left += window >= cut ? head.requests : 0;
   for (const WindowInfo& info : windows) {
     const uint64_t made = reference.contains(info.window) ? reference.at(info.window).requests : 0;
     const uint64_t shown = info.head.latencies.CountOf(Origin::kOutside);
-    Require(shown <= made, "window {} shows {} requests of {}", info.window, shown, made);
+    const uint64_t most = info.window < cut ? made : left;
+    Require(shown <= most, "window {} shows {} requests of {}", info.window, shown, most);
+    if (info.window >= cut) left -= shown;
   }
 }
 

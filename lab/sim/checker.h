@@ -1,7 +1,9 @@
 // The promises, as a client can see them. Each check throws Violation.
 #pragma once
 
+#include <deque>
 #include <map>
+#include <optional>
 
 #include "cluster/control/view.h"
 #include "lab/sim/rig.h"
@@ -24,8 +26,14 @@ class Checker {
   // every promise on every stitcher.
   void Conclude(Nanos limit = 120 * kSecond);
 
-  // Hosts may be given up. Windows then wait, and are compared, as the roster had it.
+  // The faults have ended. From now on, what every host has sent must be final within `bound`.
+  void ExpectProgress(Nanos bound) { progress_bound_ = bound; }
+
+  // Hosts may be given up. From the first that is, windows wait and are compared as the roster had
+  // it.
   bool retirement = false;
+  // The cluster may be too slow for its hosts. While it says so, the seal need only keep moving.
+  bool overload = false;
   // Results may expire.
   bool retention = false;
 
@@ -37,12 +45,17 @@ class Checker {
   void CheckFinalWindowsFollowFromTheRoster() const;
   void CheckEventsAreCountedOnce(const Audit& audit) const;
   void CheckEventsHaveOneOwner(Results& results, const Audit& audit) const;
+  void CheckTheSealMoves(const pb::ClusterStatus& status);
+  Window FirstCut() const;
   void CheckLimits() const;
   void CheckNoStitcherGaveUp() const;
 
   Rig& rig_;
   std::map<Window, uint64_t> digests_;  // Of final windows, as first seen.
   Window seen_before_ = 0;
+  std::optional<Nanos> progress_bound_;
+  std::pair<Nanos, Nanos> moved_;            // The seal's furthest place, and when it came there.
+  std::deque<std::pair<Nanos, Nanos>> due_;  // By that time, all before this must be final.
 };
 
 }  // namespace stitch::trials

@@ -5,9 +5,15 @@
 #include "analysis/skeleton/local_join.h"
 #include "analysis/slice/slicer.h"
 #include "cluster/control/departures.h"
+#include "cluster/control/view.h"
 #include "cluster/results/store/catalog.h"
 
 namespace stitch::trials {
+namespace {
+
+StreamId StreamOf(const std::vector<QueuedBatch>& batches) { return batches[0].header.stream; }
+
+}  // namespace
 
 void Chronicle::Note(const MetaStore::Transaction& applied) {
   const uint64_t next = log_.state().version() + 1;
@@ -40,11 +46,21 @@ const pb::Tenure* Chronicle::LatestOf(StreamId stream) const {
   return nullptr;
 }
 
+Window Chronicle::FirstCut(const Workload& workload) const {
+  Window first = kEndOfTime;
+  for (const auto& [id, tenure] : tenures_) {
+    const bool known = std::ranges::count(workload.hosts, tenure.stream(), StreamOf) > 0;
+    if (known ? tenure.ending() <= pb::CLOSED : tenure.end().events() == 0) continue;
+    const Window end = known ? CompleteBefore(tenure.end().progress(), 0) : tenure.first_window();
+    first = std::min(first, end - 1 - kSkewWindows);
+  }
+  return first;
+}
+
 std::map<Window, PieceHead> Chronicle::Reference(const Workload& workload) const {
   std::multimap<Window, Bytes> records;
   for (const auto& [id, tenure] : tenures_) {
-    const auto host = std::ranges::find(workload.hosts, tenure.stream(),
-                                        [](auto& batches) { return batches[0].header.stream; });
+    const auto host = std::ranges::find(workload.hosts, tenure.stream(), StreamOf);
     if (host == workload.hosts.end()) continue;
     Slicer slicer(tenure.first_window(), LostAt(tenure.start()));
     slicer.HoldUntil(tenure.held_until());

@@ -18,6 +18,8 @@ class Chronicle {
 
   // Null if the stream has never been on the roster.
   const pb::Tenure* LatestOf(StreamId stream) const;
+  // The first window that may differ from a clean run's, because a stream broke off or was added.
+  Window FirstCut(const Workload& workload) const;
   // As Workload::reference, with one slicer for each tenure. All must have ended.
   std::map<Window, PieceHead> Reference(const Workload& workload) const;
 

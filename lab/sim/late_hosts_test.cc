@@ -555,6 +555,39 @@ TEST(LateHosts, SoDoesAReplayWhoseConnectionsFallOutOfUse) {
   });
 }
 
+// Its collector started while it alone was cut off, so the seal could not wait for it.
+TEST(LateHosts, WindowsSaySoWhenAnUnknownHostBringsEventsForThem) {
+  const Verdict verdict = RunTrial({.duration = 30 * kSecond}, [](Rig& rig, Checker&) {
+    rig.world.RunFor(20 * kSecond);
+    WindowRange traced;
+    for (uint64_t i = 0, events = 0; i < 30; ++i) {
+      QueuedBatch batch = rig.hosts[0].batches[10 + i];
+      BatchHeader& header = batch.header;
+      header.stream = 1;
+      header.sequence = i;
+      header.first_event = std::exchange(events, events + header.events);
+      header.last = i == 29;
+      header.host = "unknown";
+      batch.bytes = Bytes(ReplaceBatchHeader(batch.bytes.view(), header));
+      rig.hosts[0].shipper().Offer(batch);
+      if (i == 0) traced.begin = WindowOf(header.begin + header.clock_offset);
+      traced.end = WindowOf(header.progress + header.clock_offset) + 1;
+    }
+    rig.world.RunFor(6 * kSecond);
+    for (const Rig::Server& server : rig.servers) {
+      ClusterResults results = rig.Reader(server);
+      EXPECT_GT(results.GetAudit().settled.unmatched[static_cast<size_t>(Unmatched::kLate)].count,
+                0);
+      const std::vector<Absence> named = results.GetExtent().absences(kAllTime);
+      ASSERT_EQ(named.size(), 1);
+      EXPECT_EQ(named[0].host, "unknown");
+      EXPECT_EQ(named[0].windows.begin, traced.begin);
+      EXPECT_EQ(named[0].windows.end, traced.end);
+    }
+  });
+  EXPECT_EQ(verdict.violation, "");
+}
+
 TEST(LateHosts, HostsThatDieCostNoSecondJoinAndTheSealIsLateByTheLimitAlone) {
   for (uint64_t seed = 0; seed < 6; ++seed) {
     PlayDeaths(seed, [](Rig& rig, Observer& observer) {

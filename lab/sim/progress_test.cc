@@ -1,4 +1,7 @@
 // A window that every host has passed becomes final, whatever the other hosts may send.
+#include <gmock/gmock.h>
+
+#include "cluster/results/link/link_service.h"
 #include "lab/sim/play_test.h"
 
 namespace stitch::trials {
@@ -56,6 +59,102 @@ TEST(Progress, ARepairKeepsTheLinkersThatLateHostsNeed) {
          EXPECT_LT(CountLines(rig, "joining again"), 6);
          checker.Conclude();
        });
+}
+
+Nanos AgeOfAnswers(Rig& rig) {
+  return rig.now() - StartOf(rig.Reader(*rig.AnyReady()).GetExtent().windows.end);
+}
+
+TEST(Progress, ByDefaultAHostIsWaitedForAsLongAsThereIsRoom) {
+  constexpr Nanos kAway = 920 * kSecond;
+  const Rig::Options options{.seed = 8, .nodes = 1, .duration = kAway + 45 * kSecond, .node = {}};
+  Play(options, [](Rig& rig, Checker& checker) {
+    rig.world.RunFor(15 * kSecond);
+    rig.hosts[1].lag = rig.now();
+    for (int look = 0; look < 8; ++look) {
+      rig.world.RunFor(kAway / 8);
+      EXPECT_LT(AgeOfAnswers(rig), 2 * kSecond);
+      const pb::ClusterStatus status = rig.servers[0].node().Status();
+      EXPECT_EQ(status.sealing().waits_for(), pb::Sealing::HOSTS);
+      EXPECT_LT(status.nodes(0).usage().memory_bytes(), 8 << 20);
+    }
+    rig.hosts[1].lag = 0;
+    rig.world.RunFor(30 * kSecond);
+    EXPECT_LT(rig.now() - FinalBefore(rig), 3 * kSecond);
+    checker.Conclude();  // With every digest that of a calm run.
+  });
+}
+
+TEST(Progress, AHostIsGivenUpOnceTheWindowsThatWaitForItFillMemory) {
+  Play({.seed = 8, .nodes = 1, .duration = 400 * kSecond, .node = {.memory = 1 << 20}},
+       [](Rig& rig, Checker& checker) {
+         checker.retirement = true;
+         rig.world.RunFor(15 * kSecond);
+         rig.hosts[1].lag = rig.now();
+         rig.world.RunFor(200 * kSecond);
+         EXPECT_GT(rig.now() - FinalBefore(rig), 200 * kSecond);
+         rig.world.RunFor(150 * kSecond);
+         EXPECT_LT(rig.now() - FinalBefore(rig), 3 * kSecond);
+         rig.hosts[1].lag = 0;
+         checker.Conclude();
+       });
+}
+
+// Each linker of a repair is told to start a window late, as a bug might.
+TEST(Progress, AJoinThatFailsAgainAndAgainIsReportedAndSlowsNobody) {
+  Play({.duration = 80 * kSecond}, [](Rig& rig, Checker& checker) {
+    rig.world.RunFor(10 * kSecond);
+    rig.world.on_call = [](auto&, auto&, std::string_view method, Message& message) {
+      if (method != results::kStart.name) return;
+      const auto start = *Unpack<results::wire::StartRequest>(message);
+      results::wire::StartRequest late;
+      late.set_window(start.window() + 1);
+      if (start.slot() == 1) message.head += late.SerializeAsString();
+    };
+    rig.hosts[0].lag = rig.now();
+    rig.world.RunFor(5 * kSecond);
+    rig.hosts[0].lag = 0;
+    rig.world.RunFor(55 * kSecond);
+    EXPECT_LT(AgeOfAnswers(rig), 2 * kSecond);
+    for (const Rig::Server& server : rig.servers) {
+      const pb::Sealing sealing = server.node().Status().sealing();
+      EXPECT_EQ(sealing.waits_for(), pb::Sealing::FAILURE);
+      EXPECT_THAT(sealing.failure(), ::testing::HasSubstr("missed a step"));
+      EXPECT_EQ(sealing.admit_before(), 0);
+    }
+    rig.world.on_call = nullptr;
+    checker.Conclude();
+  });
+}
+
+TEST(Progress, AnOverloadSlowsHostsKeepsTheBacklogBoundedAndPasses) {
+  Play({.seed = 8, .duration = 260 * kSecond}, [](Rig& rig, Checker& checker) {
+    const auto set_job_time = [&](Nanos time) {
+      for (Rig::Server& server : rig.servers) {
+        server.machine.cores = 1;
+        server.machine.compute_time = time;
+      }
+    };
+    rig.world.RunFor(10 * kSecond);
+    set_job_time(kSecond);
+    rig.hosts[0].lag = rig.now();
+    rig.world.RunFor(20 * kSecond);
+    rig.hosts[0].lag = 0;
+    int slowed = 0;
+    for (int look = 0; look < 180; ++look) {
+      rig.world.RunFor(kSecond);
+      const pb::ClusterStatus status = rig.servers[0].node().Status();
+      ASSERT_LT(status.final_backlog(), 75 * kSecond);
+      slowed += status.sealing().admit_before() != 0 &&
+                std::ranges::any_of(status.hosts(), &pb::ClusterStatus::Host::slowed);
+    }
+    EXPECT_GT(slowed, 10);
+    set_job_time(kMillisecond);
+    rig.world.RunFor(25 * kSecond);
+    EXPECT_LT(rig.now() - FinalBefore(rig), 3 * kSecond);
+    EXPECT_EQ(rig.servers[0].node().Status().sealing().admit_before(), 0);
+    checker.Conclude();
+  });
 }
 
 }  // namespace

@@ -30,6 +30,12 @@ TEST(RandomFaults, BreakNoPromise) {
                        [](size_t i) { return RunTrial(DrawOptions(i + 1), RandomFaults); }));
 }
 
+TEST(RandomFaults, NorDoTroublesThatLastStopTheSeal) {
+  ExpectNone(RunTrials(kSeeds / 15, kThreads, [](size_t i) {
+    return RunTrial(DrawLastingOptions(i + 1), LastingTroubles);
+  }));
+}
+
 TEST(RandomFaults, NorWhenAStepIsStoredBeforeTheOneThatMetAHost) {
   EXPECT_EQ(RunTrial(DrawOptions(4718), RandomFaults).violation, "");
 }

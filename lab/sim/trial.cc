@@ -9,6 +9,17 @@ namespace stitch::trials {
 namespace {
 
 constexpr uint64_t kTightDisk = 512 << 10;
+constexpr Nanos kProgressBound = 25 * kSecond;
+
+void Outlast(const Nemesis& nemesis, Rig& rig, Checker& checker) {
+  const NodeOptions& node = rig.options().node;
+  checker.retirement = node.silence_limit < rig.options().duration;
+  checker.retention = node.disk <= 2 * kTightDisk;
+  while (!nemesis.healed()) checker.Watch(kSecond);
+  // A tight disk can still hold the seal up for longer, so there only the end is checked.
+  if (checker.retention) return;
+  checker.ExpectProgress(kProgressBound + (rig.dead_collectors > 0 ? node.silence_limit : 0));
+}
 
 }  // namespace
 
@@ -55,10 +66,41 @@ Rig::Options DrawOptions(uint64_t seed) {
 }
 
 void RandomFaults(Rig& rig, Checker& checker) {
-  checker.retirement = rig.options().node.silence_limit < rig.options().duration;
-  checker.retention = rig.options().node.disk <= kTightDisk;
   Nemesis nemesis(rig, rig.options().duration + 8 * kSecond);
-  while (!nemesis.healed()) checker.Watch(kSecond);
+  Outlast(nemesis, rig, checker);
+  checker.Conclude();
+}
+
+Rig::Options DrawLastingOptions(uint64_t seed) {
+  Rig::Options options = DrawOptions(seed);
+  options.duration = 70 * kSecond;
+  options.nodes = std::min(options.nodes, 7);
+  // A replay has sent everything before the faults end, and is slowed on purpose.
+  if (std::exchange(options.replay, false)) options.prepare = [](sim::Machine&) {};
+  if (options.node.disk == kTightDisk) options.node.disk *= 2;
+  if (seed % 3 == 1) options.node.memory_is_tight = [] { return true; };
+  return options;
+}
+
+void LastingTroubles(Rig& rig, Checker& checker) {
+  sim::World& world = rig.world;
+  Nemesis nemesis(rig, 15 * kSecond);
+  Outlast(nemesis, rig, checker);
+  const auto any = [&](auto& all) -> auto& { return all[world.Random() % all.size()]; };
+  for (int late = static_cast<int>(world.Between(0, 4)); late > 0; --late)
+    any(rig.hosts).lag = world.Between(0, 20 * kSecond);
+  checker.overload = world.Chance(0.3);
+  if (checker.overload) any(rig.servers).machine.disk_time = world.Between(0, kSecond / 4);
+  if (world.Chance(0.4)) {
+    sim::FakeDisk& disk = any(rig.servers).machine.disk();
+    disk.faults.capacity = disk.UsedBytes() + world.Between(20 << 20, 300 << 20);
+  }
+  checker.Watch(10 * kSecond);
+  Rig::Host& stopped = any(rig.hosts);
+  if (world.Chance(0.5)) stopped.lag = rig.now();
+  checker.Watch(kProgressBound + 5 * kSecond);
+  stopped.lag = 0;
+  for (Rig::Server& server : rig.servers) server.machine.disk_time = 4 * kMillisecond;
   checker.Conclude();
 }
 

@@ -24,6 +24,11 @@ Rig::Options DrawOptions(uint64_t seed);
 // Random faults for as long as the streams last, and then every check.
 void RandomFaults(Rig& rig, Checker& checker);
 
+// The same cluster with longer streams. After its faults some troubles stay, such as late hosts,
+// little memory, and a slow or nearly full disk, and the seal must follow the slowest host.
+Rig::Options DrawLastingOptions(uint64_t seed);
+void LastingTroubles(Rig& rig, Checker& checker);
+
 // The verdicts of those of `count` trials that found a violation, in order.
 std::vector<Verdict> RunTrials(size_t count, int threads,
                                const std::function<Verdict(size_t index)>& trial);

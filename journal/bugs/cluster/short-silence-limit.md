@@ -8,4 +8,4 @@ It was a listed limit, which the outside check of clients' records reproduced: 1
 
 The cost: after a death, final results and exports lag 15 minutes unless the host is retired, and each absence adds about 40 bytes to every seal.
 
-**Test.** `Silence.ByDefaultAHostIsWaitedForAsLongAsItsSpoolLasts`, `Silence.AHostIsGivenUpSoonerIfWaitingHoldsBackTheOthers` and `LateHosts.WindowsThatAreSealedWithoutAHostSaySoForGood`.
+**Test.** `Silence.ByDefaultAHostIsWaitedForUntilItIsRetired`, `Silence.AHostIsGivenUpSoonerIfWaitingHoldsBackTheOthers` and `LateHosts.WindowsThatAreSealedWithoutAHostSaySoForGood`.

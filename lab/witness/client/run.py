@@ -22,7 +22,9 @@ def run(plan: Plan, cluster: str, http: list[str], folder: Path) -> None:
     statuses = [ask(watch, node, "status") for node in http]
     if not all(status and not status["acknowledged"] for status in statuses):
         raise SystemExit("every stitcher must answer at --http, and must have taken no event yet")
-    limit = statuses[0]["silence_limit_ns"] / SECOND
+    limit = (statuses[0]["silence_limit_ns"] or 0) / SECOND
+    if not limit:
+        raise SystemExit("hosts that die are waited for, so the stitchers need a --silence-limit")
     print(f"The load runs from {load.start // SECOND} to {load.end // SECOND}", flush=True)
     done = threading.Event()
     readers = watch.readers(done)

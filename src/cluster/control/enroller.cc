@@ -303,6 +303,11 @@ class Admission {
     start.set_events(0);
     start.clear_lost_in_batches();
     tenure.set_first_window(std::max(WindowOf(stream.begin()), seal_.read_before()));
+    if (const Window from = WindowOf(std::max(stream.begin(), start.progress()));
+        from < seal_.read_before()) {
+      tenure.set_late_from(from);
+      tenure.set_late_before(seal_.read_before());
+    }
     // A replay that goes on defines everything in its first batch.
     if (start.next_sequence() > 0 && !request.refuse_sealed())
       tenure.set_defined_by(DefinedBy(stream));

@@ -13,7 +13,12 @@ namespace stitch {
 // release has its own: see docs/formats/replication.md.
 inline constexpr uint32_t kClusterFormat = 5;
 
+inline constexpr Nanos kNoLimit = INT64_MAX;
+
 struct HostIdentity;
+namespace pb {
+class Sealing;
+}
 
 // Signs the hosts' own certificates.
 struct HostAuthority {
@@ -37,7 +42,7 @@ struct NodeOptions {
   int threads = 2;  // That run offloaded work other than the disk's.
   // A host that could send and does not for this long is given up: see
   // journal/cluster/dead-hosts.md.
-  Nanos silence_limit = 15 * 60 * kSecond;
+  Nanos silence_limit = kNoLimit;
   // The same while the logs are so full that waiting for it keeps other hosts from sending.
   Nanos pressed_silence_limit = 90 * kSecond;
   // How long batches are kept for the deep audit, if there is room, once nothing else needs them.
@@ -62,6 +67,9 @@ struct NodeOptions {
   // Of the whole process, whatever the budgets count: see base/heap/cap.h.
   std::function<bool()> memory_is_tight = [] { return false; };
   std::function<uint64_t()> overflow_bytes = [] { return 0; };
+
+  // By the results plane, for each heartbeat. It leaves that empty unless this node coordinates.
+  std::function<void(pb::Sealing&)> describe_sealing = [](pb::Sealing&) {};
 
   // Called once, when the node is a member, has read its disk and serves.
   std::function<void()> on_ready = [] {};

@@ -386,6 +386,7 @@ pb::Beat Peers::OwnBeat(bool with_reports) {
     if (peer.Silence(now) >= kDeafness) beat.add_deaf_to(peer.incarnation);
   }
   beat.set_has_reports(with_reports);
+  control_.options().describe_sealing(*beat.mutable_sealing());
   hooks_.describe(beat);
   Receive(beat);
   return beat;
@@ -516,6 +517,10 @@ NodeId Peers::Planner() const {
 const pb::Beat& Peers::BeatOf(NodeId node) const {
   const auto at = peers_.find(node);
   return at == peers_.end() ? pb::Beat::default_instance() : at->second.beat;
+}
+
+const pb::Sealing& Peers::sealing() const {
+  return Hears(coordinator_) ? BeatOf(coordinator_).sealing() : pb::Sealing::default_instance();
 }
 
 Progress Peers::ProgressOf(const pb::Tenure& tenure) const {

@@ -65,6 +65,8 @@ class Peers {
   bool GetsAllReports(NodeId node) const;
   // The member's latest beat, without its reports. It is empty until there is one.
   const pb::Beat& BeatOf(NodeId node) const;
+  // Empty unless the coordinator is heard.
+  const pb::Sealing& sealing() const;
 
   Reports& reports() { return reports_; }
   const Reports& reports() const { return reports_; }

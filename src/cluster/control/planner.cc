@@ -249,13 +249,15 @@ bool Planner::AcceptProposals(pb::ControlState& state) const {
 }
 
 bool Planner::NoteSilences(pb::ControlState& state) const {
-  const Nanos step = std::max(kSilent, control_.options().silence_limit / 32);
+  const NodeOptions& options = control_.options();
+  const Nanos limit = std::min(options.silence_limit, options.pressed_silence_limit);
+  const Nanos step = std::max(kSilent, limit / 32);
   bool changed = false;
   for (pb::Tenure& tenure : *state.mutable_roster()) {
     const pb::Report& report = peers_.reports().Of(tenure.id());
     if (tenure.ending() != pb::NOT_ENDED || !report.active() || report.epoch() != tenure.epoch())
       continue;
-    const Nanos silence = report.silence() / step * step;
+    const Nanos silence = std::min(report.silence(), limit) / step * step;
     changed |= silence != tenure.silence();
     tenure.set_silence(silence);
   }

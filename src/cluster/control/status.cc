@@ -56,9 +56,9 @@ void DescribeHost(const Control& control, const Peers& peers, const pb::Tenure& 
   host.set_holds_up(late && !AwaitsDisk(tenure) &&
                     control.Lead(progress.complete_before) <= kSkewWindows);
   host.set_bytes_per_second(report.load());
+  host.set_slowed(report.slowed() && !finished);
   if (tenure.ending() != pb::NOT_ENDED) return;
   host.set_silent_for(report.silence() > kLate ? report.silence() : 0);
-  host.set_slowed(report.slowed());
 }
 
 // How far the seal could move without more from any host.
@@ -87,6 +87,7 @@ pb::ClusterStatus DescribeCluster(const Control& control, const Peers& peers, Na
   status.set_copies(CopiesOf(state));
   status.set_meta_store_writable(control.reachable());
   status.set_final_backlog(FinalBacklog(control, peers));
+  *status.mutable_sealing() = peers.sealing();
   status.set_final_before(StartOf(control.seal().sealed_before()));
   const IngestTotals totals = peers.reports().Totals();
   status.set_acknowledged(totals.acknowledged);

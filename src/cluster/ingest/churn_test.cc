@@ -107,7 +107,8 @@ class Collectors : public ::testing::Test {
     return rig_.tenures.begin()->second.ending();
   }
 
-  Rig rig_{{.hosts = 0}};
+  static constexpr Nanos kSilenceLimit = 900 * kSecond;
+  Rig rig_{{.hosts = 0, .node = {.silence_limit = kSilenceLimit}}};
 };
 
 TEST_F(Collectors, OneThatFindsItsPredecessorGoneEndsThatStream) {
@@ -119,7 +120,7 @@ TEST_F(Collectors, OneThatFindsItsPredecessorGoneEndsThatStream) {
 
 TEST_F(Collectors, AlsoIfItsOwnerHasJustGivenThatStreamUp) {
   Open(Opening(1, 7, {1}));
-  rig_.world.RunFor(NodeOptions().silence_limit - 5 * kSecond);
+  rig_.world.RunFor(kSilenceLimit - 5 * kSecond);
   rig_.world.faults.etcd_full = true;  // The owner's proposal has to wait.
   rig_.world.RunFor(10 * kSecond);
   rig_.world.faults.etcd_full = false;

@@ -17,6 +17,7 @@ constexpr double kBusyShare = 0.3;
 constexpr double kBusyPace = 4;
 constexpr double kHeldPace = 2.5;
 constexpr Nanos kSealSpeedPeriod = 1500 * kMillisecond;
+constexpr uint64_t kBytesForAWindow = 80;  // In a copy's index.
 
 // What is in memory may all go to disk at once, so it must fit into the disk's reserve too.
 uint64_t LimitOf(const Budget& budget, Budget::Account account) {
@@ -65,6 +66,12 @@ Window Flow::LeadOf(const pb::Tenure& tenure) const {
 
 bool Flow::Urgent(const pb::Tenure& tenure) const { return LeadOf(tenure) < kAwaitedWindows; }
 
+bool Flow::MustWait(const pb::Tenure& tenure, const pb::Mark& received) const {
+  const bool ahead =
+      Overloaded() && WindowOf(received.progress()) >= peers_.sealing().admit_before();
+  return (ahead || DiskFor(tenure) != pb::DISK_OK) && !Urgent(tenure);
+}
+
 bool Flow::HoldsBackOthers(const pb::Tenure& tenure) const {
   const auto full = [&](NodeId node) {
     const pb::DiskLevel disk = peers_.BeatOf(node).disk();
@@ -87,14 +94,19 @@ bool Flow::FarAhead(const pb::Tenure& tenure) const {
 double Flow::CatchUpPace(const pb::Tenure& tenure, const pb::Mark& received) const {
   // With no room, fresh data comes in only as the backlog is sealed.
   if (tenure.replayed() || peers_.Now() - received.progress() < kFailover ||
-      DiskFor(tenure) != pb::DISK_OK)
+      DiskFor(tenure) != pb::DISK_OK || Overloaded())
     return 0;
   if (WindowOf(received.progress()) < held_before_) return kHeldPace;
   return peers_.BeatOf(control_.self()).effort().cpu_while_waiting() > kBusyShare ? kBusyPace : 0;
 }
 
+pb::DiskLevel Flow::OwnDisk() const {
+  const bool many = spilled_windows_ * kBytesForAWindow > budget_.limit(Budget::kRecordMemory);
+  return std::max(storage_.level(), many ? pb::DISK_RESERVE : pb::DISK_OK);
+}
+
 pb::DiskLevel Flow::DiskFor(const pb::Tenure& tenure) const {
-  return std::max(storage_.level(), peers_.BeatOf(tenure.follower()).disk());
+  return std::max(OwnDisk(), peers_.BeatOf(tenure.follower()).disk());
 }
 
 }  // namespace stitch

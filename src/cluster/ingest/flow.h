@@ -28,6 +28,11 @@ class Flow {
 
   // Whether sealing may depend on more from this tenure. It is then never refused for good.
   bool Urgent(const pb::Tenure& tenure) const;
+  // Whether the join is overloaded, so that old windows go before fresh ones.
+  bool Overloaded() const { return peers_.sealing().admit_before() != 0; }
+  // Whether a host that has sent so far must wait for the seal: for room, or for an overloaded
+  // join.
+  bool MustWait(const pb::Tenure& tenure, const pb::Mark& received) const;
   // Whether the seal waits for this tenure, while full logs keep others waiting for the seal.
   bool HoldsBackOthers(const pb::Tenure& tenure) const;
   // Whether more from this tenure would only have to be spilled.
@@ -40,6 +45,9 @@ class Flow {
   void HoldBacklog(Window before) { held_before_ = before; }
   // The most times real time at which a host that has sent so far may catch up. 0 for any speed.
   double CatchUpPace(const pb::Tenure& tenure, const pb::Mark& received) const;
+  // Each window that waits on disk has a place in memory too, so the logs can be full of those.
+  void set_spilled_windows(uint64_t windows) { spilled_windows_ = windows; }
+  pb::DiskLevel OwnDisk() const;
   // The worse of the owner's and the follower's.
   pb::DiskLevel DiskFor(const pb::Tenure& tenure) const;
   bool RecordsMustSpill() const {
@@ -55,6 +63,7 @@ class Flow {
   const Storage& storage_;
   const Budget& budget_;
   size_t copies_ = 1;
+  uint64_t spilled_windows_ = 0;
   Nanos measured_at_ = 0;
   Window sealed_then_ = 0;
   Window held_before_ = 0;

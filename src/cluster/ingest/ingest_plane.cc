@@ -84,6 +84,7 @@ void IngestPlane::Tick() {
   context_.budget.set_tight(context_.options.memory_is_tight());
   context_.budget.set_taking_turns(queue_.contended());
   queue_.set_one_at_a_time(context_.budget.tight());
+  flow_.set_spilled_windows(replicas_.spilled_windows());
   flow_.Tick(context_.loop.Steady());
   const bool pressed = flow_.RecordsMustSpill() || context_.budget.tight();
   bool busy = pressed || !coming_.empty();
@@ -159,7 +160,7 @@ void IngestPlane::Relay(pb::AppendRequest request, const std::vector<Bytes>& bat
 }
 
 void IngestPlane::Describe(pb::Beat& beat) const {
-  beat.set_disk(storage_.level());
+  beat.set_disk(flow_.OwnDisk());
   *beat.mutable_counters() = counters_;
   storage_.Count(*beat.mutable_counters());
   for (const auto& [id, owner] : coming_) {

@@ -85,9 +85,8 @@ uint64_t Intake::load() const {
 
 uint64_t Intake::Credit() const {
   const Flow& flow = context_.flow;
-  const pb::DiskLevel disk = flow.DiskFor(tenure_);
-  if (disk != pb::DISK_OK && !flow.Urgent(tenure_)) return 0;
-  if (disk >= pb::DISK_EXHAUSTED) return copy_.BytesFrom(0) == 0;
+  if (flow.MustWait(tenure_, copy_.received())) return 0;
+  if (flow.DiskFor(tenure_) >= pb::DISK_EXHAUSTED) return copy_.BytesFrom(0) == 0;
   if (!live_ && context_.loop.Steady() < paced_until_ && flow.FarAhead(tenure_)) return 0;
   if (copy_.BytesFrom(slicing_.position()) >= flow.DiskAllowance()) return 0;
   uint64_t most = kMaxCredit;

@@ -40,6 +40,12 @@ uint64_t Replicas::cached_bytes() const {
   return bytes;
 }
 
+uint64_t Replicas::spilled_windows() const {
+  uint64_t windows = 0;
+  for (const auto& [id, copy] : copies_) windows += copy->windows().size();
+  return windows;
+}
+
 void Replicas::Handle(std::string_view method, Handler handler) {
   Serve<pb::CopyRequest>(
       context_.network, method, [=, this](auto request, auto parts, auto respond) {

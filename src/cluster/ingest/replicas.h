@@ -30,6 +30,7 @@ class Replicas {
   const std::shared_ptr<Copy>& Of(TenureId tenure) const { return copies_.at(tenure); }
   size_t size() const { return copies_.size(); }
   uint64_t cached_bytes() const;
+  uint64_t spilled_windows() const;
 
  private:
   using Handler = void (Replicas::*)(const pb::CopyRequest&, std::vector<Bytes>, Network::Respond);

@@ -5,14 +5,14 @@
 namespace stitch {
 namespace {
 
-TEST(Silence, ByDefaultAHostIsWaitedForAsLongAsItsSpoolLasts) {
+TEST(Silence, ByDefaultAHostIsWaitedForUntilItIsRetired) {
   Rig rig({.hosts = 2});
   rig.world.RunFor(3 * kSecond);
   rig.hosts[0].lag = sim::kForever;
-  rig.world.RunFor(890 * kSecond);
+  rig.world.RunFor(1000 * kSecond);
   EXPECT_EQ(rig.TenureOf(0).ending(), pb::NOT_ENDED);
-  rig.world.RunFor(20 * kSecond);
-  EXPECT_EQ(rig.TenureOf(0).ending(), pb::SILENT);
+  rig.Retire(0);
+  EXPECT_EQ(rig.TenureOf(0).ending(), pb::RETIRED);
 }
 
 TEST(Silence, TheTimerOutlastsQuickRestartsOfItsOwner) {

@@ -352,7 +352,7 @@ void Slicing::Slice(uint64_t limit, bool truncate, bool shortcut) {
     const bool whole = job->snapshot || job->pack || !job->engine.slicer;
     uint64_t input_bytes = whole ? job->engine.unpacked_bytes : 0;
     for (const Bytes& input : job->inputs) input_bytes += input.size();
-    context_.queue.Run({.backlog = IsBacklog(job->at.mark()),
+    context_.queue.Run({.backlog = IsBacklog(job->at.mark()) && !context_.flow.Overloaded(),
                         .work = [job] { job->Run(); },
                         .done = lifetime_.Guard([this, job] { Sliced(*job); }),
                         .input_bytes = input_bytes,

@@ -16,6 +16,7 @@ struct Stitcher::Planes {
         network(any, [this] { return ingest.cluster(); }),
         ingest(loop, disk, network, meta, budget, options, [this] { Start(); }),
         results(loop, disk, network, meta, ingest, budget, options) {
+    options.describe_sealing = [this](pb::Sealing& sealing) { sealing = results.sealing(); };
     network.Introduce([this] { return AddressesOf(ingest.state()); });
   }
 
@@ -30,7 +31,7 @@ struct Stitcher::Planes {
   }
 
   Loop& loop;
-  const NodeOptions options;
+  NodeOptions options;
   Budget budget;
   LimitedDisk disk;
   ClusterNetwork network;

@@ -69,6 +69,7 @@ class ResultsPlane::Plane {
   }
 
   bool ready() const { return context_.open; }
+  pb::Sealing sealing() const { return sealer_.Report(); }
 
  private:
   void Run() {
@@ -173,5 +174,7 @@ ResultsPlane::~ResultsPlane() = default;
 void ResultsPlane::Start() { plane_->Start(); }
 
 bool ResultsPlane::ready() const { return plane_->ready(); }
+
+pb::Sealing ResultsPlane::sealing() const { return plane_->sealing(); }
 
 }  // namespace stitch

@@ -22,6 +22,7 @@ class ResultsPlane {
   void Start();
   // Whether it has read its disk, and answers.
   bool ready() const;
+  pb::Sealing sealing() const;
 
  private:
   class Plane;

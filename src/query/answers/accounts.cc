@@ -1,6 +1,7 @@
 // The answers about the service itself: the audit and the status.
 #include "query/answers/accounts.h"
 
+#include <absl/strings/ascii.h>
 #include <algorithm>
 
 #include "query/answers/answers.h"
@@ -13,6 +14,18 @@ namespace {
 
 // A cluster that keeps up seals a window within a second or two of the slowest host.
 constexpr Nanos kMostBacklog = 10 * kSecond;
+
+bool IsOverloaded(const pb::ClusterStatus& status) {
+  const pb::Sealing& sealing = status.sealing();
+  // More stitchers would not end any other wait.
+  const bool joins = status.meta_store_writable() && sealing.waits_for() <= pb::Sealing::JOIN;
+  return (joins && status.final_backlog() > kMostBacklog) || sealing.admit_before() != 0 ||
+         std::ranges::any_of(status.hosts(), &pb::ClusterStatus::Host::slowed);
+}
+
+std::string SealWaitsFor(const pb::Sealing& sealing) {
+  return absl::AsciiStrToLower(pb::Sealing::Wait_Name(sealing.waits_for()));
+}
 
 // The collectors' counts, and behind them the cluster's own.
 void WriteLost(JsonWriter& json, const auto& counts) {
@@ -142,6 +155,7 @@ Page AnswerAudit(Results& results, const Question& question, Nanos now) {
 
 Page AnswerStatus(const pb::ClusterStatus& status, const Question& question) {
   const Parameters none(question, {}, status.now());
+  const bool limited = status.silence_limit() != INT64_MAX;
   Page page;
   JsonWriter json(page.lines);
   json.Line([&] {
@@ -153,11 +167,12 @@ Page AnswerStatus(const pb::ClusterStatus& status, const Question& question) {
         .Field("copies", status.copies())
         .Field("meta_store_reachable", status.meta_store_reachable())
         .Field("meta_store_writable", status.meta_store_writable())
-        .Field("overloaded",
-               (status.meta_store_writable() && status.final_backlog() > kMostBacklog) ||
-                   std::ranges::any_of(status.hosts(), &pb::ClusterStatus::Host::slowed))
+        .Field("overloaded", IsOverloaded(status))
+        .Field("old_windows_first", status.sealing().admit_before() != 0)
+        .Field("seal_waits_for", SealWaitsFor(status.sealing()))
+        .Field("join_failure", status.sealing().failure())
         .Field("final_backlog_ns", status.final_backlog())
-        .Field("silence_limit_ns", status.silence_limit())
+        .Optional("silence_limit_ns", limited ? status.silence_limit() : 0)
         .Field("repairing", status.repairing())
         .Field("results_lost", status.results_lost())
         .Optional("keeps_graphs_ns", status.keeps_graphs())

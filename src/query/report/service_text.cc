@@ -67,15 +67,18 @@ std::string Nodes(const Json& nodes) {
   Table table("<<>>>>>");
   table.Add({"STITCHER", "STATE", "OWNS", "FOLLOWS", "MEMORY", "DISK", "EVENTS"});
   for (const Json& node : nodes) {
+    const uint64_t overflow = node.value("overflow_bytes", uint64_t{0});
     const char* state = !node.at("live")               ? "down"
                         : node.at("draining")          ? "draining"
                         : node.at("disk_full")         ? "disk full"
+                        : overflow > 0                 ? "short of memory"
                         : node.value("starved", false) ? "short of CPU"
                                                        : "live";
     const std::string zone = node.value("zone", "").empty() ? "" : " in " + Cell(node.at("zone"));
     table.Add({Cell(node.at("address")) + zone, state, CountText(node.at("owned")),
                CountText(node.at("followed")),
-               SizeText(node.at("memory_bytes")) + " of " + SizeText(node.at("memory_limit")),
+               SizeText(node.at("memory_bytes")) + " of " + SizeText(node.at("memory_limit")) +
+                   (overflow > 0 ? ", and " + SizeText(overflow) + " on disk" : ""),
                SizeText(node.at("disk_bytes")) + " of " + SizeText(node.at("disk_limit")),
                CountText(node.at("events"))});
   }
@@ -86,8 +89,25 @@ std::string OverloadText(const Json& status) {
   const auto slowed = std::ranges::count_if(
       status.at("hosts"), [](const Json& host) { return host.at("slowed") == true; });
   return fmt::format(
-      "more than the stitchers keep up with: {} hosts are slowed, and {} is yet to join", slowed,
-      DurationCell(status.at("final_backlog_ns")));
+      "more than the stitchers keep up with: {} hosts are slowed, and {} is yet to join{}", slowed,
+      DurationCell(status.at("final_backlog_ns")),
+      status.value("old_windows_first", false) ? ". Fresh answers wait for that" : "");
+}
+
+// Empty while the seal keeps up with the hosts, or another line says why it does not.
+std::string SealText(const Json& status) {
+  constexpr Nanos kUsualBacklog = 5 * kSecond;
+  const std::string reason = status.value("seal_waits_for", "");
+  if (reason == "failure")
+    return "fails to join again and again: " + Cell(status.at("join_failure"));
+  if (!status.at("waiting_for").empty()) return "waits for " + NameList(status.at("waiting_for"));
+  if (status.value("final_backlog_ns", Nanos{0}) < kUsualBacklog) return "";
+  return reason == "join"         ? "waits to be joined"
+         : reason == "stitchers"  ? "waits for stitchers that are down"
+         : reason == "copies"     ? "waits for its second copy"
+         : reason == "meta_store" ? "waits for etcd"
+         : reason == "newcomers"  ? "waits for collectors that are connecting"
+                                  : "";
 }
 
 std::string StateText(const Json& host) {
@@ -226,8 +246,7 @@ std::string StatusText(std::string_view line) {
     facts.Add({"results", "some have lost every copy: questions about them fail"});
   const Json& sealed = status.at("final_before_ns");
   facts.Add({"final", sealed.is_null() ? "nothing yet" : "before " + TimeText(sealed)});
-  if (!status.at("waiting_for").empty())
-    facts.Add({"next window", "waits for " + NameList(status.at("waiting_for"))});
+  if (const std::string text = SealText(status); !text.empty()) facts.Add({"next window", text});
   if (status.at("keeps_graphs_ns").is_number() && status.at("keeps_summaries_ns").is_number()) {
     facts.Add({"history", fmt::format("at this rate, every graph for {} and summaries for {}",
                                       SpanText(status.at("keeps_graphs_ns")),

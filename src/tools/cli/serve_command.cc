@@ -208,7 +208,8 @@ Command::Run Declare(CLI::App& command) {
   AddSizeFlag(command, "--disk", flags->node.disk, "The most disk to use");
   AddDurationFlag(command, "--silence-limit", flags->node.silence_limit,
                   "Stop waiting for a host that has sent nothing for this long")
-      ->each([flags](const std::string&) { flags->node.pressed_silence_limit = INT64_MAX; });
+      ->default_str("")
+      ->each([flags](const std::string&) { flags->node.pressed_silence_limit = kNoLimit; });
   AddDurationFlag(command, "--keep-events", flags->node.raw_retention,
                   "Keep raw events this long, for the deep audit");
   AddDurationFlag(command, "--keep-graphs", flags->node.keep_graphs,

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "cluster/results/store/absence_pages.h"
+#include "cluster/results/store/window_set.h"
 
 namespace stitch::results {
 namespace {
@@ -42,11 +43,15 @@ bool WasForgotten(const pb::Tenure& tenure, const pb::ControlState& state) {
              tenure.id();
 }
 
-Window PresentAgain(const wire::Absence& absence, const std::vector<const pb::Tenure*>& of_host) {
+// `stream` is the absent one if it shared its host's name, and else 0.
+Window PresentAgain(const wire::Absence& absence, StreamId stream,
+                    const std::vector<const pb::Tenure*>& of_host) {
   Window first = absence.windows().end();
   Window end = first;
   for (const pb::Tenure* tenure : of_host) {
     const pb::Tenure& later = *tenure;
+    // It traces other processes under the same name.
+    if (later.shares_name() && later.stream() != stream && stream != 0) continue;
     // A spool's stream may be opened after its successor's.
     const bool follows =
         later.id() > absence.tenure() || later.first_window() > absence.windows().begin();
@@ -99,6 +104,23 @@ void NoteEarlierAbsences(const pb::ControlState& state, wire::Catalog& catalog) 
   }
 }
 
+void NoteLateEvents(const pb::ControlState& state, Window sealed_before, wire::Catalog& catalog) {
+  for (const pb::Tenure& tenure : state.roster()) {
+    const Window first = tenure.first_window();
+    if (tenure.late_before() == 0 || first < sealed_before || first >= EndOf(catalog)) continue;
+    WindowRange late{tenure.late_from(), tenure.late_before()};
+    if (tenure.ending() != pb::NOT_ENDED) {
+      if (tenure.end().events() == 0) continue;
+      late.end = std::min(late.end, WindowOf(tenure.end().progress()) + 1);
+    }
+    WindowSet unnamed(AsInterval(late));
+    for (const Absence& known : FinalAbsences(catalog)(late)) {
+      if (known.host == tenure.host()) unnamed -= AsInterval(known.windows);
+    }
+    for (const Interval run : unnamed) Add(tenure, AsRange(run), *catalog.mutable_absences());
+  }
+}
+
 void NoteAbsences(const pb::ControlState& state, Window now, wire::Catalog& catalog) {
   const Window sealed_before = EndOf(catalog);
   AbsenceList& absences = *catalog.mutable_absences();
@@ -131,7 +153,10 @@ void NoteAbsences(const pb::ControlState& state, Window now, wire::Catalog& cata
     if (by_host.empty()) {
       for (const pb::Tenure& tenure : state.roster()) by_host[tenure.host()].push_back(&tenure);
     }
-    const Window end = PresentAgain(absence, by_host[absence.host()]);
+    const pb::Tenure* absent = FindById(state.roster(), absence.tenure());
+    if (absent == nullptr) absent = FindById(state.former(), absence.tenure());
+    const StreamId stream = absent != nullptr && absent->shares_name() ? absent->stream() : 0;
+    const Window end = PresentAgain(absence, stream, by_host[absence.host()]);
     absence.mutable_windows()->set_end(std::max(end, sealed_before));
   }
   Settle(state, catalog);

@@ -13,4 +13,9 @@ void NoteAbsences(const pb::ControlState& state, Window now, wire::Catalog& cata
 // Begins those of the hosts that an earlier release gave up, which kept no such record.
 void NoteEarlierAbsences(const pb::ControlState& state, wire::Catalog& catalog);
 
+// For a catalog that has just been extended from `sealed_before`. Those windows book the late
+// events of the tenures that begin in them, so the earlier windows that lack those events are named
+// now.
+void NoteLateEvents(const pb::ControlState& state, Window sealed_before, wire::Catalog& catalog);
+
 }  // namespace stitch::results

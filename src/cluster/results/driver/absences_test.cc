@@ -45,6 +45,18 @@ TEST_F(Absences, LieBetweenADeathAndItsSuccessorWhicheverOpensFirst) {
   EXPECT_EQ(Absent(1), std::pair(25L, 36L));
 }
 
+TEST_F(Absences, AreNotEndedByAnotherCollectorOfTheSameName) {
+  for (const auto& [stream, first, ending, last] :
+       {std::tuple(1, 10, pb::SILENT, 20), std::tuple(2, 12, pb::NOT_ENDED, 0),
+        std::tuple(1, 40, pb::NOT_ENDED, 0)}) {
+    pb::Tenure& tenure = Add("a", first, ending, last);
+    tenure.set_stream(stream);
+    tenure.set_shares_name(true);
+  }
+  Seal(50);
+  EXPECT_EQ(Absent(0), std::pair(20L, 41L));
+}
+
 TEST_F(Absences, LastUntilAStreamThatGoesOnHasDefinedItsSockets) {
   Add("a", 10, pb::RETIRED, 20);
   Add("a", 20, pb::NOT_ENDED).set_defined_by(23);

@@ -515,6 +515,7 @@ void Driver::Fail(const std::string& error, Breakdown breakdown) {
   if (breakdown_) return;
   Log("a join failed near window {}, and will start again: {}", position_.next, error);
   breakdown_ = std::move(breakdown);
+  breakdown_->error = error;
   options_.changed();
 }
 

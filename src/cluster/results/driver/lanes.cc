@@ -45,6 +45,7 @@ wire::Floors Lanes::Poke(const Sealing& sealing) {
   Tend(repair_, sealing, wanted);
   if (pending_.outdated()) pacer_.NoteLateRecords(context_.loop.Steady());
   pacer_.Observe(front, Head().read_before, context_.budget.rationed(), context_.loop.Steady());
+  Account(front, sealing);
   Repair(front, sealing);
   Lead(front, sealing);
   return wanted;
@@ -107,6 +108,39 @@ void Lanes::Review() {
   if (pending_.outdated()) outdated_at_ = context_.loop.Steady();
 }
 
+void Lanes::Account(const Front& front, const Sealing& sealing) {
+  const ClusterView& view = context_.view;
+  // On busy nodes, what a host cannot send or get sliced is the cluster's debt too.
+  const bool busy = !context_.loads.AtEase();
+  Window first = kEndOfTime;
+  Window passed = std::min(front.lead, WindowOf(view.Now()));
+  bool ownerless = false;
+  for (const pb::Tenure& tenure : view.state().roster()) {
+    first = std::min(first, tenure.first_window());
+    const Progress progress = view.ProgressOf(tenure);
+    if (!busy || !progress.slowed) passed = std::min(passed, progress.complete_before);
+    const pb::Member* owner = FindById(view.state().members(), tenure.owner());
+    ownerless |= owner == nullptr || !owner->live();
+  }
+  const Window joined = std::max(pending_.SoundEnd(), first == kEndOfTime ? 0 : first);
+  const Window joinable = passed - kSkewWindows;
+  const Setbacks& setbacks = (pending_.Sound() < pending_.all().size() ? repair_ : lead_).setbacks;
+  const bool blocked = ownerless || setbacks.hopeless() || (context_.crowded && sealing.stuck);
+  const bool was_overloaded = Overloaded();
+  arrears_.Observe({joined, joinable, front.lead, blocked}, context_.loop.Steady());
+  if (Overloaded() != was_overloaded) {
+    Log("{}", was_overloaded ? "fresh windows go first again"
+                             : "the join is overloaded, so old windows go first and hosts may be "
+                               "slowed");
+  }
+  report_.set_admit_before(arrears_.admit_before());
+  report_.set_failure(std::string(!ownerless && joined < joinable ? setbacks.failure() : ""));
+  report_.set_waits_for(ownerless                   ? pb::Sealing::STITCHERS
+                        : joined >= joinable        ? pb::Sealing::HOSTS
+                        : report_.failure().empty() ? pb::Sealing::JOIN
+                                                    : pb::Sealing::FAILURE);
+}
+
 bool Lanes::Trailing() const {
   const auto& eras = context_.catalogs.sealed.eras();
   // A busy cluster has no time to join everything twice.
@@ -162,22 +196,25 @@ Position Lanes::Head() const {
 }
 
 void Lanes::Lead(const Front& front, const Sealing& sealing) {
-  // A cold start needs further windows for its first step, and none follow.
-  if (front.passed.empty() && lead_.driver &&
+  // A cold start needs further windows for its first step, and none follow or may be joined.
+  if ((front.passed.empty() || Overloaded()) && lead_.driver &&
       lead_.driver->position().next < lead_.driver->stored_before())
     Drop(lead_);
   if (!Ready(lead_)) return;
   // What it joined now would lack the hosts that are kept waiting, and be joined again.
-  if (repair_.driver && !repair_.driver->Idle() && context_.view.LogsAreFull()) return;
+  if (repair_.driver && !repair_.driver->Idle() && SealComesFirst()) return;
   const Window clock = WindowOf(context_.view.Now());
   const Position from = Head();
-  std::optional<Goal> goal = pacer_.Next(front, from, clock);
+  std::optional<Goal> goal =
+      Overloaded() ? FinalGoal(front, from, clock) : pacer_.Next(front, from, clock);
   // Linkers read their residues while the next window waits for its hosts. They link nothing yet.
-  if (!goal && !lead_.driver && !lead_.linkers.empty() && pacer_.Live(front, clock))
+  if (!goal && !lead_.driver && !lead_.linkers.empty() && !Overloaded() &&
+      pacer_.Live(front, clock))
     goal = {.reach = from.next, .live = true};
   if (!goal) return;
   const Window newest = goal->reach - kSkewWindows - 1;
-  if (newest > from.next && pacer_.FarBehind(front, from.next, clock, lead_.setbacks.stranded())) {
+  if (newest > from.next && !Overloaded() &&
+      pacer_.FarBehind(front, from.next, clock, lead_.setbacks.stranded())) {
     if (lead_.driver && !lead_.driver->Idle()) return;
     Log("the join is behind, and leaves {} windows for later", newest - from.next);
     pacer_.NoteSkip();
@@ -188,7 +225,7 @@ void Lanes::Lead(const Front& front, const Sealing& sealing) {
     if (before != nullptr && before->useless() && !goal->live) return;
     Start(lead_, from.next, before != nullptr && before->useless());
   }
-  goal->unsound = Trailing() || !pending_.SoundBefore(lead_.driver->stored_before()) ||
+  goal->unsound = Trailing() || pending_.SoundEnd() < lead_.driver->stored_before() ||
                   (context_.crowded && !pending_.all().empty() && sealing.stuck);
   lead_.driver->Join(*goal);
 }
@@ -224,6 +261,7 @@ void Lanes::Repair(const Front& front, const Sealing& sealing) {
   if (pending_.Sound() == pending_.all().size() && !Trailing()) {
     stale_since_ = 0;
     motions_.clear();
+    repair_.setbacks.Clear();
     context_.loads.set_backlogged({});
     return Drop(repair_);
   }
@@ -248,14 +286,14 @@ void Lanes::Repair(const Front& front, const Sealing& sealing) {
     return Drop(repair_);
   }
   if (!stale || (!goes_on && now < next_repair_) || (goes_on && !Ready(repair_))) return;
-  // Where hosts wait for the seal, there is no fresh work to make way for.
-  const bool urgent = context_.view.LogsAreFull();
-  if (goes_on && !urgent && repair_.driver->MustYield()) return;
+  const bool urgent = SealComesFirst();
+  const bool may_pause = !urgent && arrears_.level() == Arrears::Level::kNone;
+  if (goes_on && may_pause && repair_.driver->MustYield()) return;
 
   const Window slowest = front.passed.empty() ? kEndOfTime : front.passed.front();
   const Window clock = WindowOf(context_.view.Now());
-  const bool live = pacer_.Live(front, clock);
-  const bool polite = live && !urgent;
+  const bool live = pacer_.Live(front, clock) && !Overloaded();
+  const bool polite = live && may_pause;
   // With no disk to spare, only what can be sealed is worth joining.
   if (context_.crowded && (!stale->at_the_seal || sealing.stuck)) return;
   const Window next = goes_on ? repair_.driver->position().next : stale->windows.begin;
@@ -288,8 +326,10 @@ void Lanes::Repair(const Front& front, const Sealing& sealing) {
   // One whose residue will not agree could otherwise stay a step behind the lead for good.
   const bool spurts = close || (head.next - next <= kSpurt && now - stale_since_ >= kSpurtAfter &&
                                 !Trailing() && bound >= head.read_before && !context_.loads.Full());
-  repair_.driver->Join(
-      {.reach = reach, .yields = polite && !spurts, .live = live, .unsound = !stale->at_the_seal});
+  repair_.driver->Join({.reach = reach,
+                        .yields = live && !urgent && !spurts,
+                        .live = live,
+                        .unsound = !stale->at_the_seal});
 }
 
 }  // namespace stitch::results

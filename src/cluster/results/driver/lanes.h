@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "cluster/results/context.h"
+#include "cluster/results/driver/arrears.h"
 #include "cluster/results/driver/driver.h"
 #include "cluster/results/driver/pending.h"
 #include "cluster/results/driver/schedule.h"
@@ -14,7 +15,7 @@ namespace stitch::results {
 // The coordinator's two drivers. The *lead* joins each window once, when it is due, with the hosts
 // that are there. The *repair* joins stale windows again, in the time that the lead leaves, until
 // its residue agrees with the lead's or it catches up and takes the lead's place. Their steps go
-// into `pending`, and need no etcd.
+// into `pending`, and need no etcd. If that time is too little, see arrears.h.
 class Lanes {
  public:
   // What the sealer is about.
@@ -32,6 +33,8 @@ class Lanes {
   // want.
   wire::Floors Poke(const Sealing& sealing);
   void Stop();
+  // As of the last Poke, and as far as the join knows.
+  const pb::Sealing& report() const { return report_; }
   // For the seal's catalog.
   std::vector<wire::Era> Running() const;
   // It counts the drivers that were dropped, whose blocks only a seal can free.
@@ -58,6 +61,10 @@ class Lanes {
   void Tend(Lane& lane, const Sealing& sealing, wire::Floors& wanted);
   void WatchSlowest(const Front& front);
   void Review();
+  void Account(const Front& front, const Sealing& sealing);
+  bool Overloaded() const { return arrears_.level() == Arrears::Level::kOverloaded; }
+  // Whether hosts wait for the seal, so that there is no fresh work to make way for.
+  bool SealComesFirst() const { return Overloaded() || context_.view.LogsAreFull(); }
   // Whether the repair goes on behind the lead, and makes all final results.
   bool Trailing() const;
   bool Ready(const Lane& lane) const;
@@ -78,6 +85,8 @@ class Lanes {
   Pending& pending_;
   Task changed_;
   Pacer pacer_;
+  Arrears arrears_;
+  pb::Sealing report_;
   Lane lead_{.slot = 0};
   Lane repair_{.slot = 1};
   std::map<TenureId, Motion> motions_;

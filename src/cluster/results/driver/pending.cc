@@ -203,7 +203,7 @@ Pending::Verdict Pending::ReviewLacks(wire::Stretch& stretch, const ClusterView&
     const pb::Tenure* tenure = FindTenure(state, lack.tenures(index));
     // One that has left the roster has nothing that is not sealed.
     if (tenure == nullptr) return presumed ? Verdict::kStale : Verdict::kSound;
-    const auto [complete_before, data_before] = view.ProgressOf(*tenure);
+    const auto [complete_before, data_before, slowed] = view.ProgressOf(*tenure);
     const WindowRange windows = FromWire(lack.windows());
     if (presumed && complete_before == kEndOfTime) {
       if (tenure->ending() == pb::NOT_ENDED) return Verdict::kWaiting;
@@ -237,9 +237,9 @@ size_t Pending::Sound() const {
          verdicts_.begin();
 }
 
-bool Pending::SoundBefore(Window window) const {
+Window Pending::SoundEnd() const {
   const size_t sound = Sound();
-  return window <= (sound == 0 ? sealed_before_ : WindowsOf(all_[sound - 1]).end);
+  return sound == 0 ? sealed_before_ : WindowsOf(all_[sound - 1]).end;
 }
 
 std::optional<Pending::Stale> Pending::FirstStale(Window before) const {

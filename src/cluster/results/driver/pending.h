@@ -53,8 +53,8 @@ class Pending {
   bool outdated() const { return outdated_; }
   // How many of the first stretches are final as they stand.
   size_t Sound() const;
-  // Whether all before `window` is.
-  bool SoundBefore(Window window) const;
+  // Where those end.
+  Window SoundEnd() const;
   // The first run that begins before `before`.
   std::optional<Stale> FirstStale(Window before) const;
 

@@ -28,9 +28,8 @@ void Sealer::Poke() {
   FollowSeal();
   if (Handover::Due(context_)) return HandOver();
   if (!proposal_ && std::exchange(context_.starved, false)) DropPending();
-  const bool stuck = proposal_ && context_.loop.Steady() - waiting_since_ >= kStuck;
   Want(lanes_.Poke({seal.number() + (proposal_ ? 2 : 1),
-                    proposal_ ? proposal_->seal.sealed_before() : seal.sealed_before(), stuck}));
+                    proposal_ ? proposal_->seal.sealed_before() : seal.sealed_before(), Stuck()}));
   CountCopies();
   if (!proposal_) Propose();
   if (proposal_) Resolve();
@@ -48,6 +47,24 @@ bool Sealer::MaySealTogether() const {
   if (!base_) return false;
   return (proposal_ && proposal_->together) ||
          SpanZones(FitSites(context_)) != SpanZones(StayingSites(context_.view.state()));
+}
+
+bool Sealer::Stuck() const {
+  return proposal_ && context_.loop.Steady() - waiting_since_ >= kStuck;
+}
+
+pb::Sealing Sealer::Report() const {
+  if (!base_) return {};
+  pb::Sealing report = handover_ ? pb::Sealing() : lanes_.report();
+  if (Stuck()) {
+    const bool early = proposal_->seal.read_before() > context_.view.FirstAwaitedWindow();
+    report.set_waits_for(early ? pb::Sealing::NEWCOMERS : pb::Sealing::META_STORE);
+  } else if (handover_) {
+    report.set_waits_for(pb::Sealing::STITCHERS);
+  } else if (!proposal_ && pending_.Sound() > 0) {
+    report.set_waits_for(pb::Sealing::COPIES);
+  }
+  return report;
 }
 
 void Sealer::FollowSeal() {
@@ -97,6 +114,7 @@ void Sealer::Propose() {
   wire::Catalog catalog = context_.catalogs.sealed;
   if (final > 0) NoteAbsences(state, WindowOf(context_.view.Now()), catalog);
   for (size_t i = 0; i < final; ++i) Extend(catalog, all[i]);
+  NoteLateEvents(state, EndOf(context_.catalogs.sealed), catalog);
   const std::optional<Replacement>& thin = context_.replacement;
   const bool thinned = thin && thin->epoch == state.epoch() &&
                        thin->conditions == context_.conditions && Replace(catalog, *thin);

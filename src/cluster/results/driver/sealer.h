@@ -21,6 +21,7 @@ class Sealer {
   void Stop();
   // Whether the next seal may take results whose copies are in one zone.
   bool MaySealTogether() const;
+  pb::Sealing Report() const;
   void Want(const wire::Floors& floors) { Raise(wanted_, floors); }
 
  private:
@@ -32,6 +33,8 @@ class Sealer {
     bool in_flight = false;
   };
 
+  // It has waited long for the meta store.
+  bool Stuck() const;
   void FollowSeal();
   void DropPending();
   void HandOver();

@@ -15,6 +15,8 @@ constexpr Nanos kRetryDelay = 50 * kMillisecond;
 
 void Setbacks::Note(const Breakdown& breakdown, Nanos steady) {
   stranded_ = breakdown.stranded;
+  slow_ = breakdown.timed_out || !breakdown.laggards.empty();
+  error_ = breakdown.error;
   timeouts_ += breakdown.timed_out;
   not_before_ = steady + (kRetryDelay << std::min(++failures_, kMostDoublings + 1));
   laggards_ = breakdown.laggards;

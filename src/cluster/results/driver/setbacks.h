@@ -14,6 +14,7 @@ struct Breakdown {
   bool stranded = false;      // No node in reach has the residue that it starts from.
   uint64_t residue_gone = 0;  // The era of the pending stretch whose residue no node has, or 0.
   std::set<std::string> laggards;  // The nodes that did not answer in time.
+  std::string error;
 };
 
 // What the breakdowns of earlier drivers mean for the next.
@@ -33,6 +34,10 @@ class Setbacks {
   // shrinks again slowly.
   Nanos Deadline(Nanos steady) const;
   int RecentMisses(Nanos steady) const;
+  // The latest error, if several drivers in a row have had one.
+  std::string_view failure() const { return failures_ >= 3 ? error_ : std::string_view(); }
+  // They fail, and not for lack of time.
+  bool hopeless() const { return !failure().empty() && !slow_; }
   // These two are as in the last breakdown.
   const std::set<std::string>& laggards() const { return laggards_; }
   bool stranded() const { return stranded_; }
@@ -45,6 +50,8 @@ class Setbacks {
   Nanos missed_at_ = 0;
   std::set<std::string> laggards_;
   bool stranded_ = false;
+  bool slow_ = false;
+  std::string error_;
 };
 
 }  // namespace stitch::results
