@@ -10,4 +10,7 @@
 
 **Cost.** Some tiers in Kubernetes change their name once. Rules still match the old one.
 
+**The first fix had a fault,** which a second check found. `uwsgi@shop.ini` read as an e-mail address, and lost its tier. The endings of settings' files are now no domains, and templates are sought in more of systemd's folders.
+An instance that is named for a domain is still masked if its template is not found.
+
 **Tests.** `Units.WithOrdinaryNamesKeepThem`, `Units.OfPodsShareAWorkloadOnlyWithTheirReplicas`, `Units.OfATemplateForSitesStayApart`.

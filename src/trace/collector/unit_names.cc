@@ -22,8 +22,8 @@ namespace fs = std::filesystem;
 constexpr size_t kIdDigits = 64;
 constexpr size_t kShortIdDigits = 12;
 constexpr size_t kMostContainers = 4096;
-constexpr std::array kUnitFolders = {"etc/systemd/system", "lib/systemd/system",
-                                     "usr/lib/systemd/system"};
+constexpr std::array kUnitFolders = {"etc/systemd", "run/systemd", "lib/systemd", "usr/lib/systemd",
+                                     "usr/local/lib/systemd"};
 // The kubelet links a container's log only once it has started.
 constexpr Nanos kLookAgain = 5 * kSecond;
 
@@ -166,7 +166,9 @@ Unit UnitNames::NameService(const std::string& stem) const {
     // A site's service reads as an e-mail address, and only its template tells it from one.
     const auto has_template = [&](const char* folder) {
       std::error_code absent;
-      return fs::exists(root_ / folder / (stem.substr(0, at) + "@.service"), absent);
+      const std::string file = stem.substr(0, at) + "@.service";
+      return fs::exists(root_ / folder / "system" / file, absent) ||
+             fs::exists(root_ / folder / "user" / file, absent);
     };
     if (std::ranges::none_of(kUnitFolders, has_template)) return {"*.service"};
     name[shown.size()] = ':';

@@ -128,6 +128,11 @@ TEST_F(Units, ThatAreNamedAfterARequestLoseItsData) {
 TEST_F(Units, OfATemplateForSitesStayApart) {
   Write("etc/systemd/system/gunicorn@.service", "");
   EXPECT_EQ(OfService("gunicorn@example.com").workload, "gunicorn:example.com");
+  Write("usr/local/lib/systemd/system/php@.service", "");
+  EXPECT_EQ(OfService("php@example.com").workload, "php:example.com");
+  EXPECT_THAT(OfService("uwsgi@shop.ini"), Named("uwsgi@shop.ini.service", "uwsgi@shop.ini"));
+  EXPECT_THAT(OfService("uwsgi@ann@example.com.ini"), Named("uwsgi@*.service", "uwsgi"));
+  EXPECT_EQ(OfService("ann@example.com.ini").name, "*.service");
   EXPECT_THAT(OfService("gunicorn@ann@example.com"), Named("gunicorn@*.service", "gunicorn"));
 }
 

@@ -1,6 +1,7 @@
 #include "trace/event/plain_data.h"
 
 #include <algorithm>
+#include <array>
 #include <cctype>
 
 namespace stitch {
@@ -78,10 +79,18 @@ std::string_view UnitEnding(std::string_view name) {
   return "";
 }
 
-// "app@orders" and "lodash@4.17.21" are none.
+// Services' instances are named after such files, and no domain ends so.
+bool NamesSettings(std::string_view name) {
+  return std::ranges::any_of(std::array{".ini", ".conf", ".cfg", ".cnf", ".env", ".json", ".toml",
+                                        ".xml", ".yaml", ".yml"},
+                             [&](const char* ending) { return name.ends_with(ending); });
+}
+
+// "app@orders", "uwsgi@shop.ini" and "lodash@4.17.21" are none.
 bool IsAddress(std::string_view name) {
   const size_t sign = std::min(name.find('@', 1), name.find("%40", 1));
   if (sign == kNone || name[sign - 1] == '@') return false;
+  if (NamesSettings(name)) name = name.substr(0, name.rfind('.'));
   for (size_t dot = sign + 1; (dot = name.find('.', dot + 1)) != kNone;) {
     if (dot + 2 < name.size() && IsLetter(name[dot + 1]) && IsLetter(name[dot + 2])) return true;
   }
