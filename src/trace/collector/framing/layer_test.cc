@@ -476,6 +476,17 @@ TEST(Postgres, ABatchThatIsAnsweredBeforeItsFlushEndsWithItsSync) {
   EXPECT_FALSE(server.layer.in_exchange());
 }
 
+TEST(Postgres, RowsThatComeBeforeTheirFlushEndWithTheirLast) {
+  Server server;
+  server.Reads(kQuery), server.Writes(kReady);
+  for (int batch = 0; batch < 2; ++batch) {
+    EXPECT_EQ(server.Reads(kExecute), "B");
+    EXPECT_EQ(server.Writes(Message('2') + Message('D', "row")), "B");
+    EXPECT_EQ(server.Reads(Message('H')), "E");
+    EXPECT_EQ(server.Writes(Message('D', "row") + Message('s')), "E");
+  }
+}
+
 TEST(Postgres, AnEmptyQueryIsAPing) {
   Server server;
   for (const bool works : {false, true}) {

@@ -85,12 +85,9 @@ bool EndsLogin(const Transfer& transfer) {
          LengthOf(head.substr(kHeaderBytes)) == 0;
 }
 
-bool IsStatement(const Transfer& transfer) {
-  const std::string_view head = transfer.head();
-  if (!IsOnePacket(transfer) || head[3] != 0 || (head[4] != kQuery && head[4] != kPrepare))
-    return false;
-  return !statements::ShapeOf(head.substr(kHeaderBytes + 1), statements::Dialect::kMysql, false)
-              .shape.empty();
+bool IsStatement(std::string_view body) {
+  return !body.empty() && (body[0] == kQuery || body[0] == kPrepare) &&
+         !statements::ShapeOf(body.substr(1), statements::Dialect::kMysql, false).shape.empty();
 }
 
 // Whole packets that count from 1: a result, or one that says that there is none.
@@ -135,14 +132,15 @@ bool TendsConnection(uint8_t command) {
 class Mysql : public OrderedFramer {
  public:
   // What the client sends next.
-  enum class Stage : uint8_t { kLogin, kBodyOfLogin, kRestOfLogin, kCommands };
+  enum class Stage : uint8_t { kLogin, kBodyOfLogin, kRestOfLogin, kBodyOfCommand, kCommands };
 
   Mysql(Side client, Stage stage, uint32_t capabilities = 0)
       : OrderedFramer(Framing::kMysql, client), stage_(stage), capabilities_(capabilities) {}
 
   void Take(const Transfer& transfer, Report& report) override {
     if (transfer.side == client()) {
-      if (stage_ == Stage::kBodyOfLogin) return TakeBodyOfLogin(transfer, report);
+      if (stage_ == Stage::kBodyOfLogin || stage_ == Stage::kBodyOfCommand)
+        return TakeBody(transfer, report);
       // The end of that reply has passed unseen.
       if (state_.rows_hidden) Lose(transfer.side, report);
     }
@@ -200,11 +198,14 @@ class Mysql : public OrderedFramer {
     std::array<Wrapper, 2> wrappers;
   };
 
-  void TakeBodyOfLogin(const Transfer& body, Report& report) {
-    stage_ = Stage::kRestOfLogin;
-    const uint32_t header = body.size | 2 << 24;
+  // Its header was read apart, before the protocol was known.
+  void TakeBody(const Transfer& body, Report& report) {
+    const bool login = stage_ == Stage::kBodyOfLogin;
+    stage_ = login ? Stage::kRestOfLogin : Stage::kCommands;
+    const uint32_t header = body.size | (login ? 2U : 0U) << 24;
     const Piece piece{0, {reinterpret_cast<const char*>(&header), kHeaderBytes}};
-    OrderedFramer::Take({client(), 0, kHeaderBytes, {&piece, 1}}, report);
+    OrderedFramer::Take(
+        {client(), body.position - uint32_t{kHeaderBytes}, kHeaderBytes, {&piece, 1}}, report);
     OrderedFramer::Take(body, report);
   }
 
@@ -464,7 +465,11 @@ std::unique_ptr<Framer> RecogniseMysql(const Transfer& transfer, Side client) {
       const Stage stage = transfer.position == 0 ? Stage::kRestOfLogin : Stage::kBodyOfLogin;
       return std::make_unique<Mysql>(client, stage, *capabilities);
     }
-    return IsStatement(transfer) ? std::make_unique<Mysql>(client, Stage::kCommands) : nullptr;
+    const std::string_view head = transfer.head();
+    if (IsOnePacket(transfer) && head[3] == 0 && IsStatement(head.substr(kHeaderBytes)))
+      return std::make_unique<Mysql>(client, Stage::kCommands);
+    const bool body = client == kIn && transfer.position >= kHeaderBytes && IsStatement(head);
+    return body ? std::make_unique<Mysql>(client, Stage::kBodyOfCommand) : nullptr;
   }
   if (IsGreeting(transfer)) return std::make_unique<Mysql>(client, Stage::kLogin);
   const bool mysql = IsReply(transfer) || IsError(transfer) || EndsLogin(transfer);

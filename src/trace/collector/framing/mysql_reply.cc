@@ -38,6 +38,13 @@ std::string_view PacketAtEnd(std::string_view tail, size_t length) {
   return LengthOf(packet) == length ? packet : "";
 }
 
+// The last packet, if it is an EOF or an OK of the shortest form.
+std::string_view EndOfResultAt(std::string_view tail) {
+  if (const std::string_view eof = PacketAtEnd(tail, kEofBytes); IsEof(eof)) return eof;
+  const std::string_view ok = PacketAtEnd(tail, kShortestOk);
+  return (FirstOf(ok) == kEnd || FirstOf(ok) == kOk) && NumberAt(ok, 1, 2) == 0 ? ok : "";
+}
+
 }  // namespace
 
 uint32_t LengthOf(std::string_view packet) { return LittleEndian(packet.substr(0, 3)); }
@@ -134,12 +141,14 @@ void Reply::TakeDefinition(std::string_view start, std::string_view next) {
 
 void Reply::TakeTail(std::string_view tail) {
   if (const std::string_view error = ErrorAtEnd(tail); !error.empty()) return Take(error, "");
-  for (const uint32_t length : {kEofBytes, kShortestOk}) {
-    const std::string_view packet = PacketAtEnd(tail, length);
-    const bool ok = length == kShortestOk && NumberAt(packet, 1, 2) == 0;
-    if (!packet.empty() &&
-        (IsEof(packet) || (ok && (FirstOf(packet) == kEnd || FirstOf(packet) == kOk))))
-      return EndResult(FlagsOf(packet));
+  if (const std::string_view end = EndOfResultAt(tail); !end.empty())
+    return EndResult(FlagsOf(end));
+  // An OK with a text could be a row, were it not for the end before it.
+  for (size_t length = kShortestOk; kHeaderBytes + length < tail.size(); ++length) {
+    const std::string_view ok = PacketAtEnd(tail, length);
+    if (!ok.empty() && FirstOf(ok) == kOk &&
+        !EndOfResultAt(tail.substr(0, tail.size() - ok.size())).empty())
+      return EndResult(FlagsOf(ok));
   }
 }
 

@@ -62,6 +62,14 @@ TEST(Mysql, AnOlderConnectionIsKnownByAReply) {
   EXPECT_EQ(server.Reads(Packet(0, "\x12" + std::string(20, '\0'))), "push");
 }
 
+TEST(Mysql, OrByAStatementWhoseHeaderWasReadApart) {
+  Server server;
+  server.Reads(kSelect.substr(0, 4));
+  EXPECT_EQ(server.Reads(kSelect.substr(4)), "BE");
+  EXPECT_EQ(server.report.edges.at(0).position, 0);
+  EXPECT_EQ(server.Writes(Packet(1, "\1")), "B");
+}
+
 TEST(Mysql, GivesWayToTls) {
   Server server;
   server.Writes(kGreeting);
@@ -102,6 +110,10 @@ TEST(Mysql, FindsTheEndOfRowsThatWereNotCopiedOrSaysThatItMissedIt) {
     EXPECT_EQ(server.WritesHeadAndTail(rows + end.substr(0, 6)), "B");
     EXPECT_EQ(server.Writes(end.substr(6)), "E");
   }
+  server.Reads(kSelect);
+  server.WritesHeadAndTail(rows);
+  EXPECT_EQ(server.Writes(Packet(3, "\xfe\0\0\x08\0"s) + Packet(4, "\0\1\0\2\0\0\0Rows matched"s)),
+            "E");
   server.Reads(kSelect);
   EXPECT_EQ(server.WritesHeadAndTail(rows + Packet(3, kTimeOut)), "B");
   EXPECT_EQ(server.Reads(kSelect), "lost BE");

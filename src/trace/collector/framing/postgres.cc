@@ -93,6 +93,7 @@ class Postgres : public OrderedFramer {
     bool rows_hidden = false;
     bool answered_early = false;
     uint32_t messages = 0;  // Of the open request.
+    uint32_t answers = 0;   // To messages, in the open reply.
     uint32_t awaited = kReady;
     Status status = Status::kOk;
     Code code = 0;
@@ -166,13 +167,16 @@ class Postgres : public OrderedFramer {
     if (got == Got::kPart) return true;
     state_.session.Take(letter, state_.body.view(), state_.body.whole(), report.prepared);
     if (IsAnyOf(letter, "PBDEC")) ++state_.messages;
-    // Answers that have passed, or will never come, cannot be counted. The Sync ends those.
-    const bool flushes = letter == 'H' && cursor.done() && !state_.answered_early;
+    // If no answer is left to end the reply, the Sync does.
+    const bool countable =
+        !state_.answered_early ||
+        (state_.answers < state_.messages && state_.status == Status::kOk && !state_.rows_hidden);
+    const bool flushes = letter == 'H' && cursor.done() && countable;
     if (!state_.skipping && (IsAnyOf(letter, "QFS") || flushes)) {
       request.open = false;
       const uint32_t kind = letter == 'H' ? state_.messages : letter == 'S' ? kReadyAfterSync : 0;
       if (std::exchange(state_.answered_early, false)) {
-        state_.awaited = kReadyAfterSync;
+        state_.awaited = letter == 'H' ? state_.messages - state_.answers : kReadyAfterSync;
       } else {
         OweReply(kind == kReadyAfterSync && reply_owed() ? kReady : kind);
       }
@@ -225,6 +229,7 @@ class Postgres : public OrderedFramer {
     state_.awaited = *kind;
     state_.status = Status::kOk;
     state_.code = 0;
+    state_.answers = 0;
     state_.had_empty = state_.had_work = false;
     state_.reply.open = true;
     Mark(state_.reply.position, kFrameBegins, Status::kUnknown, report);
@@ -243,9 +248,11 @@ class Postgres : public OrderedFramer {
     if (letter == 'G') state_.spare_sync = state_.awaited == kReadyAfterSync;
     state_.had_empty |= letter == 'I';
     state_.had_work |= IsAnyOf(letter, "CEs");
+    const bool answers = IsAnyOf(letter, "123TnCIs");
+    state_.answers += answers ? 1 : 0;
     const bool fatal = letter == 'E' && message.find("FATAL\0"sv) != message.npos;
     if (letter == 'Z' || letter == 'W' || fatal ||
-        (counted() && (letter == 'E' || (IsAnyOf(letter, "123TnCIs") && --state_.awaited == 0))))
+        (counted() && (letter == 'E' || (answers && --state_.awaited == 0))))
       EndReply(state_.reply.position, report);
     if (letter == 'E' && counted() && !fatal) SkipToSync(cursor.transfer(), report);
     if (letter == 'W') StartPushing(cursor, report);  // Replication.
