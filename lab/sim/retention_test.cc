@@ -135,6 +135,8 @@ void ExpectAllResultsToOutlast(const std::function<void(Rig&, uint64_t& overflow
       EXPECT_FALSE(node.disk_full());
       sim::FakeDisk& disk = rig.world.Find(node.address())->disk();
       EXPECT_NEAR(node.usage().disk_bytes(), disk.UsedBytes(), Disk::kBlockBytes);
+      for (const Disk::Entry& file : disk.List())
+        EXPECT_FALSE(file.name.starts_with("batches-")) << file.name;
     }
   });
   EXPECT_EQ(verdict.violation, "") << verdict.log;

@@ -6,4 +6,6 @@
 
 **Fix.** Those take only the room of what can wait: see [the account](../../cluster/one-disk-account.md), which also has the cost.
 
-**Tests.** `Retention.AHeapThatOverflowsCostsNoResult`, `LimitedDiskTest.TheHeapsOverflowTakesAllRoomButTheReserve`, `Overload.WhileAHostIsLateTheLogsBorrowFreeRoomAndTakeNoneFromGraphs` and `Allowance.ALastingShortageTakesNoRoomFromFinalResultsUntilTheyMustYield`. The second and third replace tests that demanded the old behaviour.
+**What remains.** On simulated disks that results had filled, a run with 20 s of overflow kept 3.5 s less of graphs than a calm one. The cause was not traced. It may be the results that wait for the seal meanwhile.
+
+**Tests.** `Retention.AHeapThatOverflowsCostsNoResult`, `LimitedDiskTest.TheHeapsOverflowTakesAllRoomButTheReserve`, `Overload.WhileAHostIsLateTheLogsBorrowFreeRoomAndTakeNoneFromGraphs` and `Allowance.ALastingShortageTakesNoRoomFromFinalResultsUntilTheyMustYield`. The second and third replace tests that demanded the old behaviour. The first was not seen to fail without the fix.
