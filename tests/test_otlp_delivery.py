@@ -4,6 +4,7 @@ import http.server
 import json
 import subprocess
 import threading
+import time
 from contextlib import contextmanager
 
 import pytest
@@ -70,6 +71,15 @@ def test_only_a_receivers_own_reply_counts_as_delivery(export, name):
     counts = json.loads(result.stdout)
     assert (counts["sent"] > 0, counts["rejected"] == 0) == (delivered, delivered)
     assert result.returncode == (0 if delivered else 1)
+
+
+def test_a_receiver_that_fails_is_tried_until_patience_ends(export):
+    tries = []
+    with receiver(lambda _: tries.append(time.monotonic()) or reply(503)) as (port, _):
+        result = export(f"http://127.0.0.1:{port}", "--patience=4s")
+        ended = time.monotonic()
+    assert result.returncode == 1 and "takes no spans" in result.stderr
+    assert ended - tries[0] > 3.99 and len(tries) > 1
 
 
 def test_a_redirect_is_followed_and_only_the_first_origin_sees_the_headers(export):

@@ -318,6 +318,50 @@ def test_the_list_of_incidents_leads_to_a_verdict_and_nothing_passes_for_live(pa
     page.see("h1", "compactor")
 
 
+def test_an_incident_opens_with_none_of_the_last_views_settings(page, url):
+    page.open(f"{url}#host=x&against=peers&span=1m&percentile=50&view=services")
+    page.click("Incidents")
+    page.see(".incidents li", "compactor")
+    page.find(".incidents a").click()
+    page.see("h1", "^p99 .*compactor")
+    assert not re.search("host|against|span", page.driver.current_url)
+
+
+def test_the_list_of_incidents_shows_its_filters(page, url):
+    page.open(f"{url}#view=incidents&entry=nosuch")
+    page.see("[role=alert]", "no request entered at tier")
+    page.click("Only entry nosuch ✕")
+    page.see(".incidents li", "compactor")
+
+
+@pytest.mark.parametrize(
+    "view, question", [("incidents",) * 2, ("profile",) * 2, ("find", "requests")]
+)
+def test_every_view_refreshes(page, url, view, question):
+    page.open(f"{url}#view={view}")
+    page.await_refresh(question)
+
+
+def test_a_profile_of_a_tier_has_no_baseline(page, url):
+    page.open(f"{url}#view=services")
+    page.find("td a").click()
+    page.see("h2", "^Who calls")
+    page.click("Profile")
+    page.see("h1", "^p50 is")
+    assert "tier=" in page.driver.current_url
+    assert not page.script("return document.querySelector('.frame[title*=\", was \"]')")
+
+
+def test_services_have_the_commands_shares(page, cluster, url):
+    page.open(f"{url}#view=services")
+    page.see("td")
+    printed = output(STITCH, "services", f"--cluster={cluster.address}").splitlines()
+    rows = [line.split() for line in printed[1:-2] if "(all)" not in line]
+    assert page.texts("td:nth-child(5), td:nth-child(6)") == [
+        cell for row in rows for cell in row[-6:-4]
+    ]
+
+
 def test_a_tiers_box_finds_its_requests_in_the_range_and_the_filter_stays_there(page, url):
     page.open(url)
     page.find(".tier.culprit").click()

@@ -102,6 +102,7 @@ interface OtherRise extends Period {
   entry: string|null;
   endpoint: string|null;
   text: string;
+  verdict?: string;
 }
 
 interface Cost extends Cause, Period {

@@ -109,7 +109,7 @@ export function findView(route) {
     // The list is asked for only what is kept, so the extent tells of what is not.
     const expired = route.range && !note.includes(period.note ?? '') ? period.note : '';
     found.show({rows, note: `${expired} ${note}`}, period, !!route.trace_id);
-    return false;
+    return true;
   }
   return {title: 'Find', element: card('Find requests', search, found.element), refresh};
 }

@@ -39,8 +39,8 @@ function calleesOf(caller, whole) {
   return el('div.callees', shown.map(frame => {
     const change =
         (frame.range_ns - frame.baseline_ns) / Math.max(frame.range_ns, frame.baseline_ns);
-    const title =
-        `${frame.name}: ${duration(frame.range_ns)} a request, was ${duration(frame.baseline_ns)}`;
+    const was = frame.range_ns === frame.baseline_ns ? '' : `, was ${duration(frame.baseline_ns)}`;
+    const title = `${frame.name}: ${duration(frame.range_ns)} a request${was}`;
     const background = `color-mix(in srgb, var(--${change > 0 ? 'bad' : 'accent'}) ${
         Math.round(45 * Math.abs(change))}%, var(--inset))`;
     const box = set(styled(el('div.frame', frame.name), {background}), {title});

@@ -11,12 +11,10 @@ const MOST_SHOWN = 20;
 /** @type {(incident: Incident, live: boolean) => HTMLElement} */
 function row(incident, live) {
   const {began_ns, ended_ns, entry, state, verdict} = incident;
-  const own = Object.fromEntries(new URLSearchParams(incident.link.slice(1)));
-  const href = changed({view: '', range: '', baseline: '', ...own});
   const began = `${day(began_ns)} ${clock(began_ns)}`;
   const when = ended_ns ? `${began} to ${clock(ended_ns)}` : `Since ${began}`;
   return el(
-      'li', link(href, 'a', when), ' ',
+      'li', link(incident.link, 'a', when), ' ',
       chip(live && !ended_ns ? 'bad' : 'plain', `${state} at ${entry}`), ' ', verdict);
 }
 
@@ -37,18 +35,25 @@ const wholeList = ({rows, note}, live) =>
  * @param {import('./route.js').Route} route
  * @returns {import('./main.js').View}
  */
-export function incidentsView({range, percentile}) {
+export function incidentsView(route) {
+  const {range, percentile, entry, endpoint} = route;
+  const filters =
+      ['percentile', 'entry', 'endpoint']
+          .filter(name => route[name])
+          .map(name => link(changed({[name]: ''}), 'a.button', `Only ${name} ${route[name]} ✕`));
   const list = slot(el('div'), wholeList);
   const choice = form(
       'form.fields', go, field('Range (UTC)', 'range', typedRange(range ?? ''), 'the latest week'),
-      el('button', 'Show'));
+      el('button', 'Show'), filters);
 
   /** @param {AbortSignal} signal */
   async function refresh(signal) {
-    const [listed, extent] = await Promise.all(
-        [askList('incidents', {range, percentile}, signal), ask('extent', {range}, signal)]);
+    const [listed, extent] = await Promise.all([
+      askList('incidents', {range, percentile, entry, endpoint}, signal),
+      ask('extent', {range}, signal)
+    ]);
     list.show(listed, extent.live && extent.to_ns >= extent.newest_ns);
-    return false;
+    return true;
   }
   return {title: 'Incidents', element: card('Incidents', choice, list.element), refresh};
 }

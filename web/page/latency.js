@@ -49,6 +49,7 @@ function menus({span = '', percentile = '', entry = ''}, live, entries) {
  * @type {(route: import('./route.js').Route, map: Heatmap, why: Why) => import('./route.js').Route}
  */
 function question(route, map, {range, baseline, at_ns, stopped, state}) {
+  if (route.incident) return {range: route.range, incident: route.incident};
   const recorded = !route.range && !at_ns && state !== 'calm';
   const moment = at_ns ?? (stopped || !(route.range || recorded) ? map.newest_ns : 0);
   return {
@@ -111,7 +112,8 @@ function actions(route, map, why) {
       link(changed({...fixed, baseline: rangeText(before)}), 'a.button', 'Compare with yesterday') :
       set(el('button', 'No results from yesterday'), {disabled: true});
   return [
-    yesterday, peers, link(changed({...fixed, span: around}), 'a.button', 'Zoom to range'), save,
+    yesterday, peers,
+    link(changed({...!route.incident && fixed, span: around}), 'a.button', 'Zoom to range'), save,
     permalink, clear, ...filters
   ];
 }
@@ -304,7 +306,7 @@ export function latencyView(route) {
 
   /** @type {(signal: AbortSignal, ready?: () => void) => Promise<boolean>} */
   async function refresh(signal, ready) {
-    const {span, range, baseline, at, percentile, entry, endpoint, tier, host} = route;
+    const {span, range, baseline, at, percentile, entry, endpoint, tier, host, incident} = route;
     // The cluster's troubles are shown even if they keep it from answering the rest.
     const checked = askStatus(signal).then(status => {
       slots.banners.show(drawn, status, asOf);
@@ -320,6 +322,7 @@ export function latencyView(route) {
           endpoint,
           tier,
           host,
+          incident,
           against: host && route.against
         },
             signal);

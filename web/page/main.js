@@ -186,10 +186,12 @@ const tabs = slot(nav, (/** @type {string} */ name) => {
       client: '',
       failed: '',
       slower_than: '',
-      ...view === 'incidents' && {range: ''},
+      ...view === 'incidents' && {range: '', percentile: '', entry: '', endpoint: ''},
       ...['find', 'services'].includes(name) && view !== name &&
           {
-            endpoint: '', entry: '', tier: '', host: ''
+            endpoint: '', entry: '', host: '', ...view !== 'profile' && {
+              tier: ''
+            }
           }
     };
     return link(

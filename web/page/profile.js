@@ -62,7 +62,7 @@ export function profileView(route) {
         await askList('profile', {range, percentile, entry, endpoint, tier, host}, signal);
     slots.costs.show(listed);
     slots.locks.show(listed.rows);
-    return false;
+    return true;
   }
   const top = card('Where the time goes', choice, slots.costs.element);
   return {title: 'Profile', element: el('div.view', top, slots.locks.element), refresh};

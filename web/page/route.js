@@ -2,6 +2,9 @@
 
 /** @typedef {Record<string, string|undefined>} Route */
 
+const QUESTION =
+    ['range', 'baseline', 'at', 'percentile', 'entry', 'endpoint', 'tier', 'host', 'against'];
+
 /** @returns {Route} */
 export function currentRoute() {
   return Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
@@ -14,11 +17,17 @@ export function query(route) {
 }
 
 /**
- * The present address, with some fields changed. Another range ends a permalink's hold on the time.
+ * The present address, with some fields changed. Another range ends a permalink's hold on the time,
+ * and another question is no longer about the incident that was opened.
  * @type {(changes: Route) => string}
  */
-export const changed = (changes) =>
-    `#${query({...currentRoute(), ...'range' in changes && {at: ''}, ...changes})}`;
+export function changed(changes) {
+  const route = currentRoute();
+  if ('range' in changes) route.at = '';
+  if (QUESTION.some(name => name in changes && (changes[name] ?? '') !== (route[name] ?? '')))
+    route.incident = '';
+  return `#${query({...route, ...changes})}`;
+}
 
 /**
  * Shows the view anew, even if nothing has changed.

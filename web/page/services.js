@@ -12,10 +12,15 @@ const OUTSIDE = '(outside)';
 const MOST_UNTRACED = 20;
 const MOST_ARROWS = 120;
 
+/**
+ * Of all calls. Those whose status was not seen may add to it.
+ * @type {(part: number, sums: CallSums) => string}
+ */
+const shareText = (part, {calls, unseen}) =>
+    unseen === calls ? 'unseen' : share(part / calls) + (100 * unseen >= calls ? '+' : '');
+
 /** @type {(sums: CallSums) => string} */
-const failedText = ({calls, failed, unseen}) => unseen === calls ? 'unseen' :
-    unseen > 0 && failed + unseen === calls                      ? `${share(failed / calls)}+` :
-                                                                   share(failed / (calls - unseen));
+const failedText = (sums) => shareText(sums.failed, sums);
 
 /** @type {(sums: CallSums) => string} */
 const roleOf = ({calls, failed}) => 100 * failed >= calls ? 'guilty' : '';
@@ -79,7 +84,7 @@ const edgeTable = (edges) => table(edges, {
   '>Calls': edge => count(edge.calls),
   '>Rate': edge => rate(edge.per_second),
   '>Failed': edge => example(edge.slowest_failed, failedText(edge)),
-  '>Refused': edge => count(edge.refused),
+  '>Refused': edge => shareText(edge.refused, edge),
   '>p50': edge => duration(edge.p50_ns),
   '>p99': edge => example(edge.slowest, duration(edge.p99_ns)),
 });

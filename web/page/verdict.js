@@ -75,7 +75,10 @@ export function verdict(why, map, late) {
          (why.doubts ?? [])
              .filter(doubt => !why.verdict.includes(doubt))
              .map(doubt => el('p.doubt', withLinks(doubt))),
-         why.note && el('p.muted', withLinks(why.note)), (why.others ?? []).map(otherRise)),
+         why.note && el('p.muted', withLinks(why.note)),
+         (why.others ?? [])
+             .filter(rise => !why.note?.includes(rise.verdict ?? rise.text))
+             .map(otherRise)),
       el('div.sides', side(why.peers ? 'Peers' : 'Baseline', why.baseline),
          side(why.peers ? 'Host' : 'Range', why.range)));
 }

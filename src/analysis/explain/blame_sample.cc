@@ -21,7 +21,7 @@ constexpr size_t kTailOneIn = 8;
 // kinds of their own.
 void BlameSample::Add(const Request& request, bool has_stacks) {
   const Hop& root = request.nodes.front().hop;
-  const bool failed = FateOf(root) >= Fate::kRefused;
+  const bool failed = FateOfRequest(root) >= Fate::kRefused;
   const uint64_t kind = HashOfFields(HashBytes(root.tier), root.route.id,
                                      Quad(request.origin, failed, has_stacks, 0));
   const int band = BandOf(request.latency);

@@ -31,7 +31,7 @@ void CallAdder::Begin(const Request& request, const Stop& first, TrafficTable& t
   table_key_ = table_key;
   served_.assign(request.nodes.size(), {});
   const Hop& root = request.nodes[0].hop;
-  const Fate fate = FateOf(root);
+  const Fate fate = FateOfRequest(root);
   const CallKey ending{.fate = fate, .outcome = root.outcome, .code = root.code};
   served_[0] = {&SumsOf(ending, {}, {0, first}, {}, root.route), fate};
   if (!count) return;

@@ -33,6 +33,17 @@ std::optional<std::pair<int, uint64_t>> RankOf(const CallKey& whole, int depth) 
   return std::pair(depth, hash);
 }
 
+std::set<std::pair<int, uint64_t>> RanksKept(const CallTable& table) {
+  std::set<std::pair<int, uint64_t>> kept;
+  for (const auto& [key, sums] : table) {
+    for (const int depth : {kTiers, kPeer, kOperation}) {
+      if (const auto rank = RankOf(key, depth)) kept.insert(*rank);
+      if (kept.size() > kMostCallKeys) kept.erase(std::prev(kept.end()));
+    }
+  }
+  return kept;
+}
+
 }  // namespace
 
 CallSums& CallSums::operator+=(const CallSums& other) {
@@ -52,13 +63,7 @@ CallSums& CallSums::operator+=(const CallSums& other) {
 
 CallTable Bounded(CallTable table) {
   if (table.size() * kOperation <= kMostCallKeys) return table;
-  std::set<std::pair<int, uint64_t>> kept;
-  for (const auto& [key, sums] : table) {
-    for (const int depth : {kTiers, kPeer, kOperation}) {
-      if (const auto rank = RankOf(key, depth)) kept.insert(*rank);
-      if (kept.size() > kMostCallKeys) kept.erase(std::prev(kept.end()));
-    }
-  }
+  const auto kept = RanksKept(table);
   for (const auto& [key, sums] : std::exchange(table, {})) {
     int depth = kNothing;
     while (depth < kOperation && RankOf(key, depth + 1) <= *kept.rbegin()) ++depth;
@@ -66,6 +71,8 @@ CallTable Bounded(CallTable table) {
   }
   return table;
 }
+
+bool IsFull(const CallTable& table) { return RanksKept(table).size() == kMostCallKeys; }
 
 std::string CalleeRoute(const CallKey& key) {
   return std::string(key.caller).append(key.callee) + kRouteEnd;

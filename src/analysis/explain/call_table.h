@@ -76,6 +76,8 @@ using CallTable = std::map<CallKey, CallSums>;
 // Which ones is decided by their hashes, so the sum of bounded parts is the bounded whole.
 CallTable Bounded(CallTable table);
 inline constexpr size_t kMostCallKeys = 512;
+// Whether Bounded may have made it forget something.
+bool IsFull(const CallTable& table);
 
 // The route of the hops that served such calls.
 std::string CalleeRoute(const CallKey& key);

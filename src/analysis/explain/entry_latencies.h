@@ -59,7 +59,7 @@ class EntryLatencies {
            Code code = 0, Origin origin = Origin::kOutside);
   void Add(const Request& request) {
     const Hop& root = request.nodes.front().hop;
-    Add(root.tier, request.latency, root.route, FateOf(root), root.code, request.origin);
+    Add(root.tier, request.latency, root.route, FateOfRequest(root), root.code, request.origin);
     sites_.Add(request);
     launches_.Add(request);
   }

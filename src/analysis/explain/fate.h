@@ -31,6 +31,12 @@ inline Fate FateOf(const Hop& hop) {
                                                    : FateOfReply(hop.status, hop.code);
 }
 
+// A request has also failed if its client gave up. Below its first hop, the call tells that.
+inline Fate FateOfRequest(const Hop& root) {
+  return root.outcome == Outcome::kGivenUp ? Fate::kDropped : FateOf(root);
+}
+inline bool HasFailed(const Hop& root) { return FateOfRequest(root) >= Fate::kError; }
+
 // `callee` is the hop that served it, if there is one. A call that was given up is dropped too. One
 // that was only still out when its caller succeeded was not awaited, or was another request's.
 inline Fate FateOf(const Hop& caller, const Call& call, const Hop* callee) {

@@ -65,7 +65,7 @@ struct Index {
 
 bool Selector::Passes(const Exchange& exchange) const {
   const Route& route = exchange.route;
-  return (!failed || exchange.status == Status::kFailed) &&
+  return (!failed || exchange.failed) &&
          (!client || (exchange.client.address == client->address &&
                       (client->port == 0 || exchange.client.port == client->port))) &&
          (!endpoint || (route.id != 0 && (route.name == *endpoint || route.id == keyed_id ||
@@ -142,8 +142,7 @@ void RequestIndexWriter::Add(const Request& request) {
   Note(request, client, [&] { return Row{{client}, Peaks::kClient}; });
   const uint64_t port = KeyOf(kClient, root.client.address, root.client.port);
   if (ports_.Find(port, true).second) keys_.push_back(port);
-  if (root.status == Status::kFailed)
-    Note(request, Mix(kFailed), [] { return Row{{Mix(kFailed)}}; });
+  if (HasFailed(root)) Note(request, Mix(kFailed), [] { return Row{{Mix(kFailed)}}; });
   TraceId trace{};
   for (const Node& node : OwnNodes(request)) {
     const Hop& hop = node.hop;

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "analysis/explain/fate.h"
 #include "analysis/explain/hash_index.h"
 #include "analysis/explain/peaks.h"
 #include "analysis/graph/request.h"
@@ -15,10 +16,10 @@ namespace stitch {
 
 // What a request's root says of it.
 struct Exchange {
-  static Exchange Of(const Hop& root) { return {root.route, root.status, root.client}; }
+  static Exchange Of(const Hop& root) { return {root.route, HasFailed(root), root.client}; }
 
   Route route;
-  Status status = Status::kUnknown;
+  bool failed = false;
   Endpoint client;
 };
 

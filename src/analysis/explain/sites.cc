@@ -160,8 +160,8 @@ void Sites::Add(const Request& request) {
         table.At(hop.place != 0 ? hop.place : Mix(~HashBytes(hop.tier), HashBytes(hop.host)), host);
     const uint64_t tier = visits[index++].tier = own.tier;
     if (node.parent == kNone || node.call >= nodes[node.parent].hop.calls.size()) {
-      own.counts.Add(node.parent == kNone ? request.latency : hop.end - hop.start, FateOf(hop),
-                     hop.code);
+      node.parent == kNone ? own.counts.Add(request.latency, FateOfRequest(hop), hop.code)
+                           : own.counts.Add(hop.end - hop.start, FateOf(hop), hop.code);
       continue;
     }
     const Hop& caller = nodes[node.parent].hop;

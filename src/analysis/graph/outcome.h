@@ -14,9 +14,11 @@ enum class Outcome : uint8_t {
   kDroppedUnread,  // The server closed with the request unread.
   kRefused,        // No connection was made.
   kUnknown,        // Its end was not seen, or is yet to come.
+  kGivenUp,        // Of a hop: as kClientLeft, but before the reply that it was owed had begun.
 };
-inline constexpr std::array<std::string_view, 6> kOutcomeNames = {
-    "replied", "client_left", "server_closed", "dropped_unread", "refused", "unknown"};
+inline constexpr std::array<std::string_view, 7> kOutcomeNames = {
+    "replied", "client_left", "server_closed", "dropped_unread",
+    "refused", "unknown",     "client_left"};
 
 // Who called a hop that is a part of no other request.
 enum class Origin : uint8_t {

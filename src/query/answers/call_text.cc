@@ -29,6 +29,7 @@ std::string HowText(const Culprit& culprit) {
   }
   switch (culprit.outcome) {
     case Outcome::kClientLeft:
+    case Outcome::kGivenUp:
       return "does not answer in time";
     case Outcome::kServerClosed:
       return "hangs up with no reply";

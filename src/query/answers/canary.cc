@@ -21,11 +21,15 @@ constexpr Window kLaunchSought = 24 * 60 * kMinuteWindows;
 Canary::Canary(Results& results, const Extent& extent, const Asked& asked)
     : asked_(asked), sample_(results, extent, *asked.range, kRequestsRead) {
   const WindowRange range = *asked.range;
-  RequireGraphs(range, extent);
   ChooseTier(HeadsOf(results, range, AnyEndpoint).TakeSites());
   sample_.ForEach([&](std::span<const WindowRequests::One> requests) {
     for (const auto& one : requests) Add(one.Decode());
   });
+  if (asked.traffic.endpoint && own_.seen == 0) {
+    throw NotFound("host {} served no endpoint \"{}\" in {}, and no request for one",
+                   Printable(asked.host), Printable(*asked.traffic.endpoint), RangeText(range));
+  }
+  if (by_caller_) asked_.traffic.endpoint.reset();
   sample_.Note(note_);
   const EntryLatencies day =
       HeadsOf(results, Common(extent.windows, {range.end - kLaunchSought, range.end}), {});
@@ -70,12 +74,16 @@ void Canary::Add(const Request& request) {
     const Hop& hop = nodes[node].hop;
     if (hop.tier != tier_ || (hop.flags & kHopSetUp)) continue;
     const std::string endpoint = EndpointName(hop.route);
-    if (asked_.traffic.endpoint && !IsCalled(endpoint, *asked_.traffic.endpoint)) continue;
+    if (const auto& wanted = asked_.traffic.endpoint; wanted && !IsCalled(endpoint, *wanted)) {
+      if (!IsCalled(EndpointName(nodes[0].hop.route), *wanted)) continue;
+      by_caller_ = true;
+    }
     Side& side = hop.host == asked_.host ? own_ : others_;
     ++side.seen;
     if (&side == &others_ && Mix(request.id.hash, node) % peers_ >= kPeersTaken) continue;
     side.sums.Add(Subtree(request, node));
-    const Served served{hop.end - hop.start, FateOf(hop), hop.code};
+    const Served served{hop.end - hop.start, node == 0 ? FateOfRequest(hop) : FateOf(hop),
+                        hop.code};
     side.by_endpoint[""].push_back(served);
     if (!endpoint.empty()) side.by_endpoint[endpoint].push_back(served);
   }

@@ -11,8 +11,8 @@ namespace stitch {
 
 class Canary {
  public:
-  // `asked` has a host and a range. Its traffic's endpoint is one that the host itself serves.
-  // Throws NotFound if the host has no peer.
+  // `asked` has a host and a range. Its traffic's endpoint is one that the host itself serves, or
+  // that of the requests that call it. Throws NotFound if it is neither, or the host has no peer.
   Canary(Results& results, const Extent& extent, const Asked& asked);
 
   // Its baseline is the peers. Names are views into this.
@@ -41,6 +41,7 @@ class Canary {
   std::string tier_;
   size_t peers_ = 0;
   std::optional<Launch> launch_;
+  bool by_caller_ = false;  // Some hops count for the endpoint of their request.
   Side own_;
   Side others_;
   std::string note_;

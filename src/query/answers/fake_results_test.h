@@ -67,7 +67,12 @@ class FakeResults : public Results {
     for (auto at = windows_.lower_bound(range.begin); at != windows_.end() && at->first < range.end;
          ++at)
       infos.push_back({at->first, true, at->second.first});
-    for (WindowInfo& info : infos) info.head.latencies.KeepEndpoints(wanted);
+    for (WindowInfo& info : infos) {
+      info.head.latencies.KeepEndpoints(wanted);
+      for (const auto& [host, from] : late) {
+        if (info.window >= from) info.waiting_for.push_back(host);
+      }
+    }
     return infos;
   }
   Summary Summarize(WindowRange range) override {
@@ -82,6 +87,7 @@ class FakeResults : public Results {
 
   Extent extent{.live = true};
   Audit audit;
+  std::map<std::string, Window> late;  // The first window that lacks each host.
 
  private:
   std::map<Window, std::pair<PieceHead, Summary>> windows_;

@@ -2,9 +2,12 @@
 #include <memory>
 
 #include "query/answers/answers.h"
+#include "query/answers/cut_off.h"
 #include "query/answers/finding_json.h"
+#include "query/answers/finding_text.h"
 #include "query/answers/holders_client.h"
 #include "query/answers/inquiry.h"
+#include "query/answers/listed_incident.h"
 #include "query/answers/reading.h"
 #include "query/answers/typed_range.h"
 
@@ -12,28 +15,39 @@ namespace stitch {
 namespace {
 
 constexpr Window kWeek = 7 * 24 * 60 * kMinuteWindows;
-constexpr size_t kMostIncidents = 100;
 constexpr size_t kLooksAtOnce = 4;
 
+std::string Escaped(std::string_view text) {
+  std::string escaped;
+  for (const unsigned char byte : text) {
+    escaped += std::isalnum(byte) != 0 || byte == '-' ? std::string(1, static_cast<char>(byte))
+                                                      : fmt::format("%{:02X}", byte);
+  }
+  return escaped;
+}
+
 // To the page's view of it.
-std::string LinkTo(const Finding& finding) {
+std::string LinkTo(const Finding& finding, const Asked& asked, const ListedIncident& listed) {
   const WindowRange range = finding.about.range;
-  // Traffic that has stopped is told only as of some present.
-  std::string link =
-      finding.silence
-          ? fmt::format("#at={}&entry=", StartOf(range.end) / kSecond)
-          : fmt::format("#range={}&entry=", UnixRange(StartOf(range.begin), StartOf(range.end)));
-  for (const unsigned char byte : finding.entry())
-    link += std::isalnum(byte) != 0 || byte == '-' ? std::string(1, static_cast<char>(byte))
-                                                   : fmt::format("%{:02X}", byte);
+  std::string link = fmt::format("#range={}&entry={}&incident={}",
+                                 UnixRange(StartOf(range.begin), StartOf(range.end)),
+                                 Escaped(finding.entry()), listed.Text());
+  if (asked.traffic.endpoint) link += "&endpoint=" + Escaped(*asked.traffic.endpoint);
+  if (asked.percentile != Asked().percentile)
+    link += fmt::format("&percentile={}", asked.percentile);
   return link;
 }
 
 class List {
  public:
-  List(Results& results, const Extent& extent) : results_(results), extent_(extent) {}
+  // With `until`, of the results as they were then.
+  List(Results& results, const Extent& extent, const Asked& asked, Window until = 0)
+      : results_(results), extent_(extent), asked_(asked), until_(until) {
+    if (until != 0) GoBackTo(until, extent_);
+  }
 
-  void Search(Asked asked) {
+  void Search() {
+    Asked asked = asked_;
     std::deque<WindowRange> suspects;
     std::deque<std::pair<std::unique_ptr<Inquiry>, Window>> begun;
     begun.emplace_back(std::make_unique<Inquiry>(results_, extent_, asked, std::launch::deferred),
@@ -51,8 +65,10 @@ class List {
     }
   }
 
+  bool has_hang() const { return has_hang_; }
+
   void Write(Page& page) {
-    if (rows_.size() >= kMostIncidents)
+    if (rows_.size() >= Inquiry::kMostListed)
       AddNote(page.note, fmt::format("Only {} are listed. Ask for a shorter range.", rows_.size()));
     if (looks_ == 0) AddNote(page.note, "Short incidents may be missing. Ask for a shorter range.");
     std::ranges::stable_sort(rows_, {}, &Row::began);
@@ -74,7 +90,8 @@ class List {
     std::vector<WindowRange> suspects = inquiry.TakeSuspects(looks_);
     looks_ -= suspects.size();
     const size_t known = rows_.size();
-    for (Finding& each : inquiry.Incidents(kMostIncidents - std::min(known, kMostIncidents))) {
+    for (Finding& each :
+         inquiry.Incidents(Inquiry::kMostListed - std::min(known, Inquiry::kMostListed))) {
       if (each.about.lasted().begin >= from && !IsAmongTheFirst(known, each)) Add(each);
     }
     return suspects;
@@ -90,19 +107,25 @@ class List {
   void Add(Finding& finding) {
     const Incident& about = finding.about;
     finding.tells_end = true;
+    has_hang_ |= StateOf(finding) == "hang";
     if (finding.rose()) NameHoldersClient(results_, extent_, finding.verdict);
+    const auto listed = ListedIncident::Of(finding, until_);
     rows_.push_back({about.lasted().begin, about.precision, std::string(finding.entry())});
     JsonWriter json(rows_.back().line);
     json.Line([&] {
       WriteIncident(json, finding);
       json.Field("baseline_from_ns", StartOf(about.baseline.begin))
           .Field("baseline_to_ns", StartOf(about.baseline.end))
-          .Field("link", LinkTo(finding));
+          .Field("incident", listed.Text())
+          .Field("link", LinkTo(finding, asked_, listed));
     });
   }
 
   Results& results_;
   Extent extent_;
+  Asked asked_;
+  Window until_;
+  bool has_hang_ = false;
   size_t looks_ = Policy::kMostSuspects;
   std::vector<Row> rows_;
 };
@@ -120,11 +143,20 @@ Page AnswerIncidents(Results& results, const Question& question, Nanos now) {
   while (true) {
     try {
       Asked asked{{entry, endpoint}, parameters.Percentile(), range};
-      // As for `why`, the end of recordings then cuts off what was open.
-      if (!extent.live && !parameters.Text("range") && Length(range) <= Policy::kLongestScan)
-        asked.range.reset();
-      List list(results, extent);
-      list.Search(asked);
+      // As by `why`, requests that hung when the results ended are told as they were just before.
+      if (const auto cut = parameters.Text("range") ? std::nullopt : CutOffAt(results, extent)) {
+        Asked before = asked;
+        before.range = Common(range, {range.begin, *cut});
+        List list(results, extent, before, *cut);
+        list.Search();
+        if (list.has_hang()) {
+          list.Write(page);
+          return page;
+        }
+      }
+      if (!parameters.Text("range") && IsSearchedWhole(extent)) asked.range.reset();
+      List list(results, extent, asked);
+      list.Search();
       list.Write(page);
       return page;
     } catch (const ResultsUnknown& unknown) {

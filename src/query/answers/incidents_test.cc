@@ -628,5 +628,32 @@ TEST(Filters, ThatNameNothingGetTheNearestNames) {
   }
 }
 
+// Two endpoints get slow for unlike reasons, at times that overlap or follow each other.
+TEST(Incidents, EachThatIsListedOpensAsItself) {
+  std::mt19937 random(1);
+  size_t opened = 0;
+  for (int round = 0; round < 8; ++round) {
+    const double first = 40.0 + random() % 10;
+    const double second = first + 12 + random() % 40;
+    FakeResults results;
+    results.extent.live = round % 2 == 0;
+    results.Add(Calls(kRead, 60), 0, first).Add(Sleeping(Calls(kRead, 60), 400), first, first + 30);
+    results.Add(Calls(kRead, 60), first + 30, 130).Add(Calls(kPay, 60), 0, second);
+    results.Add(Calls(kPay, 60, 120 * kMillisecond), second, second + 12);
+    results.Add(Calls(kPay, 60), second + 12, 130);
+    LocalAnswerer answerer(results, {}, 1, [&] { return StartOf(results.extent.windows.end); });
+    ForEachLine(answerer, {"incidents"}, [&](std::string_view line) {
+      const Json row = Json::parse(line);
+      const Json why = results.Why({{"incident", row["incident"]}});
+      ++opened;
+      for (const char* key : {"endpoint", "began_ns", "ended_ns", "state"})
+        EXPECT_EQ(why[key], row[key]) << row["verdict"] << why["verdict"];
+      EXPECT_EQ(why["range"]["from_ns"], row["from_ns"]);
+      EXPECT_EQ(why["range"]["to_ns"], row["to_ns"]);
+    });
+  }
+  EXPECT_GE(opened, 16);
+}
+
 }  // namespace
 }  // namespace stitch

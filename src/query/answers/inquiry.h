@@ -7,9 +7,16 @@
 
 namespace stitch {
 
+// Short results that have ended are searched with no range. Their end then cuts off what was open.
+inline bool IsSearchedWhole(const Extent& extent) {
+  return !extent.live && Length(extent.windows) <= Policy::kLongestScan;
+}
+
 // The incidents that bear on one question: fetched, ranked, and told once each.
 class Inquiry {
  public:
+  static constexpr size_t kMostListed = 100;
+
   Inquiry(Results& results, const Extent& extent, const Asked& asked)
       : Inquiry(results, extent, asked, std::launch::deferred) {
     Complete();

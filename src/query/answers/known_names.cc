@@ -131,7 +131,9 @@ bool CheckNames(Results& results, const Question& question) {
     return at == question.parameters.end() ? std::nullopt : std::optional(at->second);
   };
   const std::optional<std::string> entry = text("entry");
-  const Selector selector{text("endpoint"), text("tier"), text("host")};
+  // Peers may be compared by an endpoint of their own, which only their graphs have.
+  const Selector selector{text("against") ? std::nullopt : text("endpoint"), text("tier"),
+                          text("host")};
   if ((!entry && selector.empty()) || text("after")) return false;
   const Extent extent = results.GetExtent();
   const auto check = [&](WindowRange range) {

@@ -4,24 +4,21 @@
 #include <numeric>
 #include <set>
 
+#include "analysis/detect/timeline.h"
 #include "query/answers/question.h"
 #include "query/answers/words.h"
 
 namespace stitch {
 namespace {
 
-// A request may be a callee of a late host, and is then held back until that is known.
-void NoteLateHosts(Results& results, WindowRange range, const Extent& extent, std::string& note) {
-  const Window last = std::min(range.end, extent.windows.end - kLateWindows) - 1;
-  if (last < std::max(range.begin, extent.final_before)) return;
-  for (const WindowInfo& info : results.Windows({last, last + 1})) {
-    if (info.waiting_for.empty()) continue;
-    AddNote(note,
-            fmt::format("Host {}{} late. A late host's requests are missing. Those that may be its "
-                        "calls are of unknown origin, or held back.",
-                        Printable(info.waiting_for[0]),
-                        info.waiting_for.size() > 1 ? " and others are" : " is"));
+// The windows of `range` that a host lacks are at its end, unless a stitcher has lost them.
+std::optional<WindowInfo> FirstThatWaits(Results& results, WindowRange range) {
+  constexpr Window kMostRead = 64;
+  if (range.begin >= range.end) return std::nullopt;
+  for (WindowInfo& info : results.Windows(Common(range, {range.end - kMostRead, range.end}))) {
+    if (!info.waiting_for.empty()) return std::move(info);
   }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -29,6 +26,16 @@ void NoteLateHosts(Results& results, WindowRange range, const Extent& extent, st
 void AddNote(std::string& note, std::string_view sentence) {
   if (note.find(sentence) != std::string::npos) return;
   note.append(note.empty() ? "" : " ").append(sentence);
+}
+
+void GoBackTo(Window end, Extent& extent) {
+  if (end <= extent.windows.begin) {
+    throw NotFound("{} is before the oldest results, of {}", TimeText(StartOf(end)),
+                   TimeText(StartOf(extent.windows.begin)));
+  }
+  extent.windows.end = end;
+  extent.final_before = std::min(extent.final_before, end);
+  extent.live = true;
 }
 
 uint64_t LostEvents(const LossCounts& lost) {
@@ -73,15 +80,40 @@ bool AsksPastTheResults(const Parameters& parameters, const Extent& extent) {
          end + kLateWindows < parameters.Range("range", until_now).value_or(until_now).end;
 }
 
+void NoteWhatIsYetToCome(Results& results, const Parameters& parameters, WindowRange range,
+                         const Extent& extent, std::string& note) {
+  const WindowRange until_now{0, WindowOf(parameters.now())};
+  const Window asked_end = parameters.Range("range", until_now).value_or(until_now).end;
+  const Window late_before = std::max(until_now.end, extent.windows.end) - kLateWindows;
+  const Window due = asked_end < until_now.end ? asked_end : late_before;
+  if ((extent.live || extent.draining) && Length(extent.windows) > 0 && extent.windows.end < due) {
+    AddNote(note, fmt::format("There is no result since {}, so later requests are missing.",
+                              TimeText(StartOf(extent.windows.end))));
+  }
+  const std::optional<WindowInfo> waits =
+      FirstThatWaits(results, Common(range, {extent.final_before, due}));
+  if (!waits) return;
+  const std::string host = Printable(waits->waiting_for[0]);
+  const bool several = waits->waiting_for.size() > 1;
+  // A request may be a callee of a late host, and is then held back until that is known.
+  AddNote(note, waits->window < late_before
+                    ? fmt::format("Host {}{} late. A late host's requests are missing. Those that "
+                                  "may be its calls are of unknown origin, or held back.",
+                                  host, several ? " and others are" : " is")
+                    : fmt::format("Host {}{} yet to report all of this time, so requests may be "
+                                  "missing.",
+                                  host, several ? " and others have" : " has"));
+}
+
+bool AwaitsAHost(Results& results, const Extent& extent, WindowRange range) {
+  return FirstThatWaits(results, Common(range, {extent.final_before, range.end})).has_value();
+}
+
 WindowRange RangeToList(Results& results, const Parameters& parameters, const Extent& extent,
                         std::string& note) {
   const WindowRange range =
       Kept(parameters.Range("range", extent.windows).value_or(extent.windows), extent, note);
-  if (extent.live && AsksPastTheResults(parameters, extent)) {
-    AddNote(note, fmt::format("There is no result since {}, so later requests are missing.",
-                              TimeText(StartOf(extent.windows.end))));
-  }
-  NoteLateHosts(results, range, extent, note);
+  NoteWhatIsYetToCome(results, parameters, range, extent, note);
   return range;
 }
 

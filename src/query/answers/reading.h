@@ -31,7 +31,15 @@ WindowRange Kept(WindowRange range, const Extent& extent, std::string& note);
 // silent, or the stitchers behind.
 bool AsksPastTheResults(const Parameters& parameters, const Extent& extent);
 
-// The same as Kept for "range", or else all results. It also notes what has yet to come.
+// Adds a sentence to `note` if "range" lacks a host, or all of them. `range` is its part that has
+// results. One that reaches the present always lacks its last moment, which needs no note.
+void NoteWhatIsYetToCome(Results& results, const Parameters& parameters, WindowRange range,
+                         const Extent& extent, std::string& note);
+
+// Whether some host has yet to report the end of `range`.
+bool AwaitsAHost(Results& results, const Extent& extent, WindowRange range);
+
+// Both Kept and NoteWhatIsYetToCome, for "range" or else all results.
 WindowRange RangeToList(Results& results, const Parameters& parameters, const Extent& extent,
                         std::string& note);
 
@@ -55,6 +63,9 @@ void NoteExpiredGraphs(WindowRange range, Window graphs_from, const Extent& exte
 std::vector<std::string> SealedWithout(WindowRange range, const Extent& extent);
 // Adds a sentence to `note` if there are any.
 void NoteAbsences(WindowRange range, const Extent& extent, std::string& note);
+
+// Makes the results end as they did while `end` was the present. Throws NotFound if it had none.
+void GoBackTo(Window end, Extent& extent);
 
 void AddNote(std::string& note, std::string_view sentence);
 

@@ -5,6 +5,7 @@
 #include <ranges>
 #include <vector>
 
+#include "analysis/explain/fate.h"
 #include "analysis/explain/frames.h"
 #include "analysis/graph/doubts.h"
 #include "trace/event/endpoint.h"
@@ -86,9 +87,9 @@ class BlameRow {
 };
 
 // What a hop's framing said of its request.
-void WriteExchange(JsonWriter& json, const Hop& hop) {
+void WriteExchange(JsonWriter& json, const Hop& hop, Fate fate) {
   if (hop.route.id != 0) json.Field("endpoint", EndpointName(hop.route));
-  if (hop.status != Status::kUnknown) json.Field("failed", hop.status == Status::kFailed);
+  if (fate != Fate::kUnseen) json.Field("failed", fate >= Fate::kError);
   if (hop.trace != TraceId{}) json.Field("trace_id", TraceText(hop.trace));
 }
 
@@ -116,7 +117,7 @@ class RequestWriter {
     json_.Field("final", final).Field("events", request_.events.count).Object("tiers", [&] {
       for (const auto& [tier, ns] : tiers) json_.Field(tier, ns);
     });
-    WriteExchange(json_, request_.nodes.front().hop);
+    WriteExchange(json_, request_.nodes.front().hop, FateOfRequest(request_.nodes.front().hop));
     if (detail == Detail::kBrief) {
       json_.Field("hop_count", OwnNodes(request_).size());
     } else {
@@ -203,7 +204,7 @@ class RequestWriter {
     if (!hop.actors.empty()) {
       json_.IfAny("unit", hop.actors[0].unit).IfAny("inner_pid", hop.actors[0].inner_pid);
     }
-    WriteExchange(json_, hop);
+    WriteExchange(json_, hop, node.parent == kNone ? FateOfRequest(hop) : FateOf(hop));
     WriteEnding(json_, node.open ? Outcome::kUnknown : hop.outcome, hop.code, hop.route);
     WriteDoubts(json_, hop.doubts);
     if (hop.parent_span != 0) {

@@ -129,6 +129,28 @@ TEST_F(Joined, ANameThatSomeCollectorSendsFindsItsKeyedIdAndAGuessDoesNot) {
   EXPECT_EQ(AnswerRequests(*this, bookmarks, guess, 0, kSecond, Keyed).lines, "");
 }
 
+TEST_F(Joined, PeersAreComparedByTheirOwnEndpointOrThatOfTheirRequests) {
+  const Nanos start = StartOf(kWindow);
+  for (uint64_t request = 1; request <= 40; ++request) {
+    testing::HopBuilder web("web", {request}, start);
+    web.Call({100 + request}, 20).hop().route =
+        request <= 10 ? Route{1, "GET /orders"} : Route{2, "GET /cart"};
+    testing::HopBuilder db("db", {100 + request}, start);
+    db.Spend(Kind::kCpu, 10).hop().route = {3, "GET /items"};
+    db.hop().host = request % 2 == 0 ? "db-1" : "db-2";
+    host.AddHop(web);
+    host.AddHop(db);
+  }
+  Settle();
+  const auto served = [&](const char* endpoint) {
+    const Question why{"why", {{"host", "db-2"}, {"against", "peers"}, {"endpoint", endpoint}}};
+    return Lines(why).at(0)["range"]["requests"];
+  };
+  EXPECT_EQ(served("GET /orders"), 5);
+  EXPECT_EQ(served("GET /items"), 20);
+  EXPECT_THROW(served("GET /none"), NotFound);
+}
+
 TEST(Restarts, AreCountedForAsLongAsFailuresGoOn) {
   struct ANewProcessInEachWindow : testing::FakeResults {
     std::vector<Bytes> Graphs(Window window, bool /*slow_only*/) override {

@@ -5,7 +5,7 @@
 #include <optional>
 #include <string>
 
-#include "analysis/explain/summary.h"
+#include "query/answers/results.h"
 
 namespace stitch {
 
@@ -32,17 +32,25 @@ struct ServiceSums {
 
   uint64_t calls = 0;
   uint64_t failed = 0;
+  uint64_t dropped = 0;  // Of those, with no reply.
   uint64_t refused = 0;
   uint64_t unseen = 0;
   Nanos ns = 0;
   Histogram latencies;
+  Nanos longest = -1;
   Example slowest;
   Example slowest_failed;
 };
 
 using ServiceTable = std::map<ServiceEdge, ServiceSums>;
 
+struct Services {
+  ServiceTable table;
+  bool lacks_times = false;       // Some calls were counted by a release that kept none.
+  bool lacks_operations = false;  // Some calls count under no operation, though they had one.
+};
+
 // Of requests of every origin.
-ServiceTable ServicesIn(const Summary& summary);
+Services ServicesIn(Results& results, const Extent& extent, WindowRange range);
 
 }  // namespace stitch

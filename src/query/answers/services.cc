@@ -16,7 +16,7 @@ void WriteSums(JsonWriter& json, const ServiceSums& sums, WindowRange range) {
       .Field("refused", sums.refused)
       .Field("unseen", sums.unseen);
   for (const auto& [key, percentile] : {std::pair("p50_ns", 50), {"p99_ns", 99}})
-    json.Field(key, sums.latencies.Percentile(percentile, sums.slowest.ns - 1));
+    json.Field(key, sums.latencies.Percentile(percentile, sums.longest));
   if (sums.slowest.ns > 0) json.Field("slowest", IdText(sums.slowest.id));
   if (sums.slowest_failed.ns > 0) json.Field("slowest_failed", IdText(sums.slowest_failed.id));
 }
@@ -39,16 +39,24 @@ Page AnswerServices(Results& results, const Question& question, Nanos now) {
   const std::optional<std::string> tier = parameters.Text("tier");
   const bool buckets = parameters.Switch("buckets");
   Page page;
-  const WindowRange range = RangeToSum(results, parameters, results.GetExtent(), page.note);
+  const Extent extent = results.GetExtent();
+  const WindowRange range = RangeToSum(results, parameters, extent, page.note);
+  const Services services = ServicesIn(results, extent, range);
+  if (services.lacks_times)
+    AddNote(page.note, "Results of 0.3.0 or earlier have no times, and no untraced callees.");
+  if (services.lacks_operations && tier) {
+    AddNote(page.note,
+            "There are too many operations to tell all apart, so the counts of those that a tier "
+            "calls may be too low. The rest are in rows with no operation. A shorter range may "
+            "have fewer.");
+  }
   ServiceTable shown;
   std::map<std::string, ServiceSums> of_callee;
-  for (const auto& [key, sums] : ServicesIn(results.Summarize(range))) {
+  for (const auto& [key, sums] : services.table) {
     of_callee[key.callee] += sums;
     if (tier && key.caller != tier && key.callee != tier) continue;
     shown[{key.callee, key.caller, tier || (buckets && key.caller.empty()) ? key.operation : "",
            key.traced}] += sums;
-    if (sums.latencies.Count() < sums.calls)
-      AddNote(page.note, "Results of 0.3.0 or earlier have no times, and no untraced callees.");
   }
   JsonWriter json(page.lines);
   for (const auto& [edge, sums] : shown) {

@@ -18,16 +18,21 @@ uint64_t RequestsOf(const EntryLatencies& heads, const Traffic& traffic) {
   return OutcomesOf(heads, traffic).histogram.Count();
 }
 
-Histogram Without(const Histogram& all, const Histogram& some) {
-  Histogram rest;
-  all.ForEach([&](int bucket, uint64_t count) {
-    count -= some.CountFrom(bucket) - some.CountFrom(bucket + 1);
-    if (count > 0) rest.Add(Histogram::LowerBound(bucket), count);
+}  // namespace
+
+Outcomes Without(const Outcomes& all, const Outcomes& some) {
+  Outcomes rest{{.failed = all.failed - some.failed,
+                 .dropped = all.dropped - some.dropped,
+                 .refused = all.refused - some.refused,
+                 .unseen = all.unseen - some.unseen},
+                {},
+                all.slowest};
+  all.histogram.ForEach([&](int bucket, uint64_t count) {
+    count -= some.histogram.CountFrom(bucket) - some.histogram.CountFrom(bucket + 1);
+    if (count > 0) rest.histogram.Add(Histogram::LowerBound(bucket), count);
   });
   return rest;
 }
-
-}  // namespace
 
 EntryLatencies::Wanted EndpointOf(const Traffic& traffic) {
   if (!traffic.endpoint) return {};
@@ -189,9 +194,7 @@ Profile::Endpoints TrafficSums::CountEach(WindowRange range, EntryFilter entry) 
     }
   }
   const Outcomes all = at->second.OutcomesOf({entry});
-  if (all.histogram.Count() > named.histogram.Count())
-    outcomes[""] = {
-        {all.failed - named.failed}, Without(all.histogram, named.histogram), all.slowest};
+  if (all.histogram.Count() > named.histogram.Count()) outcomes[""] = Without(all, named);
   Profile::Endpoints counts;
   for (const auto& [name, its] : outcomes) counts[name] = {its.histogram, its.slowest, its.failed};
   return counts;

@@ -17,6 +17,9 @@ inline bool AnyEndpoint(std::string_view, const EntryLatencies::Endpoint&) { ret
 // With the endpoint under its name and its id, since only some collectors may send the name.
 Outcomes OutcomesOf(const EntryLatencies& heads, const Traffic& traffic);
 
+// The rest of `all`, of which `some` are a part.
+Outcomes Without(const Outcomes& all, const Outcomes& some);
+
 // The sum of the range's heads.
 EntryLatencies HeadsOf(Results& results, WindowRange range, const EntryLatencies::Wanted& wanted);
 

@@ -176,9 +176,11 @@ WindowRange ParseRange(const std::string& name, const std::string& text, Nanos n
   const absl::Time newest =
       absl::FromUnixNanos(all.begin < all.end ? std::min(now, StartOf(all.end)) : now);
   const Nanos begin = from.empty() ? StartOf(all.begin) : ParseTime(name, from, now, newest);
-  // 23:50..00:10 crosses midnight.
-  const absl::Time latest_end =
-      from.empty() ? newest : absl::FromUnixNanos(begin) + kDay - absl::Nanoseconds(1);
+  // After a date or a time of day, the end is the next such time: 23:50..00:10 crosses midnight.
+  const absl::Time day_later = absl::FromUnixNanos(begin) + kDay - absl::Nanoseconds(1);
+  const absl::Time latest_end = from.empty()       ? newest
+                                : SplitCivil(from) ? day_later
+                                                   : std::max(newest, day_later);
   const Nanos end = to.empty() ? StartOf(all.end) : ParseTime(name, to, now, latest_end);
   if (!from.empty() && !to.empty() && (end <= begin || IsBackward(from, to, end - begin))) {
     throw UsageError("{}: \"{}\" does not end after it begins", name, Printable(text));

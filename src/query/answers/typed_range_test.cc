@@ -66,5 +66,13 @@ TEST(TypedRange, ATimeWithNoZoneIsTheTypists) {
   unsetenv("TZ");
 }
 
+TEST(TypedRange, SoIsOneThatEndsARelativeRange) {
+  EXPECT_EQ(Read("-2h..09:00"), "01-06T08:00 01-06T09:00");
+  EXPECT_EQ(Read("-2d..08:00"), "01-04T10:00 01-06T08:00");
+  EXPECT_EQ(Read("-3d..11:00"), "01-03T10:00 01-05T11:00");
+  EXPECT_EQ(Read("-5m..11:00"), "01-06T09:55 01-06T11:00");
+  EXPECT_EQ(Read("2027-01-04 07:00..08:00"), "01-04T07:00 01-04T08:00");
+}
+
 }  // namespace
 }  // namespace stitch

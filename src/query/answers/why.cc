@@ -11,6 +11,7 @@
 #include "query/answers/finding_text.h"
 #include "query/answers/inquiry.h"
 #include "query/answers/known_names.h"
+#include "query/answers/listed_incident.h"
 #include "query/answers/parameters.h"
 #include "query/answers/reading.h"
 #include "query/answers/selection.h"
@@ -47,17 +48,6 @@ void KeepWhatHasGraphs(Asked& asked, const Extent& extent, std::string& note) {
 
 Window EndAt(const std::string& at, const Parameters& parameters, const Extent& extent) {
   return ParseRange("at", ".." + at, parameters.now(), {0, extent.windows.end}).end;
-}
-
-// Makes the results end as they did while `end` was the present.
-void GoBackTo(Window end, Extent& extent) {
-  if (end <= extent.windows.begin) {
-    throw NotFound("{} is before the oldest results, of {}", TimeText(StartOf(end)),
-                   TimeText(StartOf(extent.windows.begin)));
-  }
-  extent.windows.end = end;
-  extent.final_before = std::min(extent.final_before, end);
-  extent.live = true;
 }
 
 // A range that was cut off at the newest result will grow until every stream is ended and sealed.
@@ -102,15 +92,17 @@ Page AnswerAgainstPeers(Results& results, const Parameters& parameters, const Ex
   std::string note;
   const auto [first, end] = extent.windows;
   const WindowRange usual = {extent.live ? std::max(first, end - kMinuteWindows) : first, end};
-  const WindowRange range =
-      Kept(parameters.Range("range", extent.windows).value_or(usual), extent, note);
-  const Canary canary(results, extent,
-                      {.traffic = {entry, endpoint},
-                       .percentile = parameters.Percentile(),
-                       .range = range,
-                       .tier = tier,
-                       .host = host});
+  Asked asked{
+      .traffic = {entry, endpoint},
+      .percentile = parameters.Percentile(),
+      .range = Kept(parameters.Range("range", extent.windows).value_or(usual), extent, note),
+      .tier = tier,
+      .host = host};
+  if (asked.range->begin < extent.graphs_from) KeepWhatHasGraphs(asked, extent, note);
+  const WindowRange range = *asked.range;
+  const Canary canary(results, extent, asked);
   Finding finding = canary.Compare();
+  AddNote(note, finding.note);
   DropCausesOfNoise(finding);
   if (extent.live && AsksPastTheResults(parameters, extent)) finding.stale_since = end;
   const std::vector<WindowInfo> last = results.Windows({range.end - 1, range.end});
@@ -121,6 +113,37 @@ Page AnswerAgainstPeers(Results& results, const Parameters& parameters, const Ex
     WriteState(json, IsFinal(finding, parameters, 0, extent),
                last.empty() ? std::vector<std::string>() : last[0].waiting_for,
                SealedWithout(range, extent), note);
+  });
+  return page;
+}
+
+// Nothing if the results no longer show it.
+std::optional<Page> AnswerOfIncident(Results& results, const Parameters& parameters,
+                                     Extent extent) {
+  const auto listed = ListedIncident::Parse(*parameters.Text("incident"));
+  const std::optional<std::string> endpoint = parameters.Text("endpoint");
+  const bool final = listed.Around().end <= extent.final_before ||
+                     !(extent.live || extent.draining || extent.final_before < extent.windows.end);
+  if (listed.until != 0) GoBackTo(std::min(listed.until, extent.windows.end), extent);
+  Asked asked{{std::nullopt, endpoint}, parameters.Percentile()};
+  asked.range = Common(listed.Around(), extent.windows);
+  if (Length(*asked.range) == 0) return std::nullopt;
+  if (IsSearchedWhole(extent)) asked.range.reset();
+  Inquiry inquiry(results, extent, asked);
+  std::optional<Finding> finding = listed.Among(inquiry.Incidents(Inquiry::kMostListed));
+  if (!finding) return std::nullopt;
+  const WindowRange range = finding->about.range;
+  finding->tells_end = true;
+  DropCausesOfNoise(*finding);
+  inquiry.examiner().AddWhatGraphsTell(results, *finding);
+  inquiry.examiner().NoteWhatIsLeftOut(*finding);
+  std::string note = finding->note;
+  for (const WindowRange used : {range, finding->about.baseline}) NoteAbsences(used, extent, note);
+  Page page;
+  JsonWriter json(page.lines);
+  json.Line([&] {
+    WriteFinding(json, *finding);
+    WriteState(json, final, inquiry.reader().WaitingFor(range), SealedWithout(range, extent), note);
   });
   return page;
 }
@@ -197,7 +220,7 @@ Answer AnswerFrom(Results& results, const Parameters& parameters, Extent extent,
     AddNote(note,
             "Whole entry tiers and endpoints count, where most of their requests pass through that "
             "tier.");
-  if (!finding.note.empty()) AddNote(note, finding.note);
+  AddNote(note, finding.note);
   for (const WindowRange used : {finding.about.range, finding.about.baseline}) {
     NoteAbsences(used, extent, note);
   }
@@ -252,12 +275,15 @@ Window AskedFrom(const Parameters& parameters, const Extent& extent) {
 
 // A result that is lost fails the questions about its time, and not those whose search gets there.
 Page AnswerWhy(Results& results, const Question& question, Nanos now) {
-  const Parameters parameters(
-      question,
-      {"range", "baseline", "percentile", "entry", "endpoint", "tier", "host", "at", "against"},
-      now);
+  const Parameters parameters(question,
+                              {"range", "baseline", "percentile", "entry", "endpoint", "tier",
+                               "host", "at", "against", "incident"},
+                              now);
   const Extent extent = results.GetExtent();
   if (parameters.Text("against")) return AnswerAgainstPeers(results, parameters, extent);
+  if (parameters.Text("incident")) {
+    if (std::optional<Page> page = AnswerOfIncident(results, parameters, extent)) return *page;
+  }
   for (std::optional<Window> known_from;;) {
     try {
       return AnswerFrom(results, parameters, extent, known_from);

@@ -50,6 +50,7 @@ void WriteExtent(JsonWriter& json, WindowRange range, const Extent& extent,
       .Field("newest_ns", StartOf(extent.windows.end))
       .Field("final_before_ns", StartOf(std::min(extent.final_before, extent.windows.end)))
       .Field("live", extent.live)
+      .Field("draining", extent.draining)
       .Values("sealed_without", SealedWithout(range, extent))
       .Optional("note", note);
 }
@@ -158,6 +159,7 @@ Page AnswerHeatmap(Results& results, const Question& question, Nanos now) {
   const auto asked = parameters.Range("range", {extent.windows.begin, kOpenEnd});
   const WindowRange range = Kept(
       parameters.Range("range", extent.windows).value_or(DefaultHeatmap(extent)), extent, note);
+  NoteWhatIsYetToCome(results, parameters, range, extent, note);
   // Columns stand at multiples of their width, so they stay put while a live range moves on.
   const Window step = ColumnWidth(range, most);
   EndpointWatch watch;

@@ -1,5 +1,6 @@
 #include "query/export/otlp_exporter.h"
 
+#include <fmt/ranges.h>
 #include <google/protobuf/util/json_util.h>
 
 #include <algorithm>
@@ -12,6 +13,7 @@
 #include "query/answers/typed_range.h"
 #include "query/answers/words.h"
 #include "query/export/previews.h"
+#include "query/export/resume_point.h"
 #include "query/export/spans.h"
 #include "query/offline/workers.h"
 
@@ -176,10 +178,12 @@ class Exporter {
       if (!MayRetry(reply.status)) return Count(reply, body.spans);
       const std::string why =
           reply.status == 0 ? reply.body : fmt::format("status {}", reply.status);
-      const Nanos wait =
-          std::max(reply.retry_after, std::uniform_int_distribution(backoff / 2, backoff)(random_));
-      if (wait > patience_ - (SteadyClock() - start))
+      // The last try comes when patience ends, unless the receiver has asked for longer.
+      const Nanos left = patience_ - (SteadyClock() - start);
+      if (left <= 0 || reply.retry_after > left)
         throw Error("{} takes no spans: {}", receiver_.url, why);
+      const Nanos wait = std::clamp(std::uniform_int_distribution(backoff / 2, backoff)(random_),
+                                    reply.retry_after, left);
       Log("{}: {}; trying again in {}", receiver_.url, why, DurationText(wait));
       if (pause_(wait)) throw Stopped();
     }
@@ -211,8 +215,8 @@ struct Stretch {
 
   WindowRange windows;
   Window final_before = 0;
-  Window newest = 0;  // The end of all results.
-  bool live = false;
+  Window newest = 0;     // The end of all results.
+  bool growing = false;  // More results will come.
   std::string note;
 };
 
@@ -224,7 +228,7 @@ Stretch StretchOf(Answerer& answerer, const Question& question) {
   return {{WindowOf(answer["from_ns"]), WindowOf(answer["to_ns"])},
           WindowOf(answer["final_before_ns"]),
           WindowOf(answer["newest_ns"]),
-          answer["live"],
+          answer["live"] == true || answer.value("draining", false),
           answer["note"].is_null() ? "" : answer["note"]};
 }
 
@@ -280,7 +284,7 @@ void ExportOnce(Answerer& answerer, const Question& question, Exporter& exporter
   Window ready = end_of_ready(stretch);
   const bool bounded = question.parameters.contains("range");
   if (!stretch.note.empty()) exporter.Note(stretch.note, bounded);
-  if (bounded && stretch.live) {
+  if (bounded && stretch.growing) {
     // Its end may have no results yet.
     const Nanos now = nlohmann::json::parse(answerer.Ask({"status"}).lines)["now_ns"];
     const WindowRange asked =
@@ -292,7 +296,7 @@ void ExportOnce(Answerer& answerer, const Question& question, Exporter& exporter
     if (pause(kWindowLength)) throw Stopped();
     const Stretch all = StretchOf(answerer, {});
     ready = std::max(ready, end_of_ready(all));
-    if (!all.live) stretch.windows.end = std::min(stretch.windows.end, all.windows.end);
+    if (!all.growing) stretch.windows.end = std::min(stretch.windows.end, all.windows.end);
   }
   exporter.Send(question, {stretch.windows.begin, std::min(stretch.windows.end, ready)},
                 {.awaited = bounded, .final = !exporter.provisional()});
@@ -340,12 +344,26 @@ class Lookout {
   uint64_t looks_ = 0;
 };
 
-void Follow(Answerer& answerer, const Question& question, Exporter& exporter, const Pause& pause) {
+// What tells one follower from another. Headers do not, since their keys change.
+std::string ErrandOf(Answerer& answerer, const Question& question, const Receiver& receiver,
+                     const ExportOptions& options) {
+  const auto status = nlohmann::json::parse(answerer.Ask({"status"}).lines);
+  return fmt::format("{} {} {} {}", status.value("cluster_id", ""), receiver.url, options.unsampled,
+                     question.parameters);
+}
+
+void Follow(Answerer& answerer, const Question& question, Exporter& exporter, ResumePoint place,
+            const Pause& pause) {
+  constexpr Window kStep = 1024;  // A restart repeats no more than this.
   constexpr int kStillSeconds = 5;
   constexpr int kRepeatSeconds = 30;
   const Stretch first = StretchOf(answerer, question);
   if (!first.note.empty()) LogLine(first.note);
   Window next = question.parameters.contains("range") ? first.windows.begin : first.Final().end;
+  const std::optional<Window> stopped = place.Read();
+  if (stopped && *stopped < next) Log("going on from {}", TimeText(StartOf(next = *stopped)));
+  place.Write(next);
+  const Window owed_from = stopped.value_or(first.Final().end);
   int still_seconds = 0;
   Lookout lookout;
   do {
@@ -356,7 +374,11 @@ void Follow(Answerer& answerer, const Question& question, Exporter& exporter, co
       oldest = final.begin;
       still_seconds = final.end > next ? 0 : still_seconds + 1;
       // Left to the cluster, which says so if a part has expired while the receiver was away.
-      SendAroundLosses(answerer, question, exporter, next, final.end, next >= first.Final().end);
+      while (next < final.end) {
+        const Window end = std::min(std::max(next, oldest) + kStep, final.end);
+        SendAroundLosses(answerer, question, exporter, next, end, next >= owed_from);
+        place.Write(next);
+      }
       if (exporter.provisional()) {
         lookout.Look(answerer, question, exporter, {std::max(next, oldest), all.windows.end});
       } else if (still_seconds % kRepeatSeconds == kStillSeconds) {
@@ -382,11 +404,13 @@ ExportCounts ExportOtlp(Answerer& answerer, Question question, const Receiver& r
   if (follow) question.parameters.emplace("origin", "outside");
   Exporter exporter(answerer, receiver, options, pause);
   try {
-    follow ? Follow(answerer, question, exporter, pause)
+    follow ? Follow(answerer, question, exporter,
+                    {options.places, ErrandOf(answerer, question, receiver, options)}, pause)
            : ExportOnce(answerer, question, exporter, std::min(options.patience, kSealPatience),
                         pause);
   } catch (const Stopped&) {
-    follow ? LogLine("stopped with spans unsent") : exporter.Miss("stopped with spans unsent");
+    follow ? LogLine("stopped with spans unsent; the same command goes on with them")
+           : exporter.Miss("stopped with spans unsent");
   }
   return exporter.counts();
 }

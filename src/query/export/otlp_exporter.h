@@ -2,6 +2,7 @@
 // so a slow or dead receiver costs the stitchers nothing: what is unsent simply stays stored.
 #pragma once
 
+#include <filesystem>
 #include <functional>
 
 #include "query/answers/question.h"
@@ -21,14 +22,15 @@ struct ExportOptions {
   bool provisional = false;  // Whole requests go before they are final.
   bool unsampled = false;    // As for a SpanBatch.
   Nanos patience = 60 * kSecond;
+  std::filesystem::path places{};  // The folder in which followers keep how far they have come.
 };
 
 // Waits for so long, and returns true if the export should stop.
 using Pause = std::function<bool(Nanos)>;
 
 // Takes the parameters of "requests". With `follow` it goes on with each window as it becomes
-// final, and waits for the receiver and the cluster for as long as it takes. Without, it throws
-// Error when the receiver has failed for `patience`.
+// final, from where the same export last stopped, and waits for the receiver and the cluster for as
+// long as it takes. Without, it throws Error when the receiver has failed for `patience`.
 ExportCounts ExportOtlp(Answerer& answerer, Question question, const Receiver& receiver,
                         const ExportOptions& options, const Pause& pause);
 

@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+#include <set>
+
 #include "query/answers/results.h"
 #include "query/answers/typed_range.h"
 #include "query/answers/words.h"
@@ -18,8 +21,8 @@ struct Export : ::testing::Test, Answerer {
   Page Ask(const Question& question) override {
     if (question.name == "extent") {
       return {fmt::format(R"({{"from_ns":{0},"to_ns":{1},"newest_ns":{1},"final_before_ns":{2},)"
-                          R"("live":true,"note":{3}}})",
-                          kBegin, newest, final_before, note)};
+                          R"("live":{4},"draining":{5},"note":{3}}})",
+                          kBegin, newest, final_before, note, live, draining)};
     }
     if (question.name == "status") {
       return {fmt::format(R"({{"now_ns":{},"results_lost":true,"nodes":[{{"live":{}}}]}})", kEnd,
@@ -38,6 +41,8 @@ struct Export : ::testing::Test, Answerer {
   Nanos final_before = kEnd;
   std::string note = "null";
   std::string windows;
+  bool live = true;
+  bool draining = false;
   bool all_live = true;
   std::function<Page()> answer = [] { return Page(); };
   std::vector<Question> lists;
@@ -143,6 +148,46 @@ TEST_F(Export, AProvisionalRangeWaitsForNoSeal) {
   final_before = kBegin;
   EXPECT_TRUE(ExportOtlp(*this, {"", {{"range", "1m"}}}, {}, {.provisional = true}, never).whole);
   EXPECT_EQ(lists.at(0).parameters["range"], RangeText({WindowOf(kBegin), WindowOf(kEnd)}));
+}
+
+TEST_F(Export, WaitsForTheRestOfItsRangeAfterTheLastStreamHasEnded) {
+  std::tie(live, draining) = std::pair(false, true);
+  newest = final_before = kEnd - 5 * kSecond;
+  EXPECT_FALSE(Run(false, never).whole);
+  const auto drain = [&](Nanos) {
+    newest = final_before = kEnd - kSecond;
+    return draining = false;
+  };
+  EXPECT_TRUE(Run(false, drain).whole);
+  EXPECT_EQ(lists.back().parameters["range"], RangeText({WindowOf(kBegin), WindowOf(newest)}));
+}
+
+TEST_F(Export, FollowersThatAreStoppedAtRandomSendEveryWindowBetweenThem) {
+  const std::filesystem::path places = ::testing::TempDir() + fmt::format("places-{}", getpid());
+  std::mt19937 random(1);
+  std::set<Window> sent;
+  answer = [&] {
+    if (random() % 3 == 0) throw Error("away");
+    const WindowRange range = ParseRange("range", lists.back().parameters["range"], kEnd, {});
+    for (Window window = range.begin; window < range.end; ++window) sent.insert(window);
+    return Page();
+  };
+  const auto follow = [&](const std::string& url, int rounds) {
+    const auto go_on = [&](Nanos) {
+      newest = final_before += static_cast<Nanos>(random() % 700) * kSecond;
+      return --rounds == 0;
+    };
+    ExportOtlp(*this, {}, {.url = url}, {.follow = true, .places = places}, go_on);
+  };
+  for (int run = 0; run < 50; ++run) follow("one", 1 + static_cast<int>(random() % 3));
+  ASSERT_GT(sent.size(), 10'000);
+  EXPECT_EQ(*sent.begin(), WindowOf(kEnd));
+  EXPECT_EQ(*sent.rbegin() - *sent.begin() + 1, std::ssize(sent));
+
+  lists.clear();
+  follow("another", 1);
+  EXPECT_TRUE(lists.empty()) << "it begins at the present";
+  std::filesystem::remove_all(places);
 }
 
 }  // namespace

@@ -45,5 +45,18 @@ TEST(Report, ALockWithManyHoldersIsWhereMostOfTheTimeWent) {
               ::testing::ContainsRegex("85% +85 ms +lock +db +db-1"));
 }
 
+TEST(Services, ASharePrintedIsOfAllCalls) {
+  const auto text = [](int failed, int unseen) {
+    const testing::Json row = {{"callee", "web"},  {"caller", nullptr}, {"calls", 1000},
+                               {"per_second", 1},  {"failed", failed},  {"refused", 0},
+                               {"unseen", unseen}, {"p50_ns", 1},       {"p99_ns", 1},
+                               {"from_ns", 0},     {"to_ns", 1}};
+    return ServicesText(std::vector{row.dump()});
+  };
+  EXPECT_THAT(text(20, 882), ::testing::HasSubstr(" 2%+ "));
+  EXPECT_THAT(text(20, 0), ::testing::HasSubstr(" 2% "));
+  EXPECT_THAT(text(0, 1000), ::testing::HasSubstr(" unseen "));
+}
+
 }  // namespace
 }  // namespace stitch

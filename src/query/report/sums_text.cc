@@ -15,14 +15,13 @@ std::string PeriodText(const Json& row) {
   return fmt::format("{}..{}", TimeText(row.at("from_ns")), TimeText(row.at("to_ns")));
 }
 
-// Only statuses that were seen count.
+// Of all calls. Those whose status was not seen may add to it.
 std::string ShareCell(const Json& sums, const char* key) {
-  const double seen = sums.at("calls").get<double>() - sums.at("unseen").get<double>();
+  const double calls = sums.at("calls");
+  const double unseen = sums.at("unseen");
   const double hits = sums.at(key);
-  if (seen == 0) return "unseen";
-  return seen == hits && sums.at("unseen") > 0
-             ? Percent(hits / sums.at("calls").get<double>()) + "+"
-             : Percent(hits / seen);
+  if (unseen == calls) return "unseen";
+  return Percent(hits / calls) + (100 * unseen >= calls ? "+" : "");
 }
 
 std::vector<std::string> ServiceRow(std::string callee, std::string caller, const Json& sums) {

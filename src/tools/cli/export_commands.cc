@@ -7,6 +7,7 @@
 #include "query/export/files.h"
 #include "query/export/otlp_exporter.h"
 #include "tools/cli/source.h"
+#include "trace/ship/sender.h"
 
 namespace stitch {
 namespace {
@@ -76,6 +77,7 @@ Command::Run DeclareOtlp(CLI::App& command) {
       "Example:\n  stitch otlp --cluster 127.0.0.1:7400 --follow --slower-than 50ms --endpoint "
       "http://127.0.0.1:4318");
   return [=] {
+    flags->places = StateFolder() / "stitch-otlp";
     flags->receiver.insecure = source->insecure();
     const Receiver receiver = WithStandardVariables(flags->receiver);
     CheckReceiver(receiver);

@@ -153,7 +153,7 @@ Examples:
     const auto incident = nlohmann::json::parse(last);
     Question why = printer->question();
     why.parameters["range"] = UnixRange(incident["from_ns"], incident["to_ns"]);
-    if (incident["state"] == "stopped") why.parameters.erase("range");
+    why.parameters["incident"] = incident.at("incident");
     if (incident["entry"].is_string()) why.parameters["entry"] = incident["entry"];
     Save(printer->Open(), why, save->as<std::string>());
     return 0;

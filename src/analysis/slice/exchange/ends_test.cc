@@ -71,13 +71,13 @@ TEST_P(Ends, AlsoAfterItsClientsGoaway) {
 
 TEST_P(Ends, OneThatClosesSecondHasNotThoughItNeverLooked) {
   Ask().At(40'000).State(client, kPeerClosed).At(50'000), Close(client, kClosedAfter);
-  EXPECT_EQ(Last().outcome, Outcome::kClientLeft);
+  EXPECT_EQ(Last().outcome, Outcome::kGivenUp);
   EXPECT_EQ(Last().status, Status::kUnknown);
 }
 
 TEST_P(Ends, AfterAResetNoStateTellsOfTheClose) {
   Ask().At(40'000).State(client, kPeerReset).At(50'000).Call(loop, Op::kClose, client);
-  EXPECT_EQ(Last().outcome, Outcome::kClientLeft);
+  EXPECT_EQ(Last().outcome, Outcome::kGivenUp);
   EXPECT_EQ(Length(Last()), 50'000);
 }
 
@@ -85,7 +85,7 @@ TEST_P(Ends, AReplyComesTooLateUnlessItsClientOnlyClosedItsOwnSide) {
   const Id half = trace.Inbound();
   trace.Receive(loop, half).State(half, kPeerClosed).At(50'000).Write(loop, half);
   Ask().At(90'000).State(client, kPeerClosed).At(99'000), Reply();
-  EXPECT_EQ(Last().outcome, Outcome::kClientLeft);
+  EXPECT_EQ(Last().outcome, Outcome::kGivenUp);
   EXPECT_EQ(sliced.hops[0].outcome, Outcome::kReplied);
 }
 
@@ -154,7 +154,7 @@ TEST_P(Ends, AClientHasLeftWhoseAlertIsReadWithItsGoaway) {
   GetParam() ? trace.Arrive(client, 63) : trace.Arrive(client, 39).Arrive(client, 24);
   trace.Read(loop, client, 63);
   trace.Frame(loop, Framing::kHttp2, kFrameInTls | kFrameControl | kFrameGoodbye), Close(client);
-  EXPECT_EQ(Last().outcome, Outcome::kClientLeft);
+  EXPECT_EQ(Last().outcome, Outcome::kGivenUp);
 }
 
 TEST_P(Ends, ATurnHasTheStatusAndOperationThatAreToldOfIt) {

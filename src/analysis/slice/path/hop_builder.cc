@@ -326,7 +326,9 @@ void HopBuilder::Describe(const OpenHop& open, bool follow) {
   hop_.request_size = open.request_size;
   hop_.stream = open.stream;
   hop_.status = open.status;
-  hop_.outcome = open.outcome;
+  const bool given_up = open.outcome == Outcome::kClientLeft && (open.flags & kHopNoReply) &&
+                        IsSurelyOwedAReply(open);
+  hop_.outcome = given_up ? Outcome::kGivenUp : open.outcome;
   hop_.code = open.code;
   hop_.trace = open.trace;
   hop_.parent_span = open.parent_span;

@@ -1,0 +1,145 @@
+// Sums and lists against the requests that went into them.
+#include <gmock/gmock.h>
+
+#include "query/answers/fake_results_test.h"
+#include "query/answers/local_answerer.h"
+
+namespace stitch {
+namespace {
+
+using testing::Between;
+using testing::FakeResults;
+using ::testing::HasSubstr;
+using testing::Json;
+using testing::Workload;
+
+struct Rows {
+  std::vector<Json> rows;
+  std::string note;
+};
+
+Rows Ask(FakeResults& results, const Question& question, double now) {
+  LocalAnswerer answerer(results, {}, 1,
+                         [=] { return Workload::kStart + std::llround(now * kSecond); });
+  Rows all;
+  ForEachLine(
+      answerer, question, [&](auto line) { all.rows.push_back(Json::parse(line)); },
+      [&](auto note) { all.note = note; });
+  return all;
+}
+
+enum class Ledger : uint8_t { kAnswers, kDead, kLate };
+
+Workload WithLedger(Ledger ledger) {
+  return {
+      .rate = 20,
+      .trouble =
+          [=](Nanos, Request& request) {
+            Call& call = request.nodes[1].hop.calls[0];
+            call.server = {{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 255, 255, 10, 0, 0, 7}, 80};
+            call.answered = ledger != Ledger::kDead;
+            call.outcome = call.answered ? Outcome::kReplied : Outcome::kRefused;
+            if (ledger == Ledger::kAnswers) return;
+            request.nodes.pop_back();
+            std::erase_if(request.path, [](const Step& step) { return step.node == 2; });
+          },
+  };
+}
+
+std::set<std::string> CalleesOf(FakeResults& results, double from, double to) {
+  std::set<std::string> callees;
+  for (const Json& row : Ask(results, {"services", {{"range", Between(from, to)}}}, to).rows)
+    callees.insert(row["callee"]);
+  return callees;
+}
+
+TEST(Services, CallsToADeadServerStayWithItsTier) {
+  for (const double dead_for : {3, 200, 7200}) {
+    FakeResults results;
+    results.Add(WithLedger(Ledger::kAnswers), 0, 5);
+    results.Add(WithLedger(Ledger::kDead), dead_for + 5, dead_for + 10);
+    EXPECT_THAT(CalleesOf(results, dead_for + 6, dead_for + 9), ::testing::Contains("ledger"));
+  }
+}
+
+TEST(Services, SoDoCallsToALateHostButNotToOneThatIsTracedNoMore) {
+  FakeResults results;
+  results.Add(WithLedger(Ledger::kAnswers), 0, 5).Add(WithLedger(Ledger::kLate), 5, 200);
+  EXPECT_THAT(CalleesOf(results, 190, 195), ::testing::Contains("10.0.0.7:80"));
+  results.late["ledger-0"] = results.extent.final_before = Workload::Windows(0, 5).end;
+  EXPECT_THAT(CalleesOf(results, 190, 195), ::testing::Contains("ledger"));
+}
+
+TEST(Services, CountEachOfThousandsOfEndpointsExactly) {
+  std::mt19937_64 random(7);
+  std::map<std::string, std::pair<uint64_t, uint64_t>> made;
+  FakeResults results;
+  results.Add({.trouble =
+                   [&](Nanos now, Request& request) {
+                     Hop& root = request.nodes[0].hop;
+                     const bool busy = now > 8 * kSecond && random() % 2 == 0;
+                     root.route = {busy ? 5000 + random() % 8 : 1 + random() % 1500};
+                     root.status = busy ? Status::kFailed : Status::kOk;
+                     ++made[EndpointName(root.route)].first;
+                     made[EndpointName(root.route)].second += busy ? 1 : 0;
+                   }},
+              0, 10);
+  decltype(made) listed;
+  for (const Json& row : Ask(results, {"services", {{"tier", "gateway"}}}, 10).rows) {
+    if (row["callee"] != "gateway") continue;
+    listed[row["operation"].is_null() ? "" : row["operation"]] = {row["calls"], row["failed"]};
+  }
+  EXPECT_TRUE(listed == made) << listed.size() << " rows for " << made.size();
+}
+
+TEST(Services, ARequestWhoseClientGaveUpHasFailedInEverySum) {
+  uint64_t count = 0;
+  FakeResults results;
+  results.Add({.rate = 100,
+               .trouble =
+                   [&](Nanos, Request& request) {
+                     if (++count % 5 == 0) request.nodes[0].hop.outcome = Outcome::kGivenUp;
+                   }},
+              0, 10);
+  EXPECT_EQ(Ask(results, {"services"}, 10).rows[0]["failed"], count / 5);
+  EXPECT_EQ(Ask(results, {"heatmap"}, 10).rows[0]["failed"], count / 5);
+}
+
+// Results end at 20 s. One host has reported up to `heard`, and all others up to the end.
+TEST(Notes, EveryAnswerAboutATimeThatHasEndedSaysIfItLacksAHost) {
+  FakeResults results;
+  results.Add({.rate = 100}, 0, 19.9);
+  for (const double heard : {8, 14, 18, 20}) {
+    results.late["ledger-0"] = results.extent.final_before = Workload::Windows(0, heard).end;
+    for (const double now : {21, 23, 28, 40}) {
+      for (double end = 6; end < now; ++end) {
+        for (const char* name : {"windows", "services", "profile", "blame", "heatmap"}) {
+          const Rows answer = Ask(results, {name, {{"range", Between(5, end)}}}, now);
+          const bool noted =
+              !answer.note.empty() || answer.rows.at(0).value("note", Json()).is_string();
+          EXPECT_EQ(noted, end > heard) << name << " " << heard << " " << end << " " << now;
+        }
+      }
+    }
+  }
+}
+
+TEST(Notes, OneAboutThePresentSaysSoOnceAHostIsLate) {
+  FakeResults results;
+  results.Add({.rate = 100}, 0, 19.9);
+  results.late["ledger-0"] = results.extent.final_before = Workload::Windows(0, 18).end;
+  EXPECT_EQ(Ask(results, {"windows"}, 21).note, "");
+  EXPECT_THAT(Ask(results, {"windows"}, 24).note, HasSubstr("Host ledger-0 is late"));
+  EXPECT_THAT(Ask(results, {"windows"}, 26).note, HasSubstr("There is no result since"));
+}
+
+TEST(Notes, AComparisonWithPeersIsOfTheTimeThatStillHasGraphs) {
+  FakeResults results;
+  results.Add({.rate = 100}, 0, 20).extent.graphs_from = Workload::Windows(0, 12).end;
+  const Json why = results.Why({{"host", "order-0"}, {"against", "peers"}});
+  EXPECT_EQ(testing::Seconds(why["range"]["from_ns"]), 12);
+  EXPECT_THAT(why["note"], HasSubstr("have expired"));
+}
+
+}  // namespace
+}  // namespace stitch
