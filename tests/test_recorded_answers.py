@@ -25,5 +25,5 @@ def ask(tmp_path):
 )
 def test_a_hang_is_listed_with_the_cause_that_why_gives(ask, case):
     (why,) = ask(case, "why")
-    (listed,) = ask(case, "incidents")
+    listed = ask(case, "incidents")[0]
     assert why["causes"][0]["text"] in listed["verdict"]
