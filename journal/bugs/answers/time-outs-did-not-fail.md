@@ -8,7 +8,7 @@
 
 **Fix.** The slicer tells a client that left before a reply that it was owed from one that left in mid-reply. `FateOfRequest` makes the first a failure in sums, lists, `--failed`, metrics and exports. Deeper hops keep their fate, since a cancelled callee has done nothing wrong.
 
-**A wrong guess.** Counting every `client_left` looked enough. But a health check that leaves after the status line would then always fail.
+**A wrong guess.** Counting every `client_left` looked enough. But a health check that leaves after the status line would then always fail. And `graphs/grpc_client_exits` rightly wants no request marked `failed` for a cancelled stream, so over HTTP/2 only the table of calls counts one.
 
 **Cost.** Hops have one more stored outcome, which the API still calls `client_left`. Long polls that clients abandon count as failed. Results of earlier releases keep their figures.
 

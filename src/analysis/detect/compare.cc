@@ -58,7 +58,7 @@ std::vector<Incident> OverTheRange(const Series& series, const Search& search,
           whole.ended = part.ended;
       }
       whole.Weigh();
-      if (whole.test.is_rise() && whole.test.height >= searched.least_height)
+      if (whole.test.is_rise() && Matters(series, searched, whole))
         found.push_back(std::move(whole));
     }
   }

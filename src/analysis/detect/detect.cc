@@ -4,6 +4,7 @@
 
 #include "analysis/detect/local.h"
 #include "analysis/detect/rises.h"
+#include "analysis/detect/stops.h"
 
 namespace stitch {
 namespace {
@@ -65,66 +66,28 @@ std::optional<Incident> HangOf(const Series& series, const OpenRequests& open, d
   return hang.test.is_rise() ? std::optional(hang) : std::nullopt;
 }
 
-// Its servers may be gone, or its clients.
-std::optional<Incident> StopOf(const Series& series, const Scale& past, const Traffic& traffic,
-                               Window end) {
-  const Scale& recent = series.scales.front();
-  const Timeline latest = recent.Of(traffic);
-  const Timeline timeline = Spliced(past.Of(traffic), latest);
-  const WindowRange busy = WindowsOf(timeline);
-  const Window silent = *series.heard_until - busy.end;
-  const auto as_long = [&](const TimeBlock& one, const TimeBlock& next) {
-    return 2 * (next.windows.begin - one.windows.end) >= silent;
-  };
-  const double rate = ArrivalsPerWindow(latest.empty() ? timeline : latest);
-  if (silent < Policy::kLongestLull || silent * rate < Policy::kMissedRequests ||
-      std::ranges::adjacent_find(timeline, as_long) != timeline.end()) {
-    return std::nullopt;
-  }
-  // The same requests have another origin once a caller is traced, or is no longer heard from.
-  for (const Origin origin : {Origin::kInternal, Origin::kUnknown}) {
-    const Traffic other = {traffic.entry, traffic.endpoint, origin};
-    const Timeline blocks = Spliced(past.Of(other), recent.Of(other));
-    // A join that is behind leaves windows out, so these may show at a fraction of their rate.
-    if (origin == Origin::kUnknown && !blocks.empty() &&
-        blocks.back().windows.begin >= busy.end + silent / 2) {
-      return std::nullopt;
-    }
-    const auto rate_in = [&](WindowRange range) {
-      return 1.0 * SumOf(BlocksIn(blocks, range)).histogram.Count() / Length(range);
-    };
-    if (2 * (rate_in({busy.end, *series.heard_until}) - rate_in(busy)) >= rate) return std::nullopt;
-  }
-  return Incident{.kind = Incident::Kind::kStop,
-                  .traffic = traffic,
-                  .range = {busy.end, end},
-                  .baseline = {std::max(busy.begin, busy.end - Policy::kBaselineWindows), busy.end},
-                  .began = busy.end,
-                  .per_second = rate * kSecondWindows,
-                  .steady = 2 * Length(busy) >= past.BusyWindowsIn({0, busy.end})};
-}
-
-void AddStops(const Series& series, const Search& search, std::vector<Incident>& found) {
-  const Scale* past = &series.scales.front();
-  for (const Scale& each : series.scales) {
-    if (each.span <= Policy::kSilenceSpan && each.from < past->from) past = &each;
-  }
-  std::set<Traffic> traffics;
-  for (const Scale::Block& block : past->blocks) {
-    for (const EntryLatencies::Entry& entry : block.latencies.entries()) {
-      if (!search.traffic.endpoint) traffics.insert({entry.name});
-      for (const auto& endpoint : entry.endpoints) {
-        if (search.traffic.endpoint) traffics.insert({entry.name, endpoint.name});
-      }
+// Requests that have always failed are a greater share once the others are fewer.
+bool IsOnlyAnotherMix(const Series& series, const Incident& rise) {
+  const Scale* recent = series.ShortestOver(rise.range);
+  const Scale* earlier = series.ShortestOver(rise.baseline);
+  if (!rise.of_failures() || recent == nullptr || earlier == nullptr || Length(rise.baseline) == 0)
+    return false;
+  const Gauge& gauge = rise.gauge;
+  const auto hits = static_cast<double>(gauge.ShareIn(rise.now).hits);
+  const double as_often =
+      1.0 * gauge.ShareIn(rise.usual).hits * Length(rise.range) / Length(rise.baseline);
+  if (hits >= 2 * as_often) return false;
+  const EntryLatencies now = recent->SumOver(rise.range);
+  const EntryLatencies before = earlier->SumOver(rise.baseline);
+  double expected = 0;
+  for (const EntryLatencies::Entry& entry : now.EntriesOf(rise.traffic)) {
+    if (entry.name != rise.traffic.entry) continue;
+    for (const auto& endpoint : entry.endpoints) {
+      const Outcomes usual = before.OutcomesOf({entry.name, endpoint.name, rise.traffic.origin});
+      expected += gauge.ShareIn(endpoint).trials * gauge.ShareIn(usual).value();
     }
   }
-  for (const Traffic& traffic : traffics) {
-    if (!search.traffic.Has(*traffic.entry, traffic.endpoint.value_or("")) ||
-        !(search.among.empty() || search.among.contains(traffic))) {
-      continue;
-    }
-    if (const auto stop = StopOf(series, *past, traffic, search.range.end)) found.push_back(*stop);
-  }
+  return !rise.traffic.endpoint && 2 * (hits - expected) < gauge.Harmed(rise.now, rise.usual);
 }
 
 }  // namespace
@@ -148,7 +111,7 @@ std::vector<Searched> TrafficsOf(const EntryLatencies& heads, const Search& sear
       const uint64_t of_entry = entry.histogram.Count();
       const auto add = [&](const Traffic& traffic, uint64_t own) {
         if (!search.among.empty() && !search.among.contains(traffic)) return;
-        traffics.push_back({traffic, own, 1, of_entry < minor * beside ? Policy::kMinorHeight : 0});
+        traffics.push_back({traffic, own, 1, of_entry < minor * beside});
         requests += own;
       };
       if (asked.entry.value_or(entry.name) != entry.name) continue;
@@ -170,6 +133,12 @@ std::vector<Searched> TrafficsOf(const EntryLatencies& heads, const Search& sear
   return traffics;
 }
 
+bool Matters(const Series& series, const Searched& searched, const Incident& rise) {
+  const bool slight = !rise.of_failures() && rise.test.height < Policy::kMinorHeight &&
+                      (rise.gain() < Policy::kGreatRise || Length(rise.range) < Policy::kLull);
+  return !(searched.minor && slight) && !IsOnlyAnotherMix(series, rise);
+}
+
 std::vector<Incident> Hangs(const Series& series, const Search& search) {
   std::vector<Incident> found;
   for (const OpenRequests& open : series.open) {
@@ -185,7 +154,7 @@ std::vector<Incident> Detect(const Series& series, const Search& search) {
     for (const Gauge& gauge : GaugesOf(tracks.Over(search.range.begin), search.percentile)) {
       for (Incident& rise : tracks.Rises(gauge, search, searched.searches)) {
         rise.traffic = searched.traffic;
-        if (rise.test.height >= searched.least_height &&
+        if (Matters(series, searched, rise) &&
             !IsOnlyItsEnd(rise, tracks.Over(rise.range.begin), search)) {
           found.push_back(std::move(rise));
         }
@@ -194,7 +163,7 @@ std::vector<Incident> Detect(const Series& series, const Search& search) {
   }
   if (search.sites) std::ranges::move(LocalRises(series, search), std::back_inserter(found));
   std::ranges::move(Hangs(series, search), std::back_inserter(found));
-  if (series.heard_until) AddStops(series, search, found);
+  std::ranges::move(Stops(series, search), std::back_inserter(found));
   std::ranges::stable_sort(found, {}, &Incident::began);
   return found;
 }

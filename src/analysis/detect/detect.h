@@ -19,8 +19,11 @@ struct Searched {
   Traffic traffic;
   uint64_t requests = 0;
   double searches = 1;  // It has one part in so many of the chance of a false alarm.
-  double least_height = 0;
+  bool minor = false;   // Its entry tier has few of the requests.
 };
+
+// Whether a rise of that traffic that passed the test for noise is an incident.
+bool Matters(const Series& series, const Searched& searched, const Incident& rise);
 
 // Those of `heads` that the search allows: entry tiers before endpoints, requests from outside
 // before others, and the busiest first.

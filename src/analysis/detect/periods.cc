@@ -125,7 +125,8 @@ void History::SetApartWhatIsNoCalm() {
 void History::SetOutagesApart() {
   std::vector<double> shares;
   for (const TimeBlock& block : blocks_)
-    shares.push_back(1.0 * block.outcomes.failed / block.outcomes.histogram.Count());
+    shares.push_back(1.0 * (block.outcomes.failed + block.outcomes.refused) /
+                     block.outcomes.histogram.Count());
   const double outage = std::min(Quantile(shares, 0.1) + Policy::kPartialOutage, 0.5);
   std::vector<double> sound;
   std::vector<double> failing;

@@ -39,8 +39,8 @@ struct Policy {
   static constexpr double kLeastHarmed = 5;
   static constexpr uint64_t kLeastRequests = 20;  // In a baseline.
   // Probes and scrapes are quick and few, so any busy moment doubles them (baseline-and-scale.md).
-  static constexpr double kMinorEntry = 0.05;  // Of the requests.
-  static constexpr double kMinorHeight = 2 * kTwofold;
+  static constexpr double kMinorEntry = 0.05;           // Of the requests.
+  static constexpr double kMinorHeight = 2 * kTwofold;  // Unless it is a kGreatRise that lasts.
 
   // What chance does not explain (one-test-for-noise.md and short-rises.md; the tests Noise.*).
   static constexpr double kBar = 8;         // For one look.
@@ -139,7 +139,7 @@ struct Policy {
   static constexpr double kScatteredShare = 0.5;
   static constexpr double kGoneShare = 0.1;
   static constexpr double kDyingAway = 0.1;  // A fall in level.
-  static constexpr size_t kCausesCompared = 4;
+  static constexpr size_t kPausesCompared = 8;
 };
 
 }  // namespace stitch

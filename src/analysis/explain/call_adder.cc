@@ -30,13 +30,14 @@ void CallAdder::Begin(const Request& request, const Stop& first, TrafficTable& t
   table_ = &table;
   table_key_ = table_key;
   served_.assign(request.nodes.size(), {});
+  troubles_.clear();
   const Hop& root = request.nodes[0].hop;
-  const Fate fate = FateOfRequest(root);
+  const Fate fate = FateOfFirstCall(root);
   const CallKey ending{.fate = fate, .outcome = root.outcome, .code = root.code};
   served_[0] = {&SumsOf(ending, {}, {0, first}, {}, root.route), fate};
   if (!count) return;
   AddTimes(request.latency, &root, *served_[0].sums);
-  if (fate < Fate::kRefused) return;
+  if (FateOfRequest(root) < Fate::kRefused) return;
   const NameId name = fate == Fate::kRefused ? first.route : tables_.names.Intern(root.tier);
   ++table.failed_at[{name, first.host}];
 }
@@ -63,11 +64,18 @@ void CallAdder::Add(const End& caller, std::span<const Call> calls, const End& c
   CallKey ending{.fate = FateOf(request_->nodes[caller.node].hop, call, served),
                  .outcome = call.outcome,
                  .code = call.code};
-  if (ending.fate >= Fate::kRefused) ending.caller_fate = served_[caller.node].fate;
   if (served != nullptr) {
     if (call.code == 0) ending.code = served->code;
     if (call.outcome == Outcome::kUnknown || served->outcome == Outcome::kDroppedUnread)
       ending.outcome = served->outcome;
+  }
+  if (const Fate its = served_[caller.node].fate; its != Fate::kUnseen) ending.caller_fate = its;
+  // A request fails once, however often it tries.
+  if (ending.fate >= Fate::kRefused || IsNotFound(ending.code)) [[unlikely]] {
+    const uint64_t trouble = HashOfFields(Pair(caller.node, callee.stop.route),
+                                          served != nullptr ? 0 : KeyOf(call.server),
+                                          uint64_t{ending.fate >= Fate::kError});
+    if (!troubles_.insert(trouble).second) ending.caller_fate = Fate::kTold;
   }
   const bool named_there = served != nullptr && served->route.id != 0;
   CallSums& sums = SumsOf(ending, caller.stop, callee, call.server,

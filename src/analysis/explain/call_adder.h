@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <span>
 #include <vector>
 
@@ -65,8 +66,9 @@ class CallAdder {
   TrafficTable* table_ = nullptr;
   uint64_t table_key_ = 0;
   bool count_ = true;
-  Nanos busy_until_ = 0;        // When the last of the node's earlier calls ended.
-  std::vector<Served> served_;  // By node, once it is counted.
+  Nanos busy_until_ = 0;         // When the last of the node's earlier calls ended.
+  std::vector<Served> served_;   // By node, once it is counted.
+  std::set<uint64_t> troubles_;  // Each caller and callee of the request that have had one.
 };
 
 }  // namespace stitch

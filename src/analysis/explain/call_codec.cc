@@ -67,7 +67,7 @@ void MergeCalls(WireReader in, absl::FunctionRef<std::string_view(uint64_t)> nam
     for (std::string_view* field : {&key.caller, &key.callee, &key.peer, &key.operation})
       *field = name(in.Varint());
     key.fate = AtMost(in.Varint(), Fate::kDropped);
-    key.caller_fate = AtMost(in.Varint(), Fate::kDropped);
+    key.caller_fate = AtMost(in.Varint(), Fate::kTold);
     key.outcome = static_cast<Outcome>(AtMost(in.Varint(), kOutcomeNames.size() - 1));
     key.code = AtMost(in.Varint(), UINT32_MAX);
     CallSums sums;

@@ -108,7 +108,37 @@ bool AreOthersCalls(const CallSite& site, const Period& range, const Period& bas
   double lacking = 0;
   for (const auto& [name, endpoint] : range.profile.endpoints)
     lacking -= std::min(surplus(name), 0.0);
+  // Or they were linked to none before, as a worker's are until requests wait for it.
+  const auto unlinked = [&](const Period& period) {
+    const auto at = period.profile.entries.find(LastTier(site.callee));
+    return at == period.profile.entries.end() ? 0 : period.PerSecond(at->second);
+  };
+  if (!site.callee.empty())
+    lacking += std::max(unlinked(baseline) - unlinked(range), 0.0) / range.PerSecond(1);
   return lacking >= kMost * surplus(site.endpoint);
+}
+
+// Whether the operations that requests always asked for lose more time than the further calls take.
+bool AreUsualCallsSlower(const CallSite& site, const Period& range, const Period& baseline) {
+  const auto by_operation = [&](const Period& period) {
+    std::map<std::string_view, CallSums> sums;
+    for (const auto& [key, its] : period.profile.Of(site.endpoint).table) {
+      if (key.caller == site.caller && key.callee == LastTier(site.callee))
+        sums[key.operation] += its;
+    }
+    return sums;
+  };
+  std::map<std::string_view, CallSums> before = by_operation(baseline);
+  double of_more = 0;
+  double of_slower = 0;
+  for (const auto& [operation, now] : by_operation(range)) {
+    const CallSums& usual = before[operation];
+    const double calls = now.calls / site.RequestsIn(range);
+    const double as_ever = std::min(calls, usual.calls / site.RequestsIn(baseline));
+    of_more += (calls - as_ever) * now.PerCall(now.ns);
+    of_slower += as_ever * (now.PerCall(now.ns) - usual.PerCall(usual.ns));
+  }
+  return of_slower > of_more;
 }
 
 std::optional<Cause::Calls> Multiplied(const CallSite& site, const Period& range,
@@ -243,7 +273,10 @@ std::optional<Cause> TakeMoreCalls(const Period& range, const Period& baseline,
   Items taken;
   for (const CallSite& site : SitesOf(range.profile)) {
     const std::optional<Cause::Calls> calls = Multiplied(site, range, baseline, typical);
-    if (!calls || TimeAt(site, rise) < least || AreOthersCalls(site, range, baseline)) continue;
+    if (!calls || TimeAt(site, rise) < least || AreOthersCalls(site, range, baseline) ||
+        AreUsualCallsSlower(site, range, baseline)) {
+      continue;
+    }
     Items items = ComingOfMore(site, *calls, range, baseline, rise);
     if (Sum(items) < least && TimeOf(site.endpoint, rise) < least) continue;
     if (cause.calls &&

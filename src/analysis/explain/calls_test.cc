@@ -39,5 +39,30 @@ TEST(MoreCalls, AreTheCauseOnlyWhileTheyAreByFarTheGreaterChange) {
   EXPECT_FALSE(Flood({Ms(60), Kind::kCpu, 0}).Why().causes.at(0).calls);
 }
 
+TEST(MoreCalls, AreNoCauseIfTheyAreQuickAndTheUsualOneGotSlow) {
+  const Estate estate([](Draft& request, int, bool incident) {
+    const auto call = [&](const Route& operation, Nanos duration) {
+      const uint32_t store = request.CallHost(0, "store-1", 1, 0, duration);
+      request.hop(store).route = operation;
+      request.Spend(store, {duration, Kind::kSleep});
+    };
+    if (incident) call({1, "GET /flags"}, Ms(1));
+    call({2, "GET /rows"}, Ms(incident ? 380 : 100));
+  });
+  EXPECT_THAT(estate.Why().causes.at(0), Blames(Kind::kSleep, "store", "store-1"));
+}
+
+TEST(MoreCalls, AreNoneIfAsManyWereOnlyLinkedToNoRequest) {
+  Estate estate([](Draft& request, int, bool incident) {
+    if (incident) request.Spend(request.CallHost(0, "logs-1", 1), {Ms(14), Kind::kSleep});
+  });
+  EXPECT_TRUE(estate.Why().causes.at(0).calls);
+  Draft unlinked;
+  unlinked.nodes = {{.hop = {.host = "logs-1", .tier = "logs"}}};
+  unlinked.origin = Origin::kInternal;
+  for (int each = 0; each < 1000; ++each) estate.sum(false).Add(unlinked);
+  EXPECT_FALSE(estate.Why().causes.at(0).calls);
+}
+
 }  // namespace
 }  // namespace stitch::testing

@@ -9,6 +9,7 @@ namespace {
 
 constexpr double kNearlyAll = 0.8;
 constexpr double kMoreOften = 1.5;
+constexpr double kSlower = 1.2;
 constexpr double kLeastNewRequests = 10;
 
 EndpointCounts Count(const Period& range, const Period& baseline, std::string_view name,
@@ -79,15 +80,23 @@ std::optional<MixShift> FindMixShift(const Period& range, const Period& baseline
     const double part = Part(speed.CountFrom(halfway), speed.Count());
     slow += requests * part;
     if (more) added[name] = (requests - expected) * part;
-    for (const double each : {50.0, percentile}) {
+    // A tail has few requests, and so more noise.
+    for (const auto& [each, most] : {std::pair(50.0, kSlower), {percentile, kMoreOften}}) {
       as_fast &= usual.Count() == 0 || endpoint.latencies.Percentile(each) <=
-                                           kMoreOften * usual.Percentile(each) + kMillisecond;
+                                           most * usual.Percentile(each) + kMillisecond;
     }
   }
   const std::optional<std::string_view> name = Leading(added, 0);
   if (!name || slow < now.Count() * (1 - percentile / 100) || 2 * added[*name] < slow)
     return std::nullopt;
-  return MixShift{Count(range, baseline, *name, percentile), as_fast};
+  MixShift shift{Count(range, baseline, *name, percentile), as_fast};
+  if (shift.endpoint.range.per_second >= kMoreOften * shift.endpoint.baseline.per_second)
+    return shift;
+  const EndpointCounts fallen = std::ranges::min(
+      CountEndpoints(range, baseline, percentile), {},
+      [](const EndpointCounts& each) { return each.range.per_second - each.baseline.per_second; });
+  if (kMoreOften * fallen.range.per_second <= fallen.baseline.per_second) shift.fallen = fallen;
+  return shift;
 }
 
 bool MayBeOne(const Owner& a, const Owner& b) {

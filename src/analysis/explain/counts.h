@@ -28,6 +28,7 @@ std::vector<EndpointCounts> CountEndpoints(const Period& range, const Period& ba
 struct MixShift {
   EndpointCounts endpoint;  // The slow one of which there is more.
   bool others_as_fast = false;
+  std::optional<EndpointCounts> fallen{};  // The quick one, if there is rather less of that.
 };
 
 // Set if the percentile would have made half of its rise with each endpoint as fast as before.

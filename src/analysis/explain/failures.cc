@@ -26,6 +26,18 @@ Trouble TroubleOf(Fate fate) {
   if (fate < Fate::kRefused) return Trouble::kNone;
   return fate == Fate::kRefused ? Trouble::kRefusal : Trouble::kFailure;
 }
+// "Not found" is no failure of a request, but may be the cause of one.
+Trouble TroubleOf(const CallKey& key) {
+  return !key.caller.empty() && IsNotFound(key.code) ? Trouble::kRefusal : TroubleOf(key.fate);
+}
+bool HasCallerWith(Trouble trouble, const CallKey& key) {
+  return key.caller_fate != Fate::kTold && TroubleOf(key.caller_fate) == trouble;
+}
+bool IsGivenUp(const CallKey& key) {
+  return key.fate == Fate::kDropped && !key.caller.empty() &&
+         (key.outcome == Outcome::kClientLeft || key.outcome == Outcome::kGivenUp ||
+          key.outcome == Outcome::kUnknown || key.outcome == Outcome::kReplied);
+}
 
 double CountIf(const CallTable& table, const auto& counts) {
   double calls = 0;
@@ -36,7 +48,7 @@ double CountIf(const CallTable& table, const auto& counts) {
 // The calls to one target that have one trouble.
 struct Symptom {
   bool operator()(const CallKey& key) const {
-    return TroubleOf(key.fate) == trouble && TargetOf(key) == target;
+    return TroubleOf(key) == trouble && TargetOf(key) == target;
   }
   auto operator<=>(const Symptom&) const = default;
 
@@ -48,11 +60,11 @@ struct Symptom {
 struct Coincidence {
   Coincidence(const CallTable& table, const Symptom& caller, const Symptom& callee)
       : callers(CountIf(table, caller)), together(CountIf(table, [&](const CallKey& key) {
-          return TroubleOf(key.caller_fate) == caller.trouble && callee(key);
+          return HasCallerWith(caller.trouble, key) && callee(key);
         })) {
     const double sound = CountIf(table, Symptom{caller.target});
     const double got_over = CountIf(table, [&](const CallKey& key) {
-      return TroubleOf(key.caller_fate) == Trouble::kNone && callee(key);
+      return HasCallerWith(Trouble::kNone, key) && callee(key);
     });
     if (sound >= kLeastSound) tolerated = got_over / sound;
   }
@@ -72,13 +84,37 @@ class Trace {
   std::set<Symptom> Symptoms(const auto& test) const {
     std::set<Symptom> symptoms;
     for (const auto& [key, sums] : now_.table) {
-      if (TroubleOf(key.fate) != Trouble::kNone && test(key))
-        symptoms.insert({TargetOf(key), TroubleOf(key.fate)});
+      if (TroubleOf(key) != Trouble::kNone && test(key))
+        symptoms.insert({TargetOf(key), TroubleOf(key)});
     }
     return symptoms;
   }
   double New(const auto& counts) const {
     return CountIf(now_.table, counts) - scale_ * CountIf(before_.table, counts);
+  }
+
+  // The part of a symptom that is the callee's doing. Calls that were given up after no longer than
+  // it usually takes were cancelled, or had too short a limit.
+  double OwnPartOf(const Symptom& symptom) const {
+    Histogram given_up;
+    for (const auto& [key, sums] : now_.table) {
+      if (symptom(key) && IsGivenUp(key)) given_up += sums.latencies;
+    }
+    const int limit = Histogram::BucketOf(given_up.Percentile(50));
+    if (limit == 0) return 1;
+    const auto part_as_long = [&](const CallTable& table) {
+      double as_long = 0;
+      double all = 0;
+      for (const auto& [key, sums] : table) {
+        if (TargetOf(key) != symptom.target) continue;
+        all += sums.latencies.Count();
+        as_long += IsGivenUp(key) ? sums.latencies.Count() : sums.latencies.CountFrom(limit);
+      }
+      return Part(as_long, all);
+    };
+    const double usual = Part(part_as_long(before_.table), part_as_long(now_.table));
+    const double cut_short = Part(given_up.Count(), CountIf(now_.table, symptom));
+    return 1 - cut_short * (2 * usual >= 1 ? 1 : usual);
   }
 
   void HandDown(const Symptom& from, double failures, std::map<Symptom, double>& origins) const {
@@ -95,7 +131,10 @@ class Trace {
       const double usual = before.tolerated.value_or(0);
       const double harm = now.together - now.tolerated.value_or(usual) * now.callers -
                           scale_ * (before.together - usual * before.callers);
-      if (harm > 0 && own > 0) all += callees[callee] = harm;
+      // Those that it did cause would have met it that often by chance too.
+      const double spared = std::max(1 - now.tolerated.value_or(usual), 1 - kNearlyAll);
+      if (harm > 0 && own > 0 && !OnlyHearsOfFailures(callee.target, from.trouble))
+        all += callees[callee] = harm * OwnPartOf(callee) / spared;
     }
     for (const auto& [callee, harm] : callees)
       HandDown(callee, failures * harm / std::max(all, own), origins);
@@ -128,6 +167,22 @@ class Trace {
   }
 
  private:
+  // Its callers fail even if it answers, as those of an error tracker do.
+  bool OnlyHearsOfFailures(const Target& target, Trouble trouble) const {
+    double answered = 0;
+    double in_vain = 0;
+    for (const CallTable* table : {&now_.table, &before_.table}) {
+      answered += CountIf(*table, Symptom{target});
+      in_vain += CountIf(*table, [&](const CallKey& key) {
+        return Symptom{target}(key) && HasCallerWith(trouble, key);
+      });
+    }
+    const auto has_sound_caller = [&](const CallKey& key) {
+      return Symptom{target}(key) && HasCallerWith(Trouble::kNone, key);
+    };
+    return in_vain > CountIf(before_.table, has_sound_caller) && in_vain >= kNearlyAll * answered;
+  }
+
   template <typename Key>
   static std::map<Key, double> AsParts(std::map<Key, double> counts) {
     std::erase_if(counts, [](const auto& each) { return each.second <= 0; });
@@ -167,7 +222,8 @@ struct Suspect {
 using Suspects = std::map<std::pair<std::string_view, std::string_view>, Suspect>;
 
 void AddSuspects(const Period& range, const Period& baseline, std::string_view name,
-                 Trouble trouble, std::string_view at, Suspects& suspects) {
+                 Trouble trouble, std::string_view at, Suspects& suspects,
+                 std::map<Code, double>& codes) {
   const Profile::Endpoint& endpoint = range.profile.Of(name);
   const Trace trace(endpoint, baseline.profile.Of(name));
   std::map<Symptom, double> origins;
@@ -176,7 +232,9 @@ void AddSuspects(const Period& range, const Period& baseline, std::string_view n
          return at.empty() ? key.caller.empty() : key.callee == at || key.peer == at;
        })) {
     const double failures = trace.New(first);
-    if (first.trouble == trouble && failures > 0) trace.HandDown(first, failures, origins);
+    if (first.trouble != trouble || failures <= 0) continue;
+    for (const auto& [key, part] : trace.Rows(first)) codes[key.code] += part * failures;
+    trace.HandDown(first, failures * trace.OwnPartOf(first), origins);
   }
   for (const auto& [symptom, failures] : origins) {
     const auto& [route, callee, peer] = symptom.target;
@@ -209,6 +267,10 @@ Culprit Describe(std::string_view tier, const Suspect& suspect, const Period& ra
 
 }  // namespace
 
+bool Failures::Names(const Culprit& culprit) const {
+  return std::ranges::any_of(culprits, [&](const Culprit& each) { return IsSame(each, culprit); });
+}
+
 Failures DescribeFailures(const Period& range, const Period& baseline, Fate fate,
                           std::string_view at) {
   const Trouble trouble = TroubleOf(fate);
@@ -239,8 +301,10 @@ Failures DescribeFailures(const Period& range, const Period& baseline, Fate fate
   failures.baseline = share(baseline);
 
   Suspects suspects;
+  std::map<Code, double> codes;
   for (const auto& [name, endpoint] : range.profile.endpoints)
-    AddSuspects(range, baseline, name, trouble, at, suspects);
+    AddSuspects(range, baseline, name, trouble, at, suspects, codes);
+  failures.code = Leading(codes, 0).value_or(0);
   double total = 0;
   for (const auto& [who, suspect] : suspects) total += suspect.failures;
   for (const auto& [who, suspect] : suspects) {

@@ -25,12 +25,19 @@ struct Culprit {
   Reason shortage = Reason::kNone;  // As that example shows.
 };
 
+inline bool IsSame(const Culprit& a, const Culprit& b) {
+  return a.tier == b.tier && (!a.tier.empty() || a.peer == b.peer);
+}
+
 struct Failures {
+  bool Names(const Culprit& culprit) const;
+
   std::string_view endpoint;  // If one has most of the rise. The shares are then its own.
   double range = 0;           // The share of requests that failed.
   double baseline = 0;
   std::string_view tier;          // Where most of them began,
   std::string_view host;          // and if they began on one host.
+  Code code = 0;                  // That of most of them.
   std::vector<Culprit> culprits;  // Largest first.
 };
 

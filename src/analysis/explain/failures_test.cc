@@ -83,5 +83,85 @@ TEST(Culprit, IsFoundBelowAnEntryWhoseStatusesAreHidden) {
   EXPECT_EQ(OnlyCulprit(estate, Fate::kError, std::string("web") + kRouteEnd).tier, "db");
 }
 
+TEST(Culprit, HasItsShareOfRequestsHoweverOftenEachIsTried) {
+  for (const int tries : {1, 3, 8}) {
+    const Estate estate([&](Draft& request, int number, bool incident) {
+      const uint32_t ledger = request.CallHost(0, "ledger-1", 1);
+      if (incident && number % 10 < 5) Draft::Answer(request.hop(0), 500);
+      if (incident && number % 10 < 3) return Draft::Answer(request.hop(ledger), 500);
+      if (!incident || number % 10 >= 5) return void(request.CallHost(0, "mail-1", 2));
+      for (int each = 0; each < tries; ++each)
+        Draft::Answer(request.hop(request.CallHost(0, each % 2 ? "mail-1" : "mail-2", 2)), 503);
+    });
+    const Failures failures = DescribeFailures(estate.Read(true), estate.Read(false));
+    ASSERT_EQ(failures.culprits.size(), 2);
+    EXPECT_EQ(failures.culprits[0].tier, "ledger");
+    EXPECT_NEAR(failures.culprits[0].share, 0.6, 0.01);
+  }
+}
+
+// The callee takes `needs`, and its caller waits for at most `limit`.
+bool CallWithin(Draft& request, std::string_view host, Nanos needs, Nanos limit) {
+  request.CallHost(0, host, 3, 0, std::min(needs, limit));
+  Call& call = request.hop(0).calls.back();
+  call.answered = needs <= limit;
+  call.outcome = call.answered ? Outcome::kReplied : Outcome::kClientLeft;
+  return call.answered;
+}
+
+TEST(Culprit, IsNoSiblingThatWasCancelled) {
+  for (const int siblings : {1, 4, 20}) {
+    const Estate estate([&](Draft& request, int number, bool incident) {
+      const bool fails = incident && number % 4 != 0;
+      const uint32_t price = request.CallHost(0, "price-1", 1, 0, Ms(8));
+      for (int each = 0; each < siblings; ++each)
+        CallWithin(request, "stock-1", Ms(30), fails ? Ms(8) : Ms(1000));
+      if (!fails) return;
+      for (const uint32_t node : {0U, price}) Draft::Answer(request.hop(node), 503);
+    });
+    EXPECT_EQ(OnlyCulprit(estate).tier, "price");
+  }
+}
+
+TEST(Culprit, OfTimeOutsIsTheCalleeOnlyIfItGotSlower) {
+  for (const bool slower : {false, true}) {
+    const Estate estate([&](Draft& request, int number, bool incident) {
+      const Nanos needs = number % 3 != 0 ? Ms(20) : incident && slower ? Ms(400) : Ms(60);
+      if (!CallWithin(request, "store-1", needs, incident && !slower ? Ms(40) : Ms(200)))
+        Draft::Answer(request.hop(0), 504);
+    });
+    EXPECT_EQ(OnlyCulprit(estate).tier, slower ? "store" : "web");
+  }
+}
+
+TEST(Culprit, IsNotWhomFailuresAreReportedTo) {
+  const Estate estate([](Draft& request, int number, bool incident) {
+    if (number % (incident ? 3 : 200) != 0) return;
+    Draft::Answer(request.hop(0), 500);
+    const uint32_t tracker = request.CallHost(0, "tracker-1", 1);
+    if (incident) Draft::Answer(request.hop(tracker), 429);
+  });
+  EXPECT_EQ(OnlyCulprit(estate).tier, "web");
+}
+
+TEST(Culprit, MayAnswerNotFoundIfThatIsNew) {
+  for (const bool usual : {false, true}) {
+    const Estate estate([&](Draft& request, int, bool incident) {
+      const uint32_t catalog = request.CallHost(0, "catalog-1", 1);
+      if (incident || usual) Draft::Answer(request.hop(catalog), 404);
+      if (incident) Draft::Answer(request.hop(0), 500);
+    });
+    EXPECT_EQ(OnlyCulprit(estate).tier, usual ? "web" : "catalog");
+  }
+}
+
+TEST(Failures, HaveTheCodeThatIsNew) {
+  const Estate estate([](Draft& request, int number, bool incident) {
+    if (incident && number % 2 == 1) Draft::Answer(request.hop(0), 401);
+    if (number % 100 == 0) Draft::Answer(request.hop(0), 429);
+  });
+  EXPECT_EQ(DescribeFailures(estate.Read(true), estate.Read(false), Fate::kRefused).code, 401);
+}
+
 }  // namespace
 }  // namespace stitch::testing

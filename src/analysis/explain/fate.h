@@ -14,12 +14,16 @@ enum class Fate : uint8_t {
   kRefused,  // The reply puts the fault on the client, as 429 does.
   kError,    // The reply puts it on the server.
   kDropped,  // It failed with no reply. That shows even where statuses do not.
+  kTold,     // Only for a call's caller: another of its calls there that ended so has its fate.
 };
+
+constexpr bool IsNotFound(Code code) {
+  return code == 404 || code == 410 || code == MakeCode(CodeFamily::kGrpc, 5);
+}
 
 constexpr Fate FateOfReply(Status status, Code code) {
   // "Not found" is an answer.
-  const bool not_found = code == 404 || code == 410 || code == MakeCode(CodeFamily::kGrpc, 5);
-  if (status == Status::kClientError) return not_found ? Fate::kFine : Fate::kRefused;
+  if (status == Status::kClientError) return IsNotFound(code) ? Fate::kFine : Fate::kRefused;
   if (status == Status::kUnknown) return Fate::kUnseen;
   return status == Status::kFailed ? Fate::kError : Fate::kFine;
 }
@@ -31,9 +35,13 @@ inline Fate FateOf(const Hop& hop) {
                                                    : FateOfReply(hop.status, hop.code);
 }
 
-// A request has also failed if its client gave up. Below its first hop, the call tells that.
-inline Fate FateOfRequest(const Hop& root) {
+// As its client saw it. Below a request's first hop, the call tells that.
+inline Fate FateOfFirstCall(const Hop& root) {
   return root.outcome == Outcome::kGivenUp ? Fate::kDropped : FateOf(root);
+}
+// A request has also failed if its client gave up, but to cancel a stream is routine.
+inline Fate FateOfRequest(const Hop& root) {
+  return root.stream == 0 ? FateOfFirstCall(root) : FateOf(root);
 }
 inline bool HasFailed(const Hop& root) { return FateOfRequest(root) >= Fate::kError; }
 

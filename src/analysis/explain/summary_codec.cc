@@ -15,7 +15,7 @@ namespace {
 
 using Key = BasicOwner<NameId>;
 
-constexpr uint8_t kVersion = 5;
+constexpr uint8_t kVersion = 6;
 constexpr uint8_t kFirstCallsVersion = 5;
 constexpr uint8_t kPathOnlyVersion = 2;
 constexpr uint8_t kFirstSampleBandsVersion = 4;

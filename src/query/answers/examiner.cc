@@ -336,8 +336,18 @@ void Examiner::AddFailures(const Incident& failing, Finding& finding) {
     at = site.sort == Site::kHost ? site.tier : site.name;
     if (site.sort == Site::kCalls) at = site.tier + kRouteEnd;
   }
-  Failures& failures = finding.failures.emplace(DescribeFailures(
-      Read(failing.range, traffic), Read(failing.baseline, traffic), failing.gauge.fate, at));
+  const auto describe = [&](const Traffic& of) {
+    return DescribeFailures(Read(failing.range, of), Read(failing.baseline, of), failing.gauge.fate,
+                            at);
+  };
+  Failures& failures = finding.failures.emplace(describe(traffic));
+  // One endpoint's are told with those of its whole tier, unless most of those begin elsewhere.
+  if (failing.traffic != traffic && !failures.culprits.empty()) {
+    Failures own = describe(failing.traffic);
+    if (!own.culprits.empty() && !IsSame(own.culprits[0], failures.culprits[0]))
+      failures = std::move(own);
+  }
+  if (failures.code == 0 && failing.usual.refused == 0) failures.code = failing.now.refusal;
   if (failing.site &&
       (failures.tier.empty() || (failures.host.empty() && failing.site->sort == Site::kHost &&
                                  failures.tier == failing.site->tier))) {

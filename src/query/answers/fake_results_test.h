@@ -101,6 +101,14 @@ inline std::string Between(double from, double to) {
   return fmt::format("{:.2f}..{:.2f}", from + Workload::kStart / 1e9, to + Workload::kStart / 1e9);
 }
 
+inline Workload With(Workload workload, const std::function<void(Nanos, Request&)>& more) {
+  workload.trouble = [=, usual = workload.trouble](Nanos now, Request& request) {
+    usual(now, request);
+    more(now, request);
+  };
+  return workload;
+}
+
 // So many requests a second to one endpoint, each with `extra` at the disk.
 inline Workload Calls(const Route& route, double rate, Nanos extra = 0) {
   return {.workers = 1000, .rate = rate, .seed = route.id, .trouble = [=](Nanos, Request& request) {

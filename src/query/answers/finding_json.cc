@@ -69,8 +69,11 @@ void WriteOther(JsonWriter& json, const Finding& other) {
                                             "failures rose", "refusals rose", "requests hang",
                                             "requests have stopped"};
   WriteIncident(json, other);
-  json.Field("text",
-             fmt::format("{} at {}", texts[static_cast<size_t>(other.about.kind)], other.entry()));
+  const bool resumed = other.silence && other.about.ended;
+  json.Field("text", fmt::format("{} at {}",
+                                 resumed ? "requests had stopped"
+                                         : texts[static_cast<size_t>(other.about.kind)],
+                                 other.entry()));
   if (other.silence) json.Field("per_second", Rounded(other.silence->per_second));
 }
 
@@ -130,6 +133,7 @@ void WriteFinding(JsonWriter& json, const Finding& finding) {
       json.Field("entry", silence->entry())
           .Field("since_ns", StartOf(silence->range.begin))
           .Field("per_second", Rounded(silence->per_second));
+      WriteTime(json, "ended_ns", silence->ended);
     });
   }
   WriteSide(json, "range", about.range, verdict.range, verdict.unstalled);

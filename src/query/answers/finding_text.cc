@@ -53,9 +53,9 @@ std::string FailureText(const Finding& finding) {
       failing.site ? failing.gauge.ShareIn(failing.usual).value() : failures.baseline;
   std::string verb = over ? "failed" : "fail";
   if (failing.kind == Incident::Kind::kRefusals) {
-    verb = fmt::format(
-        "{} refused with a client error{}", over ? "were" : "are",
-        failing.now.refusal == 0 ? "" : fmt::format(" such as {}", CodeText(failing.now.refusal)));
+    verb =
+        fmt::format("{} refused with a client error{}", over ? "were" : "are",
+                    failures.code == 0 ? "" : fmt::format(" such as {}", CodeText(failures.code)));
   }
   const std::string before =
       failing.from_the_start ? "from the start of the results"
@@ -79,11 +79,17 @@ bool IsOfAPart(const Finding& finding) {
 std::string SilenceText(const Finding& finding) {
   const auto& endpoint = finding.about.traffic.endpoint;
   const bool of_it = endpoint && !finding.about.test.is_rise();
-  return fmt::format("request{}{} has {} at {} since {}",
-                     of_it ? " to " + EndpointText(*endpoint) : "",
-                     IsOfAPart(finding) ? fmt::format(" through {}", finding.through) : "",
-                     finding.silence->unseen ? "been seen" : "finished", finding.silence->entry(),
-                     TimeText(StartOf(finding.silence->range.begin)));
+  const Silence& silence = *finding.silence;
+  const std::string what =
+      fmt::format("request{}{}", of_it ? " to " + EndpointText(*endpoint) : "",
+                  IsOfAPart(finding) ? fmt::format(" through {}", finding.through) : "");
+  const std::string since = TimeText(StartOf(silence.range.begin));
+  if (silence.ended) {
+    return fmt::format("{} finished at {} from {} to {}", what, silence.entry(), since,
+                       TimeText(StartOf(*silence.ended)));
+  }
+  return fmt::format("{} has {} at {} since {}", what, silence.unseen ? "been seen" : "finished",
+                     silence.entry(), since);
 }
 
 std::string AgainstPeers(const Finding& finding) {
@@ -211,9 +217,11 @@ std::string Sentence(const Finding& finding) {
     if (!parts.empty()) parts[0].insert(0, "earlier, ");
     parts.insert(
         parts.begin(),
-        fmt::format("No {}, after {} a second: {} is down, out of reach or no longer traced",
-                    SilenceText(finding), Count(finding.silence->per_second),
-                    IsOfAPart(finding) ? "one of them" : "it"));
+        fmt::format("No {}, after {} a second: {} {}", SilenceText(finding),
+                    Count(finding.silence->per_second), IsOfAPart(finding) ? "one of them" : "it",
+                    finding.silence->ended
+                        ? "was down, out of reach or not traced, or its clients paused"
+                        : "is down, out of reach or no longer traced"));
   }
   std::string text = parts.empty() ? CalmText(finding) : fmt::to_string(fmt::join(parts, "; "));
   if (restarts) {

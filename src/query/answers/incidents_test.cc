@@ -17,18 +17,11 @@ using testing::Json;
 using ::testing::Not;
 using testing::Seconds;
 using ::testing::ThrowsMessage;
+using testing::With;
 using testing::Workload;
 
 const Route kRead{1, "GET /read"};
 const Route kPay{2, "POST /pay"};
-
-Workload With(Workload workload, const std::function<void(Nanos, Request&)>& more) {
-  workload.trouble = [=, usual = workload.trouble](Nanos now, Request& request) {
-    usual(now, request);
-    more(now, request);
-  };
-  return workload;
-}
 
 Workload Sleeping(const Workload& workload, Nanos ms) {
   return With(workload, [=](Nanos, Request& request) {

@@ -43,11 +43,11 @@ bool MayBeOneEvent(const Incident& a, const Incident& b) {
 }
 
 bool MayHaveItsOwnCause(const Incident& other, const Incident& lead) {
+  if (lead.of_failures()) return false;
   // A few requests that hang move no percentile, so they are no part of a rise.
-  if (other.kind != lead.kind)
-    return !lead.of_failures() && std::max(other.gauge.percentile, lead.gauge.percentile) == 100;
-  return other.kind == kSlow &&
-         !(BeganTogether(other, lead) && (IsOfAPart(other) || !other.traffic.endpoint));
+  if (other.kind != lead.kind && std::max(other.gauge.percentile, lead.gauge.percentile) == 100)
+    return true;
+  return !(BeganTogether(other, lead) && (IsOfAPart(other) || !other.traffic.endpoint));
 }
 
 bool HasCause(const Finding& finding, const Owner& owner, double share = Policy::kGoneShare) {
@@ -88,8 +88,7 @@ bool SlowAlike(const Finding& one, const Finding& other) {
 
 bool FailAlike(const Failures& one, const Failures& other) {
   if (one.culprits.empty() || other.culprits.empty()) return true;
-  const auto& [a, b] = std::tie(one.culprits[0], other.culprits[0]);
-  return a.tier == b.tier && (!a.tier.empty() || a.peer == b.peer);
+  return IsSame(one.culprits[0], other.culprits[0]);
 }
 
 // Its first cause is a wait that leads nowhere, or time that was not seen.
@@ -134,7 +133,10 @@ void NoteOthers(std::span<Finding> others, Finding& finding) {
     const std::string entry =
         other.entry() == finding.entry() ? "" : fmt::format(" --entry {}", other.entry());
     if (finding.others.size() >= kMostOthers) {
-      if (!at_new_tier) continue;
+      if (!at_new_tier) {
+        AddNote(finding.note, "There may be more incidents, which `stitch incidents` lists.");
+        continue;
+      }
       further.push_back(other.entry());
     } else if (about.kind == kHang) {
       AddNote(finding.note, fmt::format("Requests also hang at{}: {}.", entry, Sentence(other)));
@@ -248,7 +250,7 @@ Finding Inquiry::TakeEvent(std::vector<Incident>& pending) {
   const bool blip = reader_.search().range.begin != finding.about.range.begin || !asked_.range
                         ? IsBlip(finding)
                         : false;
-  size_t compared = 0;
+  if (finding.about.of_failures()) examiner_.AddFailures(finding.about, finding);
   for (Incident& other : alike) {
     if (blip) {
       if (other.kind != kSlow || other.site != finding.about.site ||
@@ -259,14 +261,13 @@ Finding Inquiry::TakeEvent(std::vector<Incident>& pending) {
     }
     const bool together = BeganTogether(other, finding.about);
     if (other.of_failures()) {
-      if (other.site && !together && !finding.failing && !finding.about.of_failures()) {
-        pending.push_back(other);
-      } else if (!finding.failing && !finding.about.of_failures()) {
+      if (!finding.failing && (together || !other.site)) {
         examiner_.AddFailures(other, finding);
+      } else if (!finding.failing || !TellsOf(finding, other)) {
+        pending.push_back(other);
       }
-    } else if (compared < Policy::kCausesCompared && AddItsOtherEvents(other, finding, pending)) {
-      ++compared;
-    } else if (MayHaveItsOwnCause(other, finding.about) && ++compared <= Policy::kCausesCompared) {
+    } else if (!AddItsOtherEvents(other, finding, pending) &&
+               MayHaveItsOwnCause(other, finding.about)) {
       Incident beside = other;
       // Those periods' summaries are at hand.
       if (together && other.kind == finding.about.kind)
@@ -278,9 +279,18 @@ Finding Inquiry::TakeEvent(std::vector<Incident>& pending) {
     }
   }
   if (blip) finding.about.test.result = RiseTest::Result::kWithinNoise;
-  if (finding.about.of_failures()) examiner_.AddFailures(finding.about, finding);
   finding.failures_first = first.of_failures() && finding.verdict.hang.requests == 0;
   return finding;
+}
+
+// Whether the finding's failures have the culprit of those.
+bool Inquiry::TellsOf(const Finding& finding, const Incident& failing) {
+  if (failing.site && BeganTogether(failing, *finding.failing)) return true;
+  if (!failing.site && !finding.failing->site && failing.kind != finding.failing->kind)
+    return false;
+  Finding its;
+  examiner_.AddFailures(failing, its);
+  return its.failures->culprits.empty() || finding.failures->Names(its.failures->culprits[0]);
 }
 
 // A rise of other traffic may join the finding's event to one just before or after it. Returns
@@ -315,7 +325,7 @@ std::vector<Finding> Inquiry::Events(std::vector<Incident> incidents, size_t mos
       const bool went_on = !finding.about.ended;
       SplitUnlikePauses(finding, pending);
       if (finding.about.of_failures()) finding.failing = finding.about;
-      if (splits_) SplitUnlikeOutages(finding, pending);
+      if (splits_ || reader_.searching()) SplitUnlikeOutages(finding, pending);
       if (went_on && finding.about.ended && finding.tells_end) finding.about.rank *= Policy::kOver;
       if (splits_ || reader_.searching()) SplitWhereItsCauseCame(true, finding, pending);
       if (splits_) SplitWhereItsCauseCame(false, finding, pending);
@@ -368,7 +378,7 @@ void Inquiry::SplitUnlikePauses(Finding& finding, std::vector<Incident>& pending
   const std::array tried = {earlier.front(), earlier.back(), std::ranges::max(earlier, {}, Length)};
   if (std::ranges::none_of(tried, is_unlike)) return;
   const Window examined_from =
-      earlier[earlier.size() - std::min(earlier.size(), 2 * Policy::kCausesCompared)].begin;
+      earlier[earlier.size() - std::min(earlier.size(), Policy::kPausesCompared)].begin;
   std::erase_if(earlier, [&](WindowRange range) {
     if (range.begin < examined_from) return true;
     if (!is_unlike(range)) return false;
@@ -380,29 +390,48 @@ void Inquiry::SplitUnlikePauses(Finding& finding, std::vector<Incident>& pending
     latest.ended = latest.range.end;
 }
 
-// Failures that come back after a lull go on only if their culprit is the same.
+// Failures are several incidents if their end has a culprit that their start lacks. The finding is
+// then about the time since that one came.
 void Inquiry::SplitUnlikeOutages(Finding& finding, std::vector<Incident>& pending) {
   const Incident whole = finding.about;
   if (!whole.of_failures() || whole.site || !whole.earlier.empty() || whole.from_the_start) return;
-  const Timeline blocks = SlowBlocks(reader_.series(), whole);
-  size_t since = 0;
-  for (size_t at = 1; at < blocks.size(); ++at) {
-    if (blocks[at].windows.begin - blocks[at - 1].windows.end >= Policy::kLull) since = at;
-  }
-  if (since == 0) return;
+  const Timeline timeline = SlowBlocks(reader_.series(), whole);
+  const TimeBlocks blocks = timeline;
   const auto examine = [&](TimeBlocks some) {
-    Finding part = examiner_.Examine(PartOf(whole, some));
+    Finding part{.about = PartOf(whole, some)};
     examiner_.AddFailures(part.about, part);
-    return part;
+    return *part.failures;
   };
-  Finding past = examine(TimeBlocks(blocks).first(since));
-  Finding present = examine(TimeBlocks(blocks).subspan(since));
-  if (FailAlike(*past.failures, *present.failures) ||
-      whole.gauge.Harmed(present.about.now, whole.usual) < Policy::kLeastRequests)
+  // The fewest blocks at the end that have enough failures to tell by.
+  size_t since = blocks.size();
+  while (since > 0 &&
+         whole.gauge.Harmed(SumOf(blocks.subspan(since)), whole.usual) < Policy::kLeastRequests) {
+    --since;
+  }
+  const size_t enough = blocks.size() - since;
+  if (since == 0) return;
+  const Failures first = examine(blocks.first(std::min(since, enough)));
+  const Failures last = examine(blocks.subspan(since));
+  const auto newcomer = std::ranges::find_if(last.culprits, [&](const Culprit& culprit) {
+    return culprit.share >= Policy::kScatteredShare && !first.Names(culprit);
+  });
+  if (first.culprits.empty() || newcomer == last.culprits.end()) return;
+  for (size_t before = 0; since - before > 1;) {
+    const size_t at = std::midpoint(before, since);
+    (examine(blocks.subspan(at, 1)).Names(*newcomer) ? since : before) = at;
+  }
+  if (examine(blocks.first(since)).Names(*newcomer)) return;
+  Finding present = examiner_.Examine(PartOf(whole, blocks.subspan(since)));
+  examiner_.AddFailures(present.about, present);
+  if (last.Names(first.culprits[0])) {
+    // The first goes on beside it.
+    if (!finding.failures->Names(*newcomer)) pending.push_back(present.about);
     return;
+  }
   finding = std::move(present);
-  past.about.ended = past.about.range.end;
-  if (Meet(past.about.range, reader_.search().range)) pending.push_back(past.about);
+  Incident past = PartOf(whole, blocks.first(since));
+  past.ended = past.range.end;
+  if (Meet(past.range, reader_.search().range)) pending.push_back(past);
 }
 
 // One rise may be several incidents in a row. If its start lacks the cause of its end, the finding

@@ -41,6 +41,7 @@ class Inquiry {
   std::vector<Incident> Ranked(std::vector<Incident> incidents) const;
   std::vector<Finding> Events(std::vector<Incident> incidents, size_t most_examined);
   Finding TakeEvent(std::vector<Incident>& pending);
+  bool TellsOf(const Finding& finding, const Incident& failing);
   bool AddItsOtherEvents(const Incident& rise, const Finding& finding,
                          std::vector<Incident>& pending);
   void SplitUnlikeOutages(Finding& finding, std::vector<Incident>& pending);

@@ -313,11 +313,13 @@ std::string MixText(const Finding& finding) {
   const Verdict& verdict = finding.verdict;
   const MixShift& mix = *verdict.mix;
   const EndpointCounts& endpoint = mix.endpoint;
+  const EndpointCounts changed = mix.fallen.value_or(endpoint);
   std::string text =
       fmt::format("{}: {} went from {} to {} a second",
                   mix.others_as_fast ? "no endpoint is slower" : "mostly from another mix",
-                  EndpointText(endpoint.name), Count(endpoint.baseline.per_second),
-                  Count(endpoint.range.per_second));
+                  EndpointText(changed.name), Count(changed.baseline.per_second),
+                  Count(changed.range.per_second));
+  if (mix.fallen) text += fmt::format(", so {} weighs more", EndpointText(endpoint.name));
   if (verdict.causes.empty()) return text;
   // Its time may well be spent in a healthy server. The news is that it holds others up.
   Cause first = verdict.causes[0];
@@ -546,10 +548,9 @@ std::string FailureCause(const Failures& failures) {
   const std::vector<Culprit>& culprits = failures.culprits;
   if (culprits.size() == 1 && culprits[0].share >= 1 - kSecondCause) return Describe(culprits[0]);
   std::vector<std::string> parts;
-  for (const Culprit& culprit : culprits) {
-    if (culprit.share >= kSecondCause)
-      parts.push_back(fmt::format("for {} of them, {}", Percent(culprit.share), Describe(culprit)));
-  }
+  parts.reserve(culprits.size());
+  for (const Culprit& culprit : culprits)
+    parts.push_back(fmt::format("for {} of them, {}", Percent(culprit.share), Describe(culprit)));
   return fmt::to_string(fmt::join(parts, "; "));
 }
 

@@ -58,7 +58,8 @@ std::vector<Silence> SilencesOf(std::span<const Incident> incidents, Results& re
   std::vector<Silence> silences;
   for (const Incident& stop : incidents) {
     const auto hangs_there = [&](const Incident& other) {
-      return other.kind == Incident::Kind::kHang && other.traffic.entry == stop.traffic.entry;
+      return !stop.ended && other.kind == Incident::Kind::kHang &&
+             other.traffic.entry == stop.traffic.entry;
     };
     if (stop.kind != Incident::Kind::kStop || std::ranges::any_of(incidents, hangs_there)) continue;
     Silence silence{stop};
@@ -72,7 +73,8 @@ std::vector<Silence> SilencesOf(std::span<const Incident> incidents, Results& re
     if (std::ranges::any_of(std::array{kOpenWindows, Policy::kLongestLull, kMinuteWindows},
                             shows_in))
       continue;
-    const auto late = reader.WaitingFor({reader.search().range.begin, end - kLateWindows});
+    const auto late = reader.WaitingFor(
+        {stop.ended ? stop.range.begin : reader.search().range.begin, end - kLateWindows});
     std::vector<std::string> missing = SealedWithout(stop.range, extent);
     missing.insert(missing.end(), late.begin(), late.end());
     for (const auto& [index, band] : before.profile.bands) {
@@ -82,10 +84,10 @@ std::vector<Silence> SilencesOf(std::span<const Incident> incidents, Results& re
       });
     }
     silence.unseen = silence.unseen || MayBeHeldBack(silence, late, results, extent, examiner);
-    silences.push_back(std::move(silence));
+    if (!stop.ended || silence.is_outage()) silences.push_back(std::move(silence));
   }
   std::ranges::stable_sort(silences, std::greater(), [](const Silence& each) {
-    return std::pair(each.steady, each.per_second);
+    return std::tuple(!each.ended, each.steady, each.per_second, each.began);
   });
   return silences;
 }
@@ -93,6 +95,11 @@ std::vector<Silence> SilencesOf(std::span<const Incident> incidents, Results& re
 void AddSilences(std::span<const Silence> silences, Finding& finding) {
   std::vector<std::string_view> stopped_too;
   for (const Silence& silence : silences) {
+    if (silence.ended && (finding.silence || finding.about.test.is_rise())) {
+      finding.others.push_back({.about = silence, .silence = silence});
+      AddNote(finding.note, Sentence(finding.others.back()) + ".");
+      continue;
+    }
     if (silence.unseen && silence.entry() == finding.entry()) finding.unseen_since = silence.began;
     if (finding.is_down() && silence.is_outage()) {
       finding.others.push_back({.about = silence, .silence = silence});

@@ -64,7 +64,8 @@ void WriteOutages(const Json& why, Exposition& out) {
   Json all = why.value("others", Json::array());
   all.push_back(Field(why, "stopped"));
   for (const Json& each : all) {
-    if (each.contains("per_second")) out.Sample({{"entry", each["entry"]}}, each["per_second"]);
+    if (each.contains("per_second") && Field(each, "ended_ns").is_null())
+      out.Sample({{"entry", each["entry"]}}, each["per_second"]);
   }
 }
 

@@ -1,0 +1,181 @@
+#include "analysis/detect/stops.h"
+
+#include <numeric>
+#include <set>
+
+namespace stitch {
+namespace {
+
+struct Gap {
+  WindowRange windows;
+  bool is_stop = false;
+  bool is_rest = false;  // It may be usual, as between the runs of a job, and so may its like.
+};
+
+bool IsAboutAsLong(WindowRange one, WindowRange other) { return 2 * Length(one) >= Length(other); }
+
+bool HasRestLike(WindowRange silence, std::span<const Gap> gaps) {
+  return std::ranges::any_of(
+      gaps, [&](const Gap& gap) { return gap.is_rest && IsAboutAsLong(gap.windows, silence); });
+}
+
+// The stops of one traffic.
+class StopFinder {
+ public:
+  StopFinder(const Series& series, const Scale& past, const Traffic& traffic)
+      : series_(series), past_(past), traffic_(traffic) {}
+
+  std::optional<Incident> Present(Window end) const {
+    const Timeline latest = recent().Of(traffic_);
+    const Timeline timeline = Spliced(past_.Of(traffic_), latest);
+    const WindowRange busy = WindowsOf(timeline);
+    const WindowRange silence{busy.end, *series_.heard_until};
+    if (HasRestLike(silence, GapsIn(timeline, past_))) return std::nullopt;
+    std::optional<Incident> stop =
+        StopAfter(busy, latest.empty() ? timeline : latest, silence, past_);
+    if (stop) stop->range.end = end;
+    return stop;
+  }
+
+  // The shortest blocks that show one tell it.
+  void AddPast(WindowRange range, std::vector<Incident>& found) const {
+    const std::vector<Gap> longer = GapsIn(past_.Of(traffic_), past_);
+    std::vector<WindowRange> told;
+    for (const Scale& scale : series_.scales) {
+      const Timeline timeline = scale.Of(traffic_);
+      for (const Gap& gap : GapsIn(timeline, scale)) {
+        const WindowRange silence = gap.windows;
+        const auto meets = [&](WindowRange other) { return Meet(other, silence); };
+        const auto rests = [&](const Gap& other) {
+          return meets(other.windows) && !other.is_stop;
+        };
+        if (!gap.is_stop || !meets(range) || !scale.Covers(silence) ||
+            std::ranges::any_of(told, meets) || std::ranges::any_of(longer, rests)) {
+          continue;
+        }
+        told.push_back(silence);
+        const TimeBlocks before = BlocksIn(timeline, {INT64_MIN, silence.begin});
+        std::optional<Incident> stop = StopAfter(WindowsOf(before), before, silence, scale);
+        if (!stop) continue;
+        stop->ended = silence.end;
+        stop->precision = scale.span;
+        found.push_back(*stop);
+      }
+    }
+  }
+
+ private:
+  const Scale& recent() const { return series_.scales.front(); }
+
+  // Whether a new program of the tier began to serve then.
+  bool WasLaunched(const Scale& scale, Window at) const {
+    const EntryLatencies heads = scale.SumOver({at, at + Policy::kLull});
+    return std::ranges::any_of(heads.launches().list(), [&](const Launch& launch) {
+      return launch.tier == *traffic_.entry;
+    });
+  }
+
+  // A gap was a stop if its server had to be started again, or if the traffic seldom has such gaps.
+  // Requests that were only held up had none.
+  std::vector<Gap> GapsIn(const Timeline& timeline, const Scale& scale) const {
+    std::vector<Gap> gaps;
+    for (size_t at = 1; at < timeline.size(); ++at) {
+      const WindowRange gap{timeline[at - 1].windows.end, timeline[at].windows.begin};
+      if (Length(gap) >= Policy::kLull) gaps.push_back({gap});
+    }
+    Window idle = 0;
+    for (Gap& gap : gaps) {
+      const auto [begin, end] = gap.windows;
+      const Window busy =
+          begin - timeline[0].windows.begin - std::exchange(idle, idle + end - begin);
+      const auto is_like_it = [&](const Gap& other) {
+        return IsAboutAsLong(other.windows, gap.windows);
+      };
+      const bool held_up =
+          IsAboutAsLong({FirstArrival(BlocksIn(timeline, {end, INT64_MAX})[0]), end}, gap.windows);
+      const bool launched = WasLaunched(scale, end);
+      gap.is_stop = launched || (!held_up && !HasRestLike(gap.windows, {gaps.data(), &gap}) &&
+                                 std::ranges::count_if(gaps, is_like_it) < Policy::kOften);
+      gap.is_rest = !launched && (!gap.is_stop || busy < end - begin);
+    }
+    return gaps;
+  }
+
+  // The same requests have another origin once a caller is traced, or is no longer heard from.
+  bool HasAnotherOrigin(WindowRange busy, WindowRange silence, double rate,
+                        const Scale& scale) const {
+    return std::ranges::any_of(std::array{Origin::kInternal, Origin::kUnknown}, [&](Origin origin) {
+      const Traffic other = {traffic_.entry, traffic_.endpoint, origin};
+      const Timeline blocks = Spliced(scale.Of(other), recent().Of(other));
+      // A join that is behind leaves windows out, so these may show at a fraction of their rate.
+      const WindowRange later{std::midpoint(silence.begin, silence.end),
+                              silence.end + kOpenWindows};
+      if (origin == Origin::kUnknown && !BlocksIn(blocks, later).empty()) return true;
+      const auto rate_in = [&](WindowRange range) {
+        return 1.0 * SumOf(BlocksIn(blocks, range)).histogram.Count() / Length(range);
+      };
+      return 2 * (rate_in(silence) - rate_in(busy)) >= rate;
+    });
+  }
+
+  std::optional<Incident> StopAfter(WindowRange busy, TimeBlocks latest, WindowRange silence,
+                                    const Scale& scale) const {
+    const double rate = ArrivalsPerWindow(latest);
+    if (Length(silence) < Policy::kLongestLull ||
+        Length(silence) * rate < Policy::kMissedRequests ||
+        HasAnotherOrigin(busy, silence, rate, scale)) {
+      return std::nullopt;
+    }
+    // Unlike a job, it had traffic for most of the time, or ever since its server first served.
+    const bool steady =
+        2 * Length(busy) >= scale.BusyWindowsIn({0, busy.end}) || WasLaunched(scale, busy.begin);
+    return Incident{.kind = Incident::Kind::kStop,
+                    .traffic = traffic_,
+                    .range = silence,
+                    .baseline = Common(busy, {busy.end - Policy::kBaselineWindows, busy.end}),
+                    .began = busy.end,
+                    .per_second = rate * kSecondWindows,
+                    .steady = steady};
+  }
+
+  const Series& series_;
+  const Scale& past_;
+  Traffic traffic_;
+};
+
+std::set<Traffic> TrafficsIn(const Scale& scale, const Search& search) {
+  std::set<Traffic> traffics;
+  for (const Scale::Block& block : scale.blocks) {
+    for (const EntryLatencies::Entry& entry : block.latencies.entries()) {
+      if (!search.traffic.endpoint) traffics.insert({entry.name});
+      for (const auto& endpoint : entry.endpoints) {
+        if (search.traffic.endpoint) traffics.insert({entry.name, endpoint.name});
+      }
+    }
+  }
+  std::erase_if(traffics, [&](const Traffic& traffic) {
+    return !search.traffic.Has(*traffic.entry, traffic.endpoint.value_or("")) ||
+           !(search.among.empty() || search.among.contains(traffic));
+  });
+  return traffics;
+}
+
+}  // namespace
+
+std::vector<Incident> Stops(const Series& series, const Search& search) {
+  const Scale* past = &series.scales.front();
+  for (const Scale& each : series.scales) {
+    if (each.span <= Policy::kSilenceSpan && each.from < past->from) past = &each;
+  }
+  std::vector<Incident> found;
+  for (const Traffic& traffic : TrafficsIn(series.main(), search))
+    StopFinder(series, *past, traffic).AddPast(search.range, found);
+  if (!series.heard_until) return found;
+  for (const Traffic& traffic : TrafficsIn(*past, search)) {
+    if (const auto stop = StopFinder(series, *past, traffic).Present(search.range.end))
+      found.push_back(*stop);
+  }
+  return found;
+}
+
+}  // namespace stitch

@@ -1,0 +1,193 @@
+// Incidents that overlap, follow each other or only seem to be there.
+#include <gmock/gmock.h>
+
+#include "query/answers/fake_results_test.h"
+#include "query/answers/local_answerer.h"
+
+namespace stitch {
+namespace {
+
+using ::testing::AllOf;
+using testing::Calls;
+using testing::FakeResults;
+using ::testing::HasSubstr;
+using testing::Json;
+using ::testing::Not;
+using testing::Seconds;
+using testing::With;
+using testing::Workload;
+
+const Route kRead{1, "GET /read"};
+const Route kPay{2, "POST /pay"};
+constexpr uint32_t kGateway = 0;
+constexpr uint32_t kOrder = 1;
+constexpr uint32_t kLedger = 2;
+
+// So many tenths get that code from `node`, and its callers pass it on.
+Workload Failing(const Workload& workload, uint32_t node, int tenths, Code code) {
+  return With(workload, [=](Nanos now, Request& request) {
+    for (uint32_t at = 0; at <= node && now % 10 < tenths; ++at) {
+      request.nodes[at].hop.status = code >= 500 ? Status::kFailed : Status::kClientError;
+      request.nodes[at].hop.code = code;
+    }
+  });
+}
+
+Workload Sleeping(const Workload& workload, Nanos ms) {
+  return With(workload, [=](Nanos, Request& request) {
+    Workload::Spend(request, kOrder, {ms * kMillisecond, Kind::kSleep, 0});
+  });
+}
+
+// Its first request is the first of a new program at the entry.
+Workload Launched(const Workload& workload) {
+  return With(workload, [first = std::make_shared<bool>(true)](Nanos, Request& request) {
+    request.nodes[kGateway].hop.first_of_program = std::exchange(*first, false);
+  });
+}
+
+Workload At(const char* tier, const Workload& workload) {
+  return With(workload, [=](Nanos, Request& request) { request.nodes[kGateway].hop.tier = tier; });
+}
+
+// The cluster goes on hearing from its hosts.
+void GoOnUntil(double end, FakeResults& results) {
+  results.extent.windows.end = Workload::Windows(0, end).end;
+  results.extent.final_before = results.extent.windows.end - 2;
+}
+
+std::vector<Json> Listed(FakeResults& results) {
+  LocalAnswerer answerer(results, {}, 1, [&] { return StartOf(results.extent.windows.end); });
+  std::vector<Json> rows;
+  ForEachLine(answerer, {"incidents"}, [&](auto line) { rows.push_back(Json::parse(line)); });
+  return rows;
+}
+
+void ExpectTold(FakeResults& results, const auto& matcher) {
+  const Json why = results.Why();
+  EXPECT_THAT(why["verdict"].dump() + why["note"].dump(), matcher);
+  EXPECT_THAT(Json(Listed(results)).dump(), matcher);
+}
+
+TEST(Overlaps, FailuresAreToldBesideOthersWithAnotherCulprit) {
+  for (const Code code : {429, 500}) {
+    for (const double second : {20, 32}) {
+      for (const double rate : {15, 150}) {
+        SCOPED_TRACE(fmt::format("{} {} {}", code, second, rate));
+        FakeResults results;
+        results.Add(Calls(kRead, 120), 0, 20).Add(Calls(kPay, rate), 0, second);
+        results.Add(Failing(Calls(kRead, 120), kOrder, 10, code), 20, 44);
+        results.Add(Failing(Calls(kPay, rate), kLedger, 10, 503), second, 44);
+        ExpectTold(results, AllOf(HasSubstr("begin in order"), HasSubstr("begin in ledger")));
+      }
+    }
+  }
+}
+
+TEST(Overlaps, ACulpritThatIsMendedGivesWayToTheNext) {
+  FakeResults results;
+  results.Add(Calls(kPay, 100), 0, 15).Add(Failing(Calls(kPay, 100), kOrder, 10, 500), 15, 40);
+  results.Add(Failing(Calls(kPay, 100), kLedger, 3, 503), 40, 55);
+  EXPECT_THAT(results.Why()["verdict"], AllOf(HasSubstr("ledger"), Not(HasSubstr("order"))));
+  const std::vector<Json> rows = Listed(results);
+  ASSERT_EQ(rows.size(), 2);
+  EXPECT_NEAR(Seconds(rows[0]["ended_ns"]), 40, 1);
+  EXPECT_NEAR(Seconds(rows[1]["began_ns"]), 40, 1);
+}
+
+TEST(Overlaps, ARiseIsToldBesideAnyNumberOfSlowEndpoints) {
+  for (const uint64_t endpoints : {2, 8, 20}) {
+    FakeResults results;
+    for (uint64_t id = 10; id < 10 + endpoints; ++id) {
+      results.Add(Calls({id}, 30), 0, 15).Add(Calls({id}, 30, 200 * kMillisecond), 15, 41);
+    }
+    results.Add(Calls(kPay, 12), 0, 27).Add(Sleeping(Calls(kPay, 12), 100), 27, 41);
+    ExpectTold(results, AllOf(HasSubstr("disk"), HasSubstr("sleeping")));
+  }
+}
+
+TEST(Overlaps, OrBesideAHang) {
+  FakeResults results;
+  results.Add(Calls(kRead, 4), 0, 15).AddHang("gateway", 100, 15, 42, kRead);
+  results.Add(Calls(kPay, 100), 0, 27).Add(Sleeping(Calls(kPay, 100), 400), 27, 42);
+  ExpectTold(results, AllOf(HasSubstr("hung"), HasSubstr("sleeping")));
+}
+
+TEST(Overlaps, OrAtAnEntryTierWithFewOfTheRequests) {
+  FakeResults results;
+  results.Add(At("assets", Calls(kRead, 400)), 0, 40).Add(Sleeping(Calls(kPay, 15), 300), 0, 20);
+  results.Add(Sleeping(Calls(kPay, 15), 900), 20, 40);
+  ExpectTold(results, HasSubstr("sleeping"));
+}
+
+TEST(Outages, AreListedWithTheirEndAndHideNoLaterOne) {
+  FakeResults results;
+  results.Add(Calls(kPay, 100), 0, 15).Add(Launched(Calls(kPay, 100)), 35, 43);
+  EXPECT_EQ(results.Why()["state"], "stopped");
+  EXPECT_NEAR(Seconds(results.Why()["stopped"]["ended_ns"]), 35, 1);
+  GoOnUntil(63, results);
+  EXPECT_EQ(results.Why()["stopped"]["ended_ns"], nullptr);
+  EXPECT_NEAR(Seconds(results.Why()["stopped"]["since_ns"]), 43, 1);
+  results.Add(Launched(Calls(kPay, 100)), 70, 400);
+  EXPECT_EQ(results.Why()["state"], "calm");
+  const std::vector<Json> rows = Listed(results);
+  ASSERT_EQ(rows.size(), 2);
+  EXPECT_NEAR(Seconds(rows[0]["began_ns"]), 15, 4);
+  EXPECT_NEAR(Seconds(rows[1]["ended_ns"]), 70, 4);
+  EXPECT_EQ(results.Why({{"incident", rows[1]["incident"]}})["verdict"], rows[1]["verdict"]);
+}
+
+TEST(Outages, NeedNoRestartButAJobsRestsAreNone) {
+  FakeResults cut;
+  cut.Add(Calls(kPay, 100), 0, 60).Add(Calls(kPay, 100), 80, 100);
+  EXPECT_EQ(Listed(cut).size(), 1);
+  for (const double runs_for : {5, 25}) {
+    FakeResults job;
+    for (double from = 0; from < 200; from += 40) job.Add(Calls(kPay, 100), from, from + runs_for);
+    EXPECT_TRUE(Listed(job).empty());
+  }
+}
+
+TEST(Outages, OfATierThatWasDeployedLateCount) {
+  FakeResults results;
+  results.Add(At("site", Calls(kRead, 100)), 0, 65).Add(Launched(Calls(kPay, 100)), 30, 50);
+  GoOnUntil(65, results);
+  EXPECT_EQ(results.Why()["state"], "stopped");
+}
+
+TEST(Outages, OfRefusalsAreNoBaseline) {
+  const Workload usual = Calls(kPay, 100, 80 * kMillisecond);
+  FakeResults results;
+  results.Add(usual, 0, 15).Add(Failing(Calls(kPay, 100), kGateway, 10, 401), 15, 30);
+  results.Add(usual, 30, 45);
+  ExpectTold(results, Not(HasSubstr("rose")));
+}
+
+TEST(Mix, LessGoodTrafficMakesNoFailures) {
+  FakeResults results;
+  results.Add(Failing(Calls(kPay, 6), kGateway, 8, 401), 0, 40);
+  results.Add(Calls(kRead, 300), 0, 20).Add(Calls(kRead, 40), 20, 40);
+  ExpectTold(results, Not(HasSubstr("refused")));
+}
+
+TEST(Mix, AnEndpointThatFellIsNamed) {
+  FakeResults results;
+  results.Add(Calls(kPay, 2, 300 * kMillisecond), 0, 50);
+  results.Add(Calls(kRead, 600), 0, 25).Add(Calls(kRead, 40), 25, 50);
+  EXPECT_THAT(results.Why()["verdict"], HasSubstr("GET /read went from"));
+}
+
+TEST(Mix, NoEndpointIsSlowerIsSaidOnlyIfSo) {
+  for (const Nanos main : {100, 140}) {
+    FakeResults results;
+    results.Add(Sleeping(Calls(kPay, 150), 100), 0, 15)
+        .Add(Sleeping(Calls(kPay, 150), main), 15, 27);
+    results.Add(Calls(kRead, 0.4, 600 * kMillisecond), 0, 15);
+    results.Add(Calls(kRead, 8, 600 * kMillisecond), 15, 27);
+    const std::string verdict = results.Why()["verdict"];
+    EXPECT_EQ(verdict.find("no endpoint is slower") != verdict.npos, main == 100) << verdict;
+  }
+}
+
+}  // namespace
+}  // namespace stitch
