@@ -70,13 +70,10 @@ std::optional<Incident> HangOf(const Series& series, const OpenRequests& open, d
 bool IsOnlyAnotherMix(const Series& series, const Incident& rise) {
   const Scale* recent = series.ShortestOver(rise.range);
   const Scale* earlier = series.ShortestOver(rise.baseline);
-  if (!rise.of_failures() || recent == nullptr || earlier == nullptr || Length(rise.baseline) == 0)
+  if (!rise.of_failures() || recent == nullptr || earlier == nullptr || rise.come_more_often())
     return false;
   const Gauge& gauge = rise.gauge;
   const auto hits = static_cast<double>(gauge.ShareIn(rise.now).hits);
-  const double as_often =
-      1.0 * gauge.ShareIn(rise.usual).hits * Length(rise.range) / Length(rise.baseline);
-  if (hits >= 2 * as_often) return false;
   const EntryLatencies now = recent->SumOver(rise.range);
   const EntryLatencies before = earlier->SumOver(rise.baseline);
   double expected = 0;

@@ -24,6 +24,11 @@ struct Incident {
     return [=, this](const TimeBlock& block) { return gauge.Level(block.outcomes) > level; };
   }
   double gain() const { return std::exp(gauge.Level(now)) - std::exp(gauge.Level(usual)); }
+  // Of failures: whether there are clearly more of them each second, and not only fewer others.
+  bool come_more_often() const {
+    return 1.0 * gauge.ShareIn(now).hits * Length(baseline) >=
+           Policy::kMoreOften * gauge.ShareIn(usual).hits * Length(range);
+  }
   Window period() const {
     return earlier.empty() ? 0 : (range.begin - earlier[0].begin) / std::ssize(earlier);
   }

@@ -67,7 +67,7 @@ bool Matters(const Incident& rise, const Timeline& timeline, Nanos usual_request
   const size_t blocks = std::ranges::count_if(BlocksIn(timeline, rise.lasted()), rise.ShowsIn());
   const size_t least = Policy::kSiteBlocks - (rise.of_failures() ? 1 : 0);
   return blocks >= least && Length(rise.lasted()) >= Policy::kLull + Policy::kBrief &&
-         Length(rise.baseline) > 0 &&
+         Length(rise.baseline) > 0 && (!rise.of_failures() || rise.come_more_often()) &&
          rise.gain() >= (rise.of_failures() ? Policy::kSiteShare
                                             : std::expm1(Policy::kLeastHeight) * usual_request);
 }

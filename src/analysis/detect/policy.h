@@ -37,6 +37,7 @@ struct Policy {
   static constexpr double kShareSlack = 0.01;
   static constexpr double kSlackFailures = 10;  // In a block, where that is a smaller share.
   static constexpr double kLeastHarmed = 5;
+  static constexpr double kMoreOften = 1.5;       // Chosen.
   static constexpr uint64_t kLeastRequests = 20;  // In a baseline.
   // Probes and scrapes are quick and few, so any busy moment doubles them (baseline-and-scale.md).
   static constexpr double kMinorEntry = 0.05;           // Of the requests.

@@ -46,9 +46,7 @@ class StopFinder {
       for (const Gap& gap : GapsIn(timeline, scale)) {
         const WindowRange silence = gap.windows;
         const auto meets = [&](WindowRange other) { return Meet(other, silence); };
-        const auto rests = [&](const Gap& other) {
-          return meets(other.windows) && !other.is_stop;
-        };
+        const auto rests = [&](const Gap& other) { return meets(other.windows) && !other.is_stop; };
         if (!gap.is_stop || !meets(range) || !scale.Covers(silence) ||
             std::ranges::any_of(told, meets) || std::ranges::any_of(longer, rests)) {
           continue;

@@ -429,6 +429,9 @@ void Inquiry::SplitUnlikeOutages(Finding& finding, std::vector<Incident>& pendin
     return;
   }
   finding = std::move(present);
+  std::erase_if(pending, [&](const Incident& other) {
+    return other.of_failures() && MayBeOneEvent(other, finding.about) && TellsOf(finding, other);
+  });
   Incident past = PartOf(whole, blocks.first(since));
   past.ended = past.range.end;
   if (Meet(past.range, reader_.search().range)) pending.push_back(past);
