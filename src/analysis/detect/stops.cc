@@ -8,8 +8,8 @@ namespace {
 
 struct Gap {
   WindowRange windows;
-  bool is_stop = false;
-  bool is_rest = false;  // It may be usual, as between the runs of a job, and so may its like.
+  bool is_outage = false;  // Its server had to be started again. Else its clients may have paused.
+  bool is_rest = false;    // The traffic often has such gaps, or had not run for as long.
 };
 
 bool IsAboutAsLong(WindowRange one, WindowRange other) { return 2 * Length(one) >= Length(other); }
@@ -39,16 +39,14 @@ class StopFinder {
 
   // The shortest blocks that show one tell it.
   void AddPast(WindowRange range, std::vector<Incident>& found) const {
-    const std::vector<Gap> longer = GapsIn(past_.Of(traffic_), past_);
     std::vector<WindowRange> told;
     for (const Scale& scale : series_.scales) {
       const Timeline timeline = scale.Of(traffic_);
       for (const Gap& gap : GapsIn(timeline, scale)) {
         const WindowRange silence = gap.windows;
         const auto meets = [&](WindowRange other) { return Meet(other, silence); };
-        const auto rests = [&](const Gap& other) { return meets(other.windows) && !other.is_stop; };
-        if (!gap.is_stop || !meets(range) || !scale.Covers(silence) ||
-            std::ranges::any_of(told, meets) || std::ranges::any_of(longer, rests)) {
+        if (!gap.is_outage || !meets(range) || !scale.Covers(silence) ||
+            std::ranges::any_of(told, meets)) {
           continue;
         }
         told.push_back(silence);
@@ -73,8 +71,6 @@ class StopFinder {
     });
   }
 
-  // A gap was a stop if its server had to be started again, or if the traffic seldom has such gaps.
-  // Requests that were only held up had none.
   std::vector<Gap> GapsIn(const Timeline& timeline, const Scale& scale) const {
     std::vector<Gap> gaps;
     for (size_t at = 1; at < timeline.size(); ++at) {
@@ -89,12 +85,10 @@ class StopFinder {
       const auto is_like_it = [&](const Gap& other) {
         return IsAboutAsLong(other.windows, gap.windows);
       };
-      const bool held_up =
-          IsAboutAsLong({FirstArrival(BlocksIn(timeline, {end, INT64_MAX})[0]), end}, gap.windows);
-      const bool launched = WasLaunched(scale, end);
-      gap.is_stop = launched || (!held_up && !HasRestLike(gap.windows, {gaps.data(), &gap}) &&
-                                 std::ranges::count_if(gaps, is_like_it) < Policy::kOften);
-      gap.is_rest = !launched && (!gap.is_stop || busy < end - begin);
+      const bool rare =
+          busy >= end - begin && std::ranges::count_if(gaps, is_like_it) < Policy::kOften;
+      gap.is_outage = WasLaunched(scale, end);
+      gap.is_rest = !gap.is_outage && !rare;
     }
     return gaps;
   }

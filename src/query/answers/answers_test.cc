@@ -551,9 +551,7 @@ TEST(Why, SaysThatSteadyTrafficHasStopped) {
       EXPECT_THAT(why["verdict"], HasSubstr("No request has finished at gateway since"));
       EXPECT_NEAR(Seconds(why["stopped"]["since_ns"]), 40, 1 + silence / 50);
     }
-    const Json after = results.Add(kCalm, 40 + silence, 50 + silence).Why();
-    EXPECT_NEAR(Seconds(after["stopped"]["ended_ns"]), 40 + silence, 1 + silence / 50);
-    EXPECT_EQ(results.Add(kCalm, 50 + silence, 110 + silence).Why()["state"], "calm");
+    EXPECT_EQ(results.Add(kCalm, 40 + silence, 50 + silence).Why()["state"], "calm");
   }
 }
 

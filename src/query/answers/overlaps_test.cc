@@ -137,10 +137,11 @@ TEST(Outages, AreListedWithTheirEndAndHideNoLaterOne) {
   EXPECT_EQ(results.Why({{"incident", rows[1]["incident"]}})["verdict"], rows[1]["verdict"]);
 }
 
-TEST(Outages, NeedNoRestartButAJobsRestsAreNone) {
+TEST(Outages, APauseHidesNoLaterOneAndAJobsRestsAreNone) {
   FakeResults cut;
   cut.Add(Calls(kPay, 100), 0, 60).Add(Calls(kPay, 100), 80, 100);
-  EXPECT_EQ(Listed(cut).size(), 1);
+  GoOnUntil(120, cut);
+  EXPECT_EQ(cut.Why()["state"], "stopped");
   for (const double runs_for : {5, 25}) {
     FakeResults job;
     for (double from = 0; from < 200; from += 40) job.Add(Calls(kPay, 100), from, from + runs_for);
