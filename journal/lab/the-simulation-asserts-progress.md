@@ -11,3 +11,5 @@
 **What it found.** On a `--disk` of 512 KB the seal can stand for longer than that: in seeds 98 and 10994, residues and checkpoints find no room. That is not mended, so those seeds are held only to the earlier limit of 120 s.
 
 With under 128 MB free a stream gets one batch for each checkpoint. If a disk is slow too, that is 0.7 times real time, and so it is with tight memory on a slow disk. Hosts spool and are shown as `slowed`, but do not catch up while both last. That is not mended. So with a slow disk, and while `status` says that hosts are slowed, the check only demands that the seal keeps moving.
+
+Of 100 further seeds of `--lasting`, 28, 34 and 94 fail, and are open. All have tight memory and a nearly full disk. In the last two, one step stays under way for over 20 s. A guess is that it has lost a call, and waits out a deadline that tight memory makes eight times as long.
