@@ -54,6 +54,7 @@ REPLIES = {
     "JSON": (reply(200, '{"partialSuccess":{}}', Content_Type="application/json"), True),
     "continue, then taken": (CONTINUE + reply(200), True),
     "continue, then refused": (CONTINUE + reply(400), False),
+    "a long head": (reply(200, Set_Cookie="a" * 20000), True),
     "a page": (reply(200, "<html>Sign in</html>", Content_Type="text/html"), False),
     "an empty page": (reply(200, Content_Type="text/html"), False),
     "text that parses as protobuf": (reply(200, "hi"), False),

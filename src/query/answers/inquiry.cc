@@ -30,6 +30,13 @@ bool BeganTogether(const Incident& a, const Incident& b) {
          Policy::kLongestLull + std::max(a.precision, b.precision);
 }
 
+// Whether a host's failures are those of the calls that no user made there.
+bool IsOfInternalCalls(const Incident& host, const Incident& calls) {
+  return host.site && host.site->sort == Site::kHost && host.of_failures() && !calls.site &&
+         calls.traffic.origin == Origin::kInternal && calls.traffic.entry == host.site->tier &&
+         calls.kind == host.kind && BeganTogether(host, calls);
+}
+
 // A pause that recurs has no part in what happens between its times.
 bool IsDuring(WindowRange range, const Incident& incident) {
   return Meet(range, incident.earlier.empty() ? incident.lasted() : incident.range) ||
@@ -164,7 +171,10 @@ Inquiry::Inquiry(Results& results, const Extent& extent, const Asked& asked, std
 
 void Inquiry::Complete() {
   Series& series = reader_.series();
-  incidents_ = detected_.get();
+  const std::vector<Incident> all = detected_.get();
+  std::ranges::remove_copy_if(all, std::back_inserter(incidents_), [&](const Incident& each) {
+    return std::ranges::any_of(all, std::bind_front(IsOfInternalCalls, std::cref(each)));
+  });
   for (std::map<std::string, std::string_view> entries; Incident & each : incidents_) {
     if (!each.site) continue;
     const auto [entry, is_new] = entries.try_emplace(each.site->tier);
@@ -261,7 +271,8 @@ Finding Inquiry::TakeEvent(std::vector<Incident>& pending) {
     }
     const bool together = BeganTogether(other, finding.about);
     if (other.of_failures()) {
-      if (!finding.failing && (together || !other.site)) {
+      const bool same_entry = other.traffic.entry == finding.about.traffic.entry;
+      if (!finding.failing && (other.site ? together : same_entry)) {
         examiner_.AddFailures(other, finding);
       } else if (!finding.failing || !TellsOf(finding, other)) {
         pending.push_back(other);

@@ -13,6 +13,15 @@
 namespace stitch {
 namespace {
 
+// Filters take names as answers show them.
+Question WithTrueNames(Question question) {
+  for (auto& [name, value] : question.parameters) {
+    if (name == "entry" || name == "endpoint" || name == "tier" || name == "host")
+      value = FromPrintable(value);
+  }
+  return question;
+}
+
 // Whether results of the time that was asked for have expired or been thinned between the two.
 bool LostSome(const Question& question, Nanos now, const Extent& before, const Extent& after) {
   const std::array<WindowRange, 3> changes = {
@@ -48,7 +57,7 @@ Page OfOneExtent(Results& results, const Question& question, Nanos now,
 
 // Results are final, and may have names that an older collector should not have sent.
 Page LocalAnswerer::Ask(const Question& question) try {
-  Page page = Answer(question);
+  Page page = Answer(WithTrueNames(question));
   for (std::string* text : {&page.lines, &page.note}) *text = WithoutPlainData(std::move(*text));
   return page;
 } catch (const NotFound& error) {

@@ -190,5 +190,16 @@ TEST(Mix, NoEndpointIsSlowerIsSaidOnlyIfSo) {
   }
 }
 
+TEST(Overlaps, AnotherTiersFailuresAreNoPartOfARise) {
+  const Workload job = With(At("reports", Calls(kRead, 20)),
+                            [](Nanos, Request& request) { request.origin = Origin::kInternal; });
+  FakeResults results;
+  results.Add(Calls(kPay, 100), 0, 20).Add(Sleeping(Calls(kPay, 100), 200), 20, 50);
+  results.Add(job, 0, 35).Add(Failing(job, kGateway, 10, 500), 35, 50);
+  const Json why = results.Why();
+  EXPECT_EQ(why["failures"], nullptr);
+  EXPECT_THAT(why["note"].dump(), HasSubstr("begin in reports"));
+}
+
 }  // namespace
 }  // namespace stitch

@@ -141,5 +141,18 @@ TEST(Notes, AComparisonWithPeersIsOfTheTimeThatStillHasGraphs) {
   EXPECT_THAT(why["note"], HasSubstr("have expired"));
 }
 
+TEST(Filters, TakeANameAsItIsShown) {
+  for (const char* tier : {"caf\xe9", "tab\t", "unit\\x2dname"}) {
+    FakeResults results;
+    results.Add(
+        {.rate = 10, .trouble = [&](Nanos, Request& request) { request.nodes[0].hop.tier = tier; }},
+        0, 2);
+    const Json all = Ask(results, {"heatmap"}, 2).rows[0];
+    const std::string shown = all["entries"][0]["entry"];
+    EXPECT_EQ(Ask(results, {"heatmap", {{"entry", shown}}}, 2).rows[0]["requests"],
+              all["requests"]);
+  }
+}
+
 }  // namespace
 }  // namespace stitch

@@ -197,7 +197,12 @@ std::string InLocalZone(const std::string& text, const std::function<Nanos()>& n
   const auto with_offset = [&](const std::string& end) {
     const std::optional<Civil> civil = SplitCivil(end);
     begin = civil && civil->offset.empty() ? LocalTime(*civil, latest) : std::nullopt;
-    if (!begin || LocalOffsetAt(*begin).At(*begin).offset == 0) return end;
+    if (!begin) return end;
+    const absl::TimeZone zone = LocalOffsetAt(*begin);
+    // A day with a change of the clocks has not 24 hours, so an offset alone may miss the day.
+    if (civil->date.empty() && zone != LocalOffsetAt(*begin + kDay))
+      return absl::FormatTime("%F ", *begin, zone) + end + absl::FormatTime(" %Ez", *begin, zone);
+    if (zone.At(*begin).offset == 0) return end;
     return end + absl::FormatTime(" %Ez", *begin, LocalOffsetAt(*begin));
   };
   const auto [from, to] = SplitEnds(text);

@@ -63,6 +63,8 @@ TEST(TypedRange, ATimeWithNoZoneIsTheTypists) {
   const Nanos in_july = kNow - 189 * kDay;
   EXPECT_EQ(Read(in_zone("08:00..08:05", in_july), in_july), "07-01T05:00 07-01T05:05");
   EXPECT_EQ(Read(in_zone("23:50..00:10")), "01-05T21:50 01-05T22:10");
+  const Nanos after_summer = kNow - 73 * kDay;  // Noon, on the day when the clocks go back.
+  EXPECT_EQ(Read(in_zone("12:44..12:54", after_summer), after_summer), "10-24T09:44 10-24T09:54");
   unsetenv("TZ");
 }
 

@@ -54,6 +54,22 @@ std::string Printable(std::string_view name) {
   return text;
 }
 
+std::string FromPrintable(std::string_view text) {
+  std::string name;
+  for (size_t at = 0; at < text.size(); ++at) {
+    uint8_t byte = 0;
+    const std::string_view escape = text.substr(at, 4);
+    if (escape.size() == 4 && escape.starts_with("\\x") &&
+        std::from_chars(escape.begin() + 2, escape.end(), byte, 16).ptr == escape.end()) {
+      name += static_cast<char>(byte);
+      at += 3;
+    } else {
+      name += text[at];
+    }
+  }
+  return Printable(name) == text ? name : std::string(text);
+}
+
 std::string Unescape(std::string_view text) {
   std::string plain;
   for (size_t i = 0; i < text.size(); ++i) {

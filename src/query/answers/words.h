@@ -16,6 +16,8 @@ inline constexpr std::string_view kOnlyRequests =
 
 // A traced name as valid UTF-8 that cannot steer a terminal: other bytes become \xNN.
 std::string Printable(std::string_view name);
+// The name that Printable shows so, or else the text itself.
+std::string FromPrintable(std::string_view text);
 
 // Undoes a URL's %NN escapes, and throws UsageError for a bad one. A plus stays a plus.
 std::string Unescape(std::string_view text);

@@ -38,6 +38,8 @@ struct Url {
   }
 };
 
+constexpr uint32_t kMostHeaderBytes = 1 << 20;
+
 Url ParseUrl(const std::string& text) {
   static const std::regex pattern(
       R"(http(s?)://((?:\[([0-9a-fA-F:.]+)\]|([\w.-]+))(?::(\d{1,5}))?)(/[!-~]*)?)");
@@ -89,8 +91,15 @@ awaitable<PostReply> Exchange(auto& stream, const Request& request) {
   beast::flat_buffer buffer;
   http::response<http::string_body> response;
   do {  // Any number of interim replies, such as 100 Continue, may come before the real one.
-    response = {};
-    co_await http::async_read(stream, buffer, response, use_awaitable);
+    http::response_parser<http::string_body> parser;
+    parser.header_limit(kMostHeaderBytes);
+    co_await http::async_read_header(stream, buffer, parser, use_awaitable);
+    boost::system::error_code error;
+    co_await http::async_read(stream, buffer, parser, asio::redirect_error(use_awaitable, error));
+    // A reply with no length ends with its connection, and many servers close with no goodbye.
+    if (error && !(error == asio::ssl::error::stream_truncated && parser.need_eof()))
+      throw boost::system::system_error(error);
+    response = parser.release();
   } while (response.result_int() / 100 == 1);
   co_return PostReply{response.result_int(), RetryAfter(response[http::field::retry_after]),
                       response.body(), response[http::field::content_type],
