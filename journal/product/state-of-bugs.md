@@ -4,7 +4,7 @@ The bug round began at 0.4.0 (d043e59c) with 138 known bugs (K), 64 weakened pro
 Each is **mended**, **open**, **not reproduced** or **no bug**. One that is mended in part is open. "Not yet tried" means that nobody has tried to mend it in this round, though an earlier fix may have fallen short.
 States come from the menders' reports and the entries in `bugs/`. The [README](../../README.md#known-issues) has a line for each open one, but most K and W items have no expected failure yet.
 
-Of 333 items: 51 mended, 20 open, 262 open (not yet tried).
+Of 349 items: 108 mended, 3 no bug, 34 open, 204 open (not yet tried).
 
 ## Finds of the outside checks
 
@@ -29,7 +29,7 @@ Each is named by its check and its script. Those of `page` and `unscripted` have
 | `core/failed_deletes_leak_disk` | mended | `Retention.AFolderThatRefusesChangesForAWhileCostsNoResultAndNoRoom`. [Entry](../bugs/cluster/failed-deletes-leak-disk.md) |
 | `core/repair_lacks_linkers` | mended | `Progress.ARepairKeepsTheLinkersThatLateHostsNeed`. [Entry](../bugs/join/repair-lacks-linkers.md) |
 | `core/seal_stops_for_good` | mended | `Progress.HostsThatAFullDiskHoldsBackAreNotWaitedFor`. [Entry](../bugs/cluster/seal-waits-for-hosts-that-wait-for-it.md) |
-| `core/slow_disk_holds_all` | open (not yet tried) | `disks/slow_disk_holds_all` |
+| `core/slow_disk_holds_all` | mended | `BadDisks.OneThatKeepsStallingHoldsUpNoResults`. [Entry](../bugs/cluster/slow-disk-holds-all.md) |
 | `core/zone_said_safe` | mended | `Safety.WhatIsCalledSafeCanBeDestroyedAtThatMoment`. [Entry](../bugs/cluster/zone-said-safe.md) |
 | `graphs/asyncio_descriptor_reused` | mended | `test_only_the_task_that_serves_an_open_connection_is_proof`. [Entry](../bugs/collector/asyncio-names-a-later-request.md) |
 | `graphs/file_lock_holder` | mended | `Holders.AThreadThatFoundAFileLockFreeIsNotBlamedForTheTimeBefore`. [Entry](../bugs/slicer/file-lock-before-its-holder.md) |
@@ -50,12 +50,12 @@ Each is named by its check and its script. Those of `page` and `unscripted` have
 | `graphs/thread_after_reply` | open | Its script passes, but up to 0.5% of `complete` graphs are still wrong. [Entry](../bugs/slicer/helper-outlives-its-request.md) |
 | `graphs/timed_out_callee_lost` | mended | `Callee.ThatIsSlowIsToldOfInEachWindowUntilItIsFiled`. [Entry](../bugs/slicer/timed-out-callee-lost.md) |
 | `graphs/uuid_lists` | mended | `Shape.AListOfCastsOrCallsIsTheSameAtAnyLength`. [Entry](../bugs/collector/statement-ids-used-up.md) |
-| `history/late_callee_turns_external` | open (not yet tried) | `clusters/late_callee_turns_external` |
-| `history/short_list_has_no_note` | open (not yet tried) | |
+| `history/late_callee_turns_external` | open | Only `services` keeps the tier. [Entry](../bugs/answers/dead-callee-lost-its-tier.md). `clusters/late_callee_turns_external` |
+| `history/short_list_has_no_note` | mended | `Notes.EveryAnswerAboutATimeThatHasEndedSaysIfItLacksAHost`. [Entry](../bugs/answers/short-list-had-no-note.md) |
 | `operator/deep_audit_false_alarm` | mended | `DeepAuditTest.SaysThatBatchesWentWithADiskThoughTheirHostHasOthers`. [Entry](../bugs/cluster/deep-audit-false-alarm.md) |
 | `operator/lost_events_stay_open` | mended | `Audit.CountsAsLostWithTheDisksAllThatIsInNoResult`. [Entry](../bugs/cluster/lost-events-stay-open.md) |
 | `operator/newer_collector_drops` | mended | `Shipping.WhatAStitcherCannotReadWaitsForItsUpgrade`. [Entry](../bugs/shipping/refused-batches-deleted.md) |
-| `operator/newer_collector_is_late` | open | Its events are kept and counted, but are `late`. It needs the fix of K4. [Entry](../bugs/shipping/refused-batches-deleted.md). `clusters/newer_collector_is_late` |
+| `operator/newer_collector_is_late` | open | Its script passes, since the windows name the host. Its events are still `late`. [Entry](../bugs/cluster/late-events-unnamed.md) |
 | `operator/old_enrol_outlives_rotation` | mended | `test_a_host_goes_from_the_shared_certificate_to_its_own_and_on_to_a_new_set`. [Entry](../bugs/product/old-enrol-outlives-rotation.md) |
 | `operator/own_hosts_authority` | mended | `Certificates.TheHostsAuthorityMayHaveAnyKindOfKeyAndItsFileOnlyThat`. [Entry](../bugs/product/certificates-as-people-keep-them.md) |
 | `operator/restore_listed_for_good` | mended | `Losses.OfARestoreHaveATimeHoweverItsStitchersStart`. [Entry](../bugs/cluster/restore-unreported.md) |
@@ -63,55 +63,55 @@ Each is named by its check and its script. Those of `page` and `unscripted` have
 | `operator/restore_unreported` | mended | `Losses.OfARestoreHaveATimeHoweverItsStitchersStart`. [Entry](../bugs/cluster/restore-unreported.md) |
 | `operator/revoke_forgotten` | mended | `Gate.NorOneThatAnotherClusterSigned`. [Entry](../bugs/product/revocation-forgotten.md) |
 | `operator/rotation_breaks_on_last_line` | mended | `Certificates.EachStepOfAReplacementWorksWithFilesAsPeopleKeepThem`. [Entry](../bugs/product/certificates-as-people-keep-them.md) |
-| `readers/dead_callee_counts_no_failures` | open (not yet tried) | |
-| `readers/failed_share_is_inflated` | open (not yet tried) | |
-| `readers/many_endpoints_lose_counts` | open (not yet tried) | |
-| `readers/otlp_cuts_its_range` | open (not yet tried) | |
-| `readers/otlp_gives_up_early` | open (not yet tried) | |
-| `readers/otlp_restart_loses_spans` | open (not yet tried) | |
-| `readers/past_outage_unlisted` | open (not yet tried) | |
-| `readers/peers_hide_expiry` | open (not yet tried) | |
-| `readers/peers_refuse_endpoint` | open (not yet tried) | |
-| `readers/saved_other_incident` | open (not yet tried) | |
-| `readers/time_of_day_after_relative` | open (not yet tried) | |
-| `readers/timeouts_do_not_fail` | open (not yet tried) | |
+| `readers/dead_callee_counts_no_failures` | mended | `Services.CallsToADeadServerStayWithItsTier`. [Entry](../bugs/answers/dead-callee-lost-its-tier.md) |
+| `readers/failed_share_is_inflated` | mended | `Services.ASharePrintedIsOfAllCalls`. [Entry](../bugs/answers/failed-share-of-seen-calls.md) |
+| `readers/many_endpoints_lose_counts` | mended | `Services.CountEachOfThousandsOfEndpointsExactly`. [Entry](../bugs/answers/many-endpoints-lost-counts.md) |
+| `readers/otlp_cuts_its_range` | mended | `Export.WaitsForTheRestOfItsRangeAfterTheLastStreamHasEnded`. [Entry](../bugs/answers/export-cut-while-draining.md) |
+| `readers/otlp_gives_up_early` | mended | `test_a_receiver_that_fails_is_tried_until_patience_ends`. [Entry](../bugs/answers/export-gave-up-early.md) |
+| `readers/otlp_restart_loses_spans` | mended | `Export.FollowersThatAreStoppedAtRandomSendEveryWindowBetweenThem`. [Entry](../bugs/answers/follower-forgot-its-place.md) |
+| `readers/past_outage_unlisted` | mended | `Outages.*`. [Entry](../bugs/answers/outages-were-no-periods.md) |
+| `readers/peers_hide_expiry` | mended | `Notes.AComparisonWithPeersIsOfTheTimeThatStillHasGraphs`. [Entry](../bugs/answers/peers-hid-expiry.md) |
+| `readers/peers_refuse_endpoint` | mended | `Joined.PeersAreComparedByTheirOwnEndpointOrThatOfTheirRequests`. [Entry](../bugs/answers/peers-refused-both-endpoints.md) |
+| `readers/saved_other_incident` | mended | `Incidents.EachThatIsListedOpensAsItself`. [Entry](../bugs/answers/incident-opened-as-another.md) |
+| `readers/time_of_day_after_relative` | mended | `TypedRange.SoIsOneThatEndsARelativeRange`. [Entry](../bugs/answers/time-of-day-after-a-relative-start.md) |
+| `readers/timeouts_do_not_fail` | mended | `Services.ARequestWhoseClientGaveUpHasFailedInEverySum`. [Entry](../bugs/answers/time-outs-did-not-fail.md) |
 | `stress/late_hosts_starve_finals` | mended | `Progress.ARepairKeepsTheLinkersThatLateHostsNeed`. [Entry](../bugs/join/repair-lacks-linkers.md) |
 | `stress/overflow_deletes_history` | mended | `Retention.AHeapThatOverflowsCostsNoResult`. [Entry](../bugs/cluster/overflow-deletes-history.md) |
-| `verdicts/cancelled_siblings` | open (not yet tried) | |
-| `verdicts/cancelled_siblings_go` | open (not yet tried) | |
-| `verdicts/error_tracker_blamed` | open (not yet tried) | |
-| `verdicts/hang_hides_rise` | open (not yet tried) | |
-| `verdicts/later_tier_dies` | open (not yet tried) | |
-| `verdicts/log_queue_full` | open (not yet tried) | |
-| `verdicts/mended_culprit` | open (not yet tried) | |
-| `verdicts/outage_hides_outage` | open (not yet tried) | |
-| `verdicts/outage_is_forgotten` | open (not yet tried) | |
-| `verdicts/quick_call_blamed` | open (not yet tried) | |
-| `verdicts/quick_traffic_falls` | open (not yet tried) | |
-| `verdicts/recovery_from_refusals` | open (not yet tried) | |
-| `verdicts/refusals_hide_outage` | open (not yet tried) | |
-| `verdicts/retries_weigh_failures` | open (not yet tried) | |
-| `verdicts/route_removed` | open (not yet tried) | |
-| `verdicts/scanner_at_night` | open (not yet tried) | |
-| `verdicts/second_outage` | open (not yet tried) | |
-| `verdicts/sixth_endpoint` | open (not yet tried) | |
-| `verdicts/slower_by_half` | open (not yet tried) | |
-| `verdicts/small_entry_triples` | open (not yet tried) | |
-| `verdicts/timeout_shortened` | open (not yet tried) | |
-| `verdicts/wrong_refusal_code` | open (not yet tried) | |
-| `record/first_request_after_a_gap` | open (not yet tried) | `graphs/first_request_after_a_gap` |
-| `record/gaps_move_calls` | open (not yet tried) | `graphs/gaps_move_calls` |
-| `record/namesake_hides_absence` | open (not yet tried) | `clusters/namesake_hides_absence` |
+| `verdicts/cancelled_siblings` | mended | `Culprit.IsNoSiblingThatWasCancelled`. [Entry](../bugs/answers/failures-were-blamed-by-calls.md) |
+| `verdicts/cancelled_siblings_go` | mended | `Culprit.IsNoSiblingThatWasCancelled`. [Entry](../bugs/answers/failures-were-blamed-by-calls.md) |
+| `verdicts/error_tracker_blamed` | mended | `Culprit.IsNotWhomFailuresAreReportedTo`. [Entry](../bugs/answers/errors-began-in-the-wrong-tier.md) |
+| `verdicts/hang_hides_rise` | mended | `Overlaps.OrBesideAHang`. [Entry](../bugs/answers/second-rise-was-dropped.md) |
+| `verdicts/later_tier_dies` | mended | `Outages.*`. [Entry](../bugs/answers/outages-were-no-periods.md) |
+| `verdicts/log_queue_full` | mended | `MoreCalls.AreNoneIfAsManyWereOnlyLinkedToNoRequest`. [Entry](../bugs/answers/more-calls-that-were-not.md) |
+| `verdicts/mended_culprit` | mended | `Overlaps.ACulpritThatIsMendedGivesWayToTheNext`. [Entry](../bugs/answers/mended-culprit-was-named.md) |
+| `verdicts/outage_hides_outage` | mended | `Overlaps.FailuresAreToldBesideOthersWithAnotherCulprit`. [Entry](../bugs/answers/failures-hid-failures.md) |
+| `verdicts/outage_is_forgotten` | mended | `Outages.*`. [Entry](../bugs/answers/outages-were-no-periods.md) |
+| `verdicts/quick_call_blamed` | mended | `MoreCalls.AreNoCauseIfTheyAreQuickAndTheUsualOneGotSlow`. [Entry](../bugs/answers/more-calls-that-were-not.md) |
+| `verdicts/quick_traffic_falls` | mended | `Mix.AnEndpointThatFellIsNamed`. [Entry](../bugs/answers/less-traffic-was-an-incident.md) |
+| `verdicts/recovery_from_refusals` | mended | `Outages.OfRefusalsAreNoBaseline`. [Entry](../bugs/answers/recovery-from-refusals.md) |
+| `verdicts/refusals_hide_outage` | mended | `Overlaps.FailuresAreToldBesideOthersWithAnotherCulprit`. [Entry](../bugs/answers/failures-hid-failures.md) |
+| `verdicts/retries_weigh_failures` | mended | `Culprit.HasItsShareOfRequestsHoweverOftenEachIsTried`. [Entry](../bugs/answers/failures-were-blamed-by-calls.md) |
+| `verdicts/route_removed` | mended | `Culprit.MayAnswerNotFoundIfThatIsNew`. [Entry](../bugs/answers/errors-began-in-the-wrong-tier.md) |
+| `verdicts/scanner_at_night` | mended | `Mix.LessGoodTrafficMakesNoFailures`. [Entry](../bugs/answers/less-traffic-was-an-incident.md) |
+| `verdicts/second_outage` | mended | `Outages.*`. [Entry](../bugs/answers/outages-were-no-periods.md) |
+| `verdicts/sixth_endpoint` | mended | `Overlaps.ARiseIsToldBesideAnyNumberOfSlowEndpoints`. [Entry](../bugs/answers/second-rise-was-dropped.md) |
+| `verdicts/slower_by_half` | mended | `Mix.NoEndpointIsSlowerIsSaidOnlyIfSo`. [Entry](../bugs/answers/two-false-clauses.md) |
+| `verdicts/small_entry_triples` | mended | `Overlaps.OrAtAnEntryTierWithFewOfTheRequests`. [Entry](../bugs/answers/small-entry-was-calm.md) |
+| `verdicts/timeout_shortened` | mended | `Culprit.OfTimeOutsIsTheCalleeOnlyIfItGotSlower`. [Entry](../bugs/answers/failures-were-blamed-by-calls.md) |
+| `verdicts/wrong_refusal_code` | mended | `Failures.HaveTheCodeThatIsNew`. [Entry](../bugs/answers/two-false-clauses.md) |
+| `record/first_request_after_a_gap` | mended | `Layer.TheFirstExchangeAfterAHoleHasItsFrames`. [Entry](../bugs/collector/first-request-after-a-gap.md) |
+| `record/gaps_move_calls` | open | 2 of 2,454 graphs are still wrong. [Entry](../bugs/collector/first-request-after-a-gap.md). `graphs/gaps_move_calls` |
+| `record/namesake_hides_absence` | mended | `Absences.AreNotEndedByAnotherCollectorOfTheSameName`. [Entry](../bugs/cluster/namesake-hides-an-absence.md) |
 | `record/older_request_gives_calls_away` | open (not yet tried) | `graphs/older_request_gives_calls_away` |
-| `record/overflow_drops_earlier_statuses` | open (not yet tried) | `graphs/overflow_drops_earlier_statuses` |
-| `record/reply_in_a_gap_hangs` | open (not yet tried) | `verdicts/reply_in_a_gap_hangs` |
+| `record/overflow_drops_earlier_statuses` | mended | `Holes.CostNothingOfWhatCameBefore`. [Entry](../bugs/collector/overflow-drops-earlier-statuses.md) |
+| `record/reply_in_a_gap_hangs` | mended | `Gaps.UnlessTheSurveyFindsNoClientWaiting`. [Entry](../bugs/slicer/reply-in-a-gap-hangs.md) |
 | `connectors/dead_database_behind_pooler` | open (not yet tried) | `verdicts/dead_database_behind_pooler` |
 | `connectors/escaped_tier_silences_alerts` | open (not yet tried) | `readers/escaped_tier_silences_alerts` |
 | `connectors/other_tiers_failures_alert` | open (not yet tried) | `verdicts/other_tiers_failures_alert` |
 | `connectors/otlp_redirects` | open (not yet tried) | `readers/otlp_redirects` |
 | `connectors/otlp_tls_reply_resent` | open (not yet tried) | `readers/otlp_tls_reply_resent` |
 | `connectors/pool_timeout_is_a_sleep` | open (not yet tried) | `verdicts/pool_timeout_is_a_sleep` |
-| `connectors/pooler_pause_blames_database` | open (not yet tried) | `verdicts/pooler_pause_blames_database` |
+| `connectors/pooler_pause_blames_database` | open (not yet tried) | Its script showed the bug in none of 8 later runs. In 5 the pause of 8 s passed for noise (K57). `verdicts/pooler_pause_blames_database` |
 | `connectors/restart_counts_old_requests` | open (not yet tried) | `readers/restart_counts_old_requests` |
 | `connectors/retired_loss_has_no_alert` | open (not yet tried) | `readers/retired_loss_has_no_alert` |
 | `connectors/slow_again_is_calm` | open (not yet tried) | `verdicts/slow_again_is_calm` |
@@ -119,30 +119,46 @@ Each is named by its check and its script. Those of `page` and `unscripted` have
 | `connectors/trace_arrow_has_no_slice` | open (not yet tried) | `readers/trace_arrow_has_no_slice` |
 | `tools/collector_keeps_a_wrong_pod` | open (not yet tried) | `clusters/collector_keeps_a_wrong_pod` |
 | `tools/drained_unit_joins_again` | open (not yet tried) | `clusters/drained_unit_joins_again` |
-| `tools/full_spool_loses_silently` | open (not yet tried) | `disks/full_spool_loses_silently` |
+| `tools/full_spool_loses_silently` | mended | `Spool.CountsWhatIsLostOnADiskThatCanMakeNoFile`. [Entry](../bugs/shipping/no-file-for-the-count.md) |
 | `tools/hung_spool_at_start` | open (not yet tried) | `disks/hung_spool_at_start` |
 | `tools/hung_spool_stops_tracing` | open (not yet tried) | `disks/hung_spool_stops_tracing` |
-| `tools/or_keep_keeps_a_useless_certificate` | open (not yet tried) | `clusters/or_keep_keeps_a_useless_certificate` |
+| `tools/or_keep_keeps_a_useless_certificate` | mended | `test_only_a_certificate_of_this_host_and_set_is_kept`. [Entry](../bugs/product/or-keep-keeps-a-useless-certificate.md) |
 | `tools/pod_takes_anothers_ip` | open (not yet tried) | `clusters/pod_takes_anothers_ip` |
 | `tools/restore_without_birth_times` | open (not yet tried) | `disks/restore_without_birth_times` |
 | `tools/zones_roll_together` | open (not yet tried) | `clusters/zones_roll_together` |
-| `page/incidents_view_frozen` | open (not yet tried) | |
-| `page/link_keeps_settings` | open (not yet tried) | |
-| `page/ended_incident_loses_end` | open (not yet tried) | |
-| `page/report_has_other_times` | open (not yet tried) | |
-| `page/refused_differs` | open (not yet tried) | |
-| `page/hidden_percentile` | open (not yet tried) | |
-| `page/hang_worse_in_incidents` | open (not yet tried) | |
-| `page/unknown_entry` | open (not yet tried) | |
-| `page/profile_drops_tier` | open (not yet tried) | |
-| `page/flame_graph_without_baseline` | open (not yet tried) | |
-| `page/announced_twice` | open (not yet tried) | |
+| `page/incidents_view_frozen` | mended | `test_every_view_refreshes`. [Entry](../bugs/page/views-that-never-refreshed.md) |
+| `page/link_keeps_settings` | mended | `test_an_incident_opens_with_none_of_the_last_views_settings`. [Entry](../bugs/page/settings-leaked-between-views.md) |
+| `page/ended_incident_loses_end` | mended | `Incidents.EachThatIsListedOpensAsItself`. [Entry](../bugs/answers/incident-opened-as-another.md) |
+| `page/report_has_other_times` | mended | `Incidents.EachThatIsListedOpensAsItself`. [Entry](../bugs/answers/incident-opened-as-another.md) |
+| `page/refused_differs` | mended | `test_services_have_the_commands_shares`. [Entry](../bugs/answers/failed-share-of-seen-calls.md) |
+| `page/hidden_percentile` | mended | `test_the_list_of_incidents_shows_its_filters`. [Entry](../bugs/page/settings-leaked-between-views.md) |
+| `page/hang_worse_in_incidents` | mended | `test_a_hang_is_listed_with_the_cause_that_why_gives`. [Entry](../bugs/answers/incident-opened-as-another.md) |
+| `page/unknown_entry` | mended | `test_the_list_of_incidents_shows_its_filters`. [Entry](../bugs/page/settings-leaked-between-views.md) |
+| `page/profile_drops_tier` | mended | `test_a_profile_of_a_tier_has_no_baseline`. [Entry](../bugs/page/settings-leaked-between-views.md) |
+| `page/flame_graph_without_baseline` | mended | `test_a_profile_of_a_tier_has_no_baseline`. [Entry](../bugs/page/settings-leaked-between-views.md) |
+| `page/announced_twice` | mended | No test is named for it |
 | `page/baseline_drops_end` | open (not yet tried) | |
 | `unscripted/parallel_callee_share` | open (not yet tried) | |
 | `unscripted/writer_preferring_lock` | open (not yet tried) | |
 | `unscripted/asyncio_executor_full` | open (not yet tried) | |
 | `unscripted/ports_run_out` | open (not yet tried) | |
 | `unscripted/node_to_jetty` | open (not yet tried) | |
+| `fix-collector/site_services_merge` | mended | `Units.OfATemplateForSitesStayApart`. [Entry](../bugs/collector/unlike-services-one-tier.md) |
+| `fix-collector/pg_cursor_merges` | mended | `Postgres.RowsThatComeBeforeTheirFlushEndWithTheirLast`. [Entry](../bugs/collector/faults-of-the-new-frames.md) |
+| `fix-collector/mysql_older_connection` | mended | `Mysql.OrByAStatementWhoseHeaderWasReadApart`. [Entry](../bugs/collector/faults-of-the-new-frames.md) |
+| `fix-collector/mysql_rows_then_update` | mended | `Mysql.FindsTheEndOfRowsThatWereNotCopiedOrSaysThatItMissedIt`. [Entry](../bugs/collector/faults-of-the-new-frames.md) |
+| `fix-collector/ping_pong_hides_requests` | open (not yet tried) | New with 6b722e2e |
+| `fix-collector/asyncio_task_has_the_reader` | open (not yet tried) | A fix of this round falls short |
+| `fix-collector/asyncio_timed_out_task` | open (not yet tried) | A fix of this round falls short |
+| `fix-collector/thread_outlives_with_calls` | open (not yet tried) | A fix of this round falls short |
+| `fix-cluster/reenrol_is_late` | open (not yet tried) | New with 7a37257a |
+| `fix-cluster/replay_leave_forgotten` | open (not yet tried) | New with 7a37257a |
+| `fix-cluster/replay_resume_retired` | open (not yet tried) | New with 7a37257a |
+| `fix-cluster/revoke_after_rebuild` | open | `revoke` bars the name, but exits with 1. Its script was not run again. [Entry](../bugs/product/revocation-forgotten.md) |
+| `fix-cluster/snapshot_restore` | open | A new era on a collector's word would let one host shut out all others |
+| `fix-cluster/duplicate` | open (not yet tried) | |
+| `simulation/lasting_seeds_28_34_94` | open (not yet tried) | With tight memory and a nearly full disk, a step stays under way for over 20 s |
+| `simulation/seed_21174` | open (not yet tried) | `results_lost` on a lone stitcher whose disk gives errors, after a drain. 0.4.0 does the same |
 
 ## Bugs that the journal and the history showed
 
@@ -150,18 +166,18 @@ Each is named by its check and its script. Those of `page` and `unscripted` have
 |---|---|---|---|
 | K1 | Resident memory passes `--memory` | open (not yet tried) | Reproduced by `history` |
 | K2 | On a tmpfs or a full disk the memory cap fails | open (not yet tried) | |
-| K3 | Windows become final without a live host | open (not yet tried) | Reproduced by `history` |
-| K4 | A collector that starts while it alone is cut off is not waited for | open (not yet tried) | Reproduced in part by `history` |
+| K3 | Windows become final without a live host | mended | `Progress.ByDefaultAHostIsWaitedForAsLongAsThereIsRoom`, in the simulation only. [Entry](../bugs/cluster/live-host-sealed-out.md) |
+| K4 | A collector that starts while it alone is cut off is not waited for | open | The windows name the host. Its events are still `late`. [Entry](../bugs/cluster/late-events-unnamed.md) |
 | K5 | A replayed host that is given up and goes on loses hops to `background` | open (not yet tried) | |
 | K6 | A host that is given up, and returns before the seal, loses the requests that were open at the cut | open (not yet tried) | |
 | K7 | Acknowledged hops are shed as `over_limit`, and final graphs then depend on the cluster's size | open | The limit of 60 s is mended (`history/k007_shed`). Those on bytes stand. [Entry](../bugs/join/long-request-loses-its-callees.md) |
-| K8 | Some losses have no number | open (not yet tried) | Reproduced by `history` |
+| K8 | Some losses have no number | open | Nothing that survives knows the number |
 | K9 | A restore loses acknowledged events, at times with no number or no trace | open | Snapshots and moved folders cannot be told from a stop and a restore. [Entry](../bugs/cluster/restore-unreported.md) |
 | K10 | A stream that the cluster has forgotten is refused, and its loss gets the wrong reason | mended | `Shipping.WhatAStitcherCannotReadWaitsForItsUpgrade`. [Entry](../bugs/shipping/refused-batches-deleted.md) |
 | K11 | Final results can change after etcd goes back | open (not yet tried) | |
 | K12 | A stitcher can take back "final" | open (not yet tried) | `history` did not reproduce it in 36 pairs of answers, but the manual admits it |
 | K13 | An upgrade changes answers about final time | open (not yet tried) | |
-| K14 | Final answers change when graphs expire | open (not yet tried) | Reproduced by `history` |
+| K14 | Final answers change when graphs expire | open | `profile` has a note on partial expiry. Its gains still change |
 | K15 | Thinning changes a final incident's figures | open (not yet tried) | |
 | K16 | Two lost disks lose acknowledged events and final results | open (not yet tried) | Reproduced by `history` |
 | K17 | A lone stitcher acknowledges with one copy | open (not yet tried) | |
@@ -170,7 +186,7 @@ Each is named by its check and its script. Those of `page` and `unscripted` have
 | K20 | Events of a refused collector become `late` | open (not yet tried) | |
 | K21 | On Linux 6.1 a wake in a nested interrupt is lost uncounted | open (not yet tried) | |
 | K22 | A collector's death can go uncounted | mended | `Losses.OfAHostThatWasGivenUpAreCountedThoughTheStitchersDieAsItsSuccessorComes`. [Entry](../bugs/cluster/death-forgotten-in-a-restart.md) |
-| K23 | A final list of requests can lack its note about absent hosts | open (not yet tried) | |
+| K23 | A final list of requests can lack its note about absent hosts | mended | `MovingExtent.*`. [Entry](../bugs/answers/extent-moves-under-a-question.md) |
 | K24 | Requests that give tasks to a pool at almost the same time swap calls, and say `complete` | open (not yet tried) | |
 | K25 | Behind a firewall that rewrites sequence numbers, up to 10% of graphs are wrong, and most of those say `complete` | open (not yet tried) | |
 | K26 | A periodic job that a thread or goroutine runs in mid-request is that request's work, as `proven` | open (not yet tried) | |
@@ -222,9 +238,9 @@ Each is named by its check and its script. Those of `page` and `unscripted` have
 | K72 | One period can have two p99s | open (not yet tried) | |
 | K73 | Prometheus's counters can be too high | open (not yet tried) | |
 | K74 | `missing` can name time in which nothing was lost | open | Snapshots and moved folders cannot be told from a stop and a restore. [Entry](../bugs/cluster/restore-unreported.md) |
-| K75 | A cluster that is over half busy gives old answers after a fault, and from 70% final results may never catch up | open (not yet tried) | |
+| K75 | A cluster that is over half busy gives old answers after a fault, and from 70% final results may never catch up | open | Mended in part. `clusters/catch_up` still fails. [Entry](../bugs/join/finals-never-catch-up.md) |
 | K76 | A stitcher that is short of memory falls ever further behind | open (not yet tried) | Reproduced by `history` |
-| K77 | After faults, data that is not final can fill a small `--disk` for good | mended | `RandomFaults.LeaveNoSmallDiskFullForGood`. [Entry](../bugs/cluster/seal-waits-for-hosts-that-wait-for-it.md) |
+| K77 | After faults, data that is not final can fill a small `--disk` for good | open | A small disk no longer stays full for good, but seeds 98 and 10994 hold up final results for over 25 s. [Entry](../bugs/cluster/seal-waits-for-hosts-that-wait-for-it.md) |
 | K78 | If hosts die by the hundred while stitchers fail, answers get up to 90 s old, and `why` has no cause or a vague one | open (not yet tried) | |
 | K79 | Questions starve the join | open (not yet tried) | |
 | K80 | Even at the advised load, cut-off hosts take 11 s to be back in the answers | open (not yet tried) | |
@@ -249,7 +265,7 @@ Each is named by its check and its script. Those of `page` and `unscripted` have
 | K99 | Data folders, spools and recordings are not encrypted, all users read everything, and commands with `--cluster` are not logged | open (not yet tried) | |
 | K100 | A guest's kernel once panicked between two collectors' runs | open (not yet tried) | |
 | K101 | Promises that are weaker than 0.3.0's, and were not put back | open (not yet tried) | |
-| K102 | The data folder can pass `--disk`, which the manual says "caps" it | open (not yet tried) | |
+| K102 | The data folder can pass `--disk`, which the manual says "caps" it | open | An overflow that is larger than the free room passes `--disk` |
 | K103 | Where `perf_event_open` is forbidden, `--memory` is passed "by some megabytes" | open (not yet tried) | |
 | K104 | Real requests vanish from counts, percentiles and exports because of their origin | open (not yet tried) | |
 | K105 | A gRPC or HTTP/2 stream that hangs after its headers can be no hang, but a `subscription` that is timed to its first byte | open (not yet tried) | |
@@ -269,7 +285,7 @@ Each is named by its check and its script. Those of `page` and `unscripted` have
 | K119 | `graphs/firewall_quick_port_reuse` allows 5% of marked wrong graphs, where 0.3.0's allowed none | open (not yet tried) | |
 | K120 | Expected failures of 0.3.0 were rewritten to pass, or deleted, with no full fix | open (not yet tried) | |
 | K121 | The witness excuses more | open (not yet tried) | |
-| K122 | The simulation skips checks whenever hosts can be given up | open (not yet tried) | |
+| K122 | The simulation skips checks whenever hosts can be given up | open | [Progress is asserted](../lab/the-simulation-asserts-progress.md), but not on tight disks |
 | K123 | Other tests are weaker | open (not yet tried) | |
 | K124 | The corpus's scores were lowered | open (not yet tried) | |
 | K125 | Tests were deleted with their code or their releases | open (not yet tried) | |
@@ -319,13 +335,13 @@ Each is named by its check and its script. Those of `page` and `unscripted` have
 | W26 | A full node keeps answering | open (not yet tried) | |
 | W27 | The targets for single faults | open (not yet tried) | |
 | W28 | Late data is added within seconds | open (not yet tried) | |
-| W29 | Guards against copied folders and newer spools | open (not yet tried) | |
+| W29 | Guards against copied folders and newer spools | no bug | On real processes a copied folder exits with 2, a stitcher refuses a partial restore, and 0.3.0 leaves a newer spool alone |
 | W30 | Batches go around an owner that cannot be reached | open (not yet tried) | |
 | W31 | `replay` drops nothing, and `deep-audit` says what has expired | open (not yet tried) | |
 | W32 | No request is built from half of its events | open (not yet tried) | |
-| W33 | No redirect goes down to HTTP | open (not yet tried) | |
-| W34 | The page loads nothing from elsewhere, and TLS is 1.2 or later | open (not yet tried) | |
-| W35 | What a collector's certificate and old keys cannot do | open (not yet tried) | |
+| W33 | No redirect goes down to HTTP | no bug | On real processes no redirect leads to HTTP, and another origin gets no header or certificate |
+| W34 | The page loads nothing from elsewhere, and TLS is 1.2 or later | no bug | On real processes TLS 1.1 is refused, the policy is `default-src 'self'`, and a token in a link is not taken |
+| W35 | What a collector's certificate and old keys cannot do | open | Existing tests keep two of its promises. "Cannot change final results" was not tried |
 | W36 | Bounds on percentiles, and the least rise that is found | open (not yet tried) | |
 | W37 | A killed or frozen collector does no harm | open | As K89. [Entry](../bugs/collector/frozen-collector-keeps-probes.md) |
 | W38 | Whether memory stays within `--memory` | open (not yet tried) | |
@@ -334,7 +350,7 @@ Each is named by its check and its script. Those of `page` and `unscripted` have
 | W41 | Whether a permalink's verdict stays | open (not yet tried) | |
 | W42 | Whether an upgrade changes counts | open (not yet tried) | |
 | W43 | Whether counts are exact beside a silent host | open (not yet tried) | |
-| W44 | Whether a full disk recovers | mended | As K77. [Entry](../bugs/cluster/seal-waits-for-hosts-that-wait-for-it.md) |
+| W44 | Whether a full disk recovers | open | A small disk no longer stays full for good, but seeds 98 and 10994 hold up final results for over 25 s. [Entry](../bugs/cluster/seal-waits-for-hosts-that-wait-for-it.md) |
 | W45 | Whether a drain deletes results | open (not yet tried) | |
 | W46 | The silence limit's default differs from the same value given | open (not yet tried) | |
 | W47 | Whether collectors have a deadline in an upgrade | open (not yet tried) | |
@@ -346,7 +362,7 @@ Each is named by its check and its script. Those of `page` and `unscripted` have
 | W53 | Whether results depend on the number of stitchers | open (not yet tried) | |
 | W54 | A lone stitcher keeps one copy | open (not yet tried) | |
 | W55 | Events can be `open`, and graphs expire | open (not yet tried) | |
-| W56 | "Every host" has exceptions | open (not yet tried) | |
+| W56 | "Every host" has exceptions | open | The windows name the host. Its events are still `late`. [Entry](../bugs/cluster/late-events-unnamed.md) |
 | W57 | "Never change" has exceptions | open (not yet tried) | |
 | W58 | Blame sums up only with `unknown` | open (not yet tried) | |
 | W59 | Some losses have no number | open (not yet tried) | |
