@@ -609,7 +609,8 @@ TEST(Redis, APlainPingMayBeAllThatAConnectionHas) {
   EXPECT_EQ(redis.Reads("PING\r\n"), "BE");
   EXPECT_TRUE(redis.report.edges.at(0).incidental);
   nats.Reads("PING\r\n");
-  EXPECT_EQ(nats.Writes("PONG\r\n"), "push");
+  EXPECT_EQ(nats.Writes("PONG\r\n"), "lost");
+  EXPECT_EQ(nats.layer.framing(), Framing::kUnknown);
 }
 
 TEST(Redis, LoginsPingsAndWaitsForWorkAreIncidental) {

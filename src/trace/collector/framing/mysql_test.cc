@@ -246,6 +246,18 @@ TEST(Mysql, EveryReplyEndsWithItsLastByteHoweverItIsCutOrPacked) {
   }
 }
 
+TEST(Mysql, ACompressedPacketIsNoCommand) {
+  Server server = LoggedIn(Conversation::kZlib);
+  const auto wrapped = [](const std::string& plain) {
+    return Little(plain.size()) + Little(0, 3) + plain;
+  };
+  EXPECT_EQ(server.Reads(wrapped(kClose)), "goodbye");
+  EXPECT_EQ(server.ByteByByte(kIn, wrapped(Packet(0, "\1"))), "goodbye");
+  // Its plain length is the number of the command for the binary log.
+  const std::string packed = Deflated(Packet(0, "\3select 123456"));
+  EXPECT_EQ(server.Reads(Little(packed.size()) + Little(0x12, 3) + packed), "BE");
+}
+
 TEST(Mysql, AnEndThatIsMissedShiftsNoLaterReply) {
   Server server = LoggedIn();
   server.Reads(kSelect);

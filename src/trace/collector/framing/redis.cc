@@ -82,9 +82,9 @@ class Redis : public OrderedFramer {
       StartPushing(cursor, report);
     } else if (!pushing() && !request && !reply_.value.begun &&
                transfer.head().starts_with("PONG\r\n")) {
-      // NATS has the same ping.
-      Cursor cursor(transfer);
-      StartPushing(cursor, report);
+      // NATS and other protocols of lines have the same ping.
+      report.finished = true;
+      return;
     }
     OrderedFramer::Take(transfer, report);
   }
