@@ -4,7 +4,7 @@ The bug round began at 0.4.0 (d043e59c) with 138 known bugs (K), 64 weakened pro
 Each is **mended**, **open**, **not reproduced** or **no bug**. One that is mended in part is open. "Not yet tried" means that nobody has tried to mend it in this round, though an earlier fix may have fallen short.
 States come from the menders' reports and the entries in `bugs/`. The [README](../../README.md#known-issues) has a line for each open one, but most K and W items have no expected failure yet.
 
-Of 349 items: 108 mended, 3 no bug, 34 open, 204 open (not yet tried).
+Of 349 items: 112 mended, 3 no bug, 37 open, 197 open (not yet tried).
 
 ## Finds of the outside checks
 
@@ -102,20 +102,20 @@ Each is named by its check and its script. Those of `page` and `unscripted` have
 | `record/first_request_after_a_gap` | mended | `Layer.TheFirstExchangeAfterAHoleHasItsFrames`. [Entry](../bugs/collector/first-request-after-a-gap.md) |
 | `record/gaps_move_calls` | open | 2 of 2,454 graphs are still wrong. [Entry](../bugs/collector/first-request-after-a-gap.md). `graphs/gaps_move_calls` |
 | `record/namesake_hides_absence` | mended | `Absences.AreNotEndedByAnotherCollectorOfTheSameName`. [Entry](../bugs/cluster/namesake-hides-an-absence.md) |
-| `record/older_request_gives_calls_away` | open (not yet tried) | `graphs/older_request_gives_calls_away` |
+| `record/older_request_gives_calls_away` | open | Detaching a helper's guessed jobs left 2 to 5 of 5 wrong. `graphs/older_request_gives_calls_away` |
 | `record/overflow_drops_earlier_statuses` | mended | `Holes.CostNothingOfWhatCameBefore`. [Entry](../bugs/collector/overflow-drops-earlier-statuses.md) |
-| `record/reply_in_a_gap_hangs` | mended | `Gaps.UnlessTheSurveyFindsNoClientWaiting`. [Entry](../bugs/slicer/reply-in-a-gap-hangs.md) |
+| `record/reply_in_a_gap_hangs` | open | The false hang is mended. A later run of its script still listed one request of 4.5 s as 45 s. [Entry](../bugs/slicer/reply-in-a-gap-hangs.md). `verdicts/reply_in_a_gap_hangs` |
 | `connectors/dead_database_behind_pooler` | open (not yet tried) | `verdicts/dead_database_behind_pooler` |
-| `connectors/escaped_tier_silences_alerts` | open (not yet tried) | `readers/escaped_tier_silences_alerts` |
-| `connectors/other_tiers_failures_alert` | open (not yet tried) | `verdicts/other_tiers_failures_alert` |
+| `connectors/escaped_tier_silences_alerts` | mended | `Filters.TakeANameAsItIsShown`. [Entry](../bugs/answers/escaped-name-was-unknown.md) |
+| `connectors/other_tiers_failures_alert` | mended | `Overlaps.AnotherTiersFailuresAreNoPartOfARise`. [Entry](../bugs/answers/another-tiers-failures-fired-an-alert.md) |
 | `connectors/otlp_redirects` | open (not yet tried) | `readers/otlp_redirects` |
-| `connectors/otlp_tls_reply_resent` | open (not yet tried) | `readers/otlp_tls_reply_resent` |
+| `connectors/otlp_tls_reply_resent` | mended | `test_only_a_receivers_own_reply_counts_as_delivery[a long head]`. [Entry](../bugs/answers/export-resent-what-was-taken.md) |
 | `connectors/pool_timeout_is_a_sleep` | open (not yet tried) | `verdicts/pool_timeout_is_a_sleep` |
 | `connectors/pooler_pause_blames_database` | open (not yet tried) | Its script showed the bug in none of 8 later runs. In 5 the pause of 8 s passed for noise (K57). `verdicts/pooler_pause_blames_database` |
 | `connectors/restart_counts_old_requests` | open (not yet tried) | `readers/restart_counts_old_requests` |
 | `connectors/retired_loss_has_no_alert` | open (not yet tried) | `readers/retired_loss_has_no_alert` |
 | `connectors/slow_again_is_calm` | open (not yet tried) | `verdicts/slow_again_is_calm` |
-| `connectors/time_of_day_after_clock_change` | open (not yet tried) | `readers/time_of_day_after_clock_change` |
+| `connectors/time_of_day_after_clock_change` | mended | `TypedRange.ATimeWithNoZoneIsTheTypists`. [Entry](../bugs/answers/time-of-day-after-a-change-of-clocks.md) |
 | `connectors/trace_arrow_has_no_slice` | open (not yet tried) | `readers/trace_arrow_has_no_slice` |
 | `tools/collector_keeps_a_wrong_pod` | open (not yet tried) | `clusters/collector_keeps_a_wrong_pod` |
 | `tools/drained_unit_joins_again` | open (not yet tried) | `clusters/drained_unit_joins_again` |
@@ -147,10 +147,10 @@ Each is named by its check and its script. Those of `page` and `unscripted` have
 | `fix-collector/pg_cursor_merges` | mended | `Postgres.RowsThatComeBeforeTheirFlushEndWithTheirLast`. [Entry](../bugs/collector/faults-of-the-new-frames.md) |
 | `fix-collector/mysql_older_connection` | mended | `Mysql.OrByAStatementWhoseHeaderWasReadApart`. [Entry](../bugs/collector/faults-of-the-new-frames.md) |
 | `fix-collector/mysql_rows_then_update` | mended | `Mysql.FindsTheEndOfRowsThatWereNotCopiedOrSaysThatItMissedIt`. [Entry](../bugs/collector/faults-of-the-new-frames.md) |
-| `fix-collector/ping_pong_hides_requests` | open (not yet tried) | New with 6b722e2e |
+| `fix-collector/ping_pong_hides_requests` | mended | `Redis.APlainPingMayBeAllThatAConnectionHas`. [Entry](../bugs/collector/pings-count.md) |
 | `fix-collector/asyncio_task_has_the_reader` | open (not yet tried) | A fix of this round falls short |
 | `fix-collector/asyncio_timed_out_task` | open (not yet tried) | A fix of this round falls short |
-| `fix-collector/thread_outlives_with_calls` | open (not yet tried) | A fix of this round falls short |
+| `fix-collector/thread_outlives_with_calls` | open | Keeping a forked thread at its first job left 140 of 975 wrong |
 | `fix-cluster/reenrol_is_late` | open (not yet tried) | New with 7a37257a |
 | `fix-cluster/replay_leave_forgotten` | open (not yet tried) | New with 7a37257a |
 | `fix-cluster/replay_resume_retired` | open (not yet tried) | New with 7a37257a |
