@@ -18,6 +18,8 @@
 
 **Cost.** After a restore or a rebuild, every enrolled host spools until it enrols again. So it does after a lone stitcher's folder is copied to another disk, which cannot be told from a restore.
 
+**Open.** The check of this fix found that the seal does not wait for a host that is refused, unless the copy has its stream. So the spools of those that enrol after the first are `late`. Waiting for them would let a revoked host hold up the seal.
+
 **Not covered.** A restore from snapshots of whole disks, which no stitcher can see. Replace the set after one.
 
 **Tests.** `Gate.NorOneThatAnotherClusterSigned`, `Losses.OfARestoreHaveATimeHoweverItsStitchersStart` and `test_neither_the_shared_certificate_nor_one_from_before_a_restore_sends_as_a_host`.

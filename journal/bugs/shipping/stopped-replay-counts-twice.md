@@ -10,6 +10,8 @@
 
 A retired recording that had not begun would have drawn the seal to its start, perhaps an hour ahead, as it did after a kill and a `retire`. It now leaves the roster at once.
 
+The check of this fix restarted the stitcher within those 10 s, and the stream stayed open. The tenure now notes that it is leaving: `Roster.AReplayThatHasLeftIsRetiredThoughTheStitchersRestart`.
+
 **Cost.** Final results wait those 10 s.
 
 **Test.** `test_a_stopped_replay_goes_on_and_counts_once`.

@@ -181,6 +181,18 @@ TEST(Roster, NoHostReopensAnothersStreamThatHasLeftIt) {
   }
 }
 
+TEST(Roster, AReplayThatHasLeftIsRetiredThoughTheStitchersRestart) {
+  Rig rig({.hosts = 1, .seconds = 30});
+  rig.world.RunFor(3 * kSecond);
+  rig.hosts[0].lag = sim::kForever;
+  Shipper& replay = *rig.hosts[0].shipper;
+  replay.Leave();
+  ASSERT_TRUE(rig.world.RunUntil([&] { return replay.drained(); }, 3 * kSecond));
+  for (int i = 0; i < rig.nodes(); ++i) rig.node(i).Restart();
+  rig.world.RunFor(2 * kLeavePatience);
+  EXPECT_EQ(rig.tenures.at(1).ending(), pb::RETIRED);
+}
+
 TEST(Clones, ACopyOfADataFolderCannotStopItsOriginal) {
   Rig rig({});
   rig.world.RunFor(3 * kSecond);

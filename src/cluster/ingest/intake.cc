@@ -101,9 +101,13 @@ void Intake::Append(const AppendCall& call, Network::Respond respond) {
   const auto& [request, batches, hung_up] = call;
   if (!request.inherited()) hung_up_ = request.relayed() ? nullptr : hung_up;
   called_at_ = context_.loop.Steady();
-  leaving_ = request.leaving();
   Dismiss();
   call_ = {std::move(respond), called_at_ + kCreditWait, batches.empty()};
+  const bool is_news = std::exchange(leaving_, request.leaving()) != request.leaving();
+  if (request.leaving() != tenure_.leaving() && (is_news || request.leaving())) {
+    StoreLeaving(request.leaving());
+    if (request.leaving()) return Dismiss();  // It asks again, until that is stored.
+  }
   if (!replicator_.active()) {
     if (!batches.empty() || request.unclean_end() || request.damaged_before() != 0) Dismiss();
     return;
@@ -119,6 +123,16 @@ void Intake::Append(const AppendCall& call, Network::Respond respond) {
   }
   if (!batches.empty() && Closing() == pb::NOT_ENDED) Take(batches, call_->reply);
   call_->wants_committed = copy_.received().next_sequence();
+}
+
+void Intake::StoreLeaving(bool leaving) {
+  const auto change = [leaving, id = tenure_.id()](Control::Edit& edit) {
+    pb::Tenure* tenure = FindById(*edit.state.mutable_roster(), id);
+    if (!tenure || tenure->leaving() == leaving) return false;
+    tenure->set_leaving(leaving);
+    return true;
+  };
+  context_.control.Update(change, [](bool) {});
 }
 
 void Intake::Take(const std::vector<Bytes>& batches, Reply& reply) {
@@ -244,7 +258,7 @@ void Intake::WatchSilence() {
   if (!context_.control.reachable()) return;
   if (IsReplaced()) {
     Close(pb::REPLACED);
-  } else if (leaving_ && now - called_at_ >= kLeavePatience) {
+  } else if (leaving_.value_or(tenure_.leaving()) && now - called_at_ >= kLeavePatience) {
     Close(pb::RETIRED);
   } else if (silence_ >= context_.options.silence_limit ||
              (silence_ >= context_.options.pressed_silence_limit &&

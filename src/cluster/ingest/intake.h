@@ -64,6 +64,7 @@ class Intake {
   pb::AppendReply::Status TakeOne(const Bytes& batch);
   bool HasHungUp() const { return hung_up_ && *hung_up_; }
   bool IsReplaced() const;
+  void StoreLeaving(bool leaving);
   void WatchSilence();
   void Answer(pb::AppendReply::Status status, uint64_t credit);
 
@@ -81,7 +82,7 @@ class Intake {
   Nanos watched_at_ = 0;
   Nanos called_at_ = 0;
   std::optional<Nanos> denied_at_;  // When a call last waited in vain for credit.
-  bool leaving_ = false;            // As in the latest call.
+  std::optional<bool> leaving_;     // As in the latest call.
   Nanos paced_until_ = 0;
   Nanos catches_up_at_ = 0;  // When a host that is held to a pace may send again.
   bool live_ = true;         // Its batches are about now.
