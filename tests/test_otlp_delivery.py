@@ -92,6 +92,21 @@ def test_a_redirect_is_followed_and_only_the_first_origin_sees_the_headers(expor
     assert set(at_other) == {("/last", None)}
 
 
+@pytest.mark.parametrize(
+    "location, path",
+    [
+        ("?shard=2", "/v1/traces?shard=2"),
+        ("../v2/traces", "/v2/traces"),
+        ("/new#part", "/new"),
+        ("/new?from=http://old", "/new?from=http://old"),
+    ],
+)
+def test_a_relative_redirect_leads_where_it_would_in_a_browser(export, location, path):
+    replies = {"/v1/traces": reply(307, Location=location), path: reply(200)}
+    with receiver(lambda asked: replies.get(asked, reply(404))) as (port, _):
+        assert export(f"http://127.0.0.1:{port}").returncode == 0
+
+
 def test_headers_leave_loopback_in_clear_only_with_consent(export):
     with receiver(lambda _: reply(200)) as (port, seen):
         url = f"http://0.0.0.0:{port}"  # No loopback address, though it leads to this receiver.

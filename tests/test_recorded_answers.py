@@ -27,3 +27,17 @@ def test_a_hang_is_listed_with_the_cause_that_why_gives(ask, case):
     (why,) = ask(case, "why")
     listed = ask(case, "incidents")[0]
     assert why["causes"][0]["text"] in listed["verdict"]
+
+
+def test_every_arrow_of_a_trace_starts_in_a_slice(ask, tmp_path):
+    for request in ask("graphs/calls_after_leaving", "requests")[:10]:
+        trace = output(STITCH, "trace", f"--input={tmp_path}/recordings", request["id"])
+        events = json.loads(trace)["traceEvents"]
+        arrows = [each for each in events if each["ph"] == "s"]
+        assert len(arrows) == len(request["hops"]) - 1
+        for arrow in arrows:
+            assert any(
+                (each["ph"], each["pid"], each["tid"]) == ("X", arrow["pid"], arrow["tid"])
+                and each["ts"] <= arrow["ts"] <= each["ts"] + each["dur"]
+                for each in events
+            )

@@ -69,12 +69,16 @@ class TraceWriter {
     return {at->second, request_["hops"].size() + 2 + index};
   }
 
+  static Nanos DurationOf(const Json& hop) {
+    return hop["end_mono_ns"].get<Nanos>() - hop["start_mono_ns"].get<Nanos>();
+  }
+
   void WriteHop(size_t index) {
     Json hop = request_["hops"][index];
     const Track track = TrackOf(index);
     const Json segments = hop["segments"];
     hop.erase("segments");
-    const Nanos duration = hop["end_mono_ns"].get<Nanos>() - hop["start_mono_ns"].get<Nanos>();
+    const Nanos duration = DurationOf(hop);
     Name("thread_name", track, fmt::format("hop {}", index));
     Event("X", track, hop["tier"])
         .update({{"ts", Micros(hop["offset_ns"])}, {"dur", Micros(duration)}, {"args", hop}});
@@ -84,8 +88,11 @@ class TraceWriter {
     if (hop["parent"].is_null()) return;
     const Json& parent = request_["hops"][hop["parent"].get<size_t>()];
     const Nanos sent = parent["calls"][hop["call"].get<size_t>()]["offset_ns"];
+    // An arrow must start in a slice, and a call may follow its caller's reply.
+    const Nanos last =
+        parent["offset_ns"].get<Nanos>() + std::max<Nanos>(DurationOf(parent) - 1, 0);
     Event("s", TrackOf(hop["parent"]), "call")
-        .update({{"cat", "call"}, {"id", index}, {"ts", Micros(sent)}});
+        .update({{"cat", "call"}, {"id", index}, {"ts", Micros(std::min(sent, last))}});
     Event("f", track, "call")
         .update({{"cat", "call"},
                  {"id", index},

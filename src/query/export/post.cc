@@ -10,6 +10,8 @@
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
 #include <boost/beast/ssl.hpp>
+#include <boost/url.hpp>
+#include <boost/url/src.hpp>
 #include <charconv>
 #include <regex>
 
@@ -150,14 +152,12 @@ PostReply PostOnce(const Url& url, const Receiver& receiver, const std::string& 
 // Nothing if the reply is no redirect, or one that leads nowhere or from TLS to none.
 std::optional<Url> RedirectOf(const PostReply& reply, const Url& from) try {
   if (reply.status != 307 && reply.status != 308) return std::nullopt;
-  std::string base;
-  if (reply.location.starts_with("//")) {
-    base = from.tls ? "https:" : "http:";
-  } else if (reply.location.find("://") == std::string::npos) {
-    base = (from.tls ? "https://" : "http://") + from.authority;
-    if (!reply.location.starts_with('/')) base += from.path.substr(0, from.path.rfind('/') + 1);
-  }
-  Url to = ParseUrl(base + reply.location);
+  const std::string text = (from.tls ? "https://" : "http://") + from.authority + from.path;
+  const auto base = boost::urls::parse_uri(text);
+  const auto location = boost::urls::parse_uri_reference(reply.location);
+  boost::urls::url target;
+  if (!base || !location || !boost::urls::resolve(*base, *location, target)) return std::nullopt;
+  Url to = ParseUrl(target.remove_fragment().buffer());
   if (reply.location.empty() || (from.tls && !to.tls)) return std::nullopt;
   return to;
 } catch (const UsageError&) {
