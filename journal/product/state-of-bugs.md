@@ -4,7 +4,7 @@ The bug round began at 0.4.0 (d043e59c) with 138 known bugs (K), 64 weakened pro
 Each is **mended**, **open**, **not reproduced** or **no bug**. One that is mended in part is open. "Not yet tried" means that nobody has tried to mend it in this round, though an earlier fix may have fallen short.
 States come from the menders' reports and the entries in `bugs/`. The [README](../../README.md#known-issues) has a line for each open one, but most K and W items have no expected failure yet.
 
-Of 356 items: 115 mended, 3 no bug, 37 open, 201 open (not yet tried).
+Of 358 items: 115 mended, 3 no bug, 37 open, 203 open (not yet tried).
 
 ## Finds of the outside checks
 
@@ -160,6 +160,8 @@ Each is named by its check and its script. Those of `page` and `unscripted` have
 | `simulation/lasting_seeds_28_34_94` | open (not yet tried) | With tight memory and a nearly full disk, a step stays under way for over 20 s |
 | `simulation/seed_21174` | open (not yet tried) | `results_lost` on a lone stitcher whose disk gives errors, after a drain. 0.4.0 does the same |
 | `fix-cluster/second_stranger` | open (not yet tried) | After a move from a cluster that never returns, the next stranger empties the spool |
+| `fix-answers/two_step_callee` | open (not yet tried) | Seen in the last minutes, in this round's fixes of answers |
+| `fix-answers/unchanged_404_blamed` | open (not yet tried) | Seen in the last minutes, in this round's fixes of answers |
 | `fix-answers/cache_miss_blamed` | open (not yet tried) | Seen in the last minutes, in this round's fixes of answers |
 | `fix-answers/quick_call_hangs` | open (not yet tried) | Seen in the last minutes, in this round's fixes of answers |
 | `fix-answers/quiet_deploy` | open (not yet tried) | Seen in the last minutes, in this round's fixes of answers |
