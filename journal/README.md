@@ -22,6 +22,8 @@ To see why stitch has its shape, read these five first: [whose request](slicer/w
 | Where did the collector's CPU and memory go? | [The collector sleeps, and its rings grow only in bursts](collector/sleeping-collector.md) |
 
 Also:
+[One gate for the text that leaves a host](collector/one-gate.md);
+[MySQL is framed in full](collector/mysql-frames.md);
 [arm64](collector/arm64.md);
 [Assumptions about other software, checked](collector/checked-assumptions.md);
 [Four things that the collector saw and did not tell](collector/collector-blind-spots.md);
@@ -122,6 +124,7 @@ Designs that have been replaced, in whole or in part:
 | Where does an answer's time go on busy stitchers? | [Answers' age on busy stitchers](cluster/age-under-quotas.md) |
 
 Also:
+[One account of the disk, and the order in which things give way](cluster/one-disk-account.md);
 [Agreed time](cluster/agreed-time.md);
 [The baseline, and what limits scale](cluster/baseline-and-scale.md);
 [Churn at 600 hosts, on separate machines](cluster/churn-on-separate-machines.md);
@@ -186,6 +189,7 @@ Designs that have been replaced, in whole or in part:
 | Where does a request's CPU go, and why was it not halved? | [Where whole stitchers spend a request](product/whole-stitchers.md) |
 
 Also:
+[The state of every reported bug](product/state-of-bugs.md);
 [A shorter manual](product/a-shorter-manual.md);
 [What 0.3.0 costs in CPU, against 0.2.0](product/cost-against-0.2.0.md);
 [What the fixes to requests and verdicts cost in CPU](product/cost-of-the-fixes-to-requests.md);
@@ -207,6 +211,7 @@ Also:
 | Why did tests fail by chance? | [Tests that fail by chance](lab/tests-that-fail-by-chance.md) |
 
 Also:
+[The simulation asserts progress](lab/the-simulation-asserts-progress.md);
 [Checking 0.4.0 from outside](lab/checking-0.4.0.md);
 [Checking the new join from outside](lab/checking-the-new-join.md);
 [A lab that does not flatter](lab/fair-lab.md);
