@@ -18,7 +18,7 @@
 
 **Cost.** After a restore or a rebuild, every enrolled host spools until it enrols again. So it does after a lone stitcher's folder is copied to another disk, which cannot be told from a restore.
 
-**Open.** The check of this fix found that the seal does not wait for a host that is refused, unless the copy has its stream. So the spools of those that enrol after the first are `late`. Waiting for them would let a revoked host hold up the seal.
+The check of this fix found that [the seal did not wait for refused hosts](../cluster/enrolled-again-and-late.md).
 
 **Not covered.** A restore from snapshots of whole disks, which no stitcher can see. Replace the set after one.
 

@@ -76,10 +76,12 @@ std::string FaultOfShared(std::string_view method, const Claims& claims) {
   return method == kAppendMethod && claims.hosts.size() > 1 ? "a stream has only one host" : "";
 }
 
-void RequireValid(const HostIdentity& own, const pb::ControlState& state) {
+void RequireValid(const HostIdentity& own, const pb::ControlState& state,
+                  const HostGate::Outdated& outdated) {
   if (FindById(state.revoked(), own.enrolment))
     throw Error("the certificate of host {:?} has been revoked", own.host);
   if (!AdmitsEra(own.era, state)) {
+    outdated(own);
     throw Error(
         "the certificate of host {:?} is from before the cluster was restored or rebuilt, and may "
         "have been revoked: run `stitch enrol` again",
@@ -100,7 +102,7 @@ void HostGate::Admit(std::string_view method, const Handler& handler, Message re
   const std::shared_ptr<const CallersCertificate> caller = request.caller;
   if (!caller || (!caller->own && !caller->shared))
     return handler(std::move(request), std::move(respond));
-  if (caller->own) RequireValid(*caller->own, control_.state());
+  if (caller->own) RequireValid(*caller->own, control_.state(), outdated_);
   const Claims claims(control_, method, request);
   const std::string fault =
       caller->own ? FaultOfOwn(caller->own->host, claims.hosts) : FaultOfShared(method, claims);

@@ -9,7 +9,12 @@ namespace stitch {
 // Stands before each handler that is registered through it.
 class HostGate final : public Network {
  public:
-  HostGate(Network& network, Control& control) : network_(network), control_(control) {}
+  // Hears of each call that is refused only because its host must enrol again.
+  using Outdated = std::function<void(const HostIdentity&)>;
+
+  HostGate(
+      Network& network, Control& control, Outdated outdated = [](const HostIdentity&) {})
+      : network_(network), control_(control), outdated_(std::move(outdated)) {}
 
   void Call(const std::string& address, Lane lane, std::string_view method, Message request,
             Nanos timeout, Done done) override {
@@ -26,6 +31,7 @@ class HostGate final : public Network {
 
   Network& network_;
   Control& control_;
+  const Outdated outdated_;
 };
 
 }  // namespace stitch

@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "base/core/log.h"
+#include "cluster/control/registrar.h"
 #include "cluster/control/stragglers.h"
 #include "trace/protocol/methods.h"
 #include "trace/protocol/rpc.h"
@@ -14,6 +16,8 @@ constexpr Nanos kLeastWait = 2 * kSecond;
 constexpr Nanos kLongestWait = 5 * kSecond;
 // When a link returns, TCP's retries are as far apart as it was away, up to this.
 constexpr Nanos kReconnection = 4 * kSecond;
+// The host may be one whose revocation the cluster has forgotten, so this wait must have an end.
+constexpr Nanos kTimeToEnrol = 600 * kSecond;
 constexpr size_t kMostExpected = 2 * kMaxStreamsInACall;
 
 }  // namespace
@@ -50,6 +54,24 @@ void Newcomers::PassOn(StreamId stream, Nanos begin) {
   request.set_forwarded(true);
   network_.Tell(AddressOf(control_.state(), sealer_), Network::Lane::kControl, kExpectMethod,
                 Pack(request), kLongestWait);
+}
+
+// Nothing that it says is trusted, so its enrolment stands for its streams, which may be of any
+// age.
+void Newcomers::AwaitEnrolment(const HostIdentity& own) {
+  if (!started_) return;
+  const Nanos now = loop_.Steady();
+  const Nanos limit = std::min(control_.options().silence_limit, kTimeToEnrol);
+  const auto [entry, is_new] = refused_.try_emplace(own.enrolment, Refused{now + limit, now});
+  if (is_new) Log("host {:?} must be enrolled again or revoked", own.host);
+  Refused& refused = entry->second;
+  if (now >= refused.until || now < refused.next_look) return;
+  refused.next_look = now + kOpenPeriod;
+  FindBarred(control_.meta(), own.host, [this, id = own.enrolment](bool barred) {
+    if (barred) return;
+    Expect(id, 0);
+    PassOn(id, 0);
+  });
 }
 
 Window Newcomers::FirstAwaitedWindow() {

@@ -23,6 +23,9 @@ class Newcomers {
   void Expect(StreamId stream, Nanos begin);
   // The same, for the member that seals, if that is another.
   void PassOn(StreamId stream, Nanos begin);
+  // That host is refused until it enrols again, and spools. It is waited for, within a limit,
+  // unless its name is barred.
+  void AwaitEnrolment(const HostIdentity& own);
   // It has had its answer.
   void Forget(StreamId stream) { expected_.erase(stream); }
   // The first unread window whose deadline has not passed.
@@ -34,6 +37,11 @@ class Newcomers {
     Nanos at = 0;  // On the steady clock.
   };
 
+  struct Refused {
+    Nanos until = 0;  // On the steady clock, like the next.
+    Nanos next_look = 0;
+  };
+
   void FollowState();
   void FollowMembers();
   // A host was out of reach for so long, from that window on. Others may have started behind the
@@ -43,11 +51,12 @@ class Newcomers {
 
   Loop& loop_;
   Network& network_;
-  const Control& control_;
+  Control& control_;
   const Peers& peers_;
   bool started_ = false;
   std::map<StreamId, Deadline> expected_;
-  std::map<Window, Nanos> unheard_;  // The deadlines for those of which nothing is known.
+  std::map<Window, Nanos> unheard_;      // The deadlines for those of which nothing is known.
+  std::map<uint64_t, Refused> refused_;  // By enrolment.
   // As last seen.
   uint64_t roster_revision_ = 0;
   std::map<NodeId, uint64_t> incarnations_;

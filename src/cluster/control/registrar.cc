@@ -44,6 +44,15 @@ void FindEnrolled(MetaStore& meta, const HostNames& hosts,
   });
 }
 
+void FindBarred(MetaStore& meta, const std::string& host, std::function<void(bool)> done) {
+  meta.Run({.reads = {KeyOf(host)}}, [done = std::move(done)](const auto& outcome) {
+    pb::Enrolment enrolment;
+    done(outcome && !outcome->entries.empty() &&
+         enrolment.ParseFromString(outcome->entries.front().value) &&
+         enrolment.state() == pb::Enrolment::BARRED);
+  });
+}
+
 std::string RefusalOfShared(const std::string& host) {
   return fmt::format("host {:?} has been enrolled, so the shared certificate may not send as it",
                      host);

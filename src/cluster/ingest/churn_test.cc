@@ -193,6 +193,21 @@ TEST(Roster, AReplayThatHasLeftIsRetiredThoughTheStitchersRestart) {
   EXPECT_EQ(rig.tenures.at(1).ending(), pb::RETIRED);
 }
 
+TEST(Roster, AReplayThatArrivesAgainKeepsAStreamOfWhichNothingIsDue) {
+  for (const Nanos away : {kSecond, kLeavePatience - 100 * kMillisecond}) {
+    Rig rig({.hosts = 1, .seconds = 30});
+    rig.world.RunFor(3 * kSecond);
+    rig.hosts[0].lag = sim::kForever;
+    Shipper& replay = *rig.hosts[0].shipper;
+    replay.Leave();
+    ASSERT_TRUE(rig.world.RunUntil([&] { return replay.drained(); }, 3 * kSecond));
+    rig.world.RunFor(away);
+    replay.Arrive();
+    rig.world.RunFor(2 * kLeavePatience);
+    EXPECT_EQ(rig.tenures.rbegin()->second.ending(), pb::NOT_ENDED) << away;
+  }
+}
+
 TEST(Clones, ACopyOfADataFolderCannotStopItsOriginal) {
   Rig rig({});
   rig.world.RunFor(3 * kSecond);

@@ -95,7 +95,8 @@ class IngestNode : public ClusterView {
   Budget& budget_;
   const NodeOptions& options_;
   Control control_;
-  HostGate gate_{network_, control_};  // For all that serves collectors.
+  // For all that serves collectors.
+  HostGate gate_{network_, control_, [this](const auto& own) { newcomers_.AwaitEnrolment(own); }};
   Registrar registrar_{loop_, network_, control_};
   Peers peers_;
   Membership membership_;

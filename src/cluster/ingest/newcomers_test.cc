@@ -50,6 +50,66 @@ TEST(Newcomers, ThatNeverOpenTheirStreamsHoldTheSealOnlyForSeconds) {
   EXPECT_GT(rig.sealed_before(), Now(rig) - 5);
 }
 
+// Starts a collector whose certificate is of another era for as long as `outdated` is true.
+void StartOutdated(Rig& rig, const bool& outdated) {
+  rig.world.on_call = [&](auto& from, auto&, auto, Message& request) {
+    if (from != "host" || !outdated) return;
+    request.caller = std::make_shared<CallersCertificate>(
+        CallersCertificate{HostIdentity{.host = "web", .enrolment = 7, .era = 5}});
+  };
+  Producer::Start(rig.world.AddMachine("host"), {.cluster = {"node0"}});
+}
+
+// The gate refuses by throwing, which the simulated network passes on.
+void RunThroughRefusals(Rig& rig, Nanos duration) {
+  for (const Nanos end = rig.world.now() + duration; rig.world.now() < end;) {
+    try {
+      rig.world.RunFor(end - rig.world.now());
+    } catch (const Error& error) {
+      EXPECT_TRUE(std::string(error.what()).find("`stitch enrol` again") != std::string::npos);
+    }
+  }
+}
+
+TEST(Newcomers, ThatMustEnrolAgainAreAwaited) {
+  // At these sizes the rig lets only the coordinator seal, as a real cluster does.
+  for (const int nodes : {1, 7}) {
+    bool outdated = true;
+    Rig rig({.nodes = nodes, .hosts = 1, .seconds = 50});
+    rig.world.RunFor(8 * kSecond);
+    const Window began = Now(rig);
+    StartOutdated(rig, outdated);
+    RunThroughRefusals(rig, 20 * kSecond);
+    EXPECT_EQ(rig.tenures.size(), 1);
+    outdated = false;
+    RunThroughRefusals(rig, 15 * kSecond);
+    EXPECT_LE(rig.tenures.at(2).first_window(), began) << nodes;
+    EXPECT_GT(rig.sealed_before(), Now(rig) - 5) << nodes;
+  }
+}
+
+TEST(Newcomers, ThatMustEnrolAgainHoldTheSealOnlyUntilRevokedOrGivenUp) {
+  for (const bool revoked : {true, false}) {
+    const bool outdated = true;
+    Rig::Options options{.nodes = 1, .hosts = 1, .seconds = 50};
+    if (!revoked) options.node.silence_limit = 15 * kSecond;
+    Rig rig(options);
+    rig.world.RunFor(8 * kSecond);
+    StartOutdated(rig, outdated);
+    RunThroughRefusals(rig, 14 * kSecond);
+    EXPECT_LT(rig.sealed_before(), Now(rig) - 12);
+    pb::RevokeRequest request;
+    request.set_host("web");
+    rig.world.blocked.emplace("host", "node0");  // No refusal may interrupt the call.
+    RunThroughRefusals(rig, 100 * kMillisecond);
+    if (revoked) rig.Ask<pb::EnrolReply>(rig.node(0), kRevokeMethod, request);
+    rig.world.blocked.clear();
+    RunThroughRefusals(rig, 10 * kSecond);
+    EXPECT_GT(rig.sealed_before(), Now(rig) - 5) << revoked;
+    EXPECT_EQ(rig.tenures.size(), 1);
+  }
+}
+
 TEST(Newcomers, ThatStartJustAsTheLastStreamEndsLoseNothing) {
   for (uint64_t seed = 0; seed < 10; ++seed) {
     Rig rig({.seed = seed, .hosts = 0});

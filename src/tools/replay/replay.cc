@@ -164,6 +164,7 @@ ReplayOutcome Replay(const ReplayOptions& options) {
     due.emplace(track.end(), &track);
   }
   sender.Enroll(firsts);
+  sender.Arrive();
   while (!due.empty()) {
     const auto [time, track] = *due.begin();
     const double wait = std::min(static_cast<double>(time - origin) / options.speed, 1e18);

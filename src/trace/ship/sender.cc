@@ -188,6 +188,10 @@ bool Sender::Offer(std::string batch, const std::function<void()>& define_again)
   return taken;
 }
 
+void Sender::Arrive() {
+  impl_->loop().Await([&] { impl_->shipper().Arrive(); });
+}
+
 void Sender::Leave() {
   impl_->loop().Await([&] { impl_->shipper().Leave(); });
 }

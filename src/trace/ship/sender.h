@@ -68,6 +68,8 @@ class Sender {
   // No more will be handed over. The streams that are not closed hold up no window for long, and a
   // later process can go on with them. Call Drain next.
   void Leave();
+  // Takes back an earlier run's Leave, even where no batch is due for a long time.
+  void Arrive();
 
   // Waits until all is acknowledged, and returns true; or until nothing has been for `patience`,
   // and returns false with the rest in the spool. A live Sender does so even after a failure, since

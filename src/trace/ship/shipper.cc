@@ -195,6 +195,8 @@ Nanos Shipper::OffsetOfInherited(const Uplink& uplink) const {
   return progress + guess > started_ + offset + kClockStep ? offset - progress : guess;
 }
 
+void Shipper::Arrive() { std::ranges::for_each(uplinks_, &Uplink::Arrive); }
+
 void Shipper::Leave() { std::ranges::for_each(uplinks_, &Uplink::Leave); }
 
 void Shipper::Flush() {

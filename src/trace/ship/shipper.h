@@ -58,6 +58,8 @@ class Shipper {
   bool AsksForDefinitions(const BatchHeader& offered);
   // As in Uplink, for every stream.
   void Leave();
+  // Takes back an earlier run's Leave, even where no batch is due for a long time.
+  void Arrive();
   // Starts to move all that waits in memory to the spool.
   void Flush();
   // Lets the spool use half of what it leaves free on its disk, since the process is about to end.

@@ -96,7 +96,13 @@ void Uplink::NoteDrops(const LossCounts& lost) {
   dropping_ = true;
 }
 
+void Uplink::Arrive() {
+  arriving_ = true;
+  Step();
+}
+
 void Uplink::Leave() {
+  arriving_ = false;
   leaving_ = !closed_;
   Step();
 }
@@ -223,7 +229,7 @@ void Uplink::Step() {
   if (ended_ && !backlog_.empty()) return Break("the cluster has ended it");
   if (closed_ && backlog_.empty() && !orphan_ && !ended_) return Break("its last batch is damaged");
   if (enrolling_ && !enrolled_) return Locate();
-  if (busy_ || (backlog_.empty() && !orphan_ && !leaving_)) return;
+  if (busy_ || (backlog_.empty() && !orphan_ && !leaving_ && (!arriving_ || ended_))) return;
   const std::deque<QueuedBatch>* oldest = backlog_.Oldest();
   if (oldest == nullptr) {
     if (holding_) context_.loop.After(kLongestHold, [this] { EndHold(); });
@@ -231,7 +237,7 @@ void Uplink::Step() {
   }
   EndHold();
   if (owner_.empty()) {
-    if (!backlog_.empty()) return Locate();
+    if (!backlog_.empty() || (arriving_ && !orphan_)) return Locate();
     owner_ = context_.directory.Pick(1)[0];  // There is nothing to open it with. It will redirect.
   }
   if (!MayEnd() && (oldest->empty() ? seems_dead_ : oldest->front().header.last)) {
@@ -429,6 +435,7 @@ void Uplink::Take(const pb::AppendReply& reply) {
     leaving_ &= !said_leaving_;
   switch (reply.status()) {
     case pb::AppendReply::OK:
+      arriving_ = false;
       credit_ = std::min<uint64_t>(reply.credit(), kMaxCredit);
       if (orphan_ && !had_batches) TakeAsOrphan(reply);
       break;

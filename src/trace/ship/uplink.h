@@ -59,6 +59,8 @@ class Uplink {
   // Once all is acknowledged, tells the cluster not to wait long for more. A later process may go
   // on.
   void Leave();
+  // Takes back an earlier run's Leave, even where no batch is due for a long time.
+  void Arrive();
   // Ends the stream behind the batches that it has. It is then sent like an inherited one, but only
   // up to `end`, on its own clock.
   void Bequeath(Nanos end);
@@ -124,6 +126,7 @@ class Uplink {
   Nanos end_ = INT64_MAX;
   bool closed_ = false;        // The last batch was added.
   bool leaving_ = false;       // The cluster has yet to be told.
+  bool arriving_ = false;      // It has yet to take back an earlier replay's leave.
   bool said_leaving_ = false;  // In the latest call.
   bool unsent_ = true;         // No process has sent a batch of it.
   uint64_t acknowledged_by_ = 0;

@@ -1,0 +1,13 @@
+# After a restore, hosts that enrolled later lost their spools
+
+**Found by** the outside check of the cluster's fixes.
+
+**How it showed.** Two hosts were enrolled again 30 s apart. The second kept 437 of 1,243 requests, and the rest were `late`.
+
+**Cause.** The gate refused a certificate of an earlier era before anything had heard of its host, so the seal followed the first host that enrolled.
+
+**Fix.** The gate still refuses every such call, but tells `Newcomers`, which holds the seal while the host keeps calling. It does not for a certificate that is known to be revoked, or a name that is barred.
+
+**Cost.** A host whose revocation was forgotten holds up final results until `revoke` is repeated. So the wait ends ten minutes after a stitcher first hears the host, or at the silence limit if that is shorter. A host that enrols later still has `late` events. The time is kept in memory, and begins again when a stitcher restarts.
+
+**Tests.** `Newcomers.ThatMustEnrolAgainAreAwaited` and `Newcomers.ThatMustEnrolAgainHoldTheSealOnlyUntilRevokedOrGivenUp`.
