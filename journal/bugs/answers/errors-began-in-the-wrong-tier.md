@@ -8,6 +8,8 @@
 
 **Fix.** Every call carries it. A callee whose callers fail even when it answers is no cause, and "not found" is handed down like a refusal.
 
+**What the check of this fix found.** A cache that had always missed was blamed for the database behind it, so only the new part of 404s counts. And a long outage of commits moved to the caller, whose good calls before each commit outnumbered the baseline's. So the baseline decides whether callers fail anyway.
+
 **Cost.** Up to twice the rows in a summary's table of calls while requests fail.
 
 **Tests.** `Culprit.IsNotWhomFailuresAreReportedTo`, `Culprit.MayAnswerNotFoundIfThatIsNew`.

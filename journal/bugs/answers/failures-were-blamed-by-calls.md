@@ -10,6 +10,8 @@
 
 **Set aside.** Telling a cancelled call by a sibling's failure just before it needs a threshold of time, and does not cover the shortened limit.
 
+**What the check of this fix found.** A slow operation excused a quick one that had begun to time out. They are compared one by one.
+
 **Cost.** Summaries are version 6. Those of earlier releases still count calls.
 
 **Tests.** `Culprit.HasItsShareOfRequestsHoweverOftenEachIsTried`, `Culprit.IsNoSiblingThatWasCancelled`, `Culprit.OfTimeOutsIsTheCalleeOnlyIfItGotSlower`.

@@ -10,6 +10,8 @@
 
 **Set aside.** Keeping the place in the cluster would survive a pod, but readers may write nothing there.
 
+**What the check of this fix found.** Followers that differed only in a tenant's header shared a place, and one lost 503 of 1,288 traces. Each set of headers now has its own, and a new set begins where any last was, since keys are changed.
+
 **Cost.** One small file is replaced each second. A container with no volume still forgets, and the manual says so. A follower that was off for hours now sends those hours.
 
 **Tests.** `Export.FollowersThatAreStoppedAtRandomSendEveryWindowBetweenThem`, and `readers/otlp_restart_loses_spans`.

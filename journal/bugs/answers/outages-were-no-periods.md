@@ -10,6 +10,8 @@
 
 **A wrong step.** The first version listed every rare gap. Three tests then showed pauses of clients as outages. The results hold nothing that tells such a pause from a cut in the network, so an outage that ends with no restart is still forgotten.
 
+**What the check of this fix found.** A restart while clients pause was told as "it was down". A launch is dated by its first request, so the results cannot tell the two apart. The sentence now names both, and it is still listed.
+
 **Cost.** A job whose server first served in that run is told as stopped.
 
 **Tests.** `Outages.*`.

@@ -10,6 +10,8 @@
 
 **A wrong guess.** Counting every `client_left` looked enough. But a health check that leaves after the status line would then always fail. And `graphs/grpc_client_exits` rightly wants no request marked `failed` for a cancelled stream, so over HTTP/2 only the table of calls counts one.
 
+**What the check of this fix found.** Clients that close only their sending side, and then read their reply, all counted as failed. A late reply now counts only if a reset answers it.
+
 **Cost.** Hops have one more stored outcome, which the API still calls `client_left`. Long polls that clients abandon count as failed. Results of earlier releases keep their figures.
 
 **Tests.** `Services.ARequestWhoseClientGaveUpHasFailedInEverySum`, `Ends.OneThatClosesSecondHasNotThoughItNeverLooked`.

@@ -94,27 +94,29 @@ class Trace {
   }
 
   // The part of a symptom that is the callee's doing. Calls that were given up after no longer than
-  // it usually takes were cancelled, or had too short a limit.
+  // it usually takes were cancelled, or had too short a limit. And it may always have lacked
+  // things.
   double OwnPartOf(const Symptom& symptom) const {
-    Histogram given_up;
+    double as_ever = 0;
+    std::map<std::string_view, Histogram> given_up;  // By operation.
     for (const auto& [key, sums] : now_.table) {
-      if (symptom(key) && IsGivenUp(key)) given_up += sums.latencies;
+      if (!symptom(key)) continue;
+      if (IsGivenUp(key)) given_up[key.operation] += sums.latencies;
+      if (!IsNotFound(key.code) || key.caller.empty()) continue;
+      as_ever += sums.calls * UsualPartOf(key, [](const CallKey& each, const CallSums& its) {
+                   return IsNotFound(each.code) ? its.calls : 0;
+                 });
     }
-    const int limit = Histogram::BucketOf(given_up.Percentile(50));
-    if (limit == 0) return 1;
-    const auto part_as_long = [&](const CallTable& table) {
-      double as_long = 0;
-      double all = 0;
-      for (const auto& [key, sums] : table) {
-        if (TargetOf(key) != symptom.target) continue;
-        all += sums.latencies.Count();
-        as_long += IsGivenUp(key) ? sums.latencies.Count() : sums.latencies.CountFrom(limit);
-      }
-      return Part(as_long, all);
-    };
-    const double usual = Part(part_as_long(before_.table), part_as_long(now_.table));
-    const double cut_short = Part(given_up.Count(), CountIf(now_.table, symptom));
-    return 1 - cut_short * (2 * usual >= 1 ? 1 : usual);
+    const auto& [caller, callee, peer] = symptom.target;
+    for (const auto& [operation, times] : given_up) {
+      const int limit = Histogram::BucketOf(times.Percentile(50));
+      const auto as_long = [&](const CallKey& each, const CallSums& its) {
+        return IsGivenUp(each) ? its.calls : its.latencies.CountFrom(limit);
+      };
+      const CallKey like{.caller = caller, .callee = callee, .peer = peer, .operation = operation};
+      if (limit > 0) as_ever += times.Count() * UsualPartOf(like, as_long);
+    }
+    return 1 - Part(as_ever, CountIf(now_.table, symptom));
   }
 
   void HandDown(const Symptom& from, double failures, std::map<Symptom, double>& origins) const {
@@ -133,7 +135,7 @@ class Trace {
                           scale_ * (before.together - usual * before.callers);
       // Those that it did cause would have met it that often by chance too.
       const double spared = std::max(1 - now.tolerated.value_or(usual), 1 - kNearlyAll);
-      if (harm > 0 && own > 0 && !OnlyHearsOfFailures(callee.target, from.trouble))
+      if (harm > 0 && own > 0 && !OnlyHearsOfFailures(callee, from.trouble))
         all += callees[callee] = harm * OwnPartOf(callee) / spared;
     }
     for (const auto& [callee, harm] : callees)
@@ -167,20 +169,39 @@ class Trace {
   }
 
  private:
-  // Its callers fail even if it answers, as those of an error tracker do.
-  bool OnlyHearsOfFailures(const Target& target, Trouble trouble) const {
-    double answered = 0;
-    double in_vain = 0;
-    for (const CallTable* table : {&now_.table, &before_.table}) {
-      answered += CountIf(*table, Symptom{target});
-      in_vain += CountIf(*table, [&](const CallKey& key) {
-        return Symptom{target}(key) && HasCallerWith(trouble, key);
-      });
-    }
-    const auto has_sound_caller = [&](const CallKey& key) {
-      return Symptom{target}(key) && HasCallerWith(Trouble::kNone, key);
+  // Of the calls that `count` finds among those for the same target and operation, the part that
+  // the baseline had too. Up to twice as many are no change.
+  double UsualPartOf(const CallKey& like, const auto& count) const {
+    const auto share = [&](const CallTable& table) {
+      double found = 0;
+      double all = 0;
+      for (const auto& [key, sums] : table) {
+        if (TargetOf(key) != TargetOf(like) || key.operation != like.operation) continue;
+        all += sums.calls;
+        found += count(key, sums);
+      }
+      return Part(found, all);
     };
-    return in_vain > CountIf(before_.table, has_sound_caller) && in_vain >= kNearlyAll * answered;
+    const double usual = Part(share(before_.table), share(now_.table));
+    return 2 * usual >= 1 ? 1 : usual;
+  }
+
+  // Its callers fail even if it answers, as those of an error tracker do. In the range they may
+  // fail for their next call to it, so there only the operations count that have the symptom.
+  bool OnlyHearsOfFailures(const Symptom& symptom, Trouble trouble) const {
+    std::set<std::string_view> operations;
+    for (const auto& [key, sums] : now_.table) {
+      if (symptom(key)) operations.insert(key.operation);
+    }
+    const Symptom sound{symptom.target};
+    const bool is_new = CountIf(before_.table, sound) == 0;
+    const auto answered = [&](const CallKey& key) {
+      return sound(key) && (!is_new || operations.contains(key.operation));
+    };
+    const CallTable& table = is_new ? now_.table : before_.table;
+    const double in_vain = CountIf(
+        table, [&](const CallKey& key) { return answered(key) && HasCallerWith(trouble, key); });
+    return in_vain > 0 && in_vain >= kNearlyAll * CountIf(table, answered);
   }
 
   template <typename Key>

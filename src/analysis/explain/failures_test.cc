@@ -163,5 +163,38 @@ TEST(Failures, HaveTheCodeThatIsNew) {
   EXPECT_EQ(DescribeFailures(estate.Read(true), estate.Read(false), Fate::kRefused).code, 401);
 }
 
+TEST(Culprit, IsNoCacheThatMissesAsOftenAsEver) {
+  const Estate estate([](Draft& request, int number, bool incident) {
+    const uint32_t cache = request.CallHost(0, "cache-1", 1);
+    if (number % 10 >= 3) return;
+    Draft::Answer(request.hop(cache), 404);
+    const uint32_t db = request.CallHost(0, "db-1", 2);
+    if (!incident) return;
+    for (const uint32_t node : {0U, db}) Draft::Answer(request.hop(node), 500);
+  });
+  EXPECT_EQ(OnlyCulprit(estate).tier, "db");
+}
+
+TEST(Culprit, MayAnswerAnyNumberOfCallsBeforeTheOneThatFails) {
+  const Estate estate([](Draft& request, int, bool incident) {
+    for (int each = 0; each < (incident ? 40 : 5); ++each) request.CallHost(0, "db-1", 2);
+    const uint32_t commit = request.CallHost(0, "db-1", 2);
+    if (!incident) return;
+    for (const uint32_t node : {0U, commit}) Draft::Answer(request.hop(node), 500);
+  });
+  EXPECT_EQ(OnlyCulprit(estate).tier, "db");
+}
+
+TEST(Culprit, OfTimeOutsIsJudgedByTheSameOperation) {
+  const Estate estate([](Draft& request, int, bool incident) {
+    CallWithin(request, "db-1", Ms(150), Ms(1000));
+    request.nodes.back().hop.route = {1, "GET /report"};
+    if (!CallWithin(request, "db-1", Ms(incident ? 2000 : 2), Ms(100)))
+      Draft::Answer(request.hop(0), 504);
+    request.nodes.back().hop.route = {2, "GET /lookup"};
+  });
+  EXPECT_EQ(OnlyCulprit(estate).tier, "db");
+}
+
 }  // namespace
 }  // namespace stitch::testing

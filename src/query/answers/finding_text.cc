@@ -217,10 +217,10 @@ std::string Sentence(const Finding& finding) {
     if (!parts.empty()) parts[0].insert(0, "earlier, ");
     parts.insert(
         parts.begin(),
-        fmt::format(
-            "No {}, after {} a second: {} {}", SilenceText(finding),
-            Count(finding.silence->per_second), IsOfAPart(finding) ? "one of them" : "it",
-            finding.silence->ended ? "was down" : "is down, out of reach or no longer traced"));
+        fmt::format("No {}, after {} a second: {} {}", SilenceText(finding),
+                    Count(finding.silence->per_second), IsOfAPart(finding) ? "one of them" : "it",
+                    finding.silence->ended ? "was started anew, and was down or had no clients"
+                                           : "is down, out of reach or no longer traced"));
   }
   std::string text = parts.empty() ? CalmText(finding) : fmt::to_string(fmt::join(parts, "; "));
   if (restarts) {

@@ -344,12 +344,13 @@ class Lookout {
   uint64_t looks_ = 0;
 };
 
-// What tells one follower from another. Headers do not, since their keys change.
-std::string ErrandOf(Answerer& answerer, const Question& question, const Receiver& receiver,
-                     const ExportOptions& options) {
+ResumePoint PlaceOf(Answerer& answerer, const Question& question, const Receiver& receiver,
+                    const ExportOptions& options) {
   const auto status = nlohmann::json::parse(answerer.Ask({"status"}).lines);
-  return fmt::format("{} {} {} {}", status.value("cluster_id", ""), receiver.url, options.unsampled,
-                     question.parameters);
+  return {options.places,
+          fmt::format("{} {} {} {} {}", status.value("cluster_id", ""), receiver.url,
+                      options.unsampled, options.provisional, question.parameters),
+          fmt::format("{}", receiver.headers)};
 }
 
 void Follow(Answerer& answerer, const Question& question, Exporter& exporter, ResumePoint place,
@@ -404,8 +405,8 @@ ExportCounts ExportOtlp(Answerer& answerer, Question question, const Receiver& r
   if (follow) question.parameters.emplace("origin", "outside");
   Exporter exporter(answerer, receiver, options, pause);
   try {
-    follow ? Follow(answerer, question, exporter,
-                    {options.places, ErrandOf(answerer, question, receiver, options)}, pause)
+    follow ? Follow(answerer, question, exporter, PlaceOf(answerer, question, receiver, options),
+                    pause)
            : ExportOnce(answerer, question, exporter, std::min(options.patience, kSealPatience),
                         pause);
   } catch (const Stopped&) {

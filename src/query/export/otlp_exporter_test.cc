@@ -172,20 +172,26 @@ TEST_F(Export, FollowersThatAreStoppedAtRandomSendEveryWindowBetweenThem) {
     for (Window window = range.begin; window < range.end; ++window) sent.insert(window);
     return Page();
   };
-  const auto follow = [&](const std::string& url, int rounds) {
+  const auto follow = [&](const std::string& url, const std::string& tenant, int rounds) {
     const auto go_on = [&](Nanos) {
       newest = final_before += static_cast<Nanos>(random() % 700) * kSecond;
       return --rounds == 0;
     };
-    ExportOtlp(*this, {}, {.url = url}, {.follow = true, .places = places}, go_on);
+    ExportOtlp(*this, {}, {.url = url, .headers = {"tenant=" + tenant}},
+               {.follow = true, .places = places}, go_on);
   };
-  for (int run = 0; run < 50; ++run) follow("one", 1 + static_cast<int>(random() % 3));
+  for (int run = 0; run < 50; ++run) {
+    follow("one", "a", 1 + static_cast<int>(random() % 3));
+    const std::set<Window> of_a = sent;
+    follow("one", "b", 2);
+    sent = of_a;
+  }
   ASSERT_GT(sent.size(), 10'000);
   EXPECT_EQ(*sent.begin(), WindowOf(kEnd));
   EXPECT_EQ(*sent.rbegin() - *sent.begin() + 1, std::ssize(sent));
 
   lists.clear();
-  follow("another", 1);
+  follow("another", "a", 1);
   EXPECT_TRUE(lists.empty()) << "it begins at the present";
   std::filesystem::remove_all(places);
 }

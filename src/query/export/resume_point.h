@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <optional>
 #include <string_view>
+#include <vector>
 
 #include "trace/event/window.h"
 
@@ -11,8 +12,11 @@ namespace stitch {
 
 class ResumePoint {
  public:
-  // Followers with the same `errand` share a place. With no `folder`, none is kept.
-  ResumePoint(const std::filesystem::path& folder, std::string_view errand);
+  // Followers with the same `errand` and `headers` share a place. With no `folder`, none is kept.
+  // Headers may name a tenant or be a key that changes, so new ones begin where the errand last
+  // was.
+  ResumePoint(const std::filesystem::path& folder, std::string_view errand,
+              std::string_view headers);
 
   // All before this window was sent.
   std::optional<Window> Read() const;
@@ -20,7 +24,7 @@ class ResumePoint {
   void Write(Window next);
 
  private:
-  std::filesystem::path file_;
+  std::vector<std::filesystem::path> files_;  // Its own, and the errand's.
   bool failing_ = false;
 };
 

@@ -152,6 +152,10 @@ void TakeState(Host& host, Thread& thread, Object& object, const Event& event) {
     case SocketState::kPeerReset:
     case SocketState::kTimedOut:
       socket.settled = true;
+      ForEachHop(host, socket, [&](OpenHop& hop) {
+        if (hop.outcome == Outcome::kClientLeft && hop.writer != 0 && hop.replied >= socket.left)
+          hop.outcome = OutcomeOfALateReply(socket);
+      });
       [[fallthrough]];
     case SocketState::kPeerClosed:
       return NotePeer(host, socket, Phase::kPeerLeft);

@@ -27,6 +27,12 @@ inline bool HasGivenUp(const Socket& socket) {
   return PeerHasLeft(socket) && socket.left - socket.last_arrival >= kAtOnce;
 }
 
+// Of a reply that begins after that. A client that has closed only its own side still reads it, and
+// any other answers with a reset.
+inline Outcome OutcomeOfALateReply(const Socket& socket) {
+  return socket.settled ? Outcome::kGivenUp : Outcome::kClientLeft;
+}
+
 // The client left only after the server had written a goodbye, or a reply of that size.
 inline bool LeftOnAlert(const Socket& socket, const OpenHop& hop) {
   return hop.alerted != 0 && socket.left >= hop.alerted;

@@ -85,8 +85,15 @@ TEST_P(Ends, AReplyComesTooLateUnlessItsClientOnlyClosedItsOwnSide) {
   const Id half = trace.Inbound();
   trace.Receive(loop, half).State(half, kPeerClosed).At(50'000).Write(loop, half);
   Ask().At(90'000).State(client, kPeerClosed).At(99'000), Reply();
-  EXPECT_EQ(Last().outcome, Outcome::kGivenUp);
+  EXPECT_EQ(Last().outcome, Outcome::kClientLeft);
   EXPECT_EQ(sliced.hops[0].outcome, Outcome::kReplied);
+}
+
+TEST_P(Ends, OnlyAResetShowsThatItWasNotRead) {
+  Ask().At(90'000).State(client, kPeerClosed).At(99'000);
+  GetParam() ? Reply().At(99'500).State(client, kPeerReset)
+             : (trace.State(client, kPeerReset), Reply());
+  EXPECT_EQ(Last().outcome, Outcome::kGivenUp);
 }
 
 TEST_P(Ends, OnAUnixSocketAPollLeavesInDoubtWhoLeft) {

@@ -140,7 +140,7 @@ void EnterReply(Host& host, Thread& thread, Object& object) {
   NoteSpurt(host, socket, *hop);
   // Nothing follows a goodbye, so what seemed one before this write was a reply.
   if (HasGivenUp(socket) && hop->serving && !LeftOnAlert(socket, *hop)) [[unlikely]]
-    hop->outcome = Outcome::kGivenUp;
+    hop->outcome = OutcomeOfALateReply(socket);
   NoteReplying(host, thread, *hop);
   socket.replied = host.now;
 }

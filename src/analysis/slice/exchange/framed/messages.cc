@@ -247,7 +247,7 @@ void WriteReplyFrame(Host& host, Thread& thread, Object& object, const Event& fr
   const bool first = hop->serving;
   if (ends && !first) NoteStreamsEnd(host, *hop, true);
   if (HasGivenUp(socket) && hop->serving) [[unlikely]]
-    hop->outcome = Outcome::kGivenUp;
+    hop->outcome = OutcomeOfALateReply(socket);
   ClaimForReply(host, thread, *hop);
   const bool blocked = thread.slept && !(frame.flags & kFrameInTls);
   hop->end = std::max({time, blocked ? thread.sched.dispatched : 0, hop->last_read});
