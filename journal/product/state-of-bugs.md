@@ -4,7 +4,7 @@ The bug round began at 0.4.0 (d043e59c) with 138 known bugs (K), 64 weakened pro
 Each is **mended**, **open**, **not reproduced** or **no bug**. One that is mended in part is open. "Not yet tried" means that nobody has tried to mend it in this round, though an earlier fix may have fallen short.
 States come from the menders' reports and the entries in `bugs/`. The [README](../../README.md#known-issues) has a line for each open one, but most K and W items have no expected failure yet.
 
-Of 358 items: 115 mended, 3 no bug, 37 open, 203 open (not yet tried).
+Of 157 items: 115 mended, 0 no bug, 17 open, 25 open (not yet tried).
 
 ## Finds of the outside checks
 
@@ -111,7 +111,7 @@ Each is named by its check and its script. Those of `page` and `unscripted` have
 | `connectors/otlp_redirects` | mended | `test_a_relative_redirect_leads_where_it_would_in_a_browser`. [Entry](../bugs/answers/relative-redirects.md) |
 | `connectors/otlp_tls_reply_resent` | mended | `test_only_a_receivers_own_reply_counts_as_delivery[a long head]`. [Entry](../bugs/answers/export-resent-what-was-taken.md) |
 | `connectors/pool_timeout_is_a_sleep` | open (not yet tried) | `verdicts/pool_timeout_is_a_sleep` |
-| `connectors/pooler_pause_blames_database` | open (not yet tried) | Its script showed the bug in none of 8 later runs. In 5 the pause of 8 s passed for noise (K57). `verdicts/pooler_pause_blames_database` |
+| `connectors/pooler_pause_blames_database` | open (not yet tried) | Its script showed the bug in none of 9 later runs. Six were void, and in two of those at least the pause of 8 s passed for noise (K57). `verdicts/pooler_pause_blames_database` |
 | `connectors/restart_counts_old_requests` | open (not yet tried) | `readers/restart_counts_old_requests` |
 | `connectors/retired_loss_has_no_alert` | open (not yet tried) | `readers/retired_loss_has_no_alert` |
 | `connectors/slow_again_is_calm` | open (not yet tried) | `verdicts/slow_again_is_calm` |
@@ -151,23 +151,24 @@ Each is named by its check and its script. Those of `page` and `unscripted` have
 | `fix-collector/asyncio_task_has_the_reader` | open (not yet tried) | A fix of this round falls short |
 | `fix-collector/asyncio_timed_out_task` | open (not yet tried) | A fix of this round falls short |
 | `fix-collector/thread_outlives_with_calls` | open | Keeping a forked thread at its first job left 140 of 975 wrong |
-| `fix-cluster/reenrol_is_late` | open (not yet tried) | New with 7a37257a |
+| `fix-cluster/reenrol_is_late` | open | Its script passes. The seal waits for such a host for only 10 minutes |
 | `fix-cluster/replay_leave_forgotten` | mended | `Roster.AReplayThatHasLeftIsRetiredThoughTheStitchersRestart`. [Entry](../bugs/shipping/stopped-replay-counts-twice.md) |
-| `fix-cluster/replay_resume_retired` | open (not yet tried) | New with 7a37257a |
+| `fix-cluster/replay_resume_retired` | mended | Its script passes, and it has a unit test of the roster. Only the script covers the call in `replay.cc` |
 | `fix-cluster/revoke_after_rebuild` | mended | Its script passes. `revoke` still exits with 1. [Entry](../bugs/product/revocation-forgotten.md) |
 | `fix-cluster/snapshot_restore` | open | A new era on a collector's word would let one host shut out all others |
 | `fix-cluster/duplicate` | open (not yet tried) | |
 | `simulation/lasting_seeds_28_34_94` | open (not yet tried) | With tight memory and a nearly full disk, a step stays under way for over 20 s |
 | `simulation/seed_21174` | open (not yet tried) | `results_lost` on a lone stitcher whose disk gives errors, after a drain. 0.4.0 does the same |
 | `fix-cluster/second_stranger` | open (not yet tried) | After a move from a cluster that never returns, the next stranger empties the spool |
-| `fix-answers/two_step_callee` | open (not yet tried) | Seen in the last minutes, in this round's fixes of answers |
-| `fix-answers/unchanged_404_blamed` | open (not yet tried) | Seen in the last minutes, in this round's fixes of answers |
-| `fix-answers/cache_miss_blamed` | open (not yet tried) | Seen in the last minutes, in this round's fixes of answers |
-| `fix-answers/quick_call_hangs` | open (not yet tried) | Seen in the last minutes, in this round's fixes of answers |
-| `fix-answers/quiet_deploy` | open (not yet tried) | Seen in the last minutes, in this round's fixes of answers |
-| `fix-answers/half_close` | open (not yet tried) | Seen in the last minutes, in this round's fixes of answers |
-| `fix-answers/followers` | open (not yet tried) | Seen in the last minutes, in this round's fixes of answers |
-| `fix-answers/listener_closed` | open (not yet tried) | Seen in the last minutes, in this round's fixes of answers |
+| `fix-answers/two_step_callee` | mended | `Culprit.MayAnswerAnyNumberOfCallsBeforeTheOneThatFails`. [Entry](../bugs/answers/errors-began-in-the-wrong-tier.md) |
+| `fix-answers/unchanged_404_blamed` | mended | `Culprit.IsNoCacheThatMissesAsOftenAsEver`. [Entry](../bugs/answers/errors-began-in-the-wrong-tier.md) |
+| `fix-answers/cache_miss_blamed` | mended | `Culprit.IsNoCacheThatMissesAsOftenAsEver`. [Entry](../bugs/answers/errors-began-in-the-wrong-tier.md) |
+| `fix-answers/quick_call_hangs` | mended | `Culprit.OfTimeOutsIsJudgedByTheSameOperation`. [Entry](../bugs/answers/failures-were-blamed-by-calls.md) |
+| `fix-answers/quiet_deploy` | open | New with the fix that keeps outages listed. Results do not say when a program started. [Entry](../bugs/answers/outages-were-no-periods.md) |
+| `fix-answers/half_close` | mended | `Ends.OnlyAResetShowsThatItWasNotRead`. [Entry](../bugs/answers/time-outs-did-not-fail.md) |
+| `fix-answers/followers` | mended | `Export.FollowersThatAreStoppedAtRandomSendEveryWindowBetweenThem`. With `--range`, a restart still sends all of it again. [Entry](../bugs/answers/follower-forgot-its-place.md) |
+| `fix-answers/listener_closed` | open | Results hold nothing of refused connections, so it looks like a pause of clients. [Entry](../bugs/answers/outages-were-no-periods.md) |
+| `fix-answers/h2_timeouts` | open | A cancelled stream counts only in `services` and the metrics. [Entry](../bugs/answers/time-outs-did-not-fail.md) |
 
 ## Bugs that the journal and the history showed
 
