@@ -4,7 +4,7 @@ The bug round began at 0.4.0 (d043e59c) with 138 known bugs (K), 64 weakened pro
 Each is **mended**, **open**, **not reproduced** or **no bug**. One that is mended in part is open. "Not yet tried" means that nobody has tried to mend it in this round, though an earlier fix may have fallen short.
 States come from the menders' reports and the entries in `bugs/`. The [README](../../README.md#known-issues) has a line for each open one, but most K and W items have no expected failure yet.
 
-Of 157 items: 115 mended, 0 no bug, 17 open, 25 open (not yet tried).
+Of 359 items: 122 mended, 3 no bug, 41 open, 193 open (not yet tried).
 
 ## Finds of the outside checks
 
