@@ -251,7 +251,7 @@ bool Uplink::MayEnd() const { return !inherited() || !context_.joining(); }
 
 bool Uplink::Gather(const std::deque<QueuedBatch>& oldest) {
   if (context_.memory_bytes > context_.gather_bytes || orphan_ || leaving_ || credit_ == 0 ||
-      oldest.size() != backlog_.size())
+      oldest.empty() || oldest.size() != backlog_.size())
     return false;
   const BatchHeader& first = oldest.front().header;
   const BatchHeader& newest = oldest.back().header;
