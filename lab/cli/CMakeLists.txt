@@ -4,5 +4,6 @@ stitch_program(stitch-lab
   fleet
   offline
   ship
+  stories
   trials
 )

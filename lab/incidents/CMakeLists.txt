@@ -1,0 +1,1 @@
+stitch_library(stories DEPS offline SHARDS 4)

@@ -1,0 +1,26 @@
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "base/core/known_bug.h"
+#include "lab/incidents/hearing.h"
+
+namespace stitch::stories {
+namespace {
+
+// `stitch-lab incidents --seed N` prints each.
+const std::set<uint64_t> kBroken = {3, 7, 8, 12, 13, 15, 17, 18};
+
+using Stories = ::testing::TestWithParam<uint64_t>;
+
+TEST_P(Stories, AreToldTruly) {
+  const auto check = [] { EXPECT_THAT(Hear(GetParam()).breaches, ::testing::IsEmpty()); };
+  if (!kBroken.contains(GetParam())) return check();
+  KnownBug("verdicts on made-up incidents break a rule", check);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Stories, ::testing::Range<uint64_t>(1, 21),
+                         ::testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace stitch::stories
