@@ -55,6 +55,8 @@ void Truth::FindBadSeconds(int endpoint) {
 }
 
 bool Truth::IsPlainOutage(const Fault& fault, Span span) const {
+  // Once it is over, no host has seen anything that a pause of its clients would not have left.
+  if (fault.sort == Fault::kCutOff && fault.span.to < span.to) return false;
   const Span before{fault.span.from - 10 * kSecond, fault.span.from};
   const Exchanges served = requests.FiledIn(before).Where(
       [&](auto& each) { return story.operations[each.endpoint].tier == fault.tier; });
