@@ -46,6 +46,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.host }} is {{ $value | humanizeDuration }} behind, and no later window can become final"
+      - alert: StitchFinalResultsWait
+        expr: min by (job) (stitch_final_backlog_seconds) > 120
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Final results are {{ $value | humanizeDuration }} behind the slowest host; `stitch status` says what they wait for"
       - alert: StitchHostGivenUp
         expr: max by (job, host) (stitch_host_given_up) == 1
         labels: {severity: info}
@@ -93,6 +99,11 @@ groups:
           or
           max by (job, reason) (stitch_events_lost_total)
             - max by (job, reason) (last_over_time(stitch_events_lost_total[1d] offset 5m)) > 0
+          or
+          max by (job, reason) (stitch_missing_periods)
+            - max by (job, reason) (last_over_time(stitch_missing_periods[1d] offset 5m)) > 0
+          or
+          max by (job, reason) (stitch_missing_periods - min_over_time(stitch_missing_periods[5m])) > 0
         labels: {severity: warning}
         annotations:
           summary: "Collectors lost events ({{ $labels.reason }}); `stitch status` says where"

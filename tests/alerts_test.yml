@@ -44,6 +44,13 @@ tests:
       - {expr: ALERTS, eval_time: 29m, exp_samples: []}
       - {expr: count(ALERTS), eval_time: 32m, exp_samples: [{labels: '{}', value: 1}]}
       - {expr: ALERTS, eval_time: 40m, exp_samples: []}
+  # A dead host is retired, so its loss has a period and no number.
+  - interval: 1m
+    input_series:
+      - {series: 'stitch_missing_periods{job="s", reason="retired"}', values: 0 0 1x20}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="StitchLosesEvents"})', eval_time: 3m, exp_samples: [{labels: '{}', value: 1}]}
+      - {expr: ALERTS, eval_time: 10m, exp_samples: []}
   # Failures in bursts, in one endpoint and then another; and a rise in one quick endpoint.
   - interval: 10s
     input_series:

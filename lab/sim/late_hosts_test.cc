@@ -559,6 +559,13 @@ TEST(LateHosts, SoDoesAReplayWhoseConnectionsFallOutOfUse) {
 TEST(LateHosts, WindowsSaySoWhenAnUnknownHostBringsEventsForThem) {
   const Verdict verdict = RunTrial({.duration = 30 * kSecond}, [](Rig& rig, Checker&) {
     rig.world.RunFor(20 * kSecond);
+    const Extent early = rig.Reader(rig.servers[0]).GetExtent();
+    const auto windows = [&](const Rig::Server& server) {
+      ClusterResults results = rig.Reader(server);
+      return LocalAnswerer(results).Ask(
+          {"windows", {{"range", RangeText({early.windows.begin, early.final_before})}}});
+    };
+    const std::string sealed = windows(rig.servers[0]).lines;
     WindowRange traced;
     for (uint64_t i = 0, events = 0; i < 30; ++i) {
       QueuedBatch batch = rig.hosts[0].batches[10 + i];
@@ -583,6 +590,8 @@ TEST(LateHosts, WindowsSaySoWhenAnUnknownHostBringsEventsForThem) {
       EXPECT_EQ(named[0].host, "unknown");
       EXPECT_EQ(named[0].windows.begin, traced.begin);
       EXPECT_EQ(named[0].windows.end, traced.end);
+      EXPECT_EQ(windows(server).lines, sealed);
+      EXPECT_THAT(windows(server).note, HasSubstr("sealed without host unknown"));
     }
   });
   EXPECT_EQ(verdict.violation, "");

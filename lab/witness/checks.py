@@ -241,16 +241,7 @@ def final_never_changes(history: list[Entry]) -> Found:
         if value != expected:
             yield f"{key} differs between {at(earlier)} and {at(entry)}"
 
-    # A host that was not waited for is named once its late events have come, and then stays named.
-    late = any(entry["answer"]["unmatched"]["late"] for entry in last_of(history, "audit"))
-    named: dict[Any, set[str]] = {}
     for entry, row in _final_rows(history):
-        if late and "sealed_without" in row:
-            before = named.setdefault((entry["node"], row["start_ns"]), set())
-            if not before <= set(row["sealed_without"]):
-                yield f"{at(entry)} no longer names all of {sorted(before)}"
-            before.update(row["sealed_without"])
-            row = row | {"sealed_without": None}
         yield from same(("window", row["start_ns"]), entry, row)
         yield from same(("count", row["start_ns"]), entry, row["requests"])
     for entry in of_kind(history, "requests"):

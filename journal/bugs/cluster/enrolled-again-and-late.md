@@ -11,3 +11,7 @@
 **Cost.** A host whose revocation was forgotten holds up final results until `revoke` is repeated. So the wait ends ten minutes after a stitcher first hears the host, or at the silence limit if that is shorter. A host that enrols later still has `late` events. The time is kept in memory, and begins again when a stitcher restarts.
 
 **Tests.** `Newcomers.ThatMustEnrolAgainAreAwaited` and `Newcomers.ThatMustEnrolAgainHoldTheSealOnlyUntilRevokedOrGivenUp`.
+
+## The limit of ten minutes is gone
+
+A host that enrolled later still lost its spool. A refused host is now given up by the same rule as a silent one: at a given `--silence-limit`, or when the disks have no room. The cost is that a host whose revocation was forgotten holds up final results until `revoke` is repeated. It still sends nothing. The alert `StitchFinalResultsWait` tells of that wait. Test: `Newcomers.ThatMustEnrolAgainAreAwaitedForAsLongAsThereIsRoom`.

@@ -1,11 +1,11 @@
-# Windows did not say that a host's events had come too late
+# Answers did not say that a host's events had come too late
 
-**Found by** the outside check of clients' records. A collector that started while it alone was cut off had 8,482 events `late`, and no window named it.
+**Found by** the outside check of clients' records. A collector that started while it alone was cut off had 8,482 events `late`, and no answer named it.
 
 **Cause.** Absences were noted only where a known stream broke off. Nothing can make the seal wait for a collector that it has never heard of.
 
-**Fix.** A tenure records the sealed windows that its stream began in. The seal that books its late events adds an absence for those that do not name the host yet.
+**Fix.** A tenure records the sealed windows that its stream began in. The seal that books its late events adds an absence for them, marked as learned later. Such an absence shows in the notes of answers, and not in `sealed_without`.
 
-**Cost.** A final window's `sealed_without` can grow. The check that final windows never change now allows that in a run with late events, and demands that no name goes again.
+**Wrong turn.** At first it showed in `sealed_without` too. That changed final windows, and the promise and the witness were eased to allow it. Both are put back.
 
-**Test.** `LateHosts.WindowsSaySoWhenAnUnknownHostBringsEventsForThem`.
+**Test.** `LateHosts.WindowsSaySoWhenAnUnknownHostBringsEventsForThem` checks the note, and that the windows are the same bytes as before.

@@ -95,6 +95,8 @@ class Disk {
   virtual uint64_t FreeBytes() = 0;
   // When the file was made, which no copy can keep. 0 if the file system does not tell.
   virtual Nanos BirthOf(const std::string& /*name*/) { return 0; }
+  // The number that tells a file from earlier ones with its inode. 0 likewise.
+  virtual uint32_t GenerationOf(const std::string& /*name*/) { return 0; }
   // When it was last written, which a copy may keep. 0 likewise.
   virtual Nanos LastWriteOf(const std::string& /*name*/) { return 0; }
   // Frees the memory that caches a synced file. Later reads show what is on the disk.

@@ -11,15 +11,20 @@ constexpr Nanos kConnectLimit = 3 * kSecond;
 
 }  // namespace
 
-void Caller::Connect(const HostPort& address, Resolver& resolver) {
+void Caller::Connect(const HostPort& address) {
   OpenWithin(kConnectLimit);
   ErrorCode not_numeric;
   const auto numeric = boost::asio::ip::make_address(Unbracketed(address.host), not_numeric);
   if (!not_numeric) return Dial({{numeric}}, address.port);
-  resolver.Resolve(address.host,
-                   [this, weak = weak_from_this(), port = address.port](const Resolved& resolved) {
-                     if (const auto alive = weak.lock(); alive && !closed()) Dial(resolved, port);
-                   });
+  name_ = address.host;
+  LookUp([this, port = address.port](const Resolved& resolved) { Dial(resolved, port); });
+}
+
+void Caller::LookUp(Resolver::Done done) {
+  resolver_.Resolve(
+      name_, [this, weak = weak_from_this(), done = std::move(done)](const Resolved& resolved) {
+        if (const auto alive = weak.lock(); alive && !closed()) done(resolved);
+      });
 }
 
 void Caller::Dial(const Resolved& resolved, uint16_t port) {
@@ -42,8 +47,9 @@ void Caller::Dial(const Resolved& resolved, uint16_t port) {
   };
   boost::asio::async_connect(
       connection_.socket(), endpoints, begin,
-      [this, alive = shared_from_this(), attempt](ErrorCode error, const auto&) {
+      [this, alive = shared_from_this(), attempt](ErrorCode error, const Tcp::endpoint& reached) {
         *attempt = 0;
+        reached_ = reached.address();
         if (error) Close("cannot connect: " + error.message());
         if (!closed()) Open(Connection::Side::kCaller);
       });
@@ -93,6 +99,7 @@ void Caller::Receive(Frame frame) {
   if (!found) return;
   loop_.CancelTimer(found.mapped().timer);
   found.mapped().replies.Add(frame.message);
+  if (moved_) RestIfUnused();
   if (frame.kind == Frame::Kind::kReply) {
     found.mapped().done(std::move(frame.message));
   } else {
@@ -105,10 +112,21 @@ void Caller::Review(Nanos idle) {
   const Nanos limit = surroundings_.silence_limit;
   if (unanswered_since_ && loop_.Steady() - *unanswered_since_ >= limit) {
     Close("it has stopped answering");
-  } else if (idle >= limit && pending_.empty() && queued_bytes() == 0) {
-    rested_ = true;
-    Abandon();
+  } else if (idle >= limit) {
+    RestIfUnused();
   }
+  if (name_.empty() || closed()) return;
+  // Whoever has the name's old address may well answer, and so keep this connection alive for ever.
+  LookUp([this](const Resolved& resolved) {
+    moved_ = !resolved.addresses.empty() && std::ranges::count(resolved.addresses, reached_) == 0;
+    if (moved_) RestIfUnused();
+  });
+}
+
+void Caller::RestIfUnused() {
+  if (!pending_.empty() || queued_bytes() > 0) return;
+  rested_ = true;
+  Abandon();
 }
 
 void Caller::Closed(const std::string& why) {

@@ -1,5 +1,7 @@
 #include <fcntl.h>
+#include <linux/fs.h>
 #include <sys/file.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -234,6 +236,12 @@ class FolderDisk final : public Disk {
 
   Nanos BirthOf(const std::string& name) override { return TimeOf(name, &statx::stx_btime); }
   Nanos LastWriteOf(const std::string& name) override { return TimeOf(name, &statx::stx_mtime); }
+
+  uint32_t GenerationOf(const std::string& name) override {
+    uint64_t generation = 0;
+    ioctl(OpenFile(folder_.path / name, O_RDONLY).fd, FS_IOC_GETVERSION, &generation);
+    return generation;
+  }
 
   uint64_t FreeBytes() override {
     std::error_code error;

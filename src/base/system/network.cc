@@ -118,10 +118,9 @@ class TcpNetwork final : public SystemNetwork {
   std::shared_ptr<Caller> Connect(const std::string& address, Nanos pause) {
     CheckAddress(address, security_);
     const bool wary = listener_ && security_.certs.empty() && !security_.insecure;
-    auto caller = std::make_shared<Caller>(loop_, tls_, surroundings_, traffic_,
+    auto caller = std::make_shared<Caller>(loop_, tls_, surroundings_, resolver_, traffic_,
                                            peers_[address].trouble, wary);
-    loop_.After(pause,
-                [this, caller, address] { caller->Connect(SplitAddress(address), resolver_); });
+    loop_.After(pause, [caller, address] { caller->Connect(SplitAddress(address)); });
     return caller;
   }
 

@@ -337,6 +337,29 @@ TEST(Network, PassesOverANamesSilentAddress) {
   EXPECT_EQ(client.Outcome(fmt::format("both:{}", port), "peer.echo"), "answered");
 }
 
+TEST(Network, FollowsANameWhoseOldAddressStillAnswers) {
+  TestPeer wrong;
+  TestPeer right;
+  const uint16_t port = SplitAddress(wrong.Serve()).port;
+  right.Serve(fmt::format("127.0.0.2:{}", port));
+  right.loop->Await([&] {
+    right.network->Handle("peer.own", [](const Message&, const auto& respond) { respond({}); });
+  });
+  const auto published = std::make_shared<std::atomic<const char*>>("127.0.0.1");
+  TestPeer client({.insecure = true},
+                  {.silence_limit = 2 * kSecond, .look_up = [=](const auto&) {
+                     return Resolved{{boost::asio::ip::make_address(published->load())}};
+                   }});
+  const std::string name = fmt::format("pod:{}", port);
+  ASSERT_THAT(client.Outcome(name, "peer.own"), HasSubstr("does not serve"));
+  *published = "127.0.0.2";
+  const Nanos deadline = SteadyClock() + 20 * kSecond;
+  for (std::string outcome; (outcome = client.Outcome(name, "peer.own")) != "answered";) {
+    ASSERT_THAT(outcome, HasSubstr("does not serve"));
+    ASSERT_LT(SteadyClock(), deadline);
+  }
+}
+
 TEST(Network, DoesNotShareAPort) {
   TestPeer first;
   EXPECT_THROW(TestPeer().Serve(first.Serve()), Error);

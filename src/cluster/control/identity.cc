@@ -20,7 +20,8 @@ bool Exists(Disk& disk, std::string_view name) {
 }
 
 std::string MarkOf(Disk& disk, const std::string& file) {
-  return fmt::format("{}{}", kMark, disk.BirthOf(file));
+  if (const Nanos birth = disk.BirthOf(file)) return fmt::format("{}{}", kMark, birth);
+  return fmt::format("{}0-{:08x}", kMark, disk.GenerationOf(file));
 }
 
 // Empty if there is none.
@@ -102,7 +103,8 @@ void MarkFolder(Disk& disk) try {
 
 bool IsCopiedFolder(Disk& disk) {
   const std::string file = FindMark(disk);
-  return !file.empty() && file != MarkOf(disk, file);
+  // The marks of 0.4.0 lack the generation.
+  return !file.empty() && !MarkOf(disk, file).starts_with(file);
 }
 
 }  // namespace stitch

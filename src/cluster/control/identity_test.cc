@@ -29,5 +29,23 @@ TEST(Identity, AnUnmarkedFolderIsACopyIfItWasWrittenBeforeItWasMade) {
   }
 }
 
+struct UndatedDisk : sim::FakeDisk {
+  using FakeDisk::FakeDisk;
+  uint32_t GenerationOf(const std::string& /*name*/) override { return generation; }
+  uint32_t generation = 7;
+};
+
+TEST(Identity, ACopyIsToldWithNoBirthTimesToo) {
+  sim::World world(1);
+  UndatedDisk disk(world);
+  disk.made_at = 0;
+  disk.Append("born-0", {});
+  EXPECT_FALSE(IsCopiedFolder(disk));
+  MarkFolder(disk);
+  EXPECT_FALSE(IsCopiedFolder(disk));
+  ++disk.generation;
+  EXPECT_TRUE(IsCopiedFolder(disk));
+}
+
 }  // namespace
 }  // namespace stitch

@@ -16,8 +16,6 @@ constexpr Nanos kLeastWait = 2 * kSecond;
 constexpr Nanos kLongestWait = 5 * kSecond;
 // When a link returns, TCP's retries are as far apart as it was away, up to this.
 constexpr Nanos kReconnection = 4 * kSecond;
-// The host may be one whose revocation the cluster has forgotten, so this wait must have an end.
-constexpr Nanos kTimeToEnrol = 600 * kSecond;
 constexpr size_t kMostExpected = 2 * kMaxStreamsInACall;
 
 }  // namespace
@@ -61,11 +59,20 @@ void Newcomers::PassOn(StreamId stream, Nanos begin) {
 void Newcomers::AwaitEnrolment(const HostIdentity& own) {
   if (!started_) return;
   const Nanos now = loop_.Steady();
-  const Nanos limit = std::min(control_.options().silence_limit, kTimeToEnrol);
-  const auto [entry, is_new] = refused_.try_emplace(own.enrolment, Refused{now + limit, now});
+  const auto [entry, is_new] = refused_.try_emplace(own.enrolment, Refused{now, now});
   if (is_new) Log("host {:?} must be enrolled again or revoked", own.host);
   Refused& refused = entry->second;
-  if (now >= refused.until || now < refused.next_look) return;
+  if (now < refused.next_look) return;
+  const auto pressed = [&] {
+    return std::ranges::any_of(control_.state().members(), [&](const pb::Member& member) {
+      const pb::DiskLevel disk = peers_.BeatOf(member.id()).disk();
+      return disk != pb::DISK_OK && disk != pb::DISK_FAILING;
+    });
+  };
+  if (control_.options().GivesUp(now - refused.since, pressed)) {
+    refused.next_look = INT64_MAX;
+    return;
+  }
   refused.next_look = now + kOpenPeriod;
   FindBarred(control_.meta(), own.host, [this, id = own.enrolment](bool barred) {
     if (barred) return;

@@ -23,7 +23,7 @@ class Newcomers {
   void Expect(StreamId stream, Nanos begin);
   // The same, for the member that seals, if that is another.
   void PassOn(StreamId stream, Nanos begin);
-  // That host is refused until it enrols again, and spools. It is waited for, within a limit,
+  // That host is refused until it enrols again, and spools. It is waited for like a silent one,
   // unless its name is barred.
   void AwaitEnrolment(const HostIdentity& own);
   // It has had its answer.
@@ -38,7 +38,7 @@ class Newcomers {
   };
 
   struct Refused {
-    Nanos until = 0;  // On the steady clock, like the next.
+    Nanos since = 0;  // On the steady clock, like the next.
     Nanos next_look = 0;
   };
 

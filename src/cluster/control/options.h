@@ -82,6 +82,11 @@ struct NodeOptions {
   // Or at `host_ip`, since another machine has its name. Set only if `address` is made of that
   // name.
   std::function<void()> on_namesake;
+
+  // `pressed` tells whether waiting longer would keep other hosts from sending.
+  bool GivesUp(Nanos silence, const auto& pressed) const {
+    return silence >= silence_limit || (silence >= pressed_silence_limit && pressed());
+  }
 };
 
 }  // namespace stitch

@@ -260,9 +260,8 @@ void Intake::WatchSilence() {
     Close(pb::REPLACED);
   } else if (leaving_.value_or(tenure_.leaving()) && now - called_at_ >= kLeavePatience) {
     Close(pb::RETIRED);
-  } else if (silence_ >= context_.options.silence_limit ||
-             (silence_ >= context_.options.pressed_silence_limit &&
-              context_.flow.HoldsBackOthers(tenure_))) {
+  } else if (context_.options.GivesUp(silence_,
+                                      [&] { return context_.flow.HoldsBackOthers(tenure_); })) {
     Close(pb::SILENT);
   }
 }

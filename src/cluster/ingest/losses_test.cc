@@ -677,6 +677,43 @@ TEST_P(Losses, WhatWaitedForAClusterIsStillThereAfterAnotherHasHadItsPlace) {
   EXPECT_EQ(Lost(Loss::kSpoolDamaged), 0);
 }
 
+TEST_P(Losses, SoItIsAfterAnEarlierClusterThatNeverReturned) {
+  const auto replace = [&] {
+    CutOff();
+    rig_.world.RunFor(10 * kSecond);
+    const ShipCounts counts = producer().shipper.counts();
+    Backup former = BackUp();
+    Rebuild();
+    rig_.world.blocked.clear();
+    rig_.world.RunFor(10 * kSecond);
+    return std::pair(std::move(former), counts.spooled);
+  };
+  Start(host_);
+  rig_.world.RunFor(3 * kSecond);
+  replace();
+  const auto [ours, waited] = replace();
+  if (GetParam() >= 2) replace();
+  if (GetParam() % 2 == 1) host_.Restart();
+  rig_.world.RunFor(10 * kSecond);
+  CutOff();
+  Restore(ours);
+  rig_.world.RunFor(3 * kSecond);
+  const auto taken = [&] {
+    const auto status =
+        rig_.Ask<pb::ClusterStatus>(rig_.node(0), kStatusMethod, pb::StatusRequest());
+    return status.acknowledged() - status.lost(kCopiesLost);
+  };
+  const uint64_t before = taken();
+  const uint64_t acknowledged = producer().shipper.counts().acknowledged;
+  rig_.world.blocked.clear();
+  rig_.world.RunFor(10 * kSecond);
+  const uint64_t later = producer().shipper.counts().acknowledged - acknowledged;
+  rig_.world.RunFor(kSecond);
+  EXPECT_GE(taken(), before + waited + later);
+  Conclude();
+  EXPECT_EQ(Lost(Loss::kSpoolDamaged), 0);
+}
+
 TEST_P(Losses, WhatWaitedForAClusterThatIsGoneMakesRoomForNewBatches) {
   Start(host_, 256 << 10);
   rig_.world.RunFor(3 * kSecond);
@@ -689,6 +726,13 @@ TEST_P(Losses, WhatWaitedForAClusterThatIsGoneMakesRoomForNewBatches) {
   CutOff();
   ASSERT_TRUE(rig_.world.RunUntil([&] { return BatchFiles().at(0) != kept; }, 300 * kSecond));
   EXPECT_EQ(producer().shipper.counts().lost, 0);
+}
+
+TEST_P(Losses, NoneComesOfASpoolThatHangsFromTheStart) {
+  host_.disk_time = 2000 * kSecond;
+  Start(host_);
+  rig_.world.RunFor(20 * kSecond);
+  EXPECT_GT(producer().shipper.counts().acknowledged, 18 * kEventsOfASecond);
 }
 
 TEST(Opens, ThatWaitForTheMetaStoreComeBeforeTheSealOfThatTime) {

@@ -110,6 +110,20 @@ TEST(Newcomers, ThatMustEnrolAgainHoldTheSealOnlyUntilRevokedOrGivenUp) {
   }
 }
 
+TEST(Newcomers, ThatMustEnrolAgainAreAwaitedForAsLongAsThereIsRoom) {
+  const bool outdated = true;
+  Rig rig({.nodes = 1, .hosts = 0});
+  Producer::Start(rig.world.AddMachine("other"), {.cluster = {"node0"}}).next.host = "other";
+  rig.world.RunFor(8 * kSecond);
+  const Window began = Now(rig);
+  StartOutdated(rig, outdated);
+  RunThroughRefusals(rig, 700 * kSecond);
+  EXPECT_LE(rig.sealed_before(), began);
+  rig.node(0).disk().faults.capacity = rig.node(0).disk().UsedBytes() + (64 << 10);
+  RunThroughRefusals(rig, 30 * kSecond);
+  EXPECT_GT(rig.sealed_before(), began + 600);
+}
+
 TEST(Newcomers, ThatStartJustAsTheLastStreamEndsLoseNothing) {
   for (uint64_t seed = 0; seed < 10; ++seed) {
     Rig rig({.seed = seed, .hosts = 0});

@@ -42,6 +42,7 @@ class LimitedDisk final : public Disk {
   void SyncFolder() override { disk_.SyncFolder(); }
   uint64_t FreeBytes() override { return disk_.FreeBytes(); }
   Nanos BirthOf(const std::string& name) override { return disk_.BirthOf(name); }
+  uint32_t GenerationOf(const std::string& name) override { return disk_.GenerationOf(name); }
   Nanos LastWriteOf(const std::string& name) override { return disk_.LastWriteOf(name); }
   void Uncache(const std::string& name) override { disk_.Uncache(name); }
 

@@ -553,7 +553,7 @@ void Inquiry::AddCircumstances(Finding& finding) {
   const WindowRange range = finding.about.range;
   examiner_.AddLaunch(finding);
   finding.lacks_hosts = !reader_.WaitingFor(range).empty();
-  finding.absent_hosts = SealedWithout(range, extent_).size();
+  finding.absent_hosts = AbsentHosts(range, extent_).size();
   finding.late_hosts =
       reader_.WaitingFor(Common(range, {0, extent_.windows.end - kLateWindows})).size();
 }

@@ -74,7 +74,7 @@ struct Known {
       hosts.emplace(wait.owner.host, 0);
       if (!wait.owner.endpoint.empty()) endpoints.emplace(wait.owner.endpoint, 0);
     }
-    for (const std::string& host : SealedWithout(range, extent)) hosts.emplace(host, 0);
+    for (const std::string& host : AbsentHosts(range, extent)) hosts.emplace(host, 0);
     for (const WindowInfo& info : results.Windows(end)) {
       for (const std::string& host : info.waiting_for) hosts.emplace(host, 0);
     }

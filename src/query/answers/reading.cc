@@ -21,6 +21,14 @@ std::optional<WindowInfo> FirstThatWaits(Results& results, WindowRange range) {
   return std::nullopt;
 }
 
+std::vector<std::string> HostsOf(const std::vector<Absence>& absences) {
+  std::set<std::string> hosts;
+  for (const Absence& absence : absences) {
+    hosts.insert(absence.host.empty() ? "(unnamed)" : absence.host);
+  }
+  return {hosts.begin(), hosts.end()};
+}
+
 }  // namespace
 
 void AddNote(std::string& note, std::string_view sentence) {
@@ -42,16 +50,18 @@ uint64_t LostEvents(const LossCounts& lost) {
   return std::reduce(lost.begin(), lost.end()) - lost[static_cast<size_t>(Loss::kUncleanEnd)];
 }
 
+std::vector<std::string> AbsentHosts(WindowRange range, const Extent& extent) {
+  return HostsOf(extent.absences(range));
+}
+
 std::vector<std::string> SealedWithout(WindowRange range, const Extent& extent) {
-  std::set<std::string> hosts;
-  for (const Absence& absence : extent.absences(range)) {
-    hosts.insert(absence.host.empty() ? "(unnamed)" : absence.host);
-  }
-  return {hosts.begin(), hosts.end()};
+  std::vector<Absence> absences = extent.absences(range);
+  std::erase_if(absences, std::mem_fn(&Absence::learned_later));
+  return HostsOf(absences);
 }
 
 void NoteAbsences(WindowRange range, const Extent& extent, std::string& note) {
-  const std::vector<std::string> hosts = SealedWithout(range, extent);
+  const std::vector<std::string> hosts = AbsentHosts(range, extent);
   if (hosts.empty()) return;
   const std::string others = hosts.size() > 1 ? fmt::format(" and {} more", hosts.size() - 1) : "";
   AddNote(note, fmt::format("Some of this time was sealed without host {}{}, so requests "

@@ -59,9 +59,11 @@ void RequireGraphs(WindowRange range, const Extent& extent);
 void NoteExpiredGraphs(WindowRange range, Window graphs_from, const Extent& extent,
                        std::string& note);
 
-// The hosts that some window of `range` was sealed without, in order.
+// The hosts that some final window of `range` lacks, in order.
+std::vector<std::string> AbsentHosts(WindowRange range, const Extent& extent);
+// Those of them that were known at the seal. This is part of the final results, and never changes.
 std::vector<std::string> SealedWithout(WindowRange range, const Extent& extent);
-// Adds a sentence to `note` if there are any.
+// Adds a sentence to `note` if any host is absent.
 void NoteAbsences(WindowRange range, const Extent& extent, std::string& note);
 
 // Makes the results end as they did while `end` was the present. Throws NotFound if it had none.

@@ -32,6 +32,7 @@ struct WindowInfo {
 struct Absence {
   std::string host;  // Empty where 0.3.0 has made one of several.
   WindowRange windows;
+  bool learned_later = false;  // They were final before its events showed that they lack it.
 };
 // Lists those that meet a range.
 using AbsencesIn = std::function<std::vector<Absence>(WindowRange)>;

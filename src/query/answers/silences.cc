@@ -75,7 +75,7 @@ std::vector<Silence> SilencesOf(std::span<const Incident> incidents, Results& re
       continue;
     const auto late = reader.WaitingFor(
         {stop.ended ? stop.range.begin : reader.search().range.begin, end - kLateWindows});
-    std::vector<std::string> missing = SealedWithout(stop.range, extent);
+    std::vector<std::string> missing = AbsentHosts(stop.range, extent);
     missing.insert(missing.end(), late.begin(), late.end());
     for (const auto& [index, band] : before.profile.bands) {
       silence.unseen |= std::ranges::any_of(band.rows, [&](const auto& row) {

@@ -128,6 +128,11 @@ void Audit(const Json& audit, Exposition& out) {
       .Sample(audit["acknowledged"]);
   out.Family("events_lost_total", "Events that collectors dropped; unclean_end counts ends.")
       .Reasons(audit["lost"]);
+  std::map<std::string, int> periods{
+      {"restore", 0}, {"retired", 0}, {"silent", 0}, {"unclean_end", 0}};
+  for (const Json& missing : audit.value("missing", Json::array())) ++periods[missing["reason"]];
+  out.Family("missing_periods", "Recent periods in which events were lost that have no number.")
+      .Reasons(periods);
   out.Family("events_in_graphs_total", "Events in final request graphs.")
       .Sample(audit["in_graphs"]);
   Json unmatched = audit["unmatched"];

@@ -106,8 +106,9 @@ std::string SealText(const Json& status) {
          : reason == "stitchers"  ? "waits for stitchers that are down"
          : reason == "copies"     ? "waits for its second copy"
          : reason == "meta_store" ? "waits for etcd"
-         : reason == "newcomers"  ? "waits for collectors that are connecting"
-                                  : "";
+         : reason == "newcomers"
+             ? "waits for collectors that are connecting, or must be enrolled again"
+             : "";
 }
 
 std::string StateText(const Json& host) {

@@ -7,6 +7,7 @@
 #include "base/program/flags.h"
 #include "base/program/program.h"
 #include "tools/cli/collector_flags.h"
+#include "trace/collector/scribe.h"
 #include "trace/collector/secret.h"
 #include "trace/ship/sender.h"
 
@@ -43,9 +44,11 @@ int Collect(Options options) {
   Sender sender(options.sender);
   // It stays in the spool for a successor, which may start while the cluster is out of reach.
   const std::filesystem::path secret_file = options.sender.spool / "secret";
+  Scribe scribe;
   collector.UseSecret([&, secret = ReadSecret(secret_file)]() mutable {
     const std::string told = sender.secret();
-    if (!told.empty() && told != secret) SaveSecret(secret_file, secret = told);
+    if (!told.empty() && told != secret)
+      scribe.Post(std::bind_front(SaveSecret, secret_file, secret = told));
     return secret;
   });
   collector.UseClockOffset([&] { return sender.clock_offset(); });
@@ -61,7 +64,7 @@ int Collect(Options options) {
     throw;
   }
   if (sender.Drain(kPatience)) {
-    unlink(secret_file.c_str());
+    scribe.Post([&] { unlink(secret_file.c_str()); });
   } else {
     const ShipCounts counts = sender.counts();
     Log("{} events wait in {}, and the next collector that uses it will send them", counts.spooled,

@@ -8,6 +8,10 @@ constexpr size_t kFileBytes = 2 << 20;
 // Beyond so many files, small ones are joined, or an idle host would use up the disk's inodes.
 constexpr size_t kFewFiles = 32;
 
+bool IsOwed(const SpoolSegment& segment, const pb::Debt& debt) {
+  return segment.first < debt.before() && debt.first() < segment.end;
+}
+
 }  // namespace
 
 Backlog::Backlog(Spool* spool, uint64_t& memory_bytes, Task changed)
@@ -69,23 +73,30 @@ void Backlog::Clear() {
 }
 
 void Backlog::Release(const File& file) {
-  file.segment.first < keep_before_ ? kept_.push_back(file) : spool_->Remove(file.segment);
+  const bool owed = std::ranges::any_of(debts_, std::bind_front(IsOwed, file.segment));
+  owed ? kept_.push_back(file) : spool_->Remove(file.segment);
 }
 
-void Backlog::KeepBefore(uint64_t sequence) {
-  keep_before_ = sequence;
+void Backlog::Keep(const Debts& debts) {
+  debts_ = debts;
   for (const File& file : std::exchange(kept_, {})) Release(file);
 }
 
-void Backlog::Rewind() {
-  passed_over_ = {kept_.back().segment.end, next_sequence_};
-  next_sequence_ = kept_.front().segment.first;
-  for (auto* earlier : {&spent_, &kept_}) {
+bool Backlog::Rewind(const pb::Debt& debt) {
+  std::deque<File> owed;
+  for (const File& file : std::exchange(kept_, {}))
+    (IsOwed(file.segment, debt) ? owed : kept_).push_back(file);
+  if (owed.empty()) return false;
+  std::ranges::sort(owed, {}, [](const File& file) { return file.segment.first; });
+  passed_over_ = {owed.back().segment.end, next_sequence_};
+  next_sequence_ = owed.front().segment.first;
+  for (auto* earlier : {&spent_, &owed}) {
     files_.insert(files_.begin(), earlier->begin(), earlier->end());
     earlier->clear();
   }
   loaded_.reset();
   acknowledged_ = {};
+  return true;
 }
 
 uint64_t Backlog::size() const {

@@ -21,10 +21,11 @@ class Backlog {
   void Acknowledge(uint64_t sequence);
   // Drops everything that waits.
   void Clear();
-  // The files of the batches before `sequence` stay on disk when those are dropped. 0 deletes them.
-  void KeepBefore(uint64_t sequence);
-  // Makes what was kept wait again. The batches that were dropped behind it are passed over.
-  void Rewind();
+  // The files of these batches stay on disk when those are dropped. Other kept files are deleted.
+  void Keep(const Debts& debts);
+  // Makes what was kept for that debt wait again, and says if there was any. The batches that were
+  // dropped behind it are passed over.
+  bool Rewind(const pb::Debt& debt);
   bool keeps() const { return !kept_.empty(); }
   // Starts to write what is in memory, if any of it came before `before`.
   void Spill(Nanos before);
@@ -70,7 +71,7 @@ class Backlog {
   std::deque<File> spent_;
   std::deque<File> files_;
   std::deque<File> kept_;
-  uint64_t keep_before_ = 0;
+  Debts debts_;
   std::pair<uint64_t, uint64_t> passed_over_;      // Sequence numbers, from and before.
   std::optional<std::deque<QueuedBatch>> loaded_;  // What is left of the first file.
   std::deque<QueuedBatch> fresh_;

@@ -100,7 +100,7 @@ bool Shipper::Offer(QueuedBatch batch) {
   }
   if (!HasRoom(batch)) {
     for (auto* uplinks : {&uplinks_, &inherited_})
-      std::ranges::for_each(*uplinks, &Uplink::CancelDebt);
+      std::ranges::for_each(*uplinks, &Uplink::CancelDebts);
   }
   // A new stream needs the definitions again, and only a drop makes the caller send them.
   if ((broken && !batch.header.last) || !HasRoom(batch)) {

@@ -90,7 +90,7 @@ std::string EncodeNote(const EarlyOffset& early, const pb::Home& home) {
   pb::SpoolNote note;
   note.set_clock(early.clock);
   if (early.origin.boot() != 0) *note.mutable_origin() = early.origin;
-  if (early.debt.cluster() != 0) *note.mutable_debt() = early.debt;
+  *note.mutable_debts() = early.debts;
   if (home.cluster() != 0) *note.mutable_home() = home;
   writer.Raw(note.SerializeAsString());
   writer.Fixed(HashBytes(writer.view()));
@@ -188,7 +188,7 @@ void Spool::Adopt(const Disk::Entry& file, std::vector<std::string>& stale) {
     const auto noted = DecodeNote(file.name, disk_.Read(file.name, 0, kBlockBytes).view());
     if (noted && (measured || !early)) {
       early = {noted->first, measured, noted->second.clock(), noted->second.origin(),
-               noted->second.debt()};
+               noted->second.debts()};
       noted_[stream] = *early;
       if (noted->second.has_home()) former_home_ = noted->second.home();
     }

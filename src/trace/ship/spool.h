@@ -23,13 +23,15 @@ struct SpoolSegment {
   uint64_t bytes = 0;
 };
 
+using Debts = google::protobuf::RepeatedPtrField<pb::Debt>;
+
 // The `clock_offset` for a stream's batches that were made before any was measured.
 struct EarlyOffset {
   Nanos offset = 0;
   bool measured = false;  // Otherwise it rests on the host's own wall clock.
   uint64_t clock = 0;     // As in SpoolNote, like the next two.
   pb::Origin origin;
-  pb::Debt debt;
+  Debts debts;
 };
 
 // How far a stream has come, so that a later process can count what never reaches the cluster.

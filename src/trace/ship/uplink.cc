@@ -26,6 +26,10 @@ constexpr size_t kGatherBytes = 256 << 10;
 constexpr Nanos kOrphanWatch = 1500 * kMillisecond;
 // A file that cannot be read keeps the other streams from the cluster for no longer.
 constexpr Nanos kLongestHold = 30 * kSecond;
+// A disk that takes longer for a stream's note is done without, like one that fails.
+constexpr Nanos kLongestNote = 2 * kSecond;
+// So that a note fits in one block.
+constexpr int kMostDebts = 32;
 
 // Closes a stream in place of the batch with that header.
 QueuedBatch EndInsteadOf(BatchHeader header) {
@@ -63,7 +67,7 @@ Uplink::Uplink(Context& context, StreamId stream, const Leftover& leftover)
   unsent_ = leftover.early && !early_.measured;
   known_ = reckoned_ = leftover.reckoning.value_or(Reckoning());
   acknowledged_by_ = context_.cluster();
-  backlog_.KeepBefore(early_.debt.before());
+  backlog_.Keep(early_.debts);
   backlog_.Adopt(leftover);
   context_.loop.Post([this] { Step(); });
 }
@@ -122,28 +126,35 @@ void Uplink::Bequeath(Nanos end) {
 
 void Uplink::GoOver(uint64_t from) {
   const uint64_t to = context_.cluster();
-  if (early_.debt.cluster() == to) {
-    if (backlog_.keeps()) {
-      backlog_.Rewind();
+  Debts& debts = early_.debts;
+  if (const auto due = std::ranges::find(debts, to, &pb::Debt::cluster); due != debts.end()) {
+    if (backlog_.Rewind(*due)) {
       orphan_ |= std::exchange(finished_, false);
       ended_ = seems_dead_ = left_open_ = false;
       watched_sequence_.reset();
       Redirect("");
       Pause(0);
     }
-    CancelDebt();
-  } else if (from != to && early_.debt.cluster() == 0 && !backlog_.empty()) {
-    early_.debt.set_cluster(from);
-    early_.debt.set_before(backlog_.next_sequence() + backlog_.size());
-    backlog_.KeepBefore(early_.debt.before());
-    context_.spool->Note(stream_, early_, [] {});
+    debts.erase(due);
+    NoteDebts();
+  } else if (from != to && from != 0 && !backlog_.empty()) {
+    if (debts.size() == kMostDebts) debts.erase(debts.begin());
+    pb::Debt& debt = *debts.Add();
+    debt.set_cluster(from);
+    debt.set_first(backlog_.next_sequence());
+    debt.set_before(backlog_.next_sequence() + backlog_.size());
+    NoteDebts();
   }
 }
 
-void Uplink::CancelDebt() {
-  if (std::exchange(early_.debt, {}).cluster() == 0) return;
-  backlog_.KeepBefore(0);
-  finished_ ? context_.spool->Forget(stream_) : context_.spool->Note(stream_, early_, [] {});
+void Uplink::CancelDebts() {
+  if (!std::exchange(early_.debts, {}).empty()) NoteDebts();
+}
+
+void Uplink::NoteDebts() {
+  backlog_.Keep(early_.debts);
+  finished_ && !backlog_.keeps() ? context_.spool->Forget(stream_)
+                                 : context_.spool->Note(stream_, early_, [] {});
 }
 
 bool Uplink::AsksForDefinitions() {
@@ -202,11 +213,12 @@ void Uplink::SettleEarlyOffset(Nanos offset) {
   early_.offset = offset;
   early_.measured = true;
   const auto saved = [this] {
-    early_saved_ = true;
-    Step();
+    if (!std::exchange(early_saved_, true)) Step();
   };
+  if (context_.spool == nullptr) return saved();
   // On disk first, so that a later process resends the same bytes.
-  context_.spool != nullptr ? context_.spool->Note(stream_, early_, saved) : saved();
+  context_.spool->Note(stream_, early_, saved);
+  context_.loop.After(kLongestNote, saved);
 }
 
 Nanos Uplink::OffsetOf(const BatchHeader& header) const {

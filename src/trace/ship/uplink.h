@@ -54,7 +54,7 @@ class Uplink {
   // stays in the spool, and waits again if the collector returns.
   void GoOver(uint64_t from);
   // Deletes that, for lack of room.
-  void CancelDebt();
+  void CancelDebts();
 
   // Once all is acknowledged, tells the cluster not to wait long for more. A later process may go
   // on.
@@ -90,6 +90,7 @@ class Uplink {
  private:
   Uplink(Context& context, StreamId stream);
 
+  void NoteDebts();
   void Step();
   bool MayEnd() const;
   // Whether these batches should wait for the next.

@@ -11,11 +11,12 @@ namespace {
 // A host that was given up and has not returned is named for so long.
 constexpr Window kLongestAbsence = WindowOf(3600 * kSecond);
 
-void Add(const pb::Tenure& tenure, WindowRange windows, AbsenceList& absences) {
+wire::Absence& Add(const pb::Tenure& tenure, WindowRange windows, AbsenceList& absences) {
   wire::Absence& absence = *absences.Add();
   absence.set_tenure(tenure.id());
   absence.set_host(tenure.host());
   *absence.mutable_windows() = ToWire(windows);
+  return absence;
 }
 
 void Begin(const pb::Tenure& tenure, Window sealed_before, Window now, AbsenceList& absences) {
@@ -117,7 +118,8 @@ void NoteLateEvents(const pb::ControlState& state, Window sealed_before, wire::C
     for (const Absence& known : FinalAbsences(catalog)(late)) {
       if (known.host == tenure.host()) unnamed -= AsInterval(known.windows);
     }
-    for (const Interval run : unnamed) Add(tenure, AsRange(run), *catalog.mutable_absences());
+    for (const Interval run : unnamed)
+      Add(tenure, AsRange(run), *catalog.mutable_absences()).set_learned_later(true);
   }
 }
 

@@ -4,9 +4,12 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <atomic>
 #include <filesystem>
 #include <optional>
 #include <string>
+
+#include "trace/collector/scribe.h"
 
 namespace stitch::statements {
 
@@ -20,12 +23,18 @@ class Book {
   // With no folder, it keeps nothing.
   void KeepIn(const std::string& folder) { folder_ = folder; }
 
+  // Never waits for the disk.
   void Add(uint64_t id, std::string_view shape);
 
  private:
+  void Write(const std::filesystem::path& file, std::string_view line);
+
   std::string folder_;
-  absl::flat_hash_set<uint64_t> written_;
-  bool failed_ = false;
+  absl::flat_hash_set<uint64_t> added_;
+  std::atomic<bool> lacks_some_ = false;  // Of those: the file is new, or a write has failed.
+  std::atomic<size_t> waiting_bytes_ = 0;
+  bool failed_ = false;  // For the scribe alone.
+  Scribe scribe_;
 };
 
 // From any book in or below the folder.
