@@ -31,3 +31,10 @@ def test_the_units_trace_a_server_into_a_stitcher(guest):
         return [host["state"] for host in json.loads(text)["hosts"]] if text[:1] == "{" else None
 
     wait_until(lambda: states() in ([], ["closed"]), "the stream to be closed", 300)
+
+    # A stitcher that ends with 0, as a drained one does, stays stopped.
+    def state():
+        return guest.run("systemctl is-active stitch-serve", check=False).strip()
+
+    guest.run("systemctl kill stitch-serve")
+    wait_until(lambda: state() == "inactive", "the stitcher to stay stopped", 60)

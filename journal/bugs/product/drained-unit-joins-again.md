@@ -10,4 +10,4 @@
 
 **Cost.** A SIGTERM from outside systemd now leaves the stitcher stopped. An enabled unit still starts at the next boot.
 
-**Tests.** `test_a_drained_stitcher_is_not_restarted`, and the live script `clusters/drained_unit_joins_again`.
+**Tests.** The end of tests/guest/test_units.py, and the live script `clusters/drained_unit_joins_again`.
