@@ -19,6 +19,9 @@ namespace {
 
 // Or a thread would do nothing but take signals.
 constexpr Nanos kShortestPeriod = 50 * kMicrosecond;
+constexpr size_t kBytesOfACall = 1 << 20;
+// What a fault maps around a piece, however small that is.
+constexpr size_t kAroundAPiece = 64 << 10;
 
 struct Alarm : boost::intrusive::list_base_hook<> {
   Alarm();
@@ -32,6 +35,7 @@ struct Alarm : boost::intrusive::list_base_hook<> {
   timer_t timer{};
   std::atomic<int> depth = 0;  // Of its thread's AtWork.
   std::atomic<bool> set = false;
+  std::atomic<uint64_t> rings = 0;
 };
 
 struct Checkups {
@@ -95,6 +99,7 @@ void OnAlarm(int /*signal*/) {
   if (!own_alarm) return;
   const int error = errno;
   if (the_checkups->on) the_checkups->plan.check();
+  ++own_alarm->rings;
   own_alarm->set = false;
   own_alarm->SetIfDue();
   errno = error;
@@ -127,6 +132,8 @@ AtRest::~AtRest() {
   errno = error;
 }
 
+uint64_t AtRest::AlarmsSoFar() { return own_alarm ? own_alarm->rings.load() : 0; }
+
 void PrepareCheckups(const CheckupPlan& plan) {
   the_checkups = new Checkups{plan};
   struct sigaction action{};
@@ -139,6 +146,15 @@ void SetCheckups(bool on) {
   if (the_checkups->on.exchange(on) || !on) return;
   const std::lock_guard lock(the_checkups->mutex);
   for (Alarm& alarm : the_checkups->alarms) alarm.SetIfDue();
+}
+
+CallAllowance::CallAllowance()
+    : left_(the_checkups && the_checkups->on ? kBytesOfACall : SIZE_MAX) {}
+
+size_t CallAllowance::Take(size_t bytes) {
+  bytes = std::min(bytes, left_);
+  if (bytes > 0) left_ -= std::min(left_, bytes + kAroundAPiece);
+  return bytes;
 }
 
 }  // namespace stitch

@@ -4,6 +4,8 @@
 // working thread itself lets it take no further step until it has looked.
 #pragma once
 
+#include <cerrno>
+
 #include "base/core/time.h"
 
 namespace stitch {
@@ -23,7 +25,19 @@ class AtRest {
   AtRest(const AtRest&) = delete;
   ~AtRest();
 
+  // Makes a system call, and makes it again if the last alarm interrupts it. Its caller would wake,
+  // which sets the next alarm, and would never get to sleep.
+  auto Sleep(const auto& call) const {
+    for (;;) {
+      const uint64_t before = AlarmsSoFar();
+      const auto result = call();
+      if (result != -1 || errno != EINTR || AlarmsSoFar() == before) return result;
+    }
+  }
+
  private:
+  static uint64_t AlarmsSoFar();  // Of this thread.
+
   int depth_ = 0;
 };
 
@@ -42,5 +56,17 @@ void PrepareCheckups(const CheckupPlan& plan);
 
 // They are off at first. It allocates nothing.
 void SetCheckups(bool on);
+
+// A system call takes no checkups, so while they are on, one may touch only so much memory.
+class CallAllowance {
+ public:
+  CallAllowance();
+
+  // How many of the next piece's bytes the call may have. The first piece gets some.
+  size_t Take(size_t bytes);
+
+ private:
+  size_t left_;
+};
 
 }  // namespace stitch

@@ -5,10 +5,14 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <mutex>
+#include <numeric>
 #include <span>
 #include <thread>
+#include <utility>
+#include <vector>
 
 #include "base/core/checkups.h"
 #include "base/core/descriptor.h"
@@ -33,7 +37,7 @@ constexpr size_t kPage = 8192;  // tcmalloc's.
 // Addresses only. A heap that outgrows them goes on uncounted.
 constexpr size_t kArenaBytes = size_t{1} << 40;
 constexpr size_t kHugePage = 2 << 20;
-// The program's own pages and its threads' stacks.
+// The program's pages that are in use, its variables and its threads' stacks.
 constexpr uint64_t kBesideTheHeap = 22 << 20;
 // The most that a thread can map of the file, by touching one page of each run that a fault brings.
 // It is twice what we measured.
@@ -69,13 +73,57 @@ class HandlerSafeLock {
   static inline thread_local volatile bool held_ = false;
 };
 
+// The program's code and constants. Much of it is run only once, and a fault maps the pages around
+// it too.
+class ProgramPages {
+ public:
+  ProgramPages() {
+    dl_iterate_phdr(
+        [](dl_phdr_info* object, size_t, void* self) {
+          for (const ElfW(Phdr) & segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
+            if (segment.p_type != PT_LOAD || (segment.p_flags & PF_W) != 0) continue;
+            // NOLINTNEXTLINE(performance-no-int-to-ptr)
+            char* const start = reinterpret_cast<char*>(object->dlpi_addr + segment.p_vaddr);
+            static_cast<ProgramPages*>(self)->segments_.emplace_back(
+                start - reinterpret_cast<uintptr_t>(start) % getpagesize(),
+                start + segment.p_memsz);
+          }
+          return 1;  // The program comes first, and the libraries are small.
+        },
+        this);
+  }
+
+  uint64_t bytes() const {
+    uint64_t bytes = 0;
+    for (const std::span<char> segment : segments_) bytes += segment.size();
+    return bytes;
+  }
+
+  void Unmap() {
+    const bool striped = std::exchange(striped_, true);
+    for (const std::span<char> segment : segments_) {
+      // Stripes of advice split the mapping, or one fault could bring 2 MB back.
+      for (size_t at = 0; !striped && at + kStripe < segment.size(); at += 2 * kStripe) {
+        madvise(&segment[at], kStripe, MADV_RANDOM);
+      }
+      madvise(segment.data(), segment.size(), MADV_DONTNEED);
+    }
+  }
+
+ private:
+  std::vector<std::span<char>> segments_;
+  bool striped_ = false;
+};
+
 // The addresses that the heap grows into. A page in the file has the same offset there.
 class Arena {
  public:
-  Arena(uint64_t room, uint64_t most_resident, const std::filesystem::path& folder)
-      : room_(room),
-        most_resident_(most_resident),
-        kept_(room / 8 / kHugePage * kHugePage),
+  // The last quarter is for the file's pages while they are used, and for the kernel's buffers.
+  Arena(uint64_t limit, const std::filesystem::path& folder)
+      : limit_(limit),
+        room_(limit / 4 * 3 - kBesideTheHeap),
+        most_resident_(limit / 8 * 7),
+        kept_(room_ / 8 / kHugePage * kHugePage),
         base_(MapMemory(nullptr, kArenaBytes + kHugePage, PROT_NONE)),
         pages_(reinterpret_cast<Place*>(
             MapMemory(nullptr, kArenaBytes / kPage, PROT_READ | PROT_WRITE))) {
@@ -90,6 +138,7 @@ class Arena {
   }
 
   uint64_t room() const { return room_; }
+  uint64_t most_resident() const { return most_resident_; }
   uint64_t in_memory() const { return in_memory_; }
   uint64_t in_file() const { return in_file_; }
   bool Holds(const void* address) const {
@@ -117,8 +166,7 @@ class Arena {
     size -= kept;
     if (size == 0) return;
     const off_t offset = start - base_;
-    // With its blocks set aside first, a full disk cannot fault a later write.
-    const bool filed = in_memory_ + size > room_ && fallocate(file_.get(), 0, offset, size) == 0 &&
+    const bool filed = in_memory_ + size > room_ && SetAside(offset, size) &&
                        mmap(start, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED,
                             file_.get(), offset) != MAP_FAILED;
     // Each fault should map a page, and not the megabytes around it.
@@ -143,8 +191,14 @@ class Arena {
     return true;
   }
 
-  // Hands the file's pages back to the page cache, from where the next touch brings them. It runs
-  // in a signal handler. Without the lock it could empty a page that has just become memory again.
+  void UnmapProgram() {
+    const HandlerSafeLock lock;
+    program_.Unmap();
+  }
+
+  // Hands the file's pages back to the page cache, from where the next touch brings them, and the
+  // program's too if that frees little. It runs in a signal handler. Without the lock it could
+  // empty a page that has just become memory again.
   void EvictIfFull() {
     if (HandlerSafeLock::held() || ResidentBytes() <= most_resident_) return;
     const HandlerSafeLock lock;
@@ -156,6 +210,7 @@ class Arena {
       madvise(base_ + (run - pages_) * kPage, (after - run) * kPage, MADV_DONTNEED);
       run = after;
     }
+    if (ResidentBytes() > std::midpoint(room_ + kBesideTheHeap, most_resident_)) program_.Unmap();
   }
 
  private:
@@ -165,6 +220,18 @@ class Arena {
     return std::clamp<ptrdiff_t>(base_ + kept_ - start, 0, size);
   }
 
+  // With its blocks set aside, a full disk cannot fault a later write. Writing zeros then brings
+  // its pages into the cache a stripe at a time, where each first touch would bring one.
+  bool SetAside(size_t offset, size_t size) const {
+    static std::array<char, kStripe> zeros;
+    if (fallocate(file_.get(), 0, offset, size) != 0) return false;
+    for (size_t at = offset, next = 0; at < offset + size; at = next) {
+      next = std::min(offset + size, (at / kStripe + 1) * kStripe);
+      if (pwrite(file_.get(), zeros.data(), next - at, at) < 0) break;
+    }
+    return true;
+  }
+
   void Mark(const char* start, size_t size, Place place) {
     Place* const first = pages_ + (start - base_) / kPage;
     Place* const end = first + size / kPage;
@@ -172,9 +239,11 @@ class Arena {
         (place == Place::kMemory ? size : 0) - kPage * std::count(first, end, Place::kMemory);
     in_file_ += (place == Place::kFile ? size : 0) - kPage * std::count(first, end, Place::kFile);
     std::fill(first, end, place);
-    SetCheckups(in_file_ > 0);
+    // Under a small limit, the program's pages alone can take what the heap leaves.
+    SetCheckups(in_file_ > 0 || in_memory_ + kBesideTheHeap + program_.bytes() > limit_);
   }
 
+  const uint64_t limit_;
   const uint64_t room_;
   const uint64_t most_resident_;
   // The heap's first bytes are in huge pages, whose first touch costs a third as much. They are
@@ -183,6 +252,7 @@ class Arena {
   char* base_;
   Place* const pages_;
   Descriptor file_;
+  ProgramPages program_;
   std::atomic<size_t> top_ = 0;
   std::atomic<uint64_t> in_memory_ = 0;
   std::atomic<uint64_t> in_file_ = 0;
@@ -190,30 +260,9 @@ class Arena {
 
 std::atomic<Arena*> the_arena = nullptr;
 
-// Much of the program is run only once, and a fault maps the pages around it too.
-void UnmapProgram() {
-  dl_iterate_phdr(
-      [](dl_phdr_info* object, size_t, void*) {
-        for (const ElfW(Phdr) & segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
-          if (segment.p_type != PT_LOAD || (segment.p_flags & PF_W) != 0) continue;
-          // NOLINTNEXTLINE(performance-no-int-to-ptr)
-          char* const start = reinterpret_cast<char*>(object->dlpi_addr + segment.p_vaddr);
-          char* const page = start - reinterpret_cast<uintptr_t>(start) % getpagesize();
-          const size_t size = start - page + segment.p_memsz;
-          // Stripes of advice split the mapping, or one fault could bring 2 MB back.
-          for (size_t at = 0; at + kStripe < size; at += 2 * kStripe) {
-            madvise(page + at, kStripe, MADV_RANDOM);
-          }
-          madvise(page, size, MADV_DONTNEED);
-        }
-        return 1;  // The program comes first, and the libraries are small.
-      },
-      nullptr);
-}
-
 // Else the resident memory would stay at that of the worst moment, and free pages would take the
 // room of those in use.
-[[noreturn]] void KeepReturningMemory(uint64_t limit, const Arena& arena) {
+[[noreturn]] void KeepReturningMemory(uint64_t limit, Arena& arena) {
   pthread_setname_np(pthread_self(), "stitch-trim");
   Throttle routine(kTrimPeriod);
   Throttle overflowing(kSecond);
@@ -229,7 +278,7 @@ void UnmapProgram() {
     if (overflows ? overflowing.Due(SteadyClock())
                   : routine.Due(SteadyClock()) || arena.in_memory() > arena.room() / 8 * 7) {
       ReturnFreeMemory();
-      if (overflows) UnmapProgram();
+      if (overflows) arena.UnmapProgram();
     }
     if (arena.in_memory() > arena.room() && complaints.Due(SteadyClock())) {
       Log("its disk has no room for what does not fit into --memory, which it may now pass");
@@ -245,18 +294,16 @@ void UnmapProgram() {
 
 void CapMemory(uint64_t limit, const std::filesystem::path& folder) {
   if (__has_feature(address_sanitizer)) return;  // It has its own allocator.
-  // The last quarter is for the file's pages while they are used, and for the kernel's buffers.
-  const uint64_t most_resident = limit / 8 * 7;
-  auto* const arena = new Arena(limit / 4 * 3 - kBesideTheHeap, most_resident, folder);
+  auto* const arena = new Arena(limit, folder);
   ResidentBytes();  // Opens its file.
   // Between two checks, the threads can map half of what is left. A few work at once.
-  const uint64_t between = (limit - most_resident) / 2;
+  const uint64_t between = (limit - arena->most_resident()) / 2;
   PrepareCheckups({.check = [] { the_arena.load()->EvictIfFull(); },
                    .part = EmptyThreadCache,
                    .period = static_cast<Nanos>(between / kMappedPerNanosecond),
                    .faults = between / kStripe / 2});
   the_arena = arena;
-  std::thread(KeepReturningMemory, limit, std::cref(*arena)).detach();
+  std::thread(KeepReturningMemory, limit, std::ref(*arena)).detach();
 }
 
 uint64_t OverflowBytes() { return the_arena ? the_arena.load()->in_file() : 0; }

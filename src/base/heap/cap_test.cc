@@ -1,9 +1,13 @@
 #include "base/heap/cap.h"
 
 #include <gtest/gtest.h>
+#include <sys/epoll.h>
+#include <sys/resource.h>
 
 #include <algorithm>
+#include <array>
 #include <fstream>
+#include <future>
 #include <random>
 #include <thread>
 
@@ -42,7 +46,6 @@ void Churn(uint64_t seed, std::vector<std::vector<uint32_t>>& blocks) {
 }
 
 void TakeThreeTimesTheLimit() {
-  CapMemory(kLimit, testing::TempDir());
   std::vector blocks(3, std::vector<std::vector<uint32_t>>(1000));
   {
     std::vector<std::jthread> threads;
@@ -58,14 +61,71 @@ void TakeThreeTimesTheLimit() {
   ReturnFreeMemory();
   EXPECT_LT(OverflowBytes(), kLimit / 4);
   EXPECT_FALSE(MemoryIsTight());
-  std::_Exit(testing::Test::HasFailure() ? 1 : 0);
 }
 
 // In a process of its own, since a cap cannot be taken off.
-TEST(Cap, WhatDoesNotFitGoesToDiskAndComesBackIntact) {
+void UnderTheCap(void (*test)()) {
   if (__has_feature(address_sanitizer)) GTEST_SKIP() << "the sanitizer has its own allocator";
   GTEST_FLAG_SET(death_test_style, "threadsafe");
-  EXPECT_EXIT(TakeThreeTimesTheLimit(), testing::ExitedWithCode(0), "");
+  const auto run = [&] {
+    CapMemory(kLimit, testing::TempDir());
+    std::thread(test).join();
+    std::_Exit(testing::Test::HasFailure() ? 1 : 0);
+  };
+  EXPECT_EXIT(run(), testing::ExitedWithCode(0), "");
+}
+
+TEST(Cap, WhatDoesNotFitGoesToDiskAndComesBackIntact) { UnderTheCap(TakeThreeTimesTheLimit); }
+
+// It makes this program large beside its limit, as a stitcher is beside the least --memory.
+extern "C" const volatile char kBallast[];
+constexpr size_t kBallastBytes = 56 << 20;
+asm(".pushsection .rodata; kBallast: .zero 56 << 20; .popsection");
+
+TEST(Cap, TheProgramsOwnPagesGiveWayToAHeapThatStillFits) {
+  UnderTheCap([] {
+    for (size_t at = 0; at < kBallastBytes; at += 4096) EXPECT_EQ(+kBallast[at], 0);
+    const std::vector blocks(40, std::string(1 << 20, 'x'));
+    EXPECT_EQ(OverflowBytes(), 0);
+    EXPECT_LT(StatusBytes("VmHWM:"), kLimit);
+  });
+}
+
+TEST(Cap, ThreadsThatSleepAreLeftAloneWhileTheHeapOverflows) {
+  UnderTheCap([] {
+    const std::string large(kLimit, 'x');
+    ASSERT_GT(OverflowBytes(), 0);
+    static constexpr std::chrono::milliseconds kNap{100};
+    const std::array<void (*)(), 3> sleeps = {
+        [] { std::this_thread::sleep_for(kNap); },
+        [] { std::promise<void>().get_future().wait_for(kNap); },
+        [] {
+          const int epoll = epoll_create1(0);
+          const auto end = std::chrono::steady_clock::now() + kNap;
+          for (epoll_event event{}; std::chrono::steady_clock::now() < end;) {
+            epoll_wait(epoll, &event, 1, kNap.count());
+          }
+        }};
+    for (const auto sleep : sleeps) {
+      rusage before{};
+      rusage after{};
+      getrusage(RUSAGE_THREAD, &before);
+      sleep();
+      getrusage(RUSAGE_THREAD, &after);
+      EXPECT_LT(after.ru_nvcsw - before.ru_nvcsw, 20);
+    }
+  });
+}
+
+TEST(Cap, ASystemCallGetsFewBytesAndFewPiecesWhileTheHeapOverflows) {
+  UnderTheCap([] {
+    const std::string large(kLimit, 'x');
+    EXPECT_LE(CallAllowance().Take(large.size()), kLimit / 64);
+    size_t pieces = 0;
+    for (CallAllowance allowance; allowance.Take(1) == 1;) ++pieces;
+    EXPECT_EQ(pieces, 16);
+  });
+  EXPECT_EQ(CallAllowance().Take(kLimit), kLimit);
 }
 
 }  // namespace

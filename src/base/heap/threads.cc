@@ -31,12 +31,12 @@ STITCH_WRAP(int, pthread_create, pthread_t* thread, const pthread_attr_t* attrib
 
 STITCH_WRAP(int, epoll_wait, int epoll, epoll_event* events, int most, int timeout) {
   const stitch::AtRest at_rest;
-  return Real_epoll_wait(epoll, events, most, timeout);
+  return at_rest.Sleep([&] { return Real_epoll_wait(epoll, events, most, timeout); });
 }
 
 STITCH_WRAP(int, nanosleep, const timespec* time, timespec* left) {
   const stitch::AtRest at_rest;
-  return Real_nanosleep(time, left);
+  return at_rest.Sleep([&] { return Real_nanosleep(time, left); });
 }
 
 STITCH_WRAP(int, pthread_cond_wait, pthread_cond_t* condition, pthread_mutex_t* mutex) {
@@ -60,5 +60,5 @@ STITCH_WRAP(int, pthread_cond_clockwait, pthread_cond_t* condition, pthread_mute
 STITCH_WRAP(long, syscall, long call, long a, long b, long c, long d, long e, long f) {
   if (call != SYS_futex) return Real_syscall(call, a, b, c, d, e, f);
   const stitch::AtRest at_rest;
-  return Real_syscall(call, a, b, c, d, e, f);
+  return at_rest.Sleep([&] { return Real_syscall(call, a, b, c, d, e, f); });
 }

@@ -5,6 +5,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/write.hpp>
 
+#include "base/core/checkups.h"
 #include "base/core/error.h"
 #include "base/core/number.h"
 #include "base/system/expiry.h"
@@ -160,8 +161,10 @@ std::string Connection::CertificateFault() const {
 }
 
 void Connection::ReadSome(std::span<char> into, Done done) {
-  if (!tls_)
-    return socket_.async_read_some(asio::buffer(into.data(), into.size()), std::move(done));
+  if (!tls_) {
+    return socket_.async_read_some(asio::buffer(into.data(), CallAllowance().Take(into.size())),
+                                   std::move(done));
+  }
   ERR_clear_error();
   size_t filled = 0;
   for (size_t bytes = 0; filled < into.size(); filled += bytes) {
@@ -177,7 +180,13 @@ void Connection::ReadSome(std::span<char> into, Done done) {
 }
 
 void Connection::WriteSome(const std::vector<asio::const_buffer>& pieces, Done done) {
-  if (!tls_) return socket_.async_write_some(pieces, std::move(done));
+  if (!tls_) {
+    std::vector<asio::const_buffer> some = pieces;
+    for (CallAllowance allowance; asio::const_buffer& piece : some) {
+      piece = asio::buffer(piece, allowance.Take(piece.size()));
+    }
+    return socket_.async_write_some(some, std::move(done));
+  }
   // Each piece would otherwise be a record of its own.
   plaintext_.resize(std::min(asio::buffer_size(pieces), kTlsChunkBytes));
   asio::buffer_copy(asio::buffer(plaintext_), pieces);
