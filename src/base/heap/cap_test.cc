@@ -63,6 +63,11 @@ void TakeThreeTimesTheLimit() {
   EXPECT_FALSE(MemoryIsTight());
 }
 
+void Allocate(size_t bytes) {
+  static std::vector<std::string> blocks;
+  blocks.resize(bytes >> 20, std::string((1 << 20) - 1, 'x'));
+}
+
 // In a process of its own, since a cap cannot be taken off.
 void UnderTheCap(void (*test)()) {
   if (__has_feature(address_sanitizer)) GTEST_SKIP() << "the sanitizer has its own allocator";
@@ -85,7 +90,7 @@ asm(".pushsection .rodata; kBallast: .zero 56 << 20; .popsection");
 TEST(Cap, TheProgramsOwnPagesGiveWayToAHeapThatStillFits) {
   UnderTheCap([] {
     for (size_t at = 0; at < kBallastBytes; at += 4096) EXPECT_EQ(+kBallast[at], 0);
-    const std::vector blocks(40, std::string(1 << 20, 'x'));
+    Allocate(40 << 20);
     EXPECT_EQ(OverflowBytes(), 0);
     EXPECT_LT(StatusBytes("VmHWM:"), kLimit);
   });
@@ -93,7 +98,7 @@ TEST(Cap, TheProgramsOwnPagesGiveWayToAHeapThatStillFits) {
 
 TEST(Cap, ThreadsThatSleepAreLeftAloneWhileTheHeapOverflows) {
   UnderTheCap([] {
-    const std::string large(kLimit, 'x');
+    Allocate(kLimit);
     ASSERT_GT(OverflowBytes(), 0);
     static constexpr std::chrono::milliseconds kNap{100};
     const std::array<void (*)(), 3> sleeps = {
@@ -119,8 +124,8 @@ TEST(Cap, ThreadsThatSleepAreLeftAloneWhileTheHeapOverflows) {
 
 TEST(Cap, ASystemCallGetsFewBytesAndFewPiecesWhileTheHeapOverflows) {
   UnderTheCap([] {
-    const std::string large(kLimit, 'x');
-    EXPECT_LE(CallAllowance().Take(large.size()), kLimit / 64);
+    Allocate(kLimit);
+    ASSERT_LE(CallAllowance().Take(kLimit), kLimit / 64);
     size_t pieces = 0;
     for (CallAllowance allowance; allowance.Take(1) == 1;) ++pieces;
     EXPECT_EQ(pieces, 16);

@@ -182,7 +182,7 @@ void Connection::ReadSome(std::span<char> into, Done done) {
 void Connection::WriteSome(const std::vector<asio::const_buffer>& pieces, Done done) {
   if (!tls_) {
     std::vector<asio::const_buffer> some = pieces;
-    for (CallAllowance allowance; asio::const_buffer& piece : some) {
+    for (CallAllowance allowance; asio::const_buffer & piece : some) {
       piece = asio::buffer(piece, allowance.Take(piece.size()));
     }
     return socket_.async_write_some(some, std::move(done));

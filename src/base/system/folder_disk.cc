@@ -14,6 +14,7 @@
 #include <span>
 #include <system_error>
 
+#include "base/core/checkups.h"
 #include "base/core/error.h"
 #include "base/core/log.h"
 #include "base/runtime/unreadable.h"
@@ -28,8 +29,7 @@ namespace fs = std::filesystem;
 constexpr size_t kOpenFiles = 256;
 // Beyond this many, the one that was written longest ago is synced, so that it can be closed.
 constexpr size_t kMostOpenFiles = 2 * kOpenFiles;
-// A system call takes no checkups (base/core/checkups.h), so one may touch only so much memory.
-constexpr size_t kMostAtOnce = 1 << 20;
+constexpr size_t kDirectBufferBytes = 1 << 20;
 
 [[noreturn]] void Fail(std::string_view action, const fs::path& path, int error = errno) {
   throw Error("cannot {} {}: {}", action, path.string(), std::generic_category().message(error));
@@ -73,14 +73,15 @@ struct OpenFile {
 // Returns false with errno set.
 bool WriteAll(int fd, std::span<iovec> rest) {
   while (!rest.empty()) {
+    CallAllowance allowance;
+    const size_t first = allowance.Take(rest[0].iov_len);
     size_t count = 1;
-    for (size_t bytes = rest[0].iov_len; count < std::min<size_t>(rest.size(), IOV_MAX); ++count) {
-      bytes += rest[count].iov_len;
-      if (bytes > kMostAtOnce) break;
+    while (count < std::min<size_t>(rest.size(), IOV_MAX) &&
+           allowance.Take(rest[count].iov_len) == rest[count].iov_len && first == rest[0].iov_len) {
+      ++count;
     }
-    ssize_t written = count > 1
-                          ? writev(fd, rest.data(), static_cast<int>(count))
-                          : write(fd, rest[0].iov_base, std::min(rest[0].iov_len, kMostAtOnce));
+    ssize_t written = count > 1 ? writev(fd, rest.data(), static_cast<int>(count))
+                                : write(fd, rest[0].iov_base, first);
     if (written < 0 && errno == EINTR) continue;
     if (written < 0) return false;
     for (; !rest.empty() && std::cmp_greater_equal(written, rest[0].iov_len);
@@ -108,7 +109,7 @@ bool WriteDirectly(const OpenFile& file, uint64_t offset, const std::vector<Byte
                    size_t size) {
   constexpr size_t kBlock = Disk::kBlockBytes;
   // The pieces go through one buffer, where each byte lies within a block as it will in the file.
-  const size_t room = std::min(size + kBlock, kMostAtOnce);
+  const size_t room = std::min(size + kBlock, kDirectBufferBytes);
   const auto memory = std::make_unique_for_overwrite<char[]>(room + kBlock);
   char* const buffer = memory.get() + -reinterpret_cast<uintptr_t>(memory.get()) % kBlock;
   size_t begin = offset % kBlock;
@@ -191,7 +192,7 @@ class FolderDisk final : public Disk {
     size_t filled = 0;
     while (filled < size) {
       const ssize_t count =
-          pread(file->fd, buffer.get() + filled, std::min(size - filled, kMostAtOnce),
+          pread(file->fd, buffer.get() + filled, CallAllowance().Take(size - filled),
                 static_cast<off_t>(offset + filled));
       if (count == 0) break;
       if (count < 0 && errno == EIO) {

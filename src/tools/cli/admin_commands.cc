@@ -49,6 +49,7 @@ Command::Run DeclareDrain(CLI::App& command) {
                    "It is down and its disk is gone for good: wait for nothing that was on it");
   command.footer(
       R"(Its streams and results move to the other stitchers, and then its process ends.
+If their disks are nearly full, the oldest results are deleted to fit: add a stitcher first.
 
 Example:
   stitch drain --cluster 127.0.0.1:7400 127.0.0.1:7404)");
