@@ -33,6 +33,24 @@ Tally CheckGraphs(Results& results, const WindowInfo& info) {
   return events;
 }
 
+uint64_t RequestsAtGateways(Results& results, Window window) {
+  uint64_t requests = 0;
+  for (const Bytes& graphs : results.Graphs(window, false)) {
+    ForEachRequest(graphs.view(), [&](const Request& one) {
+      requests += one.origin == Origin::kOutside && one.nodes[0].hop.host.starts_with("gateway");
+    });
+  }
+  return requests;
+}
+
+size_t Offered(const Rig::Host& host) { return host.offered; }
+
+size_t Acknowledged(const Rig::Host& host) {
+  const auto next = std::ranges::lower_bound(host.batches, host.shipper().counts().acknowledged, {},
+                                             [](auto& batch) { return batch.header.first_event; });
+  return std::min<size_t>(next - host.batches.begin(), host.offered);
+}
+
 // A window with no request and no event has the digest 0, whether or not it has a head.
 uint64_t DigestIn(const std::map<Window, PieceHead>& heads, Window window) {
   return heads.contains(window) ? heads.at(window).digest : 0;
@@ -80,7 +98,7 @@ void Checker::Look(Results& results) {
   for (const WindowInfo& info : windows) final.end = info.final ? info.window + 1 : final.end;
   CheckNothingIsFinalEarly(final.end);
   CheckFinalWindowsNeverChange(windows, final);
-  CheckNoRequestIsInvented(windows);
+  CheckNoRequestIsInvented(results, windows);
   if (windows.empty()) return;
   const WindowInfo& sample = windows[rig_.world.Random() % windows.size()];
   if (sample.window < before.final_before && sample.final && !retention)
@@ -127,32 +145,39 @@ Window Checker::FirstCut() const {
   return retirement ? rig_.chronicle.FirstCut(rig_.workload) : kEndOfTime;
 }
 
+Nanos Checker::Passed(size_t (*batches)(const Rig::Host&)) const {
+  Nanos sent = rig_.workload.end;
+  for (const Rig::Host& host : rig_.hosts) {
+    if (batches(host) == host.batches.size()) continue;
+    const BatchHeader& unsent = host.batches[batches(host)].header;
+    sent = std::min(sent, unsent.begin + unsent.clock_offset);
+  }
+  const Nanos passed = StartOf(CompleteBefore(sent, 0) - 1 - kSkewWindows);
+  return passed > rig_.workload.start + kSecond ? passed : 0;
+}
+
 void Checker::CheckTheSealMoves(const pb::ClusterStatus& status) {
   const Nanos final_before = status.final_before();
   if (final_before > moved_.first) moved_ = {final_before, rig_.now()};
   if (!progress_bound_) return;
-  Nanos sent = rig_.workload.end;
-  for (const Rig::Host& host : rig_.hosts) {
-    if (host.offered == host.batches.size()) continue;
-    const BatchHeader& unsent = host.batches[host.offered].header;
-    sent = std::min(sent, unsent.begin + unsent.clock_offset);
-  }
-  const Window passed = CompleteBefore(sent, 0) - 1 - kSkewWindows;
-  if (StartOf(passed) > rig_.workload.start + kSecond)
-    due_.emplace_back(rig_.now() + *progress_bound_, StartOf(passed));
+  due_.emplace_back(rig_.now() + *progress_bound_, Passed(Offered));
+  due_anyway_.emplace_back(rig_.now() + 2 * *progress_bound_, Passed(Acknowledged));
   if (overload && std::ranges::any_of(status.hosts(), &pb::ClusterStatus::Host::slowed) &&
       rig_.now() - moved_.second < *progress_bound_) {
     for (auto& [by, before] : due_) by = std::max(by, moved_.second + *progress_bound_);
   }
-  for (; !due_.empty() && due_.front().first <= rig_.now(); due_.pop_front()) {
-    Require(final_before >= due_.front().second,
-            "the seal is {} ms short of what every host had sent {} s ago: {}",
-            (due_.front().second - final_before) / kMillisecond, *progress_bound_ / kSecond,
-            status.ShortDebugString());
+  for (auto* due : {&due_, &due_anyway_}) {
+    for (; !due->empty() && due->front().first <= rig_.now(); due->pop_front()) {
+      Require(final_before >= due->front().second,
+              "the seal is {} ms short of what every host had {} long ago: {}",
+              (due->front().second - final_before) / kMillisecond,
+              due == &due_ ? "offered" : "delivered", status.ShortDebugString());
+    }
   }
 }
 
-void Checker::CheckNoRequestIsInvented(const std::vector<WindowInfo>& windows) const {
+void Checker::CheckNoRequestIsInvented(Results& results,
+                                       const std::vector<WindowInfo>& windows) const {
   const auto& reference = rig_.workload.reference;
   // A stream's end cuts its requests short, in an earlier window. So from there only sums compare.
   const Window cut = FirstCut();
@@ -160,7 +185,10 @@ void Checker::CheckNoRequestIsInvented(const std::vector<WindowInfo>& windows) c
   for (const auto& [window, head] : reference) left += window >= cut ? head.requests : 0;
   for (const WindowInfo& info : windows) {
     const uint64_t made = reference.contains(info.window) ? reference.at(info.window).requests : 0;
-    const uint64_t shown = info.head.latencies.CountOf(Origin::kOutside);
+    uint64_t shown = info.head.latencies.CountOf(Origin::kOutside);
+    // Its callees are rightly taken for those of a client that is not traced.
+    if (shown > made && rig_.chronicle.GaveUpAStranger(rig_.workload))
+      shown = RequestsAtGateways(results, info.window);
     const uint64_t most = info.window < cut ? made : left;
     Require(shown <= most, "window {} shows {} requests of {}", info.window, shown, most);
     if (info.window >= cut) left -= shown;

@@ -32,7 +32,8 @@ class Checker {
   // Hosts may be given up. From the first that is, windows wait and are compared as the roster had
   // it.
   bool retirement = false;
-  // The cluster may be too slow for its hosts. While it says so, the seal need only keep moving.
+  // The cluster may be too slow for its hosts. While it says so, the seal must keep moving,
+  // and pass what was acknowledged within twice the bound.
   bool overload = false;
   // Results may expire.
   bool retention = false;
@@ -41,11 +42,13 @@ class Checker {
   void Look(Results& results);
   void CheckNothingIsFinalEarly(Window final_before) const;
   void CheckFinalWindowsNeverChange(const std::vector<WindowInfo>& windows, WindowRange final);
-  void CheckNoRequestIsInvented(const std::vector<WindowInfo>& windows) const;
+  void CheckNoRequestIsInvented(Results& results, const std::vector<WindowInfo>& windows) const;
   void CheckFinalWindowsFollowFromTheRoster() const;
   void CheckEventsAreCountedOnce(const Audit& audit) const;
   void CheckEventsHaveOneOwner(Results& results, const Audit& audit) const;
   void CheckTheSealMoves(const pb::ClusterStatus& status);
+  // The window that every host has passed with its first `batches`, as far as the seal goes.
+  Nanos Passed(size_t (*batches)(const Rig::Host&)) const;
   Window FirstCut() const;
   void CheckLimits() const;
   void CheckNoStitcherGaveUp() const;
@@ -54,8 +57,10 @@ class Checker {
   std::map<Window, uint64_t> digests_;  // Of final windows, as first seen.
   Window seen_before_ = 0;
   std::optional<Nanos> progress_bound_;
-  std::pair<Nanos, Nanos> moved_;            // The seal's furthest place, and when it came there.
-  std::deque<std::pair<Nanos, Nanos>> due_;  // By that time, all before this must be final.
+  std::pair<Nanos, Nanos> moved_;  // The seal's furthest place, and when it came there.
+  // By that time, all before this must be final: what hosts have offered, and what was taken.
+  std::deque<std::pair<Nanos, Nanos>> due_;
+  std::deque<std::pair<Nanos, Nanos>> due_anyway_;
 };
 
 }  // namespace stitch::trials

@@ -57,6 +57,13 @@ Window Chronicle::FirstCut(const Workload& workload) const {
   return first;
 }
 
+bool Chronicle::GaveUpAStranger(const Workload& workload) const {
+  return std::ranges::any_of(std::views::values(tenures_), [&](const pb::Tenure& tenure) {
+    return tenure.ending() > pb::CLOSED && tenure.end().next_sequence() == 0 &&
+           std::ranges::count(workload.hosts, tenure.stream(), StreamOf) > 0;
+  });
+}
+
 std::map<Window, PieceHead> Chronicle::Reference(const Workload& workload) const {
   std::multimap<Window, Bytes> records;
   for (const auto& [id, tenure] : tenures_) {

@@ -20,6 +20,8 @@ class Chronicle {
   const pb::Tenure* LatestOf(StreamId stream) const;
   // The first window that may differ from a clean run's, because a stream broke off or was added.
   Window FirstCut(const Workload& workload) const;
+  // Whether a host was given up before it had sent anything, so that nothing shows whom it calls.
+  bool GaveUpAStranger(const Workload& workload) const;
   // As Workload::reference, with one slicer for each tenure. All must have ended.
   std::map<Window, PieceHead> Reference(const Workload& workload) const;
 

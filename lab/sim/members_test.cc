@@ -297,6 +297,19 @@ TEST(Overflow, LetsAStitcherStandStillAndKeepItsWorkButNotForLong) {
   });
 }
 
+TEST(Overflow, DelaysNoTakeoverFromAStitcherThatWasKilled) {
+  const NodeOptions node{.partition_bytes = 1, .overflow_bytes = [] { return 256 << 20; }};
+  for (size_t victim = 0; victim < 3; ++victim) {
+    Play({.node = node}, [victim](Rig& rig, Checker& checker) {
+      checker.Watch(8 * kSecond);
+      const Nanos killed_at = rig.now();
+      rig.servers[victim].machine.Kill();
+      rig.world.RunFor(3 * kSecond);
+      EXPECT_GT(StartOf(rig.Reader(*rig.AnyReady()).GetExtent().windows.end), killed_at) << victim;
+    });
+  }
+}
+
 TEST(Overflow, OfTheOthersHidesFromNoStitcherThatItIsCutOff) {
   const NodeOptions node{.partition_bytes = 1, .overflow_bytes = [] { return 256 << 20; }};
   Play({.duration = 20 * kSecond, .node = node}, [](Rig& rig, Checker& checker) {

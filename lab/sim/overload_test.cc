@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "lab/sim/trial.h"
+#include "lab/sim/play_test.h"
 
 namespace stitch::trials {
 namespace {
@@ -53,6 +53,78 @@ TEST(Overload, CollectorsAreSlowedWhichShowsAndTheClusterRecoversByItself) {
     checker.Conclude();  // With no host given up, and every digest that of a calm run.
   });
   EXPECT_EQ(verdict.violation, "") << verdict.log;
+}
+
+// The twins of the live scripts busy_loses_a_stitcher and the like. Here a job takes as long
+// whatever its size, so larger ones make up for much of the load.
+class FullCluster : public ::testing::TestWithParam<std::tuple<double, bool>> {};
+
+void FillCpus(Rig& rig, double busy) {
+  const auto used = [&] {
+    Nanos sum = 0;
+    for (Rig::Server& server : rig.servers) sum += server.machine.process().CpuPerCore();
+    return sum / std::ssize(rig.servers);
+  };
+  const Nanos before = used();
+  rig.world.RunFor(3 * kSecond);
+  SetJobTime(rig, std::llround(busy * kMillisecond * 3 * kSecond / (used() - before)));
+}
+
+TEST_P(FullCluster, LosesStitchersAndAllIsFinalSoonAfterTheLoadFalls) {
+  const auto [busy, zone] = GetParam();
+  const Rig::Options options{.seed = 2,
+                             .nodes = 4,
+                             .zones = 2,
+                             .duration = 130 * kSecond,
+                             .spool = 96 << 10,
+                             .prepare = [](sim::Machine& machine) { machine.cores = 1; }};
+  Play(options, [&](Rig& rig, Checker&) {
+    rig.world.RunFor(8 * kSecond);
+    FillCpus(rig, busy);
+    rig.world.RunFor(4 * kSecond);
+    rig.servers[1].machine.Kill();
+    if (zone) rig.servers[3].machine.Kill();
+    Nanos earlier = 0;
+    for (int look = 0; look <= 90; ++look) {
+      rig.world.RunFor(kSecond);
+      const pb::ClusterStatus status = rig.servers[0].node().Status();
+      ASSERT_LT(status.final_backlog(), 45 * kSecond);
+      if (rig.now() - status.final_before() > status.final_backlog() + 15 * kSecond)
+        ASSERT_TRUE(SlowedHosts(rig) > 0 || status.sealing().behind()) << look;
+      if (look % 45 == 0)
+        ASSERT_LT(std::exchange(earlier, status.final_before()), status.final_before());
+    }
+    SetJobTime(rig, kMillisecond);
+    rig.world.RunFor(20 * kSecond);
+    EXPECT_LT(rig.now() - rig.servers[0].node().Status().final_before(), 3 * kSecond);
+    rig.world.RunFor(15 * kSecond);
+    const Audit audit = rig.Reader(rig.servers[0]).GetAudit();
+    const uint64_t dropped = audit.lost[static_cast<size_t>(Loss::kSpoolFull)];
+    EXPECT_TRUE(audit.caught_up);
+    EXPECT_EQ(audit.settled.arrived.count + dropped, rig.workload.events.count);
+    EXPECT_EQ(dropped > 0, busy > 10);
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Overload, FullCluster,
+                         ::testing::Combine(::testing::Values(0.7, 3, 12), ::testing::Bool()));
+
+TEST(Overload, AStitcherTakesNoMoreWhileItsSlicersLag) {
+  Play({.duration = 30 * kSecond, .prepare = [](sim::Machine& machine) { machine.cores = 1; }},
+       [](Rig& rig, Checker& checker) {
+         checker.Watch(10 * kSecond);
+         SetJobTime(rig, 100 * kSecond);
+         rig.world.RunFor(18 * kSecond);
+         const pb::ClusterStatus status = rig.servers[0].node().Status();
+         uint64_t sent = 0;
+         for (const Rig::Host& host : rig.hosts) sent += host.shipper().counts().sent;
+         EXPECT_LT(status.acknowledged(), sent / 3 * 2);
+         EXPECT_EQ(SlowedHosts(rig), std::ssize(rig.hosts));
+         EXPECT_EQ(status.sealing().waits_for(), pb::Sealing::JOIN);
+         EXPECT_FALSE(std::ranges::any_of(status.hosts(), &pb::ClusterStatus::Host::holds_up));
+         SetJobTime(rig, kMillisecond);
+         checker.Conclude(200 * kSecond);
+       });
 }
 
 struct Filled {

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/results/link/link_service.h"
+#include "cluster/results/supply/lots.h"
 #include "lab/sim/play_test.h"
 
 namespace stitch::trials {
@@ -124,6 +125,80 @@ TEST(Progress, AJoinThatFailsAgainAndAgainIsReportedAndSlowsNobody) {
     }
     rig.world.on_call = nullptr;
     checker.Conclude();
+  });
+}
+
+// With little memory, a call may rightly take minutes.
+TEST(Progress, ALostCallHoldsUpNoStepUntilItsDeadline) {
+  const NodeOptions node{.partition_bytes = 1, .memory_is_tight = [] { return true; }};
+  for (const std::string_view lost : {results::kLink.name, results::kPushes.name}) {
+    Play({.seed = 8, .nodes = 5, .duration = 20 * kSecond, .node = node},
+         [lost](Rig& rig, Checker& checker) {
+           rig.world.RunFor(10 * kSecond);
+           bool struck = false;
+           rig.world.on_call = [&](auto& from, auto& to, std::string_view method, Message&) {
+             if (method != lost || from == to || std::exchange(struck, true)) return;
+             rig.world.blocked.emplace(from, to);
+             rig.world.After(0, [&] { rig.world.blocked.clear(); });
+           };
+           rig.world.RunFor(10 * kSecond);
+           EXPECT_TRUE(struck);
+           EXPECT_LT(rig.now() - FinalBefore(rig), 3 * kSecond) << lost;
+           checker.Conclude();
+         });
+  }
+}
+
+TEST(Progress, ALinkerThatIsShortOfMemoryGetsTimeThoughTheCoordinatorIsNot) {
+  const Rig* running = nullptr;
+  std::string coordinator;
+  const auto tight = [&] { return running && running->world.running != coordinator; };
+  Play({.seed = 8, .nodes = 6, .node = {.memory_is_tight = tight}},
+       [&](Rig& rig, Checker& checker) {
+         coordinator = rig.servers[InOrderOfId(rig)[0]].machine.address();
+         running = &rig;
+         rig.world.RunFor(8 * kSecond);
+         std::set<Nanos> deadlines;
+         rig.world.on_call = [&](auto&, auto&, std::string_view method, Message& message) {
+           if (method == results::kLink.name)
+             deadlines.insert(Unpack<results::wire::LinkRequest>(message)->deadline_ns());
+         };
+         checker.Conclude();
+         ASSERT_FALSE(deadlines.empty());
+         EXPECT_GT(*deadlines.begin(), 20 * kSecond);
+       });
+}
+
+TEST(Progress, AllStitchersButOneRestart) {
+  for (size_t down = 0; down < 3; ++down) {
+    Play({.duration = 25 * kSecond}, [down](Rig& rig, Checker& checker) {
+      checker.Watch(12 * kSecond);
+      for (Rig::Server& server : rig.servers) server.machine.CutPower();
+      for (const size_t next : {1, 2}) rig.servers[(down + next) % 3].machine.Restart();
+      rig.world.RunFor(15 * kSecond);
+      EXPECT_LT(rig.now() - FinalBefore(rig), 3 * kSecond) << down;
+      rig.servers[down].machine.Restart();
+      checker.Conclude();
+    });
+  }
+}
+
+TEST(Progress, ButThatOneIsWaitedForIfAnotherHasAnOldDisk) {
+  Play({.duration = 25 * kSecond}, [](Rig& rig, Checker& checker) {
+    checker.Watch(9 * kSecond);
+    const pb::ClusterStatus::Host host = rig.servers[0].node().Status().hosts(0);
+    sim::Machine& owner = *rig.world.Find(host.owner());
+    const sim::FakeDisk old = owner.disk();
+    checker.Watch(3 * kSecond);
+    owner.ReplaceDisk(old);
+    for (Rig::Server& server : rig.servers) server.machine.Restart();
+    rig.world.Find(host.follower())->Kill();
+    rig.world.RunFor(15 * kSecond);
+    const pb::ClusterStatus status = rig.AnyReady()->node().Status();
+    EXPECT_EQ(status.sealing().waits_for(), pb::Sealing::STITCHERS);
+    EXPECT_FALSE(std::ranges::any_of(status.hosts(), &pb::ClusterStatus::Host::holds_up));
+    rig.world.Find(host.follower())->Restart();
+    checker.Conclude();  // With nothing lost.
   });
 }
 

@@ -45,7 +45,27 @@ TEST(RandomFaults, NorWhenANewClustersFirstWindowsAreRepairedWithoutTheirCallers
 }
 
 TEST(RandomFaults, LeaveNoSmallDiskFullForGood) {
-  EXPECT_EQ(RunTrial(DrawOptions(10994), RandomFaults).violation, "");
+  for (const uint64_t seed : {98, 10994})
+    EXPECT_EQ(RunTrial(DrawOptions(seed), RandomFaultsThatSlowNobody).violation, "") << seed;
+}
+
+// A replay into slow stitchers always has a step under way.
+TEST(RandomFaults, ADrainInMidStepTakesNoLastCopyAway) {
+  const auto drain = [](Rig& rig, Checker& checker) {
+    rig.world.RunFor(rig.world.Between(0, kSecond));
+    rig.Drain(rig.servers[rig.world.Random() % 2]);
+    checker.Watch(10 * kSecond);
+    checker.Conclude();
+  };
+  const auto slow = [](sim::Machine& machine) {
+    machine.cores = 2;
+    machine.compute_time = 100 * kMillisecond;
+  };
+  ExpectNone(RunTrials(kSeeds / 3, kThreads, [&](size_t i) {
+    return RunTrial(
+        {.seed = 8 * i, .nodes = 2, .duration = 8 * kSecond, .replay = true, .prepare = slow},
+        drain);
+  }));
 }
 
 TEST(RandomFaults, ASeedRepeatsItsRun) {

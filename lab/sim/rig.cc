@@ -84,7 +84,7 @@ void Rig::Start(Server& server) {
 }
 
 void Rig::AddHost(const std::vector<QueuedBatch>& batches) {
-  Shipper::Options options{.memory_bytes = 64 << 20};
+  Shipper::Options options{.memory_bytes = options_.spool > 0 ? options_.spool : 64 << 20};
   for (const Server& server : servers) options.cluster.push_back(server.machine.address());
   Host& host = hosts.emplace_back(AddMachine(batches[0].header.host), batches);
   host.machine.Start([options](sim::Process& process) {
@@ -97,7 +97,7 @@ void Rig::Feed(Host& host) {
   for (; host.offered < host.batches.size(); ++host.offered) {
     const QueuedBatch& batch = host.batches[host.offered];
     const bool due = batch.header.progress + batch.header.clock_offset <= now() - host.lag;
-    if (!due || !host.shipper().HasRoom(batch)) {
+    if (!due || (options_.spool == 0 && !host.shipper().HasRoom(batch))) {
       return world.After(fleet::kBatchLength / 2, [this, &host] { Feed(host); });
     }
     host.shipper().Offer(batch);

@@ -33,6 +33,7 @@ class Rig {
     int zones = 0;  // The stitchers take them in turn.
     Nanos duration = 15 * kSecond;
     bool replay = false;  // The streams are a year old, and are sent as fast as they are taken.
+    uint64_t spool = 0;   // If set, hosts drop what does not fit into so many bytes.
     NodeOptions node{.partition_bytes = 1};  // The streams are small, and would all fit into one.
     std::function<void(sim::Machine&)> prepare = [](sim::Machine&) {};  // Each stitcher's machine.
   };

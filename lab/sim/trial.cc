@@ -11,13 +11,13 @@ namespace {
 constexpr uint64_t kTightDisk = 512 << 10;
 constexpr Nanos kProgressBound = 25 * kSecond;
 
+bool HasTightDisks(const Rig& rig) { return rig.options().node.disk <= 2 * kTightDisk; }
+
 void Outlast(const Nemesis& nemesis, Rig& rig, Checker& checker) {
   const NodeOptions& node = rig.options().node;
   checker.retirement = node.silence_limit < rig.options().duration;
-  checker.retention = node.disk <= 2 * kTightDisk;
+  checker.retention = HasTightDisks(rig);
   while (!nemesis.healed()) checker.Watch(kSecond);
-  // A tight disk can still hold the seal up for longer, so there only the end is checked.
-  if (checker.retention) return;
   checker.ExpectProgress(kProgressBound + (rig.dead_collectors > 0 ? node.silence_limit : 0));
 }
 
@@ -66,6 +66,11 @@ Rig::Options DrawOptions(uint64_t seed) {
 }
 
 void RandomFaults(Rig& rig, Checker& checker) {
+  checker.overload = HasTightDisks(rig);
+  RandomFaultsThatSlowNobody(rig, checker);
+}
+
+void RandomFaultsThatSlowNobody(Rig& rig, Checker& checker) {
   Nemesis nemesis(rig, rig.options().duration + 8 * kSecond);
   Outlast(nemesis, rig, checker);
   checker.Conclude();
@@ -75,8 +80,6 @@ Rig::Options DrawLastingOptions(uint64_t seed) {
   Rig::Options options = DrawOptions(seed);
   options.duration = 70 * kSecond;
   options.nodes = std::min(options.nodes, 7);
-  // A replay has sent everything before the faults end, and is slowed on purpose.
-  if (std::exchange(options.replay, false)) options.prepare = [](sim::Machine&) {};
   if (options.node.disk == kTightDisk) options.node.disk *= 2;
   if (seed % 3 == 1) options.node.memory_is_tight = [] { return true; };
   return options;
@@ -86,11 +89,14 @@ void LastingTroubles(Rig& rig, Checker& checker) {
   sim::World& world = rig.world;
   Nemesis nemesis(rig, 15 * kSecond);
   Outlast(nemesis, rig, checker);
+  // A replay's slow CPUs are one of its faults.
+  for (Rig::Server& server : rig.servers) server.machine.compute_time = kMillisecond;
   const auto any = [&](auto& all) -> auto& { return all[world.Random() % all.size()]; };
   for (int late = static_cast<int>(world.Between(0, 4)); late > 0; --late)
     any(rig.hosts).lag = world.Between(0, 20 * kSecond);
   checker.overload = world.Chance(0.3);
   if (checker.overload) any(rig.servers).machine.disk_time = world.Between(0, kSecond / 4);
+  checker.overload |= HasTightDisks(rig);
   if (world.Chance(0.4)) {
     sim::FakeDisk& disk = any(rig.servers).machine.disk();
     disk.faults.capacity = disk.UsedBytes() + world.Between(20 << 20, 300 << 20);

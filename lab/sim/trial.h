@@ -23,6 +23,8 @@ Verdict RunTrial(const Rig::Options& options, const Scenario& scenario);
 Rig::Options DrawOptions(uint64_t seed);
 // Random faults for as long as the streams last, and then every check.
 void RandomFaults(Rig& rig, Checker& checker);
+// The same, where not even a tight disk may keep hosts waiting afterwards.
+void RandomFaultsThatSlowNobody(Rig& rig, Checker& checker);
 
 // The same cluster with longer streams. After its faults some troubles stay, such as late hosts,
 // little memory, and a slow or nearly full disk, and the seal must follow the slowest host.

@@ -24,8 +24,19 @@ constexpr double kNoiseWhenBusy = 0.03;
 // A node that took many more streams than the rest would run out of link, disk or memory first.
 constexpr double kFastest = 0.75;
 constexpr double kSlowest = 2;
+// Two beats. A quota alone holds a process up for less.
+constexpr Nanos kUsualStall = 400 * kMillisecond;
+// A beat and its reply each wait to be sent, and to be read.
+constexpr int kStallsOfABeat = 4;
+constexpr Nanos kMostSilenceAllowed = 8 * kSecond;
 
 }  // namespace
+
+Nanos SilenceAllowedFor(const pb::Beat& beat) {
+  if (beat.usage().overflow_bytes() > beat.usage().memory_limit() / 16) return kMostSilenceAllowed;
+  return std::clamp<Nanos>(kStallsOfABeat * (beat.effort().stall() - kUsualStall), 0,
+                           kMostSilenceAllowed);
+}
 
 void EffortMeter::Observe(Nanos steady, Nanos cpu_per_core, double work, Loop::Waits waits,
                           double cores) {
@@ -43,6 +54,9 @@ void EffortMeter::Observe(Nanos steady, Nanos cpu_per_core, double work, Loop::W
                    part * (std::min(kJoinFactor * join, used) / elapsed - effort_.join()));
   effort_.set_work(effort_.work() + part * (work - effort_.work()));
   effort_.set_seen(effort_.seen() + part * (1 - effort_.seen()));
+
+  effort_.set_stall(std::max(effort_.stall() * (1 - elapsed / kMemory),
+                             used > kBusyShare * elapsed ? elapsed : 0));
 
   const double kept = std::max(1 - elapsed / kMemoryOfWaits, 0.0);
   recent_jobs_ = kept * recent_jobs_ + (waits.jobs - before.jobs);

@@ -13,6 +13,11 @@ inline constexpr double kSharedWork = 0.4;
 // What following a stream costs, beside owning it.
 inline constexpr double kFollowerWork = 0.4;
 
+// For how much longer than others a member may be silent. One that is starved of CPU, or whose heap
+// has overflowed, stands still for seconds at a time. To move its work would make it and the others
+// start that again, and stand still for longer.
+Nanos SilenceAllowedFor(const pb::Beat& beat);
+
 // Smooths one node's CPU use and its work alike, so that their ratio holds while streams move.
 class EffortMeter {
  public:

@@ -14,6 +14,24 @@ pb::Effort Measured(double cpu, double work, Nanos duration = 60 * kSecond) {
   return meter.effort();
 }
 
+TEST(Silence, IsAllowedForWhileANodeIsStarvedAndNotAfterAPause) {
+  EffortMeter meter;
+  Nanos now = 1000 * kSecond;
+  Nanos cpu = 0;
+  const auto beat_after = [&](Nanos time, double busy) {
+    meter.Observe(now += time, cpu += static_cast<Nanos>(busy * time), 1);
+    pb::Beat beat;
+    *beat.mutable_effort() = meter.effort();
+    return SilenceAllowedFor(beat);
+  };
+  beat_after(0, 0);
+  EXPECT_EQ(beat_after(300 * kMillisecond, 1), 0);
+  EXPECT_EQ(beat_after(2 * kSecond, 0.05), 0);
+  EXPECT_GT(beat_after(900 * kMillisecond, 1), kSecond);
+  for (int i = 0; i < 100; ++i) beat_after(200 * kMillisecond, 1);
+  EXPECT_EQ(beat_after(200 * kMillisecond, 1), 0);
+}
+
 TEST(Slowness, TellsASlowNodeFromABusyOne) {
   const auto slowness = SlownessOf({{1, Measured(0.3, 100)},
                                     {2, Measured(0.3, 100)},

@@ -26,9 +26,6 @@ constexpr Nanos kSlowInterval = kSecond;
 constexpr int kLateInEveryBeat = 100;
 // Well past kSuspicion, so that a node that has died is never taken for a broken link.
 constexpr Nanos kDeafness = 2500 * kMillisecond;
-// A member whose heap has overflowed to disk stands still for seconds at a time. To move its work
-// would make it and the others start that again, and stand still for longer.
-constexpr Nanos kOverflowAllowance = 8 * kSecond;
 constexpr Nanos kGatherProposals = 10 * kMillisecond;
 // A member that beats on its own is still called this often, to see that it can be.
 constexpr Nanos kProbeInterval = 2 * kSecond;
@@ -46,8 +43,7 @@ Peers::Peers(Loop& loop, Network& network, Control& control, Hooks hooks)
       hooks_(std::move(hooks)),
       reports_(control, hooks_.on_progress) {
   control.OnState([this] { FollowState(); });
-  Serve<pb::Beat>(network, kBeatMethod,
-                  [this](pb::Beat beat, auto, auto respond) { Answer(std::move(beat), respond); });
+  network.Handle(kBeatMethod, std::bind_front(&Peers::Answer, this));
   Serve<pb::RecallRequest>(network, kRecallMethod, [this](auto request, auto, auto respond) {
     respond(Pack(control_.Recall(request.state_version())));
   });
@@ -324,15 +320,18 @@ void Peers::Exchange(const pb::Member& member, Message beat, Control::Done done)
     if (!clock_.time()) CompareClocks();
     done(reached);
   };
-  network_.Call(member.address(), Network::Lane::kControl, kBeatMethod, std::move(beat), kSuspicion,
-                answered);
+  network_.Call(member.address(), Network::Lane::kControl, kBeatMethod, std::move(beat),
+                kSuspicion + SilenceAllowedFor(BeatOf(member.id())), answered);
 }
 
-void Peers::Answer(pb::Beat beat, const Network::Respond& respond) {
-  if (incarnation_ == 0 || control_.stopped()) return respond({});
+void Peers::Answer(const Message& message, const Network::Respond& respond) {
+  pb::Beat beat;
+  if (incarnation_ == 0 || control_.stopped() || !beat.ParseFromString(message.head))
+    return respond({});
   const NodeId caller = beat.node();
   const bool with_reports = beat.wants_reports();
   const bool known = Receive(std::move(beat));
+  if (known) peers_.at(caller).hung_up = message.hung_up;
   pb::Beat reply = OwnBeat(with_reports);
   if (known && reply.planner() == control_.self() && !GetsAllReports(caller)) Brief(caller, reply);
   respond(Pack(reply));
@@ -428,6 +427,7 @@ bool Peers::Receive(pb::Beat beat, bool prompt) {
   beat.mutable_relayed()->DeleteSubrange(0, beat.relayed_size());
   peer.beat = std::move(beat);
   peer.heard_at = loop_.Steady();
+  if (peer.hung_up && *peer.hung_up) peer.hung_up.reset();
   const Nanos lead = peer.beat.steady_clock() - peer.heard_at;
   peer.steady_lead = prompt ? lead : std::max(lead, peer.steady_lead.value_or(lead));
   return true;
@@ -451,8 +451,8 @@ Nanos Peers::Peer::Silence(Nanos now) const {
 }
 
 Nanos Peers::Peer::Allowance() const {
-  const pb::NodeUsage& usage = beat.usage();
-  return usage.overflow_bytes() > usage.memory_limit() / 16 ? kOverflowAllowance : 0;
+  // One that has died does not stand still.
+  return close && hung_up && *hung_up ? 0 : SilenceAllowedFor(beat);
 }
 
 // Time in which this process stood still does not count, even before the next tick sees it.
@@ -520,7 +520,12 @@ const pb::Beat& Peers::BeatOf(NodeId node) const {
 }
 
 const pb::Sealing& Peers::sealing() const {
-  return Hears(coordinator_) ? BeatOf(coordinator_).sealing() : pb::Sealing::default_instance();
+  static const pb::Sealing kLeaderless = [] {
+    pb::Sealing sealing;
+    sealing.set_waits_for(pb::Sealing::STITCHERS);
+    return sealing;
+  }();
+  return Hears(coordinator_) ? BeatOf(coordinator_).sealing() : kLeaderless;
 }
 
 Progress Peers::ProgressOf(const pb::Tenure& tenure) const {

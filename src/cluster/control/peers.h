@@ -65,7 +65,7 @@ class Peers {
   bool GetsAllReports(NodeId node) const;
   // The member's latest beat, without its reports. It is empty until there is one.
   const pb::Beat& BeatOf(NodeId node) const;
-  // Empty unless the coordinator is heard.
+  // As the coordinator has it. If that is not heard, the seal waits for it.
   const pb::Sealing& sealing() const;
 
   Reports& reports() { return reports_; }
@@ -90,6 +90,8 @@ class Peers {
     bool close = true;
     std::optional<Nanos> unanswered_since;  // If it is not close, and probes fail.
     pb::Beat beat;
+    std::shared_ptr<const bool>
+        hung_up;                  // Of its latest call, unless it has been heard since that.
     uint64_t reports_number = 0;  // Of its latest beat with reports.
     // Its steady clock less ours. A beat's delay makes this look lower than it is.
     std::optional<Nanos> steady_lead;
@@ -104,7 +106,7 @@ class Peers {
   void MeasureEffort();
   void CompareClocks();
   pb::Beat OwnBeat(bool with_reports);
-  void Answer(pb::Beat beat, const Network::Respond& respond);
+  void Answer(const Message& message, const Network::Respond& respond);
   void Brief(NodeId node, pb::Beat& reply);
   void BeatAll(const pb::Beat& beat, Control::Done done);
   void Exchange(const pb::Member& member, Message beat, Control::Done done = [](bool) {});

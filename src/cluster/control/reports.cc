@@ -78,7 +78,8 @@ Progress Reports::ProgressOf(const pb::Tenure& tenure) const {
   // What an earlier owner had sliced cannot be had meanwhile, so it is like a late host.
   const Window most = AwaitsDisk(tenure) ? control_.seal().read_before() : kEndOfTime;
   return {std::max(std::min(report.complete_before(), most), tenure.first_window()),
-          report.data_before(), report.slowed()};
+          report.data_before(), report.slowed(),
+          std::min(CompleteBefore(report.acknowledged().progress(), 0), most)};
 }
 
 const pb::Mark& Reports::AcknowledgedOf(const pb::Tenure& tenure) const {

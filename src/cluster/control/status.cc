@@ -53,7 +53,9 @@ void DescribeHost(const Control& control, const Peers& peers, const pb::Tenure& 
   host.set_progress(StartOf(finished ? progress.data_before : progress.complete_before));
   const bool late = tenure.replayed() ? report.silence() > kLate || !report.active()
                                       : peers.Now() - host.progress() > kLate;
-  host.set_holds_up(late && !AwaitsDisk(tenure) &&
+  // Nobody should retire a host for what its stitchers have yet to do.
+  const bool kept_waiting = AwaitsDisk(tenure) || report.slowed() || host.state() == "recovering";
+  host.set_holds_up(late && !kept_waiting &&
                     control.Lead(progress.complete_before) <= kSkewWindows);
   host.set_bytes_per_second(report.load());
   host.set_slowed(report.slowed() && !finished);
@@ -67,8 +69,9 @@ Nanos FinalBacklog(const Control& control, const Peers& peers) {
   Window data_before = 0;
   for (const pb::Tenure& tenure : control.state().roster()) {
     const Progress progress = peers.ProgressOf(tenure);
-    passed = std::min(passed, progress.complete_before);
-    data_before = std::max(data_before, progress.data_before);
+    const Window unsliced = progress.slowed ? progress.received_before : 0;
+    passed = std::min(passed, std::max(progress.complete_before, unsliced));
+    data_before = std::max({data_before, progress.data_before, unsliced});
   }
   if (data_before == 0) return 0;
   return StartOf(std::max<Window>(control.Lead(std::min(passed - kSkewWindows, data_before)), 0));

@@ -28,8 +28,9 @@ inline constexpr Window kAwaitedWindows = 8;
 struct Progress {
   // The tenure's records of earlier windows are decided. kEndOfTime once its slicer has ended.
   Window complete_before = 0;
-  Window data_before = 0;  // One past its latest window with records; 0 if there is none.
-  bool slowed = false;     // By its owner's report: its batches wait for the cluster.
+  Window data_before = 0;      // One past its latest window with records; 0 if there is none.
+  bool slowed = false;         // By its owner's report: its batches wait for the cluster.
+  Window received_before = 0;  // What `complete_before` will be once those are sliced.
 };
 
 struct TenureWindow {

@@ -36,9 +36,10 @@ Bytes PackSlicer(const Slicer& slicer, Slicer::As readable) {
 }
 
 std::unique_ptr<Slicer> UnpackSlicer(std::string_view packed) {
-  constexpr size_t kMaxSlicerBytes = size_t{1} << 30;
   std::string bytes;
-  Decompress(packed, kMaxSlicerBytes, bytes);
+  // Whatever was packed must open, or it would stop each of its stream's owners in turn.
+  constexpr size_t kBestRatio = 32 << 10;  // That the format of zstd allows.
+  Decompress(packed, kBestRatio * packed.size(), bytes);
   return Slicer::Restore(bytes);
 }
 

@@ -25,6 +25,9 @@ constexpr Nanos kLastWords = kSecond;
 constexpr Nanos kReconnection = 5 * kSecond;
 // More than this between two looks means that this process stood still, and heard nothing.
 constexpr Nanos kLongestLook = kSecond;
+constexpr Nanos kLongestUnsliced = 3 * kSecond;
+// A slicer that takes turns for memory should find enough batches for a whole turn.
+constexpr Nanos kLongestWaitForATurn = 10 * kSecond;
 constexpr Nanos kSlowedFor = 3 * kSecond;
 constexpr double kLoadMemorySeconds = 30;
 constexpr double kLeastLoadSeconds = 3;
@@ -83,9 +86,23 @@ uint64_t Intake::load() const {
   return recent_seconds_ < kLeastLoadSeconds ? 0 : 1 + recent_bytes_ / recent_seconds_;
 }
 
+void Intake::WatchSlicer() {
+  if (replicator_.active() && slicing_.position() < unsliced_before_) return;
+  unsliced_before_ = replicator_.committed();
+  unsliced_since_ = context_.loop.Steady();
+}
+
+// Batches are taken and copied on the loop, which waits for no job. So on a node that is short of
+// CPU, they would take all the time from those that it has.
+bool Intake::SlicerLags() const {
+  return slicing_.position() < unsliced_before_ &&
+         context_.loop.Steady() - unsliced_since_ >=
+             (context_.budget.rationed() ? kLongestWaitForATurn : kLongestUnsliced);
+}
+
 uint64_t Intake::Credit() const {
   const Flow& flow = context_.flow;
-  if (flow.MustWait(tenure_, copy_.received())) return 0;
+  if (flow.MustWait(tenure_, copy_.received()) || SlicerLags()) return 0;
   if (flow.DiskFor(tenure_) >= pb::DISK_EXHAUSTED) return copy_.BytesFrom(0) == 0;
   if (!live_ && context_.loop.Steady() < paced_until_ && flow.FarAhead(tenure_)) return 0;
   if (copy_.BytesFrom(slicing_.position()) >= flow.DiskAllowance()) return 0;
@@ -218,10 +235,11 @@ void Intake::Advance() {
   }
   const bool flowing = replicator_.active() && Closing() == pb::NOT_ENDED &&
                        replicator_.committed() == copy_.received().next_sequence();
+  WatchSlicer();
   const uint64_t credit = replicator_.active() ? Credit() : 0;
   const bool expired = call_ && context_.loop.Steady() >= call_->deadline;
   if (expired) silence_ = 0;  // It is there, and it is the cluster that keeps it waiting.
-  if (expired && flowing && credit == 0) denied_at_ = context_.loop.Steady();
+  if ((expired && flowing && credit == 0) || SlicerLags()) denied_at_ = context_.loop.Steady();
   WatchSilence();
 
   if (!call_) return;

@@ -59,6 +59,8 @@ class Intake {
 
   pb::Ending Closing() const;
   void Close(pb::Ending ending);
+  void WatchSlicer();
+  bool SlicerLags() const;
   uint64_t Credit() const;
   void Take(const std::vector<Bytes>& batches, pb::AppendReply& reply);
   pb::AppendReply::Status TakeOne(const Bytes& batch);
@@ -83,6 +85,9 @@ class Intake {
   Nanos called_at_ = 0;
   std::optional<Nanos> denied_at_;  // When a call last waited in vain for credit.
   std::optional<bool> leaving_;     // As in the latest call.
+  // The batches before this one had come by that time, and are not all sliced.
+  uint64_t unsliced_before_ = 0;
+  Nanos unsliced_since_ = 0;
   Nanos paced_until_ = 0;
   Nanos catches_up_at_ = 0;  // When a host that is held to a pace may send again.
   bool live_ = true;         // Its batches are about now.

@@ -61,6 +61,8 @@ void OwnedTenure::Follow(const pb::Tenure& tenure) {
 }
 
 void OwnedTenure::Append(const AppendCall& call, Network::Respond respond) {
+  // A spool may lack what its collector had acknowledged from memory.
+  if (!call.request.inherited()) replicator_.NoteUnacknowledged(call.request.first_sequence());
   intake_.Append(call, std::move(respond));
   Advance();
 }

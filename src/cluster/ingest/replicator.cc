@@ -31,6 +31,7 @@ Replicator::Replicator(IngestContext& context, const pb::Tenure& tenure, Copy& c
 void Replicator::BeginEpoch() {
   epoch_.Reset();
   recovered_.reset();
+  needed_.reset();
   links_.clear();
   whole_ = active_ = false;
   context_.loop.Post(epoch_.Guard([this] { Recover(); }));
@@ -52,11 +53,19 @@ void Replicator::Recover() {
       if (TrustedMember(state, holder)) trusted = member;
     }
   }
+  std::ranges::partition(sources, &pb::Member::live);
   Fetch(trusted ? std::vector{*trusted} : sources);
 }
 
+bool Replicator::LacksNothing() const {
+  const uint64_t durable = copy_.durable().next_sequence();
+  if (tenure_.ending() == pb::COPIES_LOST) return false;
+  return durable >= context_.peers.reports().AcknowledgedOf(tenure_).next_sequence() &&
+         (tenure_.ending() != pb::NOT_ENDED || durable >= needed_.value_or(UINT64_MAX));
+}
+
 void Replicator::Fetch(std::vector<pb::Member> sources) {
-  if (sources.empty()) {
+  if (sources.empty() || (!sources.front().live() && LacksNothing())) {
     recovered_ = copy_.durable().next_sequence();
     return changed_();
   }

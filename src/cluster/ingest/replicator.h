@@ -1,5 +1,7 @@
 // The owner's side of replication. In each epoch it:
-//   1. takes all that a trusted holder has, or, if every holder has restarted, all that any has;
+//   1. takes all that a trusted holder has, or, if every holder has restarted, all that any has.
+//   One
+//      that is down is waited for, unless this copy is shown to lack nothing;
 //   2. brings the follower level, and is then whole;
 //   3. is then active, and commits each batch that both disks have synced.
 // Until the planner has recorded the new pair, a later owner may recover from an old holder. So
@@ -30,6 +32,9 @@ class Replicator {
   // Call this when the tenure or the copy has changed.
   void Advance();
 
+  // The running collector has had no batch from this one on acknowledged, and so still has them.
+  void NoteUnacknowledged(uint64_t sequence) { needed_ = std::max(needed_.value_or(0), sequence); }
+
   bool whole() const { return whole_; }
   bool active() const { return active_; }
   // Earlier batches are on both disks. It never falls.
@@ -45,6 +50,7 @@ class Replicator {
   };
 
   void Recover();
+  bool LacksNothing() const;
   void Fetch(std::vector<pb::Member> sources);
   // Sends the node what it lacks. Returns how many batches it has, once that is known.
   std::optional<uint64_t> Level(NodeId node);
@@ -62,6 +68,7 @@ class Replicator {
   Lifetime epoch_;
 
   std::optional<uint64_t> recovered_;  // No batch from this one on was acknowledged before.
+  std::optional<uint64_t> needed_;     // The same by the collector's word, in this epoch.
   std::map<NodeId, Link> links_;
   bool whole_ = false;
   bool active_ = false;

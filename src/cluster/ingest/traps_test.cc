@@ -243,8 +243,10 @@ TEST(Trap9, AMoveGoesOnWithoutTheMetaStore) {
 
 TEST(Trap9, ANewFollowerCountsOnlyOnceItHasCaughtUp) {
   Rig rig({.nodes = 5});
-  rig.world.RunFor(3 * kSecond);
+  rig.world.RunFor(2 * kSecond);
   sim::Machine& owner = rig.OwnerOf(0);
+  const sim::FakeDisk old = owner.disk();
+  rig.world.RunFor(kSecond);
   const NodeId first_follower = rig.TenureOf(0).follower();
   // Followers are given the batches, but nothing that is sent to them arrives whole.
   rig.world.on_call = [&](auto& from, auto&, std::string_view method, Message& request) {
@@ -257,9 +259,14 @@ TEST(Trap9, ANewFollowerCountsOnlyOnceItHasCaughtUp) {
   rig.world.on_call = nullptr;
   EXPECT_TRUE(Stalls(rig, 0));
   EXPECT_NE(&rig.OwnerOf(0), &owner);
-  // Its owner is back, but its follower never will be.
+  // Its owner is back, but its follower never will be. That matters only if it lacks a batch.
+  const sim::FakeDisk whole = owner.disk();
+  owner.ReplaceDisk(old);
   owner.Restart();
   EXPECT_TRUE(Stalls(rig, 0));
+  owner.ReplaceDisk(whole);
+  owner.Restart();
+  EXPECT_FALSE(Stalls(rig, 0));
   pb::DrainRequest drain;
   drain.set_address(AddressOf(rig.state(), first_follower));
   drain.set_force(true);

@@ -46,10 +46,11 @@ struct Context {
   Catalogs catalogs;  // The newest that this node has heard of.
   Room room{loop, budget};
   PatientNetwork patient{loop, network};
-  bool open = false;        // The view is valid, and the store has been opened.
-  uint64_t conditions = 0;  // It changes with any node's Holder::Condition.
-  bool crowded = false;     // On some node, results that are not sealed have filled their share.
-  bool starved = false;     // Some node has said so, and the sealer has yet to act on it.
+  bool open = false;           // The view is valid, and the store has been opened.
+  uint64_t conditions = 0;     // It changes with any node's Holder::Condition.
+  bool crowded = false;        // On some node, results that are not sealed have filled their share.
+  bool starved = false;        // Some node has said so, and the sealer has yet to act on it.
+  bool short_of_room = false;  // Likewise, for as long as it says so.
   std::set<std::string> unfit;  // The addresses of nodes whose disks fail, hang or have no space.
   Nanos linking_until = 0;      // It counts as a linker's node up to this steady time.
   std::optional<Replacement> replacement;  // For the sealer.

@@ -13,6 +13,7 @@
 #include "cluster/results/store/holder.h"
 #include "cluster/results/store/repairer.h"
 #include "cluster/results/supply/supplier.h"
+#include "cluster/results/tracked_network.h"
 
 namespace stitch {
 
@@ -37,7 +38,8 @@ class ResultsPlane::Plane {
  public:
   Plane(Loop& loop, LimitedDisk& disk, Network& network, MetaStore& meta, ClusterView& view,
         Budget& budget, const NodeOptions& options)
-      : network_(network, view),
+      : members_(network, view),
+        network_(loop, members_, options.address),
         context_{loop,
                  disk,
                  network_,
@@ -151,7 +153,8 @@ class ResultsPlane::Plane {
     });
   }
 
-  MemberNetwork network_;
+  MemberNetwork members_;
+  TrackedNetwork network_;
   Context context_;
   const Task poke_ = [this] { context_.loop.Post([this] { Poke(); }); };
   Holder holder_{context_};

@@ -19,7 +19,7 @@ bool IsOverloaded(const pb::ClusterStatus& status) {
   const pb::Sealing& sealing = status.sealing();
   // More stitchers would not end any other wait.
   const bool joins = status.meta_store_writable() && sealing.waits_for() <= pb::Sealing::JOIN;
-  return (joins && status.final_backlog() > kMostBacklog) || sealing.admit_before() != 0 ||
+  return (joins && status.final_backlog() > kMostBacklog) || sealing.behind() ||
          std::ranges::any_of(status.hosts(), &pb::ClusterStatus::Host::slowed);
 }
 

@@ -88,9 +88,11 @@ std::string Nodes(const Json& nodes) {
 std::string OverloadText(const Json& status) {
   const auto slowed = std::ranges::count_if(
       status.at("hosts"), [](const Json& host) { return host.at("slowed") == true; });
+  const bool full = std::ranges::any_of(
+      status.at("nodes"), [](const Json& node) { return node.value("disk_full", false); });
   return fmt::format(
-      "more than the stitchers keep up with: {} hosts are slowed, and {} is yet to join{}", slowed,
-      DurationCell(status.at("final_backlog_ns")),
+      "more than the stitchers {}: {} hosts are slowed, and {} is yet to join{}",
+      full ? "have room for" : "keep up with", slowed, DurationCell(status.at("final_backlog_ns")),
       status.value("old_windows_first", false) ? ". Fresh answers wait for that" : "");
 }
 
@@ -101,9 +103,10 @@ std::string SealText(const Json& status) {
   if (reason == "failure")
     return "fails to join again and again: " + Cell(status.at("join_failure"));
   if (!status.at("waiting_for").empty()) return "waits for " + NameList(status.at("waiting_for"));
+  // No backlog shows while hosts cannot deliver.
+  if (reason == "stitchers") return "waits for stitchers that are down or taking over";
   if (status.value("final_backlog_ns", Nanos{0}) < kUsualBacklog) return "";
   return reason == "join"         ? "waits to be joined"
-         : reason == "stitchers"  ? "waits for stitchers that are down"
          : reason == "copies"     ? "waits for its second copy"
          : reason == "meta_store" ? "waits for etcd"
          : reason == "newcomers"

@@ -17,8 +17,10 @@ def http(i):
 
 
 class Cluster:
-    def __init__(self, nodes=3, memory="512M", disk="1G", flags=(), etcds=1, program=STITCH):
-        self.program = program
+    def __init__(
+        self, nodes=3, memory="512M", disk="1G", flags=(), etcds=1, program=STITCH, zones=0
+    ):
+        self.program, self.zones = program, zones
         self.flags = [f"--memory={memory}", f"--disk={disk}", *flags]
         self.members = ",".join(f"127.0.0.1:{ETCD_PORT + 2 * i}" for i in range(etcds))
         self.addrs = ",".join(map(self.addr, range(nodes)))
@@ -48,6 +50,7 @@ class Cluster:
     def start(self, i):
         """Its group is its port, by which `cut` tells its packets from the others'."""
         flags = [*self.flags, *([f"--etcd={self.members}"] if self.members else [])]
+        flags += [f"--zone=zone{i % self.zones}"] if self.zones else []
         node = stitcher(Path(self.data(i)), self.addr(i), http(i), *flags, program=self.program)
         self.node[i] = spawn(node.command, node.name, group=RPC_PORT + i)
 

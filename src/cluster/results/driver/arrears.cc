@@ -29,7 +29,7 @@ void Arrears::Observe(const Account& account, Nanos steady) {
   if (arrears >= kBehindFrom) level_ = std::max(level_, Level::kBehind);
   if (arrears < kOverloadedFrom || level_ == Level::kOverloaded) return;
   level_ = Level::kOverloaded;
-  admitted_ = std::max(account.foremost, account.joinable) - joined_;
+  admitted_ = account.foremost - joined_;
 }
 
 }  // namespace stitch::results

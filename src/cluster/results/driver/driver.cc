@@ -82,9 +82,8 @@ bool Driver::Broken() {
 }
 
 bool Driver::CanJoin() const {
-  const size_t most = context_.budget.tight() ? 1 : kMostUnstored;
-  const bool fits = linked_.empty() || (linked_.size() + 1) * step_memory_ <=
-                                           context_.budget.limit(Budget::kResultMemory);
+  const size_t most = Tight() ? 1 : kMostUnstored;
+  const bool fits = linked_.empty() || (linked_.size() + 1) * step_memory_ <= team_.Memory();
   return !pushing_ && !linking_ && !team_.outgrown() && linked_.size() < most && fits &&
          context_.loop.Steady() >= not_before_;
 }
@@ -186,12 +185,14 @@ void Driver::Start(const wire::StartRequest& residue) {
     pushing_ = false;
     options_.changed();
   };
-  CallAll(context_.network, kStart, std::move(requests),
-          2 * patience_ * (context_.budget.tight() ? kOverflowSlowness : 1), lifetime_.Guard(next));
+  CallAll(context_.network, kStart, std::move(requests), 2 * patience_ * Slowness(),
+          lifetime_.Guard(next));
 }
 
+int Driver::Slowness() const { return Tight() || plan_.goal.patient ? kOverflowSlowness : 1; }
+
 Nanos Driver::Deadline() const {
-  if (context_.budget.tight()) return patience_ * kOverflowSlowness;
+  if (Slowness() > 1) return patience_ * Slowness();
   if (!Hurried()) return patience_;
   // To start again costs about two steps, so it does not pay to give up sooner.
   return std::max(options_.setbacks.Deadline(context_.loop.Steady()),
@@ -240,8 +241,8 @@ void Driver::Push() {
   if (!ChooseOwners()) return Postpone();
   plan_.deadline = Deadline();
   const std::vector<std::string>& linkers = team_.linkers();
-  const uint64_t room = std::min({kStepBytes, context_.budget.limit(Budget::kResultMemory) / 24,
-                                  context_.budget.limit(Budget::kResultDisk) / 96});
+  const uint64_t room =
+      std::min({kStepBytes, team_.Memory() / 24, context_.budget.limit(Budget::kResultDisk) / 96});
   wire::PushesRequest ask;
   *ask.mutable_windows() = ToWire(WindowRange{position_.read_before, plan_.goal.reach});
   ask.set_most_windows(plan_.goal.yields ? kYieldingStepWindows : kStepWindows);
@@ -409,7 +410,10 @@ void Driver::Link(const Manifest& manifest) {
     stretch.set_useless(true);
     stretch.set_unfit(true);
   }
-  if (disks.addresses_size() >= CopiesOf(state)) stretch.set_whole_in(state.epoch());
+  // A member may have begun to drain since this step did.
+  const auto stays = [staying = StayingSites(state)](auto& one) { return staying.contains(one); };
+  if (disks.addresses_size() >= CopiesOf(state) && std::ranges::all_of(disks.addresses(), stays))
+    stretch.set_whole_in(state.epoch());
   stretch.set_together(!stitch::SpanZones(disks.zones()));
 
   request.set_era(era_);
@@ -432,7 +436,7 @@ void Driver::Link(const Manifest& manifest) {
                           options_.setbacks.RecentMisses(now) == 0);
   Linked& linked = linked_.emplace_back(Step{stretch}, plan_.began, now, goal.yields);
   // Long enough for the steps before it, and to try other assemblers and disks.
-  const Nanos timeout = 6 * patience_ * (context_.budget.tight() ? kOverflowSlowness : 1);
+  const Nanos timeout = 6 * patience_ * Slowness();
   linked.unanswered = team_.linkers().size();
   const std::vector<std::string> assemblers = team_.ChooseAssemblers(goal.yields);
   for (auto own = assemblers.begin(); const std::string& linker : team_.linkers()) {

@@ -112,6 +112,9 @@ class Driver {
   wire::Placement Place(const wire::Stretch& stretch) const;
   // Whether fresh answers wait for the step, so that it must not wait long for any one node.
   bool Hurried() const { return plan_.goal.live && !plan_.goal.yields; }
+  bool Tight() const { return context_.budget.tight() || context_.loads.AnyTight(); }
+  // How many times as long as usual its nodes may take.
+  int Slowness() const;
   Nanos Deadline() const;
   void Postpone();
   void Fail(const std::string& error, Breakdown breakdown = {});

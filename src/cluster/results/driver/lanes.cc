@@ -110,32 +110,40 @@ void Lanes::Review() {
 
 void Lanes::Account(const Front& front, const Sealing& sealing) {
   const ClusterView& view = context_.view;
-  // On busy nodes, what a host cannot send or get sliced is the cluster's debt too.
-  const bool busy = !context_.loads.AtEase();
   Window first = kEndOfTime;
-  Window passed = std::min(front.lead, WindowOf(view.Now()));
+  Window passed = WindowOf(view.Now());
+  Window foremost = front.lead;
+  Window recovered = kEndOfTime;  // No stream waits for its copies before this window.
   bool ownerless = false;
+  bool slowed = false;
   for (const pb::Tenure& tenure : view.state().roster()) {
     first = std::min(first, tenure.first_window());
     const Progress progress = view.ProgressOf(tenure);
-    if (!busy || !progress.slowed) passed = std::min(passed, progress.complete_before);
+    // What a host cannot send or get sliced is the cluster's debt too.
+    if (!progress.slowed) passed = std::min(passed, progress.complete_before);
+    slowed |= progress.slowed && progress.complete_before != kEndOfTime;
+    if (progress.slowed) foremost = std::max(foremost, progress.received_before);
+    if (tenure.whole_epoch() != tenure.epoch())
+      recovered = std::min(recovered, progress.complete_before);
     const pb::Member* owner = FindById(view.state().members(), tenure.owner());
     ownerless |= owner == nullptr || !owner->live();
   }
   const Window joined = std::max(pending_.SoundEnd(), first == kEndOfTime ? 0 : first);
-  const Window joinable = passed - kSkewWindows;
+  const Window joinable = (slowed ? passed : std::min(passed, foremost)) - kSkewWindows;
   const Setbacks& setbacks = (pending_.Sound() < pending_.all().size() ? repair_ : lead_).setbacks;
   const bool blocked = ownerless || setbacks.hopeless() || (context_.crowded && sealing.stuck);
   const bool was_overloaded = Overloaded();
-  arrears_.Observe({joined, joinable, front.lead, blocked}, context_.loop.Steady());
+  arrears_.Observe({joined, joinable, foremost, blocked}, context_.loop.Steady());
   if (Overloaded() != was_overloaded) {
     Log("{}", was_overloaded ? "fresh windows go first again"
                              : "the join is overloaded, so old windows go first and hosts may be "
                                "slowed");
   }
   report_.set_admit_before(arrears_.admit_before());
+  report_.set_behind(Behind());
   report_.set_failure(std::string(!ownerless && joined < joinable ? setbacks.failure() : ""));
-  report_.set_waits_for(ownerless                   ? pb::Sealing::STITCHERS
+  const bool unserved = ownerless || joined >= recovered - kSkewWindows;
+  report_.set_waits_for(unserved                    ? pb::Sealing::STITCHERS
                         : joined >= joinable        ? pb::Sealing::HOSTS
                         : report_.failure().empty() ? pb::Sealing::JOIN
                                                     : pb::Sealing::FAILURE);
@@ -195,9 +203,23 @@ Position Lanes::Head() const {
   return position;
 }
 
+// A window that lacks a host is joined twice, for which a busy cluster has no time. So it waits
+// for the batches that it has itself: of hosts that have kept up, and in arrears of all.
+Window Lanes::AwaitSlicers(const Position& from, Window reach) const {
+  if (context_.loads.AtEase()) return reach;
+  Window sliced = reach;
+  for (const pb::Tenure& tenure : context_.view.state().roster()) {
+    const Progress progress = context_.view.ProgressOf(tenure);
+    const bool punctual = progress.complete_before >= from.read_before && !progress.slowed;
+    if (progress.received_before >= reach && (punctual || Behind()))
+      sliced = std::min(sliced, progress.complete_before);
+  }
+  return sliced;
+}
+
 void Lanes::Lead(const Front& front, const Sealing& sealing) {
   // A cold start needs further windows for its first step, and none follow or may be joined.
-  if ((front.passed.empty() || Overloaded()) && lead_.driver &&
+  if ((front.passed.empty() || OnlyFinal()) && lead_.driver &&
       lead_.driver->position().next < lead_.driver->stored_before())
     Drop(lead_);
   if (!Ready(lead_)) return;
@@ -206,14 +228,20 @@ void Lanes::Lead(const Front& front, const Sealing& sealing) {
   const Window clock = WindowOf(context_.view.Now());
   const Position from = Head();
   std::optional<Goal> goal =
-      Overloaded() ? FinalGoal(front, from, clock) : pacer_.Next(front, from, clock);
+      OnlyFinal() ? FinalGoal(front, from, clock) : pacer_.Next(front, from, clock);
+  // Each skip leaves more to join again.
+  bool may_skip = !Behind();
+  if (goal && goal->live) {
+    const Window due = std::exchange(goal->reach, AwaitSlicers(from, goal->reach));
+    may_skip &= goal->reach == due;
+    if (goal->reach - kSkewWindows <= from.next) goal.reset();
+  }
   // Linkers read their residues while the next window waits for its hosts. They link nothing yet.
-  if (!goal && !lead_.driver && !lead_.linkers.empty() && !Overloaded() &&
-      pacer_.Live(front, clock))
+  if (!goal && !lead_.driver && !lead_.linkers.empty() && !OnlyFinal() && pacer_.Live(front, clock))
     goal = {.reach = from.next, .live = true};
   if (!goal) return;
   const Window newest = goal->reach - kSkewWindows - 1;
-  if (newest > from.next && !Overloaded() &&
+  if (newest > from.next && !OnlyFinal() && (may_skip || lead_.setbacks.stranded()) &&
       pacer_.FarBehind(front, from.next, clock, lead_.setbacks.stranded())) {
     if (lead_.driver && !lead_.driver->Idle()) return;
     Log("the join is behind, and leaves {} windows for later", newest - from.next);
@@ -227,6 +255,7 @@ void Lanes::Lead(const Front& front, const Sealing& sealing) {
   }
   goal->unsound = Trailing() || pending_.SoundEnd() < lead_.driver->stored_before() ||
                   (context_.crowded && !pending_.all().empty() && sealing.stuck);
+  goal->patient = Starved();
   lead_.driver->Join(*goal);
 }
 
@@ -287,12 +316,12 @@ void Lanes::Repair(const Front& front, const Sealing& sealing) {
   }
   if (!stale || (!goes_on && now < next_repair_) || (goes_on && !Ready(repair_))) return;
   const bool urgent = SealComesFirst();
-  const bool may_pause = !urgent && arrears_.level() == Arrears::Level::kNone;
+  const bool may_pause = !urgent && !Behind();
   if (goes_on && may_pause && repair_.driver->MustYield()) return;
 
   const Window slowest = front.passed.empty() ? kEndOfTime : front.passed.front();
   const Window clock = WindowOf(context_.view.Now());
-  const bool live = pacer_.Live(front, clock) && !Overloaded();
+  const bool live = pacer_.Live(front, clock) && !OnlyFinal();
   const bool polite = live && may_pause;
   // With no disk to spare, only what can be sealed is worth joining.
   if (context_.crowded && (!stale->at_the_seal || sealing.stuck)) return;
@@ -329,7 +358,8 @@ void Lanes::Repair(const Front& front, const Sealing& sealing) {
   repair_.driver->Join({.reach = reach,
                         .yields = live && !urgent && !spurts,
                         .live = live,
-                        .unsound = !stale->at_the_seal});
+                        .unsound = !stale->at_the_seal,
+                        .patient = Starved()});
 }
 
 }  // namespace stitch::results

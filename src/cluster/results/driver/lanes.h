@@ -62,9 +62,14 @@ class Lanes {
   void WatchSlowest(const Front& front);
   void Review();
   void Account(const Front& front, const Sealing& sealing);
+  bool Behind() const { return arrears_.level() != Arrears::Level::kNone; }
   bool Overloaded() const { return arrears_.level() == Arrears::Level::kOverloaded; }
+  // Whether all nodes are so short of time that to start a step again would only lose more.
+  bool Starved() const { return Behind() && !context_.loads.AtEase(); }
+  // Whether nothing is joined that cannot be final, for lack of time or of room.
+  bool OnlyFinal() const { return Overloaded() || context_.short_of_room; }
   // Whether hosts wait for the seal, so that there is no fresh work to make way for.
-  bool SealComesFirst() const { return Overloaded() || context_.view.LogsAreFull(); }
+  bool SealComesFirst() const { return OnlyFinal() || context_.view.LogsAreFull(); }
   // Whether the repair goes on behind the lead, and makes all final results.
   bool Trailing() const;
   bool Ready(const Lane& lane) const;
@@ -72,6 +77,8 @@ class Lanes {
   void Drop(Lane& lane);
   // Where the lead stands, or would start.
   Position Head() const;
+  // How far the lead may read without leaving out a host that it should wait for.
+  Window AwaitSlicers(const Position& from, Window reach) const;
   void Lead(const Front& front, const Sealing& sealing);
   void Repair(const Front& front, const Sealing& sealing);
   struct Stragglers {

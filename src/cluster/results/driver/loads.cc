@@ -18,7 +18,7 @@ double ToSeconds(Nanos time) { return static_cast<double>(time) / kSecond; }
 
 }  // namespace
 
-wire::Load ReportLoad(Loop& loop) {
+wire::Load ReportLoad(Loop& loop, const Budget& budget) {
   const Loop::Load load = loop.CpuLoad();
   wire::Load report;
   report.set_cores(load.cores);
@@ -26,6 +26,8 @@ wire::Load ReportLoad(Loop& loop) {
   report.set_any_ns(load.any);
   report.set_cpu_ns(loop.CpuPerCore());
   report.set_steady_ns(loop.Steady());
+  report.set_tight(budget.tight());
+  report.set_result_memory(budget.limit(Budget::kResultMemory));
   return report;
 }
 
@@ -93,6 +95,20 @@ bool Loads::Full() const {
   const auto full = [](const auto& one) { return one.second.shares[false].busy > kFull; };
   return (late_ && !AtEase()) || 4 * std::ranges::count_if(nodes_, full) > std::ssize(nodes_) ||
          2 * backlogged_.size() > nodes_.size();
+}
+
+bool Loads::AnyTight() const {
+  return std::ranges::any_of(nodes_, [](const auto& one) { return one.second.report.tight(); });
+}
+
+std::optional<uint64_t> Loads::LeastMemory(const std::vector<std::string>& addresses) const {
+  std::optional<uint64_t> least;
+  for (const std::string& address : addresses) {
+    const auto found = nodes_.find(address);
+    const uint64_t memory = found == nodes_.end() ? 0 : found->second.report.result_memory();
+    if (memory > 0) least = std::min(least.value_or(memory), memory);
+  }
+  return least;
 }
 
 std::vector<std::string> Loads::Deal(std::vector<std::string> disks, Sites fit, bool yields) {

@@ -15,10 +15,11 @@
 #include "base/runtime/runtime.h"
 #include "cluster/results/results.pb.h"
 #include "cluster/results/store/copy_count.h"
+#include "cluster/store/budget.h"
 
 namespace stitch::results {
 
-wire::Load ReportLoad(Loop& loop);
+wire::Load ReportLoad(Loop& loop, const Budget& budget);
 
 class Loads {
  public:
@@ -43,6 +44,10 @@ class Loads {
   bool Full() const;
   // Whether all its work does so on this one.
   bool Full(const std::string& address) const;
+  // Whether any member is short of memory. A step waits for all that own streams or have its jobs.
+  bool AnyTight() const;
+  // The least memory for results that any of these has, as far as is known.
+  std::optional<uint64_t> LeastMemory(const std::vector<std::string>& addresses) const;
   // An assembler for the job of each of these disks, from among the `fit`.
   std::vector<std::string> Deal(std::vector<std::string> disks, Sites fit, bool yields);
 

@@ -203,7 +203,7 @@ Pending::Verdict Pending::ReviewLacks(wire::Stretch& stretch, const ClusterView&
     const pb::Tenure* tenure = FindTenure(state, lack.tenures(index));
     // One that has left the roster has nothing that is not sealed.
     if (tenure == nullptr) return presumed ? Verdict::kStale : Verdict::kSound;
-    const auto [complete_before, data_before, slowed] = view.ProgressOf(*tenure);
+    const auto [complete_before, data_before, slowed, received] = view.ProgressOf(*tenure);
     const WindowRange windows = FromWire(lack.windows());
     if (presumed && complete_before == kEndOfTime) {
       if (tenure->ending() == pb::NOT_ENDED) return Verdict::kWaiting;

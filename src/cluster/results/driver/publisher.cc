@@ -37,7 +37,7 @@ void Publisher::Hear(const std::vector<std::string>& addresses,
   conditions_ = 0;
   cramped_ = 0;
   forecast_.Clear();
-  context_.crowded = false;
+  context_.crowded = context_.short_of_room = false;
   const size_t slow =
       std::ranges::count_if(replies.each, [](const auto& reply) { return reply.head.slow(); });
   std::map<std::string, wire::Load> loads;
@@ -49,6 +49,7 @@ void Publisher::Hear(const std::vector<std::string>& addresses,
     loads[*address++] = reply.load();
     want_(reply.wanted());
     context_.crowded |= reply.crowded();
+    context_.short_of_room |= reply.short_of_room();
     cramped_ += reply.cramped();
     context_.starved |= reply.starved();
     if (const wire::Forecast& own = reply.forecast(); own.summaries() != 0) {

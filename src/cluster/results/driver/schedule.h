@@ -17,6 +17,7 @@ struct Goal {
   bool yields = false;      // Fresh windows are being joined too, and must not wait long.
   bool live = false;        // Fresh answers wait for it, or for a step beside it.
   bool unsound = false;     // Earlier windows may change, so these may need another join.
+  bool patient = false;     // Its nodes get as long as if their heaps had overflowed.
   Nanos step_time = 0;      // What fresh steps have lately taken.
 };
 

@@ -36,6 +36,11 @@ Team::Team(Context& context)
 
 size_t Team::MostLinkers() const { return std::min(kMostLinkers, FitSites(context_).size()); }
 
+uint64_t Team::Memory() const {
+  return context_.loads.LeastMemory(linkers_).value_or(
+      context_.budget.limit(Budget::kResultMemory));
+}
+
 std::vector<Layout::Candidate> Team::Candidates() const {
   std::vector<Layout::Candidate> candidates;
   for (const auto& [address, zone] : FitSites(context_)) {
@@ -106,9 +111,8 @@ void Team::Weigh(uint64_t window_bytes, uint64_t step_bytes, uint64_t residue_by
       1 + window_bytes / BytesForAPartition(context_.options, context_.budget);
   // A linker is one thread, which a quota may slow.
   const double speed = std::min(context_.loads.UsualCores(), 1.0);
-  const uint64_t for_a_linker =
-      std::min<uint64_t>(std::ceil(static_cast<double>(context_.options.linker_bytes) * speed),
-                         context_.budget.limit(Budget::kResultMemory) / 12);
+  const uint64_t for_a_linker = std::min<uint64_t>(
+      std::ceil(static_cast<double>(context_.options.linker_bytes) * speed), Memory() / 12);
   const size_t linkers = 1 + (window_bytes + residue_bytes) / for_a_linker;
   if (layout_.nodes.empty()) {
     // With room to grow. Beside others, the first partition has no pieces.

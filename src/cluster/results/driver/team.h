@@ -38,6 +38,8 @@ class Team {
   const std::vector<std::string>& linkers() const { return linkers_; }
   bool MayHaveMoreLinkers() const { return linkers_.size() < MostLinkers(); }
   size_t wanted_linkers() const { return wanted_linkers_; }  // For the next era.
+  // For results, at the linker that has least.
+  uint64_t Memory() const;
   // Only with its disks, copies and partitions.
   wire::Placement Place() const;
   // For one step's jobs, from partition 1 on.

@@ -31,6 +31,8 @@ constexpr Nanos kShortAfterRefusal = 12 * kSecond;
 constexpr Nanos kLastingShortage = 3 * kSecond;
 constexpr Nanos kStarvingShortage = 20 * kSecond;
 constexpr Nanos kHopelessShortage = 60 * kSecond;
+// From asking for a floor until the files below it are gone.
+constexpr Nanos kFreeingTime = 4 * kUpkeepPeriod;
 const char* const kAgesFile = "ages";
 constexpr Nanos kAgesSavePeriod = 10 * kSecond;
 
@@ -71,7 +73,8 @@ Holder::Holder(Context& context)
     reply.set_crowded(usage_.crowded || context_.loop.Steady() < crowded_until_);
     reply.set_disk_used(static_cast<double>(context_.budget.used(Budget::kResultDisk)) /
                         static_cast<double>(context_.budget.limit(Budget::kResultDisk)));
-    *reply.mutable_load() = ReportLoad(context_.loop);
+    *reply.mutable_load() = ReportLoad(context_.loop, context_.budget);
+    reply.set_short_of_room(pending_gave_way_ && context_.loop.Steady() < short_until_);
     reply.set_starved(std::exchange(starved_, false));
     respond(Pack(reply));
   });
@@ -413,11 +416,15 @@ void Holder::MakeRoom() {
   if (!std::exchange(pending_gave_way_, true)) {
     starved_ = true;
     short_since_ = now;
-  } else if (const auto floors =
-                 FloorsThatFree(context_.store.Segments(), context_.catalogs, lacking)) {
+    return;
+  }
+  // With room for only the write that was refused, the next one would be.
+  const std::vector<SegmentInfo> segments = context_.store.Segments();
+  auto floors = FloorsThatFree(segments, context_.catalogs, lacking + context_.disk.reserve() / 2);
+  if (!floors) floors = FloorsThatFree(segments, context_.catalogs, lacking);
+  if (floors) {
     Raise(forced_, *floors);
-    short_since_ = now;
-    pending_gave_way_ = false;
+    short_since_ = now - kLastingShortage + kFreeingTime;
   } else if (now - short_since_ < kHopelessShortage) {
     starved_ = now - short_since_ >= kStarvingShortage;
   } else if (context_.disk.Overdraw(lacking)) {

@@ -1,0 +1,5 @@
+"""The load fills each stitcher's CPU quota three times over. Then one of four is killed."""
+
+from tests.live.support.busy import ride_out
+
+ride_out(3, lost=[1])
