@@ -285,7 +285,14 @@ void Intake::WatchSilence() {
 }
 
 bool Intake::slowed() const {
-  return denied_at_ && context_.loop.Steady() - *denied_at_ < kSlowedFor;
+  const Nanos now = context_.loop.Steady();
+  const Nanos stalls = SilenceAllowedFor(context_.peers.BeatOf(context_.control.self()));
+  // A node that stands still for seconds keeps its hosts waiting even while they have credit.
+  const bool behind =
+      stalls > 0 && !tenure_.replayed() &&
+      context_.peers.Now() - copy_.MarkAt(slicing_.position()).progress() > kSlowedFor;
+  const std::optional<Nanos> at = behind ? called_at_ : denied_at_;
+  return at && now - *at < kSlowedFor + stalls;
 }
 
 void Intake::Dismiss() {

@@ -162,8 +162,11 @@ void Replicator::Call(const pb::Member& node, std::string_view method, pb::CopyR
   request.set_incarnation(node.incarnation());
   uint64_t bytes = method == kFetchMethod ? context_.flow.FetchBytes() : 0;
   for (const Bytes& part : parts) bytes += part.size();
+  Nanos timeout = kBaseTimeout + kTimeoutPerByte * bytes;
+  for (const NodeId end : {node.id(), context_.control.self()})
+    timeout += SilenceAllowedFor(context_.peers.BeatOf(end));
   context_.network.Call(node.address(), Network::Lane::kCopies, method,
-                        Pack(request, std::move(parts)), kBaseTimeout + kTimeoutPerByte * bytes,
+                        Pack(request, std::move(parts)), timeout,
                         epoch_.Guard([this, on_reply = std::move(on_reply),
                                       retry = std::move(retry)](std::optional<Message> message) {
                           const auto reply = Unpack<pb::CopyReply>(message);
