@@ -1,6 +1,8 @@
 """Replays that are killed, interrupted, or of recordings that began far apart."""
 
 import contextlib
+import json
+import shutil
 import signal
 import subprocess
 
@@ -8,7 +10,7 @@ import pytest
 
 from lab.rig.cluster import Cluster
 from lab.rig.fleet import Fleet
-from lab.rig.programs import STITCH
+from lab.rig.programs import STITCH, output
 from lab.rig.waiting import wait_until
 
 START = 1767225601
@@ -95,3 +97,13 @@ def test_an_interrupt_ends_a_replay_whose_cluster_is_gone(tmp_path):
         replay.send_signal(signal.SIGINT)
         assert replay.wait(30) == 1
         cluster.nodes[0].signal(signal.SIGCONT)
+
+
+def test_a_recording_that_is_given_twice_counts_once(tmp_path):
+    events = record(tmp_path / "in", 2)
+    both = [str(tmp_path / "in"), str(shutil.copytree(tmp_path / "in", tmp_path / "copy"))]
+    offline = output(STITCH, "audit", "--json", *(f"--input={folder}" for folder in both))
+    assert json.loads(offline)["acknowledged"] == events
+    with Cluster(tmp_path / "cluster", 1) as cluster:
+        cluster.run("replay", "--speed=max", *both)
+        assert cluster.settle()["acknowledged"] == events

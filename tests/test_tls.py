@@ -60,6 +60,32 @@ def test_a_collector_sends_and_a_reader_reads(cluster, certs, tmp_path):
     assert differences(cluster, tmp_path) == []
 
 
+def test_a_collectors_certificate_changes_no_final_result(certs, tmp_path):
+    for seed in 1, 2:
+        fleet = Fleet(hosts=3, seconds=2, seed=seed, rate=3000, start=1767225600)
+        fleet.record(tmp_path / str(seed))
+    with Cluster(tmp_path / "cluster", 1, [f"--tls={certs}"]) as cluster:
+
+        def results():
+            cluster.client_flags = [f"--certs={certs}/reader"]
+            cluster.settle()
+            digests = [window["digest"] for window in cluster.lines("windows")]
+            requests = cluster.lines("requests", "--origin=all")
+            cluster.client_flags = [f"--certs={certs}/collector"]
+            return digests, requests
+
+        cluster.client_flags = [f"--certs={certs}/collector"]
+        cluster.run("replay", "--speed=max", str(tmp_path / "1"))
+        final = results()
+        with pytest.raises(RuntimeError, match="final"):
+            cluster.run("replay", "--speed=max", str(tmp_path / "2"))
+        host = final[1][0]["hops"][0]["host"]
+        for order in ("retire", host), ("revoke", host), ("drain", cluster.nodes[0].listen):
+            with pytest.raises(RuntimeError, match="may not"):
+                cluster.run(*order)
+        assert results() == final
+
+
 def test_only_stitchers_reach_etcd_and_a_wiped_member_rejoins(cluster, certs):
     member = cluster.etcd[0]
     member.kill()

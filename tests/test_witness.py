@@ -46,6 +46,16 @@ def ask_again(history, rows):
     history.append(entry | again | {"answer": rows})
 
 
+def miss_more_than_were_late(history):
+    last(history, "audit")["unmatched"]["late"] = 1
+    note(history, "traced", host="real", made=2)
+
+
+def miss_a_successors(history):
+    note(history, "ended", host="real", state="replaced", killed=True)
+    note(history, "traced", host="real", made=1)
+
+
 def seal_early(history):
     entry = [entry for entry in of_kind(history, "windows") if entry["last"]][0]
     entry["time"] = of_kind(history, "pace")[0]["time"]
@@ -273,6 +283,8 @@ DOCTORS = [
     ("deep_audit_agrees", lambda h: leave_open(h, "unclean_end", on_host=2, late=2)),
     ("traced_requests_count_once", lambda h: note(h, "traced", host="gateway-1", made=1)),
     ("traced_requests_count_once", lambda h: note(h, "traced", host="real", made=1)),
+    ("traced_requests_count_once", miss_more_than_were_late),
+    ("traced_requests_count_once", miss_a_successors),
     ("counts_once", forget_acknowledged),
     ("loss_is_counted", lambda h: note(h, "ended", host="gone", state="unclean_end")),
     ("final_waits_for_hosts", seal_without_etcd),

@@ -65,17 +65,17 @@ auto PlaceAmongTheSlowest(const Json& request) {
   return std::pair(-request["latency_ns"].get<Nanos>(), request["id"].get<std::string>());
 }
 
-TEST(Answers, WhyTakesThreeRoundsAndAHeatMapTwo) {
+TEST(Answers, WhyTakesTwoRoundsAndAHeatMapOne) {
   WhenSettled([](Rig&, Asker& asker) {
     const std::vector<Json> windows = asker.Ask({"windows"});
     const Nanos middle = windows[windows.size() / 2]["start_ns"];
     const Json why = asker.Ask({"why", {{"range", fmt::format("{}..", middle / kSecond)}}})[0];
     EXPECT_GT(why["baseline"]["requests"], 0);
-    EXPECT_LE(asker.rounds, 3);
+    EXPECT_EQ(asker.rounds, 2);
     uint64_t requests = 0;
     for (const Json& window : windows) requests += window["requests"].get<uint64_t>();
     EXPECT_EQ(asker.Ask({"heatmap", {{"columns", "1"}}})[0]["requests"], requests);
-    EXPECT_LE(asker.rounds, 2);
+    EXPECT_EQ(asker.rounds, 1);
   });
 }
 
@@ -113,7 +113,7 @@ TEST(Answers, AListOfQuietWindowsTakesFewerRoundsThanItHasWindows) {
   });
 }
 
-TEST(Answers, TheSlowestRequestsAreThoseOfTheWholeListAndTakeFiveRounds) {
+TEST(Answers, TheSlowestRequestsAreThoseOfTheWholeListAndTakeThreeRounds) {
   WhenSettled([](Rig&, Asker& asker) {
     std::vector<Json> all = asker.Ask({"requests"});
     std::ranges::sort(all, {}, PlaceAmongTheSlowest);
@@ -122,7 +122,7 @@ TEST(Answers, TheSlowestRequestsAreThoseOfTheWholeListAndTakeFiveRounds) {
                 std::vector(all.begin(), all.begin() + std::min(count, all.size())));
     }
     asker.Ask({"requests", {{"slowest", "3"}}});
-    EXPECT_LE(asker.rounds, 5);
+    EXPECT_EQ(asker.rounds, 3);
     EXPECT_LE(asker.picks, 7) << "one for each peak";
   });
 }

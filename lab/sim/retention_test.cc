@@ -1,6 +1,7 @@
 // Nothing that happens to a stitcher may cost history.
 #include <gtest/gtest.h>
 
+#include "base/core/known_bug.h"
 #include "lab/sim/trial.h"
 
 namespace stitch::trials {
@@ -92,27 +93,37 @@ TEST(Retention, AFullClusterCanShrink) {
   EXPECT_EQ(verdict.violation, "") << verdict.log;
 }
 
-// The disk just has room for all results, so any that the logs took would cost graphs. On a fuller
-// one, the results that wait for the seal take their place by design.
+// The floors that are left when etcd has been away for the last `outage` of a run.
+std::pair<Window, Window> FloorsAfter(Nanos outage, uint64_t disk) {
+  std::pair<Window, Window> floors;
+  const Rig::Options options{
+      .seed = 2, .nodes = 1, .duration = 120 * kSecond, .node = {.disk = disk}};
+  const Verdict verdict = RunTrial(options, [&](Rig& rig, Checker& checker) {
+    checker.retention = true;
+    checker.Watch(options.duration - outage);
+    rig.world.faults.etcd_away = true;
+    rig.world.RunFor(outage);
+    rig.world.faults.etcd_away = false;
+    checker.Conclude();
+    floors = FloorsOf(rig);
+  });
+  EXPECT_EQ(verdict.violation, "") << verdict.log;
+  return floors;
+}
+
+// The disk just has room for all results, so any that the logs took would cost graphs.
 TEST(Retention, LogsThatWaitForEtcdTakeNoRoomFromGraphs) {
-  const auto graphs_from = [](Nanos outage) {
-    Window from = 0;
-    const Rig::Options options{
-        .seed = 2, .nodes = 1, .duration = 120 * kSecond, .node = {.disk = 2130 << 10}};
-    const Verdict verdict = RunTrial(options, [&](Rig& rig, Checker& checker) {
-      checker.retention = true;
-      checker.Watch(options.duration - outage);
-      rig.world.faults.etcd_away = true;
-      rig.world.RunFor(outage);
-      rig.world.faults.etcd_away = false;
-      checker.Conclude();
-      from = FloorsOf(rig).second;
-      EXPECT_EQ(from, FloorsOf(rig).first) << "graphs have expired";
-    });
-    EXPECT_EQ(verdict.violation, "") << verdict.log;
-    return from;
-  };
-  EXPECT_EQ(graphs_from(15 * kSecond), graphs_from(0));
+  const auto [kept, graphs] = FloorsAfter(15 * kSecond, 2130 << 10);
+  EXPECT_EQ(graphs, kept) << "graphs have expired";
+  EXPECT_EQ(std::pair(kept, graphs), FloorsAfter(0, 2130 << 10));
+}
+
+TEST(Retention, NorDoesAnOutageOfEtcdCostGraphsOnAFullDisk) {
+  const Window calm = FloorsAfter(0, 2 << 20).second;
+  const Window after = FloorsAfter(15 * kSecond, 2 << 20).second;
+  EXPECT_LT(after, calm + WindowOf(15 * kSecond));
+  KnownBug("results that wait for the seal take the place of final graphs",
+           [&] { EXPECT_EQ(after, calm); });
 }
 
 // The disks have room for all results, and a good part of them is in use. `fault` is called with

@@ -1,5 +1,6 @@
 // A later release takes over in mid-stream. Its slicers may file hops in other windows.
 #include "analysis/join/piece.h"
+#include "base/core/known_bug.h"
 #include "lab/sim/play_test.h"
 
 namespace stitch::trials {
@@ -146,6 +147,18 @@ TEST(Upgrade, OfOneStitcherAtATimeGoesOnOnceTheLastIsNew) {
     Start(rig, rig.servers[2], kClusterFormat + 1);
     checker.Conclude();
   });
+}
+
+TEST(Upgrade, OfOneStitcherAtATimeLetsWindowsBecomeFinal) {
+  Nanos lag = 0;
+  Play(OptionsOf(2, 0), [&](Rig& rig, Checker& checker) {
+    checker.Watch(8 * kSecond);
+    for (const size_t next : {0, 1}) Start(rig, rig.servers[next], kClusterFormat + 1);
+    rig.world.RunFor(15 * kSecond);
+    lag = rig.now() - rig.servers[0].node().Status().final_before();
+  });
+  KnownBug("nothing becomes final until the last stitcher is new",
+           [&] { EXPECT_LT(lag, 10 * kSecond); });
 }
 
 }  // namespace

@@ -104,7 +104,10 @@ def counts_once(history: list[Entry]) -> Found:
 
 
 def traced_requests_count_once(history: list[Entry]) -> Found:
-    """By the traced client's own count. Some may be missing only if events were lost or late."""
+    """By the traced client's own count. Some may be missing only if its events were lost or late.
+
+    Where a collector was killed, only its successor's client has told its count.
+    """
     lists = [entry for one in ("requests", *OTHER_ORIGINS) for entry in last_of(history, one)[:1]]
     listed = Counter(row["host"] for entry in lists for row in entry["answer"])
     restarted = {entry["host"] for entry in of_kind(history, "ended") if entry.get("killed")}
@@ -112,8 +115,9 @@ def traced_requests_count_once(history: list[Entry]) -> Found:
     for audit in last_of(history, "audit")[:1]:
         for entry in of_kind(history, "traced"):
             host, made = entry["host"], entry["made"]
-            least = 0 if host in lossy or audit["answer"]["unmatched"]["late"] else made
-            if host not in restarted and not least <= listed[host] <= made:
+            # A request that is missing has lost its read or its write.
+            least = 0 if host in lossy else made - audit["answer"]["unmatched"]["late"]
+            if listed[host] < least or (listed[host] > made and host not in restarted):
                 yield f"{host} made {made} requests, and {listed[host]} are final"
 
 

@@ -7,6 +7,7 @@ import os
 import re
 import socket
 import struct
+import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -94,15 +95,19 @@ def serve_under_lock(server, file):
     server.sendall(b"ok")
 
 
+def ask_until_it_waits(client):
+    client.sendall(SECRET.encode())
+    waiter = re.compile(rf"-> FLOCK .* {os.getpid()} ")
+    while not waiter.search(Path("/proc/locks").read_text()):
+        time.sleep(0.01)
+    time.sleep(0.1)
+
+
 def hold(name, file, client):
     name_thread(name)
     with open(file, "w") as session:
         fcntl.flock(session, fcntl.LOCK_EX)
-        client.sendall(SECRET.encode())
-        waiter = re.compile(rf"-> FLOCK .* {os.getpid()} ")
-        while not waiter.search(Path("/proc/locks").read_text()):
-            time.sleep(0.01)
-        time.sleep(0.1)
+        ask_until_it_waits(client)
 
 
 def lock_files():
@@ -112,6 +117,18 @@ def lock_files():
             threads.submit(hold, holder, file, client).result()
             served.result()
             client.recv(9)
+
+
+def lock_from_another_process():
+    """A holder that shares no interpreter lock with the server cannot pass for its helper."""
+    file, pipe = f"sess_{NAME}", subprocess.PIPE
+    holding = ["flock", file, "sh", "-c", "echo; exec cat"]
+    with connected() as (client, server), ThreadPoolExecutor(1) as threads:
+        threads.submit(serve_under_lock, server, file)
+        with subprocess.Popen(holding, stdin=pipe, stdout=pipe) as holder:
+            holder.stdout.readline()
+            ask_until_it_waits(client)
+        client.recv(9)
 
 
 def name_a_worker():
@@ -165,6 +182,7 @@ if __name__ == "__main__":
     start_for_a_request()
     call_grpc()
     lock_files()
+    lock_from_another_process()
     name_a_worker()
     use_sockets()
     print("done", flush=True)

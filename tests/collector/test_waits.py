@@ -237,17 +237,16 @@ def test_a_signal_and_a_pipe_name_their_wakers(record):
     assert {"signal", "write"} <= set(causes)
 
 
-def test_the_neighbour_that_took_the_cpu_is_named(record, workload):
-    neighbour = subprocess.Popen(["taskset", "-c", CPU, workload, "spin", "60000"])
-    try:
-        trace = record("--", "taskset", "-c", CPU, workload, "spin", "100").finish()
-    finally:
-        neighbour.kill()
-        neighbour.wait()
+def test_the_neighbour_that_took_the_cpu_is_named(record):
+    """Woken from that CPU, it is next by its priority, whatever else runs there."""
+    pin, pipe = ["taskset", "-c", CPU], subprocess.PIPE
+    urgent = [*pin, "chrt", "--fifo", "1", "cat"]
+    with subprocess.Popen(urgent, stdin=pipe, stdout=pipe, bufsize=0) as neighbour:
+        neighbour.stdin.write(b"\n")
+        assert neighbour.stdout.readline()
+        trace = record("--", *pin, "sh", "-c", f"echo > /proc/{neighbour.pid}/fd/0").finish()
     takers = [e["object"] for e in trace.find(type="switch_out", off="preempted") if e["object"]]
-    assert (neighbour.pid, "workload", False) in {
-        (t["pid"], t["name"], t["traced"]) for t in takers
-    }
+    assert (neighbour.pid, "cat", False) in {(t["pid"], t["name"], t["traced"]) for t in takers}
     assert all(e["thread"]["traced"] for e in trace.find(type="enter"))
 
 

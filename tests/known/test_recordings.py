@@ -1,7 +1,10 @@
-"""Recorded incidents whose verdicts are vague. journal/lab/outside-round-four.md describes them."""
+"""Recordings whose answers are vague. journal/lab/outside-round-four.md has the incidents."""
+
+import json
 
 import pytest
 
+from lab.corpus.case import CORPUS, SCORES
 from lab.rig.programs import ROOT, STITCH, output
 from tests.known.mark import expect, known_bug
 
@@ -16,3 +19,14 @@ def test_the_server_beyond_is_named(name, place, culprit, tmp_path):
     sentence = output(STITCH, "why", "--input", tmp_path).splitlines()[0]
     assert place in sentence
     expect(culprit in sentence, sentence)
+
+
+@known_bug("right graphs are doubted that an earlier build called complete", certain=True)
+def test_the_corpus_has_as_many_complete_graphs_as_it_ever_had():
+    best = {
+        "scenarios/node_fan_out": 1989,
+        "scenarios/node_varies_its_calls_traced": 2000,
+    }
+    stored = json.loads((CORPUS / SCORES).read_text())
+    short = {name: most - stored[name]["complete"] for name, most in best.items()}
+    expect(max(short.values()) <= 0, short)

@@ -255,6 +255,8 @@ TEST_F(JoinTest, ACalleeWhoseCallerNeverEndsIsARequestOnceTheCallIsGone) {
   Add(1, HopBuilder("b", {2, 0}).Spend(Kind::kCpu, 10));
   Notice({1, 200}, {2, 0});
   EXPECT_THAT(Settle(), ElementsAre("199: b.cpu=10"));
+  for (Window window = 0; window <= 200; ++window)
+    EXPECT_EQ(Booked(window, Unmatched::kOverLimit), 0);
 }
 
 TEST_F(JoinTest, WaitingHopsPastTheLimitGoWithTheirCalleesAndTheOldestStay) {

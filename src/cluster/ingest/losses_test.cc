@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "base/core/compress.h"
+#include "base/core/known_bug.h"
 #include "base/runtime/unreadable.h"
 #include "cluster/control/missing.h"
 #include "cluster/control/restores.h"
@@ -72,7 +73,10 @@ class Losses : public ::testing::TestWithParam<uint64_t> {
     EXPECT_TRUE(rig_.world.RunUntil([&] { return running.closed && running.shipper.drained(); },
                                     200 * kSecond));
     made_ += running.next.first_event;
-    EXPECT_TRUE(has_gone_over_ || HasOnlyReceipts(host.disk()));
+    if (!has_gone_over_) EXPECT_TRUE(HasOnlyReceipts(host.disk()));
+    // The cluster that it left is owed only what was waiting then, so the stream's end goes.
+    for (const Disk::Entry& file : host.disk().List())
+      EXPECT_FALSE(file.name.ends_with(fmt::format("-{:016x}.batches", running.next.sequence)));
   }
   // Runs a successor if need be, and closes it.
   void Conclude() {
@@ -273,6 +277,19 @@ TEST_P(Losses, OfACollectorThatIsDestroyedWithItsSpoolHaveAHostAndATime) {
   Conclude();
   EXPECT_EQ(Lost(Loss::kUncleanEnd), 1);
   EXPECT_THAT(status_.missing(), ElementsAre(IsMissing("host", "unclean_end", cut, next)));
+}
+
+TEST_P(Losses, OfACollectorThatIsDestroyedWithItsSpoolHaveANumber) {
+  Start(host_);
+  rig_.world.RunFor(3 * kSecond);
+  CutOff();
+  rig_.world.RunFor(5 * kSecond);
+  Kill();
+  host_.ReplaceDisk(sim::FakeDisk(rig_.world));
+  Conclude();
+  ASSERT_EQ(Lost(Loss::kUncleanEnd), 1);
+  KnownBug("it is one unclean_end, with no number of events",
+           [&] { EXPECT_LE(Uncounted(), kEventsOfASecond); });
 }
 
 TEST_P(Losses, NothingIsMissingOfAHostThatReturnsWithAllItsEvents) {
@@ -569,6 +586,18 @@ TEST_P(Losses, OfAClosedStreamWhoseSpoolIsGoneHaveATimeAfterARestore) {
   const Nanos restored = Now();
   Conclude();
   EXPECT_THAT(status_.missing(), ElementsAre(IsMissing("", "restore", sealed, restored)));
+}
+
+TEST_P(Losses, OfAClosedStreamWhoseSpoolIsGoneHaveANumberAfterARestore) {
+  rig_.world.RunFor(3 * kSecond);
+  const Backup backup = BackUp();
+  Conclude();
+  host_.Kill();
+  host_.ReplaceDisk(sim::FakeDisk(rig_.world));
+  Restore(backup);
+  Conclude();
+  KnownBug("with no receipt, a restore loses a closed stream's events with no count",
+           [&] { EXPECT_EQ(status_.acknowledged(), made_); });
 }
 
 TEST_P(Losses, SoIsAStreamThatBeganAfterTheBackup) {

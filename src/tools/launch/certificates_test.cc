@@ -182,6 +182,23 @@ TEST_F(Certificates, TheHostsAuthorityMayHaveAnyKindOfKeyAndItsFileOnlyThat) {
   }
 }
 
+TEST_F(Certificates, NoAuthoritysKeyIsKeptButTheHostsAndOnlyByStitchers) {
+  using namespace x509;
+  const Security stitcher = Of("ours/stitcher");
+  std::vector<fs::path> kept;
+  for (const auto& certificate :
+       ParseCertificates(ReadPem(stitcher, "ca.pem") + ReadPem(Of("ours/etcd"), "ca.pem"))) {
+    for (const auto& file : fs::recursive_directory_iterator(scratch_.path() / "ours")) {
+      if (file.is_directory()) continue;
+      const std::string pem = ReadPem({file.path().parent_path()}, file.path().filename().c_str());
+      if (pem.find("PRIVATE KEY") == pem.npos) continue;
+      const Key key = ParsePrivateKey(pem);
+      if (X509_check_private_key(certificate.get(), key.get()) == 1) kept.push_back(file.path());
+    }
+  }
+  EXPECT_THAT(kept, ::testing::ElementsAre(stitcher.certs / kHostAuthorityFile));
+}
+
 TEST(Security, WithoutTlsOnlyTheCollectorsUserMaySendEventsToo) {
   for (const char* role : {kLocalUserRole, kLocalCollectorRole}) {
     EXPECT_EQ(MayCall(role, "ingest.open"), role == kLocalCollectorRole);

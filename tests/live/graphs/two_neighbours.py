@@ -16,7 +16,7 @@ import http.server, os, time
 os.nice(19)
 class Handler(http.server.BaseHTTPRequestHandler):
     def do_GET(self):
-        until = time.thread_time() + 0.02
+        until = time.thread_time() + float(os.environ.get("WORK", 0.02))
         while time.thread_time() < until: pass
         self.send_response(204), self.end_headers()
 http.server.HTTPServer(("127.0.0.1", 8001), Handler).serve_forever()
@@ -46,7 +46,8 @@ for request in found:
         sum(row["ns"] for row in request["blame"] if (row["holder"] or {}).get("thread") == name)
         for name in NAMES
     ]
-    if sum(took) > 20e6:  # The scheduler may owe the server a whole request's time.
+    # The scheduler may owe the server a whole request's time.
+    if sum(took) > globals().get("LEAST_WAIT", 20e6):
         waited += 1
         fair += min(took) > 0.6 * sum(took) / len(NAMES)
 need(waited >= 6, "the server hardly waited")

@@ -18,7 +18,7 @@ time.sleep(3)
 edge.send_signal(signal.SIGSTOP)
 made = len(Load([8002], ["/direct"], 20, 3).wait())
 time.sleep(6)
-origin = "outside" if CONTROL else "unknown"
+origin = "outside" if CONTROL else globals().get("ORIGIN", "unknown")
 shown = len(cluster.lines(0, "requests?range=10s&entry=app&origin=" + origin) or [])
 edge.send_signal(signal.SIGCONT)
 verdict(shown >= made, f"{shown} of {made} requests are shown 6 s later")

@@ -2,6 +2,7 @@
 #include <sys/syscall.h>
 
 #include "analysis/slice/trace_test.h"
+#include "base/core/known_bug.h"
 
 namespace stitch {
 namespace {
@@ -348,6 +349,14 @@ TEST_F(InMidReply, AGrpcStreamMayHangToo) {
   const Sliced sliced = SliceAt(20 * kSeconds);
   ASSERT_FALSE(sliced.open_hops.empty());
   for (const Hop& hop : sliced.open_hops) EXPECT_EQ(hop.stream, 19);
+}
+
+TEST_F(InMidReply, SoMayTheFirstStreamOfItsMethod) {
+  BeginStream(1, {kHttp2});
+  trace.Write(thread, x).Block(thread, Op::kRead, x);
+  const Sliced sliced = SliceAt(20 * kSeconds);
+  KnownBug("a hang after the head of a gRPC reply is not reported",
+           [&] { EXPECT_FALSE(sliced.open_hops.empty()); });
 }
 
 TEST_F(InMidReply, AProxyAwaitsTheRestOfItsAnswer) {

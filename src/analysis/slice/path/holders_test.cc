@@ -3,6 +3,7 @@
 #include <cerrno>
 
 #include "analysis/slice/trace_test.h"
+#include "base/core/known_bug.h"
 #include "trace/event/syscall.h"
 
 namespace stitch {
@@ -332,6 +333,20 @@ TEST_F(Holders, AFileLockIsHeldByWhoeverUnlocksIt) {
   const Hop hop = Reply();
   EXPECT_EQ(Spent(hop, Kind::kLock, "slow"), 790);
   EXPECT_EQ(hop.locks.at(0).address, 0);
+}
+
+// Python hands its interpreter lock over by a condition, as a pool does a task.
+TEST_F(Holders, AlsoIfItsWaiterHasJustWokenTheHolder) {
+  const Id file = trace.Object(ObjectKind::kFile);
+  const Id condition = trace.Object(ObjectKind::kFutex);
+  trace.Call(slow, Op::kFileLock, file).Await(slow, condition).Signal(waiter, condition, slow);
+  trace.Block(waiter, Op::kFileLock, file).Block(slow, Op::kSleep);
+  trace.At(800).Unblock(slow).Enter(slow, Op::kFileUnlock, file);
+  trace.Wake(waiter, slow).Exit(slow).On(waiter).Exit(waiter);
+  trace.Await(waiter, condition).Signal(slow, condition, waiter);
+  const Hop hop = Reply();
+  KnownBug("the holder passes for the request's helper, and the lock is not named",
+           [&] { EXPECT_EQ(Spent(hop, Kind::kLock, "slow"), 790); });
 }
 
 TEST_F(Holders, AThreadThatFoundAFileLockFreeIsNotBlamedForTheTimeBefore) {

@@ -78,6 +78,14 @@ TEST_F(Kinds, ASemaphoreOfMuslIsNoLock) {
   EXPECT_EQ(OfFirstWait(), Kind::kWait);
 }
 
+TEST_F(Kinds, ASemaphoreThatSleepsOnMinusOneIsNoLock) {
+  trace.At(20).Block(threads[0], Op::kFutexWait, words[0], -1);
+  trace.At(9'000).Signal(holder, words[0], threads[0]);
+  const Kind kind = OfFirstWait();
+  KnownBug("a semaphore of musl up to 1.2.3 is called a lock",
+           [&] { EXPECT_EQ(kind, Kind::kWait); });
+}
+
 TEST_F(Kinds, AWordThatOnceStoodForALockIsNoneWhenAClientsLoopWakesIt) {
   AllSleep();
   for (size_t i = 0; i < threads.size(); ++i)

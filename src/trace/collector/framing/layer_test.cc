@@ -1,4 +1,5 @@
 #include "trace/collector/framing/layer.h"
+#include "base/core/known_bug.h"
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
@@ -367,6 +368,13 @@ TEST(Tls, AnAlertThatComesWithTheEndOfTheHandshakeIsAGoodbye) {
   Greet(server);
   EXPECT_EQ(server.Reads(Sealed(53) + Sealed(19)), "goodbye");
   EXPECT_EQ(server.Writes(Sealed(250)), "control");
+}
+
+TEST(Tls, ARequestMayHaveTheSizeOfAnAlert) {
+  Server server;
+  Greet(server);
+  KnownBug("a request of two bytes that comes with the end of the handshake is a goodbye",
+           [&] { EXPECT_EQ(server.Reads(Sealed(53) + Sealed(19)), ""); });
 }
 
 TEST(Tls, AClientsCertificateAndTheServersTicketsAreSetUp) {

@@ -3,6 +3,7 @@
 #include <random>
 
 #include "base/core/compress.h"
+#include "base/core/known_bug.h"
 #include "trace/collector/framing/server_test.h"
 
 namespace stitch::framing {
@@ -35,6 +36,14 @@ TEST(Mysql, CommandsWithNoReplyAreNoRequests) {
   EXPECT_EQ(server.Writes(kNoRows), "BE");
   EXPECT_EQ(server.ByteByByte(kIn, Packet(0, "\1")), "goodbye");
   EXPECT_EQ(server.Writes(Packet(0, "\xff\xbf\x0f#HY000Idle")), "goodbye");
+}
+
+TEST(Mysql, NorAreTheyAfterBytesThatWereNotCopied) {
+  Server server = LoggedIn();
+  server.Reads(kClose + kSelect);
+  server.Take(kIn, 500, {});
+  KnownBug("once its place is lost, a goodbye that comes in pieces is missed",
+           [&] { EXPECT_EQ(server.ByteByByte(kIn, Packet(0, "\1")), "goodbye"); });
 }
 
 TEST(Mysql, LoginsAndPingsAreIncidental) {
@@ -256,6 +265,19 @@ TEST(Mysql, ACompressedPacketIsNoCommand) {
   // Its plain length is the number of the command for the binary log.
   const std::string packed = Deflated(Packet(0, "\3select 123456"));
   EXPECT_EQ(server.Reads(Little(packed.size()) + Little(0x12, 3) + packed), "BE");
+}
+
+TEST(Mysql, NorIsOneThatCannotBeUnpacked) {
+  Server server = LoggedIn(Conversation::kZlib);
+  const auto wrapped = [](char plain_length, const std::string& body) {
+    return Packet(0, body).insert(4, {plain_length, 0, 0});
+  };
+  EXPECT_EQ(server.Reads(wrapped(0x12, std::string(40, '\x12'))), "lost");
+  server.Reads(wrapped(0, kSelect));
+  KnownBug("commands with no reply are missed after a packet that cannot be unpacked", [&] {
+    EXPECT_EQ(server.Reads(wrapped(0, kClose)), "goodbye");
+    EXPECT_EQ(server.ByteByByte(kIn, wrapped(0, Packet(0, "\1"))), "goodbye");
+  });
 }
 
 TEST(Mysql, AnEndThatIsMissedShiftsNoLaterReply) {

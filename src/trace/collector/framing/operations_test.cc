@@ -1,6 +1,7 @@
 // What the framers of stores tell of each exchange: what was asked, and how it ended.
 #include <gtest/gtest.h>
 
+#include "base/core/known_bug.h"
 #include "trace/collector/framing/server_test.h"
 
 namespace stitch::framing {
@@ -97,6 +98,18 @@ TEST(MysqlOperations, InsideTlsTheEndOfTheLoginShowsTheProtocol) {
   server.Reads(Packet(0, "\3select 1").substr(0, 4));
   server.Reads("\3select 1");
   EXPECT_EQ(server.operation, "select ?");
+}
+
+TEST(MysqlOperations, AFirstHeaderMayComeByteByByte) {
+  Server plain = LoggedInToMysql();
+  plain.ByteByByte(kIn, Packet(0, "\3\0\1SELECT a FROM b WHERE c = \"d\""s));
+  Server in_tls;
+  in_tls.Writes(Packet(3, "\0\0\0\2\0\0\0"s));
+  in_tls.ByteByByte(kIn, Packet(0, "\3select 1"));
+  KnownBug("a statement is missed if the header by which MySQL is recognised comes in pieces", [&] {
+    EXPECT_EQ(plain.operation, "select a from b where c = ?");
+    EXPECT_EQ(in_tls.operation, "select ?");
+  });
 }
 
 TEST(MysqlOperations, APreparedStatementIsKnownByItsNumber) {

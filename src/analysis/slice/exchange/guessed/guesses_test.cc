@@ -48,6 +48,19 @@ TEST_F(Guesses, ARequestThatItsServerHangsUpOnHasFailed) {
   EXPECT_EQ(sliced.hops[1].status, Status::kFailed);
 }
 
+TEST_F(Guesses, OneThatItsClientSendsAgainIsListedOnce) {
+  const uint8_t whole = kFrameBegins | kFrameEnds;
+  trace.At(0).Receive(loop, client).Frame(loop, Framing::kHttp1, whole);
+  trace.Write(loop, client).Frame(loop, Framing::kHttp1, whole);
+  trace.At(1'000).Arrive(client).At(301'000).Call(loop, Op::kClose, client);
+  trace.At(302'000).Receive(loop, other).Frame(loop, Framing::kHttp1, whole);
+  trace.Write(loop, other).Frame(loop, Framing::kHttp1, whole);
+  const Sliced sliced = trace.At(2 * kSeconds).Slice();
+  const auto is_request = [](const Hop& hop) { return !(hop.flags & kHopSetUp); };
+  KnownBug("a request that is closed on unread and sent again is listed twice",
+           [&] { EXPECT_EQ(std::ranges::count_if(sliced.hops, is_request), 2); });
+}
+
 TEST_F(Guesses, TheSizesOfAHandshakeDoNotMakeOne) {
   const auto requests = [](bool told) {
     Trace plain;
@@ -104,6 +117,16 @@ TEST_F(Guesses, AMessageToAFeedIsARequestOnlyInDoubt) {
   EXPECT_TRUE(sliced.hops[1].doubts.Has(Doubt::kGuessedBounds));
 }
 
+TEST_F(Guesses, AMessageToAFeedIsNoRequest) {
+  trace.At(10).Receive(loop, client).At(30).Write(loop, client).Poll(loop);
+  for (Nanos second = 1; second < 9; ++second)
+    trace.At(second * kSeconds).Write(loop, client).Poll(loop);
+  trace.At(6 * kSeconds + kSeconds / 2).Receive(loop, client).Poll(loop);
+  const std::vector<Nanos> durations = DurationsUpTo(12 * kSeconds);
+  KnownBug("a feed's next message passes for a reply",
+           [&] { EXPECT_THAT(durations, ElementsAre(20)); });
+}
+
 TEST_F(Guesses, EachOfSeveralStreamedRepliesHasItsRequest) {
   constexpr size_t kRequests = 5;
   Nanos now = 0;
@@ -154,6 +177,16 @@ TEST_F(Guesses, OneThatIsNotTracedEndsTheHangByItsReply) {
   Survey(2, SocketDelay::kOpen, 100);
   for (const Hop& hop : trace.At(20 * kSeconds).Slice().open_hops)
     EXPECT_LE(hop.end, kOrigin + 2 * kSecond);
+}
+
+// A preview ends a resting stream where it stands, and an id sums the request's events.
+TEST_F(Guesses, APauseOfItsCollectorLeavesARequestItsId) {
+  trace.At(0).Receive(loop, client).At(10).Write(loop, client);
+  const Hop previewed = trace.Slice().hops.at(0);
+  ASSERT_EQ(previewed.flags, 0);
+  const Tally whole = trace.At(20).Write(loop, client).Slice().hops.at(0).events;
+  KnownBug("a paused collector's last request gets another id",
+           [&] { EXPECT_EQ(previewed.events, whole); });
 }
 
 }  // namespace
