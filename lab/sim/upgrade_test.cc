@@ -149,15 +149,26 @@ TEST(Upgrade, OfOneStitcherAtATimeGoesOnOnceTheLastIsNew) {
   });
 }
 
-TEST(Upgrade, OfOneStitcherAtATimeLetsWindowsBecomeFinal) {
+// How far the seal is behind, 15 s after so many of three stitchers were upgraded.
+Nanos LagWithNew(size_t stitchers) {
   Nanos lag = 0;
   Play(OptionsOf(2, 0), [&](Rig& rig, Checker& checker) {
     checker.Watch(8 * kSecond);
-    for (const size_t next : {0, 1}) Start(rig, rig.servers[next], kClusterFormat + 1);
+    for (size_t next = 0; next < stitchers; ++next)
+      Start(rig, rig.servers[next], kClusterFormat + 1);
     rig.world.RunFor(15 * kSecond);
     lag = rig.now() - rig.servers[0].node().Status().final_before();
   });
-  KnownBug("nothing becomes final until the last stitcher is new",
+  return lag;
+}
+
+TEST(Upgrade, OfTwoStitchersOfThreeLetsWindowsBecomeFinal) {
+  EXPECT_LT(LagWithNew(2), 10 * kSecond);
+}
+
+TEST(Upgrade, OfOneStitcherAtATimeLetsWindowsBecomeFinal) {
+  const Nanos lag = LagWithNew(1);
+  KnownBug("the old stitchers stop, and nothing becomes final until a second is new",
            [&] { EXPECT_LT(lag, 10 * kSecond); });
 }
 
