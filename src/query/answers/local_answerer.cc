@@ -66,13 +66,14 @@ Page LocalAnswerer::Ask(const Question& question) try {
 
 Page LocalAnswerer::Answer(const Question& question) {
   static const std::map<std::string, Page (*)(Results&, const Question&, Nanos now)> answers = {
-      {"why", AnswerWhy},           {"show", AnswerShow},       {"windows", AnswerWindows},
-      {"heatmap", AnswerHeatmap},   {"audit", AnswerAudit},     {"extent", AnswerExtent},
-      {"blame", AnswerBlame},       {"samples", AnswerSamples}, {"incidents", AnswerIncidents},
-      {"services", AnswerServices}, {"profile", AnswerProfile}};
+      {"why", AnswerWhy},         {"windows", AnswerWindows},     {"heatmap", AnswerHeatmap},
+      {"audit", AnswerAudit},     {"extent", AnswerExtent},       {"blame", AnswerBlame},
+      {"samples", AnswerSamples}, {"incidents", AnswerIncidents}, {"services", AnswerServices},
+      {"profile", AnswerProfile}};
   AwaitedAnswer::RequireWaiting();
   const Nanos now = now_();
   bookmarks_.Expire(now);
+  if (question.name == "show") return AnswerShow(results_, room_, question, now);
   if (question.name == "requests" || answers.contains(question.name))
     names_.Check(results_, question, now);
   if (question.name == "requests") {

@@ -21,14 +21,16 @@ class LocalAnswerer : public Answerer {
   using GetStatus = std::function<pb::ClusterStatus()>;
 
   // Recordings have no status. Lists of requests take much memory, so those beyond `lists` at once
-  // wait their turn. `now` is the clock that the results are filed by.
+  // wait their turn. `now` is the clock that the results are filed by. `room` is for AnswerRoom.
   explicit LocalAnswerer(Results& results, GetStatus status = {}, int lists = 4,
-                         std::function<Nanos()> now = WallClock, KeyedId keyed_id = {})
+                         std::function<Nanos()> now = WallClock, KeyedId keyed_id = {},
+                         uint64_t room = UINT64_MAX)
       : results_(results),
         status_(std::move(status)),
         now_(std::move(now)),
         keyed_id_(std::move(keyed_id)),
-        lists_(lists) {}
+        lists_(lists),
+        room_(room) {}
 
   Page Ask(const Question& question) override;
 
@@ -40,6 +42,7 @@ class LocalAnswerer : public Answerer {
   std::function<Nanos()> now_;
   KeyedId keyed_id_;
   Semaphore lists_;
+  AnswerRoom room_;
   Bookmarks bookmarks_;
   NameChecker names_;
 };

@@ -9,6 +9,7 @@
 
 #include "base/core/error.h"
 #include "base/core/log.h"
+#include "query/answers/answer_room.h"
 
 namespace stitch {
 
@@ -22,6 +23,7 @@ struct Page {
   std::string next;     // If not empty, more follows: ask again with this as the parameter `after`.
   std::string note;     // What the user should know about a list, such as that a part has expired.
   std::string missing;  // What this page lacks, of the list that the first one began.
+  AnswerRoom::Reservation room;  // Keep it for as long as the lines, or what is made of them.
 };
 
 // What was asked for does not exist, or no longer does. Asking elsewhere will not help.

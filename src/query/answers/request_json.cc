@@ -356,6 +356,15 @@ void WriteRequest(JsonWriter& json, const Request& request, bool final, Detail d
   RequestWriter(json, request).Write(final, detail);
 }
 
+uint64_t WaterfallMemory(const Request& request) {
+  constexpr uint64_t kBytesOfARow = 256;
+  constexpr uint64_t kCopies = 3;
+  uint64_t rows = request.path.size();
+  for (const Node& node : request.nodes)
+    rows += 3 + node.hop.calls.size() + node.hop.segments.size();
+  return rows * kBytesOfARow * kCopies;
+}
+
 std::string RequestLine(const Request& request, bool final, Detail detail) {
   std::string line;
   JsonWriter json(line);

@@ -24,5 +24,7 @@ enum class Detail : uint8_t {
 // The fields of a request.
 void WriteRequest(JsonWriter& json, const Request& request, bool final, Detail detail);
 std::string RequestLine(const Request& request, bool final, Detail detail);
+// About the most that its line takes at kWaterfall, while that grows or becomes a file.
+uint64_t WaterfallMemory(const Request& request);
 
 }  // namespace stitch

@@ -475,12 +475,13 @@ Page AnswerRequests(Results& results, Bookmarks& bookmarks, const Question& ques
   return page;
 }
 
-Page AnswerShow(Results& results, const Question& question, Nanos now) {
+Page AnswerShow(Results& results, AnswerRoom& room, const Question& question, Nanos now) {
   Page page;
   const Parameters parameters(question, {"id"}, now);
   const std::optional<TraceId> trace = ParseTrace(parameters.Text("id").value_or(""));
   WithRequest(results, trace ? SlowestWithTrace(results, *trace) : parameters.Id(),
               [&](const Request& request, bool final) {
+                page.room = room.Reserve(WaterfallMemory(request));
                 page.lines = RequestLine(request, final, Detail::kWaterfall);
                 const Window window = request.id.window;
                 if (final && !request.complete) {

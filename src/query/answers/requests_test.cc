@@ -106,6 +106,27 @@ TEST_F(Joined, ListsAndCountsAreOfRequestsFromOutsideAndTellOfTheOthers) {
   EXPECT_THROW(answerer.Ask({"requests", {{"origin", "abroad"}}}), UsageError);
 }
 
+TEST_F(Joined, ALargeRequestIsNotShownWhileAnotherHasTheMemory) {
+  testing::HopBuilder large("web", {1}, StartOf(kWindow));
+  for (int i = 0; i < 2000; ++i) large.Spend(i % 2 ? Kind::kCpu : Kind::kDisk, 10);
+  host.AddHop(large);
+  Settle();
+  const Question show{"show", {{"id", Lines({"requests"}).at(0)["id"]}}};
+  const size_t size = answerer.Ask(show).lines.size();
+  for (const size_t room : {size / 2, 20 * size}) {
+    LocalAnswerer limited(*this, {}, 1, WallClock, {}, room);
+    std::vector<Page> held;
+    const auto ask_many = [&] {
+      while (held.size() < 10) held.push_back(limited.Ask(show));
+    };
+    EXPECT_THROW(ask_many(), NoRoom);
+    EXPECT_EQ(held.size() > 1, room > size);
+    ASSERT_FALSE(held.empty());
+    held.pop_back();
+    EXPECT_EQ(limited.Ask(show).lines.size(), size);
+  }
+}
+
 // A preview ends a paused collector's stream where it stands.
 TEST_F(Joined, AnIdStillFindsARequestThatWentOnIntoTheNextWindow) {
   Serve(1);

@@ -16,14 +16,42 @@ using Json = nlohmann::ordered_json;
 // since hops overlap on one thread and slices on a track must nest.
 class TraceWriter {
  public:
-  explicit TraceWriter(const Json& request) : request_(request) {}
-
-  Json Write() {
-    Name("process_name", {1, 0}, "request " + request_["id"].get<std::string>());
+  // A parsed row takes ten times its text, so rows stay text until their turn.
+  explicit TraceWriter(const Page& shown) : room_(shown.room) {
+    std::string list;
+    bool in_segments = false;
+    std::vector<std::string> segments;
+    const auto take = [&](int depth, Json::parse_event_t event, const Json& value) {
+      if (depth == 1 && event == Json::parse_event_t::key) list = value;
+      if (depth == 3 && event == Json::parse_event_t::key) in_segments = value == "segments";
+      if (event != Json::parse_event_t::object_end) return true;
+      if (depth == 4 && in_segments) {
+        segments.push_back(value.dump());
+        return false;
+      }
+      if (depth != 2) return true;
+      if (list == "path") path_.push_back(value.dump());
+      if (list == "hops") hops_.emplace_back(value).segments = std::exchange(segments, {});
+      return false;
+    };
+    const std::string id = Json::parse(shown.lines, take)["id"];
+    Name("process_name", {1, 0}, "request " + id);
     Name("thread_name", kPathTrack, "critical path");
-    for (const Json& step : request_["path"]) Slice(kPathTrack, step, Title(step, true));
-    for (size_t i = 0; i < request_["hops"].size(); ++i) WriteHop(i);
-    return {{"displayTimeUnit", "ns"}, {"traceEvents", events_}};
+  }
+
+  std::string NextPart() {
+    const size_t rows = path_.size() + hops_.size();
+    for (; next_ <= rows && out_.size() < kPartBytes; ++next_) {
+      if (next_ < path_.size()) {
+        const Json step = Json::parse(path_[next_]);
+        Slice(kPathTrack, step, Title(step, true));
+      } else if (next_ < rows) {
+        WriteHop(next_ - path_.size());
+      } else {
+        out_ += "]}\n";
+      }
+    }
+    return std::exchange(out_, {});
   }
 
  private:
@@ -31,7 +59,24 @@ class TraceWriter {
     size_t pid;
     size_t tid;
   };
+  struct Hop {
+    explicit Hop(const Json& hop)
+        : text(hop.dump()),
+          host(hop["host"]),
+          offset(hop["offset_ns"]),
+          duration(hop["end_mono_ns"].get<Nanos>() - hop["start_mono_ns"].get<Nanos>()) {
+      for (const Json& call : hop["calls"]) call_offsets.push_back(call["offset_ns"]);
+    }
+
+    std::string text;
+    std::string host;
+    Nanos offset;
+    Nanos duration;
+    std::vector<Nanos> call_offsets;
+    std::vector<std::string> segments;
+  };
   static constexpr Track kPathTrack{1, 1};
+  static constexpr size_t kPartBytes = 1 << 20;
 
   // Microseconds from the request's start; since the epoch, a double would be too coarse.
   static double Micros(Nanos ns) { return static_cast<double>(ns) / kMicrosecond; }
@@ -44,64 +89,61 @@ class TraceWriter {
     return title;
   }
 
-  Json& Event(const char* phase, Track track, const std::string& name) {
-    return events_.emplace_back(
-        Json{{"ph", phase}, {"pid", track.pid}, {"tid", track.tid}, {"name", name}});
+  void Event(const char* phase, Track track, const std::string& name, const Json& fields) {
+    Json event{{"ph", phase}, {"pid", track.pid}, {"tid", track.tid}, {"name", name}};
+    event.update(fields);
+    out_.append(std::exchange(separator_, ",")).append(event.dump());
   }
   void Name(const char* what, Track track, const std::string& name) {
-    Event("M", track, what)["args"] = {{"name", name}};
+    Event("M", track, what, {{"args", {{"name", name}}}});
   }
   // Readers round the start and the length apart, so a slice ends two nanoseconds early to be sure
   // that it overlaps neither the next one nor the end of its hop.
   void Slice(Track track, const Json& row, const std::string& name) {
     if (row["ns"] < 4) return;
-    Event("X", track, name)
-        .update({{"ts", Micros(row["offset_ns"])},
-                 {"dur", Micros(row["ns"].get<Nanos>() - 2)},
-                 {"args", row}});
+    Event("X", track, name,
+          {{"ts", Micros(row["offset_ns"])},
+           {"dur", Micros(row["ns"].get<Nanos>() - 2)},
+           {"args", row}});
   }
 
   Track TrackOf(size_t index) {
-    const std::string host = request_["hops"][index]["host"];
+    const std::string& host = hops_[index].host;
     const auto [at, added] = pids_.try_emplace(host, pids_.size() + 2);
     if (added) Name("process_name", {at->second, 0}, host);
     // Thread ids must differ from every process id too.
-    return {at->second, request_["hops"].size() + 2 + index};
-  }
-
-  static Nanos DurationOf(const Json& hop) {
-    return hop["end_mono_ns"].get<Nanos>() - hop["start_mono_ns"].get<Nanos>();
+    return {at->second, hops_.size() + 2 + index};
   }
 
   void WriteHop(size_t index) {
-    Json hop = request_["hops"][index];
+    const Nanos offset = hops_[index].offset;
+    Json hop = Json::parse(hops_[index].text);
     const Track track = TrackOf(index);
-    const Json segments = hop["segments"];
     hop.erase("segments");
-    const Nanos duration = DurationOf(hop);
     Name("thread_name", track, fmt::format("hop {}", index));
-    Event("X", track, hop["tier"])
-        .update({{"ts", Micros(hop["offset_ns"])}, {"dur", Micros(duration)}, {"args", hop}});
-    for (const Json& segment : segments) {
+    Event("X", track, hop["tier"],
+          {{"ts", Micros(offset)}, {"dur", Micros(hops_[index].duration)}, {"args", hop}});
+    for (const std::string& text : hops_[index].segments) {
+      const Json segment = Json::parse(text);
       Slice(track, segment, segment["call"].is_null() ? Title(segment, false) : "call");
     }
     if (hop["parent"].is_null()) return;
-    const Json& parent = request_["hops"][hop["parent"].get<size_t>()];
-    const Nanos sent = parent["calls"][hop["call"].get<size_t>()]["offset_ns"];
+    const Hop& parent = hops_.at(hop["parent"]);
+    const Nanos sent = parent.call_offsets.at(hop["call"]);
     // An arrow must start in a slice, and a call may follow its caller's reply.
-    const Nanos last =
-        parent["offset_ns"].get<Nanos>() + std::max<Nanos>(DurationOf(parent) - 1, 0);
-    Event("s", TrackOf(hop["parent"]), "call")
-        .update({{"cat", "call"}, {"id", index}, {"ts", Micros(std::min(sent, last))}});
-    Event("f", track, "call")
-        .update({{"cat", "call"},
-                 {"id", index},
-                 {"bp", "e"},
-                 {"ts", Micros(std::max(hop["offset_ns"].get<Nanos>(), sent))}});
+    const Nanos last = parent.offset + std::max<Nanos>(parent.duration - 1, 0);
+    Event("s", TrackOf(hop["parent"]), "call",
+          {{"cat", "call"}, {"id", index}, {"ts", Micros(std::min(sent, last))}});
+    Event("f", track, "call",
+          {{"cat", "call"}, {"id", index}, {"bp", "e"}, {"ts", Micros(std::max(offset, sent))}});
   }
 
-  const Json& request_;
-  Json events_ = Json::array();
+  const AnswerRoom::Reservation room_;
+  std::vector<std::string> path_;
+  std::vector<Hop> hops_;
+  size_t next_ = 0;  // Among the path's rows and then the hops.
+  std::string out_ = R"({"displayTimeUnit":"ns","traceEvents":[)";
+  const char* separator_ = "";
   std::map<std::string, size_t> pids_;
 };
 
@@ -139,9 +181,10 @@ std::map<std::string, Frames> SampledFrames(Answerer& answerer, Question questio
 
 }  // namespace
 
-Page PerfettoTrace(Answerer& answerer, Question question) {
+Parts PerfettoTrace(Answerer& answerer, Question question) {
   question.name = "show";
-  return {TraceWriter(Json::parse(answerer.Ask(question).lines)).Write().dump() + '\n'};
+  return std::bind_front(&TraceWriter::NextPart,
+                         std::make_shared<TraceWriter>(answerer.Ask(question)));
 }
 
 Page FoldedStacks(Answerer& answerer, Question question) {

@@ -8,7 +8,9 @@
 namespace stitch {
 
 // One request in the Trace Event format, which Perfetto opens. Takes the parameters of "show".
-Page PerfettoTrace(Answerer& answerer, Question question);
+// It can be far larger than that answer, so each call gives the next part, and then empty ones.
+using Parts = std::function<std::string()>;
+Parts PerfettoTrace(Answerer& answerer, Question question);
 
 // Lines of "frame;frame nanoseconds", for flame graphs. Takes the parameters of "blame".
 Page FoldedStacks(Answerer& answerer, Question question);

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <nlohmann/json.hpp>
+
 namespace stitch {
 namespace {
 
@@ -43,6 +45,40 @@ TEST(FoldedStacksTest, SampledFramesTakeTheirPartOfTheTime) {
   }
   EXPECT_EQ(FoldedStacks(answerer, {}).lines,
             "api;[cpu];a 1;main;a:b 400\napi;[cpu];a 1;worker 100\n");
+}
+
+TEST(PerfettoTraceTest, ALargeOneComesInPartsAndKeepsItsRoomMeanwhile) {
+  using Json = nlohmann::json;
+  static constexpr int kHops = 3000;
+  struct Chain final : Answerer {
+    Page Ask(const Question& /*question*/) override {
+      const Json row = Json::parse(
+          R"({"kind":"cpu","lock":null,"host":"a","call":null,"offset_ns":0,"ns":1000})");
+      Json hop = Json::parse(R"({"host":"a","tier":"web","offset_ns":0,"start_mono_ns":0,
+          "end_mono_ns":1000,"parent":null,"call":0,"calls":[{"offset_ns":5}]})");
+      hop["segments"].push_back(row);
+      Json request = {{"id", "1"}};
+      for (int i = 0; i < kHops; hop["parent"] = i++) {
+        request["hops"].push_back(hop);
+        request["path"].push_back(row);
+      }
+      return {.lines = request.dump(), .room = room.Reserve(2 << 20)};
+    }
+    AnswerRoom room{0};
+  } answerer;
+  Parts next = PerfettoTrace(answerer, {});
+  EXPECT_THROW(answerer.room.Reserve(2 << 20), NoRoom);
+  std::string text;
+  for (std::string part; !(part = next()).empty(); text += part) EXPECT_LT(part.size(), 1'100'000);
+  EXPECT_GT(text.size(), 2'000'000);
+  std::map<std::string, int> phases;
+  for (const Json trace = Json::parse(text); const Json& event : trace["traceEvents"]) {
+    ++phases[event["ph"]];
+  }
+  EXPECT_EQ(phases, (std::map<std::string, int>{
+                        {"M", 3 + kHops}, {"X", 3 * kHops}, {"s", kHops - 1}, {"f", kHops - 1}}));
+  next = nullptr;
+  EXPECT_NO_THROW(answerer.room.Reserve(2 << 20));
 }
 
 }  // namespace

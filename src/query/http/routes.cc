@@ -54,6 +54,16 @@ Question QuestionOf(std::string_view target) {
   return question;
 }
 
+HttpReply InParts(std::string first, const Parts& next) {
+  HttpReply reply{.body = std::move(first)};
+  if (std::string second = next(); !second.empty()) {
+    reply.more = [second = std::move(second), next]() mutable {
+      return InParts(std::move(second), next);
+    };
+  }
+  return reply;
+}
+
 }  // namespace
 
 HttpReply ErrorReply(int status, std::string_view message) {
@@ -151,8 +161,10 @@ HttpReply Routes::AnswerApi(std::string_view path, Question question) const {
     Page page = FoldedStacks(answerer_, question);
     return {.type = kText, .body = std::move(page.lines), .note = page.note};
   }
-  if (path == "report")
-    return {.type = "text/html; charset=utf-8", .body = SavedPage(answerer_, question)};
+  if (path == "report") {
+    Page page = SavedPage(answerer_, question);
+    return {.type = "text/html; charset=utf-8", .body = std::move(page.lines), .room = page.room};
+  }
   question.name = path;
   constexpr std::array kLists = {"requests",  "windows",  "blame",  "samples",
                                  "incidents", "services", "profile"};
@@ -162,10 +174,13 @@ HttpReply Routes::AnswerApi(std::string_view path, Question question) const {
     const bool trace = path.ends_with(kTrace);
     question.name = "show";
     question.parameters["id"] = path.substr(0, path.size() - (trace ? kTrace.size() : 0));
-    if (trace) return {.body = PerfettoTrace(answerer_, question).lines};
+    if (trace) {
+      const Parts next = PerfettoTrace(answerer_, question);
+      return InParts(next(), next);
+    }
   }
   Page page = answerer_.Ask(question);
-  return {.body = std::move(page.lines), .note = page.note};
+  return {.body = std::move(page.lines), .note = page.note, .room = page.room};
 }
 
 HttpReply Routes::List(Question question, std::string missing) const {

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "query/answers/answer_room.h"
 #include "query/http/askers.h"
 
 namespace stitch {
@@ -19,6 +20,7 @@ struct HttpReply {
   std::string note;
   // If set, gives the next part of the body, with a `more` of its own. Throws Error.
   std::function<HttpReply()> more;
+  AnswerRoom::Reservation room;
 };
 
 HttpReply ErrorReply(int status, std::string_view message);

@@ -1,10 +1,12 @@
 #include "query/http/saved_page.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_cat.h>
 #include <absl/strings/str_replace.h>
 #include <openssl/sha.h>
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "query/answers/typed_range.h"
 #include "web/assets.h"
@@ -40,8 +42,8 @@ std::string Asset(std::string_view name) {
   return std::string(web::FindAsset(fmt::format("/{}", name))->body);
 }
 
-// By their paths in the API.
-Json AnswersFor(Answerer& answerer, const Question& question) {
+// One object, by their paths in the API.
+Page AnswersFor(Answerer& answerer, const Question& question) {
   Json answers;
   const auto ask = [&](const std::string& path, Question each) {
     std::erase_if(each.parameters, [](const auto& parameter) { return parameter.second.empty(); });
@@ -77,19 +79,31 @@ Json AnswersFor(Answerer& answerer, const Question& question) {
   for (const Json& request : ask("requests", slowest)) ids.push_back(request["id"]);
   for (const Json& cause : why["causes"])
     ids.insert(ids.end(), cause["examples"].begin(), cause["examples"].end());
-  for (const std::string& id : ids) {
+  // A request can be huge, so it is not parsed.
+  const auto rooms = std::make_shared<std::vector<AnswerRoom::Reservation>>();
+  Page all{.lines = answers.dump(), .room = rooms};
+  all.lines.pop_back();
+  for (std::set<std::string> seen; const std::string& id : ids) {
+    // The file will say that it lacks one that has expired, or that had no room beside the others.
     try {
-      ask("requests/" + id, {"show", {{"id", id}}});
+      if (!seen.insert(id).second) continue;
+      const Page one = answerer.Ask({"show", {{"id", id}}});
+      if (one.room) rooms->push_back(one.room);
+      absl::StrAppend(&all.lines, R"(,"requests/)", id, R"(":{"note":)", Json(one.note).dump(),
+                      R"(,"rows":[)", one.lines, "]}");
     } catch (const NotFound&) {
-      continue;  // It has expired, and the file will say that it lacks it.
+      continue;
+    } catch (const NoRoom&) {
+      if (rooms->empty()) throw;
     }
   }
-  return answers;
+  all.lines += '}';
+  return all;
 }
 
 }  // namespace
 
-std::string SavedPage(Answerer& answerer, Question why) {
+Page SavedPage(Answerer& answerer, Question why) {
   why.name = "why";
   Json imports;
   for (const std::string_view name : web::AssetNames()) {
@@ -103,11 +117,16 @@ std::string SavedPage(Answerer& answerer, Question why) {
          reinterpret_cast<uint8_t*>(hash.data()));
   const std::string style =
       absl::StrReplaceAll(Asset("page.css"), {{R"(@import "charts.css";)", Asset("charts.css")}});
-  const std::string globals =
-      fmt::format("{}\n;{}\n;var savedAnswers = JSON.parse({});", Asset("d3.min.js"),
-                  Asset("dagre.min.js"), Json(AnswersFor(answerer, why).dump()).dump());
-  return fmt::format(kPage, absl::Base64Escape(hash), DataUrl("css", style), map,
-                     DataUrl("javascript", globals), DataUrl("javascript", "import 'saved.js';"));
+  // Each form replaces the last, so that few are held at once.
+  Page page = AnswersFor(answerer, why);
+  std::string& text = page.lines;
+  text = Json(std::move(text)).dump();
+  text = absl::StrCat(Asset("d3.min.js"), "\n;", Asset("dagre.min.js"),
+                      "\n;var savedAnswers = JSON.parse(", text, ");");
+  text = DataUrl("javascript", text);
+  text = fmt::format(kPage, absl::Base64Escape(hash), DataUrl("css", style), map, text,
+                     DataUrl("javascript", "import 'saved.js';"));
+  return page;
 }
 
 }  // namespace stitch

@@ -12,21 +12,16 @@
 namespace stitch {
 namespace {
 
-Command::Run Printing(std::shared_ptr<Source> source, Page (*make)(Answerer&, Question)) {
-  return [=] {
-    const Page page = make(source->Open(), source->question());
-    if (!page.note.empty()) LogLine(page.note);
-    fmt::print("{}", page.lines);
-    return 0;
-  };
-}
-
 Command::Run DeclareTrace(CLI::App& command) {
   auto source = std::make_shared<Source>(command);
   source->AddId();
   command.footer(
       "Example:\n  stitch trace --cluster 127.0.0.1:7400 d679b6609c41e07a5b3d2f68 > request.json");
-  return Printing(source, PerfettoTrace);
+  return [source] {
+    const Parts next = PerfettoTrace(source->Open(), source->question());
+    for (std::string part; !(part = next()).empty();) fmt::print("{}", part);
+    return 0;
+  };
 }
 
 Command::Run DeclareStacks(CLI::App& command) {
@@ -38,7 +33,12 @@ Command::Run DeclareStacks(CLI::App& command) {
   command.footer(
       "Example:\n  stitch stacks --input recordings/ --slower-than 20ms | flamegraph.pl "
       "--countname ns > blame.svg");
-  return Printing(source, FoldedStacks);
+  return [source] {
+    const Page page = FoldedStacks(source->Open(), source->question());
+    if (!page.note.empty()) LogLine(page.note);
+    fmt::print("{}", page.lines);
+    return 0;
+  };
 }
 
 Command::Run DeclareOtlp(CLI::App& command) {

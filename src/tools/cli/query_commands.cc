@@ -97,7 +97,7 @@ Command::Run Printing(std::shared_ptr<Printer> printer, std::string_view heading
 }
 
 void Save(Answerer& answerer, const Question& why, const std::string& file) {
-  const std::string page = SavedPage(answerer, why);
+  const std::string page = SavedPage(answerer, why).lines;
   if (!(std::ofstream(file) << page << std::flush))
     throw Error("cannot write {}: {}", file, std::strerror(errno));
 }

@@ -157,7 +157,8 @@ int RunStitcher(Flags flags) {
       [&] { return loop->Get([&] { return node->Now(); }); },
       [&](std::string_view name) {
         return KeyedHash(loop->Get([&] { return node->secret(); }), name);
-      });
+      },
+      flags.node.memory / 8);
   std::optional<QueryService> queries;
   loop->Await([&] { queries.emplace(*loop, *network, answerer); });
   const HttpServer http(flags.http, answerer,
