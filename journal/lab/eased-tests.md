@@ -10,7 +10,8 @@ An old test was put back word for word wherever it still compiled. If it failed,
 | `graphs/firewall_quick_port_reuse` allows 5% (K119) | `graphs/firewall_quick_reuse_is_exact` allows none. It had 2 wrong of 12,000, both marked |
 | Expected failures of 0.3.0 that were rewritten or deleted (K120) | Nine unit tests are back, and all still fail: `Guesses.OneThatItsClientSendsAgainIsListedOnce`, `Guesses.AMessageToAFeedIsNoRequest`, `Guesses.APauseOfItsCollectorLeavesARequestItsId`, `InMidReply.SoMayTheFirstStreamOfItsMethod`, `Kinds.ASemaphoreThatSleepsOnMinusOneIsNoLock`, `Tls.ARequestMayHaveTheSizeOfAnAlert`, `Upgrade.OfOneStitcherAtATimeLetsWindowsBecomeFinal` and two of `Losses`. So do the scripts `readers/rows_of_stacks_differ` (32 of 50 rows), `readers/shared_address_uncounted` (0 of 64 requests) and `clusters/shared_certificate_takes_a_name`. The upgrade's old case, two new stitchers of three, passes since this round's work on the seal. So it is a plain test, and the expected failure has one of three |
 | Five other tests of `Guesses` (K120) | Their inputs lack the states of sockets that collectors now send. `Ends.*` has each case with those |
-| Five tests of lost callers, one of two wrong clocks and one of a silent seed (K120) | Not put back. The first six use interfaces that are gone. The last one's replacement needs a cluster's id to be given, so it is weaker |
+| A test of a silent seed (K120) | Its replacement needs a cluster's id to be given. `Collector.WaitsForNoSilentSeedThatItKnowsByAnotherName` is back, and fails |
+| Five tests of lost callers, and one of two wrong clocks (K120) | Not put back: they use interfaces that are gone |
 | Two scripts with collectors of 0.1.0 (K120), three tests of `Losses` and the live upgrades from 0.1.0 and 0.2.0 (K125) | They cannot run while those collectors are refused. `clusters/old_collector_is_taken` fails for that |
 | `SlicingQueue.IsStrained*`, `LateHosts.WhoCallsWhomIsKept*` (K125) | They asserted a flag and a file that are gone. What users saw of the second is in `LateHosts.RequestsAreStillCountedWhenAnyStitcherDiesWhileAHostIsDead` |
 | A deep audit may refuse the time before an upgrade, and thinned verdicts are compared by their figures (K121) | As strict as the manuals of 0.3.0 and today. The first refusal says so, and exits with 1 |

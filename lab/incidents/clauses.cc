@@ -66,13 +66,16 @@ class Reader {
     if (!why_["failures"].is_null()) {
       for (const Json& cause : why_["failures"]["causes"]) Culprit(cause);
     }
+    std::string unread = answer_.verdict;
     for (const auto& [pattern, check] : Clauses()) {
       for (std::sregex_iterator at(answer_.verdict.begin(), answer_.verdict.end(), pattern), end;
            at != end; ++at) {
         clause_ = at->str();
         (this->*check)(*at);
+        unread.replace(at->position(), at->length(), at->length(), ' ');
       }
     }
+    NoFigureIsLeft(unread);
   }
 
  private:
@@ -108,8 +111,13 @@ class Reader {
         {Pattern("[Nn]o request(?: to <E>)? (?:has )?finished at <W> (?:from|since) <T>"
                  "(?: to <T>)?(?:, after <N> a second)?"),
          &Reader::Silence},
-        {Pattern(R"((?:it|<W> on \S+) was started anew)"), &Reader::StartedAnew},
+        {Pattern(R"((?:it|<W> on \S+) was started anew(?:, and began to serve at <T>)?)"),
+         &Reader::StartedAnew},
         {Pattern("it (began|ended) at <T>"), &Reader::Bound},
+        {Pattern("(until) <T>"), &Reader::Bound},
+        {Pattern(R"(p[\d.]+(?: of <E>)? is <D>(?: against <D>)?)"), &Reader::Level},
+        {Pattern("mostly (?:for|holding up) <E>"), &Reader::MostlyFor},
+        {Pattern("from <N> and <N> requests"), &Reader::Counts},
         {Pattern("it has come <N> times"), &Reader::Recurrence},
         {Pattern("no request has come through a call to <W> since <T>"), &Reader::Ceased},
         {Pattern(R"(waiting for <W>(?: on \S+)?(?: \(\S+\))?, with no known cause)"),
@@ -246,6 +254,8 @@ class Reader {
 
   void Culprit(const Json& cause) {
     clause_ = cause["text"];
+    if (const Nanos last = SpanOf(cause, "last_answer_ns", "").from; last != kForever)
+      ExpectAChangeAt(last, "when it last answered");
     const std::string code = TextOf(cause, "code");
     if (code.empty() && cause["outcome"] == "unknown") return;
     const Exchanges work = answer_.WorkOf(answer_.TierOf(cause));
@@ -386,20 +396,53 @@ class Reader {
     const int tier =
         truth_.TierNamed(match[1].matched ? match.str(1) : TextOf(why_.at("stopped"), "entry"));
     const auto restarted = [&](const Fault& fault) {
-      return fault.restarts() && fault.tier == tier && fault.span.to <= now_;
+      return fault.restarts() && fault.tier == tier &&
+             fault.span.to <= (match[2].matched ? Time(match[2]) + kSecond : now_);
     };
     Expect(std::ranges::any_of(story_.faults, restarted), "started anew");
   }
 
   void Bound(const Match& match) {
-    const Nanos said = Time(match[2]);
+    ExpectAChangeAt(Time(match[2]), match[1] == "began" ? "when it began" : "when it ended");
+  }
+
+  void ExpectAChangeAt(Nanos said, const char* sort) {
     const Span near = Span{said, said}.Widened(TimeSlack(now_ - said));
     const auto changes = [&](int fault) {
       const Span span = story_.faults[fault].span;
       return near.Has(span.from) || near.Meets({span.to, truth_.Felt(fault).to + 1});
     };
     Expect(truth_.WorkChangedIn(near) || std::ranges::any_of(truth_.FaultsIn({0, now_}), changes),
-           "when it " + match.str(1), "nothing changed then");
+           sort, "nothing changed then");
+  }
+
+  void Level(const Match& match) {
+    Expect(Near(Duration(match[2]), why_["range"]["latency_ns"]) &&
+               (!match[3].matched || Near(Duration(match[3]), why_["baseline"]["latency_ns"])),
+           "the percentile");
+  }
+
+  void Counts(const Match& match) {
+    Expect(Number(match[1]) == why_["range"]["requests"] &&
+               Number(match[2]) == why_["baseline"]["requests"],
+           "the count of requests");
+  }
+
+  void MostlyFor(const Match& match) {
+    const auto harmed = [&](auto& each) { return each.harmed() && each.span.Meets(answer_.range); };
+    Expect(answer_.Requests(match.str(1)).Part(harmed) > 0 ||
+               truth_.WorkChangedIn({answer_.baseline.from, answer_.range.to}),
+           "an endpoint that was not harmed");
+  }
+
+  // So a clause that is new or reworded cannot pass unchecked. Shares, codes and the culprits' last
+  // answers are read from the answer's fields.
+  void NoFigureIsLeft(const std::string& unread) {
+    static const std::regex no_claim = Pattern(
+        R"([\d.]+% (of (it|them|its time|the rise|the time|requests, whose)|is)|answers \d+|)"
+        R"(answered at <T>|[a-z]+-\d|[\d.]+:80|<E>|0x\w+|\d+ (s|min) (ago|before))");
+    clause_ = std::regex_replace(unread, no_claim, "");
+    Expect(clause_.find_first_of("0123456789") == std::string::npos, "a figure that no rule reads");
   }
 
   void Recurrence(const Match& match) {

@@ -1,4 +1,5 @@
 #include "trace/ship/allegiance.h"
+#include "base/core/known_bug.h"
 
 #include <gmock/gmock.h>
 
@@ -120,6 +121,17 @@ TEST_F(Collector, ThatIsGivenAnIdWaitsForNoSilentSeed) {
   network.Call("a", Network::Lane::kBulk, "ingest.take", {}, kSecond, [](const auto&) {});
   world_.RunFor(kSecond / 2);
   EXPECT_THAT(takers_, ElementsAre(kOurs));
+}
+
+TEST_F(Collector, WaitsForNoSilentSeedThatItKnowsByAnotherName) {
+  Serve("ab", kOurs, 3);
+  world_.Find("b")->Pause();
+  Start({"a", "b"});
+  Allegiance& network = host_.program<Allegiance>();
+  network.Call("a", Network::Lane::kBulk, "ingest.take", {}, kSecond, [](const auto&) {});
+  world_.RunFor(kSecond / 2);
+  KnownBug("it waits a second for that seed, and the seal goes on",
+           [&] { EXPECT_THAT(takers_, ElementsAre(kOurs)); });
 }
 
 TEST_F(Collector, ThatIsGivenAnIdNeverGoesToAnotherCluster) {
