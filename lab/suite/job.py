@@ -17,7 +17,7 @@ from lab.suite.distortions import TRUE_CLOCKS
 from lab.suite.run import Run
 from lab.suite.scenario import SCENARIOS
 
-for _module in "patterns", "incidents", "servers", "streams", "chains", "messy", "alike":
+for _module in "patterns", "incidents", "servers", "streams", "chains", "messy", "alike", "plans":
     importlib.import_module(f"lab.suite.{_module}")
 
 

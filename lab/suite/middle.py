@@ -22,6 +22,7 @@ SERVICES = Path(__file__).parent / "services"
 NETTY = "netty-buffer netty-common netty-resolver netty-transport jctools-core"
 JAVA_LIBRARIES = {
     "Service": "",
+    "PlanService": "",
     "ClientService": NETTY,
     "NettyService": NETTY,
     "GrpcService": f"{NETTY} netty-codec netty-codec-http netty-codec-http2 netty-handler "
@@ -132,6 +133,17 @@ def grpc_backend(run: Run, address: str) -> Json:
 def asyncio(run: Run, *stages: list[Json]) -> str:
     command = sys.executable, "-m", "lab.suite.services.asyncio_service"
     return _start(run, "asyncio", list(stages), {}, *command)
+
+
+def planned(
+    run: Run,
+    *stages: list[Json],
+    module: str,
+    runner: tuple[str, ...] = (sys.executable, "-m"),
+    **settings: object,
+) -> str:
+    """A service in Python that follows the plans of plans.py."""
+    return _start(run, "python", list(stages), settings, *runner, f"lab.suite.services.{module}")
 
 
 def node(run: Run, *stages: list[Json], host: str = "node", **settings: object) -> str:

@@ -18,6 +18,7 @@ class Shape(Enum):
     GO = "goroutines"
     STREAMS = "HTTP/2 and pipelining outside Go"
     SCHEDULER = "other schedulers, clients' own loops and io_uring"
+    PLANS = "work that parts from its request"
     LOSS = "hosts that lose events"
 
 

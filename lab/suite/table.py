@@ -14,6 +14,7 @@ EXACT_TARGETS = {
     Shape.GO: 99,
     Shape.STREAMS: 95,
     Shape.SCHEDULER: 90,
+    Shape.PLANS: 80,
     Shape.LOSS: 93,  # Six hosts each lose 50 ms of 4 s, and a request passes through about four.
 }
 Results = list[tuple[Scenario, Report]]

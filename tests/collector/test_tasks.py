@@ -14,7 +14,7 @@ async def call(kind):
     reader, writer = await asyncio.open_connection("127.0.0.1", int(sys.argv[kind]))
     writer.write(b"GET / HTTP/1.1\\r\\n\\r\\n")
     writer.close()
-async def side_job(writer):
+async def side_job(reader, writer):
     await call(2)
 async def serve(reader, writer):
     global arrived
@@ -27,8 +27,8 @@ async def serve(reader, writer):
             return arrived.clear()
         if line == b"\\r\\n":
             arrived.set()
-            await call(1)
-            job = asyncio.create_task(side_job(writer))
+            await call(4 if reader._buffer else 1)
+            job = asyncio.create_task(side_job(reader, writer))
             while not job.done():
                 await asyncio.sleep(0)
             writer.write(b"HTTP/1.1 204 OK\\r\\n\\r\\n")
@@ -43,7 +43,7 @@ asyncio.run(main())
 
 
 def test_only_the_task_that_serves_an_open_connection_is_proof(record):
-    backs = [socket.create_server(("127.0.0.1", 0), backlog=4096) for _ in range(3)]
+    backs = [socket.create_server(("127.0.0.1", 0), backlog=4096) for _ in range(4)]
     ports = [back.getsockname()[1] for back in backs]
     command = [sys.executable, "-c", SERVER, *map(str, ports)]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as server:
@@ -53,8 +53,9 @@ def test_only_the_task_that_serves_an_open_connection_is_proof(record):
                 dump = [recorder.process.args[0], "dump", recorder.path]
 
                 def is_learnt():
-                    # The second connection gets the descriptor of the first.
-                    for request in b"PUT / HTTP/1.1\r\n", GET:
+                    # The second connection gets the descriptor of the first. On the third, the
+                    # loop has read a request that its task has yet to take.
+                    for request in b"PUT / HTTP/1.1\r\n", GET, GET * 2:
                         with socket.create_connection(address) as client:
                             client.sendall(request)
                             client.recv(99)
@@ -68,4 +69,4 @@ def test_only_the_task_that_serves_an_open_connection_is_proof(record):
     witnesses = {port: set() for port in ports}
     for event in recorder.trace.find(type="serves"):
         witnesses[int(event["object"]["remote"].rpartition(":")[2])].add(event["bits"])
-    assert list(witnesses.values()) == [{TASK}, {SPAWNER}, set()]
+    assert list(witnesses.values()) == [{TASK}, {SPAWNER}, set(), {SPAWNER}]

@@ -176,14 +176,18 @@ public class Service {
     return new InetSocketAddress(listen[0], Integer.parseInt(listen[1]));
   }
 
+  // By name, since Debian's compiler knows none.
+  static Executor virtualThreads() throws ReflectiveOperationException {
+    return (Executor) Executors.class.getMethod("newVirtualThreadPerTaskExecutor").invoke(null);
+  }
+
   public static void main(String[] arguments) throws Exception {
     System.setProperty("sun.net.httpserver.nodelay", "true");
     var service = start(arguments[0]);
     var server = HttpServer.create(service.address(), 4096);
     server.createContext("/", service::answer);
-    // By name, since Debian's compiler knows no virtual threads.
     server.setExecutor(service.config.has("virtual")
-        ? (Executor) Executors.class.getMethod("newVirtualThreadPerTaskExecutor").invoke(null)
+        ? virtualThreads()
         : Executors.newFixedThreadPool(service.config.get("workers").getAsInt()));
     server.start();
   }

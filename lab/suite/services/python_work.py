@@ -35,6 +35,28 @@ def write_truth(config: Json, request: Request) -> None:
         file.write("".join(json.dumps(line) + "\n" for line in request.lines).encode())
 
 
+class Reply:
+    """Sends its head early if it is told to, and logs the request's hop as it ends."""
+
+    def __init__(
+        self, config: Json, request: Request, peer: object, send: Callable[[bytes], None]
+    ) -> None:
+        self.config, self.request, self.peer, self.send = config, request, peer, send
+        self.start = time.monotonic_ns()
+        self.head = b"HTTP/1.1 200 OK\r\nContent-Length: 3\r\n\r\n"
+
+    def begin(self) -> None:
+        self.send(self.head)
+        self.head = b""
+
+    def end(self) -> None:
+        self.request.log(self.request.hop, self.config["host"], self.peer, self.start)
+        try:
+            self.send(self.head + b"ok\n")
+        finally:
+            write_truth(self.config, self.request)
+
+
 def _connect(backend: Json) -> Any:
     return CLIENTS[backend["client"]](backend) if "client" in backend else Pool(backend)
 

@@ -5,6 +5,7 @@
 // `skips`: one request in so many waits for a timer in place of its calls.
 // `http2`: it serves HTTP/2, without TLS.
 // `pipelined`: all calls to a back end share one connection. `trouble`: anything blocks the loop.
+// `slowest_ms`: each request first waits for up to so long. `plans`: see plans.js.
 // A back end with `http2` is called by it.
 'use strict';
 const crypto = require('crypto');
@@ -12,6 +13,7 @@ const fs = require('fs');
 const http = require('http');
 const http2 = require('http2');
 const net = require('net');
+const {follow} = require('./plans');
 
 const config = JSON.parse(process.argv[2]);
 const HOP_BASE = 16;
@@ -84,12 +86,17 @@ async function callBySocket(backend, request, hop, account) {
   if (!pipelined) backend.idle.push(socket);
 }
 
-function callHttp(backend, request, hop, account) {
+// Says whether it had its answer within `patience`, if that is given.
+function callHttp(backend, request, hop, account, patience) {
   const path = `/commit/${request}/${hop}/${account}`;
   const origin = `http://${backend.address}`;
   const headers = {padding: padding()};
   return new Promise((resolve) => {
-    const finish = (reply) => reply.resume().on('end', resolve);
+    const finish = (reply) => reply.resume().on('end', () => resolve(true));
+    if (patience) {
+      const call = http.get(origin + path, {agent, headers, timeout: patience}, finish);
+      return call.on('timeout', () => call.destroy()).on('error', () => resolve(false));
+    }
     if (!backend.http2) return http.get(origin + path, {agent, headers}, finish);
     backend.session ??= http2.connect(origin);
     finish(backend.session.request({':path': path, ...headers}));
@@ -105,7 +112,22 @@ async function answer(incoming, reply) {
   openHops.add(finish);
   if (config.hashes) await new Promise((done) => crypto.pbkdf2('a', 'b', 1000, 32, 'sha256', done));
   if (config.timers) await new Promise((done) => setTimeout(done, 2));
+  if (config.slowest_ms)
+    await new Promise((done) => setTimeout(done, Math.random() * config.slowest_ms));
   let child = hop * HOP_BASE;
+  const end = () => {
+    openHops.delete(finish);
+    finish();
+    reply.end('ok\n');
+  };
+  reply.setHeader('Content-Length', 3);
+  if (config.plans) {
+    return follow(config, config.plans[request % config.plans.length], {
+      call: (patience) => callHttp(config.stages[0][0], request, ++child, account, patience),
+      head: () => reply.flushHeaders(),
+      reply: end,
+    });
+  }
   const skips = request % config.skips === 0;
   if (skips) await new Promise((done) => setTimeout(done, 2));
   for (const stage of skips ? [] : config.stages) {
@@ -114,9 +136,7 @@ async function answer(incoming, reply) {
       return call(backend, request, ++child, account);
     }));
   }
-  openHops.delete(finish);
-  finish();
-  reply.writeHead(200, {'Content-Length': 3}).end('ok\n');
+  end();
 }
 
 function makeTrouble() {

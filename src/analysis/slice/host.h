@@ -71,6 +71,7 @@ struct Object {
   Id user = 0;  // The process that last read it.
   bool closed = false;
   uint32_t checked_for = 0;  // See NoteCheck in link/model.h.
+  CalledFor called_for;
   Nanos seen = 0;
   Swept swept;
   Listing listing;

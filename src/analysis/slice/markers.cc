@@ -16,6 +16,7 @@
 #include "analysis/slice/link/handoff.h"
 #include "analysis/slice/link/model.h"
 #include "analysis/slice/link/named.h"
+#include "analysis/slice/link/ties.h"
 #include "analysis/slice/link/timers.h"
 #include "analysis/slice/path/delays.h"
 #include "analysis/slice/path/outages.h"
@@ -81,6 +82,7 @@ void ExitRead(Host& host, Thread& thread, Object& object, const Event& event) {
   if (!IsConnection(object.info)) return;
   host.contacts.NoteRead(object.info, thread.info, host.now);
   NoteRead(host, thread, object, event);
+  if (!object.info.accepted) NoteCue(host, thread, object);
   object.info.accepted ? ReadRequest(host, thread, object, event)
                        : ReadAnswer(host, thread, object, event);
 }
@@ -269,6 +271,7 @@ void ApplyOther(Host& host, Thread& thread, const Event& event, uint64_t checksu
     thread.work.job = {};
     thread.ended = true;
     EndShift(host, thread);
+    NoteThreadsEnd(host, thread);
   }
 }
 

@@ -74,13 +74,21 @@ func (b *backend) call(ctx context.Context, last payment) {
 	case b.database != nil:
 		b.update(next)
 	default:
-		scheme := map[bool]string{false: "http://", true: "https://"}[b.TLS != ""]
-		call := must(http.NewRequest("GET", scheme+b.Address+next().path(), nil))
-		call.Header.Set("Padding", padding())
-		body := must(b.web.Do(call)).Body
-		defer body.Close()
-		must(io.ReadAll(body))
+		must(0, b.callHTTP(context.Background(), next()))
 	}
+}
+
+func (b *backend) callHTTP(ctx context.Context, hop payment) error {
+	scheme := map[bool]string{false: "http://", true: "https://"}[b.TLS != ""]
+	call := must(http.NewRequestWithContext(ctx, "GET", scheme+b.Address+hop.path(), nil))
+	call.Header.Set("Padding", padding())
+	answer, err := b.web.Do(call)
+	if err != nil {
+		return err
+	}
+	defer answer.Body.Close()
+	_, err = io.ReadAll(answer.Body)
+	return err
 }
 
 func (b *backend) callGrpc(ctx context.Context, call payment) error {

@@ -23,6 +23,10 @@ var config struct {
 	Trouble             string // "mutex" or "rwmutex".
 	TroubleFile         string `json:"trouble_file"`
 	TroubleMs           int    `json:"trouble_ms"`
+	Plans [][]step
+	Takers int // Of queued jobs.
+	SleepMs int `json:"sleep_ms"`
+	PatienceMs int `json:"patience_ms"`
 }
 
 var (
@@ -149,6 +153,9 @@ func main() {
 				work()
 			}
 		}()
+	}
+	for i := 0; i < config.Takers; i++ {
+		go takeJobs()
 	}
 	if config.Polls > 0 {
 		go poll()

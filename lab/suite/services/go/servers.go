@@ -27,6 +27,11 @@ func serveHTTP() error {
 	handler := http.HandlerFunc(func(reply http.ResponseWriter, incoming *http.Request) {
 		start, request := now(), parsePath(incoming.URL.Path)
 		finish := request.open(incoming.RemoteAddr, streamID(reply, "rws", "stream", "id"), start)
+		if plans := config.Plans; plans != nil {
+			work := planned{request: request, reply: reply, finish: finish}
+			work.follow(plans[int(request.request)%len(plans)])
+			return
+		}
 		perform(incoming.Context(), request)
 		finish()
 		io.WriteString(reply, "ok\n")

@@ -130,6 +130,9 @@ void EnterReply(Host& host, Thread& thread, Object& object) {
     return NoteLateReply(host, thread);
   }
   if (hop != nullptr && IsPush(host, thread, object, *hop)) return;
+  // A server that speaks first has only just accepted the connection, and so has made no calls.
+  if ((hop == nullptr || hop->closed) && (!socket.has_read || socket.last_arrival <= host.last_gap))
+    NoteUnseenRequest(host, thread);
   if (hop == nullptr || hop->closed) return NoteLateReply(host, thread);
   if (IsAside(host, object, *hop)) return;
   if (socket.hello_end != 0 && WritesTickets(host, thread, socket, *hop)) [[unlikely]]

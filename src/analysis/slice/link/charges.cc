@@ -217,10 +217,18 @@ void TakeCharge(Host& host, Thread& task, OpenHop& hop) {
   task.task.role = Role::kHandler;
   if (own) hop.handler = task.id;
   // A task that watched the connection for the last request's handler has read the next one for it.
-  if (parent != nullptr && parent->task.charge.request == last->self) {
-    SetCharge(host, *parent, task.task.charge, Role::kHandler);
-    hop.handler = parent->id;
-  }
+  if (parent == nullptr || parent->task.charge.request != last->self) return;
+  hop.handler = parent->id;
+  // That may go on after its reply. It is done when it reads the rest, if there is any.
+  if (hop.request_size == 1) return;
+  const bool goes_on = AnyCall(host, last->self, [&](const OpenCall& open) {
+    return open.job == parent->task.calls && open.call.start > before->end;
+  });
+  ProcessLink& link = host.processes[hop.process].link;
+  if (goes_on) link.went_on = host.now;
+  const bool unsure = Lately(host, link.went_on);
+  SetCharge(host, *parent, {hop.job, unsure ? Rule::kNoMark : Rule::kRuntime}, Role::kHandler);
+  if (unsure) hop.doubts.Add(Doubt::kAmbiguous);
 }
 
 void NoteTaskReply(Host& host, Thread& task, const OpenHop& hop) {

@@ -10,6 +10,7 @@
 #include "analysis/slice/link/relays.h"
 #include "analysis/slice/link/routes.h"
 #include "analysis/slice/link/streaming.h"
+#include "analysis/slice/link/ties.h"
 #include "analysis/slice/link/timers.h"
 #include "analysis/slice/link/verdict.h"
 #include "analysis/slice/work/calls.h"
@@ -211,6 +212,7 @@ void StartServing(Host& host, Thread& reader, OpenHop& hop) {
   Process& process = host.processes[hop.process];
   process.seen = host.now;
   StampRequest(host, reader, process, hop);
+  hop.plan.untied.fill(process.link.untied);
   if (process.serving.size() < kMaxServing) process.serving.push_back(hop.self);
 }
 
@@ -251,6 +253,8 @@ void ClaimForReply(Host& host, Thread& thread, OpenHop& hop) {
   }
   Extend(*job, job->thread != thread.id ? Edge(Rule::kOtherThread)
                                         : Edge(Rule::kReply, std::max(thread.link.serving, 1U)));
+  if (OpenCall* last = job->calls.empty() ? nullptr : host.calls.Find(job->calls.back()))
+    last->relayed |= last->heard >= thread.link.idled;
   job->link.confirmed = true;
   job->link.prompted = false;
   job->link.task &= job->thread != thread.id;
@@ -291,6 +295,10 @@ void NoteReply(Host& host, Thread& thread, OpenHop& hop) {
   thread.link.forked = false;
   thread.link.freed = host.now;
   hop.writer = thread.id;
+  hop.plan.untied[1] = host.processes[hop.process].link.untied;
+  SpendCues(thread, hop);
+  hop.plan.helped = thread.link.helped > hop.read && !thread.link.juggles;
+  hop.plan.awake = thread.link.idled;
   // The peer may have the bytes, and be running on this very CPU, long before the write returns.
   hop.end = host.now;
   StopServing(host, hop);

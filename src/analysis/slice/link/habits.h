@@ -43,6 +43,12 @@ struct Usual {
   int32_t agreement = 0;
 };
 
+// The highest count of late.
+struct Peak {
+  Nanos time = 0;
+  uint32_t count = 0;
+};
+
 struct Habits {
   RecentMean calls;
   RecentMean helper_calls;  // Those made by threads that neither read nor answer requests.
@@ -55,6 +61,7 @@ struct Habits {
   Usual ends;        // Whether a stream's reply ends by itself, and is no feed.
   Usual turn_calls;  // Those of a pool's worker that was woken for it.
   Usual side_calls;  // The same, if it did not report back.
+  Peak most_calls;
 };
 
 }  // namespace stitch::slice

@@ -8,6 +8,7 @@
 #include "analysis/slice/link/ownership.h"
 #include "analysis/slice/link/relays.h"
 #include "analysis/slice/link/resolvers.h"
+#include "analysis/slice/link/ties.h"
 #include "analysis/slice/link/timers.h"
 #include "analysis/slice/link/verdict.h"
 #include "analysis/slice/sched/activity.h"
@@ -223,6 +224,11 @@ void HandOffByWake(Host& host, Thread& waker, Thread& thread) {
   if (DeliverAnswer(host, waker, thread)) return;
   if (Migrates(host.processes[thread.info.process])) return HintAtRequest(host, waker, thread);
   if (IsHelper(waker)) {
+    ForgetWork(thread, futex);
+    const Relays& relays = host.processes[thread.info.process].link.relays;
+    const OpenCall* answered = host.calls.Find(LastAnswered(relays));
+    if (answered != nullptr && answered->heard >= thread.entered && !answered->plan.named.Binds())
+      thread.link.helped = host.now;
     const bool dispatcher = thread.link.juggles && !thread.link.replies;
     if (!IsHelper(thread) && !dispatcher && TakesTasks(host, waker))
       ReturnTask(host, waker, thread);
@@ -249,6 +255,7 @@ void HandOffByWake(Host& host, Thread& waker, Thread& thread) {
   // A worker's reply will say whom it served. For a helper the wake is the only hint.
   if (!IsHelper(thread) || thread.link.posts) return;
   thread.link.tasked = host.now;
+  GiveWork(host, waker, thread, false);
   Prompt(host, waker, thread);
 }
 
@@ -258,6 +265,7 @@ void Fork(Host& host, Thread& parent, Thread& child) {
   if (job == nullptr || parent.work.resumed != 0) return;
   MarkInput(host, child, AddJob(host, child, job, Rule::kFork), host.now);
   child.link.forked = true;
+  GiveWork(host, parent, child, true);
   child.link.tasked = host.now;
 }
 

@@ -5,6 +5,7 @@
 #include "analysis/slice/link/inputs.h"
 #include "analysis/slice/link/relays.h"
 #include "analysis/slice/link/routes.h"
+#include "analysis/slice/link/ties.h"
 #include "analysis/slice/link/timers.h"
 #include "analysis/slice/work/calls.h"
 
@@ -57,7 +58,8 @@ template <typename Test>
 Job* FindTask(const Host& host, const Job& job, const Test& test) {
   for (auto ref = job.children.rbegin(); ref != job.children.rend(); ++ref) {
     Job& child = *host.jobs.Find(*ref);
-    if (child.link.task && !child.link.confirmed && !child.calls.empty() && test(child))
+    if (child.link.task && !child.link.confirmed && !child.link.tied && !child.calls.empty() &&
+        test(child))
       return &child;
     if (Job* task = FindTask(host, child, test)) return task;
   }
@@ -80,23 +82,24 @@ Nanos HandedOutBy(Host& host, const OpenHop& hop, const Job& first) {
     if (call != nullptr && call->thread == hop.reader) return call->call.start;
   }
   const Thread& reader = *host.threads.Find(hop.reader);
-  const Object* awaited = reader.op == Op::kFutexWait ? host.objects.Find(reader.object) : nullptr;
-  const bool awaits = awaited != nullptr && !reader.sched.wants_lock && !awaited->futex.by_helpers;
-  return awaits ? reader.entered : kNever;
+  return AwaitsAnother(host, reader) ? reader.entered : kNever;
 }
 
 // The first job of the earliest request that is owed the call, or else of the one that has had the
-// fewest. One whose endpoint has no use for helpers comes last.
-Job* MostOwed(Host& host, const Process& process, const Endpoint& server, Nanos read_by) {
+// fewest. One whose endpoint has no use for helpers comes last. Requests that nothing tells apart
+// are marked.
+Job* MostOwed(Host& host, const Process& process, const Endpoint& server) {
   Job* best = nullptr;
   std::pair<size_t, Nanos> best_rank = {SIZE_MAX, 0};
   for (const Ref<OpenHop> ref : OldestServing(process)) {
-    const OpenHop& hop = *host.hops.Find(ref);
-    if (hop.read > read_by || !HasOwnThread(host, hop)) continue;
+    OpenHop& hop = *host.hops.Find(ref);
+    if (!HasOwnThread(host, hop)) continue;
     Job& first = *host.jobs.Find(hop.job);
     const size_t count = CountHelperCalls(host, first);
     const size_t place = UsualHelperCalls(host, first) == 0 ? SIZE_MAX - 1 : count + 1;
     const std::pair rank(IsOwed(host, first, server) ? 0 : place, HandedOutBy(host, hop, first));
+    if (best != nullptr && rank.first == best_rank.first && rank.second <= best_rank.second)
+      hop.plan.even = host.hops.Find(best->hop)->plan.even = true;
     if (rank < best_rank) std::tie(best, best_rank) = std::pair(&first, rank);
   }
   return best;
@@ -108,13 +111,14 @@ bool GaveUpAWait(Host& host, const OpenHop& hop) {
   const Thread* owner = host.threads.Find(hop.reader);
   bool expired = false;
   if (owner == nullptr) return false;
-  owner->sched.timeline.WalkBack(hop.read, hop.end, [&](Nanos, Nanos, const Activity& activity) {
-    if (activity.state != State::kTimer && activity.state != State::kWait) return true;
-    const Object* awaited = host.objects.Find(activity.object);
-    if (awaited != nullptr && awaited->futex.by_helpers) return true;
-    expired = activity.state == State::kTimer;
-    return false;
-  });
+  owner->sched.timeline.WalkBack(
+      hop.read, hop.serving ? host.now : hop.end, [&](Nanos, Nanos, const Activity& activity) {
+        if (activity.state != State::kTimer && activity.state != State::kWait) return true;
+        const Object* awaited = host.objects.Find(activity.object);
+        if (awaited != nullptr && awaited->futex.by_helpers) return true;
+        expired = activity.state == State::kTimer;
+        return false;
+      });
   return expired;
 }
 
@@ -136,6 +140,18 @@ Job* OutlivingTask(Host& host, const Thread& helper, const Endpoint& server) {
   return under_way || IsOwed(host, RootOf(host, *job), server) ? job : nullptr;
 }
 
+Job& TiedTask(Host& host, const Thread& helper, const OpenHop* hop) {
+  // A graph is whole without the calls that follow its reply.
+  if (hop != nullptr && !hop->serving && helper.link.given.raced) hop = nullptr;
+  Job* job = host.jobs.Find(helper.work.job);
+  if (job == nullptr || job->hop || HopOf(host, *job) != hop) {
+    job = &AddJob(host, helper, hop != nullptr ? host.jobs.Find(hop->job) : nullptr,
+                  helper.link.given.since_birth ? Rule::kFork : Rule::kWake);
+  }
+  job->link.task = job->link.tied = true;
+  return *job;
+}
+
 }  // namespace
 
 bool TakesTasks(const Host& host, const Thread& thread) {
@@ -146,10 +162,18 @@ bool TakesTasks(const Host& host, const Thread& thread) {
 Job* JobForHelper(Host& host, Thread& thread, const Endpoint& server) {
   Process& process = host.processes[thread.info.process];
   process.link.has_helpers = true;
+  // Where the number of calls that a request waits for says nothing, a tie is the better guide.
+  if (HasOneJob(host, thread) || host.now < process.link.left_overs) {
+    if (const std::optional<OpenHop*> tie = TieOfHelper(host, thread))
+      return &TiedTask(host, thread, *tie);
+  }
   if (Job* task = OutlivingTask(host, thread, server)) {
     task->link.task = true;
     return task;
   }
+  // Even a call for no request in hand shows how many a job has.
+  if (process.serving.empty() && host.now < process.link.left_overs)
+    return &TiedTask(host, thread, nullptr);
   Job* current = CurrentJob(host, thread);
   const OpenHop* hop = current != nullptr ? HopOf(host, *current) : nullptr;
   if (hop != nullptr && !HasOwnThread(host, *hop)) return current;
@@ -161,7 +185,7 @@ Job* JobForHelper(Host& host, Thread& thread, const Endpoint& server) {
 
   Job* parent = current != nullptr ? &RootOf(host, *current) : nullptr;
   if (parent == nullptr || !IsOwed(host, *parent, server)) {
-    Job* owed = MostOwed(host, process, server, host.now);
+    Job* owed = MostOwed(host, process, server);
     // A job that no request took must not keep the calls that follow a later request.
     const bool left_over =
         owed != nullptr && hop == nullptr && current != nullptr && current->last < owed->start;
@@ -270,6 +294,7 @@ void SettleHelpers(Host& host, OpenHop& hop) {
   const size_t count = CountHelperCalls(host, first);
   Learn(process, &hop, [&](Habits& of) { of.helper_calls.Add(count); });
   if (count == 0) return;
+  if (CallOut(host, hop) != nullptr && GaveUpAWait(host, hop)) NoteLeftOver(host, process.link);
   Usual& growth = process.link.habits.helper_growth;
   for (const Ref<OpenHop> ref : OldestServing(process)) {
     const OpenHop& other = *host.hops.Find(ref);

@@ -1,5 +1,4 @@
 #include "analysis/slice/trace_test.h"
-#include "base/core/known_bug.h"
 
 namespace stitch {
 namespace {
@@ -120,8 +119,7 @@ TEST_F(FanOut, TasksThatAreGivenOutOfTurnAreRightOrInDoubt) {
                       .At(500'000)
                       .Slice()
                       .hops.back();
-  KnownBug("two requests swap their tasks' calls unmarked",
-           [&] { EXPECT_TRUE(Callees(hop) == of_b || !hop.doubts.empty()); });
+  EXPECT_TRUE(Callees(hop) == of_b || !hop.doubts.empty());
 }
 
 }  // namespace

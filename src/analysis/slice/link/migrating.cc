@@ -39,7 +39,11 @@ void NoteAnswer(Host& host, Process& process, const Thread& thread, const OpenCa
   const bool moved = call.thread != thread.id && !call.shared &&
                      (thread.link.reads_requests || WasTask(host, call));
   // An answer that comes late is sometimes read by the connection's next user, in any process.
-  const int change = moved ? kMovesToMigrate * 2 / 3 : -1;
+  // No helper is seen to get tasks while calls are dealt, so only a caller's own read counts
+  // against.
+  const int change = moved ? kMovesToMigrate * 2 / 3
+                     : call.thread != thread.id && !call.shared && Migrates(process) ? 0
+                                                                                     : -1;
   process.link.moves = std::clamp(process.link.moves + change, 0, 32 * kMovesToMigrate);
 }
 

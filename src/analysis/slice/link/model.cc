@@ -189,7 +189,10 @@ void StampCall(Host& host, Thread& thread, Object& connection, OpenCall& call) {
   model.calls.push_back(call.self);
   call.plan.hint = checked_for;
   call.plan.by_timer = thread.link.rang && thread.link.reads_requests;
-  call.plan.nameable = thread.link.named;
+  // The collector names no request for a task that nothing awaits.
+  const OpenHop* tied = host.hops.Find(call.tie);
+  call.plan.nameable = thread.link.named && !Lately(host, process.link.starts_unnamed) &&
+                       !(tied != nullptr && tied->serving && host.now < process.link.left_overs);
   if (guess == nullptr || guess->reader != thread.id || call.plan.like_timers ||
       (!thread.link.foretold && LikelihoodOf(model, guess).OfNaming(call.plan) >= kTelling))
     model.unplaced = host.now;

@@ -4,6 +4,7 @@
 
 #include "analysis/slice/connections.h"
 #include "analysis/slice/link/inputs.h"
+#include "analysis/slice/link/ties.h"
 #include "analysis/slice/work/calls.h"
 #include "trace/event/serves.h"
 
@@ -50,6 +51,14 @@ std::optional<OpenHop*> NamedHop(Host& host, const Event& event) {
 bool WorksInSequence(const Thread& thread) {
   return thread.link.serving == 1 || (thread.link.serving == 0 && !thread.link.loops &&
                                       thread.link.replies && !thread.link.reads_requests);
+}
+
+// Whether the job is for the thread's only request, and `other` has a thread of its own too.
+bool IsAtItsOwn(Host& host, const Thread& thread, Job& job, const OpenHop* other) {
+  const OpenHop* own = HopOf(host, job);
+  const Thread* reader = other != nullptr ? host.threads.Find(other->reader) : nullptr;
+  return own != nullptr && own->reader == thread.id && !thread.link.juggles &&
+         (reader == nullptr || !reader->link.juggles) && !Migrates(host.processes[own->process]);
 }
 
 const Event* NamingAhead(const Host& host, const Thread& thread, Id connection, bool framed) {
@@ -115,13 +124,18 @@ void TakeServes(Host& host, Thread& thread, Object& connection, const Event& eve
   if (call == nullptr || call->call.start <= host.last_gap) return;
   const std::optional<OpenHop*> named = NamedHop(host, event);
   if (!named || !IsAbout(host, thread, connection, *call, event, *named)) return;
-  OpenHop* const hop = *named;
+  OpenHop* hop = *named;
   Job& job = *host.jobs.Find(call->job);
   Edge edge = RuleOf(event);
   // A task may write what others have left in a shared connection's buffer.
   if (edge.rule == Rule::kTask && HasSeveralOpen(host, connection)) edge = Rule::kOldestAlike;
   if (call->plan.named.edge.rule == Rule::kUniqueId) return;
+  if (edge.rule == Rule::kSpawner) {
+    if (call->plan.named.edge.rule == Rule::kSpawner) return;
+    hop = TieSpawnedCall(host, thread, *call, event.position, hop);
+  }
   const bool agrees = HopOf(host, job) == hop;
+  if (!agrees && edge.rule >= Rule::kContent && IsAtItsOwn(host, thread, job, hop)) return;
   // Where two proofs differ, neither is one.
   if (!agrees && job.parent && job.edge.Proves() && (IsTask(thread) || !thread.link.loops)) {
     if (!edge.Proves()) return;
@@ -131,11 +145,7 @@ void TakeServes(Host& host, Thread& thread, Object& connection, const Event& eve
   if (!agrees) Correct(host, thread, *call, hop, edge.rule);
   call->plan.named = {hop != nullptr ? hop->self : Ref<OpenHop>(), edge};
   if (hop != nullptr) ++hop->plan.named, call->carries_on = false;
-  // The task may be left over from the connection's last request, unless this one led straight
-  // here.
-  if (edge.rule == Rule::kSpawner && hop != nullptr && hop->plan.named == 1 &&
-      hop->link.position != 0 && thread.link.idled > hop->last_read)
-    hop->doubts.Add(Doubt::kAmbiguous);
+  if (call->plan.named.Binds()) NoteNamedCall(host, thread, connection, event.position, hop);
   // A connection that was opened before the request came is no part of its call.
   if (hop != nullptr && call->call.start < hop->read)
     call->plan.call.at.time = call->call.start = std::max(thread.entered, hop->read);

@@ -48,5 +48,13 @@ TEST_F(Named, ASpawnerDecidesButProvesNothing) {
   EXPECT_EQ(EvidenceBy(Witness::kSpawner), Evidence::kInferred);
 }
 
+TEST_F(Named, ContentTakesNoCallFromAThreadsOnlyRequest) {
+  const Id other = trace.Thread("other");
+  trace.At(10).Receive(loop, a).At(11).Receive(other, b).At(20).Poll(loop).Write(loop, for_a);
+  Name(for_a, b, Witness::kContent, Op::kOther);
+  trace.At(30).Receive(loop, for_a).Write(loop, a).At(40).Write(other, b);
+  EXPECT_EQ(Callees(trace.Slice().hops.at(0)), std::vector<uint64_t>{for_a});
+}
+
 }  // namespace
 }  // namespace stitch

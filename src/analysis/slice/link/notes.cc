@@ -7,6 +7,7 @@
 #include "analysis/slice/link/relays.h"
 #include "analysis/slice/link/resolvers.h"
 #include "analysis/slice/link/routes.h"
+#include "analysis/slice/link/ties.h"
 #include "analysis/slice/link/verdict.h"
 #include "analysis/slice/work/calls.h"
 #include "trace/event/syscall.h"
@@ -59,6 +60,7 @@ void NoteRequestRead(Host& host, Thread& thread, OpenHop& hop) {
   Job& job = *host.jobs.Find(hop.job);
   MarkInput(host, thread, job, thread.entered);
   if (IsTask(thread)) return TakeCharge(host, thread, hop);
+  NoteCue(thread, hop);
   if (hop.flags & kHopSetUp) {
     job.link.ticket = 0;
   } else if (job.children.empty()) {
@@ -82,6 +84,17 @@ void NoteLateReply(Host& host, Thread& thread) {
   if (!thread.link.replies || thread.link.reads_requests) return;
   CloseSlice(host, thread);
   thread.work.job = {};
+}
+
+void NoteUnseenRequest(Host& host, Thread& thread) {
+  if (!IsHelper(thread) || IsTask(thread) || thread.link.heard <= thread.link.unseen) return;
+  const Nanos since = std::exchange(thread.link.unseen, host.now);
+  Job* unseen = nullptr;
+  host.calls.ForEach([&](OpenCall& call) {
+    if (call.thread != thread.id || call.call.start < since || call.plan.named.Binds()) return;
+    if (unseen == nullptr) unseen = &AddJob(host, thread, nullptr, Rule::kNoMark);
+    MoveCall(host, call, *unseen);
+  });
 }
 
 // For a pool's worker, closing names the request as a reply does, unless it is only tidying.
@@ -146,6 +159,10 @@ OpenCall& StartCall(Host& host, Thread& thread, Object& connection, Job& job, Na
       (thread.link.loops || thread.link.serving != 1))
     Extend(job, Rule::kConnection);
   call.call.server = connection.info.remote;
+  call.awake = thread.link.idled;
+  call.on_loop = !IsTask(thread) && !IsHelper(thread) && thread.link.loops &&
+                 (thread.link.juggles || thread.link.has_timer);
+  if (!thread.link.foretold) TieCall(host, thread, connection, call);
   if (!IsTask(thread)) StampCall(host, thread, connection, call);
   if (!job.edge.Proves()) NoteGuess(host, thread, job, call);
   MarkOutput(host, thread, job);
@@ -195,6 +212,7 @@ Job* JobOfHandshake(Host& host, const Thread& thread, const OpenCall& hello) {
 void NoteAnswerRead(Host& host, Thread& thread, const Object& connection, OpenCall& call,
                     bool first) {
   Job& job = *host.jobs.Find(call.job);
+  call.heard = host.now;
   if (call.thread != thread.id && (!first || job.edge.rule != Rule::kRuntime))
     Extend(job, Rule::kOtherThread);
   if (first && !IsTask(thread)) {
@@ -209,8 +227,11 @@ void NoteAnswerRead(Host& host, Thread& thread, const Object& connection, OpenCa
   if (job.waiting == 0) AddInput(host, thread, job);
 }
 
-void NoteGivenUp(Host& host, Thread& thread, const OpenCall& call) {
+void NoteGivenUp(Host& host, Thread& thread, OpenCall& call) {
   Job& job = *host.jobs.Find(call.job);
+  call.heard = host.now;
+  if (call.call.size != 0 && !IsTask(thread))
+    StampAnswer(host, thread, host.processes[thread.info.process], call);
   MarkInput(host, thread, job, thread.entered);
   if (job.waiting == 0) AddInput(host, thread, job);
 }

@@ -32,6 +32,8 @@ inline void NoteReplying(Host& host, Thread& thread, OpenHop& hop) {
 }
 // Or its hop has ended.
 void NoteLateReply(Host& host, Thread& thread);
+// Or it was read before the stream began, or in a gap. What passed for help to others was for that.
+void NoteUnseenRequest(Host& host, Thread& thread);
 // Whether the thread, which closes the hop's connection with no reply, thereby names its work.
 bool ClaimForClose(Host& host, Thread& thread, OpenHop& hop);
 // The reply on the hop's stream has ended by itself, or else was left or has become a feed.
@@ -86,7 +88,7 @@ inline void NoteHeardFrom(const Host& host, Thread& thread, const Object& connec
 void NoteAnswerRead(Host& host, Thread& thread, const Object& connection, OpenCall& call,
                     bool first = true);
 // The call has no answer. Its caller goes on with a retry or an error.
-void NoteGivenUp(Host& host, Thread& thread, const OpenCall& call);
+void NoteGivenUp(Host& host, Thread& thread, OpenCall& call);
 // Whether the thread has looked for the call's answer.
 bool HasLookedFor(const Thread& thread, const Object& connection, const OpenCall& call);
 // Whether its last poll found nothing, and it has taken in nothing since.

@@ -9,6 +9,7 @@
 #include "analysis/slice/link/migrating.h"
 #include "analysis/slice/link/model.h"
 #include "analysis/slice/link/named.h"
+#include "analysis/slice/link/ties.h"
 #include "analysis/slice/link/timers.h"
 
 namespace stitch::slice {
@@ -187,7 +188,8 @@ Job* JobForCall(Host& host, Thread& thread, const Outgoing& outgoing) {
       thread.work.resumed == 0 && !timer && !suspect ? host.jobs.Find(thread.work.job) : nullptr;
   const OpenHop* hop = last != nullptr ? HopOf(host, *last) : nullptr;
   if (hop != nullptr && hop->reader == thread.id && !MayBeAnotherReplys(thread, process, *hop) &&
-      !HasQueuedRequest(host, process) && !MayHaveMovedOn(host, thread, process, *hop)) {
+      !HasOtherCue(thread, *hop) && !HasQueuedRequest(host, process) &&
+      !MayHaveMovedOn(host, thread, process, *hop)) {
     if (!last->hop && !last->link.confirmed) return last;
     return &AddJob(host, thread, host.jobs.Find(hop->job), Rule::kAfterReply);
   }

@@ -25,6 +25,31 @@ struct Prompts {
   uint32_t turn = 0;       // In which it took its last, or 0 if it has acted since.
 };
 
+// The work that a helper was last given: see ties.h.
+struct Given {
+  Nanos time = 0;
+  Ref<OpenHop> by;
+  int32_t calls = 0;  // That it has made since.
+  bool since_birth = false;
+  bool raced = false;  // It may have taken other work in its place.
+};
+
+// A loop has taken an input for the hop, which came from `client`. Either may be unknown.
+struct Cue {
+  Ref<OpenHop> hop;
+  Id client = 0;
+  uint32_t turn = 0;
+  uint16_t naps = 0;
+  bool spent = false;  // It has since acted for that request.
+};
+
+// Whom a connection's last call was for. This outlasts the call's request.
+struct CalledFor {
+  Nanos since = 0;  // When it began, if a helper was tied to a request then.
+  Id client = 0;
+  bool sure = false;  // It was for no other request than the one that has it.
+};
+
 struct ThreadLink {
   std::vector<Input> inputs;
   uint64_t round = 0;              // Inputs with a later ticket came since it last looked for work.
@@ -43,10 +68,14 @@ struct ThreadLink {
   Ref<Job> last_handed_back;
   Ref<Job> lookups;  // That no step has followed yet: see resolvers.h.
   Prompts prompts;
+  Given given;
+  Nanos helped = 0;  // When a helper last woke it.
+  SmallVector<Cue, 1> cues;
   Nanos began = 0;  // As a worker: when it last came to a new job.
   Nanos freed = 0;  // And when it was last seen between two jobs.
 
   // What it has been seen to do.
+  Nanos unseen = 0;      // When it last replied to a request that has no hop.
   Nanos tasked = 0;      // When it was last given a task, or returned one.
   uint32_t serving = 0;  // Hops that it read and that have no reply.
   bool reads_requests = false;
@@ -169,7 +198,18 @@ struct ProcessLink {
   uint32_t pool_credit = 0;  // Such results since there was last a reason to distrust their order.
   Usual pool_named;          // Whether the collector names them.
   Nanos side_job = 0;  // When a pool's worker was last found to have called for no open request.
+  Nanos went_on = 0;   // And a task that serves a connection, to have called after its reply.
   std::vector<RouteHabits> routes;
+  // The rest are for ties.h.
+  Nanos left_overs = 0;       // Until when some work is taken to outlive its request.
+  Nanos timer_left_over = 0;  // When a task that has a connection last did so after a sleep.
+  int32_t spawner_errs = 0;   // Rises when one seems to work for another connection.
+  Nanos starts_unnamed = 0;   // When the next was last so.
+  Usual unnamed_follow;       // Whether the calls that the collector does not name follow requests.
+  uint32_t untied = 0;        // The calls so far that had no tie.
+  std::vector<Id> fetching;   // The helpers that were last woken for work.
+  Usual threads_end;          // Whether those that a request starts do, before they get other work.
+  Usual job_calls;            // Those of a helper from one wake to the next.
 };
 
 }  // namespace stitch::slice

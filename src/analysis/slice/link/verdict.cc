@@ -4,6 +4,7 @@
 #include "analysis/slice/link/inputs.h"
 #include "analysis/slice/link/observer.h"
 #include "analysis/slice/link/relays.h"
+#include "analysis/slice/link/rivals.h"
 #include "analysis/slice/link/routes.h"
 #include "analysis/slice/work/calls.h"
 
@@ -183,6 +184,7 @@ void CheckCount(Host& host, OpenHop& hop) {
 void SettleLinks(Host& host, OpenHop& hop) {
   if (hop.plan.named > kMaxLegs) LeaveOutUnnamed(host, hop);
   if (hop.reader >= kFirstTaskId) CheckUnreturnedTurns(host, hop);
+  DoubtGuesses(host, hop);
   if (!hop.plan.contested) return;
   CheckCount(host, hop);
   const Process& process = host.processes[hop.process];

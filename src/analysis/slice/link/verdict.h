@@ -10,6 +10,12 @@ namespace stitch::slice {
 bool IsProven(const Process& process, const OpenHop& hop, const Job& job, const OpenCall& call,
               Nanos end, Nanos hop_end);
 
+// What a loop does after a reply is as likely to be its own business, and is left out of the hop.
+inline bool IsLoopsOwn(Host& host, const OpenHop& hop, const OpenCall& call, Nanos hop_end) {
+  const Thread* reader = call.call.start > hop_end ? host.threads.Find(hop.reader) : nullptr;
+  return reader != nullptr && !IsTask(*reader) && reader->link.juggles && !call.plan.named.Binds();
+}
+
 // Nothing proves that the thread's new call is `job`'s.
 void NoteGuess(Host& host, const Thread& thread, const Job& job, OpenCall& call);
 // A worker is done with `job`. Returns whether the order of replies may decide whose it is.

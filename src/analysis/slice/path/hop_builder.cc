@@ -108,6 +108,12 @@ void SortMostlySorted(std::vector<T>& items, Key key) {
   if (!std::ranges::is_sorted(items, {}, key)) std::ranges::sort(items, {}, key);
 }
 
+// Its client left while it surely awaited a reply.
+bool IsGivenUp(const OpenHop& open) {
+  return open.outcome == Outcome::kClientLeft && (open.flags & kHopNoReply) &&
+         IsSurelyOwedAReply(open);
+}
+
 }  // namespace
 
 uint32_t HopBuilder::ActorIndex(Id thread) {
@@ -135,8 +141,8 @@ Hop* HopBuilder::Take(OpenHop& open) {
   Gather(open);
 
   const bool unanswered = (open.flags & kHopNoReply) && open.status != Status::kFailed;
-  const bool trivial =
-      calls_.empty() && (open.end - open.start < kShortestUnanswered || !AsksForReply(open));
+  const bool trivial = calls_.empty() && !IsGivenUp(open) &&
+                       (open.end - open.start < kShortestUnanswered || !AsksForReply(open));
   Hop* hop = (unanswered && trivial) || open.request == Request::kNone ? nullptr : &hop_;
   if (hop != nullptr) {
     Describe(open, true);
@@ -229,10 +235,7 @@ Hop& HopBuilder::Peek(const Unread& request) {
 // request was read, and that part was for something else.
 void HopBuilder::Gather(const OpenHop& open) {
   const Process& process = host_.processes[open.process];
-  const bool by_tasks = open.reader >= kFirstTaskId;
   if (HasHiddenSteps(process, open)) hop_.doubts.Add(Doubt::kHiddenSteps);
-  const Thread* reader = host_.threads.Find(open.reader);
-  const bool on_loop = !by_tasks && reader != nullptr && reader->link.juggles;
   for (const Job* job : tree_) {
     const Nanos floor = job->hop ? open.start : open.read;
     for (const Slice& slice : job->slices) {
@@ -243,9 +246,7 @@ void HopBuilder::Gather(const OpenHop& open) {
     for (const Ref<OpenCall> ref : job->calls) {
       const OpenCall& made = *host_.calls.Find(ref);
       const Call& call = made.call;
-      // What a loop does after a reply is as likely to be its own business.
-      if (call.start < open.read || (on_loop && call.start > work_.end && !made.plan.named.Binds()))
-        continue;
+      if (call.start < open.read || IsLoopsOwn(host_, open, made, work_.end)) continue;
       const bool out = call.end == 0 || (made.unfinished && !open.closed && work_.end == host_.now);
       const Nanos end = out ? std::max(call.start, work_.end) : call.end;
       if (OnlySetsUp(made) && (end == call.start || call.answered) &&
@@ -292,6 +293,9 @@ void HopBuilder::Describe(const OpenHop& open, bool follow) {
   });
   if (TouchesGap(host_, work_)) hop_.doubts.Add(Doubt::kGap);
   if (!hop_.doubts.empty()) hop_.flags |= FlagsOf(hop_.doubts);
+  Doubts bounds = hop_.doubts;
+  bounds.Remove(Doubt::kAmbiguous);
+  const uint8_t of_bounds = bounds.empty() ? 0 : FlagsOf(bounds);
   hop_.calls.clear();
   work_.call_threads.clear();
   for (const auto& [made, end, forced] : calls_) {
@@ -316,7 +320,9 @@ void HopBuilder::Describe(const OpenHop& open, bool follow) {
     const bool alone =
         hop_.calls.size() == calls_.size() || calls_[hop_.calls.size()].open->call.start >= end;
     if (alone && MayIncludeSetUp(call)) LeaveOutSetUp(host_, call);
-    if (!forced || (hop_.flags & (kHopTouchesGap | kHopUnsplit)))
+    // Doubt of another call takes nothing from one that the collector has named.
+    const bool named = made->plan.named.edge.Proves() && !made->has_rival;
+    if (!forced || ((named ? of_bounds : hop_.flags) & (kHopTouchesGap | kHopUnsplit)))
       call.evidence = Evidence::kInferred;
     work_.call_threads.push_back(made->thread);
   }
@@ -326,9 +332,7 @@ void HopBuilder::Describe(const OpenHop& open, bool follow) {
   hop_.request_size = open.request_size;
   hop_.stream = open.stream;
   hop_.status = open.status;
-  const bool given_up = open.outcome == Outcome::kClientLeft && (open.flags & kHopNoReply) &&
-                        IsSurelyOwedAReply(open);
-  hop_.outcome = given_up ? Outcome::kGivenUp : open.outcome;
+  hop_.outcome = IsGivenUp(open) ? Outcome::kGivenUp : open.outcome;
   hop_.code = open.code;
   hop_.trace = open.trace;
   hop_.parent_span = open.parent_span;

@@ -81,6 +81,42 @@ TEST_F(Tasks, ARequestThatAWatcherReadsIsItsHandlersNext) {
   EXPECT_EQ(Callees(sliced.hops.at(1)), std::vector<uint64_t>{x});
 }
 
+TEST_F(Tasks, AHandlerThatGoesOnAfterItsReplyIsNotAtTheNextRequest) {
+  Run(10, 1), t.Receive(carrier, a), Start(2), t.At(15).Write(carrier, a);
+  Run(20, 2), t.Arrive(a).Read(carrier, a, 1);
+  Run(30, 1), t.Write(carrier, x).At(40).Receive(carrier, x);
+  t.Read(carrier, a, 99).Write(carrier, y).At(50).Receive(carrier, y).Write(carrier, a);
+  EXPECT_EQ(Callees(t.Slice().hops.at(1)), std::vector<uint64_t>{y});
+}
+
+// Inside TLS, the watcher reads a whole record.
+TEST_F(Tasks, NorIsItProvenToBeIfItReadsNoneOfThat) {
+  Run(10, 1), t.Receive(carrier, a), Start(2), t.At(15).Write(carrier, a).At(16).Write(carrier, x);
+  Run(20, 2), t.Receive(carrier, a);
+  Run(30, 1), t.Receive(carrier, x).Write(carrier, y).At(40).Receive(carrier, y).Write(carrier, a);
+  const Hop next = t.Slice().hops.at(1);
+  EXPECT_TRUE(next.doubts.Has(Doubt::kAmbiguous));
+  EXPECT_EQ(next.calls.at(0).evidence, Evidence::kInferred);
+}
+
+TEST_F(Tasks, ARequestWhoseJobMayHaveBeenQueuedIsInDoubt) {
+  constexpr int kWorker = 9;
+  Nanos now = 0;
+  for (int request = 0; request < 20; ++request) {
+    Run(now += 100, 1), t.Receive(carrier, a), Step(kReady, kWorker);
+    Run(now += 10, kWorker), t.Write(carrier, x), Drain(x);
+    Run(now += 10, 1), t.Write(carrier, a);
+    if (request == 19) Run(now += 10, 2), t.Receive(carrier, b);
+    Run(now += 10, kWorker), t.Receive(carrier, x);
+    if (request == 19) t.Write(carrier, x);
+    Idle(now += 10);
+  }
+  Run(now += 10, 2), t.Write(carrier, b);
+  const Sliced sliced = t.Slice();
+  EXPECT_TRUE(sliced.hops.at(18).doubts.empty());
+  EXPECT_TRUE(sliced.hops.back().doubts.Has(Doubt::kUnclaimedCall));
+}
+
 TEST_F(Tasks, StreamsGoToWhoeverClaimsThemBeforeOrAfterTheWrite) {
   constexpr uint32_t kConnection = 99;
   constexpr int kReader = 8, kWriter = 9;

@@ -9,6 +9,7 @@ namespace stitch::slice {
 struct JobLink {
   bool confirmed = false;  // A reply followed from it.
   bool task = false;       // A helper did it.
+  bool tied = false;       // And no count of calls may move it: see link/ties.h.
   bool prompted = false;   // Only a wake began it, and it has neither called nor been returned.
   uint64_t ticket = 0;     // Of its entry in a thread's list of inputs, or 0.
   uint32_t turn = 0;       // That thread's, when the entry was made.

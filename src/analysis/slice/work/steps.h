@@ -67,11 +67,17 @@ struct Leg {
 struct HopPlan {
   Intake request;
   Issue reply;
-  uint32_t index = 0;       // Among the hops in hand, at the last tick.
-  uint32_t named = 0;       // How often the collector has named it for a call.
+  uint32_t index = 0;  // Among the hops in hand, at the last tick.
+  uint32_t named = 0;  // How often the collector has named it for a call.
+  // The process's count of calls with no tie, at its read and at its last write: see link/ties.h.
+  std::array<uint32_t, 2> untied{};
+  uint32_t offers = 0;      // The others that may have followed from it by then.
+  Nanos awake = 0;          // Since when the thread of that write had not slept in a poll.
   int32_t calls = -1;       // When they were last counted.
   bool pending = false;     // Its calls may yet change.
   bool contested = false;   // While it and another were in hand, a guess placed a call.
+  bool even = false;        // It and another may have given helpers their tasks in either order.
+  bool helped = false;      // Its own thread has slept until a helper woke it.
   bool self_paced = false;  // Its reply is a download that has gone on with no call.
   bool held = false;        // It would have been filed otherwise.
 };

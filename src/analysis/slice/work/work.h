@@ -50,6 +50,13 @@ struct OpenCall {
   Ref<Job> lookups;        // Those that led to it: see link/resolvers.h.
   Ref<OpenCall> racer;     // Another thread began that at the same moment: see link/verdict.cc.
   Leg plan;
+  Ref<OpenHop> tie;         // See link/ties.h.
+  Nanos awake = 0;          // Since when its thread had not slept in a poll, as it began.
+  Nanos heard = 0;          // When its answer was last read, or it was given up.
+  bool on_loop = false;     // Its thread has had several requests at once, or calls on a timer.
+  bool offered = false;     // It is counted among the calls that may be some request's.
+  bool rivalled = false;    // Another request had as good a claim to it.
+  bool relayed = false;     // A part of the reply followed straight from its answer.
   bool unfinished = false;  // Frames have begun its answer and not ended it.
   Sequel sequel = Sequel::kNone;
   bool incidental = false;  // As in FrameDetail. So it may be a wait for work.

@@ -102,6 +102,7 @@ std::optional<Links::Found> Links::FindByContent(const ThreadInfo& thread, const
   if (socket == nullptr) return std::nullopt;
   Server& server = servers_[{thread.process, socket->remote.port}];
   server.used = frame.time;
+  const bool by_ids = ProcessOf(thread, frame.time).trust[kIds].counts();
   std::optional<Found> best;
   for (size_t mark = kTargetAndUser; mark < kMarks; ++mark) {
     if (marks[mark] == 0) continue;
@@ -114,6 +115,9 @@ std::optional<Links::Found> Links::FindByContent(const ThreadInfo& thread, const
     if (best || !repeated || !server.repeats[mark].counts() || bearers->in_hand.size() > kMostTied)
       continue;
     InHand& next = NextInLine(*bearers, thread.id);
+    // Where calls repeat their requests' ids, one of another trace is for a request that went
+    // unseen.
+    if (by_ids && marks[kTrace] != 0 && next.trace != 0 && next.trace != marks[kTrace]) continue;
     ++next.calls;
     best = {next.name, bearers->in_hand.size() == 1 ? Witness::kContent : Witness::kOldest};
   }

@@ -84,6 +84,13 @@ TEST_F(Echo, TheLastOfABacklogIsStillFound) {
   EXPECT_EQ(last.value, 100 * 37 % 101);
 }
 
+TEST_F(Echo, ATargetNamesNoRequestOfAnotherTrace) {
+  PassSomeOn();
+  Ask(kA, Trace(1), "/orders");
+  EXPECT_EQ(Call(Trace(2), "/orders"), kNobody);
+  EXPECT_EQ(Call({}, "/orders"), Named(kA, Witness::kContent));
+}
+
 TEST_F(Echo, ATargetThatNeverVariesIsNoSignOfBeingPassedOn) {
   for (int request = 0; request < 10; ++request) {
     Ask(kA, {}, "/");

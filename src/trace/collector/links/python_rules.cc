@@ -23,9 +23,10 @@ constexpr Names kOwnAttributes[] = {{"Event", "_waiters"},
 constexpr std::string_view kOver = "response_complete";
 // A transport keeps the number of its descriptor, which the next connection gets.
 constexpr std::string_view kClosed = "_closing";
-// Any task may have a connection, and outlive the request that gave it that. The one that serves it
-// has its StreamReader, or an object with one of these: uvicorn's, aiohttp's or Sanic's.
-constexpr std::string_view kOfServers[] = {kOver, "_task_handler", "recv_buffer"};
+// Where the protocols of aiohttp and Sanic keep requests that their task has yet to take.
+constexpr std::string_view kInputs[] = {"_messages", "recv_buffer"};
+// From those, or from a StreamWriter.
+constexpr std::string_view kTowardServer[] = {"_task_handler", "_task", "_protocol"};
 // The callbacks by which tasks are joined, and the variable that leads on.
 constexpr Names kClosures[] = {{"gather.<locals>._done_callback", "outer"},
                                {"shield.<locals>._inner_done_callback", "outer"},
@@ -45,6 +46,15 @@ python_step Attribute(const CPython& python, uint64_t type, uint64_t example,
   if (entry.key == 0 && python.TypeOf(example) == type)
     entry.key = python.Item(python.memory().Read(example - 24), name).key;
   return entry.key != 0 ? python_step{entry.key, entry.index, LEADS_BY_ATTRIBUTE} : python_step{};
+}
+
+python_step FirstAttribute(const CPython& python, uint64_t type, uint64_t example,
+                           std::span<const std::string_view> names) {
+  for (const std::string_view name : names) {
+    const python_step step = Attribute(python, type, example, name);
+    if (step.kind != LEADS_NOWHERE) return step;
+  }
+  return {};
 }
 
 // Where the first of so many words points to an object of a type that passes `test`, or 0.
@@ -95,11 +105,12 @@ python_step TowardWaiter(const CPython& python, uint64_t type, uint64_t example)
   for (const auto& [owner, attribute] : kOwnAttributes) {
     if (name == owner) return Attribute(python, type, example, attribute);
   }
-  for (const std::string_view attribute : kTowardWaiter) {
-    const python_step step = Attribute(python, type, example, attribute);
-    if (step.kind != LEADS_NOWHERE) return step;
-  }
-  return {};
+  return FirstAttribute(python, type, example, kTowardWaiter);
+}
+
+python_step TowardServer(const CPython& python, uint64_t type, uint64_t example) {
+  if (python.NameOf(type) == "cell") return Field(16);
+  return FirstAttribute(python, type, example, kTowardServer);
 }
 
 python_rule TowardSocket(const CPython& python, uint64_t type, uint64_t example) {
@@ -108,15 +119,17 @@ python_rule TowardSocket(const CPython& python, uint64_t type, uint64_t example)
   for (const std::string_view attribute : kTowardSocket) {
     const python_step step = Attribute(python, type, example, attribute);
     if (step.kind == LEADS_NOWHERE) continue;
-    const bool last = attribute == kTowardSocket[0];
-    const auto has = [&](std::string_view name) {
-      return Attribute(python, type, example, name).kind != LEADS_NOWHERE;
-    };
-    return {
-        .step = step,
-        .unless = Attribute(python, type, example, last ? kClosed : kOver),
-        .gives_descriptor = last,
-        .serves = python.NameOf(type) == "StreamReader" || std::ranges::any_of(kOfServers, has)};
+    const auto own = [&](std::string_view name) { return Attribute(python, type, example, name); };
+    if (attribute == kTowardSocket[0])
+      return {.step = step, .unless = own(kClosed), .gives_descriptor = true};
+    if (python.NameOf(type) == "StreamReader")
+      return {.step = step, .unless = own("_buffer"), .serves = SERVES_IF_NEXT_NAMES};
+    if (const python_step over = own(kOver); over.kind != LEADS_NOWHERE)
+      return {.step = step, .unless = over, .serves = SERVES_SURELY};
+    const python_step input = FirstAttribute(python, type, example, kInputs);
+    return {.step = step,
+            .unless = input,
+            .serves = input.kind != LEADS_NOWHERE ? SERVES_IF_NAMED : SERVES_UNKNOWN};
   }
   return {};
 }
@@ -194,6 +207,8 @@ std::optional<python_thread> DescribeWorker(const CPython& python, uint64_t stat
 std::optional<python_rule> RuleFor(const CPython& python, const task_question& question,
                                    uint64_t example) {
   const uint64_t type = question.subject;
+  if (question.asked == ASK_FOR_SERVER)
+    return python_rule{.step = TowardServer(python, type, example), .serves = SERVES_IF_NAMED};
   const bool of_uv = python.Base(type, "uvloop.loop.UVStream") != 0;
   std::optional<python_rule> rule = question.asked == ASK_FOR_SOCKET
                                         ? TowardSocket(python, type, example)

@@ -41,7 +41,8 @@ RequestName Requests::Begin(Id process, uint32_t turn, const Event& frame, const
   (name.stream == 0 ? client.open.emplace_back() : client.streams[name.stream]) = {name, process,
                                                                                    marks};
   for (size_t mark = 0; mark < kMarks; ++mark) {
-    if (marks[mark] != 0) bearers_[KeyOf(process, marks[mark])].Add({name, frame.thread});
+    if (marks[mark] != 0)
+      bearers_[KeyOf(process, marks[mark])].Add({name, frame.thread, marks[kTrace]});
   }
   return name;
 }

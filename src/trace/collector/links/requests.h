@@ -27,6 +27,7 @@ struct Bearers {
   struct InHand {
     RequestName name;
     Id reader = 0;
+    uint64_t trace = 0;  // Its mark of that kind.
     uint32_t calls = 0;  // That were linked to it by this mark.
   };
 

@@ -45,7 +45,7 @@ enum {
   UV_STREAM_FD = 184,
 };
 enum { EAGER_QUESTIONS = 32 };  // About one thread. After so many it will hardly run a loop.
-enum { PYTHON_MOST_STEPS = 64, PYTHON_MOST_KEYS = 64 };
+enum { PYTHON_MOST_STEPS = 64, PYTHON_STEPS_TO_SERVER = 3, PYTHON_MOST_KEYS = 64 };
 
 static __always_inline void view_bytes(struct object_view* view, u64 start, u64 bytes) {
   view->start = start;
@@ -252,10 +252,15 @@ static __always_inline u64 check_of_stride(const struct thread* thread, u64 obje
   return spread(object + spread((u64)socket << 32 | thread->process)) + epoch;
 }
 
+static __always_inline u64 next_argument(const struct thread* thread) {
+  enum { TAG_BITS = 3 };
+  return viewed_word(&thread->view, thread->walk.fields + 8 * thread->walk.dead_ends) & ~TAG_BITS;
+}
+
 // The task that nobody awaits is the server's own, and has the connection among its arguments.
 static __always_inline long try_next_argument(struct thread* thread) {
   struct python_walk* walk = &thread->walk;
-  enum { ARGUMENTS = 2, TAG_BITS = 3 };
+  enum { ARGUMENTS = 2 };
   if (!walk->fields || walk->dead_ends == ARGUMENTS) return 1;
   struct object_view* view = &thread->view;
   if (walk->dead_ends == 0) {
@@ -271,7 +276,9 @@ static __always_inline long try_next_argument(struct thread* thread) {
     walk->fields = coroutine + thread->python.coroutine_size;
   }
   walk->serves = false;
-  walk->at = viewed_word(view, walk->fields + 8 * walk->dead_ends++) & ~TAG_BITS;
+  walk->witness = 0;
+  walk->at = next_argument(thread);
+  walk->dead_ends++;
   return 0;
 }
 
@@ -297,7 +304,11 @@ __noinline int walk_python(struct thread* thread) {
   if (rule && rule->step.kind == LEADS_BY_CODE)
     rule = python_rule_for(thread, at, PY_FUNCTION_CODE, asked);
   if (!rule) return try_next_argument(thread);
-  walk->serves |= rule->serves != 0;
+  u64 unless = rule->unless.kind ? python_attribute(view, at, &rule->unless, minor) : 0;
+  if (unless == thread->python.true_object) return 1;
+  walk->serves |= rule->serves == SERVES_SURELY;
+  if (rule->serves >= SERVES_IF_NAMED && !word_if_address(unless + PY_SIZE))
+    walk->witness = rule->serves == SERVES_IF_NAMED ? at : next_argument(thread);
   if (rule->lasts && !walk->dead_ends) {
     if (!walk->awaited) walk->lasting[0] = at;
   } else if (rule->lasts && !walk->lasting[1]) {
@@ -305,16 +316,16 @@ __noinline int walk_python(struct thread* thread) {
     walk->client_id = known_client(thread, at);
     if (walk->client_id) return 1;
   }
-  if (rule->unless.kind &&
-      python_attribute(view, at, &rule->unless, minor) == thread->python.true_object)
-    return 1;
   if (rule->step.kind == LEADS_TO_UV_SOCKET) {
     u64 stream = viewed_word(view, at + rule->step.offset);
     if (word_if_address(stream) == at) walk->client = word_if_address(stream + UV_STREAM_FD) + 1;
     return 1;
   }
   walk->awaited |= rule->step.kind == LEADS_TO_CALLBACK || rule->step.kind == LEADS_TO_AWAITER;
-  if (rule->step.kind == LEADS_TO_AWAITER) walk->fields = at + rule->step.offset;
+  if (rule->step.kind == LEADS_TO_AWAITER) {
+    walk->task = at;
+    walk->fields = at + rule->step.offset;
+  }
   walk->at = take_python_step(view, at, &rule->step, minor);
   if (!rule->gives_descriptor) return 0;
   if (walk->at) walk->client = word_if_address(walk->at + PY_DIGITS) + 1;
@@ -323,6 +334,34 @@ __noinline int walk_python(struct thread* thread) {
 
 static long walk_in_loop(u32 index, struct thread** thread) {
   return stop_unless(!walk_python(*thread));
+}
+
+// Any task may be given a connection's objects, and outlive the request that gave them. Returns
+// whether the walk is over.
+__noinline int walk_to_server(struct thread* thread) {
+  if (!thread || !thread->walk.witness) return 1;
+  struct python_walk* walk = &thread->walk;
+  view_object(&thread->view, walk->witness);
+  const struct python_rule* rule = python_rule_for(thread, walk->witness, PY_TYPE, ASK_FOR_SERVER);
+  if (!rule || !rule->serves) {  // Nothing is said until user space has answered.
+    walk->client = walk->client_id = 0;
+    return 1;
+  }
+  walk->witness = python_attribute(&thread->view, walk->witness, &rule->step, thread->python.minor);
+  walk->serves |= walk->witness == walk->task;
+  return walk->serves;
+}
+
+static long walk_to_server_in_loop(u32 index, struct thread** thread) {
+  return stop_unless(!walk_to_server(*thread));
+}
+
+// After find_asyncio_client. Returns whether it is known if the task serves that client.
+__noinline int find_asyncio_server(struct thread* thread) {
+  if (!thread) return false;
+  struct thread* held = thread;
+  bpf_loop(PYTHON_STEPS_TO_SERVER, walk_to_server_in_loop, &held, 0);
+  return (thread->walk.client | thread->walk.client_id) != 0;
 }
 
 // The transport that the loop itself is reading or writing.

@@ -8,6 +8,7 @@ enum {
   ASK_THREAD,      // How to find the running task of the thread whose pointer is `subject`.
   ASK_FOR_WAITER,  // What leads from an object of the type `subject` to the task that awaits it.
   ASK_FOR_SOCKET,  // And to its connection.
+  ASK_FOR_SERVER,  // And to the task that serves that.
 };
 
 struct task_question {
@@ -51,6 +52,14 @@ enum {
   LEADS_TO_UV_SOCKET,
 };
 
+// What shows that a task which has an object serves the connection's present request.
+enum {
+  SERVES_UNKNOWN,
+  SERVES_SURELY,         // The object is one request's.
+  SERVES_IF_NAMED,       // It must name the task, and have no input that the task has yet to take.
+  SERVES_IF_NEXT_NAMES,  // The same, but the task's next argument must name it.
+};
+
 struct python_step {
   __u64 key;
   __s32 offset;
@@ -59,8 +68,8 @@ struct python_step {
 
 struct python_rule {
   struct python_step step;
-  struct python_step unless;  // If this leads to True, the way ends.
+  struct python_step unless;  // If this leads to True, the way ends. Or it leads to that input.
   __u16 gives_descriptor;
-  __u16 lasts;   // Such an object belongs to one connection, until that is closed.
-  __u32 serves;  // A task that has such an object serves the connection's present request.
+  __u16 lasts;  // Such an object belongs to one connection, until that is closed.
+  __u32 serves;
 };

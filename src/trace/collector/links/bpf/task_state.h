@@ -16,10 +16,12 @@ struct object_view {
 // On the stack, Linux 6.18 would try all of its values, and give up.
 struct python_walk {
   u64 at;
-  u64 fields;  // Those of the last task that was passed. After a dead end, its arguments.
+  u64 fields;   // Those of the last task that was passed. After a dead end, its arguments.
+  u64 task;     // That task.
+  u64 witness;  // What may name it as the one that serves the connection.
   u32 dead_ends;
-  bool awaited;   // It has passed a future,
-  bool serves;    // and an object whose rule says so.
+  bool awaited;   // It has passed a future.
+  bool serves;    // The task serves the connection's present request.
   u32 client;     // Its descriptor plus 1,
   u32 client_id;  // or its id.
   // Objects that last as long as a connection: the farthest of the call's, and the nearest of the

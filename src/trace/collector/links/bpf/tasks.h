@@ -21,12 +21,21 @@ struct {
   __type(value, struct task_client);
 } task_clients SEC(".maps");
 
+// The task that last read from each connection, at its id modulo the size.
+struct last_reader {
+  u64 task;
+  u32 id;
+};
+enum { LAST_READERS = 1 << 14 };
+static struct last_reader last_readers[LAST_READERS];
+
 // A task that reads its own requests is like a thread. Returns whether its client is known.
 __noinline int follow_task(struct thread* thread, u64 task, u32 fd, u32 accepted, u32 witness) {
   if (!thread) return false;
   struct object_key key = {task, thread->process};
   if (accepted) {
     struct task_client client = {fd, thread->target.id};
+    last_readers[client.id % LAST_READERS] = (struct last_reader){task, client.id};
     return bpf_map_update_elem(&task_clients, &key, &client, BPF_ANY) == 0;
   }
   const struct task_client* client = bpf_map_lookup_elem(&task_clients, &key);
@@ -34,6 +43,9 @@ __noinline int follow_task(struct thread* thread, u64 task, u32 fd, u32 accepted
   // If the connection is closed, another task may have got the address.
   const struct object* open = find_object(socket_of(file_of(client->fd)), 0);
   if (!open || open->id != client->id) return false;
+  // Each request may have a task of its own, which goes on after its reply.
+  const struct last_reader* last = &last_readers[client->id % LAST_READERS];
+  if (last->id == client->id && last->task != task) witness = WITNESS_SPAWNER;
   emit_serving(thread, thread->target.id, client->id, 0, witness);
   return true;
 }
@@ -80,6 +92,7 @@ static __always_inline bool follow_python(struct thread* thread, u64 self, u32 f
   }
   if (accepted) return true;
   u32 id = find_asyncio_client(thread, fd);
+  if (id && !find_asyncio_server(thread)) id = 0;
   thread->tasks.described = id ? epoch : 0;
   linked_sockets[thread->target.id % LINKED_SOCKETS] = id ? thread->target.id : 0;
   u32 witness = thread->walk.serves ? WITNESS_TASK : WITNESS_SPAWNER;

@@ -1,0 +1,119 @@
+#include "analysis/slice/link/rivals.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "analysis/slice/link/routes.h"
+#include "analysis/slice/link/ties.h"
+#include "analysis/slice/link/timers.h"
+#include "analysis/slice/link/verdict.h"
+#include "analysis/slice/work/calls.h"
+
+namespace stitch::slice {
+namespace {
+
+struct Made {
+  const OpenCall* open = nullptr;
+  bool sure = false;
+};
+using Calls = absl::InlinedVector<Made, 8>;
+
+// Whether its loop has slept in the middle of its reply.
+bool Paused(const OpenHop& hop) { return hop.replied != 0 && hop.plan.awake > hop.replied; }
+
+// Whether more than a guess has made it the hop's.
+bool IsSure(const Host& host, const OpenHop& hop, const OpenCall& open) {
+  if (open.tie == hop.self) return true;
+  if (open.plan.named.Binds()) return open.plan.named.edge.rule != Rule::kSpawner;
+  const Job& job = *host.jobs.Find(open.job);
+  if (job.edge.Proves()) return true;
+  return !open.on_loop && ((job.link.confirmed && !open.tie) || open.thread == hop.reader);
+}
+
+// A loop does not sleep between an input and the output that follows from it. So its calls hang
+// together in chains. Whether each leads back to the request or to a sure call, or on to the reply.
+bool AreAllChained(const OpenHop& hop, Calls calls) {
+  const auto leads = [](const OpenCall& from, const OpenCall& to) {
+    return from.heard >= to.awake && from.heard <= to.call.start;
+  };
+  constexpr size_t kNear = 32;
+  for (size_t i = 0; i < calls.size(); ++i) {
+    const OpenCall& open = *calls[i].open;
+    calls[i].sure |=
+        !open.on_loop || open.thread != hop.reader ||
+        (hop.last_read >= open.awake && (open.call.start < hop.replied || !Paused(hop))) ||
+        open.relayed || (open.heard >= hop.plan.awake && open.heard <= hop.end);
+    for (size_t j = i - std::min(i, kNear); j < i && !calls[i].sure; ++j)
+      calls[i].sure = calls[j].sure && leads(*calls[j].open, open);
+  }
+  for (size_t i = calls.size(); i-- > 0;) {
+    const OpenCall& open = *calls[i].open;
+    for (size_t j = i - std::min(i, kNear); j < std::min(calls.size(), i + kNear) && !calls[i].sure;
+         ++j)
+      calls[i].sure =
+          calls[j].sure && (leads(open, *calls[j].open) || open.awake == calls[j].open->awake);
+    if (!calls[i].sure) return false;
+  }
+  return true;
+}
+
+// Whether one guess was still out as the next began. A reply bears out only one of them.
+bool HasGuessesAtOnce(const Calls& calls) {
+  return std::ranges::adjacent_find(calls, [](const Made& one, const Made& next) {
+           return !one.sure && !next.sure &&
+                  (one.open->heard == 0 || one.open->heard > next.open->call.start);
+         }) != calls.end();
+}
+
+// Whether another request for its endpoint has lately had more calls.
+bool MayLackCalls(Host& host, Process& process, const OpenHop& hop, uint32_t calls) {
+  Habits* own = KeepHabits(process, &hop);
+  Peak& most = (own != nullptr ? *own : process.link.habits).most_calls;
+  if (calls >= most.count || !Lately(host, most.time)) most = {host.now, calls};
+  return calls < most.count;
+}
+
+}  // namespace
+
+void DoubtGuesses(Host& host, OpenHop& hop) {
+  Process& process = host.processes[hop.process];
+  const bool left_overs = MayHaveLeftOvers(host, process, hop.read);
+  const bool paused = Paused(hop);
+  Calls calls;
+  // The calls that may have been its own, less those that it has. The model weighs those with no
+  // tie itself, unless it expects the collector to name them.
+  const Thread* reader = host.threads.Find(hop.reader);
+  const bool weighed = (hop.plan.request.serial != 0 || Migrates(process)) && !paused &&
+                       !(reader != nullptr && reader->link.named && !Migrates(process));
+  auto others = static_cast<int32_t>(hop.plan.offers +
+                                     (weighed ? 0 : hop.plan.untied[1] - hop.plan.untied[0]));
+  uint32_t in_time = 0;
+  bool rivalled = false, on_loop = false, in_pause = false;
+  ForEachCall(host, hop.job, [&](const OpenCall& open) {
+    const bool sure = IsSure(host, hop, open);
+    if (open.call.start <= hop.end) others -= open.offered;
+    if (open.call.start < hop.read || (OnlySetsUp(open) && !open.expired)) return;
+    if (IsLoopsOwn(host, hop, open, hop.end)) return;
+    calls.push_back({&open, sure});
+    in_time += open.call.start <= hop.end;
+    if (sure) return;
+    const bool unawaited = hop.writer != 0 && (open.call.end == 0 || open.call.end > hop.end);
+    const bool by_helper = !open.on_loop && !open.plan.named.Binds() && open.plan.call.at.time == 0;
+    rivalled |= open.rivalled || (by_helper && (left_overs || unawaited || hop.plan.even));
+    on_loop |= open.on_loop;
+    in_pause |= paused && open.call.start > hop.replied;
+  });
+  if (on_loop) std::ranges::sort(calls, {}, [](const Made& made) { return made.open->call.start; });
+  if (rivalled || (in_pause && (others > 0 || HasGuessesAtOnce(calls))) ||
+      (on_loop && !Migrates(process) && !AreAllChained(hop, calls)))
+    hop.doubts.Add(Doubt::kAmbiguous);
+  // One call may serve several requests, as a batch does.
+  const bool lacks = ((left_overs || paused) && others > 0) || (hop.plan.helped && in_time == 0);
+  if ((left_overs || paused || hop.plan.helped) && AsksForReply(hop) &&
+      MayLackCalls(host, process, hop, in_time) && lacks)
+    hop.doubts.Add(Doubt::kUnclaimedCall);
+}
+
+}  // namespace stitch::slice
