@@ -695,6 +695,15 @@ TEST(LateHosts, AnswersStayFreshWhenResultsThatWaitHaveFilledTheirShareOfTheDisk
         checker.Watch(kSecond);
       }
       EXPECT_TRUE(observer.sketched);
+      ClusterResults results = observer.Reader();
+      const Window end = results.GetExtent().windows.end;
+      for (const WindowInfo& info : results.Windows({end - 12, end - 4})) {
+        const Page page = LocalAnswerer(results).Ask(
+            {"requests",
+             {{"range", RangeText({info.window, info.window + 1})}, {"origin", "all"}}});
+        EXPECT_EQ(page.note.find("outgrown") != std::string::npos,
+                  std::cmp_less(std::ranges::count(page.lines, '\n'), info.head.requests));
+      }
       rig.world.faults.etcd_away = false;
       rig.hosts.back().lag = 0;
       checker.Conclude();

@@ -5,6 +5,7 @@
 #include "cluster/results/link/link_service.h"
 #include "lab/sim/play_test.h"
 #include "query/answers/local_answerer.h"
+#include "query/answers/words.h"
 
 namespace stitch::trials {
 namespace {
@@ -154,6 +155,38 @@ TEST(Origins, LateHostsThatHaveOnlyServedHideNoRequest) {
     Lag(rig, "ledger", kForEver);
     Count(rig, 4 * kSecond);
     ExpectAllCounted(rig);
+  });
+}
+
+void ExpectCalleesMissed(Rig& rig, Window end) {
+  ClusterResults results = rig.Reader(*rig.AnyReady());
+  const Page page =
+      LocalAnswerer(results).Ask({"requests", {{"range", RangeText({end - 10, end})}}});
+  EXPECT_NE(page.lines.find("missing_callee"), std::string::npos);
+}
+
+TEST(Origins, AHostThatIsAwayForLongerThanTheHorizonIsStillTraced) {
+  Rig::Options options{.seed = kPlainSeed, .duration = 86 * kSecond};
+  options.node.silence_limit = 75 * kSecond;
+  Play(options, [&](Rig& rig, Checker&) {
+    rig.world.RunFor(8 * kSecond);
+    Lag(rig, "ledger", kForEver);
+    rig.world.RunFor(73 * kSecond);
+    const Window end = rig.Reader(*rig.AnyReady()).GetExtent().windows.end;
+    ExpectCalleesMissed(rig, end);
+    rig.world.RunFor(30 * kSecond);
+    ASSERT_GE(rig.Reader(*rig.AnyReady()).GetExtent().final_before, end);
+    ExpectCalleesMissed(rig, end);
+  });
+}
+
+TEST(Origins, SoIsOneThatFreshWindowsHaveNeverRead) {
+  Play({.seed = kPlainSeed, .duration = 36 * kSecond}, [](Rig& rig, Checker& checker) {
+    Lag(rig, "ledger", 10 * kSecond);
+    rig.world.RunFor(32 * kSecond);
+    ExpectCalleesMissed(rig, rig.Reader(*rig.AnyReady()).GetExtent().windows.end);
+    Lag(rig, "ledger", 0);
+    checker.Conclude();
   });
 }
 

@@ -9,3 +9,5 @@
 **Wrong turn.** At first it showed in `sealed_without` too. That changed final windows, and the promise and the witness were eased to allow it. Both are put back.
 
 **Test.** `LateHosts.WindowsSaySoWhenAnUnknownHostBringsEventsForThem` checks the note, and that the windows are the same bytes as before.
+
+**What the check of the ledger found.** The absence was added only by a later seal, so one dead host hid it for hours. Questions now also take it from the roster. And a host whose events were lost, and not late, was not named at all; its absence now reaches back into sealed time too.

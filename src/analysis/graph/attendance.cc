@@ -5,6 +5,7 @@ namespace {
 
 constexpr uint8_t kGone = 1;
 constexpr uint8_t kHasPortrait = 2;
+constexpr uint8_t kStopped = 4;
 
 }  // namespace
 
@@ -32,7 +33,7 @@ Portrait Portrait::Decode(WireReader& in) {
 
 void Attendance::Encode(WireWriter& out) const {
   out.Fixed(stream);
-  out.Fixed<uint8_t>((gone ? kGone : 0) | (portrait ? kHasPortrait : 0));
+  out.Fixed<uint8_t>((gone ? kGone : 0) | (portrait ? kHasPortrait : 0) | (stopped ? kStopped : 0));
   out.Varint(epoch);
   out.Varint(watches.size());
   for (const auto& [since, until] : watches) {
@@ -46,6 +47,7 @@ Attendance Attendance::Decode(WireReader& in) {
   Attendance attendance{in.Fixed<StreamId>()};
   const auto bits = in.Fixed<uint8_t>();
   attendance.gone = bits & kGone;
+  attendance.stopped = bits & kStopped;
   attendance.epoch = in.Varint();
   attendance.watches.resize(in.Count());
   for (TimeSpan& watch : attendance.watches) watch = {in.Fixed<Nanos>(), in.Fixed<Nanos>()};

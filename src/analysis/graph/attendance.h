@@ -84,8 +84,9 @@ struct Attendance {
   static Attendance Decode(WireReader& in);
 
   StreamId stream = 0;
-  uint32_t epoch = 0;  // As in BatchHeader.
-  bool gone = false;   // All that it traced has ended.
+  uint32_t epoch = 0;    // As in BatchHeader.
+  bool gone = false;     // All that it traced has ended.
+  bool stopped = false;  // Its collector has closed it, though they have not.
   // The times in which it saw all that its processes wrote, up to the window's end. Each keeps its
   // `since` from one window to the next.
   std::vector<TimeSpan> watches;

@@ -140,7 +140,8 @@ void Matcher::Read(Window window, std::span<const Input> inputs) {
   };
   std::vector<Probe> probes;
   for (auto input = inputs.begin(); const Share& share : keys.shares) {
-    for (const uint64_t server : share.servers) servers_.Add({server, window});
+    const StreamId stream = share.Attendant();
+    for (const uint64_t server : share.servers) servers_.Add({server, window, stream});
     for (WireReader in(share.probes); !in.done();) probes.push_back(in.Fixed<Probe>());
     ForEachRange(share.calls, cover);
     ForEachSkeleton(share.whole ? input->skeletons.view() : "", [&](const Skeleton& hop) {
@@ -153,6 +154,11 @@ void Matcher::Read(Window window, std::span<const Input> inputs) {
   // It must not see aliases, which other linkers do not have yet.
   origins_.Examine(window, keys.shares, keys.hops, servers_);
   FindAliases(keys, probes);
+  // A server does not lapse while nobody could have seen it serve.
+  for (const StreamId stream : origins_.roll().Blind(window)) {
+    for (const uint64_t server : servers_.OfStream(stream, window))
+      AddAlias({server, window, stream});
+  }
 
   callers_.Retire(window - 1, {});
   const CoverIndex& calls = callers_.Add(window, covers);
@@ -220,10 +226,13 @@ void Matcher::FindAliases(const WindowKeys& keys, const std::vector<Probe>& prob
   for (auto held = keys.hops.begin(); held != keys.hops.end() && !unknown.empty(); ++held) {
     const auto served = unknown.extract(held->key.link.connection);
     if (served.empty()) continue;
-    for (const uint64_t server : served.mapped()) {
-      if (servers_.Add({server, keys.window})) aliases_.push_back({server, keys.window});
-    }
+    const StreamId stream = keys.shares[held->lot - keys.lots.data()].Attendant();
+    for (const uint64_t server : served.mapped()) AddAlias({server, keys.window, stream});
   }
+}
+
+void Matcher::AddAlias(SeenServer server) {
+  if (servers_.Add(server)) aliases_.push_back(server);
 }
 
 void Matcher::Decide(const Run& run, Window window, std::vector<Root>& roots) {

@@ -107,6 +107,7 @@ class Matcher {
   void Read(Window window, std::span<const Input> inputs);
   const Fate* MarkOf(const HeldHop& held) const;
   void OrphanForsaken(Window window, std::span<const Cover> covers);
+  void AddAlias(SeenServer server);
   void FindAliases(const WindowKeys& keys, const std::vector<Probe>& probes);
   void Decide(const Run& run, Window window, std::vector<Root>& roots);
   void Shed(Window window, std::vector<Root>& roots);

@@ -61,6 +61,7 @@ class Origins {
   std::vector<Sighting> TakeNews() { return std::exchange(news_, {}); }
   // False if it is no news.
   bool Add(const Sighting& sighting);
+  const Roll& roll() const { return roll_; }
   const Sightings& sightings() const { return sightings_; }
 
   // Encoded Looks from other joins. Returns whether the roll lacked any. Throws Error.

@@ -7,7 +7,7 @@ namespace stitch::join {
 namespace {
 
 constexpr uint8_t kOldestVersion = 2;
-constexpr uint8_t kVersion = 5;
+constexpr uint8_t kVersion = 6;
 
 // Added to the state of a mark.
 constexpr uint8_t kHasStream = 4;
@@ -140,6 +140,7 @@ uint64_t Residue::Digest(bool with_common) const {
   add(clients);
   if (!with_common) return digest;
   add(servers);
+  for (const SeenServer& server : servers) digest += server.stream * server.key;
   add(sightings);
   return digest + (roll.empty() ? 0 : HashBytes(roll));
 }
@@ -155,6 +156,7 @@ std::string Residue::Encode() const {
   PutAll(clients, out);
   PutAll(sightings, out);
   out.String(roll);
+  for (const SeenServer& server : servers) out.Fixed(server.stream);
   return out.Take();
 }
 
@@ -169,6 +171,8 @@ Residue Residue::Decode(std::string_view bytes) {
   GetAll(in, residue.clients);
   GetAll(in, residue.sightings);
   residue.roll = in.String();
+  if (version < 6) return residue;
+  for (SeenServer& server : residue.servers) server.stream = in.Fixed<StreamId>();
   return residue;
 }
 

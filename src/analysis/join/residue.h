@@ -32,6 +32,7 @@ struct SpentCall {
 struct SeenServer {
   uint64_t key = 0;
   Window window = 0;
+  StreamId stream = 0;  // That traced it. 0 if unknown.
 };
 
 // A connection whose client is a traced process.

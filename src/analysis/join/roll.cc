@@ -48,6 +48,7 @@ bool Roll::Stream::Add(Window window, Attendance attendance) {
                 [&](const TimeSpan& watch) { return watch.until < EarliestStart(window); });
   heard = window;
   gone = attendance.gone;
+  stopped = attendance.stopped;
   // A slicer that has begun in mid-stream has yet to see which of its processes serve.
   const bool blind = std::ranges::none_of(
       attendance.watches, [&](const TimeSpan& watch) { return watch.since < StartOf(window + 1); });
@@ -63,6 +64,7 @@ bool Roll::Add(const Looks& looks) {
   if (!stream.portrait->guises.empty()) return false;
   stream = {std::max(stream.heard, looks.heard),
             looks.gone,
+            false,
             {},
             std::make_shared<Portrait>(looks.portrait)};
   return true;
@@ -126,6 +128,19 @@ std::vector<Absentee> Roll::Absentees(Window window, Window visible) const {
   return absentees;
 }
 
+std::vector<StreamId> Roll::Blind(Window window) const {
+  std::vector<StreamId> blind;
+  for (const Absentee& absentee : Absentees(window, window)) {
+    const Stream& stream = streams_.at(absentee.stream);
+    // The end of each stream's latest watch is unwatched too.
+    if (!stream.stopped && stream.heard >= window - kLongestAbsence &&
+        !absentee.unwatched.empty() &&
+        WindowOf(absentee.unwatched[0].since) < window - kSkewWindows)
+      blind.push_back(absentee.stream);
+  }
+  return blind;
+}
+
 // A stream is relieved by one that traced the same tier or process, before or after it.
 void Roll::ExcuseRelieved(std::vector<Absentee>& absentees) const {
   struct Holder {
@@ -173,7 +188,9 @@ std::string Roll::Encode() const {
   WireWriter out;
   Attendance{.watches = mixed_}.Encode(out);
   for (const auto& [id, stream] : streams_) {
-    Attendance{.stream = id, .gone = stream.gone, .watches = stream.watches}.Encode(out);
+    Attendance{
+        .stream = id, .gone = stream.gone, .stopped = stream.stopped, .watches = stream.watches}
+        .Encode(out);
     out.Signed(stream.heard);
     stream.portrait->Encode(out);
   }
@@ -186,7 +203,8 @@ Roll Roll::Decode(std::string_view bytes) {
   if (!in.done()) roll.mixed_ = Attendance::Decode(in).watches;
   while (!in.done()) {
     Attendance attendance = Attendance::Decode(in);
-    roll.streams_[attendance.stream] = {in.Signed(), attendance.gone, std::move(attendance.watches),
+    roll.streams_[attendance.stream] = {in.Signed(), attendance.gone, attendance.stopped,
+                                        std::move(attendance.watches),
                                         std::make_shared<Portrait>(Portrait::Decode(in))};
   }
   return roll;

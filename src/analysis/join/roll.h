@@ -17,6 +17,8 @@ namespace stitch::join {
 
 // A stream is remembered for so long after its last word. By then its addresses may be another's.
 inline constexpr Window kRememberedWindows = WindowOf(24 * 3600 * kSecond);
+// One that broke off counts as missing for so long, and then as a host that is not traced.
+inline constexpr Window kLongestAbsence = WindowOf(3600 * kSecond);
 
 // A stream whose processes may have made calls that nobody saw.
 struct Absentee {
@@ -40,6 +42,8 @@ class Roll {
 
   // For the requests of `window`, once the windows up to `visible` have been added.
   std::vector<Absentee> Absentees(Window window, Window visible) const;
+  // The streams that have missed some of the window's horizon, and were not stopped on purpose.
+  std::vector<StreamId> Blind(Window window) const;
 
   // The same bytes for the same state, and none if it is empty.
   std::string Encode() const;
@@ -52,6 +56,7 @@ class Roll {
 
     Window heard = 0;
     bool gone = false;
+    bool stopped = false;
     std::vector<TimeSpan> watches;
     std::shared_ptr<const Portrait> portrait = std::make_shared<Portrait>();
   };

@@ -20,6 +20,10 @@ Share Share::Decode(std::string_view bytes) {
   return share;
 }
 
+StreamId Share::Attendant() const {
+  return attendances.empty() ? 0 : WireReader(attendances).Fixed<StreamId>();
+}
+
 Splitter::Splitter(const HostWindow& host, size_t linkers) : host_(host), sections_(linkers) {
   for (const Endpoint& server : host.servers) servers_.push_back(ServerKey(server));
   for (const Dialled& dialled : host.dialled) {

@@ -46,6 +46,8 @@ struct Share {
 
   // Throws Error.
   static Share Decode(std::string_view bytes);
+  // Its stream as the roll knows it, or 0.
+  StreamId Attendant() const;
 };
 
 // Makes each linker's share of one host window. Throws Error.

@@ -34,6 +34,19 @@ bool Doubter::Doubts(const Skeleton& root, join::Lot lot, bool proven) {
   return false;
 }
 
+void Doubter::AddUnreadServers(Window window, std::vector<uint64_t>& servers) {
+  const size_t known = servers.size();
+  for (const Caution::Unread& unread : caution_.unread) {
+    if (unread.windows.empty() || unread.windows.back().end + kSkewWindows <= window) continue;
+    for (const uint64_t server : unread.servers) {
+      if (std::ranges::binary_search(std::span(servers).first(known), server)) continue;
+      servers.push_back(server);
+      caution_.doubted_for.insert(unread.tenure);
+    }
+  }
+  if (servers.size() > known) std::ranges::sort(servers);
+}
+
 // One hop of each order is sample enough.
 void Doubter::NoteCalled(const Plan& plan) {
   const auto is_callee = [](uint32_t tag) {

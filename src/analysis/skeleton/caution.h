@@ -23,7 +23,8 @@ struct Caution {
     StreamId stream = 0;  // Of its lots, like those below.
     std::vector<WindowRange> windows;
     std::vector<Guise> guises;
-    bool stranger = false;  // It may have any other guise.
+    bool stranger = false;          // It may have any other guise.
+    std::vector<uint64_t> servers;  // Those that other joins have seen it serve.
   };
 
   std::vector<Unread> unread;
@@ -48,6 +49,8 @@ class Doubter {
   // For a root that is from outside by the records that were read. If it is `proven`, a host has
   // told of its client.
   bool Doubts(const Skeleton& root, join::Lot lot, bool proven);
+  // Adds the servers of the streams that are unread around `window`. They stay in order.
+  void AddUnreadServers(Window window, std::vector<uint64_t>& servers);
   void NoteCalled(const Plan& plan);
 
  private:

@@ -60,6 +60,7 @@ Bytes PullWriter::Finish(const News& news) {
   for (const join::SeenServer& alias : news.aliases) {
     out.Fixed(alias.key);
     out.Signed(alias.window - first_);
+    out.Fixed(alias.stream);
   }
   out.Varint(news.sightings.size());
   for (const join::Sighting& sighting : news.sightings) out.Fixed(sighting);
@@ -73,7 +74,7 @@ News ReadPulls(std::string_view letter, const Run& run, size_t linkers, std::vec
   if (letter.empty()) return news;
   WireReader in(letter);
   for (size_t left = in.Count(); left > 0; --left)
-    news.aliases.push_back({in.Fixed<uint64_t>(), GetWindow(in, run)});
+    news.aliases.push_back({in.Fixed<uint64_t>(), GetWindow(in, run), in.Fixed<StreamId>()});
   for (size_t left = in.Count(); left > 0; --left)
     news.sightings.push_back(in.Fixed<join::Sighting>());
   for (std::optional<Pull::Context> context; !in.done();) {

@@ -77,6 +77,7 @@ class Linker {
   // It holds nothing, so windows without pushes would all be empty.
   bool idle() const { return matcher_.idle() && trails_.empty(); }
   join::Origins& origins() { return matcher_.origins(); }
+  std::vector<join::SeenServer> TakeNewServers() { return matcher_.servers().TakeNews(); }
 
  private:
   // Calls `add(of_lot, hop, is_trail)` for each hop that waits.

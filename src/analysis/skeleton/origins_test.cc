@@ -33,7 +33,7 @@ class Origins : public ::testing::Test {
   }
   void Watch(StreamId stream, WindowRange windows, TracedName name = kGateway, uint32_t epoch = 0) {
     for (Window window = windows.begin; window < windows.end; ++window) {
-      Attendance told{stream, epoch, false, {{StartOf(windows.begin), StartOf(window + 1)}}};
+      Attendance told{stream, epoch, false, false, {{StartOf(windows.begin), StartOf(window + 1)}}};
       if (window == windows.begin) told.portrait = {{{name, window}}};
       if (window == windows.begin && stream == kFirst) {
         told.portrait->guises = {GuiseOf("", kFromGateway, kBack),
@@ -139,8 +139,9 @@ TEST_F(Origins, WhatBeganBetweenTwoCollectorsIsUnknownHoweverLongThatTakes) {
 
 TEST_F(Origins, AStreamThatGoesOnWithABlindSlicerIsStillKnownByItsLooks) {
   Watch(kFirst, {0, 10});
-  Tell(12,
-       [](HostWindowWriter& writer) { writer.SetAttendance({kFirst, 0, false, {}, Portrait()}); });
+  Tell(12, [](HostWindowWriter& writer) {
+    writer.SetAttendance({kFirst, 0, false, false, {}, Portrait()});
+  });
   Call({14});
   EXPECT_EQ(Requests(), (Found{{14, kUnknown}}));
 }

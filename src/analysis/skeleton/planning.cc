@@ -103,9 +103,11 @@ void AddTasks(Gathering gathering, const Surroundings& surroundings, size_t task
   };
   if (!std::ranges::is_sorted(roots, by_name))
     boost::sort::pdqsort(roots.begin(), roots.end(), by_name);
-  const std::vector<uint64_t> servers =
-      roots.empty() ? std::vector<uint64_t>()
-                    : surroundings.servers.AllOf(surroundings.window, surroundings.visible);
+  std::vector<uint64_t> servers;
+  if (!roots.empty()) {
+    servers = surroundings.servers.AllOf(surroundings.window, surroundings.visible);
+    surroundings.doubter.AddUnreadServers(surroundings.window, servers);
+  }
   for (const Member& root : roots) {
     Place& place = places[root.request];
     Task& task = plan[place.task = tasks.TaskWithRoom()];

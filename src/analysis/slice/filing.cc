@@ -78,9 +78,10 @@ void Filing::NoteAbsence(Interval gap) {
   vigil_.Pause({gap.begin + clock_offset_, gap.end + clock_offset_});
 }
 
-void Filing::NoteEnd(bool gone) {
+void Filing::NoteEnd(bool closed, bool runs_on) {
   ending_ = true;
-  if (!gone) vigil_.End(host_.now + clock_offset_);
+  closed_ = closed;
+  if (!closed || runs_on) vigil_.End(host_.now + clock_offset_);
 }
 
 void Filing::BookLoss(Nanos time, const LossCounts& lost) {
@@ -256,8 +257,8 @@ void Filing::Attend(HostWindowWriter& writer) {
   const bool missed = (contacts.calls_out() && !jumps) || vigil_.has_news();
   std::vector<TimeSpan> watches = vigil_.Take(next_, gone || !contacts.calls_out());
   if (writer.empty() && (watches.empty() || !missed)) return;
-  writer.SetAttendance(
-      {stream_, epoch_, gone, std::move(watches), contacts.TakePortrait(next_, ending_)});
+  writer.SetAttendance({stream_, epoch_, gone, closed_ && !gone, std::move(watches),
+                        contacts.TakePortrait(next_, ending_)});
 }
 
 void Filing::Emit(std::vector<SlicedWindow>& out) {

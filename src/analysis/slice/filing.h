@@ -45,8 +45,8 @@ class Filing {
   void NoteAbsence(Interval gap);
   void BookLoss(Nanos time, const LossCounts& lost);
 
-  // Before EmitAll, at the stream's end. It is `gone` if nothing that it traced runs on.
-  void NoteEnd(bool gone);
+  // Before EmitAll, at the stream's end. `runs_on` tells whether anything that it traced does.
+  void NoteEnd(bool closed, bool runs_on);
 
   // The end of the window that what happens at `time` is filed in, on the host's clock.
   Nanos WindowEnd(Nanos time) const { return StartOf(WindowAt(time) + 1) - clock_offset_; }
@@ -85,6 +85,7 @@ class Filing {
   uint32_t epoch_ = 0;
   Vigil vigil_;
   bool ending_ = false;
+  bool closed_ = false;
   Nanos taken_over_ = -1;  // From another release.
 };
 

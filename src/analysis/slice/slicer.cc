@@ -198,7 +198,7 @@ LossCounts Slicer::State::TakeLosses(const BatchHeader& header, Nanos part, Nano
 void Slicer::State::Finish(bool closed, std::vector<SlicedWindow>& out) {
   filing.FileEverything(Unmatched::kBackground);
   slice::SettleLooseEvents(host);
-  filing.NoteEnd(closed && !RunsAnything(host));
+  filing.NoteEnd(closed, RunsAnything(host));
   filing.EmitAll(out);
   ended = true;
 }

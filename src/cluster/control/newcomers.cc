@@ -59,25 +59,40 @@ void Newcomers::PassOn(StreamId stream, Nanos begin) {
 void Newcomers::AwaitEnrolment(const HostIdentity& own) {
   if (!started_) return;
   const Nanos now = loop_.Steady();
-  const auto [entry, is_new] = refused_.try_emplace(own.enrolment, Refused{now, now});
+  const auto [entry, is_new] = refused_.try_emplace(own.enrolment, Refused{own.host, now});
   if (is_new) Log("host {:?} must be enrolled again or revoked", own.host);
   Refused& refused = entry->second;
-  if (now < refused.next_look) return;
+  refused.called_at = now;
+  refused.roster_revision = control_.state().roster_revision();
+  if (!std::exchange(refused.watched, true)) WatchRefused(own.enrolment);
+}
+
+// It is awaited also while it is silent, since it may be restarting in order to enrol.
+void Newcomers::WatchRefused(uint64_t enrolment) {
+  Refused& refused = refused_.at(enrolment);
   const auto pressed = [&] {
     return std::ranges::any_of(control_.state().members(), [&](const pb::Member& member) {
       const pb::DiskLevel disk = peers_.BeatOf(member.id()).disk();
       return disk != pb::DISK_OK && disk != pb::DISK_FAILING;
     });
   };
-  if (control_.options().GivesUp(now - refused.since, pressed)) {
-    refused.next_look = INT64_MAX;
+  if (control_.options().GivesUp(loop_.Steady() - refused.since, pressed)) return;
+  const auto is_back = [&](const pb::Tenure& tenure) {
+    return tenure.host() == refused.host &&
+           (tenure.ending() == pb::NOT_ENDED || tenure.id() > refused.roster_revision);
+  };
+  const pb::ControlState& state = control_.state();
+  if (loop_.Steady() - refused.called_at > kLeastWait &&
+      (std::ranges::any_of(state.roster(), is_back) ||
+       std::ranges::any_of(state.former(), is_back))) {
+    refused.watched = false;
     return;
   }
-  refused.next_look = now + kOpenPeriod;
-  FindBarred(control_.meta(), own.host, [this, id = own.enrolment](bool barred) {
+  FindBarred(control_.meta(), refused.host, [this, enrolment](bool barred) {
     if (barred) return;
-    Expect(id, 0);
-    PassOn(id, 0);
+    Expect(enrolment, 0);
+    PassOn(enrolment, 0);
+    loop_.After(kLeastWait, [this, enrolment] { WatchRefused(enrolment); });
   });
 }
 

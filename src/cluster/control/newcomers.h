@@ -38,10 +38,14 @@ class Newcomers {
   };
 
   struct Refused {
+    std::string host;
     Nanos since = 0;  // On the steady clock, like the next.
-    Nanos next_look = 0;
+    Nanos called_at = 0;
+    uint64_t roster_revision = 0;  // At that call.
+    bool watched = false;          // Or given up for good.
   };
 
+  void WatchRefused(uint64_t enrolment);
   void FollowState();
   void FollowMembers();
   // A host was out of reach for so long, from that window on. Others may have started behind the

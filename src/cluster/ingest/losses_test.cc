@@ -764,6 +764,23 @@ TEST_P(Losses, NoneComesOfASpoolThatHangsFromTheStart) {
   EXPECT_GT(producer().shipper.counts().acknowledged, 18 * kEventsOfASecond);
 }
 
+TEST_P(Losses, ARestoreOfWholeDisksBeginsAnEraToo) {
+  rig_.world.RunFor(3 * kSecond);
+  const Backup backup = BackUp();
+  Start(host_);
+  rig_.world.RunFor(5 * kSecond);
+  for (int i = 0; i < rig_.nodes(); ++i) rig_.node(i).Kill();
+  rig_.world.etcd = backup.etcd;
+  for (int i = 0; i < rig_.nodes(); ++i) {
+    const Nanos born = rig_.node(i).disk().made_at;
+    rig_.node(i).ReplaceDisk(backup.disks[i]);
+    rig_.node(i).disk().made_at = born;
+    rig_.node(i).Restart();
+  }
+  rig_.world.RunFor(10 * kSecond);
+  KnownBug("revoked hosts get back in", [&] { EXPECT_FALSE(AdmitsEra(0, rig_.state())); });
+}
+
 TEST(Opens, ThatWaitForTheMetaStoreComeBeforeTheSealOfThatTime) {
   for (uint64_t seed = 0; seed < 6; ++seed) {
     // With so many nodes the first one seals, as in a real cluster.

@@ -1,4 +1,5 @@
 // The seal waits for collectors that are not on the roster yet, and no longer than it must.
+#include "base/core/known_bug.h"
 #include "cluster/ingest/rig_test.h"
 #include "trace/protocol/methods.h"
 #include "trace/ship/producer_test.h"
@@ -57,7 +58,7 @@ void StartOutdated(Rig& rig, const bool& outdated) {
     request.caller = std::make_shared<CallersCertificate>(
         CallersCertificate{HostIdentity{.host = "web", .enrolment = 7, .era = 5}});
   };
-  Producer::Start(rig.world.AddMachine("host"), {.cluster = {"node0"}});
+  Producer::Start(rig.world.AddMachine("host"), {.cluster = {"node0"}}).next.host = "web";
 }
 
 // The gate refuses by throwing, which the simulated network passes on.
@@ -122,6 +123,34 @@ TEST(Newcomers, ThatMustEnrolAgainAreAwaitedForAsLongAsThereIsRoom) {
   rig.node(0).disk().faults.capacity = rig.node(0).disk().UsedBytes() + (64 << 10);
   RunThroughRefusals(rig, 30 * kSecond);
   EXPECT_GT(rig.sealed_before(), began + 600);
+}
+
+TEST(Newcomers, ThatMustEnrolAgainAreAwaitedWhileTheyRestart) {
+  bool outdated = true;
+  Rig rig({.nodes = 1, .hosts = 1, .seconds = 70});
+  rig.world.RunFor(8 * kSecond);
+  const Window began = Now(rig);
+  StartOutdated(rig, outdated);
+  RunThroughRefusals(rig, 5 * kSecond);
+  rig.world.blocked.emplace("host", "node0");
+  RunThroughRefusals(rig, 25 * kSecond);
+  outdated = false;
+  rig.world.blocked.clear();
+  RunThroughRefusals(rig, 20 * kSecond);
+  EXPECT_LE(rig.tenures.at(2).first_window(), began);
+  EXPECT_GT(rig.sealed_before(), Now(rig) - 5);
+}
+
+TEST(Newcomers, ThatAreCutOffAloneLoseNothing) {
+  Rig rig({.nodes = 1, .hosts = 1, .seconds = 40});
+  rig.world.RunFor(8 * kSecond);
+  const Window began = Now(rig);
+  rig.world.blocked.emplace("host", "node0");
+  Producer::Start(rig.world.AddMachine("host"), {.cluster = {"node0"}});
+  rig.world.RunFor(15 * kSecond);
+  rig.world.blocked.clear();
+  rig.world.RunFor(10 * kSecond);
+  KnownBug("nobody knew of it", [&] { EXPECT_LE(rig.tenures.at(2).first_window(), began); });
 }
 
 TEST(Newcomers, ThatStartJustAsTheLastStreamEndsLoseNothing) {

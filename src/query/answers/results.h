@@ -26,6 +26,7 @@ struct WindowInfo {
   bool final = false;
   PieceHead head;
   std::vector<std::string> waiting_for;  // Hosts.
+  bool sketched = false;  // For lack of disk it has only its slow requests, until it is final.
 };
 
 // Final windows that were sealed without a host.

@@ -1,6 +1,7 @@
 // Sums and lists against the requests that went into them.
 #include <gmock/gmock.h>
 
+#include "base/core/known_bug.h"
 #include "query/answers/fake_results_test.h"
 #include "query/answers/local_answerer.h"
 
@@ -103,6 +104,19 @@ TEST(Services, ARequestWhoseClientGaveUpHasFailedInEverySum) {
               0, 10);
   EXPECT_EQ(Ask(results, {"services"}, 10).rows[0]["failed"], count / 5);
   EXPECT_EQ(Ask(results, {"heatmap"}, 10).rows[0]["failed"], count / 5);
+}
+
+TEST(Services, ACancelledStreamCountsAlikeInEverySum) {
+  FakeResults results;
+  const auto cancel = [](Nanos, Request& request) {
+    request.nodes[0].hop.stream = 1;
+    request.nodes[0].hop.outcome = Outcome::kGivenUp;
+  };
+  results.Add({.rate = 100, .trouble = cancel}, 0, 10);
+  KnownBug("only the table of calls counts it", [&] {
+    EXPECT_EQ(Ask(results, {"services"}, 10).rows[0]["failed"],
+              Ask(results, {"heatmap"}, 10).rows[0]["failed"]);
+  });
 }
 
 // Results end at 20 s. One host has reported up to `heard`, and all others up to the end.

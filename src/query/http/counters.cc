@@ -51,8 +51,11 @@ void Counters::Update(Answerer& answerer, const Json& status) {
   const Nanos newest = extent["newest_ns"];
   if (newest <= oldest) return;
   // What it counted before a restart must not count again.
-  if (counted_until_ == 0 && status.contains("now_ns"))
-    counted_until_ = StartOf(WindowOf(newest - (SteadyClock() - started_)));
+  if (counted_until_ == 0 && status.contains("now_ns")) {
+    // A replay's results move on at another time than the clock's.
+    const Nanos now = extent["live"] ? newest : status["now_ns"].get<Nanos>();
+    counted_until_ = std::min(newest, StartOf(WindowOf(now - (SteadyClock() - started_))));
+  }
   const Nanos from = std::max(counted_until_, oldest);
   const Nanos final = std::max(from, std::min(extent["final_before_ns"].get<Nanos>(), newest));
   if (status.value("results_lost", false)) counted_until_ = final;  // It may never be read.

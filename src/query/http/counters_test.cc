@@ -12,10 +12,11 @@ using testing::Calls;
 using testing::FakeResults;
 
 // The values of one metric's series.
-std::vector<double> Scrape(Counters& counters, FakeResults& results) {
+std::vector<double> Scrape(Counters& counters, FakeResults& results,
+                           const Exposition::Json& status = Exposition::Json::object()) {
   LocalAnswerer answerer(results);
   Exposition out;
-  counters.Write(answerer, Exposition::Json::object(), out);
+  counters.Write(answerer, status, out);
   std::istringstream lines(out.Take());
   std::vector<double> values;
   for (std::string line; std::getline(lines, line);) {
@@ -41,6 +42,14 @@ TEST(Counters, CountProvisionalRequestsOnceAndNeverFall) {
 
   results.Add(Calls({1, "GET /a"}, 100), 10, 20);
   EXPECT_EQ(Scrape(counters, results), std::vector{RequestsIn(results)});
+}
+
+TEST(Counters, LeaveOutWhatEndedBeforeTheirStart) {
+  Counters counters;
+  FakeResults results;
+  results.Add(Calls({1, "GET /a"}, 100), 0, 10).extent.live = false;
+  const Nanos now = StartOf(results.extent.windows.end) + 60 * kSecond;
+  EXPECT_THAT(Scrape(counters, results, {{"now_ns", now}}), ::testing::IsEmpty());
 }
 
 TEST(Counters, HaveABoundOnSeriesAndLoseNoRequestToIt) {

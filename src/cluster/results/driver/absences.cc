@@ -2,14 +2,12 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "analysis/join/roll.h"
 #include "cluster/results/store/absence_pages.h"
 #include "cluster/results/store/window_set.h"
 
 namespace stitch::results {
 namespace {
-
-// A host that was given up and has not returned is named for so long.
-constexpr Window kLongestAbsence = WindowOf(3600 * kSecond);
 
 wire::Absence& Add(const pb::Tenure& tenure, WindowRange windows, AbsenceList& absences) {
   wire::Absence& absence = *absences.Add();
@@ -19,11 +17,17 @@ wire::Absence& Add(const pb::Tenure& tenure, WindowRange windows, AbsenceList& a
   return absence;
 }
 
+// With no records to wait for, it may have left the roster before any seal saw its end.
+bool SentNothing(const pb::Tenure& former) {
+  return former.first_window() != 0 && !former.went_on() &&
+         former.end().next_sequence() == former.start().next_sequence();
+}
+
 void Begin(const pb::Tenure& tenure, Window sealed_before, Window now, AbsenceList& absences) {
   WindowRange windows{WindowOf(tenure.end().progress()), now};
   // The other endings come from a collector that is there again.
   if (tenure.ending() == pb::SILENT || tenure.ending() == pb::RETIRED) {
-    windows.end += kLongestAbsence;
+    windows.end += join::kLongestAbsence;
   }
   if (tenure.left_at() != 0 && tenure.succeeded_at() != 0) {
     windows.end = std::min(windows.end, WindowOf(tenure.succeeded_at()) + 1);
@@ -32,7 +36,11 @@ void Begin(const pb::Tenure& tenure, Window sealed_before, Window now, AbsenceLi
   if (tenure.destroyed_events() > 0) {
     windows = {0, tenure.has_reached() ? windows.end : windows.begin + 1};
   }
-  windows.begin = std::max({windows.begin, tenure.first_window(), sealed_before});
+  windows.begin = std::max(windows.begin, tenure.first_window());
+  const WindowRange sealed = Overlap(windows, {0, sealed_before});
+  if (SentNothing(tenure) && windows.begin != 0 && !Empty(sealed))
+    Add(tenure, sealed, absences).set_learned_later(true);
+  windows.begin = std::max(windows.begin, sealed_before);
   Add(tenure, windows, absences);
 }
 
@@ -62,12 +70,6 @@ Window PresentAgain(const wire::Absence& absence, StreamId stream,
     end = std::max(first + (first > absence.windows().begin()), later.defined_by());
   }
   return end;
-}
-
-// With no records to wait for, it may have left the roster before any seal saw its end.
-bool SentNothing(const pb::Tenure& former) {
-  return former.first_window() != 0 && !former.went_on() &&
-         former.end().next_sequence() == former.start().next_sequence();
 }
 
 // Moves those that can neither change nor be noted again to a page, once they fill one.
@@ -108,12 +110,8 @@ void NoteEarlierAbsences(const pb::ControlState& state, wire::Catalog& catalog) 
 void NoteLateEvents(const pb::ControlState& state, Window sealed_before, wire::Catalog& catalog) {
   for (const pb::Tenure& tenure : state.roster()) {
     const Window first = tenure.first_window();
-    if (tenure.late_before() == 0 || first < sealed_before || first >= EndOf(catalog)) continue;
-    WindowRange late{tenure.late_from(), tenure.late_before()};
-    if (tenure.ending() != pb::NOT_ENDED) {
-      if (tenure.end().events() == 0) continue;
-      late.end = std::min(late.end, WindowOf(tenure.end().progress()) + 1);
-    }
+    const WindowRange late = LateWindowsOf(tenure);
+    if (Empty(late) || first < sealed_before || first >= EndOf(catalog)) continue;
     WindowSet unnamed(AsInterval(late));
     for (const Absence& known : FinalAbsences(catalog)(late)) {
       if (known.host == tenure.host()) unnamed -= AsInterval(known.windows);

@@ -11,7 +11,8 @@
 namespace stitch::results {
 namespace {
 
-constexpr uint8_t kVersion = 1;
+constexpr uint8_t kVersion = 2;
+constexpr size_t kMostServers = 512;
 constexpr size_t kMostWrites = 100;
 constexpr size_t kMostWriteBytes = 256 << 10;
 constexpr Nanos kRetryDelay = 500 * kMillisecond;
@@ -25,13 +26,24 @@ std::string Encode(const Album::Page& page) {
   page.looks.Encode(out);
   out.Signed(page.entered);
   out.Fixed<uint8_t>(page.called);
+  for (const uint64_t server : page.servers) out.Fixed(server);
   return out.Take();
 }
 
 Album::Page Decode(std::string_view bytes) {
   WireReader in(bytes);
-  ExpectVersion(in, kVersion, "a stream's looks");
-  return {join::Looks::Decode(in), in.Signed(), in.Fixed<uint8_t>() != 0};
+  ReadVersion(in, 1, kVersion, "a stream's looks");
+  Album::Page page{join::Looks::Decode(in), in.Signed(), in.Fixed<uint8_t>() != 0};
+  while (!in.done()) page.servers.push_back(in.Fixed<uint64_t>());
+  return page;
+}
+
+// False if it is there.
+bool AddServer(uint64_t key, std::vector<uint64_t>& servers) {
+  if (std::ranges::count(servers, key) > 0) return false;
+  if (servers.size() == kMostServers) servers.erase(servers.begin());
+  servers.push_back(key);
+  return true;
 }
 
 }  // namespace
@@ -109,7 +121,8 @@ void Album::Forget() {
 
 bool Album::Merge(Page told) {
   const auto [place, added] = pages_.try_emplace(told.looks.stream, Page{{told.looks.stream}});
-  auto& [looks, entered, called] = place->second;
+  auto& [looks, entered, called, servers] = place->second;
+  for (const uint64_t server : told.servers) AddServer(server, servers);
   Portrait& known = looks.portrait;
   auto& [names, guises] = told.looks.portrait;
   // Each join may have seen others, so they add up. Those that all have dropped go with the hour.
@@ -146,6 +159,11 @@ void Album::NoteEntered(StreamId stream, Window window) {
 void Album::NoteCalled(StreamId stream) {
   Page& page = pages_.try_emplace(stream, Page{{stream}}).first->second;
   if (!std::exchange(page.called, true)) unwritten_.insert(stream);
+}
+
+void Album::NoteServer(StreamId stream, uint64_t key) {
+  const auto page = pages_.find(stream);
+  if (page != pages_.end() && AddServer(key, page->second.servers)) unwritten_.insert(stream);
 }
 
 const Album::Page* Album::Find(StreamId stream) const {

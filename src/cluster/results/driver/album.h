@@ -21,8 +21,9 @@ class Album {
     bool IsEntrance(Window now) const;
 
     join::Looks looks;
-    Window entered = 0;   // When it last took a request from outside.
-    bool called = false;  // A traced host has been seen to call it.
+    Window entered = 0;             // When it last took a request from outside.
+    bool called = false;            // A traced host has been seen to call it.
+    std::vector<uint64_t> servers;  // The keys of its latest ones.
   };
 
   Album(Loop& loop, MetaStore& meta, const ClusterView& view)
@@ -37,6 +38,7 @@ class Album {
   void Add(std::string_view looks);
   void NoteEntered(StreamId stream, Window window);
   void NoteCalled(StreamId stream);
+  void NoteServer(StreamId stream, uint64_t key);
 
   // Until then it may lack any stream.
   bool read() const { return groups_read_ == kGroups; }

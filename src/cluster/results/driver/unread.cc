@@ -118,6 +118,8 @@ wire::Caution Unread::CautionFor(const wire::Stretch& step) {
     unread.set_stream(LotStreamOf(*tenure));
     for (const Interval run : lacked.windows) *unread.add_windows() = ToWire(AsRange(run));
     const Album::Page* page = context_.album.Find(tenure->stream());
+    if (page != nullptr)
+      unread.mutable_servers()->Assign(page->servers.begin(), page->servers.end());
     const bool calls_anyone = MayCallAnyone(*tenure, now);
     // One that has only served may be making its first call.
     if (IsStranger(page) || (calls_anyone && page->looks.portrait.guises.empty())) {
@@ -147,6 +149,8 @@ void Unread::NoteLinked(const wire::LinkReply& reply, wire::Stretch& step) {
 void Unread::Learn(const wire::LinkReply& reply, Window end) {
   Album& album = context_.album;
   album.Add(reply.looks());
+  for (int i = 1; i < reply.served_size(); i += 2)
+    album.NoteServer(reply.served(i - 1), reply.served(i));
   for (const pb::Tenure& tenure : context_.view.state().roster()) {
     const StreamId lots = LotStreamOf(tenure);
     if (std::ranges::binary_search(reply.entered(), lots)) album.NoteEntered(tenure.stream(), end);

@@ -66,7 +66,8 @@ linking::Caution CautionOf(const wire::Caution& told) {
                               unread.stream(),
                               std::move(windows),
                               {unread.guises().begin(), unread.guises().end()},
-                              unread.stranger()});
+                              unread.stranger(),
+                              {unread.servers().begin(), unread.servers().end()}});
   }
   return caution;
 }
@@ -101,6 +102,7 @@ struct Session::Step {
     work.waiting = linker.Waiting();
     saved = linker.Save();
     looks = linker.origins().TakeLooks();
+    served = linker.TakeNewServers();
   }
   WindowRange kept() const { return {request.first_kept(), request.windows().end()}; }
 
@@ -113,6 +115,7 @@ struct Session::Step {
   uint32_t rounds = 0;
   linking::Caution caution;
   std::string looks;
+  std::vector<join::SeenServer> served;
   linking::Outbox outbox;
   Dispatcher::Step work;
   linking::Linker::Saved saved;
@@ -354,7 +357,13 @@ void Session::Dispatch(const StepPtr& step) {
   work.windows = step->kept();
   work.sources = TakeSources(request);
   TellResults(step->caution, step->reply);
-  if (start_.seat() == 0) step->reply.set_looks(std::move(step->looks));
+  if (start_.seat() == 0) {
+    step->reply.set_looks(std::move(step->looks));
+    for (const join::SeenServer& server : step->served) {
+      step->reply.add_served(server.stream);
+      step->reply.add_served(server.key);
+    }
+  }
   work.placement = request.placement();
   work.first_partition = 1 + start_.seat() * work.assemblers.size();
   work.seam = start_.seam();

@@ -51,7 +51,7 @@ Extent ExtentOf(const Gatherer& gatherer) {
   extent.upgraded_at = UpgradedAt(sealed);
   extent.bounded_from = sealed.has_bounded_from() ? sealed.bounded_from() : extent.final_before;
   extent.thinned = FromWire(sealed.thinned());
-  extent.absences = FinalAbsences(sealed);
+  extent.absences = FinalAbsences(sealed, gatherer.home().late());
   return extent;
 }
 
@@ -81,6 +81,13 @@ void AddWaiting(const Gatherer& gatherer, WindowRange range,
   };
   for (auto at = windows.lower_bound(range.begin); at != windows.end(); ++at) {
     at->second.waiting_for = waiting_for(at->first);
+  }
+  for (const wire::Stretch& stretch : gatherer.catalogs().provisional.pending()) {
+    if (stretch.kind() != wire::Stretch::SKETCH) continue;
+    const auto [begin, end] = WindowsOf(stretch);
+    for (auto at = windows.lower_bound(std::max(begin, range.begin));
+         at != windows.end() && at->first < end; ++at)
+      at->second.sketched = true;
   }
   range.begin = std::max(range.begin, extent.windows.end - kWaitingWindows);
   for (Window window = range.begin; window < range.end; ++window) {

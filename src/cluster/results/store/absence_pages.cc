@@ -14,10 +14,11 @@ constexpr size_t kMaxUnpackedBytes = 64 << 20;
 // A list of windows asks once for each, so a page is unpacked only once.
 class Record {
  public:
-  explicit Record(const wire::Catalog& sealed)
+  Record(const wire::Catalog& sealed, const AbsenceList& unsealed)
       : final_{0, EndOf(sealed)},
         pages_(sealed.absence_pages().begin(), sealed.absence_pages().end()) {
     Add(sealed.absences());
+    Add(unsealed);
   }
 
   std::vector<Absence> In(WindowRange range) {
@@ -75,8 +76,15 @@ wire::AbsencePage PageOf(AbsenceList absences) {
   return page;
 }
 
-AbsencesIn FinalAbsences(const wire::Catalog& sealed) {
-  return std::bind_front(&Record::In, std::make_shared<Record>(sealed));
+AbsencesIn FinalAbsences(const wire::Catalog& sealed, const AbsenceList& unsealed) {
+  return std::bind_front(&Record::In, std::make_shared<Record>(sealed, unsealed));
+}
+
+WindowRange LateWindowsOf(const pb::Tenure& tenure) {
+  const WindowRange late{tenure.late_from(), tenure.late_before()};
+  if (tenure.ending() == pb::NOT_ENDED) return late;
+  if (tenure.end().events() == 0) return {};
+  return {late.begin, std::min(late.end, WindowOf(tenure.end().progress()) + 1)};
 }
 
 }  // namespace stitch::results

@@ -3,6 +3,7 @@
 // for.
 #pragma once
 
+#include "cluster/control/state.pb.h"
 #include "cluster/results/results.pb.h"
 #include "query/answers/results.h"
 
@@ -20,6 +21,8 @@ AbsenceList UnpackAbsences(std::string_view packed);
 wire::AbsencePage PageOf(AbsenceList absences);
 
 // Those of the catalog's final windows.
-AbsencesIn FinalAbsences(const wire::Catalog& sealed);
+AbsencesIn FinalAbsences(const wire::Catalog& sealed, const AbsenceList& unsealed = {});
+// The windows that were final when the tenure came with events for them.
+WindowRange LateWindowsOf(const pb::Tenure& tenure);
 
 }  // namespace stitch::results

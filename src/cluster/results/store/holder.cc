@@ -4,6 +4,7 @@
 #include "cluster/control/state.h"
 #include "cluster/results/driver/pending.h"
 #include "cluster/results/driver/schedule.h"
+#include "cluster/results/store/absence_pages.h"
 #include "cluster/results/store/reduction.h"
 #include "cluster/results/store/rollup.h"
 #include "cluster/results/store/small_file.h"
@@ -272,6 +273,12 @@ void Holder::Survey(const wire::SurveyRequest& request, const Network::Respond& 
     }
     const Lacking lacks(context_.catalogs);
     for (const pb::Tenure& tenure : context_.view.state().roster()) {
+      if (const WindowRange late = LateWindowsOf(tenure); !Empty(late)) {
+        wire::Absence& absence = *survey.add_late();
+        absence.set_host(tenure.host());
+        *absence.mutable_windows() = ToWire(late);
+        absence.set_learned_later(true);
+      }
       Window complete_before = context_.view.ProgressOf(tenure).complete_before;
       WindowSet lacking = lacks.Of(tenure.id()) & AsInterval({tenure.first_window(), kEndOfTime});
       // Its host is not late, and is missing only until its stream went on or ended.
