@@ -6,7 +6,7 @@
 
 **Cause.** Whether a window was only sketched was guessed from its counts: under half, less ten.
 
-**Fix.** The catalog's own word decides.
+**Fix.** If the catalog says that a window is a sketch, any shortfall gets the note.
 
 **Cost.** None.
 

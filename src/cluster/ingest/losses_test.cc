@@ -767,6 +767,7 @@ TEST_P(Losses, NoneComesOfASpoolThatHangsFromTheStart) {
 TEST_P(Losses, ARestoreOfWholeDisksBeginsAnEraToo) {
   rig_.world.RunFor(3 * kSecond);
   const Backup backup = BackUp();
+  const uint64_t era = CurrentEra(rig_.state());
   Start(host_);
   rig_.world.RunFor(5 * kSecond);
   for (int i = 0; i < rig_.nodes(); ++i) rig_.node(i).Kill();
@@ -778,7 +779,7 @@ TEST_P(Losses, ARestoreOfWholeDisksBeginsAnEraToo) {
     rig_.node(i).Restart();
   }
   rig_.world.RunFor(10 * kSecond);
-  KnownBug("revoked hosts get back in", [&] { EXPECT_FALSE(AdmitsEra(0, rig_.state())); });
+  KnownBug("revoked hosts get back in", [&] { EXPECT_FALSE(AdmitsEra(era, rig_.state())); });
 }
 
 TEST(Opens, ThatWaitForTheMetaStoreComeBeforeTheSealOfThatTime) {

@@ -14,9 +14,10 @@ inline constexpr std::string_view kNotShownYet =
     "Provisional results have outgrown their share of --disk. Some have only their slow requests "
     "until they are final.";
 
-// Whether that is so of a window.
+// Whether that is so of a window. A few requests may move to another while it is read.
 inline bool IsNotShownYet(const WindowInfo& info, uint64_t counted, uint64_t found) {
-  return info.sketched && found < counted;
+  constexpr uint64_t kFew = 10;
+  return info.sketched ? found < counted : !info.final && 2 * found + kFew < counted;
 }
 
 // A host is late if results this old still lack it.
