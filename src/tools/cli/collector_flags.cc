@@ -28,8 +28,8 @@ void AddCollectorFlags(CLI::App& command, CollectorOptions& options) {
                        "Read no byte of any message, and place no probe in any program");
   command
       .add_flag("--name-routes", options.name_routes,
-                "Send the names of endpoints, such as GET /users/*, of locked files and of Unix "
-                "sockets, and trace ids")
+                "Send the names of all endpoints, and not only common ones, of Kafka topics, DNS "
+                "queries, locked files and Unix sockets, and trace ids")
       ->excludes(kernel_only);
   command
       .add_flag("--name-statements", options.name_statements,
