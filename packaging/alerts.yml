@@ -39,7 +39,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "No request finishes at {{ $labels.entry }}, after {{ $value | humanize }} a second: it is down, out of reach or no longer traced"
+          summary: "No request finishes at {{ $labels.entry }}, after {{ $value | humanize }} a second: it is down, out of reach or no longer traced, or its clients have stopped"
       - alert: StitchHostLags
         expr: max by (job, host) (stitch_host_lag_seconds) > 30
         for: 1m

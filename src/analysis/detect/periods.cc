@@ -343,7 +343,14 @@ Incident History::Test(const Stretch& stretch, std::optional<double> surprise) c
   // A slow request that is no part of the calm still shows that such requests are not new.
   for (const TimeBlock& block : blocks_.first(stretch.begin))
     rise.usual.slowest = std::max(rise.usual.slowest, block.outcomes.slowest);
-  rise.test = TestRise(gauge_, rise.now, rise.usual, *surprise,
+  // As while they hung, a few that stalled all traffic count in each block that they lasted.
+  Outcomes evidence = rise.now;
+  for (const TimeBlock& block : range) {
+    if (gauge_.is_latency() && block.stalled >= Policy::kLull &&
+        gauge_.Harmed(evidence, rise.usual) < Policy::kLeastHarmed)
+      evidence.histogram.Add(block.outcomes.histogram.Percentile(50), block.stalled);
+  }
+  rise.test = TestRise(gauge_, evidence, rise.usual, *surprise,
                        searches_ * std::min(blocks_.size(), Policy::kMostLooks));
   return rise;
 }

@@ -1,5 +1,7 @@
 #include "analysis/detect/series.h"
 
+#include "analysis/detect/policy.h"
+
 namespace stitch {
 namespace {
 
@@ -14,11 +16,16 @@ uint64_t EndpointBits(const EntryLatencies& latencies, const Traffic& traffic) {
 }
 
 // Requests come evenly during a stall, so the middle one waits for half of it. One slow request of
-// sparse traffic is no stall.
-Window StalledBlocks(const Histogram& latencies, Window gap, Window span) {
+// sparse traffic is no stall. But a few clients that each await their reply send no more.
+Window StalledBlocks(const Histogram& latencies, TimeBlocks before, Window begin, Window span) {
+  const Window gap = before.empty() ? 0 : begin - before.back().windows.end;
   if (gap < span) return 0;
-  const Window waited = std::min(gap, WindowOf(2 * latencies.Percentile(50)));
-  return std::min(waited / span, static_cast<Window>(latencies.Count() / 2));
+  const Nanos middle = latencies.Percentile(50);
+  const Window waited = std::min(gap, WindowOf(2 * middle));
+  const Window missed = middle < Policy::kPlainHang
+                            ? 0
+                            : waited * std::ssize(before) / Length(WindowsOf(before));
+  return std::min(waited / span, std::max(missed, static_cast<Window>(latencies.Count() / 2)));
 }
 
 }  // namespace
@@ -28,8 +35,7 @@ Timeline Scale::Of(const Traffic& traffic) const {
   for (const Block& block : blocks) {
     Outcomes outcomes = block.latencies.OutcomesOf(traffic);
     if (outcomes.histogram.Count() == 0) continue;
-    const Window gap = timeline.empty() ? 0 : block.windows.begin - timeline.back().windows.end;
-    const Window stalled = StalledBlocks(outcomes.histogram, gap, span);
+    const Window stalled = StalledBlocks(outcomes.histogram, timeline, block.windows.begin, span);
     timeline.push_back(
         {block.windows, std::move(outcomes), EndpointBits(block.latencies, traffic), stalled});
   }

@@ -8,7 +8,7 @@ namespace {
 
 struct Gap {
   WindowRange windows;
-  bool is_outage = false;  // Its server had to be started again. Else its clients may have paused.
+  Nanos not_listening = 0;  // If it is an outage. Else its clients may have paused.
   bool is_rest = false;    // The traffic often has such gaps, or had not run for as long.
 };
 
@@ -45,7 +45,7 @@ class StopFinder {
       for (const Gap& gap : GapsIn(timeline, scale)) {
         const WindowRange silence = gap.windows;
         const auto meets = [&](WindowRange other) { return Meet(other, silence); };
-        if (!gap.is_outage || !meets(range) || !scale.Covers(silence) ||
+        if (gap.not_listening == 0 || !meets(range) || !scale.Covers(silence) ||
             std::ranges::any_of(told, meets)) {
           continue;
         }
@@ -54,6 +54,7 @@ class StopFinder {
         std::optional<Incident> stop = StopAfter(WindowsOf(before), before, silence, scale);
         if (!stop) continue;
         stop->ended = silence.end;
+        stop->not_listening = gap.not_listening;
         stop->precision = scale.span;
         found.push_back(*stop);
       }
@@ -69,6 +70,16 @@ class StopFinder {
     return std::ranges::any_of(heads.launches().list(), [&](const Launch& launch) {
       return launch.tier == *traffic_.entry;
     });
+  }
+
+  // For how long a server of the tier had not listened, if that is long enough to be a stop.
+  Nanos OutageUntil(const Scale& scale, Window end) const {
+    const EntryLatencies heads = scale.SumOver({end, end + Policy::kLull});
+    Nanos longest = 0;
+    for (const Launch& opening : heads.openings().list()) {
+      if (opening.tier == *traffic_.entry) longest = std::max(longest, opening.not_listening);
+    }
+    return longest >= StartOf(Policy::kLull) ? longest : 0;
   }
 
   std::vector<Gap> GapsIn(const Timeline& timeline, const Scale& scale) const {
@@ -87,8 +98,8 @@ class StopFinder {
       };
       const bool rare =
           busy >= end - begin && std::ranges::count_if(gaps, is_like_it) < Policy::kOften;
-      gap.is_outage = WasLaunched(scale, end);
-      gap.is_rest = !gap.is_outage && !rare;
+      gap.not_listening = OutageUntil(scale, end);
+      gap.is_rest = gap.not_listening == 0 && !rare;
     }
     return gaps;
   }

@@ -10,6 +10,7 @@ namespace {
 constexpr uint64_t kSecondLayout = 127;
 constexpr uint64_t kThirdLayout = 126;   // It says which entries are full.
 constexpr uint64_t kFourthLayout = 125;  // It has origins, fates and sites.
+constexpr uint64_t kFifthLayout = 124;  // It has the openings of listeners.
 
 // Null if there is no room for another.
 EntryLatencies::Endpoint* Find(EntryLatencies::Entry& entry, const Route& route) {
@@ -95,6 +96,7 @@ EntryLatencies& EntryLatencies::operator+=(const EntryLatencies& other) {
   }
   sites_ += other.sites_;
   launches_ += other.launches_;
+  openings_ += other.openings_;
   return *this;
 }
 
@@ -149,7 +151,7 @@ Outcomes EntryLatencies::OutcomesOf(const Traffic& traffic) const {
 }
 
 void EntryLatencies::Encode(WireWriter& out) const {
-  out.Varint(kFourthLayout);
+  out.Varint(kFifthLayout);
   for (const std::vector<Entry>& entries : entries_) {
     out.Varint(entries.size());
     for (const Entry& entry : entries) {
@@ -166,11 +168,12 @@ void EntryLatencies::Encode(WireWriter& out) const {
   }
   sites_.Encode(out);
   launches_.Encode(out);
+  openings_.Encode(out);
 }
 
 EntryLatencies EntryLatencies::Decode(WireReader& in) {
   const uint64_t first = in.Varint();
-  const bool current = first == kFourthLayout;
+  const bool current = first == kFourthLayout || first == kFifthLayout;
   const bool has_endpoints = current || first == kSecondLayout || first == kThirdLayout;
   const auto outcomes = [&] {
     Outcomes read{{}, Histogram::Decode(in), in.Signed()};
@@ -197,7 +200,8 @@ EntryLatencies EntryLatencies::Decode(WireReader& in) {
   if (current) {
     std::ranges::for_each(decoded.entries_, read_entries);
     decoded.sites_ = Sites::Decode(in);
-    decoded.launches_ = Launches::Decode(in);
+    decoded.launches_ = Launches::Decode(in, first == kFifthLayout);
+    if (first == kFifthLayout) decoded.openings_ = Launches::Decode(in, true);
   } else {
     read_entries(decoded.entries_[static_cast<size_t>(Origin::kOutside)]);
   }

@@ -61,12 +61,16 @@ class EntryLatencies {
     const Hop& root = request.nodes.front().hop;
     Add(root.tier, request.latency, root.route, FateOfRequest(root), root.code, request.origin);
     sites_.Add(request);
-    launches_.Add(request);
+    for (const Node& node : request.nodes) {
+      if (node.hop.first_of_program) [[unlikely]] launches_.Add(request, node.hop);
+      if (node.hop.not_listening != 0) [[unlikely]] openings_.Add(request, node.hop);
+    }
   }
   EntryLatencies& operator+=(const EntryLatencies& other);
   // One that wants no endpoint gets no sites either.
   void KeepEndpoints(const Wanted& wanted);
   const Launches& launches() const { return launches_; }
+  const Launches& openings() const { return openings_; }  // Of listeners.
   Sites TakeSites() { return std::exchange(sites_, {}); }
   void PutSites(Sites sites) { sites_ = std::move(sites); }
   // The requests of one origin, or of all, as if they were from outside.
@@ -99,6 +103,7 @@ class EntryLatencies {
   std::array<std::vector<Entry>, 3> entries_;  // By origin.
   Sites sites_;
   Launches launches_;
+  Launches openings_;
 };
 
 }  // namespace stitch

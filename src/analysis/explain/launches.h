@@ -1,4 +1,4 @@
-// When programs that were newly started began to serve, as after a deploy or a restart.
+// When new programs, or new listeners, began to serve, as after a deploy or a restart.
 #pragma once
 
 #include <string>
@@ -13,6 +13,7 @@ struct Launch {
   Window window = 0;
   std::string tier;
   std::string host;
+  Nanos not_listening = 0;  // As in Hop.
 
   auto operator<=>(const Launch&) const = default;
 };
@@ -23,12 +24,9 @@ class Launches {
  public:
   static constexpr size_t kMost = 64;
 
-  void Add(const Request& request) {
-    for (const Node& node : request.nodes) {
-      if (node.hop.first_of_program) [[unlikely]]
-        Add(Launch{WindowOf(request.start), std::string(node.hop.tier),
-                   std::string(node.hop.host)});
-    }
+  void Add(const Request& request, const Hop& first) {
+    Add({WindowOf(request.start), std::string(first.tier), std::string(first.host),
+         first.not_listening});
   }
   void Add(Launch launch);
   Launches& operator+=(const Launches& other);
@@ -36,7 +34,7 @@ class Launches {
   const std::vector<Launch>& list() const { return list_; }  // Oldest first.
 
   void Encode(WireWriter& out) const;
-  static Launches Decode(WireReader& in);
+  static Launches Decode(WireReader& in, bool has_outages);
 
  private:
   std::vector<Launch> list_;

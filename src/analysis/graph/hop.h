@@ -150,6 +150,9 @@ inline constexpr uint8_t kHopNoReply = 8;     // It ended with no reply.
 // Never a request by itself: an opening exchange, or an open hop that has replied.
 inline constexpr uint8_t kHopSetUp = 16;
 
+// As Hop::not_listening: nothing is known to have listened there before.
+inline constexpr Nanos kNeverListened = INT64_MAX;
+
 struct Hop {
   Link link;
   uint32_t request_size = 0;
@@ -186,6 +189,8 @@ struct Hop {
   bool sampled = true;            // With `parent_span`: the application records this trace.
   bool first_of_program = false;  // The first to be served by a program that was seen to start.
   Queued queued;                  // The longest such wait.
+  // If it is the first since its server began to listen: for how long nothing had listened there.
+  Nanos not_listening = 0;
 };
 
 }  // namespace stitch

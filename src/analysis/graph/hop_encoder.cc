@@ -70,7 +70,7 @@ std::optional<uint8_t> RareFieldsOf(const Hop& hop) {
   const bool replied = !(hop.flags & kHopNoReply);
   const bool doubted = !hop.doubts.empty() && hop.doubts != DoubtsOfFlags(hop.flags);
   const uint8_t rare = EndingOf(hop, replied) | (hop.queued.ns != 0 ? kWasQueued : 0) |
-                       (doubted || hop.first_of_program ? kHasDoubts : 0) |
+                       (doubted || hop.first_of_program || hop.not_listening != 0 ? kHasDoubts : 0) |
                        (hop.parent_span != 0 ? kHasParentSpan : 0) |
                        (hop.sampled ? 0 : kIsUnsampled);
   if (rare == static_cast<uint8_t>(UsualOutcome(replied))) return std::nullopt;
@@ -86,7 +86,11 @@ std::optional<uint8_t> RareFieldsOf(const Hop& hop) {
     if (hop.queued.server) EncodeEndpoint(*hop.queued.server, out);
   }
   const Doubts doubts = hop.doubts.empty() ? DoubtsOfFlags(hop.flags) : hop.doubts;
-  if (rare & kHasDoubts) out.Varint(uint64_t{doubts.bits} << 1 | hop.first_of_program);
+  if (rare & kHasDoubts) {
+    out.Varint(uint64_t{doubts.bits} << 1 | hop.first_of_program |
+               (hop.not_listening != 0 ? kWasNotListening : 0));
+    if (hop.not_listening != 0) out.Varint(hop.not_listening);
+  }
   if (rare & kHasParentSpan) out.Fixed(hop.parent_span);
 }
 

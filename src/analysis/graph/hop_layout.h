@@ -30,6 +30,8 @@ inline constexpr uint8_t kHasDoubts = 32;
 inline constexpr uint8_t kHasParentSpan = 64;
 inline constexpr uint8_t kIsUnsampled = 128;
 inline constexpr uint8_t kHasOperation = 32;  // and a call has this and its status.
+// In the number that has the doubts.
+inline constexpr uint64_t kWasNotListening = uint64_t{1} << 33;
 // A call's first byte is its evidence, twice its reason, and this if a second follows.
 inline constexpr uint8_t kCallSaysMore = 128;
 static_assert(2 * kReasonNames.size() <= kCallSaysMore);

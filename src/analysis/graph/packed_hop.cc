@@ -136,6 +136,7 @@ struct Opening {
   hop.parent_span = 0;
   hop.sampled = true;
   hop.first_of_program = false;
+  hop.not_listening = 0;
   if (!(bits & kHasExtras)) return 0;
   if (const auto extras = in.Fixed<uint8_t>(); extras != kRareFieldsFollow) return extras;
   const uint8_t rare = GetEnding(in, hop);
@@ -149,6 +150,7 @@ struct Opening {
     const uint64_t marks = in.Varint();
     hop.doubts.bits = marks >> 1;
     hop.first_of_program = marks % 2 == 1;
+    if (marks & kWasNotListening) hop.not_listening = std::min<uint64_t>(in.Varint(), kNeverListened);
   }
   if (rare & kHasParentSpan) hop.parent_span = in.Fixed<uint64_t>();
   hop.sampled = !(rare & kIsUnsampled);

@@ -64,7 +64,7 @@ using End = uint64_t;
       in.Varint();
       if (in.Varint() % 2 == 1) in.EndpointBytes();
     }
-    if (rare & kHasDoubts) in.Varint();
+    if ((rare & kHasDoubts) && (in.Varint() & kWasNotListening)) in.Varint();
     if (rare & kHasParentSpan) in.Fixed<uint64_t>();
     extras = in.Fixed<uint8_t>();
   }

@@ -53,7 +53,7 @@ struct Stored {
   // Once only. The forest is valid as long as this is.
   Forest Open(std::string_view name = "") {
     std::string_view bundles;
-    if (version == kGraphsVersion && !name.empty()) {
+    if (version >= 5 && !name.empty()) {
       std::vector<bool> taken;
       bundles = plain = BundlesWithName(in.rest(), name, taken);
       KeepFindings(taken);

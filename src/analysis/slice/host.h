@@ -8,6 +8,7 @@
 #include "analysis/slice/contacts.h"
 #include "analysis/slice/exchange/state.h"
 #include "analysis/slice/link/state.h"
+#include "analysis/slice/listeners.h"
 #include "analysis/slice/path/state.h"
 #include "analysis/slice/pool.h"
 #include "analysis/slice/sched/samples.h"
@@ -133,6 +134,7 @@ struct Host {
   IdTable<Process> processes;
   Samples samples;
   Contacts contacts;
+  Listeners listeners;
   HostExchange exchange;
   HostPath path;
   HostSched sched;

@@ -252,6 +252,7 @@ void ApplyOther(Host& host, Thread& thread, const Event& event, uint64_t checksu
     static_cast<SocketDelay>(event.flags) >= SocketDelay::kOpen ? TakeCounts(host, *object, event)
                                                                 : NoteDelay(host, event);
   } else if constexpr (type == Type::kState) {
+    if (event.object == 0) return host.listeners.Note(thread.info, event);
     Object* const object = Touch(host, event.object);
     if (object != nullptr && IsConnection(object->info)) TakeState(host, thread, *object, event);
   } else if constexpr (type == Type::kCode) {

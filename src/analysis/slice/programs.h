@@ -19,14 +19,15 @@ inline void InheritProgram(Host& host, const Thread& parent, const Thread& child
   process.new_program = began;
 }
 
-// True once for each program.
-inline bool ServesItsFirst(Host& host, const Process& process) {
+// Marks the hop if it is the first of its program, or the first since its server began to listen.
+inline void MarkIfFirst(Host& host, const Process& process, Hop& hop) {
   const Nanos began = process.new_program;
-  if (began == 0) return false;
+  hop.not_listening = host.listeners.TakeOutage(hop, began);
+  hop.first_of_program = began != 0;
+  if (began == 0) return;
   host.processes.ForEach([&](Process& each) {
     if (each.new_program == began) each.new_program = 0;
   });
-  return true;
 }
 
 }  // namespace stitch::slice

@@ -92,6 +92,12 @@ std::string SilenceText(const Finding& finding) {
                      silence.entry(), since);
 }
 
+std::string SilenceCause(const Silence& silence) {
+  if (!silence.ended) return "is down, out of reach or no longer traced, or its clients have stopped";
+  if (silence.not_listening == kNeverListened) return "served again once a new server listened";
+  return "was not listening for " + DurationText(silence.not_listening);
+}
+
 std::string AgainstPeers(const Finding& finding) {
   return fmt::format("{} at {} on {} is {} against {} on its {}", Subject(finding), finding.entry(),
                      finding.through, DurationText(finding.verdict.range.latency),
@@ -219,8 +225,7 @@ std::string Sentence(const Finding& finding) {
         parts.begin(),
         fmt::format("No {}, after {} a second: {} {}", SilenceText(finding),
                     Count(finding.silence->per_second), IsOfAPart(finding) ? "one of them" : "it",
-                    finding.silence->ended ? "was started anew, and was down or had no clients"
-                                           : "is down, out of reach or no longer traced"));
+                    SilenceCause(*finding.silence)));
   }
   std::string text = parts.empty() ? CalmText(finding) : fmt::to_string(fmt::join(parts, "; "));
   if (restarts) {

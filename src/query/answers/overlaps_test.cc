@@ -39,10 +39,13 @@ Workload Sleeping(const Workload& workload, Nanos ms) {
   });
 }
 
-// Its first request is the first of a new program at the entry.
-Workload Launched(const Workload& workload) {
-  return With(workload, [first = std::make_shared<bool>(true)](Nanos, Request& request) {
-    request.nodes[kGateway].hop.first_of_program = std::exchange(*first, false);
+// Its first request is the first of a new listener at the entry.
+Workload Launched(const Workload& workload, Nanos not_listening = kNeverListened,
+                  bool new_program = true) {
+  return With(workload, [=, first = std::make_shared<bool>(true)](Nanos, Request& request) {
+    if (!std::exchange(*first, false)) return;
+    request.nodes[kGateway].hop.first_of_program = new_program;
+    request.nodes[kGateway].hop.not_listening = not_listening;
   });
 }
 
@@ -135,6 +138,27 @@ TEST(Outages, AreListedWithTheirEndAndHideNoLaterOne) {
   EXPECT_NEAR(Seconds(rows[0]["began_ns"]), 15, 4);
   EXPECT_NEAR(Seconds(rows[1]["ended_ns"]), 70, 4);
   EXPECT_EQ(results.Why({{"incident", rows[1]["incident"]}})["verdict"], rows[1]["verdict"]);
+}
+
+TEST(Outages, AreToldByTheListenerAndNotByARestart) {
+  FakeResults closed;
+  closed.Add(Calls(kPay, 50), 0, 25).Add(Launched(Calls(kPay, 50), 20 * kSecond, false), 45, 60);
+  ExpectTold(closed, HasSubstr("was not listening for 20 s"));
+  FakeResults paused;
+  paused.Add(Calls(kPay, 50), 0, 25).Add(Launched(Calls(kPay, 50), kSecond / 5), 45, 60);
+  ExpectTold(paused, Not(HasSubstr("No request")));
+}
+
+TEST(Stalls, OfAFewClientsLastThoughTheirFirstRequestsFinish) {
+  for (const int clients : {1, 2, 4}) {
+    FakeResults results;
+    results.Add(Calls(kPay, 5 * clients), 0, 35);
+    for (int each = 0; each < clients; ++each)
+      results.Add(Sleeping(Calls(kPay, 1e-3), 25'000), 35 + 0.05 * each, 35.3);
+    EXPECT_EQ(results.Why()["state"], "rise") << clients;
+    results.AddHang("gateway", clients, 60, 70, kPay, Kind::kSleep);
+    EXPECT_THAT(results.Why()["state"], ::testing::AnyOf("rise", "hang")) << clients;
+  }
 }
 
 TEST(Outages, APauseHidesNoLaterOneAndAJobsRestsAreNone) {

@@ -35,10 +35,14 @@ enum class SocketState : uint8_t {
   kAwaited,
   kUnread,    // The same, if some of the input has not been read.
   kAnswered,  // One that it has told of has had output since.
+
+  // `thread` opens or closes a TCP listener at the port `value`. There is no `object`.
+  kListening,
+  kNotListening,
 };
-inline constexpr std::array<std::string_view, 13> kSocketStateNames = {
+inline constexpr std::array<std::string_view, 15> kSocketStateNames = {
     "connected", "refused", "unanswered",   "abandoned", "peer_closed", "peer_reset", "timed_out",
-    "shut_down", "closed",  "closed_after", "awaited",   "unread",      "answered"};
+    "shut_down", "closed",  "closed_after", "awaited",   "unread",      "answered", "listening", "not_listening"};
 
 // The survey tells of such a connection after one to two periods, then ever more seldom, and after
 // each gap.

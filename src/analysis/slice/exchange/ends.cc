@@ -142,6 +142,9 @@ void TakeState(Host& host, Thread& thread, Object& object, const Event& event) {
   host.exchange.has_states = true;
   Socket& socket = SocketOf(object);
   switch (static_cast<SocketState>(event.flags)) {
+    case SocketState::kListening:
+    case SocketState::kNotListening:
+      return;
     case SocketState::kConnected:
     case SocketState::kAbandoned:
       return;

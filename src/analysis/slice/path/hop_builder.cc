@@ -150,8 +150,7 @@ Hop* HopBuilder::Take(OpenHop& open) {
     PackShares();
     Nanos& served = host_.processes[open.process].shift.served;
     served = std::max(served, open.end);
-    hop_.first_of_program =
-        !(open.flags & kHopSetUp) && ServesItsFirst(host_, host_.processes[open.process]);
+    if (!(open.flags & kHopSetUp)) MarkIfFirst(host_, host_.processes[open.process], hop_);
     if (!(open.flags & kHopSetUp))
       Learn(host_.processes[open.process], &open, [&](Habits& of) { of.calls.Add(calls_.size()); });
   }
@@ -377,6 +376,7 @@ void HopBuilder::SetShares(std::vector<Share>& shares) {
   shares_ = &shares;
   hop_.leads = finder_.leads();
   hop_.first_of_program = false;
+  hop_.not_listening = 0;
   hop_.queued = finder_.queued();
 }
 

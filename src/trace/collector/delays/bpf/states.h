@@ -18,6 +18,8 @@ enum {
   STATE_AWAITED,
   STATE_UNREAD,
   STATE_ANSWERED,
+  STATE_LISTENING,
+  STATE_NOT_LISTENING,
   STATE_NO_NEWS
 };
 
@@ -70,13 +72,26 @@ static __always_inline void note_dialling(u64 sk) {
   if (object) object->epoch = 0;
 }
 
+static __always_inline u32 traced_caller(void) {
+  struct task_struct* task = bpf_get_current_task_btf();
+  struct thread* thread = find_thread(task);
+  return thread && define_thread(task, thread) ? thread->id : 0;
+}
+
 // `close` and `shutdown` mark the socket first, and run in their caller. So does a listener's end.
 static __always_inline u32 closer_of(u64 sk, u32 change) {
   if (change != STATE_ABANDONED && change < STATE_SHUT_DOWN) return 0;
   if (!(READ(sock, sk, sk_shutdown) & SEND_SHUTDOWN) && READ(sock, sk, sk_socket)) return 0;
-  struct task_struct* task = bpf_get_current_task_btf();
-  struct thread* thread = find_thread(task);
-  return thread && define_thread(task, thread) ? thread->id : 0;
+  return traced_caller();
+}
+
+__noinline int note_listener(u64 sk, u32 change) {
+  struct event_record event = {.thread = traced_caller(),
+                               .value = READ(sock, sk, __sk_common.skc_num),
+                               .type = EV_STATE,
+                               .flags = change};
+  if (event.thread && event.value) emit(&event, true);
+  return 0;
 }
 
 static __always_inline void note_change(u64 sk, u32 from, u32 to) {
@@ -102,6 +117,8 @@ static __always_inline void note_change(u64 sk, u32 from, u32 to) {
 SEC("tp_btf/inet_sock_set_state")
 int on_tcp_state(u64* arguments) {
   u64 sk = address_of((void*)arguments[0]);
+  if (arguments[2] == TCP_LISTEN) note_listener(sk, STATE_LISTENING);
+  if (arguments[1] == TCP_LISTEN) note_listener(sk, STATE_NOT_LISTENING);
   if (has_unsent_slot(sk)) note_unsent_at_change(sk, arguments[2]);
   note_change(sk, arguments[1], arguments[2]);
   return 0;
