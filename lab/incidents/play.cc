@@ -95,11 +95,13 @@ class Player {
     return kNobody;
   }
 
-  bool IsFirstAfterARestart(int tier, int host, Nanos time) {
-    return std::ranges::any_of(story_.faults, [&](const Fault& fault) {
+  // 0 unless this is the host's first work after a restart.
+  Nanos OutageBefore(int tier, int host, Nanos time) {
+    const auto outage = std::ranges::find_if(story_.faults, [&](const Fault& fault) {
       return fault.restarts() && fault.tier == tier && time >= fault.span.to &&
              (fault.host == kAny || fault.host == host) && restarted_.emplace(&fault, host).second;
     });
+    return outage == story_.faults.end() ? 0 : outage->span.length();
   }
 
   Route RouteOf(int operation) const {
@@ -139,7 +141,8 @@ class Player {
     hop.clock_offset = kEpoch;
     hop.route = RouteOf(seen.operation);
     hop.actors[0].tid = 100 + connections_ % 30'000;
-    hop.first_of_program = IsFirstAfterARestart(operation.tier, seen.host, time);
+    hop.not_listening = OutageBefore(operation.tier, seen.host, time);
+    hop.first_of_program = hop.not_listening != 0;
     builder.Spend(Kind::kCpu, kStep);
     Work(seen, fault, builder);
     if (seen.failed() && operation.tracker != kNobody)

@@ -54,7 +54,7 @@ struct Incident {
   // Of a stop: its rate before, and whether it had traffic for most of the time, unlike a job.
   double per_second = 0;
   bool steady = false;
-  Nanos not_listening = 0;  // Of a stop that has ended, as in Hop.
+  Nanos not_listening = 0;      // Of a stop that has ended, as in Hop.
   bool from_the_start = false;  // It was under way when tracing began. Any baseline follows it.
 };
 

@@ -22,9 +22,8 @@ Window StalledBlocks(const Histogram& latencies, TimeBlocks before, Window begin
   if (gap < span) return 0;
   const Nanos middle = latencies.Percentile(50);
   const Window waited = std::min(gap, WindowOf(2 * middle));
-  const Window missed = middle < Policy::kPlainHang
-                            ? 0
-                            : waited * std::ssize(before) / Length(WindowsOf(before));
+  const Window missed =
+      middle < Policy::kPlainHang ? 0 : waited * std::ssize(before) / Length(WindowsOf(before));
   return std::min(waited / span, std::max(missed, static_cast<Window>(latencies.Count() / 2)));
 }
 

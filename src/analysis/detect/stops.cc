@@ -9,7 +9,7 @@ namespace {
 struct Gap {
   WindowRange windows;
   Nanos not_listening = 0;  // If it is an outage. Else its clients may have paused.
-  bool is_rest = false;    // The traffic often has such gaps, or had not run for as long.
+  bool is_rest = false;     // The traffic often has such gaps, or had not run for as long.
 };
 
 bool IsAboutAsLong(WindowRange one, WindowRange other) { return 2 * Length(one) >= Length(other); }

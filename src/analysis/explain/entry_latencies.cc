@@ -10,7 +10,7 @@ namespace {
 constexpr uint64_t kSecondLayout = 127;
 constexpr uint64_t kThirdLayout = 126;   // It says which entries are full.
 constexpr uint64_t kFourthLayout = 125;  // It has origins, fates and sites.
-constexpr uint64_t kFifthLayout = 124;  // It has the openings of listeners.
+constexpr uint64_t kFifthLayout = 124;   // It has the openings of listeners.
 
 // Null if there is no room for another.
 EntryLatencies::Endpoint* Find(EntryLatencies::Entry& entry, const Route& route) {

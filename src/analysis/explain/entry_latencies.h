@@ -62,8 +62,10 @@ class EntryLatencies {
     Add(root.tier, request.latency, root.route, FateOfRequest(root), root.code, request.origin);
     sites_.Add(request);
     for (const Node& node : request.nodes) {
-      if (node.hop.first_of_program) [[unlikely]] launches_.Add(request, node.hop);
-      if (node.hop.not_listening != 0) [[unlikely]] openings_.Add(request, node.hop);
+      if (node.hop.first_of_program) [[unlikely]]
+        launches_.Add(request, node.hop);
+      if (node.hop.not_listening != 0) [[unlikely]]
+        openings_.Add(request, node.hop);
     }
   }
   EntryLatencies& operator+=(const EntryLatencies& other);

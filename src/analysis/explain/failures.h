@@ -22,7 +22,8 @@ struct Culprit {
   Code code = 0;
   std::optional<Window> last_answer{};  // If a traced server at `peer` has given none since.
   std::optional<RequestId> example{};
-  Reason shortage = Reason::kNone;  // As that example shows.
+  Reason shortage = Reason::kNone;  // As that example shows,
+  std::string lost_peer{};          // and the address that had begun to refuse its connections.
 };
 
 inline bool IsSame(const Culprit& a, const Culprit& b) {

@@ -35,7 +35,8 @@ void Launches::Encode(WireWriter& out) const {
 Launches Launches::Decode(WireReader& in, bool has_outages) {
   Launches launches;
   for (size_t left = in.Count(); left > 0; --left)
-    launches.Add(Launch{in.Signed(), std::string(in.String()), std::string(in.String()), has_outages ? in.Signed() : 0});
+    launches.Add(Launch{in.Signed(), std::string(in.String()), std::string(in.String()),
+                        has_outages ? in.Signed() : 0});
   return launches;
 }
 

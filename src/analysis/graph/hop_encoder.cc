@@ -69,10 +69,10 @@ uint8_t EndingOf(const auto& exchange, bool replied) {
 std::optional<uint8_t> RareFieldsOf(const Hop& hop) {
   const bool replied = !(hop.flags & kHopNoReply);
   const bool doubted = !hop.doubts.empty() && hop.doubts != DoubtsOfFlags(hop.flags);
-  const uint8_t rare = EndingOf(hop, replied) | (hop.queued.ns != 0 ? kWasQueued : 0) |
-                       (doubted || hop.first_of_program || hop.not_listening != 0 ? kHasDoubts : 0) |
-                       (hop.parent_span != 0 ? kHasParentSpan : 0) |
-                       (hop.sampled ? 0 : kIsUnsampled);
+  const uint8_t rare =
+      EndingOf(hop, replied) | (hop.queued.ns != 0 ? kWasQueued : 0) |
+      (doubted || hop.first_of_program || hop.not_listening != 0 ? kHasDoubts : 0) |
+      (hop.parent_span != 0 ? kHasParentSpan : 0) | (hop.sampled ? 0 : kIsUnsampled);
   if (rare == static_cast<uint8_t>(UsualOutcome(replied))) return std::nullopt;
   return rare;
 }

@@ -150,7 +150,8 @@ struct Opening {
     const uint64_t marks = in.Varint();
     hop.doubts.bits = marks >> 1;
     hop.first_of_program = marks % 2 == 1;
-    if (marks & kWasNotListening) hop.not_listening = std::min<uint64_t>(in.Varint(), kNeverListened);
+    if (marks & kWasNotListening)
+      hop.not_listening = std::min<uint64_t>(in.Varint(), kNeverListened);
   }
   if (rare & kHasParentSpan) hop.parent_span = in.Fixed<uint64_t>();
   hop.sampled = !(rare & kIsUnsampled);

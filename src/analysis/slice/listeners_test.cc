@@ -13,7 +13,10 @@ Nanos NotListening(const std::vector<std::pair<Nanos, SocketState>>& changes, in
   const Id server = trace.Thread("server");
   for (const auto& [second, state] : changes) {
     trace.At(second * kAboutASecond)
-        .Add({.thread = server, .value = port, .type = Type::kState, .flags = static_cast<uint8_t>(state)});
+        .Add({.thread = server,
+              .value = port,
+              .type = Type::kState,
+              .flags = static_cast<uint8_t>(state)});
   }
   for (const Nanos second : {30, 31}) {
     const Id client = trace.Inbound(80);

@@ -157,16 +157,18 @@ Place PlaceOfRestarts(const Finding& finding) {
   return gone ? Place{first.tier, first.host} : Place();
 }
 
-void FindShortage(Results& results, Culprit& culprit) {
+void LookAtItsExample(Results& results, Culprit& culprit) {
   const std::optional<Bytes> graph =
       culprit.example ? results.Graph(*culprit.example) : std::nullopt;
   if (!graph) return;
   ForEachRequest(graph->view(), [&](const Request& request) {
     for (const Node& node : OwnNodes(request)) {
       for (const Segment& segment : node.hop.segments) {
-        if (node.hop.tier == culprit.tier &&
-            (segment.reason == Reason::kNoDescriptors || segment.reason == Reason::kDiskFull))
+        if (node.hop.tier != culprit.tier) continue;
+        if (segment.reason == Reason::kNoDescriptors || segment.reason == Reason::kDiskFull)
           culprit.shortage = segment.reason;
+        if (segment.reason == Reason::kRefused && segment.lead != kNone)
+          culprit.lost_peer = EndpointText(node.hop.leads[segment.lead].peer);
       }
     }
   });
@@ -203,10 +205,15 @@ void CountRestarts(Results& results, const Extent& extent, Finding& finding) {
 
 }  // namespace
 
-void LookCloser(Results& results, const Extent& extent, Finding& finding) try {
+void LookAtFailures(Results& results, const Extent& extent, Finding& finding) try {
   if (finding.failures && !finding.failures->culprits.empty())
-    FindShortage(results, finding.failures->culprits[0]);
+    LookAtItsExample(results, finding.failures->culprits[0]);
   CountRestarts(results, extent, finding);
+} catch (const ResultsUnknown&) {
+  return;
+}
+
+void LookCloser(Results& results, const Extent& extent, Finding& finding) try {
   std::vector<Cause>& causes = finding.verdict.causes;
   const auto with_example = [&](const Cause& cause, const auto& look) {
     if (cause.examples.empty()) return;

@@ -6,6 +6,7 @@
 
 namespace stitch {
 
+void LookAtFailures(Results& results, const Extent& extent, Finding& finding);
 void LookCloser(Results& results, const Extent& extent, Finding& finding);
 
 }  // namespace stitch

@@ -366,8 +366,36 @@ void Examiner::AddFailures(const Incident& failing, Finding& finding) {
   }
 }
 
+// A pooler or a circuit breaker fails requests with no call. That is the doing of a server that
+// refuses it, if the calls ceased as the failures began.
+void Examiner::AddCulpritsOfGraphs(Results& all, Finding& finding) {
+  if (finding.rose()) NameHoldersClient(all, extent_, finding.verdict);
+  LookAtFailures(all, extent_, finding);
+  if (!finding.failures || finding.failures->culprits.empty()) return;
+  Failures& failures = *finding.failures;
+  Culprit& first = failures.culprits[0];
+  if (first.lost_peer.empty()) return;
+  const Incident& failing = *finding.failing;
+  const std::optional<Server> server =
+      ServerAt(Read(failing.range, failing.traffic).profile,
+               Read(failing.baseline, failing.traffic).profile, first.tier, first.lost_peer);
+  if (!server ||
+      std::abs(server->last - failing.lasted().begin) > Policy::kLongestLull + failing.precision)
+    return;
+  first = {.share = first.share,
+           .tier = server->tier,
+           .host = server->host,
+           .peer = *peers_.insert(first.lost_peer).first,
+           .caller = first.tier,
+           .outcome = Outcome::kRefused,
+           .last_answer = server->last,
+           .example = first.example};
+  if (!failures.tier.empty())
+    std::tie(failures.tier, failures.host) = std::pair(first.tier, first.host);
+}
+
 void Examiner::AddWhatGraphsTell(Results& all, Finding& finding) {
-  NameHoldersClient(all, extent_, finding.verdict);
+  AddCulpritsOfGraphs(all, finding);
   LookCloser(all, extent_, finding);
   if (finding.verdict.causes.empty()) return;
   // A thread is not sampled while it waits for a peer, but it is on its way there and back.

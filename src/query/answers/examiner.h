@@ -34,6 +34,8 @@ class Examiner {
   void AddFailures(const Incident& failing, Finding& finding);
   // `all` has the requests that the question leaves out too.
   void AddWhatGraphsTell(Results& all, Finding& finding);
+  // The part of that which a list of incidents has.
+  void AddCulpritsOfGraphs(Results& all, Finding& finding);
   void AddLaunch(Finding& finding) const;
   void NoteWhatIsLeftOut(Finding& finding) const;
 
@@ -58,7 +60,8 @@ class Examiner {
   // By the ends of the ranges that were asked for, each with the one that it is of.
   std::map<std::pair<Window, Window>, std::pair<Summary, WindowRange>> summaries_;
   std::deque<Summary> picked_;  // Of the requests through one site.
-  std::set<Site> sites_;        // That findings name.
+  std::set<std::string> peers_;
+  std::set<Site> sites_;  // That findings name.
 };
 
 }  // namespace stitch

@@ -93,7 +93,8 @@ std::string SilenceText(const Finding& finding) {
 }
 
 std::string SilenceCause(const Silence& silence) {
-  if (!silence.ended) return "is down, out of reach or no longer traced, or its clients have stopped";
+  if (!silence.ended)
+    return "is down, out of reach or no longer traced, or its clients have stopped";
   if (silence.not_listening == kNeverListened) return "served again once a new server listened";
   return "was not listening for " + DurationText(silence.not_listening);
 }
@@ -221,11 +222,10 @@ std::string Sentence(const Finding& finding) {
   if (with_failures) parts[0] += "; " + RestartsText(*restarts);
   if (finding.stopped()) {
     if (!parts.empty()) parts[0].insert(0, "earlier, ");
-    parts.insert(
-        parts.begin(),
-        fmt::format("No {}, after {} a second: {} {}", SilenceText(finding),
-                    Count(finding.silence->per_second), IsOfAPart(finding) ? "one of them" : "it",
-                    SilenceCause(*finding.silence)));
+    parts.insert(parts.begin(), fmt::format("No {}, after {} a second: {} {}", SilenceText(finding),
+                                            Count(finding.silence->per_second),
+                                            IsOfAPart(finding) ? "one of them" : "it",
+                                            SilenceCause(*finding.silence)));
   }
   std::string text = parts.empty() ? CalmText(finding) : fmt::to_string(fmt::join(parts, "; "));
   if (restarts) {

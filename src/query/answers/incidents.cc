@@ -5,7 +5,6 @@
 #include "query/answers/cut_off.h"
 #include "query/answers/finding_json.h"
 #include "query/answers/finding_text.h"
-#include "query/answers/holders_client.h"
 #include "query/answers/inquiry.h"
 #include "query/answers/listed_incident.h"
 #include "query/answers/reading.h"
@@ -92,7 +91,9 @@ class List {
     const size_t known = rows_.size();
     for (Finding& each :
          inquiry.Incidents(Inquiry::kMostListed - std::min(known, Inquiry::kMostListed))) {
-      if (each.about.lasted().begin >= from && !IsAmongTheFirst(known, each)) Add(each);
+      if (each.about.lasted().begin < from || IsAmongTheFirst(known, each)) continue;
+      inquiry.examiner().AddCulpritsOfGraphs(results_, each);
+      Add(each);
     }
     return suspects;
   }
@@ -108,7 +109,6 @@ class List {
     const Incident& about = finding.about;
     finding.tells_end = true;
     has_hang_ |= StateOf(finding) == "hang";
-    if (finding.rose()) NameHoldersClient(results_, extent_, finding.verdict);
     const auto listed = ListedIncident::Of(finding, until_);
     rows_.push_back({about.lasted().begin, about.precision, std::string(finding.entry())});
     JsonWriter json(rows_.back().line);

@@ -117,7 +117,8 @@ Command::Run DeclareWhy(CLI::App& command) {
                    ->description("Also write the verdict as one HTML file")
                    ->excludes(watch);
   command.footer(
-      R"(With no --range, it takes a live cluster's latest minute, or finds the rise in recordings.
+      R"(With no --range, it explains the largest incident that reaches into a live cluster's last minute,
+or the largest in recordings.
 
 Examples:
   stitch why --cluster 127.0.0.1:7400 --watch

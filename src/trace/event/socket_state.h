@@ -41,8 +41,9 @@ enum class SocketState : uint8_t {
   kNotListening,
 };
 inline constexpr std::array<std::string_view, 15> kSocketStateNames = {
-    "connected", "refused", "unanswered",   "abandoned", "peer_closed", "peer_reset", "timed_out",
-    "shut_down", "closed",  "closed_after", "awaited",   "unread",      "answered", "listening", "not_listening"};
+    "connected",  "refused",   "unanswered", "abandoned", "peer_closed",
+    "peer_reset", "timed_out", "shut_down",  "closed",    "closed_after",
+    "awaited",    "unread",    "answered",   "listening", "not_listening"};
 
 // The survey tells of such a connection after one to two periods, then ever more seldom, and after
 // each gap.

@@ -1,6 +1,5 @@
 // A client that is slow to read or to send is no fault of its server.
 #include "analysis/slice/trace_test.h"
-#include "base/core/known_bug.h"
 #include "trace/event/socket_delay.h"
 
 namespace stitch {
@@ -125,7 +124,8 @@ TEST_F(CorkingProxy, IsItselfToBlameForWritingSlowly) {
   trace.Block(server, Op::kPoll, 0, 100, kTimed).At(100'010).Unblock(server, 0);
   PassOn();
   const Hop& hop = Finish(100'020);
-  KnownBug("the cork is blamed", [&] { EXPECT_LE(For(hop, Reason::kHeldBack), 10); });
+  EXPECT_LE(For(hop, Reason::kHeldBack), 10);
+  EXPECT_EQ(Spent(hop, Kind::kSleep), 100'000);
 }
 
 TEST_F(CorkingProxy, LeavesItToTheCalleeIfTheRestLayUnread) {

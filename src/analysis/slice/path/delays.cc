@@ -58,8 +58,8 @@ void EndUnsent(Host& host, Object& object, Nanos time) {
   std::vector<Unsent>& unsent = host.path.unsent;
   if (reason == Reason::kNone || time - since < kShortestDelay) return;
   if (unsent.size() == kMaxUnsent) unsent.erase(unsent.begin(), unsent.begin() + kMaxUnsent / 2);
-  unsent.push_back(
-      {object.info.key, object.info.accepted, since, time, reason, object.path.unsent_from});
+  unsent.push_back({object.info.key, object.info.accepted, since, time, reason,
+                    object.path.unsent_from, object.path.wrote, object.path.position});
   NoteLateSend(host, object, time);
 }
 

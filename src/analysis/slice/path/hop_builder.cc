@@ -355,8 +355,8 @@ void HopBuilder::Describe(const OpenHop& open, bool follow) {
   SetShares(finder_.Find(work_, follow));
   if (host_.path.shortage.last >= hop_.start) [[unlikely]]
     NameShortage(host_, open, {hop_.start, hop_.end}, *shares_);
-  if (!host_.path.refusals.empty()) [[unlikely]]
-    NameLostServer(host_, open, *shares_, hop_);
+  if (!host_.path.refusals.empty() || open.status == Status::kFailed) [[unlikely]]
+    ExplainMissingCall(host_, open, *shares_, hop_);
 }
 
 void HopBuilder::ClearPath() {

@@ -11,6 +11,7 @@ namespace {
 
 constexpr Nanos kLongestRespite = 2 * kSecond;  // Servers back off for up to about so long.
 constexpr Nanos kShortestHoldBack = 100 * kMillisecond;
+constexpr Nanos kLongestBackOff = 60 * kSecond;
 constexpr size_t kRefusalsSearched = 64;
 
 }  // namespace
@@ -42,26 +43,56 @@ void NameShortage(const Host& host, const OpenHop& open, Interval hop, std::span
     least->reason = shortage.reason;
 }
 
-void NameLostServer(Host& host, const OpenHop& open, std::span<Share> shares, Hop& hop) {
-  const auto wait = std::ranges::max_element(shares, {}, &Share::duration);
-  if (wait == shares.end() || wait->duration < kShortestHoldBack || !hop.calls.empty() ||
-      (wait->owner.kind != Kind::kWait && wait->owner.kind != Kind::kSleep) ||
-      wait->owner.holder != 0 || wait->behind != 0 || hop.leads.size() == kMaxLeads)
+void NoteLostServer(Host& host, const Refusal& refusal) {
+  std::vector<Refusal>& lost = host.path.lost;
+  std::erase_if(lost, [&](const Refusal& known) {
+    return known.process == refusal.process && known.server == refusal.server;
+  });
+  if (lost.size() == kRefusalsSearched) lost.erase(lost.begin());
+  lost.push_back(refusal);
+}
+
+void ExplainMissingCall(Host& host, const OpenHop& open, std::span<Share> shares, Hop& hop) {
+  if (shares.empty() || !hop.calls.empty() || hop.leads.size() == kMaxLeads ||
+      OnlyHabitsOf(host.processes[open.process], open).calls.mean == 0)
     return;
-  if (OnlyHabitsOf(host.processes[open.process], open).calls.mean == 0) return;
-  for (const Refusal& refusal :
-       host.path.refusals | std::views::reverse | std::views::take(kRefusalsSearched)) {
-    if (refusal.process != open.process || refusal.time < hop.start || refusal.time > hop.end ||
-        !HadConnections(host, open.process, refusal.server))
-      continue;
-    hop.leads.push_back({{}, wait->duration, Evidence::kInferred, refusal.server});
-    *wait = {.duration = wait->duration,
-             .owner = {.actor = wait->owner.actor, .kind = Kind::kExternal},
+  const auto wait = std::ranges::max_element(shares, {}, &Share::duration);
+  const bool held_back = wait->duration >= kShortestHoldBack && wait->owner.holder == 0 &&
+                         wait->behind == 0 &&
+                         (wait->owner.kind == Kind::kWait || wait->owner.kind == Kind::kSleep);
+  const auto blame = [&](Share& share, const Refusal& refusal) {
+    hop.leads.push_back({{}, share.duration, Evidence::kInferred, refusal.server});
+    share = {.duration = share.duration,
+             .owner = {.actor = share.owner.actor, .kind = Kind::kExternal},
              .reason = Reason::kRefused,
              .lead = static_cast<uint8_t>(hop.leads.size())};
+  };
+  const auto refusal_since = [&](Nanos since, const std::vector<Refusal>& all) -> const Refusal* {
+    for (const Refusal& refusal : all | std::views::reverse | std::views::take(kRefusalsSearched)) {
+      if (refusal.process == open.process && refusal.time >= since && refusal.time <= hop.end &&
+          HadConnections(host, open.process, refusal.server))
+        return &refusal;
+    }
+    return nullptr;
+  };
+  // A client may hold requests back while it tries to connect again,
+  if (const Refusal* refusal = held_back ? refusal_since(hop.start, host.path.refusals) : nullptr) {
+    blame(*wait, *refusal);
     std::rotate(shares.begin(), wait, wait + 1);  // An open hop is known by its latest share.
     return;
   }
+  if (open.status != Status::kFailed) return;
+  // or fail them until its next try.
+  if (const Refusal* refusal = refusal_since(hop.start - kLongestBackOff, host.path.lost))
+    return blame(*std::ranges::min_element(shares, {}, &Share::duration), *refusal);
+  // A timer that gives up on a wait for a connection is not what held the request up.
+  const auto pool =
+      held_back ? FullThroughout(host, open.process, {open.read, hop.end}) : std::nullopt;
+  if (!pool) return;
+  *wait = {.duration = wait->duration,
+           .owner = {.actor = wait->owner.actor, .kind = Kind::kQueue, .doing = Kind::kNetwork}};
+  hop.queued = *pool;
+  hop.queued.ns = wait->duration;
 }
 
 }  // namespace stitch::slice

@@ -13,8 +13,9 @@ void NoteShortage(Host& host, const Thread& thread, const Event& exit);
 // Gives that as a reason in a hop that failed meanwhile, or that waited to be accepted.
 void NameShortage(const Host& host, const OpenHop& open, Interval hop, std::span<Share> shares);
 
-// A client may hold requests back while it tries to connect again. So a long wait that names
-// nothing, in a hop that lacks its usual call, is for a server that now refuses its process.
-void NameLostServer(Host& host, const OpenHop& open, std::span<Share> shares, Hop& hop);
+void NoteLostServer(Host& host, const Refusal& refusal);
+
+// Tells why a hop lacks its usual call, if its process has lost a server or has a full pool.
+void ExplainMissingCall(Host& host, const OpenHop& open, std::span<Share> shares, Hop& hop);
 
 }  // namespace stitch::slice

@@ -140,7 +140,8 @@ bool PathFinder::TakeCall(Nanos begin, const Activity& activity) {
   if (best == kNone && AwaitsPeer(activity)) {
     // It timed out, or woke for a part of the answer.
     for (size_t i = FirstRecentCall(); i < calls_; ++i) {
-      if (work_->calls[i].end >= cursor_) std::tie(best, best_end) = std::pair(i, cursor_);
+      if (work_->calls[i].end >= cursor_ && WrittenAt(work_->calls[i]) < cursor_)
+        std::tie(best, best_end) = std::pair(i, cursor_);
     }
   }
   if (best == kNone) return false;
@@ -235,7 +236,8 @@ void PathFinder::WalkQueue(const Thread* thread) {
     if (end <= cursor_ && end >= ready) std::tie(ready, call) = std::pair(end, i);
   }
   for (size_t i = FirstRecentCall(); call == kNone && worked < cursor_ && i < calls_; ++i) {
-    if (work_->calls[i].end > cursor_) std::tie(ready, call) = std::pair(cursor_, i);
+    if (work_->calls[i].end > cursor_ && WrittenAt(work_->calls[i]) < cursor_)
+      std::tie(ready, call) = std::pair(cursor_, i);
   }
   const Nanos since = ready;
   if (timeline == nullptr) {
@@ -356,10 +358,23 @@ void PathFinder::AddTimeOfWorker(const Thread& worker, Interval wait) {
   thread_ = own;
 }
 
+// While a caller corks its request, nothing is awaited until it has written the rest, unless it is
+// passing an upload on.
+Nanos PathFinder::WrittenAt(const Call& call) const {
+  const Unsent* unsent = host_.path.unsent.empty() ? nullptr : FindUnsent(host_, call);
+  const bool in_pieces = unsent != nullptr && unsent->reason == Reason::kHeldBack &&
+                         unsent->wrote - call.start >= kShortestDelay && unsent->wrote < call.end &&
+                         unsent->wrote > unsent->begin &&
+                         Ahead(unsent->last_position, call.link.position + call.size) < 0;
+  return in_pieces && UploadDuring(host_, *work_, {call.start, call.end}).read == call.start
+             ? unsent->wrote
+             : call.start;
+}
+
 void PathFinder::AddCall(size_t index) {
   Flush();
   const Call& call = work_->calls[index];
-  const Nanos start = std::max(call.start, work_->start);
+  const Nanos start = std::max(WrittenAt(call), work_->start);
   const Owner owner = {.actor = thread_, .kind = Kind::kNetwork};
   const Unsent* unsent = cursor_ - start >= kShortestDelay ? FindUnsent(host_, call) : nullptr;
   // Otherwise the callee says why it was slow to read.

@@ -68,6 +68,7 @@ class PathFinder {
   void AddErrand(const Timeline& timeline, Nanos since);
   void AddTimeOfWorker(const Thread& worker, Interval wait);
   void AddCall(size_t index);
+  Nanos WrittenAt(const Call& call) const;
   bool AtWork(const Slice& slice) const;
 
   void AddOwn(Nanos begin, Nanos end, const Activity& activity);

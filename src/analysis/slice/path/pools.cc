@@ -61,6 +61,7 @@ void Survey(Host& host, ConnectionPool& pool, const Object& taken, Turn& turn) {
     // It is likely to be free the next time too.
     if (use == Use::kNone) return std::swap(id, pool.sockets.front());
     ++places;
+    if (other->path.first_read != 0) turn.oldest = std::min(turn.oldest, other->path.first_read);
     ++uses[static_cast<size_t>(use)];
     if (use != Use::kErrand) continue;
     const Object* next = host.objects.Find(other->path.went_on_to);
@@ -88,6 +89,8 @@ std::optional<PoolWait> WaitFor(const ConnectionPool* pool, const Endpoint& serv
   while (end != first && end[-1].taken >= taken.begin && end[-1].connection != connection) --end;
   if (end == first || end[-1].taken < taken.begin || end[-1].freed - since < kLongWait)
     return std::nullopt;
+  // For most of the wait there was no connection at all.
+  if (first->oldest - since > end[-1].taken - first->oldest) return std::nullopt;
   PoolWait wait = {end[-1], server};
   const std::span turns(first, end);
   size_t judged = 0;
@@ -131,8 +134,12 @@ void NoteTurn(Host& host, Thread& thread, Object& socket) {
   const uint64_t key = PoolKey(thread.info.process, socket.info.remote);
   auto pool = std::ranges::lower_bound(pools, key, {}, &ConnectionPool::key);
   if (pool == pools.end() || pool->key != key) pool = pools.insert(pool, {key});
-  if (is_new) return pool->sockets.push_back(socket.id);
-  Turn turn = {path.heard, thread.entered, socket.info.key, path.reader};
+  if (is_new) {
+    std::erase_if(host.path.lost,
+                  [&](const Refusal& lost) { return PoolKey(lost.process, lost.server) == key; });
+    return pool->sockets.push_back(socket.id);
+  }
+  Turn turn = {path.heard, thread.entered, socket.info.key, path.reader, 0, {}, path.first_read};
   Survey(host, *pool, socket, turn);
   if (turn.places != 0) host.path.last_full = pool->full = host.now;
   if (pool->full == 0 || host.now - pool->full > kStaysFull) return;
@@ -151,6 +158,29 @@ std::optional<PoolWait> WaitBefore(Host& host, const Reading& answer, Id process
   const ObjectInfo& info = socket->info;
   return WaitFor(FindPool(host, process, info.remote), info.remote, info.key,
                  {answer.asked - kLongWait, answer.asked}, since);
+}
+
+std::optional<Queued> FullThroughout(Host& host, Id process, Interval wait) {
+  std::optional<Queued> full;
+  size_t pools = 0;
+  for (const ConnectionPool& pool : host.path.pools) {
+    Queued queued;
+    for (const Id id : pool.sockets) {
+      const Object* socket = host.objects.Find(id);
+      if (socket == nullptr || socket->closed) continue;
+      if (PoolKey(process, socket->info.remote) != pool.key) break;
+      const SocketPath& path = socket->path;
+      const bool out = path.wrote <= wait.begin && (path.asker != 0 || path.heard >= wait.end);
+      queued = {.places = out ? queued.places + 1 : 0, .server = socket->info.remote};
+      if (!out) break;
+    }
+    pools += queued.server ? 1 : 0;
+    if (queued.places < 2) continue;
+    if (pool.full != 0) return queued;
+    full = queued;
+  }
+  // Beside others, one that has never changed hands may be of long polls.
+  return pools == 1 ? full : std::nullopt;
 }
 
 uint32_t CountWorkers(Host& host, const Thread& worker) {

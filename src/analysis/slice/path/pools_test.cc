@@ -79,6 +79,70 @@ TEST(Pool, OfALoopIsAQueueWhoeverItsCallsAreTakenFor) {
   EXPECT_EQ(sliced.hops.back().queued.places, 3);
 }
 
+TEST(Pool, ThatHadNoConnectionWasNotFull) {
+  Trace trace;
+  const Id loop = trace.Thread("loop");
+  std::array<Id, 9> clients{};
+  std::array<Id, 3> pool{};
+  for (size_t i = 0; i < clients.size(); ++i)
+    trace.At(100 + 100 * i).Poll(loop).Receive(loop, clients[i] = trace.Inbound());
+  trace.Block(loop, Op::kPoll).At(900'000).Unblock(loop);
+  for (Id& each : pool) trace.Write(loop, each = trace.Outbound(kDatabase));
+  for (size_t i = 0; i < clients.size(); ++i) {
+    const Nanos time = 910'000 + 4'000 * i;
+    trace.Block(loop, Op::kPoll).At(time).Arrive(pool[i % 3]).Unblock(loop).Read(loop, pool[i % 3]);
+    if (i + 3 < clients.size()) trace.At(time + 10).Write(loop, pool[i % 3]);
+    trace.At(time + 20).Write(loop, clients[i]);
+  }
+  EXPECT_LT(Spent(trace.Slice().hops.back(), Kind::kQueue), 50'000);
+}
+
+// A pooler has served a request on each of its two connections.
+struct Pooler : testing::Test {
+  Pooler() {
+    for (Nanos time = 0; const Id server : pool) {
+      const Id client = Ask(time += 100);
+      trace.Write(loop, server).At(time + 50).Receive(loop, server);
+      Reply(client, Status::kOk);
+    }
+  }
+  Id Ask(Nanos time) {
+    const Id client = trace.Inbound();
+    trace.At(time).Poll(loop).Receive(loop, client).Frame(loop, Framing::kHttp1, kWhole);
+    return client;
+  }
+  void Reply(Id client, Status status) {
+    trace.Write(loop, client).Frame(loop, Framing::kHttp1, kWhole, 0, 0, status);
+  }
+
+  static constexpr uint8_t kWhole = kFrameBegins | kFrameEnds;
+  Trace trace;
+  const Id loop = trace.Thread("loop");
+  const std::array<Id, 2> pool = {trace.Outbound(kDatabase), trace.Outbound(kDatabase)};
+};
+
+TEST_F(Pooler, ThatGivesUpOnAFullPoolHasNotSlept) {
+  for (Nanos time = 1000; const Id server : pool) Ask(time += 100), trace.Write(loop, server);
+  const Id client = Ask(2'000);
+  trace.Block(loop, Op::kPoll, 0, 500, kTimed).At(502'000).Unblock(loop, 0);
+  Reply(client, Status::kFailed);
+  const Sliced sliced = trace.Slice();
+  EXPECT_EQ(Spent(sliced.hops.back(), Kind::kQueue), 500'000);
+  EXPECT_EQ(sliced.hops.back().queued.places, 2);
+}
+
+TEST_F(Pooler, ThatFailsRequestsBetweenItsTriesNamesTheServerUntilItConnects) {
+  for (const Id server : pool) trace.Call(loop, Op::kClose, server);
+  trace.At(2'000'000).Call(loop, Op::kConnect, trace.Outbound(kDatabase), -ECONNREFUSED);
+  Reply(Ask(12'000'000), Status::kFailed);
+  const Id again = trace.Outbound(kDatabase);
+  trace.At(14'000'000).Write(loop, again).Receive(loop, again);
+  Reply(Ask(16'000'000), Status::kFailed);
+  const Sliced sliced = trace.Slice();
+  EXPECT_EQ(sliced.hops.at(2).leads.at(0).peer.port, kDatabase);
+  EXPECT_TRUE(sliced.hops.at(3).leads.empty());
+}
+
 TEST(Pool, OfWorkersLeadsToACalleeThatNeverAnswers) {
   Trace trace;
   const Id worker = trace.Thread("worker");

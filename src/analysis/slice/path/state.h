@@ -36,7 +36,9 @@ struct Unsent {
   Nanos begin = 0;
   Nanos end = 0;
   Reason reason = Reason::kNone;
-  uint32_t position = 0;  // Of the first write that had to wait.
+  uint32_t position = 0;       // Of the first write that had to wait.
+  Nanos wrote = 0;             // Entry to the last,
+  uint32_t last_position = 0;  // and its bytes.
 };
 
 // What was last seen on the way to a server or a client's address, or at a port of this host.
@@ -82,6 +84,7 @@ struct Turn {
   Id giver = 0;
   uint32_t places = 0;  // 0 if another connection seemed free just then.
   Lead awaited;
+  Nanos oldest = 0;  // When the first of the pool's connections was first answered.
 };
 
 // A process's connections to one server: see pools.h.
@@ -130,6 +133,7 @@ struct HostPath {
   Nanos last_full = 0;                 // Of any.
   std::vector<Refusal> refusals;       // By the time at which each attempt began.
   std::vector<uint64_t> former_pools;  // The keys of the latest.
+  std::vector<Refusal> lost;           // The latest of each process and server, until it connects.
   Shortage shortage;                   // The latest.
   std::vector<Crew> crews;
   Allowance for_replies;

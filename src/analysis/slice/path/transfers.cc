@@ -1,5 +1,7 @@
 #include "analysis/slice/path/transfers.h"
 
+#include "analysis/slice/path/outages.h"
+
 #include <algorithm>
 #include <span>
 
@@ -146,8 +148,9 @@ void NoteRefusal(Host& host, const OpenCall& attempt) {
   const Thread* thread = host.threads.Find(attempt.thread);
   std::vector<Refusal>& refusals = host.path.refusals;
   if (thread == nullptr || refusals.size() == kMaxReadings) return;
-  refusals.insert(std::ranges::upper_bound(refusals, attempt.call.start, {}, &Refusal::time),
-                  {attempt.call.start, thread->info.process, attempt.call.server});
+  const Refusal refusal = {attempt.call.start, thread->info.process, attempt.call.server};
+  refusals.insert(std::ranges::upper_bound(refusals, refusal.time, {}, &Refusal::time), refusal);
+  NoteLostServer(host, refusal);
 }
 
 void ChargeForSpans(Host& host, int spans) {
