@@ -13,6 +13,6 @@ is the cork's. If the pieces lay unread, and the hold ended with the last of the
 
 **Also.** The same sentence called a held request a reply. It now says "request or reply". To say which, a summary would have to store it.
 
-**Left open.** A caller that is itself slow to write a corked request, with no upload behind it, still has that time put down to the cork.
+**A slow writer.** A caller that was itself slow to write a corked request, with no upload behind it, still had that time put down to the cork. Such a call is now awaited only from its last write, and the time before is the caller's own.
 
 **Tests.** `CorkingProxy.*`.
