@@ -9,7 +9,7 @@ namespace stitch::stories {
 namespace {
 
 // `stitch-lab incidents --seed N` prints each.
-const std::set<uint64_t> kBroken = {3, 7, 8, 12, 13, 15, 17, 18};
+const std::set<uint64_t> kBroken = {3};
 
 using Stories = ::testing::TestWithParam<uint64_t>;
 

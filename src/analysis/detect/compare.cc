@@ -94,7 +94,8 @@ std::optional<Nanos> FallSince(const Series& series, const Incident& main) {
 }
 
 Timeline SlowBlocks(const Series& series, const Incident& rise) {
-  const WindowRange all = {rise.lasted().begin, rise.range.end};
+  const WindowRange all = {
+      std::max(rise.lasted().begin, std::min(rise.first_end, rise.range.begin)), rise.range.end};
   const Scale* scale = series.ShortestOver(all);
   Timeline blocks = scale != nullptr ? scale->Of(rise.traffic) : Timeline();
   std::erase_if(blocks, [&](const TimeBlock& block) {
@@ -106,7 +107,8 @@ Timeline SlowBlocks(const Series& series, const Incident& rise) {
 Incident PartOf(const Incident& rise, TimeBlocks slow) {
   Incident part = rise;
   part.range = WindowsOf(slow);
-  part.began = FirstArrival(slow[0]);
+  part.began = std::ranges::min(slow | std::views::transform(FirstArrival));
+  part.first_end = part.range.begin;
   part.now = SumOf(slow);
   part.test.height = rise.gauge.Level(part.now) - rise.gauge.Level(rise.usual);
   part.rank *= std::min(part.test.height / rise.test.height, 1.0);

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "analysis/detect/baselines.h"
 #include "analysis/detect/local.h"
 #include "analysis/detect/rises.h"
 #include "analysis/detect/stops.h"
@@ -27,12 +28,24 @@ bool IsOnlyItsEnd(const Incident& rise, const Timeline& timeline, const Search& 
              Policy::kOften;
 }
 
+// Until one has ended, nothing tells long polls from forgotten requests, but for their age.
+bool MayBeFirstPolls(const Series& series, const OpenRequests& open) {
+  const std::optional<Hang::Untold>& untold = open.hang.untold;
+  return untold && untold->requests >= open.hang.requests &&
+         untold->longest < Policy::kLongestPoll &&
+         std::ranges::all_of(
+             series.scales,
+             [&](const Scale& scale) {
+               return scale.Of({open.traffic.entry, untold->endpoint, std::nullopt}).empty();
+             });
+}
+
 // Open requests are slow ones that have not ended yet.
 std::optional<Incident> HangOf(const Series& series, const OpenRequests& open, double percentile) {
   Incident hang{Incident::Kind::kHang, Gauge::Latency(percentile), open.traffic, open.range,
                 open.baseline,         {RiseTest::Result::kRise},  open.start};
   const auto [hung, age] = std::pair(open.hang.requests, open.hang.mean_age);
-  if (hung == 0) return std::nullopt;
+  if (hung == 0 || MayBeFirstPolls(series, open)) return std::nullopt;
   // Where nothing has ever finished, there is nothing to take a hang for.
   if (series.main().BusyWindowsIn({0, INT64_MAX}) == 0 && Length(open.baseline) == 0) return hang;
   const Scale* earlier = series.ShortestOver(open.baseline);
@@ -66,11 +79,13 @@ std::optional<Incident> HangOf(const Series& series, const OpenRequests& open, d
   return hang.test.is_rise() ? std::optional(hang) : std::nullopt;
 }
 
-// Requests that have always failed are a greater share once the others are fewer.
+// Requests that have always failed are a greater share once the others are fewer. Nor is it
+// news that a scanner is refused more often when it asks more often.
 bool IsOnlyAnotherMix(const Series& series, const Incident& rise) {
   const Scale* recent = series.ShortestOver(rise.range);
   const Scale* earlier = series.ShortestOver(rise.baseline);
-  if (!rise.of_failures() || recent == nullptr || earlier == nullptr || rise.come_more_often())
+  if (!rise.of_failures() || recent == nullptr || earlier == nullptr ||
+      (rise.kind == Incident::Kind::kFailures && rise.come_more_often()))
     return false;
   const Gauge& gauge = rise.gauge;
   const auto hits = static_cast<double>(gauge.ShareIn(rise.now).hits);
@@ -162,6 +177,10 @@ std::vector<Incident> Detect(const Series& series, const Search& search) {
   std::ranges::move(Hangs(series, search), std::back_inserter(found));
   std::ranges::move(Stops(series, search), std::back_inserter(found));
   std::ranges::stable_sort(found, {}, &Incident::began);
+  if (!search.baseline) KeepOutOfBaselines(series, found);
+  std::erase_if(found, [&](const Incident& each) {
+    return each.lasted().end <= search.range.begin && each.began;
+  });
   return found;
 }
 

@@ -32,6 +32,12 @@ Gauge::Share Gauge::ShareIn(const Fates& fates, uint64_t requests) const {
   }
 }
 
+Gauge::Share Gauge::ShareOver(const Outcomes& of, double level) const {
+  if (!is_latency()) return ShareIn(of);
+  const int slow = Histogram::BucketOf(std::llround(std::exp(level) - slack));
+  return {of.histogram.CountFrom(slow), of.histogram.Count()};
+}
+
 Timeline Gauge::Seen(Timeline timeline) const {
   std::erase_if(timeline, [&](const auto& block) { return ShareIn(block.outcomes).trials == 0; });
   return timeline;

@@ -23,6 +23,8 @@ struct Gauge {
   bool is_latency() const { return fate == Fate::kFine; }
   Share ShareIn(const Fates& fates, uint64_t requests) const;
   Share ShareIn(const Outcomes& of) const { return ShareIn(of, of.histogram.Count()); }
+  // For latency, the hits are the requests that reach `level`.
+  Share ShareOver(const Outcomes& of, double level) const;
   // Without the blocks in which it could not be seen.
   Timeline Seen(Timeline timeline) const;
 

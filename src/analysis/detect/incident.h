@@ -29,6 +29,10 @@ struct Incident {
     return 1.0 * gauge.ShareIn(now).hits * Length(baseline) >=
            Policy::kMoreOften * gauge.ShareIn(usual).hits * Length(range);
   }
+  // Of failures: they are too many to be any service's usual share.
+  bool needs_no_calm() const {
+    return gauge.fate != Fate::kRefused && gauge.ShareIn(now).value() >= Policy::kOutage;
+  }
   Window period() const {
     return earlier.empty() ? 0 : (range.begin - earlier[0].begin) / std::ssize(earlier);
   }
@@ -49,8 +53,10 @@ struct Incident {
   double rank = 0;
   Window precision = 1;  // Of `began`.
   std::vector<WindowRange>
-      earlier{};            // If it is a pause that recurs. The range is its latest time.
-  std::string_view note{};  // How the periods were chosen, if that needs saying.
+      earlier{};                 // If it is a pause that recurs. The range is its latest time.
+  Window first_end = 0;          // Of its slow requests, if they were under way for long before.
+  bool has_one_culprit = false;  // Its failures have been searched for a change of that.
+  std::string_view note{};       // How the periods were chosen, if that needs saying.
   // Of a stop: its rate before, and whether it had traffic for most of the time, unlike a job.
   double per_second = 0;
   bool steady = false;
@@ -60,6 +66,8 @@ struct Incident {
 
 // Which incidents are wanted.
 struct Search {
+  WindowRange with_look_back() const { return {range.begin - Policy::kLookBack, range.end}; }
+
   Traffic traffic;          // Of any origin.
   std::set<Traffic> among;  // Unless empty, no other traffic.
   double percentile = 99;

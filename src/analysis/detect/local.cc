@@ -157,10 +157,7 @@ std::vector<Incident> LocalRises(const Series& series, const Search& search) {
     if (wanted.empty()) return;
     for (const Scale::Block& block : scale.blocks) {
       for (auto site = wanted.begin(); const SiteCounts& counts : block.sites.Of(wanted)) {
-        Outcomes outcomes{counts, counts.Spread()};
-        outcomes.slowest = outcomes.histogram.Percentile(100);
-        Timeline& timeline = suspects[*site++][&scale];
-        if (outcomes.slowest > 0) timeline.push_back({block.windows, std::move(outcomes), 1});
+        AddBlock(block.windows, counts, suspects[*site++][&scale]);
       }
     }
   };
@@ -179,7 +176,8 @@ std::vector<Incident> LocalRises(const Series& series, const Search& search) {
         AddHints(timelines[&series.main()], {.gauge = gauge, .site = site}, Policy::kTwofold,
                  found);
       for (Incident& rise : tracks.Rises(gauge, search, sites.size())) {
-        if (Matters(rise, tracks.Over(*rise.began), requests.Percentile(search.percentile)) &&
+        if (Meet(rise.lasted(), search.range) &&
+            Matters(rise, tracks.Over(*rise.began), requests.Percentile(search.percentile)) &&
             rise.test.height >= (minor ? Policy::kMinorHeight : Policy::kSiteHeight)) {
           found.emplace_back(std::move(rise)).site = site;
         }

@@ -57,11 +57,9 @@ double SurpriseOfCount(const Gauge& gauge, const Outcomes& range, const Outcomes
     const double now = Gauge::Latency(percentile).Level(range);
     const double before = Gauge::Latency(percentile).Level(baseline);
     if (now - before < Policy::kLeastHeight) continue;
-    const int slow =
-        Histogram::BucketOf(std::llround(std::exp((now + before) / 2) - Policy::kLatencySlack));
-    most = std::max(most,
-                    SurpriseAt({range.histogram.CountFrom(slow), range.histogram.Count()},
-                               {baseline.histogram.CountFrom(slow), baseline.histogram.Count()}));
+    const double halfway = (now + before) / 2;
+    most = std::max(
+        most, SurpriseAt(gauge.ShareOver(range, halfway), gauge.ShareOver(baseline, halfway)));
   }
   return most;
 }
@@ -129,9 +127,9 @@ RiseTest TestRise(const Gauge& gauge, const Outcomes& range, const Outcomes& bas
   using enum RiseTest::Result;
   const double for_looks = std::log(std::max(looks, Policy::kLeastLooks));
   const double of_count = high ? SurpriseOfCount(gauge, range, baseline) : 0;
-  const bool seen_before = gauge.is_latency() ? std::log(baseline.slowest + Policy::kLatencySlack) >
-                                                    gauge.Level(range) - Policy::kLeastHeight
-                                              : gauge.ShareIn(baseline).hits > 0;
+  const bool seen_before =
+      !gauge.is_latency() || std::log(baseline.slowest + Policy::kLatencySlack) >
+                                 gauge.Level(range) - Policy::kLeastHeight;
   // A few calm blocks do not show that a rare slow request is new, least of all if they have one.
   const bool clear = surprise >= Policy::kBar + for_looks &&
                      of_count >= Policy::kCountBar + (seen_before ? for_looks : 0);

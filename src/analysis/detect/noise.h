@@ -32,6 +32,10 @@ struct RiseTest {
 RiseTest TestRise(const Gauge& gauge, const Outcomes& range, const Outcomes& baseline,
                   double surprise, double looks);
 RiseTest TestRise(const Gauge& gauge, TimeBlocks range, TimeBlocks baseline, double looks);
+// For a part of a known rise, or one with another baseline, only the counts of requests are tested.
+inline RiseTest TestCounts(const Gauge& gauge, const Outcomes& range, const Outcomes& baseline) {
+  return TestRise(gauge, range, baseline, Policy::kCertain, Policy::kMostLooks);
+}
 RiseTest TestChange(const Gauge& gauge, TimeBlocks range, TimeBlocks baseline, double looks);
 
 }  // namespace stitch

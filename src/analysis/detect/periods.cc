@@ -26,6 +26,13 @@ bool HasNewEndpoints(TimeBlocks range, TimeBlocks before) {
   return 2 * std::popcount(now & ~known) >= std::popcount(now);
 }
 
+// Requests of all ages end at once, unlike long polls. That is brief only in its last block.
+bool EndsAHang(const Outcomes& of) {
+  const auto from = [&](Nanos age) { return of.histogram.CountFrom(Histogram::BucketOf(age)); };
+  return of.slowest >= Policy::kPlainHang &&
+         from(of.slowest / 4) >= from(of.slowest * 3 / 4) + Policy::kSeveralHung;
+}
+
 // The lengths of the runs that reach `level`.
 std::vector<Window> BurstsOf(const std::vector<double>& levels, double level) {
   std::vector<Window> bursts;
@@ -78,17 +85,22 @@ History::History(TimeBlocks blocks, const Gauge& gauge, double searches)
           !Test(each).test.is_rise()) {
         continue;
       }
-      const Stretch rise = found.emplace_back(WithItsPulses({AfterItsFoot(each), each.end}));
+      const Stretch core = WithoutCalmEnds(each);
+      const Stretch rise =
+          found.emplace_back(WithItsPulses({AfterItsFoot(core), core.end, core.score}));
       const double size = (rise.end - rise.begin) * (gauge.Level(BlocksOf(rise)) - calm_);
       std::fill(marks_.begin() + rise.begin, marks_.begin() + rise.end,
-                size < Policy::kBriefRise ? Mark::kBrief : Mark::kApart);
+                size < Policy::kBriefRise && !EndsAHang(SumOf(BlocksOf(rise))) ? Mark::kBrief
+                                                                               : Mark::kApart);
     }
   }
   std::ranges::sort(found, {}, &Stretch::begin);
   for (const Stretch& stretch : found) {
     const Window began = SetOnsetApart(stretch);
-    if (Incident rise = Test(stretch); rise.test.is_rise())
-      rises_.emplace_back(std::move(rise)).began = began;
+    Incident rise = Test(stretch, std::max(stretch.score, SurpriseOf(stretch)));
+    rise.began = began;
+    if (began < rise.range.begin) rise.first_end = rise.range.begin;
+    if (rise.test.is_rise()) rises_.push_back(std::move(rise));
   }
   FindRecurrence(LatestPauses());
 }
@@ -142,6 +154,36 @@ void History::SetOutagesApart() {
   }
 }
 
+// Where the calm is noisy, a stretch takes in the luck beside a rise. Its core is the part whose
+// counts fit the calm least. What lies beyond that is cut off, unless it is brief or a rise by
+// itself. The score is the surprise of the whole.
+History::Stretch History::WithoutCalmEnds(const Stretch& stretch) const {
+  const Outcomes usual = SumOf(CalmUntil(stretch.begin));
+  const Outcomes all = SumOf(BlocksOf(stretch));
+  const double halfway = (gauge_.Level(usual) + gauge_.Level(all)) / 2;
+  const auto chance = [&](const Outcomes& of) {
+    const auto [hits, trials] = gauge_.ShareOver(of, halfway);
+    return (hits + 0.5) / (trials + 1);
+  };
+  const double hit = std::log(chance(all) / chance(usual));
+  const double miss = std::log((1 - chance(all)) / (1 - chance(usual)));
+  Stretch core = {stretch.begin, stretch.end};
+  for (Stretch run = {stretch.begin, stretch.begin}; run.end < stretch.end;) {
+    if (run.score <= 0) run = {run.end, run.end};
+    const auto [hits, trials] = gauge_.ShareOver(blocks_[run.end++].outcomes, halfway);
+    run.score += hit * hits + miss * (trials - hits);
+    if (run.score > core.score) core = run;
+  }
+  const auto stays = [&](const Stretch& end) {
+    return end.begin == end.end || Length(WindowsOf(BlocksOf(end))) <= Policy::kBrief ||
+           TestCounts(gauge_, SumOf(BlocksOf(end)), usual).is_rise();
+  };
+  if (stays({stretch.begin, core.begin})) core.begin = stretch.begin;
+  if (stays({core.end, stretch.end})) core.end = stretch.end;
+  core.score = SurpriseOf(stretch);
+  return Test(core, core.score).test.is_rise() ? core : Stretch{stretch.begin, stretch.end};
+}
+
 // Usual slow requests may come close together just before a rise. They are no part of it if they
 // are none by themselves, and the time that is lost then multiplies in one step, unlike a ramp's.
 size_t History::AfterItsFoot(const Stretch& stretch) const {
@@ -168,14 +210,19 @@ size_t History::AfterItsFoot(const Stretch& stretch) const {
 History::Stretch History::WithItsPulses(const Stretch& rise) const {
   Stretch stretch = rise;
   const double tall = std::max(calm_ + Policy::kPauseHeight, gauge_.Level(BlocksOf(stretch)) - 1);
+  // In sparse traffic, one usual failure is a great share of its block.
+  const auto is_tall = [&](size_t at) {
+    return levels_[at] >= tall &&
+           (gauge_.is_latency() || gauge_.ShareIn(blocks_[at].outcomes).hits >= Policy::kOften);
+  };
   const auto is_near = [&](size_t at) {
     return marks_[at] == Mark::kCalm &&
            Meet(blocks_[at].windows, Around(WindowsOf(BlocksOf(stretch)), Policy::kLongestLull));
   };
   for (size_t at = stretch.end; at < blocks_.size() && is_near(at); ++at)
-    stretch.end = levels_[at] >= tall ? at + 1 : stretch.end;
+    stretch.end = is_tall(at) ? at + 1 : stretch.end;
   for (size_t at = stretch.begin - 1; at >= Policy::kLeastCalm && is_near(at); --at)
-    stretch.begin = levels_[at] >= tall ? at : stretch.begin;
+    stretch.begin = is_tall(at) ? at : stretch.begin;
   const std::vector<double> calm = gauge_.Levels(CalmUntil(stretch.begin));
   return calm.size() >= Policy::kEnoughCalm && std::ranges::max(calm) < tall ? stretch : rise;
 }
@@ -184,12 +231,13 @@ History::Stretch History::WithItsPulses(const Stretch& rise) const {
 // those that it spared, and so are no baseline. Returns when the rise began.
 Window History::SetOnsetApart(const Stretch& stretch) {
   const TimeBlock& first = blocks_[stretch.begin];
-  const Nanos excess = std::min<Nanos>(first.outcomes.slowest,
-                                       std::exp(gauge_.Level(BlocksOf(stretch))) - std::exp(calm_));
-  if (excess < kSecond) return first.windows.begin;
-  const Window began =
-      std::clamp(first.windows.end - WindowOf(excess),
-                 rises_.empty() ? INT64_MIN : rises_.back().range.end, first.windows.begin);
+  const auto rise = static_cast<Nanos>(std::exp(gauge_.Level(BlocksOf(stretch))) - std::exp(calm_));
+  Window began = first.windows.begin;
+  for (const TimeBlock& block : BlocksOf(stretch)) {
+    if (const Nanos excess = std::min(block.outcomes.slowest, rise); excess >= kSecond)
+      began = std::min(began, block.windows.end - WindowOf(excess));
+  }
+  if (!rises_.empty()) began = std::max(began, rises_.back().range.end);
   const size_t from = BlocksIn(blocks_, {INT64_MIN, began}).size();
   std::replace(marks_.begin() + from, marks_.begin() + stretch.begin, Mark::kCalm, Mark::kBrief);
   return began;

@@ -35,6 +35,7 @@ class History {
   void SetApartWhatIsNoCalm();
   void SetOutagesApart();
   std::vector<Stretch> Candidates() const;
+  Stretch WithoutCalmEnds(const Stretch& stretch) const;
   size_t AfterItsFoot(const Stretch& stretch) const;
   Stretch WithItsPulses(const Stretch& rise) const;
   Window SetOnsetApart(const Stretch& stretch);

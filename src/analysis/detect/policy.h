@@ -109,6 +109,7 @@ struct Policy {
   static constexpr uint64_t kFewestBeforeAHang = 5;
   static constexpr uint64_t kSeveralHung = 5;
   static constexpr Nanos kPlainHang = 5 * kSecond;
+  static constexpr Nanos kLongestPoll = 65 * kSecond;  // Proxies commonly give up after a minute.
   static constexpr std::array<size_t, 2> kHangsTried = {64, 6};  // Of tiers, and of endpoints.
 
   // Jobs and the polls that take them may differ in number by this part (chosen).
@@ -141,6 +142,7 @@ struct Policy {
   static constexpr double kGoneShare = 0.1;
   static constexpr double kDyingAway = 0.1;  // A fall in level.
   static constexpr size_t kPausesCompared = 8;
+  static constexpr size_t kCulpritSamples = 12;  // Of a time of failures, at most.
 };
 
 }  // namespace stitch

@@ -107,7 +107,7 @@ void AddRises(std::span<const Track> tracks, size_t index, const Gauge& gauge, c
   if (index == 0 && gauge.is_latency() && gauge.percentile > 50)
     AddThoseOfTheMedian(track.timeline, gauge, searches, rises);
   for (Incident& rise : rises) {
-    if (!Meet({*rise.began, rise.range.end + track.span - 1}, search.range)) continue;
+    if (!Meet({*rise.began, rise.range.end + track.span - 1}, search.with_look_back())) continue;
     TimeBlocks calm = BlocksIn(track.timeline, rise.baseline);
     // It may have begun late in the last block.
     if (track.span > 1) calm = calm.first(calm.size() - 1);
@@ -158,7 +158,7 @@ std::optional<Incident> FailingFromTheStart(std::span<const Track> tracks, const
   if (Length(Common(outage.range, asked)) < std::min(Policy::kLull, Length(asked)) ||
       share.hits < Policy::kLeastRequests)
     return std::nullopt;
-  if (gauge.fate != Fate::kRefused && share.value() >= Policy::kOutage)
+  if (outage.needs_no_calm())
     outage.test = TestRise(gauge, outage.now, {{}, outage.now.histogram}, Policy::kCertain, 1);
   outage.ended = EndOf(outage, track, asked.end, 0);
   if (outage.ended) {
@@ -216,7 +216,8 @@ std::vector<Incident> Tracks::Rises(const Gauge& gauge, const Search& search,
     };
     if (outage && std::ranges::none_of(found, had_a_calm)) found.push_back(*outage);
   }
-  std::erase_if(found, [&](const Incident& rise) { return !Meet(rise.lasted(), search.range); });
+  std::erase_if(
+      found, [&](const Incident& rise) { return !Meet(rise.lasted(), search.with_look_back()); });
   if (!search.baseline || found.empty()) return found;
   const Outcomes given = SumOf(BlocksIn(tracks[0].timeline, *search.baseline));
   for (Incident& rise : found)

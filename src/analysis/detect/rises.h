@@ -21,7 +21,7 @@ class Tracks {
 
   Tracks(const Series& series, const std::function<Timeline(const Scale&)>& timeline_in);
 
-  // Those that reach into the search's range. They name no traffic yet.
+  // Those that reach into the search's range or its look-back. They name no traffic yet.
   std::vector<Incident> Rises(const Gauge& gauge, const Search& search, double searches) const;
 
   // In the shortest blocks that go back to `from`, or else the longest.

@@ -41,6 +41,21 @@ Timeline Scale::Of(const Traffic& traffic) const {
   return timeline;
 }
 
+Timeline Scale::At(const Site& site, WindowRange range) const {
+  Timeline timeline;
+  for (const Block& block : blocks) {
+    if (!Meet(block.windows, range)) continue;
+    AddBlock(block.windows, block.sites.Of(std::vector{site})[0], timeline);
+  }
+  return timeline;
+}
+
+void AddBlock(WindowRange windows, const SiteCounts& counts, Timeline& timeline) {
+  Outcomes outcomes{counts, counts.Spread()};
+  outcomes.slowest = outcomes.histogram.Percentile(100);
+  if (outcomes.slowest > 0) timeline.push_back({windows, std::move(outcomes), 1});
+}
+
 bool Scale::Covers(WindowRange range) const {
   Window covered = 0;
   for (const WindowRange each : read) covered += Length(Common(each, range));
@@ -67,11 +82,12 @@ Window Scale::BusyWindowsIn(WindowRange range) const {
   return std::max<Window>(Length(busy), 0);
 }
 
-const Scale* Series::ShortestOver(WindowRange range) const {
+const Scale* Series::ShortestOver(WindowRange range, Window least_span) const {
   const Scale* shortest = nullptr;
   for (const auto* list : {&scales, &start, &closeups}) {
     for (const Scale& each : *list) {
-      if (each.Covers(range) && (shortest == nullptr || each.span < shortest->span))
+      if (each.span >= least_span && each.Covers(range) &&
+          (shortest == nullptr || each.span < shortest->span))
         shortest = &each;
     }
   }

@@ -18,6 +18,7 @@ struct Scale {
   };
 
   Timeline Of(const Traffic& traffic) const;
+  Timeline At(const Site& site, WindowRange range) const;
   bool Covers(WindowRange range) const;
   EntryLatencies SumOver(WindowRange range) const;  // Of the blocks that overlap it.
   // From the first block in `range` with any request to the last.
@@ -28,6 +29,9 @@ struct Scale {
   std::vector<WindowRange> read{};  // They do not overlap, and no block crosses an end of one.
   std::vector<Block> blocks{};
 };
+
+// Unless it is empty.
+void AddBlock(WindowRange windows, const SiteCounts& counts, Timeline& timeline);
 
 // Requests that have been open since `start`, beyond those that the baseline had open.
 struct OpenRequests {
@@ -41,7 +45,8 @@ struct OpenRequests {
 
 struct Series {
   const Scale& main() const { return scales[main_scale]; }
-  const Scale* ShortestOver(WindowRange range) const;
+  const Scale* ShortestOver(WindowRange range, Window least_span = 1) const;
+  const Scale* ShortestWithSites(WindowRange range) const { return ShortestOver(range, 2); }
 
   // Each has longer blocks than the one before, and goes further back.
   std::deque<Scale> scales;

@@ -132,12 +132,21 @@ class StopFinder {
     // Unlike a job, it had traffic for most of the time, or ever since its server first served.
     const bool steady =
         2 * Length(busy) >= scale.BusyWindowsIn({0, busy.end}) || WasLaunched(scale, busy.begin);
+    // Since the last gap that may have been a stop too.
+    size_t from = latest.size() - 1;
+    for (; from > 0; --from) {
+      const Window gap = latest[from].windows.begin - latest[from - 1].windows.end;
+      if (gap >= Policy::kLull && gap * rate >= Policy::kMissedRequests) break;
+    }
+    const TimeBlocks flow = latest.subspan(from);
+    if (from > 0) busy.begin = flow[0].windows.begin;
     return Incident{.kind = Incident::Kind::kStop,
                     .traffic = traffic_,
                     .range = silence,
                     .baseline = Common(busy, {busy.end - Policy::kBaselineWindows, busy.end}),
                     .began = busy.end,
-                    .per_second = rate * kSecondWindows,
+                    .per_second = 1.0 * kSecondWindows * SumOf(flow).histogram.Count() /
+                                  Length(WindowsOf(flow)),
                     .steady = steady};
   }
 
@@ -172,7 +181,7 @@ std::vector<Incident> Stops(const Series& series, const Search& search) {
   }
   std::vector<Incident> found;
   for (const Traffic& traffic : TrafficsIn(series.main(), search))
-    StopFinder(series, *past, traffic).AddPast(search.range, found);
+    StopFinder(series, *past, traffic).AddPast(search.with_look_back(), found);
   if (!series.heard_until) return found;
   for (const Traffic& traffic : TrafficsIn(*past, search)) {
     if (const auto stop = StopFinder(series, *past, traffic).Present(search.range.end))

@@ -8,7 +8,7 @@
 
 namespace stitch {
 
-// Those that reach into the search's range, whether or not they have ended.
+// Those that reach into the search's range or its look-back, whether or not they have ended.
 std::vector<Incident> Stops(const Series& series, const Search& search);
 
 }  // namespace stitch

@@ -50,6 +50,18 @@ std::map<Branch, CallSums> BranchesOf(const Profile& profile, std::string_view e
   return branches;
 }
 
+// Tries follow each other, and calls that fail at once overlap nothing.
+bool IsRetried(const Branch& branch, const Profile& profile) {
+  double all = 0;
+  double failed = 0;
+  for (const auto& [key, sums] : profile.Of(branch.endpoint).table) {
+    if (branch != Branch{branch.endpoint, key.caller, key.callee, key.peer}) continue;
+    all += sums.calls;
+    failed += key.fate >= Fate::kRefused ? sums.calls : 0;
+  }
+  return failed > (1 - kMostOfThem) * all;
+}
+
 double TimeIn(const Branch& branch, const Amounts& amounts) {
   double time = 0;
   for (const auto& [owner, amount] : amounts) time += branch.Has(owner) ? amount.ns : 0;
@@ -135,7 +147,9 @@ std::vector<Cause> TakeUsualBranches(const Profile& range, const Profile& baseli
       if (!usual.contains(branch) || TimeIn(branch, rise) <= 0) continue;
       const CallSums& before = usual.at(branch);
       const Cause::Calls calls = {before.calls / usual_requests, now.calls / requests, true};
-      if (const auto cause = TakeInARow(branch, now, before, calls, queued, rise)) {
+      if (const auto cause = IsRetried(branch, range)
+                                 ? std::nullopt
+                                 : TakeInARow(branch, now, before, calls, queued, rise)) {
         causes.push_back(*cause);
         continue;
       }

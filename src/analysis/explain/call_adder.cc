@@ -7,6 +7,7 @@ namespace stitch {
 namespace {
 
 constexpr size_t kLookBack = 8;
+constexpr size_t kSiblings = 32;
 
 // How long the hop had kept the last call's connection idle, as in a transaction: no other
 // request's bytes lie between two of its own calls.
@@ -19,6 +20,27 @@ Nanos KeptIdle(std::span<const Call> calls) {
     return next && call.link.connection != 0 ? std::max<Nanos>(call.start - earlier.end, 0) : 0;
   }
   return 0;
+}
+
+// Whether its caller left it just after another call had failed beside it. It stands at about
+// `index` among `all`.
+bool WasCancelled(const Call& call, std::span<const Call> all, size_t index) {
+  const auto is_left = [](const Call& each) {
+    return !each.answered &&
+           (each.outcome == Outcome::kClientLeft || each.outcome == Outcome::kUnknown);
+  };
+  if (!is_left(call)) return false;
+  const Nanos since = call.outcome == Outcome::kUnknown
+                          ? call.start
+                          : call.end - std::max((call.end - call.start) / 2, kMillisecond);
+  const auto near =
+      all | std::views::drop(index - std::min(index, kSiblings)) | std::views::take(2 * kSiblings);
+  return std::ranges::any_of(near, [&](const Call& other) {
+    const bool failed =
+        other.answered ? other.status == Status::kFailed || other.status == Status::kClientError
+                       : !is_left(other);
+    return failed && other.end >= std::max(since, call.start) && other.end <= call.end;
+  });
 }
 
 }  // namespace
@@ -70,17 +92,19 @@ void CallAdder::Add(const End& caller, std::span<const Call> calls, const End& c
       ending.outcome = served->outcome;
   }
   if (const Fate its = served_[caller.node].fate; its != Fate::kUnseen) ending.caller_fate = its;
+  const bool cancelled =
+      WasCancelled(call, request_->nodes[caller.node].hop.calls, calls.size() - 1);
   // A request fails once, however often it tries.
   if (ending.fate >= Fate::kRefused || IsNotFound(ending.code)) [[unlikely]] {
     const uint64_t trouble = HashOfFields(Pair(caller.node, callee.stop.route),
                                           served != nullptr ? 0 : KeyOf(call.server),
                                           uint64_t{ending.fate >= Fate::kError});
-    if (!troubles_.insert(trouble).second) ending.caller_fate = Fate::kTold;
+    if (cancelled || !troubles_.insert(trouble).second) ending.caller_fate = Fate::kTold;
   }
   const bool named_there = served != nullptr && served->route.id != 0;
   CallSums& sums = SumsOf(ending, caller.stop, callee, call.server,
                           named_there ? served->route : call.operation);
-  if (served != nullptr) served_[callee.node] = {&sums, ending.fate};
+  if (served != nullptr) served_[callee.node] = {&sums, cancelled ? FateOf(*served) : ending.fate};
   if (!count_) return;
   if (served != nullptr) {
     if (call.answered) NoteAnswer(caller, call.server, callee);

@@ -13,6 +13,8 @@ namespace {
 constexpr double kNearlyAll = 0.8;
 constexpr double kMost = 0.6;
 constexpr double kLeastShare = 0.2;
+constexpr double kNoShare = 0.04;
+constexpr double kFewSpared = 2;
 constexpr double kLeastSound = 10;
 
 // A caller's route, and a tier or an address.
@@ -26,17 +28,20 @@ Trouble TroubleOf(Fate fate) {
   if (fate < Fate::kRefused) return Trouble::kNone;
   return fate == Fate::kRefused ? Trouble::kRefusal : Trouble::kFailure;
 }
-// "Not found" is no failure of a request, but may be the cause of one.
-Trouble TroubleOf(const CallKey& key) {
-  return !key.caller.empty() && IsNotFound(key.code) ? Trouble::kRefusal : TroubleOf(key.fate);
-}
-bool HasCallerWith(Trouble trouble, const CallKey& key) {
-  return key.caller_fate != Fate::kTold && TroubleOf(key.caller_fate) == trouble;
-}
 bool IsGivenUp(const CallKey& key) {
   return key.fate == Fate::kDropped && !key.caller.empty() &&
          (key.outcome == Outcome::kClientLeft || key.outcome == Outcome::kGivenUp ||
           key.outcome == Outcome::kUnknown || key.outcome == Outcome::kReplied);
+}
+// It was left for another that failed, or is one more try that ran out of time.
+bool IsCancelled(const CallKey& key) { return IsGivenUp(key) && key.caller_fate == Fate::kTold; }
+// "Not found" is no failure of a request, but may be the cause of one.
+Trouble TroubleOf(const CallKey& key) {
+  if (IsCancelled(key)) return Trouble::kNone;
+  return !key.caller.empty() && IsNotFound(key.code) ? Trouble::kRefusal : TroubleOf(key.fate);
+}
+bool HasCallerWith(Trouble trouble, const CallKey& key) {
+  return key.caller_fate != Fate::kTold && TroubleOf(key.caller_fate) == trouble;
 }
 
 double CountIf(const CallTable& table, const auto& counts) {
@@ -93,14 +98,26 @@ class Trace {
     return CountIf(now_.table, counts) - scale_ * CountIf(before_.table, counts);
   }
 
+  // How many more there are than the callee's usual share of those calls.
+  double Unusual(const Symptom& symptom) const {
+    if (symptom.trouble == Trouble::kRefusal && !std::get<0>(symptom.target).empty() &&
+        !HelpsToSucceed(symptom))
+      return 0;
+    const auto any = [&](const CallKey& key) { return TargetOf(key) == symptom.target; };
+    const double usual = Part(CountIf(before_.table, symptom), CountIf(before_.table, any));
+    return CountIf(now_.table, symptom) - usual * CountIf(now_.table, any);
+  }
+
   // The part of a symptom that is the callee's doing. Calls that were given up after no longer than
   // it usually takes were cancelled, or had too short a limit. And it may always have lacked
   // things.
   double OwnPartOf(const Symptom& symptom) const {
+    double all = 0;
     double as_ever = 0;
     std::map<std::string_view, Histogram> given_up;  // By operation.
     for (const auto& [key, sums] : now_.table) {
-      if (!symptom(key)) continue;
+      if (!symptom(key) || key.caller_fate == Fate::kTold) continue;
+      all += sums.calls;
       if (IsGivenUp(key)) given_up[key.operation] += sums.latencies;
       if (!IsNotFound(key.code) || key.caller.empty()) continue;
       as_ever += sums.calls * UsualPartOf(key, [](const CallKey& each, const CallSums& its) {
@@ -116,7 +133,7 @@ class Trace {
       const CallKey like{.caller = caller, .callee = callee, .peer = peer, .operation = operation};
       if (limit > 0) as_ever += times.Count() * UsualPartOf(like, as_long);
     }
-    return 1 - Part(as_ever, CountIf(now_.table, symptom));
+    return 1 - Part(as_ever, all);
   }
 
   void HandDown(const Symptom& from, double failures, std::map<Symptom, double>& origins) const {
@@ -124,6 +141,7 @@ class Trace {
     const std::string route = CalleeRoute({caller, tier});
     const double own = New(from);
     std::map<Symptom, double> callees;
+    std::map<Symptom, double> afterwards;
     double all = 0;
     for (const Symptom& callee :
          Symptoms([&](const CallKey& key) { return key.caller == route; })) {
@@ -134,13 +152,21 @@ class Trace {
       const double harm = now.together - now.tolerated.value_or(usual) * now.callers -
                           scale_ * (before.together - usual * before.callers);
       // Those that it did cause would have met it that often by chance too.
-      const double spared = std::max(1 - now.tolerated.value_or(usual), 1 - kNearlyAll);
-      if (harm > 0 && own > 0 && !OnlyHearsOfFailures(callee, from.trouble))
-        all += callees[callee] = harm * OwnPartOf(callee) / spared;
+      const double spared = std::max(1 - now.tolerated.value_or(usual),
+                                     std::min(Part(kFewSpared, now.callers), 1 - kNearlyAll));
+      if (harm <= 0 || own <= 0 || OnlyHearsOfFailures(callee, from.trouble)) continue;
+      (HelpsToSucceed(callee) ? callees : afterwards)[callee] = harm * OwnPartOf(callee) / spared;
+    }
+    for (const auto& [callee, harm] : callees) all += harm;
+    // A fallback or a tracker is called for a failure that has another cause. So it gets only what
+    // is left, and nothing for turning a report down.
+    for (const auto& [callee, harm] : afterwards) {
+      if (callee.trouble >= from.trouble && all < own)
+        all += callees[callee] = std::min(harm, own - all);
     }
     for (const auto& [callee, harm] : callees)
       HandDown(callee, failures * harm / std::max(all, own), origins);
-    origins[from] += failures * (1 - Part(all, std::max(all, own)));
+    origins[WhereTimeRanOut(from)] += failures * (1 - Part(all, std::max(all, own)));
   }
 
   // The part of the symptom's new failures on each host of its tier.
@@ -186,6 +212,44 @@ class Trace {
     return 2 * usual >= 1 ? 1 : usual;
   }
 
+  // A callee that is given up on may only have waited for its own. That has no trouble, but has
+  // most of the new time.
+  Symptom WhereTimeRanOut(Symptom symptom) const {
+    const auto given_up = [&](const CallKey& key) { return symptom(key) && IsGivenUp(key); };
+    if (2 * New(given_up) <= New(symptom)) return symptom;
+    while (const std::optional<Target> slower = SlowerCalleeOf(symptom.target)) symptom = {*slower};
+    return symptom;
+  }
+
+  std::optional<Target> SlowerCalleeOf(const Target& target) const {
+    const std::string route = CalleeRoute({std::get<0>(target), std::get<1>(target)});
+    const auto is_it = [&](const CallKey& key) { return TargetOf(key) == target; };
+    double gain = 0;
+    std::map<Target, double> gains;
+    for (const auto& [side, sign] : {std::pair(&now_, 1.0), {&before_, -1.0}}) {
+      const double each = Part(sign, CountIf(side->table, is_it));
+      for (const auto& [key, sums] : side->table) {
+        if (is_it(key)) gain += each * (sums.workers.held + sums.workers.queued);
+        if (key.caller == route) gains[TargetOf(key)] += each * sums.ns;
+      }
+    }
+    const auto most = std::ranges::max_element(gains, {}, [](auto& each) { return each.second; });
+    return gain > 0 && most != gains.end() && most->second > kMost * gain
+               ? std::optional(most->first)
+               : std::nullopt;
+  }
+
+  // Whether any hop that succeeded has made such calls. A peer may have got another address.
+  bool HelpsToSucceed(const Symptom& symptom) const {
+    const auto& [caller, callee, peer] = symptom.target;
+    const CallKey like{.caller = caller, .callee = callee, .peer = peer};
+    const auto helps = [&](const CallKey& key) {
+      return key.caller == like.caller && HasCallerWith(Trouble::kNone, key) &&
+             (like.callee.empty() || key.callee == like.callee);
+    };
+    return CountIf(now_.table, helps) + CountIf(before_.table, helps) > 0 || before_.table.empty();
+  }
+
   // Its callers fail even if it answers, as those of an error tracker do. In the range they may
   // fail for their next call to it, so there only the operations count that have the symptom.
   bool OnlyHearsOfFailures(const Symptom& symptom, Trouble trouble) const {
@@ -225,7 +289,7 @@ struct Suspect {
     callers[LastTier(key.caller)] += count;
     peers[key.peer] += count;
     operations[key.operation] += count;
-    endings[{key.outcome, key.code}] += count;
+    endings[{key.outcome, IsGivenUp(key) ? 0 : key.code}] += count;
     if (sums.example.ns > 0) examples[sums.example.id] += count;
     latest = std::max(latest, sums.latest);
   }
@@ -242,31 +306,53 @@ struct Suspect {
 // By tier, or else by the caller's.
 using Suspects = std::map<std::pair<std::string_view, std::string_view>, Suspect>;
 
+bool IsAt(const CallKey& key, std::string_view at) {
+  if (IsRoute(at)) return LastTier(key.caller) == LastTier(at);
+  return at.empty() ? key.caller.empty() : key.callee == at || key.peer == at;
+}
+
 void AddSuspects(const Period& range, const Period& baseline, std::string_view name,
                  Trouble trouble, std::string_view at, Suspects& suspects,
                  std::map<Code, double>& codes) {
   const Profile::Endpoint& endpoint = range.profile.Of(name);
   const Trace trace(endpoint, baseline.profile.Of(name));
   std::map<Symptom, double> origins;
-  for (const Symptom& first : trace.Symptoms([&](const CallKey& key) {
-         if (IsRoute(at)) return LastTier(key.caller) == LastTier(at);
-         return at.empty() ? key.caller.empty() : key.callee == at || key.peer == at;
-       })) {
+  for (const Symptom& first : trace.Symptoms([&](const CallKey& key) { return IsAt(key, at); })) {
     const double failures = trace.New(first);
     if (first.trouble != trouble || failures <= 0) continue;
     for (const auto& [key, part] : trace.Rows(first)) codes[key.code] += part * failures;
-    trace.HandDown(first, failures * trace.OwnPartOf(first), origins);
+    if (const double part = trace.OwnPartOf(first); part >= kLeastShare)
+      trace.HandDown(first, failures * part, origins);
   }
   for (const auto& [symptom, failures] : origins) {
     const auto& [route, callee, peer] = symptom.target;
     const Server server =
         ServerAt(range.profile, baseline.profile, LastTier(route), peer).value_or(Server{callee});
     Suspect& suspect = suspects[{server.tier, server.tier.empty() ? LastTier(route) : ""}];
+    if (symptom.trouble == Trouble::kNone) {
+      suspect.Add({.caller = route, .outcome = Outcome::kClientLeft, .peer = peer}, {}, failures);
+      continue;
+    }
     for (const auto& [key, part] : trace.Rows(symptom))
       suspect.Add(key, endpoint.table.at(key), part * failures);
     if (callee.empty()) suspect.hosts[server.host] += failures;
     for (const auto& [host, part] : trace.Hosts(symptom)) suspect.hosts[host] += part * failures;
   }
+}
+
+bool IsOnlyAnEcho(const Period& range, const Period& baseline, Trouble trouble,
+                  std::string_view at) {
+  const auto is_ill = [&](const CallKey& key) {
+    return IsAt(key, at) && TroubleOf(key.fate) == trouble;
+  };
+  double all = 0;
+  double news = 0;
+  for (const auto& [name, endpoint] : range.profile.endpoints) {
+    const Trace trace(endpoint, baseline.profile.Of(name));
+    all += CountIf(endpoint.table, is_ill);
+    for (const Symptom& symptom : trace.Symptoms(is_ill)) news += trace.Unusual(symptom);
+  }
+  return all > 0 && news < kLeastShare * all;
 }
 
 Culprit Describe(std::string_view tier, const Suspect& suspect, const Period& range,
@@ -290,6 +376,11 @@ Culprit Describe(std::string_view tier, const Suspect& suspect, const Period& ra
 
 bool Failures::Names(const Culprit& culprit) const {
   return std::ranges::any_of(culprits, [&](const Culprit& each) { return IsSame(each, culprit); });
+}
+
+bool Failures::Has(const Culprit& culprit) const {
+  return Names(culprit) ||
+         std::ranges::any_of(lesser, [&](const Culprit& each) { return IsSame(each, culprit); });
 }
 
 Failures DescribeFailures(const Period& range, const Period& baseline, Fate fate,
@@ -328,11 +419,20 @@ Failures DescribeFailures(const Period& range, const Period& baseline, Fate fate
   failures.code = Leading(codes, 0).value_or(0);
   double total = 0;
   for (const auto& [who, suspect] : suspects) total += suspect.failures;
+  std::vector<Culprit> all;
   for (const auto& [who, suspect] : suspects) {
-    if (Part(suspect.failures, total) < kLeastShare) continue;
-    failures.culprits.emplace_back(Describe(who.first, suspect, range, baseline)).share =
-        suspect.failures / total;
+    if (suspect.failures <= 0) continue;
+    const Culprit culprit = Describe(who.first, suspect, range, baseline);
+    // Several tiers may call one peer.
+    const auto known = std::ranges::find_if(all, [&](auto& each) { return IsSame(each, culprit); });
+    if (known != all.end()) known->caller = {};
+    (known != all.end() ? *known : all.emplace_back(culprit)).share += suspect.failures / total;
   }
+  for (const Culprit& each : all) {
+    if (each.share >= kNoShare)
+      (each.share < kLeastShare ? failures.lesser : failures.culprits).push_back(each);
+  }
+  failures.only_an_echo = !at.empty() && IsOnlyAnEcho(range, baseline, trouble, at);
   std::ranges::stable_sort(failures.culprits, std::greater(), &Culprit::share);
   if (!failures.culprits.empty() && failures.culprits[0].share >= kNearlyAll) {
     failures.tier = failures.culprits[0].tier;

@@ -32,6 +32,7 @@ inline bool IsSame(const Culprit& a, const Culprit& b) {
 
 struct Failures {
   bool Names(const Culprit& culprit) const;
+  bool Has(const Culprit& culprit) const;  // If only among the lesser.
 
   std::string_view endpoint;  // If one has most of the rise. The shares are then its own.
   double range = 0;           // The share of requests that failed.
@@ -40,6 +41,10 @@ struct Failures {
   std::string_view host;          // and if they began on one host.
   Code code = 0;                  // That of most of them.
   std::vector<Culprit> culprits;  // Largest first.
+  std::vector<Culprit> lesser;    // Too small to be named.
+  // Their callees are as ever. They were left when others failed, report on those, or only make up
+  // more of the calls.
+  bool only_an_echo = false;
 };
 
 // With Fate::kRefused it tells of refusals, and else of errors and drops. `at` is a tier or a peer

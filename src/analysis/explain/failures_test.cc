@@ -144,6 +144,26 @@ TEST(Culprit, IsNotWhomFailuresAreReportedTo) {
   EXPECT_EQ(OnlyCulprit(estate).tier, "web");
 }
 
+TEST(Culprit, IsNoTrackerThatHasNeverAnswered) {
+  const Estate estate([](Draft& request, int, bool incident) {
+    if (!incident) return;
+    Draft::Answer(request.hop(0), 500);
+    Draft::Answer(request.hop(request.CallHost(0, "tracker-1", 1)), 429);
+  });
+  EXPECT_EQ(OnlyCulprit(estate).tier, "web");
+}
+
+TEST(Culprit, KeepsItsBlameThoughItsOtherCallsAreCancelled) {
+  const Estate estate([&](Draft& request, int, bool incident) {
+    for (int each = 0; each < 3; ++each)
+      CallWithin(request, "stock-1", Ms(30), Ms(incident ? 8 : 1000));
+    const uint32_t last = request.CallHost(0, "stock-1", 3, 0, Ms(8));
+    if (!incident) return;
+    for (const uint32_t node : {0U, last}) Draft::Answer(request.hop(node), 503);
+  });
+  EXPECT_EQ(OnlyCulprit(estate).tier, "stock");
+}
+
 TEST(Culprit, MayAnswerNotFoundIfThatIsNew) {
   for (const bool usual : {false, true}) {
     const Estate estate([&](Draft& request, int, bool incident) {

@@ -14,7 +14,8 @@ enum class Fate : uint8_t {
   kRefused,  // The reply puts the fault on the client, as 429 does.
   kError,    // The reply puts it on the server.
   kDropped,  // It failed with no reply. That shows even where statuses do not.
-  kTold,     // Only for a call's caller: another of its calls there that ended so has its fate.
+  kTold,  // Only for a call's caller: another of its calls has its fate, which this repeats or was
+          // left for.
 };
 
 constexpr bool IsNotFound(Code code) {

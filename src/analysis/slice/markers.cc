@@ -182,6 +182,7 @@ void Exit(Host& host, Thread& thread, const Event& event, uint64_t checksum) {
   } else if constexpr (op == Op::kWrite) {
     if (Object* object = Touch(host, event.object)) ExitWrite(host, thread, *object, event);
   } else if constexpr (op == Op::kConnect) {
+    if (event.value == -EADDRNOTAVAIL) NoteShortage(host, thread, event);
     Object* object = Touch(host, event.object);
     if (object != nullptr && IsConnection(object->info))
       Connect(host, thread, *object, event.value);

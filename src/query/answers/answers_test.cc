@@ -486,8 +486,13 @@ TEST(Why, IsNotFinalWhileFailuresOutlastARise) {
   FakeResults results;
   results.Add(Calls(kRead, 100), 0, 90).Add(Failing(kPay, 100), 40, 90);
   const Json why = results.Add(Calls(kRead, 50, 300 * kMillisecond), 55, 65).Why();
-  EXPECT_THAT(why["verdict"], ContainsRegex("fail, .* rose "));
+  EXPECT_EQ(why["state"], "failures");
+  EXPECT_EQ(why["range"]["to_ns"], StartOf(results.extent.windows.end));
+  EXPECT_THAT(why["others"][0]["verdict"], HasSubstr(" rose "));
   EXPECT_EQ(why["final"], false);
+  const Json one = results.Add(Calls(kRead, 50, 300 * kMillisecond), 40, 55).Why();
+  EXPECT_THAT(one["verdict"], ContainsRegex("fail, .* rose | rose .* fail, "));
+  EXPECT_EQ(one["final"], false);
 }
 
 TEST(Why, CallsTheCalleeOfMoreCallsNoLock) {

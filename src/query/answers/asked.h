@@ -20,6 +20,7 @@ struct Asked {
   std::set<Traffic> among;  // Unless empty, no other traffic is searched.
   // The part of a period's requests that the results were made from.
   std::function<double(WindowRange)> part_read = [](WindowRange) { return 1.0; };
+  bool lists = false;  // The range is only where to search. Each incident has its own.
 };
 
 }  // namespace stitch

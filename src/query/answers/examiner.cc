@@ -3,6 +3,7 @@
 #include <cmath>
 #include <ranges>
 
+#include "analysis/detect/baselines.h"
 #include "analysis/detect/periods.h"
 #include "query/answers/call_text.h"
 #include "query/answers/closer_look.h"
@@ -172,7 +173,8 @@ bool Examiner::FindWhatIsUsual(OpenRequests& open) {
 }
 
 // An endpoint may have too few of its tier's requests to move their percentile, even if all hang.
-std::vector<OpenRequests> Examiner::CountOpen(std::vector<WindowRange> next) {
+std::vector<OpenRequests> Examiner::CountOpen(std::vector<WindowRange> next,
+                                              std::span<const Incident> known) {
   next.push_back(End());
   Fetch(next);
   std::vector<OpenRequests> all;
@@ -182,10 +184,16 @@ std::vector<OpenRequests> Examiner::CountOpen(std::vector<WindowRange> next) {
     OpenRequests open{traffic, start, reader_.search().range,
                       asked_.baseline.value_or(WindowRange{}), traffic};
     if (reader_.searching()) open.range.begin = std::max(start, open.range.end - kMinuteWindows);
+    if (asked_.lists) open.range.begin = std::max(start, open.range.begin);
     if (!asked_.baseline && !FindWhatIsUsual(open)) {
       if (start <= open.range.begin) continue;
       open.range.begin = start;  // Nothing precedes the range, but its own start may be calm.
       if (!FindWhatIsUsual(open)) continue;
+    }
+    if (!asked_.baseline) {
+      const Incident hang{
+          .traffic = open.traffic, .range = open.range, .baseline = open.baseline, .began = start};
+      open.baseline = CalmBetween(known, hang, extent_.windows.begin);
     }
     Fetch({open.range, open.baseline});
     Period range = Read(open.range, open.traffic);
@@ -323,6 +331,11 @@ Finding Examiner::ExamineSite(const Incident& incident) {
   finding.percentile = asked;
   finding.verdict = Explain(incident.traffic, range, baseline, asked);
   return finding;
+}
+
+Failures Examiner::OwnFailures(const Incident& failing) {
+  return DescribeFailures(Read(failing.range, failing.traffic),
+                          Read(failing.baseline, failing.traffic), failing.gauge.fate);
 }
 
 // Summaries count failures among all requests, and heads among those that could show one.

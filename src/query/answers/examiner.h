@@ -24,13 +24,16 @@ class Examiner {
         gathered_(results, extent,
                   asked.traffic.endpoint ? TrafficSums::kWork : TrafficSums::kUnaskedWork) {}
 
+  void Fetch(const std::vector<WindowRange>& ranges);
   Period Read(WindowRange range, const Traffic& traffic);
   // At the range's end, for Series::open. The summaries of `next` are fetched in the same round.
-  std::vector<OpenRequests> CountOpen(std::vector<WindowRange> next);
+  std::vector<OpenRequests> CountOpen(std::vector<WindowRange> next,
+                                      std::span<const Incident> known);
   // The one from which most requests get there.
   std::string_view EntryOf(const Site& site);
 
   Finding Examine(const Incident& incident);
+  Failures OwnFailures(const Incident& failing);  // Of just its traffic.
   void AddFailures(const Incident& failing, Finding& finding);
   // `all` has the requests that the question leaves out too.
   void AddWhatGraphsTell(Results& all, Finding& finding);
@@ -40,7 +43,6 @@ class Examiner {
   void NoteWhatIsLeftOut(Finding& finding) const;
 
  private:
-  void Fetch(const std::vector<WindowRange>& ranges);
   void FillIn(const Summary& summary, const Traffic& traffic, Period& period);
   EntryLatencies HeadsOver(WindowRange range) const;
   double FlowingPartOf(const Traffic& traffic, WindowRange range) const;

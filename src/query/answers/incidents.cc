@@ -143,6 +143,7 @@ Page AnswerIncidents(Results& results, const Question& question, Nanos now) {
   while (true) {
     try {
       Asked asked{{entry, endpoint}, parameters.Percentile(), range};
+      asked.lists = true;
       // As by `why`, requests that hung when the results ended are told as they were just before.
       if (const auto cut = parameters.Text("range") ? std::nullopt : CutOffAt(results, extent)) {
         Asked before = asked;

@@ -410,7 +410,7 @@ TEST(Why, CountsFailuresOnlyAmongStatusesThatWereSeen) {
   const Workload unseen = Answering(Calls({}, 900), 10, Status::kUnknown);
   const Workload failing = Answering(Calls({}, 100), 5, Status::kFailed);
   const Json blind = FakeResults().Add(unseen, 0, 30).Why();
-  EXPECT_EQ(blind["state"], "calm");
+  EXPECT_EQ(blind["state"], "too_little_data");
   EXPECT_THAT(blind["verdict"], HasSubstr("errors would not show for 100% of requests"));
 
   const Json upgraded = FakeResults().Add(unseen, 0, 70).Add(failing, 70, 90).Why();
@@ -455,13 +455,14 @@ TEST(Incidents, TrafficThatGetsAnotherOriginHasNotStopped) {
 }
 
 TEST(Why, DoesNotKnowWhetherTheFirstLongPollsHang) {
-  const auto why = [](Kind kind) {
+  const auto why = [](Kind kind, double now = 40) {
     return FakeResults()
-        .Add(Calls(kRead, 100), 0, 40)
-        .AddHang("gateway", 60, 20, 40, {3, "GET /poll"}, kind)
+        .Add(Calls(kRead, 100), 0, now)
+        .AddHang("gateway", 60, 20, now, {3, "GET /poll"}, kind)
         .Why();
   };
-  EXPECT_EQ(why(Kind::kSleep)["state"], "hang");
+  EXPECT_EQ(why(Kind::kSleep)["state"], "too_little_data");
+  EXPECT_EQ(why(Kind::kSleep, 90)["state"], "hang");
   EXPECT_THAT(why(Kind::kSleep)["verdict"], HasSubstr("may be long polls"));
   EXPECT_THAT(why(Kind::kLock)["verdict"], AllOf(HasSubstr("hung"), Not(HasSubstr("long polls"))));
 }

@@ -6,6 +6,7 @@
 
 #include "analysis/detect/compare.h"
 #include "analysis/detect/periods.h"
+#include "query/answers/culprit_turns.h"
 #include "query/answers/finding_text.h"
 #include "query/answers/reading.h"
 #include "query/answers/sentence.h"
@@ -43,7 +44,14 @@ bool IsDuring(WindowRange range, const Incident& incident) {
          std::ranges::any_of(incident.earlier, std::bind_front(Meet, range));
 }
 
+// Two in a row touch, since requests count where they end.
+bool Overlap(const Incident& a, const Incident& b) {
+  return 2 * Length(Common(a.lasted(), b.lasted())) >=
+         std::min({Length(a.lasted()), Length(b.lasted()), Policy::kLongestLull});
+}
+
 bool MayBeOneEvent(const Incident& a, const Incident& b) {
+  if (!Overlap(a, b)) return false;
   if ((a.from_the_start || b.from_the_start) && !BeganTogether(a, b)) return false;
   return (a.traffic.entry == b.traffic.entry || IsOfAPart(a) || IsOfAPart(b)) &&
          (IsDuring(a.range, b) || IsDuring(b.range, a));
@@ -96,6 +104,15 @@ bool SlowAlike(const Finding& one, const Finding& other) {
 bool FailAlike(const Failures& one, const Failures& other) {
   if (one.culprits.empty() || other.culprits.empty()) return true;
   return IsSame(one.culprits[0], other.culprits[0]);
+}
+
+bool FailsWhereItIsSlow(const Finding& finding) {
+  const auto& [culprits, causes] = std::tie(finding.failures->culprits, finding.verdict.causes);
+  if (culprits.empty() || causes.empty()) return true;
+  const Culprit& culprit = culprits[0];
+  return culprit.tier.empty()
+             ? culprit.peer == causes[0].owner.label
+             : culprit.tier == causes[0].tier() || culprit.tier == causes[0].server.tier;
 }
 
 // Its first cause is a wait that leads nowhere, or time that was not seen.
@@ -191,7 +208,7 @@ void Inquiry::Complete() {
     const Incident main = CompareMain(series, reader_.search(), reader_.searching());
     next.insert(next.end(), {main.range, main.baseline});
   }
-  series.open = examiner_.CountOpen(std::move(next));
+  series.open = examiner_.CountOpen(std::move(next), incidents_);
   std::ranges::move(Hangs(series, reader_.search()), std::back_inserter(incidents_));
 }
 
@@ -225,8 +242,12 @@ std::vector<Incident> Inquiry::Ranked(std::vector<Incident> incidents) const {
       const bool probes = main.test.height >= Policy::kTwofold && main.kind == part.kind &&
                           requests(part) < Policy::kMinorEntry * requests(main);
       // A small part's rise may show in the whole only now and then.
-      if (part.site && main.kind == part.kind &&
-          part.range.end > main.range.end + Policy::kLongestLull) {
+      const auto lasts_as_long = [&](const Incident& other) {
+        return !IsOfAPart(other) && other.kind == part.kind &&
+               Meet(other.lasted(), part.lasted()) &&
+               other.range.end + Policy::kLongestLull >= part.range.end;
+      };
+      if (part.site && main.kind == part.kind && std::ranges::none_of(incidents, lasts_as_long)) {
         part.rank = std::max(part.rank, main.rank * 2);
       } else if (probes || IsOfAPart(part)) {
         part.rank = std::min(part.rank, main.rank / 2);
@@ -248,9 +269,11 @@ Finding Inquiry::TakeEvent(std::vector<Incident>& pending) {
   std::vector<Incident> alike(pending.begin(), rest.begin());
   pending.erase(pending.begin(), rest.begin());
 
-  // Failures have no causes, so a rise in latency at the same time leads.
+  // Failures have no causes, so a rise in latency leads, unless it has little of their time.
   const auto slow = std::ranges::find_if(alike, [&](const Incident& each) {
-    return !each.of_failures() && IsOfAPart(each) <= IsOfAPart(first);
+    const bool brief =
+        each.ended && Policy::kOften * Length(each.lasted()) < Length(first.lasted());
+    return !each.of_failures() && IsOfAPart(each) <= IsOfAPart(first) && !brief;
   });
   const auto lead = slow == alike.end() ? alike.begin() : slow;
   reader_.Sharpen(*lead);
@@ -271,12 +294,19 @@ Finding Inquiry::TakeEvent(std::vector<Incident>& pending) {
     }
     const bool together = BeganTogether(other, finding.about);
     if (other.of_failures()) {
+      if (IsOnlyAnEcho(other)) continue;
       const bool same_entry = other.traffic.entry == finding.about.traffic.entry;
-      if (!finding.failing && (other.site ? together : same_entry)) {
+      if (!finding.failing && (other.site ? together : same_entry) &&
+          Overlap(other, finding.about)) {
         examiner_.AddFailures(other, finding);
-      } else if (!finding.failing || !TellsOf(finding, other)) {
+        if (together || FailsWhereItIsSlow(finding)) continue;
+        pending.push_back(*std::exchange(finding.failing, {}));
+        finding.failures.reset();
+      } else if (!finding.failing || !TakeIn(other, finding)) {
         pending.push_back(other);
       }
+    } else if (finding.about.of_failures() && !IsOfAPart(other)) {
+      pending.push_back(other);
     } else if (!AddItsOtherEvents(other, finding, pending) &&
                MayHaveItsOwnCause(other, finding.about)) {
       Incident beside = other;
@@ -290,18 +320,37 @@ Finding Inquiry::TakeEvent(std::vector<Incident>& pending) {
     }
   }
   if (blip) finding.about.test.result = RiseTest::Result::kWithinNoise;
-  finding.failures_first = first.of_failures() && finding.verdict.hang.requests == 0;
+  finding.failures_first =
+      first.of_failures() && finding.failures && finding.verdict.hang.requests == 0;
   return finding;
 }
 
-// Whether the finding's failures have the culprit of those.
-bool Inquiry::TellsOf(const Finding& finding, const Incident& failing) {
-  if (failing.site && BeganTogether(failing, *finding.failing)) return true;
-  if (!failing.site && !finding.failing->site && failing.kind != finding.failing->kind)
+// Whether the finding's failures have the culprit of those. They then last as long as those do.
+bool Inquiry::TakeIn(const Incident& failing, Finding& finding) {
+  Incident& own = *finding.failing;
+  if (!Overlap(failing, own) || (!failing.site && !own.site && failing.kind != own.kind))
     return false;
+  const WindowRange near =
+      Around(own.lasted(), Policy::kLull + std::max(own.precision, failing.precision));
+  const bool within =
+      failing.site || Length(Common(failing.lasted(), near)) == Length(failing.lasted());
+  if (!within && !failing.has_one_culprit) return false;
   Finding its;
   examiner_.AddFailures(failing, its);
-  return its.failures->culprits.empty() || finding.failures->Names(its.failures->culprits[0]);
+  if (!its.failures->culprits.empty() && !finding.failures->Names(its.failures->culprits[0]))
+    return false;
+  if (within) return true;
+  own.began = std::min(own.lasted().begin, failing.lasted().begin);
+  own.ended = own.ended && failing.ended ? std::max(own.ended, failing.ended) : std::nullopt;
+  if (finding.about.of_failures()) finding.about = own;
+  return true;
+}
+
+bool Inquiry::IsOnlyAnEcho(const Incident& failing) {
+  if (!failing.site || failing.site->sort == Site::kHost) return false;
+  Finding its;
+  examiner_.AddFailures(failing, its);
+  return its.failures->only_an_echo;
 }
 
 // A rise of other traffic may join the finding's event to one just before or after it. Returns
@@ -328,6 +377,16 @@ std::vector<Finding> Inquiry::Events(std::vector<Incident> incidents, size_t mos
   std::vector<Incident> pending = Ranked(std::move(incidents));
   std::vector<Finding> events;
   for (size_t blips = 0; !pending.empty() && events.size() < most_examined;) {
+    SplitByCulprit(pending);
+    const auto tells_it = [&](Finding& event) {
+      return event.failing && MayBeOneEvent(pending[0], *event.failing) &&
+             TakeIn(pending[0], event);
+    };
+    if (pending[0].of_failures() &&
+        (IsOnlyAnEcho(pending[0]) || std::ranges::any_of(events, tells_it))) {
+      pending.erase(pending.begin());
+      continue;
+    }
     Finding finding = TakeEvent(pending);
     if (finding.supply && !finding.failures && finding.verdict.hang.requests == 0) {
       idle_ = SupplyText(finding);
@@ -336,9 +395,8 @@ std::vector<Finding> Inquiry::Events(std::vector<Incident> incidents, size_t mos
       const bool went_on = !finding.about.ended;
       SplitUnlikePauses(finding, pending);
       if (finding.about.of_failures()) finding.failing = finding.about;
-      if (splits_ || reader_.searching()) SplitUnlikeOutages(finding, pending);
       if (went_on && finding.about.ended && finding.tells_end) finding.about.rank *= Policy::kOver;
-      if (splits_ || reader_.searching()) SplitWhereItsCauseCame(true, finding, pending);
+      if (splits_) SplitWhereItsCauseCame(true, finding, pending);
       if (splits_) SplitWhereItsCauseCame(false, finding, pending);
       // Its failures may belong to what was split off.
       if (finding.about.began != began && finding.failing && finding.failing->ended &&
@@ -401,51 +459,28 @@ void Inquiry::SplitUnlikePauses(Finding& finding, std::vector<Incident>& pending
     latest.ended = latest.range.end;
 }
 
-// Failures are several incidents if their end has a culprit that their start lacks. The finding is
-// then about the time since that one came.
-void Inquiry::SplitUnlikeOutages(Finding& finding, std::vector<Incident>& pending) {
-  const Incident whole = finding.about;
-  if (!whole.of_failures() || whole.site || !whole.earlier.empty() || whole.from_the_start) return;
-  const Timeline timeline = SlowBlocks(reader_.series(), whole);
-  const TimeBlocks blocks = timeline;
-  const auto examine = [&](TimeBlocks some) {
-    Finding part{.about = PartOf(whole, some)};
-    examiner_.AddFailures(part.about, part);
-    return *part.failures;
-  };
-  // The fewest blocks at the end that have enough failures to tell by.
-  size_t since = blocks.size();
-  while (since > 0 &&
-         whole.gauge.Harmed(SumOf(blocks.subspan(since)), whole.usual) < Policy::kLeastRequests) {
-    --since;
+// The greatest failures that the first of `pending` may be told with get one culprit each.
+void Inquiry::SplitByCulprit(std::vector<Incident>& pending) {
+  while (true) {
+    const auto failing = std::ranges::find_if(pending, [&](const Incident& each) {
+      return each.of_failures() && (&each == pending.data() || MayBeOneEvent(each, pending[0]));
+    });
+    if (failing == pending.end() || std::exchange(failing->has_one_culprit, true)) return;
+    if (!splits_) return;
+    const Incident whole = *failing;
+    std::vector<Incident> turns = TurnsOfCulprits(whole, reader_.series(), examiner_);
+    std::erase_if(turns, [&](auto& turn) { return !Meet(turn.range, reader_.search().range); });
+    if (turns.empty()) return;
+    pending.erase(failing);
+    for (Incident& turn : turns) {
+      if (turn.ended && !whole.ended && extent_.live) turn.rank *= Policy::kOver;
+      for (Incident& part : pending) {
+        if (part.site && MayBeOneEvent(part, turn)) part.rank = std::min(part.rank, turn.rank / 2);
+      }
+      pending.push_back(turn);
+    }
+    std::ranges::stable_sort(pending, std::greater(), &Incident::rank);
   }
-  const size_t enough = blocks.size() - since;
-  if (since == 0) return;
-  const Failures first = examine(blocks.first(std::min(since, enough)));
-  const Failures last = examine(blocks.subspan(since));
-  const auto newcomer = std::ranges::find_if(last.culprits, [&](const Culprit& culprit) {
-    return culprit.share >= Policy::kScatteredShare && !first.Names(culprit);
-  });
-  if (first.culprits.empty() || newcomer == last.culprits.end()) return;
-  for (size_t before = 0; since - before > 1;) {
-    const size_t at = std::midpoint(before, since);
-    (examine(blocks.subspan(at, 1)).Names(*newcomer) ? since : before) = at;
-  }
-  if (examine(blocks.first(since)).Names(*newcomer)) return;
-  Finding present = examiner_.Examine(PartOf(whole, blocks.subspan(since)));
-  examiner_.AddFailures(present.about, present);
-  if (last.Names(first.culprits[0])) {
-    // The first goes on beside it.
-    if (!finding.failures->Names(*newcomer)) pending.push_back(present.about);
-    return;
-  }
-  finding = std::move(present);
-  std::erase_if(pending, [&](const Incident& other) {
-    return other.of_failures() && MayBeOneEvent(other, finding.about) && TellsOf(finding, other);
-  });
-  Incident past = PartOf(whole, blocks.first(since));
-  past.ended = past.range.end;
-  if (Meet(past.range, reader_.search().range)) pending.push_back(past);
 }
 
 // One rise may be several incidents in a row. If its start lacks the cause of its end, the finding
@@ -475,7 +510,11 @@ void Inquiry::SplitWhereItsCauseCame(bool foot, Finding& finding, std::vector<In
     // A tall cause shows in any blocks that have it. A busy moment shows neither.
     size_t at = std::midpoint(before, since);
     Finding there = examine(foot ? before : at, at + 1);
-    for (int tries = 0; !foot && tries < 2 && at + 1 < since && IsBlip(there); ++tries, ++at)
+    const auto shows_neither = [&] {
+      return IsBlip(there) ||
+             !(HasCause(there, cause) || HasCause(there, first.verdict.causes[0].owner));
+    };
+    for (int tries = 0; !foot && tries < 2 && at + 1 < since && shows_neither(); ++tries, ++at)
       there = examine(at + 1, at + 2);
     (HasCause(there, cause, foot ? Policy::kGoneShare : Policy::kScatteredShare) ? since : before) =
         at;
@@ -499,7 +538,7 @@ void Inquiry::SplitWhereItsCauseCame(bool foot, Finding& finding, std::vector<In
 Finding Inquiry::Why() {
   const Series& series = reader_.series();
   const Search& search = reader_.search();
-  splits_ = extent_.live && !asked_.range;
+  splits_ = !asked_.range;
   std::vector<Finding> events = Events(incidents_, 1 + kMostOthers);
   if (!reader_.searching() && !HasTwoInTurn(events)) {
     blip_.clear();
@@ -574,8 +613,8 @@ void Inquiry::AddHints(Finding& finding) {
     note("The baseline is not calm: by the range's end, p{} is {}.", asked_.percentile,
          DurationText(*latest));
   }
-  const auto open =
-      std::ranges::find_if(series.open, [](auto& each) { return each.hang.requests > 0; });
+  const auto open = std::ranges::find_if(
+      series.open, [](auto& each) { return each.hang.requests > 0 && !each.hang.untold; });
   if (open != series.open.end()) {
     const Finding few =
         examiner_.Examine({kHang, Gauge::Latency(100), open->traffic, open->range, open->baseline});

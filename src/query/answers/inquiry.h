@@ -41,10 +41,11 @@ class Inquiry {
   std::vector<Incident> Ranked(std::vector<Incident> incidents) const;
   std::vector<Finding> Events(std::vector<Incident> incidents, size_t most_examined);
   Finding TakeEvent(std::vector<Incident>& pending);
-  bool TellsOf(const Finding& finding, const Incident& failing);
+  bool IsOnlyAnEcho(const Incident& failing);
+  bool TakeIn(const Incident& failing, Finding& finding);
   bool AddItsOtherEvents(const Incident& rise, const Finding& finding,
                          std::vector<Incident>& pending);
-  void SplitUnlikeOutages(Finding& finding, std::vector<Incident>& pending);
+  void SplitByCulprit(std::vector<Incident>& pending);
   void SplitUnlikePauses(Finding& finding, std::vector<Incident>& pending);
   void SplitWhereItsCauseCame(bool foot, Finding& finding, std::vector<Incident>& pending);
   void AddHints(Finding& finding);

@@ -98,6 +98,22 @@ TEST(Overlaps, ACulpritThatIsMendedGivesWayToTheNext) {
   EXPECT_NEAR(Seconds(rows[1]["began_ns"]), 40, 1);
 }
 
+TEST(Overlaps, EachCulpritHasItsOwnTurnsEvenInARise) {
+  for (const Nanos ms : {0, 200}) {
+    const Workload ill = Sleeping(Calls(kPay, 60), ms);
+    FakeResults results;
+    results.Add(Calls(kPay, 60), 0, 15).Add(Failing(ill, kOrder, 10, 500), 15, 27);
+    results.Add(Failing(ill, kLedger, 10, 503), 27, 39).Add(Failing(ill, kOrder, 10, 500), 39, 51);
+    std::vector<Json> rows = Listed(results);
+    std::erase_if(
+        rows, [](const Json& row) { return row.dump().find("in ledger") == std::string::npos; });
+    ASSERT_EQ(rows.size(), 1) << ms;
+    EXPECT_THAT(rows[0]["verdict"], Not(HasSubstr("begin in order")));
+    EXPECT_NEAR(Seconds(rows[0]["began_ns"]), 27, 1);
+    EXPECT_NEAR(Seconds(rows[0]["ended_ns"]), 39, 1);
+  }
+}
+
 TEST(Overlaps, ARiseIsToldBesideAnyNumberOfSlowEndpoints) {
   for (const uint64_t endpoints : {2, 8, 20}) {
     FakeResults results;

@@ -189,7 +189,7 @@ TEST(Restarts, AreCountedForAsLongAsFailuresGoOn) {
   finding.failing = finding.about;
   finding.failing->range.end = kWindow + 9;
   finding.failures = {.culprits = {{.tier = "web", .host = "web", .outcome = Outcome::kRefused}}};
-  LookCloser(results, results.extent, finding);
+  LookAtFailures(results, results.extent, finding);
   EXPECT_EQ(finding.verdict.restarts.value_or(Restarts()).count, 8);
 }
 

@@ -100,6 +100,13 @@ void AddSilences(std::span<const Silence> silences, Finding& finding) {
       AddNote(finding.note, Sentence(finding.others.back()) + ".");
       continue;
     }
+    if (silence.ended) {
+      finding = {.about = silence,
+                 .percentile = finding.percentile,
+                 .entries = finding.entries,
+                 .silence = silence};
+      continue;
+    }
     if (silence.unseen && silence.entry() == finding.entry()) finding.unseen_since = silence.began;
     if (finding.is_down() && silence.is_outage()) {
       finding.others.push_back({.about = silence, .silence = silence});

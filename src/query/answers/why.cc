@@ -126,6 +126,7 @@ std::optional<Page> AnswerOfIncident(Results& results, const Parameters& paramet
                      !(extent.live || extent.draining || extent.final_before < extent.windows.end);
   if (listed.until != 0) GoBackTo(std::min(listed.until, extent.windows.end), extent);
   Asked asked{{std::nullopt, endpoint}, parameters.Percentile()};
+  asked.lists = true;
   asked.range = Common(listed.Around(), extent.windows);
   if (Length(*asked.range) == 0) return std::nullopt;
   if (IsSearchedWhole(extent)) asked.range.reset();

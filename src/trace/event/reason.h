@@ -39,8 +39,9 @@ enum class Reason : uint8_t {
   kDeadlock,
   kNoDescriptors,
   kDiskFull,
+  kNoPorts,
 };
-inline constexpr std::array<std::string_view, 30> kReasonNames = {
+inline constexpr std::array<std::string_view, 31> kReasonNames = {
     "",
     "memory reclaim",
     "reading back pages that memory reclaim evicted",
@@ -70,7 +71,8 @@ inline constexpr std::array<std::string_view, 30> kReasonNames = {
     "a worker process that has yet to start up",
     "a deadlock",
     "running out of file descriptors (too many open files)",
-    "a full disk"};
+    "a full disk",
+    "running out of local ports to connect from"};
 
 // What a system call with this result ran out of. Its exit is never a quiet event.
 constexpr Reason ShortageOf(int32_t result) {

@@ -14,6 +14,7 @@
 #include "analysis/slice/link/notes.h"
 #include "analysis/slice/link/one_way.h"
 #include "analysis/slice/path/delays.h"
+#include "analysis/slice/path/outages.h"
 #include "trace/event/socket_state.h"
 
 namespace stitch::slice {
@@ -149,6 +150,7 @@ void TakeState(Host& host, Thread& thread, Object& object, const Event& event) {
     case SocketState::kAbandoned:
       return;
     case SocketState::kRefused:
+      NoteLostServer(host, object);
       return Refuse(host, socket, Reason::kNone);
     case SocketState::kUnanswered:
       return Refuse(host, socket, Reason::kNoAnswer);

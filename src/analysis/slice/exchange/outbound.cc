@@ -9,6 +9,7 @@
 #include "analysis/slice/exchange/reuse.h"
 #include "analysis/slice/exchange/socket.h"
 #include "analysis/slice/link/notes.h"
+#include "analysis/slice/path/outages.h"
 #include "analysis/slice/path/transfers.h"
 #include "analysis/slice/work/calls.h"
 
@@ -159,6 +160,8 @@ void Connect(Host& host, Thread& thread, Object& object, int32_t result) {
   if (!socket.calls.empty() || socket.has_read ||
       !(begun || (refused && object.info.remote.port != 0)))
     return;
+  object.path.dialler = thread.info.process;
+  if (refused) NoteLostServer(host, object);
   Job* job = JobForCall(host, thread, {object});
   if (job == nullptr) return;
   OpenCall& call = BeginCall(host, thread, object, *job, thread.entered);

@@ -113,6 +113,17 @@ TEST(Shortages, AreToldOfTheRequestsThatFail) {
   EXPECT_EQ(SpentFor(sliced.hops.at(1), Reason::kNoDescriptors), 20);
 }
 
+TEST(Shortages, OfPortsShowInAFailedConnect) {
+  Trace trace;
+  const Id worker = trace.Thread("worker");
+  const Id client = trace.Inbound();
+  constexpr uint8_t kWhole = kFrameBegins | kFrameEnds;
+  trace.At(100).Receive(worker, client).Frame(worker, Framing::kHttp1, kWhole);
+  trace.At(110).Call(worker, Op::kConnect, 0, -EADDRNOTAVAIL);
+  trace.At(120).Write(worker, client).Frame(worker, Framing::kHttp1, kWhole, 0, 0, Status::kFailed);
+  EXPECT_EQ(SpentFor(trace.Slice().hops.at(0), Reason::kNoPorts), 20);
+}
+
 TEST(LostServers, ExplainAWaitOnlyIfTheProcessUsedThem) {
   for (const uint16_t refusing : {6379, 4317}) {
     Trace trace;

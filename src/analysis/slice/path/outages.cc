@@ -18,7 +18,7 @@ constexpr size_t kRefusalsSearched = 64;
 
 void NoteShortage(Host& host, const Thread& thread, const Event& exit) {
   Shortage& known = host.path.shortage;
-  const Reason reason = ShortageOf(exit.value);
+  const Reason reason = exit.op == Op::kConnect ? Reason::kNoPorts : ShortageOf(exit.value);
   if (known.process != thread.info.process || known.reason != reason ||
       host.now - known.last > kLongestRespite)
     known = {.process = thread.info.process, .reason = reason, .since = host.now};
@@ -43,7 +43,8 @@ void NameShortage(const Host& host, const OpenHop& open, Interval hop, std::span
     least->reason = shortage.reason;
 }
 
-void NoteLostServer(Host& host, const Refusal& refusal) {
+void NoteLostServer(Host& host, const Object& socket) {
+  const Refusal refusal = {host.now, socket.path.dialler, socket.info.remote};
   std::vector<Refusal>& lost = host.path.lost;
   std::erase_if(lost, [&](const Refusal& known) {
     return known.process == refusal.process && known.server == refusal.server;

@@ -13,7 +13,8 @@ void NoteShortage(Host& host, const Thread& thread, const Event& exit);
 // Gives that as a reason in a hop that failed meanwhile, or that waited to be accepted.
 void NameShortage(const Host& host, const OpenHop& open, Interval hop, std::span<Share> shares);
 
-void NoteLostServer(Host& host, const Refusal& refusal);
+// Its connect was refused, whether or not that was for a request.
+void NoteLostServer(Host& host, const Object& socket);
 
 // Tells why a hop lacks its usual call, if its process has lost a server or has a full pool.
 void ExplainMissingCall(Host& host, const OpenHop& open, std::span<Share> shares, Hop& hop);

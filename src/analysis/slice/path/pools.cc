@@ -61,7 +61,7 @@ void Survey(Host& host, ConnectionPool& pool, const Object& taken, Turn& turn) {
     // It is likely to be free the next time too.
     if (use == Use::kNone) return std::swap(id, pool.sockets.front());
     ++places;
-    if (other->path.first_read != 0) turn.oldest = std::min(turn.oldest, other->path.first_read);
+    turn.oldest = std::min(turn.oldest, other->path.first_call);
     ++uses[static_cast<size_t>(use)];
     if (use != Use::kErrand) continue;
     const Object* next = host.objects.Find(other->path.went_on_to);
@@ -74,7 +74,7 @@ void Survey(Host& host, ConnectionPool& pool, const Object& taken, Turn& turn) {
     turn.awaited = LastCallOn(*errand, host.now);
 }
 
-const ConnectionPool* FindPool(Host& host, Id process, const Endpoint& server) {
+const ConnectionPool* FindPool(const Host& host, Id process, const Endpoint& server) {
   const uint64_t key = PoolKey(process, server);
   const auto at = std::ranges::lower_bound(host.path.pools, key, {}, &ConnectionPool::key);
   return at != host.path.pools.end() && at->key == key ? &*at : nullptr;
@@ -127,6 +127,7 @@ void NoteTurn(Host& host, Thread& thread, Object& socket) {
       before->path.went_on_to = socket.id;
   }
   path.went_on_to = 0;
+  if (path.first_call == 0) path.first_call = thread.entered;
   const bool is_new = !std::exchange(path.pooled, true);
   if (!is_new && thread.entered - path.heard > kLongestHandOver) return;
 
@@ -139,7 +140,7 @@ void NoteTurn(Host& host, Thread& thread, Object& socket) {
                   [&](const Refusal& lost) { return PoolKey(lost.process, lost.server) == key; });
     return pool->sockets.push_back(socket.id);
   }
-  Turn turn = {path.heard, thread.entered, socket.info.key, path.reader, 0, {}, path.first_read};
+  Turn turn = {path.heard, thread.entered, socket.info.key, path.reader, 0, {}, path.first_call};
   Survey(host, *pool, socket, turn);
   if (turn.places != 0) host.path.last_full = pool->full = host.now;
   if (pool->full == 0 || host.now - pool->full > kStaysFull) return;
@@ -228,7 +229,9 @@ void ForgetPools(Host& host, Nanos horizon) {
 }
 
 bool HadConnections(const Host& host, Id process, const Endpoint& server) {
-  return std::ranges::count(host.path.former_pools, PoolKey(process, server)) > 0;
+  const ConnectionPool* pool = FindPool(host, process, server);
+  return (pool != nullptr && pool->sockets.empty()) ||
+         std::ranges::count(host.path.former_pools, PoolKey(process, server)) > 0;
 }
 
 }  // namespace stitch::slice

@@ -134,10 +134,15 @@ TEST_F(Pooler, ThatGivesUpOnAFullPoolHasNotSlept) {
 TEST_F(Pooler, ThatFailsRequestsBetweenItsTriesNamesTheServerUntilItConnects) {
   for (const Id server : pool) trace.Call(loop, Op::kClose, server);
   trace.At(2'000'000).Call(loop, Op::kConnect, trace.Outbound(kDatabase), -ECONNREFUSED);
-  Reply(Ask(12'000'000), Status::kFailed);
+  const auto fail = [&](Nanos time) {
+    const Id client = Ask(time);
+    trace.At(time + 100);
+    Reply(client, Status::kFailed);
+  };
+  fail(6'000'000);
   const Id again = trace.Outbound(kDatabase);
   trace.At(14'000'000).Write(loop, again).Receive(loop, again);
-  Reply(Ask(16'000'000), Status::kFailed);
+  fail(16'000'000);
   const Sliced sliced = trace.Slice();
   EXPECT_EQ(sliced.hops.at(2).leads.at(0).peer.port, kDatabase);
   EXPECT_TRUE(sliced.hops.at(3).leads.empty());

@@ -67,6 +67,8 @@ struct SocketPath {
   bool followed = false;  // The collector will say when those bytes leave, even after a close.
   Nanos closed = 0;       // When it was closed with them unsent.
   Nanos first_read = 0;
+  Nanos first_call = 0;
+  Id dialler = 0;   // A process.
   Nanos heard = 0;  // These three are of the last read.
   Id reader = 0;
   uint32_t last_byte = UINT32_MAX;
@@ -84,7 +86,7 @@ struct Turn {
   Id giver = 0;
   uint32_t places = 0;  // 0 if another connection seemed free just then.
   Lead awaited;
-  Nanos oldest = 0;  // When the first of the pool's connections was first answered.
+  Nanos oldest = 0;  // The earliest first call on any of the pool's connections.
 };
 
 // A process's connections to one server: see pools.h.

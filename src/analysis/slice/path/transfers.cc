@@ -1,7 +1,5 @@
 #include "analysis/slice/path/transfers.h"
 
-#include "analysis/slice/path/outages.h"
-
 #include <algorithm>
 #include <span>
 
@@ -150,7 +148,6 @@ void NoteRefusal(Host& host, const OpenCall& attempt) {
   if (thread == nullptr || refusals.size() == kMaxReadings) return;
   const Refusal refusal = {attempt.call.start, thread->info.process, attempt.call.server};
   refusals.insert(std::ranges::upper_bound(refusals, refusal.time, {}, &Refusal::time), refusal);
-  NoteLostServer(host, refusal);
 }
 
 void ChargeForSpans(Host& host, int spans) {
