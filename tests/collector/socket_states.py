@@ -102,6 +102,9 @@ def end_in_every_way():
 
 
 def check_endings(trace, ports):
+    listener = int(trace.sockets(ports[0])[1]["local"].rpartition(":")[2])
+    told = trace.find(type="state", object=None, value=listener)
+    assert [e["state"] for e in told[:2]] == ["listening", "not_listening"]
     for port, (ending, expected) in zip(ports, ENDINGS.items(), strict=True):
         client, server = trace.sockets(port)
         assert (changes(trace, client), changes(trace, server)) == expected, ending.__name__
@@ -131,7 +134,7 @@ def dial():
 
 
 def check_dials(trace):
-    failed = [e for e in trace.find(type="state") if e["object"]["key"] == "0x0"]
+    failed = [e for e in trace.find(type="state") if e["object"] and e["object"]["key"] == "0x0"]
     assert [(e["object"]["remote"], e["state"]) for e in failed] == [
         ("127.0.0.1:1", "refused"),
         ("127.0.0.1:2", "refused"),

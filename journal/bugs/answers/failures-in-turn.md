@@ -8,6 +8,6 @@
 
 **Fix.** Failures are sampled up to 12 times before they are merged with anything, and each culprit gets its own time. A rise takes failures in only if they began with it or in its tier, and it has a third of their time.
 
-**Cost.** Up to 12 more summaries in one round, and a few more rounds where a culprit changes. A crash loop with a short rise is two rows. `Why.IsNotFinalWhileFailuresOutlastARise` now expects such a rise among the others, and checks the merged case with a longer one.
+**Cost.** Up to 12 more summaries in one round, and a few more rounds where a culprit changes. A crash loop with a short rise is two rows. `Why.IsNotFinalWhileFailuresOutlastARise` now expects such a rise among the others, and checks the merged case with a longer one. So does `WhyText.GivesNoEndWhileFailuresGoOn`.
 
 **Tests.** `Seeds/Stories.AreToldTruly/18`, `Overlaps.EachCulpritHasItsOwnTurnsEvenInARise`.

@@ -159,6 +159,7 @@ TEST(Culprit, KeepsItsBlameThoughItsOtherCallsAreCancelled) {
       CallWithin(request, "stock-1", Ms(30), Ms(incident ? 8 : 1000));
     const uint32_t last = request.CallHost(0, "stock-1", 3, 0, Ms(8));
     if (!incident) return;
+    Draft::Answer(request.hop(0).calls.back(), 503);
     for (const uint32_t node : {0U, last}) Draft::Answer(request.hop(node), 503);
   });
   EXPECT_EQ(OnlyCulprit(estate).tier, "stock");

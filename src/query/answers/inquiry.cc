@@ -467,13 +467,13 @@ void Inquiry::SplitByCulprit(std::vector<Incident>& pending) {
     });
     if (failing == pending.end() || std::exchange(failing->has_one_culprit, true)) return;
     if (!splits_) return;
-    const Incident whole = *failing;
-    std::vector<Incident> turns = TurnsOfCulprits(whole, reader_.series(), examiner_);
+    const bool goes_on = !failing->ended && extent_.live;
+    std::vector<Incident> turns = TurnsOfCulprits(*failing, reader_.series(), examiner_);
     std::erase_if(turns, [&](auto& turn) { return !Meet(turn.range, reader_.search().range); });
     if (turns.empty()) return;
     pending.erase(failing);
     for (Incident& turn : turns) {
-      if (turn.ended && !whole.ended && extent_.live) turn.rank *= Policy::kOver;
+      if (turn.ended && goes_on) turn.rank *= Policy::kOver;
       for (Incident& part : pending) {
         if (part.site && MayBeOneEvent(part, turn)) part.rank = std::min(part.rank, turn.rank / 2);
       }
@@ -549,6 +549,9 @@ Finding Inquiry::Why() {
                         ? examiner_.Examine(CompareMain(series, search, reader_.searching()))
                         : std::move(events[0]);
   if (events.empty()) {
+    for (const OpenRequests& open : series.open) {
+      if (open.hang.untold) finding.verdict.hang.untold = open.hang.untold;
+    }
     const bool blip = !blip_.empty() && finding.verdict.rise < Policy::kGreatRise;
     if (finding.rose() && (blip || finding.supply))
       finding.about.test.result = RiseTest::Result::kWithinNoise;

@@ -24,7 +24,9 @@ TEST(WhyText, GivesNoEndWhileFailuresGoOn) {
   testing::FakeResults results;
   results.Add(testing::Calls(read, 100), 0, 60).Add(failing, 30, 60);
   const auto why = results.Add(testing::Calls(read, 50, 300 * kMillisecond), 35, 40).Why();
-  EXPECT_THAT(WhyText(why.dump()),
+  EXPECT_EQ(why["ended_ns"], nullptr);
+  const auto one = results.Add(testing::Calls(read, 50, 300 * kMillisecond), 30, 45).Why();
+  EXPECT_THAT(WhyText(one.dump()),
               ::testing::HasSubstr("and failures go on, though the rise ended"));
 }
 

@@ -145,7 +145,6 @@ void TakeState(Host& host, Thread& thread, Object& object, const Event& event) {
   switch (static_cast<SocketState>(event.flags)) {
     case SocketState::kListening:
     case SocketState::kNotListening:
-      return;
     case SocketState::kConnected:
     case SocketState::kAbandoned:
       return;
