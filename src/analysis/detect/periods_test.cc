@@ -5,6 +5,8 @@
 #include <functional>
 #include <random>
 
+#include "base/core/known_bug.h"
+
 namespace stitch {
 namespace {
 
@@ -249,6 +251,21 @@ TEST(Noise, SeldomPassesForARiseBetweenGivenPeriods) {
     alarms += Compare(Calm(240, seed), 120).is_rise() ? 1 : 0;
   RecordProperty("alarms", alarms);
   EXPECT_LE(alarms, 5);
+}
+
+TEST(Noise, PassesForNoRiseEvenInAShortHistory) {
+  int alarms = 0;
+  for (uint64_t seed = 0; seed < 400; ++seed) alarms += Rises(Calm(50, seed)).empty() ? 0 : 1;
+  KnownBug("the first bursts have no precedent", [&] { EXPECT_LE(alarms, 2); });
+}
+
+TEST(Noise, HidesNoStallsBehindOneSpikeOfHalfTheirHeight) {
+  const auto extra = [](Window at) {
+    return (at == 9 ? 160 : at >= 20 && at % 4 == 0 ? 300 : 0) * kMillisecond;
+  };
+  const std::vector<Found> rises = Rises(Make(32, extra));
+  KnownBug("the spike makes them usual",
+           [&] { EXPECT_TRUE(!rises.empty() && rises.back()[1] > 20); });
 }
 
 TEST(Noise, TakesNoRareSlowRequestForARise) {

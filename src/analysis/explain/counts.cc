@@ -90,12 +90,14 @@ std::optional<MixShift> FindMixShift(const Period& range, const Period& baseline
   if (!name || slow < now.Count() * (1 - percentile / 100) || 2 * added[*name] < slow)
     return std::nullopt;
   MixShift shift{Count(range, baseline, *name, percentile), as_fast};
-  if (shift.endpoint.range.per_second >= kMoreOften * shift.endpoint.baseline.per_second)
-    return shift;
+  if (shift.endpoint.baseline.per_second == 0) return shift;
+  // The greater change is told.
+  const double growth =
+      std::max(shift.endpoint.range.per_second / shift.endpoint.baseline.per_second, kMoreOften);
   const EndpointCounts fallen = std::ranges::min(
       CountEndpoints(range, baseline, percentile), {},
       [](const EndpointCounts& each) { return each.range.per_second - each.baseline.per_second; });
-  if (kMoreOften * fallen.range.per_second <= fallen.baseline.per_second) shift.fallen = fallen;
+  if (growth * fallen.range.per_second <= fallen.baseline.per_second) shift.fallen = fallen;
   return shift;
 }
 

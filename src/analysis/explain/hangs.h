@@ -18,6 +18,7 @@ struct Hang {
   uint64_t requests = 0;
   Nanos longest = 0;
   Nanos mean_age = 0;
+  Nanos of_the_finished = 0;  // The range's percentile without them. Explain sets it.
   // The largest wait that names nothing, such as one for a pooled connection. If calls from its
   // host have hung for as long, `stuck_beside` is where most of them lead. No edge joins the two.
   Place unexplained;

@@ -380,6 +380,7 @@ Verdict Explain(const Traffic& traffic, Period range, const Period& baseline, do
                   .endpoints = CountEndpoints(range, baseline, percentile)};
   verdict.hang = AddHungRequests(traffic, baseline, range);
   if (const Hang& hang = verdict.hang; hang.requests > 0) {
+    verdict.hang.of_the_finished = verdict.range.latency;
     verdict.range.latency = range.profile.latencies.Percentile(
         percentile, std::max(range.profile.slowest, hang.longest));
     if (range.busy > 0)

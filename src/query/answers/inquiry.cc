@@ -241,6 +241,8 @@ std::vector<Incident> Inquiry::Ranked(std::vector<Incident> incidents) const {
       // more.
       const bool probes = main.test.height >= Policy::kTwofold && main.kind == part.kind &&
                           requests(part) < Policy::kMinorEntry * requests(main);
+      const bool slight =
+          main.kind == kHang && part.kind == kSlow && part.gain() < Policy::kGreatRise;
       // A small part's rise may show in the whole only now and then.
       const auto lasts_as_long = [&](const Incident& other) {
         return !IsOfAPart(other) && other.kind == part.kind &&
@@ -249,7 +251,7 @@ std::vector<Incident> Inquiry::Ranked(std::vector<Incident> incidents) const {
       };
       if (part.site && main.kind == part.kind && std::ranges::none_of(incidents, lasts_as_long)) {
         part.rank = std::max(part.rank, main.rank * 2);
-      } else if (probes || IsOfAPart(part)) {
+      } else if (probes || IsOfAPart(part) || slight) {
         part.rank = std::min(part.rank, main.rank / 2);
       }
     }

@@ -132,6 +132,12 @@ TEST(Overlaps, OrBesideAHang) {
   ExpectTold(results, AllOf(HasSubstr("hung"), HasSubstr("sleeping")));
 }
 
+TEST(Overlaps, AFewHungRequestsComeBeforeASmallRise) {
+  FakeResults results;
+  results.Add(Calls(kPay, 400), 0, 25).Add(Sleeping(Calls(kPay, 400), 15), 25, 40);
+  EXPECT_THAT(results.AddHang("gateway", 8, 22, 40, kPay).Why()["verdict"], HasSubstr("have hung"));
+}
+
 TEST(Overlaps, OrAtAnEntryTierWithFewOfTheRequests) {
   FakeResults results;
   results.Add(At("assets", Calls(kRead, 400)), 0, 40).Add(Sleeping(Calls(kPay, 15), 300), 0, 20);
@@ -177,6 +183,20 @@ TEST(Stalls, OfAFewClientsLastThoughTheirFirstRequestsFinish) {
   }
 }
 
+TEST(Stalls, ThatAreNoIncidentLeaveAPeriodOnePercentile) {
+  FakeResults results;
+  results.Add(Calls(kPay, 4), 0, 60).AddHang("gateway", 1, 38.5, 40, kPay);
+  const auto why = [&](double range, double baseline) {
+    return results.Why({{"range", testing::Between(range, range + 20)},
+                        {"baseline", testing::Between(baseline, baseline + 20)},
+                        {"percentile", "99.9"}});
+  };
+  const Json first = why(20, 0);
+  ASSERT_EQ(first["hung"], 1);
+  EXPECT_EQ(first["range"]["latency_ns"], why(40, 20)["baseline"]["latency_ns"])
+      << first["verdict"];
+}
+
 TEST(Outages, APauseHidesNoLaterOneAndAJobsRestsAreNone) {
   FakeResults cut;
   cut.Add(Calls(kPay, 100), 0, 60).Add(Calls(kPay, 100), 80, 100);
@@ -214,6 +234,14 @@ TEST(Mix, LessGoodTrafficMakesNoFailures) {
 TEST(Mix, AnEndpointThatFellIsNamed) {
   FakeResults results;
   results.Add(Calls(kPay, 2, 300 * kMillisecond), 0, 50);
+  results.Add(Calls(kRead, 600), 0, 25).Add(Calls(kRead, 40), 25, 50);
+  EXPECT_THAT(results.Why()["verdict"], HasSubstr("GET /read went from"));
+}
+
+TEST(Mix, EvenIfTheSlowOneGrewALittle) {
+  FakeResults results;
+  results.Add(Calls(kPay, 2, 300 * kMillisecond), 0, 25)
+      .Add(Calls(kPay, 4, 300 * kMillisecond), 25, 50);
   results.Add(Calls(kRead, 600), 0, 25).Add(Calls(kRead, 40), 25, 50);
   EXPECT_THAT(results.Why()["verdict"], HasSubstr("GET /read went from"));
 }

@@ -68,6 +68,11 @@ bool IsFinal(const Finding& finding, const Parameters& parameters, Window sought
 
 void DropCausesOfNoise(Finding& finding) {
   if (finding.rose()) return;
+  if (Verdict& verdict = finding.verdict; verdict.hang.requests > 0) {
+    verdict.range.latency = verdict.hang.of_the_finished;
+    const bool both = verdict.range.requests > 0 && verdict.baseline.requests > 0;
+    verdict.rise = both ? verdict.range.latency - verdict.baseline.latency : 0;
+  }
   finding.verdict.causes.clear();
   finding.verdict.mix.reset();
   finding.verdict.more_calls.reset();
