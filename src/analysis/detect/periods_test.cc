@@ -259,13 +259,18 @@ TEST(Noise, PassesForNoRiseEvenInAShortHistory) {
   KnownBug("the first bursts have no precedent", [&] { EXPECT_LE(alarms, 2); });
 }
 
-TEST(Noise, HidesNoStallsBehindOneSpikeOfHalfTheirHeight) {
-  const auto extra = [](Window at) {
-    return (at == 9 ? 160 : at >= 20 && at % 4 == 0 ? 300 : 0) * kMillisecond;
-  };
-  const std::vector<Found> rises = Rises(Make(32, extra));
-  KnownBug("the spike makes them usual",
-           [&] { EXPECT_TRUE(!rises.empty() && rises.back()[1] > 20); });
+TEST(Noise, HidesNoStallsBehindASpikeInTheCalm) {
+  int missed = 0;
+  for (uint64_t seed = 0; seed < 600; ++seed) {
+    std::mt19937_64 random(seed);
+    std::lognormal_distribution<> noise(std::log(6e6), 1.2);
+    const auto extra = [&](Window at) -> Nanos {
+      const bool stalls = at >= 20 && (at - 20) % (2 + seed % 3) == 0;
+      return stalls ? (250 + random() % 200) * kMillisecond : std::llround(noise(random));
+    };
+    missed += History(Make(32, extra, seed, 100), kP99, 8).rises().empty() ? 1 : 0;
+  }
+  KnownBug("one spike makes them usual", [&] { EXPECT_EQ(missed, 0); });
 }
 
 TEST(Noise, TakesNoRareSlowRequestForARise) {
