@@ -11,3 +11,5 @@
 A wrong guess: frames for the request for TLS made the client's handshake pass for a second, overlapping call.
 
 **Test.** `Mysql.EveryReplyEndsWithItsLastByteHoweverItIsCutOrPacked`, the rest of `mysql_test.cc`, and `graphs/mysql_clients`.
+
+**Inside TLS that is not read, later.** A wait on a futex ended any reply with no frames, since a pool's threads rest so. It no longer does if the thread went straight from the connection's last reply to waiting for this request (`Lifetime.OrAfterAWaitOfAThreadThatStaysWithItsClient`). That was not run on a real server. MariaDB's thread pool is as before, and a login there still counts as a request.

@@ -1,13 +1,11 @@
-# A lock's holder passes for the waiter's helper
+# The holder of a file's lock passed for its waiter's helper
 
-**Found by** a search for why `test_card_numbers_are_in_no_batch_spool_or_result` once found no lock's name in its answers.
+**Found by** the generated incidents, in 5 of 192 recordings of Python.
 
-**How it shows.** On a busy machine, 5 of 192 recordings of that test's Python program had a request that waited 0.1 s in `flock` and was told as the holder's `sleep`.
-The holder was listed among the request's threads, no lock was named, and no doubt said so. The test needs one of two such requests, so it fails only if both go wrong. That was not seen again.
+**How it showed.** The wait for the lock was told as the holder's sleep.
 
-**Cause.** In the recording that was read, the server wakes the holder just after it has read its request, to pass on the interpreter's lock. Python does that by a condition, as a pool gives out a task. Later the holder wakes the server, as a helper does when it is done.
+**Cause.** The waiter handed it the interpreter's lock, and such a wake looks like a task.
 
-**State.** Open in the slicer: `Holders.AlsoIfItsWaiterHasJustWokenTheHolder` is expected to fail, and passes without that wake.
-The test of privacy has a third lock, whose holder is another process. Its assertions are unchanged.
+**Fix.** A thread that lets a request through a file's lock loses the task that only a wake by that request gave it. The recordings were not run again.
 
-**Wrong guess.** That a starved collector misses the file's name. Eight runs with the collector frozen throughout passed.
+**Test.** `Holders.AlsoIfItsWaiterHasJustWokenTheHolder`.

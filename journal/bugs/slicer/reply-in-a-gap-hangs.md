@@ -9,3 +9,5 @@
 **Fix.** If the survey has not found the client waiting within a second of the gap, the hop is in doubt: it is no hang, and ends with the gap. A later report takes that back. After a gap in the spool no survey is made at once, so a true hang may be unlisted for up to 8 s. Unix sockets and multiplexed connections are as before.
 
 **Test.** `Gaps.UnlessTheSurveyFindsNoClientWaiting`.
+
+**Later.** One run still listed a request of 4.5 s as 45 s, and was not repeated. By reading, a hop ended with the gap only if none of its jobs had a later step, and another thread's read of its call's pooled connection is such a step. A hop that the survey never found now ends with the gap in any case (`Gaps.NorDoesItGoOnBecauseAnotherUsesTheConnectionOfItsCall`).

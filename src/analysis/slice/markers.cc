@@ -214,6 +214,8 @@ void ApplyWake(Host& host, Thread& waker, const Event& event, uint64_t checksum)
   if (Wake(host, event.thread == 0 ? nullptr : &waker, thread) && thread.op == Op::kFutexWait &&
       !thread.sched.wants_lock) {
     HandOffByWake(host, waker, thread);
+  } else if (thread.op == Op::kFileLock) [[unlikely]] {
+    NoteLetThrough(host, waker, thread);
   }
 }
 

@@ -97,7 +97,11 @@ void EndAtGap(Host& host, OpenHop& hop) {
   Nanos seen = std::max(hop.last_read, hop.hung_up);
   for (const Job* job : tree) seen = std::max(seen, job->last);
   const auto gap = std::ranges::lower_bound(host.gaps, seen, {}, &Interval::end);
-  if (gap != host.gaps.end()) hop.end = std::min(hop.end, gap->end);
+  if (gap != host.gaps.end()) {
+    hop.end = std::min(hop.end, gap->end);
+  } else if (IsUnconfirmed(host, hop)) {
+    hop.end = std::min(hop.end, host.last_gap);  // What it was given since is others' work.
+  }
 }
 
 }  // namespace stitch::slice

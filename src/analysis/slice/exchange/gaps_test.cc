@@ -103,6 +103,16 @@ TEST_F(Gaps, UnlessTheSurveyFindsNoClientWaiting) {
   EXPECT_TRUE(hangs());
 }
 
+TEST_F(Gaps, NorDoesItGoOnBecauseAnotherUsesTheConnectionOfItsCall) {
+  const Id next = trace.Thread("gateway");
+  trace.At(100).State(callee, SocketState::kConnected);
+  Ask(kSeconds);
+  trace.At(5 * kSeconds);
+  survey = {{0, next, callee, 200, 100, Type::kExit, Op::kRead}};
+  const Sliced sliced = SliceWithGap(kSecond, Loss::kRingFull);
+  EXPECT_LE(sliced.hops.at(1).end, begin + kSecond);
+}
+
 TEST_F(Gaps, AlsoOneThatHadOnlyJustBegun) {
   Ask(kSeconds + 50'000);
   trace.At(kSeconds + 250'000);

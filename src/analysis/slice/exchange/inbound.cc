@@ -83,6 +83,7 @@ void ReadRequest(Host& host, Thread& thread, Object& object, const Event& event)
     socket.guesses.may_resume |= socket.guesses.pushes == 0;
     if (hop != nullptr) CloseHop(host, *hop);
     hop = &OpenHopOn(host, thread, object, event.position, arrived.first);
+    hop->attended = !framed && HasStayedWithClient(thread, socket.replied);
     if (arrived.skipped || (event.flags & kPositionUnsure)) hop->evidence = Evidence::kInferred;
     if (framed || Pushes(socket) || socket.phase == Phase::kSelfLeft)
       hop->request = Request::kExpected;

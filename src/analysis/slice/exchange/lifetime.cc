@@ -34,7 +34,8 @@ bool StillAtWork(Host& host, const OpenHop& hop, const Thread& writer) {
   if (AwaitsAnswerForReply(*job)) return true;
   const bool listening =
       (writer.op == Op::kRead || writer.op == Op::kPeek) && writer.object == hop.socket;
-  return writer.work.resumed == 0 && !listening && writer.sched.state != State::kWait;
+  return writer.work.resumed == 0 && !listening &&
+         (writer.sched.state != State::kWait || hop.attended);
 }
 
 // Its client still waits on an open connection, and has sent nothing for long.

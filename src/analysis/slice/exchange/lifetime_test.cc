@@ -18,6 +18,14 @@ TEST_F(Lifetime, AReplyWithNoFramesGoesOnAfterALongCall) {
   EXPECT_EQ(Callees(sliced.hops[0]), std::vector<uint64_t>{database});
 }
 
+// As MySQL's does inside TLS, when a query meets a locked row.
+TEST_F(Lifetime, OrAfterAWaitOfAThreadThatStaysWithItsClient) {
+  trace.Receive(thread, client).At(100).Write(thread, client).Block(thread, Op::kRead, client);
+  trace.At(1'000).Arrive(client).Unblock(thread, 100).At(1'100).Write(thread, client, 20'000);
+  trace.Await(thread, trace.Object(ObjectKind::kFutex)).At(3'000'000).Unblock(thread, 0);
+  EXPECT_EQ(trace.Write(thread, client).Slice().hops.at(1).end, kOrigin + 3'000'000 * kUnit);
+}
+
 TEST_F(Lifetime, AReplyWhoseFramesAreLostIsInDoubt) {
   trace.Receive(thread, client).Frame(thread, Framing::kHttp1, kFrameBegins | kFrameEnds);
   trace.At(100).Write(thread, client).Frame(thread, Framing::kHttp1, kFrameBegins);

@@ -75,6 +75,33 @@ TEST_F(Lookups, OneThatAPoolMakesForALoopGoesWithTheCallThatFollows) {
   EXPECT_EQ(hop.calls[1].server.port, 81);
 }
 
+// The loop has two results at once, and goes on with the later one first.
+TEST_F(Lookups, ThoseThatEndTogetherGoWithTheirOwnCalls) {
+  const Id inbox = trace.Object(ObjectKind::kEventFd);
+  const std::array workers = {trace.Thread("worker"), trace.Thread("worker")};
+  const std::array clients = {client, trace.Inbound()}, sockets = {first, second};
+  const std::array callees = {trace.Outbound(81), trace.Outbound(81)};
+  trace.Read(thread, inbox, 8);
+  for (const Id worker : workers) trace.Write(worker, inbox, 8);
+  trace.Read(thread, inbox, 8).Write(thread, client);
+  const auto frame = [&](int i) {
+    trace.Frame(workers[i], Framing::kDns, kFrameBegins | kFrameEnds, 0, 9);
+  };
+  for (const int i : {0, 1}) trace.At(1'000 + i).Poll(thread).Receive(thread, clients[i]);
+  for (const int i : {0, 1}) trace.At(1'100 + 100 * i).Write(workers[i], sockets[i]), frame(i);
+  trace.Block(thread, Op::kPoll);
+  for (const int i : {1, 0})
+    trace.At(2'001 - i).Read(workers[i], sockets[i]), frame(i), trace.Write(workers[i], inbox, 8);
+  trace.At(2'010).Unblock(thread).Read(thread, inbox, 8);
+  for (const int i : {1, 0})
+    trace.At(2'021 - i).Call(thread, Op::kConnect, callees[i]).Write(thread, callees[i]);
+  for (const int i : {1, 0})
+    SleepUntil(3'000 - 100 * i).Receive(thread, callees[i]).Write(thread, clients[i]);
+  sliced = trace.At(kSecond / kUnit).Slice();
+  for (const int i : {0, 1})
+    EXPECT_EQ(sliced.hops.at(1 + i).calls.at(0).start, kOrigin + (1'100 + 100 * i) * kUnit);
+}
+
 TEST_F(Lookups, AClosedPortRefuses) {
   trace.Write(thread, first), Frame(9);
   SleepUntil(50).Read(thread, first, -ECONNREFUSED).Call(thread, Op::kClose, first);

@@ -1,6 +1,7 @@
 #include <cerrno>
 
 #include "analysis/slice/trace_test.h"
+#include "base/core/known_bug.h"
 
 namespace stitch {
 namespace {
@@ -54,7 +55,9 @@ TEST_F(Turns, AReplyShowsThatSuchBytesAreRequests) {
     trace.At(start).Write(asker, own, 1).Arrive(client, 1).Read(thread, client, 1);
     trace.At(start + 10).Write(thread, client).Receive(asker, own);
   }
-  EXPECT_EQ(trace.Slice().hops.size(), 2);
+  const size_t hops = trace.Slice().hops.size();
+  EXPECT_EQ(hops, 2);
+  KnownBug("the first is not listed", [&] { EXPECT_EQ(hops, 3); });
 }
 
 TEST_F(Turns, AProcessMayCallItselfAndAnotherMayAskWithOneByte) {

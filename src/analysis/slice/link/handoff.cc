@@ -207,6 +207,7 @@ void CheckInbox(Host& host, Thread& thread) {
 }
 
 void NoteSleeper(Host& host, Thread& thread, Futex& futex) {
+  thread.link.parked = host.now;
   futex.by_owners |= thread.link.serving > 0;
   if (futex.by_helpers || !IsHelper(thread)) return;
   const Job* job = host.jobs.Find(thread.work.job);
@@ -257,6 +258,12 @@ void HandOffByWake(Host& host, Thread& waker, Thread& thread) {
   thread.link.tasked = host.now;
   GiveWork(host, waker, thread, false);
   Prompt(host, waker, thread);
+}
+
+void NoteLetThrough(Host& host, Thread& holder, const Thread& waiter) {
+  Job* task = host.jobs.Find(holder.work.job);
+  const OpenHop* hop = task != nullptr && task->link.prompted ? HopOf(host, *task) : nullptr;
+  if (hop != nullptr && hop->reader == waiter.id) Attach(host, *task, nullptr, Rule::kWake);
 }
 
 void Fork(Host& host, Thread& parent, Thread& child) {

@@ -23,4 +23,7 @@ void HandOffByWake(Host& host, Thread& waker, Thread& thread);
 
 void Fork(Host& host, Thread& parent, Thread& child);
 
+// The holder of a file's lock has woken its waiter. So it was in the way, and no helper.
+void NoteLetThrough(Host& host, Thread& holder, const Thread& waiter);
+
 }  // namespace stitch::slice

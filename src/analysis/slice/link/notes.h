@@ -52,6 +52,12 @@ inline bool MayHavePolledFor(const Thread& thread, const OpenHop& hop) {
 }
 // Whether the job has a call out, and has led to no write of a reply yet.
 inline bool AwaitsAnswerForReply(const Job& job) { return job.waiting > 0 && !job.link.confirmed; }
+// Whether the thread, which reads a request, has waited for it and for nothing else since it wrote
+// the connection's last reply at `replied`.
+inline bool HasStayedWithClient(const Thread& thread, Nanos replied) {
+  return replied != 0 && thread.link.freed == replied && thread.link.parked < replied &&
+         !thread.link.juggles && (thread.slept || thread.link.idled > replied);
+}
 // Whether a thread with no other request waits for more from the hop's client.
 bool ListensTo(const Thread& thread, const OpenHop& hop);
 

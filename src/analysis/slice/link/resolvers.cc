@@ -44,11 +44,15 @@ void FollowLookups(Host& host, Thread& thread, OpenCall& call) {
   call.lookups = std::exchange(thread.link.lookups, {});
   if (thread.link.inbox == 0 || thread.op != Op::kConnect) return;
   // One write may tell of several results. A loop does not sleep with any in hand.
+  // It goes on from them in the order in which they ended.
+  Ref<Job>* first = nullptr;
+  Nanos ended = kNever;
   for (Ref<Job>& ref : host.processes[thread.info.process].link.lookups) {
     const Job* job = host.jobs.Find(ref);
-    if (job != nullptr && job->waiting == 0 && job->last >= thread.link.dozed)
-      return void(call.lookups = std::exchange(ref, {}));
+    if (job != nullptr && job->waiting == 0 && job->last >= thread.link.dozed && job->last < ended)
+      std::tie(first, ended) = std::pair(&ref, job->last);
   }
+  if (first != nullptr) call.lookups = std::exchange(*first, {});
 }
 
 void AdoptLookups(Host& host, OpenHop& hop) {

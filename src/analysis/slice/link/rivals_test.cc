@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "analysis/slice/trace_test.h"
+#include "base/core/known_bug.h"
 #include "trace/event/serves.h"
 
 namespace stitch {
@@ -157,6 +158,19 @@ TEST_F(LeftOnALoop, RepliesThatPauseTogetherHaveTheirOwnCallsOrADoubt) {
   for (const Hop& hop : trace.Slice().hops) {
     EXPECT_TRUE(hop.calls.size() < 2 || !hop.doubts.empty());
   }
+}
+
+TEST_F(LeftOnALoop, TwoRequestsOfOnePollThatCallOutOfTurnAreRightOrInDoubt) {
+  for (int round = 0; round < 100; ++round) {
+    Sleep(2).Receive(loop, a).At(++now).Receive(loop, b).At(++now).Write(loop, x).At(++now).Write(
+        loop, y);
+    Sleep(2).Receive(loop, x).At(++now).Receive(loop, y).At(++now).Write(loop, a).At(++now).Write(
+        loop, b);
+  }
+  // The last round has the events of the others, but its first call was for the second request.
+  const Hop last = trace.Slice().hops.back();
+  KnownBug("they swap their calls unmarked",
+           [&] { EXPECT_TRUE(Callees(last) == std::vector<uint64_t>{x} || !last.doubts.empty()); });
 }
 
 TEST_F(LeftOnALoop, ACalleeIsKeptHoweverSoonItsCallerGivesUp) {

@@ -69,6 +69,7 @@ struct ThreadLink {
   Ref<Job> lookups;  // That no step has followed yet: see resolvers.h.
   Prompts prompts;
   Given given;
+  Nanos parked = 0;  // When it last began to wait on a futex that is no lock.
   Nanos helped = 0;  // When a helper last woke it.
   SmallVector<Cue, 1> cues;
   Nanos began = 0;  // As a worker: when it last came to a new job.

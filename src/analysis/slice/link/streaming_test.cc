@@ -148,6 +148,20 @@ TEST_F(BesideADownload, OneThatHasGoneOnWithNoCallTakesNoneWhoseAnswerComesJustA
   EXPECT_THAT(Callees(SliceAt(kSeconds).hops.at(0)), IsEmpty());
 }
 
+TEST_F(BesideADownload, AnExportThatATimerPacesKeepsItsCalls) {
+  Begin(client, kChunked);
+  SleepUntil(100, 0).Write(thread, y), SleepUntil(200).Receive(thread, y);
+  for (const Nanos time : {200, 1'000}) SleepUntil(time, 0).Write(thread, client, 10'000);
+  SleepUntil(2'000).Receive(thread, other).Frame(thread, kHttp, kFrameBegins | kFrameEnds);
+  trace.Write(thread, other).Frame(thread, kHttp, kFrameBegins | kFrameEnds);
+  SleepUntil(3'000, 0).Write(thread, x);
+  SleepUntil(4'000).Receive(thread, x), End(client);
+  const Hop hop = SliceAt(kSeconds).hops.at(0);
+  EXPECT_TRUE(hop.calls.size() == 2 || !hop.doubts.empty());
+  KnownBug("it loses the calls that follow a write with none",
+           [&] { EXPECT_THAT(Callees(hop), ElementsAre(y, x)); });
+}
+
 TEST_F(InMidReply, AConnectAndItsFirstWriteAreOneCall) {
   Begin(client, kWithLength);
   trace.At(10).Call(thread, Op::kConnect, x).At(20).Write(thread, x).At(90).Receive(thread, x);

@@ -3,7 +3,6 @@
 #include <cerrno>
 
 #include "analysis/slice/trace_test.h"
-#include "base/core/known_bug.h"
 #include "trace/event/syscall.h"
 
 namespace stitch {
@@ -345,8 +344,7 @@ TEST_F(Holders, AlsoIfItsWaiterHasJustWokenTheHolder) {
   trace.Wake(waiter, slow).Exit(slow).On(waiter).Exit(waiter);
   trace.Await(waiter, condition).Signal(slow, condition, waiter);
   const Hop hop = Reply();
-  KnownBug("the holder passes for the request's helper, and the lock is not named",
-           [&] { EXPECT_EQ(Spent(hop, Kind::kLock, "slow"), 790); });
+  EXPECT_EQ(Spent(hop, Kind::kLock, "slow"), 790);
 }
 
 TEST_F(Holders, AThreadThatFoundAFileLockFreeIsNotBlamedForTheTimeBefore) {

@@ -105,6 +105,7 @@ struct OpenHop {
   uint8_t flags = 0;  // kHopSetUp and kHopNoReply. The others follow from `doubts`.
   Outcome outcome = Outcome::kUnknown;
   bool owed = false;       // No frame says that it needs a reply, but all its like have had one.
+  bool attended = false;   // Its reader serves this connection alone, and rests in no futex.
   bool serving = true;     // It has no reply and is not closed.
   bool closed = false;     // It takes no more bytes, and is about to be filed.
   bool streaming = false;  // Frames have begun its reply and not ended it.

@@ -124,6 +124,10 @@ Answer AnswerTo(std::string_view command) {
   }
 }
 
+bool IsUnanswered(uint8_t command) {
+  return command == kQuit || command == kCloseStatement || command == kSendLongData;
+}
+
 bool TendsConnection(uint8_t command) {
   return command == kPing || command == kChangeUser || command == kSetOption ||
          command == kResetConnection;
@@ -211,7 +215,17 @@ class Mysql : public OrderedFramer {
 
   bool BeginsRequest(const Transfer& transfer) const override {
     const std::string_view head = transfer.head();
-    return head.size() >= kHeaderBytes && (head[3] == 0 || stage_ != Stage::kCommands);
+    if (head.size() < kHeaderBytes) return head.size() == transfer.size;
+    return head[3] == 0 || stage_ != Stage::kCommands;
+  }
+
+  // A piece of a header, or a whole command that is owed no reply.
+  bool MayFollowRequest(const Transfer& transfer) const override {
+    const std::string_view head = transfer.head();
+    const size_t at = wrapped_ ? kWrapperBytes : 0;
+    if (head.size() <= at + kHeaderBytes) return head.size() < kHeaderBytes;
+    return at + kHeaderBytes + LengthOf(head.substr(at)) == transfer.size &&
+           IsUnanswered(head[at + kHeaderBytes]);
   }
 
   void Restart() override { state_ = {}; }
@@ -323,9 +337,7 @@ class Mysql : public OrderedFramer {
       StartPushing(cursor, report);
     } else {
       changes_user_ = command == kChangeUser;
-      const bool unanswered =
-          command == kQuit || command == kCloseStatement || command == kSendLongData;
-      state_.role = unanswered ? Role::kUnanswered : Role::kCommand;
+      state_.role = IsUnanswered(command) ? Role::kUnanswered : Role::kCommand;
     }
     if (state_.role == Role::kLogin || state_.role == Role::kCommand)
       Mark(state_.asked.position, kFrameBegins, Status::kUnknown, report);

@@ -3,7 +3,6 @@
 #include <random>
 
 #include "base/core/compress.h"
-#include "base/core/known_bug.h"
 #include "trace/collector/framing/server_test.h"
 
 namespace stitch::framing {
@@ -42,8 +41,7 @@ TEST(Mysql, NorAreTheyAfterBytesThatWereNotCopied) {
   Server server = LoggedIn();
   server.Reads(kClose + kSelect);
   server.Take(kIn, 500, {});
-  KnownBug("once its place is lost, a goodbye that comes in pieces is missed",
-           [&] { EXPECT_EQ(server.ByteByByte(kIn, Packet(0, "\1")), "goodbye"); });
+  EXPECT_EQ(server.ByteByByte(kIn, Packet(0, "\1")), "goodbye");
 }
 
 TEST(Mysql, LoginsAndPingsAreIncidental) {
@@ -274,10 +272,8 @@ TEST(Mysql, NorIsOneThatCannotBeUnpacked) {
   };
   EXPECT_EQ(server.Reads(wrapped(0x12, std::string(40, '\x12'))), "lost");
   server.Reads(wrapped(0, kSelect));
-  KnownBug("commands with no reply are missed after a packet that cannot be unpacked", [&] {
-    EXPECT_EQ(server.Reads(wrapped(0, kClose)), "goodbye");
-    EXPECT_EQ(server.ByteByByte(kIn, wrapped(0, Packet(0, "\1"))), "goodbye");
-  });
+  EXPECT_EQ(server.Reads(wrapped(0, kClose)), "goodbye");
+  EXPECT_EQ(server.ByteByByte(kIn, wrapped(0, Packet(0, "\1"))), "goodbye");
 }
 
 TEST(Mysql, AnEndThatIsMissedShiftsNoLaterReply) {

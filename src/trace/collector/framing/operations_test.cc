@@ -1,7 +1,6 @@
 // What the framers of stores tell of each exchange: what was asked, and how it ended.
 #include <gtest/gtest.h>
 
-#include "base/core/known_bug.h"
 #include "trace/collector/framing/server_test.h"
 
 namespace stitch::framing {
@@ -106,10 +105,8 @@ TEST(MysqlOperations, AFirstHeaderMayComeByteByByte) {
   Server in_tls;
   in_tls.Writes(Packet(3, "\0\0\0\2\0\0\0"s));
   in_tls.ByteByByte(kIn, Packet(0, "\3select 1"));
-  KnownBug("a statement is missed if the header by which MySQL is recognised comes in pieces", [&] {
-    EXPECT_EQ(plain.operation, "select a from b where c = ?");
-    EXPECT_EQ(in_tls.operation, "select ?");
-  });
+  EXPECT_EQ(plain.operation, "select a from b where c = ?");
+  EXPECT_EQ(in_tls.operation, "select ?");
 }
 
 TEST(MysqlOperations, APreparedStatementIsKnownByItsNumber) {

@@ -20,7 +20,7 @@ void OrderedFramer::Take(const Transfer& transfer, Report& report) {
   moved_on_ &= request;
   position_ = transfer.position;
   if (!in_step_) {
-    if (!request || !first_open || !BeginsRequest(transfer)) return;
+    if (!request || !(first_open || MayFollowRequest(transfer)) || !BeginsRequest(transfer)) return;
     Restart();
     in_step_ = true;
     moved_on_ = after_hole;

@@ -24,6 +24,8 @@ class OrderedFramer : public Framer {
   OrderedFramer(Framing framing, Side client) : framing_(framing), client_(client) {}
 
   virtual bool BeginsRequest(const Transfer& transfer) const = 0;
+  // Whether it may follow another request with no reply between, as some have none.
+  virtual bool MayFollowRequest(const Transfer& /*transfer*/) const { return false; }
   // Forgets any message in progress.
   virtual void Restart() = 0;
   // Each reads on from `cursor`, by a byte at least. False if it cannot follow.
