@@ -70,6 +70,22 @@ EntryLatencies Scale::SumOver(WindowRange range) const {
   return sum;
 }
 
+Window Scale::StallBefore(WindowRange range) const {
+  Timeline ended = Of(kAllTraffic);
+  std::erase_if(ended, [](const auto& block) { return block.outcomes.histogram.Count() == 0; });
+  const TimeBlocks own = BlocksIn(ended, range);
+  if (own.empty()) return 0;
+  const Window first = own.front().windows.begin;
+  const WindowRange waited = {first - own.front().outcomes.slowest / kWindowLength, first};
+  Window silent = 0;
+  for (const WindowRange each : read) silent += Length(Common(each, waited));
+  // What was not read is taken to be as silent as the range's end.
+  silent += std::clamp<Window>(range.end - own.back().windows.end, 0, Length(waited) - silent);
+  for (const auto& block : ended) silent -= Length(Common(block.windows, waited));
+  // Requests that all take long also stopped coming long before the end.
+  return std::max<Window>(silent - own.back().outcomes.histogram.Percentile(0) / kWindowLength, 0);
+}
+
 Window Scale::BusyWindowsIn(WindowRange range) const {
   WindowRange busy{range.end, range.begin};
   for (const auto& [windows, latencies, sites] : blocks) {

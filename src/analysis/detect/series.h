@@ -23,6 +23,8 @@ struct Scale {
   EntryLatencies SumOver(WindowRange range) const;  // Of the blocks that overlap it.
   // From the first block in `range` with any request to the last.
   Window BusyWindowsIn(WindowRange range) const;
+  // Requests count where they end. Those after a stall came over so many more windows.
+  Window StallBefore(WindowRange range) const;
 
   Window span = 1;
   Window from = INT64_MAX / 2;      // The earliest of those.

@@ -174,7 +174,7 @@ struct Period {
   double PerSecond(double count) const {
     if (count == 0) return 0;
     return count / part_read * kSecond /
-           StartOf(std::max<Window>(busy > 0 ? busy : windows.end - windows.begin, 1));
+           StartOf(std::max<Window>(busy > 0 ? busy + stall : windows.end - windows.begin, 1));
   }
   // Only for latencies and numbers of failures.
   const Profile::Endpoints& Counts() const { return counts.empty() ? profile.endpoints : counts; }
@@ -193,6 +193,7 @@ struct Period {
   bool hang_is_over = false;       // What was open at its end is known to have ended since.
   double part_read = 1;            // Of its requests. The profile has only those.
   Profile::Endpoints counts{};  // From heads, if they tell more endpoints apart than the profile.
+  Window stall = 0;  // For how long before the first of `busy` its requests came, and none ended.
 };
 
 }  // namespace stitch

@@ -287,8 +287,10 @@ void PutWhatIsKnownFirst(const Hang& hang, std::vector<Cause>& causes) {
 // Nothing if it has all already.
 std::optional<Period> WithAllTraffic(const Period& period) {
   if (period.whole == nullptr) return std::nullopt;
-  return Period{
-      .windows = period.windows, .profile = period.whole->Read(kAllTraffic), .busy = period.busy};
+  return Period{.windows = period.windows,
+                .profile = period.whole->Read(kAllTraffic),
+                .busy = period.busy,
+                .stall = period.stall};
 }
 
 // Whether the endpoint's requests spend such time themselves, and not only behind others.
@@ -384,7 +386,8 @@ Verdict Explain(const Traffic& traffic, Period range, const Period& baseline, do
     verdict.range.latency = range.profile.latencies.Percentile(
         percentile, std::max(range.profile.slowest, hang.longest));
     if (range.busy > 0)
-      verdict.unstalled = 1.0 * range.busy / (range.windows.end - range.windows.begin);
+      verdict.unstalled = std::min(
+          1.0 * (range.busy + range.stall) / (range.windows.end - range.windows.begin), 1.0);
   }
   const Typical typical = TypicalAround(range.profile, percentile);
   verdict.coverage = Coverage(typical.amounts);

@@ -66,6 +66,7 @@ Period Examiner::Read(WindowRange range, const Traffic& traffic) {
   Period period{range, summary.Read(traffic), shortest ? shortest->BusyWindowsIn(range) : 0,
                 asked_.tier, asked_.host};
   if (traffic.endpoint || period.profile.entries.size() > 1) period.whole = &summary;
+  if (shortest != nullptr) period.stall = shortest->StallBefore(range);
   period.final_before = extent_.final_before;
   period.part_read = asked_.part_read(range);
   FillIn(summary, traffic, period);
@@ -234,7 +235,9 @@ void Examiner::Recount(const Incident& incident, double percentile, Verdict& ver
     const Scale* scale = reader_.series().ShortestOver(windows);
     if (scale == nullptr || !IsWidened(windows)) return;
     const EntryLatencies heads = scale->SumOver(windows);
-    const Period period{.windows = windows, .busy = scale->BusyWindowsIn(windows)};
+    const Period period{.windows = windows,
+                        .busy = scale->BusyWindowsIn(windows),
+                        .stall = scale->StallBefore(windows)};
     const auto count = [&](const Traffic& traffic, auto& counts) {
       const Outcomes own = heads.OutcomesOf(traffic);
       counts.requests = own.histogram.Count();

@@ -32,6 +32,23 @@ TEST(ThinnedWhy, CountsThePeriodsThatWereAskedFor) {
   }
 }
 
+TEST(Why, GivesTheClientsOwnRateWhereverARangeCutsRepeatedStalls) {
+  for (const double rate : {30, 240}) {
+    const Workload stalls{.workers = 10'000, .rate = rate, .trouble = [](Nanos now, Request& one) {
+                            Workload::Spend(one, 2,
+                                            {5 * kSecond - now % (5 * kSecond), Kind::kLock, 0});
+                          }};
+    FakeResults results;
+    results.Add({.rate = 30}, 0, 20).Add(stalls, 20, 50);
+    for (const double from : {21, 24, 25, 27, 30, 33}) {
+      const Json why =
+          results.Why({{"range", Between(from, from + 5)}, {"baseline", Between(1, 19)}});
+      EXPECT_NEAR(why["range"]["per_second"].get<double>(), rate, rate / 4) << from;
+      EXPECT_EQ(why["change"], rate > 30 ? "load" : "slower") << from;
+    }
+  }
+}
+
 TEST(Why, IsFinalAboutAnEmptyRangeOnlyOnceItStaysTheSame) {
   for (const double end : {-70, -3, 0, 2}) {
     FakeResults results;

@@ -1,10 +1,9 @@
 """Messages and heartbeats pass through RabbitMQ with no answers. None of them is a request."""
 
-import os
-
 from tests.live.support.graphs import Rig
-from tests.live.support.script import DIR, LIVE, verdict
-from tests.live.support.stores import COUNT, TOOLS, run_shop
+from tests.live.support.runtimes import rabbitmq
+from tests.live.support.script import LIVE, verdict
+from tests.live.support.stores import COUNT, run_shop
 
 SHOP = """import pika, threading
 def connect():
@@ -19,15 +18,7 @@ def use(number):
 
 rig = Rig()
 if LIVE:
-    home = TOOLS / "rabbitmq-server"
-    os.environ.update(
-        PATH=f"{home}/bin:{os.environ['PATH']}",
-        RABBITMQ_NODENAME="rabbit@localhost",
-        RABBITMQ_ENABLED_PLUGINS_FILE=f"{DIR}/plugins",
-        RABBITMQ_SERVER_ADDITIONAL_ERL_ARGS="+S 2:2 +sbwt none +sbwtdcpu none +sbwtdio none",
-        **dict.fromkeys(["HOME", "RABBITMQ_MNESIA_BASE", "RABBITMQ_LOG_BASE"], DIR),
-    )
-    rig.host("rabbit", rig.plain("broker", [home / "lib/rabbitmq/sbin/rabbitmq-server"], 5672).pid)
+    rig.host("rabbit", rig.plain("broker", rabbitmq(), 5672).pid)
     run_shop(rig, SHOP, at_once=1)
 found = rig.requests()
 roots = [request["hops"][0] for request in rig.ask("requests", "--origin=all")]

@@ -89,7 +89,8 @@ class Rig:
         subprocess.run(create, check=True, capture_output=True)
         return [*drop, f"{programs}/postgres", "-D", "pg", "-k", DIR, "-c", "fsync=off"]
 
-    def go(self, name, source):
+    @staticmethod
+    def go(name, source):
         settings = {
             "GO111MODULE": "off",
             "GOPATH": "/usr/share/gocode",

@@ -45,6 +45,11 @@ bool TimesOutBy(const Activity& poll, Nanos begin, Nanos time) {
          begin + (Nanos{1} << poll.timeout_bits) / 4 * kMillisecond <= time + kMillisecond;
 }
 
+// Whether the input came from a caller that had nothing more to give the hop but its cancellation.
+bool OnlyCallsOff(const Reading& input, const Work& work) {
+  return input.socket == work.socket && input.time > work.asked;
+}
+
 }  // namespace
 
 bool PathFinder::IsMigrating(const Thread& thread) const {
@@ -68,6 +73,7 @@ uint8_t PathFinder::WaitIndex(const Owner& owner) {
 // The waits of one hop for one peer are many, and one arrival stands for them all: the latest,
 // unless an earlier one is much longer.
 uint8_t PathFinder::LeadIndex(const Reading& reading, Nanos span, Evidence evidence) {
+  if (OnlyCallsOff(reading, *work_)) return 0;
   const Object* object = host_.objects.Find(reading.socket);
   if (object == nullptr || (object->info.key == 0 && object->info.remote.port == 0)) return 0;
   const ObjectInfo& info = object->info;  // A datagram has no trail, but its lead names the peer.
@@ -104,7 +110,7 @@ void PathFinder::AddRivals(const Reading& input, Nanos woken) {
     if (leads_.empty() || leads_.size() == most) return;
     const Object* object =
         rival.thread == input.thread ? host_.objects.Find(rival.socket) : nullptr;
-    if (object == nullptr || object->info.key == 0) continue;
+    if (object == nullptr || object->info.key == 0 || OnlyCallsOff(rival, *work_)) continue;
     leads_.push_back({{WriterKey(object->info.key, !object->info.accepted), rival.last}});
   }
 }

@@ -43,6 +43,20 @@ TEST(FollowTest, ALoopThatIsIdleInItsPollIsNoQueueAndLeadsToTheInputThatWokeIt) 
   EXPECT_EQ(trails[0].events.count, 0);
 }
 
+TEST(FollowTest, ABrokersWriteLeadsPastItsIdleSchedulerToAMessageInPieces) {
+  Trace trace;
+  const Id poller = trace.Thread("poller"), scheduler = trace.Thread("scheduler");
+  const Id from = trace.Inbound(), to = trace.Inbound(), word = trace.Object(ObjectKind::kFutex);
+  trace.At(10).Block(poller, Op::kPoll).Block(scheduler, Op::kFutexWait, word, -1, kTimed);
+  trace.At(50'000).Arrive(from, 20).Unblock(poller).At(50'020).Signal(poller, word, scheduler);
+  trace.At(50'200).Arrive(from, 30).Read(scheduler, from, 50).At(50'300).Write(scheduler, to);
+  const Sliced sliced = trace.Slice();
+  const Hop trail = TrailsOf(sliced).at(0);
+  EXPECT_EQ(Spent(trail, Kind::kLock), 0);
+  ASSERT_NE(Longest(trail).lead, kNone);
+  EXPECT_EQ(trail.leads[Longest(trail).lead].link.connection, WriterKey(from, false));
+}
+
 TEST(FollowTest, ARequestBehindABlockedLoopLeadsToTheAnswerThatFreedIt) {
   Trace trace;
   const Id loop = trace.Thread("loop");

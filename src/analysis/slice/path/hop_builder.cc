@@ -6,6 +6,7 @@
 #include "analysis/slice/connections.h"
 #include "analysis/slice/link/routes.h"
 #include "analysis/slice/link/verdict.h"
+#include "analysis/slice/path/called_off.h"
 #include "analysis/slice/path/collections.h"
 #include "analysis/slice/path/delays.h"
 #include "analysis/slice/path/outages.h"
@@ -145,7 +146,13 @@ Hop* HopBuilder::Take(OpenHop& open) {
                        (open.end - open.start < kShortestUnanswered || !AsksForReply(open));
   Hop* hop = (unanswered && trivial) || open.request == Request::kNone ? nullptr : &hop_;
   if (hop != nullptr) {
+    if (!WasCalledOff(open)) {
+      if (Thread* writer = host_.threads.Find(open.writer)) writer->sched.serves = true;
+    } else if (calls_.empty()) {
+      EndOnItsWorker(host_, open, work_);
+    }
     Describe(open, true);
+    if (WasCalledOff(open)) NameUnendedSleep(host_, open, work_.last_thread, *shares_);
     if (!host_.path.unsent.empty() || !host_.path.ways.empty()) AddDelays();
     PackShares();
     Nanos& served = host_.processes[open.process].shift.served;
@@ -277,6 +284,7 @@ void HopBuilder::Describe(const OpenHop& open, bool follow) {
   work_.handler = open.stream != 0 || !work_.replied ? open.handler : 0;
   work_.read = open.read;
   work_.whole = open.request == Request::kWhole && open.stream == 0 ? open.last_read : kNever;
+  work_.asked = WasCalledOff(open) ? open.last_read : kNever;
   work_.socket = open.socket;
   work_.operation = open.endpoint;
   work_.request_begin = open.link.position;

@@ -17,6 +17,7 @@ struct Work {
   Nanos start = 0;
   Nanos read = 0;
   Nanos whole = kNever;  // When all of the request had been read, if frames have told.
+  Nanos asked = kNever;  // The same, also on a shared connection, for a hop that was called off.
   Nanos end = 0;
   Id socket = 0;
   uint32_t request_begin = 0;  // The positions of the request's bytes.

@@ -37,6 +37,16 @@ bool WasLeftBehind(const Thread* task, Nanos begin, Nanos end) {
   return throttled >= kSeveralPeriods;
 }
 
+// When the task last came out of a wait, before `time` and since `floor`.
+Nanos AwakeSince(const Thread& task, Nanos floor, Nanos time) {
+  size_t spans = 0;
+  task.sched.timeline.WalkBack(floor, time, [&](Nanos from, Nanos, const Activity& doing) {
+    if (!IsParked(doing.state)) time = from;
+    return time == from && ++spans < kMaxSpansBehind;
+  });
+  return time;
+}
+
 }  // namespace
 
 void PathFinder::WalkTasks() {
@@ -108,6 +118,11 @@ bool PathFinder::AddThrottledWait(const Thread& task, Id waker, Nanos begin) {
 size_t PathFinder::AwaitedCall(Nanos begin, const Activity& wait, bool ended) {
   size_t answered = kNone;
   size_t open = kNone;
+  // Another task may have written the call before this one got to sleep.
+  const auto is_first_wait_since = [&](Nanos time) {
+    return time >= begin || (wait.state == State::kWait &&
+                             AwakeSince(*host_.threads.Find(thread_), time, begin) <= time);
+  };
   for (size_t i = FirstRecentCall(); i < calls_; ++i) {
     const Call& call = work_->calls[i];
     if (call.end <= begin) continue;
@@ -122,7 +137,7 @@ size_t PathFinder::AwaitedCall(Nanos begin, const Activity& wait, bool ended) {
           (answered == kNone || call.end >= work_->calls[answered].end))
         answered = i;
     } else if (wait.state == State::kSocket || (!ended && call.end >= work_->end) ||
-               ((call.start >= begin || given_up) &&
+               ((is_first_wait_since(call.start) || given_up) &&
                 call.end - cursor_ < std::max(kLongestCancel, (cursor_ - begin) / 2))) {
       open = i;
     }
@@ -155,12 +170,7 @@ void PathFinder::WalkParked(Nanos begin, const Activity& wait, bool ended, int d
   if (const Thread* reader =
           ended && wait.state == State::kSocket ? host_.threads.Find(wait.other) : nullptr) {
     // Since the input came, it has been in the hands of its reader.
-    Nanos came = cursor_;
-    reader->sched.timeline.WalkBack(begin, cursor_, [&](Nanos from, Nanos, const Activity& doing) {
-      if (!IsParked(doing.state)) came = from;
-      return came == from;
-    });
-    WalkServant(reader->id, came, depth + 1);
+    WalkServant(reader->id, AwakeSince(*reader, begin, cursor_), depth + 1);
     thread_ = id;
   }
   if (ended && wait.state == State::kWait &&

@@ -173,6 +173,9 @@ const Reading* FindInput(Host& host, const Thread& thread, Interval sleep, Nanos
   // A loop that a handler has blocked is no loop for that time.
   const ptrdiff_t span = thread.link.juggles ? thread.sched.timeline.Before(sleep.end) : -1;
   const bool blocked = span >= 0 && thread.sched.timeline[span].activity.state == State::kSocket;
+  const auto woke_it = [&](Nanos arrival) {
+    return arrival <= sleep.end && arrival >= sleep.end - kLongestWake;
+  };
   for (const Reading& reading : ReadingsFrom(host, sleep.end)) {
     if (reading.time > until && (own != nullptr || reading.time > sleep.end + kLongestHandOver))
       break;
@@ -183,10 +186,9 @@ const Reading* FindInput(Host& host, const Thread& thread, Interval sleep, Nanos
     if (reading.thread == thread.id && alone && own == nullptr && reading.time <= until) {
       return &reading;
     }
-    if (reading.arrived > sleep.end + kOneTurn) continue;
     if (reading.thread == thread.id) {
-      if (reading.time <= until) own = &reading;
-    } else if (reading.arrived <= sleep.end && reading.arrived >= sleep.end - kLongestWake) {
+      if (reading.time <= until && reading.arrived <= sleep.end + kOneTurn) own = &reading;
+    } else if (woke_it(reading.readable) || woke_it(reading.arrived)) {
       const Thread* reader = host.threads.Find(reading.thread);
       if (reader != nullptr && reader->info.process == thread.info.process) others = &reading;
     }

@@ -192,6 +192,13 @@ bool LooksLikeLock(const Event& event) {
   return event.value < 0 && event.value != INT32_MIN;
 }
 
+// Erlang's threads each rest on a word of their own, with all its bits set. musl's read-write lock
+// has that value too, but it is shared, and seldom has a time limit.
+bool RestsOnItsOwnWord(const Object& word, const Event& wait) {
+  return wait.value == -1 && !word.futex.shared &&
+         ((wait.flags & kTimed) || word.info.label.find("ethr_event_") != std::string::npos);
+}
+
 // The collector reads an owner where glibc's mutex has one, and other locks may have any data
 // there. glibc sleeps in FUTEX_WAIT for ever, or in FUTEX_WAIT_BITSET until a deadline. Rust's and
 // others' locks use the other two forms.
@@ -535,8 +542,9 @@ Futex& EnterFutexWait(Host& host, Thread& thread, const Event& event) {
       bitset ? futex.counter || !LooksLikeLock(event) : futex.counter && !LooksLikeLock(event);
   futex.may_be_rwlock = bitset && !futex.counter;
   thread.sched.awaited = AwaitedOf(event);
-  thread.sched.wants_lock =
-      LooksLikeLock(event) && !futex.counter && thread.sched.awaited == Awaited::kUnknown;
+  thread.sched.wants_lock = LooksLikeLock(event) && !futex.counter &&
+                            thread.sched.awaited == Awaited::kUnknown &&
+                            !RestsOnItsOwnWord(object, event);
   thread.sched.owner_hint = StoresItsOwner(event) ? event.position : 0;
   // A read-write lock's readers and first writer sleep on its third word, other writers on the
   // next.

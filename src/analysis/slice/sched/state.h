@@ -22,6 +22,13 @@ struct FileRange {
   bool shared = false;
 };
 
+// A hop was called off while its worker slept.
+struct Outlasting {
+  Nanos time = 0;
+  uint64_t route = 0;
+  uint16_t syscall = 0;
+};
+
 struct ThreadSched {
   State state = State::kUnknown;
 
@@ -55,9 +62,11 @@ struct ThreadSched {
   Timeline timeline;
   bool timed_out = false;  // Its last wait on a futex.
   bool accepts = false;
+  bool serves = false;            // It has written a reply that was more than word of a deadline.
   FileRange locking;              // Of the file lock that it is taking or releasing.
   Nanos epolled = 0;              // When it last left an epoll, if it rests in those.
   std::vector<Silence> silences;  // The latest few, by time.
+  Outlasting outlasted;           // The latest.
 };
 
 struct Futex {

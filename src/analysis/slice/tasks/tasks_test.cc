@@ -144,6 +144,17 @@ TEST_F(Tasks, StreamsGoToWhoeverClaimsThemBeforeOrAfterTheWrite) {
   }
 }
 
+TEST_F(Tasks, ACallThatIsGivenUpWasAwaitedThoughItLeftBeforeItsCallerSlept) {
+  const Id other = t.Thread("go");
+  Run(10, 1), t.Receive(carrier, a), Start(2);
+  t.At(20).Add({0, other, 0, 2, 2, Type::kTask, Op::kOther, static_cast<uint8_t>(kRun)});
+  t.Write(other, x).Call(other, Op::kRead, x, -EAGAIN).At(25).Poll(other);
+  Idle(30);
+  t.At(50'000), Step(kTimer, 7), Run(50'001, 7), Step(kReady, 1);
+  Run(50'010, 1), t.At(50'020).Call(carrier, Op::kClose, x).At(50'030).Write(carrier, a);
+  EXPECT_GT(Spent(t.Slice().hops.at(0), Kind::kNetwork), 49'000);
+}
+
 TEST_F(Tasks, AStreamThatCameWithThePrefaceIsServedFromTheBuffer) {
   constexpr uint32_t kConnection = 99;
   Run(10, 1), t.Receive(carrier, a), Frame(a, Op::kRead, 1, 0), Start(2);

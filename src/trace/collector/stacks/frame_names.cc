@@ -199,7 +199,26 @@ Reason ReasonOfRuntime(std::string_view function) {
                                                  "PSParallelCompact::",
                                                  "ParCompactionManager::",
                                                  "G1ParScanThreadState::",
-                                                 "G1FullGC"});
+                                                 "G1FullGC",
+                                                 "ZMark::drain",
+                                                 "ZMark::follow_",
+                                                 "ZMark::mark_and_follow",
+                                                 "ZMarkYoung",
+                                                 "ZMarkOld",
+                                                 "ZBarrier::mark_from_",
+                                                 "ZBarrier::mark_young_",
+                                                 "mark_barrier_on_oop_array",
+                                                 "ZLiveMap::iterate",
+                                                 "ZRelocateTask",
+                                                 "ZRelocateWork",
+                                                 "ZRemembered::scan",
+                                                 "ShenandoahMark::",
+                                                 "ShenandoahConcurrent",
+                                                 "ShenandoahFullGC",
+                                                 "ShenandoahDegenGC",
+                                                 "ShenandoahHeap::marked_object_",
+                                                 "ShenandoahUpdateHeapRefs",
+                                                 "ShenandoahSTWMark"});
   return collects ? Reason::kGarbageCollection : Reason::kNone;
 }
 

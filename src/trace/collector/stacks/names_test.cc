@@ -18,6 +18,13 @@ TEST(FrameNames, SymbolsReadAsTheirAuthorsWroteThem) {
   EXPECT_FALSE(IsStandard("shop::Sum"));
 }
 
+TEST(FrameNames, ConcurrentCollectorsAreKnownByWhatTheirOwnThreadsRun) {
+  for (const char* name : {"ZMark::drain", "ZLiveMap::iterate", "ShenandoahMark::mark_loop"})
+    EXPECT_EQ(ReasonOfRuntime(name), Reason::kGarbageCollection) << name;
+  for (const char* name : {"ZRelocate::relocate_object", "ZMarket::Quote"})
+    EXPECT_EQ(ReasonOfRuntime(name), Reason::kNone) << name;
+}
+
 TEST(FrameNames, ASymbolThatDoublesWithEachTypeIsLeftAsItIs) {
   // Each parameter is a pair of the one before.
   std::string symbol = "_Z5price1A1BIS_S_E";

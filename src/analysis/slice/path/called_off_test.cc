@@ -1,0 +1,69 @@
+#include "analysis/slice/trace_test.h"
+
+namespace stitch {
+namespace {
+
+constexpr Framing kH2 = Framing::kHttp2;
+constexpr uint8_t kWhole = kFrameBegins | kFrameEnds;
+
+class CalledOff : public testing::Test {
+ protected:
+  Trace& Hear(Nanos time, uint8_t frame, int stream) {
+    trace.At(time).Arrive(client).Unblock(loop).Read(loop, client);
+    return trace.Frame(loop, kH2, frame, 0, stream).At(time + 5);
+  }
+  void Rest() { trace.Block(loop, Op::kPoll); }
+  Hop Stream(uint32_t stream) {
+    sliced = trace.At(2'000'000).Slice();
+    return sliced->hops.at(std::ranges::find(sliced->hops, stream, &Hop::stream) -
+                           sliced->hops.begin());
+  }
+  void SetUp() override { Rest(); }
+
+  Trace trace;
+  std::optional<Sliced> sliced;
+  const Id loop = trace.Thread("loop"), client = trace.Inbound();
+};
+
+TEST_F(CalledOff, ItsCallersCancellationIsNotWhatItWaitedFor) {
+  Hear(10, kWhole, 1), Rest();
+  Hear(100, kWhole, 3), Rest();
+  Hear(50'000, kFrameReset, 1), Rest();
+  // Another stream may still bring what a request waits for.
+  Hear(90'000, kWhole, 5).Write(loop, client).Frame(loop, kH2, kWhole, 0, 3), Rest();
+  EXPECT_TRUE(Stream(1).leads.empty());
+  EXPECT_GT(Spent(Stream(1), Kind::kWait), 49'000);
+  EXPECT_FALSE(Stream(3).leads.empty());
+}
+
+TEST_F(CalledOff, ItsTimeIsThatOfTheWorkerThatStillHasIt) {
+  const Id slow = trace.Thread("slow"), quick = trace.Thread("quick");
+  const Id feed = trace.Object(ObjectKind::kFutex);
+  trace.Await(slow, feed).Await(quick, feed);
+  const auto serve = [&](Nanos time, int stream, Id worker) {
+    Hear(time, kWhole, stream).Signal(loop, feed, worker), Rest();
+    trace.At(time + 500).Write(worker, client).Frame(worker, kH2, kWhole, 0, stream);
+    trace.Await(worker, feed);
+  };
+  serve(10, 1, slow);
+  serve(100, 3, quick);
+  Hear(500'000, kWhole, 5).Signal(loop, feed, slow), Rest();
+  trace.At(500'100).Block(slow, Op::kSleep);
+  serve(500'200, 7, quick);
+  Hear(600'100, kFrameReset, 5), Rest();
+  const Id stack = trace.Stack("count_stock\n");
+  Hear(700'000, kWhole, 9).Signal(loop, feed, quick), Rest();
+  trace.At(700'100).Block(quick, Op::kSleep).At(750'100).Unblock(slow, 0);
+  trace.Add({0, 0, stack, static_cast<uint32_t>(250'000 * kUnit / kMicrosecond),
+             static_cast<int32_t>(slow), Type::kSample, Op::kSleep});
+  trace.Await(slow, feed);
+  Hear(800'100, kFrameReset, 9), Rest();
+  const Hop next = Stream(9);
+  EXPECT_EQ(next.stacks.at(Longest(next).stack), "count_stock\n");
+  const Hop hop = Stream(5);
+  EXPECT_EQ(Spent(hop, Kind::kSleep), 100'000);
+  EXPECT_EQ(hop.actors.at(Longest(hop).actor).name, "slow");
+}
+
+}  // namespace
+}  // namespace stitch
