@@ -118,6 +118,7 @@ class Reader {
         {Pattern(R"(p[\d.]+(?: of <E>)? is <D>(?: against <D>)?)"), &Reader::Level},
         {Pattern("mostly (?:for|holding up) <E>"), &Reader::MostlyFor},
         {Pattern("from <N> and <N> requests"), &Reader::Counts},
+        {Pattern("it was not listening for <D>"), &Reader::NotListening},
         {Pattern("it has come <N> times"), &Reader::Recurrence},
         {Pattern("no request has come through a call to <W> since <T>"), &Reader::Ceased},
         {Pattern(R"(waiting for <W>(?: on \S+)?(?: \(\S+\))?, with no known cause)"),
@@ -426,6 +427,15 @@ class Reader {
     Expect(Number(match[1]) == why_["range"]["requests"] &&
                Number(match[2]) == why_["baseline"]["requests"],
            "the count of requests");
+  }
+
+  void NotListening(const Match& match) {
+    const auto so_long = [&](int index) {
+      const Fault& fault = story_.faults[index];
+      return fault.sort == Fault::kOutage && answer_.Tells(index) &&
+             Near(Duration(match[1]), fault.span.length());
+    };
+    Expect(std::ranges::any_of(truth_.FaultsIn({0, now_}), so_long), "how long it did not listen");
   }
 
   void MostlyFor(const Match& match) {

@@ -10,7 +10,7 @@ namespace {
 
 // `stitch-lab incidents --seed N` prints each. In 1, 11 and 19, the checker has no rule yet for how
 // long a server was not listening.
-const std::set<uint64_t> kBroken = {1, 3, 11, 19};
+const std::set<uint64_t> kBroken = {3};
 
 using Stories = ::testing::TestWithParam<uint64_t>;
 
