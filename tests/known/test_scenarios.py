@@ -27,3 +27,20 @@ def test_graphs_are_exact(tmp_path):
 def test_cause_is_named(name, tmp_path):
     verdict = Job(name, SEED, tmp_path / name).run().verdict
     expect(verdict.right, verdict.detail)
+
+
+@known_bug("over 0.1% of complete graphs are wrong, above all on a busy machine")
+@pytest.mark.parametrize(
+    "name",
+    [
+        "plan_node_pauses",
+        "plan_gevent_times_out",
+        "python_fan_out",
+        "lock_behind_a_clients_loop",
+        "node_timer_in_place_of_a_call",
+        "lock_never_released",
+    ],
+)
+def test_complete_graphs_are_exact(name, tmp_path):
+    report = Job(name, SEED, tmp_path / name).run()
+    expect(report.counts["false_complete"] * 1000 <= report.counts["complete"], report.graph_line())
