@@ -11,3 +11,5 @@
 A wrong guess: mending only the second cause changed nothing, since the collector's link bound the call.
 
 **Tests.** `Echo.ATargetNamesNoRequestOfAnotherTrace`, `LeftOnAThread.ARequestThatIsOlderThanTheStreamKeepsItsCalls`.
+
+**The script was wrong too.** `gaps_move_calls` paired graphs with the client's requests by wall time, and so failed on a busy machine even with no gap. In the four failures that were printed with ids, the graph was whole and had another request's id. It now pairs by trace id, which lets it judge short requests, and it checks each callee's id.

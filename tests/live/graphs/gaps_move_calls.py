@@ -24,22 +24,28 @@ time.sleep(1)
 await_final(cluster)
 lost = cluster.json(0, "audit")["lost"]["ring_full"]
 need(bool(lost) != CONTROL, f"{lost} lost")
-made = {}
+made, traced = {}, {}
 for c in made_by_client():
     made.setdefault(c["client"], []).append(c)
+    traced[c["trace"]] = [c]
 whole = wrong = 0
 for r in cluster.lines(0, "requests?range=-200s..now"):
-    # The client's request on that connection at that time. Short ones might be mixed up.
+    # The client's request with that id, or else on that connection at that time. On a busy machine
+    # the cluster's clock is off by milliseconds, which mixes short ones up.
+    trace = r["hops"][0].get("trace_id")
     middle = r["start_ns"] + r["latency_ns"] // 2
     same = [c for c in made.get(r["hops"][0]["client"], []) if c["start"] < middle < c["end"]]
-    if not r["complete"] or len(same) != 1 or r["latency_ns"] < 4e6:
+    same = traced.get(trace) or same * (r["latency_ns"] >= 4e6)
+    if not r["complete"] or len(same) != 1:
         continue
     whole += 1
-    if sorted(h["host"] for h in r["hops"]) != sorted(same[0]["hosts"]):
+    foreign = {h.get("trace_id") for h in r["hops"]} - {None, same[0]["trace"]}
+    if foreign or sorted(h["host"] for h in r["hops"]) != sorted(same[0]["hosts"]):
         wrong += 1
         log(
             r["id"],
             r.get("endpoint"),
+            [h.get("trace_id") for h in r["hops"]],
             [h["host"] for h in r["hops"]],
             "was",
             same[0]["hosts"],
