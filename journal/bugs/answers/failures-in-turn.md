@@ -10,4 +10,6 @@
 
 **Cost.** Up to 12 more summaries in one round, and a few more rounds where a culprit changes. A crash loop with a short rise is two rows. `Why.IsNotFinalWhileFailuresOutlastARise` now expects such a rise among the others, and checks the merged case with a longer one. So does `WhyText.GivesNoEndWhileFailuresGoOn`.
 
+**A wrong step.** At first, a rise that did not take the failures in still came before them, so a busy moment led a total outage in `two_step_callee`. `Overlaps.AnOutageComesBeforeALaterSmallRiseElsewhere` keeps the order.
+
 **Tests.** `Seeds/Stories.AreToldTruly/18`, `Overlaps.EachCulpritHasItsOwnTurnsEvenInARise`.

@@ -277,7 +277,13 @@ Finding Inquiry::TakeEvent(std::vector<Incident>& pending) {
         each.ended && Policy::kOften * Length(each.lasted()) < Length(first.lasted());
     return !each.of_failures() && IsOfAPart(each) <= IsOfAPart(first) && !brief;
   });
-  const auto lead = slow == alike.end() ? alike.begin() : slow;
+  const auto has_its_failures = [&] {
+    if (!first.of_failures() || BeganTogether(first, *slow)) return true;
+    Finding both = examiner_.Examine(*slow);
+    examiner_.AddFailures(first, both);
+    return FailsWhereItIsSlow(both);
+  };
+  const auto lead = slow != alike.end() && has_its_failures() ? slow : alike.begin();
   reader_.Sharpen(*lead);
   Finding finding = examiner_.Examine(*lead);
   alike.erase(lead);

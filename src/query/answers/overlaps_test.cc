@@ -138,6 +138,15 @@ TEST(Overlaps, AFewHungRequestsComeBeforeASmallRise) {
   EXPECT_THAT(results.AddHang("gateway", 8, 22, 40, kPay).Why()["verdict"], HasSubstr("have hung"));
 }
 
+TEST(Overlaps, AnOutageComesBeforeALaterSmallRiseElsewhere) {
+  const Workload failing = Failing(Calls(kPay, 50), kLedger, 10, 500);
+  FakeResults results;
+  results.Add(Calls(kPay, 50), 0, 15).Add(failing, 15, 60).Add(Sleeping(failing, 30), 60, 70);
+  results.extent.live = false;
+  EXPECT_THAT(results.Why()["verdict"], HasSubstr("begin in ledger"));
+  ExpectTold(results, HasSubstr("sleeping"));
+}
+
 TEST(Overlaps, OrAtAnEntryTierWithFewOfTheRequests) {
   FakeResults results;
   results.Add(At("assets", Calls(kRead, 400)), 0, 40).Add(Sleeping(Calls(kPay, 15), 300), 0, 20);
