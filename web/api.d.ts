@@ -174,6 +174,7 @@ interface Why {
   lost_events: number|null;
   waiting_for: string[];
   sealed_without: string[];
+  absent_hosts: number;
   note: string|null;
 }
 

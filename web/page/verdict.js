@@ -15,6 +15,7 @@ export const finalChip = (final) => final ?
 /** @type {(why: Why, map: Heatmap, late: string[]) => HTMLElement} */
 function trust(why, map, late) {
   const {lost_events: lost, range: {incomplete, requests, to_ns}} = why;
+  const tardy = why.absent_hosts - why.sealed_without.length;
   if (requests === 0 && to_ns <= map.oldest_ns)
     return el('div.chips', chip('plain', 'Before any results'));
   const awaited = why.waiting_for.filter(host => late.includes(host));
@@ -33,7 +34,8 @@ function trust(why, map, late) {
             `${percent(why.coverage)} of the time explained`,
             'In the requests around this percentile. The rest is of unknown kind.'),
     why.sealed_without.length > 0 && chip('bad', `Lacks ${someOf(why.sealed_without)}`),
-    lost !== null && (lost > 0 || why.sealed_without.length === 0) &&
+    tardy > 0 && chip('bad', `${counted(tardy, 'host')} came too late`),
+    lost !== null && (lost > 0 || why.absent_hosts + why.sealed_without.length === 0) &&
         chip(lost ? 'bad' : 'plain', `${lost ? counted(lost, 'event') : 'No events'} lost`),
     incomplete > 0 &&
         chip(

@@ -11,3 +11,5 @@
 **Test.** `LateHosts.WindowsSaySoWhenAnUnknownHostBringsEventsForThem` checks the note, and that the windows are the same bytes as before.
 
 **What the check of the ledger found.** The absence was added only by a later seal, so one dead host hid it for hours. Questions now also take it from the roster. And a host whose events were lost, and not late, was not named at all; its absence now reaches back into sealed time too.
+
+The check of this fix found that the page then said "No events lost". A verdict now has `absent_hosts`, and the page marks those that came too late: `Absences.ThatAreLearnedLaterCountInAVerdictButChangeNoSeal`.

@@ -143,7 +143,7 @@ void WriteFinding(JsonWriter& json, const Finding& finding) {
   json.Objects("others", finding.others, [&](const Finding& other) { WriteOther(json, other); });
   if (const auto since = finding.stale_since ? finding.stale_since : finding.unseen_since)
     json.Field("unheard_since_ns", StartOf(*since));
-  json.Field("lost_events", finding.lost_events);
+  json.Field("lost_events", finding.lost_events).Field("absent_hosts", finding.absent_hosts);
 }
 
 }  // namespace stitch

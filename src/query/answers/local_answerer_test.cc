@@ -59,5 +59,15 @@ TEST(MovingExtent, AListNamesAHostThatWasSealedOutMeanwhile) {
   EXPECT_THAT(results.Ask("requests").note, HasSubstr("sealed without host late"));
 }
 
+TEST(Absences, ThatAreLearnedLaterCountInAVerdictButChangeNoSeal) {
+  MovingResults results;
+  results.extent.absences = [](WindowRange some) {
+    return std::vector<Absence>{{"late", some, true}};
+  };
+  const std::string verdict = results.Ask("why").lines;
+  EXPECT_THAT(verdict, HasSubstr(R"("absent_hosts":1)"));
+  EXPECT_THAT(verdict, HasSubstr(R"("sealed_without":[])"));
+}
+
 }  // namespace
 }  // namespace stitch::testing

@@ -107,6 +107,7 @@ Page AnswerAgainstPeers(Results& results, const Parameters& parameters, const Ex
   const WindowRange range = *asked.range;
   const Canary canary(results, extent, asked);
   Finding finding = canary.Compare();
+  finding.absent_hosts = AbsentHosts(range, extent).size();
   AddNote(note, finding.note);
   DropCausesOfNoise(finding);
   if (extent.live && AsksPastTheResults(parameters, extent)) finding.stale_since = end;
