@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "analysis/explain/shares.h"
+
 namespace stitch {
 namespace {
 
@@ -23,7 +25,52 @@ Nanos MedianOf(const Profile& profile, std::string_view caller, std::string_view
   return times.Percentile(50);
 }
 
+auto RowsOf(const Profile& profile) {
+  return profile.endpoints | std::views::values | std::views::transform(&Profile::Endpoint::table) |
+         std::views::join;
+}
+
+// The hops of one tier, and their calls.
+struct Hops {
+  Hops(const Profile& profile, std::string_view tier) {
+    for (const auto& [key, sums] : RowsOf(profile)) {
+      if (key.callee == tier) (key.fate == Fate::kError ? failed : others) += sums.calls;
+      if (key.callee == tier && key.fate == Fate::kError) codes[key.code] += sums.calls;
+      if (!key.caller.empty() && LastTier(key.caller) == tier)
+        (key.caller_fate == Fate::kError ? calls_of_failed : calls)[key.callee] += sums.calls;
+    }
+  }
+  double FailedPart() const { return Part(failed, failed + others); }
+
+  double failed = 0;
+  double others = 0;
+  std::map<Code, double> codes;
+  std::map<std::string_view, double> calls_of_failed;  // By callee.
+  std::map<std::string_view, double> calls;
+};
+
 }  // namespace
+
+std::optional<Culprit> FindFailingCallee(std::string_view tier, const Profile& now,
+                                         const Profile& before, const Profile& stray_now,
+                                         const Profile& stray_before) {
+  const Hops usual(before, tier);
+  Hops own(now, tier);
+  for (const auto& [callee, calls] : usual.calls) {
+    const double each = Part(calls, usual.others);
+    if (callee.empty() || 2 * each < 1 || 2 * own.calls_of_failed[callee] >= each * own.failed)
+      continue;
+    const Hops stray(stray_now, callee);
+    if (stray.failed < kLeastMissing || stray.failed <= stray.others ||
+        stray.FailedPart() <= 2 * Hops(stray_before, callee).FailedPart())
+      continue;
+    return Culprit{.tier = callee,
+                   .caller = tier,
+                   .outcome = Outcome::kReplied,
+                   .code = Leading(stray.codes, 0.5).value_or(0)};
+  }
+  return std::nullopt;
+}
 
 std::optional<CeasedCalls> FindCeasedCalls(const Owner& wait, const Period& range,
                                            const Period& baseline) {

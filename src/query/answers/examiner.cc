@@ -5,6 +5,7 @@
 
 #include "analysis/detect/baselines.h"
 #include "analysis/detect/periods.h"
+#include "analysis/explain/ceased.h"
 #include "query/answers/call_text.h"
 #include "query/answers/closer_look.h"
 #include "query/answers/holders_client.h"
@@ -390,11 +391,20 @@ void Examiner::AddCulpritsOfGraphs(Results& all, Finding& finding) {
   if (!finding.failures || finding.failures->culprits.empty()) return;
   Failures& failures = *finding.failures;
   Culprit& first = failures.culprits[0];
-  if (first.lost_peer.empty()) return;
+  if (first.tier.empty() || !first.peer.empty()) return;
   const Incident& failing = *finding.failing;
-  const std::optional<Server> server =
-      ServerAt(Read(failing.range, failing.traffic).profile,
-               Read(failing.baseline, failing.traffic).profile, first.tier, first.lost_peer);
+  const Profile now = Read(failing.range, failing.traffic).profile;
+  const Profile before = Read(failing.baseline, failing.traffic).profile;
+  constexpr Traffic kStray{.origin = Origin::kInternal};
+  if (auto callee = FindFailingCallee(first.tier, now, before, Read(failing.range, kStray).profile,
+                                      Read(failing.baseline, kStray).profile);
+      callee && !failures.Names(*callee)) {
+    std::tie(callee->share, callee->example) = std::pair(first.share, first.example);
+    first = *callee;
+    if (!failures.tier.empty()) std::tie(failures.tier, failures.host) = std::pair(first.tier, "");
+  }
+  if (first.lost_peer.empty()) return;
+  const std::optional<Server> server = ServerAt(now, before, first.tier, first.lost_peer);
   if (!server ||
       std::abs(server->last - failing.lasted().begin) > Policy::kLongestLull + failing.precision)
     return;
