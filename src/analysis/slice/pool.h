@@ -33,6 +33,26 @@ void Prefetch(const T& entry) {
   }
 }
 
+// New entries for one table. A large table's are allocated many at a time, so that they lie side by
+// side, and a sweep of an overflowed heap maps each of their pages once.
+template <typename T>
+class Spares {
+ public:
+  std::unique_ptr<T> Take(size_t table_size) {
+    if (spares_.empty()) {
+      spares_.resize(1 + table_size / 16);
+      std::ranges::generate(spares_, [] { return std::make_unique<T>(); });
+      std::ranges::sort(spares_, std::greater());
+    }
+    std::unique_ptr<T> entry = std::move(spares_.back());
+    spares_.pop_back();
+    return entry;
+  }
+
+ private:
+  std::vector<std::unique_ptr<T>> spares_;
+};
+
 // T has a member `Ref<T> self`.
 template <typename T>
 class Pool {
@@ -102,7 +122,7 @@ class Pool {
 
   [[gnu::noinline]] void AddSlot() {
     free_.push_back(slots_.size());
-    slots_.push_back({std::make_unique<T>()});
+    slots_.push_back({spares_.Take(slots_.size())});
     first_ = slots_.data();
   }
 
@@ -111,6 +131,7 @@ class Pool {
   std::vector<Slot> slots_;
   SmallVector<uint32_t, 2> free_;
   uint32_t serial_ = 0;
+  Spares<T> spares_;
 };
 
 // Entries by the stream's ids. T has a member `Id id`.
@@ -187,7 +208,7 @@ class IdTable {
     return found == index_.end() ? nullptr : CachedAt(id) = found->second;
   }
   [[gnu::noinline]] T& Add(Id id) {
-    T& entry = *entries_.emplace_back(std::make_unique<T>());
+    T& entry = *entries_.emplace_back(spares_.Take(entries_.size()));
     entry.id = id;
     FitCache();
     CachedAt(id) = index_[id] = &entry;
@@ -205,6 +226,7 @@ class IdTable {
   Id mask_ = kLeastCached - 1;
   absl::flat_hash_map<Id, T*> index_;
   std::vector<std::unique_ptr<T>> entries_;
+  Spares<T> spares_;
 };
 
 }  // namespace stitch::slice

@@ -27,6 +27,8 @@ constexpr Nanos kAbandonedAfter = 5 * kSecond;
 constexpr int kMaxUnclaimedCalls = 1024;
 
 void Loosen(Host& host, Thread& thread) {
+  const OpenSlice& work = thread.work;
+  if (work.events == Tally() && work.idle_events == Tally() && work.before_call == Tally()) return;
   Job* job = thread.work.attached ? host.jobs.Find(thread.work.job) : nullptr;
   if (job != nullptr) job->events += std::exchange(thread.work.events, {});
   Unmatch(host, Unmatched::kBackground, thread.work.events);

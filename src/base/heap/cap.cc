@@ -166,7 +166,9 @@ class Arena {
     size -= kept;
     if (size == 0) return;
     const off_t offset = start - base_;
-    const bool filed = in_memory_ + size > room_ && SetAside(offset, size) &&
+    // Once much is in the file, memory does more good for whichever of its pages are in use.
+    const uint64_t room = in_file_ > 2 * room_ ? room_ / 4 : room_;
+    const bool filed = in_memory_ + size > room && SetAside(offset, size) &&
                        mmap(start, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED,
                             file_.get(), offset) != MAP_FAILED;
     // Each fault should map a page, and not the megabytes around it.

@@ -210,8 +210,10 @@ void ForgetPools(Host& host, Nanos horizon) {
       // One that is left idle while others change hands is of another client in that process.
       const bool spare =
           host.now - socket->path.heard > kStaysFull && UseOf(host, *socket) == Use::kNone;
-      socket->path.pooled = !socket->closed && !spare;
-      return !socket->path.pooled;
+      const bool pooled = !socket->closed && !spare;
+      // On an overflowed heap, a write costs a fault of its own.
+      if (socket->path.pooled != pooled) socket->path.pooled = pooled;
+      return !pooled;
     });
     std::vector<Turn>& turns = pool.turns;
     turns.erase(turns.begin(),
