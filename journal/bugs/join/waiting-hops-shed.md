@@ -16,6 +16,6 @@ That load now settles in 51 s with nothing shed. It took 63 s with shedding, and
 
 **What is left.** Hops are still shed past 16 MiB on a connection, or 128 MiB on every stitcher, since a residue is one message and is stored whole by each step.
 
-**Tests.** `tests/known/disks/waiting_hops_spill.py`, `JoinTest.ManySlowRequestsCanShareOneConnection` and `PacerTest.AReplayThatMemorySlowsToRealTimeWaitsForAll`.
+**Tests.** `tests/live/disks/waiting_hops_spill.py`, `JoinTest.ManySlowRequestsCanShareOneConnection` and `PacerTest.AReplayThatMemorySlowsToRealTimeWaitsForAll`.
 
 **Wrong guess.** Larger steps were to spread the cost of walking all waiting hops. They did nothing, since each window's records list the open calls again, and are as large as the residue.

@@ -28,6 +28,7 @@ constexpr int kMaxUnclaimedCalls = 1024;
 
 void Loosen(Host& host, Thread& thread) {
   const OpenSlice& work = thread.work;
+  // On an overflowed heap, a write costs a fault of its own.
   if (work.events == Tally() && work.idle_events == Tally() && work.before_call == Tally()) return;
   Job* job = thread.work.attached ? host.jobs.Find(thread.work.job) : nullptr;
   if (job != nullptr) job->events += std::exchange(thread.work.events, {});

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/core/known_bug.h"
 #include "base/sim/fake_disk.h"
 #include "query/answers/thinning.h"
 
@@ -158,6 +159,18 @@ TEST_F(RetentionTest, WhatIsShownMayGiveWayAndNothingPendingIsDeleted) {
   Sweep(store_, catalogs_, 40'000);
   EXPECT_GT(FirstHeld(shown), 105);
   EXPECT_EQ(FirstHeld(graphs), 100);
+}
+
+TEST_F(RetentionTest, NoGraphGoesForWhatIsOnlyShown) {
+  constexpr uint64_t kLimit = 1'000'000;
+  options_.keep_graphs = 100 * kHour;
+  Retain(kLimit);
+  const Window first = FirstHeld({kEra, 0, Category::kGraphs});
+  ASSERT_GT(first, 0);
+  Store({kEra, 0, Category::kKept, true}, 100, kLimit / 9);
+  Retain(kLimit);
+  KnownBug("on a full disk, provisional results take the room of the oldest graphs",
+           [&] { EXPECT_EQ(FirstHeld({kEra, 0, Category::kGraphs}), first); });
 }
 
 TEST_F(RetentionTest, ResultsAreThinnedForTheirAge) {
