@@ -18,7 +18,8 @@ need(run(LAB, "crowd", f"--output={tape}", *load).returncode == 0, "no recording
 cluster = Cluster(1, memory="64M")
 replay = spawn([STITCH, "replay", f"--cluster={cluster.addrs}", "--speed=max", tape], "replay")
 most = 0
-while replay.poll() is None and most <= LIMIT:
+end = time.monotonic() + 45  # The replay can end long before its hops are joined.
+while (replay.poll() is None or time.monotonic() < end) and most <= LIMIT:
     with open(f"/proc/{cluster.node[0].pid}/status") as status:
         own = next(int(line.split()[1]) << 10 for line in status if line.startswith("RssAnon"))
     nodes = (cluster.json(0, "status") or {}).get("nodes", [])
