@@ -15,4 +15,4 @@
 
 After the fix the four rounds peaked at 57 to 59 MB.
 
-**Still open (K103).** With `perf_event_open` forbidden, `cap` peaked at 74 MB and `crowd` at 65, on a busy machine. Only timers are left there, and [they can be late](../../cluster/stitcher-memory.md#where-the-cap-was-missed). Every exact way that we know needs rights that such a container lacks. See `test_a_cluster_that_may_not_count_its_faults_stays_within_its_memory`.
+**Still open (K103).** With `perf_event_open` forbidden, `cap` peaked at 74 MB and `crowd` at 65, on a busy machine; a second run of `cap` held. Only timers are left there, and [they can be late](../../cluster/stitcher-memory.md#where-the-cap-was-missed). Every exact way that we know needs rights that such a container lacks. See `test_a_cluster_that_may_not_count_its_faults_stays_within_its_memory`.

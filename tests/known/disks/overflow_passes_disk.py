@@ -6,14 +6,14 @@ CONTROL=1: it has enough memory.
 import time
 
 from tests.live.support.cluster import Cluster
-from tests.live.support.script import CONTROL, DIR, LAB, need, run, verdict
+from tests.live.support.script import CONTROL, DIR, LAB, STITCH, need, run, spawn, verdict
 
 LIMIT = 100 << 20
 tape = f"{DIR}/tape"
 load = "--hosts=6", "--threads=400", "--calls=100", "--request=20s", "--length=24s"
 need(run(LAB, "crowd", f"--output={tape}", *load).returncode == 0, "no recordings")
 cluster = Cluster(1, memory="1G" if CONTROL else "64M", disk="100M")
-cluster.cli("replay", "--speed=max", tape, timeout=120)
+spawn([STITCH, "replay", f"--cluster={cluster.addrs}", "--speed=max", tape], "replay")
 most = 0
 end = time.monotonic() + 45
 while time.monotonic() < end and most <= LIMIT:
