@@ -545,6 +545,15 @@ TEST(LateHosts, OneThatIsGivenUpAndReturnsBeforeTheSealLosesOnlyTheRequestsAtThe
   }
 }
 
+TEST(LateHosts, NorShouldItLoseThose) {
+  PlayReturn(kPlainSeed, 0, [](Rig& rig, Observer& observer, WindowRange blind) {
+    KnownBug("its new slicer knows nothing of the old one's", [&] {
+      for (const WindowInfo& info : observer.Reader().Windows({blind.begin - 2, blind.end}))
+        EXPECT_EQ(info.head.digest, rig.workload.reference.at(info.window).digest);
+    });
+  });
+}
+
 // These hosts send batches that were made before, as a replay does. This one is cut in the middle
 // of a period of definitions.
 TEST(LateHosts, SoDoesAReplayWhoseConnectionsFallOutOfUse) {

@@ -10,6 +10,7 @@
 #include "analysis/join/tree.h"
 #include "analysis/skeleton/local_join.h"
 #include "base/core/error.h"
+#include "base/core/known_bug.h"
 
 namespace stitch {
 namespace {
@@ -287,6 +288,21 @@ TEST_F(JoinTest, ManySlowRequestsCanShareOneConnection) {
   Settle();
   ASSERT_EQ(requests_.size(), 5);
   for (const auto& request : requests_) EXPECT_EQ(request.nodes.size(), kCalls + 1);
+}
+
+TEST_F(JoinTest, SoCanAnyNumber) {
+  constexpr uint32_t kCalls = 10'000;
+  for (uint32_t request = 0; request < 14; ++request) {
+    HopBuilder slow("a", {1, request});
+    for (uint32_t i = request * kCalls; i < (request + 1) * kCalls; ++i) {
+      Add(1, HopBuilder("b", {2, 10 * i}).Spend(Kind::kCpu, 10));
+      Notice({1, 4}, {2, 10 * i});
+      slow.Call({2, 10 * i}, 10);
+    }
+    Add(4, slow);
+  }
+  Settle();
+  KnownBug("131,072 hops may wait", [&] { EXPECT_EQ(Booked(1, Unmatched::kOverLimit), 0); });
 }
 
 TEST_F(JoinTest, ALinkerThatIsShortOfMemoryShedsItsBusiestConnectionAndCountsThat) {

@@ -10,7 +10,10 @@ namespace stitch::slice {
 namespace {
 
 constexpr size_t kMaxEntries = 4096;
-constexpr size_t kMaxCalls = 1 << 17;
+// Up to the first, a connection may be listed once for each use. The second is more connections than
+// a host can use in a window.
+constexpr size_t kManyCalls = 1 << 17;
+constexpr size_t kMaxCalls = 1 << 19;
 constexpr size_t kMaxSpecimens = 256;
 // A portrait is told again and again, for a join that has missed it. A large one is told less
 // often.
@@ -70,6 +73,14 @@ void Contacts::NoteCall(const ObjectInfo& socket, const ThreadInfo& thread, Nano
   }
   if (socket.key == 0 || calls_.size() == kMaxCalls) return;
   recent = calls_.size();
+  if (calls_.size() >= kManyCalls) {
+    if (index_.empty()) {
+      for (uint32_t place = 0; const Used& call : calls_)
+        index_.try_emplace({call.connection, call.window, call.process}, place++);
+    }
+    recent = index_.try_emplace({socket.key, window, thread.process}, recent).first->second;
+    if (recent < calls_.size()) return void(calls_[recent].answered |= answered);
+  }
   calls_.push_back(
       {socket.key, window, thread.process, thread.pid, socket.local, socket.remote, answered});
 }
@@ -93,6 +104,7 @@ void Contacts::NoteCarried(const ObjectInfo& socket, const ThreadInfo& thread, N
 void Contacts::Tell(Window window, bool blind, HostWindowWriter& writer) {
   const uint64_t host = HashBytes(host_);
   absl::flat_hash_set<Guise> sampled;
+  index_ = Index();
   std::erase_if(calls_, [&](const Used& call) {
     if (call.window > window) return false;
     const TracedName process = NameOf(host, call.pid);
@@ -130,7 +142,7 @@ size_t Contacts::MemoryBytes() const {
   for (const Recent* some : {&servers_, &addresses_, &names_, &guises_}) {
     entries += some->entries.size();
   }
-  return entries * sizeof(Recent::Entry) + calls_.capacity() * sizeof(Used);
+  return entries * sizeof(Recent::Entry) + calls_.capacity() * sizeof(Used) + index_.capacity() * sizeof(Index::value_type);
 }
 
 }  // namespace stitch::slice

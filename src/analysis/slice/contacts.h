@@ -2,6 +2,8 @@
 // rule of framing or linking has a say in this, so it holds where those fail.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <array>
 #include <optional>
 #include <span>
@@ -70,6 +72,9 @@ class Contacts {
     bool answered = false;
   };
 
+  // The places in `calls_`. It follows from that, and is made only once that is long.
+  using Index = absl::flat_hash_map<std::tuple<uint64_t, Window, Id>, uint32_t>;
+
   void NoteCall(const ObjectInfo& socket, const ThreadInfo& thread, Nanos now, bool answered);
   // Returns the call's guise.
   Guise NoteServersCall(const Used& call, TracedName process);
@@ -84,6 +89,7 @@ class Contacts {
   Recent names_;
   Recent guises_;
   Window told_ = 0;
+  Index index_;
 };
 
 }  // namespace stitch::slice

@@ -1,4 +1,6 @@
 // What a stream tells the join of itself and of its connections.
+#include "analysis/slice/contacts.h"
+
 #include "analysis/slice/trace_test.h"
 #include "base/core/known_bug.h"
 
@@ -67,6 +69,31 @@ TEST_F(Contacts, EveryClientIsToldWithWhetherItsProcessServes) {
             (decltype(Told::uses){{{callee, ConnectionUse::kCalledByServer}, 1},
                                   {{heartbeat, ConnectionUse::kCalledByServer}, 1},
                                   {{load, ConnectionUse::kCalledByOther}, 1}}));
+}
+
+TEST_F(Contacts, AClientIsToldHoweverOftenOthersWereUsedInItsWindow) {
+  slice::Contacts contacts;
+  constexpr Id kPooled = 1024;
+  const auto call = [&](Id id) {
+    ObjectInfo socket;
+    socket.key = socket.id = id;
+    contacts.NoteWrite(socket, {}, 0);
+  };
+  for (Id use = 0; use < 600'000; ++use) call(1 + use % kPooled);
+  for (Id id = kPooled + 1; id <= 200'000; ++id) call(id);
+  HostWindowWriter writer;
+  contacts.Tell(0, false, writer);
+  const Bytes records(writer.Finish());
+  std::set<uint64_t> told;
+  for (WireReader in(HostWindow::Decode(records.view()).uses); !in.done();)
+    told.insert(ConnectionUse::Decode(in).connection);
+  EXPECT_EQ(told.size(), 200'000);
+}
+
+TEST_F(Contacts, AServerThatCallsThousandsOfPortsHasAllItsGuises) {
+  for (uint16_t port = 9000; port < 14000; ++port) trace.Write(thread, trace.Outbound(port, 7));
+  const Told told(trace.Slice());
+  KnownBug("4,096 are kept", [&] { EXPECT_GT(told.guises.size(), 5000); });
 }
 
 TEST_F(Contacts, AHopIsToldInEachWindowThatItOutlasts) {

@@ -42,6 +42,7 @@ void Filing::Follow(const BatchHeader& header) {
   } else if (std::abs(header.clock_offset - clock_offset_) > kLargestSlew) {
     vigil_.Pause({header.begin + clock_offset_, begin});
   }
+  host_.blind = vigil_.BeginsAfter(WindowOf(begin));
   stream_ = header.stream;
   epoch_ = header.epoch;
   host_name_ = header.host;

@@ -33,5 +33,27 @@ TEST(Foresight, KnowsAClosedConnectionThatACollectorDefinesAgain) {
   EXPECT_EQ(HopsAfterTheCut(false), 0);
 }
 
+TEST(Foresight, DoubtsARequestThatCallsOnAConnectionWhichItDoesNotKnow) {
+  for (const bool known : {true, false}) {
+    Trace trace;
+    const Id thread = trace.Thread("gateway");
+    const Id client = trace.Inbound(80, 1);
+    const Id callee = trace.Outbound(5432, 7);
+    trace.At(kSeconds).Poll(thread).Receive(thread, client).Write(thread, callee);
+    trace.At(kSeconds + 10).Receive(thread, callee).Write(thread, client).Poll(thread);
+    std::vector<std::string> batches = trace.At(4 * kSeconds).Encode();
+    batches.erase(batches.begin());
+    for (Batch batch; std::string & bytes : batches) {
+      DecodeBatch(bytes, batch);
+      std::erase_if(batch.objects, [&](const auto& one) { return !known && one.id == callee; });
+      bytes = EncodeBatch(batch);
+    }
+    const Sliced sliced = SliceBatches(batches);
+    ASSERT_EQ(sliced.hops.size(), 1);
+    EXPECT_EQ(sliced.hops[0].calls.size(), known);
+    EXPECT_EQ(sliced.hops[0].doubts.Has(Doubt::kGap), !known);
+  }
+}
+
 }  // namespace
 }  // namespace stitch

@@ -129,6 +129,7 @@ struct Upcoming {
 struct Host {
   Nanos now = 0;
   Upcoming upcoming;
+  bool blind = false;  // It began in mid-stream, and not every id has been defined again.
   IdTable<Thread> threads;
   IdTable<Object> objects;
   IdTable<Process> processes;

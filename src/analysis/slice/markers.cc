@@ -1,5 +1,7 @@
 #include "analysis/slice/markers.h"
 
+#include <ranges>
+
 #include <algorithm>
 #include <cerrno>
 
@@ -42,10 +44,22 @@ namespace {
   return object;
 }
 
+// It may be a call, for any request that the process has open.
+void WriteToUndefined(Host& host, const Thread& thread, Id object) {
+  const Process* process = host.blind && object != 0 ? host.processes.Find(thread.info.process) : nullptr;
+  if (process == nullptr) return;
+  for (const Ref<OpenHop> open : std::views::reverse(process->serving)) {
+    OpenHop* hop = host.hops.Find(open);
+    if (hop == nullptr) continue;
+    if (hop->doubts.Has(Doubt::kGap)) break;  // So have all older ones.
+    hop->doubts.Add(Doubt::kGap);
+  }
+}
+
 [[gnu::noinline]] void EnterWrite(Host& host, Thread& thread, const Event& event) {
   thread.sched.retry = 0;
   Object* const known = Touch(host, event.object);
-  if (known == nullptr) return;
+  if (known == nullptr) return WriteToUndefined(host, thread, event.object);
   Object& object = *known;
   if (IsChannel(object.info)) return EnterChannelWrite(host, thread, object);
   if (!IsConnection(object.info)) return;

@@ -34,6 +34,10 @@ constexpr Nanos kProbePatience = kProbeInterval + kSecond;
 constexpr Nanos kMostClockLag = 60 * kSecond;
 constexpr Nanos kPromptReply = kClockTolerance / 2;
 
+bool IsFull(const pb::Beat& beat) {
+  return beat.disk() == pb::DISK_RESERVE || beat.disk() == pb::DISK_EXHAUSTED;
+}
+
 }  // namespace
 
 Peers::Peers(Loop& loop, Network& network, Control& control, Hooks hooks)
@@ -157,6 +161,10 @@ void Peers::Tick() {
       if (auto& since = peer.unanswered_since) since = std::min(*since + late, ticked_at_);
     }
   }
+  for (auto& [id, peer] : peers_) {
+    peer.full_for = std::clamp<Nanos>(peer.full_for + (IsFull(peer.beat) && Hears(id) ? kBeatInterval : -kBeatInterval), 0,
+                                      control_.options().pressed_silence_limit);
+  }
   ChooseWatchers();
   MeasureEffort();
   const bool slow_round = ++ticks_ % (kSlowInterval / kBeatInterval) == 0;
@@ -236,6 +244,15 @@ Nanos Peers::NowOrLater() const {
   }
   std::ranges::sort(clocks);
   return clocks[clocks.size() / 2];
+}
+
+bool Peers::FullFor(NodeId node, Nanos time) const {
+  return IsFull(BeatOf(node)) && peers_.at(node).full_for >= time;
+}
+
+bool Peers::IsHeldBack(const pb::Tenure& tenure) const {
+  const Nanos time = control_.options().pressed_silence_limit / 3 * 2;
+  return tenure.ending() == pb::NOT_ENDED && (FullFor(tenure.owner(), time) || FullFor(tenure.follower(), time));
 }
 
 bool Peers::HasBacklog(const pb::Tenure& tenure) const {

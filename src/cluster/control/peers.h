@@ -72,6 +72,11 @@ class Peers {
   const Reports& reports() const { return reports_; }
   // As in ClusterView.
   Progress ProgressOf(const pb::Tenure& tenure) const;
+  // Whether the member's logs are full, and have mostly been so for this long.
+  bool FullFor(NodeId node, Nanos time) const;
+  // Whether full logs have kept the open tenure's host from sending for so long that it is better to
+  // give up the hosts that the seal waits for. That loses events, so a passing shortage is no reason.
+  bool IsHeldBack(const pb::Tenure& tenure) const;
   // Its host is back, and so far behind that it is sliced in spare time.
   bool HasBacklog(const pb::Tenure& tenure) const;
 
@@ -95,6 +100,7 @@ class Peers {
     uint64_t reports_number = 0;  // Of its latest beat with reports.
     // Its steady clock less ours. A beat's delay makes this look lower than it is.
     std::optional<Nanos> steady_lead;
+    Nanos full_for = 0;
     Nanos briefed_at = 0;  // When it last got relayed reports from this node.
   };
 

@@ -23,6 +23,7 @@ constexpr Nanos kCutOff = 8 * kSecond;
 constexpr Nanos kLongestPreparation = 10 * kSecond;
 // From this lag of the seal on, a repair is under way or to come.
 constexpr Nanos kBehind = 5 * kSecond;
+constexpr Nanos kSqueezed = 20 * kSecond;
 constexpr double kClearlySlow = 1.05;
 constexpr Nanos kFormerFor = 24 * 3600 * kSecond;
 
@@ -70,8 +71,11 @@ Placement PlacementOf(pb::ControlState& state, const Peers& peers) {
   std::set<NodeId> failing;
   std::set<NodeId> slow;
   for (const pb::Member& member : state.members()) {
-    if (peers.BeatOf(member.id()).disk() == pb::DISK_FAILING) failing.insert(member.id());
-    if (member.live() && peers.BeatOf(member.id()).disk_slow()) slow.insert(member.id());
+    const pb::Beat& beat = peers.BeatOf(member.id());
+    if (beat.disk() == pb::DISK_FAILING) failing.insert(member.id());
+    // Not if its own data fills it, which would fill the next disk too.
+    const bool squeezed = peers.FullFor(member.id(), kSqueezed) && beat.usage().disk_bytes() < beat.usage().disk_limit() / 5;
+    if (member.live() && (beat.disk_slow() || squeezed)) slow.insert(member.id());
   }
   const size_t live = std::ranges::count_if(state.members(), &pb::Member::live);
   if (AreFew(slow.size(), live)) failing.merge(slow);

@@ -73,12 +73,8 @@ bool Flow::MustWait(const pb::Tenure& tenure, const pb::Mark& received) const {
 }
 
 bool Flow::HoldsBackOthers(const pb::Tenure& tenure) const {
-  const auto full = [&](NodeId node) {
-    const pb::DiskLevel disk = peers_.BeatOf(node).disk();
-    return disk == pb::DISK_RESERVE || disk == pb::DISK_EXHAUSTED;
-  };
   const auto held_back = [&](const pb::Tenure& other) {
-    return other.ending() == pb::NOT_ENDED && (full(other.owner()) || full(other.follower())) &&
+    return peers_.IsHeldBack(other) &&
            !Urgent(other);
   };
   return Urgent(tenure) && std::ranges::any_of(control_.state().roster(), held_back);

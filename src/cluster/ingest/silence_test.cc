@@ -48,6 +48,21 @@ TEST(Silence, AHostIsGivenUpSoonerIfWaitingHoldsBackTheOthers) {
   }
 }
 
+TEST(Silence, ButNotForAShortageThatPassesOrThatOtherDisksCanMakeUpFor) {
+  for (const auto& [nodes, seconds] : {std::pair(1, 3), {3, 3}, {3, 45}}) {
+    Rig rig({.nodes = nodes, .seconds = 110, .node = {.pressed_silence_limit = 45 * kSecond}});
+    rig.world.RunFor(3 * kSecond);
+    rig.hosts[0].lag = sim::kForever;
+    rig.world.RunFor(50 * kSecond);
+    sim::FakeDisk& disk = rig.OwnerOf(1).disk();
+    const auto capacity = std::exchange(disk.faults.capacity, disk.UsedBytes() + (80 << 20));
+    rig.world.RunFor(seconds * kSecond);
+    if (seconds == 3) disk.faults.capacity = capacity;
+    EXPECT_LT(rig.TimeToResume(1), 5 * kSecond);
+    EXPECT_EQ(rig.TenureOf(0).ending(), pb::NOT_ENDED) << nodes << " " << seconds;
+  }
+}
+
 TEST(Silence, AHostWhoseBatchesCannotBeWrittenIsNotSilent) {
   Rig rig({.nodes = 1, .seconds = 40, .node = {.silence_limit = 5 * kSecond}});
   rig.world.RunFor(3 * kSecond);

@@ -198,7 +198,11 @@ void TakeNote(Host& host, Object& object, const Event& note) {
   }
   const std::vector<NamedTrace>& traces = host.exchange.traces;
   const auto trace = std::ranges::lower_bound(traces, note.position, {}, &NamedTrace::id);
-  if (trace == traces.end() || trace->id != note.position) return;
+  if (trace == traces.end() || trace->id != note.position) {
+    // Its endpoint was defined before this slicer began.
+    if (host.blind) hop->doubts.Add(Doubt::kGap);
+    return;
+  }
   hop->trace = trace->trace;
   hop->parent_span = trace->parent_span;
   hop->sampled = trace->sampled;
