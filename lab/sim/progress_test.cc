@@ -62,6 +62,20 @@ TEST(Progress, ARepairKeepsTheLinkersThatLateHostsNeed) {
        });
 }
 
+TEST(Progress, OnePauseOfAHostTakesOneRepair) {
+  Play({.seed = 8, .duration = 25 * kSecond}, [](Rig& rig, Checker& checker) {
+    rig.world.RunFor(9 * kSecond);
+    for (size_t pauses = 1; pauses <= 3; ++pauses) {
+      rig.hosts.back().lag = rig.now();
+      rig.world.RunFor(2 * kSecond);
+      rig.hosts.back().lag = 0;
+      rig.world.RunFor(4100 * kMillisecond);
+      EXPECT_EQ(CountLines(rig, "joining again"), pauses);
+    }
+    checker.Conclude();
+  });
+}
+
 Nanos AgeOfAnswers(Rig& rig) {
   return rig.now() - StartOf(rig.Reader(*rig.AnyReady()).GetExtent().windows.end);
 }

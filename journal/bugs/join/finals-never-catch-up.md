@@ -15,6 +15,6 @@
 
 **Cost.** Fresh answers stop while it lasts. In one run of `clusters/catch_up`, on a machine with a load of over 200, answers got 42 s old and final results ended 37 s behind. Earlier runs had 3.4 to 3.8 s and 82 to 94 s. That script still fails.
 
-**What is left.** The rounds with little memory and `questions_under_load` were not run again, and neither was the advised load on real processes.
+**What is left.** After [a second round](../cluster/starved-stitchers-collapse.md), one run of that script on a machine with a load of about 60 had answers up to 17 s old. Final results went up and down between 9 and 33 s behind, and ended at 22 s. So the backlog is bounded, but four stitchers with 87% of their quotas to carry did not pay it off. `questions_under_load` was not run again.
 
 **Tests.** `ArrearsTest.*`, `Progress.AnOverloadSlowsHostsKeepsTheBacklogBoundedAndPasses` and `Progress.AJoinThatFailsAgainAndAgainIsReportedAndSlowsNobody`.

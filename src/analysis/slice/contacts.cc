@@ -10,8 +10,8 @@ namespace stitch::slice {
 namespace {
 
 constexpr size_t kMaxEntries = 4096;
-// Up to the first, a connection may be listed once for each use. The second is more connections than
-// a host can use in a window.
+// Up to the first, a connection may be listed once for each use. The second is more connections
+// than a host can use in a window.
 constexpr size_t kManyCalls = 1 << 17;
 constexpr size_t kMaxCalls = 1 << 19;
 constexpr size_t kMaxSpecimens = 256;
@@ -142,7 +142,8 @@ size_t Contacts::MemoryBytes() const {
   for (const Recent* some : {&servers_, &addresses_, &names_, &guises_}) {
     entries += some->entries.size();
   }
-  return entries * sizeof(Recent::Entry) + calls_.capacity() * sizeof(Used) + index_.capacity() * sizeof(Index::value_type);
+  return entries * sizeof(Recent::Entry) + calls_.capacity() * sizeof(Used) +
+         index_.capacity() * sizeof(Index::value_type);
 }
 
 }  // namespace stitch::slice

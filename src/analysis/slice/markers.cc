@@ -46,7 +46,8 @@ namespace {
 
 // It may be a call, for any request that the process has open.
 void WriteToUndefined(Host& host, const Thread& thread, Id object) {
-  const Process* process = host.blind && object != 0 ? host.processes.Find(thread.info.process) : nullptr;
+  const Process* process =
+      host.blind && object != 0 ? host.processes.Find(thread.info.process) : nullptr;
   if (process == nullptr) return;
   for (const Ref<OpenHop> open : std::views::reverse(process->serving)) {
     OpenHop* hop = host.hops.Find(open);

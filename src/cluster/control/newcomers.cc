@@ -71,7 +71,8 @@ void Newcomers::AwaitEnrolment(const HostIdentity& own) {
 void Newcomers::WatchRefused(uint64_t enrolment) {
   Refused& refused = refused_.at(enrolment);
   const auto pressed = [&] {
-    return std::ranges::any_of(control_.state().roster(), std::bind_front(&Peers::IsHeldBack, &peers_));
+    return std::ranges::any_of(control_.state().roster(),
+                               std::bind_front(&Peers::IsHeldBack, &peers_));
   };
   if (control_.options().GivesUp(loop_.Steady() - refused.since, pressed)) return;
   const auto is_back = [&](const pb::Tenure& tenure) {

@@ -162,8 +162,9 @@ void Peers::Tick() {
     }
   }
   for (auto& [id, peer] : peers_) {
-    peer.full_for = std::clamp<Nanos>(peer.full_for + (IsFull(peer.beat) && Hears(id) ? kBeatInterval : -kBeatInterval), 0,
-                                      control_.options().pressed_silence_limit);
+    peer.full_for = std::clamp<Nanos>(
+        peer.full_for + (IsFull(peer.beat) && Hears(id) ? kBeatInterval : -kBeatInterval), 0,
+        control_.options().pressed_silence_limit);
   }
   ChooseWatchers();
   MeasureEffort();
@@ -252,7 +253,8 @@ bool Peers::FullFor(NodeId node, Nanos time) const {
 
 bool Peers::IsHeldBack(const pb::Tenure& tenure) const {
   const Nanos time = control_.options().pressed_silence_limit / 3 * 2;
-  return tenure.ending() == pb::NOT_ENDED && (FullFor(tenure.owner(), time) || FullFor(tenure.follower(), time));
+  return tenure.ending() == pb::NOT_ENDED &&
+         (FullFor(tenure.owner(), time) || FullFor(tenure.follower(), time));
 }
 
 bool Peers::HasBacklog(const pb::Tenure& tenure) const {

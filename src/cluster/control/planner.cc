@@ -74,7 +74,8 @@ Placement PlacementOf(pb::ControlState& state, const Peers& peers) {
     const pb::Beat& beat = peers.BeatOf(member.id());
     if (beat.disk() == pb::DISK_FAILING) failing.insert(member.id());
     // Not if its own data fills it, which would fill the next disk too.
-    const bool squeezed = peers.FullFor(member.id(), kSqueezed) && beat.usage().disk_bytes() < beat.usage().disk_limit() / 5;
+    const bool squeezed = peers.FullFor(member.id(), kSqueezed) &&
+                          beat.usage().disk_bytes() < beat.usage().disk_limit() / 5;
     if (member.live() && (beat.disk_slow() || squeezed)) slow.insert(member.id());
   }
   const size_t live = std::ranges::count_if(state.members(), &pb::Member::live);

@@ -74,8 +74,7 @@ bool Flow::MustWait(const pb::Tenure& tenure, const pb::Mark& received) const {
 
 bool Flow::HoldsBackOthers(const pb::Tenure& tenure) const {
   const auto held_back = [&](const pb::Tenure& other) {
-    return peers_.IsHeldBack(other) &&
-           !Urgent(other);
+    return peers_.IsHeldBack(other) && !Urgent(other);
   };
   return Urgent(tenure) && std::ranges::any_of(control_.state().roster(), held_back);
 }

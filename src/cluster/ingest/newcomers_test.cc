@@ -121,6 +121,8 @@ TEST(Newcomers, ThatMustEnrolAgainAreAwaitedForAsLongAsThereIsRoom) {
   RunThroughRefusals(rig, 700 * kSecond);
   EXPECT_LE(rig.sealed_before(), began);
   rig.node(0).disk().faults.capacity = rig.node(0).disk().UsedBytes() + (64 << 10);
+  RunThroughRefusals(rig, 55 * kSecond);
+  EXPECT_LE(rig.sealed_before(), began) << "the shortage may pass";
   RunThroughRefusals(rig, 30 * kSecond);
   EXPECT_GT(rig.sealed_before(), began + 600);
 }

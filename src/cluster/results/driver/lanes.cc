@@ -292,6 +292,10 @@ void Lanes::Repair(const Front& front, const Sealing& sealing) {
     motions_.clear();
     repair_.setbacks.Clear();
     context_.loads.set_backlogged({});
+    // Only the lead's next step shows whether their residues agree, and a new driver would wait.
+    if (repair_.driver && lead_.driver && repair_.driver->stored_before() == pending_.end() &&
+        now - repaired_at_ < kBetweenRepairs)
+      return;
     return Drop(repair_);
   }
   const auto [moving, gaining] = WatchStragglers(front);
