@@ -16,4 +16,6 @@ A closed connection now ends any such allowance. So a stitcher that is killed wh
 
 **Cost.** Collectors spool sooner. Above half busy, fresh answers wait up to 3 s for a slow stitcher, and in arrears for as long as it takes.
 
+**What is left.** With 0.04 cores for each stitcher, the seal still stood for over 85 s in one run, and live stitchers were marked down twice. On a machine with a load of 130, the two scripts took 45 s and over 45 s to catch up afterwards. So they are expected failures.
+
 **Tests.** `Overload/FullCluster.*`, `Overload.AStitcherTakesNoMoreWhileItsSlicersLag`, `Silence.IsAllowedForWhileANodeIsStarvedAndNotAfterAPause`, `Overflow.DelaysNoTakeoverFromAStitcherThatWasKilled`, and the live scripts `busy_loses_*` and `overloaded_loses_*`.
