@@ -8,8 +8,7 @@
 namespace stitch::stories {
 namespace {
 
-// `stitch-lab incidents --seed N` prints each. In 1, 11 and 19, the checker has no rule yet for how
-// long a server was not listening.
+// `stitch-lab incidents --seed N` prints each.
 const std::set<uint64_t> kBroken = {3};
 
 using Stories = ::testing::TestWithParam<uint64_t>;
