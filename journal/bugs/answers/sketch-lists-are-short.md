@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `LateHosts.AnswersStayFreshWhenResultsThatWaitHaveFilledTheirShareOfTheDisk` checks each short list.
+**Tests.** `Requests.SaySoOfASketchHoweverFewItLacks`. `LateHosts.AnswersStayFreshWhenResultsThatWaitHaveFilledTheirShareOfTheDisk` checks each short list too, but passes without the fix.

@@ -16,6 +16,8 @@ constexpr Nanos kLeastWait = 2 * kSecond;
 constexpr Nanos kLongestWait = 5 * kSecond;
 // When a link returns, TCP's retries are as far apart as it was away, up to this.
 constexpr Nanos kReconnection = 4 * kSecond;
+// A refused collector that has been stopped for longer is taken to be gone.
+constexpr Nanos kTimeToRestart = 120 * kSecond;
 constexpr size_t kMostExpected = 2 * kMaxStreamsInACall;
 
 }  // namespace
@@ -80,13 +82,14 @@ void Newcomers::WatchRefused(uint64_t enrolment) {
            (tenure.ending() == pb::NOT_ENDED || tenure.id() > refused.roster_revision);
   };
   const pb::ControlState& state = control_.state();
-  if (loop_.Steady() - refused.called_at > kLeastWait &&
-      (std::ranges::any_of(state.roster(), is_back) ||
-       std::ranges::any_of(state.former(), is_back))) {
+  const bool back =
+      std::ranges::any_of(state.roster(), is_back) || std::ranges::any_of(state.former(), is_back);
+  if (loop_.Steady() - refused.called_at > (back ? kLeastWait : kTimeToRestart)) {
     refused.watched = false;
     return;
   }
   FindBarred(control_.meta(), refused.host, [this, enrolment](bool barred) {
+    refused_.at(enrolment).watched = !barred;  // Its name may be freed again.
     if (barred) return;
     Expect(enrolment, 0);
     PassOn(enrolment, 0);

@@ -143,6 +143,37 @@ TEST(Newcomers, ThatMustEnrolAgainAreAwaitedWhileTheyRestart) {
   EXPECT_GT(rig.sealed_before(), Now(rig) - 5);
 }
 
+TEST(Newcomers, ThatWereRefusedAndAreGoneHoldTheSealOnlyAWhile) {
+  const bool outdated = true;
+  Rig rig({.nodes = 1, .hosts = 0});
+  Producer::Start(rig.world.AddMachine("other"), {.cluster = {"node0"}}).next.host = "other";
+  rig.world.RunFor(8 * kSecond);
+  StartOutdated(rig, outdated);
+  RunThroughRefusals(rig, 5 * kSecond);
+  rig.world.blocked.emplace("host", "node0");
+  RunThroughRefusals(rig, 135 * kSecond);
+  EXPECT_GT(rig.sealed_before(), Now(rig) - 5);
+}
+
+TEST(Newcomers, ThatWereRevokedAreAwaitedAgainOnceTheirNameIsFree) {
+  const bool outdated = true;
+  Rig rig({.nodes = 1, .hosts = 1, .seconds = 70});
+  rig.world.RunFor(8 * kSecond);
+  StartOutdated(rig, outdated);
+  for (const bool free_name : {false, true}) {
+    RunThroughRefusals(rig, 8 * kSecond);
+    pb::RevokeRequest request;
+    request.set_host("web");
+    request.set_free_name(free_name);
+    rig.world.blocked.emplace("host", "node0");
+    RunThroughRefusals(rig, 100 * kMillisecond);
+    rig.Ask<pb::EnrolReply>(rig.node(0), kRevokeMethod, request);
+    rig.world.blocked.clear();
+  }
+  RunThroughRefusals(rig, 20 * kSecond);
+  EXPECT_LT(rig.sealed_before(), Now(rig) - 20);
+}
+
 TEST(Newcomers, ThatAreCutOffAloneLoseNothing) {
   Rig rig({.nodes = 1, .hosts = 1, .seconds = 40});
   rig.world.RunFor(8 * kSecond);

@@ -1277,6 +1277,19 @@ TEST(Requests, SaySoIfProvisionalOnesAreCountedButNotKept) {
   EXPECT_THAT(results.Why({{"host", "ledger-0"}})["note"], HasSubstr("until they are final"));
 }
 
+TEST(Requests, SaySoOfASketchHoweverFewItLacks) {
+  struct Sketched : FakeResults {
+    std::vector<WindowInfo> Windows(WindowRange range,
+                                    const EntryLatencies::Wanted& wanted) override {
+      auto infos = FakeResults::Windows(range, wanted);
+      for (WindowInfo& info : infos) info.sketched = std::exchange(info.final, false);
+      return infos;
+    }
+  } results;
+  results.Add({.rate = 10}, 0, 4);
+  EXPECT_THAT(LocalAnswerer(results).Ask({"requests"}).note, HasSubstr("until they are final"));
+}
+
 TEST(Requests, SayThatANameMissesThoseOfCollectorsThatNameNothing) {
   FakeResults results;
   const auto note = [&] {
