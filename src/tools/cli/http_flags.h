@@ -17,8 +17,7 @@ inline void AddHttpFlags(CLI::App& command, HttpOptions& options) {
       .add_option("--token-file", options.token_file,
                   "A file with the token that HTTP clients must send")
       ->type_name("FILE")
-      ->check(NotEmpty())
-      ->check(CLI::ExistingFile.description(""));
+      ->check(NotEmpty());
   CLI::Option* proxy =
       command
           .add_option(

@@ -3,6 +3,7 @@
 #include <optional>
 #include <thread>
 
+#include "base/core/descriptor.h"
 #include "base/core/error.h"
 #include "base/core/log.h"
 #include "base/heap/cap.h"
@@ -99,6 +100,9 @@ int RunStitcher(Flags flags) {
   if (flags.node.silence_limit < kSecond) throw UsageError("--silence-limit must be at least 1s");
   CheckAddress(flags.listen, flags.security);
   if (!flags.advertise.empty()) CheckAddress(flags.advertise, flags.security);
+  // The node may be ready before the page's server reads this.
+  if (const std::filesystem::path& token = flags.http.token_file; !token.empty())
+    Must(access(token.c_str(), R_OK), "read " + token.string());
   flags.http.unsent_bytes = flags.node.memory / 16;
   flags.http.insecure = flags.security.insecure;
   if (flags.http.certs.empty() && !flags.http.insecure && !IsLoopback(flags.http.address)) {
