@@ -2,13 +2,13 @@
 
 The bug round began at 0.4.0 (d043e59c) with 138 known bugs (K), 64 weakened promises (W) and the finds of outside checks.
 Each is **mended**, **open**, **not reproduced** or **no bug**. One that is mended in part is open. "Not yet tried" means that nobody has tried to mend it in this round, though an earlier fix may have fallen short.
-States come from the menders' reports and the entries in `bugs/`. The [README](../../README.md#known-issues) has a line for each open one, but most K and W items have no expected failure yet.
+States come from the menders' reports and the entries in `bugs/`. The [README](../../README.md#known-issues) has a line for each open one, but many have no expected failure yet.
 
-Of 359 items: 122 mended, 3 no bug, 41 open, 193 open (not yet tried).
+Of 398 items: 191 mended, 27 no bug, 1 not reproduced, 84 open, 95 open (not yet tried).
 
 ## Finds of the outside checks
 
-Each is named by its check and its script. Those of `page` and `unscripted` have no script. The checks `record`, `connectors`, `tools` and `fix-*` ran during the round.
+Each is named by its check and its script. Those of `page` and `unscripted` have no script. The checks `record`, `connectors`, `tools`, `ledger`, `upgrades`, `runtimes` and `fix-*` ran during the round.
 
 | Find | State | Test, or what is left |
 |---|---|---|
@@ -21,7 +21,7 @@ Each is named by its check and its script. Those of `page` and `unscripted` have
 | `collector/service_names_leak` | mended | `Gate.*`. [Entry](../bugs/collector/data-in-service-names.md) |
 | `collector/services_share_a_tier` | mended | `Units.WithOrdinaryNamesKeepThem`. [Entry](../bugs/collector/unlike-services-one-tier.md) |
 | `collector/signal_is_swallowed` | mended | `SignalRelay.PassesOnWhatTheCommandGotOnlyFromAnotherSender`. [Entry](../bugs/collector/workers-signal-swallows-ours.md) |
-| `collector/task_after_its_reply` | open | The wrong proof is mended, and its script passes. The call still goes to the next request, as `inferred`. [Entry](../bugs/collector/asyncio-names-a-later-request.md) |
+| `collector/task_after_its_reply` | open | No proof is wrong, and its script passes. The next request still gets the call, now as `ambiguous`: 0, 0 and 1 of 150 were `complete`. `LeftOnALoop.ACallBetweenTwoTimersMayBeAnEarlierRequests`. The rest has no expected failure |
 | `collector/task_limit_ends_the_collector` | mended | `test_a_collector_that_can_start_no_thread_still_names_functions`. [Entry](../bugs/collector/task-limit-ends-collector.md) |
 | `collector/terminated_replay_counts_twice` | mended | `test_a_stopped_replay_goes_on_and_counts_once`. [Entry](../bugs/shipping/stopped-replay-counts-twice.md) |
 | `collector/unmount_fails_after_a_stop` | open | Mended for its case. A Go program or a probed library keeps its volume busy for about a second. [Entry](../bugs/collector/unmount-is-busy.md) |
@@ -33,29 +33,29 @@ Each is named by its check and its script. Those of `page` and `unscripted` have
 | `core/zone_said_safe` | mended | `Safety.WhatIsCalledSafeCanBeDestroyedAtThatMoment`. [Entry](../bugs/cluster/zone-said-safe.md) |
 | `graphs/asyncio_descriptor_reused` | mended | `test_only_the_task_that_serves_an_open_connection_is_proof`. [Entry](../bugs/collector/asyncio-names-a-later-request.md) |
 | `graphs/file_lock_holder` | mended | `Holders.AThreadThatFoundAFileLockFreeIsNotBlamedForTheTimeBefore`. [Entry](../bugs/slicer/file-lock-before-its-holder.md) |
-| `graphs/go_queue_complete` | open | Its script passes, by a doubt. A request whose job was queued still lacks that job's call, with none. [Entry](../bugs/slicer/go-job-queue.md) |
+| `graphs/go_queue_complete` | mended | By a doubt, which 70 to 80% of its requests now have. `Tasks.ARequestWhoseJobMayHaveBeenQueuedIsInDoubt`. [Entry](../bugs/slicer/left-over-work.md) |
 | `graphs/jaeger_header` | mended | `Http1.NotesEveryKindOfTraceId`. [Entry](../bugs/collector/jaeger-header.md) |
 | `graphs/long_reply_head` | mended | `test_a_reply_with_a_long_head_keeps_its_frames`. [Entry](../bugs/collector/long-reply-head.md) |
 | `graphs/mariadb_conflict` | mended | `Mysql.AConflictWithAnotherTransactionIsAFailure`. [Entry](../bugs/collector/mariadb-conflict-is-no-failure.md) |
 | `graphs/mongo_compressed` | mended | `Mongo.ACompressedMessageIsReadLikeAnother`. [Entry](../bugs/collector/mongo-compressed.md) |
 | `graphs/mysql_load_data` | mended | `Mysql.EveryReplyEndsWithItsLastByteHoweverItIsCutOrPacked`. [Entry](../bugs/collector/mysql-reply-ends-at-a-pause.md) |
-| `graphs/mysql_reply_pauses` | open | Mended where the traffic is read, and its script passes. Not inside TLS that is not read. [Entry](../bugs/collector/mysql-reply-ends-at-a-pause.md) |
+| `graphs/mysql_reply_pauses` | open | Inside unread TLS, a pause no longer ends the reply, in a unit test only: `Lifetime.OrAfterAWaitOfAThreadThatStaysWithItsClient`. A login there still counts; no expected failure. [Entry](../bugs/collector/mysql-reply-ends-at-a-pause.md) |
 | `graphs/mysql_value_leaks` | mended | `Shape.HasNoValueOfAValidStatementWhateverTheSetting`. [Entry](../bugs/collector/value-in-a-valid-statement.md) |
 | `graphs/php_page_pauses` | mended | `Lifetime.AReplyWithNoFramesGoesOnAfterALongCall`. [Entry](../bugs/slicer/page-pauses-for-a-query.md) |
 | `graphs/pings_count` | mended | `Postgres.AnEmptyQueryIsAPing`. [Entry](../bugs/collector/pings-count.md) |
 | `graphs/postgres_error_in_pipeline` | mended | `Postgres.WhatIsSkippedAfterAnErrorIsOwedNoReply`. [Entry](../bugs/collector/postgres-skips-to-sync.md) |
 | `graphs/redis_resp3_unsubscribe` | mended | `Redis.AnUnsubscribeIsOwedNoReply`. [Entry](../bugs/collector/redis-unsubscribe-owes-a-reply.md) |
 | `graphs/set_statement` | mended | `Shape.AStatementWithLimitsIsThatStatement`. [Entry](../bugs/collector/statement-ids-used-up.md) |
-| `graphs/task_outlives_its_wait` | open | Its script passes, but up to 0.5% of `complete` graphs are still wrong. [Entry](../bugs/slicer/helper-outlives-its-request.md) |
-| `graphs/thread_after_reply` | open | Its script passes, but up to 0.5% of `complete` graphs are still wrong. [Entry](../bugs/slicer/helper-outlives-its-request.md) |
+| `graphs/task_outlives_its_wait` | mended | None wrong in the last two runs; 35 to 40% have a doubt. Its control had 2 of 1,192, which is K24. `LeftOnAThread.AFurtherCallMayBeAnybodys`. [Entry](../bugs/slicer/left-over-work.md) |
+| `graphs/thread_after_reply` | mended | None wrong in three runs. `LeftOnAThread.AllCallsOfAThreadThatEndsWithItsJobAreItsStarters`. [Entry](../bugs/slicer/left-over-work.md) |
 | `graphs/timed_out_callee_lost` | mended | `Callee.ThatIsSlowIsToldOfInEachWindowUntilItIsFiled`. [Entry](../bugs/slicer/timed-out-callee-lost.md) |
 | `graphs/uuid_lists` | mended | `Shape.AListOfCastsOrCallsIsTheSameAtAnyLength`. [Entry](../bugs/collector/statement-ids-used-up.md) |
-| `history/late_callee_turns_external` | open | Only `services` keeps the tier. [Entry](../bugs/answers/dead-callee-lost-its-tier.md). `clusters/late_callee_turns_external` |
+| `history/late_callee_turns_external` | mended | `Origins.AHostThatIsAwayForLongerThanTheHorizonIsStillTraced`. [Entry](../bugs/join/absent-callee-turns-external.md) |
 | `history/short_list_has_no_note` | mended | `Notes.EveryAnswerAboutATimeThatHasEndedSaysIfItLacksAHost`. [Entry](../bugs/answers/short-list-had-no-note.md) |
 | `operator/deep_audit_false_alarm` | mended | `DeepAuditTest.SaysThatBatchesWentWithADiskThoughTheirHostHasOthers`. [Entry](../bugs/cluster/deep-audit-false-alarm.md) |
 | `operator/lost_events_stay_open` | mended | `Audit.CountsAsLostWithTheDisksAllThatIsInNoResult`. [Entry](../bugs/cluster/lost-events-stay-open.md) |
 | `operator/newer_collector_drops` | mended | `Shipping.WhatAStitcherCannotReadWaitsForItsUpgrade`. [Entry](../bugs/shipping/refused-batches-deleted.md) |
-| `operator/newer_collector_is_late` | open | Its script passes, since the windows name the host. Its events are still `late`. [Entry](../bugs/cluster/late-events-unnamed.md) |
+| `operator/newer_collector_is_late` | open | Answers name the host. Its events are still `late`. [Entry](../bugs/cluster/late-events-unnamed.md) |
 | `operator/old_enrol_outlives_rotation` | mended | `test_a_host_goes_from_the_shared_certificate_to_its_own_and_on_to_a_new_set`. [Entry](../bugs/product/old-enrol-outlives-rotation.md) |
 | `operator/own_hosts_authority` | mended | `Certificates.TheHostsAuthorityMayHaveAnyKindOfKeyAndItsFileOnlyThat`. [Entry](../bugs/product/certificates-as-people-keep-them.md) |
 | `operator/restore_listed_for_good` | mended | `Losses.OfARestoreHaveATimeHoweverItsStitchersStart`. [Entry](../bugs/cluster/restore-unreported.md) |
@@ -81,7 +81,7 @@ Each is named by its check and its script. Those of `page` and `unscripted` have
 | `verdicts/cancelled_siblings_go` | mended | `Culprit.IsNoSiblingThatWasCancelled`. [Entry](../bugs/answers/failures-were-blamed-by-calls.md) |
 | `verdicts/error_tracker_blamed` | mended | `Culprit.IsNotWhomFailuresAreReportedTo`. [Entry](../bugs/answers/errors-began-in-the-wrong-tier.md) |
 | `verdicts/hang_hides_rise` | mended | `Overlaps.OrBesideAHang`. [Entry](../bugs/answers/second-rise-was-dropped.md) |
-| `verdicts/later_tier_dies` | mended | `Outages.*`. [Entry](../bugs/answers/outages-were-no-periods.md) |
+| `verdicts/later_tier_dies` | open | It failed one live run of three, when a real rise elsewhere came first |
 | `verdicts/log_queue_full` | mended | `MoreCalls.AreNoneIfAsManyWereOnlyLinkedToNoRequest`. [Entry](../bugs/answers/more-calls-that-were-not.md) |
 | `verdicts/mended_culprit` | mended | `Overlaps.ACulpritThatIsMendedGivesWayToTheNext`. [Entry](../bugs/answers/mended-culprit-was-named.md) |
 | `verdicts/outage_hides_outage` | mended | `Overlaps.FailuresAreToldBesideOthersWithAnotherCulprit`. [Entry](../bugs/answers/failures-hid-failures.md) |
@@ -100,31 +100,31 @@ Each is named by its check and its script. Those of `page` and `unscripted` have
 | `verdicts/timeout_shortened` | mended | `Culprit.OfTimeOutsIsTheCalleeOnlyIfItGotSlower`. [Entry](../bugs/answers/failures-were-blamed-by-calls.md) |
 | `verdicts/wrong_refusal_code` | mended | `Failures.HaveTheCodeThatIsNew`. [Entry](../bugs/answers/two-false-clauses.md) |
 | `record/first_request_after_a_gap` | mended | `Layer.TheFirstExchangeAfterAHoleHasItsFrames`. [Entry](../bugs/collector/first-request-after-a-gap.md) |
-| `record/gaps_move_calls` | open | 2 of 2,454 graphs are still wrong. [Entry](../bugs/collector/first-request-after-a-gap.md). `graphs/gaps_move_calls` |
+| `record/gaps_move_calls` | open | Its causes are fixed, but the unchanged script still fails on a busy machine, and so does its control: it pairs requests by wall time. Paired by trace id, 0 of 16,494 were wrong in three runs. An outsider must check that replacement. [Entry](../bugs/slicer/unseen-request-gives-calls-away.md) |
 | `record/namesake_hides_absence` | mended | `Absences.AreNotEndedByAnotherCollectorOfTheSameName`. [Entry](../bugs/cluster/namesake-hides-an-absence.md) |
-| `record/older_request_gives_calls_away` | open | Detaching a helper's guessed jobs left 2 to 5 of 5 wrong. `graphs/older_request_gives_calls_away` |
+| `record/older_request_gives_calls_away` | mended | `Echo.ATargetNamesNoRequestOfAnotherTrace`. [Entry](../bugs/slicer/unseen-request-gives-calls-away.md) |
 | `record/overflow_drops_earlier_statuses` | mended | `Holes.CostNothingOfWhatCameBefore`. [Entry](../bugs/collector/overflow-drops-earlier-statuses.md) |
-| `record/reply_in_a_gap_hangs` | open | The false hang is mended. A later run of its script still listed one request of 4.5 s as 45 s. [Entry](../bugs/slicer/reply-in-a-gap-hangs.md). `verdicts/reply_in_a_gap_hangs` |
-| `connectors/dead_database_behind_pooler` | open (not yet tried) | `verdicts/dead_database_behind_pooler` |
+| `record/reply_in_a_gap_hangs` | open | The 45 s request was not reproduced in two runs before a fix and three after. A likely cause is fixed: `Gaps.NorDoesItGoOnBecauseAnotherUsesTheConnectionOfItsCall`. [Entry](../bugs/slicer/reply-in-a-gap-hangs.md). `verdicts/reply_in_a_gap_hangs` |
+| `connectors/dead_database_behind_pooler` | mended | `Pooler.ThatFailsRequestsBetweenItsTriesNamesTheServerUntilItConnects`, while the graphs are kept. [Entry](../bugs/slicer/behind-a-pooler.md) |
 | `connectors/escaped_tier_silences_alerts` | mended | `Filters.TakeANameAsItIsShown`. [Entry](../bugs/answers/escaped-name-was-unknown.md) |
 | `connectors/other_tiers_failures_alert` | mended | `Overlaps.AnotherTiersFailuresAreNoPartOfARise`. [Entry](../bugs/answers/another-tiers-failures-fired-an-alert.md) |
 | `connectors/otlp_redirects` | mended | `test_a_relative_redirect_leads_where_it_would_in_a_browser`. [Entry](../bugs/answers/relative-redirects.md) |
 | `connectors/otlp_tls_reply_resent` | mended | `test_only_a_receivers_own_reply_counts_as_delivery[a long head]`. [Entry](../bugs/answers/export-resent-what-was-taken.md) |
-| `connectors/pool_timeout_is_a_sleep` | open (not yet tried) | `verdicts/pool_timeout_is_a_sleep` |
-| `connectors/pooler_pause_blames_database` | open (not yet tried) | Its script showed the bug in none of 9 later runs. Six were void, and in two of those at least the pause of 8 s passed for noise (K57). `verdicts/pooler_pause_blames_database` |
-| `connectors/restart_counts_old_requests` | open (not yet tried) | `readers/restart_counts_old_requests` |
-| `connectors/retired_loss_has_no_alert` | open (not yet tried) | `readers/retired_loss_has_no_alert` |
-| `connectors/slow_again_is_calm` | open (not yet tried) | `verdicts/slow_again_is_calm` |
+| `connectors/pool_timeout_is_a_sleep` | mended | `Pooler.ThatGivesUpOnAFullPoolHasNotSlept`. [Entry](../bugs/slicer/behind-a-pooler.md) |
+| `connectors/pooler_pause_blames_database` | mended | `Pool.ThatHadNoConnectionWasNotFull`. [Entry](../bugs/slicer/behind-a-pooler.md) |
+| `connectors/restart_counts_old_requests` | mended | `Counters.LeaveOutWhatEndedBeforeTheirStart`. [Entry](../bugs/answers/restart-counts-old-requests.md) |
+| `connectors/retired_loss_has_no_alert` | mended | tests/alerts_test.yml. [Entry](../bugs/answers/retired-loss-has-no-alert.md) |
+| `connectors/slow_again_is_calm` | mended | `Stalls.OfAFewClientsLastThoughTheirFirstRequestsFinish`. [Entry](../bugs/answers/slow-again-was-calm.md) |
 | `connectors/time_of_day_after_clock_change` | mended | `TypedRange.ATimeWithNoZoneIsTheTypists`. [Entry](../bugs/answers/time-of-day-after-a-change-of-clocks.md) |
 | `connectors/trace_arrow_has_no_slice` | mended | `test_every_arrow_of_a_trace_starts_in_a_slice`. [Entry](../bugs/answers/arrow-with-no-slice.md) |
-| `tools/collector_keeps_a_wrong_pod` | open (not yet tried) | `clusters/collector_keeps_a_wrong_pod` |
-| `tools/drained_unit_joins_again` | open (not yet tried) | `clusters/drained_unit_joins_again` |
+| `tools/collector_keeps_a_wrong_pod` | mended | `Network.FollowsANameWhoseOldAddressStillAnswers`. [Entry](../bugs/cluster/connection-outlives-its-name.md) |
+| `tools/drained_unit_joins_again` | mended | tests/guest/test_units.py. [Entry](../bugs/product/drained-unit-joins-again.md) |
 | `tools/full_spool_loses_silently` | mended | `Spool.CountsWhatIsLostOnADiskThatCanMakeNoFile`. [Entry](../bugs/shipping/no-file-for-the-count.md) |
-| `tools/hung_spool_at_start` | open (not yet tried) | `disks/hung_spool_at_start` |
-| `tools/hung_spool_stops_tracing` | open (not yet tried) | `disks/hung_spool_stops_tracing` |
+| `tools/hung_spool_at_start` | mended | `Losses.NoneComesOfASpoolThatHangsFromTheStart`. [Entry](../bugs/shipping/hung-spool-stops-tracing.md) |
+| `tools/hung_spool_stops_tracing` | mended | `Book.DoesNotWaitForADiskThatHangs`. [Entry](../bugs/shipping/hung-spool-stops-tracing.md) |
 | `tools/or_keep_keeps_a_useless_certificate` | mended | `test_only_a_certificate_of_this_host_and_set_is_kept`. [Entry](../bugs/product/or-keep-keeps-a-useless-certificate.md) |
-| `tools/pod_takes_anothers_ip` | open (not yet tried) | `clusters/pod_takes_anothers_ip` |
-| `tools/restore_without_birth_times` | open (not yet tried) | `disks/restore_without_birth_times` |
+| `tools/pod_takes_anothers_ip` | mended | `Network.FollowsANameWhoseOldAddressStillAnswers`. [Entry](../bugs/cluster/connection-outlives-its-name.md) |
+| `tools/restore_without_birth_times` | mended | `Identity.ACopyIsToldWithNoBirthTimesToo`. [Entry](../bugs/cluster/restore-without-birth-times.md) |
 | `tools/zones_roll_together` | open (not yet tried) | `clusters/zones_roll_together` |
 | `page/incidents_view_frozen` | mended | `test_every_view_refreshes`. [Entry](../bugs/page/views-that-never-refreshed.md) |
 | `page/link_keeps_settings` | mended | `test_an_incident_opens_with_none_of_the_last_views_settings`. [Entry](../bugs/page/settings-leaked-between-views.md) |
@@ -141,46 +141,85 @@ Each is named by its check and its script. Those of `page` and `unscripted` have
 | `unscripted/parallel_callee_share` | open (not yet tried) | |
 | `unscripted/writer_preferring_lock` | open (not yet tried) | |
 | `unscripted/asyncio_executor_full` | open (not yet tried) | |
-| `unscripted/ports_run_out` | open (not yet tried) | |
+| `unscripted/ports_run_out` | mended | `Shortages.OfPortsShowInAFailedConnect`. It has no script, and was not run on a real server |
 | `unscripted/node_to_jetty` | open (not yet tried) | |
 | `fix-collector/site_services_merge` | mended | `Units.OfATemplateForSitesStayApart`. [Entry](../bugs/collector/unlike-services-one-tier.md) |
 | `fix-collector/pg_cursor_merges` | mended | `Postgres.RowsThatComeBeforeTheirFlushEndWithTheirLast`. [Entry](../bugs/collector/faults-of-the-new-frames.md) |
 | `fix-collector/mysql_older_connection` | mended | `Mysql.OrByAStatementWhoseHeaderWasReadApart`. [Entry](../bugs/collector/faults-of-the-new-frames.md) |
 | `fix-collector/mysql_rows_then_update` | mended | `Mysql.FindsTheEndOfRowsThatWereNotCopiedOrSaysThatItMissedIt`. [Entry](../bugs/collector/faults-of-the-new-frames.md) |
 | `fix-collector/ping_pong_hides_requests` | mended | `Redis.APlainPingMayBeAllThatAConnectionHas`. [Entry](../bugs/collector/pings-count.md) |
-| `fix-collector/asyncio_task_has_the_reader` | open (not yet tried) | A fix of this round falls short |
-| `fix-collector/asyncio_timed_out_task` | open (not yet tried) | A fix of this round falls short |
-| `fix-collector/thread_outlives_with_calls` | open | Keeping a forked thread at its first job left 140 of 975 wrong |
-| `fix-cluster/reenrol_is_late` | open | Its script passes. The seal waits for such a host for only 10 minutes |
+| `fix-collector/asyncio_task_has_the_reader` | mended | `test_only_the_task_that_serves_an_open_connection_is_proof`, `LeftOnALoop.ATaskGoesOnForTheRequestThatStartedIt`. About 70% of its requests now have a doubt. [Entry](../bugs/collector/task-with-the-reader-is-proven.md) |
+| `fix-collector/asyncio_timed_out_task` | mended | `LeftOnALoop.WithAnInputForEachRequestItMayBeEithers`. [Entry](../bugs/slicer/left-over-work.md) |
+| `fix-collector/thread_outlives_with_calls` | mended | `LeftOnAThread.AllCallsOfAThreadThatEndsWithItsJobAreItsStarters`. [Entry](../bugs/slicer/left-over-work.md) |
+| `fix-cluster/reenrol_is_late` | mended | `Newcomers.ThatMustEnrolAgainAreAwaitedForAsLongAsThereIsRoom`. [Entry](../bugs/cluster/enrolled-again-and-late.md) |
 | `fix-cluster/replay_leave_forgotten` | mended | `Roster.AReplayThatHasLeftIsRetiredThoughTheStitchersRestart`. [Entry](../bugs/shipping/stopped-replay-counts-twice.md) |
 | `fix-cluster/replay_resume_retired` | mended | Its script passes, and it has a unit test of the roster. Only the script covers the call in `replay.cc` |
 | `fix-cluster/revoke_after_rebuild` | mended | Its script passes. `revoke` still exits with 1. [Entry](../bugs/product/revocation-forgotten.md) |
-| `fix-cluster/snapshot_restore` | open | A new era on a collector's word would let one host shut out all others |
-| `fix-cluster/duplicate` | open (not yet tried) | |
-| `simulation/lasting_seeds_28_34_94` | open (not yet tried) | With tight memory and a nearly full disk, a step stays under way for over 20 s |
-| `simulation/seed_21174` | open (not yet tried) | `results_lost` on a lone stitcher whose disk gives errors, after a drain. 0.4.0 does the same |
-| `fix-cluster/second_stranger` | open (not yet tried) | After a move from a cluster that never returns, the next stranger empties the spool |
+| `fix-cluster/snapshot_restore` | open | A new era on a collector's word would let one host shut out all others. `Losses.ARestoreOfWholeDisksBeginsAnEraToo` |
+| `fix-cluster/duplicate` | open (not yet tried) | `clusters/duplicate_drops_requests` |
+| `simulation/lasting_seeds_28_34_94` | mended | Seeds 28, 34 and 94. `Progress.ALostCallHoldsUpNoStepUntilItsDeadline`. [Entry](../bugs/join/lost-call-stops-the-seal.md) |
+| `simulation/seed_21174` | mended | `RandomFaults.ADrainInMidStepTakesNoLastCopyAway`. [Entry](../bugs/cluster/drain-in-mid-step-loses-results.md) |
+| `fix-cluster/second_stranger` | mended | `Losses.SoItIsAfterAnEarlierClusterThatNeverReturned`. [Entry](../bugs/shipping/second-stranger.md) |
 | `fix-answers/two_step_callee` | mended | `Culprit.MayAnswerAnyNumberOfCallsBeforeTheOneThatFails`. [Entry](../bugs/answers/errors-began-in-the-wrong-tier.md) |
 | `fix-answers/unchanged_404_blamed` | mended | `Culprit.IsNoCacheThatMissesAsOftenAsEver`. [Entry](../bugs/answers/errors-began-in-the-wrong-tier.md) |
 | `fix-answers/cache_miss_blamed` | mended | `Culprit.IsNoCacheThatMissesAsOftenAsEver`. [Entry](../bugs/answers/errors-began-in-the-wrong-tier.md) |
 | `fix-answers/quick_call_hangs` | mended | `Culprit.OfTimeOutsIsJudgedByTheSameOperation`. [Entry](../bugs/answers/failures-were-blamed-by-calls.md) |
-| `fix-answers/quiet_deploy` | open | New with the fix that keeps outages listed. Results do not say when a program started. [Entry](../bugs/answers/outages-were-no-periods.md) |
+| `fix-answers/quiet_deploy` | mended | `Outages.AreToldByTheListenerAndNotByARestart`. [Entry](../bugs/answers/outage-or-pause.md) |
 | `fix-answers/half_close` | mended | `Ends.OnlyAResetShowsThatItWasNotRead`. [Entry](../bugs/answers/time-outs-did-not-fail.md) |
 | `fix-answers/followers` | mended | `Export.FollowersThatAreStoppedAtRandomSendEveryWindowBetweenThem`. With `--range`, a restart still sends all of it again. [Entry](../bugs/answers/follower-forgot-its-place.md) |
-| `fix-answers/listener_closed` | open | Results hold nothing of refused connections, so it looks like a pause of clients. [Entry](../bugs/answers/outages-were-no-periods.md) |
-| `fix-answers/h2_timeouts` | open | A cancelled stream counts only in `services` and the metrics. [Entry](../bugs/answers/time-outs-did-not-fail.md) |
+| `fix-answers/listener_closed` | mended | `Outages.AreToldByTheListenerAndNotByARestart`, `Listeners.*`. [Entry](../bugs/answers/outage-or-pause.md) |
+| `fix-answers/h2_timeouts` | open | `Services.ACancelledStreamCountsAlikeInEverySum`. [Entry](../bugs/answers/time-outs-did-not-fail.md) |
+| `ledger/brief_full_disk_drops_late_host` | mended | `Silence.ButNotForAShortageThatPassesOrThatOtherDisksCanMakeUpFor`. [Entry](../bugs/cluster/brief-full-disk-gives-a-host-up.md) |
+| `ledger/returned_host_lacks_names` | mended | Such requests are marked `gap`; they still lack the name or callee (K6). `Foresight.DoubtsARequestThatCallsOnAConnectionWhichItDoesNotKnow`. [Entry](../bugs/slicer/undefined-ids-raise-no-doubt.md) |
+| `operator/restart_of_all_but_one` | mended | A stream whose collector is dead too still waits. `Progress.AllStitchersButOneRestart`. [Entry](../bugs/cluster/restart-of-all-but-one.md) |
+| `review/lead_5` | mended | In the simulation only. `Progress.ALinkerThatIsShortOfMemoryGetsTimeThoughTheCoordinatorIsNot`. [Entry](../bugs/join/lost-call-stops-the-seal.md) |
+| `review/lead_7` | open | The limit of 1 GiB on unpacking a slicer is gone, with no test. A checkpoint or residue over 256 MiB still fits no message |
+| `stress/one_question_takes_a_gigabyte` | mended | `Joined.ALargeRequestIsNotShownWhileAnotherHasTheMemory`. Checked on 501 hops; the lead had no script, and its 16,001 hops were not made again. [Entry](../bugs/answers/one-trace-takes-a-gigabyte.md) |
+| `disks/records_fill_the_disk` | open | New, and in the unfixed programs too: sliced records fill a small disk and the seal stops. Making slicers wait for room did not help, and was not kept. [Entry](../bugs/cluster/records-fill-the-disk.md) |
+| `ledger/same_path_steals_calls` | mended | `Named.ContentTakesNoCallFromAThreadsOnlyRequest`. [Entry](../bugs/slicer/same-path-steals-calls.md) |
+| `runtimes/httpclient_loses_calls` | mended | `LeftOnAThread.AClientsOwnLoopIsNotForgotten`. [Entry](../bugs/slicer/shared-and-dealt-calls-lost.md) |
+| `runtimes/kafka_batch_is_complete` | open | Its script passes, by a doubt: `LeftOnAThread.ARequestThatSharesAnothersCallLacksIt`. A batch is still in one graph, and loops and Go get no doubt; no expected failure. [Entry](../bugs/slicer/shared-and-dealt-calls-lost.md) |
+| `suite/plan_go_goes_on` | mended | New: 619 wrong proofs. `Tasks.AHandlerThatGoesOnAfterItsReplyIsNotAtTheNextRequest`. [Entry](../bugs/slicer/go-handler-goes-on.md) |
+| `suite/plan_go_retries` | mended | New: callees that were cancelled within 10 ms were lost. `LeftOnALoop.ACalleeIsKeptHoweverSoonItsCallerGivesUp`. [Entry](../bugs/slicer/short-cancelled-callee.md) |
+| `runtimes/grpc_deadline_blames_caller` | mended | `CalledOff.ItsCallersCancellationIsNotWhatItWaitedFor`, `Tasks.ACallThatIsGivenUpWasAwaitedThoughItLeftBeforeItsCallerSlept`. [Entry](../bugs/slicer/deadline-blamed-the-caller.md) |
+| `runtimes/python_grpc_blames_its_timer` | mended | `CalledOff.ItsTimeIsThatOfTheWorkerThatStillHasIt`. [Entry](../bugs/slicer/deadline-blamed-the-caller.md) |
+| `runtimes/dead_grpc_server_is_not_named` | mended | By the fix for a dead database behind a pooler. Its script is in `tests/live`. [Entry](../bugs/slicer/behind-a-pooler.md) |
+| `runtimes/kafka_errors_blame_the_producer` | open | The errors now begin in Kafka, and the script passes: `Culprit.IsACalleeThatNewlyFailsTheCallsWhichFailingRequestsLack`. The time is still a wait or lock in the producer, and the requests lack their call. Expected failure: `kafka_retries_are_a_lock`. [Entry](../bugs/answers/retried-errors-blamed-the-producer.md) |
+| `runtimes/virtual_sleep_is_a_limiter` | open (not yet tried) | Reproduced. The path follows the carrier while the virtual thread is parked. Its script is an expected failure |
+| `runtimes/virtual_hang_blames_a_pool` | open (not yet tried) | Reproduced: no lock is named. Its script is an expected failure |
+| `runtimes/slow_consumer_blames_rabbit` | mended | `FollowTest.ABrokersWriteLeadsPastItsIdleSchedulerToAMessageInPieces`. [Entry](../bugs/slicer/idle-erlang-scheduler-was-a-lock.md) |
+| `runtimes/zgc_stall_is_a_lock` | mended | `FrameNames.ConcurrentCollectorsAreKnownByWhatTheirOwnThreadsRun`. Its control was void in three runs, as G1 made no incident. [Entry](../bugs/collector/zgc-stall-was-a-lock.md) |
+| `runtimes/stalls_invent_load` | mended | `Why.GivesTheClientsOwnRateWhereverARangeCutsRepeatedStalls`. [Entry](../bugs/answers/repeated-stalls-were-load.md) |
+| `ledger/long_gap_turns_external` | mended | `Origins.AHostThatIsAwayForLongerThanTheHorizonIsStillTraced`. [Entry](../bugs/join/absent-callee-turns-external.md) |
+| `ledger/steadily_late_is_external` | mended | `Origins.SoIsOneThatFreshWindowsHaveNeverRead`. [Entry](../bugs/join/absent-callee-turns-external.md) |
+| `ledger/sketch_lists_are_short` | mended | `Requests.SaySoOfASketchHoweverFewItLacks`. [Entry](../bugs/answers/sketch-lists-are-short.md) |
+| `ledger/dead_host_hides_late_one` | open | Answers now have the note. Its script still fails, since it wants the name in a final window's `sealed_without`, which must not change. [Entry](../bugs/cluster/late-events-unnamed.md) |
+| `ledger/early_run_unnamed` | open | Likewise |
+| `upgrades/restart_to_enrol_is_late` | mended | `Newcomers.ThatMustEnrolAgainAreAwaitedWhileTheyRestart`. [Entry](../bugs/cluster/enrolled-again-and-late.md) |
+| `fix-shipping/refused_host_brief_full_disk` | mended | `Newcomers.ThatMustEnrolAgainAreAwaitedForAsLongAsThereIsRoom`. [Entry](../bugs/cluster/brief-full-disk-gives-a-host-up.md) |
+| `fix-shipping/hung_used_spool` | open (not yet tried) | Reads of the spool wait behind a write that hangs. Nothing is lost |
+| `fix-shipping/late_host_chip` | open | The page now marks such a host, by `absent_hosts`. Its script looks only at `sealed_without`, and was not run again |
+| `fix-overload/freed_name_is_not_awaited` | mended | `Newcomers.ThatWereRevokedAreAwaitedAgainOnceTheirNameIsFree`. [Entry](../bugs/cluster/enrolled-again-and-late.md) |
+| `fix-overload/restart_forgets_refused_host` | open (not yet tried) | Refused hosts are kept only in memory. [Entry](../bugs/cluster/enrolled-again-and-late.md) |
+| `fix-overload/gone_refused_host_stops_seal` | open | New with the wait for a restart. It now ends after two minutes, but `retire` cannot end it |
+| `fix-overload/restarted_then_dead_is_external` | open (not yet tried) | The old stream was stopped on purpose, and the new one has no servers yet |
+| `fix-overload/closed_host_is_blamed` | open (not yet tried) | |
+| `tests/mysql_framer_in_pieces` | mended | `MysqlOperations.AFirstHeaderMayComeByteByByte`. [Entry](../bugs/collector/mysql-framer-in-pieces.md) |
+| `tests/holder_passes_for_a_helper` | mended | `Holders.AlsoIfItsWaiterHasJustWokenTheHolder`. [Entry](../bugs/slicer/holder-passes-for-a-helper.md) |
+| `tests/upgrade_round` | open (not yet tried) | `test_an_upgrade_changes_no_request`. [Entry](../bugs/slicer/upgrade-changes-waits-for-helpers.md) |
+| `runtimes/shenandoah` | open (not yet tried) | Its pacing is not called garbage collection |
 
 ## Bugs that the journal and the history showed
 
 | Item | What | State | Test, or what is left |
 |---|---|---|---|
-| K1 | Resident memory passes `--memory` | open (not yet tried) | Reproduced by `history` |
-| K2 | On a tmpfs or a full disk the memory cap fails | open (not yet tried) | |
+| K1 | Resident memory passes `--memory` | mended | `Cap.TheProgramsOwnPagesGiveWayToAHeapThatStillFits`. [Entry](../bugs/cluster/resident-memory-passes-the-limit.md) |
+| K2 | On a tmpfs or a full disk the memory cap fails | open | The overflow is no smaller, and no fix was built. `disks/overflow_on_a_tmpfs`. [Entry](../bugs/cluster/overflow-never-catches-up.md) |
 | K3 | Windows become final without a live host | mended | `Progress.ByDefaultAHostIsWaitedForAsLongAsThereIsRoom`, in the simulation only. [Entry](../bugs/cluster/live-host-sealed-out.md) |
-| K4 | A collector that starts while it alone is cut off is not waited for | open | The windows name the host. Its events are still `late`. [Entry](../bugs/cluster/late-events-unnamed.md) |
-| K5 | A replayed host that is given up and goes on loses hops to `background` | open (not yet tried) | |
-| K6 | A host that is given up, and returns before the seal, loses the requests that were open at the cut | open (not yet tried) | |
-| K7 | Acknowledged hops are shed as `over_limit`, and final graphs then depend on the cluster's size | open | The limit of 60 s is mended (`history/k007_shed`). Those on bytes stand. [Entry](../bugs/join/long-request-loses-its-callees.md) |
+| K4 | A collector that starts while it alone is cut off is not waited for | open | Answers name the host. Its events are still `late`: nothing can wait for a host that it never heard of. `Newcomers.ThatAreCutOffAloneLoseNothing`. [Entry](../bugs/cluster/late-events-unnamed.md) |
+| K5 | A replayed host that is given up and goes on loses hops to `background` | open | Not mended. `LateHosts.SoDoesAReplayWhoseConnectionsFallOutOfUse`. A design is in [this entry](../bugs/slicer/undefined-ids-raise-no-doubt.md) |
+| K6 | A host that is given up, and returns before the seal, loses the requests that were open at the cut | open | Not mended. `LateHosts.NorShouldItLoseThose`. A design is in [this entry](../bugs/slicer/undefined-ids-raise-no-doubt.md) |
+| K7 | Acknowledged hops are shed as `over_limit`, and final graphs then depend on the cluster's size | open | The limit of 60 s is mended. Those on bytes stand, and no fix was tried: each step stores the whole residue. `JoinTest.SoCanAnyNumber`. [Entry](../bugs/join/long-request-loses-its-callees.md) |
 | K8 | Some losses have no number | open | Nothing that survives knows the number |
 | K9 | A restore loses acknowledged events, at times with no number or no trace | open | Snapshots and moved folders cannot be told from a stop and a restore. [Entry](../bugs/cluster/restore-unreported.md) |
 | K10 | A stream that the cluster has forgotten is refused, and its loss gets the wrong reason | mended | `Shipping.WhatAStitcherCannotReadWaitsForItsUpgrade`. [Entry](../bugs/shipping/refused-batches-deleted.md) |
@@ -189,18 +228,18 @@ Each is named by its check and its script. Those of `page` and `unscripted` have
 | K13 | An upgrade changes answers about final time | open (not yet tried) | |
 | K14 | Final answers change when graphs expire | open | `profile` has a note on partial expiry. Its gains still change |
 | K15 | Thinning changes a final incident's figures | open (not yet tried) | |
-| K16 | Two lost disks lose acknowledged events and final results | open (not yet tried) | Reproduced by `history` |
-| K17 | A lone stitcher acknowledges with one copy | open (not yet tried) | |
+| K16 | Two lost disks lose acknowledged events and final results | no bug | Two copies cannot survive two lost disks, and the first promise says so. In its script the list gives 503, the audit does not balance and `status` says `results_lost`. Copies that wait for room were not tried |
+| K17 | A lone stitcher acknowledges with one copy | no bug | One disk holds one copy, as the first promise and the log at each start say. Judged by reading; the start with an unreadable block was not tried |
 | K18 | A collector can hand its spool to another cluster | open | Mended for the first move. See `fix-cluster/second_stranger`. [Entry](../bugs/shipping/stranger-empties-the-spool.md) |
-| K19 | Final results are deleted before their age | open | A late host no longer deletes results. The rest stands. [Entry](../bugs/cluster/overflow-deletes-history.md) |
+| K19 | Final results are deleted before their age | open | On a full disk, provisional results take the room of the oldest graphs: `RetentionTest.NoGraphGoesForWhatIsOnlyShown`. No fix was tried for that, for the stitcher with least room deciding, for drains or for absences. [Entry](../bugs/cluster/overflow-deletes-history.md) |
 | K20 | Events of a refused collector become `late` | open (not yet tried) | |
 | K21 | On Linux 6.1 a wake in a nested interrupt is lost uncounted | open (not yet tried) | |
 | K22 | A collector's death can go uncounted | mended | `Losses.OfAHostThatWasGivenUpAreCountedThoughTheStitchersDieAsItsSuccessorComes`. [Entry](../bugs/cluster/death-forgotten-in-a-restart.md) |
 | K23 | A final list of requests can lack its note about absent hosts | mended | `MovingExtent.*`. [Entry](../bugs/answers/extent-moves-under-a-question.md) |
-| K24 | Requests that give tasks to a pool at almost the same time swap calls, and say `complete` | open (not yet tried) | |
-| K25 | Behind a firewall that rewrites sequence numbers, up to 10% of graphs are wrong, and most of those say `complete` | open (not yet tried) | |
-| K26 | A periodic job that a thread or goroutine runs in mid-request is that request's work, as `proven` | open (not yet tried) | |
-| K27 | Other requests are `complete` and wrong too, though Limits says that such cases are marked | open (not yet tried) | |
+| K24 | Requests that give tasks to a pool at almost the same time swap calls, and say `complete` | open | Its unit test passes now. On a starved host `python_fan_out` went from 42 wrong to 15 in three runs, for 6 points of doubts. `test_complete_graphs_are_exact` |
+| K25 | Behind a firewall that rewrites sequence numbers, up to 10% of graphs are wrong, and most of those say `complete` | open (not yet tried) | `graphs/firewall_quick_reuse_is_exact` |
+| K26 | A periodic job that a thread or goroutine runs in mid-request is that request's work, as `proven` | open | No fix is possible: the events are those of a request's own call. [Entry](../slicer/audit-of-proofs.md). `SideJobs.*` |
+| K27 | Other requests are `complete` and wrong too, though Limits says that such cases are marked | open | `lock_behind_a_clients_loop` went from 102 wrong to 57. A doubt for `node_timer_in_place_of_a_call` marked 329 right requests and none of 51 wrong ones, and was dropped. `LeftOnALoop.TwoRequestsOfOnePollThatCallOutOfTurnAreRightOrInDoubt`, `test_complete_graphs_are_exact` |
 | K28 | A host that is silent from a new cluster's start keeps all fresh requests from being counted | open (not yet tried) | Reproduced by `history` |
 | K29 | A late host's callees count as provisional requests | open (not yet tried) | |
 | K30 | If tracing starts in a backlog behind HTTP/2, a quarter or more of requests get each other's calls | open (not yet tried) | |
@@ -210,32 +249,32 @@ Each is named by its check and its script. Those of `page` and `unscripted` have
 | K34 | In such a scope, an HTTP/2 connection inside TLS that opens as its server starts lacks endpoints and statuses for life | open (not yet tried) | |
 | K35 | An upgrade from 0.3.0 makes final requests `ambiguous` that `--input` does not | open (not yet tried) | |
 | K36 | Just after an upgrade, links differ from `--input` in being `proven` or `inferred` | open (not yet tried) | |
-| K37 | Inside unread TLS 1.3, a request of two bytes that comes with the handshake's end is not listed | open (not yet tried) | |
+| K37 | Inside unread TLS 1.3, a request of two bytes that comes with the handshake's end is not listed | open | Not tried. Its expected failure is back: `Tls.ARequestMayHaveTheSizeOfAnAlert` |
 | K38 | Threads that race on one pipe or Unix socket can get each other's bytes, unmarked | open (not yet tried) | |
-| K39 | An export that is paced by a timer on a busy loop loses calls | open (not yet tried) | |
+| K39 | An export that is paced by a timer on a busy loop loses calls | open | The export now has a doubt, but still loses the calls. `BesideADownload.AnExportThatATimerPacesKeepsItsCalls` |
 | K40 | Outcomes and counts rest on timers | open (not yet tried) | |
-| K41 | A process that asks itself with one byte loses the first exchange of each connection | open (not yet tried) | |
-| K42 | Hangs spoil graphs and p99 | open (not yet tried) | |
+| K41 | A process that asks itself with one byte loses the first exchange of each connection | open (not yet tried) | `Turns.AReplyShowsThatSuchBytesAreRequests` |
+| K42 | Hangs spoil graphs and p99 | open | A doubt for a hung request beside a stranded job changed nothing, and was dropped. `test_complete_graphs_are_exact` |
 | K43 | A large step of the cluster's clock parts requests from their callees | open (not yet tried) | |
-| K44 | Past two bounds that the manual omits, callees count as requests from outside | open (not yet tried) | |
-| K45 | Node.js's DNS lookups go to the wrong request | open (not yet tried) | |
+| K44 | Past two bounds that the manual omits, callees count as requests from outside | open | The bound on connections is mended: `Contacts.AClientIsToldHoweverOftenOthersWereUsedInItsWindow`. That of 4,096 stands, and is in the manual: `Contacts.AServerThatCallsThousandsOfPortsHasAllItsGuises`. [Entry](../bugs/slicer/many-calls-hide-clients.md) |
+| K45 | Node.js's DNS lookups go to the wrong request | open | One cause is fixed: `Lookups.ThoseThatEndTogetherGoWithTheirOwnCalls`. Its first case was not run again. [Entry](../bugs/slicer/lookups-that-end-together.md) |
 | K46 | On incidents that it has never met, 3 of 20 first answers mislead, and 3 more are vague | open (not yet tried) | |
 | K47 | The suite's incidents get too small a share or the wrong kind | open (not yet tried) | |
-| K48 | On an overloaded machine a small rise hides hung requests, and a cause that follows a deploy gets too small a share | open (not yet tried) | |
+| K48 | On an overloaded machine a small rise hides hung requests, and a cause that follows a deploy gets too small a share | open | A hang now comes before a small rise (`Overlaps.AFewHungRequestsComeBeforeASmallRise`). The share after a deploy was not tried: `moved_by_deploy` passed its one run on a busy machine. [Entry](../bugs/answers/small-news-first.md) |
 | K49 | A background job that holds a lock while it waits in `epoll` or `select` is not named as the holder | mended | `PollingHolder.SoDoesOneInEpoll`. [Entry](../bugs/slicer/holder-in-a-poll-was-idle.md) |
-| K50 | If a caller corks a request and is slow to write the rest, the cork is blamed | open (not yet tried) | |
+| K50 | If a caller corks a request and is slow to write the rest, the cork is blamed | mended | `CorkingProxy.IsItselfToBlameForWritingSlowly`. [Entry](../bugs/slicer/slow-upload-blamed-on-a-cork.md) |
 | K51 | For a dead standby or a failed TLS handshake, the verdict stops one server short | open (not yet tried) | |
 | K52 | A call that nobody awaits is blamed while its request sleeps on a timer | open (not yet tried) | |
-| K53 | Long polls at a new endpoint are a hang until the first one ends | open (not yet tried) | |
-| K54 | Brief pauses within 10 s of an incident pass for noise, and `why` explains the one that has ended | open (not yet tried) | |
+| K53 | Long polls at a new endpoint are a hang until the first one ends | open | Its script passes. First polls are `too_little_data` for 65 s, and longer ones are still a hang. [Entry](../bugs/answers/calm-without-evidence.md) |
+| K54 | Brief pauses within 10 s of an incident pass for noise, and `why` explains the one that has ended | open (not yet tried) | `Incidents.EvenTwoPausesJustAfterAnother` |
 | K55 | Of three or more untraced threads that take the CPU, the busiest is blamed for more than its part | open (not yet tried) | |
 | K56 | Outside Java and Python, a pool with one connection left is called a `lock` | open (not yet tried) | |
-| K57 | Real, recurring stalls pass for noise, and `why` says calm | open (not yet tried) | |
-| K58 | Calm traffic is reported as a rise | open (not yet tried) | |
-| K59 | `incidents` merges or drops one of two incidents that are close together | open (not yet tried) | |
+| K57 | Real, recurring stalls pass for noise, and `why` says calm | open (not yet tried) | `Noise.HidesNoStallsBehindASpikeInTheCalm` |
+| K58 | Calm traffic is reported as a rise | open | Chance failures now meet a higher bar. Bursts of latency stand: `Noise.PassesForNoRiseEvenInAShortHistory`. [Entry](../bugs/answers/incidents-in-baselines.md) |
+| K59 | `incidents` merges or drops one of two incidents that are close together | open | None of the generator's first 400 seeds merges two in a row, where 9 did. The payments estate and the 200 older cases were not run again. [Entry](../bugs/answers/failures-in-turn.md) |
 | K60 | `incidents` over a long range misses a short incident of one host | open (not yet tried) | |
-| K61 | An endpoint that always fails is always an incident | open (not yet tried) | |
-| K62 | A crash loop gets the range and causes of a short rise within it | open (not yet tried) | |
+| K61 | An endpoint that always fails is always an incident | no bug | The verdict is true ("from the start of the results"), and the manual promises it. Nothing tells such an endpoint from an outage that is older than tracing |
+| K62 | A crash loop gets the range and causes of a short rise within it | mended | `Why.IsNotFinalWhileFailuresOutlastARise`. The short rise is told apart, and `incidents` counts restarts. Its first recording was not run again. [Entry](../bugs/answers/failures-in-turn.md) |
 | K63 | Verdicts about event loops state false figures | open (not yet tried) | |
 | K64 | The wrong holder can be named | open | The subscriber is mended. The Java waiter stands. [Entry](../bugs/slicer/holder-in-a-poll-was-idle.md) |
 | K65 | Above about 250 requests a second, shares come from a sample, and moved by 5.5 points at p50 | open (not yet tried) | |
@@ -244,21 +283,21 @@ Each is named by its check and its script. Those of `page` and `unscripted` have
 | K68 | A thrashing neighbour in the same cgroup lends its reason, `refault`, to a request's wait for a page | open (not yet tried) | |
 | K69 | Under cgroup v1's freezer, a whole sleep is `throttled` | open (not yet tried) | |
 | K70 | If only some of a tier's collectors have `--name-routes`, sums count one endpoint as two | open (not yet tried) | |
-| K71 | The end of traffic is misread | open (not yet tried) | |
-| K72 | One period can have two p99s | open (not yet tried) | |
+| K71 | The end of traffic is misread | open | The sentence now allows that clients have stopped. The state, the alert and collectors that stop far apart are as they were |
+| K72 | One period can have two p99s | open | Mended unless the state is `hang`, where the API's page now says that hung requests count. `Stalls.ThatAreNoIncidentLeaveAPeriodOnePercentile`. [Entry](../bugs/answers/small-news-first.md) |
 | K73 | Prometheus's counters can be too high | open (not yet tried) | |
 | K74 | `missing` can name time in which nothing was lost | open | Snapshots and moved folders cannot be told from a stop and a restore. [Entry](../bugs/cluster/restore-unreported.md) |
-| K75 | A cluster that is over half busy gives old answers after a fault, and from 70% final results may never catch up | open | Mended in part. `clusters/catch_up` still fails. [Entry](../bugs/join/finals-never-catch-up.md) |
-| K76 | A stitcher that is short of memory falls ever further behind | open (not yet tried) | Reproduced by `history` |
-| K77 | After faults, data that is not final can fill a small `--disk` for good | open | A small disk no longer stays full for good, but seeds 98 and 10994 hold up final results for over 25 s. [Entry](../bugs/cluster/seal-waits-for-hosts-that-wait-for-it.md) |
-| K78 | If hosts die by the hundred while stitchers fail, answers get up to 90 s old, and `why` has no cause or a vague one | open (not yet tried) | |
-| K79 | Questions starve the join | open (not yet tried) | |
+| K75 | A cluster that is over half busy gives old answers after a fault, and from 70% final results may never catch up | open | The backlog is bounded (`clusters/busy_loses_a_stitcher`). `clusters/catch_up` still fails, on finals too: answers 17 s old, finals 9 to 33 s behind. [Entry](../bugs/join/finals-never-catch-up.md) |
+| K76 | A stitcher that is short of memory falls ever further behind | open | The outside script and `disks/waiting_hops_spill` now settle. The four rounds do not, since every window touches all open calls and waiting hops. `test_a_cluster_that_is_short_of_memory_catches_up`. [Entry](../bugs/cluster/overflow-never-catches-up.md) |
+| K77 | After faults, data that is not final can fill a small `--disk` for good | mended | `RandomFaults.LeaveNoSmallDiskFullForGood`. [Entry](../bugs/cluster/small-disk-stalls-the-seal.md) |
+| K78 | If hosts die by the hundred while stitchers fail, answers get up to 90 s old, and `why` has no cause or a vague one | open (not yet tried) | Round `plague` was not run on the new admission |
+| K79 | Questions starve the join | open (not yet tried) | `questions_under_load` was not run on the new admission |
 | K80 | Even at the advised load, cut-off hosts take 11 s to be back in the answers | open (not yet tried) | |
-| K81 | On starved stitchers the seal stood for 65 s with no fault, and live stitchers were marked down | open (not yet tried) | |
+| K81 | On starved stitchers the seal stood for 65 s with no fault, and live stitchers were marked down | open | Reproduced by `clusters/overloaded_loses_a_zone`, and mended in part. At 0.04 cores a stitcher, the seal still stood for over 85 s, and live ones were marked down twice. [Entry](../bugs/cluster/starved-stitchers-collapse.md) |
 | K82 | One dead host stops final results and exports for 15 minutes | open (not yet tried) | Reproduced by `history` |
-| K83 | In an upgrade of one stitcher at a time, the old ones stop and nothing becomes final until the last is new | open (not yet tried) | |
-| K84 | etcd's members that began without `--certs` get no majority when they are given them | open (not yet tried) | |
-| K85 | Stitchers stop for good if etcd loses a write, and all stored results are given up if its disks are gone | open (not yet tried) | Reproduced by `history` |
+| K83 | In an upgrade of one stitcher at a time, the old ones stop and nothing becomes final until the last is new | open | Two new stitchers of three now seal: `Upgrade.OfTwoStitchersOfThreeLetsWindowsBecomeFinal`. With one, nothing does: `Upgrade.OfOneStitcherAtATimeLetsWindowsBecomeFinal` |
+| K84 | etcd's members that began without `--certs` get no majority when they are given them | no bug | The members end with a message, and the manual's steps add TLS: `clusters/etcd_restarts_with_certificates` and `clusters/etcd_gets_certificates` pass |
+| K85 | Stitchers stop for good if etcd loses a write, and all stored results are given up if its disks are gone | no bug | In its script all stitchers stop, as the first promise says, so none answers falsely. Rebuilding etcd from the stitchers' disks is a missing feature |
 | K86 | A collector exits with 1 after 4 billion objects in one stream | open (not yet tried) | |
 | K87 | A dead file server stalls the collector's names, and can hang its stop | open (not yet tried) | |
 | K88 | Two more stops were left | open (not yet tried) | |
@@ -272,46 +311,46 @@ Each is named by its check and its script. Those of `page` and `unscripted` have
 | K96 | Paths leak | open (not yet tried) | |
 | K97 | With `--name-statements` a value can leak, though the manual says that no setting sends one | open | Backslashes are mended in valid statements. Aliases and unquoted values stand. [Entry](../bugs/collector/value-in-a-valid-statement.md) |
 | K98 | The collector parses untrusted bytes with rights that equal root's | open (not yet tried) | |
-| K99 | Data folders, spools and recordings are not encrypted, all users read everything, and commands with `--cluster` are not logged | open (not yet tried) | |
+| K99 | Data folders, spools and recordings are not encrypted, all users read everything, and commands with `--cluster` are not logged | no bug | Encryption, roles and a log of commands are missing features that the manual names. A caller that trickles is hung up on: `RawPort.ACallerThatTricklesALargeFrameIsHungUpOn` |
 | K100 | A guest's kernel once panicked between two collectors' runs | open (not yet tried) | |
-| K101 | Promises that are weaker than 0.3.0's, and were not put back | open (not yet tried) | |
-| K102 | The data folder can pass `--disk`, which the manual says "caps" it | open | An overflow that is larger than the free room passes `--disk` |
-| K103 | Where `perf_event_open` is forbidden, `--memory` is passed "by some megabytes" | open (not yet tried) | |
+| K101 | Promises that are weaker than 0.3.0's, and were not put back | open | The returning host's second and `deep-audit`'s refusal hold, and are in the manual again. The advised load is still under 40%: `clusters/catch_up`. [Entry](old-promises.md) |
+| K102 | The data folder can pass `--disk`, which the manual says "caps" it | open | Huge answers now reserve memory, but the overflow of slicers and linkers can still pass `--disk`. `disks/overflow_passes_disk`. [Entry](../bugs/cluster/overflow-never-catches-up.md) |
+| K103 | Where `perf_event_open` is forbidden, `--memory` is passed "by some megabytes" | open | After the fix of K1, three runs without `perf_event_open` gave 74 MB, 65 MB and a pass. No exact way is known without rights. `test_a_cluster_that_may_not_count_its_faults_stays_within_its_memory`. [Entry](../bugs/cluster/resident-memory-passes-the-limit.md) |
 | K104 | Real requests vanish from counts, percentiles and exports because of their origin | open (not yet tried) | |
 | K105 | A gRPC or HTTP/2 stream that hangs after its headers can be no hang, but a `subscription` that is timed to its first byte | open (not yet tried) | |
-| K106 | `why` can say calm while all requests fail | open (not yet tried) | |
+| K106 | `why` can say calm while all requests fail | open | The state is now `too_little_data` if most statuses are unseen. Pipelined replies on older connections were not touched. [Entry](../bugs/answers/calm-without-evidence.md) |
 | K107 | Some TLS stays unread though docs/support.md says that Python's and Go's is covered | open (not yet tried) | |
-| K108 | In busy event loops, executors, Netty, Tokio and Erlang, requests swap calls, and in a backlog "most may be wrong" | open (not yet tried) | |
+| K108 | In busy event loops, executors, Netty, Tokio and Erlang, requests swap calls, and in a backlog "most may be wrong" | open | On the generated plans, wrong `complete` graphs fell from 7,778 to about 80. A new seed has 99.93% in all, but Node.js and virtual threads have most of the rest. [Entry](../slicer/ties.md). `test_complete_graphs_are_exact` |
 | K109 | A callee's calls over half a second after its reply belong to no request | open (not yet tried) | |
 | K110 | With no frames, a message to a feed still passes for a request and its reply | open (not yet tried) | |
 | K111 | A new pair of stitchers whose clocks disagree goes by the slower until a collector on a third machine starts | open (not yet tried) | |
 | K112 | If hosts' estimates of the cluster's clock differ by over 500 ms, callees are `unclaimed` | open (not yet tried) | |
 | K113 | If a collector pauses and its last request goes on for over a second, its provisional id no longer finds it | open (not yet tried) | |
-| K114 | Four marked guesses left the manual unfixed | open (not yet tried) | |
+| K114 | Four marked guesses left the manual unfixed | no bug | They are marked guesses, and are in the limits again. Three have tests of their marks in the gate; io_uring's was not tried |
 | K115 | `otlp` can send a span twice after a restart or failover | open (not yet tried) | Reproduced by `history` |
 | K116 | Some time gets the wrong kind or owner, with no mark | open (not yet tried) | |
 | K117 | Some holders are never named | open (not yet tried) | |
-| K118 | Two failing fault tests became expected failures | open (not yet tried) | |
-| K119 | `graphs/firewall_quick_port_reuse` allows 5% of marked wrong graphs, where 0.3.0's allowed none | open (not yet tried) | |
-| K120 | Expected failures of 0.3.0 were rewritten to pass, or deleted, with no full fix | open (not yet tried) | |
-| K121 | The witness excuses more | open (not yet tried) | |
-| K122 | The simulation skips checks whenever hosts can be given up | open | [Progress is asserted](../lab/the-simulation-asserts-progress.md), but not on tight disks |
-| K123 | Other tests are weaker | open (not yet tried) | |
-| K124 | The corpus's scores were lowered | open (not yet tried) | |
-| K125 | Tests were deleted with their code or their releases | open (not yet tried) | |
-| K126 | CI once refused a submission because the unit test `system` failed after 31 s | open (not yet tried) | |
-| K127 | Several tests fail by chance on a busy machine | open (not yet tried) | |
+| K118 | Two failing fault tests became expected failures | mended | The rounds again fail on one byte too many, and `disks/waiting_hops_spill` is a plain test again. [Entry](../bugs/cluster/resident-memory-passes-the-limit.md) |
+| K119 | `graphs/firewall_quick_port_reuse` allows 5% of marked wrong graphs, where 0.3.0's allowed none | open | The old limit is back, and fails with 2 marked wrong graphs of 12,000: `graphs/firewall_quick_reuse_is_exact`. [Entry](../lab/eased-tests.md) |
+| K120 | Expected failures of 0.3.0 were rewritten to pass, or deleted, with no full fix | open | Ten unit tests and three scripts of 0.3.0 are back as expected failures. Six tests whose interfaces are gone are not. [Entry](../lab/eased-tests.md) |
+| K121 | The witness excuses more | open | Refused deep audits and thinned verdicts follow the manual, and `plague` never judged ages. The 5 s after an upgrade are judged by `test_an_upgrade_changes_no_request`. [Entry](../lab/eased-tests.md) |
+| K122 | The simulation skips checks whenever hosts can be given up | mended | `RandomFaults.BreakNoPromise` asserts progress in every seed. On tight or slow disks, while hosts are shown as slowed, the bound is 50 s from the acknowledgement. [Entry](../lab/the-simulation-asserts-progress.md) |
+| K123 | Other tests are weaker | open | Two bounds on rounds are back and pass, and the third is 3 in place of 2. Two tests were found as strict. The neighbours' old workload failed 1 run of 10: `graphs/neighbours_of_short_requests`. [Entry](../lab/eased-tests.md) |
+| K124 | The corpus's scores were lowered | open | One case is better than ever. Two are 14 `complete` graphs short: `test_the_corpus_has_as_many_complete_graphs_as_it_ever_had`. The eleven scripts were not recorded. [Entry](../lab/eased-tests.md) |
+| K125 | Tests were deleted with their code or their releases | open | Two tests asserted internals that are gone. The others need collectors of 0.1.0 and 0.2.0: `clusters/old_collector_is_taken`. [Entry](../lab/eased-tests.md) |
+| K126 | CI once refused a submission because the unit test `system` failed after 31 s | not reproduced | 422 runs under load passed. A stall of over 12 s in the test's reader fails it, and 97bfdf9d took that reader's work out. [Entry](../bugs/lab/tests-that-failed-once.md) |
+| K127 | Several tests fail by chance on a busy machine | open | Its live scripts show K25 and K48. Pipelined PostgreSQL passed 32 runs under load. The public cases were not run. [Entry](../bugs/lab/tests-that-failed-once.md) |
 | K128 | Most fault and regression tests are outside CI | open (not yet tried) | |
 | K129 | Most expected failures do not run in CI, and four rows have none | open (not yet tried) | |
 | K130 | The last changes had little checking | open (not yet tried) | |
 | K131 | docs/accuracy.md predates the last changes, and is better than the last run | open (not yet tried) | |
-| K132 | Never run at scale | open (not yet tried) | |
-| K133 | arm64 has run only under emulation, which cannot show faults in the order of memory | open (not yet tried) | |
-| K134 | No test boots Linux 6.18, on which the collector failed to load for a time | open (not yet tried) | |
-| K135 | The chart has never run under a kubelet, and etcd 3.6 only as a stand-in | open (not yet tried) | |
-| K136 | Skipped tests | open (not yet tried) | |
-| K137 | Two more workloads were eased, which neither closing note mentions | open (not yet tried) | |
-| K138 | The witness's count of real requests has gaps | open (not yet tried) | |
+| K132 | Never run at scale | no bug | A gap in testing that the manual names. One machine cannot close it |
+| K133 | arm64 has run only under emulation, which cannot show faults in the order of memory | no bug | Likewise. No arm64 machine was at hand, and the guests were not run again |
+| K134 | No test boots Linux 6.18, on which the collector failed to load for a time | no bug | Likewise. None of those platforms was run |
+| K135 | The chart has never run under a kubelet, and etcd 3.6 only as a stand-in | no bug | Likewise. No kubelet was run |
+| K136 | Skipped tests | no bug | The disabled test passed once by hand, in 21 minutes and 5.7 GB, which is too much for the gate. The others skip for what a machine lacks |
+| K137 | Two more workloads were eased, which neither closing note mentions | open | On a full disk, 15 s without etcd cost 8.5 s of final graphs: `Retention.NorDoesAnOutageOfEtcdCostGraphsOnAFullDisk`. The shop's test keeps its easier workload, with bounds as strict. [Entry](../lab/eased-tests.md) |
+| K138 | The witness's count of real requests has gaps | mended | `test_a_doctored_history_fails`. Whether graphs are right is left to the suite and the corpus. [Entry](../lab/eased-tests.md) |
 
 ## Promises that were weakened, dropped or contradicted
 
@@ -321,63 +360,63 @@ Each is named by its check and its script. Those of `page` and `unscripted` have
 | W2 | An upgrade can lower a settled count | open (not yet tried) | |
 | W3 | Windows need not name a crashed collector's host | open (not yet tried) | |
 | W4 | Lists and counts leave out real requests | open (not yet tried) | |
-| W5 | Earlier collectors are refused | open (not yet tried) | |
-| W6 | Rolling upgrades are gone | open (not yet tried) | |
-| W7 | Memory can pass its limit again | open (not yet tried) | |
-| W8 | More leaves a host by default | open (not yet tried) | |
-| W9 | The collector has more rights | open (not yet tried) | |
+| W5 | Earlier collectors are refused | open | Users gain nothing by it: `clusters/old_collector_is_taken`. [Entry](old-promises.md) |
+| W6 | Rolling upgrades are gone | open | As K83 |
+| W7 | Memory can pass its limit again | mended | As K1: the rounds peak at 57 to 59 MB of 64. [Entry](../bugs/cluster/resident-memory-passes-the-limit.md) |
+| W8 | More leaves a host by default | no bug | The changelog told of names and operations, and now of codes too. `--kernel-only` sends none. [Entry](old-promises.md) |
+| W9 | The collector has more rights | no bug | The changelog told of the rights, which give functions' names and TLS. [Entry](old-promises.md) |
 | W10 | Programs can wait for the collector | open | A frozen collector is mended, but for cgroup v1's freezer. `EAGAIN` and `--risky-probes` stand. [Entry](../bugs/collector/frozen-collector-keeps-probes.md) |
 | W11 | Provisional answers are held to less | open (not yet tried) | |
 | W12 | A replaced machine holds up final results | open (not yet tried) | |
-| W13 | Summaries lose detail after a day | open (not yet tried) | |
-| W14 | A restore's loss need not have a number | open (not yet tried) | |
-| W15 | `proven` and `complete` have new exceptions | open (not yet tried) | |
-| W16 | Shares come from a sample | open (not yet tried) | |
-| W17 | An authority's key is kept | open (not yet tried) | |
-| W18 | `otlp` sends less by default | open (not yet tried) | |
+| W13 | Summaries lose detail after a day | no bug | The changelog told of thinning, which lets weeks fit. Counts and incidents stay: `Thinning.*`. [Entry](old-promises.md) |
+| W14 | A restore's loss need not have a number | mended | `Losses.WhatARestoreFromBackupTakesAwayIsCounted`. The manual says so again. [Entry](old-promises.md) |
+| W15 | `proven` and `complete` have new exceptions | open | Not tried here. It stands while any expected failure has a wrong graph that is `complete` or `proven`, such as those of `SideJobs` |
+| W16 | Shares come from a sample | open | As K65. Not tried here, and it has no expected failure |
+| W17 | An authority's key is kept | no bug | Both authorities of 0.3.0 still lose their keys: `Certificates.NoAuthoritysKeyIsKeptButTheHostsAndOnlyByStitchers`. The hosts' key came with enrolment, and the manual now gives its power. [Entry](old-promises.md) |
+| W18 | `otlp` sends less by default | mended | `readers/otlp_stopped_exit_0`, `readers/otlp_of_lost_results`. The manual has the exit codes again, and the changelog told of the defaults. [Entry](old-promises.md) |
 | W19 | Less may wait for a caller | open (not yet tried) | |
-| W20 | Failover may take 11 s | open (not yet tried) | |
+| W20 | Failover may take 11 s | open | A killed stitcher is replaced in 3 s again: `Overflow.DelaysNoTakeoverFromAStitcherThatWasKilled`. One that freezes or loses power while short of memory, or now while starved of CPU, takes up to 11 s. [Entry](../bugs/cluster/starved-stitchers-collapse.md) |
 | W21 | A cluster must be idler, and does less | open (not yet tried) | |
-| W22 | Causes are right less often than in 0.2.0 | open (not yet tried) | |
+| W22 | Causes are right less often than in 0.2.0 | open | As K47: `test_cause_is_named`. The suite was not run again |
 | W23 | A cut-off stitcher's lag has no number | open (not yet tried) | |
 | W24 | A question fails rather than get a smaller answer | open (not yet tried) | |
-| W25 | The audit's totals never expire | open (not yet tried) | |
-| W26 | A full node keeps answering | open (not yet tried) | |
-| W27 | The targets for single faults | open (not yet tried) | |
+| W25 | The audit's totals never expire | mended | `Scenario.ResultsExpireInStepsAndTheLedgerStays`. The manual says so again. [Entry](old-promises.md) |
+| W26 | A full node keeps answering | mended | Both sentences are back in the manual. `LateHosts.AnswersStayFreshWhenResultsThatWaitHaveFilledTheirShareOfTheDisk`, and every seed checks `--disk` |
+| W27 | The targets for single faults | open | Three times capacity has scripts again, in tests/known, in which nothing crashed. The other targets were not tried |
 | W28 | Late data is added within seconds | open (not yet tried) | |
 | W29 | Guards against copied folders and newer spools | no bug | On real processes a copied folder exits with 2, a stitcher refuses a partial restore, and 0.3.0 leaves a newer spool alone |
-| W30 | Batches go around an owner that cannot be reached | open (not yet tried) | |
-| W31 | `replay` drops nothing, and `deep-audit` says what has expired | open (not yet tried) | |
+| W30 | Batches go around an owner that cannot be reached | mended | Two sentences are back in the manual; the third is only tested. `Silence.AHostThatCannotReachItsOwnerSendsThroughAnother`, `Silence.AHostWhoseBatchesAreTooEarlyIsNotSilent`, `Shipping.AnInheritedStreamEndsOnlyOnceItsSuccessorIsOnTheRoster` |
+| W31 | `replay` drops nothing, and `deep-audit` says what has expired | mended | `test_a_recording_that_is_given_twice_counts_once`, `test_a_deep_audit_says_that_batches_have_expired`, `clusters/replay_waits_for_room`. [Entry](old-promises.md) |
 | W32 | No request is built from half of its events | open (not yet tried) | |
 | W33 | No redirect goes down to HTTP | no bug | On real processes no redirect leads to HTTP, and another origin gets no header or certificate |
 | W34 | The page loads nothing from elsewhere, and TLS is 1.2 or later | no bug | On real processes TLS 1.1 is refused, the policy is `default-src 'self'`, and a token in a link is not taken |
-| W35 | What a collector's certificate and old keys cannot do | open | Existing tests keep two of its promises. "Cannot change final results" was not tried |
-| W36 | Bounds on percentiles, and the least rise that is found | open (not yet tried) | |
+| W35 | What a collector's certificate and old keys cannot do | mended | `test_a_collectors_certificate_changes_no_final_result` and two older tests. [Entry](old-promises.md) |
+| W36 | Bounds on percentiles, and the least rise that is found | open | The least rise is back in the design note (`History.FindsHalfASecondEvenInALongHistory`). The percentiles of `profile` and of hosts and edges can still be above the slowest request |
 | W37 | A killed or frozen collector does no harm | open | As K89. [Entry](../bugs/collector/frozen-collector-keeps-probes.md) |
-| W38 | Whether memory stays within `--memory` | open (not yet tried) | |
-| W39 | Whether a wrong graph has doubts | open (not yet tried) | |
+| W38 | Whether memory stays within `--memory` | mended | As K1. The four rounds still fail, but only on K76. [Entry](../bugs/cluster/resident-memory-passes-the-limit.md) |
+| W39 | Whether a wrong graph has doubts | open | As W15. The stronger promise stands |
 | W40 | Whether applications wait | open | A frozen collector is mended, but for cgroup v1's freezer. `EAGAIN` and `--risky-probes` stand. [Entry](../bugs/collector/frozen-collector-keeps-probes.md) |
 | W41 | Whether a permalink's verdict stays | open (not yet tried) | |
 | W42 | Whether an upgrade changes counts | open (not yet tried) | |
 | W43 | Whether counts are exact beside a silent host | open (not yet tried) | |
-| W44 | Whether a full disk recovers | open | A small disk no longer stays full for good, but seeds 98 and 10994 hold up final results for over 25 s. [Entry](../bugs/cluster/seal-waits-for-hosts-that-wait-for-it.md) |
-| W45 | Whether a drain deletes results | open (not yet tried) | |
-| W46 | The silence limit's default differs from the same value given | open (not yet tried) | |
-| W47 | Whether collectors have a deadline in an upgrade | open (not yet tried) | |
-| W48 | Which range a bare `why` takes | open (not yet tried) | |
-| W49 | What `--name-routes` sends | open (not yet tried) | |
+| W44 | Whether a full disk recovers | mended | `RandomFaults.LeaveNoSmallDiskFullForGood`. [Entry](../bugs/cluster/small-disk-stalls-the-seal.md) |
+| W45 | Whether a drain deletes results | open | `drain --help` now says what the manual says. A drain onto full disks still deletes the oldest results (K19) |
+| W46 | The silence limit's default differs from the same value given | mended | The flag has no default any more. `Silence.ByDefaultAHostIsWaitedForUntilItIsRetired`. [Entry](../bugs/cluster/live-host-sealed-out.md) |
+| W47 | Whether collectors have a deadline in an upgrade | open | As W5. The page on installing now gives their deadline |
+| W48 | Which range a bare `why` takes | mended | `why --help` now says what the manual says. It has no test |
+| W49 | What `--name-routes` sends | mended | `--help` now says what the page on privacy says. It has no test |
 | W50 | Whether a reader can get the key of endpoints' ids | mended | `RawPort.AnotherUserMayNotActAsACollector`. [Entry](../bugs/product/any-user-sends.md) |
-| W51 | The chart hands out the shared certificate | open (not yet tried) | |
-| W52 | Whether a rolling update waits for two copies | open (not yet tried) | |
-| W53 | Whether results depend on the number of stitchers | open (not yet tried) | |
-| W54 | A lone stitcher keeps one copy | open (not yet tried) | |
-| W55 | Events can be `open`, and graphs expire | open (not yet tried) | |
-| W56 | "Every host" has exceptions | open | The windows name the host. Its events are still `late`. [Entry](../bugs/cluster/late-events-unnamed.md) |
+| W51 | The chart hands out the shared certificate | no bug | The manual's command turns enrolment on, and makes no shared secret. The default keeps older installations working, and the manual says what it shares |
+| W52 | Whether a rolling update waits for two copies | no bug | Only the last stitcher to be updated stops waiting, so no sound one is stopped: `Readiness.WaitsOnlyAWhileForARepairThatAMissingMemberHoldsUp`. Both pages now say so |
+| W53 | Whether results depend on the number of stitchers | open | Both pages now name the exception, which is the known issue of `over_limit`. Not tried here |
+| W54 | A lone stitcher keeps one copy | no bug | As K17. The promise is for a batch or the results made from it |
+| W55 | Events can be `open`, and graphs expire | no bug | The promise and the manual state these conditions, and answers say what has expired |
+| W56 | "Every host" has exceptions | open | As K4 |
 | W57 | "Never change" has exceptions | open (not yet tried) | |
-| W58 | Blame sums up only with `unknown` | open (not yet tried) | |
-| W59 | Some losses have no number | open (not yet tried) | |
-| W60 | Some requests are not traced, and most links are inferred | open (not yet tried) | |
-| W61 | Verdicts can be vague, wrong or old | open (not yet tried) | |
-| W62 | Some holds of locks are not seen | open (not yet tried) | |
-| W63 | The full scale was only simulated | open (not yet tried) | |
-| W64 | A drain, or the loss of etcd, loses results | open (not yet tried) | |
+| W58 | Blame sums up only with `unknown` | no bug | The promise says so itself, and unexplained time is never given to a tier |
+| W59 | Some losses have no number | open | As K8: `Losses.OfACollectorThatIsDestroyedWithItsSpoolHaveANumber` |
+| W60 | Some requests are not traced, and most links are inferred | no bug | Missing features that the limits name. Each inferred link says so |
+| W61 | Verdicts can be vague, wrong or old | open | `Stories.AreToldTruly`, `test_cause_is_named` and `clusters/catch_up` |
+| W62 | Some holds of locks are not seen | no bug | A hold that makes nobody sleep leaves no event, and a short wait stays the waiter's own. Read, and not run |
+| W63 | The full scale was only simulated | no bug | A gap in testing. The manual calls those hosts simulated |
+| W64 | A drain, or the loss of etcd, loses results | open | The drain is K19. The loss of etcd is the missing feature of K85 |
