@@ -174,6 +174,23 @@ TEST(Newcomers, ThatWereRevokedAreAwaitedAgainOnceTheirNameIsFree) {
   EXPECT_LT(rig.sealed_before(), Now(rig) - 20);
 }
 
+TEST(Newcomers, ThatRestartToEnrolAreAwaitedThoughTheStitchersRestartToo) {
+  bool outdated = true;
+  Rig rig({.nodes = 1, .hosts = 1, .seconds = 70});
+  rig.world.RunFor(8 * kSecond);
+  const Window began = Now(rig);
+  StartOutdated(rig, outdated);
+  RunThroughRefusals(rig, 5 * kSecond);
+  rig.world.blocked.emplace("host", "node0");
+  RunThroughRefusals(rig, kSecond);
+  rig.node(0).Restart();
+  RunThroughRefusals(rig, 25 * kSecond);
+  outdated = false;
+  rig.world.blocked.clear();
+  RunThroughRefusals(rig, 10 * kSecond);
+  KnownBug("they forget it", [&] { EXPECT_LE(rig.tenures.at(2).first_window(), began); });
+}
+
 TEST(Newcomers, ThatAreCutOffAloneLoseNothing) {
   Rig rig({.nodes = 1, .hosts = 1, .seconds = 40});
   rig.world.RunFor(8 * kSecond);
