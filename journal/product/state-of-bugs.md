@@ -4,7 +4,7 @@ The bug round began at 0.4.0 (d043e59c) with 138 known bugs (K), 64 weakened pro
 Each is **mended**, **open**, **not reproduced** or **no bug**. One that is mended in part is open. "Not yet tried" means that nobody has tried to mend it in this round, though an earlier fix may have fallen short.
 States come from the menders' reports and the entries in `bugs/`. The [README](../../README.md#known-issues) has a line for each open one, but many have no expected failure yet.
 
-Of 398 items: 191 mended, 27 no bug, 1 not reproduced, 84 open, 95 open (not yet tried).
+Of 408 items: 194 mended, 27 no bug, 1 not reproduced, 85 open, 101 open (not yet tried).
 
 ## Finds of the outside checks
 
@@ -208,6 +208,16 @@ Each is named by its check and its script. Those of `page` and `unscripted` have
 | `tests/holder_passes_for_a_helper` | mended | `Holders.AlsoIfItsWaiterHasJustWokenTheHolder`. [Entry](../bugs/slicer/holder-passes-for-a-helper.md) |
 | `tests/upgrade_round` | open (not yet tried) | `test_an_upgrade_changes_no_request`. [Entry](../bugs/slicer/upgrade-changes-waits-for-helpers.md) |
 | `runtimes/shenandoah` | open (not yet tried) | Its pacing is not called garbage collection |
+| `fix-causes/timeouts_blame_bystander` | mended | `Culprit.OfTimeOutsIsNoCalleeThatIsOnlyALittleSlower`. [Entry](../bugs/answers/time-outs-blamed-a-bystander.md) |
+| `fix-causes/timeout_beside_404` | mended | `Culprit.OfTimeOutsIsNotExcusedByAUsualNotFound`. [Entry](../bugs/answers/time-outs-blamed-a-bystander.md) |
+| `fix-causes/new_endpoint_hangs` | mended | By undoing the fix of K53. `Why.DoesNotKnowWhetherTheFirstLongPollsHang` |
+| `fix-causes/new_callee_403` | open (not yet tried) | New with the rule for error trackers (`HelpsToSucceed`). `Culprit.MayBeANewCalleeThatRefuses` |
+| `fix-causes/drained_replica_is_outage` | open (not yet tried) | New with the fix of `listener_closed`. `OutageUntil` takes any host of the tier, whether or not it served until the gap |
+| `fix-causes/lock_timeout_called_pool` | open (not yet tried) | New with the fix for poolers. `FullThroughout` does not ask whether the endpoint calls that server |
+| `fix-causes/hedged_requests_incomplete` | open (not yet tried) | New with the doubts about left-over work: 35 to 245 of 800 are `complete`, where all were |
+| `fix-causes/ended_failures_lead` | open (not yet tried) | New with `SplitByCulprit`, and only on recordings |
+| `fix-causes/background_call_blamed` | open (not yet tried) | When clients leave, a call that nobody awaits gets 95% of the rise. Like K52 |
+| `fix-causes/job_submits_another` | open | 3.5 to 7.5% of `complete` graphs are wrong, down from 30% |
 
 ## Bugs that the journal and the history showed
 
@@ -265,7 +275,7 @@ Each is named by its check and its script. Those of `page` and `unscripted` have
 | K50 | If a caller corks a request and is slow to write the rest, the cork is blamed | mended | `CorkingProxy.IsItselfToBlameForWritingSlowly`. [Entry](../bugs/slicer/slow-upload-blamed-on-a-cork.md) |
 | K51 | For a dead standby or a failed TLS handshake, the verdict stops one server short | open (not yet tried) | |
 | K52 | A call that nobody awaits is blamed while its request sleeps on a timer | open (not yet tried) | |
-| K53 | Long polls at a new endpoint are a hang until the first one ends | open | Its script passes. First polls are `too_little_data` for 65 s, and longer ones are still a hang. [Entry](../bugs/answers/calm-without-evidence.md) |
+| K53 | Long polls at a new endpoint are a hang until the first one ends | open | A fix hid deadlocks at new endpoints, and was undone. `verdicts/first_long_polls`. [Entry](../bugs/answers/calm-without-evidence.md) |
 | K54 | Brief pauses within 10 s of an incident pass for noise, and `why` explains the one that has ended | open (not yet tried) | `Incidents.EvenTwoPausesJustAfterAnother` |
 | K55 | Of three or more untraced threads that take the CPU, the busiest is blamed for more than its part | open (not yet tried) | |
 | K56 | Outside Java and Python, a pool with one connection left is called a `lock` | open (not yet tried) | |

@@ -11,3 +11,5 @@
 **Cost.** A service whose statuses are never visible is never `calm`. A true hang in an idle wait at such an endpoint alerts a minute later, and first polls of over 65 s are still a hang.
 
 **Tests.** `Why.CountsFailuresOnlyAmongStatusesThatWereSeen`, `Why.DoesNotKnowWhetherTheFirstLongPollsHang`, `verdicts/first_long_polls`. The first two expected the old states.
+
+**The half about polls is undone.** The outside check of the fixes made every request of a new route block on a Python lock. With 133 stuck for 27 s, `why` said `too_little_data`. A hidden deadlock is worse than a hang that says it may be polls, so `verdicts/first_long_polls` is an expected failure again.

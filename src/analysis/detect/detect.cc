@@ -28,24 +28,12 @@ bool IsOnlyItsEnd(const Incident& rise, const Timeline& timeline, const Search& 
              Policy::kOften;
 }
 
-// Until one has ended, nothing tells long polls from forgotten requests, but for their age.
-bool MayBeFirstPolls(const Series& series, const OpenRequests& open) {
-  const std::optional<Hang::Untold>& untold = open.hang.untold;
-  return untold && untold->requests >= open.hang.requests &&
-         untold->longest < Policy::kLongestPoll &&
-         std::ranges::all_of(
-             series.scales,
-             [&](const Scale& scale) {
-               return scale.Of({open.traffic.entry, untold->endpoint, std::nullopt}).empty();
-             });
-}
-
 // Open requests are slow ones that have not ended yet.
 std::optional<Incident> HangOf(const Series& series, const OpenRequests& open, double percentile) {
   Incident hang{Incident::Kind::kHang, Gauge::Latency(percentile), open.traffic, open.range,
                 open.baseline,         {RiseTest::Result::kRise},  open.start};
   const auto [hung, age] = std::pair(open.hang.requests, open.hang.mean_age);
-  if (hung == 0 || MayBeFirstPolls(series, open)) return std::nullopt;
+  if (hung == 0) return std::nullopt;
   // Where nothing has ever finished, there is nothing to take a hang for.
   if (series.main().BusyWindowsIn({0, INT64_MAX}) == 0 && Length(open.baseline) == 0) return hang;
   const Scale* earlier = series.ShortestOver(open.baseline);

@@ -109,7 +109,6 @@ struct Policy {
   static constexpr uint64_t kFewestBeforeAHang = 5;
   static constexpr uint64_t kSeveralHung = 5;
   static constexpr Nanos kPlainHang = 5 * kSecond;
-  static constexpr Nanos kLongestPoll = 65 * kSecond;  // Proxies commonly give up after a minute.
   static constexpr std::array<size_t, 2> kHangsTried = {64, 6};  // Of tiers, and of endpoints.
 
   // Jobs and the polls that take them may differ in number by this part (chosen).

@@ -36,9 +36,10 @@ bool WasCancelled(const Call& call, std::span<const Call> all, size_t index) {
   const auto near =
       all | std::views::drop(index - std::min(index, kSiblings)) | std::views::take(2 * kSiblings);
   return std::ranges::any_of(near, [&](const Call& other) {
-    const bool failed =
-        other.answered ? other.status == Status::kFailed || other.status == Status::kClientError
-                       : !is_left(other);
+    const bool failed = other.answered
+                            ? other.status == Status::kFailed ||
+                                  (other.status == Status::kClientError && !IsNotFound(other.code))
+                            : !is_left(other);
     return failed && other.end >= std::max(since, call.start) && other.end <= call.end;
   });
 }

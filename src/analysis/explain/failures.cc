@@ -3,6 +3,7 @@
 #include "analysis/explain/failures.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "analysis/explain/servers.h"
 #include "analysis/explain/shares.h"
@@ -217,8 +218,30 @@ class Trace {
   Symptom WhereTimeRanOut(Symptom symptom) const {
     const auto given_up = [&](const CallKey& key) { return symptom(key) && IsGivenUp(key); };
     if (2 * New(given_up) <= New(symptom)) return symptom;
-    while (const std::optional<Target> slower = SlowerCalleeOf(symptom.target)) symptom = {*slower};
+    Histogram limits;
+    for (const auto& [key, sums] : now_.table) {
+      if (given_up(key)) limits += sums.latencies;
+    }
+    const Histogram usual = LatenciesOf(before_.table, symptom.target);
+    const double excess = limits.Percentile(50) - (usual.Count() > 0 ? usual.Percentile(50) : 0);
+    const double hops = LatenciesOf(now_.table, symptom.target).Count();
+    while (const std::optional<Target> slower = SlowerCalleeOf(symptom.target)) {
+      // Enough of its calls must be slow enough to have used up the time.
+      const Histogram calls = LatenciesOf(now_.table, *slower);
+      const double each = std::max(excess, 0.0) / 2 / std::max(Part(calls.Count(), hops), 1.0);
+      if (calls.CountFrom(Histogram::BucketOf(std::llround(each))) < kLeastShare * limits.Count())
+        break;
+      symptom = {*slower};
+    }
     return symptom;
+  }
+
+  static Histogram LatenciesOf(const CallTable& table, const Target& target) {
+    Histogram all;
+    for (const auto& [key, sums] : table) {
+      if (TargetOf(key) == target) all += sums.latencies;
+    }
+    return all;
   }
 
   std::optional<Target> SlowerCalleeOf(const Target& target) const {

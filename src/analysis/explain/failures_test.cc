@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "analysis/explain/estate_test.h"
+#include "base/core/known_bug.h"
 
 namespace stitch::testing {
 namespace {
@@ -132,6 +133,38 @@ TEST(Culprit, OfTimeOutsIsTheCalleeOnlyIfItGotSlower) {
     });
     EXPECT_EQ(OnlyCulprit(estate).tier, slower ? "store" : "web");
   }
+}
+
+TEST(Culprit, OfTimeOutsIsNoCalleeThatIsOnlyALittleSlower) {
+  const Estate estate([](Draft& request, int number, bool incident) {
+    const bool stalls = incident && number % 12 == 0;
+    const Nanos query = incident ? Ms(70) : Ms(2);
+    CallWithin(request, "mid-1", stalls ? Ms(400) : query, Ms(250));
+    request.Spend(1, {stalls ? Ms(250) : query, Kind::kSleep});
+    if (stalls) return Draft::Answer(request.hop(0), 504);
+    request.CallHost(1, "db-1", 4, 0, query);
+  });
+  EXPECT_EQ(OnlyCulprit(estate).tier, "mid");
+}
+
+TEST(Culprit, OfTimeOutsIsNotExcusedByAUsualNotFound) {
+  const Estate estate([](Draft& request, int number, bool incident) {
+    request.CallHost(0, "coupons-1", 1, 0, Ms(60));
+    Draft::Answer(request.hop(0).calls.back(), 404);
+    if (!CallWithin(request, "db-1", incident && number % 3 == 0 ? Ms(400) : Ms(5), Ms(100)))
+      Draft::Answer(request.hop(0), 504);
+  });
+  EXPECT_EQ(OnlyCulprit(estate).tier, "db");
+}
+
+TEST(Culprit, MayBeANewCalleeThatRefuses) {
+  const Estate estate([](Draft& request, int number, bool incident) {
+    if (!incident || number % 3 != 0) return;
+    const uint32_t fraud = request.CallHost(0, "fraud-1", 1);
+    Draft::Answer(request.hop(fraud), 403);
+    Draft::Answer(request.hop(0), 500);
+  });
+  KnownBug("it passes for a tracker", [&] { EXPECT_EQ(OnlyCulprit(estate).tier, "fraud"); });
 }
 
 TEST(Culprit, IsNotWhomFailuresAreReportedTo) {

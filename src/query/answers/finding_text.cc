@@ -252,7 +252,6 @@ std::string_view StateOf(const Finding& finding) {
   if (finding.failures) return "failures";
   const bool blind = (finding.silence && finding.silence->steady) || finding.stale_since ||
                      finding.lost_before || FailuresWithNoBaseline(finding) ||
-                     finding.verdict.hang.untold ||
                      2 * finding.about.now.unseen > finding.about.now.histogram.Count() ||
                      finding.about.test.result == RiseTest::Result::kTooLittleData;
   return blind ? "too_little_data" : "calm";

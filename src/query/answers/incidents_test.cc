@@ -461,7 +461,7 @@ TEST(Why, DoesNotKnowWhetherTheFirstLongPollsHang) {
         .AddHang("gateway", 60, 20, now, {3, "GET /poll"}, kind)
         .Why();
   };
-  EXPECT_EQ(why(Kind::kSleep)["state"], "too_little_data");
+  EXPECT_EQ(why(Kind::kSleep)["state"], "hang");
   EXPECT_EQ(why(Kind::kSleep, 90)["state"], "hang");
   EXPECT_THAT(why(Kind::kSleep)["verdict"], HasSubstr("may be long polls"));
   EXPECT_THAT(why(Kind::kLock)["verdict"], AllOf(HasSubstr("hung"), Not(HasSubstr("long polls"))));

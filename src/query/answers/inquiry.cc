@@ -557,9 +557,6 @@ Finding Inquiry::Why() {
                         ? examiner_.Examine(CompareMain(series, search, reader_.searching()))
                         : std::move(events[0]);
   if (events.empty()) {
-    for (const OpenRequests& open : series.open) {
-      if (open.hang.untold) finding.verdict.hang.untold = open.hang.untold;
-    }
     const bool blip = !blip_.empty() && finding.verdict.rise < Policy::kGreatRise;
     if (finding.rose() && (blip || finding.supply))
       finding.about.test.result = RiseTest::Result::kWithinNoise;
@@ -624,8 +621,8 @@ void Inquiry::AddHints(Finding& finding) {
     note("The baseline is not calm: by the range's end, p{} is {}.", asked_.percentile,
          DurationText(*latest));
   }
-  const auto open = std::ranges::find_if(
-      series.open, [](auto& each) { return each.hang.requests > 0 && !each.hang.untold; });
+  const auto open =
+      std::ranges::find_if(series.open, [](auto& each) { return each.hang.requests > 0; });
   if (open != series.open.end()) {
     const Finding few =
         examiner_.Examine({kHang, Gauge::Latency(100), open->traffic, open->range, open->baseline});
