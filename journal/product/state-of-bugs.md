@@ -4,7 +4,7 @@ The bug round began at 0.4.0 (d043e59c) with 138 known bugs (K), 64 weakened pro
 Each is **mended**, **open**, **not reproduced** or **no bug**. One that is mended in part is open. "Not yet tried" means that nobody has tried to mend it in this round, though an earlier fix may have fallen short.
 States come from the menders' reports and the entries in `bugs/`. The [README](../../README.md#known-issues) has a line for each open one, but many have no expected failure yet.
 
-Of 408 items: 194 mended, 27 no bug, 1 not reproduced, 85 open, 101 open (not yet tried).
+Of 412 items: 194 mended, 27 no bug, 1 not reproduced, 86 open, 104 open (not yet tried).
 
 ## Finds of the outside checks
 
@@ -190,6 +190,10 @@ Each is named by its check and its script. Those of `page` and `unscripted` have
 | `runtimes/slow_consumer_blames_rabbit` | mended | `FollowTest.ABrokersWriteLeadsPastItsIdleSchedulerToAMessageInPieces`. [Entry](../bugs/slicer/idle-erlang-scheduler-was-a-lock.md) |
 | `runtimes/zgc_stall_is_a_lock` | mended | `FrameNames.ConcurrentCollectorsAreKnownByWhatTheirOwnThreadsRun`. Its control was void in three runs, as G1 made no incident. [Entry](../bugs/collector/zgc-stall-was-a-lock.md) |
 | `runtimes/stalls_invent_load` | mended | `Why.GivesTheClientsOwnRateWhereverARangeCutsRepeatedStalls`. [Entry](../bugs/answers/repeated-stalls-were-load.md) |
+| `upgrades/mapped_copy_is_corrupt` | open (not yet tried) | `test_a_copy_of_a_probed_library_has_no_breakpoints`. [Entry](../bugs/collector/breakpoints-in-copies.md) |
+| `upgrades/node_large_pages_crash` | open (not yet tried) | [Entry](../bugs/collector/breakpoints-in-copies.md) |
+| `upgrades/unknown_host_is_not_revoked` | open (not yet tried) | Code read only. `Registrar::Revoke` bars a name that has no record, and adds nothing to the revoked list. No expected failure yet |
+| `upgrades/resumed_replay_loses_requests` | open (not yet tried) | Code read only. Definitions are repeated only under `--shift`. No expected failure yet |
 | `ledger/long_gap_turns_external` | mended | `Origins.AHostThatIsAwayForLongerThanTheHorizonIsStillTraced`. [Entry](../bugs/join/absent-callee-turns-external.md) |
 | `ledger/steadily_late_is_external` | mended | `Origins.SoIsOneThatFreshWindowsHaveNeverRead`. [Entry](../bugs/join/absent-callee-turns-external.md) |
 | `ledger/sketch_lists_are_short` | mended | `Requests.SaySoOfASketchHoweverFewItLacks`. [Entry](../bugs/answers/sketch-lists-are-short.md) |
@@ -213,7 +217,7 @@ Each is named by its check and its script. Those of `page` and `unscripted` have
 | `fix-causes/new_endpoint_hangs` | mended | By undoing the fix of K53. `Why.DoesNotKnowWhetherTheFirstLongPollsHang` |
 | `fix-causes/new_callee_403` | open (not yet tried) | New with the rule for error trackers (`HelpsToSucceed`). `Culprit.MayBeANewCalleeThatRefuses` |
 | `fix-causes/drained_replica_is_outage` | open (not yet tried) | New with the fix of `listener_closed`. `OutageUntil` takes any host of the tier, whether or not it served until the gap |
-| `fix-causes/lock_timeout_called_pool` | open (not yet tried) | New with the fix for poolers. `FullThroughout` does not ask whether the endpoint calls that server |
+| `fix-causes/lock_timeout_called_pool` | open | New with the fix for poolers. Requiring that the waiting thread made the calls changed nothing. `FullThroughout` does not ask whether the endpoint calls that server |
 | `fix-causes/hedged_requests_incomplete` | open (not yet tried) | New with the doubts about left-over work: 35 to 245 of 800 are `complete`, where all were |
 | `fix-causes/ended_failures_lead` | open (not yet tried) | New with `SplitByCulprit`, and only on recordings |
 | `fix-causes/background_call_blamed` | open (not yet tried) | When clients leave, a call that nobody awaits gets 95% of the rise. Like K52 |
