@@ -1,6 +1,6 @@
 # The front door to the build. CMake and Ninja do the work.
 JOBS ?= $(shell nproc)
-LAST_RELEASE = d043e59c
+LAST_RELEASE = 1cf31ec2
 CONFIGURE = cmake -G Ninja -DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clang++-19 \
 	-DCMAKE_CXX_COMPILER_LAUNCHER=ccache
 
@@ -116,11 +116,13 @@ live-deps: all test-deps test-tools last-release
 	tools/build-release f5fd572
 	tools/build-release 1a6a978
 	tools/build-release 981d946c
+	tools/build-release d043e59c
 
 # Mended bugs, on real servers and clusters.
 live: live-deps
 	/usr/bin/python3 -m pytest -rs tests/live
 	FROM=981d946c /usr/bin/python3 -m pytest -rs tests/test_upgrade.py
+	FROM=d043e59c /usr/bin/python3 -m pytest -rs tests/test_upgrade.py
 
 # Open bugs. Here a script that fails to show anything is an error, and not a skip.
 known: live-deps

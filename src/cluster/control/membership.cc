@@ -240,7 +240,7 @@ bool Membership::Register(std::optional<Nanos> on_copy_since, pb::ControlState& 
     return false;
   }
   if (GiveUpSharedName(state)) return false;
-  static_assert(std::string_view(STITCH_VERSION) == "0.5.0" && kClusterFormat == 5,
+  static_assert(std::string_view(STITCH_VERSION) == "0.6.0" && kClusterFormat == 6,
                 "a new release needs a new format");
   if (state.format() < options_.format) NoteEarlierSuccessors(state);
   state.set_format(options_.format);  // It stops every stitcher of an earlier release.
