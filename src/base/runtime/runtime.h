@@ -12,6 +12,7 @@
 
 #include "base/core/bytes.h"
 #include "base/core/time.h"
+#include "base/runtime/demand.h"
 
 namespace stitch {
 
@@ -19,24 +20,18 @@ using Task = std::function<void()>;
 
 class Loop {
  public:
-  // kBacklog shares the threads of kCompute, and yields to it: its jobs hold up no other node.
-  // kQuestion gets mainly the time that those leave, and kSpare what is left then. Their jobs are
-  // not interrupted, so they should be short. They have threads of their own, and may read a disk.
-  enum class Pool : uint8_t { kCompute, kBacklog, kDisk, kQuestion, kSpare };
-
-  // Of the kCompute and kBacklog jobs so far: the time from Offload to `done` that they did not
-  // run.
+  // Of the fresh jobs so far: the time from Offload to `done` that they did not run.
   struct Waits {
     int64_t jobs = 0;
     Nanos time = 0;
-    Nanos compute_cpu = 0;  // And the CPU time of the kCompute jobs.
+    Nanos compute_cpu = 0;  // And the CPU time of those that did not slice.
   };
 
   // The cores that it may use, and for how long jobs have taken them all so far, whether they ran
   // or waited for a CPU.
   struct Load {
     double cores = 1;
-    Nanos fresh = 0;  // By kCompute and kBacklog.
+    Nanos fresh = 0;  // By those of that rank.
     Nanos any = 0;
   };
 
@@ -59,9 +54,9 @@ class Loop {
     const Nanos wait = period - Wall() % period;
     After(wait < period / 4 ? wait + period : wait, std::move(task));
   }
-  // Runs `work`, which must not throw, on another thread, and then `done` on the loop. Jobs run at
-  // the same time and in any order.
-  virtual void Offload(Pool pool, Task work, Task done) = 0;
+  // Runs `work`, which must not throw, in its turn, and then `done` on the loop. Jobs run on other
+  // threads, at the same time and in any order. A long one calls GiveWay.
+  virtual void Offload(Demand demand, Task work, Task done) = 0;
 };
 
 // A flat folder of files. Calls block, so they belong in offloaded work, and throw Error. Contents
@@ -131,8 +126,12 @@ struct Message {
 class Network {
  public:
   // Lanes are separate connections, so that bulk data never delays a heartbeat, nor a copy the
-  // join.
-  enum class Lane : uint8_t { kControl, kBulk, kCopies };
+  // join, nor work of a lower rank what is fresh.
+  enum class Lane : uint8_t { kControl, kBulk, kCopies, kYielding };
+  // For the bulk data of work of that rank.
+  static Lane LaneFor(Rank rank, Lane if_fresh = Lane::kBulk) {
+    return rank == Rank::kFresh ? if_fresh : Lane::kYielding;
+  }
   // Called once, on the loop. No reply means that the outcome is unknown.
   using Done = std::function<void(std::optional<Message> reply)>;
   // Called at most once, on the loop, at any later time.

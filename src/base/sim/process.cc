@@ -66,13 +66,20 @@ void Process::RunKept() {
   }
 }
 
-void Process::Offload(Pool pool, Task work, Task done) {
+void Process::Offload(Demand demand, Task work, Task done) {
   if (!alive_) return;
-  if (pool != Pool::kDisk && machine_.cores > 0) {
-    jobs_[pool != Pool::kCompute].push_back({std::move(work), std::move(done), world_.now()});
+  if (demand.IsShort())
+    return Post([work = std::move(work), done = std::move(done)] {
+      work();
+      done();
+    });
+  if (demand.kind != Demand::kDisk && machine_.cores > 0) {
+    jobs_[demand.rank != Rank::kFresh || demand.kind == Demand::kSlice].push_back(
+        {std::move(work), std::move(done), world_.now()});
     return StartJobs();
   }
-  const Nanos half = (pool == Pool::kDisk ? machine_.disk_time : machine_.compute_time) / 2;
+  const Nanos half =
+      (demand.kind == Demand::kDisk ? machine_.disk_time : machine_.compute_time) / 2;
   After(world_.Between(0, half),
         [this, half, work = std::move(work), done = std::move(done)]() mutable {
           work();

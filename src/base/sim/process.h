@@ -33,7 +33,7 @@ class Process : public Loop,
   uint64_t Random() override;
   void Post(Task task) override { After(0, std::move(task)); }
   void After(Nanos delay, Task task) override;
-  void Offload(Pool pool, Task work, Task done) override;
+  void Offload(Demand demand, Task work, Task done) override;
 
   void Call(const std::string& address, Lane lane, std::string_view method, Message request,
             Nanos timeout, Done done) override;

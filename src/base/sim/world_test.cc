@@ -78,7 +78,7 @@ TEST(Machine, WritesAfterAPowerCutReachNoDisk) {
       disk.SyncFolder();
     }
   };
-  machine.process().Offload(Loop::Pool::kDisk, work, [&] { done = true; });
+  machine.process().Offload(kDiskJob, work, [&] { done = true; });
   world.RunFor(kSecond);
   EXPECT_FALSE(done || machine.up());
   EXPECT_EQ(Contents(machine.disk(), "log"), "one");

@@ -79,24 +79,30 @@ EventLoop::Timer EventLoop::StartTimer(Nanos delay, Task task) {
   return timers_.emplace(Steady() + delay, std::move(task));
 }
 
-void EventLoop::Offload(Pool pool, Task work, Task done) {
+void EventLoop::Offload(Demand demand, Task work, Task done) {
   if (stopping_) return;
-  const Precedence::Rank rank = pool == Pool::kSpare      ? Precedence::kSpare
-                                : pool == Pool::kQuestion ? Precedence::kQuestion
-                                                          : Precedence::kFresh;
-  const bool timed = pool != Pool::kDisk;
+  if (demand.IsShort())
+    return Post([work = std::move(work), done = std::move(done)] {
+      work();
+      done();
+    });
+  const Precedence::Rank rank = demand.rank == Rank::kFresh      ? Precedence::kFresh
+                                : demand.rank == Rank::kQuestion ? Precedence::kQuestion
+                                                                 : Precedence::kSpare;
+  const bool timed = demand.kind != Demand::kDisk;
+  const bool slices = demand.kind == Demand::kSlice;
   Task job = [=, this, offered = Steady(), work = std::move(work),
               done = std::move(done)]() mutable {
     Precedence::Run run;
     if (timed) run = {.began = Steady(), .cpu = ThreadCpuTime()};
-    pool == Pool::kSpare ? spare_time_.Run(work) : work();
+    timed&& rank == Precedence::kSpare ? spare_time_.Run(work) : work();
     if (timed) run = {run.began, Steady(), ThreadCpuTime() - run.cpu};
     // `work` goes back too, so that what it holds is destroyed on the loop.
     Post([=, this, work = std::exchange(work, nullptr), done = std::exchange(done, nullptr)] {
       if (!timed) return done();
       if (rank == Precedence::kFresh) {
         waits_ = {waits_.jobs + 1, waits_.time + Steady() - offered - run.cpu,
-                  waits_.compute_cpu + (pool == Pool::kCompute ? run.cpu : 0)};
+                  waits_.compute_cpu + (slices ? 0 : run.cpu)};
       }
       precedence_.Ended(rank, run);
       done();
@@ -110,7 +116,7 @@ void EventLoop::Offload(Pool pool, Task work, Task done) {
   }
   precedence_.Offer(rank, [=, this, job = std::move(job)]() mutable {
     auto& threads = rank == Precedence::kFresh ? compute_pool_ : spare_pool_;
-    threads->Run(std::move(job), pool == Pool::kBacklog);
+    threads->Run(std::move(job), slices);
   });
   StartJobs();
 }

@@ -32,7 +32,7 @@ class EventLoop final : public SystemLoop {
   uint64_t Random() override { return random_(); }
   void Post(Task task) override;
   void After(Nanos delay, Task task) override { StartTimer(delay, std::move(task)); }
-  void Offload(Pool pool, Task work, Task done) override;
+  void Offload(Demand demand, Task work, Task done) override;
   void Await(const Task& task) override;
   void Stop() override;
 

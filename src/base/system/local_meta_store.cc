@@ -105,7 +105,7 @@ class LocalMetaStore final : public MetaStore {
   void RunNext() {
     const std::shared_ptr<Job> job = jobs_.front();
     loop_.Offload(
-        Loop::Pool::kDisk,
+        kDiskJob,
         [this, job, expired = !job->done] {
           try {
             if (!expired) job->outcome = Apply(job->transaction);

@@ -79,7 +79,7 @@ class TcpNetwork final : public SystemNetwork {
 
  private:
   struct Peer {
-    std::array<std::shared_ptr<Caller>, 3> lanes;
+    std::array<std::shared_ptr<Caller>, 4> lanes;
     std::string trouble;
   };
 

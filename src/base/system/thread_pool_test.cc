@@ -67,7 +67,7 @@ TEST(ThreadPool, ALoopDoesItsOwnWorkOnDiskIfNoThreadCanBeStarted) {
   std::promise<void> finished;
   const auto loop = StartLoop();
   const NoThreads limit;
-  loop->Post([&] { loop->Offload(Loop::Pool::kDisk, [] {}, [&] { finished.set_value(); }); });
+  loop->Post([&] { loop->Offload(kDiskJob, [] {}, [&] { finished.set_value(); }); });
   EXPECT_EQ(finished.get_future().wait_for(std::chrono::minutes(1)), std::future_status::ready);
   loop->Stop();
 }

@@ -90,7 +90,7 @@ void Control::SaveSeen() {
   saving_since_ = loop_.Steady();
   auto saved = std::make_shared<int64_t>(seen_.meta_revision());
   loop_.Offload(
-      Loop::Pool::kDisk,
+      kDiskJob,
       [this, saved, identity = seen_] {
         try {
           identity_bytes_ = SaveIdentity(disk_, identity, std::exchange(identity_bytes_, 0));

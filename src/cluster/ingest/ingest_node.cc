@@ -89,12 +89,12 @@ void IngestNode::Boot(Disk& disk, Task ready) {
     newcomers_.Start();
     refusals_.Start();
     enroller_.Start();
-    if (start->copied) loop_.Offload(Loop::Pool::kDisk, [&disk] { MarkFolder(disk); }, [] {});
+    if (start->copied) loop_.Offload(kDiskJob, [&disk] { MarkFolder(disk); }, [] {});
     informed_by_ = loop_.Steady() + kReportPatience;
     AwaitReports();
     ready();
   };
-  loop_.Offload(Loop::Pool::kDisk, read_disk, [=, this] {
+  loop_.Offload(kDiskJob, read_disk, [=, this] {
     if (!start->error.empty()) return control_.Stop(true, start->error);
     control_.Start(start->identity);
     membership_.Join(start->copied ? std::optional(Now()) : std::nullopt, serve);

@@ -74,7 +74,7 @@ void RawService::Read(const pb::RawRequest& request, Network::Respond respond) c
   }
   const auto reply = std::make_shared<Message>();
   loop_.Offload(
-      Loop::Pool::kDisk, [=, this] { *reply = ReadSegment(disk_, *segment, request); },
+      kDiskJob, [=, this] { *reply = ReadSegment(disk_, *segment, request); },
       [=] { respond(std::move(*reply)); });
 }
 

@@ -36,14 +36,15 @@ void SlicingQueue::Gather(Job job) {
 
 void SlicingQueue::StartGathered() {
   if (gathered_.empty()) return;
-  gathered_bytes_ = 0;
   const auto jobs = std::make_shared<std::vector<Job>>(std::exchange(gathered_, {}));
   const auto each = [jobs](Task Job::* part) {
     return [jobs, part] {
       for (const Job& job : *jobs) (job.*part)();
     };
   };
-  Run({.work = each(&Job::work), .done = each(&Job::done)});
+  Run({.work = each(&Job::work),
+       .done = each(&Job::done),
+       .input_bytes = std::max(std::exchange(gathered_bytes_, 0), kGatheredBytes)});
 }
 
 void SlicingQueue::Run(Job job) {
@@ -75,14 +76,15 @@ void SlicingQueue::Dispatch() {
 void SlicingQueue::Start(Job job) {
   used_ += job.bytes;
   if (!job.work) return loop_.Post(std::move(job.done));
-  loop_.Offload(job.backlog && !job.urgent ? Loop::Pool::kSpare : Loop::Pool::kBacklog,
-                std::move(job.work),
-                [this, bytes = job.bytes, backlog = job.backlog, done = std::move(job.done)] {
-                  used_ -= bytes;
-                  --(backlog ? backlog_ : fresh_);
-                  done();
-                  Dispatch();
-                });
+  loop_.Offload(
+      {job.backlog && !job.urgent ? Rank::kBacklog : Rank::kFresh, Demand::kSlice, job.input_bytes},
+      std::move(job.work),
+      [this, bytes = job.bytes, backlog = job.backlog, done = std::move(job.done)] {
+        used_ -= bytes;
+        --(backlog ? backlog_ : fresh_);
+        done();
+        Dispatch();
+      });
 }
 
 }  // namespace stitch

@@ -92,7 +92,7 @@ void Spares::List(size_t source) {
       (*listing)[owner] += index;
     });
   };
-  context_.loop.Offload(Loop::Pool::kDisk, list, round_.Guard([=, this] { List(source + 1); }));
+  context_.loop.Offload(kDiskJob, list, round_.Guard([=, this] { List(source + 1); }));
 }
 
 std::vector<const pb::Member*> Spares::Takers() const {
@@ -154,8 +154,7 @@ void Spares::Read(size_t source) {
       records->emplace_back(key, std::move(payload));
     });
   };
-  context_.loop.Offload(Loop::Pool::kDisk, read,
-                        round_.Guard([=, this] { Send(source, records); }));
+  context_.loop.Offload(kDiskJob, read, round_.Guard([=, this] { Send(source, records); }));
 }
 
 void Spares::Send(size_t source, std::shared_ptr<Records> records) {

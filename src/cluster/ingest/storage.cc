@@ -85,7 +85,7 @@ void Storage::Load(std::vector<Blob> blobs, std::function<void(std::vector<Bytes
   };
   if (std::ranges::none_of(*shared, missing)) return finish();
   loop_.Offload(
-      Loop::Pool::kDisk,
+      kDiskJob,
       [=, this] {
         for (Blob& blob : *shared) {
           for (int attempt = 0; attempt < kReadAttempts && missing(blob); ++attempt) {
@@ -172,7 +172,7 @@ void Storage::Tick() {
   next_look_ = now + kRoomyLookInterval;
   auto free_bytes = std::make_shared<uint64_t>();
   loop_.Offload(
-      Loop::Pool::kDisk,
+      kDiskJob,
       [this, free_bytes] {
         try {
           *free_bytes = disk_.FreeBytes();

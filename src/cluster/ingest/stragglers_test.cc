@@ -27,7 +27,7 @@ void KeepBusy(Rig& rig, double busy) {
         (1 - kShared) * owned / state.roster_size() + (member.relief() == 0) * kShared / sharers;
     for (double jobs = busy * part * rig.nodes() * kPeriod / kMillisecond; rig.world.Chance(jobs);
          --jobs) {
-      rig.world.Find(member.address())->process().Offload(Loop::Pool::kBacklog, [] {}, [] {});
+      rig.world.Find(member.address())->process().Offload({.kind = Demand::kSlice}, [] {}, [] {});
     }
   }
   rig.world.After(kPeriod, [&rig, busy] { KeepBusy(rig, busy); });

@@ -29,10 +29,7 @@ inline constexpr Method<wire::SeamRequest, wire::SeamReply> kSeam{"peer.results.
 
 Message Failure(std::string_view error);
 
-// Runs `work` off the loop, and gives `done` the Error that it threw.
-void Attempt(Loop& loop, Loop::Pool pool, Task work, Finished done);
-// The same for one pass over so many bytes. A short one runs on the loop, in a task of its own,
-// since it takes less time than a busy node's wait for a thread.
-void Pass(Loop& loop, Loop::Pool pool, uint64_t bytes, Task work, Finished done);
+// As Loop::Offload, and gives `done` the Error that it threw.
+void Attempt(Loop& loop, Demand demand, Task work, Finished done);
 
 }  // namespace stitch::results

@@ -57,7 +57,7 @@ class ResultsPlane::Plane {
   void Start() {
     context_.view.SetHoldsResults(true);
     Attempt(
-        context_.loop, Loop::Pool::kDisk,
+        context_.loop, kDiskJob,
         [this] {
           context_.store.Open();
           holder_.Load();

@@ -225,7 +225,7 @@ void RecordLog::Commit() {
   }
   Pad(*group, file);
   loop_.Offload(
-      Loop::Pool::kDisk, [this, group] { group->Write(disk_, reads_); },
+      kDiskJob, [this, group] { group->Write(disk_, reads_); },
       [this, group] { Committed(*group); });
 }
 
@@ -307,7 +307,7 @@ void RecordLog::Sweep(Nanos keep_for, uint64_t keep_bytes) {
   if (changes.empty()) return;
   sweeping_ = true;
   loop_.Offload(
-      Loop::Pool::kDisk,
+      kDiskJob,
       // The disk's account tries again to remove a file that stays behind.
       [changes = std::move(changes)] { std::ranges::for_each(changes, Try); },
       [this] { sweeping_ = false; });

@@ -392,7 +392,7 @@ void Spool::RunNext() {
 void Spool::Run(Job job) {
   auto failure = std::make_shared<std::optional<std::string>>();
   loop_.Offload(
-      Loop::Pool::kDisk,
+      kDiskJob,
       [work = std::move(job.work), failure] {
         try {
           work();

@@ -199,7 +199,7 @@ class Dispatcher::Work {
   }
 
   void Offload(bool yields, Task work, Task then) {
-    Attempt(context_.loop, PoolOf(yields), std::move(work),
+    Attempt(context_.loop, {RankOf(yields), Demand::kAssemble}, std::move(work),
             carrying_.Guard([this, then = std::move(then)](const std::string& error) {
               error.empty() ? then() : Fail({error});
             }));

@@ -67,7 +67,7 @@ class Doing : public std::enable_shared_from_this<Doing> {
           pieces_[i] = linking::Assemble(batch_[i], parcels);
         }
       };
-      Offload(assemble, [this] { Collect(); });
+      Offload(WeightOf(batch_.subspan(begin, end - begin)), assemble, [this] { Collect(); });
     }
   }
 
@@ -93,9 +93,10 @@ class Doing : public std::enable_shared_from_this<Doing> {
   }
 
   // `then` follows the last of those that run together.
-  void Offload(Task work, Task then) {
+  void Offload(uint64_t bytes, Task work, Task then) {
     ++running_;
-    Attempt(context_.loop, PoolOf(job_.suppliers.yields), std::move(work),
+    Attempt(context_.loop, {RankOf(job_.suppliers.yields), Demand::kAssemble, bytes},
+            std::move(work),
             [this, alive = shared_from_this(), then = std::move(then)](const std::string& error) {
               if (result_.error.empty()) result_.error = error;
               if (--running_ > 0) return;

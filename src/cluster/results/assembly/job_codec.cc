@@ -101,7 +101,8 @@ Job DecodeJob(const Letter<wire::AssembleRequest>& request) {
 }
 
 void Transcode(Loop& loop, uint64_t weight, bool yields, Task work, Finished done) {
-  Pass(loop, PoolOf(yields), weight / kWeightForAByte, std::move(work), std::move(done));
+  Attempt(loop, {RankOf(yields), Demand::kPass, weight / kWeightForAByte}, std::move(work),
+          std::move(done));
 }
 
 wire::AssembleReply EncodeResult(const JobResult& result) {

@@ -37,7 +37,7 @@ struct Surveyor : std::enable_shared_from_this<Surveyor> {
   void Add(std::vector<TenureWindow> records, std::optional<Window> next) {
     const auto self = shared_from_this();
     Attempt(
-        context.loop, Loop::Pool::kCompute,
+        context.loop, {.kind = Demand::kRead},
         [self, records = std::move(records)] {
           for (const TenureWindow& one : records) self->Take(one);
         },
@@ -182,7 +182,8 @@ void Handover::ReadNext() {
   CallOne(context_.network, address, kRead, std::move(request), kTimeout,
           [&loop = context_.loop, add, next](Letter<wire::ReadReply> reply) {
             if (!reply.head.error().empty()) return next(reply.head.error());
-            Attempt(loop, Loop::Pool::kCompute, std::bind_front(add, std::move(reply.parts)), next);
+            Attempt(loop, {.kind = Demand::kRead}, std::bind_front(add, std::move(reply.parts)),
+                    next);
           });
 }
 

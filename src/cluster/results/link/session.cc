@@ -144,7 +144,7 @@ Session::~Session() {
   Fail({"its linker was replaced"});
   context_.budget.Add(Budget::kResultMemory, -static_cast<int64_t>(charged_));
   // Freeing a large one takes a while.
-  context_.loop.Offload(Loop::Pool::kCompute, [old = linker_]() mutable { old.reset(); }, [] {});
+  context_.loop.Offload({.kind = Demand::kLink}, [old = linker_]() mutable { old.reset(); }, [] {});
 }
 
 Nanos Session::IdleFor() const {
@@ -156,11 +156,11 @@ void Session::RequireSound() const {
   if (starting_) throw Error("its linker has not started");
 }
 
-void Session::Offload(bool yields, Task work, Task then, uint64_t bytes) {
-  Pass(context_.loop, AwaitedPoolOf(yields), bytes, std::move(work),
-       lifetime_.Guard([this, then = std::move(then)](const std::string& error) {
-         error.empty() ? then() : Fail({error});
-       }));
+void Session::Offload(Demand demand, Task work, Task then) {
+  Attempt(context_.loop, demand, std::move(work),
+          lifetime_.Guard([this, then = std::move(then)](const std::string& error) {
+            error.empty() ? then() : Fail({error});
+          }));
 }
 
 void Session::Restore(const Replies<wire::ReadReply>& replies) {
@@ -188,7 +188,9 @@ void Session::Restore(const Replies<wire::ReadReply>& replies) {
     (*linker)->Add(linking::Arrival(pushes[options.seat.index].view()));
     (*held)[lot] = Bytes(seam.missed());
   };
-  Offload(false, restore, [this, held] {
+  uint64_t bytes = 0;
+  for (const auto& reply : replies.each) bytes += SizeOf(reply.parts);
+  Offload({Rank::kFresh, Demand::kLink, bytes}, restore, [this, held] {
     dispatcher_.emplace(context_, std::move(*held));
     used_at_ = context_.loop.Steady();
     std::exchange(starting_, nullptr)({});
@@ -218,11 +220,11 @@ void Session::Deliver(Letter<wire::DeliverRequest> request, const Network::Respo
     if (delivery.step() < latest_step_) return;
     delivered_[delivery.step()][delivery.owner()] = std::move(*pushes);
   });
-  Pass(context_.loop, AwaitedPoolOf(yields), bytes, read,
-       [keep, respond](const std::string& error) {
-         if (error.empty()) keep();
-         respond(error.empty() ? Message() : Failure(error));
-       });
+  Attempt(context_.loop, {AwaitedRankOf(yields), Demand::kPass, bytes}, read,
+          [keep, respond](const std::string& error) {
+            if (error.empty()) keep();
+            respond(error.empty() ? Message() : Failure(error));
+          });
 }
 
 void Session::Link(const wire::LinkRequest& request, const Network::Respond& respond) {
@@ -291,8 +293,9 @@ void Session::BeginNext() {
                             Fail({"its linking is stuck", {context_.options.address}});
                         }));
   }
-  Offload(step->request.yields(), begin,
-          [this, step, alone] { alone ? Dispatch(step) : Exchange(step, false); });
+  Offload({AwaitedRankOf(step->request.yields()), Demand::kLink,
+           alone ? step->pushed_bytes : step->pushed_bytes / 2},
+          begin, [this, step, alone] { alone ? Dispatch(step) : Exchange(step, false); });
 }
 
 // All linkers wait for each round, and it is little. So even those of a repair do not yield.
@@ -308,13 +311,14 @@ void Session::Exchange(const StepPtr& step, bool lent) {
     const auto linker = linker_;
     if (lent) {
       return Offload(
-          step->request.yields(), [=] { step->Finish(**linker, inbox.letters); },
-          [=, this] { Dispatch(step); });
+          {AwaitedRankOf(step->request.yields()), Demand::kLink, step->pushed_bytes / 2},
+          [=] { step->Finish(**linker, inbox.letters); }, [=, this] { Dispatch(step); });
     }
     if (asked || inbox.asks) {
       return Offload(
-          false, [=] { step->outbox = (*linker)->Pull(inbox.letters); },
-          [=, this] { Exchange(step, false); }, kPullFactor * SizeOf(inbox.letters));
+          {Rank::kFresh, Demand::kPass, kPullFactor * SizeOf(inbox.letters)},
+          [=] { step->outbox = (*linker)->Pull(inbox.letters); },
+          [=, this] { Exchange(step, false); });
     }
     step->pulled = true;
     TellIfFree();
@@ -325,8 +329,9 @@ void Session::Exchange(const StepPtr& step, bool lent) {
         return stock->second->Excerpt(ids);
       };
       Offload(
-          false, [=] { step->outbox = (*linker)->Lend(inbox.letters, lend); },
-          [=, this] { Exchange(step, true); }, step->pushed_bytes / 4 + residue_bytes_);
+          {Rank::kFresh, Demand::kPass, step->pushed_bytes / 4 + residue_bytes_},
+          [=] { step->outbox = (*linker)->Lend(inbox.letters, lend); },
+          [=, this] { Exchange(step, true); });
     });
   };
   post_.Await(round, timeout, lifetime_.Guard(next));
@@ -419,7 +424,7 @@ void Session::Store(const StepPtr& step, std::vector<Bytes> heads) {
     store(context_, step->request.placement(), start_.seat(), step->kept(),
           std::move(step->outcome.entries), stored);
   };
-  Offload(step->request.yields(), encode, put, bytes);
+  Offload({AwaitedRankOf(step->request.yields()), Demand::kPass, bytes}, encode, put);
 }
 
 void Session::Charge() {

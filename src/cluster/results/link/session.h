@@ -41,7 +41,7 @@ class Session {
 
   void Restore(const Replies<wire::ReadReply>& replies);
   // Runs `work` off the loop, and unless it fails, `then`. `bytes` is as for Pass.
-  void Offload(bool yields, Task work, Task then, uint64_t bytes = UINT64_MAX);
+  void Offload(Demand demand, Task work, Task then);
   void BeginNext();
   void TellIfFree();
   // Sends the step's outbox, and goes on once the others' are here.

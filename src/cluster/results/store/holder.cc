@@ -339,7 +339,7 @@ void Holder::Find(RequestId id, const Network::Respond& respond) {
 }
 
 void Holder::UseDisk(Task work, Finished done) {
-  Attempt(context_.loop, Loop::Pool::kDisk, std::move(work),
+  Attempt(context_.loop, kDiskJob, std::move(work),
           [this, job = jobs_.insert(context_.loop.Steady()),
            done = std::move(done)](const std::string& error) {
             jobs_.erase(job);

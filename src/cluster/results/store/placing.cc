@@ -143,8 +143,8 @@ void Store(Context& context, const wire::Placement& placement, uint32_t partitio
   if (!placement.sketch()) put->head.set_durable_from(windows.begin);
   uint64_t bytes = 0;
   for (const Entry& entry : entries) bytes += entry.bytes.size();
-  Pass(
-      context.loop, Loop::Pool::kCompute, bytes,
+  Attempt(
+      context.loop, {Rank::kFresh, Demand::kPass, bytes},
       [=, entries = std::move(entries)] {
         if (partition >= placement.partitions() || placement.addresses().empty() ||
             placement.zones_size() != placement.addresses_size()) {

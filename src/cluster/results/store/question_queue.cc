@@ -61,7 +61,7 @@ void QuestionQueue::RunNext(Lane& lane) {
     ++lane.running;
     const auto reply = std::make_shared<Message>();
     Attempt(
-        context_.loop, Loop::Pool::kQuestion,
+        context_.loop, {Rank::kQuestion, Demand::kRead},
         [&store = context_.store, request = job->second.request, reply] {
           *reply = ReplyOf(Reduce(store, request));
         },

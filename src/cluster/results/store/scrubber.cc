@@ -19,7 +19,7 @@ void Scrubber::Start() {
 void Scrubber::Continue() {
   const auto more = std::make_shared<bool>();
   context_.loop.Offload(
-      Loop::Pool::kDisk,
+      kDiskJob,
       [this, more, catalogs = context_.catalogs,
        bytes = verified_ ? kLaterBytes : kFirstPassBytes] { *more = ReadSome(catalogs, bytes); },
       [this, more, began = context_.loop.Steady()] {

@@ -108,7 +108,7 @@ void Surveyor::Survey() {
     // A node that did not answer may well have its copies, or have lost them.
     if (!inventory.silent.empty()) return answer();
     context_.loop.Offload(
-        Loop::Pool::kCompute,
+        {.kind = Demand::kRead},
         [=, inventory = std::move(inventory)] { *plans = PlanRepair(inventory, before, terms); },
         answer);
   };

@@ -18,12 +18,10 @@ inline constexpr Method<wire::SupplyRequest, wire::Status> kSupply{"peer.results
 // An owner keeps what it has pushed for longer than two steps take on a busy cluster.
 inline Nanos ShelfLife(bool yields) { return (yields ? 40 : 8) * kSecond; }
 
-inline Loop::Pool PoolOf(bool yields) { return yields ? Loop::Pool::kSpare : Loop::Pool::kCompute; }
+inline Rank RankOf(bool yields) { return yields ? Rank::kExact : Rank::kFresh; }
 
 // For the lesser work that other nodes wait for. A repair's goes ahead of its assembly.
-inline Loop::Pool AwaitedPoolOf(bool yields) {
-  return yields ? Loop::Pool::kQuestion : Loop::Pool::kCompute;
-}
+inline Rank AwaitedRankOf(bool yields) { return yields ? Rank::kQuestion : Rank::kFresh; }
 
 // What a tenure's lots are called. Two tenures of one stream may have records in the same window.
 inline StreamId LotStreamOf(const pb::Tenure& tenure) {

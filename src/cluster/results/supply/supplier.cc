@@ -175,13 +175,13 @@ void Supplier::MakePushes(const wire::PushesRequest& request, wire::PushesReply 
     }
     respond(Pack(reply));
   };
-  Pass(context_.loop, AwaitedPoolOf(request.yields()), bytes, make,
-       [=, this, timeout = request.timeout_ns(),
-        yields = request.yields()](const std::string& error) {
-         if (!error.empty()) return respond(Failure(error));
-         Shelve(making->lots, yields);
-         CallAll(context_.patient, kDeliver, std::move(making->deliveries), timeout, delivered);
-       });
+  Attempt(context_.loop, {AwaitedRankOf(request.yields()), Demand::kPass, bytes}, make,
+          [=, this, timeout = request.timeout_ns(),
+           yields = request.yields()](const std::string& error) {
+            if (!error.empty()) return respond(Failure(error));
+            Shelve(making->lots, yields);
+            CallAll(context_.patient, kDeliver, std::move(making->deliveries), timeout, delivered);
+          });
 }
 
 void Supplier::Supply(Letter<wire::SupplyRequest> request, const Network::Respond& respond) {
@@ -242,12 +242,12 @@ void Supplier::MakeParcels(const Letter<wire::SupplyRequest>& request, std::vect
   };
   uint64_t bytes = kBytesForAPick * request.parts[0].size();
   for (const Lot& lot : making->lots) bytes += lot.records.size();
-  Pass(context_.loop, AwaitedPoolOf(request.head.yields()), bytes, make,
-       [this, making, respond, yields = request.head.yields()](const std::string& error) {
-         if (!error.empty()) return respond(Failure(error));
-         Shelve(making->lots, yields);
-         respond(Pack(wire::Status(), {Bytes(making->parcels.Take())}));
-       });
+  Attempt(context_.loop, {AwaitedRankOf(request.head.yields()), Demand::kPass, bytes}, make,
+          [this, making, respond, yields = request.head.yields()](const std::string& error) {
+            if (!error.empty()) return respond(Failure(error));
+            Shelve(making->lots, yields);
+            respond(Pack(wire::Status(), {Bytes(making->parcels.Take())}));
+          });
 }
 
 // The earliest windows give way, and are read again when they are ordered.
