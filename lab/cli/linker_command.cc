@@ -41,14 +41,15 @@ Costs Measure(const HostWindows& lots, const LinkerOptions& options) {
     std::vector<Bytes> pushes;
     for (const auto& [lot, bytes] : due) {
       costs["bytes_of_records"] += bytes.size();
-      costs["bytes_pushed"] += pushes.emplace_back(MakePush(lot, bytes.view())).size();
+      costs["bytes_pushed"] +=
+          pushes.emplace_back(MakePush(lot, bytes.view(), options.preview.has_value())).size();
     }
     lap("ns_to_push");
     for (const Bytes& push : pushes) linker.Add(Arrival(push.view()));
     lap("ns_to_read");
     const Plan plan = linker.Link({window, window + 1}, window + 1 == windows.end);
     lap("ns_to_link");
-    costs["bytes_of_residues"] += linker.Save().residue.size();
+    if (!options.preview) costs["bytes_of_residues"] += linker.Save().residue.size();
     lap("ns_to_save");
     for (const auto& [lot, bytes] : due) stocks.Add(lot, Stock(bytes));
     for (const Task& task : plan) {
@@ -122,6 +123,9 @@ Command::Run Declare(CLI::App& command) {
   command.add_option("PATH", flags->paths, "Recordings, or folders of them")->required();
   AddSizeFlag(command, "--task-size", flags->options.task_bytes, "Of the hops in one task");
   command.add_option("--repeats", flags->repeats, "The fastest counts")->check(CLI::PositiveNumber);
+  command.add_flag_callback(
+      "--preview", [flags] { flags->options.preview.emplace(); },
+      "Assemble only a preview's sample");
   command.add_flag("--check", flags->check, "Instead, compare with several linkers");
   command.add_option("--missing", flags->missing, "With --check, leave out so many hosts in turn");
   return [flags] {

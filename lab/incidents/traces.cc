@@ -36,8 +36,11 @@ Hop AsOf(Nanos now, Hop hop) {
 
 }  // namespace
 
-Traces::Traces(Nanos length)
-    : settled_(WindowOf(kEpoch)), end_(WindowOf(kEpoch + length) + kSkewWindows), linker_(InTurn) {}
+Traces::Traces(Nanos length, std::optional<linking::Sampling> preview)
+    : settled_(WindowOf(kEpoch)),
+      end_(WindowOf(kEpoch + length) + kSkewWindows),
+      preview_(preview),
+      linker_(InTurn, {.preview = preview}) {}
 
 void Traces::File(const Hop& hop) {
   const StreamId stream = HashBytes(hop.host, 0);
@@ -68,7 +71,7 @@ void Traces::AdvanceTo(Nanos time) {
   for (const Window end = WindowOf(kEpoch + time); settled_ < end; ++settled_) {
     while (!writers_.empty() && writers_.begin()->first.window <= settled_ + kSkewWindows) {
       auto lot = writers_.extract(writers_.begin());
-      linker_.Add({lot.key(), Bytes(lot.mapped().Finish())});
+      linker_.Add({lot.key(), Bytes(lot.mapped().Finish()), preview_});
     }
     for (const Piece& piece : linker_.Settle({settled_, settled_ + 1}, false)) Add(piece);
   }

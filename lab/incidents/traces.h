@@ -11,7 +11,7 @@ namespace stitch::stories {
 
 class Traces : public offline::SpilledResults {
  public:
-  explicit Traces(Nanos length);
+  explicit Traces(Nanos length, std::optional<linking::Sampling> preview = std::nullopt);
 
   // As the host's slicer would file it: while it is open, and when it ends.
   void File(const Hop& hop);
@@ -25,6 +25,7 @@ class Traces : public offline::SpilledResults {
  private:
   Window settled_;
   Window end_;
+  bool preview_;
   bool live_ = true;
   std::map<linking::LotId, HostWindowWriter> writers_;
   linking::LocalLinker linker_;

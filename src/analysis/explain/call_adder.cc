@@ -44,8 +44,8 @@ bool WasCancelled(const Hop& caller, const Call& call, size_t index) {
 }  // namespace
 
 void CallAdder::Begin(const Request& request, const Stop& first, TrafficTable& table,
-                      uint64_t table_key, bool count) {
-  count_ = count;
+                      uint64_t table_key, uint64_t times) {
+  times_ = times;
   request_ = &request;
   table_ = &table;
   table_key_ = table_key;
@@ -55,11 +55,11 @@ void CallAdder::Begin(const Request& request, const Stop& first, TrafficTable& t
   const Fate fate = FateOfRequest(root);
   const CallKey ending{.fate = fate, .outcome = root.outcome, .code = root.code};
   served_[0] = {&SumsOf(ending, {}, {0, first}, {}, root.route), fate};
-  if (!count) return;
+  if (times == 0) return;
   AddTimes(request.latency, &root, *served_[0].sums);
   if (fate < Fate::kRefused) return;
   const NameId name = fate == Fate::kRefused ? first.route : tables_.names.Intern(root.tier);
-  ++table.failed_at[{name, first.host}];
+  table.failed_at[{name, first.host}] += times;
 }
 
 // One write may hold several requests, and each is a call to its server.
@@ -75,7 +75,7 @@ void CallAdder::AddFurtherHop(const End& caller, const End& callee) {
 }
 
 void CallAdder::AddWaitForConnection(const Stop& caller, const Queued& queued) {
-  SumsOf({}, caller, {}, *queued.server, {}).connections += {0, queued.ns, queued.places};
+  SumsOf({}, caller, {}, *queued.server, {}).connections += {0, Times(queued.ns), queued.places};
 }
 
 void CallAdder::Add(const End& caller, std::span<const Call> calls, const End& callee) {
@@ -106,16 +106,18 @@ void CallAdder::Add(const End& caller, std::span<const Call> calls, const End& c
     const bool shows_above = fate == Fate::kUnseen && call.answered;
     served_[callee.node] = {&sums, shows_above ? served_[caller.node].fate : fate};
   }
-  if (!count_) return;
+  if (times_ == 0) return;
   if (served != nullptr) {
     if (call.answered) NoteAnswer(caller, call.server, callee);
-    if (ending.fate >= Fate::kRefused) ++table_->failed_at[{callee.stop.route, callee.stop.host}];
+    if (ending.fate >= Fate::kRefused)
+      table_->failed_at[{callee.stop.route, callee.stop.host}] += times_;
   }
   const Nanos duration = std::max<Nanos>(call.end - call.start, 0);
   AddTimes(duration, served, sums);
-  if (busy_until_ > call.start) sums.overlapped += std::min(busy_until_ - call.start, duration);
+  if (busy_until_ > call.start)
+    sums.overlapped += Times(std::min(busy_until_ - call.start, duration));
   busy_until_ = std::max(busy_until_, call.end);
-  sums.connections.held += duration + KeptIdle(calls);
+  sums.connections.held += Times(duration + KeptIdle(calls));
 }
 
 [[gnu::always_inline]] inline CallSums& CallAdder::SumsOf(CallKey ending, const Stop& caller,
@@ -143,17 +145,17 @@ void CallAdder::Add(const End& caller, std::span<const Call> calls, const End& c
 
 [[gnu::always_inline]] inline void CallAdder::AddTimes(Nanos duration, const Hop* served,
                                                        CallSums& sums) const {
-  ++sums.calls;
+  sums.calls += times_;
   sums.latest = std::max(sums.latest, request_->id.window);
-  sums.latencies.Add(duration);
-  sums.ns += duration;
+  sums.latencies.Add(duration, times_);
+  sums.ns += Times(duration);
   // One that took no time is an example too.
   if (duration + 1 >= sums.example.ns)
     sums.example = std::max(sums.example, {duration + 1, request_->id});
   if (served == nullptr || served->outcome == Outcome::kDroppedUnread) return;  // No worker had it.
   const Queued queued = served->queued.server ? Queued() : served->queued;
-  sums.workers +=
-      {std::max<Nanos>(served->end - served->start - queued.ns, 0), queued.ns, queued.places};
+  sums.workers += {Times(std::max<Nanos>(served->end - served->start - queued.ns, 0)),
+                   Times(queued.ns), queued.places};
 }
 
 void CallAdder::AddOwnTimes(Weight weight) {

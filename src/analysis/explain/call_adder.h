@@ -14,15 +14,15 @@ class CallAdder {
  public:
   explicit CallAdder(SummaryTables& tables) : tables_(tables) {}
 
-  // Adds the first hop. `table_key` differs wherever the table does. Without `count`, this and
-  // AddCalls only find each hop's sums.
+  // Adds the first hop. `table_key` differs wherever the table does. This and AddCalls count it so
+  // many `times`, and with 0 only find each hop's sums.
   void Begin(const Request& request, const Stop& first, TrafficTable& table, uint64_t table_key,
-             bool count);
+             uint64_t times);
   // Adds the calls of one node, after its parent's. `callees` has the node that served each, or
   // kNone, and `stop_of` gives a node's Stop.
   void AddCalls(uint32_t node, const uint32_t* callees, const auto& stop_of) {
     const Hop& hop = request_->nodes[node].hop;
-    if (hop.queued.server && count_) AddWaitForConnection(stop_of(node), hop.queued);
+    if (hop.queued.server && times_ > 0) AddWaitForConnection(stop_of(node), hop.queued);
     if (served_[node].sums == nullptr)
       AddFurtherHop({request_->nodes[node].parent, stop_of(request_->nodes[node].parent)},
                     {node, stop_of(node)});
@@ -58,6 +58,7 @@ class CallAdder {
   void Add(const End& caller, std::span<const Call> calls, const End& callee);
   CallSums& SumsOf(CallKey ending, const Stop& caller, const End& callee, const Endpoint& peer,
                    const Route& operation);
+  Nanos Times(Nanos ns) const { return static_cast<Nanos>(ns * times_); }
   void AddTimes(Nanos duration, const Hop* served, CallSums& sums) const;
   void NoteAnswer(const End& caller, const Endpoint& address, const End& callee);
 
@@ -65,7 +66,7 @@ class CallAdder {
   const Request* request_ = nullptr;
   TrafficTable* table_ = nullptr;
   uint64_t table_key_ = 0;
-  bool count_ = true;
+  uint64_t times_ = 1;
   Nanos busy_until_ = 0;         // When the last of the node's earlier calls ended.
   std::vector<Served> served_;   // By node, once it is counted.
   std::set<uint64_t> troubles_;  // Each caller and callee of the request that have had one.

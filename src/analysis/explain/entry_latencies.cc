@@ -66,11 +66,15 @@ uint64_t EntryLatencies::Entry::WithEndpoints() const {
 }
 
 void EntryLatencies::Add(std::string_view entry, Nanos latency, const Route& route, Fate fate,
-                         Code code, Origin origin, bool left) {
+                         Code code, Origin origin, bool left, std::span<const Nanos> alike) {
+  const auto add_to = [&](Outcomes& outcomes) {
+    outcomes.Add(latency, fate, code, left);
+    for (const Nanos other : alike) outcomes.Add(other, fate, code, left);
+  };
   Entry& own = At(entries_[static_cast<size_t>(origin)], entry);
-  own.Add(latency, fate, code, left);
+  add_to(own);
   if (route.id == 0) return;
-  if (Endpoint* endpoint = Find(own, route)) endpoint->Add(latency, fate, code, left);
+  if (Endpoint* endpoint = Find(own, route)) add_to(*endpoint);
 }
 
 EntryLatencies::Entry& EntryLatencies::At(std::vector<Entry>& entries, std::string_view entry) {

@@ -56,12 +56,14 @@ class EntryLatencies {
   static constexpr size_t kMostEndpointsOfOld = 64;  // In what 0.2.0 stored.
 
   void Add(std::string_view entry, Nanos latency, const Route& route = {}, Fate fate = Fate::kFine,
-           Code code = 0, Origin origin = Origin::kOutside, bool left = false);
-  void Add(const Request& request) {
+           Code code = 0, Origin origin = Origin::kOutside, bool left = false,
+           std::span<const Nanos> alike = {});
+  // `alike` is as for Summary::Count.
+  void Add(const Request& request, std::span<const Nanos> alike = {}) {
     const Hop& root = request.nodes.front().hop;
     Add(root.tier, request.latency, root.route, FateOfRequest(root), root.code, request.origin,
-        WasLeft(root));
-    sites_.Add(request);
+        WasLeft(root), alike);
+    sites_.Add(request, 1 + alike.size());
     for (const Node& node : request.nodes) {
       if (node.hop.first_of_program) [[unlikely]]
         launches_.Add(request, node.hop);

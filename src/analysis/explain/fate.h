@@ -72,14 +72,14 @@ inline bool WasLeft(const Call& call) { return !call.answered && call.status == 
 // How many were not fine.
 struct Fates {
   // `left`: its client closed in a way that `time_outs` is for.
-  void Count(Fate fate, Code code = 0, bool left = false) {
+  void Count(Fate fate, Code code = 0, bool left = false, uint64_t times = 1) {
     if (fate == Fate::kFine) return;
-    failed += fate >= Fate::kError ? 1 : 0;
-    dropped += fate == Fate::kDropped ? 1 : 0;
-    time_outs += fate == Fate::kDropped && left ? 1 : 0;
-    unseen += fate == Fate::kUnseen ? 1 : 0;
+    failed += fate >= Fate::kError ? times : 0;
+    dropped += fate == Fate::kDropped ? times : 0;
+    time_outs += fate == Fate::kDropped && left ? times : 0;
+    unseen += fate == Fate::kUnseen ? times : 0;
     if (fate != Fate::kRefused) return;
-    ++refused;
+    refused += times;
     refusal = std::max<uint64_t>(refusal, code);
   }
   Fates& operator+=(const Fates& other);

@@ -65,7 +65,8 @@ uint64_t KeyOfCall(const Segment& segment, const Step& step) {
 
 }  // namespace
 
-void RequestAdder::Enter(const Request& request, bool count) {
+void RequestAdder::Enter(const Request& request, bool count, std::span<const Nanos> alike) {
+  const uint64_t times = count ? 1 + alike.size() : 0;
   GrowTo(visits_, request.nodes.size());
   EnterNode(request, 0);
   table_ = &TableOf(request);
@@ -73,11 +74,12 @@ void RequestAdder::Enter(const Request& request, bool count) {
   if (count) {
     tables_.all_old &= request.old;
     table_->latencies.Add(request.latency);
-    ++band_->requests;
-    band_->incomplete += request.complete ? 0 : 1;
+    for (const Nanos other : alike) table_->latencies.Add(other);
+    band_->requests += times;
+    band_->incomplete += request.complete ? 0 : times;
   }
-  EnterOwnNodes(request, count);
-  calls_.Begin(request, visits_[0].stop, *table_, table_key_, count);
+  EnterOwnNodes(request, times);
+  calls_.Begin(request, visits_[0].stop, *table_, table_key_, times);
   for (uint32_t node = 0, own = OwnNodes(request).size(); node < own; ++node) {
     calls_.AddCalls(node, &callees_[visits_[node].first_call],
                     [&](uint32_t of) -> const Stop& { return visits_[of].stop; });
@@ -182,7 +184,8 @@ RequestAdder::Visit& RequestAdder::VisitOf(const Request& request, uint32_t node
 }
 
 // Those off the path count too, or a parallel call that turns slow would look like a new one.
-[[gnu::always_inline]] inline void RequestAdder::EnterOwnNodes(const Request& request, bool count) {
+[[gnu::always_inline]] inline void RequestAdder::EnterOwnNodes(const Request& request,
+                                                               uint64_t times) {
   BandTable& band = *band_;
   const std::span<const Node> own = OwnNodes(request);
   for (size_t index = own.size(); index < request.nodes.size(); ++index) visits_[index] = {};
@@ -208,7 +211,7 @@ RequestAdder::Visit& RequestAdder::VisitOf(const Request& request, uint32_t node
     BandTable::Route*& sums = band.routes_by_number[visit.stop.route_number];
     if (sums == nullptr) sums = &band.routes[visit.stop.route];
     visit.sums = sums;
-    sums->hops += count;
+    sums->hops += times;
   }
 }
 

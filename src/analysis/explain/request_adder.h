@@ -16,7 +16,8 @@ class RequestAdder {
   explicit RequestAdder(SummaryTables& tables) : tables_(tables) {}
 
   // Finds the request's sums. With `count`, it adds all that needs no path or segment.
-  void Enter(const Request& request, bool count);
+  // `alike` is as for Summary::Count.
+  void Enter(const Request& request, bool count, std::span<const Nanos> alike = {});
   // For the request that was entered last.
   void AddBlame(const Request& request, Weight weight);
 
@@ -43,7 +44,7 @@ class RequestAdder {
   TrafficTable& TableOf(const Request& request);
   Visit& VisitOf(const Request& request, uint32_t node);
   void EnterNode(const Request& request, uint32_t node);
-  void EnterOwnNodes(const Request& request, bool count);
+  void EnterOwnNodes(const Request& request, uint64_t times);
   bool ClearHostTimes(const Request& request);
   uint32_t CalleeOfStep(const Step& step, const Segment& segment) const;
   void ListClaims(const Request& request, std::span<const Step* const> heavy, BandTable& band);

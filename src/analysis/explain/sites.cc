@@ -126,7 +126,7 @@ Histogram SiteCounts::Spread() const {
 }
 
 // A callee takes as long as its caller saw, so a slow link counts for its host too.
-void Sites::Add(const Request& request) {
+void Sites::Add(const Request& request, uint64_t times) {
   Table& table = added_ ? *added_ : added_.emplace();
   const std::span<const Node> nodes = OwnNodes(request);
   std::vector<Table::Visit>& visits = table.visits;
@@ -146,14 +146,14 @@ void Sites::Add(const Request& request) {
     const uint64_t tier = visits[index++].tier = own.tier;
     if (node.parent == kNone || node.call >= nodes[node.parent].hop.calls.size()) {
       node.parent == kNone
-          ? own.counts.Add(request.latency, FateOfRequest(hop), hop.code, WasLeft(hop))
-          : own.counts.Add(hop.end - hop.start, FateOf(hop), hop.code);
+          ? own.counts.Add(request.latency, FateOfRequest(hop), hop.code, WasLeft(hop), times)
+          : own.counts.Add(hop.end - hop.start, FateOf(hop), hop.code, false, times);
       continue;
     }
     const Hop& caller = nodes[node.parent].hop;
     const Call& call = caller.calls[node.call];
     const Nanos latency = call.end - call.start;
-    own.counts.Add(latency, FateOf(hop), hop.code);
+    own.counts.Add(latency, FateOf(hop), hop.code, false, times);
     const Table::Visit& above = visits[node.parent];
     if (std::exchange(served[above.first_call + node.call], 1)) continue;
     --calls;
@@ -161,7 +161,7 @@ void Sites::Add(const Request& request) {
       return Site{Site::kCallee, std::string(caller.tier), std::string(hop.tier)};
     };
     table.At(above.tier * 3 + tier, edge)
-        .counts.Add(latency, FateOf(caller, call, &hop), hop.code, WasLeft(call));
+        .counts.Add(latency, FateOf(caller, call, &hop), hop.code, WasLeft(call), times);
   }
   if (calls == 0) return;
   size_t index = 0;
@@ -174,7 +174,7 @@ void Sites::Add(const Request& request) {
       const auto address = std::bit_cast<std::array<uint64_t, 2>>(call.server.address);
       table.At(Mix(Mix(address[0], address[1]), visits[node].tier + call.server.port), peer)
           .counts.Add(call.end - call.start, FateOf(nodes[node].hop, call, nullptr), call.code,
-                      WasLeft(call));
+                      WasLeft(call), times);
     }
   }
 }

@@ -38,9 +38,9 @@ struct SiteCounts : Fates {
   static constexpr int kWidth = 8;  // In a Histogram's buckets.
   static constexpr int kFirst = Histogram::BucketOf(1 << 17);
 
-  void Add(Nanos latency, Fate fate, Code code, bool left = false) {
-    ++buckets[std::clamp((Histogram::BucketOf(latency) - kFirst) / kWidth, 0, kBuckets - 1)];
-    Count(fate, code, left);
+  void Add(Nanos latency, Fate fate, Code code, bool left = false, uint64_t times = 1) {
+    buckets[std::clamp((Histogram::BucketOf(latency) - kFirst) / kWidth, 0, kBuckets - 1)] += times;
+    Count(fate, code, left, times);
   }
   SiteCounts& operator+=(const SiteCounts& other);
   Histogram Spread() const;  // Evenly over each bucket.
@@ -55,7 +55,7 @@ class Sites {
   // order of its parts.
   static constexpr std::array<size_t, 3> kMost = {8192, 1024, 256};
 
-  void Add(const Request& request);
+  void Add(const Request& request, uint64_t times = 1);
   Sites& operator+=(const Sites& other);
 
   // In order. Throws Error if what was decoded is damaged.

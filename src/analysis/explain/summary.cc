@@ -164,8 +164,8 @@ void Summary::Add(const Request& request) {
   FoldIfLarge(state_->tables);
 }
 
-void Summary::Count(const Request& request) {
-  state_->adder.Enter(request, true);
+void Summary::Count(const Request& request, std::span<const Nanos> alike) {
+  state_->adder.Enter(request, true, alike);
   FoldIfLarge(state_->tables);
 }
 

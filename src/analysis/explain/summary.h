@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -21,8 +22,9 @@ class Summary {
   ~Summary();
 
   void Add(const Request& request);
-  // The same in two steps, for a BlameSample. The first reads no path or segment.
-  void Count(const Request& request);
+  // The same in two steps, for a BlameSample. The first reads no path or segment. In a preview
+  // a request also counts for others of its endpoint, fate and band, whose latencies are `alike`.
+  void Count(const Request& request, std::span<const Nanos> alike = {});
   void AddBlame(const Request& request, Weight weight);
   // A hop that is still open at the end of `window`.
   void AddOpenHop(Window window, const Hop& hop);

@@ -23,12 +23,13 @@ uint64_t Digest(const Ledger& ledger, Window window) {
 
 }  // namespace
 
-void PieceBuilder::Add(const Request& request, uint64_t fingerprint, bool with_blame) {
+void PieceBuilder::Add(const Request& request, uint64_t fingerprint, bool with_blame,
+                       std::span<const Nanos> alike) {
   head_.digest += Mix(window_, fingerprint);
-  ++head_.requests;
+  head_.requests += 1 + alike.size();
   head_.ledger.in_graphs += request.events;
-  head_.latencies.Add(request);
-  with_blame ? summary_.Add(request) : summary_.Count(request);
+  head_.latencies.Add(request, alike);
+  with_blame ? summary_.Add(request) : summary_.Count(request, alike);
   index_.Add(request);
 }
 

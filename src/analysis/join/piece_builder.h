@@ -12,7 +12,9 @@ class PieceBuilder {
   explicit PieceBuilder(Window window) : window_(window) {}
 
   // Without `with_blame` it reads no path or segment, and a sample's blame must be added instead.
-  void Add(const Request& request, uint64_t fingerprint, bool with_blame);
+  // Only then may it count for others too, as in Summary::Count.
+  void Add(const Request& request, uint64_t fingerprint, bool with_blame,
+           std::span<const Nanos> alike = {});
   void AddBlame(const Request& request, Weight weight) { summary_.AddBlame(request, weight); }
   void SetGraphs(Bytes slow, Bytes other);
   void AddOpenHop(PackedHop hop);

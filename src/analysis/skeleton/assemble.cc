@@ -13,18 +13,26 @@ void ExpectAsPlanned(bool holds) {
   if (!holds) throw Error("a task was given other hops than those that were linked");
 }
 
+Weight WeightOf(Nanos latency, std::span<const Nanos> alike) {
+  Weight weight{static_cast<uint32_t>(1 + alike.size())};
+  if (latency <= 0) return weight;
+  for (const Nanos other : alike) weight.others = WrappingSum(weight.others, other);
+  weight.ratio = static_cast<double>(weight.others) / static_cast<double>(latency);
+  return weight;
+}
+
 class Assembler {
  public:
   Assembler(const Task& task, std::span<const std::string_view> bundles, join::PieceBuilder& piece)
       : task_(task),
-        samples_(task.requests > BlameSample::kFewRequests),
+        samples_(task.alike.empty() && task.requests > BlameSample::kFewRequests),
         piece_(piece),
         forest_(bundles) {}
 
   void AssembleAll() {
     ExpectAsPlanned(forest_.size() == task_.requests);
     for (uint32_t index = 0; index < task_.requests; ++index) Assemble(index);
-    ExpectAsPlanned(events_ == task_.events);
+    ExpectAsPlanned(task_.preview ? events_.count == task_.events.count : events_ == task_.events);
     for (const auto& [index, weight] : sample_.Choose()) {
       GiveWay();
       piece_.AddBlame(findings_.Blame(index, forest_.Link(index), task_.window, blamer_), weight);
@@ -56,7 +64,9 @@ class Assembler {
       piece_.Book(hop, Unmatched::kOverLimit);
       events_ += hop.outline().events;
     }
-    group_.Add(index, request, tree, piece_, !samples_);
+    if (task_.alike.empty()) return group_.Add(index, request, tree, piece_, !samples_);
+    group_.Add(index, request, tree, piece_, false, task_.alike[index]);
+    piece_.AddBlame(request, WeightOf(request.latency, task_.alike[index]));
   }
 
   Origin OriginOf(uint32_t index, const Hop& root) const {

@@ -6,9 +6,11 @@ namespace stitch::linking {
 
 using join::Role;
 
-Gatherer::Gatherer(const join::Run& run, Seat seat, join::Matcher& matcher, TrailSkeletons& trails)
+Gatherer::Gatherer(const join::Run& run, Seat seat, join::Matcher& matcher, TrailSkeletons& trails,
+                   bool preview)
     : run_(run),
       seat_(seat),
+      preview_(preview),
       matcher_(matcher),
       trails_(trails),
       pulls_for_(seat.linkers, PullWriter(run)),
@@ -27,6 +29,12 @@ Gatherer::Gatherer(const join::Run& run, Seat seat, join::Matcher& matcher, Trai
   pulls_.emplace_back() = pull;
 }
 
+[[gnu::always_inline]] inline void Gatherer::AddCallee(Gathering& gathering, uint32_t request,
+                                                       Tally events) const {
+  gathering.events[request] += events;
+  if (preview_) gathering.callees.emplace_back() = {Traits::From(events.checksum), request};
+}
+
 [[gnu::always_inline]] inline void Gatherer::Add(Held hop, join::RootPlace root, Window window,
                                                  Role role) {
   if (root.linker != seat_.index) {
@@ -35,7 +43,7 @@ Gatherer::Gatherer(const join::Run& run, Seat seat, join::Matcher& matcher, Trai
   Gathering& gathering = Of(window);
   if (role == Role::kRoot) gathering.events.emplace_back() = hop->events;
   if (root.index >= gathering.events.size()) throw Error("a pull is for no request");
-  if (role == Role::kCallee) gathering.events[root.index] += hop->events;
+  if (role == Role::kCallee) AddCallee(gathering, root.index, hop->events);
   (role == Role::kRoot ? gathering.roots : gathering.others).emplace_back() = {
       hop, hop->id, hop->bytes, root.index, role};
 }
@@ -93,7 +101,7 @@ std::map<Window, Gathering> Gatherer::Finish(std::span<const Bytes> letters, Exc
     ReadMembers(letter, run_, foreign_lots_, borrowed, [&](const ForeignMember& member) {
       Gathering& gathering = Of(member.window);
       if (member.request >= gathering.events.size()) throw Error("a hop is for no request");
-      gathering.events[member.request] += member.events;
+      if (member.role == Role::kCallee) AddCallee(gathering, member.request, member.events);
       gathering.others.emplace_back() = {
           {nullptr, member.lot}, member.id, member.bytes, member.request, member.role};
     });

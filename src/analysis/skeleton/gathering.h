@@ -9,6 +9,7 @@
 
 #include "analysis/join/claimer.h"
 #include "analysis/skeleton/letters.h"
+#include "analysis/skeleton/sample.h"
 #include "analysis/skeleton/trail_skeletons.h"
 
 namespace stitch::linking {
@@ -33,13 +34,15 @@ struct Gathering {
   std::vector<join::RootNote> notes;  // Likewise.
   std::vector<Tally> events;          // Likewise, of its closed hops.
   std::vector<Member> others;         // In no order.
+  std::vector<Callee> callees;        // For a preview: those of them that are closed hops.
   std::vector<Held> open_hops;
 };
 
 // One linker's part of one run. All throws Error.
 class Gatherer {
  public:
-  Gatherer(const join::Run& run, Seat seat, join::Matcher& matcher, TrailSkeletons& trails);
+  Gatherer(const join::Run& run, Seat seat, join::Matcher& matcher, TrailSkeletons& trails,
+           bool preview);
 
   // Finds the roots, and pulls their hops as far as this linker has them.
   void Begin();
@@ -69,9 +72,11 @@ class Gatherer {
  private:
   Gathering& Of(Window window);
   void Add(Held hop, join::RootPlace root, Window window, join::Role role);
+  void AddCallee(Gathering& gathering, uint32_t request, Tally events) const;
 
   const join::Run run_;
   const Seat seat_;
+  const bool preview_;
   join::Matcher& matcher_;
   TrailSkeletons& trails_;
   join::Claimer<Gatherer> claimer_{*this, seat_.index, run_, matcher_};

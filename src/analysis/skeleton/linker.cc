@@ -79,7 +79,8 @@ Plan Linker::Link(WindowRange windows, bool everything) {
 Outbox Linker::Begin(WindowRange windows, bool everything) {
   STITCH_CHECK(!gatherer_ && frontier_ <= windows.begin && windows.begin < windows.end);
   run_ = {windows, options_.lookahead, everything};
-  gatherer_ = std::make_unique<Gatherer>(run_, options_.seat, matcher_, trails_);
+  gatherer_ = std::make_unique<Gatherer>(run_, options_.seat, matcher_, trails_,
+                                         options_.preview.has_value());
   gatherer_->Begin();
   return gatherer_->TakePulls();
 }
@@ -108,7 +109,7 @@ Plan Linker::Finish(std::span<const Bytes> letters, Excerpts& borrowed, Caution&
   for (auto& [window, gathering] : gatherings) {
     AddTasks(std::move(gathering),
              {window, run.Visible(window), matcher_.servers(), suspects[window], doubter},
-             options_.task_bytes, hands, plan);
+             {options_.task_bytes, hands, options_.preview}, plan);
   }
   doubter.NoteCalled(plan);
   gatherer_.reset();

@@ -10,12 +10,14 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "analysis/join/matcher.h"
 #include "analysis/skeleton/caution.h"
 #include "analysis/skeleton/letters.h"
 #include "analysis/skeleton/push.h"
+#include "analysis/skeleton/sample.h"
 #include "analysis/skeleton/trail_skeletons.h"
 
 namespace stitch::linking {
@@ -28,6 +30,7 @@ struct LinkerOptions {
   WaitingLimits waiting;
   size_t task_bytes = 2 << 20;
   Seat seat;
+  std::optional<Sampling> preview;  // Its pushes must then be a preview's.
 };
 
 // After an Error it is of no use.

@@ -13,8 +13,8 @@ class LocalLinker {
  public:
   // A host window, made ready on any thread.
   struct Lot {
-    Lot(LotId id, const Bytes& host_window)
-        : arrival(MakePush(id, host_window.view()).view()), stock(host_window) {}
+    Lot(LotId id, const Bytes& host_window, bool preview = false)
+        : arrival(MakePush(id, host_window.view(), preview).view()), stock(host_window) {}
 
     Arrival arrival;
     Stock stock;

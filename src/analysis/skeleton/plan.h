@@ -53,6 +53,9 @@ struct Task {
   // In order, the ServerKey of each traced server. A call to one that has no callee has lost it.
   std::vector<uint64_t> servers;
   std::vector<Order> orders;  // By lot.
+  bool preview = false;       // Then `events` has no checksum.
+  // If its requests are a sample: for each, the latencies of the others that it stands for.
+  std::vector<std::vector<Nanos>> alike;
 };
 
 // In the order of windows, and then of the names of roots. A window with nothing has no task.

@@ -72,20 +72,67 @@ struct Place {
   uint32_t index = 0;
 };
 
+// By request.
+std::vector<Origin> OriginsOf(const Gathering& gathering, const Surroundings& surroundings) {
+  std::vector<Origin> origins;
+  origins.reserve(gathering.roots.size());
+  for (const Member& root : gathering.roots) {
+    const std::optional<Origin> told = gathering.notes[root.request].origin;
+    const Origin origin =
+        told ? *told
+             : surroundings.suspects.OriginOf(root.hop->guises, {root.hop->start, root.hop->start});
+    const bool doubted =
+        origin == Origin::kOutside &&
+        surroundings.doubter.Doubts(*root.hop.skeleton, *root.hop.lot, told.has_value());
+    origins.push_back(doubted ? Origin::kUnknown : origin);
+  }
+  return origins;
+}
+
+// Leaves only the hops of a sample, and books the others' events. Returns what each request stands
+// for.
+std::vector<std::vector<Nanos>> KeepSample(Gathering& gathering, std::span<const Origin> origins,
+                                           size_t whole) {
+  std::vector<Candidate> candidates;
+  candidates.reserve(origins.size());
+  for (const Member& root : gathering.roots) {
+    candidates.push_back({Traits::From(root.hop->events.checksum), origins[root.request],
+                          Mix(root.hop->link.connection, root.hop->link.position + root.id)});
+  }
+  std::vector<std::vector<Nanos>> alike(origins.size());
+  std::vector<bool> kept(origins.size());
+  for (Chosen& one : ChooseSample(candidates, gathering.callees, whole)) {
+    kept[one.request] = true;
+    alike[one.request] = std::move(one.alike);
+  }
+  for (size_t request = 0; request < kept.size(); ++request) {
+    if (!kept[request]) gathering.ledger.in_graphs += gathering.events[request];
+  }
+  for (auto* members : {&gathering.roots, &gathering.others})
+    std::erase_if(*members, [&](const Member& member) { return !kept[member.request]; });
+  return alike;
+}
+
 }  // namespace
 
-void AddTasks(Gathering gathering, const Surroundings& surroundings, size_t task_bytes,
-              size_t hands, Plan& plan) {
+void AddTasks(Gathering gathering, const Surroundings& surroundings, const TaskRules& rules,
+              Plan& plan) {
   std::vector<Member>& roots = gathering.roots;
   std::vector<Place> places(roots.size());
+  const std::vector<Origin> origins = OriginsOf(gathering, surroundings);
+  std::vector<std::vector<Nanos>> alike;
+  if (rules.preview && roots.size() > rules.preview->whole &&
+      surroundings.window >= rules.preview->from)
+    alike = KeepSample(gathering, origins, rules.preview->whole);
   for (const auto* members : {&roots, &gathering.others}) {
     for (const Member& member : *members) places[member.request].bytes += member.bytes;
   }
-  if (hands > 1) {
+  size_t task_bytes = rules.bytes;
+  if (rules.hands > 1) {
     size_t all = 0;
     for (const Place& place : places) all += place.bytes;
     for (const Held& hop : gathering.open_hops) all += hop->bytes;
-    task_bytes = std::min(task_bytes, std::max(kLeastSharedBytes, all / hands + 1));
+    task_bytes = std::min(task_bytes, std::max(kLeastSharedBytes, all / rules.hands + 1));
   }
   TaskWriter tasks(surroundings.window, task_bytes, plan);
   plan.back().ledger = gathering.ledger;
@@ -115,14 +162,9 @@ void AddTasks(Gathering gathering, const Surroundings& surroundings, size_t task
     place.index = task.requests++;
     task.bytes += place.bytes;
     task.events += gathering.events[root.request];
-    const std::optional<Origin> told = gathering.notes[root.request].origin;
-    Origin origin =
-        told ? *told
-             : surroundings.suspects.OriginOf(root.hop->guises, {root.hop->start, root.hop->start});
-    if (origin == Origin::kOutside &&
-        surroundings.doubter.Doubts(*root.hop.skeleton, *root.hop.lot, told.has_value())) {
-      origin = Origin::kUnknown;
-    }
+    task.preview = rules.preview.has_value();
+    if (!alike.empty()) task.alike.push_back(std::move(alike[root.request]));
+    const Origin origin = origins[root.request];
     if (origin != Origin::kOutside) task.origins.emplace_back(place.index, origin);
   }
   for (const auto* members : {&roots, &gathering.others}) {

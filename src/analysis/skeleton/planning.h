@@ -15,9 +15,15 @@ struct Surroundings {
   Doubter& doubter;
 };
 
-// Appends the window's tasks. Each is filled until it has `task_bytes`, or less if that gives work
-// to so many `hands`.
-void AddTasks(Gathering gathering, const Surroundings& surroundings, size_t task_bytes,
-              size_t hands, Plan& plan);
+struct TaskRules {
+  // Each task is filled until it has so many bytes, or fewer if that gives work to all `hands`.
+  size_t bytes = 0;
+  size_t hands = 1;
+  std::optional<Sampling> preview;
+};
+
+// Appends the window's tasks.
+void AddTasks(Gathering gathering, const Surroundings& surroundings, const TaskRules& rules,
+              Plan& plan);
 
 }  // namespace stitch::linking

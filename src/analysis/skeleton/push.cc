@@ -4,6 +4,7 @@
 #include "analysis/graph/host_window.h"
 #include "analysis/join/leads.h"
 #include "analysis/join/share.h"
+#include "analysis/skeleton/traits.h"
 #include "base/core/version.h"
 
 namespace stitch::linking {
@@ -12,10 +13,10 @@ namespace {
 constexpr uint8_t kVersion = 1;
 constexpr size_t kMostHeadBytes = 96;
 
-// It reads only the first bytes of a closed hop.
+// Of a closed hop it reads only the first bytes, or for a preview all but its path.
 class SkeletonMaker {
  public:
-  explicit SkeletonMaker(join::Splitter& splitter) : splitter_(splitter) {}
+  SkeletonMaker(join::Splitter& splitter, bool preview) : splitter_(splitter), preview_(preview) {}
 
   [[gnu::always_inline]] void Add(PackedHop packed, join::LotTag tag, bool trail,
                                   std::span<SkeletonWriter> linkers) {
@@ -30,6 +31,7 @@ class SkeletonMaker {
       return out.Add(skeleton, hop.calls);
     }
     skeleton.events = hop.events;
+    if (preview_) skeleton.events.checksum = traits_.Read(packed).AsChecksum();
     skeleton.start = hop.cluster_start;
     skeleton.guises = GuisesOf(hop);
     skeleton.bits = (tag.open ? Skeleton::kOpen : 0) |
@@ -61,6 +63,8 @@ class SkeletonMaker {
   }
 
   join::Splitter& splitter_;
+  const bool preview_;
+  TraitsReader traits_;
   HashIndex<Guises> guises_;  // By place and the client's address.
   Hop open_hop_;
 };
@@ -79,10 +83,11 @@ Bytes Encode(Window window, std::string_view share, const SkeletonWriter& hops,
 
 }  // namespace
 
-std::vector<Bytes> MakePushes(LotId lot, std::string_view host_window, size_t linkers) {
+std::vector<Bytes> MakePushes(LotId lot, std::string_view host_window, size_t linkers,
+                              bool preview) {
   const HostWindow host = HostWindow::Decode(host_window);
   join::Splitter splitter(host, linkers);
-  SkeletonMaker maker(splitter);
+  SkeletonMaker maker(splitter, preview);
   join::LotTag tag;
   const auto take = [&](std::string_view bundle, bool trail) {
     std::vector<SkeletonWriter> out(linkers);

@@ -7,10 +7,11 @@
 
 namespace stitch::linking {
 
-// One for each linker.
-std::vector<Bytes> MakePushes(LotId lot, std::string_view host_window, size_t linkers);
-inline Bytes MakePush(LotId lot, std::string_view host_window) {
-  return MakePushes(lot, host_window, 1).front();
+// One for each linker. Those for a preview have the hops' Traits.
+std::vector<Bytes> MakePushes(LotId lot, std::string_view host_window, size_t linkers,
+                              bool preview = false);
+inline Bytes MakePush(LotId lot, std::string_view host_window, bool preview = false) {
+  return MakePushes(lot, host_window, 1, preview).front();
 }
 // One that has only these skeletons.
 Bytes MakePush(LotId lot, const SkeletonWriter& hops, const SkeletonWriter& trails);

@@ -44,6 +44,12 @@ void EncodeTask(const Task& task, WireWriter& out) {
     EncodeLot(order.lot, out);
     EncodeOrder(order, out);
   }
+  out.Varint(task.preview);
+  out.Varint(task.alike.size());
+  for (const std::vector<Nanos>& latencies : task.alike) {
+    out.Varint(latencies.size());
+    for (const Nanos latency : latencies) out.Signed(latency);
+  }
 }
 
 Task DecodeTask(WireReader& in) {
@@ -64,6 +70,13 @@ Task DecodeTask(WireReader& in) {
   for (Order& order : task.orders) {
     order.lot = DecodeLot(in);
     DecodeOrder(in, order);
+  }
+  task.preview = in.Varint() != 0;
+  task.alike.resize(in.Count());
+  if (!task.alike.empty() && task.alike.size() != task.requests) throw Error("a task is malformed");
+  for (std::vector<Nanos>& latencies : task.alike) {
+    latencies.resize(in.Count());
+    for (Nanos& latency : latencies) latency = in.Signed();
   }
   return task;
 }

@@ -29,7 +29,7 @@ class Stream {
       : reader_(path), move_(move), next_(NextBatch(reader_, move_)), slicer_(FirstWindow()) {}
 
   // Slices until every window before `end` is complete.
-  std::vector<Lot> SliceUntil(Window end) {
+  std::vector<Lot> SliceUntil(Window end, bool preview) {
     std::vector<SlicedWindow> windows;
     while (next_ && slicer_.next_window() < end) {
       slicer_.Push(next_->view(), windows);
@@ -39,7 +39,7 @@ class Stream {
     std::vector<Lot> lots;
     lots.reserve(windows.size());
     for (const SlicedWindow& one : windows)
-      lots.emplace_back(linking::LotId{one.window, header().stream}, one.records);
+      lots.emplace_back(linking::LotId{one.window, header().stream}, one.records, preview);
     return lots;
   }
 
@@ -92,8 +92,9 @@ std::optional<Window> FirstIncomplete(const std::deque<Stream>& streams) {
   return first;
 }
 
-void Stitch(std::deque<Stream>& streams, Progress& progress, SpilledResults& results) {
-  linking::LocalLinker linker(InParallel);
+void Stitch(std::deque<Stream>& streams, Progress& progress,
+            std::optional<linking::Sampling> preview, SpilledResults& results) {
+  linking::LocalLinker linker(InParallel, {.preview = preview});
   std::optional<Window> incomplete = FirstIncomplete(streams);
   const Window first = *incomplete;
   Window frontier = first;
@@ -106,7 +107,8 @@ void Stitch(std::deque<Stream>& streams, Progress& progress, SpilledResults& res
     std::vector<std::vector<Lot>> sliced(1 + streams.size());
     InParallel(sliced.size(), [&](size_t job) {
       if (job > 0) {
-        sliced[job] = streams[job - 1].SliceUntil(*incomplete + kWindowsPerStep);
+        sliced[job] =
+            streams[job - 1].SliceUntil(*incomplete + kWindowsPerStep, preview.has_value());
       } else if (*incomplete - kSkewWindows > frontier) {
         settle(*incomplete - kSkewWindows, false);
       }
@@ -135,14 +137,15 @@ void Stitch(std::deque<Stream>& streams, Progress& progress, SpilledResults& res
 }  // namespace
 }  // namespace offline
 
-std::unique_ptr<Results> StitchRecordings(const std::vector<std::string>& paths) {
+std::unique_ptr<Results> StitchRecordings(const std::vector<std::string>& paths,
+                                          std::optional<linking::Sampling> preview) {
   const std::vector<std::filesystem::path> files = DistinctRecordings(paths);
   const std::vector<Nanos> moves = AlignRecordings(files);
   std::deque<offline::Stream> streams;
   for (size_t i = 0; i < files.size(); ++i) streams.emplace_back(files[i], moves[i]);
   offline::Progress progress(files);
   auto results = std::make_unique<offline::SpilledResults>();
-  offline::Stitch(streams, progress, *results);
+  offline::Stitch(streams, progress, preview, *results);
   return results;
 }
 
