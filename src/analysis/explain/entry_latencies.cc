@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <ranges>
 
+#include "analysis/explain/summary.h"
+#include "analysis/explain/summary_tables.h"
+
 namespace stitch {
 namespace {
 
@@ -11,6 +14,7 @@ constexpr uint64_t kSecondLayout = 127;
 constexpr uint64_t kThirdLayout = 126;   // It says which entries are full.
 constexpr uint64_t kFourthLayout = 125;  // It has origins, fates and sites.
 constexpr uint64_t kFifthLayout = 124;   // It has the openings of listeners, and counts time-outs.
+constexpr uint64_t kSixthLayout = 123;   // It has culprits.
 
 // Null if there is no room for another.
 EntryLatencies::Endpoint* Find(EntryLatencies::Entry& entry, const Route& route) {
@@ -53,8 +57,12 @@ Outcomes& Outcomes::operator+=(const Outcomes& other) {
 EntryLatencies::Entry& EntryLatencies::Entry::operator+=(const Entry& other) {
   Outcomes::operator+=(other);
   full |= other.full;
+  culprits += other.culprits;
   for (const Endpoint& each : other.endpoints) {
-    if (Endpoint* own = Find(*this, {each.id, each.name})) *own += each;
+    Endpoint* own = Find(*this, {each.id, each.name});
+    if (own == nullptr) continue;
+    *own += each;
+    own->culprits += each.culprits;
   }
   return *this;
 }
@@ -92,6 +100,20 @@ EntryLatencies::Entry& EntryLatencies::At(std::vector<Entry>& entries, std::stri
     at = find();
   }
   return *entries.insert(at, {{}, std::string(entry)});
+}
+
+void EntryLatencies::SetCulprits(const Summary& summary) {
+  const SummaryTables& tables = summary.tables();
+  for (Entry& entry : entries_ | std::views::join) entry.culprits = {};
+  for (const auto& [key, table] : tables.traffic) {
+    std::vector<Entry>& entries = entries_[static_cast<size_t>(key.origin)];
+    const auto entry = std::ranges::find(entries, key.tier, &Entry::name);
+    if (entry == entries.end()) continue;
+    CulpritCounts counts(table, tables);
+    entry->culprits += counts;
+    const auto endpoint = std::ranges::find(entry->endpoints, key.endpoint, &Endpoint::name);
+    if (endpoint != entry->endpoints.end()) endpoint->culprits = std::move(counts);
+  }
 }
 
 EntryLatencies& EntryLatencies::operator+=(const EntryLatencies& other) {
@@ -154,8 +176,18 @@ Outcomes EntryLatencies::OutcomesOf(const Traffic& traffic) const {
   return sum;
 }
 
+const CulpritCounts* EntryLatencies::CulpritsOf(const Traffic& traffic) const {
+  for (const Entry& entry : EntriesOf(traffic)) {
+    if (entry.name != traffic.entry) continue;
+    if (!traffic.endpoint) return &entry.culprits;
+    const auto endpoint = std::ranges::find(entry.endpoints, *traffic.endpoint, &Endpoint::name);
+    if (endpoint != entry.endpoints.end()) return &endpoint->culprits;
+  }
+  return nullptr;
+}
+
 void EntryLatencies::Encode(WireWriter& out) const {
-  out.Varint(kFifthLayout);
+  out.Varint(kSixthLayout);
   for (const std::vector<Entry>& entries : entries_) {
     out.Varint(entries.size());
     for (const Entry& entry : entries) {
@@ -173,17 +205,22 @@ void EntryLatencies::Encode(WireWriter& out) const {
   sites_.Encode(out);
   launches_.Encode(out);
   openings_.Encode(out);
+  for (const Entry& entry : entries_ | std::views::join) {
+    entry.culprits.Encode(out);
+    for (const Endpoint& endpoint : entry.endpoints) endpoint.culprits.Encode(out);
+  }
 }
 
 EntryLatencies EntryLatencies::Decode(WireReader& in) {
   const uint64_t first = in.Varint();
-  const bool current = first == kFourthLayout || first == kFifthLayout;
+  const bool timed = first == kFifthLayout || first == kSixthLayout;
+  const bool current = timed || first == kFourthLayout;
   const bool has_endpoints = current || first == kSecondLayout || first == kThirdLayout;
   const auto outcomes = [&] {
     Outcomes read{{}, Histogram::Decode(in), in.Signed()};
     static_cast<Fates&>(read) =
         current ? Fates::Decode(in) : Fates{has_endpoints ? in.Varint() : 0};
-    if (first != kFifthLayout) read.untimed = read.histogram.Count();
+    if (!timed) read.untimed = read.histogram.Count();
     return read;
   };
   const auto read_entries = [&](std::vector<Entry>& entries) {
@@ -204,11 +241,16 @@ EntryLatencies EntryLatencies::Decode(WireReader& in) {
   EntryLatencies decoded;
   if (current) {
     std::ranges::for_each(decoded.entries_, read_entries);
-    decoded.sites_ = Sites::Decode(in, first != kFifthLayout);
-    decoded.launches_ = Launches::Decode(in, first == kFifthLayout);
-    if (first == kFifthLayout) decoded.openings_ = Launches::Decode(in, true);
+    decoded.sites_ = Sites::Decode(in, !timed);
+    decoded.launches_ = Launches::Decode(in, timed);
+    if (timed) decoded.openings_ = Launches::Decode(in, true);
   } else {
     read_entries(decoded.entries_[static_cast<size_t>(Origin::kOutside)]);
+  }
+  if (first != kSixthLayout) return decoded;
+  for (Entry& entry : decoded.entries_ | std::views::join) {
+    entry.culprits = CulpritCounts::Decode(in);
+    for (Endpoint& endpoint : entry.endpoints) endpoint.culprits = CulpritCounts::Decode(in);
   }
   return decoded;
 }

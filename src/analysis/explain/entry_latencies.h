@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "analysis/explain/culprit_counts.h"
 #include "analysis/explain/launches.h"
 #include "analysis/explain/profile.h"
 #include "analysis/explain/sites.h"
@@ -37,6 +38,7 @@ class EntryLatencies {
   struct Endpoint : Outcomes {
     uint64_t id = 0;
     std::string name;  // As EndpointName gives it.
+    CulpritCounts culprits{};
   };
   struct Entry : Outcomes {
     Entry& operator+=(const Entry& other);
@@ -45,6 +47,7 @@ class EntryLatencies {
     std::string name;
     std::vector<Endpoint> endpoints;  // By id. Some of its requests may be in none.
     bool full = false;                // It has met their limit, so their counts may be short.
+    CulpritCounts culprits{};
   };
   // An empty one wants none.
   using Wanted = std::function<bool(std::string_view entry, const Endpoint&)>;
@@ -71,6 +74,8 @@ class EntryLatencies {
         openings_.Add(request, node.hop);
     }
   }
+  // The summary must be of the same requests.
+  void SetCulprits(const Summary& summary);
   EntryLatencies& operator+=(const EntryLatencies& other);
   // One that wants no endpoint gets no sites either.
   void KeepEndpoints(const Wanted& wanted);
@@ -83,6 +88,8 @@ class EntryLatencies {
 
   uint64_t CountOf(Origin origin) const;
   Outcomes OutcomesOf(const Traffic& traffic) const;
+  // Of one entry tier and origin. Null if it has no such requests.
+  const CulpritCounts* CulpritsOf(const Traffic& traffic) const;
   Histogram Of(EntryFilter entry) const { return OutcomesOf({entry}).histogram; }
   Nanos SlowestOf(EntryFilter entry) const { return OutcomesOf({entry}).slowest; }
   // Whether one of the limits may have kept some of its requests from counting as its own.

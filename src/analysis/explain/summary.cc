@@ -221,6 +221,8 @@ void Summary::Merge(std::string_view encoded, const Traffic& only) {
   FoldIfLarge(state_->tables);
 }
 
+const SummaryTables& Summary::tables() const { return state_->tables; }
+
 std::string Summary::Encode() const { return EncodeTables(state_->tables); }
 
 Profile Summary::Read(const Traffic& traffic) const {

@@ -11,6 +11,8 @@
 
 namespace stitch {
 
+struct SummaryTables;
+
 // Mergeable sums of blame by origin, entry tier, endpoint, latency bucket and cause, and of all
 // calls. Its encoded size is bounded: light causes are folded into coarser ones, so that the sums
 // stay exact.
@@ -39,6 +41,7 @@ class Summary {
   // It tells only so many entry tiers and endpoints apart. The others' requests are nameless.
   bool MayLack(const Traffic& traffic) const;
   uint64_t RequestsOf(const Traffic& traffic) const;
+  const SummaryTables& tables() const;
 
  private:
   struct State;

@@ -48,6 +48,7 @@ void PieceBuilder::Book(PackedHop hop, Unmatched reason) {
 }
 
 Piece PieceBuilder::Finish() {
+  head_.latencies.SetCulprits(summary_);
   head_.digest += Digest(head_.ledger, window_);
   return {window_, std::move(head_), Bytes(summary_.Encode()),
           slow_,   other_,           Bytes(index_.Finish())};

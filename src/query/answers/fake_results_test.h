@@ -20,12 +20,18 @@ class FakeResults : public Results {
       for (Node& node : request.nodes) node.hop.status = Status::kOk;
       workload.trouble(now, request);
     };
+    std::set<Window> changed;
     seen.Run(from, to, [&](const Request& request) {
       auto& [head, summary] = windows_[request.id.window];
       ++head.requests;
       head.latencies.Add(request);
       summary.Add(request);
+      changed.insert(request.id.window);
     });
+    for (const Window window : changed) {
+      auto& [head, summary] = windows_[window];
+      if (with_culprits) head.latencies.SetCulprits(summary);
+    }
     extent.windows = {windows_.begin()->first, windows_.rbegin()->first + 1};
     extent.final_before = extent.windows.end - 4;
     return *this;
@@ -87,6 +93,7 @@ class FakeResults : public Results {
 
   Extent extent{.live = true};
   Audit audit;
+  bool with_culprits = true;           // Unlike the heads that 0.5.0 stored.
   std::map<std::string, Window> late;  // The first window that lacks each host.
 
  private:

@@ -67,6 +67,7 @@ std::shared_ptr<const SelectedWindows::Sums> SumOf(WindowInfo info,
     summary.Add(request);
   }
   sums->info.head.latencies.TakeSites();
+  sums->info.head.latencies.SetCulprits(summary);
   sums->summary = summary.Encode();
   return sums;
 }
