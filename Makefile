@@ -3,10 +3,11 @@ JOBS ?= $(shell nproc)
 LAST_RELEASE = 1cf31ec2
 CONFIGURE = cmake -G Ninja -DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clang++-19 \
 	-DCMAKE_CXX_COMPILER_LAUNCHER=ccache
+PYTEST = /usr/bin/python3 -m pytest -rsfE --dist loadgroup
 
 .PHONY: all profile package arm64 arm64-guests faults overhead demo suite test test-deps test-tools \
-	last-release built unit-tests idle-work unit sanitize e2e guests live live-deps live-quick known \
-	stored lint format clean
+	last-release built built-asan test-programs checks unit sanitize e2e guests live live-deps known \
+	stored idle-lint lint format clean
 
 all: build/build.ninja
 	ninja -C build -j$(JOBS) stitch stitch-lab
@@ -63,18 +64,19 @@ arm64:
 arm64-guests: arm64
 	STITCH_TEST_MACHINE=arm64 $(MAKE) guests
 
-# Tests that need a quiet machine come after all the compiling.
+# Everything is built before the first test runs. The linters take the cores that tests leave idle.
 test: test-deps build-asan/build.ninja
-	$(MAKE) -j2 built test-tools
-	$(MAKE) -j2 unit-tests idle-work
-	$(MAKE) e2e guests live-quick
+	$(MAKE) -j2 test-programs test-tools
+	$(MAKE) -j2 checks idle-lint
 
-unit-tests:
-	$(MAKE) -j1 --old-file=built unit sanitize
+test-programs:
+	$(MAKE) -j1 built built-asan last-release
 
-# It takes the cores that links and the last unit tests leave idle.
-idle-work:
-	chrt --idle 0 $(MAKE) -j1 --old-file=built lint last-release
+checks:
+	$(MAKE) -j1 unit sanitize e2e
+
+idle-lint:
+	chrt --idle 0 tools/lint
 
 test-deps:
 	tools/install-packages build test demo servers known guest
@@ -83,6 +85,7 @@ test-tools:
 	tools/fetch-current go-nocgo
 	tools/fetch-test-tools
 	tools/fetch-kernels
+	tools/fetch-conda-tools
 
 last-release:
 	tools/build-release $(LAST_RELEASE)
@@ -90,46 +93,43 @@ last-release:
 built: build/build.ninja
 	ninja -C build -j$(JOBS)
 
+built-asan: build-asan/build.ninja
+	ninja -C build-asan -j$(JOBS)
+
 unit: built
 	ctest --test-dir build -j$(JOBS) --output-on-failure
 
-sanitize: build-asan/build.ninja
-	ninja -C build-asan -j$(JOBS)
+sanitize: built-asan
 	ctest --test-dir build-asan -j$(JOBS) --output-on-failure
 
-# Many of these start clusters and traced servers, so a file gets four cores. The scenarios of
-# accuracy share out all the cores among themselves, and so run alone.
+# Most of these start a cluster or traced servers, so each gets two cores.
 e2e: all test-tools last-release
-	/usr/bin/python3 -m pytest -rs tests/test_accuracy.py
-	/usr/bin/python3 -m pytest -rs --durations=10 -n $(shell expr $(JOBS) / 4) --dist loadfile tests \
-		--ignore tests/test_accuracy.py --ignore tests/live --ignore tests/known --ignore tests/guest
+	$(PYTEST) -n $$((($(JOBS) + 1) / 2)) --durations=15 -m 'not slow' tests
 
-# The package on Debian's kernels, under QEMU.
+# The part of those that runs the package on Debian's kernels, under QEMU.
 guests: all
-	/usr/bin/python3 -m pytest -rs -n $(JOBS) tests/guest
+	$(PYTEST) -n $(JOBS) tests/guest
 
 live-deps: all test-deps test-tools last-release
 	tools/install-packages suite firsts firsts-tickets brokers
 	tools/fetch-current mongodb
 	tools/fetch-current rabbitmq-server
-	tools/fetch-conda-tools
 	tools/build-release f5fd572
 	tools/build-release 1a6a978
 	tools/build-release 981d946c
 	tools/build-release d043e59c
 
-# Mended bugs, on real servers and clusters.
+# Mended bugs, and the tests that judge a live run's timing. They need a machine with nothing else to do.
 live: live-deps
-	/usr/bin/python3 -m pytest -rs tests/live
-	FROM=981d946c /usr/bin/python3 -m pytest -rs tests/test_upgrade.py
-	FROM=d043e59c /usr/bin/python3 -m pytest -rs tests/test_upgrade.py
+	$(PYTEST) -n $$((($(JOBS) + 1) / 2)) tests/live/test_mended_scripts.py
+	$(PYTEST) -n $$((($(JOBS) + 7) / 8)) -m slow tests --ignore tests/known \
+		--ignore tests/live/test_mended_scripts.py
+	FROM=981d946c $(PYTEST) tests/test_upgrade.py
+	FROM=d043e59c $(PYTEST) tests/test_upgrade.py
 
-# Open bugs. Here a script that fails to show anything is an error, and not a skip.
+# Open bugs. Each test must fail in the way that its bug does.
 known: live-deps
-	KNOWN_STRICT=1 /usr/bin/python3 -m pytest -rxXs tests/known
-
-live-quick: all
-	/usr/bin/python3 -m pytest -rXs -m 'not slow' tests/live tests/known
+	$(PYTEST) -rxsfE -n $$((($(JOBS) + 3) / 4)) tests/known
 
 lint: built
 	tools/lint

@@ -7,11 +7,29 @@ import pytest
 
 from lab.rig.programs import ROOT, STITCH, output
 from tests.browser import Page
-from tests.live.support.runner import start_scripts
+
+# Fixtures that are cheap enough for each worker to make its own.
+CHEAP = {"tracing_works", "always_tracing", "tools", "workload", "tmp_path_factory", "tidy_folders"}
 
 
 def pytest_configure(config):
     config.addinivalue_line("markers", "slow: only `make live` or `make known` runs it")
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    """With `--dist loadgroup`, a file's tests that share a costly fixture go to one worker.
+
+    Those groups and the guests take longest, so they start first.
+    """
+    for item in items:
+        fixtures = item._fixtureinfo.name2fixturedefs
+        shared = {name for name, found in fixtures.items() if found[-1].scope != "function"}
+        if shared - CHEAP:
+            item.add_marker(pytest.mark.xdist_group(item.path.stem))
+    items.sort(
+        key=lambda i: (not i.get_closest_marker("xdist_group"), "guest" not in i.fixturenames)
+    )
 
 
 @pytest.fixture
@@ -24,7 +42,8 @@ def tmp_path(request, tmp_path):
 
 
 @pytest.fixture(scope="session", autouse=True)
-def shared_folders_stay_only_on_failure(request, tmp_path_factory):
+def tidy_folders(request, tmp_path_factory):
+    """Those that tests share also stay only if one fails."""
     yield
     if not request.session.testsfailed:
         shutil.rmtree(tmp_path_factory.getbasetemp(), ignore_errors=True)
@@ -36,13 +55,6 @@ def tracing_works():
     if doctor.returncode != 0:
         stop = pytest.fail if os.environ.get("CI") == "true" else pytest.skip
         stop(f"TRACING IS NOT TESTED: BPF cannot be loaded here.\n{doctor.stdout}{doctor.stderr}")
-
-
-@pytest.fixture(scope="session")
-def script_runs(request, tracing_works):
-    if os.geteuid() != 0:
-        pytest.skip("namespaces need root")
-    yield from start_scripts(request.session.items)
 
 
 @pytest.fixture(scope="session")

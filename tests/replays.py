@@ -6,6 +6,9 @@ from contextlib import contextmanager
 from lab.rig.cluster import Cluster
 from lab.rig.programs import STITCH, STITCH_LAB, output, run
 
+# Results expire by age, and a stored recording only gets older.
+KEEP = ["--", "--keep-graphs=36500d", "--keep-summaries=36500d"]
+
 
 def stitch(*arguments, code=0):
     result = run(STITCH, *arguments, timeout=600)
@@ -26,7 +29,7 @@ def record_lock_incident(folder, *flags):
 
 @contextmanager
 def replayed(recordings, folder, nodes):
-    with Cluster(folder, nodes=nodes) as cluster:
+    with Cluster(folder, nodes, KEEP) as cluster:
         cluster.json("replay", "--speed", "max", str(recordings))
         cluster.settle()
         yield cluster

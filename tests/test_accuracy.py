@@ -1,18 +1,14 @@
 """A quick part of the suite of real servers. `make suite` runs all of it.
 
-In a live run, a slow machine can be a greater incident than the injected one, and `why` rightly
-names that. So live runs are graded by their requests, and `why` by recordings of the same runs:
-the *.stitch and *.truth.jsonl of a scenario's folder, packed into stored/incidents.
+How many graphs are exact, and what `why` names, depend on timing: see tests/recorded. What holds on
+a machine of any speed is also checked in a live run.
 """
 
 import json
 import math
-import os
 import re
 import subprocess
 import sys
-import tarfile
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -29,8 +25,8 @@ from lab.suite.job import Job
 from lab.suite.run import Run
 from lab.suite.scenario import SCENARIOS, Purpose
 from lab.suite.table import EXACT_TARGETS
+from tests.recorded import FORMS, unpack
 
-INCIDENTS = ROOT / "tests/stored/incidents"
 LEAST_CHANCE = 1e-5
 LEAST_BLAMED = 20  # Over 1% of an incident's requests, which is enough to move p99.
 BACKLOG = 256  # With thousands of open requests, the servers of a starved machine never recover.
@@ -57,13 +53,11 @@ QUICK = [
     "reply_is_held_back",
     "clocks_500_ms_apart",
 ]
-
-
-@pytest.fixture(scope="module")
-def reports(tracing_works, tmp_path_factory):
-    folder = tmp_path_factory.mktemp("suite")
-    with ThreadPoolExecutor(max(len(os.sched_getaffinity(0)) // 8, 1)) as pool:
-        yield {name: pool.submit(Job(name, 1, folder / name, BACKLOG).run) for name in QUICK}
+PROVEN_BY_TASKS = {
+    "tasks_of_streams_on_uvloop": 0.5,
+    "tasks_of_gevent": 0.15,
+    "tasks_that_await_threads": 0.3,
+}
 
 
 def chance_of_misses(misses, requests, exact_target):
@@ -91,29 +85,31 @@ def check(report, exact_target):
     assert chance_of_misses(requests - exact, requests, exact_target) >= LEAST_CHANCE, report.cases
 
 
-@pytest.mark.parametrize("name", QUICK)
-def test_scenario(reports, name):
-    report, scenario = reports[name].result(), SCENARIOS[name]
-    check(report, EXACT_TARGETS[scenario.shape])
-    assert report.counts["changed_by_clocks"] == 0
-    if scenario.purpose is Purpose.INCIDENT:
-        assert report.counts["blamed"] >= LEAST_BLAMED, report.verdict.detail
-
-
-@pytest.mark.parametrize("name", [n for n in QUICK if SCENARIOS[n].purpose is Purpose.INCIDENT])
-def test_a_recorded_incident_is_named_first_with_its_share(name, tmp_path):
-    with tarfile.open(INCIDENTS / f"{name}.tar.xz") as archive:
-        archive.extractall(tmp_path)
-    report = grade(Truth.load(tmp_path), Source("--input", str(tmp_path)))
-    check(report, EXACT_TARGETS[SCENARIOS[name].shape])
-    assert report.verdict.right, report.verdict.detail
-
-
-def run_scenario(name, folder):
-    report = Job(name, 1, folder / name, BACKLOG).run()
+def run_scenario(name, folder, form="live"):
+    """Returns the grader's report, and the requests."""
+    job = Job(name, 1, folder / name, BACKLOG)
+    if form == "recorded":
+        (unpack(f"scenarios/{name}", job.folder, lambda _: job.run()) / "recorded").touch()
+    report = job.run()
     assert not report.broken_promises(), report.cases
     assert report.counts["requests"] > 100
-    return report, Source("--input", str(folder / name)).lines("requests")
+    assert report.counts["changed_by_clocks"] == 0
+    return report, Source("--input", str(job.folder)).lines("requests")
+
+
+@pytest.mark.parametrize("name", QUICK)
+def test_a_live_run_gives_exact_graphs_and_breaks_no_promise(tracing_works, tmp_path, name):
+    assert run_scenario(name, tmp_path)[0].counts["exact"] > 100
+
+
+@pytest.mark.parametrize("form", FORMS)
+@pytest.mark.parametrize("name", QUICK)
+def test_a_scenario_meets_its_targets(tmp_path, name, form):
+    report, scenario = run_scenario(name, tmp_path, form)[0], SCENARIOS[name]
+    check(report, EXACT_TARGETS[scenario.shape])
+    if scenario.purpose is Purpose.INCIDENT:
+        assert report.counts["blamed"] >= LEAST_BLAMED, report.verdict.detail
+        assert form == "live" or report.verdict.right, report.verdict.detail
 
 
 def test_a_timers_call_in_place_of_a_requests_is_never_proven(tracing_works, tmp_path):
@@ -121,22 +117,22 @@ def test_a_timers_call_in_place_of_a_requests_is_never_proven(tracing_works, tmp
     assert report.counts["right"] > 100
 
 
-@pytest.mark.parametrize(
-    "name, least",
-    [
-        ("tasks_of_streams_on_uvloop", 0.5),
-        ("tasks_of_gevent", 0.15),
-        ("tasks_that_await_threads", 0.3),
-    ],
-)
-def test_tasks_prove_calls_that_no_timing_tells_apart(tracing_works, tmp_path, name, least):
+@pytest.mark.parametrize("name", PROVEN_BY_TASKS)
+def test_a_live_collector_reports_tasks_that_prove_calls(tracing_works, tmp_path, name):
+    assert run_scenario(name, tmp_path)[0].counts["right_proven"] > 0
+
+
+@pytest.mark.parametrize("form", FORMS)
+@pytest.mark.parametrize("name", PROVEN_BY_TASKS)
+def test_tasks_prove_calls_that_no_timing_tells_apart(tmp_path, name, form):
     """A busy collector takes longer to learn the types. Greenlets' children prove nothing."""
-    counts = run_scenario(name, tmp_path)[0].counts
-    assert counts["right_proven"] >= least * counts["links"]
+    counts = run_scenario(name, tmp_path, form)[0].counts
+    assert counts["right_proven"] >= PROVEN_BY_TASKS[name] * counts["links"]
 
 
-def test_a_message_that_needs_no_reply_is_no_long_request(tracing_works, tmp_path):
-    _, graphs = run_scenario("calm_one_way_messages", tmp_path)
+@pytest.mark.parametrize("form", FORMS)
+def test_a_message_that_needs_no_reply_is_no_long_request(tmp_path, form):
+    _, graphs = run_scenario("calm_one_way_messages", tmp_path, form)
     unanswered = [graph for graph in graphs if "no_reply" in graph["hops"][0]["flags"]]
     assert all(graph["latency_ns"] < 10**9 for graph in unanswered)
 
@@ -153,8 +149,9 @@ with run.Run(pathlib.Path(sys.argv[1]), 1) as lab:
     assert "10.9.1.2:7001" in asked.stderr and "--behind-firewall" in asked.stderr
 
 
-def test_a_bystander_is_blamed_for_nothing_but_its_cpu(tracing_works, tmp_path):
-    report, graphs = run_scenario("bystander_takes_the_interrupts", tmp_path)
+@pytest.mark.parametrize("form", FORMS)
+def test_a_bystander_is_blamed_for_nothing_but_its_cpu(tmp_path, form):
+    report, graphs = run_scenario("bystander_takes_the_interrupts", tmp_path, form)
     check(report, 99.9)
     assert any(len(graph["hops"]) > 2 for graph in graphs), "no call timed out"
     for row in (row for graph in graphs for row in graph["blame"]):
@@ -162,7 +159,7 @@ def test_a_bystander_is_blamed_for_nothing_but_its_cpu(tracing_works, tmp_path):
         assert row["kind"] == "runqueue" or (row["holder"] or {}).get("thread") != "bystander"
 
 
-def test_live_hosts_whose_clocks_are_5_s_off(tracing_works, tmp_path):
+def run_with_clocks_5_s_off(tmp_path):
     with Cluster(tmp_path / "cluster") as cluster:
         with Run(tmp_path / "run", 1, cluster.address) as run:
             machine.set_wall_clock(run, "order-1", 5)
@@ -178,7 +175,18 @@ def test_live_hosts_whose_clocks_are_5_s_off(tracing_works, tmp_path):
         cluster.settle()
         truth = Truth.load(run.folder)
         period = time_range(truth.incidents[0]["from_ns"], truth.incidents[0]["to_ns"])
-        report = grade(truth, Source("--cluster", cluster.address), f"--range={period}")
+        return grade(truth, Source("--cluster", cluster.address), f"--range={period}")
+
+
+def test_live_hosts_whose_clocks_are_5_s_off_are_joined(tracing_works, tmp_path):
+    report = run_with_clocks_5_s_off(tmp_path)
+    assert not report.broken_promises(), report.cases
+    assert report.counts["exact"] > 100
+
+
+@pytest.mark.slow
+def test_live_hosts_whose_clocks_are_5_s_off_meet_the_targets(tracing_works, tmp_path):
+    report = run_with_clocks_5_s_off(tmp_path)
     check(report, 99)
     assert report.verdict.named, report.verdict.detail
 

@@ -22,13 +22,14 @@ def verdict(*flags):
     return done.stdout.splitlines()[0]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "seed, host, holder", [(2, "ledger-2", "compactor"), (3, "order-1", "rates-refresh")]
 )
-def test_live(tracing_works, seed, host, holder):
+def test_the_live_demo_names_the_lock_and_its_holder(tracing_works, seed, host, holder):
     sentence = verdict(f"--seed={seed}", f"--culprit={host}")
     assert host in sentence and holder in sentence and "lock" in sentence
 
 
-def test_replayed():
+def test_the_replayed_demo_names_the_holder():
     assert "compactor" in verdict("--replay")

@@ -1,6 +1,7 @@
 """The everyday questions, asked of real servers on a live cluster and held against their logs."""
 
 import http.client
+import json
 import re
 import sys
 import time
@@ -10,15 +11,17 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from pathlib import Path
 from statistics import median
+from types import SimpleNamespace
 
 import pytest
 
 from lab.rig.cluster import Cluster
+from lab.rig.hosts import collect_command, record_command
 from lab.rig.network import free_port
 from lab.rig.processes import running
-from lab.rig.programs import STITCH
 from lab.rig.waiting import wait_until
-from tests.replays import stitch
+from tests.recorded import FORMS, unpack
+from tests.replays import replayed, stitch
 
 WEBS = ["web-1", "web-2", "web-3"]
 
@@ -26,19 +29,15 @@ WEBS = ["web-1", "web-2", "web-3"]
 class Shop:
     """Three web servers, which call stock and an untraced payment server side by side."""
 
-    def __init__(self, stack, folder):
-        self.folder, self.cluster = folder, stack.enter_context(Cluster(folder / "data", nodes=2))
-        self.took = defaultdict(list)
-        self.url = f"http://{self.cluster.nodes[0].http}/"
+    def __init__(self, stack, folder, tracer):
+        self.folder, self.took = folder, defaultdict(list)
         self.ports = {host: free_port() for host in ["stock-1", "payment-1", *WEBS]}
         for host, port in self.ports.items():
             role = host.split("-")[0]
             command = [sys.executable, Path(__file__).with_name("everyday_shop.py"), role, port]
             command += [self.ports["stock-1"], self.ports["payment-1"]]
             if role != "payment":
-                flags = f"--cluster={self.cluster.address} --host={host} --tier={role}"
-                flags += f" --spool={folder / host}"
-                command = [STITCH, "collect", *flags.split(), "--name-routes", "--", *command]
+                command = [*tracer(host), f"--tier={role}", "--name-routes", "--", *command]
             log = stack.enter_context((folder / f"{host}.log").open("w"))
             process = stack.enter_context(running(command, stdout=log))
             stack.callback(process.wait, 60)
@@ -66,26 +65,46 @@ class Shop:
         assert not any(each.exception() for each in sent)
         return f"{began:.1f}..{time.time():.1f}"
 
-    def logged(self, *hosts):
-        text = "".join((self.folder / f"{host}.log").read_text() for host in hosts)
+    def logged(self, host):
+        text = (self.folder / f"{host}.log").read_text()
         return [line.split() for line in text.splitlines() if line != "ready"]
 
 
-@pytest.fixture(scope="module")
-def shop(tracing_works, tmp_path_factory):
+def play(stack, folder, tracer):
     """Calm, with some requests for which stock does nothing. Then web-3 gets a slower program."""
+    shop = Shop(stack, folder, tracer)
+    facts = {"calm": shop.load(["/buy"] * 7 + ["/cached"] * 2 + ["/refund"], 8)}
+    facts["gain"] = median(shop.took["/buy"]) - median(shop.took["/cached"])
+    facts["deployed"] = time.time()
+    with suppress(OSError):
+        shop.get("web-3", "/deploy")
+    shop.await_listening("web-3", times=2)
+    facts["canary"] = shop.load(["/buy"], 5)
+    logs = {host: shop.logged(host) for host in shop.ports}
+    return facts | {"took": shop.took, "ports": shop.ports, "logs": logs}
+
+
+def record(folder):
     with ExitStack() as stack:
-        shop = Shop(stack, tmp_path_factory.mktemp("shop"))
-        shop.calm = shop.load(["/buy"] * 7 + ["/cached"] * 2 + ["/refund"], 8)
-        shop.gain = median(shop.took["/buy"]) - median(shop.took["/cached"])
-        shop.deployed = time.time()
-        with suppress(OSError):
-            shop.get("web-3", "/deploy")
-        shop.await_listening("web-3", times=2)
-        shop.canary = shop.load(["/buy"], 5)
-        end = time.time_ns() + 10**9
-        wait_until(lambda: shop.cluster.json("status")["final_before_ns"] > end, "final results")
-        yield shop
+        facts = play(stack, folder, lambda host: record_command(folder / f"{host}.stitch", host))
+    (folder / "facts.json").write_text(json.dumps(facts))
+
+
+@pytest.fixture(scope="module", params=FORMS)
+def shop(request, tmp_path_factory):
+    folder = tmp_path_factory.mktemp("shop")
+    with ExitStack() as stack:
+        if request.param == "recorded":
+            facts = json.loads((unpack("everyday", folder, record) / "facts.json").read_text())
+            cluster = stack.enter_context(replayed(folder, folder / "data", nodes=2))
+        else:
+            cluster = stack.enter_context(Cluster(folder / "data", nodes=2))
+            facts = play(
+                stack, folder, lambda host: collect_command(cluster.address, folder / host, host)
+            )
+            end = time.time_ns() + 10**9
+            wait_until(lambda: cluster.json("status")["final_before_ns"] > end, "final results")
+        yield SimpleNamespace(cluster=cluster, url=f"http://{cluster.nodes[0].http}/", **facts)
 
 
 def test_services_counts_what_the_servers_logged(shop, page):
@@ -96,7 +115,7 @@ def test_services_counts_what_the_servers_logged(shop, page):
         ("web", "stock", ["stock-1"]),
         ("web", payment, ["payment-1"]),
     ):
-        logged = shop.logged(*hosts)
+        logged = [line for host in hosts for line in shop.logs[host]]
         own = {r["operation"]: r for r in rows if (r["caller"], r["callee"]) == (caller, callee)}
         own.pop("GET /deploy", None)
         assert {name: row["calls"] for name, row in own.items()} == Counter(
@@ -166,7 +185,9 @@ def test_a_comparison_that_cannot_be_made_says_why(shop, flags, code, message):
     assert message in stitch("why", *source, *flags.split(), code=code)
 
 
+@pytest.mark.parametrize("shop", ["live"], indirect=True)
 def test_the_counters_are_what_the_servers_logged(shop):
+    """They count only what ended after the stitcher started, and no timing changes them."""
     metrics = urllib.request.urlopen(f"{shop.url}metrics").read().decode().splitlines()
     for line in (
         'stitch_requests_failed_total{entry="web",endpoint="GET /refund"} 48',

@@ -6,15 +6,19 @@ import re
 import signal
 import time
 from pathlib import Path
+from subprocess import PIPE
 
 import pytest
 from selenium.webdriver import Keys
 
 from lab.rig.cluster import Cluster
-from lab.rig.hosts import start_traced
+from lab.rig.hosts import await_tracing
 from lab.rig.network import free_port
-from lab.rig.programs import STITCH, output
+from lab.rig.processes import running
+from lab.rig.programs import output
 from lab.suite.run import Run
+from tests.recorded import FORMS, unpack
+from tests.replays import replayed
 from tests.test_answers import decode_spans, receiver
 
 TRACE = "4bf92f3577b34da6a3ce929d0e0e4736"
@@ -30,36 +34,45 @@ def visit(connection, seconds):
             return
 
 
-@pytest.fixture(scope="module")
-def shop(tracing_works, tmp_path_factory):
+def play(folder, cluster=None):
     """Five calm seconds and four slow ones. The last request is in a trace, and fails."""
-    folder = tmp_path_factory.mktemp("shop")
     program = folder / "shop"
     output(
         "cc", "-D_GNU_SOURCE", "-O1", "-pthread", Path(__file__).with_name("shop.c"), "-o", program
     )
-    with Cluster(folder / "cluster", nodes=1) as cluster:
-        # A run has priority, or other work on the machine would be a part of the incident.
-        with Run(folder / "run", 0) as stack:
-            ports = free_port(), free_port()
-            stock, cart = (
-                start_traced(stack, [program, tier, *own], STITCH, cluster, tier, "--name-routes")
-                for tier, own in (("stock", ports[1:]), ("cart", ports))
+    with Run(folder, 0, cluster) as run:
+        ports, servers = (free_port(), free_port()), {}
+        for tier, own in ("stock", ports[1:]), ("cart", ports):
+            command = [program, tier, *own]
+            server = servers[tier] = run.enter_context(running(command, stdin=PIPE, stdout=PIPE))
+            server.stdout.readline()
+            run.spawn(
+                tier, [*run.collector(f"{tier}-1", tier), f"--pid={server.pid}", "--name-routes"]
             )
-            connection = http.client.HTTPConnection("127.0.0.1", ports[0])
-            visit(connection, 5)
-            stock[0].send_signal(signal.SIGUSR1)
-            visit(connection, 4)
-            connection.request(
-                "POST", "/checkout", headers={"traceparent": f"00-{TRACE}-00f067aa0ba902b7-01"}
-            )
-            assert connection.getresponse().status == 503
-            time.sleep(0.2)
-            for _, collector in cart, stock:
-                collector.terminate()
-                collector.wait()
-        cluster.settle()
-        yield cluster
+            await_tracing(folder / f"{tier}.log")
+            print(file=server.stdin, flush=True)
+        connection = http.client.HTTPConnection("127.0.0.1", ports[0])
+        visit(connection, 5)
+        servers["stock"].send_signal(signal.SIGUSR1)
+        visit(connection, 4)
+        connection.request(
+            "POST", "/checkout", headers={"traceparent": f"00-{TRACE}-00f067aa0ba902b7-01"}
+        )
+        assert connection.getresponse().status == 503
+        time.sleep(0.2)
+
+
+@pytest.fixture(scope="module", params=FORMS)
+def shop(request, tmp_path_factory):
+    folder = tmp_path_factory.mktemp("shop")
+    if request.param == "recorded":
+        with replayed(unpack("last_step", folder, play), folder / "cluster", nodes=1) as cluster:
+            yield cluster
+    else:
+        with Cluster(folder / "cluster", nodes=1) as cluster:
+            play(folder, cluster.address)
+            cluster.settle()
+            yield cluster
 
 
 def test_the_page_follows_a_lock_to_the_other_host(page, shop):

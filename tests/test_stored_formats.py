@@ -16,10 +16,9 @@ from lab.rig.ports import borrow_ports, return_ports
 from lab.rig.processes import running
 from lab.rig.programs import STITCH
 from lab.rig.waiting import wait_until
+from tests.replays import KEEP
 
 ARCHIVES = Path(__file__).with_name("stored")
-# Results expire by age, and an archive only gets older.
-KEEP = ["--", "--keep-graphs=36500d", "--keep-summaries=36500d"]
 
 
 def unpack(path, folder):

@@ -3,13 +3,19 @@
 import os
 import socket
 import subprocess
+from contextlib import suppress
+from itertools import islice
 from pathlib import Path
+
+from lab.rig.ports import single_ports
 
 
 def free_port() -> int:
-    with socket.socket() as probe:
-        probe.bind(("127.0.0.1", 0))
-        return int(probe.getsockname()[1])
+    for port in islice(single_ports(), 1000):
+        with suppress(OSError), socket.socket() as probe:
+            probe.bind(("", port))
+            return port
+    raise OSError("all of this process's ports are in use")
 
 
 def free_address() -> str:

@@ -6,9 +6,13 @@ that are free. Another test's cluster would take them between two of its starts.
 
 import socket
 import threading
+from collections.abc import Iterator
 from contextlib import suppress
+from functools import cache
+from itertools import cycle
 
-_FIRSTS = range(20_000, 32_300, 300)  # Between those of `up` and those of outgoing connections.
+_RUN = 300
+_FIRSTS = range(32_300, 12_000, -_RUN)  # Between those of `up` and those of outgoing connections.
 _reserved: dict[int, socket.socket] = {}
 _lent: set[int] = set()
 _lock = threading.Lock()
@@ -32,3 +36,10 @@ def borrow_ports(first: int = 0) -> int:
 
 def return_ports(first: int) -> None:
     _lent.discard(first)
+
+
+@cache
+def single_ports() -> Iterator[int]:
+    """Those of one run, in turn. The kernel might give a port that it chose to another process."""
+    first = borrow_ports()
+    return cycle(range(first, first + _RUN))

@@ -15,6 +15,7 @@ from tracing import Task
 
 from lab.rig.programs import STITCH
 from lab.suite.middle import build_go
+from tests.recorded import FORMS, unpack
 
 PYTHON = """
 import http.server, select, socket, sys
@@ -52,11 +53,9 @@ func main() {
 """
 
 
-@pytest.fixture(scope="module", params=["python", "go"])
-def command(request, tmp_path_factory):
-    if request.param == "python":
+def server_command(language, folder):
+    if language == "python":
         return [sys.executable, "-c", PYTHON]
-    folder = tmp_path_factory.mktemp("go")
     (folder / "main.go").write_text(GO)
     return [build_go(folder, folder / "asker")]
 
@@ -86,7 +85,7 @@ def ask(*arguments):
     return subprocess.run([STITCH, *map(str, arguments)], check=True, capture_output=True).stdout
 
 
-def test_freezers_signals_and_a_slow_resolver_are_named(record, cgroup, command):
+def play(record, cgroup, command, folder):
     old, new = cgroup("freezer"), cgroup("cgroup2")
     with contextlib.ExitStack() as stack:
         resolver = stack.enter_context(socket.socket(type=socket.SOCK_DGRAM))
@@ -100,7 +99,7 @@ def test_freezers_signals_and_a_slow_resolver_are_named(record, cgroup, command)
         connection = http.client.HTTPConnection("127.0.0.1", int(server.stdout.readline()))
         for group in old, new:
             (group / "cgroup.procs").write_text(str(server.pid))
-        recorder = stack.enter_context(record("--pid", server.pid))
+        stack.enter_context(record("--pid", server.pid))
 
         def visit(path, hold=None):
             with hold() if hold else contextlib.nullcontext():
@@ -124,9 +123,20 @@ def test_freezers_signals_and_a_slow_resolver_are_named(record, cgroup, command)
         ]
         stops = [(reason, phase("/fast", hold)) for reason, hold in phases]
         slow = phase("/slow")
+    (folder / "facts.json").write_text(json.dumps([port, calm, stops, slow]))
+
+
+@pytest.mark.parametrize("form", FORMS)
+@pytest.mark.parametrize("language", ["python", "go"])
+def test_freezers_signals_and_a_slow_resolver_are_named(record, cgroup, tmp_path, language, form):
+    def run(folder):
+        play(record, cgroup, server_command(language, folder), folder)
+
+    unpack(f"stops_in_{language}", tmp_path, run) if form == "recorded" else run(tmp_path)
+    port, calm, stops, slow = json.loads((tmp_path / "facts.json").read_text())
 
     def why(span):
-        flags = f"--input={recorder.path}", f"--range={span}", f"--baseline={calm}"
+        flags = f"--input={tmp_path}", f"--range={span}", f"--baseline={calm}"
         verdict = json.loads(ask("why", "--json", "--percentile=50", *flags))
         assert verdict["causes"], verdict["verdict"]
         return verdict["causes"][0], verdict["verdict"]

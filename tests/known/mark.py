@@ -2,6 +2,8 @@
 
 import pytest
 
+TRIES = 5  # For a bug that shows only if real servers are scheduled in a certain way.
+
 
 class Broken(AssertionError):
     """The product did not do what it should. Any other error is a fault of the test."""
@@ -13,10 +15,6 @@ def expect(holds, figure):
         raise Broken(figure)
 
 
-def known_bug(reason, *, certain=False):
-    """Lets a test fail at `expect`, and nowhere else.
-
-    If the bug is `certain` to show in every run, the test fails once it is mended, so that the
-    mark has to go.
-    """
-    return pytest.mark.xfail(reason=reason, raises=Broken, strict=certain)
+def known_bug(reason, certain=True):
+    """The test must fail at `expect`, and nowhere else. So the mark has to go with the bug."""
+    return pytest.mark.xfail(reason=reason, raises=Broken, strict=True)

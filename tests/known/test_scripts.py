@@ -5,18 +5,21 @@ Once that is mended, move its script to the same folder of tests/live.
 
 import pytest
 
-from tests.known.mark import known_bug
-from tests.live.support.runner import SLOW, judge, scripts_beside
+from tests.known.mark import TRIES, known_bug
+from tests.live.support.outcome import BROKEN
+from tests.live.support.runner import SLOW, judge, run_script, scripts_beside
 
-# Most depend on how real servers are scheduled, so a run in which the bug hides is no failure.
-OPEN = known_bug("a known issue")
-CERTAIN = known_bug("a known issue", certain=True)
-QUICK = {"estates/pause_behind_streams": [CERTAIN], "graphs/unawaited_call": [OPEN]}
+QUICK = {"estates/pause_behind_streams", "graphs/unawaited_call"}
 SCRIPTS = [
-    pytest.param(name, marks=QUICK.get(name, [OPEN, SLOW])) for name in scripts_beside(__file__)
+    pytest.param(name, marks=[known_bug("a known issue"), *([] if name in QUICK else [SLOW])])
+    for name in scripts_beside(__file__)
 ]
 
 
 @pytest.mark.parametrize("name", SCRIPTS)
-def test_script(request, script_runs, name):
-    judge(request.node, script_runs[name])
+def test_script(request, tracing_works, name):
+    for _ in range(TRIES):
+        done = run_script(request.node, name)
+        if done.returncode == BROKEN:
+            break
+    judge(done)

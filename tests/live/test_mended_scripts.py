@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.live.support.runner import SLOW, judge, scripts_beside
+from tests.live.support.runner import SLOW, judge, run_script, scripts_beside
 
 QUICK = {
     "clusters/one_name_thrice",
@@ -20,5 +20,5 @@ SCRIPTS = [
 
 
 @pytest.mark.parametrize("name", SCRIPTS)
-def test_script(request, script_runs, name):
-    judge(request.node, script_runs[name])
+def test_script(request, tracing_works, name):
+    judge(run_script(request.node, name))
