@@ -12,6 +12,7 @@ namespace stitch::framing {
 namespace {
 
 constexpr std::string_view kVersion = "HTTP/1.";
+constexpr std::string_view kEnd = "\n0\r\n\r\n";  // Of chunks.
 
 absl::string_view ForAbsl(std::string_view text) { return {text.data(), text.size()}; }
 
@@ -108,6 +109,7 @@ class Http1 : public OrderedFramer {
   struct Direction {
     LineReader lines;
     Message message;
+    std::string tail;  // The last bytes of hidden chunks, which may be read one at a time.
   };
 
   bool BeginsRequest(const Transfer& transfer) const override {
@@ -176,14 +178,19 @@ class Http1 : public OrderedFramer {
     cursor.Finish();
     if (direction.message.part != Part::kHiddenChunks) return true;
     if (!transfer.has_tail()) return false;  // The end could pass unseen.
-    const bool last = transfer.EndsWith(transfer.size == 5 ? "0\r\n\r\n" : "\n0\r\n\r\n");
-    if (last) return End(direction.message, cursor, report);
-    // Trailers may have ended it, or its last line may come by itself.
-    if (transfer.EndsWith("\r\n\r\n") ||
-        transfer.EndsWith(transfer.size == 3 ? "0\r\n" : "\n0\r\n"))
-      return false;
-    return &direction == &reply_ ? !reply_owed()
-                                 : reply_owed() || reply_.message.part > Part::kHeaders;
+    std::string& tail = direction.tail;
+    uint32_t seen = 0;
+    for (const Piece& piece : transfer.pieces) {
+      if (piece.offset != seen) tail.clear();
+      seen = piece.offset + piece.bytes.size();
+      tail += piece.bytes.substr(std::max(piece.bytes.size(), kEnd.size()) - kEnd.size());
+      tail.erase(0, std::max(tail.size(), kEnd.size()) - kEnd.size());
+    }
+    // With another reply owed, this may be the end of that one.
+    if (&direction == &reply_ && reply_owed()) return false;
+    if (tail == kEnd) return End(direction.message, cursor, report);
+    if (tail.ends_with("\r\n\r\n")) return false;  // Trailers may have ended it.
+    return &direction == &reply_ || reply_owed() || reply_.message.part > Part::kHeaders;
   }
 
   bool StepLine(Direction& direction, Cursor& cursor, Report& report) {

@@ -62,6 +62,23 @@ TEST(Http1, FindsTheEndOfChunksThatWereNotCopied) {
   EXPECT_EQ(server.layer.Order(kOut), COPY_HEAD);
 }
 
+TEST(Http1, FindsTheEndOfUncopiedChunksThatIsReadByteByByte) {
+  Server server;
+  server.Reads(kGet);
+  EXPECT_EQ(server.WritesHeadAndTail(kChunked + Repeated("3\r\nabc\r\n", 1000)), "B");
+  EXPECT_EQ(server.ByteByByte(kOut, "3\r\nabc\r\n0\r\n\r\n"), "E");
+  server.Reads(kGet);
+  EXPECT_EQ(server.Writes(kOk), "BE");
+}
+
+TEST(Http1, TakesNoLaterRepliesEndForThatOfUncopiedChunks) {
+  Server server;
+  server.Reads(kGet);
+  EXPECT_EQ(server.WritesHeadAndTail(kChunked + Repeated("3\r\nabc\r\n", 1000)), "B");
+  server.Reads(kGet);
+  EXPECT_EQ(server.Writes("0\r\n\r\n" + kChunked + "3\r\nabc\r\n0\r\n\r\n"), "lost");
+}
+
 TEST(Http1, LeavesRepliesToTheKernelWhileTheyComeWhole) {
   Server server;
   server.Reads(kGet);
