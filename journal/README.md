@@ -64,6 +64,7 @@ Also:
 [False proofs](slicer/false-proofs.md);
 [Wrong guesses that have no better one](slicer/guesses-that-stay.md);
 [Messages in the slicer](slicer/messages-in-the-slicer.md);
+[A callee's time stayed with Varnish](slicer/one-thread-polls-for-another.md);
 [Paths in a backlog](slicer/paths-in-a-backlog.md);
 [Quiet events](slicer/quiet-events.md);
 [A pool's results went to the wrong requests, and said `complete`](slicer/results-of-a-pool.md);

@@ -137,10 +137,14 @@ bool PathFinder::TakeCall(Nanos begin, const Activity& activity) {
     const Nanos end = work_->calls[i].end;
     if (end <= cursor_ && end > best_end) std::tie(best, best_end) = std::pair(i, end);
   }
-  if (best == kNone && AwaitsPeer(activity)) {
+  // Another thread may be polling for the answer, which only the end of the sleep would show.
+  const bool unended = activity.state == State::kWait && cursor_ == work_->end &&
+                       activity.awaited != Awaited::kLock && activity.awaited != Awaited::kPlace;
+  if (best == kNone && (AwaitsPeer(activity) || unended)) {
     // It timed out, or woke for a part of the answer.
     for (size_t i = FirstRecentCall(); i < calls_; ++i) {
-      if (work_->calls[i].end >= cursor_ && WrittenAt(work_->calls[i]) < cursor_)
+      if (work_->calls[i].end >= cursor_ && WrittenAt(work_->calls[i]) < cursor_ &&
+          (!unended || work_->call_threads[i] == thread_))
         std::tie(best, best_end) = std::pair(i, cursor_);
     }
   }

@@ -7,6 +7,7 @@
 
 #include "analysis/slice/connections.h"
 #include "analysis/slice/path/pools.h"
+#include "analysis/slice/sched/activity.h"
 
 namespace stitch::slice {
 
@@ -32,6 +33,9 @@ inline constexpr Nanos kEveryReadingKept = 200 * kMillisecond;
   object.path.last_byte = read.position + read.value - 1;
   if (IsConnection(object.info))
     thread.sched.last_connection = object.info.accepted ? 0 : object.id;
+  const Nanos readable = arrivals.empty() ? arrived : arrivals[0].time;
+  if (thread.sched.poller_polled >= readable && !object.info.accepted) [[unlikely]]
+    NotePolledFor(thread, readable);
   host.path.readings.emplace_back() = {.time = host.now,
                                        .arrived = arrived,
                                        .asked = answer ? object.path.wrote : 0,
@@ -39,7 +43,7 @@ inline constexpr Nanos kEveryReadingKept = 200 * kMillisecond;
                                        .socket = object.id,
                                        .last = object.path.last_byte,
                                        .awaited = awaited,
-                                       .readable = arrivals.empty() ? arrived : arrivals[0].time};
+                                       .readable = readable};
 }
 
 inline Nanos BusySince(const Thread& thread) {

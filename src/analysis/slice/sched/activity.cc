@@ -431,6 +431,7 @@ bool Wake(Host& host, Thread* waker, Thread& thread) {
   if (caused && thread.sched.state != State::kUnknown) {
     Activity& sleep = thread.sched.timeline.back().activity;
     sleep.other = waker->id;
+    thread.sched.poller_polled = IsHelper(*waker) ? waker->sched.polled : 0;
     if (sleep.state == State::kSocket && thread.op == Op::kPoll) {  // It was for no peer.
       sleep.state = State::kPoll;
       sleep.timeout_bits = thread.sched.timeout_bits;
@@ -470,7 +471,18 @@ void NoteOverslept(Host& host, Id sleeper) {
     timeline[index].activity = {.state = State::kThrottled, .reason = Reason::kOverslept};
 }
 
+void NotePolledFor(Thread& thread, Nanos arrived) {
+  Timeline& timeline = thread.sched.timeline;
+  const ptrdiff_t index = timeline.Before(arrived);
+  thread.sched.poller_polled = 0;
+  if (index < 0 || index + 1 == std::ssize(timeline)) return;
+  const Activity sleep = timeline[index].activity;
+  if ((sleep.state == State::kWait || sleep.state == State::kPipe) && sleep.other != 0)
+    timeline.Split(index, arrived, {.syscall = sleep.syscall, .state = State::kSocket});
+}
+
 void EndPoll(Thread& thread, const Event& exit) {
+  thread.sched.polled = exit.time;
   if (IsEpoll(thread.syscall) && (thread.slept || RestsInEpoll(thread)))
     thread.sched.epolled = exit.time;
   if (exit.value == 0) Reclassify(thread, State::kPoll, State::kTimer);

@@ -18,6 +18,10 @@ inline void NotePoll(Thread& thread, const Event& entry) {
 
 void EndPoll(Thread& thread, const Event& exit);
 
+// The thread reads an answer that came at `arrived`. If it slept until a helper's poll had found
+// that, it was waiting for its own socket.
+void NotePolledFor(Thread& thread, Nanos arrived);
+
 // The thread has just returned from a write to a connection, perhaps one of very many.
 void NoteBusyWrite(Thread& thread, Nanos time);
 

@@ -66,6 +66,8 @@ struct ThreadSched {
   bool serves = false;            // It has written a reply that was more than word of a deadline.
   FileRange locking;              // Of the file lock that it is taking or releasing.
   Nanos epolled = 0;              // When it last left an epoll, if it rests in those.
+  Nanos polled = 0;               // When it last left any poll,
+  Nanos poller_polled = 0;        // and the helper did that last woke it.
   std::vector<Silence> silences;  // The latest few, by time.
   Outlasting outlasted;           // The latest.
 };

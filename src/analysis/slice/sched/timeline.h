@@ -161,6 +161,11 @@ class Timeline {
     }
   }
 
+  // Until `time`, the span at `index` was `activity` instead.
+  void Split(size_t index, Nanos time, Activity activity) {
+    const Span first = {std::exchange(spans_[index].start, time), activity};
+    spans_.insert(spans_.begin() + static_cast<ptrdiff_t>(index), first);
+  }
   // Drops the spans from `index` on.
   void Truncate(size_t index) { spans_.resize(index); }
   // May drop the spans that end by `time`.
