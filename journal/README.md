@@ -54,6 +54,7 @@ Also:
 | When may a request be called `complete`? | [Why requests were `complete` and wrong](slicer/complete-means-exact.md) |
 | When does an exchange end, and who left first? | [An exchange ends by its connection's states](slicer/ends-of-connections.md) |
 | Who held the lock, and who had the CPU? | [Who held the lock, and who had the CPU](slicer/who-held-it.md) |
+| How is a deep queue explained without walking it for each request? | [Running sums for deep queues](slicer/running-sums.md) |
 | How far is a wait followed? | [Following a wait to what ended it](slicer/following.md) |
 | How is a full pool told from a slow server behind it? | [A full pool is a cause of its own](slicer/full-pools.md) |
 | How can the slicer's state change between releases? | [A checkpoint is a carry and a rest](slicer/checkpoint-carry.md) |

@@ -44,6 +44,8 @@ class Sums {
     }
     return 0;
   }
+  // Whether this owner is new, and would take some of the last room.
+  bool Crowds(Owner owner) const { return entries_.size() > slots_.size() * 3 / 8 && !Find(owner); }
   const std::vector<Entry>& entries() const { return entries_; }
 
   void Clear() {

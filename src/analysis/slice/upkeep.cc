@@ -5,6 +5,7 @@
 #include "analysis/slice/exchange/tidy.h"
 #include "analysis/slice/link/handles.h"
 #include "analysis/slice/path/delays.h"
+#include "analysis/slice/path/path.h"
 #include "analysis/slice/path/transfers.h"
 #include "analysis/slice/work/jobs.h"
 
@@ -216,6 +217,7 @@ void Tidy(Host& host, std::span<const MarkedBatch::Tail> active) {
   host.samples.Forget(horizon);
   ForgetTransfers(host, horizon);
   ForgetDelays(host, horizon);
+  ForgetSums(host, horizon);
   // A host may have tens of thousands of idle connections and threads, too many to visit after
   // every batch.
   const bool sweep = host.now - host.swept >= kSweepPeriod || host.objects.size() > kMaxObjects ||
@@ -241,13 +243,16 @@ void Tidy(Host& host, std::span<const MarkedBatch::Tail> active) {
 }
 
 size_t EstimateMemory(const Host& host) {
+  size_t sums = 0;
+  for (const RunningSums& one : host.path.sums)
+    sums += one.columns.size() * sizeof(Column) + 2 * one.marks * sizeof(Column::Mark);
   // Vectors are half empty on average, and a timeline is cut only once half of it is stale.
   return sizeof host + host.threads.size() * sizeof(Thread) + host.objects.size() * sizeof(Object) +
          host.processes.size() * sizeof(Process) + host.hops.capacity() * sizeof(OpenHop) +
          host.jobs.capacity() * sizeof(Job) + host.calls.capacity() * sizeof(OpenCall) +
          host.slices * sizeof(Slice) + host.samples.size() * sizeof(Sample) +
          host.exchange.traces.size() * sizeof(NamedTrace) +
-         host.path.readings.capacity() * sizeof(Reading) + 3 * host.spans * sizeof(Span);
+         host.path.readings.capacity() * sizeof(Reading) + 3 * host.spans * sizeof(Span) + sums;
 }
 
 void SettleLooseEvents(Host& host) {

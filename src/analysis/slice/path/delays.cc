@@ -19,10 +19,6 @@ constexpr Nanos kRoundTripLasts = kSecond;
 constexpr Nanos kLossLasts = 2 * kSecond;
 constexpr Nanos kFullQueueLasts = 8 * kSecond;
 
-uint64_t KeyOf(const Endpoint& peer) {
-  const auto [high, low] = std::bit_cast<std::array<uint64_t, 2>>(peer.address);
-  return Mix(Mix(high, low), peer.port);
-}
 uint64_t KeyOfClient(const Endpoint& client) { return KeyOf({.address = client.address}); }
 uint64_t KeyOfPort(const Endpoint& server) { return server.port; }
 

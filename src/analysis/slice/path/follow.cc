@@ -85,8 +85,8 @@ uint8_t PathFinder::WaitIndex(const Owner& owner) {
   return index + 1;
 }
 
-// The waits of one hop for one peer are many, and one arrival stands for them all: the latest,
-// unless an earlier one is much longer.
+// The waits of one hop for one peer are many, and one arrival stands for them all: the latest of
+// the longest, to a power of two. So running sums pick the same as a walk does.
 uint8_t PathFinder::LeadIndex(const Reading& reading, Nanos span, Evidence evidence) {
   if (OnlyCallsOff(reading, *work_)) return 0;
   const Object* object = host_.objects.Find(reading.socket);
@@ -108,7 +108,7 @@ uint8_t PathFinder::LeadIndex(const Lead& lead) {
       known.span = std::max(known.span, span);
       return i + 1;
     }
-    if (span > 2 * known.span) known = lead;
+    if (std::bit_floor<uint64_t>(span) > static_cast<uint64_t>(known.span)) known = lead;
     known.evidence = Evidence::kInferred;
     return i + 1;
   }
@@ -248,17 +248,13 @@ void PathFinder::AddHeld(Nanos begin, Nanos end, Owner owner) {
 // A call that is taken for another request's may have been late because the loop stalled.
 bool PathFinder::WasStalled(const Timeline& loop, Nanos from, Nanos to) {
   Nanos stalled = 0;
-  loop.Survey(from, to, [&](Nanos begin, Nanos end, const Activity& activity, bool sampled) {
+  loop.Survey(from, to, [&](Nanos begin, Nanos end, const Activity& activity) {
     // While it waits for one peer or a child, it sees to nothing else.
     const bool blocked = activity.state == State::kSocket || activity.state == State::kPipe;
-    if (IsRest(activity) && !blocked) return;
-    Nanos whole = end - begin;
-    if (sampled || begin == from || end == to) {
-      const ptrdiff_t index = loop.Before(std::midpoint(begin, end) + 1);
-      if (index < 0) return;
-      whole = (index + 1 < std::ssize(loop) ? loop[index + 1].start : to) - loop[index].start;
-    }
-    if (whole >= kShortestStall) stalled += end - begin;
+    const ptrdiff_t index = loop.Before(std::midpoint(begin, end) + 1);
+    if (index < 0 || (IsRest(activity) && !blocked)) return;
+    const Nanos until = index + 1 < std::ssize(loop) ? loop[index + 1].start : to;
+    if (until - loop[index].start >= kShortestStall) stalled += end - begin;
   });
   return stalled >= (to - from) / 2;
 }
@@ -438,7 +434,7 @@ Nanos PathFinder::SampleChain(const Timeline& timeline, Nanos floor, Nanos end, 
       break;
   }
   floor = std::max(floor, timeline[index].start);
-  timeline.Survey(floor, end, [&](Nanos begin, Nanos until, const Activity& activity, bool) {
+  timeline.Survey(floor, end, [&](Nanos begin, Nanos until, const Activity& activity) {
     KeepOrder(begin, until);
     if (for_timer(activity, floor)) return AddTimer(begin, until, activity);
     const Kind kind =

@@ -159,10 +159,9 @@ void PathFinder::AddHolders(Nanos begin, Nanos end, const Activity& wait) {
     if (holder == nullptr) {
       Add(released, end, unnamed);
     } else {
-      holder->sched.timeline.Survey(released, end,
-                                    [&](Nanos from, Nanos to, const Activity& doing, bool) {
-                                      add(from, to, holder->id, doing);
-                                    });
+      holder->sched.timeline.Survey(
+          released, end,
+          [&](Nanos from, Nanos to, const Activity& doing) { add(from, to, holder->id, doing); });
     }
     end = released;
   }
@@ -173,9 +172,9 @@ void PathFinder::AddHolders(Nanos begin, Nanos end, const Activity& wait) {
     end = from;
     return ++steps < kMaxSteps;
   });
-  lock->futex.long_holders.Survey(
-      begin, end,
-      [&](Nanos from, Nanos to, const Activity& hold, bool) { add(from, to, hold.other, hold); });
+  lock->futex.long_holders.Survey(begin, end, [&](Nanos from, Nanos to, const Activity& hold) {
+    add(from, to, hold.other, hold);
+  });
 }
 
 // For a wait that goes on. Says whether it is one that cannot end.
@@ -279,7 +278,7 @@ Interval PathFinder::AddStoppedFeeder(Nanos begin, Nanos end) {
     const Object* word = host_.objects.Find(sleep.object);
     if (word != nullptr && word->futex.shared) owner.lock = sleep.object;
     waker->sched.timeline.Survey(stop.begin, stop.end,
-                                 [&](Nanos from, Nanos to, const Activity& doing, bool) {
+                                 [&](Nanos from, Nanos to, const Activity& doing) {
                                    owner.doing = KindOf(AsHolder(doing, to - from));
                                    owner.syscall = doing.syscall;
                                    Add(from, to, owner);
@@ -299,14 +298,13 @@ Nanos PathFinder::AddFileOwners(Nanos begin, Nanos end, const Object& file, cons
     if (holder == nullptr || holder->id == thread_) {
       Add(since, until, unnamed);
     } else {
-      holder->sched.timeline.Survey(since, until,
-                                    [&](Nanos from, Nanos to, const Activity& doing, bool) {
-                                      Owner held = unnamed;
-                                      held.holder = holder->id;
-                                      held.doing = KindOf(AsHolder(doing, to - from));
-                                      held.syscall = doing.syscall;
-                                      AddHeld(from, to, held);
-                                    });
+      holder->sched.timeline.Survey(since, until, [&](Nanos from, Nanos to, const Activity& doing) {
+        Owner held = unnamed;
+        held.holder = holder->id;
+        held.doing = KindOf(AsHolder(doing, to - from));
+        held.syscall = doing.syscall;
+        AddHeld(from, to, held);
+      });
     }
     end = since;
     return ++steps < kMaxSteps;

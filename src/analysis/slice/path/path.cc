@@ -446,33 +446,15 @@ void PathFinder::AddOwn(Nanos begin, Nanos end, const Activity& activity) {
   Add(begin, end, owner);
 }
 
-// A deep queue is many requests that each waited through many others, so it is only sampled.
-void PathFinder::AddQueued(const Timeline& timeline, Nanos from, Nanos to) {
-  // Most spans are runs and short waits for a CPU, so those two sums are looked up only once.
-  const std::array<Owner, 2> common = {
-      Owner{.actor = thread_, .kind = Kind::kRunqueue},
-      Owner{.actor = thread_, .holder = thread_, .kind = Kind::kQueue, .doing = Kind::kCpu}};
-  std::array<Nanos*, 2> sums{};
-  timeline.Survey(from, to, [&](Nanos begin, Nanos end, const Activity& activity, bool sampled) {
-    const bool ran = activity.state == State::kRunning;
-    const bool ready =
-        (KindOf(activity.state) == Kind::kRunqueue) & !sampled & (end - begin < kShortestEviction);
-    if ((ran | ready) & (activity.syscall == Segment::kNoSyscall) & (begin >= host_.last_gap)) {
-      Nanos*& sum = sums[ran];
-      if (sum == nullptr) sum = &sums_.Of(common[ran]);
-      *sum += end - begin;
-      sampled_.Note(begin, end, common[ran]);
-    } else if (sampled && KindOf(activity.state) == Kind::kRunqueue) {
-      // Of those that had the CPU, the last or busiest is known, or else the first.
-      const Id evictor = activity.other != 0 ? activity.other : activity.object;
-      Add(begin, end,
-          {.actor = thread_,
-           .holder = evictor,
-           .kind = Kind::kRunqueue,
-           .doing = evictor != 0 ? Kind::kCpu : Kind::kUnknown});
+void PathFinder::WalkQueued(const Timeline& timeline, Nanos from, Nanos to) {
+  timeline.WalkBack(from, to, [&](Nanos begin, Nanos end, const Activity& activity) {
+    // The commonest span takes a short cut.
+    if (activity.state == State::kRunning) {
+      Add(begin, end, {thread_, 0, thread_, activity.syscall, Kind::kQueue, Kind::kCpu});
     } else {
       AddQueued(begin, end, activity);
     }
+    return true;
   });
 }
 
@@ -545,6 +527,8 @@ void PathFinder::Add(Nanos begin, Nanos end, Owner owner) {
   if (begin < host_.last_gap) [[unlikely]]
     return AddNearGap(begin, end, owner);
   if (end <= begin) return;
+  if (sums_.Crowds(owner)) [[unlikely]]
+    owner.holder = 0;
   sums_.Add(owner, end - begin);
   sampled_.Note(begin, end, owner);
 }
@@ -574,10 +558,11 @@ void PathFinder::AddDetail(Nanos begin, Nanos end, Detail detail) {
   }
 }
 
-void PathFinder::Sum(const Detail& detail, Nanos duration) {
+void PathFinder::Sum(Detail detail, Nanos duration) {
   if (duration == 0) return;
-  detail == Detail{detail.owner} ? sums_.Add(detail.owner, duration)
-                                 : details_.Add(detail, duration);
+  const bool plain = detail == Detail{detail.owner};
+  if (plain ? sums_.Crowds(detail.owner) : details_.Crowds(detail)) detail.owner.holder = 0;
+  plain ? sums_.Add(detail.owner, duration) : details_.Add(detail, duration);
 }
 
 void PathFinder::Flush() {

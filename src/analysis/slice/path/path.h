@@ -1,6 +1,7 @@
 // Walks back from a hop's reply and gives each instant one owner.
 #pragma once
 
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -73,7 +74,7 @@ class PathFinder {
   bool AtWork(const Slice& slice) const;
 
   void AddOwn(Nanos begin, Nanos end, const Activity& activity);
-  void AddQueued(const Timeline& timeline, Nanos from, Nanos to);
+  void WalkQueued(const Timeline& timeline, Nanos from, Nanos to);
   void AddQueued(Nanos begin, Nanos end, const Activity& activity);
   void AddQueuedOn(Id parent, Nanos begin, Nanos end);
   void AddEvictors(Nanos begin, Nanos end, const Activity& wait);
@@ -86,8 +87,14 @@ class PathFinder {
   void Add(Nanos begin, Nanos end, Owner owner);
   [[gnu::noinline]] void AddNearGap(Nanos begin, Nanos end, Owner owner);
   [[gnu::noinline]] void AddDetail(Nanos begin, Nanos end, Detail detail);
-  void Sum(const Detail& detail, Nanos duration);
+  void Sum(Detail detail, Nanos duration);
   void Flush();
+
+  // See running_sums.cc.
+  void AddQueued(const Timeline& timeline, Nanos from, Nanos to);
+  RunningSums& SumsOf(const Timeline& timeline, Nanos from, ptrdiff_t last);
+  void SumBlock(const PathFinder& asker, const Timeline& timeline, Nanos cut, RunningSums& sums);
+  void AddSums(const RunningSums& sums, Interval cuts);
 
   // See start_ups.cc.
   Nanos AddStartUps(const Thread& worker, Interval wait);
@@ -166,6 +173,10 @@ class PathFinder {
   std::vector<Lead> leads_;
   bool for_pool_ = false;
   Queued queued_;
+  std::unique_ptr<PathFinder> scout_;  // Explains blocks for the running sums.
+  bool scouting_ = false;
 };
+
+void ForgetSums(Host& host, Nanos horizon);
 
 }  // namespace stitch::slice

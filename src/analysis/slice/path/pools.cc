@@ -17,10 +17,7 @@ constexpr size_t kMostTurns = 1 << 14;
 constexpr size_t kMostFormerPools = 128;
 constexpr Nanos kCountLasts = 500 * kMillisecond;
 
-uint64_t PoolKey(Id process, const Endpoint& server) {
-  const auto halves = std::bit_cast<std::array<uint64_t, 2>>(server.address);
-  return Mix(halves[0] + (uint64_t{process} << 16 | server.port), halves[1]);
-}
+uint64_t PoolKey(Id process, const Endpoint& server) { return KeyOf(server) + process; }
 
 enum class Use : uint8_t {
   kNone,

@@ -55,18 +55,21 @@ void SampledTime::NoteThread(Nanos begin, Nanos end, Owner owner, bool of_holder
     if (ran != (kind == Kind::kCpu) || sample->end < next) continue;
     if (ran) next = sample->end + grain_;
     const Nanos weight = ran ? 1 : std::min(end, sample->end) - std::max(begin, sample->begin);
-    if (weight <= 0) continue;
-    const auto same = std::ranges::find_if(seen_, [&](const Seen& seen) {
-      return seen.stack == sample->stack && seen.owner == owner && seen.of_holder == of_holder &&
-             seen.reason == sample->reason;
-    });
-    if (same != seen_.end()) {
-      same->weight += weight;
-      same->at_most += std::max(weight, kSleepPeriod);
-    } else if (seen_.size() < kMostSamples) {
-      seen_.push_back({owner, of_holder, sample->reason, sample->stack, weight,
-                       std::max(weight, kSleepPeriod)});
-    }
+    if (weight > 0) Add({owner, of_holder, sample->reason, sample->stack, weight}, 1);
+  }
+}
+
+void SampledTime::Add(Seen seen, size_t count) {
+  seen.at_most = std::max<Nanos>(seen.weight, count * kSleepPeriod);
+  const auto same = std::ranges::find_if(seen_, [&](const Seen& other) {
+    return other.stack == seen.stack && other.owner == seen.owner &&
+           other.of_holder == seen.of_holder && other.reason == seen.reason;
+  });
+  if (same != seen_.end()) {
+    same->weight += seen.weight;
+    same->at_most += seen.at_most;
+  } else if (seen_.size() < kMostSamples) {
+    seen_.push_back(seen);
   }
 }
 

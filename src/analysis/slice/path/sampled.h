@@ -13,6 +13,15 @@ namespace stitch::slice {
 // its samples are.
 class SampledTime {
  public:
+  struct Seen {
+    Owner owner;
+    bool of_holder = false;
+    Reason reason = Reason::kNone;
+    Id stack = 0;
+    Nanos weight = 0;
+    Nanos at_most = 0;  // How much sleep those samples can stand for.
+  };
+
   explicit SampledTime(Samples& samples) : samples_(samples) {}
 
   // Only the samples that end during the path count.
@@ -33,21 +42,16 @@ class SampledTime {
       NoteThread(begin, end, owner, true);
   }
 
+  // It has so many samples that were noted for another path.
+  void Add(Seen seen, size_t count);
+  std::span<const Seen> seen() const { return seen_; }
+
   // Splits the shares from `first` on, which are the sums of the stretches since the last call.
   void Split(std::vector<Share>& shares, size_t first) {
     if (!seen_.empty()) SplitShares(shares, first);
   }
 
  private:
-  struct Seen {
-    Owner owner;
-    bool of_holder = false;
-    Reason reason = Reason::kNone;
-    Id stack = 0;
-    Nanos weight = 0;
-    Nanos at_most = 0;  // How much sleep those samples can stand for.
-  };
-
   // A time in which a thread has no sample. A path has many stretches for each sample.
   struct Lull {
     Id thread = 0;

@@ -26,16 +26,15 @@ Nanos PathFinder::AddStartUps(const Thread& worker, Interval wait) {
     AddQueued(first->sched.timeline, began, end);
     process = host_.processes.Find(process->shift.relieved);
     end = process != nullptr ? std::clamp(process->shift.served, wait.begin, began) : wait.begin;
-    first->sched.timeline.Survey(
-        end, began, [&](Nanos from, Nanos to, const Activity& doing, bool) {
-          const Kind kind = KindOf(doing.state);
-          AddDetail(from, to,
-                    {.owner = {.actor = thread_,
-                               .holder = kind != Kind::kUnknown ? thread_ : 0,
-                               .kind = Kind::kQueue,
-                               .doing = kind},
-                     .reason = Reason::kNewWorker});
-        });
+    first->sched.timeline.Survey(end, began, [&](Nanos from, Nanos to, const Activity& doing) {
+      const Kind kind = KindOf(doing.state);
+      AddDetail(from, to,
+                {.owner = {.actor = thread_,
+                           .holder = kind != Kind::kUnknown ? thread_ : 0,
+                           .kind = Kind::kQueue,
+                           .doing = kind},
+                 .reason = Reason::kNewWorker});
+    });
   }
   thread_ = worker.id;
   Add(wait.begin, end, {.actor = thread_, .kind = Kind::kQueue});

@@ -5,8 +5,14 @@
 
 #include "analysis/graph/hop.h"
 #include "analysis/slice/bookmark.h"
+#include "analysis/slice/path/share.h"
 
 namespace stitch::slice {
+
+inline uint64_t KeyOf(const Endpoint& peer) {
+  const auto [high, low] = std::bit_cast<std::array<uint64_t, 2>>(peer.address);
+  return Mix(Mix(high, low), peer.port);
+}
 
 struct Reading {
   Nanos time = 0;
@@ -124,6 +130,33 @@ struct Allowance {
   Nanos spent_until = 0;
 };
 
+// One running sum: of an owner's time, or of the weight of its samples with one stack.
+struct Column {
+  enum Of : uint8_t { kTime, kAwaiting, kSamples, kHoldersSamples };
+  struct Mark {
+    Nanos cut = 0;
+    Nanos sum = 0;  // Up to there.
+  };
+
+  uint64_t key = 0;
+  Of of = kTime;
+  Reason reason = Reason::kNone;
+  Id stack = 0;
+  Id crowd = 0;  // Of a holder that took the CPU: its process, or with only one thread its name.
+  Owner owner;
+  std::vector<Owner> behind;  // The waits that it stands in place of, the outermost last.
+  std::vector<Mark> marks;    // The first, and then one for each block that added to it.
+  std::vector<Lead> leads;    // With kAwaiting: those blocks' leads, all to one peer.
+};
+
+// What a thread has done while hops were queued behind it: see running_sums.cc.
+struct RunningSums {
+  uint64_t key = 0;
+  std::vector<Nanos> cuts;      // Between blocks of its spans.
+  std::vector<Column> columns;  // By key.
+  size_t marks = 0;
+};
+
 struct HostPath {
   Bookmark among_readings;
   std::vector<Reading> readings;  // By time, as are the next three.
@@ -138,6 +171,7 @@ struct HostPath {
   std::vector<Refusal> lost;           // The latest of each process and server, until it connects.
   Shortage shortage;                   // The latest.
   std::vector<Crew> crews;
+  std::vector<RunningSums> sums;  // By key.
   Allowance for_replies;
   Allowance for_messages;
 };

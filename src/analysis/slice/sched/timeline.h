@@ -138,8 +138,7 @@ class Timeline {
   }
 
   // As WalkBack with no stop, at a bounded cost. A range of many spans is cut into equal parts, and
-  // each is reported as whatever was going on at its middle. `visit` is also told whether that is
-  // so.
+  // each is reported as whatever was going on at its middle.
   template <typename Visit>
   void Survey(Nanos from, Nanos to, Visit visit) const {
     constexpr ptrdiff_t kMostParts = 128;
@@ -149,7 +148,7 @@ class Timeline {
     if (last < kMostParts || spans_[last - kFewParts].start <= from ||
         spans_[last - kMostParts].start <= from) {
       return WalkBack(from, to, [&](Nanos begin, Nanos end, const Activity& activity) {
-        visit(begin, end, activity, false);
+        visit(begin, end, activity);
         return true;
       });
     }
@@ -157,7 +156,7 @@ class Timeline {
     for (; to > from; to -= part) {
       const Nanos begin = std::max(from, to - part);
       const ptrdiff_t index = Before((begin + to + 1) / 2);
-      visit(begin, to, index < 0 ? kForgotten : spans_[index].activity, true);
+      visit(begin, to, index < 0 ? kForgotten : spans_[index].activity);
     }
   }
 
