@@ -45,6 +45,7 @@ def graphs():
             "id": f"graph-{request}",
             "latency_ns": 800,
             "complete": True,
+            "doubts": [],
             "tiers": {"front": 300, "back": 500},
             "blame": [{"kind": "cpu", "ns": 800}],
             "hops": [
@@ -75,9 +76,12 @@ def test_planted_wrong_join_fails(truth, graphs):
 def test_a_graph_that_lacks_a_callee_is_false_only_without_a_doubt(truth, graphs):
     for graph in graphs:
         graph["hops"].pop()
-    graphs[0]["complete"] = False
+    graphs[0].update(complete=False, doubts=["gap"])
     counts = score_graphs(truth, graphs).counts
-    assert (counts["complete"], counts["false_complete"]) == (1, 1)
+    assert (counts["complete"], counts["false_complete"], counts["false_undoubted"]) == (1, 1, 1)
+    graphs[0]["doubts"] = []
+    counts = score_graphs(truth, graphs).counts
+    assert (counts["complete"], counts["false_complete"], counts["false_undoubted"]) == (1, 1, 2)
 
 
 @pytest.mark.parametrize("origin, invented", [("outside", 1), ("internal", 0), ("unknown", 0)])

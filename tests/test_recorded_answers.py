@@ -56,4 +56,4 @@ def test_the_first_request_inside_tls_is_listed(tmp_path):
 
 def test_a_complete_request_to_varnish_has_at_most_one_fetch(tmp_path):
     found = requests_of("varnish_waiting_list", tmp_path)
-    assert {len(each["hops"]) for each in found if each["complete"]} == {1, 2}
+    assert {len(each["hops"]) for each in found if not each["doubts"]} == {1, 2}

@@ -95,7 +95,7 @@ def test_a_replay_that_keeps_its_times_goes_on_with_whole_requests(tmp_path, giv
 
         def whole(requests):
             since = (START + 5 * given_up) * 10**9
-            return sum(r["complete"] and r["start_ns"] >= since for r in requests)
+            return sum(not r["doubts"] and r["start_ns"] >= since for r in requests)
 
         assert whole(cluster.lines("requests")) == whole(map(json.loads, offline)) > 0
 

@@ -255,6 +255,7 @@ interface Graph {
   trace_id?: string;
   start_ns: number;
   latency_ns: number;
+  certainty: 'complete'|'likely'|'doubtful';
   complete: boolean;
   origin?: string;
   doubts?: string[];

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from lab.corpus.case import CORPUS, SCORES, Score, find_cases, record
-from lab.corpus.compare import GUARDED, Scores, changes, comparison
+from lab.corpus.compare import CLAIMS, GUARDED, Scores, changes, comparison
 from lab.rig.programs import BIN, ROOT
 
 
@@ -55,7 +55,7 @@ def accept(scores: Scores, path: Path) -> None:
         stored[name] = {
             key: count
             for key, count in sorted(score["counts"].items())
-            if count and key in (*GUARDED, "complete")
+            if count and key in (*GUARDED, *CLAIMS)
         }
     lines = (f"  {json.dumps(name)}: {json.dumps(stored[name])}" for name in sorted(stored))
     path.write_text("{\n" + ",\n".join(lines) + "\n}\n")

@@ -14,9 +14,11 @@ GUARDED = {
     "exact": 1,
     "wrong_proven": -1,
     "false_complete": -1,
+    "false_undoubted": -1,
     "invented": -1,
     "bad_sums": -1,
 }
+CLAIMS = "complete", "undoubted"
 
 
 def changes(old: dict[str, int], new: dict[str, int], sign: int) -> list[str]:
@@ -27,9 +29,10 @@ def changes(old: dict[str, int], new: dict[str, int], sign: int) -> list[str]:
         if (new.get(key, 0) - old.get(key, 0)) * gain * sign > 0
     ]
     # Doubting everything must not pass for making no false statement.
-    before, after = (c.get("complete", 0) - c.get("false_complete", 0) for c in (old, new))
-    if (after - before) * sign * 100 > new.get("requests", 0):
-        found.append(f"rightly complete {before} -> {after}")
+    for claim in CLAIMS:
+        before, after = (c.get(claim, 0) - c.get(f"false_{claim}", 0) for c in (old, new))
+        if (after - before) * sign * 100 > new.get("requests", 0):
+            found.append(f"rightly {claim} {before} -> {after}")
     return found
 
 
@@ -49,8 +52,9 @@ def _cells(counts: Counter[str]) -> list[str]:
     return [
         f"{counts['held']}/{counts['judged']}",
         percent(counts["exact"], counts["requests"]),
-        percent(counts["requests"] - counts["complete"], counts["requests"]),
-        *(str(counts[key]) for key in ("false_complete", "wrong_proven", "invented", "cpu_ms")),
+        *(percent(counts[claim], counts["requests"]) for claim in CLAIMS),
+        *(str(counts[f"false_{claim}"]) for claim in CLAIMS),
+        *(str(counts[key]) for key in ("wrong_proven", "invented", "cpu_ms")),
     ]
 
 
@@ -86,8 +90,8 @@ def comparison(old: Scores, new: Scores) -> str:
             "",
             "right answers",
             "exact",
-            "with doubts",
-            "falsely complete",
+            *CLAIMS,
+            *(f"falsely {claim}" for claim in CLAIMS),
             "wrong proven",
             "invented",
             "CPU ms",

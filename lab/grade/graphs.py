@@ -18,7 +18,8 @@ class GraphScore:
 
     requests, exact: true requests, and those whose graph has just the true hops and parents.
     slow, slow_exact: the same for the slowest 1%.
-    complete: true requests whose graph has no doubts. false_complete: those that are not exact.
+    complete: true requests whose graph says so. false_complete: those that are not exact.
+    undoubted, false_undoubted: the same for `complete` and `likely` together.
     invented: true callees that are listed as requests from outside.
     links: true links. Each is right, wrong or missing. right_proven and wrong_proven are subsets.
     extra: linked hops that the truth does not have. split: one true hop given as several.
@@ -133,9 +134,11 @@ class _Grader:
             if request in durations:  # Otherwise the run ended first, and its truth is partial.
                 self.count_missing(hops)
         for request, graph in self.score.graph_of.items():
-            self.score.counts["complete"] += graph["complete"] and request in durations
-            if graph["complete"] and request in durations and request not in self.exact:
-                self.score.fault("false_complete", graph["id"])
+            for claim, made in ("complete", graph["complete"]), ("undoubted", not graph["doubts"]):
+                if made and request in durations:
+                    self.score.counts[claim] += 1
+                    if request not in self.exact:
+                        self.score.fault(f"false_{claim}", graph["id"])
         slow = sorted(durations, key=durations.__getitem__)[len(durations) * 99 // 100 :]
         self.score.counts.update(
             requests=len(durations),

@@ -13,7 +13,7 @@ from lab.grade.truth import Truth
 from lab.grade.verdict import Verdict, judge, requests_blamed_on
 
 FAULTS = "wrong", "wrong_proven", "missing", "missing_root", "extra", "split", "spurious"
-STATEMENTS = "false_complete", "invented"
+STATEMENTS = "false_complete", "false_undoubted", "invented"
 NOTES = "bad_sums", "lost", "changed_by_clocks"
 
 
@@ -42,6 +42,7 @@ class Report:
         parts = [
             f"{percent(counts['exact'], counts['requests'])} of {counts['requests']} exact",
             f"{percent(counts['complete'], counts['requests'])} complete",
+            f"{percent(counts['undoubted'] - counts['complete'], counts['requests'])} likely",
             f"slowest {counts['slow_exact']}/{counts['slow']}",
             f"{percent(counts['right_proven'], counts['links'])} of links proven",
             f"unknown {percent(counts['unknown_ns'], counts['total_ns'])}",

@@ -48,14 +48,22 @@ def _none(what: str, count: int, whole: int, note: str = "") -> Row:
     return Row(what, "none", f"{count} of {whole}{note}", count == 0, whole)
 
 
+def _undoubted_row(where: str, target: float, counts: Counter[str]) -> Row:
+    whole = counts["undoubted"]
+    exact = whole - counts["false_undoubted"]
+    what = f"`complete` and `likely` graphs that are exact{where}"
+    return _at_least(what, target, exact, whole, f"{percent(exact, whole)} of {whole}")
+
+
 def _graph_rows(results: Results) -> list[Row]:
     everything = _total(results, *Shape)
-    complete = everything["complete"]
-    truly = complete - everything["false_complete"]
-    measured = f"{percent(truly, complete)} of {complete}"
     rows = [
         _none("Wrong links marked proven", everything["wrong_proven"], everything["links"]),
-        _at_least("`complete` requests that are exact", 99.9, truly, complete, measured),
+        _none(
+            "Wrong graphs marked `complete`", everything["false_complete"], everything["complete"]
+        ),
+        _undoubted_row("", 99.9, _total(results, *(set(Shape) - {Shape.PLANS}))),
+        _undoubted_row(", in generated plans", 99, _total(results, Shape.PLANS)),
     ]
     for shape, target in EXACT_TARGETS.items():
         n = _total(results, shape)
@@ -63,6 +71,7 @@ def _graph_rows(results: Results) -> list[Row]:
             f"{percent(n['exact'], n['requests'])} of {n['requests']}; "
             f"slowest 1%: {percent(n['slow_exact'], n['slow'])}; "
             f"`complete`: {percent(n['complete'], n['requests'])}; "
+            f"`likely`: {percent(n['undoubted'] - n['complete'], n['requests'])}; "
             f"links proven: {percent(n['right_proven'], n['links'])}"
         )
         what = f"Exact graphs: {shape.value}"

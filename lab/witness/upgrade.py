@@ -113,8 +113,14 @@ def _without_habits(request: Entry) -> Entry:
         hop | doubts(hop) | {"evidence": hop["evidence"].replace("inferred", "proven")}
         for hop in request["hops"]
     ]
-    truthful = request["complete"] == (not request["doubts"])
-    return request | doubts(request) | {"complete": truthful, "blame": blame, "hops": hops}
+    # A release with no `certainty` called every request with no doubt complete.
+    certainty = request.get("certainty", "complete" if request["complete"] else "doubtful")
+    truthful = (certainty == "complete", certainty == "doubtful") == (
+        request["complete"],
+        bool(request["doubts"]),
+    )
+    marks = {"complete": truthful, "certainty": truthful}
+    return request | doubts(request) | marks | {"blame": blame, "hops": hops}
 
 
 def _results(stage: Stage, node: str, period: tuple[int, int]) -> Entry:

@@ -1,4 +1,4 @@
-"""Right graphs of the corpus that are not called `complete`."""
+"""Right graphs of the corpus that are called `doubtful`."""
 
 import pytest
 
@@ -12,7 +12,7 @@ MOST_DOUBTED = 0.1
 def doubted_share(scenario):
     name = f"scenarios/{scenario}"
     counts = score(name, CORPUS / f"{name}{SUFFIX}")["counts"]
-    return 1 - (counts["complete"] - counts.get("false_complete", 0)) / counts["exact"]
+    return 1 - (counts["undoubted"] - counts.get("false_undoubted", 0)) / counts["exact"]
 
 
 @known_bug("behind job queues and timers, many right graphs are `ambiguous`", certain=True)

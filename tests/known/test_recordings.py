@@ -29,7 +29,7 @@ def test_a_complete_request_has_the_calls_of_its_queued_job(tmp_path):
     archive = ROOT / "tests/known/graphs/gevent_job_calls_in_time.tar.xz"
     output("tar", "-xf", archive, "-C", tmp_path)
     counts = score_graphs(Truth.load(tmp_path), Source("--input", str(tmp_path)).graphs()).counts
-    expect(counts["false_complete"] * 1000 <= counts["complete"], counts)
+    expect(counts["false_undoubted"] * 1000 <= counts["undoubted"], counts)
 
 
 @known_bug("right graphs are doubted that an earlier build called complete", certain=True)
@@ -39,5 +39,5 @@ def test_the_corpus_has_as_many_complete_graphs_as_it_ever_had():
         "scenarios/node_varies_its_calls_traced": 2000,
     }
     stored = json.loads((CORPUS / SCORES).read_text())
-    short = {name: most - stored[name]["complete"] for name, most in best.items()}
+    short = {name: most - stored[name]["undoubted"] for name, most in best.items()}
     expect(max(short.values()) <= 0, short)

@@ -43,4 +43,6 @@ def test_cause_is_named(name, tmp_path):
 )
 def test_complete_graphs_are_exact(name, tmp_path):
     report = Job(name, SEED, tmp_path / name).run()
-    expect(report.counts["false_complete"] * 1000 <= report.counts["complete"], report.graph_line())
+    expect(
+        report.counts["false_undoubted"] * 1000 <= report.counts["undoubted"], report.graph_line()
+    )

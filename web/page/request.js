@@ -10,6 +10,12 @@ import {finalChip} from './verdict.js';
 import {Waterfall} from './waterfall.js';
 
 const MOST_BLAMED = 12;
+/** @type {Record<Graph['certainty'], Parameters<typeof chip>>} */
+const CERTAINTIES = {
+  complete: ['plain', 'Complete', 'Recorded facts prove that these are all its hops.'],
+  likely: ['plain', 'Likely', 'Its graph is partly inferred, and nothing speaks against it.'],
+  doubtful: ['warn', 'Doubtful', 'Its graph may be wrong or partial.'],
+};
 
 /** @type {(request: Graph, save: () => void, failure: string) => HTMLElement} */
 function heading(request, save, failure) {
@@ -17,9 +23,8 @@ function heading(request, save, failure) {
   const tiers = Object.entries(request.tiers).sort((a, b) => b[1] - a[1]);
   const chips = el(
       'div.chips', finalChip(request.final), originChip(request.origin),
-      request.complete ? chip('plain', 'Complete') : chip('warn', 'Incomplete'),
-      doubtChips(request.doubts), endingChip(hops[0]), chip('plain', counted(hops.length, 'hop')),
-      chip('plain', counted(request.events, 'event')),
+      chip(...CERTAINTIES[request.certainty]), doubtChips(request.doubts), endingChip(hops[0]),
+      chip('plain', counted(hops.length, 'hop')), chip('plain', counted(request.events, 'event')),
       el('span.muted', `${day(request.start_ns)} ${instant(request.start_ns)} UTC`),
       el('code.muted', request.id),
       request.trace_id && el('code.muted', `trace ${request.trace_id}`));

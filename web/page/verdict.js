@@ -39,7 +39,7 @@ function trust(why, map, late) {
         chip(lost ? 'bad' : 'plain', `${lost ? counted(lost, 'event') : 'No events'} lost`),
     incomplete > 0 &&
         chip(
-            'warn', counted(incomplete, 'incomplete request'),
+            'warn', counted(incomplete, 'doubtful request'),
             'A part of these requests is missing or was still running.'),
   ]);
 }

@@ -76,7 +76,7 @@ void RequestAdder::Enter(const Request& request, bool count, std::span<const Nan
     table_->latencies.Add(request.latency);
     for (const Nanos other : alike) table_->latencies.Add(other);
     band_->requests += times;
-    band_->incomplete += request.complete ? 0 : times;
+    band_->incomplete += request.doubts.empty() ? 0 : times;
   }
   EnterOwnNodes(request, times);
   calls_.Begin(request, visits_[0].stop, *table_, table_key_, times);

@@ -17,7 +17,7 @@ Request Subtree(const Request& request, uint32_t node) {
     if (i != node && (parent == kNone || all[i].call >= served[parent].size())) continue;
     numbers[i] = part.nodes.size();
     part.nodes.emplace_back(all[i]).parent = parent;
-    part.complete &= all[i].hop.doubts.empty();
+    part.doubts.Add(all[i].hop.doubts);
     served.emplace_back(all[i].hop.calls.size());
     if (parent != kNone) served[parent][all[i].call] += all[i].hop.end - all[i].hop.start;
   }

@@ -1,4 +1,5 @@
 #include "analysis/explain/verdict.h"
+#include "analysis/graph/doubts.h"
 
 #include <gmock/gmock.h>
 
@@ -340,7 +341,7 @@ TEST(Why, DoubtsACauseOnlyIfAWrongLinkWouldMoveIt) {
   const auto slow_disk = [](int one_in, bool complete) {
     return [=](Nanos now, Request& request) {
       if (now % one_in != 0) return;
-      request.complete = complete;
+      if (!complete) request.doubts.Add(Doubt::kAmbiguous);
       request.nodes.push_back(request.nodes[2]);
       request.nodes[3].hop.tier = "audit";
       request.nodes[3].evidence = Evidence::kInferred;

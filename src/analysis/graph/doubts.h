@@ -1,4 +1,4 @@
-// Every reason for doubt about a hop or a request. A request is complete if it has none.
+// Every reason for doubt about a hop or a request.
 #pragma once
 
 #include <array>

@@ -138,6 +138,8 @@ struct Segment {
   // Index of an earlier segment, of no length: the wait that this one stands in place of. So a
   // request may be queued behind a worker, and that worker be waiting for a lock.
   uint32_t behind = kNone;
+  Evidence kind_evidence = Evidence::kProven;  // For `kind` and `reason`.
+  Evidence holder_evidence = Evidence::kProven;
 
   static constexpr uint16_t kNoSyscall = UINT16_MAX;
 };
@@ -183,6 +185,9 @@ struct Hop {
   // If it was decoded, a hash that differs wherever the host or tier does. Else 0.
   uint64_t place = 0;
   Doubts doubts;
+  // Nothing proves that its calls are all of its calls. A hop with an inferred call need not say
+  // so.
+  bool unproven = false;
   Outcome outcome = Outcome::kReplied;
   Code code = 0;
   uint64_t parent_span = 0;       // With `trace`: the application's span that called it, if known.

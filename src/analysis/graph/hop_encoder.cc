@@ -71,7 +71,7 @@ std::optional<uint8_t> RareFieldsOf(const Hop& hop) {
   const bool doubted = !hop.doubts.empty() && hop.doubts != DoubtsOfFlags(hop.flags);
   const uint8_t rare =
       EndingOf(hop, replied) | (hop.queued.ns != 0 ? kWasQueued : 0) |
-      (doubted || hop.first_of_program || hop.not_listening != 0 ? kHasDoubts : 0) |
+      (doubted || hop.unproven || hop.first_of_program || hop.not_listening != 0 ? kHasDoubts : 0) |
       (hop.parent_span != 0 ? kHasParentSpan : 0) | (hop.sampled ? 0 : kIsUnsampled);
   if (rare == static_cast<uint8_t>(UsualOutcome(replied))) return std::nullopt;
   return rare;
@@ -87,8 +87,8 @@ std::optional<uint8_t> RareFieldsOf(const Hop& hop) {
   }
   const Doubts doubts = hop.doubts.empty() ? DoubtsOfFlags(hop.flags) : hop.doubts;
   if (rare & kHasDoubts) {
-    out.Varint(uint64_t{doubts.bits} << 1 | hop.first_of_program |
-               (hop.not_listening != 0 ? kWasNotListening : 0));
+    out.Varint(uint64_t{doubts.bits} << 1 | (hop.first_of_program ? kIsFirstOfProgram : 0) |
+               (hop.unproven ? kIsUnproven : 0) | (hop.not_listening != 0 ? kWasNotListening : 0));
     if (hop.not_listening != 0) out.Varint(hop.not_listening);
   }
   if (rare & kHasParentSpan) out.Fixed(hop.parent_span);
@@ -183,13 +183,15 @@ uint8_t ExtrasOf(const Hop& hop) {
 }  // namespace
 
 WireCursor SegmentPacker::PutRemark(const Segment& segment, const Hop& hop, WireCursor out) {
-  const uint8_t remark = (segment.reason != Reason::kNone ? kHasReason : 0) |
-                         (segment.stack != kNone ? kHasStack : 0) |
+  const uint8_t reason = static_cast<uint8_t>(segment.reason) |
+                         (segment.kind_evidence == Evidence::kInferred ? kKindIsInferred : 0) |
+                         (segment.holder_evidence == Evidence::kInferred ? kHolderIsInferred : 0);
+  const uint8_t remark = (reason != 0 ? kHasReason : 0) | (segment.stack != kNone ? kHasStack : 0) |
                          (segment.holder_stack != kNone ? kHasHolderStack : 0) |
                          ((segment.lead & segment.behind) != kNone ? kIsChained : 0);
   if (remark == 0) return out;
   out.Fixed<uint8_t>(kRemark | remark);
-  if (remark & kHasReason) out.Fixed(segment.reason);
+  if (remark & kHasReason) out.Fixed(reason);
   if (remark & kHasStack) out.Varint(segment.stack + 1);
   if (remark & kHasHolderStack) out.Varint(segment.holder_stack + 1);
   if (!(remark & kIsChained)) return out;

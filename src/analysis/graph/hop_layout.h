@@ -30,7 +30,10 @@ inline constexpr uint8_t kHasDoubts = 32;
 inline constexpr uint8_t kHasParentSpan = 64;
 inline constexpr uint8_t kIsUnsampled = 128;
 inline constexpr uint8_t kHasOperation = 32;  // and a call has this and its status.
-// In the number that has the doubts.
+// In the number that has the doubts, from bit 1.
+inline constexpr uint64_t kIsFirstOfProgram = 1;
+inline constexpr uint64_t kIsUnproven = uint64_t{1} << 32;
+static_assert(kDoubtTexts.size() < 32);
 inline constexpr uint64_t kWasNotListening = uint64_t{1} << 33;
 // A call's first byte is its evidence, twice its reason, and this if a second follows.
 inline constexpr uint8_t kCallSaysMore = 128;
@@ -41,6 +44,10 @@ inline constexpr uint8_t kHasReason = 16;
 inline constexpr uint8_t kHasStack = 32;
 inline constexpr uint8_t kHasHolderStack = 64;
 inline constexpr uint8_t kIsChained = 128;
+// Bits of the byte that follows with kHasReason, above the reason.
+inline constexpr uint8_t kKindIsInferred = 64;
+inline constexpr uint8_t kHolderIsInferred = 128;
+static_assert(kReasonNames.size() <= kKindIsInferred);
 // A segment's first byte: its kind, then this bit, then its actor's index if that is small.
 inline constexpr uint8_t kHasDetails = 16;
 inline constexpr int kActorShift = 5;

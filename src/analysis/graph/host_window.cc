@@ -10,7 +10,7 @@ namespace stitch {
 namespace {
 
 constexpr uint8_t kOldestVersion = 2;
-constexpr uint8_t kVersion = 6;
+constexpr uint8_t kVersion = 7;
 constexpr size_t kMaxServers = 64;
 constexpr size_t kMaxDialled = 16;
 constexpr size_t kMostHeadBytes =

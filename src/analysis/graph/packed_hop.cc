@@ -42,7 +42,12 @@ Reason ToReason(uint8_t value) {
 }
 
 [[gnu::always_inline]] void GetRemark(uint8_t remark, HopReader& in, Hop& hop, Segment& segment) {
-  if (remark & kHasReason) segment.reason = ToReason(in.Fixed<uint8_t>());
+  if (remark & kHasReason) {
+    const auto reason = in.Fixed<uint8_t>();
+    segment.reason = ToReason(reason % kKindIsInferred);
+    if (reason & kKindIsInferred) segment.kind_evidence = Evidence::kInferred;
+    if (reason & kHolderIsInferred) segment.holder_evidence = Evidence::kInferred;
+  }
   if (remark & kHasStack) segment.stack = ToIndex(in.Small(), hop.stacks.size());
   if (remark & kHasHolderStack) segment.holder_stack = ToIndex(in.Small(), hop.stacks.size());
   if (!(remark & kIsChained)) return;
@@ -135,7 +140,7 @@ struct Opening {
   hop.doubts = DoubtsOfFlags(bits);
   hop.parent_span = 0;
   hop.sampled = true;
-  hop.first_of_program = false;
+  hop.first_of_program = hop.unproven = false;
   hop.not_listening = 0;
   if (!(bits & kHasExtras)) return 0;
   if (const auto extras = in.Fixed<uint8_t>(); extras != kRareFieldsFollow) return extras;
@@ -148,8 +153,9 @@ struct Opening {
   }
   if (rare & kHasDoubts) {
     const uint64_t marks = in.Varint();
-    hop.doubts.bits = marks >> 1;
-    hop.first_of_program = marks % 2 == 1;
+    hop.doubts.bits = marks % kIsUnproven >> 1;
+    hop.first_of_program = (marks & kIsFirstOfProgram) != 0;
+    hop.unproven = (marks & kIsUnproven) != 0;
     if (marks & kWasNotListening)
       hop.not_listening = std::min<uint64_t>(in.Varint(), kNeverListened);
   }

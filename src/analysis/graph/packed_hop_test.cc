@@ -127,6 +127,21 @@ TEST(PackedHopTest, KeepsHowItAndItsCallsEndedWithOrWithoutExtras) {
   }
 }
 
+TEST(PackedHopTest, KeepsWhatIsUnproven) {
+  Hop hop = FullHop(1);
+  hop.unproven = true;
+  hop.segments[0].kind_evidence = hop.segments[1].holder_evidence = Evidence::kInferred;
+  hop.segments[1].reason = Reason::kDeadlock;
+  WireWriter out;
+  const Hop decoded = RoundTrip(hop, out);
+  EXPECT_TRUE(decoded.unproven);
+  EXPECT_EQ(decoded.doubts.bits, Doubts::Bit(Doubt::kGap));
+  const auto marks = [](const Segment& of) {
+    return std::tuple(of.kind_evidence, of.holder_evidence, of.reason);
+  };
+  for (size_t i = 0; i < 3; ++i) EXPECT_EQ(marks(decoded.segments.at(i)), marks(hop.segments[i]));
+}
+
 TEST(PackedHopTest, OneThatStatesNoOutcomesOrDoubtsHasThoseOfItsFlags) {
   Hop hop = FullHop(1);
   hop.flags |= kHopNoReply;

@@ -1,6 +1,7 @@
 // A request's graph and its blame. Names are views into the bytes that it was decoded from.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <span>
 #include <string_view>
@@ -47,12 +48,26 @@ struct Step {
   Reason reason = Reason::kNone;  // The segment's, or for a call's kNetwork the socket's evidence.
 };
 
+enum class Certainty : uint8_t {
+  kComplete,  // Recorded facts prove that its graph has all its hops, and no others.
+  kLikely,    // Some of that is inferred, but nothing speaks against it.
+  kDoubtful,
+};
+inline constexpr std::array<std::string_view, 3> kCertaintyNames = {"complete", "likely",
+                                                                    "doubtful"};
+
 struct Request {
+  Certainty certainty() const {
+    return !doubts.empty() ? Certainty::kDoubtful
+           : unproven      ? Certainty::kLikely
+                           : Certainty::kComplete;
+  }
+
   RequestId id;
   Nanos start = 0;  // Cluster time.
   Nanos latency = 0;
-  bool complete = true;  // It has no `doubts`.
-  bool old = false;      // It was sealed by 0.2.0 or earlier.
+  bool unproven = false;  // A link is inferred, or a hop may lack a call.
+  bool old = false;       // It was sealed by 0.2.0 or earlier.
   Tally events;
   std::vector<Node> nodes;  // The root is first, and those that were followed are last.
   std::vector<Step> path;   // In time order. The durations add up to `latency`.

@@ -36,7 +36,7 @@ class SegmentPacker {
     out_ = PutRemark(segment, hop_, out_);
   }
 
-  // All but its remark: the reason, the stacks, the lead and what it stands behind.
+  // All but its remark: the reason, evidence, stacks, lead and what it stands behind.
   [[gnu::always_inline]] void Add(const Segment& segment) {
     using namespace hop_layout;
     // kNone is written as 0.

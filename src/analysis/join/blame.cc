@@ -37,7 +37,6 @@ const Request& Blamer::Outline(const Tree& tree, Window window) {
   request_.path.clear();
   follower_.Begin();
   walker_.Outline(tree);
-  request_.complete = request_.doubts.empty();
   return request_;
 }
 

@@ -13,7 +13,7 @@
 
 namespace stitch::join {
 
-inline constexpr uint8_t kGraphsVersion = 6;
+inline constexpr uint8_t kGraphsVersion = 7;
 
 class ColumnWriter {
  public:

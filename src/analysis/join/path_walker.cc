@@ -23,6 +23,11 @@ Nanos Between(Nanos from, Nanos to) {
   return std::clamp(WrappingDifference(to, from), -kLongest, kLongest);
 }
 
+bool IsUnproven(const Hop& hop) {
+  return hop.unproven || hop.evidence == Evidence::kInferred ||
+         std::ranges::count(hop.calls, Evidence::kInferred, &Call::evidence) > 0;
+}
+
 // Whether the round trip that was measured may be only the time for which the server held its
 // acknowledgements back, to send them with its replies. It does not on a new connection.
 bool MayBeDelayedAck(const Call& call, Nanos served) {
@@ -62,10 +67,12 @@ void PathWalker::Outline(const Tree& tree) {
   request_.origin = tree.origin;
   request_.events = {};
   request_.doubts = {};
+  request_.unproven = false;
   if (!tree.lost.empty()) request_.doubts.Add(Doubt::kMissingCallee);
   if (tree.origin != Origin::kOutside) request_.doubts.Add(Doubt::kMissingCaller);
   for (const Node& node : nodes) {
     request_.doubts.Add(node.hop.doubts);
+    request_.unproven |= rules_ >= BlameRules::kVersion7 && IsUnproven(node.hop);
     if (node.open) request_.doubts.Add(Doubt::kOpenCallee);
     if (!node.open) request_.events += node.hop.events;
   }

@@ -22,8 +22,9 @@ enum class BlameRules : uint8_t {
   kVersion3 = 3,  // Wants evidence for the network, and calls an unsplit hop incomplete.
   kVersion4 = 4,  // Doubts a delayed acknowledgement.
   kVersion5 = 5,  // Knows of outcomes and origins.
+  kVersion7 = 7,  // Calls a request complete only if its links are proven.
 };
-inline constexpr BlameRules kPresentRules = BlameRules::kVersion5;
+inline constexpr BlameRules kPresentRules = BlameRules::kVersion7;
 
 class PathWalker {
  public:

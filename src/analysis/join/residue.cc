@@ -7,7 +7,7 @@ namespace stitch::join {
 namespace {
 
 constexpr uint8_t kOldestVersion = 2;
-constexpr uint8_t kVersion = 6;
+constexpr uint8_t kVersion = 7;
 
 // Added to the state of a mark.
 constexpr uint8_t kHasStream = 4;

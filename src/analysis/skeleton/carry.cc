@@ -12,7 +12,8 @@ namespace stitch::linking {
 namespace {
 
 // It follows those of the partitions' residues.
-constexpr uint8_t kVersion = 6;
+constexpr uint8_t kVersion = 7;
+constexpr uint8_t kFirstCarryVersion = 6;  // Earlier ones are residues of partitions.
 
 [[noreturn]] void Damaged() { throw Error("the join's residue lacks some of its hops"); }
 
@@ -146,9 +147,9 @@ Bytes Carry::Encode() const {
 
 Carry Carry::Decode(const Bytes& stored) {
   if (stored.empty()) return {};
-  if (static_cast<uint8_t>(stored.view()[0]) < kVersion) return OfPartition(stored);
+  if (static_cast<uint8_t>(stored.view()[0]) < kFirstCarryVersion) return OfPartition(stored);
   WireReader in(stored.view());
-  ExpectVersion(in, kVersion, "the join's residue");
+  ReadVersion(in, kFirstCarryVersion, kVersion, "the join's residue");
   Carry carry{stored.Share(in.String())};
   while (!in.done()) {
     const LotId lot{in.Signed(), in.Fixed<StreamId>()};

@@ -63,7 +63,7 @@ class JoinTest : public ::testing::Test {
       text += fmt::format(" {}.{}={}", request.nodes[step.node].hop.tier,
                           kKindNames[static_cast<size_t>(step.kind)], step.duration);
     }
-    return request.complete ? text : text + " incomplete";
+    return request.doubts.empty() ? text : text + " incomplete";
   }
 
   uint64_t Booked(Window window, Unmatched reason) {
@@ -494,7 +494,7 @@ TEST_F(JoinTest, WideTreeIsCutAtTheSizeLimit) {
   Add(0, root);
   Settle();
   ASSERT_EQ(requests_.size(), 1);
-  EXPECT_FALSE(requests_[0].complete);
+  EXPECT_FALSE(requests_[0].doubts.empty());
   EXPECT_EQ(requests_[0].nodes.size(), join::kMaxTreeHops);
   EXPECT_EQ(Booked(0, Unmatched::kOverLimit), 100);
 }
@@ -524,7 +524,7 @@ TEST_F(JoinTest, StoresEachRequestOfALargePieceOnceWithItsMissingCallee) {
   std::set<Nanos> latencies;
   for (const Request& request : requests_) {
     latencies.insert(request.latency);
-    EXPECT_EQ(request.complete, request.latency % 3 != 1);
+    EXPECT_EQ(request.doubts.empty(), request.latency % 3 != 1);
   }
   EXPECT_EQ(requests_.size(), 1 + kRequests);
   EXPECT_EQ(latencies.size(), 1 + kRequests);

@@ -78,7 +78,7 @@ class Origins : public ::testing::Test {
     for (const Piece& piece : pieces) {
       ForEachRequest(piece.slow_graphs.view(), [&](const Request& request) {
         found[piece.window] = request.origin;
-        EXPECT_EQ(request.complete, request.origin == kOutside);
+        EXPECT_EQ(request.doubts.empty(), request.origin == kOutside);
         EXPECT_EQ(piece.head.latencies.CountOf(request.origin), 1);
       });
     }

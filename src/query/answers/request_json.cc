@@ -116,7 +116,8 @@ class RequestWriter {
         .Field("start_ns", request_.start)
         .Field("latency_ns", request_.latency)
         .Field("origin", kOriginNames[static_cast<size_t>(request_.origin)])
-        .Field("complete", request_.complete);
+        .Field("certainty", kCertaintyNames[static_cast<size_t>(request_.certainty())])
+        .Field("complete", request_.certainty() == Certainty::kComplete);
     WriteDoubts(json_, request_.doubts);
     json_.Field("final", final).Field("events", request_.events.count).Object("tiers", [&] {
       for (const auto& [tier, ns] : tiers) json_.Field(tier, ns);

@@ -484,7 +484,7 @@ Page AnswerShow(Results& results, AnswerRoom& room, const Question& question, Na
                 page.room = room.Reserve(WaterfallMemory(request));
                 page.lines = RequestLine(request, final, Detail::kWaterfall);
                 const Window window = request.id.window;
-                if (final && !request.complete) {
+                if (final && !request.doubts.empty()) {
                   NoteAbsences({window, window + 1}, results.GetExtent(), page.note);
                 }
               });

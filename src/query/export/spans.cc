@@ -106,6 +106,7 @@ void DescribeCall(otlp::Span& span, const Json& call, const Json* callee) {
 // A holder serves another request, or none, so it is an attribute and never a parent.
 void AddBlame(otlp::Span& root, const Json& request) {
   Set(root, "stitch.request.id", request["id"]);
+  Set(root, "stitch.certainty", request["certainty"]);
   Set(root, "stitch.complete", request["complete"]);
   Set(root, "stitch.origin", request["origin"]);
   if (const std::vector<std::string> doubts = request["doubts"]; !doubts.empty()) {

@@ -229,8 +229,7 @@ std::string ShowText(std::string_view line) {
     tiers.push_back(tier + " " + DurationCell(ns));
   return fmt::format("Request {} took {} from {} ({}, {}, {} events)\nBy tier: {}\n{}\n{}{}\n{}{}",
                      Cell(request.at("id")), DurationCell(request.at("latency_ns")),
-                     TimeText(request.at("start_ns")),
-                     request.at("complete") ? "complete" : "incomplete",
+                     TimeText(request.at("start_ns")), Cell(request.at("certainty")),
                      request.at("final") ? "final" : "provisional", CountText(request.at("events")),
                      fmt::join(tiers, ", "), Reservations(request), Waterfall(request),
                      UnservedCalls(request) + NamingHint(request), Blame(request), Chains(request));
@@ -246,8 +245,8 @@ std::string RequestRow(std::string_view brief_line) {
   }
   std::string marks;
   if (request.at("origin") != "outside") marks = ", origin " + Cell(request.at("origin"));
-  if (!request.at("complete")) {
-    marks += fmt::format(", incomplete ({})",
+  if (!request.at("doubts").empty()) {
+    marks += fmt::format(", doubtful ({})",
                          Printable(fmt::to_string(fmt::join(
                              request.at("doubts").get<std::vector<std::string>>(), ", "))));
   }

@@ -36,11 +36,18 @@ TEST_F(RequestText, GivesTheOriginTheOutcomeAndEachDoubt) {
   root.outcome = Outcome::kClientLeft;
   request.origin = Origin::kInternal;
   request.doubts.Add(Doubt::kGap);
-  request.complete = false;
   EXPECT_THAT(Shown(), AllOf(HasSubstr("a traced server called it"), HasSubstr("client_left"),
                              HasSubstr("events were lost while it ran")));
   EXPECT_THAT(RequestRow(RequestLine(request, true, Detail::kBrief)),
-              HasSubstr("origin internal, incomplete (gap)"));
+              HasSubstr("origin internal, doubtful (gap)"));
+}
+
+TEST_F(RequestText, CallsARequestWithNoDoubtAndNoProofLikely) {
+  EXPECT_THAT(Shown(), HasSubstr("(complete, "));
+  request.unproven = true;
+  EXPECT_THAT(Shown(), HasSubstr("(likely, "));
+  EXPECT_THAT(RequestLine(request, true, Detail::kBrief),
+              HasSubstr(R"("certainty":"likely","complete":false,"doubts":[])"));
 }
 
 }  // namespace

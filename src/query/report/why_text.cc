@@ -67,7 +67,7 @@ std::string Coverage(const Json& why) {
     text += ", in part through inferred links";
   }
   if (const uint64_t incomplete = why.at("range").at("incomplete")) {
-    text += fmt::format("; {} requests are incomplete", CountText(incomplete));
+    text += fmt::format("; {} requests are doubtful", CountText(incomplete));
   }
   if (why.at("lost_events") > 0)
     text += fmt::format("; {} events were lost", CountText(why.at("lost_events")));

@@ -60,7 +60,7 @@ requests = cluster.lines(0, "requests?range=0..&origin=all")
 need(requests, "no request was traced")
 wrong = sum(
     not caller["start_mono_ns"] <= callee["start_mono_ns"] <= caller["end_mono_ns"]
-    for caller, *callees in (request["hops"] for request in requests if request["complete"])
+    for caller, *callees in (request["hops"] for request in requests if not request["doubts"])
     for callee in callees
 )
 verdict(not wrong, f"{wrong} of {len(requests)} requests are complete with another's callee")

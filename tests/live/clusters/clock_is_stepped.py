@@ -39,6 +39,6 @@ cluster.settle()
 listed = cluster.lines(0, "requests")
 shapes = Counter(">".join(hop["tier"] for hop in request["hops"]) for request in listed)
 # A large step is no slew, so requests that are under way just then may lose their callees.
-marked = sum(len(r["hops"]) == 1 and not r["complete"] for r in listed if STEP > 5)
+marked = sum(len(r["hops"]) == 1 and bool(r["doubts"]) for r in listed if STEP > 5)
 holds = len(listed) == shapes["front>back"] + marked == made and not shapes["back"]
 verdict(holds, f"{dict(shapes)} for {made} requests; {marked} say that they lack a hop")

@@ -29,7 +29,7 @@ rows, edges = cluster.lines(0, "requests?range=" + recent), cluster.lines(
 )
 need(rows and "db-1" in cluster.json(0, "status")["waiting_for"], "no provisional requests")
 external = sum(any(part["kind"] == "external" for part in r["blame"]) for r in rows)
-complete = sum(r["complete"] and len(r["hops"]) < 2 for r in rows)
+complete = sum(not r["doubts"] and len(r["hops"]) < 2 for r in rows)
 log("services:", [(e["caller"], e["callee"], e["traced"], e["calls"]) for e in edges])
 log("profile:", cluster.lines(0, "profile?range=" + recent)[0]["text"])
 cluster.heal()

@@ -49,7 +49,7 @@ time.sleep(1)
 ask(100)
 found = rig.requests()
 lost = sum(rig.ask("audit")[0]["lost"].values())
-wrong = sum(each["complete"] and not each.get("failed") for each in found)
+wrong = sum(not each["doubts"] and not each.get("failed") for each in found)
 verdict(
     not wrong and (__name__ == "__main__" or lost > 0 or all(r.get("failed") for r in found)),
     f"{len(found)} of {COUNT + 200} listed, {wrong} complete and not failed, "

@@ -73,5 +73,5 @@ tiers.await_final(cluster, end)
 found = cluster.lines(0, f"requests?range={tiers.span(begin, end)}")
 need(found, "no request is listed")
 callees = [each for each in found if each["hops"][0]["host"] == "back"]
-whole = sum(each["complete"] for each in callees)
+whole = sum(not each["doubts"] for each in callees)
 verdict(not callees, f"{len(callees)} callees are final requests, {whole} of them complete")

@@ -55,7 +55,7 @@ time.sleep(2)
 end = tiers.now()
 tiers.await_final(cluster, end)
 found = cluster.lines(0, f"requests?range={tiers.span(begin, end)}")
-whole = [each for each in found if each["complete"]]
+whole = [each for each in found if not each["doubts"]]
 wrong = [
     each for each in whole if each["latency_ns"] / 1e9 < min(took) - 0.2 or not each.get("failed")
 ]

@@ -48,5 +48,5 @@ if LIVE:
         cart.getresponse().read()
 found = [r for r in rig.requests() if r.get("endpoint") == "GET /cart"][1:]
 need(len(found) == TIMES, f"{len(found)} requests")
-wrong = sum(r["complete"] and len(r["hops"]) == 1 for r in found)
+wrong = sum(not r["doubts"] and len(r["hops"]) == 1 for r in found)
 verdict(wrong <= 2, f"{wrong} of {TIMES} requests with one call are complete with none")

@@ -46,7 +46,7 @@ if LIVE:
     keep(len(slow))
 found = rig.requests()
 wrong = [r for r in found if [hop.get("trace_id") for hop in r["hops"]] != [r.get("trace_id")] * 2]
-unmarked = sum(request["complete"] for request in wrong)
+unmarked = sum(not request["doubts"] for request in wrong)
 # A busy machine makes calls in bursts, in which a port can recur sooner than links' times resolve.
 hops = map(json.loads, run(LAB, "links", "recordings").stdout.splitlines())
 callees = sorted((hop["client"], hop["start_mono_ns"]) for hop in hops if hop["host"] == "auth-1")
@@ -63,5 +63,5 @@ unexcused = sum(
 verdict(
     not unmarked and not unexcused and len(wrong) <= globals().get("MAY_BE_WRONG", 0) * len(found),
     f"{len(wrong)} of {len(found)} graphs are wrong, {unmarked} as complete and {unexcused} with "
-    f"no rival; {sum(not each['complete'] for each in found)} are doubted; {kept()} were slow",
+    f"no rival; {sum(bool(each['doubts']) for each in found)} are doubted; {kept()} were slow",
 )

@@ -88,6 +88,6 @@ for r in rows:
         [h["host"] for h in r["hops"]],
         r["tiers"],
     )
-whole = [r for r in rows if r["complete"] and r["origin"] == "outside"]
+whole = [r for r in rows if not r["doubts"] and r["origin"] == "outside"]
 unfailed, short = sum(not r.get("failed") for r in whole), sum(len(r["hops"]) != 2 for r in whole)
 verdict(not unfailed + short, f"{unfailed} not failed, and {short} without its callee")

@@ -36,7 +36,7 @@ for r in cluster.lines(0, "requests?range=-200s..now"):
     middle = r["start_ns"] + r["latency_ns"] // 2
     same = [c for c in made.get(r["hops"][0]["client"], []) if c["start"] < middle < c["end"]]
     same = traced.get(trace) or same * (r["latency_ns"] >= 4e6)
-    if not r["complete"] or len(same) != 1:
+    if r["doubts"] or len(same) != 1:
         continue
     whole += 1
     foreign = {h.get("trace_id") for h in r["hops"]} - {None, same[0]["trace"]}

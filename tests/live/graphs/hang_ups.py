@@ -84,6 +84,6 @@ failed = sum(bool(each.get("failed")) for each in found)
 listed = median(sorted(map(ms, found))[-COUNT:])
 verdict(
     (len(found), failed) == (made, failures) and abs(listed - median(took)) < 50,
-    f"{len(found)} of {made} listed, {sum(each['complete'] for each in found)} complete, "
+    f"{len(found)} of {made} listed, {sum(not each['doubts'] for each in found)} complete, "
     f"{failed} of {failures} failed, {listed:.0f} ms for {median(took):.0f}",
 )

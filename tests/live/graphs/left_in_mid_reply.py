@@ -48,7 +48,7 @@ if LIVE:
         time.sleep(0.23)
     time.sleep(4 * PAUSE + 1)
 found = rig.requests()
-shapes = Counter((*(hop["tier"] for hop in each["hops"]), each["complete"]) for each in found)
+shapes = Counter((*(hop["tier"] for hop in each["hops"]), not each["doubts"]) for each in found)
 roots = Counter(each["hops"][0]["tier"] for each in found)
 need(roots["gate"] == COUNT, f"{roots['gate']} of {COUNT} requests are listed")
 verdict(roots["back"] == 0, f"{roots['back']} of {COUNT} callees are requests: {dict(shapes)}")

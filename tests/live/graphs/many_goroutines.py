@@ -54,7 +54,7 @@ def test(rig):
         (
             f"{TIMES} requests of {ITEMS} calls: {len(found)} listed, with"
             f" {[len(r['hops']) - 1 for r in batches]} callees, and"
-            f" {sum(r['complete'] for r in batches)} complete"
+            f" {sum(not r['doubts'] for r in batches)} complete"
         ),
     )
 

@@ -49,7 +49,7 @@ print(*map(draw, found), sep="\n")
 def is_right(request):
     queries = [h for h in request["hops"][1:] if h.get("operation") not in (None, "ping")]
     at_db = sum(row["ns"] for row in request["blame"] if row["tier"] == "db") / 1e6
-    return request["complete"] and len(queries) == QUERIES and at_db > 890 and ms(request) > 900
+    return not request["doubts"] and len(queries) == QUERIES and at_db > 890 and ms(request) > 900
 
 
 right = sum(map(is_right, found))

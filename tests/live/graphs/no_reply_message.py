@@ -59,7 +59,7 @@ def test(rig):
         for r, after in zip(found, found[1:])
         if any(hop["end_mono_ns"] > after["hops"][0]["start_mono_ns"] for hop in r["hops"])
     ]
-    incomplete = sum(not r["complete"] for r in found)
+    incomplete = sum(bool(r["doubts"]) for r in found)
     print(draw(found[COUNT // 2]))
     unknown = sum(row["ns"] for r in found for row in r["blame"] if row["kind"] == "unknown")
     return (

@@ -57,7 +57,7 @@ for r in cluster.lines(0, "requests?origin=all&range=-60s..now"):
     if made.get(r["hops"][0].get("trace_id")):
         seen += 1
     if len({h.get("trace_id") for h in r["hops"]}) > 1:
-        wrong += r["complete"]
+        wrong += not r["doubts"]
         log(
             r["id"],
             "final",

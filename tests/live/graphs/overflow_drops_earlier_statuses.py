@@ -56,7 +56,7 @@ await_final(cluster)
 lost = cluster.json(0, "audit")["lost"]["ring_full"]
 need(bool(lost) != CONTROL, f"{lost} lost")
 rows = cluster.lines(0, "requests?range=-200s..now")
-wrong = [r for r in rows if r["complete"] and not r.get("failed")]
+wrong = [r for r in rows if not r["doubts"] and not r.get("failed")]
 log(
     f"{len(made)} made, {len(rows)} listed, {lost} events lost;",
     dict(Counter((r.get("failed"), *r["doubts"]) for r in rows)),

@@ -82,7 +82,7 @@ def test(rig):
         worst = max(worst, len(short))
         figures.append(
             f"{tier}: {len(short)} of 300 with two calls lack one,"
-            f" {sum(r['complete'] for r in short)} complete"
+            f" {sum(not r['doubts'] for r in short)} complete"
         )
     return worst > 15, f"1400 requests made, {len(found)} listed; " + "; ".join(figures)
 

@@ -44,5 +44,5 @@ def is_right(request):
 
 
 wrong = [request for request in found if not is_right(request)]
-whole = sum(request["complete"] for request in wrong)
+whole = sum(not request["doubts"] for request in wrong)
 verdict(len(wrong) <= 3, f"{len(wrong)} of 300 graphs are wrong, and {whole} of those say complete")

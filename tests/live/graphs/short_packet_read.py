@@ -43,5 +43,5 @@ if LIVE:
         time.sleep(0.02)
 found = [r for r in rig.requests() if r["hops"][0]["tier"] == "shop"]
 need(len(found) == TIMES, f"{len(found)} requests")
-exact = sum(len(r["hops"]) == 2 and r["complete"] for r in found)
+exact = sum(len(r["hops"]) == 2 and not r["doubts"] for r in found)
 verdict(exact == TIMES, f"{exact} of {TIMES} graphs have their one callee")

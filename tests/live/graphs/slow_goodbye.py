@@ -46,5 +46,5 @@ if LIVE:
         get(0, link=link)
         time.sleep(0.1)
 found = rig.requests()
-exact = sum(len(r["hops"]) == 2 and r["complete"] for r in found)
+exact = sum(len(r["hops"]) == 2 and not r["doubts"] for r in found)
 verdict(exact == len(found) == TIMES, f"{exact} of {len(found)} graphs have their one callee")

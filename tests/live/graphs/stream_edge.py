@@ -33,7 +33,7 @@ def test(rig):
     if LIVE:
         keep(min(download.result()[1] for download in downloads))
     took = kept()
-    short = [r for r in found if r["complete"] and ms(r) < took - 500]
+    short = [r for r in found if not r["doubts"] and ms(r) < took - 500]
     print(*map(draw, found[-1:]))
     return (
         bool(short),

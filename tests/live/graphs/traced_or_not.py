@@ -77,8 +77,8 @@ def test(rig):
     )
     assert len(behind) == len(cache) == TIMES
     print(draw(behind[-1]), draw(cache[-1]), sep="\n")
-    hidden = sum(r["complete"] and r["blame"][0]["kind"] == "external" for r in behind)
-    doubted = sum(not r["complete"] for r in cache)
+    hidden = sum(not r["doubts"] and r["blame"][0]["kind"] == "external" for r in behind)
+    doubted = sum(bool(r["doubts"]) for r in cache)
     return (
         hidden + doubted > 0,
         (

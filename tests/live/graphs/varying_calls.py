@@ -53,7 +53,7 @@ if LIVE:
     rig.host("shop", [sys.executable, "-m", "uvicorn", *flags, "shop:app"], 8001)
     with ThreadPoolExecutor(CLIENTS) as clients:
         list(clients.map(client, range(CLIENTS)))
-whole = [r for r in rig.requests() if r["hops"][0]["tier"] == "shop" and r["complete"]]
+whole = [r for r in rig.requests() if r["hops"][0]["tier"] == "shop" and not r["doubts"]]
 need(len(whole) > CLIENTS * TIMES / 2, f"only {len(whole)} requests are complete")
 wrong = sum(any(hop["trace_id"] != r["trace_id"] for hop in r["hops"]) for r in whole)
 verdict(wrong <= len(whole) / 50, f"{wrong} of {len(whole)} complete graphs hold another's call")

@@ -81,7 +81,7 @@ def test(rig):
     for request in wrong[-1:]:
         print(draw(request))
         print([(hop["endpoint"], int(hop["trace_id"], 16)) for hop in request["hops"]])
-    graphs = {r["id"]: r["complete"] for r in wrong}
+    graphs = {r["id"]: not r["doubts"] for r in wrong}
     return (
         bool(wrong),
         (

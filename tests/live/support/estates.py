@@ -14,7 +14,7 @@ def judge_graphs(system, hops):
     listed = run(STITCH, "requests", "--json", f"--input={system}")
     listed.check_returncode()
     requests = map(json.loads, listed.stdout.splitlines())
-    whole = [r for r in requests if r["hops"][0]["host"] == "gw1" and r["complete"]]
+    whole = [r for r in requests if r["hops"][0]["host"] == "gw1" and not r["doubts"]]
     wrong = sum(len(request["hops"]) not in hops for request in whole)
     said = f"{wrong} of {len(whole)} complete graphs have a wrong number of hops"
     verdict(not wrong and len(whole) > 100, said)

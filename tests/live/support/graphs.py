@@ -50,7 +50,7 @@ def get(port, path="/", method="GET", link=None, **options):
 def draw(request):
     hops = [(hop["tier"], hop["parent"], hop["evidence"]) for hop in request["hops"][:10]]
     blame = [f"{row['tier']}/{row['kind']} {row['ns'] / 1e6:.1f}" for row in request["blame"][:3]]
-    whole = "complete" if request["complete"] else "incomplete"
+    whole = ",".join(request["doubts"]) or "undoubted"
     return f"{ms(request):9.2f} ms {whole} {request.get('endpoint')} {hops} {blame}"
 
 
