@@ -135,6 +135,7 @@ Also:
 [Control traffic that follows change](cluster/control-traffic.md);
 [Counting what never arrives](cluster/counting-what-never-arrives.md);
 [Fresh windows, then questions, then repair](cluster/cpu-precedence.md);
+[One scheduler, and a simulator that can see load](cluster/one-scheduler.md);
 [Hosts that die, are replaced or are traced twice](cluster/dead-hosts.md);
 [Naming each event's owner](cluster/deep-audit.md);
 [Faults on separate machines, with planned moves](cluster/faults-on-separate-machines.md);

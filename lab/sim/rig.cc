@@ -21,7 +21,8 @@ bool BlamesDisk(std::string_view message) {
 
 Rig::Rig(const Options& options)
     : world(options.seed),
-      workload(WorkloadOf(options.seed, options.duration)),
+      workload(options.hosts > 0 ? FleetOf(options.hosts, options.duration)
+                                 : WorkloadOf(options.seed, options.duration)),
       options_(options),
       age_(options.replay ? kYear : 0),
       client_(AddMachine("client")) {

@@ -36,6 +36,7 @@ class Rig {
     uint64_t spool = 0;   // If set, hosts drop what does not fit into so many bytes.
     NodeOptions node{.partition_bytes = 1};  // The streams are small, and would all fit into one.
     std::function<void(sim::Machine&)> prepare = [](sim::Machine&) {};  // Each stitcher's machine.
+    int hosts = 0;  // If set, they are those of FleetOf, and not the seed's few.
   };
   struct Server {
     Stitcher& node() const { return machine.program<Stitcher>(); }

@@ -59,15 +59,29 @@ Workload Make(const fleet::Options& options) {
   return workload;
 }
 
+const Workload& MadeOnce(const fleet::Options& options) {
+  static std::mutex mutex;
+  static std::map<std::tuple<uint64_t, int, Nanos>, Workload> made;
+  const std::lock_guard lock(mutex);
+  const auto [at, added] = made.try_emplace({options.seed, options.hosts, options.duration});
+  if (added) at->second = Make(options);
+  return at->second;
+}
+
 }  // namespace
 
 const Workload& WorkloadOf(uint64_t variant, Nanos duration) {
-  static std::mutex mutex;
-  static std::map<std::pair<uint64_t, Nanos>, Workload> made;
-  const std::lock_guard lock(mutex);
-  const auto [at, added] = made.try_emplace({variant % kVariants, duration});
-  if (added) at->second = Make(OptionsOf(variant % kVariants, duration));
-  return at->second;
+  return MadeOnce(OptionsOf(variant % kVariants, duration));
+}
+
+const Workload& FleetOf(int hosts, Nanos duration) {
+  return MadeOnce({.hosts = hosts,
+                   .duration = duration,
+                   .seed = kVariants + 1,
+                   .shape = fleet::Shape::kReal,
+                   .events_per_second = 3000,
+                   .incident = fleet::Incident::kNone,
+                   .start = sim::kEpoch + 5 * kSecond});
 }
 
 }  // namespace stitch::trials

@@ -21,5 +21,7 @@ struct Workload {
 
 // Variants differ in hosts, shape, clock skew and the length of requests. Each is made once.
 const Workload& WorkloadOf(uint64_t variant, Nanos duration);
+// Enough hosts of uneven loads to share among several stitchers, and no incident.
+const Workload& FleetOf(int hosts, Nanos duration);
 
 }  // namespace stitch::trials

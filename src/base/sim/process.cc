@@ -1,6 +1,7 @@
 #include "base/sim/process.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/core/error.h"
 #include "base/sim/world.h"
@@ -18,13 +19,14 @@ Process::Process(World& world, Machine& machine, std::shared_ptr<FakeDisk> disk)
       machine_(machine),
       address_(machine.address()),
       disk_(std::move(disk)),
-      steady_origin_(machine.steady_origin.value_or(world.Between(kSecond, 1000 * kSecond))) {}
+      steady_origin_(machine.steady_origin.value_or(world.Between(kSecond, 1000 * kSecond))),
+      cpu_(std::in_place, *this, machine) {}
 
 Process::~Process() {
   // Callbacks may hold parts of the program, so they go first.
   std::exchange(tasks_, {}).clear();
   std::exchange(calls_, {}).clear();
-  jobs_ = {};
+  cpu_.reset();
   handlers_.clear();
   program_.reset();
 }
@@ -56,9 +58,9 @@ void Process::WakeAfter(Nanos delay) {
 
 void Process::RunKept() {
   while (alive_ && !due_.empty()) {
-    if (const Nanos pause = machine_.paused_until_ - world_.now(); pause > 0) {
-      return WakeAfter(pause);
-    }
+    const Nanos pause =
+        std::max(machine_.paused_until_ - world_.now(), cpu_->loop_free_at() - Steady());
+    if (pause > 0) return WakeAfter(pause);
     const auto task = tasks_.extract(due_.front());
     due_.pop_front();
     world_.running = address_;
@@ -68,18 +70,31 @@ void Process::RunKept() {
 
 void Process::Offload(Demand demand, Task work, Task done) {
   if (!alive_) return;
-  if (demand.IsShort())
+  const bool sized = machine_.magnify > 0;
+  if (sized) demand.bytes = std::llround(machine_.magnify * static_cast<double>(demand.bytes));
+  const Nanos cost = CostOf(demand.kind, demand.bytes);
+  const bool on_disk = demand.kind == Demand::kDisk;
+  if (sized && (on_disk || demand.IsShort())) cpu_->Spend(cost);
+  if (demand.IsShort()) {
     return Post([work = std::move(work), done = std::move(done)] {
       work();
       done();
     });
-  if (demand.kind != Demand::kDisk && machine_.cores > 0) {
-    jobs_[demand.rank != Rank::kFresh || demand.kind == Demand::kSlice].push_back(
-        {std::move(work), std::move(done), world_.now()});
-    return StartJobs();
   }
-  const Nanos half =
-      (demand.kind == Demand::kDisk ? machine_.disk_time : machine_.compute_time) / 2;
+  if (!on_disk && machine_.cores > 0) {
+    return cpu_->Run(
+        demand, [=, this] { return sized ? cost : world_.Between(0, machine_.compute_time); },
+        [=, this, offered = world_.now(), work = std::move(work),
+         done = std::move(done)](Nanos cpu) {
+          if (demand.rank == Rank::kFresh) {
+            waits_ = {waits_.jobs + 1, waits_.time + world_.now() - offered - cpu,
+                      waits_.compute_cpu + (sized && demand.kind != Demand::kSlice ? cpu : 0)};
+          }
+          if (alive_) work();
+          if (alive_) done();
+        });
+  }
+  const Nanos half = (on_disk ? machine_.disk_time : machine_.compute_time) / 2;
   After(world_.Between(0, half),
         [this, half, work = std::move(work), done = std::move(done)]() mutable {
           work();
@@ -87,29 +102,34 @@ void Process::Offload(Demand demand, Task work, Task done) {
         });
 }
 
-void Process::StartJobs() {
-  for (std::deque<Job>& jobs : jobs_) {
-    for (; !jobs.empty() && (machine_.cores == 0 || busy_cores_ < machine_.cores);
-         jobs.pop_front()) {
-      const Nanos time = world_.Between(0, machine_.compute_time);
-      ++busy_cores_;
-      cpu_time_ += time;
-      taken_ += time * machine_.cpu_sharers / std::max(machine_.cores, 1);
-      After(time * machine_.cpu_sharers, [this, time, job = std::move(jobs.front())] {
-        waits_ = {waits_.jobs + 1, waits_.time + world_.now() - job.offered - time};
-        job.work();
-        --busy_cores_;
-        StartJobs();
-        if (alive_) job.done();
-      });
-    }
-  }
+void Process::SpendOn(const Message& message) {
+  if (machine_.magnify == 0) return;
+  double bytes = 0;
+  for (const Bytes& part : message.parts) bytes += static_cast<double>(part.size());
+  cpu_->Spend(CostOfAMessage(message.head.size() + std::llround(machine_.magnify * bytes)));
 }
 
-Nanos Process::CpuPerCore() { return cpu_time_ / std::max(machine_.cores, 1); }
+Nanos Process::CpuTime() {
+  return cpu_->used(Rank::kFresh) + cpu_->used(Rank::kQuestion) + cpu_->used(Rank::kBacklog) +
+         cpu_->used(Rank::kExact);
+}
+
+Nanos Process::CpuPerCore() {
+  const Nanos needed = cpu_->used(Rank::kFresh);
+  return cpu_per_core_ +=
+         std::llround(static_cast<double>(needed - std::exchange(needed_, needed)) / Cores());
+}
+
+Loop::Load Process::CpuLoad() {
+  const int cores = std::max(machine_.cores, 1);
+  const Nanos fresh = cpu_->held(Rank::kFresh);
+  const Nanos rest =
+      cpu_->held(Rank::kQuestion) + cpu_->held(Rank::kBacklog) + cpu_->held(Rank::kExact);
+  return {1, fresh / cores, (fresh + rest) / cores};
+}
 
 // As where the kernel does not tell what others take.
-double Process::Cores() { return std::max(machine_.cores, 1); }
+double Process::Cores() { return machine_.quota * std::max(machine_.cores, 1); }
 
 void Process::Call(const std::string& address, Lane lane, std::string_view method, Message request,
                    Nanos timeout, Done done) {
@@ -118,6 +138,7 @@ void Process::Call(const std::string& address, Lane lane, std::string_view metho
     return Call(other->second, lane, method, std::move(request), timeout, std::move(done));
   }
   if (world_.on_call) world_.on_call(address_, address, method, request);
+  if (address != address_) SpendOn(request);
   std::shared_ptr<bool>& hung_up = hung_up_[address];
   request.hung_up = hung_up = hung_up ? hung_up : std::make_shared<bool>();
   const uint64_t call = next_id_++;
@@ -141,7 +162,8 @@ void Process::Call(const std::string& address, Lane lane, std::string_view metho
         Machine* server = world.Find(address);
         if (server != nullptr && server->firewalled && weak.lock() != server->process_) return;
         if (server != nullptr && server->up()) {
-          server->process().Receive(method, std::move(request), std::move(respond));
+          server->process().Receive(method, std::move(request), std::move(respond),
+                                    weak.lock() != server->process_);
         } else if (const auto self = weak.lock(); self && (server == nullptr || server->powered_)) {
           self->After(self->Delay(), fail);
         }
@@ -154,20 +176,25 @@ Network::Respond Process::ReplyPath(uint64_t call, const std::string& server) {
     if (!self || self->Lost(server, self->address_, self->world_.faults.lose_reply)) return;
     const Nanos delay = self->Delay() + self->world_.Transmit(server, self->address_, reply) +
                         self->ReadLagOf(self->address_);
-    self->After(delay, [caller = self.get(), call, reply = std::move(reply)]() mutable {
+    self->After(delay, [caller = self.get(), call, server, reply = std::move(reply)]() mutable {
+      if (server != caller->address_) caller->SpendOn(reply);
       caller->Complete(call, std::move(reply));
     });
   };
 }
 
-void Process::Receive(const std::string& method, Message request, Respond respond) {
-  Post([this, method, request = std::move(request), respond = std::move(respond)]() mutable {
-    const auto handler = handlers_.find(method);
-    if (handler == handlers_.end()) return;
-    handler->second(std::move(request), [this, respond = std::move(respond)](Message reply) {
-      if (alive_) respond(std::move(reply));
-    });
-  });
+void Process::Receive(const std::string& method, Message request, Respond respond, bool remote) {
+  if (remote) SpendOn(request);
+  Post(
+      [this, method, remote, request = std::move(request), respond = std::move(respond)]() mutable {
+        const auto handler = handlers_.find(method);
+        if (handler == handlers_.end()) return;
+        handler->second(std::move(request),
+                        [this, remote, respond = std::move(respond)](Message reply) {
+                          if (alive_ && remote) SpendOn(reply);
+                          if (alive_) respond(std::move(reply));
+                        });
+      });
 }
 
 void Process::Complete(uint64_t call, std::optional<Message> reply) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <deque>
 #include <map>
 #include <memory>
@@ -8,6 +7,7 @@
 #include <utility>
 
 #include "base/runtime/runtime.h"
+#include "base/sim/cpu.h"
 #include "base/sim/fake_disk.h"
 
 namespace stitch::sim {
@@ -28,7 +28,7 @@ class Process : public Loop,
   Nanos CpuPerCore() override;
   double Cores() override;
   Waits CpuWaits() override { return waits_; }
-  Load CpuLoad() override { return {1, taken_, taken_}; }
+  Load CpuLoad() override;
   Nanos Steady() override;
   uint64_t Random() override;
   void Post(Task task) override { After(0, std::move(task)); }
@@ -41,6 +41,7 @@ class Process : public Loop,
 
   void Run(Transaction transaction, std::function<void(std::optional<Outcome>)> done) override;
 
+  Nanos CpuTime();  // Of all its work.
   FakeDisk& disk() { return *disk_; }
   const std::string& address() const { return address_; }
 
@@ -49,15 +50,10 @@ class Process : public Loop,
 
   // Tasks are kept here, not in the scheduler, so that they end with the process.
   uint64_t Keep(Task task);
-  struct Job {
-    Task work;
-    Task done;
-    Nanos offered = 0;
-  };
-  void StartJobs();
+  void SpendOn(const Message& message);
   void WakeAfter(Nanos delay);
   void RunKept();
-  void Receive(const std::string& method, Message request, Respond respond);
+  void Receive(const std::string& method, Message request, Respond respond, bool remote);
   Respond ReplyPath(uint64_t call, const std::string& server);
   void Complete(uint64_t call, std::optional<Message> reply);
   bool Lost(const std::string& from, const std::string& to, double chance);
@@ -73,11 +69,9 @@ class Process : public Loop,
   uint64_t next_id_ = 0;
   std::map<uint64_t, Task> tasks_;
   std::deque<uint64_t> due_;
-  // Where cores are limited: the jobs that wait for one, those that yield second.
-  std::array<std::deque<Job>, 2> jobs_;
-  int busy_cores_ = 0;
-  Nanos cpu_time_ = 0;
-  Nanos taken_ = 0;
+  std::optional<Cpu> cpu_;
+  Nanos needed_ = 0;  // As of the last call of CpuPerCore, like the next.
+  Nanos cpu_per_core_ = 0;
   Waits waits_;
   std::map<uint64_t, Done> calls_;
   std::map<std::string, Handler, std::less<>> handlers_;

@@ -66,7 +66,11 @@ class Machine {
   Nanos disk_time = 4 * kMillisecond;     // The longest that an offloaded disk job takes,
   Nanos compute_time = 1 * kMillisecond;  // and any other.
   int cores = 0;  // With a number, jobs other than the disk's queue for that many. 0: no limit.
-  int cpu_sharers = 1;      // Those jobs get one part in so many of their core.
+  int cpu_sharers = 1;  // Those jobs get one part in so many of their core.
+  double quota = 1;     // And no more than this part, which the process is told.
+  // If set, jobs and messages take CPU time by their size, and not by chance. Each byte then stands
+  // for so many, so that small streams can fill the cores.
+  double magnify = 0;
   Nanos read_lag = 0;       // The longest that a message lies unread, while timers are on time.
   int64_t link_rate = 0;    // Bytes a second each way, for messages' parts. 0: no limit.
   bool firewalled = false;  // Calls to it are lost, while its own get their replies.

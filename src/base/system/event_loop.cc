@@ -12,8 +12,6 @@
 namespace stitch {
 namespace {
 
-// Beside one other busy thread, such a thread gets a quarter of a core.
-constexpr int kSpareNice = 5;
 // Disk jobs mostly sleep in a sync, so their number does not follow the cores.
 constexpr int kDiskThreads = 8;
 constexpr Nanos kLongestSleep = 60 * kSecond;
@@ -23,6 +21,12 @@ constexpr Nanos kTimeBetweenCounts = 10 * kSecond;
 // A timer that is so late is the first sign.
 constexpr Nanos kStandstill = 50 * kMillisecond;
 constexpr double kCoreMemory = 0.5;  // In seconds.
+
+Nanos ThreadCpuTime() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * kSecond + time.tv_nsec;
+}
 
 std::mt19937_64 SeededGenerator() {
   std::random_device device;
@@ -38,21 +42,16 @@ std::unique_ptr<SystemLoop> StartLoop(int compute_threads) {
 
 EventLoop::EventLoop(int compute_threads)
     : random_(SeededGenerator()),
-      precedence_(compute_threads),
-      spare_time_(compute_threads),
-      compute_pool_(std::in_place, "stitch-compute", compute_threads),
-      disk_pool_(std::in_place, "stitch-disk", kDiskThreads),
-      spare_pool_(std::in_place, "stitch-spare", 2 * compute_threads, ThreadPool::kPatience,
-                  kSpareNice),
+      compute_threads_(compute_threads),
+      compute_(std::in_place, "stitch-compute", "stitch-spare", compute_threads),
+      disk_(std::in_place, "stitch-disk", "stitch-disk", kDiskThreads),
       thread_([this] { Run(); }) {}
 
 void EventLoop::CountCores(Nanos cpu) {
   stood_still_ = false;
-  const double allowed = AllowedCores();
-  precedence_.set_quota(allowed);
-  spare_time_.set_cores(allowed);
+  const double allowed = allowed_ = AllowedCores();
   // More threads would overdraw the quota, and then the loop stands still until that is repaid.
-  if (!stopping_) compute_pool_->Limit(std::ceil(allowed));
+  if (!stopping_) compute_->set_cores(allowed);
   const Count before = std::exchange(counted_, {Steady(), cpu, ReadCoreTimes()});
   const double seconds = static_cast<double>(counted_.at - before.at) / kSecond;
   const double reach = TimeWithinReach(before.times, counted_.times,
@@ -68,7 +67,7 @@ Nanos EventLoop::CpuPerCore() {
   if (stood_still_ || cpu - counted_.cpu >= kCpuBetweenCounts ||
       Steady() - counted_.at >= kTimeBetweenCounts)
     CountCores(cpu);
-  const Nanos needed = std::max(cpu - spare_time_.used(), cpu_);
+  const Nanos needed = std::max(cpu - spare_cpu_, cpu_);
   return cpu_per_core_ +=
          std::lround(static_cast<double>(needed - std::exchange(cpu_, needed)) / cores_);
 }
@@ -79,57 +78,39 @@ EventLoop::Timer EventLoop::StartTimer(Nanos delay, Task task) {
   return timers_.emplace(Steady() + delay, std::move(task));
 }
 
+Loop::Load EventLoop::CpuLoad() {
+  const Nanos cores = std::min<Nanos>(std::ceil(allowed_), compute_threads_);
+  const Nanos fresh = compute_->held(Rank::kFresh);
+  const Nanos rest = compute_->held(Rank::kQuestion) + compute_->held(Rank::kBacklog) +
+                     compute_->held(Rank::kExact);
+  return {allowed_, fresh / cores, (fresh + rest) / cores};
+}
+
 void EventLoop::Offload(Demand demand, Task work, Task done) {
   if (stopping_) return;
-  if (demand.IsShort())
+  if (demand.IsShort()) {
     return Post([work = std::move(work), done = std::move(done)] {
       work();
       done();
     });
-  const Precedence::Rank rank = demand.rank == Rank::kFresh      ? Precedence::kFresh
-                                : demand.rank == Rank::kQuestion ? Precedence::kQuestion
-                                                                 : Precedence::kSpare;
-  const bool timed = demand.kind != Demand::kDisk;
-  const bool slices = demand.kind == Demand::kSlice;
-  Task job = [=, this, offered = Steady(), work = std::move(work),
-              done = std::move(done)]() mutable {
-    Precedence::Run run;
-    if (timed) run = {.began = Steady(), .cpu = ThreadCpuTime()};
-    timed&& rank == Precedence::kSpare ? spare_time_.Run(work) : work();
-    if (timed) run = {run.began, Steady(), ThreadCpuTime() - run.cpu};
-    // `work` goes back too, so that what it holds is destroyed on the loop.
-    Post([=, this, work = std::exchange(work, nullptr), done = std::exchange(done, nullptr)] {
-      if (!timed) return done();
-      if (rank == Precedence::kFresh) {
-        waits_ = {waits_.jobs + 1, waits_.time + Steady() - offered - run.cpu,
-                  waits_.compute_cpu + (slices ? 0 : run.cpu)};
-      }
-      precedence_.Ended(rank, run);
-      done();
-      StartJobs();
-    });
-  };
-  try {
-    if (!timed) return disk_pool_->Run(std::move(job), false);
-  } catch (const std::system_error&) {
-    return job();  // NOLINT(bugprone-use-after-move): a limit on tasks must not stop a spool.
   }
-  precedence_.Offer(rank, [=, this, job = std::move(job)]() mutable {
-    auto& threads = rank == Precedence::kFresh ? compute_pool_ : spare_pool_;
-    threads->Run(std::move(job), slices);
-  });
-  StartJobs();
-}
-
-void EventLoop::StartJobs() {
-  if (next_start_) CancelTimer(*std::exchange(next_start_, std::nullopt));
-  const Nanos now = Steady();
-  const std::optional<Nanos> again = precedence_.Start(now);
-  if (!again) return;
-  next_start_ = StartTimer(*again - now, [this] {
-    next_start_.reset();
-    StartJobs();
-  });
+  const bool timed = demand.kind != Demand::kDisk;
+  (timed ? compute_ : disk_)
+      ->Run(demand, [=, this, offered = Steady(), work = std::move(work),
+                     done = std::move(done)]() mutable {
+        const Nanos before = timed ? ThreadCpuTime() : 0;
+        work();
+        const Nanos cpu = timed ? ThreadCpuTime() - before : 0;
+        // `work` goes back too, so that what it holds is destroyed on the loop.
+        Post([=, this, work = std::exchange(work, nullptr), done = std::exchange(done, nullptr)] {
+          if (timed && demand.rank == Rank::kFresh) {
+            waits_ = {waits_.jobs + 1, waits_.time + Steady() - offered - cpu,
+                      waits_.compute_cpu + (demand.kind == Demand::kSlice ? 0 : cpu)};
+          }
+          if (timed && demand.rank != Rank::kFresh) spare_cpu_ += cpu;
+          done();
+        });
+      });
 }
 
 void EventLoop::Await(const Task& task) {
@@ -144,9 +125,8 @@ void EventLoop::Stop() {
   stopping_ = true;
   Post([] {});
   thread_.join();
-  compute_pool_.reset();
-  disk_pool_.reset();
-  spare_pool_.reset();
+  compute_.reset();
+  disk_.reset();
 }
 
 void EventLoop::Run() {

@@ -9,10 +9,8 @@
 #include <thread>
 
 #include "base/system/cpu_quota.h"
-#include "base/system/precedence.h"
-#include "base/system/spare_time.h"
 #include "base/system/system.h"
-#include "base/system/thread_pool.h"
+#include "base/system/workers.h"
 
 namespace stitch {
 
@@ -27,7 +25,7 @@ class EventLoop final : public SystemLoop {
   Nanos CpuPerCore() override;
   double Cores() override { return cores_; }
   Waits CpuWaits() override { return waits_; }
-  Load CpuLoad() override { return precedence_.LoadAt(Steady()); }
+  Load CpuLoad() override;
   Nanos Steady() override { return SteadyClock(); }
   uint64_t Random() override { return random_(); }
   void Post(Task task) override;
@@ -45,7 +43,6 @@ class EventLoop final : public SystemLoop {
  private:
   void Run();
   void RunDueTimers();
-  void StartJobs();
   void CountCores(Nanos cpu);
 
   boost::asio::io_context io_{1};
@@ -63,12 +60,11 @@ class EventLoop final : public SystemLoop {
     CoreTimes times;
   } counted_;
   bool stood_still_ = false;  // Since then.
-  Precedence precedence_;
-  SpareTime spare_time_;
-  std::optional<Timer> next_start_;
-  std::optional<ThreadPool> compute_pool_;
-  std::optional<ThreadPool> disk_pool_;
-  std::optional<ThreadPool> spare_pool_;
+  const int compute_threads_;
+  double allowed_ = compute_threads_;
+  Nanos spare_cpu_ = 0;  // Of the jobs of lower ranks, which take whatever is left.
+  std::optional<Workers> compute_;
+  std::optional<Workers> disk_;
   std::atomic<bool> stopping_ = false;
   std::thread thread_;
 };

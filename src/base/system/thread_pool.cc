@@ -5,11 +5,6 @@
 #include <tuple>
 
 namespace stitch {
-namespace {
-
-constexpr int kMostPasses = 4;
-
-}  // namespace
 
 ThreadPool::~ThreadPool() {
   {
@@ -22,10 +17,9 @@ ThreadPool::~ThreadPool() {
   }
 }
 
-void ThreadPool::Run(Task&& job, bool yields) {
+void ThreadPool::Run(Task&& job) {
   std::unique_lock lock(mutex_);
-  std::deque<Task>& queue = yields ? yielding_ : waiting_;
-  if (running() >= most_running_) return queue.push_back(std::move(job));
+  if (running() >= most_threads_) return waiting_.push_back(std::move(job));
   if (idle_.empty()) idle_.push_back(&workers_.emplace_back());
   Worker& worker = *idle_.back();
   try {
@@ -33,18 +27,13 @@ void ThreadPool::Run(Task&& job, bool yields) {
     if (worker.ended) worker.thread = std::thread([this, &worker] { Work(worker); });
   } catch (const std::system_error&) {
     if (running() == 0) throw;
-    return queue.push_back(std::move(job));
+    return waiting_.push_back(std::move(job));
   }
   idle_.pop_back();
   worker.ended = false;
   worker.job = std::move(job);
   lock.unlock();
   worker.wake.notify_one();
-}
-
-void ThreadPool::Limit(size_t jobs) {
-  const std::lock_guard lock(mutex_);
-  most_running_ = std::min(jobs, most_threads_);
 }
 
 void ThreadPool::Work(Worker& worker) {
@@ -56,16 +45,13 @@ void ThreadPool::Work(Worker& worker) {
     lock.unlock();
     std::exchange(worker.job, nullptr)();
     lock.lock();
-    if ((waiting_.empty() && yielding_.empty()) || running() > most_running_) {
+    if (waiting_.empty()) {
       idle_.push_back(&worker);
       worker.ended =
           !worker.wake.wait_for(lock, patience_, [&] { return worker.job || stopping_; });
     } else {
-      const bool pass = !waiting_.empty() && (yielding_.empty() || passes_ < kMostPasses);
-      passes_ = pass && !yielding_.empty() ? passes_ + 1 : 0;
-      std::deque<Task>& queue = pass ? waiting_ : yielding_;
-      worker.job = std::move(queue.front());
-      queue.pop_front();
+      worker.job = std::move(waiting_.front());
+      waiting_.pop_front();
     }
   }
 }

@@ -25,11 +25,8 @@ class ThreadPool {
   // Waits for the jobs that are running, and drops the rest.
   ~ThreadPool();
 
-  // A job that `yields` is passed by others, but by only a few while it is the oldest.
   // If no thread runs and none can be started, it throws std::system_error and leaves `job` whole.
-  void Run(Task&& job, bool yields);
-  // No job starts while so many run.
-  void Limit(size_t jobs);
+  void Run(Task&& job);
 
  private:
   struct Worker {
@@ -50,9 +47,6 @@ class ThreadPool {
   std::deque<Worker> workers_;
   std::vector<Worker*> idle_;
   std::deque<Task> waiting_;
-  std::deque<Task> yielding_;
-  size_t most_running_ = most_threads_;
-  int passes_ = 0;
   bool stopping_ = false;
 };
 

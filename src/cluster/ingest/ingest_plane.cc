@@ -20,7 +20,7 @@ IngestPlane::IngestPlane(Loop& loop, LimitedDisk& disk, Network& network, Contro
     : on_progress_(std::move(on_progress)),
       storage_(loop, disk, control, budget, options.raw_retention),
       flow_(control, peers, storage_, budget),
-      queue_(loop, budget.limit(Budget::kSlicerMemory) / 2, options.threads),
+      queue_(loop, budget.limit(Budget::kSlicerMemory) / 2),
       context_{loop, network, control, peers, storage_, flow_, queue_, budget, options, counters_},
       replicas_(context_),
       raw_(loop, disk, control, storage_),

@@ -354,13 +354,15 @@ void Slicing::Slice(uint64_t limit, bool truncate, bool shortcut) {
   context_.storage.Load(std::move(inputs), lifetime_.Guard([this, job](std::vector<Bytes> loaded) {
     job->inputs = std::move(loaded);
     const bool whole = job->snapshot || job->pack || !job->engine.slicer;
-    uint64_t input_bytes = whole ? job->engine.unpacked_bytes : 0;
-    for (const Bytes& input : job->inputs) input_bytes += input.size();
-    context_.queue.Run({.backlog = IsBacklog(job->at.mark()) && !context_.flow.Overloaded(),
-                        .work = [job] { job->Run(); },
+    Demand demand{IsBacklog(job->at.mark()) && !context_.flow.Overloaded() && !takes_over_
+                      ? Rank::kBacklog
+                      : Rank::kFresh,
+                  Demand::kSlice, 0, WindowOf(context_.peers.Now())};
+    demand.bytes = whole ? job->engine.unpacked_bytes / kUnpackingFactor : 0;
+    for (const Bytes& input : job->inputs) demand.bytes += input.size();
+    context_.queue.Run({.work = [job] { job->Run(); },
                         .done = lifetime_.Guard([this, job] { Sliced(*job); }),
-                        .input_bytes = input_bytes,
-                        .urgent = takes_over_});
+                        .demand = demand});
   }));
 }
 

@@ -29,9 +29,9 @@ void SlicingQueue::AskForTurn(uint64_t bytes, std::function<void(std::unique_ptr
 
 void SlicingQueue::Gather(Job job) {
   if (gathered_.empty()) loop_.Post([this] { StartGathered(); });
-  gathered_bytes_ += kBytesOfAJob + job.input_bytes;
+  gathered_bytes_ += job.demand.bytes;
   gathered_.push_back(std::move(job));
-  if (gathered_bytes_ >= kGatheredBytes) StartGathered();
+  if (gathered_bytes_ + kBytesOfAJob * gathered_.size() >= kGatheredBytes) StartGathered();
 }
 
 void SlicingQueue::StartGathered() {
@@ -42,30 +42,21 @@ void SlicingQueue::StartGathered() {
       for (const Job& job : *jobs) (job.*part)();
     };
   };
-  Run({.work = each(&Job::work),
-       .done = each(&Job::done),
-       .input_bytes = std::max(std::exchange(gathered_bytes_, 0), kGatheredBytes)});
+  Demand demand = jobs->front().demand;
+  demand.bytes = std::exchange(gathered_bytes_, 0);
+  Start({.work = each(&Job::work), .done = each(&Job::done), .demand = demand});
 }
 
 void SlicingQueue::Run(Job job) {
-  if (!job.backlog && job.bytes == 0 && job.input_bytes < kGatheredBytes)
-    return Gather(std::move(job));
-  if (job.backlog) {
-    awaiting_thread_.push_back(std::move(job));
-  } else {
-    ++fresh_;
-    job.bytes == 0 ? Start(std::move(job)) : awaiting_memory_.push_back(std::move(job));
+  if (job.bytes > 0) {
+    awaiting_memory_.push_back(std::move(job));
+    return Dispatch();
   }
-  Dispatch();
+  const bool small = job.demand.rank == Rank::kFresh && job.demand.bytes < kGatheredBytes;
+  small ? Gather(std::move(job)) : Start(std::move(job));
 }
 
 void SlicingQueue::Dispatch() {
-  while (!awaiting_thread_.empty() && (backlog_ == 0 || fresh_ + backlog_ < threads_)) {
-    ++backlog_;
-    Job& job = awaiting_thread_.front();
-    job.bytes == 0 ? Start(std::move(job)) : awaiting_memory_.push_back(std::move(job));
-    awaiting_thread_.pop_front();
-  }
   while (!awaiting_memory_.empty() &&
          (used_ == 0 || used_ + awaiting_memory_.front().bytes <= Room())) {
     Start(std::move(awaiting_memory_.front()));
@@ -76,15 +67,12 @@ void SlicingQueue::Dispatch() {
 void SlicingQueue::Start(Job job) {
   used_ += job.bytes;
   if (!job.work) return loop_.Post(std::move(job.done));
-  loop_.Offload(
-      {job.backlog && !job.urgent ? Rank::kBacklog : Rank::kFresh, Demand::kSlice, job.input_bytes},
-      std::move(job.work),
-      [this, bytes = job.bytes, backlog = job.backlog, done = std::move(job.done)] {
-        used_ -= bytes;
-        --(backlog ? backlog_ : fresh_);
-        done();
-        Dispatch();
-      });
+  loop_.Offload(job.demand, std::move(job.work),
+                [this, bytes = job.bytes, done = std::move(job.done)] {
+                  used_ -= bytes;
+                  done();
+                  Dispatch();
+                });
 }
 
 }  // namespace stitch

@@ -1,4 +1,4 @@
-// Decides when slicing jobs run: fresh data first, and no more unpacked slicers than fit in memory.
+// Lets slicing jobs go to the scheduler, but no more unpacked slicers than fit in memory.
 #pragma once
 
 #include <cstdint>
@@ -13,12 +13,10 @@ namespace stitch {
 class SlicingQueue {
  public:
   struct Job {
-    uint64_t bytes = 0;    // That it takes only while it runs.
-    bool backlog = false;  // No fresh answer waits for it.
+    uint64_t bytes = 0;  // Of memory, that it takes only while it runs.
     Task work;
     Task done;
-    uint64_t input_bytes = UINT64_MAX;  // Fresh jobs with little input share a thread's wake-up.
-    bool urgent = false;  // A backlog that takes turns with fresh jobs, since answers lack it.
+    Demand demand{.kind = Demand::kSlice};
   };
 
   // Memory for a slicer that has none of its own, from one job to the next.
@@ -35,11 +33,10 @@ class SlicingQueue {
     uint64_t bytes_;
   };
 
-  SlicingQueue(Loop& loop, uint64_t memory, int threads)
-      : loop_(loop), memory_(memory), threads_(threads) {}
+  SlicingQueue(Loop& loop, uint64_t memory) : loop_(loop), memory_(memory) {}
 
-  // As Loop::Offload. Jobs that take memory start in order, and one over the limit runs alone. A
-  // backlog gets the threads that fresh jobs leave idle, and always one, so that it never starves.
+  // As Loop::Offload. Jobs that take memory start in order, and one over the limit runs alone.
+  // Fresh jobs with little input share a thread's wake-up.
   void Run(Job job);
   // It waits in line with the jobs that take memory. `granted` is called in a task of its own.
   void AskForTurn(uint64_t bytes, std::function<void(std::unique_ptr<Turn>)> granted);
@@ -58,16 +55,11 @@ class SlicingQueue {
 
   Loop& loop_;
   const uint64_t memory_;
-  const int threads_;
   bool one_at_a_time_ = false;
   uint64_t used_ = 0;
   int turns_ = 0;
-  // Jobs that run, or wait for memory.
-  int fresh_ = 0;
-  int backlog_ = 0;
   std::vector<Job> gathered_;
   uint64_t gathered_bytes_ = 0;
-  std::deque<Job> awaiting_thread_;
   std::deque<Job> awaiting_memory_;  // One with no work is for a turn.
 };
 

@@ -13,10 +13,10 @@ TEST(SlicingQueue, RunsWhatFitsInOrderAndALargeJobAlone) {
   sim::World world(1);
   sim::Machine& machine = world.AddMachine("node");
   machine.Start([](sim::Process&) { return nullptr; });
-  SlicingQueue queue(machine.process(), 10, 4);
+  SlicingQueue queue(machine.process(), 10);
   std::vector<uint64_t> ended;
   for (const uint64_t bytes : {6, 7, 30, 1}) {
-    queue.Run({bytes, false, [] {}, [&, bytes] { ended.push_back(bytes); }});
+    queue.Run({bytes, [] {}, [&, bytes] { ended.push_back(bytes); }});
   }
   // Had they all started, each would be done within the longest time of one job.
   machine.compute_time = 1000 * kSecond;
@@ -30,7 +30,7 @@ TEST(SlicingQueue, ATurnLastsUntilItIsGivenUpAndShowsWhenOthersWait) {
   sim::World world(1);
   sim::Machine& machine = world.AddMachine("node");
   machine.Start([](sim::Process&) { return nullptr; });
-  SlicingQueue queue(machine.process(), 10, 4);
+  SlicingQueue queue(machine.process(), 10);
   std::vector<std::unique_ptr<SlicingQueue::Turn>> turns;
   const auto ask = [&](uint64_t bytes) {
     queue.AskForTurn(bytes, [&](auto turn) { turns.push_back(std::move(turn)); });
@@ -55,29 +55,18 @@ TEST(SlicingQueue, SmallJobsShareAThreadAndLargeOnesDoNot) {
     sim::World world(1);
     sim::Machine& machine = world.AddMachine("node");
     machine.Start([](sim::Process&) { return nullptr; });
-    SlicingQueue queue(machine.process(), 10, 4);
+    SlicingQueue queue(machine.process(), 10);
     std::multiset<Nanos> ends;
     for (int i = 0; i < 5; ++i) {
-      queue.Run({0, false, [] {}, [&] { ends.insert(world.now()); }, input_bytes});
+      queue.Run({0,
+                 [] {},
+                 [&] { ends.insert(world.now()); },
+                 {Rank::kFresh, Demand::kSlice, input_bytes}});
     }
     world.RunFor(kSecond);
     ASSERT_EQ(ends.size(), 5);
     EXPECT_EQ(ends.count(*ends.begin()), input_bytes == 100 ? 5 : 1);
   }
-}
-
-TEST(SlicingQueue, ABacklogGetsOneThreadBesideFreshJobsAndAllWhenTheyAreDone) {
-  sim::World world(1);
-  sim::Machine& machine = world.AddMachine("node");
-  machine.Start([](sim::Process&) { return nullptr; });
-  machine.cores = 1;  // So that jobs end in the order in which they were let go.
-  SlicingQueue queue(machine.process(), 10, 2);
-  std::string ended;
-  for (const char job : std::string("ffbbbff")) {
-    queue.Run({0, job == 'b', [] {}, [&, job] { ended += job; }});
-  }
-  world.RunFor(kSecond);
-  EXPECT_EQ(ended, "ffbffbb");
 }
 
 }  // namespace

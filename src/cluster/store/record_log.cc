@@ -225,8 +225,8 @@ void RecordLog::Commit() {
   }
   Pad(*group, file);
   loop_.Offload(
-      kDiskJob, [this, group] { group->Write(disk_, reads_); },
-      [this, group] { Committed(*group); });
+      {Rank::kFresh, Demand::kDisk, file.size - group->records.front().offset},
+      [this, group] { group->Write(disk_, reads_); }, [this, group] { Committed(*group); });
 }
 
 // Ends a large group on a block's boundary, so that the next needs one write and not three.

@@ -61,7 +61,8 @@ void QuestionQueue::RunNext(Lane& lane) {
     ++lane.running;
     const auto reply = std::make_shared<Message>();
     Attempt(
-        context_.loop, {Rank::kQuestion, Demand::kRead},
+        context_.loop,
+        {.rank = Rank::kQuestion, .kind = Demand::kRead, .window = &lane - lanes_.data()},
         [&store = context_.store, request = job->second.request, reply] {
           *reply = ReplyOf(Reduce(store, request));
         },

@@ -1,0 +1,51 @@
+# One scheduler, and a simulator that can see load
+
+**Problem.** Four controllers reacted to one shortage of CPU, each with its own timers, and the simulator saw none of it: a job's time was random whatever its size, and the real rule for ranks ([`Precedence`](cpu-precedence.md)) never ran there. So extra work looked free, and every change had to be judged on a noisy machine.
+
+## What work costs
+
+Each job now states its rank, its kind and its bytes. Three real stitchers under `fleet --shape real --hosts 24 --rate 80000` for 30 s, with a throw-away meter around each job, on a busy VM:
+
+| Kind | MB | CPU, s | ns a byte |
+|---|--:|--:|--:|
+| Slicing batches | 113 | 4.92 | 43 |
+| Linking skeletons | 55 | 0.42 | 8 |
+| Assembling hops | 105 | 0.97 | 9 |
+| Passes | 628 | 0.24 | 0.4 |
+| The loop, mostly messages | About 640 at both ends (estimated) | 2.35 | 2.5, and 15 µs each |
+| The rest, mostly the disk's threads | About 300 (estimated) | 1.37 | 4 |
+
+The simulator charges these. Reads for questions were not measured, and count 5 ns a byte. What the loop spends is taken from the jobs, and delays its next task.
+
+Real volumes would take minutes to simulate, so each byte stands for about 64, and the limits in bytes are as much smaller. With 1,000 events a second on each host, batches were 2.6 times too heavy beside hops, since headers dominate. With 4,000 slicing took 50% and the join about 24%, against 48 and 26% above. The drills use 3,000, and take 10 to 30 CPU-seconds each. Checkpoints and residues are magnified too, so they cost more there than in life.
+
+## The drills on the old design
+
+0.5.0's join and flow control, under the new scheduler. Six stitchers, 48 hosts, 70% busy.
+
+| Drill | Answers at p99 | Stored again | Real processes had |
+|---|--:|--:|---|
+| A stitcher dies; it returns | 17.0; 22.6 s | Not in 70 s; 70 s | 4.6 to 18 s; 23 to over 60 s |
+| One runs at half speed | 3.4 s | At once | 3.8 to 12 s |
+| A sixth of the hosts return after 45 s | 30.1 s | Not in 100 s | 23 to 56 s; over 100 s |
+| Three hosts vanish | 2.6 s | Never | The same |
+| Twenty users ask | 4.4 s at first, then 2.7 | | 5.3 s |
+| Three times capacity, and a death | The seal stood for 58 s | Goodput 29% | 32 to 53 s; 35 to 46% |
+
+It fails in the same places as the real one, and mostly by more. Small changes move these figures much: an earlier build had 86 s and 16% in the last row.
+
+The users' 4.4 s had another cause than the scheduler. Questions counted as a stitcher's need for CPU, so the balancer kept moving streams. With only fresh work counted, that drill passes.
+
+## The policy
+
+| Option | Verdict |
+|---|---|
+| Strict priority | Stops the seal in overload |
+| Start a lower job only on a free core (0.5.0) | A job that has started runs on, so it needed a second mechanism that paused by the process's CPU clock, and a third that counted cores |
+| Weighted turns, with a pause at `GiveWay` (chosen) | One mechanism. It counts the time for which a rank *has* a core, so it needs no CPU clock and no knowledge of throttling |
+
+A job that is told to pause may be blocked on a disk, or never call `GiveWay`. So its successor starts at once, on another thread. The nice value of 5 stays, for cores that other programs use too.
+
+An idle rank saves a second's share. With 100 ms, so that questions would get turns inside each burst of fresh work, answers under twenty users were about as old: 4.1 s against 4.4, in one run each.
+
+At first a job paused only for another rank. A short read then waited for each long one, so a job now also pauses for one of an older window, with at most two started for each core.
