@@ -159,6 +159,7 @@ Also:
 | What is a rise, and what is chance? | [One test for noise](answers/one-test-for-noise.md) |
 | Whose fault is a queue? | [Shares move along edges](answers/edges-not-neighbours.md) |
 | How is a dead dependency named? | [One table of all calls](answers/calls-and-failures.md) |
+| Where does a failure begin? | [Failures are attributed request by request](answers/failures-request-by-request.md) |
 | How do searches stay out of the join's way? | [Search where the requests are stored](answers/searching-where-it-is-stored.md) |
 | What is answered between incidents? | [Services, profiles, canaries and objectives](answers/everyday-questions.md) |
 | Why has the page no framework? | [The web page: no framework, and one screen](answers/page.md) |

@@ -50,16 +50,14 @@ void CallAdder::Begin(const Request& request, const Stop& first, TrafficTable& t
   table_ = &table;
   table_key_ = table_key;
   served_.assign(request.nodes.size(), {});
-  troubles_.clear();
   const Hop& root = request.nodes[0].hop;
   const Fate fate = FateOfRequest(root);
   const CallKey ending{.fate = fate, .outcome = root.outcome, .code = root.code};
-  served_[0] = {&SumsOf(ending, {}, {0, first}, {}, root.route), fate};
-  if (times == 0) return;
-  AddTimes(request.latency, &root, *served_[0].sums);
-  if (fate < Fate::kRefused) return;
-  const NameId name = fate == Fate::kRefused ? first.route : tables_.names.Intern(root.tier);
-  table.failed_at[{name, first.host}] += times;
+  auto& [key, sums] = RowOf(ending, {}, {0, first}, {}, root.route);
+  served_[0] = {&sums, fate};
+  exchanges_.assign(1, {&key, kNone, 0});
+  troubled_ = fate >= Fate::kRefused;
+  if (times > 0) AddTimes(request.latency, &root, sums);
 }
 
 // One write may hold several requests, and each is a call to its server.
@@ -75,7 +73,8 @@ void CallAdder::AddFurtherHop(const End& caller, const End& callee) {
 }
 
 void CallAdder::AddWaitForConnection(const Stop& caller, const Queued& queued) {
-  SumsOf({}, caller, {}, *queued.server, {}).connections += {0, Times(queued.ns), queued.places};
+  RowOf({}, caller, {}, *queued.server, {}).second.connections +=
+      {0, Times(queued.ns), queued.places};
 }
 
 void CallAdder::Add(const End& caller, std::span<const Call> calls, const End& callee) {
@@ -84,6 +83,8 @@ void CallAdder::Add(const End& caller, std::span<const Call> calls, const End& c
   CallKey ending{.fate = FateOf(request_->nodes[caller.node].hop, call, served),
                  .outcome = call.outcome,
                  .code = call.code};
+  if (call.outcome == Outcome::kRefused && call.reason == Reason::kNoAnswer)
+    ending.code = kUnansweredConnect;
   if (served != nullptr) {
     if (call.code == 0) ending.code = served->code;
     if (call.outcome == Outcome::kUnknown || served->outcome == Outcome::kDroppedUnread)
@@ -91,27 +92,21 @@ void CallAdder::Add(const End& caller, std::span<const Call> calls, const End& c
   }
   if (const Fate its = served_[caller.node].fate; its != Fate::kUnseen) ending.caller_fate = its;
   const bool cancelled = WasCancelled(request_->nodes[caller.node].hop, call, calls.size() - 1);
-  // A request fails once, however often it tries.
-  if (ending.fate >= Fate::kRefused || IsNotFound(ending.code)) [[unlikely]] {
-    const uint64_t trouble = HashOfFields(Pair(caller.node, callee.stop.route),
-                                          served != nullptr ? 0 : KeyOf(call.server),
-                                          uint64_t{ending.fate >= Fate::kError});
-    if (cancelled || !troubles_.insert(trouble).second) ending.caller_fate = Fate::kTold;
-  }
+  if (cancelled) ending.caller_fate = Fate::kTold;
+  troubled_ |= ending.fate >= Fate::kRefused || IsNotFound(ending.code);
   const bool named_there = served != nullptr && served->route.id != 0;
-  CallSums& sums = SumsOf(ending, caller.stop, callee, call.server,
-                          named_there ? served->route : call.operation);
+  auto& [key, sums] =
+      RowOf(ending, caller.stop, callee, call.server, named_there ? served->route : call.operation);
+  exchanges_.emplace_back() = {
+      &key,       caller.node, callee.node, static_cast<uint32_t>(calls.size() - 1),
+      call.start, call.end,    cancelled};
   if (served != nullptr) {
     const Fate fate = cancelled ? FateOf(*served) : ending.fate;
     const bool shows_above = fate == Fate::kUnseen && call.answered;
     served_[callee.node] = {&sums, shows_above ? served_[caller.node].fate : fate};
   }
   if (times_ == 0) return;
-  if (served != nullptr) {
-    if (call.answered) NoteAnswer(caller, call.server, callee);
-    if (ending.fate >= Fate::kRefused)
-      table_->failed_at[{callee.stop.route, callee.stop.host}] += times_;
-  }
+  if (served != nullptr && call.answered) NoteAnswer(caller, call.server, callee);
   const Nanos duration = std::max<Nanos>(call.end - call.start, 0);
   AddTimes(duration, served, sums);
   if (busy_until_ > call.start)
@@ -120,11 +115,13 @@ void CallAdder::Add(const End& caller, std::span<const Call> calls, const End& c
   sums.connections.held += Times(duration + KeptIdle(calls));
 }
 
-[[gnu::always_inline]] inline CallSums& CallAdder::SumsOf(CallKey ending, const Stop& caller,
-                                                          const End& callee, const Endpoint& peer,
-                                                          const Route& operation) {
+[[gnu::always_inline]] inline CallTable::value_type& CallAdder::RowOf(CallKey ending,
+                                                                      const Stop& caller,
+                                                                      const End& callee,
+                                                                      const Endpoint& peer,
+                                                                      const Route& operation) {
   const bool served = callee.node != kNone;
-  const auto [sums, added] = tables_.calls_by_key.Find(
+  const auto [row, added] = tables_.calls_by_key.Find(
       HashOfFields(
           table_key_, Pair(caller.route, callee.stop.route), served ? 0 : KeyOf(peer),
           Mix(operation.id),
@@ -137,10 +134,10 @@ void CallAdder::Add(const End& caller, std::span<const Call> calls, const End& c
     if (served) ending.callee = LastTier(names[callee.stop.route]);
     if (!served) ending.peer = names.Keep(EndpointText(peer));
     ending.operation = names.Keep(EndpointName(operation));
-    sums = &table_->calls[ending];
+    row = &*table_->calls.try_emplace(ending).first;
     ++tables_.unfolded;
   }
-  return *sums;
+  return *row;
 }
 
 [[gnu::always_inline]] inline void CallAdder::AddTimes(Nanos duration, const Hop* served,

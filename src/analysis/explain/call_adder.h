@@ -1,9 +1,9 @@
 #pragma once
 
-#include <set>
 #include <span>
 #include <vector>
 
+#include "analysis/explain/failure_tracer.h"
 #include "analysis/explain/summary_tables.h"
 #include "analysis/explain/weight.h"
 
@@ -34,7 +34,18 @@ class CallAdder {
           {callee, callee != kNone ? stop_of(callee) : Stop()});
     }
   }
-  // These two come once all calls are added, and need the hops' segments.
+  // Once all calls are added.
+  void Finish() {
+    if (troubled_) failures_.Trace(*request_, exchanges_, times_, table_->failures);
+  }
+  // Empty if all is fine with them.
+  std::span<const FailureTracer::Exchange> troubled() const {
+    return std::span(exchanges_).first(troubled_ ? exchanges_.size() : 0);
+  }
+  // These come after that, and need the hops' segments.
+  void AddHindrances(Weight weight) {
+    if (troubled_) failures_.AddHindrances(*request_, weight.requests);
+  }
   void AddOwnTimes(Weight weight);
   // What stands behind a wait is not the node's own time.
   void AddStep(const Step& step, Weight weight) {
@@ -56,8 +67,8 @@ class CallAdder {
   void AddWaitForConnection(const Stop& caller, const Queued& queued);
   // The last of `calls`.
   void Add(const End& caller, std::span<const Call> calls, const End& callee);
-  CallSums& SumsOf(CallKey ending, const Stop& caller, const End& callee, const Endpoint& peer,
-                   const Route& operation);
+  CallTable::value_type& RowOf(CallKey ending, const Stop& caller, const End& callee,
+                               const Endpoint& peer, const Route& operation);
   Nanos Times(Nanos ns) const { return static_cast<Nanos>(ns * times_); }
   void AddTimes(Nanos duration, const Hop* served, CallSums& sums) const;
   void NoteAnswer(const End& caller, const Endpoint& address, const End& callee);
@@ -67,9 +78,11 @@ class CallAdder {
   TrafficTable* table_ = nullptr;
   uint64_t table_key_ = 0;
   uint64_t times_ = 1;
-  Nanos busy_until_ = 0;         // When the last of the node's earlier calls ended.
-  std::vector<Served> served_;   // By node, once it is counted.
-  std::set<uint64_t> troubles_;  // Each caller and callee of the request that have had one.
+  Nanos busy_until_ = 0;        // When the last of the node's earlier calls ended.
+  std::vector<Served> served_;  // By node, once it is counted.
+  std::vector<FailureTracer::Exchange> exchanges_;
+  bool troubled_ = false;  // One of those is not fine.
+  FailureTracer failures_{tables_};
 };
 
 }  // namespace stitch

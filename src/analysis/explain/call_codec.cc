@@ -36,15 +36,29 @@ CallKey KeyOfRoute(std::string_view route, Fate fate) {
 
 }  // namespace
 
-void EncodeCalls(const CallTable& table, absl::FunctionRef<uint64_t(std::string_view)> number,
-                 WireWriter& out) {
+void EncodeKey(const CallKey& key, NumberOfName number, WireWriter& out) {
+  for (const std::string_view name : {key.caller, key.callee, key.peer, key.operation})
+    out.Varint(number(name));
+  out.Fixed(key.fate);
+  out.Fixed(key.caller_fate);
+  out.Fixed(key.outcome);
+  out.Varint(key.code);
+}
+
+CallKey DecodeKey(WireReader& in, NameOfNumber name) {
+  CallKey key;
+  for (std::string_view* field : {&key.caller, &key.callee, &key.peer, &key.operation})
+    *field = name(in.Varint());
+  key.fate = AtMost(in.Varint(), Fate::kDropped);
+  key.caller_fate = AtMost(in.Varint(), Fate::kTold);
+  key.outcome = static_cast<Outcome>(AtMost(in.Varint(), kOutcomeNames.size() - 1));
+  key.code = AtMost(in.Varint(), UINT32_MAX);
+  return key;
+}
+
+void EncodeCalls(const CallTable& table, NumberOfName number, WireWriter& out) {
   for (const auto& [key, sums] : Bounded(table)) {
-    for (const std::string_view name : {key.caller, key.callee, key.peer, key.operation})
-      out.Varint(number(name));
-    out.Fixed(key.fate);
-    out.Fixed(key.caller_fate);
-    out.Fixed(key.outcome);
-    out.Varint(key.code);
+    EncodeKey(key, number, out);
     uint64_t mask = 0;
     int bit = 0;
     ForEachNumber(sums, [&](uint64_t value) { mask |= uint64_t{value != 0} << bit++; });
@@ -60,16 +74,9 @@ void EncodeCalls(const CallTable& table, absl::FunctionRef<uint64_t(std::string_
   }
 }
 
-void MergeCalls(WireReader in, absl::FunctionRef<std::string_view(uint64_t)> name,
-                CallTable& table) {
+void MergeCalls(WireReader in, NameOfNumber name, CallTable& table) {
   while (!in.done()) {
-    CallKey key;
-    for (std::string_view* field : {&key.caller, &key.callee, &key.peer, &key.operation})
-      *field = name(in.Varint());
-    key.fate = AtMost(in.Varint(), Fate::kDropped);
-    key.caller_fate = AtMost(in.Varint(), Fate::kTold);
-    key.outcome = static_cast<Outcome>(AtMost(in.Varint(), kOutcomeNames.size() - 1));
-    key.code = AtMost(in.Varint(), UINT32_MAX);
+    const CallKey key = DecodeKey(in, name);
     CallSums sums;
     uint64_t mask = in.Varint();
     ForEachNumber(sums, [&]<typename T>(T& value) {

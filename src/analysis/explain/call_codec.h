@@ -8,10 +8,13 @@
 namespace stitch {
 
 // Names are stored as numbers, which the summary gives out and looks up.
-void EncodeCalls(const CallTable& table, absl::FunctionRef<uint64_t(std::string_view)> number,
-                 WireWriter& out);
-void MergeCalls(WireReader in, absl::FunctionRef<std::string_view(uint64_t)> name,
-                CallTable& table);
+using NumberOfName = absl::FunctionRef<uint64_t(std::string_view)>;
+using NameOfNumber = absl::FunctionRef<std::string_view(uint64_t)>;
+
+void EncodeKey(const CallKey& key, NumberOfName number, WireWriter& out);
+CallKey DecodeKey(WireReader& in, NameOfNumber name);
+void EncodeCalls(const CallTable& table, NumberOfName number, WireWriter& out);
+void MergeCalls(WireReader in, NameOfNumber name, CallTable& table);
 
 // Up to version 4 a table counted only hops, and which of them failed.
 struct OlderCounts {

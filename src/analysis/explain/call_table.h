@@ -72,6 +72,13 @@ struct CallSums {
 
 using CallTable = std::map<CallKey, CallSums>;
 
+// The number of calls whose keys pass the test.
+double CountIf(const CallTable& table, const auto& counts) {
+  double calls = 0;
+  for (const auto& [key, sums] : table) calls += counts(key) ? sums.calls : 0;
+  return calls;
+}
+
 // A bounded table with the same totals. Operations are forgotten first, then peers, then tiers.
 // Which ones is decided by their hashes, so the sum of bounded parts is the bounded whole.
 CallTable Bounded(CallTable table);

@@ -98,12 +98,21 @@ TEST(CallTable, OriginsStayApart) {
 }
 
 TEST(CallTable, AnOlderSummarysCallsAreCountedWithNoStatusOrTime) {
-  Estate estate([](Draft& request, int number, bool) {
-    const uint32_t db = request.CallHost(0, "db-1", 1);
-    if (number < 10) Draft::Answer(request.hop(db), 500);
-  });
+  // As version 4 has 1000 requests that each call db, and get over 10 errors of it.
+  using namespace std::string_view_literals;
+  WireWriter out;
+  const auto numbers = [&](std::initializer_list<uint64_t> all) {
+    for (const uint64_t each : all) out.Varint(each);
+  };
+  numbers({4, 2});
+  for (const auto route : {"web\0db\0"sv, "web\0db\0\0"sv}) out.String(route);
+  numbers({0, 0, 1});
+  for (const auto name : {"web", ""}) out.String(name);
+  numbers({1, 100, 1000});                      // The histogram,
+  numbers({1, 25, 1000, 0, 0, 1, 1, 1000, 0});  // a band with no rows and one route,
+  numbers({1, 2, 0, 10, 0, 0});                 // and the failures.
   Summary older;
-  older.Merge(AsVersion(estate.sum(false).Encode(), 4));
+  older.Merge(out.view());
   const Period period{{}, older.Read()};
   const auto at_db = [&](Fate fate) {
     return SumIf(period, [&](auto key) { return key.callee == "db" && key.fate == fate; });

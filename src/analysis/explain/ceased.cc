@@ -74,7 +74,7 @@ std::optional<Culprit> FindFailingCallee(std::string_view tier, const Profile& n
 
 std::optional<CeasedCalls> FindCeasedCalls(const Owner& wait, const Period& range,
                                            const Period& baseline) {
-  if (HasHolder(wait) ||
+  if (HasHolder(wait) || wait.reason == Reason::kRetries ||
       !(IsSync(wait.kind) || wait.kind == Kind::kSleep || wait.reason == Reason::kFullPool))
     return std::nullopt;
   std::map<std::string_view, Use> callees;

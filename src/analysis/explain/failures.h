@@ -8,6 +8,23 @@
 
 namespace stitch {
 
+// A second suspect, which no request can tell from the culprit.
+struct Rival {
+  enum Doubt : uint8_t {
+    kNone,
+    kUnseenStatus,  // The culprit may pass on this callee's errors, which do not show.
+    kNewCallee,  // It may fail for this callee, which only failing hops call and which says `code`.
+    kOnlyReports,  // Only failing hops of this caller call the culprit, perhaps to report that.
+    kMayIgnoreIt,  // This caller goes on after the culprit's error, and none of its hops succeeds.
+  };
+
+  Doubt doubt = kNone;
+  std::string_view name{};  // A tier or an address.
+  Code code = 0;
+
+  auto operator<=>(const Rival&) const = default;
+};
+
 // A tier or an untraced peer that fails by itself, and not because something that it calls does.
 // What is not the same for most of its failures is left empty.
 struct Culprit {
@@ -23,10 +40,9 @@ struct Culprit {
   bool only_slow = false;  // It answers, but so late that a call further up is given up.
   std::optional<Window> last_answer{};  // If a traced server at `peer` has given none since.
   std::optional<RequestId> example{};
-  Reason shortage = Reason::kNone;  // As that example shows,
-  std::string lost_peer{};          // and the address that had begun to refuse its connections.
-  std::string_view
-      unseen_callee{};  // A tier or address whose errors these may be: it shows no status.
+  Reason shortage = Reason::kNone;  // What it ran out of.
+  std::string_view lost_peer{};     // An address that had begun to refuse its connections.
+  Rival rival{};
 };
 
 inline bool IsSame(const Culprit& a, const Culprit& b) {

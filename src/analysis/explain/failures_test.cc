@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "analysis/explain/estate_test.h"
-#include "base/core/known_bug.h"
+#include "analysis/explain/failure_codec.h"
 
 namespace stitch::testing {
 namespace {
@@ -156,15 +156,14 @@ TEST(Culprit, IsNoRetriedCalleeThatFailingHopsOnlyCallMoreOften) {
   }
 }
 
-TEST(Culprit, NorIfEveryFailingHopMeetsItsNewErrors) {
+TEST(Culprit, IsNoRetriedCalleeThoughEveryFailingHopMeetsItsNewErrors) {
   const Estate estate([](Draft& request, int number, bool incident) {
     const bool large = number % 5 == 0;
     for (int item = 0; item < (large ? 20 : 1); ++item)
       Retry(request, "cache-1", 20, incident ? 40 : 0);
     if (incident && large) Draft::Answer(request.hop(0), 500);
   });
-  KnownBug("summaries do not tell whether a hop's last try succeeded",
-           [&] { EXPECT_EQ(DescribeFailures(estate.Read(true), estate.Read(false)).tier, "web"); });
+  EXPECT_EQ(DescribeFailures(estate.Read(true), estate.Read(false)).tier, "web");
 }
 
 TEST(Culprit, IsACalleeThatOutlastsTheRetriesOfLargeRequests) {
@@ -467,14 +466,113 @@ TEST(Culprit, IsFoundBeyondATierWhoseStatusesAreNotSeen) {
   const Estate estate = BehindPhp(true);
   const Culprit culprit = OnlyCulprit(estate);
   EXPECT_EQ(culprit.tier, "redis");
-  EXPECT_EQ(culprit.unseen_callee, "");
+  EXPECT_EQ(culprit.rival.name, "");
 }
 
 TEST(Culprit, MayPassOnTheErrorsOfSuchATier) {
   const Estate estate = BehindPhp(false);
   const Culprit culprit = OnlyCulprit(estate);
   EXPECT_EQ(culprit.tier, "web");
-  EXPECT_EQ(culprit.unseen_callee, "php");
+  EXPECT_EQ(culprit.rival.name, "php");
+}
+
+TEST(Culprit, IsBehindTheBackEndThatWorksAndNotTheOneThatIsAlwaysPassedOver) {
+  for (const Code code : {500, 503}) {
+    const Estate estate([&](Draft& request, int number, bool incident) {
+      if (number % 2 == 0) Draft::Answer(request.hop(request.CallHost(0, "app-1", 1)), 503);
+      const uint32_t app = request.CallHost(0, "app-2", 2);
+      const uint32_t db = request.CallHost(app, "db-1", 3);
+      if (!incident || number % 5 >= 2) return;
+      for (const uint32_t node : {0U, app, db}) Draft::Answer(request.hop(node), code);
+      if (number % 2 == 1) Draft::Answer(request.hop(request.CallHost(0, "app-1", 1)), 503);
+    });
+    EXPECT_EQ(OnlyCulprit(estate).host, "db-1") << code;
+  }
+}
+
+TEST(Culprit, HasItsCallerForARivalIfThatGoesOnAndNeverSucceeds) {
+  for (const bool goes_on : {false, true}) {
+    const Estate estate([&](Draft& request, int, bool incident) {
+      request.hop(0).end = Ms(5);
+      const uint32_t ads = request.CallHost(0, "ads-1", 1);
+      if (!incident || goes_on) request.CallHost(0, "db-1", 2, Ms(2));
+      if (!incident) return;
+      for (const uint32_t node : {0U, ads}) Draft::Answer(request.hop(node), 500);
+    });
+    EXPECT_EQ(OnlyCulprit(estate).tier, "ads");
+    EXPECT_EQ(OnlyCulprit(estate).rival.name, goes_on ? "web" : "");
+  }
+}
+
+TEST(Culprit, IsNamedByItsHostIfOnlyThatAnswersNotFound) {
+  const Estate estate([](Draft& request, int number, bool incident) {
+    const uint32_t catalog = request.CallHost(0, number % 2 == 0 ? "catalog-1" : "catalog-2", 1);
+    if (!incident || number % 2 == 0) return;
+    Draft::Answer(request.hop(catalog), 404);
+    Draft::Answer(request.hop(0), 500);
+  });
+  EXPECT_EQ(OnlyCulprit(estate).host, "catalog-2");
+}
+
+// web gets over every error of ads, and fails a fifth of its requests for db-2.
+Estate TwoFailingCallees() {
+  return Estate([](Draft& request, int number, bool incident) {
+    const uint32_t ads = request.CallHost(0, "ads-1", 1);
+    const uint32_t app = request.CallHost(0, "app-1", 2);
+    const uint32_t db = request.CallHost(app, number % 5 == 0 ? "db-2" : "db-1", 3);
+    if (incident) Draft::Answer(request.hop(ads), 503);
+    if (!incident || number % 5 != 0) return;
+    for (const uint32_t node : {0U, app, db}) Draft::Answer(request.hop(node), 500);
+  });
+}
+
+TEST(FailureTable, CountsEachFailedRequestOnceWhereItsLastFailedCallLeads) {
+  const Estate estate = TwoFailingCallees();
+  std::map<std::string_view, uint64_t> by_host;
+  ForEachOrigin(
+      estate.Read(true).profile.Of("").failures,
+      [&](const FailureOrigin& origin, uint64_t count) { by_host[origin.host] += count; });
+  EXPECT_THAT(by_host, ::testing::ElementsAre(std::pair("db-2", 200)));
+}
+
+TEST(FailureTable, StaysSmallAndExactHoweverManyWaysRequestsFail) {
+  Estate estate([](Draft& request, int number, bool) {
+    Refuse(request.CallPeer(0, number));
+    Draft::Answer(request.hop(0), 500);
+  });
+  const Period period = estate.Read(true);
+  EXPECT_LE(period.profile.Of("").failures.size(), 256);
+  EXPECT_EQ(period.profile.Of("").failed, 1000);
+}
+
+TEST(Culprit, IsFoundInTheCallsThatEarlierReleasesStored) {
+  const Estate estate = TwoFailingCallees();
+  Period range = estate.Read(true);
+  Profile::Endpoint& stored = range.profile.endpoints.at("");
+  stored.failures.clear();
+  const std::string route = std::string("web") + kRouteEnd + "app" + kRouteEnd + "db" + kRouteEnd;
+  MergeFailures(stored.table, {{{route, "db-2"}, 200}}, stored.failures);
+  EXPECT_EQ(FailedRequests(stored.failures), 200);
+  EXPECT_EQ(DescribeFailures(range, estate.Read(false)).host, "db-2");
+}
+
+TEST(Retries, LoseTheirTimeToWhereTheErrorsBegin) {
+  const Estate estate([](Draft& request, int number, bool incident) {
+    for (int left = incident && number % 4 == 0 ? 2 : 0; left >= 0; --left) {
+      const uint32_t app = request.CallHost(0, "app-1", 1, request.latency, Ms(21));
+      request.Spend(0, {.kind = Kind::kNetwork, .call = request.nodes[app].call}, false);
+      request.Spend(request.CallHost(app, "price-1", 2), {Ms(20), Kind::kDisk});
+      const uint32_t stock = request.CallHost(app, "stock-2", 3);
+      request.Spend(stock, {Ms(1), Kind::kCpu});
+      if (left == 0) break;
+      for (const uint32_t node : {app, stock}) Draft::Answer(request.hop(node), 500);
+      request.Spend(0, {Ms(30), Kind::kSleep});
+    }
+  });
+  const Cause first = estate.Why().causes.at(0);
+  EXPECT_EQ(first.owner.reason, Reason::kRetries);
+  EXPECT_EQ(first.owner.host, "stock-2");
+  EXPECT_GT(first.share, 0.9);
 }
 
 }  // namespace

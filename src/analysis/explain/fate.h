@@ -14,8 +14,9 @@ enum class Fate : uint8_t {
   kRefused,  // The reply puts the fault on the client, as 429 does.
   kError,    // The reply puts it on the server.
   kDropped,  // It failed with no reply. That shows even where statuses do not.
-  kTold,  // Only for a call's caller: another of its calls has its fate, which this repeats or was
-          // left for.
+  // Only for a call's caller: it left this call because another had failed. Up to 0.5.0 it also
+  // marked all but the first of a hop's failed calls to one callee.
+  kTold,
 };
 
 constexpr bool IsNotFound(Code code) {

@@ -2,36 +2,40 @@
 #include <gtest/gtest.h>
 
 #include "analysis/explain/estate_test.h"
-#include "base/core/known_bug.h"
 
 namespace stitch::testing {
 namespace {
 
-// Requests await a dependency, and call a tracker once they have replied.
-std::string CulpritIf(std::string_view host, Code code) {
+// Requests await one callee, and call another only once they have replied.
+Culprit CulpritIf(bool awaited, Code code) {
   const Estate estate([&](Draft& request, int, bool incident) {
     if (!incident) return;
-    const uint32_t callee = request.CallHost(0, host, 1, request.latency);
-    request.Spend(callee, {Ms(1), Kind::kCpu}, host == "dependency-1");
+    const uint32_t callee = request.CallHost(0, "new-1", 1, request.latency);
+    request.Spend(callee, {Ms(1), Kind::kCpu}, awaited);
     Draft::Answer(request.hop(callee), code);
     Draft::Answer(request.hop(0), 500);
   });
-  return std::string(DescribeFailures(estate.Read(true), estate.Read(false)).culprits.at(0).tier);
+  Culprit culprit = DescribeFailures(estate.Read(true), estate.Read(false)).culprits.at(0);
+  for (std::string_view* name : {&culprit.tier, &culprit.rival.name})  // They outlive the estate.
+    *name = *name == "web" ? "web" : *name == "new" ? "new" : "";
+  return culprit;
 }
 
 TEST(NewCallee, ThatIsOnlyToldOfFailuresIsNotBlamedWhateverItsCode) {
-  EXPECT_EQ(CulpritIf("tracker-1", 429), "web");
-  KnownBug("its code makes it a dependency", [] {
-    for (const Code code : {400, 403, 404}) EXPECT_EQ(CulpritIf("tracker-1", code), "web") << code;
-  });
+  for (const Code code : {400, 403, 404, 429, 500}) {
+    EXPECT_EQ(CulpritIf(false, code).tier, "web") << code;
+    EXPECT_EQ(CulpritIf(false, code).rival.doubt, Rival::kNone) << code;
+  }
 }
 
-TEST(NewCallee, ThatRequestsAwaitIsBlamedWhateverItsCode) {
-  EXPECT_EQ(CulpritIf("dependency-1", 403), "dependency");
-  KnownBug("its code makes it a tracker", [] {
-    for (const Code code : {401, 413, 429})
-      EXPECT_EQ(CulpritIf("dependency-1", code), "dependency") << code;
-  });
+// Only the program knows whether it needed the reply.
+TEST(NewCallee, ThatRequestsAwaitIsNamedBesideItsCallerWhateverItsCode) {
+  for (const Code code : {400, 401, 403, 404, 413, 429, 500}) {
+    const Culprit culprit = CulpritIf(true, code);
+    EXPECT_EQ(std::set({culprit.tier, culprit.rival.name}),
+              std::set<std::string_view>({"new", "web"}))
+        << code;
+  }
 }
 
 }  // namespace

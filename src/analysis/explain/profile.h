@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "analysis/explain/call_table.h"
+#include "analysis/explain/failure_table.h"
 #include "analysis/explain/histogram.h"
 #include "analysis/explain/owner.h"
 #include "analysis/explain/servers.h"
@@ -126,9 +127,7 @@ struct Profile {
     Histogram latencies;
     Nanos slowest = INT64_MAX;
     uint64_t failed = 0;
-    // Those by their entry tier and host, or up to 0.2.0 by the deepest hop that failed. And by
-    // route and host, the other hops that refused, failed or were given up.
-    std::map<std::pair<std::string_view, std::string_view>, uint64_t> failed_at;
+    FailureTable failures;
     // By the callee's route. And to untraced peers, on the critical path, by the caller's.
     std::map<std::string_view, uint64_t> calls;
     std::map<std::string_view, uint64_t> untraced_calls;

@@ -84,16 +84,20 @@ void RequestAdder::Enter(const Request& request, bool count, std::span<const Nan
     calls_.AddCalls(node, &callees_[visits_[node].first_call],
                     [&](uint32_t of) -> const Stop& { return visits_[of].stop; });
   }
+  calls_.Finish();
 }
 
 void RequestAdder::AddBlame(const Request& request, Weight weight) {
   ++serial_;
   BandTable& band = *band_;
   const bool sampled = ClearHostTimes(request);
+  Nanos left = request.latency + weight.others;  // In the end, what rounding has left over.
+  const std::span<const Step> path =
+      calls_.troubled().empty() ? std::span(request.path) : AddRetries(request, weight, left);
 
   TimeByKind time{};
   const Visit* const visits = visits_.data();
-  for (const Step& step : request.path) {
+  for (const Step& step : path) {
     if (step.behind != kNone) [[unlikely]] {
       time[Index(Kind::kQueue)] += step.duration;
       continue;
@@ -102,7 +106,7 @@ void RequestAdder::AddBlame(const Request& request, Weight weight) {
     time[Index(step.kind)] += step.duration;
   }
   if (time[Index(Kind::kExternal)] > 0) {
-    for (const Step& step : request.path) {
+    for (const Step& step : path) {
       if (step.kind == Kind::kExternal && step.behind == kNone)
         visits[step.node].sums->untraced_calls += weight.requests;
     }
@@ -110,11 +114,10 @@ void RequestAdder::AddBlame(const Request& request, Weight weight) {
 
   // Which steps are heavy is as good as random, so no branch depends on it.
   const TimeByKind least = HeavyFrom(time, request.latency);
-  GrowTo(heavy_, request.path.size());
+  GrowTo(heavy_, path.size());
   const Step** next = heavy_.data();
-  Nanos left = request.latency + weight.others;  // In the end, what rounding has left over.
   Nanos* last_sum = nullptr;
-  for (const Step& step : request.path) {
+  for (const Step& step : path) {
     *next = &step;
     if (step.behind != kNone) [[unlikely]] {
       ++next;
@@ -146,8 +149,33 @@ void RequestAdder::AddBlame(const Request& request, Weight weight) {
   if (weight.others > 0 && left > 0 && last_sum != nullptr) *last_sum += left;
   if (sampled || !request.waits.empty()) AddSamples(request, weight);
   calls_.AddOwnTimes(weight);
+  calls_.AddHindrances(weight);
   for (const Step* step : std::span(heavy_.data(), next)) calls_.AddStep(*step, weight);
   for (const Step& wait : request.waits) calls_.AddStep(wait, weight);
+}
+
+// Returns the rest of the path.
+std::span<const Step> RequestAdder::AddRetries(const Request& request, Weight weight, Nanos& left) {
+  if (!retries_.Find(request, calls_.troubled())) return request.path;
+  unretried_.clear();
+  std::map<const Retries::Exchange*, Nanos> lost;
+  for (const Step& step : request.path) {
+    const Retries::Exchange* failed = retries_.LostTo(request, step);
+    failed != nullptr ? void(lost[failed] += step.duration) : unretried_.push_back(step);
+  }
+  for (const auto& [failed, ns] : lost) {
+    const bool served = failed->callee != kNone;
+    const Stop& stop = visits_[served ? failed->callee : failed->caller].stop;
+    const uint32_t owner = tables_.owners.Intern({.route = stop.route,
+                                                  .host = stop.host,
+                                                  .label = tables_.names.Intern(failed->key->peer),
+                                                  .kind = served ? Kind::kWait : Kind::kExternal,
+                                                  .reason = Reason::kRetries});
+    band_->rows.push_back({.owner = owner, .ns = weight.Of(ns), .example = {ns, request.id}});
+    left -= weight.Of(ns);
+    ++tables_.unfolded;
+  }
+  return unretried_;
 }
 
 TrafficTable& RequestAdder::TableOf(const Request& request) {

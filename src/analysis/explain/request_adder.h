@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "analysis/explain/call_adder.h"
+#include "analysis/explain/retries.h"
 #include "analysis/explain/summary_tables.h"
 
 namespace stitch {
@@ -46,6 +47,7 @@ class RequestAdder {
   void EnterNode(const Request& request, uint32_t node);
   void EnterOwnNodes(const Request& request, uint64_t times);
   bool ClearHostTimes(const Request& request);
+  std::span<const Step> AddRetries(const Request& request, Weight weight, Nanos& left);
   uint32_t CalleeOfStep(const Step& step, const Segment& segment) const;
   void ListClaims(const Request& request, std::span<const Step* const> heavy, BandTable& band);
   Claim RareClaim(const Request& request, const Step& step);
@@ -56,6 +58,7 @@ class RequestAdder {
 
   SummaryTables& tables_;
   CallAdder calls_{tables_};
+  Retries retries_;
   uint32_t serial_ = 0;  // These four are of the request in hand.
   TrafficTable* table_ = nullptr;
   BandTable* band_ = nullptr;
@@ -64,6 +67,7 @@ class RequestAdder {
   std::vector<Visit> visits_;
   std::vector<HostTime> host_times_;
   std::vector<uint32_t> host_places_;  // By name: where a host may be in `host_times_`.
+  std::vector<Step> unretried_;
   std::vector<const Step*> heavy_;
   std::vector<Claim> claims_;
   size_t claimed_ = 0;

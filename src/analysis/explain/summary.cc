@@ -86,10 +86,8 @@ void ReadTable(const TrafficTable& table, std::string_view endpoint, const Summa
   Profile::Endpoint& counts = profile.endpoints[endpoint];
   profile.latencies += table.latencies;
   counts.latencies += table.latencies;
-  for (const auto& [place, failed] : table.failed_at) {
-    if (!IsRoute(names[place.first])) counts.failed += failed;
-    counts.failed_at[{names[place.first], names[place.second]}] += failed;
-  }
+  counts.failed += FailedRequests(table.failures);
+  for (const auto& [trail, sums] : Bounded(table.failures)) counts.failures[trail] += sums;
   for (const auto& [key, sums] : Bounded(table.calls)) counts.table[key] += sums;
   for (const auto& [key, sampled] : table.samples) counts.samples[key] += sampled;
   for (const auto& [index, from] : table.bands) {

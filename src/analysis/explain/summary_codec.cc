@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "analysis/explain/call_codec.h"
+#include "analysis/explain/failure_codec.h"
 #include "analysis/explain/frames.h"
 #include "analysis/explain/summary_tables.h"
 #include "base/core/error.h"
@@ -15,7 +15,8 @@ namespace {
 
 using Key = BasicOwner<NameId>;
 
-constexpr uint8_t kVersion = 6;
+constexpr uint8_t kVersion = 7;
+constexpr uint8_t kFirstTrailsVersion = 7;
 constexpr uint8_t kFirstCallsVersion = 5;
 constexpr uint8_t kPathOnlyVersion = 2;
 constexpr uint8_t kFirstSampleBandsVersion = 4;
@@ -100,10 +101,14 @@ class Encoder {
     out.Varint(tables.counts_path_only ? 1 : 0);
     tables.servers.Encode(out);
     WireWriter rows;
+    const auto number = [&](std::string_view name) { return Number(name); };
     for (const auto& [key, table] : tables.traffic) {
       out.Fixed(key.origin);
       rows.Clear();
-      EncodeCalls(table.calls, [&](std::string_view name) { return Number(name); }, rows);
+      EncodeCalls(table.calls, number, rows);
+      out.String(rows.view());
+      rows.Clear();
+      EncodeFailures(table.failures, number, rows);
       out.String(rows.view());
     }
     return out.Take();
@@ -118,17 +123,18 @@ class Encoder {
       body_.Varint(index);
       WriteBand(band);
     }
-    WriteFailures(table);
+    WriteOldFailures(table);
     const Samples samples = Fold(table.samples);
     body_.Varint(samples.size());
     for (const auto& [key, sampled] : samples) WriteSample(key, sampled);
   }
 
-  void WriteFailures(const TrafficTable& table) {
+  void WriteOldFailures(const TrafficTable& table) {
+    if (version_ >= kFirstTrailsVersion) return body_.Varint(0);
     uint64_t total = 0;
-    for (const auto& [place, failed] : table.failed_at) total += failed;
+    for (const auto& [place, failed] : table.old_failures) total += failed;
     std::map<std::pair<NameId, NameId>, uint64_t> folded;
-    for (const auto& [place, failed] : table.failed_at) {
+    for (const auto& [place, failed] : table.old_failures) {
       folded[{place.first, failed * kMostFailurePlaces < total ? 0 : place.second}] += failed;
     }
     body_.Varint(folded.size());
@@ -271,6 +277,7 @@ class Decoder {
   void Merge() {
     const auto version = ReadVersion(in_, 1, kVersion, "a summary");
     first_version_ = version == 1;
+    trails_ = version >= kFirstTrailsVersion;
     sample_bands_ = version >= kFirstSampleBandsVersion;
     unvetted_ = version < kFirstVettedVersion;
     tables_.counts_path_only |= version <= kPathOnlyVersion;
@@ -310,15 +317,24 @@ class Decoder {
     std::optional<TrafficTable> unwanted;
     TrafficTable& table = key.IsOf(only_) ? tables_.TableOf(key) : unwanted.emplace();
     older_ = {};
+    failing_hosts_.clear();
     ReadBlame(table);
     const std::string_view calls = calls_ ? calls_->String() : "";
+    const std::string_view failures = trails_ ? calls_->String() : "";
     if (unwanted) return;
-    const size_t known = table.calls.size();
-    MergeCalls(
-        WireReader(calls), [&](uint64_t text) { return tables_.names.Keep(Text(text)); },
-        table.calls);
-    MergeCalls(older_, tables_.names, table.calls);
-    tables_.unfolded += table.calls.size() - known;
+    const size_t known = table.calls.size() + table.failures.size();
+    const auto name = [&](uint64_t text) { return tables_.names.Keep(Text(text)); };
+    if (trails_) {
+      MergeCalls(WireReader(calls), name, table.calls);
+      MergeFailures(WireReader(failures), name, table.failures);
+    } else {
+      CallTable own;
+      MergeCalls(WireReader(calls), name, own);
+      MergeCalls(older_, tables_.names, own);
+      MergeFailures(own, std::move(failing_hosts_), table.failures);
+      for (const auto& [call, sums] : own) table.calls[call] += sums;
+    }
+    tables_.unfolded += table.calls.size() + table.failures.size() - known;
   }
 
   void ReadBlame(TrafficTable& table) {
@@ -333,7 +349,8 @@ class Decoder {
     for (size_t left = in_.Count(); left > 0; --left) {
       const std::pair<NameId, NameId> place{Name(in_.Varint()), Name(in_.Varint())};
       const uint64_t failed = in_.Varint();
-      table.failed_at[place] += failed;
+      if (tables_.all_old) table.old_failures[place] += failed;
+      failing_hosts_[{tables_.names[place.first], tables_.names[place.second]}] += failed;
       if (!calls_) older_.failed[place.first] += failed;
     }
     for (size_t left = in_.Count(); left > 0; --left, ++tables_.unfolded) ReadSample(table);
@@ -434,10 +451,12 @@ class Decoder {
   WireReader in_;
   std::optional<WireReader> calls_;
   OlderCounts older_;  // Of the table in hand, if there are no calls.
+  FailingHosts failing_hosts_;
   SummaryTables& tables_;
   Traffic only_;
   bool first_version_ = false;
   bool unvetted_ = false;
+  bool trails_ = false;
   bool sample_bands_ = false;
   std::vector<NameId> names_{0};
   std::vector<std::string_view> texts_;

@@ -202,8 +202,10 @@ struct TrafficTable {
   std::array<BandTable*, 64> recent_bands{};
   Histogram latencies;
   std::map<int, BandTable> bands;
-  std::map<std::pair<NameId, NameId>, uint64_t> failed_at;  // By tier and host.
-  CallTable calls;  // The names of these two are kept in `names`.
+  // By tier and host, as versions 1 and 2 have them. A sum of only those is written as one.
+  std::map<std::pair<NameId, NameId>, uint64_t> old_failures;
+  CallTable calls;  // The names of these three are kept in `names`.
+  FailureTable failures;
   Samples samples;
 };
 
@@ -235,7 +237,7 @@ struct SummaryTables {
   HashIndex<Stop> stops;
   HashIndex<> owners_by_key;
   HashIndex<Sampled*> samples_by_key;
-  HashIndex<CallSums*> calls_by_key;
+  HashIndex<CallTable::value_type*> calls_by_key;
   HashIndex<Window*> answers_by_key;
 };
 

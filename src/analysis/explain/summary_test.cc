@@ -310,7 +310,7 @@ TEST(Summary, RefusesDamage) {
     EXPECT_THROW(Summary().Merge(whole.substr(0, size)), Error) << size;
   }
   EXPECT_THROW(Summary().Merge(whole + '\0'), Error);
-  EXPECT_THROW(Summary().Merge('\7' + whole.substr(1)), Error);
+  EXPECT_THROW(Summary().Merge('\10' + whole.substr(1)), Error);
 }
 
 TEST(Summary, AMomentOfAnOpenWaitDoesNotLendItItsReason) {

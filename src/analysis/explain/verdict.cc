@@ -1,6 +1,7 @@
 #include "analysis/explain/verdict.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "analysis/explain/branches.h"
 #include "analysis/explain/edges.h"
@@ -344,6 +345,42 @@ void NameOperation(const Comparison& periods, double percentile, Cause& cause) {
                       periods.all_range, periods.all_baseline, percentile);
 }
 
+// Takes the time that was lost to retries out of `rise`, and gives it to where the errors begin.
+std::vector<Cause> TakeRetries(const Period& range, const Period& baseline, Amounts& rise) {
+  std::map<std::string_view, Items> by_callee;
+  for (const auto& entry : rise) {
+    const Owner& owner = entry.first;
+    if (owner.reason == Reason::kRetries)
+      by_callee[owner.kind == Kind::kExternal ? owner.label : LastTier(owner.route)].push_back(
+          &entry);
+  }
+  std::vector<Cause> causes;
+  for (const auto& [callee, items] : by_callee) {
+    Owner owner = items[0]->first;
+    owner.host = owner.endpoint = {};
+    for (const Fate fate : {Fate::kRefused, Fate::kError}) {
+      if (callee.empty()) break;
+      for (const Culprit& first :
+           DescribeFailures(range, baseline, fate, callee).culprits | std::views::take(1)) {
+        const bool traced = !first.tier.empty();
+        owner = {.route = traced ? first.tier : first.caller,
+                 .host = first.host,
+                 .label = traced ? "" : first.peer,
+                 .kind = traced ? Kind::kWait : Kind::kExternal,
+                 .reason = Reason::kRetries};
+      }
+    }
+    auto same = std::ranges::find(causes, owner, &Cause::owner);
+    Cause& cause =
+        same != causes.end()
+            ? *same
+            : causes.emplace_back(Cause{.owner = owner, .examples = BestExamples(items)});
+    cause.ns += Sum(items);
+  }
+  std::erase_if(rise, [](const auto& entry) { return entry.first.reason == Reason::kRetries; });
+  return causes;
+}
+
 // A neighbour's few bursts may make the tail while something else slows every request. Waits for
 // other requests may be only its backlog.
 std::optional<Cause> OtherCauseOfMedian(const Verdict& tail, const Traffic& traffic,
@@ -401,6 +438,7 @@ Verdict Explain(const Traffic& traffic, Period range, const Period& baseline, do
   const Work slow(range.profile, BandOf(verdict.baseline.latency + verdict.rise / 3));
   Amounts rise = Gains(typical, range.profile, baseline.profile, percentile);
   WeighInferredLinks(range.profile, slow, rise);
+  const std::vector<Cause> retries = TakeRetries(range, baseline, rise);
   const std::vector<Cause> in_a_row =
       TakeUsualBranches(range.profile, baseline.profile, typical, percentile, rise);
   const std::optional<Period> wider_range = WithAllTraffic(range);
@@ -416,6 +454,7 @@ Verdict Explain(const Traffic& traffic, Period range, const Period& baseline, do
           : TakeMoreCalls(range, baseline, typical, hosts, rise);
   verdict.causes = Narrow(rise, hosts, Spread(range.profile, baseline.profile, slow.first_band()));
   for (const Cause& cause : in_a_row) gains += verdict.causes.emplace_back(cause).ns;
+  for (const Cause& cause : retries) gains += verdict.causes.emplace_back(cause).ns;
   if (calls && calls->ns > 0) {
     verdict.causes.push_back(*calls);
   } else {

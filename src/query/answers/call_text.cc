@@ -41,6 +41,40 @@ std::string HowText(const Culprit& culprit) {
   }
 }
 
+std::string HandshakeText(const Culprit& culprit, std::string_view who) {
+  const Code code = culprit.code;
+  const std::string_view caller = culprit.caller.empty() ? "the caller" : culprit.caller;
+  std::string how = AlertOf(code) != 0 ? " with " + CodeText(code) : "";
+  if (how.empty() && IsByClient(code))
+    how = " on seeing the certificate, as when that has expired or is not trusted";
+  return fmt::format("TLS handshakes with {} fail: {} breaks them off{}", who,
+                     IsByClient(code) ? caller : "it", how);
+}
+
+std::string RivalText(const Rival& rival) {
+  switch (rival.doubt) {
+    case Rival::kUnseenStatus:
+      return fmt::format(", unless they come from {}, whose statuses are not seen", rival.name);
+    case Rival::kNewCallee:
+      return fmt::format(
+          ", unless they come from {}, which answers {} and which only failing "
+          "requests call",
+          rival.name, CodeText(rival.code));
+    case Rival::kOnlyReports:
+      return fmt::format(
+          ", unless {} fails by itself and only reports that to it: no request that "
+          "succeeds calls it",
+          rival.name);
+    case Rival::kMayIgnoreIt:
+      return fmt::format(
+          ", unless {} ignores that and fails by itself: it goes on after the error, "
+          "and never succeeds",
+          rival.name);
+    default:
+      return "";
+  }
+}
+
 }  // namespace
 
 std::string Quoted(std::string_view operation) {
@@ -105,25 +139,29 @@ std::string WithOperation(const Cause& cause, const std::string& text) {
 std::string Describe(const Culprit& culprit) {
   const std::string who = WhoText(culprit);
   const std::string how = HowText(culprit);
-  const bool may_pass_on = !culprit.unseen_callee.empty() && culprit.shortage == Reason::kNone;
+  std::string rival = RivalText(culprit.rival);
   std::string text;
-  if (culprit.outcome == Outcome::kRefused) {
+  if (FamilyOf(culprit.code) == CodeFamily::kTls) {
+    text = HandshakeText(culprit, who);
+  } else if (culprit.code == kUnansweredConnect) {
+    text = fmt::format("attempts to connect to {} get no answer", who);
+  } else if (culprit.outcome == Outcome::kRefused) {
     text = fmt::format("connections to {} are refused", who);
     if (culprit.code != 0) text += " with " + CodeText(culprit.code);
-  } else if (may_pass_on && culprit.caller.empty()) {  // An entry tier is often only a proxy.
+  } else if (culprit.rival.doubt == Rival::kUnseenStatus && culprit.caller.empty()) {
+    // An entry tier is often only a proxy.
     text = fmt::format("{} {}, by itself or for {}, whose statuses are not seen", who, how,
-                       culprit.unseen_callee);
+                       culprit.rival.name);
+    rival.clear();
   } else if (!culprit.tier.empty() && culprit.peer.empty()) {
     text = fmt::format("the errors begin in {}{}{}", who, how.empty() ? "" : ", which ", how);
-    if (may_pass_on)
-      text += fmt::format(", unless they come from {}, whose statuses are not seen",
-                          culprit.unseen_callee);
   } else {
     text = how.empty() ? fmt::format("calls to {} fail", who) : fmt::format("{} {}", who, how);
     if (!culprit.caller.empty()) text += fmt::format(" when {} calls it", culprit.caller);
   }
   if (culprit.shortage != Reason::kNone)
     text += fmt::format(", because of {}", kReasonNames[static_cast<size_t>(culprit.shortage)]);
+  text += rival;
   if (culprit.last_answer)
     text += "; it last answered at " + TimeText(StartOf(*culprit.last_answer));
   return text;

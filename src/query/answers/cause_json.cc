@@ -66,6 +66,7 @@ void WriteCulprit(JsonWriter& json, const Culprit& culprit) {
       .Optional("operation", culprit.operation)
       .Field("outcome", kOutcomeNames[static_cast<size_t>(culprit.outcome)])
       .Optional("code", culprit.code == 0 ? "" : CodeText(culprit.code))
+      .Optional("rival", culprit.rival.name)
       .Optional("last_answer_ns", StartOf(culprit.last_answer.value_or(0)))
       .Optional("example", culprit.example ? IdText(*culprit.example) : "")
       .Field("text", Describe(culprit));

@@ -171,45 +171,6 @@ Place PlaceOfRestarts(const Finding& finding) {
   return gone ? Place{first.tier, first.host} : Place();
 }
 
-void FindShortage(Results& results, Culprit& culprit) {
-  const std::optional<Bytes> graph =
-      culprit.example ? results.Graph(*culprit.example) : std::nullopt;
-  if (!graph) return;
-  ForEachRequest(graph->view(), [&](const Request& request) {
-    for (const Node& node : OwnNodes(request)) {
-      for (const Segment& segment : node.hop.segments) {
-        if (node.hop.tier != culprit.tier) continue;
-        if (segment.reason == Reason::kNoDescriptors || segment.reason == Reason::kDiskFull ||
-            segment.reason == Reason::kNoPorts)
-          culprit.shortage = segment.reason;
-      }
-    }
-  });
-}
-
-void FindLostPeer(Results& results, const Extent& extent, const Incident& failing, Culprit& culprit,
-                  std::string& note) {
-  if (culprit.tier.empty() || !culprit.peer.empty()) return;
-  const WindowRange range =
-      SampleOf(failing.range, 1.0 * kSecondWindows * failing.now.failed / Length(failing.range));
-  if (HaveExpired({range}, extent, note)) return;
-  const Requests failed(results, extent, range,
-                        {.selector = {.tier = std::string(culprit.tier), .failed = true}},
-                        kSampleRequests, [](const RequestOutline& one) { return one.id; });
-  std::map<std::string, double> peers;
-  for (const Request& request : failed.all()) {
-    for (const Node& node : OwnNodes(request)) {
-      const Hop& hop = node.hop;
-      if (hop.tier != culprit.tier || hop.status != Status::kFailed) continue;
-      const auto lost = std::ranges::find_if(hop.segments, [](const Segment& each) {
-        return each.reason == Reason::kRefused && each.lead != kNone;
-      });
-      ++peers[lost == hop.segments.end() ? "" : EndpointText(hop.leads[lost->lead].peer)];
-    }
-  }
-  culprit.lost_peer = Leading(peers, 0.5).value_or("");
-}
-
 void CountRestarts(Results& results, const Extent& extent, Finding& finding) {
   const Place place = PlaceOfRestarts(finding);
   if (place.host.empty()) return;
@@ -243,11 +204,6 @@ void CountRestarts(Results& results, const Extent& extent, Finding& finding) {
 }  // namespace
 
 void LookAtFailures(Results& results, const Extent& extent, Finding& finding) try {
-  if (finding.failures && !finding.failures->culprits.empty()) {
-    FindShortage(results, finding.failures->culprits[0]);
-    if (finding.failing->kind == Incident::Kind::kFailures)
-      FindLostPeer(results, extent, *finding.failing, finding.failures->culprits[0], finding.note);
-  }
   CountRestarts(results, extent, finding);
 } catch (const ResultsUnknown&) {
   return;

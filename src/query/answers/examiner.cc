@@ -412,7 +412,7 @@ void Examiner::AddCulpritsOfGraphs(Results& all, Finding& finding) {
   first = {.share = first.share,
            .tier = server->tier,
            .host = server->host,
-           .peer = *peers_.insert(first.lost_peer).first,
+           .peer = first.lost_peer,
            .caller = first.tier,
            .outcome = Outcome::kRefused,
            .last_answer = server->last,

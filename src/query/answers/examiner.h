@@ -62,8 +62,7 @@ class Examiner {
   // By the ends of the ranges that were asked for, each with the one that it is of.
   std::map<std::pair<Window, Window>, std::pair<Summary, WindowRange>> summaries_;
   std::deque<Summary> picked_;  // Of the requests through one site.
-  std::set<std::string> peers_;
-  std::set<Site> sites_;  // That findings name.
+  std::set<Site> sites_;        // That findings name.
 };
 
 }  // namespace stitch

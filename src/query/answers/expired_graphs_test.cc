@@ -3,7 +3,6 @@
 
 #include "analysis/join/testing.h"
 #include "analysis/skeleton/local_join.h"
-#include "base/core/known_bug.h"
 #include "query/answers/fake_results_test.h"
 
 namespace stitch::testing {
@@ -78,8 +77,7 @@ TEST(ExpiredGraphs, LeaveADeadDatabaseBehindAPoolerNamed) {
   EXPECT_THAT(results.Why().at("verdict").get<std::string>(), names_it);
   results.extent.graphs_from = results.extent.windows.end;
   const std::string verdict = results.Why().at("verdict");
-  EXPECT_THAT(verdict, HasSubstr("pooler"));
-  KnownBug("only graphs tell of its refusals", [&] { EXPECT_THAT(verdict, names_it); });
+  EXPECT_THAT(verdict, names_it);
 }
 
 }  // namespace

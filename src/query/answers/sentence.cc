@@ -433,6 +433,11 @@ std::string Describe(const Cause& cause) {
                        DurationText(cause.reconnects->cost),
                        2 * cause.via[0].ns > cause.ns ? In(cause.via[0].where) : "");
   }
+  if (owner.reason == Reason::kRetries) {
+    const Server at =
+        owner.label.empty() ? Server{LastTier(owner.route), owner.host} : cause.server;
+    return "retries after errors that begin in " + PeerText(owner.label, at);
+  }
   if (IsASessionsLock(cause)) {
     Cause lock = cause;
     lock.owner.kind = Kind::kLock;

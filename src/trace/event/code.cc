@@ -24,6 +24,22 @@ std::string SqlState(uint32_t number) {
   return state;
 }
 
+// Those of RFC 8446 that end a handshake.
+std::string AlertName(uint8_t alert) {
+  constexpr std::pair<uint8_t, const char*> kNames[] = {
+      {40, "handshake_failure"},       {42, "bad_certificate"},
+      {43, "unsupported_certificate"}, {44, "certificate_revoked"},
+      {45, "certificate_expired"},     {46, "certificate_unknown"},
+      {47, "illegal_parameter"},       {48, "unknown_ca"},
+      {49, "access_denied"},           {50, "decode_error"},
+      {51, "decrypt_error"},           {70, "protocol_version"},
+      {71, "insufficient_security"},   {80, "internal_error"},
+      {112, "unrecognized_name"},      {116, "certificate_required"},
+      {120, "no_application_protocol"}};
+  const auto known = std::ranges::find(kNames, alert, &std::pair<uint8_t, const char*>::first);
+  return known != std::end(kNames) ? known->second : std::to_string(alert);
+}
+
 }  // namespace
 
 Code CodeOfSqlState(std::string_view state) {
@@ -65,6 +81,9 @@ std::string CodeText(Code code) {
   if (FamilyOf(code) == CodeFamily::kMysql) return "MySQL error " + std::to_string(number);
   if (FamilyOf(code) == CodeFamily::kRedis && number < kRedisErrors.size())
     return std::string("Redis error ").append(kRedisErrors[number]);
+  if (FamilyOf(code) == CodeFamily::kTls)
+    return AlertOf(code) == 0 ? "a broken TLS handshake" : "TLS alert " + AlertName(AlertOf(code));
+  if (code == kUnansweredConnect) return "no answer";
   if (FamilyOf(code) == CodeFamily::kDns) {
     constexpr std::array kDns = {"NOERROR", "FORMERR", "SERVFAIL", "NXDOMAIN", "NOTIMP", "REFUSED"};
     return "DNS " + (number < kDns.size() ? kDns[number] : "error " + std::to_string(number));

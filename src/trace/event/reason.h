@@ -40,8 +40,9 @@ enum class Reason : uint8_t {
   kNoDescriptors,
   kDiskFull,
   kNoPorts,
+  kRetries,  // Only in summaries.
 };
-inline constexpr std::array<std::string_view, 31> kReasonNames = {
+inline constexpr std::array<std::string_view, 32> kReasonNames = {
     "",
     "memory reclaim",
     "reading back pages that memory reclaim evicted",
@@ -72,7 +73,8 @@ inline constexpr std::array<std::string_view, 31> kReasonNames = {
     "a deadlock",
     "running out of file descriptors (too many open files)",
     "a full disk",
-    "running out of local ports to connect from"};
+    "running out of local ports to connect from",
+    "retries after errors"};
 
 // What a system call with this result ran out of. Its exit is never a quiet event.
 constexpr Reason ShortageOf(int32_t result) {

@@ -1,0 +1,287 @@
+#include "analysis/explain/failure_judge.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "analysis/explain/shares.h"
+
+namespace stitch {
+namespace {
+
+constexpr double kNearlyAll = 0.8;
+constexpr double kLeastPart = 0.2;
+constexpr double kFew = 0.1;
+constexpr double kDeviations = 3;
+constexpr double kNoChange = 2;  // Up to so many times as often as before.
+
+bool HasSameTarget(const CallKey& a, const CallKey& b) {
+  return a.caller == b.caller && a.callee == b.callee && a.peer == b.peer;
+}
+bool IsSameCall(const CallKey& a, const CallKey& b) {
+  return HasSameTarget(a, b) && a.operation == b.operation;
+}
+bool HasSameTrouble(const CallKey& a, const CallKey& b) {
+  return IsSameCall(a, b) && a.fate == b.fate && a.code == b.code;
+}
+bool HasFailedCaller(const CallKey& key) {
+  return key.caller_fate >= Fate::kRefused && key.caller_fate != Fate::kTold;
+}
+// It turns down the sender's key, size or rate, whatever is asked.
+bool IsAboutTheSender(Code code) {
+  return IsTooMany(code) || code == 401 || code == 413 || code == MakeCode(CodeFamily::kGrpc, 16);
+}
+std::string_view NameOf(const CallKey& key) { return key.callee.empty() ? key.peer : key.callee; }
+
+// For each like call. Calls that no hop served may be all that are known by that address, so those
+// count for each request.
+double RateOf(const Profile::Endpoint& period, const CallKey& call, const auto& has_it,
+              const auto& is_like) {
+  const bool unserved = call.callee.empty() && call.fate == Fate::kDropped;
+  return Part(CountIf(period.table, has_it),
+              unserved ? period.latencies.Count() : CountIf(period.table, is_like));
+}
+
+// The time that one of the `caller`'s hops spent on such calls. With no caller, one such call.
+double UsualTime(const CallTable& table, const CallKey& call, const CallKey* caller) {
+  double ns = 0;
+  for (const auto& [key, sums] : table) {
+    if (HasSameTarget(key, call)) ns += sums.ns - (caller != nullptr ? sums.overlapped : 0);
+  }
+  const auto counts = [&](const CallKey& key) {
+    return HasSameTarget(key, caller != nullptr ? *caller : call);
+  };
+  return Part(ns, CountIf(table, counts));
+}
+
+}  // namespace
+
+void FailureJudge::Trace(const FailureTable::value_type& row, size_t index, double failures,
+                         Visit visit) {
+  const Trail& trail = row.first;
+  const double too_soon = index > 0 ? PartLeftTooSoon(trail[index].call) : 0;
+  if (too_soon < 1) return HandDown(row, index, failures * (1 - too_soon), {}, visit);
+  size_t caller = index - 1;
+  while (caller > 0 && trail[caller].depth >= trail[index].depth) --caller;
+  const Suspect impatient{{.callee = trail[caller].call.callee}};
+  visit({impatient, row.second.lines[caller], failures});
+}
+
+void FailureJudge::HandDown(const FailureTable::value_type& row, size_t index, double failures,
+                            Rival rival, Visit visit) {
+  struct Share {
+    size_t index = 0;
+    double part = 0;
+    Guilt guilt;
+    int rank = 0;
+  };
+  const Trail& trail = row.first;
+  const Suspect& hop = trail[index];
+  std::vector<Share> shares;
+  Rival own = rival;
+  for (const size_t at : SuspectsOf(trail, index)) {
+    const Suspect& suspect = trail[at];
+    const Guilt guilt = suspect.trouble() == Trouble::kNone ? Guilt() : GuiltOf(hop, suspect);
+    const double part = PartOf(row, index, at);
+    if (guilt.doubt == Rival::kNewCallee) {
+      own = {guilt.doubt, NameOf(suspect.call), suspect.call.code};
+    } else if (suspect.call.fate == Fate::kUnseen && !suspect.slow && own == rival) {
+      own = {Rival::kUnseenStatus, NameOf(suspect.call)};
+    }
+    if (part <= 0) continue;
+    // Of several that it could not do without, the one that has changed is the news.
+    bool is_new = false;
+    for (size_t below = at;
+         below < trail.size() && (below == at || trail[below].depth > suspect.depth); ++below)
+      is_new |= trail[below].slow ||
+                (trail[below].trouble() != Trouble::kNone && IsNew(trail[below].call));
+    shares.push_back({at, part, guilt, 4 * !guilt.last_resort + 2 * is_new + !suspect.slow});
+  }
+  double handed = 0;
+  if (!shares.empty()) {
+    const int best = std::ranges::max(shares, {}, &Share::rank).rank;
+    std::erase_if(shares, [&](const Share& each) { return each.rank < best; });
+    double all = 0;
+    for (const Share& each : shares) all += each.part;
+    handed = std::min(all, 1.0);
+    for (const Share& each : shares) {
+      const bool doubted = each.guilt.doubt == Rival::kOnlyReports ||
+                           (each.guilt.doubt == Rival::kMayIgnoreIt && trail[each.index].went_on);
+      HandDown(row, each.index, failures * handed * each.part / all,
+               doubted ? Rival{each.guilt.doubt, hop.call.callee} : rival, visit);
+    }
+  }
+  if (handed < 1) visit({hop, row.second.lines[index], failures * (1 - handed), own});
+}
+
+// How much of its caller's failure a suspect would get, if it were the only one.
+double FailureJudge::PartOf(const FailureTable::value_type& row, size_t caller, size_t index) {
+  const auto& [trail, sums] = row;
+  const Suspect& suspect = trail[index];
+  if (suspect.slow) {  // It must have most of the time that its caller has gained.
+    const CallKey& above = trail[caller].call;
+    const double gain =
+        Part(sums.lines[caller].ns, sums.count) - UsualTime(before_.table, above, {});
+    const double its =
+        Part(sums.lines[index].ns, sums.count) - UsualTime(before_.table, suspect.call, &above);
+    return gain > 0 && 2 * its > gain ? 1 : 0;
+  }
+  if (suspect.trouble() != Trouble::kNone) return GuiltOf(trail[caller], suspect).part;
+  double part = 0;  // Its status was not seen, so only its own calls can speak against it.
+  for (const size_t below : SuspectsOf(trail, index)) part += PartOf(row, index, below);
+  return std::min(part, 1.0);
+}
+
+const FailureJudge::Guilt& FailureJudge::GuiltOf(const Suspect& caller, const Suspect& suspect) {
+  const auto [at, added] =
+      guilts_.try_emplace({caller.call, {.call = suspect.call, .mended = suspect.mended}});
+  if (added) at->second = Weigh(caller, suspect);
+  return at->second;
+}
+
+FailureJudge::Guilt FailureJudge::Weigh(const Suspect& caller, const Suspect& suspect) const {
+  const CallKey& call = suspect.call;
+  const Use use = UseOf(call);
+  if (use == Use::kHearsOfFailures) return {};
+  if (use == Use::kNew && IsAboutTheSender(call.code)) return {.doubt = Rival::kNewCallee};
+  const Hops before = Count(before_, caller, suspect);
+  Hops hops = Count(now_, caller, suspect);
+  const bool was_got_over = before.sound_with > before.failed_with;
+  if (was_got_over && !IsNew(call) && suspect.mended == 0) return {};
+  Guilt guilt{.part = 1 - PartLeftTooSoon(call),
+              .last_resort = suspect.mended > 0 || use == Use::kNew};
+  if (use == Use::kNew) {
+    guilt.doubt = Rival::kOnlyReports;
+  } else if (hops.sound == 0 && before.failed_with == 0) {
+    guilt.doubt = Rival::kMayIgnoreIt;
+  }
+  if (hops.failed_with == 0) {
+    hops = before;
+  } else if (hops.sound == 0 && was_got_over) {
+    std::tie(hops.sound, hops.sound_with) = std::pair(before.sound, before.sound_with);
+  }
+  if (hops.sound_with == 0) return guilt;
+  // A hop that has had its answer in the end fails for the tries before only if no other gets by.
+  if (suspect.mended > 0) return hops.sound_with < kFew * hops.failed_with ? guilt : Guilt();
+  return hops.StandsOut() || Count(now_, caller, suspect, true).StandsOut() ? guilt : Guilt();
+}
+
+bool FailureJudge::Hops::StandsOut() const {
+  const double among_all = Part(failed_with + sound_with, failed + sound);
+  const double luck = std::sqrt(among_all * (1 - among_all) * (Part(1, failed) + Part(1, sound)));
+  return sound > 0 && Part(failed_with, failed) - Part(sound_with, sound) > kDeviations * luck;
+}
+
+FailureJudge::Hops FailureJudge::Count(const Profile::Endpoint& period, const Suspect& caller,
+                                       const Suspect& suspect, bool alone) {
+  const bool unseen = caller.call.fate == Fate::kUnseen;
+  const auto serves_it = [&](const CallKey& key) {
+    return unseen ? HasSameTarget(key, caller.call) : IsSameCall(key, caller.call);
+  };
+  Hops hops{.sound = CountIf(period.table, [&](const CallKey& key) {
+              return serves_it(key) && key.fate < Fate::kRefused && !IsNotFound(key.code) &&
+                     !(unseen && HasFailedCaller(key));
+            })};
+  for (const auto& [trail, sums] : period.failures) {
+    for (size_t index = 0; index < trail.size(); ++index) {
+      const Suspect& hop = trail[index];
+      const bool sound = index == 0 && hop.trouble() == Trouble::kNone;
+      if (hop.slow || !serves_it(hop.call) || (!sound && hop.trouble() != caller.trouble()))
+        continue;
+      bool met = false;
+      bool met_another = false;
+      for (const size_t at : SuspectsOf(trail, index)) {
+        const Suspect& its = trail[at];
+        if (its.slow || !HasSameTrouble(its.call, suspect.call)) {
+          met_another |= its.trouble() == Trouble::kFailure && its.mended == 0;
+        } else {
+          met |= its.mended == 0 ? suspect.mended == 0 || sound
+                                 : suspect.mended > 0 && its.mended >= suspect.mended;
+        }
+      }
+      if (alone && met_another) {
+        hops.sound -= sound ? sums.count : 0;
+        continue;
+      }
+      if (!sound) hops.failed += sums.count;
+      if (met) (sound ? hops.sound_with : hops.failed_with) += sums.count;
+    }
+  }
+  hops.sound = std::max(hops.sound, hops.sound_with);
+  return hops;
+}
+
+// An error tracker is called by hops that fail whatever it answers.
+FailureJudge::Use FailureJudge::UseOf(const CallKey& call) const {
+  const auto to_it = [&](const CallKey& key) { return HasSameTarget(key, call); };
+  const bool was_called = CountIf(before_.table, to_it) > 0;
+  const auto answered = [&](const CallKey& key) {
+    return (was_called ? to_it(key) : IsSameCall(key, call)) &&
+           TroubleOf(key.fate) == Trouble::kNone && !IsNotFound(key.code);
+  };
+  // In the range, hops may fail for their next call to it.
+  const CallTable& table = was_called ? before_.table : now_.table;
+  const double in_vain =
+      CountIf(table, [&](const CallKey& key) { return answered(key) && HasFailedCaller(key); });
+  if (in_vain > 0 && in_vain >= kNearlyAll * CountIf(table, answered)) return Use::kHearsOfFailures;
+  // What gives no answer at an address may be a known callee that has moved.
+  const auto helps = [&](const CallKey& key) {
+    return key.caller_fate < Fate::kRefused &&
+           (to_it(key) ||
+            (key.caller == call.caller && call.callee.empty() && call.fate == Fate::kDropped));
+  };
+  if (before_.table.empty() || CountIf(now_.table, helps) + CountIf(before_.table, helps) > 0)
+    return Use::kHelps;
+  return was_called && TroubleOf(call) == Trouble::kRefusal ? Use::kHearsOfFailures : Use::kNew;
+}
+
+bool FailureJudge::IsNew(const CallKey& call) const {
+  const auto has_it = [&](const CallKey& key) { return HasSameTrouble(key, call); };
+  const auto is_like = [&](const CallKey& key) { return IsSameCall(key, call); };
+  return RateOf(now_, call, has_it, is_like) > kNoChange * RateOf(before_, call, has_it, is_like);
+}
+
+// Of calls that were given up, the part that would have taken as long before. Their limit is then
+// too short, which is the caller's doing.
+double FailureJudge::PartLeftTooSoon(const CallKey& call) const {
+  if (!IsGivenUp(call) || call.caller.empty()) return 0;
+  Histogram waits;
+  for (const auto& [key, sums] : now_.table) {
+    if (IsSameCall(key, call) && IsGivenUp(key) && key.caller_fate != Fate::kTold)
+      waits += sums.latencies;
+  }
+  const int limit = Histogram::BucketOf(waits.Percentile(50));
+  const auto share = [&](const CallTable& table) {
+    double as_long = 0;
+    for (const auto& [key, sums] : table) {
+      if (IsSameCall(key, call))
+        as_long += IsGivenUp(key) ? sums.calls : sums.latencies.CountFrom(limit);
+    }
+    return Part(as_long, CountIf(table, [&](const CallKey& key) { return IsSameCall(key, call); }));
+  };
+  const double usual = limit > 0 ? Part(share(before_.table), share(now_.table)) : 0;
+  return kNoChange * usual >= 1 ? 1 : usual;
+}
+
+bool FailureJudge::HasChanged(const CallKey& call) {
+  const Trouble trouble = TroubleOf(call);
+  if (trouble == Trouble::kRefusal && !call.caller.empty()) {
+    const Use use = UseOf(call);
+    if (use == Use::kHearsOfFailures || (use == Use::kNew && IsAboutTheSender(call.code)))
+      return false;
+  }
+  const auto to_it = [&](const CallKey& key) { return HasSameTarget(key, call); };
+  const auto is_ill = [&](const CallKey& key) { return to_it(key) && TroubleOf(key) == trouble; };
+  if ((1 - kLeastPart) * RateOf(now_, call, is_ill, to_it) <= RateOf(before_, call, is_ill, to_it))
+    return false;
+  // A limit that is too short is news here only if its callers are seen to do without the answer.
+  const auto got_over = [&](const CallKey& key) {
+    return IsSameCall(key, call) && IsGivenUp(key) && key.caller_fate < Fate::kRefused;
+  };
+  const auto succeeds = [](const CallKey& key) {
+    return key.caller.empty() && key.fate == Fate::kFine;
+  };
+  return PartLeftTooSoon(call) < 1 ||
+         (CountIf(now_.table, got_over) > 0 && CountIf(now_.table, succeeds) > 0);
+}
+
+}  // namespace stitch

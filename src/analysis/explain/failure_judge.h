@@ -1,0 +1,66 @@
+// Decides which of a failed request's suspects it failed for, by what successful requests get over.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "analysis/explain/failures.h"
+
+namespace stitch {
+
+// For one endpoint.
+class FailureJudge {
+ public:
+  struct Origin {
+    const Suspect& suspect;
+    const TrailSums::Line& line;
+    double failures = 0;
+    Rival rival{};
+  };
+  using Visit = absl::FunctionRef<void(const Origin&)>;
+
+  FailureJudge(const Profile::Endpoint& now, const Profile::Endpoint& before)
+      : now_(now), before_(before) {}
+
+  // Hands so many `failures` of one of a trail's suspects to where they began.
+  void Trace(const FailureTable::value_type& row, size_t index, double failures, Visit visit);
+  // Whether the callee has this trouble more often than before, and not only because it is told of
+  // failures or is left sooner.
+  bool HasChanged(const CallKey& call);
+
+ private:
+  // How far a caller's failure is a suspect's doing.
+  struct Guilt {
+    double part = 0;
+    bool last_resort = false;  // Only if there is no better suspect.
+    Rival::Doubt doubt = Rival::kNone;
+  };
+  // The hops that serve one sort of call, and those of them that had one suspect.
+  struct Hops {
+    // Whether failing hops meet it more often than sound ones, beyond chance.
+    bool StandsOut() const;
+
+    double failed = 0;
+    double failed_with = 0;
+    double sound = 0;
+    double sound_with = 0;
+  };
+  enum class Use : uint8_t { kHelps, kHearsOfFailures, kNew };
+
+  void HandDown(const FailureTable::value_type& row, size_t index, double failures, Rival rival,
+                Visit visit);
+  double PartOf(const FailureTable::value_type& row, size_t caller, size_t index);
+  const Guilt& GuiltOf(const Suspect& caller, const Suspect& suspect);
+  Guilt Weigh(const Suspect& caller, const Suspect& suspect) const;
+  Use UseOf(const CallKey& call) const;
+  bool IsNew(const CallKey& call) const;
+  double PartLeftTooSoon(const CallKey& call) const;
+  // With `alone`, it leaves out the hops that had another error.
+  static Hops Count(const Profile::Endpoint& period, const Suspect& caller, const Suspect& suspect,
+                    bool alone = false);
+
+  const Profile::Endpoint& now_;
+  const Profile::Endpoint& before_;
+  std::map<std::pair<CallKey, Suspect>, Guilt> guilts_;
+};
+
+}  // namespace stitch
