@@ -54,7 +54,7 @@ def test_the_next_collector_delivers_a_killed_ones_spool(cluster, collect, tmp_p
     assert audit["lost"]["unclean_end"] == 1
     assert (audit["lost"]["spool_full"], audit["unmatched"]["malformed"]) == (0, 0)
     assert audit["acknowledged"] > 1000
-    assert {file.suffix for file in tmp_path.glob("spool/*")} == {".receipt"}
+    assert {file.suffix for file in tmp_path.glob("spool/*")} == {".receipt", ".key", ".seal"}
 
 
 def test_a_damaged_spool_is_a_counted_loss_and_the_rest_arrives(cluster, collect, tmp_path):
@@ -76,7 +76,7 @@ def test_a_damaged_spool_is_a_counted_loss_and_the_rest_arrives(cluster, collect
     audit = cluster.settle()
     assert 0 < audit["lost"]["spool_damaged"] < audit["acknowledged"]
     assert audit["balanced"] and audit["unmatched"]["late"] == 0
-    assert {file.suffix for file in tmp_path.glob("spool/*")} == {".receipt"}
+    assert {file.suffix for file in tmp_path.glob("spool/*")} == {".receipt", ".key", ".seal"}
 
 
 def test_a_full_spool_is_a_counted_loss(cluster, collect, tmp_path):

@@ -122,7 +122,7 @@ void Rig::Drain(Server& server, bool force) {
 
 void Rig::Retire(const Host& host) {
   pb::RetireRequest request;
-  request.set_host(host.name());
+  request.add_hosts(host.name());
   Administer(kRetireMethod, request.SerializeAsString());
 }
 

@@ -1,9 +1,12 @@
 """A certificate for each host."""
 
 import shutil
+import signal
 import subprocess
 from collections.abc import Iterator
+from contextlib import ExitStack
 from pathlib import Path
+from typing import Any
 
 import pytest
 
@@ -47,26 +50,62 @@ def cluster(tmp_path: Path) -> Iterator[Cluster]:
         yield cluster
 
 
-def test_a_host_speaks_only_as_itself(cluster: Cluster, tmp_path: Path) -> None:
+def test_a_host_may_be_renamed_but_takes_no_other_enrolled_hosts_name(
+    cluster: Cluster, tmp_path: Path
+) -> None:
     web, db = tmp_path / "web-certs", tmp_path / "db-certs"
     assert enrol(cluster, "web", web) == enrol(cluster, "web", web) == ""
     assert "a key that others share" in enrol(cluster, "db", tmp_path / "certs/collector")
-    assert "another key has that name" in enrol(cluster, "web", db)
+    assert enrol(cluster, "db", db) == ""
     assert "may not call" in act(cluster, web, "enrol", f"--output={db}", "--wait=600")
     assert "may not call" in act(cluster, web, "revoke", "web", "--wait=600")
     assert "only good for `stitch enrol`" in act(cluster, tmp_path / "certs/enrol", "retire", "web")
 
-    shutil.copytree(web, db, dirs_exist_ok=True)
-    with collecting(cluster, tmp_path / "db", f"--certs={db}"):
-        await_line(tmp_path / "db", 'the certificate of host "web" may not send as host "db"')
-        [host] = wait_until(lambda: cluster.json("status")["hosts"], "the refused host")
-        assert (host["host"], host["state"], host["acknowledged"]) == ("db", "refused", 0)
-        assert 'is of host "web"' in enrol(cluster, "db", db)
-        shutil.rmtree(db)
-        assert enrol(cluster, "db", db) == ""
-        await_more_events(cluster, "db")
+    def row(name: str) -> dict[str, Any]:
+        rows = cluster.json("status")["hosts"]
+        return next((r for r in rows if r["host"].startswith(name) and r["state"] == "open"), {})
+
+    ids = set()
+    for name in "web", "www", "db":
+        with collecting(cluster, tmp_path / "web", f"--certs={web}", host=name):
+            shown = wait_until(lambda: row(name), "the host")
+            ids.add(shown["id"])
+            assert shown["host"] == (f"db~{shown['id'][:8]}" if name == "db" else name)
+            await_more_events(cluster, shown["host"])
+    assert len(ids) == 1
+    await_line(tmp_path / "web", 'another host\'s certificate has the name "db"')
     audit = cluster.settle()
     assert audit["balanced"] and not any(audit["lost"].values())
+
+
+def test_a_new_machine_may_have_an_old_ones_name_and_commands_then_need_an_id(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    def rows() -> list[dict[str, Any]]:
+        return [row for row in cluster.json("status")["hosts"] if row["acknowledged"]]
+
+    old, new = tmp_path / "old-certs", tmp_path / "new-certs"
+    assert enrol(cluster, "web", old) == enrol(cluster, "web", new) == ""
+    with (
+        collecting(cluster, tmp_path / "old", f"--certs={old}", host="web") as gone,
+        collecting(cluster, tmp_path / "other", f"--certs={old}") as other,
+        ExitStack() as at_last,
+    ):
+        wait_until(lambda: len(rows()) == 2, "both hosts")
+        old_id = next(row["id"] for row in rows() if row["host"] == "web")
+        for collector in gone, other:
+            collector.send_signal(signal.SIGSTOP)
+            at_last.callback(collector.kill)
+        with collecting(cluster, tmp_path / "new", f"--certs={new}", host="web"):
+            wait_until(lambda: len(rows()) == 3, "the new machine")
+            for command in "retire", "revoke":
+                with pytest.raises(RuntimeError, match=f"give an id: .*{old_id}"):
+                    cluster.run(command, "web")
+            assert cluster.run("retire", old_id, "other").count("retired") == 2
+            cluster.run("revoke", old_id)
+            await_more_events(cluster, "web")
+            assert [row["id"] == old_id for row in rows() if row["state"] == "open"] == [False]
+    assert "the host has been revoked" in enrol(cluster, "web", old)
 
 
 def test_a_cluster_that_is_away_is_complained_of_once(tmp_path: Path) -> None:
@@ -88,7 +127,7 @@ def test_only_a_certificate_of_this_host_and_set_is_kept(cluster: Cluster, tmp_p
 def test_one_host_is_revoked_and_its_new_key_loses_nothing(
     cluster: Cluster, tmp_path: Path
 ) -> None:
-    web, db, new = tmp_path / "web-certs", tmp_path / "db-certs", tmp_path / "new"
+    web, db = tmp_path / "web-certs", tmp_path / "db-certs"
     assert enrol(cluster, "web", web) == enrol(cluster, "db", db) == ""
     shutil.copytree(web, tmp_path / "old")
     with (
@@ -100,7 +139,6 @@ def test_one_host_is_revoked_and_its_new_key_loses_nothing(
         await_line(tmp_path / "web", 'the certificate of host "web" has been revoked')
         await_more_events(cluster, "db")
         assert enrol(cluster, "web", web) == ""
-        assert "another key has that name" in enrol(cluster, "web", tmp_path / "old")
         await_more_events(cluster, "web")
     audit = cluster.settle()
     assert audit["balanced"] and not any(audit["lost"].values())
@@ -122,12 +160,12 @@ def test_one_host_is_revoked_and_its_new_key_loses_nothing(
             ("db", "retired")
         ]
         collector.kill()
-    assert "the host has been revoked" in enrol(cluster, "db", new)
+    assert "the host has been revoked" in enrol(cluster, "db", db)
+    assert "the host has been revoked" in enrol(cluster, "renamed", db)
     with pytest.raises(RuntimeError, match="no such host"):
         cluster.run("revoke", "cache")
-    assert "the host has been revoked" in enrol(cluster, "cache", tmp_path / "cache")
-    cluster.run("revoke", "cache", "--free-name")
-    assert enrol(cluster, "cache", tmp_path / "cache") == ""
+    cluster.run("revoke", "db", "--new-key")
+    assert enrol(cluster, "db", db) == ""
 
 
 def test_neither_the_shared_certificate_nor_one_from_before_a_restore_sends_as_a_host(
@@ -138,9 +176,9 @@ def test_neither_the_shared_certificate_nor_one_from_before_a_restore_sends_as_a
     with start(tmp_path, 1) as cluster:
         node = cluster.nodes[0]
         assert enrol(cluster, "web", web) == ""
-        with collecting(cluster, tmp_path / "web", f"--certs={tmp_path}/certs/collector") as shared:
-            await_line(tmp_path / "web", "the shared certificate may not send as it")
-            shared.kill()
+        with collecting(cluster, tmp_path / "web", f"--certs={tmp_path}/certs/collector"):
+            await_line(tmp_path / "web", 'so this one goes by "web~')
+        cluster.settle()
         node.kill()
         shutil.copytree(node.data, copy)
         shutil.rmtree(node.data)
@@ -151,7 +189,6 @@ def test_neither_the_shared_certificate_nor_one_from_before_a_restore_sends_as_a
             [host] = wait_until(lambda: cluster.json("status")["hosts"], "the refused host")
             assert (host["host"], host["state"], host["acknowledged"]) == ("web", "refused", 0)
             cluster.run("revoke", "db")
-            assert "has been revoked" in enrol(cluster, "db", tmp_path / "db-certs")
             assert enrol(cluster, "web", web) == ""
             await_more_events(cluster, "web")
 

@@ -8,7 +8,6 @@
 
 #include "cluster/control/planner.h"
 #include "cluster/control/registrar.h"
-#include "cluster/control/restores.h"
 #include "cluster/control/stragglers.h"
 #include "cluster/control/succession.h"
 #include "trace/protocol/methods.h"
@@ -68,6 +67,7 @@ pb::OpenReply Locate(const pb::OpenRequest& request, const pb::ControlState& sta
       answer.set_owner(AddressOf(state, tenure->owner()));
       if (const pb::Member* owner = FindById(state.members(), tenure->owner()))
         answer.set_incarnation(owner->incarnation());
+      answer.set_host(tenure->host());
       answer.set_next_sequence(tenure->start().next_sequence());
       answer.set_damaged_events(tenure->damaged_events());
       if (answer.owner().empty()) return Reply(pb::OpenReply::RETRY, "its owner is changing");
@@ -95,27 +95,30 @@ bool NoteCounted(TenureId id, Control::Edit& edit) {
   return true;
 }
 
-// The caller's own certificate, if it is revoked. The gate, which has checked its era, may have
-// had an older state.
-std::optional<HostIdentity> RevokedCaller(const pb::OpenRequest& request,
-                                          const pb::ControlState& state) {
-  if (request.enrolment() == 0 || request.streams().empty()) return std::nullopt;
-  const HostIdentity own{request.streams(0).host(), request.enrolment(), CurrentEra(state)};
-  return IsRevoked(own, state) ? std::optional(own) : std::nullopt;
+// Whether the caller's certificate may not have that name, if it is an enrolled one.
+bool IsUnvouched(const pb::OpenRequest& request, const pb::OpenRequest::Stream& stream) {
+  return request.certificate() != pb::OpenRequest::OTHER && stream.host() != request.enrolled_as();
+}
+
+// A collector that asks for another's name goes by one like it. So it is traced all the same.
+pb::OpenRequest WithNamesApart(pb::OpenRequest request, const HostNames& enrolled) {
+  for (pb::OpenRequest::Stream& stream : *request.mutable_streams()) {
+    if (request.host_id() != 0 && IsUnvouched(request, stream) && enrolled.contains(stream.host()))
+      stream.set_host(NameApart(stream.host(), request.host_id()));
+  }
+  return request;
 }
 
 // Adds the tenures of requests to one version of the state.
 class Admission {
  public:
   // `past` has how each stream that is not open last ended, or an empty entry for a new one.
-  // `away` is from the end of the final windows that this stitcher found, up to its start.
   Admission(pb::ControlState& state, const pb::Seal& seal, const Peers& peers,
-            const Departures& past, std::pair<Nanos, Nanos> away, uint64_t disk)
+            const Departures& past, uint64_t disk)
       : state_(state),
         seal_(seal),
         peers_(peers),
         past_(past),
-        away_(away),
         disk_(disk),
         placement_(PlacementOf(state, peers)) {
     for (pb::Tenure& tenure : *state.mutable_roster()) Index(tenure);
@@ -227,8 +230,9 @@ class Admission {
   }
 
   std::optional<pb::OpenReply> Check(const pb::OpenRequest& request, const HostNames& enrolled) {
-    if (const std::optional<HostIdentity> revoked = RevokedCaller(request, state_))
-      return Reply(pb::OpenReply::REFUSED, RefusalOfRevoked(revoked->host));
+    // The gate may have had an older state.
+    if (FindById(state_.revoked(), request.enrolment()))
+      return Reply(pb::OpenReply::REFUSED, RefusalOfRevoked(request.enrolled_as()));
     size_t added = 0;
     const auto was_given_up = [&](StreamId stream) {
       const pb::Ending ending = past_.contains(stream) ? past_.at(stream).ending() : pb::NOT_ENDED;
@@ -251,11 +255,12 @@ class Admission {
       }
       if (!NeedsTenure(request, stream)) continue;
       ++added;
-      if (request.certificate() == pb::OpenRequest::SHARED && enrolled.contains(stream.host()))
+      if (IsUnvouched(request, stream) && enrolled.contains(stream.host()))
         return Reply(pb::OpenReply::REFUSED, RefusalOfShared(stream.host()));
-      const uint64_t host = past_.at(stream.stream()).host();
-      if (request.certificate() != pb::OpenRequest::OTHER && host != 0 &&
-          host != HashBytes(stream.host()))
+      const pb::Departure& past = past_.at(stream.stream());
+      if (request.certificate() != pb::OpenRequest::OTHER &&
+          (past.host_id() != 0 ? past.host_id() != request.host_id()
+                               : past.host() != 0 && past.host() != HashBytes(stream.host())))
         return Reply(pb::OpenReply::REFUSED, "the stream is another host's");
       if (const pb::Tenure* rival = IsOwn(request, stream) ? Rival(request) : nullptr) {
         pb::OpenReply refusal = Reply(
@@ -304,6 +309,8 @@ class Admission {
     tenure.set_id(state_.roster_revision());
     tenure.set_stream(stream.stream());
     tenure.set_host(stream.host());
+    tenure.set_host_id(request.host_id());
+    tenure.set_enrolment(request.enrolment());
     tenure.set_unsent(stream.unsent());
     tenure.set_own_certificate(request.certificate() == pb::OpenRequest::OWN);
     tenure.set_opened_by_heir(Inherits(request, stream.stream()));
@@ -313,11 +320,6 @@ class Admission {
         past.ending() != pb::NOT_ENDED ||
         (stream.acknowledged_by() == state_.cluster() && stream.begin() > state_.forgotten_by());
     tenure.set_follows_loss(was_ours && stream.first_sequence() > past.end().next_sequence());
-    // Only a cluster that was put back forgets a stream.
-    if (tenure.follows_loss() && past.ending() == pb::NOT_ENDED && away_.first < stream.begin() &&
-        stream.begin() < away_.second) {
-      NoteRestore(away_.first, away_.second, state_);
-    }
     pb::Mark& start = *tenure.mutable_start();
     start = past.end();
     if (stream.first_sequence() > start.next_sequence() &&
@@ -355,7 +357,6 @@ class Admission {
   const pb::Seal& seal_;
   const Peers& peers_;
   const Departures& past_;
-  const std::pair<Nanos, Nanos> away_;
   const uint64_t disk_;
   Placement placement_;
   std::map<StreamId, const pb::Tenure*> open_;
@@ -371,7 +372,7 @@ struct Enroller::Round {
   std::vector<Call> calls;
   uint64_t roster_revision = 0;  // When `past` was gathered.
   Departures past;
-  HostNames enrolled;  // Of the names that the shared certificate asks for.
+  HostNames enrolled;  // Of the names that callers ask for, and their certificates lack.
 };
 
 Enroller::Enroller(Loop& loop, Network& network, Control& control, Peers& peers,
@@ -404,7 +405,6 @@ Enroller::Enroller(Loop& loop, Network& network, Control& control, Peers& peers,
 
 void Enroller::Start() {
   started_ = true;
-  sealed_at_start_ = StartOf(control_.seal().sealed_before());
   SettleReplaced();
   RepeatKept();
 }
@@ -536,11 +536,11 @@ void Enroller::Next(bool for_kept) {
   std::ranges::move(std::exchange(waiting_, {}), std::back_inserter(round->calls));
   waiting_bytes_ = 0;
   std::vector<StreamId> absent;
-  HostNames shared;
+  HostNames unvouched;
   for (const Call& call : round->calls) {
     for (const pb::OpenRequest::Stream& stream : call.request.streams()) {
       const pb::Tenure* tenure = control_.TenureOf(stream.stream());
-      if (call.request.certificate() == pb::OpenRequest::SHARED) shared.insert(stream.host());
+      if (IsUnvouched(call.request, stream)) unvouched.insert(stream.host());
       if (!tenure) {
         if (round->past.try_emplace(stream.stream()).second) absent.push_back(stream.stream());
       } else if (tenure->ending() != pb::NOT_ENDED) {
@@ -551,16 +551,15 @@ void Enroller::Next(bool for_kept) {
   const auto admit = [this, round](Control::Edit& edit) {
     // A tenure that another node added meanwhile could have moved a high mark.
     const bool current = edit.state.roster_revision() == round->roster_revision;
-    Admission admission(edit.state, control_.seal(), peers_, round->past,
-                        {sealed_at_start_, peers_.Now() - (loop_.Steady() - made_at_)},
-                        control_.options().disk);
+    Admission admission(edit.state, control_.seal(), peers_, round->past, control_.options().disk);
     for (Call& call : round->calls) {
       if (!current) {
         call.reply = {};
       } else if (call.kept && admission.IsOutdated(call.request)) {
         call.reply = Reply(pb::OpenReply::OK);
       } else {
-        call.reply = admission.Admit(call.request, round->enrolled);
+        call.reply =
+            admission.Admit(WithNamesApart(call.request, round->enrolled), round->enrolled);
       }
     }
     return current && edit.state.roster_revision() != round->roster_revision;
@@ -568,7 +567,7 @@ void Enroller::Next(bool for_kept) {
   ReadDepartures(control_.meta(), absent, [=, this](std::optional<Departures> departures) {
     if (!departures) return Finish(*round, false);
     for (const auto& [stream, departure] : *departures) round->past[stream] = departure;
-    FindEnrolled(control_.meta(), shared, [=, this](std::optional<HostNames> enrolled) {
+    FindEnrolled(control_, unvouched, [=, this](std::optional<HostNames> enrolled) {
       if (!enrolled) return Finish(*round, false);
       round->enrolled = *enrolled;
       control_.Update(admit, [=, this](bool ok) { Finish(*round, ok); });
@@ -597,14 +596,10 @@ void Enroller::SettleReplaced() {
 void Enroller::Finish(Round& round, bool ok) {
   if (control_.state().roster_revision() != round.roster_revision) peers_.Announce();
   for (const Call& call : round.calls) {
-    if (call.request.certificate() == pb::OpenRequest::SHARED && !call.request.refuse_sealed() &&
-        call.reply.status() == pb::OpenReply::REFUSED) {
-      for (const pb::OpenRequest::Stream& stream : call.request.streams()) {
-        if (round.enrolled.contains(stream.host())) refusals_.Note({stream.host()});
-      }
-    }
-    if (const std::optional<HostIdentity> own = RevokedCaller(call.request, control_.state()))
-      refusals_.Note({.host = own->host, .own = *own, .revoked = true});
+    const pb::OpenRequest& request = call.request;
+    const uint64_t enrolment = request.enrolment();
+    if (FindById(control_.state().revoked(), enrolment) && !IsBarred(enrolment, control_.state()))
+      refusals_.Note({request.enrolled_as(), request.host_id(), enrolment});
     call.respond(Pack(ok ? call.reply : Reply(pb::OpenReply::RETRY, "the meta store is away")));
   }
   running_ = false;

@@ -50,8 +50,6 @@ class Enroller {
   Refusals& refusals_;
   Accountant accountant_{control_, peers_};
   KeptOpens kept_{loop_, control_, newcomers_};
-  const Nanos made_at_ = loop_.Steady();
-  Nanos sealed_at_start_ = 0;
   bool started_ = false;
   bool running_ = false;
   std::vector<Call> waiting_;

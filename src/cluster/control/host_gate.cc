@@ -2,7 +2,6 @@
 
 #include "cluster/control/registrar.h"
 #include "cluster/control/restores.h"
-#include "cluster/control/succession.h"
 #include "trace/protocol/methods.h"
 #include "trace/protocol/rpc.h"
 
@@ -14,93 +13,84 @@ Head HeadOf(const Message& message) {
   return Unpack<Head>(Message{message.head}).value_or(Head());
 }
 
-// The hosts for which one call speaks: by their names, or by their streams.
-class Claims {
- public:
-  Claims(const Control& control, std::string_view method, const Message& message)
-      : control_(control) {
-    if (method == kAppendMethod) AddAppend(message);
-    if (method == kOpenMethod) {
-      const auto open = HeadOf<pb::OpenRequest>(message);
-      for (const auto& stream : open.streams()) Add(stream.stream(), stream.host());
-    } else if (method == kAccountMethod) {
-      const auto account = HeadOf<pb::AccountRequest>(message);
-      Add(account.stream(), account.host());
-    } else if (method == kReceiptsMethod) {
-      const auto shown = HeadOf<pb::ReceiptsRequest>(message);
-      for (const pb::Receipt& receipt : shown.receipts()) Add(receipt.stream(), shown.host());
-    }
+// A collector or replay with a host's own certificate, or with the shared one.
+struct Caller {
+  const Control& control;
+  const std::optional<HostIdentity>& own;
+  HostId id = 0;  // Of its key, if it has one.
+
+  // These give the reason for a refusal, or nothing.
+  std::string FaultOfName(const std::string& name) const {
+    if (!own || own->host == name) return "";
+    return fmt::format("the certificate of host {:?} may not send as host {:?}", own->host,
+                       name.substr(0, kMaxNameBytes));
   }
 
-  HostNames hosts;
-  HostNames enrolled;  // Those of them whose own certificate has opened one of the streams.
-
- private:
-  void Add(const pb::Tenure& tenure) {
-    hosts.insert(tenure.host());
-    if (tenure.own_certificate()) enrolled.insert(tenure.host());
+  std::string FaultOf(const pb::Tenure& tenure) const {
+    if (tenure.host_id() != 0) return tenure.host_id() == id ? "" : "the stream is another host's";
+    return !own && tenure.own_certificate() ? RefusalOfShared(tenure.host())
+                                            : FaultOfName(tenure.host());
   }
 
-  void Add(StreamId stream, const std::string& host) {
-    hosts.insert(host);
-    if (const pb::Tenure* tenure = control_.TenureOf(stream)) Add(*tenure);
-    for (const pb::Tenure& former : control_.state().former()) {
-      if (former.stream() == stream) Add(former);
-    }
+  std::string FaultOf(StreamId stream, const std::string& name) const {
+    const auto& former = control.state().former();
+    const auto left = std::ranges::find(former, stream, &pb::Tenure::stream);
+    const pb::Tenure* tenure = control.TenureOf(stream);
+    if (!tenure && left != former.end()) tenure = &*left;
+    const std::string fault = tenure ? FaultOf(*tenure) : "";
+    return fault.empty() && id == 0 ? FaultOfName(name) : fault;
   }
 
-  void AddAppend(const Message& message) {
-    const pb::Tenure* tenure = control_.TenureOf(HeadOf<pb::AppendRequest>(message).stream());
-    if (tenure) Add(*tenure);
+  // The slicer takes the host's name from the batches.
+  std::string FaultOfAppend(const pb::Tenure& tenure, const Message& append) const {
     try {
-      for (const Bytes& batch : message.parts) hosts.insert(ReadBatchHeader(batch.view()).host);
-    } catch (const Error&) {
-      return;  // The owner takes neither a damaged batch nor those behind it.
+      for (const Bytes& batch : append.parts) {
+        if (ReadBatchHeader(batch.view()).host != tenure.host())
+          return "a stream has only one host";
+      }
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the owner takes none from there on.
     }
+    return FaultOf(tenure);
   }
-
-  const Control& control_;
 };
 
-// Empty if the call is allowed, like the next.
-std::string FaultOfOwn(const std::string& host, HostNames others) {
-  others.erase(host);
-  if (others.empty()) return "";
-  return fmt::format("the certificate of host {:?} may not send as host {:?}", host,
-                     others.begin()->substr(0, kMaxNameBytes));
+void Require(const std::string& fault) {
+  if (!fault.empty()) throw Error("{}", fault);
 }
 
-// As far as the state tells. An append must not need the meta store, so it keeps to the name that
-// was looked up when its stream was opened.
-std::string FaultOfShared(std::string_view method, const Claims& claims) {
-  if (!claims.enrolled.empty()) return RefusalOfShared(*claims.enrolled.begin());
-  return method == kAppendMethod && claims.hosts.size() > 1 ? "a stream has only one host" : "";
-}
-
-void RequireValid(const HostIdentity& own, std::string_view method, const Message& request,
-                  const pb::ControlState& state, const HostGate::OnRefusal& refused) {
-  const bool passing = method == kExpectMethod;
-  const uint64_t leaver = passing ? LeaverOf(HeadOf<pb::ExpectRequest>(request)) : 0;
-  if (IsRevoked(own, state)) {
-    refused({.host = own.host, .own = own, .revoked = true, .passing = passing, .leaver = leaver});
-    throw Error("{}", RefusalOfRevoked(own.host));
+// The enroller looks up its names, since the seal must wait for it even while that cannot be done.
+void Open(const Caller& caller, bool certified, const Network::Handler& handler, Message request,
+          const Network::Respond& respond) {
+  auto open = HeadOf<pb::OpenRequest>(request);
+  for (const auto& stream : open.streams()) {
+    // With this reply, a collector opens its other streams one by one.
+    pb::OpenReply refusal;
+    refusal.set_status(pb::OpenReply::REFUSED);
+    refusal.set_error(certified ? caller.FaultOf(stream.stream(), stream.host()) : "");
+    if (!refusal.error().empty()) return respond(Pack(refusal));
   }
-  if (!AdmitsEra(own.era, state)) {
-    refused({.host = own.host, .own = own, .passing = passing, .leaver = leaver});
-    throw Error(
-        "the certificate of host {:?} is from before the cluster was restored or rebuilt, and may "
-        "have been revoked: run `stitch enrol` again",
-        own.host);
-  }
+  open.DiscardUnknownFields();  // The key goes no further.
+  open.set_host_id(caller.id);
+  open.set_certificate(caller.own  ? pb::OpenRequest::OWN
+                       : certified ? pb::OpenRequest::SHARED
+                                   : pb::OpenRequest::OTHER);
+  open.set_enrolment(caller.own ? caller.own->enrolment : 0);
+  open.set_enrolled_as(caller.own ? caller.own->host : "");
+  request.head = open.SerializeAsString();
+  handler(std::move(request), respond);
 }
 
-// Only what a collector traces now can come once it enrols. An earlier one's stream may never.
-void NoteRenamed(const HostIdentity& own, const pb::OpenRequest& open,
-                 const HostGate::OnRefusal& refused) {
-  const auto stream = std::ranges::find_if(open.streams(), [&](const auto& one) {
-    return one.host() != own.host && !Inherits(open, one.stream());
+// An account or receipts. They can put a name into the list of what is missing.
+template <typename Head>
+void Report(const Caller& caller, const std::vector<StreamId>& streams, Head head,
+            const Network::Handler& handler, const Network::Respond& respond) {
+  for (const StreamId stream : streams) Require(caller.FaultOf(stream, head.host()));
+  if (caller.own && caller.own->host == head.host()) return handler(Pack(head), respond);
+  FindEnrolled(caller.control, {head.host()}, [=, id = caller.id](const auto& enrolled) mutable {
+    if (!enrolled || (!enrolled->empty() && id == 0)) return respond({});
+    if (!enrolled->empty()) head.set_host(NameApart(head.host(), id));
+    handler(Pack(head), respond);
   });
-  if (open.has_origin() && stream != open.streams().end()) refused({stream->host(), own});
 }
 
 }  // namespace
@@ -113,34 +103,85 @@ void HostGate::Handle(std::string_view method, Handler handler) {
 // A call that fails is like one that is lost, so its collector keeps its batches.
 void HostGate::Admit(std::string_view method, const Handler& handler, Message request,
                      Respond respond) {
-  const std::shared_ptr<const CallersCertificate> caller = request.caller;
-  if (!caller || (!caller->own && !caller->shared))
-    return handler(std::move(request), std::move(respond));
-  if (caller->own) RequireValid(*caller->own, method, request, control_.state(), refused_);
-  const Claims claims(control_, method, request);
-  const std::string fault =
-      caller->own ? FaultOfOwn(caller->own->host, claims.hosts) : FaultOfShared(method, claims);
-  if (method == kOpenMethod && !fault.empty()) {
-    if (caller->own) NoteRenamed(*caller->own, HeadOf<pb::OpenRequest>(request), refused_);
-    // With this reply, a collector opens its other streams one by one.
-    pb::OpenReply refusal;
-    refusal.set_status(pb::OpenReply::REFUSED);
-    refusal.set_error(fault);
-    return respond(Pack(refusal));
+  static const CallersCertificate kNone;
+  const std::shared_ptr<const CallersCertificate> keep = request.caller;
+  const CallersCertificate& certificate = keep ? *keep : kNone;
+  const bool certified = certificate.own || certificate.shared;
+  const auto shown = HeadOf<pb::Credentials>(request);
+  if (!certified && shown.key().empty()) return handler(std::move(request), std::move(respond));
+  const Caller caller{control_, certificate.own, shown.key().empty() ? 0 : IdOfKey(shown.key())};
+  if (caller.id != 0) respond = Witness(shown, std::move(respond));
+  if (caller.own) RequireValid(*caller.own, caller.id, method, request);
+  if (method == kOpenMethod) return Open(caller, certified, handler, std::move(request), respond);
+  if (certified && method == kAccountMethod) {
+    const auto account = HeadOf<pb::AccountRequest>(request);
+    return Report(caller, {account.stream()}, account, handler, respond);
   }
-  if (!fault.empty()) throw Error("{}", fault);
-  if (method == kOpenMethod) {
-    // The seal must wait for it even while its name cannot be looked up, so the enroller does that.
-    auto open = HeadOf<pb::OpenRequest>(request);
-    open.set_certificate(caller->own ? pb::OpenRequest::OWN : pb::OpenRequest::SHARED);
-    open.set_enrolment(caller->own ? caller->own->enrolment : 0);
-    request.head = open.SerializeAsString();
-  } else if (caller->shared && method != kAppendMethod) {
-    return FindEnrolled(control_.meta(), claims.hosts, [=](const auto& enrolled) {
-      enrolled && enrolled->empty() ? handler(request, respond) : respond({});
-    });
+  if (certified && method == kReceiptsMethod) {
+    const auto receipts = HeadOf<pb::ReceiptsRequest>(request);
+    std::vector<StreamId> streams;
+    for (const pb::Receipt& receipt : receipts.receipts()) streams.push_back(receipt.stream());
+    return Report(caller, streams, receipts, handler, respond);
+  }
+  if (certified && method == kAppendMethod) {
+    if (const pb::Tenure* tenure = control_.TenureOf(HeadOf<pb::AppendRequest>(request).stream())) {
+      Require(caller.FaultOfAppend(*tenure, request));
+      if (caller.own) NoteEnrolment(*tenure, caller.own->enrolment);
+    }
   }
   handler(std::move(request), std::move(respond));
+}
+
+Network::Respond HostGate::Witness(const pb::Credentials& shown, Respond respond) {
+  if (control_.state().starts().empty()) return respond;
+  if (!HasNews(shown, control_.state(), control_.seal())) {
+    pb::Credentials given;
+    *given.mutable_seal() = SignSeal(control_.state(), control_.seal(), now_());
+    return [tail = given.SerializeAsString(), respond = std::move(respond)](Message reply) {
+      reply.head += tail;
+      respond(std::move(reply));
+    };
+  }
+  // Mostly it is only this node that is a moment behind, which beats put right.
+  const bool behind = shown.seal().start() == control_.state().starts().rbegin()->id();
+  if (!behind && control_.reachable() && !std::exchange(updating_, true)) {
+    control_.Update([shown](Control::Edit& edit) { return Believe(shown, edit.state); },
+                    [this](bool) { updating_ = false; });
+  }
+  return respond;
+}
+
+void HostGate::RequireValid(const HostIdentity& own, HostId host, std::string_view method,
+                            const Message& request) const {
+  const pb::ControlState& state = control_.state();
+  if (state.version() == 0)
+    throw Error("the stitcher is starting, and cannot check certificates yet");
+  const bool revoked = FindById(state.revoked(), own.enrolment) != nullptr;
+  if (!revoked && AdmitsEra(own.era, state)) return;
+  const bool passing = method == kExpectMethod;
+  if (!IsBarred(own.enrolment, state)) {
+    refused_({.host = own.host,
+              .id = host,
+              .enrolment = own.enrolment,
+              .passing = passing,
+              .leaver = passing ? LeaverOf(HeadOf<pb::ExpectRequest>(request)) : 0});
+  }
+  if (revoked) throw Error("{}", RefusalOfRevoked(own.host));
+  throw Error(
+      "the certificate of host {:?} is from before the cluster was restored or rebuilt, and may "
+      "have been revoked: run `stitch enrol` again",
+      own.host);
+}
+
+void HostGate::NoteEnrolment(const pb::Tenure& tenure, uint64_t enrolment) {
+  if (tenure.enrolment() == enrolment || !control_.reachable() || std::exchange(updating_, true))
+    return;
+  const auto note = [id = tenure.id(), enrolment](Control::Edit& edit) {
+    pb::Tenure* noted = FindById(*edit.state.mutable_roster(), id);
+    if (noted) noted->set_enrolment(enrolment);
+    return noted != nullptr;
+  };
+  control_.Update(note, [this](bool) { updating_ = false; });
 }
 
 }  // namespace stitch

@@ -1,5 +1,6 @@
-// A caller with a host's own certificate speaks only as that host, and not at all once it is
-// revoked. One with the shared certificate does not speak as a host that has its own.
+// Finds out who a collector is, and keeps it to its own streams. A certificate that is revoked or
+// of an earlier era gets no answer at all. The gate also hands out and reads the signed seals of
+// restores.h.
 #pragma once
 
 #include "cluster/control/control.h"
@@ -10,13 +11,14 @@ namespace stitch {
 // Stands before each handler that is registered through it.
 class HostGate final : public Network {
  public:
-  // Hears of each collector whose own certificate is of an earlier era, revoked, or of another
-  // name.
+  // Hears of each collector that is refused until it enrols again, and so must be awaited.
   using OnRefusal = std::function<void(const RefusedCaller&)>;
 
+  // `now` tells the cluster's time.
   HostGate(
-      Network& network, Control& control, OnRefusal refused = [](const RefusedCaller&) {})
-      : network_(network), control_(control), refused_(std::move(refused)) {}
+      Network& network, Control& control, std::function<Nanos()> now,
+      OnRefusal refused = [](const RefusedCaller&) {})
+      : network_(network), control_(control), now_(std::move(now)), refused_(std::move(refused)) {}
 
   void Call(const std::string& address, Lane lane, std::string_view method, Message request,
             Nanos timeout, Done done) override {
@@ -30,10 +32,19 @@ class HostGate final : public Network {
 
  private:
   void Admit(std::string_view method, const Handler& handler, Message request, Respond respond);
+  // Returns what answers the call, and gives it a later seal if the cluster has all of that one.
+  Respond Witness(const pb::Credentials& shown, Respond respond);
+  // Throws Error unless it is good.
+  void RequireValid(const HostIdentity& own, HostId host, std::string_view method,
+                    const Message& request) const;
+  // So that `revoke` knows the certificate of a host that has had a new one in mid-stream.
+  void NoteEnrolment(const pb::Tenure& tenure, uint64_t enrolment);
 
   Network& network_;
   Control& control_;
+  const std::function<Nanos()> now_;
   const OnRefusal refused_;
+  bool updating_ = false;  // One at a time, since every caller will be back.
 };
 
 }  // namespace stitch

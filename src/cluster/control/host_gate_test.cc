@@ -1,6 +1,6 @@
 #include "cluster/control/host_gate.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "base/sim/world.h"
 #include "cluster/control/identity.h"
@@ -11,7 +11,7 @@
 namespace stitch {
 namespace {
 
-constexpr StreamId kOwn = 1, kOthers = 2, kOthersFormer = 3, kNew = 4;
+constexpr StreamId kOwn = 1, kOthers = 2, kOthersFormer = 3, kNew = 4, kKeyed = 5;
 constexpr uint64_t kRevoked = 7;
 
 class Gate : public testing::Test, public Network {
@@ -35,6 +35,11 @@ class Gate : public testing::Test, public Network {
         tenure.set_host(stream == kOwn ? "web" : "db");
         tenure.set_own_certificate(stream != kOwn);
       }
+      pb::Tenure& keyed = *edit.state.add_roster();
+      keyed.set_id(kKeyed);
+      keyed.set_stream(kKeyed);
+      keyed.set_host("www");
+      keyed.set_host_id(IdOfKey("own"));
       edit.departures.push_back({"stitch/enrolled/2/db", "\x09........"});
       edit.state.add_revoked()->set_id(kRevoked);
       return true;
@@ -51,7 +56,7 @@ class Gate : public testing::Test, public Network {
   bool Passes(std::string_view method, Message request,
               const CallersCertificate& caller = {HostIdentity{"web", 1}}) {
     bool passed = false;
-    HostGate gate(*this, machine_.program<Control>());
+    HostGate gate(*this, machine_.program<Control>(), [] { return 0; });
     gate.Handle(method, [&](const Message&, const Respond&) { passed = true; });
     request.caller = std::make_shared<CallersCertificate>(caller);
     try {
@@ -70,7 +75,7 @@ class Gate : public testing::Test, public Network {
   sim::Machine& machine_ = world_.AddMachine("node");
 };
 
-TEST_F(Gate, PassesOnlyAHostsOwnNameAndStreams) {
+TEST_F(Gate, PassesOnlyItsCertificatesNameAndStreamsToACallerWithNoKey) {
   for (const StreamId stream : {kOwn, kOthers, kOthersFormer, kNew}) {
     for (const std::string host : {"web", "db"}) {
       const bool own = host == "web" && (stream == kOwn || stream == kNew);
@@ -108,41 +113,48 @@ TEST_F(Gate, TellsARevokedCertificateNotEvenTheTime) {
   EXPECT_FALSE(Passes(kClockMethod, {}, {HostIdentity{"web", kRevoked}}));
 }
 
-TEST_F(Gate, NorOneOfARevokedNameWhoseRecordWasLost) {
-  HostIdentity issued;
-  options_.host_authority = [&] {
-    return HostAuthority{INT64_MAX, {}, [&](const HostIdentity& identity, const std::string&) {
-                           return (issued = identity).host;
-                         }};
-  };
-  const Registrar registrar(*loop_, *this, machine_.program<Control>());
-  const auto order = [&](std::string_view method, auto request) {
-    request.set_host("web");
-    handlers_[method](Pack(request), [](const Message&) {});
-    world_.RunFor(kSecond);
-  };
-  for (const std::string key : {"first", "second", "third"}) {
-    const HostIdentity lost{"web", HashBytes(key)}, known = issued;
-    pb::RevokeRequest revoke;
-    order(kRevokeMethod, revoke);
-    EXPECT_FALSE(Passes(kClockMethod, {}, {lost})) << key;
-    revoke.set_free_name(true);
-    order(kRevokeMethod, revoke);
-    pb::EnrolRequest enrol;
-    enrol.set_public_key(key);
-    order(kEnrolMethod, enrol);
-    EXPECT_TRUE(Passes(kClockMethod, {}, {issued})) << key;
-    EXPECT_FALSE(Passes(kClockMethod, {}, {lost})) << key;
-    if (key != "first") EXPECT_FALSE(Passes(kClockMethod, {}, {known})) << key;
-    EXPECT_TRUE(Passes(kClockMethod, {}, {HostIdentity{"db", 3}})) << key;
+TEST_F(Gate, KeepsAStreamToItsKeyWhateverTheCertificatesName) {
+  for (const std::string key : {"own", "another", ""}) {
+    for (const CallersCertificate& caller :
+         {CallersCertificate{HostIdentity{"web", 1}}, {HostIdentity{"www", 3}}, {.shared = true}}) {
+      pb::Credentials credentials;
+      credentials.set_key(key);
+      const auto passes = [&](std::string_view method, Message message) {
+        credentials.AppendToString(&message.head);
+        return Passes(method, message, caller);
+      };
+      pb::OpenRequest open;
+      open.add_streams()->set_stream(kKeyed);
+      open.mutable_streams(0)->set_host("www");
+      pb::AppendRequest append;
+      append.set_stream(kKeyed);
+      pb::AccountRequest account;
+      account.set_stream(kKeyed);
+      account.set_host("www");
+      EXPECT_EQ(passes(kOpenMethod, Pack(open)), key == "own") << key;
+      EXPECT_EQ(passes(kAppendMethod, Pack(append)), key == "own") << key;
+      EXPECT_EQ(passes(kAccountMethod, Pack(account)), key == "own") << key;
+    }
   }
+}
+
+TEST_F(Gate, AsksNobodyToEnrolAgainBeforeItHasReadTheState) {
+  Control starting(*loop_, machine_.disk(), machine_.process(), options_);
+  HostGate gate(*this, starting, [] { return 0; }, [](const RefusedCaller&) { ADD_FAILURE(); });
+  gate.Handle(kClockMethod, [](const Message&, const Respond&) { ADD_FAILURE(); });
+  const CallersCertificate caller{HostIdentity{.host = "web", .enrolment = 1, .era = 5}};
+  EXPECT_THAT(
+      [&] {
+        handlers_[kClockMethod]({.caller = std::make_shared<CallersCertificate>(caller)}, {});
+      },
+      testing::ThrowsMessage<Error>(testing::HasSubstr("is starting")));
 }
 
 TEST_F(Gate, AnUnknownNameThatIsFreedStaysOpenToTheSharedCertificate) {
   const Registrar registrar(*loop_, *this, machine_.program<Control>());
   pb::RevokeRequest revoke;
   revoke.set_host("web");
-  revoke.set_free_name(true);
+  revoke.set_new_key(true);
   handlers_[kRevokeMethod](Pack(revoke), [](const Message&) {});
   world_.RunFor(kSecond);
   pb::AccountRequest account;

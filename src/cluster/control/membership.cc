@@ -5,9 +5,8 @@
 #include "base/core/log.h"
 #include "cluster/control/beat.pb.h"
 #include "cluster/control/missing.h"
-#include "cluster/control/refusals.h"
-#include "cluster/control/registrar.h"
 #include "cluster/control/restores.h"
+#include "cluster/control/retirement.h"
 #include "trace/protocol/methods.h"
 #include "trace/protocol/rpc.h"
 
@@ -19,47 +18,13 @@ constexpr std::string_view kIdentifyMethod = "peer.identify";
 constexpr Nanos kIdentifyTimeout = kSecond;
 constexpr int kIdentifyTries = 3;
 constexpr size_t kWitnesses = 3;
+// Even an idle host sends twice a second.
+constexpr Nanos kSilent = kSecond;
 
 pb::AdminReply Reply(pb::AdminReply::Status status, const std::string& error = "") {
   pb::AdminReply reply;
   reply.set_status(status);
   reply.set_error(error);
-  return reply;
-}
-
-// The open tenures that a request means. If a machine has sent nothing since another took its name,
-// it means that one and not its successor, unless the name itself is revoked.
-std::vector<pb::Tenure*> ToRetire(const pb::RetireRequest& request, const Reports& reports,
-                                  pb::ControlState& state) {
-  std::vector<pb::Tenure*> open;
-  for (pb::Tenure& tenure : *state.mutable_roster()) {
-    if (tenure.host() != request.host() || tenure.ending() != pb::NOT_ENDED) continue;
-    // Who asks again only waits for what the first request began.
-    if (request.up_to_tenure() == 0 || (tenure.id() <= request.up_to_tenure() && tenure.retiring()))
-      open.push_back(&tenure);
-  }
-  const auto is_current = [&](const pb::Tenure* tenure) {
-    return tenure->name_taken_at() <= reports.AcknowledgedOf(*tenure).progress();
-  };
-  if (!std::ranges::all_of(open, is_current) && !NameIsBarred(request.host(), state))
-    std::erase_if(open, is_current);
-  return open;
-}
-
-pb::AdminReply Retire(const pb::RetireRequest& request, const Reports& reports,
-                      pb::ControlState& state, bool& changed) {
-  bool found = changed = GiveUpRefused(request.host(), state);
-  for (pb::Tenure* tenure : ToRetire(request, reports, state)) {
-    found = true;
-    changed |= !tenure->retiring();
-    tenure->set_retiring(true);
-  }
-  // Retiring a host that is gone takes it out of `status`.
-  if (!found && request.up_to_tenure() == 0) {
-    found = changed = HideFormer(request.host(), state);
-  }
-  pb::AdminReply reply = Reply(found ? pb::AdminReply::STARTED : pb::AdminReply::ABSENT);
-  reply.set_roster_revision(state.roster_revision());
   return reply;
 }
 
@@ -124,6 +89,7 @@ Membership::Membership(Loop& loop, Network& network, Control& control, Peers& pe
     : loop_(loop),
       network_(network),
       control_(control),
+      peers_(peers),
       options_(options),
       incarnation_(loop.Random() | 1) {
   Serve<pb::IdentifyRequest>(network, kIdentifyMethod,
@@ -137,10 +103,18 @@ Membership::Membership(Loop& loop, Network& network, Control& control, Peers& pe
                                respond(Pack(reply));
                              });
   control.OnState([this] { FollowState(); });
-  Serve<pb::RetireRequest>(
-      network, kRetireMethod, [this, &peers](auto request, auto, auto respond) {
-        Run(std::bind_front(Retire, request, std::cref(peers.reports())), respond);
-      });
+  Serve<pb::RetireRequest>(network, kRetireMethod,
+                           [this, &peers](auto request, auto, auto respond) {
+                             const auto sends = [&peers](const pb::Tenure& tenure) {
+                               return peers.reports().Of(tenure.id()).silence() < kSilent;
+                             };
+                             const Command retire = [=](pb::ControlState& state, bool& changed) {
+                               return Retire(request, sends, state, changed);
+                             };
+                             if (!joined_ || request.up_to_tenure() != 0)
+                               return Run(retire, respond);
+                             peers.GatherReports([=, this](bool) { Run(retire, respond); });
+                           });
   Serve<pb::DrainRequest>(network, kDrainMethod, [this, &peers](auto request, auto, auto respond) {
     const Command drain = std::bind_front(Drain, request, std::cref(peers), loop_.Steady());
     if (!joined_ || !request.force()) return Run(drain, respond);
@@ -149,7 +123,7 @@ Membership::Membership(Loop& loop, Network& network, Control& control, Peers& pe
   });
 }
 
-void Membership::Join(std::optional<Nanos> on_copy_since, Task joined) {
+void Membership::Join(bool on_copy, Task joined) {
   const auto finish = [=, this](bool ok) {
     if (control_.stopped()) return;
     if (ok) {
@@ -158,14 +132,14 @@ void Membership::Join(std::optional<Nanos> on_copy_since, Task joined) {
       return joined();
     }
     if (!std::exchange(complained_, true)) Log("waiting for the meta store");
-    loop_.After(kJoinRetry, [=, this] { Join(on_copy_since, joined); });
+    loop_.After(kJoinRetry, [=, this] { Join(on_copy, joined); });
   };
   // Reading comes first, so that nothing is written to a store that has gone back.
   control_.Sync([=, this](bool synced) {
     if (!synced) return finish(false);
     RuleOutOriginal(kIdentifyTries, [=, this] {
-      control_.Update(
-          [=, this](Control::Edit& edit) { return Register(on_copy_since, edit.state); }, finish);
+      control_.Update([=, this](Control::Edit& edit) { return Register(on_copy, edit.state); },
+                      finish);
     });
   });
 }
@@ -230,7 +204,7 @@ bool Membership::GiveUpSharedName(const pb::ControlState& state) {
   return true;
 }
 
-bool Membership::Register(std::optional<Nanos> on_copy_since, pb::ControlState& state) {
+bool Membership::Register(bool on_copy, pb::ControlState& state) {
   const NodeId self = control_.self();
   if (std::ranges::count(state.drained(), self) > 0) {
     options_.on_misconfigured();
@@ -249,6 +223,7 @@ bool Membership::Register(std::optional<Nanos> on_copy_since, pb::ControlState& 
     state.add_eras(state.cluster());
   }
   if (state.secret().empty()) state.set_secret(options_.secret);
+  if (state.signing_key().empty()) state.set_signing_key(options_.signing_key);
   auto& members = *state.mutable_members();
   const bool was_member = FindById(members, self) != nullptr;
   if (!was_member) {
@@ -257,6 +232,7 @@ bool Membership::Register(std::optional<Nanos> on_copy_since, pb::ControlState& 
     const bool others_stay = !std::ranges::all_of(members, &pb::Member::draining);
     pb::Member& added = *members.Add();
     added.set_id(self);
+    added.set_folder_since(state.version());
     // Its disk was not gone after all, and may have results that were taken for lost.
     added.set_draining(others_stay && std::ranges::count(state.forced_out(), self) > 0);
     std::ranges::sort(members, {}, &pb::Member::id);
@@ -272,8 +248,7 @@ bool Membership::Register(std::optional<Nanos> on_copy_since, pb::ControlState& 
   // A write that seemed to fail may have been made.
   const bool again = member.incarnation() == incarnation_;
   member.set_incarnation(incarnation_);
-  if (on_copy_since && was_member && !again)
-    NoteCopiedFolder(member, control_.seal().sealed_before(), *on_copy_since, state);
+  if (!again) NoteStart(member, on_copy && was_member, control_.seal(), peers_.Now(), state);
   member.set_live(true);
   member.clear_relief();
   member.set_zone(options_.zone);
@@ -285,17 +260,15 @@ bool Membership::Register(std::optional<Nanos> on_copy_since, pb::ControlState& 
   return true;
 }
 
-void Membership::DisproveRestore() {
-  if (!Disproves(control_.self(), control_.state()) || std::exchange(disproving_, true)) return;
-  const auto retract = [this](Control::Edit& edit) {
-    if (!Disproves(control_.self(), edit.state)) return false;
-    RetractRestore(edit.state);
-    return true;
+void Membership::Vouch() {
+  if (!MayYetVouch(control_.state()) || std::exchange(vouching_, true)) return;
+  const auto vouch = [this](Control::Edit& edit) {
+    return VouchAsMember(control_.self(), edit.state);
   };
-  control_.Update(retract, [this](bool) {
-    loop_.After(kJoinRetry, [this] {
-      disproving_ = false;
-      DisproveRestore();
+  control_.Update(vouch, [this, version = control_.state().version()](bool ok) {
+    loop_.After(kJoinRetry, [=, this] {
+      vouching_ = false;
+      if (!ok || version != control_.state().version()) Vouch();
     });
   });
 }
@@ -315,7 +288,7 @@ void Membership::FollowState() {
         true, fmt::format("the node at {} runs on a copy of this data folder", self->address()));
   }
   if (GiveUpSharedName(control_.state())) return;
-  DisproveRestore();
+  Vouch();
   for (const pb::Member& member : members) {
     const pb::Member* was = FindById(known_.members(), member.id());
     if (was && was->live() != member.live()) {

@@ -14,8 +14,8 @@ class Membership {
 
   // Registers a new incarnation of this node, trying until it works. From then on the node is
   // stopped if it is no longer a member. It is stopped at once if another runs on its data folder,
-  // or if that was drained. `on_copy_since` is the cluster's time, if the folder is a copy.
-  void Join(std::optional<Nanos> on_copy_since, Task joined);
+  // or if that was drained. `on_copy` tells that its files are not those that it wrote.
+  void Join(bool on_copy, Task joined);
 
   uint64_t incarnation() const { return incarnation_; }
 
@@ -29,19 +29,20 @@ class Membership {
   void StopAsACopy();
   // Stops the node, and returns true, if its address is a name that leads to another machine too.
   bool GiveUpSharedName(const pb::ControlState& state);
-  bool Register(std::optional<Nanos> on_copy_since, pb::ControlState& state);
-  void DisproveRestore();
+  bool Register(bool on_copy, pb::ControlState& state);
+  void Vouch();
   void FollowState();
   void Run(Command command, Network::Respond respond);
 
   Loop& loop_;
   Network& network_;
   Control& control_;
+  const Peers& peers_;
   const NodeOptions& options_;
   const uint64_t incarnation_;
   bool joined_ = false;
   bool complained_ = false;
-  bool disproving_ = false;
+  bool vouching_ = false;
   pb::ControlState known_;  // The members as last seen, and no more.
 };
 

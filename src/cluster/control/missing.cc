@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include "cluster/control/restores.h"
+
 namespace stitch {
 namespace {
 
@@ -23,7 +25,7 @@ google::protobuf::RepeatedPtrField<pb::Missing> ListMissing(const pb::ControlSta
   for (const auto* tenures : {&state.former(), &state.roster()}) {
     for (const pb::Tenure& tenure : *tenures) latest[tenure.stream()] = &tenure;
   }
-  auto list = state.restores();
+  auto list = ListRestores(state);
   for (const auto& [stream, tenure] : latest) {
     const std::string reason = ReasonOf(*tenure);
     if (reason.empty()) continue;

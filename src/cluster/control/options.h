@@ -62,6 +62,7 @@ struct NodeOptions {
   uint32_t format = kClusterFormat;
   Nanos filing_shift = 0;
   std::string secret;                             // Becomes the cluster's, if that has none yet.
+  std::string signing_key;                        // Likewise.
   std::function<HostAuthority()> host_authority;  // Throws Error if there is none.
 
   // Of the whole process, whatever the budgets count: see base/heap/cap.h.

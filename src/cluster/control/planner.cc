@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "cluster/control/living.h"
+#include "cluster/control/restores.h"
 #include "cluster/control/salvage.h"
 
 namespace stitch {
@@ -39,12 +40,10 @@ void NoteDestruction(const pb::Mark& left, pb::Tenure& tenure) {
 }
 
 bool ForgetFormer(pb::ControlState& state, Nanos now) {
-  const int before = state.former_size() + state.restores_size();
+  const int before = state.former_size();
   EraseIf(*state.mutable_former(),
           [&](const pb::Tenure& tenure) { return now - tenure.left_at() > kFormerFor; });
-  EraseIf(*state.mutable_restores(),
-          [&](const pb::Missing& restore) { return now - restore.to() > kFormerFor; });
-  return state.former_size() + state.restores_size() != before;
+  return ForgetRestores(now - kFormerFor, state) || state.former_size() != before;
 }
 
 std::map<NodeId, pb::Effort> EffortsOf(const pb::ControlState& state, const Peers& peers) {

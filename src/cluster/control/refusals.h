@@ -12,13 +12,10 @@
 
 namespace stitch {
 
-// Ends the wait for that host. Returns whether there was one.
-bool GiveUpRefused(const std::string& host, pb::ControlState& state);
-
 struct RefusedCaller {
-  std::string host;      // As which it would send.
-  HostIdentity own;      // Empty unless its certificate is a host's own.
-  bool revoked = false;  // That certificate.
+  std::string host;
+  HostId id = 0;           // Of its key, if it has one.
+  uint64_t enrolment = 0;  // Of its certificate, if that is a host's own.
   // It has only said that it is coming, and may yet go to another cluster. So it is awaited while
   // it calls, and not listed.
   bool passing = false;
@@ -39,27 +36,20 @@ class Refusals {
     pb::ControlState::Refused entry;
     bool passing = false;
   };
-  using Callers = std::map<std::string, Heard>;
+  using Callers = std::map<HostId, Heard>;
 
-  void Await(const RefusedCaller& caller);
-  // Earlier releases noted that a name is free only in its record.
-  void LookUpRevoked();
-  bool IsAwaited(const Heard& heard) const;
   void Tick();
   void Hold();
   void Review();
-  bool Revise(const Callers& heard, const HostNames& barred, pb::ControlState& state);
+  bool Revise(const Callers& heard, pb::ControlState& state);
 
   Loop& loop_;
   Control& control_;
   const Peers& peers_;
   Newcomers& newcomers_;
   Callers unlisted_;  // They have called, and the state may lack them.
-  HostNames barred_;  // As last read.
-  // They have called, and are yet to be looked up.
-  std::map<std::string, RefusedCaller> revoked_;
   // On the steady clock, so that the time for which the cluster was down does not count.
-  std::map<std::string, Nanos> awaited_since_;
+  std::map<HostId, Nanos> awaited_since_;
   bool reviewing_ = false;
 };
 

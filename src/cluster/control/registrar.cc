@@ -1,20 +1,26 @@
 #include "cluster/control/registrar.h"
 
+#include <absl/strings/str_split.h>
+#include <fmt/ranges.h>
+
 #include "base/core/log.h"
+#include "base/core/number.h"
 #include "cluster/control/meta_reads.h"
 #include "cluster/control/restores.h"
+#include "cluster/control/retirement.h"
 #include "trace/protocol/methods.h"
 #include "trace/protocol/rpc.h"
 
 namespace stitch {
 namespace {
 
+using Record = Registrar::Record;
+using Records = Registrar::Records;
 using Revoked = pb::ControlState::Revoked;
 
+constexpr std::string_view kPrefix = "stitch/enrolled/";
 // Each takes 40 bytes in every change of the state.
 constexpr int kMostRevoked = 5000;
-// How often one name may have been given a new key between a copy and its restore.
-constexpr int kMostForgottenKeys = 100;
 constexpr size_t kMaxKeyBytes = 2048;
 
 pb::EnrolReply Reply(pb::EnrolReply::Status status, const std::string& error = "") {
@@ -26,87 +32,177 @@ pb::EnrolReply Reply(pb::EnrolReply::Status status, const std::string& error = "
 
 Message TryAgain() { return Pack(Reply(pb::EnrolReply::RETRY, "the meta store is away")); }
 
-// Reads are by prefix, so no key may begin another.
-std::string KeyOf(const std::string& host) {
-  return fmt::format("stitch/enrolled/{}/{}", host.size(), host);
+// Of the records with that name. With its length, no name begins another.
+std::string PrefixOf(const std::string& name) {
+  return fmt::format("{}{}/{}", kPrefix, name.size(), name);
 }
 
-// The id of the enrolment that follows a revoked one under the same name.
-uint64_t Successor(uint64_t enrolment) { return Mix(enrolment) | 1; }
+Records Parse(const std::vector<MetaStore::Entry>& entries) {
+  Records records;
+  for (const MetaStore::Entry& entry : entries) {
+    const std::pair<std::string, std::string> parts =
+        absl::StrSplit(entry.key.substr(kPrefix.size()), absl::MaxSplits('/', 1));
+    size_t length = 0;
+    ParseNumber(parts.first, length);
+    Record& record = records.emplace_back(parts.second.substr(0, length), entry.key);
+    record.enrolment.ParseFromString(entry.value);
+  }
+  return records;
+}
 
-void FindRecords(MetaStore& meta, const HostNames& hosts, bool (*wanted)(const std::string& record),
-                 std::function<void(std::optional<HostNames>)> done) {
-  std::vector<std::string> keys(hosts.size());
-  std::ranges::transform(hosts, keys.begin(), KeyOf);
-  ReadPrefixes(meta, std::move(keys), [=](const auto& entries) {
-    if (!entries) return done(std::nullopt);
-    HostNames found;
-    for (const std::string& host : hosts) {
-      const auto entry = std::ranges::find(*entries, KeyOf(host), &MetaStore::Entry::key);
-      if (entry != entries->end() && wanted(entry->value)) found.insert(host);
+bool IsGood(const Record& record, const pb::ControlState& state) {
+  return record.enrolment.state() == pb::Enrolment::GOOD &&
+         !FindById(state.revoked(), record.enrolment.id());
+}
+
+// An enrolment that `revoke` may mean.
+struct Candidate {
+  const Record* record = nullptr;
+  HostId host = 0;  // If one is known to use it, and that one's latest name.
+  std::string name;
+  bool called = false;  // The operator has given the name or the id of that host.
+};
+using Candidates = std::map<uint64_t, Candidate>;
+
+// Those that are revoked already are meant only if there is no other.
+Candidates FindCandidates(const std::string& word, const Records& records,
+                          const pb::ControlState& state) {
+  Candidates all;
+  for (const Record& record : records) {
+    if (record.enrolment.state() != pb::Enrolment::RENAMED)
+      all[record.enrolment.id()].record = &record;
+  }
+  // A name that a host has had counts only until it has another. Its clones may have several.
+  std::set<uint64_t> meant;
+  const auto add = [&](const auto& user, bool current) {
+    if (user.enrolment() == 0 || meant.contains(user.enrolment())) return;
+    Candidate& candidate = all[user.enrolment()];
+    candidate.host = HostOf(user);
+    candidate.name = user.host();
+    candidate.called = IsCalled(user, word) || IdText(user.enrolment()) == word;
+    if (candidate.called && (current || user.host() != word)) meant.insert(user.enrolment());
+  };
+  for (const bool open : {false, true}) {
+    for (const auto* tenures : {&state.former(), &state.roster()}) {
+      for (const pb::Tenure& tenure : *tenures) {
+        if ((tenure.ending() == pb::NOT_ENDED) == open) add(tenure, open);
+      }
     }
-    done(std::move(found));
+  }
+  for (const pb::ControlState::Refused& refused : state.refused()) add(refused, true);
+  std::erase_if(all, [&](const auto& entry) {
+    const auto& [id, one] = entry;
+    const auto is_named = [&](const std::string& name) {
+      return name == word || IdText(IdOfName(name)) == word;
+    };
+    return !one.called && IdText(id) != word && !(one.record && is_named(one.record->name));
   });
+  const auto is_revoked = [&](const auto& entry) { return FindById(state.revoked(), entry.first); };
+  if (!std::ranges::all_of(all, is_revoked)) std::erase_if(all, is_revoked);
+  return all;
 }
 
-template <pb::Enrolment::State kState>
-bool HasState(const std::string& record) {
-  pb::Enrolment enrolment;
-  return enrolment.ParseFromString(record) && enrolment.state() == kState;
+// Empty if they are all one host's, or all revoked already.
+std::string Ambiguity(const Candidates& candidates, const pb::ControlState& state) {
+  std::set<std::string> hosts;
+  for (const auto& [id, one] : candidates) {
+    if (FindById(state.revoked(), id)) continue;
+    hosts.insert(one.host != 0 ? fmt::format("{} (in `stitch status`)", IdText(one.host))
+                               : fmt::format("{} (a certificate that is not in use)", IdText(id)));
+  }
+  if (hosts.size() <= 1) return "";
+  return fmt::format("{} hosts have that name, so give an id: {}", hosts.size(),
+                     fmt::join(hosts, ", "));
 }
 
-const Revoked* LatestRevocation(const std::string& host, const pb::ControlState& state) {
-  const auto latest = std::ranges::find(state.revoked(), HashBytes(host), &Revoked::name);
-  return latest == state.revoked().end() ? nullptr : &*latest;
+// Stops waiting for whoever sends with that enrolment.
+void RetireUsers(uint64_t enrolment, const Record* record, pb::ControlState& state,
+                 pb::EnrolReply& reply) {
+  for (pb::Tenure& tenure : *state.mutable_roster()) {
+    const bool uses = tenure.enrolment() != 0
+                          ? tenure.enrolment() == enrolment
+                          : tenure.own_certificate() && record && record->name == tenure.host();
+    if (!uses || tenure.ending() != pb::NOT_ENDED) continue;
+    Retire(tenure);
+    reply.add_retiring(IdText(HostOf(tenure)));
+  }
+  for (pb::ControlState::Refused& refused : *state.mutable_refused()) {
+    if (refused.enrolment() == enrolment) refused.set_given_up(true);
+  }
+}
+
+// Certificates that ran out before `past` need not be listed any longer.
+pb::EnrolReply Revoke(const pb::RevokeRequest& request, const Records& records, Nanos past,
+                      pb::ControlState& state) {
+  const Candidates candidates = FindCandidates(request.host(), records, state);
+  if (candidates.empty()) {
+    if (std::ranges::count(records, request.host(), &Record::name) > 0)
+      return Reply(pb::EnrolReply::OK, "that host has since enrolled under another name");
+    if (!ListRestores(state).empty())
+      return Reply(pb::EnrolReply::OK, "it has not enrolled since the restore, and so is refused");
+    return Reply(pb::EnrolReply::REFUSED, "no such host has been enrolled");
+  }
+  if (const std::string fault = Ambiguity(candidates, state); !fault.empty())
+    return Reply(pb::EnrolReply::REFUSED, fault);
+  auto& list = *state.mutable_revoked();
+  EraseIf(list,
+          [&](const Revoked& old) { return old.expiry() < past || candidates.contains(old.id()); });
+  if (list.size() + candidates.size() > kMostRevoked) {
+    return Reply(pb::EnrolReply::REFUSED,
+                 fmt::format("{} revoked certificates have yet to run out", kMostRevoked));
+  }
+  pb::EnrolReply reply = Reply(pb::EnrolReply::OK);
+  reply.set_roster_revision(state.roster_revision());
+  for (const auto& [id, one] : candidates) {
+    // Only its certificate has that name, so the host that now has another may not be meant.
+    const bool renamed = one.host != 0 && !one.called;
+    Revoked revoked;
+    revoked.set_id(id);
+    revoked.set_expiry(one.record ? one.record->enrolment.expiry() : INT64_MAX);
+    revoked.set_name(HashBytes(one.host != 0 ? one.name : one.record->name));
+    revoked.set_new_key(request.new_key() || renamed);
+    if (!revoked.new_key()) RetireUsers(id, one.record, state, reply);
+    if (renamed && !request.new_key()) {
+      reply.set_error(fmt::format(
+          "it now goes by {:?}, and is awaited until you enrol or retire it", one.name));
+    }
+    InsertById(list, revoked);
+  }
+  // A host that was retired when it was revoked is awaited again.
+  EraseIf(*state.mutable_refused(), [&](const pb::ControlState::Refused& refused) {
+    return request.new_key() && refused.given_up() && candidates.contains(refused.enrolment());
+  });
+  return reply;
 }
 
 }  // namespace
-
-bool IsRevoked(const HostIdentity& own, const pb::ControlState& state) {
-  if (FindById(state.revoked(), own.enrolment)) return true;
-  const Revoked* latest = LatestRevocation(own.host, state);
-  return latest && AdmitsEra(own.era, state) && own.enrolment != Successor(latest->id());
-}
 
 std::string RefusalOfRevoked(const std::string& host) {
   return fmt::format("the certificate of host {:?} has been revoked", host);
 }
 
-bool NameIsFree(const std::string& host, const pb::ControlState& state) {
-  const Revoked* latest = LatestRevocation(host, state);
-  return latest && latest->freed();
+bool IsBarred(uint64_t enrolment, const pb::ControlState& state) {
+  const Revoked* revoked = FindById(state.revoked(), enrolment);
+  return revoked && (!revoked->new_key() || revoked->replaced());
 }
 
-bool NameIsBarred(const std::string& host, const pb::ControlState& state) {
-  const Revoked* latest = LatestRevocation(host, state);
-  return latest && !latest->freed();
-}
-
-bool FollowsRestoredRevocation(const std::string& host, uint64_t enrolment,
-                               const pb::ControlState& state) {
-  const Revoked* latest = LatestRevocation(host, state);
-  if (!latest || AdmitsEra(latest->era(), state)) return false;
-  uint64_t id = latest->id();
-  for (int keys = 0; keys < kMostForgottenKeys; ++keys) {
-    id = Successor(id);
-    if (id == enrolment) return true;
-  }
-  return false;
-}
-
-void FindEnrolled(MetaStore& meta, const HostNames& hosts,
+void FindEnrolled(const Control& control, const HostNames& names,
                   std::function<void(std::optional<HostNames>)> done) {
-  FindRecords(meta, hosts, [](const std::string&) { return true; }, std::move(done));
+  std::vector<std::string> prefixes(names.size());
+  std::ranges::transform(names, prefixes.begin(), PrefixOf);
+  ReadPrefixes(control.meta(), std::move(prefixes), [&control, done](const auto& entries) {
+    if (!entries) return done(std::nullopt);
+    HostNames found;
+    for (const Record& record : Parse(*entries)) {
+      if (IsGood(record, control.state())) found.insert(record.name);
+    }
+    done(std::move(found));
+  });
 }
 
-void FindBarred(MetaStore& meta, const HostNames& hosts,
-                std::function<void(std::optional<HostNames>)> done) {
-  FindRecords(meta, hosts, HasState<pb::Enrolment::BARRED>, std::move(done));
-}
-
-void FindFreed(MetaStore& meta, const HostNames& hosts,
-               std::function<void(std::optional<HostNames>)> done) {
-  FindRecords(meta, hosts, HasState<pb::Enrolment::FREE>, std::move(done));
+std::string NameApart(const std::string& name, HostId host) {
+  const std::string ending = "~" + IdText(host).substr(0, 8);
+  return name.substr(0, kMaxNameBytes - ending.size()) + ending;
 }
 
 std::string RefusalOfShared(const std::string& host) {
@@ -119,155 +215,98 @@ Registrar::Registrar(Loop& loop, Network& network, Control& control)
   network.Handle(kEnrolMethod, [this](const Message& message, const Network::Respond& respond) {
     const auto request = Unpack<pb::EnrolRequest>(message).value_or(pb::EnrolRequest());
     const std::string vouched_by = message.caller ? message.caller->authority : "";
-    Read(request.host(), respond,
+    if (request.host().empty() ||
+        std::max(request.host().size(), request.former_host().size()) > kMaxNameBytes) {
+      return respond(Pack(Reply(pb::EnrolReply::REFUSED,
+                                fmt::format("a host's name has 1 to {} bytes", kMaxNameBytes))));
+    }
+    Read({PrefixOf(request.host()), PrefixOf(request.former_host())}, respond,
          std::bind_front(&Registrar::Enrol, this, request, vouched_by, respond));
   });
   Serve<pb::RevokeRequest>(network, kRevokeMethod, [this](auto request, auto, auto respond) {
-    Read(request.host(), respond, [=, this](const Record& record) {
-      // A barred host was retired too. Once its name is free, its calls count again.
-      const auto forget = [=](Control::Edit& edit) {
-        auto& refused = *edit.state.mutable_refused();
-        const int size = refused.size();
-        const auto retired = [&](auto& one) {
-          return one.host() == request.host() && one.given_up();
-        };
-        if (record.enrolment.state() == pb::Enrolment::BARRED) EraseIf(refused, retired);
-        return refused.size() != size;
-      };
-      control_.Update(forget, [=, this](bool ok) {
-        ok ? Revoke(request, respond, record) : respond(TryAgain());
-      });
-    });
+    Read({std::string(kPrefix)}, respond,
+         std::bind_front(&Registrar::Revoke, this, request, respond));
   });
 }
 
-void Registrar::Read(const std::string& host, const Network::Respond& respond,
-                     std::function<void(Record)> then) {
-  if (host.empty() || host.size() > kMaxNameBytes) {
-    return respond(Pack(Reply(pb::EnrolReply::REFUSED,
-                              fmt::format("a host's name has 1 to {} bytes", kMaxNameBytes))));
-  }
-  if (!control_.reachable() || control_.stopped()) return respond(TryAgain());
-  Record record{KeyOf(host)};
-  control_.meta().Run({.reads = {record.key}}, [=](const auto& outcome) mutable {
-    if (!outcome) return respond(TryAgain());
+void Registrar::Read(std::vector<std::string> prefixes, const Network::Respond& respond,
+                     std::function<void(const Records&)> then) {
+  const auto take = [=](const auto& entries) {
+    if (!entries) return respond(TryAgain());
     try {
-      for (const MetaStore::Entry& entry : outcome->entries) {
-        record.revision = entry.revision;
-        if (!record.enrolment.ParseFromString(entry.value)) throw Error("its record is damaged");
-      }
-      then(record);
+      then(Parse(*entries));
     } catch (const Error& error) {
       respond(Pack(Reply(pb::EnrolReply::REFUSED, error.what())));
     }
+  };
+  if (!control_.reachable() || control_.stopped()) return respond(TryAgain());
+  control_.Sync([=, this](bool ok) {
+    ok ? ReadPrefixes(control_.meta(), prefixes, take) : respond(TryAgain());
   });
 }
 
-void Registrar::Write(const Record& record, const pb::EnrolReply& reply,
-                      const Network::Respond& respond) {
-  control_.meta().Run({.conditions = {{record.key, record.revision}},
-                       .writes = {{record.key, record.enrolment.SerializeAsString()}}},
-                      [=](const auto& outcome) {
-                        respond(outcome && outcome->applied ? Pack(reply) : TryAgain());
-                      });
-}
-
 void Registrar::Enrol(const pb::EnrolRequest& request, const std::string& vouched_by,
-                      const Network::Respond& respond, Record record) {
+                      const Network::Respond& respond, const Records& records) {
   const HostAuthority authority = control_.options().host_authority();
   if (std::ranges::count(authority.replaced, vouched_by) > 0)
     throw Error("its --certs is of the set that is being replaced: give the new set's `enrol`");
   if (request.public_key().size() > kMaxKeyBytes) throw Error("the key is too long");
-  pb::Enrolment& enrolment = record.enrolment;
-  const bool renews = record.revision != 0 && enrolment.public_key() == request.public_key();
-  const bool free = record.revision == 0 || enrolment.state() == pb::Enrolment::FREE;
-  if (enrolment.state() == pb::Enrolment::BARRED ||
-      (!free && FindById(control_.state().revoked(), enrolment.id()))) {
-    throw Error("the host has been revoked. `stitch revoke --free-name` lets it enrol again");
-  }
-  if (renews && free) return respond(Pack(Reply(pb::EnrolReply::OK)));
-  if (!renews) {
-    if (!free) {
-      throw Error("another key has that name. If it is lost, use `stitch revoke --free-name`");
+  Record own{request.host()};
+  own.enrolment.set_id(KeyedHash(request.public_key(), "enrolment") | 1);
+  own.enrolment.set_public_key(request.public_key());
+  own.enrolment.set_expiry(authority.expiry);
+  StateLog::Writes writes;
+  for (Record record : records) {
+    if (record.enrolment.public_key() != request.public_key()) continue;
+    // Releases up to 0.5.0 chose ids at random.
+    own.enrolment.set_id(record.enrolment.id());
+    own.enrolment.set_expiry(std::max(own.enrolment.expiry(), record.enrolment.expiry()));
+    if (record.name == own.name) {
+      own.key = record.key;
+      if (record.enrolment.state() == pb::Enrolment::FREE)
+        return respond(Pack(Reply(pb::EnrolReply::OK)));
+    } else {
+      record.enrolment.set_state(pb::Enrolment::RENAMED);
+      writes.push_back({record.key, record.enrolment.SerializeAsString()});
     }
-    const uint64_t id = enrolment.id() != 0 ? Successor(enrolment.id()) : loop_.Random() | 1;
-    enrolment.Clear();
-    enrolment.set_id(id);
-    enrolment.set_public_key(request.public_key());
   }
-  enrolment.set_expiry(std::max(enrolment.expiry(), authority.expiry));
+  if (const Revoked* revoked = FindById(control_.state().revoked(), own.enrolment.id())) {
+    if (revoked->new_key()) return respond(Pack(Reply(pb::EnrolReply::OK)));
+    throw Error("the host has been revoked. `stitch revoke --new-key` lets it enrol again");
+  }
   pb::EnrolReply reply = Reply(pb::EnrolReply::OK);
   reply.set_certificate(authority.sign(
-      {request.host(), enrolment.id(), CurrentEra(control_.state())}, request.public_key()));
+      {request.host(), own.enrolment.id(), CurrentEra(control_.state())}, request.public_key()));
+  const bool renews = !own.key.empty();
   Log("{} host {:?}", renews ? "renewing the certificate of" : "enrolling", request.host());
-  Write(record, reply, std::bind_front(&Registrar::TakeName, this, enrolment.id(), respond));
-}
-
-void Registrar::TakeName(uint64_t enrolment, const Network::Respond& respond,
-                         const Message& reply) {
-  if (Unpack<pb::EnrolReply>(reply)->status() != pb::EnrolReply::OK) return respond(reply);
-  const auto take = [enrolment](Control::Edit& edit) {
+  if (!renews) own.key = fmt::format("{}/{}", PrefixOf(own.name), IdText(own.enrolment.id()));
+  writes.push_back({own.key, own.enrolment.SerializeAsString()});
+  // Whoever still shows the key that this one replaces must hold up nothing.
+  const auto replace = [renews, name = HashBytes(own.name)](Control::Edit& edit) {
+    bool changed = false;
     for (Revoked& revoked : *edit.state.mutable_revoked()) {
-      if (!revoked.freed() || Successor(revoked.id()) != enrolment) continue;
-      revoked.clear_freed();
-      return true;
+      if (!renews && revoked.name() == name && revoked.new_key() && !revoked.replaced())
+        revoked.set_replaced(changed = true);
     }
-    return false;
+    return changed;
   };
-  control_.Update(take, [=](bool ok) { respond(ok ? reply : TryAgain()); });
+  control_.Update(replace, [=, this](bool ok) {
+    if (!ok) return respond(TryAgain());
+    control_.meta().Run({.writes = writes},
+                        [=](const auto& outcome) { respond(outcome ? Pack(reply) : TryAgain()); });
+  });
 }
 
-// The state comes first: a name that is free could be enrolled again, and its old id forgotten.
 void Registrar::Revoke(const pb::RevokeRequest& request, const Network::Respond& respond,
-                       Record record) {
-  record.enrolment.set_state(request.free_name() ? pb::Enrolment::FREE : pb::Enrolment::BARRED);
-  // A restore or a rebuild may have taken its record, or the name may be a slip.
-  const pb::ControlState& state = control_.state();
-  const bool unknown =
-      record.revision == 0 && state.restores().empty() &&
-      std::ranges::count(state.refused(), request.host(), &pb::ControlState::Refused::host) == 0 &&
-      std::ranges::none_of(state.roster(), [&](const pb::Tenure& tenure) {
-        return tenure.host() == request.host() && tenure.own_certificate();
-      });
-  if (unknown && request.free_name())
-    return respond(Pack(Reply(pb::EnrolReply::REFUSED, "no such host has been enrolled")));
-  if (record.enrolment.id() == 0) {
-    record.enrolment.set_id(HashBytes(request.host()) | 1);
-    record.enrolment.set_expiry(INT64_MAX);
-  }
-  Revoked added;
-  added.set_id(record.enrolment.id());
-  added.set_expiry(record.enrolment.expiry());
-  added.set_name(HashBytes(request.host()));
-  added.set_freed(request.free_name());
-  added.set_era(CurrentEra(state));
-  const auto add = [this, added](Control::Edit& edit) {
-    auto& revoked = *edit.state.mutable_revoked();
+                       const Records& records) {
+  const auto reply = std::make_shared<pb::EnrolReply>();
+  const auto revoke = [=, this](Control::Edit& edit) {
     // One clock that is fast must not bring a certificate back.
     const Nanos past = std::min(loop_.Wall(), StartOf(control_.seal().sealed_before()));
-    EraseIf(revoked,
-            [&](const auto& old) { return old.id() == added.id() || old.expiry() < past; });
-    if (revoked.size() >= kMostRevoked) return false;
-    for (auto& old : revoked) {
-      if (old.name() == added.name()) old.clear_name();
-    }
-    InsertById(revoked, added);
-    return true;
+    *reply = stitch::Revoke(request, records, past, edit.state);
+    return reply->status() == pb::EnrolReply::OK;
   };
-  control_.Update(add, [=, this](bool ok) {
-    if (!ok) return respond(TryAgain());
-    if (!FindById(control_.state().revoked(), added.id())) {
-      return respond(
-          Pack(Reply(pb::EnrolReply::REFUSED,
-                     fmt::format("{} revoked certificates have yet to run out", kMostRevoked))));
-    }
-    Log("revoked host {:?}", request.host());
-    const std::string slip =
-        "no such host has been enrolled in this cluster. Any certificate of that name is now "
-        "refused, and the name is barred until `stitch revoke --free-name`";
-    Write(record, unknown ? Reply(pb::EnrolReply::REFUSED, slip) : Reply(pb::EnrolReply::OK),
-          respond);
-  });
+  control_.Update(revoke, [=](bool ok) { respond(ok ? Pack(*reply) : TryAgain()); });
 }
 
 }  // namespace stitch

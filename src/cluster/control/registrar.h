@@ -1,5 +1,5 @@
-// Serves "enrol.host" and "peer.revoke". The meta store has a key for each enrolled host.
-// Every stitcher knows the revoked ones from the state.
+// Serves "enrol.host" and "peer.revoke". An enrolment is a key for which certificates are signed.
+// The meta store has a record of each, under its name, and the state lists the revoked ones.
 #pragma once
 
 #include <set>
@@ -11,49 +11,37 @@ namespace stitch {
 
 using HostNames = std::set<std::string>;
 
-// Whether that certificate is revoked: by its id, or in this era by its name.
-bool IsRevoked(const HostIdentity& own, const pb::ControlState& state);
-// Why it is refused then.
 std::string RefusalOfRevoked(const std::string& host);
-// Whether `revoke` has freed that name, and no key has taken it since.
-bool NameIsFree(const std::string& host, const pb::ControlState& state);
-// Whether `revoke` has shut that name out, and not freed it.
-bool NameIsBarred(const std::string& host, const pb::ControlState& state);
-// Whether that name was last revoked before a restore, and that enrolment came after the order.
-bool FollowsRestoredRevocation(const std::string& host, uint64_t enrolment,
-                               const pb::ControlState& state);
-// Those of `hosts` that have been enrolled or revoked. Nothing if the store does not answer.
-void FindEnrolled(MetaStore& meta, const HostNames& hosts,
+// Whether the enrolment is revoked, and no new key is expected in its place.
+bool IsBarred(uint64_t enrolment, const pb::ControlState& state);
+
+// Those of `names` that some host's own certificate has. Nothing if the store does not answer.
+void FindEnrolled(const Control& control, const HostNames& names,
                   std::function<void(std::optional<HostNames>)> done);
-// The same for those whose names `revoke` has barred, and for those that it has freed.
-void FindBarred(MetaStore& meta, const HostNames& hosts,
-                std::function<void(std::optional<HostNames>)> done);
-void FindFreed(MetaStore& meta, const HostNames& hosts,
-               std::function<void(std::optional<HostNames>)> done);
-// Why the shared certificate may not speak as one of those.
+// What a host goes by if it asks for one of those, and its certificate does not have it.
+std::string NameApart(const std::string& name, HostId host);
+// A caller with no key is refused instead.
 std::string RefusalOfShared(const std::string& host);
 
 class Registrar {
  public:
   Registrar(Loop& loop, Network& network, Control& control);
 
- private:
   struct Record {
-    std::string key;
-    int64_t revision = 0;  // 0: the host has never been enrolled.
+    std::string name;
+    std::string key;  // In the meta store.
     pb::Enrolment enrolment;
   };
+  using Records = std::vector<Record>;
 
+ private:
   // An Error that `then` throws becomes the refusal.
-  void Read(const std::string& host, const Network::Respond& respond,
-            std::function<void(Record)> then);
-  // Responds with `reply`, unless the record has changed since it was read.
-  void Write(const Record& record, const pb::EnrolReply& reply, const Network::Respond& respond);
+  void Read(std::vector<std::string> prefixes, const Network::Respond& respond,
+            std::function<void(const Records&)> then);
   void Enrol(const pb::EnrolRequest& request, const std::string& vouched_by,
-             const Network::Respond& respond, Record record);
-  // The name no longer waits for a key, and then the enrolment has its reply.
-  void TakeName(uint64_t enrolment, const Network::Respond& respond, const Message& reply);
-  void Revoke(const pb::RevokeRequest& request, const Network::Respond& respond, Record record);
+             const Network::Respond& respond, const Records& records);
+  void Revoke(const pb::RevokeRequest& request, const Network::Respond& respond,
+              const Records& records);
 
   Loop& loop_;
   Control& control_;

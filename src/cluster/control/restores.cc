@@ -3,13 +3,54 @@
 namespace stitch {
 namespace {
 
+using Start = pb::ControlState::Start;
+using Restores = google::protobuf::RepeatedPtrField<pb::Missing>;
+
+// Each takes 40 bytes in every change of the state. An older seal proves nothing.
+constexpr int kMostStarts = 128;
 constexpr int kMostRestores = 8;
+// A collector that hears a stitcher to its end misses no more seals than this.
+constexpr uint64_t kSealsMissed = 4;
 
-}  // namespace
+uint64_t SignatureOf(const pb::SignedSeal& seal, const pb::ControlState& state) {
+  return KeyedHash(state.signing_key(), fmt::format("{} {} {} {} {}", state.cluster(), seal.start(),
+                                                    seal.seal(), seal.version(), seal.time()));
+}
 
-void NoteRestore(Nanos from, Nanos to, pb::ControlState& state) {
-  auto& restores = *state.mutable_restores();
-  if (!restores.empty() && from < restores.rbegin()->to()) return;  // It is the same one.
+// The first start after the seal was signed, or the number of starts.
+int StartAfter(const pb::SignedSeal& seal, const pb::ControlState& state) {
+  const auto& starts = state.starts();
+  const auto own = std::ranges::find(starts, seal.start(), &Start::id);
+  if (own != starts.end()) return own - starts.begin() + 1;
+  // Its own start was taken away too, so only the clock can tell.
+  const auto is_later = [&](const Start& start) { return start.time() > seal.time(); };
+  return std::find_if(starts.begin(), starts.end() - 1, is_later) - starts.begin();
+}
+
+// What the seal shows that start to be.
+Start::Kind Judge(const pb::Credentials& shown, const Start& start, const pb::ControlState& state) {
+  const pb::SignedSeal& seal = shown.seal();
+  if (std::ranges::count(state.starts(), seal.start(), &Start::id) == 0)
+    return seal.version() > state.starts(0).version() ? Start::RESTORED : start.kind();
+  if (seal.seal() > start.seal() || seal.version() > start.version()) return Start::RESTORED;
+  const bool ran_on = shown.seal_is_own() && seal.seal() + kSealsMissed >= start.seal() &&
+                      seal.time() >= start.sealed_before();
+  return ran_on && start.kind() == Start::SUSPECTED ? Start::PLAIN : start.kind();
+}
+
+bool CanVouch(const pb::Member& member, const Start& start) {
+  return start.kind() == Start::SUSPECTED && member.folder_since() < start.version();
+}
+
+void AddRestore(const Start& start, Restores& restores) {
+  // If nothing was sealed since an earlier one, the two are one.
+  Nanos from = start.sealed_before(), to = start.time();
+  EraseIf(restores, [&](const pb::Missing& other) {
+    if (other.to() <= from || other.from() >= to) return false;
+    from = std::min(from, other.from());
+    to = std::max(to, other.to());
+    return true;
+  });
   if (restores.size() == kMostRestores) restores.erase(restores.begin());
   pb::Missing& restore = *restores.Add();
   restore.set_from(from);
@@ -17,34 +58,105 @@ void NoteRestore(Nanos from, Nanos to, pb::ControlState& state) {
   restore.set_reason("restore");
 }
 
-void NoteCopiedFolder(const pb::Member& member, Window sealed_before, Nanos now,
-                      pb::ControlState& state) {
-  if (!Disproves(member.id(), state)) {
-    pb::ControlState::Doubt& doubt = *state.mutable_doubt() = {};
-    for (const pb::Member& any : state.members()) doubt.add_unheard(any.id());
-    *doubt.mutable_restores() = state.restores();
-    doubt.mutable_eras()->Swap(state.mutable_eras());
-    if (doubt.eras().empty()) doubt.add_eras(0);
-    state.add_eras(member.incarnation());
-    // If nothing was sealed since an earlier restore, this one covers it.
-    EraseIf(*state.mutable_restores(),
-            [&](const pb::Missing& restore) { return restore.to() > StartOf(sealed_before); });
-    NoteRestore(StartOf(sealed_before), now, state);
+// No certificate from before that start is ever taken again.
+void EndEarlierEras(Start& start, pb::ControlState& state) {
+  start.set_kind(Start::RESTORED);
+  auto& eras = *state.mutable_eras();
+  eras.erase(eras.begin(), std::ranges::find(eras, start.id()));
+  if (eras.empty()) eras.Add(start.id());
+}
+
+}  // namespace
+
+void NoteStart(pb::Member& member, bool on_copy, const pb::Seal& seal, Nanos now,
+               pb::ControlState& state) {
+  auto& starts = *state.mutable_starts();
+  if (starts.size() == kMostStarts) {
+    if (starts[0].kind() == Start::SUSPECTED) EndEarlierEras(starts[0], state);
+    starts.erase(starts.begin());
   }
-  auto& unheard = *state.mutable_doubt()->mutable_unheard();
-  EraseIf(unheard, [&](NodeId node) { return node == member.id(); });
-  if (2 * unheard.size() < state.members_size()) state.clear_doubt();
+  Start& start = *starts.Add();
+  start.set_id(member.incarnation());
+  start.set_seal(seal.number());
+  start.set_version(state.version());
+  start.set_sealed_before(StartOf(seal.sealed_before()));
+  start.set_time(now);
+  if (!on_copy) return;
+  start.set_kind(Start::SUSPECTED);
+  member.set_folder_since(state.version());
+  if (state.eras().empty()) state.add_eras(0);
+  state.add_eras(start.id());
 }
 
-bool Disproves(NodeId node, const pb::ControlState& state) {
-  return std::ranges::count(state.doubt().unheard(), node) > 0;
+bool VouchAsMember(NodeId node, pb::ControlState& state) {
+  const pb::Member* member = FindById(state.members(), node);
+  bool changed = false;
+  for (Start& start : *state.mutable_starts()) {
+    if (!member || !CanVouch(*member, start)) continue;
+    start.set_kind(Start::PLAIN);
+    changed = true;
+  }
+  return changed;
 }
 
-// Hosts may have enrolled meanwhile, so the new era stays good too.
-void RetractRestore(pb::ControlState& state) {
-  *state.mutable_restores() = state.doubt().restores();
-  state.mutable_eras()->MergeFrom(state.doubt().eras());
-  state.clear_doubt();
+bool MayYetVouch(const pb::ControlState& state) {
+  return std::ranges::any_of(state.starts(), [&](const Start& start) {
+    return std::ranges::any_of(state.members(), [&](auto& one) { return CanVouch(one, start); });
+  });
+}
+
+pb::SignedSeal SignSeal(const pb::ControlState& state, const pb::Seal& seal, Nanos now) {
+  pb::SignedSeal given;
+  given.set_start(state.starts().empty() ? 0 : state.starts().rbegin()->id());
+  given.set_seal(seal.number());
+  given.set_version(state.version());
+  given.set_time(now);
+  given.set_signature(SignatureOf(given, state));
+  return given;
+}
+
+bool HasNews(const pb::Credentials& shown, const pb::ControlState& state, const pb::Seal& seal) {
+  const pb::SignedSeal& given = shown.seal();
+  if (state.starts().empty() || given.start() == 0) return false;
+  const int next = StartAfter(given, state);
+  const bool news = next == state.starts_size()
+                        ? given.seal() > seal.number() || given.version() > state.version()
+                        : Judge(shown, state.starts(next), state) != state.starts(next).kind();
+  return news && given.signature() == SignatureOf(given, state);
+}
+
+bool Believe(const pb::Credentials& shown, pb::ControlState& state) {
+  const int next = StartAfter(shown.seal(), state);
+  if (next == state.starts_size()) return false;
+  Start& start = *state.mutable_starts(next);
+  const Start::Kind kind = Judge(shown, start, state);
+  if (kind == start.kind()) return false;
+  start.set_kind(kind);
+  if (kind == Start::RESTORED) {
+    AddRestore(start, *state.mutable_restores());
+    EndEarlierEras(start, state);
+  }
+  return true;
+}
+
+Restores ListRestores(const pb::ControlState& state) {
+  Restores restores = state.restores();
+  for (const Start& start : state.starts()) {
+    if (start.kind() == Start::SUSPECTED) AddRestore(start, restores);
+  }
+  return restores;
+}
+
+bool ForgetRestores(Nanos before, pb::ControlState& state) {
+  const int listed = state.restores_size();
+  EraseIf(*state.mutable_restores(), [&](const pb::Missing& one) { return one.to() < before; });
+  bool changed = state.restores_size() != listed;
+  for (Start& start : *state.mutable_starts()) {
+    if (start.kind() != Start::SUSPECTED || start.time() >= before) continue;
+    EndEarlierEras(start, state);
+    changed = true;
+  }
+  return changed;
 }
 
 uint64_t CurrentEra(const pb::ControlState& state) {
@@ -52,7 +164,13 @@ uint64_t CurrentEra(const pb::ControlState& state) {
 }
 
 bool AdmitsEra(uint64_t era, const pb::ControlState& state) {
-  return era == CurrentEra(state) || std::ranges::count(state.eras(), era) > 0;
+  if (era == CurrentEra(state)) return true;
+  const auto own = std::ranges::find(state.eras(), era);
+  const auto follows = [&](const Start& start) {
+    return start.kind() == Start::SUSPECTED &&
+           std::find(own + 1, state.eras().end(), start.id()) != state.eras().end();
+  };
+  return own != state.eras().end() && std::ranges::none_of(state.starts(), follows);
 }
 
 }  // namespace stitch

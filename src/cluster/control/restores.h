@@ -1,22 +1,36 @@
-// Tells a cluster that was put back from a copy from one of which some folders were moved. Pure.
+// Finds out that a cluster was put back to an earlier time. Pure.
 //
-// The first member that starts on a copy reports a restore. That is taken back if another member of
-// that time turns out to have its own folder, unless most have started on copies by then.
+// Each answer to a collector has a signed seal, which it shows with its next call. One that is not
+// in the cluster's history proves a restore. A stitcher that starts on a copy of its folder only
+// suspects one, until a member or a collector that ran on shows that nothing was lost.
+//
+// A restored cluster cannot know whom it had revoked, so either begins a new era of certificates.
 #pragma once
 
 #include "cluster/control/state.h"
 
 namespace stitch {
 
-// The cluster was put back to a copy from `from`, and started again at `to`.
-void NoteRestore(Nanos from, Nanos to, pb::ControlState& state);
+// For each start of a member, before the state has any other sign of it.
+void NoteStart(pb::Member& member, bool on_copy, const pb::Seal& seal, Nanos now,
+               pb::ControlState& state);
+// A member's own folder shows that those which were copied since are up to date. Returns whether
+// that has ended a suspicion.
+bool VouchAsMember(NodeId node, pb::ControlState& state);
+// Whether any member could.
+bool MayYetVouch(const pb::ControlState& state);
 
-// Once for each start of a member on a copy of its folder.
-void NoteCopiedFolder(const pb::Member& member, Window sealed_before, Nanos now,
-                      pb::ControlState& state);
-// Whether that member, if it runs, shows that there was no restore.
-bool Disproves(NodeId node, const pb::ControlState& state);
-void RetractRestore(pb::ControlState& state);
+pb::SignedSeal SignSeal(const pb::ControlState& state, const pb::Seal& seal, Nanos now);
+// Whether the seal that a collector shows is this cluster's, and tells it something. The collector
+// must then keep it until `Believe` has run on a state that is up to date.
+bool HasNews(const pb::Credentials& shown, const pb::ControlState& state, const pb::Seal& seal);
+// Returns whether that has changed anything.
+bool Believe(const pb::Credentials& shown, pb::ControlState& state);
+
+// The times that restores took or may have taken, oldest first.
+google::protobuf::RepeatedPtrField<pb::Missing> ListRestores(const pb::ControlState& state);
+// Drops those that ended before that time. Returns whether there were any.
+bool ForgetRestores(Nanos before, pb::ControlState& state);
 
 // As in ControlState.
 uint64_t CurrentEra(const pb::ControlState& state);

@@ -102,14 +102,6 @@ bool IsShown(const pb::Tenure& former) {
   return !former.hidden() && (former.ending() != pb::RETIRED || HasLosses(former));
 }
 
-bool HideFormer(const std::string& host, pb::ControlState& state) {
-  bool any = false;
-  for (pb::Tenure& former : *state.mutable_former()) {
-    if (former.host() == host && IsShown(former)) former.set_hidden(any = true);
-  }
-  return any;
-}
-
 IngestTotals DepartedTotals(const pb::ControlState& state) {
   return {state.departed_events(), ToCounts<ClusterLossCounts>(state.departed_lost())};
 }

@@ -7,6 +7,7 @@
 
 #include "cluster/control/state.pb.h"
 #include "cluster/control/view.h"
+#include "trace/protocol/host_id.h"
 
 namespace stitch {
 
@@ -40,6 +41,11 @@ void EraseIf(Entries& entries, Predicate erase) {
 std::string AddressOf(const pb::ControlState& state, NodeId node);
 // Of every member.
 std::vector<std::string> AddressesOf(const pb::ControlState& state);
+
+// Of a tenure, or of anything else with a name and the id of a key.
+HostId HostOf(const auto& entry) {
+  return entry.host_id() != 0 ? entry.host_id() : IdOfName(entry.host());
+}
 
 inline bool Serves(const pb::Tenure& tenure, NodeId node) {
   return tenure.owner() == node || tenure.follower() == node;
@@ -94,8 +100,6 @@ void AddToTotals(const pb::Tenure& tenure, const pb::Mark& mark, IngestTotals& t
 void KeepInSight(pb::Tenure tenure, Nanos now, pb::ControlState& state);
 // Whether `status` lists such a tenure among the hosts. The others tell only what is missing.
 bool IsShown(const pb::Tenure& former);
-// Returns whether any of the host's was shown.
-bool HideFormer(const std::string& host, pb::ControlState& state);
 IngestTotals DepartedTotals(const pb::ControlState& state);
 LossCounts LostAt(const pb::Mark& mark);
 

@@ -73,7 +73,7 @@ TEST(DeadHosts, StayInTheStatusUntilTheyAreRetired) {
   // The second lost events.
   EXPECT_THAT(states(), ElementsAre(Pair("host0", "silent"), Pair("host1", "closed")));
   pb::RetireRequest request;
-  request.set_host("host0");
+  request.add_hosts("host0");
   EXPECT_EQ(rig.Ask<pb::AdminReply>(rig.node(0), kRetireMethod, request).status(),
             pb::AdminReply::STARTED);
   EXPECT_THAT(states(), ElementsAre(Pair("host1", "closed")));

@@ -97,7 +97,7 @@ void IngestNode::Boot(Disk& disk, Task ready) {
   loop_.Offload(kDiskJob, read_disk, [=, this] {
     if (!start->error.empty()) return control_.Stop(true, start->error);
     control_.Start(start->identity);
-    membership_.Join(start->copied ? std::optional(Now()) : std::nullopt, serve);
+    membership_.Join(start->copied, serve);
   });
 }
 

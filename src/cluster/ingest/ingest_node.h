@@ -98,7 +98,8 @@ class IngestNode : public ClusterView {
   const NodeOptions& options_;
   Control control_;
   // For all that serves collectors.
-  HostGate gate_{network_, control_, [this](const auto& caller) { refusals_.Note(caller); }};
+  HostGate gate_{network_, control_, [this] { return Now(); },
+                 [this](const auto& caller) { refusals_.Note(caller); }};
   Registrar registrar_{loop_, network_, control_};
   Peers peers_;
   Membership membership_;

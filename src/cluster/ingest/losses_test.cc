@@ -995,7 +995,7 @@ TEST_P(Losses, ARestoreOfWholeDisksBeginsAnEraToo) {
     rig_.node(i).Restart();
   }
   rig_.world.RunFor(10 * kSecond);
-  KnownBug("revoked hosts get back in", [&] { EXPECT_FALSE(AdmitsEra(era, rig_.state())); });
+  EXPECT_FALSE(AdmitsEra(era, rig_.state()));
 }
 
 TEST(Opens, ThatWaitForTheMetaStoreComeBeforeTheSealOfThatTime) {
@@ -1234,7 +1234,7 @@ TEST_P(Losses, ANewTenureIsSoonGivenTheDefinitionsAndKnowsFromWhen) {
   const bool cut_off = GetParam() % 2 == 1;
   if (cut_off) CutOff();
   pb::RetireRequest retire;
-  retire.set_host("host");
+  retire.add_hosts("host");
   rig_.Ask<pb::AdminReply>(rig_.node(0), kRetireMethod, retire);
   rig_.world.RunFor(5 * kSecond);
   Conclude();
@@ -1513,22 +1513,24 @@ TEST_P(Losses, RetiringADeadMachineSparesTheOneThatHasItsName) {
   ++machine_;
   Start(host_);
   rig_.world.RunFor(5 * kSecond);
-  const auto retire = [&] {
-    pb::RetireRequest request;
-    request.set_host("host");
-    for (const auto status : {pb::AdminReply::STARTED, pb::AdminReply::ABSENT}) {
-      const auto reply = rig_.Ask<pb::AdminReply>(rig_.node(0), kRetireMethod, request);
-      EXPECT_EQ(reply.status(), status);
-      request.set_up_to_tenure(reply.roster_revision());
-      rig_.world.RunFor(2 * kSecond);
-    }
-  };
-  retire();
   ASSERT_EQ(rig_.tenures.size(), 2);
-  EXPECT_EQ(rig_.tenures.begin()->second.ending(), pb::RETIRED);
+  const pb::Tenure& dead = rig_.tenures.begin()->second;
   const pb::Tenure& successor = rig_.tenures.rbegin()->second;
+  const auto retire = [&](const std::string& host) {
+    pb::RetireRequest request;
+    request.add_hosts(host);
+    const auto reply = rig_.Ask<pb::AdminReply>(rig_.node(0), kRetireMethod, request);
+    rig_.world.RunFor(5 * kSecond);
+    return reply;
+  };
+  EXPECT_THAT(retire("host").error(), ::testing::HasSubstr(IdText(HostOf(dead)) + " (silent)"));
+  EXPECT_EQ(dead.ending(), pb::NOT_ENDED);
+  EXPECT_EQ(retire(IdText(HostOf(dead))).status(), pb::AdminReply::STARTED);
+  EXPECT_EQ(dead.ending(), pb::RETIRED);
+  EXPECT_EQ(retire("host").status(), pb::AdminReply::REFUSED)
+      << "the one that has ended may be meant";
   EXPECT_EQ(successor.ending(), pb::NOT_ENDED);
-  retire();
+  retire(IdText(HostOf(successor)));
   EXPECT_EQ(successor.ending(), pb::RETIRED);
 }
 

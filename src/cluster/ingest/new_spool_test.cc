@@ -1,5 +1,4 @@
 // A host's very first run, with the cluster away from its start to its stop.
-#include "base/core/known_bug.h"
 #include "cluster/ingest/rig_test.h"
 #include "trace/protocol/methods.h"
 #include "trace/ship/producer_test.h"
@@ -7,11 +6,13 @@
 namespace stitch {
 namespace {
 
-// Whether, after a second run, the first one's events have arrived or are said to be lost.
+// Whether, after a second run, the first one's events have arrived or are said to be lost, if it
+// has not ended with an error.
 bool IsAccountedFor(const sim::FakeDisk::Faults& faults) {
   Rig rig({.hosts = 0});
   sim::Machine& host = rig.world.AddMachine("host");
   uint64_t made = 0;
+  bool failed = false;
   const auto run = [&] {
     Producer& producer =
         Producer::Start(host, {.cluster = {"node0", "node1", "node2"}, .spool_bytes = 1 << 30});
@@ -21,6 +22,7 @@ bool IsAccountedFor(const sim::FakeDisk::Faults& faults) {
     producer.shipper.DipIntoReserve();
     producer.shipper.Flush();
     rig.world.RunFor(10 * kSecond);
+    failed |= producer.shipper.failure().has_value();
     made += producer.next.first_event;
     host.Kill();
   };
@@ -33,15 +35,16 @@ bool IsAccountedFor(const sim::FakeDisk::Faults& faults) {
   run();
   const auto status = rig.Ask<pb::ClusterStatus>(rig.node(0), kStatusMethod, pb::StatusRequest());
   EXPECT_GE(status.acknowledged(), made - first);
-  return status.acknowledged() + status.lost(static_cast<int>(Loss::kSpoolFull)) == made ||
+  EXPECT_EQ(failed, faults.locked);
+  return failed ||
+         status.acknowledged() + status.lost(static_cast<int>(Loss::kSpoolFull)) == made ||
          !status.missing().empty();
 }
 
 TEST(NewSpool, OnADiskThatCanMakeNoFileLosesNothingUnreported) {
   EXPECT_TRUE(IsAccountedFor({}));
   EXPECT_TRUE(IsAccountedFor({.capacity = 0}));
-  const bool with_no_file = IsAccountedFor({.locked = true});
-  KnownBug("it has no receipt to rename", [&] { EXPECT_TRUE(with_no_file); });
+  EXPECT_TRUE(IsAccountedFor({.locked = true}));
 }
 
 }  // namespace

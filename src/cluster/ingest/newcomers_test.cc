@@ -67,7 +67,8 @@ void RunThroughRefusals(Rig& rig, Nanos duration, const char* words = "`stitch e
     try {
       rig.world.RunFor(end - rig.world.now());
     } catch (const Error& error) {
-      EXPECT_TRUE(std::string(error.what()).find(words) != std::string::npos);
+      const std::string_view refusal = error.what();
+      EXPECT_TRUE(refusal.find(words) != refusal.npos || refusal.find("starting") != refusal.npos);
     }
   }
 }
@@ -105,7 +106,7 @@ TEST(Newcomers, ThatMustEnrolAgainHoldTheSealOnlyUntilRevokedOrGivenUp) {
     RunThroughRefusals(rig, 100 * kMillisecond);
     if (revoked) rig.Ask<pb::EnrolReply>(rig.node(0), kRevokeMethod, request);
     rig.world.blocked.clear();
-    RunThroughRefusals(rig, 10 * kSecond);
+    RunThroughRefusals(rig, 10 * kSecond, "been revoked");
     EXPECT_GT(rig.sealed_before(), Now(rig) - 5) << revoked;
     EXPECT_EQ(rig.tenures.size(), 1);
   }
@@ -165,7 +166,7 @@ TEST(Newcomers, ThatWereRefusedAreNamedAndAwaitedUntilTheyAreRetired) {
   EXPECT_LE(rig.sealed_before(), began);
   EXPECT_EQ(Blamed(rig), std::vector<std::string>{"web refused"});
   pb::RetireRequest request;
-  request.set_host("web");
+  request.add_hosts("web");
   for (const auto status : {pb::AdminReply::STARTED, pb::AdminReply::ABSENT})
     EXPECT_EQ(rig.Ask<pb::AdminReply>(rig.node(0), kRetireMethod, request).status(), status);
   rig.node(0).Restart();
@@ -224,16 +225,16 @@ TEST(Newcomers, ThatWereRevokedAreAwaitedAgainOnceTheirNameIsFree) {
   rig.world.RunFor(8 * kSecond);
   StartOutdated(rig, outdated);
   for (const bool free_name : {false, true}) {
-    RunThroughRefusals(rig, 8 * kSecond);
+    RunThroughRefusals(rig, 8 * kSecond, "been revoked");
     pb::RevokeRequest request;
     request.set_host("web");
-    request.set_free_name(free_name);
+    request.set_new_key(free_name);
     rig.world.blocked.emplace("host", "node0");
-    RunThroughRefusals(rig, 100 * kMillisecond);
+    RunThroughRefusals(rig, 100 * kMillisecond, "been revoked");
     rig.Ask<pb::EnrolReply>(rig.node(0), kRevokeMethod, request);
     rig.world.blocked.clear();
   }
-  RunThroughRefusals(rig, 20 * kSecond);
+  RunThroughRefusals(rig, 20 * kSecond, "been revoked");
   EXPECT_LT(rig.sealed_before(), Now(rig) - 20);
 }
 
@@ -259,24 +260,24 @@ TEST(Newcomers, SoAreThoseWhoseCertificateIsKnownToBeRevoked) {
   EXPECT_GT(rig.sealed_before(), Now(rig) - 5);
   rig.world.blocked.emplace("host", "node0");
   RunThroughRefusals(rig, 100 * kMillisecond, "been revoked");
-  revoke.set_free_name(true);
+  revoke.set_new_key(true);
   rig.Ask<pb::EnrolReply>(rig.node(0), kRevokeMethod, revoke);
   rig.world.blocked.clear();
   RunThroughRefusals(rig, 20 * kSecond, "been revoked");
   EXPECT_LT(rig.sealed_before(), Now(rig) - 20);
 }
 
-TEST(Newcomers, ThatAreRefusedHoldUpNothingWhileAnotherSendsUnderTheirName) {
+TEST(Newcomers, ThatAreRefusedAreAwaitedThoughAnotherSendsUnderTheirName) {
   const bool outdated = true;
   Rig rig({.nodes = 1, .hosts = 0});
   StartOutdated(rig, outdated);
   RunThroughRefusals(rig, 8 * kSecond);
   Producer::Start(rig.world.AddMachine("new"), {.cluster = {"node0"}}).next.host = "web";
   RunThroughRefusals(rig, 20 * kSecond);
-  EXPECT_GT(rig.sealed_before(), Now(rig) - 5);
+  EXPECT_LT(rig.sealed_before(), Now(rig) - 20);
 }
 
-TEST(Newcomers, ThatAreEnrolledAndComeWithTheSharedCertificateAreAwaited) {
+TEST(Newcomers, ThatAreEnrolledAndComeWithTheSharedCertificateAreTracedUnderANameApart) {
   Rig::Options options{.nodes = 1, .hosts = 1, .seconds = 40};
   options.node.host_authority = [] {
     return HostAuthority{.expiry = INT64_MAX, .sign = [](auto& own, auto&) { return own.host; }};
@@ -292,10 +293,12 @@ TEST(Newcomers, ThatAreEnrolledAndComeWithTheSharedCertificateAreAwaited) {
     if (from == "host")
       request.caller = std::make_shared<CallersCertificate>(CallersCertificate{.shared = true});
   };
-  Producer::Start(rig.world.AddMachine("host"), {.cluster = {"node0"}}).next.host = "web";
+  Producer& producer = Producer::Start(rig.world.AddMachine("host"), {.cluster = {"node0"}});
+  producer.next.host = "web";
   rig.world.RunFor(20 * kSecond);
-  EXPECT_LE(rig.sealed_before(), began);
-  EXPECT_EQ(Blamed(rig), std::vector<std::string>{"web refused"});
+  EXPECT_LE(rig.tenures.at(2).first_window(), began);
+  EXPECT_EQ(rig.tenures.at(2).host(), "web~" + IdText(producer.shipper.id()).substr(0, 8));
+  EXPECT_GT(rig.sealed_before(), Now(rig) - 5);
 }
 
 TEST(Newcomers, ThatRestartToEnrolAreAwaitedThoughTheStitchersRestartToo) {

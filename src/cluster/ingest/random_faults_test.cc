@@ -132,8 +132,8 @@ class Storm {
         return HarmDisk(node);
       case 10: {
         pb::RetireRequest request;
-        request.set_host(rig_.hosts[world_.Random() % rig_.hosts.size()].name);
-        Note(node, "retires " + request.host());
+        request.add_hosts(rig_.hosts[world_.Random() % rig_.hosts.size()].name);
+        Note(node, "retires " + request.hosts(0));
         rig_.Ask<pb::AdminReply>(node, "peer.retire", request);
         return;
       }
@@ -172,10 +172,7 @@ class Storm {
 };
 
 TEST(RandomFaults, LoseNothingAndChangeNoRecord) {
-  unsigned first = 0;
-  unsigned count = 60;
-  if (const char* seeds = std::getenv("STITCH_SEEDS")) std::sscanf(seeds, "%u:%u", &first, &count);
-  for (unsigned seed = first; seed < first + count; ++seed) {
+  for (const uint64_t seed : Seeds(60)) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     EXPECT_TRUE(Storm(seed).Run());
   }

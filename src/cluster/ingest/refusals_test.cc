@@ -1,7 +1,6 @@
 // The seal waits for a collector that has reached a stitcher and must spool, unless it is shut out.
 #include <gmock/gmock.h>
 
-#include "base/core/known_bug.h"
 #include "cluster/ingest/rig_test.h"
 #include "trace/protocol/methods.h"
 #include "trace/ship/producer_test.h"
@@ -75,9 +74,9 @@ class TurnedAway : public testing::Test {
     return issued_;
   }
 
-  void Revoke(const std::string& host, bool free_name = false) {
+  void Revoke(const std::string& host, bool new_key = false) {
     pb::RevokeRequest request;
-    request.set_free_name(free_name);
+    request.set_new_key(new_key);
     Order(kRevokeMethod, request, host);
   }
 
@@ -127,32 +126,34 @@ class Renamed : public TurnedAway {
     shown_ = Enrol("web");
     began_ = Start("www");
     Run(20 * kSecond);
-    EXPECT_THAT(Listed(), ElementsAre("www"));
+    EXPECT_THAT(Listed(), IsEmpty());
   }
 
   Window began_ = 0;
 };
 
-TEST_F(Renamed, IsAwaitedUntilItHasEnrolledAgain) {
-  shown_ = Enrol("www");
-  Run(15 * kSecond);
+TEST_F(Renamed, IsTakenWithItsOldCertificate) {
   EXPECT_LE(FirstWindowOf("www"), began_);
   EXPECT_TRUE(SealKeepsUp());
 }
 
-TEST_F(Renamed, OrUntilItsCertificateIsRevoked) {
-  Revoke("web");
+TEST_F(Renamed, IsShutOutByItsNewName) {
+  Revoke("www");
   Run(15 * kSecond);
+  EXPECT_EQ(FirstWindowOf("www"), INT64_MAX);
   EXPECT_TRUE(SealKeepsUp());
 }
 
-TEST_F(Renamed, OrUntilItHasItsOldNameAgain) {
+TEST_F(Renamed, StrandsNoSpoolIfItGetsItsOldNameAgain) {
+  rig_.world.blocked.emplace("host", "node0");
+  Run(5 * kSecond);
   host_.Kill();
+  rig_.world.blocked.clear();
   Start("web");
   Run(15 * kSecond);
   EXPECT_TRUE(SealKeepsUp());
-  KnownBug("what it spooled under the other name is not sent",
-           [&] { EXPECT_LE(FirstWindowOf("www"), began_); });
+  EXPECT_TRUE(host_.program<Producer>().shipper.counts().spooled == 0);
+  EXPECT_GT(Node().state().departed_events(), 23 * 10 * Producer::kEvents);
 }
 
 TEST_F(Renamed, AndLosesNothingIfItsOldNameIsRevokedFirst) {
@@ -161,7 +162,7 @@ TEST_F(Renamed, AndLosesNothingIfItsOldNameIsRevokedFirst) {
   shown_ = Enrol("www");
   Run(15 * kSecond);
   ASSERT_NE(FirstWindowOf("www"), INT64_MAX);
-  KnownBug("a barred certificate holds nothing", [&] { EXPECT_LE(FirstWindowOf("www"), began_); });
+  EXPECT_LE(FirstWindowOf("www"), began_);
 }
 
 TEST_F(Renamed, AndLeavesNoWaitIfItsOldNameIsFreedFirst) {
@@ -170,24 +171,6 @@ TEST_F(Renamed, AndLeavesNoWaitIfItsOldNameIsFreedFirst) {
   shown_ = Enrol("www");
   Run(15 * kSecond);
   EXPECT_LE(FirstWindowOf("www"), began_);
-  KnownBug("it is awaited under the old name too", [&] { EXPECT_TRUE(SealKeepsUp()); });
-}
-
-TEST_F(TurnedAway, AHostThatAnEarlierReleaseFreedIsAwaited) {
-  shown_ = Enrol("web");
-  Revoke("web");
-  // Only its record says that the name is free.
-  std::string& record = rig_.world.etcd.entries.at("stitch/enrolled/3/web").value;
-  pb::Enrolment enrolment;
-  ASSERT_TRUE(enrolment.ParseFromString(record));
-  enrolment.set_state(pb::Enrolment::FREE);
-  record = enrolment.SerializeAsString();
-  const Window began = Start("web");
-  Run(20 * kSecond);
-  EXPECT_THAT(Listed(), ElementsAre("web"));
-  shown_ = Enrol("web");
-  Run(15 * kSecond);
-  EXPECT_LE(FirstWindowOf("web"), began + 1);  // The record is read once a second.
   EXPECT_TRUE(SealKeepsUp());
 }
 
@@ -229,10 +212,10 @@ class RevokedUnheard : public TurnedAway {
     Run(15 * kSecond);
   }
 
-  void RevokeAndCall(bool free_name) {
+  void RevokeAndCall(bool new_key) {
     pb::RevokeRequest request;
     request.set_host("web");
-    request.set_free_name(free_name);
+    request.set_new_key(new_key);
     ASSERT_EQ(rig_.Ask<pb::EnrolReply>(rig_.node(0), kRevokeMethod, request).status(),
               pb::EnrolReply::OK);
     rig_.world.blocked.insert({{"host", "node0"}, {"host", "node1"}});
@@ -307,14 +290,6 @@ TEST_F(TurnedAway, ButNotOnceItIsRevokedAgain) {
   Run(10 * kSecond);
   EXPECT_FALSE(SealKeepsUp());
   Revoke("web");
-  Run(15 * kSecond);
-  EXPECT_TRUE(SealKeepsUp());
-}
-
-TEST_F(TurnedAway, NorIsAnyOtherCertificateOfThatName) {
-  BarAndCopy()();
-  shown_ = HostIdentity{.host = "web", .enrolment = 7, .era = issued_.era};
-  Start("web");
   Run(15 * kSecond);
   EXPECT_TRUE(SealKeepsUp());
 }

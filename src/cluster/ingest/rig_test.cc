@@ -141,7 +141,7 @@ pb::AppendRequest Rig::AppendRequestOf(int host) const {
 
 void Rig::Retire(int host) {
   pb::RetireRequest request;
-  request.set_host(hosts[host].name);
+  request.add_hosts(hosts[host].name);
   EXPECT_EQ(Ask<pb::AdminReply>(node(0), kRetireMethod, request).status(), pb::AdminReply::STARTED);
   EXPECT_TRUE(world.RunUntil([&] { return TenureOf(host).ending() == pb::RETIRED; }, 2 * kSecond));
 }

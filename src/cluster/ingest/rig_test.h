@@ -9,6 +9,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <numeric>
 #include <optional>
 #include <string>
 #include <vector>
@@ -19,6 +20,15 @@
 #include "trace/ship/shipper.h"
 
 namespace stitch {
+
+// The first `count`, or those of STITCH_SEEDS=FIRST:COUNT.
+inline auto Seeds(unsigned count) {
+  unsigned first = 0;
+  if (const char* seeds = std::getenv("STITCH_SEEDS")) std::sscanf(seeds, "%u:%u", &first, &count);
+  std::vector<uint64_t> all(count);
+  std::iota(all.begin(), all.end(), first);
+  return all;
+}
 
 class Rig {
  public:

@@ -71,6 +71,7 @@ void WriteHost(JsonWriter& json, const pb::ClusterStatus::Host& host, Nanos now)
   const bool ended = host.state() != "open" && host.state() != "recovering" &&
                      host.state() != "retiring" && host.state() != "refused";
   json.Field("host", host.host())
+      .Field("id", fmt::format("{:016x}", host.id()))
       .Field("stream", fmt::format("{:016x}", host.stream()))
       .Field("state", host.state())
       .Optional("version", host.version())

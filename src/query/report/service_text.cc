@@ -160,16 +160,17 @@ std::string Hosts(const Json& all) {
                    lag / kSecond),
         &host);
   }
-  Table table("<<<><>>><");
-  table.Add({"HOST", "STATE", "VERSION", "LAG", "OWNER", "COPIES", "EVENTS", "RATE", "LOST"});
+  Table table("<<<<><>>><");
+  table.Add({"HOST", "ID", "STATE", "VERSION", "LAG", "OWNER", "COPIES", "EVENTS", "RATE", "LOST"});
   size_t rows = 0;
   for (const auto& [rank, entry] : hosts) {
     if (++rows > kHostRows) break;
     const Json& host = *entry;
-    table.Add({Cell(host.at("host")), StateText(host), Cell(host.value("version", Json())),
-               DurationCell(host.at("lag_ns")), Cell(host.at("owner")),
-               CountText(host.at("copies")), CountText(host.at("acknowledged")),
-               SizeText(host.at("bytes_per_second")) + "/s", LostText(host)});
+    table.Add({Cell(host.at("host")), Cell(host.at("id")), StateText(host),
+               Cell(host.value("version", Json())), DurationCell(host.at("lag_ns")),
+               Cell(host.at("owner")), CountText(host.at("copies")),
+               CountText(host.at("acknowledged")), SizeText(host.at("bytes_per_second")) + "/s",
+               LostText(host)});
   }
   if (all.size() <= kHostRows) return table.Text();
   return fmt::format("{}and {} more; --json lists all\n", table.Text(), all.size() - kHostRows);

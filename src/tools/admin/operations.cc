@@ -14,16 +14,17 @@ namespace {
 constexpr std::chrono::milliseconds kPollPeriod(200);
 
 // Repeats a request until what it names is absent. `ask` is given the reply that started it, if
-// any.
-void Pursue(const std::string& what, const std::string& if_absent, Nanos patience,
-            const std::function<Message(const pb::AdminReply& started)>& ask) {
+// any, and that is returned.
+pb::AdminReply Pursue(const std::string& what, const std::string& if_absent, Nanos patience,
+                      const std::function<Message(const pb::AdminReply& started)>& ask) {
   pb::AdminReply started;
   for (const Nanos deadline = SteadyClock() + patience;; std::this_thread::sleep_for(kPollPeriod)) {
     const auto reply = Unpack<pb::AdminReply>(ask(started)).value_or(pb::AdminReply());
     const bool has_started = started.status() == pb::AdminReply::STARTED;
     if (reply.status() == pb::AdminReply::ABSENT) {
-      if (has_started || if_absent.empty()) return;
-      throw Error("{}; `stitch status` lists them", if_absent);
+      if (has_started || if_absent.empty()) return started;
+      throw Error("{}; `stitch status` lists them",
+                  reply.error().empty() ? if_absent : reply.error());
     }
     if (reply.status() == pb::AdminReply::REFUSED) {
       throw Error("{} {}: {}", what, has_started ? "has failed" : "is refused", reply.error());
@@ -44,16 +45,18 @@ void Pursue(const std::string& what, const std::string& if_absent, Nanos patienc
 
 }  // namespace
 
-void RetireHost(ClusterClient& client, const std::string& host, Nanos patience,
-                bool may_be_absent) {
-  Pursue(fmt::format("retiring {:?}", host),
-         may_be_absent ? "" : fmt::format("no host {:?} has an open stream", host), patience,
-         [&](const pb::AdminReply& started) {
-           pb::RetireRequest request;
-           request.set_host(host);
-           request.set_up_to_tenure(started.roster_revision());
-           return client.CallAny(kRetireMethod, Pack(request));
-         });
+pb::AdminReply RetireHosts(ClusterClient& client, const std::vector<std::string>& hosts,
+                           Nanos patience, uint64_t started_at) {
+  const std::string what = hosts.size() == 1 ? fmt::format("retiring {:?}", hosts[0])
+                                             : fmt::format("retiring {} hosts", hosts.size());
+  return Pursue(
+      what, started_at != 0 ? "" : "there is no such host", patience,
+      [&](const pb::AdminReply& started) {
+        pb::RetireRequest request;
+        request.mutable_hosts()->Assign(hosts.begin(), hosts.end());
+        request.set_up_to_tenure(started_at != 0 ? started_at : started.roster_revision());
+        return client.CallAny(kRetireMethod, Pack(request));
+      });
 }
 
 void DrainNode(ClusterClient& client, const std::string& node, bool force, Nanos patience) {

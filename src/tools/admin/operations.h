@@ -5,11 +5,14 @@
 #include <string>
 
 #include "tools/admin/client.h"
+#include "trace/protocol/admin.pb.h"
 
 namespace stitch {
 
-void RetireHost(ClusterClient& client, const std::string& host, Nanos patience,
-                bool may_be_absent = false);
+// Takes names or ids. The reply lists those that are retired, and says why any others are not.
+// With `started_at`, the roster's revision then, it only waits for what has been started.
+pb::AdminReply RetireHosts(ClusterClient& client, const std::vector<std::string>& hosts,
+                           Nanos patience, uint64_t started_at = 0);
 void DrainNode(ClusterClient& client, const std::string& node, bool force, Nanos patience);
 
 }  // namespace stitch

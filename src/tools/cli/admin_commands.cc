@@ -1,6 +1,7 @@
 // retire and drain.
 #include <fmt/core.h>
 
+#include "base/core/error.h"
 #include "base/program/flags.h"
 #include "base/program/program.h"
 #include "tools/admin/operations.h"
@@ -10,7 +11,7 @@ namespace {
 
 struct Flags {
   ClusterAccess cluster;
-  std::string target;
+  std::vector<std::string> targets;
   bool force = false;
   int wait_seconds = 600;
 };
@@ -18,7 +19,7 @@ struct Flags {
 std::shared_ptr<Flags> AddFlags(CLI::App& command, const char* target, const char* help) {
   auto flags = std::make_shared<Flags>();
   AddClusterFlags(command, flags->cluster)->required();
-  command.add_option(target, flags->target, help)->required();
+  command.add_option(target, flags->targets, help)->required();
   command.add_option("--wait", flags->wait_seconds, "How long to wait for it to end")
       ->type_name("SECONDS")
       ->check(CLI::NonNegativeNumber)
@@ -27,17 +28,19 @@ std::shared_ptr<Flags> AddFlags(CLI::App& command, const char* target, const cha
 }
 
 Command::Run DeclareRetire(CLI::App& command) {
-  const auto flags = AddFlags(command, "HOST", "The host's name, as `status` shows it");
+  const auto flags = AddFlags(command, "HOST", "The hosts' names or ids, as `status` shows them");
   command.footer(
-      R"(Its streams end at their last stored batch, and what was open there is truncated. If the
+      R"(A name that several hosts have is refused, and their ids are listed.
+Each stream ends at its last stored batch, and what was open there is truncated. If the
 host returns it joins again, and its events for windows that were sealed meanwhile count as late.
 
 Example:
-  stitch retire --cluster 127.0.0.1:7400 ledger-7)");
+  stitch retire --cluster 127.0.0.1:7400 ledger-7 ledger-8)");
   return [flags] {
     ClusterClient client(flags->cluster);
-    RetireHost(client, flags->target, flags->wait_seconds * kSecond);
-    fmt::print("retired {:?}\n", flags->target);
+    const pb::AdminReply reply = RetireHosts(client, flags->targets, flags->wait_seconds * kSecond);
+    for (const std::string& host : reply.hosts()) fmt::print("retired {:?}\n", host);
+    if (!reply.error().empty()) throw Error("{}", reply.error());
     return 0;
   };
 }
@@ -45,6 +48,7 @@ Example:
 Command::Run DeclareDrain(CLI::App& command) {
   const auto flags =
       AddFlags(command, "NODE", "The stitcher's address or id, as `status` shows it");
+  command.get_option("NODE")->expected(1)->allow_extra_args(false);
   command.add_flag("--force", flags->force,
                    "It is down and its disk is gone for good: wait for nothing that was on it");
   command.footer(
@@ -55,8 +59,8 @@ Example:
   stitch drain --cluster 127.0.0.1:7400 127.0.0.1:7404)");
   return [flags] {
     ClusterClient client(flags->cluster);
-    DrainNode(client, flags->target, flags->force, flags->wait_seconds * kSecond);
-    fmt::print("drained {}\n", flags->target);
+    DrainNode(client, flags->targets[0], flags->force, flags->wait_seconds * kSecond);
+    fmt::print("drained {}\n", flags->targets[0]);
     return 0;
   };
 }

@@ -21,7 +21,7 @@ struct Flags {
   std::string host;
   std::filesystem::path output;
   bool keep = false;
-  bool free_name = false;
+  bool new_key = false;
   int wait_seconds = 60;
 };
 
@@ -63,20 +63,17 @@ int Enrol(Flags flags) {
   const std::filesystem::path& certs = flags.cluster.security.certs;
   if (certs.empty()) throw UsageError("give --certs the folder `enrol` from `stitch certs`");
   flags.host = HostName(flags.host);
-  const bool unattended = flags.keep;
   flags.keep &= IsHostFolder(flags.output, flags.host, certs);
   if (flags.keep) flags.wait_seconds = 0;
   ClusterClient client(flags.cluster);
   try {
-    WriteHostFolder(
-        flags.output, flags.host, certs,
-        [&](const std::string& public_key) {
-          pb::EnrolRequest request;
-          request.set_host(flags.host);
-          request.set_public_key(public_key);
-          return Insist(client, kEnrolMethod, Pack(request), flags).certificate();
-        },
-        unattended);
+    WriteHostFolder(flags.output, certs, [&](const std::string& key, const std::string& former) {
+      pb::EnrolRequest request;
+      request.set_host(flags.host);
+      request.set_public_key(key);
+      if (former != flags.host) request.set_former_host(former);
+      return Insist(client, kEnrolMethod, Pack(request), flags).certificate();
+    });
     fmt::print("enrolled {:?}: give its collector --certs {}\n", flags.host, flags.output.string());
   } catch (const Error& error) {
     if (!flags.keep) throw;
@@ -89,10 +86,14 @@ int Revoke(const Flags& flags) {
   ClusterClient client(flags.cluster);
   pb::RevokeRequest request;
   request.set_host(flags.host);
-  request.set_free_name(flags.free_name);
-  Insist(client, kRevokeMethod, Pack(request), flags);
+  request.set_new_key(flags.new_key);
+  const pb::EnrolReply reply = Insist(client, kRevokeMethod, Pack(request), flags);
   fmt::print("revoked {:?}\n", flags.host);
-  if (!flags.free_name) RetireHost(client, flags.host, flags.wait_seconds * kSecond, true);
+  if (!reply.error().empty()) LogLine(reply.error());
+  if (!reply.retiring().empty()) {
+    RetireHosts(client, {reply.retiring().begin(), reply.retiring().end()},
+                flags.wait_seconds * kSecond, reply.roster_revision());
+  }
   return 0;
 }
 
@@ -107,7 +108,7 @@ Command::Run DeclareEnrol(CLI::App& command) {
                    "If its certificate is of this host and set, and cannot be renewed at once, "
                    "succeed with that");
   command.footer(
-      R"(Run it on the host, as the collector's user. A second run renews the certificate.
+      R"(Run it on the host, as the collector's user. A second run renews or renames the certificate.
 
 Example:
   stitch enrol --cluster a:7400 --certs certs/enrol --output /var/lib/stitch-collect/certs)");
@@ -116,9 +117,9 @@ Example:
 
 Command::Run DeclareRevoke(CLI::App& command) {
   const auto flags = AddFlags(command);
-  command.add_option("HOST", flags->host, "The name that it has enrolled")->required();
-  command.add_flag("--free-name", flags->free_name,
-                   "Let a new key enrol under that name, and wait for it instead of retiring it");
+  command.add_option("HOST", flags->host, "Its name or id, as `status` shows it")->required();
+  command.add_flag("--new-key,--free-name", flags->new_key,
+                   "Wait for it to enrol a new key, instead of retiring it");
   command.footer("Example:\n  stitch revoke --cluster a:7400 --certs certs/stitcher web-3");
   return [flags] { return Revoke(*flags); };
 }

@@ -95,6 +95,7 @@ pb::ClusterStatus StatusOnceReady(Loop& loop, Network& network, const std::strin
 
 int RunStitcher(Flags flags) {
   flags.node.secret = NewSecret();
+  flags.node.signing_key = NewSecret();
   if (flags.node.memory < kLeastMemory || flags.node.disk < kLeastDisk) {
     throw UsageError("a stitcher needs at least --memory {}M and --disk {}M", kLeastMemory >> 20,
                      kLeastDisk >> 20);

@@ -174,9 +174,9 @@ TEST_F(Certificates, TheHostsAuthorityMayHaveAnyKindOfKeyAndItsFileOnlyThat) {
                 ::testing::ThrowsMessage<Error>(HasSubstr("no certificate for the key")));
     std::ofstream(stitcher.certs / "ca.pem", std::ios::app) << CertificatePem(own);
     const Security host{scratch_.path() / "web"};
-    WriteHostFolder(
-        host.certs, "web", Of("ours/enrol").certs,
-        std::bind_front(LoadHostAuthority(stitcher.certs).sign, HostIdentity{"web", 1, 2}));
+    WriteHostFolder(host.certs, Of("ours/enrol").certs, [&](const auto& public_key, const auto&) {
+      return LoadHostAuthority(stitcher.certs).sign({"web", 1, 2}, public_key);
+    });
     TestPeer server(stitcher);
     EXPECT_EQ(TestPeer(host).Outcome(server.Serve(), "ingest.echo"), "answered");
   }

@@ -82,23 +82,15 @@ HostAuthority LoadHostAuthority(const fs::path& certs) {
           }};
 }
 
-void WriteHostFolder(const fs::path& folder, const std::string& host, const fs::path& trusting,
-                     const std::function<std::string(const std::string&)>& certify,
-                     bool may_rename) {
+void WriteHostFolder(const fs::path& folder, const fs::path& trusting, const Certify& certify) {
   const auto disk = OpenDisk(folder);
   if (struct stat status{}; stat(folder.c_str(), &status) == 0 && status.st_uid != geteuid()) {
     throw UsageError("{} is another user's, who could not read the files: run this as that user",
                      folder.string());
   }
-  if (fs::exists(folder / "cert.pem")) {
-    const std::optional<std::string> owner = OwnerOf(folder);
-    if (!owner)
-      throw UsageError("{} has a key that others share: give another --output", folder.string());
-    if (owner != host && !may_rename) {
-      throw UsageError("{} is of host {:?}: give that as --host, or another --output",
-                       folder.string(), *owner);
-    }
-  }
+  const std::optional<std::string> owner = fs::exists(folder / "cert.pem") ? OwnerOf(folder) : "";
+  if (!owner)
+    throw UsageError("{} has a key that others share: give another --output", folder.string());
   const auto replace = [&](const std::string& name, std::string text) {
     const std::string draft = name + ".new";
     if (fs::exists(folder / draft)) disk->Remove(draft);
@@ -110,7 +102,7 @@ void WriteHostFolder(const fs::path& folder, const std::string& host, const fs::
   // The key is safe before the cluster hears of it, so a run that is cut short can be repeated.
   const auto ask = [&](bool new_key) {
     if (new_key) replace("key.pem", PrivatePem(NewKey()));
-    return certify(PublicPem(ParsePrivateKey(ReadPem({folder}, "key.pem"))));
+    return certify(PublicPem(ParsePrivateKey(ReadPem({folder}, "key.pem"))), *owner);
   };
   std::string certificate = ask(!fs::exists(folder / "key.pem"));
   while (certificate.empty()) certificate = ask(true);

@@ -18,12 +18,13 @@ HostAuthority LoadHostAuthority(const std::filesystem::path& certs);
 bool IsHostFolder(const std::filesystem::path& folder, const std::string& host,
                   const std::filesystem::path& trusting);
 
+// Turns a key's public part into a certificate, both in PEM, or returns none to ask for a new key.
+// It is also given the name in the key's last certificate, if there is one.
+using Certify = std::function<std::string(const std::string& key, const std::string& former_host)>;
+
 // Makes `folder` one for --certs that trusts what `trusting` does. It keeps its key, or gets one.
-// `certify` turns the public part into a certificate, both in PEM, or returns none to ask for a new
-// key. Throws Error, also for another host's folder unless `may_rename`.
-void WriteHostFolder(const std::filesystem::path& folder, const std::string& host,
-                     const std::filesystem::path& trusting,
-                     const std::function<std::string(const std::string&)>& certify,
-                     bool may_rename = false);
+// Throws Error.
+void WriteHostFolder(const std::filesystem::path& folder, const std::filesystem::path& trusting,
+                     const Certify& certify);
 
 }  // namespace stitch

@@ -1,38 +1,16 @@
 #include "trace/collector/secret.h"
 
 #include <fcntl.h>
-#include <openssl/hmac.h>
 #include <sys/file.h>
-#include <sys/random.h>
 
-#include <array>
 #include <fstream>
 
 #include "base/core/descriptor.h"
 #include "base/core/log.h"
 
 namespace stitch {
-namespace {
 
 namespace fs = std::filesystem;
-
-constexpr ssize_t kSecretBytes = 32;
-
-}  // namespace
-
-std::string NewSecret() {
-  std::string secret(kSecretBytes, 0);
-  Must(getrandom(secret.data(), secret.size(), 0), "get random bytes");
-  return secret;
-}
-
-uint64_t KeyedHash(std::string_view secret, std::string_view text) {
-  std::array<uint64_t, 4> digest{};
-  STITCH_CHECK(HMAC(EVP_sha256(), secret.data(), secret.size(),
-                    reinterpret_cast<const unsigned char*>(text.data()), text.size(),
-                    reinterpret_cast<unsigned char*>(digest.data()), nullptr) != nullptr);
-  return digest[0];
-}
 
 std::string ReadSecret(const fs::path& file) {
   std::string secret(kSecretBytes, 0);

@@ -2,17 +2,12 @@
 // an id belongs to a path that they have guessed.
 #pragma once
 
-#include <cstdint>
 #include <filesystem>
 #include <string>
-#include <string_view>
+
+#include "base/core/keyed_hash.h"
 
 namespace stitch {
-
-std::string NewSecret();
-
-// HMAC-SHA256, cut to 64 bits.
-uint64_t KeyedHash(std::string_view secret, std::string_view text);
 
 // Empty if the file is missing or damaged.
 std::string ReadSecret(const std::filesystem::path& file);

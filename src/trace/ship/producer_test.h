@@ -6,10 +6,12 @@
 
 namespace stitch {
 
-// As a spool is left when all is delivered.
+// As a spool is left when all is delivered. The host's key and its seal do not count.
 inline bool HasOnlyReceipts(Disk& spool) {
-  return std::ranges::all_of(
-      spool.List(), [](const Disk::Entry& file) { return file.name.ends_with(".receipt"); });
+  return std::ranges::all_of(spool.List(), [](const Disk::Entry& file) {
+    return file.name.ends_with(".receipt") || file.name.ends_with(".key") ||
+           file.name.ends_with(".seal");
+  });
 }
 
 // A live collector with a batch every 100 ms.

@@ -26,6 +26,19 @@ QueuedBatch Checked(std::string batch) {
   return {std::move(header), Bytes(std::move(batch))};
 }
 
+std::unique_ptr<Disk> OpenSpool(const std::filesystem::path& folder) {
+  using std::filesystem::perms;
+  if (folder.empty()) return nullptr;
+  auto disk = OpenDisk(folder);
+  // The host's key is a file's name. A folder like /tmp is not ours to close.
+  std::error_code not_ours;
+  if ((status(folder).permissions() & perms::sticky_bit) == perms::none) {
+    permissions(folder, perms::group_read | perms::others_read,
+                std::filesystem::perm_options::remove, not_ours);
+  }
+  return disk;
+}
+
 }  // namespace
 
 class Sender::Impl {
@@ -34,7 +47,7 @@ class Sender::Impl {
       : live_(options.live),
         interrupted_(options.interrupted),
         network_(OpenClientNetwork(*loop_, options.cluster)),
-        disk_(options.spool.empty() ? nullptr : OpenDisk(options.spool)) {
+        disk_(OpenSpool(options.spool)) {
     Shipper::Options shipping{.cluster = options.cluster.addresses,
                               .cluster_id = options.cluster_id,
                               .spool_bytes = options.spool_bytes,
@@ -42,6 +55,7 @@ class Sender::Impl {
                               .live = options.live,
                               .clock = options.presence ? options.presence->clock() : 0,
                               .host = options.host,
+                              .key = NewSecret(),
                               .changed = [this] { Changed(); },
                               .silent = [this](const std::string& address) { Complain(address); }};
     shipping.introduce = [presence = options.presence, shift = options.shift](auto& request) {
@@ -207,7 +221,7 @@ bool Sender::Drain(Nanos patience) {
     if (shipper.progress() != progress) since = SteadyClock();
     progress = shipper.progress();
     drained = shipper.drained();
-    return drained || shipper.misdirected() || SteadyClock() - since > patience;
+    return drained || shipper.hopeless() || SteadyClock() - since > patience;
   });
   if (!drained) {
     impl_->loop().Await([&] { shipper.DipIntoReserve(); });

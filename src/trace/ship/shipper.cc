@@ -15,6 +15,7 @@ constexpr Nanos kReceiptsTimeout = 4 * kSecond;
 constexpr Nanos kReceiptsPause = 3 * kSecond;
 // Longer than it may put off a doubtful time. One that cannot hear holds the seal for no longer.
 constexpr Nanos kLongestAnnouncement = 70 * kSecond;
+constexpr Nanos kLongestUnknown = 4 * kSecond;
 constexpr size_t kAnnouncedTo = 5;
 // A wall clock that has moved so far against the monotonic one was set.
 constexpr Nanos kClockStep = kSecond;
@@ -24,8 +25,10 @@ constexpr Nanos kClockStep = kSecond;
 Shipper::Shipper(Loop& loop, Network& network, Disk* spool, Options options)
     : loop_(loop),
       options_(std::move(options)),
-      any_cluster_(network),
-      network_(loop, network, options_.cluster, options_.host,
+      spool_(OpenSpool(spool)),
+      key_(ChooseKey()),
+      any_cluster_(network, key_, spool_ ? spool_->seal() : pb::SignedSeal()),
+      network_(loop, any_cluster_, options_.cluster, options_.host,
                std::bind_front(&Shipper::GoOver, this)),
       directory_(loop, network_, options_.cluster,
                  {[this](const std::string& address) {
@@ -53,11 +56,11 @@ Shipper::Shipper(Loop& loop, Network& network, Disk* spool, Options options)
   pb::OpenRequest introduction;
   options_.introduce(introduction);
   origin_ = introduction.origin();
-  if (spool != nullptr) {
-    context_.spool =
-        &spool_.emplace(loop, *spool, options_.spool_bytes / 4, [this] { return network_.home(); });
+  if (spool_) {
+    context_.spool = &*spool_;
+    if (key_ != spool_->key() && options_.live) KeepKey();
     network_.Recall(spool_->former_home(), [this](const std::string& why) {
-      misdirected_ = true;
+      hopeless_ = true;
       GiveUp(why, INT64_MAX);
     });
     for (const auto& [stream, leftover] : spool_->TakeLeftovers()) {
@@ -69,6 +72,32 @@ Shipper::Shipper(Loop& loop, Network& network, Disk* spool, Options options)
     clock_.emplace(loop, network_, directory_, [this] { SettleEarlyOffsets(); }, origin_.boot());
   }
   Tick();
+}
+
+std::optional<Spool> Shipper::OpenSpool(Disk* disk) {
+  if (disk == nullptr) return std::nullopt;
+  return std::optional<Spool>(std::in_place, loop_, *disk, options_.spool_bytes / 4,
+                              [this] { return network_.home(); });
+}
+
+std::string Shipper::ChooseKey() {
+  if (spool_ && !spool_->key().empty()) return spool_->key();
+  if (!options_.live) return "";
+  return options_.key.empty() ? std::to_string(loop_.Random()) : options_.key;
+}
+
+void Shipper::KeepKey() {
+  spool_->KeepKey(key_, [this](bool kept) {
+    if (kept || failure_) return;
+    // Nothing would ever tell of what it has traced.
+    if (!directory_.ever_answered() && loop_.Steady() - started_ >= kLongestUnknown) {
+      hopeless_ = true;
+      return GiveUp(
+          "the spool can make no file and no stitcher answers, so events would be lost unreported",
+          0);
+    }
+    loop_.After(kSecond, [this] { KeepKey(); });
+  });
 }
 
 void Shipper::Enroll(const std::vector<BatchHeader>& firsts) {
@@ -224,7 +253,10 @@ void Shipper::Tick() {
   }
   if (++ticks_ % kTicksPerReckoning == 0) {
     // A disk that hangs must not make a queue of them.
-    if (spool_idle()) std::ranges::for_each(uplinks_, &Uplink::KeepReceipt);
+    if (spool_ && spool_->idle()) {
+      std::ranges::for_each(uplinks_, &Uplink::KeepReceipt);
+      spool_->KeepSeal(any_cluster_.seal());
+    }
     for (auto* uplinks : {&uplinks_, &inherited_}) std::ranges::for_each(*uplinks, &Uplink::Reckon);
   }
   if (spool_ && !context_.joining()) ShowReceipts();

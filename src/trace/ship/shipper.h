@@ -6,8 +6,10 @@
 #include <optional>
 
 #include "base/core/throttle.h"
+#include "trace/protocol/host_id.h"
 #include "trace/ship/allegiance.h"
 #include "trace/ship/cluster_clock.h"
+#include "trace/ship/host_network.h"
 #include "trace/ship/numbering.h"
 #include "trace/ship/uplink.h"
 
@@ -36,6 +38,8 @@ class Shipper {
     bool live = false;
     uint64_t clock = 0;  // Equal for processes whose steady clocks are the same. 0 if unknown.
     std::string host;    // Of a live collector, which may call before it has made a batch.
+    // Becomes a live collector's, unless its spool has one. Empty: the loop's random numbers do.
+    std::string key;
     // Sets the origin and the census of a live collector's opening call.
     std::function<void(pb::OpenRequest&)> introduce = [](pb::OpenRequest&) {};
     // There may be room, or what the accessors below return may have changed.
@@ -66,6 +70,7 @@ class Shipper {
   // Lets the spool use half of what it leaves free on its disk, since the process is about to end.
   void DipIntoReserve();
 
+  HostId id() const { return IdOfKey(key_); }  // Of a live collector's host.
   bool enrolled() const;
   // All that was handed over or found is acknowledged, and the spool is at rest.
   bool drained() const;
@@ -78,10 +83,12 @@ class Shipper {
   // Grows with every batch that is acknowledged.
   uint64_t progress() const;
   ShipCounts counts() const;
-  // Why a stream cannot be delivered. A live one fails only if it would duplicate another, or
-  // its spool is of another cluster. In the first case, what it holds is still delivered.
+  // Why a stream cannot be delivered. A live one fails only if it would duplicate another, if
+  // its spool is of another cluster, or if neither that nor the cluster can learn of it. In the
+  // first case, what it holds is still delivered.
   const std::optional<std::string>& failure() const { return failure_; }
-  bool misdirected() const { return misdirected_; }
+  // After a failure: nothing more can be delivered.
+  bool hopeless() const { return hopeless_; }
 
  private:
   // One of the caller's streams.
@@ -96,6 +103,10 @@ class Shipper {
   void Forward(Source& source, BatchHeader header, const QueuedBatch& original);
   void SettleEarlyOffsets();
   Nanos OffsetOfInherited(const Uplink& uplink) const;
+  std::optional<Spool> OpenSpool(Disk* disk);
+  std::string ChooseKey();
+  // Tries until the spool has it.
+  void KeepKey();
   void Tick();
   // Has the seal wait for our own streams that are not on the roster yet.
   void Announce();
@@ -111,7 +122,8 @@ class Shipper {
   Loop& loop_;
   const Options options_;
   std::optional<Spool> spool_;
-  Network& any_cluster_;
+  const std::string key_;  // Empty unless it is live.
+  HostNetwork any_cluster_;
   Allegiance network_;
   Directory directory_;
   std::optional<ClusterClock> clock_;
@@ -125,7 +137,7 @@ class Shipper {
   Nanos clock_offset_ = loop_.Wall() - started_;
   uint64_t ticks_ = 0;
   bool was_refused_ = false;
-  bool misdirected_ = false;
+  bool hopeless_ = false;
   // A restore may have taken away streams that had ended. It shows at a start, or in that the
   // cluster has lost our own stream.
   bool receipts_due_ = true;

@@ -1,5 +1,6 @@
 #include "trace/ship/spool.h"
 
+#include <absl/strings/escaping.h>
 #include <fmt/ranges.h>
 
 #include <charconv>
@@ -75,6 +76,28 @@ pb::Receipt ReceiptIn(std::string_view name) {
   receipt.set_progress(static_cast<Nanos>(NameField(name, 4)));
   for (size_t i = 0; i < kLossNames.size(); ++i) receipt.add_lost(NameField(name, 5 + i));
   return receipt;
+}
+
+std::string KeyName(const std::string& key) { return absl::BytesToHexString(key) + ".key"; }
+
+std::string KeyIn(const std::string& name) {
+  return absl::HexStringToBytes(name.substr(0, name.find('.')));
+}
+
+std::string SealName(const pb::SignedSeal& s) {
+  return fmt::format("{:016x}-{:016x}-{:016x}-{:016x}-{:016x}.seal",
+                     static_cast<uint64_t>(s.time()), s.start(), s.seal(), s.version(),
+                     s.signature());
+}
+
+pb::SignedSeal SealIn(std::string_view name) {
+  pb::SignedSeal seal;
+  seal.set_time(static_cast<Nanos>(NameField(name, 0)));
+  seal.set_start(NameField(name, 1));
+  seal.set_seal(NameField(name, 2));
+  seal.set_version(NameField(name, 3));
+  seal.set_signature(NameField(name, 4));
+  return seal;
 }
 
 WireWriter StartFile() {
@@ -203,7 +226,26 @@ void Spool::Adopt(const Disk::Entry& file, std::vector<std::string>& stale) {
     }
     receipts_.push_back(ReceiptIn(file.name));
     receipt_names_[stream] = file.name;
+  } else if (file.name == SealName(SealIn(file.name))) {
+    if (const auto old = seal_name_.extract(0)) stale.push_back(old.mapped());
+    seal_ = SealIn(seal_name_[0] = file.name);
+  } else if (file.name == KeyName(KeyIn(file.name))) {
+    key_ = KeyIn(file.name);
   }
+}
+
+void Spool::KeepKey(const std::string& key, std::function<void(bool)> done) {
+  Queue(
+      [this, key] {
+        disk_.Append(KeyName(key), {});
+        disk_.SyncFolder();
+      },
+      std::move(done));
+}
+
+void Spool::KeepSeal(const pb::SignedSeal& seal) {
+  if (seal.seal() == seal_.seal() && seal.version() == seal_.version()) return;
+  Queue([this, name = SealName(seal_ = seal)] { Label(seal_name_, 0, name); }, [](bool) {});
 }
 
 void Spool::KeepReceipt(const pb::Receipt& receipt) {

@@ -80,6 +80,15 @@ class Spool {
   // Where those were going.
   const pb::Home& former_home() const { return former_home_; }
 
+  // The host's, if an earlier process has kept one.
+  const std::string& key() const { return key_; }
+  // Makes it the host's. `done` is told whether the folder has it, which takes no room.
+  void KeepKey(const std::string& key, std::function<void(bool kept)> done);
+
+  // The latest that a stitcher has given. Like a receipt, it is not synced.
+  const pb::SignedSeal& seal() const { return seal_; }
+  void KeepSeal(const pb::SignedSeal& seal);
+
   // The oldest first.
   const std::vector<pb::Receipt>& receipts() const { return receipts_; }
   // For later processes, in place of its stream's last one. It is not synced, and needs no room on
@@ -129,12 +138,15 @@ class Spool {
   uint64_t reserve_bytes_;
   const std::function<pb::Home()> home_;
   pb::Home former_home_;
+  std::string key_;
+  pb::SignedSeal seal_;
   std::vector<pb::Receipt> receipts_;
-  // These four are for the jobs alone, once the folder is listed.
+  // These five are for the jobs alone, once the folder is listed.
   std::map<StreamId, EarlyOffset> noted_;
   std::map<StreamId, std::pair<EarlyOffset, pb::Home>> unwritten_notes_;
   std::map<StreamId, std::string> reckoning_names_;
   std::map<StreamId, std::string> receipt_names_;
+  std::map<StreamId, std::string> seal_name_;  // Under 0.
   std::map<StreamId, Leftover> leftovers_;
   std::deque<Job> jobs_;            // The first is running.
   std::list<std::string> reading_;  // The name of a file that is removed meanwhile is emptied.

@@ -306,6 +306,7 @@ void Uplink::Locate() {
       stream_, {[this](auto& stream) { return Describe(stream); },
                 [this](const pb::OpenReply::Stream& reply) {
                   enrolled_ = true;
+                  NoteName(reply.host());
                   NoteTenure(reply.next_sequence());
                   ended_ |= reply.owner().empty();
                   if (reply.next_sequence() > backlog_.next_sequence()) {
@@ -321,6 +322,14 @@ void Uplink::Locate() {
                   context_.changed();
                 },
                 refuse_sealed_ && !enrolled_});
+}
+
+void Uplink::NoteName(const std::string& host) {
+  if (host.empty() || std::exchange(host_, host) == host || !upcoming_ || upcoming_->host == host)
+    return;
+  Log("another host's certificate has the name {:?}, so this one goes by {:?}. To share the name, "
+      "run `stitch enrol` with it, and restart",
+      upcoming_->host, host);
 }
 
 void Uplink::NoteTenure(uint64_t start) {
@@ -384,8 +393,9 @@ void Uplink::Append(const std::deque<QueuedBatch>& oldest) {
     if (header.sequence != backlog_.next_sequence() + message.parts.size()) break;
     if (header.last && !MayEnd()) break;
     Bytes part = bytes;
-    if (OffsetOf(header) != header.clock_offset) {
+    if (OffsetOf(header) != header.clock_offset || (!host_.empty() && header.host != host_)) {
       BatchHeader stamped = header;
+      if (!host_.empty()) stamped.host = host_;
       stamped.clock_offset = OffsetOf(header);
       part = Bytes(ReplaceBatchHeader(bytes.view(), stamped));
     }

@@ -98,6 +98,7 @@ class Uplink {
   void Locate();
   bool Describe(pb::OpenRequest::Stream& stream);
   Nanos DefinedBy(Nanos begin) const;
+  void NoteName(const std::string& host);
   void NoteTenure(uint64_t start);
   void Redirect(const std::string& owner);
   void Append(const std::deque<QueuedBatch>& oldest);
@@ -144,6 +145,7 @@ class Uplink {
   bool reckon_again_ = false;
 
   uint64_t tenure_start_ = 0;
+  std::string host_;  // The name that the cluster has for it.
   std::string owner_;
   uint64_t owners_run_ = 0;  // Its incarnation, as the directory last told.
   std::string unreachable_;  // While that is the owner, calls go through another stitcher.

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "analysis/join/roll.h"
+#include "cluster/control/restores.h"
 #include "cluster/results/store/absence_pages.h"
 #include "cluster/results/store/window_set.h"
 
@@ -77,8 +78,8 @@ bool IsOf(const wire::Absence& absence, const pb::Missing& restore) {
 }
 
 void NoteRestores(const pb::ControlState& state, AbsenceList& absences) {
-  if (state.has_doubt()) return;  // It may yet be taken back.
-  for (const pb::Missing& restore : state.restores()) {
+  if (MayYetVouch(state)) return;
+  for (const pb::Missing& restore : ListRestores(state)) {
     if (std::ranges::any_of(absences, [&](const auto& known) { return IsOf(known, restore); }))
       continue;
     Add({}, {WindowOf(restore.from()), WindowOf(restore.to()) + 1}, absences).set_restore(true);
@@ -88,10 +89,11 @@ void NoteRestores(const pb::ControlState& state, AbsenceList& absences) {
 // Moves those that can neither change nor be noted again to a page, once they fill one.
 void Settle(const pb::ControlState& state, wire::Catalog& catalog) {
   AbsenceList& absences = *catalog.mutable_absences();
+  const auto restores = ListRestores(state);
   const auto settled = [&](const wire::Absence& absence) {
     const pb::Tenure* former = FindById(state.former(), absence.tenure());
     return absence.windows().end() <= EndOf(catalog) &&
-           std::ranges::none_of(state.restores(), std::bind_front(IsOf, std::cref(absence))) &&
+           std::ranges::none_of(restores, std::bind_front(IsOf, std::cref(absence))) &&
            !FindById(state.roster(), absence.tenure()) && !(former && SentNothing(*former));
   };
   EraseIf(absences, [&](const wire::Absence& absence) {

@@ -1,0 +1,120 @@
+#include "cluster/control/retirement.h"
+
+#include <fmt/ranges.h>
+
+#include <map>
+
+namespace stitch {
+namespace {
+
+using Sends = std::function<bool(const pb::Tenure&)>;
+
+struct Host {
+  std::vector<pb::Tenure*> sending;  // Its open tenures are one or the other.
+  std::vector<pb::Tenure*> silent;
+  std::vector<pb::Tenure*> ended;
+  pb::ControlState::Refused* refused = nullptr;
+
+  bool awaited() const { return !sending.empty() || !silent.empty() || refused; }
+};
+using Hosts = std::map<HostId, Host>;
+
+Hosts Find(const std::string& word, const Sends& sends, pb::ControlState& state) {
+  Hosts hosts;
+  for (auto* tenures : {state.mutable_roster(), state.mutable_former()}) {
+    for (pb::Tenure& tenure : *tenures) {
+      if (!IsCalled(tenure, word)) continue;
+      Host& host = hosts[HostOf(tenure)];
+      const bool open = tenure.ending() == pb::NOT_ENDED;
+      (!open ? host.ended : sends(tenure) ? host.sending : host.silent).push_back(&tenure);
+    }
+  }
+  for (pb::ControlState::Refused& refused : *state.mutable_refused()) {
+    if (!refused.given_up() && IsCalled(refused, word)) hosts[HostOf(refused)].refused = &refused;
+  }
+  return hosts;
+}
+
+// A host that is gone is no rival to one that is silent. But it may be meant, if the other sends.
+bool IsAmbiguous(const Hosts& hosts) {
+  const auto count = [&](auto is) {
+    return std::ranges::count_if(hosts, is, &Hosts::value_type::second);
+  };
+  const bool any_sends = count([](const Host& host) { return !host.sending.empty(); }) > 0;
+  return count([&](const Host& host) { return host.awaited() || any_sends; }) > 1;
+}
+
+std::string Ambiguity(const std::string& word, const Hosts& hosts) {
+  std::vector<std::string> listed;
+  for (const auto& [id, host] : hosts) {
+    const char* state = !host.sending.empty() ? "sending" : host.awaited() ? "silent" : "ended";
+    listed.push_back(fmt::format("{} ({})", IdText(id), state));
+  }
+  return fmt::format("{} hosts are named {:?}, so give an id: {}", hosts.size(), word,
+                     fmt::join(listed, ", "));
+}
+
+// Returns whether there was anything to retire.
+bool RetireAll(const Hosts& hosts, bool& changed) {
+  bool found = false;
+  for (const auto& [id, host] : hosts) {
+    // Clones of one disk have one id, and the one that sends is not the one that has gone.
+    for (pb::Tenure* tenure : host.silent.empty() ? host.sending : host.silent)
+      changed |= Retire(*tenure);
+    if (host.refused) host.refused->set_given_up(changed = true);
+    found |= host.awaited();
+  }
+  if (found) return true;
+  // Retiring a host that is gone takes it out of `status`.
+  for (const auto& [id, host] : hosts) {
+    for (pb::Tenure* tenure : host.ended) {
+      if (tenure->left_at() != 0 && IsShown(*tenure)) tenure->set_hidden(changed = found = true);
+    }
+  }
+  return found;
+}
+
+bool IsUnderWay(const pb::RetireRequest& request, const pb::ControlState& state) {
+  return std::ranges::any_of(state.roster(), [&](const pb::Tenure& tenure) {
+    return tenure.ending() == pb::NOT_ENDED && tenure.retiring() &&
+           tenure.id() <= request.up_to_tenure() &&
+           std::ranges::any_of(request.hosts(), [&](auto& word) { return IsCalled(tenure, word); });
+  });
+}
+
+}  // namespace
+
+bool Retire(pb::Tenure& tenure) {
+  const bool news = !tenure.retiring();
+  tenure.set_retiring(true);
+  return news;
+}
+
+pb::AdminReply Retire(const pb::RetireRequest& request, const Sends& sends, pb::ControlState& state,
+                      bool& changed) {
+  pb::AdminReply reply;
+  reply.set_roster_revision(state.roster_revision());
+  reply.set_status(pb::AdminReply::ABSENT);
+  // Who asks again only waits for what the first request began.
+  if (request.up_to_tenure() != 0) {
+    if (IsUnderWay(request, state)) reply.set_status(pb::AdminReply::STARTED);
+    return reply;
+  }
+  std::vector<std::string> errors;
+  for (const std::string& word : request.hosts()) {
+    const Hosts hosts = Find(word, sends, state);
+    if (IsAmbiguous(hosts)) {
+      errors.push_back(Ambiguity(word, hosts));
+      reply.set_status(pb::AdminReply::REFUSED);
+    } else if (RetireAll(hosts, changed)) {
+      reply.add_hosts(word);
+    } else {
+      errors.push_back(fmt::format("no host {:?} has an open stream", word));
+    }
+  }
+  if (!reply.hosts().empty()) reply.set_status(pb::AdminReply::STARTED);
+  reply.set_error(fmt::format("{}", fmt::join(errors, "; ")));
+  return reply;
+}
+
+}  // namespace stitch
