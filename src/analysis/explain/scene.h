@@ -50,6 +50,7 @@ std::optional<Ceiling> FindCeiling(const Scene& scene, const Place& wait);
 
 // The request's own wait, in whose place the step stands, or else that step.
 inline const Step& FeltStep(const Request& request, const Step& step) {
+  // NOLINTNEXTLINE(bugprone-return-const-ref-from-parameter): steps belong to their request.
   return step.behind == kNone ? step : FeltStep(request, request.waits[step.behind]);
 }
 

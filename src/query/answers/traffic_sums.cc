@@ -180,6 +180,7 @@ const Summary& TrafficSums::Whole(const Summary& stored, WindowRange range, cons
                                   std::string& note) {
   const Sum* sum = Gather(stored, range, traffic);
   NoteShortfall(range, traffic, "range", note);
+  // NOLINTNEXTLINE(bugprone-return-const-ref-from-parameter): the caller keeps `stored`.
   return sum != nullptr && sum->summary ? *sum->summary : stored;
 }
 
