@@ -128,12 +128,23 @@ struct Samples {
     const auto& [there, back] = by_direction;
     return std::midpoint(Median(there.empty() ? back : there), Median(back.empty() ? there : back));
   }
+  // Whether most agree, as those of two clocks do. Ports that merely came round again do not.
+  bool Agree() const {
+    size_t near = 0;
+    for (const std::vector<Nanos>& samples : by_direction) {
+      const Nanos median = samples.empty() ? 0 : Median(samples);
+      near += std::ranges::count_if(samples, [&](Nanos sample) {
+        return std::abs(static_cast<double>(WrappingDifference(sample, median))) <= kLeastMove;
+      });
+    }
+    return 2 * near > by_direction[0].size() + by_direction[1].size();
+  }
 };
 // For each recording, its peers.
 using Peers = std::vector<std::map<size_t, Samples>>;
 
 // A port that comes round again makes a recording seem a peer of a host's earlier and later
-// recordings too. Of those, its peers are the ones nearest in time.
+// recordings too. Of those, its peers are the ones nearest in time whose samples agree.
 void DropOtherOccasions(const std::deque<Sampler>& samplers, Peers& peers) {
   std::vector<std::pair<size_t, size_t>> dropped;
   for (size_t index = 0; index < peers.size(); ++index) {
@@ -146,7 +157,8 @@ void DropOtherOccasions(const std::deque<Sampler>& samplers, Peers& peers) {
       least = std::min(least, distance(samples));
     }
     for (const auto& [peer, samples] : peers[index]) {
-      if (!samples.certain && distance(samples) > nearest.at(samplers[peer].host()) + kTolerance)
+      if (!samples.certain &&
+          (!samples.Agree() || distance(samples) > nearest.at(samplers[peer].host()) + kTolerance))
         dropped.emplace_back(index, peer);
     }
   }
@@ -180,21 +192,20 @@ Peers FindPeers(const std::deque<Sampler>& samplers) {
   return peers;
 }
 
-// Two recordings of a host that have the same write have traced the same process.
+// Two recordings that have the same write have traced the same process, whatever hosts they name.
 void RefuseDoubles(const std::deque<Sampler>& samplers,
                    const std::vector<std::filesystem::path>& recordings) {
-  absl::flat_hash_map<std::pair<std::string_view, uint64_t>, std::pair<size_t, Nanos>> writes;
+  absl::flat_hash_map<uint64_t, std::pair<size_t, Nanos>> writes;
   for (size_t index = 0; index < samplers.size(); ++index) {
-    const std::string& host = samplers[index].host();
     for (const auto& [hash, anchor] : samplers[index].anchors()) {
       if (anchor.shows != Shows::kInstant || (hash & 1) != 0) continue;
-      const auto [other, time] = writes.try_emplace({host, hash}, index, anchor.time).first->second;
+      const auto [other, time] = writes.try_emplace(hash, index, anchor.time).first->second;
       const Nanos apart = WrappingDifference(time, anchor.time);
       if (other == index || apart < -kTolerance || apart > kTolerance) continue;
       throw Error(
           "{} and {} recorded the same process of {:?} at the same time, so its requests "
           "would count twice; give only one of them",
-          recordings[other].string(), recordings[index].string(), host);
+          recordings[other].string(), recordings[index].string(), samplers[index].host());
     }
   }
 }

@@ -94,6 +94,25 @@ TEST_F(SeveralRecordings, BehindAFirewallAreMovedByTheirClocksAndNotByAPortThatC
   EXPECT_THAT(AlignRecordings(paths_), ::testing::ElementsAre(0, -2 * kSecond, 0, -2 * kSecond));
 }
 
+TEST_F(SeveralRecordings, BehindAFirewallKeepTheirTimesIfOnlyTheirPortsAreTheSame) {
+  std::vector<End> calls, callees;
+  for (uint64_t port = 1; port <= 5; ++port) {
+    const Nanos time = static_cast<Nanos>(port) * kSecond;
+    calls.push_back({.key = kByAddresses | port << 24, .time = time});
+    callees.push_back(
+        {.key = kByAddresses | port << 24, .accepted = true, .time = 60 * kSecond + 2 * time});
+  }
+  Add("front", calls);
+  Add("back", callees);
+  EXPECT_THAT(AlignRecordings(paths_), ::testing::Each(0));
+}
+
+TEST_F(SeveralRecordings, OfTheSameWriteAreRefusedUnderTwoHostNames) {
+  Add("web", {{.time = kSecond}});
+  Add("web.example", {{.time = kSecond + kMicrosecond}});
+  EXPECT_THROW(AlignRecordings(paths_), Error);
+}
+
 TEST_F(SeveralRecordings, OfTheSameWriteAreRefused) {
   Add("web", {{.time = kSecond}});
   Add("web", {{.time = 21 * kSecond}});  // Positions come round after 4 GB.

@@ -18,7 +18,7 @@ std::vector<std::filesystem::path> DistinctRecordings(const std::vector<std::str
 // What to add to each recording's `clock_offset`, so that hosts that talked to each other agree on
 // the time. All is 0 while they are within 200 ms of each other. Otherwise the hosts
 // that differ from the majority are moved, and each move is logged. Throws Error, also for two
-// recordings of one host that are seen to have traced the same process at the same time.
+// recordings that are seen to have traced the same process at the same time.
 std::vector<Nanos> AlignRecordings(const std::vector<std::filesystem::path>& recordings);
 
 // The reader's next batch, with `move` added to its `clock_offset`.

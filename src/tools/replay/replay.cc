@@ -40,9 +40,15 @@ class Track {
   Track(const fs::path& path, Nanos alignment) : reader_(path), moved_(alignment) { Advance(); }
 
   void Shift(Nanos shift) { moved_ += shift; }
+  // The new stream is ended by a batch of its own, with no events.
   void Rename(StreamId stream) { stream_ = stream; }
 
-  bool Advance() { return (bytes_ = reader_.Next()).has_value(); }
+  bool Advance() {
+    bytes_ = reader_.Next();
+    if (!bytes_ && stream_ && !std::exchange(ending_, true))
+      bytes_ = Bytes(EncodeBatch({header()}));
+    return !done();
+  }
   // Passes over the batches before `sequence`. The cluster slices the rest with a new slicer, so
   // the next batch then brings what they had defined and may still be in use.
   void SkipTo(uint64_t sequence) {
@@ -54,7 +60,7 @@ class Track {
         recent.pop_front();
       }
     }
-    if (done() || recent.empty()) return;
+    if (done() || ending_ || recent.empty()) return;
     Batch next;
     DecodeBatch(bytes_->view(), next);
     recent.push_back({next.header, next.threads, next.objects});
@@ -72,10 +78,19 @@ class Track {
     BatchHeader header = reader_.header();
     header.stream = stream_.value_or(header.stream);
     header.clock_offset += moved_;
+    if (stream_) header.last = ending_;
+    if (ending_) {
+      ++header.sequence;
+      header.first_event += std::exchange(header.events, 0);
+      header.begin = header.progress;
+    }
     return header;
   }
-  Nanos begin() const { return reader_.header().begin + reader_.header().clock_offset + moved_; }
-  Nanos end() const { return begin() + (reader_.header().progress - reader_.header().begin); }
+  bool ending() const { return ending_; }
+  Nanos begin() const {
+    return end() - (ending_ ? 0 : reader_.header().progress - reader_.header().begin);
+  }
+  Nanos end() const { return reader_.header().progress + reader_.header().clock_offset + moved_; }
 
   std::string Encode() const { return ReplaceBatchHeader(bytes_->view(), header()); }
 
@@ -84,6 +99,7 @@ class Track {
   std::optional<Bytes> bytes_;
   Nanos moved_;
   std::optional<StreamId> stream_;
+  bool ending_ = false;
 };
 
 // A stream that broke off halfway would hold up the cluster's windows, so all is read once first.
@@ -156,6 +172,12 @@ Nanos ShiftTracks(const ClusterAccess& cluster, std::vector<Track>& tracks) {
   return *shift;
 }
 
+void Drain(Sender& sender) {
+  if (sender.Drain(kPatience)) return;
+  throw Error("the cluster has acknowledged nothing for {} s. Run this again to go on",
+              kPatience / kSecond);
+}
+
 }  // namespace
 
 ReplayOutcome Replay(const ReplayOptions& options) {
@@ -197,14 +219,20 @@ ReplayOutcome Replay(const ReplayOptions& options) {
       left = 0;
     }
     if (WaitForStop(std::max(left, time - kMostLead - WallClock()))) break;
+    // A shifted replay whose streams have all ended is sent anew. So one stays open for as long as
+    // this run can fail.
+    if (due.size() == 1 && track->ending()) Drain(sender);
     due.erase(due.begin());
     sender.Send(track->Encode());
     if (track->Advance()) due.emplace(track->end(), track);
   }
   if (!due.empty()) sender.Leave();
-  if (!sender.Drain(kPatience)) {
-    throw Error("the cluster has acknowledged nothing for {} s. Run this again to go on",
-                kPatience / kSecond);
+  try {
+    Drain(sender);
+  } catch (const Error& error) {
+    if (!options.shift || !due.empty()) throw;
+    Log("every event has been delivered, but the end of the last stream may not have been: {}",
+        error.what());
   }
   ReplayOutcome outcome{sender.counts(), SteadyClock() - started, !due.empty()};
   outcome.counts.sent += sent_before;
