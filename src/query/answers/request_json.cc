@@ -8,6 +8,7 @@
 #include "analysis/explain/fate.h"
 #include "analysis/explain/frames.h"
 #include "analysis/graph/doubts.h"
+#include "analysis/graph/fields.h"
 #include "trace/event/endpoint.h"
 
 namespace stitch {
@@ -119,6 +120,8 @@ class RequestWriter {
         .Field("certainty", kCertaintyNames[static_cast<size_t>(request_.certainty())])
         .Field("complete", request_.certainty() == Certainty::kComplete);
     WriteDoubts(json_, request_.doubts);
+    if (WindowOf(WrappingSum(request_.start, request_.latency)) < request_.id.window)
+      json_.Field("filed_late", true);
     json_.Field("final", final).Field("events", request_.events.count).Object("tiers", [&] {
       for (const auto& [tier, ns] : tiers) json_.Field(tier, ns);
     });

@@ -130,12 +130,14 @@ std::string NamingHint(const Json& request) {
   return longest.second;
 }
 
-// A line for an origin other than outside, and one for each doubt.
+// A line for an origin other than outside, for late filing, and for each doubt.
 std::string Reservations(const Json& request) {
   std::string text;
   if (request.at("origin") == "internal") text = "Origin: a traced server called it.\n";
   if (request.at("origin") == "unknown")
     text = "Origin: unknown. Its caller or its start may have gone unseen.\n";
+  if (request.contains("filed_late"))
+    text += "It counts in a later window than it ended in, since more of it was awaited.\n";
   for (const auto& [name, meaning] : kDoubtTexts) {
     if (std::ranges::count(request.at("doubts"), Json(name)) > 0)
       text += fmt::format("Doubt: {} ({}).\n", meaning, name);

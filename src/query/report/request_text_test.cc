@@ -25,6 +25,13 @@ TEST_F(RequestText, SumsTheCallsToAnUntracedDatabaseWithFailuresFirst) {
   EXPECT_THAT(Shown(), ContainsRegex(" 1 +1 ms +refused\nweb-1 .* 3 +30 ms +SELECT a\n"));
 }
 
+TEST_F(RequestText, SaysIfARequestCountsInALaterWindowThanItEndedIn) {
+  request.id.window = WindowOf(request.latency);
+  EXPECT_THAT(Shown(), ::testing::Not(HasSubstr("later window")));
+  ++request.id.window;
+  EXPECT_THAT(Shown(), HasSubstr("later window"));
+}
+
 TEST_F(RequestText, SaysHowToNameAStatement) {
   root.route = {1, "GET /cart"};
   EXPECT_THAT(Shown(), ::testing::Not(HasSubstr("--name")));
