@@ -14,30 +14,43 @@
 namespace stitch {
 namespace {
 
-std::map<std::pair<uint64_t, uint32_t>, std::string_view> rules;
+struct Notes : slice::LinkObserver {
+  using Key = std::tuple<uint64_t, uint32_t>;
 
-void NoteRule(const Call& call, std::string_view rule) {
-  rules[{call.link.connection, call.link.position}] = rule;
-}
+  void Linked(const Call& call, std::string_view rule) override {
+    rules[{call.link.connection, call.link.position}] = rule;
+  }
+  void Judged(Link hop, slice::Objections raised) override {
+    objections[{hop.connection, hop.position}] = raised;
+  }
+
+  std::map<Key, std::string_view> rules;
+  std::map<Key, slice::Objections> objections;
+} notes;
 
 void Print(const Hop& hop) {
   nlohmann::json calls = nlohmann::json::array();
   for (const Call& call : hop.calls) {
     const Link& link = call.link;
     calls.push_back({link.connection, link.position, link.stream, call.size,
-                     rules[{link.connection, link.position}], call.evidence == Evidence::kProven});
+                     notes.rules[{link.connection, link.position}],
+                     call.evidence == Evidence::kProven});
   }
   std::vector<uint32_t> tids;
   for (const Actor& actor : std::span(hop.actors).first(hop.workers)) tids.push_back(actor.tid);
-  const nlohmann::json line = {{"host", hop.host},
-                               {"client", EndpointText(hop.client)},
-                               {"stream", hop.stream},
-                               {"tids", tids},
-                               {"start_mono_ns", hop.start},
-                               {"end_mono_ns", hop.end},
-                               {"link", {hop.link.connection, hop.link.position, hop.link.stream}},
-                               {"doubted", !hop.doubts.empty() || (hop.flags & kHopUnsplit)},
-                               {"calls", calls}};
+  const nlohmann::json line = {
+      {"host", hop.host},
+      {"client", EndpointText(hop.client)},
+      {"stream", hop.stream},
+      {"tids", tids},
+      {"start_mono_ns", hop.start},
+      {"end_mono_ns", hop.end},
+      {"link", {hop.link.connection, hop.link.position, hop.link.stream}},
+      {"doubted", !hop.doubts.empty() || (hop.flags & kHopUnsplit)},
+      {"unproven", hop.unproven},
+      {"doubts", hop.doubts.bits},
+      {"objections", notes.objections[{hop.link.connection, hop.link.position}].bits},
+      {"calls", calls}};
   fmt::print("{}\n", line.dump());
 }
 
@@ -63,7 +76,7 @@ Command::Run Declare(CLI::App& command) {
   const auto paths = std::make_shared<std::vector<std::string>>();
   command.add_option("PATH", *paths, "Recordings, or folders of them")->required();
   return [paths] {
-    slice::ObserveLinks(NoteRule);
+    slice::ObserveLinks(&notes);
     for (const auto& path : DistinctRecordings(*paths)) PrintHops(path);
     return 0;
   };

@@ -45,6 +45,7 @@ void Filing::Follow(const BatchHeader& header) {
   }
   host_.blind = vigil_.BeginsAfter(WindowOf(begin));
   stream_ = header.stream;
+  host_.exchange.drift = Mix(stream_);
   epoch_ = header.epoch;
   host_name_ = header.host;
   clock_offset_ = header.clock_offset;
@@ -235,7 +236,8 @@ void Filing::FileEverything(Unmatched reason) {
 
 void Filing::AddNotices(HostWindowWriter& writer, Nanos until) {
   host_.calls.ForEach([&](const OpenCall& open) {
-    const Call& call = open.call;
+    Call call = open.call;
+    call.link.position += open.drift;
     if (!OnlySetsUp(open) && call.start < until)
       writer.AddOpenCall(link_time::StampedOpen(call, clock_offset_), call.size);
   });

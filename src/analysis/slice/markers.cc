@@ -183,8 +183,7 @@ void Exit(Host& host, Thread& thread, const Event& event, uint64_t checksum) {
       thread.link.drained = event.object;
       if (thread.link.prompts.inherited + thread.link.prompts.taken != 0) [[unlikely]]
         NoteCheck(host, thread, event.object);
-      if (Object* object = host.objects.Find(event.object))
-        AwaitAnswerInTls(host, SocketOf(*object));
+      if (Object* object = host.objects.Find(event.object)) ReadNothing(host, SocketOf(*object));
     } else if (Object* object = Touch(host, event.object)) {
       if (event.flags & kEndsReply) [[unlikely]]
         StampEndOfAnswer(host, thread, *object);

@@ -51,6 +51,7 @@ Nanos FindHorizon(Host& host) {
     // Its endpoint's name is not defined again if no other request comes for it.
     if (Object* endpoint = host.objects.Find(hop.endpoint)) endpoint->seen = host.now;
   });
+  host.processes.ForEach([](Process& process) { process.link.loose.Forget(process.oldest_read); });
   return std::min(horizon, TidyUnread(host));
 }
 

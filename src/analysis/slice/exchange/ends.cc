@@ -2,12 +2,12 @@
 
 #include <cerrno>
 
+#include "analysis/graph/attendance.h"
 #include "analysis/slice/exchange/feeds.h"
 #include "analysis/slice/exchange/framed/exchanges.h"
 #include "analysis/slice/exchange/framed/replies.h"
 #include "analysis/slice/exchange/guessed/evidence.h"
 #include "analysis/slice/exchange/guessed/handshake.h"
-#include "analysis/slice/exchange/late_replies.h"
 #include "analysis/slice/exchange/lifetime.h"
 #include "analysis/slice/exchange/outbound.h"
 #include "analysis/slice/exchange/survey.h"
@@ -26,14 +26,13 @@ namespace {
 constexpr Nanos kLongestUnnoticed = 200 * kMillisecond;
 constexpr size_t kMostDropped = 256;
 
-void EndUnanswered(Host& host, Thread* closer, Socket& socket, OpenHop& hop, Outcome outcome) {
+void EndUnanswered(Host& host, Thread* closer, Socket& socket, OpenHop& hop, Closer first) {
   if (hop.flags & kHopSetUp) return CloseHop(host, hop);
   if (hop.request < Request::kPartial && NeededNoReply(host, socket, hop))
     return Discard(host, hop);
   if (hop.hung_up == 0) {
-    Conclude(hop, LeftOnAlert(socket, hop) ? Outcome::kUnknown : outcome);
-    if (outcome == Outcome::kServerClosed &&
-        (IsSurelyOwedAReply(hop) || SeemsOwedAReply(host, socket, hop)))
+    hop.closer = LeftOnAlert(socket, hop) ? Closer::kUnseen : first;
+    if (first == Closer::kServer && (IsSurelyOwedAReply(hop) || SeemsOwedAReply(host, socket, hop)))
       hop.status = Status::kFailed;
   }
   if (closer == nullptr || !ClaimForClose(host, *closer, hop)) return HangUp(host, hop);
@@ -52,6 +51,43 @@ bool HoldsRequest(const Host& host, const Socket& socket) {
          (socket.read == socket.arrived && host.now - socket.replied >= kAtOnce);
 }
 
+// Most clients that close only their own side do so as soon as they have asked. And nothing follows
+// a server's goodbye, so what seemed one before a further write was a reply.
+bool MayHaveGivenUp(const Socket& socket, const OpenHop& hop) {
+  return socket.left - socket.last_arrival >= kAtOnce && !LeftOnAlert(socket, hop);
+}
+
+// The connection, whose client has closed its side, is about to change its state.
+void TakeReceipt(Host& host, Object& object, const Event& event) {
+  using enum SocketState;
+  const auto state = static_cast<SocketState>(event.flags);
+  Socket& socket = SocketOf(object);
+  // A server that closes with TLS's goodbye unread hears no more. That goodbye and its FIN are then
+  // the client's last word.
+  const bool rejected =
+      state == kPeerReset || state == kTimedOut ||
+      (state == kClosedAfter && socket.tls == Tls::kYes && MayBeTlsAlert(event.value));
+  // The FIN of a client that closes is right behind its goodbye.
+  const bool stayed = socket.phase == Phase::kAlerted && host.now - socket.left >= kAtOnce &&
+                      (state == kPeerClosed || state == kShutDown || state == kClosed);
+  const Nanos left = socket.left;
+  ForEachHop(host, socket, [&](OpenHop& hop) {
+    // A client that has read its reply resets the server's goodbye. But within one machine, a
+    // reply that has no reader is reset before its write returns.
+    const bool taken = stayed || state == kDelivered ||
+                       (socket.tls == Tls::kYes && IsNextDoor(hop.client, hop.server) &&
+                        object.path.wrote >= std::max(hop.replied, left));
+    if (hop.writer == 0 || !(taken || rejected)) return;
+    const bool awaited = hop.receipt == Receipt::kAwaited;
+    if (taken && awaited) hop.receipt = Receipt::kTaken;
+    if (!taken && (awaited || (hop.replied >= left &&
+                               (hop.closer == Closer::kClient || MayHaveGivenUp(socket, hop)))))
+      hop.receipt = Receipt::kRejected;
+    if (awaited && stayed) socket.left = host.now;
+    if (awaited && object.closed && !IsSending(host, object)) CloseHop(host, hop);
+  });
+}
+
 // This end has sent its FIN or a reset.
 void Leave(Host& host, Thread* closer, Object& object, const Event& event) {
   Socket& socket = SocketOf(object);
@@ -62,13 +98,26 @@ void Leave(Host& host, Thread* closer, Object& object, const Event& event) {
   if (object.path.unsent != Reason::kNone) CloseWithUnsent(host, object, host.now);
   if (first) socket.phase = Phase::kSelfLeft;
   if (WroteUnseen(host, object, event.position)) return LoseSight(host, socket);
-  StopReplying(host, closer, object, first ? Outcome::kServerClosed : Outcome::kClientLeft);
+  StopReplying(host, closer, object, first ? Closer::kServer : Closer::kClient);
   if (state == SocketState::kShutDown) return;
   if (first && closer != nullptr && event.value > 0) DropUnread(host, *closer, object);
   object.closed = true;
 }
 
 }  // namespace
+
+void CheckIfLate(const Socket& socket, OpenHop& hop, const Thread& writer, Nanos departure) {
+  // A write that is slow on its CPU is dated only at its end. A FIN that answers it has waited for
+  // the socket's lock, and is reported just before that.
+  constexpr Nanos kRestOfAWrite = kMillisecond;
+  const Nanos not_writing =
+      std::max({departure - kRestOfAWrite, writer.sched.dispatched, writer.link.polled});
+  if (!MayHaveGivenUp(socket, hop) || socket.left > departure ||
+      (!socket.settled && socket.left > not_writing && socket.phase == Phase::kPeerLeft))
+    return;
+  hop.receipt = socket.settled ? Receipt::kRejected : Receipt::kAwaited;
+  if (hop.closer != Closer::kNobody) hop.closer = Closer::kClient;
+}
 
 void NotePeer(Host& host, Socket& socket, Phase phase) {
   const bool news = socket.phase < Phase::kAlerted && phase >= Phase::kAlerted;
@@ -80,22 +129,22 @@ void NotePeer(Host& host, Socket& socket, Phase phase) {
       LeaveFeed(host, socket, hop);
     } else if (socket.passing.since != 0 && socket.surveyed != 0 && hop.serving) {
       // Its holder may never be seen to close.
-      Conclude(hop, Outcome::kClientLeft);
+      hop.closer = Closer::kClient;
       HangUp(host, hop);
     }
   });
 }
 
-void StopReplying(Host& host, Thread* closer, Object& object, Outcome outcome) {
+void StopReplying(Host& host, Thread* closer, Object& object, Closer first) {
   Socket& socket = SocketOf(object);
   socket.passing = {};
   ForEachHop(host, socket, [&](OpenHop& hop) {
     if (hop.feed != 0) return CloseFeed(host, socket, hop);
     if (hop.serving || !socket.records) NoteFarewell(socket, hop);
-    if (hop.serving) return EndUnanswered(host, closer, socket, hop, outcome);
-    if (hop.streaming) EndReplyEarly(host, closer, socket, hop, outcome);
+    if (hop.serving) return EndUnanswered(host, closer, socket, hop, first);
+    if (hop.streaming) EndReplyEarly(host, closer, socket, hop, first);
     // A reply goes on until its last byte has left.
-    IsSending(host, object) || AwaitsVerdict(host, hop) ? HangUp(host, hop) : CloseHop(host, hop);
+    IsSending(host, object) || AwaitsReceipt(host, hop) ? HangUp(host, hop) : CloseHop(host, hop);
   });
 }
 
@@ -106,7 +155,8 @@ void DropUnread(Host& host, Thread& closer, Object& object) {
   hop.request_size = socket.arrivals.back().end - socket.read;
   hop.request = Request::kWhole;
   hop.status = Status::kFailed;
-  hop.outcome = Outcome::kDroppedUnread;
+  hop.closer = Closer::kServer;
+  hop.unread = true;
   host.jobs.Find(hop.job)->events += std::exchange(socket.events, {});
   socket.arrivals.clear();
   if (socket.replied == 0 || host.now - hop.start >= kLongestUnnoticed) return CloseHop(host, hop);
@@ -133,7 +183,7 @@ void TakeState(Host& host, Thread& thread, Object& object, const Event& event) {
   host.exchange.has_states = true;
   Socket& socket = SocketOf(object);
   const auto state = static_cast<SocketState>(event.flags);
-  if (PeerHasLeft(socket)) JudgeLateReplies(host, object, state);
+  if (PeerHasLeft(socket)) TakeReceipt(host, object, event);
   switch (state) {
     case SocketState::kListening:
     case SocketState::kNotListening:
@@ -169,7 +219,7 @@ void ReadEnd(Host& host, Object& object, const Event& event) {
   Socket& socket = SocketOf(object);
   // A signal interrupted it. The kernel's own codes for a restart come after all others.
   constexpr int kFirstRestartCode = 512;
-  if (event.value == -EINTR || event.value <= -kFirstRestartCode) return;
+  if (event.value == -EINTR || event.value <= -kFirstRestartCode) return ReadNothing(host, socket);
   if (event.flags & kEndsReply) socket.reply.delimited = true;
   NotePeer(host, socket, Phase::kEndRead);
   if (!object.info.accepted) ReadServersEnd(host, socket, event.value);
@@ -187,8 +237,7 @@ void CloseDescriptor(Host& host, Thread& thread, Object& object, const Event& ev
   if (!socket.settled) {
     if (own) socket.passing.since = host.now;
   } else if ((own || socket.passing.since != 0) && !std::exchange(object.closed, true)) {
-    StopReplying(host, &thread, object,
-                 PeerHasLeft(socket) ? Outcome::kClientLeft : Outcome::kServerClosed);
+    StopReplying(host, &thread, object, PeerHasLeft(socket) ? Closer::kClient : Closer::kServer);
     DropUnread(host, thread, object);
   }
 }

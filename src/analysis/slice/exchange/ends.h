@@ -1,12 +1,5 @@
-// How a connection ends, and with it the exchanges that it still has. Whichever end finishes first
-// decides their outcome:
-//
-//                     At a server                          At a client
-//   The peer first    client_left                          server_closed, or refused
-//   This end first    server_closed, or dropped_unread     client_left
-//
-// TCP's changes of state tell which. unreported.h stands in where there are none. A reply that
-// follows its client's leaving is judged in late_replies.h.
+// Notes which end of a connection closes first, for outcome.h. TCP's changes of state tell that,
+// and unreported.h stands in where there are none.
 #pragma once
 
 #include <algorithm>
@@ -42,9 +35,17 @@ inline bool LeftOnAlert(const Socket& socket, const OpenHop& hop) {
   return hop.alerted != 0 && socket.left >= hop.alerted;
 }
 
-// The server writes no more. `closer` is null if it is not traced. `outcome` is kUnknown if nothing
+// The hop's reply begins after its client's FIN or goodbye, with a write dated `departure`.
+void CheckIfLate(const Socket& socket, OpenHop& hop, const Thread& writer, Nanos departure);
+// TCP's word on that may come a round trip after the server's close, so the hop must stay open.
+inline bool AwaitsReceipt(Host& host, const OpenHop& hop) {
+  const Object* object = hop.receipt == Receipt::kAwaited ? host.objects.Find(hop.socket) : nullptr;
+  return object != nullptr && HasStates(host, *object);
+}
+
+// The server writes no more. `closer` is null if it is not traced. `first` is kUnseen if nothing
 // shows whether its client had left.
-void StopReplying(Host& host, Thread* closer, Object& object, Outcome outcome);
+void StopReplying(Host& host, Thread* closer, Object& object, Closer first);
 // The server closes with bytes unread. If they are a request, that has failed.
 void DropUnread(Host& host, Thread& closer, Object& object);
 // So many bytes have arrived, which may be such a request once more.

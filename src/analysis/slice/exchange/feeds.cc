@@ -42,7 +42,7 @@ void FinishFeed(Host& host, OpenHop& hop) {
 void LeaveFeed(Host& host, const Socket& socket, OpenHop& hop) {
   if (!IsFramed(hop) && (IsPrompted(socket, hop, host.now) || HasDriedUp(socket, hop, host.now)))
     return FinishFeed(host, hop);
-  Conclude(hop, Outcome::kClientLeft);
+  hop.closer = Closer::kClient;
   CloseHop(host, hop);
 }
 
@@ -50,7 +50,7 @@ void CloseFeed(Host& host, const Socket& socket, OpenHop& hop) {
   const bool by_close = IsFramed(hop) && hop.stream == 0 && socket.reply.by_close;
   if (by_close) hop.end = host.now;
   if (by_close || (!IsFramed(hop) && host.now - hop.end < kAtOnce)) return FinishFeed(host, hop);
-  Conclude(hop, Outcome::kServerClosed);
+  hop.closer = Closer::kServer;
   CloseHop(host, hop);
 }
 

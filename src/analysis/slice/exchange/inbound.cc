@@ -12,7 +12,6 @@
 #include "analysis/slice/exchange/guessed/handshake.h"
 #include "analysis/slice/exchange/guessed/multiplex.h"
 #include "analysis/slice/exchange/guessed/trickles.h"
-#include "analysis/slice/exchange/late_replies.h"
 #include "analysis/slice/exchange/lifetime.h"
 #include "analysis/slice/exchange/socket.h"
 #include "analysis/slice/link/notes.h"
@@ -63,6 +62,7 @@ bool ReadsGoodbye(const Host& host, const Event& read) {
 void ReadRequest(Host& host, Thread& thread, Object& object, const Event& event) {
   Socket& socket = SocketOf(object);
   NoteWork(thread);
+  NoteDrift(host, object, event, !socket.has_read);
   if (BeginsWithALoneByte(socket, event)) [[unlikely]]
     CheckForWakeUps(host, thread, object);
   if (socket.framer != Framer::kTurns) return ReadMessages(thread, socket, event);
@@ -85,8 +85,9 @@ void ReadRequest(Host& host, Thread& thread, Object& object, const Event& event)
   if (!framed && socket.guesses.unanswered >= kOneWayTurns) return;
 
   OpenHop* hop = host.hops.Find(socket.hop);
-  if (hop != nullptr && !hop->closed && hop->late && ReadsGoodbye(host, event)) [[unlikely]] {
-    // A hop of its own would close this one before its verdict.
+  if (hop != nullptr && !hop->closed && hop->receipt == Receipt::kAwaited &&
+      ReadsGoodbye(host, event)) [[unlikely]] {
+    // A hop of its own would close this one before its receipt.
     host.jobs.Find(hop->job)->events += std::exchange(socket.events, {});
     return;
   }
@@ -107,7 +108,7 @@ void ReadRequest(Host& host, Thread& thread, Object& object, const Event& event)
   } else if (!framed && EndsAsStream(host, socket, *hop, event)) {
     return;
   } else if (socket.records && hop->request == Request::kWhole && ReadsGoodbye(host, event)) {
-    // It is no part of the request, whose last arrival late_replies.cc goes by.
+    // It is no part of the request, whose last arrival ends.cc goes by.
     if (hop->serving) socket.last_arrival = before;
     socket.control_end = hop->link.position;
     return TakeRequest(host, thread, socket, *hop);

@@ -192,9 +192,7 @@ TEST_F(Inbound, AServerMayCloseOnItsClientsGoodbyeUnread) {
     return Last().outcome;
   };
   EXPECT_EQ(outcome(client, 0), Outcome::kReplied);  // Next door, or a reset would have come.
-  const Outcome from_afar = outcome(trace.InboundFromAfar(), 1'000'000);
-  KnownBug("a time-out from afar is no failure if the server leaves the client's goodbye unread",
-           [&] { EXPECT_EQ(from_afar, Outcome::kGivenUp); });
+  EXPECT_EQ(outcome(trace.InboundFromAfar(), 1'000'000), Outcome::kGivenUp);
 }
 
 }  // namespace

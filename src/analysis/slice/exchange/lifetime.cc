@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
+#include "analysis/slice/exchange/ends.h"
 #include "analysis/slice/exchange/feeds.h"
 #include "analysis/slice/exchange/framed/replies.h"
 #include "analysis/slice/exchange/gaps.h"
 #include "analysis/slice/exchange/guessed/evidence.h"
-#include "analysis/slice/exchange/late_replies.h"
 #include "analysis/slice/exchange/reuse.h"
 #include "analysis/slice/exchange/socket.h"
 #include "analysis/slice/exchange/survey.h"
@@ -56,12 +56,13 @@ OpenHop& AddHop(Host& host, Thread& thread, Object& object, uint32_t position, N
   hop.reader = thread.id;
   hop.link = {object.info.key, position};
   if (IsKeyByAddresses(object.info.key)) hop.evidence = Evidence::kInferred;
-  if (HasRival(host, object, position, arrival)) hop.doubts.Add(Doubt::kAmbiguous);
+  hop.has_rival = HasRival(host, object, position, arrival);
   hop.client = object.info.remote;
   hop.server = object.info.local;
   hop.start = arrival;
   hop.read = hop.last_read = host.now;
   Socket& socket = SocketOf(object);
+  hop.drift = socket.drift;
   socket.hop = hop.self;
   socket.passing.since = socket.surveyed = 0;
   socket.cut_off = false;
@@ -130,8 +131,7 @@ void CloseIfQuiet(Host& host, OpenHop& hop) {
   const Nanos since = hop.serving ? hop.hung_up : hop.end;
   const Nanos quiet = host.now - since;
   if (since == 0 || quiet < kQuietTime) return;
-  if ((hop.outcome == Outcome::kDroppedUnread || AwaitsVerdict(host, hop)) && quiet < kLatestFiling)
-    return;
+  if ((hop.unread || AwaitsReceipt(host, hop)) && quiet < kLatestFiling) return;
   const bool whole_reply = !hop.serving && hop.request >= Request::kPartial;
   if (!whole_reply && quiet < host.processes[hop.process].exchange.quiet_time) return;
   // A reply ends when its last byte leaves.
@@ -145,14 +145,7 @@ void CloseIfQuiet(Host& host, OpenHop& hop) {
 }
 
 void SettleHop(Host& host, OpenHop& hop) {
-  if (hop.flags & kHopNoReply) {
-    EndAtGap(host, hop);
-  } else if (hop.outcome == Outcome::kUnknown && hop.late) {
-    hop.outcome = Outcome::kClientLeft;
-  } else if (hop.outcome == Outcome::kUnknown && !hop.doubts.Has(Doubt::kEndUnseen) &&
-             !hop.doubts.Has(Doubt::kWhoLeftUnseen) && !hop.doubts.Has(Doubt::kSubscription)) {
-    hop.outcome = Outcome::kReplied;
-  }
+  if (hop.flags & kHopNoReply) EndAtGap(host, hop);
   CountAnswer(host.processes[hop.process], hop);
 }
 

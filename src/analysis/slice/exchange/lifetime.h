@@ -19,12 +19,6 @@ OpenHop& OpenUnreadHop(Host& host, Thread& thread, Object& object, Nanos arrival
 // The thread has read some or all of the hop's request.
 void TakeRequest(Host& host, Thread& thread, Socket& socket, OpenHop& hop);
 
-// The hop will have no whole reply, for this reason.
-inline void Conclude(OpenHop& hop, Outcome outcome) {
-  if (hop.outcome == Outcome::kGivenUp && outcome == Outcome::kClientLeft) return;  // No news.
-  hop.outcome = outcome;
-  if (outcome == Outcome::kUnknown) hop.doubts.Add(Doubt::kWhoLeftUnseen);
-}
 // The client has gone. A reply may still be written, so the hop is only left to fall quiet.
 void HangUp(Host& host, OpenHop& hop);
 void CloseHop(Host& host, OpenHop& hop);
@@ -37,7 +31,7 @@ inline bool IsLate(const Host& host, const OpenHop& hop) {
 }
 // A hop with a reply closes once it has been quiet for a while.
 void CloseIfQuiet(Host& host, OpenHop& hop);
-// Gives a closed hop its last end and outcome, as it is filed.
+// Gives a closed hop its last end, as it is filed.
 void SettleHop(Host& host, OpenHop& hop);
 // The thread wrote more of a reply this long after its hop had ended, so its process's hops will
 // stay open for longer.

@@ -87,62 +87,76 @@ void MergeHandshake(Host& host, Socket& socket, OpenCall& finished) {
   RemoveCall(host, *hello);
 }
 
-// Whether the server may still be writing as the thread closes the connection. A caller that wanted
-// only the head, and closes at once, may just be ahead of the close that ends a short answer.
-bool LeavesInMidAnswer(const Host& host, const Thread& thread, const Socket& socket,
-                       const OpenCall& open) {
-  if (open.sequel == Sequel::kNone || PeerHasLeft(socket)) return false;
-  const Job* job = LiveJob(host, open.job);
-  return open.sequel != Sequel::kUntilClose || job == nullptr || HasPolledSince(thread, *job);
+// The caller has read what there is. If no frame from inside TLS has begun its answer, that was
+// session tickets or the like, and it waits on.
+void AwaitAnswerInTls(Host& host, Socket& socket) {
+  if (!socket.records || socket.exchanges.size() != 1 || socket.exchanges[0].replying ||
+      ByMessage(socket) || !HasFrames(host, socket))
+    return;
+  OpenCall* open = host.calls.Find(socket.exchanges[0].call);
+  if (open == nullptr || !open->call.answered || !IsUnderWay(host, *open)) return;
+  ResumeWait(host, *open);
+  ForgetInput(host, open->job);
 }
 
-// Whether the caller has read the start of its answer, and closes though nothing keeps it waiting:
-// more has come, or it has only just had the head. A library of TLS may hold all the rest.
-bool WantsNoMore(const Host& host, const Socket& socket, const Exchange& exchange,
-                 const Call& call) {
-  if (exchange.stream != 0 || &exchange != &socket.exchanges[0]) return false;
-  const bool more = !socket.arrivals.empty();
-  if (exchange.replying) {
-    return more ||
-           (PeerHasLeft(socket) ? socket.records : host.now - socket.reply.flowed < kAtOnce);
-  }
-  // It has read only a part of the head.
-  return more && socket.has_read && socket.last_arrival > call.start &&
-         socket.read != socket.arrived;
-}
-
-// Whether the thread has been polling for more of the connection since the last bytes came. Any
-// poll of a loop that juggles requests is for all their calls.
-bool HasWaitedInVain(const Thread& thread, const Socket& socket) {
-  return (HasTimedOut(thread) || thread.link.juggles) && socket.arrivals.empty() &&
-         thread.link.polled - socket.last_arrival >= kAtOnce;
-}
-
-// Why a call has no whole answer, as its caller closes the connection.
-Outcome OutcomeAtClose(const Host& host, const Object& object, const OpenCall& open) {
+// Whether the caller has been waiting for more since its answer began, or else since the last
+// bytes.
+bool WaitsForMore(Host& host, const Thread& closer, const Object& object) {
   const Socket& socket = SocketOf(object);
-  if (open.call.outcome != Outcome::kUnknown) return open.call.outcome;
-  if (object.info.key == 0) {
-    const bool refused = !HasStates(host, object) && host.now - open.call.start < kSlowestRefusal;
-    return refused ? Outcome::kRefused : Outcome::kUnknown;
-  }
-  if (PeerHasLeft(socket) && socket.arrivals.empty()) return Outcome::kServerClosed;
-  return open.call.size != 0 ? Outcome::kClientLeft : Outcome::kUnknown;
+  const bool begun =
+      !socket.exchanges.empty() && socket.exchanges[0].replying && !ByMessage(socket);
+  const Nanos since = begun ? socket.reply.flowed : socket.last_arrival;
+  if (!socket.arrivals.empty() || host.now - since < kAtOnce) return false;
+  const Thread* reader = host.threads.Find(socket.reader);
+  return socket.last_arrival - since >= kAtOnce || socket.starved > socket.last_arrival ||
+         HasPolledInVain(closer, since) ||
+         (reader != nullptr && reader != &closer &&
+          (reader->op == Op::kPoll || (reader->op == Op::kRead && reader->object == object.id)));
 }
 
-void GiveUp(Host& host, Thread& thread, Object& object, Ref<OpenCall> ref) {
-  OpenCall* open = host.calls.Find(ref);
-  if (open == nullptr || open->call.end != 0) return;
-  const Job& job = *host.jobs.Find(open->job);
-  if (job.process != 0 && job.process != thread.info.process) return;
-  if (AwaitsNoAnswer(host, thread, object, *open)) {
-    open->call.server = {};  // Its server may make no hop of it, so none is missed there.
-  } else {
-    open->call.outcome = OutcomeAtClose(host, object, *open);
+// The thread closes the call's connection.
+void CloseCall(Host& host, Thread& thread, Object& object, OpenCall& open, bool waits) {
+  const Socket& socket = SocketOf(object);
+  const Job& job = *host.jobs.Find(open.job);
+  const bool ours = job.process == 0 || job.process == thread.info.process;
+  // It has read only a part of the head.
+  if (open.framed && open.call.answered && !socket.exchanges.empty() &&
+      socket.exchanges[0].call == open.self && !socket.exchanges[0].replying &&
+      socket.read != socket.arrived && !socket.arrivals.empty())
+    open.sequel = Sequel::kDue;
+  if (open.sequel != Sequel::kNone && open.closer == Closer::kNobody) {
+    // A caller that wants no more may just be ahead of the close that ends a short answer.
+    const bool open_ended = open.sequel == Sequel::kUntilClose;
+    if (PeerHasLeft(socket) ? !HasFrames(host, socket) : open_ended && !HasPolledSince(thread, job))
+      ExpectNoMore(open);
+    // What it has not read, or what lies in its library of TLS, may be all the rest.
+    const bool ran_out =
+        PeerHasLeft(socket) && (open_ended || (socket.arrivals.empty() && !socket.records));
+    open.closer = ran_out ? Closer::kServer : Closer::kClient;
+    open.wanted = waits && !PeerHasLeft(socket);
+    // Its callee may go on for long.
+    if (open.sequel != Sequel::kNone && !PeerHasLeft(socket)) open.call.answered = false;
   }
-  open->expired = ActsOnTimer(thread);
-  EndWait(host, *open, thread.work.resumed != 0 ? thread.work.resumed : thread.entered);
-  NoteGivenUp(host, thread, *open);
+  // An answer that broke off, or stalled, has been awaited until now.
+  if (std::exchange(open.unfinished, false) && (open.closer == Closer::kServer || open.wanted) &&
+      IsUnderWay(host, open)) {
+    ResumeWait(host, open);
+    open.call.answered = open.closer == Closer::kServer;
+  }
+  if (open.call.end != 0 || !ours) return;
+  if (AwaitsNoAnswer(host, thread, object, open)) {
+    open.call.server = {};  // Its server may make no hop of it, so none is missed there.
+  } else if (object.info.key == 0) {
+    if (!HasStates(host, object) && host.now - open.call.start < kSlowestRefusal)
+      open.call.outcome = Outcome::kRefused;
+  } else if (PeerHasLeft(socket) && socket.arrivals.empty()) {
+    NoteCloser(open, Closer::kServer);
+  } else if (open.call.size != 0) {
+    NoteCloser(open, Closer::kClient);
+  }
+  open.expired = ActsOnTimer(thread);
+  EndWait(host, open, thread.work.resumed != 0 ? thread.work.resumed : thread.entered);
+  NoteGivenUp(host, thread, open);
 }
 
 // A write has found the connection broken. One that follows a read of its end at once is a goodbye.
@@ -151,7 +165,7 @@ void FailToSend(Host& host, Thread& thread, Socket& socket) {
   if (open == nullptr || open->call.size != 0 || open->call.end != 0 ||
       (socket.phase == Phase::kEndRead && host.now - socket.left < kMillisecond))
     return;
-  open->call.outcome = Outcome::kServerClosed;
+  NoteCloser(*open, Closer::kServer);
   EndWait(host, *open, std::max(host.now, open->call.start + kTick));
   NoteGivenUp(host, thread, *open);
   socket.calls.clear();
@@ -234,6 +248,7 @@ void ExitCall(Host& host, Thread& thread, Object& object, const Event& event) {
   Socket& socket = SocketOf(object);
   if (event.value == -EPIPE || event.value == -ECONNRESET) FailToSend(host, thread, socket);
   if (event.value <= 0) return;
+  NoteDrift(host, object, event, socket.written == 0);
   socket.write_begin = event.position;
   socket.written = event.position + event.value;
   if (socket.framer != Framer::kTurns) return WroteMessages(host, socket);
@@ -245,6 +260,7 @@ void ExitCall(Host& host, Thread& thread, Object& object, const Event& event) {
   if (call.size == 0) {
     call.link = {object.info.key, event.position};
     call.sent = thread.entered;
+    open->drift = socket.drift;
     open->has_rival = HasRival(host, object, event.position, call.sent);
     // The server may read a PROXY line together with the first request.
     if (event.position == socket.control_end && !socket.has_read) call.link.position = 0;
@@ -302,14 +318,9 @@ void AnswerWasControl(Host& host, Socket& socket, bool goodbye) {
   if (goodbye && socket.records && !socket.exchanges.empty()) ReadServersEnd(host, socket, 0);
 }
 
-void AwaitAnswerInTls(Host& host, Socket& socket) {
-  if (!socket.records || socket.exchanges.size() != 1 || socket.exchanges[0].replying ||
-      ByMessage(socket) || !HasFrames(host, socket))
-    return;
-  OpenCall* open = host.calls.Find(socket.exchanges[0].call);
-  if (open == nullptr || !open->call.answered || !IsUnderWay(host, *open)) return;
-  ResumeWait(host, *open);
-  ForgetInput(host, open->job);
+void ReadNothing(Host& host, Socket& socket) {
+  socket.starved = host.now;
+  AwaitAnswerInTls(host, socket);
 }
 
 void PutAnswerRight(Host& host, Thread& thread, Object& object, const Event& frame) {
@@ -317,8 +328,6 @@ void PutAnswerRight(Host& host, Thread& thread, Object& object, const Event& fra
   const Exchange* exchange = socket.records ? FindExchange(socket, frame.value) : nullptr;
   OpenCall* open = exchange != nullptr ? host.calls.Find(exchange->call) : nullptr;
   if (open == nullptr) return;
-  if ((frame.flags & kFrameEnds) && open->call.outcome == Outcome::kServerClosed)
-    open->call.outcome = Outcome::kUnknown;
   if (!ByMessage(socket) && !std::exchange(open->call.answered, true))
     TakeAnswer(host, thread, object, *open, socket.last_arrival);
 }
@@ -364,9 +373,7 @@ void ReadServersEnd(Host& host, Socket& socket, int32_t result) {
     OpenCall* open = host.calls.Find(ref);
     if (open == nullptr) return;
     if (!HasFrames(host, socket)) ExpectNoMore(*open);  // Its last frame may lie in a gap.
-    if ((open->call.end == 0 || open->sequel == Sequel::kDue) &&
-        open->call.outcome == Outcome::kUnknown)
-      open->call.outcome = Outcome::kServerClosed;
+    if (open->call.end == 0 || open->sequel != Sequel::kNone) NoteCloser(*open, Closer::kServer);
   };
   for (const Exchange& exchange : socket.exchanges) cut(exchange.call);
   std::ranges::for_each(socket.calls, cut);
@@ -374,29 +381,23 @@ void ReadServersEnd(Host& host, Socket& socket, int32_t result) {
 
 void CloseOutbound(Host& host, Thread& thread, Object& object) {
   Socket& socket = SocketOf(object);
+  const bool waits = WaitsForMore(host, thread, object);
   // Any other caller may have had all that it wants of a head that no frame has told of.
-  if (HasWaitedInVain(thread, socket)) AwaitAnswerInTls(host, socket);
-  for (Exchange& exchange : socket.exchanges) {
-    // An answer that broke off, or stalled, has been awaited until now.
-    const bool awaited =
-        ReplyOf(socket, exchange).delimited && (PeerHasLeft(socket) || HasTimedOut(thread));
-    OpenCall* open = host.calls.Find(exchange.call);
-    if (open == nullptr) continue;
-    if (PeerHasLeft(socket) && !HasFrames(host, socket)) ExpectNoMore(*open);
-    const bool left = LeavesInMidAnswer(host, thread, socket, *open);
-    if (open->call.outcome == Outcome::kUnknown && WantsNoMore(host, socket, exchange, open->call))
-      open->call.outcome = Outcome::kLeftUnread;
-    if (open->sequel == Sequel::kDue) open->call.outcome = OutcomeAtClose(host, object, *open);
-    const bool whole = open->sequel == Sequel::kUntilClose && !left;
-    if (whole) open->call.outcome = Outcome::kReplied;
-    if (awaited && IsUnderWay(host, *open)) ResumeWait(host, *open);
-    ExpectNoMore(*open);
-    if (left) open->sequel = Sequel::kLeft;
-    GiveUp(host, thread, object, exchange.call);
-    // Its server has ended it, and not its caller.
-    if (exchange.replying && PeerHasLeft(socket)) open->call.answered = true;
-  }
-  for (const Ref<OpenCall> call : socket.calls) GiveUp(host, thread, object, call);
+  if (waits) AwaitAnswerInTls(host, socket);
+  const auto close = [&](Ref<OpenCall> ref) {
+    if (OpenCall* open = host.calls.Find(ref)) CloseCall(host, thread, object, *open, waits);
+  };
+  for (const Exchange& exchange : socket.exchanges) close(exchange.call);
+  std::ranges::for_each(socket.calls, close);
+}
+
+void CancelCall(Host& host, Thread& thread, Object& object, OpenCall& open, Nanos time) {
+  NoteCloser(open, Closer::kClient);
+  // Others read its connection, so only a timer shows that it was waiting for the rest of a body.
+  open.wanted = std::exchange(open.unfinished, false) && time - open.call.end >= kAtOnce &&
+                ActsOnTimer(thread) && IsUnderWay(host, open);
+  if (open.wanted) ResumeWait(host, open);
+  if (open.call.end == 0) TakeAnswer(host, thread, object, open, time);
 }
 
 }  // namespace stitch::slice

@@ -17,9 +17,8 @@ void ExitCall(Host& host, Thread& thread, Object& object, const Event& event);
 // The last write, or the last read, held only set-up, a ping or a goodbye.
 void CallWasControl(Host& host, Socket& socket, bool goodbye);
 void AnswerWasControl(Host& host, Socket& socket, bool goodbye);
-// The caller has read what there is. If no frame from inside TLS has begun its answer, that was
-// session tickets or the like, and it waits on.
-void AwaitAnswerInTls(Host& host, Socket& socket);
+// A read has found nothing, or was interrupted.
+void ReadNothing(Host& host, Socket& socket);
 // A frame of an answer is about to be taken. A library of TLS may decrypt it only after the socket
 // was found empty or closed.
 void PutAnswerRight(Host& host, Thread& thread, Object& object, const Event& frame);
@@ -28,6 +27,12 @@ void ReadAnswer(Host& host, Thread& thread, Object& object, const Event& event);
 // A read has found that the server has closed or reset the connection.
 void ReadServersEnd(Host& host, Socket& socket, int32_t result);
 void CloseOutbound(Host& host, Thread& thread, Object& object);
+// The thread resets the call's stream at `time`.
+void CancelCall(Host& host, Thread& thread, Object& object, OpenCall& open, Nanos time);
+
+inline void NoteCloser(OpenCall& open, Closer closer) {
+  if (open.closer == Closer::kNobody) open.closer = closer;
+}
 
 // Steps that calls told by frames take too.
 OpenCall& BeginCall(Host& host, Thread& thread, Object& object, Job& job, Nanos start);

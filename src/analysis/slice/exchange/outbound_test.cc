@@ -3,7 +3,6 @@
 #include <cerrno>
 
 #include "analysis/slice/trace_test.h"
-#include "base/core/known_bug.h"
 
 namespace stitch {
 namespace {
@@ -47,6 +46,37 @@ TEST_F(OneCall, ThatOpensAWebSocketIsAnsweredByTheUpgrade) {
   EXPECT_EQ(EndOf(call), 1'000);
 }
 
+// It has read the head of an answer that has a length, and no more of that comes.
+struct CallWithOnlyAHead : OneCall {
+  CallWithOnlyAHead() {
+    trace.Write(thread, server).Frame(thread, kHttp, kWhole);
+    SleepUntil(1'000).Receive(thread, server);
+    Tell(Op::kRead, kFrameBegins, {.framing = kHttp, .status = Status::kOk, .bounded = true});
+  }
+  Outcome Ending() { return Close(), Reply(), Made().outcome; }
+};
+
+TEST_F(CallWithOnlyAHead, HasNotFailedIfItsCallerNeverLooksForMore) {
+  trace.Block(thread, Op::kSleep).At(kLate).Unblock(thread, 0);
+  EXPECT_EQ(Ending(), Outcome::kLeftUnread);
+}
+
+TEST_F(CallWithOnlyAHead, HasTimedOutIfItsCallerPollsInVain) {
+  SleepUntil(kLate, 0);
+  EXPECT_EQ(Ending(), Outcome::kClientLeft);
+}
+
+TEST_F(CallWithOnlyAHead, HasTimedOutIfItsCallersReadRunsOutOfTime) {
+  trace.Block(thread, Op::kRead, server).At(kLate).Unblock(thread, -EAGAIN);
+  EXPECT_EQ(Ending(), Outcome::kClientLeft);
+  EXPECT_EQ(EndOf(Made()), kLate);
+}
+
+TEST_F(CallWithOnlyAHead, HasTimedOutIfASignalEndsItsCallersRead) {
+  trace.Block(thread, Op::kRead, server).At(kLate).Unblock(thread, -EINTR);
+  EXPECT_EQ(Ending(), Outcome::kClientLeft);
+}
+
 struct CallInTls : OneCall {
   CallInTls() {
     Tell(Op::kWrite, kFrameInTls | kWhole, {kHttp});
@@ -73,14 +103,20 @@ TEST_F(CallInTls, ThatTimesOutHadNoAnswerInItsSessionTickets) {
   EXPECT_EQ(EndOf(call), kLate);
 }
 
-TEST_F(CallInTls, NorHadOneThatIsClosedOnlyAfterTheReply) {
+TEST_F(CallInTls, ThatASignalEndsHadNoAnswerInItsSessionTickets) {
+  ReadTickets(), trace.Block(thread, Op::kRead, server).At(kLate).Unblock(thread, -EINTR);
+  Close(), Reply();
+  EXPECT_EQ(Made().outcome, Outcome::kClientLeft);
+}
+
+TEST_F(CallInTls, ThatIsClosedOnlyAfterTheReplyHadNoAnswerInItsTickets) {
   ReadTickets(), Drain(), SleepUntil(kLate, 0), Reply(), Close();
   const Call call = Made();
   EXPECT_FALSE(call.answered);
   EXPECT_EQ(EndOf(call), kLate);
 }
 
-TEST_F(CallInTls, NorHadOneWhoseServerHangsUp) {
+TEST_F(CallInTls, WhoseServerHangsUpHadNoAnswerInItsTickets) {
   ReadTickets(), SleepUntil(5'000).Read(thread, server, 0), Close(), Reply();
   const Call call = Made();
   EXPECT_FALSE(call.answered);
@@ -96,7 +132,7 @@ TEST_F(CallInTls, MayBeDecryptedOnlyOnceItsSocketIsDrained) {
   EXPECT_EQ(EndOf(call), 4'000);
 }
 
-TEST_F(CallInTls, OrOnceItsServersEndHasBeenRead) {
+TEST_F(CallInTls, MayBeDecryptedOnlyOnceItsServersEndHasBeenRead) {
   ReadHead(), trace.Receive(thread, server).Read(thread, server, 0);
   Tell(Op::kRead, kFrameInTls | kFrameEnds, {kHttp});
   Close(), Reply();
@@ -108,7 +144,7 @@ TEST_F(CallInTls, WhoseHeadIsRejectedHasNotTimedOut) {
   EXPECT_TRUE(Made().answered);
 }
 
-TEST_F(CallInTls, NorHasOneWhoseCallerReadsAPartOfTheHeadAndGoesOn) {
+TEST_F(CallInTls, WhoseCallerReadsAPartOfTheHeadAndGoesOnHasNotTimedOut) {
   SleepUntil(4'000).Receive(thread, server, 10'000);
   trace.Block(thread, Op::kSleep).At(kLate).Unblock(thread, 0), Close(), Reply();
   const Call call = Made();
@@ -116,7 +152,7 @@ TEST_F(CallInTls, NorHasOneWhoseCallerReadsAPartOfTheHeadAndGoesOn) {
   EXPECT_EQ(EndOf(call), 4'000);
 }
 
-TEST_F(CallInTls, NorIfItThenWaitsForSomethingElseWithTheRestUnread) {
+TEST_F(CallInTls, WhoseCallerPollsWithTheRestUnreadHasNotTimedOut) {
   SleepUntil(4'000).Receive(thread, server, 10'000).Arrive(server);
   SleepUntil(kLate, 0), Close(), Reply();
   EXPECT_TRUE(Made().answered);
@@ -151,10 +187,8 @@ TEST_F(CancelledStream, WhoseBodyStalledHasTimedOut) {
   SleepUntil(kLate, 0);
   const Call call = Cancel();
   EXPECT_EQ(call.outcome, Outcome::kClientLeft);
-  KnownBug("a call that times out in an HTTP/2 body counts by its status", [&] {
-    EXPECT_FALSE(call.answered);
-    EXPECT_EQ(EndOf(call), kLate);
-  });
+  EXPECT_FALSE(call.answered);
+  EXPECT_EQ(EndOf(call), kLate);
 }
 
 TEST_F(CancelledStream, WhoseCallerHasWorkedMeanwhileIsAnswered) {

@@ -27,6 +27,16 @@ struct Arrived {
 // Moves the socket's position past the read.
 Arrived Consume(Socket& socket, const Thread& thread, const Event& read);
 
+// The event moves bytes of a request, which are the connection's `first` or not.
+inline void NoteDrift(const Host& host, Object& object, const Event& event, bool first) {
+  uint32_t& drift = SocketOf(object).drift;
+  if (!(event.flags & kPositionUnsure)) {
+    drift = 0;
+  } else if (first && object.info.kind == ObjectKind::kUnix) {
+    drift = host.exchange.drift;
+  }
+}
+
 inline bool HasStates(const Host& host, const Object& object) {
   return host.exchange.has_states && object.info.kind == ObjectKind::kTcp;
 }

@@ -104,6 +104,7 @@ struct Socket {
   Tls tls = Tls::kNo;
   Framer framer = Framer::kTurns;
   Nanos last_arrival = 0;  // Of what was last read.
+  Nanos starved = 0;       // When a read last found nothing, or was interrupted.
 
   Ref<OpenHop> hop;
   Nanos replied = 0;                    // The end of its last hop.
@@ -114,6 +115,9 @@ struct Socket {
   uint32_t hello_end = 0;      // Where the client's last flight of TLS begins, until a first reply.
   uint32_t control_end = 0;    // Of the client's bytes that were only set-up.
   uint32_t unplaced = 0;       // The least position for its next hop or call.
+  // Added to its requests' positions as they are filed. Those of a Unix socket that is older than
+  // the collector count from an unknown byte, and so must meet no other collector's.
+  uint32_t drift = 0;
 
   Nanos framed = 0;      // The time of its last frame, or 0 if its messages are not being reported.
   Code code = 0;         // Of the reply in its next frame.
@@ -183,6 +187,7 @@ struct AddressUse {
 };
 
 struct HostExchange {
+  uint32_t drift = 0;                 // Differs between collectors: see Socket.
   bool has_states = false;            // Its collector reports the states of sockets.
   std::vector<NamedTrace> traces;     // The latest, by id.
   std::vector<Ref<OpenHop>> dropped;  // Unread, just now. Their clients may send them again.

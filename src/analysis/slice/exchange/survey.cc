@@ -127,7 +127,7 @@ void TakeCounts(Host& host, Object& object, const Event& report) {
   if (WroteUnseen(host, object, report.value - (open ? 0U : 1U)) || (!open && !passed)) {
     LoseSight(host, socket);
   } else if (!open && socket.surveyed != 0) {
-    Conclude(*hop, Outcome::kUnknown);
+    hop->closer = Closer::kUnseen;
     HangUp(host, *hop);
   }
 }
@@ -145,7 +145,7 @@ void CheckHolder(Host& host, OpenHop& hop) {
   if (!hop.serving) return;
   hop.hung_up = std::max(held, hop.last_read);
   // A child is always traced, so it gave no reply.
-  Conclude(hop, orphaned ? Outcome::kServerClosed : Outcome::kUnknown);
+  hop.closer = orphaned ? Closer::kServer : Closer::kUnseen;
   if (orphaned && IsSurelyOwedAReply(hop)) hop.status = Status::kFailed;
   if (!orphaned && socket.surveyed == 0) hop.request = Request::kExpected;
 }

@@ -36,17 +36,17 @@ bool PassesOn(Host& host, Socket& socket, const OpenHop& hop) {
   return true;
 }
 
-Outcome WhoLeft(const Host& host, const Thread& thread, const Socket& socket, const OpenHop* hop) {
-  if (PeerHasLeft(socket)) return Outcome::kClientLeft;
+Closer WhoLeft(const Host& host, const Thread& thread, const Socket& socket, const OpenHop* hop) {
+  if (PeerHasLeft(socket)) return Closer::kClient;
   // A FIN from before the accept may have no event, though the poll before the read told of it.
   if (hop != nullptr && hop->serving && socket.replied == 0 && hop->read - hop->start >= kAtOnce &&
       host.now - hop->read < hop->read - hop->start && MayHavePolledFor(thread, *hop))
-    return Outcome::kUnknown;
+    return Closer::kUnseen;
   // A FIN that comes straight after a goodbye has no event.
   const bool unprompted = socket.phase != Phase::kGoingAway && hop != nullptr &&
                           (hop->serving || hop->streaming || ByMessage(socket)) &&
                           ClosesUnprompted(host, thread, *hop);
-  return unprompted ? Outcome::kServerClosed : Outcome::kUnknown;
+  return unprompted ? Closer::kServer : Closer::kUnseen;
 }
 
 }  // namespace

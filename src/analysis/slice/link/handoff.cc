@@ -67,7 +67,7 @@ void CheckTie(Host& host, const Thread& helper, const Thread& thread, Job& owner
   OpenHop* tied = HopOf(host, *job);
   if (tied == hop || last.call.start < hop->read || last.heard < thread.entered) return;
   for (OpenHop* each : {hop, tied}) {
-    if (each != nullptr) each->doubts.Add(Doubt::kAmbiguous);
+    if (each != nullptr) each->objections.Add(Objection::kCrossedTie);
   }
 }
 

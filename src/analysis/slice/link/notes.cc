@@ -1,6 +1,7 @@
 #include "analysis/slice/link/notes.h"
 
 #include "analysis/slice/connections.h"
+#include "analysis/slice/link/certainty.h"
 #include "analysis/slice/link/charges.h"
 #include "analysis/slice/link/inputs.h"
 #include "analysis/slice/link/migrating.h"
@@ -134,7 +135,7 @@ void ClaimForFeed(Host& host, OpenHop& hop) {
   if (job != nullptr && HopOf(host, *job) == &hop) MarkOutput(host, *writer, *job);
   // No call is given to a feed, so one that made calls in its reply probably lacks some.
   if (AnyCall(host, hop.job, [&](const OpenCall& made) { return made.call.start > hop.replied; }))
-    hop.doubts.Add(Doubt::kUnclaimedCall);
+    hop.objections.Add(Objection::kFeed);
 }
 
 bool ClosesUnprompted(const Host& host, const Thread& thread, const OpenHop& hop) {
@@ -146,8 +147,8 @@ bool ClosesUnprompted(const Host& host, const Thread& thread, const OpenHop& hop
   return AnyCall(host, hop.job, [&](const OpenCall& made) {
     const Call& call = made.call;
     return call.end >= link.dozed &&
-           (call.outcome == Outcome::kRefused || call.outcome == Outcome::kServerClosed ||
-            made.expired || (call.answered && link.polled == link.idled));
+           (call.outcome == Outcome::kRefused || made.closer == Closer::kServer || made.expired ||
+            (call.answered && link.polled == link.idled));
   });
 }
 
@@ -179,6 +180,7 @@ OpenCall& StartCall(Host& host, Thread& thread, Object& connection, Job& job, Na
   if (!IsTask(thread)) StampCall(host, thread, connection, call);
   if (!job.edge.Proves() && !(call.tie && HasOneJob(host, thread)))
     NoteGuess(host, thread, job, call);
+  NoteCall(host, thread, call);
   MarkOutput(host, thread, job);
   return call;
 }
@@ -193,6 +195,7 @@ void NoteMoreOfCall(Host& host, Thread& thread, OpenCall& call) {
   if (!Undivided(host, thread)) Extend(job, Rule::kTimer);
   if (OnlySetsUp(call) && !job.edge.Proves() && !call.plan.named.Binds())
     NoteGuess(host, thread, job, call);
+  if (OnlySetsUp(call)) NoteCall(host, thread, call);
   job.link.ticket = 0;
   MarkOutput(host, thread, job);
 }

@@ -98,8 +98,12 @@ void NoteAnswerRead(Host& host, Thread& thread, const Object& connection, OpenCa
 void NoteGivenUp(Host& host, Thread& thread, OpenCall& call);
 // Whether the thread has looked for the call's answer.
 bool HasLookedFor(const Thread& thread, const Object& connection, const OpenCall& call);
-// Whether its last poll found nothing, and it has taken in nothing since.
-inline bool HasTimedOut(const Thread& thread) { return thread.link.timed_out; }
+// Whether it has polled since `time` and found nothing, or may have done so for any of its calls.
+inline bool HasPolledInVain(const Thread& thread, Nanos time) {
+  return thread.link.polled > time &&
+         (thread.link.timed_out || thread.link.juggles ||
+          (thread.link.idled > time && thread.link.heard < thread.link.idled));
+}
 // Whether it acts because a timer has run out.
 inline bool ActsOnTimer(const Thread& thread) { return thread.link.rang && thread.link.timed_out; }
 // Whether it has polled since the job's last step.

@@ -57,7 +57,8 @@ Likelihood::Guess Weigh(Host& host, const Thread& loop, Process& process, Job& j
     if (cost == 0 && usual && job.self == loop.work.job && last != nullptr)
       cost -= last->turn == loop.link.turn;
   }
-  if (last != nullptr && last->sequel == Sequel::kUntilClose) cost += kAnswerNotWhole;
+  if (last != nullptr && last->sequel == Sequel::kUntilClose && last->closer == Closer::kNobody)
+    cost += kAnswerNotWhole;
   return {cost, usual};
 }
 

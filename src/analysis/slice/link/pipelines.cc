@@ -62,9 +62,9 @@ void NoteCallsInTurn(Host& host, Thread& thread, const OpenHop& hop) {
 }
 
 void DoubtPipeline(Host& host, const Object& client, OpenHop& hop) {
-  hop.doubts.Add(Doubt::kAmbiguous);
+  hop.objections.Add(Objection::kPipeline);
   for (size_t later = 0; OpenHop* waiting = OpenHopBefore(host, client, later); ++later)
-    waiting->doubts.Add(Doubt::kAmbiguous);
+    waiting->objections.Add(Objection::kPipeline);
 }
 
 }  // namespace
@@ -145,7 +145,7 @@ void CheckTurn(Host& host, const Thread& writer, OpenHop& hop) {
   if (before == nullptr || !MayHaveCalledAhead(host, *before, hop)) return;
   const bool held_back = HasHeldBack(host, writer, *before, hop);
   if (!held_back && Lately(host, link.in_turn)) return;
-  before->doubts.Add(Doubt::kAmbiguous);
+  before->objections.Add(Objection::kPipeline);
   DoubtPipeline(host, *client, hop);
   link.unshown = held_back ? kEnoughUnshown : std::min(link.unshown + 1, kEnoughUnshown);
   if (link.unshown == kEnoughUnshown) NoteOutOfTurn(host, *reader);

@@ -67,7 +67,7 @@ class Settlement {
       if (hop == nullptr || !hop->plan.pending) continue;
       if (CountCalls(*host_, *host_->jobs.Find(hop->job)) > kMaxLegs) {
         if (model.probation > 0 && model.hops.size() > 1 && hop->plan.named < kMaxLegs)
-          hop->doubts.Add(Doubt::kAmbiguous);
+          hop->objections.Add(Objection::kTooManyLegs);
         Release(*hop);
         continue;
       }
@@ -172,13 +172,12 @@ class Settlement {
   void MarkDoubts(Model& model) {
     const Cost safe = swamped_ ? Planner::kWidestMargin : kSafe + 4 * kBit * model.confusion / kAll;
     ForEachRival(safe, [&](uint32_t one, uint32_t other) {
-      if (due_[one] || due_[other]) hops_[one]->doubts.Add(Doubt::kAmbiguous);
+      if (due_[one] || due_[other]) hops_[one]->objections.Add(Objection::kCloseCall);
     });
     // One that is only odd still teaches, or a process could never change its ways. In a
     // swamp all do, since none is clear and the mean number of calls is right anyway.
     clear_.clear();
-    for (const OpenHop* hop : hops_)
-      clear_.push_back(swamped_ || !hop->doubts.Has(Doubt::kAmbiguous));
+    for (const OpenHop* hop : hops_) clear_.push_back(swamped_ || !hop->objections.ToItsCalls());
     close_.assign(hops_.size(), false);
     ForEachRival(kClose, [&](uint32_t one, uint32_t) { close_[one] = true; });
     for (uint32_t i = 0; i < hops_.size(); ++i) {
@@ -186,8 +185,9 @@ class Settlement {
       const Course& course = courses_[i];
       const bool rivalled = HasWithin(course, [&](uint32_t owner) { return owner != i; });
       const bool odd = rivalled && course.likelihood->Surprise(course, planner_.LegsOf(i)) >= kOdd;
-      if (odd || (rivalled && model.confusion > kLost)) hops_[i]->doubts.Add(Doubt::kAmbiguous);
-      if (HasStrayWithin(course)) hops_[i]->doubts.Add(Doubt::kUnclaimedCall);
+      if (rivalled && model.confusion > kLost) hops_[i]->objections.Add(Objection::kConfused);
+      if (odd) hops_[i]->objections.Add(Objection::kOddStep);
+      if (HasStrayWithin(course)) hops_[i]->objections.Add(Objection::kStray);
       model.confusion += ((close_[i] || odd ? kAll : 0) - model.confusion) / kHopsRemembered;
     }
   }

@@ -100,7 +100,7 @@ void DoubtGuesses(Host& host, OpenHop& hop) {
   auto others = static_cast<int32_t>(hop.plan.offers +
                                      (weighed ? 0 : hop.plan.untied[1] - hop.plan.untied[0]));
   uint32_t in_time = 0;
-  bool rivalled = false, on_loop = false, in_pause = false;
+  bool on_loop = false, in_pause = false;
   ForEachCall(host, hop.job, [&](const OpenCall& open) {
     const bool sure = IsSure(host, hop, open);
     if (open.call.start <= hop.end) others -= open.offered;
@@ -111,28 +111,33 @@ void DoubtGuesses(Host& host, OpenHop& hop) {
     if (sure) return;
     const bool unawaited = hop.writer != 0 && (open.call.end == 0 || open.call.end > hop.end);
     const bool by_helper = !open.on_loop && !open.plan.named.Binds() && open.plan.call.at.time == 0;
-    rivalled |= open.rivalled || (by_helper && (left_overs || unawaited || hop.plan.even));
+    if (open.rivalled) hop.objections.Add(Objection::kRivalled);
+    if (by_helper && (left_overs || unawaited || hop.plan.even))
+      hop.objections.Add(Objection::kByHelper);
     // Where tasks migrate unnamed, only a reply that follows from its answer bears a guess out.
-    rivalled |= unawaited && Migrates(process) && hop.plan.named == 0;
+    if (unawaited && Migrates(process) && hop.plan.named == 0)
+      hop.objections.Add(Objection::kUnawaited);
     on_loop |= open.on_loop;
     in_pause |= paused && open.call.start > hop.replied;
   });
   if (on_loop) std::ranges::sort(calls, {}, [](const Made& made) { return made.open->call.start; });
   if (in_pause) process.link.called_in_pause = host.now;
   // Another reply's timer may have made one of them.
-  rivalled |= on_loop && Lately(host, process.link.called_in_pause) && HasGuessesAtOnce(calls) &&
-              !OnlyHabitsOf(process, hop).count.Fits(in_time);
-  rivalled |= HasOwnAndAnothers(hop, calls) && !OnlyHabitsOf(process, hop).count.Fits(in_time);
-  if (rivalled || (in_pause && (others > 0 || HasGuessesAtOnce(calls))) ||
-      (on_loop && !Migrates(process) && !AreAllChained(hop, calls)))
-    hop.doubts.Add(Doubt::kAmbiguous);
+  if (on_loop && Lately(host, process.link.called_in_pause) && HasGuessesAtOnce(calls) &&
+      !OnlyHabitsOf(process, hop).count.Fits(in_time))
+    hop.objections.Add(Objection::kAtOnce);
+  if (HasOwnAndAnothers(hop, calls) && !OnlyHabitsOf(process, hop).count.Fits(in_time))
+    hop.objections.Add(Objection::kOwnAndAnothers);
+  if (in_pause && (others > 0 || HasGuessesAtOnce(calls))) hop.objections.Add(Objection::kInPause);
+  if (on_loop && !Migrates(process) && !AreAllChained(hop, calls))
+    hop.objections.Add(Objection::kUnchained);
   if (!(left_overs || paused || hop.plan.helped) || !AsksForReply(hop)) return;
   Habits* own = KeepHabits(process, &hop);
   Habits& habits = own != nullptr ? *own : process.link.habits;
   // One call may serve several requests, as a batch does.
   const bool lacks = ((left_overs || paused) && others > 0) || (hop.plan.helped && in_time == 0);
   if (MayLackCalls(host, habits.most_calls, in_time) && lacks)
-    hop.doubts.Add(Doubt::kUnclaimedCall);
+    hop.objections.Add(Objection::kFewerCalls);
 }
 
 }  // namespace stitch::slice

@@ -6,6 +6,7 @@
 
 #include "analysis/slice/link/habits.h"
 #include "analysis/slice/link/likelihood.h"
+#include "analysis/slice/link/loose_calls.h"
 #include "analysis/slice/work/work.h"
 
 namespace stitch::slice {
@@ -178,6 +179,7 @@ struct FreedIndex {
 struct ProcessLink {
   Habits habits;
   Relays relays;
+  LooseCalls loose;
   std::vector<Model> model;  // One, once it has needed it.
   Nanos overlapped = 0;      // When it last used a connection with several exchanges at once.
   Nanos out_of_turn = 0;     // When it last showed that it may not serve pipelines in turn.

@@ -2,8 +2,6 @@
 
 #include "analysis/slice/link/charges.h"
 #include "analysis/slice/link/inputs.h"
-#include "analysis/slice/link/observer.h"
-#include "analysis/slice/link/relays.h"
 #include "analysis/slice/link/rivals.h"
 #include "analysis/slice/link/routes.h"
 #include "analysis/slice/work/calls.h"
@@ -11,29 +9,9 @@
 namespace stitch::slice {
 namespace {
 
-constexpr std::array kRuleNames = {
-    "unknown", "sequence",   "pool_turn",    "pipe",    "reply",        "runtime", "pointer",
-    "task",    "unique_id",  "spawner",      "content", "oldest_alike", "pace",    "timer",
-    "no_mark", "connection", "other_thread", "swap",    "hand_back",    "errand",  "wake",
-    "owed",    "fork",       "after_reply",  "dealt",   "assigned"};
-static_assert(kRuleNames.size() == static_cast<size_t>(Rule::kAssigned) + 1);
-
-thread_local LinkObserver link_observer = nullptr;
-
-// How long a request may still be in a queue after its client has gone.
-constexpr Nanos kAbandonedFor = 5 * kSecond;
 constexpr uint32_t kEnoughResults = 16;
 // The order of two threads' steps says nothing if they are closer than this.
 constexpr Nanos kCallsRace = 100 * kMicrosecond, kAnswersRace = 30 * kMicrosecond;
-
-// Whether what the hop's threads did can have been for nothing else, as far as the process goes. A
-// pool's worker that drops a request leaves no mark between that one and its next.
-bool MayProve(const Process& process, const OpenHop& open) {
-  const bool pooled = open.writer != open.reader;
-  return process.link.moves == 0 && !MayRelay(process, open) &&
-         !(pooled && process.link.abandoned != 0 &&
-           process.link.abandoned > open.read - kAbandonedFor);
-}
 
 // Whether the loop has passed over the results of calls that a pool made in the hop's time. A few
 // among many requests are rather results that were posted late.
@@ -54,13 +32,13 @@ bool HasResultsLeftOver(Host& host, const Thread& loop, const OpenHop& hop) {
 // mistake moves every later result along, so all the requests in hand are rivals.
 void CheckResults(Host& host, const Thread& loop, ProcessLink& link, OpenHop& hop) {
   if (loop.link.inbox != 0 && !hop.plan.pending && HasResultsLeftOver(host, loop, hop)) {
-    hop.doubts.Add(Doubt::kUnclaimedCall);
+    hop.objections.Add(Objection::kResultsLeftOver);
     link.pool_credit = 0;
   }
   if (link.pool_guessed < hop.read || !loop.link.juggles) return;
   const auto too_old = [&](Ref<Job> job) { return !BeganAfter(host, *host.jobs.Find(job), hop); };
   if (std::ranges::any_of(host.jobs.Find(hop.job)->children, too_old)) link.pool_credit = 0;
-  if (link.pool_credit < kEnoughResults) hop.doubts.Add(Doubt::kAmbiguous);
+  if (link.pool_credit < kEnoughResults) hop.objections.Add(Objection::kUntestedPool);
 }
 
 bool IsGuessed(const Host& host, const Process& process, const OpenCall& open) {
@@ -86,24 +64,6 @@ OpenHop* RivalInRace(const Host& host, const Process& process, const OpenHop& ho
 }
 
 }  // namespace
-
-void ObserveLinks(LinkObserver observer) { link_observer = observer; }
-
-bool IsProven(const Process& process, const OpenHop& hop, const Job& job, const OpenCall& call,
-              Nanos end, Nanos hop_end) {
-  const bool named = call.plan.named.hop == hop.self;
-  if (link_observer != nullptr) [[unlikely]] {
-    const Rule rule = named ? call.plan.named.edge.rule : job.edge.rule;
-    link_observer(call.call, kRuleNames[static_cast<size_t>(rule)]);
-  }
-  // A worker may keep the id of a request that is over.
-  if (named && call.plan.named.edge.Proves())
-    return call.plan.named.edge.rule == Rule::kPointer || call.call.start <= hop_end;
-  // A runtime's word holds for a call that was still out when the request's client left.
-  const bool left = (hop.flags & kHopNoReply) && job.edge.rule == Rule::kRuntime;
-  return job.edge.Proves() && (hop.reader >= kFirstTaskId || MayProve(process, hop)) &&
-         job.link.confirmed && call.call.answered && (left ? call.call.start : end) <= hop_end;
-}
 
 void NoteGuess(Host& host, const Thread& thread, const Job& job, OpenCall& call) {
   Process& process = host.processes[thread.info.process];
@@ -174,7 +134,7 @@ void CheckCount(Host& host, OpenHop& hop) {
     if (learning && link.counted == kEnoughHops) link.seasoned = hop.end;
   }
   if (!odd || (calls > 0 && std::cmp_greater_equal(hop.plan.named, calls))) return;
-  hop.doubts.Add(Doubt::kAmbiguous);
+  hop.objections.Add(Objection::kOddCount);
   // On one loop, each of the others has its own reply to bear it out.
   if (hop.read >= link.seasoned && link.dealt < hop.read && !Migrates(process)) return;
   if (link.miscounts.size() == kMaxMiscounts) link.miscounts.erase(link.miscounts.begin());
@@ -191,19 +151,13 @@ void SettleLinks(Host& host, OpenHop& hop) {
   ForEachCall(host, hop.job, [&](const OpenCall& open) {
     if (!IsGuessed(host, process, open)) return;
     for (const auto& [begin, end] : process.link.miscounts) {
-      if (open.call.start >= begin && open.call.start <= end) hop.doubts.Add(Doubt::kAmbiguous);
+      if (open.call.start >= begin && open.call.start <= end)
+        hop.objections.Add(Objection::kNearMiscount);
     }
     if (OpenHop* rival = RivalInRace(host, process, hop, open)) {
-      for (OpenHop* each : {&hop, rival}) each->doubts.Add(Doubt::kAmbiguous);
+      for (OpenHop* each : {&hop, rival}) each->objections.Add(Objection::kRace);
     }
   });
-}
-
-bool HasHiddenSteps(const Process& process, const OpenHop& hop) {
-  // Its model came too late for this hop.
-  const bool missed =
-      Migrates(process) && !process.link.model.empty() && hop.plan.request.serial == 0;
-  return hop.reader < kFirstTaskId && (process.link.uses_uring || missed);
 }
 
 }  // namespace stitch::slice

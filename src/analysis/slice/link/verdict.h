@@ -6,10 +6,6 @@
 
 namespace stitch::slice {
 
-// Whether `call`, which is `job`'s and ended at `end`, can have been for no other request.
-bool IsProven(const Process& process, const OpenHop& hop, const Job& job, const OpenCall& call,
-              Nanos end, Nanos hop_end);
-
 // What a loop does after a reply is as likely to be its own business, and is left out of the hop.
 inline bool IsLoopsOwn(Host& host, const OpenHop& hop, const OpenCall& call, Nanos hop_end) {
   const Thread* reader = call.call.start > hop_end ? host.threads.Find(hop.reader) : nullptr;
@@ -28,8 +24,5 @@ void CheckCount(Host& host, OpenHop& hop);
 
 // The hop is about to be filed.
 void SettleLinks(Host& host, OpenHop& hop);
-
-// Whether its process works in ways that no event shows.
-bool HasHiddenSteps(const Process& process, const OpenHop& hop);
 
 }  // namespace stitch::slice

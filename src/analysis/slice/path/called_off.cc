@@ -52,8 +52,7 @@ bool IsBackground(Host& host, const Job& job, const OpenHop& open) {
 
 bool WasCalledOff(const OpenHop& open) {
   return open.request == Request::kWhole &&
-         (open.code == kCancelled || open.code == kDeadlineExceeded ||
-          (open.outcome == Outcome::kClientLeft && (open.flags & kHopNoReply)));
+         (open.code == kCancelled || open.code == kDeadlineExceeded || ClientLeftUnanswered(open));
 }
 
 void LeaveBackgroundJobs(Host& host, const OpenHop& open) {

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "analysis/slice/connections.h"
+#include "analysis/slice/exchange/outcome.h"
 #include "analysis/slice/link/routes.h"
 #include "analysis/slice/link/verdict.h"
 #include "analysis/slice/path/called_off.h"
@@ -28,17 +29,6 @@ constexpr size_t kMaxLocks = 32;
 constexpr size_t kMaxStacks = 32;
 // Input that was dropped sooner than this, with nothing done for it, was a farewell.
 constexpr Nanos kShortestUnanswered = 10 * kMillisecond;
-constexpr Nanos kShortestConnectTimeout = 50 * kMillisecond;
-
-// A task that dials for another may close its socket only after that one has replied.
-constexpr Nanos kLatestClose = 10 * kMillisecond;
-
-// It never had a connection, and its hop went on without it. A client may also leave a dial behind
-// since an idle connection came first, but that is soon.
-bool IsUnansweredConnect(const Call& call, Nanos hop_end) {
-  return !call.answered && call.link.connection == 0 && call.outcome != Outcome::kRefused &&
-         std::min(call.end, hop_end) - call.start >= kShortestConnectTimeout;
-}
 
 // Who would have replied. A dispatcher would not, so one of its workers stands for them all.
 Id LikelyWriter(Host& host, const OpenHop& open) {
@@ -47,27 +37,6 @@ Id LikelyWriter(Host& host, const OpenHop& open) {
   return worker != 0 && reader != nullptr && reader->link.juggles && !reader->link.replies
              ? worker
              : open.reader;
-}
-
-// Whether the hop is over in the middle of the call's answer, so that its callee may end much
-// later. A subscription is cut off at both ends alike.
-bool LeavesItsCallee(const OpenHop& open, const OpenCall& made) {
-  return made.sequel == Sequel::kLeft ||
-         (made.sequel != Sequel::kNone && open.closed && !open.doubts.Has(Doubt::kSubscription));
-}
-
-// The flags of earlier releases each stand for several doubts.
-uint8_t FlagsOf(Doubts doubts) {
-  const auto any = [&](auto... some) { return (doubts.Has(some) || ...); };
-  using enum Doubt;
-  return (any(kGap) ? kHopTouchesGap : 0) | (any(kStartUnseen, kEndUnseen) ? kHopTruncated : 0) |
-         (any(kUnsplit, kOutOfStep, kFramesLost, kHiddenSteps, kAmbiguous) ? kHopUnsplit : 0);
-}
-
-bool TouchesGap(const Host& host, const Work& work) {
-  return work.start <= host.last_gap && std::ranges::any_of(host.gaps, [&](const Interval& gap) {
-           return gap.begin <= work.end && gap.end >= work.start;
-         });
 }
 
 bool HasRemark(const Share& share) {
@@ -140,12 +109,6 @@ void LeaveOutIdleCarriers(Host& host, Work& work) {
   }
 }
 
-// Its client left while it surely awaited a reply.
-bool IsGivenUp(const OpenHop& open) {
-  return open.outcome == Outcome::kClientLeft && (open.flags & kHopNoReply) &&
-         IsSurelyOwedAReply(open);
-}
-
 }  // namespace
 
 uint32_t HopBuilder::ActorIndex(Id thread) {
@@ -169,11 +132,10 @@ Hop* HopBuilder::Take(OpenHop& open) {
   work_.slices.clear();
   calls_.clear();
   hop_.flags = open.flags;
-  hop_.doubts = open.doubts;
   Gather(open);
 
   const bool unanswered = (open.flags & kHopNoReply) && open.status != Status::kFailed;
-  const bool trivial = calls_.empty() && !IsGivenUp(open) &&
+  const bool trivial = calls_.empty() && OutcomeOf(open) != Outcome::kGivenUp &&
                        (open.end - open.start < kShortestUnanswered || !AsksForReply(open));
   Hop* hop = (unanswered && trivial) || open.request == Request::kNone ? nullptr : &hop_;
   if (hop != nullptr) {
@@ -183,6 +145,7 @@ Hop* HopBuilder::Take(OpenHop& open) {
       EndOnItsWorker(host_, open, work_);
     }
     Describe(open, true);
+    KeepJudgement(host_, open, calls_);
     if (WasCalledOff(open)) NameUnendedSleep(host_, open, work_.last_thread, *shares_);
     if (!host_.path.unsent.empty() || !host_.path.ways.empty()) AddDelays();
     PackShares();
@@ -219,7 +182,6 @@ Hop& HopBuilder::Peek(const Stuck& stuck) {
   work_.slices.clear();
   calls_.clear();
   hop_.flags = open.flags;
-  hop_.doubts = open.doubts;
   if (worker != nullptr && !stuck.queued) {
     Job* job = LiveJob(host_, worker->work.job);
     const bool same = job != nullptr || worker->work.resumed == 0;
@@ -239,14 +201,13 @@ Hop& HopBuilder::PeekLate(OpenHop& open) {
   work_.slices.clear();
   calls_.clear();
   hop_.flags = open.flags | kHopSetUp;
-  hop_.doubts = open.doubts;
   return FinishPeek(open);
 }
 
 Hop& HopBuilder::FinishPeek(OpenHop& open, Nanos answered) {
   CollectTree(host_, *host_.jobs.Find(open.job), tree_);
   Gather(open);
-  for (Made& made : calls_) {
+  for (JudgedCall& made : calls_) {
     if (made.open->call.start < answered) made.end = std::min(made.end, answered);
   }
   Describe(open, false);
@@ -264,8 +225,8 @@ Hop& HopBuilder::Peek(const Unread& request) {
   work_.slices.clear();
   calls_.clear();
   hop_.flags = 0;
-  hop_.doubts = {};
-  Describe({.reader = request.reader->id,
+  Describe({.process = request.reader->info.process,
+            .reader = request.reader->id,
             .link = {info.key, position},
             .request_size = arrivals.back().end - position,
             .client = info.remote,
@@ -281,8 +242,6 @@ Hop& HopBuilder::Peek(const Unread& request) {
 // Adds the slices and calls of `tree_`. Work that a reply claimed may have begun before the
 // request was read, and that part was for something else.
 void HopBuilder::Gather(const OpenHop& open) {
-  const Process& process = host_.processes[open.process];
-  if (HasHiddenSteps(process, open)) hop_.doubts.Add(Doubt::kHiddenSteps);
   for (const Job* job : tree_) {
     const Nanos floor = job->hop ? open.start : open.read;
     for (const Slice& slice : job->slices) {
@@ -291,7 +250,7 @@ void HopBuilder::Gather(const OpenHop& open) {
                                      job->link.prompted};
     }
     for (const Ref<OpenCall> ref : job->calls) {
-      const OpenCall& made = *host_.calls.Find(ref);
+      OpenCall& made = *host_.calls.Find(ref);
       const Call& call = made.call;
       if (call.start < open.read || IsLoopsOwn(host_, open, made, work_.end)) continue;
       const bool out = call.end == 0 || (made.unfinished && !open.closed && work_.end == host_.now);
@@ -299,24 +258,9 @@ void HopBuilder::Gather(const OpenHop& open) {
       if (OnlySetsUp(made) && (end == call.start || call.answered) &&
           call.outcome != Outcome::kRefused)
         continue;
-      if (made.has_rival) hop_.doubts.Add(Doubt::kAmbiguous);
-      if (made.shared) hop_.doubts.Add(Doubt::kUnsplit);
-      calls_.emplace_back() = {&made, end, IsProven(process, open, *job, made, end, work_.end)};
+      calls_.emplace_back() = {&made, end};
     }
   }
-}
-
-// Whether the hop went on without the call, and not on another connection to the same server.
-bool HopBuilder::WasGivenUp(const OpenCall& dial) const {
-  const Call& call = dial.call;
-  if (call.end == 0) return false;
-  if (call.end < work_.end) return true;
-  const auto stood_in = [&](const Made& made) {
-    const Call& other = made.open->call;
-    return other.answered && other.start >= call.start && other.server == call.server;
-  };
-  return work_.replied && call.end - work_.end < kLatestClose &&
-         std::ranges::none_of(calls_, stood_in);
 }
 
 void HopBuilder::Describe(const OpenHop& open, bool follow) {
@@ -332,51 +276,32 @@ void HopBuilder::Describe(const OpenHop& open, bool follow) {
   work_.request_size = open.request_size;
   work_.end = std::max(work_.end, work_.start);
   // Ties are broken in full, so that the order does not depend on the library's sort.
-  SortMostlySorted(calls_, [](const Made& made) {
+  SortMostlySorted(calls_, [](const JudgedCall& made) {
     const Call& call = made.open->call;
     return std::tie(call.start, call.link.connection, call.link.position, made.end,
                     made.open->thread);
   });
-  if (TouchesGap(host_, work_)) hop_.doubts.Add(Doubt::kGap);
-  if (!hop_.doubts.empty()) hop_.flags |= FlagsOf(hop_.doubts);
-  Doubts bounds = hop_.doubts;
-  bounds.Remove(Doubt::kAmbiguous);
-  const uint8_t of_bounds = bounds.empty() ? 0 : FlagsOf(bounds);
+  Judge(host_, open, work_.end, calls_, hop_);
   hop_.calls.clear();
   work_.call_threads.clear();
-  for (const auto& [made, end, forced] : calls_) {
-    Call& call = hop_.calls.emplace_back(made->call);
-    call.end = end;
-    if (made->set_up) call.size = 0;
+  for (const JudgedCall& judged : calls_) {
+    const auto& [made, end, proven] = judged;
+    Call& call = hop_.calls.emplace_back(SettleCall(open, work_.end, judged, calls_));
     // No callee covers the quick exchanges that led up to the request.
     if (const Nanos login = made->logged_in - call.start; login >= kShortestDelay / 2)
       std::tie(call.reason, call.transit) = std::pair(Reason::kLogin, login);
-    if (LeavesItsCallee(open, *made)) {
-      call.answered = false;
-      const bool did_without = made->sequel != Sequel::kLeft && open.outcome == Outcome::kReplied &&
-                               work_.replied && open.status != Status::kFailed;
-      if (call.outcome == Outcome::kUnknown)
-        call.outcome = did_without ? Outcome::kLeftUnread : Outcome::kClientLeft;
-    } else if (call.answered) {
-      if (call.outcome == Outcome::kUnknown) call.outcome = Outcome::kReplied;
-    } else if (IsUnansweredConnect(call, work_.end) && WasGivenUp(*made)) {
-      call.outcome = Outcome::kRefused;
-      call.reason = Reason::kNoAnswer;
-    }
     if (const Object* asked = made->operation != 0 ? host_.objects.Find(made->operation) : nullptr)
       call.operation = {asked->info.key, asked->info.label};
     // The calls must stay in the order of their starts.
     const bool alone =
         hop_.calls.size() == calls_.size() || calls_[hop_.calls.size()].open->call.start >= end;
     if (alone && MayIncludeSetUp(call)) LeaveOutSetUp(host_, call);
-    // Doubt of another call takes nothing from one that the collector has named.
-    const bool named = made->plan.named.edge.Proves() && !made->has_rival;
-    if (!forced || ((named ? of_bounds : hop_.flags) & (kHopTouchesGap | kHopUnsplit)))
-      call.evidence = Evidence::kInferred;
+    call.link.position += made->drift;
+    if (!proven) call.evidence = Evidence::kInferred;
     work_.call_threads.push_back(made->thread);
   }
   work_.calls = hop_.calls;
-  const auto by_task = [](const Made& made) {
+  const auto by_task = [](const JudgedCall& made) {
     return made.open->plan.named.edge.rule == Rule::kTask;
   };
   if (work_.replied && open.plan.named != 0 && Migrates(host_.processes[open.process]) &&
@@ -386,10 +311,11 @@ void HopBuilder::Describe(const OpenHop& open, bool follow) {
                    [](const Slice& s) { return std::tie(s.start, s.end, s.thread, s.aside); });
 
   hop_.link = open.link;
+  hop_.link.position += open.drift;
   hop_.request_size = open.request_size;
   hop_.stream = open.stream;
   hop_.status = open.status;
-  hop_.outcome = IsGivenUp(open) ? Outcome::kGivenUp : open.outcome;
+  hop_.outcome = OutcomeOf(open);
   hop_.code = open.code;
   hop_.trace = open.trace;
   hop_.parent_span = open.parent_span;

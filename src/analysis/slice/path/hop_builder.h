@@ -6,6 +6,7 @@
 
 #include "analysis/graph/segment_packer.h"
 #include "analysis/slice/host.h"
+#include "analysis/slice/link/certainty.h"
 #include "analysis/slice/path/path.h"
 #include "analysis/slice/path/stuck.h"
 #include "analysis/slice/path/unread.h"
@@ -38,15 +39,8 @@ class HopBuilder {
   const PackedSegments& segments() const { return segments_; }
 
  private:
-  struct Made {
-    const OpenCall* open = nullptr;
-    Nanos end = 0;
-    bool forced = false;  // It can have been for no other request.
-  };
-
   void Gather(const OpenHop& open);
   Hop& FinishPeek(OpenHop& open, Nanos answered = 0);
-  bool WasGivenUp(const OpenCall& dial) const;
   void Describe(const OpenHop& open, bool follow);
   void ClearPath();
   void SetShares(std::vector<Share>& shares);
@@ -69,7 +63,7 @@ class HopBuilder {
   WireWriter segment_bytes_;
   Work work_;
   std::vector<Job*> tree_;
-  std::vector<Made> calls_;
+  std::vector<JudgedCall> calls_;
   uint64_t serial_ = 0;  // Of the path in hand: see Listing.
   std::forward_list<std::string> labels_;
 };

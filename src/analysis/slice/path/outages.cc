@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "analysis/slice/exchange/outcome.h"
 #include "analysis/slice/link/routes.h"
 #include "analysis/slice/path/path.h"
 
@@ -39,7 +40,7 @@ void NameShortage(const Host& host, const OpenHop& open, Interval hop, std::span
         share.duration <= open.read - open.start)
       share.reason = shortage.reason;
   }
-  if (least != nullptr && (open.status == Status::kFailed || open.outcome != Outcome::kReplied))
+  if (least != nullptr && (open.status == Status::kFailed || OutcomeOf(open) != Outcome::kReplied))
     least->reason = shortage.reason;
 }
 

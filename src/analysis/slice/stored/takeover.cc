@@ -11,6 +11,15 @@
 namespace stitch::slice::carry {
 namespace {
 
+// Up to 0.5.0, a hop had its outcome in place of its closer.
+void TranslateOutcome(OpenHop& hop) {
+  const auto stored = static_cast<Outcome>(hop.closer);
+  if (stored == Outcome::kReplied) hop.closer = Closer::kNobody;
+  if (stored == Outcome::kDroppedUnread) hop.closer = Closer::kServer, hop.unread = true;
+  if (stored == Outcome::kGivenUp) hop.closer = Closer::kNobody, hop.receipt = Receipt::kRejected;
+  if (hop.doubts.Has(Doubt::kWhoLeftUnseen)) hop.closer = Closer::kUnseen;
+}
+
 // Makes again the lists and counts that follow from what was carried.
 void Index(Host& host) {
   host.jobs.ForEach([&](const Job& job) { host.slices += job.slices.size(); });
@@ -30,6 +39,7 @@ void Index(Host& host) {
     if (hop->flags & kHopTouchesGap) hop->doubts.Add(Doubt::kGap);
     if (hop->flags & kHopTruncated) hop->doubts.Add(Doubt::kEndUnseen);
     if (hop->flags & kHopUnsplit) hop->doubts.Add(Doubt::kUnsplit);
+    TranslateOutcome(*hop);
     if (hop->closed) host.closed.push_back({host.now, hop->self});
     if (!hop->serving) continue;
     Process& process = host.processes[hop->process];

@@ -7,6 +7,7 @@
 #include "analysis/slice/small_vector.h"
 #include "analysis/slice/work/edge.h"
 #include "analysis/slice/work/job_link.h"
+#include "analysis/slice/work/objection.h"
 #include "analysis/slice/work/steps.h"
 
 namespace stitch::slice {
@@ -29,7 +30,17 @@ enum class Sequel : uint8_t {
   kNone,
   kDue,
   kUntilClose,  // Only the server's close will show that it is whole.
-  kLeft,        // The caller has hung up on it.
+};
+
+// Which end closed the connection or cancelled the stream first, with the exchange still open.
+// Checkpoints have these numbers.
+enum class Closer : uint8_t { kClient = 1, kServer = 2, kNobody = 5, kUnseen = 8 };
+
+// What became of a reply that began after its client had closed its own side.
+enum class Receipt : uint8_t {
+  kTaken,  // Or it began in time.
+  kAwaited,
+  kRejected,
 };
 
 struct OpenCall {
@@ -38,6 +49,7 @@ struct OpenCall {
   Id thread = 0;        // The one that began it.
   Call call;            // Its end is 0 while the caller still waits.
   uint32_t turn = 0;    // That thread's.
+  uint32_t drift = 0;   // As in Socket.
   Nanos connected = 0;  // When `connect` returned, until the first write.
   Nanos logged_in = 0;  // When it went on from a greeting, handshake or login.
   bool shared =
@@ -49,6 +61,7 @@ struct OpenCall {
   Id operation = 0;        // The object that names what it asks.
   Ref<Job> lookups;        // Those that led to it: see link/resolvers.h.
   Ref<OpenCall> racer;     // Another thread began that at the same moment: see link/verdict.cc.
+  Nanos listed = 0;        // Its time in link/loose_calls.h, if it is there.
   Leg plan;
   Ref<OpenHop> tie;         // See link/ties.h.
   Nanos awake = 0;          // Since when its thread had not slept in a poll, as it began.
@@ -59,6 +72,8 @@ struct OpenCall {
   bool relayed = false;     // A part of the reply followed straight from its answer.
   bool unfinished = false;  // Frames have begun its answer and not ended it.
   Sequel sequel = Sequel::kNone;
+  Closer closer = Closer::kNobody;
+  bool wanted = false;      // Its caller was waiting for more as it closed.
   bool incidental = false;  // As in FrameDetail. So it may be a wait for work.
   bool carries_on = false;  // It followed an answer that was for no request, as a long poll does.
 };
@@ -100,20 +115,24 @@ struct OpenHop {
   Id handler = 0;  // The task that serves it, if that is known.
   Id writer = 0;   // Of the last write. 0 until there is a reply.
   Link link;
+  uint32_t drift = 0;  // As in Socket.
   uint32_t request_size = 0;
   Evidence evidence = Evidence::kProven;
   uint8_t flags = 0;  // kHopSetUp and kHopNoReply. The others follow from `doubts`.
-  Outcome outcome = Outcome::kUnknown;
+  Closer closer = Closer::kNobody;
+  Receipt receipt = Receipt::kTaken;
+  bool unread = false;     // Its server closed without reading it.
   bool owed = false;       // No frame says that it needs a reply, but all its like have had one.
+  bool has_rival = false;  // For its caller: see exchange/reuse.h.
   bool attended = false;   // Its reader serves this connection alone, and rests in no futex.
   bool serving = true;     // It has no reply and is not closed.
   bool closed = false;     // It takes no more bytes, and is about to be filed.
   bool streaming = false;  // Frames have begun its reply and not ended it.
-  bool late = false;       // Its reply may have no reader: see exchange/late_replies.h.
   Request request = Request::kGuessed;
   Status status = Status::kUnknown;
   Code code = 0;
-  Doubts doubts;
+  Doubts doubts;  // Of its bytes and times. Those of its calls follow from `objections`.
+  Objections objections;
   uint32_t stream = 0;
   Id endpoint = 0;
   uint64_t route = 0;  // That object's key.
@@ -153,6 +172,10 @@ inline bool MayHoldOthers(const OpenHop& hop) {
 inline bool IsSurelyOwedAReply(const OpenHop& hop) {
   return (hop.request == Request::kWhole || hop.owed) && !(hop.flags & kHopSetUp) &&
          !MayHoldOthers(hop);
+}
+
+inline bool ClientLeftUnanswered(const OpenHop& hop) {
+  return hop.closer == Closer::kClient && (hop.flags & kHopNoReply);
 }
 
 inline void ExpectNoMore(OpenCall& open) {

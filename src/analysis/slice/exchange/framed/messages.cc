@@ -7,7 +7,6 @@
 #include "analysis/slice/exchange/framed/exchanges.h"
 #include "analysis/slice/exchange/framed/replies.h"
 #include "analysis/slice/exchange/inbound.h"
-#include "analysis/slice/exchange/late_replies.h"
 #include "analysis/slice/exchange/lifetime.h"
 #include "analysis/slice/exchange/outbound.h"
 #include "analysis/slice/exchange/reuse.h"
@@ -120,6 +119,7 @@ void PlaceCall(Host& host, Object& object, OpenCall* call, const Event& frame) {
   if (call == nullptr) return;
   socket.calls.push_back(call->self);
   call->call.link = {object.info.key, position};
+  call->drift = socket.drift;
   call->call.size = std::max(Ahead(socket.written, position), 1);
   if (frame.flags & kFrameInTls) call->call.link.stream = frame.value;
   call->call.server = object.info.remote;
@@ -161,8 +161,8 @@ bool IsRefusal(const Event& frame) {
 void Cancel(Host& host, Thread& thread, Socket& socket, Exchange& exchange) {
   OpenHop* hop = host.hops.Find(exchange.hop);
   if (hop != nullptr && !hop->closed) {
-    if (hop->streaming) EndReplyEarly(host, &thread, socket, *hop, Outcome::kClientLeft);
-    if (hop->hung_up == 0) Conclude(*hop, Outcome::kClientLeft);
+    if (hop->streaming) EndReplyEarly(host, &thread, socket, *hop, Closer::kClient);
+    if (hop->hung_up == 0) hop->closer = Closer::kClient;
     hop->feed != 0 ? CloseHop(host, *hop) : HangUp(host, *hop);
   }
   RemoveExchange(socket, exchange);
@@ -230,7 +230,7 @@ void WriteReplyFrame(Host& host, Thread& thread, Object& object, const Event& fr
   if (status != Status::kUnknown) hop->status = status;
   if (code != 0) hop->code = code;
   if (FrameDetail::Unpack(frame.syscall).incidental) hop->flags |= kHopSetUp;
-  if (frame.flags & kFrameReset) Conclude(*hop, Outcome::kServerClosed);
+  if (frame.flags & kFrameReset) hop->closer = Closer::kServer;
   if (hop->feed != 0) [[unlikely]] {
     hop->end = time;
     if (ends) FinishFeed(host, *hop);
@@ -273,11 +273,7 @@ void WriteCallFrame(Host& host, Thread& thread, Object& object, const Event& fra
     if (!(frame.flags & kFrameReset)) return;
     OpenCall* call = host.calls.Find(exchange->call);
     RemoveExchange(socket, *exchange);
-    if (call == nullptr) return;
-    call->call.outcome = Outcome::kClientLeft;
-    ExpectNoMore(*call);
-    if (call->call.end == 0)
-      TakeAnswer(host, thread, object, *call, DepartureOf(host, thread, frame));
+    if (call != nullptr) CancelCall(host, thread, object, *call, DepartureOf(host, thread, frame));
     return;
   }
   OpenCall* call = nullptr;
@@ -339,8 +335,11 @@ void ReadAnswerFrame(Host& host, Thread& thread, Object& object, const Event& fr
   if (status != Status::kUnknown) call->call.status = status;
   if (code != 0) call->call.code = code;
   call->incidental |= FrameDetail::Unpack(frame.syscall).incidental;
-  if ((frame.flags & kFrameReset) && !IsRefusal(frame)) call->call.outcome = Outcome::kServerClosed;
   ExpectNoMore(*call);
+  if ((frame.flags & kFrameReset) && !IsRefusal(frame)) {
+    call->sequel = Sequel::kDue;
+    NoteCloser(*call, Closer::kServer);
+  }
   if (!ends) {
     const OpenReply& reply = ReplyOf(socket, *exchange);
     call->unfinished = reply.delimited;

@@ -78,7 +78,7 @@ void NoteAside(Host& host, Thread& thread, Object& object, const Event& frame) {
   if (!socket.exchanges.empty() && socket.exchanges.back().replying) {
     // TLS's goodbye is the close that such a reply's client waits for.
     if ((frame.flags & kFrameGoodbye) && hop != nullptr && hop->streaming && socket.reply.by_close)
-      EndReplyEarly(host, &thread, socket, *hop, Outcome::kReplied);
+      EndReplyEarly(host, &thread, socket, *hop, Closer::kNobody);
     return;
   }
   if (Ahead(frame.position, socket.written) >= 0) {
@@ -121,15 +121,15 @@ void NoteMoreOfReply(Host& host, OpenReply& reply, const OpenHop& hop, const Eve
   }
 }
 
-void EndReplyEarly(Host& host, Thread* thread, Socket& socket, OpenHop& hop, Outcome outcome) {
+void EndReplyEarly(Host& host, Thread* thread, Socket& socket, OpenHop& hop, Closer first) {
   if (!HasFrames(host, socket)) return;
   const OpenReply* reply = FindReply(socket, hop);
-  const bool by_server = outcome == Outcome::kServerClosed;
+  const bool by_server = first == Closer::kServer;
   if (hop.stream == 0 && !reply->delimited) {
     // A client that closed its own side before the reply began has not left.
     if (!reply->by_close || socket.left > hop.replied) return;
   } else {
-    Conclude(hop, outcome);
+    hop.closer = first;
     if (by_server) hop.status = Status::kFailed;
   }
   // Every stream has a last frame, but a feed's client may leave without it.

@@ -22,7 +22,7 @@ void NoteMoreOfReply(Host& host, OpenReply& reply, const OpenHop& hop, const Eve
 
 // The connection is closed, or the stream cancelled, before the hop's reply has had a last frame.
 // `thread` did that or read of it, or is null.
-void EndReplyEarly(Host& host, Thread* thread, Socket& socket, OpenHop& hop, Outcome outcome);
+void EndReplyEarly(Host& host, Thread* thread, Socket& socket, OpenHop& hop, Closer first);
 
 enum class Rest : uint8_t {
   kDue,

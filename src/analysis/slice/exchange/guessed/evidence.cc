@@ -40,7 +40,7 @@ bool NeededNoReply(const Host& host, const Socket& socket, const OpenHop& hop) {
 }
 
 bool SeemsOwedAReply(const Host& host, const Socket& socket, const OpenHop& hop) {
-  if (hop.request != Request::kGuessed || !hop.doubts.empty() ||
+  if (hop.request != Request::kGuessed || !hop.doubts.empty() || hop.closer == Closer::kUnseen ||
       !MayBeRequest(socket, hop.request_size) || LetGoAt(host, hop) != 0)
     return false;
   // A server that closes at once may have been asked to, or never reply at all.
