@@ -56,15 +56,15 @@ uint64_t CPython::Interpreter() const {
   return minor_ >= 13 ? memory_.Read(addresses_.runtime + word) : word;
 }
 
-uint64_t CPython::ThreadState(uint64_t thread_pointer) const {
+absl::flat_hash_map<uint64_t, uint64_t> CPython::ThreadStates() const {
   const uint64_t first = minor_ == 11   ? 16
                          : minor_ == 12 ? 72
                                         : memory_.Read(addresses_.runtime + 72);
   uint64_t state = memory_.Read(Interpreter() + first);
-  for (size_t seen = 0; state != 0 && seen < kMostItems; ++seen, state = memory_.Read(state + 8)) {
-    if (memory_.Read(state + (minor_ == 12 ? 136 : 152)) == thread_pointer) return state;
-  }
-  return 0;
+  absl::flat_hash_map<uint64_t, uint64_t> states;
+  for (size_t seen = 0; state != 0 && seen < kMostItems; ++seen, state = memory_.Read(state + 8))
+    states.emplace(ThreadPointer(state), state);
+  return states;
 }
 
 uint64_t CPython::Global(std::string_view module, std::string_view name) const {

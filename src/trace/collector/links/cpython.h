@@ -2,6 +2,8 @@
 // given: what is not the object that it should be yields nothing, or nonsense of bounded size.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <optional>
 #include <string>
 #include <vector>
@@ -28,8 +30,11 @@ class CPython {
   const Addresses& addresses() const { return addresses_; }
   uint32_t minor() const { return minor_; }
 
-  // That of the thread with this pointer, or 0.
-  uint64_t ThreadState(uint64_t thread_pointer) const;
+  // The address of each thread's state, by the thread's pointer.
+  absl::flat_hash_map<uint64_t, uint64_t> ThreadStates() const;
+  uint64_t ThreadPointer(uint64_t state) const {
+    return memory_.Read(state + (minor_ == 12 ? 136 : 152));
+  }
   // A name in a module that has been imported, or 0.
   uint64_t Global(std::string_view module, std::string_view name) const;
 

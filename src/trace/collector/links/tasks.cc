@@ -21,9 +21,13 @@ namespace stitch::links {
 namespace {
 
 constexpr size_t kMostProcesses = 1 << 12;
+constexpr size_t kMostThreads = 1 << 15;  // Of each.
 constexpr int kLongestPauseMillis = 20;
 // Finding a thread's loop takes some hundred reads.
 constexpr Nanos kLookAgainAfter = 10 * kSecond;
+// Listing a process's threads and mappings takes some microseconds for each thread. So a list is
+// kept for this long a thread, which bounds that work to about 1% of a CPU.
+constexpr Nanos kListLastsPerThread = 500 * kMicrosecond;
 
 // A search for them takes a thousand reads.
 bool HasGreenlets(uint32_t pid) {
@@ -43,8 +47,15 @@ class Tasks : public Extension {
   }
 
  private:
+  struct Listing {
+    absl::flat_hash_map<uint64_t, uint64_t> states;
+    Nanos stale_at = 0;
+    std::optional<bool> has_greenlets{};
+  };
+
   struct Process {
     std::optional<CPython::Addresses> python;
+    Listing listing;
     absl::flat_hash_map<uint64_t, Nanos> looked;  // By thread.
     bool has_loop = false;                        // Else no task awaits its pools' jobs.
     int pause = 0;                                // After a question that must be asked again.
@@ -91,20 +102,30 @@ class Tasks : public Extension {
       if (!rule) process.pause = std::min(process.pause + 1, kLongestPauseMillis);
       return;
     }
-    if (process.looked.size() == kMostProcesses) process.looked.clear();
+    if (process.looked.size() == kMostThreads) process.looked.clear();
     // A young process may not have begun its loop.
     const Nanos now = SteadyClock();
     Nanos& next = process.looked[record.example];
     if (now < next) return;
+    Listing& listing = process.listing;
+    const bool stale = now >= listing.stale_at;
+    if (!stale && !listing.states.contains(question.subject)) return;
     next = now + std::min((now - BirthOf(record.pid)) / 16, kLookAgainAfter);
     const ProcessMemory::Glance glance;  // If it finds nothing, it is asked again.
     const CPython python(record.pid, addresses);
-    const uint64_t state = python.ThreadState(question.subject);
-    if (state == 0) return;
+    if (stale) {
+      listing = {python.ThreadStates()};
+      listing.stale_at = now + std::ssize(listing.states) * kListLastsPerThread;
+    }
+    const auto found = listing.states.find(question.subject);
+    if (found == listing.states.end()) return;
+    const uint64_t state = found->second;
+    if (python.ThreadPointer(state) != question.subject) return;
     std::optional<python_thread> thread = DescribeLoop(python, state);
     process.has_loop |= thread && thread->loop != 0;
     if (!thread && process.has_loop) thread = DescribeWorker(python, state, record.example);
-    if (!thread && HasGreenlets(record.pid)) thread = DescribeHub(python, question.subject);
+    if (!thread && !listing.has_greenlets) listing.has_greenlets = HasGreenlets(record.pid);
+    if (!thread && *listing.has_greenlets) thread = DescribeHub(python, question.subject);
     if (thread) bpf_map_update_elem(threads_, &question, &*thread, BPF_ANY);
   }
 
