@@ -1,4 +1,4 @@
-"""Frames from inside TLS, by probes in OpenSSL. The accuracy tests cover Go's crypto/tls."""
+"""Frames from inside TLS, by probes in OpenSSL."""
 
 import json
 import re
