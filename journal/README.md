@@ -24,6 +24,7 @@ To see why stitch has its shape, read these five first: [whose request](slicer/w
 Also:
 [One gate for the text that leaves a host](collector/one-gate.md);
 [MySQL is framed in full](collector/mysql-frames.md);
+[Go's TLS behind wrappers, and Python with many threads](collector/wrappers-and-many-threads.md);
 [arm64](collector/arm64.md);
 [Assumptions about other software, checked](collector/checked-assumptions.md);
 [Four things that the collector saw and did not tell](collector/collector-blind-spots.md);
@@ -187,6 +188,7 @@ Designs that have been replaced, in whole or in part:
 | Key question | Entry |
 |---|---|
 | What is the least that an event could cost? | [What an event could cost a stitcher](product/roofline.md) |
+| Where does the time go with 5,000 hosts on 48 machines? | [Where the time goes at full size](product/where-the-time-goes.md) |
 | What does a compiler's profile gain? | [Link-time and profile-guided optimisation](product/compiler-options.md) |
 | How does each host get a certificate of its own? | [A certificate for each host, and named users](product/host-certificates.md) |
 | Which wrong answers are limits, and which are bugs? | [A limit, or a bug](product/limits-or-bugs.md) |
