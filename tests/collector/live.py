@@ -22,7 +22,8 @@ def collecting(
     cluster: Cluster, spool: Path, *flags: str, host: str = ""
 ) -> Iterator[subprocess.Popen[str]]:
     """By default its host has the spool's name. Leaving the block stops it, and waits for its end."""
-    place = f"--cluster={cluster.address}", f"--host={host or spool.name}", f"--spool={spool}"
+    host = host or spool.name
+    place = f"--cluster={cluster.address}", f"--host={host}", f"--spool={spool}"
     with running(BUSY) as busy, spool.with_suffix(".log").open("w") as log:
         command = [STITCH, "collect", *place, "--ring-size=256K", f"--pid={busy.pid}", *flags]
         with subprocess.Popen(command, stderr=log, text=True) as collector:

@@ -97,7 +97,9 @@ TEST_F(Absences, ComeBeforeAStreamThatARestoredClusterHasForgotten) {
 
 TEST_F(Absences, CoverARestoreThoughNoHostTellsOfIt) {
   Seal(10);
-  NoteRestore(StartOf(10), StartOf(30), state_);
+  pb::Missing& restore = *state_.add_restores();
+  restore.set_from(StartOf(10));
+  restore.set_to(StartOf(30));
   Seal(20);
   Seal(40);
   state_.clear_restores();
