@@ -21,7 +21,7 @@ def await_line(spool: Path, text: str) -> None:
 def collecting(
     cluster: Cluster, spool: Path, *flags: str, host: str = ""
 ) -> Iterator[subprocess.Popen[str]]:
-    """By default its host has the spool's name. Leaving the block stops it, and waits for its end."""
+    """Its host has that name, or the spool's. Leaving the block stops it, and waits for its end."""
     host = host or spool.name
     place = f"--cluster={cluster.address}", f"--host={host}", f"--spool={spool}"
     with running(BUSY) as busy, spool.with_suffix(".log").open("w") as log:
