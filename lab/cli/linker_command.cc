@@ -49,7 +49,7 @@ Costs Measure(const HostWindows& lots, const LinkerOptions& options) {
     lap("ns_to_read");
     const Plan plan = linker.Link({window, window + 1}, window + 1 == windows.end);
     lap("ns_to_link");
-    if (!options.preview) costs["bytes_of_residues"] += linker.Save().residue.size();
+    if (!options.preview) costs["bytes_of_residues"] += linker.Save().size();
     lap("ns_to_save");
     for (const auto& [lot, bytes] : due) stocks.Add(lot, Stock(bytes));
     for (const Task& task : plan) {

@@ -1,5 +1,4 @@
 // Any stitcher may assemble, so a bad one costs a little time and no link.
-#include "cluster/results/patient_network.h"
 #include "lab/sim/play_test.h"
 
 namespace stitch::trials {
@@ -58,32 +57,6 @@ TEST(Assembly, AJobThatIsLateIsGivenOutAgain) {
     });
   }
   EXPECT_LE(linkers, 1);
-}
-
-TEST(Assembly, ANodeThatIsSlowIsWaitedForAndOneThatIsGoneIsNot) {
-  constexpr Nanos kTimeout = 500 * kMillisecond;
-  sim::World world(1);
-  const auto boot = [](sim::Process& process) {
-    process.Handle("peer.slow", [&process](const Message&, const Network::Respond& respond) {
-      process.After(4 * kTimeout, [respond] { respond({}); });
-    });
-    return std::make_shared<results::PatientNetwork>(process, process);
-  };
-  sim::Machine& caller = world.AddMachine("caller");
-  sim::Machine& owner = world.AddMachine("owner");
-  caller.Start(boot);
-  owner.Start(boot);
-  for (const bool gone : {false, true}) {
-    std::optional<bool> answered;
-    caller.program<results::PatientNetwork>().Call(
-        "owner", Network::Lane::kBulk, "peer.slow", {}, kTimeout,
-        [&](const auto& reply) { answered = reply.has_value(); });
-    world.RunFor(2 * kTimeout);
-    EXPECT_EQ(answered, std::nullopt);
-    if (gone) owner.CutPower();
-    world.RunFor(gone ? kTimeout * 3 / 2 : 3 * kTimeout);
-    EXPECT_EQ(answered, !gone);
-  }
 }
 
 // Slicers take turns and wait in their checkpoints, jobs run alone, and no lot stays at hand.

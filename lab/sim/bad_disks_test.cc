@@ -115,38 +115,39 @@ TEST(BadDisks, AFullOneHoldsUpNoOtherStitchersDrain) {
   });
 }
 
-// Plays `faults` while a late host keeps results provisional.
-void ExpectProvisionalResultsToLast(const Scenario& faults) {
+// Plays `faults` while a late host keeps results provisional. Previews may be lost, but no window
+// may then pass for a quiet one.
+void ExpectLostPreviewsToShow(const Scenario& faults) {
   Play({.duration = 20 * kSecond}, [&](Rig& rig, Checker& checker) {
     checker.Watch(10 * kSecond);
     rig.hosts.back().lag = 1000 * kSecond;
     checker.Watch(10 * kSecond);
     const Extent extent = rig.Reader(rig.servers[0]).GetExtent();
-    const auto requests = [&] {
-      const WindowRange open{extent.final_before + 4, extent.windows.end - 4};
-      uint64_t all = 0;
-      for (const auto& info : rig.Reader(*rig.AnyReady()).Windows(open)) all += info.head.requests;
-      return all;
-    };
-    const uint64_t before = requests();
-    EXPECT_GT(before, 0);
+    const WindowRange open{extent.final_before + 4, extent.windows.end - 4};
+    const std::vector<WindowInfo> before = rig.Reader(rig.servers[0]).Windows(open);
+    EXPECT_GT(RequestsIn(before), 0);
     faults(rig, checker);
     checker.Watch(5 * kSecond);
-    EXPECT_EQ(requests(), before);
+    const std::vector<WindowInfo> after = rig.Reader(*rig.AnyReady()).Windows(open);
+    ASSERT_EQ(after.size(), before.size());
+    for (size_t i = 0; i < after.size(); ++i) {
+      if (after[i].head.requests != before[i].head.requests)
+        EXPECT_EQ(after[i].waiting_for.size(), rig.hosts.size()) << i;
+    }
     rig.hosts.back().lag = 0;
     checker.Conclude();
   });
 }
 
-TEST(BadDisks, ProvisionalResultsOutliveAPowerCut) {
-  ExpectProvisionalResultsToLast([](Rig& rig, Checker&) {
+TEST(BadDisks, WindowsWhosePreviewsAPowerCutTookWaitForEveryHost) {
+  ExpectLostPreviewsToShow([](Rig& rig, Checker&) {
     for (Rig::Server& server : rig.servers) server.machine.CutPower();
     for (Rig::Server& server : rig.servers) server.machine.Restart();
   });
 }
 
-TEST(BadDisks, ProvisionalResultsOutliveEveryDiskInTurn) {
-  ExpectProvisionalResultsToLast([](Rig& rig, Checker& checker) {
+TEST(BadDisks, WindowsWhosePreviewsWentWithEveryDiskWaitForEveryHost) {
+  ExpectLostPreviewsToShow([](Rig& rig, Checker& checker) {
     for (Rig::Server& server : rig.servers) {
       server.machine.ReplaceDisk(sim::FakeDisk(rig.world));
       server.machine.Restart();
@@ -191,7 +192,7 @@ TEST(BadDisks, AtTheLimitOldResultsGiveWayToWhatNoBudgetForesaw) {
   });
 }
 
-TEST(BadDisks, AtTheLimitWhatIsPendingGivesWayToTheSeal) {
+TEST(BadDisks, AtTheLimitPreviewsGiveWayToTheSeal) {
   Play(CrowdedOut(8 << 20, 40 * kSecond), [](Rig& rig, Checker& checker) {
     rig.hosts[0].lag = 1000 * kSecond;
     checker.Watch(60 * kSecond);

@@ -24,6 +24,7 @@ Rig::Options Drill::OptionsFor(Nanos duration) {
   NodeOptions node;
   for (uint64_t* bytes : {&node.memory, &node.disk, &node.partition_bytes, &node.linker_bytes})
     *bytes /= kUsualMagnification;
+  node.whole_preview /= kUsualMagnification;
   return {.nodes = 6, .duration = duration, .node = node, .prepare = prepare, .hosts = 48};
 }
 

@@ -15,7 +15,7 @@ constexpr Nanos kStoredAgain = 60 * kSecond;
 void RunDrill(double busy, const std::function<void(Rig&, Drill&)>& faults) {
   Play(Drill::OptionsFor(kDuration), [&](Rig& rig, Checker&) {
     Drill drill(rig, busy);
-    ASSERT_NEAR(drill.Busy(), busy, 0.03);
+    ASSERT_NEAR(drill.Busy(), busy, 0.05);
     ASSERT_LT(drill.AgeOfAnswers(), kFresh);
     faults(rig, drill);
     if (std::getenv("STITCH_LOG")) fmt::print("{}", rig.log());

@@ -37,8 +37,11 @@ class Observer {
     rig.world.on_call = [this](auto&, auto&, std::string_view method, const Message& message) {
       if (method != results::kLink.name) return;
       const auto link = *Unpack<results::wire::LinkRequest>(message);
-      sketched |= link.placement().sketch();
-      linked_windows[link.era()] += link.windows().end() - link.windows().begin();
+      if (link.placement().preview()) return;
+      eras.insert(link.era());
+      const Window first = std::max(link.windows().begin(), WindowOf(rig_.workload.start));
+      for (Window window = first; window < link.windows().end(); ++window)
+        linked_[window].insert(link.era());
     };
   }
   ~Observer() { rig_.world.on_call = nullptr; }
@@ -108,19 +111,12 @@ class Observer {
     }
   }
 
-  // By all drivers but the busiest, as a share of that one's.
-  double JoinedAgain() const {
-    double most = 0;
-    double all = 0;
-    for (const auto& [era, windows] : linked_windows) {
-      most = std::max<double>(most, windows);
-      all += static_cast<double>(windows);
-    }
-    return all / most - 1;
+  // The windows that the exact lane has linked more than once.
+  size_t JoinedAgain() const {
+    return std::ranges::count_if(linked_, [](const auto& one) { return one.second.size() > 1; });
   }
 
-  std::map<uint64_t, uint64_t> linked_windows;  // By era.
-  bool sketched = false;
+  std::set<uint64_t> eras;  // Of the exact lane.
 
  private:
   using HopKey = std::pair<std::string, Nanos>;
@@ -136,6 +132,7 @@ class Observer {
 
   Rig& rig_;
   Checker& checker_;
+  std::map<Window, std::set<uint64_t>> linked_;  // By which eras.
   std::set<uint64_t> shown_;
   std::set<HopKey> roots_;
 };
@@ -187,7 +184,7 @@ TEST(LateHosts, TheWindowsInWhichACallerReturnsInventNoRequests) {
         if (link.windows().begin() < back && back < link.read_before()) doubted.insert(back);
       }
     };
-    // So the repair does not take the place of the lead at once.
+    // So the exact lane does not take the preview's place.
     rig.hosts.back().lag = kForEver;
     for (int outage = 0; outage < 4; ++outage) {
       Lag(rig, "gateway", kForEver);
@@ -254,12 +251,15 @@ TEST(LateHosts, NorThoseAfterBothCopiesOfTheResidueWereAwayWithoutACaller) {
   }
 }
 
-TEST(LateHosts, NorThoseAfterTheJoinSkipsAheadWithoutACaller) {
+TEST(LateHosts, NorThoseAfterThePreviewSkipsAheadWithoutACaller) {
   Play({.seed = kPlainSeed, .duration = 35 * kSecond}, [](Rig& rig, Observer& observer) {
     observer.Watch(2 * kSecond);
     Lag(rig, "gateway", kForEver);
     const auto count = rig.world.on_call;
+    bool skipped = false;
     rig.world.on_call = [&](auto&, auto&, std::string_view method, Message& message) {
+      if (method == results::kStart.name)
+        skipped |= Unpack<results::wire::StartRequest>(message)->cold();
       if (method != results::kLink.name) return;
       results::wire::LinkRequest other;
       other.set_era(2);
@@ -271,7 +271,7 @@ TEST(LateHosts, NorThoseAfterTheJoinSkipsAheadWithoutACaller) {
       rig.world.RunFor(kSecond / 10);
       observer.ExpectNoRequestTooMany();
     }
-    EXPECT_THAT(rig.log(), HasSubstr("the join is behind"));
+    EXPECT_TRUE(skipped);
     Lag(rig, "gateway", 0);
     rig.hosts.back().lag = 2 * kSecond;
     observer.Watch(5 * kSecond);
@@ -308,7 +308,7 @@ TEST(LateHosts, RequestsAreStillCountedWhenAnyStitcherDiesWhileAHostIsDead) {
   }
 }
 
-TEST(LateHosts, DataThatComesLateReachesTheAnswerWhileAnotherHostIsDead) {
+TEST(LateHosts, APreviewNamesTheHostsThatItLackedUntilTheExactLaneHasTheirData) {
   Play({.seed = kPlainSeed, .duration = 35 * kSecond}, [](Rig& rig, Observer& observer) {
     Rig::Host& dead = rig.hosts.back();
     dead.lag = kForEver;
@@ -321,12 +321,19 @@ TEST(LateHosts, DataThatComesLateReachesTheAnswerWhileAnotherHostIsDead) {
     EXPECT_THAT(windows, Each(Field(&WindowInfo::waiting_for, Contains(HasSubstr("gateway")))));
 
     Lag(rig, "gateway", 0);
+    const WindowRange since{observer.Now() + 2, observer.Now() + 6};
     EXPECT_LT(observer.Watch(5 * kSecond), 2 * kSecond);
     windows = observer.Reader().Windows(outage);
-    EXPECT_NEAR(RequestsIn(windows), observer.Made(outage), observer.Made(outage) / 20.0);
-    EXPECT_THAT(windows, AllOf(Not(IsEmpty()), Each(Field(&WindowInfo::final, false)),
-                               Each(Field(&WindowInfo::waiting_for, ElementsAre(dead.name())))));
+    EXPECT_THAT(windows,
+                AllOf(Not(IsEmpty()), Each(Field(&WindowInfo::final, false)),
+                      Each(Field(&WindowInfo::waiting_for, Contains(HasSubstr("gateway"))))));
+    EXPECT_THAT(observer.Reader().Windows(since),
+                Each(Field(&WindowInfo::waiting_for, ElementsAre(dead.name()))));
+    EXPECT_EQ(RequestsIn(observer.Reader().Windows(since)), observer.Made(since));
+
     dead.lag = 0;
+    observer.Watch(6 * kSecond);  // Others may have been behind the same link.
+    EXPECT_EQ(RequestsIn(observer.Reader().Windows(outage)), observer.Made(outage));
   });
 }
 
@@ -387,7 +394,6 @@ void PlayDeaths(uint64_t seed, const std::function<void(Rig&, Observer&)>& betwe
   const Verdict verdict = RunTrial(options, [&](Rig& rig, Checker& checker) {
     Observer observer(rig, checker);
     checker.Watch(9 * kSecond);
-    observer.linked_windows.clear();
     for (const size_t victim : {seed % rig.hosts.size(), (seed + 1) % rig.hosts.size()}) {
       rig.hosts[victim].lag = kForEver;
       observer.Watch(6 * kSecond);
@@ -676,8 +682,10 @@ TEST(LateHosts, RequestsAreCountedOnceTheSealKnowsAHostThatIsAlwaysBehind) {
   EXPECT_EQ(verdict.violation, "");
 }
 
-TEST(LateHosts, AHostThatKeepsPausingStartsFewDrivers) {
+TEST(LateHosts, AHostThatKeepsPausingAddsNoEraToTheSeal) {
   Play({.seed = kPlainSeed, .duration = 200 * kSecond}, [](Rig& rig, Observer& observer) {
+    observer.Watch(kSecond);
+    observer.eras.clear();
     for (int pause = 0; pause < 36; ++pause) {
       rig.hosts.back().lag = kForEver;
       EXPECT_LT(observer.Watch(2 * kSecond), 3 * kSecond);
@@ -685,7 +693,7 @@ TEST(LateHosts, AHostThatKeepsPausingStartsFewDrivers) {
       observer.Watch(3 * kSecond);
       EXPECT_LT(rig.now() - StartOf(observer.Reader().GetExtent().final_before), 4 * kSecond);
     }
-    EXPECT_LT(observer.linked_windows.size(), 25);
+    EXPECT_EQ(observer.eras.size(), 1);
   });
 }
 
@@ -703,7 +711,6 @@ TEST(LateHosts, AnswersStayFreshWhenResultsThatWaitHaveFilledTheirShareOfTheDisk
         EXPECT_LT(observer.Watch(kSecond), 3 * kSecond);
         checker.Watch(kSecond);
       }
-      EXPECT_TRUE(observer.sketched);
       ClusterResults results = observer.Reader();
       const Window end = results.GetExtent().windows.end;
       for (const WindowInfo& info : results.Windows({end - 12, end - 4})) {
@@ -723,7 +730,6 @@ TEST(LateHosts, AnswersStayFreshWhenResultsThatWaitHaveFilledTheirShareOfTheDisk
 
 TEST(LateHosts, WhatIsWholeIsJoinedOnce) {
   Play({.seed = kPlainSeed, .duration = 100 * kSecond}, [](Rig& rig, Observer& observer) {
-    observer.linked_windows.clear();
     rig.world.faults.etcd_away = true;
     observer.Watch(15 * kSecond);
     rig.world.faults.etcd_away = false;

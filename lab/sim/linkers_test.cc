@@ -5,13 +5,14 @@
 namespace stitch::trials {
 namespace {
 
-// Keeps the linkers of the latest era.
+// Keeps the linkers of the exact lane's latest era.
 class Eras {
  public:
   explicit Eras(Rig& rig) : rig_(rig) {
     rig.world.on_call = [this](auto&, auto&, std::string_view method, const Message& message) {
       if (method != results::kStart.name) return;
       const auto start = *Unpack<results::wire::StartRequest>(message);
+      if (start.preview()) return;
       ids.insert(start.era());
       linkers.assign(start.linkers().begin(), start.linkers().end());
     };

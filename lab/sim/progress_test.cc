@@ -16,7 +16,16 @@ size_t CountLines(const Rig& rig, std::string_view words) {
   return count;
 }
 
-TEST(Progress, ARepairMakesAllFinalThatAStillHostHasPassed) {
+// Of the exact lane's steps from now on.
+void CountEras(Rig& rig, std::set<uint64_t>& eras) {
+  rig.world.on_call = [&eras](auto&, auto&, std::string_view method, const Message& message) {
+    if (method != results::kLink.name) return;
+    const auto link = *Unpack<results::wire::LinkRequest>(message);
+    if (!link.placement().preview()) eras.insert(link.era());
+  };
+}
+
+TEST(Progress, AllThatAStillHostHasPassedBecomesFinal) {
   for (const Nanos apart : {3 * kSecond, 7 * kSecond}) {
     Play({.duration = 50 * kSecond}, [apart](Rig& rig, Checker& checker) {
       checker.Watch(12 * kSecond);
@@ -50,28 +59,35 @@ TEST(Progress, HostsThatAFullDiskHoldsBackAreNotWaitedFor) {
   }
 }
 
-TEST(Progress, ARepairKeepsTheLinkersThatLateHostsNeed) {
+TEST(Progress, TheExactLaneKeepsTheLinkersThatLateHostsNeed) {
   const NodeOptions node{.memory = 1 << 20, .partition_bytes = 1, .linker_bytes = 3000};
   Play({.seed = 3, .nodes = 5, .duration = 34 * kSecond, .node = node},
        [](Rig& rig, Checker& checker) {
+         std::set<uint64_t> eras;
+         CountEras(rig, eras);
          for (size_t i = 1; i < rig.hosts.size(); ++i) rig.hosts[i].lag = 8 * kSecond;
          rig.world.RunFor(38 * kSecond);
          EXPECT_LT(rig.now() - FinalBefore(rig), 11 * kSecond);
-         EXPECT_LT(CountLines(rig, "joining again"), 6);
+         EXPECT_LT(eras.size(), 6);
+         rig.world.on_call = nullptr;
          checker.Conclude();
        });
 }
 
-TEST(Progress, OnePauseOfAHostTakesOneRepair) {
+TEST(Progress, APauseOfAHostDoesNotStartTheExactLaneAgain) {
   Play({.seed = 8, .duration = 25 * kSecond}, [](Rig& rig, Checker& checker) {
     rig.world.RunFor(9 * kSecond);
+    std::set<uint64_t> eras;
+    CountEras(rig, eras);
     for (size_t pauses = 1; pauses <= 3; ++pauses) {
       rig.hosts.back().lag = rig.now();
       rig.world.RunFor(2 * kSecond);
       rig.hosts.back().lag = 0;
       rig.world.RunFor(4100 * kMillisecond);
-      EXPECT_EQ(CountLines(rig, "joining again"), pauses);
+      EXPECT_LT(rig.now() - FinalBefore(rig), 2 * kSecond);
     }
+    EXPECT_EQ(eras.size(), 1);
+    rig.world.on_call = nullptr;
     checker.Conclude();
   });
 }
@@ -128,16 +144,16 @@ TEST(Progress, AHostIsGivenUpOnceTheWindowsThatWaitForItFillMemory) {
        });
 }
 
-// Each linker of a repair is told to start a window late, as a bug might.
+// Each step of the exact lane is told to begin a window late, as a bug might.
 TEST(Progress, AJoinThatFailsAgainAndAgainIsReportedAndSlowsNobody) {
   Play({.duration = 80 * kSecond}, [](Rig& rig, Checker& checker) {
     rig.world.RunFor(10 * kSecond);
     rig.world.on_call = [](auto&, auto&, std::string_view method, Message& message) {
-      if (method != results::kStart.name) return;
-      const auto start = *Unpack<results::wire::StartRequest>(message);
-      results::wire::StartRequest late;
-      late.set_window(start.window() + 1);
-      if (start.slot() == 1) message.head += late.SerializeAsString();
+      if (method != results::kLink.name) return;
+      const auto link = *Unpack<results::wire::LinkRequest>(message);
+      results::wire::LinkRequest late;
+      late.mutable_windows()->set_begin(link.windows().begin() + 1);
+      if (!link.placement().preview()) message.head += late.SerializeAsString();
     };
     rig.hosts[0].lag = rig.now();
     rig.world.RunFor(5 * kSecond);
@@ -148,7 +164,7 @@ TEST(Progress, AJoinThatFailsAgainAndAgainIsReportedAndSlowsNobody) {
       const pb::Sealing sealing = server.node().Status().sealing();
       EXPECT_EQ(sealing.waits_for(), pb::Sealing::FAILURE);
       EXPECT_THAT(sealing.failure(), ::testing::HasSubstr("missed a step"));
-      EXPECT_EQ(sealing.admit_before(), 0);
+      EXPECT_FALSE(sealing.behind());
     }
     rig.world.on_call = nullptr;
     checker.Conclude();
@@ -188,7 +204,7 @@ TEST(Progress, ALinkerThatIsShortOfMemoryGetsTimeThoughTheCoordinatorIsNot) {
          std::set<Nanos> deadlines;
          rig.world.on_call = [&](auto&, auto&, std::string_view method, Message& message) {
            if (method == results::kLink.name)
-             deadlines.insert(Unpack<results::wire::LinkRequest>(message)->deadline_ns());
+             deadlines.insert(Unpack<results::wire::LinkRequest>(message)->timeout_ns());
          };
          checker.Conclude();
          ASSERT_FALSE(deadlines.empty());
@@ -247,14 +263,14 @@ TEST(Progress, AnOverloadSlowsHostsKeepsTheBacklogBoundedAndPasses) {
       rig.world.RunFor(kSecond);
       const pb::ClusterStatus status = rig.servers[0].node().Status();
       ASSERT_LT(status.final_backlog(), 75 * kSecond);
-      slowed += status.sealing().admit_before() != 0 &&
+      slowed += status.sealing().behind() &&
                 std::ranges::any_of(status.hosts(), &pb::ClusterStatus::Host::slowed);
     }
     EXPECT_GT(slowed, 10);
     set_job_time(kMillisecond);
     rig.world.RunFor(25 * kSecond);
     EXPECT_LT(rig.now() - FinalBefore(rig), 3 * kSecond);
-    EXPECT_EQ(rig.servers[0].node().Status().sealing().admit_before(), 0);
+    EXPECT_FALSE(rig.servers[0].node().Status().sealing().behind());
     checker.Conclude();
   });
 }

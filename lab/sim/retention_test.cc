@@ -121,9 +121,7 @@ TEST(Retention, LogsThatWaitForEtcdTakeNoRoomFromGraphs) {
 TEST(Retention, NorDoesAnOutageOfEtcdCostGraphsOnAFullDisk) {
   const Window calm = FloorsAfter(0, 2 << 20).second;
   const Window after = FloorsAfter(15 * kSecond, 2 << 20).second;
-  EXPECT_LT(after, calm + WindowOf(15 * kSecond));
-  KnownBug("results that wait for the seal take the place of final graphs",
-           [&] { EXPECT_EQ(after, calm); });
+  EXPECT_EQ(after, calm);
 }
 
 // The disks have room for all results, and a good part of them is in use. `fault` is called with

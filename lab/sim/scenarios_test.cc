@@ -388,7 +388,8 @@ TEST(Scenario, AStitcherThatKeepsCrashingStartsNoEras) {
     std::set<uint64_t> eras;
     rig.world.on_call = [&](auto&, auto&, std::string_view method, const Message& message) {
       if (method != results::kStart.name) return;
-      eras.insert(Unpack<results::wire::StartRequest>(message)->era());
+      const auto start = *Unpack<results::wire::StartRequest>(message);
+      if (!start.preview()) eras.insert(start.era());
     };
     checker.Watch(8 * kSecond);
     // The first member coordinates, and each change of coordinator does start an era.

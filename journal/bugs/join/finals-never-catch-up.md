@@ -4,7 +4,7 @@
 
 **Cause.** Only a repair moves the seal after a hole, and on a full cluster it came last: it started up to 20 s late, paused 2 s for each window, and ran below questions. The lead kept skipping ahead, and hosts got credit whatever the backlog.
 
-**Fix.** The coordinator keeps [arrears](../../../docs/design/join.md#overload), and every node has its verdict with the next heartbeat.
+**Fix.** The coordinator keeps [arrears](../../../docs/design/join.md#who-goes-first), and every node has its verdict with the next heartbeat.
 
 | Question | Choice | Why not the other |
 |---|---|---|

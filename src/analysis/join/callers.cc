@@ -82,12 +82,6 @@ Fate Callers::FateUnder(const Cover& cover) const {
   return {Fate::kChild, cover.call, cover.window};
 }
 
-void Callers::Withdraw(const std::function<bool(const Cover&)>& gone) {
-  std::vector<Cover> lingering;
-  std::ranges::copy_if(lingering_.covers(), std::back_inserter(lingering), std::not_fn(gone));
-  SetLingering(lingering);
-}
-
 void Callers::Save(Window frontier, Residue& residue) const {
   for (const Recent& recent : recent_) {
     if (recent.window >= frontier) break;

@@ -37,9 +37,6 @@ class Callers {
     if (IsLive(call)) spent_.emplace(call.call, call);
   }
 
-  // The covers for which it holds no longer linger.
-  void Withdraw(const std::function<bool(const Cover&)>& gone);
-
   // Saves what the windows before `frontier` left. Load takes the sum of all shares at once.
   void Save(Window frontier, Residue& residue) const;
   void Load(const Residue& residue);

@@ -194,7 +194,7 @@ void Matcher::Read(Window window, std::span<const Input> inputs) {
 }
 
 // The linker that left the residue may have read a caller that this one lacks. Its callees would
-// wait until the horizon, and keep the residue from agreeing with a repair's.
+// wait until the horizon.
 void Matcher::OrphanForsaken(Window window, std::span<const Cover> covers) {
   std::vector<HeldHop*> expectant;
   absl::flat_hash_set<CallId> missing;
@@ -269,7 +269,6 @@ void Matcher::Shed(Window window, std::vector<Root>& roots) {
   }
   if (total <= std::min(limits_.each_shard, limits_.in_all)) return;
   const size_t limit = std::min(limits_.each_shard, FairShare(weights, limits_.in_all));
-  if (limit < limits_.each_shard && !limits_.may_shed) throw Error("{}", kTooManyWait);
   std::vector<HeldHop*> crowded;
   std::ranges::copy_if(undecided_, std::back_inserter(crowded),
                        [&](const HeldHop* held) { return waits(held) && weight(held) > limit; });

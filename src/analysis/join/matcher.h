@@ -60,7 +60,6 @@ class Matcher {
   const HeldHop* FindOpenHop(const CallRange& call, Window window) const;
   void Keep(const HeldHop& held, Window sweep);
   void Spend(const SpentCall& call) { callers_.Spend(call); }
-  void Withdraw(const auto& gone) { callers_.Withdraw(gone); }
   TracedServers& servers() { return servers_; }
   Origins& origins() { return origins_; }
   // Other addresses of traced servers, which only this linker has found so far.

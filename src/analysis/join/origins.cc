@@ -38,15 +38,11 @@ void Origins::Load(const Residue& residue) {
   for (const StreamId stream : roll_.Streams()) untold_.insert(stream);
 }
 
-bool Origins::LoadLooks(std::string_view looks) {
-  bool lacked = false;
+void Origins::LoadLooks(std::string_view looks) {
   for (WireReader in(looks); !in.done();) {
     const Looks one = Looks::Decode(in);
-    if (!roll_.Add(one)) continue;
-    settled_roll_.Add(one);
-    lacked = true;
+    if (roll_.Add(one)) settled_roll_.Add(one);
   }
-  return lacked;
 }
 
 std::optional<Looks> Origins::LooksOf(StreamId stream) const {

@@ -64,8 +64,8 @@ class Origins {
   const Roll& roll() const { return roll_; }
   const Sightings& sightings() const { return sightings_; }
 
-  // Encoded Looks from other joins. Returns whether the roll lacked any. Throws Error.
-  bool LoadLooks(std::string_view looks);
+  // Encoded Looks from other joins. Throws Error.
+  void LoadLooks(std::string_view looks);
   // Those that have changed since the last call, and at first all.
   std::string TakeLooks();
   absl::flat_hash_set<Guise> AllGuises() const;

@@ -121,30 +121,6 @@ void ForEachList(Self& residue, Visit visit) {
 
 }  // namespace
 
-uint64_t Residue::Digest(bool with_common) const {
-  uint64_t digest = 0;
-  uint64_t list = 0;
-  WireWriter out;
-  const auto add = [&](const auto& items) {
-    ++list;
-    for (const auto& item : items) {
-      out.Clear();
-      Put(item, out);
-      digest += HashBytes(out.view(), Mix(list, item.window));
-    }
-  };
-  add(marks);
-  add(recent_covers);
-  add(lingering_covers);
-  add(spent);
-  add(clients);
-  if (!with_common) return digest;
-  add(servers);
-  for (const SeenServer& server : servers) digest += server.stream * server.key;
-  add(sightings);
-  return digest + (roll.empty() ? 0 : HashBytes(roll));
-}
-
 std::string Residue::Encode() const {
   size_t items = trails.size() + clients.size() + sightings.size() + roll.size();
   ForEachList(*this, [&](const auto& list) { items += list.size(); });

@@ -60,9 +60,6 @@ struct Residue {
   std::vector<Sighting> sightings;
   std::string roll;
 
-  // Of all but the hops. It adds up over linkers, however many there are, if only one
-  // counts the servers, sightings and roll that all have.
-  uint64_t Digest(bool with_common) const;
   // Empty if there is nothing.
   std::string Encode() const;
   // It has views into `bytes`. Throws Error.

@@ -18,21 +18,13 @@ Doubter::Doubter(Caution& caution, const join::Origins& origins)
 }
 
 bool Doubter::Doubts(const Skeleton& root, join::Lot lot, bool proven) {
-  if ((root.bits & Skeleton::kTruncated) && caution_.presumed.contains(lot)) {
-    caution_.doubted_for.insert(caution_.presumed.at(lot));
-    return true;
-  }
   if (proven) return false;
   // No later link will know more, so this doubt is final.
   if (lot.stream == join::kMissedStream && LooksTraced(root)) return true;
-  if (const Caution::Unread* suspect = FindSuspect(root, lot.stream)) {
-    caution_.doubted_for.insert(suspect->tenure);
-    return true;
-  }
+  if (MayLackCaller(root, lot.stream)) return true;
   if (caution_.carried_from != 0 && WindowOf(root.start) < caution_.carried_from &&
-      LooksTraced(root)) {
-    return caution_.doubted_for_residue = true;
-  }
+      LooksTraced(root))
+    return true;
   if (std::exchange(last_entered_, lot.stream) != lot.stream) caution_.entered.insert(lot.stream);
   return false;
 }
@@ -42,9 +34,8 @@ void Doubter::AddUnreadServers(Window window, std::vector<uint64_t>& servers) {
   for (const Caution::Unread& unread : caution_.unread) {
     if (unread.windows.empty() || unread.windows.back().end + kSkewWindows <= window) continue;
     for (const uint64_t server : unread.servers) {
-      if (std::ranges::binary_search(std::span(servers).first(known), server)) continue;
-      servers.push_back(server);
-      caution_.doubted_for.insert(unread.tenure);
+      if (!std::ranges::binary_search(std::span(servers).first(known), server))
+        servers.push_back(server);
     }
   }
   if (servers.size() > known) std::ranges::sort(servers);
@@ -63,8 +54,8 @@ void Doubter::NoteCalled(const Plan& plan) {
   }
 }
 
-const Caution::Unread* Doubter::FindSuspect(const Skeleton& root, StreamId stream) {
-  if (by_stream_.empty()) return nullptr;
+bool Doubter::MayLackCaller(const Skeleton& root, StreamId stream) {
+  if (by_stream_.empty()) return false;
   const Window began = WindowOf(root.start);
   const auto has_call = [&](WindowRange windows) {
     return windows.begin - kSkewWindows <= began && began < windows.end + kSkewWindows;
@@ -73,19 +64,18 @@ const Caution::Unread* Doubter::FindSuspect(const Skeleton& root, StreamId strea
     const auto found = by_guise_.find(guise);
     if (found == by_guise_.end()) continue;
     for (const Caution::Unread* caller : found->second) {
-      if (std::ranges::any_of(caller->windows, has_call)) return caller;
+      if (std::ranges::any_of(caller->windows, has_call)) return true;
     }
   }
   // A call is forgotten unless its callee's host says in each window that it is still at work.
   const auto own = by_stream_.find(stream);
   if (own != by_stream_.end() && began < own->second->windows.back().end && LooksTraced(root))
-    return own->second;
-  if (!caution_.strangers_callees.contains(stream)) return nullptr;
+    return true;
+  if (!caution_.strangers_callees.contains(stream)) return false;
   // Earlier roots count too, or its callees would become entrances while it starts.
-  const auto stranger = std::ranges::find_if(strangers_, [&](const Caution::Unread* one) {
+  return std::ranges::any_of(strangers_, [&](const Caution::Unread* one) {
     return began < one->windows.back().end + kSkewWindows;
   });
-  return stranger == strangers_.end() ? nullptr : *stranger;
 }
 
 bool Doubter::LooksTraced(const Skeleton& root) {

@@ -1,11 +1,10 @@
-// What a provisional link must allow for, and the first after an upgrade. A root that it puts in
+// What a preview must allow for, and the first after an upgrade. A root that it puts in
 // doubt is of unknown origin, so that no window shows more requests than it ends with.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
-#include <map>
 #include <optional>
 #include <set>
 #include <vector>
@@ -19,7 +18,6 @@ namespace stitch::linking {
 struct Caution {
   // Records that the linker has gone without.
   struct Unread {
-    uint64_t tenure = 0;
     StreamId stream = 0;  // Of its lots, like those below.
     std::vector<WindowRange> windows;
     std::vector<Guise> guises;
@@ -31,12 +29,8 @@ struct Caution {
   absl::flat_hash_set<StreamId> strangers_callees;  // The streams that a stranger may call.
   // Its residue may lack the calls of earlier windows.
   Window carried_from = 0;
-  // With their tenures, which were presumed to end. The hops that this cut short may go on.
-  std::map<join::Lot, uint64_t> presumed;
 
-  // The results. A link that has doubted a root is not final as it stands.
-  std::set<uint64_t> doubted_for;  // Tenures.
-  bool doubted_for_residue = false;
+  // The results, for the album.
   std::set<StreamId> entered;            // Those that took requests from outside,
   absl::flat_hash_set<StreamId> called;  // and some of those that took calls.
 };
@@ -54,8 +48,8 @@ class Doubter {
   void NoteCalled(const Plan& plan);
 
  private:
-  // The records that may have its caller, or null.
-  const Caution::Unread* FindSuspect(const Skeleton& root, StreamId stream);
+  // Whether unread records may have its caller.
+  bool MayLackCaller(const Skeleton& root, StreamId stream);
   bool LooksTraced(const Skeleton& root);
 
   Caution& caution_;

@@ -139,41 +139,6 @@ TEST(DeterminismTest, ARequestOfAnyLengthHasAllItsHops) {
   }
 }
 
-TEST(DeterminismTest, TheResiduesOfAnyNumberOfLinkersHaveOneDigest) {
-  std::set<uint64_t> digests;
-  for (uint64_t seed = 0; seed < 30; ++seed) {
-    const Tangle tangle(seed);
-    std::array<LocalJoin, 2> joins = {{{1, kSkewWindows}, {2 + seed % 5, kSkewWindows}}};
-    for (LocalJoin& join : joins) {
-      for (const auto& [window, records] : tangle.records()) join.AddRecords(window, records);
-    }
-    for (Window window = 0; window < std::min<Window>(tangle.end(), 20); ++window) {
-      for (LocalJoin& join : joins) join.Settle({window, window + 1}, false);
-      ASSERT_EQ(joins[0].Digest(), joins[1].Digest()) << seed;
-      digests.insert(joins[0].Digest());
-    }
-  }
-  EXPECT_GT(digests.size(), 200);
-}
-
-// A repair ends where its digest meets the one before it.
-TEST(DeterminismTest, DigestsDifferForJustAsLongAsAWaitingCalleeDoes) {
-  const auto digests = [](Nanos duration) {
-    std::array<HostWindowWriter, 2> windows;
-    windows[0].AddHop(testing::HopBuilder("b", {2, 0}).Spend(Kind::kCpu, duration));
-    windows[1].AddOpenCall({2, 0}, 10);
-    const std::array records{Bytes(windows[0].Finish()), Bytes(windows[1].Finish())};
-    LocalJoin join(2, kSkewWindows);
-    for (const Window window : {0, 1}) join.AddRecords(window, {&records[window], 1});
-    join.Settle({0, 1}, false);
-    const uint64_t waiting = join.Digest();
-    join.Settle({1, 3}, false);
-    return std::pair(waiting, join.Digest());
-  };
-  EXPECT_NE(digests(10).first, digests(20).first);
-  EXPECT_EQ(digests(10).second, digests(20).second);
-}
-
 TEST(DeterminismTest, ARestartTellsApartTwoConnectionsThatAFirewallMadeAlike) {
   std::array<HostWindowWriter, 2> windows;
   for (const uint32_t window : {0, 1}) {

@@ -1,20 +1,9 @@
 #include "analysis/skeleton/linker.h"
 
-#include "analysis/join/ranges.h"
 #include "analysis/skeleton/planning.h"
 #include "base/core/error.h"
 
 namespace stitch::linking {
-namespace {
-
-// A hop that was cut where its stream seemed to end has other events than the whole one.
-uint64_t DigestOf(Held hop, bool trail) {
-  const uint64_t name = Mix(Mix(hop.lot->stream, hop.lot->window), hop->id);
-  return Mix(Mix(name, uint64_t{hop->bytes} << 8 | hop->bits),
-             trail ? hop->trail.precedence : hop->events.checksum);
-}
-
-}  // namespace
 
 Linker::Linker(const LinkerOptions& options, std::string_view residue)
     : options_(options), matcher_(options.lookahead, options.waiting) {
@@ -36,36 +25,6 @@ void Linker::Add(Arrival arrival) {
   if (arrival.ledger != Ledger()) ledgers_[window] += arrival.ledger;
   matcher_.AddRecords(window, {std::move(arrival.share), std::move(arrival.hops)});
   trails_.Add(arrival.lot, std::move(arrival.trails));
-}
-
-void Linker::AddPresumed(Arrival arrival, uint64_t tenure) {
-  Presumed& presumed = presumed_[arrival.lot] = {tenure};
-  const auto note = [&](const CallRange& call) {
-    if (!call.answered) presumed.unanswered.push_back(join::IdOf(call, arrival.lot.window));
-  };
-  join::ForEachRange(join::Share::Decode(arrival.share.view()).calls, note);
-  ForEachSkeleton(arrival.hops.view(),
-                  [&](const Skeleton& hop) { join::ForEachRange(hop.ranges(), note); });
-  Add(std::move(arrival));
-}
-
-void Linker::Withdraw(uint64_t tenure) {
-  absl::flat_hash_set<join::CallId> calls;
-  std::erase_if(presumed_, [&](const auto& one) {
-    const auto& [lot, presumed] = one;
-    if (presumed.tenure != tenure || lot.window >= frontier_) return false;
-    calls.insert(presumed.unanswered.begin(), presumed.unanswered.end());
-    trails_.Remove(lot);
-    return true;
-  });
-  if (!calls.empty())
-    matcher_.Withdraw([&](const join::Cover& cover) { return calls.contains(cover.call); });
-}
-
-void Linker::Withdraw(WindowRange windows) {
-  matcher_.Withdraw([&](const join::Cover& cover) {
-    return cover.window >= windows.begin && cover.window < windows.end;
-  });
 }
 
 Plan Linker::Link(WindowRange windows, bool everything) {
@@ -117,7 +76,6 @@ Plan Linker::Finish(std::span<const Bytes> letters, Excerpts& borrowed, Caution&
   matcher_.Close(run);
   matcher_.servers().Forget(frontier_);
   trails_.Close(run);
-  presumed_.erase(presumed_.begin(), presumed_.lower_bound({frontier_ - kHorizonWindows}));
   return plan;
 }
 
@@ -135,20 +93,16 @@ std::map<LotId, OfLot> Linker::GroupWaiting(const auto& add) const {
   return lots;
 }
 
-Linker::Saved Linker::Save() const {
+Bytes Linker::Save() const {
   join::Residue residue = matcher_.Save();
-  uint64_t digest = residue.Digest(options_.seat.index == 0);
-  const auto lots =
-      GroupWaiting<std::array<SkeletonWriter, 2>>([&](auto& writers, Held hop, bool trail) {
-        writers[trail].Add(*hop.skeleton);
-        digest += DigestOf(hop, trail);
-      });
+  const auto lots = GroupWaiting<std::array<SkeletonWriter, 2>>(
+      [&](auto& writers, Held hop, bool trail) { writers[trail].Add(*hop.skeleton); });
   std::vector<Bytes> pushes;
   for (const auto& [lot, writers] : lots) {
     const std::string_view push = pushes.emplace_back(MakePush(lot, writers[0], writers[1])).view();
     residue.shares.push_back({push, lot.window});
   }
-  return {Bytes(residue.Encode()), digest};
+  return Bytes(residue.Encode());
 }
 
 HopsByLot Linker::Waiting() const {

@@ -36,29 +36,11 @@ struct LinkerOptions {
 // After an Error it is of no use.
 class Linker {
  public:
-  // What is unsettled from the linked windows, and what was claimed from later ones. A new linker
-  // that gets it, and the pushes of the later windows, goes on as this one would. So that is also
-  // how windows are linked again with a late host.
-  struct Saved {
-    Bytes residue;
-    // Linkers whose digests have the same sum go on alike, however many they are and whatever they
-    // have read before.
-    uint64_t digest = 0;
-  };
-
   explicit Linker(const LinkerOptions& options = {}, std::string_view residue = {});
   ~Linker();
 
   // In any order, and once for each lot.
   void Add(Arrival arrival);
-  // The same for a lot that exists only if that tenure has ended.
-  void AddPresumed(Arrival arrival, uint64_t tenure);
-  // It had not, so what its linked lots have left is dropped. The calls that its end cut short
-  // would keep this residue from agreeing with a repair's until the horizon. The next run does not
-  // follow from the last residue, and must never be final.
-  void Withdraw(uint64_t tenure);
-  // The same if an earlier linker had those lots: it drops all that lingers of their windows.
-  void Withdraw(WindowRange windows);
   // For a lone linker. Links the next windows, with the result of linking them one by one. It reads
   // the pushes up to `lookahead` windows later, and a host whose push is not there counts as
   // missing. `everything` says that none follow, so nothing may stay open.
@@ -73,8 +55,10 @@ class Linker {
   Plan Finish(std::span<const Bytes> letters, Excerpts& borrowed, Caution& caution,
               size_t hands = 1);
 
-  // These two come between runs.
-  Saved Save() const;
+  // These two come between runs. The residue is what is unsettled from the linked windows, and what
+  // was claimed from later ones. A new linker that gets it, and the pushes of the later windows,
+  // goes on as this one would.
+  Bytes Save() const;
   // The hops of the linked windows that a later plan may name.
   HopsByLot Waiting() const;
   // It holds nothing, so windows without pushes would all be empty.
@@ -87,17 +71,11 @@ class Linker {
   template <typename OfLot>
   std::map<LotId, OfLot> GroupWaiting(const auto& add) const;
 
-  struct Presumed {
-    uint64_t tenure = 0;
-    std::vector<join::CallId> unanswered;
-  };
-
   const LinkerOptions options_;
   Window frontier_ = INT64_MIN;  // Earlier windows are linked.
   join::Matcher matcher_;
   TrailSkeletons trails_;
   std::map<Window, Ledger> ledgers_;
-  std::map<LotId, Presumed> presumed_;
   join::Run run_;
   std::unique_ptr<Gatherer> gatherer_;  // During a run.
 };

@@ -59,7 +59,7 @@ TEST(Linker, KeepsOnlyTheSkeletonOfAHopThatWaitsForItsCaller) {
   for (const Window window : {0, 1}) before.Add(Pushed({window, 10}, open));
   EXPECT_EQ(before.Link({0, 1}).at(0).requests, 0);
   EXPECT_EQ(before.Waiting(), (HopsByLot{{{0, 20}, {1}}}));
-  const Bytes residue = before.Save().residue;
+  const Bytes residue = before.Save();
   EXPECT_EQ(residue.view().find("worker"), std::string_view::npos);
 
   Linker after({}, residue.view());
@@ -102,12 +102,10 @@ TEST(Linker, AmongStrangersOnlyAHostThatHasBeenEnteredHasRequestsFromOutside) {
   linker.Add(Pushed({5, 10}, WindowWith(HopBuilder("gateway", {8}))));
   linker.Add(Pushed({5, 20}, WindowWith(HopBuilder("store", {9}))));
   linker.Begin({1, 6}, false);
-  Caution caution{.unread = {{.tenure = 3, .windows = {{1, 7}}, .stranger = true}},
-                  .strangers_callees = {20}};
+  Caution caution{.unread = {{.windows = {{1, 7}}, .stranger = true}}, .strangers_callees = {20}};
   const Task task = linker.Finish({}, none, caution).at(0);
   EXPECT_EQ(task.requests, 2);
   EXPECT_THAT(task.origins, ElementsAre(std::pair(1, Origin::kUnknown)));
-  EXPECT_THAT(caution.doubted_for, ElementsAre(3));
 }
 
 TEST(Assembler, MakesTheSameBytesAgainAndRefusesOtherHops) {
@@ -253,33 +251,7 @@ TEST(Linker, OneAndSeveralAgreeOnTangledRecords) {
   EXPECT_GT(followed, 500);
 }
 
-TEST(Linker, AgreesWithARepairOnceAPresumedEndIsWithdrawn) {
-  const auto with_call = [](StreamId stream, bool answered) {
-    const Bytes records =
-        WindowWith(HopBuilder("gateway", {stream, 1}).Call({stream + 100, 1}, kMs, 10, answered));
-    return Arrival(MakePush({0, stream}, records.view()).view());
-  };
-  Linker lead;
-  Linker repair;
-  lead.AddPresumed(with_call(1, false), 7);
-  repair.Add(with_call(1, true));
-  for (Linker* linker : {&lead, &repair}) {
-    // This one stays dead.
-    linker->AddPresumed(with_call(2, false), 8);
-    linker->Link({0, 4});
-  }
-  EXPECT_NE(lead.Save().digest, repair.Save().digest);
-  Linker heir({}, lead.Save().residue.view());
-  heir.Link({4, 5});
-  EXPECT_EQ(join::Residue::Decode(heir.Save().residue.view()).lingering_covers.size(), 2);
-  heir.Withdraw(WindowRange{0, 1});
-  EXPECT_EQ(join::Residue::Decode(heir.Save().residue.view()).lingering_covers.size(), 0);
-  lead.Withdraw(7);
-  for (Linker* linker : {&lead, &repair}) linker->Link({4, 5});
-  EXPECT_EQ(lead.Save().digest, repair.Save().digest);
-}
-
-TEST(Linker, AgreesWithARepairThoughItRestartedWithoutACallerThatWasReadAhead) {
+TEST(Linker, KeepsNoCalleeWaitingForACallerThatOnlyItsPredecessorHadRead) {
   const auto arrival = [](LotId lot, const Hop& hop) {
     return Arrival(MakePush(lot, WindowWith(hop).view()).view());
   };
@@ -290,15 +262,10 @@ TEST(Linker, AgreesWithARepairThoughItRestartedWithoutACallerThatWasReadAhead) {
   before.Add(arrival({1, 1}, caller));
   before.Link({0, 1});
   ASSERT_EQ(before.Waiting().size(), 1);
-  Linker lead({}, before.Save().residue.view());
-  Linker repair({}, before.Save().residue.view());
-  repair.Add(arrival({1, 1}, caller));
-  for (Linker* linker : {&lead, &repair}) {
-    linker->Add(arrival({3, 1}, HopBuilder("gateway", {1, 50}).Spend(Kind::kCpu, kMs)));
-    linker->Link({1, 6});
-  }
-  EXPECT_THAT(lead.Waiting(), IsEmpty());
-  EXPECT_EQ(lead.Save().digest, repair.Save().digest);
+  Linker preview({}, before.Save().view());
+  preview.Add(arrival({3, 1}, HopBuilder("gateway", {1, 50}).Spend(Kind::kCpu, kMs)));
+  preview.Link({1, 6});
+  EXPECT_THAT(preview.Waiting(), IsEmpty());
 }
 
 TEST(Linker, DamagedPushesAndResiduesAreRefusedOrHarmless) {
@@ -314,8 +281,7 @@ TEST(Linker, DamagedPushesAndResiduesAreRefusedOrHarmless) {
         Linker before;
         before.Add(Arrival((of_push ? tangle.Damage(push) : push).view()));
         before.Link({window, window + 1});
-        Linker({}, tangle.Damage(before.Save().residue).view())
-            .Link({window + 1, window + 2}, true);
+        Linker({}, tangle.Damage(before.Save()).view()).Link({window + 1, window + 2}, true);
       } catch (const Error&) {
         ++refused;
       }

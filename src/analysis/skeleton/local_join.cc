@@ -86,17 +86,11 @@ std::vector<Piece> LocalJoin::Settle(WindowRange windows, bool everything) {
 std::vector<Bytes> LocalJoin::Carries() const {
   std::vector<Bytes> carries;
   for (size_t i = 0; i < linkers_.size(); ++i) {
-    Carry carry{linkers_[i].Save().residue};
+    Carry carry{linkers_[i].Save()};
     for (const auto& [lot, stock] : held_[i]) carry.hops[lot] = stock.bytes();
     carries.push_back(carry.Encode());
   }
   return carries;
-}
-
-uint64_t LocalJoin::Digest() const {
-  uint64_t digest = 0;
-  for (const Linker& linker : linkers_) digest += linker.Save().digest;
-  return digest;
 }
 
 bool LocalJoin::idle() const { return std::ranges::all_of(linkers_, &Linker::idle); }

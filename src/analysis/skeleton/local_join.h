@@ -22,7 +22,6 @@ class LocalJoin {
   std::vector<Piece> Settle(WindowRange windows, bool everything);
 
   std::vector<Bytes> Carries() const;
-  uint64_t Digest() const;
   bool idle() const;
   uint64_t rounds() const { return rounds_; }  // Of pulls.
 

@@ -105,7 +105,7 @@ inline Account ByLinker(const HostWindows& lots, WindowRange windows,
     }
     stocks.Keep(end, linker->Waiting());
     if (!restarts) continue;
-    linker.emplace(options, linker->Save().residue.view());
+    linker.emplace(options, linker->Save().view());
     next = pushes.lower_bound({end});
   }
   return account;

@@ -58,6 +58,8 @@ struct NodeOptions {
   uint64_t partition_bytes = 4 << 20;
   // And a linker for so many, in its window and in its residue.
   uint64_t linker_bytes = 16 << 20;
+  // A preview samples only where a linker has more requests in a window.
+  uint64_t whole_preview = 500;
   // Tests change these two, to stand for another release.
   uint32_t format = kClusterFormat;
   Nanos filing_shift = 0;

@@ -2,6 +2,7 @@
 // reply.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <string>
 
@@ -26,6 +27,16 @@ inline constexpr Method<wire::PutRequest, wire::PutReply> kPut{"peer.results.put
                                                                Network::Lane::kCopies};
 inline constexpr Method<wire::Status, wire::AuditReply> kAudit{"peer.results.audit"};
 inline constexpr Method<wire::SeamRequest, wire::SeamReply> kSeam{"peer.results.seam", kBulk};
+
+inline uint32_t ToWire(Rank rank) { return static_cast<uint32_t>(rank); }
+inline Rank RankOf(const auto& request) {
+  return static_cast<Rank>(std::min(request.rank(), ToWire(Rank::kExact)));
+}
+// The same call, on the connection for that rank.
+template <typename M>
+M Ranked(const M& method, Rank rank) {
+  return {method.name, Network::LaneFor(rank, method.lane)};
+}
 
 Message Failure(std::string_view error);
 

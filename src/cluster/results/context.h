@@ -11,8 +11,6 @@
 #include "cluster/control/view.h"
 #include "cluster/results/assembly/room.h"
 #include "cluster/results/driver/album.h"
-#include "cluster/results/driver/loads.h"
-#include "cluster/results/patient_network.h"
 #include "cluster/results/store/block_store.h"
 #include "cluster/results/store/catalog.h"
 #include "cluster/results/store/copy_count.h"
@@ -27,12 +25,10 @@ struct Context {
   void RequireOpen() const {
     if (!open) throw Error("this stitcher is still starting");
   }
-  // Of the newest provisional result, if live data gets any, and else 0.
-  Nanos AgeOfPending() const {
-    constexpr Nanos kLive = 30 * kSecond;
-    const Window joined = EndOfPending(catalogs.provisional);
-    const Nanos age = view.Now() - StartOf(joined);
-    return joined > EndOf(catalogs.sealed) && age < kLive ? age : 0;
+  // Empty if that node has not said.
+  const wire::Means& MeansOf(const std::string& address) const {
+    const auto node = nodes.find(address);
+    return node == nodes.end() ? wire::Means::default_instance() : node->second;
   }
 
   Loop& loop;
@@ -45,18 +41,12 @@ struct Context {
   Album album;
   Catalogs catalogs;  // The newest that this node has heard of.
   Room room{loop, budget};
-  PatientNetwork patient{loop, network};
-  bool open = false;           // The view is valid, and the store has been opened.
-  uint64_t conditions = 0;     // It changes with any node's Holder::Condition.
-  bool crowded = false;        // On some node, results that are not sealed have filled their share.
-  bool starved = false;        // Some node has said so, and the sealer has yet to act on it.
-  bool short_of_room = false;  // Likewise, for as long as it says so.
+  bool open = false;            // The view is valid, and the store has been opened.
+  uint64_t conditions = 0;      // It changes with any node's Holder::Condition.
   std::set<std::string> unfit;  // The addresses of nodes whose disks fail, hang or have no space.
   Nanos linking_until = 0;      // It counts as a linker's node up to this steady time.
-  std::optional<Replacement> replacement;  // For the sealer.
-  // By address, for the coordinator: the share of its limit for results that each node uses.
-  std::map<std::string, double> disk_used;
-  Loads loads;
+  std::optional<Replacement> replacement;    // For the sealer.
+  std::map<std::string, wire::Means> nodes;  // By address, for the coordinator.
   // At this frontier and epoch, no member has had all of the residue since this steady time.
   std::pair<std::pair<Window, uint64_t>, Nanos> residue_missing;
 };

@@ -6,6 +6,7 @@
 #include "cluster/control/missing.h"
 #include "cluster/results/assembly/assembler.h"
 #include "cluster/results/driver/handover.h"
+#include "cluster/results/driver/preview.h"
 #include "cluster/results/driver/publisher.h"
 #include "cluster/results/driver/sealer.h"
 #include "cluster/results/link/link_service.h"
@@ -22,14 +23,12 @@ using namespace results;
 namespace {
 
 constexpr Nanos kPokePeriod = 100 * kMillisecond;
-// Once answers are this old, tenures that are so far behind them are held back.
-constexpr Nanos kHoldAge = 2200 * kMillisecond;
-constexpr Window kBacklogWindows = 4;
 
 bool CaughtUp(const ClusterView& view, const wire::Catalog& sealed) {
   const Front front = Front::Of(view);
-  return view.seal().number() == sealed.version() && front.passed.empty() &&
-         !FinalGoal(front, PositionOf(view.seal(), sealed), kEndOfTime);
+  const Position stored{view.seal().sealed_before(), view.seal().read_before(), sealed.drained()};
+  return view.seal().number() == sealed.version() && front.open == 0 &&
+         !WholeGoal(front, stored, kEndOfTime);
 }
 
 }  // namespace
@@ -70,7 +69,11 @@ class ResultsPlane::Plane {
   }
 
   bool ready() const { return context_.open; }
-  pb::Sealing sealing() const { return sealer_.Report(); }
+  pb::Sealing sealing() const {
+    pb::Sealing report = sealer_.Report();
+    report.set_behind(preview_.overloaded());
+    return report;
+  }
 
  private:
   void Run() {
@@ -109,23 +112,26 @@ class ResultsPlane::Plane {
 
   void Poke() {
     if (!ReadSeal()) return;
-    const Window joined = EndOfPending(context_.catalogs.provisional);
-    context_.view.HoldBacklog(context_.AgeOfPending() > kHoldAge ? joined - kBacklogWindows : 0);
     const pb::Member* coordinator = Coordinator(context_.view.state());
     if (!coordinator || coordinator->id() != context_.view.self()) {
       ReportProgress();
       sealer_.Stop();
+      preview_.Stop();
       context_.album.Stop();
       return;
     }
     context_.album.Poke();
-    sealer_.Poke();
+    const Front front = Front::Of(context_.view);
+    preview_.Observe(front);
+    sealer_.Poke(front, preview_.RankOfExact(front));
+    if (!Handover::Due(context_))
+      preview_.Poke(front, sealer_.lane().reach(), sealer_.lane().linkers());
     publisher_.Poke();
   }
 
   // The coordinator waits for the slowest stream that keeps up, so only that is worth a message.
   void ReportProgress() {
-    const Window joined = EndOfPending(context_.catalogs.provisional);
+    const Window joined = EndOf(context_.catalogs.provisional);
     Window slowest = kEndOfTime;
     for (const pb::Tenure& tenure : context_.view.state().roster()) {
       if (tenure.owner() != context_.view.self()) continue;
@@ -161,6 +167,7 @@ class ResultsPlane::Plane {
   Assembler assembler_{context_};
   LinkService linkers_{context_};
   Sealer sealer_{context_, poke_};
+  Preview preview_{context_, poke_};
   Publisher publisher_{context_, [this](const wire::Floors& floors) { sealer_.Want(floors); }};
   Surveyor surveyor_{context_};
   Repairer repairer_{context_, holder_};

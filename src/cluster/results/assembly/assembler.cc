@@ -22,7 +22,7 @@ void Assembler::Take(Letter<wire::AssembleRequest> request, const Network::Respo
   };
   const auto job = std::make_shared<Job>();
   Transcode(
-      context_.loop, request.head.weight(), request.head.yields(),
+      context_.loop, request.head.weight(), RankOf(request.head),
       [job, request] { *job = DecodeJob(request); },
       [=, this](const std::string& error) {
         error.empty() ? DoJob(context_, std::move(*job), cancelled, finish) : finish({{error}});

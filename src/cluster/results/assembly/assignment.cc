@@ -7,7 +7,7 @@ namespace {
 
 // A job is late after twice its expected time, and so much more.
 constexpr Nanos kGrace = 150 * kMillisecond;
-constexpr int kGracesIfYielding = 8;
+constexpr int kGracesIfNotFresh = 8;
 // After so many tries, this node does it.
 constexpr size_t kMostChosen = 2;
 // Late jobs are given out again long before, so this only bounds what a lost call leaves behind.
@@ -32,7 +32,7 @@ void Assignment::GiveOut() {
   if (job_->partition == 0 || job_->tasks.empty() || tried_.size() >= kMostChosen) {
     return GiveTo(context_.options.address);
   }
-  GiveTo(crew_.Choose(favourite_, tried_));
+  GiveTo(crew_.Choose(favourite_, tried_, weight_));
 }
 
 void Assignment::GiveTo(const std::string& address) {
@@ -62,11 +62,11 @@ void Assignment::Send(const Try& one) {
     const Nanos timeout = kLeastTimeout + 10 * crew_.Expected(weight_);
     request->head.set_job(one.id);
     request->head.set_timeout_ns(timeout);
-    CallOne(context_.network, one.address, kAssemble, std::move(*request), timeout,
-            lifetime_.Guard(replied));
+    CallOne(context_.network, one.address, Ranked(kAssemble, job_->suppliers.rank),
+            std::move(*request), timeout, lifetime_.Guard(replied));
   };
   Transcode(
-      context_.loop, weight_, job_->suppliers.yields,
+      context_.loop, weight_, job_->suppliers.rank,
       [request, job = job_, owners = owners_] { *request = EncodeJob(*job, owners); },
       lifetime_.Guard(call));
 }
@@ -74,8 +74,8 @@ void Assignment::Send(const Try& one) {
 void Assignment::Check(bool may_hedge) {
   if (tries_.empty()) return;
   const Try& last = tries_.back();
-  const Nanos limit =
-      (2 * crew_.Expected(weight_) + kGrace) * (job_->suppliers.yields ? kGracesIfYielding : 1);
+  const Nanos limit = (2 * crew_.Expected(weight_) + kGrace) *
+                      (job_->suppliers.rank == Rank::kFresh ? 1 : kGracesIfNotFresh);
   const bool late = context_.loop.Steady() - last.began > limit && !context_.view.Starved();
   if (!crew_.IsLive(last.address) || (late && (may_hedge || hedged()))) GiveOut();
 }
@@ -84,7 +84,7 @@ void Assignment::Ended(uint64_t id, JobResult result) {
   const auto found = std::ranges::find(tries_, id, &Try::id);
   if (result.error.empty()) {
     for (auto older = tries_.begin(); older != found; ++older) crew_.Shun(older->address);
-    if (!job_->suppliers.yields && !job_->tasks.empty()) {
+    if (job_->suppliers.rank == Rank::kFresh && !job_->tasks.empty()) {
       crew_.Succeeded(found->address, weight_, context_.loop.Steady() - found->began);
     }
   }

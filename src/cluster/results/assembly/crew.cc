@@ -1,6 +1,6 @@
 #include "cluster/results/assembly/crew.h"
 
-#include <tuple>
+#include <utility>
 
 namespace stitch::results {
 namespace {
@@ -23,11 +23,13 @@ bool Crew::IsFit(const pb::Member& member) const {
          HandOf(member.address()).shunned_until <= context_.loop.Steady();
 }
 
-std::string Crew::Choose(const std::string& favourite,
-                         const std::vector<std::string>& tried) const {
+std::string Crew::Choose(const std::string& favourite, const std::vector<std::string>& tried,
+                         uint64_t weight) const {
   const auto rank = [&](const pb::Member& member) {
-    return std::tuple(member.address() != favourite, member.id() == context_.view.self(),
-                      HandOf(member.address()).busy, Mix(member.id(), HashBytes(favourite)));
+    const bool own = member.id() == context_.view.self();
+    const uint64_t handicap = member.address() == favourite ? 0 : weight * (own ? 2 : 1);
+    return std::pair(HandOf(member.address()).busy + handicap,
+                     Mix(member.id(), HashBytes(favourite)));
   };
   const pb::Member* best = nullptr;
   for (const pb::Member& member : context_.view.state().members()) {

@@ -13,8 +13,10 @@ class Crew {
  public:
   explicit Crew(const Context& context) : context_(context) {}
 
-  // `favourite` if it is fit, or else the idlest that is not among `tried`. In the end this node.
-  std::string Choose(const std::string& favourite, const std::vector<std::string>& tried) const;
+  // The idlest that is fit and not among `tried`, and in the end this node. `favourite` has the
+  // job's disk, so it goes first unless it has the job's weight more on hand.
+  std::string Choose(const std::string& favourite, const std::vector<std::string>& tried,
+                     uint64_t weight) const;
   bool IsLive(const std::string& address) const;
   // What a job of this weight should take, going by the latest.
   Nanos Expected(uint64_t weight) const;

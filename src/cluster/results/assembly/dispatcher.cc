@@ -65,7 +65,7 @@ class Dispatcher::Work {
     const auto index = [held, waiting = std::move(waiting)] {
       for (const auto& [lot, excerpt] : waiting) (*held)[lot] = Share(excerpt);
     };
-    Offload(false, index, [this, held] { Hold(held); });
+    Offload(Rank::kFresh, index, [this, held] { Hold(held); });
   }
   ~Work() { Charge(0); }
 
@@ -113,7 +113,7 @@ class Dispatcher::Work {
     if (!step.borrowed.empty()) Borrow(std::move(step.borrowed));
     const Suppliers suppliers{std::exchange(held_, nullptr),
                               std::make_shared<LotSources>(std::move(step.sources)), step.seam,
-                              step.yields, step.patience};
+                              step.rank, step.patience};
     const auto plan = std::make_shared<const linking::Plan>(std::move(step.plan));
     const uint32_t partitions = step.assemblers.size();
     const Bytes owners = partitions > 0 ? EncodeOwners(*suppliers.owners) : Bytes();
@@ -145,9 +145,9 @@ class Dispatcher::Work {
       running.carried = true;
       Hold(std::make_shared<HeldStocks>(std::move(carry->stocks)));
     };
-    const auto fetched = [=, this, yields = suppliers.yields](const Setback& setback) {
+    const auto fetched = [=, this, rank = suppliers.rank](const Setback& setback) {
       if (!setback.error.empty()) return Fail(setback);
-      Offload(yields, [carry] { carry->Take(); }, hold);
+      Offload(rank, [carry] { carry->Take(); }, hold);
     };
     try {
       carry->Order();
@@ -155,7 +155,7 @@ class Dispatcher::Work {
       return context_.loop.Post(
           carrying_.Guard([this, setback = Setback{error.what()}] { Fail(setback); }));
     }
-    carry->errand.Run(context_.patient, carrying_.Guard(fetched));
+    carry->errand.Run(context_.network, carrying_.Guard(fetched));
   }
 
   void Hold(std::shared_ptr<const HeldStocks> held) {
@@ -198,8 +198,8 @@ class Dispatcher::Work {
     }));
   }
 
-  void Offload(bool yields, Task work, Task then) {
-    Attempt(context_.loop, {RankOf(yields), Demand::kAssemble}, std::move(work),
+  void Offload(Rank rank, Task work, Task then) {
+    Attempt(context_.loop, {rank, Demand::kAssemble}, std::move(work),
             carrying_.Guard([this, then = std::move(then)](const std::string& error) {
               error.empty() ? then() : Fail({error});
             }));

@@ -31,7 +31,7 @@ class Dispatcher {
     std::vector<std::string> assemblers;
     wire::Placement placement;
     wire::Seam seam;  // As in PushesRequest.
-    bool yields = false;
+    Rank rank = Rank::kFresh;
     Nanos patience = 0;  // After so long without an answer, an owner counts as silent.
   };
   struct Outcome {

@@ -27,7 +27,7 @@ class Doing : public std::enable_shared_from_this<Doing> {
   void Start() {
     // Its pieces stay until all are stored.
     reserved_ = WeightOf(left_) + kWorkingFactor * WeightOf(FirstWeighing(left_, batch_bytes_));
-    context_.room.Reserve(reserved_, job_.suppliers.yields,
+    context_.room.Reserve(reserved_, job_.suppliers.rank,
                           [self = shared_from_this()] { self->NextBatch(); });
   }
 
@@ -42,7 +42,7 @@ class Doing : public std::enable_shared_from_this<Doing> {
     } catch (const Error& error) {
       return Fail({error.what()});
     }
-    errand_->Run(context_.patient, [self = shared_from_this()](Setback setback) {
+    errand_->Run(context_.network, [self = shared_from_this()](Setback setback) {
       setback.error.empty() ? self->Assemble() : self->Fail(std::move(setback));
     });
   }
@@ -95,8 +95,7 @@ class Doing : public std::enable_shared_from_this<Doing> {
   // `then` follows the last of those that run together.
   void Offload(uint64_t bytes, Task work, Task then) {
     ++running_;
-    Attempt(context_.loop, {RankOf(job_.suppliers.yields), Demand::kAssemble, bytes},
-            std::move(work),
+    Attempt(context_.loop, {job_.suppliers.rank, Demand::kAssemble, bytes}, std::move(work),
             [this, alive = shared_from_this(), then = std::move(then)](const std::string& error) {
               if (result_.error.empty()) result_.error = error;
               if (--running_ > 0) return;
@@ -110,7 +109,7 @@ class Doing : public std::enable_shared_from_this<Doing> {
   }
 
   void Finish() {
-    context_.room.Release(reserved_, job_.suppliers.yields);
+    context_.room.Release(reserved_, job_.suppliers.rank);
     done_(std::move(result_));
   }
 

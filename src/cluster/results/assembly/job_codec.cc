@@ -17,7 +17,6 @@ LotSources DecodeOwners(std::string_view bytes) {
     if (place == addresses.size()) addresses.push_back(in.String());
     source.address = addresses[place];
     source.tenure = in.Varint();
-    if (const uint64_t end = in.Varint(); end != 0) source.presumed_end = end - 1;
   }
   return owners;
 }
@@ -65,7 +64,6 @@ Bytes EncodeOwners(const LotSources& owners) {
     out.Varint(place->second);
     if (added) out.String(source.address);
     out.Varint(source.tenure);
-    out.Varint(source.presumed_end ? *source.presumed_end + 1 : 0);
   }
   return Bytes(out.Take());
 }
@@ -80,7 +78,7 @@ Letter<wire::AssembleRequest> EncodeJob(const Job& job, Bytes owners) {
   request.head.set_partition(job.partition);
   *request.head.mutable_windows() = ToWire(job.windows);
   *request.head.mutable_seam() = job.suppliers.seam;
-  request.head.set_yields(job.suppliers.yields);
+  request.head.set_rank(ToWire(job.suppliers.rank));
   request.head.set_patience_ns(job.suppliers.patience);
   return request;
 }
@@ -93,16 +91,15 @@ Job DecodeJob(const Letter<wire::AssembleRequest>& request) {
   return {plan,
           *plan,
           {std::make_shared<HeldStocks>(DecodeExcerpts(parts[1])),
-           std::make_shared<LotSources>(DecodeOwners(parts[0].view())), head.seam(), head.yields(),
+           std::make_shared<LotSources>(DecodeOwners(parts[0].view())), head.seam(), RankOf(head),
            head.patience_ns()},
           head.placement(),
           head.partition(),
           FromWire(head.windows())};
 }
 
-void Transcode(Loop& loop, uint64_t weight, bool yields, Task work, Finished done) {
-  Attempt(loop, {RankOf(yields), Demand::kPass, weight / kWeightForAByte}, std::move(work),
-          std::move(done));
+void Transcode(Loop& loop, uint64_t weight, Rank rank, Task work, Finished done) {
+  Attempt(loop, {rank, Demand::kPass, weight / kWeightForAByte}, std::move(work), std::move(done));
 }
 
 wire::AssembleReply EncodeResult(const JobResult& result) {

@@ -13,7 +13,7 @@ Job DecodeJob(const Letter<wire::AssembleRequest>& request);
 
 // As Attempt, on the loop, for the encoding or decoding of a job of this weight. A light one takes
 // less time than a busy node's wait for a thread.
-void Transcode(Loop& loop, uint64_t weight, bool yields, Task work, Finished done);
+void Transcode(Loop& loop, uint64_t weight, Rank rank, Task work, Finished done);
 
 wire::AssembleReply EncodeResult(const JobResult& result);
 JobResult DecodeResult(const wire::AssembleReply& reply);

@@ -2,15 +2,15 @@
 
 namespace stitch::results {
 
-void Room::Reserve(uint64_t bytes, bool yields, Task granted) {
-  halves_[yields].waiting.emplace_back(bytes, std::move(granted));
-  Grant(halves_[yields]);
+void Room::Reserve(uint64_t bytes, Rank rank, Task granted) {
+  halves_[rank != Rank::kFresh].waiting.emplace_back(bytes, std::move(granted));
+  Grant(halves_[rank != Rank::kFresh]);
 }
 
-void Room::Release(uint64_t bytes, bool yields) {
-  halves_[yields].used -= bytes;
+void Room::Release(uint64_t bytes, Rank rank) {
+  halves_[rank != Rank::kFresh].used -= bytes;
   budget_.Add(Budget::kResultMemory, -static_cast<int64_t>(bytes));
-  Grant(halves_[yields]);
+  Grant(halves_[rank != Rank::kFresh]);
 }
 
 void Room::Grant(Half& half) {

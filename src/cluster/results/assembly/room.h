@@ -13,10 +13,10 @@ class Room {
  public:
   Room(Loop& loop, Budget& budget) : loop_(loop), budget_(budget) {}
 
-  // Calls `granted` in a task of its own, and in order. Jobs that yield have a half to themselves,
-  // so no fresh one waits for them. One that is larger than its half runs alone there.
-  void Reserve(uint64_t bytes, bool yields, Task granted);
-  void Release(uint64_t bytes, bool yields);
+  // Calls `granted` in a task of its own, and in order. Jobs that are not fresh have a half to
+  // themselves, so no fresh one waits for them. One that is larger than its half runs alone there.
+  void Reserve(uint64_t bytes, Rank rank, Task granted);
+  void Release(uint64_t bytes, Rank rank);
   uint64_t half() const { return budget_.limit(Budget::kResultMemory) / 4; }
 
  private:

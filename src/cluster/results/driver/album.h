@@ -2,7 +2,7 @@
 // what it reads, and the meta store keeps the sum. So a join that lacks a host knows whose calls it
 // misses, whichever windows it has read itself, and whichever disks are away.
 //
-// Only provisional results depend on it. For the coordinator only.
+// Only previews depend on it. For the coordinator only.
 #pragma once
 
 #include <map>

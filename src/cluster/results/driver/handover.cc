@@ -230,7 +230,6 @@ void Handover::Pause(const std::string& reason) {
 wire::Catalog Handover::Conclude() const {
   wire::Catalog catalog = sealed_;
   // What was stored and not sealed is joined again, from the new slicers' records.
-  catalog.clear_pending();
   catalog.clear_running();
   wire::Seam& seam = *catalog.mutable_seam() = {};
   seam.set_window(EndOf(sealed_));

@@ -37,21 +37,18 @@ void Publisher::Hear(const std::vector<std::string>& addresses,
   conditions_ = 0;
   cramped_ = 0;
   forecast_.Clear();
-  context_.crowded = context_.short_of_room = false;
   const size_t slow =
       std::ranges::count_if(replies.each, [](const auto& reply) { return reply.head.slow(); });
-  std::map<std::string, wire::Load> loads;
+  std::erase_if(context_.nodes,
+                [&](auto& one) { return std::ranges::count(addresses, one.first) == 0; });
   for (auto address = addresses.begin(); const auto& [reply, parts] : replies.each) {
     const bool unfit = reply.unfit() || (reply.slow() && AreFew(slow, addresses.size()));
     if (unfit) context_.unfit.insert(*address);
     if (!unfit && reply.error().empty()) context_.unfit.erase(*address);
-    if (reply.error().empty()) context_.disk_used[*address] = reply.disk_used();
-    loads[*address++] = reply.load();
+    if (reply.error().empty()) context_.nodes[*address] = reply.means();
+    ++address;
     want_(reply.wanted());
-    context_.crowded |= reply.crowded();
-    context_.short_of_room |= reply.short_of_room();
     cramped_ += reply.cramped();
-    context_.starved |= reply.starved();
     if (const wire::Forecast& own = reply.forecast(); own.summaries() != 0) {
       if (forecast_.summaries() == 0) forecast_ = own;
       forecast_.set_graphs(std::min(forecast_.graphs(), own.graphs()));
@@ -59,7 +56,6 @@ void Publisher::Hear(const std::vector<std::string>& addresses,
     }
     conditions_ = Mix(conditions_, reply.error().empty() ? reply.condition() : UINT64_MAX);
   }
-  context_.loads.Hear(loads, context_.loop.Steady());
 }
 
 }  // namespace stitch::results

@@ -5,7 +5,8 @@
 namespace stitch::results {
 namespace {
 
-// A laggard's pushes are taken if they come within twice the others' time, and so much more.
+// The pushes of one that is not awaited are taken if they come within twice the others' time, and
+// so much more.
 constexpr Nanos kGrace = 30 * kMillisecond;
 
 struct Asking {
@@ -22,29 +23,31 @@ struct Asking {
 }  // namespace
 
 void AskForPushes(Context& context, const Addressed<wire::PushesRequest>& owners,
-                  const std::set<std::string>& laggards, Nanos deadline,
+                  const std::set<std::string>& unawaited, Nanos deadline, Nanos timeout,
                   std::function<void(Manifest)> done) {
   const auto asking =
       std::make_shared<Asking>(std::move(done), Manifest(owners.size()), owners.size());
   if (owners.empty()) return context.loop.Post([asking] { asking->Conclude(); });
   for (size_t index = 0; const auto& [address, request] : owners) {
-    const bool awaited = !laggards.contains(address);
+    const bool awaited = !unawaited.contains(address);
     asking->awaited += awaited;
-    asking->manifest[index].set_error(std::string(kStillPushing));
+    asking->manifest[index].set_error("an owner was not waited for");
     const auto note = [&loop = context.loop, asking, awaited, deadline,
                        began = context.loop.Steady(), index = index++,
                        tenures = request.head.tenures_size()](Letter<wire::PushesReply> reply) {
-      if (!reply.head.error().empty() || reply.head.tenures_size() == tenures)
+      if (!reply.head.error().empty() || reply.head.complete_before_size() == tenures)
         asking->manifest[index] = std::move(reply.head);
       if (--asking->left == 0) return asking->Conclude();
-      const auto conclude = [asking] { asking->Conclude(); };
+      const auto conclude = [weak = std::weak_ptr(asking)] {
+        if (const auto open = weak.lock()) open->Conclude();
+      };
       const Nanos took = loop.Steady() - began;
       if (awaited && --asking->awaited == 0)
         loop.After(std::min(took + kGrace, deadline), conclude);
-      // While most are slow, the cause is a linker.
-      if (asking->left == (asking->manifest.size() - 1) / 2) loop.After(deadline * 3 / 2, conclude);
+      // While most are slow, the cause is a linker or the load.
+      if (asking->left == asking->manifest.size() / 2) loop.After(deadline, conclude);
     };
-    CallOne(context.patient, address, kPushes, request, deadline, note);
+    CallOne(context.network, address, kPushes, request, timeout, note);
   }
 }
 

@@ -3,7 +3,6 @@
 #include <functional>
 #include <set>
 #include <string>
-#include <string_view>
 
 #include "cluster/results/context.h"
 #include "cluster/results/supply/lots.h"
@@ -14,13 +13,10 @@ namespace stitch::results {
 // has not, by the deadline, has an error.
 using Manifest = std::vector<wire::PushesReply>;
 
-// The error of one that may only be slow.
-inline constexpr std::string_view kStillPushing = "an owner was not waited for";
-
-// Has the owners push, and calls `done` in a later task. Laggards are asked too, but not waited
-// for.
+// Has the owners push, and calls `done` in a later task. The `unawaited` are asked too, but not
+// waited for. Once half have answered, the rest have until the `deadline`.
 void AskForPushes(Context& context, const Addressed<wire::PushesRequest>& owners,
-                  const std::set<std::string>& laggards, Nanos deadline,
+                  const std::set<std::string>& unawaited, Nanos deadline, Nanos timeout,
                   std::function<void(Manifest)> done);
 
 // The linkers that fewer of the other owners have reached than not.

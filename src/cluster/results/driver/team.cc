@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "cluster/control/state.h"
+#include "cluster/results/driver/policy.h"
 
 namespace stitch::results {
 namespace {
@@ -12,13 +13,15 @@ namespace {
 constexpr size_t kMostLinkers = 32;
 // A smaller difference may come from the sizes of their hosts.
 constexpr int64_t kFewStreams = 5;
-// While final results are older, a change of linkers would hold up their repair.
+// While final results are older, a change of linkers would hold up the seal.
 constexpr Nanos kPromptSeal = 4 * kSecond;
 // Among more, coordinating is a share of the work by itself.
 constexpr size_t kFewMembers = 4;
 constexpr Nanos kProbation = 20 * kSecond;
 // They are made fewer once a quarter of them would have done for so long.
 constexpr Nanos kLongCalm = 600 * kSecond;
+// A preview assembles no more than this part of the records.
+constexpr uint64_t kPreviewOneIn = 8;
 
 // Each linker has as many partitions. Those that are more than the nodes fall to linkers' disks, so
 // a few more linkers are better.
@@ -27,25 +30,50 @@ size_t Dividing(size_t nodes, size_t linkers) {
   return each < 2 ? linkers : (nodes + each - 1) / each;
 }
 
+// Of the median member, or 1 until any is known.
+double UsualCores(const Context& context) {
+  std::vector<double> cores;
+  for (const auto& [address, node] : context.nodes) cores.push_back(node.cores());
+  std::ranges::sort(cores);
+  return cores.empty() ? 1 : cores[cores.size() / 2];
+}
+
 }  // namespace
 
-Team::Team(Context& context)
+Team::Team(Context& context, bool preview, Wishes wishes)
     : context_(context),
+      preview_(preview),
+      wishes_(std::move(wishes)),
       epoch_(context.view.state().epoch()),
+      fit_(Fit().size()),
       steady_since_(context.loop.Steady()) {}
 
-size_t Team::MostLinkers() const { return std::min(kMostLinkers, FitSites(context_).size()); }
+Sites Team::Fit() const {
+  Sites fit = FitSites(context_);
+  for (const std::string& address : wishes_.silent) {
+    if (preview_ && std::ssize(fit) > CopiesOf(context_.view.state())) fit.erase(address);
+  }
+  return fit;
+}
+
+bool Team::Tight() const {
+  return context_.budget.tight() ||
+         std::ranges::any_of(context_.nodes, [](auto& one) { return one.second.tight(); });
+}
 
 uint64_t Team::Memory() const {
-  return context_.loads.LeastMemory(linkers_).value_or(
-      context_.budget.limit(Budget::kResultMemory));
+  uint64_t least = UINT64_MAX;
+  for (const std::string& address : linkers_) {
+    const auto node = context_.nodes.find(address);
+    if (node != context_.nodes.end()) least = std::min(least, node->second.result_memory());
+  }
+  return least != UINT64_MAX ? least : context_.budget.limit(Budget::kResultMemory);
 }
 
 std::vector<Layout::Candidate> Team::Candidates() const {
   std::vector<Layout::Candidate> candidates;
-  for (const auto& [address, zone] : FitSites(context_)) {
-    const auto used = context_.disk_used.find(address);
-    candidates.push_back({address, used == context_.disk_used.end() ? 0 : used->second,
+  for (const auto& [address, zone] : Fit()) {
+    candidates.push_back({address, context_.MeansOf(address).disk_used(),
                           std::ranges::count(linkers_, address) > 0, zone});
   }
   return candidates;
@@ -71,9 +99,8 @@ std::string SlowLinker(const pb::ControlState& state, const std::vector<NodeId>&
 
 // Their disks are the first of the layout, so the emptiest are best. But a slow node's is the
 // emptiest of all, since it has the fewest streams.
-bool Team::ChooseLinkers(size_t wanted, const std::set<std::string>& laggards,
-                         const std::vector<std::string>& busy,
-                         const std::vector<std::string>& former) {
+bool Team::ChooseLinkers(size_t usual) {
+  const auto& [wanted, former, busy, laggards] = wishes_;
   std::vector<Layout::Candidate> candidates = Candidates();
   if (candidates.empty()) return false;
   std::set<std::string> slow;
@@ -85,32 +112,46 @@ bool Team::ChooseLinkers(size_t wanted, const std::set<std::string>& laggards,
   std::ranges::sort(candidates, {}, [&](const Layout::Candidate& one) {
     // One that has linked seems slow for that, and others have taken some of its streams.
     const bool linked = std::ranges::count(former, one.address) > 0 && one.address != replaced;
-    const double load = context_.loads.Busy(one.address);
-    return std::tuple(
-        laggards.contains(one.address), load > Loads::kFull, !linked && slow.contains(one.address),
-        std::ranges::count(busy, one.address), !linked, std::max(load, Loads::kAtEase),
-        spares_itself && one.address == context_.options.address, one.disk_used, one.address);
+    return std::tuple(laggards.contains(one.address), !linked && slow.contains(one.address),
+                      std::ranges::count(busy, one.address), preview_ ? 0 : !linked,
+                      std::max(context_.MeansOf(one.address).busy(), kAtEase),
+                      spares_itself && one.address == context_.options.address, one.disk_used,
+                      one.address);
   });
   const size_t prompt = std::ranges::count_if(
       candidates, [&](const auto& one) { return !laggards.contains(one.address); });
-  wanted_linkers_ = std::max<size_t>(wanted, 1);
+  wanted_linkers_ = std::max<size_t>(wanted > 0 ? wanted : usual, 1);
   candidates.resize(std::min({wanted_linkers_, kMostLinkers, std::max<size_t>(prompt, 1)}));
   for (const Layout::Candidate& one : candidates) {
     linkers_.push_back(one.address);
-    members_.push_back(*std::ranges::find_if(context_.view.state().members(), [&](auto& member) {
-      return member.live() && member.address() == one.address;
-    }));
+    Use(one.address);
   }
   return true;
+}
+
+void Team::Use(const std::string& address) {
+  if (used_.contains(address)) return;
+  const auto& members = context_.view.state().members();
+  const auto member = std::ranges::find_if(
+      members, [&](auto& one) { return one.live() && one.address() == address; });
+  if (member != members.end()) used_[address] = *member;
+  broken_ |= member == members.end();
+}
+
+void Team::Remember(Wishes& wishes) const {
+  if (linkers_.empty()) return;
+  wishes.linkers = wanted_linkers_;
+  wishes.former = linkers_;
 }
 
 void Team::Weigh(uint64_t window_bytes, uint64_t step_bytes, uint64_t residue_bytes) {
   const Nanos now = context_.loop.Steady();
   const size_t count = linkers_.size();
+  const uint64_t share = preview_ ? kPreviewOneIn : 1;
   const size_t partitions =
-      1 + window_bytes / BytesForAPartition(context_.options, context_.budget);
+      1 + window_bytes / share / BytesForAPartition(context_.options, context_.budget);
   // A linker is one thread, which a quota may slow.
-  const double speed = std::min(context_.loads.UsualCores(), 1.0);
+  const double speed = std::min(UsualCores(context_), 1.0);
   const uint64_t for_a_linker = std::min<uint64_t>(
       std::ceil(static_cast<double>(context_.options.linker_bytes) * speed), Memory() / 12);
   const size_t linkers = 1 + (window_bytes + residue_bytes) / for_a_linker;
@@ -119,15 +160,16 @@ void Team::Weigh(uint64_t window_bytes, uint64_t step_bytes, uint64_t residue_by
     layout_ = Layout::Choose(Candidates(), partitions * 3 / 2);
     const size_t each = (layout_.partitions + count - 1) / count;
     layout_.partitions = each * count == 1 ? 1 : 1 + each * count;
+    for (const std::string& disk : layout_.nodes) Use(disk);
     busy_at_ = now;
   }
   const size_t assembled = std::max<size_t>(layout_.partitions - 1, 1);
   if ((4 * partitions > assembled || assembled == 1) && 2 * linkers > count) busy_at_ = now;
-  linked_bytes_ += step_bytes;
+  if (!preview_) linked_bytes_ += step_bytes;
   const bool spares = assembled < layout_.nodes.size();
   const bool filled = linked_bytes_ > BytesBeforeMoving(context_.budget) * assembled;
   const bool calm = now - busy_at_ > kLongCalm;
-  const bool short_handed = linkers > wanted_linkers_ && MayHaveMoreLinkers();
+  const bool short_handed = linkers > wanted_linkers_ && count < std::min(kMostLinkers, fit_);
   // The letters among several cost about half as much again.
   if (calm || linkers > wanted_linkers_)
     wanted_linkers_ =
@@ -135,17 +177,23 @@ void Team::Weigh(uint64_t window_bytes, uint64_t step_bytes, uint64_t residue_by
   outgrown_ |= calm || short_handed || (spares && (partitions > assembled || filled));
 }
 
+bool Team::HasLostAMember() const {
+  return std::ranges::any_of(used_, [&](const auto& one) {
+    const auto& [address, was] = one;
+    const pb::Member* is = FindById(context_.view.state().members(), was.id());
+    return is == nullptr || !is->live() || is->incarnation() != was.incarnation() ||
+           (is->draining() && std::ranges::count(layout_.nodes, address) > 0);
+  });
+}
+
 void Team::Review() {
   const pb::ControlState& state = context_.view.state();
   const Nanos now = context_.loop.Steady();
-  const Sites fit = FitSites(context_);
+  const Sites fit = Fit();
   if (std::exchange(fit_, fit.size()) != fit.size()) steady_since_ = now;
   if (std::exchange(epoch_, state.epoch()) != epoch_) {
     steady_since_ = now;
-    broken_ |= std::ranges::any_of(members_, [&](const pb::Member& was) {
-      const pb::Member* is = FindById(state.members(), was.id());
-      return is == nullptr || !is->live() || is->incarnation() != was.incarnation();
-    });
+    broken_ |= HasLostAMember();
   }
   const size_t nodes = layout_.nodes.size();
   if (nodes == 0) return;
@@ -155,9 +203,9 @@ void Team::Review() {
     const auto site = fit.find(layout_.nodes[i]);
     broken_ |= site != fit.end() && site->second != layout_.zones[i];
   }
-  outgrown_ |= !std::ranges::all_of(layout_.nodes, is_fit) ||
-               !std::ranges::all_of(linkers_, is_fit) ||
-               nodes < std::min<size_t>(CopiesOf(state), fit.size());
+  broken_ |= nodes < std::min<size_t>(CopiesOf(state), preview_ ? fit.size() : SIZE_MAX);
+  outgrown_ |=
+      !std::ranges::all_of(layout_.nodes, is_fit) || !std::ranges::all_of(linkers_, is_fit);
   // A node that crashes again and again must not start an era each time: each adds to every seal.
   const size_t assembled = std::max<size_t>(layout_.partitions - 1, 1);
   outgrown_ |= now - steady_since_ >= kProbation &&
@@ -170,11 +218,13 @@ void Team::Review() {
                !SlowLinker(state, context_.view.SlowMembers(), linkers_).empty();
 }
 
-std::vector<std::string> Team::ChooseAssemblers(bool yields) {
+std::vector<std::string> Team::Assemblers() const {
   std::vector<std::string> disks;
   for (size_t partition = 1; partition < layout_.partitions; ++partition)
     disks.push_back(layout_.nodes[partition % layout_.nodes.size()]);
-  return context_.loads.Deal(std::move(disks), FitSites(context_), yields);
+  std::map<std::string, double> busy;
+  for (const auto& [address, zone] : Fit()) busy[address] = context_.MeansOf(address).busy();
+  return DealJobs(std::move(disks), std::move(busy));
 }
 
 wire::Placement Team::Place() const {

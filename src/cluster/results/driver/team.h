@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -18,43 +19,56 @@ std::string SlowLinker(const pb::ControlState& state, const std::vector<NodeId>&
 // era ends when others would be better.
 class Team {
  public:
-  explicit Team(Context& context);
+  // What a lane's earlier teams, and the other lane, mean for the choice.
+  struct Wishes {
+    size_t linkers = 0;               // 0: none yet.
+    std::vector<std::string> former;  // Linkers. They stay if they can.
+    std::vector<std::string> busy;    // The other lane's.
+    std::set<std::string> silent;     // They link only if no other can. A preview leaves them out.
+  };
 
-  // As many as there can be, up to `wanted`, and if possible none of those two sets, and else the
-  // `former`. False if no node is fit.
-  bool ChooseLinkers(size_t wanted, const std::set<std::string>& laggards,
-                     const std::vector<std::string>& busy, const std::vector<std::string>& former);
+  Team(Context& context, bool preview, Wishes wishes);
+
+  // As many as there can be, up to what was wished for, or else `usual`. False if no node is fit.
+  bool ChooseLinkers(size_t usual);
+  // The era's steps need that live member from now on.
+  void Use(const std::string& address);
   // Takes note of a step's records, and with the first chooses the disks.
   void Weigh(uint64_t window_bytes, uint64_t step_bytes, uint64_t residue_bytes);
-  // Too many hops wait for these linkers.
-  void NoteCramped() { wanted_linkers_ = 2 * linkers_.size(); }
   // Follows the cluster's members.
   void Review();
 
-  // Some linker is gone, or the copies would be in one zone.
+  // For the next era.
+  void Remember(Wishes& wishes) const;
+
+  // Some node that it has used is gone or going, or the copies are too few or in one zone. So what
+  // it has stored must not be sealed.
   bool broken() const { return broken_; }
   // It should take no more steps.
   bool outgrown() const { return outgrown_; }
   const std::vector<std::string>& linkers() const { return linkers_; }
-  bool MayHaveMoreLinkers() const { return linkers_.size() < MostLinkers(); }
-  size_t wanted_linkers() const { return wanted_linkers_; }  // For the next era.
+  // Whether any member is short of memory. A step waits for all that own streams or have its jobs.
+  bool Tight() const;
   // For results, at the linker that has least.
   uint64_t Memory() const;
   // Only with its disks, copies and partitions.
   wire::Placement Place() const;
   // For one step's jobs, from partition 1 on.
-  std::vector<std::string> ChooseAssemblers(bool yields);
+  std::vector<std::string> Assemblers() const;
 
  private:
-  size_t MostLinkers() const;
+  Sites Fit() const;
+  bool HasLostAMember() const;
   std::vector<Layout::Candidate> Candidates() const;
 
   Context& context_;
+  const bool preview_;
+  const Wishes wishes_;
   uint64_t epoch_;      // The latest seen, like the next.
   size_t fit_ = 0;      // How many members it could use.
   Nanos steady_since_;  // When either changed.
   std::vector<std::string> linkers_;
-  std::vector<pb::Member> members_;  // Those, as they were.
+  std::map<std::string, pb::Member> used_;  // As they were.
   size_t wanted_linkers_ = 0;
   Layout layout_;
   uint64_t linked_bytes_ = 0;

@@ -1,42 +1,37 @@
-// The records that an era has gone without, for as long as a root may have its caller in them.
-// Its linkers doubt such roots, and a step in which they did is linked again.
+// The records that a preview has gone without, for as long as a root may have its caller in them.
+// Its linkers doubt such roots, so that it shows no more requests than there are.
 #pragma once
 
 #include <map>
+#include <span>
 
 #include "cluster/results/context.h"
-#include "cluster/results/driver/pending.h"
 #include "cluster/results/link/link.pb.h"
-#include "cluster/results/supply/supply.pb.h"
+#include "cluster/results/store/previews.h"
 
 namespace stitch::results {
 
+// Adds what all linkers have replied for one step of either lane. A stream that is known to serve
+// passes for no caller until its looks have come, so they must come at once.
+void TellAlbum(Context& context, std::span<const wire::LinkReply> replies, Window end);
+
 class Unread {
  public:
-  // The last two are as in a driver's options.
-  Unread(Context& context, const Pending& pending, Window first, bool cold);
+  explicit Unread(Context& context) : context_(context) {}
 
-  // For each step: first what each owner has said, and then the stretch with all its lacks.
-  void NotePushed(TenureId tenure, const wire::PushesReply::Tenure& told);
-  wire::Caution CautionFor(const wire::Stretch& step);
-  // For each linker's reply to it.
-  void NoteLinked(const wire::LinkReply& reply, wire::Stretch& step);
-  // For the same replies, in the order of steps and all of one at once. A stream that is known to
-  // serve passes for no caller until its looks have come.
-  void Learn(const wire::LinkReply& reply, Window end);
+  // Its linkers have no residue of earlier windows.
+  void SkipTo(Window first) { carried_from_ = first; }
+  // For each step, with the windows that it reads.
+  wire::Caution CautionFor(const Lacks& lacks, WindowRange step);
 
  private:
   struct Lacked {
     WindowSet windows;
-    // These were read as they would be if the tenure ended before that batch.
-    WindowSet presumed;
-    uint64_t presumed_end = 0;
     StreamId stream = 0;
     bool told = false;  // By TakeLooks.
   };
 
-  void AddLacks(const wire::Stretch& stretch, WindowRange within);
-  std::string TakeLooks(const wire::Stretch& step);
+  std::string TakeLooks(WindowRange step);
   bool MayCallAnyone(const pb::Tenure& stranger, Window now) const;
 
   Context& context_;

@@ -15,9 +15,9 @@ LinkService::LinkService(Context& context) : context_(context) {
   Serve(context.network, kStart, [this](const auto& request, const auto& respond) {
     context_.RequireOpen();
     const wire::StartRequest& head = request.head;
-    if (head.slot() >= slots_.size() || std::cmp_greater_equal(head.seat(), head.linkers_size()))
+    if (std::cmp_greater_equal(head.seat(), head.linkers_size()))
       throw Error("no linker has that place");
-    slots_[head.slot()] = std::make_unique<Session>(context_, head, respond);
+    slots_[head.preview()] = std::make_unique<Session>(context_, head, respond);
   });
   Serve(context.network, kDeliver, [this](auto request, const auto& respond) {
     Session& session = Find(request.head.delivery().era());

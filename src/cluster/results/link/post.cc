@@ -9,15 +9,15 @@ Post::Post(Context& context, const wire::StartRequest& start, std::function<void
       linkers_(start.linkers().begin(), start.linkers().end()),
       fail_(std::move(fail)) {}
 
-void Post::Send(Round round, uint32_t seat, Bytes letter, bool asks, Nanos timeout) {
+void Post::Send(Round round, uint32_t seat, Bytes letter, bool asks, Rank rank, Nanos timeout) {
   wire::LetterRequest head;
   head.set_era(era_);
   head.set_step(round.step);
   head.set_round(round.number);
   head.set_seat(seat_);
   head.set_asks(asks);
-  CallOne(context_.patient, linkers_[seat], kLetter, {head, {std::move(letter)}}, timeout,
-          lifetime_.Guard([this, seat](const Letter<wire::Status>& reply) {
+  CallOne(context_.network, linkers_[seat], Ranked(kLetter, rank), {head, {std::move(letter)}},
+          timeout, lifetime_.Guard([this, seat](const Letter<wire::Status>& reply) {
             if (!reply.head.error().empty()) fail_({reply.head.error(), {linkers_[seat]}});
           }));
 }

@@ -28,7 +28,7 @@ class Post {
   // `fail` is called, in a task of its own, if a letter is lost or late.
   Post(Context& context, const wire::StartRequest& start, std::function<void(Setback)> fail);
 
-  void Send(Round round, uint32_t seat, Bytes letter, bool asks, Nanos timeout);
+  void Send(Round round, uint32_t seat, Bytes letter, bool asks, Rank rank, Nanos timeout);
   // Calls `next`, perhaps at once, when there is a letter from every other linker.
   void Await(Round round, Nanos timeout, std::function<void(Inbox)> next);
   // Throws Error.

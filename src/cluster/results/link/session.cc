@@ -8,16 +8,14 @@
 namespace stitch::results {
 namespace {
 
-// A residue must fit into one message. Shedding loses requests, so memory sets no lower limit.
-constexpr size_t kMostWaitingBytes = 96 << 20;
+// A preview drops the waiting hops that pass this. The exact lane keeps all.
+constexpr size_t kMostWaitingInAPreview = 96 << 20;
 // Skeletons, the matcher's tables and the plan take about so many times the bytes of the pushes.
 constexpr uint64_t kUnpackingFactor = 6;
 // Serving a letter's pulls takes as long as a pass over so many times its bytes.
 constexpr uint64_t kPullFactor = 3;
-// Another linker may itself be waiting for an owner, or for the step before.
-constexpr int kDeadlinesForALetter = PatientNetwork::kMostTimeouts + 2;
-// And its heads for other assemblers and disks.
-constexpr int kTimeoutsForHeads = 6;
+// Another linker may itself be waiting for an owner, an assembler or a disk.
+constexpr int kTimeoutsForALetter = 2;
 constexpr uint32_t kHeadsRound = UINT32_MAX;
 
 using Heads = std::map<Window, PieceHead>;
@@ -60,8 +58,7 @@ linking::Caution CautionOf(const wire::Caution& told) {
   for (const wire::Caution::Unread& unread : told.unread()) {
     std::vector<WindowRange> windows;
     for (const wire::Range& range : unread.windows()) windows.push_back(FromWire(range));
-    caution.unread.push_back({unread.tenure(),
-                              unread.stream(),
+    caution.unread.push_back({unread.stream(),
                               std::move(windows),
                               {unread.guises().begin(), unread.guises().end()},
                               unread.stranger(),
@@ -71,11 +68,8 @@ linking::Caution CautionOf(const wire::Caution& told) {
 }
 
 void TellResults(const linking::Caution& caution, wire::LinkReply& reply) {
-  reply.mutable_doubted_for()->Assign(caution.doubted_for.begin(), caution.doubted_for.end());
-  reply.set_doubted_for_residue(caution.doubted_for_residue);
   reply.mutable_entered()->Assign(caution.entered.begin(), caution.entered.end());
   reply.mutable_called()->Assign(caution.called.begin(), caution.called.end());
-  std::ranges::sort(*reply.mutable_called());
 }
 
 }  // namespace
@@ -92,16 +86,19 @@ struct Session::Step {
     linking::Excerpts borrowed;
     // A fresh window waits for its largest task.
     const size_t hands =
-        request.yields() ? 1 : work.assemblers.size() / (kept().end - kept().begin);
+        rank() != Rank::kFresh ? 1 : work.assemblers.size() / (kept().end - kept().begin);
     work.plan = linker.Finish(letters, borrowed, caution, hands);
     for (const auto& [lot, hops] : borrowed)
       work.borrowed[lot] = std::make_shared<linking::Stock>(linking::Stock::OfExcerpt(hops));
     std::erase_if(work.plan, [&](const auto& task) { return task.window < request.first_kept(); });
     work.waiting = linker.Waiting();
-    saved = linker.Save();
+    reply.set_sampled(
+        std::ranges::any_of(work.plan, [](auto& task) { return !task.alike.empty(); }));
+    if (!request.placement().preview()) residue = linker.Save();
     looks = linker.origins().TakeLooks();
     served = linker.TakeNewServers();
   }
+  Rank rank() const { return RankOf(request); }
   WindowRange kept() const { return {request.first_kept(), request.windows().end()}; }
 
   wire::LinkRequest request;
@@ -116,7 +113,7 @@ struct Session::Step {
   std::vector<join::SeenServer> served;
   linking::Outbox outbox;
   Dispatcher::Step work;
-  linking::Linker::Saved saved;
+  Bytes residue;
   Dispatcher::Outcome outcome;
   wire::LinkReply reply;
 };
@@ -165,8 +162,11 @@ void Session::Offload(Demand demand, Task work, Task then) {
 
 void Session::Restore(const Replies<wire::ReadReply>& replies) {
   linking::LinkerOptions options{
-      .waiting = {.in_all = kMostWaitingBytes, .may_shed = start_.may_shed()},
       .seat = {start_.seat(), static_cast<uint32_t>(start_.linkers_size())}};
+  if (start_.preview()) {
+    options.waiting.in_all = kMostWaitingInAPreview;
+    options.preview = {context_.options.whole_preview};
+  }
   options.task_bytes = std::min<size_t>(options.task_bytes, context_.options.partition_bytes);
   const auto held = std::make_shared<linking::Excerpts>();
   const auto restore = [linker = linker_, held, options, start = start_, replies] {
@@ -183,8 +183,8 @@ void Session::Restore(const Replies<wire::ReadReply>& replies) {
     const wire::Seam& seam = start.seam();
     if (seam.missed().empty() || seam.window() != start.window()) return;
     const linking::LotId lot{seam.window(), join::kMissedStream};
-    const auto pushes =
-        linking::MakePushes(lot, join::RecordsOf(seam.missed()), options.seat.linkers);
+    const auto pushes = linking::MakePushes(lot, join::RecordsOf(seam.missed()),
+                                            options.seat.linkers, start.preview());
     (*linker)->Add(linking::Arrival(pushes[options.seat.index].view()));
     (*held)[lot] = Bytes(seam.missed());
   };
@@ -199,20 +199,20 @@ void Session::Restore(const Replies<wire::ReadReply>& replies) {
 
 void Session::Deliver(Letter<wire::DeliverRequest> request, const Network::Respond& respond) {
   const wire::Delivery delivery = request.head.delivery();
-  if (request.head.lots_size() != std::ssize(request.parts))
+  if (request.head.tenures_size() != std::ssize(request.parts))
     throw Error("its pushes are malformed");
   used_at_ = context_.loop.Steady();
   // The driver has passed over those.
   if (delivery.step() > std::exchange(latest_step_, std::max(latest_step_, delivery.step())))
     delivered_.erase(delivered_.upper_bound(delivery.linked_step()), delivered_.end());
   const auto pushes = std::make_shared<std::vector<Pushed>>();
-  const bool yields = request.head.yields();
+  const Rank rank = RankOf(request.head);
   const uint64_t bytes = kUnpackingFactor * SizeOf(request.parts);
   const auto read = [pushes, request = std::move(request)] {
-    for (auto part = request.parts.begin(); const auto& lot : request.head.lots()) {
-      LotSource source{request.head.delivery().owner(), lot.tenure()};
-      if (lot.has_presumed_end()) source.presumed_end = lot.presumed_end();
-      pushes->push_back({linking::Arrival(part->view()), std::move(source), part->size()});
+    for (auto part = request.parts.begin(); const TenureId tenure : request.head.tenures()) {
+      pushes->push_back({linking::Arrival(part->view()),
+                         {request.head.delivery().owner(), tenure},
+                         part->size()});
       ++part;
     }
   };
@@ -220,7 +220,7 @@ void Session::Deliver(Letter<wire::DeliverRequest> request, const Network::Respo
     if (delivery.step() < latest_step_) return;
     delivered_[delivery.step()][delivery.owner()] = std::move(*pushes);
   });
-  Attempt(context_.loop, {AwaitedRankOf(yields), Demand::kPass, bytes}, read,
+  Attempt(context_.loop, {rank, Demand::kPass, bytes}, read,
           [keep, respond](const std::string& error) {
             if (error.empty()) keep();
             respond(error.empty() ? Message() : Failure(error));
@@ -240,16 +240,13 @@ void Session::Link(const wire::LinkRequest& request, const Network::Respond& res
     for (Pushed& pushed : delivered[owner]) {
       if (pushed.arrival.lot.window >= request.read_before()) continue;
       sources_[pushed.arrival.lot] = {std::move(pushed.source),
-                                      used_at_ + ShelfLife(request.yields()) * 3 / 4};
+                                      used_at_ + ShelfLife(step->rank()) * 3 / 4};
       step->pushed_bytes += pushed.bytes;
       step->arrivals.push_back(std::move(pushed.arrival));
     }
   }
   step->work.assemblers = {request.assemblers().begin(), request.assemblers().end()};
   step->caution = CautionOf(request.caution());
-  for (const auto& [lot, pushed] : sources_) {
-    if (pushed.source.presumed_end) step->caution.presumed[lot] = pushed.source.tenure;
-  }
   Charge();
   BeginNext();
 }
@@ -271,52 +268,33 @@ void Session::BeginNext() {
   linking_ = step->begun = true;
   const bool alone = start_.linkers_size() == 1;
   const auto begin = [linker = linker_, step, alone] {
-    for (const TenureId tenure : step->request.woken()) (*linker)->Withdraw(tenure);
-    for (const wire::Range& tail : step->request.woken_windows())
-      (*linker)->Withdraw(FromWire(tail));
-    for (linking::Arrival& one : std::exchange(step->arrivals, {})) {
-      const auto presumed = step->caution.presumed.find(one.lot);
-      presumed == step->caution.presumed.end()
-          ? (*linker)->Add(std::move(one))
-          : (*linker)->AddPresumed(std::move(one), presumed->second);
-    }
-    step->caution.doubted_for_residue =
-        (*linker)->origins().LoadLooks(step->request.caution().looks());
+    for (linking::Arrival& one : std::exchange(step->arrivals, {})) (*linker)->Add(std::move(one));
+    (*linker)->origins().LoadLooks(step->request.caution().looks());
     step->outbox = (*linker)->Begin(FromWire(step->request.windows()), step->request.everything());
     if (alone) step->Finish(**linker, {});
   };
-  if (step->request.replaceable()) {
-    context_.loop.After(2 * step->request.deadline_ns(),
-                        lifetime_.Guard([this, weak = std::weak_ptr(step)] {
-                          const StepPtr late = weak.lock();
-                          if (late && late->rounds == 0 && !late->pulled)
-                            Fail({"its linking is stuck", {context_.options.address}});
-                        }));
-  }
-  Offload({AwaitedRankOf(step->request.yields()), Demand::kLink,
-           alone ? step->pushed_bytes : step->pushed_bytes / 2},
-          begin, [this, step, alone] { alone ? Dispatch(step) : Exchange(step, false); });
+  Offload({step->rank(), Demand::kLink, alone ? step->pushed_bytes : step->pushed_bytes / 2}, begin,
+          [this, step, alone] { alone ? Dispatch(step) : Exchange(step, false); });
 }
 
-// All linkers wait for each round, and it is little. So even those of a repair do not yield.
 void Session::Exchange(const StepPtr& step, bool lent) {
   const Post::Round round{step->request.step(), step->rounds++};
-  const Nanos timeout = kDeadlinesForALetter * step->request.deadline_ns();
+  const Nanos timeout = step->request.timeout_ns();
   const linking::Outbox outbox = std::exchange(step->outbox, {});
   for (uint32_t seat = 0; seat < outbox.letters.size(); ++seat) {
     if (seat != start_.seat())
-      post_.Send(round, seat, outbox.letters[seat], outbox.asks, 2 * step->request.deadline_ns());
+      post_.Send(round, seat, outbox.letters[seat], outbox.asks, step->rank(), timeout);
   }
   const auto next = [this, step, lent, asked = outbox.asks](const Post::Inbox& inbox) {
     const auto linker = linker_;
     if (lent) {
       return Offload(
-          {AwaitedRankOf(step->request.yields()), Demand::kLink, step->pushed_bytes / 2},
+          {step->rank(), Demand::kLink, step->pushed_bytes / 2},
           [=] { step->Finish(**linker, inbox.letters); }, [=, this] { Dispatch(step); });
     }
     if (asked || inbox.asks) {
       return Offload(
-          {Rank::kFresh, Demand::kPass, kPullFactor * SizeOf(inbox.letters)},
+          {step->rank(), Demand::kPass, kPullFactor * SizeOf(inbox.letters)},
           [=] { step->outbox = (*linker)->Pull(inbox.letters); },
           [=, this] { Exchange(step, false); });
     }
@@ -329,12 +307,12 @@ void Session::Exchange(const StepPtr& step, bool lent) {
         return stock->second->Excerpt(ids);
       };
       Offload(
-          {Rank::kFresh, Demand::kPass, step->pushed_bytes / 4 + residue_bytes_},
+          {step->rank(), Demand::kPass, step->pushed_bytes / 4 + residue_bytes_},
           [=] { step->outbox = (*linker)->Lend(inbox.letters, lend); },
           [=, this] { Exchange(step, true); });
     });
   };
-  post_.Await(round, timeout, lifetime_.Guard(next));
+  post_.Await(round, kTimeoutsForALetter * timeout, lifetime_.Guard(next));
 }
 
 // The dispatcher holds what a step leaves of its own windows.
@@ -371,14 +349,14 @@ void Session::Dispatch(const StepPtr& step) {
   work.first_partition = 1 + start_.seat() * work.assemblers.size();
   work.seam = start_.seam();
   work.seam.clear_missed();
-  work.yields = request.yields();
-  work.patience = request.deadline_ns();
+  work.rank = step->rank();
+  work.patience = request.timeout_ns();
   dispatcher_->Run(std::move(work), lifetime_.Guard([this, step](Dispatcher::Outcome outcome) {
     if (!outcome.error.empty()) return Fail({outcome.error, outcome.silent});
     step->outcome = std::move(outcome);
     SumHeads(step);
   }));
-  residue_bytes_ = step->saved.residue.size();
+  residue_bytes_ = step->residue.size();
   linking_ = false;
   step->pulled = true;
   TellIfFree();
@@ -388,14 +366,14 @@ void Session::Dispatch(const StepPtr& step) {
 // Partition 0 comes last, since it has the sums of all the others' heads.
 void Session::SumHeads(const StepPtr& step) {
   const Post::Round round{step->request.step(), kHeadsRound};
-  const Nanos timeout = step->request.placement().timeout_ns();
+  const Nanos timeout = step->request.timeout_ns();
   if (start_.seat() != 0) {
-    post_.Send(round, 0, Encode(step->outcome.heads), false, timeout);
+    post_.Send(round, 0, Encode(step->outcome.heads), false, step->rank(), timeout);
     return Store(step, {});
   }
-  post_.Await(round, kTimeoutsForHeads * timeout, lifetime_.Guard([this, step](Post::Inbox inbox) {
-    Store(step, std::move(inbox.letters));
-  }));
+  post_.Await(
+      round, kTimeoutsForALetter * timeout,
+      lifetime_.Guard([this, step](Post::Inbox inbox) { Store(step, std::move(inbox.letters)); }));
 }
 
 void Session::Store(const StepPtr& step, std::vector<Bytes> heads) {
@@ -403,9 +381,8 @@ void Session::Store(const StepPtr& step, std::vector<Bytes> heads) {
     Dispatcher::Outcome& outcome = step->outcome;
     if (first) AddHeads(std::move(outcome.heads), heads, outcome.entries, step->reply);
     const Bytes carry =
-        linking::Carry{std::move(step->saved.residue), std::move(outcome.waiting)}.Encode();
+        linking::Carry{std::move(step->residue), std::move(outcome.waiting)}.Encode();
     if (!carry.empty()) outcome.entries.push_back({step->kept().end - 1, Field::kResidue, carry});
-    step->reply.set_digest(step->saved.digest);
     step->reply.set_residue_bytes(carry.size());
     *step->reply.mutable_wanted() = outcome.wanted;
   };
@@ -417,14 +394,15 @@ void Session::Store(const StepPtr& step, std::vector<Bytes> heads) {
     used_at_ = context_.loop.Steady();
     step->respond(Pack(step->reply));
   });
-  uint64_t bytes = step->saved.residue.size();
+  uint64_t bytes = step->residue.size();
   for (const auto& [lot, hops] : step->outcome.waiting) bytes += hops.size();
   const auto put = [this, step, stored] {
+    if (start_.preview() && start_.seat() != 0) return stored(wire::PutReply());
     const auto store = start_.seat() == 0 ? StorePartition : StoreResidue;
     store(context_, step->request.placement(), start_.seat(), step->kept(),
           std::move(step->outcome.entries), stored);
   };
-  Offload({AwaitedRankOf(step->request.yields()), Demand::kPass, bytes}, encode, put);
+  Offload({step->rank(), Demand::kPass, bytes}, encode, put);
 }
 
 void Session::Charge() {

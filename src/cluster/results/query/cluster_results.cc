@@ -38,7 +38,7 @@ Extent ExtentOf(const Gatherer& gatherer) {
   extent.deserted = !extent.live && gatherer.home().collected();
   extent.draining = gatherer.home().data_before() > extent.final_before ||
                     (extent.final_before != 0 && !sealed.drained());
-  const Window end = std::max(extent.final_before, EndOfPending(provisional));
+  const Window end = std::max(extent.final_before, EndOf(provisional));
   Window first = end;
   if (sealed.data_from() != 0) {
     first = sealed.data_from() - 1;
@@ -82,11 +82,9 @@ void AddWaiting(const Gatherer& gatherer, WindowRange range,
   for (auto at = windows.lower_bound(range.begin); at != windows.end(); ++at) {
     at->second.waiting_for = waiting_for(at->first);
   }
-  for (const wire::Stretch& stretch : gatherer.catalogs().provisional.pending()) {
-    if (stretch.kind() != wire::Stretch::SKETCH) continue;
-    const auto [begin, end] = WindowsOf(stretch);
-    for (auto at = windows.lower_bound(std::max(begin, range.begin));
-         at != windows.end() && at->first < end; ++at)
+  for (const wire::Range& sampled : gatherer.catalogs().provisional.sampled()) {
+    for (auto at = windows.lower_bound(std::max(sampled.begin(), range.begin));
+         at != windows.end() && at->first < sampled.end(); ++at)
       at->second.sketched = true;
   }
   range.begin = std::max(range.begin, extent.windows.end - kWaitingWindows);
@@ -144,7 +142,7 @@ std::vector<Bytes> ReadGraphs(const Gatherer& gatherer, Gatherer::Query query, W
   return graphs;
 }
 
-uint64_t LayoutOf(const EraSpan& span) { return Mix(span.era, span.provisional) | 1; }
+uint64_t LayoutOf(const EraSpan& span) { return Mix(span.era, !span.sealed) | 1; }
 
 // Whether a partition may have one of the peaks, which are by window. With none, any may.
 bool MayHavePeak(std::span<const Peak> peaks, const EraSpan& span, uint32_t partition) {

@@ -96,6 +96,8 @@ wire::Catalog ParseCatalog(std::string_view payload) {
     throw Error("the seal's catalog has format {}, and this program reads 1 to {}",
                 catalog.format(), kFormat);
   }
+  // Up to 0.5.0 it also listed results that were not sealed.
+  catalog.DiscardUnknownFields();
   const int eras = catalog.era_ids_size();
   if (catalog.era_partitions_size() != eras || catalog.era_lengths_size() != eras) {
     throw Error("the seal's catalog is damaged");
@@ -158,8 +160,8 @@ Window EndOf(const wire::Catalog& catalog) {
   return catalog.eras().empty() ? 0 : catalog.eras().rbegin()->windows().end();
 }
 
-Window EndOfPending(const wire::Catalog& catalog) {
-  return catalog.pending().empty() ? 0 : WindowsOf(*catalog.pending().rbegin()).end;
+Window EndOf(const wire::Previews& previews) {
+  return previews.eras().empty() ? 0 : previews.eras().rbegin()->windows().end();
 }
 
 wire::Stretch StretchOf(uint64_t era, uint32_t partitions, WindowRange windows) {
@@ -168,24 +170,6 @@ wire::Stretch StretchOf(uint64_t era, uint32_t partitions, WindowRange windows) 
   stretch.mutable_era()->set_partitions(partitions);
   *stretch.mutable_era()->mutable_windows() = ToWire(windows);
   return stretch;
-}
-
-std::vector<Series> DurableSeriesOf(const wire::Stretch& stretch) {
-  std::vector<Series> all;
-  for (const Category category : {Category::kResidue, Category::kKept, Category::kGraphs}) {
-    const bool residue = category == Category::kResidue && stretch.linkers() > 0;
-    for (uint32_t i = 0; i < (residue ? stretch.linkers() : stretch.era().partitions()); ++i) {
-      all.push_back({stretch.era().id(), i, category});
-    }
-  }
-  return all;
-}
-
-WindowRange KeptBy(const wire::Stretch& stretch, const Series& series) {
-  if (stretch.era().id() != series.era) return {};
-  const WindowRange windows = WindowsOf(stretch);
-  const bool residue = series.category == Category::kResidue && !series.provisional;
-  return {residue ? windows.end - 1 : windows.begin, windows.end};
 }
 
 Ledger LedgerOf(const wire::Catalog& catalog) {
@@ -198,7 +182,6 @@ void Extend(wire::Catalog& catalog, const wire::Stretch& stretch) {
   if (eras.empty() || eras.rbegin()->id() != stretch.era().id()) *eras.Add() = stretch.era();
   eras.rbegin()->mutable_windows()->set_end(WindowsOf(stretch).end);
   if (catalog.data_from() == 0) catalog.set_data_from(stretch.data_from());
-  catalog.set_digest(stretch.digest());
   catalog.set_drained(stretch.drained());
   catalog.set_linkers(stretch.linkers());
 
@@ -275,7 +258,7 @@ bool Replace(wire::Catalog& catalog, const Replacement& replacement) {
   return true;
 }
 
-void Catalogs::Learn(const wire::Catalog& other_sealed, const wire::Catalog& other_provisional) {
+void Catalogs::Learn(const wire::Catalog& other_sealed, const wire::Previews& other_provisional) {
   if (other_sealed.version() > sealed.version()) sealed = other_sealed;
   if (other_provisional.version() > provisional.version()) provisional = other_provisional;
 }
@@ -285,25 +268,16 @@ std::vector<EraSpan> Catalogs::Spans(Category category, WindowRange windows) con
   windows.begin = std::max(windows.begin, FloorOf(*this, category, false));
   for (const wire::Era& era : sealed.eras()) {
     const WindowRange part = Overlap(FromWire(era.windows()), windows);
-    if (!Empty(part)) spans.push_back({era.id(), era.partitions(), false, part});
+    if (!Empty(part)) spans.push_back({era.id(), era.partitions(), part});
   }
   if (category == Category::kResidue) {
     if (sealed.linkers() > 0 && !spans.empty()) spans.back().partitions = sealed.linkers();
     return spans;
   }
   windows.begin = std::max(windows.begin, EndOf(sealed));
-  for (const wire::Stretch& stretch : provisional.pending()) {
-    const WindowRange part = Overlap(WindowsOf(stretch), windows);
-    const bool sketch = stretch.kind() != wire::Stretch::PLAIN;
-    if (Empty(part) || (sketch && category == Category::kGraphs)) continue;
-    const wire::Era& era = stretch.era();
-    EraSpan* last = spans.empty() ? nullptr : &spans.back();
-    if (last && !last->sealed && last->era == era.id() && last->provisional == sketch &&
-        last->windows.end == part.begin) {
-      last->windows.end = part.end;
-    } else {
-      spans.push_back({era.id(), era.partitions(), sketch, part, false});
-    }
+  for (const wire::Era& era : provisional.eras()) {
+    const WindowRange part = Overlap(FromWire(era.windows()), windows);
+    if (!Empty(part)) spans.push_back({era.id(), era.partitions(), part, false});
   }
   return spans;
 }
@@ -312,9 +286,8 @@ Needs::Needs(const Catalogs& catalogs) : catalogs_(catalogs) {
   for (const wire::Era& era : catalogs.sealed.eras()) {
     eras_[{era.id(), false}].push_back(FromWire(era.windows()));
   }
-  for (const wire::Stretch& stretch : catalogs.provisional.pending()) {
-    eras_[{stretch.era().id(), true}].push_back(WindowsOf(stretch));
-  }
+  for (const wire::Era& era : catalogs.provisional.eras())
+    eras_[{era.id(), true}].push_back(FromWire(era.windows()));
 }
 
 WindowRange Needs::Of(const Series& series) const {

@@ -31,16 +31,13 @@ std::string SerializeCatalog(wire::Catalog catalog);
 // The same in parts, which read as one when they are put together. All but the last have only old
 // eras or absences, and mostly stay the same from one seal to the next.
 std::vector<std::string> SerializeInPages(wire::Catalog catalog);
-// One past the last final window, and past the last pending one. 0 if there is none.
+// One past the last window. 0 if there is none.
 Window EndOf(const wire::Catalog& catalog);
-Window EndOfPending(const wire::Catalog& catalog);
+Window EndOf(const wire::Previews& previews);
 inline WindowRange WindowsOf(const wire::Stretch& stretch) {
   return FromWire(stretch.era().windows());
 }
 wire::Stretch StretchOf(uint64_t era, uint32_t partitions, WindowRange windows);
-std::vector<Series> DurableSeriesOf(const wire::Stretch& stretch);
-// The windows of a series that a stretch keeps, which may be none.
-WindowRange KeptBy(const wire::Stretch& stretch, const Series& series);
 Ledger LedgerOf(const wire::Catalog& catalog);
 void SetTotal(wire::Catalog& catalog, const Ledger& total);
 Ledger LedgerOf(const wire::Stretch& stretch);
@@ -73,24 +70,23 @@ bool Replace(wire::Catalog& catalog, const Replacement& replacement);
 struct EraSpan {
   uint64_t era = 0;
   uint32_t partitions = 0;
-  bool provisional = false;  // Its series are.
   WindowRange windows;
-  bool sealed = true;
+  bool sealed = true;  // Or else it is a preview's.
 
   Series Of(uint32_t partition, Category category) const {
-    return {era, partition, category, provisional};
+    return {era, partition, category, !sealed};
   }
 };
 
 // The two catalogs together: which stored blocks count.
 struct Catalogs {
   // Takes each of these that is newer.
-  void Learn(const wire::Catalog& other_sealed, const wire::Catalog& other_provisional);
-  // In order. Only what is still kept in `category`; unsealed only where nothing is final.
+  void Learn(const wire::Catalog& other_sealed, const wire::Previews& other_provisional);
+  // In order. Only what is still kept in `category`; previews only where nothing is stored.
   std::vector<EraSpan> Spans(Category category, WindowRange windows) const;
 
   wire::Catalog sealed;
-  wire::Catalog provisional;
+  wire::Previews provisional;
 };
 
 // The windows of each series that answers read. The catalogs must outlive it.

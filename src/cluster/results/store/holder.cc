@@ -2,9 +2,9 @@
 
 #include "base/core/log.h"
 #include "cluster/control/state.h"
-#include "cluster/results/driver/pending.h"
-#include "cluster/results/driver/schedule.h"
+#include "cluster/results/driver/front.h"
 #include "cluster/results/store/absence_pages.h"
+#include "cluster/results/store/previews.h"
 #include "cluster/results/store/reduction.h"
 #include "cluster/results/store/rollup.h"
 #include "cluster/results/store/small_file.h"
@@ -24,13 +24,10 @@ constexpr Nanos kHungAfter = 4 * kSecond;
 // Within the time that a driver gives a call.
 constexpr Nanos kWaitForRoom = 2 * kSecond;
 constexpr Nanos kRoomPoll = 25 * kMillisecond;
-constexpr Nanos kCrowdedAfterRefusal = 5 * kSecond;
-// Writers that --disk has refused try again within the first. What is pending gives way to them
-// after the second, and final results after as long again. If those are too few, what is pending
-// keeps giving way from the third on, and nothing can after the last.
+// Writers that --disk has refused try again within the first. Previews give way to them after the
+// second, and final results after as long again. If those are too few, nothing can after the last.
 constexpr Nanos kShortAfterRefusal = 12 * kSecond;
 constexpr Nanos kLastingShortage = 3 * kSecond;
-constexpr Nanos kStarvingShortage = 20 * kSecond;
 constexpr Nanos kHopelessShortage = 60 * kSecond;
 // From asking for a floor until the files below it are gone.
 constexpr Nanos kFreeingTime = 4 * kUpkeepPeriod;
@@ -44,9 +41,7 @@ int FirstLevel(const Catalogs& catalogs, WindowRange needed) {
 
 // The window at which the next results to become final begin, or kEndOfTime if any may be those.
 Window NextToSeal(const Catalogs& catalogs) {
-  if (!catalogs.sealed.eras().empty()) return EndOf(catalogs.sealed);
-  const auto& pending = catalogs.provisional.pending();
-  return pending.empty() ? kEndOfTime : WindowsOf(pending[0]).begin;
+  return catalogs.sealed.eras().empty() ? kEndOfTime : EndOf(catalogs.sealed);
 }
 
 }  // namespace
@@ -71,12 +66,15 @@ Holder::Holder(Context& context)
     reply.set_condition(Condition());
     reply.set_unfit(Failing() || unwritable_ || context_.budget.cramped() ||
                     usage_.free < SegmentBytes(context_.budget));
-    reply.set_crowded(usage_.crowded || context_.loop.Steady() < crowded_until_);
-    reply.set_disk_used(static_cast<double>(context_.budget.used(Budget::kResultDisk)) /
-                        static_cast<double>(context_.budget.limit(Budget::kResultDisk)));
-    *reply.mutable_load() = ReportLoad(context_.loop, context_.budget);
-    reply.set_short_of_room(pending_gave_way_ && context_.loop.Steady() < short_until_);
-    reply.set_starved(std::exchange(starved_, false));
+    const Budget& budget = context_.budget;
+    wire::Means& means = *reply.mutable_means();
+    means.set_cores(context_.loop.CpuLoad().cores);
+    means.set_disk_used(static_cast<double>(budget.used(Budget::kResultDisk)) /
+                        static_cast<double>(budget.limit(Budget::kResultDisk)));
+    means.set_busy(meter_.Busy(context_.loop));
+    means.set_no_room(PreviewsGiveWay());
+    means.set_tight(budget.tight());
+    means.set_result_memory(budget.limit(Budget::kResultMemory));
     respond(Pack(reply));
   });
   Serve(context.network, kSurvey, [this](const auto& request, const auto& respond) {
@@ -164,7 +162,9 @@ void Holder::Admit(Letter<wire::PutRequest> request, Nanos deadline, Finished do
                request.head.age_ns());
   }
   const auto sweep = [this, catalogs = context_.catalogs, limit = allowance_.limit(),
-                      loan = context_.budget.disk_lent()] { SweepBy(catalogs, limit, loan); };
+                      loan = context_.budget.disk_lent()] {
+    Sweep(context_.store, catalogs, limit, loan);
+  };
   Change(sweep, [=, this, sealed = context_.catalogs.sealed](const std::string&) {
     // What the seal waits for is never refused, since only the seal frees space.
     const bool needed = request.head.has_durable_from() &&
@@ -181,7 +181,6 @@ void Holder::Admit(Letter<wire::PutRequest> request, Nanos deadline, Finished do
     if (now < deadline) {
       return context_.loop.After(kRoomPoll, [=, this] { Admit(request, deadline, done); });
     }
-    crowded_until_ = now + kCrowdedAfterRefusal;
     done("its --disk has no room for more results that are not final");
   });
 }
@@ -256,7 +255,6 @@ void Holder::Survey(const wire::SurveyRequest& request, const Network::Respond& 
   }
   survey.set_seal(context_.catalogs.sealed.version());
   survey.set_unwilling(Unwilling());
-  survey.set_shown_from(shown_from_);
   survey.set_links(context_.loop.Steady() < context_.linking_until);
   survey.set_hung(DiskWait() >= kHungAfter);
   *survey.mutable_fullness() = fullness();
@@ -279,8 +277,9 @@ void Holder::Survey(const wire::SurveyRequest& request, const Network::Respond& 
         *absence.mutable_windows() = ToWire(late);
         absence.set_learned_later(true);
       }
-      Window complete_before = context_.view.ProgressOf(tenure).complete_before;
-      WindowSet lacking = lacks.Of(tenure.id()) & AsInterval({tenure.first_window(), kEndOfTime});
+      const Progress progress = context_.view.ProgressOf(tenure);
+      Window complete_before = progress.complete_before;
+      WindowSet lacking = lacks.Of(tenure, progress);
       // Its host is not late, and is missing only until its stream went on or ended.
       if (AwaitsDisk(tenure)) {
         const pb::Tenure* next = SuccessorOf(context_.view.state().roster(), tenure);
@@ -363,8 +362,7 @@ void Holder::Change(Task work, Finished done) {
   const auto usage = std::make_shared<std::optional<Usage>>();
   const auto full = std::make_shared<bool>();
   const auto change = [this, work = std::move(work), usage, full, catalogs = context_.catalogs,
-                       limit = allowance_.limit(), stretched = allowance_.stretched(), cutoffs,
-                       loan = context_.budget.disk_lent()] {
+                       limit = allowance_.limit(), stretched = allowance_.stretched(), cutoffs] {
     try {
       work();
     } catch (const DiskFull&) {
@@ -376,8 +374,7 @@ void Holder::Change(Task work, Finished done) {
                    .free = context_.disk.FreeBytes(),
                    .wanted = WantedFloors(segments, catalogs, stretched, context_.options, cutoffs),
                    .fullness = FullnessOf(segments, catalogs, limit, context_.options),
-                   .forecast = ForecastOf(segments, catalogs, limit, context_.options),
-                   .crowded = Crowded(segments, catalogs, limit, loan)};
+                   .forecast = ForecastOf(segments, catalogs, limit, context_.options)};
     (*usage)->thin = WantedThinning(segments, catalogs, limit, context_.options, cutoffs);
     for (const SegmentInfo& segment : segments) {
       (*usage)->bytes += segment.bytes;
@@ -387,7 +384,6 @@ void Holder::Change(Task work, Finished done) {
   };
   UseDisk(change, [this, usage, full, done = std::move(done)](const std::string& error) {
     const Nanos now = context_.loop.Steady();
-    if (*full) crowded_until_ = now + kCrowdedAfterRefusal;
     if (!*full && !error.empty()) failing_until_ = now + kShunAfterFailure;
     if (*usage) {
       usage_ = **usage;
@@ -406,22 +402,16 @@ void Holder::Change(Task work, Finished done) {
   });
 }
 
-void Holder::SweepBy(const Catalogs& catalogs, uint64_t limit, uint64_t loan) {
-  const Window floor = Sweep(context_.store, catalogs, limit, loan);
-  if (floor > shown_from_) shown_from_ = floor;
-}
-
 void Holder::MakeRoom() {
   const uint64_t lacking = context_.disk.TakeShortfall();
   if (lacking == 0) return;
   const Nanos now = context_.loop.Steady();
   if (now >= std::exchange(short_until_, now + kShortAfterRefusal)) {
     short_since_ = now;
-    pending_gave_way_ = false;
+    previews_give_way_ = false;
   }
   if (now - short_since_ < kLastingShortage) return;
-  if (!std::exchange(pending_gave_way_, true)) {
-    starved_ = true;
+  if (!std::exchange(previews_give_way_, true)) {
     short_since_ = now;
     return;
   }
@@ -433,7 +423,7 @@ void Holder::MakeRoom() {
     Raise(forced_, *floors);
     short_since_ = now - kLastingShortage + kFreeingTime;
   } else if (now - short_since_ < kHopelessShortage) {
-    starved_ = now - short_since_ >= kStarvingShortage;
+    return;
   } else if (context_.disk.Overdraw(lacking)) {
     Log("the data folder was over --disk at the start, and needs {} bytes more to shrink", lacking);
   } else if (shortage_complaints_.Due(now)) {
@@ -447,10 +437,11 @@ void Holder::Upkeep() {
   MakeRoom();
   const auto work = [this, settled = std::exchange(settled_, context_.catalogs),
                      catalogs = context_.catalogs, limit = allowance_.limit(),
-                     loan = context_.budget.disk_lent(),
+                     loan = context_.budget.disk_lent(), short_of_room = PreviewsGiveWay(),
                      resting = Failing() || context_.disk.Exhausted(), now = Date()] {
     context_.disk.RetryRemoves();
-    SweepBy(settled, limit, loan);
+    Sweep(context_.store, settled, limit, loan);
+    if (short_of_room) context_.store.RemoveIf([](auto& info) { return info.series.provisional; });
     context_.store.RetryUnread();
     if (!resting) context_.store.CompressOne(now - kCompressAfter);
     const std::lock_guard lock(rolling_up_);

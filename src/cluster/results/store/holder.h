@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <mutex>
 #include <set>
 
@@ -8,6 +7,7 @@
 #include "base/core/throttle.h"
 #include "cluster/results/calls.h"
 #include "cluster/results/context.h"
+#include "cluster/results/cpu_meter.h"
 #include "cluster/results/store/age_clock.h"
 #include "cluster/results/store/question_queue.h"
 #include "cluster/results/store/retention.h"
@@ -47,12 +47,14 @@ class Holder {
     Thinning thin;
     wire::Survey::Fullness fullness;
     Forecast forecast;
-    bool crowded = false;
   };
 
   bool Unwilling() const {
     return Failing() || context_.disk.Exhausted() || context_.budget.cramped() ||
            usage_.bytes + context_.budget.disk_lent() >= allowance_.limit();
+  }
+  bool PreviewsGiveWay() const {
+    return previews_give_way_ && context_.loop.Steady() < short_until_;
   }
   bool HasRoomFor(uint64_t bytes) const;
   // Puts a step's blocks once there is room, or no more can be made.
@@ -68,8 +70,6 @@ class Holder {
   // Runs `work` on the store off the loop, and then takes note of what the store uses, or of the
   // error.
   void Change(Task work, Finished done);
-  // Blocks.
-  void SweepBy(const Catalogs& catalogs, uint64_t limit, uint64_t loan);
   void Upkeep();
   // For writes that --disk keeps refusing.
   void MakeRoom();
@@ -80,24 +80,22 @@ class Holder {
   void SaveAges();
 
   Context& context_;
+  CpuMeter meter_;
   Allowance allowance_;
   AgeClock ages_;
   Nanos saved_lead_ = 0;  // The wall clock less the steady one, as the saved ages have it.
   Usage usage_;
   std::multiset<Nanos> jobs_;  // When each that is not done began.
   uint64_t arriving_ = 0;      // Bytes that are being put.
-  Nanos crowded_until_ = 0;
   Nanos failing_until_ = 0;
   Nanos short_since_ = 0;  // Of room within --disk, like the next.
   Nanos short_until_ = 0;
   Throttle shortage_complaints_{60 * kSecond};
   Throttle failure_complaints_{10 * kSecond};
   wire::Floors forced_;
-  bool pending_gave_way_ = false;  // In this shortage.
-  bool starved_ = false;           // As in the next PublishReply.
+  bool previews_give_way_ = false;  // In this shortage.
   uint64_t read_errors_ = 0;
   Catalogs settled_;  // As of the last upkeep, so that a reader has time to use what it was told.
-  std::atomic<Window> shown_from_ = 0;
   bool unwritable_ = false;  // As of the last try to save the ages.
   std::mutex rolling_up_;
   Scrubber scrubber_{context_};

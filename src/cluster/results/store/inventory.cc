@@ -53,7 +53,6 @@ void TakeSurvey(Network& network, const std::vector<std::string>& addresses, Win
               if (survey.seal() > inventory.catalogs.sealed.version()) {
                 inventory.catalogs.Learn(ParseCatalog(survey.sealed()), {});
               }
-              inventory.shown_from = std::max(inventory.shown_from, survey.shown_from());
               Inventory::Node& node = inventory.nodes.emplace_back(addresses[i]);
               node.unwilling = survey.unwilling();
               node.unverified = survey.unverified();

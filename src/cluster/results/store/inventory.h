@@ -44,9 +44,8 @@ struct Inventory {
 
   std::vector<Node> nodes;
   std::map<Series, std::vector<uint32_t>> holders;
-  Window shown_from = 0;  // Some node has no room for what is shown of earlier windows.
-  std::string silent;     // Why some node did not answer.
-  Catalogs catalogs;      // Of the seal alone.
+  std::string silent;  // Why some node did not answer.
+  Catalogs catalogs;   // Of the seal alone.
 };
 
 void TakeSurvey(Network& network, const std::vector<std::string>& addresses, WindowRange windows,

@@ -26,6 +26,7 @@ class Placing : public std::enable_shared_from_this<Placing> {
                 placement.partitions(),
                 {placement.zones().begin(), placement.zones().end()}},
         copies_(placement.copies()),
+        rank_(RankOf(placement)),
         timeout_(placement.timeout_ns()),
         request_(std::move(request)),
         done_(std::move(done)) {
@@ -77,7 +78,7 @@ class Placing : public std::enable_shared_from_this<Placing> {
   void Ask(const std::vector<Disk*>& disks) {
     for (Disk* disk : disks) {
       disk->state = State::kAsked;
-      CallOne(context_.network, disk->address, kPut, request_, timeout_,
+      CallOne(context_.network, disk->address, Ranked(kPut, rank_), request_, timeout_,
               [self = shared_from_this(), disk](const Letter<wire::PutReply>& reply) {
                 const std::string& error = reply.head.error();
                 disk->state = error.empty() ? State::kStored : State::kFailed;
@@ -105,6 +106,7 @@ class Placing : public std::enable_shared_from_this<Placing> {
   Context& context_;
   const Layout layout_;
   const size_t copies_;
+  const Rank rank_;
   const Nanos timeout_;
   Nanos patience_ = kFirstPatience;
   std::vector<Disk> disks_;
@@ -121,16 +123,16 @@ std::vector<Block> BlocksOf(const wire::Placement& placement, uint32_t partition
   std::vector<Block> blocks;
   const auto add = [&](Category category) {
     Block& block =
-        blocks.emplace_back(Series{placement.era(), partition, category, placement.sketch()},
+        blocks.emplace_back(Series{placement.era(), partition, category, placement.preview()},
                             windows, placement.written());
     for (const auto& [key, entry] : sorted) {
       if (CategoryOf(entry->field) == category) block.entries.push_back(*entry);
     }
   };
   if (!only_residue) add(Category::kKept);
-  if (placement.sketch() || placement.has_age_ns()) return blocks;
+  if (placement.has_age_ns()) return blocks;
   if (!only_residue) add(Category::kGraphs);
-  if (only_residue || partition == 0) add(Category::kResidue);
+  if (only_residue || (partition == 0 && !placement.preview())) add(Category::kResidue);
   return blocks;
 }
 
@@ -140,11 +142,11 @@ void Store(Context& context, const wire::Placement& placement, uint32_t partitio
   const auto put = std::make_shared<Letter<wire::PutRequest>>();
   put->head.set_seal(placement.seal());
   put->head.set_age_ns(placement.age_ns());
-  if (!placement.sketch()) put->head.set_durable_from(windows.begin);
+  if (!placement.preview()) put->head.set_durable_from(windows.begin);
   uint64_t bytes = 0;
   for (const Entry& entry : entries) bytes += entry.bytes.size();
   Attempt(
-      context.loop, {Rank::kFresh, Demand::kPass, bytes},
+      context.loop, {RankOf(placement), Demand::kPass, bytes},
       [=, entries = std::move(entries)] {
         if (partition >= placement.partitions() || placement.addresses().empty() ||
             placement.zones_size() != placement.addresses_size()) {

@@ -18,8 +18,7 @@ constexpr Nanos kLongestRest = 250 * kMillisecond;
 
 bool AnswersAge(const Context& context) {
   const auto& [sealed, provisional] = context.catalogs;
-  const Nanos age =
-      context.view.Now() - StartOf(std::max(EndOf(sealed), EndOfPending(provisional)));
+  const Nanos age = context.view.Now() - StartOf(std::max(EndOf(sealed), EndOf(provisional)));
   return age > kUsualAge && age < kLiveAge && !context.view.state().roster().empty();
 }
 

@@ -165,21 +165,6 @@ class Planner {
 RepairPlans PlanRepair(const Inventory& inventory, const Catalogs& before,
                        const RepairTerms& terms) {
   Planner planner(inventory, terms);
-  // These come first, since the seal waits for their copies.
-  for (const wire::Stretch& stretch : before.sealed.pending()) {
-    if (stretch.unfit()) continue;
-    for (const Series& series : DurableSeriesOf(stretch)) {
-      planner.Check(series, KeptBy(stretch, series), false);
-    }
-  }
-  const Window shown_from = std::max(inventory.shown_from, EndOf(inventory.catalogs.sealed));
-  for (const wire::Stretch& stretch : before.sealed.pending()) {
-    if (stretch.kind() == wire::Stretch::PLAIN) continue;
-    for (uint32_t i = 0; i < stretch.era().partitions(); ++i) {
-      planner.Check({stretch.era().id(), i, Category::kKept, true},
-                    Overlap(WindowsOf(stretch), {shown_from, kEndOfTime}), false);
-    }
-  }
   const Needs needs(inventory.catalogs);
   for (const Category category : {Category::kResidue, Category::kKept, Category::kGraphs}) {
     for (const EraSpan& span : before.Spans(category, {0, kEndOfTime})) {

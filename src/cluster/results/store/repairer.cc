@@ -25,13 +25,7 @@ Nanos Repairer::Period() const {
 }
 
 Repairer::Situation Repairer::Now() const {
-  const uint64_t epoch = context_.view.state().epoch();
-  Window in_doubt_before = 0;
-  for (const wire::Stretch& stretch : context_.catalogs.sealed.pending()) {
-    if (!stretch.unfit() && stretch.whole_in() != epoch) in_doubt_before = WindowsOf(stretch).end;
-  }
-  return {context_.conditions, holder_.Condition(), in_doubt_before,
-          context_.catalogs.sealed.together_in()};
+  return {context_.conditions, holder_.Condition(), context_.catalogs.sealed.together_in()};
 }
 
 bool Repairer::Overtaken() {

@@ -24,8 +24,7 @@ class Repairer {
   struct Situation {
     uint64_t conditions = 0;
     uint64_t own = 0;
-    Window in_doubt_before = 0;  // The end of the pending results that may lack a copy.
-    uint64_t together_in = 0;    // As in the catalog.
+    uint64_t together_in = 0;  // As in the catalog.
 
     bool operator==(const Situation&) const = default;
   };

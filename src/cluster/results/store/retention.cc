@@ -71,16 +71,11 @@ bool Counts(const SegmentInfo& info, const Needs& needs) {
 
 // Whether this seal or a later one may yet make some of it final, or have it read for a join.
 bool Awaited(const SegmentInfo& info, const wire::Catalog& sealed) {
-  const auto keeps = [&](const wire::Stretch& stretch) {
-    return !Empty(Overlap(KeptBy(stretch, info.series), info.windows));
-  };
   const auto wrote = [&](const wire::Era& era) {
     return era.id() == info.series.era && info.windows.end > era.windows().begin();
   };
   const bool expired = info.windows.end <= sealed.floors().kept();
-  return (info.seal > sealed.version() && !expired) ||
-         std::ranges::any_of(sealed.pending(), keeps) ||
-         std::ranges::any_of(sealed.running(), wrote);
+  return (info.seal > sealed.version() && !expired) || std::ranges::any_of(sealed.running(), wrote);
 }
 
 // What is not sealed, and how much of it there may be.
@@ -308,25 +303,22 @@ Forecast ForecastOf(std::span<const SegmentInfo> segments, const Catalogs& catal
   return {lasts(std::max(left, 0.0), graphs, std::min(options.keep_graphs, summaries)), summaries};
 }
 
-bool Crowded(std::span<const SegmentInfo> segments, const Catalogs& catalogs, uint64_t limit,
-             uint64_t loan) {
-  const Unsealed unsealed(segments, EndOf(catalogs.sealed), limit, loan);
-  return unsealed.durable > unsealed.room * kDurableShare;
-}
-
-Window Sweep(BlockStore& store, const Catalogs& catalogs, uint64_t limit, uint64_t loan) {
+void Sweep(BlockStore& store, const Catalogs& catalogs, uint64_t limit, uint64_t loan) {
   const std::vector<SegmentInfo> segments = store.Segments();
-  const Unsealed unsealed(segments, EndOf(catalogs.sealed), limit, loan);
+  const Window stored_before = EndOf(catalogs.sealed);
+  const Unsealed unsealed(segments, stored_before, limit, loan);
   const double room = unsealed.room - std::min(unsealed.durable, unsealed.room * kDurableShare);
   const Cut shown =
-      KeepLatest(segments, [](const auto& info) { return info.series.provisional; }, room);
+      KeepLatest(segments, [](const auto& info) { return info.series.shown(); }, room);
+  const Cut others = KeepLatest(
+      segments, [](const auto& info) { return info.series.provisional && !info.series.shown(); },
+      room - static_cast<double>(shown.bytes));
   const Needs needs(catalogs);
   store.RemoveIf([&](const SegmentInfo& info) {
-    if (!Counts(info, needs) && !Awaited(info, catalogs.sealed)) return true;
-    return info.series.provisional &&
-           info.windows.end <= std::max(shown.floor, EndOf(catalogs.sealed));
+    if (!info.series.provisional) return !Counts(info, needs) && !Awaited(info, catalogs.sealed);
+    return info.windows.end <=
+           std::max((info.series.shown() ? shown : others).floor, stored_before);
   });
-  return shown.floor;
 }
 
 }  // namespace stitch::results

@@ -89,13 +89,8 @@ struct Forecast {
 Forecast ForecastOf(std::span<const SegmentInfo> segments, const Catalogs& catalogs, uint64_t limit,
                     const NodeOptions& options);
 
-// Whether the results that wait for the seal have filled their share of `limit`.
-bool Crowded(std::span<const SegmentInfo> segments, const Catalogs& catalogs, uint64_t limit,
-             uint64_t loan);
-
-// Removes what has expired, what failed attempts left, and provisional results that are final,
-// amended or over their share of `limit`. Returns the window before which what is shown had no
-// room.
-Window Sweep(BlockStore& store, const Catalogs& catalogs, uint64_t limit, uint64_t loan = 0);
+// Removes what has expired, what failed attempts left, and previews that the seal has passed or
+// that are over their share of `limit`.
+void Sweep(BlockStore& store, const Catalogs& catalogs, uint64_t limit, uint64_t loan = 0);
 
 }  // namespace stitch::results

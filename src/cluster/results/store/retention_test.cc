@@ -112,53 +112,42 @@ TEST_F(RetentionTest, AnAttemptStaysUntilItsSealNumberIsTakenByAnother) {
   EXPECT_EQ(FirstHeld(attempt), -1);
 }
 
-TEST_F(RetentionTest, APendingResultStaysUntilASealListsAnotherInItsPlace) {
-  const Series first{9, 0, Category::kGraphs};
-  const Series repair{10, 0, Category::kGraphs};
+TEST_F(RetentionTest, UnsealedStepsStayOnlyWhileTheSealNamesTheirDriver) {
+  const Series dropped{9, 0, Category::kGraphs};
+  const Series running{10, 0, Category::kGraphs};
   for (Window window = 100; window < 110; ++window) {
-    Store(first, window, 100);
-    Store(first.On(Category::kResidue), window, 100);
-    Store(repair, window, 100);
+    Store(dropped, window, 100);
+    Store(running, window, 100);
   }
   catalogs_.sealed.set_version(200);
-  *catalogs_.sealed.add_pending() = StretchOf(repair.era, 1, {100, 104});
-  *catalogs_.sealed.add_pending() = StretchOf(first.era, 1, {104, 110});
-  *catalogs_.sealed.add_running() = StretchOf(repair.era, 1, {104, 0}).era();
+  Extend(catalogs_.sealed, StretchOf(running.era, 1, {100, 104}));
+  *catalogs_.sealed.add_running() = StretchOf(running.era, 1, {104, 0}).era();
   Sweep(store_, catalogs_, kRoomy);
-  EXPECT_EQ(FirstHeld(first), 104);
-  EXPECT_EQ(FirstHeld(first.On(Category::kResidue)), 109);
-  EXPECT_EQ(store_.Held()[repair], WindowSet(Interval(100, 110)));
+  EXPECT_EQ(FirstHeld(dropped), -1);
+  EXPECT_EQ(store_.Held()[running], WindowSet(Interval(100, 110)));
   catalogs_.sealed.clear_running();
   Sweep(store_, catalogs_, kRoomy);
-  EXPECT_EQ(store_.Held()[repair], WindowSet(Interval(100, 104)));
+  EXPECT_EQ(store_.Held()[running], WindowSet(Interval(100, 104)));
 }
 
-TEST_F(RetentionTest, WhatARepairReplacedGoesThoughItsEraWentOn) {
-  const Series graphs{kEra, 0, Category::kGraphs};
-  for (Window window = 100; window < 110; ++window) Store(graphs, window, 100);
-  Extend(catalogs_.sealed, StretchOf(kEra + 1, 1, {100, 105}));
-  Extend(catalogs_.sealed, StretchOf(kEra, 1, {105, 110}));
-  catalogs_.sealed.set_version(200);
-  Sweep(store_, catalogs_, kRoomy);
-  EXPECT_EQ(store_.Held()[graphs], WindowSet(Interval(0, 100)) + Interval(105, 110));
-}
-
-TEST_F(RetentionTest, WhatIsShownMayGiveWayAndNothingPendingIsDeleted) {
+TEST_F(RetentionTest, PreviewsGoWithTheSealAndForRoomTheirGraphsFirst) {
   const Series shown{9, 0, Category::kKept, true};
-  const Series graphs{9, 0, Category::kGraphs};
+  const Series graphs = shown.On(Category::kGraphs);
+  const Series unsealed{10, 0, Category::kGraphs};
   for (Window window = 98; window < 120; ++window) {
     Store(shown, window, 100);
     Store(graphs, window, 10'000);
+    if (window >= 100) Store(unsealed, window, 100);
   }
-  *catalogs_.sealed.add_pending() = StretchOf(9, 1, {100, 120});
-  EXPECT_FALSE(Crowded(store_.Segments(), catalogs_, kRoomy, 0));
-  EXPECT_TRUE(Crowded(store_.Segments(), catalogs_, 400'000, 0));
+  *catalogs_.sealed.add_running() = StretchOf(10, 1, {100, 0}).era();
+  Sweep(store_, catalogs_, kRoomy);
+  EXPECT_EQ(FirstHeld(graphs), 100);
   Sweep(store_, catalogs_, 400'000);
   EXPECT_EQ(FirstHeld(shown), 100);
-  EXPECT_EQ(FirstHeld(graphs), 100);
+  EXPECT_GT(FirstHeld(graphs), 105);
   Sweep(store_, catalogs_, 40'000);
   EXPECT_GT(FirstHeld(shown), 105);
-  EXPECT_EQ(FirstHeld(graphs), 100);
+  EXPECT_EQ(FirstHeld(unsealed), 100);
 }
 
 TEST_F(RetentionTest, NoGraphGoesForWhatIsOnlyShown) {

@@ -54,7 +54,7 @@ wire::Placement ThinKeeper::Place(WindowRange windows, uint64_t bytes) {
     placement.emplace().set_era(context_.loop.Random());
     std::multimap<double, Sites::value_type> emptiest;
     for (const auto& site : FitSites(context_))
-      emptiest.emplace(context_.disk_used[site.first], site);
+      emptiest.emplace(context_.MeansOf(site.first).disk_used(), site);
     for (const auto& [used, site] : emptiest) {
       placement->add_addresses(site.first);
       placement->add_zones(site.second);

@@ -10,11 +10,10 @@ void Errand::Add(const linking::Order& order) {
   }
   const auto source = suppliers_.owners->find(order.lot);
   if (source == suppliers_.owners->end()) throw Error("a plan names a lot that nobody holds");
-  const auto& [address, tenure, presumed_end] = source->second;
+  const auto& [address, tenure] = source->second;
   Call& call = calls_[address];
   call.head.add_tenures(tenure);
   call.head.add_windows(order.lot.window - std::exchange(call.window, order.lot.window));
-  call.head.add_presumed_ends(presumed_end ? *presumed_end + 1 : 0);
   linking::EncodeOrder(order, call.picks);
   call.orders.push_back(parcels_.size());
   parcels_.emplace_back();
@@ -23,11 +22,11 @@ void Errand::Add(const linking::Order& order) {
 void Errand::Run(Network& network, std::function<void(Setback)> done) {
   Addressed<wire::SupplyRequest> requests;
   for (auto& [address, call] : calls_) {
-    call.head.set_yields(suppliers_.yields);
+    call.head.set_rank(ToWire(suppliers_.rank));
     *call.head.mutable_seam() = suppliers_.seam;
     requests.push_back({address, {std::move(call.head), {Bytes(call.picks.Take())}}});
   }
-  CallAll(network, kSupply, std::move(requests), suppliers_.patience,
+  CallAll(network, Ranked(kSupply, suppliers_.rank), std::move(requests), suppliers_.patience,
           [this, done = std::move(done)](const Replies<wire::Status>& replies) {
             Setback setback{replies.error};
             for (auto reply = replies.each.begin(); const auto& [address, call] : calls_) {

@@ -17,7 +17,7 @@ struct Suppliers {
   std::shared_ptr<const HeldStocks> held;  // These come first.
   std::shared_ptr<const LotSources> owners;
   wire::Seam seam;
-  bool yields = false;
+  Rank rank = Rank::kFresh;
   Nanos patience = 0;
 };
 

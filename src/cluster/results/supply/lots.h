@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <optional>
 #include <string>
 
 #include "analysis/skeleton/plan.h"
@@ -16,12 +15,7 @@ inline constexpr Method<wire::DeliverRequest, wire::Status> kDeliver{"peer.resul
 inline constexpr Method<wire::SupplyRequest, wire::Status> kSupply{"peer.results.supply", kBulk};
 
 // An owner keeps what it has pushed for longer than two steps take on a busy cluster.
-inline Nanos ShelfLife(bool yields) { return (yields ? 40 : 8) * kSecond; }
-
-inline Rank RankOf(bool yields) { return yields ? Rank::kExact : Rank::kFresh; }
-
-// For the lesser work that other nodes wait for. A repair's goes ahead of its assembly.
-inline Rank AwaitedRankOf(bool yields) { return yields ? Rank::kQuestion : Rank::kFresh; }
+inline Nanos ShelfLife(Rank rank) { return (rank == Rank::kFresh ? 8 : 40) * kSecond; }
 
 // What a tenure's lots are called. Two tenures of one stream may have records in the same window.
 inline StreamId LotStreamOf(const pb::Tenure& tenure) {
@@ -32,7 +26,6 @@ inline StreamId LotStreamOf(const pb::Tenure& tenure) {
 struct LotSource {
   std::string address;
   TenureId tenure = 0;
-  std::optional<uint64_t> presumed_end;  // If the lot exists only on that presumption.
 };
 using LotSources = std::map<linking::LotId, LotSource>;
 

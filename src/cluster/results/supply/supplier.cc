@@ -10,8 +10,6 @@
 namespace stitch::results {
 namespace {
 
-// A stream that ends has records in no more than so many further windows.
-constexpr Window kTailWindows = 3;
 // A linker cannot move on with fewer.
 constexpr Window kLeastWindows = 2;
 // Of hops, for each byte that orders them.
@@ -36,21 +34,8 @@ class Supplier::Reading : public std::enable_shared_from_this<Reading> {
     ++left_;
     view_.ReadRecords(tenures, windows, [this, alive = shared_from_this()](auto records) {
       complete &= records.has_value();
-      if (records) Take(*records, std::nullopt);
-      Arrive();
-    });
-  }
-  void AddTail(TenureId tenure, uint64_t end, WindowRange windows) {
-    ++left_;
-    view_.ReadTail(tenure, end, [=, this, alive = shared_from_this()](std::optional<Tail> tail) {
-      if (tail) {
-        std::erase_if(tail->records, [&](const TenureWindow& one) {
-          return one.window < windows.begin || one.window >= windows.end;
-        });
-        Take(tail->records, end);
-      } else {
-        awake.insert(tenure);
-      }
+      for (TenureWindow& one : std::move(records).value_or(std::vector<TenureWindow>()))
+        lots.push_back({{one.window, one.tenure}, std::move(one.records)});
       Arrive();
     });
   }
@@ -60,15 +45,9 @@ class Supplier::Reading : public std::enable_shared_from_this<Reading> {
   }
 
   std::vector<Lot> lots;
-  bool complete = true;      // Apart from tails.
-  std::set<TenureId> awake;  // Those whose tails could not be read, since they went on.
+  bool complete = true;
 
  private:
-  void Take(std::vector<TenureWindow>& records, std::optional<uint64_t> end) {
-    for (TenureWindow& one : records) {
-      lots.push_back({{one.window, one.tenure, end}, std::move(one.records)});
-    }
-  }
   void Arrive() {
     if (--left_ == 0) done_(*this);
   }
@@ -109,28 +88,18 @@ void Supplier::Push(const wire::PushesRequest& request, const Network::Respond& 
   const auto reading = std::make_shared<Reading>(context_.view);
   std::map<Window, std::vector<TenureId>> by_end;
   for (const TenureId tenure : request.tenures()) {
-    wire::PushesReply::Tenure& told = *reply.add_tenures();
-    const std::optional<Progress> progress = context_.view.LocalProgress(tenure);
-    if (!progress) continue;
-    const Window complete = progress->complete_before;
-    told.set_complete_before(complete);
-    if (const Window end = std::min(complete, reply.reach()); end > begin) {
+    const Window complete =
+        context_.view.LocalProgress(tenure).value_or(Progress()).complete_before;
+    reply.add_complete_before(complete);
+    if (const Window end = std::min(complete, reply.reach()); end > begin)
       by_end[end].push_back(tenure);
-    }
-    const WindowRange tail{std::max(begin, complete), reply.reach()};
-    if (!request.presumes() || Empty(tail) || tail.begin >= complete + kTailWindows) continue;
-    if (const std::optional<uint64_t> end = context_.view.RestsAt(tenure)) {
-      told.set_presumed_end(*end);
-      reading->AddTail(tenure, *end, tail);
-    }
   }
   for (const auto& [end, tenures] : by_end) reading->AddRecords(tenures, {begin, end});
   reading->Then([=, this](Reading& read) mutable {
-    if (!read.complete) return respond(Failure("those windows are final"));
-    for (int i = 0; i < request.tenures_size(); ++i) {
-      if (read.awake.contains(request.tenures(i))) reply.mutable_tenures(i)->clear_presumed_end();
-    }
-    MakePushes(request, std::move(reply), std::move(read.lots), respond);
+    if (read.complete) return MakePushes(request, std::move(reply), std::move(read.lots), respond);
+    reply.set_error("it no longer has those windows");
+    reply.set_sealed(begin < context_.view.seal().sealed_before());
+    respond(Pack(reply));
   });
 }
 
@@ -145,24 +114,22 @@ void Supplier::MakePushes(const wire::PushesRequest& request, wire::PushesReply 
   const auto making = std::make_shared<Making>(std::move(lots));
   wire::DeliverRequest head;
   *head.mutable_delivery() = request.delivery();
-  head.set_yields(request.yields());
+  head.set_rank(request.rank());
   uint64_t bytes = 0;
   for (const auto& [key, records, stock] : making->lots) {
     const pb::Tenure* tenure = FindById(context_.view.state().roster(), key.tenure);
     if (!tenure) return respond(Failure("a stream has left the roster"));
     making->names.push_back({key.window, LotStreamOf(*tenure)});
-    wire::DeliverRequest::Lot& told = *head.add_lots();
-    told.set_tenure(key.tenure);
-    if (key.presumed_end) told.set_presumed_end(*key.presumed_end);
+    head.add_tenures(key.tenure);
     (*reply.mutable_bytes())[key.window] += records.size();
     bytes += records.size();
   }
   making->deliveries = ToEach({request.linkers().begin(), request.linkers().end()}, head);
-  const auto make = [making, seam = request.seam()] {
+  const auto make = [making, seam = request.seam(), preview = request.preview()] {
     for (auto name = making->names.begin(); Lot & lot : making->lots) {
       lot.stock = StockOf(std::move(lot.records), seam);
-      auto pushes =
-          linking::MakePushes(*name++, lot.stock->bytes().view(), making->deliveries.size());
+      auto pushes = linking::MakePushes(*name++, lot.stock->bytes().view(),
+                                        making->deliveries.size(), preview);
       for (auto push = pushes.begin(); auto& [linker, delivery] : making->deliveries)
         delivery.parts.push_back(std::move(*push++));
     }
@@ -175,12 +142,14 @@ void Supplier::MakePushes(const wire::PushesRequest& request, wire::PushesReply 
     }
     respond(Pack(reply));
   };
-  Attempt(context_.loop, {AwaitedRankOf(request.yields()), Demand::kPass, bytes}, make,
+  const Rank rank = RankOf(request);
+  Attempt(context_.loop, {rank, Demand::kPass, bytes}, make,
           [=, this, timeout = request.timeout_ns(),
-           yields = request.yields()](const std::string& error) {
+           preview = request.preview()](const std::string& error) {
             if (!error.empty()) return respond(Failure(error));
-            Shelve(making->lots, yields);
-            CallAll(context_.patient, kDeliver, std::move(making->deliveries), timeout, delivered);
+            Shelve(making->lots, rank, preview);
+            CallAll(context_.network, Ranked(kDeliver, rank), std::move(making->deliveries),
+                    timeout, delivered);
           });
 }
 
@@ -188,23 +157,16 @@ void Supplier::Supply(Letter<wire::SupplyRequest> request, const Network::Respon
   context_.RequireOpen();
   const wire::SupplyRequest& head = request.head;
   if (head.tenures().empty()) return respond({});
-  if (head.windows_size() != head.tenures_size() ||
-      head.presumed_ends_size() != head.tenures_size() || request.parts.size() != 1) {
+  if (head.windows_size() != head.tenures_size() || request.parts.size() != 1)
     throw Error("an order is malformed");
-  }
   std::vector<Key> keys;
-  for (int i = 0; i < head.tenures_size(); ++i) {
-    const uint64_t end = head.presumed_ends(i);
-    keys.push_back({(keys.empty() ? 0 : keys.back().window) + head.windows(i), head.tenures(i),
-                    end == 0 ? std::nullopt : std::optional(end - 1)});
-  }
+  for (int i = 0; i < head.tenures_size(); ++i)
+    keys.push_back({(keys.empty() ? 0 : keys.back().window) + head.windows(i), head.tenures(i)});
   const auto reading = std::make_shared<Reading>(context_.view);
   std::map<Window, std::vector<TenureId>> unread;
   for (const Key& key : std::set(keys.begin(), keys.end())) {
     if (const auto shelved = shelf_.find(key); shelved != shelf_.end()) {
       reading->lots.push_back({.key = key, .stock = shelved->second.stock});
-    } else if (key.presumed_end) {
-      reading->AddTail(key.tenure, *key.presumed_end, {key.window, key.window + 1});
     } else {
       unread[key.window].push_back(key.tenure);
     }
@@ -242,23 +204,24 @@ void Supplier::MakeParcels(const Letter<wire::SupplyRequest>& request, std::vect
   };
   uint64_t bytes = kBytesForAPick * request.parts[0].size();
   for (const Lot& lot : making->lots) bytes += lot.records.size();
-  Attempt(context_.loop, {AwaitedRankOf(request.head.yields()), Demand::kPass, bytes}, make,
-          [this, making, respond, yields = request.head.yields()](const std::string& error) {
+  const Rank rank = RankOf(request.head);
+  Attempt(context_.loop, {rank, Demand::kPass, bytes}, make,
+          [this, making, respond, rank](const std::string& error) {
             if (!error.empty()) return respond(Failure(error));
-            Shelve(making->lots, yields);
+            Shelve(making->lots, rank, false);
             respond(Pack(wire::Status(), {Bytes(making->parcels.Take())}));
           });
 }
 
 // The earliest windows give way, and are read again when they are ordered.
-void Supplier::Shelve(const std::vector<Lot>& lots, bool yields) {
+void Supplier::Shelve(const std::vector<Lot>& lots, Rank rank, bool preview) {
   const uint64_t room =
       context_.budget.limit(Budget::kResultMemory) / (context_.budget.tight() ? 24 : 6);
   for (const Lot& lot : lots) {
-    if (const auto before = shelf_.extract(lot.key)) {
-      shelf_bytes_ -= before.mapped().stock->MemoryBytes();
-    }
-    shelf_[lot.key] = {lot.stock, context_.loop.Steady() + ShelfLife(yields)};
+    Shelved& shelved = shelf_[lot.key];
+    if (shelved.stock) shelf_bytes_ -= shelved.stock->MemoryBytes();
+    shelved = {lot.stock, std::max(shelved.until, context_.loop.Steady() + ShelfLife(rank)),
+               shelved.past_the_seal || preview};
     shelf_bytes_ += lot.stock->MemoryBytes();
   }
   while (shelf_bytes_ > room) {
@@ -269,8 +232,9 @@ void Supplier::Shelve(const std::vector<Lot>& lots, bool yields) {
 
 void Supplier::Sweep() {
   std::erase_if(shelf_, [&](const auto& one) {
-    const bool stale = context_.loop.Steady() >= one.second.until ||
-                       one.first.window < context_.view.seal().sealed_before();
+    const bool stale =
+        context_.loop.Steady() >= one.second.until ||
+        (!one.second.past_the_seal && one.first.window < context_.view.seal().sealed_before());
     if (stale) shelf_bytes_ -= one.second.stock->MemoryBytes();
     return stale;
   });

@@ -21,7 +21,6 @@ class Supplier {
   struct Key {
     Window window = 0;
     TenureId tenure = 0;
-    std::optional<uint64_t> presumed_end;
     auto operator<=>(const Key&) const = default;
   };
   struct Lot {
@@ -32,6 +31,7 @@ class Supplier {
   struct Shelved {
     std::shared_ptr<const linking::Stock> stock;
     Nanos until = 0;
+    bool past_the_seal = false;  // A preview may order it even then.
   };
   class Reading;
 
@@ -42,7 +42,7 @@ class Supplier {
   void Supply(Letter<wire::SupplyRequest> request, const Network::Respond& respond);
   void MakeParcels(const Letter<wire::SupplyRequest>& request, std::vector<Key> keys,
                    std::vector<Lot> lots, const Network::Respond& respond);
-  void Shelve(const std::vector<Lot>& lots, bool yields);
+  void Shelve(const std::vector<Lot>& lots, Rank rank, bool preview);
   void Sweep();
 
   Context& context_;

@@ -1,0 +1,152 @@
+#include "cluster/results/driver/policy.h"
+
+#include <algorithm>
+
+namespace stitch::results {
+namespace {
+
+// The exact lane stores no more while a seal is under way, so little is lost if that fails.
+constexpr size_t kMostUnsealed = 3;
+
+// A step that catches up should move the seal within the first two.
+constexpr Nanos kShortWait = 1500 * kMillisecond;
+constexpr Nanos kLongWait = 3 * kSecond;
+constexpr uint32_t kLeastStepWindows = 2;
+constexpr uint32_t kMostStepWindows = 64;
+// Of a busy node's time, its job in each step takes about this part.
+constexpr double kJobsPart = 0.12;
+
+// A window is overdue so long after most hosts have passed it, or any has. A calm cluster has
+// stored it by then, and a preview that starts then shows it before answers are 3 s old.
+constexpr Nanos kAfterMajority = 600 * kMillisecond;
+// If the cluster has yet to slice the last batches, a preview would take some of that time.
+constexpr Nanos kAfterMajorityIfReceived = 900 * kMillisecond;
+constexpr Nanos kAfterLead = 1200 * kMillisecond;
+// Within so many windows, the exact lane is about to take over again.
+constexpr Window kClose = 3;
+// A preview that is further behind skips to the newest window.
+constexpr Window kMostBehind = 8;
+// Data this close to the clock is live.
+constexpr Window kLiveWindows = WindowOf(10 * kSecond);
+// Other data gets a preview only once the slowest stream has stood for so long.
+constexpr Nanos kStall = 2 * kSecond;
+
+bool IsOverloaded(const PreviewFacts& facts) {
+  return !facts.front.replays && facts.front.KeptBack() &&
+         facts.front.Majority() < facts.clock - kLiveWindows;
+}
+
+// A replay at its own speed counts too.
+bool IsLive(const PreviewFacts& facts) {
+  if (facts.front.open == 0) return false;
+  if (facts.front.lead >= facts.clock - kLiveWindows) return true;
+  const FrontHistory::Sample* then = facts.history.Before(FrontHistory::kSpan);
+  if (then == nullptr || !facts.may_preview_replays) return false;
+  const FrontHistory::Sample& now = *facts.history.Before(0);
+  return std::abs(now.lead - then->lead - WindowOf(now.time - then->time)) <= 1;
+}
+
+bool IsStalled(const PreviewFacts& facts) {
+  const FrontHistory::Sample* then = facts.history.Before(kStall);
+  return facts.exact_reach == 0 && facts.may_preview_replays && then != nullptr &&
+         then->slowest == facts.history.Before(0)->slowest;
+}
+
+bool AwaitsSlicers(const Front& front, Window reach) {
+  return front.Slowest() < reach && front.received >= reach;
+}
+
+// How far a step should have read by now.
+Window Overdue(const PreviewFacts& facts) {
+  Window reach = 0;
+  if (const auto* then = facts.history.Before(kAfterMajorityIfReceived)) reach = then->majority;
+  const auto* lately = facts.history.Before(kAfterMajority);
+  if (lately != nullptr && (facts.running || !AwaitsSlicers(facts.front, lately->majority)))
+    reach = lately->majority;
+  if (const auto* then = facts.history.Before(kAfterLead)) reach = std::max(reach, then->lead);
+  return std::min(reach, facts.clock + kSkewWindows);
+}
+
+}  // namespace
+
+std::optional<Goal> WholeGoal(const Front& front, const Position& from, Window clock,
+                              Window limit) {
+  Window reach = std::min(front.lead, front.Slowest());
+  if (front.open == 0) {
+    const bool settled = from.drained || from.next == 0;
+    if (settled && reach <= from.next) return std::nullopt;
+    reach = std::max({reach, from.read_before, from.next + 1});
+    if (reach <= std::min(clock, limit)) return Goal{reach, true};
+  }
+  reach = std::min({reach, clock + kSkewWindows, limit});
+  if (reach - kSkewWindows <= from.next) return std::nullopt;
+  return Goal{reach};
+}
+
+ExactPlan PlanExact(const ExactFacts& facts) {
+  const Front& front = facts.front;
+  const Window needed = facts.position.next + 1 + kSkewWindows;
+  if (!WholeGoal(front, facts.position, facts.clock)) {
+    if (front.served_before < needed) return {pb::Sealing::STITCHERS};
+    return {front.unslowed < needed ? pb::Sealing::HOSTS : pb::Sealing::JOIN};
+  }
+  if (front.served_before == 0) return {pb::Sealing::STITCHERS};
+  if (!facts.enough_disks) return {pb::Sealing::COPIES};
+  const std::optional<Goal> goal = WholeGoal(front, facts.position, facts.clock, facts.awaited);
+  if (!goal) return {pb::Sealing::NEWCOMERS};
+  return {pb::Sealing::JOIN, facts.unsealed < kMostUnsealed ? goal : std::nullopt};
+}
+
+uint32_t NextStepWindows(uint32_t allowed, Window windows, Nanos wait) {
+  if (wait > kLongWait) allowed /= 2;
+  if (wait < kShortWait && windows + kSkewWindows >= allowed) allowed *= 2;
+  return std::clamp(allowed, kLeastStepWindows, kMostStepWindows);
+}
+
+std::vector<std::string> DealJobs(std::vector<std::string> disks,
+                                  std::map<std::string, double> busy) {
+  for (std::string& assembler : disks) {
+    const auto own = busy.find(assembler);
+    if (own == busy.end() || own->second <= kAtEase) continue;
+    const auto idlest = std::ranges::min_element(busy, {}, [](auto& one) { return one.second; });
+    if (own->second - idlest->second <= kJobsPart) continue;
+    own->second -= kJobsPart;
+    idlest->second += kJobsPart;
+    assembler = idlest->first;
+  }
+  return disks;
+}
+
+PreviewPlan PlanPreview(const PreviewFacts& facts) {
+  using enum PreviewPlan::Reason;
+  const Front& front = facts.front;
+  const Window next = facts.shown.next;
+  const bool live = IsLive(facts);
+  if (IsOverloaded(facts)) return {kOverloaded};
+  if (!facts.has_room) return {kNoRoom};
+  if (!live && !IsStalled(facts))
+    return {facts.running && facts.exact_reach == 0 ? kNothingDue : kNotNeeded};
+  if (front.open == 0) {
+    const std::optional<Goal> goal = WholeGoal(front, facts.shown, facts.clock);
+    return goal ? PreviewPlan{kGoesOn, *goal, next} : PreviewPlan{kNothingDue};
+  }
+  Window reach = Overdue(facts);
+  // It waits for no host that its last step lacked. But it leaves a window to the exact lane for as
+  // long as that may yet be in time.
+  const Window punctual =
+      std::min({front.Slowest(facts.shown.read_before), front.lead, facts.clock + kSkewWindows});
+  const bool exact_is_close = facts.exact_reach >= punctual && next - facts.stored_before < kClose;
+  if (facts.running && !exact_is_close) reach = std::max(reach, punctual);
+  const Window newest = reach - kSkewWindows - 1;
+  if (newest < next) return {facts.running ? kNothingDue : kNotNeeded};
+  const bool skips = live && newest - next > kMostBehind;
+  return {skips ? kSkips : kGoesOn, {reach}, skips ? newest : next};
+}
+
+Rank RankOfExact(const PreviewFacts& facts) {
+  const bool behind = Overdue(facts) - kSkewWindows - facts.stored_before >= kClose;
+  return behind && IsLive(facts) && !IsOverloaded(facts) && facts.has_room ? Rank::kExact
+                                                                           : Rank::kFresh;
+}
+
+}  // namespace stitch::results
