@@ -57,3 +57,9 @@ def test_the_first_request_inside_tls_is_listed(tmp_path):
 def test_a_complete_request_to_varnish_has_at_most_one_fetch(tmp_path):
     found = requests_of("varnish_waiting_list", tmp_path)
     assert {len(each["hops"]) for each in found if not each["doubts"]} == {1, 2}
+
+
+def test_a_callee_whose_certificate_has_expired_is_named_with_the_handshake(tmp_path):
+    output("tar", "-xf", ROOT / "tests/fixtures/expired_certificate.tar.xz", "-C", tmp_path)
+    sentence = output(STITCH, "why", "--input", tmp_path).splitlines()[0]
+    assert "TLS handshakes with payments on payments-1 (127.0.0.1:8443) fail: app" in sentence

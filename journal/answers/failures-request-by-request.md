@@ -29,6 +29,8 @@ A hop that succeeds in spite of a failed call stores a trail too. So "how many s
 - **A share of guilt, from the excess.** Where one operation is called once as needed and once as optional, 14% stayed with the caller (seed 900141). A suspect that stands out now gets all.
 - **"New" as a share of the calls to the callee.** A refused connection has no callee, so its address has only refusals: 100% in any baseline with one of them (900269, 900136). Those count for each request.
 - **Marking a hop's further failures at one callee as told.** That served the old statistics. It hid the time-outs of a second operation at the same peer, and so a limit that was cut (900289). It is gone.
+- **Pairing tries by their order alone.** Of two like calls side by side, one failed for good and the other was answered, so the first passed for mended (900159). A try now mends one failure, and only one that had ended before it began.
+- **The normal approximation with six failed requests** (900136). If every failing hop has the suspect, the chance of that is computed outright.
 
 ## Retries
 

@@ -15,7 +15,7 @@ from tests.known.mark import expect, known_bug
 @known_bug("the verdict stops one server short of the culprit", certain=True)
 @pytest.mark.parametrize(
     "name, place, culprit",
-    [("sync_standby_down", "db-1", "standby"), ("expired_certificate", "app-1", "payments")],
+    [("sync_standby_down", "db-1", "standby")],
 )
 def test_the_server_beyond_is_named(name, place, culprit, tmp_path):
     output("tar", "-xf", ROOT / f"tests/known/verdicts/{name}.tar.xz", "-C", tmp_path)

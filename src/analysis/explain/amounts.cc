@@ -1,6 +1,7 @@
 #include "analysis/explain/amounts.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace stitch {
 namespace {
@@ -54,6 +55,7 @@ Typical TypicalAround(const Profile& profile, double percentile) {
     if (!typical.parts.contains(index)) continue;
     const double part = typical.parts[index];
     taken += part * band.requests;
+    typical.noise += part * part * band.unwalked;
     for (const auto& [route, hops] : band.hops) typical.calls[route] += part * hops;
     for (const auto& row : band.rows) {
       Amount& amount = typical.amounts[row.owner];
@@ -62,11 +64,20 @@ Typical TypicalAround(const Profile& profile, double percentile) {
       if (row.example.ns > 0) amount.examples.push_back(row.example);
     }
   }
-  const double factor =
-      profile.latencies.Percentile(percentile) / std::max(Total(typical.amounts), 1.0);
+  typical.noise = std::sqrt(typical.noise) / std::max(2 * taken, 1.0);
+  const double factor = profile.Percentile(percentile) / std::max(Total(typical.amounts), 1.0);
   for (auto& [owner, amount] : typical.amounts) amount.Scale(factor);
   for (auto& [route, calls] : typical.calls) calls /= taken;
   return typical;
+}
+
+// A summary does not keep how its requests differ, so this takes the worst: that each spends all of
+// its time there, or none.
+double ErrorOf(const Typical& typical, const Group& group) {
+  double there = 0;
+  for (const auto& [owner, amount] : typical.amounts)
+    there += GroupOf(owner) == group ? amount.ns : 0;
+  return 4 * typical.noise * std::sqrt(there * std::max(Total(typical.amounts) - there, 0.0));
 }
 
 double Total(const Amounts& amounts) {

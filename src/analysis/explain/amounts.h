@@ -35,9 +35,15 @@ BandParts PartsAround(const Histogram& latencies, double percentile);
 struct Typical {
   BandParts parts;
   Amounts amounts;
+  // The standard error of the part of their time that half of them spend wholly in one place, from
+  // walking only some.
+  double noise = 0;
   std::map<std::string_view, double> calls;  // By the callee's route.
 };
 Typical TypicalAround(const Profile& profile, double percentile);
+
+// How far, at two standard errors, sampling may have moved the time that it has in `group`.
+double ErrorOf(const Typical& typical, const Group& group);
 
 double Total(const Amounts& amounts);
 

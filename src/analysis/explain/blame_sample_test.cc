@@ -4,8 +4,8 @@
 
 #include <set>
 
+#include "analysis/explain/verdict.h"
 #include "analysis/explain/workload_test.h"
-#include "base/core/known_bug.h"
 
 namespace stitch {
 namespace {
@@ -116,10 +116,9 @@ TEST(BlameSample, KeepsCountsExactAndSharesWithinTwoPoints) {
 }
 
 // Five seconds at 600 requests a second. Each request waits 10 ms, for the disk or in a sleep, and
-// then `more` for the disk. Gives the mean wait for the disk, from all and from the sample.
-std::pair<double, double> MeanDiskWaits(uint64_t seed, Nanos more) {
-  Summary whole;
-  Summary sampled;
+// then `more` for the disk. Gives the sums of all, and those of a sample.
+std::array<Summary, 2> DiskWaits(uint64_t seed, Nanos more) {
+  std::array<Summary, 2> sums;
   size_t count = 0;
   for (int window = 0; window < 10; ++window) {
     std::vector<Request> requests;
@@ -128,31 +127,35 @@ std::pair<double, double> MeanDiskWaits(uint64_t seed, Nanos more) {
       const Kind kind = ++count % 2 == 0 ? Kind::kDisk : Kind::kSleep;
       testing::Workload::Spend(request, 0, {10 * kMillisecond, kind, 0});
       testing::Workload::Spend(request, 0, {more, Kind::kDisk, 0});
-      whole.Add(request);
-      sampled.Count(request);
       requests.push_back(std::move(request));
     });
-    for (const auto& [index, weight] : Choose(requests)) sampled.AddBlame(requests[index], weight);
+    Summary piece;
+    for (const Request& request : requests) sums[0].Add(request), piece.Count(request);
+    for (const auto& [index, weight] : Choose(requests)) piece.AddBlame(requests[index], weight);
+    sums[1].Merge(piece.Encode());
   }
-  const auto mean = [&](const Profile& profile) {
-    double ns = 0;
-    for (const auto& [index, band] : profile.bands) {
-      for (const auto& row : band.rows) ns += row.owner.kind == Kind::kDisk ? row.ns : 0;
-    }
-    return ns / count;
-  };
-  return {mean(whole.Read()), mean(sampled.Read())};
+  return sums;
 }
 
-TEST(BlameSample, KeepsTheSharesOfASmallRiseWithinTwoPoints) {
-  constexpr Nanos kRise = kMillisecond;
-  const auto [whole_before, sampled_before] = MeanDiskWaits(100, 0);
-  double worst = 0;
-  for (const uint64_t seed : {200, 300, 400}) {
-    const auto [whole, sampled] = MeanDiskWaits(seed, kRise);
-    worst = std::max(worst, std::abs((sampled - sampled_before) - (whole - whole_before)) / kRise);
+TEST(BlameSample, ASampledShareIsWithinTheErrorThatItsVerdictGives) {
+  const std::array before = DiskWaits(100, 0);
+  for (const Nanos rise : {kMillisecond, 30 * kMillisecond}) {
+    for (const uint64_t seed : {200, 300, 400}) {
+      const std::array now = DiskWaits(seed, rise);
+      const auto disk = [&](size_t sampled) {
+        const Verdict verdict =
+            Explain({}, {{}, now[sampled].Read()}, {{}, before[sampled].Read()}, 50);
+        std::pair<double, double> found;
+        for (const Cause& cause : verdict.causes) {
+          if (cause.owner.kind == Kind::kDisk) found = {cause.share, cause.share_error};
+        }
+        return found;
+      };
+      EXPECT_EQ(disk(0).second, 0);
+      EXPECT_NEAR(disk(1).first, disk(0).first, disk(1).second);
+      if (rise > kMillisecond) EXPECT_LT(disk(1).second, 0.15);
+    }
   }
-  KnownBug("the sample's error is large beside a small rise", [&] { EXPECT_LE(worst, 0.02); });
 }
 
 }  // namespace

@@ -18,7 +18,7 @@ EndpointCounts Count(const Period& range, const Period& baseline, std::string_vi
     const Profile::Endpoint& endpoint = period.CountsOf(name);
     const uint64_t requests = endpoint.latencies.Count();
     return EndpointCounts::Side{requests, period.PerSecond(requests), endpoint.failed,
-                                endpoint.latencies.Percentile(percentile, endpoint.slowest)};
+                                endpoint.Percentile(percentile)};
   };
   return {name, side(range), side(baseline)};
 }

@@ -12,6 +12,7 @@ constexpr double kNearlyAll = 0.8;
 constexpr double kLeastPart = 0.2;
 constexpr double kFew = 0.1;
 constexpr double kDeviations = 3;
+constexpr double kRare = 0.01;
 constexpr double kNoChange = 2;  // Up to so many times as often as before.
 
 bool HasSameTarget(const CallKey& a, const CallKey& b) {
@@ -55,6 +56,12 @@ double UsualTime(const CallTable& table, const CallKey& call, const CallKey* cal
 
 }  // namespace
 
+FailureJudge::Sign::Sign(const Trail& trail, size_t index)
+    : call(trail[index].call), mended(trail[index].mended) {
+  for (const size_t at : SuspectsOf(trail, index))
+    passes_on |= trail[at].trouble() == Trouble::kFailure && trail[at].mended == 0;
+}
+
 void FailureJudge::Trace(const FailureTable::value_type& row, size_t index, double failures,
                          Visit visit) {
   const Trail& trail = row.first;
@@ -80,7 +87,7 @@ void FailureJudge::HandDown(const FailureTable::value_type& row, size_t index, d
   Rival own = rival;
   for (const size_t at : SuspectsOf(trail, index)) {
     const Suspect& suspect = trail[at];
-    const Guilt guilt = suspect.trouble() == Trouble::kNone ? Guilt() : GuiltOf(hop, suspect);
+    const Guilt guilt = suspect.trouble() == Trouble::kNone ? Guilt() : GuiltOf(hop, {trail, at});
     const double part = PartOf(row, index, at);
     if (guilt.doubt == Rival::kNewCallee) {
       own = {guilt.doubt, NameOf(suspect.call), suspect.call.code};
@@ -125,20 +132,19 @@ double FailureJudge::PartOf(const FailureTable::value_type& row, size_t caller, 
         Part(sums.lines[index].ns, sums.count) - UsualTime(before_.table, suspect.call, &above);
     return gain > 0 && 2 * its > gain ? 1 : 0;
   }
-  if (suspect.trouble() != Trouble::kNone) return GuiltOf(trail[caller], suspect).part;
+  if (suspect.trouble() != Trouble::kNone) return GuiltOf(trail[caller], {trail, index}).part;
   double part = 0;  // Its status was not seen, so only its own calls can speak against it.
   for (const size_t below : SuspectsOf(trail, index)) part += PartOf(row, index, below);
   return std::min(part, 1.0);
 }
 
-const FailureJudge::Guilt& FailureJudge::GuiltOf(const Suspect& caller, const Suspect& suspect) {
-  const auto [at, added] =
-      guilts_.try_emplace({caller.call, {.call = suspect.call, .mended = suspect.mended}});
+const FailureJudge::Guilt& FailureJudge::GuiltOf(const Suspect& caller, const Sign& suspect) {
+  const auto [at, added] = guilts_.try_emplace({caller.call, suspect});
   if (added) at->second = Weigh(caller, suspect);
   return at->second;
 }
 
-FailureJudge::Guilt FailureJudge::Weigh(const Suspect& caller, const Suspect& suspect) const {
+FailureJudge::Guilt FailureJudge::Weigh(const Suspect& caller, const Sign& suspect) const {
   const CallKey& call = suspect.call;
   const Use use = UseOf(call);
   if (use == Use::kHearsOfFailures) return {};
@@ -166,13 +172,14 @@ FailureJudge::Guilt FailureJudge::Weigh(const Suspect& caller, const Suspect& su
 }
 
 bool FailureJudge::Hops::StandsOut() const {
+  if (failed_with == failed && sound > 0) return std::pow(sound_with / sound, failed) < kRare;
   const double among_all = Part(failed_with + sound_with, failed + sound);
   const double luck = std::sqrt(among_all * (1 - among_all) * (Part(1, failed) + Part(1, sound)));
   return sound > 0 && Part(failed_with, failed) - Part(sound_with, sound) > kDeviations * luck;
 }
 
 FailureJudge::Hops FailureJudge::Count(const Profile::Endpoint& period, const Suspect& caller,
-                                       const Suspect& suspect, bool alone) {
+                                       const Sign& suspect, bool alone) {
   const bool unseen = caller.call.fate == Fate::kUnseen;
   const auto serves_it = [&](const CallKey& key) {
     return unseen ? HasSameTarget(key, caller.call) : IsSameCall(key, caller.call);
@@ -191,7 +198,8 @@ FailureJudge::Hops FailureJudge::Count(const Profile::Endpoint& period, const Su
       bool met_another = false;
       for (const size_t at : SuspectsOf(trail, index)) {
         const Suspect& its = trail[at];
-        if (its.slow || !HasSameTrouble(its.call, suspect.call)) {
+        if (its.slow || !HasSameTrouble(its.call, suspect.call) ||
+            Sign(trail, at).passes_on != suspect.passes_on) {
           met_another |= its.trouble() == Trouble::kFailure && its.mended == 0;
         } else {
           met |= its.mended == 0 ? suspect.mended == 0 || sound

@@ -28,6 +28,15 @@ class FailureJudge {
   bool HasChanged(const CallKey& call);
 
  private:
+  // What is compared of suspects in different requests.
+  struct Sign {
+    Sign(const Trail& trail, size_t index);
+    auto operator<=>(const Sign&) const = default;
+
+    CallKey call;
+    uint8_t mended = 0;
+    bool passes_on = false;  // One of its own calls has failed for good.
+  };
   // How far a caller's failure is a suspect's doing.
   struct Guilt {
     double part = 0;
@@ -49,18 +58,18 @@ class FailureJudge {
   void HandDown(const FailureTable::value_type& row, size_t index, double failures, Rival rival,
                 Visit visit);
   double PartOf(const FailureTable::value_type& row, size_t caller, size_t index);
-  const Guilt& GuiltOf(const Suspect& caller, const Suspect& suspect);
-  Guilt Weigh(const Suspect& caller, const Suspect& suspect) const;
+  const Guilt& GuiltOf(const Suspect& caller, const Sign& suspect);
+  Guilt Weigh(const Suspect& caller, const Sign& suspect) const;
   Use UseOf(const CallKey& call) const;
   bool IsNew(const CallKey& call) const;
   double PartLeftTooSoon(const CallKey& call) const;
   // With `alone`, it leaves out the hops that had another error.
-  static Hops Count(const Profile::Endpoint& period, const Suspect& caller, const Suspect& suspect,
+  static Hops Count(const Profile::Endpoint& period, const Suspect& caller, const Sign& suspect,
                     bool alone = false);
 
   const Profile::Endpoint& now_;
   const Profile::Endpoint& before_;
-  std::map<std::pair<CallKey, Suspect>, Guilt> guilts_;
+  std::map<std::pair<CallKey, Sign>, Guilt> guilts_;
 };
 
 }  // namespace stitch

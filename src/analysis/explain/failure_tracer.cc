@@ -27,6 +27,28 @@ int Rank(const Trail& trail) {
   return suspect.call.fate >= Fate::kError ? 0 : suspect.call.fate == Fate::kRefused ? 2 : 3;
 }
 
+// Pairs each of a hop's failed calls with its next try: the first like call that began after it
+// had ended, and is not the next try of another.
+class Tries {
+ public:
+  // From the last call to the first. If a later try succeeded, returns how many had failed in a row
+  // from this one on, and else 0.
+  int AddEarlier(const FailureTracer::Exchange& call, bool failed) {
+    auto& later = by_sort_[{TargetOf(*call.key), call.key->operation}];
+    std::optional<int> failures = failed ? std::nullopt : std::optional(0);
+    if (const auto next = later.lower_bound(call.end); failed && next != later.end()) {
+      if (next->second) failures = *next->second + 1;
+      later.erase(next);
+    }
+    later.emplace(call.start, failures);
+    return failures.value_or(0);
+  }
+
+ private:
+  // By their starts: the failures until a success, if there was one.
+  std::map<std::pair<Target, std::string_view>, std::multimap<Nanos, std::optional<int>>> by_sort_;
+};
+
 bool IsHindrance(const Segment& segment) {
   return segment.reason == Reason::kNoDescriptors || segment.reason == Reason::kDiskFull ||
          segment.reason == Reason::kNoPorts ||
@@ -126,24 +148,21 @@ std::vector<FailureTracer::Draft> FailureTracer::FailedCallsOf(uint32_t node, bo
   std::vector<Draft> suspects;
   if (std::ranges::none_of(calls_[node], is_suspect)) return suspects;
   const Hop& hop = request_->nodes[node].hop;
-  // For each sort of call that has succeeded later on: how many have failed since.
-  std::map<std::pair<Target, std::string_view>, int> streaks;
+  Tries tries;
   const Exchange* last_answered = nullptr;
   for (const Exchange* call : calls_[node] | std::views::reverse) {
     const CallKey& key = *call->key;
-    const std::pair sort(TargetOf(key), key.operation);
-    if (TroubleOf(WithoutCaller(key)) == Trouble::kNone) {
-      streaks[sort] = 0;
-      if (last_answered == nullptr) last_answered = call;
-    }
+    const bool failed = TroubleOf(WithoutCaller(key)) != Trouble::kNone;
+    const int mended = tries.AddEarlier(*call, failed);
+    if (!failed && last_answered == nullptr) last_answered = call;
     // What it calls once it has replied is no cause of that reply.
     if (!is_suspect(call) || (it_failed && hop.end > hop.start && call->start >= hop.end)) continue;
     Draft draft = Follow(*call);
     Suspect& suspect = draft.trail[0];
     if (suspect.trouble() == Trouble::kNone) {
       suspect.call.operation = {};
-    } else if (const auto streak = streaks.find(sort); streak != streaks.end()) {
-      suspect.mended = std::min(++streak->second, kLongestStreak);
+    } else if (mended > 0) {
+      suspect.mended = std::min(mended, kLongestStreak);
     } else {
       suspect.went_on = it_failed && last_answered != nullptr &&
                         last_answered->start >= call->end &&

@@ -104,7 +104,8 @@ TEST(Culprit, HasItsShareOfRequestsHoweverOftenEachIsTried) {
 // Each try fails with that chance. Returns whether one succeeded.
 bool Retry(Draft& request, std::string_view host, int tries, int percent) {
   for (int each = 0; each < tries; ++each) {
-    const uint32_t callee = request.CallHost(0, host, 1);
+    const uint32_t callee = request.CallHost(0, host, 1, request.hop(0).end);
+    request.hop(0).end += Ms(1);
     if (std::cmp_greater_equal(Mix(request.start, callee) % 100, percent)) return true;
     Draft::Answer(request.hop(callee), 503);
   }
@@ -502,6 +503,22 @@ TEST(Culprit, HasItsCallerForARivalIfThatGoesOnAndNeverSucceeds) {
     EXPECT_EQ(OnlyCulprit(estate).tier, "ads");
     EXPECT_EQ(OnlyCulprit(estate).rival.name, goes_on ? "web" : "");
   }
+}
+
+TEST(Culprit, IsACalleeThatAnswersOnlyOneOfTwoLikeCallsSideBySide) {
+  const Estate estate([](Draft& request, int number, bool incident) {
+    request.hop(0).end = Ms(5);
+    const uint32_t first = request.CallHost(0, "stock-1", 1);
+    const uint32_t retried = request.CallHost(0, "stock-1", 1);
+    if (!incident) return;
+    if (number % 2 == 0) {
+      Draft::Answer(request.hop(retried), 500);
+      request.CallHost(0, "stock-1", 1, Ms(2));
+    }
+    if (number % 5 != 0) return;
+    for (const uint32_t node : {0U, first}) Draft::Answer(request.hop(node), 500);
+  });
+  EXPECT_EQ(OnlyCulprit(estate).tier, "stock");
 }
 
 TEST(Culprit, IsNamedByItsHostIfOnlyThatAnswersNotFound) {

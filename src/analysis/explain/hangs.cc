@@ -394,6 +394,7 @@ Hang AddHungRequests(const Traffic& traffic, const Period& baseline, Period& ran
         std::llround(stuck * root->hops * (1 - 1.0 * usual[sort] / now[sort])));
     if (requests == 0) continue;
     range.profile.latencies.Add(age, requests);
+    range.profile.slowest = std::max(range.profile.slowest, root->longest);
     Profile::Band& band = range.profile.bands[BandOf(age)];
     band.requests += requests;
     for (const auto& [owner, part] : ends) {

@@ -50,6 +50,7 @@ struct Cause {
   double doubtful = 0;  // As in Amount.
   double joined = 0;    // The part of `caused` that was a cause of its own at first.
   double share = 0;
+  double share_error = 0;  // At most, from walking only some requests' paths.
   std::vector<RequestId> examples;
   std::vector<Cause> via;
   // For a hang: how many hops are in it, and the longest wait so far.

@@ -111,6 +111,7 @@ struct Profile {
   struct Band {
     uint64_t requests = 0;
     uint64_t incomplete = 0;
+    uint64_t unwalked = 0;                         // As in BandTable.
     std::map<std::string_view, uint64_t> hops;     // By route.
     std::vector<BasicRow<std::string_view>> rows;  // They add up to the requests' latencies.
   };
@@ -123,6 +124,8 @@ struct Profile {
       uint64_t requests = 0;
       std::map<std::string_view, Calls> routes;
     };
+
+    Nanos Percentile(double percentile) const { return latencies.Percentile(percentile, slowest); }
 
     Histogram latencies;
     Nanos slowest = INT64_MAX;
@@ -143,11 +146,12 @@ struct Profile {
     const auto at = all.find(endpoint);
     return at == all.end() ? none : at->second;
   }
+  Nanos Percentile(double percentile) const { return latencies.Percentile(percentile, slowest); }
   const Endpoint& Of(std::string_view endpoint) const { return Among(endpoints, endpoint); }
 
   std::map<std::string_view, uint64_t> entries;  // Requests by entry, whichever was asked for.
   Histogram latencies;
-  Nanos slowest = INT64_MAX;  // No request that ended took longer. Only heads can lower it.
+  Nanos slowest = INT64_MAX;  // No request that ended took longer.
   std::map<int, Band> bands;
   Endpoints endpoints;
   std::set<std::string_view> stacks;  // Every one that was sampled, whatever the traffic.

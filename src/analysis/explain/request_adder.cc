@@ -74,7 +74,11 @@ void RequestAdder::Enter(const Request& request, bool count, std::span<const Nan
   if (count) {
     tables_.all_old &= request.old;
     table_->latencies.Add(request.latency);
-    for (const Nanos other : alike) table_->latencies.Add(other);
+    table_->slowest = std::max(table_->slowest, request.latency);
+    for (const Nanos other : alike) {
+      table_->latencies.Add(other);
+      table_->slowest = std::max(table_->slowest, other);
+    }
     band_->requests += times;
     band_->incomplete += request.doubts.empty() ? 0 : times;
   }
@@ -90,6 +94,7 @@ void RequestAdder::Enter(const Request& request, bool count, std::span<const Nan
 void RequestAdder::AddBlame(const Request& request, Weight weight) {
   ++serial_;
   BandTable& band = *band_;
+  band.unwalked += uint64_t{weight.requests} * (weight.requests - 1);
   const bool sampled = ClearHostTimes(request);
   Nanos left = request.latency + weight.others;  // In the end, what rounding has left over.
   const std::span<const Step> path =

@@ -84,6 +84,8 @@ void ReadTable(const TrafficTable& table, std::string_view endpoint, const Summa
                BandFolder& folder, Profile& profile) {
   const Names& names = tables.names;
   Profile::Endpoint& counts = profile.endpoints[endpoint];
+  counts.slowest = std::max(counts.latencies.Count() > 0 ? counts.slowest : 0, table.slowest);
+  profile.slowest = std::max(profile.latencies.Count() > 0 ? profile.slowest : 0, table.slowest);
   profile.latencies += table.latencies;
   counts.latencies += table.latencies;
   counts.failed += FailedRequests(table.failures);
@@ -94,6 +96,7 @@ void ReadTable(const TrafficTable& table, std::string_view endpoint, const Summa
     Profile::Band& band = profile.bands[index];
     band.requests += from.requests;
     band.incomplete += from.incomplete;
+    band.unwalked += from.unwalked;
     Profile::Endpoint::Band& own = counts.bands[index];
     own.requests += from.requests;
     for (const auto& [route, sums] : from.routes) {
@@ -190,8 +193,9 @@ void Summary::AddOpenHop(Window window, const Hop& hop) {
     row.owner.label = intern(EndpointText(hop.calls[wait.call].server));
     row.awaited.Add(HashOf(hop.calls[wait.call].link));
     if (wait.actor != kNone) row.owner.tid = hop.actors[wait.actor].tid;  // It may hold a lock.
-  } else if (wait.kind == Kind::kExternal && wait.lead != kNone) {
-    row.owner.label = intern(EndpointText(hop.leads[wait.lead].peer));
+  } else if (wait.lead != kNone && (wait.kind == Kind::kExternal || wait.doing == Kind::kNetwork)) {
+    (wait.kind == Kind::kExternal ? row.owner.label : row.owner.awaited) =
+        intern(EndpointText(hop.leads[wait.lead].peer));
   } else if (wait.kind == Kind::kWait || wait.kind == Kind::kUnknown) {
     // Another of its threads may have made the call.
     for (const Call& call : hop.calls) {

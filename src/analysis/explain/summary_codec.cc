@@ -110,6 +110,8 @@ class Encoder {
       rows.Clear();
       EncodeFailures(table.failures, number, rows);
       out.String(rows.view());
+      out.Varint(table.slowest);
+      for (const auto& [index, band] : table.bands) out.Varint(band.unwalked);
     }
     return out.Take();
   }
@@ -318,9 +320,12 @@ class Decoder {
     TrafficTable& table = key.IsOf(only_) ? tables_.TableOf(key) : unwanted.emplace();
     older_ = {};
     failing_hosts_.clear();
-    ReadBlame(table);
+    const std::vector<BandTable*> bands = ReadBlame(table);
     const std::string_view calls = calls_ ? calls_->String() : "";
     const std::string_view failures = trails_ ? calls_->String() : "";
+    const uint64_t slowest = trails_ ? Below(calls_->Varint(), uint64_t{1} << 63) : INT64_MAX;
+    table.slowest = std::max<Nanos>(table.slowest, slowest);
+    for (BandTable* band : bands) band->unwalked += trails_ ? calls_->Varint() : 0;
     if (unwanted) return;
     const size_t known = table.calls.size() + table.failures.size();
     const auto name = [&](uint64_t text) { return tables_.names.Keep(Text(text)); };
@@ -337,15 +342,15 @@ class Decoder {
     tables_.unfolded += table.calls.size() + table.failures.size() - known;
   }
 
-  void ReadBlame(TrafficTable& table) {
+  // Returns the bands that it has added to.
+  std::vector<BandTable*> ReadBlame(TrafficTable& table) {
     for (size_t left = first_version_ ? in_.Count() : 1; left > 0; --left) {
       if (first_version_) ReadWindow();
       table.latencies += Histogram::Decode(in_);
     }
-    for (size_t left = in_.Count(); left > 0; --left) {
-      ReadBand(table.bands[ReadBandIndex()]);
-    }
-    if (first_version_) return;
+    std::vector<BandTable*> bands(in_.Count());
+    for (BandTable*& band : bands) ReadBand(*(band = &table.bands[ReadBandIndex()]));
+    if (first_version_) return bands;
     for (size_t left = in_.Count(); left > 0; --left) {
       const std::pair<NameId, NameId> place{Name(in_.Varint()), Name(in_.Varint())};
       const uint64_t failed = in_.Varint();
@@ -354,6 +359,7 @@ class Decoder {
       if (!calls_) older_.failed[place.first] += failed;
     }
     for (size_t left = in_.Count(); left > 0; --left, ++tables_.unfolded) ReadSample(table);
+    return bands;
   }
 
   void ReadSample(TrafficTable& table) {

@@ -174,6 +174,9 @@ struct BandTable {
   int index = 0;  // Set by TrafficTable::Band.
   uint64_t requests = 0;
   uint64_t incomplete = 0;
+  // The sum of w (w - 1) over the weights of the requests whose paths were walked. The variance of
+  // what they are scaled up to goes with that.
+  uint64_t unwalked = 0;
   std::map<NameId, Route> routes;
   std::vector<Route*> routes_by_number;  // Those that requests took. See SummaryTables::Route.
   std::vector<Sum> rows;
@@ -201,6 +204,7 @@ struct TrafficTable {
 
   std::array<BandTable*, 64> recent_bands{};
   Histogram latencies;
+  Nanos slowest = 0;  // INT64_MAX if some are from a version that did not keep it.
   std::map<int, BandTable> bands;
   // By tier and host, as versions 1 and 2 have them. A sum of only those is written as one.
   std::map<std::pair<NameId, NameId>, uint64_t> old_failures;

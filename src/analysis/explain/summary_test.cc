@@ -195,6 +195,14 @@ TEST(Summary, CountsAHopOffThePathAndKnowsThatOlderOnesDidNot) {
   EXPECT_TRUE(rolled_up.Read().counts_path_only);
 }
 
+TEST(Summary, HasNoPercentileAboveItsSlowestRequest) {
+  Nanos slowest = 0;
+  Workload{}.Run(0, 1, [&](const Request& each) { slowest = std::max(slowest, each.latency); });
+  const Summary summary = Workload{}.Summarize(0, 1);
+  EXPECT_EQ(summary.Read().Percentile(100), slowest);
+  EXPECT_EQ(summary.Read().Of("").Percentile(100), slowest);
+}
+
 TEST(Summary, StoresTheCallsToATierThatIsNeverOnThePath) {
   const Workload workload{.trouble = [](Nanos, Request& request) {
     request.nodes.push_back(request.nodes[2]);

@@ -1,6 +1,7 @@
 #include "analysis/explain/verdict.h"
 
 #include <algorithm>
+#include <cmath>
 #include <ranges>
 
 #include "analysis/explain/branches.h"
@@ -28,7 +29,7 @@ Verdict::Side Measure(const Period& period, double percentile) {
   const Histogram& latencies = period.profile.latencies;
   Verdict::Side side{.requests = latencies.Count(),
                      .per_second = period.PerSecond(latencies.Count()),
-                     .latency = latencies.Percentile(percentile, period.profile.slowest)};
+                     .latency = period.profile.Percentile(percentile)};
   for (const auto& [index, band] : period.profile.bands) side.incomplete += band.incomplete;
   return side;
 }
@@ -421,8 +422,7 @@ Verdict Explain(const Traffic& traffic, Period range, const Period& baseline, do
   verdict.hang = AddHungRequests(traffic, baseline, range);
   if (const Hang& hang = verdict.hang; hang.requests > 0) {
     verdict.hang.of_the_finished = verdict.range.latency;
-    verdict.range.latency = range.profile.latencies.Percentile(
-        percentile, std::max(range.profile.slowest, hang.longest));
+    verdict.range.latency = range.profile.Percentile(percentile);
     if (range.busy > 0)
       verdict.unstalled = std::min(
           1.0 * (range.busy + range.stall) / (range.windows.end - range.windows.begin), 1.0);
@@ -476,7 +476,11 @@ Verdict Explain(const Traffic& traffic, Period range, const Period& baseline, do
   verdict.causes.resize(std::min(verdict.causes.size(), kMaxCauses));
   PutWhatIsKnownFirst(verdict.hang, verdict.causes);
   std::optional<Work> everyone;
+  const Typical usual = TypicalAround(baseline.profile, percentile);
   for (Cause& cause : verdict.causes) {
+    const Group group = GroupOf(cause.owner);
+    cause.share_error =
+        std::min(std::hypot(ErrorOf(typical, group), ErrorOf(usual, group)) / verdict.rise, 1.0);
     NamePeerAndPool(comparison, cause);
     NameOperation(comparison, percentile, cause);
     cause.ceased = FindCeasedCalls(cause.owner, comparison.all_range, comparison.all_baseline);

@@ -12,6 +12,7 @@
 #include "analysis/slice/exchange/inbound.h"
 #include "analysis/slice/exchange/lookups.h"
 #include "analysis/slice/exchange/outbound.h"
+#include "analysis/slice/exchange/set_up.h"
 #include "analysis/slice/exchange/socket.h"
 #include "analysis/slice/exchange/survey.h"
 #include "analysis/slice/exchange/unreported.h"
@@ -106,6 +107,7 @@ void Close(Host& host, Thread& thread, Object& object, const Event& event) {
   if (object.info.kind == ObjectKind::kOther) AbandonLookups(host, thread, object);
   if (!IsConnection(object.info)) return void(object.closed = true);
   if (object.path.unsent != Reason::kNone) CloseWithUnsent(host, object, thread.entered);
+  NoteUnfinishedHandshake(host, object);
   CloseDescriptor(host, thread, object, event);
 }
 

@@ -86,6 +86,7 @@ void WriteCalls(JsonWriter& json, const Cause& cause) {
 
 void WriteCause(JsonWriter& json, const Cause& cause) {
   WriteShare(json, cause);
+  if (cause.share_error > 0) json.Field("share_error", Rounded(cause.share_error));
   const int64_t caused = std::llround(std::min(cause.caused, cause.ns));
   json.Field("direct_ns", std::llround(cause.ns) - caused)
       .Field("caused_ns", caused)

@@ -74,7 +74,7 @@ Page AnswerProfile(Results& results, const Question& question, Nanos now) {
       WriteCause(json, cost);
       expired ? json.Field("gain_ns", nullptr) : json.Field("gain_ns", std::llround(cost.gain));
       json.Field("percentile", percentile)
-          .Field("latency_ns", latencies.Percentile(percentile))
+          .Field("latency_ns", period.profile.Percentile(percentile))
           .Field("requests", latencies.Count())
           .Field("from_ns", StartOf(range.begin))
           .Field("to_ns", StartOf(range.end));

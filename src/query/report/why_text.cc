@@ -66,6 +66,12 @@ std::string Coverage(const Json& why) {
   if (!why.at("causes").empty() && why.at("causes")[0].at("evidence") == "inferred") {
     text += ", in part through inferred links";
   }
+  constexpr double kLeastError = 0.02;
+  if (const Json& causes = why.at("causes");
+      !causes.empty() && causes[0].value("share_error", 0.0) >= kLeastError) {
+    text += fmt::format("; the first share is from a sample, and good to {:.0f} points",
+                        100 * causes[0].value("share_error", 0.0));
+  }
   if (const uint64_t incomplete = why.at("range").at("incomplete")) {
     text += fmt::format("; {} requests are doubtful", CountText(incomplete));
   }

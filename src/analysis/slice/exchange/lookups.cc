@@ -4,6 +4,7 @@
 
 #include "analysis/slice/exchange/framed/exchanges.h"
 #include "analysis/slice/link/resolvers.h"
+#include "analysis/slice/sched/activity.h"
 #include "analysis/slice/work/calls.h"
 
 namespace stitch::slice {
@@ -19,6 +20,16 @@ void End(Host& host, Thread& thread, Object& object, OpenCall& open, Outcome out
   NoteLookedUp(host, thread, object, open);
 }
 
+// The thread sends again or gives up, after a long sleep in which a query got no answer.
+void NoteTimeOut(Host& host, Thread& thread, const Object& object) {
+  const auto& asked = SocketOf(object).exchanges;
+  if (asked.empty() || thread.link.juggles) return;
+  const OpenCall* oldest = host.calls.Find(asked[0].call);  // Its request may have ended.
+  const Nanos woken = thread.sched.rested;
+  if (woken > std::max(oldest != nullptr ? oldest->call.start : 0, object.path.heard))
+    AddSilence(thread, {woken, {}, object.info.remote});
+}
+
 void EndAll(Host& host, Thread& thread, Object& object, Outcome outcome) {
   const Nanos woken = WokenAt(thread);
   for (const Exchange& exchange : std::exchange(SocketOf(object).exchanges, {})) {
@@ -28,6 +39,7 @@ void EndAll(Host& host, Thread& thread, Object& object, Outcome outcome) {
 }
 
 void Ask(Host& host, Thread& thread, Object& object, uint32_t id) {
+  NoteTimeOut(host, thread, object);
   auto& asked = SocketOf(object).exchanges;
   const auto gone = [&](const Exchange& one) { return host.calls.Find(one.call) == nullptr; };
   asked.erase(std::remove_if(asked.begin(), asked.end(), gone), asked.end());
@@ -69,6 +81,7 @@ void RefuseLookups(Host& host, Thread& thread, Object& object) {
 }
 
 void AbandonLookups(Host& host, Thread& thread, Object& object) {
+  NoteTimeOut(host, thread, object);
   // A gap may have hidden the reply.
   EndAll(host, thread, object,
          object.path.wrote > host.last_gap ? Outcome::kClientLeft : Outcome::kUnknown);

@@ -102,6 +102,19 @@ TEST_F(Lookups, ThoseThatEndTogetherGoWithTheirOwnCalls) {
     EXPECT_EQ(sliced.hops.at(1 + i).calls.at(0).start, kOrigin + (1'100 + 100 * i) * kUnit);
 }
 
+TEST_F(Lookups, ARequestThatQueuesBehindATimeOutIsToldWhatThatWaitedFor) {
+  const Id other = trace.Inbound();
+  trace.Write(thread, first), Frame(9);
+  trace.Block(thread, Op::kPoll, 0, 5, kTimed).At(100).Arrive(other).At(5'000).Unblock(thread, 0);
+  trace.Write(thread, first), Frame(9);
+  SleepUntil(5'010).Read(thread, first), Frame(9, Status::kOk);
+  trace.Write(thread, client).Read(thread, other).Write(thread, other);
+  sliced = trace.At(kSecond / kUnit).Slice();
+  const Segment& queued = Longest(sliced.hops.at(1));
+  EXPECT_EQ(queued.doing, Kind::kNetwork);
+  EXPECT_NE(queued.lead, kNone);
+}
+
 TEST_F(Lookups, AClosedPortRefuses) {
   trace.Write(thread, first), Frame(9);
   SleepUntil(50).Read(thread, first, -ECONNREFUSED).Call(thread, Op::kClose, first);

@@ -158,15 +158,12 @@ bool IgnoredInput(Host& host, const Thread& waker, const Thread& loop) {
 }
 
 void NoteSilence(Host& host, Thread& thread) {
-  constexpr size_t kMost = 256;
   const Object* socket = host.objects.Find(thread.sched.asking);
   if (socket == nullptr || socket->closed || socket->path.asker != thread.id ||
       !ArrivalsAt(*socket).empty()) {
     return;
   }
-  std::vector<Silence>& silences = thread.sched.silences;
-  if (silences.size() == kMost) silences.erase(silences.begin(), silences.end() - kMost / 2);
-  silences.push_back({host.now,
+  AddSilence(thread, {host.now,
                       {WriterKey(socket->info.key, true), socket->path.last_byte + 1},
                       socket->info.remote});
 }
@@ -460,6 +457,13 @@ void Reclassify(Thread& thread, State from, State to) {
   if (index < 0 || !thread.slept) return;
   State& state = thread.sched.timeline[index].activity.state;
   if (state == from) state = to;
+}
+
+void AddSilence(Thread& thread, const Silence& silence) {
+  constexpr size_t kMost = 256;
+  std::vector<Silence>& silences = thread.sched.silences;
+  if (silences.size() == kMost) silences.erase(silences.begin(), silences.end() - kMost / 2);
+  if (silences.empty() || silences.back().time < silence.time) silences.push_back(silence);
 }
 
 void NoteOverslept(Host& host, Id sleeper) {

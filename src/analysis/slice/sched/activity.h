@@ -54,6 +54,9 @@ inline bool SleepsForALock(const Thread& thread) {
 // The owner of the lock that the thread sleeps for, if the owners of such locks lead to a circle.
 const Thread* DeadlockedBy(Host& host, const Thread& waiter);
 
+// One of its long sleeps has ended with a call still unanswered.
+void AddSilence(Thread& thread, const Silence& silence);
+
 // A freezer had caught the thread in its last sleep, which only the thaw ended.
 void NoteOverslept(Host& host, Id sleeper);
 

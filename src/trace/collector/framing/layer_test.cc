@@ -387,6 +387,26 @@ TEST(Tls, AnAlertThatComesWithTheEndOfTheHandshakeIsAGoodbye) {
   EXPECT_EQ(server.Writes(Sealed(250)), "control");
 }
 
+TEST(Tls, AnAlertInPlaceOfTheClientsFinishedBreaksOffTheHandshake) {
+  Server server;
+  Greet(server);
+  EXPECT_EQ(server.Reads(Record(20, "\1") + Sealed(19)), "goodbye");
+  EXPECT_EQ(server.report.edges.at(0).code, CodeOfHandshake(true));
+}
+
+TEST(Tls, AFatalAlertBeforeThereAreKeysTellsItsReason) {
+  Server server;
+  Greet(server);
+  server.ByteByByte(kIn, Record(21, "\2\55"));
+  EXPECT_EQ(server.outcome, "failed: TLS alert certificate_expired");
+  Server strict;
+  strict.Reads(Record(22, "hello"));
+  strict.Writes(Record(21, "\1\160"));
+  EXPECT_EQ(strict.outcome, "");
+  strict.Writes(Record(21, "\2\106"));
+  EXPECT_EQ(strict.report.edges.at(0).code, CodeOfHandshake(false, 70));
+}
+
 TEST(Tls, ARequestMayHaveTheSizeOfAnAlert) {
   Server server;
   Greet(server);

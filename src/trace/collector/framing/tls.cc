@@ -9,7 +9,8 @@ enum RecordType : uint8_t { kChangeCipher = 20, kAlert, kHandshake, kEncrypted }
 
 // In TLS 1.3 all later records have one type, and add their true type and a tag to their content.
 constexpr uint32_t kSealBytes = 1 + 16;
-constexpr uint32_t kAlertBytes = 2 + kSealBytes;
+constexpr uint32_t kPlainAlertBytes = 2;  // Its level and its reason.
+constexpr uint32_t kAlertBytes = kPlainAlertBytes + kSealBytes;
 constexpr uint32_t kJavasPadding = 16;
 
 constexpr uint8_t kMostLoginTurns = 4;
@@ -40,10 +41,16 @@ class Tls : public Framer {
         if (got == Got::kHidden || !IsHeader(direction.header.view()))
           return Lose(transfer.side, report);
         BeginRecord(transfer.side, report.control);
+        // Its reason is encrypted, but a client that has not finished has only just seen the proof.
+        if (direction.content == Content::kGoodbye && transfer.side == client_ &&
+            (stage_ == Stage::kServersProof || stage_ == Stage::kClientsProof))
+          BreakOff(transfer, 0, report);
         whole_record = !cursor.done();
       }
       (direction.content == Content::kData ? report.payload : report.control) = true;
-      report.goodbye |= direction.content == Content::kGoodbye;
+      report.goodbye |=
+          direction.content == Content::kGoodbye || direction.content == Content::kAlert;
+      if (direction.content == Content::kAlert) ReadAlert(cursor, direction, report);
       if (direction.content == Content::kServerHello) ReadServerHello(cursor, direction);
       direction.left -= cursor.Advance(direction.left);
     }
@@ -71,7 +78,7 @@ class Tls : public Framer {
  private:
   // Of TLS 1.3, but for the first and the last. Older versions show every record's type.
   enum class Stage : uint8_t { kHello, kServersProof, kClientsProof, kTickets, kData };
-  enum class Content : uint8_t { kData, kSetUp, kServerHello, kGoodbye };
+  enum class Content : uint8_t { kData, kSetUp, kServerHello, kAlert, kGoodbye };
 
   struct Direction {
     Gathered<kHeaderBytes> header;
@@ -98,6 +105,8 @@ class Tls : public Framer {
       if (IsOfLogin(side, direction.left)) direction.content = Content::kSetUp;
     } else if (type == kHandshake && side != client_ && hello_.size() == 0) {
       direction.content = Content::kServerHello;
+    } else if (type == kAlert && direction.left == kPlainAlertBytes && !has_data_) {
+      direction.content = Content::kAlert;
     } else {
       direction.content = type == kAlert ? Content::kGoodbye : Content::kSetUp;
     }
@@ -131,6 +140,26 @@ class Tls : public Framer {
     return true;
   }
 
+  // One that is sent before there are keys.
+  void ReadAlert(Cursor& cursor, Direction& direction, Report& report) {
+    constexpr char kFatal = 2;
+    const size_t before = alert_.size();
+    const Got got = alert_.Fill(cursor, kPlainAlertBytes);
+    direction.left -= alert_.size() - before;
+    if (got == Got::kPart) return;
+    if (got == Got::kAll && alert_.view()[0] == kFatal)
+      BreakOff(cursor.transfer(), alert_.view()[1], report);
+    alert_.Clear();
+    direction.content = Content::kGoodbye;
+  }
+
+  void BreakOff(const Transfer& transfer, uint8_t alert, Report& report) const {
+    report.edges.push_back({.position = transfer.position,
+                            .flags = kFrameControl | kFrameGoodbye | kFrameInTls,
+                            .status = Status::kFailed,
+                            .code = CodeOfHandshake(transfer.side == client_, alert)});
+  }
+
   // Its cipher tells the version. That follows 38 fixed bytes and a session id.
   void ReadServerHello(Cursor& cursor, Direction& direction) {
     constexpr size_t kSessionAt = 38;
@@ -161,6 +190,7 @@ class Tls : public Framer {
   uint32_t finished_bytes_ = 0;
   std::array<Direction, 2> directions_;
   Gathered<38 + 1 + 32 + 2> hello_;
+  Gathered<kPlainAlertBytes> alert_;
 };
 
 }  // namespace

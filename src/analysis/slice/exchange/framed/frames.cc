@@ -11,6 +11,7 @@
 #include "analysis/slice/exchange/lifetime.h"
 #include "analysis/slice/exchange/lookups.h"
 #include "analysis/slice/exchange/outbound.h"
+#include "analysis/slice/exchange/set_up.h"
 #include "analysis/slice/exchange/socket.h"
 #include "analysis/slice/link/notes.h"
 
@@ -109,8 +110,9 @@ void TakeStatusOfTurn(Host& host, Object& object, const Event& frame) {
   OpenCall* open = LastCall(host, socket);
   if (open == nullptr) return;
   std::tie(open->call.status, open->call.code) = told;
-  // A login was turned down.
-  if (open->set_up && told.first >= Status::kClientError) open->call.outcome = Outcome::kRefused;
+  // A login was turned down, or an error came in place of a greeting.
+  if (OnlySetsUp(*open) && told.first >= Status::kClientError)
+    open->call.outcome = Outcome::kRefused;
 }
 
 // A request that asked for HTTP/2 is answered as its first stream.
@@ -139,6 +141,11 @@ void TakeFrame(Host& host, Thread& thread, Object& object, const Event& frame) {
   if (socket.framed != 0 && socket.framed <= host.last_gap) DropExchanges(host, object);
   if (frame.flags & kFrameLost) return TakeLoss(host, thread, object, frame);
   if (frame.position == 0) socket.idlings = kIdlingsToTrust;  // It is seen from its start.
+  if (FamilyOf(socket.code) == CodeFamily::kTls) {
+    const Code code = std::exchange(socket.code, 0);
+    if (!object.info.accepted) return FailHandshake(host, socket, code);
+    return TakeControl(host, thread, object, frame);
+  }
   if (frame.flags & kFrameControl) TakeControl(host, thread, object, frame);
   if (framing == Framing::kUnknown) return TakeStatusOfTurn(host, object, frame);
   if (framing == Framing::kPush) {
