@@ -161,6 +161,8 @@ Also:
 | Whose fault is a queue? | [Shares move along edges](answers/edges-not-neighbours.md) |
 | How is a dead dependency named? | [One table of all calls](answers/calls-and-failures.md) |
 | Where does a failure begin? | [Failures are attributed request by request](answers/failures-request-by-request.md) |
+| Who turned a connection away? | [Connections that are turned away, and waits that time out](answers/turned-away.md) |
+| How exact is a figure? | [Figures say what they are](answers/figures-say-what-they-are.md) |
 | How do searches stay out of the join's way? | [Search where the requests are stored](answers/searching-where-it-is-stored.md) |
 | What is answered between incidents? | [Services, profiles, canaries and objectives](answers/everyday-questions.md) |
 | Why has the page no framework? | [The web page: no framework, and one screen](answers/page.md) |
