@@ -27,7 +27,7 @@ All end-to-end files passed in that run, eight at a time. So chance failures are
 | Drop the live runs from the gate | Rejected: nothing would show that today's collector and slicer still work together on real servers |
 | **Grade a recording by the old limits, and keep a live run for what holds at any speed** | Chosen. It adds 14 MB of recordings |
 | Compile tests at `-O1` or `-O0` | `-O1` saved 0 to 6%, and `-O0` 17 to 48%. Parsing is half of the time. Not taken, since the simulation's inline code would run slowly |
-| **clang-tidy 22, which skips system headers** | 2.4 and 5.0 s for two of those files. Six checks that are new in it are off. None of the old ones is |
+| **clang-tidy 22, which skips system headers** | 2.4 and 5.0 s for two of those files. Five checks that are new in it are off. None of the old ones is |
 | **Hand out single tests, and keep together only those that share a costly fixture** | The end-to-end tests, without guests, took 6 min 44 s on eight workers at a load of 70 |
 
 ## What moved where
