@@ -31,6 +31,8 @@ A hop that succeeds in spite of a failed call stores a trail too. So "how many s
 - **Marking a hop's further failures at one callee as told.** That served the old statistics. It hid the time-outs of a second operation at the same peer, and so a limit that was cut (900289). It is gone.
 - **Pairing tries by their order alone.** Of two like calls side by side, one failed for good and the other was answered, so the first passed for mended (900159). A try now mends one failure, and only one that had ended before it began.
 - **The normal approximation with six failed requests** (900136). If every failing hop has the suspect, the chance of that is computed outright.
+- **A pooler's lost database must be in half of its failures.** PgBouncer tries to connect again only after 15 s, so `dead_database_behind_pooler` failed in one run of two. A few will do, since the server's last answer must also coincide with the start.
+- **"Not found" cancels nothing.** It does, where the caller leaves its other calls in that same millisecond (1065).
 
 ## Retries
 

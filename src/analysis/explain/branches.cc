@@ -50,16 +50,22 @@ std::map<Branch, CallSums> BranchesOf(const Profile& profile, std::string_view e
   return branches;
 }
 
-// Tries follow each other, and calls that fail at once overlap nothing.
+// Tries follow each other, and calls that fail at once overlap nothing. The same goes for the hops
+// that make those calls.
 bool IsRetried(const Branch& branch, const Profile& profile) {
-  double all = 0;
-  double failed = 0;
-  for (const auto& [key, sums] : profile.Of(branch.endpoint).table) {
-    if (branch != Branch{branch.endpoint, key.caller, key.callee, key.peer}) continue;
-    all += sums.calls;
-    failed += key.fate >= Fate::kRefused ? sums.calls : 0;
-  }
-  return failed > (1 - kMostOfThem) * all;
+  const CallTable& table = profile.Of(branch.endpoint).table;
+  const auto often_fail = [&](const auto& is_one) {
+    const auto failed = [&](const CallKey& key) {
+      return key.fate >= Fate::kRefused && is_one(key);
+    };
+    return CountIf(table, failed) > (1 - kMostOfThem) * CountIf(table, is_one);
+  };
+  return often_fail([&](const CallKey& key) {
+           return branch == Branch{branch.endpoint, key.caller, key.callee, key.peer};
+         }) ||
+         often_fail([&](const CallKey& key) {
+           return !key.caller.empty() && CalleeRoute(key) == branch.caller;
+         });
 }
 
 double TimeIn(const Branch& branch, const Amounts& amounts) {

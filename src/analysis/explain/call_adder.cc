@@ -36,8 +36,11 @@ bool WasCancelled(const Hop& caller, const Call& call, size_t index) {
   const auto near = caller.calls | std::views::drop(index - std::min(index, kSiblings)) |
                     std::views::take(2 * kSiblings);
   return std::ranges::any_of(near, [&](const Call& other) {
-    const bool failed = !is_left(other) && FateOf(caller, other, nullptr) >= Fate::kRefused;
-    return failed && other.end >= std::max(since, call.start) && other.end <= call.end;
+    if (is_left(other) || other.end < call.start || other.end > call.end) return false;
+    // Many a "not found" is routine, so only one at that very time counts.
+    return FateOf(caller, other, nullptr) >= Fate::kRefused
+               ? other.end >= since
+               : IsNotFound(other.code) && call.end - other.end <= kMillisecond;
   });
 }
 

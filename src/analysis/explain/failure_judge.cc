@@ -12,6 +12,7 @@ constexpr double kNearlyAll = 0.8;
 constexpr double kLeastPart = 0.2;
 constexpr double kFew = 0.1;
 constexpr double kDeviations = 3;
+constexpr double kLeastSound = 5;
 constexpr double kRare = 0.01;
 constexpr double kNoChange = 2;  // Up to so many times as often as before.
 
@@ -168,6 +169,8 @@ FailureJudge::Guilt FailureJudge::Weigh(const Suspect& caller, const Sign& suspe
   if (hops.sound_with == 0) return guilt;
   // A hop that has had its answer in the end fails for the tries before only if no other gets by.
   if (suspect.mended > 0) return hops.sound_with < kFew * hops.failed_with ? guilt : Guilt();
+  // So few may be chance, as when only one of two like calls is needed.
+  if (hops.sound < kLeastSound && IsNew(call)) return {guilt.part, true, Rival::kMayIgnoreIt};
   return hops.StandsOut() || Count(now_, caller, suspect, true).StandsOut() ? guilt : Guilt();
 }
 

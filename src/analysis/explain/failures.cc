@@ -121,7 +121,9 @@ Culprit Describe(std::string_view tier, const Blame& blame, const Period& range,
     const auto& [reason, peer] = hindrance;
     if (reason != Reason::kRefused && failures >= kLeastShare * blame.failures)
       culprit.shortage = reason;
-    if (reason == Reason::kRefused && 2 * failures >= blame.failures) culprit.lost_peer = peer;
+    // A pooler may try to connect again only long after it has begun to fail requests.
+    if (reason == Reason::kRefused && failures >= kNoShare * blame.failures)
+      culprit.lost_peer = peer;
   }
   if (culprit.rival.doubt == Rival::kUnseenStatus &&
       (culprit.code == 0 || culprit.shortage != Reason::kNone))

@@ -402,6 +402,19 @@ TEST(Culprit, IsACalleeThatBreaksOffItsReplyOrResetsItsStream) {
   }
 }
 
+TEST(FailureTable, HasNoSiblingThatWasCancelledForANotFound) {
+  const Estate estate([](Draft& request, int, bool) {
+    Draft::Answer(request.hop(request.CallHost(0, "catalog-1", 1, 0, Ms(8))), 404);
+    Draft::Answer(request.hop(0).calls[0], 404);
+    CallWithin(request, "stock-1", Ms(30), Ms(8));
+    Draft::Answer(request.hop(0), 500);
+  });
+  std::set<std::string_view> tiers;
+  ForEachOrigin(estate.Read(true).profile.Of("").failures,
+                [&](const FailureOrigin& origin, uint64_t) { tiers.insert(origin.tier); });
+  EXPECT_THAT(tiers, ::testing::ElementsAre("web"));
+}
+
 TEST(Culprit, IsNoSiblingThatWasCancelledForABrokenReply) {
   const Estate estate([](Draft& request, int number, bool incident) {
     const bool fails = incident && number % 4 != 0;
@@ -519,6 +532,28 @@ TEST(Culprit, IsACalleeThatAnswersOnlyOneOfTwoLikeCallsSideBySide) {
     for (const uint32_t node : {0U, first}) Draft::Answer(request.hop(node), 500);
   });
   EXPECT_EQ(OnlyCulprit(estate).tier, "stock");
+}
+
+TEST(Culprit, TellsWhatItsFailingHopsRanOutOf) {
+  const Estate estate([](Draft& request, int, bool incident) {
+    const uint32_t db = request.CallHost(0, "db-1", 1);
+    if (!incident) return;
+    request.Spend(db, {.duration = 1, .kind = Kind::kCpu, .reason = Reason::kDiskFull});
+    for (const uint32_t node : {0U, db}) Draft::Answer(request.hop(node), 500);
+  });
+  EXPECT_EQ(OnlyCulprit(estate).shortage, Reason::kDiskFull);
+}
+
+TEST(Culprit, TellsOfTheServerThatItLostThoughItTriesThatOnlyLate) {
+  const Estate estate([](Draft& request, int number, bool incident) {
+    if (!incident) return;
+    Draft::Answer(request.hop(0), 500);
+    if (number < 700) return;
+    request.hop(0).leads = {{.peer = AddressOf(7)}};
+    request.Spend(0,
+                  {.duration = 1, .kind = Kind::kExternal, .reason = Reason::kRefused, .lead = 0});
+  });
+  EXPECT_EQ(OnlyCulprit(estate).lost_peer, "10.0.0.7:80");
 }
 
 TEST(Culprit, IsNamedByItsHostIfOnlyThatAnswersNotFound) {

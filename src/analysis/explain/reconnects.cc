@@ -72,7 +72,9 @@ std::map<Edge, Use> UsesIn(std::span<const Request> requests) {
       std::set<Use*> counted;
       for (uint32_t call = 0; call < hop.calls.size(); ++call) {
         const Link link = hop.calls[call].link;
+        // A connection is often dropped for an error. That is then the cause.
         if (link.connection == 0 || !hop.calls[call].answered ||
+            hop.calls[call].status == Status::kFailed ||
             !connections.insert(link.connection).second)
           continue;
         const auto [lead_in, asking] = LeadIn(request, node, call);

@@ -68,7 +68,7 @@ std::string RivalText(const Rival& rival) {
     case Rival::kMayIgnoreIt:
       return fmt::format(
           ", unless {} ignores that and fails by itself: it goes on after the error, "
-          "and never succeeds",
+          "and hardly ever succeeds",
           rival.name);
     default:
       return "";
