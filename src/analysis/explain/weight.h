@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 
 #include "base/core/time.h"
 
@@ -8,6 +9,16 @@ namespace stitch {
 
 // What a request's blame stands for in a sum.
 struct Weight {
+  // Of one that stands for others with these latencies.
+  static Weight For(Nanos latency, std::span<const Nanos> alike) {
+    Weight weight{static_cast<uint32_t>(1 + alike.size())};
+    if (latency <= 0) return weight;
+    for (const Nanos other : alike)
+      weight.others = static_cast<Nanos>(uint64_t(weight.others) + uint64_t(other));
+    weight.ratio = static_cast<double>(weight.others) / static_cast<double>(latency);
+    return weight;
+  }
+
   // Rounded down.
   Nanos Of(Nanos ns) const { return ns + static_cast<Nanos>(static_cast<double>(ns) * ratio); }
 

@@ -27,6 +27,8 @@ Findings Renumbered(const Findings& findings, std::span<const uint32_t> requests
     }
     const Origin origin = findings.OriginOf(requests[number]);
     if (origin != Origin::kOutside) renumbered.origins.emplace_back(number, origin);
+    if (!findings.weights.empty())
+      renumbered.weights.push_back(findings.WeightOf(requests[number]));
   }
   return renumbered;
 }
@@ -48,6 +50,8 @@ struct Stored {
       one = {request += step / kOriginNames.size(),
              static_cast<Origin>(step % kOriginNames.size())};
     }
+    findings.weights.resize(version > 6 ? in.Count() : 0);
+    std::ranges::generate(findings.weights, number);
   }
 
   // Once only. The forest is valid as long as this is.
@@ -76,7 +80,8 @@ struct Stored {
     std::vector<uint32_t> kept;
     for (uint32_t request = 0; request < taken.size(); ++request) {
       taken[request] ? kept.push_back(request)
-                     : void(++left_out[static_cast<size_t>(findings.OriginOf(request))]);
+                     : void(left_out[static_cast<size_t>(findings.OriginOf(request))] +=
+                            findings.WeightOf(request));
     }
     findings = Renumbered(findings, kept);
   }
@@ -130,6 +135,8 @@ Bytes StoreRequests(std::span<const uint32_t> requests, Window window, const For
     const uint32_t step = request - std::exchange(previous, request);
     out.Varint(step * kOriginNames.size() + static_cast<size_t>(origin));
   }
+  out.Varint(renumbered.weights.size());
+  for (const uint32_t weight : renumbered.weights) out.Varint(weight);
   forest.Copy(requests, out);
   return Bytes(out.Take());
 }
@@ -168,7 +175,8 @@ std::vector<StoredRequests::Outline> StoredRequests::Outlines() const {
                         WrappingSum(root.start, root.clock_offset),
                         root.end - root.start,
                         root.tier,
-                        stored.findings.OriginOf(index)});
+                        stored.findings.OriginOf(index),
+                        stored.findings.WeightOf(index)});
   }
   return outlines;
 }

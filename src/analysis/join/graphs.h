@@ -26,6 +26,9 @@ struct Unserved {
 // All that the join found out about a forest's requests, and that their hops do not say.
 struct Findings {
   Origin OriginOf(uint32_t request) const;
+  uint32_t WeightOf(uint32_t request) const {
+    return request < weights.size() ? weights[request] : 1;
+  }
   std::span<const Unserved> UnservedOf(uint32_t request) const;
   // Completes the request's tree, and takes the blamer's first two steps. Throws Error.
   const Request& Blame(uint32_t request, Tree& tree, Window window, Blamer& blamer) const;
@@ -33,6 +36,7 @@ struct Findings {
   // Both are in the order of their requests. The second lacks those from outside.
   std::vector<Unserved> unserved;
   std::vector<std::pair<uint32_t, Origin>> origins;
+  std::vector<uint32_t> weights;  // If they are a preview's sample: how many each counts for.
 };
 
 // `requests` is in order.
@@ -51,6 +55,7 @@ class StoredRequests {
     Nanos latency = 0;
     std::string_view entry;  // The root's tier.
     Origin origin = Origin::kOutside;
+    uint32_t weight = 1;  // As in Findings.
   };
 
   // With the `name` of a host or tier it is quicker, and may leave out the requests that did not
@@ -58,7 +63,7 @@ class StoredRequests {
   explicit StoredRequests(std::string_view graphs, std::string_view name = "");
   ~StoredRequests();
 
-  // How many of that origin, or of any.
+  // How many of that origin, or of any, by their weights.
   uint64_t LeftOut(std::optional<Origin> origin) const;
   std::vector<Outline> Outlines() const;
   // Valid until the next call.

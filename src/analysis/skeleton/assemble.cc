@@ -13,14 +13,6 @@ void ExpectAsPlanned(bool holds) {
   if (!holds) throw Error("a task was given other hops than those that were linked");
 }
 
-Weight WeightOf(Nanos latency, std::span<const Nanos> alike) {
-  Weight weight{static_cast<uint32_t>(1 + alike.size())};
-  if (latency <= 0) return weight;
-  for (const Nanos other : alike) weight.others = WrappingSum(weight.others, other);
-  weight.ratio = static_cast<double>(weight.others) / static_cast<double>(latency);
-  return weight;
-}
-
 class Assembler {
  public:
   Assembler(const Task& task, std::span<const std::string_view> bundles, join::PieceBuilder& piece)
@@ -66,7 +58,8 @@ class Assembler {
     }
     if (task_.alike.empty()) return group_.Add(index, request, tree, piece_, !samples_);
     group_.Add(index, request, tree, piece_, false, task_.alike[index]);
-    piece_.AddBlame(request, WeightOf(request.latency, task_.alike[index]));
+    findings_.weights.push_back(1 + task_.alike[index].size());
+    piece_.AddBlame(request, Weight::For(request.latency, task_.alike[index]));
   }
 
   Origin OriginOf(uint32_t index, const Hop& root) const {

@@ -1,4 +1,6 @@
 #include "analysis/skeleton/linker.h"
+#include "analysis/join/graphs.h"
+#include "analysis/skeleton/local_linker.h"
 
 #include <gmock/gmock.h>
 
@@ -106,6 +108,44 @@ TEST(Linker, AmongStrangersOnlyAHostThatHasBeenEnteredHasRequestsFromOutside) {
   const Task task = linker.Finish({}, none, caution).at(0);
   EXPECT_EQ(task.requests, 2);
   EXPECT_THAT(task.origins, ElementsAre(std::pair(1, Origin::kUnknown)));
+}
+
+TEST(Preview, CountsEveryRequestAndStoresASampleWhoseWeightsAddUp) {
+  constexpr uint32_t kRequests = 2000;
+  HostWindowWriter gateway;
+  HostWindowWriter store;
+  for (uint32_t i = 0; i < kRequests; ++i) {
+    const Nanos time = i < 3 ? 90 * kMs : kMs + Mix(i) % kMs;
+    gateway.AddHop(HopBuilder("gateway", {1, 10 * i}).Call({2, 10 * i}, time));
+    store.AddHop(HopBuilder("store", {2, 10 * i}).Spend(Kind::kLock, time));
+  }
+  const std::array records{Bytes(gateway.Finish()), Bytes(store.Finish())};
+  const auto join = [&](std::optional<Sampling> preview) {
+    LocalLinker linker([](size_t, const auto& work) { work(0); }, {.preview = preview});
+    for (const StreamId i : {0, 1}) linker.Add({{0, i}, records[i], preview.has_value()});
+    return linker.Settle({0, 1}, true).at(0);
+  };
+  const Piece exact = join(std::nullopt);
+  const Piece preview = join(Sampling());
+  EXPECT_EQ(preview.head.requests, kRequests);
+  EXPECT_EQ(preview.head.ledger.in_graphs.count, exact.head.ledger.in_graphs.count);
+  for (const double percentile : {50.0, 99.9}) {
+    EXPECT_EQ(preview.head.latencies.Of({}).Percentile(percentile),
+              exact.head.latencies.Of({}).Percentile(percentile));
+  }
+  uint32_t stored = 0;
+  uint32_t weights = 0;
+  uint32_t slow = 0;
+  for (const Bytes& graphs : {preview.slow_graphs, preview.other_graphs}) {
+    for (const auto& request : join::StoredRequests(graphs.view()).Outlines()) {
+      ++stored;
+      weights += request.weight;
+      slow += request.latency >= 90 * kMs;
+    }
+  }
+  EXPECT_LT(stored, kRequests / 10);
+  EXPECT_EQ(weights, kRequests);
+  EXPECT_EQ(slow, 3);
 }
 
 TEST(Assembler, MakesTheSameBytesAgainAndRefusesOtherHops) {

@@ -38,9 +38,8 @@ Summary SummarizeSlow(Results& results, WindowRange range, Window graphs_from,
   ForSome(windows, kMostWindows, [&](Window window) {
     WindowRequests requests(results.Graphs(window, window < graphs_from), filter);
     ForSome(requests.list(), kMostRequestsOfAWindow, [&](const WindowRequests::One& one) {
-      const Request& request = one.Decode();
-      const Hop& root = request.nodes.front().hop;
-      if (traffic.Has(root.tier, EndpointName(root.route))) summary.Add(request);
+      const Hop& root = one.Decode().nodes.front().hop;
+      if (traffic.Has(root.tier, EndpointName(root.route))) one.AddTo(summary);
     });
   });
   return summary;

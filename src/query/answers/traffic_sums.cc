@@ -155,8 +155,10 @@ bool TrafficSums::AddGraphs(const WindowInfo& info, const Traffic& traffic, uint
   filter.entry = traffic.entry;
   filter.selector.endpoint = traffic.endpoint;
   WindowRequests requests(std::move(results_.Pick({&info.window, 1}, filter, false)[0]), filter);
-  if (requests.list().size() <= more_than) return false;
-  for (const WindowRequests::One& request : requests.list()) sum.Add(request.Decode());
+  uint64_t count = 0;
+  for (const WindowRequests::One& request : requests.list()) count += request.weight;
+  if (count <= more_than) return false;
+  for (const WindowRequests::One& request : requests.list()) request.AddTo(sum);
   return true;
 }
 

@@ -5,13 +5,35 @@
 namespace stitch {
 namespace {
 
+// No sample has more, but damaged graphs may.
+constexpr uint32_t kMostWeight = 256;
+
 // What is left out unread must still be counted, and only its origin is known.
 std::string_view NameToOpen(const RequestFilter& filter) {
   const auto& name = filter.selector.host ? filter.selector.host : filter.selector.tier;
   return name && filter.least == 0 && !filter.entry ? std::string_view(*name) : "";
 }
 
+// Returns the latencies of the others.
+std::vector<Nanos> AddWeighted(const Request& request, uint32_t weight, Summary& summary) {
+  if (weight <= 1) {
+    summary.Add(request);
+    return {};
+  }
+  std::vector<Nanos> alike(std::min(weight, kMostWeight) - 1, request.latency);
+  summary.Count(request, alike);
+  summary.AddBlame(request, Weight::For(request.latency, alike));
+  return alike;
+}
+
 }  // namespace
+
+void WindowRequests::One::AddTo(Summary& summary) const { AddWeighted(Decode(), weight, summary); }
+
+void WindowRequests::One::AddTo(Summary& summary, EntryLatencies& latencies) const {
+  const Request& request = Decode();
+  latencies.Add(request, AddWeighted(request, weight, summary));
+}
 
 Picked PickFrom(const Bytes& graphs, const RequestFilter& filter) {
   join::StoredRequests stored(graphs.view(), NameToOpen(filter));
@@ -26,7 +48,7 @@ Picked PickFrom(const Bytes& graphs, const RequestFilter& filter) {
     if (request.latency >= filter.least && stored.Passes(request.index, filter.selector)) {
       passing.push_back(request.index);
     } else {
-      ++picked.left_out;
+      picked.left_out += request.weight;
     }
   }
   if (passing.empty()) return picked;
@@ -43,7 +65,7 @@ WindowRequests::WindowRequests(Picked picked, const RequestFilter& filter)
     candidates_ += stored.LeftOut(filter.origin);
     for (const RequestOutline& request : stored.Outlines()) {
       if (!filter.Passes(request)) continue;
-      ++candidates_;
+      candidates_ += request.weight;
       if (stored.Passes(request.index, filter.selector)) list_.push_back({request, &stored});
     }
   }

@@ -5,7 +5,9 @@
 #include <string>
 #include <vector>
 
+#include "analysis/explain/entry_latencies.h"
 #include "analysis/explain/selector.h"
+#include "analysis/explain/summary.h"
 #include "analysis/join/graphs.h"
 
 namespace stitch {
@@ -46,6 +48,10 @@ class WindowRequests {
     // Valid until the next call for any request of the window.
     const Request& Decode() const { return stored->Decode(index); }
 
+    // These count it for all that it stands for.
+    void AddTo(Summary& summary) const;
+    void AddTo(Summary& summary, EntryLatencies& latencies) const;
+
     join::StoredRequests* stored = nullptr;
   };
 
@@ -55,7 +61,7 @@ class WindowRequests {
   WindowRequests(WindowRequests&&) = default;
 
   std::vector<One>& list() { return list_; }
-  // How many passed but for the selector.
+  // How many passed but for the selector, by their weights.
   size_t candidates() const { return candidates_; }
 
  private:
