@@ -49,3 +49,40 @@ A job that is told to pause may be blocked on a disk, or never call `GiveWay`. S
 An idle rank saves a second's share. With 100 ms, so that questions would get turns inside each burst of fresh work, answers under twenty users were about as old: 4.1 s against 4.4, in one run each.
 
 At first a job paused only for another rank. A short read then waited for each long one, so a job now also pauses for one of an older window, with at most two started for each core.
+
+## Credit that is pulled
+
+0.5.0 had four paces: 1.25 times real time for a stream far ahead, 4 and 2.5 times for one catching up, and a stop after 3 s of unsliced batches. Its coordinator also set a limit from the join's arrears. Now a stream has credit while under a second of it is unsliced, or under a second of what its slicer lately did, so that a fast replay is not held to one second for each round trip. Each owner works out the limit for the join by itself.
+
+| Wrong guess | What showed it |
+|---|---|
+| Hold hosts whenever the seal is behind and has moved in the last 30 s | After a cut of all hosts the seal waits for stragglers, and all would have waited with it. Now they are held only while the coordinator says that it waits for the join |
+| A new stream may start with one batch | A call with a good batch and a malformed one was refused as overload. Until its load is known it has full credit |
+| In an overload, give the join a third and slicing two, as planned | Goodput in the drill was 51%, and the seal stood for 21 s. With the join first it was 71% and 12 s |
+| Charge a checkpoint by the slicer's size | Magnified, that alone took a fifth of the CPU in overload. A real one is 2% of slicing |
+
+On real processes, six stitchers of 0.13 cores under three times their capacity for 120 s, with one killed and restarted, in one run on a busy machine:
+
+| | 0.5.0 | With the exact lane and all of this |
+|---|--:|--:|
+| Stored, as a part of capacity | 35 to 46% | 98% |
+| The seal stood for | 32 to 53 s | 8 s |
+
+The simulator is harsher, with 71% and 12 s. It magnifies checkpoints and residues, which come by the clock and not by the data.
+
+## What the balancer measures
+
+With the exact lane, the drills showed the balancer as the next cause. It took a node's fresh CPU time over the load of its streams. A node that had fallen behind did its slicing as a backlog, so it looked *fast*, and got more: 11 streams of 48 at 100% busy, beside others with 5 at 55%. It was also left alone while the seal lagged, which is when the busiest node sets the pace.
+
+It now compares the CPU time for a byte that was really sliced, at any rank, and adds the node's excess in the join. The rule that left imbalances alone is gone.
+
+| Drill, answers at p99 and the part of real time that was stored | Before | After |
+|---|--:|--:|
+| A stitcher dies | 3.7 s, 29% | 3.6 s, 59% |
+| One runs at half speed | 4.5 s, 39% | 2.7 s, 81% |
+| A sixth of the hosts return | 3.9 s, 41% | 2.9 s, 70% |
+| Twenty users ask | 3.2 s, 31% | 2.2 s, 100% |
+
+A quarter of the bytes for each linker, so that linking is spread over more nodes, made three of those four worse.
+
+Relief stays, since no scheduler helps a node whose own streams fill it. A restarted stitcher was called short of CPU because its first beat has measured nothing, and so said that it had no cores.

@@ -52,7 +52,7 @@ void Drill::SetLoad(double busy) {
 Nanos Drill::CpuTime() const {
   Nanos sum = 0;
   for (const Rig::Server& server : rig_.servers) {
-    if (server.machine.up()) sum += server.machine.process().CpuTime();
+    if (server.machine.up()) sum += server.machine.process().CpuUsage().cpu;
   }
   return sum;
 }
@@ -78,7 +78,7 @@ void Drill::LogLoad() {
   std::string nodes;
   for (const auto& node : status.nodes()) {
     sim::Machine& machine = *rig_.world.Find(node.address());
-    const Nanos cpu = machine.up() ? machine.process().CpuTime() : 0;
+    const Nanos cpu = machine.up() ? machine.process().CpuUsage().cpu : 0;
     const Nanos used = std::max<Nanos>(cpu - std::exchange(logged_cpu_[&machine], cpu), 0);
     nodes += fmt::format(" {:3}%/{:<2}", 100 * used / (kLooksInALine * kLookPeriod), node.owned());
   }

@@ -56,11 +56,9 @@ TEST(Drills, AnswersStayFreshWhenAStitcherDiesAndReturns) {
 }
 
 TEST(Drills, AnswersStayFreshWhenAStitcherRunsAtHalfSpeed) {
-  KnownBug("relief comes too late", [] {
-    RunDrill(0.7, [](Rig&, Drill& drill) {
-      drill.victim().quota = 0.5;
-      ExpectFreshAndStoredAgain(drill, 90 * kSecond);
-    });
+  RunDrill(0.7, [](Rig&, Drill& drill) {
+    drill.victim().quota = 0.5;
+    ExpectFreshAndStoredAgain(drill, 90 * kSecond);
   });
 }
 

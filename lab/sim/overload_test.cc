@@ -55,14 +55,14 @@ TEST(Overload, CollectorsAreSlowedWhichShowsAndTheClusterRecoversByItself) {
   EXPECT_EQ(verdict.violation, "") << verdict.log;
 }
 
-// The twins of the live scripts busy_loses_a_stitcher and the like. Here a job takes as long
-// whatever its size, so larger ones make up for much of the load.
+// The twins of the live scripts busy_loses_a_stitcher and the like. Spools are large enough
+// for what waits in 90 s, except under the highest load.
 class FullCluster : public ::testing::TestWithParam<std::tuple<double, bool>> {};
 
 void FillCpus(Rig& rig, double busy) {
   const auto used = [&] {
     Nanos sum = 0;
-    for (Rig::Server& server : rig.servers) sum += server.machine.process().CpuPerCore();
+    for (Rig::Server& server : rig.servers) sum += server.machine.process().CpuUsage().cpu;
     return sum / std::ssize(rig.servers);
   };
   const Nanos before = used();
@@ -76,7 +76,7 @@ TEST_P(FullCluster, LosesStitchersAndAllIsFinalSoonAfterTheLoadFalls) {
                              .nodes = 4,
                              .zones = 2,
                              .duration = 130 * kSecond,
-                             .spool = 96 << 10,
+                             .spool = (busy == 3 ? 256U : 96U) << 10,
                              .prepare = [](sim::Machine& machine) { machine.cores = 1; }};
   Play(options, [&](Rig& rig, Checker&) {
     rig.world.RunFor(8 * kSecond);

@@ -20,29 +20,27 @@ using Task = std::function<void()>;
 
 class Loop {
  public:
-  // Of the fresh jobs so far: the time from Offload to `done` that they did not run.
-  struct Waits {
-    int64_t jobs = 0;
-    Nanos time = 0;
-    Nanos compute_cpu = 0;  // And the CPU time of those that did not slice.
-  };
+  // What the process has done so far.
+  struct Usage {
+    void Add(const Demand& demand, Nanos cpu, Nanos waited);
 
-  // The cores that it may use, and for how long jobs have taken them all so far, whether they ran
-  // or waited for a CPU.
-  struct Load {
+    double quota = 1;  // The cores that it may use now, and those that it can get beside others.
     double cores = 1;
-    Nanos fresh = 0;  // By those of that rank.
-    Nanos any = 0;
+    Nanos cpu = 0;       // In all, and then for some jobs.
+    Nanos yielding = 0;  // Of all ranks but the first.
+    Nanos questions = 0;
+    Nanos slicing = 0;
+    Nanos joining = 0;
+    uint64_t sliced_bytes = 0;
+    int64_t fresh_jobs = 0;
+    Nanos fresh_waits = 0;  // The time from Offload to `done` that they did not run.
   };
 
   virtual ~Loop() = default;
 
-  virtual Nanos Wall() = 0;        // Unix time. It may step.
-  virtual Nanos Steady() = 0;      // For timeouts.
-  virtual Nanos CpuPerCore() = 0;  // The process's CPU time, over the cores that it could get.
-  virtual double Cores() = 0;      // How many those were at the last call of that.
-  virtual Waits CpuWaits() = 0;
-  virtual Load CpuLoad() = 0;
+  virtual Nanos Wall() = 0;    // Unix time. It may step.
+  virtual Nanos Steady() = 0;  // For timeouts.
+  virtual Usage CpuUsage() = 0;
   virtual uint64_t Random() = 0;
 
   // Runs `task` on the loop. This is the one call that any thread may make.

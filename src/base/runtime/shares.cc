@@ -37,7 +37,6 @@ void Shares::Charge(Nanos now) {
   for (const Rank rank : order_) {
     Queue& queue = Of(rank);
     const Nanos held = elapsed * static_cast<Nanos>(queue.running);
-    queue.held += held;
     queue.clock += static_cast<double>(held) / ShareOf(rank) / std::ceil(cores_);
     furthest = std::max(furthest, queue.clock);
   }

@@ -40,11 +40,6 @@ class Shares {
 
   // Whether a rank waits for cores that another has.
   bool contended() const { return contended_; }
-  // For how long the rank has had cores so far, summed over them.
-  Nanos held(Rank rank, Nanos now) {
-    Charge(now);
-    return Of(rank).held;
-  }
 
  private:
   struct Job {
@@ -58,7 +53,6 @@ class Shares {
     Jobs waiting;
     Jobs started;
     size_t running = 0;
-    Nanos held = 0;
     double clock = 0;
   };
 

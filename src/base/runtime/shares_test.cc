@@ -30,23 +30,22 @@ class SharesTest : public ::testing::Test {
       for (const auto [job, runs] : shares_.Decide(now_))
         runs ? void(running_.insert(job)) : void(running_.erase(job));
       if (now_ >= end) return {running_.begin(), running_.end()};
+      for (const char job : running_) held_[static_cast<size_t>(RankOf(job))] += Shares::kTurn;
     }
   }
   // The percentage of a core that each rank has in the next 100 s.
   std::array<int, 4> Percentages() {
-    std::array<Nanos, 4> before{};
-    std::array<int, 4> parts{};
-    for (int rank = 0; rank < 4; ++rank) before[rank] = shares_.held(static_cast<Rank>(rank), now_);
+    held_ = {};
     Pass(100 * kSecond);
-    for (int rank = 0; rank < 4; ++rank)
-      parts[rank] =
-          (shares_.held(static_cast<Rank>(rank), now_) - before[rank] + kSecond / 2) / kSecond;
+    std::array<int, 4> parts{};
+    for (int rank = 0; rank < 4; ++rank) parts[rank] = (held_[rank] + kSecond / 2) / kSecond;
     return parts;
   }
 
   Shares shares_{1};
   Nanos now_ = 0;
   std::set<char> running_;
+  std::array<Nanos, 4> held_{};
 };
 
 TEST_F(SharesTest, EachRankHasItsShareAndWhatOthersLeave) {
@@ -65,11 +64,10 @@ TEST_F(SharesTest, ABurstOfFreshWorkWaitsForNothingButSavesNoMoreForAnHoursRest)
   Offer("kpu");
   Pass(3600 * kSecond);
   EXPECT_EQ(Offer("a"), "a");
-  const Nanos before = shares_.held(Rank::kFresh, now_);
   Pass(500 * kMillisecond);
-  EXPECT_EQ(shares_.held(Rank::kFresh, now_) - before, 500 * kMillisecond);
+  EXPECT_EQ(held_[0], 500 * kMillisecond);
   Pass(10 * kSecond);
-  EXPECT_LT(shares_.held(Rank::kFresh, now_) - before, 9 * kSecond);
+  EXPECT_LT(held_[0], 9 * kSecond);
 }
 
 TEST_F(SharesTest, TheOldestWindowGoesFirstAndPausesOnlyAFewJobs) {

@@ -52,14 +52,14 @@ void Cpu::Run(const Demand& demand, std::function<Nanos()> cost, std::function<v
 
 void Cpu::Spend(Nanos cost) {
   Advance();
-  used_[Rank::kFresh] += static_cast<double>(cost);
+  used_ += static_cast<double>(cost);
   loop_free_at_ =
       std::max(loop_free_at_, loop_.Steady()) + std::llround(static_cast<double>(cost) / speed_);
 }
 
-Nanos Cpu::used(Rank rank) {
+Nanos Cpu::used() {
   Advance();
-  return std::llround(used_[rank]);
+  return std::llround(used_);
 }
 
 // While the loop runs, the jobs share the other cores.
@@ -72,7 +72,7 @@ void Cpu::Advance() {
     const double lost = looped * std::max(1 - (cores_ - 1) / jobs, 0.0);
     const double had = std::min(job.left, speed_ * (static_cast<double>(now - since) - lost));
     job.left -= had;
-    used_[job.rank] += had;
+    used_ += had;
   }
   cores_ = machine_.cores > 0 ? machine_.cores : kUnlimitedCores;
   speed_ = machine_.quota / machine_.cpu_sharers;

@@ -28,8 +28,7 @@ class Cpu {
   void Spend(Nanos cost);
   Nanos loop_free_at() const { return loop_free_at_; }
 
-  Nanos used(Rank rank);  // The loop's counts as fresh.
-  Nanos held(Rank rank) { return shares_.held(rank, loop_.Steady()); }
+  Nanos used();
 
  private:
   struct Job {
@@ -51,7 +50,7 @@ class Cpu {
   std::map<Shares::JobId, Job> running_;
   std::map<Shares::JobId, Job> waiting_;
   Shares::JobId next_id_ = 0;
-  std::map<Rank, double> used_;
+  double used_ = 0;
   Nanos advanced_at_ = 0;
   Nanos loop_free_at_ = 0;
   std::optional<Nanos> wakes_at_;

@@ -86,10 +86,7 @@ void Process::Offload(Demand demand, Task work, Task done) {
         demand, [=, this] { return sized ? cost : world_.Between(0, machine_.compute_time); },
         [=, this, offered = world_.now(), work = std::move(work),
          done = std::move(done)](Nanos cpu) {
-          if (demand.rank == Rank::kFresh) {
-            waits_ = {waits_.jobs + 1, waits_.time + world_.now() - offered - cpu,
-                      waits_.compute_cpu + (sized && demand.kind != Demand::kSlice ? cpu : 0)};
-          }
+          usage_.Add(demand, cpu, world_.now() - offered - cpu);
           if (alive_) work();
           if (alive_) done();
         });
@@ -109,27 +106,12 @@ void Process::SpendOn(const Message& message) {
   cpu_->Spend(CostOfAMessage(message.head.size() + std::llround(machine_.magnify * bytes)));
 }
 
-Nanos Process::CpuTime() {
-  return cpu_->used(Rank::kFresh) + cpu_->used(Rank::kQuestion) + cpu_->used(Rank::kBacklog) +
-         cpu_->used(Rank::kExact);
-}
-
-Nanos Process::CpuPerCore() {
-  const Nanos needed = cpu_->used(Rank::kFresh);
-  return cpu_per_core_ +=
-         std::llround(static_cast<double>(needed - std::exchange(needed_, needed)) / Cores());
-}
-
-Loop::Load Process::CpuLoad() {
-  const int cores = std::max(machine_.cores, 1);
-  const Nanos fresh = cpu_->held(Rank::kFresh);
-  const Nanos rest =
-      cpu_->held(Rank::kQuestion) + cpu_->held(Rank::kBacklog) + cpu_->held(Rank::kExact);
-  return {1, fresh / cores, (fresh + rest) / cores};
-}
-
 // As where the kernel does not tell what others take.
-double Process::Cores() { return machine_.quota * std::max(machine_.cores, 1); }
+Loop::Usage Process::CpuUsage() {
+  usage_.quota = usage_.cores = machine_.quota * std::max(machine_.cores, 1);
+  usage_.cpu = cpu_->used();
+  return usage_;
+}
 
 void Process::Call(const std::string& address, Lane lane, std::string_view method, Message request,
                    Nanos timeout, Done done) {

@@ -25,10 +25,7 @@ class Process : public Loop,
   ~Process() override;
 
   Nanos Wall() override;
-  Nanos CpuPerCore() override;
-  double Cores() override;
-  Waits CpuWaits() override { return waits_; }
-  Load CpuLoad() override;
+  Usage CpuUsage() override;
   Nanos Steady() override;
   uint64_t Random() override;
   void Post(Task task) override { After(0, std::move(task)); }
@@ -41,7 +38,6 @@ class Process : public Loop,
 
   void Run(Transaction transaction, std::function<void(std::optional<Outcome>)> done) override;
 
-  Nanos CpuTime();  // Of all its work.
   FakeDisk& disk() { return *disk_; }
   const std::string& address() const { return address_; }
 
@@ -70,9 +66,7 @@ class Process : public Loop,
   std::map<uint64_t, Task> tasks_;
   std::deque<uint64_t> due_;
   std::optional<Cpu> cpu_;
-  Nanos needed_ = 0;  // As of the last call of CpuPerCore, like the next.
-  Nanos cpu_per_core_ = 0;
-  Waits waits_;
+  Usage usage_;
   std::map<uint64_t, Done> calls_;
   std::map<std::string, Handler, std::less<>> handlers_;
   std::map<std::pair<std::string, Lane>, Nanos> last_arrival_;

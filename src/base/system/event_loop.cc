@@ -42,14 +42,13 @@ std::unique_ptr<SystemLoop> StartLoop(int compute_threads) {
 
 EventLoop::EventLoop(int compute_threads)
     : random_(SeededGenerator()),
-      compute_threads_(compute_threads),
       compute_(std::in_place, "stitch-compute", "stitch-spare", compute_threads),
       disk_(std::in_place, "stitch-disk", "stitch-disk", kDiskThreads),
       thread_([this] { Run(); }) {}
 
 void EventLoop::CountCores(Nanos cpu) {
   stood_still_ = false;
-  const double allowed = allowed_ = AllowedCores();
+  const double allowed = usage_.quota = AllowedCores();
   // More threads would overdraw the quota, and then the loop stands still until that is repaid.
   if (!stopping_) compute_->set_cores(allowed);
   const Count before = std::exchange(counted_, {Steady(), cpu, ReadCoreTimes()});
@@ -57,33 +56,22 @@ void EventLoop::CountCores(Nanos cpu) {
   const double reach = TimeWithinReach(before.times, counted_.times,
                                        static_cast<double>(cpu - before.cpu) / kSecond);
   const bool told = before.times.idle + before.times.programs > 0 && reach > 0;
-  cores_ =
-      std::lerp(cores_, told ? reach / seconds : allowed, std::min(seconds / kCoreMemory, 1.0));
-  cores_ = std::min(cores_, allowed);
+  usage_.cores = std::min(allowed, std::lerp(usage_.cores, told ? reach / seconds : allowed,
+                                             std::min(seconds / kCoreMemory, 1.0)));
 }
 
-Nanos EventLoop::CpuPerCore() {
-  const Nanos cpu = std::clock() * (kSecond / CLOCKS_PER_SEC);
-  if (stood_still_ || cpu - counted_.cpu >= kCpuBetweenCounts ||
+Loop::Usage EventLoop::CpuUsage() {
+  usage_.cpu = std::clock() * (kSecond / CLOCKS_PER_SEC);
+  if (stood_still_ || usage_.cpu - counted_.cpu >= kCpuBetweenCounts ||
       Steady() - counted_.at >= kTimeBetweenCounts)
-    CountCores(cpu);
-  const Nanos needed = std::max(cpu - spare_cpu_, cpu_);
-  return cpu_per_core_ +=
-         std::lround(static_cast<double>(needed - std::exchange(cpu_, needed)) / cores_);
+    CountCores(usage_.cpu);
+  return usage_;
 }
 
 void EventLoop::Post(Task task) { boost::asio::post(io_, std::move(task)); }
 
 EventLoop::Timer EventLoop::StartTimer(Nanos delay, Task task) {
   return timers_.emplace(Steady() + delay, std::move(task));
-}
-
-Loop::Load EventLoop::CpuLoad() {
-  const Nanos cores = std::min<Nanos>(std::ceil(allowed_), compute_threads_);
-  const Nanos fresh = compute_->held(Rank::kFresh);
-  const Nanos rest = compute_->held(Rank::kQuestion) + compute_->held(Rank::kBacklog) +
-                     compute_->held(Rank::kExact);
-  return {allowed_, fresh / cores, (fresh + rest) / cores};
 }
 
 void EventLoop::Offload(Demand demand, Task work, Task done) {
@@ -103,11 +91,7 @@ void EventLoop::Offload(Demand demand, Task work, Task done) {
         const Nanos cpu = timed ? ThreadCpuTime() - before : 0;
         // `work` goes back too, so that what it holds is destroyed on the loop.
         Post([=, this, work = std::exchange(work, nullptr), done = std::exchange(done, nullptr)] {
-          if (timed && demand.rank == Rank::kFresh) {
-            waits_ = {waits_.jobs + 1, waits_.time + Steady() - offered - cpu,
-                      waits_.compute_cpu + (demand.kind == Demand::kSlice ? 0 : cpu)};
-          }
-          if (timed && demand.rank != Rank::kFresh) spare_cpu_ += cpu;
+          if (timed) usage_.Add(demand, cpu, Steady() - offered - cpu);
           done();
         });
       });

@@ -22,10 +22,7 @@ class EventLoop final : public SystemLoop {
   ~EventLoop() override { Stop(); }
 
   Nanos Wall() override { return WallClock(); }
-  Nanos CpuPerCore() override;
-  double Cores() override { return cores_; }
-  Waits CpuWaits() override { return waits_; }
-  Load CpuLoad() override;
+  Usage CpuUsage() override;
   Nanos Steady() override { return SteadyClock(); }
   uint64_t Random() override { return random_(); }
   void Post(Task task) override;
@@ -50,19 +47,13 @@ class EventLoop final : public SystemLoop {
   // in milliseconds, so neighbours share a wake-up.
   std::multimap<Nanos, Task> timers_;
   std::mt19937_64 random_;
-  Waits waits_;
-  double cores_ = 1;  // These three are as of the last call of CpuPerCore.
-  Nanos cpu_ = 0;
-  Nanos cpu_per_core_ = 0;
+  Usage usage_;
   struct Count {
     Nanos at = 0;
     Nanos cpu = 0;
     CoreTimes times;
   } counted_;
   bool stood_still_ = false;  // Since then.
-  const int compute_threads_;
-  double allowed_ = compute_threads_;
-  Nanos spare_cpu_ = 0;  // Of the jobs of lower ranks, which take whatever is left.
   std::optional<Workers> compute_;
   std::optional<Workers> disk_;
   std::atomic<bool> stopping_ = false;

@@ -42,11 +42,6 @@ void Workers::set_cores(double cores) {
   shares_.set_cores(std::min<double>(cores, most_cores_));
 }
 
-Nanos Workers::held(Rank rank) {
-  const Lock lock(mutex_);
-  return shares_.held(rank, SteadyClock());
-}
-
 void Workers::Run(const Demand& demand, Task work) {
   Lock lock(mutex_);
   Job& job = jobs_[next_id_];

@@ -25,7 +25,6 @@ class Workers {
   void set_cores(double cores);
   // If no thread can be had, the job runs on the caller's.
   void Run(const Demand& demand, Task work);
-  Nanos held(Rank rank);
 
  private:
   struct Job {

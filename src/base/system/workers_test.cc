@@ -21,7 +21,6 @@ TEST(Workers, AJobThatIsBlockedKeepsNoOtherRankFromItsCore) {
     if (Comes(fresh)) finished.set_value();
   });
   ASSERT_TRUE(Comes(began));
-  while (workers.held(Rank::kQuestion) < Shares::kTurn) std::this_thread::yield();
   workers.Run({Rank::kFresh}, [&] { fresh.set_value(); });
   EXPECT_TRUE(Comes(finished));
 }

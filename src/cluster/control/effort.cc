@@ -7,11 +7,7 @@ namespace stitch {
 namespace {
 
 constexpr Nanos kMemory = 20 * kSecond;
-constexpr Nanos kMemoryWhenFull = 6 * kSecond;
 constexpr Nanos kMemoryOfWaits = kSecond;
-// A full node needs more than it uses. That counts once its jobs wait so long, and wholly at twice.
-constexpr Nanos kQueueing = 150 * kMillisecond;
-constexpr double kMostUnmet = 0.2;
 // A job of the join costs its loop some more.
 constexpr double kJoinFactor = 1.25;
 // Below about this share of its cores, a node's speed does not matter and cannot be told.
@@ -44,44 +40,35 @@ bool MostAreStarved(std::span<const pb::Effort* const> efforts, bool were) {
   return 2 * std::ranges::count_if(efforts, starved) > std::ssize(efforts);
 }
 
-void EffortMeter::Observe(Nanos steady, Nanos cpu_per_core, double work, Loop::Waits waits,
-                          double cores) {
-  effort_.set_cores(cores);
+void EffortMeter::Observe(Nanos steady, const Loop::Usage& usage) {
+  effort_.set_cores(usage.cores);
   const double elapsed = steady - std::exchange(observed_at_, steady);
-  const double used = cpu_per_core - std::exchange(cpu_per_core_, cpu_per_core);
-  const Loop::Waits before = std::exchange(waits_, waits);
+  const Loop::Usage before = std::exchange(usage_, usage);
   if (elapsed <= 0 || elapsed > kMemory) return;
-  const double full = std::clamp(static_cast<double>(effort_.wait()) / kQueueing - 1, 0.0, 1.0);
-  const double part = std::min(elapsed / std::lerp<double>(kMemory, kMemoryWhenFull, full), 1.0);
-  effort_.set_cpu(effort_.cpu() +
-                  part * ((1 + kMostUnmet * full) * used / elapsed - effort_.cpu()));
-  const double join = static_cast<double>(waits.compute_cpu - before.compute_cpu) / cores;
-  effort_.set_join(effort_.join() +
-                   part * (std::min(kJoinFactor * join, used) / elapsed - effort_.join()));
-  effort_.set_work(effort_.work() + part * (work - effort_.work()));
-  effort_.set_seen(effort_.seen() + part * (1 - effort_.seen()));
-
-  effort_.set_stall(std::max(effort_.stall() * (1 - elapsed / kMemory),
-                             used > kBusyShare * elapsed ? elapsed : 0));
+  const auto share = [&](Nanos Loop::Usage::* time) {
+    return static_cast<double>(usage.*time - before.*time) / elapsed / usage.cores;
+  };
+  const auto fade = [&](double average, double now) {
+    return std::lerp(average, now, elapsed / kMemory);
+  };
+  const double used = share(&Loop::Usage::cpu);
+  effort_.set_cpu(fade(effort_.cpu(), used - share(&Loop::Usage::questions)));
+  effort_.set_join(fade(effort_.join(), kJoinFactor * share(&Loop::Usage::joining)));
+  effort_.set_slicing(fade(effort_.slicing(), share(&Loop::Usage::slicing)));
+  effort_.set_work(
+      fade(effort_.work(),
+           static_cast<double>(usage.sliced_bytes - before.sliced_bytes) * kSecond / elapsed));
+  effort_.set_seen(fade(effort_.seen(), 1));
+  effort_.set_stall(std::max(fade(effort_.stall(), 0), used > kBusyShare ? elapsed : 0));
 
   const double kept = std::max(1 - elapsed / kMemoryOfWaits, 0.0);
-  recent_jobs_ = kept * recent_jobs_ + (waits.jobs - before.jobs);
-  recent_wait_ = kept * recent_wait_ + (waits.time - before.time);
+  recent_jobs_ = kept * recent_jobs_ + (usage.fresh_jobs - before.fresh_jobs);
+  recent_wait_ = kept * recent_wait_ + (usage.fresh_waits - before.fresh_waits);
   effort_.set_wait(recent_wait_ / std::max(recent_jobs_, 1.0));
-  effort_.set_cpu_while_waiting(std::lerp(used / elapsed, effort_.cpu_while_waiting(), kept));
+  effort_.set_cpu_while_waiting(std::lerp(used, effort_.cpu_while_waiting(), kept));
 }
 
 bool HasJustStarted(const pb::Effort& effort) { return effort.seen() <= 0.3; }
-
-bool IsShort(const pb::Effort& effort) {
-  return effort.cpu() - effort.join() > kShortShare * effort.seen();
-}
-
-bool AnyHasRoom(const std::map<NodeId, pb::Effort>& efforts) {
-  return std::ranges::any_of(efforts, [](const auto& node) {
-    return node.second.cpu() <= kShortShare * node.second.seen();
-  });
-}
 
 bool AnyIsBusy(const std::map<NodeId, pb::Effort>& efforts) {
   return std::ranges::any_of(efforts,
@@ -97,25 +84,28 @@ std::map<NodeId, double> SlownessOf(const std::map<NodeId, pb::Effort>& efforts)
   struct Average {
     double cpu = 0;
     double work = 0;
+    double slicing = 0;
     double join = 0;
   };
   std::map<NodeId, Average> settled;
   Average total;
   for (const auto& [node, effort] : efforts) {
     if (HasJustStarted(effort)) continue;
-    const Average& own = settled[node] = {
-        effort.cpu() / effort.seen(), effort.work() / effort.seen(), effort.join() / effort.seen()};
-    total.cpu += own.cpu;
-    total.work += own.work;
+    const double seen = effort.seen();
+    const Average& own = settled[node] = {effort.cpu() / seen, effort.work() / seen,
+                                          effort.slicing() / seen, effort.join() / seen};
+    total = {total.cpu + own.cpu, total.work + own.work, total.slicing + own.slicing,
+             total.join + own.join};
   }
   if (total.work == 0) return {};
+  const auto nodes = static_cast<double>(settled.size());
   const double noise = AnyIsBusy(efforts) ? kNoiseWhenBusy : kNoise;
   std::map<NodeId, double> slowness;
   for (const auto& [node, own] : settled) {
-    const double part = kSharedWork / settled.size() + (1 - kSharedWork) * own.work / total.work;
-    // The join gives its jobs to those with time to spare, which must not make them seem slow.
-    const double cpu = own.cpu - own.join + total.join / settled.size();
-    const double ratio = (cpu + kIdleShare) / (total.cpu * part + kIdleShare);
+    const double usual = total.slicing * own.work / total.work;
+    const double speed = (own.slicing + kIdleShare / 2) / (usual + kIdleShare / 2);
+    const double ratio =
+        speed + (own.join - speed * total.join / nodes) / (total.cpu / nodes + kIdleShare);
     const double clear = std::clamp(1.0, ratio - noise, ratio + noise);
     slowness[node] = std::clamp(clear, kFastest, kSlowest);
   }

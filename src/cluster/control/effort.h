@@ -9,10 +9,8 @@
 
 namespace stitch {
 
-// The part of a node's CPU time that does not follow its streams: mostly its share of the join.
+// The part of a node's CPU time that does not follow the streams that it owns.
 inline constexpr double kSharedWork = 0.4;
-// What following a stream costs, beside owning it.
-inline constexpr double kFollowerWork = 0.4;
 
 // For how much longer than others a member may be silent. One that is starved of CPU, or whose heap
 // has overflowed, stands still for seconds at a time. To move its work would make it and the others
@@ -26,15 +24,13 @@ bool MostAreStarved(std::span<const pb::Effort* const> efforts, bool were);
 // Smooths one node's CPU use and its work alike, so that their ratio holds while streams move.
 class EffortMeter {
  public:
-  void Observe(Nanos steady, Nanos cpu_per_core, double work, Loop::Waits waits = {},
-               double cores = 1);
+  void Observe(Nanos steady, const Loop::Usage& usage);
   const pb::Effort& effort() const { return effort_; }
 
  private:
   pb::Effort effort_;
   Nanos observed_at_ = 0;
-  Nanos cpu_per_core_ = 0;
-  Loop::Waits waits_;
+  Loop::Usage usage_;
   double recent_jobs_ = 0;
   double recent_wait_ = 0;
 };
@@ -42,19 +38,15 @@ class EffortMeter {
 // It is still busy reading its disk and catching up.
 bool HasJustStarted(const pb::Effort& effort);
 
-// It has next to no time for a backlog, even if others do its part of the join.
-bool IsShort(const pb::Effort& effort);
-
-bool AnyHasRoom(const std::map<NodeId, pb::Effort>& efforts);
-
 // If so, evening the nodes out is worth more moves.
 bool AnyIsBusy(const std::map<NodeId, pb::Effort>& efforts);
 
 // If so, it is worth few.
 bool MostAreIdle(const std::map<NodeId, pb::Effort>& efforts);
 
-// Each node's CPU use over what the average node would use for its work. It is 1 for nodes that are
-// about average, and for all in a cluster that is nearly idle.
+// The share of its cores that each node would need for an even part of the work, over the average
+// node's. It follows from what slicing a byte costs there, and from the node's part in the join,
+// so a backlog does not change it. It is 1 for all in a cluster that is nearly idle.
 std::map<NodeId, double> SlownessOf(const std::map<NodeId, pb::Effort>& efforts);
 
 }  // namespace stitch

@@ -5,13 +5,36 @@
 namespace stitch {
 namespace {
 
-pb::Effort Measured(double cpu, double work, Nanos duration = 60 * kSecond) {
+struct Doing {
+  double slicing = 0;  // In cores, like the next three.
+  double joining = 0;
+  double questions = 0;
+  double cores = 1;
+  double bytes = 0;  // Sliced in a second.
+};
+
+pb::Effort Measured(const Doing& doing, Nanos duration = 60 * kSecond) {
   EffortMeter meter;
   const Nanos start = 1000 * kSecond;
   for (Nanos time = 0; time <= duration; time += 200 * kMillisecond) {
-    meter.Observe(start + time, static_cast<Nanos>(cpu * time), work);
+    const auto part = [&](double rate) { return static_cast<Nanos>(rate * time); };
+    meter.Observe(start + time,
+                  {.cores = doing.cores,
+                   .cpu = part(doing.slicing + doing.joining + doing.questions),
+                   .questions = part(doing.questions),
+                   .slicing = part(doing.slicing),
+                   .joining = part(doing.joining),
+                   .sliced_bytes = static_cast<uint64_t>(part(doing.bytes) / kSecond)});
   }
   return meter.effort();
+}
+
+// Of a node that does that, beside nine usual ones.
+double SlownessAmongOthers(const Doing& doing) {
+  std::map<NodeId, pb::Effort> efforts{{0, Measured(doing)}};
+  for (NodeId node = 1; node < 10; ++node)
+    efforts[node] = Measured({.slicing = 0.4, .joining = 0.1, .bytes = 1e6});
+  return SlownessOf(efforts).at(0);
 }
 
 TEST(Silence, IsAllowedForWhileANodeIsStarvedAndNotAfterAPause) {
@@ -19,7 +42,7 @@ TEST(Silence, IsAllowedForWhileANodeIsStarvedAndNotAfterAPause) {
   Nanos now = 1000 * kSecond;
   Nanos cpu = 0;
   const auto beat_after = [&](Nanos time, double busy) {
-    meter.Observe(now += time, cpu += static_cast<Nanos>(busy * time), 1);
+    meter.Observe(now += time, {.cpu = cpu += static_cast<Nanos>(busy * time)});
     pb::Beat beat;
     *beat.mutable_effort() = meter.effort();
     return SilenceAllowedFor(beat);
@@ -32,25 +55,30 @@ TEST(Silence, IsAllowedForWhileANodeIsStarvedAndNotAfterAPause) {
   EXPECT_EQ(beat_after(200 * kMillisecond, 1), 0);
 }
 
-TEST(Slowness, TellsASlowNodeFromABusyOne) {
-  const auto slowness = SlownessOf({{1, Measured(0.3, 100)},
-                                    {2, Measured(0.3, 100)},
-                                    {3, Measured(0.3, 100)},
-                                    {4, Measured(0.55, 200)},
-                                    {5, Measured(0.55, 100)}});
-  EXPECT_LE(slowness.at(1), 1);
-  EXPECT_EQ(slowness.at(4), 1);
-  EXPECT_GT(slowness.at(5), 1.3);
+TEST(Slowness, FollowsTheCostOfSlicingTheCoresAndThePartInTheJoin) {
+  EXPECT_GT(SlownessAmongOthers({.slicing = 0.6, .joining = 0.15, .bytes = 1e6}), 1.3);
+  EXPECT_GT(SlownessAmongOthers({.slicing = 0.4, .joining = 0.1, .cores = 0.65, .bytes = 1e6}),
+            1.3);
+  EXPECT_GT(SlownessAmongOthers({.slicing = 0.4, .joining = 0.3, .bytes = 1e6}), 1.2);
+}
+
+TEST(Slowness, IsNotChangedByABacklogByQuestionsOrByHavingNoStreams) {
+  EXPECT_EQ(SlownessAmongOthers({.slicing = 0.8, .joining = 0.1, .bytes = 2e6}), 1);
+  EXPECT_EQ(SlownessAmongOthers({.slicing = 0.4, .joining = 0.1, .questions = 0.5, .bytes = 1e6}),
+            1);
+  EXPECT_EQ(SlownessAmongOthers({.joining = 0.1}), 1);
 }
 
 TEST(Slowness, IsOneInAnIdleCluster) {
-  const auto slowness = SlownessOf({{1, Measured(0.004, 100)}, {2, Measured(0.008, 0)}});
+  const auto slowness = SlownessOf(
+      {{1, Measured({.slicing = 0.004, .bytes = 100})}, {2, Measured({.joining = 0.008})}});
   EXPECT_EQ(slowness, (std::map<NodeId, double>{{1, 1}, {2, 1}}));
 }
 
 TEST(Slowness, LeavesOutANodeThatHasJustStarted) {
-  const auto slowness =
-      SlownessOf({{1, Measured(0.3, 100)}, {2, Measured(1, 0, 3 * kSecond)}, {3, {}}});
+  const auto slowness = SlownessOf({{1, Measured({.slicing = 0.3, .bytes = 100})},
+                                    {2, Measured({.joining = 1}, 3 * kSecond)},
+                                    {3, {}}});
   EXPECT_EQ(slowness, (std::map<NodeId, double>{{1, 1}}));
 }
 

@@ -79,11 +79,9 @@ void Peers::FollowState() {
   std::erase_if(peers_, [&](const auto& peer) { return !FindById(state.members(), peer.first); });
   ChooseWatchers();
   followed_.clear();
-  owned_.clear();
   for (const pb::Tenure& tenure : state.roster()) {
     if (tenure.ending() != pb::NOT_ENDED) continue;
     followed_[tenure.follower()].push_back(tenure.id());
-    if (tenure.owner() == control_.self()) owned_.push_back(tenure.id());
   }
 }
 
@@ -167,7 +165,7 @@ void Peers::Tick() {
         control_.options().pressed_silence_limit);
   }
   ChooseWatchers();
-  MeasureEffort();
+  meter_.Observe(loop_.Steady(), loop_.CpuUsage());
   CompareEfforts();
   const bool slow_round = ++ticks_ % (kSlowInterval / kBeatInterval) == 0;
   pb::Beat beat = OwnBeat(true);
@@ -263,20 +261,6 @@ bool Peers::HasBacklog(const pb::Tenure& tenure) const {
   const pb::Report& report = reports_.Of(tenure.id());
   return !tenure.replayed() && report.silence() < kSuspicion && report.complete_before() > 0 &&
          report.complete_before() < WindowOf(Now() - kFarBehind);
-}
-
-void Peers::MeasureEffort() {
-  // Or a node whose hosts are cut off would pass for fast, and be overloaded when they return.
-  const auto load_of = [&](TenureId tenure) -> double {
-    const pb::Report& report = reports_.Of(tenure);
-    const pb::Tenure* listed = FindById(control_.state().roster(), tenure);
-    return report.silence() < kSuspicion && !(listed && HasBacklog(*listed)) ? report.load() : 0;
-  };
-  double work = 0;
-  for (const TenureId tenure : owned_) work += load_of(tenure);
-  for (const TenureId tenure : followed_[control_.self()]) work += kFollowerWork * load_of(tenure);
-  const Nanos cpu = loop_.CpuPerCore();
-  meter_.Observe(loop_.Steady(), cpu, work, loop_.CpuWaits(), loop_.Cores());
 }
 
 void Peers::CompareEfforts() {

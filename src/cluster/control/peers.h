@@ -112,7 +112,6 @@ class Peers {
   void ChooseWatchers();
   void SetClose(const pb::Member& member, bool close);
   bool IsDue(const pb::Member& member, bool slow_round) const;
-  void MeasureEffort();
   void CompareEfforts();
   void CompareClocks();
   pb::Beat OwnBeat(bool with_reports);
@@ -153,7 +152,6 @@ class Peers {
   NodeId coordinator_ = 0;
   // Of the open tenures: those that each member follows, and those that this one owns.
   std::map<NodeId, std::vector<TenureId>> followed_;
-  std::vector<TenureId> owned_;
   pb::Overview overview_;  // As this node last made it,
   Nanos overview_at_ = 0;  // and when.
 };

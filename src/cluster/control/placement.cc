@@ -10,7 +10,6 @@ namespace {
 // A move costs a checkpoint and a copy, so a little imbalance is left alone.
 constexpr double kImbalance = 0.2;
 constexpr double kImbalanceWhenBusy = 0.1;
-constexpr double kLargeImbalance = 0.4;
 constexpr int kMovesAtOnce = 4;
 // Preparing competes with a node's own streams, so it takes no further one once it has this load.
 constexpr int64_t kMostTaken = 512 << 10;
@@ -322,8 +321,6 @@ bool Placement::MoveOne(int64_t Load::* role, const Filter& may_move, bool to_fo
   for (const auto& [burden, to] : by_burden) {
     const double gap = most - burden;
     if (gap <= (busy_ ? kImbalanceWhenBusy : kImbalance) * most) break;
-    if (let_be_.contains(from) && nodes_[from].handicap == 1 && gap <= kLargeImbalance * most)
-      break;
     // Each move is a change of the state that all nodes read, which light loads do not repay.
     if (groups_ && idle_ && nodes_[from].handicap == 1 && gap < kHeavyLoad && 3 * burden > most)
       break;

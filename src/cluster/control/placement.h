@@ -42,8 +42,6 @@ class Placement {
   // Most have plenty, so it leaves much more.
   void set_idle(bool idle) { idle_ = idle; }
   bool idle() const { return idle_; }
-  // And it does so too for this node, since a repair has a better use for the time of a move.
-  void LetBe(NodeId node) { let_be_.insert(node); }
   // Balance gives this node nothing more.
   void Spare(NodeId node) { spared_.insert(node); }
   // Moves a few tenures: those whose copies share a zone, and then from the busiest nodes to the
@@ -93,7 +91,6 @@ class Placement {
   bool busy_ = false;
   bool idle_ = false;
   std::set<NodeId> spared_;
-  std::set<NodeId> let_be_;
   std::set<NodeId> leaving_;  // They drain, and can serve until others are prepared.
   int64_t usual_load_ = 1;
   // The load that costs as much as what each node does beside its streams.

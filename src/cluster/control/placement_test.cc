@@ -127,14 +127,13 @@ TEST_F(PlacementTest, BusyNodesOfUnequalSpeedEndUpAboutAsBusyAndThenAtRest) {
     std::map<NodeId, pb::Effort> efforts;
     busiest = 0;
     for (NodeId node = 1; node <= 16; ++node) {
-      const double work =
-          std::ranges::count(state_.roster(), node, &pb::Tenure::owner) +
-          kFollowerWork * std::ranges::count(state_.roster(), node, &pb::Tenure::follower);
-      const double usual_work = 600 * (1 + kFollowerWork) / 16;
-      const double cpu = 0.6 * (0.8 + (node - 1) * 0.4 / 15) *
-                         (kSharedWork + (1 - kSharedWork) * work / usual_work);
+      const double work = std::ranges::count(state_.roster(), node, &pb::Tenure::owner);
+      const double cost = 0.6 * (0.8 + (node - 1) * 0.4 / 15);
+      const double slicing = cost * (1 - kSharedWork) * work / (600.0 / 16);
+      const double cpu = cost * kSharedWork + slicing;
       busiest = std::max(busiest, cpu);
-      efforts[node].set_cpu(cpu * (0.98 + Mix(round, node) % 100 * 0.0004));
+      efforts[node].set_cpu(cpu);
+      efforts[node].set_slicing(slicing * (0.98 + Mix(round, node) % 100 * 0.0004));
       efforts[node].set_work(work);
       efforts[node].set_seen(1);
     }
@@ -168,24 +167,10 @@ TEST_F(PlacementTest, AStarvedNodeShedsToTheFollowersOfItsStreams) {
   const pb::ControlState before = state_;
   Placement placement = Place();
   placement.set_busy(true);
-  placement.LetBe(1);
   EXPECT_TRUE(Balance(placement));
   EXPECT_LE(std::ranges::count(state_.roster(), 1, &pb::Tenure::owner), 31);
   for (int i = 0; i < state_.roster_size(); ++i)
     EXPECT_TRUE(Serves(before.roster(i), state_.roster(i).owner()));
-}
-
-TEST_F(PlacementTest, WhileFinalResultsLagOnlyALargeImbalanceIsMended) {
-  Make(10, 200);
-  const auto moves = [&](double slowness) {
-    slowness_ = {{3, slowness}};
-    Placement placement = Place();
-    placement.LetBe(3);
-    return Balance(placement);
-  };
-  EXPECT_FALSE(moves(1.2));
-  EXPECT_TRUE(Balance(Place()));
-  EXPECT_TRUE(moves(1.7));
 }
 
 TEST_F(PlacementTest, ADrainingNodeServesUntilTheNextOnesArePreparedUnlessItGoesDown) {

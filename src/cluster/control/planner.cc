@@ -22,8 +22,6 @@ constexpr Nanos kSilent = 2 * kSecond;
 constexpr Nanos kCutOff = 8 * kSecond;
 // A move is then made all the same, since its owner may be too slow to bring the next ones level.
 constexpr Nanos kLongestPreparation = 10 * kSecond;
-// From this lag of the seal on, a repair is under way or to come.
-constexpr Nanos kBehind = 5 * kSecond;
 constexpr Nanos kSqueezed = 20 * kSecond;
 constexpr double kClearlySlow = 1.05;
 constexpr Nanos kFormerFor = 24 * 3600 * kSecond;
@@ -185,18 +183,12 @@ bool Planner::Balance(Placement& placement) const {
     const bool starting = !placement.idle() && HasJustStarted(peers_.BeatOf(node).effort());
     if (starting || now < falls.shaky_until) placement.Spare(node);
   }
-  const auto is_far_past_the_seal = [&](const pb::Tenure& tenure) {
-    return control_.Lead(peers_.reports().Of(tenure.id()).data_before()) > WindowOf(kBehind);
-  };
-  if (std::ranges::any_of(control_.state().roster(), is_far_past_the_seal)) {
-    const std::map<NodeId, pb::Effort> efforts = EffortsOf(control_.state(), peers_);
-    const bool room = AnyHasRoom(efforts);
-    for (const auto& [node, effort] : efforts) {
-      if (!room || !IsShort(effort)) placement.LetBe(node);
-    }
-  }
+  std::set<NodeId> backlogged;
   for (const pb::Tenure& tenure : control_.state().roster()) {
-    if (peers_.HasBacklog(tenure)) placement.Spare(tenure.owner());
+    if (peers_.HasBacklog(tenure)) backlogged.insert(tenure.owner());
+  }
+  if (AreFew(backlogged.size(), control_.state().members_size())) {
+    for (const NodeId node : backlogged) placement.Spare(node);
   }
   const auto silence = [&](TenureId id) { return peers_.reports().Of(id).silence(); };
   if (!placement.idle() &&

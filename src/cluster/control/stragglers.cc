@@ -99,6 +99,11 @@ void Stragglers::Observe(const pb::ControlState& state, const BeatOf& beat_of, N
       spell.starved_since = spell.easy_since = steady;
     }
     const pb::Beat& beat = beat_of(member.id());
+    // It has just started, and has yet to measure anything.
+    if (beat.effort().cores() == 0) {
+      spell = {member.relief(), steady, steady};
+      continue;
+    }
     spell.cores = beat.effort().cores();
     spell.cpu = beat.effort().cpu_while_waiting() * spell.cores;
     const bool deprived = spell.cores < kDeprived * usual_cores_;

@@ -36,6 +36,10 @@ TEST(Relief, ComesSoonForOneThatLosesCoresWhichItWasUsing) {
   EXPECT_LT(TimeToRelief(0.5, 10 * kSecond).value_or(kSecond), kSecond);
 }
 
+TEST(Relief, IsNotForOneThatHasJustStartedAndMeasuredNothing) {
+  EXPECT_EQ(TimeToRelief(0, 200 * kMillisecond), std::nullopt);
+}
+
 TEST(Relief, IsNotForAStallOrASmallLoss) {
   EXPECT_EQ(TimeToRelief(0.25, 400 * kMillisecond), std::nullopt);
   EXPECT_EQ(TimeToRelief(0.75, 10 * kSecond), std::nullopt);

@@ -121,10 +121,6 @@ class ClusterView {
   // Nothing if some stream's count cannot be had just now.
   virtual void CountAcknowledged(std::function<void(std::optional<IngestTotals>)> done) = 0;
 
-  // Answers are getting old. Until this is called with 0, tenures that have not come as far as
-  // `before` are sliced only a little faster than time passes.
-  virtual void HoldBacklog(Window before) = 0;
-
   // Whether some node's logs are so full that hosts are kept waiting. Only sealing then lets fresh
   // data in, so it must not yield to that.
   virtual bool LogsAreFull() const = 0;

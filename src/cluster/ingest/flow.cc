@@ -1,21 +1,19 @@
 #include "cluster/ingest/flow.h"
 
 #include <algorithm>
-#include <vector>
+#include <cmath>
 
 #include "trace/protocol/methods.h"
 
 namespace stitch {
 namespace {
 
-// In windows past the oldest open one.
-constexpr Window kFarLead = 60;
-// Priorities hold back only a backlog's slicing. Taking and copying it costs as much, so it is
-// paced while this node is busy, and more so once answers are old. What a failover leaves is not.
-constexpr Nanos kFailover = 4 * kSecond;
-constexpr double kBusyShare = 0.3;
-constexpr double kBusyPace = 4;
-constexpr double kHeldPace = 2.5;
+// A stream that is no further behind the clock is soon back in fresh answers.
+constexpr Nanos kFresh = 10 * kSecond;
+// If most are so far behind, there are no fresh answers to make way for.
+constexpr Nanos kMostlyBehind = 5 * kSecond;
+// Hosts may be ahead of the join by what it does in this time, beside the windows that it awaits.
+constexpr Nanos kAdmitted = 3 * kSecond;
 constexpr Nanos kSealSpeedPeriod = 1500 * kMillisecond;
 constexpr uint64_t kBytesForAWindow = 80;  // In a copy's index.
 
@@ -27,24 +25,32 @@ uint64_t LimitOf(const Budget& budget, Budget::Account account) {
 }  // namespace
 
 void Flow::Tick(Nanos now) {
-  // Half of the lead, so that hosts a little apart are not taken for late ones.
-  join_lags_ = std::ranges::all_of(control_.state().roster(), [&](const pb::Tenure& tenure) {
-    return LeadOf(tenure) >= kAwaitedWindows / 2;
-  });
-  if (now - measured_at_ < kSealSpeedPeriod) return;
-  const Window sealed = control_.seal().sealed_before();
-  // The first seal jumps from 1970.
-  seal_gains_ = sealed_then_ != 0 && StartOf(sealed - sealed_then_) > (now - measured_at_) * 3 / 2;
-  measured_at_ = now;
-  sealed_then_ = sealed;
-  std::vector<Window> leads;
-  for (const pb::Tenure& tenure : control_.state().roster()) {
-    if (tenure.ending() == pb::NOT_ENDED) leads.push_back(LeadOf(tenure));
+  if (now - measured_at_ >= kSealSpeedPeriod) {
+    const Window sealed = control_.seal().sealed_before();
+    // The first seal jumps from 1970.
+    const Nanos moved = sealed_then_ == 0 ? 0 : StartOf(sealed - sealed_then_);
+    seal_speed_ = static_cast<double>(moved) / static_cast<double>(now - measured_at_);
+    measured_at_ = now;
+    sealed_then_ = sealed;
   }
-  if (leads.empty()) return;
-  const auto middle = leads.begin() + (std::ssize(leads) - 1) / 2;
-  std::ranges::nth_element(leads, middle);
-  middle_lead_ = *middle;
+  const Window recent = WindowOf(peers_.Now() - kMostlyBehind);
+  Window slowest = kEndOfTime;
+  int behind = 0;  // Less those that are not.
+  for (const pb::Tenure& tenure : control_.state().roster()) {
+    const Window passed = peers_.ProgressOf(tenure).complete_before;
+    slowest = std::min(slowest, passed);
+    if (passed != kEndOfTime) behind += passed < recent ? 1 : -1;
+  }
+  most_are_behind_ = behind > 0;
+  const Window joinable = control_.Lead(slowest);
+  // Half of the lead, so that hosts a little apart are not taken for late ones.
+  join_lags_ = joinable >= kAwaitedWindows / 2;
+  const bool roomy = budget_.used(Budget::kRecordMemory) <= RecordLimit() / 2;
+  const Window admitted =
+      kAwaitedWindows + (roomy ? WindowOf(std::llround(seal_speed_ * kAdmitted)) : 0);
+  const bool holds =
+      most_are_behind_ && joinable >= admitted && peers_.sealing().waits_for() == pb::Sealing::JOIN;
+  admit_before_ = holds ? slowest - joinable + admitted : 0;
 }
 
 uint64_t Flow::Allowance() const {
@@ -66,9 +72,20 @@ Window Flow::LeadOf(const pb::Tenure& tenure) const {
 
 bool Flow::Urgent(const pb::Tenure& tenure) const { return LeadOf(tenure) < kAwaitedWindows; }
 
+bool Flow::IsBacklog(const pb::Tenure& tenure, const pb::Mark& received) const {
+  return !tenure.replayed() && peers_.Now() - received.progress() > kFresh;
+}
+
+// Fresh streams take turns, after the join's jobs.
+Demand Flow::DemandOf(const pb::Tenure& tenure, const pb::Mark& received,
+                      const pb::Mark& sliced) const {
+  if (IsBacklog(tenure, received) || (most_are_behind_ && !tenure.replayed()))
+    return {.rank = Rank::kBacklog, .kind = Demand::kSlice, .window = WindowOf(sliced.progress())};
+  return {.kind = Demand::kSlice, .window = WindowOf(peers_.Now())};
+}
+
 bool Flow::MustWait(const pb::Tenure& tenure, const pb::Mark& received) const {
-  const bool ahead =
-      Overloaded() && WindowOf(received.progress()) >= peers_.sealing().admit_before();
+  const bool ahead = admit_before_ != 0 && WindowOf(received.progress()) >= admit_before_;
   return (ahead || DiskFor(tenure) != pb::DISK_OK) && !Urgent(tenure);
 }
 
@@ -77,22 +94,6 @@ bool Flow::HoldsBackOthers(const pb::Tenure& tenure) const {
     return peers_.IsHeldBack(other) && !Urgent(other);
   };
   return Urgent(tenure) && std::ranges::any_of(control_.state().roster(), held_back);
-}
-
-bool Flow::FarAhead(const pb::Tenure& tenure) const {
-  // The seal may be waiting for such a host to catch up with the others.
-  if (!tenure.replayed() && LeadOf(tenure) + kAwaitedWindows < middle_lead_) return false;
-  const bool short_of_memory = budget_.used(Budget::kRecordMemory) > RecordLimit() / 2;
-  return LeadOf(tenure) >= (short_of_memory ? kAwaitedWindows : kFarLead);
-}
-
-double Flow::CatchUpPace(const pb::Tenure& tenure, const pb::Mark& received) const {
-  // With no room, fresh data comes in only as the backlog is sealed.
-  if (tenure.replayed() || peers_.Now() - received.progress() < kFailover ||
-      DiskFor(tenure) != pb::DISK_OK || Overloaded())
-    return 0;
-  if (WindowOf(received.progress()) < held_before_) return kHeldPace;
-  return peers_.BeatOf(control_.self()).effort().cpu_while_waiting() > kBusyShare ? kBusyPace : 0;
 }
 
 bool Flow::IndexIsFull() const {

@@ -1,4 +1,5 @@
-// The node-wide side of flow control: what each stream may hold, and which must yield.
+// The node-wide side of flow control: what each stream may hold, its rank, and which must wait. See
+// docs/design/scheduler.md.
 #pragma once
 
 #include "cluster/control/control.h"
@@ -28,23 +29,18 @@ class Flow {
 
   // Whether sealing may depend on more from this tenure. It is then never refused for good.
   bool Urgent(const pb::Tenure& tenure) const;
-  // Whether the join is overloaded, so that old windows go before fresh ones.
-  bool Overloaded() const { return peers_.sealing().admit_before() != 0; }
-  // Whether a host that has sent so far must wait for the seal: for room, or for an overloaded
-  // join.
+  // Whether a stream that has sent so far is too far behind for fresh answers to wait for it.
+  bool IsBacklog(const pb::Tenure& tenure, const pb::Mark& received) const;
+  // For slicing that stream from `sliced` on.
+  Demand DemandOf(const pb::Tenure& tenure, const pb::Mark& received, const pb::Mark& sliced) const;
+  // Whether a host that has sent so far must wait for the seal: for room, or for the join.
   bool MustWait(const pb::Tenure& tenure, const pb::Mark& received) const;
   // Whether the seal waits for this tenure, while full logs keep others waiting for the seal.
   bool HoldsBackOthers(const pb::Tenure& tenure) const;
-  // Whether more from this tenure would only have to be spilled.
-  bool FarAhead(const pb::Tenure& tenure) const;
   // Whether windows seal faster than time passes, so that records ahead are worth waiting with.
-  bool SealGains() const { return seal_gains_; }
+  bool SealGains() const { return seal_speed_ > 1.5; }
   // Whether every tenure is well past the seal, so that it waits for the join alone.
   bool JoinLags() const { return join_lags_; }
-  // As in ClusterView.
-  void HoldBacklog(Window before) { held_before_ = before; }
-  // The most times real time at which a host that has sent so far may catch up. 0 for any speed.
-  double CatchUpPace(const pb::Tenure& tenure, const pb::Mark& received) const;
   // Each window that waits on disk has a place in memory too, so the logs can be full of those.
   void set_spilled_windows(uint64_t windows) { spilled_windows_ = windows; }
   bool IndexIsFull() const;
@@ -67,9 +63,11 @@ class Flow {
   uint64_t spilled_windows_ = 0;
   Nanos measured_at_ = 0;
   Window sealed_then_ = 0;
-  Window held_before_ = 0;
-  Window middle_lead_ = 0;  // Of the tenures, lately.
-  bool seal_gains_ = false;
+  double seal_speed_ = 0;  // Lately, as a multiple of real time.
+  // While most hosts are far behind the clock and the join is further behind still, hosts may send
+  // only the windows before this one. Otherwise it is 0.
+  Window admit_before_ = 0;
+  bool most_are_behind_ = false;
   bool join_lags_ = false;
 };
 

@@ -69,7 +69,6 @@ class IngestNode : public ClusterView {
     return ingest_.RecordBytes(tenures, windows, most);
   }
   void CountAcknowledged(std::function<void(std::optional<IngestTotals>)> done) override;
-  void HoldBacklog(Window before) override { ingest_.HoldBacklog(before); }
   bool LogsAreFull() const override;
   bool Starved() const override { return peers_.starved(); }
   const pb::Sealing& sealing() const override { return peers_.sealing(); }

@@ -30,7 +30,6 @@ class IngestPlane {
   bool CopiesSpentBatches() const { return spares_.busy(); }
 
   // As in ClusterView.
-  void HoldBacklog(Window before) { flow_.HoldBacklog(before); }
   std::optional<Progress> LocalProgress(TenureId tenure) const;
   void ReadRecords(const std::vector<TenureId>& tenures, WindowRange windows,
                    std::function<void(std::optional<std::vector<TenureWindow>>)> done);

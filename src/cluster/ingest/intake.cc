@@ -13,21 +13,16 @@ namespace {
 
 using Reply = pb::AppendReply;
 
-// A stream that is far ahead is held to a little more than real time, and is never stopped. So a
-// replay at full speed waits for the others, while a live host never waits for a late one.
-constexpr double kPace = 1.25;
-constexpr Nanos kPaceBurst = kSecond;
-// For a host that catches up at a pace. Fresh batches wait behind a longer call.
-constexpr uint64_t kPacedCredit = 1 << 20;
 // A collector that is known to be gone gets this long for what may still be on its way.
 constexpr Nanos kLastWords = kSecond;
 // One whose connection has ended is back within this time, if need be through another stitcher.
 constexpr Nanos kReconnection = 5 * kSecond;
 // More than this between two looks means that this process stood still, and heard nothing.
 constexpr Nanos kLongestLook = kSecond;
-constexpr Nanos kLongestUnsliced = 3 * kSecond;
+// Of a stream, or of its slicer's time if that is faster.
+constexpr Nanos kMostUnsliced = kSecond;
 // A slicer that takes turns for memory should find enough batches for a whole turn.
-constexpr Nanos kLongestWaitForATurn = 10 * kSecond;
+constexpr Nanos kMostUnslicedInTurns = 10 * kSecond;
 constexpr Nanos kSlowedFor = 3 * kSecond;
 constexpr double kLoadMemorySeconds = 30;
 constexpr double kLeastLoadSeconds = 3;
@@ -86,33 +81,32 @@ uint64_t Intake::load() const {
   return recent_seconds_ < kLeastLoadSeconds ? 0 : 1 + recent_bytes_ / recent_seconds_;
 }
 
-void Intake::WatchSlicer() {
-  if (replicator_.active() && slicing_.position() < unsliced_before_) return;
-  unsliced_before_ = replicator_.committed();
-  unsliced_since_ = context_.loop.Steady();
-}
-
-// Batches are taken and copied on the loop, which waits for no job. So on a node that is short of
-// CPU, they would take all the time from those that it has.
-bool Intake::SlicerLags() const {
-  return slicing_.position() < unsliced_before_ &&
-         context_.loop.Steady() - unsliced_since_ >=
-             (context_.budget.rationed() ? kLongestWaitForATurn : kLongestUnsliced);
-}
-
+// Batches are taken and copied on the loop, which waits for no job. So they are pulled by their
+// slicer, and have its rank.
 uint64_t Intake::Credit() const {
   const Flow& flow = context_.flow;
-  if (flow.MustWait(tenure_, copy_.received()) || SlicerLags()) return 0;
+  if (flow.MustWait(tenure_, copy_.received())) return 0;
   if (flow.DiskFor(tenure_) >= pb::DISK_EXHAUSTED)
     return copy_.BytesFrom(slicing_.keeps_batches() ? slicing_.position() : 0) == 0;
-  if (!live_ && context_.loop.Steady() < paced_until_ && flow.FarAhead(tenure_)) return 0;
-  if (copy_.BytesFrom(slicing_.position()) >= flow.DiskAllowance()) return 0;
-  uint64_t most = kMaxCredit;
-  if (flow.CatchUpPace(tenure_, copy_.received()) > 0) {
-    if (context_.loop.Steady() < catches_up_at_) return 0;
-    most = kPacedCredit;
-  }
+  const uint64_t unsliced = copy_.BytesFrom(slicing_.position());
+  if (unsliced >= flow.DiskAllowance()) return 0;
+  const Nanos span = context_.budget.rationed() ? kMostUnslicedInTurns : kMostUnsliced;
+  const auto taken = static_cast<uint64_t>(RecentlyTaken());
+  const uint64_t pulled =
+      1 + std::max(load(), taken - std::min(taken, unsliced)) * (span / kSecond);
+  const Nanos progress = copy_.received().progress();
+  if (unsliced >= pulled && progress - copy_.MarkAt(slicing_.position()).progress() >= span)
+    return 0;
+  // One that keeps up with the clock has no more to send, however its load changes.
+  const uint64_t most = load() == 0 || context_.peers.Now() - progress < span
+                            ? kMaxCredit
+                            : std::min<uint64_t>(pulled, kMaxCredit);
   return std::min(flow.Allowance() - std::min(flow.Allowance(), copy_.cached_bytes()), most);
+}
+
+double Intake::RecentlyTaken() const {
+  return taken_bytes_ *
+         std::exp(static_cast<double>(taken_at_ - context_.loop.Steady()) / kMostUnsliced);
 }
 
 void Intake::Append(const AppendCall& call, Network::Respond respond) {
@@ -215,14 +209,9 @@ Reply::Status Intake::TakeOne(const Bytes& batch) {
   counters.set_batches(counters.batches() + 1);
   counters.set_events(counters.events() + header.events);
   counters.set_bytes(counters.bytes() + batch.size());
-  live_ = lead > -kLiveLag;
+  taken_bytes_ = RecentlyTaken() + static_cast<double>(batch.size());
+  taken_at_ = context_.loop.Steady();
   const double seconds = std::clamp(1e-9 * header.progress - 1e-9 * header.begin, 0.0, 1.0);
-  paced_until_ = std::max(paced_until_, context_.loop.Steady() - kPaceBurst);
-  if (context_.flow.FarAhead(tenure_)) paced_until_ += std::lround(seconds / kPace * kSecond);
-  if (const double pace = context_.flow.CatchUpPace(tenure_, copy_.received()); pace > 0) {
-    catches_up_at_ =
-        std::max(catches_up_at_, called_at_ - kCreditWait) + std::lround(seconds / pace * kSecond);
-  }
   const double decay = 1 - seconds / kLoadMemorySeconds;
   recent_bytes_ = recent_bytes_ * decay + batch.size();
   recent_seconds_ = recent_seconds_ * decay + seconds;
@@ -236,11 +225,10 @@ void Intake::Advance() {
   }
   const bool flowing = replicator_.active() && Closing() == pb::NOT_ENDED &&
                        replicator_.committed() == copy_.received().next_sequence();
-  WatchSlicer();
   const uint64_t credit = replicator_.active() ? Credit() : 0;
   const bool expired = call_ && context_.loop.Steady() >= call_->deadline;
   if (expired) silence_ = 0;  // It is there, and it is the cluster that keeps it waiting.
-  if ((expired && flowing && credit == 0) || SlicerLags()) denied_at_ = context_.loop.Steady();
+  if (expired && flowing && credit == 0) denied_at_ = context_.loop.Steady();
   WatchSilence();
 
   if (!call_) return;

@@ -59,9 +59,9 @@ class Intake {
 
   pb::Ending Closing() const;
   void Close(pb::Ending ending);
-  void WatchSlicer();
-  bool SlicerLags() const;
   uint64_t Credit() const;
+  // The bytes of about the last second.
+  double RecentlyTaken() const;
   void Take(const std::vector<Bytes>& batches, pb::AppendReply& reply);
   pb::AppendReply::Status TakeOne(const Bytes& batch);
   bool HasHungUp() const { return hung_up_ && *hung_up_; }
@@ -86,12 +86,8 @@ class Intake {
   Nanos called_at_ = 0;
   std::optional<Nanos> denied_at_;  // When a call last waited in vain for credit.
   std::optional<bool> leaving_;     // As in the latest call.
-  // The batches before this one had come by that time, and are not all sliced.
-  uint64_t unsliced_before_ = 0;
-  Nanos unsliced_since_ = 0;
-  Nanos paced_until_ = 0;
-  Nanos catches_up_at_ = 0;  // When a host that is held to a pace may send again.
-  bool live_ = true;         // Its batches are about now.
+  double taken_bytes_ = 0;          // As of the next.
+  Nanos taken_at_ = 0;
   double recent_bytes_ = 0;
   double recent_seconds_ = 0;
 };

@@ -21,9 +21,6 @@ constexpr Nanos kSlowJoinPatience = 20 * kSecond;
 // Records that wait for a late host go to disk this often, once the join has had time to read them.
 constexpr Nanos kSpillInterval = 2 * kSecond;
 constexpr Window kJustSliced = 2;
-// A stream that is no further behind does not yield. Each window that is joined without it needs a
-// repair, which costs more than catching up.
-constexpr Nanos kFresh = 10 * kSecond;
 constexpr Nanos kStoreRetry = 200 * kMillisecond;
 // A job's records are counted against the budget only when it ends.
 constexpr uint64_t kJobBatches = 16;
@@ -237,15 +234,12 @@ void Slicing::Forget(Window before) {
   resliced_.erase(resliced_.begin(), resliced_.lower_bound(sealed_before - join::kSeamWindows));
 }
 
-void Slicing::TakeOver() {
-  replay_before_ = copy_.received().next_sequence();
-  takes_over_ = context_.peers.Now() - copy_.received().progress() < kFresh;
-}
+void Slicing::TakeOver() { replay_before_ = copy_.received().next_sequence(); }
 
 bool Slicing::Shortcut(uint64_t sequence) {
   const uint64_t saved = copy_.BytesFrom(sequence) - copy_.BytesFrom(std::max(sequence, limit_));
   const uint64_t instead = record_bytes_ + copy_.checkpoint_location().size;
-  const bool soon = !takes_turns_ && (takes_over_ || !IsBacklog(at_.mark()));
+  const bool soon = !takes_turns_ && !context_.flow.IsBacklog(tenure_, copy_.received());
   const bool pays = soon && saved > kLeastShortcut + 2 * instead;
   shortcut_ |= pays;
   return pays;
@@ -280,10 +274,6 @@ void Slicing::Advance(uint64_t limit, bool truncate) {
                                context_.control.Lead(at_.next_window()) >= kAwaitedWindows;
   const bool yields = ahead && context_.flow.RecordsMustSpill();
   yields ? Slice(position(), false, shortcut) : Slice(limit, truncate, shortcut);
-}
-
-bool Slicing::IsBacklog(const pb::Mark& mark) const {
-  return !tenure_.replayed() && context_.peers.Now() - mark.progress() > kFresh;
 }
 
 bool Slicing::Pressed() const {
@@ -354,15 +344,12 @@ void Slicing::Slice(uint64_t limit, bool truncate, bool shortcut) {
   context_.storage.Load(std::move(inputs), lifetime_.Guard([this, job](std::vector<Bytes> loaded) {
     job->inputs = std::move(loaded);
     const bool whole = job->snapshot || job->pack || !job->engine.slicer;
-    Demand demand{IsBacklog(job->at.mark()) && !context_.flow.Overloaded() && !takes_over_
-                      ? Rank::kBacklog
-                      : Rank::kFresh,
-                  Demand::kSlice, 0, WindowOf(context_.peers.Now())};
-    demand.bytes = whole ? job->engine.unpacked_bytes / kUnpackingFactor : 0;
+    Demand demand = context_.flow.DemandOf(tenure_, copy_.received(), at_.mark());
     for (const Bytes& input : job->inputs) demand.bytes += input.size();
     context_.queue.Run({.work = [job] { job->Run(); },
                         .done = lifetime_.Guard([this, job] { Sliced(*job); }),
-                        .demand = demand});
+                        .demand = demand,
+                        .state_bytes = whole ? job->engine.unpacked_bytes : 0});
   }));
 }
 
@@ -375,7 +362,6 @@ void Slicing::Sliced(Job& job) {
   ChargeEngine();
   if (job.at.mark().next_sequence() != position()) moved_at_ = context_.loop.Steady();
   at_ = job.at;
-  takes_over_ &= IsBacklog(at_.mark()) && position() < copy_.received().next_sequence();
   for (SlicedWindow& sliced : job.windows) {
     if (sliced.window < context_.control.seal().sealed_before()) {
       resliced_[sliced.window] = sliced.records;

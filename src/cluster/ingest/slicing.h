@@ -69,7 +69,6 @@ class Slicing {
   bool MustStow() const;
   void AskForTurn();
   void Forget(Window before);
-  bool IsBacklog(const pb::Mark& mark) const;
   bool Pressed() const;
   bool WaitsForLateHost() const;
   bool SnapshotDue(bool wanted) const;
@@ -98,8 +97,6 @@ class Slicing {
   uint64_t limit_ = 0;    // As in the last Advance.
   bool shortcut_ = false;
   uint64_t replay_before_ = 0;  // Earlier batches were on disk before this slicer began.
-  // Its host is punctual, and answers lack it until this slicer has caught up.
-  bool takes_over_ = false;
 
   std::map<Window, Bytes> records_;
   uint64_t record_bytes_ = 0;

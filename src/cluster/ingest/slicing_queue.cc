@@ -52,7 +52,8 @@ void SlicingQueue::Run(Job job) {
     awaiting_memory_.push_back(std::move(job));
     return Dispatch();
   }
-  const bool small = job.demand.rank == Rank::kFresh && job.demand.bytes < kGatheredBytes;
+  const bool small =
+      job.demand.rank == Rank::kFresh && job.demand.bytes + job.state_bytes < kGatheredBytes;
   small ? Gather(std::move(job)) : Start(std::move(job));
 }
 

@@ -17,6 +17,7 @@ class SlicingQueue {
     Task work;
     Task done;
     Demand demand{.kind = Demand::kSlice};
+    uint64_t state_bytes = 0;  // Of a slicer that it also saves or restores.
   };
 
   // Memory for a slicer that has none of its own, from one job to the next.

@@ -7,10 +7,10 @@ namespace {
 // The share of its core that each node uses in that time.
 std::vector<double> CpuShares(Rig& rig, Nanos duration) {
   std::vector<double> shares(rig.nodes());
-  for (int i = 0; i < rig.nodes(); ++i) shares[i] -= rig.node(i).process().CpuPerCore();
+  for (int i = 0; i < rig.nodes(); ++i) shares[i] -= rig.node(i).process().CpuUsage().cpu;
   rig.world.RunFor(duration);
   for (int i = 0; i < rig.nodes(); ++i)
-    shares[i] = (shares[i] + rig.node(i).process().CpuPerCore()) / duration;
+    shares[i] = (shares[i] + rig.node(i).process().CpuUsage().cpu) / duration;
   return shares;
 }
 
@@ -66,20 +66,19 @@ TEST(Stragglers, WhileFinalResultsLagASlowNodeShedsOnlyIfItIsNearlyFull) {
   }
 }
 
-TEST(CatchingUp, GoesAtAPaceOnlyOnABusyNode) {
-  for (const double busy : {0.0, 0.7}) {
-    Rig rig({.nodes = 1, .hosts = 1, .seconds = 50, .requests_per_second = 20000});
+TEST(CatchingUp, BatchesAreTakenAsFastAsTheyAreSlicedAndNoFaster) {
+  for (const Nanos job : {kMillisecond, 1000 * kSecond}) {
+    Rig rig({.nodes = 1, .hosts = 1, .seconds = 50, .requests_per_second = 2000});
     rig.node(0).cores = 1;
-    rig.node(0).compute_time = 2 * kMillisecond;
-    KeepBusy(rig, busy);
+    rig.world.RunFor(6 * kSecond);
     rig.hosts[0].lag = sim::kForever;
     rig.world.RunFor(36 * kSecond);
+    const uint64_t before = rig.Counters(rig.node(0)).batches();
+    rig.node(0).compute_time = job;
     rig.hosts[0].lag = 0;
-    const auto caught_up = [&] {
-      return sim::kEpoch + rig.world.now() - StartOf(rig.sealed_before()) < 2 * kSecond;
-    };
-    EXPECT_EQ(rig.world.RunUntil(caught_up, 2 * kSecond), busy == 0);
-    EXPECT_TRUE(rig.world.RunUntil(caught_up, 10 * kSecond));
+    rig.world.RunFor(2 * kSecond);
+    const Nanos taken = 6 * kSecond * (rig.Counters(rig.node(0)).batches() - before) / before;
+    EXPECT_TRUE(job == kMillisecond ? taken > 36 * kSecond : taken < 3 * kSecond) << taken;
   }
 }
 

@@ -7,15 +7,16 @@
 
 namespace stitch::results {
 
-// The part of its cores that this process has used, in about the last two seconds.
+// The part of its cores that this process has used for fresh work, in about the last two seconds.
 class CpuMeter {
  public:
   double Busy(Loop& loop) {
     const auto elapsed = static_cast<double>(loop.Steady() - at_);
     if (elapsed < 100 * kMillisecond) return busy_;
     at_ = loop.Steady();
-    const Nanos before = std::exchange(used_, loop.CpuPerCore());
-    return busy_ = std::lerp(static_cast<double>(used_ - before) / elapsed, busy_,
+    const Loop::Usage usage = loop.CpuUsage();
+    const Nanos before = std::exchange(used_, usage.cpu - usage.yielding);
+    return busy_ = std::lerp(static_cast<double>(used_ - before) / elapsed / usage.cores, busy_,
                              std::exp(-elapsed / (2 * kSecond)));
   }
 

@@ -169,7 +169,7 @@ Page AnswerStatus(const pb::ClusterStatus& status, const Question& question) {
         .Field("meta_store_reachable", status.meta_store_reachable())
         .Field("meta_store_writable", status.meta_store_writable())
         .Field("overloaded", IsOverloaded(status))
-        .Field("old_windows_first", status.sealing().admit_before() != 0)
+        .Field("old_windows_first", status.sealing().behind())
         .Field("seal_waits_for", SealWaitsFor(status.sealing()))
         .Field("join_failure", status.sealing().failure())
         .Field("final_backlog_ns", status.final_backlog())

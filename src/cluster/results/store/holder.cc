@@ -68,7 +68,7 @@ Holder::Holder(Context& context)
                     usage_.free < SegmentBytes(context_.budget));
     const Budget& budget = context_.budget;
     wire::Means& means = *reply.mutable_means();
-    means.set_cores(context_.loop.CpuLoad().cores);
+    means.set_cores(context_.loop.CpuUsage().quota);
     means.set_disk_used(static_cast<double>(budget.used(Budget::kResultDisk)) /
                         static_cast<double>(budget.limit(Budget::kResultDisk)));
     means.set_busy(meter_.Busy(context_.loop));
