@@ -203,7 +203,7 @@ class Reader {
            truly.to);
   }
 
-  // Failures that are told beside something else have a period of their own, which is not given.
+  // Failures that are told beside something else have a period of their own.
   std::vector<Span> FailingSpans() const {
     std::vector<Span> spans = {answer_.range, answer_.lasted};
     if (answer_.state == "failures") return spans;
@@ -238,7 +238,7 @@ class Reader {
              most);
     };
     if (!story_.statuses_seen) return;
-    expect(Number(match[1]), FailingSpans(), "the part that fails");
+    expect(Number(match[1]), {SpanOf(why_["failures"], "from_ns", "to_ns")}, "the part that fails");
     if (!match[5].matched) return;
     Expect(Number(match[1]) > Number(match[5]), "failures that did not rise");
     if (answer_.state == "failures")

@@ -9,7 +9,7 @@ namespace stitch::stories {
 namespace {
 
 // `stitch-lab incidents --seed N` prints each.
-const std::set<uint64_t> kBroken = {101134, 701420};
+const std::set<uint64_t> kBroken = {1237};
 
 using Stories = ::testing::TestWithParam<uint64_t>;
 
@@ -23,9 +23,10 @@ INSTANTIATE_TEST_SUITE_P(Seeds, Stories, ::testing::Range<uint64_t>(1, 21),
                          ::testing::PrintToStringParamName());
 // Each once broke a rule in a way of its own.
 INSTANTIATE_TEST_SUITE_P(Finds, Stories,
-                         ::testing::Values(100014, 100023, 100024, 100109, 100218, 100322, 100683,
-                                           101134, 101210, 101230, 101280, 101628, 700043, 700134,
-                                           700196, 700376, 701061, 701420, 701481),
+                         ::testing::Values(1237, 1336, 1389, 1583, 1661, 100014, 100023, 100024,
+                                           100109, 100218, 100322, 100683, 101134, 101210, 101230,
+                                           101280, 101628, 700043, 700134, 700196, 700376, 701061,
+                                           701420, 701481),
                          ::testing::PrintToStringParamName());
 
 }  // namespace

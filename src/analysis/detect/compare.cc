@@ -43,6 +43,10 @@ Incident Compare(const Timeline& timeline, const Gauge& gauge, const Searched& s
 
 std::vector<Incident> OverTheRange(const Series& series, const Search& search,
                                    std::vector<Incident> incidents) {
+  std::erase_if(incidents, [&](const Incident& each) {
+    return (each.culprit && each.kind != Incident::Kind::kHang) ||
+           each.lasted().end <= search.range.begin;
+  });
   std::vector<Incident> found;
   for (const Searched& searched : TrafficsOf(series.total, search)) {
     const Timeline all = series.main().Of(searched.traffic);
@@ -76,9 +80,19 @@ std::vector<Incident> OverTheRange(const Series& series, const Search& search,
 
 Incident CompareMain(const Series& series, const Search& search, bool open) {
   const std::vector<Searched> all = TrafficsOf(series.total, search);
-  const Searched main = all.empty() ? Searched{search.traffic} : all.front();
-  return Compare(series.main().Of(main.traffic), Gauge::Latency(search.percentile), main, search,
-                 open);
+  const auto compare = [&](const Searched& of) {
+    Incident compared =
+        Compare(series.main().Of(of.traffic), Gauge::Latency(search.percentile), of, search, open);
+    compared.behind_the_front = search.front.IsBehind(of.traffic);
+    return compared;
+  };
+  Incident main = compare(all.empty() ? Searched{search.traffic} : all.front());
+  // The front may no longer be traced.
+  const auto next =
+      std::ranges::find_if(all, [&](auto& of) { return search.front.IsBehind(of.traffic); });
+  if (main.now.histogram.Count() > 0 || search.front.given || next == all.end()) return main;
+  Incident behind = compare(*next);
+  return behind.now.histogram.Count() > 0 ? behind : main;
 }
 
 std::optional<Nanos> FallSince(const Series& series, const Incident& main) {
@@ -91,42 +105,6 @@ std::optional<Nanos> FallSince(const Series& series, const Incident& main) {
       levels, [&](double level) { return level >= main.gauge.Level(last) + Policy::kTwofold; });
   if (2 * slow <= std::ssize(levels)) return std::nullopt;
   return last.histogram.Percentile(main.gauge.percentile, last.slowest);
-}
-
-Timeline SlowBlocks(const Series& series, const Incident& rise) {
-  const WindowRange all = {
-      std::max(rise.lasted().begin, std::min(rise.first_end, rise.range.begin)), rise.range.end};
-  const Scale* scale = series.ShortestOver(all);
-  Timeline blocks = scale != nullptr ? scale->Of(rise.traffic) : Timeline();
-  std::erase_if(blocks, [&](const TimeBlock& block) {
-    return !Meet(block.windows, all) || !rise.ShowsIn(2 * Policy::kLeastHeight)(block);
-  });
-  return blocks;
-}
-
-Incident PartOf(const Incident& rise, TimeBlocks slow) {
-  Incident part = rise;
-  part.range = WindowsOf(slow);
-  part.began = std::ranges::min(slow | std::views::transform(FirstArrival));
-  part.first_end = part.range.begin;
-  part.now = SumOf(slow);
-  part.test.height = rise.gauge.Level(part.now) - rise.gauge.Level(rise.usual);
-  part.rank *= std::min(part.test.height / rise.test.height, 1.0);
-  return part;
-}
-
-bool IsOnlyLuck(const Series& series, const Incident& part) {
-  const Scale* scale = series.ShortestOver(part.range);
-  if (scale == nullptr || part.site) return false;
-  const Outcomes now = scale->SumOver(part.range).OutcomesOf(part.traffic);
-  return now.histogram.Count() > 0 && !TestCounts(part.gauge, now, part.usual).is_rise() &&
-         (part.of_failures() || now.slowest < 2 * part.usual.slowest);
-}
-
-bool DiesAway(const Gauge& gauge, TimeBlocks slow) {
-  const auto middle = [&](TimeBlocks some) { return Quantile(gauge.Levels(some), 0.5); };
-  const size_t third = slow.size() / 3 + 1;
-  return middle(slow.last(third)) < middle(slow.first(third)) - Policy::kDyingAway;
 }
 
 }  // namespace stitch

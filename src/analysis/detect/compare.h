@@ -21,13 +21,4 @@ Incident CompareMain(const Series& series, const Search& search, bool open);
 // The percentile at the range's end, if most of the baseline was twice as slow.
 std::optional<Nanos> FallSince(const Series& series, const Incident& main);
 
-// The blocks of a rise that are slow themselves, from its start.
-Timeline SlowBlocks(const Series& series, const Incident& rise);
-// The part of it that some of those make up.
-Incident PartOf(const Incident& rise, TimeBlocks slow);
-// Whether such a part would be no rise by itself, and has no request far slower than usual ones.
-bool IsOnlyLuck(const Series& series, const Incident& part);
-// Whether they get quicker, as while a backlog drains.
-bool DiesAway(const Gauge& gauge, TimeBlocks slow);
-
 }  // namespace stitch

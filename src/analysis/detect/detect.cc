@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-#include "analysis/detect/baselines.h"
+#include "analysis/detect/culprits.h"
 #include "analysis/detect/local.h"
 #include "analysis/detect/rises.h"
 #include "analysis/detect/stops.h"
@@ -34,6 +34,7 @@ std::optional<Incident> HangOf(const Series& series, const OpenRequests& open, d
                 open.baseline,         {RiseTest::Result::kRise},  open.start};
   const auto [hung, age] = std::pair(open.hang.requests, open.hang.mean_age);
   if (hung == 0) return std::nullopt;
+  hang.culprit = open.culprit;
   // Where nothing has ever finished, there is nothing to take a hang for.
   if (series.main().BusyWindowsIn({0, INT64_MAX}) == 0 && Length(open.baseline) == 0) return hang;
   const Scale* earlier = series.ShortestOver(open.baseline);
@@ -42,6 +43,7 @@ std::optional<Incident> HangOf(const Series& series, const OpenRequests& open, d
   const Scale& recent = series.main();
   Outcomes now = SumOf(BlocksIn(recent.Of(open.traffic), open.range));
   now.histogram.Add(age, hung);
+  hang.now = now;
   // As evidence they count in each block that they have lasted, but toward the percentile once.
   const Window blocks = std::clamp<Window>(WindowOf(age) / recent.span, 1, Policy::kRangeBlocks);
   const double surprise =
@@ -90,24 +92,6 @@ bool IsOnlyAnotherMix(const Series& series, const Incident& rise) {
   return !rise.traffic.endpoint && 2 * (hits - expected) < gauge.Harmed(rise.now, rise.usual);
 }
 
-// As one endpoint gets slower, its tier's median moves to the requests of another, whose usual work
-// would pass for the cause.
-void DropMediansThatEndpointsMoved(double percentile, std::vector<Incident>& found) {
-  const std::vector<Incident> all = found;
-  std::erase_if(found, [&](const Incident& median) {
-    const auto moved_it = [&](const Incident& rise) {
-      return rise.kind == median.kind && rise.traffic.endpoint &&
-             rise.traffic.entry == median.traffic.entry &&
-             rise.traffic.origin == median.traffic.origin &&
-             Length(Common(Around(rise.lasted(), Policy::kLull), median.range)) ==
-                 Length(median.range) &&
-             rise.lasted().begin + Policy::kLull >= median.lasted().begin;
-    };
-    return median.kind == Incident::Kind::kSlow && median.gauge.percentile != percentile &&
-           !median.traffic.endpoint && std::ranges::any_of(all, moved_it);
-  });
-}
-
 }  // namespace
 
 // Length counts for as much again as the harm that comes with it, but only up to ten seconds.
@@ -121,12 +105,15 @@ std::vector<Searched> TrafficsOf(const EntryLatencies& heads, const Search& sear
   const Traffic& asked = search.traffic;
   const double minor = asked.entry || asked.endpoint ? 0 : Policy::kMinorEntry;
   const uint64_t all = heads.Only({}).Of({}).Count();
+  uint64_t at_the_front = 0;
+  for (const EntryLatencies::Entry& entry : heads.entries())
+    at_the_front += search.front.IsBehind({entry.name}) ? 0 : entry.histogram.Count();
   std::vector<Searched> traffics;
   double requests = 0;
   for (const Origin origin : kAllOrigins) {
-    const uint64_t beside = origin == Origin::kOutside ? heads.CountOf(origin) : all;
     for (const EntryLatencies::Entry& entry : heads.entries(origin)) {
       const uint64_t of_entry = entry.histogram.Count();
+      const uint64_t beside = origin == Origin::kOutside ? at_the_front : all;
       const auto add = [&](const Traffic& traffic, uint64_t own) {
         if (!search.among.empty() && !search.among.contains(traffic)) return;
         traffics.push_back({traffic, own, 1, of_entry < minor * beside});
@@ -144,9 +131,9 @@ std::vector<Searched> TrafficsOf(const EntryLatencies& heads, const Search& sear
   // Half of the chance of a false alarm is shared out evenly, and half by requests.
   for (Searched& each : traffics)
     each.searches = 2 / (1.0 / traffics.size() + each.requests / requests);
-  std::ranges::sort(traffics, {}, [](const Searched& each) {
+  std::ranges::sort(traffics, {}, [&](const Searched& each) {
     return std::tuple(each.traffic.endpoint.has_value(), each.traffic.origin != Origin::kOutside,
-                      ~each.requests, each.traffic);
+                      search.front.IsBehind(each.traffic), ~each.requests, each.traffic);
   });
   return traffics;
 }
@@ -165,7 +152,7 @@ std::vector<Incident> Hangs(const Series& series, const Search& search) {
   return found;
 }
 
-std::vector<Incident> Detect(const Series& series, const Search& search) {
+std::vector<Incident> FindSigns(const Series& series, const Search& search) {
   std::vector<Incident> found;
   for (const Searched& searched : TrafficsOf(series.total, search)) {
     const Tracks tracks(series, [&](const Scale& scale) { return scale.Of(searched.traffic); });
@@ -178,16 +165,14 @@ std::vector<Incident> Detect(const Series& series, const Search& search) {
         }
       }
     }
+    for (Incident& rise : CulpritsRises(tracks, searched, search)) {
+      if (!IsOnlyItsEnd(rise, tracks.Over(rise.range.begin), search))
+        found.push_back(std::move(rise));
+    }
   }
-  DropMediansThatEndpointsMoved(search.percentile, found);
   if (search.sites) std::ranges::move(LocalRises(series, search), std::back_inserter(found));
-  std::ranges::move(Hangs(series, search), std::back_inserter(found));
   std::ranges::move(Stops(series, search), std::back_inserter(found));
   std::ranges::stable_sort(found, {}, &Incident::began);
-  if (!search.baseline) KeepOutOfBaselines(series, found);
-  std::erase_if(found, [&](const Incident& each) {
-    return each.lasted().end <= search.range.begin && each.began;
-  });
   return found;
 }
 

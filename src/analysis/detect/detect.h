@@ -8,11 +8,11 @@
 
 namespace stitch {
 
-// Oldest first. One event may show in several: at a tier and its endpoints, or as errors and
-// delays.
-std::vector<Incident> Detect(const Series& series, const Search& search);
+// What rose in any one series, within the search's range or its look-back. Gather, in gather.h,
+// makes the list of incidents of them.
+std::vector<Incident> FindSigns(const Series& series, const Search& search);
 
-// The part of that which rests on Series::open.
+// The signs that rest on Series::open.
 std::vector<Incident> Hangs(const Series& series, const Search& search);
 
 struct Searched {
@@ -25,7 +25,7 @@ struct Searched {
 // Whether a rise of that traffic that passed the test for noise is an incident.
 bool Matters(const Series& series, const Searched& searched, const Incident& rise);
 
-// Those of `heads` that the search allows: entry tiers before endpoints, requests from outside
+// Those of `heads` that the search allows: entry tiers before endpoints, users' requests
 // before others, and the busiest first.
 std::vector<Searched> TrafficsOf(const EntryLatencies& heads, const Search& search);
 

@@ -4,6 +4,7 @@
 #include <optional>
 #include <set>
 
+#include "analysis/detect/front.h"
 #include "analysis/detect/noise.h"
 
 namespace stitch {
@@ -40,6 +41,15 @@ struct Incident {
   Window pause() const {
     return earlier.size() == 1 && Length(range) >= Policy::kLongestLull ? 0 : period();
   }
+  // It is of a host, an edge, or calls that traced servers made.
+  bool of_a_part() const { return site || traffic.origin != Origin::kOutside; }
+  bool of_users() const { return !of_a_part() && !behind_the_front; }
+  // Its culprit's time is of a kind that another cause may bring about.
+  bool only_waits() const {
+    using enum stitch::Kind;
+    constexpr std::array kWaits = {kRunqueue, kWait, kQueue, kNetwork, kUnknown};
+    return culprit && !of_failures() && std::ranges::count(kWaits, culprit->kind) > 0;
+  }
   // Sets `rank` by its height, and less by its harm and its length.
   void Weigh();
 
@@ -57,11 +67,14 @@ struct Incident {
   double rank = 0;
   Window precision = 1;  // Of `began`.
   std::vector<WindowRange>
-      earlier{};                 // If it is a pause that recurs. The range is its latest time.
-  Window first_end = 0;          // Of its slow requests, if they were under way for long before.
-  bool has_one_culprit = false;  // Its failures have been searched for a change of that.
-  bool beside_a_hang = false;    // Its cause is another, so hung requests do not count in it.
-  std::string_view note{};       // How the periods were chosen, if that needs saying.
+      earlier{};         // If it is a pause that recurs. The range is its latest time.
+  Window first_end = 0;  // Of its slow requests, if they were under way for long before.
+  // Whose series it was found in. A sign has that series' figures, and an incident its requests'.
+  std::optional<CulpritKey> culprit{};
+  uint16_t host = 0;  // As in CulpritCounts.
+  bool behind_the_front = false;
+  bool beside_a_hang = false;  // Its cause is another, so hung requests do not count in it.
+  std::string_view note{};     // How the periods were chosen, if that needs saying.
   // Of a stop: its rate before, and whether it had traffic for most of the time, unlike a job.
   double per_second = 0;
   bool steady = false;
@@ -69,17 +82,30 @@ struct Incident {
   bool from_the_start = false;  // It was under way when tracing began. Any baseline follows it.
 };
 
+inline bool BeganTogether(const Incident& a, const Incident& b) {
+  return std::abs(a.lasted().begin - b.lasted().begin) <=
+         Policy::kLongestLull + std::max(a.precision, b.precision);
+}
+
+// Two in a row touch, since requests count where they end.
+inline bool Overlap(const Incident& a, const Incident& b) {
+  return 2 * Length(Common(a.lasted(), b.lasted())) >=
+         std::min({Length(a.lasted()), Length(b.lasted()), Policy::kLongestLull});
+}
+
 // Which incidents are wanted.
 struct Search {
   WindowRange with_look_back() const { return {range.begin - Policy::kLookBack, range.end}; }
 
-  Traffic traffic;          // Of any origin.
+  Traffic traffic;  // Of any origin.
+  Front front{};
   std::set<Traffic> among;  // Unless empty, no other traffic.
   double percentile = 99;
   WindowRange range;                    // Those that reach into it.
   std::optional<WindowRange> baseline;  // In place of the calm before each.
   bool sites = true;
   bool cut_off = false;  // The streams have ended, and with them the requests that were open.
+  bool of_now = false;   // What goes on is told by its latest minute.
 };
 
 }  // namespace stitch

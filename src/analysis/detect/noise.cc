@@ -48,20 +48,30 @@ double BurstLength(const std::vector<double>& levels, double slow) {
   return pairs / blocks;
 }
 
-// At the number of slow or failed requests, if each came by itself.
+// At the number of requests that are halfway to the range's percentile, if each came by itself.
+double SurpriseOfSlowOnes(double percentile, const Outcomes& range, const Outcomes& baseline) {
+  const Gauge gauge = Gauge::Latency(percentile);
+  const double now = gauge.Level(range);
+  const double before = gauge.Level(baseline);
+  if (now - before < Policy::kLeastHeight) return 0;
+  const double halfway = (now + before) / 2;
+  return SurpriseAt(gauge.ShareOver(range, halfway), gauge.ShareOver(baseline, halfway));
+}
+
+// At the number of slow or failed requests.
 double SurpriseOfCount(const Gauge& gauge, const Outcomes& range, const Outcomes& baseline) {
   if (!gauge.is_latency()) return SurpriseAt(gauge.ShareIn(range), gauge.ShareIn(baseline));
   double most = 0;
   // What slows most requests shows better in them than in the few of the tail.
-  for (const double percentile : {gauge.percentile, 90.0, 50.0}) {
-    const double now = Gauge::Latency(percentile).Level(range);
-    const double before = Gauge::Latency(percentile).Level(baseline);
-    if (now - before < Policy::kLeastHeight) continue;
-    const double halfway = (now + before) / 2;
-    most = std::max(
-        most, SurpriseAt(gauge.ShareOver(range, halfway), gauge.ShareOver(baseline, halfway)));
-  }
+  for (const double percentile : {gauge.percentile, 90.0, 50.0})
+    most = std::max(most, SurpriseOfSlowOnes(percentile, range, baseline));
   return most;
+}
+
+// Whether it may well have missed the sort of request that is usual at the percentile.
+bool IsTooShortFor(const Gauge& gauge, const Outcomes& baseline) {
+  return gauge.is_latency() && gauge.percentile < 100 &&
+         baseline.histogram.Count() * (1 - gauge.percentile / 100) < Policy::kLeastBeyond;
 }
 
 }  // namespace
@@ -131,8 +141,11 @@ RiseTest TestRise(const Gauge& gauge, const Outcomes& range, const Outcomes& bas
       !gauge.is_latency() || std::log(baseline.slowest + Policy::kLatencySlack) >
                                  gauge.Level(range) - Policy::kLeastHeight;
   // A few calm blocks do not show that a rare slow request is new, least of all if they have one.
+  const bool may_be_usual =
+      seen_before || (IsTooShortFor(gauge, baseline) && test.height < Policy::kTimeOutHeight &&
+                      SurpriseOfSlowOnes(90, range, baseline) < Policy::kCountBar);
   const bool clear = surprise >= Policy::kBar + for_looks &&
-                     of_count >= Policy::kCountBar + (seen_before ? for_looks : 0);
+                     of_count >= Policy::kCountBar + (may_be_usual ? for_looks : 0);
   // The percentile may only have slipped into a tail that the baseline has too.
   const bool usual = gauge.is_latency() && seen_before && of_count < Policy::kCountBar;
   test.result = clear ? kRise : high && !usual ? kWithinNoise : kNoRise;
@@ -142,6 +155,18 @@ RiseTest TestRise(const Gauge& gauge, const Outcomes& range, const Outcomes& bas
 RiseTest TestRise(const Gauge& gauge, TimeBlocks range, TimeBlocks baseline, double looks) {
   return TestRise(gauge, SumOf(range), SumOf(baseline),
                   Surprise(gauge.Trials(range), gauge.Trials(baseline)), looks);
+}
+
+double PercentileShown(const Gauge& gauge, const Outcomes& range, const Outcomes& baseline) {
+  if (!IsTooShortFor(gauge, baseline)) return gauge.percentile;
+  for (const double percentile : {gauge.percentile, 90.0, 50.0}) {
+    // Its causes are those of the requests up to halfway beyond it.
+    const double told = percentile == gauge.percentile ? (percentile + 100) / 2 : percentile;
+    if (percentile <= gauge.percentile &&
+        SurpriseOfSlowOnes(told, range, baseline) >= Policy::kCountBar)
+      return percentile;
+  }
+  return gauge.percentile;
 }
 
 RiseTest TestChange(const Gauge& gauge, TimeBlocks range, TimeBlocks baseline, double looks) {

@@ -39,9 +39,14 @@ struct Policy {
   static constexpr double kLeastHarmed = 5;
   static constexpr double kMoreOften = 1.5;       // Chosen.
   static constexpr uint64_t kLeastRequests = 20;  // In a baseline.
+  static constexpr double kLeastBeyond = 10;      // Its percentile, or it is short: 1,000 for p99.
+  static constexpr double kTimeOutHeight = 3.4;   // Thirtyfold is no usual sort of request.
   // Probes and scrapes are quick and few, so any busy moment doubles them (baseline-and-scale.md).
   static constexpr double kMinorEntry = 0.05;           // Of the requests.
   static constexpr double kMinorHeight = 2 * kTwofold;  // Unless it is a kGreatRise that lasts.
+
+  // A tier is behind the front if other tiers' calls are this part of its requests from outside.
+  static constexpr double kCalledPart = 0.1;
 
   // What chance does not explain (one-test-for-noise.md and short-rises.md; the tests Noise.*).
   static constexpr double kBar = 8;         // For one look.
@@ -139,9 +144,9 @@ struct Policy {
   static constexpr double kPlainShare = 0.8;
   static constexpr double kScatteredShare = 0.5;
   static constexpr double kGoneShare = 0.1;
-  static constexpr double kDyingAway = 0.1;  // A fall in level.
-  static constexpr size_t kPausesCompared = 8;
-  static constexpr size_t kCulpritSamples = 12;  // Of a time of failures, at most.
+  static constexpr double kRivalShare = 0.25;  // Of a culprit's gain: it is then told apart.
+  static constexpr double kLeastPart = 0.15;   // Of the harm, that its culprit must account for.
+  static constexpr size_t kSignsMeasured = 4;
 };
 
 }  // namespace stitch

@@ -80,22 +80,18 @@ std::optional<Window> EndOf(const Incident& rise, const Track& track, Window now
   return over ? std::optional(end) : std::nullopt;
 }
 
-// A tail that is often as slow hides a rise of all requests. The middle one shows it, and counts if
-// it lost as much as would matter in the tail.
+bool Rose(const Incident& rise, const Gauge& by) {
+  return by.Level(rise.now) >= by.Level(rise.usual) + Policy::kLeastHeight;
+}
+
+// A tail that is often as slow hides a rise of all requests. The middle one shows it.
 void AddThoseOfTheMedian(TimeBlocks blocks, const Gauge& tail, double searches,
                          std::vector<Incident>& rises) {
   const History middle(blocks, Gauge::Latency(50), searches);
   for (const Incident& rise : middle.rises()) {
     const auto meets = [&](const Incident& other) { return Meet(other.range, rise.range); };
-    const auto rose = [&](const Gauge& by) {
-      return by.Level(rise.now) >= by.Level(rise.usual) + Policy::kLeastHeight;
-    };
-    // A median may only have slipped from quick requests to slow ones.
-    if (Length(rise.range) >= Policy::kLull && std::ranges::none_of(rises, meets) &&
-        rose(Gauge::Latency(90)) &&
-        rise.gain() >= std::expm1(Policy::kLeastHeight) * std::exp(tail.Level(rise.usual))) {
-      rises.emplace_back(rise).gauge = rose(tail) ? tail : rise.gauge;
-    }
+    if (std::ranges::none_of(rises, meets) && MedianCounts(rise, tail))
+      rises.emplace_back(rise).gauge = Rose(rise, tail) ? tail : rise.gauge;
   }
 }
 
@@ -190,6 +186,13 @@ Tracks::Tracks(const Series& series, const std::function<Timeline(const Scale&)>
   tracks_.push_back(std::move(last));
 }
 
+Tracks Tracks::Map(const std::function<Timeline(TimeBlocks)>& change) const {
+  Tracks changed;
+  for (const Track& track : tracks_)
+    changed.tracks_.push_back({track.span, track.from, change(track.timeline)});
+  return changed;
+}
+
 const Timeline& Tracks::Over(Window from) const {
   return std::find_if(
              tracks_.begin(), tracks_.end() - 1,
@@ -229,6 +232,12 @@ std::vector<Incident> Tracks::Rises(const Gauge& gauge, const Search& search,
     return gauge.Level(rise.now) < gauge.Level(given) + Policy::kLeastHeight;
   });
   return found;
+}
+
+// A median may only have slipped from quick requests to slow ones.
+bool MedianCounts(const Incident& median, const Gauge& tail) {
+  return Length(median.range) >= Policy::kLull && Rose(median, Gauge::Latency(90)) &&
+         median.gain() >= std::expm1(Policy::kLeastHeight) * std::exp(tail.Level(median.usual));
 }
 
 WindowRange AroundItsStart(const Incident& rise) {

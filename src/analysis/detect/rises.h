@@ -21,6 +21,12 @@ class Tracks {
 
   Tracks(const Series& series, const std::function<Timeline(const Scale&)>& timeline_in);
 
+  // The same scales, with other timelines.
+  Tracks Map(const std::function<Timeline(TimeBlocks)>& change) const;
+  void ForEachBlock(const auto& visit) const {
+    for (const Track& track : tracks_) std::ranges::for_each(track.timeline, visit);
+  }
+
   // Those that reach into the search's range or its look-back. They name no traffic yet.
   std::vector<Incident> Rises(const Gauge& gauge, const Search& search, double searches) const;
 
@@ -31,8 +37,13 @@ class Tracks {
   }
 
  private:
+  Tracks() = default;
+
   std::vector<Track> tracks_;
 };
+
+// Whether a rise of the median lost as much as would matter in the `tail`.
+bool MedianCounts(const Incident& median, const Gauge& tail);
 
 // Dates a rise by shorter blocks, each of `span`, than those in which it was found.
 void Redate(Incident& rise, TimeBlocks blocks, Window span);

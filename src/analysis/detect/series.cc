@@ -35,8 +35,10 @@ Timeline Scale::Of(const Traffic& traffic) const {
     Outcomes outcomes = block.latencies.OutcomesOf(traffic);
     if (outcomes.histogram.Count() == 0) continue;
     const Window stalled = StalledBlocks(outcomes.histogram, timeline, block.windows.begin, span);
-    timeline.push_back(
-        {block.windows, std::move(outcomes), EndpointBits(block.latencies, traffic), stalled});
+    const CulpritCounts* culprits = block.latencies.CulpritsOf(traffic);
+    timeline.push_back({block.windows, std::move(outcomes), EndpointBits(block.latencies, traffic),
+                        stalled,
+                        culprits != nullptr && culprits->requests() > 0 ? culprits : nullptr});
   }
   return timeline;
 }

@@ -10,13 +10,14 @@ struct Gap {
   WindowRange windows;
   Nanos not_listening = 0;  // If it is an outage. Else its clients may have paused.
   bool is_rest = false;     // The traffic often has such gaps, or had not run for as long.
+  bool is_a_jobs = false;  // It is a rest, and not only a long gap in traffic that had been steady.
 };
 
 bool IsAboutAsLong(WindowRange one, WindowRange other) { return 2 * Length(one) >= Length(other); }
 
 bool HasRestLike(WindowRange silence, std::span<const Gap> gaps) {
   return std::ranges::any_of(
-      gaps, [&](const Gap& gap) { return gap.is_rest && IsAboutAsLong(gap.windows, silence); });
+      gaps, [&](const Gap& gap) { return gap.is_a_jobs && IsAboutAsLong(gap.windows, silence); });
 }
 
 // The stops of one traffic.
@@ -45,11 +46,15 @@ class StopFinder {
       for (const Gap& gap : GapsIn(timeline, scale)) {
         const WindowRange silence = gap.windows;
         const auto meets = [&](WindowRange other) { return Meet(other, silence); };
-        if (gap.not_listening == 0 || !meets(range) || !scale.Covers(silence) ||
+        if (gap.is_rest || !meets(range) || !scale.Covers(silence) ||
             std::ranges::any_of(told, meets)) {
           continue;
         }
         told.push_back(silence);
+        // Requests did come during a stall, and its rise tells of them.
+        const TimeBlock& next = BlocksIn(timeline, {silence.end, INT64_MAX})[0];
+        if (gap.not_listening == 0 && 2 * next.outcomes.slowest >= StartOf(Length(silence)))
+          continue;
         const TimeBlocks before = BlocksIn(timeline, {INT64_MIN, silence.begin});
         std::optional<Incident> stop = StopAfter(WindowsOf(before), before, silence, scale);
         if (!stop) continue;
@@ -97,10 +102,10 @@ class StopFinder {
       const auto is_like_it = [&](const Gap& other) {
         return IsAboutAsLong(other.windows, gap.windows);
       };
-      const bool rare =
-          busy >= end - begin && std::ranges::count_if(gaps, is_like_it) < Policy::kOften;
+      const bool often = std::ranges::count_if(gaps, is_like_it) >= Policy::kOften;
       gap.not_listening = OutageUntil(scale, end);
-      gap.is_rest = gap.not_listening == 0 && !rare;
+      gap.is_rest = gap.not_listening == 0 && (often || busy < end - begin);
+      gap.is_a_jobs = gap.is_rest && (often || busy < Policy::kBaselineWindows);
     }
     return gaps;
   }
@@ -167,7 +172,8 @@ std::set<Traffic> TrafficsIn(const Scale& scale, const Search& search) {
     }
   }
   std::erase_if(traffics, [&](const Traffic& traffic) {
-    return !search.traffic.Has(*traffic.entry, traffic.endpoint.value_or("")) ||
+    return search.front.IsBehind(traffic) ||
+           !search.traffic.Has(*traffic.entry, traffic.endpoint.value_or("")) ||
            !(search.among.empty() || search.among.contains(traffic));
   });
   return traffics;

@@ -8,6 +8,7 @@ namespace {
 
 using Cell = CulpritCounts::Cell;
 
+constexpr double kFarMore = 1.25;
 constexpr int kLastBand = Histogram::BucketOf(1'000'000 * kSecond) / CulpritCounts::kBandWidth;
 
 bool Precedes(const Cell& a, const Cell& b) {
@@ -20,15 +21,17 @@ uint16_t HostHash(std::string_view name) { return name.empty() ? 0 : 1 + HashByt
 struct Sum {
   CulpritKey culprit;
   Nanos ns = 0;
+  Nanos most = 0;   // That one request is known to have.
   NameId host = 0;  // If `lead` is most of `ns`, that has most of it.
   Nanos lead = 0;
 };
 
-void Add(const Owner& owner, NameId host, Nanos ns, std::vector<Sum>& sums) {
+void Add(const Owner& owner, NameId host, Nanos ns, Nanos most, std::vector<Sum>& sums) {
   const CulpritKey culprit = CulpritKey::OfTime(owner);
   const auto known = std::ranges::find(sums, culprit, &Sum::culprit);
   Sum& sum = known != sums.end() ? *known : sums.emplace_back(culprit);
   sum.ns += ns;
+  sum.most = std::max(sum.most, std::min(most, ns));
   sum.lead += sum.host == host ? ns : -ns;
   if (sum.lead < 0) std::tie(sum.host, sum.lead) = std::pair(host, -sum.lead);
 }
@@ -52,22 +55,34 @@ CulpritCounts::CulpritCounts(const TrafficTable& table, const SummaryTables& tab
     for (const BandTable::Sum& row : band.rows) {
       const BasicOwner<NameId>& owner = tables.owners[row.owner];
       Add({.route = names[owner.route], .kind = owner.kind, .reason = owner.reason},
-          owner.kind == Kind::kExternal ? owner.label : owner.host, row.ns, sums);
+          owner.kind == Kind::kExternal ? owner.label : owner.host, row.ns, row.example.ns, sums);
     }
     for (const auto& [route, own] : band.routes) {
       for (size_t kind = 0; kind < own.light.size(); ++kind) {
         if (own.light[kind] > 0)
-          Add({.route = names[route], .kind = static_cast<Kind>(kind)}, 0, own.light[kind], sums);
+          Add({.route = names[route], .kind = static_cast<Kind>(kind)}, 0, own.light[kind], 0,
+              sums);
       }
     }
     for (const Sum& sum : sums) {
-      const Nanos mean = band.requests == 0 ? 0 : sum.ns / static_cast<Nanos>(band.requests);
-      if (mean < kLeastTime) continue;
-      const int own = std::min(Histogram::BucketOf(mean) / kBandWidth, kLastBand);
-      cells_.push_back({sum.culprit, static_cast<uint16_t>(own),
-                        HostHash(names[2 * sum.lead > sum.ns ? sum.host : 0]), band.requests});
+      const auto count = [&](Nanos ns, uint64_t requests) {
+        const Nanos each = requests == 0 ? 0 : ns / static_cast<Nanos>(requests);
+        if (each < kLeastTime) return;
+        const int own = std::min(Histogram::BucketOf(each) / kBandWidth, kLastBand);
+        cells_.push_back({sum.culprit, static_cast<uint16_t>(own),
+                          HostHash(names[2 * sum.lead > sum.ns ? sum.host : 0]), requests});
+      };
+      // A mean would hide a request that had far more than the others.
+      const bool apart = band.requests > 1 && 1.0 * sum.most * band.requests > kFarMore * sum.ns;
+      if (apart) count(sum.most, 1);
+      count(sum.ns - (apart ? sum.most : 0), band.requests - (apart ? 1 : 0));
     }
   }
+  ForEachOrigin(table.failures, [&](const FailureOrigin& origin, uint64_t requests) {
+    const std::string_view where = origin.tier.empty() ? origin.peer : origin.tier;
+    cells_.push_back(
+        {CulpritKey::OfFailures(where, origin.fate), 0, HostHash(origin.host), requests});
+  });
   std::ranges::sort(cells_, Precedes);
   SumLikeCells();
 }

@@ -727,7 +727,17 @@ TEST(Why, CallsThePresentNotCalmFromOldResults) {
     EXPECT_THAT(present["verdict"], HasSubstr("(but there is no result since "));
     EXPECT_TRUE(present.contains("unheard_since_ns"));
   }
+  EXPECT_THAT(why({})["verdict"], Not(HasSubstr("no rise")));
   EXPECT_EQ(why({{"range", "-50s..-35s"}})["state"], "calm");
+}
+
+TEST(Why, DeniesNoRiseWhileAHostIsLate) {
+  FakeResults results;
+  results.Add(kCalm, 0, 80).late["ledger-9"] = Workload::Windows(0, 50).end;
+  const Json why = results.Why();
+  EXPECT_EQ(why["state"], "too_little_data");
+  EXPECT_THAT(why["verdict"], AllOf(HasSubstr("may hide a rise"), Not(HasSubstr("no rise"))));
+  EXPECT_EQ(results.Why({{"range", Between(30, 45)}})["state"], "calm");
 }
 
 TEST(Why, CallsThePresentNotCalmOnceEveryCollectorIsGone) {

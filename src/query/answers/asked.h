@@ -4,7 +4,7 @@
 #include <optional>
 #include <set>
 
-#include "analysis/explain/profile.h"
+#include "analysis/detect/front.h"
 
 namespace stitch {
 
@@ -20,6 +20,7 @@ struct Asked {
   std::set<Traffic> among;  // Unless empty, no other traffic is searched.
   // The part of a period's requests that the results were made from.
   std::function<double(WindowRange)> part_read = [](WindowRange) { return 1.0; };
+  Tiers front{};       // If it is empty, it is worked out.
   bool lists = false;  // The range is only where to search. Each incident has its own.
 };
 

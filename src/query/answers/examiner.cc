@@ -3,7 +3,7 @@
 #include <cmath>
 #include <ranges>
 
-#include "analysis/detect/baselines.h"
+#include "analysis/detect/harm.h"
 #include "analysis/detect/periods.h"
 #include "analysis/explain/ceased.h"
 #include "query/answers/call_text.h"
@@ -28,6 +28,16 @@ bool IsAt(const Owner& owner, const Site& site) {
   return site.sort == Site::kPeer
              ? owner.label == site.name
              : owner.route.find(site.tier + kRouteEnd + site.name + kRouteEnd) != owner.route.npos;
+}
+
+// That of most of the time of the requests from that band on.
+std::optional<CulpritKey> CulpritFrom(int band, const Profile& profile) {
+  std::map<CulpritKey, Nanos> times;
+  for (auto at = profile.bands.lower_bound(band); at != profile.bands.end(); ++at) {
+    for (const auto& row : at->second.rows) times[CulpritKey::OfTime(row.owner)] += row.ns;
+  }
+  if (times.empty()) return std::nullopt;
+  return std::ranges::max_element(times, {}, [](const auto& each) { return each.second; })->first;
 }
 
 }  // namespace
@@ -201,13 +211,15 @@ std::vector<OpenRequests> Examiner::CountOpen(std::vector<WindowRange> next,
     Fetch({open.range, open.baseline});
     Period range = Read(open.range, open.traffic);
     open.hang = AddHungRequests(open.traffic, Read(open.baseline, open.traffic), range);
+    open.culprit = CulpritFrom(BandOf(open.hang.mean_age / 2), range.profile);
     all.push_back(open);
   }
   return all;
 }
 
 std::string_view Examiner::EntryOf(const Site& site) {
-  const std::vector<Searched> entries = TrafficsOf(reader_.series().total, {});
+  const std::vector<Searched> entries =
+      TrafficsOf(reader_.series().total, {.front = reader_.search().front});
   std::map<std::string_view, uint64_t> requests;
   if (!entries.empty()) requests[*entries[0].traffic.entry] = 0;
   if (reader_.series().total.entries().size() > 1) {
@@ -362,7 +374,8 @@ void Examiner::AddFailures(const Incident& failing, Finding& finding) {
   // One endpoint's are told with those of its whole tier, unless most of those begin elsewhere.
   if (failing.traffic != traffic && !failures.culprits.empty()) {
     Failures own = describe(failing.traffic);
-    if (!own.culprits.empty() && !IsSame(own.culprits[0], failures.culprits[0]))
+    if (!own.culprits.empty() && (!IsSame(own.culprits[0], failures.culprits[0]) ||
+                                  failures.range < Policy::kMoreOften * failures.baseline))
       failures = std::move(own);
   }
   if (failures.code == 0 && failing.usual.refused == 0) failures.code = failing.now.refusal;

@@ -37,13 +37,14 @@ struct Finding {
   bool failures_first = false;            // They are the greater news.
   bool stop_first = false;                // So is its silence, which is of another tier.
   std::vector<std::string_view> entries;  // Of both periods, the busiest first.
-  std::vector<Finding> others;            // Incidents at other times or places.
-  std::optional<Silence> silence;         // Unless its requests hang.
-  std::optional<Window> unseen_since;     // Its entry tier has been silent, and a host there late.
-  std::string through;                    // The host or tier, if it is of only its requests.
-  std::optional<Window> stale_since;      // The end of the results, if hosts should have gone on.
-  std::optional<Window> lost_before;      // The results of a possible calm are lost.
-  std::optional<Supply> supply;           // If its requests only wait longer for work to come.
+  const Tiers* front = nullptr;
+  std::vector<Finding> others;         // Incidents at other times or places.
+  std::optional<Silence> silence;      // Unless its requests hang.
+  std::optional<Window> unseen_since;  // Its entry tier has been silent, and a host there late.
+  std::string through;                 // The host or tier, if it is of only its requests.
+  std::optional<Window> stale_since;   // The end of the results, if hosts should have gone on.
+  std::optional<Window> lost_before;   // The results of a possible calm are lost.
+  std::optional<Supply> supply;        // If its requests only wait longer for work to come.
   std::optional<Launch> launch;  // Of the guilty program, if that is about as new as the trouble.
   size_t peers = 0;              // If not 0, the baseline is so many other hosts at the same time.
   uint64_t lost_events = 0;

@@ -41,6 +41,8 @@ void WriteCounts(JsonWriter& json, const Finding& finding) {
   if (const std::optional<Failures>& failures = finding.failures) {
     json.Object("failures", [&] {
       WriteFailures(json, *failures);
+      WriteTime(json, "from_ns", finding.failing->range.begin);
+      WriteTime(json, "to_ns", finding.failing->range.end);
       WriteTime(json, "ended_ns", finding.failing->ended);
       json.Field("refusals", finding.failing->kind == Incident::Kind::kRefusals);
       WriteSite(json, finding.failing->site);
@@ -92,6 +94,7 @@ void WriteIncident(JsonWriter& json, const Finding& finding) {
   WriteTime(json, "ended_ns",
             about.ended && failing.ended ? std::max(about.ended, failing.ended) : std::nullopt);
   WriteSite(json, about.site);
+  if (finding.front != nullptr && !finding.front->empty()) json.Values("front", *finding.front);
   // Beyond the first few, `why` explains none.
   if (finding.entries.empty() && !finding.silence && finding.verdict.causes.empty()) return;
   json.Field("state", StateOf(finding)).Field("verdict", Sentence(finding));
@@ -113,6 +116,7 @@ void WriteFinding(JsonWriter& json, const Finding& finding) {
       .Field("rise_ns", verdict.rise)
       .Field("z", Rounded(about.test.z))
       .Field("hung", verdict.hang.requests);
+  if (finding.front != nullptr && !finding.front->empty()) json.Values("front", *finding.front);
   WriteTime(json, "began_ns", about.test.is_rise() ? about.began : std::nullopt);
   WriteTime(json, "ended_ns", about.ended);
   WriteSite(json, about.site);

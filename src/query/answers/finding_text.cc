@@ -11,7 +11,7 @@ namespace stitch {
 namespace {
 
 constexpr size_t kNamesListed = 20;
-constexpr double kManyUnseen = 0.1;  // Of the requests' statuses.
+constexpr double kSomeUnseen = 0.005;  // Of the requests' statuses.
 
 std::string WorkAt(const Site& site) {
   if (site.sort == Site::kHost) return fmt::format("requests to {} on {}", site.tier, site.name);
@@ -27,7 +27,10 @@ std::string SiteText(const Incident& rise) {
                      rise.gauge.percentile, latency(rise.usual), latency(rise.now));
 }
 
-std::string_view OriginText(Origin origin) {
+std::string_view OriginText(const Incident& about) {
+  const Origin origin = *about.traffic.origin;
+  if (about.behind_the_front)
+    return "; these requests enter behind the front, and may be no user's";
   if (origin == Origin::kOutside) return "";
   return origin == Origin::kInternal
              ? "; these are calls that traced servers made for no known request"
@@ -95,6 +98,7 @@ std::string SilenceText(const Finding& finding) {
 std::string SilenceCause(const Silence& silence) {
   if (!silence.ended)
     return "is down, out of reach or no longer traced, or its clients have stopped";
+  if (silence.not_listening == 0) return "was out of reach, or its clients had paused";
   if (silence.not_listening == kNeverListened) return "served again once a new server listened";
   return "was not listening for " + DurationText(silence.not_listening);
 }
@@ -122,6 +126,11 @@ std::string DifferenceText(const Finding& finding) {
                      Describe(verdict.causes[0]));
 }
 
+// Requests that it has not got may be the slow ones.
+bool LacksRequests(const Finding& finding) {
+  return finding.stale_since || finding.late_hosts > 0 || finding.absent_hosts > 0;
+}
+
 std::string CalmText(const Finding& finding) {
   const Verdict& verdict = finding.verdict;
   if (verdict.range.requests == 0) return "No request finished in this range";
@@ -147,6 +156,7 @@ std::string CalmText(const Finding& finding) {
     default:
       break;
   }
+  if (LacksRequests(finding)) return both + ": what is missing may hide a rise";
   return both + (finding.peers > 0 ? ": no difference beyond noise" : ": no rise beyond noise");
 }
 
@@ -175,7 +185,7 @@ std::vector<std::string> DoubtsOf(const Finding& finding) {
   if (const auto share = FailuresWithNoBaseline(finding)) {
     doubts.push_back(fmt::format(
         "{} of requests with a visible status fail, and none had one before", Percent(*share)));
-  } else if (!finding.about.test.is_rise() && now.unseen > kManyUnseen * now.histogram.Count()) {
+  } else if (!finding.about.test.is_rise() && now.unseen > kSomeUnseen * now.histogram.Count()) {
     doubts.push_back(
         fmt::format("errors would not show for {} of requests, whose status was not visible",
                     Percent(1.0 * now.unseen / now.histogram.Count())));
@@ -236,7 +246,7 @@ std::string Sentence(const Finding& finding) {
     text += fmt::format("; {} on {} was started anew, and began to serve at {}", launch->tier,
                         launch->host, TimeText(StartOf(launch->window)));
   }
-  text += OriginText(*finding.about.traffic.origin);
+  text += OriginText(finding.about);
   const std::vector<std::string> doubts = DoubtsOf(finding);
   return doubts.empty() ? text : fmt::format("{} (but {})", text, fmt::join(doubts, ", and "));
 }
@@ -252,7 +262,7 @@ std::string_view StateOf(const Finding& finding) {
   if (finding.stopped()) return "stopped";
   if (finding.rose()) return finding.verdict.hang.requests > 0 ? "hang" : "rise";
   if (finding.failures) return "failures";
-  const bool blind = (finding.silence && finding.silence->steady) || finding.stale_since ||
+  const bool blind = (finding.silence && finding.silence->steady) || LacksRequests(finding) ||
                      finding.lost_before || FailuresWithNoBaseline(finding) ||
                      2 * finding.about.now.unseen > finding.about.now.histogram.Count() ||
                      finding.about.test.result == RiseTest::Result::kTooLittleData;

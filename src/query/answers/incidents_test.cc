@@ -98,6 +98,33 @@ TEST(Incidents, AWarmUpIsNoBaseline) {
   EXPECT_GE(Seconds(why["baseline"]["from_ns"]), 20);
 }
 
+// The first seconds may have none of the slow ones, and the later time may have many by chance.
+TEST(Incidents, RareSlowRequestsAreNoLastingOneThoughTheFirstSecondsLackThem) {
+  int alarms = 0;
+  for (uint64_t seed = 0; seed < 60; ++seed) {
+    const Workload site = With(Calls({}, 21, 30 * kMillisecond), [=](Nanos now, Request& request) {
+      if (now > 6 * kSecond && Mix(now, seed) % 1000 < 14)
+        Workload::Spend(request, 1, {550 * kMillisecond, Kind::kIpc, 0});
+    });
+    FakeResults results;
+    results.Add(site, 0, 20);
+    for (int now = 20; now < 120; now += 20)
+      alarms += results.Add(site, now, now + 20).Why()["state"] == "rise" ? 1 : 0;
+  }
+  EXPECT_EQ(alarms, 0);
+}
+
+TEST(Incidents, ABaselineThatIsTooShortForTheTailTellsOnlyOfWhatItHas) {
+  const auto site = [](Nanos ms) {
+    return With(Calls({}, 21, ms * kMillisecond), [=](Nanos now, Request& request) {
+      if (now > 6 * kSecond && Mix(now) % 1000 < 14)
+        Workload::Spend(request, 1, {550 * kMillisecond, Kind::kIpc, 0});
+    });
+  };
+  EXPECT_THAT(FakeResults().Add(site(30), 0, 6).Add(site(60), 6, 60).Why()["verdict"],
+              ContainsRegex("^p90 rose .* disk"));
+}
+
 TEST(Incidents, TwoInARangeStayTwo) {
   const Workload usual = Calls(kRead, 50);
   FakeResults results;
@@ -200,8 +227,8 @@ TEST(Incidents, SoDoAFewBriefPauses) {
   for (const uint32_t seed : {9, 39, 156}) ExpectTheLastOfSeveral(seed, {0, 1, 3, 5});
 }
 
-TEST(Incidents, EvenTwoPausesJustAfterAnother) {
-  KnownBug("they pass for its end", [] { ExpectTheLastOfSeveral(2179, {0, 1, 3, 5}); });
+TEST(Incidents, TwoPausesJustAfterAnotherIncidentAreOneOfTheirOwn) {
+  ExpectTheLastOfSeveral(2179, {0, 1, 3, 5});
 }
 
 // Two short incidents, 6 to 9 s apart. The second spares the quicker endpoint.

@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "analysis/detect/gather.h"
 #include "analysis/detect/suspects.h"
 #include "query/answers/examiner.h"
 
@@ -12,7 +13,8 @@ inline bool IsSearchedWhole(const Extent& extent) {
   return !extent.live && Length(extent.windows) <= Policy::kLongestScan;
 }
 
-// The incidents that bear on one question: fetched, ranked, and told once each.
+// The incidents that bear on one question: it reads their series, has them detected, and has each
+// explained.
 class Inquiry {
  public:
   static constexpr size_t kMostListed = 100;
@@ -29,29 +31,20 @@ class Inquiry {
   Finding Why();
   // Leaves some stretches to inquiries of their own.
   std::vector<WindowRange> TakeSuspects(size_t most) {
-    return stitch::TakeSuspects(reader_.series(), reader_.search(), most, incidents_);
+    return stitch::TakeSuspects(reader_.series(), reader_.search(), most, signs_);
   }
   // The `most` greatest, oldest first.
   std::vector<Finding> Incidents(size_t most);
 
+  std::vector<Incident> Detected() const {
+    return Gather(reader_.series(), reader_.search(), signs_);
+  }
   Examiner& examiner() { return examiner_; }
   SeriesReader& reader() { return reader_; }
 
  private:
-  std::vector<Incident> Ranked(std::vector<Incident> incidents) const;
-  std::vector<Finding> Events(std::vector<Incident> incidents, size_t most_examined);
-  Finding TakeEvent(std::vector<Incident>& pending);
-  bool IsOnlyAnEcho(const Incident& failing);
-  bool TakeIn(const Incident& failing, Finding& finding);
-  bool AddItsOtherEvents(const Incident& rise, const Finding& finding,
-                         std::vector<Incident>& pending);
-  void SplitByCulprit(std::vector<Incident>& pending);
-  void SplitUnlikePauses(Finding& finding, std::vector<Incident>& pending);
-  void SplitWhereItsCauseCame(bool foot, Finding& finding, std::vector<Incident>& pending);
-  std::optional<Finding> OtherTurnIn(const Incident& whole, TimeBlocks slow, const Finding& last);
-  Incident UntilItsCauseWent(const Incident& whole, TimeBlocks slow, const Owner& next);
-  bool IsWorthTelling(const Incident& part) const;
-  void SetApartFromHangs();
+  Finding Explain(Incident incident);
+  std::vector<Finding> Tell(const std::vector<Incident>& incidents, size_t most_examined);
   void TellPresentFailures(Finding& finding, std::vector<Finding>& others);
   void TellPresentRise(Finding& finding, std::vector<Finding>& others);
   void AddHints(Finding& finding);
@@ -62,10 +55,9 @@ class Inquiry {
   Asked asked_;
   SeriesReader reader_;
   Examiner examiner_;
-  std::vector<Incident> incidents_;
-  bool splits_ = false;  // A rise that goes on is cut in two where its cause changed.
-  std::string blip_;     // The greatest, as a note.
-  std::string idle_;     // The same for requests that only wait for work.
+  std::vector<Incident> signs_;
+  std::string blip_;  // The greatest, as a note.
+  std::string idle_;  // The same for requests that only wait for work.
   std::future<std::vector<Incident>> detected_;
 };
 

@@ -1,7 +1,6 @@
 // No request reaches a server for a while, though it goes on listening.
 #include <gmock/gmock.h>
 
-#include "base/core/known_bug.h"
 #include "query/answers/fake_results_test.h"
 #include "query/answers/local_answerer.h"
 
@@ -27,7 +26,7 @@ TEST(NetworkCut, StaysListedOnceItHasEnded) {
   FakeResults results;
   EXPECT_EQ(CountIncidents(At(80, results.Add(Payments(), 0, 60))), 1);
   results.Add(Payments(), 80, 100);
-  KnownBug("it passes for a pause of clients", [&] { EXPECT_EQ(CountIncidents(results), 1); });
+  EXPECT_EQ(CountIncidents(results), 1);
 }
 
 TEST(NetworkCut, HidesNoLaterStopHoweverLongItWas) {
@@ -37,7 +36,7 @@ TEST(NetworkCut, HidesNoLaterStopHoweverLongItWas) {
     return At(100 + cut, results).Why()["state"].get<std::string>();
   };
   EXPECT_EQ(state_after(20), "stopped");
-  KnownBug("the traffic passes for a job's", [&] { EXPECT_EQ(state_after(120), "stopped"); });
+  EXPECT_EQ(state_after(120), "stopped");
 }
 
 }  // namespace

@@ -123,8 +123,7 @@ TEST(Overlaps, FailuresFromTheStartGiveWayToTheNextCulprit) {
   results.Add(Failing(Calls(kPay, 100), kLedger, 5, 500), 20, 45);
   const std::string verdict = results.Why()["verdict"];
   ASSERT_THAT(verdict, HasSubstr("ledger"));
-  KnownBug("they are not searched for a change of culprit",
-           [&] { EXPECT_THAT(verdict, Not(HasSubstr("order"))); });
+  EXPECT_THAT(verdict, Not(HasSubstr("order")));
 }
 
 TEST(Overlaps, HostsOfOneTierThatFailInTurnAreTwo) {
@@ -138,8 +137,7 @@ TEST(Overlaps, HostsOfOneTierThatFailInTurnAreTwo) {
   results.Add(at("ledger-2", 0), 0, 40).Add(at("ledger-2", 6), 40, 60);
   const Json why = results.Why();
   ASSERT_EQ(why["failures"]["tier"], "ledger");
-  KnownBug("culprits are told apart by tier",
-           [&] { EXPECT_EQ(why["failures"]["host"], "ledger-2"); });
+  EXPECT_EQ(why["failures"]["host"], "ledger-2");
 }
 
 TEST(Overlaps, ACauseBetweenTwoTimesOfAnotherHasItsOwnTurn) {
@@ -176,8 +174,7 @@ TEST(Overlaps, ACauseOnTopOfALastingOneIsNotToldAsGoingOn) {
     if (row["ended_ns"].is_null()) going_on += row["verdict"].get<std::string>();
   }
   ASSERT_THAT(going_on, HasSubstr("sleeping"));
-  KnownBug("a rise is not split where a second cause comes and goes",
-           [&] { EXPECT_THAT(going_on, AllOf(HasSubstr("order"), Not(HasSubstr("ledger")))); });
+  EXPECT_THAT(going_on, AllOf(HasSubstr("order"), Not(HasSubstr("ledger"))));
 }
 
 TEST(Overlaps, ABaselineThatMovesBeforeFailuresLeavesOutAStall) {
@@ -256,7 +253,8 @@ TEST(Outages, AreToldByTheListenerAndNotByARestart) {
   ExpectTold(closed, HasSubstr("was not listening for 20 s"));
   FakeResults paused;
   paused.Add(Calls(kPay, 50), 0, 25).Add(Launched(Calls(kPay, 50), kSecond / 5), 45, 60);
-  ExpectTold(paused, Not(HasSubstr("No request")));
+  EXPECT_EQ(paused.Why()["state"], "calm");
+  ExpectTold(paused, AllOf(HasSubstr("its clients had paused"), Not(HasSubstr("listen"))));
 }
 
 TEST(Outages, AreNoneWhileOneHostListens) {

@@ -36,7 +36,8 @@ SeriesReader::SeriesReader(Results& results, const Extent& extent, const Asked& 
               .percentile = asked.percentile,
               .baseline = asked.baseline,
               .sites = !asked.traffic.endpoint && asked.tier.empty() && asked.host.empty(),
-              .cut_off = searching_ && !extent.live} {
+              .cut_off = searching_ && !extent.live,
+              .of_now = searching_ && extent.live} {
   const auto [first, end] = extent.windows;
   const Window latest = extent.live ? kMinuteWindows : Policy::kLongestScan;
   WindowRange& range = search_.range;
@@ -59,6 +60,10 @@ SeriesReader::SeriesReader(Results& results, const Extent& extent, const Asked& 
     ReadScales(asked, horizon);
   }
   series_.total = series_.main().SumOver({0, INT64_MAX});
+  const Scale* with_sites = series_.ShortestWithSites(range);
+  if (!asked.traffic.entry) search_.front = {asked.front, !asked.front.empty()};
+  if (!asked.traffic.entry && asked.front.empty() && search_.sites && with_sites != nullptr)
+    search_.front = FrontOf(series_.total, with_sites->blocks);
   // A late host holds back the seal, but not the other hosts' results.
   if (extent.live && range.end >= end && range.begin < end)
     series_.heard_until = std::max(extent.final_before, end - kOpenWindows);

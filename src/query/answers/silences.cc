@@ -58,7 +58,7 @@ bool MayBeHeldBack(const Silence& silence, std::vector<std::string> late, Result
 }
 
 // A host served on both sides of a silence that has ended, with one listener or hardly a break.
-// Then the clients had paused, whatever other hosts did meanwhile.
+// Then the tier was not down, whatever other hosts did meanwhile.
 bool OneListenedThroughout(const Silence& silence, SeriesReader& reader) {
   const Window span = std::max(silence.precision, kSpanFactor);
   const Scale& scale = reader.CloseUp(Around(silence.range, std::max(span, Policy::kLull)), span);
@@ -104,9 +104,12 @@ std::vector<Silence> SilencesOf(std::span<const Incident> incidents, Results& re
       return !stop.ended && other.kind == Incident::Kind::kHang &&
              other.traffic.entry == stop.traffic.entry;
     };
-    if (stop.kind != Incident::Kind::kStop || std::ranges::any_of(incidents, hangs_there)) continue;
+    if (stop.kind != Incident::Kind::kStop || stop.range.end <= reader.search().range.begin ||
+        std::ranges::any_of(incidents, hangs_there))
+      continue;
     Silence silence{stop};
-    if (stop.ended && OneListenedThroughout(silence, reader)) continue;
+    if (stop.not_listening != 0 && OneListenedThroughout(silence, reader))
+      silence.not_listening = 0;
     const Window end = stop.range.end;
     const Period before = examiner.Read(stop.baseline, {silence.entry()});
     // A small gain beside much other traffic shows only in a longer time.
@@ -139,6 +142,11 @@ std::vector<Silence> SilencesOf(std::span<const Incident> incidents, Results& re
 void AddSilences(std::span<const Silence> silences, Finding& finding) {
   std::vector<std::string_view> stopped_too;
   for (const Silence& silence : silences) {
+    // It may have been no outage at all, and is over.
+    if (silence.ended && silence.not_listening == 0) {
+      AddNote(finding.note, Sentence({.about = silence, .silence = silence}) + ".");
+      continue;
+    }
     if (silence.ended && (finding.silence || finding.about.test.is_rise())) {
       finding.others.push_back({.about = silence, .silence = silence});
       AddNote(finding.note, Sentence(finding.others.back()) + ".");

@@ -136,8 +136,7 @@ class Thinning {
     Inquiry inquiry(results_, extent_, asked);
     // Those that will prove to be blips are told from incidents by their sums too.
     if (asked.percentile == Asked().percentile) {
-      for (const Incident& each : Detect(inquiry.reader().series(), inquiry.reader().search()))
-        CutAt(each);
+      for (const Incident& each : inquiry.Detected()) CutAt(each);
     }
     for (Finding& finding : inquiry.Incidents(kMostIncidents)) {
       CutAround(finding.about);

@@ -107,6 +107,8 @@ std::string WhyText(std::string_view line) {
                                     why.at("entry").is_null() ? "all" : Cell(why.at("entry")),
                                     NameList(why.at("entries")))});
   }
+  if (why.at("entries").size() > 1 && why.contains("front"))
+    facts.Add({"front", NameList(why.at("front")) + " (choose with --front)"});
   if (why.at("range").at("requests") > 0) facts.Add({"coverage", Coverage(why)});
   if (why.at("state") == "calm") facts.Add({"scope", std::string(kOnlyRequests)});
   const Json& late = why.at("waiting_for");

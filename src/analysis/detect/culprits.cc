@@ -1,0 +1,128 @@
+#include "analysis/detect/culprits.h"
+
+#include <cmath>
+#include <map>
+
+namespace stitch {
+namespace {
+
+constexpr Nanos kNoTime = CulpritCounts::kLeastTime / 2;
+
+// Those that have failed enough requests, or of whose time some request had `least` more than most.
+std::vector<CulpritKey> CulpritsIn(const Tracks& traffic, double least) {
+  struct Seen {
+    uint64_t requests = 0;
+    Nanos longest = 0;
+  };
+  std::map<CulpritKey, Seen> all;
+  traffic.ForEachBlock([&](const TimeBlock& block) {
+    if (block.culprits == nullptr) return;
+    for (const CulpritCounts::Cell& cell : block.culprits->cells()) {
+      Seen& seen = all[cell.culprit];
+      seen = {seen.requests + cell.requests, std::max(seen.longest, cell.time())};
+    }
+  });
+  std::vector<CulpritKey> culprits;
+  for (const auto& [culprit, seen] : all) {
+    if (seen.requests >= Policy::kLeastHarmed &&
+        (culprit.fate != Fate::kFine || seen.longest >= least))
+      culprits.push_back(culprit);
+  }
+  return culprits;
+}
+
+// The one that has the block's failures, or its longest time. Else 0.
+uint16_t HostOf(const TimeBlock& block, CulpritKey culprit) {
+  const auto cells = block.culprits->Of(culprit);
+  return cells.empty() ? 0 : cells.back().host;
+}
+
+// A fault may move from one host of a tier to another. Each then has a rise of its own.
+void AddByHost(const Incident& rise, TimeBlocks own, std::vector<Incident>& found) {
+  Timeline shows;
+  std::ranges::copy_if(BlocksIn(own, rise.range), std::back_inserter(shows), rise.ShowsIn());
+  std::vector<Incident> turns;
+  size_t in_turns = 0;
+  for (size_t begin = 0, end = 1; end <= shows.size(); ++end) {
+    const uint16_t host = HostOf(shows[begin], *rise.culprit);
+    if (end < shows.size() && HostOf(shows[end], *rise.culprit) == host) continue;
+    const TimeBlocks run = TimeBlocks(shows).subspan(begin, end - begin);
+    begin = end;
+    if (host == 0 || std::ssize(run) < Policy::kLull) continue;
+    in_turns += run.size();
+    if (turns.empty() || turns.back().host != host) {
+      Incident& turn = turns.emplace_back(rise);
+      turn.host = host;
+      turn.began = turn.range.begin = run[0].windows.begin;
+    }
+    turns.back().ended = turns.back().range.end = run.back().windows.end;
+  }
+  if (turns.empty() || in_turns < Policy::kPlainShare * shows.size() || !rise.earlier.empty())
+    return found.push_back(rise);
+  std::tie(turns[0].began, turns[0].range.begin) = std::pair(rise.began, rise.range.begin);
+  std::tie(turns.back().ended, turns.back().range.end) = std::pair(rise.ended, rise.range.end);
+  std::ranges::move(turns, std::back_inserter(found));
+}
+
+}  // namespace
+
+Timeline OwnTimeline(TimeBlocks all, CulpritKey culprit) {
+  Timeline own;
+  own.reserve(all.size());
+  for (const TimeBlock& block : all) {
+    if (block.culprits == nullptr) continue;
+    Outcomes outcomes{block.outcomes, {}, block.outcomes.slowest};
+    uint64_t hit = 0;
+    const auto cells = block.culprits->Of(culprit);
+    for (const CulpritCounts::Cell& cell : cells) {
+      hit += cell.requests;
+      if (culprit.fate == Fate::kFine) {
+        // Cells are coarse, and the longest wait dates a stall.
+        const bool slowest = &cell == &cells.back() && 4 * cell.time() >= 3 * outcomes.slowest;
+        outcomes.histogram.Add(slowest ? outcomes.slowest : cell.time(), cell.requests);
+      }
+    }
+    if (culprit.fate == Fate::kFine) {
+      const uint64_t requests = block.culprits->requests();
+      outcomes.histogram.Add(kNoTime, requests - std::min(hit, requests));
+      outcomes.slowest = outcomes.histogram.Percentile(100, outcomes.slowest);
+    } else {
+      outcomes.histogram = block.outcomes.histogram;
+      if (culprit.fate == Fate::kRefused) outcomes.refused = hit;
+      if (culprit.fate == Fate::kDropped) outcomes.dropped = hit;
+      if (culprit.fate != Fate::kRefused)
+        outcomes.failed = outcomes.dropped + (culprit.fate == Fate::kError ? hit : 0);
+    }
+    own.push_back(
+        {block.windows, std::move(outcomes), block.endpoints, block.stalled, block.culprits});
+  }
+  return own;
+}
+
+std::vector<Incident> CulpritsRises(const Tracks& traffic, const Searched& searched,
+                                    const Search& search) {
+  const Gauge latency = Gauge::Latency(search.percentile);
+  const Timeline& all = traffic.Over(search.range.begin);
+  if (all.empty()) return {};
+  // Less time than this could not make a rise of even the quickest moments.
+  const double least =
+      std::expm1(Policy::kLeastHeight) * std::exp(Quantile(latency.Levels(all), 0.1)) / 2;
+  const std::vector<CulpritKey> culprits = CulpritsIn(traffic, least);
+  std::vector<Incident> found;
+  for (const CulpritKey culprit : culprits) {
+    const Tracks own = traffic.Map([&](TimeBlocks blocks) { return OwnTimeline(blocks, culprit); });
+    Gauge gauge = culprit.fate == Fate::kFine ? latency : Gauge::Of(culprit.fate, all);
+    gauge.percentile = search.percentile;
+    for (Incident& rise : own.Rises(gauge, search, searched.searches)) {
+      rise.traffic = searched.traffic;
+      rise.culprit = culprit;
+      // A few seconds do not show how a request's time is usually shared out.
+      if (!rise.of_failures() && Length(rise.baseline) < Policy::kLull) continue;
+      if (rise.of_failures() || rise.gain() >= least)
+        AddByHost(rise, own.Over(rise.range.begin), found);
+    }
+  }
+  return found;
+}
+
+}  // namespace stitch

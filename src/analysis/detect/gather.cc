@@ -1,0 +1,281 @@
+#include "analysis/detect/gather.h"
+
+#include <cmath>
+#include <map>
+#include <ranges>
+
+#include "analysis/detect/detect.h"
+#include "analysis/detect/harm.h"
+
+namespace stitch {
+namespace {
+
+using enum Incident::Kind;
+
+bool IsOfOneSort(const Incident& a, const Incident& b) {
+  return a.kind == b.kind || (!a.of_failures() && !b.of_failures());
+}
+
+bool EndsWithin(const Incident& one, const Incident& other) {
+  return one.lasted().end <= other.lasted().end + Policy::kLongestLull + other.precision;
+}
+
+// The signs of one culprit at one entry tier that make one stretch of time. The first is the
+// greatest, and all have the times of the whole.
+struct Trouble {
+  const Incident& lead() const { return signs[0]; }
+  bool ShowsAt(const Traffic& traffic) const {
+    return std::ranges::count(signs, traffic, &Incident::traffic) > 0;
+  }
+
+  std::vector<Incident> signs;
+};
+
+bool IsOfOneTrouble(const Incident& a, const Incident& b) {
+  if (a.traffic.entry != b.traffic.entry || a.traffic.origin != b.traffic.origin ||
+      a.site != b.site || !IsOfOneSort(a, b) || a.culprit.has_value() != b.culprit.has_value())
+    return false;
+  if (a.from_the_start != b.from_the_start && !BeganTogether(a, b)) return false;
+  if (!a.culprit) return Overlap(a, b);
+  const bool moved = a.host != b.host && a.host != 0 && b.host != 0;
+  return a.culprit->tier == b.culprit->tier && a.culprit->kind == b.culprit->kind &&
+         (a.traffic == b.traffic && !moved ? Meet(Around(a.lasted(), Policy::kBrief), b.lasted())
+                                           : Overlap(a, b) && BeganTogether(a, b));
+}
+
+// The greatest sign dates it, and any whose series is usually empty. In the others a usual request
+// may pass for its first or last. And an endpoint may be too quiet to show an end.
+void ShareTimes(Trouble& trouble) {
+  std::vector<Incident>& signs = trouble.signs;
+  std::ranges::stable_sort(signs, std::greater(), &Incident::rank);
+  // Long gaps between a few requests may pass for a rhythm.
+  if (signs[0].earlier.empty())
+    std::erase_if(signs, [](auto& one) { return !one.earlier.empty(); });
+  Incident first = signs[0];
+  Window last = first.lasted().end;
+  for (const Incident& sign : signs) {
+    const bool exact = sign.of_failures() ? sign.gauge.ShareIn(sign.usual).hits == 0
+                                          : sign.usual.slowest < Policy::kLatencySlack;
+    const Window slack = exact || sign.kind == kHang ? 0 : Policy::kLongestLull;
+    if (sign.lasted().begin + slack < first.lasted().begin) first = sign;
+    if (sign.lasted().end - slack > last) last = sign.lasted().end;
+  }
+  const bool over = std::ranges::none_of(signs, [&](const Incident& sign) {
+    const auto outlasts = [&](const Incident& wider) {
+      return wider.ended && !wider.traffic.endpoint && !sign.from_the_start &&
+             *wider.ended >= sign.range.end;
+    };
+    return !sign.ended && sign.range.end + Policy::kLull >= last &&
+           std::ranges::none_of(signs, outlasts);
+  });
+  for (Incident& sign : signs) {
+    if (first.began) std::tie(sign.began, sign.precision) = std::pair(first.began, first.precision);
+    sign.ended = over ? std::optional(last) : std::nullopt;
+    if (Meet(sign.range, sign.lasted())) sign.range = Common(sign.range, sign.lasted());
+  }
+}
+
+std::vector<Trouble> TroublesOf(std::vector<Incident> signs) {
+  std::vector<Trouble> troubles;
+  for (auto next = signs.begin(); next != signs.end();) {
+    const auto first = next++;
+    for (auto known = first; known != next; ++known) {
+      next = std::stable_partition(next, signs.end(), std::bind_front(IsOfOneTrouble, *known));
+    }
+    ShareTimes(troubles.emplace_back(Trouble{{first, next}}));
+  }
+  return troubles;
+}
+
+// One cause slows requests in several ways at once, and others then wait for those.
+bool ComesOfOneCause(const Trouble& lesser, const Trouble& greater) {
+  const Incident &one = lesser.lead(), &other = greater.lead();
+  if (one.of_failures() || other.of_failures() || one.traffic.entry != other.traffic.entry ||
+      one.traffic.origin != other.traffic.origin || !Overlap(one, other) || !EndsWithin(one, other))
+    return false;
+  // A few requests that hang move no percentile, so they are no part of a rise.
+  if (std::max(one.gauge.percentile, other.gauge.percentile) == 100 && one.kind != other.kind)
+    return false;
+  const auto is_shared = [&](const Incident& sign) { return greater.ShowsAt(sign.traffic); };
+  const auto follows = [&](const Incident& wait, const Incident& cause) {
+    return wait.only_waits() &&
+           (wait.culprit->kind == Kind::kRunqueue
+                ? BeganTogether(wait, cause)
+                : wait.lasted().begin + Policy::kLongestLull >= cause.lasted().begin);
+  };
+  return follows(one, other) ||
+         (follows(other, one) && std::ranges::any_of(lesser.signs, is_shared)) ||
+         (BeganTogether(one, other) && one.culprit->tier == other.culprit->tier);
+}
+
+void JoinThoseOfOneCause(std::vector<Trouble>& troubles) {
+  std::ranges::stable_sort(troubles, std::greater(), [](auto& one) { return one.lead().gain(); });
+  std::vector<Trouble> joined;
+  for (Trouble& lesser : troubles) {
+    const auto greater = std::ranges::find_if(joined, std::bind_front(ComesOfOneCause, lesser));
+    if (greater == joined.end()) {
+      joined.push_back(std::move(lesser));
+      continue;
+    }
+    // A wait began with what it follows. But chance waits before a cause do not date it.
+    const bool dates = greater->lead().only_waits() && !lesser.lead().only_waits();
+    const Incident& whole = greater->lead();
+    const auto began = dates ? std::min(whole.began, lesser.lead().began) : whole.began;
+    const auto ended = whole.ended;
+    std::ranges::move(lesser.signs, std::back_inserter(greater->signs));
+    for (Incident& sign : greater->signs) {
+      std::tie(sign.began, sign.ended) = std::pair(began, ended);
+      sign.range = Common(sign.range, sign.lasted());
+    }
+  }
+  troubles = std::move(joined);
+}
+
+class Gatherer {
+ public:
+  Gatherer(const Series& series, const Search& search, std::span<const Incident> signs)
+      : signs_(signs), harm_(series, search, signs) {}
+
+  // Those with a culprit come first. Latency alone tells only of what they leave over: a rise that
+  // is spread over many, or results that have no culprits' series.
+  std::vector<Incident> Incidents() {
+    std::vector<Trouble> named =
+        TroublesOf(Signs([](auto& one) { return one.culprit.has_value(); }));
+    JoinThoseOfOneCause(named);
+    Tell(std::move(named));
+    Tell(TroublesOf(Signs([](auto& one) { return !one.culprit && !one.site; })));
+    Tell(TroublesOf(Signs([](auto& one) { return one.site.has_value(); })));
+    return std::move(told_);
+  }
+
+ private:
+  std::vector<Incident> Signs(const auto& wanted) const {
+    std::vector<Incident> some;
+    std::ranges::copy_if(signs_, std::back_inserter(some),
+                         [&](const Incident& one) { return one.test.is_rise() && wanted(one); });
+    return some;
+  }
+
+  // A host, an edge or calls that no user made may only show what is told already.
+  bool IsTold(const Incident& part) const {
+    return part.of_a_part() && std::ranges::any_of(told_, [&](const Incident& whole) {
+             const bool alike = part.of_failures()
+                                    ? part.kind == whole.kind && part.site && whole.of_a_part() &&
+                                          !whole.site && part.site->tier == whole.traffic.entry
+                                    : !whole.of_failures() && (part.site || !whole.of_a_part());
+             return alike && Overlap(part, whole) && BeganTogether(part, whole) &&
+                    EndsWithin(part, whole);
+           });
+  }
+
+  void Tell(std::vector<Trouble> troubles) {
+    std::ranges::stable_sort(troubles, {}, [](const Trouble& one) {
+      return std::pair(one.lead().of_a_part(), -one.lead().rank);
+    });
+    for (const Trouble& trouble : troubles) {
+      if (IsTold(trouble.lead())) continue;
+      std::vector<const Incident*> others;
+      for (const Incident& sign : signs_) {
+        if (sign.kind == kStop) others.push_back(&sign);
+      }
+      for (const Incident& sign : beside_) others.push_back(&sign);
+      for (const Trouble& other : troubles) {
+        if (&other == &trouble) continue;
+        for (const Incident& sign : other.signs) others.push_back(&sign);
+      }
+      if (std::optional<Incident> incident = harm_.Measure(trouble.signs, others)) {
+        told_.push_back(std::move(*incident));
+        fresh_.insert(fresh_.end(), trouble.signs.begin(), trouble.signs.end());
+      }
+    }
+    std::ranges::move(std::exchange(fresh_, {}), std::back_inserter(beside_));
+  }
+
+  std::span<const Incident> signs_;
+  Harm harm_;
+  std::vector<Incident> told_;
+  std::vector<Incident> beside_;  // The signs of those, up to the last call of Tell.
+  std::vector<Incident> fresh_;
+};
+
+// Each keeps the part of its range that the question is about.
+void Rank(const Series& series, const Search& search, std::vector<Incident>& incidents) {
+  const WindowRange range = search.range;
+  for (Incident& each : incidents) {
+    const Window age = each.kind == kHang ? 0 : range.begin - each.lasted().begin;
+    const bool rests =
+        !each.ended && !each.earlier.empty() && each.range.end + Policy::kLongestLull <= range.end;
+    const auto took_over = [&](const Incident& next) {
+      return !next.ended && next.kind == each.kind && next.traffic.entry == each.traffic.entry &&
+             std::abs(next.lasted().begin - each.lasted().end) <= Policy::kBrief;
+    };
+    const bool over =
+        each.ended &&
+        (!search.cut_off || (each.of_failures() && std::ranges::any_of(incidents, took_over)));
+    each.rank *= (rests && search.of_now ? Policy::kBetweenTimes : 1) *
+                 (each.traffic.endpoint ? Policy::kOfEndpoint : 1) *
+                 (!each.of_users() ? Policy::kOfAPart : 1) * (over ? Policy::kOver : 1) *
+                 (age > 60 * kMinuteWindows ? Policy::kVeryOld
+                  : age > Policy::kLookBack ? Policy::kOld
+                                            : 1);
+    each.range =
+        Common(each.range,
+               search.of_now ? WindowRange{each.range.end - kMinuteWindows, range.end} : range);
+  }
+  const auto requests = [&](const Incident& of) {
+    return series.total.Of(of.traffic.entry).Count();
+  };
+  for (Incident& part : incidents) {
+    for (const Incident& main : incidents) {
+      if (!main.of_users() || !Meet(main.lasted(), part.lasted()) || &main == &part) continue;
+      // Probes are quick, so an incident that they share with the main traffic multiplies them
+      // more.
+      const bool probes = main.test.height >= Policy::kTwofold && main.kind == part.kind &&
+                          requests(part) < Policy::kMinorEntry * requests(main);
+      const bool slight = main.kind == kHang && part.kind == kSlow &&
+                          (part.gain() < Policy::kGreatRise || part.beside_a_hang);
+      // A small part's rise may show in the whole only now and then.
+      const auto lasts_as_long = [&](const Incident& other) {
+        return other.of_users() && other.kind == part.kind && Overlap(other, part) &&
+               EndsWithin(part, other);
+      };
+      if (part.site && main.kind == part.kind && std::ranges::none_of(incidents, lasts_as_long)) {
+        part.rank = std::max(part.rank, main.rank * 2);
+      } else if (probes || !part.of_users() || slight) {
+        part.rank = std::min(part.rank, main.rank / 2);
+      }
+    }
+  }
+  std::ranges::stable_sort(incidents, std::greater(), [](const Incident& each) {
+    return std::tuple(each.rank, each.of_users(), each.test.height);
+  });
+}
+
+}  // namespace
+
+bool HaveOneTier(const Incident& a, const Incident& b) {
+  return a.culprit && b.culprit && a.culprit->tier == b.culprit->tier;
+}
+
+// Failures have no causes, so a rise tells them, unless it has little of their time.
+bool ComeTogether(const Incident& rise, const Incident& failing) {
+  const bool brief =
+      rise.ended && Policy::kOften * Length(rise.lasted()) < Length(failing.lasted());
+  return !rise.of_failures() && Overlap(rise, failing) && rise.of_a_part() <= failing.of_a_part() &&
+         (failing.site || rise.traffic.entry == failing.traffic.entry) &&
+         (HaveOneTier(rise, failing) ? !failing.from_the_start
+                                     : BeganTogether(rise, failing) && !brief);
+}
+
+std::vector<Incident> Gather(const Series& series, const Search& search,
+                             std::vector<Incident> signs) {
+  for (Incident& sign : signs) sign.behind_the_front = search.front.IsBehind(sign.traffic);
+  std::vector<Incident> incidents = Gatherer(series, search, signs).Incidents();
+  std::erase_if(incidents, [&](const Incident& each) {
+    return each.began && each.lasted().end <= search.range.begin;
+  });
+  Rank(series, search, incidents);
+  return incidents;
+}
+
+}  // namespace stitch

@@ -1,0 +1,328 @@
+#include "analysis/detect/harm.h"
+
+#include <cmath>
+#include <ranges>
+
+#include "analysis/detect/culprits.h"
+#include "analysis/detect/periods.h"
+#include "analysis/detect/rises.h"
+
+namespace stitch {
+namespace {
+
+using enum Incident::Kind;
+using Times = std::vector<WindowRange>;
+
+// The parts of `within` that none of `taken` has, the latest first.
+Times Gaps(WindowRange within, Times taken) {
+  std::ranges::sort(taken, std::greater(), &WindowRange::end);
+  taken.push_back({INT64_MIN, within.begin});
+  Times gaps;
+  for (Window end = within.end; const WindowRange time : taken) {
+    if (const Window begin = std::max(time.end, within.begin); begin < end)
+      gaps.push_back({begin, end});
+    end = std::min(end, time.begin);
+  }
+  return gaps;
+}
+
+// A pause that recurs has no part in what happens between its times.
+void AddTimes(const Incident& of, Times& times) {
+  times.push_back(of.earlier.empty() ? of.lasted() : of.range);
+  times.insert(times.end(), of.earlier.begin(), of.earlier.end());
+}
+
+bool AnyMeets(const Times& times, WindowRange range) {
+  return std::ranges::any_of(times, std::bind_front(Meet, range));
+}
+
+// No incident of any kind is a baseline. But brief ones and pauses may be usual.
+bool SpoilsABaseline(const Incident& other, const Incident& of) {
+  return (of.site || other.site || other.traffic.entry == of.traffic.entry) &&
+         (other.test.is_rise() || other.kind == kStop) && other.earlier.empty() &&
+         (!other.from_the_start || other.needs_no_calm()) &&
+         Length(other.lasted()) >= Policy::kLull;
+}
+
+// Whether the requests of both would be told as that other's.
+bool Outweighs(const Incident& other, const Incident& sign) {
+  if (other.kind == kStop || other.kind == kHang || other.site ||
+      (other.culprit && other.culprit == sign.culprit) ||
+      other.of_failures() != sign.of_failures() ||
+      (other.kind == kRefusals) != (sign.kind == kRefusals))
+    return false;
+  if (!sign.culprit) return other.culprit && other.traffic.entry == sign.traffic.entry;
+  return other.traffic == sign.traffic &&
+         other.gain() >= (other.ended ? Policy::kRivalShare : 1) * sign.gain();
+}
+
+// Where it shows by itself for long enough, or else all of its range.
+WindowRange OwnPart(const Incident& sign, const Times& rivals, WindowRange asked) {
+  Times parts = Gaps(sign.range, rivals);
+  std::erase_if(parts, [&](auto part) { return Length(Common(part, asked)) < Policy::kLull; });
+  if (parts.empty()) return sign.range;
+  return !sign.ended && parts[0].end == sign.range.end ? parts[0]
+                                                       : std::ranges::max(parts, {}, Length);
+}
+
+// A calm may have a slow start or a brief rise, which are no baseline either.
+TimeBlocks WithoutSpikes(TimeBlocks blocks, const Gauge& gauge) {
+  if (blocks.empty()) return blocks;
+  const Window end = blocks.back().windows.end;
+  const auto calm = History(blocks, gauge).CalmBefore({end, end + 1});
+  const TimeBlocks steady = calm ? BlocksIn(blocks, *calm) : blocks;
+  return SumOf(steady).histogram.Count() < Policy::kLeastRequests ? blocks : steady;
+}
+
+// That of its culprit's own series, between those periods.
+double OwnGain(Incident of, TimeBlocks range, TimeBlocks baseline) {
+  of.now = SumOf(OwnTimeline(range, *of.culprit));
+  of.usual = SumOf(OwnTimeline(baseline, *of.culprit));
+  return of.gain();
+}
+
+}  // namespace
+
+Harm::Harm(const Series& series, const Search& search, std::span<const Incident> signs)
+    : series_(series),
+      search_(search),
+      signs_(signs),
+      traffics_(TrafficsOf(series.total, search)) {}
+
+const Timeline& Harm::TimelineOf(const Incident& sign, const Scale& scale) {
+  const auto [at, is_new] = timelines_.try_emplace({&scale, sign.traffic, sign.site});
+  if (is_new)
+    at->second = sign.site ? scale.At(*sign.site, {0, INT64_MAX}) : scale.Of(sign.traffic);
+  return at->second;
+}
+
+// The latest that is long enough, in the shortest blocks, or else the longest.
+Timeline Harm::CalmIn(const Incident& sign, WindowRange within,
+                      std::span<const WindowRange> taken) {
+  std::vector<const Scale*> scales = {series_.ShortestOver(sign.baseline, sign.site ? 2 : 1)};
+  for (const Scale& scale : series_.scales) scales.push_back(&scale);
+  Timeline best;
+  for (const Scale* scale : scales) {
+    if (scale == nullptr) continue;
+    for (const WindowRange gap : Gaps(within, {taken.begin(), taken.end()})) {
+      TimeBlocks all = BlocksIn(TimelineOf(sign, *scale), gap);
+      if (!all.empty() && all.back().windows.end > gap.end) all = all.first(all.size() - 1);
+      const Timeline seen = sign.gauge.Seen({all.begin(), all.end()});
+      const TimeBlocks calm = WithoutSpikes(seen, sign.gauge);
+      if (calm.size() > best.size()) best.assign(calm.begin(), calm.end());
+      if (best.size() >= Policy::kEnoughCalm) return best;
+    }
+  }
+  return best;
+}
+
+// A baseline leaves brief spikes out. One culprit's part in them may grow, while requests have had
+// such moments all along.
+bool Harm::WasUsual(const Incident& brief) {
+  const Scale* scale = series_.ShortestOver(brief.baseline);
+  if (scale == nullptr || brief.site) return false;
+  const double level = brief.gauge.Level(brief.now) - Policy::kTwofold;
+  const auto is_a_precedent = [&](const TimeBlock& block) {
+    return brief.gauge.Level(block.outcomes) >= level &&
+           std::ranges::none_of(signs_, [&](const Incident& other) {
+             return other.traffic.entry == brief.traffic.entry &&
+                    Length(other.lasted()) >= Policy::kLull && Meet(other.lasted(), block.windows);
+           });
+  };
+  return std::ranges::count_if(BlocksIn(TimelineOf(brief, *scale), {0, brief.lasted().begin}),
+                               is_a_precedent) >= Policy::kOften;
+}
+
+std::optional<Incident> Harm::Test(Incident sign, double percentile, WindowRange range,
+                                   TimeBlocks baseline) {
+  const Scale* scale = series_.ShortestOver(range, sign.site ? 2 : 1);
+  if (scale == nullptr || baseline.empty()) return std::nullopt;
+  const Timeline& timeline = TimelineOf(sign, *scale);
+  const TimeBlocks blocks = BlocksIn(timeline, {range.begin - scale->span + 1, range.end});
+  if (blocks.empty()) return std::nullopt;
+  Incident harm = sign;
+  harm.gauge.percentile = percentile;
+  std::tie(harm.range, harm.now) = std::pair(range, SumOf(blocks));
+  std::tie(harm.baseline, harm.usual) = std::pair(WindowsOf(baseline), SumOf(baseline));
+  const auto shows_it = [&](const Incident& other) {
+    return !other.culprit && other.kind == sign.kind && other.traffic == sign.traffic &&
+           2 * Length(Common(other.lasted(), range)) >= Length(range);
+  };
+  const bool plain = sign.culprit && std::ranges::any_of(signs_, shows_it);
+  harm.test =
+      TestRise(harm.gauge, harm.now, harm.usual, Policy::kCertain, plain ? 1 : Policy::kMostLooks);
+  harm.test.z = sign.test.z;
+  if (!harm.test.is_rise() || (sign.site && harm.test.height < Policy::kSiteHeight))
+    return std::nullopt;
+  if (sign.culprit && OwnGain(harm, blocks, baseline) < Policy::kLeastPart * harm.gain())
+    return std::nullopt;
+  if (percentile != search_.percentile && !MedianCounts(harm, Gauge::Latency(search_.percentile)))
+    return std::nullopt;
+  // On a busy machine, requests wait for a CPU or for each other now here and now there.
+  if (!plain && (sign.only_waits() || std::ssize(baseline) < Policy::kLull) &&
+      !TestRise(harm.gauge, blocks, baseline, Policy::kMostLooks).is_rise())
+    return std::nullopt;
+  if (!plain && Length(range) < Policy::kLull && WasUsual(harm)) return std::nullopt;
+  const auto searched = std::ranges::find(traffics_, sign.traffic, &Searched::traffic);
+  if (!sign.site && searched != traffics_.end() && !Matters(series_, *searched, harm))
+    return std::nullopt;
+  harm.Weigh();
+  return harm;
+}
+
+std::optional<Incident> Harm::MeasureAt(Incident sign, double percentile, Others others) {
+  Times rivals, all;
+  for (const Incident* other : others) {
+    if (!sign.site && Outweighs(*other, sign)) AddTimes(*other, rivals);
+    if (SpoilsABaseline(*other, sign)) AddTimes(*other, all);
+    sign.beside_a_hang |= other->kind == kHang && sign.kind == kSlow && sign.culprit &&
+                          other->traffic.entry == sign.traffic.entry &&
+                          Meet(other->lasted(), sign.range);
+  }
+  // A moment with a culprit does not tell a long rise that has none.
+  Window left = 0;
+  for (const WindowRange gap : Gaps(sign.range, rivals)) left += Length(gap);
+  if (!sign.culprit && left >= Policy::kPlainShare * Length(sign.range)) rivals.clear();
+  const WindowRange range =
+      sign.earlier.empty() ? OwnPart(sign, rivals, search_.range) : sign.range;
+  if (!sign.culprit && AnyMeets(rivals, sign.range)) {
+    // What is left of it may only be luck beside the others.
+    if (AnyMeets(rivals, range) || Length(range) < Policy::kLongestLull) return std::nullopt;
+    if (range.begin > sign.range.begin) sign.began = range.begin;
+    if (range.end < sign.range.end) sign.ended = range.end;
+  } else if (!sign.culprit && !sign.from_the_start &&
+             (search_.baseline || !AnyMeets(all, sign.baseline))) {
+    return sign;
+  }
+  if (sign.from_the_start) {
+    const bool doubtful = AnyMeets(all, sign.baseline) && !sign.needs_no_calm();
+    return doubtful ? std::nullopt : std::optional(sign);
+  }
+
+  // Beside one that goes on, what is new shows only against that one.
+  const Window began = sign.lasted().begin;
+  Window since = 0;
+  bool adds_to_it = false;
+  Times over;
+  for (const Incident* other : others) {
+    if (!SpoilsABaseline(*other, sign)) continue;
+    const WindowRange time = other->lasted();
+    if (time.begin + Policy::kLull <= began && 2 * Length(Common(time, range)) > Length(range)) {
+      since = std::max(since, time.begin);
+      adds_to_it |=
+          other->kind == kHang || other->of_failures() ||
+          (other->traffic == sign.traffic && other->gain() >= Policy::kRivalShare * sign.gain());
+    } else {
+      over.push_back(time);
+    }
+  }
+  std::vector<Timeline> baselines;
+  if (search_.baseline) {
+    const TimeBlocks given = BlocksIn(TimelineOf(sign, series_.main()), *search_.baseline);
+    baselines.emplace_back(given.begin(), given.end());
+  } else {
+    baselines.push_back(
+        CalmIn(sign, {0, sign.precision > 1 ? std::min(began, sign.baseline.end) : began}, all));
+    // There may never have been a calm.
+    if (SumOf(baselines[0]).histogram.Count() < Policy::kLeastRequests)
+      baselines[0] = CalmIn(sign, sign.baseline, {});
+    Timeline beside = since > 0 ? CalmIn(sign, {since, began}, over) : Timeline();
+    // Requests may only be back to what they were before that one.
+    const auto is_new = [&] {
+      return !sign.culprit || baselines[0].empty() ||
+             2 * OwnGain(sign, beside, baselines[0]) > -sign.gain();
+    };
+    if (std::ssize(beside) >= Policy::kLull && is_new())
+      baselines.insert(adds_to_it ? baselines.begin() : baselines.end(), std::move(beside));
+  }
+  for (const Timeline& baseline : baselines) {
+    for (const WindowRange each : {range, sign.range}) {
+      std::optional<Incident> harm = Test(sign, percentile, each, baseline);
+      if (harm && search_.baseline) harm->baseline = *search_.baseline;
+      if (harm) return harm;
+      if (!sign.culprit || Length(range) == Length(sign.range)) break;
+    }
+  }
+  // There has been no calm at all: these failures took over from others.
+  const auto came_before = [&](const Incident* other) {
+    return other->from_the_start && other->kind == kFailures && other->traffic == sign.traffic &&
+           other->lasted().end + Policy::kLull >= began;
+  };
+  if (sign.culprit && sign.kind == kFailures && std::ranges::any_of(others, came_before)) {
+    sign.from_the_start = true;
+    return sign;
+  }
+  return std::nullopt;
+}
+
+// Errors are often quicker than any work. Where statuses are not seen, a quick time may have been
+// an outage, and requests may now only be as they were before it.
+bool Harm::MayBeARecovery(const Incident& rise) {
+  const Scale* scale = series_.ShortestOver(rise.baseline, rise.site ? 2 : 1);
+  if (scale == nullptr || search_.baseline || 2 * rise.usual.unseen < rise.usual.histogram.Count())
+    return false;
+  const TimeBlocks earlier =
+      BlocksIn(TimelineOf(rise, *scale),
+               {rise.baseline.begin - 2 * Policy::kLongestLull, rise.baseline.begin});
+  if (earlier.empty() || Length(WindowsOf(earlier)) < Policy::kLongestLull) return false;
+  const auto rose_then = [&](const Incident& other) {
+    return other.kind == kSlow && !other.culprit && other.traffic == rise.traffic &&
+           other.site == rise.site && Meet(other.range, WindowsOf(earlier)) &&
+           other.baseline.begin < rise.baseline.begin && !MayBeARecovery(other);
+  };
+  return std::abs(rise.gauge.Level(earlier) - rise.gauge.Level(rise.now)) < Policy::kLeastHeight &&
+         std::ranges::none_of(signs_, rose_then);
+}
+
+std::optional<Incident> Harm::Measure(std::vector<Incident> signs, Others others) {
+  std::vector<std::optional<Incident>> measured;
+  const auto has_a_rival = [&](const Incident& sign) {
+    return sign.culprit && std::ranges::any_of(others, [&](const Incident* other) {
+             const bool both_hang =
+                 sign.kind == kHang && other->kind == kHang && other->traffic == sign.traffic;
+             return (both_hang || (Outweighs(*other, sign) && other->gain() >= sign.gain())) &&
+                    2 * Length(Common(other->lasted(), sign.range)) > Length(sign.range);
+           });
+  };
+  // It is told where no other culprit is greater, and at the median only if nowhere else.
+  std::ranges::stable_sort(signs, {}, [&](const Incident& sign) {
+    return std::tuple(has_a_rival(sign), sign.traffic.endpoint.has_value(), -sign.rank);
+  });
+  for (const double percentile : {search_.percentile, 50.0, 90.0}) {
+    if (percentile > search_.percentile) continue;
+    std::optional<Incident> best;
+    size_t tried = 0;
+    for (const Incident& sign : signs) {
+      if (best && (tried >= Policy::kSignsMeasured || has_a_rival(sign) != has_a_rival(signs[0])))
+        break;
+      if (!sign.culprit && sign.kind == kSlow && sign.gauge.percentile != percentile) continue;
+      ++tried;
+      auto harm = sign.kind == kHang ? sign : MeasureAt(sign, percentile, others);
+      if (harm && harm->kind == kSlow) {
+        if (MayBeARecovery(*harm)) return std::nullopt;
+        if (!harm->site)
+          harm->gauge.percentile = PercentileShown(harm->gauge, harm->now, harm->usual);
+      }
+      const auto rank = [](const Incident& of) {
+        return of.rank * (of.traffic.endpoint ? Policy::kOfEndpoint : 1);
+      };
+      if (harm && (!best || rank(*harm) > rank(*best))) best = harm;
+    }
+    if (best || signs[0].of_failures()) return best;
+  }
+  return std::nullopt;
+}
+
+WindowRange CalmBetween(std::span<const Incident> signs, const Incident& of, Window earliest) {
+  Times taken;
+  for (const Incident& other : signs) {
+    if (SpoilsABaseline(other, of) && !Overlap(other, of)) taken.push_back(other.lasted());
+  }
+  const Times gaps = Gaps({earliest, of.baseline.end}, taken);
+  if (!AnyMeets(taken, of.baseline) || gaps.empty()) return of.baseline;
+  const WindowRange calm = std::ranges::max(
+      gaps, {}, [](WindowRange gap) { return std::min<Window>(Length(gap), Policy::kEnoughCalm); });
+  return Common(calm, {calm.end - Policy::kBaselineWindows, calm.end});
+}
+
+}  // namespace stitch
