@@ -41,18 +41,32 @@ def test_the_checks_notice_a_missing_host_and_a_changed_or_missing_window(tmp_pa
         assert len(witness.violations) == violations
 
 
-def test_stitchers_stop_when_all_of_etcd_has_lost_its_state(tmp_path):
+@pytest.mark.parametrize("restarted", [False, True])
+def test_stitchers_rebuild_an_etcd_that_has_lost_its_state(tmp_path, restarted):
     recordings = tmp_path / "recordings"
     Fleet(hosts=3, seconds=2, seed=1, rate=30_000, start=1767225600).record(recordings)
     with Cluster(tmp_path / "cluster", 2) as cluster:
         cluster.run("replay", "--speed=max", str(recordings))
         cluster.settle()
+        final = cluster.lines("windows")
+        for node in cluster.nodes if restarted else []:
+            node.kill()
         for member in cluster.etcd:
             member.kill()
             empty(member.data)
         for member in cluster.etcd:
             member.command.append("--bootstrap")
             member.start()
-        wait_until(lambda: not any(node.alive() for node in cluster.nodes), "the stitchers to stop")
-        for node in cluster.nodes:
-            assert "gone back" in node.log.read_text().partition("stopping: ")[2]
+        for node in cluster.nodes if restarted else []:
+            node.start()
+        wait_until(
+            lambda: any("rebuilt the" in n.log.read_text() for n in cluster.nodes), "a rebuild"
+        )
+        later = tmp_path / "later"
+        Fleet(hosts=3, seconds=2, seed=2, rate=30_000, start=1767225700).record(later)
+        cluster.run("replay", "--speed=max", str(later))
+        assert cluster.settle()["balanced"]
+        assert cluster.lines("windows")[: len(final)] == final
+        for file in later.glob("*.stitch"):
+            file.rename(recordings / f"later-{file.name}")
+        assert differences(cluster, recordings) == []

@@ -6,6 +6,7 @@ import sys
 import pytest
 
 from lab.rig.cluster import Cluster
+from lab.rig.processes import running
 from lab.rig.programs import STITCH
 from lab.rig.waiting import wait_until
 
@@ -90,3 +91,28 @@ def test_a_full_spool_is_a_counted_loss(cluster, collect, tmp_path):
     audit = cluster.settle()
     assert audit["lost"]["spool_full"] > 0
     assert audit["lost"]["unclean_end"] == 0
+
+
+def test_a_host_that_is_renamed_delivers_its_default_spool(cluster, tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
+    spools = tmp_path / "stitch/spool"
+    cluster.nodes[0].kill()
+    with running([sys.executable, "-c", BUSY]) as busy, running(["sleep", "600"]) as idle:
+
+        def collect(name, pid):
+            flags = f"--cluster={cluster.address}", f"--host={name}", f"--pid={pid}"
+            command = [STITCH, "collect", "--ring-size=256K", *flags]
+            collector = subprocess.Popen(command, stderr=subprocess.PIPE, text=True)
+            assert any("tracing as" in line for line in collector.stderr)
+            return collector
+
+        with collect("old", busy.pid) as collector:
+            wait_until(lambda: list(spools.glob("old/*.batches")), "a batch on disk")
+            collector.kill()
+        cluster.nodes[0].start()
+        for name, pid in ("other", idle.pid), ("new", busy.pid):
+            with collect(name, pid) as collector:
+                collector.terminate()
+    assert {spool.name for spool in spools.iterdir()} == {"other", "new"}
+    assert cluster.settle()["lost"]["unclean_end"] == 1
+    assert any(h["acknowledged"] for h in cluster.json("status")["hosts"] if h["host"] == "old")

@@ -1,6 +1,7 @@
 """A cluster under mutual TLS, and what each role's certificate is good for."""
 
 import http.client
+import json
 import os
 import re
 import shutil
@@ -218,18 +219,72 @@ def test_certificates_are_replaced_under_load_and_the_old_keys_are_shut_out(tmp_
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
-def test_without_certificates_another_user_may_read_but_not_change(tmp_path):
-    with Cluster(tmp_path, nodes=1) as cluster, open(STITCH, "rb") as program:
+@pytest.mark.parametrize("named", [False, True])
+def test_without_certificates_only_named_users_may_read_and_none_may_change(tmp_path, named):
+    flags = ["--", "--local-readers=prometheus,nobody"] if named else []
+    with Cluster(tmp_path, 1, flags) as cluster, open(STITCH, "rb") as program:
+        node = cluster.nodes[0]
 
-        def as_nobody(*command):
-            # By its descriptor, since that user may be unable to reach the build's folder.
-            line = [f"/proc/self/fd/{program.fileno()}", *command, f"--cluster={cluster.address}"]
-            options = {"user": 65534, "pass_fds": [program.fileno()], "cwd": "/"}
+        def as_nobody(*line):
+            options = {"user": 65534, "pass_fds": [program.fileno()], "cwd": "/", "env": {}}
             return subprocess.run(line, capture_output=True, text=True, timeout=60, **options)
 
-        assert as_nobody("status").returncode == 0
-        for change in ("drain", cluster.nodes[0].listen), ("retire", "any"):
-            result = as_nobody(*change)
-            assert result.returncode == 1 and "only root and the stitcher's own" in result.stderr
+        def stitch(*command):
+            # By its descriptor, since that user may be unable to reach the build's folder.
+            path = f"/proc/self/fd/{program.fileno()}"
+            return as_nobody(path, *command, f"--cluster={cluster.address}")
+
+        def status_of(path, *more):
+            url = f"http://{node.http}{path}"
+            return as_nobody("/usr/bin/curl", "-so/dev/null", "-w%{http_code}", url, *more).stdout
+
+        asked = stitch("status")
+        assert asked.returncode == (0 if named else 1)
+        assert named or "--local-readers" in asked.stderr
+        for path in "/api/v1/status", "/metrics":
+            assert status_of(path) == ("200" if named else "403")
+        assert status_of("/healthz") == "200"
+        for change in ("drain", node.listen), ("retire", "any"):
+            result = stitch(*change)
+            assert result.returncode == 1
+            assert re.search("only root and the stitcher's own|may not read", result.stderr)
+        assert status_of("/api/v1/retire", "--json", '{"hosts":["any"]}') == "403"
         with pytest.raises(RuntimeError, match="has an open stream"):
             cluster.run("retire", "any")
+        log = node.log.read_text()
+        assert 'user 0 (root) runs retire ["any"]' in log
+        for question in "status", "/metrics":
+            assert (f'user 65534 (nobody) asks "{question}"' in log) == named
+
+
+def test_only_an_operator_retires_hosts_through_the_api(tmp_path):
+    (tmp_path / "reader").write_text(TOKEN)
+    (tmp_path / "operator").write_text(TOKEN[::-1])
+    tokens = f"--token-file={tmp_path}/reader", f"--operator-token-file={tmp_path}/operator"
+    with Cluster(tmp_path / "cluster", 1, ["--", *tokens]) as cluster:
+
+        def post(token, body, kind="application/json"):
+            link = http.client.HTTPConnection(cluster.nodes[0].http, timeout=60)
+            headers = {"Authorization": f"Bearer {token}", "Content-Type": kind}
+            link.request("POST", "/api/v1/retire", json.dumps(body), headers)
+            with link.getresponse() as reply:
+                return reply.status, json.load(reply)
+
+        def awaited():
+            return [host for host in cluster.json("status")["hosts"] if host["state"] == "open"]
+
+        load = "--hosts=3", "--seconds=600", "--rate=100", f"--cluster={cluster.address}"
+        with running([STITCH_LAB, "fleet", *load]) as fleet:
+            wait_until(lambda: len(awaited()) == 3, "the hosts")
+            fleet.kill()
+        first, second, third = awaited()
+        both = [first["host"], second["id"]]
+        assert post(TOKEN, {"hosts": both})[0] == 403
+        assert post(TOKEN[::-1], {"hosts": both}, "text/plain")[0] == 400
+        for wrong in [], {"hosts": []}, {"hosts": [1]}, {"hosts": "web"}:
+            assert post(TOKEN[::-1], wrong)[0] == 400
+        assert post(TOKEN[::-1], {"hosts": both}) == (200, {"retiring": both, "error": None})
+        wait_until(lambda: [host["id"] for host in awaited()] == [third["id"]], "two to end")
+        status, reply = post(TOKEN[::-1], {"hosts": ["unknown", third["id"]]})
+        assert (status, reply["retiring"]) == (409, [third["id"]]) and "unknown" in reply["error"]
+        assert "the operator's token at 127.0.0.1 posts" in cluster.nodes[0].log.read_text()

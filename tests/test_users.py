@@ -78,7 +78,7 @@ def test_only_the_proxy_names_users_and_their_questions_are_logged(tmp_path: Pat
         assert get(stitcher, "/api/v1/status")[0] == 401
         assert get(stitcher, "/metrics", f"Bearer {SHARED}")[0] == 200
         log = cluster.nodes[0].log.read_text()
-    assert [line.partition(" ")[2] for line in log.splitlines() if " asks " in line] == [
+    assert [line.partition(" ")[2] for line in log.splitlines() if ' asks "/' in line] == [
         'user "on-call" asks "/api/v1/status"',
         'user "on-call" asks "/api/v1/audit"',
         'the shared token at 127.0.0.1 asks "/metrics"',

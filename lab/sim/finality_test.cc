@@ -132,7 +132,26 @@ TEST(FinalAnswers, AreNotTakenBackByStitchersThatHaveJustLostEtcd) {
       taken_back += StartOf(again.final_before) < shown;
     });
   }
-  KnownBug("only one stitcher knew of the seal", [&] { EXPECT_EQ(taken_back, 0); });
+  EXPECT_EQ(taken_back, 0);
+}
+
+TEST(FinalAnswers, OutliveAnEtcdThatIsRolledBackOrWiped) {
+  for (const bool wiped : {false, true}) {
+    for (const bool power_cut : {false, true}) {
+      Play({.duration = 20 * kSecond}, [&](Rig& rig, Checker& checker) {
+        checker.Watch(6 * kSecond);
+        const MetaTable old = wiped ? MetaTable() : rig.world.etcd;
+        checker.Watch(6 * kSecond);
+        rig.world.etcd = old;
+        for (Rig::Server& server : rig.servers) {
+          if (!power_cut) continue;
+          server.machine.CutPower();
+          server.machine.Restart();
+        }
+        checker.Conclude();
+      });
+    }
+  }
 }
 
 }  // namespace

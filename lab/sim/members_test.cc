@@ -1,7 +1,6 @@
 // Drains, and what `status` tells an operator who is about to destroy a disk.
 #include <gmock/gmock.h>
 
-#include "cluster/control/recovery.h"
 #include "cluster/results/calls.h"
 #include "lab/sim/play_test.h"
 #include "query/answers/reading.h"
@@ -466,30 +465,6 @@ TEST(Audit, NeverCountsLessThanWasAcknowledgedWhileAnOwnerIsDown) {
       rig.world.RunFor(3 * kSecond);
       EXPECT_THAT([&] { rig.Reader(rig.servers[0]).GetAudit(); },
                   ::testing::ThrowsMessage<Error>(HasSubstr("owner cannot be reached")));
-    });
-  }
-}
-
-TEST(Recovery, OfEtcdSealsNothingUntilEveryStitcherIsBackOrDrained) {
-  for (const bool returns : {true, false}) {
-    Play({.duration = 40 * kSecond}, [&](Rig& rig, Checker& checker) {
-      const auto final_before = [&] { return rig.servers[0].node().Status().final_before(); };
-      checker.Watch(8 * kSecond);
-      rig.world.faults.etcd_away = true;
-      checker.Watch(3 * kSecond);
-      rig.servers[2].machine.Kill();
-      const Nanos before = final_before();
-      rig.world.etcd.Apply({.writes = {{kRecoveredKey, ""}}});
-      rig.world.faults = {};
-      checker.Watch(10 * kSecond);
-      EXPECT_EQ(final_before(), before);
-      EXPECT_GT(StartOf(rig.Reader(rig.servers[0]).GetExtent().windows.end),
-                rig.now() - 3 * kSecond);
-      returns ? rig.servers[2].machine.Restart() : rig.Drain(rig.servers[2]);
-      rig.servers[2].gone = !returns;
-      checker.Watch(10 * kSecond);
-      EXPECT_GT(final_before(), rig.now() - 3 * kSecond);
-      checker.Conclude();
     });
   }
 }

@@ -71,7 +71,9 @@ void Rig::Start(Server& server) {
     server.gone = !failed;
     server.machine.Kill();
     if (server.gone) return;
-    if (!server.disk_harmed || !BlamesDisk(message)) return void(server.stopped = message);
+    const bool again = message.ends_with("so it starts again");
+    if (!again && (!server.disk_harmed || !BlamesDisk(message)))
+      return void(server.stopped = message);
     // As a service manager would.
     world.After(kSecond, [&server] {
       if (!server.gone && !server.machine.up()) server.machine.Restart();

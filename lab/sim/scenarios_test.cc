@@ -147,23 +147,6 @@ TEST(Scenario, AStitcherThatHearsOnlyEtcdKnowsWhatAnyOtherHasCalledFinal) {
   });
 }
 
-TEST(Scenario, ARolledBackEtcdStopsEveryStitcher) {
-  Play({}, [](Rig& rig, Checker& checker) {
-    checker.Watch(8 * kSecond);
-    const MetaTable old = rig.world.etcd;
-    checker.Watch(8 * kSecond);
-    rig.world.etcd = old;
-    for (int restarts = 0; restarts < 2; ++restarts) {
-      rig.world.RunFor(5 * kSecond);
-      for (Rig::Server& server : rig.servers) {
-        EXPECT_FALSE(server.machine.up());
-        EXPECT_NE(std::exchange(server.stopped, ""), "");
-        server.machine.Restart();
-      }
-    }
-  });
-}
-
 TEST(Scenario, ARetiredHostReturnsAndItsOldEventsAreLate) {
   Play({.duration = 30 * kSecond}, [](Rig& rig, Checker& checker) {
     checker.retirement = true;

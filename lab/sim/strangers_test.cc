@@ -10,7 +10,8 @@ namespace {
 size_t BytesOfResults(Disk& disk) {
   size_t bytes = 0;
   for (const Disk::Entry& file : disk.List()) {
-    if (file.name != "identity" && file.name != "ages") bytes += file.size;
+    if (file.name != "identity" && file.name != "ages" && file.name != "history")
+      bytes += file.size;
   }
   return bytes;
 }

@@ -103,16 +103,18 @@ struct HostIdentity {
   uint64_t era = 0;        // Of the cluster that signed it: see ControlState.
 };
 
+// Without TLS, it has only the last.
 struct CallersCertificate {
   std::optional<HostIdentity> own;  // If it is one host's.
   bool shared = false;              // It is the one for all collectors.
   std::string authority;            // Stands for the root of its chain.
+  std::string who;                  // For the log: its key and address, or its local user.
 };
 
 struct Message {
   std::string head;          // A protocol buffer.
   std::vector<Bytes> parts;  // Bulk data, which is not copied on the way to the socket.
-  // Of a request that came with one. It is never sent.
+  // Of a request from another process. It is never sent.
   std::shared_ptr<const CallersCertificate> caller;
   // Of a request from another process: turns true when that end closes the connection in order, as
   // its kernel does when it dies. A lost link or machine leaves it false.

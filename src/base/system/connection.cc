@@ -7,6 +7,7 @@
 
 #include "base/core/checkups.h"
 #include "base/core/error.h"
+#include "base/core/hash.h"
 #include "base/core/number.h"
 #include "base/system/expiry.h"
 #include "base/system/local_user.h"
@@ -109,18 +110,28 @@ void Connection::Flush(Done done) {
   asio::async_write(socket_, asio::buffer(ciphertext_out_), all_at_once, std::move(done));
 }
 
-std::string Connection::PeerRole() {
+std::string Connection::PeerRole(const std::vector<std::string>& local_readers) {
   if (!tls_) {
     const std::optional<uid_t> user = UserAtOtherEnd(socket_);
-    if (user == 0 || user == geteuid()) return kStitcherRole;
-    return user && user == UserNamed(kCollectorsUser) ? kLocalCollectorRole : kLocalUserRole;
+    if (IsOperator(user)) return kStitcherRole;
+    if (user && user == UserNamed(kCollectorsUser)) return kLocalCollectorRole;
+    return MayRead(user, local_readers) ? kLocalReaderRole : kLocalUserRole;
   }
   return PeerName(NID_commonName);
 }
 
 std::shared_ptr<const CallersCertificate> Connection::PeerCertificate() {
-  if (!tls_) return nullptr;
   const auto certificate = std::make_shared<CallersCertificate>();
+  ErrorCode gone;
+  const auto address = socket_.remote_endpoint(gone).address();
+  if (!tls_) {
+    certificate->who =
+        address.is_loopback() ? UserText(UserAtOtherEnd(socket_)) : address.to_string();
+    return certificate;
+  }
+  certificate->who = fmt::format("{} {:016x} at {}", PeerRole(),
+                                 HashBytes(FingerprintOf(SSL_get0_peer_certificate(tls_.get()))),
+                                 address.to_string());
   certificate->shared = PeerRole() == kCollectorRole;
   certificate->authority = RootOf(SSL_get0_verified_chain(tls_.get()));
   if (PeerRole() == kHostRole) {

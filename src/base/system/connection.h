@@ -39,8 +39,7 @@ class Connection {
   // Comes first, once the socket is connected.
   void Shake(Side side, Done done);
   // That of its certificate. Without TLS, root and our own user have a stitcher's rights.
-  std::string PeerRole();
-  // Null without TLS.
+  std::string PeerRole(const std::vector<std::string>& local_readers = {});
   std::shared_ptr<const CallersCertificate> PeerCertificate();
   // Why the handshake refused the other end's certificate, if it did.
   std::string CertificateFault() const;

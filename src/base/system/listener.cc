@@ -20,21 +20,23 @@ constexpr Nanos kAcceptPause = 100 * kMillisecond;
 
 std::string Refusal(std::string_view role, std::string_view method) {
   if (role == kEnrolRole) return "this certificate is only good for `stitch enrol`";
-  if (role == kLocalUserRole && MayCall(kLocalCollectorRole, method)) {
+  const bool local =
+      role == kLocalUserRole || role == kLocalReaderRole || role == kLocalCollectorRole;
+  if (local && MayCall(kLocalCollectorRole, method)) {
     return fmt::format("without --certs, only root, the stitcher's own user and {} may send events",
                        kCollectorsUser);
   }
-  if (role == kLocalUserRole || role == kLocalCollectorRole)
-    return fmt::format("only root and the stitcher's own user may call {}", method);
+  if (local && MayCall(kLocalReaderRole, method)) return kNoLocalReader;
+  if (local) return fmt::format("only root and the stitcher's own user may call {}", method);
   return fmt::format("a {}'s certificate may not call {}", role, method);
 }
 
 class Callee final : public Pipe {
  public:
-  Callee(EventLoop& loop, Credentials tls, bool trusts_all, const Surroundings& surroundings,
-         const Handlers& handlers, WireTraffic& traffic)
+  Callee(EventLoop& loop, Credentials tls, const Security& security,
+         const Surroundings& surroundings, const Handlers& handlers, WireTraffic& traffic)
       : Pipe(loop, std::move(tls), surroundings),
-        trusts_all_(trusts_all),
+        security_(security),
         handlers_(handlers),
         traffic_(traffic) {}
 
@@ -46,7 +48,8 @@ class Callee final : public Pipe {
 
  private:
   size_t Greeted() override {
-    role_ = trusts_all_ ? kStitcherRole : connection_.PeerRole();
+    const bool trusts_all = security_.insecure && security_.certs.empty();
+    role_ = trusts_all ? kStitcherRole : connection_.PeerRole(security_.local_readers);
     certificate_ = connection_.PeerCertificate();
     return role_ == kStitcherRole ? kMaxMessageBytes : kMaxClientMessageBytes;
   }
@@ -101,7 +104,7 @@ class Callee final : public Pipe {
   }
   void Answer(Frame frame) { Send(std::move(frame), std::numeric_limits<Nanos>::max()); }
 
-  const bool trusts_all_;
+  const Security& security_;
   const Handlers& handlers_;
   WireTraffic& traffic_;
   std::string role_;
@@ -131,11 +134,12 @@ Tcp::acceptor Bind(boost::asio::io_context& io, const std::string& address) try 
 
 }  // namespace
 
-Listener::Listener(EventLoop& loop, const std::string& address, Credentials tls, bool trusts_all,
-                   const Surroundings& surroundings, const Handlers& handlers, WireTraffic& traffic)
+Listener::Listener(EventLoop& loop, const std::string& address, Credentials tls,
+                   const Security& security, const Surroundings& surroundings,
+                   const Handlers& handlers, WireTraffic& traffic)
     : loop_(loop),
       tls_(std::move(tls)),
-      trusts_all_(trusts_all),
+      security_(security),
       surroundings_(surroundings),
       handlers_(handlers),
       traffic_(traffic),
@@ -164,7 +168,7 @@ void Listener::AcceptNext() {
     std::erase_if(callees_, [](const auto& weak) { return weak.expired(); });
     if (callees_.size() < most_connections_) {
       const auto callee =
-          std::make_shared<Callee>(loop_, tls_, trusts_all_, surroundings_, handlers_, traffic_);
+          std::make_shared<Callee>(loop_, tls_, security_, surroundings_, handlers_, traffic_);
       callees_.push_back(callee);
       callee->Serve(std::move(socket));
     } else if (complaints_.Due(loop_.Steady())) {

@@ -16,7 +16,7 @@ using Handlers = std::map<std::string, Network::Handler, std::less<>>;
 class Listener {
  public:
   // With `trusts_all` every caller has all rights. The last three must outlive this. Throws Error.
-  Listener(EventLoop& loop, const std::string& address, Credentials tls, bool trusts_all,
+  Listener(EventLoop& loop, const std::string& address, Credentials tls, const Security& security,
            const Surroundings& surroundings, const Handlers& handlers, WireTraffic& traffic);
   ~Listener();
 
@@ -30,7 +30,7 @@ class Listener {
 
   EventLoop& loop_;
   const Credentials tls_;
-  const bool trusts_all_;
+  const Security& security_;
   const Surroundings& surroundings_;
   const Handlers& handlers_;
   WireTraffic& traffic_;

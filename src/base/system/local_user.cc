@@ -1,12 +1,15 @@
 #include "base/system/local_user.h"
 
 #include <absl/strings/str_split.h>
+#include <grp.h>
 #include <linux/inet_diag.h>
 #include <linux/netlink.h>
 #include <linux/sock_diag.h>
 #include <netinet/tcp.h>
 #include <pwd.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 #include <fstream>
@@ -91,6 +94,31 @@ std::optional<uid_t> LookUpUser(const Endpoint& ours, const Endpoint& theirs) {
   return std::nullopt;
 }
 
+struct Account {
+  explicit Account(uid_t user) {
+    passwd* found = nullptr;
+    getpwuid_r(user, &entry, strings.data(), strings.size(), &found);
+    if (found != nullptr) name = found->pw_name;
+  }
+
+  bool IsIn(const std::string& group_name) const {
+    group wanted{};
+    group* found = nullptr;
+    std::vector<char> members(1 << 20);
+    getgrnam_r(group_name.c_str(), &wanted, members.data(), members.size(), &found);
+    if (found == nullptr || name.empty()) return false;
+    std::vector<gid_t> groups(NGROUPS_MAX);
+    int count = NGROUPS_MAX;
+    getgrouplist(name.c_str(), entry.pw_gid, groups.data(), &count);
+    groups.resize(count);
+    return std::ranges::count(groups, wanted.gr_gid) > 0;
+  }
+
+  passwd entry{};
+  std::array<char, 4096> strings{};
+  std::string name;  // Empty if this machine has no such user.
+};
+
 }  // namespace
 
 std::optional<uid_t> UserAtOtherEnd(const boost::asio::ip::tcp::socket& socket) {
@@ -108,6 +136,24 @@ std::optional<uid_t> UserNamed(const char* name) {
   std::array<char, 4096> strings{};
   getpwnam_r(name, &entry, strings.data(), strings.size(), &found);
   return found != nullptr ? std::optional(found->pw_uid) : std::nullopt;
+}
+
+std::string UserText(std::optional<uid_t> user) {
+  if (!user) return "an unknown user";
+  const Account account(*user);
+  return fmt::format("user {}{}", *user, account.name.empty() ? "" : " (" + account.name + ")");
+}
+
+bool IsOperator(std::optional<uid_t> user) { return user == 0 || user == geteuid(); }
+
+bool MayRead(std::optional<uid_t> user, const std::vector<std::string>& readers) {
+  if (!user || IsOperator(user)) return user.has_value();
+  const std::string number = std::to_string(*user);
+  if (const char* starter = std::getenv("SUDO_UID"); starter && number == starter) return true;
+  const Account account(*user);
+  return std::ranges::any_of(readers, [&](const std::string& reader) {
+    return reader == number || (!reader.empty() && reader == account.name) || account.IsIn(reader);
+  });
 }
 
 }  // namespace stitch

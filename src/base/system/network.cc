@@ -49,8 +49,7 @@ class TcpNetwork final : public SystemNetwork {
 
   std::string Listen(const std::string& address, const std::string& advertised) override {
     CheckAddress(address, security_);
-    listener_.emplace(loop_, address, tls_, security_.insecure && security_.certs.empty(),
-                      surroundings_, handlers_, traffic_);
+    listener_.emplace(loop_, address, tls_, security_, surroundings_, handlers_, traffic_);
     if (!security_.certs.empty()) WatchExpiry();
     self_ = advertised.empty() ? ReachableAddress(address, listener_->port()) : advertised;
     return self_;

@@ -30,12 +30,11 @@ std::string SuspectTls(std::string_view cause) {
 }
 
 bool MayCall(std::string_view role, std::string_view method) {
-  const bool local = role == kLocalUserRole || role == kLocalCollectorRole;
   return role == kStitcherRole ||
          ((role == kLocalCollectorRole || role == kCollectorRole || role == kHostRole) &&
           method.starts_with("ingest.")) ||
          (role == kEnrolRole && method.starts_with("enrol.")) ||
-         ((local || role == kReaderRole) && method.starts_with("query."));
+         ((role == kLocalReaderRole || role == kReaderRole) && method.starts_with("query."));
 }
 
 HostPort SplitAddress(const std::string& address) {

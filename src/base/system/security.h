@@ -13,6 +13,9 @@ struct Security {
   // A folder from `stitch certs`, with ca.pem, cert.pem and key.pem. Empty: no TLS.
   std::filesystem::path certs;
   bool insecure = false;  // Without TLS: allows any address, and gives every caller all rights.
+  // Without either: who may read, beside root and the stitcher's user. These can become root
+  // anyway.
+  std::vector<std::string> local_readers = {"sudo", "wheel"};
 };
 
 // What a client needs to reach a cluster.
@@ -30,10 +33,11 @@ inline constexpr const char* kEnrolRole = "enrol";  // It can only ask for the n
 // A collector of one host, whose name is in the subject's UID, its enrolment in serialNumber
 // and its era in dnQualifier.
 inline constexpr const char* kHostRole = "host";
-// Without TLS, the packaged collector's user, and any other who is neither root nor the stitcher's
-// own. The spaces keep them apart from the roles of certificates.
+// Without TLS, the packaged collector's user, the local readers, and any other who is neither root
+// nor the stitcher's own. The spaces keep them apart from the roles of certificates.
 inline constexpr const char* kCollectorsUser = "stitch-collect";
 inline constexpr const char* kLocalCollectorRole = "the collector's user";
+inline constexpr const char* kLocalReaderRole = "a local reader";
 inline constexpr const char* kLocalUserRole = "another local user";
 
 // Servers are known by their role and not by their address, so one certificate serves any host.
@@ -45,6 +49,9 @@ std::string ReadPem(const Security& security, const char* name);
 // The error for a port that accepts and then hangs up or babbles, which is the only sign that one
 // end lacks TLS.
 std::string SuspectTls(std::string_view cause);
+
+inline constexpr const char* kNoLocalReader =
+    "this user may not read: use sudo, or give the stitcher --local-readers";
 
 bool MayCall(std::string_view role, std::string_view method);
 

@@ -5,22 +5,21 @@
 #include <memory>
 
 #include "base/core/error.h"
+#include "base/core/log.h"
 #include "cluster/control/identity.h"
-#include "cluster/control/recovery.h"
 #include "cluster/control/seal_pages.h"
 
 namespace stitch {
 namespace {
 
 constexpr const char* kHeadPrefix = "stitch/control/head/";
-constexpr const char* kStampKey = "stitch/control/head/stamp";
+// Only in the history: the number of the latest seal that the node has shown.
+constexpr const char* kShownKey = "shown";
 
 // Heartbeats tell of changes sooner. The poll finds those of a node that died right after. It is
 // a little longer than a window, so that the reads of the seals make it needless.
 constexpr Nanos kPollInterval = 550 * kMillisecond;
 constexpr Nanos kRememberInterval = kSecond;
-// A slow disk must not make the meta store seem away.
-constexpr Nanos kSavePatience = 500 * kMillisecond;
 constexpr int kMaxAttempts = 20;
 constexpr uint64_t kMostChangesRead = 32;
 constexpr size_t kChangesRecalled = 8;
@@ -50,12 +49,30 @@ pb::Seal SealOf(const MetaStore::Outcome& outcome) {
   return seal;
 }
 
-void RequireAtLeast(const char* what, uint64_t found, uint64_t seen) {
-  if (found >= seen) return;
-  throw Error(
-      "it has gone back: its {} is {}, after {} was seen. It was restored from an old copy or lost "
-      "its data, and going on could change final results",
-      what, found, seen);
+pb::SealMark MarkOf(const MetaStore::Outcome& outcome) {
+  const pb::Seal seal = SealOf(outcome);
+  pb::SealMark mark;
+  mark.set_number(seal.number());
+  mark.set_start(seal.start());
+  if (seal.number() != 0) mark.set_hash(HashBytes(EntryOf(outcome, kSealKey).value));
+  return mark;
+}
+
+uint64_t GenerationOf(int64_t revision) { return revision >> kRevisionBits; }
+
+Error Stranger() { return Error("it belongs to another cluster than this data folder does"); }
+
+// Whether a state that was rebuilt has all that a running node has acted on.
+bool Continues(const pb::ControlState& rebuilt, const pb::ControlState& own) {
+  return rebuilt.rebuilt_from() >= own.version() &&
+         (own.starts().empty() || std::ranges::count(rebuilt.starts(), own.starts().rbegin()->id(),
+                                                     &pb::ControlState::Start::id) > 0);
+}
+
+void AddGeneration(MetaStore::Outcome& outcome) {
+  const int64_t base = std::atoll(EntryOf(outcome, kGenerationKey).value.c_str()) << kRevisionBits;
+  outcome.revision += base;
+  for (MetaStore::Entry& entry : outcome.entries) entry.revision += base;
 }
 
 }  // namespace
@@ -63,8 +80,22 @@ void RequireAtLeast(const char* what, uint64_t found, uint64_t seen) {
 Control::Control(Loop& loop, Disk& disk, MetaStore& meta, const NodeOptions& options)
     : loop_(loop), disk_(disk), meta_(meta), options_(options) {}
 
-void Control::Start(const pb::Identity& identity) {
+void Control::Start(const pb::Identity& identity, const Entries& history) {
   seen_ = identity;
+  if (const MetaStore::Outcome past{.entries = history}; VersionOf(past) != 0) {
+    past_.emplace().Catch(history, VersionOf(past), true);
+    unshown_ = JoinSeal(SealOf(past), history);
+    latest_ = MarkOf(past);
+    shown_.ParseFromString(EntryOf(past, kShownKey).value);
+    kept_ = shown_;
+    seen_.set_state_version(VersionOf(past));
+    seen_.set_seal_number(latest_.number());
+    seen_.set_meta_revision(std::ranges::max(history, {}, &MetaStore::Entry::revision).revision);
+    generation_ = GenerationOf(seen_.meta_revision());
+  }
+  // It must not found a new cluster in an empty store.
+  if (seen_.cluster() != 0 && seen_.state_version() == 0 && !options_.lone)
+    seen_.set_state_version(1);
   Poll();
   Remember();
 }
@@ -75,56 +106,50 @@ void Control::Stop(bool failed, const std::string& message) {
 
 void Control::Poll() {
   const Nanos left = kPollInterval - silence();
-  if (left <= 0 || answered_at_ == 0) Sync();
+  if (left <= 0 || answered_at_ == 0) Read([](bool) {});
   loop_.After(left > 0 ? left : kPollInterval, [this] { Poll(); });
 }
 
 void Control::Remember() {
   loop_.OnNext(kRememberInterval, [this] { Remember(); });
-  SaveSeen();
+  if (stopped_ || state().version() == 0) return;
+  // While seals follow each other, the next one's write takes that along.
+  if (std::exchange(idle_at_, latest_.number()) == latest_.number()) NoteChanges({});
+  SaveIdentity();
 }
 
-void Control::SaveSeen() {
-  if (stopped_ || saving_since_) return;
-  if (await_save_.empty() && seen_.meta_revision() == remembered_revision_) return;
-  saving_since_ = loop_.Steady();
-  auto saved = std::make_shared<int64_t>(seen_.meta_revision());
+void Control::NoteChanges(Entries changed) {
+  if (std::exchange(noted_shown_, shown_.number()) != shown_.number())
+    changed.push_back({kShownKey, shown_.SerializeAsString()});
+  if (!changed.empty() && !options_.lone) history_.Note(changed);
+}
+
+void Control::SaveIdentity() {
+  if (saving_ || !std::exchange(unsaved_, false)) return;
+  saving_ = true;
+  pb::Identity identity = seen_;
+  identity.clear_meta_revision();
+  identity.clear_state_version();
+  identity.clear_seal_number();
+  const auto failed = std::make_shared<bool>();
   loop_.Offload(
       kDiskJob,
-      [this, saved, identity = seen_] {
+      [this, identity, failed] {
         try {
-          identity_bytes_ = SaveIdentity(disk_, identity, std::exchange(identity_bytes_, 0));
+          stitch::SaveIdentity(disk_, identity);
         } catch (const Error&) {
-          *saved = 0;  // A full disk must not end the node.
+          *failed = true;  // A full disk must not end the node.
         }
       },
-      [this, saved, waiting = std::exchange(await_save_, {})] {
-        saving_since_.reset();
-        remembered_revision_ = *saved;
-        if (!await_save_.empty()) SaveSeen();
-        std::ranges::for_each(waiting, &Task::operator());
+      [this, failed] {
+        saving_ = false;
+        unsaved_ |= *failed;
       });
 }
 
-void Control::RememberSeal(const MetaStore::Outcome& outcome, Task then) {
-  const MetaStore::Entry entry = EntryOf(outcome, kSealKey);
-  pb::Seal seal;
-  // Under another stamp it may be another cluster's. Follow finds out, and saves it just after.
-  if (entry.revision <= seal_revision_ || !seal.ParseFromString(entry.value) ||
-      seal.sealed_before() == seal_.sealed_before() ||
-      EntryOf(outcome, kStampKey).revision != stamp_revision_) {
-    return then();
-  }
-  seen_.set_seal_number(std::max(seen_.seal_number(), seal.number()));
-  NoteRevision(entry.revision);
-  const Nanos busy_for = loop_.Steady() - saving_since_.value_or(loop_.Steady());
-  if (busy_for >= kSavePatience) return then();
-  const Task once = [left = std::make_shared<Task>(std::move(then))] {
-    if (*left) std::exchange(*left, nullptr)();
-  };
-  await_save_.push_back(once);
-  loop_.After(kSavePatience - busy_for, once);
-  SaveSeen();
+void Control::NoteClockLag(Nanos lag) {
+  unsaved_ |= std::abs(lag - seen_.clock_lag()) > kSecond / 10;
+  if (unsaved_) seen_.set_clock_lag(lag);
 }
 
 void Control::NoteRevision(int64_t revision) {
@@ -132,6 +157,15 @@ void Control::NoteRevision(int64_t revision) {
 }
 
 void Control::Sync(Done done) {
+  Read([this, done = std::move(done)](bool ok) { Confirm(std::bind_front(done, ok)); });
+}
+
+void Control::Confirm(Task done) {
+  if (past_ || ruins_ || shown_.hash() == latest_.hash()) return done();
+  confirm_(std::move(done));
+}
+
+void Control::Read(Done done) {
   syncs_.push_back(std::move(done));
   RunSync();
 }
@@ -146,7 +180,9 @@ void Control::RunSync() {
 }
 
 MetaStore::Transaction Control::Unchanged() const {
-  return {.conditions = {{kStampKey, stamp_revision_}, {kSealKey, seal_revision_}}};
+  return {.conditions = {{kStampKey, InStore(stamp_revision_)},
+                         {kSealKey, InStore(seal_revision_)},
+                         {kGenerationKey, InStore(generation_revision_)}}};
 }
 
 void Control::Update(Change change, Done done) {
@@ -175,11 +211,12 @@ void Control::MoveSeal(pb::Seal next, uint64_t epoch, uint64_t roster_revision, 
   const bool undercut = std::ranges::any_of(state().roster(), [&](const pb::Tenure& tenure) {
     return tenure.id() > roster_revision && tenure.first_window() < next.read_before();
   });
-  if (undercut || next.number() != seal_.number() + 1 || epoch != state().epoch() || doubt() != 0) {
+  if (undercut || next.number() != latest_.number() + 1 || shown_.hash() != latest_.hash() ||
+      epoch != state().epoch()) {
     return loop_.Post([done] { done(false); });
   }
   MetaStore::Transaction transaction = Unchanged();
-  transaction.conditions.push_back({kRecoveredKey, recovered_at_});
+  next.set_start(state().starts().empty() ? 1 : state().starts().rbegin()->id());
   std::set<std::string> unused = seal_pages_;
   for (auto& [key, value] : SplitSeal(next)) {
     if (unused.erase(key) == 0) transaction.writes.push_back({key, std::move(value)});
@@ -187,15 +224,16 @@ void Control::MoveSeal(pb::Seal next, uint64_t epoch, uint64_t roster_revision, 
   for (const std::string& key : unused) {
     if (transaction.writes.size() < kMostWrites) transaction.writes.push_back({key, std::nullopt});
   }
-  if (recovered_at_ != 0) transaction.writes.push_back({kRecoveredKey, std::nullopt});
   Exchange(std::move(transaction), 1, [=, this](Result result) {
     if (result == Result::kRefused) return MoveSeal(next, epoch, roster_revision, done);
-    done(result == Result::kApplied);
+    if (result != Result::kApplied) return done(false);
+    Confirm([=, this, number = next.number()] { done(shown_.number() >= number); });
   });
 }
 
 void Control::Exchange(MetaStore::Transaction transaction, uint64_t changes,
                        std::function<void(Result)> done) {
+  if (ruins_ && !transaction.writes.empty()) return loop_.Post([done] { done(Result::kUnknown); });
   if (transaction.writes.empty() || answered_revision_ >= seen_.meta_revision()) {
     return Send(std::move(transaction), changes, std::move(done));
   }
@@ -215,19 +253,28 @@ void Control::Send(MetaStore::Transaction transaction, uint64_t changes,
   }
   const bool logged = !transaction.writes.empty();
   // An answer may be older than one that overtook it, but not than what was seen before it began.
-  const auto take = [=, this, floor = seen_](const MetaStore::Outcome& outcome) {
-    if (stopped_) return;
-    if (!logged && outcome.revision < floor.meta_revision()) {
-      return Send(LoggedRead(), changes, done);
-    }
+  const auto take = [=, this, floor = seen_, generation = generation_](const auto& outcome) {
+    if (generation != generation_) return done(Result::kUnknown);
     const Result result = outcome.applied ? Result::kApplied : Result::kRefused;
     bool adopted = false;
     try {
-      adopted = Adopt(outcome, floor, whole);
+      const std::string fault = FaultOf(outcome, floor);
+      const bool anew = ruins_ || GenerationOf(outcome.revision) != generation_;
+      if ((!fault.empty() && !logged) || ((!fault.empty() || anew) && !whole)) {
+        return Send(LoggedRead(), logged || anew ? kEverything : changes, [=](Result read) {
+          done(read == Result::kUnknown || !logged ? read : result);
+        });
+      }
+      if (!fault.empty()) {
+        NoteRuins(outcome, fault);
+        return done(Result::kUnknown);
+      }
+      adopted = Adopt(outcome, whole);
     } catch (const Error& error) {
       IndexRoster();
       return Stop(true, fmt::format("cannot use the meta store: {}", error.what()));
     }
+    if (stopped_) return;
     if (adopted) return done(result);
     const uint64_t behind = VersionOf(outcome) - state().version();
     const bool listed = from > 1 && EntryOf(outcome, StateLog::ChangeKey(from)).revision != 0;
@@ -238,11 +285,8 @@ void Control::Send(MetaStore::Transaction transaction, uint64_t changes,
   meta_.Run(std::move(transaction), [=, this](std::optional<MetaStore::Outcome> outcome) {
     if (stopped_) return;
     if (outcome) {
-      // The mark of a recovery must not pass for a write that was lost in it.
-      if (!outcome->entries.empty()) {
-        outcome->revision -= EntryOf(*outcome, kRecoveredKey).revision == outcome->revision;
-      }
-      return RememberSeal(*outcome, std::bind_front(take, *outcome));
+      AddGeneration(*outcome);
+      return take(*outcome);
     }
     if (logged) {
       write_failed_at_ = loop_.Steady();
@@ -252,17 +296,64 @@ void Control::Send(MetaStore::Transaction transaction, uint64_t changes,
   });
 }
 
-bool Control::Adopt(const MetaStore::Outcome& outcome, const pb::Identity& floor, bool whole) {
-  RequireAtLeast("revision", outcome.revision, floor.meta_revision());
-  RequireAtLeast("seal number", SealOf(outcome).number(), floor.seal_number());
-  RequireAtLeast("state version", VersionOf(outcome), floor.state_version());
+std::string Control::FaultOf(const MetaStore::Outcome& outcome, const pb::Identity& floor) const {
+  const auto lacks = [](const char* what, uint64_t found, uint64_t seen) {
+    return found < seen ? fmt::format("its {} is {}, after {} was seen", what, found, seen) : "";
+  };
+  const MetaStore::Entry stamp = EntryOf(outcome, kStampKey);
+  if (stamp.revision != 0 && VersionOf(outcome) == 0) return "it is being rebuilt";
+  if (outcome.revision < floor.meta_revision())
+    return lacks("revision", outcome.revision, floor.meta_revision());
+  // A rebuild has all that most members had, so whatever it lacks was never shown.
+  if (GenerationOf(outcome.revision) > generation_) return "";
+  const pb::SealMark seal = MarkOf(outcome);
+  if (seal.number() < floor.seal_number()) return lacks("seal", seal.number(), floor.seal_number());
+  if (VersionOf(outcome) < floor.state_version())
+    return lacks("state", VersionOf(outcome), floor.state_version());
+  const bool forked = (seal.number() == latest_.number() && seal.hash() != latest_.hash()) ||
+                      (state().version() != 0 && (stamp.revision <=> stamp_revision_) !=
+                                                     (VersionOf(outcome) <=> state().version()));
+  return forked && !gives_way_ ? "it has gone on from an earlier point" : "";
+}
+
+void Control::NoteRuins(const MetaStore::Outcome& outcome, const std::string& fault) {
+  if (StateLog found; VersionOf(outcome) != 0) {
+    found.Catch(outcome.entries, VersionOf(outcome), true);
+    if (seen_.cluster() != found.state().cluster() && seen_.cluster() != 0) throw Stranger();
+  }
+  if (seen_.cluster() != 0 && (known_state().version() == 0 || options_.lone)) {
+    throw Error("it has gone back, and this folder has no copy to rebuild it from: {}", fault);
+  }
+  if (!ruins_)
+    Log("the meta store has gone back, and is rebuilt once most stitchers agree: {}", fault);
+  ruins_ = outcome.entries;
+}
+
+bool Control::Adopt(const MetaStore::Outcome& outcome, bool whole) {
+  if (const uint64_t generation = GenerationOf(outcome.revision);
+      generation != generation_ || gives_way_) {
+    StateLog found;
+    found.Catch(outcome.entries, VersionOf(outcome), true);
+    if (seen_.cluster() != found.state().cluster() && seen_.cluster() != 0) throw Stranger();
+    if (state().version() != 0 && (gives_way_ || !Continues(found.state(), state()))) {
+      options_.on_damage();
+      Stop(true,
+           "the cluster has gone on without a change that only this stitcher had read, so it "
+           "starts again");
+      return true;
+    }
+    generation_ = generation;
+    gives_way_ = false;
+    seen_.set_seal_number(0);
+  }
+  ruins_.reset();
   const bool reachable_before = silence() < kPatience;
   if (!reachable_before) {
     present_since_ = loop_.Steady();
     writes_fail_since_.reset();
   }
   answered_at_ = loop_.Steady();
-  recovered_at_ = EntryOf(outcome, kRecoveredKey).revision;
+  generation_revision_ = EntryOf(outcome, kGenerationKey).revision;
   answered_revision_ = std::max(answered_revision_, outcome.revision);
   return Follow(outcome, whole);
 }
@@ -272,12 +363,10 @@ bool Control::Follow(const MetaStore::Outcome& outcome, bool whole) {
   const MetaStore::Entry seal_entry = EntryOf(outcome, kSealKey);
   const bool new_state = stamp.revision > stamp_revision_;
   const bool new_seal = seal_entry.revision > seal_revision_;
-  if ((stamp.revision <=> stamp_revision_) != (VersionOf(outcome) <=> state().version())) {
-    throw Error("it has gone back and on again, or is another cluster's");
-  }
   if (new_state || new_seal) writes_fail_since_.reset();
-  bool save = false;
+  Entries changed;
   if (new_state) {
+    const std::string oldest = StateLog::ChangeKey(whole ? 0 : state().version() + 1);
     if (!log_.Catch(outcome.entries, VersionOf(outcome), whole)) return false;
     if (state().format() > options_.format) {
       options_.on_misconfigured();
@@ -285,67 +374,128 @@ bool Control::Follow(const MetaStore::Outcome& outcome, bool whole) {
                   state().format(), options_.format);
     }
     if (seen_.cluster() != 0 && seen_.cluster() != state().cluster()) {
-      throw Error("it belongs to another cluster than this data folder does");
+      throw Stranger();
     }
     stamp_revision_ = stamp.revision;
-    save = seen_.cluster() == 0;  // Or the folder could hold data and not yet know whose.
+    unsaved_ |= seen_.cluster() == 0;  // Or the folder could hold data and not yet know whose.
     seen_.set_cluster(state().cluster());
     seen_.set_state_version(state().version());
     IndexRoster();
-    const std::string oldest = StateLog::ChangeKey(0);
+    if (whole) recent_changes_.clear();
+    changed.push_back(stamp);
     const std::string newest = StateLog::ChangeKey(state().version());
     for (const MetaStore::Entry& entry : outcome.entries) {
-      if (entry.key >= oldest && entry.key <= newest) recent_changes_[entry.key] = entry.value;
+      if (entry.key < oldest || entry.key > newest) continue;
+      recent_changes_[entry.key] = entry.value;
+      changed.push_back(entry);
     }
     while (recent_changes_.size() > kChangesRecalled)
       recent_changes_.erase(recent_changes_.begin());
   }
-  if (new_seal) {
-    seal_ = JoinSeal(SealOf(outcome), outcome.entries);
-    seal_pages_.clear();
-    for (const MetaStore::Entry& entry : outcome.entries) {
-      if (entry.key.starts_with(kSealPagePrefix)) seal_pages_.insert(entry.key);
-    }
-    seal_revision_ = seal_entry.revision;
-    save |= seal_.number() > seen_.seal_number();
-    seen_.set_seal_number(std::max(seen_.seal_number(), seal_.number()));
-  }
+  const bool first = past_ || (new_state && seal_revision_ == 0);
+  if (new_seal || past_) FollowSeal(outcome, changed);
+  past_.reset();
   // Only now is the store known to be this cluster's.
   NoteRevision(outcome.revision);
-  if (save) {
-    await_save_.emplace_back([] {});
-    SaveSeen();
+  bool moved = ShowIfKept();
+  // A node that starts has no earlier seal to go by. It answers nothing until this one is shown.
+  if (first && unshown_) {
+    seal_ = *std::exchange(unshown_, {});
+    moved = true;
   }
+  whole && !options_.lone ? history_.Note() : NoteChanges(std::move(changed));
+  SaveIdentity();
   if (new_state) std::ranges::for_each(on_state_, &Task::operator());
-  if (new_seal) std::ranges::for_each(on_seal_, &Task::operator());
+  if (moved) std::ranges::for_each(on_seal_, &Task::operator());
   return true;
 }
 
+void Control::FollowSeal(const MetaStore::Outcome& outcome, Entries& changed) {
+  std::set<std::string> kept_pages;
+  for (const pb::Seal::Page& page : latest_seal().pages()) kept_pages.insert(KeyOf(page));
+  unshown_ = JoinSeal(SealOf(outcome), outcome.entries);
+  seal_.set_read_before(std::max(seal_.read_before(), unshown_->read_before()));
+  latest_ = MarkOf(outcome);
+  seal_pages_.clear();
+  for (const MetaStore::Entry& entry : outcome.entries) {
+    const bool is_page = entry.key.starts_with(kSealPagePrefix);
+    if (is_page) seal_pages_.insert(entry.key);
+    if (is_page ? !kept_pages.contains(entry.key) : entry.key == kSealKey) changed.push_back(entry);
+  }
+  seal_revision_ = EntryOf(outcome, kSealKey).revision;
+  seen_.set_seal_number(std::max(seen_.seal_number(), latest_.number()));
+  // A lone node's store is on its own disk, and earlier releases showed every seal.
+  if (options_.lone || latest_.start() == 0) kept_ = latest_;
+}
+
+void Control::Show(const pb::SealMark& kept) {
+  if (kept.number() >= kept_.number()) kept_ = kept;
+  if (!past_ && ShowIfKept()) std::ranges::for_each(on_seal_, &Task::operator());
+}
+
+bool Control::ShowIfKept() {
+  if (kept_.hash() != latest_.hash() || (!unshown_ && shown_.hash() == latest_.hash()))
+    return false;
+  if (unshown_) seal_ = *std::exchange(unshown_, {});
+  shown_ = latest_;
+  return true;
+}
+
+Entries Control::Keys() const {
+  Entries keys{{kStampKey, std::to_string(state().version()), stamp_revision_},
+               {kShownKey, shown_.SerializeAsString()}};
+  for (auto& [key, value] : StateLog::Spread(state())) keys.push_back({key, std::move(value)});
+  for (auto& [key, value] : SplitSeal(latest_seal()))
+    keys.push_back({key, std::move(value), seal_revision_});
+  return keys;
+}
+
+pb::Memory Control::Describe() const {
+  pb::Memory memory;
+  memory.set_node(self());
+  memory.set_lost(ruins_.has_value());
+  memory.set_generation(generation_);
+  memory.set_version(known_state().version());
+  *memory.mutable_latest() = latest_;
+  *memory.mutable_shown() = shown_;
+  *memory.mutable_starts() = known_state().starts();
+  return memory;
+}
+
+void Control::Require(const pb::Memory& other) {
+  NoteRevision(static_cast<int64_t>(other.generation()) << kRevisionBits);
+  seen_.set_state_version(std::max(seen_.state_version(), other.version()));
+  seen_.set_seal_number(std::max(seen_.seal_number(), other.latest().number()));
+}
+
+void Control::GiveWayTo(const pb::Memory& other) {
+  gives_way_ = true;
+  seen_.set_meta_revision(static_cast<int64_t>(other.generation()) << kRevisionBits);
+  seen_.set_state_version(other.version());
+  seen_.set_seal_number(other.shown().number());
+}
+
 pb::RecallReply Control::Recall(uint64_t after_version) const {
-  pb::RecallReply reply;
-  const auto add = [&](const std::string& key, const std::string& value, int64_t revision) {
-    pb::RecallReply::Entry& entry = *reply.add_entries();
-    entry.set_key(key);
-    entry.set_value(value);
-    entry.set_revision(revision);
-  };
-  add(kStampKey, std::to_string(state().version()), stamp_revision_);
-  for (const auto& [key, value] : SplitSeal(seal_)) add(key, value, seal_revision_);
+  Entries entries{{kStampKey, std::to_string(state().version()), stamp_revision_}};
+  if (state().version() == 0 || ruins_) return {};
+  for (auto& [key, value] : SplitSeal(latest_seal()))
+    entries.push_back({key, std::move(value), seal_revision_});
   for (auto at = recent_changes_.upper_bound(StateLog::ChangeKey(after_version));
        at != recent_changes_.end(); ++at) {
-    add(at->first, at->second, 0);
+    entries.push_back({at->first, at->second});
   }
-  return reply;
+  return PackEntries(entries);
 }
 
 void Control::Learn(const pb::RecallReply& recalled) {
-  MetaStore::Outcome outcome;
-  for (const pb::RecallReply::Entry& entry : recalled.entries()) {
-    outcome.entries.push_back({entry.key(), entry.value(), entry.revision()});
-    NoteRevision(entry.revision());
-  }
+  MetaStore::Outcome outcome{.entries = UnpackEntries(recalled)};
+  for (const MetaStore::Entry& entry : outcome.entries)
+    outcome.revision = std::max(outcome.revision, entry.revision);
+  NoteRevision(outcome.revision);
+  if (stopped_ || ruins_ || state().version() == 0 || GenerationOf(outcome.revision) != generation_)
+    return;
   try {
-    if (!stopped_ && VersionOf(outcome) > state().version()) Follow(outcome, false);
+    if (FaultOf(outcome, {}).empty()) Follow(outcome, false);
   } catch (const Error& error) {
     IndexRoster();
     Stop(true, fmt::format("cannot use the meta store: {}", error.what()));

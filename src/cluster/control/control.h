@@ -1,9 +1,9 @@
 // This node's copy of the control state and the seal, and the only way to change either.
 //
-// Each change is a compare-and-swap on a small stamp, the state's version, and on the seal. Every
-// answer is checked against the most that this node and its peers have seen, and a meta store that
-// has gone back stops the node. A seal is noted on disk before it is used, so that holds across a
-// restart too.
+// Each change is a compare-and-swap on a small stamp, the state's version, and on the seal. The
+// node copies both to its disk, and shows a seal only once most members have done so: see keeper.h.
+// Every answer is checked against the most that this node and its peers have seen. A meta store
+// that has gone back counts as away, until it is rebuilt: see rebuilder.h.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -17,10 +17,17 @@
 #include "base/runtime/runtime.h"
 #include "cluster/control/beat.pb.h"
 #include "cluster/control/departures.h"
+#include "cluster/control/history.h"
 #include "cluster/control/options.h"
 #include "cluster/control/state_log.h"
 
 namespace stitch {
+
+inline constexpr const char* kStampKey = "stitch/control/head/stamp";
+// Counts the rebuilds. Control puts it above the low bits of each revision, which so never falls.
+inline constexpr const char* kGenerationKey = "stitch/control/head/generation";
+inline constexpr int kRevisionBits = 40;
+inline int64_t InStore(int64_t revision) { return revision & ((int64_t{1} << kRevisionBits) - 1); }
 
 class Control {
  public:
@@ -35,8 +42,8 @@ class Control {
 
   Control(Loop& loop, Disk& disk, MetaStore& meta, const NodeOptions& options);
 
-  // Starts to poll. `identity` is what the disk remembers, and is kept up to date there.
-  void Start(const pb::Identity& identity);
+  // Starts to poll. The arguments are what the disk remembers, and are kept up to date there.
+  void Start(const pb::Identity& identity, const Entries& history = {});
   // Ends the node, once.
   void Stop(bool failed, const std::string& message);
 
@@ -49,21 +56,40 @@ class Control {
   void Update(Change change, Done done);
   // As ClusterView::MoveSeal.
   void MoveSeal(pb::Seal next, uint64_t epoch, uint64_t roster_revision, Done done);
-  // Not 0 while the store was recovered from one of its members, and so may lack a seal that some
-  // node has shown. No seal is made until Vouch is called with this.
-  int64_t doubt() const { return recovered_at_ == vouched_for_ ? 0 : recovered_at_; }
-  void Vouch(int64_t doubt) { vouched_for_ = doubt; }
   // A peer has seen this revision, so the store can never answer with a lower one.
   void NoteRevision(int64_t revision);
-  // It reaches the disk with the next revision.
-  void NoteClockLag(Nanos lag) { seen_.set_clock_lag(lag); }
+  void NoteClockLag(Nanos lag);
   // The store may go away when only some nodes have read a change. They pass it on with these.
   pb::RecallReply Recall(uint64_t after_version) const;
   void Learn(const pb::RecallReply& recalled);
 
+  // For the keeper, which is asked to have most members keep the latest seal, and then to Show it.
+  void ConfirmWith(std::function<void(Task done)> confirm) { confirm_ = std::move(confirm); }
+  // Like Sync, but it does not wait for that.
+  void Read(Done done);
+  // Most members have that seal on their disks. It is shown as soon as this node has read it.
+  void Show(const pb::SealMark& kept);
+  const pb::SealMark& latest() const { return latest_; }
+  const pb::SealMark& shown() const { return shown_; }
+  History& history() { return history_; }
+
+  // For the rebuilder: all that a store which has gone back still holds. Null while it is sound.
+  const Entries* ruins() const { return ruins_ ? &*ruins_ : nullptr; }
+  // The state and the seal as this node last knew them, if need be from its disk.
+  const pb::ControlState& known_state() const { return past_ ? past_->state() : state(); }
+  const pb::Seal& latest_seal() const { return unshown_ ? *unshown_ : seal_; }
+  pb::Memory Describe() const;
+  // A store with less than that has gone back.
+  void Require(const pb::Memory& other);
+  // The others have gone on without something that only this node had read, so it forgets that.
+  void GiveWayTo(const pb::Memory& other);
+
   const pb::ControlState& state() const { return log_.state(); }
   const StateLog& log() const { return log_; }
+  // The latest that is shown, but with the `read_before` of the latest that the store has.
   const pb::Seal& seal() const { return seal_; }
+  // It is the one that the node found at its start, and most members may not have it.
+  bool unconfirmed() const { return seal_.number() > shown_.number(); }
   const pb::Identity& seen() const { return seen_; }
   MetaStore& meta() const { return meta_; }
   const NodeOptions& options() const { return options_; }
@@ -78,7 +104,7 @@ class Control {
   // How long ago the store last answered, and for how long it has done so without a break.
   Nanos silence() const { return loop_.Steady() - answered_at_; }
   Nanos presence() const { return answered_at_ - present_since_; }
-  bool reachable() const { return state().version() > 0 && silence() < kPatience; }
+  bool reachable() const { return state().version() > 0 && silence() < kPatience && !ruins_; }
   // Whether this node's writes keep failing while its reads work, as when the store is full.
   bool refuses_writes() const;
 
@@ -100,16 +126,25 @@ class Control {
   void Exchange(MetaStore::Transaction transaction, uint64_t changes,
                 std::function<void(Result)> done);
   void Send(MetaStore::Transaction transaction, uint64_t changes, std::function<void(Result)> done);
-  // Calls `then` once the disk has the number of a seal in `outcome` that makes more final.
-  void RememberSeal(const MetaStore::Outcome& outcome, Task then);
+  // How the outcome shows that the store has gone back. Empty if it does not.
+  std::string FaultOf(const MetaStore::Outcome& outcome, const pb::Identity& floor) const;
+  // Throws Error if it is another cluster's.
+  void NoteRuins(const MetaStore::Outcome& outcome, const std::string& fault);
   // Returns false if the outcome has a stamp without its state. Throws Error for a bad store.
-  bool Adopt(const MetaStore::Outcome& outcome, const pb::Identity& floor, bool whole);
+  bool Adopt(const MetaStore::Outcome& outcome, bool whole);
   // The part of that which does not need the outcome to come from the store itself.
   bool Follow(const MetaStore::Outcome& outcome, bool whole);
+  void FollowSeal(const MetaStore::Outcome& outcome, Entries& changed);
+  // Returns whether that has changed seal().
+  bool ShowIfKept();
+  void Confirm(Task done);
+  // What the disk is to hold.
+  Entries Keys() const;
   void IndexRoster();
   MetaStore::Transaction Unchanged() const;
   void Remember();
-  void SaveSeen();
+  void NoteChanges(Entries changed);
+  void SaveIdentity();
 
   Loop& loop_;
   Disk& disk_;
@@ -118,23 +153,33 @@ class Control {
   std::vector<Task> on_state_;
   std::vector<Task> on_seal_;
 
+  std::function<void(Task)> confirm_;
+
   StateLog log_;
+  std::optional<StateLog> past_;  // From the disk, until the store has answered.
   std::map<std::string, std::string> recent_changes_;  // By key.
   pb::Seal seal_;
+  std::optional<pb::Seal> unshown_;
+  pb::SealMark latest_;
+  pb::SealMark shown_;
+  pb::SealMark kept_;                 // The latest that most members are known to have.
+  uint64_t noted_shown_ = 0;          // Its number, as the history has it.
+  uint64_t idle_at_ = 0;              // The latest seal, a second ago.
   std::set<std::string> seal_pages_;  // The keys of all that the store had with it.
   int64_t stamp_revision_ = 0;
   int64_t seal_revision_ = 0;
-  int64_t recovered_at_ = 0;  // The revision of kRecoveredKey, like the next.
-  int64_t vouched_for_ = 0;
+  uint64_t generation_ = 0;
+  int64_t generation_revision_ = 0;
   int64_t answered_revision_ = 0;  // The highest that the store itself has told this run.
   absl::flat_hash_map<StreamId, const pb::Tenure*> by_stream_;
   Window first_window_ = 0;  // The least on the roster.
 
   pb::Identity seen_;
-  int64_t remembered_revision_ = 0;
-  std::optional<Nanos> saving_since_;
-  uint64_t identity_bytes_ = 0;   // As SaveIdentity returned it. For the job that saves.
-  std::vector<Task> await_save_;  // For the next one to begin.
+  History history_{loop_, disk_, options_.disk, [this] { return Keys(); }};
+  std::optional<Entries> ruins_;
+  bool gives_way_ = false;
+  bool unsaved_ = false;  // The identity has changed.
+  bool saving_ = false;
   Nanos answered_at_ = 0;
   Nanos present_since_ = 0;
   // The first and the last of the writes that have failed since the store was last seen to change.

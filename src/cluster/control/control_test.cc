@@ -2,34 +2,47 @@
 
 #include <gmock/gmock.h>
 
-#include "base/core/known_bug.h"
 #include "base/sim/world.h"
 #include "cluster/control/identity.h"
-#include "cluster/control/recovery.h"
+#include "cluster/control/keeper.h"
+#include "cluster/control/rebuilder.h"
 #include "cluster/control/seal_pages.h"
 
 namespace stitch {
 namespace {
 
+struct Node {
+  Node(sim::Process& process, const NodeOptions& options)
+      : control(process, process.disk(), process, options),
+        keeper(process, process, control),
+        rebuilder(process, process, control) {
+    pb::Identity identity;
+    identity.set_format(kFolderFormat);
+    identity.set_node(1);
+    control.Start(LoadIdentity(process.disk()).value_or(identity), History::Load(process.disk()));
+  }
+
+  Control control;
+  Keeper keeper;
+  Rebuilder rebuilder;
+};
+
+// The only member of a cluster.
 class ControlTest : public testing::Test {
  protected:
   ControlTest() {
+    options_.address = "node";
     options_.on_stop = [this](bool, const std::string& message) { stop_ = message; };
-    machine_.Start([this](sim::Process& process) {
-      auto control = std::make_shared<Control>(process, process.disk(), process, options_);
-      pb::Identity identity;
-      identity.set_format(kFolderFormat);
-      control->Start(LoadIdentity(process.disk()).value_or(identity));
-      return control;
-    });
+    machine_.Start([this](sim::Process& p) { return std::make_shared<Node>(p, options_); });
     Write();
   }
 
-  Control& control() { return machine_.program<Control>(); }
+  Control& control() { return machine_.program<Node>().control; }
 
   void Write() {
     const auto name = [this](Control::Edit& edit) {
       edit.state.set_cluster(cluster_);
+      if (edit.state.members().empty()) edit.state.add_members()->set_id(1);
       return true;
     };
     control().Update(name, [](bool) {});
@@ -42,7 +55,7 @@ class ControlTest : public testing::Test {
     SetPayload(seal, parts);
     seal.set_number(control().seal().number() + 1);
     seal.set_sealed_before(control().seal().sealed_before() + 1);
-    control().MoveSeal(seal, 0, 0, [](bool) {});
+    control().MoveSeal(seal, control().state().epoch(), 0, [](bool) {});
     ASSERT_TRUE(
         world_.RunUntil([&] { return control().seal().number() == seal.number(); }, kSecond));
   }
@@ -72,16 +85,14 @@ TEST_F(ControlTest, ASealWritesOnlyItsNewPagesAndIsReadWhole) {
   EXPECT_EQ(control().seal().payload(), payload);
 
   sim::Machine& cut_off = world_.AddMachine("peer");
-  cut_off.Start([&](sim::Process& process) {
-    return std::make_shared<Control>(process, process.disk(), process, options_);
-  });
-  Control& peer = cut_off.program<Control>();
-  peer.Sync();
+  cut_off.Start([&](sim::Process& process) { return std::make_shared<Node>(process, options_); });
+  Control& peer = cut_off.program<Node>().control;
   world_.RunFor(kSecond);
+  world_.blocked.emplace("peer", sim::kEtcd);
   Seal({"0", "new", "rest"});
   Write();
   peer.Learn(control().Recall(peer.state().version()));
-  EXPECT_EQ(peer.seal().payload(), "0newrest");
+  EXPECT_EQ(peer.latest_seal().payload(), "0newrest");
 
   Seal({"0", "new", "rest"});
   EXPECT_LE(most, 100);
@@ -109,55 +120,58 @@ TEST_F(ControlTest, AStaleReadIsNoStoreThatHasGoneBack) {
 TEST_F(ControlTest, NoWriteTakesThePlaceOfALostOneThatOnlyAPeerSaw) {
   const int64_t revision = world_.etcd.revision;
   control().NoteRevision(revision + 1);
-  Write();
-  EXPECT_THAT(stop_, testing::HasSubstr("gone back"));
+  bool applied = true;
+  control().Update([](Control::Edit&) { return true; }, [&](bool ok) { applied = ok; });
+  ASSERT_TRUE(world_.RunUntil([&] { return !applied; }, kSecond));
+  EXPECT_NE(control().ruins(), nullptr);
   EXPECT_EQ(world_.etcd.revision, revision);
 }
 
-TEST_F(ControlTest, ASealThatWasShownIsRememberedAcrossAPowerCut) {
-  Seal();
-  world_.RunFor(2 * kSecond);
-  const MetaTable old = world_.etcd;
-  Seal();
-  machine_.CutPower();
-  world_.etcd = old;
+TEST_F(ControlTest, ASealThatWasShownIsPutBackAfterAPowerCutAndALossOfTheStore) {
+  for (const bool wiped : {false, true}) {
+    const MetaTable old = wiped ? MetaTable() : world_.etcd;
+    const std::string page = wiped ? "second" : "first";
+    Seal({page, "rest"});
+    const uint64_t number = control().seal().number();
+    machine_.CutPower();
+    world_.etcd = old;
+    machine_.Restart();
+    world_.RunFor(3 * kSecond);
+    EXPECT_TRUE(control().reachable());
+    EXPECT_EQ(control().shown().number(), number);
+    EXPECT_EQ(control().seal().payload(), page + "rest");
+  }
+  EXPECT_EQ(stop_, "");
+}
+
+TEST_F(ControlTest, AStateOfThousandsOfTenuresIsPutBackInWritesThatEtcdTakes) {
+  const auto fill = [](Control::Edit& edit) {
+    for (int id = 1; id <= 3000; ++id) {
+      pb::Tenure& tenure = *edit.state.add_roster();
+      tenure.set_id(id);
+      tenure.set_host(std::string(600, 'h'));
+    }
+    return true;
+  };
+  control().Update(fill, [](bool) {});
+  world_.RunFor(kSecond);
+  world_.etcd = {};
+  world_.on_transaction = [](const MetaStore::Transaction& transaction) {
+    size_t bytes = 0;
+    for (const auto& write : transaction.writes) bytes += write.value.value_or("").size();
+    EXPECT_LE(transaction.writes.size(), 100);
+    EXPECT_LE(bytes, 1 << 20);
+  };
+  world_.RunFor(4 * kSecond);
+  machine_.ReplaceDisk(sim::FakeDisk(world_));
   machine_.Restart();
   world_.RunFor(kSecond);
-  EXPECT_THAT(stop_, testing::HasSubstr("gone back"));
+  EXPECT_EQ(control().state().roster_size(), 3000);
 }
 
-TEST_F(ControlTest, NoSealIsMadeAgainThatOnlyANodeOutOfReachHasShown) {
-  Seal();
-  const MetaTable survivor = world_.etcd;
-  const sim::FakeDisk of_another_node = machine_.disk();
-  Seal();
-  world_.etcd = survivor;
-  world_.etcd.Apply({.writes = {{kRecoveredKey, ""}}});
-  machine_.ReplaceDisk(of_another_node);
-  machine_.Restart();
-  world_.RunFor(kSecond);
-  pb::Seal again;
-  again.set_number(control().seal().number() + 1);
-  control().MoveSeal(again, 0, 0, [](bool moved) { EXPECT_FALSE(moved); });
-  world_.RunFor(kSecond);
-  EXPECT_LT(control().seal().number(), again.number());
-  control().Vouch(control().doubt());
-  Seal();
-  EXPECT_FALSE(world_.etcd.entries.contains(kRecoveredKey));
-}
-
-TEST_F(ControlTest, TheMarkOfARecoveryHidesNoLostWrite) {
-  control().NoteRevision(world_.etcd.revision + 1);
-  world_.etcd.Apply({.writes = {{kRecoveredKey, ""}}});
-  world_.RunFor(kSecond);
-  EXPECT_THAT(stop_, testing::HasSubstr("gone back"));
-}
-
-TEST_F(ControlTest, AHungDiskHoldsUpNoSeal) {
-  machine_.disk_time = 1000 * kSecond;
-  const Nanos began = world_.now();
-  for (int i = 0; i < 10; ++i) Seal();
-  EXPECT_LT(world_.now() - began, kSecond);
+TEST_F(ControlTest, TheHistoryStaysSmallHoweverManySealsThereAre) {
+  for (int i = 0; i < 300; ++i) Seal({std::string(2000, 'x') + std::to_string(i)});
+  EXPECT_LT(machine_.disk().UsedBytes(), 100 << 10);
 }
 
 TEST_F(ControlTest, AMomentAtAnotherClustersStoreLeavesNoTrace) {
@@ -178,19 +192,29 @@ TEST_F(ControlTest, AMomentAtAnotherClustersStoreLeavesNoTrace) {
   EXPECT_EQ(stop_, "");
 }
 
-TEST_F(ControlTest, ASealIsRememberedThoughTheDiskHung) {
+TEST_F(ControlTest, NoSealIsShownThatOnlyAHungDiskIsToHave) {
   Seal();
-  world_.RunFor(2 * kSecond);
-  const MetaTable old = world_.etcd;
-  const Nanos usual = std::exchange(machine_.disk_time, 1000 * kSecond);
-  Seal();
-  machine_.CutPower();
-  machine_.disk_time = usual;
-  world_.etcd = old;
+  machine_.disk_time = 1000 * kSecond;
+  pb::Seal next;
+  next.set_number(2);
+  next.set_read_before(9);
+  control().MoveSeal(next, 0, 0, [](bool moved) { EXPECT_FALSE(moved); });
+  world_.RunFor(5 * kSecond);
+  EXPECT_EQ(control().seal().number(), 1);
+  EXPECT_EQ(control().seal().read_before(), 9) << "or a new stream could begin in what it has read";
+}
+
+TEST_F(ControlTest, AnotherClustersStoreIsNeverRebuiltThoughItIsBehind) {
+  const MetaTable strangers = world_.etcd;
+  cluster_ = 2;
+  world_.etcd = {};
+  machine_.ReplaceDisk(sim::FakeDisk(world_));
   machine_.Restart();
-  world_.RunFor(kSecond);
-  KnownBug("the seal was shown before the disk had it",
-           [&] { EXPECT_THAT(stop_, testing::HasSubstr("gone back")); });
+  for (int i = 0; i < 3; ++i) Write();
+  world_.etcd = strangers;
+  world_.RunFor(3 * kSecond);
+  EXPECT_THAT(stop_, testing::HasSubstr("another cluster"));
+  EXPECT_EQ(world_.etcd.revision, strangers.revision);
 }
 
 }  // namespace

@@ -7,18 +7,18 @@
 namespace stitch {
 namespace {
 
-constexpr std::string_view kPrefix = "stitch/departed/";
 // The mark of a stream that may go on is kept so much longer than that of one that cannot.
 constexpr Nanos kMayReturnFor = 30 * 86400 * kSecond;
 
-std::string KeyOf(StreamId stream) { return fmt::format("{}{:016x}", kPrefix, stream); }
+std::string KeyOf(StreamId stream) { return fmt::format("{}{:016x}", kDeparturePrefix, stream); }
 
 void Read(MetaStore& meta, std::vector<std::string> prefixes, OnDepartures done) {
   ReadPrefixes(meta, std::move(prefixes), [done = std::move(done)](const auto& entries) {
     if (!entries) return done(std::nullopt);
     Departures found;
     for (const MetaStore::Entry& entry : *entries)
-      found[std::strtoull(&entry.key[kPrefix.size()], nullptr, 16)].ParseFromString(entry.value);
+      found[std::strtoull(&entry.key[kDeparturePrefix.size()], nullptr, 16)].ParseFromString(
+          entry.value);
     done(std::move(found));
   });
 }
@@ -46,7 +46,7 @@ void ReadDepartures(MetaStore& meta, std::vector<StreamId> streams, OnDepartures
 }
 
 void ReadDepartureGroup(MetaStore& meta, uint8_t group, OnDepartures done) {
-  Read(meta, {fmt::format("{}{:02x}", kPrefix, group)}, std::move(done));
+  Read(meta, {fmt::format("{}{:02x}", kDeparturePrefix, group)}, std::move(done));
 }
 
 std::vector<MetaStore::Transaction::Write> ForgetDepartures(const Departures& group, size_t kept,

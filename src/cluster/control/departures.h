@@ -16,6 +16,7 @@ namespace stitch {
 using Departures = std::map<StreamId, pb::Departure>;
 using OnDepartures = std::function<void(std::optional<Departures>)>;
 
+inline constexpr std::string_view kDeparturePrefix = "stitch/departed/";
 inline constexpr size_t kMaxDeparturesAtOnce = 45;
 
 // Stream ids are random, so their first byte divides the marks into even groups, small to read.

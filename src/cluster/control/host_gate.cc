@@ -133,22 +133,27 @@ void HostGate::Admit(std::string_view method, const Handler& handler, Message re
 }
 
 Network::Respond HostGate::Witness(const pb::Credentials& shown, Respond respond) {
-  if (control_.state().starts().empty()) return respond;
-  if (!HasNews(shown, control_.state(), control_.seal())) {
-    pb::Credentials given;
-    *given.mutable_seal() = SignSeal(control_.state(), control_.seal(), now_());
-    return [tail = given.SerializeAsString(), respond = std::move(respond)](Message reply) {
-      reply.head += tail;
-      respond(std::move(reply));
-    };
+  const std::optional<Nanos> now = now_();
+  if (!now) return respond;
+  if (HasNews(shown, control_.state())) {
+    if (control_.reachable() && !std::exchange(updating_, true)) {
+      control_.Update([shown](Control::Edit& edit) { return Believe(shown, edit.state); },
+                      [this](bool) { updating_ = false; });
+    }
+    return respond;
   }
-  // Mostly it is only this node that is a moment behind, which beats put right.
-  const bool behind = shown.seal().start() == control_.state().starts().rbegin()->id();
-  if (!behind && control_.reachable() && !std::exchange(updating_, true)) {
-    control_.Update([shown](Control::Edit& edit) { return Believe(shown, edit.state); },
-                    [this](bool) { updating_ = false; });
-  }
-  return respond;
+  // A node that is a moment behind must not take a later seal away.
+  const pb::Seal& seal = control_.seal();
+  const bool behind = seal.start() != 0 && shown.seal().start() == seal.start() &&
+                      shown.seal().seal() > seal.number() &&
+                      seal.start() == control_.state().starts().rbegin()->id();
+  if (behind || seal.start() == 0 || control_.unconfirmed()) return respond;
+  pb::Credentials given;
+  *given.mutable_seal() = SignSeal(control_.state(), seal, *now);
+  return [tail = given.SerializeAsString(), respond = std::move(respond)](Message reply) {
+    reply.head += tail;
+    respond(std::move(reply));
+  };
 }
 
 void HostGate::RequireValid(const HostIdentity& own, HostId host, std::string_view method,

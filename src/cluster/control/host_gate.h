@@ -14,9 +14,9 @@ class HostGate final : public Network {
   // Hears of each collector that is refused until it enrols again, and so must be awaited.
   using OnRefusal = std::function<void(const RefusedCaller&)>;
 
-  // `now` tells the cluster's time.
+  // `now` tells the cluster's time, once the state has this node's start.
   HostGate(
-      Network& network, Control& control, std::function<Nanos()> now,
+      Network& network, Control& control, std::function<std::optional<Nanos>()> now,
       OnRefusal refused = [](const RefusedCaller&) {})
       : network_(network), control_(control), now_(std::move(now)), refused_(std::move(refused)) {}
 
@@ -42,7 +42,7 @@ class HostGate final : public Network {
 
   Network& network_;
   Control& control_;
-  const std::function<Nanos()> now_;
+  const std::function<std::optional<Nanos>()> now_;
   const OnRefusal refused_;
   bool updating_ = false;  // One at a time, since every caller will be back.
 };

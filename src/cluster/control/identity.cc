@@ -72,30 +72,17 @@ std::optional<pb::Identity> LoadIdentity(Disk& disk) {
   return identity;
 }
 
-uint64_t SaveIdentity(Disk& disk, const pb::Identity& identity, uint64_t size) {
+void SaveIdentity(Disk& disk, const pb::Identity& identity) {
   const std::string payload = identity.SerializeAsString();
-  if (size + 2 * (kRecordHeaderBytes + payload.size()) > kMaxFileBytes) size = 0;
   std::string contents;
   // Twice, since one flipped bit here would otherwise disown the whole folder.
-  for (int copy = 0; copy < 2; ++copy) {
-    contents += RecordHeader({}, payload, 0, size + contents.size()) + payload;
-  }
-  const uint64_t grown = size + contents.size();
-  if (size > 0) {
-    try {
-      disk.Append(kFile, {Bytes(std::move(contents))});
-      disk.Sync(kFile);
-      return grown;
-    } catch (const Error&) {
-      return SaveIdentity(disk, identity);  // A full disk keeps room for a draft.
-    }
-  }
+  for (int copy = 0; copy < 2; ++copy)
+    contents += RecordHeader({}, payload, 0, contents.size()) + payload;
   disk.Remove(kDraft);
   disk.Append(kDraft, {Bytes(std::move(contents))});
   disk.Sync(kDraft);
   disk.Rename(kDraft, kFile);
   disk.SyncFolder();
-  return grown;
 }
 
 void MarkFolder(Disk& disk) try {

@@ -15,9 +15,8 @@ inline constexpr uint32_t kFolderFormat = kClusterFormat;
 // release's folder gets this one's format, so that the earlier one refuses it from now on.
 std::optional<pb::Identity> LoadIdentity(Disk& disk);
 
-// Atomic and durable. Returns the file's size. Given that again, it appends while the file is
-// small, which takes one sync and no new file.
-uint64_t SaveIdentity(Disk& disk, const pb::Identity& identity, uint64_t size = 0);
+// Atomic and durable.
+void SaveIdentity(Disk& disk, const pb::Identity& identity);
 
 // Leaves an empty file that has its own time of birth in its name. A copy of it is born later.
 // A disk that fails is left without one.

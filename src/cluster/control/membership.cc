@@ -248,7 +248,7 @@ bool Membership::Register(bool on_copy, pb::ControlState& state) {
   // A write that seemed to fail may have been made.
   const bool again = member.incarnation() == incarnation_;
   member.set_incarnation(incarnation_);
-  if (!again) NoteStart(member, on_copy && was_member, control_.seal(), peers_.Now(), state);
+  if (!again) NoteStart(member, on_copy && was_member, control_.latest_seal(), peers_.Now(), state);
   member.set_live(true);
   member.clear_relief();
   member.set_zone(options_.zone);

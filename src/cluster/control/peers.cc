@@ -14,7 +14,6 @@ namespace stitch {
 namespace {
 
 constexpr std::string_view kBeatMethod = "peer.beat";
-constexpr std::string_view kRecallMethod = "peer.recall";
 constexpr Nanos kBeatInterval = 200 * kMillisecond;
 constexpr Nanos kMissedBeats = 2 * kBeatInterval;
 constexpr Nanos kSuspicion = kSecond;
@@ -40,17 +39,15 @@ bool IsFull(const pb::Beat& beat) {
 
 }  // namespace
 
-Peers::Peers(Loop& loop, Network& network, Control& control, Hooks hooks)
+Peers::Peers(Loop& loop, Network& network, Control& control, Keeper& keeper, Hooks hooks)
     : loop_(loop),
       network_(network),
       control_(control),
+      keeper_(keeper),
       hooks_(std::move(hooks)),
       reports_(control, hooks_.on_progress) {
   control.OnState([this] { FollowState(); });
   network.Handle(kBeatMethod, std::bind_front(&Peers::Answer, this));
-  Serve<pb::RecallRequest>(network, kRecallMethod, [this](auto request, auto, auto respond) {
-    respond(Pack(control_.Recall(request.state_version())));
-  });
 }
 
 void Peers::Start(uint64_t incarnation) {
@@ -379,7 +376,7 @@ pb::Beat Peers::OwnBeat(bool with_reports) {
   beat.set_number(++beats_);
   beat.set_meta_revision(control_.seen().meta_revision());
   beat.set_state_version(control_.state().version());
-  beat.set_seal_number(control_.seal().number());
+  *beat.mutable_shown() = control_.shown();
   beat.set_meta_silence(control_.silence());
   beat.set_meta_refuses_writes(control_.refuses_writes());
   beat.set_planner(Planner());
@@ -407,9 +404,10 @@ pb::Beat Peers::OwnBeat(bool with_reports) {
 }
 
 bool Peers::Receive(pb::Beat beat, bool prompt) {
+  control_.Show(beat.shown());
   if (beat.state_version() > control_.state().version() ||
-      beat.seal_number() > control_.seal().number()) {
-    control_.Sync();
+      beat.shown().number() > control_.latest().number()) {
+    control_.Read([](bool) {});
   }
   const auto at = peers_.find(beat.node());
   if (at == peers_.end() || at->second.incarnation != beat.incarnation()) return false;
@@ -420,7 +418,7 @@ bool Peers::Receive(pb::Beat beat, bool prompt) {
       unread_state_ = {beat.state_version(), loop_.Steady()};
     // A stream that has moved stands still until both of its stitchers know.
     if (!control_.reachable() || loop_.Steady() - heard_at >= kBeatInterval)
-      RecallFrom(beat.node());
+      keeper_.RecallFrom(beat.node());
   }
   if (beat.has_reports() && beat.number() > peer.reports_number) {
     peer.reports_number = beat.number();
@@ -446,17 +444,6 @@ bool Peers::Receive(pb::Beat beat, bool prompt) {
   const Nanos lead = peer.beat.steady_clock() - peer.heard_at;
   peer.steady_lead = prompt ? lead : std::max(lead, peer.steady_lead.value_or(lead));
   return true;
-}
-
-void Peers::RecallFrom(NodeId node) {
-  if (std::exchange(recalling_, true)) return;
-  pb::RecallRequest request;
-  request.set_state_version(control_.state().version());
-  network_.Call(AddressOf(control_.state(), node), Network::Lane::kControl, kRecallMethod,
-                Pack(request), kSuspicion, [this](const std::optional<Message>& message) {
-                  recalling_ = false;
-                  if (const auto reply = Unpack<pb::RecallReply>(message)) control_.Learn(*reply);
-                });
 }
 
 Nanos Peers::Peer::Silence(Nanos now) const {

@@ -13,6 +13,7 @@
 #include "base/core/throttle.h"
 #include "cluster/control/agreed_clock.h"
 #include "cluster/control/effort.h"
+#include "cluster/control/keeper.h"
 #include "cluster/control/reports.h"
 
 namespace stitch {
@@ -25,7 +26,7 @@ class Peers {
     Task on_progress;  // Some tenure has completed a window.
   };
 
-  Peers(Loop& loop, Network& network, Control& control, Hooks hooks);
+  Peers(Loop& loop, Network& network, Control& control, Keeper& keeper, Hooks hooks);
 
   void Start(uint64_t incarnation);
 
@@ -121,7 +122,6 @@ class Peers {
   void Exchange(const pb::Member& member, Message beat, Control::Done done = [](bool) {});
   // `prompt`: it is known not to have been long on its way.
   bool Receive(pb::Beat beat, bool prompt = false);
-  void RecallFrom(NodeId node);
   Nanos WatchedUntil() const;
   Nanos SilenceOf(NodeId node) const;
   bool AllWatch() const;
@@ -129,6 +129,7 @@ class Peers {
   Loop& loop_;
   Network& network_;
   Control& control_;
+  Keeper& keeper_;
   Hooks hooks_;
   Reports reports_;
   uint64_t incarnation_ = 0;
@@ -142,7 +143,6 @@ class Peers {
   Throttle address_complaints_{60 * kSecond};
   bool starved_ = false;
   bool telling_ = false;
-  bool recalling_ = false;
   std::pair<uint64_t, Nanos> unread_state_;  // A version that a peer had first, and since when.
   EffortMeter meter_;
   std::map<NodeId, Peer> peers_;  // Every member, this one too.

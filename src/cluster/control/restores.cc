@@ -17,25 +17,28 @@ uint64_t SignatureOf(const pb::SignedSeal& seal, const pb::ControlState& state) 
                                                     seal.seal(), seal.version(), seal.time()));
 }
 
-// The first start after the seal was signed, or the number of starts.
-int StartAfter(const pb::SignedSeal& seal, const pb::ControlState& state) {
+// The start at which the history with that seal branched off, or -1 if it is this one.
+int ForkOf(const pb::SignedSeal& seal, const pb::ControlState& state) {
   const auto& starts = state.starts();
+  const auto lacks = [&](const Start& start) { return start.seal() < seal.seal(); };
   const auto own = std::ranges::find(starts, seal.start(), &Start::id);
-  if (own != starts.end()) return own - starts.begin() + 1;
-  // Its own start was taken away too, so only the clock can tell.
-  const auto is_later = [&](const Start& start) { return start.time() > seal.time(); };
-  return std::find_if(starts.begin(), starts.end() - 1, is_later) - starts.begin();
+  if (own != starts.end())
+    return own + 1 != starts.end() && lacks(own[1]) ? own + 1 - starts.begin() : -1;
+  // Its own start was taken away too, so only the clock can tell which came next.
+  int fork = -1;
+  while (fork + 1 < starts.size() && lacks(starts[fork + 1]) &&
+         (fork < 0 || starts[fork].time() < seal.time() - kSecond)) {
+    ++fork;
+  }
+  return fork;
 }
 
-// What the seal shows that start to be.
-Start::Kind Judge(const pb::Credentials& shown, const Start& start, const pb::ControlState& state) {
+// Whether the collector heard the cluster up to that start, and has run ever since.
+bool Lifts(const pb::Credentials& shown, const Start& start) {
   const pb::SignedSeal& seal = shown.seal();
-  if (std::ranges::count(state.starts(), seal.start(), &Start::id) == 0)
-    return seal.version() > state.starts(0).version() ? Start::RESTORED : start.kind();
-  if (seal.seal() > start.seal() || seal.version() > start.version()) return Start::RESTORED;
-  const bool ran_on = shown.seal_is_own() && seal.seal() + kSealsMissed >= start.seal() &&
-                      seal.time() >= start.sealed_before();
-  return ran_on && start.kind() == Start::SUSPECTED ? Start::PLAIN : start.kind();
+  return start.kind() == Start::SUSPECTED && shown.seal_is_own() &&
+         seal.version() <= start.version() && seal.time() >= start.sealed_before() &&
+         seal.seal() <= start.seal() && start.seal() <= seal.seal() + kSealsMissed;
 }
 
 bool CanVouch(const pb::Member& member, const Start& start) {
@@ -107,7 +110,7 @@ bool MayYetVouch(const pb::ControlState& state) {
 
 pb::SignedSeal SignSeal(const pb::ControlState& state, const pb::Seal& seal, Nanos now) {
   pb::SignedSeal given;
-  given.set_start(state.starts().empty() ? 0 : state.starts().rbegin()->id());
+  given.set_start(seal.start());
   given.set_seal(seal.number());
   given.set_version(state.version());
   given.set_time(now);
@@ -115,28 +118,33 @@ pb::SignedSeal SignSeal(const pb::ControlState& state, const pb::Seal& seal, Nan
   return given;
 }
 
-bool HasNews(const pb::Credentials& shown, const pb::ControlState& state, const pb::Seal& seal) {
-  const pb::SignedSeal& given = shown.seal();
-  if (state.starts().empty() || given.start() == 0) return false;
-  const int next = StartAfter(given, state);
-  const bool news = next == state.starts_size()
-                        ? given.seal() > seal.number() || given.version() > state.version()
-                        : Judge(shown, state.starts(next), state) != state.starts(next).kind();
-  return news && given.signature() == SignatureOf(given, state);
+bool HasNews(const pb::Credentials& shown, const pb::ControlState& state) {
+  const int fork = ForkOf(shown.seal(), state);
+  const bool news = fork >= 0 ? state.starts(fork).kind() != Start::RESTORED
+                              : std::ranges::any_of(state.starts(), [&](const Start& start) {
+                                  return Lifts(shown, start);
+                                });
+  return news && shown.seal().signature() == SignatureOf(shown.seal(), state);
 }
 
 bool Believe(const pb::Credentials& shown, pb::ControlState& state) {
-  const int next = StartAfter(shown.seal(), state);
-  if (next == state.starts_size()) return false;
-  Start& start = *state.mutable_starts(next);
-  const Start::Kind kind = Judge(shown, start, state);
-  if (kind == start.kind()) return false;
-  start.set_kind(kind);
-  if (kind == Start::RESTORED) {
-    AddRestore(start, *state.mutable_restores());
-    EndEarlierEras(start, state);
+  if (!HasNews(shown, state)) return false;
+  if (const int fork = ForkOf(shown.seal(), state); fork >= 0) {
+    AddRestore(state.starts(fork), *state.mutable_restores());
+    EndEarlierEras(*state.mutable_starts(fork), state);
+    return true;
+  }
+  for (Start& start : *state.mutable_starts()) {
+    if (Lifts(shown, start)) start.set_kind(Start::PLAIN);
   }
   return true;
+}
+
+bool MissedRestore(const pb::Member& member, const pb::ControlState& state) {
+  const auto& starts = state.starts();
+  const auto own =
+      std::ranges::find(starts.rbegin(), starts.rend(), member.incarnation(), &Start::id);
+  return std::ranges::count(starts.rbegin(), own, Start::RESTORED, &Start::kind) > 0;
 }
 
 Restores ListRestores(const pb::ControlState& state) {

@@ -23,9 +23,12 @@ bool MayYetVouch(const pb::ControlState& state);
 pb::SignedSeal SignSeal(const pb::ControlState& state, const pb::Seal& seal, Nanos now);
 // Whether the seal that a collector shows is this cluster's, and tells it something. The collector
 // must then keep it until `Believe` has run on a state that is up to date.
-bool HasNews(const pb::Credentials& shown, const pb::ControlState& state, const pb::Seal& seal);
+bool HasNews(const pb::Credentials& shown, const pb::ControlState& state);
 // Returns whether that has changed anything.
 bool Believe(const pb::Credentials& shown, pb::ControlState& state);
+
+// Whether the member has not run since a restore. Its disk is then of the same copy as the others.
+bool MissedRestore(const pb::Member& member, const pb::ControlState& state);
 
 // The times that restores took or may have taken, oldest first.
 google::protobuf::RepeatedPtrField<pb::Missing> ListRestores(const pb::ControlState& state);

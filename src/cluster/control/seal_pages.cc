@@ -8,13 +8,10 @@
 #include "base/core/hash.h"
 
 namespace stitch {
-namespace {
 
 std::string KeyOf(const pb::Seal::Page& page) {
   return fmt::format("{}{:016x}", kSealPagePrefix, page.hash());
 }
-
-}  // namespace
 
 void SetPayload(pb::Seal& seal, std::span<const std::string> parts) {
   for (const std::string& part : parts) {

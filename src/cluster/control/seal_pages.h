@@ -15,6 +15,8 @@ namespace stitch {
 inline constexpr const char* kSealKey = "stitch/control/head/seal";
 inline constexpr std::string_view kSealPagePrefix = "stitch/control/head/page/";
 
+std::string KeyOf(const pb::Seal::Page& page);
+
 // Makes the payload of these parts, of which all but the last are pages.
 void SetPayload(pb::Seal& seal, std::span<const std::string> parts);
 

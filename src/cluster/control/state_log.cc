@@ -24,6 +24,12 @@ constexpr uint64_t kDeletedAtOnce = 4;
 
 std::string TenureKey(TenureId id) { return fmt::format("{}{:016x}", kTenurePrefix, id); }
 
+std::string FormatValue(const pb::ControlState& state) {
+  pb::ControlState format;
+  format.set_format(state.format());
+  return Compress(format.SerializeAsString());
+}
+
 template <typename Value>
 Value Parse(const MetaStore::Entry& entry, bool compressed) {
   std::string bytes;
@@ -139,11 +145,7 @@ void StateLog::Store(pb::ControlState next, Writes& writes) const {
   next.set_version(version);
   next.set_format(std::max(next.format(), kOneKeyFormat + 1));
   const bool first = oldest_kept_ == 0;
-  if (first) {
-    pb::ControlState format;
-    format.set_format(next.format());
-    writes.push_back({std::string(kFormatKey), Compress(format.SerializeAsString())});
-  }
+  if (first) writes.push_back({std::string(kFormatKey), FormatValue(next)});
   pb::StateChange change;
   ListChanges(first ? pb::ControlState::default_instance() : state_, next, change);
 
@@ -175,6 +177,21 @@ void StateLog::Store(pb::ControlState next, Writes& writes) const {
   next.clear_former();
   *change.mutable_head() = std::move(next);
   writes.push_back({ChangeKey(version), Compress(change.SerializeAsString())});
+}
+
+std::map<std::string, std::string> StateLog::Spread(pb::ControlState state) {
+  std::map<std::string, std::string> keys{{std::string(kFormatKey), FormatValue(state)}};
+  for (const auto* tenures : {&state.roster(), &state.former()}) {
+    for (const pb::Tenure& tenure : *tenures)
+      keys[TenureKey(tenure.id())] = tenure.SerializeAsString();
+  }
+  state.clear_roster();
+  state.clear_former();
+  pb::StateChange change;
+  change.set_oldest_kept(state.version());
+  *change.mutable_head() = std::move(state);
+  keys[ChangeKey(change.oldest_kept())] = Compress(change.SerializeAsString());
+  return keys;
 }
 
 }  // namespace stitch

@@ -36,6 +36,9 @@ class StateLog {
   // Adds the writes that make `next` the following version, up to a transaction's limit.
   void Store(pb::ControlState next, Writes& writes) const;
 
+  // All the keys of a store that has that state, and no earlier change.
+  static std::map<std::string, std::string> Spread(pb::ControlState state);
+
  private:
   void Load(const std::vector<MetaStore::Entry>& entries);
   void Apply(pb::StateChange change);

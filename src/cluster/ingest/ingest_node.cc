@@ -29,7 +29,7 @@ IngestNode::IngestNode(Loop& loop, LimitedDisk& disk, Network& network, MetaStor
       budget_(budget),
       options_(options),
       control_(loop, disk, meta, options),
-      peers_(loop, network, control_,
+      peers_(loop, network, control_, keeper_,
              {[this](pb::Beat& beat) { Describe(beat); }, [this] { Notify(); }}),
       membership_(loop, network, control_, peers_, options),
       planner_(loop, control_, peers_),
@@ -52,6 +52,7 @@ IngestNode::IngestNode(Loop& loop, LimitedDisk& disk, Network& network, MetaStor
 void IngestNode::Boot(Disk& disk, Task ready) {
   struct Start {
     pb::Identity identity;
+    Entries history;
     bool copied = false;
     std::string error;
   };
@@ -62,6 +63,7 @@ void IngestNode::Boot(Disk& disk, Task ready) {
     try {
       if (const auto found = LoadIdentity(disk)) {
         start->identity = *found;
+        start->history = History::Load(disk);
       } else {
         SaveIdentity(disk, start->identity);
       }
@@ -74,8 +76,7 @@ void IngestNode::Boot(Disk& disk, Task ready) {
   };
   const auto serve = [this, start, &disk, ready] {
     if (control_.stopped()) return;
-    // A meta store that was recovered may lack a seal that only an owner had seen.
-    if (ingest_.IsAheadOfTheSeal() && control_.doubt() == 0) {
+    if (ingest_.IsAheadOfTheSeal()) {
       options_.on_misconfigured();
       return control_.Stop(
           true,
@@ -96,7 +97,7 @@ void IngestNode::Boot(Disk& disk, Task ready) {
   };
   loop_.Offload(kDiskJob, read_disk, [=, this] {
     if (!start->error.empty()) return control_.Stop(true, start->error);
-    control_.Start(start->identity);
+    control_.Start(start->identity, std::exchange(start->history, {}));
     membership_.Join(start->copied, serve);
   });
 }
@@ -197,7 +198,9 @@ bool IngestNode::MissesMost() const {
   return IsOutnumbered(std::ranges::count_if(state().members(), heard), state().members_size());
 }
 
-bool IngestNode::CutOff() const { return !control_.reachable() && MissesMost(); }
+bool IngestNode::CutOff() const {
+  return control_.unconfirmed() || (!control_.reachable() && MissesMost());
+}
 
 bool IngestNode::LeftOut() const {
   const auto is_self_down = [&](const pb::Member& member) {
@@ -241,23 +244,7 @@ void IngestNode::Notify() {
 void IngestNode::MoveSeal(pb::Seal next, uint64_t epoch, uint64_t roster_revision,
                           std::function<void(bool)> done) {
   if (next.read_before() > FirstAwaitedWindow()) return loop_.Post([done] { done(false); });
-  if (control_.doubt() != 0) return RuleOutLostSeal([done] { done(false); });
   control_.MoveSeal(std::move(next), epoch, roster_revision, std::move(done));
-}
-
-void IngestNode::RuleOutLostSeal(Task done) {
-  peers_.CallRoll([this, done, doubt = control_.doubt(), epoch = state().epoch()](bool all) {
-    const auto agrees = [&](const pb::Member& member) {
-      return member.live() && peers_.BeatOf(member.id()).seal_number() <= seal().number();
-    };
-    if (all && epoch == state().epoch() && std::ranges::all_of(state().members(), agrees)) {
-      control_.Vouch(doubt);
-    } else if (doubt_complaints_.Due(loop_.Steady())) {
-      Log("etcd was recovered, and a stitcher that is away may have shown a seal that it lost. "
-          "Nothing becomes final until each one is back or drained");
-    }
-    done();
-  });
 }
 
 void IngestNode::CountAcknowledged(std::function<void(std::optional<IngestTotals>)> done) {

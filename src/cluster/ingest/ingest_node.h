@@ -6,6 +6,7 @@
 #include "cluster/control/host_gate.h"
 #include "cluster/control/membership.h"
 #include "cluster/control/planner.h"
+#include "cluster/control/rebuilder.h"
 #include "cluster/control/registrar.h"
 #include "cluster/control/time_service.h"
 #include "cluster/control/view.h"
@@ -88,7 +89,6 @@ class IngestNode : public ClusterView {
   bool MayLackACopy() const;
   void Confirm(pb::ClusterStatus status, OnStatus done);
   void AwaitReports();
-  void RuleOutLostSeal(Task done);
 
   Loop& loop_;
   const LimitedDisk& disk_;
@@ -96,8 +96,11 @@ class IngestNode : public ClusterView {
   Budget& budget_;
   const NodeOptions& options_;
   Control control_;
+  Keeper keeper_{loop_, network_, control_};
+  Rebuilder rebuilder_{loop_, network_, control_};
   // For all that serves collectors.
-  HostGate gate_{network_, control_, [this] { return Now(); },
+  HostGate gate_{network_, control_,
+                 [this] { return ready_ ? std::optional(Now()) : std::nullopt; },
                  [this](const auto& caller) { refusals_.Note(caller); }};
   Registrar registrar_{loop_, network_, control_};
   Peers peers_;
@@ -116,7 +119,6 @@ class IngestNode : public ClusterView {
   bool notifying_ = false;
   uint64_t spare_in_ = 0;
   std::function<ResultsHealth()> results_health_ = [] { return ResultsHealth(); };
-  Throttle doubt_complaints_{60 * kSecond};
   std::pair<Nanos, Nanos> retention_;
 };
 

@@ -734,8 +734,7 @@ TEST_P(Losses, ARestoreGoesOnWithoutAStitcherThatStaysDown) {
   rig_.world.Find(owner)->Kill();
   const Nanos restored = Now();
   rig_.world.RunFor(30 * kSecond);
-  KnownBug("the lost batches might be on its disk",
-           [&] { EXPECT_GT(StartOf(rig_.sealed_before()), restored); });
+  EXPECT_GT(StartOf(rig_.sealed_before()), restored);
 }
 
 // A silent host holds the seal, so the meta store does not show that the copies are old.

@@ -289,7 +289,7 @@ TEST(MetaStore, IngestGoesOnWhileItIsAway) {
   EXPECT_EQ(rig.state().epoch(), epoch) << "its return costs no node its place";
 }
 
-TEST(MetaStore, EveryNodeStopsIfItHasGoneBack) {
+TEST(MetaStore, ThatIsRolledBackOrWipedIsRebuiltAndNoRecordChanges) {
   for (const bool wiped : {false, true}) {
     for (const bool restart : {false, true}) {
       Rig rig({});
@@ -298,11 +298,21 @@ TEST(MetaStore, EveryNodeStopsIfItHasGoneBack) {
       rig.world.RunFor(4 * kSecond);
       rig.world.etcd = old;
       for (int i = 0; restart && i < rig.nodes(); ++i) rig.node(i).Restart();
-      rig.world.RunFor(2 * kSecond);
-      EXPECT_THAT(rig.stops, AllOf(SizeIs(3), Each(Pair(::testing::_, HasSubstr("gone back")))));
-      EXPECT_EQ(rig.world.etcd.revision, old.revision) << "nothing was written to it";
+      EXPECT_TRUE(rig.Finish());
+      EXPECT_TRUE(rig.stops.empty());
     }
   }
+}
+
+TEST(Seal, IsHeldUpByNoDiskOfThreeThatHangs) {
+  Rig rig({.hosts = 1});
+  for (int i = 0; i < rig.nodes(); ++i) {
+    if (&rig.node(i) != &rig.OwnerOf(0) && &rig.node(i) != &rig.FollowerOf(0))
+      rig.node(i).disk_time = 1000 * kSecond;
+  }
+  rig.world.RunFor(10 * kSecond);
+  EXPECT_GT(rig.IngestOf(rig.OwnerOf(0))->seal().sealed_before(),
+            WindowOf(sim::kEpoch + rig.world.now() - 2 * kSecond));
 }
 
 TEST(ForcedOut, AStitcherThatReturnsHandsOverItsBatches) {

@@ -86,6 +86,7 @@ class TurnedAway : public testing::Test {
     Revoke("web");
     return [this, etcd = rig_.world.etcd,
             disk = std::make_shared<sim::FakeDisk>(rig_.node(0).disk())] {
+      Run(3 * kSecond);  // The seals of this time prove the restore.
       rig_.node(0).Kill();
       Run(kSecond);
       rig_.world.etcd = etcd;
@@ -281,7 +282,7 @@ TEST_F(TurnedAway, AHostThatWasLetInAfterTheCopyIsAwaitedAfterARestore) {
   EXPECT_TRUE(SealKeepsUp());
 }
 
-TEST_F(TurnedAway, ButNotOnceItIsRevokedAgain) {
+TEST_F(TurnedAway, AHostThatIsRevokedAgainAfterARestoreIsNotAwaited) {
   const Task restore = BarAndCopy();
   Revoke("web", true);
   shown_ = Enrol("web");

@@ -1,5 +1,6 @@
 #include "cluster/ingest/replicator.h"
 
+#include "cluster/control/restores.h"
 #include "cluster/ingest/replicas.h"
 #include "trace/protocol/rpc.h"
 
@@ -49,6 +50,7 @@ void Replicator::Recover() {
     if (holder.node() == context_.control.self()) {
       if (holder.incarnation() == context_.incarnation) return Fetch({});
     } else if (const pb::Member* member = FindById(state.members(), holder.node())) {
+      if (!member->live() && MissedRestore(*member, state)) continue;
       sources.push_back(*member);
       if (TrustedMember(state, holder)) trusted = member;
     }

@@ -89,8 +89,8 @@ TEST(Trap4, AHighMarkOutlivesItsData) {
   ASSERT_TRUE(rig.Finish());
   rig.world.RunFor(10 * kSecond);
   for (int i = 0; i < rig.nodes(); ++i) {
-    EXPECT_EQ(rig.node(i).disk().List().size(), 2)
-        << "only the identity and the folder's mark are left";
+    EXPECT_EQ(rig.node(i).disk().List().size(), 3)
+        << "only the identity, the history and the folder's mark are left";
     rig.node(i).Restart();
   }
   rig.world.RunUntil([&] { return rig.Whole(); }, 10 * kSecond);

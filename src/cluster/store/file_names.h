@@ -5,6 +5,9 @@
 
 namespace stitch {
 
+inline constexpr const char* kHistoryFile = "history";
+inline constexpr const char* kHistoryDraft = "history.new";
+
 bool IsResultFile(const std::string& name);
 // A segment of a record log: live, retired or a draft.
 bool IsLogFile(const std::string& name);

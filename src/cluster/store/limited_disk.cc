@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster/store/file_names.h"
+
 namespace stitch {
 namespace {
 
@@ -99,10 +101,12 @@ void LimitedDisk::Charge(const std::string& name, const std::vector<Bytes>& part
   for (const Bytes& part : parts) bytes += part.size();
   // The last block is for the drafts of small files, without which a node could not start.
   const bool small_draft = IsDraft(name) && bytes < kBlockBytes / 4;
+  // Nothing is freed but by a seal, and none is shown that the history lacks.
+  const bool is_history = name == kHistoryFile || name == kHistoryDraft;
   const std::lock_guard lock(mutex_);
   if (used_ <= limit_ / 4 * 3) overdraft_.reset();
   largest_ = std::max(largest_, bytes);
-  if (std::cmp_greater(bytes, Room()) && !small_draft) {
+  if (std::cmp_greater(bytes, Room()) && !small_draft && !is_history) {
     const uint64_t lacking = bytes - Room();
     uint64_t unremoved = 0;
     for (const std::string& file : unremoved_) unremoved += sizes_[file];
@@ -129,7 +133,10 @@ uint64_t LimitedDisk::Forget(const std::string& name) {
 }
 
 int64_t LimitedDisk::Room() const {
-  return static_cast<int64_t>(limit_ + overdraft_.value_or(0) - used_ - kBlockBytes);
+  // The history grows for a while, and then a draft stands beside it.
+  const auto history = sizes_.find(kHistoryFile);
+  const uint64_t kept_free = kBlockBytes + (history == sizes_.end() ? 0 : 2 * history->second);
+  return static_cast<int64_t>(limit_ + overdraft_.value_or(0) - used_ - kept_free);
 }
 
 uint64_t LimitedDisk::Reserve() const {

@@ -6,7 +6,7 @@
 #include <future>
 #include <thread>
 
-#include "base/core/log.h"
+#include "base/core/access_log.h"
 #include "base/system/system.h"
 #include "query/answers/awaited.h"
 #include "query/answers/query.pb.h"
@@ -180,17 +180,16 @@ struct QueryService::State {
     boost::asio::thread_pool threads{kThreads};
   };
 
-  Lane& LaneOf(const std::string& head) {
-    pb::AskRequest request;
+  Lane& LaneOf(const pb::AskRequest& request) {
     const auto selects = [](const auto& parameter) {
       return parameter.name() == "host" || parameter.name() == "tier";
     };
-    return lanes[request.ParseFromString(head) &&
-                 (request.name() == "requests" ||
-                  std::ranges::any_of(request.parameters(), selects))];
+    return lanes[request.name() == "requests" ||
+                 std::ranges::any_of(request.parameters(), selects)];
   }
 
   std::array<Lane, 2> lanes;
+  AccessLog log;
 };
 
 QueryService::QueryService(Loop& loop, Network& network, Answerer& answerer,
@@ -205,7 +204,11 @@ QueryService::QueryService(Loop& loop, Network& network, Answerer& answerer,
       signature.AppendToString(&reply.head);
       send(std::move(reply));
     };
-    State::Lane& lane = state->LaneOf(request.head);
+    pb::AskRequest asked;
+    asked.ParseFromString(request.head);
+    if (request.caller)
+      state->log.Note(fmt::format("{} asks {:?}", request.caller->who, asked.name().substr(0, 64)));
+    State::Lane& lane = state->LaneOf(asked);
     if (lane.waiting >= kMaxWaiting) {
       return respond(Refusal(pb::AskReply::UNAVAILABLE, "too many questions are waiting"));
     }

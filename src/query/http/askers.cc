@@ -10,14 +10,13 @@
 #include <iomanip>
 
 #include "base/core/error.h"
-#include "base/core/log.h"
+#include "base/system/local_user.h"
 
 namespace stitch {
 namespace {
 
 constexpr size_t kLeastToken = 16;
 constexpr int kLongestToken = 1024;
-constexpr size_t kMostRemembered = 256;
 
 bool IsTokenCharacter(unsigned char character) {
   return std::isgraph(character) != 0 && character != '"' && character != '\'';
@@ -53,12 +52,21 @@ bool Bears(std::string_view authorization, std::string_view token) {
          CRYPTO_memcmp(given.data(), token.data(), token.size()) == 0;
 }
 
+std::string WhoIs(const HttpRequest& request) {
+  return request.local.who.empty() ? request.peer : request.local.who;
+}
+
 }  // namespace
 
 Askers::Askers(const HttpOptions& options)
     : token_(ReadToken(options.token_file)),
       proxy_token_(ReadToken(options.proxy_token_file)),
-      user_header_(options.user_header) {
+      user_header_(options.user_header),
+      operator_token_(ReadToken(options.operator_token_file)),
+      local_readers_(need_token() || options.insecure ? std::nullopt
+                                                      : std::optional(options.local_readers)) {
+  if (!operator_token_.empty() && (operator_token_ == token_ || operator_token_ == proxy_token_))
+    throw UsageError("the operator needs a token of its own, or any reader could retire hosts");
   if (!token_.empty() && token_ == proxy_token_) {
     throw UsageError("the proxy needs a token of its own, or any holder could name any user");
   }
@@ -71,14 +79,40 @@ Askers::Askers(const HttpOptions& options)
   }
 }
 
+LocalUser Askers::Identify(const std::function<std::optional<uid_t>()>& user) const {
+  if (!local_readers_) return {.operates = !need_token() && operator_token_.empty()};
+  const std::optional<uid_t> found = user();
+  return {UserText(found), MayRead(found, *local_readers_), IsOperator(found)};
+}
+
+std::optional<Askers::Refusal> Askers::AdmitOperator(const HttpRequest& request) {
+  const bool bears = Bears(request.authorization, operator_token_);
+  if (!bears && !request.local.operates) {
+    return Refusal{403, local_readers_
+                            ? "this needs root, the stitcher's user or the operator's token"
+                            : "this needs the token of --operator-token-file"};
+  }
+  const std::string who = bears ? "the operator's token at " + request.peer : WhoIs(request);
+  log_.Note(
+      fmt::format("{} posts {:?} to {:?}", who, request.body.substr(0, 4000), request.target));
+  return std::nullopt;
+}
+
 std::optional<Askers::Refusal> Askers::Admit(const HttpRequest& request) {
+  const auto note = [&](const std::string& who) {
+    // Only a proxy's users are logged with their parameters, which the page changes each second.
+    const size_t end = proxy_token_.empty() ? request.target.find('?') : std::string::npos;
+    log_.Note(fmt::format("{} asks {:?}", who, request.target.substr(0, end)));
+    return std::nullopt;
+  };
+  if (Bears(request.authorization, operator_token_))
+    return note("the operator's token at " + request.peer);
   if (Bears(request.authorization, proxy_token_)) {
     // A proxy that adds its header to the caller's would let that one choose.
     if (request.users.size() != 1 || request.users[0].empty() ||
         absl::StrContains(request.users[0], ','))
       return Refusal{403, fmt::format("the proxy must name one user in {}", user_header_)};
-    Note(request, fmt::format("user {:?}", request.users[0]));
-    return std::nullopt;
+    return note(fmt::format("user {:?}", request.users[0]));
   }
   if (!proxy_token_.empty() && !request.users.empty()) {
     if (complaints_.Due(SteadyClock()))
@@ -89,14 +123,8 @@ std::optional<Askers::Refusal> Askers::Admit(const HttpRequest& request) {
     return token_.empty() ? Refusal{403, "ask through the proxy"}
                           : Refusal{401, "this needs the header Authorization: Bearer TOKEN"};
   }
-  if (!proxy_token_.empty()) Note(request, "the shared token at " + request.peer);
-  return std::nullopt;
-}
-
-void Askers::Note(const HttpRequest& request, const std::string& who) {
-  if (period_.Due(SteadyClock()) || logged_.size() == kMostRemembered) logged_.clear();
-  const auto [line, is_new] = logged_.insert(fmt::format("{} asks {:?}", who, request.target));
-  if (is_new) LogLine(*line);
+  if (!request.local.reads) return Refusal{403, kNoLocalReader};
+  return note(need_token() ? "the shared token at " + request.peer : WhoIs(request));
 }
 
 }  // namespace stitch

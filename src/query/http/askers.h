@@ -1,16 +1,25 @@
-// Who may ask: the holders of the shared token, and the users whom a proxy names. The proxy has a
-// token of its own, so nobody else can name one. See docs/security.md.
+// Who may ask: the holders of a token and the users whom a proxy names, or where there is no token,
+// some of this machine's users. The proxy has a token of its own, so nobody else can name a user.
+// See docs/security.md.
 #pragma once
 
+#include <sys/types.h>
+
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
-#include "base/core/throttle.h"
+#include "base/core/access_log.h"
 #include "query/http/server.h"
 
 namespace stitch {
+
+// Who is at the other end of a connection.
+struct LocalUser {
+  std::string who;  // Empty where tokens decide, or nothing does.
+  bool reads = true;
+  bool operates = true;
+};
 
 struct HttpRequest {
   std::string method;
@@ -19,6 +28,9 @@ struct HttpRequest {
   std::string authorization;
   std::vector<std::string> users;  // Each value of HttpOptions::user_header.
   std::string peer;
+  LocalUser local;
+  std::string type;  // Of its body.
+  std::string body;
 };
 
 // For one thread.
@@ -33,18 +45,19 @@ class Askers {
   explicit Askers(const HttpOptions& options);
 
   bool need_token() const { return !token_.empty() || !proxy_token_.empty(); }
-  // With a proxy, it also logs who asks what.
+  // Once for each connection. `user` is called only if that matters.
+  LocalUser Identify(const std::function<std::optional<uid_t>()>& user) const;
+  // These also log who asks what.
   std::optional<Refusal> Admit(const HttpRequest& request);
+  std::optional<Refusal> AdmitOperator(const HttpRequest& request);
 
  private:
-  void Note(const HttpRequest& request, const std::string& who);
-
   const std::string token_;
   const std::string proxy_token_;
   const std::string user_header_;
-  // The page repeats its questions every second, so a line is logged once in each period.
-  Throttle period_{60 * kSecond};
-  std::set<std::string> logged_;
+  const std::string operator_token_;
+  const std::optional<std::vector<std::string>> local_readers_;  // Nothing if anyone may ask.
+  AccessLog log_;
   Throttle complaints_{kSecond};
 };
 

@@ -20,6 +20,7 @@ namespace stitch {
 namespace {
 
 constexpr std::string_view kApi = "/api/v1/";
+constexpr std::string_view kRetire = "/api/v1/retire";
 constexpr const char* kText = "text/plain; charset=utf-8";
 
 // A rebinding attack needs a name of the attacker's; it cannot make a browser send these.
@@ -78,6 +79,7 @@ Routes::Routes(const HttpOptions& options, Answerer& answerer, std::function<boo
       counters_(std::make_shared<Counters>()),
       ready_(std::move(ready)),
       repair_deadline_(SteadyClock() + options.repair_patience),
+      retire_(options.retire),
       askers_(options),
       check_host_(!askers_.need_token() && IsLoopback(options.address)) {
   if (options.insecure || IsLoopback(options.address)) return;
@@ -94,9 +96,14 @@ Routes::Routes(const HttpOptions& options, Answerer& answerer, std::function<boo
 }
 
 std::optional<HttpReply> Routes::AnswerAtOnce(const HttpRequest& request) {
-  if (request.method != "GET" && request.method != "HEAD")
-    return ErrorReply(405, "only GET is served");
   const std::string_view path = PathOf(request.target);
+  const bool retires = path == kRetire && retire_;
+  if (retires ? request.method != "POST" : request.method != "GET" && request.method != "HEAD") {
+    HttpReply refusal =
+        ErrorReply(405, retires ? "only POST is served here" : "only GET is served");
+    refusal.allow = retires ? "POST" : "GET, HEAD";
+    return refusal;
+  }
   if (path == "/healthz") return HttpReply{.type = kText, .body = "alive\n"};
   if (path == "/readyz") return std::nullopt;
   if (check_host_ && !IsOwnName(request.host)) {
@@ -108,7 +115,7 @@ std::optional<HttpReply> Routes::AnswerAtOnce(const HttpRequest& request) {
     if (!asset) return ErrorReply(404, "there is no such page");
     return HttpReply{.type = std::string(asset->type), .body = std::string(asset->body)};
   }
-  if (const auto refusal = askers_.Admit(request))
+  if (const auto refusal = retires ? askers_.AdmitOperator(request) : askers_.Admit(request))
     return ErrorReply(refusal->status, refusal->reason);
   return std::nullopt;
 }
@@ -145,6 +152,7 @@ HttpReply Routes::Answer(const HttpRequest& request) const try {
     return {.type = "text/plain; version=0.0.4; charset=utf-8",
             .body = Metrics(answerer_, *counters_, ready_())};
   }
+  if (request.method == "POST") return Retire(request);
   return AnswerApi(path.substr(kApi.size()), QuestionOf(request.target));
 } catch (const UsageError& error) {
   return ErrorReply(400, error.what());
@@ -152,6 +160,21 @@ HttpReply Routes::Answer(const HttpRequest& request) const try {
   return ErrorReply(404, error.what());
 } catch (const std::exception& error) {
   return ErrorReply(503, error.what());
+}
+
+HttpReply Routes::Retire(const HttpRequest& request) const {
+  auto body = nlohmann::json::parse(request.body, nullptr, false);
+  // No other site can make a browser post this type.
+  if (!request.type.starts_with("application/json") || !body.is_object() ||
+      !body["hosts"].is_array() || body["hosts"].empty() ||
+      !std::ranges::all_of(body["hosts"], [](const auto& host) { return host.is_string(); })) {
+    throw UsageError(R"(post application/json such as {{"hosts": ["web-1", "web-2"]}})");
+  }
+  const Retirement done = retire_(body["hosts"].get<std::vector<std::string>>());
+  HttpReply reply{.status = done.error.empty() ? 200 : 409};
+  JsonWriter json(reply.body);
+  json.Line([&] { json.Values("retiring", done.hosts).Optional("error", done.error); });
+  return reply;
 }
 
 HttpReply Routes::AnswerApi(std::string_view path, Question question) const {

@@ -21,6 +21,7 @@ struct HttpReply {
   // If set, gives the next part of the body, with a `more` of its own. Throws Error.
   std::function<HttpReply()> more;
   AnswerRoom::Reservation room;
+  std::string allow;  // With 405.
 };
 
 HttpReply ErrorReply(int status, std::string_view message);
@@ -36,7 +37,10 @@ class Routes {
   // Blocks, and does not throw.
   HttpReply Answer(const HttpRequest& request) const;
 
+  const Askers& askers() const { return askers_; }
+
  private:
+  HttpReply Retire(const HttpRequest& request) const;
   bool AwaitsRepair() const;
   HttpReply AnswerApi(std::string_view path, Question question) const;
   // `missing` is what its earlier pages lacked.
@@ -48,6 +52,7 @@ class Routes {
   Nanos repair_deadline_;
   // Stays true, so that a later repair does not take every stitcher out of service at once.
   mutable std::atomic<bool> repaired_ = false;
+  decltype(HttpOptions::retire) retire_;
   Askers askers_;
   bool check_host_;
 };

@@ -12,6 +12,7 @@
 #include "base/core/log.h"
 #include "base/core/throttle.h"
 #include "base/system/expiry.h"
+#include "base/system/local_user.h"
 #include "base/system/reloading.h"
 #include "base/system/security.h"
 #include "base/system/tls_identity.h"
@@ -30,6 +31,7 @@ constexpr size_t kMostQuestions = 256;
 constexpr size_t kAnswerThreads = 4;
 constexpr auto kIdle = std::chrono::seconds(30);
 constexpr Nanos kAlwaysAnsweredWithin = 2 * kSecond;
+constexpr size_t kMostBodyBytes = 256 << 10;  // Some thousands of hosts to retire.
 constexpr size_t kSmallAnswerBytes = 64 << 10;
 
 // Whether the question may read many stored graphs.
@@ -113,7 +115,7 @@ http::response<http::empty_body> HeadOf(const HttpReply& reply, unsigned version
            "default-src 'self'; style-src 'self' 'unsafe-inline'; img-src 'self' data:; "
            "frame-ancestors 'none'");
   if (reply.status == 401) head.set(http::field::www_authenticate, "Bearer");
-  if (reply.status == 405) head.set(http::field::allow, "GET, HEAD");
+  if (reply.status == 405) head.set(http::field::allow, reply.allow);
   if (!reply.note.empty()) head.set("Stitch-Note", reply.note);
   if (!reply.more) head.content_length(reply.body.size());
   if (reply.more && version >= 11) head.chunked(true);
@@ -188,13 +190,16 @@ class HttpServer::Listener {
   template <typename Stream>
   awaitable<void> Serve(Stream& stream, beast::flat_buffer& buffer, SpareEntry& spare,
                         bool lacks_tls) {
+    std::optional<LocalUser> user;
     for (bool open = true; open;) {
       http::request_parser<http::string_body> parser;
-      parser.body_limit(1024);
+      parser.body_limit(kMostBodyBytes);
       ResetTimeout(stream);
       co_await http::async_read(stream, buffer, parser, use_awaitable);
       const auto& message = parser.get();
-      const HttpRequest request = RequestOf(message, beast::get_lowest_layer(stream).socket());
+      const tcp::socket& socket = beast::get_lowest_layer(stream).socket();
+      if (!user) user = routes_.askers().Identify([&] { return UserAtOtherEnd(socket); });
+      const HttpRequest request = RequestOf(message, socket, *user);
       std::optional<HttpReply> reply = lacks_tls
                                            ? ErrorReply(400, "this port serves https, not http")
                                            : routes_.AnswerAtOnce(request);
@@ -239,13 +244,17 @@ class HttpServer::Listener {
     };
   }
 
-  HttpRequest RequestOf(const http::request_header<>& head, const tcp::socket& socket) const {
+  HttpRequest RequestOf(const http::request<http::string_body>& head, const tcp::socket& socket,
+                        const LocalUser& user) const {
     HttpRequest request{head.method_string(), head.target(), head[http::field::host],
                         head[http::field::authorization]};
     for (auto [field, end] = head.equal_range(user_header_); field != end; ++field) {
       request.users.emplace_back(field->value());
     }
     request.peer = socket.remote_endpoint().address().to_string();
+    request.local = user;
+    request.type = head[http::field::content_type];
+    request.body = head.body();
     return request;
   }
 

@@ -6,17 +6,28 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/core/time.h"
+#include "base/system/security.h"
 #include "query/answers/question.h"
 
 namespace stitch {
+
+struct Retirement {
+  std::vector<std::string> hosts;  // Those that are being retired.
+  std::string error;               // Why any others are not.
+};
 
 struct HttpOptions {
   std::string address = "127.0.0.1:7500";  // Port 0 takes any free one.
   std::filesystem::path token_file;
   std::filesystem::path proxy_token_file;  // Its holder names a user in the next header.
   std::string user_header = "X-Forwarded-User";
+  std::filesystem::path operator_token_file;  // Its holder may also retire hosts.
+  std::vector<std::string> local_readers = Security().local_readers;  // Where no token is needed.
+  // Unless it is empty. It blocks, and throws Error if the cluster cannot be changed just now.
+  std::function<Retirement(const std::vector<std::string>& hosts)> retire;
   std::filesystem::path certs;  // A folder with cert.pem and key.pem. Empty: no TLS.
   bool insecure = false;        // Allows an address beyond loopback with no token, and with no TLS.
   // Large answers are refused while this much waits for its readers.

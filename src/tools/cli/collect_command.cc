@@ -35,11 +35,14 @@ uint64_t ParseClusterId(const std::string& text) {
 
 int CollectOneStream(Options options) {
   Collector collector(options.collector);
-  if (options.sender.spool.empty()) options.sender.spool = DefaultSpool(collector.host());
   // A command is a child of this process.
   const Presence presence({options.collector.cgroup,
                            options.collector.command.empty() ? options.collector.pid : getpid(),
                            collector.PidNamespaces()});
+  if (options.sender.spool.empty()) {
+    options.sender.spool = DefaultSpool(collector.host());
+    FollowRename(options.sender.spool, presence, options.sender.cluster.addresses);
+  }
   options.sender.presence = &presence;
   options.sender.host = collector.host();
   Sender sender(options.sender);

@@ -30,6 +30,13 @@ inline void AddHttpFlags(CLI::App& command, HttpOptions& options) {
       ->check(NotEmpty())
       ->capture_default_str();
   command
+      .add_option("--local-readers", options.local_readers,
+                  "The users and groups who may read where no token or certificate is needed")
+      ->type_name("NAME,..")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->default_str("sudo,wheel");
+  command
       .add_option("--http-certs", options.certs,
                   "Serve HTTPS with this folder's cert.pem and key.pem")
       ->type_name("DIR");

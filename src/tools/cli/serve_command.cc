@@ -16,6 +16,7 @@
 #include "cluster/results/cluster_results.h"
 #include "query/answers/local_answerer.h"
 #include "query/answers/remote.h"
+#include "tools/admin/command_log.h"
 #include "tools/cli/http_flags.h"
 #include "tools/launch/host_certificates.h"
 #include "tools/launch/own_ip.h"
@@ -63,16 +64,31 @@ std::unique_ptr<MetaStore> OpenMetaStore(SystemLoop& loop, const Flags& flags) {
   return OpenEtcd(loop, {flags.etcd, security});
 }
 
+template <typename Reply>
+std::optional<Reply> CallSelf(Loop& loop, Network& network, const std::string& self,
+                              std::string_view method, const Message& request = {}) {
+  const auto reply = std::make_shared<std::promise<std::optional<Message>>>();
+  loop.Post([&, reply] {
+    network.Call(self, Network::Lane::kControl, method, request, kStartPatience,
+                 [reply](std::optional<Message> message) { reply->set_value(std::move(message)); });
+  });
+  return Unpack<Reply>(reply->get_future().get());
+}
+
+Retirement Retire(Loop& loop, Network& network, const std::string& self,
+                  const std::vector<std::string>& hosts) {
+  pb::RetireRequest request;
+  request.mutable_hosts()->Assign(hosts.begin(), hosts.end());
+  const auto reply = CallSelf<pb::AdminReply>(loop, network, self, kRetireMethod, Pack(request));
+  if (!reply || reply->status() == pb::AdminReply::RETRY)
+    throw Error("this stitcher is starting, or cannot reach etcd: try again");
+  return {{reply->hosts().begin(), reply->hosts().end()}, reply->error()};
+}
+
 // A stitcher that has just started knows less than it did before, so its answer waits.
 pb::ClusterStatus StatusOnceReady(Loop& loop, Network& network, const std::string& self) {
   for (const Nanos deadline = SteadyClock() + kStartPatience; SteadyClock() < deadline;) {
-    const auto reply = std::make_shared<std::promise<std::optional<Message>>>();
-    loop.Post([&, reply] {
-      network.Call(
-          self, Network::Lane::kControl, kStatusMethod, {}, kStartPatience,
-          [reply](std::optional<Message> message) { reply->set_value(std::move(message)); });
-    });
-    const auto status = Unpack<pb::ClusterStatus>(reply->get_future().get());
+    const auto status = CallSelf<pb::ClusterStatus>(loop, network, self, kStatusMethod);
     if (status && !status->nodes().empty()) return *status;
     std::this_thread::sleep_for(std::chrono::milliseconds(20));
   }
@@ -112,6 +128,7 @@ int RunStitcher(Flags flags) {
     Must(access(token.c_str(), R_OK), "read " + token.string());
   flags.http.unsent_bytes = flags.node.memory / 16;
   flags.http.insecure = flags.security.insecure;
+  flags.security.local_readers = flags.http.local_readers;
   if (flags.http.certs.empty() && !flags.http.insecure && !IsLoopback(flags.http.address)) {
     flags.http.certs = flags.security.certs;
   }
@@ -153,12 +170,13 @@ int RunStitcher(Flags flags) {
   const auto loop = StartLoop(flags.node.threads);
   const auto network = OpenNetwork(*loop, flags.security);
   const auto meta = OpenMetaStore(*loop, flags);
+  CommandLog logged(*network);
   std::optional<Stitcher> node;
   ClusterNetwork peers(*network, [&] { return node->cluster(); });
   const StopsLoop stops_loop(*loop);
   loop->Await([&] {
     flags.node.address = network->Listen(flags.listen, flags.advertise);
-    node.emplace(*loop, *disk, *network, *meta, flags.node);
+    node.emplace(*loop, *disk, logged, *meta, flags.node);
   });
 
   ClusterResults results(*loop, peers, flags.node.address);
@@ -175,6 +193,9 @@ int RunStitcher(Flags flags) {
     queries.emplace(*loop, *network, answerer,
                     [&] { return QueryService::Cluster{node->cluster(), node->members()}; });
   });
+  flags.http.retire = [&](const auto& hosts) {
+    return Retire(*loop, *network, flags.node.address, hosts);
+  };
   const HttpServer http(flags.http, answerer,
                         [&] { return loop->Get([&] { return node->ready(); }); });
   Log("the page is at {}", http.url());
@@ -214,6 +235,11 @@ Command::Run Declare(CLI::App& command) {
       ->type_name("NAME")
       ->check(CheckZone);
   AddHttpFlags(command, flags->http);
+  command
+      .add_option("--operator-token-file", flags->http.operator_token_file,
+                  "A file with the token that may also retire hosts through the API")
+      ->type_name("FILE")
+      ->check(NotEmpty());
   CLI::Option* etcd =
       AddAddressesFlag(command, "--etcd", flags->etcd, "etcd's members. Without, it runs alone")
           ->check(IsAddress());

@@ -199,10 +199,10 @@ TEST_F(Certificates, NoAuthoritysKeyIsKeptButTheHostsAndOnlyByStitchers) {
   EXPECT_THAT(kept, ::testing::ElementsAre(stitcher.certs / kHostAuthorityFile));
 }
 
-TEST(Security, WithoutTlsOnlyTheCollectorsUserMaySendEventsToo) {
-  for (const char* role : {kLocalUserRole, kLocalCollectorRole}) {
+TEST(Security, WithoutTlsOnlyTheCollectorsUserMaySendAndOnlyReadersRead) {
+  for (const char* role : {kLocalUserRole, kLocalReaderRole, kLocalCollectorRole}) {
     EXPECT_EQ(MayCall(role, "ingest.open"), role == kLocalCollectorRole);
-    EXPECT_TRUE(MayCall(role, "query.status"));
+    EXPECT_EQ(MayCall(role, "query.status"), role == kLocalReaderRole);
     EXPECT_FALSE(MayCall(role, "peer.retire"));
   }
 }

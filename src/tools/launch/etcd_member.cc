@@ -20,7 +20,6 @@
 #include "base/system/etcd_dialer.h"
 #include "base/system/etcd_name.h"
 #include "base/system/system.h"
-#include "cluster/control/recovery.h"
 #include "tools/launch/child.h"
 #include "tools/launch/etcd_admin.h"
 #include "tools/launch/etcd_door.h"
@@ -432,10 +431,8 @@ void RecoverEtcdMember(EtcdMemberOptions options) {
       throw Error("etcd ended with {}: see {}", etcd.Ending(), etcd.log().string());
     std::this_thread::sleep_for(kRest);
   }
-  const bool marked = EtcdAdmin(kSockets[0]).Create(kRecoveredKey);
   kill(etcd.pid(), SIGTERM);  // It finishes the snapshot first.
   while (etcd.Running()) std::this_thread::sleep_for(kRest);
-  if (!marked) throw Error("etcd takes no write: see {}, and run this again", etcd.log().string());
   Log("this member is now the whole cluster: start it, and then the others with empty folders");
 }
 

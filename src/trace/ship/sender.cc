@@ -261,4 +261,30 @@ std::filesystem::path DefaultSpool(const std::string& host) {
   return StateFolder() / "stitch/spool" / name;
 }
 
+void FollowRename(const std::filesystem::path& spool, const Presence& presence,
+                  const std::vector<std::string>& cluster) {
+  pb::OpenRequest own;
+  presence.Introduce(own);
+  const auto shares = [](const auto& some, const auto& others) {
+    return std::ranges::find_first_of(some, others) != some.end();
+  };
+  const auto is_ours = [&](const pb::SpoolNote& note) {
+    return note.origin().machine() == own.origin().machine() &&
+           shares(note.origin().covers(), own.origin().covers()) &&
+           (note.home().addresses().empty() || shares(note.home().addresses(), cluster));
+  };
+  std::error_code none;
+  for (const auto& other : std::filesystem::directory_iterator(spool.parent_path(), none)) {
+    if (exists(spool, none) || !other.is_directory(none)) continue;
+    try {
+      if (const auto locked = OpenDisk(other); std::ranges::any_of(NotesIn(*locked), is_ours)) {
+        Log("going on with the spool in {}, which moves to {}", other.path().string(),
+            spool.string());
+        rename(other, spool, none);
+      }
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): its collector runs.
+    }
+  }
+}
+
 }  // namespace stitch

@@ -187,6 +187,17 @@ std::vector<QueuedBatch> DecodeSegment(const SpoolSegment& segment, const Bytes&
   return batches;
 }
 
+std::vector<pb::SpoolNote> NotesIn(Disk& disk) {
+  std::vector<pb::SpoolNote> notes;
+  for (const auto& [name, size] : disk.List()) {
+    const StreamId stream = NameField(name, 0);
+    if (name != NoteName(stream, true) && name != NoteName(stream, false)) continue;
+    if (const auto noted = DecodeNote(name, disk.Read(name, 0, kBlockBytes).view()))
+      notes.push_back(noted->second);
+  }
+  return notes;
+}
+
 Spool::Spool(Loop& loop, Disk& disk, uint64_t reserve_bytes, std::function<pb::Home()> home)
     : loop_(loop), disk_(disk), reserve_bytes_(reserve_bytes), home_(std::move(home)) {
   std::vector<Disk::Entry> files = disk_.List();

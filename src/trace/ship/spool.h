@@ -64,6 +64,9 @@ std::vector<Bytes> EncodeSegment(const std::vector<QueuedBatch>& batches);
 // The sound batches, in order, those behind damage too.
 std::vector<QueuedBatch> DecodeSegment(const SpoolSegment& segment, const Bytes& file);
 
+// Of the streams that a spool has yet to finish. It blocks, and throws Error.
+std::vector<pb::SpoolNote> NotesIn(Disk& disk);
+
 // Makes one change at a time, in the order asked, and calls back on the loop. Reads wait for no
 // change, since a disk whose writes hang can often still be read.
 class Spool {
