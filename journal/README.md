@@ -138,6 +138,8 @@ Also:
 [Fresh windows, then questions, then repair](cluster/cpu-precedence.md);
 [One scheduler, and a simulator that can see load](cluster/one-scheduler.md);
 [Hosts that die, are replaced or are traced twice](cluster/dead-hosts.md);
+[History outlives etcd](cluster/history-outlives-etcd.md);
+[A host is its key](cluster/host-identity.md);
 [Naming each event's owner](cluster/deep-audit.md);
 [Faults on separate machines, with planned moves](cluster/faults-on-separate-machines.md);
 [What the loop, the disk and the kernel cost](cluster/loop-and-disk.md);
