@@ -61,7 +61,8 @@ Breakdown::Breakdown(const Period& period, double percentile)
 // Sums forget a peer that has a small part of the time. The sample shows which ones those are.
 void Breakdown::NameLightPeers(std::span<const Request> sample) {
   struct Wait {
-    double ns = 0;          // In a mean request, beyond what the sums name.
+    double ns = 0;          // In a mean request.
+    double named = 0;       // What the sums name of it.
     std::string_view host;  // If only one waits.
   };
   std::map<std::string_view, std::map<std::string_view, Wait>> waits;  // By tier and peer.
@@ -81,19 +82,21 @@ void Breakdown::NameLightPeers(std::span<const Request> sample) {
   for (const auto& [owner, amount] : typical_.amounts) {
     if (owner.kind != Kind::kExternal) continue;
     owner.label.empty() ? void(nameless[owner] = amount)
-                        : void(waits[LastTier(owner.route)][owner.label].ns -= amount.ns);
+                        : void(waits[LastTier(owner.route)][owner.label].named += amount.ns);
   }
   for (const auto& [owner, amount] : nameless) {
     auto& peers = waits[LastTier(owner.route)];
-    std::erase_if(peers, [](const auto& each) { return each.second.ns <= 0; });
+    // The sample and the sums never quite agree on a heavy one.
+    std::erase_if(
+        peers, [](const auto& each) { return each.second.named >= kNearlyAll * each.second.ns; });
     double all = 0;
-    for (const auto& [peer, wait] : peers) all += wait.ns;
+    for (const auto& [peer, wait] : peers) all += wait.ns - wait.named;
     if (!peers.empty()) typical_.amounts.erase(owner);
     for (const auto& [peer, wait] : peers) {
       Owner named = owner;
       named.label = peer;
       if (named.host.empty()) named.host = wait.host;
-      typical_.amounts[named].Add(amount, wait.ns / all);
+      typical_.amounts[named].Add(amount, (wait.ns - wait.named) / all);
     }
   }
 }
