@@ -33,6 +33,8 @@ A hop that succeeds in spite of a failed call stores a trail too. So "how many s
 - **The normal approximation with six failed requests** (900136). If every failing hop has the suspect, the chance of that is computed outright.
 - **A pooler's lost database must be in half of its failures.** PgBouncer tries to connect again only after 15 s, so `dead_database_behind_pooler` failed in one run of two. A few will do, since the server's last answer must also coincide with the start.
 - **"Not found" cancels nothing.** It does, where the caller leaves its other calls in that same millisecond (1065).
+- **An even split between two guilty callees.** Where they fail side by side, the hop ends with the first to fail for good, and the other's try may only have been on its way to a retry (900363, 2643). Each request now has one origin, and a try whose retry was cancelled counts as mended. The judge lost all its fractions with that.
+- **Every distinct failed try in the trail.** Three tries, each with three parallel calls to three dead addresses, made so many trails that their addresses were folded away (2256). The last of like tries stands for them all.
 
 ## Retries
 

@@ -66,8 +66,8 @@ FailureJudge::Sign::Sign(const Trail& trail, size_t index)
 void FailureJudge::Trace(const FailureTable::value_type& row, size_t index, double failures,
                          Visit visit) {
   const Trail& trail = row.first;
-  const double too_soon = index > 0 ? PartLeftTooSoon(trail[index].call) : 0;
-  if (too_soon < 1) return HandDown(row, index, failures * (1 - too_soon), {}, visit);
+  if (index == 0 || !IsLeftTooSoon(trail[index].call))
+    return HandDown(row, index, failures, {}, visit);
   size_t caller = index - 1;
   while (caller > 0 && trail[caller].depth >= trail[index].depth) --caller;
   const Suspect impatient{{.callee = trail[caller].call.callee}};
@@ -76,53 +76,39 @@ void FailureJudge::Trace(const FailureTable::value_type& row, size_t index, doub
 
 void FailureJudge::HandDown(const FailureTable::value_type& row, size_t index, double failures,
                             Rival rival, Visit visit) {
-  struct Share {
-    size_t index = 0;
-    double part = 0;
-    Guilt guilt;
-    int rank = 0;
-  };
   const Trail& trail = row.first;
   const Suspect& hop = trail[index];
-  std::vector<Share> shares;
   Rival own = rival;
+  std::optional<std::tuple<std::array<bool, 4>, size_t, Rival::Doubt>> best;
   for (const size_t at : SuspectsOf(trail, index)) {
     const Suspect& suspect = trail[at];
-    const Guilt guilt = suspect.trouble() == Trouble::kNone ? Guilt() : GuiltOf(hop, {trail, at});
-    const double part = PartOf(row, index, at);
+    const Guilt guilt = Judge(row, index, at);
     if (guilt.doubt == Rival::kNewCallee) {
       own = {guilt.doubt, NameOf(suspect.call), suspect.call.code};
     } else if (suspect.call.fate == Fate::kUnseen && !suspect.slow && own == rival) {
       own = {Rival::kUnseenStatus, NameOf(suspect.call)};
     }
-    if (part <= 0) continue;
-    // Of several that it could not do without, the one that has changed is the news.
+    if (!guilt.stands) continue;
+    // Of several that it could not do without, the one that has changed is the news. Then comes one
+    // that it ended like, and last the one that failed first.
     bool is_new = false;
     for (size_t below = at;
          below < trail.size() && (below == at || trail[below].depth > suspect.depth); ++below)
       is_new |= trail[below].slow ||
                 (trail[below].trouble() != Trouble::kNone && IsNew(trail[below].call));
-    shares.push_back({at, part, guilt, 4 * !guilt.last_resort + 2 * is_new + !suspect.slow});
+    const std::array rank = {!guilt.last_resort, is_new, !suspect.slow,
+                             suspect.trouble() == hop.trouble()};
+    best = std::max(best, std::optional(std::tuple(rank, at, guilt.doubt)));
   }
-  double handed = 0;
-  if (!shares.empty()) {
-    const int best = std::ranges::max(shares, {}, &Share::rank).rank;
-    std::erase_if(shares, [&](const Share& each) { return each.rank < best; });
-    double all = 0;
-    for (const Share& each : shares) all += each.part;
-    handed = std::min(all, 1.0);
-    for (const Share& each : shares) {
-      const bool doubted = each.guilt.doubt == Rival::kOnlyReports ||
-                           (each.guilt.doubt == Rival::kMayIgnoreIt && trail[each.index].went_on);
-      HandDown(row, each.index, failures * handed * each.part / all,
-               doubted ? Rival{each.guilt.doubt, hop.call.callee} : rival, visit);
-    }
-  }
-  if (handed < 1) visit({hop, row.second.lines[index], failures * (1 - handed), own});
+  if (!best) return visit({hop, row.second.lines[index], failures, own});
+  const auto [rank, at, doubt] = *best;
+  const bool doubted =
+      doubt == Rival::kOnlyReports || (doubt == Rival::kMayIgnoreIt && trail[at].went_on);
+  HandDown(row, at, failures, doubted ? Rival{doubt, hop.call.callee} : rival, visit);
 }
 
-// How much of its caller's failure a suspect would get, if it were the only one.
-double FailureJudge::PartOf(const FailureTable::value_type& row, size_t caller, size_t index) {
+FailureJudge::Guilt FailureJudge::Judge(const FailureTable::value_type& row, size_t caller,
+                                        size_t index) {
   const auto& [trail, sums] = row;
   const Suspect& suspect = trail[index];
   if (suspect.slow) {  // It must have most of the time that its caller has gained.
@@ -131,31 +117,27 @@ double FailureJudge::PartOf(const FailureTable::value_type& row, size_t caller, 
         Part(sums.lines[caller].ns, sums.count) - UsualTime(before_.table, above, {});
     const double its =
         Part(sums.lines[index].ns, sums.count) - UsualTime(before_.table, suspect.call, &above);
-    return gain > 0 && 2 * its > gain ? 1 : 0;
+    return {gain > 0 && 2 * its > gain};
   }
-  if (suspect.trouble() != Trouble::kNone) return GuiltOf(trail[caller], {trail, index}).part;
-  double part = 0;  // Its status was not seen, so only its own calls can speak against it.
-  for (const size_t below : SuspectsOf(trail, index)) part += PartOf(row, index, below);
-  return std::min(part, 1.0);
-}
-
-const FailureJudge::Guilt& FailureJudge::GuiltOf(const Suspect& caller, const Sign& suspect) {
-  const auto [at, added] = guilts_.try_emplace({caller.call, suspect});
-  if (added) at->second = Weigh(caller, suspect);
-  return at->second;
+  if (suspect.trouble() == Trouble::kNone) {  // Only its own calls can speak against it.
+    return {std::ranges::any_of(SuspectsOf(trail, index),
+                                [&](size_t below) { return Judge(row, index, below).stands; })};
+  }
+  const auto [known, added] = guilts_.try_emplace({trail[caller].call, {trail, index}});
+  if (added) known->second = Weigh(trail[caller], known->first.second);
+  return known->second;
 }
 
 FailureJudge::Guilt FailureJudge::Weigh(const Suspect& caller, const Sign& suspect) const {
   const CallKey& call = suspect.call;
   const Use use = UseOf(call);
-  if (use == Use::kHearsOfFailures) return {};
+  if (use == Use::kHearsOfFailures || IsLeftTooSoon(call)) return {};
   if (use == Use::kNew && IsAboutTheSender(call.code)) return {.doubt = Rival::kNewCallee};
   const Hops before = Count(before_, caller, suspect);
   Hops hops = Count(now_, caller, suspect);
   const bool was_got_over = before.sound_with > before.failed_with;
   if (was_got_over && !IsNew(call) && suspect.mended == 0) return {};
-  Guilt guilt{.part = 1 - PartLeftTooSoon(call),
-              .last_resort = suspect.mended > 0 || use == Use::kNew};
+  Guilt guilt{.stands = true, .last_resort = suspect.mended > 0 || use == Use::kNew};
   if (use == Use::kNew) {
     guilt.doubt = Rival::kOnlyReports;
   } else if (hops.sound == 0 && before.failed_with == 0) {
@@ -170,7 +152,7 @@ FailureJudge::Guilt FailureJudge::Weigh(const Suspect& caller, const Sign& suspe
   // A hop that has had its answer in the end fails for the tries before only if no other gets by.
   if (suspect.mended > 0) return hops.sound_with < kFew * hops.failed_with ? guilt : Guilt();
   // So few may be chance, as when only one of two like calls is needed.
-  if (hops.sound < kLeastSound && IsNew(call)) return {guilt.part, true, Rival::kMayIgnoreIt};
+  if (hops.sound < kLeastSound && IsNew(call)) return {true, true, Rival::kMayIgnoreIt};
   return hops.StandsOut() || Count(now_, caller, suspect, true).StandsOut() ? guilt : Guilt();
 }
 
@@ -251,10 +233,10 @@ bool FailureJudge::IsNew(const CallKey& call) const {
   return RateOf(now_, call, has_it, is_like) > kNoChange * RateOf(before_, call, has_it, is_like);
 }
 
-// Of calls that were given up, the part that would have taken as long before. Their limit is then
-// too short, which is the caller's doing.
-double FailureJudge::PartLeftTooSoon(const CallKey& call) const {
-  if (!IsGivenUp(call) || call.caller.empty()) return 0;
+// Whether calls that were given up would have taken as long before. Their limit is then too short,
+// which is the caller's doing.
+bool FailureJudge::IsLeftTooSoon(const CallKey& call) const {
+  if (!IsGivenUp(call) || call.caller.empty()) return false;
   Histogram waits;
   for (const auto& [key, sums] : now_.table) {
     if (IsSameCall(key, call) && IsGivenUp(key) && key.caller_fate != Fate::kTold)
@@ -265,12 +247,11 @@ double FailureJudge::PartLeftTooSoon(const CallKey& call) const {
     double as_long = 0;
     for (const auto& [key, sums] : table) {
       if (IsSameCall(key, call))
-        as_long += IsGivenUp(key) ? sums.calls : sums.latencies.CountFrom(limit);
+        as_long += IsGivenUp(key) ? sums.calls : sums.latencies.CountFrom(limit + 1);
     }
     return Part(as_long, CountIf(table, [&](const CallKey& key) { return IsSameCall(key, call); }));
   };
-  const double usual = limit > 0 ? Part(share(before_.table), share(now_.table)) : 0;
-  return kNoChange * usual >= 1 ? 1 : usual;
+  return limit > 0 && kNoChange * share(before_.table) >= share(now_.table);
 }
 
 bool FailureJudge::HasChanged(const CallKey& call) {
@@ -291,7 +272,7 @@ bool FailureJudge::HasChanged(const CallKey& call) {
   const auto succeeds = [](const CallKey& key) {
     return key.caller.empty() && key.fate == Fate::kFine;
   };
-  return PartLeftTooSoon(call) < 1 ||
+  return !IsLeftTooSoon(call) ||
          (CountIf(now_.table, got_over) > 0 && CountIf(now_.table, succeeds) > 0);
 }
 

@@ -37,9 +37,9 @@ class FailureJudge {
     uint8_t mended = 0;
     bool passes_on = false;  // One of its own calls has failed for good.
   };
-  // How far a caller's failure is a suspect's doing.
+  // Whether a caller's failure may be a suspect's doing.
   struct Guilt {
-    double part = 0;
+    bool stands = false;
     bool last_resort = false;  // Only if there is no better suspect.
     Rival::Doubt doubt = Rival::kNone;
   };
@@ -57,12 +57,11 @@ class FailureJudge {
 
   void HandDown(const FailureTable::value_type& row, size_t index, double failures, Rival rival,
                 Visit visit);
-  double PartOf(const FailureTable::value_type& row, size_t caller, size_t index);
-  const Guilt& GuiltOf(const Suspect& caller, const Sign& suspect);
+  Guilt Judge(const FailureTable::value_type& row, size_t caller, size_t index);
   Guilt Weigh(const Suspect& caller, const Sign& suspect) const;
   Use UseOf(const CallKey& call) const;
   bool IsNew(const CallKey& call) const;
-  double PartLeftTooSoon(const CallKey& call) const;
+  bool IsLeftTooSoon(const CallKey& call) const;
   // With `alone`, it leaves out the hops that had another error.
   static Hops Count(const Profile::Endpoint& period, const Suspect& caller, const Sign& suspect,
                     bool alone = false);

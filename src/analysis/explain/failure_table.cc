@@ -20,7 +20,8 @@ size_t LikeliestOrigin(const Trail& trail) {
   size_t origin = 0;
   for (size_t at = 1; at < trail.size() && trail[at].depth == at; ++at) {
     const Suspect& suspect = trail[at];
-    if (suspect.slow || (suspect.mended == 0 && suspect.call.fate >= Fate::kRefused)) {
+    const bool misses = IsNotFound(suspect.call.code) && suspect.went_on;
+    if (suspect.slow || (suspect.mended == 0 && suspect.trouble() != Trouble::kNone && !misses)) {
       origin = at;
     } else if (suspect.call.fate != Fate::kUnseen) {
       break;
@@ -71,9 +72,14 @@ TrailSums& TrailSums::operator+=(const TrailSums& other) {
 }
 
 FailureTable Bounded(FailureTable table) {
-  constexpr std::array<void (*)(Trail&), 3> kSteps = {
+  constexpr std::array<void (*)(Trail&), 4> kSteps = {
       [](Trail& trail) {
         for (Suspect& suspect : trail) suspect.call.operation = {};
+      },
+      [](Trail& trail) {
+        size_t first_chain = 0;
+        while (first_chain < trail.size() && trail[first_chain].depth == first_chain) ++first_chain;
+        trail.resize(std::max<size_t>(first_chain, 1));
       },
       [](Trail& trail) {
         for (Suspect& suspect : trail) suspect.call.peer = {};

@@ -74,7 +74,8 @@ struct TrailSums {
 using FailureTable = std::map<Trail, TrailSums>;
 
 // A bounded table with the same number of failed requests. Rare trails forget their operations,
-// then their addresses, and then all but how the request ended. Rare hosts lose their names.
+// then all but their first suspects, their addresses, and then all but how the request ended. Rare
+// hosts lose their names.
 FailureTable Bounded(FailureTable table);
 
 // With an error or no reply.

@@ -71,9 +71,7 @@ void FailureTracer::Trace(const Request& request, std::span<const Exchange> exch
   followed_.assign(request.nodes.size(), false);
   calls_.resize(std::max(calls_.size(), request.nodes.size()));
   for (auto& calls : std::span(calls_).first(request.nodes.size())) calls.clear();
-  for (const Exchange& call : exchanges.subspan(1)) {
-    if (!call.cancelled) calls_[call.caller].push_back(&call);
-  }
+  for (const Exchange& call : exchanges.subspan(1)) calls_[call.caller].push_back(&call);
   if (exchanges[0].key->fate >= Fate::kRefused) Add(Follow(exchanges[0]), times, table);
   for (const Exchange& each : exchanges) {
     if (each.callee == kNone || each.cancelled || followed_[each.callee]) continue;
@@ -91,7 +89,8 @@ FailureTracer::Draft FailureTracer::Begin(const Exchange& exchange) const {
     const Hop& hop = request_->nodes[exchange.callee].hop;
     ns = hop.end - hop.start - hop.queued.ns;
   }
-  return {{{WithoutCaller(*exchange.key)}}, {{exchange.callee, std::max<Nanos>(ns, 0)}}};
+  return {
+      {{WithoutCaller(*exchange.key)}}, {{exchange.callee, std::max<Nanos>(ns, 0)}}, exchange.end};
 }
 
 // For an exchange that failed, or whose status was not seen by a caller that failed.
@@ -138,10 +137,10 @@ FailureTracer::Draft FailureTracer::FollowTime(Draft draft) const {
   return draft;
 }
 
-// The likeliest first. Tries that failed in the same way are one.
+// The likeliest first, and then the latest. The last of like tries stands for them all.
 std::vector<FailureTracer::Draft> FailureTracer::FailedCallsOf(uint32_t node, bool it_failed) {
   const auto is_suspect = [&](const Exchange* call) {
-    return TroubleOf(WithoutCaller(*call->key)) != Trouble::kNone ||
+    return TroubleOf(*call->key) != Trouble::kNone ||
            (it_failed && call->key->fate == Fate::kUnseen &&
             call->key->outcome == Outcome::kReplied);
   };
@@ -152,9 +151,9 @@ std::vector<FailureTracer::Draft> FailureTracer::FailedCallsOf(uint32_t node, bo
   const Exchange* last_answered = nullptr;
   for (const Exchange* call : calls_[node] | std::views::reverse) {
     const CallKey& key = *call->key;
-    const bool failed = TroubleOf(WithoutCaller(key)) != Trouble::kNone;
+    const bool failed = TroubleOf(key) != Trouble::kNone;  // One that was cancelled has not.
     const int mended = tries.AddEarlier(*call, failed);
-    if (!failed && last_answered == nullptr) last_answered = call;
+    if (!failed && !call->cancelled && last_answered == nullptr) last_answered = call;
     // What it calls once it has replied is no cause of that reply.
     if (!is_suspect(call) || (it_failed && hop.end > hop.start && call->start >= hop.end)) continue;
     Draft draft = Follow(*call);
@@ -171,14 +170,13 @@ std::vector<FailureTracer::Draft> FailureTracer::FailedCallsOf(uint32_t node, bo
     const auto known = std::ranges::find_if(suspects, [&](const Draft& each) {
       return each.trail[0].call == suspect.call &&
              (each.trail[0].mended > 0) == (suspect.mended > 0) &&
-             std::ranges::equal(each.trail | std::views::drop(1),
-                                draft.trail | std::views::drop(1));
+             (each.trail.size() > 1) == (draft.trail.size() > 1);
     });
     if (known != suspects.end()) {
       known->trail[0].mended = std::max(known->trail[0].mended, suspect.mended);
       continue;
     }
-    const auto rank = [](const Draft& each) { return Rank(each.trail); };
+    const auto rank = [](const Draft& each) { return std::pair(Rank(each.trail), -each.end); };
     const auto place = std::ranges::upper_bound(suspects, rank(draft), {}, rank);
     suspects.insert(place, std::move(draft));
     if (suspects.size() > kMostSuspects) suspects.pop_back();

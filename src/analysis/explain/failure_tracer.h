@@ -41,6 +41,7 @@ class FailureTracer {
 
     Trail trail;
     std::vector<Line> lines;
+    Nanos end = 0;  // Of the first suspect's call.
   };
 
   Draft Begin(const Exchange& exchange) const;

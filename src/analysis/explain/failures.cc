@@ -53,14 +53,21 @@ struct Blame {
 // By tier, or else by the caller's.
 using Blamed = std::map<std::pair<std::string_view, std::string_view>, Blame>;
 
-bool IsAt(const CallKey& key, std::string_view at) {
-  if (IsRoute(at)) return LastTier(key.caller) == LastTier(at);
-  return at.empty() ? key.caller.empty() : key.callee == at || key.peer == at;
-}
+// The failures that are to be explained.
+struct Asked {
+  bool Has(const CallKey& key) const {
+    if (IsRoute(at)) return LastTier(key.caller) == LastTier(at);
+    if (!at.empty()) return key.callee == at || key.peer == at;
+    return key.caller.empty() && (time_outs || !IsGivenUp(key));
+  }
+
+  Trouble trouble = Trouble::kFailure;
+  std::string_view at;
+  bool time_outs = true;
+};
 
 void AddEndpoint(const Period& range, const Period& baseline, std::string_view name,
-                 Trouble trouble, std::string_view at, Blamed& blamed,
-                 std::map<Code, double>& codes) {
+                 const Asked& asked, Blamed& blamed, std::map<Code, double>& codes) {
   const Profile::Endpoint& now = range.profile.Of(name);
   const Profile::Endpoint& before = baseline.profile.Of(name);
   FailureJudge judge(now, before);
@@ -79,8 +86,8 @@ void AddEndpoint(const Period& range, const Period& baseline, std::string_view n
       const auto& [trail, sums] = row;
       for (size_t index = 0; index < trail.size() && sums.count > 0; ++index) {
         const CallKey& key = trail[index].call;
-        if (trail[index].trouble() != trouble || !IsAt(key, at) ||
-            (!at.empty() && !judge.HasChanged(key)))
+        if (trail[index].trouble() != asked.trouble || !asked.Has(key) ||
+            (!asked.at.empty() && !judge.HasChanged(key)))
           continue;
         codes[key.code] += weight * sums.count;
         judge.Trace(row, index, weight * sums.count, add);
@@ -89,14 +96,13 @@ void AddEndpoint(const Period& range, const Period& baseline, std::string_view n
   }
 }
 
-bool IsOnlyAnEcho(const Period& range, const Period& baseline, Trouble trouble,
-                  std::string_view at) {
+bool IsOnlyAnEcho(const Period& range, const Period& baseline, const Asked& asked) {
   double all = 0;
   double news = 0;
   for (const auto& [name, endpoint] : range.profile.endpoints) {
     FailureJudge judge(endpoint, baseline.profile.Of(name));
     for (const auto& [key, sums] : endpoint.table) {
-      if (!IsAt(key, at) || TroubleOf(key.fate) != trouble) continue;
+      if (!asked.Has(key) || TroubleOf(key.fate) != asked.trouble) continue;
       all += sums.calls;
       if (TroubleOf(key) != Trouble::kNone && judge.HasChanged(key)) news += sums.calls;
     }
@@ -136,12 +142,11 @@ Culprit Describe(std::string_view tier, const Blame& blame, const Period& range,
 
 // Of one endpoint, or of all if the summary lacks it.
 std::vector<Culprit> CulpritsOf(const Period& range, const Period& baseline, std::string_view only,
-                                Trouble trouble, std::string_view at,
-                                std::map<Code, double>& codes) {
+                                const Asked& asked, std::map<Code, double>& codes) {
   const bool of_all = only.empty() || !range.profile.endpoints.contains(only);
   Blamed blamed;
   for (const auto& [name, endpoint] : range.profile.endpoints) {
-    if (of_all || name == only) AddEndpoint(range, baseline, name, trouble, at, blamed, codes);
+    if (of_all || name == only) AddEndpoint(range, baseline, name, asked, blamed, codes);
   }
   double total = 0;
   for (const auto& [who, blame] : blamed) total += std::max(blame.failures, 0.0);
@@ -154,7 +159,7 @@ std::vector<Culprit> CulpritsOf(const Period& range, const Period& baseline, std
     if (known != all.end()) known->caller = {};
     (known != all.end() ? *known : all.emplace_back(culprit)).share += blame.failures / total;
   }
-  std::erase_if(all, [](const Culprit& each) { return each.share < kNoShare; });
+  std::erase_if(all, [](const Culprit& each) { return each.share < kLeastShare; });
   return all;
 }
 
@@ -164,19 +169,17 @@ bool Failures::Names(const Culprit& culprit) const {
   return std::ranges::any_of(culprits, [&](const Culprit& each) { return IsSame(each, culprit); });
 }
 
-bool Failures::Has(const Culprit& culprit) const {
-  return Names(culprit) ||
-         std::ranges::any_of(lesser, [&](const Culprit& each) { return IsSame(each, culprit); });
-}
-
 Failures DescribeFailures(const Period& range, const Period& baseline, Fate fate,
-                          std::string_view at) {
-  const Trouble trouble = TroubleOf(fate);
+                          std::string_view at, bool time_outs) {
+  const Asked asked{TroubleOf(fate), at, time_outs};
   const auto troubled = [&](const Period& period, std::string_view name) -> double {
-    if (trouble == Trouble::kFailure) return period.CountsOf(name).failed;
-    return CountIf(period.profile.Of(name).table, [](const CallKey& key) {
-      return key.caller.empty() && key.fate == Fate::kRefused;
-    });
+    const auto count = [&](const auto& test) {
+      return CountIf(period.profile.Of(name).table,
+                     [&](const CallKey& key) { return key.caller.empty() && test(key); });
+    };
+    if (asked.trouble == Trouble::kFailure)
+      return period.CountsOf(name).failed - (time_outs ? 0 : count(IsGivenUp));
+    return count([](const CallKey& key) { return key.fate == Fate::kRefused; });
   };
   std::map<std::string_view, double> by_endpoint;
   for (const auto& [name, endpoint] : range.Counts()) {
@@ -198,18 +201,12 @@ Failures DescribeFailures(const Period& range, const Period& baseline, Fate fate
   failures.range = share(range);
   failures.baseline = share(baseline);
 
-  // The culprits are those of the failures that are told. Other endpoints' are among the lesser.
-  const std::string_view only = at.empty() ? failures.endpoint : "";
+  // The culprits are those of the failures that are told.
   std::map<Code, double> codes;
-  for (const Culprit& each : CulpritsOf(range, baseline, only, trouble, at, codes))
-    (each.share < kLeastShare ? failures.lesser : failures.culprits).push_back(each);
+  failures.culprits =
+      CulpritsOf(range, baseline, at.empty() ? failures.endpoint : "", asked, codes);
   failures.code = Leading(codes, 0).value_or(0);
-  if (!only.empty() && range.profile.endpoints.size() > 1) {
-    for (const Culprit& each : CulpritsOf(range, baseline, "", trouble, at, codes)) {
-      if (!failures.Has(each)) failures.lesser.push_back(each);
-    }
-  }
-  failures.only_an_echo = !at.empty() && IsOnlyAnEcho(range, baseline, trouble, at);
+  failures.only_an_echo = !at.empty() && IsOnlyAnEcho(range, baseline, asked);
   std::ranges::stable_sort(failures.culprits, std::greater(), &Culprit::share);
   if (!failures.culprits.empty() && failures.culprits[0].share >= kNearlyAll) {
     failures.tier = failures.culprits[0].tier;

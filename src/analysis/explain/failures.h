@@ -51,7 +51,6 @@ inline bool IsSame(const Culprit& a, const Culprit& b) {
 
 struct Failures {
   bool Names(const Culprit& culprit) const;
-  bool Has(const Culprit& culprit) const;  // If only among the lesser.
 
   std::string_view endpoint;  // If one has most of the rise. The shares are then its own.
   double range = 0;           // The share of requests that failed.
@@ -60,7 +59,6 @@ struct Failures {
   std::string_view host;          // and if they began on one host.
   Code code = 0;                  // That of most of them.
   std::vector<Culprit> culprits;  // Largest first.
-  std::vector<Culprit> lesser;    // Too small to be named.
   // Their callees are as ever. They were left when others failed, report on those, or only make up
   // more of the calls.
   bool only_an_echo = false;
@@ -68,8 +66,9 @@ struct Failures {
 
 // With Fate::kRefused it tells of refusals, and else of errors and drops. `at` is a tier or a peer
 // whose failures are to be explained, instead of the requests' own. As a route, it stands for
-// the calls that the tier makes.
+// the calls that the tier makes. Without `time_outs`, a request whose client gave up is no failure,
+// as up to 0.4.0.
 Failures DescribeFailures(const Period& range, const Period& baseline, Fate fate = Fate::kError,
-                          std::string_view at = {});
+                          std::string_view at = {}, bool time_outs = true);
 
 }  // namespace stitch

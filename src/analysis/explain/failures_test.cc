@@ -412,7 +412,7 @@ TEST(FailureTable, HasNoSiblingThatWasCancelledForANotFound) {
   std::set<std::string_view> tiers;
   ForEachOrigin(estate.Read(true).profile.Of("").failures,
                 [&](const FailureOrigin& origin, uint64_t) { tiers.insert(origin.tier); });
-  EXPECT_THAT(tiers, ::testing::ElementsAre("web"));
+  EXPECT_THAT(tiers, ::testing::ElementsAre("catalog"));
 }
 
 TEST(Culprit, IsNoSiblingThatWasCancelledForABrokenReply) {
@@ -554,6 +554,23 @@ TEST(Culprit, TellsOfTheServerThatItLostThoughItTriesThatOnlyLate) {
                   {.duration = 1, .kind = Kind::kExternal, .reason = Reason::kRefused, .lead = 0});
   });
   EXPECT_EQ(OnlyCulprit(estate).lost_peer, "10.0.0.7:80");
+}
+
+TEST(Culprit, OfTwoCalleesThatFailSideBySideIsTheOneThatFailedForGoodFirst) {
+  for (const bool retried : {false, true}) {
+    const Estate estate([&](Draft& request, int, bool incident) {
+      request.hop(0).end = Ms(5);
+      const uint32_t stock = request.CallHost(0, "stock-1", 3, 0, Ms(1));
+      const uint32_t price = request.CallHost(0, "price-1", 1, 0, Ms(3));
+      if (!incident) return;
+      for (const uint32_t node : {0U, stock, price}) Draft::Answer(request.hop(node), 503);
+      Draft::Answer(request.hop(0).calls[1], 503);
+      if (!retried) return;
+      CallWithin(request, "stock-1", Ms(30), Ms(3));
+      request.hop(0).calls.back().start = Ms(1);
+    });
+    EXPECT_EQ(OnlyCulprit(estate).tier, retried ? "price" : "stock");
+  }
 }
 
 TEST(Culprit, IsNamedByItsHostIfOnlyThatAnswersNotFound) {
