@@ -78,9 +78,9 @@ std::optional<Links::Found> Links::FindById(const ThreadInfo& thread, const Mark
     const bool unique = in_hand + bearers->answered == 1;
     if (!unique && (in_hand == 0 || in_hand > kMostTied)) continue;
     Found found = {bearers->last_answered,
-                   in_hand > 1                       ? Witness::kOldest
-                   : unique && requests_.SawAll(now) ? Witness::kUniqueId
-                                                     : Witness::kContent,
+                   in_hand > 1                                           ? Witness::kOldest
+                   : unique && !bearers->recurs && requests_.SawAll(now) ? Witness::kUniqueId
+                                                                         : Witness::kContent,
                    in_hand == 0};
     if (!found.late) {
       InHand& next = NextInLine(*bearers, thread.id);

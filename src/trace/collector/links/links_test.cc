@@ -72,6 +72,14 @@ TEST_F(Echo, AnIdCountsOnlyOnceItHasAgreed) {
   EXPECT_EQ(Call(Trace(1, 9)), kNobody);
 }
 
+TEST_F(Echo, AnIdProvesNothingIfAnEarlierRequestHadItToo) {
+  PassSomeOn();
+  Ask(kA, Trace(1, 1)), Reply(kA);
+  now += 10 * kSecond;
+  Ask(kB, Trace(1, 2));
+  EXPECT_EQ(Call(Trace(1, 3)), Named(kB, Witness::kContent));
+}
+
 TEST_F(Echo, TheLastOfABacklogIsStillFound) {
   PassSomeOn();
   for (stream = 1; stream <= 100; ++stream) Ask(kB, {}, "/orders");
@@ -118,7 +126,7 @@ TEST_F(Echo, SiblingsTieUnlessTheirOwnSpanIsPassedOn) {
   Reply(kA);
   EXPECT_EQ(Call(Trace(1, 8)), Named(kB, Witness::kContent));
   now += Requests::kIdsKept;
-  EXPECT_EQ(Call(Trace(1, 9)), Named(kB, Witness::kUniqueId));
+  EXPECT_EQ(Call(Trace(1, 9)), Named(kB, Witness::kContent));
 }
 
 TEST_F(Echo, AnIdOutlastsItsReplyAndSaysHowManyRequestsFollowed) {

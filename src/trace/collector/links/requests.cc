@@ -41,8 +41,11 @@ RequestName Requests::Begin(Id process, uint32_t turn, const Event& frame, const
   (name.stream == 0 ? client.open.emplace_back() : client.streams[name.stream]) = {name, process,
                                                                                    marks};
   for (size_t mark = 0; mark < kMarks; ++mark) {
-    if (marks[mark] != 0)
-      bearers_[KeyOf(process, marks[mark])].Add({name, frame.thread, marks[kTrace]});
+    if (marks[mark] == 0) continue;
+    const uint64_t key = KeyOf(process, marks[mark]);
+    Bearers& bearers = bearers_[key];
+    bearers.Add({name, frame.thread, marks[kTrace]});
+    bearers.recurs |= IsId(mark) && PlaceOfExpired(key) == key >> 32;
   }
   return name;
 }
@@ -93,6 +96,8 @@ void Requests::Forget(Id socket, Nanos now) {
 void Requests::Expire(Nanos now) {
   for (; !answered_.empty() && now - answered_.front().first > kIdsKept; answered_.pop_front()) {
     const auto found = bearers_.find(answered_.front().second);
+    PlaceOfExpired(found->first) = found->first >> 32;
+    found->second.recurs = true;
     if (--found->second.answered == 0 && found->second.in_hand.empty()) bearers_.erase(found);
   }
 }

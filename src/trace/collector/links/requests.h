@@ -7,6 +7,7 @@
 
 #include <deque>
 #include <memory>
+#include <vector>
 
 #include "trace/collector/links/marks.h"
 #include "trace/event/event.h"
@@ -41,6 +42,7 @@ struct Bearers {
   std::unique_ptr<absl::btree_multimap<uint32_t, InHand>> backlog;
   uint32_t answered = 0;  // Lately. Only ids are kept so.
   RequestName last_answered;
+  bool recurs = false;  // An earlier request had it too, and may have left work behind.
 };
 
 class Requests {
@@ -81,11 +83,14 @@ class Requests {
     absl::flat_hash_map<uint32_t, Open> streams;
   };
 
+  uint32_t& PlaceOfExpired(uint64_t key) { return expired_[key % expired_.size()]; }
   void Retire(const Open& request, Nanos now);
 
   absl::flat_hash_map<Id, Client> clients_;
   absl::flat_hash_map<uint64_t, Bearers> bearers_;
   std::deque<std::pair<Nanos, uint64_t>> answered_;
+  // Parts of the ids that have expired, each until another takes its place.
+  std::vector<uint32_t> expired_ = std::vector<uint32_t>(1 << 16);
   size_t open_ = 0;
   Nanos missed_ = 0;
 };
