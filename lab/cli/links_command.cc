@@ -28,6 +28,15 @@ struct Notes : slice::LinkObserver {
   std::map<Key, slice::Objections> objections;
 } notes;
 
+std::vector<std::string_view> ObjectionsTo(const Hop& hop) {
+  const uint32_t bits = notes.objections[{hop.link.connection, hop.link.position}].bits;
+  std::vector<std::string_view> names;
+  for (size_t i = 0; i < slice::kObjectionNames.size(); ++i) {
+    if (bits >> i & 1) names.push_back(slice::kObjectionNames[i]);
+  }
+  return names;
+}
+
 void Print(const Hop& hop) {
   nlohmann::json calls = nlohmann::json::array();
   for (const Call& call : hop.calls) {
@@ -38,19 +47,18 @@ void Print(const Hop& hop) {
   }
   std::vector<uint32_t> tids;
   for (const Actor& actor : std::span(hop.actors).first(hop.workers)) tids.push_back(actor.tid);
-  const nlohmann::json line = {
-      {"host", hop.host},
-      {"client", EndpointText(hop.client)},
-      {"stream", hop.stream},
-      {"tids", tids},
-      {"start_mono_ns", hop.start},
-      {"end_mono_ns", hop.end},
-      {"link", {hop.link.connection, hop.link.position, hop.link.stream}},
-      {"doubted", !hop.doubts.empty() || (hop.flags & kHopUnsplit)},
-      {"unproven", hop.unproven},
-      {"doubts", hop.doubts.bits},
-      {"objections", notes.objections[{hop.link.connection, hop.link.position}].bits},
-      {"calls", calls}};
+  const nlohmann::json line = {{"host", hop.host},
+                               {"client", EndpointText(hop.client)},
+                               {"stream", hop.stream},
+                               {"tids", tids},
+                               {"start_mono_ns", hop.start},
+                               {"end_mono_ns", hop.end},
+                               {"link", {hop.link.connection, hop.link.position, hop.link.stream}},
+                               {"doubted", !hop.doubts.empty() || (hop.flags & kHopUnsplit)},
+                               {"unproven", hop.unproven},
+                               {"doubts", hop.doubts.bits},
+                               {"objections", ObjectionsTo(hop)},
+                               {"calls", calls}};
   fmt::print("{}\n", line.dump());
 }
 

@@ -18,6 +18,7 @@ from lab.rig.programs import STITCH_LAB
 
 # (rule, "links" | "wrong" | "proven" | "wrong_proven") counts calls. With "" for the rule,
 # "hops", "exact", "sure" and "sure_exact" count hops: a sure one has no doubts.
+# (objection, "raised" | "right") counts the hops that had only it, and the exact ones among them.
 Counts = Counter[tuple[str, str]]
 
 
@@ -85,16 +86,26 @@ def _add_hop(hop: Json, children: int, counts: Counts) -> None:
     counts["", "exact"] += exact
     counts["", "sure"] += not hop["doubted"]
     counts["", "sure_exact"] += exact and not hop["doubted"]
+    if len(objections := hop.get("objections", [])) == 1:
+        counts[objections[0], "raised"] += 1
+        counts[objections[0], "right"] += exact
 
 
 def format_rules(counts: Counts) -> str:
     columns = "links", "wrong", "proven", "wrong_proven"
-    rules = sorted({rule for rule, _ in counts} - {""}, key=lambda rule: -counts[rule, "links"])
+    rules = sorted(
+        {rule for rule, what in counts if what == "links"}, key=lambda rule: -counts[rule, "links"]
+    )
     lines = [f"{'rule':14}" + "".join(f"{name:>13}" for name in columns) + f"{'right':>10}"]
     for rule in rules:
         right = 1 - counts[rule, "wrong"] / counts[rule, "links"]
         numbers = "".join(f"{counts[rule, name]:13}" for name in columns)
         lines.append(f"{rule:14}{numbers}{right:10.2%}")
+    for name in sorted(name for name, what in counts if what == "raised"):
+        raised, right = counts[name, "raised"], counts[name, "right"]
+        lines.append(
+            f"{raised} hops have only the objection {name}, of which {raised - right} are wrong"
+        )
     return "\n".join([*lines, format_hops(counts)])
 
 

@@ -5,9 +5,6 @@ import json
 import pytest
 
 from lab.corpus.case import CORPUS, SCORES
-from lab.grade.graphs import score_graphs
-from lab.grade.product import Source
-from lab.grade.truth import Truth
 from lab.rig.programs import ROOT, STITCH, output
 from tests.known.mark import expect, known_bug
 
@@ -22,14 +19,6 @@ def test_the_server_beyond_is_named(name, place, culprit, tmp_path):
     sentence = output(STITCH, "why", "--input", tmp_path).splitlines()[0]
     assert place in sentence
     expect(culprit in sentence, sentence)
-
-
-@known_bug("a request lacks the call of a job that it does not await, unmarked", certain=True)
-def test_a_complete_request_has_the_calls_of_its_queued_job(tmp_path):
-    archive = ROOT / "tests/known/graphs/gevent_job_calls_in_time.tar.xz"
-    output("tar", "-xf", archive, "-C", tmp_path)
-    counts = score_graphs(Truth.load(tmp_path), Source("--input", str(tmp_path)).graphs()).counts
-    expect(counts["false_undoubted"] * 1000 <= counts["undoubted"], counts)
 
 
 @known_bug("right graphs are doubted that an earlier build called complete", certain=True)

@@ -116,6 +116,11 @@ inline std::vector<uint64_t> Callees(const Hop& hop) {
   return callees;
 }
 
+inline bool IsComplete(const Hop& hop) {
+  return hop.doubts.empty() && !hop.unproven && hop.evidence == Evidence::kProven &&
+         std::ranges::count(hop.calls, Evidence::kInferred, &Call::evidence) == 0;
+}
+
 inline const Segment& Longest(const Hop& hop) {
   return *std::ranges::max_element(hop.segments, {}, &Segment::duration);
 }

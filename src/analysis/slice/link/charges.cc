@@ -228,7 +228,7 @@ void TakeCharge(Host& host, Thread& task, OpenHop& hop) {
   if (goes_on) link.went_on = host.now;
   const bool unsure = Lately(host, link.went_on);
   SetCharge(host, *parent, {hop.job, unsure ? Rule::kNoMark : Rule::kRuntime}, Role::kHandler);
-  if (unsure) hop.objections.Add(Objection::kWentOn);
+  if (unsure) hop.objections.Add(Objection::kTurn);
 }
 
 void NoteTaskReply(Host& host, Thread& task, const OpenHop& hop) {
@@ -335,7 +335,7 @@ void CheckUnreturnedTurns(Host& host, OpenHop& hop) {
     if (job.link.began == 0 || job.link.finished != 0 || job.edge.rule != Rule::kWake) continue;
     const auto calls = static_cast<int32_t>(job.calls.size());
     if (calls > 1 && !OnlyHabitsOf(process, hop).side_calls.MostlyIs(calls))
-      hop.objections.Add(Objection::kUnreturned);
+      hop.objections.Add(Objection::kTurn);
     if (calls > 0) Learn(process, &hop, [&](Habits& of) { of.side_calls.Note(calls); });
   }
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "analysis/slice/link/charges.h"
+#include "analysis/slice/link/counts.h"
 #include "analysis/slice/link/helpers.h"
 #include "analysis/slice/link/inputs.h"
 #include "analysis/slice/link/mends.h"
@@ -13,7 +14,6 @@
 #include "analysis/slice/link/streaming.h"
 #include "analysis/slice/link/ties.h"
 #include "analysis/slice/link/timers.h"
-#include "analysis/slice/link/verdict.h"
 #include "analysis/slice/work/calls.h"
 #include "trace/event/window.h"
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "analysis/slice/link/counts.h"
 #include "analysis/slice/link/helpers.h"
 #include "analysis/slice/link/inputs.h"
 #include "analysis/slice/link/model.h"
@@ -10,7 +11,6 @@
 #include "analysis/slice/link/resolvers.h"
 #include "analysis/slice/link/ties.h"
 #include "analysis/slice/link/timers.h"
-#include "analysis/slice/link/verdict.h"
 #include "analysis/slice/sched/activity.h"
 
 namespace stitch::slice {
@@ -67,7 +67,7 @@ void CheckTie(Host& host, const Thread& helper, const Thread& thread, Job& owner
   OpenHop* tied = HopOf(host, *job);
   if (tied == hop || last.call.start < hop->read || last.heard < thread.entered) return;
   for (OpenHop* each : {hop, tied}) {
-    if (each != nullptr) each->objections.Add(Objection::kCrossedTie);
+    if (each != nullptr) each->objections.Add(Objection::kTurn);
   }
 }
 

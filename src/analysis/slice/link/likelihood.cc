@@ -194,6 +194,18 @@ void Experience::Learn(const Course& course, std::span<const Leg* const> legs, b
   }
 }
 
+void Strays::Note(const Leg& leg) {
+  constexpr Nanos kSameRun = 500 * kMicrosecond;
+  ++counts[leg.call.sort];
+  const Nanos start = leg.call.at.time;
+  const bool goes_on = std::abs(start - heard) < kSameRun || std::abs(start - last) < kSameRun;
+  heard = leg.answer.at.time;
+  if (goes_on) return;
+  const Nanos before = std::exchange(beat, start - std::exchange(last, start));
+  const bool steady = 2 * beat < 3 * before && 2 * before < 3 * beat;
+  offbeats = std::clamp(offbeats + (steady ? -1 : 1), 0, 4 * kOffbeatsToTell);
+}
+
 void Strays::Age(Nanos passed) {
   watched += passed;
   if (watched < kStraysRemembered) return;

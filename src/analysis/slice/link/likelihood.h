@@ -70,9 +70,20 @@ struct Strays {
   // Time has passed, and older ones count for less.
   void Age(Nanos passed);
   Cost Of(const Leg& leg) const;
+  // The call is known to be none's. They come in the order of their starts.
+  void Note(const Leg& leg);
+  // Whether they lately came at odd moments, as work does that requests have left. A job that goes
+  // by the clock keeps a beat.
+  bool AreOffBeat() const { return offbeats >= kOffbeatsToTell; }
+
+  static constexpr int32_t kOffbeatsToTell = 4;
 
   std::array<uint32_t, kServers> counts{};
   Nanos watched = 0;
+  Nanos last = 0;   // When the last run of them began,
+  Nanos beat = 0;   // how long after the one before,
+  Nanos heard = 0;  // and its latest step.
+  int32_t offbeats = kOffbeatsToTell;
 };
 
 class Likelihood {

@@ -60,7 +60,7 @@ Job& LastTurn(Host& host, Process& process, Job& job, OpenHop& hop) {
   const auto calls = static_cast<int32_t>(job.calls.size() - older);
   const Usual usual = OnlyHabitsOf(process, hop).turn_calls;
   const bool surplus = usual.RulesOut(calls) && calls > usual.value && usual.value > 0;
-  if (surplus || (older > 0 && !usual.Fits(calls))) hop.objections.Add(Objection::kOddTurn);
+  if (surplus || (older > 0 && !usual.Fits(calls))) hop.objections.Add(Objection::kTurn);
   const size_t kept = surplus ? usual.value : calls;
   if (kept == job.calls.size()) return job;
   return SplitJob(host, job, *host.calls.Find(job.calls[job.calls.size() - kept]));

@@ -73,7 +73,7 @@ uint8_t SortOf(Model& model, const Endpoint& server) {
 }
 
 void TakeInHand(Model& model, OpenHop& hop) {
-  if (model.hops.size() == kMaxInHand) return hop.objections.Add(Objection::kTooManyInHand);
+  if (model.hops.size() == kMaxInHand) return hop.objections.Add(Objection::kCrowd);
   hop.plan.pending = true;
   model.hops.push_back(hop.self);
 }
@@ -181,7 +181,7 @@ void StampCall(Host& host, Thread& thread, Object& connection, OpenCall& call) {
   OpenHop* guess = HopOf(host, *host.jobs.Find(call.job));
   Model& model = UseModel(host, process, guess);
   if (model.calls.size() == kMaxInHand) {
-    if (guess != nullptr) guess->objections.Add(Objection::kTooManyInHand);
+    if (guess != nullptr) guess->objections.Add(Objection::kCrowd);
     return;
   }
   StampIssue(thread, model, SortOf(model, call.call.server), call.call.start, call.plan.call);

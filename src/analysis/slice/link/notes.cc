@@ -3,13 +3,13 @@
 #include "analysis/slice/connections.h"
 #include "analysis/slice/link/certainty.h"
 #include "analysis/slice/link/charges.h"
+#include "analysis/slice/link/counts.h"
 #include "analysis/slice/link/inputs.h"
 #include "analysis/slice/link/migrating.h"
 #include "analysis/slice/link/relays.h"
 #include "analysis/slice/link/resolvers.h"
 #include "analysis/slice/link/routes.h"
 #include "analysis/slice/link/ties.h"
-#include "analysis/slice/link/verdict.h"
 #include "analysis/slice/work/calls.h"
 #include "trace/event/syscall.h"
 
@@ -133,9 +133,6 @@ void ClaimForFeed(Host& host, OpenHop& hop) {
   Thread* writer = host.threads.Find(hop.writer);
   Job* job = writer != nullptr ? host.jobs.Find(writer->work.job) : nullptr;
   if (job != nullptr && HopOf(host, *job) == &hop) MarkOutput(host, *writer, *job);
-  // No call is given to a feed, so one that made calls in its reply probably lacks some.
-  if (AnyCall(host, hop.job, [&](const OpenCall& made) { return made.call.start > hop.replied; }))
-    hop.objections.Add(Objection::kFeed);
 }
 
 bool ClosesUnprompted(const Host& host, const Thread& thread, const OpenHop& hop) {

@@ -61,7 +61,7 @@ void NoteCallsInTurn(Host& host, Thread& thread, const OpenHop& hop) {
   thread.link.took_turn = called ? host.now : 0;
 }
 
-void DoubtPipeline(Host& host, const Object& client, OpenHop& hop) {
+void ObjectToPipeline(Host& host, const Object& client, OpenHop& hop) {
   hop.objections.Add(Objection::kPipeline);
   for (size_t later = 0; OpenHop* waiting = OpenHopBefore(host, client, later); ++later)
     waiting->objections.Add(Objection::kPipeline);
@@ -125,17 +125,17 @@ void CheckTurn(Host& host, const Thread& writer, OpenHop& hop) {
   if (reader->link.juggles) {
     // Order alone does not tell whose the calls were, and the model has yet to learn what does.
     if (others_wait && link.unshown == kEnoughUnshown && IsNovice(process))
-      DoubtPipeline(host, *client, hop);
+      ObjectToPipeline(host, *client, hop);
     return;
   }
   if (reader != &writer || !WorksInTurn(host, *reader)) {
-    if (others_wait && link.unshown == kEnoughUnshown) DoubtPipeline(host, *client, hop);
+    if (others_wait && link.unshown == kEnoughUnshown) ObjectToPipeline(host, *client, hop);
     if (reader->link.serving > 1) NoteOutOfTurn(host, *reader);
     return;
   }
   // A call that is still out may be for a later request.
   if (others_wait && CallOut(host, hop) != nullptr) {
-    DoubtPipeline(host, *client, hop);
+    ObjectToPipeline(host, *client, hop);
     link.unshown = kEnoughUnshown;
     return NoteOutOfTurn(host, *reader);
   }
@@ -146,7 +146,7 @@ void CheckTurn(Host& host, const Thread& writer, OpenHop& hop) {
   const bool held_back = HasHeldBack(host, writer, *before, hop);
   if (!held_back && Lately(host, link.in_turn)) return;
   before->objections.Add(Objection::kPipeline);
-  DoubtPipeline(host, *client, hop);
+  ObjectToPipeline(host, *client, hop);
   link.unshown = held_back ? kEnoughUnshown : std::min(link.unshown + 1, kEnoughUnshown);
   if (link.unshown == kEnoughUnshown) NoteOutOfTurn(host, *reader);
 }

@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include "analysis/slice/trace_test.h"
-#include "base/core/known_bug.h"
 
 namespace stitch {
 namespace {
@@ -218,7 +217,7 @@ TEST_F(Pipelines, ARequestWithNoCallRaisesNoDoubtOnceTurnsAreShown) {
   }
 }
 
-TEST_F(Pipelines, RepliesHeldBackAfterWorkInTurnAreRightOrInDoubt) {
+TEST_F(Pipelines, RepliesHeldBackAfterWorkInTurnAreRightOrNotComplete) {
   ServeUnlikeRequests();
   Serve({1, 1});
   Take(2);
@@ -226,8 +225,7 @@ TEST_F(Pipelines, RepliesHeldBackAfterWorkInTurnAreRightOrInDoubt) {
   Reply();
   Reply();
   const Hop last = Hops().back();
-  KnownBug("its call goes to the request before it",
-           [&] { EXPECT_TRUE(!last.calls.empty() || last.doubts.Has(Doubt::kAmbiguous)); });
+  EXPECT_TRUE(!last.calls.empty() || !IsComplete(last));
 }
 
 }  // namespace

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
+#include "analysis/slice/link/counts.h"
 #include "analysis/slice/link/model.h"
 #include "analysis/slice/link/planner.h"
-#include "analysis/slice/link/verdict.h"
 #include "analysis/slice/work/calls.h"
 #include "analysis/slice/work/jobs.h"
 #include "trace/event/window.h"
@@ -40,15 +40,17 @@ bool IsFixed(Host& host, const OpenCall& call, const Job& job, const OpenHop* ho
 
 class Settlement {
  public:
-  void Run(Host& host, Model& model, bool all) {
+  void Run(Host& host, Process& process, bool all) {
+    Model& model = *ModelOf(process);
     host_ = &host;
+    migrates_ = Migrates(process);
     GatherHops(model);
     GatherCalls(model);
     swamped_ = model.all.experience.courses < kLessonsForCrowds && hops_.size() > kCrowd;
     planner_.Improve(model.strays, courses_, legs_, owners_, !swamped_);
     Commit(model);
     FindDue(all);
-    MarkDoubts(model);
+    MarkRivals(model);
     Retire(model);
   }
 
@@ -67,7 +69,7 @@ class Settlement {
       if (hop == nullptr || !hop->plan.pending) continue;
       if (CountCalls(*host_, *host_->jobs.Find(hop->job)) > kMaxLegs) {
         if (model.probation > 0 && model.hops.size() > 1 && hop->plan.named < kMaxLegs)
-          hop->objections.Add(Objection::kTooManyLegs);
+          hop->objections.Add(Objection::kCrowd);
         Release(*hop);
         continue;
       }
@@ -130,17 +132,18 @@ class Settlement {
     }
   }
 
-  bool HasStrayWithin(const Course& course) const {
-    return HasWithin(course, [](uint32_t owner) { return owner == Planner::kNobody; });
+  bool HasStrayWithin(const Course& course, bool even_unnamed = false) const {
+    return HasWithin(
+        course, [](uint32_t owner) { return owner == Planner::kNobody; }, even_unnamed);
   }
   // Whether a call that the course could have had is with such an owner.
   template <typename Test>
-  bool HasWithin(const Course& course, Test test) const {
+  bool HasWithin(const Course& course, Test test, bool even_unnamed = false) const {
     const auto time = [](const Leg& leg) { return leg.call.at.time; };
     size_t i = std::ranges::lower_bound(legs_, course.request.at.time, {}, time) - legs_.begin();
     for (; i < legs_.size() && time(legs_[i]) <= course.until; ++i) {
       if (test(owners_[i]) && !legs_[i].fixed && !legs_[i].like_timers &&
-          course.likelihood->OfNaming(legs_[i]) < kTelling)
+          (even_unnamed || course.likelihood->OfNaming(legs_[i]) < kTelling))
         return true;
     }
     return false;
@@ -169,7 +172,7 @@ class Settlement {
 
   // The model learns from its own answers, so its margins flatter it where it is often unsure or
   // swamped.
-  void MarkDoubts(Model& model) {
+  void MarkRivals(Model& model) {
     const Cost safe = swamped_ ? Planner::kWidestMargin : kSafe + 4 * kBit * model.confusion / kAll;
     ForEachRival(safe, [&](uint32_t one, uint32_t other) {
       if (due_[one] || due_[other]) hops_[one]->objections.Add(Objection::kCloseCall);
@@ -180,14 +183,16 @@ class Settlement {
     for (const OpenHop* hop : hops_) clear_.push_back(swamped_ || !hop->objections.ToItsCalls());
     close_.assign(hops_.size(), false);
     ForEachRival(kClose, [&](uint32_t one, uint32_t) { close_[one] = true; });
+    // Where tasks migrate, ties.h tells whether requests leave calls that the collector cannot
+    // name.
+    const bool left_overs = !migrates_ && model.strays.AreOffBeat();
     for (uint32_t i = 0; i < hops_.size(); ++i) {
       if (!due_[i]) continue;
       const Course& course = courses_[i];
       const bool rivalled = HasWithin(course, [&](uint32_t owner) { return owner != i; });
       const bool odd = rivalled && course.likelihood->Surprise(course, planner_.LegsOf(i)) >= kOdd;
-      if (rivalled && model.confusion > kLost) hops_[i]->objections.Add(Objection::kConfused);
-      if (odd) hops_[i]->objections.Add(Objection::kOddStep);
-      if (HasStrayWithin(course)) hops_[i]->objections.Add(Objection::kStray);
+      if (rivalled && model.confusion > kLost) hops_[i]->objections.Add(Objection::kCloseCall);
+      if (HasStrayWithin(course, left_overs)) hops_[i]->objections.Add(Objection::kStray);
       model.confusion += ((close_[i] || odd ? kAll : 0) - model.confusion) / kHopsRemembered;
     }
   }
@@ -216,13 +221,14 @@ class Settlement {
       const bool given_up =
           leg.call.at.time < oldest ||
           (leg.answer.at.time != 0 && host_->now - leg.answer.at.time > kStrayAfter);
-      if (stray && given_up) ++model.strays.counts[leg.call.sort];
+      if (stray && given_up) model.strays.Note(leg);
       if (stray ? !given_up : !due_[owners_[i]]) model.calls.push_back(calls_[i]->self);
     }
     model.strays.Age(kFilingPeriod);
   }
 
   Host* host_ = nullptr;
+  bool migrates_ = false;
   bool swamped_ = false;  // The model has met a crowd before it has learnt much.
   std::vector<OpenHop*> hops_;
   std::vector<Course> courses_;
@@ -243,7 +249,7 @@ void Reassign(Host& host, bool all) {
   host.processes.ForEach([&](Process& process) {
     Model* model = ModelOf(process);
     if (model != nullptr && !(model->hops.empty() && model->calls.empty()))
-      settlement.Run(host, *model, all);
+      settlement.Run(host, process, all);
   });
 }
 

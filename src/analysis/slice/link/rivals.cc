@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <ranges>
 
+#include "analysis/slice/link/counts.h"
 #include "analysis/slice/link/routes.h"
 #include "analysis/slice/link/ties.h"
 #include "analysis/slice/link/timers.h"
-#include "analysis/slice/link/verdict.h"
 #include "analysis/slice/work/calls.h"
 
 namespace stitch::slice {
@@ -67,18 +67,6 @@ bool HasGuessesAtOnce(const Calls& calls) {
          }) != calls.end();
 }
 
-// Whether it has a call that the collector named it for, and also one for which another request was
-// next in line. Requests that are alike may trade calls, but that leaves each with as many.
-bool HasOwnAndAnothers(const OpenHop& hop, const Calls& calls) {
-  bool own = false, anothers = false;
-  for (const Made& made : calls) {
-    const Naming& named = made.open->plan.named;
-    own |= named.hop == hop.self;
-    anothers |= named.hop != hop.self && named.edge.rule == Rule::kOldestAlike;
-  }
-  return own && anothers;
-}
-
 // Whether another request for its endpoint has lately had more calls.
 bool MayLackCalls(const Host& host, Peak& most, uint32_t calls) {
   if (calls >= most.count || !Lately(host, most.time)) most = {host.now, calls};
@@ -87,7 +75,7 @@ bool MayLackCalls(const Host& host, Peak& most, uint32_t calls) {
 
 }  // namespace
 
-void DoubtGuesses(Host& host, OpenHop& hop) {
+void FindRivals(Host& host, OpenHop& hop) {
   Process& process = host.processes[hop.process];
   const bool left_overs = MayHaveLeftOvers(host, process, hop.read);
   const bool paused = Paused(hop);
@@ -100,7 +88,7 @@ void DoubtGuesses(Host& host, OpenHop& hop) {
   auto others = static_cast<int32_t>(hop.plan.offers +
                                      (weighed ? 0 : hop.plan.untied[1] - hop.plan.untied[0]));
   uint32_t in_time = 0;
-  bool on_loop = false, in_pause = false;
+  bool rivalled = false, on_loop = false, in_pause = false;
   ForEachCall(host, hop.job, [&](const OpenCall& open) {
     const bool sure = IsSure(host, hop, open);
     if (open.call.start <= hop.end) others -= open.offered;
@@ -111,26 +99,16 @@ void DoubtGuesses(Host& host, OpenHop& hop) {
     if (sure) return;
     const bool unawaited = hop.writer != 0 && (open.call.end == 0 || open.call.end > hop.end);
     const bool by_helper = !open.on_loop && !open.plan.named.Binds() && open.plan.call.at.time == 0;
-    if (open.rivalled) hop.objections.Add(Objection::kRivalled);
-    if (by_helper && (left_overs || unawaited || hop.plan.even))
-      hop.objections.Add(Objection::kByHelper);
+    rivalled |= open.rivalled || (by_helper && (left_overs || unawaited || hop.plan.even));
     // Where tasks migrate unnamed, only a reply that follows from its answer bears a guess out.
-    if (unawaited && Migrates(process) && hop.plan.named == 0)
-      hop.objections.Add(Objection::kUnawaited);
+    rivalled |= unawaited && Migrates(process) && hop.plan.named == 0;
     on_loop |= open.on_loop;
     in_pause |= paused && open.call.start > hop.replied;
   });
   if (on_loop) std::ranges::sort(calls, {}, [](const Made& made) { return made.open->call.start; });
-  if (in_pause) process.link.called_in_pause = host.now;
-  // Another reply's timer may have made one of them.
-  if (on_loop && Lately(host, process.link.called_in_pause) && HasGuessesAtOnce(calls) &&
-      !OnlyHabitsOf(process, hop).count.Fits(in_time))
-    hop.objections.Add(Objection::kAtOnce);
-  if (HasOwnAndAnothers(hop, calls) && !OnlyHabitsOf(process, hop).count.Fits(in_time))
-    hop.objections.Add(Objection::kOwnAndAnothers);
-  if (in_pause && (others > 0 || HasGuessesAtOnce(calls))) hop.objections.Add(Objection::kInPause);
-  if (on_loop && !Migrates(process) && !AreAllChained(hop, calls))
-    hop.objections.Add(Objection::kUnchained);
+  if (rivalled || (in_pause && (others > 0 || HasGuessesAtOnce(calls))) ||
+      (on_loop && !Migrates(process) && !AreAllChained(hop, calls)))
+    hop.objections.Add(Objection::kLeftOver);
   if (!(left_overs || paused || hop.plan.helped) || !AsksForReply(hop)) return;
   Habits* own = KeepHabits(process, &hop);
   Habits& habits = own != nullptr ? *own : process.link.habits;

@@ -1,4 +1,4 @@
-// A guess among rivals is never complete. Work that goes on after a reply has begun is a rival of
+// Work that goes on after a reply has begun is a rival of
 // every request in hand, and one that the other rules do not weigh.
 #pragma once
 
@@ -6,7 +6,7 @@
 
 namespace stitch::slice {
 
-// Doubts the hop if it has a call that may be such work, or may lack one for that reason.
-void DoubtGuesses(Host& host, OpenHop& hop);
+// Objects if the hop has a call that may be such work, or may lack one for that reason.
+void FindRivals(Host& host, OpenHop& hop);
 
 }  // namespace stitch::slice

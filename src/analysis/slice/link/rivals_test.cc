@@ -180,7 +180,7 @@ TEST_F(LeftOnALoop, RepliesThatPauseTogetherHaveTheirOwnCallsOrADoubt) {
   }
 }
 
-TEST_F(LeftOnALoop, ARequestThatSharesAnothersCallHasItOrADoubt) {
+TEST_F(LeftOnALoop, ARequestThatSharesAnothersCallHasItOrIsNotComplete) {
   const Id producer = trace.Thread("producer"), bell = trace.Object(ObjectKind::kEventFd);
   const auto send_batch = [&] {
     trace.At(now += 100).Write(producer, x).At(now += 100).Receive(producer, x);
@@ -190,22 +190,44 @@ TEST_F(LeftOnALoop, ARequestThatSharesAnothersCallHasItOrADoubt) {
     Ask(a), send_batch(), Reply(a);
     Ask(a), Ask(b), send_batch(), Reply(a), Reply(b);
   }
-  const auto unmarked = [](const Hop& hop) { return hop.calls.empty() && hop.doubts.empty(); };
-  const std::vector<Hop> hops = trace.Slice().hops;
-  KnownBug("a batch has one owner", [&] { EXPECT_EQ(std::ranges::count_if(hops, unmarked), 0); });
+  const auto unmarked = [](const Hop& hop) { return hop.calls.empty() && IsComplete(hop); };
+  EXPECT_EQ(std::ranges::count_if(trace.Slice().hops, unmarked), 0);
 }
 
-TEST_F(LeftOnALoop, TwoRequestsOfOnePollThatCallOutOfTurnAreRightOrInDoubt) {
+TEST_F(LeftOnALoop, TwoRequestsOfOnePollThatMayCallOutOfTurnAreNotComplete) {
   for (int round = 0; round < 100; ++round) {
-    Sleep(2).Receive(loop, a).At(++now).Receive(loop, b).At(++now).Write(loop, x).At(++now).Write(
-        loop, y);
-    Sleep(2).Receive(loop, x).At(++now).Receive(loop, y).At(++now).Write(loop, a).At(++now).Write(
-        loop, b);
+    Sleep(2);
+    for (const Id client : {a, b})
+      trace.At(++now).Receive(loop, client).Frame(loop, Framing::kHttp1, kFrameBegins | kFrameEnds);
+    trace.At(++now).Write(loop, x).At(++now).Write(loop, y);
+    Sleep(2).Receive(loop, x).At(++now).Receive(loop, y), Reply(a), Reply(b);
   }
-  // The last round has the events of the others, but its first call was for the second request.
-  const Hop last = trace.Slice().hops.back();
-  KnownBug("they swap their calls unmarked",
-           [&] { EXPECT_TRUE(Callees(last) == std::vector<uint64_t>{x} || !last.doubts.empty()); });
+  // Any round's first call may have been for its second request.
+  EXPECT_EQ(std::ranges::count_if(trace.Slice().hops, IsComplete), 0);
+}
+
+// The collector names each request's own call, and none of those between.
+struct UnnamedCalls : LeftOnALoop {
+  ptrdiff_t DoubtedOfTheLastHundred(const auto& is_made_in) {
+    for (int round = 0; round < 600; ++round) {
+      Ask(a), Ask(b), Call(x, Witness::kTask);
+      if (is_made_in(round)) Sleep(0).Write(loop, z), Sleep().Receive(loop, z);
+      Sleep().Receive(loop, x), Reply(a), Reply(b);
+    }
+    const std::vector<Hop> hops = trace.Slice().hops;
+    return std::ranges::count_if(std::span(hops).last(100), [](const Hop& hop) {
+      return hop.doubts.Has(Doubt::kUnclaimedCall);
+    });
+  }
+};
+
+TEST_F(UnnamedCalls, ThatKeepABeatAreNoRequests) {
+  EXPECT_EQ(DoubtedOfTheLastHundred([](int round) { return round % 4 == 0; }), 0);
+}
+
+TEST_F(UnnamedCalls, ThatComeAtOddMomentsMayBeLeftByTheRequestsInHand) {
+  EXPECT_GT(DoubtedOfTheLastHundred([](int round) { return round % 8 == 0 || round % 8 == 2; }),
+            10);
 }
 
 TEST_F(LeftOnALoop, ACalleeIsKeptHoweverSoonItsCallerGivesUp) {

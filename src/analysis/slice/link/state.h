@@ -195,8 +195,6 @@ struct ProcessLink {
   Nanos dealt =
       0;  // When a worker's call was last given to one of several requests by count alone.
   Nanos guessed = 0;  // When any guess last placed a call, with several requests in hand.
-  std::vector<std::array<Nanos, 2>>
-      miscounts;  // The times of the latest requests with an unusual number.
   Ref<OpenCall> last_guess;
   int32_t counted = 0;      // The requests whose calls were, up to a few.
   Nanos seasoned = kNever;  // When those had ended.
@@ -215,7 +213,6 @@ struct ProcessLink {
   Usual unnamed_follow;       // Whether the calls that the collector does not name follow requests.
   bool has_replied = false;   // That was its last step for a request.
   Usual unnamed_late;         // Whether it is so as those calls begin.
-  Nanos called_in_pause = 0;  // When a reply last had a call in its middle.
   uint32_t untied = 0;        // The calls so far that had no tie.
   std::vector<Id> fetching;   // The helpers that were last woken for work.
   Usual threads_end;          // Whether those that a request starts do, before they get other work.

@@ -5,8 +5,8 @@
 
 #include "analysis/slice/connections.h"
 #include "analysis/slice/exchange/outcome.h"
+#include "analysis/slice/link/counts.h"
 #include "analysis/slice/link/routes.h"
-#include "analysis/slice/link/verdict.h"
 #include "analysis/slice/path/called_off.h"
 #include "analysis/slice/path/collections.h"
 #include "analysis/slice/path/delays.h"

@@ -60,7 +60,7 @@ struct OpenCall {
   bool has_rival = false;  // For its callee: see exchange/reuse.h.
   Id operation = 0;        // The object that names what it asks.
   Ref<Job> lookups;        // Those that led to it: see link/resolvers.h.
-  Ref<OpenCall> racer;     // Another thread began that at the same moment: see link/verdict.cc.
+  Ref<OpenCall> racer;     // Another thread began that at the same moment: see link/counts.cc.
   Nanos listed = 0;        // Its time in link/loose_calls.h, if it is there.
   Leg plan;
   Ref<OpenHop> tie;         // See link/ties.h.

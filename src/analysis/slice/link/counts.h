@@ -1,4 +1,4 @@
-// How sure the links of a hop are, as it is written.
+// Tests guesses by what they add up to: each request's number of calls, and the order of results.
 #pragma once
 
 #include "analysis/slice/host.h"
@@ -18,8 +18,7 @@ void NoteGuess(Host& host, const Thread& thread, const Job& job, OpenCall& call)
 bool NoteResult(Host& host, const Thread& worker, const Job& job);
 // The hop has its reply.
 void NoteServed(Host& host, Process& process, OpenHop& hop);
-// The hop's calls are settled. If guesses have left it an unusual number, it is doubted, and so are
-// the requests that may have had part in the mistake.
+// The hop's calls are settled. Objects if guesses have left it an unusual number.
 void CheckCount(Host& host, OpenHop& hop);
 
 // The hop is about to be filed.

@@ -1,4 +1,4 @@
-#include "analysis/slice/link/verdict.h"
+#include "analysis/slice/link/counts.h"
 
 #include "analysis/slice/link/charges.h"
 #include "analysis/slice/link/inputs.h"
@@ -31,14 +31,12 @@ bool HasResultsLeftOver(Host& host, const Thread& loop, const OpenHop& hop) {
 // many results, of which none was left over or went to a request that is younger than its call. A
 // mistake moves every later result along, so all the requests in hand are rivals.
 void CheckResults(Host& host, const Thread& loop, ProcessLink& link, OpenHop& hop) {
-  if (loop.link.inbox != 0 && !hop.plan.pending && HasResultsLeftOver(host, loop, hop)) {
-    hop.objections.Add(Objection::kResultsLeftOver);
+  if (loop.link.inbox != 0 && !hop.plan.pending && HasResultsLeftOver(host, loop, hop))
     link.pool_credit = 0;
-  }
   if (link.pool_guessed < hop.read || !loop.link.juggles) return;
   const auto too_old = [&](Ref<Job> job) { return !BeganAfter(host, *host.jobs.Find(job), hop); };
   if (std::ranges::any_of(host.jobs.Find(hop.job)->children, too_old)) link.pool_credit = 0;
-  if (link.pool_credit < kEnoughResults) hop.objections.Add(Objection::kUntestedPool);
+  if (link.pool_credit < kEnoughResults) hop.objections.Add(Objection::kPool);
 }
 
 bool IsGuessed(const Host& host, const Process& process, const OpenCall& open) {
@@ -107,7 +105,6 @@ void NoteServed(Host& host, Process& process, OpenHop& hop) {
 
 void CheckCount(Host& host, OpenHop& hop) {
   constexpr int32_t kEnoughHops = 8, kMostly = Usual::kMostly;
-  constexpr size_t kMaxMiscounts = 16;
   Process& process = host.processes[hop.process];
   ProcessLink& link = process.link;
   const bool learning = link.counted < 2 * kMostly && AsksForReply(hop);
@@ -133,28 +130,20 @@ void CheckCount(Host& host, OpenHop& hop) {
     link.counted += learning;
     if (learning && link.counted == kEnoughHops) link.seasoned = hop.end;
   }
-  if (!odd || (calls > 0 && std::cmp_greater_equal(hop.plan.named, calls))) return;
-  hop.objections.Add(Objection::kOddCount);
-  // On one loop, each of the others has its own reply to bear it out.
-  if (hop.read >= link.seasoned && link.dealt < hop.read && !Migrates(process)) return;
-  if (link.miscounts.size() == kMaxMiscounts) link.miscounts.erase(link.miscounts.begin());
-  link.miscounts.push_back({hop.read, hop.end});
+  if (odd && (calls == 0 || std::cmp_less(hop.plan.named, calls)))
+    hop.objections.Add(Objection::kCount);
 }
 
 void SettleLinks(Host& host, OpenHop& hop) {
   if (hop.plan.named > kMaxLegs) LeaveOutUnnamed(host, hop);
   if (hop.reader >= kFirstTaskId) CheckUnreturnedTurns(host, hop);
-  DoubtGuesses(host, hop);
+  FindRivals(host, hop);
   if (!hop.plan.contested) return;
   CheckCount(host, hop);
   const Process& process = host.processes[hop.process];
   ForEachCall(host, hop.job, [&](const OpenCall& open) {
-    if (!IsGuessed(host, process, open)) return;
-    for (const auto& [begin, end] : process.link.miscounts) {
-      if (open.call.start >= begin && open.call.start <= end)
-        hop.objections.Add(Objection::kNearMiscount);
-    }
-    if (OpenHop* rival = RivalInRace(host, process, hop, open)) {
+    if (OpenHop* rival =
+            IsGuessed(host, process, open) ? RivalInRace(host, process, hop, open) : nullptr) {
       for (OpenHop* each : {&hop, rival}) each->objections.Add(Objection::kRace);
     }
   });

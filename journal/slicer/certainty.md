@@ -1,0 +1,66 @@
+# `complete` means exact
+
+## The problem
+
+A request was `complete` if no rule had objected to it. Twenty-four places in twelve files added `ambiguous` or `unclaimed_call`, and each new wrong graph got one more. The corpus had 21 wrong graphs among 40,092 `complete` ones. One run of `plan_asyncio_leaves_a_timer` had 1,224 among 2,607.
+
+## The design
+
+`link/certainty.cc` judges each hop once, as it is written. A hop is `complete` only if frames bound it, each of its calls is proven, and so is every other call that its process began while it was in hand. The last part is the only proof there can be that it lacks no call. Rules record an `Objection`, and the judge alone turns those into doubts. What has neither proof nor objection is `likely`.
+
+Each process lists its unproven calls by time. A call leaves the list when its own hop proves it. A query stops at the first entry that is not excused, and a hop with an inferred call makes none.
+
+| Option | Wrong among the corpus's `complete` graphs |
+|---|---|
+| No objection, as before | 21 of 40,092 |
+| And all links proven | 10. They lack a call |
+| And no unproven call in the process meanwhile, and frames (chosen) | 0 of 19,343 |
+
+The reasons for being only `likely` are not stored. It takes no byte where a call is inferred, which is the usual case.
+
+A request with no frames could have had the doubt `guessed_bounds`. That would have made every request through MySQL, or through a protocol of its own, `doubtful` though nearly all are right. They are `likely`.
+
+## What each objection earns
+
+The suite's patterns were recorded with seed 11 on 32 cores at a load of 70 to 120. With the corpus, that gave 572,110 hops of callers. The table counts those that had only one objection, so its last column is what that one catches by itself.
+
+| Objection | Alone | Wrong | Now |
+|---|--:|--:|---|
+| A call of no request fits it | 2,942 | 347 | Kept |
+| Its endpoint has had more calls | 4,959 | 208 | Kept |
+| Work that outlives its request, in five forms | 1,035 | 396 | Kept, as one |
+| The model's close call, or its confusion | 897 | 104 | Kept, as one |
+| A pool's results are untested | 421 | 85 | Kept |
+| An unusual count | 388 | 38 | Kept |
+| Two workers raced | 148 | 2 | Kept, for its unit test |
+| Near another request's unusual count | 253 | 1 | Deleted |
+| An odd step | 1 | 0 | Deleted |
+| Guesses at once beside a paused reply; results left over; a named call beside another's; a feed's calls | 0 | 0 | Deleted |
+| Pipelines, crowds, and a worker's unmarked turn | 0 | 0 | Kept: the suite hardly has them, and unit tests do |
+
+`python3 -m lab.grade.rules` prints such figures. Deleting the first of those cost `python_fan_out` in the corpus one more wrong `likely` graph, and freed 82 right ones there of a doubt.
+
+Three link rules were wrong more often than right on the corpus, which favours hard cases. With the suite they are not, so they stay: `dealt` is right in 89% of 8,978 links, `hand_back` in 99% of 25,054, and `after_reply` in 81% of 499.
+
+## Calls that a request leaves behind
+
+With `likely` graphs counted in, the generated plans were only 98.0% exact. Nearly all the wrong ones lacked the call of an asyncio task or greenlet that nothing awaits. The collector names no request for such a call, just as for a poller's, and the model had learnt to pass over both.
+
+A poller keeps a beat, and work that requests leave does not. So the gaps between runs of ownerless calls are compared, and unless they are steady such a call counts against the requests in hand.
+
+| Tried | Wrong with no doubt, in the plans | Cost in right graphs |
+|---|--:|---|
+| Nothing | 1,630 | |
+| Any ownerless call off the beat | 58 | 1,237 of `node_timer_in_place_of_a_call`, whose timer calls only now and then |
+| But not one that looks like a known timer's, and off the beat until shown steady | 39 | 3,935 of `plan_virtual_threads_queues_a_job`, whose jobs nearly always follow the reply |
+| And not where tasks migrate (chosen) | About 40 | 80 in the corpus, and up to 172 in a run's first second. 1,767 in a run whose queued jobs mostly follow the reply |
+
+Two pollers in one process, or a consumer of messages, are off the beat too. Requests that overlap their calls are then `doubtful`.
+
+## A trace id that comes again
+
+An id was forgotten 2 s after its reply, and then proved any call for a sibling request with the same id. The collector now keeps a part of each of about the last 65,000 expired ids. One that comes again still decides, but proves nothing.
+
+## Not done
+
+The slicer did not shrink. [As before](what-each-rule-earns.md), nearly every rule has a server or a unit test that needs it, and a `likely` graph must be as good as a `complete` one was.

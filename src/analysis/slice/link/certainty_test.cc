@@ -1,0 +1,65 @@
+#include <gmock/gmock.h>
+
+#include "analysis/slice/trace_test.h"
+
+namespace stitch {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr uint8_t kWhole = kFrameBegins | kFrameEnds;
+
+struct Completeness : testing::Test {
+  Trace& Later() { return trace.At(now += 100); }
+  void Ask(Id thread, Id client) { Later().Receive(thread, client).Frame(thread, Framing::kHttp1, kWhole); }
+  void Reply(Id thread, Id client) { Later().Write(thread, client).Frame(thread, Framing::kHttp1, kWhole); }
+  void Call(Id thread) {
+    const Id server = trace.Outbound(80);
+    Later().Write(thread, server), Later().Receive(thread, server);
+  }
+  std::vector<bool> Complete() {
+    std::vector<bool> complete;
+    for (const Hop& hop : trace.At(now + 1'000'000).Slice().hops) {
+      EXPECT_TRUE(hop.doubts.empty());
+      complete.push_back(IsComplete(hop));
+    }
+    return complete;
+  }
+
+  Trace trace;
+  Nanos now = 0;
+  const Id first = trace.Thread("worker"), second = trace.Thread("worker");
+  const Id a = trace.Inbound(), b = trace.Inbound();
+};
+
+TEST_F(Completeness, HoldsBesideCallsThatAreProvenToBeAnothers) {
+  Ask(first, a), Ask(second, b), Call(first), Call(second), Reply(first, a), Reply(second, b);
+  EXPECT_THAT(Complete(), ElementsAre(true, true));
+}
+
+TEST_F(Completeness, IsLostToACallOfNoRequestOnlyWhileTheRequestIsInHand) {
+  Ask(first, a), Call(first), Reply(first, a);
+  Ask(first, a), Call(first), Call(second), Reply(first, a);
+  Ask(first, a), Call(first), Reply(first, a);
+  EXPECT_THAT(Complete(), ElementsAre(true, false, true));
+}
+
+TEST_F(Completeness, IsNotLostToTheCallsOfAnotherProcess) {
+  Ask(first, a), Call(first), Call(trace.Thread("neighbour", 2)), Reply(first, a);
+  EXPECT_THAT(Complete(), ElementsAre(true));
+}
+
+TEST_F(Completeness, IsLostToACallWhoseOwnerIsGuessedAndFiledFirst) {
+  Ask(first, a), Ask(second, b), Reply(second, b), Call(second);
+  Ask(second, b), Reply(second, b);
+  now += 1'000'000, Reply(first, a);
+  EXPECT_THAT(Complete(), ElementsAre(false, false, true));
+}
+
+TEST_F(Completeness, NeedsFramesThatBoundTheRequest) {
+  Later().Receive(first, a), Call(first), Later().Write(first, a);
+  EXPECT_THAT(Complete(), ElementsAre(false));
+}
+
+}  // namespace
+}  // namespace stitch
