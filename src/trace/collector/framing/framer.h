@@ -70,7 +70,7 @@ struct Report {
     edges.clear();
     heads_used = operations_used = 0;
     http2_from.reset();
-    control = payload = goodbye = finished = false;
+    control = payload = goodbye = finished = asks_for_tls = false;
   }
 
   std::vector<Edge> edges;
@@ -83,6 +83,7 @@ struct Report {
   bool payload = false;       // and bytes of one, or that are not understood.
   bool goodbye = false;       // With `control`.
   bool finished = false;      // The connection is not, or no longer, of this framer's protocol.
+  bool asks_for_tls = false;  // With `finished`: MySQL's login goes on inside TLS.
   // With `finished`: HTTP/2 follows from this position, and its first stream is the open request.
   std::optional<uint32_t> http2_from;
 };
@@ -131,8 +132,9 @@ Recogniser RecogniseHttp1, RecogniseHttp2, RecogniseMysql, RecognisePostgres, Re
     RecogniseRedis, RecogniseTls;
 
 std::unique_ptr<Framer> UpgradeToHttp2(Side client);
-// For the TLS that PostgreSQL has agreed to.
-std::unique_ptr<Framer> UpgradeToTls(Side client);
+// For the TLS that a database has agreed to, which begins with a login.
+enum class Login : uint8_t { kNone, kPostgres, kMysql };
+std::unique_ptr<Framer> UpgradeToTls(Side client, Login login);
 
 constexpr Status StatusOfHttp(int code) {
   return code < 400 ? Status::kOk : code < 500 ? Status::kClientError : Status::kFailed;

@@ -14,6 +14,8 @@ bool IsBefore(uint32_t position, uint32_t other) {
   return static_cast<int32_t>(position - other) < 0;
 }
 
+bool IsTlsHandshake(const Transfer& record) { return record.head().starts_with('\x16'); }
+
 }  // namespace
 
 void Layer::Take(Transfer transfer, std::optional<uint32_t> written, Report& report) {
@@ -82,7 +84,11 @@ void Layer::Recognise(const Transfer& transfer) {
         RecogniseMysql, RecogniseMongo, RecogniseKafka, RecogniseHttp2}) {
     framer_ = recognise(transfer, client_);
     tls_ = framer_ && recognise == RecogniseTls;
-    if (framer_) return;
+    if (!framer_) continue;
+    if (std::exchange(awaits_hello_, false) && tls_ && transfer.side == client_ &&
+        IsTlsHandshake(transfer))
+      framer_ = UpgradeToTls(client_, Login::kMysql);
+    return;
   }
 }
 
@@ -90,7 +96,8 @@ void Layer::Recognise(const Transfer& transfer) {
 void Layer::Finish(uint32_t position, Report& report) {
   if (framing() != Framing::kUnknown) report.edges.push_back({position, 0, kFrameLost});
   tls_ = framing() == Framing::kPostgres;
-  framer_ = tls_ ? UpgradeToTls(client_) : nullptr;
+  framer_ = tls_ ? UpgradeToTls(client_, Login::kPostgres) : nullptr;
+  awaits_hello_ = report.asks_for_tls;
 }
 
 void Layer::NoteHole(bool bytes_too) {

@@ -62,6 +62,7 @@ class Layer {
   ProxyHeader proxy_header_;
   Side client_;
   bool tls_ = false;
+  bool awaits_hello_ = false;  // A client of MySQL has asked for TLS.
   bool unseen_ = true;
   bool realign_ = false;
   std::array<bool, 2> broken_{};

@@ -328,8 +328,7 @@ class Mysql : public OrderedFramer {
     if (state_.sends_file) {
       state_.role = Role::kFile;
     } else if (stage_ == Stage::kLogin && LengthOf(header) == kAskTlsBytes) {
-      // With no frame, the handshake is a part of the login's first turn.
-      report.finished = report.payload = true;
+      report.finished = report.asks_for_tls = report.control = true;
     } else if (header[3] != 0) {
       if (stage_ == Stage::kCommands && !changes_user_) return false;
       state_.role = Role::kLogin;

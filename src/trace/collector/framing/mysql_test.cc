@@ -80,9 +80,30 @@ TEST(Mysql, OrByAStatementWhoseHeaderWasReadApart) {
 TEST(Mysql, GivesWayToTls) {
   Server server;
   server.Writes(kGreeting);
-  EXPECT_EQ(server.Reads(Packet(1, std::string(32, '\0'))), "lost") << "the login begins here";
+  EXPECT_EQ(server.Reads(Packet(1, std::string(32, '\0'))), "control lost");
   server.Reads("\x16\3\1\0\2hi"s);
   EXPECT_EQ(server.report.edges.at(0).flags, kFrameControl | kFrameInTls);
+}
+
+TEST(Mysql, ItsLoginAndPingsAreNoRequestsInsideTlsThatIsNotRead) {
+  const auto record = [](char bytes) {
+    return "\x17\3\3\0"s + static_cast<char>(bytes + 17) + std::string(bytes + 17, 'x');
+  };
+  Server server;
+  server.Writes(kGreeting);
+  server.Reads(Packet(1, std::string(32, '\0')));
+  server.Reads("\x16\3\1\0\2hi"s);
+  server.Writes("\x16\3\3\0\2hi"s);
+  EXPECT_EQ(server.Reads(record(90)), "control");
+  EXPECT_EQ(server.Writes(record(6)), "control") << "it asks for the password";
+  EXPECT_EQ(server.Reads(record(20)), "control");
+  EXPECT_EQ(server.Writes(record(11)), "control");
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_EQ(server.Reads(record(30)), "");
+    EXPECT_EQ(server.Writes(record(11)), "");
+    EXPECT_EQ(server.Reads(record(5)), "control");
+    EXPECT_EQ(server.Writes(record(11)), "control");
+  }
 }
 
 TEST(Mysql, AFileIsAPartOfItsLoad) {

@@ -15,6 +15,9 @@ constexpr uint32_t kJavasPadding = 16;
 
 constexpr uint8_t kMostLoginTurns = 4;
 constexpr uint32_t kShortestSettings = 200;
+constexpr uint32_t kShortestTicket = 64;
+constexpr uint32_t kBareCommandBytes = 5 + kSealBytes;
+constexpr uint32_t kAskPasswordBytes = 6 + kSealBytes;
 
 bool IsHeader(std::string_view bytes) {
   constexpr uint32_t kLongest = (1 << 14) + 2048;
@@ -25,11 +28,14 @@ bool IsHeader(std::string_view bytes) {
 
 class Tls : public Framer {
  public:
-  Tls(Side client, bool from_hello, bool logs_in = false)
+  Tls(Side client, bool from_hello, Login login = Login::kNone)
       : client_(client),
         stage_(from_hello ? Stage::kHello : Stage::kData),
         has_data_(!from_hello),
-        login_turns_(logs_in ? kMostLoginTurns : 0) {}
+        login_(login),
+        login_turns_(login == Login::kPostgres ? kMostLoginTurns
+                     : login == Login::kMysql  ? 2
+                                               : 0) {}
 
   void Take(const Transfer& transfer, Report& report) override {
     Direction& direction = directions_[transfer.side];
@@ -133,10 +139,15 @@ class Tls : public Framer {
   }
 
   // PostgreSQL's login ends with the server's settings, which are longer than any challenge.
+  // MySQL's is one turn, unless the server's last word is to ask for the whole password.
   bool IsOfLogin(Side side, uint32_t bytes) {
+    // A command of MySQL with no argument, such as a ping or a goodbye, is no request either.
+    if (login_ == Login::kMysql && side == client_ && bytes == kBareCommandBytes) login_turns_ = 2;
     if (login_turns_ == 0) return false;
     if (side == client_) return --login_turns_ != 0;
-    if (bytes >= kShortestSettings) login_turns_ = 0;
+    if (login_ == Login::kPostgres && bytes >= kShortestSettings) login_turns_ = 0;
+    if (login_ == Login::kMysql && bytes < kShortestTicket)
+      login_turns_ = bytes == kAskPasswordBytes ? 2 : 1;
     return true;
   }
 
@@ -184,6 +195,7 @@ class Tls : public Framer {
   Side client_;
   Stage stage_;
   bool has_data_;
+  Login login_;
   uint8_t login_turns_;  // One more than the client's login may yet have.
   bool early_data_ = false;
   uint8_t proofs_ = 0;
@@ -195,8 +207,8 @@ class Tls : public Framer {
 
 }  // namespace
 
-std::unique_ptr<Framer> UpgradeToTls(Side client) {
-  return std::make_unique<Tls>(client, true, true);
+std::unique_ptr<Framer> UpgradeToTls(Side client, Login login) {
+  return std::make_unique<Tls>(client, true, login);
 }
 
 std::unique_ptr<Framer> RecogniseTls(const Transfer& transfer, Side client) {
