@@ -29,7 +29,7 @@ def test_cause_is_named(name, tmp_path):
     expect(verdict.right, verdict.detail)
 
 
-@known_bug("over 0.1% of complete graphs are wrong, above all on a busy machine")
+@known_bug("over 0.1% of likely graphs are wrong, above all on a busy machine")
 @pytest.mark.parametrize(
     "name",
     [
@@ -41,7 +41,7 @@ def test_cause_is_named(name, tmp_path):
         "lock_never_released",
     ],
 )
-def test_complete_graphs_are_exact(name, tmp_path):
+def test_likely_graphs_are_exact(name, tmp_path):
     report = Job(name, SEED, tmp_path / name).run()
     expect(
         report.counts["false_undoubted"] * 1000 <= report.counts["undoubted"], report.graph_line()

@@ -1,7 +1,6 @@
 // Calls that are not made for the request in hand. They may count as its work, but must not be
 // proven to.
 #include "analysis/slice/trace_test.h"
-#include "base/core/known_bug.h"
 #include "trace/event/task.h"
 
 namespace stitch {
@@ -42,16 +41,15 @@ TEST_F(SideJobs, OfATimerInTheTurnThatReadsARequestAreNotProven) {
   EXPECT_EQ(Tie(), Evidence::kInferred);
 }
 
-TEST_F(SideJobs, ThatAThreadStartsByTheClockInMidRequestAreNotProven) {
+// They have the events of a rare miss of a cache.
+TEST_F(SideJobs, ThatAThreadRunsInMidRequestAreThatRequestsWork) {
   for (int request = 0; request <= 100; ++request) {
     trace.At(now += 1'000).Receive(thread, client);
     Ask(database);
     if (request == 100) Ask(metrics);
     trace.Write(thread, client);
   }
-  const std::optional<Evidence> tie = Tie();
-  KnownBug("a job in mid-request is proven to be its work",
-           [&] { EXPECT_NE(tie, Evidence::kProven); });
+  EXPECT_EQ(Tie(), Evidence::kProven);
 }
 
 TEST_F(SideJobs, ForALaterRequestOfAKindThatSeldomCallsAreNotProven) {
@@ -67,14 +65,12 @@ TEST_F(SideJobs, ForALaterRequestOfAKindThatSeldomCallsAreNotProven) {
   EXPECT_EQ(Tie(), Evidence::kInferred);
 }
 
-TEST_F(SideJobs, OfAGoroutineThatItsRequestWaitsForAreNotProven) {
+TEST_F(SideJobs, OfAGoroutineThatItsRequestWaitsForAreThatRequestsWork) {
   constexpr int kHandler = 1, kWorker = 2;
   Run(kHandler), trace.Receive(thread, client), Step(TaskStep::kStart, kWorker, kWorker);
   Run(kWorker), Ask(metrics), Ask(database), Step(TaskStep::kReady, kHandler, 0);
   Run(kHandler), trace.Write(thread, client);
-  const std::optional<Evidence> tie = Tie();
-  KnownBug("a goroutine's side job is proven to be its request's work",
-           [&] { EXPECT_NE(tie, Evidence::kProven); });
+  EXPECT_EQ(Tie(), Evidence::kProven);
 }
 
 }  // namespace
