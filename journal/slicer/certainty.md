@@ -38,7 +38,7 @@ The suite's patterns were recorded with seed 11 on 32 cores at a load of 70 to 1
 | Guesses at once beside a paused reply; results left over; a named call beside another's; a feed's calls | 0 | 0 | Deleted |
 | Pipelines, crowds, and a worker's unmarked turn | 0 | 0 | Kept: the suite hardly has them, and unit tests do |
 
-`python3 -m lab.grade.rules` prints such figures. Deleting the first of those cost `python_fan_out` in the corpus one more wrong `likely` graph, and freed 82 right ones there of a doubt.
+`python3 -m lab.grade.rules` prints such figures. Deleting the first of those cost `python_fan_out` in the corpus one more wrong `likely` graph, and freed 82 right ones in the corpus of a doubt.
 
 Three link rules were wrong more often than right on the corpus, which favours hard cases. With the suite they are not, so they stay: `dealt` is right in 89% of 8,978 links, `hand_back` in 99% of 25,054, and `after_reply` in 81% of 499.
 
@@ -60,6 +60,10 @@ Two pollers in one process, or a consumer of messages, are off the beat too. Req
 ## A trace id that comes again
 
 An id was forgotten 2 s after its reply, and then proved any call for a sibling request with the same id. The collector now keeps a part of each of about the last 65,000 expired ids. One that comes again still decides, but proves nothing.
+
+## Cost
+
+By cachegrind, slicing takes 1.2% more instructions in `five_tiers`, 1.9% in `pool_saturated` and 3.2% in `nginx_busy`. That includes [the table of outcomes](outcomes.md), and a profile that is older than the code.
 
 ## Not done
 

@@ -43,6 +43,7 @@ def test_cause_is_named(name, tmp_path):
 )
 def test_likely_graphs_are_exact(name, tmp_path):
     report = Job(name, SEED, tmp_path / name).run()
+    assert not report.counts["false_complete"], report.graph_line()
     expect(
         report.counts["false_undoubted"] * 1000 <= report.counts["undoubted"], report.graph_line()
     )
