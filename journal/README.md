@@ -120,6 +120,8 @@ Designs that have been replaced, in whole or in part:
 | What survives the loss of a zone? | [Zones](cluster/zones.md) |
 | How does an etcd member with an old disk come back? | [An etcd member that comes back](cluster/etcd-members.md) |
 | How long does a window wait for a new collector? | [One deadline for collectors that are not on the roster](cluster/one-deadline.md) |
+| What does a silent host hold up? | [Stored is not final](cluster/stored-is-not-final.md) |
+| Where do events go that come after their windows are stored? | [What arrives late goes to a supplement](cluster/supplements.md) |
 | What keeps a final answer from changing? | [What a final answer shows is sealed with it](cluster/sealed-absences.md) |
 | What is kept of last month? | [History costs by its incidents](cluster/thin-history.md) |
 | What does a nearly idle host cost? | [What a light host costs](cluster/light-hosts.md) |

@@ -51,7 +51,7 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "Final results are {{ $value | humanizeDuration }} behind the slowest host; `stitch status` says what they wait for"
+          summary: "Stored results are {{ $value | humanizeDuration }} behind the slowest host; `stitch status` says what they wait for"
       - alert: StitchHostGivenUp
         expr: max by (job, host) (stitch_host_given_up) == 1
         labels: {severity: info}

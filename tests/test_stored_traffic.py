@@ -22,11 +22,12 @@ def stacks(cluster, end_ns):
     return hashlib.sha256(cluster.run("stacks", f"--range=..{end_ns / 1e9}").encode()).hexdigest()
 
 
-def outcome(cluster, final_ns):
+def outcome(cluster, final_ns, *flags):
     """Of a settled cluster, so with the windows that were not yet sealed in its archive."""
+    requests = cluster.lines("requests", *flags)
     return {
         "events": cluster.json("audit")["acknowledged"],
-        "requests": sum(each["hops"][0]["tier"] == ENTRY for each in cluster.lines("requests")),
+        "requests": sum(each["hops"][0]["tier"] == ENTRY for each in requests),
         "stacks": stacks(cluster, final_ns),
     }
 
@@ -46,7 +47,8 @@ def test_final_requests_stay_and_the_audit_balances(archive, tmp_path):
         for request, shown in expected["shown"].items():
             assert_holds(cluster.json("show", request), shown)
         # Archives have this from 0.4.0 on.
-        assert_holds(outcome(cluster, expected["final_ns"]), expected.get("outcome", {}))
+        # The last half second of a retired host is in its supplement.
+        assert_holds(outcome(cluster, expected["final_ns"], "--late"), expected.get("outcome", {}))
 
 
 @pytest.mark.parametrize("name", STACKS)

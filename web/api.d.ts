@@ -197,6 +197,7 @@ interface Heatmap extends Period {
   oldest_ns: number;
   newest_ns: number;
   final_before_ns: number;
+  stored_before_ns: number;
   live: boolean;
   requests: number;
   entry: string|null;
@@ -315,6 +316,7 @@ interface Status {
   repairing: boolean;
   results_lost: boolean;
   final_before_ns: number|null;
+  stored_before_ns: number|null;
   nodes: Stitcher[];
   hosts: Host[];
 }

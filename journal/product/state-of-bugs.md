@@ -283,7 +283,7 @@ Each is named by its check and its script. Those of `page` and `unscripted` have
 | `newcomer/shifted_replay_resumes_torn` | open | Its script, `clusters/shifted_replay_resumes_torn`, passes. Beside other hosts it is still torn, with no expected failure. [Entry](../bugs/cluster/shifted-replay-resumes-torn.md) |
 | `newcomer/slow_rebuild_is_late` | mended | `clusters/slow_rebuild_is_late`. [Entry](../bugs/cluster/slow-rebuild-is-late.md) |
 | `newcomer/upgrade_invents_requests` | mended | Such callees are of `unknown` origin. `Linker.AHopThatAnUpgradeBringsLateIsNotFromOutsideIfItLooksLikeACallee`. [Entry](../bugs/cluster/upgrade-invents-requests.md) |
-| `fix-opens/kept_duplicate` | open | Its script passes. A rival that also started in the outage is left: `Losses.NorOneWhoseRivalAlsoStartedInTheOutage`. [Entry](../bugs/cluster/kept-open-revives-a-duplicate.md) |
+| `fix-opens/kept_duplicate` | open | Its script passes. A rival that also started in the outage is left: `Losses.AKeptOpenRevivesNoDuplicateWhoseRivalAlsoStartedInTheOutage`. [Entry](../bugs/cluster/kept-open-revives-a-duplicate.md) |
 | `fix-opens/kept_revoked` | mended | Its scripts pass. `RevokedUnheard.*`. [Entry](../bugs/cluster/revoked-host-is-admitted.md) |
 | `fix-opens/rebuild` | open | Mended but for 88 late events of a collector that started 95 s in, with no expected failure. `Rebuilt.AndOneThatStartsAfterTheFirstHasMoved`. [Entry](../bugs/cluster/later-collector-is-late.md) |
 | `ledger/tier_lacks_its_time` | open (not yet tried) | Also a request in the wrong window. No expected failure. [Entry](last-check.md) |
@@ -295,7 +295,7 @@ Each is named by its check and its script. Those of `page` and `unscripted` have
 | `ledger/cut_off_is_external` | open (not yet tried) | No expected failure. [Entry](../bugs/join/cut-off-server-is-external.md) |
 | `ledger/download` | mended | `graphs/download_beside_a_paused_collector` |
 | `ledger/frozen` | open | Its scripts pass. A stall of over 11 minutes is left: `JoinTest.NorIsOneThatLiesUnreadForAQuarterOfAnHour` |
-| `ledger/restart_without_etcd` | open | Its scripts pass. Stitchers that all restart meanwhile are left: `Losses.NorIsItForgottenIfAllStitchersRestartMeanwhile`. Its cost: `Losses.NorShouldOneThatEndedCleanlyInTheOutageHoldUpTheSeal`. [Entry](../bugs/cluster/forgotten-while-etcd-is-down.md) |
+| `ledger/restart_without_etcd` | open | Its scripts pass. Stitchers that all restart meanwhile are left: `Losses.NorIsItForgottenIfAllStitchersRestartMeanwhile`. Its cost: `Losses.ACollectorThatEndedCleanlyInAnOutageHoldsUpNoSeal`. [Entry](../bugs/cluster/forgotten-while-etcd-is-down.md) |
 | `fix-hosts/old_name_revoked_first` | open (not yet tried) | `Renamed.AndLosesNothingIfItsOldNameIsRevokedFirst`, `Renamed.AndLeavesNoWaitIfItsOldNameIsFreedFirst`. [Entry](../bugs/cluster/old-name-revoked-first.md) |
 | `fix-hosts/freed_before_an_upgrade` | mended | `TurnedAway.AHostThatAnEarlierReleaseFreedIsAwaited`. [Entry](../bugs/cluster/name-freed-before-an-upgrade.md) |
 | `fix-hosts/stranger` | open | The endless wait is mended: `Rebuilt.ButNotForEverIfItIsRestarted`. One unnamed wait of up to 90 s for each host is left, so its script still fails. It has no expected failure. [Entry](../bugs/cluster/stranger-holds-the-seal.md) |
@@ -326,7 +326,7 @@ Each is named by its check and its script. Those of `page` and `unscripted` have
 | `outlets/drag` | mended | `test_an_ended_incident_keeps_its_times_with_another_baseline`. [Entry](../bugs/page/baseline-in-a-range-drops-times.md) |
 | `outlets/late_after_refusals` | mended | `Services.SoDoThoseToOneThatWasDeadInTheLastFinalMinute`. [Entry](../bugs/answers/refusals-pass-for-untraced.md) |
 | `outlets/both_metrics` | mended | `Incidents.ARiseAndFailuresThatGoOnAreInOneVerdictWhicheverCameFirst`. [Entry](../bugs/answers/failures-hide-a-rise.md) |
-| `outlets/follow_more` | open | Its script passes. A key with no other header of its own is left: `FollowerRestarts.SoDoThoseWhoseKeyIsAllThatNamesTheirTenant`. [Entry](../bugs/answers/follower-skips-its-downtime.md) |
+| `outlets/follow_more` | open | Its script passes. A key with no other header of its own is left: `FollowerRestarts.WhoseKeyIsAllThatNamesTheirTenantGoOnWhereItStopped`. [Entry](../bugs/answers/follower-skips-its-downtime.md) |
 | `outlets/follow_range` | mended | `FollowerRestarts.WithAnotherRangeOrNoneGoOnWhereTheyStopped`. [Entry](../bugs/answers/follower-skips-its-downtime.md) |
 
 ## Bugs that the journal and the history showed

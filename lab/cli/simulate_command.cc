@@ -10,14 +10,16 @@ struct Flags {
   uint64_t seed = 1;
   size_t count = 1;
   bool lasting = false;
+  bool late = false;
   int threads = static_cast<int>(std::thread::hardware_concurrency());
 };
 
 int Run(const Flags& flags) {
   const std::vector<Verdict> failed = RunTrials(flags.count, flags.threads, [&](size_t index) {
     const uint64_t seed = flags.seed + index;
-    Verdict verdict = flags.lasting ? RunTrial(DrawLastingOptions(seed), LastingTroubles)
-                                    : RunTrial(DrawOptions(seed), RandomFaults);
+    Verdict verdict = flags.late      ? RunTrial(DrawLateOptions(seed), LateStartsAndReturns)
+                      : flags.lasting ? RunTrial(DrawLastingOptions(seed), LastingTroubles)
+                                      : RunTrial(DrawOptions(seed), RandomFaults);
     if (flags.count == 1) fmt::print(stderr, "{}", verdict.log);
     if (!verdict.violation.empty()) fmt::print("seed {}: {}\n", verdict.seed, verdict.violation);
     std::fflush(stdout);
@@ -33,6 +35,7 @@ Command::Run Declare(CLI::App& command) {
   command.add_option("--count", flags->count, "How many seeds; with one, its log is printed")
       ->check(CLI::Range(1, 10'000'000));
   command.add_flag("--lasting", flags->lasting, "Leave late hosts and poor disks after the faults");
+  command.add_flag("--late", flags->late, "Let hosts start late, fall silent and return");
   command.add_option("--threads", flags->threads, "Seeds at once")->check(CLI::Range(1, 1024));
   return [flags] { return Run(*flags); };
 }

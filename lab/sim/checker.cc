@@ -5,6 +5,7 @@
 #include <numeric>
 #include <set>
 
+#include "analysis/graph/host_window.h"
 #include "base/core/error.h"
 
 namespace stitch::trials {
@@ -90,6 +91,7 @@ void Checker::Watch(Nanos duration) {
 void Checker::Look(Results& results) {
   const Extent before = results.GetExtent();
   CheckNothingIsFinalEarly(before.final_before);
+  CheckOnlySilentHostsArePassed(before.stored_before());
   const std::vector<WindowInfo> windows = results.Windows(kAllTime);
   const Extent after = retention ? results.GetExtent() : before;
   Require(retention || !after.expired, "results expired");
@@ -97,11 +99,12 @@ void Checker::Look(Results& results) {
   WindowRange final{after.expired ? after.windows.begin : 0, 0};
   for (const WindowInfo& info : windows) final.end = info.final ? info.window + 1 : final.end;
   CheckNothingIsFinalEarly(final.end);
+  for (const WindowInfo& info : windows) final.end = info.stored() ? info.window + 1 : final.end;
   CheckFinalWindowsNeverChange(windows, final);
   CheckNoRequestIsInvented(results, windows);
   if (windows.empty()) return;
   const WindowInfo& sample = windows[rig_.world.Random() % windows.size()];
-  if (sample.window < before.final_before && sample.final && !retention)
+  if (sample.window < before.stored_before() && sample.stored() && !retention)
     CheckGraphs(results, sample);
 }
 
@@ -110,13 +113,23 @@ void Checker::CheckNothingIsFinalEarly(Window final_before) const {
   for (const Rig::Host& host : rig_.hosts) {
     if (host.offered == host.batches.size()) continue;
     const BatchHeader& unsent = host.batches[host.offered].header;
-    const pb::Tenure* tenure = retirement ? rig_.chronicle.LatestOf(unsent.stream) : nullptr;
-    if (tenure && (tenure->ending() == pb::SILENT || tenure->ending() == pb::RETIRED ||
-                   final_before <= tenure->first_window())) {
+    if (retirement && (!rig_.chronicle.LatestOf(unsent.stream) ||
+                       final_before <= rig_.chronicle.PassedBefore(unsent.stream, true)))
       continue;
-    }
     Require(StartOf(final_before) <= unsent.begin + unsent.clock_offset,
             "window {} is final before {} has passed it", final_before - 1, host.name());
+  }
+}
+
+void Checker::CheckOnlySilentHostsArePassed(Window stored_before) const {
+  for (const Rig::Host& host : rig_.hosts) {
+    if (host.offered == host.batches.size()) continue;
+    const BatchHeader& unsent = host.batches[host.offered].header;
+    if (retirement && (!rig_.chronicle.LatestOf(unsent.stream) ||
+                       stored_before <= rig_.chronicle.PassedBefore(unsent.stream, false)))
+      continue;
+    Require(StartOf(stored_before) <= unsent.begin + unsent.clock_offset,
+            "window {} is stored before {} has passed it", stored_before - 1, host.name());
   }
 }
 
@@ -125,7 +138,7 @@ void Checker::CheckFinalWindowsNeverChange(const std::vector<WindowInfo>& window
   const Window cut = FirstCut();
   std::map<Window, uint64_t> digests;
   for (const WindowInfo& info : windows) {
-    if (!info.final || info.window < final.begin) continue;
+    if (!info.stored() || info.window < final.begin) continue;
     digests[info.window] = info.head.digest;
     const auto [seen, added] = digests_.try_emplace(info.window, info.head.digest);
     Require(seen->second == info.head.digest, "final window {} changed", info.window);
@@ -187,7 +200,8 @@ void Checker::CheckNoRequestIsInvented(Results& results,
     const uint64_t made = reference.contains(info.window) ? reference.at(info.window).requests : 0;
     uint64_t shown = info.head.latencies.CountOf(Origin::kOutside);
     // Its callees are rightly taken for those of a client that is not traced.
-    if (shown > made && rig_.chronicle.GaveUpAStranger(rig_.workload))
+    if ((shown > made || info.window >= cut) &&
+        (rig_.options().late_starters > 0 || rig_.chronicle.GaveUpAStranger(rig_.workload)))
       shown = RequestsAtGateways(results, info.window);
     const uint64_t most = info.window < cut ? made : left;
     Require(shown <= most, "window {} shows {} requests of {}", info.window, shown, most);
@@ -217,6 +231,7 @@ void Checker::Conclude(Nanos limit) {
         Look(results);
         CheckEventsAreCountedOnce(audit);
         CheckEventsHaveOneOwner(results, audit);
+        if (retirement && !retention) CheckSupplementsHoldWhatIsLate(results, audit);
         const std::string own = results.Summarize(kAllTime).Encode();
         Require(retention || summary.empty() || own == summary, "stitchers' summaries differ");
         summary = own;
@@ -265,6 +280,34 @@ void Checker::CheckEventsHaveOneOwner(Results& results, const Audit& audit) cons
   Require(requests > 0 && in_graphs == audit.settled.in_graphs, "graphs are missing");
   Require(RequestsIn(results.Summarize(kAllTime), kAllTraffic) == requests,
           "the summary lacks requests");
+}
+
+void Checker::CheckSupplementsHoldWhatIsLate(Results& results, const Audit& audit) const {
+  std::multiset<HopId> held;
+  Tally late;
+  for (const LateWindow& one : results.LateWindows(kAllTime)) {
+    const HostWindow window = HostWindow::Decode(one.records.view());
+    for (const Tally& unmatched : window.ledger.unmatched) late += unmatched;
+    window.ForEachHop([&, hop = Hop()](PackedHop packed, bool open) mutable {
+      if (open) return;
+      packed.Decode(hop);
+      late += hop.events;
+      held.insert(IdOf(hop));
+    });
+  }
+  const Tally& counted = audit.settled.unmatched[static_cast<size_t>(Unmatched::kLate)];
+  Require(late == counted, "supplements hold {} events, and {} are late", late.count,
+          counted.count);
+  if (!rig_.chronicle.NoneBrokeOff(rig_.workload)) return;
+  for (const WindowInfo& info : results.Windows(kAllTime)) {
+    for (const Bytes& graphs : results.Graphs(info.window, false)) AddHopsOf(graphs, held);
+  }
+  std::multiset<HopId> made;
+  for (const Bytes& graphs : rig_.workload.graphs) AddHopsOf(graphs, made);
+  for (const HopId& hop : made) {
+    Require(held.count(hop) == 1, "the hop of {} that began at {} is held {} times",
+            std::get<0>(hop), std::get<1>(hop), held.count(hop));
+  }
 }
 
 void Checker::CheckNoStitcherGaveUp() const {

@@ -29,8 +29,8 @@ class Checker {
   // The faults have ended. From now on, what every host has sent must be final within `bound`.
   void ExpectProgress(Nanos bound) { progress_bound_ = bound; }
 
-  // Hosts may be given up. From the first that is, windows wait and are compared as the roster had
-  // it.
+  // Hosts may be passed or given up. From the first that is, windows wait and are compared as the
+  // roster had it.
   bool retirement = false;
   // The cluster may be too slow for its hosts. While it says so, the seal must keep moving,
   // and pass what was acknowledged within twice the bound.
@@ -41,11 +41,13 @@ class Checker {
  private:
   void Look(Results& results);
   void CheckNothingIsFinalEarly(Window final_before) const;
+  void CheckOnlySilentHostsArePassed(Window stored_before) const;
   void CheckFinalWindowsNeverChange(const std::vector<WindowInfo>& windows, WindowRange final);
   void CheckNoRequestIsInvented(Results& results, const std::vector<WindowInfo>& windows) const;
   void CheckFinalWindowsFollowFromTheRoster() const;
   void CheckEventsAreCountedOnce(const Audit& audit) const;
   void CheckEventsHaveOneOwner(Results& results, const Audit& audit) const;
+  void CheckSupplementsHoldWhatIsLate(Results& results, const Audit& audit) const;
   void CheckTheSealMoves(const pb::ClusterStatus& status);
   // The window that every host has passed with its first `batches`, as far as the seal goes.
   Nanos Passed(size_t (*batches)(const Rig::Host&)) const;

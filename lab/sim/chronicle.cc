@@ -5,7 +5,8 @@
 #include "analysis/skeleton/local_join.h"
 #include "analysis/slice/slicer.h"
 #include "cluster/control/departures.h"
-#include "cluster/control/view.h"
+#include "cluster/control/gaps.h"
+#include "cluster/control/life.h"
 #include "cluster/results/store/catalog.h"
 
 namespace stitch::trials {
@@ -20,7 +21,12 @@ void Chronicle::Note(const MetaStore::Transaction& applied) {
   for (const auto& [key, value] : applied.writes) {
     if (key == StateLog::ChangeKey(next)) {
       log_.Catch({{key, *value}}, next, next == 1);
-      for (const pb::Tenure& tenure : log_.state().roster()) tenures_[tenure.id()] = tenure;
+      for (const pb::Tenure& tenure : log_.state().roster()) {
+        tenures_[tenure.id()] = tenure;
+        auto& gaps = gaps_[tenure.id()];
+        for (const pb::Gap& gap : tenure.gaps()) gaps[gap.opened_in()] = gap;
+        if (IsGivenUp(tenure)) given_up_.insert(gaps.rbegin()->first);
+      }
       // One may end and leave in the same version.
       for (const pb::Tenure& left : log_.just_left()) {
         const auto write = std::ranges::find(applied.writes, StoreDeparture(left).key,
@@ -29,6 +35,9 @@ void Chronicle::Note(const MetaStore::Transaction& applied) {
         departure.ParseFromString(write->value.value());
         tenures_[left.id()].set_ending(departure.ending());
         *tenures_[left.id()].mutable_end() = departure.end();
+        for (auto& [revision, gap] : gaps_[left.id()]) {
+          if (gap.end() == kEndOfTime) gap.set_end(gap.begin());
+        }
       }
     }
     pb::Seal seal;
@@ -46,10 +55,36 @@ const pb::Tenure* Chronicle::LatestOf(StreamId stream) const {
   return nullptr;
 }
 
+Window Chronicle::PassedBefore(StreamId stream, bool for_good) const {
+  Window before = 0;
+  for (const auto& [id, tenure] : tenures_) {
+    if (tenure.stream() != stream) continue;
+    before = std::max(before, tenure.ending() > pb::CLOSED && LatestOf(stream) == &tenure
+                                  ? kEndOfTime
+                                  : tenure.first_window());
+    for (const auto& [revision, gap] : gaps_.at(id)) {
+      if (!for_good || given_up_.contains(revision)) before = std::max(before, gap.end());
+    }
+  }
+  return before;
+}
+
+bool Chronicle::NoneBrokeOff(const Workload& workload) const {
+  return std::ranges::all_of(std::views::values(tenures_), [&](const pb::Tenure& tenure) {
+    return std::ranges::count(workload.hosts, tenure.stream(), StreamOf) > 0
+               ? tenure.ending() == pb::CLOSED && tenure.start().next_sequence() == 0
+               : tenure.end().events() == 0;
+  });
+}
+
 Window Chronicle::FirstCut(const Workload& workload) const {
+  const auto is_unknown = [&](const auto& batches) { return !LatestOf(StreamOf(batches)); };
+  if (std::ranges::any_of(workload.hosts, is_unknown)) return 0;
   Window first = kEndOfTime;
   for (const auto& [id, tenure] : tenures_) {
     const bool known = std::ranges::count(workload.hosts, tenure.stream(), StreamOf) > 0;
+    if (known && !gaps_.at(id).empty())
+      first = std::min(first, gaps_.at(id).begin()->second.begin() - 1 - kSkewWindows);
     if (known ? tenure.ending() <= pb::CLOSED : tenure.end().events() == 0) continue;
     const Window end = known ? CompleteBefore(tenure.end().progress(), 0) : tenure.first_window();
     first = std::min(first, end - 1 - kSkewWindows);
@@ -59,7 +94,10 @@ Window Chronicle::FirstCut(const Workload& workload) const {
 
 bool Chronicle::GaveUpAStranger(const Workload& workload) const {
   return std::ranges::any_of(std::views::values(tenures_), [&](const pb::Tenure& tenure) {
-    return tenure.ending() > pb::CLOSED && tenure.end().next_sequence() == 0 &&
+    const auto& gaps = gaps_.at(tenure.id());
+    const bool passed_first =
+        !gaps.empty() && gaps.begin()->second.begin() <= tenure.first_window();
+    return (passed_first || (tenure.ending() > pb::CLOSED && tenure.end().next_sequence() == 0)) &&
            std::ranges::count(workload.hosts, tenure.stream(), StreamOf) > 0;
   });
 }
@@ -69,14 +107,19 @@ std::map<Window, PieceHead> Chronicle::Reference(const Workload& workload) const
   for (const auto& [id, tenure] : tenures_) {
     const auto host = std::ranges::find(workload.hosts, tenure.stream(), StreamOf);
     if (host == workload.hosts.end()) continue;
-    Slicer slicer(tenure.first_window(), LostAt(tenure.start()));
+    Slicer slicer(SlicedFrom(tenure), LostAt(tenure.start()));
     slicer.HoldUntil(tenure.held_until());
     std::vector<SlicedWindow> sliced;
-    for (uint64_t at = tenure.start().next_sequence(); at < tenure.end().next_sequence(); ++at) {
+    const uint64_t end = tenure.has_end() ? tenure.end().next_sequence() : host->size();
+    for (uint64_t at = tenure.start().next_sequence(); at < end; ++at) {
       slicer.Push(host->at(at).bytes.view(), sliced);
     }
     if (!tenure.end().last()) slicer.Truncate(sliced);
-    for (SlicedWindow& one : sliced) records.emplace(one.window, std::move(one.records));
+    pb::Tenure with_gaps;
+    for (const auto& [revision, gap] : gaps_.at(id)) *with_gaps.add_gaps() = gap;
+    for (SlicedWindow& one : sliced) {
+      if (!GapAt(with_gaps, one.window)) records.emplace(one.window, std::move(one.records));
+    }
   }
   std::map<Window, PieceHead> reference;
   LocalJoin join(1, kSkewWindows);

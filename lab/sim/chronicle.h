@@ -18,16 +18,23 @@ class Chronicle {
 
   // Null if the stream has never been on the roster.
   const pb::Tenure* LatestOf(StreamId stream) const;
+  // One past the last window that was stored without the stream, or may be. With `for_good`, only
+  // those count that did not have to wait for it to become final.
+  Window PassedBefore(StreamId stream, bool for_good) const;
+  // Whether each stream has had one slicer, from its first batch to its last.
+  bool NoneBrokeOff(const Workload& workload) const;
   // The first window that may differ from a clean run's, because a stream broke off or was added.
   Window FirstCut(const Workload& workload) const;
   // Whether a host was given up before it had sent anything, so that nothing shows whom it calls.
   bool GaveUpAStranger(const Workload& workload) const;
-  // As Workload::reference, with one slicer for each tenure. All must have ended.
+  // As Workload::reference, with one slicer for each tenure. All must have ended or be passed.
   std::map<Window, PieceHead> Reference(const Workload& workload) const;
 
  private:
   StateLog log_;
   std::map<TenureId, pb::Tenure> tenures_;
+  std::map<TenureId, std::map<uint64_t, pb::Gap>> gaps_;  // By the revisions that opened them.
+  std::set<uint64_t> given_up_;                           // Those revisions.
   std::set<Window> drained_at_;  // Seals at which no stream was open, so nothing was left waiting.
 };
 

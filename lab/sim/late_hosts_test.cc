@@ -5,7 +5,6 @@
 
 #include "analysis/skeleton/local_join.h"
 #include "analysis/slice/slicer.h"
-#include "base/core/known_bug.h"
 #include "cluster/results/link/link_service.h"
 #include "lab/sim/trial.h"
 #include "query/answers/local_answerer.h"
@@ -201,7 +200,7 @@ TEST(LateHosts, TheWindowsInWhichACallerReturnsInventNoRequests) {
   });
 }
 
-TEST(LateHosts, NorDoThoseInWhichTwoStitchersDie) {
+TEST(LateHosts, TheWindowsInWhichTwoStitchersDieInventNoRequests) {
   for (size_t first = 0; first < 4; ++first) {
     const auto scenario = [first](Rig& rig, Checker& checker) {
       Observer observer(rig, checker);
@@ -225,7 +224,7 @@ TEST(LateHosts, NorDoThoseInWhichTwoStitchersDie) {
 }
 
 // The cold start has no residue, and the drivers after it have only what that one left.
-TEST(LateHosts, NorThoseAfterBothCopiesOfTheResidueWereAwayWithoutACaller) {
+TEST(LateHosts, NoRequestIsInventedAfterBothResiduesWereAwayWithoutACaller) {
   for (size_t first = 0; first < 4; ++first) {
     const auto scenario = [first](Rig& rig, Checker& checker) {
       Observer observer(rig, checker);
@@ -251,7 +250,7 @@ TEST(LateHosts, NorThoseAfterBothCopiesOfTheResidueWereAwayWithoutACaller) {
   }
 }
 
-TEST(LateHosts, NorThoseAfterThePreviewSkipsAheadWithoutACaller) {
+TEST(LateHosts, NoRequestIsInventedAfterThePreviewSkipsAheadWithoutACaller) {
   Play({.seed = kPlainSeed, .duration = 35 * kSecond}, [](Rig& rig, Observer& observer) {
     observer.Watch(2 * kSecond);
     Lag(rig, "gateway", kForEver);
@@ -369,7 +368,8 @@ TEST(LateHosts, ABacklogDrainsThoughEveryHostIsAlwaysALittleLate) {
   });
 }
 
-// What one join makes of the batches that the hosts have sent, with each stream ended there.
+// What one join makes of the batches that the hosts have sent. What a slicer still holds is no
+// part of that.
 std::map<Window, uint64_t> DigestsOfWhatWasSent(const Rig& rig) {
   WindowRange windows{WindowOf(rig.workload.start), 0};
   LocalJoin join(1, kSkewWindows);
@@ -378,7 +378,6 @@ std::map<Window, uint64_t> DigestsOfWhatWasSent(const Rig& rig) {
     Slicer slicer(WindowOf(first.begin + first.clock_offset));
     std::vector<SlicedWindow> sliced;
     for (size_t i = 0; i < host.offered; ++i) slicer.Push(host.batches[i].bytes.view(), sliced);
-    slicer.Truncate(sliced);
     for (const SlicedWindow& one : sliced) join.AddRecords(one.window, {&one.records, 1});
     windows.end = std::max(windows.end, slicer.next_window());
   }
@@ -451,123 +450,32 @@ TEST(LateHosts, WindowsThatAreSealedWithoutAHostSaySoForGood) {
   }
 }
 
-// Each request that began in `first` or later is as in a run with no cut. But the new slicer does
-// not know what a thread was asleep for, so the events of its first wake-up may be background.
-void ExpectUnbrokenRequests(const Rig& rig, ClusterResults results, std::string_view host,
-                            Window first) {
-  LocalJoin join(1, kSkewWindows);
-  const WindowRange windows{WindowOf(rig.workload.start), WindowOf(rig.workload.end) + 2};
-  for (const std::vector<QueuedBatch>& batches : rig.workload.hosts) {
-    Slicer slicer(windows.begin);
-    std::vector<SlicedWindow> sliced;
-    for (const QueuedBatch& batch : batches) slicer.Push(batch.bytes.view(), sliced);
-    for (const SlicedWindow& one : sliced) join.AddRecords(one.window, {&one.records, 1});
-  }
-  using Facts = std::tuple<Nanos, Origin, size_t, Tally>;
-  const auto facts_of = [](const Request& one) {
-    return Facts(one.latency, one.origin, OwnNodes(one).size(), one.events);
-  };
-  std::map<RequestId, Facts> shown;
-  for (Window window = first; window < windows.end; ++window) {
-    for (const Bytes& graphs : results.Graphs(window, false))
-      ForEachRequest(graphs.view(), [&](const Request& one) { shown[one.id] = facts_of(one); });
-  }
-  const std::vector<Piece> pieces = join.Settle(windows, true);
-  const auto for_each = [&](const auto& visit) {
-    for (const Piece& piece : pieces) {
-      for (const Bytes& graphs : {piece.slow_graphs, piece.other_graphs}) {
-        ForEachRequest(graphs.view(), [&](const Request& one) {
-          if (one.start < StartOf(first)) return;
-          std::vector<uint32_t> threads;
-          for (const Node& node : OwnNodes(one)) {
-            for (uint32_t i = 0; i < node.hop.workers && node.hop.host == host; ++i)
-              threads.push_back(node.hop.actors[i].tid);
-          }
-          visit(one, threads);
-        });
-      }
+// Another host holds up the seal meanwhile.
+TEST(LateHosts, OneThatIsRetiredAndReturnsBeforeItsWindowsAreStoredLosesNothing) {
+  for (const uint64_t seed : {kPlainSeed, kFewThreadsSeed}) {
+    for (size_t victim = 0; victim < 3; ++victim) {
+      const auto scenario = [&](Rig& rig, Checker& checker) {
+        checker.retirement = true;
+        checker.Watch((9 + 3 * victim) * kSecond);
+        rig.hosts.back().lag = kForEver;
+        checker.Watch(2 * kSecond);
+        rig.hosts[victim].lag = kForEver;
+        rig.Retire(rig.hosts[victim]);
+        checker.Watch(15 * kSecond);
+        rig.hosts[victim].lag = 15 * kSecond;
+        checker.Watch(11 * kSecond);
+        for (Rig::Server& server : rig.servers) server.machine.Restart();
+        Lag(rig, "", 0);
+        checker.Conclude();
+        std::map<Window, uint64_t> digests, clean;
+        for (const WindowInfo& info : rig.Reader(rig.servers[0]).Windows(kAllTime))
+          digests[info.window] = info.head.digest;
+        for (const auto& [window, head] : rig.workload.reference) clean[window] = head.digest;
+        EXPECT_EQ(digests, clean) << seed << " " << victim;
+      };
+      EXPECT_EQ(RunTrial({.seed = seed, .duration = 45 * kSecond}, scenario).violation, "");
     }
-  };
-  std::map<uint32_t, std::set<Nanos>> starts;
-  for_each([&](const Request& one, const std::vector<uint32_t>& threads) {
-    for (const uint32_t thread : threads) starts[thread].insert(one.start);
-  });
-  int whole = 0;
-  for_each([&](const Request& one, const std::vector<uint32_t>& threads) {
-    const bool wakes = std::ranges::any_of(
-        threads, [&](uint32_t thread) { return *starts[thread].begin() == one.start; });
-    Facts facts = shown[one.id];
-    if (wakes) std::get<Tally>(facts) = one.events;
-    whole += !wakes && !threads.empty();
-    EXPECT_EQ(facts, facts_of(one)) << host << " " << WindowOf(one.start) - first;
-  });
-  if (rig.options().seed == kFewThreadsSeed) EXPECT_GT(whole, 50);
-}
-
-// The host is given up, and returns before the seal. `check` gets the windows in which its
-// batches have yet to define everything again.
-void PlayReturn(uint64_t seed, size_t victim,
-                const std::function<void(Rig&, Observer&, WindowRange)>& check) {
-  const auto scenario = [&](Rig& rig, Checker& checker) {
-    Observer observer(rig, checker);
-    checker.retirement = true;
-    checker.Watch((9 + 3 * victim) * kSecond);
-    rig.hosts.back().lag = kForEver;
-    checker.Watch(2 * kSecond);
-    const Window cut = observer.Now();
-    rig.hosts[victim].lag = kForEver;
-    rig.Retire(rig.hosts[victim]);
-    checker.Watch(15 * kSecond);
-    // So that its slicer is saved and restored while it holds them.
-    rig.hosts[victim].lag = 15 * kSecond;
-    checker.Watch(11 * kSecond);
-    for (Rig::Server& server : rig.servers) server.machine.Restart();
-    Lag(rig, "", 0);
-    checker.Conclude();
-    const Window defined =
-        rig.chronicle.LatestOf(rig.hosts[victim].batches[0].header.stream)->defined_by();
-    EXPECT_GT(defined, cut);
-    check(rig, observer, {cut, defined});
-  };
-  EXPECT_EQ(RunTrial({.seed = seed, .duration = 45 * kSecond}, scenario).violation, "");
-}
-
-TEST(LateHosts, OneThatIsGivenUpAndReturnsBeforeTheSealLosesOnlyTheRequestsAtTheCut) {
-  for (size_t victim = 0; victim < 3; ++victim) {
-    PlayReturn(kPlainSeed, victim, [victim](Rig& rig, Observer& observer, WindowRange blind) {
-      const Window cut = blind.begin;
-      for (const WindowInfo& info : observer.Reader().Windows({cut + 2, kEndOfTime})) {
-        const PieceHead& whole = rig.workload.reference.at(info.window);
-        EXPECT_EQ(RequestsIn({info}), whole.requests) << info.window - cut;
-        // Each request here is the first of some thread in a large pool.
-        EXPECT_GE(info.head.ledger.in_graphs.count, whole.ledger.in_graphs.count * 9 / 10)
-            << info.window - cut;
-      }
-      ExpectUnbrokenRequests(rig, observer.Reader(), rig.hosts[victim].name(), cut + 2);
-    });
-    PlayReturn(kFewThreadsSeed, victim, [victim](Rig& rig, Observer& observer, WindowRange blind) {
-      ExpectUnbrokenRequests(rig, observer.Reader(), rig.hosts[victim].name(), blind.end);
-    });
   }
-}
-
-TEST(LateHosts, NorShouldItLoseThose) {
-  PlayReturn(kPlainSeed, 0, [](Rig& rig, Observer& observer, WindowRange blind) {
-    KnownBug("its new slicer knows nothing of the old one's", [&] {
-      for (const WindowInfo& info : observer.Reader().Windows({blind.begin - 2, blind.end}))
-        EXPECT_EQ(info.head.digest, rig.workload.reference.at(info.window).digest);
-    });
-  });
-}
-
-// These hosts send batches that were made before, as a replay does. This one is cut in the middle
-// of a period of definitions.
-TEST(LateHosts, SoDoesAReplayWhoseConnectionsFallOutOfUse) {
-  PlayReturn(kFewThreadsSeed, 2, [](Rig& rig, Observer& observer, WindowRange blind) {
-    KnownBug("a running replay does not define them again", [&] {
-      ExpectUnbrokenRequests(rig, observer.Reader(), rig.hosts[2].name(), blind.begin + 2);
-    });
-  });
 }
 
 // Its collector started while it alone was cut off, so the seal could not wait for it.
@@ -653,7 +561,7 @@ TEST(LateHosts, AWholeTierThatIsLateFromTheStartMakesNoRequestsOfItsCallees) {
 }
 
 // Its first windows have come, but only after the fresh join has passed them.
-TEST(LateHosts, NorDoesOneThatSendsFromTheStartAndIsAlwaysBehind) {
+TEST(LateHosts, ATierThatIsAlwaysBehindMakesNoRequestsOfItsCallees) {
   const Rig::Options options{.seed = kPlainSeed, .duration = 20 * kSecond};
   const Verdict verdict = RunTrial(options, [](Rig& rig, Checker& checker) {
     Observer observer(rig, checker);

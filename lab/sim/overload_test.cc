@@ -162,7 +162,7 @@ struct Filled {
 // Holds a host back from 100 s on, until others have been slowed for it, or just waits
 // `for_as_long`.
 Filled FillLogs(NodeOptions node, Nanos& for_as_long) {
-  node.silence_limit = node.pressed_silence_limit = 900 * kSecond;
+  node.silence_limit = node.wait_for_hosts = node.shortest_wait = 900 * kSecond;
   const Rig::Options options{.duration = 200 * kSecond, .node = node};
   Filled filled;
   const Verdict verdict = RunTrial(options, [&](Rig& rig, Checker& checker) {

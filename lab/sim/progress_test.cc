@@ -45,7 +45,9 @@ TEST(Progress, AllThatAStillHostHasPassedBecomesFinal) {
 
 TEST(Progress, HostsThatAFullDiskHoldsBackAreNotWaitedFor) {
   for (size_t full = 0; full < 3; ++full) {
-    Play({.duration = 60 * kSecond}, [full](Rig& rig, Checker& checker) {
+    Rig::Options options{.duration = 60 * kSecond};
+    options.node.shortest_wait = kNoLimit;
+    Play(options, [full](Rig& rig, Checker& checker) {
       checker.Watch(10 * kSecond);
       sim::FakeDisk& disk = rig.servers[full].machine.disk();
       disk.faults.capacity = disk.UsedBytes() + (200 << 20);
@@ -96,9 +98,12 @@ Nanos AgeOfAnswers(Rig& rig) {
   return rig.now() - StartOf(rig.Reader(*rig.AnyReady()).GetExtent().windows.end);
 }
 
-TEST(Progress, ByDefaultAHostIsWaitedForAsLongAsThereIsRoom) {
+TEST(Progress, AHostThatIsWaitedForAQuarterOfAnHourCostsLittleAndChangesNoDigest) {
   constexpr Nanos kAway = 920 * kSecond;
-  const Rig::Options options{.seed = 8, .nodes = 1, .duration = kAway + 45 * kSecond, .node = {}};
+  const Rig::Options options{.seed = 8,
+                             .nodes = 1,
+                             .duration = kAway + 45 * kSecond,
+                             .node = {.wait_for_hosts = 2 * kAway}};
   Play(options, [](Rig& rig, Checker& checker) {
     rig.world.RunFor(15 * kSecond);
     rig.hosts[1].lag = rig.now();
@@ -117,7 +122,10 @@ TEST(Progress, ByDefaultAHostIsWaitedForAsLongAsThereIsRoom) {
 }
 
 TEST(Progress, WindowsThatFillMemoryDoNotPassForAFullDisk) {
-  Play({.seed = 8, .nodes = 1, .duration = 130 * kSecond, .node = {.memory = 256 << 10}},
+  Play({.seed = 8,
+        .nodes = 1,
+        .duration = 130 * kSecond,
+        .node = {.memory = 256 << 10, .shortest_wait = kNoLimit}},
        [](Rig& rig, Checker&) {
          rig.world.RunFor(15 * kSecond);
          rig.hosts[1].lag = rig.now();
@@ -129,16 +137,20 @@ TEST(Progress, WindowsThatFillMemoryDoNotPassForAFullDisk) {
        });
 }
 
-TEST(Progress, AHostIsGivenUpOnceTheWindowsThatWaitForItFillMemory) {
-  Play({.seed = 8, .nodes = 1, .duration = 400 * kSecond, .node = {.memory = 1 << 20}},
+TEST(Progress, AHostIsPassedOnceTheWindowsThatWaitForItFillMemory) {
+  Play({.seed = 8,
+        .nodes = 1,
+        .duration = 400 * kSecond,
+        .node = {.memory = 1 << 20, .wait_for_hosts = 900 * kSecond}},
        [](Rig& rig, Checker& checker) {
          checker.retirement = true;
          rig.world.RunFor(15 * kSecond);
          rig.hosts[1].lag = rig.now();
          rig.world.RunFor(200 * kSecond);
-         EXPECT_GT(rig.now() - FinalBefore(rig), 200 * kSecond);
+         EXPECT_GT(rig.now() - rig.servers[0].node().Status().stored_before(), 200 * kSecond);
          rig.world.RunFor(150 * kSecond);
-         EXPECT_LT(rig.now() - FinalBefore(rig), 3 * kSecond);
+         EXPECT_LT(rig.now() - rig.servers[0].node().Status().stored_before(), 3 * kSecond);
+         EXPECT_GT(rig.now() - FinalBefore(rig), 350 * kSecond);
          rig.hosts[1].lag = 0;
          checker.Conclude();
        });
@@ -226,7 +238,7 @@ TEST(Progress, AllStitchersButOneRestart) {
   }
 }
 
-TEST(Progress, ButThatOneIsWaitedForIfAnotherHasAnOldDisk) {
+TEST(Progress, TheOneThatDidNotRestartIsWaitedForIfAnotherHasAnOldDisk) {
   Play({.duration = 25 * kSecond}, [](Rig& rig, Checker& checker) {
     checker.Watch(9 * kSecond);
     const pb::ClusterStatus::Host host = rig.servers[0].node().Status().hosts(0);

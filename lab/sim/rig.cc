@@ -40,7 +40,7 @@ Rig::Rig(const Options& options)
   world.RunUntil([&] { return std::ranges::all_of(servers, formed); }, kStartLimit);
   readers_.emplace(client_.process(), [cluster = servers[0].node().cluster()] { return cluster; });
   for (const auto& batches : workload.hosts) AddHost(batches);
-  const auto enrolled = [](const Host& host) { return host.shipper().enrolled(); };
+  const auto enrolled = [](const Host& host) { return host.lag != 0 || host.shipper().enrolled(); };
   world.RunUntil([&] { return std::ranges::all_of(hosts, enrolled); }, kStartLimit);
   for (Host& host : hosts) world.After(0, [this, &host] { Feed(host); });
 }
@@ -93,6 +93,8 @@ void Rig::AddHost(const std::vector<QueuedBatch>& batches) {
   host.machine.Start([options](sim::Process& process) {
     return std::make_shared<Shipper>(process, process, nullptr, options);
   });
+  const auto after_first = (hosts.size() + options_.seed) % workload.hosts.size();
+  if (std::cmp_less(after_first, options_.late_starters)) return void(host.lag = sim::kForever);
   host.shipper().Enroll({batches[0].header});
 }
 

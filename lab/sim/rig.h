@@ -36,7 +36,8 @@ class Rig {
     uint64_t spool = 0;   // If set, hosts drop what does not fit into so many bytes.
     NodeOptions node{.partition_bytes = 1};  // The streams are small, and would all fit into one.
     std::function<void(sim::Machine&)> prepare = [](sim::Machine&) {};  // Each stitcher's machine.
-    int hosts = 0;  // If set, they are those of FleetOf, and not the seed's few.
+    int hosts = 0;          // If set, they are those of FleetOf, and not the seed's few.
+    int late_starters = 0;  // So many hosts do not call the cluster until their `lag` is lowered.
   };
   struct Server {
     Stitcher& node() const { return machine.program<Stitcher>(); }

@@ -87,7 +87,8 @@ TEST(Scenario, ALateHostAndAFullDiskDoNotDeadlock) {
                                .node = {.memory = 1 << 20,
                                         .disk = 1 << 20,
                                         .silence_limit = 900 * kSecond,
-                                        .pressed_silence_limit = 900 * kSecond}};
+                                        .wait_for_hosts = 900 * kSecond,
+                                        .shortest_wait = 900 * kSecond}};
     Play(options, [](Rig& rig, Checker& checker) {
       checker.retention = true;
       checker.Watch(8 * kSecond);
@@ -102,16 +103,17 @@ TEST(Scenario, ALateHostAndAFullDiskDoNotDeadlock) {
   }
 }
 
-TEST(Scenario, ByDefaultALateHostIsGivenUpOnceItFillsTheDisk) {
+TEST(Scenario, ByDefaultWindowsAreStoredWithoutALateHostThatFillsTheDisk) {
   Play({.duration = 200 * kSecond, .node = {.memory = 1 << 20, .disk = 1 << 20}},
        [](Rig& rig, Checker& checker) {
          checker.retention = checker.retirement = true;
          checker.Watch(8 * kSecond);
          rig.hosts[0].lag = 1000 * kSecond;
-         checker.Watch(80 * kSecond);
-         EXPECT_LT(StartOf(ExtentOf(rig).final_before), rig.now() - 75 * kSecond);
-         checker.Watch(100 * kSecond);
-         EXPECT_GT(StartOf(ExtentOf(rig).final_before), rig.now() - 5 * kSecond);
+         checker.Watch(14 * kSecond);
+         EXPECT_LT(StartOf(ExtentOf(rig).stored_before()), rig.now() - 13 * kSecond);
+         checker.Watch(166 * kSecond);
+         EXPECT_GT(StartOf(ExtentOf(rig).stored_before()), rig.now() - 5 * kSecond);
+         EXPECT_LT(StartOf(ExtentOf(rig).final_before), rig.now() - 175 * kSecond);
          rig.hosts[0].lag = 0;
          checker.Conclude();
        });

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "lab/sim/nemesis.h"
+#include "query/answers/with_supplements.h"
 
 namespace stitch::trials {
 namespace {
@@ -15,7 +16,8 @@ bool HasTightDisks(const Rig& rig) { return rig.options().node.disk <= 2 * kTigh
 
 void Outlast(const Nemesis& nemesis, Rig& rig, Checker& checker) {
   const NodeOptions& node = rig.options().node;
-  checker.retirement = node.silence_limit < rig.options().duration;
+  // Full logs shorten the wait for a host.
+  checker.retirement = node.silence_limit < rig.options().duration || HasTightDisks(rig);
   checker.retention = HasTightDisks(rig);
   while (!nemesis.healed()) checker.Watch(kSecond);
   checker.ExpectProgress(kProgressBound + (rig.dead_collectors > 0 ? node.silence_limit : 0));
@@ -108,6 +110,83 @@ void LastingTroubles(Rig& rig, Checker& checker) {
   stopped.lag = 0;
   for (Rig::Server& server : rig.servers) server.machine.disk_time = 4 * kMillisecond;
   checker.Conclude();
+}
+
+Rig::Options DrawLateOptions(uint64_t seed) {
+  sim::Scheduler dice(Mix(seed));
+  Rig::Options options = DrawOptions(seed);
+  options.nodes = std::min(options.nodes, 7);
+  options.replay = false;
+  options.prepare = [](sim::Machine&) {};
+  options.duration = 30 * kSecond;
+  options.node.disk = NodeOptions().disk;
+  options.node.wait_for_hosts = dice.Between(2, 6) * kSecond;
+  options.node.silence_limit = dice.Chance(0.7) ? 35 * kSecond : dice.Between(2, 9) * kSecond;
+  options.late_starters = static_cast<int>(dice.Between(0, 2));
+  return options;
+}
+
+void LateStartsAndReturns(Rig& rig, Checker& checker) {
+  sim::World& world = rig.world;
+  checker.retirement = true;
+  const Nanos duration = rig.options().duration;
+  for (Rig::Host& host : rig.hosts) {
+    Nanos at = host.lag == 0 ? 0 : world.Between(5 * kSecond, duration + 10 * kSecond);
+    world.After(at, [&host] { host.lag = 0; });
+    while (world.Chance(0.5) && (at += world.Between(0, duration / 2)) < duration) {
+      world.After(at, [&host] { host.lag = sim::kForever; });
+      const Nanos away = world.Between(kSecond, 18 * kSecond);
+      if (world.Chance(0.2)) world.After(at + away / 2, [&rig, &host] { rig.Retire(host); });
+      world.After(at += away, [&host] { host.lag = 0; });
+    }
+  }
+  std::optional<Nemesis> nemesis;
+  if (rig.options().seed % 2 == 0) nemesis.emplace(rig, duration + 8 * kSecond);
+  checker.Watch(duration + 20 * kSecond);
+  while (nemesis && !nemesis->healed()) checker.Watch(kSecond);
+  checker.Conclude();
+  if (!rig.chronicle.NoneBrokeOff(rig.workload)) return;
+  ClusterResults results = rig.Reader(*rig.AnyReady());
+  const std::vector<std::string> differences = DifferencesWithLate(rig, results);
+  Require(differences.empty(), "--late differs in {} requests: {}", differences.size(),
+          differences.empty() ? "" : differences[0]);
+}
+
+std::vector<std::string> DifferencesWithLate(const Rig& rig, Results& results) {
+  // By the root, since a request that waited for a caller is filed in a later window.
+  using Requests = std::multimap<HopId, std::string>;
+  const auto add = [](const Bytes& graphs, Requests& requests) {
+    ForEachRequest(graphs.view(), [&](const Request& one) {
+      requests.emplace(IdOf(one.nodes[0].hop),
+                       fmt::format("{} hops, {} events, {} ns", OwnNodes(one).size(),
+                                   one.events.count, one.latency));
+    });
+  };
+  Requests made;
+  for (const Bytes& graphs : rig.workload.graphs) add(graphs, made);
+  RejoinedWindows rejoined;
+  WithSupplements late(results, rejoined);
+  Requests shown;
+  uint64_t counted = 0;
+  for (const WindowInfo& info : late.Windows(late.GetExtent().windows)) {
+    counted += info.head.requests;
+    for (const Bytes& graphs : late.Graphs(info.window, false)) add(graphs, shown);
+  }
+  std::vector<std::string> differences;
+  const auto list = [&](const Requests& these, const Requests& those, std::string_view how) {
+    std::vector<std::pair<HopId, std::string>> only;
+    std::ranges::set_difference(these, those, std::back_inserter(only));
+    for (const auto& [root, facts] : only) {
+      differences.push_back(fmt::format("{} at {} ms on {}, with {}", how,
+                                        (std::get<1>(root) - sim::kEpoch) / kMillisecond,
+                                        std::get<0>(root), facts));
+    }
+  };
+  list(made, shown, "it lacks one");
+  list(shown, made, "it adds one");
+  if (counted != shown.size())
+    differences.push_back(fmt::format("it counts {} of {}", counted, shown.size()));
+  return differences;
 }
 
 std::vector<Verdict> RunTrials(size_t count, int threads,

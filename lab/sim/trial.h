@@ -31,6 +31,13 @@ void RandomFaultsThatSlowNobody(Rig& rig, Checker& checker);
 Rig::Options DrawLastingOptions(uint64_t seed);
 void LastingTroubles(Rig& rig, Checker& checker);
 
+// A cluster that waits only seconds for a host. Hosts start late, fall silent, are retired and
+// return, with half of the seeds under random faults too.
+Rig::Options DrawLateOptions(uint64_t seed);
+void LateStartsAndReturns(Rig& rig, Checker& checker);
+// How the requests that `--late` gives differ from those of a run in which no host was late.
+std::vector<std::string> DifferencesWithLate(const Rig& rig, Results& results);
+
 // The verdicts of those of `count` trials that found a violation, in order.
 std::vector<Verdict> RunTrials(size_t count, int threads,
                                const std::function<Verdict(size_t index)>& trial);

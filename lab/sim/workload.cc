@@ -38,6 +38,9 @@ void StitchDirectly(Workload& workload) {
   }
   for (const Piece& piece : join.Settle({first, end}, true)) {
     workload.reference[piece.window] += piece.head;
+    for (const Bytes& graphs : {piece.slow_graphs, piece.other_graphs}) {
+      if (!graphs.empty()) workload.graphs.push_back(graphs);
+    }
   }
 }
 
@@ -69,6 +72,19 @@ const Workload& MadeOnce(const fleet::Options& options) {
 }
 
 }  // namespace
+
+HopId IdOf(const Hop& hop) {
+  return {std::string(hop.host), hop.start + hop.clock_offset, hop.end - hop.start,
+          hop.link.connection, hop.events.count};
+}
+
+void AddHopsOf(const Bytes& graphs, std::multiset<HopId>& hops) {
+  ForEachRequest(graphs.view(), [&](const Request& request) {
+    for (const Node& node : OwnNodes(request)) {
+      if (!node.open) hops.insert(IdOf(node.hop));
+    }
+  });
+}
 
 const Workload& WorkloadOf(uint64_t variant, Nanos duration) {
   return MadeOnce(OptionsOf(variant % kVariants, duration));

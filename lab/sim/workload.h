@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "analysis/join/piece.h"
@@ -9,12 +10,19 @@
 
 namespace stitch::trials {
 
+// Its host, its start in cluster time, its length, its connection and how many events it has.
+using HopId = std::tuple<std::string, Nanos, Nanos, uint64_t, uint64_t>;
+HopId IdOf(const Hop& hop);
+// Those that have ended.
+void AddHopsOf(const Bytes& graphs, std::multiset<HopId>& hops);
+
 // Small streams, and what they must come to.
 struct Workload {
   std::vector<std::vector<QueuedBatch>> hosts;
   Tally events;  // From the batches' headers alone.
   // From one slicer for each host and one partition, with no cluster.
   std::map<Window, PieceHead> reference;
+  std::vector<Bytes> graphs;
   Nanos start = 0;  // Cluster time.
   Nanos end = 0;
 };

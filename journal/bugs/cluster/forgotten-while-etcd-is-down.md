@@ -12,4 +12,4 @@
 
 **Cost.** A collector that runs only during an outage of etcd, and never returns, holds up final results like any dead host. That includes one that ends cleanly in the outage, such as `collect -- true`: no stitcher hears of its end, so final results wait until it is restarted on its spool, retired or given up. In two runs they were 51 to 55 s behind and falling further, against 1 s before the fix, which then left 2,280 events `late` in one of them. Each stitcher keeps up to 16 MiB of opens.
 
-**Tests.** `Losses.OneThatCalledWhileTheMetaStoreWasAwayIsAwaitedThoughItIsThenCutOff`, `Losses.OneThatIsDestroyedBeforeTheMetaStoreIsBackIsCounted` and `Losses.AnOpenThatAStitcherHasKeptRevivesNoStream`. `Losses.NorIsItForgottenIfAllStitchersRestartMeanwhile` and `Losses.NorShouldOneThatEndedCleanlyInTheOutageHoldUpTheSeal` are expected to fail.
+**Tests.** `Losses.OneThatCalledWhileTheMetaStoreWasAwayIsAwaitedThoughItIsThenCutOff`, `Losses.OneThatIsDestroyedBeforeTheMetaStoreIsBackIsCounted` and `Losses.AnOpenThatAStitcherHasKeptRevivesNoStream`. `Losses.NorIsItForgottenIfAllStitchersRestartMeanwhile` and `Losses.ACollectorThatEndedCleanlyInAnOutageHoldsUpNoSeal` are expected to fail.

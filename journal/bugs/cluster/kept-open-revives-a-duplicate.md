@@ -12,4 +12,4 @@
 
 **Cost.** A known duplicate is awaited only while it calls.
 
-**Tests.** `Losses.NorADuplicateThatAnotherStitcherHasRefused`. `Losses.NorOneWhoseRivalAlsoStartedInTheOutage` is expected to fail.
+**Tests.** `Losses.AKeptOpenRevivesNoDuplicateThatAnotherStitcherHasRefused`. `Losses.AKeptOpenRevivesNoDuplicateWhoseRivalAlsoStartedInTheOutage` is expected to fail.

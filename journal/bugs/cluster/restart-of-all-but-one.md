@@ -8,4 +8,4 @@
 
 **What is left.** If the collector is dead too, nothing shows what was acknowledged. That stream waits for the stitcher, or for `drain --force`.
 
-**Tests.** `Progress.AllStitchersButOneRestart` and `Progress.ButThatOneIsWaitedForIfAnotherHasAnOldDisk`. `Trap9.ANewFollowerCountsOnlyOnceItHasCaughtUp` asserted the wait. It now does so with an old disk, and asserts that a whole one goes on.
+**Tests.** `Progress.AllStitchersButOneRestart` and `Progress.TheOneThatDidNotRestartIsWaitedForIfAnotherHasAnOldDisk`. `Trap9.ANewFollowerCountsOnlyOnceItHasCaughtUp` asserted the wait. It now does so with an old disk, and asserts that a whole one goes on.

@@ -13,4 +13,4 @@ and moves its mark, so a repeat adds nothing. Receipts of another cluster, or ol
 
 **Cost.** Up to 16 empty files in a spool that used to be left empty. One more call, with two reads of etcd, when a collector starts on such a spool. Time was not measured.
 
-**Tests.** `Losses.SoIsAStreamThatHasClosedSinceTheBackup`, `SoAreSeveralOfThemAndOnlyOnce`, `Receipts.CountNothingForForgottenStreamsOrAnotherClusters` and `Spool.KeepsTheLatestReceiptsForLaterProcesses`.
+**Tests.** `Losses.ARestoreCountsAStreamThatHasClosedSinceTheBackup`, `ARestoreCountsSeveralClosedStreamsAndOnlyOnce`, `Receipts.CountNothingForForgottenStreamsOrAnotherClusters` and `Spool.KeepsTheLatestReceiptsForLaterProcesses`.

@@ -24,7 +24,7 @@ sealed nothing between the death and its restart: it then looks just like one th
 **Cost.** Each collector renames one empty file a second, with no sync, where it used to change nothing. A spool keeps up to 256 empty files, and a start makes a call for each 16.
 
 **Tests.** In `Losses`: `OfAStreamThatWasKilledSinceTheBackupHaveANumber`, `OfAKilledStreamAreTheSameAfterARestore`, `OfAStreamThatHasNoHeirUntilTheRestoreHaveANumber`, `TheReceiptOfACloneCountsNothingTwice`,
-`SoAreMoreOfThemThanFitIntoACall` and `SoIsTheRunningStreamOfAnOldCollectorUnlessItComesFromElsewhere`. Also `NorIsItIfThisClusterWasSealingWhenItsOwnWentAway` and `clusters/restore_misses_streams`.
+`ARestoreCountsMoreClosedStreamsThanFitIntoACall` and `SoIsTheRunningStreamOfAnOldCollectorUnlessItComesFromElsewhere`. Also `NorIsItIfThisClusterWasSealingWhenItsOwnWentAway` and `clusters/restore_misses_streams`.
 
 Three tests changed. `Shipping.AHealthyCollectorSpoolsNoBatch` forbade every change to the disk, and now allows that rename. Two had passed by the luck of their seeds:
 `ABackupThatIsPutBackOverNewerFilesIsRefused` had no newer file unless the stitchers restarted, and `TheSealWaitsForAnOriginalWhoseCloneHasItsName` could have a batch still on its way.

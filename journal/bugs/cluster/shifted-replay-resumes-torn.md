@@ -10,4 +10,4 @@
 
 **Cost.** On a cluster with no other host, the last second of a stopped `replay --shift` stays provisional until it goes on or is retired, and it goes on at its earlier times. Beside other hosts it is still retired after 10 s, is listed as `missing`, and has a seam.
 
-**Tests.** `Roster.EvenIfItIsShifted` and `tests/live/clusters/shifted_replay_resumes_torn.py`. Two tests in `tests/test_replay.py` wanted a lone shifted replay to be retired, which is what tore the requests. They now have other hosts that wait for it, and assert the same.
+**Tests.** `Roster.AShiftedReplayThatHasLeftIsNotRetiredWhileItKeepsNobodyWaiting` and `tests/live/clusters/shifted_replay_resumes_torn.py`. Two tests in `tests/test_replay.py` wanted a lone shifted replay to be retired, which is what tore the requests. They now have other hosts that wait for it, and assert the same.

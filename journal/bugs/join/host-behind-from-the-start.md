@@ -15,4 +15,4 @@ Now any one part will do for a skip, and a wary lead starts again from the seal'
 **Not explained.** The sightings of just one too many, such as 591 of 590 while 248 hosts died, probably have another cause: the check leaves out trials in which hosts are given up. Two untested guesses: a presumed end closes a hop
 that has replied in part, which is then not marked as cut; and a cut root that waits past its step loses its mark as presumed.
 
-**Tests.** `Checker::CheckNoRequestIsInvented` in every trial in which no host is given up, and `LateHosts.NorDoesOneThatSendsFromTheStartAndIsAlwaysBehind`.
+**Tests.** `Checker::CheckNoRequestIsInvented` in every trial in which no host is given up, and `LateHosts.ATierThatIsAlwaysBehindMakesNoRequestsOfItsCallees`.

@@ -10,4 +10,4 @@
 
 **Cost.** The last second or so of such a replay stays provisional until it goes on, another host comes, or it is retired. Beside other hosts, events for windows that became final meanwhile are still `late`, as a retired host's are.
 
-**Tests.** `test_a_replay_that_keeps_its_times_goes_on_with_whole_requests`, `test_an_interrupted_replay_holds_up_no_other_hosts_window` and `Roster.ButNotWhileItKeepsNobodyWaiting`. The second, and two older tests of `Roster`, wanted a lone replay's half-sent windows to become final, which is what lost the requests. They now have other hosts that wait for it.
+**Tests.** `test_a_replay_that_keeps_its_times_goes_on_with_whole_requests`, `test_an_interrupted_replay_holds_up_no_other_hosts_window` and `Roster.AReplayThatHasLeftIsNotRetiredWhileItKeepsNobodyWaiting`. The second, and two older tests of `Roster`, wanted a lone replay's half-sent windows to become final, which is what lost the requests. They now have other hosts that wait for it.

@@ -6,9 +6,11 @@ from lab.witness import checks
 from lab.witness.checks import CLOCK_SLACK, Check, Found
 from lab.witness.churn import LAST_BATCH
 from lab.witness.client import timing
+from lab.witness.client.load import SMALL_RATE
 from lab.witness.history import SECOND, WINDOW, Entry, at, last_of, of_kind
 
 FRESH = 3  # Seconds.
+TAIL_EVENTS = SMALL_RATE  # A second of a small host.
 FINAL_SLACK = 5  # Seconds past the silence limit.
 
 
@@ -139,7 +141,9 @@ def healthy_hosts_lose_nothing(history: list[Entry]) -> Found:
     tardy = [report for report in visits if report.get("most_behind_ns", 0) > WINDOW]
     for entry in last_of(history, "audit")[:1]:
         lost, unmatched = entry["answer"]["lost"], entry["answer"]["unmatched"]
-        late = unmatched["late"] > sum(report["events"] for report in tardy)
+        # What a dead host's slicer still holds is in its supplement.
+        tails = len(of_kind(history, "death")) * TAIL_EVENTS
+        late = unmatched["late"] > tails + sum(report["events"] for report in tardy)
         if late or any(lost.values()) or unmatched["over_limit"] or unmatched["malformed"]:
             yield f"{at(entry)} has lost {lost}, and unmatched {unmatched}"
     shown = _requests(history, "entered")

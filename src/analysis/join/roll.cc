@@ -33,9 +33,16 @@ void Subtract(const TimeSpan& watch, std::vector<TimeSpan>& times) {
 bool Roll::Stream::Add(Window window, Attendance attendance) {
   const bool news = HourOf(heard) != HourOf(window) || gone != attendance.gone;
   for (const TimeSpan& watch : attendance.watches) {
-    const auto known = std::ranges::find(watches, watch.since, &TimeSpan::since);
-    if (known != watches.end()) {
-      *known = watch;
+    const auto known = std::find_if(watches.rbegin(), watches.rend(), [&](const TimeSpan& piece) {
+      return watch.since <= piece.since && piece.since <= watch.until;
+    });
+    if (known != watches.rend()) {
+      // It may have watched windows that were joined without it, but that is of no use here.
+      if (known->until < StartOf(window)) {
+        watches.push_back({std::min(StartOf(window + 1), watch.until), watch.until});
+      } else {
+        known->until = watch.until;
+      }
       continue;
     }
     // Its end was lost.

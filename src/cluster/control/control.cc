@@ -6,6 +6,7 @@
 
 #include "base/core/error.h"
 #include "base/core/log.h"
+#include "cluster/control/gaps.h"
 #include "cluster/control/identity.h"
 #include "cluster/control/seal_pages.h"
 
@@ -208,9 +209,7 @@ void Control::RunUpdate() {
 }
 
 void Control::MoveSeal(pb::Seal next, uint64_t epoch, uint64_t roster_revision, Done done) {
-  const bool undercut = std::ranges::any_of(state().roster(), [&](const pb::Tenure& tenure) {
-    return tenure.id() > roster_revision && tenure.first_window() < next.read_before();
-  });
+  const bool undercut = FirstChangedWindow(state(), roster_revision) < next.read_before();
   if (undercut || next.number() != latest_.number() + 1 || shown_.hash() != latest_.hash() ||
       epoch != state().epoch()) {
     return loop_.Post([done] { done(false); });

@@ -6,6 +6,8 @@
 #include <ranges>
 #include <set>
 
+#include "cluster/control/gaps.h"
+#include "cluster/control/life.h"
 #include "cluster/control/planner.h"
 #include "cluster/control/registrar.h"
 #include "cluster/control/stragglers.h"
@@ -82,7 +84,7 @@ pb::OpenReply Locate(const pb::OpenRequest& request, const pb::ControlState& sta
 }
 
 bool HasUncountedDeath(const pb::Tenure& tenure) {
-  return tenure.ending() == pb::SILENT && !tenure.went_on() &&
+  return tenure.ending() == pb::SILENT && !WentOn(tenure) &&
          tenure.gone_by() > tenure.end().progress();
 }
 
@@ -283,9 +285,9 @@ class Admission {
   // Notes on a host's earlier tenures where the time ends from which their events are missing.
   void Follow(const pb::OpenRequest& request, const pb::OpenRequest::Stream& stream) {
     for (pb::Tenure* other : ever_by_host_[stream.host()]) {
-      const bool ended = other->ending() != pb::NOT_ENDED;
+      const bool ended = OutcomeOf(*other) != pb::NOT_ENDED;
       if (other->stream() == stream.stream()) {
-        other->set_went_on(ended);
+        Undergo(LifeEvent::kGoesOn, *other);
       } else if (!Inherits(request, stream.stream()) &&
                  ((ended && !other->shares_name()) || other->gone_by() != 0 ||
                   Inherits(request, other->stream())) &&
@@ -330,12 +332,7 @@ class Admission {
     start.set_next_sequence(std::max(start.next_sequence(), stream.first_sequence()));
     start.set_events(0);
     start.clear_lost_in_batches();
-    tenure.set_first_window(std::max(WindowOf(stream.begin()), seal_.read_before()));
-    if (const Window from = WindowOf(std::max(stream.begin(), start.progress()));
-        from < seal_.read_before()) {
-      tenure.set_late_from(from);
-      tenure.set_late_before(seal_.read_before());
-    }
+    tenure.set_first_window(WindowOf(stream.begin()));
     // A replay that goes on defines everything in its first batch.
     if (start.next_sequence() > 0 && !request.refuse_sealed())
       tenure.set_defined_by(DefinedBy(stream));
@@ -348,6 +345,7 @@ class Admission {
     } else if (stream.has_origin()) {
       Inherit(request, stream, tenure);
     }
+    BeginBehindSeal(seal_, tenure);
     tenure.set_version(tenure.origin().version());
     placement_.PlaceNew(tenure);
     Index(tenure);
@@ -376,13 +374,13 @@ struct Enroller::Round {
 };
 
 Enroller::Enroller(Loop& loop, Network& network, Control& control, Peers& peers,
-                   Newcomers& newcomers, Refusals& refusals)
+                   Newcomers& newcomers, HeardHosts& heard)
     : loop_(loop),
       network_(network),
       control_(control),
       peers_(peers),
       newcomers_(newcomers),
-      refusals_(refusals) {
+      heard_(heard) {
   Serve<pb::OpenRequest>(network, kOpenMethod, [this](auto request, auto, auto respond) {
     Receive(std::move(request), std::move(respond));
   });
@@ -446,7 +444,7 @@ std::string Enroller::FaultOf(const pb::OpenRequest& request) const {
 
 void Enroller::Receive(pb::OpenRequest request, Network::Respond respond) {
   if (request.version() != kIngestVersion && !request.refuse_sealed() && request.streams_size() > 0)
-    refusals_.Note({request.streams().rbegin()->host()});
+    heard_.NoteRefused({request.streams().rbegin()->host()});
   if (const std::string fault = FaultOf(request); !fault.empty()) {
     return respond(Pack(Reply(pb::OpenReply::REFUSED, fault)));
   }
@@ -488,16 +486,13 @@ Network::Respond Enroller::Expect(const pb::OpenRequest& request, Network::Respo
     streams.emplace_back(stream.stream(), stream.begin());
     newcomers_.Expect(stream.stream(), stream.begin());
   }
-  kept_.Keep(request);
+  heard_.NoteOpen(request);
   return [this, streams = std::move(streams), live = request.has_origin(),
           respond = std::move(respond)](Message message) {
     const auto status = StatusOf(message);
     for (const auto& [stream, begin] : streams) {
-      if (status != pb::OpenReply::RETRY) {
-        kept_.Forget(stream);
-      } else if (live) {
-        newcomers_.PassOn(stream, begin);
-      }
+      heard_.NoteAnswer(stream, status);
+      if (status == pb::OpenReply::RETRY && live) newcomers_.PassOn(stream, begin);
     }
     respond(std::move(message));
   };
@@ -505,10 +500,7 @@ Network::Respond Enroller::Expect(const pb::OpenRequest& request, Network::Respo
 
 void Enroller::RepeatKept() {
   loop_.OnNext(kSettlePeriod, [this] { RepeatKept(); });
-  if (!kept_.Review()) return;
-  // One that alone lacks the meta store cannot learn whether the others have refused them.
-  if (control_.reachable() || peers_.Planner() == 0) kept_.PassOn();
-  if (control_.reachable() && peers_.clock().time()) Next(true);
+  if (heard_.HasQuietOpen() && control_.reachable() && peers_.clock().time()) Next(true);
 }
 
 // They go first, so that a successor finds them on the roster.
@@ -519,11 +511,11 @@ std::vector<Enroller::Call> Enroller::KeptCalls() {
   }
   std::vector<Call> calls;
   const size_t room = kMostWaitingBytes - std::min(waiting_bytes_, kMostWaitingBytes);
-  for (pb::OpenRequest& request : kept_.Oldest(room)) {
+  for (pb::OpenRequest& request : heard_.OldestOpens(room)) {
     const StreamId stream = OwnStreamOf(request)->stream();
     if (calling.contains(stream)) continue;
     const auto take = [this, stream](const Message& message) {
-      if (StatusOf(message) != pb::OpenReply::RETRY) kept_.Forget(stream);
+      heard_.NoteAnswer(stream, StatusOf(message));
     };
     calls.push_back({.request = std::move(request), .respond = take, .kept = true});
   }
@@ -599,7 +591,7 @@ void Enroller::Finish(Round& round, bool ok) {
     const pb::OpenRequest& request = call.request;
     const uint64_t enrolment = request.enrolment();
     if (FindById(control_.state().revoked(), enrolment) && !IsBarred(enrolment, control_.state()))
-      refusals_.Note({request.enrolled_as(), request.host_id(), enrolment});
+      heard_.NoteRefused({request.enrolled_as(), request.host_id(), enrolment});
     call.respond(Pack(ok ? call.reply : Reply(pb::OpenReply::RETRY, "the meta store is away")));
   }
   running_ = false;

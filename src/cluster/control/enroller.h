@@ -9,10 +9,9 @@
 
 #include "cluster/control/accountant.h"
 #include "cluster/control/control.h"
-#include "cluster/control/kept_opens.h"
+#include "cluster/control/heard_hosts.h"
 #include "cluster/control/newcomers.h"
 #include "cluster/control/peers.h"
-#include "cluster/control/refusals.h"
 #include "trace/protocol/ingest.pb.h"
 
 namespace stitch {
@@ -20,7 +19,7 @@ namespace stitch {
 class Enroller {
  public:
   Enroller(Loop& loop, Network& network, Control& control, Peers& peers, Newcomers& newcomers,
-           Refusals& refusals);
+           HeardHosts& heard);
 
   void Start();
 
@@ -47,9 +46,8 @@ class Enroller {
   Control& control_;
   Peers& peers_;
   Newcomers& newcomers_;
-  Refusals& refusals_;
+  HeardHosts& heard_;
   Accountant accountant_{control_, peers_};
-  KeptOpens kept_{loop_, control_, newcomers_};
   bool started_ = false;
   bool running_ = false;
   std::vector<Call> waiting_;

@@ -4,7 +4,7 @@
 #pragma once
 
 #include "cluster/control/control.h"
-#include "cluster/control/refusals.h"
+#include "cluster/control/heard_hosts.h"
 
 namespace stitch {
 

@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include "cluster/control/gaps.h"
+#include "cluster/control/life.h"
 #include "cluster/control/restores.h"
 
 namespace stitch {
@@ -11,7 +13,8 @@ constexpr size_t kUncleanEnd = static_cast<size_t>(Loss::kUncleanEnd);
 
 // Empty if the number of all its events is known.
 std::string ReasonOf(const pb::Tenure& tenure) {
-  if (tenure.ending() == pb::NOT_ENDED || tenure.went_on()) return "";
+  if (IsGivenUp(tenure)) return EndingName(OutcomeOf(tenure));
+  if (tenure.ending() == pb::NOT_ENDED || WentOn(tenure)) return "";
   if (IsDeath(tenure.ending()) || LostAt(tenure.end())[kUncleanEnd] > 0)
     return EndingName(pb::UNCLEAN_END);
   const bool given_up = tenure.ending() == pb::SILENT || tenure.ending() == pb::RETIRED;
@@ -31,8 +34,9 @@ google::protobuf::RepeatedPtrField<pb::Missing> ListMissing(const pb::ControlSta
     if (reason.empty()) continue;
     pb::Missing& missing = *list.Add();
     missing.set_host(tenure->host());
-    const Nanos progress = tenure->end().progress();
-    missing.set_from(progress != 0 ? progress : StartOf(tenure->first_window()));
+    const Nanos progress =
+        IsGivenUp(*tenure) ? tenure->gaps().rbegin()->heard_until() : tenure->end().progress();
+    missing.set_from(progress != 0 ? progress : StartOf(SlicedFrom(*tenure)));
     if (tenure->succeeded_at() >= missing.from()) missing.set_to(tenure->succeeded_at());
     missing.set_reason(reason);
   }

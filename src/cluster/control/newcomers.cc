@@ -15,8 +15,6 @@ constexpr Nanos kLongestWait = 5 * kSecond;
 // When a link returns, TCP's retries are as far apart as it was away, up to this.
 constexpr Nanos kReconnection = 4 * kSecond;
 constexpr size_t kMostExpected = 2 * kMaxStreamsInACall;
-// Stands for the streams of all who come from another cluster, so that they crowd out no others.
-constexpr StreamId kLeaversStreams = UINT64_MAX - 1;
 
 }  // namespace
 
@@ -24,18 +22,6 @@ Newcomers::Newcomers(Loop& loop, Network& network, Control& control, Peers& peer
     : loop_(loop), network_(network), control_(control), peers_(peers) {
   peers.reports().OnReturn(std::bind_front(&Newcomers::NoteReturn, this));
   control.OnState([this] { FollowState(); });
-  Serve<pb::ExpectRequest>(network, kExpectMethod, [this](auto request, auto, auto respond) {
-    respond({});
-    if (control_.TenureOf(request.stream()) || request.age() < 0) return;
-    if (const uint64_t leaver = LeaverOf(request)) {
-      if (!forewarnings_.Heed(leaver)) return;
-      request.set_stream(kLeaversStreams);
-    }
-    // The message was some time on its way.
-    const Nanos begin = std::max<Nanos>(peers_.Now() - request.age() - kWindowLength / 2, 0);
-    Expect(request.stream(), begin);
-    if (!request.forwarded()) PassOn(request.stream(), begin);
-  });
 }
 
 void Newcomers::Start() {
@@ -78,8 +64,7 @@ Window Newcomers::FirstAwaitedWindow() {
 
 void Newcomers::FollowState() {
   const uint64_t seen = std::exchange(roster_revision_, control_.state().roster_revision());
-  const bool awaits =
-      !std::ranges::all_of(control_.state().refused(), &pb::ControlState::Refused::given_up);
+  const bool awaits = std::ranges::any_of(control_.state().refused(), IsAwaitedByJoin);
   // One that is back may have older streams in its spool than the first that it has opened.
   if (std::exchange(awaits_refused_, awaits) && !awaits) Listen(0, kLeastWait);
   if (!started_) return;

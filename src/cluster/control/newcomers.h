@@ -9,14 +9,16 @@
 #include <map>
 
 #include "cluster/control/control.h"
-#include "cluster/control/forewarnings.h"
 #include "cluster/control/peers.h"
 
 namespace stitch {
 
+inline bool IsAwaitedByJoin(const pb::ControlState::Refused& refused) {
+  return !refused.given_up() && !refused.passed();
+}
+
 class Newcomers {
  public:
-  // Serves "ingest.expect".
   Newcomers(Loop& loop, Network& network, Control& control, Peers& peers);
 
   void Start();
@@ -30,7 +32,6 @@ class Newcomers {
   void Forget(StreamId stream) { expected_.erase(stream); }
   // The first unread window whose deadline has not passed.
   Window FirstAwaitedWindow();
-  Forewarnings& forewarnings() { return forewarnings_; }
 
  private:
   struct Deadline {
@@ -49,7 +50,6 @@ class Newcomers {
   Network& network_;
   Control& control_;
   const Peers& peers_;
-  Forewarnings forewarnings_{loop_, control_.options()};
   bool started_ = false;
   std::map<StreamId, Deadline> expected_;
   std::map<Window, Nanos> unheard_;  // The deadlines for those of which nothing is known.

@@ -40,11 +40,16 @@ struct NodeOptions {
   uint64_t memory = uint64_t{2} << 30;
   uint64_t disk = uint64_t{20} << 30;
   int threads = 2;  // That run offloaded work other than the disk's.
-  // A host that could send and does not for this long is given up: see
-  // journal/cluster/dead-hosts.md.
+  // Windows become final without a host that could send and does not for this long. Off, since only
+  // an operator can say that a host which is cut off does not count: see
+  // journal/cluster/stored-is-not-final.md.
   Nanos silence_limit = kNoLimit;
-  // The same while the logs are so full that waiting for it keeps other hosts from sending.
-  Nanos pressed_silence_limit = 90 * kSecond;
+  // After so long they are stored without it, and stay provisional.
+  Nanos wait_for_hosts = 90 * kSecond;
+  // Full logs shorten that to this. A collector replaces a dead connection a little sooner.
+  Nanos shortest_wait = 15 * kSecond;
+  // The stream of a host that was given up keeps its slicer for so long, in case it returns.
+  Nanos keep_given_up = 24 * 3600 * kSecond;
   // How long batches are kept for the deep audit, if there is room, once nothing else needs them.
   Nanos raw_retention = 60 * kSecond;
   // How long results are kept, if there is room: every graph, and the slow ones with the summaries.
@@ -85,11 +90,6 @@ struct NodeOptions {
   // Or at `host_ip`, since another machine has its name. Set only if `address` is made of that
   // name.
   std::function<void()> on_namesake;
-
-  // `pressed` tells whether waiting longer would keep other hosts from sending.
-  bool GivesUp(Nanos silence, const auto& pressed) const {
-    return silence >= silence_limit || (silence >= pressed_silence_limit && pressed());
-  }
 };
 
 }  // namespace stitch

@@ -159,7 +159,7 @@ void Peers::Tick() {
   for (auto& [id, peer] : peers_) {
     peer.full_for = std::clamp<Nanos>(
         peer.full_for + (IsFull(peer.beat) && Hears(id) ? kBeatInterval : -kBeatInterval), 0,
-        control_.options().pressed_silence_limit);
+        control_.options().wait_for_hosts);
   }
   ChooseWatchers();
   meter_.Observe(loop_.Steady(), loop_.CpuUsage());
@@ -245,12 +245,6 @@ Nanos Peers::NowOrLater() const {
 
 bool Peers::FullFor(NodeId node, Nanos time) const {
   return IsFull(BeatOf(node)) && peers_.at(node).full_for >= time;
-}
-
-bool Peers::IsHeldBack(const pb::Tenure& tenure) const {
-  const Nanos time = control_.options().pressed_silence_limit / 3 * 2;
-  return tenure.ending() == pb::NOT_ENDED &&
-         (FullFor(tenure.owner(), time) || FullFor(tenure.follower(), time));
 }
 
 bool Peers::HasBacklog(const pb::Tenure& tenure) const {

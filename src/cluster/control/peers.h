@@ -76,10 +76,6 @@ class Peers {
   Progress ProgressOf(const pb::Tenure& tenure) const;
   // Whether the member's logs are full, and have mostly been so for this long.
   bool FullFor(NodeId node, Nanos time) const;
-  // Whether full logs have kept the open tenure's host from sending for so long that it is better
-  // to give up the hosts that the seal waits for. That loses events, so a passing shortage is no
-  // reason.
-  bool IsHeldBack(const pb::Tenure& tenure) const;
   // Its host is back, and so far behind that it is sliced in spare time.
   bool HasBacklog(const pb::Tenure& tenure) const;
 

@@ -94,8 +94,10 @@ Planner::Planner(Loop& loop, Control& control, Peers& peers)
 void Planner::Tick() {
   const bool watching = peers_.IsWatcher(control_.self());
   loop_.OnNext(watching ? kTickInterval : kRestingTickInterval, [this] { Tick(); });
-  if (watching)
+  if (watching) {
     stragglers_.Observe(control_.state(), std::bind_front(&Peers::BeatOf, &peers_), loop_.Steady());
+    silences_.Observe();
+  }
   if (planning_ || !Chosen()) return;
   const bool round = loop_.Steady() >= next_round_;
   std::set<NodeId> living = Living(control_, peers_);
@@ -148,7 +150,8 @@ bool Planner::Plan(Control::Edit& edit, bool round) {
   changed |= relieved;
   changed |= AcceptProposals(state);
   changed |= Salvage(control_, peers_, state);
-  changed |= round && NoteSilences(state);
+  changed |= silences_.Plan(state);
+  changed |= round && silences_.NoteLengths(state);
   changed |= RemoveSealed(edit);
   changed |= ForgetFormer(state, peers_.Now());
   changed |= round && control_.log().has_unstored();
@@ -220,10 +223,7 @@ bool Planner::AcceptProposals(pb::ControlState& state) const {
       changed = true;
     }
     if (report.ending() != pb::NOT_ENDED && tenure.ending() == pb::NOT_ENDED) {
-      // A successor may have come since the owner gave it up.
-      const bool replaced =
-          report.ending() == pb::SILENT && tenure.gone_by() > report.acknowledged().progress();
-      tenure.set_ending(replaced ? pb::REPLACED : report.ending());
+      tenure.set_ending(report.ending());
       *tenure.mutable_end() = report.acknowledged();
       if (report.ending() == pb::REPLACED && tenure.succeeded_at() <= tenure.end().progress())
         tenure.set_succeeded_at(tenure.name_taken_at());
@@ -244,22 +244,6 @@ bool Planner::AcceptProposals(pb::ControlState& state) const {
   return changed;
 }
 
-bool Planner::NoteSilences(pb::ControlState& state) const {
-  const NodeOptions& options = control_.options();
-  const Nanos limit = std::min(options.silence_limit, options.pressed_silence_limit);
-  const Nanos step = std::max(kSilent, limit / 32);
-  bool changed = false;
-  for (pb::Tenure& tenure : *state.mutable_roster()) {
-    const pb::Report& report = peers_.reports().Of(tenure.id());
-    if (tenure.ending() != pb::NOT_ENDED || !report.active() || report.epoch() != tenure.epoch())
-      continue;
-    const Nanos silence = std::min(report.silence(), limit) / step * step;
-    changed |= silence != tenure.silence();
-    tenure.set_silence(silence);
-  }
-  return changed;
-}
-
 bool Planner::RemoveSealed(Control::Edit& edit) {
   IngestTotals totals = DepartedTotals(edit.state);
   std::set<StreamId> seen;
@@ -268,7 +252,8 @@ bool Planner::RemoveSealed(Control::Edit& edit) {
     // A stream's tenures leave in order, so that its high mark only rises.
     if (!seen.insert(tenure.stream()).second || tenure.ending() == pb::NOT_ENDED) continue;
     const Progress progress = peers_.ProgressOf(tenure);
-    if (progress.complete_before != kEndOfTime ||
+    const auto has_windows = [](const pb::Gap& gap) { return gap.begin() < gap.end(); };
+    if (progress.complete_before != kEndOfTime || std::ranges::any_of(tenure.gaps(), has_windows) ||
         progress.data_before > control_.seal().sealed_before() ||
         leaving.size() == kMaxDeparturesAtOnce) {
       continue;

@@ -10,6 +10,7 @@
 #include "cluster/control/control.h"
 #include "cluster/control/peers.h"
 #include "cluster/control/placement.h"
+#include "cluster/control/silences.h"
 #include "cluster/control/stragglers.h"
 
 namespace stitch {
@@ -33,7 +34,6 @@ class Planner {
   bool Balance(Placement& placement) const;
   bool MarkLiving(pb::ControlState& state) const;
   bool AcceptProposals(pb::ControlState& state) const;
-  bool NoteSilences(pb::ControlState& state) const;
   bool RemoveSealed(Control::Edit& edit);
   void TrimDepartures();
   bool RemoveDrained(pb::ControlState& state) const;
@@ -51,6 +51,7 @@ class Planner {
   std::map<NodeId, Falls> falls_;
   std::map<TenureId, Nanos> planned_at_;  // Of those that are moving.
   Stragglers stragglers_;
+  Silences silences_{loop_, control_, peers_};
   Nanos next_round_ = 0;
   // What the last plan was made from.
   std::set<NodeId> living_;

@@ -1,6 +1,7 @@
 #include "cluster/control/rebuilder.h"
 
 #include "base/core/log.h"
+#include "cluster/control/life.h"
 #include "cluster/control/seal_pages.h"
 #include "trace/protocol/rpc.h"
 
@@ -138,7 +139,7 @@ void Rebuilder::Rebuild(uint64_t generation, const Entries& ruins, const Entries
   }
   for (const pb::Tenure& former : state.former()) {
     auto [key, value] = StoreDeparture(former);
-    if (!former.went_on()) writes[key] = std::move(value);
+    if (!WentOn(former)) writes[key] = std::move(value);
   }
   Writes last{{kStampKey, std::to_string(state.version())},
               {kGenerationKey, std::to_string(generation)}};

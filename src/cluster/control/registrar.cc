@@ -5,6 +5,7 @@
 
 #include "base/core/log.h"
 #include "base/core/number.h"
+#include "cluster/control/life.h"
 #include "cluster/control/meta_reads.h"
 #include "cluster/control/restores.h"
 #include "cluster/control/retirement.h"
@@ -123,7 +124,7 @@ void RetireUsers(uint64_t enrolment, const Record* record, pb::ControlState& sta
                           ? tenure.enrolment() == enrolment
                           : tenure.own_certificate() && record && record->name == tenure.host();
     if (!uses || tenure.ending() != pb::NOT_ENDED) continue;
-    Retire(tenure);
+    Undergo(LifeEvent::kIsBarred, tenure);
     reply.add_retiring(IdText(HostOf(tenure)));
   }
   for (pb::ControlState::Refused& refused : *state.mutable_refused()) {

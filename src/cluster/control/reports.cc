@@ -1,5 +1,7 @@
 #include "cluster/control/reports.h"
 
+#include "cluster/control/gaps.h"
+#include "cluster/control/life.h"
 #include "cluster/control/state.h"
 
 namespace stitch {
@@ -30,10 +32,14 @@ void Reports::Note(const pb::Report& report) {
     known.set_active(report.active());
     known.set_ending(report.ending());
     const bool has_sent = known.acknowledged().next_sequence() > 0;
+    proposals_ += IsPassed(*tenure) && report.silence() < known.silence();
     if (report.silence() < known.silence() && has_sent && !tenure->replayed())
       on_return_(known.silence() - report.silence(), known.complete_before());
     known.set_silence(report.silence());
     known.set_slowed(report.slowed());
+    proposals_ += report.stage() != known.stage() && report.stage() == pb::Tenure::RETIRING;
+    known.set_stage(report.stage());
+    known.set_unsliced(report.unsliced());
     if (report.load() != 0) known.set_load(report.load());
     proposals_ += (report.whole() && tenure->whole_epoch() != report.epoch()) ||
                   (report.ending() != pb::NOT_ENDED && tenure->ending() == pb::NOT_ENDED);
@@ -49,6 +55,7 @@ void Reports::Note(const pb::Report& report) {
       (report.epoch() == known.epoch() && report.ending() != pb::NOT_ENDED)) {
     *known.mutable_acknowledged() = report.acknowledged();
   }
+  known.set_roster_revision(std::max(known.roster_revision(), report.roster_revision()));
   known.set_data_before(std::max(known.data_before(), report.data_before()));
   if (report.complete_before() > known.complete_before()) {
     known.set_complete_before(report.complete_before());
@@ -77,9 +84,17 @@ Progress Reports::ProgressOf(const pb::Tenure& tenure) const {
   const pb::Report& report = Of(tenure.id());
   // What an earlier owner had sliced cannot be had meanwhile, so it is like a late host.
   const Window most = AwaitsDisk(tenure) ? control_.seal().read_before() : kEndOfTime;
-  return {std::max(std::min(report.complete_before(), most), tenure.first_window()),
-          report.data_before(), report.slowed(),
-          std::min(CompleteBefore(report.acknowledged().progress(), 0), most)};
+  const Window sliced = std::max(std::min(report.complete_before(), most), tenure.first_window());
+  Window passed = SkipGaps(tenure, sliced, control_.seal());
+  // An owner that has yet to hear of a gap's end or start would give the join the wrong records.
+  if (!tenure.gaps().empty())
+    passed = std::min(passed, FirstChangedWindow(tenure, report.roster_revision()));
+  // If no other host goes on, the windows of its tail must still be stored.
+  const bool has_tail = HasOpenGap(tenure) && report.acknowledged().next_sequence() > 0;
+  const Window tail_end = has_tail ? WindowOf(report.acknowledged().progress()) + 1 : 0;
+  return {passed, std::max(report.data_before(), tail_end), report.slowed(),
+          std::min(CompleteBefore(report.acknowledged().progress(), 0), most),
+          report.acknowledged().next_sequence()};
 }
 
 const pb::Mark& Reports::AcknowledgedOf(const pb::Tenure& tenure) const {
@@ -130,7 +145,7 @@ pb::Overview Reports::Summarize() const {
 
 Progress Reports::LeastProgressOf(const pb::Tenure& tenure) const {
   const Progress reported = ProgressOf(tenure);
-  if (tenure.id() > overview_.roster_revision()) return reported;
+  if (FirstChangedWindow(tenure, overview_.roster_revision()) != kEndOfTime) return reported;
   Window passed = overview_.passed();
   const int at = std::ranges::lower_bound(overview_.late(), tenure.id()) - overview_.late().begin();
   if (at < std::min(overview_.late_size(), overview_.late_windows_size()) &&

@@ -20,7 +20,7 @@ class Reports {
   void Note(const pb::Report& report);
   // The furthest progress reported, with the rest of the report of the latest epoch.
   const pb::Report& Of(TenureId tenure) const;
-  // By reports alone. It never falls.
+  // By reports alone, and as the join sees it. It falls only when a gap is closed.
   Progress ProgressOf(const pb::Tenure& tenure) const;
   const pb::Mark& AcknowledgedOf(const pb::Tenure& tenure) const;
   IngestTotals Totals() const;

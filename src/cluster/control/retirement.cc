@@ -4,6 +4,8 @@
 
 #include <map>
 
+#include "cluster/control/life.h"
+
 namespace stitch {
 namespace {
 
@@ -25,7 +27,7 @@ Hosts Find(const std::string& word, const Sends& sends, pb::ControlState& state)
     for (pb::Tenure& tenure : *tenures) {
       if (!IsCalled(tenure, word)) continue;
       Host& host = hosts[HostOf(tenure)];
-      const bool open = tenure.ending() == pb::NOT_ENDED;
+      const bool open = tenure.ending() == pb::NOT_ENDED && tenure.stage() != pb::Tenure::RETIRED;
       (!open ? host.ended : sends(tenure) ? host.sending : host.silent).push_back(&tenure);
     }
   }
@@ -60,7 +62,7 @@ bool RetireAll(const Hosts& hosts, bool& changed) {
   for (const auto& [id, host] : hosts) {
     // Clones of one disk have one id, and the one that sends is not the one that has gone.
     for (pb::Tenure* tenure : host.silent.empty() ? host.sending : host.silent)
-      changed |= Retire(*tenure);
+      changed |= Undergo(LifeEvent::kIsRetired, *tenure);
     if (host.refused) host.refused->set_given_up(changed = true);
     found |= host.awaited();
   }
@@ -68,7 +70,8 @@ bool RetireAll(const Hosts& hosts, bool& changed) {
   // Retiring a host that is gone takes it out of `status`.
   for (const auto& [id, host] : hosts) {
     for (pb::Tenure* tenure : host.ended) {
-      if (tenure->left_at() != 0 && IsShown(*tenure)) tenure->set_hidden(changed = found = true);
+      if (tenure->left_at() != 0 && IsShown(*tenure))
+        changed = found = Undergo(LifeEvent::kIsHidden, *tenure) || found;
     }
   }
   return found;
@@ -76,19 +79,12 @@ bool RetireAll(const Hosts& hosts, bool& changed) {
 
 bool IsUnderWay(const pb::RetireRequest& request, const pb::ControlState& state) {
   return std::ranges::any_of(state.roster(), [&](const pb::Tenure& tenure) {
-    return tenure.ending() == pb::NOT_ENDED && tenure.retiring() &&
-           tenure.id() <= request.up_to_tenure() &&
+    return IsBeingRetired(tenure) && tenure.id() <= request.up_to_tenure() &&
            std::ranges::any_of(request.hosts(), [&](auto& word) { return IsCalled(tenure, word); });
   });
 }
 
 }  // namespace
-
-bool Retire(pb::Tenure& tenure) {
-  const bool news = !tenure.retiring();
-  tenure.set_retiring(true);
-  return news;
-}
 
 pb::AdminReply Retire(const pb::RetireRequest& request, const Sends& sends, pb::ControlState& state,
                       bool& changed) {

@@ -13,9 +13,6 @@ bool IsCalled(const auto& entry, const std::string& word) {
   return entry.host() == word || IdText(HostOf(entry)) == word;
 }
 
-// Asks for the end of an open tenure. Returns whether that is news.
-bool Retire(pb::Tenure& tenure);
-
 // It leaves out a name that may mean several hosts. `sends` tells of an open tenure.
 pb::AdminReply Retire(const pb::RetireRequest& request,
                       const std::function<bool(const pb::Tenure&)>& sends, pb::ControlState& state,

@@ -2,6 +2,8 @@
 
 #include <absl/strings/ascii.h>
 
+#include "cluster/control/life.h"
+
 namespace stitch {
 namespace {
 
@@ -79,7 +81,7 @@ void AddToTotals(const pb::Tenure& tenure, const pb::Mark& mark, IngestTotals& t
 
 void KeepInSight(pb::Tenure tenure, Nanos now, pb::ControlState& state) {
   const bool whole =
-      tenure.ending() == pb::CLOSED || (tenure.ending() == pb::RETIRED && tenure.went_on());
+      tenure.ending() == pb::CLOSED || (tenure.ending() == pb::RETIRED && WentOn(tenure));
   if (whole && !HasLosses(tenure)) return;
   // A successor may yet prove that a silent one's collector is gone.
   if (tenure.ending() == pb::SILENT && tenure.has_origin()) {
@@ -87,6 +89,7 @@ void KeepInSight(pb::Tenure tenure, Nanos now, pb::ControlState& state) {
   } else {
     tenure.clear_origin();
   }
+  tenure.clear_gaps();
   tenure.clear_holders();
   tenure.clear_owner();
   tenure.clear_follower();
@@ -99,7 +102,7 @@ void KeepInSight(pb::Tenure tenure, Nanos now, pb::ControlState& state) {
 }
 
 bool IsShown(const pb::Tenure& former) {
-  return !former.hidden() && (former.ending() != pb::RETIRED || HasLosses(former));
+  return !IsHidden(former) && (former.ending() != pb::RETIRED || HasLosses(former));
 }
 
 IngestTotals DepartedTotals(const pb::ControlState& state) {

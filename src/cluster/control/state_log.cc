@@ -6,6 +6,7 @@
 
 #include "base/core/compress.h"
 #include "base/core/error.h"
+#include "cluster/control/life.h"
 
 namespace stitch {
 namespace {
@@ -95,8 +96,10 @@ void StateLog::Load(const std::vector<MetaStore::Entry>& entries) {
   for (const MetaStore::Entry& entry : entries) {
     if (entry.key == kFormatKey) {
       state_ = Parse<pb::ControlState>(entry, true);
+      std::ranges::for_each(*state_.mutable_roster(), ReadOldStage);
     } else if (entry.key.starts_with(kTenurePrefix)) {
       auto tenure = Parse<pb::Tenure>(entry, false);
+      ReadOldStage(tenure);
       auto& list = ListOf(state_, tenure);
       InsertById(list, std::move(tenure));
     }
@@ -116,6 +119,7 @@ void StateLog::Apply(pb::StateChange change) {
   EraseIf(*state_.mutable_former(), [&](const auto& t) { return leaving.contains(t.id()); });
   for (const TenureId id : change.removed()) unstored_.try_emplace(id, version);
   for (pb::Tenure& tenure : *change.mutable_changed()) {
+    ReadOldStage(tenure);
     unstored_.try_emplace(tenure.id(), version);
     pb::Tenure* was = FindById(*state_.mutable_roster(), tenure.id());
     if (tenure.left_at() != 0) {

@@ -4,6 +4,8 @@
 
 #include <map>
 
+#include "cluster/control/gaps.h"
+#include "cluster/control/life.h"
 #include "cluster/control/missing.h"
 
 namespace stitch {
@@ -13,11 +15,11 @@ namespace {
 constexpr Nanos kLate = 2 * kSecond;
 
 std::string StateName(const pb::Tenure& tenure, const Peers& peers) {
-  if (tenure.ending() != pb::NOT_ENDED) return EndingName(tenure.ending());
+  if (OutcomeOf(tenure) != pb::NOT_ENDED) return EndingName(OutcomeOf(tenure));
   const bool served =
       peers.IsUp(tenure.owner()) && (tenure.follower() == 0 || peers.IsUp(tenure.follower()));
   if (!served || tenure.whole_epoch() != tenure.epoch()) return "recovering";
-  return tenure.retiring() ? "retiring" : "open";
+  return IsBeingRetired(tenure) ? "retiring" : "open";
 }
 
 // A collector from before 0.4.0 does not tell, but each release had its own batches.
@@ -50,15 +52,19 @@ void DescribeHost(const Control& control, const Peers& peers, const pb::Tenure& 
 
   const pb::Report& report = peers.reports().Of(tenure.id());
   const Progress progress = peers.ProgressOf(tenure);
-  const bool finished = progress.complete_before == kEndOfTime;
-  host.set_progress(StartOf(finished ? progress.data_before : progress.complete_before));
+  const Window sliced = tenure.gaps().empty()
+                            ? progress.complete_before
+                            : std::max(report.complete_before(), SlicedFrom(tenure));
+  const bool finished = sliced == kEndOfTime;
+  host.set_progress(StartOf(finished ? progress.data_before : sliced));
   const bool late = tenure.replayed() ? report.silence() > kLate || !report.active()
                                       : peers.Now() - host.progress() > kLate;
   // Nobody should retire a host for what its stitchers have yet to do.
   const bool kept_waiting = AwaitsDisk(tenure) || report.slowed() || host.state() == "recovering" ||
                             tenure.ending() != pb::NOT_ENDED;
-  host.set_holds_up(late && !kept_waiting &&
-                    control.Lead(progress.complete_before) <= kSkewWindows);
+  host.set_holds_up(
+      StageOf(tenure) == pb::Tenure::PASSED ||
+      (late && !kept_waiting && control.Lead(progress.complete_before) <= kSkewWindows));
   host.set_bytes_per_second(report.load());
   host.set_slowed(report.slowed() && !finished);
   if (tenure.ending() != pb::NOT_ENDED) return;
@@ -107,7 +113,8 @@ pb::ClusterStatus DescribeCluster(const Control& control, const Peers& peers, Na
   status.set_meta_store_writable(control.reachable());
   status.set_final_backlog(FinalBacklog(control, peers));
   *status.mutable_sealing() = peers.sealing();
-  status.set_final_before(StartOf(control.seal().sealed_before()));
+  status.set_stored_before(StartOf(control.seal().sealed_before()));
+  status.set_final_before(StartOf(FinalBefore(control.seal())));
   const IngestTotals totals = peers.reports().Totals();
   status.set_acknowledged(totals.acknowledged);
   status.mutable_lost()->Assign(totals.lost.begin(), totals.lost.end());
@@ -115,6 +122,7 @@ pb::ClusterStatus DescribeCluster(const Control& control, const Peers& peers, Na
   std::map<NodeId, uint32_t> owned;
   std::map<NodeId, uint32_t> followed;
   for (const pb::Tenure& tenure : state.roster()) {
+    if (StageOf(tenure) == pb::Tenure::RETIRED) continue;
     DescribeHost(control, peers, tenure, *status.add_hosts());
     ++owned[tenure.owner()];
     ++followed[tenure.follower()];

@@ -26,11 +26,13 @@ inline constexpr Window kEndOfTime = std::numeric_limits<Window>::max() / kWindo
 inline constexpr Window kAwaitedWindows = 8;
 
 struct Progress {
-  // The tenure's records of earlier windows are decided. kEndOfTime once its slicer has ended.
+  // The join has all that it will get of earlier windows. kEndOfTime once the tenure's slicer has
+  // ended, and while it has an open gap: see gaps.h.
   Window complete_before = 0;
   Window data_before = 0;      // One past its latest window with records; 0 if there is none.
   bool slowed = false;         // By its owner's report: its batches wait for the cluster.
   Window received_before = 0;  // What `complete_before` will be once those are sliced.
+  uint64_t next_sequence = 0;  // Of its batches, as far as they are acknowledged.
 };
 
 struct TenureWindow {
@@ -50,6 +52,19 @@ struct Tail : Progress {
   std::vector<TenureWindow> resliced;
 };
 using OnTail = std::function<void(std::optional<Tail>)>;
+
+// How far a slicer has come, whatever the join reads of that.
+struct SlicerPlace {
+  Window complete_before = 0;
+  uint64_t next_sequence = 0;
+  bool idle = false;  // It has sliced all that its stitcher has received.
+};
+
+struct LateRecords {
+  Window end = 0;  // They are all that the tenure has, up to here.
+  std::vector<TenureWindow> records;
+};
+using OnLateRecords = std::function<void(std::optional<LateRecords>)>;
 
 struct IngestTotals {
   uint64_t acknowledged = 0;
@@ -91,7 +106,7 @@ class ClusterView {
   virtual void ReportProgress() = 0;
 
   // Stores `next` as seal number `next.number()`, if the last seal is the one before, the epoch is
-  // still `epoch`, and no tenure newer than `roster_revision` starts before `next.read_before()`.
+  // still `epoch`, and no window before `next.read_before()` has changed since `roster_revision`.
   // If `done` gets false the seal may have moved all the same: seal() will show it.
   virtual void MoveSeal(pb::Seal next, uint64_t epoch, uint64_t roster_revision,
                         std::function<void(bool moved)> done) = 0;
@@ -100,7 +115,8 @@ class ClusterView {
   virtual Window FirstAwaitedWindow() = 0;
 
   // On the member that coordinates the join: the furthest that any owner has reported, up to
-  // 200 ms ago, which never falls. Elsewhere in a large cluster it may be a window or two less.
+  // 200 ms ago, which falls only when a gap is closed. Elsewhere in a large cluster it may be a
+  // window or two less.
   virtual Progress ProgressOf(const pb::Tenure& tenure) const = 0;
   // How far ReadRecords can serve a tenure here. Nothing unless this node owns it. After a change
   // of owner it starts behind ProgressOf, and catches up.
@@ -116,6 +132,12 @@ class ClusterView {
   // The bytes that ReadRecords would give, for the first `most` of `windows` that have any.
   virtual std::map<Window, uint64_t> RecordBytes(const std::vector<TenureId>& tenures,
                                                  WindowRange windows, size_t most) const = 0;
+
+  // For supplements. Nothing unless this node owns the tenure.
+  virtual std::optional<SlicerPlace> PlaceOfSlicer(TenureId tenure) const = 0;
+  // The records of the first of `windows`, which are of one gap, up to about `bytes`.
+  virtual void ReadLateRecords(TenureId tenure, WindowRange windows, uint64_t bytes,
+                               OnLateRecords done) = 0;
 
   // Asks every live node, so the totals include all that was acknowledged before the call.
   // Nothing if some stream's count cannot be had just now.

@@ -3,6 +3,7 @@
 #include "base/core/compress.h"
 #include "base/core/error.h"
 #include "base/core/wire.h"
+#include "cluster/control/gaps.h"
 #include "cluster/control/state.h"
 
 namespace stitch {
@@ -25,8 +26,8 @@ Checkpoint DecodeCheckpoint(std::string_view bytes) {
 }
 
 std::unique_ptr<Slicer> NewSlicer(const pb::Tenure& tenure) {
-  auto slicer = std::make_unique<Slicer>(tenure.first_window(), LostAt(tenure.start()),
-                                         tenure.damaged_events());
+  auto slicer =
+      std::make_unique<Slicer>(SlicedFrom(tenure), LostAt(tenure.start()), tenure.damaged_events());
   slicer->HoldUntil(tenure.held_until());
   return slicer;
 }

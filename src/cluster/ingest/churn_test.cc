@@ -34,8 +34,8 @@ TEST(DeadHosts, EachHasItsOwnTimerWhichOutlivesItsOwner) {
   }
   EXPECT_GT(worst, kLimit);
   EXPECT_LT(worst, kLimit + 5 * kSecond);
-  EXPECT_EQ(rig.TenureOf(5).ending(), pb::SILENT);
-  EXPECT_EQ(rig.TenureOf(6).ending(), pb::NOT_ENDED);
+  EXPECT_EQ(OutcomeOf(rig.TenureOf(5)), pb::SILENT);
+  EXPECT_EQ(OutcomeOf(rig.TenureOf(6)), pb::NOT_ENDED);
 }
 
 TEST(DeadHosts, NoneIsGivenUpForTheClustersOwnOutage) {
@@ -58,7 +58,7 @@ TEST(DeadHosts, StayInTheStatusUntilTheyAreRetired) {
   }
   rig.hosts[0].lag = sim::kForever;
   rig.world.RunFor(40 * kSecond);
-  ASSERT_TRUE(rig.state().roster().empty());
+  ASSERT_EQ(rig.state().roster_size(), 1);
   const auto states = [&] {
     std::map<std::string, std::string> found;
     for (const auto status = StatusOf(rig); const auto& host : status.hosts()) {
@@ -166,7 +166,7 @@ TEST_F(Collectors, ASecondOnTheSameProcessesIsRefusedUnderAnyName) {
 }
 
 TEST(Roster, NoHostReopensAnothersStreamThatHasLeftIt) {
-  Rig rig({.hosts = 2, .seconds = 30});
+  Rig rig({.hosts = 2, .seconds = 30, .node = {.keep_given_up = kSecond}});
   rig.world.RunFor(3 * kSecond);
   rig.hosts[0].lag = sim::kForever;
   rig.world.RunFor(kSecond);
@@ -191,18 +191,18 @@ pb::Ending EndingOfAReplayThatHasLeft(int hosts) {
   const TenureId tenure = rig.TenureOf(0).id();
   for (int i = 0; i < rig.nodes(); ++i) rig.node(i).Restart();
   rig.world.RunFor(2 * kLeavePatience);
-  return rig.tenures.at(tenure).ending();
+  return OutcomeOf(rig.tenures.at(tenure));
 }
 
 TEST(Roster, AReplayThatHasLeftIsRetiredThoughTheStitchersRestart) {
   EXPECT_EQ(EndingOfAReplayThatHasLeft(2), pb::RETIRED);
 }
 
-TEST(Roster, ButNotWhileItKeepsNobodyWaiting) {
+TEST(Roster, AReplayThatHasLeftIsNotRetiredWhileItKeepsNobodyWaiting) {
   EXPECT_EQ(EndingOfAReplayThatHasLeft(1), pb::NOT_ENDED);
 }
 
-TEST(Roster, EvenIfItIsShifted) {
+TEST(Roster, AShiftedReplayThatHasLeftIsNotRetiredWhileItKeepsNobodyWaiting) {
   Rig rig({.nodes = 1, .hosts = 0});
   pb::OpenRequest open;
   open.set_version(kIngestVersion);
@@ -218,8 +218,8 @@ TEST(Roster, EvenIfItIsShifted) {
   leave.set_leaving(true);
   rig.Ask<pb::AppendReply>(rig.node(0), kAppendMethod, leave);
   rig.world.RunFor(2 * kLeavePatience);
-  EXPECT_TRUE(rig.tenures.at(1).leaving());
-  EXPECT_EQ(rig.tenures.at(1).ending(), pb::NOT_ENDED);
+  EXPECT_EQ(rig.tenures.at(1).stage(), pb::Tenure::LEAVING);
+  EXPECT_EQ(OutcomeOf(rig.tenures.at(1)), pb::NOT_ENDED);
 }
 
 TEST(Roster, AReplayThatArrivesAgainKeepsAStreamOfWhichNothingIsDue) {
@@ -234,7 +234,7 @@ TEST(Roster, AReplayThatArrivesAgainKeepsAStreamOfWhichNothingIsDue) {
     rig.world.RunFor(away);
     replay.Arrive();
     rig.world.RunFor(2 * kLeavePatience);
-    EXPECT_EQ(rig.tenures.at(tenure).ending(), pb::NOT_ENDED) << away;
+    EXPECT_EQ(OutcomeOf(rig.tenures.at(tenure)), pb::NOT_ENDED) << away;
   }
 }
 
@@ -289,8 +289,9 @@ TEST(Status, ShowsOnEveryNodeThatEtcdIsFull) {
 }
 
 TEST(Roster, TakesThousandsOfStreamsAndItsKeysStayBounded) {
-  Rig rig(
-      {.hosts = 1, .seconds = 60, .node = {.silence_limit = 2 * kSecond, .kept_departures = 256}});
+  Rig rig({.hosts = 1,
+           .seconds = 60,
+           .node = {.silence_limit = 2 * kSecond, .keep_given_up = 0, .kept_departures = 256}});
   pb::OpenRequest request;
   request.set_version(kIngestVersion);
   for (int i = 0; i < 5000; ++i) {

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/core/error.h"
+#include "cluster/control/gaps.h"
 #include "cluster/ingest/checkpoint.h"
 
 namespace stitch {
@@ -29,7 +30,7 @@ std::optional<std::map<Window, Location>> SpilledWindows(const pb::CheckpointHea
 Copy::Copy(Storage& storage, const pb::Tenure& tenure, const Remains& remains, Window sealed_before)
     : storage_(storage), record_owner_(RecordOwner(tenure)), sealed_before_(sealed_before) {
   *checkpoint_.mutable_mark() = tenure.start();
-  checkpoint_.set_next_window(tenure.first_window());
+  checkpoint_.set_next_window(SlicedFrom(tenure));
   for (const auto& [rank, checkpoint] : std::views::reverse(remains.checkpoints)) {
     if (auto windows = SpilledWindows(checkpoint.first, remains.windows, sealed_before)) {
       windows_ = std::move(*windows);
@@ -165,6 +166,20 @@ void Copy::Rebase(pb::CheckpointHead head, Location location) {
   windows_before_ = std::max(windows_before_, head.next_window());
   checkpoint_ = std::move(head);
   checkpoint_location_ = std::move(location);
+  parked_ = checkpoint_location_.segment->stem.starts_with(kParkedLog);
+}
+
+void Copy::Park() {
+  if (!checkpoint_location_.segment || !batches_.empty() || std::exchange(parked_, true)) return;
+  const auto move = [this, alive = shared_from_this(),
+                     rank = RankOf(checkpoint_)](std::vector<Bytes> loaded) {
+    Write(storage_.parked, rank, loaded[0], [this, rank](std::optional<Location> location) {
+      if (rank != RankOf(checkpoint_)) return;
+      parked_ = location.has_value();
+      if (location) checkpoint_location_ = std::move(*location);
+    });
+  };
+  storage_.Load({{.location = checkpoint_location_}}, move);
 }
 
 Copy::Parcel Copy::Beyond(const pb::Holdings& other, uint64_t bytes) const {

@@ -50,6 +50,10 @@ class Copy : public std::enable_shared_from_this<Copy> {
   const Location& checkpoint_location() const { return checkpoint_location_; }
   const std::map<Window, Location>& windows() const { return windows_; }
 
+  // Moves the checkpoint to where it keeps no segment of short-lived records alive, if no batch
+  // follows it.
+  void Park();
+
   void ForgetWindows(Window sealed_before);
   Window sealed_before() const { return sealed_before_; }
   // Synced batches before this one leave memory. At first, all do.
@@ -82,6 +86,7 @@ class Copy : public std::enable_shared_from_this<Copy> {
   const uint64_t record_owner_;
   pb::CheckpointHead checkpoint_;
   Location checkpoint_location_;
+  bool parked_ = false;  // Or about to be.
   std::map<Window, Location> windows_;
   Window windows_before_ = 0;
   Window sealed_before_ = 0;

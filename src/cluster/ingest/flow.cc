@@ -89,13 +89,6 @@ bool Flow::MustWait(const pb::Tenure& tenure, const pb::Mark& received) const {
   return (ahead || DiskFor(tenure) != pb::DISK_OK) && !Urgent(tenure);
 }
 
-bool Flow::HoldsBackOthers(const pb::Tenure& tenure) const {
-  const auto held_back = [&](const pb::Tenure& other) {
-    return peers_.IsHeldBack(other) && !Urgent(other);
-  };
-  return Urgent(tenure) && std::ranges::any_of(control_.state().roster(), held_back);
-}
-
 bool Flow::IndexIsFull() const {
   return spilled_windows_ * kBytesForAWindow > budget_.limit(Budget::kRecordMemory);
 }

@@ -35,8 +35,6 @@ class Flow {
   Demand DemandOf(const pb::Tenure& tenure, const pb::Mark& received, const pb::Mark& sliced) const;
   // Whether a host that has sent so far must wait for the seal: for room, or for the join.
   bool MustWait(const pb::Tenure& tenure, const pb::Mark& received) const;
-  // Whether the seal waits for this tenure, while full logs keep others waiting for the seal.
-  bool HoldsBackOthers(const pb::Tenure& tenure) const;
   // Whether windows seal faster than time passes, so that records ahead are worth waiting with.
   bool SealGains() const { return seal_speed_ > 1.5; }
   // Whether every tenure is well past the seal, so that it waits for the join alone.

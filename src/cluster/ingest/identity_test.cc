@@ -245,8 +245,12 @@ class Estate {
     ASSERT_EQ(reply.certificate(), host.name) << reply.error();
     // A clone's key has been replaced too, and then nothing waits for it.
     host.shown = issued_;
-    for (const Host& other : hosts_) {
-      if (IsBarred(other.shown.enrolment, rig_.state())) Excuse(other);
+    for (Host& other : hosts_) {
+      // Nor is a refused clone awaited while another collector sends as that host.
+      const bool is_twin = !other.destroyed && host.stream != 0 &&
+                           FindById(rig_.state().revoked(), other.shown.enrolment) &&
+                           IdOf(other) == IdOf(host);
+      if (is_twin || IsBarred(other.shown.enrolment, rig_.state())) Excuse(other);
     }
   }
 
@@ -259,7 +263,7 @@ class Estate {
 
   const pb::Tenure* OpenTenureOf(const Host& host) const {
     const auto tenure = std::ranges::find_if(rig_.state().roster(), [&](const pb::Tenure& one) {
-      return one.stream() == host.stream && one.ending() == pb::NOT_ENDED;
+      return one.stream() == host.stream && OutcomeOf(one) == pb::NOT_ENDED;
     });
     return tenure == rig_.state().roster().end() ? nullptr : &*tenure;
   }

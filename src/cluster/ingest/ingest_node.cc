@@ -2,6 +2,7 @@
 
 #include "base/core/error.h"
 #include "base/core/log.h"
+#include "cluster/control/gaps.h"
 #include "cluster/control/identity.h"
 #include "cluster/control/status.h"
 #include "cluster/control/zones.h"
@@ -34,7 +35,8 @@ IngestNode::IngestNode(Loop& loop, LimitedDisk& disk, Network& network, MetaStor
       membership_(loop, network, control_, peers_, options),
       planner_(loop, control_, peers_),
       newcomers_(loop, gate_, control_, peers_),
-      enroller_(loop, gate_, control_, peers_, newcomers_, refusals_),
+      heard_(loop, disk, gate_, control_, peers_, newcomers_),
+      enroller_(loop, gate_, control_, peers_, newcomers_, heard_),
       time_service_(loop, gate_, control_, peers_),
       ingest_(loop, disk, gate_, control_, peers_, budget, options, [this] { Notify(); }) {
   control_.OnState([this] { Notify(); });
@@ -69,6 +71,7 @@ void IngestNode::Boot(Disk& disk, Task ready) {
       }
       start->copied = IsCopiedFolder(disk);
       if (!start->copied) MarkFolder(disk);
+      heard_.Load();
       ingest_.Recover(start->identity.node());
     } catch (const Error& error) {
       start->error = fmt::format("cannot use the data folder: {}", error.what());
@@ -88,7 +91,7 @@ void IngestNode::Boot(Disk& disk, Task ready) {
     peers_.Start(membership_.incarnation());
     planner_.Start();
     newcomers_.Start();
-    refusals_.Start();
+    heard_.Start();
     enroller_.Start();
     if (start->copied) loop_.Offload(kDiskJob, [&disk] { MarkFolder(disk); }, [] {});
     informed_by_ = loop_.Steady() + kReportPatience;
@@ -118,7 +121,8 @@ void IngestNode::AddOwnFacts(pb::ClusterStatus& status) const {
   status.set_answered_by(self());
   status.set_meta_store_reachable(control_.reachable());
   status.set_meta_store_writable(status.meta_store_writable() && control_.reachable());
-  status.set_final_before(std::max(status.final_before(), StartOf(seal().sealed_before())));
+  status.set_stored_before(std::max(status.stored_before(), StartOf(seal().sealed_before())));
+  status.set_final_before(std::max(status.final_before(), StartOf(FinalBefore(seal()))));
   status.set_silence_limit(options_.silence_limit);
   status.set_keeps_graphs(retention_.first);
   status.set_keeps_summaries(retention_.second);

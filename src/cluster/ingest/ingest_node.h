@@ -69,6 +69,14 @@ class IngestNode : public ClusterView {
                                          size_t most) const override {
     return ingest_.RecordBytes(tenures, windows, most);
   }
+  std::optional<SlicerPlace> PlaceOfSlicer(TenureId tenure) const override {
+    const Slicing* slicing = ingest_.SlicingOf(tenure);
+    return slicing ? std::optional(slicing->place()) : std::nullopt;
+  }
+  void ReadLateRecords(TenureId tenure, WindowRange windows, uint64_t bytes,
+                       OnLateRecords done) override {
+    ingest_.ReadLateRecords(tenure, windows, bytes, std::move(done));
+  }
   void CountAcknowledged(std::function<void(std::optional<IngestTotals>)> done) override;
   bool LogsAreFull() const override;
   bool Starved() const override { return peers_.starved(); }
@@ -101,13 +109,13 @@ class IngestNode : public ClusterView {
   // For all that serves collectors.
   HostGate gate_{network_, control_,
                  [this] { return ready_ ? std::optional(Now()) : std::nullopt; },
-                 [this](const auto& caller) { refusals_.Note(caller); }};
+                 [this](const auto& caller) { heard_.NoteRefused(caller); }};
   Registrar registrar_{loop_, network_, control_};
   Peers peers_;
   Membership membership_;
   Planner planner_;
   Newcomers newcomers_;
-  Refusals refusals_{loop_, control_, peers_, newcomers_};
+  HeardHosts heard_;
   Enroller enroller_;
   TimeService time_service_;
   IngestPlane ingest_;

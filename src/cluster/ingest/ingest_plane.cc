@@ -12,6 +12,7 @@ namespace {
 constexpr Nanos kTickInterval = 50 * kMillisecond;
 constexpr Nanos kRestingTickInterval = 200 * kMillisecond;
 constexpr Nanos kRelayTimeout = 3 * kSecond;
+constexpr size_t kMostLateWindows = 1024;
 
 }  // namespace
 
@@ -87,7 +88,8 @@ void IngestPlane::Tick() {
   queue_.set_one_at_a_time(context_.budget.tight());
   flow_.set_spilled_windows(replicas_.spilled_windows());
   if (flow_.IndexIsFull() && index_complaints_.Due(context_.loop.Steady())) {
-    Log("--memory has no room for more windows that are not final, so collectors spool. Bring back "
+    Log("--memory has no room for more windows that are not stored, so collectors spool. Bring "
+        "back "
         "or retire any late host, or start this stitcher with more");
   }
   flow_.Tick(context_.loop.Steady());
@@ -181,7 +183,7 @@ void IngestPlane::Describe(pb::Beat& beat) const {
 std::optional<Progress> IngestPlane::LocalProgress(TenureId tenure) const {
   const auto owner = owners_.find(tenure);
   if (owner == owners_.end()) return std::nullopt;
-  return owner->second->slicing().progress();
+  return owner->second->slicing().ProgressForJoin();
 }
 
 void IngestPlane::ReadRecords(const std::vector<TenureId>& tenures, WindowRange windows,
@@ -195,7 +197,7 @@ void IngestPlane::ReadRecords(const std::vector<TenureId>& tenures, WindowRange 
         windows.begin < replicas_.Of(tenure)->sealed_before()) {
       return context_.loop.Post([done] { done(std::nullopt); });
     }
-    for (auto& [window, blob] : owners_.at(tenure)->slicing().Records(windows, SIZE_MAX)) {
+    for (auto& [window, blob] : owners_.at(tenure)->slicing().RecordsForJoin(windows, SIZE_MAX)) {
       found.push_back({tenure, window});
       blobs.push_back(std::move(blob));
     }
@@ -206,13 +208,37 @@ void IngestPlane::ReadRecords(const std::vector<TenureId>& tenures, WindowRange 
   });
 }
 
+void IngestPlane::ReadLateRecords(TenureId tenure, WindowRange windows, uint64_t bytes,
+                                  OnLateRecords done) {
+  const Slicing* slicing = SlicingOf(tenure);
+  if (!slicing || slicing->place().complete_before < windows.end ||
+      windows.begin < replicas_.Of(tenure)->sealed_before()) {
+    return context_.loop.Post([done] { done(std::nullopt); });
+  }
+  LateRecords late{windows.end};
+  std::vector<Blob> blobs;
+  for (uint64_t taken = 0; auto& [window, blob] : slicing->Records(windows, kMostLateWindows + 1)) {
+    if (taken >= bytes || blobs.size() == kMostLateWindows) {
+      late.end = window;
+      break;
+    }
+    taken += blob.size();
+    late.records.push_back({tenure, window});
+    blobs.push_back(std::move(blob));
+  }
+  storage_.Load(std::move(blobs), [this, late, done](std::vector<Bytes> loaded) mutable {
+    for (size_t i = 0; i < loaded.size(); ++i) late.records[i].records = std::move(loaded[i]);
+    context_.loop.Post([late = std::move(late), done] { done(late); });
+  });
+}
+
 std::map<Window, uint64_t> IngestPlane::RecordBytes(const std::vector<TenureId>& tenures,
                                                     WindowRange windows, size_t most) const {
   std::map<Window, uint64_t> bytes;
   for (const TenureId tenure : tenures) {
     const auto owner = owners_.find(tenure);
     if (owner == owners_.end()) continue;
-    for (const auto& [window, blob] : owner->second->slicing().Records(windows, most)) {
+    for (const auto& [window, blob] : owner->second->slicing().RecordsForJoin(windows, most)) {
       bytes[window] += blob.size();
     }
   }

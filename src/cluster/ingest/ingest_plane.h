@@ -35,6 +35,7 @@ class IngestPlane {
                    std::function<void(std::optional<std::vector<TenureWindow>>)> done);
   std::map<Window, uint64_t> RecordBytes(const std::vector<TenureId>& tenures, WindowRange windows,
                                          size_t most) const;
+  void ReadLateRecords(TenureId tenure, WindowRange windows, uint64_t bytes, OnLateRecords done);
   // Null unless this node owns the tenure.
   const Slicing* SlicingOf(TenureId tenure) const {
     const auto owner = owners_.find(tenure);

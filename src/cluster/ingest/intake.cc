@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/core/error.h"
+#include "cluster/control/life.h"
 #include "cluster/control/succession.h"
 #include "trace/protocol/methods.h"
 #include "trace/protocol/rpc.h"
@@ -65,7 +66,8 @@ void Intake::BeginEpoch() { closing_ = pb::NOT_ENDED; }
 
 pb::Ending Intake::Closing() const {
   if (copy_.received().last()) return pb::CLOSED;
-  return closing_ == pb::NOT_ENDED && tenure_.retiring() ? pb::RETIRED : closing_;
+  return closing_ == pb::NOT_ENDED && StageOf(tenure_) == pb::Tenure::BARRED ? pb::RETIRED
+                                                                             : closing_;
 }
 
 pb::Ending Intake::Proposal() const {
@@ -116,7 +118,10 @@ void Intake::Append(const AppendCall& call, Network::Respond respond) {
   Dismiss();
   call_ = {std::move(respond), called_at_ + kCreditWait, batches.empty()};
   const bool is_news = std::exchange(leaving_, request.leaving()) != request.leaving();
-  if (request.leaving() != tenure_.leaving() && (is_news || request.leaving())) {
+  if (StageOf(tenure_) == pb::Tenure::RETIRED && !request.leaving()) silence_ = 0;
+  const bool stored =
+      StageOf(tenure_) == pb::Tenure::LEAVING || (request.leaving() && IsBeingRetired(tenure_));
+  if (request.leaving() != stored && (is_news || request.leaving())) {
     StoreLeaving(request.leaving());
     if (request.leaving()) return Dismiss();  // It asks again, until that is stored.
   }
@@ -128,7 +133,8 @@ void Intake::Append(const AppendCall& call, Network::Respond respond) {
     // Or this node is no longer the owner, in which case its proposal is void.
     Close(pb::COPIES_LOST);
   } else if (request.unclean_end()) {
-    if (!MayBeClone(request, tenure_) || tenure_.opened_by_heir() || HasHungUp())
+    if (!MayBeClone(request, tenure_) || tenure_.opened_by_heir() || HasHungUp() ||
+        IsGivenUp(tenure_))
       Close(pb::UNCLEAN_END);
   } else if (request.damaged_before() > copy_.received().next_sequence()) {
     Close(pb::SPOOL_DAMAGED);
@@ -140,9 +146,7 @@ void Intake::Append(const AppendCall& call, Network::Respond respond) {
 void Intake::StoreLeaving(bool leaving) {
   const auto change = [leaving, id = tenure_.id()](Control::Edit& edit) {
     pb::Tenure* tenure = FindById(*edit.state.mutable_roster(), id);
-    if (!tenure || tenure->leaving() == leaving) return false;
-    tenure->set_leaving(leaving);
-    return true;
+    return tenure && Undergo(leaving ? LifeEvent::kSaysItLeaves : LifeEvent::kSaysItStays, *tenure);
   };
   context_.control.Update(change, [](bool) {});
 }
@@ -248,37 +252,29 @@ void Intake::Advance() {
 // that runs never closes its connection and stays away.
 bool Intake::IsReplaced() const {
   const Nanos progress = copy_.received().progress();
-  if (tenure_.gone_by() > progress && !tenure_.may_have_clone()) return silence_ >= kLastWords;
+  if (tenure_.gone_by() > progress && (!tenure_.may_have_clone() || IsGivenUp(tenure_)))
+    return silence_ >= kLastWords;
   return tenure_.name_taken_at() > progress && HasHungUp() && silence_ >= kReconnection;
 }
 
-// A replay can go on whole only while the seal has not passed it.
-bool Intake::KeepsOthersWaiting() const {
-  const Nanos reach = copy_.received().progress() + kWindowLength;
-  return std::ranges::any_of(context_.control.state().roster(), [&](const pb::Tenure& other) {
-    return !other.leaving() && (other.ending() == pb::NOT_ENDED || other.end().progress() > reach);
-  });
-}
-
 // Each stream has its own timer, which runs whether or not the seal has come to wait for it: hosts
-// that die one after another are then given up as far apart as they died.
+// that die one after another are then passed as far apart as they died.
 void Intake::WatchSilence() {
   const Nanos now = context_.loop.Steady();
   const Nanos elapsed = std::min(now - std::exchange(watched_at_, now), kLongestLook);
   // A replay sends its streams in step, so one that is ahead may be waiting for the others.
-  if (tenure_.replayed() && !context_.flow.Urgent(tenure_)) silence_ = 0;
+  if (tenure_.replayed() && StageOf(tenure_) == pb::Tenure::SENDING &&
+      !context_.flow.Urgent(tenure_))
+    silence_ = 0;
   if (!replicator_.active()) return;
   silence_ += elapsed;
   // An end that cannot be recorded would only shut out a host that returns.
   if (!context_.control.reachable()) return;
   if (IsReplaced()) {
-    Close(pb::REPLACED);
-  } else if (leaving_.value_or(tenure_.leaving()) && now - called_at_ >= kLeavePatience &&
-             KeepsOthersWaiting()) {
-    Close(pb::RETIRED);
-  } else if (context_.options.GivesUp(silence_,
-                                      [&] { return context_.flow.HoldsBackOthers(tenure_); })) {
-    Close(pb::SILENT);
+    Close(OutcomeOf(tenure_) == pb::RETIRED ? pb::RETIRED : pb::REPLACED);
+  } else if (IsGivenUp(tenure_) && silence_ >= tenure_.silence() &&
+             context_.peers.Now() - tenure_.given_up_at() >= context_.options.keep_given_up) {
+    Close(OutcomeOf(tenure_));
   }
 }
 

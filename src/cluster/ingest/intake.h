@@ -67,7 +67,6 @@ class Intake {
   bool HasHungUp() const { return hung_up_ && *hung_up_; }
   bool IsReplaced() const;
   void StoreLeaving(bool leaving);
-  bool KeepsOthersWaiting() const;
   void WatchSilence();
   void Answer(pb::AppendReply::Status status, uint64_t credit);
 

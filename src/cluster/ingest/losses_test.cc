@@ -22,7 +22,10 @@ constexpr uint64_t kEventsOfASecond = 10 * Producer::kEvents;
 
 class Losses : public ::testing::TestWithParam<uint64_t> {
  protected:
-  Losses() { host_.steady_origin = kUptime; }
+  explicit Losses(NodeOptions node = {.silence_limit = kLimit})
+      : rig_({.seed = GetParam(), .hosts = 0, .node = std::move(node)}) {
+    host_.steady_origin = kUptime;
+  }
 
   Producer& Start(sim::Machine& host, uint64_t spool_bytes = 1 << 30) {
     const auto introduce = [this, run = ++runs_, boot = boot_, machine = machine_, booted = booted_,
@@ -178,7 +181,7 @@ class Losses : public ::testing::TestWithParam<uint64_t> {
     rig_.world.RunFor(duration);
   }
 
-  Rig rig_{{.seed = GetParam(), .hosts = 0, .node = {.silence_limit = kLimit}}};
+  Rig rig_;
   sim::Machine& host_ = rig_.world.AddMachine("host");
   uint64_t boot_ = 1;
   uint64_t machine_ = 1;
@@ -213,7 +216,7 @@ TEST_P(Losses, OneThatCalledWhileTheMetaStoreWasAwayIsAwaitedThoughItIsThenCutOf
   EXPECT_GT(rig_.sealed_before(), WindowOf(Now()) - 5);
 }
 
-TEST_P(Losses, NorIsItForgottenIfAllStitchersRestartMeanwhile) {
+TEST_P(Losses, ACollectorThatCalledWithoutEtcdIsAwaitedThoughAllStitchersRestart) {
   Start(rig_.world.AddMachine("other")).next.host = "other";
   rig_.world.RunFor(8 * kSecond);
   rig_.world.faults.etcd_away = true;
@@ -225,10 +228,10 @@ TEST_P(Losses, NorIsItForgottenIfAllStitchersRestartMeanwhile) {
   for (int i = 0; i < rig_.nodes(); ++i) rig_.node(i).Restart();
   rig_.world.faults = {};
   rig_.world.RunFor(18 * kSecond);
-  KnownBug("its open was only in memory", [&] { EXPECT_LE(rig_.sealed_before(), began); });
+  EXPECT_LE(rig_.sealed_before(), began);
 }
 
-TEST_P(Losses, NorShouldOneThatEndedCleanlyInTheOutageHoldUpTheSeal) {
+TEST_P(Losses, ACollectorThatEndedCleanlyInAnOutageHoldsUpNoSeal) {
   Start(rig_.world.AddMachine("other")).next.host = "other";
   rig_.world.RunFor(8 * kSecond);
   rig_.world.faults.etcd_away = true;
@@ -285,7 +288,7 @@ TEST_P(Losses, AnOpenThatAStitcherHasKeptRevivesNoStream) {
   EXPECT_EQ(TenuresOf(stream), 1);
 }
 
-TEST_P(Losses, NorADuplicateThatAnotherStitcherHasRefused) {
+TEST_P(Losses, AKeptOpenRevivesNoDuplicateThatAnotherStitcherHasRefused) {
   rig_.world.RunFor(8 * kSecond);
   Start(host_);
   rig_.world.RunFor(3 * kSecond);
@@ -294,7 +297,7 @@ TEST_P(Losses, NorADuplicateThatAnotherStitcherHasRefused) {
   EXPECT_GT(rig_.sealed_before(), WindowOf(Now()) - 5);
 }
 
-TEST_P(Losses, NorOneWhoseRivalAlsoStartedInTheOutage) {
+TEST_P(Losses, AKeptOpenRevivesNoDuplicateWhoseRivalAlsoStartedInTheOutage) {
   rig_.world.RunFor(8 * kSecond);
   rig_.world.faults.etcd_away = true;
   Start(host_);
@@ -469,7 +472,7 @@ TEST_P(Losses, WhatARestoreFromBackupTakesAwayIsCounted) {
   EXPECT_EQ(status_.acknowledged(), made_);
 }
 
-TEST_P(Losses, SoIsAStreamThatHasClosedSinceTheBackup) {
+TEST_P(Losses, ARestoreCountsAStreamThatHasClosedSinceTheBackup) {
   // With the meta store away the end is not recorded, as if that had been put back too.
   Start(host_);
   rig_.world.RunFor(3 * kSecond);
@@ -491,7 +494,7 @@ TEST_P(Losses, SoIsAStreamThatHasClosedSinceTheBackup) {
   EXPECT_EQ(status_.acknowledged(), made_);
 }
 
-TEST_P(Losses, SoAreSeveralOfThemAndOnlyOnce) {
+TEST_P(Losses, ARestoreCountsSeveralClosedStreamsAndOnlyOnce) {
   rig_.world.RunFor(3 * kSecond);
   const Backup backup = BackUp();
   for (int run = 0; run < 3; ++run) {
@@ -513,7 +516,7 @@ TEST_P(Losses, SoAreSeveralOfThemAndOnlyOnce) {
   }
 }
 
-TEST_P(Losses, SoAreMoreOfThemThanFitIntoACall) {
+TEST_P(Losses, ARestoreCountsMoreClosedStreamsThanFitIntoACall) {
   rig_.world.RunFor(3 * kSecond);
   const Backup backup = BackUp();
   for (int run = 0; run < 2 * kMaxReceipts + 1; ++run) {
@@ -778,7 +781,7 @@ TEST_P(Losses, OfAClosedStreamWhoseSpoolIsGoneHaveANumberAfterARestore) {
            [&] { EXPECT_EQ(status_.acknowledged(), made_); });
 }
 
-TEST_P(Losses, SoIsAStreamThatBeganAfterTheBackup) {
+TEST_P(Losses, ARestoreCountsAStreamThatBeganAfterTheBackup) {
   const Producer& running = Start(host_);
   rig_.world.RunFor(2 * kSecond);
   // As the cluster would hear of it, if it had never had a tenure.
@@ -841,7 +844,14 @@ TEST_P(Losses, ARefusedCollectorFinishesTheStreamsThatItFound) {
 }
 
 // With every other seed the cluster had known it, and has given it up.
-TEST_P(Losses, ACollectorThatALaterOneHasOustedDeliversWhatItHadAlone) {
+// Here a stream that is given up ends at once, as it otherwise does after a day.
+class LossesOfEndedStreams : public Losses {
+ protected:
+  LossesOfEndedStreams() : Losses({.silence_limit = kLimit, .keep_given_up = 0}) {}
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, LossesOfEndedStreams, ::testing::Range<uint64_t>(0, 4));
+
+TEST_P(LossesOfEndedStreams, ACollectorThatALaterOneHasOustedDeliversWhatItHadAlone) {
   RunCutOff(kLimit + 5 * kSecond);
   const uint64_t alone = producer().next.first_event;
   also_running_ = {runs_, runs_ + 1};
@@ -860,7 +870,7 @@ TEST_P(Losses, ACollectorThatALaterOneHasOustedDeliversWhatItHadAlone) {
   EXPECT_THAT(status_.lost(), ::testing::Each(0));
 }
 
-TEST_P(Losses, EvenWhatSharesABatchWithTheLaterOnesFirstEvents) {
+TEST_P(LossesOfEndedStreams, AnOustedCollectorDeliversABatchThatOverlapsTheLaterOne) {
   RunCutOff(kLimit + 5 * kSecond + Producer::kPeriod / 2);
   // The events of the batch that is open are all at its begin.
   const uint64_t alone = producer().next.first_event + Producer::kEvents;
@@ -1226,7 +1236,7 @@ TEST_P(Losses, OfBothCopiesDoNotMakeTheSpoolLate) {
   EXPECT_LE(next.first_window(), cut);
 }
 
-TEST_P(Losses, ANewTenureIsSoonGivenTheDefinitionsAndKnowsFromWhen) {
+TEST_P(LossesOfEndedStreams, ANewTenureIsSoonGivenTheDefinitionsAndKnowsFromWhen) {
   const Producer& running = Start(host_);
   rig_.world.RunFor(3 * kSecond);
   EXPECT_THAT(running.defined_again, ::testing::IsEmpty());
@@ -1444,7 +1454,7 @@ TEST_P(Losses, TheSealWaitsForAnOriginalWhoseCloneHasItsName) {
 }
 
 // With every other seed it has lost its spool.
-TEST_P(Losses, ButNotForOneWhoseMachineHasRebooted) {
+TEST_P(Losses, TheSealDoesNotWaitForAnOriginalWhoseMachineHasRebooted) {
   Start(host_);
   rig_.world.RunFor(3 * kSecond);
   Kill();
@@ -1529,8 +1539,9 @@ TEST_P(Losses, RetiringADeadMachineSparesTheOneThatHasItsName) {
   EXPECT_EQ(retire("host").status(), pb::AdminReply::REFUSED)
       << "the one that has ended may be meant";
   EXPECT_EQ(successor.ending(), pb::NOT_ENDED);
+  CutOff();
   retire(IdText(HostOf(successor)));
-  EXPECT_EQ(successor.ending(), pb::RETIRED);
+  EXPECT_EQ(OutcomeOf(successor), pb::RETIRED);
 }
 
 TEST_P(Losses, AMachineThatLostPowerIsWaitedForThoughAnotherHasItsName) {

@@ -1,5 +1,5 @@
 // The seal waits for collectors that are not on the roster yet, and no longer than it must.
-#include "base/core/known_bug.h"
+#include "analysis/graph/host_window.h"
 #include "cluster/ingest/rig_test.h"
 #include "trace/protocol/methods.h"
 #include "trace/ship/producer_test.h"
@@ -153,7 +153,7 @@ std::vector<std::string> Blamed(Rig& rig) {
   return hosts;
 }
 
-TEST(Newcomers, ThatWereRefusedAreNamedAndAwaitedUntilTheyAreRetired) {
+TEST(Newcomers, ThatWereRefusedAreNamedAndPassedOnceTheyStopCalling) {
   const bool outdated = true;
   Rig rig({.nodes = 1, .hosts = 0});
   Producer::Start(rig.world.AddMachine("other"), {.cluster = {"node0"}}).next.host = "other";
@@ -162,9 +162,11 @@ TEST(Newcomers, ThatWereRefusedAreNamedAndAwaitedUntilTheyAreRetired) {
   StartOutdated(rig, outdated);
   RunThroughRefusals(rig, 5 * kSecond);
   rig.world.blocked.emplace("host", "node0");
-  RunThroughRefusals(rig, 135 * kSecond);
+  RunThroughRefusals(rig, 80 * kSecond);
   EXPECT_LE(rig.sealed_before(), began);
   EXPECT_EQ(Blamed(rig), std::vector<std::string>{"web refused"});
+  RunThroughRefusals(rig, 55 * kSecond);
+  EXPECT_GT(rig.sealed_before(), Now(rig) - 5) << "though it has stopped calling";
   pb::RetireRequest request;
   request.add_hosts("web");
   for (const auto status : {pb::AdminReply::STARTED, pb::AdminReply::ABSENT})
@@ -238,7 +240,7 @@ TEST(Newcomers, ThatWereRevokedAreAwaitedAgainOnceTheirNameIsFree) {
   EXPECT_LT(rig.sealed_before(), Now(rig) - 20);
 }
 
-TEST(Newcomers, SoAreThoseWhoseCertificateIsKnownToBeRevoked) {
+TEST(Newcomers, WhoseCertificateIsKnownToBeRevokedAreAwaitedOnceTheirNameIsFree) {
   HostIdentity own;
   Rig::Options options{.nodes = 1, .hosts = 1, .seconds = 70};
   options.node.host_authority = [&] {
@@ -327,7 +329,12 @@ TEST(Newcomers, ThatAreCutOffAloneLoseNothing) {
   rig.world.RunFor(15 * kSecond);
   rig.world.blocked.clear();
   rig.world.RunFor(10 * kSecond);
-  KnownBug("nobody knew of it", [&] { EXPECT_LE(rig.tenures.at(2).first_window(), began); });
+  EXPECT_GT(rig.tenures.at(2).first_window(), began + 20);
+  EXPECT_LE(SlicedFrom(rig.tenures.at(2)), began);
+  EXPECT_LE(rig.sealed.at(2).begin()->first, began);
+  for (const auto& [window, records] : rig.sealed.at(2))
+    EXPECT_EQ(HostWindow::Decode(records.view()).ledger.unmatched[size_t(Unmatched::kLate)].count,
+              0);
 }
 
 TEST(Newcomers, ThatStartJustAsTheLastStreamEndsLoseNothing) {

@@ -100,8 +100,9 @@ TEST(Ingest, EveryNodeNamesEveryTenureToTheDeepAudit) {
 
 // Or the deep audit would take it for open, and cut short, once one disk is lost.
 TEST(Ingest, BothDisksOfATenureSayHowItEnded) {
-  Rig rig({});
+  Rig rig({.node = {.keep_given_up = 0}});
   rig.world.RunFor(4 * kSecond);
+  rig.hosts[0].lag = sim::kForever;
   const std::array holders{&rig.OwnerOf(0), &rig.FollowerOf(0)};
   rig.Retire(0);
   rig.world.RunFor(2 * kSecond);
@@ -203,8 +204,8 @@ TEST(Roster, AHostWhoseBatchesMakeNoProgressIsRetiredLikeASilentOne) {
   }
   const TenureId first = rig.TenureOf(0).id();
   rig.world.RunFor(7 * kSecond);
-  EXPECT_EQ(rig.tenures[first].ending(), pb::SILENT);
-  EXPECT_GT(rig.tenures[first].end().next_sequence(), 40);
+  EXPECT_EQ(OutcomeOf(rig.tenures[first]), pb::SILENT);
+  EXPECT_GT(rig.Counters(rig.OwnerOf(0)).batches(), 40);
 }
 
 TEST(Members, ANewNodeGetsItsShareAndADrainedOneLeaves) {

@@ -1,6 +1,7 @@
 #include "cluster/ingest/owned_tenure.h"
 
 #include "base/core/log.h"
+#include "cluster/control/life.h"
 
 namespace stitch {
 namespace {
@@ -49,6 +50,10 @@ void OwnedTenure::Follow(const pb::Tenure& tenure) {
   if (tenure.ending() != tenure_.ending() && tenure.ending() != pb::CLOSED) {
     Log("stream {:016x} of host {:?} has ended before batch {}: {}", tenure.stream(), tenure.host(),
         tenure.end().next_sequence(), EndingName(tenure.ending()));
+  }
+  if (owns() && IsPassed(tenure) && tenure.stage() != tenure_.stage()) {
+    Log("host {:?} has been silent for {} s, so windows {} without it", tenure.host(),
+        tenure.silence() / kSecond, IsGivenUp(tenure) ? "become final" : "are stored");
   }
   const pb::Tenure before = std::exchange(tenure_, tenure);
   if (owns() && before.owner() != tenure.owner()) {
@@ -129,6 +134,9 @@ pb::Report OwnedTenure::Report() const {
   report.set_data_before(slicing_.progress().data_before);
   report.set_load(intake_.load());
   report.set_silence(intake_.silence());
+  report.set_stage(tenure_.stage());
+  report.set_roster_revision(context_.control.state().roster_revision());
+  report.set_unsliced(!slicing_.place().idle);
   const Nanos unsliced =
       copy_->received().progress() - copy_->MarkAt(slicing_.position()).progress();
   // Until it is active, batches wait for another stitcher, and not for want of CPU.

@@ -1,5 +1,6 @@
 #include "cluster/ingest/replicas.h"
 
+#include "cluster/control/gaps.h"
 #include "trace/protocol/rpc.h"
 
 namespace stitch {
@@ -24,14 +25,19 @@ void Replicas::FollowState(const std::map<uint64_t, Remains>& remains) {
     const auto found = remains.find(RecordOwner(tenure));
     copy = std::make_shared<Copy>(context_.storage, tenure,
                                   found == remains.end() ? Remains() : found->second,
-                                  control.seal().sealed_before());
+                                  FirstNeededWindow(tenure, control.seal()));
   }
   copies_ = std::move(kept);
   ended_ = std::move(ended);
 }
 
 void Replicas::FollowSeal() {
-  for (auto& [id, copy] : copies_) copy->ForgetWindows(context_.control.seal().sealed_before());
+  const Control& control = context_.control;
+  for (auto& [id, copy] : copies_) {
+    const pb::Tenure& tenure = *FindById(control.state().roster(), id);
+    copy->ForgetWindows(FirstNeededWindow(tenure, control.seal()));
+    if (HasOpenGap(tenure)) copy->Park();
+  }
 }
 
 uint64_t Replicas::cached_bytes() const {

@@ -143,7 +143,8 @@ void Rig::Retire(int host) {
   pb::RetireRequest request;
   request.add_hosts(hosts[host].name);
   EXPECT_EQ(Ask<pb::AdminReply>(node(0), kRetireMethod, request).status(), pb::AdminReply::STARTED);
-  EXPECT_TRUE(world.RunUntil([&] { return TenureOf(host).ending() == pb::RETIRED; }, 2 * kSecond));
+  EXPECT_TRUE(
+      world.RunUntil([&] { return OutcomeOf(TenureOf(host)) == pb::RETIRED; }, 2 * kSecond));
 }
 
 void Rig::Isolate(const sim::Machine& machine) {
@@ -246,19 +247,23 @@ void Rig::TrySeal() {
   Window begin = kEndOfTime;
   Window complete = kEndOfTime;
   Window data = 0;
+  bool has_gaps = false;
   for (const pb::Tenure& tenure : state.roster()) {
     begin = std::min(begin, tenure.first_window());
     complete = std::min(complete, sealer->ProgressOf(tenure).complete_before);
     data = std::max(data, sealer->ProgressOf(tenure).data_before);
+    has_gaps |= !tenure.gaps().empty();
   }
   begin = std::max(begin, sealer->seal().sealed_before());
+  if (has_gaps && complete == kEndOfTime) data = std::max(data, sealer->seal().read_before());
   const Window end = std::min({complete == kEndOfTime ? data : complete - kSkewWindows,
                                begin + kLargestStep, WindowOf(sealer->Now())});
-  if (end <= begin) return;
-  pb::Seal next;
-  next.set_number(sealer->seal().number() + 1);
+  if (end <= begin) return TrySupplement(machine);
+  pb::Seal next = sealer->seal();
+  next.set_number(next.number() + 1);
   next.set_sealed_before(end);
-  next.set_read_before(end + kSkewWindows);
+  next.set_read_before(
+      std::max(next.read_before(), complete == kEndOfTime && has_gaps ? end : end + kSkewWindows));
   next.set_payload(std::to_string(proposals_.size()));
   proposals_[next.payload()];
   const auto missing = std::make_shared<int>(state.roster_size());
@@ -273,6 +278,37 @@ void Rig::TrySeal() {
         still->MoveSeal(next, epoch, roster_revision, [](bool) {});
       }
     });
+  }
+}
+
+void Rig::TrySupplement(sim::Machine& machine) {
+  const IngestNode& sealer = *IngestOf(machine);
+  const pb::ControlState& state = sealer.state();
+  for (const pb::Tenure& tenure : state.roster()) {
+    const sim::Machine* node = world.Find(AddressOf(state, tenure.owner()));
+    IngestNode* owner = node ? IngestOf(*node) : nullptr;
+    const std::optional<SlicerPlace> place =
+        owner ? owner->PlaceOfSlicer(tenure.id()) : std::nullopt;
+    if (!place) continue;
+    const WindowRange due = DueForSupplement(tenure, place->complete_before, sealer.seal());
+    if (due.begin == due.end) continue;
+    pb::Seal next = sealer.seal();
+    next.set_number(next.number() + 1);
+    next.set_payload(std::to_string(proposals_.size()));
+    proposals_[next.payload()];
+    pb::Supplemented done;
+    done.set_id(tenure.id());
+    const auto seal = [=, this, &machine, epoch = state.epoch(),
+                       revision =
+                           state.roster_revision()](std::optional<LateRecords> late) mutable {
+      IngestNode* still = IngestOf(machine);
+      if (!late || !still) return;
+      proposals_[next.payload()] = late->records;
+      done.set_before(late->end);
+      InsertById(*next.mutable_supplemented(), done);
+      still->MoveSeal(next, epoch, revision, [](bool) {});
+    };
+    return owner->ReadLateRecords(tenure.id(), due, UINT64_MAX, seal);
   }
 }
 
@@ -325,7 +361,7 @@ AssertionResult Rig::Check(const Host& host) const {
     if (tenure.start().next_sequence() != next || tenure.ending() == pb::COPIES_LOST) {
       return AssertionFailure() << "batches are lost or repeated around " << tenure.DebugString();
     }
-    Slicer slicer(tenure.first_window(), lost);
+    Slicer slicer(SlicedFrom(tenure), lost);
     slicer.HoldUntil(tenure.held_until());
     std::vector<SlicedWindow> expected;
     // A tenure may end and leave between two looks at the state, and has then been closed.

@@ -1,6 +1,6 @@
 // A simulated cluster of ingest nodes with real shippers. A model stands in for the results plane:
-// it seals what the owners can serve, and keeps those records to compare with a plain run of the
-// slicer.
+// it seals what the owners can serve, gaps included, and keeps those records to compare with a
+// plain run of the slicer.
 #pragma once
 
 #include <fmt/core.h>
@@ -15,6 +15,8 @@
 #include <vector>
 
 #include "base/sim/world.h"
+#include "cluster/control/gaps.h"
+#include "cluster/control/life.h"
 #include "cluster/ingest/ingest_node.h"
 #include "trace/protocol/rpc.h"
 #include "trace/ship/shipper.h"
@@ -90,7 +92,7 @@ class Rig {
   // Requests as the host's collector would first send them.
   pb::OpenRequest OpenRequestOf(int host) const;
   pb::AppendRequest AppendRequestOf(int host) const;
-  // Runs until the host's tenure has ended.
+  // Runs until the host is retired.
   void Retire(int host);
   // Cuts every link of the node.
   void Isolate(const sim::Machine& machine);
@@ -119,6 +121,7 @@ class Rig {
   void Observe(const IngestNode& ingest);
   void ObserveSeal();
   void TrySeal();
+  void TrySupplement(sim::Machine& machine);
   ::testing::AssertionResult Check(const Host& host) const;
 
   const Options options_;

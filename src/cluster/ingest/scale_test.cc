@@ -112,7 +112,7 @@ TEST(Scale, EveryNodeKnowsTheLateHostAndItsTimerOutlivesItsOwner) {
   }
   rig.OwnerOf(0).CutPower();
   EXPECT_TRUE(
-      rig.world.RunUntil([&] { return rig.TenureOf(0).ending() == pb::SILENT; }, 7 * kSecond));
+      rig.world.RunUntil([&] { return OutcomeOf(rig.TenureOf(0)) == pb::SILENT; }, 7 * kSecond));
 }
 
 // Takes minutes and gigabytes: run it with --gtest_also_run_disabled_tests.

@@ -10,9 +10,9 @@ TEST(Silence, ByDefaultAHostIsWaitedForUntilItIsRetired) {
   rig.world.RunFor(3 * kSecond);
   rig.hosts[0].lag = sim::kForever;
   rig.world.RunFor(1000 * kSecond);
-  EXPECT_EQ(rig.TenureOf(0).ending(), pb::NOT_ENDED);
+  EXPECT_EQ(OutcomeOf(rig.TenureOf(0)), pb::NOT_ENDED);
   rig.Retire(0);
-  EXPECT_EQ(rig.TenureOf(0).ending(), pb::RETIRED);
+  EXPECT_EQ(OutcomeOf(rig.TenureOf(0)), pb::RETIRED);
 }
 
 TEST(Silence, TheTimerOutlastsQuickRestartsOfItsOwner) {
@@ -23,44 +23,82 @@ TEST(Silence, TheTimerOutlastsQuickRestartsOfItsOwner) {
     rig.world.RunFor(17 * kSecond);
     rig.OwnerOf(0).Restart();
     rig.world.RunFor(9 * kSecond);
-    EXPECT_EQ(rig.TenureOf(0).ending(), pb::SILENT);
+    EXPECT_EQ(OutcomeOf(rig.TenureOf(0)), pb::SILENT);
   }
 }
 
-TEST(Silence, AHostIsGivenUpSoonerIfWaitingHoldsBackTheOthers) {
-  for (const int nodes : {1, 3}) {
-    Rig rig({.nodes = nodes,
-             .seconds = 60,
-             .requests_per_second = 100,
-             .node = {.disk = 4 << 20, .pressed_silence_limit = 5 * kSecond}});
+TEST(Silence, TheJoinPassesAHostAfterTheWaitAndItsSlicerGoesOnWhenItReturns) {
+  for (const int nodes : {1, 3, 8}) {
+    Rig rig({.nodes = nodes, .seconds = 60, .node = {.wait_for_hosts = 20 * kSecond}});
     rig.world.RunFor(3 * kSecond);
     rig.hosts[0].lag = sim::kForever;
-    const auto given_up = [&] { return rig.TenureOf(0).ending() == pb::SILENT; };
+    rig.world.RunFor(19 * kSecond);
+    const Window waiting_at = rig.sealed_before();
+    EXPECT_EQ(rig.TenureOf(0).stage(), pb::Tenure::SENDING);
+    rig.world.RunFor(6 * kSecond);
+    EXPECT_EQ(rig.TenureOf(0).stage(), pb::Tenure::PASSED);
+    EXPECT_GT(rig.sealed_before(), waiting_at + WindowOf(20 * kSecond));
+    rig.OwnerOf(0).Restart();
+    rig.world.RunFor(15 * kSecond);
+    EXPECT_EQ(rig.TenureOf(0).gaps_size(), 1);
+    rig.hosts[0].lag = 0;
+    EXPECT_TRUE(rig.Finish());
+    EXPECT_EQ(rig.tenures.size(), rig.hosts.size());
+  }
+}
+
+TEST(Silence, AHostThatIsLateAndSendsIsNeverPassed) {
+  Rig rig({.seconds = 60, .node = {.wait_for_hosts = 5 * kSecond}});
+  rig.world.RunFor(3 * kSecond);
+  for (int step = 0; step < 12; ++step) {
+    rig.hosts[0].lag += 2 * kSecond;
+    rig.world.RunFor(4 * kSecond);
+    EXPECT_TRUE(rig.TenureOf(0).gaps().empty());
+  }
+}
+
+TEST(Silence, CountsOnlyWhileSomeOtherHostIsHeard) {
+  Rig rig({.seconds = 80, .node = {.wait_for_hosts = 20 * kSecond}});
+  rig.world.RunFor(3 * kSecond);
+  for (Rig::Host& host : rig.hosts) host.lag = sim::kForever;
+  rig.world.RunFor(40 * kSecond);
+  rig.hosts[1].lag = 0;
+  rig.world.RunFor(12 * kSecond);
+  EXPECT_EQ(rig.TenureOf(0).stage(), pb::Tenure::SENDING);
+  rig.world.RunFor(12 * kSecond);
+  EXPECT_EQ(rig.TenureOf(0).stage(), pb::Tenure::PASSED);
+}
+
+TEST(Silence, FullLogsShortenTheWaitForASilentHostAndGiveNobodyUp) {
+  for (const int nodes : {1, 3}) {
+    Rig rig({.nodes = nodes, .seconds = 80, .requests_per_second = 100, .node = {.disk = 4 << 20}});
+    rig.world.RunFor(3 * kSecond);
+    rig.hosts[0].lag = sim::kForever;
     bool full = false;
-    for (int look = 0; look < 550 && !given_up(); ++look) {
+    for (int look = 0; look < 600 && !IsPassed(rig.TenureOf(0)); ++look) {
       rig.world.RunFor(kSecond / 10);
       full |= rig.IngestOf(rig.node(0))->LogsAreFull();
     }
-    EXPECT_TRUE(given_up());
+    EXPECT_EQ(rig.TenureOf(0).stage(), pb::Tenure::PASSED);
     EXPECT_TRUE(full);
-    EXPECT_GT(rig.world.now(), 12 * kSecond);
+    EXPECT_GT(rig.world.now(), 18 * kSecond);
     EXPECT_LT(rig.TimeToResume(1), 5 * kSecond);
   }
 }
 
-TEST(Silence, ButNotForAShortageThatPassesOrThatOtherDisksCanMakeUpFor) {
-  for (const auto& [nodes, seconds] : {std::pair(1, 3), {3, 3}, {3, 45}}) {
-    Rig rig({.nodes = nodes, .seconds = 110, .node = {.pressed_silence_limit = 45 * kSecond}});
-    rig.world.RunFor(3 * kSecond);
-    rig.hosts[0].lag = sim::kForever;
-    rig.world.RunFor(50 * kSecond);
-    sim::FakeDisk& disk = rig.OwnerOf(1).disk();
-    const auto capacity = std::exchange(disk.faults.capacity, disk.UsedBytes() + (80 << 20));
-    rig.world.RunFor(seconds * kSecond);
-    if (seconds == 3) disk.faults.capacity = capacity;
-    EXPECT_LT(rig.TimeToResume(1), 5 * kSecond);
-    EXPECT_EQ(rig.TenureOf(0).ending(), pb::NOT_ENDED) << nodes << " " << seconds;
-  }
+TEST(Silence, AHostThatWasGivenUpLosesItsSlicerOnlyAfterALongAbsence) {
+  Rig rig({.hosts = 2,
+           .seconds = 60,
+           .node = {.silence_limit = 5 * kSecond, .keep_given_up = 30 * kSecond}});
+  rig.world.RunFor(3 * kSecond);
+  rig.hosts[0].lag = sim::kForever;
+  rig.world.RunFor(30 * kSecond);
+  EXPECT_EQ(rig.TenureOf(0).stage(), pb::Tenure::GIVEN_UP);
+  rig.world.RunFor(12 * kSecond);
+  EXPECT_EQ(rig.TenureOf(0).ending(), pb::SILENT);
+  EXPECT_EQ(rig.state().roster_size(), 1);
+  rig.hosts[0].lag = 0;
+  EXPECT_TRUE(rig.Finish());
 }
 
 TEST(Silence, AHostWhoseBatchesCannotBeWrittenIsNotSilent) {

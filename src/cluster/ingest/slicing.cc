@@ -4,6 +4,7 @@
 #include "analysis/slice/slicer.h"
 #include "base/core/error.h"
 #include "base/core/give_way.h"
+#include "cluster/control/gaps.h"
 #include "cluster/control/state.h"
 #include "cluster/ingest/checkpoint.h"
 
@@ -119,6 +120,27 @@ Progress Slicing::progress() const {
   return {at_.finished() ? kEndOfTime : at_.next_window(), at_.data_before()};
 }
 
+SlicerPlace Slicing::place() const {
+  return {progress().complete_before, position(), position() == copy_.received().next_sequence()};
+}
+
+Progress Slicing::ProgressForJoin() const {
+  return {SkipGaps(tenure_, progress().complete_before, context_.control.seal()),
+          at_.data_before()};
+}
+
+std::map<Window, Blob> Slicing::RecordsForJoin(WindowRange windows, size_t most) const {
+  std::map<Window, Blob> found;
+  for (const pb::Gap& gap : tenure_.gaps()) {
+    found.merge(Records({windows.begin, std::min(windows.end, gap.begin())}, most - found.size()));
+    windows.begin = std::max(windows.begin, gap.end());
+  }
+  found.merge(Records(windows, most - found.size()));
+  return found;
+}
+
+Window Slicing::FirstNeeded() const { return FirstNeededWindow(tenure_, context_.control.seal()); }
+
 uint64_t Slicing::record_bytes() const {
   return record_bytes_ + (snapshot_ ? snapshot_->slicer.size() : 0);
 }
@@ -139,7 +161,8 @@ std::map<Window, Blob> Slicing::Records(WindowRange windows, size_t most) const 
 }
 
 std::optional<uint64_t> Slicing::RestsAt() const {
-  const bool rests = !running_ && !at_.finished() && (engine_.slicer || !engine_.packed.empty()) &&
+  const bool rests = tenure_.gaps().empty() && !running_ && !at_.finished() &&
+                     (engine_.slicer || !engine_.packed.empty()) &&
                      position() == copy_.received().next_sequence() &&
                      context_.loop.Steady() - moved_at_ >= kRest && !context_.budget.tight();
   return rests ? std::optional(position()) : std::nullopt;
@@ -149,6 +172,7 @@ std::optional<uint64_t> Slicing::RestsAt() const {
 void Slicing::ReadTail(OnTail done) const {
   if (running_) return tail_readers_.push_back(std::move(done));
   const auto tail = std::make_shared<Tail>(progress());
+  tail->next_sequence = position();
   for (const auto& [window, records] : resliced_) {
     tail->resliced.push_back({tenure_.id(), window, records});
   }
@@ -259,8 +283,14 @@ void Slicing::Advance(uint64_t limit, bool truncate) {
     engine_.packed = {};
     ChargeSlicer(0);
   }
+  // Its host may never return.
+  if (!running_ && HasOpenGap(tenure_) && slicer_bytes_ > 0 &&
+      copy_.holdings().checkpoint() == RankOf(at_)) {
+    engine_ = {};
+    ChargeEngine();
+  }
   if (snapshot_ && RankOf(snapshot_->head) <= copy_.holdings().checkpoint()) snapshot_.reset();
-  Forget(std::max(context_.control.seal().sealed_before(), copy_.holdings().windows_before()));
+  Forget(std::max(FirstNeeded(), copy_.holdings().windows_before()));
   // New batches would wait too long behind a replay or for a turn to be worth their memory. On
   // disk more of them may wait, which makes turns longer.
   copy_.CacheFrom(position() < replay_before_ || takes_turns_ ? UINT64_MAX : position());
@@ -363,7 +393,7 @@ void Slicing::Sliced(Job& job) {
   if (job.at.mark().next_sequence() != position()) moved_at_ = context_.loop.Steady();
   at_ = job.at;
   for (SlicedWindow& sliced : job.windows) {
-    if (sliced.window < context_.control.seal().sealed_before()) {
+    if (sliced.window < context_.control.seal().sealed_before() && !GapAt(tenure_, sliced.window)) {
       resliced_[sliced.window] = sliced.records;
     }
     Charge(std::ssize(sliced.records));
@@ -379,7 +409,7 @@ void Slicing::Sliced(Job& job) {
 
 pb::Chunk Slicing::RecordsBefore(Window end, std::vector<Bytes>& parts) {
   pb::Chunk chunk;
-  chunk.set_sealed_before(context_.control.seal().sealed_before());
+  chunk.set_sealed_before(FirstNeeded());
   for (auto at = records_.begin(); at != records_.end() && at->first < end; ++at) {
     chunk.add_windows(at->first);
     parts.push_back(at->second);

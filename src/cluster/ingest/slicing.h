@@ -37,9 +37,13 @@ class Slicing {
   bool Shortcut(uint64_t sequence);
 
   uint64_t position() const { return at_.mark().next_sequence(); }
+  SlicerPlace place() const;
   Progress progress() const;
   // The records of the first `most` open windows in the range that have any.
   std::map<Window, Blob> Records(WindowRange windows, size_t most) const;
+  // These two pass over the tenure's gaps.
+  Progress ProgressForJoin() const;
+  std::map<Window, Blob> RecordsForJoin(WindowRange windows, size_t most) const;
   uint64_t record_bytes() const;
   // Whether sliced batches are kept because their records would take more of a full disk.
   bool keeps_batches() const { return snapshot_ && keeps_batches_; }
@@ -69,6 +73,7 @@ class Slicing {
   bool MustStow() const;
   void AskForTurn();
   void Forget(Window before);
+  Window FirstNeeded() const;
   bool Pressed() const;
   bool WaitsForLateHost() const;
   bool SnapshotDue(bool wanted) const;

@@ -32,6 +32,7 @@ Storage::Storage(Loop& loop, LimitedDisk& disk, Control& control, Budget& budget
     : batches(loop, disk, "batches", SegmentBytes(budget), RecordLog::Reads::kSeldom),
       windows(loop, disk, "windows", SegmentBytes(budget) / 2),
       checkpoints(loop, disk, "checkpoints", SegmentBytes(budget) / 2),
+      parked(loop, disk, kParkedLog, SegmentBytes(budget) / 16),
       spare_batches(loop, disk, "spare-batches", SegmentBytes(budget), RecordLog::Reads::kSeldom),
       spare_checkpoints(loop, disk, "spare-checkpoints", SegmentBytes(budget) / 2),
       loop_(loop),
@@ -55,11 +56,13 @@ std::map<uint64_t, Remains> Storage::Recover(NodeId self) {
   recover(windows, [&](const Record& record, Location location) {
     found[record.key.owner].windows[record.key.index] = location;
   });
-  recover(checkpoints, [&](const Record& record, Location location) {
-    if (record.key.index == kTenureNote) return;
-    found[record.key.owner].checkpoints[record.key.index] = {DecodeCheckpoint(record.payload).head,
-                                                             location};
-  });
+  for (RecordLog* log : {&checkpoints, &parked}) {
+    recover(*log, [&](const Record& record, Location location) {
+      if (record.key.index == kTenureNote) return;
+      found[record.key.owner].checkpoints[record.key.index] = {
+          DecodeCheckpoint(record.payload).head, location};
+    });
+  }
   for (RecordLog* log : {&spare_batches, &spare_checkpoints}) {
     log->Recover(self, [](const Record&, const Location&) {}, true);
   }
@@ -103,7 +106,8 @@ void Storage::Note(const pb::Tenure& tenure) {
 
 std::shared_ptr<const LogSegment> Storage::SegmentAfter(bool of_checkpoints,
                                                         const std::string& stem) const {
-  const auto own = (of_checkpoints ? checkpoints : batches).SegmentAfter(stem);
+  auto own = (of_checkpoints ? checkpoints : batches).SegmentAfter(stem);
+  if (!own && of_checkpoints) own = parked.SegmentAfter(stem);
   return own ? own : (of_checkpoints ? spare_checkpoints : spare_batches).SegmentAfter(stem);
 }
 
@@ -133,9 +137,10 @@ pb::DiskLevel Storage::level() const {
 
 void Storage::Sweep() {
   // What is kept only for audits goes well before anything else must wait.
-  const int64_t allowed = static_cast<int64_t>(windows.bytes() + checkpoints.bytes() +
-                                               batches.bytes() + spare_bytes() - disk_.reserve()) +
-                          disk_.Spare();
+  const int64_t allowed =
+      static_cast<int64_t>(windows.bytes() + checkpoints.bytes() + parked.bytes() +
+                           batches.bytes() + spare_bytes() - disk_.reserve()) +
+      disk_.Spare();
   const uint64_t room = free_bytes_ < 2 * reserve()
                             ? 0
                             : std::clamp<int64_t>(allowed, 0, budget_.limit(Budget::kLogDisk) / 2);
@@ -143,7 +148,8 @@ void Storage::Sweep() {
   const uint64_t left = room - std::min(room, windows.bytes() + batches.live_bytes());
   // A checkpoint is retired before the batches that follow it, and they are useless without it.
   checkpoints.Sweep(2 * raw_retention_, left / 4);
-  const uint64_t sliced = windows.bytes() + checkpoints.bytes();
+  parked.Sweep(2 * raw_retention_, left / 4 - std::min(left / 4, checkpoints.bytes()));
+  const uint64_t sliced = windows.bytes() + checkpoints.bytes() + parked.bytes();
   batches.Sweep(raw_retention_, room - std::min(room, sliced));
   const uint64_t own = sliced + batches.bytes();
   spare_room_ = room - std::min(room, own);

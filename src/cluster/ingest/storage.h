@@ -39,6 +39,8 @@ inline uint64_t RecordOwner(const pb::Tenure& tenure) { return Mix(tenure.id(), 
 // In the checkpoint log, the index of a pb::Tenure, which is there for the deep audit alone.
 inline constexpr int64_t kTenureNote = -1;
 
+inline constexpr const char* kParkedLog = "parked";
+
 class Storage {
  public:
   Storage(Loop& loop, LimitedDisk& disk, Control& control, Budget& budget, Nanos raw_retention);
@@ -68,15 +70,19 @@ class Storage {
   RecordLog batches;
   RecordLog windows;
   RecordLog checkpoints;
+  RecordLog parked;         // The checkpoints of silent streams, which may stay for days.
   RecordLog spare_batches;  // Like the next, from other nodes: see spares.h.
   RecordLog spare_checkpoints;
 
  private:
   void Tick();
   void Sweep();
-  uint64_t errors() const { return batches.errors() + windows.errors() + checkpoints.errors(); }
+  uint64_t errors() const {
+    return batches.errors() + windows.errors() + checkpoints.errors() + parked.errors();
+  }
   uint64_t live_bytes() const {
-    return batches.live_bytes() + windows.live_bytes() + checkpoints.live_bytes();
+    return batches.live_bytes() + windows.live_bytes() + checkpoints.live_bytes() +
+           parked.live_bytes();
   }
   uint64_t spare_bytes() const { return spare_batches.bytes() + spare_checkpoints.bytes(); }
   uint64_t reserve() const;

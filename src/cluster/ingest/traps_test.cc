@@ -108,7 +108,11 @@ TEST(Trap5, ABatchWhoseReplyNeverCameIsStillInTheTenureThatStoredIt) {
   for (int i = 0; i < rig.nodes(); ++i) rig.world.blocked.insert({rig.node(i).address(), "host0"});
   rig.world.RunFor(kSecond);
   rig.Retire(0);
-  EXPECT_GT(rig.TenureOf(0).end().events(), rig.hosts[0].acknowledged());
+  uint64_t counted = rig.IngestOf(rig.OwnerOf(0))->Status().acknowledged();
+  for (const auto status = rig.IngestOf(rig.OwnerOf(0))->Status();
+       const auto& host : status.hosts())
+    counted -= host.acknowledged();
+  EXPECT_GT(counted, rig.hosts[0].acknowledged());
   rig.world.blocked.clear();
   EXPECT_TRUE(rig.Finish());
 }
@@ -289,7 +293,7 @@ TEST(Trap10, APowerCutAtAnyWriteChangesNoRecord) {
 }
 
 TEST(Trap11, SilenceIsNotProgress) {
-  Rig rig({.node = {.silence_limit = 900 * kSecond}});
+  Rig rig({.node = {.wait_for_hosts = 900 * kSecond}});
   rig.world.RunFor(5 * kSecond);
   rig.hosts[0].lag = 600 * kSecond;
   rig.world.RunFor(2 * kSecond);
@@ -302,15 +306,7 @@ TEST(Trap11, SilenceIsNotProgress) {
   EXPECT_EQ(rig.tenures.size(), rig.hosts.size());
 }
 
-uint64_t LateEvents(Rig& rig) {
-  uint64_t late = 0;
-  for (const auto& [window, records] : rig.sealed[rig.TenureOf(0).id()]) {
-    late += HostWindow::Decode(records.view()).ledger.unmatched[size_t(Unmatched::kLate)].count;
-  }
-  return late;
-}
-
-TEST(Trap12, ARetiredHostReturnsAsANewTenureWhoseOldEventsAreLate) {
+TEST(Trap12, AHostThatWasRetiredOrGivenUpReturnsToItsOwnSlicer) {
   for (const pb::Ending ending : {pb::RETIRED, pb::SILENT}) {
     Rig rig({.seconds = 30, .node = {.silence_limit = 8 * kSecond}});
     rig.world.RunFor(3 * kSecond);
@@ -319,13 +315,11 @@ TEST(Trap12, ARetiredHostReturnsAsANewTenureWhoseOldEventsAreLate) {
     ASSERT_TRUE(rig.world.RunUntil([&] { return rig.hosts[0].shipper->drained(); }, kSecond));
     if (ending == pb::RETIRED) rig.Retire(0);
     rig.world.RunFor(15 * kSecond);
-    EXPECT_EQ(rig.TenureOf(0).ending(), ending);
-    const Window frontier = rig.sealed_before();
-    EXPECT_GT(frontier, WindowOf(sim::kEpoch + 15 * kSecond));
+    EXPECT_EQ(OutcomeOf(rig.TenureOf(0)), ending);
+    EXPECT_GT(rig.sealed_before(), WindowOf(sim::kEpoch + 15 * kSecond));
     rig.hosts[0].lag = 0;
     EXPECT_TRUE(rig.Finish());
-    EXPECT_GE(rig.TenureOf(0).first_window(), frontier + kSkewWindows);
-    EXPECT_GT(LateEvents(rig), 0);
+    EXPECT_EQ(rig.tenures.size(), rig.hosts.size());
   }
 }
 
@@ -379,7 +373,7 @@ TEST(Trap13, AFastClockThatIsLeftAloneTellsTheClustersTime) {
 
 TEST(Trap14, ALateHostCostsDiskAndNotMemory) {
   const auto peak_memory = [](Nanos lag) {
-    Rig rig({.seconds = 130, .requests_per_second = 40, .node = {.silence_limit = 900 * kSecond}});
+    Rig rig({.seconds = 130, .requests_per_second = 40, .node = {.wait_for_hosts = 900 * kSecond}});
     rig.hosts[0].lag = lag;
     rig.world.RunFor(120 * kSecond);
     EXPECT_LT(rig.TimeToResume(1), kSecond) << "the other hosts are not slowed";
@@ -395,8 +389,12 @@ TEST(Trap14, ALateHostCostsDiskAndNotMemory) {
 TEST(Trap14, ALateHostAndAFullDiskDoNotDeadlock) {
   const NodeOptions node = {.memory = 1 << 20, .disk = 1 << 20};
   Rig rig({.seconds = 100, .requests_per_second = 40, .node = node});
+  // It passes a window now and then, and so is waited for.
+  for (int step = 0; step < 8; ++step) {
+    rig.hosts[0].lag += 9400 * kMillisecond;
+    rig.world.RunFor(10 * kSecond);
+  }
   rig.hosts[0].lag = 600 * kSecond;
-  rig.world.RunFor(80 * kSecond);
   EXPECT_TRUE(Stalls(rig, 1));
   rig.OwnerOf(1).Kill();
   rig.world.RunFor(5 * kSecond);

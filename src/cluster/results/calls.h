@@ -25,6 +25,7 @@ inline constexpr Method<wire::ReadRequest, wire::ReadReply> kReadReduced{kRead.n
 inline constexpr Method<wire::FindRequest, wire::Status> kFind{"peer.results.find"};
 inline constexpr Method<wire::PutRequest, wire::PutReply> kPut{"peer.results.put",
                                                                Network::Lane::kCopies};
+inline constexpr Method<wire::SupplementOffers, wire::Status> kOffer{"peer.results.supplement"};
 inline constexpr Method<wire::Status, wire::AuditReply> kAudit{"peer.results.audit"};
 inline constexpr Method<wire::SeamRequest, wire::SeamReply> kSeam{"peer.results.seam", kBulk};
 

@@ -52,6 +52,7 @@ class ClusterResults : public Results {
                                          std::span<const uint64_t> keys) override;
   std::optional<Bytes> Graph(RequestId id) override;
   std::optional<Bytes> FinalGraph(RequestId id) override;
+  std::vector<LateWindow> LateWindows(WindowRange range) override;
   Audit GetAudit() override;
   SelectedWindows* selected_windows() override { return &selected_windows_; }
 

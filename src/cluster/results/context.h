@@ -45,7 +45,8 @@ struct Context {
   uint64_t conditions = 0;      // It changes with any node's Holder::Condition.
   std::set<std::string> unfit;  // The addresses of nodes whose disks fail, hang or have no space.
   Nanos linking_until = 0;      // It counts as a linker's node up to this steady time.
-  std::optional<Replacement> replacement;    // For the sealer.
+  std::optional<Replacement> replacement;  // For the sealer, like the next.
+  std::map<TenureId, wire::SupplementOffer> offers;
   std::map<std::string, wire::Means> nodes;  // By address, for the coordinator.
   // At this frontier and epoch, no member has had all of the residue since this steady time.
   std::pair<std::pair<Window, uint64_t>, Nanos> residue_missing;

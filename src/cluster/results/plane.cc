@@ -9,6 +9,8 @@
 #include "cluster/results/driver/preview.h"
 #include "cluster/results/driver/publisher.h"
 #include "cluster/results/driver/sealer.h"
+#include "cluster/results/late/finality.h"
+#include "cluster/results/late/supplementer.h"
 #include "cluster/results/link/link_service.h"
 #include "cluster/results/member_network.h"
 #include "cluster/results/store/holder.h"
@@ -27,8 +29,8 @@ constexpr Nanos kPokePeriod = 100 * kMillisecond;
 bool CaughtUp(const ClusterView& view, const wire::Catalog& sealed) {
   const Front front = Front::Of(view);
   const Position stored{view.seal().sealed_before(), view.seal().read_before(), sealed.drained()};
-  return view.seal().number() == sealed.version() && front.open == 0 &&
-         !WholeGoal(front, stored, kEndOfTime);
+  return HasAllSupplements(view, sealed) && view.seal().number() == sealed.version() &&
+         front.open == 0 && !WholeGoal(front, stored, kEndOfTime);
 }
 
 }  // namespace
@@ -87,6 +89,7 @@ class ResultsPlane::Plane {
     });
     holder_.Start();
     repairer_.Survey();
+    supplementer_.Start();
     Tick();
   }
 
@@ -146,7 +149,8 @@ class ResultsPlane::Plane {
     context_.RequireOpen();
     const wire::Catalog sealed = ParseCatalog(context_.view.seal().payload());
     if (sealed.version() < context_.catalogs.sealed.version()) context_.view.Refresh([](bool) {});
-    context_.view.CountAcknowledged([this, sealed, respond](std::optional<IngestTotals> totals) {
+    const bool supplement_due = !HasAllSupplements(context_.view, sealed);
+    context_.view.CountAcknowledged([=, this](std::optional<IngestTotals> totals) {
       if (!totals) return respond(Failure("some stream's owner cannot be reached just now"));
       wire::AuditReply reply;
       reply.set_acknowledged(totals->acknowledged);
@@ -154,6 +158,7 @@ class ResultsPlane::Plane {
       *reply.mutable_sealed() = sealed;
       *reply.mutable_missing() = ListMissing(context_.view.state());
       reply.set_caught_up(CaughtUp(context_.view, sealed));
+      reply.set_supplement_due(supplement_due);
       respond(Pack(reply));
     });
   }
@@ -169,6 +174,7 @@ class ResultsPlane::Plane {
   Sealer sealer_{context_, poke_};
   Preview preview_{context_, poke_};
   Publisher publisher_{context_, [this](const wire::Floors& floors) { sealer_.Want(floors); }};
+  Supplementer supplementer_{context_, poke_};
   Surveyor surveyor_{context_};
   Repairer repairer_{context_, holder_};
   Window reported_ = 0;

@@ -12,7 +12,7 @@ bool IsResultFile(const std::string& name) {
 
 bool IsLogFile(const std::string& name) {
   static const auto& pattern =
-      *new std::regex(R"((spare-)?(batches|checkpoints|windows)-[0-9]{10,}\.(log|old|new))");
+      *new std::regex(R"((spare-)?(batches|checkpoints|parked|windows)-[0-9]{10,}\.(log|old|new))");
   return std::regex_match(name, pattern);
 }
 

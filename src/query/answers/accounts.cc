@@ -14,6 +14,7 @@ namespace {
 
 // A cluster that keeps up seals a window within a second or two of the slowest host.
 constexpr Nanos kMostBacklog = 10 * kSecond;
+constexpr Window kDayWindows = WindowOf(24 * 3600 * kSecond);
 
 bool IsOverloaded(const pb::ClusterStatus& status) {
   const pb::Sealing& sealing = status.sealing();
@@ -118,6 +119,10 @@ std::vector<Missing> MissingOf(const google::protobuf::RepeatedPtrField<pb::Miss
 Page AnswerAudit(Results& results, const Question& question, Nanos now) {
   const Parameters none(question, {}, now);
   const Audit audit = results.GetAudit();
+  const Extent extent = results.GetExtent();
+  std::vector<Absence> unwatched =
+      extent.absences({extent.windows.end - kDayWindows, extent.windows.end});
+  std::erase_if(unwatched, std::not_fn(&Absence::unwatched));
   const Ledger& ledger = audit.settled;
   Tally settled = ledger.in_graphs;
   for (const Tally& tally : ledger.unmatched) settled += tally;
@@ -126,7 +131,9 @@ Page AnswerAudit(Results& results, const Question& question, Nanos now) {
   const bool balanced =
       audit.caught_up ? audit.acknowledged == ledger.arrived.count && settled == ledger.arrived
                       : audit.acknowledged >= ledger.arrived.count &&
-                            ledger.arrived.count >= settled.count && audit.copies_lost == 0;
+                            (audit.supplement_due ? audit.acknowledged : ledger.arrived.count) >=
+                                settled.count &&
+                            audit.copies_lost == 0;
   // What was settled before its copies went is not lost, but only the end shows how much that is.
   const uint64_t absent = audit.acknowledged - std::min(audit.acknowledged, settled.count);
   std::vector<uint64_t> lost(audit.lost.begin(), audit.lost.end());
@@ -145,6 +152,11 @@ Page AnswerAudit(Results& results, const Question& question, Nanos now) {
         .Field("open", static_cast<int64_t>(audit.acknowledged - settled.count));
     WriteLost(json, lost);
     WriteMissing(json, audit.missing);
+    json.Objects("unwatched", unwatched, [&](const Absence& absence) {
+      json.Field("host", absence.host)
+          .Field("from_ns", StartOf(absence.windows.begin))
+          .Field("to_ns", StartOf(absence.windows.end));
+    });
     json.Field("balanced", balanced).Field("caught_up", audit.caught_up);
     if (audit.background_before_upgrade >
         ledger.unmatched[static_cast<size_t>(Unmatched::kBackground)].count) {
@@ -178,6 +190,7 @@ Page AnswerStatus(const pb::ClusterStatus& status, const Question& question) {
         .Field("results_lost", status.results_lost())
         .Optional("keeps_graphs_ns", status.keeps_graphs())
         .Optional("keeps_summaries_ns", status.keeps_summaries())
+        .Optional("stored_before_ns", status.stored_before())
         .Optional("final_before_ns", status.final_before())
         .Field("acknowledged", status.acknowledged());
     WriteLost(json, status.lost());

@@ -7,6 +7,7 @@
 namespace stitch {
 
 class Bookmarks;
+class RejoinedWindows;
 namespace pb {
 class ClusterStatus;
 }
@@ -23,7 +24,9 @@ inline constexpr Nanos kPageTime = 2 * kSecond;
 // A page of a list ends when it is full, or soon after `page_time`.
 Page AnswerRequests(Results& results, Bookmarks& bookmarks, const Question& question, Nanos now,
                     Nanos page_time = kPageTime, const KeyedId& keyed_id = {});
-Page AnswerShow(Results& results, AnswerRoom& room, const Question& question, Nanos now);
+// It follows calls into supplements.
+Page AnswerShow(Results& results, RejoinedWindows& rejoined, AnswerRoom& room,
+                const Question& question, Nanos now);
 Page AnswerBlame(Results& results, const Question& question, Nanos now);
 Page AnswerSamples(Results& results, const Question& question, Nanos now);
 Page AnswerWindows(Results& results, const Question& question, Nanos now);

@@ -1248,8 +1248,10 @@ TEST(Answers, SayWhatHasExpired) {
   results.Add(kCalm, 0, 10).extent.expired = true;
   const auto expired = ::testing::ThrowsMessage<NotFound>(HasSubstr("has expired"));
   EXPECT_THAT([&] { results.Why({{"range", "-2h..-1h"}}); }, expired);
+  RejoinedWindows rejoined;
   AnswerRoom room;
-  EXPECT_THAT([&] { AnswerShow(results, room, {"show", {{"id", IdText({5, 5})}}}, 0); }, expired);
+  EXPECT_THAT([&] { AnswerShow(results, rejoined, room, {"show", {{"id", IdText({5, 5})}}}, 0); },
+              expired);
   EXPECT_THAT(results.Why({{"range", "-2h..now"}})["note"], HasSubstr("have expired"));
   results.extent.graphs_from = results.extent.windows.end;
   EXPECT_THAT(LocalAnswerer(results).Ask({"requests"}).note, HasSubstr("all but the slow ones"));

@@ -78,7 +78,7 @@ Period Examiner::Read(WindowRange range, const Traffic& traffic) {
                 asked_.tier, asked_.host};
   if (traffic.endpoint || period.profile.entries.size() > 1) period.whole = &summary;
   if (shortest != nullptr) period.stall = shortest->StallBefore(range);
-  period.final_before = extent_.final_before;
+  period.final_before = extent_.stored_before();
   period.part_read = asked_.part_read(range);
   FillIn(summary, traffic, period);
   const EntryLatencies heads = HeadsOver(range);

@@ -9,13 +9,13 @@
 namespace stitch {
 
 ListBounds ListBounds::Of(WindowRange range, const Extent& extent) {
-  return {range.end, std::min(range.end, extent.final_before), extent.graphs_from};
+  return {range.end, std::min(range.end, extent.stored_before()), extent.graphs_from};
 }
 
 ListBounds ListBounds::In(const std::string& cursor) {
   const size_t at = std::min(cursor.find('.'), cursor.size());
   ListBounds bounds;
-  if (std::sscanf(cursor.c_str() + at, ".%10lx_%10lx_%10lx", &bounds.end, &bounds.final_before,
+  if (std::sscanf(cursor.c_str() + at, ".%10lx_%10lx_%10lx", &bounds.end, &bounds.stored_before,
                   &bounds.graphs_from) != 3) {
     RefuseCursor(cursor);
   }
@@ -23,15 +23,16 @@ ListBounds ListBounds::In(const std::string& cursor) {
 }
 
 std::string ListBounds::Text() const {
-  return fmt::format(".{:x}_{:x}_{:x}", end, final_before, graphs_from);
+  return fmt::format(".{:x}_{:x}_{:x}", end, stored_before, graphs_from);
 }
 
 void ListBounds::RequireKnown(const Extent& extent) const {
   const bool more_to_come = extent.live || extent.draining;
-  if (extent.final_before >= final_before && (extent.windows.end >= end || !more_to_come)) return;
+  if (extent.stored_before() >= stored_before && (extent.windows.end >= end || !more_to_come))
+    return;
   throw Error(
-      "this stitcher is behind: the list goes on to {}, and its results are final before {}",
-      TimeText(StartOf(end)), TimeText(StartOf(extent.final_before)));
+      "this stitcher is behind: the list goes on to {}, and its results are stored before {}",
+      TimeText(StartOf(end)), TimeText(StartOf(extent.stored_before())));
 }
 
 std::string ExpiredSince(Window from, const Extent& extent) {

@@ -19,8 +19,8 @@ struct ListBounds {
   void RequireKnown(const Extent& extent) const;
 
   Window end = 0;
-  Window final_before = 0;  // At most `end`.
-  Window graphs_from = 0;   // Of earlier windows, the reader was told that they have expired.
+  Window stored_before = 0;  // At most `end`.
+  Window graphs_from = 0;    // Of earlier windows, the reader was told that they have expired.
 };
 
 // For Page::missing, of a list that goes on at `from`. Empty if no window has gone.

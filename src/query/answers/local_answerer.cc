@@ -4,6 +4,7 @@
 
 #include "query/answers/answers.h"
 #include "query/answers/awaited.h"
+#include "query/answers/parameters.h"
 #include "query/answers/reading.h"
 #include "query/answers/typed_range.h"
 #include "query/answers/words.h"
@@ -53,18 +54,43 @@ Page OfOneExtent(Results& results, const Question& question, Nanos now,
   }
 }
 
+void NoteIfHostIsStopped(Results& results, const Question& question, Nanos now, std::string& note) {
+  const auto& parameters = question.parameters;
+  if (!parameters.contains("host") || parameters.contains("after")) return;
+  const Extent extent = results.KnownExtent().value_or(Extent());
+  if (extent.stopped.empty()) return;
+  const auto range = parameters.find("range");
+  NoteStopped(parameters.at("host"),
+              range == parameters.end() ? extent.windows
+                                        : ParseRange("range", range->second, now, extent.windows),
+              extent, note);
+}
+
 }  // namespace
 
 // Results are final, and may have names that an older collector should not have sent.
 Page LocalAnswerer::Ask(const Question& question) try {
-  Page page = Answer(WithTrueNames(question));
+  const Question asked = WithTrueNames(question);
+  Page page = Answer(asked);
+  NoteIfHostIsStopped(results_, asked, now_(), page.note);
   for (std::string* text : {&page.lines, &page.note}) *text = WithoutPlainData(std::move(*text));
   return page;
 } catch (const NotFound& error) {
   throw NotFound("{}", WithoutPlainData(error.what()));
 }
 
-Page LocalAnswerer::Answer(const Question& question) {
+Page LocalAnswerer::Answer(Question question) {
+  Question only_late{question.name};
+  only_late.parameters.insert(question.parameters.extract("late"));
+  for (Bookmarks* bookmarks : {&bookmarks_, &late_bookmarks_}) bookmarks->Expire(now_());
+  if (question.name == "show") return AnswerShow(results_, rejoined_, room_, question, now_());
+  if (!Parameters(only_late, {"late"}, now_()).Switch("late"))
+    return AnswerFrom(results_, bookmarks_, question);
+  WithSupplements results(results_, rejoined_);
+  return AnswerFrom(results, late_bookmarks_, question);
+}
+
+Page LocalAnswerer::AnswerFrom(Results& results, Bookmarks& bookmarks, const Question& question) {
   static const std::map<std::string, Page (*)(Results&, const Question&, Nanos now)> answers = {
       {"why", AnswerWhy},         {"windows", AnswerWindows},     {"heatmap", AnswerHeatmap},
       {"audit", AnswerAudit},     {"extent", AnswerExtent},       {"blame", AnswerBlame},
@@ -72,18 +98,15 @@ Page LocalAnswerer::Answer(const Question& question) {
       {"profile", AnswerProfile}, {"silence", AnswerSilence}};
   AwaitedAnswer::RequireWaiting();
   const Nanos now = now_();
-  bookmarks_.Expire(now);
-  if (question.name == "show") return AnswerShow(results_, room_, question, now);
   if (question.name == "requests" || answers.contains(question.name))
-    names_.Check(results_, question, now);
+    names_.Check(results, question, now);
   if (question.name == "requests") {
     lists_.Acquire();
     const absl::Cleanup release = [this] { lists_.Release(); };
-    return AnswerRequests(results_, bookmarks_, question, now_(), kPageTime, keyed_id_);
+    return AnswerRequests(results, bookmarks, question, now_(), kPageTime, keyed_id_);
   }
   if (const auto at = answers.find(question.name); at != answers.end()) {
-    return OfOneExtent(results_, question, now,
-                       [&] { return at->second(results_, question, now); });
+    return OfOneExtent(results, question, now, [&] { return at->second(results, question, now); });
   }
   if (question.name != "status")
     throw NotFound("no question is named \"{}\"", Printable(question.name));

@@ -8,6 +8,7 @@
 #include "query/answers/known_names.h"
 #include "query/answers/question.h"
 #include "query/answers/results.h"
+#include "query/answers/with_supplements.h"
 
 namespace stitch {
 
@@ -35,7 +36,8 @@ class LocalAnswerer : public Answerer {
   Page Ask(const Question& question) override;
 
  private:
-  Page Answer(const Question& question);
+  Page Answer(Question question);
+  Page AnswerFrom(Results& results, Bookmarks& bookmarks, const Question& question);
 
   Results& results_;
   GetStatus status_;
@@ -44,6 +46,8 @@ class LocalAnswerer : public Answerer {
   Semaphore lists_;
   AnswerRoom room_;
   Bookmarks bookmarks_;
+  Bookmarks late_bookmarks_;
+  RejoinedWindows rejoined_;
   NameChecker names_;
 };
 

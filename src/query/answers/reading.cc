@@ -24,9 +24,33 @@ std::optional<WindowInfo> FirstThatWaits(Results& results, WindowRange range) {
 std::vector<std::string> HostsOf(const std::vector<Absence>& absences) {
   std::set<std::string> hosts;
   for (const Absence& absence : absences) {
-    if (!absence.restore) hosts.insert(absence.host.empty() ? "(unnamed)" : absence.host);
+    if (!absence.restore && !absence.unwatched)
+      hosts.insert(absence.host.empty() ? "(unnamed)" : absence.host);
   }
   return {hosts.begin(), hosts.end()};
+}
+
+std::string FirstAndMore(const auto& hosts) {
+  const std::string first = Printable(*hosts.begin());
+  return hosts.size() > 1 ? fmt::format("{} and {} more", first, hosts.size() - 1) : first;
+}
+
+void NoteUnwatched(std::span<const Absence> absences, std::string& note) {
+  std::set<std::string> hosts;
+  const Absence* longest = nullptr;
+  for (const Absence& absence : absences) {
+    if (!absence.unwatched) continue;
+    hosts.insert(absence.host);
+    if (longest == nullptr || Length(absence.windows) > Length(longest->windows))
+      longest = &absence;
+  }
+  if (longest == nullptr) return;
+  AddNote(note, fmt::format("Host {} had no collector in {}{}, so requests may be missing or "
+                            "incomplete.",
+                            Printable(longest->host), RangeText(longest->windows),
+                            hosts.size() > 1
+                                ? fmt::format(", and {} more for less long", hosts.size() - 1)
+                                : ""));
 }
 
 constexpr Window kLongestMove = WindowOf(600 * kSecond);
@@ -60,11 +84,22 @@ void GoBackTo(Window end, Extent& extent) {
   }
   extent.windows.end = end;
   extent.final_before = std::min(extent.final_before, end);
+  extent.awaiting_before = std::min(extent.awaiting_before, end);
   extent.live = true;
 }
 
 uint64_t LostEvents(const LossCounts& lost) {
   return std::reduce(lost.begin(), lost.end()) - lost[static_cast<size_t>(Loss::kUncleanEnd)];
+}
+
+std::vector<std::string> WithAwaited(std::vector<std::string> hosts, WindowRange range,
+                                     const Extent& extent) {
+  for (const HostFrom& awaited : extent.awaited) {
+    if (range.end > std::max(awaited.from, extent.final_before)) hosts.push_back(awaited.host);
+  }
+  std::ranges::sort(hosts);
+  hosts.erase(std::ranges::unique(hosts).begin(), hosts.end());
+  return hosts;
 }
 
 std::vector<std::string> AbsentHosts(WindowRange range, const Extent& extent) {
@@ -80,12 +115,29 @@ std::vector<std::string> SealedWithout(WindowRange range, const Extent& extent) 
 void NoteAbsences(WindowRange range, const Extent& extent, std::string& note) {
   const std::vector<Absence> absences = extent.absences(range);
   if (std::ranges::any_of(absences, &Absence::restore)) AddNote(note, kLostInARestore);
-  const std::vector<std::string> hosts = HostsOf(absences);
-  if (hosts.empty()) return;
-  const std::string others = hosts.size() > 1 ? fmt::format(" and {} more", hosts.size() - 1) : "";
-  AddNote(note, fmt::format("Some of this time was sealed without host {}{}, so requests "
-                            "may be missing or incomplete.",
-                            Printable(hosts[0]), others));
+  if (const std::vector<std::string> hosts = HostsOf(absences); !hosts.empty()) {
+    AddNote(note, fmt::format("Some of this time was sealed without host {}, so requests may be "
+                              "missing or incomplete.",
+                              FirstAndMore(hosts)));
+  }
+  NoteUnwatched(absences, note);
+  std::set<std::string> late;
+  for (const auto& [host, windows] : extent.supplements) {
+    if (Length(Common(windows, range)) > 0) late.insert(host);
+  }
+  if (!late.empty()) {
+    AddNote(note, fmt::format("Give --late to include what host {} sent afterwards.",
+                              FirstAndMore(late)));
+  }
+}
+
+void NoteStopped(const std::string& host, WindowRange range, const Extent& extent,
+                 std::string& note) {
+  for (const auto& [name, from] : extent.stopped) {
+    if (name != host || from + kSkewWindows >= std::min(range.end, extent.windows.end)) continue;
+    AddNote(note, fmt::format("Host {} has had no collector since {}.", Printable(host),
+                              TimeText(StartOf(from))));
+  }
 }
 
 WindowRange Kept(WindowRange range, const Extent& extent, std::string& note) {
@@ -122,7 +174,7 @@ void NoteWhatIsYetToCome(Results& results, const Parameters& parameters, WindowR
   if (extent.live && Length(extent.windows) == 0 && asked_end < until_now.end)
     AddNote(note, "There are no results yet, so requests may be missing.");
   const std::optional<WindowInfo> waits =
-      FirstThatWaits(results, Common(range, {extent.final_before, due}));
+      FirstThatWaits(results, Common(range, {extent.stored_before(), due}));
   if (!waits) return;
   const std::string host = Printable(waits->waiting_for[0]);
   const bool several = waits->waiting_for.size() > 1;
@@ -137,7 +189,7 @@ void NoteWhatIsYetToCome(Results& results, const Parameters& parameters, WindowR
 }
 
 bool AwaitsAHost(Results& results, const Extent& extent, WindowRange range) {
-  return FirstThatWaits(results, Common(range, {extent.final_before, range.end})).has_value();
+  return FirstThatWaits(results, Common(range, {extent.stored_before(), range.end})).has_value();
 }
 
 WindowRange RangeToList(Results& results, const Parameters& parameters, const Extent& extent,
@@ -222,7 +274,8 @@ void WithRequest(Results& results, RequestId id,
     throw NotFound(
         "request {} has expired, if it existed: only slow requests are kept from before {}",
         IdText(id), TimeText(StartOf(extent.graphs_from)));
-  } else if ((extent.live || extent.draining) && id.window + kSkewWindows >= extent.final_before &&
+  } else if ((extent.live || extent.draining) &&
+             id.window + kSkewWindows >= extent.stored_before() &&
              (Length(extent.windows) == 0 || (id.window > extent.windows.begin - kLongestMove &&
                                               id.window < extent.windows.end + kLongestMove))) {
     // Its stitchers may be away, or its window may be in the middle of being joined again.

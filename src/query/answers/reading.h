@@ -17,7 +17,7 @@ inline constexpr std::string_view kNotShownYet =
 // Whether that is so of a window. A few requests may move to another while it is read.
 inline bool IsNotShownYet(const WindowInfo& info, uint64_t counted, uint64_t found) {
   constexpr uint64_t kFew = 10;
-  return info.sketched ? found < counted : !info.final && 2 * found + kFew < counted;
+  return info.sketched ? found < counted : !info.stored() && 2 * found + kFew < counted;
 }
 
 // A host is late if results this old still lack it.
@@ -63,12 +63,19 @@ void RequireGraphs(WindowRange range, const Extent& extent);
 void NoteExpiredGraphs(WindowRange range, Window graphs_from, const Extent& extent,
                        std::string& note);
 
-// The hosts that some final window of `range` lacks, in order.
+// `hosts`, and those that keep stored windows of `range` provisional, in order.
+std::vector<std::string> WithAwaited(std::vector<std::string> hosts, WindowRange range,
+                                     const Extent& extent);
+// The hosts that some stored window of `range` lacks, in order.
 std::vector<std::string> AbsentHosts(WindowRange range, const Extent& extent);
 // Those of them that were known at the seal. This is part of the final results, and never changes.
 std::vector<std::string> SealedWithout(WindowRange range, const Extent& extent);
 // Adds a sentence to `note` if any host is absent.
 void NoteAbsences(WindowRange range, const Extent& extent, std::string& note);
+
+// The same for a question about one host, if its collector was stopped and has not come back.
+void NoteStopped(const std::string& host, WindowRange range, const Extent& extent,
+                 std::string& note);
 
 // Makes the results end as they did while `end` was the present. Throws NotFound if it had none.
 void GoBackTo(Window end, Extent& extent);

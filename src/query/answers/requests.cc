@@ -5,6 +5,7 @@
 #include <set>
 #include <tuple>
 
+#include "analysis/graph/doubts.h"
 #include "query/answers/answers.h"
 #include "query/answers/bookmarks.h"
 #include "query/answers/list_bounds.h"
@@ -13,6 +14,7 @@
 #include "query/answers/request_json.h"
 #include "query/answers/selection.h"
 #include "query/answers/traffic_sums.h"
+#include "query/answers/with_supplements.h"
 #include "query/answers/words.h"
 
 namespace stitch {
@@ -152,7 +154,7 @@ class Listing {
                       std::min(bounds_.end, extent.windows.end)};
     if (std::optional<WindowRequests> rest = bookmarks_.Take({cursor, filter_})) {
       range.begin = std::max(range.begin, window + 1);
-      Write(std::move(*rest), true);
+      Write(std::move(*rest), window < extent.final_before, true);
     }
     Page page = Fill(range);
     const Window graphs_from = fell_short_.any ? results_.GetExtent().graphs_from : 0;
@@ -186,7 +188,7 @@ class Listing {
         return !filter_.Passes(request) || PlaceOf(request) <= last_;
       });
       std::ranges::sort(requests.list(), std::greater(), PlaceOf);
-      if (!requests.list().empty()) Write(std::move(requests), info.final);
+      if (!requests.list().empty()) Write(std::move(requests), info.final, info.stored());
     };
     std::vector<WindowInfo> unread;
     uint64_t in_unread = 0;
@@ -217,7 +219,7 @@ class Listing {
   }
 
   // Takes requests from the back of the list, and ends the page if it is full.
-  void Write(WindowRequests requests, bool final) {
+  void Write(WindowRequests requests, bool final, bool stored) {
     JsonWriter json(page_.lines);
     auto& list = requests.list();
     for (; !list.empty() && page_.lines.size() < kPageBytes; list.pop_back()) {
@@ -226,7 +228,7 @@ class Listing {
     }
     if (page_.lines.size() < kPageBytes) return;
     EndAt(last_);
-    if (final) bookmarks_.Put({page_.next, filter_}, std::move(requests), now_);
+    if (stored) bookmarks_.Put({page_.next, filter_}, std::move(requests), now_);
   }
 
   void EndAt(const Place& place) {
@@ -402,6 +404,17 @@ RequestId SlowestWithTrace(Results& results, const TraceId& trace) {
       TimeText(StartOf(std::max(end, extent.graphs_from))), TraceText(trace));
 }
 
+// Its callee may be in a supplement.
+bool HasCallWithoutCallee(const Request& request) {
+  size_t calls = 0;
+  size_t callees = 0;
+  for (const Node& node : OwnNodes(request)) {
+    calls += node.hop.calls.size();
+    callees += node.parent != kNone && !node.open;
+  }
+  return calls > callees || request.doubts.Has(Doubt::kMissingCallee);
+}
+
 }  // namespace
 
 Page AnswerRequests(Results& results, Bookmarks& bookmarks, const Question& question, Nanos now,
@@ -409,7 +422,7 @@ Page AnswerRequests(Results& results, Bookmarks& bookmarks, const Question& ques
   const Parameters parameters(
       question,
       {"range", "slowest", "slower_than", "entry", "endpoint", "tier", "host", "client", "trace_id",
-       "failed", "brief", "final", "after", "origin", "calls"},
+       "failed", "brief", "final", "stored", "after", "origin", "calls"},
       now);
   const auto slowest = parameters.Count("slowest", kMaxSlowest);
   const Detail detail = parameters.Switch("brief")   ? Detail::kBrief
@@ -428,7 +441,10 @@ Page AnswerRequests(Results& results, Bookmarks& bookmarks, const Question& ques
   }
   Listing listing(results, bookmarks, filter, detail, now, page_time);
   if (const auto after = parameters.Text("after")) return listing.After(*after, extent);
-  if (parameters.Switch("final")) ListBounds{asked.end, asked.end}.RequireKnown(extent);
+  if (parameters.Switch("final") || parameters.Switch("stored"))
+    ListBounds{asked.end, asked.end}.RequireKnown(extent);
+  if (parameters.Switch("final") && extent.final_before < asked.end)
+    throw Error("results are final only before {}", TimeText(StartOf(extent.final_before)));
   std::string note;
   WindowRange range = RangeToList(results, parameters, extent, note);
   // The indexes go with the graphs, and without them a search would read all that is left.
@@ -446,9 +462,9 @@ Page AnswerRequests(Results& results, Bookmarks& bookmarks, const Question& ques
   // Graphs may have expired while they were being read.
   const Shortfall shortfall = slowest ? search.fell_short() : listing.fell_short();
   const Extent latest = shortfall.any ? results.GetExtent() : extent;
-  // And windows may have become final.
+  // And windows may have been stored.
   if (const std::optional<Extent> known = results.KnownExtent())
-    NoteAbsences({std::max(range.begin, extent.final_before), range.end}, *known, note);
+    NoteAbsences({std::max(range.begin, extent.stored_before()), range.end}, *known, note);
   if (shortfall.provisional) AddNote(note, kNotShownYet);
   NoteExpiredGraphs(range, latest.graphs_from, latest, note);
   if (by_name && !keyed_id) NoteUnnamed(results, range, *endpoint, note);
@@ -475,19 +491,51 @@ Page AnswerRequests(Results& results, Bookmarks& bookmarks, const Question& ques
   return page;
 }
 
-Page AnswerShow(Results& results, AnswerRoom& room, const Question& question, Nanos now) {
-  Page page;
+Page AnswerShow(Results& results, RejoinedWindows& rejoined, AnswerRoom& room,
+                const Question& question, Nanos now) {
   const Parameters parameters(question, {"id"}, now);
   const std::optional<TraceId> trace = ParseTrace(parameters.Text("id").value_or(""));
-  WithRequest(results, trace ? SlowestWithTrace(results, *trace) : parameters.Id(),
-              [&](const Request& request, bool final) {
-                page.room = room.Reserve(WaterfallMemory(request));
-                page.lines = RequestLine(request, final, Detail::kWaterfall);
-                const Window window = request.id.window;
-                if (final && !request.doubts.empty()) {
-                  NoteAbsences({window, window + 1}, results.GetExtent(), page.note);
-                }
-              });
+  const RequestId id = trace ? SlowestWithTrace(results, *trace) : parameters.Id();
+  Page page;
+  const auto write = [&](const Request& request, bool final) {
+    page = {};
+    page.room = room.Reserve(WaterfallMemory(request));
+    page.lines = RequestLine(request, final, Detail::kWaterfall);
+  };
+  const auto write_rejoined = [&](RequestId sought) {
+    WithSupplements late(results, rejoined);
+    const std::optional<Bytes> graph = late.RejoinedGraph(sought);
+    if (!graph) return false;
+    const Extent extent = late.GetExtent();
+    ForEachRequest(graph->view(), [&](const Request& request) {
+      write(request, sought.window < extent.final_before);
+      for (const std::string& host : late.LateHostsOf(request)) {
+        AddNote(page.note,
+                fmt::format("The hops of host {} came late, and are from its supplement.",
+                            Printable(host)));
+      }
+      if (!request.doubts.empty())
+        NoteAbsences({sought.window, sought.window + 1}, extent, page.note);
+    });
+    return true;
+  };
+  try {
+    WithRequest(results, id, [&](const Request& request, bool final) {
+      std::string failure;
+      try {
+        if (HasCallWithoutCallee(request) && write_rejoined(request.id)) return;
+      } catch (const Error& error) {
+        failure = fmt::format("Its calls cannot be followed into supplements: {}.", error.what());
+      }
+      write(request, final);
+      page.note = failure;
+      const Window window = request.id.window;
+      if (!request.doubts.empty())
+        NoteAbsences({window, window + 1}, results.GetExtent(), page.note);
+    });
+  } catch (const NotFound&) {
+    if (!write_rejoined(id)) throw;
+  }
   return page;
 }
 

@@ -8,7 +8,9 @@ namespace stitch {
 void Results::AddToTotals(const WindowInfo& info, Window span, std::vector<WindowInfo>& totals) {
   const Window first = info.window / span * span;
   if (totals.empty() || totals.back().window != first) totals.push_back({first, true});
+  const bool stored = totals.back().stored() && info.stored();
   totals.back().final &= info.final;
+  totals.back().awaits_supplement = stored && !totals.back().final;
   totals.back().head += info.head;
 }
 

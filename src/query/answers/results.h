@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -22,24 +23,52 @@ inline constexpr Window kSpanFactor = 8;
 inline constexpr Window kLongestThinSum = 64;
 
 struct WindowInfo {
+  // Its requests will not change.
+  bool stored() const { return final || awaits_supplement; }
+
   Window window = 0;
   bool final = false;
   PieceHead head;
   std::vector<std::string> waiting_for;  // Hosts.
   bool sketched = false;  // For lack of disk it has only its slow requests, until it is final.
+  bool awaits_supplement =
+      false;  // It is stored, and a host in Extent::awaited has yet to pass it.
 };
 
-// Final windows that were sealed without a host.
+// Windows that were stored without a host.
 struct Absence {
   std::string host;  // Empty where 0.3.0 has made one of several.
   WindowRange windows;
   bool learned_later = false;  // They were final before its events showed that they lack it.
   bool restore = false;        // A restore has taken what any host had sent of them.
+  bool unwatched = false;      // Its collector had been stopped, so no event is missing.
 };
 // Lists those that meet a range.
 using AbsencesIn = std::function<std::vector<Absence>(WindowRange)>;
 
+// What a host sent for windows that were stored without it.
+struct Supplement {
+  std::string host;
+  WindowRange windows;
+};
+
+// One window of a supplement.
+struct LateWindow {
+  Window window = 0;
+  StreamId stream = 0;
+  Bytes records;  // For HostWindow::Decode.
+};
+
+struct HostFrom {
+  std::string host;
+  Window from = 0;
+};
+
 struct Extent {
+  // Earlier windows never change. Exports, counters and caches follow this mark, since a dead host
+  // can hold `final_before` back for good.
+  Window stored_before() const { return std::max(final_before, awaiting_before); }
+
   WindowRange windows;      // From the oldest that is kept to the newest with a result.
   Window final_before = 0;  // Earlier windows are final.
   Window graphs_from = 0;   // Earlier windows have only their slow graphs left.
@@ -51,6 +80,11 @@ struct Extent {
   Window upgraded_at = 0;   // Earlier windows may have been sliced by another release.
   Window bounded_from = 0;  // In earlier windows, a percentile may pass the slowest request.
   WindowRange thinned;      // These have coarser sums, and of their slow graphs only examples.
+  // The windows from `final_before` up to this one are stored, and wait for those hosts.
+  Window awaiting_before = 0;
+  std::vector<HostFrom> awaited;
+  std::vector<HostFrom> stopped;  // Their collectors were stopped in the last day, and stay so.
+  std::vector<Supplement> supplements;  // They expire with the graphs.
 };
 
 // A time from which events may be missing, in a number that nothing knows.
@@ -63,12 +97,14 @@ struct Missing {
 
 struct Audit {
   uint64_t acknowledged = 0;  // Counted from the log, apart from the ledger.
-  Ledger settled;             // The sum over all final windows, expired ones too.
+  Ledger settled;             // The sum over all stored windows, expired ones too.
   LossCounts lost{};          // As the streams last reported.
   bool caught_up = false;     // Every stream has ended and every window is final.
   uint64_t copies_lost = 0;   // Acknowledged, and then destroyed: sealed ones may be among them.
   std::vector<Missing> missing;
   uint64_t background_before_upgrade = 0;  // Which may have taken some back.
+  // Some events that are settled may have arrived in a supplement that is not stored yet.
+  bool supplement_due = false;
 };
 
 // A window has a request that may be as slow as this.
@@ -144,6 +180,8 @@ class Results {
   virtual std::optional<Bytes> Graph(RequestId id) = 0;
   // A quick way to a request that is final. It may miss one, and needs no GetExtent before it.
   virtual std::optional<Bytes> FinalGraph(RequestId) { return std::nullopt; }
+  // In any order.
+  virtual std::vector<LateWindow> LateWindows(WindowRange) { return {}; }
   virtual Audit GetAudit() = 0;
   // Where questions leave their sums for the next, if anywhere.
   virtual SelectedWindows* selected_windows() { return nullptr; }

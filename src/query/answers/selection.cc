@@ -227,7 +227,7 @@ void SelectedResults::Add(WindowInfo info, Picked graphs) {
     return;
   }
   const Made made = SumOf(std::move(info), requests.list());
-  if (kept_ != nullptr && made->info.final) kept_->Keep(KeyOf(made->info.window), made);
+  if (kept_ != nullptr && made->info.stored()) kept_->Keep(KeyOf(made->info.window), made);
   Keep(made);
 }
 

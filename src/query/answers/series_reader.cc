@@ -66,7 +66,7 @@ SeriesReader::SeriesReader(Results& results, const Extent& extent, const Asked& 
     search_.front = FrontOf(series_.total, with_sites->blocks);
   // A late host holds back the seal, but not the other hosts' results.
   if (extent.live && range.end >= end && range.begin < end)
-    series_.heard_until = std::max(extent.final_before, end - kOpenWindows);
+    series_.heard_until = std::max(extent.stored_before(), end - kOpenWindows);
 }
 
 void SeriesReader::ReadScales(const Asked& asked, Window horizon) {
@@ -200,7 +200,7 @@ uint64_t SeriesReader::LostEventsIn(WindowRange range) const {
 
 std::vector<std::string> SeriesReader::WaitingFor(WindowRange range) {
   if (series_.main().span > 1 && !provisional_) {
-    ForEachWindow(results_, Common(search_.range, {extent_.final_before, INT64_MAX}),
+    ForEachWindow(results_, Common(search_.range, {extent_.stored_before(), INT64_MAX}),
                   [&infos = provisional_.emplace()](WindowInfo& info) {
                     infos.push_back({.window = info.window, .waiting_for = info.waiting_for});
                     return true;

@@ -58,7 +58,7 @@ std::optional<Summary> SummaryToNameBy(Results& results, const Extent& extent, W
 // Provisional results may lack any hop: its host is late, or its linker has just taken over.
 void NameMissingCallees(Results& results, const Extent& extent, WindowRange range,
                         ServiceTable& table) {
-  const Window since = std::min(range.begin, extent.final_before) - kMinuteWindows;
+  const Window since = std::min(range.begin, extent.stored_before()) - kMinuteWindows;
   for (const WindowRange time :
        {WindowRange{since, range.begin}, {range.end, extent.windows.end}}) {
     if (const auto summary = SummaryToNameBy(results, extent, time, IsAny, table))
@@ -101,7 +101,7 @@ std::set<std::string> NameLateCallees(Results& results, const Extent& extent, Se
   }
   const auto is_open = [&](const ServiceEdge& edge) { return open.contains(edge.callee); };
   for (const Window back : kLookBacks) {
-    const WindowRange time{extent.final_before - back, extent.final_before};
+    const WindowRange time{extent.stored_before() - back, extent.stored_before()};
     if (const auto summary = SummaryToNameBy(results, extent, time, is_open, table)) {
       EraseUntraced(*summary, open);
       NameCallees(*summary, is_open, table);
@@ -194,7 +194,7 @@ Services ServicesIn(Results& results, const Extent& extent, WindowRange range) {
     }
   }
   NameCallees(summary, IsAny, table);
-  if (range.end > extent.final_before) NameMissingCallees(results, extent, range, table);
+  if (range.end > extent.stored_before()) NameMissingCallees(results, extent, range, table);
   NameSilentCallees(results, extent, range, table);
   if (AwaitsAHost(results, extent, range))
     services.perhaps_late = NameLateCallees(results, extent, table);

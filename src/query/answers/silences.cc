@@ -49,7 +49,7 @@ bool GoesOnElsewhere(const Silence& silence, const Period& before, const Period&
 bool MayBeHeldBack(const Silence& silence, std::vector<std::string> late, Results& results,
                    const Extent& extent, Examiner& examiner) {
   const Window since = silence.range.begin;
-  if (late.empty() || since + kLateWindows < extent.final_before) return false;
+  if (late.empty() || since + kLateWindows < extent.stored_before()) return false;
   for (const WindowInfo& info : results.Windows({since - kLateWindows, since - kLateWindows + 1})) {
     for (const std::string& host : info.waiting_for) std::erase(late, host);
   }

@@ -203,7 +203,7 @@ class Thinning {
 }  // namespace
 
 ThinResults Thin(Results& results, Extent extent, WindowRange range) {
-  extent.windows = Common(extent.windows, {range.begin - kLookBack, extent.final_before});
+  extent.windows = Common(extent.windows, {range.begin - kLookBack, extent.stored_before()});
   return Thinning(results, extent, range).Run();
 }
 

@@ -78,11 +78,11 @@ void DropCausesOfNoise(Finding& finding) {
   finding.verdict.more_calls.reset();
 }
 
-void WriteState(JsonWriter& json, bool final, std::span<const std::string> waiting_for,
-                std::span<const std::string> sealed_without, const std::string& note) {
+void WriteState(JsonWriter& json, bool final, std::vector<std::string> late, WindowRange range,
+                const Extent& extent, const std::string& note) {
   json.Field("final", final)
-      .Values("waiting_for", waiting_for)
-      .Values("sealed_without", sealed_without)
+      .Values("waiting_for", WithAwaited(std::move(late), range, extent))
+      .Values("sealed_without", SealedWithout(range, extent))
       .Optional("note", note);
 }
 
@@ -117,8 +117,8 @@ Page AnswerAgainstPeers(Results& results, const Parameters& parameters, const Ex
   json.Line([&] {
     WriteFinding(json, finding);
     WriteState(json, IsFinal(finding, parameters, 0, extent),
-               last.empty() ? std::vector<std::string>() : last[0].waiting_for,
-               SealedWithout(range, extent), note);
+               last.empty() ? std::vector<std::string>() : last[0].waiting_for, range, extent,
+               note);
   });
   return page;
 }
@@ -150,7 +150,7 @@ std::optional<Page> AnswerOfIncident(Results& results, const Parameters& paramet
   JsonWriter json(page.lines);
   json.Line([&] {
     WriteFinding(json, *finding);
-    WriteState(json, final, inquiry.reader().WaitingFor(range), SealedWithout(range, extent), note);
+    WriteState(json, final, inquiry.reader().WaitingFor(range), range, extent, note);
   });
   return page;
 }
@@ -266,8 +266,8 @@ Answer AnswerFrom(Results& results, const Parameters& parameters, Extent extent,
   JsonWriter json(page.lines);
   json.Line([&] {
     WriteFinding(json, finding);
-    WriteState(json, final, reader.WaitingFor(finding.about.range),
-               SealedWithout(finding.about.range, extent), note);
+    WriteState(json, final, reader.WaitingFor(finding.about.range), finding.about.range, extent,
+               note);
     if (!asked.range && extent.live) json.Field("at_ns", StartOf(extent.windows.end));
   });
   return {std::move(page), StateOf(finding) == "hang",

@@ -49,6 +49,7 @@ void WriteExtent(JsonWriter& json, WindowRange range, const Extent& extent,
       .Field("oldest_ns", StartOf(extent.windows.begin))
       .Field("newest_ns", StartOf(extent.windows.end))
       .Field("final_before_ns", StartOf(std::min(extent.final_before, extent.windows.end)))
+      .Field("stored_before_ns", StartOf(std::min(extent.stored_before(), extent.windows.end)))
       .Field("live", extent.live)
       .Field("draining", extent.draining)
       .Values("sealed_without", SealedWithout(range, extent))
@@ -114,20 +115,23 @@ Page AnswerWindows(Results& results, const Question& question, Nanos now) {
     NoteLimits(info.head.latencies, traffic, page.note);
     // The extent does not know which hosts a later seal has passed.
     const bool final = info.final && info.window < extent.final_before;
-    if (!final && info.waiting_for.empty() && info.head.latencies.CountOf(Origin::kUnknown) > 0)
+    const bool stored = info.stored() && info.window < extent.stored_before();
+    const WindowRange window{info.window, info.window + 1};
+    if (!stored && info.waiting_for.empty() && info.head.latencies.CountOf(Origin::kUnknown) > 0)
       AddNote(page.note, "Provisional requests of unknown origin may yet count as from outside.");
     json.Line([&] {
       json.Field("start_ns", StartOf(info.window))
           .Field("end_ns", StartOf(info.window + 1))
           .Field("final", final)
+          .Field("stored", stored)
           .Field("digest", fmt::format("{:016x}", info.head.digest));
       WriteLatencies(json, OutcomesOf(info.head.latencies, traffic),
                      IsBounded(info.window, extent));
       WriteOrigins(json, info.head.latencies, traffic);
       json.Field("events", info.head.ledger.arrived.count)
           .Field("lost", LostEvents(info.head.ledger.lost))
-          .Values("waiting_for", info.waiting_for)
-          .Values("sealed_without", SealedWithout({info.window, info.window + 1}, extent));
+          .Values("waiting_for", WithAwaited(info.waiting_for, window, extent))
+          .Values("sealed_without", SealedWithout(window, extent));
     });
     if (++listed < kPageWindows) return true;
     page.next = fmt::format("{:x}{}", info.window + 1, bounds.Text());

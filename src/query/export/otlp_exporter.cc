@@ -28,7 +28,7 @@ constexpr size_t kLotsAtOnce = 8;
 constexpr size_t kLongestReason = 500;
 constexpr Nanos kFirstBackoff = 250 * kMillisecond;
 constexpr Nanos kLongestBackoff = 30 * kSecond;
-// A range that ends now is final within a second or two, unless a host is late.
+// A range that ends now is stored within a second or two, unless a host is late.
 constexpr Nanos kSealPatience = 10 * kSecond;
 
 struct Stopped {};
@@ -103,7 +103,7 @@ struct Lot {
 // Why a range is read.
 struct Errand {
   bool awaited = false;  // What has expired or is lost of it is missed.
-  bool final = true;
+  bool stored = true;
   bool last = true;  // It will not be read again.
 };
 
@@ -122,11 +122,11 @@ class Exporter {
   void Send(Question question, WindowRange range, Errand errand) {
     if (range.begin >= range.end) return;
     question.parameters["range"] = RangeText(range);
-    if (errand.final) question.parameters["final"] = "true";
+    if (errand.stored) question.parameters["stored"] = "true";
     if (previews_) previews_->Conclude(false);
     std::vector<Lot> lots(1);
     const auto add = [&](std::string_view line) {
-      if (previews_ && !previews_->Admit(line, errand.last)) return;
+      if (previews_ && !previews_->Admit(line, errand.stored, errand.last)) return;
       lots.back().bytes += lots.back().lines.emplace_back(line).size();
       if (lots.back().bytes < kLotBytes) return;
       if (lots.size() == kLotsAtOnce) DeliverAll(std::exchange(lots, {}));
@@ -142,7 +142,7 @@ class Exporter {
     DeliverAll(lots);
     if (!previews_) return;
     previews_->Conclude(true);
-    if (errand.final) previews_->Forget(range.end);
+    if (errand.stored) previews_->Forget(range.end);
   }
 
   void Note(std::string_view note, bool awaited) {
@@ -212,10 +212,10 @@ class Exporter {
 
 // What the cluster has of the question's range.
 struct Stretch {
-  WindowRange Final() const { return {windows.begin, std::min(windows.end, final_before)}; }
+  WindowRange Stored() const { return {windows.begin, std::min(windows.end, stored_before)}; }
 
   WindowRange windows;
-  Window final_before = 0;
+  Window stored_before = 0;
   Window newest = 0;     // The end of all results.
   bool growing = false;  // More results will come.
   std::string note;
@@ -227,17 +227,17 @@ Stretch StretchOf(Answerer& answerer, const Question& question) {
     extent.parameters["range"] = question.parameters.at("range");
   const auto answer = nlohmann::json::parse(answerer.Ask(extent).lines);
   return {{WindowOf(answer["from_ns"]), WindowOf(answer["to_ns"])},
-          WindowOf(answer["final_before_ns"]),
+          WindowOf(answer["stored_before_ns"]),
           WindowOf(answer["newest_ns"]),
           answer["live"] == true || answer.value("draining", false),
           answer["note"].is_null() ? "" : answer["note"]};
 }
 
-// Where only final requests are exported, a seal that stands still would look like no traffic.
-void SayWhyNothingIsFinal(Answerer& answerer) {
+// Where only stored requests are exported, a seal that stands still would look like no traffic.
+void SayWhyNothingIsStored(Answerer& answerer) {
   const auto status = nlohmann::json::parse(answerer.Ask({"status"}).lines);
   if (status["meta_store_writable"] == false) {
-    LogLine("nothing becomes final, and so nothing is exported: etcd is unreachable or full");
+    LogLine("nothing is stored, and so nothing is exported: etcd is unreachable or full");
   } else if (const auto& late = status["waiting_for"]; !late.empty()) {
     Log("the export waits for {} late hosts, such as {}; --provisional would not", late.size(),
         late[0].dump());
@@ -280,7 +280,8 @@ void ExportOnce(Answerer& answerer, const Question& question, Exporter& exporter
                 const Pause& pause) {
   Stretch stretch = StretchOf(answerer, question);
   const auto end_of_ready = [&](const Stretch& known) {
-    return exporter.provisional() ? std::max(known.final_before, known.newest) : known.final_before;
+    return exporter.provisional() ? std::max(known.stored_before, known.newest)
+                                  : known.stored_before;
   };
   Window ready = end_of_ready(stretch);
   const bool bounded = question.parameters.contains("range");
@@ -300,7 +301,7 @@ void ExportOnce(Answerer& answerer, const Question& question, Exporter& exporter
     if (!all.growing) stretch.windows.end = std::min(stretch.windows.end, all.windows.end);
   }
   exporter.Send(question, {stretch.windows.begin, std::min(stretch.windows.end, ready)},
-                {.awaited = bounded, .final = !exporter.provisional()});
+                {.awaited = bounded, .stored = !exporter.provisional()});
   const auto leave = [&](const std::string& rest) {
     bounded ? exporter.Miss(rest) : LogLine(rest);
   };
@@ -329,7 +330,7 @@ class Lookout {
         },
         [](std::string_view) {});
     for (auto& [window, digest] : changed) {
-      exporter.Send(question, {window, window + 1}, {.final = false, .last = false});
+      exporter.Send(question, {window, window + 1}, {.stored = false, .last = false});
       digests_[window] = std::move(digest);
     }
     read_before_ = range.end;
@@ -386,12 +387,12 @@ void Follow(OneCluster& answerer, const Question& question, Exporter& exporter,
   ResumePoint place = PlaceOf(answerer, question, receiver, options);
   const Stretch first = StretchOf(answerer, question);
   if (!first.note.empty()) LogLine(first.note);
-  Window next = question.parameters.contains("range") ? first.windows.begin : first.Final().end;
+  Window next = question.parameters.contains("range") ? first.windows.begin : first.Stored().end;
   const std::optional<Window> stopped = place.Read();
   if (stopped && (*stopped < next || place.HasOwn()))
     Log("going on from {}", TimeText(StartOf(next = *stopped)));
   place.Write(next);
-  Window owed_from = stopped.value_or(first.Final().end);
+  Window owed_from = stopped.value_or(first.Stored().end);
   int still_seconds = 0;
   Lookout lookout;
   uint64_t followed = answerer.id();
@@ -410,19 +411,19 @@ void Follow(OneCluster& answerer, const Question& question, Exporter& exporter,
     try {
       if (answerer.id() != followed) go_over();
       const Stretch all = StretchOf(answerer, {});
-      const WindowRange final = all.Final();
-      oldest = final.begin;
-      still_seconds = final.end > next ? 0 : still_seconds + 1;
+      const WindowRange stored = all.Stored();
+      oldest = stored.begin;
+      still_seconds = stored.end > next ? 0 : still_seconds + 1;
       // Left to the cluster, which says so if a part has expired while the receiver was away.
-      while (next < final.end) {
-        const Window end = std::min(std::max(next, oldest) + kStep, final.end);
+      while (next < stored.end) {
+        const Window end = std::min(std::max(next, oldest) + kStep, stored.end);
         SendAroundLosses(answerer, question, exporter, next, end, next >= owed_from);
         place.Write(next);
       }
       if (exporter.provisional()) {
         lookout.Look(answerer, question, exporter, {std::max(next, oldest), all.windows.end});
       } else if (still_seconds % kRepeatSeconds == kStillSeconds) {
-        SayWhyNothingIsFinal(answerer);
+        SayWhyNothingIsStored(answerer);
       }
     } catch (const NotFound& error) {
       exporter.Miss(error.what());

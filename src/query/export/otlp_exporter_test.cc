@@ -29,9 +29,9 @@ struct Export : ::testing::Test, Answerer {
 
   Page Answer(const Question& question) {
     if (question.name == "extent") {
-      return {fmt::format(R"({{"from_ns":{0},"to_ns":{1},"newest_ns":{1},"final_before_ns":{2},)"
+      return {fmt::format(R"({{"from_ns":{0},"to_ns":{1},"newest_ns":{1},"stored_before_ns":{2},)"
                           R"("live":{4},"draining":{5},"note":{3}}})",
-                          kBegin, newest, final_before, note, live, draining)};
+                          kBegin, newest, stored_before, note, live, draining)};
     }
     if (question.name == "status") {
       return {fmt::format(R"({{"now_ns":{},"results_lost":true,"nodes":[{{"live":{}}}],)"
@@ -48,7 +48,7 @@ struct Export : ::testing::Test, Answerer {
   }
 
   Nanos newest = kEnd;
-  Nanos final_before = kEnd;
+  Nanos stored_before = kEnd;
   std::string note = "null";
   std::string windows;
   bool live = true;
@@ -81,18 +81,18 @@ TEST_F(Export, IsNotWholeIfARestoreHasTakenAPartOfItsRange) {
 }
 
 TEST_F(Export, WaitsALittleForTheSealAndIsNotWholeWithoutIt) {
-  final_before = kEnd - kSecond;
+  stored_before = kEnd - kSecond;
   EXPECT_FALSE(Run(false, never).whole);
   EXPECT_FALSE(Run(false, [](Nanos) { return true; }).whole) << "it was stopped";
   const auto seal = [&](Nanos) {
-    final_before = kEnd;
+    stored_before = kEnd;
     return false;
   };
   EXPECT_TRUE(Run(false, seal).whole);
 }
 
 TEST_F(Export, IsNotWholeIfTheEndOfItsRangeHasNoResultsYet) {
-  newest = final_before = kEnd - 5 * kSecond;
+  newest = stored_before = kEnd - 5 * kSecond;
   EXPECT_FALSE(Run(false, never).whole);
 }
 
@@ -106,7 +106,7 @@ TEST_F(Export, AFollowerIsNotWholeIfRequestsExpireBeforeItAsks) {
   for (const int rounds : {1, 2}) {
     int pauses = 0;
     const auto go_on = [&](Nanos) {
-      newest = final_before += kSecond;
+      newest = stored_before += kSecond;
       return ++pauses == rounds;
     };
     EXPECT_EQ(Run(true, go_on).whole, rounds == 1) << "only its first range was old at its start";
@@ -140,38 +140,38 @@ TEST_F(Export, AFollowerAsksAgainForARangeThatAStitcherLacked) {
   Run(true, [&](Nanos) { return ++pauses == 3; });
   ASSERT_EQ(lists.size(), 2);
   EXPECT_EQ(lists[0].parameters, lists[1].parameters);
-  EXPECT_EQ(lists[0].parameters["final"], "true");
+  EXPECT_EQ(lists[0].parameters["stored"], "true");
 }
 
-TEST_F(Export, AProvisionalFollowerReadsAWindowWhenItIsNewChangedOrFinal) {
-  final_before = kEnd - kWindowLength;
+TEST_F(Export, AProvisionalFollowerReadsAWindowWhenItIsNewChangedOrStored) {
+  stored_before = kEnd - kWindowLength;
   std::vector<size_t> read;
   const auto go_on = [&](Nanos) {
     read.push_back(lists.size());
     windows =
         fmt::format(R"({{"start_ns":{},"digest":"{}"}})", kEnd - kWindowLength, read.size() / 3) +
         "\n";
-    if (read.size() == 5) final_before = kEnd;
+    if (read.size() == 5) stored_before = kEnd;
     return read.size() == 7;
   };
   ExportOtlp(*this, {}, {}, {.follow = true, .provisional = true}, go_on);
   ASSERT_EQ(read, (std::vector<size_t>{0, 1, 1, 2, 2, 3, 3}));
-  EXPECT_FALSE(lists[1].parameters.contains("final"));
-  EXPECT_TRUE(lists[2].parameters.contains("final"));
+  EXPECT_FALSE(lists[1].parameters.contains("stored"));
+  EXPECT_TRUE(lists[2].parameters.contains("stored"));
 }
 
 TEST_F(Export, AProvisionalRangeWaitsForNoSeal) {
-  final_before = kBegin;
+  stored_before = kBegin;
   EXPECT_TRUE(ExportOtlp(*this, {"", {{"range", "1m"}}}, {}, {.provisional = true}, never).whole);
   EXPECT_EQ(lists.at(0).parameters["range"], RangeText({WindowOf(kBegin), WindowOf(kEnd)}));
 }
 
 TEST_F(Export, WaitsForTheRestOfItsRangeAfterTheLastStreamHasEnded) {
   std::tie(live, draining) = std::pair(false, true);
-  newest = final_before = kEnd - 5 * kSecond;
+  newest = stored_before = kEnd - 5 * kSecond;
   EXPECT_FALSE(Run(false, never).whole);
   const auto drain = [&](Nanos) {
-    newest = final_before = kEnd - kSecond;
+    newest = stored_before = kEnd - kSecond;
     return draining = false;
   };
   EXPECT_TRUE(Run(false, drain).whole);
@@ -190,7 +190,7 @@ TEST_F(Export, FollowersThatAreStoppedAtRandomSendEveryWindowBetweenThem) {
   };
   const auto follow = [&](const std::string& url, const std::string& tenant, int rounds) {
     const auto go_on = [&](Nanos) {
-      newest = final_before += static_cast<Nanos>(random() % 700) * kSecond;
+      newest = stored_before += static_cast<Nanos>(random() % 700) * kSecond;
       return --rounds == 0;
     };
     ExportOtlp(*this, {}, {.url = url, .headers = {"tenant=" + tenant}},
@@ -227,8 +227,8 @@ TEST_F(Export, AFollowerGoesOnWhereItStoppedThoughItHasARangeOrItsClusterIsRebui
   const std::filesystem::path places = ::testing::TempDir() + fmt::format("ranges-{}", getpid());
   for (const Question& question : {Question(), Question{"", {{"range", "1m"}}}}) {
     for (int run = 0; run < 4; ++run, cluster_id += run % 2) {
-      const Window stopped = WindowOf(final_before);
-      newest = final_before += 10 * kSecond;
+      const Window stopped = WindowOf(stored_before);
+      newest = stored_before += 10 * kSecond;
       lists.clear();
       ExportOtlp(*this, question, {}, {.follow = true, .places = places, .cluster = "a:7400"},
                  [](Nanos) { return true; });
@@ -245,7 +245,7 @@ struct FollowerRestarts : Export {
   ~FollowerRestarts() override { std::filesystem::remove_all(places); }
 
   std::optional<Window> Follow(const Question& question, const Receiver& receiver) {
-    newest = final_before += 10 * kSecond;
+    newest = stored_before += 10 * kSecond;
     lists.clear();
     ExportOtlp(*this, question, receiver, {.follow = true, .places = places},
                [](Nanos) { return true; });
@@ -259,14 +259,14 @@ struct FollowerRestarts : Export {
 TEST_F(FollowerRestarts, WithAnotherRangeOrNoneGoOnWhereTheyStopped) {
   Follow({"", {{"range", "1m"}}}, {});
   for (const Question& question : {Question(), Question{"", {{"range", "2s"}}}}) {
-    const Window stopped = WindowOf(final_before);
+    const Window stopped = WindowOf(stored_before);
     EXPECT_EQ(Follow(question, {}), stopped);
   }
 }
 
 TEST_F(FollowerRestarts, WithANewKeyGoOnWhereTheirOwnTenantStopped) {
   for (int key = 0; key < 3; ++key) {
-    const Window stopped = WindowOf(final_before);
+    const Window stopped = WindowOf(stored_before);
     if (key > 0) Follow({}, {.headers = {"team=x", "tenant=b"}});
     const std::optional<Window> began =
         Follow({}, {.headers = {"team=x", "tenant=a", fmt::format("key={}", key)}});
@@ -274,9 +274,9 @@ TEST_F(FollowerRestarts, WithANewKeyGoOnWhereTheirOwnTenantStopped) {
   }
 }
 
-TEST_F(FollowerRestarts, SoDoThoseWhoseKeyIsAllThatNamesTheirTenant) {
+TEST_F(FollowerRestarts, WhoseKeyIsAllThatNamesTheirTenantGoOnWhereItStopped) {
   Follow({}, {.headers = {"key=a1"}});
-  const Window stopped = WindowOf(final_before);
+  const Window stopped = WindowOf(stored_before);
   Follow({}, {.headers = {"key=b"}});
   KnownBug("it takes the other tenant's place",
            [&] { EXPECT_EQ(Follow({}, {.headers = {"key=a2"}}), stopped); });
@@ -288,7 +288,7 @@ TEST_F(Export, AFollowerSkipsNothingOfItsClusterAfterAnotherHasAnswered) {
   for (const int runs : {1, 20}) {
     std::mt19937 random(runs);
     std::vector<Window> sent;
-    const Window first = WindowOf(final_before);
+    const Window first = WindowOf(stored_before);
     cluster_id = 1;
     answer = [&] {
       if (random() % 8 == 0) cluster_id = 2;
@@ -298,7 +298,7 @@ TEST_F(Export, AFollowerSkipsNothingOfItsClusterAfterAnotherHasAnswered) {
     };
     int rounds = 0;
     const auto go_on = [&](Nanos) {
-      newest = final_before += 10 * kSecond;
+      newest = stored_before += 10 * kSecond;
       if (random() % 4 == 0) cluster_id = 3 - cluster_id;
       return ++rounds % (100 / runs) == 0;
     };

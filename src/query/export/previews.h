@@ -1,4 +1,4 @@
-// Which requests go before they are final. A span cannot be taken back, so each goes only once.
+// Which requests go before they are stored. A span cannot be taken back, so each goes only once.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -12,9 +12,10 @@ namespace stitch {
 
 class Previews {
  public:
-  // Takes a line of the question "requests". It is not to be sent if it has been, or if it is
-  // provisional and a late host may yet add to it. With `last`, its window will not be read again.
-  bool Admit(std::string_view line, bool last = false);
+  // Takes a line of the question "requests". It is not to be sent if it has been, or if a late
+  // host may yet add to it, as none can to one `of_stored` windows. With `last`, its window will
+  // not be read again.
+  bool Admit(std::string_view line, bool of_stored, bool last = false);
   // What has been admitted since the last call counts as sent only if it was `delivered`.
   void Conclude(bool delivered);
   // No request from before that window will come again.
@@ -23,7 +24,7 @@ class Previews {
   uint64_t held_back() const { return held_back_; }
 
  private:
-  // By the hash alone, since a request may move to a later window until it is final.
+  // By the hash alone, since a request may move to a later window until it is stored.
   absl::flat_hash_map<uint64_t, Window> sent_;
   std::vector<RequestId> admitted_;
   Window forgotten_ = 0;

@@ -57,17 +57,17 @@ void Counters::Update(Answerer& answerer, const Json& status) {
     counted_until_ = std::min(newest, StartOf(WindowOf(now - (SteadyClock() - started_))));
   }
   const Nanos from = std::max(counted_until_, oldest);
-  const Nanos final = std::max(from, std::min(extent["final_before_ns"].get<Nanos>(), newest));
-  if (status.value("results_lost", false)) counted_until_ = final;  // It may never be read.
-  Add(answerer, from, final, &Series::final);
-  counted_until_ = final;
+  const Nanos stored = std::max(from, std::min(extent["stored_before_ns"].get<Nanos>(), newest));
+  if (status.value("results_lost", false)) counted_until_ = stored;  // It may never be read.
+  Add(answerer, from, stored, &Series::stored);
+  counted_until_ = stored;
   for (auto& [names, series] : series_ | std::views::join) series.provisional = 0;
-  Add(answerer, final, newest, &Series::provisional);
+  Add(answerer, stored, newest, &Series::provisional);
   for (auto& all : series_) {
     std::erase_if(all, [&](const auto& each) { return each.second.used + kIdle < newest; });
     for (auto& [names, series] : all) {
       for (size_t i = 0; i < kValues; ++i)
-        series.shown[i] = std::max(series.shown[i], series.final[i] + series.provisional[i]);
+        series.shown[i] = std::max(series.shown[i], series.stored[i] + series.provisional[i]);
     }
   }
 }

@@ -10,7 +10,7 @@
 
 namespace stitch {
 
-// Final windows are added once. Provisional ones are counted anew in each scrape, so that a late
+// Stored windows are added once. Later ones are counted anew in each scrape, so that a late
 // host holds up no alert. Their counts may fall, and a counter then waits until they have caught
 // up.
 class Counters {
@@ -24,7 +24,7 @@ class Counters {
   using Names = std::pair<std::string, std::string>;
   using Values = std::valarray<double>;
   struct Series {
-    Values final;
+    Values stored;
     Values provisional;
     Values shown;
     Nanos used = 0;

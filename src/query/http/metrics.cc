@@ -60,7 +60,7 @@ void Cluster(const Json& status, Exposition& out) {
       .Sample(status["meta_store_writable"] == true);
   out.Family("overloaded", "1 while the stitchers do not keep up with the hosts.")
       .Sample(status["overloaded"] == true);
-  out.Family("final_backlog_seconds", "How far final results are behind the slowest host.")
+  out.Family("final_backlog_seconds", "How far stored results are behind the slowest host.")
       .Sample(Seconds(status["final_backlog_ns"]));
   out.Family("repairing", "1 while some batch or final result may lack a copy.")
       .Sample(status["repairing"] == true);
@@ -69,6 +69,8 @@ void Cluster(const Json& status, Exposition& out) {
     out.Sample("zone", zone["name"], zone["may_be_lost"] == true);
   out.Family("results_lost", "1 while every copy of some final result is gone.")
       .Sample(status["results_lost"] == true);
+  out.Family("stored_timestamp_seconds", "Results before this time are stored and can be exported.")
+      .Sample(Seconds(status["stored_before_ns"]));
   out.Family("final_timestamp_seconds", "Results before this time are final.")
       .Sample(Seconds(status["final_before_ns"]));
   out.Family("keeps_seconds", "How long the disks will hold results, at the present rate.");

@@ -249,6 +249,8 @@ std::string StatusText(std::string_view line) {
   if (status.at("results_lost") == true)
     facts.Add({"results", "some have lost every copy: questions about them fail"});
   const Json& sealed = status.at("final_before_ns");
+  if (const Json stored = status.value("stored_before_ns", sealed); stored != sealed)
+    facts.Add({"stored", "before " + TimeText(stored)});
   facts.Add({"final", sealed.is_null() ? "nothing yet" : "before " + TimeText(sealed)});
   if (const std::string text = SealText(status); !text.empty()) facts.Add({"next window", text});
   if (status.at("keeps_graphs_ns").is_number() && status.at("keeps_summaries_ns").is_number()) {

@@ -1,6 +1,7 @@
 #include <map>
 
 #include "base/core/error.h"
+#include "cluster/control/gaps.h"
 #include "cluster/ingest/checkpoint.h"
 #include "cluster/ingest/raw.h"
 #include "tools/audit/raw_stream.h"
@@ -104,7 +105,9 @@ class LogReader {
         for (const pb::Tenure& tenure : reply->tenures()) {
           tenures_.push_back(tenure);
           std::optional<pb::Tenure>& known = found_[RecordOwner(tenure)].tenure;
-          if (!known || EndBound(tenure) < EndBound(*known)) known = tenure;
+          const bool tells_gaps =
+              known && known->ending() == pb::NOT_ENDED && !tenure.gaps().empty();
+          if (!known || tells_gaps || EndBound(tenure) < EndBound(*known)) known = tenure;
         }
         for (int i = 0; i < reply->owners_size(); ++i)
           visit(found_[reply->owners(i)], message.parts[i]);
@@ -164,9 +167,10 @@ RawStream StreamOf(const Found& found, Nanos from) {
   stream.truncated = ended && end == found.tenure->end().next_sequence();
   const bool over = ended && found.tenure->end().progress() <= from;
   if (!stream.truncated && !over) stream.stops_at = StopOf(found, end);
-  // No window before its first waited for a tenure, however old its batches are.
+  // No window before its first, or in a gap, waited for a tenure, however old its batches are.
   if (stream.stops_at && found.tenure) {
-    stream.stops_at = std::max(*stream.stops_at, StartOf(found.tenure->first_window()));
+    const Window first = std::max(WindowOf(*stream.stops_at), found.tenure->first_window());
+    stream.stops_at = std::max(*stream.stops_at, StartOf(SkipGaps(*found.tenure, first, {})));
   }
   stream.next = [&found, end, at = found.first_sequence()]() mutable {
     return at == end ? std::nullopt : std::optional(found.batches.at(at++));

@@ -75,20 +75,33 @@ class Claims {
     const Window horizon = window + kHorizonWindows + kSkewWindows;
     const uint64_t id = IdOf(hop.link, hop.cluster_start, hop.events);
     // Its request may have gone on for any time.
-    while (!claims_.contains(id) && next_ < extent_.final_before) ReadWindow(next_++);
+    while (!claims_.contains(id) && next_ < extent_.stored_before()) ReadWindow(next_++);
     if (const auto at = claims_.find(id); at != claims_.end()) {
       at->second.expected = false;
       return at->second.verdict;
     }
-    if ((extent_.live || extent_.draining) && extent_.final_before < horizon)
+    if ((extent_.live || extent_.draining) && extent_.stored_before() < horizon)
       return {.reason = kOpen};
     return {.reason = NameOf(hop.flags & kHopSetUp ? Unmatched::kSetUp : Unmatched::kUnclaimed)};
+  }
+
+  // What becomes of all that a stream's records of a window settle, unless the join has read them.
+  std::optional<Verdict> OfGap(std::string_view host, const SlicedWindow& one) {
+    const WindowRange window{one.window, one.window + 1};
+    const auto names_it = [&](const auto& entry) { return entry.host == host; };
+    if (std::ranges::none_of(extent_.absences(window), names_it)) return std::nullopt;
+    for (const LateWindow& late : results_.LateWindows(window)) {
+      if (late.records.view() == one.records.view())
+        return Verdict{.reason = NameOf(Unmatched::kLate)};
+    }
+    if (std::ranges::any_of(extent_.awaited, names_it)) return Verdict{.reason = kOpen};
+    return std::nullopt;
   }
 
   const Tally& InGraphs(Window window) { return in_graphs_[window]; }
 
   // Every stream that goes on has acknowledged batches up to here.
-  Window final_before() const { return extent_.final_before; }
+  Window stored_before() const { return extent_.stored_before(); }
   // Those with a hop that slicing the range must give.
   const std::set<std::string>& hosts() const { return hosts_; }
 
@@ -190,7 +203,7 @@ class Auditor {
   void Audit(RawStream stream) {
     std::optional<Provenance> provenance;
     const Sliced sliced = Slice(stream, range_, provenance);
-    const Nanos needed = StartOf(std::min(range_.end + kMargin, claims_.final_before()));
+    const Nanos needed = StartOf(std::min(range_.end + kMargin, claims_.stored_before()));
     cut_short_ |= stream.stops_at && *stream.stops_at < needed;
     lost_copies_ |= stream.lost_copies;
     if (!sliced.host.empty()) hosts_.insert(sliced.host);
@@ -199,16 +212,17 @@ class Auditor {
     std::vector<Verdict> verdicts;
     for (const SlicedWindow& one : sliced.windows) {
       const HostWindow window = HostWindow::Decode(one.records.view());
-      arrived_[one.window] += window.ledger.arrived;
+      const std::optional<Verdict> late = claims_.OfGap(sliced.host, one);
+      if (!late) arrived_[one.window] += window.ledger.arrived;
       for (size_t reason = 0; reason < kUnmatchedNames.size(); ++reason) {
         owners.push_back(window.ledger.unmatched[reason]);
-        verdicts.push_back({.reason = kUnmatchedNames[reason]});
+        verdicts.push_back(late.value_or(Verdict{.reason = kUnmatchedNames[reason]}));
       }
       window.ForEachHop([&](PackedHop packed, bool open) {
         const PackedHop::Outline hop = packed.outline();
         if (open || hop.events.count == 0) return;
         owners.push_back(hop.events);
-        verdicts.push_back(claims_.Of(hop, one.window));
+        verdicts.push_back(late ? *late : claims_.Of(hop, one.window));
       });
     }
     if (sliced.events == 0) return;

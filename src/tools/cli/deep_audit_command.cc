@@ -22,7 +22,8 @@ struct Flags {
 
 WindowRange RangeOf(const Flags& flags, const Extent& extent) {
   constexpr Window kUsualLength = WindowOf(5 * kSecond);
-  const WindowRange final{extent.windows.begin, std::min(extent.windows.end, extent.final_before)};
+  const WindowRange final{extent.windows.begin,
+                          std::min(extent.windows.end, extent.stored_before())};
   WindowRange range{final.end - kUsualLength, final.end};
   if (flags.range) {
     const auto newest = [&] { return StartOf(final.end); };

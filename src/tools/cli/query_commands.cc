@@ -34,6 +34,12 @@ class Printer : public Source {
     AddParameter("host", "NAME", "Only requests that pass through this host");
   }
 
+  void AddLate(CLI::App& command) {
+    command.add_flag_callback(
+        "--late", [this] { question().parameters["late"] = "true"; },
+        "Include what hosts sent after their windows were stored");
+  }
+
   // Returns the last line.
   std::string Print(std::string_view heading = "") {
     std::string last;
@@ -109,6 +115,7 @@ Command::Run DeclareWhy(CLI::App& command) {
   printer->AddParameter("percentile", "P", "The percentile to explain; by default 99");
   printer->AddEntry();
   printer->AddPlaces();
+  printer->AddLate(command);
   printer->AddParameter("against", "peers", "Compare --host with the other hosts of its tier");
   auto* watch =
       command.add_flag("--watch")->description("Ask again every second")->excludes("--input");
@@ -182,6 +189,7 @@ Command::Run DeclareProfile(CLI::App& command) {
   printer->AddParameter("percentile", "P", "Of the requests to explain; by default 50");
   printer->AddEntry();
   printer->AddPlaces();
+  printer->AddLate(command);
   command.footer(
       R"(With no --range, it takes a live cluster's latest 15 minutes, or all of recordings.
 
@@ -201,6 +209,7 @@ Command::Run DeclareRequests(CLI::App& command) {
   printer->AddOrigin();
   printer->AddSlowerThan();
   printer->AddPlaces();
+  printer->AddLate(command);
   printer->AddParameter("client", "ADDRESS",
                         "Only requests from this address, with or without its port");
   printer->AddParameter("trace-id", "ID", "Only requests with this W3C trace id");

@@ -121,6 +121,7 @@ int RunStitcher(Flags flags) {
   if (flags.node.linker_bytes == 0 || flags.node.linker_bytes > kMostBudget)
     throw UsageError("--linker-size must be from 1B to {}T", kMostBudget >> 40);
   if (flags.node.silence_limit < kSecond) throw UsageError("--silence-limit must be at least 1s");
+  if (flags.node.wait_for_hosts < kSecond) throw UsageError("--wait-for-hosts must be at least 1s");
   CheckAddress(flags.listen, flags.security);
   if (!flags.advertise.empty()) CheckAddress(flags.advertise, flags.security);
   // The node may be ready before the page's server reads this.
@@ -247,10 +248,11 @@ Command::Run Declare(CLI::App& command) {
   command.add_flag("--alone")->excludes(etcd)->configurable(false)->group("");
   AddSizeFlag(command, "--memory", flags->node.memory, "The most memory to use");
   AddSizeFlag(command, "--disk", flags->node.disk, "The most disk to use");
+  AddDurationFlag(command, "--wait-for-hosts", flags->node.wait_for_hosts,
+                  "Store and export results without a host that has sent nothing for this long");
   AddDurationFlag(command, "--silence-limit", flags->node.silence_limit,
-                  "Stop waiting for a host that has sent nothing for this long")
-      ->default_str("")
-      ->each([flags](const std::string&) { flags->node.pressed_silence_limit = kNoLimit; });
+                  "Make results final without a host that has sent nothing for this long")
+      ->default_str("");
   AddDurationFlag(command, "--keep-events", flags->node.raw_retention,
                   "Keep raw events this long, for the deep audit");
   AddDurationFlag(command, "--keep-graphs", flags->node.keep_graphs,

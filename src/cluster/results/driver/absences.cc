@@ -3,12 +3,16 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "analysis/join/roll.h"
+#include "cluster/control/gaps.h"
+#include "cluster/control/life.h"
 #include "cluster/control/restores.h"
 #include "cluster/results/store/absence_pages.h"
 #include "cluster/results/store/window_set.h"
 
 namespace stitch::results {
 namespace {
+
+constexpr int kMostStopped = 5000;
 
 wire::Absence& Add(const pb::Tenure& tenure, WindowRange windows, AbsenceList& absences) {
   wire::Absence& absence = *absences.Add();
@@ -20,11 +24,12 @@ wire::Absence& Add(const pb::Tenure& tenure, WindowRange windows, AbsenceList& a
 
 // With no records to wait for, it may have left the roster before any seal saw its end.
 bool SentNothing(const pb::Tenure& former) {
-  return former.first_window() != 0 && !former.went_on() &&
+  return former.first_window() != 0 && !WentOn(former) &&
          former.end().next_sequence() == former.start().next_sequence();
 }
 
 void Begin(const pb::Tenure& tenure, Window sealed_before, Window now, AbsenceList& absences) {
+  if (tenure.given_up_at() != 0 && !IsDeath(tenure.ending())) now = WindowOf(tenure.given_up_at());
   WindowRange windows{WindowOf(tenure.end().progress()), now};
   // The other endings come from a collector that is there again.
   if (tenure.ending() == pb::SILENT || tenure.ending() == pb::RETIRED) {
@@ -86,11 +91,85 @@ void NoteRestores(const pb::ControlState& state, AbsenceList& absences) {
   }
 }
 
+// The gap that the absence is of, while the roster has it.
+const pb::Gap* GapOf(const wire::Absence& absence, const pb::ControlState& state) {
+  const pb::Tenure* tenure = FindById(state.roster(), absence.tenure());
+  if (tenure == nullptr) return nullptr;
+  const auto gap = std::ranges::find(tenure->gaps(), absence.gap(), &pb::Gap::opened_in);
+  return gap == tenure->gaps().end() ? nullptr : &*gap;
+}
+
+// A tenure's first gap is of windows that were stored before it was known, and is not noted here.
+void NoteGaps(const pb::ControlState& state, Window sealed_before, AbsenceList& absences) {
+  absl::flat_hash_map<uint64_t, wire::Absence*> noted;
+  for (wire::Absence& absence : absences) {
+    if (absence.gap() == 0 || absence.learned_later()) continue;
+    noted[absence.gap()] = &absence;
+    if (!GapOf(absence, state))
+      absence.mutable_windows()->set_end(std::min(absence.windows().end(), sealed_before));
+  }
+  for (const pb::Tenure& tenure : state.roster()) {
+    for (const pb::Gap& gap : tenure.gaps()) {
+      if (gap.opened_in() == tenure.id()) continue;
+      wire::Absence*& absence = noted[gap.opened_in()];
+      if (absence == nullptr) absence = &Add(tenure, {gap.begin(), kEndOfTime}, absences);
+      absence->set_gap(gap.opened_in());
+      if (absence->windows().end() <= sealed_before) continue;
+      const Window untraced_from =
+          IsGivenUp(tenure) ? WindowOf(tenure.given_up_at()) + join::kLongestAbsence : kEndOfTime;
+      absence->mutable_windows()->set_end(
+          std::max(std::min(gap.end(), untraced_from), sealed_before));
+    }
+  }
+}
+
+// A host whose collector was stopped may be gone for good, which needs no note. Only its next
+// collector shows that it went unwatched.
+void NoteUnwatched(const pb::ControlState& state, Window sealed_before, wire::Catalog& catalog) {
+  auto& stopped = *catalog.mutable_stopped();
+  std::multimap<std::string_view, const pb::Tenure*> collectors;
+  for (const pb::Tenure& tenure : state.roster()) {
+    if (tenure.has_origin() && !tenure.shares_name()) collectors.emplace(tenure.host(), &tenure);
+  }
+  for (const auto& [host, tenure] : collectors) {
+    if (tenure->ending() != pb::CLOSED || FindById(stopped, tenure->id())) continue;
+    wire::StoppedHost one;
+    one.set_id(tenure->id());
+    one.set_host(tenure->host());
+    one.set_from(WindowOf(tenure->end().progress()));
+    InsertById(stopped, std::move(one));
+  }
+  for (wire::StoppedHost& one : stopped) {
+    Window back = kEndOfTime;
+    for (auto [at, end] = collectors.equal_range(one.host()); at != end && !one.back(); ++at) {
+      const pb::Tenure& other = *at->second;
+      const bool is_earlier =
+          other.ending() != pb::NOT_ENDED && WindowOf(other.end().progress()) <= one.from();
+      if (other.id() != one.id() && !is_earlier) back = std::min(back, SlicedFrom(other));
+    }
+    if (back == kEndOfTime) continue;
+    one.set_back(true);
+    if (back <= one.from()) continue;
+    wire::Absence& absence = *catalog.add_absences();
+    absence.set_host(one.host());
+    *absence.mutable_windows() = ToWire(WindowRange{one.from(), back + 1});
+    absence.set_learned_later(true);
+    absence.set_unwatched(true);
+  }
+  EraseIf(stopped, [&](const wire::StoppedHost& one) {
+    return (one.back() || one.from() + join::kRememberedWindows < sealed_before) &&
+           !FindById(state.roster(), one.id());
+  });
+  stopped.DeleteSubrange(0, std::max(stopped.size() - kMostStopped, 0));
+}
+
 // Moves those that can neither change nor be noted again to a page, once they fill one.
 void Settle(const pb::ControlState& state, wire::Catalog& catalog) {
   AbsenceList& absences = *catalog.mutable_absences();
   const auto restores = ListRestores(state);
   const auto settled = [&](const wire::Absence& absence) {
+    if (absence.gap() != 0)
+      return absence.windows().end() <= EndOf(catalog) && !GapOf(absence, state);
     const pb::Tenure* former = FindById(state.former(), absence.tenure());
     return absence.windows().end() <= EndOf(catalog) &&
            std::ranges::none_of(restores, std::bind_front(IsOf, std::cref(absence))) &&
@@ -123,17 +202,24 @@ void NoteEarlierAbsences(const pb::ControlState& state, wire::Catalog& catalog) 
   }
 }
 
-void NoteLateEvents(const pb::ControlState& state, Window sealed_before, wire::Catalog& catalog) {
-  for (const pb::Tenure& tenure : state.roster()) {
-    const Window first = tenure.first_window();
-    const WindowRange late = LateWindowsOf(tenure);
-    if (Empty(late) || first < sealed_before || first >= EndOf(catalog)) continue;
-    WindowSet unnamed(AsInterval(late));
-    for (const Absence& known : FinalAbsences(catalog)(late)) {
-      if (known.host == tenure.host()) unnamed -= AsInterval(known.windows);
-    }
-    for (const Interval run : unnamed)
-      Add(tenure, AsRange(run), *catalog.mutable_absences()).set_learned_later(true);
+void NoteLateRecords(const pb::Tenure& tenure, const pb::Gap& gap, WindowRange windows,
+                     wire::Catalog& catalog) {
+  AbsenceList& absences = *catalog.mutable_absences();
+  WindowSet unnamed(AsInterval(windows));
+  for (const wire::Absence& known : absences) {
+    if (known.host() == tenure.host() && !known.unwatched())
+      unnamed -= AsInterval(FromWire(known.windows()));
+  }
+  for (const Interval run : unnamed) {
+    const auto earlier = std::ranges::find_if(absences, [&](const wire::Absence& known) {
+      return known.gap() == gap.opened_in() && known.learned_later() &&
+             known.windows().end() == run.lower();
+    });
+    wire::Absence& absence =
+        earlier != absences.end() ? *earlier : Add(tenure, AsRange(run), absences);
+    absence.mutable_windows()->set_end(AsRange(run).end);
+    absence.set_learned_later(true);
+    absence.set_gap(gap.opened_in());
   }
 }
 
@@ -141,10 +227,12 @@ void NoteAbsences(const pb::ControlState& state, Window now, wire::Catalog& cata
   const Window sealed_before = EndOf(catalog);
   AbsenceList& absences = *catalog.mutable_absences();
   NoteRestores(state, absences);
+  NoteGaps(state, sealed_before, absences);
+  NoteUnwatched(state, sealed_before, catalog);
   // The first window of each of a tenure's absences: one may come before it, and one after.
   absl::flat_hash_map<TenureId, absl::InlinedVector<Window, 2>> begins;
   for (const wire::Absence& absence : absences) {
-    begins[absence.tenure()].push_back(absence.windows().begin());
+    if (absence.gap() == 0) begins[absence.tenure()].push_back(absence.windows().begin());
   }
   for (const pb::Tenure& tenure : state.roster()) {
     if (AwaitsDisk(tenure)) continue;
@@ -166,11 +254,13 @@ void NoteAbsences(const pb::ControlState& state, Window now, wire::Catalog& cata
   }
   absl::flat_hash_map<std::string_view, std::vector<const pb::Tenure*>> by_host;
   for (wire::Absence& absence : absences) {
-    if (absence.windows().end() <= sealed_before) continue;
+    if (absence.windows().end() <= sealed_before || absence.unwatched()) continue;
     if (by_host.empty()) {
       for (const pb::Tenure& tenure : state.roster()) by_host[tenure.host()].push_back(&tenure);
     }
     const pb::Tenure* absent = FindById(state.roster(), absence.tenure());
+    // Another stream of its name does not stand in for a host that is awaited.
+    if (absence.gap() != 0 && !(absent && IsGivenUp(*absent))) continue;
     if (absent == nullptr) absent = FindById(state.former(), absence.tenure());
     const StreamId stream = absent != nullptr && absent->shares_name() ? absent->stream() : 0;
     const Window end = PresentAgain(absence, stream, by_host[absence.host()]);

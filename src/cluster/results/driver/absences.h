@@ -8,14 +8,13 @@ namespace stitch::results {
 
 // Brings the absences up to date, before `catalog` is extended. A host whose stream broke off is
 // absent until it has a tenure again or counts as one that was never traced. What the
-// catalog says of its final windows stays.
+// catalog says of its stored windows stays.
 void NoteAbsences(const pb::ControlState& state, Window now, wire::Catalog& catalog);
 // Begins those of the hosts that an earlier release gave up, which kept no such record.
 void NoteEarlierAbsences(const pb::ControlState& state, wire::Catalog& catalog);
 
-// For a catalog that has just been extended from `sealed_before`. Those windows book the late
-// events of the tenures that begin in them, so the earlier windows that lack those events are named
-// now.
-void NoteLateEvents(const pb::ControlState& state, Window sealed_before, wire::Catalog& catalog);
+// A supplement has records of `windows`, of that gap. Those that do not name its host yet do now.
+void NoteLateRecords(const pb::Tenure& tenure, const pb::Gap& gap, WindowRange windows,
+                     wire::Catalog& catalog);
 
 }  // namespace stitch::results

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "cluster/control/gaps.h"
 #include "cluster/control/restores.h"
 #include "cluster/results/store/absence_pages.h"
 
@@ -44,6 +45,40 @@ TEST_F(Absences, LieBetweenADeathAndItsSuccessorWhicheverOpensFirst) {
   ASSERT_EQ(catalog_.absences_size(), 2);
   EXPECT_EQ(Absent(0), std::pair(20L, 31L));
   EXPECT_EQ(Absent(1), std::pair(25L, 36L));
+}
+
+TEST_F(Absences, NameTheTimeBetweenACleanStopAndTheNextStartOnlyOnceThatHasCome) {
+  for (const char* host : {"back", "gone"}) Add(host, 10, pb::CLOSED, 20).mutable_origin();
+  Seal(30);
+  state_.clear_roster();
+  Seal(40);
+  EXPECT_EQ(catalog_.absences_size(), 0);
+  Add("back", 45, pb::NOT_ENDED).mutable_origin();
+  Seal(50);
+  Seal(60);
+  ASSERT_EQ(catalog_.absences_size(), 1);
+  EXPECT_TRUE(catalog_.absences(0).unwatched());
+  EXPECT_EQ(catalog_.absences(0).host(), "back");
+  EXPECT_EQ(Absent(0), std::pair(20L, 46L));
+  ASSERT_EQ(catalog_.stopped_size(), 1);
+  EXPECT_EQ(catalog_.stopped(0).host(), "gone");
+}
+
+TEST_F(Absences, OfAGapLastAsLongAsItDoesOrForAnHourOnceItsHostIsGivenUp) {
+  for (const char* host : {"awaited", "back", "given up"}) {
+    pb::Tenure& tenure = Add(host, 10, pb::NOT_ENDED);
+    tenure.set_stage(pb::Tenure::PASSED);
+    state_.set_roster_revision(100 * ids_);
+    OpenGap({20}, 0, {}, tenure, state_);
+  }
+  Seal(30);
+  state_.mutable_roster(1)->mutable_gaps(0)->set_end(35);
+  state_.mutable_roster(2)->set_stage(pb::Tenure::GIVEN_UP);
+  state_.mutable_roster(2)->set_given_up_at(StartOf(40));
+  Seal(10'000);
+  EXPECT_EQ(Absent(0), std::pair(20L, 10'000L));
+  EXPECT_EQ(Absent(1), std::pair(20L, 35L));
+  EXPECT_EQ(Absent(2), std::pair(20L, 40 + WindowOf(3600 * kSecond)));
 }
 
 TEST_F(Absences, AreNotEndedByAnotherCollectorOfTheSameName) {

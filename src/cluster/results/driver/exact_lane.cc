@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/control/gaps.h"
+
 namespace stitch::results {
 
 wire::Floors ExactLane::Poke(const Front& front, Rank rank, const Sealing& sealing) {
@@ -64,13 +66,9 @@ wire::Floors ExactLane::Tend(const Front& front, const Sealing& sealing) {
 }
 
 bool ExactLane::Outdated(const Front& front) const {
-  const pb::ControlState& state = context_.view.state();
-  const auto overtakes = [&](const pb::Tenure& tenure) {
-    return tenure.id() > driver_->roster_revision() &&
-           tenure.first_window() < driver_->position().read_before;
-  };
-  return front.lost != lost_ || (state.roster_revision() != driver_->roster_revision() &&
-                                 std::ranges::any_of(state.roster(), overtakes));
+  return front.lost != lost_ ||
+         FirstChangedWindow(context_.view.state(), driver_->roster_revision()) <
+             driver_->position().read_before;
 }
 
 Position ExactLane::Head() const {

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "cluster/control/gaps.h"
 #include "cluster/control/seal_pages.h"
 #include "cluster/results/driver/absences.h"
+#include "cluster/results/late/finality.h"
 
 namespace stitch::results {
 namespace {
@@ -92,11 +94,12 @@ void Sealer::Propose() {
     together |= step.together();
     if (step.drained()) break;  // So that the seals show where the join was drained.
   }
-  NoteLateEvents(state, EndOf(context_.catalogs.sealed), catalog);
+  const bool late = NoteLateHosts(state, context_.catalogs.sealed, context_.offers, catalog);
   const std::optional<Replacement>& thin = context_.replacement;
   const bool thinned = thin && thin->epoch == state.epoch() &&
                        thin->conditions == context_.conditions && Replace(catalog, *thin);
-  if (!Expire(catalog, wanted_) && !thinned && stored.empty() && freed_ == lane_.dropped()) return;
+  if (!Expire(catalog, wanted_) && !thinned && !late && stored.empty() && freed_ == lane_.dropped())
+    return;
   freed_ = lane_.dropped();
   together |= thinned && thin->together;
   if (together && SpanZones(StayingSites(state))) catalog.set_together_in(catalog.version() + 1);
@@ -118,6 +121,7 @@ void Sealer::Offer(wire::Catalog catalog, Window read_before) {
   proposal_->seal.set_sealed_before(EndOf(catalog));
   proposal_->seal.set_read_before(std::max(read_before, context_.view.seal().read_before()));
   proposal_->together = catalog.together_in() == catalog.version();
+  SetLateMarks(catalog, proposal_->seal);
   SetPayload(proposal_->seal, SerializeInPages(std::move(catalog)));
   proposal_->epoch = state.epoch();
   proposal_->roster_revision = state.roster_revision();
@@ -126,12 +130,8 @@ void Sealer::Offer(wire::Catalog catalog, Window read_before) {
 
 void Sealer::Resolve() {
   const pb::ControlState& state = context_.view.state();
-  // The results know nothing of such a tenure.
-  const auto overtakes = [&](const pb::Tenure& tenure) {
-    return tenure.id() > proposal_->roster_revision &&
-           tenure.first_window() < proposal_->seal.read_before();
-  };
-  if (state.epoch() != proposal_->epoch || std::ranges::any_of(state.roster(), overtakes)) {
+  if (state.epoch() != proposal_->epoch ||
+      FirstChangedWindow(state, proposal_->roster_revision) < proposal_->seal.read_before()) {
     proposal_.reset();
     freed_.reset();
     return changed_();

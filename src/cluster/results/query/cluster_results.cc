@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/core/compress.h"
 #include "cluster/control/options.h"
 #include "cluster/control/view.h"
 #include "cluster/results/query/gatherer.h"
@@ -23,6 +24,8 @@ constexpr Nanos kFindTimeout = 300 * kMillisecond;
 constexpr Nanos kRetryDelay = 20 * kMillisecond;
 // So many of the latest windows are listed even if they have nothing, while they wait for a host.
 constexpr Window kWaitingWindows = 4096;
+// Far more than a slicer puts into one window.
+constexpr size_t kMostLateBytes = 1 << 30;
 
 // The seam is made a while after the upgrade.
 Window UpgradedAt(const wire::Catalog& sealed) {
@@ -31,25 +34,36 @@ Window UpgradedAt(const wire::Catalog& sealed) {
 
 Extent ExtentOf(const Gatherer& gatherer) {
   const auto& [sealed, provisional] = gatherer.catalogs();
-  Extent extent{.final_before = EndOf(sealed),
+  Extent extent{.final_before = FinalBefore(sealed),
                 .live = std::ranges::any_of(gatherer.home().hosts(), [](const auto& host) {
                   return host.complete_before() != kEndOfTime;
                 })};
+  extent.awaiting_before = EndOf(sealed);
+  for (const wire::AwaitedHost& awaited : sealed.awaited())
+    extent.awaited.push_back({awaited.host(), awaited.from()});
+  for (const wire::StoppedHost& one : sealed.stopped()) {
+    if (!one.back()) extent.stopped.push_back({one.host(), one.from()});
+  }
+  for (const wire::Supplement& one : sealed.supplements()) {
+    const WindowRange kept =
+        Overlap(FromWire(one.era().windows()), {sealed.floors().graphs(), kEndOfTime});
+    if (!Empty(kept)) extent.supplements.push_back({one.host(), kept});
+  }
   extent.deserted = !extent.live && gatherer.home().collected();
-  extent.draining = gatherer.home().data_before() > extent.final_before ||
-                    (extent.final_before != 0 && !sealed.drained());
-  const Window end = std::max(extent.final_before, EndOf(provisional));
+  extent.draining = gatherer.home().data_before() > extent.stored_before() ||
+                    (extent.stored_before() != 0 && !sealed.drained());
+  const Window end = std::max(extent.stored_before(), EndOf(provisional));
   Window first = end;
   if (sealed.data_from() != 0) {
     first = sealed.data_from() - 1;
   } else if (provisional.data_from() != 0) {
-    first = std::clamp(provisional.data_from() - 1, extent.final_before, end);
+    first = std::clamp(provisional.data_from() - 1, extent.stored_before(), end);
   }
   extent.expired = sealed.floors().kept() > first;
   extent.windows = {std::max(first, sealed.floors().kept()), end};
   extent.graphs_from = std::max(extent.windows.begin, sealed.floors().graphs());
   extent.upgraded_at = UpgradedAt(sealed);
-  extent.bounded_from = sealed.has_bounded_from() ? sealed.bounded_from() : extent.final_before;
+  extent.bounded_from = sealed.has_bounded_from() ? sealed.bounded_from() : extent.stored_before();
   extent.thinned = FromWire(sealed.thinned());
   extent.absences = FinalAbsences(sealed, gatherer.home().late());
   return extent;
@@ -74,7 +88,7 @@ std::vector<std::string> WaitingFor(const wire::Survey& home, Window window, boo
 void AddWaiting(const Gatherer& gatherer, WindowRange range,
                 std::map<Window, WindowInfo>& windows) {
   const Extent extent = ExtentOf(gatherer);
-  range = Overlap(range, Overlap(extent.windows, {extent.final_before, extent.windows.end}));
+  range = Overlap(range, Overlap(extent.windows, {extent.stored_before(), extent.windows.end}));
   const WindowSet out_of_reach = Empty(range) ? WindowSet() : gatherer.OutOfReach(range);
   const auto waiting_for = [&](Window window) {
     return WaitingFor(gatherer.home(), window, contains(out_of_reach, window));
@@ -103,7 +117,7 @@ std::vector<std::vector<WindowInfo>> ReadTotals(const Gatherer& gatherer,
                                                 std::span<const Window> spans,
                                                 const EntryLatencies::Wanted& wanted,
                                                 Beside beside) {
-  const Window final_before = EndOf(gatherer.catalogs().sealed);
+  const wire::Catalog& sealed = gatherer.catalogs().sealed;
   std::vector<std::map<Window, WindowInfo>> each(ranges.size());
   const auto add = [&](size_t index, Window window, PieceHead head) {
     const auto& [sums, range, span] = std::tie(each[index], ranges[index], spans[index]);
@@ -115,8 +129,10 @@ std::vector<std::vector<WindowInfo>> ReadTotals(const Gatherer& gatherer,
     if (sums.size() == ClusterResults::kMostWindows) {
       throw UsageError("the range has more than {} windows", sums.size());
     }
-    const bool final = std::min(first + span, range.end) <= final_before;
-    sums.emplace_hint(sums.end(), first, WindowInfo{first, final, std::move(head)});
+    const Window end = std::min(first + span, range.end);
+    WindowInfo info{first, end <= FinalBefore(sealed), std::move(head)};
+    info.awaits_supplement = !info.final && end <= EndOf(sealed);
+    sums.emplace_hint(sums.end(), first, std::move(info));
   };
   gatherer.ReadEach(
       {.reduction = wire::ReadRequest::HEADS, .spans = spans}, ranges,
@@ -384,7 +400,7 @@ std::vector<Window> ClusterResults::WindowsThatMayHold(WindowRange range,
                     part, [&](const Entry& entry) { visit(entry.window); });
     };
     // Nor has a provisional window an index, if there was no room for its graphs.
-    const WindowRange open{std::max(asked.begin, extent.final_before), asked.end};
+    const WindowRange open{std::max(asked.begin, extent.stored_before()), asked.end};
     for (Window window = open.begin; window < open.end; ++window) windows.insert(window);
     if (open.begin < open.end) read(open, {}, [&](Window window) { windows.erase(window); });
     read(asked, keys, [&](Window window) { windows.insert(window); });
@@ -427,6 +443,23 @@ std::optional<Bytes> ClusterResults::Graph(RequestId id) {
   });
 }
 
+std::vector<LateWindow> ClusterResults::LateWindows(WindowRange range) {
+  return Retrying(Survey::kLatest, [&](const Gatherer& gatherer) {
+    std::map<uint64_t, StreamId> streams;  // By era.
+    for (const wire::Supplement& one : gatherer.catalogs().sealed.supplements())
+      streams[one.era().id()] = one.stream();
+    std::vector<LateWindow> late;
+    gatherer.ReadEach(
+        {.category = Category::kGraphs, .fields = Bit(Field::kLateRecords), .supplements = true},
+        {&range, 1}, [&](size_t, const EraSpan& span, uint32_t, const Entry& entry) {
+          std::string records;
+          Decompress(entry.bytes.view(), kMostLateBytes, records);
+          late.push_back({entry.window, streams.at(span.era), Bytes(std::move(records))});
+        });
+    return late;
+  });
+}
+
 bool ClusterResults::ThinSome() {
   return results::ThinSome(*this, {loop_, network_, wait_}, home_);
 }
@@ -445,6 +478,8 @@ Audit ClusterResults::GetAudit() {
     std::copy_n(reply.lost().begin(), std::min<size_t>(reply.lost_size(), audit.lost.size()),
                 audit.lost.begin());
     audit.background_before_upgrade = reply.sealed().seam().background();
+    for (const wire::Supplement& one : reply.sealed().supplements()) audit.settled += LedgerOf(one);
+    audit.supplement_due = reply.supplement_due();
     audit.missing = MissingOf(reply.missing());
     return audit;
   });

@@ -68,7 +68,8 @@ void Gatherer::ReadEach(
     const std::function<void(size_t, const EraSpan&, uint32_t, const Entry&)>& visit) const {
   std::vector<Item> items;
   for (size_t range = 0; range < ranges.size(); ++range) {
-    for (const EraSpan& span : catalogs_.Spans(query.category, ranges[range])) {
+    for (const EraSpan& span : query.supplements ? catalogs_.SupplementSpans(ranges[range])
+                                                 : catalogs_.Spans(query.category, ranges[range])) {
       const uint32_t partitions = query.one_partition() ? 1 : span.partitions;
       for (uint32_t i = 0; i < partitions; ++i) {
         if (!query.is_wanted || query.is_wanted(range, span, i)) items.push_back({span, i, range});

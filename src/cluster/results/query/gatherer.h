@@ -62,6 +62,7 @@ class Gatherer {
     // If set, it says which partitions are read for the part of a range that a span has.
     std::function<bool(size_t range, const EraSpan&, uint32_t partition)> is_wanted;
     std::span<const uint64_t> keys;
+    bool supplements = false;  // They are read in place of the windows' own results.
 
     // The first partition has the heads of them all.
     bool one_partition() const { return reduction == wire::ReadRequest::HEADS; }

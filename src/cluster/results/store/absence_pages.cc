@@ -38,7 +38,7 @@ class Record {
   void Add(const AbsenceList& absences) {
     for (const wire::Absence& absence : absences) {
       unpacked_.push_back({absence.host(), Overlap(FromWire(absence.windows()), final_),
-                           absence.learned_later(), absence.restore()});
+                           absence.learned_later(), absence.restore(), absence.unwatched()});
     }
   }
 
@@ -81,7 +81,8 @@ AbsencesIn FinalAbsences(const wire::Catalog& sealed, const AbsenceList& unseale
 }
 
 WindowRange LateWindowsOf(const pb::Tenure& tenure) {
-  const WindowRange late{tenure.late_from(), tenure.late_before()};
+  if (tenure.gaps().empty() || tenure.gaps(0).opened_in() != tenure.id()) return {};
+  const WindowRange late{tenure.gaps(0).begin(), tenure.gaps(0).end()};
   if (tenure.ending() == pb::NOT_ENDED) return late;
   if (tenure.end().events() == 0) return {};
   return {late.begin, std::min(late.end, WindowOf(tenure.end().progress()) + 1)};

@@ -22,7 +22,7 @@ wire::AbsencePage PageOf(AbsenceList absences);
 
 // Those of the catalog's final windows.
 AbsencesIn FinalAbsences(const wire::Catalog& sealed, const AbsenceList& unsealed = {});
-// The windows that were final when the tenure came with events for them.
+// The windows that were stored when the tenure came with events for them, until its supplement is.
 WindowRange LateWindowsOf(const pb::Tenure& tenure);
 
 }  // namespace stitch::results

@@ -16,7 +16,7 @@
 namespace stitch::results {
 namespace {
 
-constexpr uint32_t kFormat = 4;
+constexpr uint32_t kFormat = 5;
 // The state's format in 0.3.0, which knew of only one upgrade.
 constexpr uint32_t kFirstBoundedRelease = 3;
 // More than there are windows in four weeks. At about 11 bytes each, they fill a reply of etcd.
@@ -139,6 +139,12 @@ std::vector<std::string> SerializeInPages(wire::Catalog catalog) {
     page.set_packed_absences(PackAbsences(std::exchange(*catalog.mutable_absences(), {})));
     parts.push_back(std::exchange(page, {}).SerializeAsString());
   }
+  if (catalog.supplements_size() + catalog.awaited_size() + catalog.stopped_size() > kFewAbsences) {
+    page.mutable_supplements()->Swap(catalog.mutable_supplements());
+    page.mutable_stopped()->Swap(catalog.mutable_stopped());
+    page.mutable_awaited()->Swap(catalog.mutable_awaited());
+    parts.push_back(std::exchange(page, {}).SerializeAsString());
+  }
   for (const wire::Era& era : catalog.eras()) {
     if (page.era_ids_size() == kMostPageEras ||
         (!page.era_ids().empty() && Mix(era.id(), era.windows().begin()) % kUsualPageEras == 0)) {
@@ -158,6 +164,10 @@ std::vector<std::string> SerializeInPages(wire::Catalog catalog) {
 
 Window EndOf(const wire::Catalog& catalog) {
   return catalog.eras().empty() ? 0 : catalog.eras().rbegin()->windows().end();
+}
+
+Window FinalBefore(const wire::Catalog& catalog) {
+  return std::min(EndOf(catalog), catalog.has_awaited_from() ? catalog.awaited_from() : kEndOfTime);
 }
 
 Window EndOf(const wire::Previews& previews) {
@@ -197,6 +207,11 @@ void SetTotal(wire::Catalog& catalog, const Ledger& total) {
 
 Ledger LedgerOf(const wire::Stretch& stretch) {
   WireReader in(stretch.ledger());
+  return in.done() ? Ledger{} : DecodeLedger(in);
+}
+
+Ledger LedgerOf(const wire::Supplement& supplement) {
+  WireReader in(supplement.ledger());
   return in.done() ? Ledger{} : DecodeLedger(in);
 }
 
@@ -282,7 +297,21 @@ std::vector<EraSpan> Catalogs::Spans(Category category, WindowRange windows) con
   return spans;
 }
 
+std::vector<EraSpan> Catalogs::SupplementSpans(WindowRange windows) const {
+  std::vector<EraSpan> spans;
+  windows.begin = std::max(windows.begin, sealed.floors().graphs());
+  for (const wire::Supplement& supplement : sealed.supplements()) {
+    const WindowRange part = Overlap(FromWire(supplement.era().windows()), windows);
+    if (!Empty(part))
+      spans.push_back({.era = supplement.era().id(), .partitions = 1, .windows = part});
+  }
+  return spans;
+}
+
 Needs::Needs(const Catalogs& catalogs) : catalogs_(catalogs) {
+  for (const EraSpan& span : catalogs.SupplementSpans({0, kEndOfTime})) {
+    eras_[{span.era, false}].push_back(span.windows);
+  }
   for (const wire::Era& era : catalogs.sealed.eras()) {
     eras_[{era.id(), false}].push_back(FromWire(era.windows()));
   }

@@ -34,6 +34,8 @@ std::vector<std::string> SerializeInPages(wire::Catalog catalog);
 // One past the last window. 0 if there is none.
 Window EndOf(const wire::Catalog& catalog);
 Window EndOf(const wire::Previews& previews);
+// Earlier windows are final.
+Window FinalBefore(const wire::Catalog& catalog);
 inline WindowRange WindowsOf(const wire::Stretch& stretch) {
   return FromWire(stretch.era().windows());
 }
@@ -41,6 +43,7 @@ wire::Stretch StretchOf(uint64_t era, uint32_t partitions, WindowRange windows);
 Ledger LedgerOf(const wire::Catalog& catalog);
 void SetTotal(wire::Catalog& catalog, const Ledger& total);
 Ledger LedgerOf(const wire::Stretch& stretch);
+Ledger LedgerOf(const wire::Supplement& supplement);
 
 // Makes a stretch final. It begins at the catalog's end.
 void Extend(wire::Catalog& catalog, const wire::Stretch& stretch);
@@ -84,6 +87,8 @@ struct Catalogs {
   void Learn(const wire::Catalog& other_sealed, const wire::Previews& other_provisional);
   // In order. Only what is still kept in `category`; previews only where nothing is stored.
   std::vector<EraSpan> Spans(Category category, WindowRange windows) const;
+  // The same of the supplements, which are in kGraphs, in any order.
+  std::vector<EraSpan> SupplementSpans(WindowRange windows) const;
 
   wire::Catalog sealed;
   wire::Previews provisional;

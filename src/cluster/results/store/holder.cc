@@ -7,7 +7,7 @@
 #include "cluster/results/store/previews.h"
 #include "cluster/results/store/reduction.h"
 #include "cluster/results/store/rollup.h"
-#include "cluster/results/store/small_file.h"
+#include "cluster/store/small_file.h"
 
 namespace stitch::results {
 namespace {
@@ -320,7 +320,8 @@ void Holder::Read(const wire::ReadRequest& request, const Network::Respond& resp
 }
 
 void Holder::Find(RequestId id, const Network::Respond& respond) {
-  const WindowRange window{id.window, id.window + 1};
+  const WindowRange window{id.window,
+                           std::min(id.window + 1, FinalBefore(context_.catalogs.sealed))};
   std::vector<Series> places;
   for (const Category category : {Category::kKept, Category::kGraphs}) {
     for (const EraSpan& span : context_.catalogs.Spans(category, window)) {

@@ -129,6 +129,10 @@ std::vector<Block> BlocksOf(const wire::Placement& placement, uint32_t partition
       if (CategoryOf(entry->field) == category) block.entries.push_back(*entry);
     }
   };
+  if (placement.supplement()) {
+    add(Category::kGraphs);
+    return blocks;
+  }
   if (!only_residue) add(Category::kKept);
   if (placement.has_age_ns()) return blocks;
   if (!only_residue) add(Category::kGraphs);

@@ -175,6 +175,10 @@ RepairPlans PlanRepair(const Inventory& inventory, const Catalogs& before,
         planner.Check(span.Of(i, category), needed, true);
     }
   }
+  for (const EraSpan& span : before.SupplementSpans({0, kEndOfTime})) {
+    const Series series = span.Of(0, Category::kGraphs);
+    planner.Check(series, Overlap(span.windows, needs.Of(series)), true);
+  }
   return planner.Take();
 }
 

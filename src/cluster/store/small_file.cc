@@ -1,10 +1,10 @@
-#include "cluster/results/store/small_file.h"
+#include "cluster/store/small_file.h"
 
 #include "base/core/error.h"
 #include "base/core/hash.h"
 #include "base/core/wire.h"
 
-namespace stitch::results {
+namespace stitch {
 namespace {
 
 constexpr uint8_t kVersion = 1;
@@ -35,4 +35,4 @@ void SaveSmallFile(Disk& disk, const std::string& name, std::string body) {
   disk.Rename(draft, name);
 }
 
-}  // namespace stitch::results
+}  // namespace stitch

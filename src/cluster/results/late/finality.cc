@@ -1,0 +1,149 @@
+#include "cluster/results/late/finality.h"
+
+#include "cluster/control/gaps.h"
+#include "cluster/control/life.h"
+#include "cluster/results/driver/absences.h"
+
+namespace stitch::results {
+namespace {
+
+// No event may be both in a tail and in a record that has been stored since.
+bool TailStands(const wire::Supplement& tail, const pb::Tenure* tenure,
+                const wire::Catalog& catalog) {
+  if (tenure == nullptr || !HasOpenGap(*tenure)) return false;
+  const pb::Supplemented* done = FindById(catalog.supplemented(), tenure->id());
+  return tenure->gaps().rbegin()->opened_in() == tail.gap() &&
+         (done == nullptr || done->before() <= tail.tail_from());
+}
+
+void TakeTail(const wire::Supplement& tail, wire::Catalog& catalog) {
+  EraseIf(*catalog.mutable_supplements(), [&](const wire::Supplement& old) {
+    return old.tenure() == tail.tenure() && old.has_tail_at();
+  });
+  *catalog.add_supplements() = tail;
+}
+
+void TakeRecords(const wire::SupplementOffer& offer, const pb::Tenure& tenure,
+                 wire::Catalog& catalog) {
+  const wire::Supplement& added = offer.supplement();
+  pb::Supplemented done;
+  done.set_id(tenure.id());
+  done.set_before(offer.windows().end());
+  InsertById(*catalog.mutable_supplemented(), done);
+  Ledger total = LedgerOf(catalog);
+  SetTotal(catalog, total += LedgerOf(added));
+  if (!added.has_era()) return;
+  const WindowRange windows = FromWire(added.era().windows());
+  const Window sent_before = tenure.has_end() ? WindowOf(tenure.end().progress()) + 1 : kEndOfTime;
+  NoteLateRecords(
+      tenure, *GapAt(tenure, offer.windows().begin()),
+      {windows.begin, std::max(windows.end, std::min(offer.windows().end(), sent_before))},
+      catalog);
+  auto& all = *catalog.mutable_supplements();
+  const auto earlier = std::ranges::find_if(all, [&](const wire::Supplement& old) {
+    return old.era().id() == added.era().id() && old.era().windows().end() == windows.begin;
+  });
+  wire::Supplement& listed = earlier != all.end() ? *earlier : *all.Add() = added;
+  listed.mutable_era()->mutable_windows()->set_end(windows.end);
+  listed.clear_ledger();
+}
+
+// Returns whether the audit or an answer would tell.
+bool DropOutdated(const pb::ControlState& state, wire::Catalog& catalog) {
+  EraseIf(*catalog.mutable_supplemented(), [&](const pb::Supplemented& done) {
+    const pb::Tenure* tenure = FindById(state.roster(), done.id());
+    return tenure == nullptr || tenure->gaps().empty();
+  });
+  const int before = catalog.supplements_size();
+  EraseIf(*catalog.mutable_supplements(), [&](const wire::Supplement& one) {
+    return one.has_tail_at() ? !TailStands(one, FindById(state.roster(), one.tenure()), catalog)
+                             : one.era().windows().end() <= catalog.floors().graphs();
+  });
+  return catalog.supplements_size() != before;
+}
+
+// The final mark never moves back, so a host that comes for final windows holds up only later ones.
+void MoveFinalMark(const pb::ControlState& state, Window final_before, wire::Catalog& catalog) {
+  catalog.clear_awaited();
+  Window first = kEndOfTime;
+  const auto await = [&](const std::string& host, Window lacking) {
+    const Window from = std::max(lacking - kSkewWindows, final_before);
+    if (from >= EndOf(catalog)) return;
+    wire::AwaitedHost& awaited = *catalog.add_awaited();
+    awaited.set_host(host);
+    awaited.set_from(from);
+    first = std::min(first, from);
+  };
+  for (const pb::Tenure& tenure : state.roster()) {
+    if (!IsGivenUp(tenure))
+      await(tenure.host(), FirstUnsupplemented(tenure, catalog.supplemented()));
+  }
+  for (const pb::ControlState::Refused& refused : state.refused()) {
+    if (!refused.given_up()) await(refused.host(), refused.first_window());
+  }
+  first == kEndOfTime ? catalog.clear_awaited_from() : catalog.set_awaited_from(first);
+}
+
+}  // namespace
+
+bool IsOpen(const wire::SupplementOffer& offer, const pb::ControlState& state,
+            const wire::Catalog& sealed) {
+  const wire::Supplement& supplement = offer.supplement();
+  const pb::Tenure* tenure = FindById(state.roster(), supplement.tenure());
+  if (tenure == nullptr || offer.epoch() != state.epoch() || sealed.version() >= offer.last_seal())
+    return false;
+  if (!supplement.has_tail_at())
+    return offer.windows().begin() == FirstUnsupplemented(*tenure, sealed.supplemented());
+  const auto is_as_far = [&](const wire::Supplement& listed) {
+    return listed.tenure() == tenure->id() && listed.has_tail_at() &&
+           listed.gap() == supplement.gap() && listed.tail_at() >= supplement.tail_at();
+  };
+  return TailStands(supplement, tenure, sealed) &&
+         std::ranges::none_of(sealed.supplements(), is_as_far);
+}
+
+bool NoteLateHosts(const pb::ControlState& state, const wire::Catalog& sealed, Offers& offers,
+                   wire::Catalog& catalog) {
+  std::erase_if(offers, [&](const auto& one) { return !IsOpen(one.second, state, sealed); });
+  for (const auto& [id, offer] : offers) {
+    offer.supplement().has_tail_at() ? TakeTail(offer.supplement(), catalog)
+                                     : TakeRecords(offer, *FindById(state.roster(), id), catalog);
+    if (offer.together()) catalog.set_together_in(sealed.version() + 1);
+  }
+  const bool dropped = DropOutdated(state, catalog);
+  MoveFinalMark(state, FinalBefore(sealed), catalog);
+  return !offers.empty() || dropped || FinalBefore(catalog) != FinalBefore(sealed) ||
+         catalog.awaited_size() != sealed.awaited_size();
+}
+
+void SetLateMarks(const wire::Catalog& catalog, pb::Seal& seal) {
+  if (catalog.has_awaited_from()) seal.set_awaited_from(catalog.awaited_from());
+  *seal.mutable_supplemented() = catalog.supplemented();
+}
+
+bool HasAllSupplements(const ClusterView& view, const wire::Catalog& sealed) {
+  const pb::ControlState& state = view.state();
+  std::map<TenureId, Window> tails_from;
+  for (const wire::Supplement& one : sealed.supplements()) {
+    if (!one.has_tail_at()) continue;
+    const pb::Tenure* tenure = FindById(state.roster(), one.tenure());
+    if (!TailStands(one, tenure, sealed) || one.tail_at() < view.ProgressOf(*tenure).next_sequence)
+      return false;
+    tails_from[one.tenure()] = one.tail_from();
+  }
+  return std::ranges::all_of(state.roster(), [&](const pb::Tenure& tenure) {
+    const Window first = FirstUnsupplemented(tenure, sealed.supplemented());
+    if (!IsGivenUp(tenure)) return first == kEndOfTime;
+    return tails_from.contains(tenure.id()) && tails_from[tenure.id()] <= first;
+  });
+}
+
+std::map<TenureId, uint64_t> TailsOf(const wire::Catalog& sealed) {
+  std::map<TenureId, uint64_t> tails;
+  for (const wire::Supplement& one : sealed.supplements()) {
+    if (one.has_tail_at()) tails[one.tenure()] = one.tail_at();
+  }
+  return tails;
+}
+
+}  // namespace stitch::results
