@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "analysis/graph/first_calls.h"
+
 namespace stitch::join {
 namespace {
 
@@ -68,7 +70,7 @@ bool Roll::Stream::Add(Window window, Attendance attendance) {
 
 bool Roll::Add(const Looks& looks) {
   Stream& stream = streams_[looks.stream];
-  if (!stream.portrait->guises.empty()) return false;
+  if (HasCalled(*stream.portrait)) return false;
   stream = {std::max(stream.heard, looks.heard),
             looks.gone,
             false,

@@ -40,8 +40,11 @@ class Assembler {
     tree.origin = OriginOf(index, request.nodes[0].hop);
     if (tree.origin != Origin::kOutside) findings_.origins.emplace_back(index, tree.origin);
     blamer_.ForEachWithoutCallee([&](join::CallRef ref, const Hop& caller, const Call& call) {
-      if (!std::ranges::binary_search(task_.servers,
-                                      ServerKey(AsKnownTo(caller.host, call.server))))
+      const auto is_traced = [&](uint64_t key) {
+        return std::ranges::binary_search(task_.servers, key);
+      };
+      if (!is_traced(ServerKey(AsKnownTo(caller.host, call.server))) &&
+          !is_traced(GuiseOf(caller.host, call.server, kAnyPort)))
         return;
       tree.lost.push_back(ref);
       findings_.unserved.push_back({index, ref});

@@ -33,12 +33,13 @@ void Doubter::AddUnreadServers(Window window, std::vector<uint64_t>& servers) {
   const size_t known = servers.size();
   for (const Caution::Unread& unread : caution_.unread) {
     if (unread.windows.empty() || unread.windows.back().end + kSkewWindows <= window) continue;
-    for (const uint64_t server : unread.servers) {
-      if (!std::ranges::binary_search(std::span(servers).first(known), server))
-        servers.push_back(server);
-    }
+    servers.insert(servers.end(), unread.servers.begin(), unread.servers.end());
+    // It may have begun to serve at any port of its addresses.
+    servers.insert(servers.end(), unread.guises.begin(), unread.guises.end());
   }
-  if (servers.size() > known) std::ranges::sort(servers);
+  if (servers.size() == known) return;
+  std::ranges::sort(servers);
+  servers.erase(std::ranges::unique(servers).begin(), servers.end());
 }
 
 // One hop of each order is sample enough.

@@ -148,6 +148,25 @@ TEST(Preview, CountsEveryRequestAndStoresASampleWhoseWeightsAddUp) {
   EXPECT_EQ(slow, 3);
 }
 
+TEST(Linker, ACallToANewPortOfALateHostHasLostItsCallee) {
+  const auto doubts_if_late_at = [](const Endpoint& address) {
+    Linker linker;
+    linker.Add(Pushed({0, 10}, kGateway));
+    linker.Begin({0, 1}, false);
+    Excerpts none;
+    Caution caution{.unread = {{.windows = {{0, 2}}, .guises = {GuiseOf("", address, kAnyPort)}}}};
+    const Task task = linker.Finish({}, none, caution).at(0);
+    Stocks stocks;
+    stocks.Add({0, 10}, Stock(kGateway));
+    Doubts doubts;
+    ForEachRequest(Assemble(task, stocks.Supply(OrdersOf(task))).slow_graphs.view(),
+                   [&](const Request& request) { doubts = request.doubts; });
+    return doubts;
+  };
+  EXPECT_TRUE(doubts_if_late_at(testing::ServerOf(9)).Has(Doubt::kMissingCallee));
+  EXPECT_TRUE(doubts_if_late_at({{7}}).empty());
+}
+
 TEST(Assembler, MakesTheSameBytesAgainAndRefusesOtherHops) {
   const Task task = ByLinker({{{0, 10}, kGateway}, {{0, 20}, kStore}}, {0, 1}).plan.at(0);
   const auto assemble = [&](const Bytes& store) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "analysis/graph/first_calls.h"
 #include "analysis/graph/host_window.h"
 
 namespace stitch::slice {
@@ -130,7 +131,7 @@ std::optional<Portrait> Contacts::TakePortrait(Window window, bool last) {
   told_ = window;
   Portrait portrait;
   for (const Recent::Entry& name : names_.entries) portrait.names.push_back({name.key, name.first});
-  if (!calls_out()) return portrait;
+  if (!calls_out() && !addresses_.entries.empty()) portrait.guises.push_back(kOnlyServes);
   for (const Recent* some : {&guises_, &addresses_}) {
     for (const Recent::Entry& guise : some->entries) portrait.guises.push_back(guise.key);
   }

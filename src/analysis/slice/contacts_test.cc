@@ -158,7 +158,7 @@ TEST(FirstCalls, OfAHostThatHasOnlyServedAreExpected) {
   const Id thread = trace.Thread("store");
   const Id client = trace.Inbound(5432, 1);
   const Told told(trace.At(10).Receive(thread, client).Write(thread, client).Slice());
-  KnownBug("its address is not told", [&] { EXPECT_TRUE(told.Calls(1, kAnyPort)); });
+  EXPECT_TRUE(told.Calls(1, kAnyPort));
 }
 
 TEST_F(Contacts, EveryPodOfALargeNodeHasItsGuises) {

@@ -127,7 +127,9 @@ bool Album::Merge(Page told) {
   auto& [names, guises] = told.looks.portrait;
   // Each join may have seen others, so they add up. Those that all have dropped go with the hour.
   const bool new_hour = join::HourOf(told.looks.heard) > join::HourOf(looks.heard);
-  if (!new_hour || guises.empty()) std::ranges::copy(known.guises, std::back_inserter(guises));
+  const bool calls = HasCalled(told.looks.portrait);
+  if (!new_hour || !calls) std::ranges::copy(known.guises, std::back_inserter(guises));
+  if (calls || HasCalled(known)) std::erase(guises, kOnlyServes);
   std::ranges::sort(guises);
   guises.erase(std::ranges::unique(guises).begin(), guises.end());
   if (names.empty() || told.looks.heard < looks.heard) names = known.names;

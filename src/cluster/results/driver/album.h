@@ -8,6 +8,7 @@
 #include <map>
 #include <set>
 
+#include "analysis/graph/first_calls.h"
 #include "analysis/join/looks.h"
 #include "base/runtime/lifetime.h"
 #include "cluster/control/view.h"
@@ -17,7 +18,7 @@ namespace stitch::results {
 class Album {
  public:
   struct Page {
-    bool MayCall() const { return !looks.gone && !looks.portrait.guises.empty(); }
+    bool MayCall() const { return !looks.gone && HasCalled(looks.portrait); }
     bool IsEntrance(Window now) const;
 
     join::Looks looks;

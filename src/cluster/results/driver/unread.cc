@@ -19,7 +19,7 @@ Window EarliestCall(Window next) { return next - kHorizonWindows - kSkewWindows;
 // No join has seen it at work, so nobody knows what its calls would look like.
 bool IsStranger(const Album::Page* page) {
   return page == nullptr ||
-         (page->looks.portrait.guises.empty() && !page->called && page->entered == 0);
+         (!HasCalled(page->looks.portrait) && !page->called && page->entered == 0);
 }
 
 }  // namespace
@@ -92,16 +92,16 @@ wire::Caution Unread::CautionFor(const Lacks& lacks, WindowRange step) {
     unread.set_stream(LotStreamOf(*tenure));
     for (const Interval run : lacked.windows) *unread.add_windows() = ToWire(AsRange(run));
     const Album::Page* page = context_.album.Find(tenure->stream());
-    if (page != nullptr)
+    if (page != nullptr) {
+      const std::vector<Guise>& guises = page->looks.portrait.guises;
       unread.mutable_servers()->Assign(page->servers.begin(), page->servers.end());
+      unread.mutable_guises()->Assign(guises.begin(), guises.end());
+    }
     const bool calls_anyone = MayCallAnyone(*tenure, now);
     // One that has only served may be making its first call.
-    if (IsStranger(page) || (calls_anyone && page->looks.portrait.guises.empty())) {
+    if (IsStranger(page) || (calls_anyone && !HasCalled(page->looks.portrait))) {
       unread.set_stranger(strangers = true);
       anyone_is_called |= calls_anyone;
-    } else {
-      const std::vector<Guise>& guises = page->looks.portrait.guises;
-      unread.mutable_guises()->Assign(guises.begin(), guises.end());
     }
   }
   if (!strangers) return caution;
