@@ -71,7 +71,7 @@ class Control {
   void Show(const pb::SealMark& kept);
   const pb::SealMark& latest() const { return latest_; }
   const pb::SealMark& shown() const { return shown_; }
-  History& history() { return history_; }
+  HistoryFile& history() { return history_; }
 
   // For the rebuilder: all that a store which has gone back still holds. Null while it is sound.
   const Entries* ruins() const { return ruins_ ? &*ruins_ : nullptr; }
@@ -175,7 +175,7 @@ class Control {
   Window first_window_ = 0;  // The least on the roster.
 
   pb::Identity seen_;
-  History history_{loop_, disk_, options_.disk, [this] { return Keys(); }};
+  HistoryFile history_{loop_, disk_, options_.disk, [this] { return Keys(); }};
   std::optional<Entries> ruins_;
   bool gives_way_ = false;
   bool unsaved_ = false;  // The identity has changed.

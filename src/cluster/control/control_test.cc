@@ -19,11 +19,12 @@ struct Node {
     pb::Identity identity;
     identity.set_format(kFolderFormat);
     identity.set_node(1);
-    control.Start(LoadIdentity(process.disk()).value_or(identity), History::Load(process.disk()));
+    control.Start(LoadIdentity(process.disk()).value_or(identity),
+                  HistoryFile::Load(process.disk()));
   }
 
   Control control;
-  Keeper keeper;
+  SealKeeper keeper;
   Rebuilder rebuilder;
 };
 

@@ -39,7 +39,7 @@ Entries UnpackEntries(const pb::RecallReply& packed) {
   return entries;
 }
 
-Entries History::Load(Disk& disk) try {
+Entries HistoryFile::Load(Disk& disk) try {
   const std::vector<Disk::Entry> files = disk.List();
   const auto file = std::ranges::find(files, kHistoryFile, &Disk::Entry::name);
   if (file == files.end()) return {};
@@ -58,7 +58,7 @@ Entries History::Load(Disk& disk) try {
   return {};  // The other members have it too.
 }
 
-void History::Note(const Entries& changed) {
+void HistoryFile::Note(const Entries& changed) {
   outdated_ |= changed.empty();
   changed_.insert(changed_.end(), changed.begin(), changed.end());
   // A disk that hangs must not make a queue of them.
@@ -67,7 +67,7 @@ void History::Note(const Entries& changed) {
   Write();
 }
 
-void History::AfterSync(std::function<void(bool)> done) {
+void HistoryFile::AfterSync(std::function<void(bool)> done) {
   if (!writing_ && !outdated_) return done(true);
   constexpr size_t kMostWaiting = 1000;
   if (waiting_.size() == kMostWaiting) return done(false);
@@ -75,7 +75,7 @@ void History::AfterSync(std::function<void(bool)> done) {
   Write();
 }
 
-void History::Write() {
+void HistoryFile::Write() {
   if (writing_) return;
   if (!outdated_ && changed_.empty()) {
     for (const auto& done : std::exchange(waiting_, {})) done(true);

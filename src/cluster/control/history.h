@@ -16,13 +16,13 @@ Entries UnpackEntries(const pb::RecallReply& packed);
 
 // The file "history": all keys, and then those that have changed since. See
 // docs/formats/replication.md.
-class History {
+class HistoryFile {
  public:
   // By key, as of the last write before any damage. It blocks, and does not throw.
   static Entries Load(Disk& disk);
 
   // `all` gives the keys as they are now. `limit` is the whole folder's.
-  History(Loop& loop, Disk& disk, uint64_t limit, std::function<Entries()> all)
+  HistoryFile(Loop& loop, Disk& disk, uint64_t limit, std::function<Entries()> all)
       : loop_(loop),
         disk_(disk),
         slack_bytes_(std::min<uint64_t>(limit / 256, 64 << 10)),

@@ -19,7 +19,7 @@ int Needed(const pb::ControlState& state) {
 
 }  // namespace
 
-struct Keeper::Round {
+struct SealKeeper::Round {
   pb::SealMark seal;
   int silent = 0;
   int kept = 0;
@@ -27,9 +27,9 @@ struct Keeper::Round {
   std::vector<Task> waiting;
 };
 
-Keeper::Keeper(Loop& loop, Network& network, Control& control)
+SealKeeper::SealKeeper(Loop& loop, Network& network, Control& control)
     : loop_(loop), network_(network), control_(control) {
-  control.ConfirmWith(std::bind_front(&Keeper::Confirm, this));
+  control.ConfirmWith(std::bind_front(&SealKeeper::Confirm, this));
   Serve<pb::KeepRequest>(network, kKeepMethod,
                          [this](auto request, auto, auto respond) { Keep(request, respond); });
   Serve<pb::RecallRequest>(network, kRecallMethod, [this](auto request, auto, auto respond) {
@@ -38,7 +38,7 @@ Keeper::Keeper(Loop& loop, Network& network, Control& control)
   Watch();
 }
 
-void Keeper::Watch() {
+void SealKeeper::Watch() {
   loop_.OnNext(kWatchPeriod, [this] { Watch(); });
   const uint64_t latest = control_.latest().hash();
   if (std::exchange(watched_, latest) == latest && latest != control_.shown().hash() &&
@@ -47,7 +47,7 @@ void Keeper::Watch() {
   }
 }
 
-void Keeper::Confirm(Task done) {
+void SealKeeper::Confirm(Task done) {
   const bool again = round_ && round_->seal.hash() == control_.latest().hash();
   if (again && !round_->over) return round_->waiting.push_back(std::move(done));
   const auto round = round_ = std::make_shared<Round>(control_.latest());
@@ -71,7 +71,7 @@ void Keeper::Confirm(Task done) {
   loop_.After(kTimeout, std::bind_front(count_once, Message()));
 }
 
-void Keeper::Count(Round& round, const std::optional<Message>& message) {
+void SealKeeper::Count(Round& round, const std::optional<Message>& message) {
   const auto reply = Unpack<pb::KeepReply>(message).value_or(pb::KeepReply());
   --round.silent;
   round.kept += reply.kept();
@@ -91,12 +91,12 @@ void Keeper::Count(Round& round, const std::optional<Message>& message) {
   if (round.over) std::ranges::for_each(std::exchange(round.waiting, {}), &Task::operator());
 }
 
-bool Keeper::Holds(const pb::SealMark& seal) const {
+bool SealKeeper::Holds(const pb::SealMark& seal) const {
   return control_.latest().hash() == seal.hash() && control_.state().version() != 0 &&
          !control_.ruins() && !control_.stopped();
 }
 
-void Keeper::Keep(const pb::KeepRequest& request, const Network::Respond& respond) {
+void SealKeeper::Keep(const pb::KeepRequest& request, const Network::Respond& respond) {
   const auto answer = [this, respond](bool kept) {
     pb::KeepReply reply;
     reply.set_kept(kept);
@@ -120,7 +120,7 @@ void Keeper::Keep(const pb::KeepRequest& request, const Network::Respond& respon
   control_.Read([look](bool) { look(); });
 }
 
-void Keeper::RecallFrom(NodeId node, Task done) {
+void SealKeeper::RecallFrom(NodeId node, Task done) {
   const std::string address = AddressOf(control_.state(), node);
   if (address.empty() || std::exchange(recalling_, true)) return done();
   pb::RecallRequest request;

@@ -8,10 +8,10 @@
 
 namespace stitch {
 
-class Keeper {
+class SealKeeper {
  public:
   // Serves "peer.keep" and "peer.recall".
-  Keeper(Loop& loop, Network& network, Control& control);
+  SealKeeper(Loop& loop, Network& network, Control& control);
 
   // Fetches the state and the seal from a member, for when the meta store is away.
   void RecallFrom(NodeId node, Task done = [] {});

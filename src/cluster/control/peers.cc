@@ -39,7 +39,7 @@ bool IsFull(const pb::Beat& beat) {
 
 }  // namespace
 
-Peers::Peers(Loop& loop, Network& network, Control& control, Keeper& keeper, Hooks hooks)
+Peers::Peers(Loop& loop, Network& network, Control& control, SealKeeper& keeper, Hooks hooks)
     : loop_(loop),
       network_(network),
       control_(control),

@@ -26,7 +26,7 @@ class Peers {
     Task on_progress;  // Some tenure has completed a window.
   };
 
-  Peers(Loop& loop, Network& network, Control& control, Keeper& keeper, Hooks hooks);
+  Peers(Loop& loop, Network& network, Control& control, SealKeeper& keeper, Hooks hooks);
 
   void Start(uint64_t incarnation);
 
@@ -125,7 +125,7 @@ class Peers {
   Loop& loop_;
   Network& network_;
   Control& control_;
-  Keeper& keeper_;
+  SealKeeper& keeper_;
   Hooks hooks_;
   Reports reports_;
   uint64_t incarnation_ = 0;

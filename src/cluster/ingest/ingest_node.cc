@@ -65,7 +65,7 @@ void IngestNode::Boot(Disk& disk, Task ready) {
     try {
       if (const auto found = LoadIdentity(disk)) {
         start->identity = *found;
-        start->history = History::Load(disk);
+        start->history = HistoryFile::Load(disk);
       } else {
         SaveIdentity(disk, start->identity);
       }

@@ -104,7 +104,7 @@ class IngestNode : public ClusterView {
   Budget& budget_;
   const NodeOptions& options_;
   Control control_;
-  Keeper keeper_{loop_, network_, control_};
+  SealKeeper keeper_{loop_, network_, control_};
   Rebuilder rebuilder_{loop_, network_, control_};
   // For all that serves collectors.
   HostGate gate_{network_, control_,
