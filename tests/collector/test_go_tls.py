@@ -1,6 +1,7 @@
 """Endpoints and statuses inside Go's crypto/tls, however the program wraps its connections."""
 
 import http.client
+import socket
 import ssl
 import subprocess
 from collections import Counter
@@ -27,6 +28,7 @@ def test_go_tls_is_read_through_a_programs_wrappers(record, tmp_path, toolchain,
     with running([program, wrapping, port, tmp_path / tls_servers.PEM]) as server:
         wait_until(lambda: listening(port), "the server")
         with record("--pid", server.pid) as recorder:
+            socket.create_connection(("127.0.0.1", port)).close()  # It gets probes once it runs.
             assert "following the goroutines" in recorder.process.stderr.readline()
             context = ssl._create_unverified_context()
             links = [http.client.HTTPSConnection("127.0.0.1", port, context=context) for _ in "ab"]
