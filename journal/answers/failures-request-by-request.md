@@ -34,6 +34,7 @@ A hop that succeeds in spite of a failed call stores a trail too. So "how many s
 - **A pooler's lost database must be in half of its failures.** PgBouncer tries to connect again only after 15 s, so `dead_database_behind_pooler` failed in one run of two. A few will do, since the server's last answer must also coincide with the start.
 - **"Not found" cancels nothing.** It does, where the caller leaves its other calls in that same millisecond (1065).
 - **An even split between two guilty callees.** Where they fail side by side, the hop ends with the first to fail for good, and the other's try may only have been on its way to a retry (900363, 2643). Each request now has one origin, and a try whose retry was cancelled counts as mended. The judge lost all its fractions with that.
+- **Only that first one.** A dead tier that nearly always failed just after another vanished from the verdict (900113). It keeps its small share, and is named if a fifth of the failures would have been its own too.
 - **Every distinct failed try in the trail.** Three tries, each with three parallel calls to three dead addresses, made so many trails that their addresses were folded away (2256). The last of like tries stands for them all.
 
 ## Retries
@@ -49,6 +50,25 @@ Two kinds of time stay where they were spent, because they may be the reason for
 | Only failing requests call a new service, which refuses | Both are named. The code decides only the order. A call after the reply is no suspect |
 | No request succeeds, and the caller goes on to other callees after the error | Both are named |
 | No request succeeds, and the failed call is the caller's last | Only the callee. Every outage of a database looks so, and "unless the caller ignores that" would be noise in the commonest verdict |
+
+## Figures
+
+`stitch-lab incidents`. Rule 3 is that what changed is blamed, and rule 4 that each clause is true.
+
+| Seeds | Build | Break rule 3 | Break rule 4 | Break any |
+|---|---|--:|--:|--:|
+| 900001 to 900300, tuned on | 0.5.0 | 12 | 10 | 27 |
+| | Trails, first version | 14 | 12 | 28 |
+| | With retries and the first corrections | 9 | 14 | 25 |
+| | With the tries paired by time | 7 | 7 | 20 |
+| 900001 to 900400, tuned on | With [detection by culprit](incidents.md) | 3 | 4 | 11 |
+| | And one origin for each request | 0 | 4 | 9 |
+| 920001 to 920400, not read | 0.5.0 | 12 | 17 | 33 |
+| | Both changes, before the masked culprit was named | 5 | 10 | 22 |
+
+The gap between the tuned seeds and the others shows how much was fitted. In a profile of story 1064, in which most requests fail, tracing and judging took under 1% of the CPU.
+
+The code did not shrink: the table, its tracer, its judge and the reading of old summaries are about 500 lines more than the statistics were.
 
 ## Stored summaries
 

@@ -79,7 +79,7 @@ void FailureJudge::HandDown(const FailureTable::value_type& row, size_t index, d
   const Trail& trail = row.first;
   const Suspect& hop = trail[index];
   Rival own = rival;
-  std::optional<std::tuple<std::array<bool, 4>, size_t, Rival::Doubt>> best;
+  std::vector<std::tuple<std::array<bool, 4>, size_t, Rival::Doubt>> guilty;
   for (const size_t at : SuspectsOf(trail, index)) {
     const Suspect& suspect = trail[at];
     const Guilt guilt = Judge(row, index, at);
@@ -98,10 +98,17 @@ void FailureJudge::HandDown(const FailureTable::value_type& row, size_t index, d
                 (trail[below].trouble() != Trouble::kNone && IsNew(trail[below].call));
     const std::array rank = {!guilt.last_resort, is_new, !suspect.slow,
                              suspect.trouble() == hop.trouble()};
-    best = std::max(best, std::optional(std::tuple(rank, at, guilt.doubt)));
+    guilty.emplace_back(rank, at, guilt.doubt);
   }
-  if (!best) return visit({hop, row.second.lines[index], failures, own});
-  const auto [rank, at, doubt] = *best;
+  if (guilty.empty()) return visit({hop, row.second.lines[index], failures, own});
+  const auto [rank, at, doubt] = std::ranges::max(guilty);
+  for (const auto& [its_rank, other, its_doubt] : guilty) {
+    if (other == at || its_rank != rank) continue;
+    HandDown(row, other, failures, rival, [&](Origin origin) {
+      origin.second = true;
+      visit(origin);
+    });
+  }
   const bool doubted =
       doubt == Rival::kOnlyReports || (doubt == Rival::kMayIgnoreIt && trail[at].went_on);
   HandDown(row, at, failures, doubted ? Rival{doubt, hop.call.callee} : rival, visit);

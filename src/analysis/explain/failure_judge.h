@@ -15,6 +15,7 @@ class FailureJudge {
     const TrailSums::Line& line;
     double failures = 0;
     Rival rival{};
+    bool second = false;  // They are another's, but would have failed for this too.
   };
   using Visit = absl::FunctionRef<void(const Origin&)>;
 

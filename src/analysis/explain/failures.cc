@@ -1,6 +1,7 @@
 #include "analysis/explain/failures.h"
 
 #include <algorithm>
+#include <functional>
 #include <ranges>
 
 #include "analysis/explain/failure_judge.h"
@@ -19,6 +20,7 @@ constexpr double kNoShare = 0.04;
 // against them.
 struct Blame {
   void Add(const FailureJudge::Origin& origin, const TrailSums& sums, std::string_view known_host) {
+    if (origin.second) return void(second += origin.failures);
     const Suspect& suspect = origin.suspect;
     const CallKey& key = suspect.call;
     const double each = origin.failures / sums.count;
@@ -40,6 +42,7 @@ struct Blame {
 
   double failures = 0;
   double by_delay = 0;  // Of those.
+  double second = 0;    // Others, that would have failed here too.
   std::map<std::string_view, double> hosts;
   std::map<std::string_view, double> callers;
   std::map<std::string_view, double> peers;
@@ -151,15 +154,19 @@ std::vector<Culprit> CulpritsOf(const Period& range, const Period& baseline, std
   double total = 0;
   for (const auto& [who, blame] : blamed) total += std::max(blame.failures, 0.0);
   std::vector<Culprit> all;
+  std::vector<Culprit> masked;
   for (const auto& [who, blame] : blamed) {
     if (blame.failures <= 0) continue;
     const Culprit culprit = Describe(who.first, blame, range, baseline);
+    if (blame.second >= kLeastShare * total) masked.push_back(culprit);
     // Several tiers may call one peer.
     const auto known = std::ranges::find_if(all, [&](auto& each) { return IsSame(each, culprit); });
     if (known != all.end()) known->caller = {};
     (known != all.end() ? *known : all.emplace_back(culprit)).share += blame.failures / total;
   }
-  std::erase_if(all, [](const Culprit& each) { return each.share < kLeastShare; });
+  std::erase_if(all, [&](const Culprit& each) {
+    return each.share < kLeastShare && std::ranges::none_of(masked, std::bind_front(IsSame, each));
+  });
   return all;
 }
 

@@ -573,6 +573,18 @@ TEST(Culprit, OfTwoCalleesThatFailSideBySideIsTheOneThatFailedForGoodFirst) {
   }
 }
 
+TEST(Culprit, ThatMostlyFailsJustAfterAnotherIsNamedToo) {
+  const Estate estate([](Draft& request, int number, bool incident) {
+    const uint32_t stock = request.CallHost(0, "stock-1", 3, 0, Ms(number % 20 == 0 ? 1 : 3));
+    const uint32_t price = request.CallHost(0, "price-1", 1, 0, Ms(2));
+    if (!incident) return;
+    for (const uint32_t node : {0U, stock, price}) Draft::Answer(request.hop(node), 503);
+  });
+  const Failures failures = DescribeFailures(estate.Read(true), estate.Read(false));
+  ASSERT_EQ(failures.culprits.size(), 2);
+  EXPECT_EQ(failures.culprits[1].tier, "stock");
+}
+
 TEST(Culprit, IsNamedByItsHostIfOnlyThatAnswersNotFound) {
   const Estate estate([](Draft& request, int number, bool incident) {
     const uint32_t catalog = request.CallHost(0, number % 2 == 0 ? "catalog-1" : "catalog-2", 1);

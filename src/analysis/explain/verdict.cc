@@ -479,8 +479,9 @@ Verdict Explain(const Traffic& traffic, Period range, const Period& baseline, do
   const Typical usual = TypicalAround(baseline.profile, percentile);
   for (Cause& cause : verdict.causes) {
     const Group group = GroupOf(cause.owner);
-    cause.share_error =
-        std::min(std::hypot(ErrorOf(typical, group), ErrorOf(usual, group)) / verdict.rise, 1.0);
+    const double now = ErrorOf(typical, group);
+    const double before = ErrorOf(usual, group);
+    cause.share_error = std::min(std::sqrt(now * now + before * before) / verdict.rise, 1.0);
     NamePeerAndPool(comparison, cause);
     NameOperation(comparison, percentile, cause);
     cause.ceased = FindCeasedCalls(cause.owner, comparison.all_range, comparison.all_baseline);
