@@ -11,8 +11,12 @@ constexpr uint8_t kWhole = kFrameBegins | kFrameEnds;
 
 struct Completeness : testing::Test {
   Trace& Later() { return trace.At(now += 100); }
-  void Ask(Id thread, Id client) { Later().Receive(thread, client).Frame(thread, Framing::kHttp1, kWhole); }
-  void Reply(Id thread, Id client) { Later().Write(thread, client).Frame(thread, Framing::kHttp1, kWhole); }
+  void Ask(Id thread, Id client) {
+    Later().Receive(thread, client).Frame(thread, Framing::kHttp1, kWhole);
+  }
+  void Reply(Id thread, Id client) {
+    Later().Write(thread, client).Frame(thread, Framing::kHttp1, kWhole);
+  }
   void Call(Id thread) {
     const Id server = trace.Outbound(80);
     Later().Write(thread, server), Later().Receive(thread, server);
