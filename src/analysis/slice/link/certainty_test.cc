@@ -60,6 +60,21 @@ TEST_F(Completeness, IsLostToACallWhoseOwnerIsGuessedAndFiledFirst) {
   EXPECT_THAT(Complete(), ElementsAre(false, false, true));
 }
 
+TEST_F(Completeness, IsLostToACallThatNothingKeepsInTheMiddleOfAReply) {
+  // Requests move between these threads.
+  for (int round = 0; round < 3; ++round) {
+    const Id server = trace.Outbound(80);
+    Ask(second, b), Reply(second, b);
+    Ask(first, a), Later().Write(first, server), Later().Receive(second, server), Reply(second, a);
+  }
+  Ask(first, a);
+  Later().Write(first, a).Frame(first, Framing::kHttp1, kFrameBegins), Call(second);
+  Later().Write(first, a).Frame(first, Framing::kHttp1, kFrameEnds);
+  const std::vector<Hop> hops = trace.Slice().hops;
+  EXPECT_TRUE(hops.back().calls.empty() && hops.back().doubts.empty());
+  EXPECT_FALSE(IsComplete(hops.back()));
+}
+
 TEST_F(Completeness, NeedsFramesThatBoundTheRequest) {
   Later().Receive(first, a), Call(first), Later().Write(first, a);
   EXPECT_THAT(Complete(), ElementsAre(false));

@@ -13,9 +13,12 @@ class LooseCalls {
  public:
   void Add(OpenCall& call, Nanos time) {
     Remove(call);
+    Add(call.listed = time, call.self);
+  }
+  // Without `call`, it is one that no job keeps.
+  void Add(Nanos time, Ref<OpenCall> call = {}) {
     if (calls_.size() == kMost) Forget(calls_[kMost / 2].time + 1);
-    call.listed = time;
-    calls_.insert(From(time + 1), {time, call.self});
+    calls_.insert(From(time + 1), {time, call});
   }
 
   void Remove(OpenCall& call) {

@@ -131,23 +131,7 @@ bool MayBeAnotherReplys(const Thread& thread, const Process& process, const Open
          thread.link.polled > hop.read && !thread.link.own_timer && process.serving.empty();
 }
 
-}  // namespace
-
-Choice ChooseJob(Host& host, Thread& thread) {
-  Job* const current = CurrentJob(host, thread);
-  Job* job = FindInput(host, thread, thread.link.round, Any);
-  if (job == nullptr && thread.work.resumed == 0) job = current;
-  const bool direct = job != nullptr;
-  if (job == nullptr) job = FindInput(host, thread, 0, Any);
-  if (job == nullptr) job = current;
-  if (job == nullptr) return {};
-  job->link.ticket = 0;
-  return {job,
-          {direct && job == current ? Rule::kSequence : Rule::kPace,
-           std::max(thread.link.serving, 1U)}};
-}
-
-Job* JobForCall(Host& host, Thread& thread, const Outgoing& outgoing) {
+Job* GuessJob(Host& host, Thread& thread, const Outgoing& outgoing) {
   if (IsTask(thread)) return &JobForTask(host, thread, outgoing.connection, outgoing.stream);
   if (Job* job = JobForNamedCall(host, thread, outgoing.connection, outgoing.framed)) return job;
   if (Job* job = JobInTurn(host, thread, outgoing.connection)) return job;
@@ -208,6 +192,30 @@ Job* JobForCall(Host& host, Thread& thread, const Outgoing& outgoing) {
   if (marked) unknown.link.roused = roused;
   if (idle) unknown.process = 0;
   return &unknown;
+}
+
+}  // namespace
+
+Choice ChooseJob(Host& host, Thread& thread) {
+  Job* const current = CurrentJob(host, thread);
+  Job* job = FindInput(host, thread, thread.link.round, Any);
+  if (job == nullptr && thread.work.resumed == 0) job = current;
+  const bool direct = job != nullptr;
+  if (job == nullptr) job = FindInput(host, thread, 0, Any);
+  if (job == nullptr) job = current;
+  if (job == nullptr) return {};
+  job->link.ticket = 0;
+  return {job,
+          {direct && job == current ? Rule::kSequence : Rule::kPace,
+           std::max(thread.link.serving, 1U)}};
+}
+
+Job* JobForCall(Host& host, Thread& thread, const Outgoing& outgoing) {
+  Job* job = GuessJob(host, thread, outgoing);
+  // A reply that has begun may yet be at work.
+  if (job == nullptr && host.hops.size() > 0)
+    host.processes[thread.info.process].link.loose.Add(host.now);
+  return job;
 }
 
 }  // namespace stitch::slice
