@@ -12,6 +12,12 @@ constexpr Nanos kDuration = 190 * kSecond;
 constexpr Nanos kFresh = 3 * kSecond;
 constexpr Nanos kStoredAgain = 60 * kSecond;
 
+class Drills : public ::testing::Test {
+  void SetUp() override {
+    if (__has_feature(address_sanitizer)) GTEST_SKIP() << "each would take over a minute";
+  }
+};
+
 void RunDrill(double busy, const std::function<void(Rig&, Drill&)>& faults) {
   Play(Drill::OptionsFor(kDuration), [&](Rig& rig, Checker&) {
     Drill drill(rig, busy);
@@ -43,7 +49,7 @@ int ShortOfCpu(Rig& rig) {
   return std::ranges::count_if(status.nodes(), &pb::ClusterStatus::Node::starved);
 }
 
-TEST(Drills, AnswersStayFreshWhenAStitcherDiesAndReturns) {
+TEST_F(Drills, AnswersStayFreshWhenAStitcherDiesAndReturns) {
   KnownBug("the join falls behind after a death", [] {
     RunDrill(0.7, [](Rig& rig, Drill& drill) {
       drill.victim().Kill();
@@ -55,14 +61,14 @@ TEST(Drills, AnswersStayFreshWhenAStitcherDiesAndReturns) {
   });
 }
 
-TEST(Drills, AnswersStayFreshWhenAStitcherRunsAtHalfSpeed) {
+TEST_F(Drills, AnswersStayFreshWhenAStitcherRunsAtHalfSpeed) {
   RunDrill(0.7, [](Rig&, Drill& drill) {
     drill.victim().quota = 0.5;
     ExpectFreshAndStoredAgain(drill, 90 * kSecond);
   });
 }
 
-TEST(Drills, AnswersStayFreshWhenASixthOfTheHostsReturn) {
+TEST_F(Drills, AnswersStayFreshWhenASixthOfTheHostsReturn) {
   KnownBug("late windows are joined twice", [] {
     RunDrill(0.7, [](Rig& rig, Drill& drill) {
       for (size_t host = 0; host < rig.hosts.size(); host += 6) rig.hosts[host].lag = sim::kForever;
@@ -75,7 +81,7 @@ TEST(Drills, AnswersStayFreshWhenASixthOfTheHostsReturn) {
 }
 
 // The wait for a silent host is 90 s.
-TEST(Drills, AnswersStayFreshAndResultsAreStoredAgainWhenHostsVanish) {
+TEST_F(Drills, AnswersStayFreshAndResultsAreStoredAgainWhenHostsVanish) {
   KnownBug("a silent host is awaited for good", [] {
     RunDrill(0.7, [](Rig& rig, Drill& drill) {
       for (const size_t host : {5, 20, 40}) rig.hosts[host].lag = sim::kForever;
@@ -95,7 +101,7 @@ void KeepAsking(sim::Machine& machine) {
       {Rank::kQuestion, Demand::kRead, bytes, 1}, [] {}, [&] { KeepAsking(machine); });
 }
 
-TEST(Drills, AnswersStayFreshWhileTwentyUsersAsk) {
+TEST_F(Drills, AnswersStayFreshWhileTwentyUsersAsk) {
   RunDrill(0.7, [](Rig& rig, Drill& drill) {
     for (Rig::Server& server : rig.servers) {
       for (int job = 0; job < 2; ++job) KeepAsking(server.machine);
@@ -104,7 +110,7 @@ TEST(Drills, AnswersStayFreshWhileTwentyUsersAsk) {
   });
 }
 
-TEST(Drills, AtThreeTimesCapacityMostWorkIsStoredAndTheSealKeepsMoving) {
+TEST_F(Drills, AtThreeTimesCapacityMostWorkIsStoredAndTheSealKeepsMoving) {
   KnownBug("overload is admitted before it is joined", [] {
     RunDrill(0.5, [](Rig& rig, Drill& drill) {
       drill.SetLoad(3);

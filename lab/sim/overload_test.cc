@@ -192,16 +192,13 @@ Filled FillLogs(NodeOptions node, Nanos& for_as_long) {
   return filled;
 }
 
-// The logs' own share fills at a quarter.
-TEST(Overload, WhileAHostIsLateTheLogsBorrowFreeRoomAndTakeNoneFromGraphs) {
+TEST(Overload, WhileAHostIsLateTheLogsKeepToTheirShareAndTakeNoneFromGraphs) {
   constexpr uint64_t kDisk = 1 << 20;
   Nanos wait = 0;
-  const Window late = FillLogs({.disk = kDisk}, wait).graphs_from;
-  EXPECT_LE(late, FillLogs({.disk = kDisk}, wait).graphs_from);
-  wait = 0;
-  EXPECT_GT(
-      FillLogs({.disk = kDisk, .keep_graphs = kSecond, .keep_summaries = 30 * kSecond}, wait).logs,
-      kDisk / 3);
+  const Filled late = FillLogs({.disk = kDisk}, wait);
+  EXPECT_LE(late.graphs_from, FillLogs({.disk = kDisk}, wait).graphs_from);
+  EXPECT_GT(late.logs, kDisk / 5);
+  EXPECT_LE(late.logs, kDisk / 5 * 2);
 }
 
 }  // namespace

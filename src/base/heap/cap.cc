@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 #include <link.h>
+#include <linux/magic.h>
 #include <sys/mman.h>
+#include <sys/vfs.h>
 
 #include <algorithm>
 #include <array>
@@ -11,6 +13,7 @@
 #include <numeric>
 #include <span>
 #include <thread>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -51,6 +54,15 @@ char* MapMemory(void* at, size_t size, int protection) {
   const int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | (at ? MAP_FIXED : 0);
   void* const mapped = mmap(at, size, protection, flags, -1, 0);
   return mapped == MAP_FAILED ? nullptr : static_cast<char*>(mapped);
+}
+
+// A stitcher survives that at any instant, and its container would end it with no word of why.
+[[noreturn]] void RunOutOfRoom() {
+  constexpr std::string_view kWords =
+      "stopping: its work does not fit into --memory, and the data folder has no room for the rest "
+      "within --disk, or is on a tmpfs. Nothing is lost: start it with more of either\n";
+  std::ignore = write(STDERR_FILENO, kWords.data(), kWords.size());
+  _exit(1);
 }
 
 // A mutex that a signal handler may ask for, whatever its thread was doing.
@@ -136,12 +148,16 @@ class Arena {
     file_ = Descriptor(open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600),
                        fmt::format("create {}", path.string()));
     unlink(path.c_str());
+    struct statfs system{};
+    fstatfs(file_.get(), &system);
+    on_disk_ = system.f_type != TMPFS_MAGIC && system.f_type != RAMFS_MAGIC;
   }
 
   uint64_t room() const { return room_; }
   uint64_t most_resident() const { return most_resident_; }
   uint64_t in_memory() const { return in_memory_; }
   uint64_t in_file() const { return in_file_; }
+  void set_most_in_file(uint64_t bytes) { most_in_file_ = bytes; }
   bool Holds(const void* address) const {
     return address >= base_ && address < base_ + kArenaBytes;
   }
@@ -169,9 +185,11 @@ class Arena {
     const off_t offset = start - base_;
     // Once much is in the file, memory does more good for whichever of its pages are in use.
     const uint64_t room = in_file_ > 2 * room_ ? room_ / 4 : room_;
-    const bool filed = in_memory_ + size > room && SetAside(offset, size) &&
+    const bool filed = in_memory_ + size > room && on_disk_ && in_file_ + size <= most_in_file_ &&
+                       SetAside(offset, size) &&
                        mmap(start, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED,
                             file_.get(), offset) != MAP_FAILED;
+    if (!filed && in_memory_ + size + kBesideTheHeap > limit_) RunOutOfRoom();
     // Each fault should map a page, and not the megabytes around it.
     if (filed) madvise(start, size, MADV_RANDOM);
     Mark(start, size, filed ? Place::kFile : Place::kMemory);
@@ -268,6 +286,8 @@ class Arena {
   char* base_;
   Place* const pages_;
   Descriptor file_;
+  bool on_disk_ = false;
+  std::atomic<uint64_t> most_in_file_ = UINT64_MAX;
   ProgramPages program_;
   std::atomic<size_t> top_ = 0;
   std::atomic<uint64_t> in_memory_ = 0;
@@ -296,9 +316,7 @@ std::atomic<Arena*> the_arena = nullptr;
       ReturnFreeMemory();
       if (overflows) arena.UnmapProgram();
     }
-    if (arena.in_memory() > arena.room() && complaints.Due(SteadyClock())) {
-      Log("its disk has no room for what does not fit into --memory, which it may now pass");
-    } else if (arena.in_file() > limit / 16 && complaints.Due(SteadyClock())) {
+    if (arena.in_file() > limit / 16 && complaints.Due(SteadyClock())) {
       Log("{} MB do not fit into its --memory of {} MB and are on disk, which is slow: its load "
           "needs more, or more stitchers",
           arena.in_file() >> 20, limit >> 20);
@@ -320,6 +338,10 @@ void CapMemory(uint64_t limit, const std::filesystem::path& folder) {
                    .faults = between / kStripe / 2});
   the_arena = arena;
   std::thread(KeepReturningMemory, limit, std::ref(*arena)).detach();
+}
+
+void LimitOverflow(uint64_t bytes) {
+  if (the_arena) the_arena.load()->set_most_in_file(bytes);
 }
 
 uint64_t OverflowBytes() { return the_arena ? the_arena.load()->in_file() : 0; }

@@ -16,6 +16,10 @@ namespace stitch {
 // Call it once, early. The file is in `folder` and has no name. Throws Error.
 void CapMemory(uint64_t limit, const std::filesystem::path& folder);
 
+// The file grows no further than this, and not at all on a tmpfs, whose pages are memory too. If
+// the heap then outgrows the limit, the process says so and ends. At first there is no bound.
+void LimitOverflow(uint64_t bytes);
+
 // How much of the heap is in that file now.
 uint64_t OverflowBytes();
 

@@ -84,6 +84,18 @@ void UnderTheCap(void (*test)(), uint64_t limit = kLimit) {
 
 TEST(Cap, WhatDoesNotFitGoesToDiskAndComesBackIntact) { UnderTheCap(TakeThreeTimesTheLimit); }
 
+TEST(Cap, AHeapThatOutgrowsItsFileTooEndsTheProcessWithinBothLimits) {
+  if (__has_feature(address_sanitizer)) GTEST_SKIP() << "the sanitizer has its own allocator";
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  const auto grow = [] {
+    CapMemory(kLimit, testing::TempDir());
+    LimitOverflow(kLimit / 2);
+    for (size_t bytes = 0; OverflowBytes() <= kLimit / 2 && StatusBytes("RssAnon:") < kLimit;)
+      Allocate(bytes += 1 << 20);
+  };
+  EXPECT_EXIT(grow(), testing::ExitedWithCode(1), "does not fit into --memory");
+}
+
 TEST(Cap, LeavesAFileOfTheOverflowsNameAlone) {
   if (__has_feature(address_sanitizer)) GTEST_SKIP() << "the sanitizer has its own allocator";
   GTEST_FLAG_SET(death_test_style, "threadsafe");

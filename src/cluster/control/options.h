@@ -75,6 +75,7 @@ struct NodeOptions {
   // Of the whole process, whatever the budgets count: see base/heap/cap.h.
   std::function<bool()> memory_is_tight = [] { return false; };
   std::function<uint64_t()> overflow_bytes = [] { return 0; };
+  std::function<void(uint64_t)> limit_overflow = [](uint64_t) {};
 
   // By the results plane, for each heartbeat. It leaves that empty unless this node coordinates.
   std::function<void(pb::Sealing&)> describe_sealing = [](pb::Sealing&) {};

@@ -115,9 +115,9 @@ uint64_t Storage::reserve() const {
   return std::min<uint64_t>(budget_.limit(Budget::kLogDisk) / 4, 256 << 20);
 }
 
-// Of the logs' share, beside what is lent to them.
+// Of the logs' share.
 bool Storage::WouldPass(int fifths, uint64_t more) const {
-  return live_bytes() + more > budget_.limit(Budget::kLogDisk) / 5 * fifths + budget_.disk_lent();
+  return live_bytes() + more > budget_.limit(Budget::kLogDisk) / 5 * fifths;
 }
 
 bool Storage::AskForRoom(uint64_t bytes) {
@@ -130,7 +130,10 @@ pb::DiskLevel Storage::level() const {
   if (loop_.Steady() < failing_until_ || batches.write_time() > kHungAfter || budget_.cramped())
     return pb::DISK_FAILING;
   if (WouldPass(4) || free_bytes_ < reserve() / 2 || disk_.Exhausted()) return pb::DISK_EXHAUSTED;
-  if (WouldPass(3) || HasDeniedRoom() || free_bytes_ < reserve() || disk_.Spare() < 0)
+  // The heap's overflow grows with what hosts send too. It shrinks only as windows are sealed, so
+  // those that the seal awaits go on at full speed.
+  if (WouldPass(3, control_.options().overflow_bytes()) || HasDeniedRoom() ||
+      free_bytes_ < reserve() || disk_.Spare() < 0)
     return pb::DISK_RESERVE;
   return pb::DISK_OK;
 }
@@ -168,9 +171,7 @@ void Storage::Tick() {
     }
   }
   Sweep();
-  // Asked for well before the reserve begins, since the results answer only now and then.
-  budget_.set_disk_wanted(live_bytes() -
-                          std::min(live_bytes(), budget_.limit(Budget::kLogDisk) / 5 * 2));
+  control_.options().limit_overflow(disk_.RoomForOverflow());
 
   if (free_bytes_ > kRoomyReserves * reserve() && now < next_look_ && !batches.failing_since()) {
     return loop_.OnNext(kTickInterval, [this] { Tick(); });

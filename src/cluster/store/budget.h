@@ -9,8 +9,7 @@
 namespace stitch {
 
 // Divides a node's memory and disk. Shares are fixed, so that no part can starve the one that would
-// free its space, but results lend disk to the logs. Each part reports its use and keeps to its
-// limit. For the loop thread only.
+// free its space. Each part reports its use and keeps to its limit. For the loop thread only.
 class Budget {
  public:
   enum Account : uint8_t {
@@ -33,13 +32,6 @@ class Budget {
   bool Full(Account account) const { return used(account) >= limit(account); }
   void Set(Account account, uint64_t bytes) { used_[account] = bytes; }
   void Add(Account account, int64_t bytes) { used_[account] += bytes; }
-
-  // While windows stay open the logs may want more than their share. The results lend them what
-  // they do not use.
-  uint64_t disk_wanted() const { return disk_wanted_; }
-  void set_disk_wanted(uint64_t bytes) { disk_wanted_ = bytes; }
-  uint64_t disk_lent() const { return disk_lent_; }
-  void set_disk_lent(uint64_t bytes) { disk_lent_ = bytes; }
 
   // Other programs have long left the file system next to no room, so work should go elsewhere.
   bool cramped() const { return cramped_; }
@@ -66,8 +58,6 @@ class Budget {
   uint64_t disk_;
   Amounts limits_;
   Amounts used_{};
-  uint64_t disk_wanted_ = 0;
-  uint64_t disk_lent_ = 0;
   DiskPace disk_pace_;
   bool cramped_ = false;
   bool tight_ = false;

@@ -77,7 +77,12 @@ uint64_t LimitedDisk::reserve() const {
 
 int64_t LimitedDisk::Spare() const {
   const std::lock_guard lock(mutex_);
-  return Room() - static_cast<int64_t>(Reserve() + overflow_());
+  return Room() - static_cast<int64_t>(Reserve());
+}
+
+uint64_t LimitedDisk::RoomForOverflow() const {
+  const std::lock_guard lock(mutex_);
+  return overflow_() + std::max<int64_t>(Room() - static_cast<int64_t>(Reserve() / 2), 0);
 }
 
 bool LimitedDisk::Exhausted() const {
@@ -136,7 +141,7 @@ int64_t LimitedDisk::Room() const {
   // The history grows for a while, and then a draft stands beside it.
   const auto history = sizes_.find(kHistoryFile);
   const uint64_t kept_free = kBlockBytes + (history == sizes_.end() ? 0 : 2 * history->second);
-  return static_cast<int64_t>(limit_ + overdraft_.value_or(0) - used_ - kept_free);
+  return static_cast<int64_t>(limit_ + overdraft_.value_or(0) - used_ - overflow_() - kept_free);
 }
 
 uint64_t LimitedDisk::Reserve() const {

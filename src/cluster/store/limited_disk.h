@@ -23,8 +23,7 @@ class DiskFull : public Error {
 
 class LimitedDisk final : public Disk {
  public:
-  // `overflow` tells, on any thread, the size of the heap's file. That shrinks only as windows are
-  // sealed, so it takes the room of all that can wait, but not the reserve.
+  // `overflow` tells, on any thread, the size of the heap's file, which counts like any other.
   LimitedDisk(Disk& disk, uint64_t limit, std::function<uint64_t()> overflow)
       : disk_(disk), limit_(limit), overflow_(std::move(overflow)) {}
 
@@ -54,6 +53,8 @@ class LimitedDisk final : public Disk {
   uint64_t reserve() const;
   // The room for writes that can wait. It is negative by what they should give back.
   int64_t Spare() const;
+  // The size to which the heap's file may grow. It leaves half of the reserve.
+  uint64_t RoomForOverflow() const;
   // Half of the reserve is gone.
   bool Exhausted() const;
 

@@ -22,16 +22,15 @@ class LimitedDiskTest : public ::testing::Test {
   LimitedDisk disk_{folder_, 900'000 + Disk::kBlockBytes, [this] { return overflow_; }};
 };
 
-TEST_F(LimitedDiskTest, TheHeapsOverflowTakesAllRoomButTheReserve) {
+TEST_F(LimitedDiskTest, FilesAndTheHeapsOverflowTogetherStayWithinTheLimit) {
   Write("file", 300);
-  const int64_t spare = disk_.Spare();
-  EXPECT_EQ(spare, 600'000 - disk_.reserve());
-  overflow_ = 700'000;
-  EXPECT_EQ(disk_.Spare(), spare - 700'000);
-  EXPECT_EQ(disk_.used(), 1'000'000);
-  Write("checkpoint", 50);
-  EXPECT_FALSE(disk_.Exhausted());
-  EXPECT_EQ(disk_.TakeShortfall(), 0);
+  EXPECT_EQ(disk_.Spare(), 600'000 - disk_.reserve());
+  overflow_ = disk_.RoomForOverflow();
+  EXPECT_EQ(overflow_, 600'000 - disk_.reserve() / 2);
+  Write("checkpoint", 45);
+  EXPECT_EQ(disk_.RoomForOverflow(), overflow_);
+  EXPECT_THROW(Write("checkpoint", 1), DiskFull);
+  EXPECT_LE(disk_.used(), 900'000);
 }
 
 TEST_F(LimitedDiskTest, TheReserveHoldsAFewOfTheLargestWrites) {

@@ -168,6 +168,7 @@ int RunStitcher(Flags flags) {
   CapMemory(flags.node.memory, flags.data);
   flags.node.memory_is_tight = MemoryIsTight;
   flags.node.overflow_bytes = OverflowBytes;
+  flags.node.limit_overflow = LimitOverflow;
   const auto loop = StartLoop(flags.node.threads);
   const auto network = OpenNetwork(*loop, flags.security);
   const auto meta = OpenMetaStore(*loop, flags);

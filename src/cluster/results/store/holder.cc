@@ -145,12 +145,7 @@ bool Holder::Failing() const {
 }
 
 bool Holder::HasRoomFor(uint64_t bytes) const {
-  const Budget& budget = context_.budget;
-  const uint64_t share = budget.limit(Budget::kLogDisk);
-  // The logs may still grow by what is on its way to them.
-  const uint64_t logs =
-      std::max(share + budget.disk_lent(), budget.used(Budget::kLogDisk) + share / 5);
-  return usage_.bytes + arriving_ + bytes + logs <= budget.disk_limit() &&
+  return usage_.bytes + arriving_ + bytes <= context_.budget.limit(Budget::kResultDisk) &&
          std::cmp_less_equal(arriving_ + bytes, context_.disk.Spare());
 }
 
@@ -161,9 +156,8 @@ void Holder::Admit(Letter<wire::PutRequest> request, Nanos deadline, Finished do
     return Put(std::move(request.parts), request.head.seal(), BlockStore::Reason::kNew, done,
                request.head.age_ns());
   }
-  const auto sweep = [this, catalogs = context_.catalogs, limit = allowance_.limit(),
-                      loan = context_.budget.disk_lent()] {
-    Sweep(context_.store, catalogs, limit, loan);
+  const auto sweep = [this, catalogs = context_.catalogs, limit = allowance_.limit()] {
+    Sweep(context_.store, catalogs, limit);
   };
   Change(sweep, [=, this, sealed = context_.catalogs.sealed](const std::string&) {
     // What the seal waits for is never refused, since only the seal frees space.
@@ -377,11 +371,7 @@ void Holder::Change(Task work, Finished done) {
                    .fullness = FullnessOf(segments, catalogs, limit, context_.options),
                    .forecast = ForecastOf(segments, catalogs, limit, context_.options)};
     (*usage)->thin = WantedThinning(segments, catalogs, limit, context_.options, cutoffs);
-    for (const SegmentInfo& segment : segments) {
-      (*usage)->bytes += segment.bytes;
-      if (segment.series.category == Category::kResidue)
-        (*usage)->residue = std::max((*usage)->residue, segment.bytes);
-    }
+    for (const SegmentInfo& segment : segments) (*usage)->bytes += segment.bytes;
   };
   UseDisk(change, [this, usage, full, done = std::move(done)](const std::string& error) {
     const Nanos now = context_.loop.Steady();
@@ -396,33 +386,27 @@ void Holder::Change(Task work, Finished done) {
       allowance_.Observe(usage_.bytes, free, now, usage_.final);
       context_.budget.set_cramped(allowance_.Outgrown() && free < context_.disk.reserve());
       context_.budget.Set(Budget::kResultDisk, usage_.bytes);
-      context_.budget.set_disk_lent(LoanToLogs(allowance_.limit(), context_.budget.disk_wanted(),
-                                               usage_.bytes + usage_.residue));
     }
     done(error);
   });
 }
 
+// The shares leave room for every write, unless one checkpoint takes about a tenth of --disk, or
+// other files are in the folder. That does not pass by itself, as the heap's overflow does.
 void Holder::MakeRoom() {
   const uint64_t lacking = context_.disk.TakeShortfall();
-  if (lacking == 0) return;
+  if (lacking <= context_.options.overflow_bytes()) return;
   const Nanos now = context_.loop.Steady();
-  if (now >= std::exchange(short_until_, now + kShortAfterRefusal)) {
-    short_since_ = now;
-    previews_give_way_ = false;
-  }
-  if (now - short_since_ < kLastingShortage) return;
-  if (!std::exchange(previews_give_way_, true)) {
-    short_since_ = now;
-    return;
-  }
+  if (now >= std::exchange(short_until_, now + kShortAfterRefusal)) short_since_ = now;
+  previews_give_way_ = now - short_since_ >= kLastingShortage;
+  if (now - short_since_ < 2 * kLastingShortage || now < freeing_until_) return;
   // With room for only the write that was refused, the next one would be.
   const std::vector<SegmentInfo> segments = context_.store.Segments();
   auto floors = FloorsThatFree(segments, context_.catalogs, lacking + context_.disk.reserve() / 2);
   if (!floors) floors = FloorsThatFree(segments, context_.catalogs, lacking);
   if (floors) {
     Raise(forced_, *floors);
-    short_since_ = now - kLastingShortage + kFreeingTime;
+    freeing_until_ = now + kFreeingTime;
   } else if (now - short_since_ < kHopelessShortage) {
     return;
   } else if (context_.disk.Overdraw(lacking)) {
@@ -438,10 +422,10 @@ void Holder::Upkeep() {
   MakeRoom();
   const auto work = [this, settled = std::exchange(settled_, context_.catalogs),
                      catalogs = context_.catalogs, limit = allowance_.limit(),
-                     loan = context_.budget.disk_lent(), short_of_room = PreviewsGiveWay(),
+                     short_of_room = PreviewsGiveWay(),
                      resting = Failing() || context_.disk.Exhausted(), now = Date()] {
     context_.disk.RetryRemoves();
-    Sweep(context_.store, settled, limit, loan);
+    Sweep(context_.store, settled, limit);
     if (short_of_room) context_.store.RemoveIf([](auto& info) { return info.series.provisional; });
     context_.store.RetryUnread();
     if (!resting) context_.store.CompressOne(now - kCompressAfter);

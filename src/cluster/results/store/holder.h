@@ -41,7 +41,6 @@ class Holder {
   struct Usage {
     uint64_t bytes = 0;
     uint64_t final = 0;
-    uint64_t residue = 0;  // The largest. The next step needs as much again, so that is not lent.
     uint64_t free = UINT64_MAX;
     wire::Floors wanted;
     Thinning thin;
@@ -51,7 +50,7 @@ class Holder {
 
   bool Unwilling() const {
     return Failing() || context_.disk.Exhausted() || context_.budget.cramped() ||
-           usage_.bytes + context_.budget.disk_lent() >= allowance_.limit();
+           usage_.bytes >= allowance_.limit();
   }
   bool PreviewsGiveWay() const {
     return previews_give_way_ && context_.loop.Steady() < short_until_;
@@ -90,6 +89,7 @@ class Holder {
   Nanos failing_until_ = 0;
   Nanos short_since_ = 0;  // Of room within --disk, like the next.
   Nanos short_until_ = 0;
+  Nanos freeing_until_ = 0;
   Throttle shortage_complaints_{60 * kSecond};
   Throttle failure_complaints_{10 * kSecond};
   wire::Floors forced_;

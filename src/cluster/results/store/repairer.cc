@@ -144,8 +144,8 @@ void Repairer::CopyNext() {
   if (FullnessFor(holder_.fullness(), copy.series) >= copy.while_below) return Survey();
   // Copies that push results out must wait for the floors, and leave room for the next steps.
   const Budget& budget = context_.budget;
-  if (copy.while_below != kAnyFullness && budget.used(Budget::kResultDisk) + budget.disk_lent() >
-                                              budget.limit(Budget::kResultDisk) / 10 * 9) {
+  if (copy.while_below != kAnyFullness &&
+      budget.used(Budget::kResultDisk) > budget.limit(Budget::kResultDisk) / 10 * 9) {
     return SurveyLater();
   }
   wire::ReadRequest request;

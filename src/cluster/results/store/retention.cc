@@ -10,13 +10,8 @@ namespace {
 
 // Shares of the limit. The rest is room for the steps that are stored before a floor rises.
 constexpr double kFinalShare = 0.75;
+constexpr double kPreviewShare = 0.125;
 constexpr double kKeptShare = 0.45;  // Of the final share: this, and what graphs do not need.
-// Results that are not sealed may always have the least share. Beyond it they take the place of the
-// oldest graphs, as they would once they are final, and those begin to give way at half of it.
-constexpr double kLeastProvisionalShare = 0.125;
-constexpr double kMostProvisionalShare = 0.4;
-constexpr double kDurableShare = 0.7;  // Of that. The rest is for caches, which can be deleted.
-constexpr double kMostLoanShare = 0.4;
 // Of the room for kept results. Those that are not thinned may always have the least share, and
 // leave the rest of the most to those that are, since thinning takes time.
 constexpr double kLeastUnthinnedShare = 0.5;
@@ -78,25 +73,6 @@ bool Awaited(const SegmentInfo& info, const wire::Catalog& sealed) {
   return (info.seal > sealed.version() && !expired) || std::ranges::any_of(sealed.running(), wrote);
 }
 
-// What is not sealed, and how much of it there may be.
-struct Unsealed {
-  Unsealed(std::span<const SegmentInfo> segments, Window sealed_before, double limit, double loan)
-      : durable(BytesOf(segments,
-                        [&](const SegmentInfo& info) {
-                          return info.series.durable() && info.windows.end > sealed_before;
-                        })),
-        provisional(BytesOf(segments, [](const auto& info) { return info.series.provisional; })) {
-    const double final =
-        BytesOf(segments, [](const auto&) { return true; }) - durable - provisional;
-    room = std::clamp(limit * (kFinalShare + kLeastProvisionalShare) - final - loan,
-                      limit * kLeastProvisionalShare, limit * kMostProvisionalShare);
-  }
-
-  double durable = 0;
-  double provisional = 0;
-  double room = 0;
-};
-
 Filter FinalOf(const Needs& needs, bool graphs) {
   return [&needs, graphs](const SegmentInfo& info) {
     return !info.series.provisional && info.series.category != Category::kResidue &&
@@ -136,17 +112,11 @@ struct Rooms {
   Rooms(std::span<const SegmentInfo> segments, const Catalogs& catalogs, const Needs& needs,
         uint64_t limit, const NodeOptions& options) {
     const auto bytes = static_cast<double>(limit);
-    const double unsealed = BytesOf(segments, [&](const SegmentInfo& info) {
-      const bool seals_residue = info.series.category == Category::kResidue && Counts(info, needs);
-      return info.series.provisional || info.windows.end > EndOf(catalogs.sealed) || seals_residue;
-    });
-    const double lent = std::clamp(unsealed / bytes - kLeastProvisionalShare / 2, 0.0,
-                                   kMostProvisionalShare - kLeastProvisionalShare);
     const Filter graphs = FinalOf(needs, true);
     const double at_their_age =
         RateOf(segments, graphs, catalogs.sealed) * static_cast<double>(options.keep_graphs);
     kept = KeptRoom(std::min(at_their_age, BytesOf(segments, graphs)), bytes);
-    all = bytes * (kFinalShare - lent);
+    all = bytes * kFinalShare;
   }
 
   double kept = 0;
@@ -198,12 +168,6 @@ void Allowance::Stretch() { leeway_ = std::llround(static_cast<double>(limit()) 
 
 void Allowance::NoteNewResults(uint64_t bytes) {
   leeway_ -= std::min(leeway_, bytes / kLeewayPace);
-}
-
-uint64_t LoanToLogs(uint64_t limit, uint64_t wanted, uint64_t used) {
-  const auto bytes = static_cast<double>(limit);
-  const double free = bytes * (kFinalShare + kLeastProvisionalShare) - static_cast<double>(used);
-  return std::min<uint64_t>(wanted, std::clamp(free, 0.0, bytes * kMostLoanShare));
 }
 
 uint64_t FinalBytes(std::span<const SegmentInfo> segments, const Catalogs& catalogs) {
@@ -303,11 +267,10 @@ Forecast ForecastOf(std::span<const SegmentInfo> segments, const Catalogs& catal
   return {lasts(std::max(left, 0.0), graphs, std::min(options.keep_graphs, summaries)), summaries};
 }
 
-void Sweep(BlockStore& store, const Catalogs& catalogs, uint64_t limit, uint64_t loan) {
+void Sweep(BlockStore& store, const Catalogs& catalogs, uint64_t limit) {
   const std::vector<SegmentInfo> segments = store.Segments();
   const Window stored_before = EndOf(catalogs.sealed);
-  const Unsealed unsealed(segments, stored_before, limit, loan);
-  const double room = unsealed.room - std::min(unsealed.durable, unsealed.room * kDurableShare);
+  const double room = kPreviewShare * static_cast<double>(limit);
   const Cut shown =
       KeepLatest(segments, [](const auto& info) { return info.series.shown(); }, room);
   const Cut others = KeepLatest(

@@ -41,9 +41,6 @@ class Allowance {
   uint64_t room_before_ = 0;  // and in the one before.
 };
 
-// How much of `limit` the logs may have now, if they want so much and results use so much.
-uint64_t LoanToLogs(uint64_t limit, uint64_t wanted, uint64_t used);
-
 uint64_t FinalBytes(std::span<const SegmentInfo> segments, const Catalogs& catalogs);
 
 // Results with earlier dates have reached their age.
@@ -91,6 +88,6 @@ Forecast ForecastOf(std::span<const SegmentInfo> segments, const Catalogs& catal
 
 // Removes what has expired, what failed attempts left, and previews that the seal has passed or
 // that are over their share of `limit`.
-void Sweep(BlockStore& store, const Catalogs& catalogs, uint64_t limit, uint64_t loan = 0);
+void Sweep(BlockStore& store, const Catalogs& catalogs, uint64_t limit);
 
 }  // namespace stitch::results

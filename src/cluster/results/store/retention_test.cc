@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "base/core/known_bug.h"
 #include "base/sim/fake_disk.h"
 #include "query/answers/thinning.h"
 
@@ -145,7 +144,7 @@ TEST_F(RetentionTest, PreviewsGoWithTheSealAndForRoomTheirGraphsFirst) {
   Sweep(store_, catalogs_, 400'000);
   EXPECT_EQ(FirstHeld(shown), 100);
   EXPECT_GT(FirstHeld(graphs), 105);
-  Sweep(store_, catalogs_, 40'000);
+  Sweep(store_, catalogs_, 16'000);
   EXPECT_GT(FirstHeld(shown), 105);
   EXPECT_EQ(FirstHeld(unsealed), 100);
 }
@@ -158,8 +157,7 @@ TEST_F(RetentionTest, NoGraphGoesForWhatIsOnlyShown) {
   ASSERT_GT(first, 0);
   Store({kEra, 0, Category::kKept, true}, 100, kLimit / 9);
   Retain(kLimit);
-  KnownBug("on a full disk, provisional results take the room of the oldest graphs",
-           [&] { EXPECT_EQ(FirstHeld({kEra, 0, Category::kGraphs}), first); });
+  EXPECT_EQ(FirstHeld({kEra, 0, Category::kGraphs}), first);
 }
 
 TEST_F(RetentionTest, ResultsAreThinnedForTheirAge) {
