@@ -3,6 +3,7 @@
 #include <queue>
 #include <tuple>
 
+#include "base/core/give_way.h"
 #include "cluster/results/store/rollup.h"
 
 namespace stitch::results {
@@ -16,6 +17,7 @@ class Search {
   // Takes what it can from `level`, and the rest from below.
   void Open(int level, WindowRange windows) {
     while (!Empty(windows)) {
+      GiveWay();
       const Block page = store_.Read(AtLevel(kept_, level), windows, {Bit(Field::kPeaks)});
       if (Empty(page.windows)) break;
       for (const Entry& entry : page.entries) {

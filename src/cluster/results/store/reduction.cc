@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "analysis/join/group.h"
+#include "base/core/give_way.h"
 #include "cluster/results/store/heads.h"
 #include "cluster/results/store/peak_search.h"
 #include "cluster/results/store/rollup.h"
@@ -33,6 +34,7 @@ RequestFilter FromWire(const wire::Filter& wired) {
 
 Block ReadSome(BlockStore& store, const Series& series, WindowRange windows,
                const BlockStore::ReadOptions& options) {
+  GiveWay();
   Block block = store.Read(series, windows, options);
   if (Empty(block.windows)) throw Error("window {} is not held here", windows.begin);
   return block;
@@ -119,6 +121,7 @@ Block Pick(BlockStore& store, const Series& series, WindowRange windows, uint32_
     const auto block = GraphsUnlessRuledOut(store, series, window, fields, may_hold);
     if (!block) add(window, Picked::kUncounted, "");
     for (const Entry& entry : block.value_or(Block()).entries) {
+      GiveWay();
       const Picked some = PickFrom(entry.bytes, filter);
       add(window, some.left_out, some.graphs.empty() ? "" : some.graphs[0].view());
       bytes += entry.bytes.size();

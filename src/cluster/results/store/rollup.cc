@@ -2,6 +2,7 @@
 
 #include "analysis/explain/summary.h"
 #include "base/core/error.h"
+#include "base/core/give_way.h"
 #include "cluster/results/store/heads.h"
 #include "cluster/results/store/peak_search.h"
 
@@ -138,7 +139,10 @@ void Tile(WindowRange windows, const std::function<void(int, WindowRange)>& visi
 Bytes SummarizeSeries(BlockStore& store, const Series& kept, WindowRange windows) {
   Sum sum;
   Tile(windows, [&](int level, WindowRange spans) {
-    VisitLevel(store, kept, level, spans, [&](const Entry& entry) { sum.Add(entry.bytes); });
+    VisitLevel(store, kept, level, spans, [&](const Entry& entry) {
+      GiveWay();
+      sum.Add(entry.bytes);
+    });
   });
   return sum.Encode();
 }
