@@ -140,6 +140,7 @@ Also:
 [Counting what never arrives](cluster/counting-what-never-arrives.md);
 [Fresh windows, then questions, then repair](cluster/cpu-precedence.md);
 [One scheduler, and a simulator that can see load](cluster/one-scheduler.md);
+[Room is reserved](cluster/room-is-reserved.md);
 [Hosts that die, are replaced or are traced twice](cluster/dead-hosts.md);
 [History outlives etcd](cluster/history-outlives-etcd.md);
 [A host is its key](cluster/host-identity.md);
