@@ -109,6 +109,22 @@ def test_a_collector_that_has_used_up_its_ids_goes_on_in_a_new_stream(stack, tmp
     assert {one["endpoint"] for one in cluster.lines("requests")} == {"GET /orders", "GET /items"}
 
 
+def test_every_answer_names_the_time_between_a_clean_stop_and_the_next_start(stack, tmp_path):
+    cluster, server = stack.enter_context(Cluster(tmp_path, nodes=1)), serve(stack)
+    for _ in range(2):
+        collector = collect(stack, cluster, "web", "--pid", server.pid)
+        visit(server, "/orders", 20)
+        stop(collector)
+        visit(server, "/orders", 150)
+    (unwatched,) = cluster.settle()["unwatched"]
+    assert unwatched["host"] == "web" and unwatched["to_ns"] - unwatched["from_ns"] >= 3e9
+    for question in "services", "why", "requests", "profile", "windows", "incidents":
+        words = STITCH, question, f"--cluster={cluster.address}", "--range=-1m..now"
+        assert "web had no collector" in subprocess.check_output(
+            words, stderr=subprocess.STDOUT, text=True
+        ), question
+
+
 def test_an_endpoints_id_is_shared_by_a_cluster_and_confirms_no_guess(stack, tmp_path):
     ours, theirs = (stack.enter_context(Cluster(tmp_path / name, nodes=1)) for name in "ab")
     first, second = serve(stack), serve(stack)

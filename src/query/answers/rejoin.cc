@@ -158,7 +158,8 @@ std::vector<LateWindow> Rejoin::MakeLots() {
   StreamId stream = kFirstOfServers;
   for (size_t count = 0; const auto& [host, server] : std::views::values(called_)) {
     writer.AddOpenHop({.flags = kHopSetUp, .host = host, .server = server});
-    if (++count % kServersInALot != 0 && count < called_.size()) continue;
+    ++count;
+    if (count % kServersInALot != 0 && count < called_.size()) continue;
     const Bytes records(writer.Finish());
     for (Window window = first; window < wanted_.end; window += kHorizonWindows / 2)
       lots.push_back({window, stream, records});
