@@ -63,7 +63,10 @@ class Disaster {
     const auto status =
         rig_.Ask<pb::ClusterStatus>(rig_.node(0), kStatusMethod, pb::StatusRequest());
     EXPECT_EQ(status.acknowledged(), made);
-    EXPECT_THAT(status.lost(), testing::Each(0));
+    // A rebuild drops the streams' placements that a minority has made alone, and says so.
+    for (int reason = 0; reason < status.lost_size(); ++reason) {
+      if (reason != kCopiesLost || !minority_ran_) EXPECT_EQ(status.lost(reason), 0) << reason;
+    }
     EXPECT_THAT(status.missing(), testing::IsEmpty());
     EXPECT_TRUE(AdmitsEra(rig_.state().cluster(), rig_.state()));
     EXPECT_EQ(first_changed_, 0) << "that seal was shown, and then another in its place";
@@ -149,7 +152,10 @@ class Disaster {
         world_.After(0, [&machine] { machine.Restart(); });
       }
       const IngestNode* node = rig_.IngestOf(machine);
-      if (!node || node->CutOff()) continue;
+      if (!node) continue;
+      const auto& members = node->state().members();
+      minority_ran_ |= 2 * std::ranges::count_if(members, &pb::Member::live) < members.size();
+      if (node->CutOff()) continue;
       const pb::Seal& seal = node->seal();
       const bool changed =
           shown_.try_emplace(seal.number(), seal.payload()).first->second != seal.payload();
@@ -163,6 +169,7 @@ class Disaster {
   std::vector<sim::Machine*> hosts_;
   std::map<uint64_t, std::string> shown_;  // Each seal's payload, by its number.
   uint64_t first_changed_ = 0;
+  bool minority_ran_ = false;
 };
 
 TEST(History, NoSealThatWasShownChangesIfEtcdIsRolledBackOrWiped) {

@@ -179,6 +179,9 @@ class Estate {
     clone.machine.ReplaceDisk(original.machine.disk());
     clone.key = original.key;
     clone.shown = original.shown;
+    // Nothing tells a host that cannot call from one whose disk has moved to another machine.
+    if (original.cut_off || FindById(rig_.state().revoked(), original.shown.enrolment))
+      runs_.at(original.stream).may_be_ended = true;
     Start(clone);
   }
 
@@ -203,6 +206,9 @@ class Estate {
     runs_[host.stream = producer.stream] = {
         .began = WindowOf(sim::kEpoch + world_.now()),
         .excused = host.cut_off || IsBarred(host.shown.enrolment, rig_.state())};
+    for (Host& other : hosts_) {
+      if (&other != &host && IsRefusedTwin(host, other)) runs_[host.stream].excused = true;
+    }
   }
 
   void Restart(Host& host, const std::string& name) {
@@ -246,11 +252,8 @@ class Estate {
     // A clone's key has been replaced too, and then nothing waits for it.
     host.shown = issued_;
     for (Host& other : hosts_) {
-      // Nor is a refused clone awaited while another collector sends as that host.
-      const bool is_twin = !other.destroyed && host.stream != 0 &&
-                           FindById(rig_.state().revoked(), other.shown.enrolment) &&
-                           IdOf(other) == IdOf(host);
-      if (is_twin || IsBarred(other.shown.enrolment, rig_.state())) Excuse(other);
+      if (IsRefusedTwin(other, host) || IsBarred(other.shown.enrolment, rig_.state()))
+        Excuse(other);
     }
   }
 
@@ -281,6 +284,9 @@ class Estate {
     EXPECT_TRUE(FindById(rig_.state().revoked(), host.shown.enrolment));
     for (Host& other : hosts_) {
       const uint64_t enrolment = other.shown.enrolment;
+      // A clone that was awaited with an old key is the same host.
+      if (!new_key && !other.destroyed && IdOf(other) == IdOf(host) && FindById(before, enrolment))
+        Excuse(other);
       if (FindById(before, enrolment) || !FindById(rig_.state().revoked(), enrolment)) continue;
       EXPECT_TRUE(other.destroyed || enrolment == host.shown.enrolment || IdOf(other) == IdOf(host))
           << other.machine.address() << " was revoked too";
@@ -289,6 +295,12 @@ class Estate {
   }
 
   HostId IdOf(Host& host) { return host.machine.program<Producer>().shipper.id(); }
+
+  // A refused clone is not awaited while another collector sends as that host.
+  bool IsRefusedTwin(Host& host, Host& other) {
+    return !host.destroyed && !other.destroyed && other.stream != 0 &&
+           FindById(rig_.state().revoked(), host.shown.enrolment) && IdOf(host) == IdOf(other);
+  }
 
   // All that it has yet to deliver may be late.
   void Excuse(const Host& host) {
@@ -324,18 +336,28 @@ class Estate {
     EXPECT_EQ(OpenTenureOf(host), nullptr);
   }
 
+  // A host that dies unheard and boots under another name may be a clone. It delivers its spool,
+  // but only `retire` ends the stream.
+  bool IsLeftOpen(const pb::Tenure& tenure) const {
+    return tenure.ending() == pb::NOT_ENDED && std::ranges::any_of(hosts_, [&](const Host& host) {
+             return host.hardware == tenure.origin().machine() &&
+                    host.boot != tenure.origin().boot() && host.name != tenure.host();
+           });
+  }
+
   void Check(StreamId stream, const Traced& run) {
     SCOPED_TRACE(fmt::format("the stream from {:.1f}", 1e-9 * (StartOf(run.began) - sim::kEpoch)));
     std::vector<pb::Tenure> tenures;
     for (const auto& [id, tenure] : rig_.tenures) {
       if (tenure.stream() == stream) tenures.push_back(tenure);
     }
-    if (run.spooled > 0) {
+    if (run.spooled > 0 && (tenures.empty() || !IsLeftOpen(tenures.back()))) {
       const auto mark = world_.etcd.entries.find("stitch/departed/" + IdText(stream));
       pb::Departure departure;
       if (mark != world_.etcd.entries.end()) departure.ParseFromString(mark->second.value);
       const uint64_t on_roster = tenures.empty() ? 0 : tenures.back().end().next_event();
-      EXPECT_GE(std::max(departure.end().next_event(), on_roster), run.spooled) << "it is stranded";
+      EXPECT_GE(std::max(departure.end().next_event(), on_roster), run.spooled)
+          << "it is stranded: " << (tenures.empty() ? "" : tenures.back().ShortDebugString());
     }
     if (run.excused) return;
     ASSERT_FALSE(tenures.empty());
