@@ -158,6 +158,7 @@ class ResultsPlane::Plane {
       *reply.mutable_sealed() = sealed;
       *reply.mutable_missing() = ListMissing(context_.view.state());
       reply.set_caught_up(CaughtUp(context_.view, sealed));
+      reply.set_results_lost(repairer_.Health().lost);
       reply.set_supplement_due(supplement_due);
       respond(Pack(reply));
     });

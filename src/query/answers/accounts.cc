@@ -157,7 +157,8 @@ Page AnswerAudit(Results& results, const Question& question, Nanos now) {
           .Field("from_ns", StartOf(absence.windows.begin))
           .Field("to_ns", StartOf(absence.windows.end));
     });
-    json.Field("balanced", balanced).Field("caught_up", audit.caught_up);
+    json.Field("balanced", balanced && !audit.results_lost).Field("caught_up", audit.caught_up);
+    if (audit.results_lost) json.Field("results_lost", true);
     if (audit.background_before_upgrade >
         ledger.unmatched[static_cast<size_t>(Unmatched::kBackground)].count) {
       json.Field("background_before_upgrade", audit.background_before_upgrade);

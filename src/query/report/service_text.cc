@@ -210,8 +210,10 @@ std::string AuditText(std::string_view line) {
   lost.erase("copies_lost");
   return fmt::format(
       "{}\n\n{}\nLost before reaching a stitcher: {}\n{}{}",
-      audit.at("balanced") ? "The audit balances: every acknowledged event is accounted for."
-                           : "The audit does NOT balance: events are missing or counted twice.",
+      audit.contains("results_lost")
+          ? "The audit does NOT balance: every copy of some final results is gone."
+      : audit.at("balanced") ? "The audit balances: every acknowledged event is accounted for."
+                             : "The audit does NOT balance: events are missing or counted twice.",
       table.Text(), Reasons(lost),
       destroyed == 0
           ? ""

@@ -480,6 +480,7 @@ Audit ClusterResults::GetAudit() {
     audit.background_before_upgrade = reply.sealed().seam().background();
     for (const wire::Supplement& one : reply.sealed().supplements()) audit.settled += LedgerOf(one);
     audit.supplement_due = reply.supplement_due();
+    audit.results_lost = reply.results_lost();
     audit.missing = MissingOf(reply.missing());
     return audit;
   });
