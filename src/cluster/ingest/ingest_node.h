@@ -23,6 +23,7 @@ class IngestNode : public ClusterView {
              const NodeOptions& options, Task ready);
 
   bool ready() const { return ready_ && !control_.stopped(); }
+  bool has_meta_store() const { return control_.reachable(); }
   // The data folder knows it before the meta store answers. 0 for a new folder until then.
   uint64_t cluster() const { return control_.seen().cluster(); }
   // Whether it has heard enough since its start for Status not to go back behind earlier answers.

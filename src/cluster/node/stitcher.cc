@@ -49,6 +49,8 @@ bool Stitcher::ready() const {
          !planes_->ingest.LeftOut();
 }
 
+bool Stitcher::has_meta_store() const { return planes_->ingest.has_meta_store(); }
+
 ClusterId Stitcher::cluster() const { return planes_->ingest.cluster(); }
 
 std::vector<std::string> Stitcher::members() const { return AddressesOf(planes_->ingest.state()); }

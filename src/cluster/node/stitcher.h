@@ -19,6 +19,7 @@ class Stitcher {
   ~Stitcher();
 
   bool ready() const;
+  bool has_meta_store() const;  // It answers, and is this cluster's.
   ClusterId cluster() const;
   std::vector<std::string> members() const;  // Their addresses.
   std::string secret() const;                // Collectors key their ids with it.

@@ -354,32 +354,49 @@ ResumePoint PlaceOf(Answerer& answerer, Question question, const Receiver& recei
     return fmt::format("{} {} {} {} {}", cluster, receiver.url, options.unsampled,
                        options.provisional, question.parameters);
   };
-  // A cluster that is rebuilt has a new id at the same addresses.
-  return {options.places,
-          {errand(status.value("cluster_id", "")), errand(options.cluster)},
-          receiver.headers};
+  // A cluster that is started anew has a new id at the same addresses.
+  const bool named = !options.id.empty();
+  const std::string id = named ? options.id : fmt::format("{}", receiver.headers);
+  const auto name = [&](const std::string& cluster) { return named ? cluster : errand(cluster); };
+  return {answerer,
+          named ? id : errand(""),
+          id,
+          options.places,
+          {name(status.value("cluster_id", "")), name(options.cluster)}};
 }
 
-// Fails the first question that another cluster answers, so that no step is partly of each.
+// Fails each question that another cluster answers than the first. A stranger may have its address.
 class OneCluster : public Answerer {
  public:
   explicit OneCluster(Answerer& any) : any_(any) {}
 
   Page Ask(const Question& question) override {
     Page page = any_.Ask(question);
-    if (page.cluster != 0 && page.cluster != id_ && std::exchange(id_, page.cluster) != 0)
-      throw Error("another cluster answers now, with the id {:016x}", id_);
+    if (id_ == 0) id_ = page.cluster;
+    if (page.cluster != 0 && page.cluster != id_) {
+      throw Error("another cluster answers, with the id {:016x}. To export that one, start again",
+                  page.cluster);
+    }
     return page;
   }
-
-  uint64_t id() const { return id_; }
 
  private:
   Answerer& any_;
   uint64_t id_ = 0;
 };
 
-void Follow(OneCluster& answerer, const Question& question, Exporter& exporter,
+std::optional<ResumePoint::Place> AwaitPlace(const ResumePoint& place, const Pause& pause) {
+  for (bool said = false;; said = true) {
+    try {
+      return place.Read();
+    } catch (const NotFound& error) {
+      if (!said) Log("waiting: {}", error.what());
+    }
+    if (pause(kSecond)) throw Stopped();
+  }
+}
+
+void Follow(Answerer& answerer, const Question& question, Exporter& exporter,
             const Receiver& receiver, const ExportOptions& options, const Pause& pause) {
   constexpr Window kStep = 1024;  // A restart repeats no more than this.
   constexpr int kStillSeconds = 5;
@@ -388,28 +405,16 @@ void Follow(OneCluster& answerer, const Question& question, Exporter& exporter,
   const Stretch first = StretchOf(answerer, question);
   if (!first.note.empty()) LogLine(first.note);
   Window next = question.parameters.contains("range") ? first.windows.begin : first.Stored().end;
-  const std::optional<Window> stopped = place.Read();
-  if (stopped && (*stopped < next || place.HasOwn()))
-    Log("going on from {}", TimeText(StartOf(next = *stopped)));
+  const std::optional<ResumePoint::Place> stopped = AwaitPlace(place, pause);
+  if (stopped && (stopped->next < next || stopped->own))
+    Log("going on from {}", TimeText(StartOf(next = stopped->next)));
   place.Write(next);
-  Window owed_from = stopped.value_or(first.Stored().end);
+  const Window owed_from = stopped ? stopped->next : first.Stored().end;
   int still_seconds = 0;
   Lookout lookout;
-  uint64_t followed = answerer.id();
-  std::map<uint64_t, Window> left_at;
-  // What passed for a successor may have been a stranger, so each cluster keeps its own place.
-  const auto go_over = [&] {
-    place = PlaceOf(answerer, question, receiver, options);
-    left_at[std::exchange(followed, answerer.id())] = next;
-    next = left_at.contains(followed) ? left_at.at(followed) : place.Read().value_or(next);
-    place.Write(next);
-    owed_from = std::min(owed_from, next);
-    lookout = {};
-  };
   do {
     Window oldest = 0;
     try {
-      if (answerer.id() != followed) go_over();
       const Stretch all = StretchOf(answerer, {});
       const WindowRange stored = all.Stored();
       oldest = stored.begin;

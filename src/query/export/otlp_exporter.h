@@ -23,6 +23,7 @@ struct ExportOptions {
   bool unsampled = false;    // As for a SpanBatch.
   Nanos patience = 60 * kSecond;
   std::filesystem::path places{};  // The folder in which followers keep how far they have come.
+  std::string id{};                // Of a follower. Empty: its receiver's headers stand for it.
   std::string cluster{};           // Its addresses, as they were given.
 };
 

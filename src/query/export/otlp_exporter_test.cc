@@ -7,10 +7,11 @@
 #include <ranges>
 #include <set>
 
-#include "base/core/known_bug.h"
+#include "base/runtime/meta_table.h"
 #include "query/answers/results.h"
 #include "query/answers/typed_range.h"
 #include "query/answers/words.h"
+#include "query/export/places.h"
 #include "trace/event/window.h"
 
 namespace stitch {
@@ -39,6 +40,12 @@ struct Export : ::testing::Test, Answerer {
                           kEnd, all_live, cluster_id)};
     }
     if (question.name == "windows") return {windows};
+    if (question.name == "place") {
+      const auto store = [this](const auto& transaction) {
+        return etcd_away ? std::nullopt : std::optional(etcd[cluster_id].Apply(transaction));
+      };
+      return Places(*this, store, [this] { return newest; }).Ask(question);
+    }
     lists.push_back(question);
     return answer();
   }
@@ -55,6 +62,8 @@ struct Export : ::testing::Test, Answerer {
   bool draining = false;
   bool all_live = true;
   int cluster_id = 1;
+  std::map<int, MetaTable> etcd;
+  bool etcd_away = false;
   std::function<Page()> answer = [] { return Page(); };
   std::vector<Question> lists;
   const Pause never = [](Nanos) { return false; };
@@ -104,6 +113,7 @@ TEST_F(Export, IsNotWholeIfItsRangeHasYetToEnd) {
 TEST_F(Export, AFollowerIsNotWholeIfRequestsExpireBeforeItAsks) {
   answer = [] { return Page{.note = "All but the slow ones have expired."}; };
   for (const int rounds : {1, 2}) {
+    etcd.clear();
     int pauses = 0;
     const auto go_on = [&](Nanos) {
       newest = stored_before += kSecond;
@@ -244,10 +254,11 @@ TEST_F(Export, AFollowerGoesOnWhereItStoppedThoughItHasARangeOrItsClusterIsRebui
 struct FollowerRestarts : Export {
   ~FollowerRestarts() override { std::filesystem::remove_all(places); }
 
-  std::optional<Window> Follow(const Question& question, const Receiver& receiver) {
+  std::optional<Window> Follow(const Question& question, const Receiver& receiver,
+                               const std::string& id = "") {
     newest = stored_before += 10 * kSecond;
     lists.clear();
-    ExportOtlp(*this, question, receiver, {.follow = true, .places = places},
+    ExportOtlp(*this, question, receiver, {.follow = true, .places = places, .id = id},
                [](Nanos) { return true; });
     if (lists.empty()) return std::nullopt;
     return ParseRange("range", lists[0].parameters["range"], kEnd, {}).begin;
@@ -264,22 +275,35 @@ TEST_F(FollowerRestarts, WithAnotherRangeOrNoneGoOnWhereTheyStopped) {
   }
 }
 
-TEST_F(FollowerRestarts, WithANewKeyGoOnWhereTheirOwnTenantStopped) {
+TEST_F(FollowerRestarts, WithAnIdGoOnWhereTheyStoppedWhateverElseHasChanged) {
   for (int key = 0; key < 3; ++key) {
     const Window stopped = WindowOf(stored_before);
-    if (key > 0) Follow({}, {.headers = {"team=x", "tenant=b"}});
-    const std::optional<Window> began =
-        Follow({}, {.headers = {"team=x", "tenant=a", fmt::format("key={}", key)}});
-    EXPECT_EQ(began, key > 0 ? std::optional(stopped) : std::nullopt);
+    if (key > 0) Follow({}, {.headers = {"team=x", "tenant=b"}}, "b");
+    std::filesystem::remove_all(places);
+    const Receiver moved{.url = std::to_string(key), .headers = {fmt::format("key={}", key)}};
+    EXPECT_EQ(Follow({}, moved, "a"), key > 0 ? std::optional(stopped) : std::nullopt);
   }
 }
 
-TEST_F(FollowerRestarts, WhoseKeyIsAllThatNamesTheirTenantGoOnWhereItStopped) {
+TEST_F(FollowerRestarts, NeedEitherEtcdOrTheirFileToGoOn) {
+  Follow({}, {});
+  Window stopped = WindowOf(stored_before);
+  std::filesystem::remove_all(places);
+  EXPECT_EQ(Follow({}, {}), stopped);
+  stopped = WindowOf(stored_before);
+  etcd_away = true;
+  EXPECT_EQ(Follow({}, {}), stopped);
+  std::filesystem::remove_all(places);
+  EXPECT_EQ(Follow({}, {}), std::nullopt);
+  etcd_away = false;
+  EXPECT_LE(Follow({}, {}).value(), WindowOf(stored_before - 20 * kSecond)) << "it skips some";
+}
+
+TEST_F(FollowerRestarts, WithANewKeyAndNoIdSkipNothing) {
   Follow({}, {.headers = {"key=a1"}});
   const Window stopped = WindowOf(stored_before);
   Follow({}, {.headers = {"key=b"}});
-  KnownBug("it takes the other tenant's place",
-           [&] { EXPECT_EQ(Follow({}, {.headers = {"key=a2"}}), stopped); });
+  EXPECT_EQ(Follow({}, {.headers = {"key=a2"}}), stopped);
 }
 
 // The other one comes between two rounds or in the middle of one, and may see the follower stop.
@@ -303,7 +327,8 @@ TEST_F(Export, AFollowerSkipsNothingOfItsClusterAfterAnotherHasAnswered) {
       return ++rounds % (100 / runs) == 0;
     };
     const ExportOptions options{.follow = true, .places = runs == 1 ? "" : places};
-    for (int run = 0; run < runs; ++run) ExportOtlp(*this, {}, {}, options, go_on);
+    etcd.clear();
+    for (int run = 0; run < runs; ++run, cluster_id = 1) ExportOtlp(*this, {}, {}, options, go_on);
     ASSERT_GT(sent.size(), 100);
     EXPECT_TRUE(std::ranges::equal(sent, std::views::iota(first, sent.back() + 1))) << runs;
   }

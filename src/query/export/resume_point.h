@@ -1,4 +1,5 @@
-// How far a follower has sent, in a file that outlasts it.
+// How far a follower has sent. Its cluster keeps that under its id: see places.h. A file has it
+// too, for when etcd is away or has been lost, or a new cluster is at the same addresses.
 #pragma once
 
 #include <filesystem>
@@ -6,30 +7,32 @@
 #include <string>
 #include <vector>
 
+#include "query/answers/question.h"
 #include "trace/event/window.h"
 
 namespace stitch {
 
 class ResumePoint {
  public:
-  // Followers with the same errand and `headers` share a place. With no `folder`, none is kept.
-  // An errand has several names, the most exact first. Headers may name a tenant or be a key that
-  // changes. So a new set begins at the earliest place where one of them last was, or else where
-  // the errand was.
-  ResumePoint(const std::filesystem::path& folder, const std::vector<std::string>& errand,
-              const std::vector<std::string>& headers);
+  struct Place {
+    Window next = 0;   // All before this window was sent.
+    bool own = false;  // Otherwise it is the earliest of any follower with that errand.
+  };
 
-  // All before this window was sent.
-  std::optional<Window> Read() const;
-  // Whether a follower with these very headers has left a place.
-  bool HasOwn() const;
-  // A folder that cannot be written stops no export, and is logged once.
+  // `errand` stands for what is sent where. There is a file in `folder`, unless that is empty, for
+  // each of `file_names`.
+  ResumePoint(Answerer& cluster, const std::string& errand, const std::string& id,
+              const std::filesystem::path& folder, const std::vector<std::string>& file_names);
+
+  // Throws Error if neither the cluster nor a file can tell.
+  std::optional<Place> Read() const;
+  // A failure stops no export, and is logged once.
   void Write(Window next);
 
  private:
-  using Files = std::vector<std::filesystem::path>;  // One for each of the errand's names.
-
-  std::vector<Files> places_;  // Its own, one for each header, and the errand's.
+  Answerer& cluster_;
+  Question question_;
+  std::vector<std::filesystem::path> files_;
   bool failing_ = false;
 };
 

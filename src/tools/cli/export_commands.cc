@@ -65,6 +65,11 @@ Command::Run DeclareOtlp(CLI::App& command) {
       ->type_name("FILE");
   command.add_flag("--follow", flags->follow, "Go on with each window as it becomes final")
       ->excludes("--input");
+  command
+      .add_option("--id", flags->id, "The name under which the cluster keeps this follower's place")
+      ->type_name("NAME")
+      ->check(NotEmpty())
+      ->needs("--follow");
   command.add_flag("--provisional", flags->provisional,
                    "Send whole requests at once, marked as such, and wait for no late host");
   command.add_flag(

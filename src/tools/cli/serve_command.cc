@@ -16,6 +16,7 @@
 #include "cluster/results/cluster_results.h"
 #include "query/answers/local_answerer.h"
 #include "query/answers/remote.h"
+#include "query/export/places.h"
 #include "tools/admin/command_log.h"
 #include "tools/cli/http_flags.h"
 #include "tools/launch/host_certificates.h"
@@ -190,9 +191,20 @@ int RunStitcher(Flags flags) {
         return KeyedHash(loop->Get([&] { return node->secret(); }), name);
       },
       flags.node.memory / 8);
+  const auto store = [&](MetaStore::Transaction transaction) {
+    if (!loop->Get([&] { return node->has_meta_store(); }))
+      return std::optional<MetaStore::Outcome>();
+    const auto outcome = std::make_shared<std::promise<std::optional<MetaStore::Outcome>>>();
+    auto future = outcome->get_future();
+    loop->Post([&, outcome] {
+      meta->Run(std::move(transaction), [outcome](auto found) { outcome->set_value(found); });
+    });
+    return future.get();
+  };
+  Places places(answerer, store, WallClock);
   std::optional<QueryService> queries;
   loop->Await([&] {
-    queries.emplace(*loop, *network, answerer,
+    queries.emplace(*loop, *network, places,
                     [&] { return QueryService::Cluster{node->cluster(), node->members()}; });
   });
   flags.http.retire = [&](const auto& hosts) {
