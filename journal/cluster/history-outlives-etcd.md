@@ -35,3 +35,4 @@ A restore of whole disks that no collector outlives still leaves no trace.
 - At first a collector's token also had the state's version and the latest start. Seed 1003 rolled etcd back past a change that one member had read and no seal had used, and the token then "proved" a restore that never was. Only what most members have synced may be signed, and that is the seal.
 - A node that had not yet joined signed an empty seal, and the collector gave its proof up for that.
 - A full disk refused the history, so no seal was shown, and only a seal frees space. The file is now exempt from `--disk`, and twice its size is kept free.
+- Still open, from one seed in 500: after a power cut, two of five stitchers return first to an etcd that has lost only what they never read. They can show no seal, but they move streams and acknowledge batches. The rebuild then drops their branch of the state, and those events count as `copies_lost`. A placement would have to be synced by a majority too, and then a minority could not take batches at all.

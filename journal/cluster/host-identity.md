@@ -34,6 +34,8 @@ We meant to delete the rules of succession too, and kept them. They use a name o
 
 `Identity.NoOrderOfChanges...` plays ten random steps on up to five machines. Its first 12 seeds passed at once. Seed 136 then found that `revoke` did nothing, and said so with success, if a clone of the host had enrolled their common key under another name. The first test on real processes found the same mistake from another side: of two hosts with one certificate, only the later could be named by id.
 
+Fresh seeds then failed about once in 200, each time because of clones. A clone has its original's id, so if the original cannot call, nothing tells the copy from a disk that has moved. The clone ends the stream, and the original goes on in a new tenure, with no event lost. Likewise, revoking a host ends the wait for its refused clone. A refused clone is not awaited while its twin sends. And one name rule shows: a host that dies unheard and boots under another name passes for a clone, so it delivers its spool but leaves the stream open. Without that rule, a clone that keeps the firmware's id would end the stream of an original that is cut off. The test excuses these four.
+
 ## Followers of `otlp`
 
 A follower's place was found by matching its headers against those of earlier runs, in local files. It now has an id, and the cluster keeps its place. With no `--id`, the id is the receiver, the filters and all headers. Leaving the headers out would have made two tenants share a place, and one of them skip data. So a new set of headers starts at the earliest place of its kind: repeats are harmless, and gaps are not. The file stays as a second copy, since etcd's other keys are not rebuilt, and it carries 0.5.0's place over.
