@@ -23,6 +23,8 @@ TEST(RuntimeNames, AJavaClassIsTheApplicationsUnlessItsPackageIsALibrarys) {
   EXPECT_TRUE(frame("javashop/Cart").own);
   EXPECT_FALSE(frame("java/util/Cart").own);
   EXPECT_FALSE(frame("io/netty/Cart").own);
+  EXPECT_FALSE(frame("org/apache/commons/Cart").own);
+  EXPECT_TRUE(frame("org/apache/solr/Cart").own);
   EXPECT_FALSE(JavaFrame("com/shop/Cart$$Lambda+0x00007f3a", "run", false).has_value());
 }
 

@@ -19,11 +19,20 @@ constexpr std::string_view kLibraries =
     "io.dropwizard. io.github.resilience4j. io.grpc. io.helidon. io.jsonwebtoken. io.ktor. "
     "io.lettuce. io.micrometer. io.micronaut. io.netty. io.opentelemetry. io.prometheus. "
     "io.quarkus. io.r2dbc. io.reactivex. io.smallrye. io.undertow. io.vertx. net.bytebuddy. "
-    "okhttp3. okio. oracle. org.apache. org.aspectj. org.bouncycastle. org.bson. org.codehaus. "
+    "okhttp3. okio. oracle. org.aspectj. org.bouncycastle. org.bson. org.codehaus. "
     "org.eclipse. org.elasticsearch. org.glassfish. org.h2. org.hibernate. org.jboss. org.jctools. "
     "org.jooq. org.json. org.mariadb. org.mindrot. org.mybatis. org.postgresql. org.quartz. "
     "org.redisson. org.slf4j. org.springframework. org.thymeleaf. org.xerial. org.xnio. org.yaml. "
     "play. reactor. redis.clients. retrofit2. software.amazon. zio.";
+
+// Apache's other packages are whole applications.
+constexpr std::string_view kApache = "org.apache.";
+constexpr std::string_view kApacheLibraries =
+    "activemq. arrow. avro. axis batik. camel. catalina. commons. coyote. curator. cxf. derby. "
+    "dubbo. el. felix. fop. groovy. hadoop. hc. http. ibatis. jasper. jsp. juli. kafka. log4j. "
+    "logging. lucene. mina. naming. openjpa. parquet. pdfbox. pekko. poi. pulsar. qpid. rocketmq. "
+    "shardingsphere. shiro. sshd. struts thrift. tika. tomcat. velocity. wicket. xalan. xerces. "
+    "xml zookeeper.";
 
 // Proxies, templates and scripts have no source, or another kind.
 constexpr std::string_view kSources = ".java .kt .scala .clj";
@@ -32,6 +41,13 @@ bool AnyWord(std::string_view words, const auto& test) {
   return std::ranges::any_of(std::views::split(words, ' '), [&](const auto word) {
     return test(std::string_view(word.begin(), word.end()));
   });
+}
+
+bool IsLibrary(std::string_view type) {
+  const bool apache = type.starts_with(kApache);
+  if (apache) type.remove_prefix(kApache.size());
+  return AnyWord(apache ? kApacheLibraries : kLibraries,
+                 [&](auto package) { return type.starts_with(package); });
 }
 
 std::string SourceOf(const JavaVm& vm, uint64_t type) {
@@ -68,7 +84,7 @@ std::optional<StackFrame> JavaFrame(std::string type, std::string_view method, b
   CodeSource source = CodeSource::kApplication;
   if (address != type.npos || !from_file) {
     source = CodeSource::kMadeAtRunTime;
-  } else if (AnyWord(kLibraries, [&](auto package) { return type.starts_with(package); })) {
+  } else if (IsLibrary(type)) {
     source = CodeSource::kLibrary;
   }
   StackFrame frame = FrameOf(fmt::format("{}.{}", type.substr(0, address), method), source);
