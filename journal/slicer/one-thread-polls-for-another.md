@@ -13,7 +13,7 @@ That was the smaller of two causes. A small case with a real Varnish gave the ca
 | Varnish reads chunks' sizes a byte at a time. Once a size had not been copied, the framer looked for the last chunk at the end of one transfer, and missed it. The next reply's end then passed for it, and every later answer on that connection went to the call before | The framer keeps the last six bytes across transfers. With another reply owed it gives up, as it already did in mid-reply | 1 of 60 |
 | A wait is the call's if the answer's last byte ends it, or if it is on a socket. A futex wait that only the first bytes ended was neither | See below | 8 of 60 |
 
-With both, none is wrong.
+With both, none is wrong. Before a real MediaWiki the second cause mattered more. There Varnish had 46% of a profile of PHP's requests, and now PHP leads it with 56%.
 
 ## Options for the second
 

@@ -13,4 +13,4 @@
 **Two untraced neighbours** still had one blamed for both. A switch for each would be an event for every task on the machine, and leaving the others' time with no holder would make the answer vague for eight workers of one name.
 So each CPU also sums the time of two, and a thread that gets its own CPU back is told of them as if each had had one turn. That uses the fields for the last traced thread, which were idle in this case, so neither the format nor the slicer changed.
 
-**Tests.** `Holders.SoItIsIfATracedThreadCameNext`; `graphs/two_neighbours`. With four, only 2 to 5 of 12 waits are shared evenly: `graphs/four_neighbours` is expected to fail.
+**Tests.** `Holders.AnUntracedTaskIsBlamedOnlyForItsTurnIfATracedThreadCameNext`; `graphs/two_neighbours`. More neighbours needed [a new event](../../slicer/neighbours-and-quotas.md).

@@ -15,6 +15,8 @@
 The first was built and dropped. It gave 19 of 20 such requests to their timer on an idle server, and 48 of 60 with four in hand.
 But 5 of 20 requests that awaited a call of 600 ms and then slept for 100 ms became a sleep. One of those had no time limit at all, and met another timer of the loop.
 
+Such a call is now [marked as inferred](../../slicer/evidence-of-waits.md), and the verdict says "perhaps".
+
 **Cost:** none.
 
 **Test.** `graphs/unawaited_call`, expected to fail.

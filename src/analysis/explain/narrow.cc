@@ -71,6 +71,16 @@ Items WithAHolder(const Items& items, Kind kind) {
   return sample ? known : items;
 }
 
+// Threads with several names may be one neighbour's. The busiest then stands for them.
+Items AdoptProcess(const Items& items, Owner& owner) {
+  Owner other = owner;
+  const Items process = Adopt(items, &Owner::holder_pid, kMost, other);
+  const auto waits = [&](Item item) { return item->first.pid == other.holder_pid; };
+  if (std::ranges::any_of(items, waits) || Adopt(process, &Owner::holder, 0, owner).empty())
+    return {};
+  return process;
+}
+
 void DescribeHolder(const Items& items, Owner& owner) {
   // A long hold leaves a convoy of short ones behind, so its holder may have under half.
   const auto holders = Ranked(items, &Owner::holder);
@@ -78,6 +88,11 @@ void DescribeHolder(const Items& items, Owner& owner) {
   // A pool's workers all hold it up, and the busiest of them is no culprit.
   const double part = owner.kind == Kind::kQueue ? kNearlyAll : clear ? kOwnLock : kMost;
   Items held = Adopt(items, &Owner::holder, part, owner);
+  if (held.empty() && owner.kind == Kind::kRunqueue && !owner.host.empty())
+    held = AdoptProcess(items, owner);
+  if (Owner of_holder;
+      !Adopt(held, &Owner::guess, kMost, of_holder).empty() && owner.guess == Guess::kNone)
+    owner.guess = of_holder.guess;
   Adopt(held, &Owner::holder_unit, kMost, owner);
   if (!owner.host.empty()) {
     const Items process = Adopt(held, &Owner::holder_pid, kMost, owner);
@@ -226,7 +241,10 @@ class Narrower {
     double named = 0;
     for (const auto& [holder, ns] : holders) named += ns;
     // Else it is a crowd.
-    for (size_t i = 1; i < holders.size() && named >= kNearlyAll * total; ++i)
+    Owner taker = place;
+    const bool one_process = place.kind == Kind::kRunqueue && !place.host.empty() &&
+                             Sum(AdoptProcess(items, taker)) >= named;
+    for (size_t i = 1; i < holders.size() && named >= kNearlyAll * total && !one_process; ++i)
       Emit(Extract(items, &Owner::holder, holders[i].first), place);
     Emit(items, place);
   }
@@ -234,6 +252,7 @@ class Narrower {
   void Emit(const Items& items, Owner owner) {
     Adopt(items, &Owner::endpoint, kMost, owner);
     Adopt(items, &Owner::reason, kOwnLock, owner);
+    Adopt(items, &Owner::guess, kMost, owner);
     if (owner.kind != Kind::kNetwork || !IsBetweenTiers(owner)) {
       Adopt(items, &Owner::unit, kNearlyAll, owner);
       Adopt(items, &Owner::label, kMost, owner);

@@ -25,6 +25,16 @@ struct BasicPlace {
 };
 using Place = BasicPlace<std::string_view>;
 
+// What of an owner is only inferred: its holder, its kind, or that the request awaited it.
+enum class Guess : uint8_t { kNone, kHolder, kKind, kAwaited };
+inline constexpr std::array<std::string_view, 4> kGuessNames = {"", "holder", "kind", "awaited"};
+
+inline Guess GuessOf(const Segment& segment) {
+  if (segment.kind_evidence != Evidence::kProven)
+    return segment.call != kNone ? Guess::kAwaited : Guess::kKind;
+  return segment.holder_evidence != Evidence::kProven ? Guess::kHolder : Guess::kNone;
+}
+
 // A field that is 0 or empty is unknown, or stands for many values.
 template <typename Name>
 struct BasicOwner {
@@ -59,6 +69,7 @@ struct BasicOwner {
   Name awaited{};  // The peer that the holder was waiting for, where no trail leads on.
   Name stack{};    // These two are only of open hops: from the library's entry on.
   Name holder_stack{};
+  Guess guess = Guess::kNone;
 
   auto operator<=>(const BasicOwner&) const = default;
 };
@@ -98,6 +109,7 @@ BasicOwner<Name> OwnerOf(const Hop& hop, const Segment& segment, Kind kind, Inte
   if (kind == Kind::kExternal && segment.call != kNone) {
     owner.label = intern(EndpointText(hop.calls[segment.call].server));
   }
+  owner.guess = GuessOf(segment);
   if (segment.call != kNone) return owner;
   if (segment.actor != kNone) {
     const Actor& actor = hop.actors[segment.actor];

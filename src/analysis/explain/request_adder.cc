@@ -50,7 +50,8 @@ void GrowTo(std::vector<T>& items, size_t size) {
 [[gnu::always_inline]] uint64_t KeyOfWork(const Hop& hop, const Segment& segment,
                                           const Step& step) {
   uint64_t key = Pair(Quad(step.kind, step.reason, segment.doing, segment.reason),
-                      step.kind == Kind::kCpu ? 0 : segment.syscall);
+                      (step.kind == Kind::kCpu ? 0 : segment.syscall) |
+                          static_cast<uint32_t>(GuessOf(segment)) << 16);
   if (segment.actor != kNone) key += KeyOf(hop.actors[segment.actor]);
   if (segment.lock != kNone) key += KeyOf(hop.locks[segment.lock]) * 3;
   if (segment.holder != kNone) {
@@ -59,8 +60,17 @@ void GrowTo(std::vector<T>& items, size_t size) {
   }
   return key;
 }
+
+// Whether the caller may have been waiting for something else while this long call was out.
+bool MayNotAwait(const Hop& caller, const Node& callee) {
+  return callee.hop.end - callee.hop.start >= kMillisecond && callee.call != kNone &&
+         std::ranges::any_of(caller.segments, [&](const Segment& segment) {
+           return segment.call == callee.call && segment.kind_evidence != Evidence::kProven;
+         });
+}
+
 uint64_t KeyOfCall(const Segment& segment, const Step& step) {
-  return Pair(Quad(step.kind, step.reason, 0, segment.reason), UINT32_MAX);
+  return Pair(Quad(step.kind, step.reason, GuessOf(segment), segment.reason), UINT32_MAX);
 }
 
 }  // namespace
@@ -214,6 +224,8 @@ RequestAdder::Visit& RequestAdder::VisitOf(const Request& request, uint32_t node
   visit.stop = known != nullptr ? *known : tables_.AddStop(key, above, node.hop);
   visit.inferred = ((node.hop.flags & kHopUnsplit) != 0) |
                    (parent != nullptr && (parent->inferred | (node.evidence != Evidence::kProven)));
+  visit.unawaited =
+      parent != nullptr && (parent->unawaited || MayNotAwait(request.nodes[node.parent].hop, node));
 }
 
 // Those off the path count too, or a parallel call that turns slow would look like a new one.
@@ -280,7 +292,7 @@ uint32_t RequestAdder::CalleeOfStep(const Step& step, const Segment& segment) co
   GrowTo(claims_, 2 * heavy.size());
   Claim* next = claims_.data();
   const auto add = [&](uint64_t key, Nanos ns, const Step* step, const Visit& at) {
-    key = Mix(key + at.stop.key);
+    key = Mix(key + at.stop.key + at.unawaited);
     *next++ = {key, ns, step, &at};
     band.rows_by_key.Prefetch(key);
   };
@@ -311,7 +323,7 @@ RequestAdder::Claim RequestAdder::RareClaim(const Request& request, const Step& 
   const Hop& hop = request.nodes[step.node].hop;
   const Segment& segment = hop.segments[step.segment];
   const Visit& at = VisitOf(request, step.node);
-  uint64_t key = at.stop.key;
+  uint64_t key = at.stop.key + at.unawaited;
   if (segment.call != kNone) {
     const uint32_t callee = step.kind == Kind::kUnknown ? CalleeOfStep(step, segment) : kNone;
     key += KeyOfCall(segment, step) + (callee != kNone ? Mix(visits_[callee].stop.host)
@@ -357,6 +369,7 @@ BasicOwner<NameId> RequestAdder::OwnerOfStep(const Request& request, const Step&
   owner.host = at.stop.host;
   owner.task = 0;
   if (step.reason != Reason::kNone) owner.reason = step.reason;
+  if (at.unawaited) owner.guess = Guess::kAwaited;
   if (step.kind == Kind::kUnknown && segment.call != kNone) {
     const uint32_t callee = CalleeOfStep(step, segment);
     owner.label = callee != kNone ? VisitOf(request, callee).stop.host

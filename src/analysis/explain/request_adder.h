@@ -26,6 +26,7 @@ class RequestAdder {
   struct Visit {
     Stop stop;                         // Its route is 0 until it is needed.
     bool inferred = false;             // Some link between it and the root is.
+    bool unawaited = false;            // Some call on that way may have been.
     uint32_t first_call = 0;           // In `callees_`.
     BandTable::Route* sums = nullptr;  // These two are set for the request's own nodes.
     TimeByKind* host_time = nullptr;

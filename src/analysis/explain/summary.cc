@@ -42,6 +42,9 @@ const Segment* ComputingOrItsWait(const Hop& hop) {
     computing += computes(one) ? one.duration : 0;
     ready += is_ready(one) ? one.duration : 0;
   }
+  // A moment on a CPU, as for a signal, is not what has kept it.
+  const Segment& longest = *std::ranges::max_element(hop.segments, {}, &Segment::duration);
+  if (longest.duration > kStarved * (computing + ready)) return &longest;
   if (ready == 0) return nullptr;
   const bool starved = ready > kStarved * computing;
   return &*std::ranges::max_element(hop.segments, {}, [&](const Segment& one) {

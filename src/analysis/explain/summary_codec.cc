@@ -46,8 +46,9 @@ template <typename K>
     kind(place->kind);
   }
   for (auto* field : {&key.awaited, &key.stack, &key.holder_stack}) name(*field);
+  number(key.guess);
 }
-constexpr size_t kOptionalFields = 31;
+constexpr size_t kOptionalFields = 32;
 
 // So that kUnknown is 0.
 uint64_t Flipped(Kind kind) {
@@ -432,6 +433,7 @@ class Decoder {
         [&](Kind& kind) { kind = ToKind(next()); },
         [&](uint16_t& syscall) { syscall = next() - 1; });
     Below(static_cast<uint64_t>(owner.reason), kReasonNames.size());
+    Below(static_cast<uint64_t>(owner.guess), kGuessNames.size());
     if (unvetted_ && owner.lock != 0) tables_.may_name_file[owner.label] = false;
     if (unvetted_ && MayNameFile(owner)) tables_.may_name_file.try_emplace(owner.label, true);
     return owner;

@@ -84,7 +84,8 @@ BasicOwner<To> Renamed(const BasicOwner<From>& owner, Rename&& rename) {
           rename(owner.endpoint),
           rename(owner.awaited),
           rename(owner.stack),
-          rename(owner.holder_stack)};
+          rename(owner.holder_stack),
+          owner.guess};
 }
 
 // Of a few values that are at hand in registers.
@@ -121,7 +122,7 @@ inline uint64_t KeyOf(const Endpoint& server) {
                       Pair(key.felt.tier, key.felt.host), Pair(key.behind.tier, key.behind.host),
                       Pair(key.ahead.tier, key.ahead.host),
                       Pair(Quad(key.kind, key.doing, key.reason, key.felt.kind),
-                           Quad(key.behind.kind, key.ahead.kind, key.syscall, 0)));
+                           Quad(key.behind.kind, key.ahead.kind, key.syscall, key.guess)));
 }
 
 // Each owner once, so that a row holds a number. Many bands have the same owners.

@@ -46,6 +46,7 @@ struct Thread {
   Carrier carrier;
   OpenSlice work;
   ThreadSched sched;
+  ThreadPath path;
   ThreadLink link;
   ThreadInfo info;
   Task task;
@@ -89,11 +90,11 @@ struct Process {
   Nanos seen = 0;
   std::vector<Ref<OpenHop>> serving;  // Hops with no reply, the oldest first.
   Nanos oldest_read = 0;              // Of its open hops, as of the last upkeep.
-  Nanos wrote_late = 0;               // When it last wrote something that might get a trail.
   Nanos new_program = 0;              // When its program was started, until that has served.
   ServerSet background;               // Those that it has called for no request.
-  Passages passages;
+  std::vector<Passage> releases;      // The latest.
   Shift shift;
+  ProcessPath path;
   ProcessLink link;
   ProcessTasks tasks;
   ProcessExchange exchange;

@@ -59,7 +59,7 @@ void WriteToUndefined(Host& host, const Thread& thread, Id object) {
 }
 
 [[gnu::noinline]] void EnterWrite(Host& host, Thread& thread, const Event& event) {
-  thread.sched.retry = 0;
+  NoteProgress(thread);
   Object* const known = Touch(host, event.object);
   if (known == nullptr) return WriteToUndefined(host, thread, event.object);
   Object& object = *known;
@@ -118,8 +118,7 @@ void BeginCall(Thread& thread, const Event& event) {
   thread.entered = event.time;
   thread.work.before_call = thread.work.events;
   thread.slept = false;
-  thread.sched.wants_lock = thread.sched.queued = false;
-  thread.sched.early_waker = 0;
+  NoteCall(thread);
 }
 
 template <Op op>
@@ -252,6 +251,8 @@ void ApplyOther(Host& host, Thread& thread, const Event& event, uint64_t checksu
     SwitchOut(host, thread, event);
   } else if constexpr (type == Type::kSwitchIn) {
     SwitchIn(thread, event);
+  } else if constexpr (type == Type::kCpuWait) {
+    NoteCpuWait(host, event);
   } else if constexpr (type == Type::kSample) {
     if (Object* stack = host.objects.Find(event.object)) stack->seen = event.time;
     host.samples.Add(event, TaskOrThread(host, static_cast<Id>(event.value)));
@@ -292,6 +293,7 @@ void ApplyOther(Host& host, Thread& thread, const Event& event, uint64_t checksu
     CloseSlice(host, thread);
     thread.work.job = {};
     thread.ended = true;
+    NoteEnd(thread, event.time);
     EndShift(host, thread);
     NoteThreadsEnd(host, thread);
   }
@@ -440,7 +442,7 @@ void ApplyQuietRun(Thread& thread, QuietRun run, uint64_t checksum) {
   thread.work.events += {run.events(), checksum};
   thread.op = Op::kOther;
   thread.syscall = Segment::kNoSyscall;
-  if (run.wrote()) thread.sched.retry = 0;
+  if (run.wrote()) NoteProgress(thread);
 }
 
 uint64_t Apply(Host& host, std::span<const Marker> markers, const QuietRun* runs,

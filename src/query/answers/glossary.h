@@ -8,6 +8,9 @@
 namespace stitch {
 
 bool IsTheGil(const Owner& lock);
+
+// What of the cause is still only inferred, given its stacks.
+Guess GuessOf(const Cause& cause);
 // Whether a `wait` is for a database's lock on a row or table.
 bool IsASessionsLock(const Cause& cause);
 

@@ -346,6 +346,7 @@ void WriteOwner(JsonWriter& json, const Owner& owner, const Functions& functions
                owner.label);
   json.IfAny("function", functions.own)
       .IfAny("reason", kReasonNames[static_cast<size_t>(owner.reason)])
+      .IfAny("inferred", kGuessNames[static_cast<size_t>(owner.guess)])
       .IfAny("task", owner.task)
       .IfAny("unit", owner.unit)
       .IfAny("inner_pid", owner.inner_pid);

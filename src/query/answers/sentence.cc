@@ -89,6 +89,12 @@ bool IsOwnTimer(const Owner& owner) {
   return owner.kind == Kind::kSleep && SyscallName(owner.syscall).starts_with("epoll");
 }
 
+// The threads and their place are sure, and their wait is only like a lock or a sleep.
+bool IsOnlyLike(const Cause& cause) {
+  return GuessOf(cause) == Guess::kKind &&
+         (cause.owner.kind == Kind::kLock || cause.owner.kind == Kind::kSleep);
+}
+
 std::string What(const Cause& cause) {
   const Owner& owner = cause.owner;
   if (IsOwnTimer(owner)) return "sleeping on a timer with which the server itself delays requests";
@@ -215,8 +221,12 @@ std::string Holder(const Cause& cause) {
     return fmt::format(", {} threads that were {}{}", role, doing, In(where));
   }
   const bool obvious = doing.empty() || owner.kind == Kind::kRunqueue;
-  return fmt::format(", {} {}{}{}{}", role, HolderName(owner), obvious ? "" : " (" + doing + ")",
-                     In(where, owner.syscall),
+  std::string name = HolderName(owner);
+  if (owner.kind == Kind::kRunqueue && owner.holder_tid == 0 && owner.holder_task == 0 &&
+      owner.holder_pid != 0 && owner.holder_pid != owner.pid)
+    name += fmt::format(" and other threads of process {}", owner.holder_pid);
+  return fmt::format(", {}{} {}{}{}{}", GuessOf(cause) == Guess::kHolder ? "perhaps " : "", role,
+                     name, obvious ? "" : " (" + doing + ")", In(where, owner.syscall),
                      cause.holder_serves ? Serving(*cause.holder_serves) : "");
 }
 
@@ -349,13 +359,30 @@ const Cause* SecondCause(const std::vector<Cause>& causes) {
   return code == causes.end() ? nullptr : &*code;
 }
 
+// A share is only perhaps what its cause says, if the kind of time is inferred.
+std::string Perhaps(const Cause& cause) {
+  const bool doubted = GuessOf(cause) >= Guess::kKind && !IsOnlyLike(cause);
+  return (doubted ? "perhaps " : "") + Describe(cause);
+}
+
+// What was seen, where a kind is inferred from it.
+std::string_view SeenText(const Cause& cause) {
+  const Owner& owner = cause.owner;
+  if (GuessOf(cause) == Guess::kAwaited)
+    return "a timer follows that call, and may be all that requests wait for";
+  if (GuessOf(cause) != Guess::kKind) return "";
+  if (owner.kind == Kind::kSleep)
+    return "only a timer was seen to end that wait, which may be for something that never comes";
+  return owner.kind == Kind::kLock ? "no lock was seen, only which thread ends that wait" : "";
+}
+
 std::string HungShares(const Verdict& verdict) {
   const std::vector<Cause>& causes = verdict.causes;
   if (causes.size() == 1 || causes[1].share < kSecondCause || causes[1].open_hops == 0)
-    return Describe(causes[0]);
+    return Perhaps(causes[0]);
   const bool unexplained = causes[1].share > causes[0].share;
-  return fmt::format("{} of it is {}; {} is {}{}", Percent(causes[0].share), Describe(causes[0]),
-                     Percent(causes[1].share), Describe(causes[1]),
+  return fmt::format("{} of it is {}; {} is {}{}", Percent(causes[0].share), Perhaps(causes[0]),
+                     Percent(causes[1].share), Perhaps(causes[1]),
                      unexplained ? ", perhaps for a connection that those keep" : "");
 }
 
@@ -374,7 +401,7 @@ std::string Shares(const Finding& finding) {
   const Cause& first = causes[0];
   std::string text = fmt::format("{}{:.0f}% of it is {}",
                                  first.share < kScattered ? "it has no one cause, and only " : "",
-                                 100 * first.share, Describe(first));
+                                 100 * first.share, Perhaps(first));
   const bool told = first.pool || first.blocker ||
                     (first.operation && first.operation->name == first.owner.endpoint);
   if (!first.owner.endpoint.empty() && !told && !finding.about.traffic.endpoint &&
@@ -396,7 +423,7 @@ std::string Shares(const Finding& finding) {
     text += fmt::format(", and their time is mostly {}", Describe(first.via[0]));
   }
   if (const Cause* second = SecondCause(causes)) {
-    text += fmt::format("; {:.0f}% is {}", 100 * second->share, Describe(*second));
+    text += fmt::format("; {:.0f}% is {}", 100 * second->share, Perhaps(*second));
   }
   return text;
 }
@@ -484,8 +511,9 @@ std::string Describe(const Cause& cause) {
                                     ? ""
                                     : In(cause.where, owner.syscall);
   std::string text = IsBetweenTiers(owner) ? Between(cause)
-                                           : fmt::format("{} {}{}{}", Who(owner), What(cause),
-                                                         own_place, Holder(cause));
+                                           : fmt::format("{} {}{}{}{}", Who(owner),
+                                                         IsOnlyLike(cause) ? "perhaps " : "",
+                                                         What(cause), own_place, Holder(cause));
   if (owner.reason != Reason::kNone) {
     // A young process is a circumstance, which may or may not be why it was slow.
     const char* link = owner.reason == Reason::kJustStarted ? "in " : "because of ";
@@ -561,7 +589,8 @@ std::string FailureCause(const Failures& failures) {
 }
 
 Evidence EvidenceOf(const Cause& cause) {
-  return cause.inferred > kDoubtful * cause.ns ? Evidence::kInferred : Evidence::kProven;
+  const bool inferred = cause.inferred > kDoubtful * cause.ns || GuessOf(cause) != Guess::kNone;
+  return inferred ? Evidence::kInferred : Evidence::kProven;
 }
 
 std::string_view ChangeOf(const Finding& finding) {
@@ -585,6 +614,7 @@ std::vector<std::string> CauseDoubts(const Finding& finding) {
     const Owner& owner = first.owner;
     if (first.doubtful > first.ns / 2)
       doubts.emplace_back("some links on the way to it are inferred");
+    if (const std::string_view seen = SeenText(first); !seen.empty()) doubts.emplace_back(seen);
     const bool waits = owner.kind == Kind::kQueue || owner.kind == Kind::kWait;
     if (waits && !IsBehindARequest(owner) && !first.calls && !first.pool && !first.blocker &&
         !first.ceiling && !first.reconnects && !first.holder_serves && !first.ceased &&

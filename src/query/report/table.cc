@@ -36,6 +36,8 @@ std::string DetailCell(const Json& row) {
                       holder.contains("syscall") ? ": " + Cell(holder.at("syscall")) : ""));
     }
   }
+  if (row.contains("inferred"))
+    words.push_back(fmt::format("[{} inferred]", Cell(row.at("inferred"))));
   return fmt::to_string(fmt::join(words, " "));
 }
 

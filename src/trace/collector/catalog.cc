@@ -31,7 +31,7 @@ void DropNotes(Map& map, uint32_t now) {
 
 bool NamesThread(Type type) {
   return type == Type::kSwitchOut || type == Type::kSwitchIn || type == Type::kWake ||
-         type == Type::kFork;
+         type == Type::kFork || type == Type::kCpuWait;
 }
 
 }  // namespace
@@ -212,7 +212,7 @@ void Catalog::Introduce(Event& event, Batch& batch) {
   if (event.type == Type::kNote) IntroduceObject(event.position, batch);
   if (NamesThread(event.type)) {
     if (event.object != 0) IntroduceThread(event.object, batch);
-    if (event.type == Type::kSwitchIn && event.position != 0)
+    if ((event.type == Type::kSwitchIn || event.type == Type::kCpuWait) && event.position != 0)
       IntroduceThread(event.position, batch);
   } else if (event.object != 0) {
     if (const auto found = objects_.find(event.object); found != objects_.end()) {

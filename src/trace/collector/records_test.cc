@@ -33,7 +33,8 @@ TEST(Records, EnumsMirrorTheEventModel) {
                     {EV_TASK, kTask},
                     {EV_SAMPLE, kSample},
                     {EV_SOCKET, kSocket},
-                    {EV_STATE, kState}});
+                    {EV_STATE, kState},
+                    {EV_CPU_WAIT, kCpuWait}});
   ExpectSame<Reason>({{REASON_FROZEN, Reason::kFrozen},
                       {REASON_STOPPED, Reason::kStopped},
                       {REASON_OVERSLEPT, Reason::kOverslept}});

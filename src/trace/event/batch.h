@@ -33,7 +33,7 @@ inline constexpr size_t kMaxBatchEvents = 1 << 17;
 inline constexpr size_t kMaxBatchBytes = 3 << 20;
 inline constexpr size_t kMaxNameBytes = 255;
 inline constexpr size_t kMaxStackBytes = 2048;
-inline constexpr uint8_t kBatchVersion = 5;
+inline constexpr uint8_t kBatchVersion = 6;
 // A definition is sent with an id's first use in each period of this length, and after a gap. So a
 // reader may forget an id that has been quiet for longer.
 inline constexpr Nanos kDefinitionPeriod = 10 * kSecond;

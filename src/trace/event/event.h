@@ -26,8 +26,8 @@ enum class Type : uint8_t {
   kSwitchIn,   // `thread` gets a CPU. `object` is the thread that had it, 0 if it was idle. After
                // an untraced thread, it is the untraced one that had most of that CPU lately. Then
                // `position`, unless 0, is the traced thread that left the CPU `value` times
-               // kUntracedUnit ago, rounded down. Or it is a second untraced one, which had all but
-               // so much of the time since `thread` left.
+               // kUntracedUnit ago, rounded down. Before version 6 it may be a second untraced one,
+               // which had all but so much of the time since `thread` left.
   kWake,       // `thread` wakes the thread `object`. `thread` is 0 for an interrupt.
   kArrive,     // Data reaches the socket `object`, up to offset `position`. `thread` is 0.
   kFork,       // `thread` starts the thread or process `object`.
@@ -43,8 +43,12 @@ enum class Type : uint8_t {
   kState,      // The socket `object` changes its state: see socket_state.h.
   kServes,     // The call on the socket `object` is for a known request: see serves.h.
   kCode,       // The reply in the next kFrame of the socket `object` has the Code `position`.
+  kCpuWait,    // Tells of `value` times kUntracedUnit before a kSwitchIn. `thread` is 0. If `flags`
+               // is Off::kThrottled, a quota held the thread `object` for so much of its wait. Else
+               // that switch will name the untraced `object`, and the untraced `position` had so
+               // much of the CPU lately. With a `position` of 0, all others had.
 };
-inline constexpr Type kLastType = Type::kCode;
+inline constexpr Type kLastType = Type::kCpuWait;
 
 // What a system call does, whichever call it is. Enter and exit both carry `op` and `object`.
 enum class Op : uint8_t {

@@ -16,8 +16,8 @@ namespace {
 
 constexpr std::string_view kMagic = "STSPOOL";
 constexpr uint8_t kOldestVersion = 1;
-constexpr uint8_t kVersion = 3;
-static_assert(kBatchVersion == 5, "raise kVersion too, or older collectors delete these batches");
+constexpr uint8_t kVersion = 4;
+static_assert(kBatchVersion == 6, "raise kVersion too, or older collectors delete these batches");
 constexpr uint64_t kBlockBytes = 4096;
 constexpr size_t kMaxLengthBytes = 4;
 constexpr uint64_t kSmallFileBytes = 128 << 10;

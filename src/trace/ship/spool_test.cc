@@ -12,7 +12,7 @@ namespace {
 
 TEST(Spool, AnotherVersionIsRefusedAndNotTakenForDamage) {
   WireWriter note;
-  note.Raw("STSPOOL\x04");
+  note.Raw("STSPOOL\x05");
   note.Fixed(Nanos{5});
   const uint64_t checksum = HashBytes(note.view());
   for (const bool sound : {true, false}) {
@@ -70,7 +70,7 @@ TEST(Spool, NoBatchIsWrittenWithoutANoteThatStopsOlderCollectors) {
   const Bytes note = host.disk().Read("00000000000000ab.measured", 0, 4096);
   ASSERT_GE(note.size(), 24);
   const std::string_view body = note.view().substr(0, note.size() - 8);
-  EXPECT_TRUE(body.starts_with("STSPOOL\x03"));
+  EXPECT_TRUE(body.starts_with("STSPOOL\x04"));
   EXPECT_EQ(WireReader(note.view().substr(body.size())).Fixed<uint64_t>(), HashBytes(body));
 }
 

@@ -22,7 +22,7 @@ class Handler(http.server.BaseHTTPRequestHandler):
 http.server.HTTPServer(("127.0.0.1", 8001), Handler).serve_forever()
 """
 PIN = ["taskset", "-c", str(max(os.sched_getaffinity(0)))]
-NAMES = os.environ.get("NEIGHBOURS", "left right").split()
+NAMES = "left", "right"
 SPIN = "while [ ! -e go ]; do sleep 0.1; done; while :; do :; done"
 
 rig = Rig()

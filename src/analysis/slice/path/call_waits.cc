@@ -140,7 +140,7 @@ bool PathFinder::AddBackOff(Nanos begin) {
     const Refusal* refusal = RefusalBeforeCall(begin);
     if (refusal == nullptr) return false;
     AddDetail(begin, cursor_,
-              {.owner = {.actor = thread_, .kind = Kind::kExternal},
+              {.owner = {.actor = thread_, .kind = Kind::kExternal, .basis = Basis::kMeanwhile},
                .lead = LeadIndex({{}, cursor_ - begin, Evidence::kInferred, refusal->server}),
                .reason = Reason::kRefused});
     cursor_ = begin;

@@ -20,7 +20,7 @@ Nanos TookWork(const Thread& thread, const OpenHop& open) {
   const Nanos woken = timeline[index + 1].start;
   const bool was_free = rest.state == State::kUnborn
                             ? rest.other == open.reader
-                            : thread.sched.serves && rest.other != 0 &&
+                            : thread.path.serves && rest.other != 0 &&
                                   (rest.state == State::kIdle || rest.state == State::kWait);
   if (!was_free || woken > std::min(open.last_read + kLongestPickUp, open.end)) return kNever;
   bool rested = false;
@@ -70,7 +70,7 @@ void EndOnItsWorker(Host& host, const OpenHop& open, Work& work) {
       open.end - open.read < kLongWait)
     return;
   if (writer != nullptr && writer != reader) {
-    if (writer->sched.serves) return;
+    if (writer->path.serves) return;
     std::erase_if(work.slices, [&](const Slice& slice) { return slice.thread == writer->id; });
     work.last_thread = reader->id;
   }
@@ -99,12 +99,12 @@ void NameUnendedSleep(Host& host, const OpenHop& open, Id worker, std::span<Shar
     if (sleep->stack != 0) break;
     const Thread* other = host.threads.Find(sample.thread);
     if (other == nullptr || other->info.process != open.process) continue;
-    const auto& [time, route, syscall] = other->sched.outlasted;
+    const auto& [time, route, syscall] = other->path.outlasted;
     if (sample.begin < time && time < sample.end && route == open.route &&
         syscall == sleep->owner.syscall)
       sleep->stack = sample.stack;
   }
-  thread->sched.outlasted = {open.end, open.route, sleep->owner.syscall};
+  thread->path.outlasted = {open.end, open.route, sleep->owner.syscall};
 }
 
 }  // namespace stitch::slice

@@ -4,7 +4,6 @@
 #include <cerrno>
 
 #include "analysis/slice/trace_test.h"
-#include "base/core/known_bug.h"
 
 namespace stitch {
 namespace {
@@ -55,7 +54,7 @@ TEST_F(Endings, AWaitForASignalThatItsOwnAlarmEndsIsALock) {
   EXPECT_EQ(Spent(Reply(), Kind::kLock), 9'000);
 }
 
-TEST_F(Endings, SoItIsIfTheSignalIsReadOnlyAfterTheErrorReply) {
+TEST_F(Endings, AWaitForASignalIsALockThoughItsAlarmIsReadOnlyAfterTheErrorReply) {
   trace.Block(waiter, Op::kPoll).At(9'010).Unblock(waiter, -EINTR).Write(waiter, client);
   trace.Read(waiter, client, -EAGAIN).Poll(waiter).Read(waiter, other, kOneSignal);
   EXPECT_EQ(Spent(trace.Slice().hops.at(0), Kind::kLock), 9'000);
@@ -158,8 +157,7 @@ TEST_F(Endings, AWaitInTimedRoundsIsForTheThreadThatEndsTheLast) {
   }
   trace.Block(waiter, Op::kFutexWait, lock, 0, kTimed | kFutexBitset);
   trace.At(3'500'000).Signal(holder, lock, waiter);
-  KnownBug("each round but the last is a sleep",
-           [&] { EXPECT_EQ(Spent(Reply(), Kind::kSleep), 0); });
+  EXPECT_EQ(Spent(Reply(), Kind::kSleep), 0);
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 
 #include "analysis/slice/path/path.h"
 #include "analysis/slice/path/transfers.h"
+#include "analysis/slice/sched/activity.h"
 
 namespace stitch::slice {
 namespace {
@@ -76,6 +77,17 @@ bool PathFinder::IsLoop(const Thread& thread) const {
   return (thread.link.juggles && !IsTask(thread)) || IsMigrating(thread);
 }
 
+// Whether a wait only held up what the thread was doing, so that its time before still counts.
+bool PathFinder::IsHoldUp(const Thread& thread, const Activity& wait, Interval time) const {
+  if (wait.state != State::kWait || wait.other == 0) return false;
+  if (wait.awaited == Awaited::kLock) return true;
+  // A runtime that gives each thread a word of its own uses a shared one to stop them all.
+  const Object* word = thread.sched.told ? host_.objects.Find(wait.object) : nullptr;
+  if (word != nullptr && word->futex.shared) return true;
+  return in_order_ && IsMigrating(thread) && !KeepsTimers(thread) &&
+         8 * (time.end - time.begin) < work_->end - time.end;
+}
+
 // The index, from 1, by which shares refer to a wait. 0 if there are too many.
 uint8_t PathFinder::WaitIndex(const Owner& owner) {
   const Detail wait = {owner, behind_};
@@ -130,6 +142,28 @@ void PathFinder::AddRivals(const Reading& input, Nanos woken) {
   }
 }
 
+// To the peer that had not answered when the thread's sleep ended at `woken`. Else 0.
+uint8_t PathFinder::LeadOfSilence(Id sleeper, Nanos woken, Nanos span) {
+  const std::vector<Silence>& all = host_.threads[sleeper].sched.silences;
+  const auto found = std::ranges::equal_range(all, woken, {}, &Silence::time);
+  // Nothing is awaited while a request is still being written.
+  const auto is_corked = [&](const Call& call) {
+    return call.server == found[0].peer && call.start < woken && WrittenAt(call) >= woken;
+  };
+  if (!found || std::ranges::any_of(work_->calls, is_corked)) return 0;
+  return LeadIndex({found[0].answer, span, Evidence::kInferred, found[0].peer});
+}
+
+// To the peer that the thread's call is out to, if it is asleep for that still. Else 0.
+uint8_t PathFinder::LeadOfCallOut(const Thread& thread, Nanos span) {
+  const Object* socket = AwaitedPeer(host_, thread);
+  if (socket == nullptr) return 0;
+  return LeadIndex({{WriterKey(socket->info.key, true), socket->path.last_byte + 1},
+                    span,
+                    Evidence::kInferred,
+                    socket->info.remote});
+}
+
 // `sleep` is the whole of it, and `owner` gets [begin, end).
 void PathFinder::AddAwaited(Nanos begin, Nanos end, Owner owner, const Thread& sleeper,
                             Interval sleep) {
@@ -144,6 +178,8 @@ void PathFinder::AddAwaited(Nanos begin, Nanos end, Owner owner, const Thread& s
   Detail detail = {owner};
   if (input != nullptr && input->thread == sleeper.id && sleep.end - sleep.begin >= kLongWait) {
     detail.lead = LeadIndex(*input, sleep.end - std::max(begin, sleep.begin), Evidence::kProven);
+  } else if (input == nullptr && sleep.end == host_.now) {
+    detail.lead = LeadOfCallOut(sleeper, end - begin);
   }
   AddDetail(begin, end, detail);
 }
@@ -165,9 +201,12 @@ void PathFinder::AddHeld(Nanos begin, Nanos end, Owner owner) {
   const bool waits = owner.doing == Kind::kNetwork || owner.doing == Kind::kLock ||
                      owner.doing == Kind::kWait || owner.doing == Kind::kIpc ||
                      (owner.doing == Kind::kSleep && owner.lock == 0);
+  const bool open = end == host_.now && owner.doing == Kind::kNetwork;
   const Thread* holder =
-      waits && end > begin && steps_ > 0 ? host_.threads.Find(owner.holder) : nullptr;
+      waits && end > begin && (steps_ > 0 || open) ? host_.threads.Find(owner.holder) : nullptr;
   if (holder == nullptr || begin >= visible_until_) return Add(begin, end, owner);
+  if (open)
+    return AddDetail(begin, end, {.owner = owner, .lead = LeadOfCallOut(*holder, end - begin)});
   --steps_;
   const Timeline& timeline = holder->sched.timeline;
   // The stretch may be a sample, which stands for what went on at its middle.
@@ -178,17 +217,16 @@ void PathFinder::AddHeld(Nanos begin, Nanos end, Owner owner) {
   if (activity.reason != Reason::kNone) {
     return AddDetail(begin, end, {.owner = owner, .reason = activity.reason});
   }
-  if (const auto silences =
-          std::ranges::equal_range(holder->sched.silences, whole.end, {}, &Silence::time)) {
+  if (const uint8_t lead = LeadOfSilence(holder->id, whole.end, end - begin)) {
     owner.doing = Kind::kNetwork;
-    const Lead lead = {silences[0].answer, end - begin, Evidence::kInferred, silences[0].peer};
-    return AddDetail(begin, end, {.owner = owner, .lead = LeadIndex(lead)});
+    return AddDetail(begin, end, {.owner = owner, .lead = lead});
   }
   const bool on_socket = activity.state == State::kSocket || activity.state == State::kPoll;
   const bool polled = activity.state == State::kPoll || activity.timeout_bits != 0;
   if (polled && IsLoop(*holder)) {
     // A loop that is idle holds no lock, unless a lock's own word says so.
-    if (owner.kind == Kind::kLock && owner.lock == 0) owner.kind = Kind::kWait;
+    if (owner.kind == Kind::kLock && owner.lock == 0)
+      owner.kind = Kind::kWait, owner.basis = Basis::kRecorded;
     if (activity.state == State::kPoll) owner.doing = Kind::kWait;
     return Add(begin, end, owner);
   }
@@ -312,17 +350,17 @@ bool PathFinder::AddPipelined(Nanos from, Nanos woken) {
 }
 
 // Every wake between tasks is recorded, so a task's wait is what led up to its wake, whoever did
-// that. So is a thread's wait for a loop that only takes input in for others. Says whether [begin,
-// end) was explained so.
+// that. So is a thread's wait for a loop that only takes input in for others, or for a result that
+// executors pass from thread to thread. Says whether [begin, end) was explained so.
 bool PathFinder::AddWoken(Nanos begin, Nanos end, const Activity& wait) {
   if (wait.other == 0 || end - begin < kLongWait || steps_ <= 0 || behind_ != 0 || in_order_) {
     return false;
   }
   if (thread_ < kFirstTaskId) {
     const Thread* waker = host_.threads.Find(wait.other);
-    if (wait.state != State::kWait || waker == nullptr || !waker->link.juggles ||
-        waker->link.replies)
-      return false;
+    if (wait.state != State::kWait || waker == nullptr) return false;
+    const bool for_result = wait.awaited == Awaited::kNews && IsMigrating(*waker);
+    if (!for_result && (!waker->link.juggles || waker->link.replies)) return false;
   }
   const Id task = thread_;
   const Owner owner = {.actor = task, .holder = wait.other, .kind = KindOfSleep(Kind::kWait)};
@@ -356,7 +394,7 @@ Nanos PathFinder::WalkChain(Nanos floor, Nanos end, Nanos acted) {
     if (spans == kMaxChainSpans) return SampleChain(timeline, floor, end, timer);
     KeepOrder(begin, end);
     const Owner own = {.actor = thread_, .syscall = activity.syscall, .kind = Kind::kWait};
-    if (!IsRest(activity)) {
+    if (!IsRest(activity) || IsHoldUp(*thread, activity, {start, end})) {
       AddOwn(begin, end, activity);
     } else if (activity.state == State::kTimer) {
       timer = end;
@@ -406,7 +444,9 @@ Nanos PathFinder::WalkChain(Nanos floor, Nanos end, Nanos acted) {
 // A timer of the waiting request's own process is as good as its own.
 void PathFinder::AddTimer(Nanos begin, Nanos end, const Activity& poll) {
   const uint8_t behind = std::exchange(behind_, 0);
-  Add(begin, end, {.actor = thread_, .syscall = poll.syscall, .kind = Kind::kSleep});
+  slept_since_ = begin;
+  Add(begin, end,
+      {.actor = thread_, .syscall = poll.syscall, .kind = Kind::kSleep, .basis = Basis::kTimeOut});
   behind_ = behind;
 }
 
@@ -414,14 +454,17 @@ void PathFinder::AddTimer(Nanos begin, Nanos end, const Activity& poll) {
 void PathFinder::AddOwnWait(Nanos begin, Nanos end, Owner owner, uint8_t lead) {
   if (in_order_ && lead != 0) Flush();
   const uint8_t behind = std::exchange(behind_, 0);
-  AddDetail(begin, end, {behind != 0 ? waits_[behind - 1].owner : owner, 0, lead});
+  if (behind != 0) owner = waits_[behind - 1].owner;
+  if (lead != 0 && owner.holder != 0) owner.doing = Kind::kNetwork;
+  AddDetail(begin, end, {owner, 0, lead});
   behind_ = behind;
 }
 
 // The rest of a long busy time, back to the thread's last long rest. If the chain is waiting for a
 // `timer`, polls that were set to end by then are no rests.
 Nanos PathFinder::SampleChain(const Timeline& timeline, Nanos floor, Nanos end, Nanos timer) {
-  const bool keeps_timers = KeepsTimers(*host_.threads.Find(thread_));
+  const Thread& thread = *host_.threads.Find(thread_);
+  const bool keeps_timers = KeepsTimers(thread);
   const auto for_timer = [&](const Activity& rest, Nanos begin) {
     return IsForTimer(rest, begin, timer, keeps_timers);
   };
@@ -430,7 +473,7 @@ Nanos PathFinder::SampleChain(const Timeline& timeline, Nanos floor, Nanos end, 
     const Span& before = timeline[index - 1];
     const Interval rest = {before.start, timeline[index].start};
     if (IsRest(before.activity) && !IsPause(before.activity, rest, work_->end) &&
-        !for_timer(before.activity, rest.begin))
+        !for_timer(before.activity, rest.begin) && !IsHoldUp(thread, before.activity, rest))
       break;
   }
   floor = std::max(floor, timeline[index].start);
@@ -439,7 +482,7 @@ Nanos PathFinder::SampleChain(const Timeline& timeline, Nanos floor, Nanos end, 
     if (for_timer(activity, floor)) return AddTimer(begin, until, activity);
     const Kind kind =
         IsRest(activity) && activity.state != State::kTimer ? Kind::kWait : KindOf(activity.state);
-    Add(begin, until, {.actor = thread_, .kind = kind});
+    Add(begin, until, {.actor = thread_, .kind = kind, .basis = BasisOf(activity)});
   });
   return floor;
 }

@@ -48,7 +48,7 @@ bool InBackground(Host& host, const Thread& thread) {
 // Whether it is a client's loop, or a thread that makes calls for others.
 bool BringsResults(Host& host, const Thread& thread) {
   return IsHelper(thread) &&
-         (thread.sched.epolled != 0 || (thread.sched.asking != 0 && !InBackground(host, thread)));
+         (thread.sched.epolled != 0 || (thread.path.asking != 0 && !InBackground(host, thread)));
 }
 
 // Whether the thread was started after `since`, and has no requests of its own.
@@ -89,7 +89,7 @@ enum class Hands : uint8_t {
 // Java, Python and libpq await the answer to a call in a poll, where others block in the read. A
 // poll that another thread ends is a loop's.
 bool PollsForAnAnswer(const Thread& thread, const Activity& doing) {
-  return doing.state == State::kPoll && doing.other == 0 && thread.sched.asking != 0 &&
+  return doing.state == State::kPoll && doing.other == 0 && thread.path.asking != 0 &&
          !thread.link.reads_requests && !thread.link.juggles;
 }
 
@@ -128,7 +128,7 @@ bool MayHaveLost(Host& host, const Passage& release) {
 const Passage* SkippedRelease(Host& host, const Thread& waker, Interval idle, Nanos before) {
   const Process* process = host.processes.Find(waker.info.process);
   if (process == nullptr) return nullptr;
-  const std::vector<Passage>& releases = process->passages.releases;
+  const std::vector<Passage>& releases = process->releases;
   const auto fits = [&](const Passage& release) {
     return release.time > idle.begin && release.time < before && release.waker != waker.id;
   };
@@ -143,7 +143,13 @@ void PathFinder::AddHolders(Nanos begin, Nanos end, const Activity& wait) {
   const Object* lock = host_.objects.Find(wait.object);
   const Kind kind =
       KindOfSleep(lock != nullptr && lock->futex.relay ? Kind::kLock : KindOf(wait.state));
-  const Owner unnamed = {.actor = thread_, .lock = wait.object, .kind = kind};
+  Owner unnamed = {.actor = thread_, .lock = wait.object, .kind = kind};
+  if (kind == Kind::kLock && lock != nullptr) {
+    unnamed.basis = wait.state == State::kWait                ? Basis::kTurns
+                    : lock->futex.odd                         ? Basis::kOddWord
+                    : lock->futex.for_readers >= work_->start ? Basis::kLastHolder
+                                                              : Basis::kRecorded;
+  }
   const auto add = [&](Nanos from, Nanos to, Id holder, const Activity& doing) {
     Owner owner = unnamed;
     owner.holder = holder == thread_ ? 0 : holder;
@@ -193,6 +199,34 @@ bool PathFinder::AddDeadlock(Nanos begin, const Activity& wait) {
   return true;
 }
 
+// A switch names one untraced thread for all that had the CPU, and their parts were told before it.
+void PathFinder::AddTaken(Nanos begin, Nanos end, Id taker) {
+  constexpr ptrdiff_t kSearched = 256;
+  Owner owner = {.actor = thread_, .holder = taker, .kind = Kind::kRunqueue, .doing = Kind::kCpu};
+  const std::vector<Rival>& all = host_.sched.rivals;
+  const Thread* named =
+      !all.empty() && all.back().time >= begin ? host_.threads.Find(taker) : nullptr;
+  if (named == nullptr || named->info.traced) return Add(begin, end, owner);
+  auto at = std::ranges::lower_bound(all, end - kShortestEviction, {}, &Rival::time);
+  absl::InlinedVector<Rival, 9> told;
+  Nanos total = 0;
+  for (const auto last = at + std::min(all.end() - at, kSearched); at != last; ++at) {
+    if (!told.empty() && at->time > told[0].time + kShortestEviction) break;
+    if (at->busiest == taker) total += told.emplace_back(*at).had;
+  }
+  if (total == 0 || told[0].time - total > end) return Add(begin, end, owner);
+  for (const Rival& rival : told) {
+    const double part = rival.had < total ? static_cast<double>(rival.had) / total : 1;
+    const Nanos length =
+        static_cast<Nanos>(part * static_cast<double>(end - begin)) / kTick * kTick;
+    owner.holder = rival.thread;
+    Add(end - length, end, owner);
+    end -= length;
+    total -= rival.had;
+  }
+  Add(begin, end, owner);
+}
+
 // Follows the CPU back from thread to thread. One that is not traced has no history, and gets the
 // rest.
 void PathFinder::AddEvictors(Nanos begin, Nanos end, const Activity& wait) {
@@ -213,8 +247,7 @@ void PathFinder::AddEvictors(Nanos begin, Nanos end, const Activity& wait) {
       if (run.activity.state != State::kRunning) break;
     }
     const Nanos from = std::max(begin, run.start);
-    Add(from, end,
-        {.actor = thread_, .holder = last, .kind = Kind::kRunqueue, .doing = Kind::kCpu});
+    AddTaken(from, end, last);
     end = from;
     last = run.activity.object;
     // Its own wait may tell that untraced tasks had the CPU for only the last of that time.
@@ -224,8 +257,7 @@ void PathFinder::AddEvictors(Nanos begin, Nanos end, const Activity& wait) {
     const Activity& earlier = history[waited - 1].activity;
     last = own.other;
     if (earlier.state != own.state || since <= begin) continue;
-    Add(since, end,
-        {.actor = thread_, .holder = last, .kind = Kind::kRunqueue, .doing = Kind::kCpu});
+    AddTaken(since, end, last);
     end = since;
     last = earlier.other;
   }
@@ -314,7 +346,8 @@ Nanos PathFinder::AddFileOwners(Nanos begin, Nanos end, const Object& file, cons
 
 // Blames the waker for as long as it was not itself waiting for the same thing, then its waker.
 void PathFinder::AddWakers(Nanos begin, Nanos end, const Activity& wait) {
-  Owner owner = {.actor = thread_, .lock = wait.object, .syscall = wait.syscall};
+  Owner owner = {
+      .actor = thread_, .lock = wait.object, .syscall = wait.syscall, .basis = BasisOf(wait)};
   owner.kind =
       wait.state == State::kPoll || wait.state == State::kSocket ? Kind::kWait : KindOf(wait.state);
   const Object* object = host_.objects.Find(wait.object);
@@ -327,7 +360,7 @@ void PathFinder::AddWakers(Nanos begin, Nanos end, const Activity& wait) {
     if (!object->futex.shared) owner.lock = 0;
     // A word of the sleeper's own has stood for a lock at times, but it does for futures too.
     const bool result = !object->futex.shared && last != nullptr && BringsResults(host_, *last);
-    if (object->futex.relay && !result) owner.kind = Kind::kLock;
+    if (object->futex.relay && !result) owner.kind = Kind::kLock, owner.basis = Basis::kTurns;
   }
   if (wait.state == State::kWait && wait.awaited != Awaited::kUnknown) {
     const Thread* waiter = host_.threads.Find(thread_);
@@ -336,8 +369,13 @@ void PathFinder::AddWakers(Nanos begin, Nanos end, const Activity& wait) {
     owner.kind = wait.awaited == Awaited::kLock ? Kind::kLock
                  : place && behind_ == 0        ? Kind::kQueue
                                                 : Kind::kWait;
-    if (owner.kind == Kind::kLock && last == nullptr && waiter != nullptr && end == host_.now)
+    owner.basis = Basis::kRecorded;
+    if (owner.kind == Kind::kLock && last == nullptr && waiter != nullptr && end == host_.now) {
+      // The owner at the start of the wait may have passed the lock to an earlier waiter since.
       last = StoredOwner(host_, *waiter);
+      if (last != nullptr && last->sched.unlocked > waiter->entered) last = nullptr;
+      if (last != nullptr && last->work.marked > waiter->entered) owner.basis = Basis::kPastHolder;
+    }
   }
   const bool convoy = wait.state == State::kWait && owner.kind == Kind::kLock;
   owner.kind = KindOfSleep(owner.kind);
@@ -349,6 +387,7 @@ void PathFinder::AddWakers(Nanos begin, Nanos end, const Activity& wait) {
     last = WorkerOf(host_, thread_, work_->start, end);
   if (for_signal && last != nullptr && IsNewWorker(*last, work_->start)) owner.kind = Kind::kIpc;
   const Id first = last != nullptr ? last->id : still_locked ? object->futex.acquirer : 0;
+  if (owner.kind != Kind::kLock) owner.basis = Basis::kRecorded;
   // A word of the sleeper's own may stand for a lock or a pool.
   const bool in_turn = wait.state == State::kWait && (object == nullptr || !object->futex.shared) &&
                        last != nullptr && last->link.reads_requests;
@@ -357,6 +396,8 @@ void PathFinder::AddWakers(Nanos begin, Nanos end, const Activity& wait) {
     const Nanos known_from = AddFileOwners(begin, end, *object, owner);
     return Add(begin, known_from, owner);
   }
+  if (wait.state == State::kBlocked && object != nullptr && !wait.timed)
+    owner.basis = Basis::kLastHolder;
   Nanos before = end;
   int steps = 0;
   for (Id waker = first; end > begin && steps++ < kMaxSteps;) {
@@ -385,6 +426,7 @@ void PathFinder::AddWakers(Nanos begin, Nanos end, const Activity& wait) {
         before = release->time;
         end = std::min(before, to);
         waker = release->waker;
+        if (owner.basis == Basis::kRecorded) owner.basis = Basis::kPastHolder;
         return false;
       }
       // It held nothing, and who did is not known.

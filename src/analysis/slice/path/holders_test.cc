@@ -157,14 +157,6 @@ struct Sleepers : testing::Test {
     const Id socket = trace.Outbound();
     trace.At(start).Write(thread, socket).At(end).Receive(thread, socket);
   }
-  // The chain of wakes stops short of the last sleeper, which the first wakes after a call.
-  void ForkAfterACall(Nanos time) {
-    for (size_t i = 0; i + 1 < threads.size(); ++i) {
-      trace.At(time + 10 * i).Signal(i == 0 ? slow : threads[i - 1], words[i], threads[i]);
-    }
-    Call(threads[0], time + 50, time + 200);
-    trace.Signal(threads[0], words.back(), threads.back());
-  }
   void ExpectEachWaited(Kind kind) {
     for (size_t i = 0; i < threads.size(); ++i) trace.At(4000 + i).Write(threads[i], clients[i]);
     const Sliced sliced = trace.Slice();
@@ -181,11 +173,6 @@ struct Sleepers : testing::Test {
 TEST_F(Sleepers, WhatLetsThreeThroughAtOnceIsNoLock) { ExpectWhenWokenAtOnce(3, 0, Kind::kWait); }
 
 TEST_F(Sleepers, TwoMayBeTheWaitersOfNestedLocks) { ExpectWhenWokenAtOnce(2, 1, Kind::kLock); }
-
-TEST_F(Sleepers, AThreadThatLetsASecondThroughAfterACallShowsAPool) {
-  ForkAfterACall(1010);
-  ExpectEachWaited(Kind::kWait);
-}
 
 TEST_F(Sleepers, ANewcomerThatTakesTheLockInPassingDoesNotHideItsHolder) {
   trace.At(9010).Signal(slow, words[0], threads[0]);
@@ -221,7 +208,7 @@ TEST_F(PollingHolder, StillHoldsTheLock) {
   EXPECT_EQ(Longest(sliced.hops.at(2)).doing, Kind::kNetwork);
 }
 
-TEST_F(PollingHolder, SoDoesOneInEpoll) {
+TEST_F(PollingHolder, InEpollStillHoldsTheLock) {
   const Sliced sliced = AwaitAnAnswerIn(sys::epoll_wait);
   EXPECT_EQ(Spent(sliced.hops.at(2), Kind::kLock, "slow"), 9000);
 }
@@ -240,40 +227,12 @@ TEST_F(Sleepers, ASubscriberThatTakesTheLockInPassingIsNotBlamedForItsPoll) {
   EXPECT_EQ(Spent(sliced.hops.at(2), Kind::kLock, "slow"), 9000);
 }
 
-TEST_F(Sleepers, ThatPoolsNextConvoyNeedNotShowIt) {
-  ForkAfterACall(1010);
-  for (size_t i = 0; i < threads.size(); ++i) {
-    trace.At(1500).Write(threads[i], clients[i]);
-    trace.At(1600).Receive(threads[i], clients[i]).Await(threads[i], words[i]);
-  }
-  for (size_t i = 0; i < threads.size(); ++i) {
-    trace.At(3000 + 10 * i).Signal(i == 0 ? slow : threads[i - 1], words[i], threads[i]);
-  }
-  ExpectEachWaited(Kind::kWait);
-}
-
 TEST_F(Sleepers, ALockThatIsHeldAcrossCallsIsStillALock) {
   for (size_t i = 0; i < threads.size(); ++i) {
     trace.At(1010 + 100 * i).Signal(i == 0 ? slow : threads[i - 1], words[i], threads[i]);
     Call(threads[i], 1020 + 100 * i, 1100 + 100 * i);
   }
   ExpectEachWaited(Kind::kLock);
-}
-
-TEST_F(Sleepers, ThreeWhoseCallsOverlapWereInAPoolTogether) {
-  for (size_t i = 0; i < 3; ++i) {
-    const Id user = trace.At(0).Thread("user");
-    const Id own = trace.Object(ObjectKind::kFutex);
-    trace.Receive(user, trace.Inbound())
-        .Await(user, own)
-        .At(5)
-        .Signal(trace.Thread("last"), own, user);
-    trace.At(1010 + 10 * i).Write(user, sockets[i]);
-    trace.At(1100 + 10 * i).Receive(user, sockets[i]).Signal(user, words[i], threads[i]);
-    // The pool's inner lock makes a convoy of some wakes.
-    if (i < 2) trace.At(1105 + 10 * i).Signal(threads[i], words[3 + i], threads[3 + i]);
-  }
-  ExpectEachWaited(Kind::kWait);
 }
 
 TEST_F(Sleepers, WakesInEarlierConvoysDoNotAddUpToAPool) {
@@ -335,7 +294,7 @@ TEST_F(Holders, AFileLockIsHeldByWhoeverUnlocksIt) {
 }
 
 // Python hands its interpreter lock over by a condition, as a pool does a task.
-TEST_F(Holders, AlsoIfItsWaiterHasJustWokenTheHolder) {
+TEST_F(Holders, AFileLockIsHeldByItsUnlockerThoughItsWaiterHasJustWokenThat) {
   const Id file = trace.Object(ObjectKind::kFile);
   const Id condition = trace.Object(ObjectKind::kFutex);
   trace.Call(slow, Op::kFileLock, file).Await(slow, condition).Signal(waiter, condition, slow);
@@ -369,7 +328,7 @@ TEST_F(Holders, ALockThatIsNeverReleasedIsNamedWhileHeld) {
   EXPECT_EQ(hop.segments.back().doing, Kind::kSleep);
 }
 
-TEST_F(Holders, SoIsAFileLock) {
+TEST_F(Holders, AFileLockThatIsNeverReleasedIsNamedWhileHeld) {
   const Id file = trace.Object(ObjectKind::kFile);
   trace.Call(slow, Op::kFileLock, file).Block(waiter, Op::kFileLock, file);
   sliced = trace.At(3'000'000).Slice();
@@ -416,7 +375,7 @@ TEST_F(Holders, AnUntracedTaskIsBlamedOnlySinceTheLastTracedThread) {
   EXPECT_EQ(Spent(hop, Kind::kRunqueue, "slow"), 8808);
 }
 
-TEST_F(Holders, SoItIsIfATracedThreadCameNext) {
+TEST_F(Holders, AnUntracedTaskIsBlamedOnlyForItsTurnIfATracedThreadCameNext) {
   const Id worker = trace.Neighbour("kworker");
   trace.Off(waiter, Off::kSleeping).Wake(waiter).Off(quick, Off::kPreempted, slow);
   trace.At(7800).Off(slow, Off::kSleeping);
@@ -476,9 +435,49 @@ TEST_F(BlockedLoop, AHandlerThatPollsForAnAnswerHoldsUpTheOthers) {
   EXPECT_EQ(Queued(SYS_epoll_wait, 1), 50'000);
 }
 
-TEST_F(BlockedLoop, SoDoesOneThatTimesOut) { EXPECT_EQ(Queued(SYS_epoll_pwait, 0), 50'000); }
+TEST_F(BlockedLoop, AHandlerWhosePollTimesOutHoldsUpTheOthers) {
+  EXPECT_EQ(Queued(SYS_epoll_pwait, 0), 50'000);
+}
 
 TEST_F(BlockedLoop, ALoopsOwnPollHoldsUpNobody) { EXPECT_EQ(Queued(SYS_poll, 1), 0); }
+
+TEST_F(Holders, NeighboursShareAWaitAsTheirCpuToldAndUnnamedOnesAreOthers) {
+  const Id big = trace.Neighbour("big"), small = trace.Neighbour("small");
+  trace.Off(waiter, Off::kPreempted, small).At(6'410);
+  for (const auto& [neighbour, units] : {std::pair(small, 30), {big, 50}, {Id{0}, 20}})
+    trace.Add({0, 0, big, neighbour, units, Type::kCpuWait});
+  trace.Add({0, waiter, big, 0, 0, Type::kSwitchIn});
+  const Hop hop = Reply();
+  EXPECT_EQ(Spent(hop, Kind::kRunqueue), 6'400);
+  EXPECT_NEAR(Spent(hop, Kind::kRunqueue, "big"), 3'200, 1);
+  EXPECT_NEAR(Spent(hop, Kind::kRunqueue, "small"), 1'920, 1);
+}
+
+TEST_F(Holders, AWaitForACpuIsThrottledForAsLongAsItsQueueWas) {
+  trace.Off(waiter, Off::kPreempted, slow).At(9'010);
+  trace.Add(
+      {0, 0, waiter, 0, 100, Type::kCpuWait, Op::kOther, static_cast<uint8_t>(Off::kThrottled)});
+  trace.On(waiter);
+  const Hop hop = Reply();
+  EXPECT_EQ(Spent(hop, Kind::kThrottled), 6'400);
+  EXPECT_EQ(Spent(hop, Kind::kRunqueue, "slow"), 2'600);
+}
+
+TEST_F(Holders, AHolderThatHangsInACallNamesItsPeer) {
+  const Id broker = trace.Outbound(5672);
+  trace.Write(slow, broker).Block(slow, Op::kRead, broker);
+  trace.Add({0, waiter, lock, slow, 2, Type::kEnter, Op::kFutexWait}).Off(waiter, Off::kSleeping);
+  const Sliced hung = trace.At(3'000'000).Slice();
+  const Hop& hop = hung.open_hops.at(0);
+  ASSERT_NE(Longest(hop).lead, kNone);
+  EXPECT_EQ(hop.leads[Longest(hop).lead].peer.port, 5672);
+}
+
+TEST_F(Holders, AThreadThatHasEndedIsNotRunning) {
+  trace.At(20).Add({.thread = waiter, .type = Type::kEnd});
+  const Sliced ended = trace.At(3'000'000).Slice();
+  EXPECT_EQ(Spent(ended.open_hops.at(0), Kind::kCpu), 10);
+}
 
 TEST_F(Holders, ANeighbourAndAQuotaAreToldApart) {
   trace.Off(waiter, Off::kPreempted, slow).At(3010).On(waiter);

@@ -4,9 +4,9 @@
 #include <ranges>
 
 #include "analysis/slice/connections.h"
-#include "analysis/slice/exchange/outcome.h"
 #include "analysis/slice/link/counts.h"
 #include "analysis/slice/link/routes.h"
+#include "analysis/slice/outcome.h"
 #include "analysis/slice/path/called_off.h"
 #include "analysis/slice/path/collections.h"
 #include "analysis/slice/path/delays.h"
@@ -41,7 +41,7 @@ Id LikelyWriter(Host& host, const OpenHop& open) {
 
 bool HasRemark(const Share& share) {
   return (static_cast<Id>(share.reason) | share.stack | share.holder_stack | share.behind |
-          share.lead) != 0;
+          share.lead | static_cast<Id>(share.owner.basis)) != 0;
 }
 
 void KeepHeaviestHolders(std::vector<Share>& shares) {
@@ -140,7 +140,7 @@ Hop* HopBuilder::Take(OpenHop& open) {
   Hop* hop = (unanswered && trivial) || open.request == Request::kNone ? nullptr : &hop_;
   if (hop != nullptr) {
     if (!WasCalledOff(open)) {
-      if (Thread* writer = host_.threads.Find(open.writer)) writer->sched.serves = true;
+      if (Thread* writer = host_.threads.Find(open.writer)) writer->path.serves = true;
     } else if (calls_.empty()) {
       EndOnItsWorker(host_, open, work_);
     }
@@ -149,7 +149,7 @@ Hop* HopBuilder::Take(OpenHop& open) {
     if (WasCalledOff(open)) NameUnendedSleep(host_, open, work_.last_thread, *shares_);
     if (!host_.path.unsent.empty() || !host_.path.ways.empty()) AddDelays();
     PackShares();
-    Nanos& served = host_.processes[open.process].shift.served;
+    Nanos& served = host_.processes[open.process].path.served;
     served = std::max(served, open.end);
     if (!(open.flags & kHopSetUp)) MarkIfFirst(host_, host_.processes[open.process], hop_);
     if (!(open.flags & kHopSetUp)) {
@@ -389,11 +389,14 @@ void HopBuilder::PackShares() {
                              owner.doing,
                              owner.syscall};
     if (HasRemark(share)) [[unlikely]] {
+      const Sureness sure = SurenessOf(owner.basis);
       packer.AddRemark({.reason = reason,
                         .stack = StackIndex(stack),
                         .holder_stack = StackIndex(holder_stack),
                         .lead = lead != 0 ? lead - 1U : kNone,
-                        .behind = behind != 0 ? behind - 1U + opening : kNone});
+                        .behind = behind != 0 ? behind - 1U + opening : kNone,
+                        .kind_evidence = sure.kind,
+                        .holder_evidence = owner.holder != 0 ? sure.holder : Evidence::kProven});
     }
     packer.Add(segment);
   };
@@ -466,7 +469,7 @@ Hop* HopBuilder::TrailOf(const Writing& message) {
   if (work_.start == work_.end) return nullptr;
   hop_ = {.link = message.link,
           .request_size = message.size,
-          .flags = kHopNoReply,
+          .flags = message.reply ? uint8_t{0} : kHopNoReply,
           .tier = writer->info.tier,
           .start = work_.start,
           .end = work_.end,

@@ -2,7 +2,6 @@
 #include <sys/syscall.h>
 
 #include "analysis/slice/trace_test.h"
-#include "base/core/known_bug.h"
 #include "trace/event/awaited.h"
 
 namespace stitch {
@@ -27,9 +26,10 @@ struct Kinds : testing::Test {
     for (size_t i = 0; i < threads.size(); ++i)
       trace.At(9'000 + 100 * i).Signal(i == 0 ? holder : threads[i - 1], words[i], threads[i]);
   }
-  Kind OfFirstWait() {
-    return Longest(trace.At(9'900).Write(threads[0], clients[0]).Slice().hops.at(0)).kind;
+  Segment FirstWait() {
+    return Longest(trace.At(9'900).Write(threads[0], clients[0]).Slice().hops.at(0));
   }
+  Kind OfFirstWait() { return FirstWait().kind; }
 
   Trace trace;
   const Id holder = trace.Thread("holder");
@@ -42,11 +42,34 @@ TEST_F(Kinds, APoolWhoseConnectionsReturnOneByOneIsNoLock) {
   EXPECT_EQ(OfFirstWait(), Kind::kQueue);
 }
 
-TEST_F(Kinds, APoolThatNoRuntimeTellsOfIsNoLock) {
+TEST_F(Kinds, ThreadsThatOnlyWakeOneAnotherInTurnProveNoLock) {
   AllSleep();
   EachWakesTheNext();
-  const Kind kind = OfFirstWait();
-  KnownBug("a small pool is called a lock", [&] { EXPECT_EQ(kind, Kind::kWait); });
+  EXPECT_EQ(FirstWait().kind_evidence, Evidence::kInferred);
+}
+
+TEST_F(Kinds, ALockThatItsRuntimeTellsOfIsProven) {
+  AllSleep(Awaited::kLock);
+  EachWakesTheNext();
+  const Segment wait = FirstWait();
+  EXPECT_EQ(wait.kind, Kind::kLock);
+  EXPECT_EQ(std::max(wait.kind_evidence, wait.holder_evidence), Evidence::kProven);
+}
+
+TEST_F(Kinds, AMutexAndItsHolderAreProven) {
+  trace.At(20).Lock(threads[0], words[0]).At(9'000).Signal(holder, words[0], threads[0]);
+  const Segment wait = FirstWait();
+  EXPECT_EQ(wait.kind, Kind::kLock);
+  EXPECT_EQ(std::max(wait.kind_evidence, wait.holder_evidence), Evidence::kProven);
+}
+
+TEST_F(Kinds, OnlyASleepCallProvesASleep) {
+  trace.At(20).Block(threads[0], Op::kSleep).Block(threads[1], Op::kPoll, 0, 8, kTimed);
+  trace.At(9'000).Unblock(threads[0], 0).Unblock(threads[1], 0).Write(threads[1], clients[1]);
+  const Sliced sliced = trace.Write(threads[0], clients[0]).Slice();
+  EXPECT_EQ(Longest(sliced.hops.at(0)).kind_evidence, Evidence::kProven);
+  EXPECT_EQ(Longest(sliced.hops.at(1)).kind, Kind::kSleep);
+  EXPECT_EQ(Longest(sliced.hops.at(1)).kind_evidence, Evidence::kInferred);
 }
 
 TEST_F(Kinds, AMonitorIsALockThoughItsWaitersWordWasOnceAnothers) {
@@ -61,24 +84,34 @@ TEST_F(Kinds, AMonitorIsALockThoughItsWaitersWordWasOnceAnothers) {
 TEST_F(Kinds, AWaiterThatQueuedBeforeAHangNamesNoEarlierOwner) {
   const uint8_t flags = kFutexBitset | static_cast<int>(Awaited::kLock) << kAwaitedShift;
   trace.At(20).Add({0, threads[0], words[0], threads[1], 0, Type::kEnter, Op::kFutexWait, flags});
-  trace.Off(threads[0], Off::kSleeping).At(30).Write(threads[1], clients[1]);
-  trace.Write(threads[2], clients[2]).Block(threads[1], Op::kPoll).Block(holder, Op::kSleep);
+  trace.Off(threads[0], Off::kSleeping).Block(threads[2], Op::kFutexWait, words[2], 0, flags);
+  trace.At(30).Signal(threads[1], words[2], threads[2]).Write(threads[1], clients[1]);
+  trace.Block(threads[1], Op::kPoll).Block(threads[2], Op::kSleep);
   const auto sliced = trace.At(5'000'000).Slice();
   const Hop& hop = sliced.open_hops.at(0);
   EXPECT_EQ(Longest(hop).kind, Kind::kLock);
-  KnownBug("it names the owner at the start of its wait",
-           [&] { EXPECT_LT(Spent(hop, Kind::kLock, "worker"), 100); });
+  EXPECT_LT(Spent(hop, Kind::kLock, "worker"), 100);
 }
 
-TEST_F(Kinds, AWriterNamesEachReaderThatItWaitedFor) {
+TEST_F(Kinds, AnOwnerThatHasRepliedSinceTheWaitBeganIsOnlyInferredToHoldTheLock) {
+  const uint8_t flags = kFutexBitset | static_cast<int>(Awaited::kLock) << kAwaitedShift;
+  trace.At(20).Add({0, threads[0], words[0], threads[1], 0, Type::kEnter, Op::kFutexWait, flags});
+  trace.Off(threads[0], Off::kSleeping).At(30).Write(threads[1], clients[1]);
+  trace.Write(threads[2], clients[2]).Block(threads[1], Op::kPoll).Block(holder, Op::kSleep);
+  const auto sliced = trace.At(5'000'000).Slice();
+  const Segment& wait = Longest(sliced.open_hops.at(0));
+  EXPECT_EQ(wait.kind, Kind::kLock);
+  EXPECT_EQ(wait.holder_evidence, Evidence::kInferred);
+}
+
+TEST_F(Kinds, TheLastReaderToLeaveIsOnlyInferredToHaveHeldAWriterUp) {
   trace.At(20).Block(threads[0], Op::kFutexWait, words[0], 2, kFutexBitset);
   trace.Block(holder, Op::kSleep).At(8'000).Unblock(holder);
-  trace.At(9'000).Signal(threads[1], words[0], threads[0]).Write(threads[0], clients[0]);
-  const auto sliced = trace.Slice();
-  const Hop& hop = sliced.hops.at(0);
-  EXPECT_GT(Spent(hop, Kind::kLock, "worker"), 0);
-  KnownBug("only the last to leave is seen",
-           [&] { EXPECT_GT(Spent(hop, Kind::kLock, "holder"), 0); });
+  trace.At(9'000).Signal(threads[1], words[0], threads[0]);
+  const Segment wait = FirstWait();
+  EXPECT_EQ(wait.kind_evidence, Evidence::kProven);
+  EXPECT_NE(wait.holder, kNone);
+  EXPECT_EQ(wait.holder_evidence, Evidence::kInferred);
 }
 
 TEST_F(Kinds, APoolOfPythonIsNoLock) {
@@ -101,12 +134,10 @@ TEST_F(Kinds, ASemaphoreOfMuslIsNoLock) {
   EXPECT_EQ(OfFirstWait(), Kind::kWait);
 }
 
-TEST_F(Kinds, ASemaphoreThatSleepsOnMinusOneIsNoLock) {
+TEST_F(Kinds, ASleepOnMinusOneProvesNoLock) {
   trace.At(20).Block(threads[0], Op::kFutexWait, words[0], -1);
   trace.At(9'000).Signal(holder, words[0], threads[0]);
-  const Kind kind = OfFirstWait();
-  KnownBug("a semaphore of musl up to 1.2.3 is called a lock",
-           [&] { EXPECT_EQ(kind, Kind::kWait); });
+  EXPECT_EQ(FirstWait().kind_evidence, Evidence::kInferred);
 }
 
 TEST_F(Kinds, AWordThatOnceStoodForALockIsNoneWhenAClientsLoopWakesIt) {

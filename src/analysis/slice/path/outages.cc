@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
-#include "analysis/slice/exchange/outcome.h"
 #include "analysis/slice/link/routes.h"
+#include "analysis/slice/outcome.h"
 #include "analysis/slice/path/path.h"
 
 namespace stitch::slice {
@@ -65,10 +65,11 @@ void ExplainMissingCall(Host& host, const OpenHop& open, std::span<Share> shares
                          (wait->owner.kind == Kind::kWait || wait->owner.kind == Kind::kSleep);
   const auto blame = [&](Share& share, const Refusal& refusal) {
     hop.leads.push_back({{}, share.duration, Evidence::kInferred, refusal.server});
-    share = {.duration = share.duration,
-             .owner = {.actor = share.owner.actor, .kind = Kind::kExternal},
-             .reason = Reason::kRefused,
-             .lead = static_cast<uint8_t>(hop.leads.size())};
+    share = {
+        .duration = share.duration,
+        .owner = {.actor = share.owner.actor, .kind = Kind::kExternal, .basis = Basis::kMeanwhile},
+        .reason = Reason::kRefused,
+        .lead = static_cast<uint8_t>(hop.leads.size())};
   };
   const auto refusal_since = [&](Nanos since, const std::vector<Refusal>& all) -> const Refusal* {
     for (const Refusal& refusal : all | std::views::reverse | std::views::take(kRefusalsSearched)) {
@@ -94,7 +95,10 @@ void ExplainMissingCall(Host& host, const OpenHop& open, std::span<Share> shares
                         : std::nullopt;
   if (!pool) return;
   *wait = {.duration = wait->duration,
-           .owner = {.actor = wait->owner.actor, .kind = Kind::kQueue, .doing = Kind::kNetwork}};
+           .owner = {.actor = wait->owner.actor,
+                     .kind = Kind::kQueue,
+                     .doing = Kind::kNetwork,
+                     .basis = Basis::kMeanwhile}};
   hop.queued = *pool;
   hop.queued.ns = wait->duration;
 }

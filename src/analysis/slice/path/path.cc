@@ -65,6 +65,7 @@ void PathFinder::Begin(const Work& work, bool follow) {
   waits_.clear();
   leads_.clear();
   queued_ = {};
+  slept_since_ = kNever;
 }
 
 std::vector<Share>& PathFinder::Find(const Work& work, bool follow) {
@@ -81,6 +82,8 @@ std::vector<Share>& PathFinder::Find(const Work& work, bool follow) {
     for (const Slice& slice : RecentSlices()) {
       if (slice.thread == thread_ && slice.end >= cursor_) floor = std::min(floor, slice.start);
     }
+    if (thread != nullptr && KeptTo(*thread, work.socket, {work.read, cursor_}))
+      floor = std::min(floor, work.read);
     if (thread != nullptr && floor < cursor_) {
       WalkOwn(thread->sched.timeline, std::max(floor, work.start));
     } else {
@@ -376,10 +379,16 @@ Nanos PathFinder::WrittenAt(const Call& call) const {
 }
 
 void PathFinder::AddCall(size_t index) {
+  // A loop or a task goes on with whichever of its events comes last, awaited or not.
+  const bool slept = std::exchange(slept_since_, kNever) - cursor_ < kLongWait;
+  const Thread* thread = slept ? host_.threads.Find(thread_) : nullptr;
+  const bool before_timer = thread != nullptr && (IsTask(*thread) || thread->sched.epolled != 0);
   Flush();
   const Call& call = work_->calls[index];
   const Nanos start = std::max(WrittenAt(call), work_->start);
-  const Owner owner = {.actor = thread_, .kind = Kind::kNetwork};
+  Owner owner = {.actor = thread_, .kind = Kind::kNetwork};
+  if (before_timer && call.answered && call.status < Status::kFailed)
+    owner.basis = Basis::kBeforeTimer;
   const Unsent* unsent = cursor_ - start >= kShortestDelay ? FindUnsent(host_, call) : nullptr;
   // Otherwise the callee says why it was slow to read.
   const bool held = unsent != nullptr && unsent->reason == Reason::kHeldBack;
@@ -409,7 +418,10 @@ void PathFinder::AddCall(size_t index) {
 void PathFinder::AddOwn(Nanos begin, Nanos end, const Activity& activity) {
   if (end == host_.now && AddDeadlock(begin, activity)) [[unlikely]]
     return;
-  Owner owner = {.actor = thread_, .syscall = activity.syscall, .kind = KindOf(activity.state)};
+  Owner owner = {.actor = thread_,
+                 .syscall = activity.syscall,
+                 .kind = KindOf(activity.state),
+                 .basis = BasisOf(activity)};
   switch (activity.state) {
     case State::kPreempted:
     case State::kWoken:
@@ -437,6 +449,13 @@ void PathFinder::AddOwn(Nanos begin, Nanos end, const Activity& activity) {
     case State::kBlocked:
     case State::kPipe:
       return AddWakers(begin, end, activity);
+    case State::kSleep:
+    case State::kTimer:
+      if (owner.basis != Basis::kTimeOut || end - begin < kLongWait) break;
+      if (const uint8_t lead = LeadOfSilence(thread_, end, end - begin))
+        return AddDetail(begin, end, {{.actor = thread_, .kind = Kind::kExternal}, 0, lead});
+      slept_since_ = begin;
+      break;
     case State::kUnknown:
       if (activity.reason == Reason::kNone) break;
       return AddDetail(begin, end, {.owner = owner, .reason = activity.reason});

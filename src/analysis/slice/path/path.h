@@ -78,6 +78,7 @@ class PathFinder {
   void AddQueued(Nanos begin, Nanos end, const Activity& activity);
   void AddQueuedOn(Id parent, Nanos begin, Nanos end);
   void AddEvictors(Nanos begin, Nanos end, const Activity& wait);
+  void AddTaken(Nanos begin, Nanos end, Id taker);
   void AddHolders(Nanos begin, Nanos end, const Activity& wait);
   bool AddDeadlock(Nanos begin, const Activity& wait);
   Interval AddStoppedFeeder(Nanos begin, Nanos end);
@@ -135,11 +136,14 @@ class PathFinder {
   uint8_t WaitIndex(const Owner& owner);
   uint8_t LeadIndex(const Reading& reading, Nanos span, Evidence evidence);
   uint8_t LeadIndex(const Lead& lead);
+  uint8_t LeadOfSilence(Id sleeper, Nanos woken, Nanos span);
+  uint8_t LeadOfCallOut(const Thread& thread, Nanos span);
   static bool WasStalled(const Timeline& loop, Nanos from, Nanos to);
   void AddRivals(const Reading& input, Nanos woken);
   void AddOwnWait(Nanos begin, Nanos end, Owner owner, uint8_t lead);
   bool IsMigrating(const Thread& thread) const;
   bool KeepsTimers(const Thread& thread) const;
+  bool IsHoldUp(const Thread& thread, const Activity& wait, Interval time) const;
   bool IsLoop(const Thread& thread) const;
 
   std::span<const Slice> RecentSlices();
@@ -150,10 +154,11 @@ class PathFinder {
   const Work* work_ = nullptr;
   Nanos cursor_ = 0;
   Id thread_ = 0;
-  bool in_hand_ = false;  // In the queue being walked, the thread had begun on the hop.
-  int stalls_ = 0;        // Moves from thread to thread since the cursor last moved.
-  int generations_ = 0;   // How far AddQueuedOn has gone from child to parent.
-  size_t slices_ = 0;     // How many start before the cursor.
+  Nanos slept_since_ = kNever;  // The start of the last wait walked that a timer ended.
+  bool in_hand_ = false;        // In the queue being walked, the thread had begun on the hop.
+  int stalls_ = 0;              // Moves from thread to thread since the cursor last moved.
+  int generations_ = 0;         // How far AddQueuedOn has gone from child to parent.
+  size_t slices_ = 0;           // How many start before the cursor.
   size_t calls_ = 0;
   bool series_ = false;  // There are many, and they ended in the order of their starts.
   Sums<Owner> sums_;

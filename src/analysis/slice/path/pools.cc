@@ -33,7 +33,7 @@ Use UseOf(Host& host, const Object& socket) {
   if (next != nullptr && !next->closed && next->path.heard < path.heard) return Use::kErrand;
   const Thread* user = host.threads.Find(path.reader);
   const bool at_work =
-      user != nullptr && IsWorker(*user) && user->sched.last_connection == socket.id;
+      user != nullptr && IsWorker(*user) && user->path.last_connection == socket.id;
   return at_work ? Use::kWork : Use::kNone;
 }
 
@@ -118,7 +118,7 @@ std::optional<PoolWait> WaitFor(const ConnectionPool* pool, const Endpoint& serv
 
 void NoteTurn(Host& host, Thread& thread, Object& socket) {
   SocketPath& path = socket.path;
-  const Id last = std::exchange(thread.sched.last_connection, 0);
+  const Id last = std::exchange(thread.path.last_connection, 0);
   if (Object* before = last != socket.id && last != 0 ? host.objects.Find(last) : nullptr) {
     if (before->info.remote != socket.info.remote && before->path.reader == thread.id)
       before->path.went_on_to = socket.id;

@@ -103,8 +103,8 @@ void SampledTime::SplitShares(std::vector<Share>& shares, size_t first) {
       Share part = whole;
       (by_holder ? part.holder_stack : part.stack) = seen.stack;
       if (whole.reason == Reason::kNone) part.reason = seen.reason;
-      if (seen.reason == Reason::kSpinning)
-        (by_holder ? part.owner.doing : part.owner.kind) = Kind::kLock;
+      if (seen.reason == Reason::kSpinning && by_holder) part.owner.doing = Kind::kLock;
+      if (seen.reason == Reason::kSpinning && !by_holder) part.owner.kind = Kind::kLock;
       // The last takes what rounding has left, in place of the whole.
       part.duration =
           seen.weight == total

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include "analysis/slice/trace_test.h"
-#include "base/core/known_bug.h"
 
 namespace stitch {
 namespace {
@@ -135,7 +134,7 @@ TEST_F(Sampled, ASleepIsNoStopBeforeTheFreeze) {
   Sample(waiter, 0, Reason::kOverslept, 1);
   trace.Exit(waiter).At(9100).Write(waiter, client);
   const Nanos throttled = stitch::Spent(trace.Slice().hops.at(0), Kind::kThrottled);
-  KnownBug("cgroup v1's freezer takes the whole sleep", [&] { EXPECT_LE(throttled, 6000); });
+  EXPECT_EQ(throttled, 6000);
 }
 
 }  // namespace

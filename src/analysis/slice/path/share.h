@@ -5,6 +5,7 @@
 #include <bit>
 
 #include "analysis/graph/hop.h"
+#include "analysis/slice/sched/basis.h"
 
 namespace stitch::slice {
 
@@ -14,8 +15,9 @@ struct Owner {
   Id lock = 0;
   Id holder = 0;
   uint16_t syscall = Segment::kNoSyscall;
-  Kind kind = Kind::kUnknown;
-  Kind doing = Kind::kUnknown;
+  Kind kind : 4 = Kind::kUnknown;
+  Kind doing : 4 = Kind::kUnknown;
+  Basis basis = Basis::kRecorded;
 
   // It is passed by value, in two registers, and compared as those.
   using Words = std::array<uint64_t, 2>;
@@ -27,6 +29,13 @@ struct Owner {
   uint64_t Hash() const {
     const auto [a, b] = std::bit_cast<Words>(*this);
     return a * 977 + std::rotl(b, 24);
+  }
+
+  template <typename Archive>
+  void Transfer(Archive& archive) {
+    auto words = std::bit_cast<Words>(*this);
+    archive(words);
+    *this = std::bit_cast<Owner>(words);
   }
 };
 

@@ -25,7 +25,7 @@ Nanos PathFinder::AddStartUps(const Thread& worker, Interval wait) {
     const Nanos began = std::clamp(process->shift.ready, wait.begin, end);
     AddQueued(first->sched.timeline, began, end);
     process = host_.processes.Find(process->shift.relieved);
-    end = process != nullptr ? std::clamp(process->shift.served, wait.begin, began) : wait.begin;
+    end = process != nullptr ? std::clamp(process->path.served, wait.begin, began) : wait.begin;
     first->sched.timeline.Survey(end, began, [&](Nanos from, Nanos to, const Activity& doing) {
       const Kind kind = KindOf(doing.state);
       AddDetail(from, to,

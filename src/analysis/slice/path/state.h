@@ -32,7 +32,8 @@ struct Writing {
   Id socket = 0;
   Link link;  // Under its WriterKey.
   uint32_t size = 0;
-  Nanos since = 0;  // Nothing earlier can have led to it.
+  Nanos since = 0;     // Nothing earlier can have led to it.
+  bool reply = false;  // To one of several requests that cannot be told apart.
 };
 
 // A time in which a connection had bytes that were written and not sent.
@@ -60,6 +61,35 @@ struct PutAside {
   Nanos start = 0;
   Nanos end = 0;
   Id operation = 0;
+};
+
+// From `begin` to a write at `end`, a thread turned to no other client and left no poll.
+struct Stint {
+  Id client = 0;
+  Nanos begin = 0;
+  Nanos end = 0;
+};
+
+// A hop was called off while its worker slept.
+struct Outlasting {
+  Nanos time = 0;
+  uint64_t route = 0;
+  uint16_t syscall = 0;
+};
+
+struct ThreadPath {
+  Nanos read = 0;             // When it last did.
+  Id asking = 0;              // The connection of its last call.
+  Id last_connection = 0;     // On which it read an answer, if it has made no call or reply since.
+  bool serves = false;        // It has written a reply that was more than word of a deadline.
+  Outlasting outlasted;       // The latest.
+  Stint stint;                // The present one.
+  std::vector<Stint> stints;  // The last few long ones, where requests may move between threads.
+};
+
+struct ProcessPath {
+  Nanos served = 0;      // The end of its last hop.
+  Nanos wrote_late = 0;  // When it last wrote something that might get a trail.
 };
 
 struct SocketPath {

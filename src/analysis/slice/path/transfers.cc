@@ -106,14 +106,33 @@ void NoteLateSend(Host& host, const Object& object, Nanos sent) {
   }
 }
 
+void KeepStint(Host& host, Thread& thread) {
+  constexpr size_t kMostStints = 16;
+  const Process* process = IsTask(thread) ? nullptr : host.processes.Find(thread.info.process);
+  if (process == nullptr || !Migrates(*process)) return;
+  std::vector<Stint>& stints = thread.path.stints;
+  if (!stints.empty() && stints.back().begin == thread.path.stint.begin) stints.pop_back();
+  if (stints.size() == kMostStints) stints.erase(stints.begin());
+  stints.push_back(thread.path.stint);
+}
+
+bool KeptTo(const Thread& thread, Id client, Interval time) {
+  return std::ranges::any_of(thread.path.stints, [&](const Stint& stint) {
+    return stint.client == client && stint.begin <= time.begin && stint.end >= time.end;
+  });
+}
+
 void NoteLateWrite(Host& host, Thread& thread, const Object& object) {
   NoteBusyWrite(thread, host.now);
   const OpenHop* request = nullptr;
+  bool reply = false;
   if (object.info.accepted) {
     // There the frames say whose reply it is.
     if (ByMessage(object)) return;
     const OpenHop* hop = LastHop(host, object);
-    if (hop != nullptr && !hop->closed && hop->writer == thread.id) {
+    // A hop that may hold several requests says less than what led up to the write.
+    reply = hop != nullptr && hop->doubts.Has(Doubt::kUnsplit);
+    if (hop != nullptr && !hop->closed && hop->writer == thread.id && !reply) {
       // A set-up may never be filed.
       if (!(hop->flags & kHopSetUp)) return NoteReply(host, object, *hop, thread.entered);
       request = hop;
@@ -122,12 +141,13 @@ void NoteLateWrite(Host& host, Thread& thread, const Object& object) {
   if (object.info.key == 0) return;
   HostPath& path = host.path;
   Writing writing = LastWrite(object, thread.id, thread.entered);
+  writing.reply = reply;
   Process& process = host.processes[thread.info.process];
   // What is written for a request can have kept nobody waiting for longer than that has lasted.
   if (!object.info.accepted) request = RequestOf(host, process, thread);
   writing.since = request != nullptr ? request->start : writing.time - kLongestTrail;
   if (writing.time - writing.since < kLongWait) return;
-  process.seen = process.wrote_late = host.now;
+  process.seen = process.path.wrote_late = host.now;
   // A broker's rests may all be short, and what it does after one has a cause of its own.
   const bool messages = CarriesMessages(object);
   const Nanos busy = thread.entered - (messages ? thread.sched.dispatched : BusySince(thread));
@@ -187,7 +207,7 @@ const Reading* FindInput(Host& host, const Thread& thread, Interval sleep, Nanos
       return &reading;
     }
     if (reading.thread == thread.id) {
-      if (reading.time <= until && reading.arrived <= sleep.end + kOneTurn) own = &reading;
+      if (reading.time <= until && reading.readable <= sleep.end + kOneTurn) own = &reading;
     } else if (woke_it(reading.readable) || woke_it(reading.arrived)) {
       const Thread* reader = host.threads.Find(reading.thread);
       if (reader != nullptr && reader->info.process == thread.info.process) others = &reading;
@@ -251,7 +271,7 @@ void LeaveOutSetUp(Host& host, Call& call) {
 Nanos TrailHorizon(Host& host, const Thread& thread) {
   const Process* process = host.processes.Find(thread.info.process);
   const Timeline& timeline = thread.sched.timeline;
-  if (process == nullptr || host.now - process->wrote_late > kLongestTrail) return host.now;
+  if (process == nullptr || host.now - process->path.wrote_late > kLongestTrail) return host.now;
   const Nanos kept =
       timeline.size() > kSpansKept ? timeline[timeline.size() - kSpansKept].start : 0;
   return std::max(host.now - kLongestTrail, kept);

@@ -17,6 +17,12 @@ inline constexpr Nanos kLongestPickUp = 50 * kMillisecond;
 // A hop is filed within this time of its end, as a rule.
 inline constexpr Nanos kEveryReadingKept = 200 * kMillisecond;
 
+inline void TurnTo(Thread& thread, const Object& client, Nanos time) {
+  Stint& stint = thread.path.stint;
+  if (stint.client != client.id || stint.begin < thread.sched.polled) stint = {client.id, time};
+  stint.end = time;
+}
+
 // Before the read's arrivals are consumed.
 [[gnu::always_inline]] inline void NoteRead(Host& host, Thread& thread, Object& object,
                                             const Event& read) {
@@ -24,15 +30,15 @@ inline constexpr Nanos kEveryReadingKept = 200 * kMillisecond;
   const Nanos arrived =
       arrivals.empty() ? std::min(host.now, thread.sched.woken) : arrivals.back().time;
   const bool answer = std::exchange(object.path.asker, 0) == thread.id;
-  const bool awaited =
-      std::exchange(thread.sched.unread, false) | (arrived - object.path.wrote >= kLongWait);
+  const bool awaited = (std::exchange(thread.path.read, host.now) < thread.sched.rested) |
+                       (arrived - object.path.wrote >= kLongWait);
   if (object.path.first_read == 0) object.path.first_read = host.now;
   object.path.shared |= (object.path.reader != thread.id) & (object.path.reader != 0);
   object.path.heard = host.now;
   object.path.reader = thread.id;
   object.path.last_byte = read.position + read.value - 1;
-  if (IsConnection(object.info))
-    thread.sched.last_connection = object.info.accepted ? 0 : object.id;
+  if (IsConnection(object.info)) thread.path.last_connection = object.info.accepted ? 0 : object.id;
+  if (object.info.accepted) TurnTo(thread, object, thread.entered);
   const Nanos readable = arrivals.empty() ? arrived : arrivals[0].time;
   if (thread.sched.poller_polled >= readable && !object.info.accepted) [[unlikely]]
     NotePolledFor(thread, readable);
@@ -50,6 +56,10 @@ inline Nanos BusySince(const Thread& thread) {
   return IsTask(thread) ? thread.sched.dispatched : thread.sched.rested;
 }
 
+void KeepStint(Host& host, Thread& thread);
+// Whether the thread kept to the client from a read to a write, and so had its request all along.
+bool KeptTo(const Thread& thread, Id client, Interval time);
+
 void NoteLateWrite(Host& host, Thread& thread, const Object& object);
 // The socket's last write was a part of the hop's reply.
 void NoteReply(Host& host, const Object& object, const OpenHop& hop, Nanos time);
@@ -65,9 +75,11 @@ inline void NoteAsking(const Thread& thread, Object& object) {
 [[gnu::always_inline]] inline void NoteWrite(Host& host, Thread& thread, Object& object,
                                              const Event& write) {
   if (write.value <= 0) return;
-  thread.sched.asking = object.info.accepted ? 0 : object.id;
+  thread.path.asking = object.info.accepted ? 0 : object.id;
   if (object.info.accepted) {
-    thread.sched.last_connection = 0;
+    thread.path.last_connection = 0;
+    TurnTo(thread, object, host.now);
+    if (host.now - thread.path.stint.begin >= kLongWait) KeepStint(host, thread);
   } else if (object.path.asker == 0) {
     NoteTurn(host, thread, object);
   }

@@ -127,19 +127,38 @@ bool Caused(Host& host, const Thread& waker, const Thread& thread) {
   return object == nullptr || !IsConnection(object->info);
 }
 
-// A poll that another thread ends with a signal was a wait for that thread. So were the polls just
-// before it, which only a timer ended.
-void BlockedSinceMarker(Thread& thread) {
-  Timeline& timeline = thread.sched.timeline;
-  timeline.back().activity.state = State::kBlocked;
-  const size_t first = timeline.size() - std::min(timeline.size(), 4 * kMaxSpansPerRetry);
-  for (size_t i = timeline.size() - 1; i > first && timeline[i - 1].start >= thread.work.marked;
-       --i) {
+// The thread's last sleep is being ended. Those before it that only a timer ended, and for which
+// `is_round` holds, were earlier rounds of the same wait.
+void JoinRounds(Timeline& timeline, Nanos since, auto is_round) {
+  constexpr size_t kMostSpans = 1024;
+  const size_t first = timeline.size() - std::min(timeline.size(), kMostSpans);
+  for (size_t i = timeline.size() - 1, next = i; i > first && timeline[i - 1].start >= since; --i) {
     Activity& earlier = timeline[i - 1].activity;
     if (!Asleep(earlier.state)) continue;
-    if (earlier.other != 0 || !IsPoll(earlier)) return;
+    const Nanos length = timeline[i].start - timeline[i - 1].start;
+    if (earlier.other != 0 || !is_round(earlier, length, timeline[next].start - timeline[i].start))
+      return;
     earlier = timeline.back().activity;
+    next = i - 1;
   }
+}
+
+// A poll that another thread ends with a signal was a wait for that thread.
+void BlockedSinceMarker(Thread& thread) {
+  thread.sched.timeline.back().activity.state = State::kBlocked;
+  JoinRounds(thread.sched.timeline, thread.work.marked,
+             [](const Activity& earlier, Nanos, Nanos) { return IsPoll(earlier); });
+}
+
+// A request may wait on one futex in rounds, and look whether its client has left between them.
+void WaitedInRounds(const Host& host, Thread& thread) {
+  constexpr Nanos kLongerThanALook = 64;
+  const Span last = thread.sched.timeline.back();
+  JoinRounds(thread.sched.timeline, 0, [&](const Activity& earlier, Nanos length, Nanos look) {
+    return earlier.timed && earlier.object == last.activity.object &&
+           earlier.awaited == last.activity.awaited && length > kLongerThanALook * look &&
+           length + kLongWait >= host.now - last.start;
+  });
 }
 
 // A loop's own poll ends when input comes. One that slept on, until another process woke it, was
@@ -158,11 +177,8 @@ bool IgnoredInput(Host& host, const Thread& waker, const Thread& loop) {
 }
 
 void NoteSilence(Host& host, Thread& thread) {
-  const Object* socket = host.objects.Find(thread.sched.asking);
-  if (socket == nullptr || socket->closed || socket->path.asker != thread.id ||
-      !ArrivalsAt(*socket).empty()) {
-    return;
-  }
+  const Object* socket = AwaitedPeer(host, thread);
+  if (socket == nullptr || !ArrivalsAt(*socket).empty()) return;
   AddSilence(thread, {host.now,
                       {WriterKey(socket->info.key, true), socket->path.last_byte + 1},
                       socket->info.remote});
@@ -346,6 +362,16 @@ bool IsEpoll(uint16_t syscall) {
   return syscall == sys::epoll_wait || syscall == sys::epoll_pwait || syscall == sys::epoll_pwait2;
 }
 
+const Object* AwaitedPeer(Host& host, const Thread& thread) {
+  const State state = thread.sched.state;
+  const bool for_peer = state == State::kSocket || (state == State::kPoll && !thread.link.juggles);
+  const Object* socket = for_peer ? host.objects.Find(thread.path.asking) : nullptr;
+  if (socket == nullptr || socket->closed) return nullptr;
+  // What a broker has sent since may answer nothing.
+  const bool listens = thread.link.drained == socket->id && CarriesMessages(*socket);
+  return socket->path.asker == thread.id || listens ? socket : nullptr;
+}
+
 void NoteRunning(Thread& thread, Nanos time) {
   // A gap leaves no state. Any other should have ended with a switch.
   const bool missed = thread.sched.state != State::kUnknown;
@@ -438,14 +464,14 @@ bool Wake(Host& host, Thread* waker, Thread& thread) {
       sleep.state = State::kPipe;
       sleep.timeout_bits = 0;
     }
+    if (sleep.state == State::kWait && sleep.timed && thread.link.serving > 0)
+      WaitedInRounds(host, thread);
+    if (sleep.awaited == Awaited::kLock) waker->sched.unlocked = host.now;
     if (sleep.state == State::kWait && sleep.object != 0) NoteConvoy(host, *waker, thread);
   }
   const bool rested = thread.sched.state >= State::kWait && !thread.sched.timeline.empty() &&
                       host.now - thread.sched.timeline.back().start >= kLongWait;
-  const bool for_peer = thread.sched.state == State::kSocket ||
-                        (thread.sched.state == State::kPoll && !thread.link.juggles);
-  if (rested && for_peer && !caused && thread.sched.asking != 0) NoteSilence(host, thread);
-  thread.sched.unread |= rested;
+  if (rested && !caused && thread.path.asking != 0) NoteSilence(host, thread);
   thread.sched.rested = rested ? host.now : thread.sched.rested;
   thread.sched.woken = host.now;
   Become(thread, host.now, {.syscall = SyncOf(thread), .state = State::kWoken});
@@ -471,9 +497,36 @@ void NoteOverslept(Host& host, Id sleeper) {
   if (thread == nullptr) return;
   Timeline& timeline = thread->sched.timeline;
   const ptrdiff_t index = timeline.Before(thread->sched.woken);
-  if (index >= 0 && Asleep(timeline[index].activity.state))
-    timeline[index].activity = {.state = State::kThrottled, .reason = Reason::kOverslept};
+  if (index < 0 || !Asleep(timeline[index].activity.state)) return;
+  // The freeze came after the last run of any thread of its process.
+  Nanos frozen = timeline[index].start;
+  host.threads.ForEach([&](const Thread& other) {
+    if (other.info.process != thread->info.process || IsTask(other)) return;
+    const Timeline& history = other.sched.timeline;
+    const ptrdiff_t then = history.Before(thread->sched.woken - kLongWait);
+    if (then >= 0 && history[then].activity.state >= State::kThrottled)
+      frozen = std::max(frozen, history[then].start);
+  });
+  const Activity sleep = std::exchange(timeline[index].activity,
+                                       {.state = State::kThrottled, .reason = Reason::kOverslept});
+  if (frozen > timeline[index].start) timeline.Split(index, frozen, sleep);
 }
+
+void NoteCpuWait(Host& host, const Event& event) {
+  constexpr size_t kMostRivals = 1 << 15;
+  const Nanos length = std::max(event.value, 0) * kUntracedUnit;
+  if (static_cast<Off>(event.flags) != Off::kThrottled) {
+    std::vector<Rival>& rivals = host.sched.rivals;
+    if (rivals.size() == kMostRivals) rivals.erase(rivals.begin(), rivals.end() - kMostRivals / 2);
+    return rivals.push_back({host.now, event.object, event.position, length});
+  }
+  Thread* thread = host.threads.Find(event.object);
+  if (thread == nullptr || KindOf(thread->sched.state) != Kind::kRunqueue) return;
+  Become(*thread, std::max(host.now - length, thread->sched.timeline.back().start),
+         {.state = State::kThrottled});
+}
+
+void NoteEnd(Thread& thread, Nanos time) { Become(thread, time, {}); }
 
 void NotePolledFor(Thread& thread, Nanos arrived) {
   Timeline& timeline = thread.sched.timeline;
@@ -561,6 +614,7 @@ Futex& EnterFutexWait(Host& host, Thread& thread, const Event& event) {
       bitset ? futex.counter || !LooksLikeLock(event) : futex.counter && !LooksLikeLock(event);
   futex.may_be_rwlock = bitset && !futex.counter;
   thread.sched.awaited = AwaitedOf(event);
+  thread.sched.told |= thread.sched.awaited != Awaited::kUnknown;
   thread.sched.timed = event.flags & kTimed;
   thread.sched.wants_lock = LooksLikeLock(event) && !futex.counter &&
                             thread.sched.awaited == Awaited::kUnknown &&
@@ -569,6 +623,9 @@ Futex& EnterFutexWait(Host& host, Thread& thread, const Event& event) {
   // A read-write lock's readers and first writer sleep on its third word, other writers on the
   // next.
   if (thread.sched.wants_lock && event.value == 3) futex.offset = object.info.key % 8 == 0 ? 8 : 12;
+  if (thread.sched.wants_lock && bitset && event.value == 2 && thread.sched.owner_hint == 0)
+    futex.for_readers = event.time;
+  futex.odd = event.value == -1;
   if (futex.acquirer == thread.id) futex.acquirer = 0;
   if (futex.waiters++ == 0 && event.time - futex.left >= kLongestRetry) futex.released = event.time;
   thread.sched.queued = true;

@@ -7,10 +7,20 @@ namespace stitch::slice {
 
 bool IsEpoll(uint16_t syscall);
 
+// The connection on which the sleeping thread awaits an answer, or null.
+const Object* AwaitedPeer(Host& host, const Thread& thread);
+
 // The thread is on a CPU. If no event said so, what it did since it was last seen is unknown.
 void NoteRunning(Thread& thread, Nanos time);
 
 void NoteBirth(Thread& child, Thread& parent, Nanos time);
+// The thread begins a system call other than Op::kOther.
+inline void NoteCall(Thread& thread) {
+  thread.sched.wants_lock = thread.sched.queued = false;
+  thread.sched.early_waker = 0;
+}
+// It has done more than try its last wait again.
+inline void NoteProgress(Thread& thread) { thread.sched.retry = 0; }
 inline void NotePoll(Thread& thread, const Event& entry) {
   thread.sched.timeout_bits =
       entry.flags & kTimed ? 1 + std::bit_width(static_cast<uint32_t>(entry.value)) : 0;
@@ -25,6 +35,8 @@ void NotePolledFor(Thread& thread, Nanos arrived);
 // The thread has just returned from a write to a connection, perhaps one of very many.
 void NoteBusyWrite(Thread& thread, Nanos time);
 
+void NoteEnd(Thread& thread, Nanos time);
+void NoteCpuWait(Host& host, const Event& event);
 void SwitchOut(Host& host, Thread& thread, const Event& event);
 void SwitchIn(Thread& thread, const Event& event);
 

@@ -1,25 +1,13 @@
 #include "analysis/slice/sched/convoy.h"
 
 #include <algorithm>
-#include <numeric>
-#include <ranges>
-#include <span>
 
 namespace stitch::slice {
 namespace {
 
 constexpr int kPassesInAConvoy = 8;
-constexpr size_t kMaxPassages = 256;
 constexpr size_t kMaxReleases = 1024;
 constexpr Nanos kLongSleep = 5 * kMillisecond;
-constexpr Nanos kPoolLasts = 10 * kSecond;
-
-// The latest first.
-auto Since(std::vector<Passage>& passages, Nanos time) {
-  auto first = passages.end();
-  while (first != passages.begin() && first[-1].time >= time) --first;
-  return std::span(first, passages.end()) | std::views::reverse;
-}
 
 // The sleep that ended at `woken` then names no object, so it is a plain wait.
 void MarkPooled(Thread& thread, Nanos woken) {
@@ -47,83 +35,14 @@ void NoteBurst(Host& host, Thread& waker, Thread& thread) {
   }
 }
 
-// The start of the waker's last call, if it had then what the thread was waiting for, or kNever.
-Nanos HeldSince(const Host& host, const Thread& waker, const Thread& thread) {
-  const Job* job = host.jobs.Find(waker.work.job);
-  if (job == nullptr || job->calls.empty()) return kNever;
-  const OpenCall& open = *host.calls.Find(job->calls.back());
-  const Call& call = open.call;
-  const bool held = open.thread == waker.id && call.answered && waker.sched.relayed <= call.start &&
-                    thread.sched.retry_since < call.end;
-  return held ? call.start : kNever;
-}
-
-void MarkConvoy(Host& host, std::vector<Passage>& passages, Nanos convoy) {
-  for (Passage& passage : Since(passages, convoy)) {
-    if (passage.convoy != convoy || std::exchange(passage.pooled, true)) continue;
-    if (Thread* thread = host.threads.Find(passage.thread)) MarkPooled(*thread, passage.time);
-  }
-}
-
-// A lock's convoy is one chain, since a thread has one turn to pass on. One that lets a second
-// sleeper through after a call has given back something that others had at the same time.
-void NoteFork(Host& host, Passages& passages) {
-  const Passage& last = passages.recent.back();
-  bool forked = false;
-  Id head = 0;
-  for (const Passage& other : Since(passages.recent, last.convoy) | std::views::drop(1)) {
-    if (other.convoy != last.convoy) continue;
-    forked |= other.waker == last.waker;
-    head = other.waker;
-  }
-  if (!forked || head == last.waker) return;
-  MarkConvoy(host, passages.recent, last.convoy);
-  if (const Thread* holder = host.threads.Find(head); holder != nullptr && IsHelper(*holder)) {
-    passages.pool_holder = head;
-    passages.pool_shown = host.now;
-  }
-}
-
-// Threads that each make a call and then let a sleeper through were inside together if the calls
-// overlap. Three show a pool. Two may hold a lock each.
-void NoteOverlap(Host& host, std::vector<Passage>& passages, Nanos held_since) {
-  absl::InlinedVector<const Passage*, 3> inside;
-  for (const Passage& passage : Since(passages, held_since)) {
-    if (passage.after_call && std::ranges::count(inside, passage.waker, &Passage::waker) == 0)
-      inside.push_back(&passage);
-    if (inside.size() < 3) continue;
-    for (const Passage* one : inside) MarkConvoy(host, passages, one->convoy);
-    return;
-  }
-}
-
-void NotePassage(Host& host, const Thread& waker, Thread& thread) {
-  Passages& passages = host.processes[thread.info.process].passages;
-  std::vector<Passage>& recent = passages.recent;
-  if (recent.size() == kMaxPassages) recent.erase(recent.begin(), recent.end() - kMaxPassages / 2);
-  const Nanos held_since = HeldSince(host, waker, thread);
-  Passage passage = {host.now, host.now, thread.id, waker.id, held_since != kNever};
-  passage.pooled = waker.id == passages.pool_holder && host.now - passages.pool_shown < kPoolLasts;
-  // A waker that was let through early in the thread's sleep had a turn of its own since.
-  const Nanos midway = std::midpoint(thread.sched.retry_since, host.now);
-  for (const Passage& earlier : Since(recent, waker.sched.relayed >= midway ? midway : kNever)) {
-    if (earlier.thread != waker.id || earlier.convoy <= thread.sched.retry_since) continue;
-    passage.convoy = earlier.convoy;
-    passage.pooled = earlier.pooled;
-  }
-  recent.push_back(passage);
+void NoteRelease(Host& host, const Thread& waker, const Thread& thread) {
   const bool in_hand =
       thread.link.serving > 0 || (thread.work.attached && thread.work.resumed == 0);
-  if (in_hand && host.now - thread.sched.retry_since >= kLongSleep) {
-    if (passages.releases.size() == kMaxReleases)
-      passages.releases.erase(passages.releases.begin(),
-                              passages.releases.end() - kMaxReleases / 2);
-    passages.releases.push_back(passage);
-  }
-  if (passage.pooled) MarkPooled(thread, host.now);
-  if (!passage.after_call) return;
-  NoteFork(host, passages);
-  NoteOverlap(host, recent, held_since);
+  if (!in_hand || host.now - thread.sched.retry_since < kLongSleep) return;
+  std::vector<Passage>& releases = host.processes[thread.info.process].releases;
+  if (releases.size() == kMaxReleases)
+    releases.erase(releases.begin(), releases.end() - kMaxReleases / 2);
+  releases.push_back({host.now, thread.id, waker.id});
 }
 
 // A semaphore that the thread last let through is usually the next to post serves as a lock.
@@ -152,7 +71,7 @@ void NoteConvoy(Host& host, Thread& waker, Thread& thread) {
   thread.sched.relayed = host.now;
   thread.sched.relayer = waker.id;
   thread.sched.pooled = false;
-  NotePassage(host, waker, thread);
+  NoteRelease(host, waker, thread);
   if (thread.work.attached) {
     NoteBurst(host, waker, thread);
     if (passed_on && waker.sched.pooled) MarkPooled(thread, host.now);

@@ -50,7 +50,11 @@ void CountSleepsAsWait(Thread& thread, const FileTry& refused) {
   for (size_t index = first; index < timeline.size(); ++index) {
     Activity& sleep = timeline[index].activity;
     if (sleep.state == State::kSleep || (sleep.state == State::kTimer && !thread.link.juggles))
-      sleep = {refused.holder, refused.file, sleep.syscall, State::kBlocked};
+      sleep = {.other = refused.holder,
+               .object = refused.file,
+               .syscall = sleep.syscall,
+               .state = State::kBlocked,
+               .timed = true};
   }
 }
 

@@ -22,13 +22,6 @@ struct FileRange {
   bool shared = false;
 };
 
-// A hop was called off while its worker slept.
-struct Outlasting {
-  Nanos time = 0;
-  uint64_t route = 0;
-  uint16_t syscall = 0;
-};
-
 struct ThreadSched {
   State state = State::kUnknown;
 
@@ -40,7 +33,6 @@ struct ThreadSched {
   uint32_t owner_hint = 0;    // The tid in the lock that it waits for.
   uint16_t fork_syscall = 0;  // The call in which it last started a child, or 0.
 
-  bool unread = false;       // It has read nothing since `rested`.
   uint8_t timeout_bits = 0;  // Of its last poll, as in an Activity.
 
   Nanos woken = 0;
@@ -57,19 +49,17 @@ struct ThreadSched {
   bool pooled = false;  // That sleep was for something that several threads have at once.
   // The last two that it woke from such futexes in the middle of a request, the latest first.
   std::array<Id, 2> let_through{};
-  Id asking = 0;           // The connection of its last call.
-  Id last_connection = 0;  // On which it read an answer, if it has made no call or reply since.
   Timeline timeline;
   bool timed = false;      // Its last wait on a futex had a limit,
   bool timed_out = false;  // and ran to it.
   bool accepts = false;
-  bool serves = false;            // It has written a reply that was more than word of a deadline.
+  bool told = false;              // Its runtime has said what a wait was for.
   FileRange locking;              // Of the file lock that it is taking or releasing.
   Nanos epolled = 0;              // When it last left an epoll, if it rests in those.
   Nanos polled = 0;               // When it last left any poll,
   Nanos poller_polled = 0;        // and the helper did that last woke it.
   std::vector<Silence> silences;  // The latest few, by time.
-  Outlasting outlasted;           // The latest.
+  Nanos unlocked = 0;  // When it last woke a thread that its runtime knew to await a lock.
 };
 
 struct Futex {
@@ -77,7 +67,8 @@ struct Futex {
   Timeline holders;  // While it had waiters: who held it, as `other`, and what that thread did.
   Timeline long_holders;  // The same, with the short holds left unknown.
   Nanos released = 0;
-  Nanos left = 0;  // When a waiter last returned, perhaps to try again.
+  Nanos for_readers = 0;  // When a writer last began to wait for them.
+  Nanos left = 0;         // When a waiter last returned, perhaps to try again.
   uint32_t waiters = 0;
   Id acquirer = 0;  // The last to be let through, if it has not released since.
   Id owner = 0;     // The thread whose tid it was last found to hold.
@@ -90,6 +81,7 @@ struct Futex {
   bool shared = false;   // More than one thread has slept on it.
   bool counter = false;  // It has had values that no lock's word has.
   bool may_be_rwlock = false;
+  bool odd = false;         // It was last slept on as -1.
   bool relay = false;       // It is no lock's word, but its sleepers have formed a convoy.
   bool by_owners = false;   // A thread has slept on it in the middle of a request that it read.
   bool by_helpers = false;  // So has a helper, or one has slept on it in the middle of a call.
@@ -101,23 +93,11 @@ struct Futex {
 // pool of connections. It then has a timeline of holders too.
 inline bool HasHolders(const Futex& futex) { return futex.counter && futex.shared && !futex.feed; }
 
-// A thread was woken from a futex of its own.
+// A thread was woken from a long sleep on a futex of its own, in the middle of a request.
 struct Passage {
   Nanos time = 0;
-  Nanos convoy = 0;  // When the first was woken, of those that slept then and woke one another.
   Id thread = 0;
   Id waker = 0;
-  bool after_call = false;  // The waker had just had a call answered, with the thread asleep.
-  bool pooled = false;
-};
-
-struct Passages {
-  std::vector<Passage> recent;
-  // Not every convoy of a pool shows it. This background thread began the last one that did.
-  Id pool_holder = 0;
-  Nanos pool_shown = 0;
-  // The latest in which a request went on after a long sleep.
-  std::vector<Passage> releases;
 };
 
 // Of a process that was seen to be forked: see shifts.h.
@@ -126,7 +106,6 @@ struct Shift {
   Id parent = 0;
   Id relieved = 0;            // The worker that had ended last, of the same parent.
   Nanos ready = 0;            // Its first accept.
-  Nanos served = 0;           // The end of its last hop.
   std::vector<Id> vacancies;  // Its own workers that have ended, and were not replaced.
 };
 
@@ -144,7 +123,16 @@ struct FileLocks {
   std::vector<FileTry> refused;  // At most one of each thread.
 };
 
+// One of several untraced threads that had a CPU in turn, of which the next switch names `busiest`.
+struct Rival {
+  Nanos time = 0;
+  Id busiest = 0;
+  Id thread = 0;  // 0 for all others.
+  Nanos had = 0;
+};
+
 struct HostSched {
+  std::vector<Rival> rivals;  // By time.
   FileLocks file_locks;
   Nanos last_ready = 0;  // Of any Shift.
 };

@@ -8,6 +8,7 @@
 
 #include "analysis/graph/hop.h"
 #include "analysis/slice/bookmark.h"
+#include "analysis/slice/sched/basis.h"
 #include "trace/event/awaited.h"
 
 namespace stitch::slice {
@@ -45,7 +46,7 @@ struct Activity {
   uint8_t timeout_bits = 0;       // A poll: 1 + the bits of its timeout in ms, or 0 for none.
   bool writing = false;           // A long run, much of it in writes to connections by `syscall`.
   Awaited awaited = Awaited::kUnknown;
-  bool timed = false;  // A wait on a futex that has a time limit.
+  bool timed = false;  // A wait on a futex or a file that has a time limit.
 
   auto operator<=>(const Activity&) const = default;
   uint64_t Hash() const {
@@ -96,6 +97,20 @@ inline Kind KindOf(State state) {
       break;
   }
   return Kind::kUnknown;
+}
+
+// What that rests on, as far as the span itself tells. A task's timer may be any wait's limit.
+inline Basis BasisOf(const Activity& activity) {
+  switch (activity.state) {
+    case State::kSleep:
+      return activity.syscall != Segment::kNoSyscall ? Basis::kRecorded : Basis::kTimeOut;
+    case State::kTimer:
+      return Basis::kTimeOut;
+    case State::kBlocked:
+      return activity.object != 0 ? Basis::kRecorded : Basis::kSignal;
+    default:
+      return activity.reason == Reason::kOverslept ? Basis::kThaw : Basis::kRecorded;
+  }
 }
 
 // What a holder is said to be doing. A fast sync is many short sleeps, wakes and runs, all for the

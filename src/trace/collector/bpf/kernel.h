@@ -161,6 +161,7 @@ struct nsproxy {
 
 struct cfs_rq {
   int throttle_count;
+  u64 throttled_clock_pelt_time;
 };
 struct sched_entity {
   u64 exec_start;

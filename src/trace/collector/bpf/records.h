@@ -20,7 +20,10 @@ enum {
   EV_TASK,
   EV_SAMPLE,
   EV_SOCKET,
-  EV_STATE
+  EV_STATE,
+  EV_SERVES,
+  EV_CODE,
+  EV_CPU_WAIT
 };
 enum {
   OP_OTHER,
@@ -118,7 +121,7 @@ struct signal_history {
   __u32 senders[SIGNAL_TIMES];  // Processes.
 };
 
-enum { VISIT_BITS = 6 };
+enum { VISIT_BITS = 6, MOST_RIVALS = 8 };
 
 struct neighbour_time {
   __u64 task;
@@ -145,16 +148,15 @@ struct cpu_state {
   __u64 lost_since;     // The time of the first loss since user space cleared this.
   __u64 rescued_calls;  // Exits that the first program missed and a stand-in did not.
   __u64 rescued_arrivals;
-  __u64 leader;  // The untraced task that leads the vote of neighbours.h, or 0.
-  __u64 leader_born;
-  __u64 lead;
-  __u64 voted;  // The time up to which votes are counted.
   __u64 excerpts_lost;
-  __u64 leader_turn;     // How long the leader last had the CPU.
   __u64 untraced_since;  // When untraced tasks took the CPU,
   __u64 last_traced;     // and the id of the thread that they took it from, or 0 if it was idle.
-  struct neighbour_time rivals[2];  // The two of them that have had most of the time since then.
-  __u64 visits[1 << VISIT_BITS];    // The marks of arrivals that were just handled.
+  __u64 counted;         // Their turns are summed up to this time: see neighbours.h.
+  __u64 all_turns;
+  __u64 most_turns;
+  __u64 rival_count;
+  struct neighbour_time rivals[MOST_RIVALS];  // Those of them that have had most of the time.
+  __u64 visits[1 << VISIT_BITS];              // The marks of arrivals that were just handled.
   struct reply_head reply_head;
 };
 

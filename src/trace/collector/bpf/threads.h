@@ -55,6 +55,8 @@ struct thread {
   struct target other;  // The pipe of a splice, whose bytes are counted without an event.
   struct copying copying;
   u64 stopped_since;
+  u64 queue;  // These two are for neighbours.h.
+  u64 throttled_before;
   u64 registers;  // Where they are saved.
   // A name that a thread is given in answer to input may be a request's, so it keeps the one
   // before.

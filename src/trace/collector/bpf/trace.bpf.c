@@ -75,9 +75,10 @@ int on_sched_switch(u64* arguments) {
   note_held_programs(from, to);
   u64 neighbour = from->pid && !leaving ? address_of(from) : 0;
   if (neighbour) {
-    vote(cpu, neighbour, scheduler_time(from, to));
+    count_turn(cpu, neighbour, from->start_time, scheduler_time(from, to));
   } else if (to->pid && !coming) {
-    begin_vote(cpu, leaving ? leaving->id : 0, scheduler_time(from, to));
+    begin_turns(cpu, leaving ? leaving->id : 0, (u8)arguments[0] || state == 0,
+                scheduler_time(from, to));
   }
   if (leaving) enter_call(from, leaving);
   if (leaving && (state & TASK_DEAD)) {
@@ -93,6 +94,7 @@ int on_sched_switch(u64* arguments) {
       event.flags = OFF_THROTTLED;
       event.value = leaving->stop_reason = stop;
     }
+    if (event.flags == OFF_PREEMPTED) note_queued(from, leaving);
     if (event.flags == OFF_PREEMPTED && to->pid) event.object = party_id(to, coming);
     if (event.flags == OFF_SLEEPING && (state & TASK_UNINTERRUPTIBLE)) event.value = 1;
     u64 now = emit(&event, define_thread(from, leaving));
@@ -100,10 +102,11 @@ int on_sched_switch(u64* arguments) {
     if (unlikely(stop)) leaving->stopped_since = now;
   }
   if (coming) {
+    tell_of_throttling(to, coming);
     struct event_record event = {.thread = coming->id, .type = EV_SWITCH_IN};
     if (leaving) event.object = party_id(from, leaving);
     if (neighbour) {
-      event.object = busiest_neighbour(cpu, neighbour);
+      event.object = tell_of_neighbours(cpu, neighbour);
       add_last_traced(cpu, &event);
     }
     u64 now = emit(&event, define_thread(to, coming));
@@ -147,9 +150,14 @@ int on_sched_waking(u64* arguments) {
 SEC("tp_btf/sched_wakeup")
 int on_sched_wakeup(u64* arguments) {
   struct task_struct* task = (void*)arguments[0];
-  if (!is_throttled(task) || task->on_cpu || task->prio < MAX_RT_PRIO) return 0;
+  bool throttled = is_throttled(task);
+  if ((!throttled && !throttled_time(task)) || task->on_cpu || task->prio < MAX_RT_PRIO) return 0;
   struct thread* thread = find_thread(task);
   if (!thread) return 0;
+  if (!throttled) {
+    note_queued(task, thread);
+    return 0;
+  }
   struct event_record event = {.thread = thread->id, .type = EV_SWITCH_OUT, .flags = OFF_THROTTLED};
   emit(&event, define_thread(task, thread));
   return 0;

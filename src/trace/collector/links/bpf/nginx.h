@@ -18,7 +18,6 @@ struct nginx_stream {
   u64 request, session, node;  // A session begins with its connection, and a node with its id.
 };
 
-enum { EV_SERVES = EV_STATE + 1 };
 enum { WITNESS_POINTER, WITNESS_TASK = 4, WITNESS_SPAWNER };
 enum { NGINX_HTTP = 0x50545448, NGINX_STREAM = 0x4d525453 };  // "HTTP" and "STRM".
 enum { NGINX_REQUEST_WORDS = 256 };

@@ -1,4 +1,4 @@
-#include "analysis/slice/exchange/outcome.h"
+#include "analysis/slice/outcome.h"
 
 #include <algorithm>
 
