@@ -55,6 +55,7 @@ Also:
 | When may a request be called `complete`? | [Why requests were `complete` and wrong](slicer/complete-means-exact.md) |
 | When does an exchange end, and who left first? | [An exchange ends by its connection's states](slicer/ends-of-connections.md) |
 | Who held the lock, and who had the CPU? | [Who held the lock, and who had the CPU](slicer/who-held-it.md) |
+| How sure are a wait's kind and holder? | [Kinds and holders are proven or inferred](slicer/evidence-of-waits.md) |
 | How is a deep queue explained without walking it for each request? | [Running sums for deep queues](slicer/running-sums.md) |
 | How far is a wait followed? | [Following a wait to what ended it](slicer/following.md) |
 | How is a full pool told from a slow server behind it? | [A full pool is a cause of its own](slicer/full-pools.md) |
@@ -67,6 +68,8 @@ Also:
 [Wrong guesses that have no better one](slicer/guesses-that-stay.md);
 [Messages in the slicer](slicer/messages-in-the-slicer.md);
 [A callee's time stayed with Varnish](slicer/one-thread-polls-for-another.md);
+[Neighbours and quotas are recorded](slicer/neighbours-and-quotas.md);
+[Solr inside unread TLS](slicer/solr-inside-tls.md);
 [Paths in a backlog](slicer/paths-in-a-backlog.md);
 [Quiet events](slicer/quiet-events.md);
 [A pool's results went to the wrong requests, and said `complete`](slicer/results-of-a-pool.md);

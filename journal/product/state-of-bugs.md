@@ -242,7 +242,7 @@ Each is named by its check and its script. Those of `page` and `unscripted` have
 | `blind/php_errors_blame_nginx` | mended | `Culprit.IsFoundBeyondATierWhoseStatusesAreNotSeen`. [Entry](../bugs/answers/php-errors-blamed-nginx.md) |
 | `blind/idle_keepalive_is_cpu_wait` | mended | `Pools.ARequestThatWasNeverReadHeldNoWorker`. [Entry](../bugs/answers/unread-requests-held-workers.md) |
 | `manual/upgrade_invents_failures` | open | No incident is invented (`AcrossAnUpgrade.*`). By the code, a real incident with a baseline of 0.4.0 still counts steady time-outs in its shares; that has no expected failure. [Entry](../bugs/answers/upgrade-invented-failures.md) |
-| `blind/metadata_lock_is_a_sleep` | open | A longer pause between timed rounds changed no verdict, and was undone. `Endings.AWaitInTimedRoundsIsForTheThreadThatEndsTheLast`. [Entry](../bugs/slicer/metadata-lock-was-a-sleep.md) |
+| `blind/metadata_lock_is_a_sleep` | open | Its unit test passes, and what is left is marked as inferred. [Entry](../bugs/slicer/metadata-lock-was-a-sleep.md) |
 | `fix-probes/tls_workers_unread` | mended | `test_many_idle_workers_that_wait_to_be_handed_connections_all_get_probes`, `test_a_process_that_uses_tls_gets_probes_wherever_it_waits`. [Entry](../bugs/collector/idle-workers-get-no-probes.md) |
 | `fix-probes/crowd_hides_tls` | open | The idle crowd is mended (`Places.ACrowdYieldsToALoneServerAndNotTheOtherWayRound`). Left, and not tried again, is `WAY=fork` (14 of 40 failures seen), since forks inherit no probes: `test_tls_is_read_in_a_server_that_forks_for_each_connection`. [Entry](../bugs/collector/crowd-takes-all-probes.md) |
 | `fix-probes/free_name_shared` | mended | `Gate.AnUnknownNameThatIsFreedStaysOpenToTheSharedCertificate`. [Entry](../bugs/cluster/revoked-without-a-record.md) |
@@ -388,7 +388,7 @@ Each is named by its check and its script. Those of `page` and `unscripted` have
 | K53 | Long polls at a new endpoint are a hang until the first one ends | open | A fix hid deadlocks at new endpoints, and was undone. `verdicts/first_long_polls`. [Entry](../bugs/answers/calm-without-evidence.md) |
 | K54 | Brief pauses within 10 s of an incident pass for noise, and `why` explains the one that has ended | open (not yet tried) | `Incidents.EvenTwoPausesJustAfterAnother` |
 | K55 | Of three or more untraced threads that take the CPU, the busiest is blamed for more than its part | open (not yet tried) | |
-| K56 | Outside Java and Python, a pool with one connection left is called a `lock` | open (not yet tried) | `Kinds.APoolThatNoRuntimeTellsOfIsNoLock` |
+| K56 | Outside Java and Python, a pool with one connection left is called a `lock` | mended | It is marked as inferred: `Kinds.ThreadsThatOnlyWakeOneAnotherInTurnProveNoLock`. [Entry](../slicer/evidence-of-waits.md) |
 | K57 | Real, recurring stalls pass for noise, and `why` says calm | open (not yet tried) | `Noise.HidesNoStallsBehindASpikeInTheCalm` |
 | K58 | Calm traffic is reported as a rise | open | Chance failures now meet a higher bar. Bursts of latency stand: `Noise.PassesForNoRiseEvenInAShortHistory`. [Entry](../bugs/answers/incidents-in-baselines.md) |
 | K59 | `incidents` merges or drops one of two incidents that are close together | open | Both merged seeds are mended. 17 of 2,000 unseen seeds still hide one: `Stories.AreToldTruly`. [Entry](../bugs/answers/incidents-cut-in-the-wrong-place.md) |
@@ -396,7 +396,7 @@ Each is named by its check and its script. Those of `page` and `unscripted` have
 | K61 | An endpoint that always fails is always an incident | no bug | The verdict is true ("from the start of the results"), and the manual promises it. Nothing tells such an endpoint from an outage that is older than tracing |
 | K62 | A crash loop gets the range and causes of a short rise within it | mended | `Why.IsNotFinalWhileFailuresOutlastARise`. The short rise is told apart, and `incidents` counts restarts. Its first recording was not run again. [Entry](../bugs/answers/failures-in-turn.md) |
 | K63 | Verdicts about event loops state false figures | open | The figure is now told for "a request", which it is. The Node.js server that is called one worker was not tried: `verdicts/lone_loop_is_a_worker`. [Entry](../bugs/answers/blocked-at-a-time.md) |
-| K64 | The wrong holder can be named | open | The Java waiter was not tried: `Kinds.AWaiterThatQueuedBeforeAHangNamesNoEarlierOwner` |
+| K64 | The wrong holder can be named | open | A Java waiter's is marked as inferred. Shared locks on files were not tried. [Entry](../slicer/evidence-of-waits.md) |
 | K65 | Above about 250 requests a second, shares come from a sample, and moved by 5.5 points at p50 | open (not yet tried) | |
 | K66 | The caller of the hot function is named in its place | open | Tried earlier for Java, and not again: `test_an_inlined_function_is_named_and_not_its_caller` |
 | K67 | `stacks`, `blame` and shares differ between a cluster and its recordings, and between clusters' sizes | open (not yet tried) | `readers/rows_of_stacks_differ` |
@@ -449,7 +449,7 @@ Each is named by its check and its script. Those of `page` and `unscripted` have
 | K114 | Four marked guesses left the manual unfixed | open | Mended for io_uring, from Linux 6.3: `test_so_is_one_that_io_uring_has_written_to`. The other three stay marked guesses. [Entry](../bugs/collector/unseen-uring-writes.md) |
 | K115 | `otlp` can send a span twice after a restart or failover | open (not yet tried) | Reproduced by `history` |
 | K116 | Some time gets the wrong kind or owner, with no mark | open (not yet tried) | Only throttling has an expected failure: `test_cause_is_named` |
-| K117 | Some holders are never named | open (not yet tried) | `Kinds.AWriterNamesEachReaderThatItWaitedFor` |
+| K117 | Some holders are never named | open | The last reader is marked as inferred. [Entry](../slicer/evidence-of-waits.md) |
 | K118 | Two failing fault tests became expected failures | mended | The rounds again fail on one byte too many, and `disks/waiting_hops_spill` is a plain test again. [Entry](../bugs/cluster/resident-memory-passes-the-limit.md) |
 | K119 | `graphs/firewall_quick_port_reuse` allows 5% of marked wrong graphs, where 0.3.0's allowed none | open | The old limit is back, and fails with 2 marked wrong graphs of 12,000: `graphs/firewall_quick_reuse_is_exact`. [Entry](../lab/eased-tests.md) |
 | K120 | Expected failures of 0.3.0 were rewritten to pass, or deleted, with no full fix | open | Ten unit tests and three scripts of 0.3.0 are back as expected failures. Six tests whose interfaces are gone are not. [Entry](../lab/eased-tests.md) |
