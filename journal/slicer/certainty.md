@@ -61,6 +61,12 @@ Two pollers in one process, or a consumer of messages, are off the beat too. Req
 
 An id was forgotten 2 s after its reply, and then proved any call for a sibling request with the same id. The collector now keeps a part of each of about the last 65,000 expired ids. One that comes again still decides, but proves nothing.
 
+## Fresh seeds
+
+Seed 12 was recorded after all of that. Of 209,212 `complete` graphs, three were wrong: virtual threads made calls in the middle of a reply, no other request was in hand, and so nothing kept those calls. Such a call now counts as loose too, and the three are `likely`. With the `likely` ones, 99.97% of 329,153 graphs were exact, and 99.89% of 76,285 in the plans. The worst single run was `futures_saturated`, with 46 wrong among 3,586.
+
+In seed 11 one link was proven and wrong, in a request that is `likely`. A virtual thread went on after its reply, and the collector still named it as its connection's task just after another had read the next request. That is not mended.
+
 ## Cost
 
 By cachegrind, slicing takes 1.2% more instructions in `five_tiers`, 1.9% in `pool_saturated` and 3.2% in `nginx_busy`. That includes [the table of outcomes](outcomes.md), and a profile that is older than the code.
