@@ -1,5 +1,6 @@
 """Each check reads a history and yields what breaks its promise. None talks to a cluster."""
 
+import re
 from collections import Counter
 from collections.abc import Callable, Iterator
 from itertools import cycle, pairwise
@@ -151,6 +152,12 @@ def audits_balance(history: list[Entry]) -> Found:
             yield f"{at(entry)} does not balance: {audit}"
 
 
+def _all_but_supplements(held: int, total: int, history: list[Entry]) -> bool:
+    """What arrives or is lost in a gap is in the audit, and in no window."""
+    late = any(entry["answer"]["unmatched"]["late"] for entry in last_of(history, "audit"))
+    return held <= total if late else held == total
+
+
 def accounts_for_events(history: list[Entry]) -> Found:
     yield from audits_balance(history)
     if history[0]["expires"]:
@@ -158,7 +165,8 @@ def accounts_for_events(history: list[Entry]) -> Found:
     questions = "audit", "windows", "requests", *OTHER_ORIGINS
     for audit, windows, requests, *others in zip(*(last_of(history, one) for one in questions)):
         rows = [row for entry in (requests, *others) for row in entry["answer"]]
-        if sum(row["events"] for row in windows["answer"]) != audit["answer"]["acknowledged"]:
+        held = sum(row["events"] for row in windows["answer"])
+        if not _all_but_supplements(held, audit["answer"]["acknowledged"], history):
             yield f"{at(windows)} does not hold the acknowledged events"
         if sum(row["events"] for row in rows) != audit["answer"]["in_graphs"]:
             yield f"{at(requests)} does not hold the events that are in graphs"
@@ -262,11 +270,19 @@ def final_never_changes(history: list[Entry]) -> Found:
                 yield f"{key} is final in {at(entry)}, and missing at the end"
     for entry in of_kind(history, "why"):
         verdict = entry["answer"]
-        note = verdict["note"] or ""
+        # A supplement may come at any time.
+        note = re.sub(r" ?Give --late to include .*? sent afterwards\.", "", verdict["note"] or "")
+        verdict = verdict | {"note": note}
         if not verdict["final"] or "expired" in note.replace("own blame has expired", ""):
             continue
         for period in (verdict[key] for key in ("range", "baseline") if verdict[key]):
-            key = (period["from_ns"], period["to_ns"], verdict["entry"], verdict["origin"])
+            key = (
+                period["from_ns"],
+                period["to_ns"],
+                verdict["entry"],
+                verdict["origin"],
+                verdict["percentile"],
+            )
             yield from same(("figures", *key), entry, period | {"incomplete": None})
             if "expired" not in note:
                 yield from same(("period", *key), entry, period)
@@ -357,7 +373,7 @@ def loss_is_counted(history: list[Entry]) -> Found:
         if sum(said.values()) != lost + kills or said["unclean_end"] != kills:
             yield f"collectors lost {lost} events and died {kills} times; {at(entry)} says {said}"
     for entry in last_of(history, "windows"):
-        if sum(row["lost"] for row in entry["answer"]) != lost:
+        if not _all_but_supplements(sum(row["lost"] for row in entry["answer"]), lost, history):
             yield f"collectors lost {lost} events, which {at(entry)} does not hold"
     for entry in of_kind(history, "refusal"):
         if "expired" in entry["error"] and not history[0]["expires"]:

@@ -25,6 +25,10 @@ class History:
         with self._lock, self._path.open("a") as file:
             print(json.dumps({"kind": kind, "time": time.time_ns(), **fields}), file=file)
 
+    def entries(self) -> list[Entry]:
+        with self._lock:
+            return read(self._path)
+
 
 def read(path: Path) -> list[Entry]:
     return [json.loads(line) for line in path.read_text().splitlines()]

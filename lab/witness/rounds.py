@@ -21,7 +21,7 @@ from lab.rig.network import host_and_port
 from lab.rig.programs import BIN, STITCH
 from lab.witness import host_verdicts, plague, upgrade
 from lab.witness.faults import Faults
-from lab.witness.history import OTHER_ORIGINS, SECOND, WINDOW, Entry, History
+from lab.witness.history import OTHER_ORIGINS, SECOND, WINDOW, Entry, History, of_kind
 from lab.witness.lists import keep_listing, page_through
 from lab.witness.plans import ROUNDS, Round
 from lab.witness.readers import ask, keep_deriving, keep_reading, scrape, shorten, span
@@ -137,7 +137,8 @@ class _Run:
         if self.plan.upgrade:
             upgrade.ask_again(self.stage, self.before_upgrade)
         if not self.plan.expires:
-            self.deep_audit([collector.name for collector in collectors])
+            ended = {end["host"] for end in of_kind(self.stage.history.entries(), "ended")}
+            self.deep_audit(sorted(ended | {collector.name for collector in collectors}))
         if self.stage.killed_streams:
             self.count_killed()
         if self.plan.silent_callers:
