@@ -33,6 +33,10 @@ inline uint32_t ToWire(Rank rank) { return static_cast<uint32_t>(rank); }
 inline Rank RankOf(const auto& request) {
   return static_cast<Rank>(std::min(request.rank(), ToWire(Rank::kExact)));
 }
+// For the short jobs of a step that other nodes wait for. They go before assembly.
+inline Demand Awaited(Rank rank, Demand::Kind kind, uint64_t bytes) {
+  return {rank, kind, bytes, -1};
+}
 // The same call, on the connection for that rank.
 template <typename M>
 M Ranked(const M& method, Rank rank) {

@@ -30,6 +30,13 @@ struct Context {
     const auto node = nodes.find(address);
     return node == nodes.end() ? wire::Means::default_instance() : node->second;
   }
+  // Of the median node, or 1 until any has said.
+  double Usual(double (wire::Means::*figure)() const) const {
+    std::vector<double> all;
+    for (const auto& [address, node] : nodes) all.push_back((node.*figure)());
+    std::ranges::sort(all);
+    return all.empty() ? 1 : all[all.size() / 2];
+  }
 
   Loop& loop;
   LimitedDisk& disk;

@@ -21,8 +21,8 @@ constexpr Nanos kLostAfter = 30 * kSecond;
 constexpr uint64_t kStepBytes = 32 << 20;
 // A preview goes on without an owner that has not pushed by then.
 constexpr Nanos kPushDeadline = 500 * kMillisecond;
-// The exact lane has no deadline: lost calls and lost members end its steps. This many times its
-// patience bounds only what neither shows, such as a disk that hangs.
+// The exact lane has no deadline: lost calls, lost members and bad disks end its steps. This many
+// times its patience bounds only what none of those shows.
 constexpr int kExactTimeouts = 10;
 constexpr Nanos kSlowExactStep = 12 * kSecond;
 
@@ -48,6 +48,17 @@ Driver::Driver(Context& context, Options options)
 void Driver::SkipResidue() {
   cold_ = true;
   unread_.SkipTo(options_.first);
+}
+
+void Driver::Review() {
+  team_.Review();
+  if (!started_ || Idle()) return;
+  const Nanos began = linked_.empty() ? plan_.began : linked_.front().step.began;
+  if (context_.loop.Steady() - began < options_.patience) return;
+  for (const std::string& address : context_.unfit) {
+    if (team_.Uses(address))
+      return Fail({fmt::format("the disk of {} holds it up", address), {address}});
+  }
 }
 
 bool Driver::CanJoin() const {
@@ -327,7 +338,7 @@ void Driver::Link(const Manifest& manifest, const Position& after) {
         unread_.CautionFor(linked.step.lacks, {kept.begin, after.read_before});
   }
 
-  const std::vector<std::string> assemblers = team_.Assemblers();
+  const std::vector<std::string> assemblers = team_.Assemblers(plan_.rank);
   for (auto own = assemblers.begin(); const std::string& linker : linkers) {
     const auto first = std::exchange(own, own + std::ssize(assemblers) / std::ssize(linkers));
     request.mutable_assemblers()->Assign(first, own);
@@ -335,7 +346,8 @@ void Driver::Link(const Manifest& manifest, const Position& after) {
     CallOne(context_.network, linker, kLink, {request}, 3 * Timeout(),
             lifetime_.Guard([this, &linked](const auto& reply) { Note(linked, reply.head); }));
   }
-  if (plan_.rank == Rank::kFresh && step_time_ > kWindowLength / 2) AwaitLinking();
+  const bool newest = plan_.rank == Rank::kFresh && after.read_before == plan_.goal.reach;
+  if (newest && step_time_ > kWindowLength / 2) AwaitLinking();
   position_ = after;
   roster_revision_ = plan_.roster_revision;
   pushing_ = false;
@@ -372,6 +384,7 @@ void Driver::Note(Linked& linked, const wire::LinkReply& reply) {
   const Nanos took = now - linked.step.began;
   const bool fresh = linked.rank == Rank::kFresh;
   if (fresh) step_time_ += (std::min(took, options_.patience) - step_time_) / 4;
+  team_.NoteLinking(WindowsOf(stretch), reply.linking_ns(), linked.rank);
   if (took >= (fresh ? 2 * kWindowLength : kSlowExactStep) && complaints_.Due(now)) {
     Log("a {} of {} windows took {} ms to push, and {} ms to link, assemble and store; its "
         "linkers are {}",

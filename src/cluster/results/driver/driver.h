@@ -42,6 +42,8 @@ class Driver {
 
   Driver(Context& context, Options options);
 
+  // Follows the cluster's members. Call it several times a second.
+  void Review();
   bool CanJoin() const;
   // Joins as much toward `goal` as one step should, which may be nothing yet.
   void Join(Goal goal, Rank rank, uint32_t most_windows);
@@ -55,7 +57,6 @@ class Driver {
   // It has no step under way.
   bool Idle() const { return !pushing_ && linked_.empty(); }
   uint64_t era() const { return era_; }
-  Team& team() { return team_; }
   const Team& team() const { return team_; }
   const std::optional<Breakdown>& breakdown() const { return breakdown_; }
 

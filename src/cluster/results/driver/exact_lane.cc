@@ -17,7 +17,9 @@ wire::Floors ExactLane::Poke(const Front& front, Rank rank, const Sealing& seali
                  .clock = clock,
                  .awaited = context_.view.FirstAwaitedWindow(),
                  .enough_disks = std::ssize(StayingSites(state)) >= CopiesOf(state),
-                 .unsealed = stored_.size()});
+                 .unsealed = stored_.size(),
+                 .rank = rank,
+                 .idle_for = context_.loop.Steady() - joined_at_});
   const bool busy = driver_ && !driver_->Idle();
   const bool waits = reason != pb::Sealing::JOIN && !busy;
   report_.set_failure(waits ? "" : retry_.failure());
@@ -35,15 +37,17 @@ wire::Floors ExactLane::Poke(const Front& front, Rank rank, const Sealing& seali
                                                                  .patience = retry_.patience(),
                                                                  .changed = changed_});
   }
-  if (driver_ && driver_->CanJoin()) driver_->Join(*goal, rank, step_windows_);
+  if (!driver_ || !driver_->CanJoin()) return wanted;
+  if (driver_->HasStepped()) joined_at_ = context_.loop.Steady();
+  driver_->Join(*goal, rank, step_windows_);
   return wanted;
 }
 
 wire::Floors ExactLane::Tend(const Front& front, const Sealing& sealing) {
   wire::Floors wanted;
   if (!driver_) return wanted;
-  Team& team = driver_->team();
-  team.Review();
+  driver_->Review();
+  const Team& team = driver_->team();
   team.Remember(wishes_);
   if (team.broken() || Outdated(front)) {
     Stop();

@@ -52,6 +52,7 @@ class ExactLane {
   Team::Wishes wishes_;
   Retry retry_;
   uint32_t step_windows_ = 4;
+  Nanos joined_at_ = 0;
   Nanos stored_at_ = 0;
   pb::Sealing report_;
   Window reach_ = 0;

@@ -7,6 +7,9 @@ namespace {
 
 // The exact lane stores no more while a seal is under way, so little is lost if that fails.
 constexpr size_t kMostUnsealed = 3;
+// While it trails a late host, it joins so many windows at a time. That saves most of the messages
+// that the preview adds.
+constexpr Window kGathered = 4;
 
 // A step that catches up should move the seal within the first two.
 constexpr Nanos kShortWait = 1500 * kMillisecond;
@@ -18,12 +21,15 @@ constexpr double kJobsPart = 0.12;
 
 // A window is overdue so long after most hosts have passed it, or any has. A calm cluster has
 // stored it by then, and a preview that starts then shows it before answers are 3 s old.
-constexpr Nanos kAfterMajority = 600 * kMillisecond;
-// If the cluster has yet to slice the last batches, a preview would take some of that time.
-constexpr Nanos kAfterMajorityIfReceived = 900 * kMillisecond;
+constexpr Nanos kAfterMajority = 550 * kMillisecond;
 constexpr Nanos kAfterLead = 1200 * kMillisecond;
+// On a busy cluster that lacks only time, a preview would be little quicker than the exact lane, and
+// would take the time that it needs.
+constexpr Nanos kAfterMajorityIfBusy = 1000 * kMillisecond;
 // Within so many windows, the exact lane is about to take over again.
 constexpr Window kClose = 3;
+// With spare time alone, its steps take so long that it would stay this far behind.
+constexpr Window kSpurt = 5;
 // A preview that is further behind skips to the newest window.
 constexpr Window kMostBehind = 8;
 // Data this close to the clock is live.
@@ -52,18 +58,17 @@ bool IsStalled(const PreviewFacts& facts) {
          then->slowest == facts.history.Before(0)->slowest;
 }
 
-bool AwaitsSlicers(const Front& front, Window reach) {
-  return front.Slowest() < reach && front.received >= reach;
-}
-
-// How far a step should have read by now.
-Window Overdue(const PreviewFacts& facts) {
-  Window reach = 0;
-  if (const auto* then = facts.history.Before(kAfterMajorityIfReceived)) reach = then->majority;
+// How far a step should have read by now. `joins`: the exact lane is near, and can go on.
+Window Overdue(const PreviewFacts& facts, bool joins) {
   const auto* lately = facts.history.Before(kAfterMajority);
-  if (lately != nullptr && (facts.running || !AwaitsSlicers(facts.front, lately->majority)))
-    reach = lately->majority;
-  if (const auto* then = facts.history.Before(kAfterLead)) reach = std::max(reach, then->lead);
+  if (lately == nullptr) return 0;
+  Window reach = lately->majority;
+  if (joins && facts.busy > kAtEase && facts.front.received >= reach) {
+    const auto* earlier = facts.history.Before(kAfterMajorityIfBusy);
+    reach = earlier == nullptr ? 0 : earlier->majority;
+  } else if (const auto* then = facts.history.Before(kAfterLead)) {
+    reach = std::max(reach, then->lead);
+  }
   return std::min(reach, facts.clock + kSkewWindows);
 }
 
@@ -94,7 +99,10 @@ ExactPlan PlanExact(const ExactFacts& facts) {
   if (!facts.enough_disks) return {pb::Sealing::COPIES};
   const std::optional<Goal> goal = WholeGoal(front, facts.position, facts.clock, facts.awaited);
   if (!goal) return {pb::Sealing::NEWCOMERS};
-  return {pb::Sealing::JOIN, facts.unsealed < kMostUnsealed ? goal : std::nullopt};
+  // Hosts that are slowed may get no credit until the seal moves.
+  const bool trails = facts.rank == Rank::kExact && front.unslowed == 0 && front.Majority() - goal->reach >= kGathered;
+  const bool gathers = trails && facts.idle_for < StartOf(kGathered) && goal->reach - kSkewWindows - facts.position.next < kGathered;
+  return {pb::Sealing::JOIN, facts.unsealed < kMostUnsealed && !gathers ? goal : std::nullopt};
 }
 
 uint32_t NextStepWindows(uint32_t allowed, Window windows, Nanos wait) {
@@ -130,13 +138,15 @@ PreviewPlan PlanPreview(const PreviewFacts& facts) {
     const std::optional<Goal> goal = WholeGoal(front, facts.shown, facts.clock);
     return goal ? PreviewPlan{kGoesOn, *goal, next} : PreviewPlan{kNothingDue};
   }
-  Window reach = Overdue(facts);
   // It waits for no host that its last step lacked. But it leaves a window to the exact lane for as
   // long as that may yet be in time.
   const Window punctual =
       std::min({front.Slowest(facts.shown.read_before), front.lead, facts.clock + kSkewWindows});
   const bool exact_is_close = facts.exact_reach >= punctual && next - facts.stored_before < kClose;
-  if (facts.running && !exact_is_close) reach = std::max(reach, punctual);
+  const bool leads = facts.running && !exact_is_close;
+  const bool awaits_hosts = front.Slowest() - kSkewWindows <= facts.stored_before;
+  const Window overdue = Overdue(facts, !leads && (facts.exact_reach != 0 || awaits_hosts));
+  const Window reach = leads ? std::max(overdue, punctual) : overdue;
   const Window newest = reach - kSkewWindows - 1;
   if (newest < next) return {facts.running ? kNothingDue : kNotNeeded};
   const bool skips = live && newest - next > kMostBehind;
@@ -144,9 +154,11 @@ PreviewPlan PlanPreview(const PreviewFacts& facts) {
 }
 
 Rank RankOfExact(const PreviewFacts& facts) {
-  const bool behind = Overdue(facts) - kSkewWindows - facts.stored_before >= kClose;
-  return behind && IsLive(facts) && !IsOverloaded(facts) && facts.has_room ? Rank::kExact
-                                                                           : Rank::kFresh;
+  if (!IsLive(facts) || IsOverloaded(facts) || !facts.has_room) return Rank::kFresh;
+  const Window overdue = Overdue(facts, false);
+  const bool host_is_late = overdue - facts.front.Slowest() >= kClose;
+  const bool far_behind = overdue - kSkewWindows - facts.stored_before > kSpurt;
+  return host_is_late || far_behind ? Rank::kExact : Rank::kFresh;
 }
 
 }  // namespace stitch::results

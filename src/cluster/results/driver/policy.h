@@ -37,9 +37,12 @@ struct ExactFacts {
   Window awaited = kEndOfTime;  // As ClusterView::FirstAwaitedWindow.
   bool enough_disks = true;     // For all copies.
   size_t unsealed = 0;          // Steps that are stored.
+  Rank rank = Rank::kFresh;
+  Nanos idle_for = 0;  // Since it began its last step.
 };
 struct ExactPlan {
-  // With JOIN there is a goal, unless a seal or the slicing of slowed hosts must come first.
+  // With JOIN there is a goal, unless a seal, more windows or the slicing of slowed hosts must come
+  // first.
   pb::Sealing::Wait reason = pb::Sealing::HOSTS;
   std::optional<Goal> goal;
 };
@@ -65,6 +68,7 @@ struct PreviewFacts {
   Window exact_reach = 0;
   Position shown;  // Of the driver that runs, or else the end of all results.
   bool running = false;
+  double busy = 0;  // The median node, as in Means.
   bool has_room = true;
   bool may_preview_replays = true;  // A replay stalls whenever memory is short.
 };

@@ -37,6 +37,17 @@ TEST(ExactPolicy, JoinsWhatEveryHostHasPassedAndElseSaysWhatItWaitsFor) {
   EXPECT_EQ(PlanExact(facts).reason, pb::Sealing::STITCHERS);
 }
 
+TEST(ExactPolicy, GathersAFewWindowsForAStepWhileAPreviewAnswers) {
+  const Front front = FrontOf({kNow - 40, kNow, kNow});
+  ExactFacts facts{.front = front, .position = {kNow - 42}, .clock = kNow, .rank = Rank::kExact};
+  EXPECT_FALSE(PlanExact(facts).goal);
+  facts.idle_for = 2 * kSecond;
+  EXPECT_TRUE(PlanExact(facts).goal);
+  facts.idle_for = 0;
+  facts.position = {kNow - 45};
+  EXPECT_TRUE(PlanExact(facts).goal);
+}
+
 TEST(ExactPolicy, SettlesEverythingOnceAllStreamsHaveEndedAndThenRests) {
   const Front front{.lead = kNow - 5, .data_before = kNow - 5};
   const Goal goal = WholeGoal(front, {kNow - 9, kNow - 8}, kNow).value();
@@ -97,13 +108,14 @@ TEST_F(PreviewPolicy, StartsOnlyOnceAWindowIsOverdue) {
   EXPECT_EQ(Plan().goal.reach, kNow);
 }
 
-TEST_F(PreviewPolicy, StartsLaterIfTheSlowestHostOnlyWaitsForItsSlicer) {
+TEST_F(PreviewPolicy, StartsLaterOnABusyClusterThatHasTheBatchesOfAllHosts) {
+  facts_.busy = 0.7;
   Hold(FrontOf({kNow - 1, kNow - 1, kNow - 1}), 2 * kSecond);
-  Front front = FrontOf({kNow - 1, kNow, kNow});
-  front.received = kNow;
-  Hold(front, 800 * kMillisecond);
+  Hold(FrontOf({kNow - 1, kNow, kNow}), 900 * kMillisecond);
+  EXPECT_EQ(Plan().reason, kGoesOn);
+  front_.received = kNow;
   EXPECT_EQ(Plan().reason, kNotNeeded);
-  Hold(front, 200 * kMillisecond);
+  Hold(front_, 300 * kMillisecond);
   EXPECT_EQ(Plan().reason, kGoesOn);
 }
 

@@ -25,6 +25,7 @@ PreviewFacts Preview::FactsOf(const Front& front, Window exact_reach) const {
           .exact_reach = exact_reach,
           .shown = shown,
           .running = driver_ != nullptr,
+          .busy = context_.Usual(&wire::Means::busy),
           .has_room =
               std::ranges::none_of(context_.nodes, [](auto& one) { return one.second.no_room(); }),
           .may_preview_replays = context_.loop.Steady() >= tight_until_};
@@ -73,8 +74,8 @@ void Preview::Tend() {
   // A new coordinator has a new epoch, so it replaces even a catalog that it never heard of.
   if (changed) shown.set_version(std::max(shown.version() + 1, state.epoch() << 32));
   if (!driver_) return;
-  Team& team = driver_->team();
-  team.Review();
+  driver_->Review();
+  const Team& team = driver_->team();
   team.Remember(wishes_);
   const Window next = driver_->position().next;
   const bool overtaken = stored_before > next || (stored_before == next && driver_->HasStepped());

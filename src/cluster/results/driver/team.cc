@@ -20,6 +20,11 @@ constexpr size_t kFewMembers = 4;
 constexpr Nanos kProbation = 20 * kSecond;
 // They are made fewer once a quarter of them would have done for so long.
 constexpr Nanos kLongCalm = 600 * kSecond;
+// There are more once linking has taken so much over half of the time, unless most nodes are full.
+constexpr Nanos kMostOvertime = 2 * kSecond;
+constexpr double kFull = 0.9;
+// Of a busy node's time, linking takes about this part.
+constexpr double kLinkersPart = 0.2;
 // A preview assembles no more than this part of the records.
 constexpr uint64_t kPreviewOneIn = 8;
 
@@ -28,14 +33,6 @@ constexpr uint64_t kPreviewOneIn = 8;
 size_t Dividing(size_t nodes, size_t linkers) {
   const size_t each = nodes / linkers;
   return each < 2 ? linkers : (nodes + each - 1) / each;
-}
-
-// Of the median member, or 1 until any is known.
-double UsualCores(const Context& context) {
-  std::vector<double> cores;
-  for (const auto& [address, node] : context.nodes) cores.push_back(node.cores());
-  std::ranges::sort(cores);
-  return cores.empty() ? 1 : cores[cores.size() / 2];
 }
 
 }  // namespace
@@ -112,15 +109,15 @@ bool Team::ChooseLinkers(size_t usual) {
   std::ranges::sort(candidates, {}, [&](const Layout::Candidate& one) {
     // One that has linked seems slow for that, and others have taken some of its streams.
     const bool linked = std::ranges::count(former, one.address) > 0 && one.address != replaced;
+    const double load = context_.MeansOf(one.address).busy() - (linked ? kLinkersPart : 0);
     return std::tuple(laggards.contains(one.address), !linked && slow.contains(one.address),
-                      std::ranges::count(busy, one.address), preview_ ? 0 : !linked,
-                      std::max(context_.MeansOf(one.address).busy(), kAtEase),
+                      std::ranges::count(busy, one.address), std::max(load, kAtEase), !linked,
                       spares_itself && one.address == context_.options.address, one.disk_used,
                       one.address);
   });
   const size_t prompt = std::ranges::count_if(
       candidates, [&](const auto& one) { return !laggards.contains(one.address); });
-  wanted_linkers_ = std::max<size_t>(wanted > 0 ? wanted : usual, 1);
+  wanted_linkers_ = std::max<size_t>(wanted > 0 ? wanted : preview_ ? usual * 2 / 3 : usual, 1);
   candidates.resize(std::min({wanted_linkers_, kMostLinkers, std::max<size_t>(prompt, 1)}));
   for (const Layout::Candidate& one : candidates) {
     linkers_.push_back(one.address);
@@ -151,7 +148,7 @@ void Team::Weigh(uint64_t window_bytes, uint64_t step_bytes, uint64_t residue_by
   const size_t partitions =
       1 + window_bytes / share / BytesForAPartition(context_.options, context_.budget);
   // A linker is one thread, which a quota may slow.
-  const double speed = std::min(UsualCores(context_), 1.0);
+  const double speed = std::min(context_.Usual(&wire::Means::cores), 1.0);
   const uint64_t for_a_linker = std::min<uint64_t>(
       std::ceil(static_cast<double>(context_.options.linker_bytes) * speed), Memory() / 12);
   const size_t linkers = 1 + (window_bytes + residue_bytes) / for_a_linker;
@@ -170,11 +167,44 @@ void Team::Weigh(uint64_t window_bytes, uint64_t step_bytes, uint64_t residue_by
   const bool filled = linked_bytes_ > BytesBeforeMoving(context_.budget) * assembled;
   const bool calm = now - busy_at_ > kLongCalm;
   const bool short_handed = linkers > wanted_linkers_ && count < std::min(kMostLinkers, fit_);
-  // The letters among several cost about half as much again.
+  // The letters among several cost about half as much again. A preview has no room to grow.
   if (calm || linkers > wanted_linkers_)
-    wanted_linkers_ =
-        linkers == 1 ? 1 : Dividing(Layout::NodesFor(partitions, fit_), linkers * 3 / 2);
+    wanted_linkers_ = linkers == 1 || preview_
+                          ? linkers
+                          : Dividing(Layout::NodesFor(partitions, fit_), linkers * 3 / 2);
   outgrown_ |= calm || short_handed || (spares && (partitions > assembled || filled));
+}
+
+void Team::NoteLinking(WindowRange windows, Nanos took, Rank rank) {
+  const Nanos span = StartOf(std::min(windows.end - windows.begin, kHorizonWindows));
+  // One long stall says nothing.
+  overtime_ = std::max<Nanos>(overtime_ + std::min(took - span / 2, span), 0);
+  if (overtime_ < kMostOvertime) return;
+  overtime_ = 0;
+  // With only spare time, each round would wait for the linker that has least of it.
+  if (rank != Rank::kFresh) {
+    outgrown_ |= context_.loop.Steady() - steady_since_ >= kProbation && HasABusyLinker();
+    return;
+  }
+  busy_at_ = context_.loop.Steady();
+  const size_t most = std::min(kMostLinkers, fit_);
+  if (linkers_.size() >= most || context_.Usual(&wire::Means::busy) > kFull) return;
+  wanted_linkers_ = std::max(wanted_linkers_, std::min(2 * linkers_.size(), most));
+  outgrown_ = true;
+}
+
+bool Team::HasABusyLinker() const {
+  double busiest = 0;
+  double idlest = 1;
+  for (const auto& [address, zone] : Fit()) {
+    const double busy = context_.MeansOf(address).busy();
+    if (std::ranges::count(linkers_, address) > 0) {
+      busiest = std::max(busiest, busy);
+    } else {
+      idlest = std::min(idlest, busy);
+    }
+  }
+  return busiest > std::max(idlest + kLinkersPart, kAtEase);
 }
 
 bool Team::HasLostAMember() const {
@@ -218,12 +248,16 @@ void Team::Review() {
                !SlowLinker(state, context_.view.SlowMembers(), linkers_).empty();
 }
 
-std::vector<std::string> Team::Assemblers() const {
+std::vector<std::string> Team::Assemblers(Rank rank) const {
   std::vector<std::string> disks;
   for (size_t partition = 1; partition < layout_.partitions; ++partition)
     disks.push_back(layout_.nodes[partition % layout_.nodes.size()]);
   std::map<std::string, double> busy;
   for (const auto& [address, zone] : Fit()) busy[address] = context_.MeansOf(address).busy();
+  // Those figures have only fresh work.
+  for (const std::string& linker : linkers_) {
+    if (rank != Rank::kFresh && busy.contains(linker)) busy[linker] += kLinkersPart;
+  }
   return DealJobs(std::move(disks), std::move(busy));
 }
 

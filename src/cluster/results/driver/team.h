@@ -33,8 +33,11 @@ class Team {
   bool ChooseLinkers(size_t usual);
   // The era's steps need that live member from now on.
   void Use(const std::string& address);
+  bool Uses(const std::string& address) const { return used_.contains(address); }
   // Takes note of a step's records, and with the first chooses the disks.
   void Weigh(uint64_t window_bytes, uint64_t step_bytes, uint64_t residue_bytes);
+  // For how long the linkers took, which is the one part of a step that no other step overlaps.
+  void NoteLinking(WindowRange windows, Nanos took, Rank rank);
   // Follows the cluster's members.
   void Review();
 
@@ -54,11 +57,12 @@ class Team {
   // Only with its disks, copies and partitions.
   wire::Placement Place() const;
   // For one step's jobs, from partition 1 on.
-  std::vector<std::string> Assemblers() const;
+  std::vector<std::string> Assemblers(Rank rank) const;
 
  private:
   Sites Fit() const;
   bool HasLostAMember() const;
+  bool HasABusyLinker() const;
   std::vector<Layout::Candidate> Candidates() const;
 
   Context& context_;
@@ -72,7 +76,8 @@ class Team {
   size_t wanted_linkers_ = 0;
   Layout layout_;
   uint64_t linked_bytes_ = 0;
-  Nanos busy_at_ = 0;  // When a window last needed more than a few of the partitions or linkers.
+  Nanos busy_at_ = 0;   // When a window last needed more than a few of the partitions or linkers.
+  Nanos overtime_ = 0;  // By how much linking has lately passed its part of the time.
   Nanos compared_at_ = 0;  // Its linkers' speeds.
   bool broken_ = false;
   bool outgrown_ = false;

@@ -106,6 +106,7 @@ struct Session::Step {
   std::vector<linking::Arrival> arrivals;
   uint64_t pushed_bytes = 0;
   bool begun = false;
+  Nanos began = 0;
   bool pulled = false;
   uint32_t rounds = 0;
   linking::Caution caution;
@@ -190,7 +191,7 @@ void Session::Restore(const Replies<wire::ReadReply>& replies) {
   };
   uint64_t bytes = 0;
   for (const auto& reply : replies.each) bytes += SizeOf(reply.parts);
-  Offload({Rank::kFresh, Demand::kLink, bytes}, restore, [this, held] {
+  Offload(Awaited(Rank::kFresh, Demand::kLink, bytes), restore, [this, held] {
     dispatcher_.emplace(context_, std::move(*held));
     used_at_ = context_.loop.Steady();
     std::exchange(starting_, nullptr)({});
@@ -220,7 +221,7 @@ void Session::Deliver(Letter<wire::DeliverRequest> request, const Network::Respo
     if (delivery.step() < latest_step_) return;
     delivered_[delivery.step()][delivery.owner()] = std::move(*pushes);
   });
-  Attempt(context_.loop, {rank, Demand::kPass, bytes}, read,
+  Attempt(context_.loop, Awaited(rank, Demand::kPass, bytes), read,
           [keep, respond](const std::string& error) {
             if (error.empty()) keep();
             respond(error.empty() ? Message() : Failure(error));
@@ -266,6 +267,7 @@ void Session::BeginNext() {
   if (linking_ || next == steps_.end()) return;
   const StepPtr& step = *next;
   linking_ = step->begun = true;
+  step->began = context_.loop.Steady();
   const bool alone = start_.linkers_size() == 1;
   const auto begin = [linker = linker_, step, alone] {
     for (linking::Arrival& one : std::exchange(step->arrivals, {})) (*linker)->Add(std::move(one));
@@ -273,8 +275,8 @@ void Session::BeginNext() {
     step->outbox = (*linker)->Begin(FromWire(step->request.windows()), step->request.everything());
     if (alone) step->Finish(**linker, {});
   };
-  Offload({step->rank(), Demand::kLink, alone ? step->pushed_bytes : step->pushed_bytes / 2}, begin,
-          [this, step, alone] { alone ? Dispatch(step) : Exchange(step, false); });
+  Offload(Awaited(step->rank(), Demand::kLink, alone ? step->pushed_bytes : step->pushed_bytes / 2),
+          begin, [this, step, alone] { alone ? Dispatch(step) : Exchange(step, false); });
 }
 
 void Session::Exchange(const StepPtr& step, bool lent) {
@@ -289,12 +291,12 @@ void Session::Exchange(const StepPtr& step, bool lent) {
     const auto linker = linker_;
     if (lent) {
       return Offload(
-          {step->rank(), Demand::kLink, step->pushed_bytes / 2},
+          Awaited(step->rank(), Demand::kLink, step->pushed_bytes / 2),
           [=] { step->Finish(**linker, inbox.letters); }, [=, this] { Dispatch(step); });
     }
     if (asked || inbox.asks) {
       return Offload(
-          {step->rank(), Demand::kPass, kPullFactor * SizeOf(inbox.letters)},
+          Awaited(step->rank(), Demand::kPass, kPullFactor * SizeOf(inbox.letters)),
           [=] { step->outbox = (*linker)->Pull(inbox.letters); },
           [=, this] { Exchange(step, false); });
     }
@@ -307,7 +309,7 @@ void Session::Exchange(const StepPtr& step, bool lent) {
         return stock->second->Excerpt(ids);
       };
       Offload(
-          {step->rank(), Demand::kPass, step->pushed_bytes / 4 + residue_bytes_},
+          Awaited(step->rank(), Demand::kPass, step->pushed_bytes / 4 + residue_bytes_),
           [=] { step->outbox = (*linker)->Lend(inbox.letters, lend); },
           [=, this] { Exchange(step, true); });
     });
@@ -338,6 +340,7 @@ void Session::Dispatch(const StepPtr& step) {
   work.windows = step->kept();
   work.sources = TakeSources(request);
   TellResults(step->caution, step->reply);
+  step->reply.set_linking_ns(context_.loop.Steady() - step->began);
   if (start_.seat() == 0) {
     step->reply.set_looks(std::move(step->looks));
     for (const join::SeenServer& server : step->served) {
@@ -402,7 +405,7 @@ void Session::Store(const StepPtr& step, std::vector<Bytes> heads) {
     store(context_, step->request.placement(), start_.seat(), step->kept(),
           std::move(step->outcome.entries), stored);
   };
-  Offload({step->rank(), Demand::kPass, bytes}, encode, put);
+  Offload(Awaited(step->rank(), Demand::kPass, bytes), encode, put);
 }
 
 void Session::Charge() {

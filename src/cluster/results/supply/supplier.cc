@@ -143,7 +143,7 @@ void Supplier::MakePushes(const wire::PushesRequest& request, wire::PushesReply 
     respond(Pack(reply));
   };
   const Rank rank = RankOf(request);
-  Attempt(context_.loop, {rank, Demand::kPass, bytes}, make,
+  Attempt(context_.loop, Awaited(rank, Demand::kPass, bytes), make,
           [=, this, timeout = request.timeout_ns(),
            preview = request.preview()](const std::string& error) {
             if (!error.empty()) return respond(Failure(error));
@@ -205,7 +205,7 @@ void Supplier::MakeParcels(const Letter<wire::SupplyRequest>& request, std::vect
   uint64_t bytes = kBytesForAPick * request.parts[0].size();
   for (const Lot& lot : making->lots) bytes += lot.records.size();
   const Rank rank = RankOf(request.head);
-  Attempt(context_.loop, {rank, Demand::kPass, bytes}, make,
+  Attempt(context_.loop, Awaited(rank, Demand::kPass, bytes), make,
           [this, making, respond, rank](const std::string& error) {
             if (!error.empty()) return respond(Failure(error));
             Shelve(making->lots, rank, false);
