@@ -125,10 +125,8 @@ class ClusterView {
   // bytes. Nothing if one is not complete here to `windows.end`, or `windows.begin` is sealed.
   virtual void ReadRecords(const std::vector<TenureId>& tenures, WindowRange windows,
                            std::function<void(std::optional<std::vector<TenureWindow>>)> done) = 0;
-  // The number of the next batch, if the tenure's slicer here has had none for a while.
-  virtual std::optional<uint64_t> RestsAt(TenureId tenure) const = 0;
-  // Nothing unless this node owns the tenure, and its slicer rests at `sequence` if that is given.
-  virtual void ReadTail(TenureId tenure, std::optional<uint64_t> sequence, OnTail done) = 0;
+  // Nothing unless this node owns the tenure.
+  virtual void ReadTail(TenureId tenure, OnTail done) = 0;
   // The bytes that ReadRecords would give, for the first `most` of `windows` that have any.
   virtual std::map<Window, uint64_t> RecordBytes(const std::vector<TenureId>& tenures,
                                                  WindowRange windows, size_t most) const = 0;

@@ -57,13 +57,9 @@ class IngestNode : public ClusterView {
                    std::function<void(std::optional<std::vector<TenureWindow>>)> done) override {
     ingest_.ReadRecords(tenures, windows, std::move(done));
   }
-  std::optional<uint64_t> RestsAt(TenureId tenure) const override {
+  void ReadTail(TenureId tenure, OnTail done) override {
     const Slicing* slicing = ingest_.SlicingOf(tenure);
-    return slicing ? slicing->RestsAt() : std::nullopt;
-  }
-  void ReadTail(TenureId tenure, std::optional<uint64_t> sequence, OnTail done) override {
-    const Slicing* slicing = ingest_.SlicingOf(tenure);
-    if (!slicing || (sequence && slicing->RestsAt() != sequence)) return done(std::nullopt);
+    if (!slicing) return done(std::nullopt);
     slicing->ReadTail(std::move(done));
   }
   std::map<Window, uint64_t> RecordBytes(const std::vector<TenureId>& tenures, WindowRange windows,

@@ -25,8 +25,6 @@ constexpr Window kJustSliced = 2;
 constexpr Nanos kStoreRetry = 200 * kMillisecond;
 // A job's records are counted against the budget only when it ends.
 constexpr uint64_t kJobBatches = 16;
-// A busy collector sends several times in this long. A light one is late only after longer.
-constexpr Nanos kRest = 400 * kMillisecond;
 // A slicer that is restored takes about so many times the size of its checkpoint.
 constexpr uint64_t kUnpackingFactor = 16;
 // In a turn. Unpacking and packing cost about as much as slicing ten to twenty.
@@ -158,14 +156,6 @@ std::map<Window, Blob> Slicing::Records(WindowRange windows, size_t most) const 
   gather(copy_.windows(), [](const Location& location) { return Blob{.location = location}; });
   while (found.size() > most) found.erase(std::prev(found.end()));
   return found;
-}
-
-std::optional<uint64_t> Slicing::RestsAt() const {
-  const bool rests = tenure_.gaps().empty() && !running_ && !at_.finished() &&
-                     (engine_.slicer || !engine_.packed.empty()) &&
-                     position() == copy_.received().next_sequence() &&
-                     context_.loop.Steady() - moved_at_ >= kRest && !context_.budget.tight();
-  return rests ? std::optional(position()) : std::nullopt;
 }
 
 // A copy of the slicer is ended. It is saved on the loop, since a batch may come at any moment.
@@ -390,7 +380,6 @@ void Slicing::Sliced(Job& job) {
   running_ = false;
   engine_ = std::move(job.engine);
   ChargeEngine();
-  if (job.at.mark().next_sequence() != position()) moved_at_ = context_.loop.Steady();
   at_ = job.at;
   for (SlicedWindow& sliced : job.windows) {
     if (sliced.window < context_.control.seal().sealed_before() && !GapAt(tenure_, sliced.window)) {

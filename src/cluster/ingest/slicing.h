@@ -48,7 +48,6 @@ class Slicing {
   // Whether sliced batches are kept because their records would take more of a full disk.
   bool keeps_batches() const { return snapshot_ && keeps_batches_; }
   // As in ClusterView.
-  std::optional<uint64_t> RestsAt() const;
   void ReadTail(OnTail done) const;
 
  private:
@@ -98,7 +97,6 @@ class Slicing {
   uint64_t slicer_bytes_ = 0;  // As charged to the budget.
   pb::CheckpointHead at_;
   bool running_ = false;  // Or waiting for its turn.
-  Nanos moved_at_ = 0;    // When it last took a batch.
   uint64_t limit_ = 0;    // As in the last Advance.
   bool shortcut_ = false;
   uint64_t replay_before_ = 0;  // Earlier batches were on disk before this slicer began.

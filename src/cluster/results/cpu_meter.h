@@ -7,7 +7,8 @@
 
 namespace stitch::results {
 
-// The part of its cores that this process's fresh work has used for fresh work, in about the last two seconds.
+// The part of its cores that this process's fresh work has used for fresh work, in about the last
+// two seconds.
 class CpuMeter {
  public:
   double Busy(Loop& loop) {

@@ -1319,17 +1319,19 @@ TEST(Requests, SaySoIfProvisionalOnesAreCountedButNotKept) {
   EXPECT_THAT(results.Why({{"host", "ledger-0"}})["note"], HasSubstr("until they are final"));
 }
 
-TEST(Requests, SaySoOfASketchHoweverFewItLacks) {
-  struct Sketched : FakeResults {
-    std::vector<WindowInfo> Windows(WindowRange range,
-                                    const EntryLatencies::Wanted& wanted) override {
-      auto infos = FakeResults::Windows(range, wanted);
-      for (WindowInfo& info : infos) info.sketched = std::exchange(info.final, false);
-      return infos;
-    }
-  } results;
-  results.Add({.rate = 10}, 0, 4);
-  EXPECT_THAT(LocalAnswerer(results).Ask({"requests"}).note, HasSubstr("until they are final"));
+TEST(Answers, SayThatFiguresAreEstimatesOnlyWhereAPreviewIsSampled) {
+  FakeResults results;
+  results.Add(kCalm, 0, 4);
+  const auto [begin, end] = results.extent.windows;
+  const auto notes = [&] {
+    LocalAnswerer answerer(results);
+    return std::vector{answerer.Ask({"requests"}).note, answerer.Ask({"services"}).note,
+                       results.Why({{"range", RangeText({begin, end})}})["note"].dump()};
+  };
+  results.extent.sampled = {{end, end + 2}};
+  EXPECT_THAT(notes(), ::testing::Each(Not(HasSubstr("estimates"))));
+  results.extent.sampled = {{end - 1, end + 2}};
+  EXPECT_THAT(notes(), ::testing::Each(HasSubstr("estimates")));
 }
 
 TEST(Requests, SayThatANameMissesThoseOfCollectorsThatNameNothing) {

@@ -188,6 +188,14 @@ void NoteWhatIsYetToCome(Results& results, const Parameters& parameters, WindowR
                                   host, several ? " and others have" : " has"));
 }
 
+void NoteSampled(WindowRange range, const Extent& extent, std::string& note) {
+  const auto meets = [&](WindowRange sampled) { return Length(Common(sampled, range)) > 0; };
+  if (!std::ranges::any_of(extent.sampled, meets)) return;
+  AddNote(note,
+          "Provisional results here are from a sample. Counts and percentiles of whole endpoints "
+          "are exact, other figures are estimates, and lists lack most ordinary requests.");
+}
+
 bool AwaitsAHost(Results& results, const Extent& extent, WindowRange range) {
   return FirstThatWaits(results, Common(range, {extent.stored_before(), range.end})).has_value();
 }
@@ -197,6 +205,7 @@ WindowRange RangeToList(Results& results, const Parameters& parameters, const Ex
   const WindowRange range =
       Kept(parameters.Range("range", extent.windows).value_or(extent.windows), extent, note);
   NoteWhatIsYetToCome(results, parameters, range, extent, note);
+  NoteSampled(range, extent, note);
   return range;
 }
 

@@ -17,7 +17,7 @@ inline constexpr std::string_view kNotShownYet =
 // Whether that is so of a window. A few requests may move to another while it is read.
 inline bool IsNotShownYet(const WindowInfo& info, uint64_t counted, uint64_t found) {
   constexpr uint64_t kFew = 10;
-  return info.sketched ? found < counted : !info.stored() && 2 * found + kFew < counted;
+  return !info.stored() && 2 * found + kFew < counted;
 }
 
 // A host is late if results this old still lack it.
@@ -36,10 +36,13 @@ bool AsksPastTheResults(const Parameters& parameters, const Extent& extent);
 void NoteWhatIsYetToCome(Results& results, const Parameters& parameters, WindowRange range,
                          const Extent& extent, std::string& note);
 
+// Adds a sentence to `note` if some of `range` has only a sample of its requests.
+void NoteSampled(WindowRange range, const Extent& extent, std::string& note);
+
 // Whether some host has yet to report the end of `range`.
 bool AwaitsAHost(Results& results, const Extent& extent, WindowRange range);
 
-// Both Kept and NoteWhatIsYetToCome, for "range" or else all results.
+// Kept, NoteWhatIsYetToCome and NoteSampled, for "range" or else all results.
 WindowRange RangeToList(Results& results, const Parameters& parameters, const Extent& extent,
                         std::string& note);
 

@@ -30,7 +30,6 @@ struct WindowInfo {
   bool final = false;
   PieceHead head;
   std::vector<std::string> waiting_for;  // Hosts.
-  bool sketched = false;  // For lack of disk it has only its slow requests, until it is final.
   bool awaits_supplement =
       false;  // It is stored, and a host in Extent::awaited has yet to pass it.
 };
@@ -83,7 +82,8 @@ struct Extent {
   // The windows from `final_before` up to this one are stored, and wait for those hosts.
   Window awaiting_before = 0;
   std::vector<HostFrom> awaited;
-  std::vector<HostFrom> stopped;  // Their collectors were stopped in the last day, and stay so.
+  std::vector<HostFrom> stopped;     // Their collectors were stopped in the last day, and stay so.
+  std::vector<WindowRange> sampled;  // A preview assembled only some of their requests.
   std::vector<Supplement> supplements;  // They expire with the graphs.
 };
 

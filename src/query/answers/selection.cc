@@ -56,15 +56,14 @@ TraceId ParseTraceId(const std::string& text) {
 
 std::shared_ptr<const SelectedWindows::Sums> SumOf(WindowInfo info,
                                                    std::span<const WindowRequests::One> requests) {
-  info.head = {.requests = requests.size(), .ledger = info.head.ledger};
+  info.head = {.ledger = info.head.ledger};
   const auto sums = std::make_shared<SelectedWindows::Sums>();
   sums->info = std::move(info);
   if (requests.empty()) return sums;
   Summary summary;
   for (const WindowRequests::One& one : requests) {
-    const Request& request = one.Decode();
-    sums->info.head.latencies.Add(request);
-    summary.Add(request);
+    sums->info.head.requests += one.weight;
+    one.AddTo(summary, sums->info.head.latencies);
   }
   sums->info.head.latencies.TakeSites();
   sums->info.head.latencies.SetCulprits(summary);

@@ -79,7 +79,8 @@ void DropCausesOfNoise(Finding& finding) {
 }
 
 void WriteState(JsonWriter& json, bool final, std::vector<std::string> late, WindowRange range,
-                const Extent& extent, const std::string& note) {
+                const Extent& extent, std::string note) {
+  NoteSampled(range, extent, note);
   json.Field("final", final)
       .Values("waiting_for", WithAwaited(std::move(late), range, extent))
       .Values("sealed_without", SealedWithout(range, extent))

@@ -1,6 +1,6 @@
 #include "query/http/counters.h"
 
-#include <ranges>
+#include <algorithm>
 
 #include "query/answers/service_sums.h"
 #include "query/answers/typed_range.h"
@@ -17,7 +17,7 @@ constexpr size_t kValues = kFields.size() + kBucketBounds.size();
 
 }  // namespace
 
-void Counters::Add(Answerer& answerer, Nanos from, Nanos to, Values Series::* part) {
+void Counters::Add(Answerer& answerer, Nanos from, Nanos to) {
   if (from >= to) return;
   std::vector<Json> rows;
   ForEachLine(
@@ -36,11 +36,10 @@ void Counters::Add(Answerer& answerer, Nanos from, Nanos to, Values Series::* pa
     // The last quarter of the places is for the rest of each tier.
     if (!all.contains(names) && 4 * all.size() >= 3 * kMostSeries) names.second = kOthers;
     if (!all.contains(names) && all.size() + 1 >= kMostSeries) names.first = kOthers;
-    Series& series =
-        all.try_emplace(names, Values(kValues), Values(kValues), Values(kValues)).first->second;
+    Series& series = all.try_emplace(names, Values(kValues)).first->second;
     series.used = to;
     for (size_t i = 0; i < kValues; ++i)
-      (series.*part)[i] +=
+      series.values[i] +=
           (i < kFields.size() ? row[kFields[i]] : row["buckets"][i - kFields.size()]).get<double>();
   }
 }
@@ -59,17 +58,10 @@ void Counters::Update(Answerer& answerer, const Json& status) {
   const Nanos from = std::max(counted_until_, oldest);
   const Nanos stored = std::max(from, std::min(extent["stored_before_ns"].get<Nanos>(), newest));
   if (status.value("results_lost", false)) counted_until_ = stored;  // It may never be read.
-  Add(answerer, from, stored, &Series::stored);
+  Add(answerer, from, stored);
   counted_until_ = stored;
-  for (auto& [names, series] : series_ | std::views::join) series.provisional = 0;
-  Add(answerer, stored, newest, &Series::provisional);
-  for (auto& all : series_) {
-    std::erase_if(all, [&](const auto& each) { return each.second.used + kIdle < newest; });
-    for (auto& [names, series] : all) {
-      for (size_t i = 0; i < kValues; ++i)
-        series.shown[i] = std::max(series.shown[i], series.stored[i] + series.provisional[i]);
-    }
-  }
+  for (auto& all : series_)
+    std::erase_if(all, [&](const auto& each) { return each.second.used + kIdle < stored; });
 }
 
 void Counters::Write(Answerer& answerer, const Json& status, Exposition& out) {
@@ -88,17 +80,17 @@ void Counters::Write(Answerer& answerer, const Json& status, Exposition& out) {
       for (size_t i = 0; i <= kBucketBounds.size(); ++i) {
         const bool last = i == kBucketBounds.size();
         bucket["le"] = last ? "+Inf" : fmt::to_string(Seconds(kBucketBounds[i]));
-        out.Sample(bucket, series.shown[last ? 0 : kFields.size() + i], "_bucket");
+        out.Sample(bucket, series.values[last ? 0 : kFields.size() + i], "_bucket");
       }
-      out.Sample(labels(names), Seconds(series.shown[1]), "_sum");
-      out.Sample(labels(names), series.shown[0], "_count");
+      out.Sample(labels(names), Seconds(series.values[1]), "_sum");
+      out.Sample(labels(names), series.values[0], "_count");
     }
     constexpr std::array kHelp = {"Those with a server's error or no reply.",
                                   "Those with a client's error, other than not found.",
                                   "Those whose status was not seen."};
     for (size_t i = 0; i < kHelp.size(); ++i) {
       out.Family(fmt::format("{}s_{}_total", noun, kFields[2 + i]), kHelp[i]);
-      for (const auto& [names, series] : all) out.Sample(labels(names), series.shown[2 + i]);
+      for (const auto& [names, series] : all) out.Sample(labels(names), series.values[2 + i]);
     }
   }
 }

@@ -10,9 +10,7 @@
 
 namespace stitch {
 
-// Stored windows are added once. Later ones are counted anew in each scrape, so that a late
-// host holds up no alert. Their counts may fall, and a counter then waits until they have caught
-// up.
+// Each window is added once, when it is stored. A preview is never read, since its counts may fall.
 class Counters {
  public:
   static constexpr size_t kMostSeries = 200;  // Of endpoints, and of edges.
@@ -24,14 +22,12 @@ class Counters {
   using Names = std::pair<std::string, std::string>;
   using Values = std::valarray<double>;
   struct Series {
-    Values stored;
-    Values provisional;
-    Values shown;
+    Values values;
     Nanos used = 0;
   };
 
   void Update(Answerer& answerer, const Exposition::Json& status);
-  void Add(Answerer& answerer, Nanos from, Nanos to, Values Series::* part);
+  void Add(Answerer& answerer, Nanos from, Nanos to);
 
   const Nanos started_ = SteadyClock();
   std::mutex mutex_;

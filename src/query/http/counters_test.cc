@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "base/core/known_bug.h"
 #include "query/answers/fake_results_test.h"
 #include "query/answers/local_answerer.h"
 
@@ -31,18 +30,20 @@ double RequestsIn(FakeResults& results) {
   return results.Summarize(results.extent.windows).RequestsOf({});
 }
 
-TEST(Counters, CountProvisionalRequestsOnceAndNeverFall) {
+FakeResults& Stored(FakeResults& results) {
+  results.extent.final_before = results.extent.windows.end;
+  return results;
+}
+
+TEST(Counters, CountEachStoredRequestOnce) {
   Counters counters;
   FakeResults results;
   const double first = RequestsIn(results.Add(Calls({1, "GET /a"}, 100), 0, 10));
+  EXPECT_EQ(Scrape(counters, Stored(results)), std::vector{first});
   EXPECT_EQ(Scrape(counters, results), std::vector{first});
 
-  FakeResults fewer;
-  fewer.Add(Calls({1, "GET /a"}, 1), 0, 10).extent = results.extent;
-  EXPECT_EQ(Scrape(counters, fewer), std::vector{first});
-
   results.Add(Calls({1, "GET /a"}, 100), 10, 20);
-  EXPECT_EQ(Scrape(counters, results), std::vector{RequestsIn(results)});
+  EXPECT_EQ(Scrape(counters, Stored(results)), std::vector{RequestsIn(results)});
 }
 
 TEST(Counters, KeepNoRequestThatWasOnlyProvisional) {
@@ -50,10 +51,9 @@ TEST(Counters, KeepNoRequestThatWasOnlyProvisional) {
   FakeResults early;
   Scrape(counters, early.Add(Calls({1, "GET /a"}, 100), 0, 10).AddBatch(100, 0, 9, 10));
   FakeResults results;
-  const std::vector<double> values =
-      Scrape(counters, results.Add(Calls({1, "GET /a"}, 100), 0, 20));
-  KnownBug("a counter cannot fall",
-           [&] { EXPECT_EQ(std::reduce(values.begin(), values.end()), RequestsIn(results)); });
+  results.Add(Calls({1, "GET /a"}, 100), 0, 20);
+  const std::vector<double> values = Scrape(counters, Stored(results));
+  EXPECT_EQ(std::reduce(values.begin(), values.end()), RequestsIn(results));
 }
 
 TEST(Counters, LeaveOutWhatEndedBeforeTheirStart) {
@@ -71,7 +71,7 @@ TEST(Counters, HaveABoundOnSeriesAndLoseNoRequestToIt) {
   for (uint64_t id = 1; id <= 400; ++id) {
     const uint64_t turn = (id - 1) / 20;
     results.Add(Calls({id}, 10), 5.0 * turn, 5.0 * turn + 1);
-    if (id % 20 == 0) values = Scrape(counters, results);
+    if (id % 20 == 0) values = Scrape(counters, Stored(results));
   }
   EXPECT_THAT(values.size(),
               ::testing::AllOf(::testing::Gt(100), ::testing::Le(Counters::kMostSeries)));

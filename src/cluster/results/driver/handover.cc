@@ -92,7 +92,7 @@ struct Surveyor : std::enable_shared_from_this<Surveyor> {
 void SurveySeam(Context& context, const wire::SeamRequest& request,
                 const Network::Respond& respond) {
   context.RequireOpen();
-  context.view.ReadTail(request.tenure(), {}, [=, &context](std::optional<Tail> tail) {
+  context.view.ReadTail(request.tenure(), [=, &context](std::optional<Tail> tail) {
     if (!tail || tail->complete_before < request.read_before()) {
       return respond(Failure("a stream is not sliced as far as the seal yet"));
     }

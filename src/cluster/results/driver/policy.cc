@@ -23,8 +23,8 @@ constexpr double kJobsPart = 0.12;
 // stored it by then, and a preview that starts then shows it before answers are 3 s old.
 constexpr Nanos kAfterMajority = 550 * kMillisecond;
 constexpr Nanos kAfterLead = 1200 * kMillisecond;
-// On a busy cluster that lacks only time, a preview would be little quicker than the exact lane, and
-// would take the time that it needs.
+// On a busy cluster that lacks only time, a preview would be little quicker than the exact lane,
+// and would take the time that it needs.
 constexpr Nanos kAfterMajorityIfBusy = 1000 * kMillisecond;
 // Within so many windows, the exact lane is about to take over again.
 constexpr Window kClose = 3;
@@ -100,8 +100,10 @@ ExactPlan PlanExact(const ExactFacts& facts) {
   const std::optional<Goal> goal = WholeGoal(front, facts.position, facts.clock, facts.awaited);
   if (!goal) return {pb::Sealing::NEWCOMERS};
   // Hosts that are slowed may get no credit until the seal moves.
-  const bool trails = facts.rank == Rank::kExact && front.unslowed == 0 && front.Majority() - goal->reach >= kGathered;
-  const bool gathers = trails && facts.idle_for < StartOf(kGathered) && goal->reach - kSkewWindows - facts.position.next < kGathered;
+  const bool trails = facts.rank == Rank::kExact && front.unslowed == 0 &&
+                      front.Majority() - goal->reach >= kGathered;
+  const bool gathers = trails && facts.idle_for < StartOf(kGathered) &&
+                       goal->reach - kSkewWindows - facts.position.next < kGathered;
   return {pb::Sealing::JOIN, facts.unsealed < kMostUnsealed && !gathers ? goal : std::nullopt};
 }
 

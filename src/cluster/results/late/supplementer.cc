@@ -100,7 +100,7 @@ bool Supplementer::StartOn(const pb::Tenure& tenure, const std::map<TenureId, ui
   supplement.set_gap(
       (Empty(due) ? *tenure.gaps().rbegin() : *GapAt(tenure, due.begin)).opened_in());
   if (Empty(due)) {
-    context_.view.ReadTail(tenure.id(), std::nullopt, [=, this](std::optional<Tail> read) mutable {
+    context_.view.ReadTail(tenure.id(), [=, this](std::optional<Tail> read) mutable {
       if (!read) return Finish(offer, "its stream has moved");
       offer.mutable_supplement()->set_tail_at(read->next_sequence);
       offer.mutable_supplement()->set_tail_from(read->complete_before);

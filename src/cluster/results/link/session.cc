@@ -8,8 +8,8 @@
 namespace stitch::results {
 namespace {
 
-// A preview drops the waiting hops that pass this. The exact lane keeps all.
-constexpr size_t kMostWaitingInAPreview = 96 << 20;
+// A residue is stored as one message, so waiting hops that pass this are dropped.
+constexpr size_t kMostWaiting = 96 << 20;
 // Skeletons, the matcher's tables and the plan take about so many times the bytes of the pushes.
 constexpr uint64_t kUnpackingFactor = 6;
 // Serving a letter's pulls takes as long as a pass over so many times its bytes.
@@ -164,10 +164,8 @@ void Session::Offload(Demand demand, Task work, Task then) {
 void Session::Restore(const Replies<wire::ReadReply>& replies) {
   linking::LinkerOptions options{
       .seat = {start_.seat(), static_cast<uint32_t>(start_.linkers_size())}};
-  if (start_.preview()) {
-    options.waiting.in_all = kMostWaitingInAPreview;
-    options.preview = {context_.options.whole_preview};
-  }
+  options.waiting.in_all = kMostWaiting;
+  if (start_.preview()) options.preview = {context_.options.whole_preview};
   options.task_bytes = std::min<size_t>(options.task_bytes, context_.options.partition_bytes);
   const auto held = std::make_shared<linking::Excerpts>();
   const auto restore = [linker = linker_, held, options, start = start_, replies] {

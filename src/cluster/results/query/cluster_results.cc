@@ -49,6 +49,10 @@ Extent ExtentOf(const Gatherer& gatherer) {
         Overlap(FromWire(one.era().windows()), {sealed.floors().graphs(), kEndOfTime});
     if (!Empty(kept)) extent.supplements.push_back({one.host(), kept});
   }
+  for (const wire::Range& sampled : provisional.sampled()) {
+    const WindowRange rest = Overlap(FromWire(sampled), {extent.stored_before(), kEndOfTime});
+    if (!Empty(rest)) extent.sampled.push_back(rest);
+  }
   extent.deserted = !extent.live && gatherer.home().collected();
   extent.draining = gatherer.home().data_before() > extent.stored_before() ||
                     (extent.stored_before() != 0 && !sealed.drained());
@@ -95,11 +99,6 @@ void AddWaiting(const Gatherer& gatherer, WindowRange range,
   };
   for (auto at = windows.lower_bound(range.begin); at != windows.end(); ++at) {
     at->second.waiting_for = waiting_for(at->first);
-  }
-  for (const wire::Range& sampled : gatherer.catalogs().provisional.sampled()) {
-    for (auto at = windows.lower_bound(std::max(sampled.begin(), range.begin));
-         at != windows.end() && at->first < sampled.end(); ++at)
-      at->second.sketched = true;
   }
   range.begin = std::max(range.begin, extent.windows.end - kWaitingWindows);
   for (Window window = range.begin; window < range.end; ++window) {
