@@ -21,7 +21,7 @@ constexpr double kJobsPart = 0.12;
 
 // A window is overdue so long after most hosts have passed it, or any has. A calm cluster has
 // stored it by then, and a preview that starts then shows it before answers are 3 s old.
-constexpr Nanos kAfterMajority = 550 * kMillisecond;
+constexpr Nanos kAfterMajority = 500 * kMillisecond;
 constexpr Nanos kAfterLead = 1200 * kMillisecond;
 // On a busy cluster that lacks only time, a preview would be little quicker than the exact lane,
 // and would take the time that it needs.

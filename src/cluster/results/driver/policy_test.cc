@@ -100,9 +100,9 @@ class PreviewPolicy : public ::testing::Test {
 
 TEST_F(PreviewPolicy, StartsOnlyOnceAWindowIsOverdue) {
   Hold(FrontOf({kNow - 1, kNow - 1, kNow - 1}), kSecond);
-  Hold(FrontOf({kNow - 1, kNow, kNow}), 500 * kMillisecond);
+  Hold(FrontOf({kNow - 1, kNow, kNow}), 400 * kMillisecond);
   EXPECT_EQ(Plan().reason, kNotNeeded);
-  Hold(front_, 200 * kMillisecond);
+  Hold(front_, 300 * kMillisecond);
   EXPECT_EQ(Plan().reason, kGoesOn);
   EXPECT_EQ(Plan().first, kNow - 2);
   EXPECT_EQ(Plan().goal.reach, kNow);
