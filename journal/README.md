@@ -86,7 +86,8 @@ Designs that have been replaced, in whole or in part:
 | Key question | Entry |
 |---|---|
 | How can the join do without barriers? | [Link in one place, and assemble anywhere](join/linking-and-assembly.md) |
-| What happens when a stitcher misses the deadline? | [The driver that links by a deadline](join/the-linking-driver.md) |
+| What happens while a host is late? | [One exact lane, and a preview that is thrown away](join/exact-lane.md) |
+| Can a sample give the same verdict? | [A preview that assembles a sample](join/sampled-preview.md) |
 | How can any stitcher take over another's work? | [Assemblers that any stitcher can stand in for](join/assemblers.md) |
 | Is a hop with no known caller a request? | [A hop with no known caller gets an origin](join/origins.md) |
 | Whose is an address while its host is late? | [A late host is known by its addresses](join/late-hosts-tell-their-addresses.md) |
@@ -108,6 +109,7 @@ Also:
 [The seam between two releases](join/upgrade-seam.md).
 
 Designs that have been replaced, in whole or in part:
+[The driver that links by a deadline](join/the-linking-driver.md);
 [The join: match first, pull second](join/join.md);
 [One join in steady state](join/one-join.md);
 [Late hosts without a second join](join/late-hosts.md);
