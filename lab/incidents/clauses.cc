@@ -115,6 +115,7 @@ class Reader {
          &Reader::StartedAnew},
         {Pattern("it (began|ended) at <T>"), &Reader::Bound},
         {Pattern("(until) <T>"), &Reader::Bound},
+        {Pattern("last (?:seen )?at <T>"), &Reader::LastSeen},
         {Pattern(R"(p[\d.]+(?: of <E>)? is <D>(?: against <D>)?)"), &Reader::Level},
         {Pattern("mostly (?:for|holding up) <E>"), &Reader::MostlyFor},
         {Pattern("from <N> and <N> requests"), &Reader::Counts},
@@ -405,6 +406,14 @@ class Reader {
 
   void Bound(const Match& match) {
     ExpectAChangeAt(Time(match[2]), match[1] == "began" ? "when it began" : "when it ended");
+  }
+
+  void LastSeen(const Match& match) {
+    const Span near =
+        Span{Time(match[1]), Time(match[1])}.Widened(TimeSlack(now_ - Time(match[1])));
+    Expect(truth_.WorkChangedIn({answer_.baseline.from, near.to}) ||
+               requests_.FiledIn(near).Part(&Exchange::harmed) > 0,
+           "when it was last seen", "no request was harmed then");
   }
 
   void ExpectAChangeAt(Nanos said, const char* sort) {

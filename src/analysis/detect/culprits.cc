@@ -117,7 +117,8 @@ std::vector<Incident> CulpritsRises(const Tracks& traffic, const Searched& searc
       rise.traffic = searched.traffic;
       rise.culprit = culprit;
       // A few seconds do not show how a request's time is usually shared out.
-      if (!rise.of_failures() && Length(rise.baseline) < Policy::kLull) continue;
+      const bool stark = !rise.only_waits() && rise.test.height >= Policy::kPauseHeight;
+      if (!rise.of_failures() && Length(rise.baseline) < Policy::kLull / (stark ? 2 : 1)) continue;
       if (rise.of_failures() || rise.gain() >= least)
         AddByHost(rise, own.Over(rise.range.begin), found);
     }

@@ -34,7 +34,7 @@ std::optional<Incident> HangOf(const Series& series, const OpenRequests& open, d
                 open.baseline,         {RiseTest::Result::kRise},  open.start};
   const auto [hung, age] = std::pair(open.hang.requests, open.hang.mean_age);
   if (hung == 0) return std::nullopt;
-  hang.culprit = open.culprit;
+  hang.culprit = open.hang.culprit;
   // Where nothing has ever finished, there is nothing to take a hang for.
   if (series.main().BusyWindowsIn({0, INT64_MAX}) == 0 && Length(open.baseline) == 0) return hang;
   const Scale* earlier = series.ShortestOver(open.baseline);

@@ -122,7 +122,8 @@ void JoinThoseOfOneCause(std::vector<Trouble>& troubles) {
     const Incident& whole = greater->lead();
     const auto began = dates ? std::min(whole.began, lesser.lead().began) : whole.began;
     const auto ended = whole.ended;
-    std::ranges::move(lesser.signs, std::back_inserter(greater->signs));
+    if (whole.only_waits() || !lesser.lead().only_waits())
+      std::ranges::move(lesser.signs, std::back_inserter(greater->signs));
     for (Incident& sign : greater->signs) {
       std::tie(sign.began, sign.ended) = std::pair(began, ended);
       sign.range = Common(sign.range, sign.lasted());

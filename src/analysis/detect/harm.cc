@@ -65,6 +65,15 @@ WindowRange OwnPart(const Incident& sign, const Times& rivals, WindowRange asked
                                                        : std::ranges::max(parts, {}, Length);
 }
 
+// The requests that came out of another hang would have the percentile of one that goes on.
+Incident SinceItsRivals(Incident hang, Harm::Others others) {
+  for (const Incident* other : others) {
+    if (other->ended && Outweighs(*other, hang) && *other->ended + Policy::kBrief <= hang.range.end)
+      hang.range.begin = std::max(hang.range.begin, *other->ended);
+  }
+  return hang;
+}
+
 // A calm may have a slow start or a brief rise, which are no baseline either.
 TimeBlocks WithoutSpikes(TimeBlocks blocks, const Gauge& gauge) {
   if (blocks.empty()) return blocks;
@@ -179,6 +188,13 @@ std::optional<Incident> Harm::MeasureAt(Incident sign, double percentile, Others
                           other->traffic.entry == sign.traffic.entry &&
                           Meet(other->lasted(), sign.range);
   }
+  // Nor is the start of a rise a baseline, if its culprit shows only later.
+  for (const Incident& whole : signs_) {
+    if (sign.culprit && !whole.culprit && whole.kind == sign.kind &&
+        whole.traffic == sign.traffic && !whole.site && !whole.from_the_start &&
+        whole.earlier.empty() && Overlap(whole, sign))
+      all.push_back(whole.lasted());
+  }
   // A moment with a culprit does not tell a long rise that has none.
   Window left = 0;
   for (const WindowRange gap : Gaps(sign.range, rivals)) left += Length(gap);
@@ -255,11 +271,17 @@ std::optional<Incident> Harm::MeasureAt(Incident sign, double percentile, Others
   return std::nullopt;
 }
 
-// Errors are often quicker than any work. Where statuses are not seen, a quick time may have been
-// an outage, and requests may now only be as they were before it.
+// Errors are often quicker than any work. Where statuses are not seen, or where callers get over
+// the errors, a quick time may have been an outage. Requests are then only as they were before it.
 bool Harm::MayBeARecovery(const Incident& rise) {
   const Scale* scale = series_.ShortestOver(rise.baseline, rise.site ? 2 : 1);
-  if (scale == nullptr || search_.baseline || 2 * rise.usual.unseen < rise.usual.histogram.Count())
+  const auto failed_then = [&](const Incident& other) {
+    return other.of_failures() && other.test.is_rise() &&
+           2 * Length(Common(other.lasted(), rise.baseline)) > Length(rise.baseline);
+  };
+  if (scale == nullptr || search_.baseline ||
+      (2 * rise.usual.unseen < rise.usual.histogram.Count() &&
+       std::ranges::none_of(signs_, failed_then)))
     return false;
   const TimeBlocks earlier =
       BlocksIn(TimelineOf(rise, *scale),
@@ -280,7 +302,7 @@ std::optional<Incident> Harm::Measure(std::vector<Incident> signs, Others others
     return sign.culprit && std::ranges::any_of(others, [&](const Incident* other) {
              const bool both_hang =
                  sign.kind == kHang && other->kind == kHang && other->traffic == sign.traffic;
-             return (both_hang || (Outweighs(*other, sign) && other->gain() >= sign.gain())) &&
+             return (both_hang || (Outweighs(*other, sign) && 2 * other->gain() >= sign.gain())) &&
                     2 * Length(Common(other->lasted(), sign.range)) > Length(sign.range);
            });
   };
@@ -297,7 +319,8 @@ std::optional<Incident> Harm::Measure(std::vector<Incident> signs, Others others
         break;
       if (!sign.culprit && sign.kind == kSlow && sign.gauge.percentile != percentile) continue;
       ++tried;
-      auto harm = sign.kind == kHang ? sign : MeasureAt(sign, percentile, others);
+      auto harm =
+          sign.kind == kHang ? SinceItsRivals(sign, others) : MeasureAt(sign, percentile, others);
       if (harm && harm->kind == kSlow) {
         if (MayBeARecovery(*harm)) return std::nullopt;
         if (!harm->site)
@@ -316,7 +339,8 @@ std::optional<Incident> Harm::Measure(std::vector<Incident> signs, Others others
 WindowRange CalmBetween(std::span<const Incident> signs, const Incident& of, Window earliest) {
   Times taken;
   for (const Incident& other : signs) {
-    if (SpoilsABaseline(other, of) && !Overlap(other, of)) taken.push_back(other.lasted());
+    if (SpoilsABaseline(other, of) && other.ended && *other.ended + Policy::kLull < of.range.end)
+      taken.push_back(other.lasted());
   }
   const Times gaps = Gaps({earliest, of.baseline.end}, taken);
   if (!AnyMeets(taken, of.baseline) || gaps.empty()) return of.baseline;

@@ -37,7 +37,7 @@ class Harm {
   std::map<std::tuple<const Scale*, Traffic, std::optional<Site>>, Timeline> timelines_;
 };
 
-// The baseline of `of`, or if that has one of `signs` that was over before it, the latest calm from
+// The baseline of `of`, or if that has one of `signs` that is over, the latest calm from
 // `earliest` on.
 WindowRange CalmBetween(std::span<const Incident> signs, const Incident& of, Window earliest);
 

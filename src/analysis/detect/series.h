@@ -43,7 +43,6 @@ struct OpenRequests {
   WindowRange baseline;
   Traffic usual;  // Whose requests in the baseline tell how long theirs should take.
   Hang hang;
-  std::optional<CulpritKey> culprit;  // Of most of their time.
 };
 
 struct Series {

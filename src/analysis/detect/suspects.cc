@@ -23,7 +23,9 @@ void AddHints(TimeBlocks blocks, Incident hint, double height, std::vector<Incid
   for (size_t i = 0; i < blocks.size(); ++i) {
     hint.range = blocks[i].windows;
     hint.rank = (shares[i] - 2 * usual) * blocks[i].outcomes.histogram.Count();
-    if (hint.rank >= Policy::kLeastRequests) hints.push_back(hint);
+    // On a host that has no such requests as a rule, fewer will do.
+    if (hint.rank >= Policy::kLeastRequests / (hint.site && usual == 0 ? 2 : 1))
+      hints.push_back(hint);
   }
 }
 

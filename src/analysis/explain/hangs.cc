@@ -220,6 +220,19 @@ bool Moves(const Histogram& finished, const Profile& profile, std::string_view e
              .CountFrom(Histogram::BucketOf(age / 2)) >= std::min(hung, kEnough);
 }
 
+// Work that none of the requests of that age has come through. They ended another hang.
+bool NonePassed(const Owner& end, const Profile& profile, Nanos age) {
+  if (end.kind != Kind::kDisk && end.kind != Kind::kSleep) return false;
+  for (auto at = profile.bands.lower_bound(BandOf(age / 2)); at != profile.bands.end(); ++at) {
+    for (const auto& row : at->second.rows) {
+      if (LastTier(row.owner.route) == LastTier(end.route) && row.owner.kind == end.kind &&
+          row.example.ns >= kLeastHang / 10)
+        return false;
+    }
+  }
+  return true;
+}
+
 // The slowest request that has ended was younger than `wait`, and is long gone. So it came out of
 // an earlier hang, and shows no backlog that moves.
 bool OutlivesAll(const OpenWait& wait, const Profile& profile) {
@@ -369,6 +382,7 @@ Hang AddHungRequests(const Traffic& traffic, const Period& baseline, Period& ran
   const Histogram finished = range.profile.latencies;
   Hang hang;
   double ages = 0;
+  std::vector<BasicRow<std::string_view>> rows;
   for (const OpenWait* root : roots) {
     const Sort sort = SortOf(root->owner);
     if (now[sort] <= 2 * usual[sort] || root->hops == 0) continue;
@@ -386,22 +400,21 @@ Hang AddHungRequests(const Traffic& traffic, const Period& baseline, Period& ran
     // A backlog that still moves is told better by those that came through it.
     if (Moves(finished, range.profile, root->owner.endpoint, age, now[sort]) &&
         !OutlivesAll(*root, range.profile)) {
-      std::erase_if(ends, [](const auto& end) { return end.first.kind != Kind::kLock; });
+      std::erase_if(ends, [&](const auto& end) {
+        return end.first.kind != Kind::kLock && !NonePassed(end.first, range.profile, age);
+      });
     }
     double stuck = 0;
     for (const auto& [owner, part] : ends) stuck += part;
     const auto requests = static_cast<uint64_t>(
         std::llround(stuck * root->hops * (1 - 1.0 * usual[sort] / now[sort])));
     if (requests == 0) continue;
-    range.profile.latencies.Add(age, requests);
     range.profile.slowest = std::max(range.profile.slowest, root->longest);
-    Profile::Band& band = range.profile.bands[BandOf(age)];
-    band.requests += requests;
     for (const auto& [owner, part] : ends) {
       const auto ns = static_cast<Nanos>(part / stuck * requests * age);
       Owner blamed = owner;
       blamed.endpoint = root->owner.endpoint;
-      band.rows.push_back({blamed, ns, {}, owner.felt.kind == Kind::kWait ? ns : 0});
+      rows.push_back({blamed, ns, {}, owner.felt.kind == Kind::kWait ? ns : 0});
     }
     hang.requests += requests;
     hang.longest = std::max(hang.longest, root->longest);
@@ -409,6 +422,18 @@ Hang AddHungRequests(const Traffic& traffic, const Period& baseline, Period& ran
   }
   if (hang.requests == 0) return hang;
   hang.mean_age = static_cast<Nanos>(ages / hang.requests);
+  // All count at one age, or the percentile would have only the oldest of two hangs.
+  range.profile.latencies.Add(hang.mean_age, hang.requests);
+  Profile::Band& band = range.profile.bands[BandOf(hang.mean_age)];
+  band.requests += hang.requests;
+  band.rows.insert(band.rows.end(), rows.begin(), rows.end());
+  std::map<CulpritKey, Nanos> times;
+  for (auto [owner, ns, example, inferred] : rows) {
+    // The wait for a peer that has not answered will be the peer's time.
+    if (owner.kind == Kind::kUnknown && !owner.label.empty()) owner.kind = Kind::kExternal;
+    times[CulpritKey::OfTime(owner)] += ns;
+  }
+  hang.culprit = std::ranges::max_element(times, {}, [](auto& each) { return each.second; })->first;
   if (const OpenWait* bare = open.LargestBareWait()) {
     hang.unexplained = PlaceOf(bare->owner);
     hang.stuck_beside = open.StuckBeside(*bare);

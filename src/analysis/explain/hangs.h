@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "analysis/explain/culprit_counts.h"
 #include "analysis/explain/profile.h"
 
 namespace stitch {
@@ -24,6 +25,7 @@ struct Hang {
   Place unexplained;
   Place stuck_beside;
   std::optional<Untold> untold;
+  std::optional<CulpritKey> culprit;  // Of most of their time.
 };
 
 // HangStarts and AddHungRequests take only the hangs that pass through the period's `through`.

@@ -30,16 +30,6 @@ bool IsAt(const Owner& owner, const Site& site) {
              : owner.route.find(site.tier + kRouteEnd + site.name + kRouteEnd) != owner.route.npos;
 }
 
-// That of most of the time of the requests from that band on.
-std::optional<CulpritKey> CulpritFrom(int band, const Profile& profile) {
-  std::map<CulpritKey, Nanos> times;
-  for (auto at = profile.bands.lower_bound(band); at != profile.bands.end(); ++at) {
-    for (const auto& row : at->second.rows) times[CulpritKey::OfTime(row.owner)] += row.ns;
-  }
-  if (times.empty()) return std::nullopt;
-  return std::ranges::max_element(times, {}, [](const auto& each) { return each.second; })->first;
-}
-
 }  // namespace
 
 bool HasCallee(const Profile& profile, std::string_view tier) {
@@ -211,7 +201,6 @@ std::vector<OpenRequests> Examiner::CountOpen(std::vector<WindowRange> next,
     Fetch({open.range, open.baseline});
     Period range = Read(open.range, open.traffic);
     open.hang = AddHungRequests(open.traffic, Read(open.baseline, open.traffic), range);
-    open.culprit = CulpritFrom(BandOf(open.hang.mean_age / 2), range.profile);
     all.push_back(open);
   }
   return all;

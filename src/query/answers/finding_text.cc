@@ -11,6 +11,7 @@ namespace stitch {
 namespace {
 
 constexpr size_t kNamesListed = 20;
+constexpr double kDatedBy = 1.5;       // Requests a second.
 constexpr double kSomeUnseen = 0.005;  // Of the requests' statuses.
 
 std::string WorkAt(const Site& site) {
@@ -47,6 +48,12 @@ std::optional<double> FailuresWithNoBaseline(const Finding& finding) {
   return so ? std::optional(now.value()) : std::nullopt;
 }
 
+// It harms so few requests that it may have gone on for seconds after the last of them.
+bool HasAVagueEnd(const Incident& over) {
+  return over.kind != Incident::Kind::kStop &&
+         over.gauge.Harmed(over.now, over.usual) * kSecondWindows < kDatedBy * Length(over.range);
+}
+
 std::string FailureText(const Finding& finding) {
   const Incident& failing = *finding.failing;
   const Failures& failures = *finding.failures;
@@ -69,7 +76,11 @@ std::string FailureText(const Finding& finding) {
       failing.site                ? WorkAt(*failing.site)
       : failures.endpoint.empty() ? "requests"
                                   : EndpointText(failures.endpoint),
-      verb, over && finding.rose() ? " until " + TimeText(StartOf(*failing.ended)) : "", before);
+      verb,
+      over && finding.rose()
+          ? (HasAVagueEnd(failing) ? ", last at " : " until ") + TimeText(StartOf(*failing.ended))
+          : "",
+      before);
   const std::string cause = FailureCause(failures);
   return cause.empty() ? text : fmt::format("{}; {}", text, cause);
 }
@@ -173,7 +184,8 @@ std::string When(const Finding& finding) {
                         finding.live && !about.ended ? "ago" : "before the range's end");
   }
   if (about.ended && finding.tells_end)
-    text += fmt::format("; it ended at {}", TimeText(StartOf(*about.ended)));
+    text += fmt::format("; it {} at {}", HasAVagueEnd(about) ? "was last seen" : "ended",
+                        TimeText(StartOf(*about.ended)));
   return text;
 }
 

@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include <deque>
 #include <memory>
 
@@ -13,7 +15,6 @@
 namespace stitch {
 namespace {
 
-constexpr Window kWeek = 7 * 24 * 60 * kMinuteWindows;
 constexpr size_t kLooksAtOnce = 4;
 
 std::string Escaped(std::string_view text) {
@@ -32,6 +33,8 @@ std::string LinkTo(const Finding& finding, const Asked& asked, const ListedIncid
                                  UnixRange(StartOf(range.begin), StartOf(range.end)),
                                  Escaped(finding.entry()), listed.Text());
   if (asked.traffic.endpoint) link += "&endpoint=" + Escaped(*asked.traffic.endpoint);
+  if (!asked.front.empty())
+    link += "&front=" + Escaped(fmt::to_string(fmt::join(asked.front, ",")));
   if (asked.percentile != Asked().percentile)
     link += fmt::format("&percentile={}", asked.percentile);
   return link;
@@ -68,8 +71,9 @@ class List {
 
   void Write(Page& page) {
     if (rows_.size() >= Inquiry::kMostListed)
-      AddNote(page.note, fmt::format("Only {} are listed. Ask for a shorter range.", rows_.size()));
-    if (looks_ == 0) AddNote(page.note, "Short incidents may be missing. Ask for a shorter range.");
+      AddNote(page.note, fmt::format("Only {} are listed. {}", rows_.size(), kAskForAShorterRange));
+    if (looks_ == 0)
+      AddNote(page.note, fmt::format("Short incidents may be missing. {}", kAskForAShorterRange));
     std::ranges::stable_sort(rows_, {}, &Row::began);
     for (const Row& row : rows_) page.lines += row.line;
   }
@@ -133,16 +137,17 @@ class List {
 }  // namespace
 
 Page AnswerIncidents(Results& results, const Question& question, Nanos now) {
-  const Parameters parameters(question, {"range", "percentile", "entry", "endpoint"}, now);
+  const Parameters parameters(question, {"range", "percentile", "entry", "endpoint", "front"}, now);
   const std::optional<std::string> entry = parameters.Text("entry");
   const std::optional<std::string> endpoint = parameters.Text("endpoint");
   Extent extent = results.GetExtent();
   Page page;
   WindowRange range = RangeToList(results, parameters, extent, page.note);
-  if (!parameters.Text("range")) range.begin = std::max(range.begin, range.end - kWeek);
+  if (!parameters.Text("range")) range.begin = std::max(range.begin, range.end - kListedByDefault);
   while (true) {
     try {
       Asked asked{{entry, endpoint}, parameters.Percentile(), range};
+      asked.front = parameters.FrontTiers();
       asked.lists = true;
       // As by `why`, requests that hung when the results ended are told as they were just before.
       if (const auto cut = parameters.Text("range") ? std::nullopt : CutOffAt(results, extent)) {

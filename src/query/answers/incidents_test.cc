@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include "base/core/known_bug.h"
 #include "query/answers/fake_results_test.h"
 #include "query/answers/local_answerer.h"
 
@@ -219,11 +218,11 @@ void ExpectTheLastOfSeveral(uint32_t seed, const std::vector<int>& periods) {
   EXPECT_NEAR(Seconds(why["began_ns"]), began, 6);
 }
 
-TEST(Incidents, ThatFollowEachOtherCloselyKeepTheirOwnStarts) {
+TEST(Incidents, InCloseSuccessionKeepTheirOwnStarts) {
   for (uint32_t seed = 0; seed < 30; ++seed) ExpectTheLastOfSeveral(seed, {0, 1, 3});
 }
 
-TEST(Incidents, SoDoAFewBriefPauses) {
+TEST(Incidents, AFewBriefPausesKeepTheirOwnStart) {
   for (const uint32_t seed : {9, 39, 156}) ExpectTheLastOfSeveral(seed, {0, 1, 3, 5});
 }
 
@@ -604,12 +603,12 @@ TEST(Fleet, ShortIncidentsOfOneHostAreListedHoursLater) {
   EXPECT_NEAR(Seconds(list[0]["began_ns"]), 600, 4);
 }
 
-TEST(Fleet, SoAreThoseThatHarmFewRequests) {
+TEST(Fleet, ShortIncidentsThatHarmFewRequestsAreListedHoursLater) {
   FakeResults results;
   results.Add(SmallFleet(0), 0, 602).Add(SmallFleet(60), 602, 610);
   results.Add(SmallFleet(0), 610, 1500).Add(SmallFleet(0), 50'000, 50'060);
   ASSERT_EQ(Incidents(results, {{"range", Between(500, 700)}}).size(), 1);
-  KnownBug("long blocks give no hint of them", [&] { EXPECT_EQ(Incidents(results).size(), 1); });
+  EXPECT_EQ(Incidents(results).size(), 1);
 }
 
 TEST(Fleet, OneSlowHostStaysAnIncidentAsItAges) {

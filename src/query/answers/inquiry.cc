@@ -203,6 +203,7 @@ Inquiry::Inquiry(Results& results, const Extent& extent, const Asked& asked, std
 void Inquiry::Complete() {
   Series& series = reader_.series();
   signs_ = detected_.get();
+  if (reader_.AddCulpritsAround(signs_)) signs_ = FindSigns(series, reader_.search());
   for (std::map<std::string, std::string_view> entries; Incident & each : signs_) {
     if (!each.site) continue;
     const auto [entry, is_new] = entries.try_emplace(each.site->tier);

@@ -1,6 +1,7 @@
 #include "query/answers/known_names.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 
 #include <numeric>
 #include <ranges>
@@ -131,6 +132,10 @@ bool CheckNames(Results& results, const Question& question) {
     return at == question.parameters.end() ? std::nullopt : std::optional(at->second);
   };
   const std::optional<std::string> entry = text("entry");
+  if (const std::optional<std::string> front = text("front"); front && !text("after")) {
+    for (const auto tier : absl::StrSplit(*front, ',', absl::SkipEmpty()))
+      CheckNames(results, {"front", {{"entry", FromPrintable(std::string(tier))}}});
+  }
   // Peers may be compared by an endpoint of their own, which only their graphs have.
   const Selector selector{text("against") ? std::nullopt : text("endpoint"), text("tier"),
                           text("host")};
@@ -161,7 +166,7 @@ bool CheckNames(Results& results, const Question& question) {
 void NameChecker::Check(Results& results, const Question& question, Nanos now) {
   constexpr size_t kMost = 1024;
   std::string key = question.name;
-  for (const char* name : {"entry", "endpoint", "tier", "host"}) {
+  for (const char* name : {"entry", "endpoint", "tier", "host", "front"}) {
     if (const auto at = question.parameters.find(name); at != question.parameters.end())
       key += fmt::format(" {}={:?}", name, at->second);
   }

@@ -11,11 +11,11 @@ namespace stitch {
 ListedIncident ListedIncident::Of(const Finding& finding, Window until) {
   const Incident& about = finding.about;
   const Site site = about.site.value_or(Site());
-  const std::string part = fmt::format("{} {} {:?} {:?} {:?}", fmt::underlying(about.kind),
-                                       fmt::underlying(*about.traffic.origin),
-                                       about.traffic.endpoint.value_or(""), site.tier, site.name);
-  return {about.lasted().begin, about.ended.value_or(0), until,
-          static_cast<uint32_t>(HashBytes(finding.entry())),
+  const CulpritKey culprit = about.culprit.value_or(CulpritKey());
+  const std::string part = fmt::format("{} {} {:?} {:?} {:x} {}", about.of_failures(),
+                                       fmt::underlying(*about.traffic.origin), site.tier, site.name,
+                                       culprit.tier, fmt::underlying(culprit.kind));
+  return {about.lasted().begin, 0, until, static_cast<uint32_t>(HashBytes(finding.entry())),
           static_cast<uint32_t>(HashBytes(part))};
 }
 
@@ -33,20 +33,25 @@ std::string ListedIncident::Text() const {
   return fmt::format("{:x}-{:x}-{:x}-{:08x}{:08x}", began, ended, until, entry, part);
 }
 
-WindowRange ListedIncident::Around() const {
-  return {began - kMinuteWindows, ended == 0 ? INT64_MAX : ended + Policy::kLookBack};
+bool ListedIncident::IsAt(std::string_view its_entry) const {
+  return entry == static_cast<uint32_t>(HashBytes(its_entry));
+}
+
+std::optional<ListedIncident::Distance> ListedIncident::DistanceTo(const ListedIncident& other,
+                                                                   Window end) const {
+  if (other.entry != entry ||
+      !Meet({other.began, end}, {began, std::max(ended, began + Policy::kLongestLull)}))
+    return std::nullopt;
+  return Distance{other.part != part, std::abs(other.began - began)};
 }
 
 std::optional<Finding> ListedIncident::Among(std::vector<Finding> findings) const {
-  std::erase_if(findings, [&](const Finding& each) {
-    return Of(each, until).entry != entry ||
-           !Meet(each.about.lasted(), {began, ended == 0 ? INT64_MAX : std::max(ended, began + 1)});
-  });
+  const auto distance = [&](const Finding& each) {
+    return DistanceTo(Of(each, until), each.about.lasted().end);
+  };
+  std::erase_if(findings, [&](const Finding& each) { return !distance(each); });
   if (findings.empty()) return std::nullopt;
-  return std::move(*std::ranges::min_element(findings, {}, [&](const Finding& each) {
-    const ListedIncident other = Of(each, until);
-    return std::tuple(other.part != part, std::abs(other.began - began), other.ended != ended);
-  }));
+  return std::move(*std::ranges::min_element(findings, {}, distance));
 }
 
 }  // namespace stitch

@@ -68,6 +68,11 @@ void NoteIfHostIsStopped(Results& results, const Question& question, Nanos now, 
 
 }  // namespace
 
+void LocalAnswerer::SetFront(const std::string& tiers) {
+  if (!tiers.empty()) Parameters({"serve", {{"front", tiers}}}, {"front"}, 0).FrontTiers();
+  front_ = tiers;
+}
+
 // Results are final, and may have names that an older collector should not have sent.
 Page LocalAnswerer::Ask(const Question& question) try {
   const Question asked = WithTrueNames(question);
@@ -106,7 +111,12 @@ Page LocalAnswerer::AnswerFrom(Results& results, Bookmarks& bookmarks, const Que
     return AnswerRequests(results, bookmarks, question, now_(), kPageTime, keyed_id_);
   }
   if (const auto at = answers.find(question.name); at != answers.end()) {
-    return OfOneExtent(results, question, now, [&] { return at->second(results, question, now); });
+    // Its names are not checked, since a tier may have had no request yet.
+    Question asked = question;
+    if (!front_.empty() &&
+        (asked.name == "why" || asked.name == "incidents" || asked.name == "profile"))
+      asked.parameters.emplace("front", front_);
+    return OfOneExtent(results, asked, now, [&] { return at->second(results, asked, now); });
   }
   if (question.name != "status")
     throw NotFound("no question is named \"{}\"", Printable(question.name));

@@ -33,6 +33,9 @@ class LocalAnswerer : public Answerer {
         lists_(lists),
         room_(room) {}
 
+  // For verdicts and profiles that are asked for without one. Throws UsageError.
+  void SetFront(const std::string& tiers);
+
   Page Ask(const Question& question) override;
 
  private:
@@ -49,6 +52,7 @@ class LocalAnswerer : public Answerer {
   Bookmarks late_bookmarks_;
   RejoinedWindows rejoined_;
   NameChecker names_;
+  std::string front_;
 };
 
 }  // namespace stitch

@@ -157,6 +157,20 @@ TEST(Overlaps, ACauseBetweenTwoTimesOfAnotherHasItsOwnTurn) {
   }
 }
 
+TEST(Overlaps, AreToldApartInWhatAnEarlierReleaseStored) {
+  const Workload usual = Calls(kPay, 60);
+  FakeResults results;
+  results.with_culprits = false;
+  results.Add(usual, 0, 20).Add(Sleeping(usual, 150), 20, 35);
+  results.Add(Calls(kPay, 60, 150 * kMillisecond), 35, 50).Add(usual, 50, 70);
+  results.Add(Failing(usual, kOrder, 5, 500), 70, 85).Add(Failing(usual, kLedger, 5, 500), 85, 100);
+  std::vector<std::string> verdicts;
+  for (const Json& row : Listed(results)) verdicts.push_back(row["verdict"]);
+  EXPECT_THAT(verdicts,
+              ::testing::ElementsAre(HasSubstr("sleeping"), HasSubstr("disk"),
+                                     HasSubstr("begin in order"), HasSubstr("begin in ledger")));
+}
+
 TEST(Overlaps, ACauseOnTopOfALastingOneIsNotToldAsGoingOn) {
   const auto lasting = [](Nanos ms_on_top) {
     return With(Calls(kPay, 50), [=](Nanos now, Request& request) {
@@ -201,7 +215,7 @@ TEST(Overlaps, ARiseIsToldBesideAnyNumberOfSlowEndpoints) {
   }
 }
 
-TEST(Overlaps, OrBesideAHang) {
+TEST(Overlaps, ARiseIsToldBesideAHang) {
   FakeResults results;
   results.Add(Calls(kRead, 4), 0, 15).AddHang("gateway", 100, 15, 42, kRead);
   results.Add(Calls(kPay, 100), 0, 27).Add(Sleeping(Calls(kPay, 100), 400), 27, 42);
@@ -223,7 +237,7 @@ TEST(Overlaps, AnOutageComesBeforeALaterSmallRiseElsewhere) {
   ExpectTold(results, HasSubstr("sleeping"));
 }
 
-TEST(Overlaps, OrAtAnEntryTierWithFewOfTheRequests) {
+TEST(Overlaps, ARiseIsToldAtAnEntryTierWithFewOfTheRequests) {
   FakeResults results;
   results.Add(At("assets", Calls(kRead, 400)), 0, 40).Add(Sleeping(Calls(kPay, 15), 300), 0, 20);
   results.Add(Sleeping(Calls(kPay, 15), 900), 20, 40);
@@ -365,7 +379,7 @@ TEST(Mix, AnEndpointThatFellIsNamed) {
   EXPECT_THAT(results.Why()["verdict"], HasSubstr("GET /read went from"));
 }
 
-TEST(Mix, EvenIfTheSlowOneGrewALittle) {
+TEST(Mix, AnEndpointThatFellIsNamedThoughTheSlowOneGrewALittle) {
   FakeResults results;
   results.Add(Calls(kPay, 2, 300 * kMillisecond), 0, 25)
       .Add(Calls(kPay, 4, 300 * kMillisecond), 25, 50);

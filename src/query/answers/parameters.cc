@@ -1,5 +1,6 @@
 #include "query/answers/parameters.h"
 
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -72,6 +73,18 @@ std::optional<Origin> Parameters::Origins() const {
     throw UsageError("origin: \"{}\" is not outside, internal, unknown or all", Printable(text));
   }
   return static_cast<Origin>(name - kOriginNames.begin());
+}
+
+Tiers Parameters::FrontTiers() const {
+  const std::optional<std::string> text = Text("front");
+  if (!text) return {};
+  Tiers tiers;
+  for (const auto tier : absl::StrSplit(*text, ',')) {
+    if (tier.empty())
+      throw UsageError("front: \"{}\" is not a list of tiers such as web,api", Printable(*text));
+    tiers.insert(FromPrintable(std::string(tier)));
+  }
+  return tiers;
 }
 
 RequestId Parameters::Id() const {

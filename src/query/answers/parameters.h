@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "analysis/detect/front.h"
 #include "analysis/graph/request.h"
 #include "query/answers/question.h"
 
@@ -22,6 +23,8 @@ class Parameters {
   double Percentile() const;
   // Outside by default, and nothing for all.
   std::optional<Origin> Origins() const;
+  // Empty unless it is given.
+  Tiers FrontTiers() const;
   RequestId Id() const;
   // The windows that overlap A..B. An end that is left out is that of `all`.
   std::optional<WindowRange> Range(const std::string& name, WindowRange all) const;

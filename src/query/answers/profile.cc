@@ -1,12 +1,14 @@
 #include <cmath>
 
 #include "analysis/breakdown/breakdown.h"
+#include "analysis/detect/policy.h"
 #include "query/answers/answers.h"
 #include "query/answers/cause_json.h"
 #include "query/answers/graph_sample.h"
 #include "query/answers/reading.h"
 #include "query/answers/selection.h"
 #include "query/answers/traffic_sums.h"
+#include "query/answers/words.h"
 
 namespace stitch {
 namespace {
@@ -24,17 +26,42 @@ std::vector<Request> SomeAt(const Breakdown& breakdown, std::vector<WindowReques
   return some;
 }
 
+// Nothing if all requests from outside enter there. A percentile of some tiers' requests cannot be
+// read from sums, so of several front tiers it is the busiest.
+std::optional<std::string> EntryAtTheFront(Results& results, WindowRange range, const Tiers& given,
+                                           std::string& note) {
+  EntryLatencies total;
+  std::vector<Scale::Block> blocks;
+  Window span = kSpanFactor;
+  while (std::cmp_greater(Length(range) / span, 2 * Policy::kEnoughCalm)) span *= kSpanFactor;
+  for (WindowInfo& info : results.Totals(range, span, [](auto, auto&) { return false; })) {
+    Sites sites = info.head.latencies.TakeSites();
+    total += blocks.emplace_back(range, std::move(info.head.latencies), std::move(sites)).latencies;
+  }
+  const Front front = given.empty() ? FrontOf(total, blocks) : Front{given, true};
+  const auto is_behind = [&](const auto& entry) { return front.IsBehind({entry.name}); };
+  if (std::ranges::none_of(total.entries(), is_behind)) return std::nullopt;
+  const std::string busiest = std::ranges::max(
+      front.tiers, {}, [&](const std::string& tier) { return total.Of(tier).Count(); });
+  AddNote(note,
+          fmt::format("These requests entered at the front tier {}. For others, give --entry.",
+                      Printable(busiest)));
+  return busiest;
+}
+
 }  // namespace
 
 Page AnswerProfile(Results& results, const Question& question, Nanos now) {
-  const Parameters parameters(question,
-                              {"range", "percentile", "entry", "endpoint", "tier", "host"}, now);
+  const Parameters parameters(
+      question, {"range", "percentile", "entry", "endpoint", "tier", "host", "front"}, now);
   const double percentile = parameters.Text("percentile") ? parameters.Percentile() : 50;
-  const RequestFilter filter{0, parameters.Text("entry"), SelectorOf(parameters), Origin::kOutside};
-  const Traffic traffic{filter.entry, filter.selector.endpoint};
+  RequestFilter filter{0, parameters.Text("entry"), SelectorOf(parameters), Origin::kOutside};
   const Extent extent = results.GetExtent();
   Page page;
   WindowRange range = RangeToSum(results, parameters, extent, page.note);
+  if (!filter.entry && (filter.selector.empty() || parameters.Text("front")))
+    filter.entry = EntryAtTheFront(results, range, parameters.FrontTiers(), page.note);
+  const Traffic traffic{filter.entry, filter.selector.endpoint};
   const std::string oldest = TimeText(StartOf(extent.graphs_from));
   if (filter.selector.is_of_hops()) RequireGraphs(range, extent);
   if ((filter.selector.is_of_hops() || !parameters.Text("range")) && LacksGraphs(range, extent) &&

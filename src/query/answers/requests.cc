@@ -185,7 +185,8 @@ class Listing {
     const auto add = [&](const WindowInfo& info, WindowRequests requests) {
       if (!page_.next.empty()) return;
       std::erase_if(requests.list(), [&](const RequestOutline& request) {
-        return !filter_.Passes(request) || PlaceOf(request) <= last_;
+        return !filter_.Passes(request) || !filter_.IsAtTheFront(request) ||
+               PlaceOf(request) <= last_;
       });
       std::ranges::sort(requests.list(), std::greater(), PlaceOf);
       if (!requests.list().empty()) Write(std::move(requests), info.final, info.stored());
@@ -268,7 +269,8 @@ class SlowestSearch {
         heads.OutcomesOf({.entry = filter_.entry, .origin = filter_.origin}).histogram;
     int least = Histogram::BucketOf(filter_.least);
     // Thinned results have too few of the requests that their heads count.
-    const bool counted = filter_.selector.empty() && range.begin >= thinned_before_;
+    const bool counted =
+        filter_.selector.empty() && filter_.front.empty() && range.begin >= thinned_before_;
     while (counted && all.CountFrom(least + 1) >= count_) ++least;
     filter_.least = std::max(filter_.least, Histogram::LowerBound(least));
     for (size_t most = count_ + count_ / 4 + 4; all.CountFrom(least) > 0; most *= 4) {
@@ -336,7 +338,7 @@ class SlowestSearch {
   }
 
   void Add(const WindowRequests::One& request, bool final) {
-    if (!filter_.Passes(request)) return;
+    if (!filter_.Passes(request) || !filter_.IsAtTheFront(request)) return;
     slowest_[{-request.latency, request.id}] = RequestLine(request.Decode(), final, detail_);
     if (slowest_.size() > count_) slowest_.erase(std::prev(slowest_.end()));
     if (slowest_.size() == count_) filter_.least = -slowest_.rbegin()->first.first;
@@ -422,7 +424,7 @@ Page AnswerRequests(Results& results, Bookmarks& bookmarks, const Question& ques
   const Parameters parameters(
       question,
       {"range", "slowest", "slower_than", "entry", "endpoint", "tier", "host", "client", "trace_id",
-       "failed", "brief", "final", "stored", "after", "origin", "calls"},
+       "failed", "brief", "final", "stored", "after", "origin", "calls", "front"},
       now);
   const auto slowest = parameters.Count("slowest", kMaxSlowest);
   const Detail detail = parameters.Switch("brief")   ? Detail::kBrief
@@ -430,6 +432,7 @@ Page AnswerRequests(Results& results, Bookmarks& bookmarks, const Question& ques
                                                      : Detail::kBlame;
   RequestFilter filter{parameters.Duration("slower_than").value_or(0), parameters.Text("entry"),
                        SelectorOf(parameters), parameters.Origins()};
+  if (!filter.entry) filter.front = parameters.FrontTiers();
   const Extent extent = results.GetExtent();
   const WindowRange asked = parameters.Range("range", extent.windows).value_or(extent.windows);
   const auto& endpoint = filter.selector.endpoint;

@@ -10,6 +10,7 @@ namespace stitch {
 namespace {
 
 constexpr Window kLongestSpan = 32768;
+constexpr size_t kSummariesAtOnce = 32;
 constexpr Window kFirstBlocks = 4;  // Of the results, which are read again in shorter ones.
 
 Window SpanFor(const Asked& asked) {
@@ -187,6 +188,34 @@ void SeriesReader::Sharpen(Incident& rise) {
     const WindowRange around = {rise.range.end - span, rise.range.end + span};
     RedateEnd(rise, BlocksIn(CloseUp(around, span / kSpanFactor).Of(rise.traffic), around));
   }
+}
+
+bool SeriesReader::AddCulpritsAround(std::span<const Incident> signs) {
+  std::vector<Scale::Block*> blocks;
+  for (Scale& scale : series_.scales) {
+    for (Scale::Block& block : scale.blocks) {
+      const auto lacks_them = [&](const Incident& sign) {
+        if (!sign.test.is_rise() || sign.site || sign.precision != scale.span ||
+            !Meet(block.windows, {std::min(sign.baseline.begin, sign.range.begin),
+                                  sign.range.end + 2 * Policy::kLongestLull * scale.span}))
+          return false;
+        const CulpritCounts* culprits =
+            block.latencies.CulpritsOf({sign.traffic.entry, {}, sign.traffic.origin});
+        return culprits != nullptr && culprits->requests() == 0;
+      };
+      if (!Meet(block.windows, extent_.thinned) && std::ranges::any_of(signs, lacks_them))
+        blocks.push_back(&block);
+    }
+  }
+  if (std::ssize(blocks) > 2 * Policy::kRangeBlocks) return false;
+  for (auto next = blocks.begin(); next != blocks.end();) {
+    std::vector<WindowRange> ranges;
+    for (auto at = next; at != blocks.end() && ranges.size() < kSummariesAtOnce; ++at)
+      ranges.push_back((*at)->windows);
+    for (const Summary& summary : results_.SummarizeEach(ranges))
+      (*next++)->latencies.SetCulprits(summary);
+  }
+  return !blocks.empty();
 }
 
 uint64_t SeriesReader::LostEventsIn(WindowRange range) const {

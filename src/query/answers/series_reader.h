@@ -25,6 +25,10 @@ class SeriesReader {
   // Makes the times of a rise that was found in long blocks as exact as the series allow.
   void Sharpen(Incident& rise);
 
+  // Heads up to 0.5.0 have no culprits. Around those signs they are worked out from the summaries.
+  // Returns whether any were.
+  bool AddCulpritsAround(std::span<const Incident> signs);
+
   uint64_t LostEventsIn(WindowRange range) const;
   // The hosts that provisional windows of the range lack.
   std::vector<std::string> WaitingFor(WindowRange range);

@@ -168,28 +168,34 @@ ServiceSums& ServiceSums::operator+=(const ServiceSums& other) {
   return *this;
 }
 
-Services ServicesIn(Results& results, const Extent& extent, WindowRange range) {
+Services ServicesIn(Results& results, const Extent& extent, WindowRange range, const Tiers& front) {
   const Summary summary = results.Summarize(range);
   Services services;
   ServiceTable& table = services.table;
+  std::vector<Traffic> traffics;
+  for (const std::string& tier : front) traffics.push_back({tier});
   for (const Origin origin : kAllOrigins) {
-    const Profile profile = summary.Read({.origin = origin});
+    if (front.empty()) traffics.push_back({.origin = origin});
+  }
+  for (const Traffic& traffic : traffics) {
+    const Profile profile = summary.Read(traffic);
     for (const auto& [name, endpoint] : profile.endpoints) {
       services.lacks_operations |= IsFull(endpoint.table);
       for (const auto& [key, sums] : endpoint.table) {
         if (sums.calls == 0) continue;
         services.lacks_times |= sums.latencies.Count() < sums.calls;
         const bool failed = key.fate >= Fate::kError;
-        table[EdgeOf(key, origin)] += {.calls = sums.calls,
-                                       .failed = failed ? sums.calls : 0,
-                                       .dropped = key.fate == Fate::kDropped ? sums.calls : 0,
-                                       .refused = key.fate == Fate::kRefused ? sums.calls : 0,
-                                       .unseen = key.fate == Fate::kUnseen ? sums.calls : 0,
-                                       .ns = sums.ns,
-                                       .latencies = sums.latencies,
-                                       .longest = sums.example.ns - 1,
-                                       .slowest = sums.example,
-                                       .slowest_failed = failed ? sums.example : Example()};
+        table[EdgeOf(key, *traffic.origin)] +=
+            {.calls = sums.calls,
+             .failed = failed ? sums.calls : 0,
+             .dropped = key.fate == Fate::kDropped ? sums.calls : 0,
+             .refused = key.fate == Fate::kRefused ? sums.calls : 0,
+             .unseen = key.fate == Fate::kUnseen ? sums.calls : 0,
+             .ns = sums.ns,
+             .latencies = sums.latencies,
+             .longest = sums.example.ns - 1,
+             .slowest = sums.example,
+             .slowest_failed = failed ? sums.example : Example()};
       }
     }
   }
@@ -200,8 +206,10 @@ Services ServicesIn(Results& results, const Extent& extent, WindowRange range) {
     services.perhaps_late = NameLateCallees(results, extent, table);
   if (!services.lacks_operations || table.contains({std::string(kOthers), ""})) return services;
   const EntryLatencies heads = HeadsOf(results, range, AnyEndpoint);
-  for (const Origin origin : kAllOrigins) {
-    for (const auto& entry : heads.entries(origin)) CountEndpoints(entry, CallerOf(origin), table);
+  for (const Traffic& traffic : traffics) {
+    for (const auto& entry : heads.EntriesOf(traffic)) {
+      if (traffic.Has(entry.name, "")) CountEndpoints(entry, CallerOf(*traffic.origin), table);
+    }
   }
   return services;
 }

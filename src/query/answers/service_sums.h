@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 
+#include "analysis/detect/front.h"
 #include "query/answers/results.h"
 
 namespace stitch {
@@ -52,7 +53,8 @@ struct Services {
   std::set<std::string> perhaps_late;  // Addresses that may be untraced, or a late host's.
 };
 
-// Of requests of every origin.
-Services ServicesIn(Results& results, const Extent& extent, WindowRange range);
+// Of requests of every origin, or with a `front` of those from outside that entered there.
+Services ServicesIn(Results& results, const Extent& extent, WindowRange range,
+                    const Tiers& front = {});
 
 }  // namespace stitch

@@ -37,13 +37,13 @@ void WriteBuckets(JsonWriter& json, const ServiceSums& sums) {
 }  // namespace
 
 Page AnswerServices(Results& results, const Question& question, Nanos now) {
-  const Parameters parameters(question, {"range", "tier", "buckets"}, now);
+  const Parameters parameters(question, {"range", "tier", "buckets", "front"}, now);
   const std::optional<std::string> tier = parameters.Text("tier");
   const bool buckets = parameters.Switch("buckets");
   Page page;
   const Extent extent = results.GetExtent();
   const WindowRange range = RangeToSum(results, parameters, extent, page.note);
-  const Services services = ServicesIn(results, extent, range);
+  const Services services = ServicesIn(results, extent, range, parameters.FrontTiers());
   if (services.lacks_times)
     AddNote(page.note, "Results of 0.3.0 or earlier have no times, and no untraced callees.");
   if (services.lacks_operations && tier) {

@@ -124,22 +124,39 @@ Page AnswerAgainstPeers(Results& results, const Parameters& parameters, const Ex
   return page;
 }
 
-// Nothing if the results no longer show it.
-std::optional<Page> AnswerOfIncident(Results& results, const Parameters& parameters,
-                                     Extent extent) {
+// Its end is not known, so ever longer times are searched. Nothing if the results no longer show
+// it.
+std::optional<Finding> FindListed(Results& results, const Parameters& parameters, Extent extent,
+                                  const std::optional<std::string>& endpoint,
+                                  std::optional<Inquiry>& inquiry) {
   const auto listed = ListedIncident::Parse(*parameters.Text("incident"));
-  const std::optional<std::string> endpoint = parameters.Text("endpoint");
-  const bool final = listed.Around().end <= extent.final_before ||
-                     !(extent.live || extent.draining || extent.final_before < extent.windows.end);
   if (listed.until != 0) GoBackTo(std::min(listed.until, extent.windows.end), extent);
   Asked asked{{std::nullopt, endpoint}, parameters.Percentile()};
+  asked.front = parameters.FrontTiers();
   asked.lists = true;
-  asked.range = Common(listed.Around(), extent.windows);
-  if (Length(*asked.range) == 0) return std::nullopt;
-  if (IsSearchedWhole(extent)) asked.range.reset();
-  Inquiry inquiry(results, extent, asked);
-  std::optional<Finding> finding = listed.Among(inquiry.Incidents(Inquiry::kMostListed));
+  for (Window length = kMinuteWindows + Policy::kLookBack;; length *= kSpanFactor) {
+    const WindowRange range =
+        Common({listed.began - kMinuteWindows, listed.began + length}, extent.windows);
+    if (Length(range) == 0) return std::nullopt;
+    if (!IsSearchedWhole(extent)) asked.range = range;
+    std::optional<Finding> finding =
+        listed.Among(inquiry.emplace(results, extent, asked).Incidents(Inquiry::kMostListed));
+    if (!finding || !asked.range || range.end == extent.windows.end ||
+        (finding->about.ended && (!finding->failing || finding->failing->ended)))
+      return finding;
+  }
+}
+
+std::optional<Page> AnswerOfIncident(Results& results, const Parameters& parameters,
+                                     const Extent& extent) {
+  const std::optional<std::string> endpoint = parameters.Text("endpoint");
+  std::optional<Inquiry> searched;
+  std::optional<Finding> finding = FindListed(results, parameters, extent, endpoint, searched);
   if (!finding) return std::nullopt;
+  Inquiry& inquiry = *searched;
+  const bool final =
+      (finding->about.ended && *finding->about.ended + Policy::kLookBack <= extent.final_before) ||
+      !(extent.live || extent.draining || extent.final_before < extent.windows.end);
   const WindowRange range = finding->about.range;
   finding->tells_end = true;
   DropCausesOfNoise(*finding);
@@ -151,6 +168,9 @@ std::optional<Page> AnswerOfIncident(Results& results, const Parameters& paramet
   JsonWriter json(page.lines);
   json.Line([&] {
     WriteFinding(json, *finding);
+    json.Field("incident", ListedIncident::Of(
+                               *finding, ListedIncident::Parse(*parameters.Text("incident")).until)
+                               .Text());
     WriteState(json, final, inquiry.reader().WaitingFor(range), range, extent, note);
   });
   return page;
@@ -158,22 +178,26 @@ std::optional<Page> AnswerOfIncident(Results& results, const Parameters& paramet
 
 // With a given baseline nothing else before the range is read, so a rise may be older than it
 // seems. A listed incident has been dated already.
-void DateBeside(WindowRange baseline, WindowRange range, const Parameters& parameters,
-                Finding& finding) {
+void DateBeside(WindowRange baseline, WindowRange range, Results& results,
+                const Parameters& parameters, const Extent& extent, Finding& finding) {
   Incident& about = finding.about;
   if (!about.test.is_rise()) return;
   if (about.kind != Incident::Kind::kHang && baseline.end != range.begin &&
       about.began <= range.begin + about.precision) {
     about.began.reset();
   }
-  const std::optional<std::string> text = parameters.Text("incident");
-  const auto listed = text ? ListedIncident::Parse(*text) : ListedIncident();
-  if (!Meet({listed.began, listed.ended}, about.range) ||
-      ListedIncident::Of(finding, 0).entry != listed.entry) {
-    return;
+  if (!parameters.Text("incident")) return;
+  const auto listed = ListedIncident::Parse(*parameters.Text("incident"));
+  WindowRange time = {listed.began, listed.ended};
+  if (listed.ended == 0) {
+    const std::optional<std::string> endpoint = parameters.Text("endpoint");
+    std::optional<Inquiry> inquiry;
+    const std::optional<Finding> found = FindListed(results, parameters, extent, endpoint, inquiry);
+    time.end = found ? found->about.ended.value_or(INT64_MAX) : 0;
   }
-  about.began = listed.began;
-  about.ended = listed.ended;
+  if (!Meet(time, about.range) || !listed.IsAt(finding.entry())) return;
+  about.began = time.begin;
+  about.ended = time.end == INT64_MAX ? std::nullopt : std::optional(time.end);
 }
 
 struct Answer {
@@ -188,6 +212,7 @@ Answer AnswerFrom(Results& results, const Parameters& parameters, Extent extent,
   const std::optional<std::string> entry = parameters.Text("entry");
   const std::optional<std::string> endpoint = parameters.Text("endpoint");
   Asked asked{{entry, endpoint}, parameters.Percentile()};
+  asked.front = parameters.FrontTiers();
   const Window final_before = extent.final_before;
   std::string note;
   asked.of_the_past = until && *until < extent.windows.end;
@@ -231,7 +256,8 @@ Answer AnswerFrom(Results& results, const Parameters& parameters, Extent extent,
   Inquiry inquiry(picks ? selected : results, extent, asked);
   Finding finding = inquiry.Why();
   SeriesReader& reader = inquiry.reader();
-  if (asked.baseline) DateBeside(*asked.baseline, reader.search().range, parameters, finding);
+  if (asked.baseline)
+    DateBeside(*asked.baseline, reader.search().range, results, parameters, extent, finding);
   if (!finding.rose() && endpoint && !finding.failures)
     CheckEndpointGoesOn(reader.series(), reader.search(), finding.about.range);
   DropCausesOfNoise(finding);
@@ -269,6 +295,9 @@ Answer AnswerFrom(Results& results, const Parameters& parameters, Extent extent,
     WriteFinding(json, finding);
     WriteState(json, final, reader.WaitingFor(finding.about.range), finding.about.range, extent,
                note);
+    if (finding.about.began && !picks &&
+        (finding.about.test.is_rise() || finding.about.kind == Incident::Kind::kStop))
+      json.Field("incident", ListedIncident::Of(finding, until.value_or(0)).Text());
     if (!asked.range && extent.live) json.Field("at_ns", StartOf(extent.windows.end));
   });
   return {std::move(page), StateOf(finding) == "hang",
@@ -321,7 +350,7 @@ Page AnswerAroundLosses(Results& results, const Parameters& parameters, const Ex
 Page AnswerWhy(Results& results, const Question& question, Nanos now) {
   const Parameters parameters(question,
                               {"range", "baseline", "percentile", "entry", "endpoint", "tier",
-                               "host", "at", "against", "incident"},
+                               "host", "at", "against", "incident", "front"},
                               now);
   const Extent extent = results.GetExtent();
   if (parameters.Text("against")) return AnswerAgainstPeers(results, parameters, extent);

@@ -2,6 +2,7 @@
 
 #include <list>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -19,6 +20,10 @@ struct RequestFilter {
     return request.latency >= least && (!entry || request.entry == *entry) &&
            origin.value_or(request.origin) == request.origin;
   }
+  // Only lists ask this, of the requests that they have read.
+  bool IsAtTheFront(const RequestOutline& request) const {
+    return front.empty() || front.contains(request.entry);
+  }
   PeakKeys KeysOfPeaks() const { return {selector, entry, origin}; }
   bool operator==(const RequestFilter&) const = default;
 
@@ -26,6 +31,7 @@ struct RequestFilter {
   std::optional<std::string> entry;
   Selector selector;  // WindowRequests applies it, and Passes does not.
   std::optional<Origin> origin;
+  std::set<std::string, std::less<>> front{};
 };
 
 // Graphs of one window that have the requests which pass a filter, and perhaps others.

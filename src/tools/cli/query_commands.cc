@@ -111,6 +111,7 @@ void Save(Answerer& answerer, const Question& why, const std::string& file) {
 Command::Run DeclareWhy(CLI::App& command) {
   auto printer = std::make_shared<Printer>(command, WhyText);
   printer->AddRange();
+  printer->AddFront();
   printer->AddParameter("baseline", "A..B", "What to compare with; by default the calm before");
   printer->AddParameter("percentile", "P", "The percentile to explain; by default 99");
   printer->AddEntry();
@@ -143,6 +144,7 @@ Examples:
 Command::Run DeclareIncidents(CLI::App& command) {
   auto printer = std::make_shared<Printer>(command, IncidentRow);
   printer->AddRange();
+  printer->AddFront();
   printer->AddParameter("percentile", "P", "The percentile to watch; by default 99");
   printer->AddEntry();
   printer->AddParameter("endpoint", "NAME", "Only requests for this endpoint, by its name or id");
@@ -171,6 +173,7 @@ Examples:
 Command::Run DeclareServices(CLI::App& command) {
   auto printer = std::make_shared<Printer>(command, nullptr);
   printer->AddRange();
+  printer->AddFront();
   printer->AddParameter("tier", "NAME", "Only calls to and from this tier, by operation");
   command.footer(
       R"(With no --range, it takes a live cluster's latest 15 minutes, or all of recordings.
@@ -186,6 +189,7 @@ Example:
 Command::Run DeclareProfile(CLI::App& command) {
   auto printer = std::make_shared<Printer>(command, nullptr);
   printer->AddRange();
+  printer->AddFront();
   printer->AddParameter("percentile", "P", "Of the requests to explain; by default 50");
   printer->AddEntry();
   printer->AddPlaces();
@@ -204,6 +208,7 @@ Example:
 Command::Run DeclareRequests(CLI::App& command) {
   auto printer = std::make_shared<Printer>(command, RequestRow);
   printer->AddRange();
+  printer->AddFront();
   printer->AddParameter("slowest", "N", "Only the N slowest, slowest first");
   printer->AddEntry();
   printer->AddOrigin();

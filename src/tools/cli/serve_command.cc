@@ -14,6 +14,7 @@
 #include "base/system/system.h"
 #include "cluster/node/stitcher.h"
 #include "cluster/results/cluster_results.h"
+#include "cluster/results/query/incident_log.h"
 #include "query/answers/local_answerer.h"
 #include "query/answers/remote.h"
 #include "query/export/places.h"
@@ -43,9 +44,12 @@ constexpr uint64_t kMemoryPerList = 512 << 20;
 constexpr size_t kLeastThreadCacheBytes = 8 << 20;
 constexpr size_t kMostThreadCacheBytes = 32 << 20;
 constexpr size_t kLongestZone = 63;  // As for a label in Kubernetes.
+constexpr std::chrono::seconds kIncidentsEvery(5);
+constexpr int kFailuresLogged = 60;  // In a row.
 constexpr Nanos kStartPatience = 5 * kSecond;
 
 struct Flags {
+  std::string front;
   std::filesystem::path data;
   std::string listen = fmt::format("127.0.0.1:{}", kDefaultPort);
   std::string advertise;
@@ -106,6 +110,19 @@ pb::ClusterStatus StatusOnceReady(Loop& loop, Network& network, const std::strin
       // A failed attempt may leave a block behind for a while.
       rest = std::min(2 * rest, std::chrono::seconds(600));
       if (rest > std::chrono::seconds(10)) Log("cannot thin old results: {}", error.what());
+    }
+  }
+}
+
+// Until an incident is stored it is worked out when asked for, so a failed attempt loses nothing.
+[[noreturn]] void KeepStoringIncidents(results::IncidentLog& log) {
+  for (int failed = 0;; std::this_thread::sleep_for(kIncidentsEvery)) {
+    try {
+      while (log.StoreSome()) {
+      }
+      failed = 0;
+    } catch (const Error& error) {
+      if (++failed == kFailuresLogged) Log("cannot store incidents: {}", error.what());
     }
   }
 }
@@ -183,7 +200,7 @@ int RunStitcher(Flags flags) {
   });
 
   ClusterResults results(*loop, peers, flags.node.address);
-  LocalAnswerer answerer(
+  LocalAnswerer fresh(
       results, [&] { return StatusOnceReady(*loop, *network, flags.node.address); },
       std::max<int>(flags.node.memory / kMemoryPerList, 1),
       [&] { return loop->Get([&] { return node->Now(); }); },
@@ -201,6 +218,9 @@ int RunStitcher(Flags flags) {
     });
     return future.get();
   };
+  fresh.SetFront(flags.front);
+  results::IncidentLog answerer(fresh, results, store,
+                                [&] { return loop->Get([&] { return node->Now(); }); });
   Places places(answerer, store, WallClock);
   std::optional<QueryService> queries;
   loop->Await([&] {
@@ -214,6 +234,7 @@ int RunStitcher(Flags flags) {
                         [&] { return loop->Get([&] { return node->ready(); }); });
   Log("the page is at {}", http.url());
   std::thread(KeepThinning, std::ref(results)).detach();
+  std::thread(KeepStoringIncidents, std::ref(answerer)).detach();
   while (!WaitForStop(60 * kSecond)) {
   }
   if (name_is_shared) {
@@ -248,6 +269,10 @@ Command::Run Declare(CLI::App& command) {
   command.add_option("--zone", flags->node.zone, "Its zone. Copies are kept in different zones")
       ->type_name("NAME")
       ->check(CheckZone);
+  command
+      .add_option("--front", flags->front,
+                  "The tiers at which users' requests begin, for questions that name none")
+      ->type_name("TIER,..");
   AddHttpFlags(command, flags->http);
   command
       .add_option("--operator-token-file", flags->http.operator_token_file,

@@ -39,6 +39,10 @@ void Source::AddEntry() {
   AddParameter("entry", "TIER", "Only requests that entered at this tier");
 }
 
+void Source::AddFront() {
+  AddParameter("front", "TIER,..", "The tiers at which users' requests begin");
+}
+
 void Source::AddOrigin() {
   AddParameter("origin", "WHICH",
                "Whose requests: outside (the default), internal, unknown or all");

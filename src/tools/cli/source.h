@@ -25,6 +25,7 @@ class Source {
   void AddId();
   void AddRange();
   void AddEntry();
+  void AddFront();
   void AddOrigin();
   void AddSlowerThan();
 

@@ -1,0 +1,258 @@
+#include "cluster/results/query/incident_log.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "analysis/detect/policy.h"
+#include "base/core/compress.h"
+#include "query/answers/listed_incident.h"
+#include "query/answers/parameters.h"
+#include "query/answers/typed_range.h"
+#include "query/answers/words.h"
+
+namespace stitch::results {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr std::string_view kMarkKey = "stitch/incidents/mark";
+constexpr std::string_view kRecordPrefix = "stitch/incidents/record/";
+constexpr size_t kMostWrites = 64;
+constexpr size_t kMostWritten = 512 << 10;
+constexpr size_t kMostRecordBytes = 16 << 20;
+constexpr Window kShortestStep = kMinuteWindows;
+constexpr Window kLongestStep = 360 * kMinuteWindows;
+
+std::vector<std::string> LinesOf(const std::string& text) {
+  return absl::StrSplit(text, '\n', absl::SkipEmpty());
+}
+
+WindowRange TimeOf(const Json& row) {
+  const Json& ended = row.at("ended_ns");
+  return {WindowOf(row.at("began_ns")), ended.is_null() ? INT64_MAX : WindowOf(ended)};
+}
+
+// It has all that finds a record, so that few need to be opened.
+struct Key {
+  static Key Parse(std::string_view text) {
+    text.remove_prefix(kRecordPrefix.size());
+    const std::pair<std::string, std::string> parts = absl::StrSplit(std::string(text), '/');
+    return {ListedIncident::Parse(parts.second), std::strtoll(parts.first.c_str(), nullptr, 16)};
+  }
+  static Key Of(const Json& row) {
+    return {ListedIncident::Parse(row.at("incident")), TimeOf(row).end};
+  }
+  std::string Text() const { return fmt::format("{}{:010x}/{}", kRecordPrefix, ended, id.Text()); }
+  WindowRange time() const { return {id.began, ended}; }
+
+  ListedIncident id;
+  Window ended = 0;
+};
+
+// Its line of `incidents`, and its answer of `why`.
+std::pair<std::string, std::string> Unpack(const std::string& record) {
+  std::string text;
+  Decompress(record, kMostRecordBytes, text);
+  const size_t split = text.find('\n') + 1;
+  return {text.substr(0, split), text.substr(split)};
+}
+
+bool Tells(const std::map<std::string, std::string>& records, const Key& fresh) {
+  return std::ranges::any_of(records, [&](const auto& record) {
+    const Key stored = Key::Parse(record.first);
+    return stored.id.entry == fresh.id.entry && Meet(stored.time(), fresh.time());
+  });
+}
+
+// Others are about other incidents.
+bool HasOnly(const Question& question, std::initializer_list<std::string_view> names) {
+  return std::ranges::all_of(question.parameters, [&](const auto& parameter) {
+    return parameter.second.empty() || std::ranges::count(names, parameter.first) > 0 ||
+           (parameter.first == "percentile" && parameter.second == "99");
+  });
+}
+
+}  // namespace
+
+IncidentLog::IncidentLog(Answerer& fresh, Results& results, Transact transact,
+                         std::function<Nanos()> now)
+    : fresh_(fresh), results_(results), transact_(std::move(transact)), now_(std::move(now)) {}
+
+std::shared_ptr<const IncidentLog::Log> IncidentLog::Known() {
+  const std::lock_guard lock(mutex_);
+  return known_;
+}
+
+Page IncidentLog::Ask(const Question& question) {
+  const std::shared_ptr<const Log> log = Known();
+  if (question.name == "incidents" && HasOnly(question, {"range", "entry"}))
+    return List(question, *log);
+  if (question.name == "why" && question.parameters.contains("incident") &&
+      HasOnly(question, {"incident", "range", "entry"})) {
+    if (std::optional<Page> page = Open(question.parameters.at("incident"), *log)) return *page;
+  }
+  return fresh_.Ask(question);
+}
+
+// A short range may show an incident that the longer ones of StoreSome did not.
+Page IncidentLog::List(const Question& question, const Log& log) {
+  Page page = fresh_.Ask(question);
+  if (log.records.empty()) return page;
+  const WindowRange all = results_.GetExtent().windows;
+  const Parameters parameters(question, {"range", "entry", "percentile", "endpoint", "front"},
+                              now_());
+  const WindowRange range = Common(
+      parameters.Range("range", all).value_or(WindowRange{all.end - kListedByDefault, all.end}),
+      all);
+  std::multimap<Window, std::string> rows;
+  const std::string fresh = std::exchange(page.lines, {});
+  for (const std::string& line : LinesOf(fresh)) {
+    const Key key = Key::Of(Json::parse(line));
+    if (std::min(key.ended, range.end) > log.before || !Tells(log.records, key))
+      rows.emplace(key.id.began, line + '\n');
+  }
+  const std::optional<std::string> entry = parameters.Text("entry");
+  for (const auto& [text, record] : log.records) {
+    const Key key = Key::Parse(text);
+    if (Meet(key.time(), range) && (!entry || key.id.IsAt(FromPrintable(*entry))))
+      rows.emplace(key.id.began, Unpack(record).first);
+  }
+  for (const auto& [began, line] : rows) page.lines += line;
+  return page;
+}
+
+std::optional<Page> IncidentLog::Open(const std::string& id, const Log& log) {
+  const ListedIncident asked = ListedIncident::Parse(id);
+  std::optional<std::pair<ListedIncident::Distance, const std::string*>> best;
+  Window ended = 0;
+  for (const auto& [text, record] : log.records) {
+    const Key key = Key::Parse(text);
+    const auto distance = asked.DistanceTo(key.id, key.ended);
+    // Another that began beside it may still be going on.
+    if (!distance || (distance->is_other && key.ended + Policy::kLookBack > log.before) ||
+        (best && best->first <= *distance))
+      continue;
+    std::tie(best, ended) = std::pair(std::pair(*distance, &record), key.ended);
+  }
+  if (!best) return std::nullopt;
+  Page page{.lines = Unpack(*best->second).second};
+  // Only this may change: it may have been stored without a host that was then still awaited.
+  if (Json why = Json::parse(page.lines);
+      why.at("final") == false && ended <= results_.GetExtent().final_before) {
+    why["final"] = true;
+    why["waiting_for"] = Json::array();
+    page.lines = why.dump() + '\n';
+  }
+  return page;
+}
+
+MetaStore::Outcome IncidentLog::Run(MetaStore::Transaction transaction) {
+  std::optional<MetaStore::Outcome> outcome = transact_(std::move(transaction));
+  if (!outcome) throw Error("etcd does not answer");
+  return *std::move(outcome);
+}
+
+// If etcd has been rebuilt, it gets back what this stitcher knows.
+void IncidentLog::Learn() {
+  const auto revision_in = [](const MetaStore::Outcome& outcome) {
+    return outcome.entries.empty() ? 0 : outcome.entries[0].revision;
+  };
+  if (revision_in(Run({.reads = {std::string(kMarkKey)}})) != revision_) {
+    Log read;
+    int64_t revision = 0;
+    for (MetaStore::Entry& entry :
+         Run({.reads = {std::string(kMarkKey), std::string(kRecordPrefix)}}).entries) {
+      if (entry.key != kMarkKey) {
+        read.records[entry.key] = std::move(entry.value);
+      } else if (absl::SimpleAtoi(entry.value, &read.before)) {
+        revision = entry.revision;
+      }
+    }
+    std::tie(shared_, revision_) = std::pair(std::move(read), revision);
+  }
+  const std::shared_ptr<const Log> known = Known();
+  if (shared_.before < known->before) return void(Publish(*known));
+  const std::lock_guard lock(mutex_);
+  if (known->before != shared_.before || known->records != shared_.records)
+    known_ = std::make_shared<Log>(shared_);
+}
+
+// The mark moves with the last of the writes. Returns false if another stitcher was first.
+bool IncidentLog::Publish(Log next) {
+  std::vector<MetaStore::Transaction::Write> writes;
+  for (const auto& [key, record] : shared_.records) {
+    if (!next.records.contains(key)) writes.push_back({key});
+  }
+  for (const auto& [key, record] : next.records) {
+    if (!shared_.records.contains(key)) writes.push_back({key, record});
+  }
+  int64_t revision = revision_;
+  do {
+    MetaStore::Transaction some{.conditions = {{std::string(kMarkKey), revision}}};
+    for (size_t bytes = 0;
+         !writes.empty() && some.writes.size() < kMostWrites && bytes < kMostWritten;
+         writes.pop_back()) {
+      bytes += some.writes.emplace_back(std::move(writes.back())).value.value_or("").size();
+    }
+    some.writes.push_back(
+        {std::string(kMarkKey), std::to_string(writes.empty() ? next.before : shared_.before)});
+    const MetaStore::Outcome outcome = Run(std::move(some));
+    if (!outcome.applied) return false;
+    revision = outcome.revision;
+  } while (!writes.empty());
+  revision_ = revision;
+  shared_ = std::move(next);
+  const std::lock_guard lock(mutex_);
+  known_ = std::make_shared<Log>(shared_);
+  return true;
+}
+
+// What is shared, with the incidents that ended in `ends`. Nothing if one list cannot have them
+// all.
+std::optional<IncidentLog::Log> IncidentLog::With(WindowRange ends, const Extent& extent) {
+  // One that was first seen to end a little later may now be seen to end a little sooner.
+  const WindowRange searched = Common(Around(ends, Policy::kLookBack), extent.windows);
+  Question list{"incidents",
+                {{"range", UnixRange(StartOf(searched.begin), StartOf(searched.end))}}};
+  if (!extent.live && Length(searched) == Length(extent.windows)) list.parameters.clear();
+  const Page page = fresh_.Ask(list);
+  if (page.note.find(kAskForAShorterRange) != std::string::npos && Length(ends) > kShortestStep)
+    return std::nullopt;
+  Log next{ends.end, shared_.records};
+  for (const std::string& line : LinesOf(page.lines)) {
+    const Json row = Json::parse(line);
+    const Key key = Key::Of(row);
+    if (key.ended > ends.end || (key.ended <= ends.begin && Tells(shared_.records, key))) continue;
+    const auto is_it = [&](const auto& record) { return Key::Parse(record.first).id == key.id; };
+    if (std::ranges::any_of(next.records, is_it)) continue;
+    const Page why = fresh_.Ask({"why", {{"incident", row.at("incident")}}});
+    next.records[key.Text()] = Compress(fmt::format("{}\n{}", line, why.lines));
+  }
+  size_t bytes = 0;
+  for (const auto& [key, record] : next.records) bytes += record.size();
+  while (
+      !next.records.empty() &&
+      (bytes > kMostBytes || Key::Parse(next.records.begin()->first).ended <= extent.windows.begin))
+    bytes -= next.records.extract(next.records.begin()).mapped().size();
+  return next;
+}
+
+bool IncidentLog::StoreSome() {
+  Learn();
+  const Extent extent = results_.GetExtent();
+  // What follows an incident shows that it has ended, and that it does not recur.
+  const bool growing = extent.live || extent.draining;
+  const Window due =
+      std::min(extent.stored_before(), extent.windows.end) - (growing ? Policy::kLookBack : 0);
+  const Window from = std::max(shared_.before, extent.windows.begin);
+  if (shared_.before < Known()->before || due - from < (growing ? kShortestStep : 1)) return false;
+  for (Window step = std::min(due - from, kLongestStep);; step /= 2) {
+    if (std::optional<Log> next = With({from, from + step}, extent))
+      return Publish(std::move(*next)) && from + step < due;
+  }
+}
+
+}  // namespace stitch::results
