@@ -74,7 +74,7 @@ Items WithAHolder(const Items& items, Kind kind) {
 // Threads with several names may be one neighbour's. The busiest then stands for them.
 Items AdoptProcess(const Items& items, Owner& owner) {
   Owner other = owner;
-  const Items process = Adopt(items, &Owner::holder_pid, kMost, other);
+  Items process = Adopt(items, &Owner::holder_pid, kMost, other);
   const auto waits = [&](Item item) { return item->first.pid == other.holder_pid; };
   if (std::ranges::any_of(items, waits) || Adopt(process, &Owner::holder, 0, owner).empty())
     return {};
