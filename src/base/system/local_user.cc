@@ -32,6 +32,11 @@ void Fill(const Endpoint& end, __be16& port, __be32* address) {
   }
 }
 
+// A client may shut its sending side down once it has asked.
+bool IsConnected(int state) {
+  return state == TCP_ESTABLISHED || state == TCP_FIN_WAIT1 || state == TCP_FIN_WAIT2;
+}
+
 // TCP has no SO_PEERCRED, so this asks for the socket as `ss` does.
 std::optional<uid_t> AskForUser(const Endpoint& ours, const Endpoint& theirs) try {
   struct {
@@ -59,7 +64,7 @@ std::optional<uid_t> AskForUser(const Endpoint& ours, const Endpoint& theirs) tr
     return std::nullopt;
   }
   // A socket that its process has closed is reported as root's.
-  if (reply.header.nlmsg_type != SOCK_DIAG_BY_FAMILY || reply.body.idiag_state != TCP_ESTABLISHED ||
+  if (reply.header.nlmsg_type != SOCK_DIAG_BY_FAMILY || !IsConnected(reply.body.idiag_state) ||
       reply.body.idiag_inode == 0) {
     return std::nullopt;
   }
@@ -80,15 +85,15 @@ std::string AsInProc(const Endpoint& end) {
 
 // Far slower, but it needs no module of the kernel.
 std::optional<uid_t> LookUpUser(const Endpoint& ours, const Endpoint& theirs) {
-  constexpr size_t kUser = 7, kInode = 9;
-  const std::string wanted =
-      fmt::format(" {} {} {:02X} ", AsInProc(theirs), AsInProc(ours), int{TCP_ESTABLISHED});
+  constexpr size_t kState = 3, kUser = 7, kInode = 9;
+  const std::string wanted = fmt::format(" {} {} ", AsInProc(theirs), AsInProc(ours));
   std::ifstream table(theirs.address().is_v4() ? "/proc/net/tcp" : "/proc/net/tcp6");
   for (std::string line; std::getline(table, line);) {
     if (line.find(wanted) == std::string::npos) continue;
     const std::vector<std::string> fields = absl::StrSplit(line, ' ', absl::SkipEmpty());
     uid_t user = 0;
-    if (fields.size() > kInode && fields[kInode] != "0" && ParseNumber(fields[kUser], user))
+    if (fields.size() > kInode && fields[kInode] != "0" &&
+        IsConnected(std::stoi(fields[kState], nullptr, 16)) && ParseNumber(fields[kUser], user))
       return user;
   }
   return std::nullopt;
