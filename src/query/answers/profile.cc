@@ -41,7 +41,7 @@ std::optional<std::string> EntryAtTheFront(Results& results, WindowRange range, 
   const Front front = given.empty() ? FrontOf(total, blocks) : Front{given, true};
   const auto is_behind = [&](const auto& entry) { return front.IsBehind({entry.name}); };
   if (std::ranges::none_of(total.entries(), is_behind)) return std::nullopt;
-  const std::string busiest = std::ranges::max(
+  std::string busiest = std::ranges::max(
       front.tiers, {}, [&](const std::string& tier) { return total.Of(tier).Count(); });
   AddNote(note,
           fmt::format("These requests entered at the front tier {}. For others, give --entry.",
