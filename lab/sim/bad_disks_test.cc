@@ -131,23 +131,22 @@ void ExpectLostPreviewsToShow(const Scenario& faults) {
     const std::vector<WindowInfo> after = rig.Reader(*rig.AnyReady()).Windows(open);
     ASSERT_EQ(after.size(), before.size());
     for (size_t i = 0; i < after.size(); ++i) {
-      // It lacks every host, or was made anew while the entry's events were being sliced again.
       if (after[i].head.requests != before[i].head.requests)
-        EXPECT_EQ(std::ranges::count(after[i].waiting_for, "gateway-1"), 1) << i;
+        EXPECT_EQ(after[i].waiting_for.size(), rig.hosts.size()) << i;
     }
     rig.hosts.back().lag = 0;
     checker.Conclude();
   });
 }
 
-TEST(BadDisks, WindowsWhosePreviewsAPowerCutTookSayWhatTheyLack) {
+TEST(BadDisks, WindowsWhosePreviewsAPowerCutTookWaitForEveryHost) {
   ExpectLostPreviewsToShow([](Rig& rig, Checker&) {
     for (Rig::Server& server : rig.servers) server.machine.CutPower();
     for (Rig::Server& server : rig.servers) server.machine.Restart();
   });
 }
 
-TEST(BadDisks, WindowsWhosePreviewsWentWithEveryDiskSayWhatTheyLack) {
+TEST(BadDisks, WindowsWhosePreviewsWentWithEveryDiskWaitForEveryHost) {
   ExpectLostPreviewsToShow([](Rig& rig, Checker& checker) {
     for (Rig::Server& server : rig.servers) {
       server.machine.ReplaceDisk(sim::FakeDisk(rig.world));
