@@ -8,6 +8,8 @@ A request was `complete` if no rule had objected to it. Twenty-four places in tw
 
 `link/certainty.cc` judges each hop once, as it is written. A hop is `complete` only if frames bound it, each of its calls is proven, and so is every other call that its process began while it was in hand. The last part is the only proof there can be that it lacks no call. Rules record an `Objection`, and the judge alone turns those into doubts. What has neither proof nor objection is `likely`.
 
+A hop that waited for another process, while that awaited a call, is not `complete` either. Counting its own process's threads too cost `java_pool` a third of its `complete` graphs, for calls that were proven to be others'.
+
 Each process lists its unproven calls by time. A call leaves the list when its own hop proves it. A query stops at the first entry that is not excused, and a hop with an inferred call makes none.
 
 | Option | Wrong among the corpus's `complete` graphs |
@@ -63,9 +65,9 @@ An id was forgotten 2 s after its reply, and then proved any call for a sibling 
 
 ## Fresh seeds
 
-Seed 12 was recorded after all of that. Of 209,212 `complete` graphs, three were wrong: virtual threads made calls in the middle of a reply, no other request was in hand, and so nothing kept those calls. Such a call now counts as loose too, and the three are `likely`. With the `likely` ones, 99.97% of 329,153 graphs were exact, and 99.89% of 76,285 in the plans. The worst single run was `futures_saturated`, with 46 wrong among 3,586.
+Seed 12 was recorded after all of that. Of 209,212 `complete` graphs, three were wrong: virtual threads made calls in the middle of a reply, no other request was in hand, and so nothing kept those calls. Such a call now counts as loose too, and the three are `likely`. With the `likely` ones, 99.97% of 329,153 graphs were exact, and 99.89% of 76,285 in the plans. Seed 13 followed that fix: none of 214,509 `complete` graphs was wrong, and the two shares were 99.98% and 99.89%. The worst single run of seed 12 was `futures_saturated`, with 46 wrong among 3,586.
 
-In seed 11 one link was proven and wrong, in a request that is `likely`. A virtual thread went on after its reply, and the collector still named it as its connection's task just after another had read the next request. That is not mended.
+In seeds 11 and 13, `plan_virtual_threads_goes_on` had one link that was proven and wrong, in a request that is `likely`. In the first it seems that a virtual thread went on after its reply, and the collector still named it as its connection's task just after another had read the next request. That is not mended.
 
 ## Cost
 

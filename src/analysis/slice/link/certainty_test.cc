@@ -75,6 +75,16 @@ TEST_F(Completeness, IsLostToACallThatNothingKeepsInTheMiddleOfAReply) {
   EXPECT_FALSE(IsComplete(hops.back()));
 }
 
+TEST_F(Completeness, IsLostToAWaitForTheCallOfAnotherProcess) {
+  const Id agent = trace.Thread("agent", 2), server = trace.Outbound(80);
+  const Id done = trace.Object(ObjectKind::kFutex);
+  Ask(first, a), Later().Await(first, done);
+  Later().Write(agent, server).Block(agent, Op::kRead, server);
+  trace.At(now += 50'000).Arrive(server).Unblock(agent, 100);
+  Later().Signal(agent, done, first), Reply(first, a);
+  EXPECT_THAT(Complete(), ElementsAre(false));
+}
+
 TEST_F(Completeness, NeedsFramesThatBoundTheRequest) {
   Later().Receive(first, a), Call(first), Later().Write(first, a);
   EXPECT_THAT(Complete(), ElementsAre(false));

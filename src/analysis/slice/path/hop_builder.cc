@@ -39,6 +39,14 @@ Id LikelyWriter(Host& host, const OpenHop& open) {
              : open.reader;
 }
 
+// Such a call may have been made for the hop. link/certainty.h weighs those of its own process.
+bool AwaitsCallElsewhere(Host& host, const OpenHop& open, const Owner& owner) {
+  if ((owner.kind != Kind::kWait && owner.kind != Kind::kIpc) || owner.doing != Kind::kNetwork)
+    return false;
+  const Thread* holder = host.threads.Find(owner.holder);
+  return holder == nullptr || holder->info.process != open.process;
+}
+
 bool HasRemark(const Share& share) {
   return (static_cast<Id>(share.reason) | share.stack | share.holder_stack | share.behind |
           share.lead | static_cast<Id>(share.owner.basis)) != 0;
@@ -337,6 +345,10 @@ void HopBuilder::Describe(const OpenHop& open, bool follow) {
   }
   hop_.workers = hop_.actors.size();
   SetShares(finder_.Find(work_, follow));
+  if (!hop_.unproven && hop_.end - hop_.start >= kLongWait)
+    hop_.unproven = std::ranges::any_of(*shares_, [&](const Share& share) {
+      return AwaitsCallElsewhere(host_, open, share.owner);
+    });
   if (host_.path.shortage.last >= hop_.start) [[unlikely]]
     NameShortage(host_, open, {hop_.start, hop_.end}, *shares_);
   if (!host_.path.refusals.empty() || open.status == Status::kFailed) [[unlikely]]
