@@ -52,7 +52,9 @@ Also:
 | Which request was a call made for? | [Whose request is this](slicer/whose-request.md) |
 | Would plain matching of timestamps do as well? | [The matching rules against plain timestamp matching](slicer/timestamp-matching.md) |
 | What decides the links that nothing proves? | [One model for the calls that nothing proves](slicer/one-linker.md) |
-| When may a request be called `complete`? | [Why requests were `complete` and wrong](slicer/complete-means-exact.md) |
+| When may a request be called `complete`? | [`complete` means exact](slicer/certainty.md), and before it [why requests were `complete` and wrong](slicer/complete-means-exact.md) |
+| Has a call timed out? | [One table for how an exchange ended](slicer/outcomes.md) |
+| What keeps an input from counting twice? | [Inputs that counted twice](join/identity-of-inputs.md) |
 | When does an exchange end, and who left first? | [An exchange ends by its connection's states](slicer/ends-of-connections.md) |
 | Who held the lock, and who had the CPU? | [Who held the lock, and who had the CPU](slicer/who-held-it.md) |
 | How sure are a wait's kind and holder? | [Kinds and holders are proven or inferred](slicer/evidence-of-waits.md) |
