@@ -112,7 +112,9 @@ void SealKeeper::Keep(const pb::KeepRequest& request, const Network::Respond& re
   // Whichever brings it first.
   const auto look = [=, this, left = std::make_shared<int>(request.caller() != 0 ? 2 : 1)] {
     const bool holds = Holds(request.seal());
-    if (*left <= 0 || (--*left > 0 && !holds)) return;
+    if (*left <= 0) return;
+    --*left;
+    if (*left > 0 && !holds) return;
     *left = 0;
     holds ? control_.history().AfterSync(answer) : answer(false);
   };
