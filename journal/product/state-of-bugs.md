@@ -309,8 +309,8 @@ Each is named by its check and its script. Those of `page` and `unscripted` have
 | `keeper/retire_hits_successor` | open | Its script passes: `Losses.RetiringADeadMachineSparesTheOneThatHasItsName`. The rest has no expected failure. [Entry](../bugs/cluster/retire-cut-the-successor.md) |
 | `keeper/two_recordings_overlaid` | open | Its scripts pass: `SeveralRecordings.*`. A caller and a callee behind a firewall are left, with no expected failure. [Entry](../bugs/join/successive-recordings-overlaid.md) |
 | `keeper/audit_hides_lost_results` | open (not yet tried) | `disks/audit_hides_lost_results` |
-| `keeper/replay_shift_twice` | open (not yet tried) | `clusters/shifted_replay_ends_unawares` |
-| `keeper/two_recorders_unix` | open (not yet tried) | `graphs/two_tracers_on_a_unix_socket`. [Entry](../bugs/join/two-tracers-on-a-unix-socket.md) |
+| `keeper/replay_shift_twice` | mended | `clusters/shifted_replay_ends_unawares` |
+| `keeper/two_recorders_unix` | mended | `graphs/two_tracers_on_a_unix_socket`. [Entry](../bugs/join/two-tracers-on-a-unix-socket.md) |
 | `fix-goodbyes/handshake_only` | mended | `Inbound.AGoodbyeAfterOnlyAHandshakeIsNoRequestThoughItsAnswerFails`. [Entry](../bugs/slicer/handshake-only-connection-listed.md) |
 | `fix-goodbyes/reset_of_the_goodbye` | open | Widened by the fix of `reset_after_the_close`. `Inbound.AResetFromAfarMayBeOfTheServersGoodbye`. [Entry](../bugs/slicer/half-close-taken-for-giving-up.md) |
 | `fix-goodbyes/late_half_close` | mended | `Inbound.OneThatHalfClosesLateAndAcknowledgesItsReplyHasHadIt`. [Entry](../bugs/slicer/half-close-taken-for-giving-up.md) |

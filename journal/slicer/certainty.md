@@ -73,6 +73,18 @@ In seeds 11 and 13, `plan_virtual_threads_goes_on` had one link that was proven 
 
 By cachegrind, slicing takes 1.2% more instructions in `five_tiers`, 1.9% in `pool_saturated` and 3.2% in `nginx_busy`. That includes [the table of outcomes](outcomes.md), and a profile that is older than the code.
 
+## Tests that changed
+
+| Test | Change |
+|---|---|
+| Scripts and graders that read `complete` | They ask the same of every request with no doubt |
+| `LeftOnALoop.ARequestThatSharesAnothersCall..`, `LeftOnALoop.TwoRequestsOfOnePoll..`, `Pipelines.RepliesHeldBack..` | Were expected to fail for lack of a doubt. No event tells their cases from right ones, so they now ask that the request is not `complete` |
+| Two of `SideJobs` | Were expected to fail. They now state the documented limit |
+| `Echo.SiblingsTieUnlessTheirOwnSpanIsPassedOn` | Its last line asked for the false proof |
+| `Mysql.GivesWayToTls` | The request for TLS is now set-up |
+| `test_a_complete_request_has_the_calls_of_its_queued_job` | Its recording is the corpus's `plan_gevent_queues_a_job`, where no wrong graph may lack a doubt |
+| The corpus's scores | `python_fan_out` has one more wrong `likely` graph, and `plan_asyncio_leaves_a_task` doubts 80 more right ones |
+
 ## Not done
 
 The slicer did not shrink. [As before](what-each-rule-earns.md), nearly every rule has a server or a unit test that needs it, and a `likely` graph must be as good as a `complete` one was.

@@ -1,4 +1,4 @@
-# Two tracers on one lasting Unix socket link the wrong callee (open)
+# Two tracers on one lasting Unix socket link the wrong callee
 
 **Found by** an outside check of the operator's tools.
 
@@ -8,6 +8,6 @@
 
 **Mended in part.** Recordings are [no longer moved](successive-recordings-overlaid.md) until such positions fit. Recorders that start seconds apart now give `missing_callee`. Tracers that start closer together still link wrongly.
 
-**Not done.** A key for each tracer would also unlink the connections that open after both have started, which are right today. The collector must first know whether it saw a socket's birth.
+**Fix.** Positions that were never sure [meet only those of the same collector](../../join/identity-of-inputs.md).
 
-**Test.** `tests/known/graphs/two_tracers_on_a_unix_socket.py`.
+**Test.** `tests/live/graphs/two_tracers_on_a_unix_socket.py`.
