@@ -13,6 +13,7 @@ What we gave up: a preview is not revised when late data comes, and does not out
 | Four steps under way were no faster than one | A step's linking waited behind the assembly of the steps before it, and linking is the only serial part | Jobs that a linker waits for go first within their rank |
 | A hung disk held up the seal for good | With no deadline, nothing gave up the step | A step that an unfit disk holds up fails, and starts again without it |
 | A calm cluster at 80% CPU went to 97% and stayed there | One slow step started a preview, whose cost made the next step slow | A busy cluster waits 1 s before a preview, not 500 ms |
+| A cluster with a stitcher at half speed recovered, and fell behind again a minute later | The planner tried it with 46% more streams, though its quota was plainly still halved | A member that still has few cores is tried only up to 70% of them |
 | Trailing a late host cost much in calls and wake-ups | One step for each window, though nobody waits for it | The exact lane gathers four windows while it only trails a late host |
 
 ## Tried and dropped
@@ -28,11 +29,11 @@ Real processes under CPU quotas, on a machine that was busy with other work. Eac
 
 | Case | Result | Target |
 |---|---|---|
-| Hosts that are always late | Answers 2.0 s old at p99. CPU 1.27 times calm with 0.18 of a core each, and 1.16 to 1.18 with 0.35 | 1.15: missed. Measured before windows were gathered |
+| Hosts that are always late | Answers 2.4 s old at p99. CPU 1.13 times calm, with 0.18 of a core each. Before windows were gathered it was 1.27, and two other runs were void for an unsteady calm | 1.15 |
 | Three times capacity | 98% of capacity stored | |
 | One of six stitchers dies, at 63% CPU | Answers up to 5.3 s old for about 10 s. Final again within 20 s | Missed |
 
-About half of a late host's extra CPU is the kernel's, and writing waiting records to disk.
+Before that, about half of a late host's extra CPU was the kernel's, and writing waiting records to disk.
 
 ## Left to do
 
@@ -41,4 +42,4 @@ About half of a late host's extra CPU is the kernel's, and writing waiting recor
 - The lane does not look further ahead while clocks disagree.
 - `otlp --provisional` still reads previews, and so gets only their sample early.
 - Each job lists its streams' owners, which grows with the number of hosts.
-- Linkers go through a step's rounds together, so the slowest sets the pace. In the simulation, that is why a cluster that loses a stitcher at high load does not catch up.
+- Linkers go through a step's rounds together, so the slowest sets the pace. We take that to be why a simulated cluster at 70% CPU does not catch up within 70 s of losing a stitcher.

@@ -140,6 +140,9 @@ uint32_t Stragglers::ReliefAfter(const Spell& spell) const {
                                                                   spell.capacity / kDeprived);
   if (spell.relief <= 1) return easy >= (restored ? kEasyFor : kEasyForLastStep) ? 0 : spell.relief;
   uint32_t back = easy >= (restored ? kStarvedFor : kEasyFor) ? kMostSteps : 0;
+  // One that visibly still has few cores is tried with no more than those can take.
+  if (spell.cores < kDeprived * usual_cores_)
+    back = std::min(back, StepsIn(kBusy * spell.cores / std::max(spell.cpu, 0.01)));
   // It went on shedding while it worked off its backlog, and now uses less of what it can get.
   if (easy >= kStarvedFor && others_.cpu >= kBusy) {
     back = std::max(back, StepsIn(others_.cpu * spell.capacity / std::max(spell.cpu, 0.01)));
