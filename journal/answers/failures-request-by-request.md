@@ -68,7 +68,7 @@ Two kinds of time stay where they were spent, because they may be the reason for
 
 The gap between the tuned seeds and the others shows how much was fitted. In a profile of story 1064, in which most requests fail, tracing and judging took under 1% of the CPU.
 
-The code did not shrink: the table, its tracer, its judge and the reading of old summaries are about 500 lines more than the statistics were.
+The code did not shrink: the table, its tracer, its judge and the reading of old summaries are about 680 lines more than the statistics were.
 
 ## Stored summaries
 

@@ -16,3 +16,13 @@ Above about 250 requests a second only some critical paths are walked. With requ
 | **Keep the sum of w (w - 1) over the weights, and assume the worst spread** | One number in each band | Chosen |
 
 A request spends between none and all of its time in one place. So if that place has the part p of the latency L, the variance of its estimated total is at most L² p (1 - p) times that sum. `share_error` is two such standard errors, of range and baseline together, over the rise. It is 0 for a tail, where every request is walked, and too large where requests are much alike.
+
+## Baselines that were counted by other rules
+
+Up to 0.4.0 a request whose client gave up was no failure, so against such a baseline steady time-outs doubled a rise of failures from 30 to 60 points. Refusing that baseline was proposed. But the heads say which requests were counted so, and the range knows its own time-outs, so they are left out of both sides and a note says that. That mends a question with a baseline. A bare `why` still says "60% fail, from the start of the results", with no baseline at all. Passing over such a start for the gauge of time-outs, in `rises.cc`, changed nothing, so that incident comes by another way.
+
+Requests that hang at a period's end count in its percentile only if it is the range. Counting them in any baseline that was asked for was tried, and taken back. The two figures still differed by 0.1%. And a period with a short stall at its end, which is no incident as a range, got a percentile 450 times as high as a baseline. Both sides need one rule for what is a hang, and that belongs to detection.
+
+## Left
+
+The percentiles of hosts and edges come from buckets of half a doubling, and have no slowest request to cap them. The verdict says "about".

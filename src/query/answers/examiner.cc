@@ -339,11 +339,6 @@ Finding Examiner::ExamineSite(const Incident& incident) {
   return finding;
 }
 
-Failures Examiner::OwnFailures(const Incident& failing) {
-  return DescribeFailures(Read(failing.range, failing.traffic),
-                          Read(failing.baseline, failing.traffic), failing.gauge.fate);
-}
-
 // Summaries count failures among all requests, and heads among those that could show one.
 void Examiner::AddFailures(const Incident& failing, Finding& finding) {
   Fetch({failing.range, failing.baseline});
@@ -355,9 +350,17 @@ void Examiner::AddFailures(const Incident& failing, Finding& finding) {
     at = site.sort == Site::kHost ? site.tier : site.name;
     if (site.sort == Site::kCalls) at = site.tier + kRouteEnd;
   }
+  const bool time_outs = failing.gauge.drops == Gauge::Drops::kTimeOuts ||
+                         OutcomesOf(HeadsOver(failing.baseline), traffic).untimed == 0 ||
+                         OutcomesOf(HeadsOver(failing.range), traffic).time_outs == 0;
+  if (!time_outs) {
+    AddNote(finding.note,
+            "The release that stored the baseline did not count requests whose clients gave up, so "
+            "those are left out of the failures.");
+  }
   const auto describe = [&](const Traffic& of) {
     return DescribeFailures(Read(failing.range, of), Read(failing.baseline, of), failing.gauge.fate,
-                            at);
+                            at, time_outs);
   };
   Failures& failures = finding.failures.emplace(describe(traffic));
   // One endpoint's are told with those of its whole tier, unless most of those begin elsewhere.

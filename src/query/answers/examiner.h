@@ -33,7 +33,6 @@ class Examiner {
   std::string_view EntryOf(const Site& site);
 
   Finding Examine(const Incident& incident);
-  Failures OwnFailures(const Incident& failing);  // Of just its traffic.
   void AddFailures(const Incident& failing, Finding& finding);
   // `all` has the requests that the question leaves out too.
   void AddWhatGraphsTell(Results& all, Finding& finding);

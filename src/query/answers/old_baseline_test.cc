@@ -29,7 +29,7 @@ struct UpgradedResults : FakeResults {
 };
 
 // Three tenths of the clients always give up. From 30 s on, the ledger fails as many others.
-Json FailuresAfterAnUpgradeAt(double upgrade) {
+Json FailuresAfterAnUpgradeAt(double upgrade, std::map<std::string, std::string> asked = {}) {
   UpgradedResults results;
   results.upgraded = Workload::Windows(0, upgrade).end;
   const auto fail = [&](Nanos now, Request& request) {
@@ -40,7 +40,9 @@ Json FailuresAfterAnUpgradeAt(double upgrade) {
       for (Node& node : request.nodes) node.hop.status = Status::kFailed;
     }
   };
-  return results.Add(With(Calls({2, "POST /pay"}, 100), fail), 0, 50).Why().at("failures");
+  return results.Add(With(Calls({2, "POST /pay"}, 100), fail), 0, 50)
+      .Why(std::move(asked))
+      .at("failures");
 }
 
 TEST(OldBaseline, MakesNoNewFailuresOfSteadyTimeOuts) {
@@ -50,6 +52,13 @@ TEST(OldBaseline, MakesNoNewFailuresOfSteadyTimeOuts) {
   EXPECT_NEAR(rise(FailuresAfterAnUpgradeAt(0)), 0.3, 0.05);
   KnownBug("only the range counts them",
            [&] { EXPECT_NEAR(rise(FailuresAfterAnUpgradeAt(30)), 0.3, 0.05); });
+}
+
+TEST(OldBaseline, ThatIsAskedForHasTheRangesTimeOutsLeftOutToo) {
+  const Json failures =
+      FailuresAfterAnUpgradeAt(30, {{"range", Between(30, 50)}, {"baseline", Between(0, 30)}});
+  EXPECT_NEAR(failures.at("range").get<double>(), 0.3, 0.05);
+  EXPECT_EQ(failures.at("tier"), "ledger");
 }
 
 }  // namespace
