@@ -19,7 +19,7 @@ A request spends between none and all of its time in one place. So if that place
 
 ## Baselines that were counted by other rules
 
-Up to 0.4.0 a request whose client gave up was no failure, so against such a baseline steady time-outs doubled a rise of failures from 30 to 60 points. Refusing that baseline was proposed. But the heads say which requests were counted so, and the range knows its own time-outs, so they are left out of both sides and a note says that. That mends a question with a baseline. A bare `why` still says "60% fail, from the start of the results", with no baseline at all. Passing over such a start for the gauge of time-outs, in `rises.cc`, changed nothing, so that incident comes by another way.
+Up to 0.4.0 a request whose client gave up was no failure, so against such a baseline steady time-outs doubled a rise of failures from 30 to 60 points. Refusing that baseline was proposed. But the heads say which requests were counted so, and the range knows its own time-outs, so they are left out of both sides and a note says that. At first that mended only a question with a baseline, since a bare `why` took the time-outs for an incident from the start of the results. It passed once the next change of detection was merged; which part of that did it was not traced.
 
 Requests that hang at a period's end count in its percentile only if it is the range. Counting them in any baseline that was asked for was tried, and taken back. The two figures still differed by 0.1%. And a period with a short stall at its end, which is no incident as a range, got a percentile 450 times as high as a baseline. Both sides need one rule for what is a hang, and that belongs to detection.
 

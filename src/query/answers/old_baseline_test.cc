@@ -1,7 +1,6 @@
 // Failures whose baseline 0.4.0 stored. That release did not count time-outs.
 #include <gmock/gmock.h>
 
-#include "base/core/known_bug.h"
 #include "query/answers/fake_results_test.h"
 
 namespace stitch::testing {
@@ -50,8 +49,7 @@ TEST(OldBaseline, MakesNoNewFailuresOfSteadyTimeOuts) {
     return failures.at("range").get<double>() - failures.at("baseline").get<double>();
   };
   EXPECT_NEAR(rise(FailuresAfterAnUpgradeAt(0)), 0.3, 0.05);
-  KnownBug("only the range counts them",
-           [&] { EXPECT_NEAR(rise(FailuresAfterAnUpgradeAt(30)), 0.3, 0.05); });
+  EXPECT_NEAR(rise(FailuresAfterAnUpgradeAt(30)), 0.3, 0.05);
 }
 
 TEST(OldBaseline, ThatIsAskedForHasTheRangesTimeOutsLeftOutToo) {
