@@ -31,6 +31,7 @@ Stories are from `stitch-lab incidents`. Attribution of failures was rewritten o
 | Dates from the greatest sign; the calm before another incident preferred | 1300–1699 | 21 of 400 | 1 |
 | The fixes in the next table, down to the restart | 2000–2699 | 29 of 700 | 6 |
 | Two hangs told apart; "last seen" | 3000–3599 | 18 of 600 | 6 |
+| **Final, on seeds that nothing was tuned on** | 500001–502000 | **83 of 2,000** | **18** |
 
 ## Wrong guesses
 
@@ -61,6 +62,25 @@ A site whose edits are 1.4% of its requests and always slow was told as a rise f
 | Under ten, unless p90 rose too or the rise is thirtyfold | The same 1, and both recordings are told |
 
 ## What is left
+
+**The aim is missed.** It was no hidden incident, no unchanged tier and at most 10 other faults in 2,000. The rate of broken stories fell only from 7.3% to 4.2%. The final seeds had 2,998 plain incidents and 13,379 verdicts, and were counted but not read.
+
+| Fault | Stories | Seeds to begin with |
+|---|--:|---|
+| An incident is hidden | 18 | 500479, 500483 (slow); 500122, 501458 (hangs); 500038 (a cut time limit) |
+| An unchanged tier is blamed | Up to 16 | 500269, 500489, 500374 |
+| A wrong share of failures | 18 | 500009, 500106 |
+| An incident where nothing changed | 3 | 500400, 500501, 500817 |
+| Another incident is part of a baseline | 5 | 500465, 500721 |
+
+In the tuning seeds these causes were seen, and are not mended:
+
+- Hung requests have no series. They are counted once, at the range's end, under one culprit. So the younger of two hangs can be lost, and so can one just after another has ended. Open waits in the heads would mend that.
+- The explanation is of the requests at a percentile, and does not know the incident's culprit. If a greater cause has those requests, the lesser incident is dropped as a repeat. It should be given the culprit, and choose the requests that it slowed.
+- One culprit that comes twice within 10 s is one incident, and its lull can then be in another's baseline.
+- Own time can rise long before any harm, as when a failing parallel call stops hiding it, and then dates the incident.
+
+The checker of stories changed in two ways. A share of failures is now held to the exact period that the answer gives, where any of several would do before. And "last seen at" is held only to a harmed request near that time. That is a weaker claim than "ended at", and is made only below 1.5 harmed requests a second.
 
 Of 134 recordings of the corpus and 61 of the suite, the first cause or the state changed in two. A Java lock on a starved machine became clearer. A Python lock there, which was called calm, is now found at its true time, but told as a wait for a CPU.
 
