@@ -5,6 +5,7 @@ import subprocess
 
 import pytest
 
+from lab.rig.api import get
 from lab.rig.cluster import Cluster
 from lab.rig.fleet import Fleet
 from lab.rig.programs import STITCH, output
@@ -48,6 +49,10 @@ def test_results_and_a_supplement_have_each_hop_once(tmp_path, index, retired):
         stored = digests(cluster)
         assert cluster.json("why")["final"] == retired
         assert host in cluster.run("why")
+
+        wait_until(lambda: "late_for_now" in cluster.json("audit"), "the tail")
+        counter = 'stitch_events_unmatched_total{reason="late"} 0'
+        assert counter in get(cluster.nodes[0].http, "/metrics").body.splitlines()
 
         cluster.run("replay", "--speed=max", late)
         audit = cluster.settle()

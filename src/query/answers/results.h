@@ -106,6 +106,7 @@ struct Audit {
   uint64_t background_before_upgrade = 0;  // Which may have taken some back.
   // Some events that are settled may have arrived in a supplement that is not stored yet.
   bool supplement_due = false;
+  uint64_t in_tails = 0;  // Of the late events: they are settled anew if their hosts return.
 };
 
 // A window has a request that may be as slow as this.

@@ -141,6 +141,7 @@ void Audit(const Json& audit, Exposition& out) {
   Json unmatched = audit["unmatched"];
   if (audit.contains("background_before_upgrade"))
     unmatched["background"] = audit["background_before_upgrade"];
+  unmatched["late"] = unmatched.value("late", 0UL) - audit.value("late_for_now", 0UL);
   out.Family("events_unmatched_total", "Events settled in no graph.").Reasons(unmatched);
   out.Family("events_open", "Events that no final window has settled yet.").Sample(audit["open"]);
   out.Family("audit_balanced", "1 if every acknowledged event is accounted for.")

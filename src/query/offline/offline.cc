@@ -26,7 +26,7 @@ constexpr Window kWindowsPerStep = 2;
 class Stream {
  public:
   Stream(const std::filesystem::path& path, Nanos move)
-      : reader_(path), move_(move), next_(NextBatch(reader_, move_)) {}
+      : reader_(path), move_(move), next_(NextBatch(reader_, move_)), slicer_(FirstWindow()) {}
 
   // Slices until every window before `end` is complete.
   std::vector<Lot> SliceUntil(Window end, bool preview) {
@@ -45,7 +45,6 @@ class Stream {
 
   bool ended() const { return !next_; }
   Window next_window() const { return slicer_.next_window(); }
-  WindowRange windows() const { return {first_, next_window()}; }
   uint64_t bytes() const { return bytes_; }
   const BatchHeader& header() const { return reader_.header(); }
 
@@ -55,8 +54,7 @@ class Stream {
   RecordingReader reader_;
   Nanos move_;
   std::optional<Bytes> next_;
-  Window first_ = FirstWindow();
-  Slicer slicer_{first_};
+  Slicer slicer_;
   uint64_t bytes_ = 0;
 };
 
@@ -92,27 +90,6 @@ std::optional<Window> FirstIncomplete(const std::deque<Stream>& streams) {
     if (!stream.ended()) first = std::min(first.value_or(INT64_MAX), stream.next_window());
   }
   return first;
-}
-
-// The times between one recording of a host and its next.
-std::vector<Absence> Unwatched(const std::deque<Stream>& streams) {
-  std::multimap<std::pair<std::string, Window>, Window> in_order;
-  for (const Stream& stream : streams)
-    in_order.emplace(std::pair(stream.header().host, stream.windows().begin), stream.windows().end);
-  std::vector<Absence> unwatched;
-  std::map<std::string, Window> watched_before;
-  for (const auto& [key, end] : in_order) {
-    const auto& [host, begin] = key;
-    Window& before = watched_before.try_emplace(host, end).first->second;
-    if (before <= begin) {
-      unwatched.push_back({.host = host,
-                           .windows = {before - 1, begin + 1},
-                           .learned_later = true,
-                           .unwatched = true});
-    }
-    before = std::max(before, end);
-  }
-  return unwatched;
 }
 
 void Stitch(std::deque<Stream>& streams, Progress& progress,
@@ -154,7 +131,7 @@ void Stitch(std::deque<Stream>& streams, Progress& progress,
     for (size_t i = 0; i < lost.size(); ++i) lost[i] += stream.header().lost[i];
   }
   settle(end, true);
-  results.Complete({first, end}, events, lost, Unwatched(streams));
+  results.Complete({first, end}, events, lost);
 }
 
 }  // namespace

@@ -39,16 +39,8 @@ void SpilledResults::Add(const Piece& piece) {
   Write(piece.index, stored.indexes);
 }
 
-void SpilledResults::Complete(WindowRange windows, uint64_t events, const LossCounts& lost,
-                              std::vector<Absence> unwatched) {
+void SpilledResults::Complete(WindowRange windows, uint64_t events, const LossCounts& lost) {
   extent_ = {.windows = windows, .final_before = windows.end, .graphs_from = windows.begin};
-  extent_.absences = [all = std::move(unwatched)](WindowRange range) {
-    std::vector<Absence> met;
-    std::ranges::copy_if(all, std::back_inserter(met), [&](const Absence& one) {
-      return one.windows.begin < range.end && range.begin < one.windows.end;
-    });
-    return met;
-  };
   audit_.acknowledged = events;
   audit_.lost = lost;
   audit_.caught_up = true;

@@ -477,7 +477,10 @@ Audit ClusterResults::GetAudit() {
     std::copy_n(reply.lost().begin(), std::min<size_t>(reply.lost_size(), audit.lost.size()),
                 audit.lost.begin());
     audit.background_before_upgrade = reply.sealed().seam().background();
-    for (const wire::Supplement& one : reply.sealed().supplements()) audit.settled += LedgerOf(one);
+    Ledger tails;
+    for (const wire::Supplement& one : reply.sealed().supplements()) tails += LedgerOf(one);
+    audit.settled += tails;
+    audit.in_tails = tails.unmatched[static_cast<size_t>(Unmatched::kLate)].count;
     audit.supplement_due = reply.supplement_due();
     audit.results_lost = reply.results_lost();
     audit.missing = MissingOf(reply.missing());
