@@ -99,6 +99,8 @@ interface EndpointRow {
 }
 
 interface OtherRise extends Period {
+  incident?: string;
+  ended_ns: number|null;
   entry: string|null;
   endpoint: string|null;
   text: string;
@@ -149,6 +151,7 @@ interface Incident extends Period {
 }
 
 interface Why {
+  incident?: string;
   peers?: number;
   origin?: string;
   hung: number;

@@ -102,20 +102,24 @@ export const field = (label, name, value = '', placeholder = '') =>
        set(el('input'), {name, value, placeholder, autocapitalize: 'off', spellcheck: false}));
 
 /**
+ * Each input's value, by its name.
+ * @type {(form: HTMLElement) => Record<string, string>}
+ */
+export const typedIn = (form) => Object.fromEntries([...form.querySelectorAll('input')].map(
+    input =>
+        [input.name,
+         input.type === 'checkbox' ? (input.checked ? 'true' : '') : input.value.trim()]));
+
+/**
  * @param {string} spec
- * @param {(values: Record<string, string>) => void} submit Takes each input's value by its name.
+ * @param {(values: Record<string, string>) => void} submit
  * @param {...Child} children
  */
 export function form(spec, submit, ...children) {
   const element = el(spec, ...children);
   element.onsubmit = (event) => {
     event.preventDefault();
-    const inputs = [...element.querySelectorAll('input')];
-    submit(Object.fromEntries(inputs.map(
-        ({name,
-          type,
-          checked,
-          value}) => [name, type === 'checkbox' ? (checked ? 'true' : '') : value.trim()])));
+    submit(typedIn(element));
   };
   return element;
 }

@@ -95,3 +95,6 @@ export function typedRange(range) {
 
 /** @type {(calls: Change) => string} */
 export const callsText = ({baseline, range}) => `${short(range)} a request, was ${short(baseline)}`;
+
+/** @type {(ns: number) => string} */
+export const moment = (ns) => `${day(ns)} ${clock(ns)} UTC`;

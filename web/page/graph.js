@@ -30,7 +30,7 @@ function layOut(boxes, arrows, letters) {
       {rankdir: 'LR', nodesep: 14, edgesep: 6, ranksep: letters ? 36 : 90, marginx: 2, marginy: 4});
   names.forEach((_, number) => graph.setNode(number, {...BOX}));
   for (const [from, to] of pairs)
-    graph.setEdge(from, to, {width: letters * LETTER_WIDTH, height: letters && 14, labelpos: 'c'});
+    graph.setEdge(from, to, {width: letters * LETTER_WIDTH, height: letters && 30, labelpos: 'c'});
   dagre.layout(graph);
   /** @type {(name: string) => number} */
   const number = (name) => names.indexOf(name);
@@ -46,7 +46,7 @@ function layOut(boxes, arrows, letters) {
 
 /** @type {(svg: any, arrow: Arrow, layout: any) => void} */
 function drawArrow(svg, arrow, layout) {
-  const {points, x, y} = layout.arrow(arrow);
+  const {points} = layout.arrow(arrow);
   const [from, to] = [arrow.from, arrow.to].map(name => layout.box(name));
   const inner = points.slice(1, -1).map((/** @type {any} */ point) => [point.x, point.y]);
   // It leaves and enters each box at the side that faces its course.
@@ -64,7 +64,6 @@ function drawArrow(svg, arrow, layout) {
   group.append('path').attr('d', d3.pairs(course, curve).join(''));
   group.attr('data-from', arrow.from).attr('data-to', arrow.to);
   group.append('polygon').attr('points', `${neck},${to.y - 4} ${tip},${to.y} ${neck},${to.y + 4}`);
-  if (layout.labelled) group.append('text').attr('x', x).attr('y', y + 4).text(arrow.label);
   group.append('title').text(arrow.title);
 }
 
@@ -100,6 +99,12 @@ export function drawGraph(boxes, arrows, letters) {
   // Those with a role are drawn over the others.
   for (const arrow of [...arrows].sort((a, b) => +!!a.role - +!!b.role))
     drawArrow(svg, arrow, layout);
+  // A label stands just above its own arrow, and over any other.
+  for (const arrow of layout.labelled ? arrows : []) {
+    const {x, y} = layout.arrow(arrow);
+    const label = svg.append('text').attr('class', `caption ${arrow.role ?? ''}`);
+    label.attr('x', x).attr('y', y - 6).text(arrow.label);
+  }
   for (const box of boxes) drawBox(svg, box, layout);
   return el('div.scroll.tiers', svg.node());
 }

@@ -119,6 +119,7 @@ export class HeatmapChart {
     this.marks.selectAll('*').remove();
     this.drawAxes(width);
     for (const [name, period] of Object.entries(this.periods)) this.drawPeriod(name, period, 14);
+    this.partLabels();
     this.drawPeriod('provisional', {from_ns: map.final_before_ns, to_ns: map.to_ns}, BOTTOM - 6);
     this.drawLines(map);
     for (const launch of map.started) this.drawLaunch(launch);
@@ -184,6 +185,16 @@ export class HeatmapChart {
     const leaning = name === 'range' ? left : right - length - 4;
     const start = right - left > length + 8 ? (left + right - length) / 2 : leaning;
     label.attr('x', Math.min(start, this.x.range()[1] - length));
+  }
+
+  /** On a narrow chart, the earlier period's label gives way to the later one's. */
+  partLabels() {
+    /** @type {SVGTextElement[]} */
+    const labels = this.marks.selectAll('.period text').nodes();
+    const [first, second] = labels.sort((a, b) => a.getBBox().x - b.getBBox().x);
+    if (!second) return;
+    const {x, width} = first.getBBox();
+    first.setAttribute('x', String(Math.min(x, second.getBBox().x - width - 6)));
   }
 
   /** @param {Launch} launch */

@@ -3,8 +3,8 @@ import {ask, askList, askStatus, download} from './api.js';
 import {button, card, chip, el, field, form, link, menu, set} from './dom.js';
 import {failureChart} from './failures.js';
 import {caveat, requestList} from './find.js';
-import {clock, day, days, duration, rangeText, typedRange} from './format.js';
-import {clusterBanners, lateHosts} from './health.js';
+import {clock, day, days, moment, rangeText, typedRange} from './format.js';
+import {healthBanners, lateHosts, STALE_NS, staleness} from './health.js';
 import {HeatmapChart, heatmapKey} from './heatmap.js';
 import {incidentList} from './incidents.js';
 import {changed, go} from './route.js';
@@ -13,9 +13,9 @@ import {tierMap} from './tiers.js';
 import {causes, endpoints, verdict} from './verdict.js';
 
 const SLOWEST = 8;
-const STALE_NS = 6e9;
 const INCIDENTS_MS = 10000;  // They are listed again so often, or when the verdict changes.
 const WINDOW_NS = 5e8;
+const PEERS_NS = 10e9;
 const DAY_NS = 86400e9;
 const FILTERS = ['endpoint', 'tier', 'host'];
 const SPANS = [
@@ -28,51 +28,80 @@ const PERCENTILES = [['50', 'p50'], ['90', 'p90'], ['', 'p99'], ['99.9', 'p99.9'
 const including = (options, value, text) =>
     options.some(([known]) => known === value) ? options : [...options, [value, text]];
 
-/**
- * @type {(route: import('./route.js').Route, live: boolean, entries: string[]) => HTMLElement[]}
- */
-function menus({span = '', percentile = '', entry = ''}, live, entries) {
-  const tiers = [['', 'Automatic'], ...entries.filter(Boolean).map(name => [name, name])];
+/** @typedef {import('./route.js').Route} Route */
+
+/** @type {(route: Route, live: boolean, why: Why) => HTMLElement[]} */
+function menus(route, live, why) {
+  const {span = '', entry = ''} = route;
+  const percentile = route.percentile === '99' ? '' : route.percentile ?? '';
+  const tiers = [['', 'Automatic'], ...why.entries.filter(Boolean).map(name => [name, name])];
   return [
     menu(
         'Show', including(live ? SPANS : [['', 'All']], span, 'Custom'), span,
         span => go({span, at: ''})),
     menu(
         'Explain', including(PERCENTILES, percentile, `p${percentile}`), percentile,
-        percentile => go({percentile})),
+        percentile => go({...endedIncident(route, why), percentile})),
     menu('Entering at', including(tiers, entry, entry), entry, entry => go({entry})),
   ];
 }
 
 /**
- * The view's own question, with its times fixed. Periods that `why` chose are not given back to it,
- * since it judges given ones by another rule. A recording's rise is clear by either.
- * @type {(route: import('./route.js').Route, map: Heatmap, why: Why) => import('./route.js').Route}
+ * What keeps the view on an incident that is over, when it is asked about in another way.
+ * @type {(route: Route, why: Why) => Route}
  */
-function question(route, map, {range, baseline, at_ns, stopped, state}) {
-  if (route.incident)
-    return {range: route.range, baseline: route.baseline, incident: route.incident};
-  const recorded = !route.range && !at_ns && state !== 'calm';
-  const moment = at_ns ?? (stopped || !(route.range || recorded) ? map.newest_ns : 0);
-  return {
-    range: route.range || recorded ? rangeText(range) : '',
-    baseline: (route.baseline || recorded) && baseline.requests ? rangeText(baseline) : '',
-    at: moment ? new Date(moment / 1e6).toISOString() : ''
-  };
+function endedIncident(route, {incident, range, entry, ended_ns}) {
+  if (route.incident || !incident || !ended_ns) return {};
+  return {incident, range: rangeText(range), entry: entry ?? route.entry};
 }
 
 /**
- * @type {(route: import('./route.js').Route, map: Heatmap, why: Why) => import('./dom.js').Child}
+ * The very question that the view asked, with its times fixed, so that the answer stays the same.
+ * `typed` is what the address's range came to, since that may be relative.
+ * @type {(route: Route, map: Heatmap, why: Why, typed: Period|undefined) => Route}
  */
-function actions(route, map, why) {
+function question(route, map, {baseline, at_ns, stopped, state, incident}, typed) {
+  if (route.incident) return {};
+  const fixed = {
+    range: typed ? rangeText(typed) : '',
+    baseline: route.baseline && baseline.requests ? rangeText(baseline) : ''
+  };
+  // A hang that the end of the results cut off is told as it was just before: only its key has
+  // that.
+  if (!at_ns && !route.at && !typed && incident && state === 'hang') return {...fixed, incident};
+  const moment = at_ns ?? (stopped || !typed ? map.newest_ns : 0);
+  return {...fixed, at: route.at || (moment ? new Date(moment / 1e6).toISOString() : '')};
+}
+
+/** @type {(route: Route, map: Heatmap, why: Why, asked: Route) => HTMLElement} */
+function saveButton(route, map, {range, at_ns}, asked) {
+  const {percentile, entry, endpoint, tier, host, incident} = route;
+  // Results that stand still answer the view's own question as they did.
+  const same = {range: route.range, baseline: route.baseline, at: route.at, incident};
+  const saved = {...same, ...(at_ns || map.live) && asked, percentile, entry, endpoint, tier, host};
+  const file = `incident-${day(range.from_ns)}-${clock(range.from_ns).replaceAll(':', '')}.html`;
+  return button(
+      'Save as a file', () => download('report', file, saved).catch(error => alert(error.message)));
+}
+
+/** @type {(route: Route, why: Why) => string} */
+const blamedHost = (route, why) => route.host || why.causes[0]?.host || why.failures?.host || '';
+
+/**
+ * @type {(route: Route, map: Heatmap, why: Why, typed: Period|undefined, peered: boolean) =>
+ *     import('./dom.js').Child}
+ */
+function actions(route, map, why, typed, peered) {
   const {range, baseline, entry, entries} = why;
+  const asked = question(route, map, why, typed);
   const filters =
       FILTERS.filter(name => route[name])
           .map(name => link(changed({[name]: ''}), 'a.button', `Only ${name} ${route[name]} ✕`));
-  const clear = (route.range || route.baseline || route.at) &&
-      link(changed({range: '', baseline: '', span: ''}), 'a.button', 'Clear selection');
-  const permalink =
-      link(changed({...question(route, map, why), span: rangeText(map)}), 'a.button', 'Permalink');
+  const clear = (route.range || route.baseline || route.at || route.incident) &&
+      link(changed({range: '', baseline: '', span: '', incident: ''}), 'a.button',
+           'Clear selection');
+  const permalink = link(changed({...asked, span: rangeText(map)}), 'a.button', 'Permalink');
+  const save = saveButton(route, map, why, asked);
   if (why.peers) {
     return [
       link(changed({against: ''}), 'a.button', 'Compare with before'),
@@ -80,7 +109,7 @@ function actions(route, map, why) {
       clear, ...filters
     ];
   }
-  const host = route.host || why.causes[0]?.host || why.failures?.host;
+  const host = blamedHost(route, why);
   const against = {
     against: 'peers',
     range: route.range || !map.live ? rangeText(range) : '',
@@ -88,8 +117,9 @@ function actions(route, map, why) {
     endpoint: ''
   };
   const peers =
-      !!host && link(changed({...against, host}), 'a.button', `Compare ${host} with its peers`);
-  if (range.requests === 0) return [(why.stopped || why.hung > 0) && permalink, clear, ...filters];
+      peered && link(changed({...against, host}), 'a.button', `Compare ${host} with its peers`);
+  if (range.requests === 0)
+    return [...why.stopped || why.hung > 0 ? [save, permalink] : [], clear, ...filters];
   const margin = range.to_ns - range.from_ns;
   const around = rangeText({from_ns: range.from_ns - margin, to_ns: range.to_ns + margin});
   const fixed = {
@@ -97,58 +127,27 @@ function actions(route, map, why) {
     baseline: baseline.requests ? rangeText(baseline) : '',
     entry: entries.length > 1 ? entry ?? '' : route.entry
   };
-  const {percentile, endpoint, tier} = route;
-  const saved = {
-    ...question(route, map, why),
-    percentile,
-    entry: route.entry,
-    endpoint,
-    tier,
-    host: route.host
-  };
-  const file = `incident-${day(range.from_ns)}-${clock(range.from_ns).replaceAll(':', '')}.html`;
-  const save = button(
-      'Save as a file', () => download('report', file, saved).catch(error => alert(error.message)));
+  const over = route.incident ? {range: route.range} : endedIncident(route, why);
   const before = {from_ns: range.from_ns - DAY_NS, to_ns: range.to_ns - DAY_NS};
   const yesterday = before.to_ns > map.oldest_ns ?
-      link(changed({...fixed, baseline: rangeText(before)}), 'a.button', 'Compare with yesterday') :
+      link(
+          changed({...fixed, ...over, baseline: rangeText(before)}), 'a.button',
+          'Compare with yesterday') :
       set(el('button', 'No results from yesterday'), {disabled: true});
   return [
     yesterday, peers,
-    link(changed({...!route.incident && fixed, span: around}), 'a.button', 'Zoom to range'), save,
+    link(changed({...over.range ? over : fixed, span: around}), 'a.button', 'Zoom to range'), save,
     permalink, clear, ...filters
   ];
 }
-
-/**
- * How old the newest result is, if that is more than usual. The browser's clock may be wrong.
- * @type {(map: Heatmap, status: Status|null) => number}
- */
-function staleness(map, status) {
-  const awaited = map.live || status?.hosts.some(host => host.state === 'silent');
-  const age =
-      awaited && status && map.newest_ns > map.oldest_ns ? status.now_ns - map.newest_ns : 0;
-  return age > STALE_NS ? age : 0;
-}
-
-/** @type {(ns: number) => string} */
-const moment = (ns) => `${day(ns)} ${clock(ns)} UTC`;
 
 /**
  * `at` is the moment as of which the verdict is given, if that is not now.
  * @type {(map: Heatmap|undefined, status: Status|null, at: number) => import('./dom.js').Child}
  */
 function banners(map, status, at) {
-  const age = map ? staleness(map, status) : 0;
-  const ended = map && status && !map.live && age === 0 && map.newest_ns > map.oldest_ns;
-  const fleet = link(changed({view: 'fleet'}), 'a.way-out', 'See the fleet');
   return [
-    ...clusterBanners(status),
-    age > 0 && el('div.banner.warn', `Not live: the newest result is ${duration(age)} old.`, fleet),
-    ended &&
-        el('div.banner.warn',
-           `Not live: no host is sending, so nothing is known since ${moment(map.newest_ns)}.`,
-           fleet),
+    ...healthBanners(map, status),
     at > 0 &&
         el('div.banner.plain', `This is the verdict as of ${moment(at)}.`,
            link(changed({at: '', span: ''}), 'a.way-out', 'Go to the present'))
@@ -180,16 +179,16 @@ const dateline = (map, status, live, of) =>
 
 /**
  * Sums and the heat map are not kept by the tiers and hosts that a request passes.
- * @type {(route: import('./route.js').Route) => string}
+ * @type {(route: Route) => string}
  */
 const unfiltered = ({tier, host}) =>
     tier || host ? `of all requests, not only those through ${host || tier}` : '';
 
 /**
  * Chooses the periods without a mouse: by typing them, or by arming the chart for a finger.
- * @type {(route: import('./route.js').Route, chart: HeatmapChart) => HTMLElement}
+ * @type {(route: Route, chart: HeatmapChart, choose: (periods: Route) => void) => HTMLElement}
  */
-function periods(route, chart) {
+function periods(route, chart, choose) {
   const arms = slot(
       el('span.actions.arms'),
       () => ['range', 'baseline'].map(
@@ -198,41 +197,32 @@ function periods(route, chart) {
                         arms.show();
                       }), {type: 'button', ariaPressed: String(chart.armed === name)})));
   arms.show();
+  const shown = typedRange(route.range ?? '');
   return form(
-      'form.fields', go, arms.element,
-      field('Range', 'range', typedRange(route.range ?? ''), '5m, or 08:00..08:05'),
+      'form.fields', ({range, baseline}) => choose({
+                       baseline,
+                       ...range !== shown &&
+                           {
+                             range
+                           }
+                     }),
+      arms.element, field('Range', 'range', shown, '5m, or 08:00..08:05'),
       field('Baseline', 'baseline', typedRange(route.baseline ?? ''), 'the calm before'),
       set(el('button', 'Compare'), {name: 'compare'}));
 }
 
 /**
- * The list is of all tiers and hosts, and one of them may have had only a part of an incident.
- * A key begins with its two times, as windows: see ListedIncident.
- * @type {(listed: Incident|undefined, began_ns: Why['began_ns'], ended_ns: number) => string}
+ * One host may have had only a part of a listed incident, so its verdict has no key. This is the
+ * listed one's, with the host's own times. A key begins with two windows: see ListedIncident.
+ * @type {(why: Why, listed: Incident[]) => string|undefined}
  */
-function redated(listed, began_ns, ended_ns) {
-  if (!listed || !began_ns) return '';
-  const times = [began_ns, ended_ns].map(ns => Math.round(ns / WINDOW_NS).toString(16));
-  return [...times, ...listed.incident.split('-').slice(times.length)].join('-');
-}
-
-/**
- * What keeps the view on an incident that is over. A baseline alone is compared with what follows.
- * @type {(route: import('./route.js').Route, why: Why, listed: Incident[]) =>
- *     import('./route.js').Route}
- */
-function endedIncident(route, {range, entry, began_ns, ended_ns}, listed) {
-  if (route.incident) return {incident: route.incident};
-  if (!ended_ns) return {};
-  const same = listed.find(
+function keyOfPart({range, entry, began_ns, ended_ns}, listed) {
+  const whole = listed.find(
       each => (!entry || each.entry === entry) && each.from_ns < range.to_ns &&
           range.from_ns < each.to_ns);
-  const whole = !route.tier && !route.host;
-  return {
-    range: rangeText(range),
-    entry: entry ?? route.entry,
-    incident: whole ? same?.incident : redated(same, began_ns, ended_ns)
-  };
+  if (!whole || !began_ns || !ended_ns) return undefined;
+  const times = [began_ns, ended_ns].map(ns => Math.round(ns / WINDOW_NS).toString(16));
+  return [...times, ...whole.incident.split('-').slice(times.length)].join('-');
 }
 
 const welcome = () => card(
@@ -250,14 +240,18 @@ const slowest = ({
                                                               'No request ended in the range.')]];
 
 /**
- * @param {import('./route.js').Route} route
+ * @param {Route} route
  * @returns {import('./main.js').View}
  */
 export function latencyView(route) {
-  /** @type {import('./route.js').Route} */
+  /** @type {Route} */
   let pinned = {};
-  const chart = new HeatmapChart(
-      (name, period) => go({...name === 'baseline' && pinned, [name]: rangeText(period)}));
+  /** @param {Route} periods A baseline alone keeps the incident. */
+  const choose = (periods) =>
+      go({...!('range' in periods) && periods.baseline && pinned, ...periods});
+  const chart = new HeatmapChart((name, period) => choose({[name]: rangeText(period)}));
+  /** @type {Map<string, boolean>} */
+  const hasPeers = new Map();
   let listed = '';                // The final range whose slowest requests and tiers are shown.
   let shown = route.entry ?? '';  // The entry tier, or none for all together.
   /** @type {Heatmap|undefined} */
@@ -288,7 +282,7 @@ export function latencyView(route) {
          el('section.card',
             el('div.bar', el('h2', 'Latency ', slots.date.element), slots.menus.element),
             chart.element, slots.failures.element, el('div.bar', heatmapKey(), hint),
-            el('div.bar', periods(route, chart), slots.actions.element)),
+            el('div.bar', periods(route, chart, choose), slots.actions.element)),
          !route.against && slots.incidents.element,
          el('div.columns',
             el('div.view', card('Causes of the rise', slots.causes.element),
@@ -339,6 +333,20 @@ export function latencyView(route) {
     incidents = {key, at: Date.now(), rows};
   }
 
+  /**
+   * Only the comparison itself can tell, so it is asked for once, over the range's last seconds.
+   * @type {(why: Why, signal: AbortSignal) => Promise<void>}
+   */
+  async function seekPeers(why, signal) {
+    const host = blamedHost(route, why);
+    if (!host || why.peers || hasPeers.has(host)) return;
+    const {from_ns, to_ns} = why.range;
+    const range = rangeText({from_ns: Math.max(from_ns, to_ns - PEERS_NS), to_ns});
+    await ask('why', {host, against: 'peers', range}, signal)
+        .then(() => hasPeers.set(host, true))
+        .catch(error => error.status === 404 && hasPeers.set(host, false));
+  }
+
   /** @type {(signal: AbortSignal, ready?: () => void) => Promise<boolean>} */
   async function refresh(signal, ready) {
     const {span, range, baseline, at, percentile, entry, endpoint, tier, host, incident} = route;
@@ -365,8 +373,9 @@ export function latencyView(route) {
     const mapOfEntry = () =>
         ask('heatmap', {range: span || around, entry: shown, endpoint}, signal);
     const mapped = mapOfEntry();
+    const resolved = range ? ask('extent', {range}, signal) : undefined;
     // The map is drawn even if the verdict is refused, so that another range can be dragged.
-    await Promise.allSettled([mapped, explained, checked]);
+    await Promise.allSettled([mapped, explained, checked, resolved]);
     const status = await checked;
     let map = await mapped;
     results.hidden = map.newest_ns <= map.oldest_ns;
@@ -394,15 +403,22 @@ export function latencyView(route) {
     slots.verdict.show(why, {...map, live: map.live && present}, status ? lateHosts(status) : []);
     const moves = map.to_ns > map.newest_ns - STALE_NS;
     slots.date.show(map, status, map.live && present && moves, unfiltered(route));
-    slots.menus.show(route, map.live, why.entries);
-    slots.actions.show(route, map, why);
+    slots.menus.show(route, map.live, why);
+    const typed = await resolved;
+    const showActions = () =>
+        slots.actions.show(route, map, why, typed, !!hasPeers.get(blamedHost(route, why)));
+    showActions();
     slots.causes.show(why, map.live && present);
     slots.endpoints.show(why.endpoints ?? []);
     // A comparison with peers does not wait for the searches below it.
     if (route.against) ready?.();
-    const pin = () => pinned = endedIncident(route, why, incidents.rows);
+    const pin = () => pinned =
+        endedIncident(route, {incident: keyOfPart(why, incidents.rows), ...why});
     pin();
-    await Promise.all([showDetails(why, signal), showIncidents(why, map, signal).then(pin)]);
+    await Promise.all([
+      showDetails(why, signal), showIncidents(why, map, signal).then(pin),
+      seekPeers(why, signal).then(showActions)
+    ]);
     return true;
   }
   return {

@@ -4,6 +4,7 @@ import {el, fill, form, link, set} from './dom.js';
 import {findView} from './find.js';
 import {fleetView} from './fleet.js';
 import {clock} from './format.js';
+import {withHealth} from './health.js';
 import {incidentsView} from './incidents.js';
 import {latencyView} from './latency.js';
 import {withLinks} from './notes.js';
@@ -167,10 +168,10 @@ class Refresher {
 const VIEWS = {
   latency: latencyView,
   request: requestView,
-  incidents: incidentsView,
-  services: servicesView,
-  profile: profileView,
-  find: findView,
+  incidents: route => withHealth(incidentsView(route)),
+  services: route => withHealth(servicesView(route)),
+  profile: route => withHealth(profileView(route)),
+  find: route => withHealth(findView(route)),
   fleet: fleetView
 };
 
@@ -186,12 +187,12 @@ const tabs = slot(nav, (/** @type {string} */ name) => {
       client: '',
       failed: '',
       slower_than: '',
-      ...view === 'incidents' && {range: '', percentile: '', entry: '', endpoint: ''},
+      ...view === 'incidents' && {range: '', baseline: '', percentile: '', entry: '', endpoint: ''},
+      // The filters of these two views are their own. Those that came with an incident stay.
       ...['find', 'services'].includes(name) && view !== name &&
           {
-            endpoint: '', entry: '', host: '', ...view !== 'profile' && {
-              tier: ''
-            }
+            ...!currentRoute().incident && {endpoint: '', entry: ''},
+                ...view !== 'profile' && {tier: ''}, host: ''
           }
     };
     return link(

@@ -13,8 +13,8 @@ function label(name, value) {
   return name === 'percentile' ? `p${value}` : value;
 }
 
-/** @param {string} sentence */
-export function withLinks(sentence) {
+/** @type {(sentence: string, others?: OtherRise[]) => import('./dom.js').Leaf[]} */
+export function withLinks(sentence, others = []) {
   const [before, after] = sentence.split('ask without --range');
   if (before !== undefined && after !== undefined)
     return [before, link(changed({range: '', baseline: ''}), 'a', 'clear the range'), after];
@@ -23,7 +23,9 @@ export function withLinks(sentence) {
   for (const {0: whole, 1: name = 'range', 2: given, 3: bare, index = 0} of sentence.matchAll(
            SUGGESTION)) {
     const value = (given ?? bare).replace(/^(['"])(.*)\1$/, '$2');
-    const changes = name === 'range' ? {range: value, baseline: ''} : {[name]: value};
+    const from = Date.parse(value.split('..')[0] ?? '') * 1e6;
+    const incident = others.find(rise => rise.ended_ns && rise.from_ns === from)?.incident ?? '';
+    const changes = name === 'range' ? {range: value, baseline: '', incident} : {[name]: value};
     parts.push(sentence.slice(done, index), link(changed(changes), 'a', label(name, value)));
     done = index + whole.length;
   }

@@ -1,6 +1,6 @@
 // Where the time of typical or slow requests goes, with no incident.
 import {askList} from './api.js';
-import {card, el, field, form, menu, table} from './dom.js';
+import {card, el, field, form, menu, table, typedIn} from './dom.js';
 import {caveat} from './find.js';
 import {counted, days, duration, during, share, typedRange} from './format.js';
 import {go} from './route.js';
@@ -46,15 +46,17 @@ function locks(rows) {
  * @returns {import('./main.js').View}
  */
 export function profileView(route) {
-  const {range, percentile = '', entry, endpoint, tier, host} = route;
+  const {range, entry, endpoint, tier, host} = route;
+  const percentile = route.percentile === '50' ? '' : route.percentile ?? '';
   const slots = {costs: slot(el('div'), costs), locks: slot(el('div'), locks)};
   const percentiles = [...new Set(['', '90', '99', '99.9', percentile])];
+  /** @type {HTMLElement} */
   const choice = form(
       'form.fields.search', go, FIELDS.map(([label, name]) => field(label, name, route[name])),
       field('Range (UTC)', 'range', typedRange(range ?? ''), 'the latest 15 minutes'),
       menu(
           'Of', percentiles.map(each => [each, `p${each || 50}`]), percentile,
-          percentile => go({percentile})),
+          percentile => go({...typedIn(choice), percentile})),
       el('button.button.primary', 'Show'));
 
   /** @param {AbortSignal} signal */

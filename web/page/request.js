@@ -33,7 +33,7 @@ function heading(request, save, failure) {
       el('h1',
          `A request ${request.endpoint ? `for ${request.endpoint} ` : ''}to ${hops[0].tier} on ${
              hops[0].host} took ${duration(latency)}`),
-      el('div.bar', chips, button('Download for Perfetto', save)),
+      el('div.bar', chips, !globalThis.savedAnswers && button('Download for Perfetto', save)),
       failure && set(el('p.banner.bad', `The download failed: ${failure}`), {role: 'alert'}),
       tierBar(request, latency),
       el('div.keys',

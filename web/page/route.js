@@ -2,8 +2,8 @@
 
 /** @typedef {Record<string, string|undefined>} Route */
 
-const QUESTION =
-    ['range', 'baseline', 'at', 'percentile', 'entry', 'endpoint', 'tier', 'host', 'against'];
+// Another value for one of these is no longer about the incident that was opened.
+const NAMES_AN_INCIDENT = ['range', 'at', 'entry', 'endpoint', 'against'];
 
 /** @returns {Route} */
 export function currentRoute() {
@@ -17,14 +17,15 @@ export function query(route) {
 }
 
 /**
- * The present address, with some fields changed. Another range ends a permalink's hold on the time,
- * and another question is no longer about the incident that was opened.
+ * The present address, with some fields changed. Another range ends a permalink's hold on the time.
  * @type {(changes: Route) => string}
  */
 export function changed(changes) {
   const route = currentRoute();
   if ('range' in changes) route.at = '';
-  if (QUESTION.some(name => name in changes && (changes[name] ?? '') !== (route[name] ?? '')))
+  const narrows = !route.view && (changes.tier || changes.host) ? ['tier', 'host'] : [];
+  if ([...NAMES_AN_INCIDENT, ...narrows].some(
+          name => name in changes && (changes[name] ?? '') !== (route[name] ?? '')))
     route.incident = '';
   return `#${query({...route, ...changes})}`;
 }

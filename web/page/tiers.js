@@ -70,7 +70,7 @@ export function tierMap(blame, why, requests, which) {
   const [cause] = why.causes;
   const route = [...guiltyRoute(rows, cause)];
   // A holder's own call is no part of any of these requests, so no row shows it.
-  const beyond = cause?.leads_to?.tier;
+  const beyond = cause?.leads_to?.kind === 'external' ? UNTRACED : cause?.leads_to?.tier;
   const holding = all.tiers.find(tier => tier.name === route[route.length - 1]);
   if (beyond && holding && !route.includes(beyond)) {
     const to = all.tiers.find(tier => tier.name === beyond) ?? {name: beyond, own: 0, total: 0};

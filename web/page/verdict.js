@@ -49,6 +49,7 @@ function otherRise(rise) {
   const href = changed({
     range: rangeText(rise),
     baseline: '',
+    incident: rise.ended_ns ? rise.incident : '',
     entry: rise.entry ?? '',
     endpoint: rise.endpoint ?? ''
   });
@@ -77,7 +78,7 @@ export function verdict(why, map, late) {
          (why.doubts ?? [])
              .filter(doubt => !why.verdict.includes(doubt))
              .map(doubt => el('p.doubt', withLinks(doubt))),
-         why.note && el('p.muted', withLinks(why.note)),
+         why.note && el('p.muted', withLinks(why.note, why.others)),
          (why.others ?? [])
              .filter(rise => !why.note?.includes(rise.verdict ?? rise.text))
              .map(otherRise)),

@@ -4,6 +4,7 @@
 
 #include "query/answers/cause_json.h"
 #include "query/answers/finding_text.h"
+#include "query/answers/listed_incident.h"
 #include "query/answers/request_json.h"
 #include "query/answers/sentence.h"
 
@@ -71,6 +72,7 @@ void WriteOther(JsonWriter& json, const Finding& other) {
                                             "failures rose", "refusals rose", "requests hang",
                                             "requests have stopped"};
   WriteIncident(json, other);
+  json.Field("incident", ListedIncident::Of(other, 0).Text());
   const bool resumed = other.silence && other.about.ended;
   json.Field("text", fmt::format("{} at {}",
                                  resumed ? "requests had stopped"
