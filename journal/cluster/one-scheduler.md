@@ -86,3 +86,20 @@ It now compares the CPU time for a byte that was really sliced, at any rank, and
 A quarter of the bytes for each linker, so that linking is spread over more nodes, made three of those four worse.
 
 Relief stays, since no scheduler helps a node whose own streams fill it. A restarted stitcher was called short of CPU because its first beat has measured nothing, and so said that it had no cores.
+
+## Where it stands
+
+| Drill | Answers at p99 | Stored results | Its limits |
+|---|--:|---|---|
+| A stitcher dies; it returns | 3.6; 2.5 s | 80% of real time; then level with the clock | Missed |
+| One runs at half speed | 2.7 s | Never 5 s old | Kept |
+| A sixth of the hosts return | 3.3 s | 83% of real time | Missed |
+| Three hosts vanish | 2.6 s | 1.3 times real time after the wait | Kept |
+| Twenty users ask | 2.2 s | Never 5 s old | Kept |
+| Three times capacity | | Goodput 70%, and the seal stood for 9.6 s | Missed |
+
+In the first and third, one node is full while others have a tenth to a quarter to spare. A linker takes about a fifth of a core for each second of windows, and every step waits for the full node.
+
+The users' drill passes and real processes do not, since it has only their reads: see [answers take turns](../unfinished/answers-take-turns.md).
+
+The scripts `overloaded_loses_a_stitcher` and `overloaded_loses_a_zone` still fail. With quotas of under a tenth of a core, the first stored only about 5% of real time. The backlog stayed within 5 s in both. Once the quotas were lifted it caught up at about three times real time, which is too slow for their 45 s. Whether the generator or admission sets that pace is not known.

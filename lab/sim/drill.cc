@@ -100,7 +100,7 @@ void Drill::Watch(Nanos duration) {
   // Questions may take long, so the looks have a timer of their own.
   const auto look = [&](const auto& again) -> void {
     looks_.push_back({rig_.now(), rig_.now() - StartOf(answered_before_),
-                      asked_->node().Status().final_before()});
+                      asked_->node().Status().stored_before()});
     if (looks_.size() % kLooksInALine == 0) LogLoad();
     watching = rig_.now() < began + duration;
     if (watching) rig_.world.After(kLookPeriod, [&again] { again(again); });

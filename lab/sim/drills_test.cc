@@ -69,7 +69,7 @@ TEST_F(Drills, AnswersStayFreshWhenAStitcherRunsAtHalfSpeed) {
 }
 
 TEST_F(Drills, AnswersStayFreshWhenASixthOfTheHostsReturn) {
-  KnownBug("late windows are joined twice", [] {
+  KnownBug("the exact lane does not gain on the clock", [] {
     RunDrill(0.7, [](Rig& rig, Drill& drill) {
       for (size_t host = 0; host < rig.hosts.size(); host += 6) rig.hosts[host].lag = sim::kForever;
       Watch(drill, 45 * kSecond);
@@ -82,15 +82,13 @@ TEST_F(Drills, AnswersStayFreshWhenASixthOfTheHostsReturn) {
 
 // The wait for a silent host is 90 s.
 TEST_F(Drills, AnswersStayFreshAndResultsAreStoredAgainWhenHostsVanish) {
-  KnownBug("a silent host is awaited for good", [] {
-    RunDrill(0.7, [](Rig& rig, Drill& drill) {
-      for (const size_t host : {5, 20, 40}) rig.hosts[host].lag = sim::kForever;
-      Watch(drill, 90 * kSecond);
-      EXPECT_LT(drill.AgeOfAnswers(), kFresh);
-      Watch(drill, 70 * kSecond);
-      EXPECT_LT(drill.AgeOfAnswers(), kFresh);
-      EXPECT_GT(drill.Goodput(), 0.7) << "stored results gain on the clock";
-    });
+  RunDrill(0.7, [](Rig& rig, Drill& drill) {
+    for (const size_t host : {5, 20, 40}) rig.hosts[host].lag = sim::kForever;
+    Watch(drill, 90 * kSecond);
+    EXPECT_LT(drill.AgeOfAnswers(), kFresh);
+    Watch(drill, 70 * kSecond);
+    EXPECT_LT(drill.AgeOfAnswers(), kFresh);
+    EXPECT_GT(drill.Goodput(), 0.7) << "stored results gain on the clock";
   });
 }
 
@@ -111,7 +109,7 @@ TEST_F(Drills, AnswersStayFreshWhileTwentyUsersAsk) {
 }
 
 TEST_F(Drills, AtThreeTimesCapacityMostWorkIsStoredAndTheSealKeepsMoving) {
-  KnownBug("overload is admitted before it is joined", [] {
+  KnownBug("too little of what is sliced is stored", [] {
     RunDrill(0.5, [](Rig& rig, Drill& drill) {
       drill.SetLoad(3);
       sim::Machine& victim = drill.victim();
