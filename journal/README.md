@@ -148,6 +148,7 @@ Also:
 [Fresh windows, then questions, then repair](cluster/cpu-precedence.md);
 [One scheduler, and a simulator that can see load](cluster/one-scheduler.md);
 [Room is reserved](cluster/room-is-reserved.md);
+[Answers take turns, which is unfinished](unfinished/answers-take-turns.md);
 [Hosts that die, are replaced or are traced twice](cluster/dead-hosts.md);
 [History outlives etcd](cluster/history-outlives-etcd.md);
 [A host is its key](cluster/host-identity.md);
