@@ -102,7 +102,7 @@ TEST(Origins, RequestsAreCountedWhileBothCopiesOfTheResidueAreAwayAndHostsAreLat
   EXPECT_GT(counted, 5);
 }
 
-TEST(Origins, NorAreTheCalleesOfAHostThatWasGivenUpCountedThen) {
+TEST(Origins, CalleesOfAGivenUpHostAreNotCountedWhileTheResidueIsAway) {
   Rig::Options options{.seed = kPlainSeed, .nodes = 5, .duration = 30 * kSecond};
   options.node.silence_limit = 3 * kSecond;
   PlayWithEachPair(options, [](Rig& rig, Checker&, const Task& cut) {
@@ -130,7 +130,7 @@ TEST(Origins, ANewClusterCountsRequestsBeforeAnyWindowIsFinal) {
 }
 
 // It has shown nothing of itself, and the seal waits for it.
-TEST(Origins, NorDoesAHostThatDiesAtOnceBlindANewClusterForLong) {
+TEST(Origins, AHostThatDiesAtOnceDoesNotBlindANewClusterForLong) {
   Play({.seed = kPlainSeed, .duration = 40 * kSecond}, [](Rig& rig, Checker&) {
     Rig::Host& host = rig.hosts.back();
     rig.world.RunUntil([&] { return host.offered > 0; }, kForEver);
@@ -140,7 +140,7 @@ TEST(Origins, NorDoesAHostThatDiesAtOnceBlindANewClusterForLong) {
   });
 }
 
-TEST(Origins, NorOneThatNeverSends) {
+TEST(Origins, AHostThatNeverSendsDoesNotBlindANewClusterForLong) {
   Play({.seed = kPlainSeed}, [](Rig& rig, Checker&) {
     rig.hosts.back().lag = kForEver;
     rig.world.RunFor(10 * kSecond);
@@ -180,7 +180,7 @@ TEST(Origins, AHostThatIsAwayForLongerThanTheHorizonIsStillTraced) {
   });
 }
 
-TEST(Origins, SoIsOneThatFreshWindowsHaveNeverRead) {
+TEST(Origins, AHostThatFreshWindowsHaveNeverReadIsStillTraced) {
   Play({.seed = kPlainSeed, .duration = 36 * kSecond}, [](Rig& rig, Checker& checker) {
     Lag(rig, "ledger", 10 * kSecond);
     rig.world.RunFor(32 * kSecond);
@@ -231,7 +231,7 @@ TEST(Origins, WindowsThatAreNotJoinedYetAreNoOutage) {
   }
 }
 
-TEST(Origins, NorAreThoseWhoseResultsAreOutOfReach) {
+TEST(Origins, WindowsWhoseResultsAreOutOfReachAreNoOutage) {
   const Rig::Options options{.seed = kPlainSeed + 1, .nodes = 4, .duration = 50 * kSecond};
   int out_of_reach = 0;
   PlayWithEachPair(options, [&](Rig& rig, Checker&, const Task& cut) {
@@ -253,7 +253,7 @@ TEST(Origins, NorAreThoseWhoseResultsAreOutOfReach) {
 }
 
 // Some of these hosts die for good. A window must not show more than it is sealed with.
-TEST(Origins, NorDoHostsThatAreGivenUpAddARequest) {
+TEST(Origins, HostsThatAreGivenUpAddNoRequest) {
   const char* seeds = std::getenv("STITCH_SEEDS");
   const auto trial = [](size_t seed) {
     Rig::Options options{.seed = seed, .nodes = 4, .duration = 24 * kSecond};

@@ -30,17 +30,17 @@ TEST(RandomFaults, BreakNoPromise) {
                        [](size_t i) { return RunTrial(DrawOptions(i + 1), RandomFaults); }));
 }
 
-TEST(RandomFaults, NorDoTroublesThatLastStopTheSeal) {
+TEST(RandomFaults, TroublesThatLastDoNotStopTheSeal) {
   ExpectNone(RunTrials(kSeeds / 15, kThreads, [](size_t i) {
     return RunTrial(DrawLastingOptions(i + 1), LastingTroubles);
   }));
 }
 
-TEST(RandomFaults, NorWhenAStepIsStoredBeforeTheOneThatMetAHost) {
+TEST(RandomFaults, BreakNoPromiseWhenAStepIsStoredBeforeTheOneThatMetAHost) {
   EXPECT_EQ(RunTrial(DrawOptions(4718), RandomFaults).violation, "");
 }
 
-TEST(RandomFaults, NorWhenANewClustersFirstWindowsAreRepairedWithoutTheirCallers) {
+TEST(RandomFaults, BreakNoPromiseWhenANewClustersFirstWindowsLackTheirCallers) {
   EXPECT_EQ(RunTrial(DrawOptions(10706), RandomFaults).violation, "");
 }
 
@@ -49,7 +49,7 @@ TEST(RandomFaults, LeaveNoSmallDiskFullForGood) {
     EXPECT_EQ(RunTrial(DrawOptions(seed), RandomFaultsThatSlowNobody).violation, "") << seed;
 }
 
-TEST(RandomFaults, NorDoTheCheckpointsOfStreamsThatHaveClosed) {
+TEST(RandomFaults, CheckpointsOfClosedStreamsLeaveNoSmallDiskFull) {
   for (const uint64_t seed : {302842, 308602, 311258, 412378})
     EXPECT_EQ(RunTrial(DrawOptions(seed), RandomFaults).violation, "") << seed;
 }

@@ -118,7 +118,7 @@ TEST(Retention, LogsThatWaitForEtcdTakeNoRoomFromGraphs) {
   EXPECT_EQ(std::pair(kept, graphs), FloorsAfter(0, 2130 << 10));
 }
 
-TEST(Retention, NorDoesAnOutageOfEtcdCostGraphsOnAFullDisk) {
+TEST(Retention, AnOutageOfEtcdCostsNoGraphsOnAFullDisk) {
   const Window calm = FloorsAfter(0, 2 << 20).second;
   const Window after = FloorsAfter(15 * kSecond, 2 << 20).second;
   EXPECT_EQ(after, calm);

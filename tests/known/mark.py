@@ -15,6 +15,6 @@ def expect(holds, figure):
         raise Broken(figure)
 
 
-def known_bug(reason, certain=True):
+def known_bug(reason):
     """The test must fail at `expect`, and nowhere else. So the mark has to go with the bug."""
     return pytest.mark.xfail(reason=reason, raises=Broken, strict=True)

@@ -15,7 +15,7 @@ def doubted_share(scenario):
     return 1 - (counts["undoubted"] - counts.get("false_undoubted", 0)) / counts["exact"]
 
 
-@known_bug("behind job queues and timers, many right graphs are `ambiguous`", certain=True)
+@known_bug("behind job queues and timers, many right graphs are `ambiguous`")
 @pytest.mark.parametrize(
     "scenario, control",
     [("plan_java_queues_a_job", "java_pool"), ("plan_gevent_times_out", "gunicorn_greenlets")],

@@ -35,7 +35,7 @@ def await_probes(recorder):
     assert "reading frames inside TLS" in recorder.process.stderr.readline()
 
 
-@known_bug("the kernel puts breakpoints into each private mapping of a process", certain=True)
+@known_bug("the kernel puts breakpoints into each private mapping of a process")
 def test_a_probed_process_can_copy_its_own_library():
     script = "import ssl, signal\nwhile not signal.sigtimedwait([signal.SIGUSR1], 0.1): pass\n"
     script += tls_servers.MAPPED_COPY
@@ -70,7 +70,7 @@ def expect_endpoints(command, before, after):
     expect(all(one.get("endpoint") for one in requests), "requests have no endpoint")
 
 
-@known_bug("each process gets its own probes, and only once it runs", certain=True)
+@known_bug("each process gets its own probes, and only once it runs")
 def test_tls_is_read_even_in_a_process_that_has_just_begun():
     expect_endpoints([sys.executable, tls_servers.__file__, "threads"], Recorder.freeze, id)
 
@@ -87,7 +87,7 @@ while True:
         finally: os._exit(0)"""
 
 
-@known_bug("a fork does not inherit the probes of its parent", certain=True)
+@known_bug("a fork does not inherit the probes of its parent")
 def test_tls_is_read_in_a_server_that_forks_for_each_connection():
     def freeze_once_probed(recorder):
         await_probes(recorder)
@@ -113,7 +113,7 @@ def test_anyio_is_read_inside_tls():
     expect_endpoints([sys.executable, "-c", ANYIO], id, await_probes)
 
 
-@known_bug("a probe holds its file's mount until the collector removes it", certain=True)
+@known_bug("a probe holds its file's mount until the collector removes it")
 def test_a_volume_is_free_once_its_probed_process_has_ended():
     os.mkdir("volume")
     script = f"""mount -t tmpfs none volume; cp libssl.so.3 volume
@@ -127,7 +127,7 @@ def test_a_volume_is_free_once_its_probed_process_has_ended():
     expect(deploy.returncode == 0, "the volume is busy")
 
 
-@known_bug("a lease turns away a writer that will not wait", certain=True)
+@known_bug("a lease turns away a writer that will not wait")
 def test_a_probed_file_can_be_opened_to_write_without_waiting(tmp_path):
     native(tmp_path, RELOADING, "-lssl")
     with Guest("6.12", tmp_path) as guest:
@@ -138,7 +138,7 @@ def test_a_probed_file_can_be_opened_to_write_without_waiting(tmp_path):
     expect("temporarily unavailable" not in said, said)
 
 
-@known_bug("with --risky-probes nothing guards the file", certain=True)
+@known_bug("with --risky-probes nothing guards the file")
 def test_risky_probes_stay_out_of_a_file_that_is_rewritten(tmp_path):
     native(tmp_path, RELOADING, "-lssl")
     deploy = "cat libssl.so.3 > /run/libssl.so.3; touch new; exec ./native"

@@ -9,7 +9,7 @@ from lab.rig.programs import ROOT, STITCH, output
 from tests.known.mark import expect, known_bug
 
 
-@known_bug("the verdict stops one server short of the culprit", certain=True)
+@known_bug("the verdict stops one server short of the culprit")
 @pytest.mark.parametrize(
     "name, place, culprit",
     [("sync_standby_down", "db-1", "standby")],
@@ -21,7 +21,7 @@ def test_the_server_beyond_is_named(name, place, culprit, tmp_path):
     expect(culprit in sentence, sentence)
 
 
-@known_bug("right graphs are doubted that an earlier build called complete", certain=True)
+@known_bug("right graphs are doubted that an earlier build called complete")
 def test_the_corpus_has_as_many_complete_graphs_as_it_ever_had():
     best = {
         "scenarios/node_fan_out": 1989,

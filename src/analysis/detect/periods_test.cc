@@ -80,7 +80,7 @@ TEST(History, TakesNoOutageOfQuickErrorsForTheCalm) {
   EXPECT_THAT(Rises(timeline), ElementsAre(Found{340, 400, 0, 100}));
 }
 
-TEST(History, NorOneOfOnlyTheSlowestEndpoint) {
+TEST(History, TakesNoOutageOfOnlyTheSlowestEndpointForTheCalm) {
   for (const Window begin : {0, 100}) {
     Timeline timeline = Make(400, [](Window at) { return (at < 340 ? 40 : 400) * kMillisecond; });
     Fail(timeline, begin, 240, kMillisecond, 0.2);

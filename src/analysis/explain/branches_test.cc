@@ -16,7 +16,7 @@ TEST(Branches, OneThatJoinsThePathIsNamedOnlyForWhatIsNew) {
   EXPECT_GT(first.share, 0.9);
 }
 
-TEST(Branches, AlsoIfItIsSlowedByItsOwnCallee) {
+TEST(Branches, ABranchThatItsCalleeSlowsIsNamedOnlyForWhatIsNew) {
   for (const double own : {2, 20, 45}) {
     for (const double query : {70, 120, 300}) {
       const Estate estate([&](Draft& request, int, bool incident) {

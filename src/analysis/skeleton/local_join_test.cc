@@ -330,7 +330,7 @@ TEST_F(JoinTest, ManySlowRequestsCanShareOneConnection) {
   for (const auto& request : requests_) EXPECT_EQ(request.nodes.size(), kCalls + 1);
 }
 
-TEST_F(JoinTest, SoCanAnyNumber) {
+TEST_F(JoinTest, AnyNumberOfSlowRequestsCanShareOneConnection) {
   constexpr uint32_t kCalls = 10'000;
   for (uint32_t request = 0; request < 14; ++request) {
     HopBuilder slow("a", {1, request});
@@ -396,7 +396,7 @@ TEST_F(JoinTest, CalleeThatEndsPastTheHorizonIsNoRoot) {
   EXPECT_EQ(Booked(kEnd, Unmatched::kUnclaimed), 2);
 }
 
-TEST_F(JoinTest, NorIsOneThatLiesUnreadForAQuarterOfAnHour) {
+TEST_F(JoinTest, ACalleeThatLiesUnreadForAQuarterOfAnHourIsNoRoot) {
   Stall(1, 7, 15 * kHorizonWindows);
   const std::vector<std::string> requests = Settle();
   KnownBug("its call is forgotten", [&] { EXPECT_EQ(requests.size(), 1); });

@@ -146,7 +146,7 @@ TEST_F(Origins, AStreamThatGoesOnWithABlindSlicerIsStillKnownByItsLooks) {
   EXPECT_EQ(Requests(), (Found{{14, kUnknown}}));
 }
 
-TEST_F(Origins, SoIsWhatBeganInAGapOrInWindowsWhoseCopiesAreLost) {
+TEST_F(Origins, WhatBeganInAGapOrInLostWindowsKeepsItsOrigin) {
   Watch(kFirst, {0, 10});
   Watch(kFirst, {20, 60});
   Call({5, 10, 19, 23});
@@ -180,7 +180,7 @@ TEST_F(Origins, AMissingHostMayCallAnyPortForADay) {
   EXPECT_EQ(Requests(), (Found{{20, kUnknown}, {hours, kUnknown}, {day, kOutside}}));
 }
 
-TEST_F(Origins, ButNotIfATracedClientAtItsAddressMadeTheCall) {
+TEST_F(Origins, ACallOfATracedClientAtAMissingHostsAddressIsNotThatHosts) {
   Watch(kFirst, {0, 10});
   Use(20, {ConnectionIn(20), ConnectionUse::kCalledByOther, 5});
   Call({20});
@@ -195,7 +195,7 @@ TEST_F(Origins, ItIsKnownByItsTranslatedAddressToo) {
   EXPECT_EQ(Requests(), (Found{{5, kInternal}, {7, kOutside}, {400, kUnknown}, {401, kOutside}}));
 }
 
-TEST_F(Origins, AndOverLoopbackAtTheHostsThatItHasReached) {
+TEST_F(Origins, AMissingHostIsKnownOverLoopbackAtTheHostsThatItHasReached) {
   Watch(kFirst, {0, 10});
   Hear(5, ConnectionIn(5));
   for (const Window window : {5, 20}) Serve(window, {.client = kLoopback, .server = kLoopback});
@@ -219,7 +219,7 @@ TEST_F(Origins, WhileClocksAreOfTwoEpochsItsCalleesAreUnknown) {
   EXPECT_EQ(Requests(), (Found{{10, kOutside}, {25, kUnknown}, {26, kOutside}, {40, kOutside}}));
 }
 
-TEST_F(Origins, SoIsARootWhoseStartWasNotSeen) {
+TEST_F(Origins, ARootWhoseStartWasNotSeenIsUnknown) {
   Serve(5, {.client = kFromUser, .doubts = {Doubts::Bit(Doubt::kStartUnseen)}});
   EXPECT_EQ(Requests(), (Found{{5, kUnknown}}));
 }

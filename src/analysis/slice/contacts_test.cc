@@ -128,7 +128,7 @@ TEST_F(Contacts, AGapOrAStepOfTheClockIsNotWatched) {
   }
 }
 
-TEST_F(Contacts, NorIsTheTimeUntilASlicerThatJoinsLateHasAllDefinitions) {
+TEST_F(Contacts, TimeUntilALateSlicerHasAllDefinitionsIsNotWatched) {
   std::vector<std::string> batches = trace.At(15 * kSeconds).Poll(thread).Encode();
   batches.erase(batches.begin());
   EXPECT_EQ(Told(SliceBatches(batches)).watches.begin()->first,
@@ -142,7 +142,7 @@ TEST_F(Contacts, AnyOneWindowTellsWhomTheHostCalls) {
   EXPECT_TRUE(Told(sliced).Calls(7, 5432));
 }
 
-TEST_F(Contacts, SoDoesAStreamThatSendsNothingAfterAnUpgrade) {
+TEST_F(Contacts, AStreamThatSendsNothingAfterAnUpgradeTellsWhomItCalls) {
   const std::vector<std::string> batches = trace.At(3 * kSeconds).Encode();
   Slicer old(WindowOf(begin));
   std::vector<SlicedWindow> windows;

@@ -127,7 +127,7 @@ TEST_F(Settings, AMistakeIsNamedWithItsLine) {
   EXPECT_THAT(Parse("\n\nmemory = 2G"), HasSubstr("line 3"));
 }
 
-TEST_F(Settings, SoIsAHeaderThatBeginsWithNoKey) {
+TEST_F(Settings, AHeaderThatBeginsWithNoKeyIsNamedWithItsLine) {
   EXPECT_THAT(Parse("\n[#ask]"), HasSubstr("line 2"));
   EXPECT_THAT(Parse("\n[\u201cask\u201d]"), HasSubstr("line 2"));
   EXPECT_THAT(Parse("\n[\nask]"), HasSubstr("line 2"));

@@ -118,7 +118,7 @@ TEST_F(Collectors, OneThatFindsItsPredecessorGoneEndsThatStream) {
   EXPECT_EQ(StatusOf(rig_).lost(size_t(Loss::kUncleanEnd)), 1);
 }
 
-TEST_F(Collectors, AlsoIfItsOwnerHasJustGivenThatStreamUp) {
+TEST_F(Collectors, ASuccessorEndsAStreamThatItsOwnerHasJustGivenUp) {
   Open(Opening(1, 7, {1}));
   rig_.world.RunFor(kSilenceLimit - 5 * kSecond);
   rig_.world.faults.etcd_full = true;  // The owner's proposal has to wait.

@@ -157,7 +157,7 @@ TEST_F(Renamed, StrandsNoSpoolIfItGetsItsOldNameAgain) {
   EXPECT_GT(Node().state().departed_events(), 23 * 10 * Producer::kEvents);
 }
 
-TEST_F(Renamed, AndLosesNothingIfItsOldNameIsRevokedFirst) {
+TEST_F(Renamed, LosesNothingIfItsOldNameIsRevokedFirst) {
   Revoke("web");
   Run(15 * kSecond);
   shown_ = Enrol("www");
@@ -166,7 +166,7 @@ TEST_F(Renamed, AndLosesNothingIfItsOldNameIsRevokedFirst) {
   EXPECT_LE(FirstWindowOf("www"), began_);
 }
 
-TEST_F(Renamed, AndLeavesNoWaitIfItsOldNameIsFreedFirst) {
+TEST_F(Renamed, LeavesNoWaitIfItsOldNameIsFreedFirst) {
   Revoke("web", true);
   Run(15 * kSecond);
   shown_ = Enrol("www");
@@ -245,7 +245,7 @@ TEST_F(RevokedUnheard, GetsNoTenureFromAKeptOpen) {
   EXPECT_TRUE(SealKeepsUp());
 }
 
-TEST_F(RevokedUnheard, NorWhileItCalls) {
+TEST_F(RevokedUnheard, GetsNoTenureWhileItCalls) {
   RevokeAndCall(false);
   Heal();
   EXPECT_EQ(FirstWindowOf("web"), INT64_MAX);
@@ -352,22 +352,22 @@ TEST_F(Rebuilt, AwaitsACollectorThatHasYetToMove) {
   EXPECT_TRUE(SealKeepsUp());
 }
 
-TEST_F(Rebuilt, AndOneThatStartsBeforeTheFirstHasMoved) {
+TEST_F(Rebuilt, AwaitsACollectorThatStartsBeforeTheFirstHasMoved) {
   ExpectToAwaitOneThatStartsAfter(50 * kSecond);
 }
 
-TEST_F(Rebuilt, AndOneThatStartsAfterTheFirstHasMoved) {
+TEST_F(Rebuilt, AwaitsACollectorThatStartsAfterTheFirstHasMoved) {
   ExpectToAwaitOneThatStartsAfter(95 * kSecond);
 }
 
-TEST_F(Rebuilt, ButNotForEverIfItIsRestarted) { ExpectRestartsToRenewNoWait(); }
+TEST_F(Rebuilt, DoesNotAwaitARestartedCollectorForEver) { ExpectRestartsToRenewNoWait(); }
 
-TEST_F(Rebuilt, NorIfItIsRestartedAndHasACertificate) {
+TEST_F(Rebuilt, DoesNotAwaitARestartedCollectorWithACertificateForEver) {
   shown_ = Enrol("web");
   ExpectRestartsToRenewNoWait();
 }
 
-TEST_F(Rebuilt, ButOnlyWhileItCallsEvenIfItHasACertificate) {
+TEST_F(Rebuilt, AwaitsACollectorWithACertificateOnlyWhileItCalls) {
   shown_ = Enrol("web");
   Rebuild();
   host_.Kill();

@@ -320,7 +320,7 @@ TEST(Stalls, ThatAreNoIncidentLeaveAPeriodOnePercentile) {
       << first["verdict"];
 }
 
-TEST(Stalls, SoDoesAHang) {
+TEST(Stalls, AHangLeavesAPeriodOnePercentile) {
   FakeResults results;
   results.Add(Calls(kPay, 20), 0, 60).AddHang("gateway", 30, 25, 40, kPay);
   const std::string period = testing::Between(20, 40);

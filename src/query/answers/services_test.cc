@@ -63,7 +63,7 @@ TEST(Services, CallsToADeadServerStayWithItsTier) {
   }
 }
 
-TEST(Services, SoDoCallsToALateHostButNotToOneThatIsTracedNoMore) {
+TEST(Services, CallsStayWithALateHostsTierButNotWithOneThatIsTracedNoMore) {
   FakeResults results;
   results.Add(WithLedger(Ledger::kAnswers), 0, 5).Add(WithLedger(Ledger::kLate), 5, 200);
   EXPECT_THAT(CalleesOf(results, 190, 195), ::testing::Contains("10.0.0.7:80"));
@@ -72,14 +72,14 @@ TEST(Services, SoDoCallsToALateHostButNotToOneThatIsTracedNoMore) {
 }
 
 // A linker that takes over with no residue lacks hops, though it waits for no host.
-TEST(Services, SoDoProvisionalCallsWhoseHopsAreMissingThoughNoHostIsLate) {
+TEST(Services, ProvisionalCallsWithMissingHopsStayWithTheirTier) {
   FakeResults results;
   results.Add(WithLedger(Ledger::kAnswers), 0, 5).Add(WithLedger(Ledger::kLate), 5, 10);
   results.extent.final_before = Workload::Windows(0, 5).end;
   EXPECT_THAT(CalleesOf(results, 7, 10), ::testing::Contains("ledger"));
 }
 
-TEST(Services, SoDoCallsToALateHostWheneverItHasAnswered) {
+TEST(Services, CallsToALateHostStayWithItsTierWheneverItHasAnswered) {
   for (const double answered : {0, 3000, 4010, 4030}) {
     FakeResults results;
     results.Add(WithLedger(Ledger::kAnswers), answered, answered + 2);
@@ -89,7 +89,7 @@ TEST(Services, SoDoCallsToALateHostWheneverItHasAnswered) {
   }
 }
 
-TEST(Services, SoDoThoseToOneThatWasDeadInTheLastFinalMinute) {
+TEST(Services, CallsToAHostThatWasDeadInTheLastFinalMinuteStayWithItsTier) {
   FakeResults results;
   results.Add(WithLedger(Ledger::kAnswers), 0, 5).Add(WithLedger(Ledger::kDead), 90, 100);
   results.Add(WithLedger(Ledger::kLate), 100, 105);
@@ -214,7 +214,7 @@ TEST(Filters, TakeANameAsItIsShown) {
   }
 }
 
-TEST(Notes, SoDoesAClusterThatHasNoResultsYet) {
+TEST(Notes, AClusterWithNoResultsYetTakesANameAsItIsShown) {
   FakeResults results;
   const Question question{"windows", {{"range", Between(1, 5)}}};
   EXPECT_NE(AnswerWindows(results, question, Workload::kStart + 20 * kSecond).note, "");

@@ -68,7 +68,7 @@ TEST(TypedRange, ATimeWithNoZoneIsTheTypists) {
   unsetenv("TZ");
 }
 
-TEST(TypedRange, SoIsOneThatEndsARelativeRange) {
+TEST(TypedRange, ATimeWithNoZoneThatEndsARelativeRangeIsTheTypists) {
   EXPECT_EQ(Read("-2h..09:00"), "01-06T08:00 01-06T09:00");
   EXPECT_EQ(Read("-2d..08:00"), "01-04T10:00 01-06T08:00");
   EXPECT_EQ(Read("-3d..11:00"), "01-03T10:00 01-05T11:00");

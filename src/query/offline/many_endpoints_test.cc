@@ -191,7 +191,7 @@ TEST_F(ManyEndpoints, PastWhatHeadsTellApartAreNoted) {
   EXPECT_EQ(brief["note"], nullptr);
 }
 
-TEST_F(ManyEndpoints, SoAreEntryTiersWhichAreOtherwiseCountedInFull) {
+TEST_F(ManyEndpoints, EntryTiersPastWhatHeadsTellApartAreNotedAndCountedInFull) {
   int next = 0;
   Serve(4, 3000, 1,
         [&](Window, Made& made) { made.tier = fmt::format("tier-{:03}", next++ % 300); });

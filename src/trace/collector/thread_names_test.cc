@@ -42,7 +42,7 @@ TEST(ThreadNames, AUsersTextGoesFromOneThatIsInDoubt) {
   EXPECT_EQ(names.NameOf(Named("job xKqZpLm")), "job *");
 }
 
-TEST(ThreadNames, SoDoesOneThatIsACommonWord) {
+TEST(ThreadNames, AUsersNameThatIsACommonWordGoesFromOneInDoubt) {
   KnownBug("nothing tells a user called Bill from a bill",
            [] { EXPECT_EQ(ThreadNames().NameOf(Named("export-bill")), "export-*"); });
 }

@@ -76,7 +76,7 @@ TEST_F(Units, OfOtherCgroupsAreNoWorkloads) {
   }
 }
 
-TEST_F(Units, NorIsTheCollectorsOwn) {
+TEST_F(Units, TheCollectorsOwnUnitIsNoWorkload) {
   Write("proc/self/cgroup", "1:cpu:/\n0::/system.slice/runner.service\n");
   names_ = UnitNames(folder_.path());
   EXPECT_THAT(Of("/system.slice/runner.service"), Named("runner.service", ""));

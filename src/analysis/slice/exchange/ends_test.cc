@@ -62,7 +62,7 @@ TEST_P(Ends, AServerThatClosesFirstHasFailedWhateverItPolled) {
   EXPECT_EQ(Length(hop), 50'000);
 }
 
-TEST_P(Ends, AlsoAfterItsClientsGoaway) {
+TEST_P(Ends, AServerThatClosesFirstHasFailedAfterItsClientsGoaway) {
   trace.Receive(loop, client).Frame(loop, Framing::kHttp2, kWhole, 0, 1);
   trace.Receive(loop, client, 17).Frame(loop, Framing::kHttp2, kFrameControl | kFrameGoodbye);
   trace.At(50'000), Close(client);
@@ -108,7 +108,7 @@ TEST_P(Ends, AClientMayCloseOnAReplyBeforeItsWriteIsReported) {
   EXPECT_EQ(Last().outcome, Outcome::kGivenUp);
 }
 
-TEST_P(Ends, ButNotOnOneThatFollowsFromItsClose) {
+TEST_P(Ends, AClientHasNotHadAReplyThatFollowsFromItsClose) {
   Ask().At(90'000).State(client, kPeerClosed).At(90'010);
   GetParam() ? trace.Poll(loop) : trace.Read(loop, client, 0);
   trace.At(90'020), Reply();
@@ -131,7 +131,7 @@ TEST_P(Ends, AFirstRequestThatIsClosedOnUnreadHasFailed) {
   EXPECT_EQ(Length(hop), 300);
 }
 
-TEST_P(Ends, SoHasALaterOneThatIsNotSentAgain) {
+TEST_P(Ends, ALaterRequestThatIsClosedOnUnreadAndNotSentAgainHasFailed) {
   Ask(), Reply().At(1'000).Arrive(client).At(1'300), Close(client);
   EXPECT_EQ(Last().outcome, Outcome::kDroppedUnread);
   EXPECT_EQ(Last().flags, kHopNoReply);
@@ -164,7 +164,7 @@ TEST_P(Ends, InsideTlsAReplyWithNoLengthLastsUntilItsFin) {
   EXPECT_EQ(Last().outcome, Outcome::kReplied);
 }
 
-TEST_P(Ends, OrUntilItsGoodbyeAtWhichItsClientMayCloseFirst) {
+TEST_P(Ends, InsideTlsAReplyWithNoLengthMayEndAtItsGoodbye) {
   trace.Receive(loop, client).Frame(loop, kHttp, kWhole | kFrameInTls);
   trace.Add({0, loop, client, 0, 0, Type::kFrame, Op::kWrite, kFrameBegins | kFrameInTls,
              FrameDetail{kHttp}.Pack()});
@@ -239,7 +239,7 @@ TEST_P(Ends, AnUnreadRequestHangsForAsLongAsItsClientWaits) {
   EXPECT_NEAR(Length(sliced.open_hops.back()), 90 * kSeconds, kSeconds);
 }
 
-TEST_P(Ends, SoDoesOneThatWasPassedOnWithNoFrames) {
+TEST_P(Ends, ARequestPassedOnWithNoFramesHangsWhileItsClientWaits) {
   trace.Receive(loop, client).At(10).Call(loop, Op::kClose, client).Poll(loop);
   for (Nanos second = 2; second < 70; second += 8)
     trace.At(second * kSeconds).State(client, kAwaited);
@@ -307,7 +307,7 @@ TEST_P(Ends, EachRefusedConnectIsACall) {
   for (const Call& call : hop.calls) EXPECT_EQ(call.outcome, Outcome::kRefused);
 }
 
-TEST_P(Ends, SoIsEachWriteThatFindsAKeptConnectionBroken) {
+TEST_P(Ends, EachWriteThatFindsAKeptConnectionBrokenIsACall) {
   for (const Nanos at : {10, 20}) trace.At(at), Ask().Write(loop, server, -EPIPE), Reply();
   ASSERT_EQ(Last().calls.size(), 1);
   const Call& call = Last().calls[0];

@@ -76,7 +76,7 @@ TEST_F(Gaps, SuchARequestIsFiledWhileTheJoinStillHoldsItsCallees) {
   EXPECT_LT(sliced.open_calls.size(), kHorizonWindows);
 }
 
-TEST_F(Gaps, NorIsARequestWhoseReadItLost) {
+TEST_F(Gaps, ARequestWhoseReadAGapLostIsNoHang) {
   trace.At(kSeconds).Enter(thread, Op::kOther).At(kSeconds + 50'000).Arrive(client);
   EXPECT_EQ(SliceWithGap(20 * kMillisecond, Loss::kRingFull).open_hops.size(), 0);
 }
@@ -89,7 +89,7 @@ TEST_F(Gaps, AHangOutlastsAShorterOne) {
   EXPECT_GT(sliced.open_hops.back().end, begin + 3 * kSecond);
 }
 
-TEST_F(Gaps, UnlessTheSurveyFindsNoClientWaiting) {
+TEST_F(Gaps, AHangEndsAtAGapIfTheSurveyFindsNoClientWaiting) {
   trace.At(100).State(callee, SocketState::kConnected);
   Ask(kSeconds);
   trace.At(5 * kSeconds);
@@ -103,7 +103,7 @@ TEST_F(Gaps, UnlessTheSurveyFindsNoClientWaiting) {
   EXPECT_TRUE(hangs());
 }
 
-TEST_F(Gaps, NorDoesItGoOnBecauseAnotherUsesTheConnectionOfItsCall) {
+TEST_F(Gaps, AHangDoesNotGoOnBecauseAnotherUsesItsCallsConnection) {
   const Id next = trace.Thread("gateway");
   trace.At(100).State(callee, SocketState::kConnected);
   Ask(kSeconds);
@@ -113,7 +113,7 @@ TEST_F(Gaps, NorDoesItGoOnBecauseAnotherUsesTheConnectionOfItsCall) {
   EXPECT_LE(sliced.hops.at(1).end, begin + kSecond);
 }
 
-TEST_F(Gaps, AlsoOneThatHadOnlyJustBegun) {
+TEST_F(Gaps, AHangThatHadOnlyJustBegunOutlastsAGap) {
   Ask(kSeconds + 50'000);
   trace.At(kSeconds + 250'000);
   EXPECT_FALSE(SliceWithGap(150 * kMillisecond, Loss::kRingFull).open_hops.empty());
@@ -141,13 +141,13 @@ Event Surveyed(Id socket, SocketState state, uint32_t received, int32_t written)
   return {0, 0, socket, received, written, Type::kState, Op::kOther, static_cast<uint8_t>(state)};
 }
 
-TEST_F(Gaps, AlsoOneAtALongGap) {
+TEST_F(Gaps, AHangThatBeginsAtALongGapIsReported) {
   Ask(kSeconds + 50'000);
   survey = {Surveyed(client, SocketState::kAwaited, 200, 100)};
   EXPECT_FALSE(SliceWithGap(kSecond, Loss::kRingFull).open_hops.empty());
 }
 
-TEST_F(Gaps, AndOneThatBeginsInAGap) {
+TEST_F(Gaps, AHangThatBeginsInAGapIsReported) {
   trace.At(kSeconds).Lock(thread, trace.Object(ObjectKind::kFutex));
   for (const SocketState state : {SocketState::kAwaited, SocketState::kUnread}) {
     survey = {Surveyed(client, state, 200, 100)};
@@ -157,7 +157,7 @@ TEST_F(Gaps, AndOneThatBeginsInAGap) {
   EXPECT_TRUE(SliceWithGap(kSecond, Loss::kRingFull).open_hops.empty()) << "a goodbye";
 }
 
-TEST_F(Gaps, AndOneInTheMiddleOfItsReply) {
+TEST_F(Gaps, AHangInTheMiddleOfAReplyIsReportedAfterAGap) {
   trace.At(kSeconds).State(callee, SocketState::kConnected).Receive(thread, client);
   trace.Frame(thread, Framing::kPostgres, kFrameBegins | kFrameEnds).Write(thread, client);
   trace.Frame(thread, Framing::kPostgres, kFrameBegins).Write(thread, callee);

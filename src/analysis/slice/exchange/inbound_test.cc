@@ -99,7 +99,7 @@ TEST_F(Inbound, AClientHasGivenUpWhoseResetComesAfterTheServersClose) {
   EXPECT_EQ(Last().end - Last().start, 800'000 * kUnit);
 }
 
-TEST_F(Inbound, AlsoFromFarAwayAndInsideTls) {
+TEST_F(Inbound, ALateResetFromAfarInsideTlsShowsThatTheClientGaveUp) {
   client = trace.InboundFromAfar();
   Ask(kFrameInTls), trace.At(30'000).Arrive(client, 24).State(client, kPeerClosed), ReadGoodbye();
   trace.At(80'000), ReplyInTls(), trace.At(80'050), CloseInTls(kClosedAfter);
@@ -107,7 +107,7 @@ TEST_F(Inbound, AlsoFromFarAwayAndInsideTls) {
   EXPECT_EQ(Last().outcome, Outcome::kGivenUp);
 }
 
-TEST_F(Inbound, AlsoIfItsGoodbyeIsReadAfterTheReply) {
+TEST_F(Inbound, AClientHasGivenUpThoughItsGoodbyeIsReadAfterTheReply) {
   client = trace.InboundFromAfar();
   Ask(kFrameInTls), trace.At(30'000).Arrive(client, 24).State(client, kPeerClosed);
   trace.At(80'000), ReplyInTls(), trace.At(81'000), ReadGoodbye();
@@ -117,7 +117,7 @@ TEST_F(Inbound, AlsoIfItsGoodbyeIsReadAfterTheReply) {
   EXPECT_EQ(sliced.hops[0].end - sliced.hops[0].start, 80'000 * kUnit);
 }
 
-TEST_F(Inbound, AlsoWithNoFrames) {
+TEST_F(Inbound, ALateResetShowsThatTheClientGaveUpWithNoFrames) {
   trace.Receive(loop, client).At(30'000).State(client, kPeerClosed).At(80'000).Write(loop, client);
   trace.State(client, kClosedAfter, loop).Call(loop, Op::kClose, client);
   trace.At(90'000).State(client, kPeerReset);
@@ -132,7 +132,7 @@ TEST_F(Inbound, OneThatHalfClosesLateAndAcknowledgesItsReplyHasHadIt) {
   EXPECT_EQ(Last().outcome, Outcome::kReplied);
 }
 
-TEST_F(Inbound, ButNotIfItsServerBrokeThatOffForIt) {
+TEST_F(Inbound, AClientThatHalfClosesLateHasNotHadAReplyThatWasBrokenOff) {
   Ask(), trace.At(30'000).State(client, kPeerClosed);
   trace.At(80'000).Write(loop, client), Tell(Op::kWrite, 0, kFrameBegins);
   trace.At(80'100).State(client, kClosedAfter, loop).Call(loop, Op::kClose, client);

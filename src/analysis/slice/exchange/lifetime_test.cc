@@ -19,7 +19,7 @@ TEST_F(Lifetime, AReplyWithNoFramesGoesOnAfterALongCall) {
 }
 
 // As MySQL's does inside TLS, when a query meets a locked row.
-TEST_F(Lifetime, OrAfterAWaitOfAThreadThatStaysWithItsClient) {
+TEST_F(Lifetime, AReplyWithNoFramesGoesOnAfterAWaitOfItsClientsThread) {
   trace.Receive(thread, client).At(100).Write(thread, client).Block(thread, Op::kRead, client);
   trace.At(1'000).Arrive(client).Unblock(thread, 100).At(1'100).Write(thread, client, 20'000);
   trace.Await(thread, trace.Object(ObjectKind::kFutex)).At(3'000'000).Unblock(thread, 0);

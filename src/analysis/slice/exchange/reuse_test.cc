@@ -27,7 +27,7 @@ TEST_F(Reuse, ACalleeIsDoubtedIfAnotherHasJustHadItsAddresses) {
   EXPECT_THAT(Ambiguous(), ElementsAre(false, true, true, true, false));
 }
 
-TEST_F(Reuse, SoIsACaller) {
+TEST_F(Reuse, ACallerIsDoubtedIfAnotherHasJustHadItsAddresses) {
   const Id client = trace.Inbound();
   for (const Nanos time : kTimes) {
     const Id server = trace.ThroughFirewall(false);

@@ -45,7 +45,7 @@ TEST_F(Backlog, AProxyThatIsFarBehindWorksInOrder) {
   EXPECT_EQ(WorkOff(), kRequests);
 }
 
-TEST_F(Backlog, SoDoesOneThatWasNeverSeenToKeepUp) { EXPECT_EQ(WorkOff(), kRequests); }
+TEST_F(Backlog, AProxyThatWasNeverSeenToKeepUpWorksInOrder) { EXPECT_EQ(WorkOff(), kRequests); }
 
 }  // namespace
 }  // namespace stitch

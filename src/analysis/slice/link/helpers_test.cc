@@ -98,7 +98,7 @@ TEST_F(FanOut, ATaskThatOutlivesItsRequestStaysWithIt) {
   EXPECT_TRUE(sliced.hops.back().calls.empty());
 }
 
-TEST_F(FanOut, SoDoesAThreadThatItStarted) {
+TEST_F(FanOut, AThreadThatOutlivesTheRequestThatStartedItStaysWithIt) {
   const Id child = trace.Thread("child");
   trace.At(202).Add({.thread = a.thread, .object = child, .type = Type::kFork});
   trace.At(203).Write(a.thread, a.client).At(210);

@@ -40,7 +40,7 @@ struct Named : testing::Test {
 
 TEST_F(Named, APointerProves) { EXPECT_EQ(EvidenceBy(Witness::kPointer), Evidence::kProven); }
 
-TEST_F(Named, SoDoesATaskThatIsFoundOnlyAtTheAnswer) {
+TEST_F(Named, ATaskThatIsFoundOnlyAtTheAnswerProves) {
   EXPECT_EQ(EvidenceBy(Witness::kTask, Op::kRead), Evidence::kProven);
 }
 

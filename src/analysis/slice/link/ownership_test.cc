@@ -406,7 +406,7 @@ TEST_F(TwoRequests, AConnectionThatWasOpenedAheadCarriesTheRequestsCall) {
 }
 
 // The wake may be that of an interpreter's lock.
-TEST_F(TwoRequests, SoDoThoseThatANewThreadOpenedWhenAnotherRequestWokeIt) {
+TEST_F(TwoRequests, ConnectionsOfANewThreadThatAnotherRequestWokeCarryItsOwnCalls) {
   const std::vector<uint64_t> pool = {for_b, trace.Outbound()};
   trace.Await(front, queue).At(10).Receive(worker, a).Signal(worker, queue, front).At(20);
   for (const Id server : pool) trace.Call(front, Op::kConnect, server);

@@ -86,7 +86,7 @@ TEST_F(Pipelines, ABlockingThreadCallsForTheOldestRequest) {
   ExpectEachHasItsCalls();
 }
 
-TEST_F(Pipelines, AndIsAsSureOfItsLaterRequestsAsBefore) {
+TEST_F(Pipelines, ABlockingThreadIsAsSureOfItsLaterRequestsAsBefore) {
   Serve({1, 1, 1});
   Serve({2});
   const Hop later = Hops().at(3);
@@ -184,7 +184,7 @@ TEST_F(Pipelines, RepliesThatWereHeldBackAreRightOrInDoubt) {
   ExpectEachRightOrInDoubt();
 }
 
-TEST_F(Pipelines, SoAreThoseOfAPipelineWithOneCall) {
+TEST_F(Pipelines, HeldBackRepliesOfAPipelineWithOneCallAreRightOrInDoubt) {
   ServeUnlikeRequests();
   Take(3);
   CallFor(made.size() - 2);
@@ -192,7 +192,7 @@ TEST_F(Pipelines, SoAreThoseOfAPipelineWithOneCall) {
   ExpectEachRightOrInDoubt();
 }
 
-TEST_F(Pipelines, SoAreThoseWhoseCallsAreStillOutAtAnEarlierReply) {
+TEST_F(Pipelines, RequestsWhoseCallsAreOutAtAnEarlierReplyAreRightOrInDoubt) {
   ServeUnlikeRequests();
   Serve({1, 1});
   Take(2);

@@ -24,7 +24,9 @@ bool SeemsToHang(bool after_the_poll, bool polls_again) {
 
 TEST(Stalls, TakeACallThatATimerMade) { EXPECT_TRUE(SeemsToHang(false, false)); }
 
-TEST(Stalls, OrOneToAnotherPeerInTheTurnOfAPollsAnswer) { EXPECT_TRUE(SeemsToHang(true, false)); }
+TEST(Stalls, TakeACallToAnotherPeerInTheTurnOfAPollsAnswer) {
+  EXPECT_TRUE(SeemsToHang(true, false));
+}
 
 TEST(Stalls, TakeNoneThatCarriesOnTheLoopsOwnWork) { EXPECT_FALSE(SeemsToHang(true, true)); }
 

@@ -84,17 +84,17 @@ TEST_F(InMidAnswer, ACallThatIsClosedIsGivenUp) {
   EXPECT_FALSE(Answered());
 }
 
-TEST_F(InMidAnswer, SoIsOneWhoseAnswerHasNoLength) {
+TEST_F(InMidAnswer, AClosedCallWhoseAnswerHasNoLengthIsGivenUp) {
   Ask({.framing = kHttp}), Relay(), SleepUntil(100'000), Close();
   EXPECT_FALSE(Answered());
 }
 
-TEST_F(InMidAnswer, SoIsOneThatStaysOpenWhenItsRequestsClientHasLeft) {
+TEST_F(InMidAnswer, ACallThatStaysOpenWhenItsClientHasLeftIsGivenUp) {
   Ask(kChunked), Relay(), SleepUntil(100'000).Call(thread, Op::kClose, client);
   EXPECT_FALSE(Answered());
 }
 
-TEST_F(InMidAnswer, SoIsOneThatTheEndOfTracingCutsOff) {
+TEST_F(InMidAnswer, ACallThatTheEndOfTracingCutsOffIsGivenUp) {
   Ask(kWithLength);
   EXPECT_FALSE(Answered());
 }
@@ -107,7 +107,7 @@ TEST_F(InMidAnswer, ACallOfWhichOnlyTheHeadIsWantedIsAnswered) {
   EXPECT_TRUE(Answered());
 }
 
-TEST_F(InMidAnswer, SoIsASubscription) {
+TEST_F(InMidAnswer, ASubscriptionIsAnswered) {
   Ask({.framing = kHttp}), Relay();
   EXPECT_TRUE(Answered(15 * kSeconds));
 }
@@ -117,17 +117,17 @@ TEST_F(InMidAnswer, ACallerThatClosesOnItsHeadLeavesItUnread) {
   EXPECT_EQ(Ending(), Outcome::kLeftUnread);
 }
 
-TEST_F(InMidAnswer, SoDoesOneThatClosesLaterWithMoreAtHand) {
+TEST_F(InMidAnswer, ACallerThatClosesLaterWithMoreAtHandLeavesItUnread) {
   Ask(kWithLength), trace.Arrive(x), SleepUntil(100'000), Close();
   EXPECT_EQ(Ending(), Outcome::kLeftUnread);
 }
 
-TEST_F(InMidAnswer, SoDoesOneThatRepliesAndNeverCloses) {
+TEST_F(InMidAnswer, ACallerThatRepliesAndNeverClosesLeavesItUnread) {
   Ask(kWithLength), trace.Write(thread, client).Frame(thread, kHttp, kFrameBegins | kFrameEnds);
   EXPECT_EQ(Ending(), Outcome::kLeftUnread);
 }
 
-TEST_F(InMidAnswer, SoDoesOneThatRejectsAPartOfItsHead) {
+TEST_F(InMidAnswer, ACallerThatRejectsAPartOfTheHeadLeavesItUnread) {
   Send(), SleepUntil(1'000).Arrive(x, 5000).Read(thread, x, 4096), Close();
   EXPECT_EQ(Ending(), Outcome::kLeftUnread);
 }
@@ -137,7 +137,7 @@ TEST_F(InMidAnswer, OneWhoseAnswerTricklesInHasTimedOut) {
   EXPECT_EQ(Ending(), Outcome::kClientLeft);
 }
 
-TEST_F(InMidAnswer, SoHasOneWhoseAnswerComesJustAsItCloses) {
+TEST_F(InMidAnswer, ACallWhoseAnswerComesJustAsItClosesHasTimedOut) {
   Send(), SleepUntil(100'000, 0).Arrive(x), Close();
   EXPECT_EQ(Ending(), Outcome::kClientLeft);
 }
@@ -210,7 +210,7 @@ TEST_F(InMidReply, AReplyWithALengthThatStallsIsAHang) {
   EXPECT_GT(Spent(sliced.open_hops.back(), Kind::kLock), 0);
 }
 
-TEST_F(InMidReply, SoIsOneInChunksWhileItsCallIsOutAndItThenLastsToItsEnd) {
+TEST_F(InMidReply, AChunkedReplyThatStallsOnACallIsAHangAndLastsToItsEnd) {
   Begin(client, kChunked);
   SleepUntil(40'000, 0).Write(thread, x);
   SleepUntil(20 * kSeconds).Receive(thread, x), End(client);
@@ -220,7 +220,7 @@ TEST_F(InMidReply, SoIsOneInChunksWhileItsCallIsOutAndItThenLastsToItsEnd) {
   EXPECT_EQ(sliced.hops.at(0).end - sliced.hops[0].start, 20 * kSeconds * kUnit);
 }
 
-TEST_F(InMidReply, SoIsOneInAStream) {
+TEST_F(InMidReply, AReplyThatStallsInAStreamIsAHang) {
   BeginStream(1, kStreamed);
   trace.Write(thread, x).Block(thread, Op::kRead, x).At(20 * kSeconds).Unblock(thread, 100);
   trace.Write(thread, client).Frame(thread, kHttp2, kFrameEnds, 0, 1);
@@ -267,7 +267,7 @@ TEST_F(InMidReply, EveryStreamThatItsServerBreaksOffHasFailed) {
   }
 }
 
-TEST_F(InMidReply, NotIfItsClientHasSaidGoodbye) {
+TEST_F(InMidReply, AStreamHasNotFailedIfItsClientHasSaidGoodbye) {
   BeginStream(1, kStreamed), BeginStream(3, {kHttp2});
   trace.At(300'000)
       .Receive(thread, client, 24)
@@ -277,14 +277,14 @@ TEST_F(InMidReply, NotIfItsClientHasSaidGoodbye) {
   for (const Hop& hop : sliced.hops) EXPECT_NE(hop.status, Status::kFailed);
 }
 
-TEST_F(InMidReply, NorIfItsServerReadsNoMoreAfterAGoawayAndClosesLater) {
+TEST_F(InMidReply, AStreamHasNotFailedIfItsServerClosesLongAfterAGoaway) {
   BeginStream(1, kStreamed);
   trace.Receive(thread, client, 17).Frame(thread, kHttp2, kFrameControl | kFrameGoodbye);
   trace.At(900'000).Call(thread, Op::kClose, client);
   EXPECT_NE(SliceAt(2 * kSeconds).hops.at(0).status, Status::kFailed);
 }
 
-TEST_F(InMidReply, NorLongAfterAnAlert) {
+TEST_F(InMidReply, AStreamHasNotFailedIfItsServerClosesLongAfterAnAlert) {
   BeginStream(1, kStreamed);
   trace.Receive(thread, client, 24);
   trace.Frame(thread, kHttp2, kFrameControl | kFrameGoodbye | kFrameInTls);
@@ -398,7 +398,7 @@ TEST_F(InMidReply, AGrpcStreamMayHangToo) {
   for (const Hop& hop : sliced.open_hops) EXPECT_EQ(hop.stream, 19);
 }
 
-TEST_F(InMidReply, SoMayTheFirstStreamOfItsMethod) {
+TEST_F(InMidReply, TheFirstGrpcStreamOfItsMethodMayHang) {
   BeginStream(1, {kHttp2});
   trace.Write(thread, x).Block(thread, Op::kRead, x);
   const Sliced sliced = SliceAt(20 * kSeconds);
@@ -426,7 +426,7 @@ TEST_F(InMidReply, ADownloadThatItsServerPacesIsNoHang) {
   EXPECT_THAT(SliceAt(30 * kSeconds).open_hops, IsEmpty());
 }
 
-TEST_F(InMidReply, NorIsAServerThatTakesOrAwaitsMoreFromItsClient) {
+TEST_F(InMidReply, AServerThatTakesOrAwaitsMoreFromItsClientIsNoHang) {
   Begin(client, kWithLength);
   for (Nanos second = 1; second < 20; ++second) trace.At(second * kSeconds).Receive(thread, client);
   trace.Read(thread, client, -EAGAIN).Block(thread, Op::kPoll);
@@ -447,7 +447,7 @@ TEST_F(InMidReply, AThreadThatPollsOnlyForItsAnswerAndHangsUpHasFailed) {
   EXPECT_EQ(SliceAt(kSeconds).hops.at(0).status, Status::kFailed);
 }
 
-TEST_F(InMidReply, SoHasALoopThatGivesItsCallUpAtATimeOut) {
+TEST_F(InMidReply, ALoopThatGivesItsCallUpAtATimeOutHasFailed) {
   Begin(client, kChunked);
   trace.At(100).Write(thread, x);
   SleepUntil(500'000, 0).Call(thread, Op::kClose, x).Call(thread, Op::kClose, client);

@@ -36,7 +36,7 @@ TEST_F(CalledOff, ItsCallersCancellationIsNotWhatItWaitedFor) {
   EXPECT_FALSE(Stream(3).leads.empty());
 }
 
-TEST_F(CalledOff, NorIsItsCallersGoodbyeOfTls) {
+TEST_F(CalledOff, ACallersGoodbyeOfTlsIsNotWhatItsCalleeWaitedFor) {
   trace.At(10).Arrive(client).Unblock(loop).Read(loop, client);
   trace.Frame(loop, Framing::kHttp1, kFrameInTls | kWhole).At(20), Rest();
   trace.At(500'000).Arrive(client, 31).Unblock(loop).At(500'010).Read(loop, client, 31);

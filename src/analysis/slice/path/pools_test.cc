@@ -45,7 +45,7 @@ TEST_F(Connections, AWaitForOneIsAQueueIfAllAreInUse) {
   EXPECT_EQ(hop.queued.server.value_or(Endpoint()).port, kDatabase);
 }
 
-TEST_F(Connections, AndNoneIfOneIsFree) {
+TEST_F(Connections, AWaitIsNoQueueIfAConnectionIsFree) {
   Answer(1, 100).Write(workers[1], clients[1]);
   Answer(0, 9'000);
   const Sliced sliced = HandOver();

@@ -90,7 +90,7 @@ TEST_F(Tasks, AHandlerThatGoesOnAfterItsReplyIsNotAtTheNextRequest) {
 }
 
 // Inside TLS, the watcher reads a whole record.
-TEST_F(Tasks, NorIsItProvenToBeIfItReadsNoneOfThat) {
+TEST_F(Tasks, AHandlerIsNotProvenToBeAtARequestThatItDoesNotRead) {
   Run(10, 1), t.Receive(carrier, a), Start(2), t.At(15).Write(carrier, a).At(16).Write(carrier, x);
   Run(20, 2), t.Receive(carrier, a);
   Run(30, 1), t.Receive(carrier, x).Write(carrier, y).At(40).Receive(carrier, y).Write(carrier, a);
@@ -211,7 +211,7 @@ TEST_F(Tasks, AWaitForAConnectThatATimerEndsIsThatCall) {
   EXPECT_EQ(hop.calls[0].reason, Reason::kNoAnswer);
 }
 
-TEST_F(Tasks, SoIsOneWhoseTaskClosesItOnlyAfterTheReply) {
+TEST_F(Tasks, AWaitForAConnectThatIsClosedAfterTheReplyIsThatCall) {
   const Id dial = t.Outbound();
   Run(10, 1), t.Receive(carrier, a), Start(2);
   Run(15, 2), t.Call(carrier, Op::kConnect, dial, -EINPROGRESS), Idle(20);

@@ -67,7 +67,7 @@ TEST(Overlaps, ThePipeWritesThatAnotherThreadMayHavePassedAreUnsure) {
   }
 }
 
-TEST(Overlaps, SoAreThoseOfAnEarlierPoll) {
+TEST(Overlaps, PipeWritesOfAnEarlierPollThatMayHaveBeenPassedAreUnsure) {
   const auto overlaps = std::make_unique<Overlaps>();
   std::vector passing = {SwitchIn(0, 2), SwitchIn(400, 1), Write(500, 1, 0, 4, FLAG_COUNTED)};
   std::vector slow = {Write(5'000, 2, 4, 4, FLAG_COUNTED)};

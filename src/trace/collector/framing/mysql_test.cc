@@ -37,7 +37,7 @@ TEST(Mysql, CommandsWithNoReplyAreNoRequests) {
   EXPECT_EQ(server.Writes(Packet(0, "\xff\xbf\x0f#HY000Idle")), "goodbye");
 }
 
-TEST(Mysql, NorAreTheyAfterBytesThatWereNotCopied) {
+TEST(Mysql, CommandsWithNoReplyAreNoRequestsAfterBytesThatWereNotCopied) {
   Server server = LoggedIn();
   server.Reads(kClose + kSelect);
   server.Take(kIn, 500, {});
@@ -69,7 +69,7 @@ TEST(Mysql, AnOlderConnectionIsKnownByAReply) {
   EXPECT_EQ(server.Reads(Packet(0, "\x12" + std::string(20, '\0'))), "push");
 }
 
-TEST(Mysql, OrByAStatementWhoseHeaderWasReadApart) {
+TEST(Mysql, AnOlderConnectionIsKnownByAStatementWhoseHeaderWasReadApart) {
   Server server;
   server.Reads(kSelect.substr(0, 4));
   EXPECT_EQ(server.Reads(kSelect.substr(4)), "BE");
@@ -286,7 +286,7 @@ TEST(Mysql, ACompressedPacketIsNoCommand) {
   EXPECT_EQ(server.Reads(Little(packed.size()) + Little(0x12, 3) + packed), "BE");
 }
 
-TEST(Mysql, NorIsOneThatCannotBeUnpacked) {
+TEST(Mysql, APacketThatCannotBeUnpackedIsNoCommand) {
   Server server = LoggedIn(Conversation::kZlib);
   const auto wrapped = [](char plain_length, const std::string& body) {
     return Packet(0, body).insert(4, {plain_length, 0, 0});

@@ -89,7 +89,7 @@ TEST(Routes, APersonIsInNoNameOrIdHoweverFewOrBusy) {
   }
 }
 
-TEST(Routes, NorIsOneWhoseNameIsACommonWordOrStandsElsewhere) {
+TEST(Routes, APersonWhoseNameIsACommonWordOrStandsElsewhereIsInNoName) {
   KnownBug("nothing in a path tells such a name from a route", [] {
     EXPECT_EQ(Routes().Name("GET", "/users/bill", false), "GET /users/*");
     EXPECT_EQ(Routes(true).Name("GET", "/alice/cart", false), "GET /*/cart");

@@ -53,7 +53,7 @@ TEST(Dns, AServersEndAndOtherProtocolsHaveNoMessages) {
   EXPECT_THAT(Read(kOut, "\x23"s + std::string(47, 0)), IsEmpty()) << "NTP";
 }
 
-TEST(Dns, NorHasOneThatIsCutShortOrHasAnyLength) {
+TEST(Dns, AQueryThatIsCutShortOrHasAnyLengthHasNoMessage) {
   const std::string query = Query(7);
   for (size_t size = 0; size < query.size(); ++size)
     EXPECT_THAT(Read(kOut, query.substr(0, size)), IsEmpty());

@@ -36,7 +36,7 @@ TEST(Refaults, OfANeighbourAreNotLent) {
   remove_all(root);
 }
 
-TEST(Refaults, NorAreThoseOfOneInTheSameCgroup) {
+TEST(Refaults, OfANeighbourInTheSameCgroupAreNotLent) {
   const auto root = std::filesystem::path(testing::TempDir()) / fmt::format("shared{}", getpid());
   create_directories(root / "proc/1");
   create_directories(root / "sys/fs/cgroup/pod");

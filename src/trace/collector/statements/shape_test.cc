@@ -199,7 +199,7 @@ TEST(Shape, HasNoValueOfAValidStatementWhateverTheSetting) {
   }
 }
 
-TEST(Shape, NorOfOneWithAStrayQuoteUnderTheUsualSetting) {
+TEST(Shape, HasNoValueOfAStatementWithAStrayQuoteUnderTheUsualSetting) {
   for (const Dialect dialect : {Dialect::kPostgres, Dialect::kMysql}) {
     Driver driver(dialect, dialect == Dialect::kMysql ? Escapes::kEverywhere : Escapes::kNowhere);
     for (int count = 0; count < 20'000; ++count) {
@@ -209,7 +209,7 @@ TEST(Shape, NorOfOneWithAStrayQuoteUnderTheUsualSetting) {
   }
 }
 
-TEST(Shape, NorOneThatIsWrittenAsAName) {
+TEST(Shape, HasNoValueThatIsWrittenAsAName) {
   KnownBug("only the schema tells a value from a name", [] {
     for (const char* sql : {"select a from t where b = secret", "select sum(a) as secret from t"})
       EXPECT_EQ(Postgres(sql).find("secret"), std::string::npos) << sql;

@@ -61,7 +61,7 @@ TEST_F(FramedTurns, AReplyWithNoLengthLastsUntilTheCloseThatEndsIt) {
   EXPECT_THAT(Durations(), ElementsAre(kSeconds));
 }
 
-TEST_F(FramedTurns, AlsoIfItsClientHadClosedItsOwnSideBefore) {
+TEST_F(FramedTurns, AReplyWithNoLengthLastsUntilTheCloseAfterAHalfClose) {
   Ask(kHttp).Arrive(client, 0);
   WriteAt(10, kHttp, kFrameBegins);
   trace.At(kSeconds).Add({0, loop, client, 0, 0, Type::kExit, Op::kClose, kEndsReply, SYS_close});
@@ -100,7 +100,7 @@ TEST_F(FramedTurns, ARequestThatIsClosedOnUnreadHasFailed) {
   EXPECT_EQ(sliced.hops[1].flags, kHopNoReply);
 }
 
-TEST_F(FramedTurns, ButIsNoRequestByItselfIfItsClientSoonSendsItAgain) {
+TEST_F(FramedTurns, AnUnreadRequestThatIsSoonSentAgainCountsOnce) {
   Ask(kHttp).Write(loop, client).Frame(loop, kHttp, kWhole);
   trace.At(1'000).Arrive(client).At(51'000).Call(loop, Op::kClose, client);
   trace.At(52'000).Arrive(trace.Inbound());
@@ -126,7 +126,7 @@ TEST_F(FramedTurns, AnExchangeThatTheFramerMissedIsNotWhole) {
   EXPECT_THAT(flags, ElementsAre(kHopUnsplit, kHopUnsplit, 0));
 }
 
-TEST_F(FramedTurns, NorIsAnUploadThatBeganBeforeTheStream) {
+TEST_F(FramedTurns, AnUploadThatBeganBeforeTheStreamIsNotWhole) {
   trace.Skip(client, 8000);
   for (Nanos part = 0; part < 10; ++part)
     trace.At(part * kSeconds / 10).Receive(loop, client, 8000);
@@ -140,7 +140,7 @@ TEST_F(FramedTurns, EarlyHintsDoNotBeginTheReply) {
   EXPECT_THAT(Durations(), ElementsAre(15 * kSeconds));
 }
 
-TEST_F(FramedTurns, NorDoThoseWhoseFrameComesInTheNextBatch) {
+TEST_F(FramedTurns, EarlyHintsFramedInTheNextBatchDoNotBeginTheReply) {
   Ask(kHttp).At(10).Enter(loop, Op::kWrite, client);
   trace.At(kSeconds / 5).Exit(loop, 100).Frame(loop, kHttp, kFrameControl).Poll(loop);
   WriteAt(15 * kSeconds, kHttp, kWhole);
@@ -154,7 +154,7 @@ TEST_F(FramedTurns, AQueryIsNeverASubscription) {
   EXPECT_THAT(Durations(), ElementsAre(15 * kSeconds));
 }
 
-TEST_F(FramedTurns, NorIsAReplyThatTellsItsLength) {
+TEST_F(FramedTurns, AReplyThatTellsItsLengthIsNoSubscription) {
   Ask(kHttp).At(10).Write(loop, client);
   trace.Add({0, loop, client, 0, 0, Type::kFrame, Op::kWrite, kFrameBegins,
              FrameDetail{.framing = kHttp, .bounded = true}.Pack()});
@@ -162,7 +162,7 @@ TEST_F(FramedTurns, NorIsAReplyThatTellsItsLength) {
   EXPECT_THAT(Durations(), ElementsAre(15 * kSeconds));
 }
 
-TEST_F(FramedTurns, NorIsASteadyDownload) {
+TEST_F(FramedTurns, ASteadyDownloadIsNoSubscription) {
   Ask(kHttp);
   WriteAt(10, kHttp, kFrameBegins);
   for (Nanos at = 1; at < 15; ++at) WriteAt(at * kSeconds, 1 << 16);
@@ -206,7 +206,7 @@ TEST_F(FramedTurns, TheRestOfARefusedUploadDoesNotBeginTheNextRequest) {
   EXPECT_THAT(Durations(), ElementsAre(10, 30));
 }
 
-TEST_F(FramedTurns, NorDoAnyOtherBytesBeforeItsFirstFrame) {
+TEST_F(FramedTurns, NoBytesBeforeARequestsFirstFrameBeginIt) {
   Ask(kSql);
   WriteAt(10, kSql, kWhole).At(20).Receive(loop, client);
   trace.At(kSeconds).Receive(loop, client).Frame(loop, kSql, kWhole);
@@ -225,7 +225,7 @@ TEST_F(FramedTurns, APushLengthensNeitherAHopNorACall) {
   EXPECT_EQ(call.end - call.start, 10 * kUnit);
 }
 
-TEST_F(FramedTurns, NorDoesOneInsideTls) {
+TEST_F(FramedTurns, APushInsideTlsLengthensNeitherAHopNorACall) {
   Ask(kSql, kWhole | kFrameInTls);
   Announce(0, kWhole);
   WriteAt(10);
@@ -250,7 +250,7 @@ TEST_F(FramedTurns, TicketsAreNoReplyToARequestThatCameWithTheHandshake) {
   EXPECT_GT(sliced.hops[0].end - sliced.hops[0].start, kSecond);
 }
 
-TEST_F(FramedTurns, NorAreThoseThatOvertakeItsFrame) {
+TEST_F(FramedTurns, TicketsThatOvertakeARequestsFrameAreNoReply) {
   trace.At(0).Receive(loop, client, 134);
   WriteAt(10).Add({0, loop, client, 80, 0, Type::kFrame, Op::kRead, kWhole | kFrameInTls,
                    FrameDetail{kSql}.Pack()});
@@ -304,7 +304,7 @@ TEST_F(FramedTurns, AnotherProcessMayReplyAfterTheReaderHasClosed) {
   EXPECT_EQ(trace.Slice().hops[0].status, Status::kOk);
 }
 
-TEST_F(FramedTurns, OrAChildThatItHasForked) {
+TEST_F(FramedTurns, AForkedChildMayReplyAfterTheReaderHasClosed) {
   const Id child = trace.Thread("child", 2);
   Ask(kHttp).Add({.thread = loop, .object = child, .type = Type::kFork});
   trace.At(10).Call(loop, Op::kClose, client);
@@ -360,7 +360,7 @@ TEST_F(FramedTurns, ARingLeavesRequestsInDoubtOnlyIfItIsForSockets) {
   EXPECT_EQ(flags(2 * kSeconds), kHopUnsplit);
 }
 
-TEST_F(FramedTurns, OrIfItIsWhereTheLoopWaits) {
+TEST_F(FramedTurns, ARingInWhichTheLoopWaitsLeavesRequestsInDoubt) {
   Ask(kHttp).Write(loop, client).Frame(loop, kHttp, kWhole).Block(loop, Op::kUring);
   trace.At(kSeconds).Unblock(loop).Receive(loop, client).Frame(loop, kHttp, kWhole);
   trace.Write(loop, client).Frame(loop, kHttp, kWhole).At(2 * kSeconds);

@@ -85,7 +85,7 @@ TEST_F(WithNoFrames, AFeedThatGoesOnDoesNotAnswerItsClientsMessages) {
   EXPECT_THAT(Durations(), testing::SizeIs(2)) << "only the first has the benefit of the doubt";
 }
 
-TEST_F(WithNoFrames, NorAreAStreamsAcknowledgementsReplies) {
+TEST_F(WithNoFrames, AStreamsAcknowledgementsAreNoReplies) {
   for (Nanos at = 1; at < 110; ++at) {
     trace.At(at * 100'000).Poll(loop).Receive(loop, client, 40);
     if (at % 30 == 0) trace.At(at * 100'000 + 50'000).Poll(loop).Write(loop, client, 3);

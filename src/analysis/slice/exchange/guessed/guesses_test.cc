@@ -75,7 +75,7 @@ TEST_F(Guesses, TheSizesOfAHandshakeDoNotMakeOne) {
   KnownBug("with no byte read, plain requests pass for a handshake", [&] { EXPECT_EQ(untold, 2); });
 }
 
-TEST_F(Guesses, NorDoTheyAtAPortThatHasSpokenPlainly) {
+TEST_F(Guesses, SizesMakeNoHandshakeAtAPortThatHasSpokenPlainly) {
   const Id first = trace.Inbound(80), second = trace.Inbound(80);
   for (const Nanos time : {0, 20})
     trace.At(time).Receive(loop, first).At(time + 10).Write(loop, first);
@@ -84,7 +84,7 @@ TEST_F(Guesses, NorDoTheyAtAPortThatHasSpokenPlainly) {
   EXPECT_EQ(std::ranges::count(trace.At(kSeconds).Slice().hops, 0, &Hop::flags), 4);
 }
 
-TEST_F(Guesses, NorAtItsClients) {
+TEST_F(Guesses, SizesMakeNoHandshakeAtThePlainPortsClients) {
   const Id first = trace.Outbound(80), second = trace.Outbound(80);
   Nanos time = 0;
   for (const auto& [server, size] :
