@@ -68,6 +68,8 @@ On real processes, six stitchers of 0.13 cores under three times their capacity 
 | Stored, as a part of capacity | 35 to 46% | 98% |
 | The seal stood for | 32 to 53 s | 8 s |
 
+A second run, on a later build, gave 97% and a stand of just over 10 s, which misses the limit of 10.
+
 The simulator is harsher, with 71% and 12 s. It magnifies checkpoints and residues, which come by the clock and not by the data.
 
 ## What the balancer measures

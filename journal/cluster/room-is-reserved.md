@@ -27,7 +27,7 @@ Its timer was also started again by each deletion, so a folder that was over its
 
 ## The test
 
-`Room.NoFaultDeletesStoredResultsBeforeTheirShareIsFullOrPassesTheDisk` runs lasting troubles on disks of 768 kB. It watches the files and the seals from outside, and lets a floor rise only if some stitcher's stored files fill their share, or its disk is too small in that way.
+`Room.NoFaultDeletesStoredResultsBeforeTheirShareIsFullOrPassesTheDisk` runs lasting troubles on disks of 768 kB. It watches the files and the seals from outside, and lets a floor rise only if some stitcher's stored files fill their share, or its disk is too small in that way. Seeds 1,001 to 2,000 passed, on a build from before supplements.
 
 ## Not done
 
