@@ -35,12 +35,13 @@ The suite's patterns were recorded with seed 11 on 32 cores at a load of 70 to 1
 | A pool's results are untested | 421 | 85 | Kept |
 | An unusual count | 388 | 38 | Kept |
 | Two workers raced | 148 | 2 | Kept, for its unit test |
-| Near another request's unusual count | 253 | 1 | Deleted |
+| Near another request's unusual count | 253 | 1 | Deleted, and put back |
 | An odd step | 1 | 0 | Deleted |
-| Guesses at once beside a paused reply; results left over; a named call beside another's; a feed's calls | 0 | 0 | Deleted |
+| Guesses at once beside a paused reply; results left over; a feed's calls | 0 | 0 | Deleted |
+| A named call beside another's | 0 | 0 | Deleted, and put back |
 | Pipelines, crowds, and a worker's unmarked turn | 0 | 0 | Kept: the suite hardly has them, and unit tests do |
 
-`python3 -m lab.grade.rules` prints such figures. Deleting the first of those cost `python_fan_out` in the corpus one more wrong `likely` graph, and freed 82 right ones in the corpus of a doubt.
+`python3 -m lab.grade.rules` prints such figures. Two of the deletions were wrong: the suite has no Varnish, and on its recording three requests with two fetches each lost their doubt. Putting back the named call beside another's caught two of them, and the unusual count nearby caught the third. The latter also catches one wrong graph of `python_fan_out`, and doubts 82 right ones in the corpus, as 0.5.0 did.
 
 Three link rules were wrong more often than right on the corpus, which favours hard cases. With the suite they are not, so they stay: `dealt` is right in 89% of 8,978 links, `hand_back` in 99% of 25,054, and `after_reply` in 81% of 499.
 

@@ -105,6 +105,7 @@ void NoteServed(Host& host, Process& process, OpenHop& hop) {
 
 void CheckCount(Host& host, OpenHop& hop) {
   constexpr int32_t kEnoughHops = 8, kMostly = Usual::kMostly;
+  constexpr size_t kMaxMiscounts = 16;
   Process& process = host.processes[hop.process];
   ProcessLink& link = process.link;
   const bool learning = link.counted < 2 * kMostly && AsksForReply(hop);
@@ -130,8 +131,12 @@ void CheckCount(Host& host, OpenHop& hop) {
     link.counted += learning;
     if (learning && link.counted == kEnoughHops) link.seasoned = hop.end;
   }
-  if (odd && (calls == 0 || std::cmp_less(hop.plan.named, calls)))
-    hop.objections.Add(Objection::kCount);
+  if (!odd || (calls > 0 && std::cmp_greater_equal(hop.plan.named, calls))) return;
+  hop.objections.Add(Objection::kCount);
+  // On one loop, each of the others has its own reply to bear it out.
+  if (hop.read >= link.seasoned && link.dealt < hop.read && !Migrates(process)) return;
+  if (link.miscounts.size() == kMaxMiscounts) link.miscounts.erase(link.miscounts.begin());
+  link.miscounts.push_back({hop.read, hop.end});
 }
 
 void SettleLinks(Host& host, OpenHop& hop) {
@@ -142,8 +147,11 @@ void SettleLinks(Host& host, OpenHop& hop) {
   CheckCount(host, hop);
   const Process& process = host.processes[hop.process];
   ForEachCall(host, hop.job, [&](const OpenCall& open) {
-    if (OpenHop* rival =
-            IsGuessed(host, process, open) ? RivalInRace(host, process, hop, open) : nullptr) {
+    if (!IsGuessed(host, process, open)) return;
+    for (const auto& [begin, end] : process.link.miscounts) {
+      if (open.call.start >= begin && open.call.start <= end) hop.objections.Add(Objection::kCount);
+    }
+    if (OpenHop* rival = RivalInRace(host, process, hop, open)) {
       for (OpenHop* each : {&hop, rival}) each->objections.Add(Objection::kRace);
     }
   });

@@ -73,6 +73,18 @@ bool MayLackCalls(const Host& host, Peak& most, uint32_t calls) {
   return calls < most.count;
 }
 
+// Whether it has a call that the collector named it for, and also one for which another request was
+// next in line. Requests that are alike may trade calls, but that leaves each with as many.
+bool HasOwnAndAnothers(const OpenHop& hop, const Calls& calls) {
+  bool own = false, anothers = false;
+  for (const Made& made : calls) {
+    const Naming& named = made.open->plan.named;
+    own |= named.hop == hop.self;
+    anothers |= named.hop != hop.self && named.edge.rule == Rule::kOldestAlike;
+  }
+  return own && anothers;
+}
+
 }  // namespace
 
 void FindRivals(Host& host, OpenHop& hop) {
@@ -109,6 +121,8 @@ void FindRivals(Host& host, OpenHop& hop) {
   if (rivalled || (in_pause && (others > 0 || HasGuessesAtOnce(calls))) ||
       (on_loop && !Migrates(process) && !AreAllChained(hop, calls)))
     hop.objections.Add(Objection::kLeftOver);
+  if (HasOwnAndAnothers(hop, calls) && !OnlyHabitsOf(process, hop).count.Fits(in_time))
+    hop.objections.Add(Objection::kCount);
   if (!(left_overs || paused || hop.plan.helped) || !AsksForReply(hop)) return;
   Habits* own = KeepHabits(process, &hop);
   Habits& habits = own != nullptr ? *own : process.link.habits;

@@ -198,6 +198,8 @@ struct ProcessLink {
   Ref<OpenCall> last_guess;
   int32_t counted = 0;      // The requests whose calls were, up to a few.
   Nanos seasoned = kNever;  // When those had ended.
+  // The times of the latest requests with an unusual number.
+  std::vector<std::array<Nanos, 2>> miscounts;
   // These three are of the calls that a pool makes for a loop.
   Nanos pool_guessed = 0;  // When one that the collector did not name was last made or handed back.
   uint32_t pool_credit = 0;  // Such results since there was last a reason to distrust their order.
