@@ -19,6 +19,11 @@ inline bool HasOpenGap(const pb::Tenure& tenure) {
   return !tenure.gaps().empty() && tenure.gaps().rbegin()->end() == kEndOfTime;
 }
 
+// Whether a stream that is at this progress has sent more since its open gap began.
+inline bool HasGoneOn(const pb::Tenure& tenure, Nanos progress) {
+  return HasOpenGap(tenure) && WindowOf(progress) > WindowOf(tenure.gaps().rbegin()->heard_until());
+}
+
 // The gap that has the window, or null.
 const pb::Gap* GapAt(const pb::Tenure& tenure, Window window);
 

@@ -89,6 +89,12 @@ Progress Reports::ProgressOf(const pb::Tenure& tenure) const {
   // An owner that has yet to hear of a gap's end or start would give the join the wrong records.
   if (!tenure.gaps().empty())
     passed = std::min(passed, FirstChangedWindow(tenure, report.roster_revision()));
+  // It is back, and its gap is about to be closed. Its own new windows must not carry the join past
+  // it meanwhile.
+  if (report.active() && report.epoch() == tenure.epoch() && tenure.ending() == pb::NOT_ENDED &&
+      !IsBeingRetired(tenure) && HasGoneOn(tenure, report.acknowledged().progress())) {
+    passed = std::min(passed, control_.seal().read_before());
+  }
   // If no other host goes on, the windows of its tail must still be stored.
   const bool has_tail = HasOpenGap(tenure) && report.acknowledged().next_sequence() > 0;
   const Window tail_end = has_tail ? WindowOf(report.acknowledged().progress()) + 1 : 0;

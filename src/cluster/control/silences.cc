@@ -81,13 +81,11 @@ bool Silences::Plan(pb::ControlState& state) const {
   for (pb::Tenure& tenure : *state.mutable_roster()) {
     const Nanos progress = peers_.reports().AcknowledgedOf(tenure).progress();
     if (const pb::Report* report = ReportOf(tenure)) {
-      Hearing hearing{
-          .silence = report->silence(),
-          .unsliced = report->unsliced(),
-          .has_gone_on = HasOpenGap(tenure) &&
-                         WindowOf(progress) > WindowOf(tenure.gaps().rbegin()->heard_until()),
-          .others_stay = others_reach > progress + kWindowLength,
-          .logs_are_full = logs_are_full};
+      Hearing hearing{.silence = report->silence(),
+                      .unsliced = report->unsliced(),
+                      .has_gone_on = HasGoneOn(tenure, progress),
+                      .others_stay = others_reach > progress + kWindowLength,
+                      .logs_are_full = logs_are_full};
       if (const auto since = behind_since_.find(tenure.id()); since != behind_since_.end())
         hearing.behind_for = loop_.Steady() - since->second;
       if (const auto event = Judge(tenure, hearing, control_.options()))
