@@ -24,8 +24,8 @@ void AddHints(TimeBlocks blocks, Incident hint, double height, std::vector<Incid
     hint.range = blocks[i].windows;
     hint.rank = (shares[i] - 2 * usual) * blocks[i].outcomes.histogram.Count();
     // On a host that has no such requests as a rule, fewer will do.
-    if (hint.rank >= Policy::kLeastRequests / (hint.site && usual == 0 ? 2 : 1))
-      hints.push_back(hint);
+    const auto least = Policy::kLeastRequests / (hint.site && usual == 0 ? 2 : 1);
+    if (hint.rank >= least) hints.push_back(hint);
   }
 }
 

@@ -9,10 +9,8 @@ namespace stitch {
 namespace {
 
 using ::testing::Contains;
-using ::testing::Each;
 using ::testing::HasSubstr;
 using ::testing::Pair;
-using ::testing::SizeIs;
 using Reply = pb::AppendReply;
 
 TEST(Ingest, SlicedRecordsNeverReachTheDiskInSteadyState) {

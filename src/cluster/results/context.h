@@ -33,6 +33,7 @@ struct Context {
   // Of the median node, or 1 until any has said.
   double Usual(double (wire::Means::*figure)() const) const {
     std::vector<double> all;
+    all.reserve(nodes.size());
     for (const auto& [address, node] : nodes) all.push_back((node.*figure)());
     std::ranges::sort(all);
     return all.empty() ? 1 : all[all.size() / 2];

@@ -53,7 +53,7 @@ template <typename T>
 void Put(const Host& host, uint64_t tag, const T& value, bool even_if_empty, WireWriter& out) {
   const auto put_item = [&](const auto& item) { Put(host, tag, item, true, out); };
   if constexpr (std::is_scalar_v<T>) {
-    if (value == T{} && !even_if_empty) return;
+    if (static_cast<uint64_t>(value) == 0 && !even_if_empty) return;
     out.Varint(tag << 3 | kNumber);
     out.Varint(static_cast<uint64_t>(value));
   } else if constexpr (Text<T>) {

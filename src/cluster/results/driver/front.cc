@@ -55,7 +55,8 @@ Window Front::Slowest(Window from) const {
 
 Window Front::Majority() const {
   for (size_t behind = 0; const auto& [window, streams] : passed) {
-    if (2 * (behind += streams) >= open) return std::min(window, lead);
+    behind += streams;
+    if (2 * behind >= open) return std::min(window, lead);
   }
   return lead;
 }

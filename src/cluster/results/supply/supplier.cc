@@ -160,6 +160,7 @@ void Supplier::Supply(Letter<wire::SupplyRequest> request, const Network::Respon
   if (head.windows_size() != head.tenures_size() || request.parts.size() != 1)
     throw Error("an order is malformed");
   std::vector<Key> keys;
+  keys.reserve(head.tenures_size());
   for (int i = 0; i < head.tenures_size(); ++i)
     keys.push_back({(keys.empty() ? 0 : keys.back().window) + head.windows(i), head.tenures(i)});
   const auto reading = std::make_shared<Reading>(context_.view);
