@@ -256,3 +256,5 @@ Also:
 
 A short note on each bug gives its symptom, its cause, and the fix or why there is none. They are sorted by part:
 [collector](bugs/collector), [shipping](bugs/shipping), [slicer](bugs/slicer), [join](bugs/join), [cluster](bugs/cluster), [answers](bugs/answers), [page](bugs/page), [product](bugs/product), [lab](bugs/lab).
+
+Also: [a gate with no luck](lab/a-gate-with-no-luck.md); [tests that changed for 0.6.0](lab/changed-tests-of-0.6.0.md); [the page keeps its verdict](answers/the-page-keeps-its-verdict.md).
