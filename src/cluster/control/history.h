@@ -32,6 +32,7 @@ class HistoryFile {
   void Note(const Entries& changed = {});
   // `done` is told whether all that was noted is on the disk.
   void AfterSync(std::function<void(bool)> done);
+  uint64_t bytes() const { return bytes_; }
 
  private:
   void Write();

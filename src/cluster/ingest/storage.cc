@@ -115,9 +115,10 @@ uint64_t Storage::reserve() const {
   return std::min<uint64_t>(budget_.limit(Budget::kLogDisk) / 4, 256 << 20);
 }
 
-// Of the logs' share.
+// Of the logs' share, in which the copy of etcd's keys lies too.
 bool Storage::WouldPass(int fifths, uint64_t more) const {
-  return live_bytes() + more > budget_.limit(Budget::kLogDisk) / 5 * fifths;
+  return live_bytes() + control_.history().bytes() + more >
+         budget_.limit(Budget::kLogDisk) / 5 * fifths;
 }
 
 bool Storage::AskForRoom(uint64_t bytes) {
