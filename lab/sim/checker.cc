@@ -277,6 +277,12 @@ void Checker::CheckEventsHaveOneOwner(Results& results, const Audit& audit) cons
     in_graphs += CheckGraphs(results, info);
     requests += info.head.requests;
   }
+  Ledger booked;
+  for (const WindowInfo& info : windows) booked += info.head.ledger;
+  const auto lost = [](const Ledger& one) { return std::reduce(one.lost.begin(), one.lost.end()); };
+  Require(booked.arrived.count + audit.in_supplements.arrived == audit.acknowledged &&
+              lost(booked) + audit.in_supplements.lost == lost(audit.settled),
+          "windows and supplements do not add up to the audit");
   Require(requests > 0 && in_graphs == audit.settled.in_graphs, "graphs are missing");
   Require(RequestsIn(results.Summarize(kAllTime), kAllTraffic) == requests,
           "the summary lacks requests");

@@ -163,6 +163,12 @@ TEST(Supplements, OfARetiredHostHaveItsLastMomentsAndTheAuditCatchesUp) {
     EXPECT_EQ(audit["caught_up"], true);
     EXPECT_EQ(audit["balanced"], true);
     EXPECT_EQ(audit["open"], 0);
+    EXPECT_EQ(audit["supplements"][0]["host"], host.name());
+    EXPECT_EQ(audit["supplements"][0]["arrived"], audit["in_supplements"]["arrived"]);
+    uint64_t arrived = audit["in_supplements"]["arrived"];
+    for (const Json& window : Ask(rig, {"windows", {{"range", RangeText(extent.windows)}}}).lines)
+      arrived += window["events"].get<uint64_t>();
+    EXPECT_EQ(arrived, audit["acknowledged"]);
     host.lag = 0;
     checker.Conclude();
   });

@@ -157,6 +157,16 @@ Page AnswerAudit(Results& results, const Question& question, Nanos now) {
           .Field("from_ns", StartOf(absence.windows.begin))
           .Field("to_ns", StartOf(absence.windows.end));
     });
+    const auto write_counts = [&](const Audit::Late& late) {
+      json.Field("arrived", late.arrived).Field("lost", late.lost);
+    };
+    json.Objects("supplements", audit.supplements, [&](const Audit::Late& late) {
+      json.Field("host", late.of.host)
+          .Optional("from_ns", StartOf(late.of.windows.begin))
+          .Optional("to_ns", StartOf(late.of.windows.end));
+      write_counts(late);
+    });
+    json.Object("in_supplements", [&] { write_counts(audit.in_supplements); });
     json.Field("balanced", balanced && !audit.results_lost).Field("caught_up", audit.caught_up);
     if (audit.results_lost) json.Field("results_lost", true);
     if (audit.in_tails > 0) json.Field("late_for_now", audit.in_tails);

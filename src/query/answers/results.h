@@ -107,6 +107,14 @@ struct Audit {
   // Some events that are settled may have arrived in a supplement that is not stored yet.
   bool supplement_due = false;
   uint64_t in_tails = 0;  // Of the late events: they are settled anew if their hosts return.
+  // Events that arrived or were lost in supplements, and so in no window.
+  struct Late {
+    Supplement of;
+    uint64_t arrived = 0;
+    uint64_t lost = 0;
+  };
+  std::vector<Late> supplements;
+  Late in_supplements;  // Also in those that have expired.
 };
 
 // A window has a request that may be as slow as this.

@@ -1,5 +1,7 @@
 #include "cluster/results/late/finality.h"
 
+#include <numeric>
+
 #include "cluster/control/gaps.h"
 #include "cluster/control/life.h"
 #include "cluster/results/driver/absences.h"
@@ -30,8 +32,11 @@ void TakeRecords(const wire::SupplementOffer& offer, const pb::Tenure& tenure,
   done.set_id(tenure.id());
   done.set_before(offer.windows().end());
   InsertById(*catalog.mutable_supplemented(), done);
-  Ledger total = LedgerOf(catalog);
-  SetTotal(catalog, total += LedgerOf(added));
+  const Ledger ledger = LedgerOf(added);
+  const uint64_t lost = std::reduce(ledger.lost.begin(), ledger.lost.end());
+  SetTotal(catalog, LedgerOf(catalog) += ledger);
+  catalog.set_late_arrived(catalog.late_arrived() + ledger.arrived.count);
+  catalog.set_late_lost(catalog.late_lost() + lost);
   if (!added.has_era()) return;
   const WindowRange windows = FromWire(added.era().windows());
   const Window sent_before = tenure.has_end() ? WindowOf(tenure.end().progress()) + 1 : kEndOfTime;
@@ -46,6 +51,8 @@ void TakeRecords(const wire::SupplementOffer& offer, const pb::Tenure& tenure,
   wire::Supplement& listed = earlier != all.end() ? *earlier : *all.Add() = added;
   listed.mutable_era()->mutable_windows()->set_end(windows.end);
   listed.clear_ledger();
+  listed.set_arrived(listed.arrived() + ledger.arrived.count);
+  listed.set_lost(listed.lost() + lost);
 }
 
 // Returns whether the audit or an answer would tell.

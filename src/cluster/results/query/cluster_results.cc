@@ -1,6 +1,7 @@
 #include "cluster/results/cluster_results.h"
 
 #include <algorithm>
+#include <numeric>
 #include <set>
 
 #include "base/core/compress.h"
@@ -478,7 +479,16 @@ Audit ClusterResults::GetAudit() {
                 audit.lost.begin());
     audit.background_before_upgrade = reply.sealed().seam().background();
     Ledger tails;
-    for (const wire::Supplement& one : reply.sealed().supplements()) tails += LedgerOf(one);
+    for (const wire::Supplement& one : reply.sealed().supplements()) {
+      const Ledger tail = LedgerOf(one);
+      tails += tail;
+      audit.supplements.push_back({{one.host(), FromWire(one.era().windows())},
+                                   one.arrived() + tail.arrived.count,
+                                   std::reduce(tail.lost.begin(), tail.lost.end(), one.lost())});
+    }
+    audit.in_supplements = {
+        .arrived = reply.sealed().late_arrived() + tails.arrived.count,
+        .lost = std::reduce(tails.lost.begin(), tails.lost.end(), reply.sealed().late_lost())};
     audit.settled += tails;
     audit.in_tails = tails.unmatched[static_cast<size_t>(Unmatched::kLate)].count;
     audit.supplement_due = reply.supplement_due();
