@@ -6,6 +6,7 @@
 #include "analysis/graph/link_time.h"
 #include "analysis/slice/exchange/gaps.h"
 #include "analysis/slice/exchange/lifetime.h"
+#include "analysis/slice/exchange/tidy.h"
 #include "analysis/slice/link/counts.h"
 #include "analysis/slice/link/one_way.h"
 #include "analysis/slice/link/reassign.h"
@@ -45,7 +46,7 @@ void Filing::Follow(const BatchHeader& header) {
   }
   host_.blind = vigil_.BeginsAfter(WindowOf(begin));
   stream_ = header.stream;
-  host_.exchange.drift = Mix(stream_);
+  NoteStream(host_, stream_);
   epoch_ = header.epoch;
   host_name_ = header.host;
   clock_offset_ = header.clock_offset;
@@ -136,10 +137,9 @@ void Filing::FileSettledHops() {
 }
 
 void Filing::FileClosedHops() {
-  for (const Writing& message : host_.path.messages) {
+  for (const Writing& message : TakeMessages(host_)) {
     if (Hop* trail = builder_.TrailOf(message)) FileTrail(*trail);
   }
-  host_.path.messages.clear();
   Reassign(host_, false);
   FindOneWayMessages(host_);
   ClaimForStalls(host_);

@@ -50,6 +50,7 @@ struct Thread {
   ThreadLink link;
   ThreadInfo info;
   Task task;
+  Duty duty;
   Id parent = 0;  // The other process that forked it, until it runs a new program.
 };
 
@@ -82,7 +83,8 @@ struct Object {
   Connection connection;
   Futex futex;
   Channel channel;
-  SocketTasks tasks;
+  Sleepers sleepers;
+  StreamClaims claims;
 };
 
 struct Process {
@@ -142,17 +144,14 @@ struct Host {
   HostPath path;
   HostSched sched;
   HostTasks tasks;
-  FreedIndex freed;
+  HostLink link;
   Pool<OpenHop> hops;
   Pool<Job> jobs;
   Pool<OpenCall> calls;
   size_t slices = 0;  // In all jobs.
   size_t spans = 0;   // In all timelines, as of the last upkeep.
   Nanos swept = 0;
-  uint64_t tickets = 0;
   std::vector<Closed> closed;  // Hops that are yet to be filed, in order.
-  std::vector<Id> unread;      // Sockets that may have arrivals.
-  std::vector<Id> lone_ends;   // Of socket pairs whose other end has not been seen.
   std::vector<Interval> gaps;  // The latest, in order.
   Nanos last_gap = -1;         // The end of the last.
   Ledger ledger;               // Not yet booked in a window.

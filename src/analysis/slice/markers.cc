@@ -17,8 +17,8 @@
 #include "analysis/slice/exchange/survey.h"
 #include "analysis/slice/exchange/unreported.h"
 #include "analysis/slice/link/handoff.h"
-#include "analysis/slice/link/model.h"
 #include "analysis/slice/link/named.h"
+#include "analysis/slice/link/notes.h"
 #include "analysis/slice/link/ties.h"
 #include "analysis/slice/link/timers.h"
 #include "analysis/slice/path/delays.h"
@@ -116,7 +116,7 @@ void BeginCall(Thread& thread, const Event& event) {
   thread.syscall = event.syscall;
   thread.object = event.object;
   thread.entered = event.time;
-  thread.work.before_call = thread.work.events;
+  thread.work.EnterCall();
   thread.slept = false;
   NoteCall(thread);
 }
@@ -128,7 +128,7 @@ void Enter(Host& host, Thread& thread, const Event& event, uint64_t checksum) {
   } else {
     BeginCall(thread, event);
   }
-  thread.work.events += {1, checksum};
+  thread.work.Count({1, checksum});
   if constexpr (op == Op::kWrite) {
     EnterWrite(host, thread, event);
   } else if constexpr (op == Op::kPoll) {
@@ -138,8 +138,8 @@ void Enter(Host& host, Thread& thread, const Event& event, uint64_t checksum) {
   } else if constexpr (op == Op::kSync) {
     NoteSync(thread, event.time, event.syscall);
   } else if constexpr (op == Op::kFutexWait) {
-    Futex& futex = EnterFutexWait(host, thread, event);
-    if (!thread.sched.wants_lock) NoteSleeper(host, thread, futex);
+    Object& futex = EnterFutexWait(host, thread, event);
+    if (!thread.sched.wants_lock) NoteSleeper(host, thread, futex.sleepers);
   } else if constexpr (op == Op::kFutexWake) {
     EnterFutexWake(host, thread, event);
   } else if constexpr (op == Op::kFileLock || op == Op::kFileUnlock) {
@@ -149,19 +149,8 @@ void Enter(Host& host, Thread& thread, const Event& event, uint64_t checksum) {
 
 void ExitPoll(Thread& thread, const Event& event) {
   NoteReady(thread, event);
-  thread.link.timed_out = event.value == 0;
   EndPoll(thread, event);
   MarkResume(thread, std::max(thread.entered, thread.sched.woken));
-}
-
-// A ring hides the order of a process's steps if it moves sockets' bytes, or is where a loop waits.
-// One that is for files does not.
-[[gnu::noinline]] void NoteRing(Host& host, const Thread& thread, Op op) {
-  Process& process = host.processes[thread.info.process];
-  const bool idle = thread.link.serving == 0 && !MayBeReplying(host, process);
-  process.link.uses_uring |= op != Op::kUring || (thread.slept && thread.link.reads_requests &&
-                                                  (idle || thread.link.juggles));
-  process.seen = host.now;
 }
 
 template <Op op>
@@ -171,7 +160,7 @@ void Exit(Host& host, Thread& thread, const Event& event, uint64_t checksum) {
     BeginCall(thread, event);
     if constexpr (op == Op::kWrite) EnterWrite(host, thread, event);
   }
-  thread.work.events += {1, checksum};
+  thread.work.Count({1, checksum});
   if constexpr (op == Op::kOther || op == Op::kAccept || op == Op::kWrite) {
     if (ShortageOf(event.value) != Reason::kNone) [[unlikely]]
       NoteShortage(host, thread, event);
@@ -181,9 +170,7 @@ void Exit(Host& host, Thread& thread, const Event& event, uint64_t checksum) {
     NoteRing(host, thread, op);
   if constexpr (op == Op::kRead) {
     if (event.value == -EAGAIN) {
-      thread.link.drained = event.object;
-      if (thread.link.prompts.inherited + thread.link.prompts.taken != 0) [[unlikely]]
-        NoteCheck(host, thread, event.object);
+      NoteDrained(host, thread, event.object);
       if (Object* object = host.objects.Find(event.object)) ReadNothing(host, SocketOf(*object));
     } else if (Object* object = Touch(host, event.object)) {
       if (event.flags & kEndsReply) [[unlikely]]
@@ -218,7 +205,7 @@ void Exit(Host& host, Thread& thread, const Event& event, uint64_t checksum) {
   } else if constexpr (op == Op::kPoll) {
     ExitPoll(thread, event);
   } else if constexpr (op == Op::kFutexWait) {
-    if (thread.link.began == 0) thread.link.began = event.time;
+    NoteRoused(thread, event.time);
     ExitFutexWait(host, thread, event);
   }
   thread.op = Op::kOther;
@@ -227,7 +214,7 @@ void Exit(Host& host, Thread& thread, const Event& event, uint64_t checksum) {
 
 void ApplyWake(Host& host, Thread& waker, const Event& event, uint64_t checksum) {
   Thread& thread = host.threads[event.object];
-  (event.thread == 0 ? thread : waker).work.events += {1, checksum};
+  (event.thread == 0 ? thread : waker).work.Count({1, checksum});
   if (Wake(host, event.thread == 0 ? nullptr : &waker, thread) && thread.op == Op::kFutexWait &&
       !thread.sched.wants_lock) {
     HandOffByWake(host, waker, thread);
@@ -246,7 +233,7 @@ void ApplyOther(Host& host, Thread& thread, const Event& event, uint64_t checksu
     Prefetch(object.connection);
     return Arrive(host, object, event.position, {1, checksum});
   }
-  thread.work.events += {1, checksum};
+  thread.work.Count({1, checksum});
   if constexpr (type == Type::kSwitchOut) {
     SwitchOut(host, thread, event);
   } else if constexpr (type == Type::kSwitchIn) {
@@ -291,7 +278,7 @@ void ApplyOther(Host& host, Thread& thread, const Event& event, uint64_t checksu
     thread.parent = 0;
   } else if constexpr (type == Type::kEnd) {
     CloseSlice(host, thread);
-    thread.work.job = {};
+    thread.work.TurnTo({});
     thread.ended = true;
     NoteEnd(thread, event.time);
     EndShift(host, thread);
@@ -439,7 +426,7 @@ void Define(Host& host, const Batch& batch) {
 }
 
 void ApplyQuietRun(Thread& thread, QuietRun run, uint64_t checksum) {
-  thread.work.events += {run.events(), checksum};
+  thread.work.Count({run.events(), checksum});
   thread.op = Op::kOther;
   thread.syscall = Segment::kNoSyscall;
   if (run.wrote()) NoteProgress(thread);

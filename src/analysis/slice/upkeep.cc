@@ -3,10 +3,11 @@
 #include <algorithm>
 
 #include "analysis/slice/exchange/tidy.h"
-#include "analysis/slice/link/handles.h"
+#include "analysis/slice/link/tidy.h"
 #include "analysis/slice/path/delays.h"
 #include "analysis/slice/path/path.h"
 #include "analysis/slice/path/transfers.h"
+#include "analysis/slice/sched/activity.h"
 #include "analysis/slice/work/jobs.h"
 
 namespace stitch::slice {
@@ -27,17 +28,6 @@ constexpr Nanos kLooseFor = kSecond;
 constexpr Nanos kAbandonedAfter = 5 * kSecond;
 constexpr int kMaxUnclaimedCalls = 1024;
 
-void Loosen(Host& host, Thread& thread) {
-  const OpenSlice& work = thread.work;
-  // On an overflowed heap, a write costs a fault of its own.
-  if (work.events == Tally() && work.idle_events == Tally() && work.before_call == Tally()) return;
-  Job* job = thread.work.attached ? host.jobs.Find(thread.work.job) : nullptr;
-  if (job != nullptr) job->events += std::exchange(thread.work.events, {});
-  Unmatch(host, Unmatched::kBackground, thread.work.events);
-  Unmatch(host, Unmatched::kBackground, thread.work.idle_events);
-  thread.work.before_call = {};
-}
-
 // The earliest time that a hop's path may still have to explain.
 Nanos FindHorizon(Host& host) {
   Nanos horizon = host.now;
@@ -51,7 +41,7 @@ Nanos FindHorizon(Host& host) {
     // Its endpoint's name is not defined again if no other request comes for it.
     if (Object* endpoint = host.objects.Find(hop.endpoint)) endpoint->seen = host.now;
   });
-  host.processes.ForEach([](Process& process) { process.link.loose.Forget(process.oldest_read); });
+  host.processes.ForEach(ForgetLooseCalls);
   return std::min(horizon, TidyUnread(host));
 }
 
@@ -128,7 +118,7 @@ class History {
 // What a busy thread needs after each batch. Its history then stays in the cache.
 void TidyActive(Host& host, Nanos horizon, Thread& thread) {
   if (host.now - thread.work.marked > kLooseFor) Loosen(host, thread);
-  thread.sched.timeline.Forget(std::min(horizon, TrailHorizon(host, thread)));
+  HistoryOf(thread).Forget(std::min(horizon, TrailHorizon(host, thread)));
 }
 
 void TidyThreads(Host& host, Nanos horizon, History& history) {
@@ -142,8 +132,8 @@ void TidyThreads(Host& host, Nanos horizon, History& history) {
     if (doomed || host.now - thread.work.marked > kLooseFor) Loosen(host, thread);
     if (doomed) return true;
     listed += thread.link.inputs.size();
-    if (listed > kMaxListed) thread.link.inputs = std::vector<Input>();
-    Timeline& timeline = thread.sched.timeline;
+    if (listed > kMaxListed) DropInputs(thread);
+    Timeline& timeline = HistoryOf(thread);
     if (timeline.size() > 1) {
       stale.emplace_back(&timeline, std::min(horizon, TrailHorizon(host, thread)));
     } else {
@@ -186,17 +176,16 @@ void TidyObjects(Host& host, Nanos horizon, History& history) {
     }
     const bool in_use =
         HasHop(host, object) || (object.info.kind == ObjectKind::kFutex && object.seen >= horizon);
-    std::erase_if(object.channel.messages,
-                  [&](const Message& message) { return host.jobs.Find(message.job) == nullptr; });
-    const size_t lists = Listed(object) + object.channel.messages.size();
+    const size_t messages = TidyMessages(host, object.channel);
+    const size_t lists = Listed(object) + messages;
     listed += lists;
     if ((quiet > lapse && !in_use) || object.seen <= cut_off ||
         (lists > 0 && listed > kMaxListed)) {
       LoosenArrivals(host, object);
       return true;
     }
-    bool dormant = quiet > 0 && object.channel.messages.empty();
-    for (Timeline* holders : {&object.futex.holders, &object.futex.long_holders}) {
+    bool dormant = quiet > 0 && messages == 0;
+    for (Timeline* holders : HistoryOf(object)) {
       if (holders->size() < 2) continue;
       holders->Forget(horizon);
       history.Add(*holders);
@@ -237,8 +226,7 @@ void Tidy(Host& host, std::span<const MarkedBatch::Tail> active) {
   host.spans = history.Limit();
   const bool crowded = host.processes.size() > kManyObjects;
   host.processes.RemoveIf([&](const Process& process) {
-    const bool plans = !process.link.model.empty() && !process.link.model[0].hops.empty();
-    return process.serving.empty() && !plans &&
+    return process.serving.empty() && !HasPlans(process) &&
            host.now - process.seen > (crowded ? 0 : 30 * kLapse);
   });
 }

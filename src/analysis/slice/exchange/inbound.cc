@@ -210,8 +210,7 @@ void ExitReply(Host& host, Thread& thread, Object& object, const Event& event) {
   if (event.value <= 0) return;
   if (socket.replied == 0) {
     // The server speaks first.
-    Unmatch(host, Unmatched::kSetUp, thread.work.events);
-    thread.work.before_call = {};
+    LeaveOutGreeting(host, thread);
   } else if (hop == nullptr && socket.framed == 0 && !MayBeTlsAlert(event.value) &&
              !Multiplexed(host, socket)) {
     NoteUnasked(host, socket);

@@ -196,7 +196,7 @@ void Connect(Host& host, Thread& thread, Object& object, int32_t result) {
   if (!socket.calls.empty() || socket.has_read ||
       !(begun || (refused && object.info.remote.port != 0)))
     return;
-  object.path.dialler = thread.info.process;
+  NoteDialler(thread, object);
   if (refused) NoteLostServer(host, object);
   Job* job = JobForCall(host, thread, {object});
   if (job == nullptr) return;

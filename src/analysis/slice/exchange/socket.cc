@@ -30,7 +30,7 @@ void Arrive(Host& host, Object& object, uint32_t end, const Tally& event) {
   Socket& socket = SocketOf(object);
   object.seen = host.now;
   socket.events += event;
-  if (!std::exchange(socket.listed, true)) host.unread.push_back(object.id);
+  if (!std::exchange(socket.listed, true)) host.exchange.unread.push_back(object.id);
   if (socket.arrivals.empty() ? socket.has_read && Ahead(end, socket.read) <= 0
                               : Ahead(end, socket.arrivals.back().end) <= 0) [[unlikely]] {
     // Older collectors announce a FIN so. A reader that overtakes an arrival looks the same.

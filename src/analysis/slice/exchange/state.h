@@ -99,7 +99,7 @@ struct Socket {
   Id reader = 0;  // The last thread to read it.
   Id writer = 0;
   bool has_read = false;
-  bool listed = false;  // In Host::unread.
+  bool listed = false;  // In HostExchange::unread.
   Phase phase = Phase::kOpen;
   Tls tls = Tls::kNo;
   Framer framer = Framer::kTurns;
@@ -187,15 +187,18 @@ struct AddressUse {
 };
 
 struct HostExchange {
+  // Others may read `traces` and `unread`.
   uint32_t drift = 0;                 // Differs between collectors: see Socket.
   bool has_states = false;            // Its collector reports the states of sockets.
   std::vector<NamedTrace> traces;     // The latest, by id.
   std::vector<Ref<OpenHop>> dropped;  // Unread, just now. Their clients may send them again.
+  std::vector<Id> unread;             // Sockets that may have arrivals.
   std::array<Doorman, 61> doormen{};
   std::vector<AddressUse> address_uses;  // The latest.
 };
 
 struct ProcessExchange {
+  // Others may read `replying`.
   Nanos quiet_time = 0;    // Longer than the pauses seen within its replies.
   Nanos replying = 0;      // When it was last seen to have begun a reply and not ended it.
   int answers = 0;         // Rises with its replies, and falls far with a message that needed none.

@@ -4,7 +4,7 @@ namespace stitch::slice {
 
 Nanos TidyUnread(Host& host) {
   Nanos earliest = host.now;
-  std::erase_if(host.unread, [&](Id id) {
+  std::erase_if(host.exchange.unread, [&](Id id) {
     Object* object = host.objects.Find(id);
     if (object == nullptr) return true;
     Socket& socket = SocketOf(*object);

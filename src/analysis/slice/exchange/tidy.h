@@ -1,9 +1,11 @@
-// What upkeep.h needs to keep the memory of connections bounded.
+// What upkeep.h and filing.h need to look after the state of connections.
 #pragma once
 
 #include "analysis/slice/exchange/socket.h"
 
 namespace stitch::slice {
+
+inline void NoteStream(Host& host, uint64_t stream) { host.exchange.drift = Mix(stream); }
 
 // Stops watching sockets that have nothing left to read. Returns the earliest arrival that a
 // request may yet begin with.

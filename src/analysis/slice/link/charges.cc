@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "analysis/slice/connections.h"
-#include "analysis/slice/link/handles.h"
 #include "analysis/slice/link/mends.h"
 #include "analysis/slice/link/relays.h"
 #include "analysis/slice/link/routes.h"
@@ -26,13 +25,13 @@ const OpenHop* ServedBy(const Host& host, const Thread& task) {
 }
 
 void SetCharge(Host& host, Thread& task, Charge charge, Role role) {
-  if (charge.request != task.task.charge.request || charge.edge.rule != task.task.charge.edge.rule)
-    task.task.calls = {};
-  task.task.charge = charge;
-  task.task.role = role;
+  if (charge.request != task.duty.charge.request || charge.edge.rule != task.duty.charge.edge.rule)
+    task.duty.calls = {};
+  task.duty.charge = charge;
+  task.duty.role = role;
   if (task.work.job == charge.request) return;
   CloseSlice(host, task);
-  task.work.job = charge.request;
+  task.work.TurnTo(charge.request);
 }
 
 // A worker that has handed one result back may take the next job from its queue with no wake. That
@@ -46,12 +45,12 @@ Job* FindNeglected(Host& host, const Thread& worker) {
     Job& request = *host.jobs.Find(hop.job);
     const Thread* handler = host.threads.Find(hop.handler);
     if (handler == nullptr || handler->sched.state != State::kWait) continue;
-    const Thread* helper = host.threads.Find(handler->task.helper);
+    const Thread* helper = host.threads.Find(handler->duty.helper);
     const auto busy = [&](Ref<Job> child) { return host.jobs.Find(child)->waiting > 0; };
     const Nanos parked = handler->sched.timeline[handler->sched.timeline.size() - 1].start;
     if (parked < oldest && std::ranges::none_of(request.children, busy) &&
-        (helper == nullptr || helper->task.role != Role::kBorrowed ||
-         helper->task.lender != handler->id)) {
+        (helper == nullptr || helper->duty.role != Role::kBorrowed ||
+         helper->duty.lender != handler->id)) {
       std::tie(best, oldest) = std::pair(&request, parked);
     }
   }
@@ -63,10 +62,10 @@ Job* FindNeglected(Host& host, const Thread& worker) {
 void HandOver(Host& host, Thread& child, const Thread* handler) {
   const Job* request = handler != nullptr ? RequestOf(host, *handler) : nullptr;
   const OpenHop* hop = request != nullptr ? host.hops.Find(request->hop) : nullptr;
-  Job* job = host.jobs.Find(std::exchange(child.task.calls, {}));
+  Job* job = host.jobs.Find(std::exchange(child.duty.calls, {}));
   if (hop != nullptr && job != nullptr && BeganAfter(host, *job, *hop))
     Attach(host, *job, host.jobs.Find(hop->job), Rule::kHandBack);
-  child.task.charge.edge = Rule::kHandBack;
+  child.duty.charge.edge = Rule::kHandBack;
   host.processes[child.info.process].link.relays.shown = host.now;
 }
 
@@ -74,54 +73,54 @@ void HandOver(Host& host, Thread& child, const Thread* handler) {
 // request's, it gets a result or only a pool's connection. It is a result if the child had done
 // with its own request, or if it calls again at once, for which it would have needed a connection.
 void NoteResult(Host& host, Thread& child, const Thread& handler) {
-  Job* job = host.jobs.Find(child.task.calls);
+  Job* job = host.jobs.Find(child.duty.calls);
   const OpenCall* call =
       job != nullptr && !job->calls.empty() ? host.calls.Find(job->calls.back()) : nullptr;
   if (call == nullptr || OnlySetsUp(*call) || !HandlesRequest(host, handler)) return;
   const Timeline& timeline = handler.sched.timeline;
-  if (handler.task.charge.request == child.task.charge.request) {
+  if (handler.duty.charge.request == child.duty.charge.request) {
     Job& request = *RequestOf(host, handler);
     if (!job->parent) Attach(host, *job, &request, Rule::kHandBack);
     const bool doubted = MayRelay(host.processes[child.info.process], *host.hops.Find(request.hop));
-    child.task.calls = {};
-    child.task.lender = 0;
-    child.task.charge.edge = doubted ? Rule::kHandBack : Rule::kNoMark;
+    child.duty.calls = {};
+    child.duty.lender = 0;
+    child.duty.charge.edge = doubted ? Rule::kHandBack : Rule::kNoMark;
   } else if (timeline[timeline.size() - 1].start > call->call.end) {
     return;
-  } else if (const Rule rule = child.task.charge.edge.rule;
+  } else if (const Rule rule = child.duty.charge.edge.rule;
              rule == Rule::kNoMark || rule == Rule::kHandBack) {
     HandOver(host, child, &handler);
   } else {
     Extend(*job, Rule::kWake);
-    child.task.lender = handler.id;
+    child.duty.lender = handler.id;
   }
 }
 
 // With no request, the job is in no hop, and its calls begin requests of their own.
 Job& OwnJob(Host& host, Thread& task) {
-  if (task.task.role == Role::kChild && task.task.lender != 0)
-    HandOver(host, task, host.threads.Find(std::exchange(task.task.lender, 0)));
-  if (task.task.role == Role::kReturned) {
+  if (task.duty.role == Role::kChild && task.duty.lender != 0)
+    HandOver(host, task, host.threads.Find(std::exchange(task.duty.lender, 0)));
+  if (task.duty.role == Role::kReturned) {
     const Job* neglected = FindNeglected(host, task);
     SetCharge(host, task, {neglected != nullptr ? neglected->self : Ref<Job>{}, Rule::kDealt},
               Role::kBorrowed);
-    task.task.lender = neglected != nullptr ? host.hops.Find(neglected->hop)->handler : 0;
-    if (Thread* lender = host.threads.Find(task.task.lender)) lender->task.helper = task.id;
+    task.duty.lender = neglected != nullptr ? host.hops.Find(neglected->hop)->handler : 0;
+    if (Thread* lender = host.threads.Find(task.duty.lender)) lender->duty.helper = task.id;
   }
   // A worker may have gone on from a job that nobody awaited, and must then keep no part in it.
-  if (task.task.role == Role::kBorrowed && RequestOf(host, task) != nullptr &&
+  if (task.duty.role == Role::kBorrowed && RequestOf(host, task) != nullptr &&
       ServedBy(host, task) == nullptr &&
       Lately(host, host.processes[task.info.process].link.side_job))
     SetCharge(host, task, {{}, Rule::kWake}, Role::kBorrowed);
-  Job* job = host.jobs.Find(task.task.calls);
+  Job* job = host.jobs.Find(task.duty.calls);
   if (job == nullptr) {
     // A worker's job must outlast the request that started it, until a wake says whose it is.
     const bool adrift =
-        task.task.role == Role::kChild && task.task.charge.edge.rule == Rule::kHandBack;
-    job = &AddJob(host, task, adrift ? nullptr : RequestOf(host, task), task.task.charge.edge);
+        task.duty.role == Role::kChild && task.duty.charge.edge.rule == Rule::kHandBack;
+    job = &AddJob(host, task, adrift ? nullptr : RequestOf(host, task), task.duty.charge.edge);
     job->link.confirmed = true;
-    if (task.task.role == Role::kBorrowed) job->link.began = host.now;
-    task.task.calls = job->self;
+    if (task.duty.role == Role::kBorrowed) job->link.began = host.now;
+    task.duty.calls = job->self;
   }
   return *job;
 }
@@ -129,14 +128,14 @@ Job& OwnJob(Host& host, Thread& task) {
 // A worker whose request was a guess, or did not wait for it, wakes the one that it was really
 // working for.
 void SettleDealt(Host& host, Thread& worker, const Thread& handler) {
-  const OpenHop* served = worker.task.role == Role::kBorrowed ? ServedBy(host, handler) : nullptr;
-  Job* job = served != nullptr ? host.jobs.Find(worker.task.calls) : nullptr;
+  const OpenHop* served = worker.duty.role == Role::kBorrowed ? ServedBy(host, handler) : nullptr;
+  Job* job = served != nullptr ? host.jobs.Find(worker.duty.calls) : nullptr;
   if (job == nullptr) return;
   OpenHop* hop = host.hops.Find(served->self);
   Process& process = host.processes[hop->process];
   const bool unawaited = ServedBy(host, worker) == nullptr;
-  if (!unawaited && worker.task.charge.edge.rule != Rule::kDealt) {
-    if (worker.task.lender == handler.id) NoteTurn(process, *hop, job->calls.size());
+  if (!unawaited && worker.duty.charge.edge.rule != Rule::kDealt) {
+    if (worker.duty.lender == handler.id) NoteTurn(process, *hop, job->calls.size());
     return;
   }
   // A handler that is not known to use workers may only be getting a pool's connection.
@@ -148,13 +147,13 @@ void SettleDealt(Host& host, Thread& worker, const Thread& handler) {
     Job& whole = *std::exchange(job, &LastTurn(host, process, *job, *hop));
     if (&whole != job && !unawaited) Attach(host, whole, nullptr, Rule::kHandBack);
     job->link.confirmed = true;
-    worker.task.calls = job->self;
+    worker.duty.calls = job->self;
   } else if (unawaited || !BeganAfter(host, *job, *hop)) {
     return;
   }
   Attach(host, *job, host.jobs.Find(hop->job), Rule::kHandBack);
-  worker.work.job = worker.task.charge.request = hop->job;
-  worker.task.lender = handler.id;
+  worker.work.TurnTo(worker.duty.charge.request = hop->job);
+  worker.duty.lender = handler.id;
 }
 
 void Serve(Host& host, Thread& task, Object* socket, uint32_t stream) {
@@ -172,7 +171,7 @@ void TakeOffer(Host& host, Thread& task, Charge offer) {
   Job* job = host.jobs.Find(offer.request);
   const OpenHop* hop = job != nullptr ? HopOf(host, *job) : nullptr;
   SetCharge(host, task, {hop != nullptr ? hop->job : Ref<Job>{}, offer.edge}, Role::kHandler);
-  if (job != nullptr && !job->hop) task.task.calls = job->self;
+  if (job != nullptr && !job->hop) task.duty.calls = job->self;
 }
 
 void Remember(std::vector<StreamClaim>& claims, StreamClaim claim) {
@@ -182,11 +181,11 @@ void Remember(std::vector<StreamClaim>& claims, StreamClaim claim) {
 
 // The stream's first frames may or may not have been written. Later messages change nothing.
 void Claim(Host& host, Object& socket, StreamClaim claim) {
-  if (!HasStream(socket, claim.stream)) return Remember(socket.tasks.claims, claim);
+  if (!HasStream(socket, claim.stream)) return Remember(socket.claims.waiting, claim);
   OpenCall* call = CallOfStream(host, socket, claim.stream);
   Job* job = host.jobs.Find(claim.job);
   if (call != nullptr && job != nullptr &&
-      (!socket.tasks.claimed || HopOf(host, *host.jobs.Find(call->job)) == nullptr)) {
+      (!socket.claims.claimed || HopOf(host, *host.jobs.Find(call->job)) == nullptr)) {
     MoveCall(host, *call, *job);
   }
 }
@@ -196,33 +195,41 @@ void SettleClaims(Host& host, Handle& connection) {
   if (socket == nullptr || connection.early_claims.empty()) return;
   for (const StreamClaim& claim : connection.early_claims) Claim(host, *socket, claim);
   connection.early_claims.clear();
-  socket->tasks.claimed = true;
+  socket->claims.claimed = true;
 }
 
 }  // namespace
 
+Handle& HandleOf(Host& host, Id process, uint32_t bits) {
+  const Id id = std::max<Id>(bits + static_cast<Id>(Mix(process)), 1);
+  Handle& handle = host.link.handles[id];
+  if (handle.process != process || handle.seen <= host.last_gap) handle = {id, process};
+  handle.seen = host.now;
+  return handle;
+}
+
 void TakeCharge(Host& host, Thread& task, OpenHop& hop) {
   // The reader of streams hands them on. Unless its library says to whom, that has to be guessed.
   const bool own = hop.stream == 0;
-  if (!own && task.task.only_reads) return;
+  if (!own && task.duty.only_reads) return;
   const OpenHop* earlier = ServedBy(host, task);
   if (own && earlier != nullptr && earlier->socket == hop.socket && earlier->stream == 0) return;
-  const Job* last = own && task.task.role == Role::kChild ? RequestOf(host, task) : nullptr;
+  const Job* last = own && task.duty.role == Role::kChild ? RequestOf(host, task) : nullptr;
   const OpenHop* before = last != nullptr ? host.hops.Find(last->hop) : nullptr;
   Thread* parent = before != nullptr && before->socket == hop.socket
                        ? host.threads.Find(before->handler)
                        : nullptr;
-  task.task.charge = {hop.job, own ? Rule::kRuntime : Rule::kWake};
-  task.task.calls = {};
-  task.task.role = Role::kHandler;
+  task.duty.charge = {hop.job, own ? Rule::kRuntime : Rule::kWake};
+  task.duty.calls = {};
+  task.duty.role = Role::kHandler;
   if (own) hop.handler = task.id;
   // A task that watched the connection for the last request's handler has read the next one for it.
-  if (parent == nullptr || parent->task.charge.request != last->self) return;
+  if (parent == nullptr || parent->duty.charge.request != last->self) return;
   hop.handler = parent->id;
   // That may go on after its reply. It is done when it reads the rest, if there is any.
   if (hop.request_size == 1) return;
   const bool goes_on = AnyCall(host, last->self, [&](const OpenCall& open) {
-    return open.job == parent->task.calls && open.call.start > before->end;
+    return open.job == parent->duty.calls && open.call.start > before->end;
   });
   ProcessLink& link = host.processes[hop.process].link;
   if (goes_on) link.went_on = host.now;
@@ -242,59 +249,59 @@ void NoteTaskReply(Host& host, Thread& task, const OpenHop& hop) {
 }
 
 void Inherit(Host& host, const Thread& parent, Thread& child) {
-  child.task.read_before =
-      parent.task.last_read != 0 ? parent.task.last_read : parent.task.read_before;
+  child.duty.read_before =
+      parent.task.last_read != 0 ? parent.task.last_read : parent.duty.read_before;
   const Job* request = RequestOf(host, parent);
   if (request == nullptr) return;
-  child.task.charge = parent.task.charge;
-  if (child.task.charge.edge.Proves() &&
+  child.duty.charge = parent.duty.charge;
+  if (child.duty.charge.edge.Proves() &&
       MayRelay(host.processes[child.info.process], *host.hops.Find(request->hop)))
-    child.task.charge.edge = Rule::kFork;
-  child.task.role = Role::kChild;
-  child.work.job = child.task.charge.request;
+    child.duty.charge.edge = Rule::kFork;
+  child.duty.role = Role::kChild;
+  child.work.TurnTo(child.duty.charge.request);
 }
 
 // A wake between requests may hand over a job, or only something that they share, such as a pool's
 // connection. A worker waits for its next job further out in its stack than for anything else.
 void NoteWaker(Host& host, Thread* waker, Thread& task, uint32_t depth) {
-  const bool resting = depth <= task.task.resting_depth;
-  const bool borrowed = task.task.role == Role::kBorrowed || task.task.role == Role::kReturned;
-  if (task.task.role == Role::kChild) task.task.lender = 0;
-  if (waker != nullptr && task.task.role == Role::kHandler) {
-    waker->task.role == Role::kChild ? NoteResult(host, *waker, task)
+  const bool resting = depth <= task.duty.resting_depth;
+  const bool borrowed = task.duty.role == Role::kBorrowed || task.duty.role == Role::kReturned;
+  if (task.duty.role == Role::kChild) task.duty.lender = 0;
+  if (waker != nullptr && task.duty.role == Role::kHandler) {
+    waker->duty.role == Role::kChild ? NoteResult(host, *waker, task)
                                      : SettleDealt(host, *waker, task);
   }
   if (waker == nullptr || RequestOf(host, *waker) == nullptr) {
     if (!borrowed) {
-      task.task.resting_depth = std::min(depth, task.task.resting_depth);
-    } else if (depth == task.task.resting_depth) {
+      task.duty.resting_depth = std::min(depth, task.duty.resting_depth);
+    } else if (depth == task.duty.resting_depth) {
       // What it does now is for no request. At another depth, the runtime may have interrupted it.
       SetCharge(host, task, {}, Role::kNone);
     }
     return;
   }
-  task.task.resting_depth = std::min(depth, task.task.resting_depth);
-  if (waker->task.role == Role::kReturned) return;
-  if (waker->task.charge.request == task.task.charge.request) {
-    if (waker->task.role == Role::kBorrowed && waker->task.lender == task.id) {
-      waker->task.role = Role::kReturned;
-      if (Job* job = host.jobs.Find(waker->task.calls)) job->link.finished = host.now;
+  task.duty.resting_depth = std::min(depth, task.duty.resting_depth);
+  if (waker->duty.role == Role::kReturned) return;
+  if (waker->duty.charge.request == task.duty.charge.request) {
+    if (waker->duty.role == Role::kBorrowed && waker->duty.lender == task.id) {
+      waker->duty.role = Role::kReturned;
+      if (Job* job = host.jobs.Find(waker->duty.calls)) job->link.finished = host.now;
     }
-    if (task.task.role == Role::kReturned) task.task.role = Role::kBorrowed;
+    if (task.duty.role == Role::kReturned) task.duty.role = Role::kBorrowed;
     return;
   }
   const OpenHop* hop = ServedBy(host, *waker);
-  if (!resting || hop == nullptr || task.task.role == Role::kHandler) return;
-  if (task.task.role == Role::kChild && ServedBy(host, task) != nullptr) {
+  if (!resting || hop == nullptr || task.duty.role == Role::kHandler) return;
+  if (task.duty.role == Role::kChild && ServedBy(host, task) != nullptr) {
     // It may be a worker that its request happened to start.
-    if (task.task.charge.edge.Proves())
-      SetCharge(host, task, {task.task.charge.request, Rule::kWake}, Role::kChild);
+    if (task.duty.charge.edge.Proves())
+      SetCharge(host, task, {task.duty.charge.request, Rule::kWake}, Role::kChild);
     return;
   }
   if (task.task.born > hop->read) return;
-  SetCharge(host, task, {waker->task.charge.request, Rule::kWake}, Role::kBorrowed);
-  task.task.lender = waker->id;
-  waker->task.helper = task.id;
+  SetCharge(host, task, {waker->duty.charge.request, Rule::kWake}, Role::kBorrowed);
+  task.duty.lender = waker->id;
+  waker->duty.helper = task.id;
 }
 
 void TakeLibraryStep(Host& host, Thread& task, const Event& event) {
@@ -302,16 +309,16 @@ void TakeLibraryStep(Host& host, Thread& task, const Event& event) {
   switch (static_cast<TaskStep>(event.flags)) {
     case TaskStep::kOffer:
       handle.offer.request = OwnJob(host, task).self;
-      handle.offer.edge = task.task.charge.edge;
+      handle.offer.edge = task.duty.charge.edge;
       break;
     case TaskStep::kTake:
       TakeOffer(host, task, std::exchange(handle.offer, {}));
       break;
     case TaskStep::kReadsFor:
-      if (const Id read = task.task.last_read != 0 ? task.task.last_read : task.task.read_before)
+      if (const Id read = task.task.last_read != 0 ? task.task.last_read : task.duty.read_before)
         handle.socket = read;
       SetCharge(host, task, {}, Role::kHandler);
-      task.task.only_reads = true;
+      task.duty.only_reads = true;
       SettleClaims(host, handle);
       break;
     case TaskStep::kServe:
@@ -341,13 +348,13 @@ void CheckUnreturnedTurns(Host& host, OpenHop& hop) {
 }
 
 bool SharesRequest(const Host& host, const Thread& task, const OpenCall& call) {
-  return call.job == task.task.calls ||
+  return call.job == task.duty.calls ||
          &RootOf(host, *host.jobs.Find(call.job)) == RequestOf(host, task);
 }
 
 Job& JobForTask(Host& host, Thread& task, Object& socket, uint32_t stream) {
-  if (!socket.tasks.claimed) return OwnJob(host, task);
-  std::vector<StreamClaim>& claims = socket.tasks.claims;
+  if (!socket.claims.claimed) return OwnJob(host, task);
+  std::vector<StreamClaim>& claims = socket.claims.waiting;
   const auto claim = std::ranges::find(claims, stream, &StreamClaim::stream);
   Job* job = claim != claims.end() ? host.jobs.Find(claim->job) : nullptr;
   // Streams begin in the order of their ids.

@@ -7,13 +7,17 @@ namespace stitch::slice {
 
 // The first job of the task's request, while that is open.
 inline Job* RequestOf(const Host& host, const Thread& task) {
-  return host.jobs.Find(task.task.charge.request);
+  return host.jobs.Find(task.duty.charge.request);
 }
 
 inline bool HandlesRequest(const Host& host, const Thread& task) {
   const Job* request = RequestOf(host, task);
   return request != nullptr && host.hops.Find(request->hop)->handler == task.id;
 }
+
+// What a handle of event/task.h stands for. It is blank if it is new, or if what was known of it
+// may have been overtaken unseen.
+Handle& HandleOf(Host& host, Id process, uint32_t bits);
 
 // The task has read some of the hop's request.
 void TakeCharge(Host& host, Thread& task, OpenHop& hop);

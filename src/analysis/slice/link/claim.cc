@@ -188,12 +188,13 @@ Job* StrandedJob(Host& host, const Thread& worker) {
 // In order. Some may have been freed again since, or be gone. Thousands of hung requests end
 // together, and one look at all threads does for them all.
 std::span<const std::pair<Nanos, Id>> FreedWithin(Host& host, Interval time) {
-  auto& [made, threads] = host.freed;
+  auto& [made, threads] = host.link.freed;
   if (made < time.end) {
     made = host.now;
     threads.clear();
     host.threads.ForEach([&](const Thread& thread) {
-      if (thread.link.freed != 0) host.freed.threads.emplace_back(thread.link.freed, thread.id);
+      if (thread.link.freed != 0)
+        host.link.freed.threads.emplace_back(thread.link.freed, thread.id);
     });
     std::ranges::sort(threads);
   }

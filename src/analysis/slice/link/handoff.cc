@@ -40,7 +40,7 @@ Job* Finish(Host& host, Thread& helper) {
   job->link.prompted = false;
   job->link.ticket = 0;
   helper.link.freed = host.now;
-  if (!helper.link.forked) helper.work.job = {};
+  if (!helper.link.forked) helper.work.TurnTo({});
   return job;
 }
 
@@ -130,7 +130,7 @@ void Deliver(Host& host, Thread& thread, Object& channel, const Message& message
 
 void FindPeer(Host& host, Object& end) {
   if (end.channel.peer != 0) return;
-  std::vector<Id>& ends = host.lone_ends;
+  std::vector<Id>& ends = host.link.lone_ends;
   const auto found = std::ranges::find_if(ends, [&](Id id) {
     const Object* other = host.objects.Find(id);
     return other != nullptr && id != end.id && other->info.key == end.info.key;
@@ -221,26 +221,27 @@ void CheckInbox(Host& host, Thread& thread) {
   });
 }
 
-void NoteSleeper(Host& host, Thread& thread, Futex& futex) {
+void NoteSleeper(Host& host, Thread& thread, Sleepers& sleepers) {
   thread.link.parked = host.now;
-  futex.by_owners |= thread.link.serving > 0;
-  if (futex.by_helpers || !IsHelper(thread)) return;
+  sleepers.owners |= thread.link.serving > 0;
+  if (sleepers.helpers || !IsHelper(thread)) return;
   const Job* job = host.jobs.Find(thread.work.job);
-  futex.by_helpers =
-      (job != nullptr && job->waiting > 0) || (futex.by_owners && thread.link.tasked != 0);
+  sleepers.helpers =
+      (job != nullptr && job->waiting > 0) || (sleepers.owners && thread.link.tasked != 0);
 }
 
 void HandOffByWake(Host& host, Thread& waker, Thread& thread) {
   // What threads sleep on in the middle of their own work, such as an interpreter's lock, carries
   // none.
-  Futex& futex = host.objects[thread.object].futex;
-  futex.feed = false;
+  Object& awaited = host.objects[thread.object];
+  const Sleepers sleepers = awaited.sleepers;
+  NoteFeed(awaited, false);
   StampWake(host, waker, thread);
-  if (futex.by_helpers && futex.shared) return;
+  if (sleepers.helpers && awaited.futex.shared) return;
   if (DeliverAnswer(host, waker, thread)) return;
   if (Migrates(host.processes[thread.info.process])) return HintAtRequest(host, waker, thread);
   if (IsHelper(waker)) {
-    ForgetWork(thread, futex);
+    ForgetWork(thread, sleepers);
     const Relays& relays = host.processes[thread.info.process].link.relays;
     const OpenCall* answered = host.calls.Find(LastAnswered(relays));
     const Thread* caller = answered != nullptr ? host.threads.Find(answered->thread) : nullptr;
@@ -253,18 +254,18 @@ void HandOffByWake(Host& host, Thread& waker, Thread& thread) {
     return;
   }
   const bool fed = waker.link.reads_requests || (waker.link.replies && !thread.link.replies);
-  if (!fed || futex.by_owners) return;
+  if (!fed || sleepers.owners) return;
   // In a pool whose threads take turns at both roles, the waker is in the middle of a request.
   if (thread.link.reads_requests && (waker.link.serving != 1 || waker.work.resumed != 0)) return;
   thread.link.lent = thread.link.reads_requests;
   thread.link.fed = host.now;
   const Job* job = LiveJob(host, thread.work.job);
   if (job != nullptr && (thread.link.replies ? !job->calls.empty() : job->waiting > 0)) return;
-  futex.feed = true;
+  NoteFeed(awaited, true);
   MarkPause(host, thread, thread.entered);
   MarkResume(thread, host.now);
   Reclassify(thread, State::kWait, State::kIdle);
-  thread.work.job = {};
+  thread.work.TurnTo({});
   thread.link.forked = false;
   thread.link.began = 0;
   thread.link.freed = host.now;
@@ -284,7 +285,7 @@ void NoteLetThrough(Host& host, Thread& holder, const Thread& waiter) {
 }
 
 void Fork(Host& host, Thread& parent, Thread& child) {
-  child.work.marked = host.now;
+  child.work.BeginAt(host.now);
   Job* job = LiveJob(host, parent.work.job);
   if (job == nullptr || parent.work.resumed != 0) return;
   MarkInput(host, child, AddJob(host, child, job, Rule::kFork), host.now);

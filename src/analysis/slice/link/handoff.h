@@ -17,7 +17,7 @@ void ExitChannelRead(Host& host, Thread& thread, Object& channel, const Event& e
 void CheckInbox(Host& host, Thread& thread);
 
 // The thread is about to sleep on a futex that is no lock.
-void NoteSleeper(Host& host, Thread& thread, Futex& futex);
+void NoteSleeper(Host& host, Thread& thread, Sleepers& sleepers);
 // `waker` ended the thread's wait on a futex that is no lock.
 void HandOffByWake(Host& host, Thread& waker, Thread& thread);
 

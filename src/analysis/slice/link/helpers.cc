@@ -123,7 +123,7 @@ bool GaveUpAWait(Host& host, const OpenHop& hop) {
       hop.read, hop.serving ? host.now : hop.end, [&](Nanos, Nanos, const Activity& activity) {
         if (activity.state != State::kTimer && activity.state != State::kWait) return true;
         const Object* awaited = host.objects.Find(activity.object);
-        if (awaited != nullptr && awaited->futex.by_helpers) return true;
+        if (awaited != nullptr && awaited->sleepers.helpers) return true;
         expired = activity.state == State::kTimer;
         return false;
       });

@@ -35,7 +35,7 @@ void AddInput(Host& host, Thread& thread, Job& job) {
   }
   job.link.ticket = 0;
   DropVoidInputs(host, thread);
-  job.link.ticket = host.tickets = std::max(host.tickets, kOldestTicket) + 1;
+  job.link.ticket = host.link.tickets = std::max(host.link.tickets, kOldestTicket) + 1;
   job.link.turn = thread.link.turn;
   thread.link.inputs.emplace_back() = {job.self, job.link.ticket};
 }

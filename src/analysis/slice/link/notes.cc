@@ -66,6 +66,14 @@ bool RelaysLaterRequest(Host& host, const Thread& thread, const OpenCall& last) 
 
 }  // namespace
 
+void NoteRing(Host& host, const Thread& thread, Op op) {
+  Process& process = host.processes[thread.info.process];
+  const bool idle = thread.link.serving == 0 && !MayBeReplying(host, process);
+  process.link.uses_uring |= op != Op::kUring || (thread.slept && thread.link.reads_requests &&
+                                                  (idle || thread.link.juggles));
+  process.seen = host.now;
+}
+
 void NoteRequestRead(Host& host, Thread& thread, OpenHop& hop) {
   hop.overtaken = kNever;
   hop.let_go = thread.link.drained = 0;
@@ -97,7 +105,7 @@ void NoteAbandoned(Host& host, const OpenHop& hop) {
 void NoteLateReply(Host& host, Thread& thread) {
   if (!thread.link.replies || thread.link.reads_requests) return;
   CloseSlice(host, thread);
-  thread.work.job = {};
+  thread.work.TurnTo({});
 }
 
 void NoteUnseenRequest(Host& host, Thread& thread) {

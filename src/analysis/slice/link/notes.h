@@ -1,4 +1,4 @@
-// All that exchange/ tells this folder of requests and calls, and asks it about threads.
+// All that other folders tell this one of requests and calls, and ask it about threads.
 #pragma once
 
 #include "analysis/slice/host.h"
@@ -10,6 +10,20 @@
 #include "analysis/slice/link/timers.h"
 
 namespace stitch::slice {
+
+// A ring hides the order of a process's steps if it moves sockets' bytes, or is where a loop waits.
+// One that is for files does not.
+void NoteRing(Host& host, const Thread& thread, Op op);
+// The thread has found nothing to read there.
+inline void NoteDrained(Host& host, Thread& thread, Id object) {
+  thread.link.drained = object;
+  if (thread.link.prompts.inherited + thread.link.prompts.taken != 0) [[unlikely]]
+    NoteCheck(host, thread, object);
+}
+// It has left a wait on a futex.
+inline void NoteRoused(Thread& thread, Nanos time) {
+  if (thread.link.began == 0) thread.link.began = time;
+}
 
 // At a server.
 
@@ -82,7 +96,7 @@ inline bool HasNoNewInput(const Thread& thread) {
 
 // The thread has read from a server.
 inline void NoteServerRead(const Host& host, Thread& thread) {
-  if (thread.slept) thread.link.round = host.tickets;
+  if (thread.slept) thread.link.round = host.link.tickets;
 }
 // That was on a connection that takes turns, and has a call or not.
 inline void NoteHeardFrom(const Host& host, Thread& thread, const Object& connection, bool called) {

@@ -24,7 +24,7 @@ bool PassedWork(Host& host, const Activity& sleep) {
     return false;
   }
   const Object* awaited = host.objects.Find(sleep.object);
-  return awaited == nullptr || !awaited->futex.by_owners;
+  return awaited == nullptr || !awaited->sleepers.owners;
 }
 
 // Whether a chain of wakes within `time` leads from one thread to the other.

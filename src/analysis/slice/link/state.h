@@ -7,6 +7,7 @@
 #include "analysis/slice/link/habits.h"
 #include "analysis/slice/link/likelihood.h"
 #include "analysis/slice/link/loose_calls.h"
+#include "analysis/slice/pool.h"
 #include "analysis/slice/work/work.h"
 
 namespace stitch::slice {
@@ -52,6 +53,18 @@ struct CalledFor {
 };
 
 struct ThreadLink {
+  // Others may read `inputs`, `polled`, `drained`, `lookups`, `tasked`, `serving`,
+  // `reads_requests`, `juggles`, `replies`, `posts`, `lent` and `heard`.
+  void TakeInput(bool for_same_job) {
+    forked &= for_same_job;
+    timed_out = rang = false;
+  }
+  void LookForWork(uint64_t last_ticket) {
+    round = last_ticket;
+    ++turn;
+    timed_out = false;
+  }
+
   std::vector<Input> inputs;
   uint64_t round = 0;              // Inputs with a later ticket came since it last looked for work.
   uint32_t turn = 0;               // How often it has looked for work.
@@ -108,6 +121,61 @@ struct ThreadLink {
   Id heard_on = 0;
 };
 
+// The request that a task works for.
+struct Charge {
+  Ref<Job> request;  // The first job of its hop.
+  Edge edge;
+};
+
+enum class Role : uint8_t {
+  kNone,
+  kHandler,   // It reads its requests, or a library says which it has. No wake changes that.
+  kChild,     // It was started for the request.
+  kBorrowed,  // It was resting, and a task of the request woke it.
+  kReturned,  // And it has since woken that one.
+};
+
+// What a task is doing for whom: see charges.h.
+struct Duty {
+  // Others may read `charge`, `role` and `calls`.
+  Charge charge;
+  Role role = Role::kNone;
+  Id lender = 0;                        // Of a child: whom it has woken since it was last woken.
+  Id helper = 0;                        // The last of which it was the lender.
+  Ref<Job> calls;                       // The job under which it makes them.
+  uint32_t resting_depth = UINT32_MAX;  // The least stack with which it has been woken.
+  Id read_before = 0;       // By the tasks that led to it, whose buffer it may have been given.
+  bool only_reads = false;  // Its library tells who serves the streams that it reads.
+};
+
+// Who has slept on a futex that is no lock.
+struct Sleepers {
+  bool owners = false;   // A thread in the middle of a request that it read.
+  bool helpers = false;  // A helper as well, or one in the middle of a call.
+};
+
+// A task has said that a call which another will write is its own.
+struct StreamClaim {
+  uint32_t stream = 0;
+  Ref<Job> job;
+};
+
+// What a handle of event/task.h last stood for.
+struct Handle {
+  Id id = 0;
+  Id process = 0;
+  Nanos seen = 0;
+  Id task = 0;
+  Id socket = 0;
+  Charge offer;  // Its `request` is the job under which the offerer makes its calls.
+  std::vector<StreamClaim> early_claims;  // Made while `socket` was not known.
+};
+
+struct StreamClaims {
+  bool claimed = false;  // Its calls are, so their writer's own request means nothing.
+  std::vector<StreamClaim> waiting;
+};
+
 struct Message {
   Ref<Job> job;
   Id writer = 0;
@@ -118,6 +186,7 @@ struct Message {
 
 // A pipe, an eventfd or a socket pair.
 struct Channel {
+  // Others may read `peer`.
   std::vector<Message> messages;
   uint32_t written = 0;  // The end of the last write that has returned.
   Id reader = 0;
@@ -176,7 +245,16 @@ struct FreedIndex {
   std::vector<std::pair<Nanos, Id>> threads;
 };
 
+struct HostLink {
+  // Others may read `tickets`.
+  IdTable<Handle> handles;
+  FreedIndex freed;
+  std::vector<Id> lone_ends;  // Of socket pairs whose other end has not been seen.
+  uint64_t tickets = 0;
+};
+
 struct ProcessLink {
+  // Others may read `relays`, `has_helpers`, `moves` and `last_writer`.
   Habits habits;
   Relays relays;
   LooseCalls loose;

@@ -143,8 +143,8 @@ void GiveWork(Host& host, const Thread& giver, Thread& helper, bool starts) {
   if (link.fetching.size() < kMostFetching) link.fetching.push_back(helper.id);
 }
 
-void ForgetWork(Thread& helper, const Futex& futex) {
-  if (!helper.link.given.since_birth && !futex.by_owners && !futex.by_helpers)
+void ForgetWork(Thread& helper, Sleepers sleepers) {
+  if (!helper.link.given.since_birth && !sleepers.owners && !sleepers.helpers)
     helper.link.given = {};
 }
 
@@ -155,7 +155,7 @@ void NoteThreadsEnd(Host& host, const Thread& thread) {
 
 bool AwaitsAnother(Host& host, const Thread& thread) {
   const Object* awaited = thread.op == Op::kFutexWait ? host.objects.Find(thread.object) : nullptr;
-  return awaited != nullptr && !thread.sched.wants_lock && !awaited->futex.by_helpers;
+  return awaited != nullptr && !thread.sched.wants_lock && !awaited->sleepers.helpers;
 }
 
 bool HasOneJob(Host& host, const Thread& helper) {

@@ -15,7 +15,7 @@ using Tie = std::optional<OpenHop*>;
 // `giver` has started the helper, or else woken it for work.
 void GiveWork(Host& host, const Thread& giver, Thread& helper, bool starts);
 // Another helper has woken it, which may be for any work.
-void ForgetWork(Thread& helper, const Futex& futex);
+void ForgetWork(Thread& helper, Sleepers sleepers);
 void NoteThreadsEnd(Host& host, const Thread& thread);
 // Whether the thread sleeps until another has something for it.
 bool AwaitsAnother(Host& host, const Thread& thread);

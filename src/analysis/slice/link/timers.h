@@ -25,6 +25,7 @@ inline void NoteTimeout(Thread& thread, const Event& event) {
 // `event` is the exit from a poll.
 inline void NoteReady(Thread& thread, const Event& event) {
   thread.link.polled = event.time;
+  thread.link.timed_out = event.value == 0;
   thread.link.naps += thread.slept || (event.value == 0 && !thread.link.glances);
   if (thread.slept) {
     thread.link.idled = event.time;

@@ -13,6 +13,9 @@ void NoteShortage(Host& host, const Thread& thread, const Event& exit);
 // Gives that as a reason in a hop that failed meanwhile, or that waited to be accepted.
 void NameShortage(const Host& host, const OpenHop& open, Interval hop, std::span<Share> shares);
 
+inline void NoteDialler(const Thread& thread, Object& socket) {
+  socket.path.dialler = thread.info.process;
+}
 // Its connect was refused, whether or not that was for a request.
 void NoteLostServer(Host& host, const Object& socket);
 

@@ -78,6 +78,7 @@ struct Outlasting {
 };
 
 struct ThreadPath {
+  // Others may read `asking`.
   Nanos read = 0;             // When it last did.
   Id asking = 0;              // The connection of its last call.
   Id last_connection = 0;     // On which it read an answer, if it has made no call or reply since.
@@ -93,6 +94,7 @@ struct ProcessPath {
 };
 
 struct SocketPath {
+  // Others may read `wrote`, `asker`, `unsent`, `heard` and `last_byte`.
   Nanos wrote = 0;        // Entry to the last write.
   uint32_t position = 0;  // Its bytes.
   uint32_t size = 0;
@@ -188,6 +190,7 @@ struct RunningSums {
 };
 
 struct HostPath {
+  // Others may read `readings` and `sums`.
   Bookmark among_readings;
   std::vector<Reading> readings;  // By time, as are the next three.
   std::vector<Writing> replies;

@@ -76,7 +76,7 @@ std::vector<Stuck> BothEndsOfEachEndpoint(std::span<const Stuck> by_age) {
 // A request whose answer its loop leaves unread waits for that loop, and no longer for its callee.
 void FindUnreadAnswers(Host& host, std::span<Stuck> stuck) {
   absl::flat_hash_map<uint64_t, Nanos> arrived;  // By connection.
-  for (const Id id : host.unread) {
+  for (const Id id : host.exchange.unread) {
     const Object* object = host.objects.Find(id);
     if (object == nullptr || object->info.accepted || ArrivalsAt(*object).empty()) continue;
     const Nanos time = ArrivalsAt(*object)[0].time;

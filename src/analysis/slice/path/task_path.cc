@@ -162,7 +162,7 @@ void PathFinder::WalkParked(Nanos begin, const Activity& wait, bool ended, int d
     // The request hangs, perhaps because a task that it started does.
     for (const Slice& slice : work_->slices | std::views::reverse | std::views::take(kLookBack)) {
       const Thread* other = host_.threads.Find(slice.thread);
-      if (other != nullptr && other->id != id && other->task.role == Role::kChild &&
+      if (other != nullptr && other->id != id && other->duty.role == Role::kChild &&
           (other->sched.state == State::kMutex || other->sched.state == State::kDisk))
         return WalkTask(other->id, begin, depth + 1);
     }

@@ -100,6 +100,11 @@ void ChargeForSpans(Host& host, int spans);
 // The write that ended the hop, if it is to have a trail.
 std::optional<Writing> TakeReply(Host& host, const OpenHop& hop);
 
+// The writes of no hop that are to have one.
+inline std::vector<Writing> TakeMessages(Host& host) {
+  return std::exchange(host.path.messages, {});
+}
+
 // What `thread` went on with after a sleep that no thread ended, by `until`. Null if nothing.
 const Reading* FindInput(Host& host, const Thread& thread, Interval sleep, Nanos until);
 // The read with which a loop went on at `time`, or else its last one just before. Null if none.

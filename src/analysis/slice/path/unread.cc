@@ -70,7 +70,7 @@ void FindReaders(Host& host, Servers& servers) {
 
 std::vector<Unread> FindUnreadRequests(Host& host) {
   std::vector<Unread> unread;
-  for (const Id id : host.unread) {
+  for (const Id id : host.exchange.unread) {
     const Object* object = host.objects.Find(id);
     if (object != nullptr && IsUnreadRequest(host, *object) &&
         host.now - ArrivalsAt(*object)[0].time >= kStuckAfter) {

@@ -168,7 +168,7 @@ bool IgnoredInput(Host& host, const Thread& waker, const Thread& loop) {
       host.now - loop.entered < kLongWait) {
     return false;
   }
-  return std::ranges::any_of(host.unread, [&](Id id) {
+  return std::ranges::any_of(host.exchange.unread, [&](Id id) {
     const Object* socket = host.objects.Find(id);
     return socket != nullptr && !socket->closed && !ArrivalsAt(*socket).empty() &&
            (socket->user == loop.info.process || (socket->user == 0 && socket->info.accepted)) &&
@@ -604,7 +604,7 @@ const Thread* DeadlockedBy(Host& host, const Thread& waiter) {
   return nullptr;
 }
 
-Futex& EnterFutexWait(Host& host, Thread& thread, const Event& event) {
+Object& EnterFutexWait(Host& host, Thread& thread, const Event& event) {
   Object& object = FutexOf(host, thread, event);
   Futex& futex = object.futex;
   NoteSleeper(host, futex, thread, event);
@@ -629,7 +629,7 @@ Futex& EnterFutexWait(Host& host, Thread& thread, const Event& event) {
   if (futex.acquirer == thread.id) futex.acquirer = 0;
   if (futex.waiters++ == 0 && event.time - futex.left >= kLongestRetry) futex.released = event.time;
   thread.sched.queued = true;
-  return futex;
+  return object;
 }
 
 void ExitFutexWait(Host& host, Thread& thread, const Event& event) {
@@ -650,6 +650,15 @@ void ExitFutexWait(Host& host, Thread& thread, const Event& event) {
   if (thread.slept && (thread.sched.wants_lock || event.value == -ETIMEDOUT))
     thread.sched.retry = thread.object;
   thread.sched.wants_lock = false;
+}
+
+void TakeBackLockWait(Host& host, Thread& task) {
+  if (task.op != Op::kFutexWait) return;
+  task.sched.wants_lock = false;
+  ExitFutexWait(host, task, {.time = host.now});
+  task.op = Op::kOther;
+  if (task.sched.state == State::kMutex)
+    NoteStep(task, task.sched.timeline.back().start, {.state = State::kWait});
 }
 
 void EnterFutexWake(Host& host, Thread& thread, const Event& event) {

@@ -5,6 +5,24 @@
 
 namespace stitch::slice {
 
+// For upkeep.h, which forgets and coarsens them.
+inline Timeline& HistoryOf(Thread& thread) { return thread.sched.timeline; }
+inline std::array<Timeline*, 2> HistoryOf(Object& lock) {
+  return {&lock.futex.holders, &lock.futex.long_holders};
+}
+
+// For tasks/, which is told a task's steps by its scheduler and not by the kernel.
+inline void NoteStep(Thread& task, Nanos time, Activity activity) {
+  Timeline& timeline = task.sched.timeline;
+  task.sched.state = activity.state;
+  timeline.Append(timeline.empty() ? time : std::max(time, timeline.back().start), activity);
+}
+inline void NoteWoken(Thread& task, Nanos time) { task.sched.woken = time; }
+inline void NoteDispatched(Thread& task, Nanos time) { task.sched.dispatched = time; }
+inline Activity& LastSleep(Thread& task) { return task.sched.timeline.back().activity; }
+// Its last wait for a lock ended before it parked, so this wait is for something else.
+void TakeBackLockWait(Host& host, Thread& task);
+
 bool IsEpoll(uint16_t syscall);
 
 // The connection on which the sleeping thread awaits an answer, or null.
@@ -72,7 +90,10 @@ void AddSilence(Thread& thread, const Silence& silence);
 // A freezer had caught the thread in its last sleep, which only the thaw ended.
 void NoteOverslept(Host& host, Id sleeper);
 
-Futex& EnterFutexWait(Host& host, Thread& thread, const Event& event);
+// Whether the thread that the futex is waking was waiting for work.
+inline void NoteFeed(Object& awaited, bool feed) { awaited.futex.feed = feed; }
+// Returns the futex.
+Object& EnterFutexWait(Host& host, Thread& thread, const Event& event);
 void ExitFutexWait(Host& host, Thread& thread, const Event& event);
 void EnterFutexWake(Host& host, Thread& thread, const Event& event);
 

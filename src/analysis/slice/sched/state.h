@@ -23,6 +23,8 @@ struct FileRange {
 };
 
 struct ThreadSched {
+  // Others may read `state`, `wants_lock`, `awaited`, `woken`, `rested`, `dispatched`,
+  // `timeline`, `told`, `epolled`, `polled`, `poller_polled`, `silences` and `unlocked`.
   State state = State::kUnknown;
 
   // Of the last system call other than Op::kOther.
@@ -63,6 +65,8 @@ struct ThreadSched {
 };
 
 struct Futex {
+  // Others may read `holders`, `long_holders`, `released`, `for_readers`, `acquirer`, `shared`,
+  // `counter`, `odd`, `relay`, `feed` and `offset`.
   // A file has in `holders` only who had all of it to itself, or State::kWoken while it was free.
   Timeline holders;  // While it had waiters: who held it, as `other`, and what that thread did.
   Timeline long_holders;  // The same, with the short holds left unknown.
@@ -81,12 +85,10 @@ struct Futex {
   bool shared = false;   // More than one thread has slept on it.
   bool counter = false;  // It has had values that no lock's word has.
   bool may_be_rwlock = false;
-  bool odd = false;         // It was last slept on as -1.
-  bool relay = false;       // It is no lock's word, but its sleepers have formed a convoy.
-  bool by_owners = false;   // A thread has slept on it in the middle of a request that it read.
-  bool by_helpers = false;  // So has a helper, or one has slept on it in the middle of a call.
-  bool feed = false;        // The last thread that it woke was waiting for work.
-  uint8_t offset = 0;       // From the start of the lock to this word.
+  bool odd = false;    // It was last slept on as -1.
+  bool relay = false;  // It is no lock's word, but its sleepers have formed a convoy.
+  bool feed = false;   // The last thread that it woke was waiting for work.
+  uint8_t offset = 0;  // From the start of the lock to this word.
 };
 
 // Whether a futex that is no lock still stands for something that threads take in turn, such as a
@@ -102,6 +104,7 @@ struct Passage {
 
 // Of a process that was seen to be forked: see shifts.h.
 struct Shift {
+  // Others may read `first_thread`, `relieved` and `ready`.
   Id first_thread = 0;
   Id parent = 0;
   Id relieved = 0;            // The worker that had ended last, of the same parent.
@@ -132,6 +135,7 @@ struct Rival {
 };
 
 struct HostSched {
+  // Others may read `rivals` and `last_ready`.
   std::vector<Rival> rivals;  // By time.
   FileLocks file_locks;
   Nanos last_ready = 0;  // Of any Shift.

@@ -197,6 +197,7 @@ class Timeline {
   Span& operator[](size_t index) { return spans_[index]; }
   const Span& operator[](size_t index) const { return spans_[index]; }
   Span& back() { return spans_.back(); }
+  const Span& back() const { return spans_.back(); }
 
   template <typename Archive>
   void Transfer(Archive& archive) {

@@ -33,7 +33,7 @@ auto Fields(Is<Thread> auto& thread) {
       thread.work.idle_events, thread.work.job, thread.work.marked, thread.work.attached,
       thread.work.resumed, thread.link.inputs, thread.link.reads_requests, thread.link.juggles,
       thread.link.replies, thread.link.posts, thread.carrier.task, thread.task.carrier,
-      thread.task.charge.request, thread.task.role, thread.task.only_reads, thread.task.awaited);
+      thread.duty.charge.request, thread.duty.role, thread.duty.only_reads, thread.task.awaited);
 }
 
 auto Fields(Is<OpenReply> auto& reply) {
@@ -95,7 +95,7 @@ auto Fields(Is<StreamState> auto& state, Ledger& ledger) {
   return std::tie(host.now, state.next_tick, state.ended, state.first, state.lost, name,
                   clock_offset, host.gaps, host.last_gap, next_window, windows, ledger.arrived,
                   ledger.in_graphs, ledger.unmatched, ledger.lost, host.threads, host.objects,
-                  host.tasks.handles, host.tasks.started, host.hops, host.jobs, host.calls,
+                  host.link.handles, host.tasks.started, host.hops, host.jobs, host.calls,
                   host.exchange.has_states, state.foresight.until, state.foresight.batches);
 }
 

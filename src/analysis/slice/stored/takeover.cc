@@ -29,7 +29,7 @@ void Index(Host& host) {
     object.info.id = object.id;
     if (SocketOf(object).left != 0) SocketOf(object).phase = Phase::kPeerLeft;
     SocketOf(object).listed = !SocketOf(object).arrivals.empty();
-    if (SocketOf(object).listed) host.unread.push_back(object.id);
+    if (SocketOf(object).listed) host.exchange.unread.push_back(object.id);
   });
   std::vector<OpenHop*> hops;
   host.hops.ForEach([&](OpenHop& hop) { hops.push_back(&hop); });

@@ -20,8 +20,8 @@ void Read(Untagged& in, Thread& thread) {
   ThreadInfo& info = thread.info;
   in(info.id, info.process, info.tid, info.pid, info.traced, info.name, info.tier, info.inner_pid,
      info.unit, info.task);
-  in(thread.task.carrier, Skip{1}, thread.task.charge.request, Skip{2}, thread.task.role, Skip{7},
-     thread.task.only_reads, Skip{1}, thread.task.awaited, in.SkipSince(7, 1));
+  in(thread.task.carrier, Skip{1}, thread.duty.charge.request, Skip{2}, thread.duty.role, Skip{7},
+     thread.duty.only_reads, Skip{1}, thread.task.awaited, in.SkipSince(7, 1));
 }
 
 void Read(Untagged& in, OpenReply& reply) {
@@ -102,7 +102,7 @@ void ReadVersions5To8(Untagged& in, Host& host) {
   // Samples, and recent reads and writes.
   in(SkipList{5}, SkipList{in.Since(7) ? 8U : 7U}, SkipList{8}, SkipList{8}, SkipList{5},
      SkipList{4}, Skip{2});
-  in.ReadList(host.tasks.handles, [&](Handle& handle) {
+  in.ReadList(host.link.handles, [&](Handle& handle) {
     in(handle.id, handle.process, handle.seen, handle.task, handle.socket, Skip{4}, SkipList{3});
   });
   in(host.tasks.started);

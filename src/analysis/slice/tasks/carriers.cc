@@ -5,7 +5,6 @@
 
 #include "analysis/slice/connections.h"
 #include "analysis/slice/link/charges.h"
-#include "analysis/slice/link/handles.h"
 #include "analysis/slice/sched/activity.h"
 #include "analysis/slice/work/jobs.h"
 #include "trace/event/task.h"
@@ -21,12 +20,6 @@ constexpr size_t kMaxThrottlings = 256;  // 25 s of a quota's usual periods.
 constexpr size_t kMaxHolds = 256;
 constexpr size_t kMaxPauses = 8;
 constexpr size_t kMaxSpansOfQueue = 16;
-
-void Become(Thread& task, Nanos time, Activity activity) {
-  Timeline& timeline = task.sched.timeline;
-  task.sched.state = activity.state;
-  timeline.Append(timeline.empty() ? time : std::max(time, timeline.back().start), activity);
-}
 
 // As a sample would, says where or why the task has slept since `begin`.
 void NoteSleep(Host& host, const Thread& task, Nanos begin, Id stack, Reason reason) {
@@ -45,7 +38,7 @@ void NoteSleep(Host& host, const Thread& task, Nanos begin, Id stack, Reason rea
   size_t first = timeline.size();
   while (first > 0 && timeline[first - 1].start > carrier.carrier.mirrored) --first;
   for (; first < timeline.size(); ++first)
-    Become(task, timeline[first].start, timeline[first].activity);
+    NoteStep(task, timeline[first].start, timeline[first].activity);
   // A span that has only just begun may yet be replaced.
   if (!timeline.empty())
     carrier.carrier.mirrored = std::max(carrier.carrier.mirrored, timeline[first - 1].start - 1);
@@ -53,10 +46,10 @@ void NoteSleep(Host& host, const Thread& task, Nanos begin, Id stack, Reason rea
 
 // What happens to a carrier happens to the task on it. Between most events nothing has.
 [[gnu::always_inline]] inline void Mirror(Thread& carrier, Thread& task) {
-  Timeline& timeline = carrier.sched.timeline;
+  const Timeline& timeline = carrier.sched.timeline;
   if (timeline.empty() || timeline.back().start <= carrier.carrier.mirrored) return;
   const Span& last = timeline.back();
-  Timeline& copy = task.sched.timeline;
+  const Timeline& copy = task.sched.timeline;
   if (last.start - 1 != carrier.carrier.mirrored || copy.empty() ||
       copy.back().start < last.start || copy.back().activity != last.activity ||
       task.sched.state != last.activity.state) {
@@ -75,20 +68,19 @@ Event FutexCall(const Host& host, Thread& task, Op op, Id lock) {
 // else, and what it waits for shows in what it did last.
 void Park(Host& host, Thread& carrier, Thread& task) {
   if (!std::exchange(carrier.carrier.mounted, false)) return;
-  task.work.events += std::exchange(carrier.work.events, {});
+  task.work.TakeEvents(carrier.work);
   const Object* awaited = host.objects.Find(task.task.awaited);
   if (task.task.awaits_io) {
-    Become(task, host.now, {.state = awaited != nullptr ? State::kSocket : State::kIdle});
+    NoteStep(task, host.now, {.state = awaited != nullptr ? State::kSocket : State::kIdle});
   } else if (awaited != nullptr) {
     EnterFutexWait(host, task, FutexCall(host, task, Op::kFutexWait, awaited->id));
     SwitchOut(host, task, {.time = host.now, .flags = static_cast<uint8_t>(Off::kSleeping)});
   } else {
-    Become(task, host.now, {.state = State::kWait});
+    NoteStep(task, host.now, {.state = State::kWait});
   }
   CloseSlice(host, task);
-  task.work.attached = false;
-  if (task.work.job != task.task.calls || !task.task.calls)
-    task.work.job = task.task.charge.request;
+  const bool calling = task.duty.calls && task.work.job == task.duty.calls;
+  task.work.Suspend(calling ? task.duty.calls : task.duty.charge.request);
   if (task.task.awaits_io && awaited != nullptr && awaited->info.accepted)
     MarkPause(host, task, host.now);
 }
@@ -96,16 +88,6 @@ void Park(Host& host, Thread& carrier, Thread& task) {
 void ParkIfMounted(Host& host, Thread& task) {
   Thread* carrier = host.threads.Find(task.task.carrier);
   if (carrier != nullptr && carrier->carrier.task == task.id) Park(host, *carrier, task);
-}
-
-// Its last wait for a lock ended before it parked, so this wait is for something else.
-[[gnu::noinline]] void TakeBackLockWait(Host& host, Thread& task) {
-  if (task.op != Op::kFutexWait) return;
-  task.sched.wants_lock = false;
-  ExitFutexWait(host, task, {.time = host.now});
-  task.op = Op::kOther;
-  if (task.sched.state == State::kMutex)
-    Become(task, task.sched.timeline.back().start, {.state = State::kWait});
 }
 
 // The carrier has just got a CPU back.
@@ -145,13 +127,13 @@ void EndPause(Host& host, ProcessTasks& process) {
 // process was stopped.
 void Queue(Host& host, Thread& task, const Thread& carrier, Nanos ready) {
   const Activity unexplained = {.state = State::kWoken};
-  Become(task, ready, unexplained);
+  NoteStep(task, ready, unexplained);
   if (host.now - ready < kShortestQueue) return;
   const ProcessTasks& process = host.processes[task.info.process].tasks;
   const auto throttled_until = [&](Nanos begin, Nanos end, const Activity& otherwise) {
     for (const Throttling& stop : process.ThrottlingsIn(begin, end)) {
-      Become(task, stop.begin, {.state = State::kThrottled});
-      Become(task, std::min(stop.end, end), otherwise);
+      NoteStep(task, stop.begin, {.state = State::kThrottled});
+      NoteStep(task, std::min(stop.end, end), otherwise);
     }
   };
   for (const Pause& pause : process.pauses) {
@@ -162,9 +144,9 @@ void Queue(Host& host, Thread& task, const Thread& carrier, Nanos ready) {
         .state = State::kStalled,
         .reason = pause.asker != 0 ? Reason::kAllTasksStopped : Reason::kGarbageCollection};
     throttled_until(ready, paused, unexplained);
-    Become(task, paused, stopped);
+    NoteStep(task, paused, stopped);
     throttled_until(paused, pause.end, stopped);
-    Become(task, pause.end, unexplained);
+    NoteStep(task, pause.end, unexplained);
     ready = pause.end;
   }
   absl::InlinedVector<Span, kMaxSpansOfQueue + 1> spans;
@@ -181,7 +163,7 @@ void Queue(Host& host, Thread& task, const Thread& carrier, Nanos ready) {
   spans.push_back({ready, unexplained});
   for (size_t i = spans.size(); i-- > 0;) {
     const auto& [begin, activity] = spans[i];
-    Become(task, begin, activity);
+    NoteStep(task, begin, activity);
     if (activity == unexplained)
       throttled_until(begin, i > 0 ? spans[i - 1].start : host.now, activity);
   }
@@ -207,14 +189,14 @@ Nanos ReadySince(Host& host, Thread& task) {
   if (task.sched.state != State::kSocket) return since;  // It was woken then, or preempted.
   const Object* socket = host.objects.Find(task.task.awaited);
   // A datagram has no arrival, so its read takes this for one.
-  if (socket != nullptr && socket->info.kind == ObjectKind::kOther) task.sched.woken = host.now;
+  if (socket != nullptr && socket->info.kind == ObjectKind::kOther) NoteWoken(task, host.now);
   const bool arrived = socket != nullptr && !ArrivalsAt(*socket).empty();
   return arrived ? std::max(since, ArrivalsAt(*socket).front().time) : host.now;
 }
 
 void Mount(Host& host, Thread& carrier, Thread& task) {
-  Become(task, host.now, {.object = carrier.carrier.task, .state = State::kRunning});
-  task.sched.dispatched = task.seen = host.now;
+  NoteStep(task, host.now, {.object = carrier.carrier.task, .state = State::kRunning});
+  NoteDispatched(task, task.seen = host.now);
   task.info.tid = carrier.info.tid;
   task.task.carrier = carrier.id;
   task.task.awaits_io = false;
@@ -223,7 +205,7 @@ void Mount(Host& host, Thread& carrier, Thread& task) {
   if (task.op == Op::kFutexWait) ExitFutexWait(host, task, {.time = host.now});
   task.op = Op::kOther;
   MarkResume(task, host.now);
-  if (RequestOf(host, task) == nullptr) task.work.marked = host.now;
+  if (RequestOf(host, task) == nullptr) task.work.BeginAt(host.now);
 }
 
 // Its id is not yet known.
@@ -234,7 +216,7 @@ Thread& AddTask(Host& host, const Thread& carrier, Handle& handle) {
   Thread& task = host.threads[handle.task];
   task.info = carrier.info;
   task.info.id = task.id;
-  task.seen = task.work.marked = host.now;
+  task.work.BeginAt(task.seen = host.now);
   return task;
 }
 
@@ -257,7 +239,7 @@ Thread& ParkedTask(Host& host, const Thread& carrier, const Event& step) {
   Handle& handle = HandleOf(host, carrier.info.process, step.position);
   Thread* task = host.threads.Find(handle.task);
   if (task == nullptr || task->ended) task = &AddTask(host, carrier, handle);
-  if (task->sched.timeline.empty()) Become(*task, host.last_gap + 1, {.state = State::kWait});
+  if (task->sched.timeline.empty()) NoteStep(*task, host.last_gap + 1, {.state = State::kWait});
   return *task;
 }
 
@@ -274,8 +256,8 @@ void Start(Host& host, const Thread& carrier, const Thread* parent, const Event&
   Thread& child = TaskWithId(host, carrier, step);
   if (!child.sched.timeline.empty()) return;
   child.task.born = host.now;
-  Become(child, 0, {.other = parent != nullptr ? parent->id : 0, .state = State::kUnborn});
-  Become(child, host.now, {.state = State::kWoken});
+  NoteStep(child, 0, {.other = parent != nullptr ? parent->id : 0, .state = State::kUnborn});
+  NoteStep(child, host.now, {.state = State::kWoken});
   if (parent != nullptr) Inherit(host, *parent, child);
 }
 
@@ -297,22 +279,22 @@ void Ready(Host& host, const Thread& carrier, Thread* waker, const Event& step) 
   } else {
     TakeBackLockWait(host, *task);
   }
-  Activity& sleep = task->sched.timeline.back().activity;
+  Activity& sleep = LastSleep(*task);
   sleep.other = waker != nullptr ? waker->id : 0;
   if (kind == TaskStep::kTimer) {
     NoteWaker(host, nullptr, *task, step.value);
     if (sleep.state == State::kWait) sleep.state = State::kSleep;
   } else if (kind == TaskStep::kReady && waker != nullptr && sleep.state == State::kWait) {
     // To wait for a task that only reads for others is to wait for its socket.
-    if (waker->task.last_read != 0 && !waker->task.calls && !HandlesRequest(host, *waker))
+    if (waker->task.last_read != 0 && !waker->duty.calls && !HandlesRequest(host, *waker))
       sleep.state = State::kSocket;
     NoteWaker(host, waker, *task, step.value);
   }
   const Nanos since = task->sched.timeline.back().start;
   if (kind != TaskStep::kUnlock && step.object != 0 && host.now - since >= kShortestNamedWait)
     NoteSleep(host, *task, since, step.object, Reason::kNone);
-  task->sched.woken = task->seen = host.now;
-  Become(*task, host.now, {.state = State::kWoken});
+  NoteWoken(*task, task->seen = host.now);
+  NoteStep(*task, host.now, {.state = State::kWoken});
 }
 
 // The task that the carrier last turned to, unless steps have been missed since.
@@ -347,7 +329,7 @@ Thread* ActingTask(Host& host, Thread& carrier) {
     thread.carrier = {};
     if (!IsTask(thread) || std::exchange(thread.ended, true)) return;
     CloseSlice(host, thread);
-    Become(thread, host.now, {});
+    NoteStep(thread, host.now, {});
   });
 }
 
@@ -375,7 +357,7 @@ void ApplyOfType(Host& host, Thread& carrier, const Event& event, uint64_t check
   const bool blocked =
       type == Type::kExit && (event.value == -EAGAIN || event.value == -EINPROGRESS);
   if (IsOnConnection(host, event, type) && ActingTask(host, carrier, task) != nullptr) {
-    task->work.events += std::exchange(carrier.work.events, {});
+    task->work.TakeEvents(carrier.work);
     rule(host, *task, event, checksum);
     if (type == Type::kExit && event.op == Op::kRead) task->task.last_read = event.object;
     task->task.awaits_io = blocked;
@@ -388,7 +370,7 @@ void ApplyOfType(Host& host, Thread& carrier, const Event& event, uint64_t check
     Park(host, carrier, *task);
   if (event.op == Op::kFutexWait || event.op == Op::kFutexWake) {
     // No request's path leads through the scheduler's own futexes, so they need no holders.
-    carrier.work.events += {1, checksum};
+    carrier.work.Count({1, checksum});
     return;
   }
   rule(host, carrier, event, checksum);

@@ -16,24 +16,11 @@ namespace stitch::slice {
 inline constexpr Id kFirstTaskId = 4'100'000'000;
 
 struct Carrier {
+  // Others may read `task`.
   Id task = 0;           // The last that it turned to.
   bool mounted = false;  // That is taken to be running still.
   Nanos turned = 0;
   Nanos mirrored = 0;  // Its timeline is copied to the task's up to here.
-};
-
-// The request that a task works for.
-struct Charge {
-  Ref<Job> request;  // The first job of its hop.
-  Edge edge;
-};
-
-enum class Role : uint8_t {
-  kNone,
-  kHandler,   // It reads its requests, or a library says which it has. No wake changes that.
-  kChild,     // It was started for the request.
-  kBorrowed,  // It was resting, and a task of the request woke it.
-  kReturned,  // And it has since woken that one.
 };
 
 // A task held a lock that another waited for, and released it on the thread `tid`.
@@ -44,43 +31,14 @@ struct Hold {
 };
 
 struct Task {
+  // Others may read `born`, `last_read` and `holds`.
   Id carrier = 0;  // The last.
   Nanos born = 0;  // 0 if that was not seen.
-  Charge charge;
-  Role role = Role::kNone;
-  Id lender = 0;                        // Of a child: whom it has woken since it was last woken.
-  Id helper = 0;                        // The last of which it was the lender.
-  Ref<Job> calls;                       // The job under which it makes them.
-  uint32_t resting_depth = UINT32_MAX;  // The least stack with which it has been woken.
   Id last_read = 0;
-  Id read_before = 0;       // By the tasks that led to it, whose buffer it may have been given.
-  bool only_reads = false;  // Its library tells who serves the streams that it reads.
   // What it will wait for, if it parks before it does anything else.
   bool awaits_io = false;
   Id awaited = 0;           // That socket, or else a lock.
   std::vector<Hold> holds;  // The last few.
-};
-
-// A task has said that a call which another will write is its own.
-struct StreamClaim {
-  uint32_t stream = 0;
-  Ref<Job> job;
-};
-
-// What a handle of event/task.h last stood for.
-struct Handle {
-  Id id = 0;
-  Id process = 0;
-  Nanos seen = 0;
-  Id task = 0;
-  Id socket = 0;
-  Charge offer;  // Its `request` is the job under which the offerer makes its calls.
-  std::vector<StreamClaim> early_claims;  // Made while `socket` was not known.
-};
-
-struct SocketTasks {
-  bool claimed = false;  // Its calls are, so their writer's own request means nothing.
-  std::vector<StreamClaim> claims;
 };
 
 // A quota stopped a carrier, and so presumably all that the process had.
@@ -111,7 +69,6 @@ struct ProcessTasks {
 };
 
 struct HostTasks {
-  IdTable<Handle> handles;
   uint32_t started = 0;
 };
 

@@ -7,6 +7,7 @@ namespace stitch::slice {
 
 // What the rules of link/ have noted of a job.
 struct JobLink {
+  // Others may read `prompted`.
   bool confirmed = false;  // A reply followed from it.
   bool task = false;       // A helper did it.
   bool tied = false;       // And no count of calls may move it: see link/ties.h.

@@ -181,10 +181,9 @@ void MarkInput(Host& host, Thread& thread, Job& job, Nanos since) {
   } else if (thread.work.job != job.self) {
     Cut(host, thread, since);
   }
-  thread.link.forked &= thread.work.job == job.self;
+  thread.link.TakeInput(thread.work.job == job.self);
   thread.work.job = job.self;
   thread.work.attached = true;
-  thread.link.timed_out = thread.link.rang = false;
   job.thread = thread.id;
   job.last = host.now;
 }
@@ -198,9 +197,7 @@ void MarkOutput(Host& host, Thread& thread, Job& job) {
 }
 
 void MarkPause(Host& host, Thread& thread, Nanos since) {
-  thread.link.round = host.tickets;
-  ++thread.link.turn;
-  thread.link.timed_out = false;
+  thread.link.LookForWork(host.link.tickets);
   if (thread.work.resumed != 0) return;
   since = std::max(since, thread.work.marked);
   Cut(host, thread, since);
@@ -222,6 +219,22 @@ void ShareSlice(Host& host, const Thread& thread, Job& job) {
     return activity.state != State::kSocket;
   });
   AddSlice(host, job, thread.id, start, host.now);
+}
+
+void Loosen(Host& host, Thread& thread) {
+  const OpenSlice& work = thread.work;
+  // On an overflowed heap, a write costs a fault of its own.
+  if (work.events == Tally() && work.idle_events == Tally() && work.before_call == Tally()) return;
+  Job* job = thread.work.attached ? host.jobs.Find(thread.work.job) : nullptr;
+  if (job != nullptr) job->events += std::exchange(thread.work.events, {});
+  Unmatch(host, Unmatched::kBackground, thread.work.events);
+  Unmatch(host, Unmatched::kBackground, thread.work.idle_events);
+  thread.work.before_call = {};
+}
+
+void LeaveOutGreeting(Host& host, Thread& thread) {
+  Unmatch(host, Unmatched::kSetUp, thread.work.events);
+  thread.work.before_call = {};
 }
 
 void CloseSlice(Host& host, Thread& thread) {

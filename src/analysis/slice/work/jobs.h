@@ -69,6 +69,10 @@ void MarkPause(Host& host, Thread& thread, Nanos since);
 void MarkResume(Thread& thread, Nanos time);
 // The thread's time since its last answer came is `job`'s too, whoever gets its events.
 void ShareSlice(Host& host, const Thread& thread, Job& job);
+// Books the open slice's events so far: to its job if it is attached, or else to the background.
+void Loosen(Host& host, Thread& thread);
+// Or as set-up.
+void LeaveOutGreeting(Host& host, Thread& thread);
 // Ends the open slice, giving it to the thread's job or to the background.
 void CloseSlice(Host& host, Thread& thread);
 
