@@ -149,8 +149,9 @@ def paged(history):
 
 
 def preview(history, question, rows):
+    fresh = {"final": False} | ({"stored": False} if question == "windows" else {})
     entry = [entry for entry in of_kind(history, question) if entry["last"]][0]
-    history.append(entry | {"last": False, "answer": [row | {"final": False} for row in rows]})
+    history.append(entry | {"last": False, "answer": [row | fresh for row in rows]})
 
 
 def preview_in_another_window(history):
@@ -213,6 +214,41 @@ def thin(history):
 def make_late(history):
     note(history, "stopped", late=0, time=0)
     add(last(history, "audit")["unmatched"], "late")
+
+
+def freeze(history, seconds, **changes):
+    """Gateway-1 is frozen, and so many seconds later there is an answer about the next window."""
+    history[:] = [one for one in history if one["kind"] != "windows" or one["last"]]
+    history[0]["previews"] = True
+    row = last(history, "windows")[4]
+    since = row["start_ns"] - SECOND + min(0, of_kind(history, "pace")[0]["delay"])
+    for entry in of_kind(history, "windows"):
+        entry["time"] = 2**63
+    ask_again(history, [row | {"final": False} | changes])
+    history[-1]["time"] = since + seconds * SECOND
+    note(history, "frozen", who="sender-gateway-1", since=since, time=since + 200 * SECOND)
+
+
+def preview_fewer(history, lacks):
+    history[0]["previews"] = True
+    history[:] = [one for one in history if one["kind"] != "windows" or one["last"]]
+    row = last(history, "windows")[4]
+    preview(history, "windows", [row | {"requests": row["requests"] - 1, "waiting_for": lacks}])
+
+
+def export(history, ids):
+    history[0]["exports"] = True
+    note(history, "export", ids=ids([row["id"] for row in last(history, "every")]))
+
+
+def count(history, more):
+    total = sum(row["requests"] for row in last(history, "windows"))
+    note(history, "counted", answer=total + more, stored_before_ns=2**63, last=False)
+
+
+def list_stored(history):
+    row = last(history, "requests")[0]
+    note(history, "stored", answer=[row | {"hash": "0"}], ranges=[])
 
 
 NO_EVENTS = {"error": "no raw events of that host are kept", "summary": {}, "runs": []}
@@ -316,6 +352,21 @@ DOCTORS = [
     ("old_results_stay", lambda h: upgrade(h, [{"id": "1"}])),
     ("old_results_stay", lambda h: upgrade(h, [{"id": "1", "events": 3}])),
     ("upgrade_makes_nothing_late", make_late),
+    ("stored_never_changes", lambda h: freeze(h, 100, digest="0")),
+    ("stored_never_changes", lambda h: last(h, "windows")[0].update(stored=False)),
+    ("stored_never_changes", list_stored),
+    ("stored_waits_for_hosts", lambda h: freeze(h, 80, sealed_without=["gateway-1"])),
+    ("stored_waits_for_hosts", lambda h: freeze(h, 100)),
+    ("only_silence_passes", lambda h: last(h, "windows")[4].update(sealed_without=["gateway-1"])),
+    ("previews_name_what_they_lack", lambda h: freeze(h, 5, stored=False)),
+    ("previews_count_exactly", lambda h: preview_fewer(h, ["ledger-1"])),
+    ("counters_follow_stored", lambda h: count(h, 1)),
+    ("exports_follow_stored", lambda h: export(h, lambda ids: ids[1:])),
+    ("exports_follow_stored", lambda h: export(h, lambda ids: [*ids, "0"])),
+    ("exports_follow_stored", lambda h: note(h, "passed", who="a", since=0, exported=False)),
+    ("supplements_make_whole", lambda h: last(h, "with_late").pop()),
+    ("supplements_make_whole", lambda h: last(h, "with_late").append(last(h, "with_late")[0])),
+    ("supplements_make_whole", lambda h: last(h, "with_late")[0].update(shape="0")),
 ]
 
 
@@ -338,6 +389,11 @@ def test_a_doctored_history_fails(history, check, doctor):
         ("shedding_is_counted", lambda h: shed(h, "over_limit")),
         ("previews_invent_nothing", lambda h: preview(h, "requests", last(h, "requests")[:9])),
         ("dead_hosts_are_timed_apart", lambda h: die(h, 20)),
+        ("stored_never_changes", lambda h: freeze(h, 100, waiting_for=["gateway-1"])),
+        ("stored_waits_for_hosts", lambda h: freeze(h, 100, sealed_without=["gateway-1"])),
+        ("previews_count_exactly", lambda h: preview_fewer(h, ["gateway-1", "gateway-2"])),
+        ("counters_follow_stored", lambda h: count(h, 0)),
+        ("exports_follow_stored", lambda h: export(h, lambda ids: ids * 2)),
         ("old_results_stay", lambda h: upgrade(h, [{"id": "1", "events": 2, "endpoint": "/"}])),
     ],
 )

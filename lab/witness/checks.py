@@ -17,9 +17,22 @@ from lab.witness.history import (
     at,
     last_of,
     of_kind,
+    real_hosts,
+    window_of,
 )
 from lab.witness.host_verdicts import host_verdicts_stay
 from lab.witness.previews import previews_fit_their_windows, previews_invent_nothing
+from lab.witness.stored import (
+    counters_follow_stored,
+    exports_follow_stored,
+    only_silence_passes,
+    previews_count_exactly,
+    previews_name_what_they_lack,
+    split_windows,
+    stored_never_changes,
+    stored_waits_for_hosts,
+    supplements_make_whole,
+)
 from lab.witness.upgrade import old_results_stay, rightly_refused, upgrade_makes_nothing_late
 from lab.witness.views import lists_agree, short_cuts_agree
 
@@ -43,6 +56,10 @@ BETWEEN_OTHERS = (
     "replace",
     "double",
     "deaths",
+    "absence",
+    "return",
+    "retire_absent",
+    "kill_exporter",
 )
 
 
@@ -190,6 +207,14 @@ def _went_with_two_disks(audit: Entry, history: list[Entry]) -> bool:
     return no_verdict and sum(time > audit["sent"] - RUN_UP for time in harms) >= 2
 
 
+def _went_for_room(audit: Entry, history: list[Entry]) -> bool:
+    """A file system that others fill costs the raw events whose results are stored."""
+    ends = zip(of_kind(history, "fault"), of_kind(history, "mended"))
+    fills = [end["time"] for fault, end in ends if fault["faults"][0].startswith("fill")]
+    no_verdict = "have expired" in (audit["error"] or "") and "passed" not in audit["summary"]
+    return no_verdict and any(time > audit["sent"] - RUN_UP for time in fills)
+
+
 def raw_events_outlast_disks(history: list[Entry]) -> Found:
     """Each disk is harmed only once the last is repaired, so every deep audit owes a verdict."""
     for entry in of_kind(history, "deep_audit"):
@@ -202,13 +227,15 @@ def deep_audit_agrees(history: list[Entry]) -> Found:
     audits = [e for e in of_kind(history, "deep_audit") if not _rightly_empty(e, history)]
     refused = [entry for entry in audits if rightly_refused(entry, history)]
     audits = [entry for entry in audits if entry not in refused]
+    split = split_windows(history)
     failed = [entry for entry in audits if entry["error"] is not None]
     for entry in failed:
-        if not _went_with_two_disks(entry, history):
+        if not _went_with_two_disks(entry, history) and not _went_for_room(entry, history):
             yield f"the deep audit fails: {entry['error'].strip() or entry['summary']}"
     for entry in audits:
         compared = entry["error"] is None and (entry["host"] or not of_kind(history, "collector"))
-        for key in ("events",) if history[0]["sheds"] else ("events", "in_graphs", "unmatched"):
+        differs = history[0]["sheds"] or any(entry["begin"] <= at < entry["end"] for at in split)
+        for key in ("events",) if differs else ("events", "in_graphs", "unmatched"):
             if compared and entry["summary"][key] != entry["clean"].get(key):
                 yield f"the deep audit passes {entry['summary']}, and --input {entry['clean']}"
     if failed or not audits or history[0]["sheds"]:  # The crowd's requests outlast a range.
@@ -227,7 +254,7 @@ def deep_audit_agrees(history: list[Entry]) -> Found:
         theirs = sum(entry["open_by_host"].get(host, 0) for host in dropped)
         if (count := entry["summary"]["open"]) > min(theirs, totals["unmatched"]["late"]):
             yield f"from {entry['begin']}, {count} events are open that cannot all be late"
-    known = {row["id"] for row in last_of(history, "requests")[0]["answer"]} | {None}
+    known = {row["id"] for row in last_of(history, "every")[0]["answer"]} | {None}
     owners: list[str | None] = []
     for entry in audits:
         runs = sorted(entry["runs"], key=lambda run: int(run[0]))
@@ -311,6 +338,7 @@ def _isolated(history: list[Entry], answer: Entry) -> bool:
         for kind, victim in zip(fault["faults"], cycle(fault["nodes"])):
             lacks_peer |= "etcd" not in kind and kind not in BETWEEN_OTHERS
             lacks_etcd |= kind in ("etcd_kill", "etcd_pause", "etcd_recover", "kill_all")
+            lacks_etcd |= kind in ("etcd_wipe", "etcd_roll_back")
             lacks_etcd |= kind in ("cut_off", "no_etcd") and victim == answer["node"]
     return lacks_peer and lacks_etcd
 
@@ -381,15 +409,17 @@ def loss_is_counted(history: list[Entry]) -> Found:
 
 
 def equals_a_clean_run(history: list[Entry]) -> Found:
-    """Real collectors leave no recording, so with them only the fleet's requests are compared."""
-    real = {entry["host"] for entry in of_kind(history, "collector") + of_kind(history, "ended")}
+    """Real collectors leave no recording, so with them only the fleet's requests are compared.
+
+    Windows that were stored without a host are left to `supplements_make_whole`.
+    """
+    real, split = real_hosts(history), split_windows(history)
     shed = any(entry["answer"]["unmatched"]["over_limit"] for entry in last_of(history, "audit"))
     for clean in of_kind(history, "clean") if not (history[0]["sheds"] and shed) else ():
-        expected = Counter(row["hash"] for row in clean["requests"])
+        expected = Counter(row["hash"] for row in clean["requests"] if window_of(row) not in split)
         for entry in of_kind(history, "requests"):
-            got = Counter(
-                r["hash"] for r in entry["answer"] if r["final"] and r["host"] not in real
-            )
+            rows = (row for row in entry["answer"] if row["final"] and window_of(row) not in split)
+            got = Counter(row["hash"] for row in rows if row["host"] not in real)
             whole = entry["last"] and not (history[0]["expires"] and entry["note"])
             if any(count > expected[key] for key, count in got.items()):
                 yield f"{at(entry)} has {(got - expected).total()} that --input has not"
@@ -399,8 +429,10 @@ def equals_a_clean_run(history: list[Entry]) -> Found:
             continue
         windows = {row["start_ns"]: row for row in clean["windows"]}
         for entry, row in _final_rows(history):
-            if row != windows.get(row["start_ns"]):
+            if row != windows.get(row["start_ns"]) and row["start_ns"] not in split:
                 yield f"{at(entry)} has {row}, and --input {windows.get(row['start_ns'])}"
+        if split:
+            continue
         for entry in last_of(history, "audit"):
             if entry["answer"] != clean["audit"]:
                 yield f"{at(entry)} is {entry['answer']}, and --input's {clean['audit']}"
@@ -420,7 +452,7 @@ def shedding_is_counted(history: list[Entry]) -> Found:
     for clean, audit, requests in zip(
         of_kind(history, "clean"), last_of(history, "audit"), last_of(history, "requests")
     ):
-        if history[0]["expires"] or of_kind(history, "collector"):
+        if history[0]["expires"] or of_kind(history, "collector") or split_windows(history):
             return
         whole = {row["id"]: row for row in clean["requests"]}
         for row in requests["answer"]:
@@ -460,6 +492,14 @@ CHECKS: list[Check] = [
     thinning_keeps_counts,
     previews_invent_nothing,
     previews_fit_their_windows,
+    previews_count_exactly,
+    previews_name_what_they_lack,
+    stored_never_changes,
+    stored_waits_for_hosts,
+    only_silence_passes,
+    counters_follow_stored,
+    exports_follow_stored,
+    supplements_make_whole,
     dead_hosts_are_timed_apart,
     doubles_are_refused,
     old_results_stay,

@@ -1,10 +1,12 @@
 """The faults that the manual says are survived. Each undoes itself when its block ends."""
 
 import contextlib
+import os
 import random
 import shutil
 import signal
 import subprocess
+import tempfile
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -16,6 +18,8 @@ from lab.rig.processes import Daemon
 from lab.rig.programs import STITCH
 from lab.rig.relay import CLIENT
 from lab.witness import hosts, moves, progress
+from lab.witness.absences import Absences
+from lab.witness.exports import Exporter
 from lab.witness.history import DISK_FAULTS, SECOND
 from lab.witness.lists import hoarding
 from lab.witness.plans import Round
@@ -28,9 +32,36 @@ DRAINS = ("drain", "leave", "leaver_dies", "join", "joiner_dies")
 NEED_TWO_COPIES = (*DISK_FAULTS, *DRAINS, "etcd_recover", "zone_wipe", "late_repair")
 
 
+@contextlib.contextmanager
+def _no_room(folder: Path) -> Iterator[None]:
+    """Takes all that is free on its file system, and whatever is freed later."""
+
+    def fill() -> None:
+        while not done.wait(0.05):
+            for size in (1 << bits for bits in range(32, 11, -4)):
+                with contextlib.suppress(OSError):
+                    while True:
+                        os.posix_fallocate(file.fileno(), os.fstat(file.fileno()).st_size, size)
+
+    done = threading.Event()
+    with tempfile.TemporaryFile(dir=folder) as file:
+        (thread := threading.Thread(target=fill)).start()
+        try:
+            yield
+        finally:
+            done.set()
+            thread.join()
+
+
 class Faults:
     def __init__(
-        self, stage: Stage, seed: str, senders: Sequence[Client], plan: Round, start: int
+        self,
+        stage: Stage,
+        seed: str,
+        senders: Sequence[Client],
+        plan: Round,
+        start: int,
+        exporter: Exporter | None = None,
     ) -> None:
         """`senders` are the load's, and then the real collectors. The load begins at `start`."""
         self._disks = plan.disks
@@ -86,7 +117,19 @@ class Faults:
             "join": lambda nodes: moves.joining(stage, nodes[0]),
             "leaver_dies": lambda nodes: self._dies_in("leave", nodes),
             "joiner_dies": lambda nodes: self._dies_in("join", nodes),
+            "etcd_wipe": lambda _: self._etcd_wiped(),
+            "etcd_roll_back": lambda _: self._etcd_rolled_back(),
+            "fill": lambda nodes: self._filled(nodes[:1]),
+            "fill_all": self._filled,
         }
+        if exporter:
+            absences = Absences(stage, self._dice, senders, exporter, start)
+            self._kinds |= {
+                "absence": lambda _: absences.absent(),
+                "return": lambda _: absences.returned(),
+                "retire_absent": lambda _: absences.retired(),
+                "kill_exporter": lambda _: exporter.killed(),
+            }
 
     def run(self, until: int) -> None:
         """Deals from a shuffled deck, so that a long run meets every kind."""
@@ -115,11 +158,11 @@ class Faults:
         if not self._saved(nodes[0]).exists() or self._dice.random() < 0.3:
             self._save_disks()
         watched = len(kinds) == 1 and kinds[0] in self._watched
-        needs_whole = watched or kinds[0] in NEED_TWO_COPIES
+        needs_whole = watched or kinds[0] in NEED_TWO_COPIES or kinds == ["absence", "wipe"]
         if needs_whole and not self._await(self._whole):
             self._stage.history.add("skipped", faults=kinds)
             return
-        ends_etcd = {"etcd_kill", "etcd_recover", "kill_all"} & set(kinds)
+        ends_etcd = {"etcd_kill", "etcd_recover", "etcd_roll_back", "kill_all"} & set(kinds)
         if ends_etcd and not self._await(self._etcd_whole):
             self._stage.history.add("skipped", faults=kinds)
             return
@@ -259,6 +302,34 @@ class Faults:
             raise TimeoutError("etcd to be recovered")
         for member in survivor, *lost:
             self._stage.start(member)
+
+    @contextlib.contextmanager
+    def _etcd_wiped(self) -> Iterator[None]:
+        for member in self._stage.etcd:
+            self._stage.kill(member)
+            self._wipe(member)
+        yield
+        for member in self._stage.etcd:
+            self._stage.start(member, "--bootstrap")
+
+    @contextlib.contextmanager
+    def _etcd_rolled_back(self) -> Iterator[None]:
+        """All members go back by a few seconds, as from snapshots of their disks."""
+        with self._paused(self._stage.etcd):
+            for member in self._stage.etcd:
+                shutil.rmtree(self._saved(member), ignore_errors=True)
+                shutil.copytree(member.data, self._saved(member))
+        self._stage.wait(self._dice.choice([0.3, 1, 5]))
+        with self._down(self._stage.etcd, self._roll_back):
+            yield
+
+    @contextlib.contextmanager
+    def _filled(self, nodes: list[Member]) -> Iterator[None]:
+        with contextlib.ExitStack() as stack:
+            for node in nodes:
+                stack.enter_context(_no_room(self._stage.disks[node.name].folder))
+            self._stage.wait(5)
+            yield
 
     @contextlib.contextmanager
     def _flaky(self, nodes: list[Member]) -> Iterator[None]:

@@ -43,12 +43,30 @@ def last_of(history: Iterable[Entry], question: str) -> list[Entry]:
     return [entry for entry in of_kind(history, question) if entry["last"]]
 
 
+def real_hosts(history: list[Entry]) -> set[str]:
+    """Those that a real collector traced. A replayed one is retired only once it is passed."""
+    hosts = {entry["host"] for entry in of_kind(history, "collector") + of_kind(history, "ended")}
+    return hosts - {entry["who"].removeprefix("sender-") for entry in of_kind(history, "passed")}
+
+
 def at(entry: Entry) -> str:
     return f"{entry['node']}'s {entry['kind']} at {entry['time']}"
 
 
+def window_of(request: Entry) -> int:
+    """Its id begins with the number of its window."""
+    return int(request["id"][:8], 16) * WINDOW
+
+
 def digest(content: Any) -> str:
     return hashlib.sha256(json.dumps(content, sort_keys=True).encode()).hexdigest()[:16]
+
+
+def _shape(hops: list[Entry]) -> list[tuple[str, str]]:
+    """Each hop with its parent, by what its own host recorded."""
+    names = [f"{hop['host']} {hop['client']} {hop['start_mono_ns']}" for hop in hops]
+    parents = ["" if hop["parent"] is None else names[hop["parent"]] for hop in hops]
+    return sorted(zip(names, parents))
 
 
 def abridge(request: Entry) -> Entry:
@@ -62,5 +80,6 @@ def abridge(request: Entry) -> Entry:
         "tiers": sum(request["tiers"].values()),
         "blame": sum(row["ns"] for row in request["blame"]),
         "least": min([0, *request["tiers"].values(), *(row["ns"] for row in request["blame"])]),
+        "shape": digest(_shape(request["hops"])),
         "hash": digest(request | {"final": None}),
     }

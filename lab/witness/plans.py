@@ -31,6 +31,8 @@ class Round:
     asks_of_hosts: bool = field(default=False, repr=False)  # With `why --host`.
     zones: int = field(default=0, repr=False)  # The stitchers are dealt into so many.
     speed: int = field(default=1, repr=False)  # Above 1, the load is that much of the past.
+    wait: int = field(default=90, repr=False)  # Seconds of --wait-for-hosts.
+    exports: bool = field(default=False, repr=False)  # Whether `otlp --follow` runs.
     die_every: float = field(default=0, repr=False)  # With it, the load is that of `client`.
 
     @property
@@ -208,6 +210,47 @@ ROUNDS = {
         hosts=6,
         rate=10_000,
         die_every=0.4,
+    ),
+    # Hosts are silent for longer than the wait, and return with their events.
+    "absences": Round(
+        4,
+        ROOMY,
+        hosts=6,
+        rate=3_000,
+        fleet_flags=("--shape=real",),
+        apart=True,
+        wait=6,
+        exports=True,
+        opening=("absence", "absence+kill", "return+kill", "absence+absence", "absence+kill_all"),
+        faults=("absence+wipe", "return+kill_all", "return+absence", "return+kill_two") * 4
+        + ("absence+kill_exporter", "return+etcd_pause", "absence+retire_absent") * 4,
+    ),
+    # Etcd loses all its disks, or its latest writes.
+    "amnesia": Round(
+        3,
+        ROOMY,
+        hosts=6,
+        rate=3_000,
+        fleet_flags=("--shape=real",),
+        apart=True,
+        wait=6,
+        exports=True,
+        opening=("etcd_wipe", "etcd_roll_back", "etcd_wipe+kill", "absence+etcd_wipe"),
+        faults=("etcd_roll_back+kill", "etcd_wipe+pause", "absence+etcd_roll_back") * 4
+        + ("return+etcd_roll_back", "etcd_wipe+kill_exporter", "etcd_roll_back+cut_off") * 4,
+    ),
+    # Other programs fill the file systems, for less time than may cost results.
+    "full": Round(
+        3,
+        ROOMY,
+        hosts=6,
+        rate=8_000,
+        apart=True,
+        exports=True,
+        disks=0,
+        file_systems=("ext4", "xfs", "ext4"),
+        opening=("fill", "fill_all", "fill+kill", "fill_all+kill_all", "fill_all+late_host"),
+        faults=("fill", "fill+fill", "fill_all", "fill_all+kill", "fill_all+kill_two") * 4,
     ),
     "upgrade": Round(3, ROOMY, hosts=6, rate=15_000, spools=("64M",), disks=1, upgrade=True),
 }

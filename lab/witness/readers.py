@@ -22,13 +22,13 @@ from lab.witness.history import (
 )
 from lab.witness.stage import Stage
 
-_ROW = ("start_ns", "final", "digest", "requests", "events", "lost")
+_ROW = ("start_ns", "stored", "final", "waiting_for", "digest", "requests", "events", "lost")
 _FIGURES = ("failed", "p50_ns", "p90_ns", "p99_ns", "sealed_without", "origins")
 _HOST = ("host", "stream", "state", "acknowledged", "lost", "progress_ns")
 _NODE = ("live", "disk_full", "overflow_bytes", "memory_bytes", "memory_limit")
 # Questions with a filter, which are recorded under a name of their own.
 _FILTERED = {"slowest": "requests", "known": "requests", "entered": "windows", "host_why": "why"}
-_FILTERED |= dict.fromkeys(OTHER_ORIGINS, "requests")
+_FILTERED |= dict.fromkeys((*OTHER_ORIGINS, "stored", "every", "with_late"), "requests")
 
 
 class Stitchers(Protocol):
@@ -100,12 +100,19 @@ def ask(
     return answer
 
 
-def scrape(stage: Stitchers, node: str) -> None:
-    """Records the counters that are of the whole cluster."""
+def scrape(stage: Stitchers, node: str, last: bool = False) -> int | None:
+    """Records the counters that are of the whole cluster, and returns that of requests."""
     reply = get(stage.http[node], "/metrics", 5)
     if reply.status == 200:
         counters = re.findall(r"^stitch_(events_\w+_total\S*) (\S+)$", reply.body, re.MULTILINE)
         stage.history.add("metrics", node=node, answer={key: float(n) for key, n in counters})
+    counts = re.findall(r"^stitch_request_duration_seconds_count\S* (\S+)$", reply.body, re.M)
+    # Asked afterwards, so that all which was counted lies before it.
+    if reply.status != 200 or not (status := ask(stage, node, "status")):
+        return None
+    count, stored = sum(int(float(n)) for n in counts), status["stored_before_ns"] or 0
+    stage.history.add("counted", node=node, answer=count, stored_before_ns=stored, last=last)
+    return count
 
 
 def keep_reading(
@@ -123,6 +130,9 @@ def keep_reading(
         edge = sealed + WINDOW * dice.randint(-2, 1)
         window = dice.choice([old, edge, edge, now - 3 * WINDOW])
         listed = ask(stage, node, "requests", (window, window + WINDOW))
+        if status and (status["stored_before_ns"] or 0) > sealed:
+            window = dice.randrange(sealed, status["stored_before_ns"], WINDOW)
+            ask(stage, node, "stored", (window, window + WINDOW), stored="true")
         ask(stage, node, "audit")
         scrape(stage, node)
         if dice.random() < 0.3:

@@ -20,6 +20,7 @@ from lab.rig.namespaces import keep_mounts_private
 from lab.rig.network import host_and_port
 from lab.rig.programs import BIN, STITCH
 from lab.witness import host_verdicts, plague, upgrade
+from lab.witness.exports import Exporter
 from lab.witness.faults import Faults
 from lab.witness.history import OTHER_ORIGINS, SECOND, WINDOW, Entry, History, of_kind
 from lab.witness.lists import keep_listing, page_through
@@ -29,6 +30,8 @@ from lab.witness.stage import TRAFFIC, Client, Stage
 
 CROWD_START = 1_767_225_600 * SECOND  # The date of all its recordings.
 AUDITS_AT_ONCE = 6
+LISTS: dict[str, Entry] = {origin: {"origin": origin} for origin in OTHER_ORIGINS}
+LISTS |= {"every": {"origin": "all"}, "with_late": {"origin": "all", "late": "true"}}
 
 
 def run(name: str, seed: int, seconds: int, folder: Path, released: Path | None) -> None:
@@ -40,11 +43,13 @@ def run(name: str, seed: int, seconds: int, folder: Path, released: Path | None)
     plan = ROUNDS[name]
     history = History(folder / "history.jsonl")
     facts = {"expires": plan.expires, "sheds": bool(plan.crowd), "memory": plan.memory}
+    facts |= {"wait": plan.wait * SECOND, "exports": plan.exports, "previews": plan.apart}
     history.add("round", name=name, seed=seed, thins=plan.speed > 1, **facts)
     programs = released if released and plan.upgrade else BIN
     if plan.file_systems:
         keep_mounts_private()
-    stage = Stage(folder, history, plan.nodes, list(plan.flags), plan.tls, plan.file_systems)
+    flags = [*plan.flags, *([f"--wait-for-hosts={plan.wait}s"] if plan.wait != Round.wait else [])]
+    stage = Stage(folder, history, plan.nodes, flags, plan.tls, plan.file_systems)
     if plan.slow_node:
         stage.nodes[0].command[:0] = ["taskset", "-c", str(max(os.sched_getaffinity(0)))]
     if plan.fake_clocks:
@@ -120,9 +125,10 @@ class _Run:
         self.stage.wait_for("every host to be on the roster", lambda: self.roster() == hosts)
         if self.plan.upgrade:
             upgrade.perform(self.stage, self.before_upgrade)
+        exporter = Exporter(self.stage, self.start) if self.plan.exports else None
         with self.reading():
             seed = f"{self.seed} {self.plan}"
-            faults = Faults(self.stage, seed, senders + collectors, self.plan, self.start)
+            faults = Faults(self.stage, seed, senders + collectors, self.plan, self.start, exporter)
             faults.run(self.faults_end)
             self.finish_senders(senders)
             for collector in collectors:
@@ -132,6 +138,10 @@ class _Run:
             offline = pool.submit(self.ask_recordings)
             self.ask_last()
         offline.result()
+        if exporter:
+            every = {row["id"] for row in ask(self.stage, "node-0", "every", origin="all") or ()}
+            with contextlib.suppress(TimeoutError):  # The checks say what is missing.
+                self.stage.wait_for("the last exports", lambda: every <= exporter.ids)
         if self.plan.asks_of_hosts:
             host_verdicts.ask_recordings(self.stage, self.recordings)
         if self.plan.upgrade:
@@ -230,14 +240,16 @@ class _Run:
 
     def ask_last(self) -> None:
         for node in self.stage.http:
-            for question in "audit", "status", "windows", "requests", "why", *OTHER_ORIGINS:
-                only = {"origin": question} if question in OTHER_ORIGINS else {}
+            for question in "audit", "status", "windows", "requests", "why", *LISTS:
+                only = LISTS.get(question, {})
                 self.stage.wait_for(
                     f"{node} to answer {question}",
                     lambda: ask(self.stage, node, question, last=True, **only) is not None,
                 )
             whole = (self.start, self.end)
             scrape(self.stage, node)
+            self.stage.wait(2)  # Counters are brought up to date in the background.
+            scrape(self.stage, node, last=True)
             ask(self.stage, node, "incidents", whole, last=True)
             ask(self.stage, node, "blame", whole, last=True)
             ask(self.stage, node, "heatmap", whole, last=True, columns=4)
@@ -253,6 +265,7 @@ class _Run:
         answers = {question: _lines(STITCH, question, source) for question in questions}
         period = f"--range={span(self.start, self.end)}"
         answers["incidents"] = _lines(STITCH, "incidents", source, period)
+        answers["every"] = _lines(STITCH, "requests", source, "--origin=all")
         if self.plan.upgrade:
             old = _lines(self.stitch, "requests", source)
             whole = (self.start - SECOND, self.end + SECOND)

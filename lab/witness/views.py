@@ -75,16 +75,24 @@ def _blame(history: list[Entry], requests: list[tuple[int, Entry]]) -> Iterator[
 
 
 def _shown(history: list[Entry], requests: dict[str, Entry]) -> Iterator[str]:
-    """Only requests that the same stitcher has listed as final are asked for."""
+    """Only requests that the same stitcher has listed as final are asked for.
+
+    One that goes on in a supplement is shown as with `late`, or as stored until a retired host's
+    has come.
+    """
+    whole = {row["id"]: row for one in last_of(history, "with_late")[:1] for row in one["answer"]}
+    retired = any(entry["state"] in ("retired", "silent") for entry in of_kind(history, "ended"))
     hashes: dict[str, str] = {}
     for entry in of_kind(history, "show"):
         shown = entry["answer"]
         listed = requests.get(entry["parameters"]["id"], {})
+        if listed and not (retired and not entry["last"] and shown["shape"] == listed["shape"]):
+            listed = whole.get(shown["id"], {})
         if any(shown[key] != listed.get(key) for key in shown.keys() - {"hash", "path"}):
             yield f"{at(entry)} has {shown}, and the list {listed}"
         if shown["path"] != shown["latency"]:
             yield f"{at(entry)} has a path of {shown['path']} ns in {shown['latency']}"
-        if hashes.setdefault(shown["id"], shown["hash"]) != shown["hash"]:
+        if hashes.setdefault(shown["id"] + shown["shape"], shown["hash"]) != shown["hash"]:
             yield f"{at(entry)} has other details of {shown['id']} than before"
     for entry in of_kind(history, "refusal"):
         if entry["question"] == "show" and entry["status"] == 404:

@@ -7,7 +7,7 @@ from lab.witness.checks import CLOCK_SLACK, Check, Found
 from lab.witness.churn import LAST_BATCH
 from lab.witness.client import timing
 from lab.witness.client.load import SMALL_RATE
-from lab.witness.history import SECOND, WINDOW, Entry, at, last_of, of_kind
+from lab.witness.history import SECOND, WINDOW, Entry, at, last_of, of_kind, window_of
 
 FRESH = 3  # Seconds.
 TAIL_EVENTS = SMALL_RATE  # A second of a small host.
@@ -34,11 +34,6 @@ def _requests(history: list[Entry], question: str) -> int:
 
 def _report(history: list[Entry], fleet: str) -> Entry:
     return next((e["report"] for e in of_kind(history, "fleet") if e["name"] == fleet), {})
-
-
-def _window(request: Entry) -> int:
-    """Its id begins with the number of its window."""
-    return int(request["id"][:8], 16) * WINDOW
 
 
 def counts_once(history: list[Entry]) -> Found:
@@ -82,7 +77,7 @@ def equals_a_clean_run(history: list[Entry]) -> Found:
     """The known fleet's final requests are those of --input, and its provisional ones have ids."""
     clean = [row for entry in of_kind(history, "clean") for row in entry["requests"]]
     hashes = {row["id"]: row["hash"] for row in clean}
-    counts = Counter(map(_window, clean))
+    counts = Counter(map(window_of, clean))
     compared: set[str] = set()
     for entry in of_kind(history, "known"):
         rows = entry["answer"]
@@ -93,7 +88,7 @@ def equals_a_clean_run(history: list[Entry]) -> Found:
         if wrong := [key for key, row in final.items() if hashes.get(key) != row["hash"]]:
             yield f"{at(entry)} has {len(wrong)} that differ from --input's, such as {wrong[0]}"
         compared |= final.keys()
-        for window, count in Counter(map(_window, final.values())).items():
+        for window, count in Counter(map(window_of, final.values())).items():
             if count != counts[window] and not entry["note"]:
                 yield f"{at(entry)} has {count} final requests at {window}, of {counts[window]}"
     expired = {  # Graphs that a small disk had no more room for when they were read.
@@ -105,7 +100,7 @@ def equals_a_clean_run(history: list[Entry]) -> Found:
     }
     unseen = [row for row in clean if row["id"] not in compared]
     excused = expired if len(unseen) * 2 < len(clean) else set()
-    if missing := [row["id"] for row in unseen if _window(row) not in excused]:
+    if missing := [row["id"] for row in unseen if window_of(row) not in excused]:
         yield f"{len(missing)} of {len(hashes)} requests were never final, such as {min(missing)}"
 
 
