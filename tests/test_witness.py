@@ -51,6 +51,23 @@ def miss_more_than_were_late(history):
     note(history, "traced", host="real", made=2)
 
 
+def miss_beside_a_late_one(history, key):
+    """One late event excuses no other."""
+    last(history, "audit")["unmatched"]["late"] = 1
+    if key == "lost":
+        note(history, "collector", host="real", events=0, lost=1)
+        for question in "audit", "status":
+            for entry in of_kind(history, question):
+                entry["answer"]["lost"]["ring_full"] = 1
+    else:
+        last(history, "windows")[0]["events"] -= 1
+
+
+def miss_one_with_late(history):
+    last(history, "audit")["unmatched"]["late"] = 2
+    note(history, "traced", host="real", made=1)
+
+
 def miss_a_successors(history):
     note(history, "ended", host="real", state="replaced", killed=True)
     note(history, "traced", host="real", made=1)
@@ -246,6 +263,15 @@ def count(history, more):
     note(history, "counted", answer=total + more, stored_before_ns=2**63, last=False)
 
 
+def split(history, **changes):
+    """The first request is in a window that was stored without a host."""
+    note(history, "passed", who="sender-ledger-1", since=0, exported=True)
+    for row in last(history, "windows"):
+        row["sealed_without"] = ["ledger-1"]
+    of_kind(history, "clean")[0]["requests"][0]["external"] = 0
+    last(history, "requests")[0].update({"external": 0} | changes)
+
+
 def list_stored(history):
     row = last(history, "requests")[0]
     note(history, "stored", answer=[row | {"hash": "0"}], ranges=[])
@@ -355,6 +381,13 @@ DOCTORS = [
     ("stored_never_changes", lambda h: freeze(h, 100, digest="0")),
     ("stored_never_changes", lambda h: last(h, "windows")[0].update(stored=False)),
     ("stored_never_changes", list_stored),
+    ("split_requests_are_marked", lambda h: split(h, id=last(h, "requests")[0]["id"] + "0")),
+    ("split_requests_are_marked", lambda h: split(h, shape="0", marked=False)),
+    ("split_requests_are_marked", lambda h: split(h, external=1)),
+    ("accounts_for_events", lambda h: miss_beside_a_late_one(h, "events")),
+    ("loss_is_counted", lambda h: miss_beside_a_late_one(h, "lost")),
+    ("traced_requests_count_once", miss_one_with_late),
+    ("only_silence_passes", lambda h: add(last(h, "audit")["in_supplements"], "arrived")),
     ("stored_waits_for_hosts", lambda h: freeze(h, 80, sealed_without=["gateway-1"])),
     ("stored_waits_for_hosts", lambda h: freeze(h, 100)),
     ("only_silence_passes", lambda h: last(h, "windows")[4].update(sealed_without=["gateway-1"])),
@@ -393,6 +426,7 @@ def test_a_doctored_history_fails(history, check, doctor):
         ("stored_waits_for_hosts", lambda h: freeze(h, 100, sealed_without=["gateway-1"])),
         ("previews_count_exactly", lambda h: preview_fewer(h, ["gateway-1", "gateway-2"])),
         ("counters_follow_stored", lambda h: count(h, 0)),
+        ("split_requests_are_marked", lambda h: split(h, shape="0", marked=True)),
         ("exports_follow_stored", lambda h: export(h, lambda ids: ids * 2)),
         ("old_results_stay", lambda h: upgrade(h, [{"id": "1", "events": 2, "endpoint": "/"}])),
     ],

@@ -100,7 +100,7 @@ DOCTORS = [
     ("invents_no_request", lambda h: add(finals(h, "entered")[-1], "requests", 10**4)),
     ("dead_hosts_invent_no_request", lambda h: add(finals(h, "windows")[-1], "requests")),
     ("healthy_hosts_lose_nothing", lambda h: add(last(h, "audit")["lost"], "spool_full")),
-    ("healthy_hosts_lose_nothing", lambda h: add(last(h, "audit")["unmatched"], "late", 10**6)),
+    ("healthy_hosts_lose_nothing", lambda h: add(last(h, "audit")["unmatched"], "late")),
     ("healthy_hosts_lose_nothing", lambda h: add(finals(h, "entered")[-1], "requests", -(10**4))),
     ("healthy_hosts_lose_nothing", lambda h: forget(h, "death")),
     ("memory_is_bounded", lambda h: add(last(h, "status")["nodes"][0], "memory_bytes", 1 << 40)),

@@ -16,7 +16,12 @@ from lab.witness.stage import Client, Stage
 
 class Absences:
     def __init__(
-        self, stage: Stage, dice: random.Random, senders: Sequence[Client], exporter: Exporter, start: int
+        self,
+        stage: Stage,
+        dice: random.Random,
+        senders: Sequence[Client],
+        exporter: Exporter,
+        start: int,
     ) -> None:
         """Each host has a sender of its own."""
         self._stage, self._dice, self._senders, self._exporter = stage, dice, senders, exporter

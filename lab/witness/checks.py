@@ -28,6 +28,7 @@ from lab.witness.stored import (
     only_silence_passes,
     previews_count_exactly,
     previews_name_what_they_lack,
+    split_requests_are_marked,
     split_windows,
     stored_never_changes,
     stored_waits_for_hosts,
@@ -124,6 +125,8 @@ def counts_once(history: list[Entry]) -> Found:
 def traced_requests_count_once(history: list[Entry]) -> Found:
     """By the traced client's own count. Some may be missing only if its events were lost or late.
 
+    With `late`, only if they were lost.
+
     Where a collector was killed, only its successor's client has told its count.
     """
     lists = [entry for one in ("requests", *OTHER_ORIGINS) for entry in last_of(history, one)[:1]]
@@ -137,6 +140,10 @@ def traced_requests_count_once(history: list[Entry]) -> Found:
             least = 0 if host in lossy else made - audit["answer"]["unmatched"]["late"]
             if listed[host] < least or (listed[host] > made and host not in restarted):
                 yield f"{host} made {made} requests, and {listed[host]} are final"
+            for whole in last_of(history, "with_late"):
+                count = sum(row["host"] == host for row in whole["answer"])
+                if (count < made and host not in lossy) or (count > made and host not in restarted):
+                    yield f"{host} made {made} requests, and {at(whole)} has {count}"
 
 
 def counters_never_fall(history: list[Entry]) -> Found:
@@ -169,10 +176,9 @@ def audits_balance(history: list[Entry]) -> Found:
             yield f"{at(entry)} does not balance: {audit}"
 
 
-def _all_but_supplements(held: int, total: int, history: list[Entry]) -> bool:
+def _in_supplements(history: list[Entry], key: str) -> int:
     """What arrives or is lost in a gap is in the audit, and in no window."""
-    late = any(entry["answer"]["unmatched"]["late"] for entry in last_of(history, "audit"))
-    return held <= total if late else held == total
+    return sum(entry["answer"]["in_supplements"][key] for entry in last_of(history, "audit")[:1])
 
 
 def accounts_for_events(history: list[Entry]) -> Found:
@@ -183,7 +189,7 @@ def accounts_for_events(history: list[Entry]) -> Found:
     for audit, windows, requests, *others in zip(*(last_of(history, one) for one in questions)):
         rows = [row for entry in (requests, *others) for row in entry["answer"]]
         held = sum(row["events"] for row in windows["answer"])
-        if not _all_but_supplements(held, audit["answer"]["acknowledged"], history):
+        if held + _in_supplements(history, "arrived") != audit["answer"]["acknowledged"]:
             yield f"{at(windows)} does not hold the acknowledged events"
         if sum(row["events"] for row in rows) != audit["answer"]["in_graphs"]:
             yield f"{at(requests)} does not hold the events that are in graphs"
@@ -401,7 +407,7 @@ def loss_is_counted(history: list[Entry]) -> Found:
         if sum(said.values()) != lost + kills or said["unclean_end"] != kills:
             yield f"collectors lost {lost} events and died {kills} times; {at(entry)} says {said}"
     for entry in last_of(history, "windows"):
-        if not _all_but_supplements(sum(row["lost"] for row in entry["answer"]), lost, history):
+        if sum(row["lost"] for row in entry["answer"]) + _in_supplements(history, "lost") != lost:
             yield f"collectors lost {lost} events, which {at(entry)} does not hold"
     for entry in of_kind(history, "refusal"):
         if "expired" in entry["error"] and not history[0]["expires"]:
@@ -500,6 +506,7 @@ CHECKS: list[Check] = [
     counters_follow_stored,
     exports_follow_stored,
     supplements_make_whole,
+    split_requests_are_marked,
     dead_hosts_are_timed_apart,
     doubles_are_refused,
     old_results_stay,

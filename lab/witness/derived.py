@@ -3,14 +3,14 @@
 from collections.abc import Iterator
 from typing import Any
 
-from lab.witness.history import DERIVED, Entry, at, last_of, of_kind
+from lab.witness.history import DERIVED, Entry, at, lacks_supplement, last_of, of_kind
 
 
 def derived_answers_stay(history: list[Entry]) -> Iterator[str]:
     """The same question about final results has one answer, unless it says what has gone."""
     first: dict[Any, Entry] = {}
     for entry in (entry for entry in history if entry["kind"] in (*DERIVED, "show")):
-        if history[0]["expires"] and entry["note"]:
+        if (history[0]["expires"] and entry["note"]) or lacks_supplement(entry):
             continue
         earlier = first.setdefault(
             str([entry["kind"], entry["ranges"], entry["parameters"]]), entry

@@ -123,12 +123,13 @@ class Faults:
             "fill_all": self._filled,
         }
         if exporter:
+            killed = exporter.killed
             absences = Absences(stage, self._dice, senders, exporter, start)
             self._kinds |= {
                 "absence": lambda _: absences.absent(),
                 "return": lambda _: absences.returned(),
                 "retire_absent": lambda _: absences.retired(),
-                "kill_exporter": lambda _: exporter.killed(),
+                "kill_exporter": lambda _: killed(),
             }
 
     def run(self, until: int) -> None:

@@ -49,6 +49,10 @@ def real_hosts(history: list[Entry]) -> set[str]:
     return hosts - {entry["who"].removeprefix("sender-") for entry in of_kind(history, "passed")}
 
 
+def lacks_supplement(shown: Entry) -> bool:
+    return "cannot be followed into supplements" in (shown["note"] or "")
+
+
 def at(entry: Entry) -> str:
     return f"{entry['node']}'s {entry['kind']} at {entry['time']}"
 
@@ -80,6 +84,8 @@ def abridge(request: Entry) -> Entry:
         "tiers": sum(request["tiers"].values()),
         "blame": sum(row["ns"] for row in request["blame"]),
         "least": min([0, *request["tiers"].values(), *(row["ns"] for row in request["blame"])]),
+        "marked": bool(request["doubts"]),
+        "external": request["tiers"].get("external", 0),
         "shape": digest(_shape(request["hops"])),
         "hash": digest(request | {"final": None}),
     }

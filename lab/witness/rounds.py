@@ -140,8 +140,9 @@ class _Run:
         offline.result()
         if exporter:
             every = {row["id"] for row in ask(self.stage, "node-0", "every", origin="all") or ()}
+            sent = exporter.ids
             with contextlib.suppress(TimeoutError):  # The checks say what is missing.
-                self.stage.wait_for("the last exports", lambda: every <= exporter.ids)
+                self.stage.wait_for("the last exports", lambda: every <= sent)
         if self.plan.asks_of_hosts:
             host_verdicts.ask_recordings(self.stage, self.recordings)
         if self.plan.upgrade:

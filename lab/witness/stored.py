@@ -36,6 +36,13 @@ def only_silence_passes(history: list[Entry]) -> Iterator[str]:
                     for one in of_kind(history, "frozen")
                 ):
                     yield f"{row['start_ns']} was stored without {host}, which was sending"
+    absent = {one["who"].removeprefix("sender-") for one in of_kind(history, "frozen")}
+    for entry in last_of(history, "audit") if not history[0]["expires"] else ():
+        parts, sums = entry["answer"]["supplements"], entry["answer"]["in_supplements"]
+        if hosts := {part["host"] for part in parts} - ended - absent:
+            yield f"{at(entry)} has supplements of {sorted(hosts)}, which were sending"
+        if sums["arrived"] != sum(part["arrived"] for part in parts):
+            yield f"{at(entry)} has {sums} in supplements, and lists {parts}"
 
 
 def stored_never_changes(history: list[Entry]) -> Iterator[str]:
@@ -134,6 +141,22 @@ def exports_follow_stored(history: list[Entry]) -> Iterator[str]:
     for entry in of_kind(history, "passed"):
         if not entry["exported"]:
             yield f"nothing after {entry['since']} was exported while {entry['who']} was silent"
+
+
+def split_requests_are_marked(history: list[Entry]) -> Iterator[str]:
+    """Each was made, has a doubt if it lacks hops, and takes no traced host for external."""
+    split, real = split_windows(history), real_hosts(history)
+    for clean, entry in zip(of_kind(history, "clean"), last_of(history, "requests")):
+        made = {row["id"]: row for row in clean["requests"]}
+        for row in entry["answer"]:
+            if window_of(row) not in split or row["host"] in real:
+                continue
+            if not (whole := made.get(row["id"])):
+                yield f"{at(entry)} has {row}, which was not made"
+            elif row["shape"] != whole["shape"] and not row["marked"]:
+                yield f"{at(entry)} has {row['id']} without some hops, and without a doubt"
+            elif row["external"] and not whole["external"]:
+                yield f"{at(entry)} has {row['id']} with {row['external']} ns in an untraced server"
 
 
 def supplements_make_whole(history: list[Entry]) -> Iterator[str]:

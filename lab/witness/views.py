@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from lab.witness.history import Entry, at, digest, last_of, of_kind
+from lab.witness.history import Entry, at, digest, lacks_supplement, last_of, of_kind
 
 
 def short_cuts_agree(history: list[Entry]) -> Iterator[str]:
@@ -77,8 +77,8 @@ def _blame(history: list[Entry], requests: list[tuple[int, Entry]]) -> Iterator[
 def _shown(history: list[Entry], requests: dict[str, Entry]) -> Iterator[str]:
     """Only requests that the same stitcher has listed as final are asked for.
 
-    One that goes on in a supplement is shown as with `late`, or as stored until a retired host's
-    has come.
+    One that goes on in a supplement is shown as with `late`. It may be shown as stored until a
+    retired host's has come, or with a note that the supplement is out of reach.
     """
     whole = {row["id"]: row for one in last_of(history, "with_late")[:1] for row in one["answer"]}
     retired = any(entry["state"] in ("retired", "silent") for entry in of_kind(history, "ended"))
@@ -86,7 +86,8 @@ def _shown(history: list[Entry], requests: dict[str, Entry]) -> Iterator[str]:
     for entry in of_kind(history, "show"):
         shown = entry["answer"]
         listed = requests.get(entry["parameters"]["id"], {})
-        if listed and not (retired and not entry["last"] and shown["shape"] == listed["shape"]):
+        may_lack = (retired or lacks_supplement(entry)) and not entry["last"]
+        if listed and not (may_lack and shown["shape"] == listed["shape"]):
             listed = whole.get(shown["id"], {})
         if any(shown[key] != listed.get(key) for key in shown.keys() - {"hash", "path"}):
             yield f"{at(entry)} has {shown}, and the list {listed}"

@@ -53,8 +53,9 @@ def counts_once(history: list[Entry]) -> Found:
 def accounts_for_events(history: list[Entry]) -> Found:
     yield from checks.audits_balance(history)
     held = sum(row["events"] for row in _finals(history).values())
+    held += sum(one["answer"]["in_supplements"]["arrived"] for one in last_of(history, "audit")[:1])
     if held != (sent := _total(history, "acknowledged")):
-        yield f"the final windows hold {held} of {sent} events"
+        yield f"the final windows and supplements hold {held} of {sent} events"
     for entry in last_of(history, "audit"):
         if entry["answer"] != (first := last_of(history, "audit")[0])["answer"]:
             yield f"{at(entry)} differs from {at(first)}"
@@ -136,9 +137,14 @@ def healthy_hosts_lose_nothing(history: list[Entry]) -> Found:
     tardy = [report for report in visits if report.get("most_behind_ns", 0) > WINDOW]
     for entry in last_of(history, "audit")[:1]:
         lost, unmatched = entry["answer"]["lost"], entry["answer"]["unmatched"]
-        # What a dead host's slicer still holds is in its supplement.
-        tails = len(of_kind(history, "death")) * TAIL_EVENTS
-        late = unmatched["late"] > tails + sum(report["events"] for report in tardy)
+        # What a dead host's slicer still holds is in its supplement, and is counted apart.
+        held = entry["answer"].get("late_for_now", 0)
+        late = unmatched["late"] - held > sum(report["events"] for report in tardy)
+        late |= held > len(of_kind(history, "death")) * TAIL_EVENTS
+        may_be_late = ("mortal", "visit") if tardy else "mortal"
+        late |= not all(
+            row["host"].startswith(may_be_late) for row in entry["answer"]["supplements"]
+        )
         if late or any(lost.values()) or unmatched["over_limit"] or unmatched["malformed"]:
             yield f"{at(entry)} has lost {lost}, and unmatched {unmatched}"
     shown = _requests(history, "entered")
