@@ -55,7 +55,9 @@ pb::SealMark MarkOf(const MetaStore::Outcome& outcome) {
   pb::SealMark mark;
   mark.set_number(seal.number());
   mark.set_start(seal.start());
-  if (seal.number() != 0) mark.set_hash(HashBytes(EntryOf(outcome, kSealKey).value));
+  mark.set_turn(std::max(seal.turn(), seal.number()));
+  mark.set_state_version(seal.state_version());
+  if (mark.turn() != 0) mark.set_hash(HashBytes(EntryOf(outcome, kSealKey).value));
   return mark;
 }
 
@@ -63,11 +65,17 @@ uint64_t GenerationOf(int64_t revision) { return revision >> kRevisionBits; }
 
 Error Stranger() { return Error("it belongs to another cluster than this data folder does"); }
 
-// Whether a state that was rebuilt has all that a running node has acted on.
-bool Continues(const pb::ControlState& rebuilt, const pb::ControlState& own) {
-  return rebuilt.rebuilt_from() >= own.version() &&
-         (own.starts().empty() || std::ranges::count(rebuilt.starts(), own.starts().rbegin()->id(),
-                                                     &pb::ControlState::Start::id) > 0);
+// Whether a state that is read anew has all that a running node has acted on.
+bool Continues(const pb::ControlState& found, bool rebuilt, const pb::ControlState& own) {
+  const auto is_another = [&](const pb::Tenure& tenure) {
+    const pb::Tenure* same = FindById(found.roster(), tenure.id());
+    return same ? same->stream() != tenure.stream() : tenure.id() > found.roster_revision();
+  };
+  if (std::ranges::any_of(own.roster(), is_another)) return false;
+  return !rebuilt || (found.rebuilt_from() >= own.version() &&
+                      (own.starts().empty() ||
+                       std::ranges::count(found.starts(), own.starts().rbegin()->id(),
+                                          &pb::ControlState::Start::id) > 0));
 }
 
 void AddGeneration(MetaStore::Outcome& outcome) {
@@ -90,7 +98,7 @@ void Control::Start(const pb::Identity& identity, const Entries& history) {
     shown_.ParseFromString(EntryOf(past, kShownKey).value);
     kept_ = shown_;
     seen_.set_state_version(VersionOf(past));
-    seen_.set_seal_number(latest_.number());
+    seen_.set_seal_number(latest_.turn());
     seen_.set_meta_revision(std::ranges::max(history, {}, &MetaStore::Entry::revision).revision);
     generation_ = GenerationOf(seen_.meta_revision());
   }
@@ -115,12 +123,12 @@ void Control::Remember() {
   loop_.OnNext(kRememberInterval, [this] { Remember(); });
   if (stopped_ || state().version() == 0) return;
   // While seals follow each other, the next one's write takes that along.
-  if (std::exchange(idle_at_, latest_.number()) == latest_.number()) NoteChanges({});
+  if (std::exchange(idle_at_, latest_.turn()) == latest_.turn()) NoteChanges({});
   SaveIdentity();
 }
 
 void Control::NoteChanges(Entries changed) {
-  if (std::exchange(noted_shown_, shown_.number()) != shown_.number())
+  if (std::exchange(noted_shown_, shown_.turn()) != shown_.turn())
     changed.push_back({kShownKey, shown_.SerializeAsString()});
   if (!changed.empty() && !options_.lone) history_.Note(changed);
 }
@@ -200,12 +208,39 @@ void Control::RunUpdate() {
     if (!updates_.empty()) RunUpdate();
   };
   Edit edit{state()};
-  if (!updates_.front().change(edit)) return loop_.Post([finish] { finish(Result::kApplied); });
+  const bool changed = updates_.front().change(edit);
+  const pb::ControlState& next = changed ? edit.state : state();
+  const bool due = !std::ranges::all_of(next.roster(), std::bind_front(&Control::IsKept, this));
+  const bool seals = due && shown_.hash() == latest_.hash();
+  // Or streams would stand still if the store went away before a second write.
+  if (changed && due && !seals && std::exchange(updates_.front().awaited, latest_.hash()) != latest_.hash())
+    return loop_.Post([=, this] { Confirm([finish] { finish(Result::kRefused); }); });
+  if (!changed && !seals) return loop_.Post([finish] { finish(Result::kApplied); });
   MetaStore::Transaction transaction = Unchanged();
-  transaction.writes = std::move(edit.departures);
-  transaction.writes.push_back({kStampKey, std::to_string(state().version() + 1)});
-  log_.Store(std::move(edit.state), transaction.writes);
-  Exchange(std::move(transaction), 1, finish);
+  if (changed) transaction.writes = std::move(edit.departures);
+  if (seals) AddSeal(latest_seal(), state().version() + changed, transaction);
+  if (changed) {
+    transaction.writes.push_back({kStampKey, std::to_string(state().version() + 1)});
+    log_.Store(std::move(edit.state), transaction.writes);
+  }
+  Exchange(std::move(transaction), 1, [=, this](Result result) {
+    if (seals && result == Result::kApplied) Confirm([] {});
+    finish(result);
+  });
+}
+
+void Control::AddSeal(pb::Seal seal, uint64_t version, MetaStore::Transaction& transaction) const {
+  seal.set_turn(latest_.turn() + 1);
+  seal.set_state_version(version);
+  seal.set_nonce(Mix(self(), loop_.Steady()));
+  seal.set_start(state().starts().empty() ? 1 : state().starts().rbegin()->id());
+  std::set<std::string> unused = seal_pages_;
+  for (auto& [key, value] : SplitSeal(std::move(seal))) {
+    if (unused.erase(key) == 0) transaction.writes.push_back({key, std::move(value)});
+  }
+  for (const std::string& key : unused) {
+    if (transaction.writes.size() < kMostWrites) transaction.writes.push_back({key, std::nullopt});
+  }
 }
 
 void Control::MoveSeal(pb::Seal next, uint64_t epoch, uint64_t roster_revision, Done done) {
@@ -215,14 +250,7 @@ void Control::MoveSeal(pb::Seal next, uint64_t epoch, uint64_t roster_revision, 
     return loop_.Post([done] { done(false); });
   }
   MetaStore::Transaction transaction = Unchanged();
-  next.set_start(state().starts().empty() ? 1 : state().starts().rbegin()->id());
-  std::set<std::string> unused = seal_pages_;
-  for (auto& [key, value] : SplitSeal(next)) {
-    if (unused.erase(key) == 0) transaction.writes.push_back({key, std::move(value)});
-  }
-  for (const std::string& key : unused) {
-    if (transaction.writes.size() < kMostWrites) transaction.writes.push_back({key, std::nullopt});
-  }
+  AddSeal(next, state().version(), transaction);
   Exchange(std::move(transaction), 1, [=, this](Result result) {
     if (result == Result::kRefused) return MoveSeal(next, epoch, roster_revision, done);
     if (result != Result::kApplied) return done(false);
@@ -306,10 +334,10 @@ std::string Control::FaultOf(const MetaStore::Outcome& outcome, const pb::Identi
   // A rebuild has all that most members had, so whatever it lacks was never shown.
   if (GenerationOf(outcome.revision) > generation_) return "";
   const pb::SealMark seal = MarkOf(outcome);
-  if (seal.number() < floor.seal_number()) return lacks("seal", seal.number(), floor.seal_number());
+  if (seal.turn() < floor.seal_number()) return lacks("seal", seal.turn(), floor.seal_number());
   if (VersionOf(outcome) < floor.state_version())
     return lacks("state", VersionOf(outcome), floor.state_version());
-  const bool forked = (seal.number() == latest_.number() && seal.hash() != latest_.hash()) ||
+  const bool forked = (seal.turn() == latest_.turn() && seal.hash() != latest_.hash()) ||
                       (state().version() != 0 && (stamp.revision <=> stamp_revision_) !=
                                                      (VersionOf(outcome) <=> state().version()));
   return forked && !gives_way_ ? "it has gone on from an earlier point" : "";
@@ -330,20 +358,20 @@ void Control::NoteRuins(const MetaStore::Outcome& outcome, const std::string& fa
 
 bool Control::Adopt(const MetaStore::Outcome& outcome, bool whole) {
   if (const uint64_t generation = GenerationOf(outcome.revision);
-      generation != generation_ || gives_way_) {
+      generation != generation_ || gives_way_ ||
+      (whole && state().version() != 0 && VersionOf(outcome) > state().version())) {
     StateLog found;
     found.Catch(outcome.entries, VersionOf(outcome), true);
     if (seen_.cluster() != found.state().cluster() && seen_.cluster() != 0) throw Stranger();
-    if (state().version() != 0 && (gives_way_ || !Continues(found.state(), state()))) {
+    if (state().version() != 0 && (gives_way_ || !Continues(found.state(), generation != generation_, state()))) {
       options_.on_damage();
       Stop(true,
            "the cluster has gone on without a change that only this stitcher had read, so it "
            "starts again");
       return true;
     }
-    generation_ = generation;
+    if (std::exchange(generation_, generation) != generation || gives_way_) seen_.set_seal_number(0);
     gives_way_ = false;
-    seen_.set_seal_number(0);
   }
   ruins_.reset();
   const bool reachable_before = silence() < kPatience;
@@ -422,13 +450,13 @@ void Control::FollowSeal(const MetaStore::Outcome& outcome, Entries& changed) {
     if (is_page ? !kept_pages.contains(entry.key) : entry.key == kSealKey) changed.push_back(entry);
   }
   seal_revision_ = EntryOf(outcome, kSealKey).revision;
-  seen_.set_seal_number(std::max(seen_.seal_number(), latest_.number()));
+  seen_.set_seal_number(std::max(seen_.seal_number(), latest_.turn()));
   // A lone node's store is on its own disk, and earlier releases showed every seal.
   if (options_.lone || latest_.start() == 0) kept_ = latest_;
 }
 
 void Control::Show(const pb::SealMark& kept) {
-  if (kept.number() >= kept_.number()) kept_ = kept;
+  if (kept.turn() >= kept_.turn()) kept_ = kept;
   if (!past_ && ShowIfKept()) std::ranges::for_each(on_seal_, &Task::operator());
 }
 
@@ -464,14 +492,14 @@ pb::Memory Control::Describe() const {
 void Control::Require(const pb::Memory& other) {
   NoteRevision(static_cast<int64_t>(other.generation()) << kRevisionBits);
   seen_.set_state_version(std::max(seen_.state_version(), other.version()));
-  seen_.set_seal_number(std::max(seen_.seal_number(), other.latest().number()));
+  seen_.set_seal_number(std::max(seen_.seal_number(), other.latest().turn()));
 }
 
 void Control::GiveWayTo(const pb::Memory& other) {
   gives_way_ = true;
   seen_.set_meta_revision(static_cast<int64_t>(other.generation()) << kRevisionBits);
   seen_.set_state_version(other.version());
-  seen_.set_seal_number(other.shown().number());
+  seen_.set_seal_number(other.shown().turn());
 }
 
 pb::RecallReply Control::Recall(uint64_t after_version) const {

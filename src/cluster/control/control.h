@@ -2,6 +2,7 @@
 //
 // Each change is a compare-and-swap on a small stamp, the state's version, and on the seal. The
 // node copies both to its disk, and shows a seal only once most members have done so: see keeper.h.
+// A change that gives batches new holders writes the seal anew, so that the same goes for it.
 // Every answer is checked against the most that this node and its peers have seen. A meta store
 // that has gone back counts as away, until it is rebuilt: see rebuilder.h.
 #pragma once
@@ -71,6 +72,11 @@ class Control {
   void Show(const pb::SealMark& kept);
   const pb::SealMark& latest() const { return latest_; }
   const pb::SealMark& shown() const { return shown_; }
+  // Whether any rebuild would have the tenure's holders. Until then no batch is acknowledged, and
+  // the earlier holders keep theirs.
+  bool IsKept(const pb::Tenure& tenure) const {
+    return options_.lone || tenure.whole_in() <= shown_.state_version();
+  }
   HistoryFile& history() { return history_; }
 
   // For the rebuilder: all that a store which has gone back still holds. Null while it is sound.
@@ -116,6 +122,7 @@ class Control {
     Change change;
     Done done;
     int attempts = 0;
+    uint64_t awaited = 0;  // The hash of a seal that it has given the time to be shown.
   };
 
   void Poll();
@@ -142,6 +149,8 @@ class Control {
   Entries Keys() const;
   void IndexRoster();
   MetaStore::Transaction Unchanged() const;
+  // As the next turn, for that version of the state.
+  void AddSeal(pb::Seal seal, uint64_t version, MetaStore::Transaction& transaction) const;
   void Remember();
   void NoteChanges(Entries changed);
   void SaveIdentity();

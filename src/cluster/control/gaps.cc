@@ -44,7 +44,9 @@ Window FirstChangedWindow(const pb::ControlState& state, uint64_t roster_revisio
 }
 
 Window FirstUnsupplemented(const pb::Tenure& tenure, const SupplementedList& supplemented) {
-  if (tenure.gaps().empty()) return kEndOfTime;
+  const bool sent_nothing = tenure.has_end() && tenure.ending() != pb::COPIES_LOST &&
+                            tenure.end().next_sequence() == 0 && !AwaitsDisk(tenure);
+  if (tenure.gaps().empty() || sent_nothing) return kEndOfTime;
   const pb::Supplemented* done = FindById(supplemented, tenure.id());
   for (const pb::Gap& gap : tenure.gaps()) {
     const Window first = std::max(gap.begin(), done ? done->before() : 0);

@@ -77,7 +77,7 @@ void SealKeeper::Count(Round& round, const std::optional<Message>& message) {
   round.kept += reply.kept();
   control_.Show(reply.shown());
   if (reply.kept() && round.kept >= Needed(control_.state()) &&
-      control_.shown().number() < round.seal.number()) {
+      control_.shown().turn() < round.seal.turn()) {
     pb::KeepRequest news;
     *news.mutable_seal() = round.seal;
     news.set_shown(true);
@@ -87,7 +87,7 @@ void SealKeeper::Count(Round& round, const std::optional<Message>& message) {
     }
     control_.Show(round.seal);
   }
-  round.over |= round.silent == 0 || control_.shown().number() >= round.seal.number();
+  round.over |= round.silent == 0 || control_.shown().turn() >= round.seal.turn();
   if (round.over) std::ranges::for_each(std::exchange(round.waiting, {}), &Task::operator());
 }
 
@@ -108,7 +108,7 @@ void SealKeeper::Keep(const pb::KeepRequest& request, const Network::Respond& re
     return respond({});
   }
   if (Holds(request.seal())) return control_.history().AfterSync(answer);
-  if (control_.shown().number() >= request.seal().number()) return answer(false);
+  if (control_.shown().turn() >= request.seal().turn()) return answer(false);
   // Whichever brings it first.
   const auto look = [=, this, left = std::make_shared<int>(request.caller() != 0 ? 2 : 1)] {
     const bool holds = Holds(request.seal());

@@ -400,7 +400,7 @@ pb::Beat Peers::OwnBeat(bool with_reports) {
 bool Peers::Receive(pb::Beat beat, bool prompt) {
   control_.Show(beat.shown());
   if (beat.state_version() > control_.state().version() ||
-      beat.shown().number() > control_.latest().number()) {
+      beat.shown().turn() > control_.latest().turn()) {
     control_.Read([](bool) {});
   }
   const auto at = peers_.find(beat.node());

@@ -24,6 +24,7 @@ constexpr size_t kRegroupedForEachNode = 8;
 
 void MarkWhole(const pb::ControlState& state, pb::Tenure& tenure) {
   tenure.set_whole_epoch(tenure.epoch());
+  tenure.set_whole_in(state.version() + 1);
   tenure.clear_holders();
   for (const NodeId node : {tenure.owner(), tenure.follower()}) {
     if (const pb::Member* member = FindById(state.members(), node)) {

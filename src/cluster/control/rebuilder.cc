@@ -22,23 +22,25 @@ bool Precedes(const pb::SealMark& seal, const pb::Memory& memory) {
   const auto& starts = memory.starts();
   auto next = std::ranges::find(starts, seal.start(), &pb::ControlState::Start::id);
   next = next == starts.end() ? starts.begin() : next + 1;
-  return seal.number() <= (next == starts.end() ? memory.latest().number() : next->seal());
+  return seal.turn() <= memory.latest().turn() &&
+         (next == starts.end() || seal.number() <= next->seal());
 }
 
 // The member that is to rebuild, or 0 if one that is silent may have shown another seal.
 NodeId Choose(std::vector<pb::Memory> lost, bool all_heard) {
   const auto place = [](const pb::Memory& one) {
-    return std::pair(one.generation(), one.latest().number());
+    return std::pair(one.generation(), one.latest().turn());
   };
   const auto top = place(std::ranges::max(lost, {}, place));
   std::erase_if(lost, [&](const pb::Memory& one) { return place(one) != top; });
   const auto shows = [](const pb::Memory& one) {
     return one.shown().hash() == one.latest().hash();
   };
-  const pb::Memory surest = std::ranges::max(
-      lost, {}, [&](const pb::Memory& one) { return std::pair(shows(one), one.node()); });
-  const size_t rivals = std::erase_if(
-      lost, [&](const pb::Memory& one) { return one.latest().hash() != surest.latest().hash(); });
+  const auto hash = [](const pb::Memory& one) { return one.latest().hash(); };
+  const pb::Memory surest = std::ranges::max(lost, {}, [&](const pb::Memory& one) {
+    return std::tuple(shows(one), std::ranges::count(lost, hash(one), hash), one.node());
+  });
+  const size_t rivals = std::erase_if(lost, [&](auto& one) { return hash(one) != hash(surest); });
   if (rivals > 0 && !shows(surest) && !all_heard) return 0;
   const auto rank = [](const pb::Memory& one) { return std::pair(one.version(), one.node()); };
   return std::ranges::max(lost, {}, rank).node();

@@ -76,11 +76,14 @@ std::string StateLog::ChangeKey(uint64_t version) {
 
 bool StateLog::Catch(const std::vector<MetaStore::Entry>& entries, uint64_t version, bool whole) {
   std::vector<pb::StateChange> changes;
+  uint64_t hash = hash_;
   for (uint64_t next = state_.version() + 1; !whole && next <= version; ++next) {
     const auto entry = std::ranges::find(entries, ChangeKey(next), &MetaStore::Entry::key);
     if (entry == entries.end() || oldest_kept_ == 0) return false;
-    changes.push_back(Parse<pb::StateChange>(*entry, true));
+    const uint64_t parent = changes.emplace_back(Parse<pb::StateChange>(*entry, true)).parent();
+    if (std::exchange(hash, HashBytes(entry->value)) != parent && parent != 0) return false;
   }
+  hash_ = hash;
   just_left_.clear();
   if (whole) Load(entries);
   for (pb::StateChange& change : changes) Apply(std::move(change));
@@ -105,7 +108,9 @@ void StateLog::Load(const std::vector<MetaStore::Entry>& entries) {
     }
   }
   for (const MetaStore::Entry& entry : entries) {
-    if (entry.key.starts_with(kChangePrefix)) Apply(Parse<pb::StateChange>(entry, true));
+    if (!entry.key.starts_with(kChangePrefix)) continue;
+    Apply(Parse<pb::StateChange>(entry, true));
+    hash_ = HashBytes(entry.value);
   }
   just_left_.clear();
   for (const pb::Tenure& tenure : before.roster()) {
@@ -177,6 +182,7 @@ void StateLog::Store(pb::ControlState next, Writes& writes) const {
     writes.push_back({ChangeKey(oldest), std::nullopt});
   }
   change.set_oldest_kept(oldest);
+  change.set_parent(hash_);
   next.clear_roster();
   next.clear_former();
   *change.mutable_head() = std::move(next);

@@ -15,10 +15,7 @@ class Disaster {
   explicit Disaster(uint64_t seed)
       : rig_({.seed = seed, .nodes = 2 + static_cast<int>(seed % 4), .hosts = 0}) {
     for (int i = 0; i < rig_.nodes(); ++i) seeds_.push_back(rig_.node(i).address());
-    for (const char* name : {"web", "db"}) {
-      hosts_.push_back(&world_.AddMachine(name));
-      Producer::Start(*hosts_.back(), {.cluster = seeds_}).next.host = name;
-    }
+    for (int i = 0; i < 2; ++i) AddHost();
     Watch(6 * kSecond);
   }
 
@@ -55,6 +52,34 @@ class Disaster {
     Watch(8 * kSecond);
   }
 
+  // Some stitchers miss a few changes, and then have etcd to themselves as it was before those.
+  // Hosts begin on both sides.
+  void ForkEtcd() {
+    std::vector<sim::Machine*> nodes;
+    for (int i = 0; i < rig_.nodes(); ++i) nodes.push_back(&rig_.node(i));
+    std::ranges::rotate(nodes, nodes.begin() + Pick(nodes.size()));
+    const std::span behind(nodes.data(), 1 + Pick(nodes.size() - 1));
+    const std::span ahead = std::span(nodes).subspan(behind.size());
+    const auto stop = [this](sim::Machine* node) {
+      Pick(2) == 0 ? node->CutPower() : node->Pause(world_.Between(2 * kSecond, 9 * kSecond));
+    };
+    const auto start = [](sim::Machine* node) {
+      if (!node->up()) node->Restart();
+    };
+    const MetaTable earlier = world_.etcd;
+    std::ranges::for_each(behind, &sim::Machine::CutPower);
+    AddHost();
+    Watch(world_.Between(0, 3 * kSecond));
+    // Of two equal halves, only etcd can tell which may go on.
+    if (behind.size() != ahead.size()) world_.etcd = earlier;
+    std::ranges::for_each(ahead, stop);
+    std::ranges::for_each(behind, start);
+    AddHost();
+    Watch(world_.Between(0, 6 * kSecond));
+    std::ranges::for_each(ahead, start);
+    Watch(16 * kSecond);
+  }
+
   void ExpectNoLoss() {
     uint64_t made = 0;
     for (sim::Machine* host : hosts_) host->program<Producer>().next.last = true;
@@ -63,10 +88,7 @@ class Disaster {
     const auto status =
         rig_.Ask<pb::ClusterStatus>(rig_.node(0), kStatusMethod, pb::StatusRequest());
     EXPECT_EQ(status.acknowledged(), made);
-    // A rebuild drops the streams' placements that a minority has made alone, and says so.
-    for (int reason = 0; reason < status.lost_size(); ++reason) {
-      if (reason != kCopiesLost || !minority_ran_) EXPECT_EQ(status.lost(reason), 0) << reason;
-    }
+    EXPECT_THAT(status.lost(), testing::Each(0));
     EXPECT_THAT(status.missing(), testing::IsEmpty());
     EXPECT_TRUE(AdmitsEra(rig_.state().cluster(), rig_.state()));
     EXPECT_EQ(first_changed_, 0) << "that seal was shown, and then another in its place";
@@ -120,6 +142,11 @@ class Disaster {
  private:
   size_t Pick(size_t count) { return world_.Random() % count; }
 
+  void AddHost() {
+    hosts_.push_back(&world_.AddMachine(fmt::format("host{}", hosts_.size())));
+    Producer::Start(*hosts_.back(), {.cluster = seeds_}).next.host = hosts_.back()->address();
+  }
+
   // Returns etcd as it was just before.
   MetaTable AwaitSeal() {
     std::optional<MetaTable> before;
@@ -153,8 +180,6 @@ class Disaster {
       }
       const IngestNode* node = rig_.IngestOf(machine);
       if (!node) continue;
-      const auto& members = node->state().members();
-      minority_ran_ |= 2 * std::ranges::count_if(members, &pb::Member::live) < members.size();
       if (node->CutOff()) continue;
       const pb::Seal& seal = node->seal();
       const bool changed =
@@ -169,13 +194,22 @@ class Disaster {
   std::vector<sim::Machine*> hosts_;
   std::map<uint64_t, std::string> shown_;  // Each seal's payload, by its number.
   uint64_t first_changed_ = 0;
-  bool minority_ran_ = false;
 };
 
 TEST(History, NoSealThatWasShownChangesIfEtcdIsRolledBackOrWiped) {
   for (const uint64_t seed : Seeds(24)) {
     Disaster disaster(seed);
     for (int times = 0; times < 2; ++times) disaster.LoseEtcd();
+    disaster.ExpectToGoOn();
+    disaster.ExpectNoLoss();
+    ASSERT_FALSE(HasFailure()) << "seed " << seed;
+  }
+}
+
+TEST(History, NoBatchThatWasAcknowledgedIsLostIfStitchersGoOnFromAnEarlierEtcd) {
+  for (const uint64_t seed : Seeds(32)) {
+    Disaster disaster(seed);
+    for (int times = 0; times < 2; ++times) disaster.ForkEtcd();
     disaster.ExpectToGoOn();
     disaster.ExpectNoLoss();
     ASSERT_FALSE(HasFailure()) << "seed " << seed;

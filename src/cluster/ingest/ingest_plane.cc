@@ -27,7 +27,10 @@ IngestPlane::IngestPlane(Loop& loop, LimitedDisk& disk, Network& network, Contro
       raw_(loop, disk, control, storage_),
       spares_(context_, disk) {
   control.OnState([this] { FollowState(); });
-  control.OnSeal([this] { replicas_.FollowSeal(); });
+  control.OnSeal([this] {
+    if (awaits_seal_) FollowState();
+    replicas_.FollowSeal();
+  });
   Serve<pb::RawRequest>(network, kRawMethod, [this](auto request, auto, auto respond) {
     started() ? raw_.Read(request, respond) : respond({});
   });
@@ -62,6 +65,7 @@ void IngestPlane::FollowState() {
   flow_.set_copies(replicas_.size());
   const NodeId self = context_.control.self();
   const auto& roster = context_.control.state().roster();
+  awaits_seal_ = !std::ranges::all_of(roster, std::bind_front(&Control::IsKept, &context_.control));
   std::erase_if(owners_, [&](const auto& owner) {
     const pb::Tenure* tenure = FindById(roster, owner.first);
     if (tenure && tenure->owner() == self) return false;

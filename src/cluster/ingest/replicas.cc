@@ -15,7 +15,8 @@ void Replicas::FollowState(const std::map<uint64_t, Remains>& remains) {
   std::map<TenureId, std::shared_ptr<Copy>> kept;
   std::set<TenureId> ended;
   for (const pb::Tenure& tenure : control.state().roster()) {
-    if (!Involves(tenure, control.self())) continue;
+    const bool has = copies_.contains(tenure.id()) || remains.contains(RecordOwner(tenure));
+    if (!Involves(tenure, control.self()) && (!has || control.IsKept(tenure))) continue;
     std::shared_ptr<Copy>& copy = kept[tenure.id()] = copies_[tenure.id()];
     if (tenure.ending() != pb::NOT_ENDED && !AwaitsDisk(tenure)) ended.insert(tenure.id());
     if (!copy || ended.contains(tenure.id()) != ended_.contains(tenure.id())) {

@@ -111,8 +111,9 @@ void Replicator::Advance() {
       on_all = std::min(on_all, *held);
     }
   }
-  active_ = true;
-  committed_ = std::max(committed_, on_all);
+  const bool kept = context_.control.IsKept(tenure_);
+  active_ = kept || was_active || on_all == committed_;
+  if (kept) committed_ = std::max(committed_, on_all);
   for (const NodeId node : {tenure_.next_owner(), tenure_.next_follower()}) {
     if (node != 0 && !Serves(tenure_, node)) Level(node);
   }
