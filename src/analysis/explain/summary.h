@@ -24,8 +24,8 @@ class Summary {
   ~Summary();
 
   void Add(const Request& request);
-  // The same in two steps, for a BlameSample. The first reads no path or segment. In a preview
-  // a request also counts for others of its endpoint, fate and band, whose latencies are `alike`.
+  // The same in two steps, for a preview. There a request also counts for others of its endpoint,
+  // fate and band, whose latencies are `alike`.
   void Count(const Request& request, std::span<const Nanos> alike = {});
   void AddBlame(const Request& request, Weight weight);
   // A hop that is still open at the end of `window`.

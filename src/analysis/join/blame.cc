@@ -9,11 +9,9 @@ namespace stitch::join {
 
 const Request& Blamer::DecodeHops(const Tree& tree) {
   Resize(tree.branches.size());
-  has_stacks_ = false;
   for (uint32_t index = 0; const Tree::Branch& branch : tree.branches) {
     Node& node = request_.nodes[index];
     branch.hop.DecodeTimes(node.hop, paths_[index]);
-    has_stacks_ |= paths_[index].stacks != 0;
     node.parent = branch.parent;
     node.call = branch.call;
     node.open = branch.open;
@@ -31,17 +29,12 @@ const Request& Blamer::DecodeHops(const Tree& tree) {
   return request_;
 }
 
-const Request& Blamer::Outline(const Tree& tree, Window window) {
+const Request& Blamer::Blame(const Tree& tree, Window window) {
   request_.id = {window, tree.hash};
   request_.old = rules_ < BlameRules::kVersion4;
   request_.path.clear();
   follower_.Begin();
   walker_.Outline(tree);
-  return request_;
-}
-
-const Request& Blamer::Blame(const Tree& tree, Window window) {
-  Outline(tree, window);
   for (uint32_t node = 0; node < request_.nodes.size(); ++node)
     paths_[node].DecodeInto(request_.nodes[node].hop);
   if (!tree.trails.empty()) AddTrails(tree);

@@ -18,11 +18,7 @@ class Blamer {
   const Request& DecodeHops(const Tree& tree);
   void ForEachWithoutCallee(const auto& visit) const { walker_.ForEachWithoutCallee(visit); }
 
-  // The second step, which leaves the request with no path, and its hops with no actors, locks,
-  // stacks or segments. It is valid until the next one, and as long as the tree's bytes.
-  const Request& Outline(const Tree& tree, Window window);
-  bool has_stacks() const { return has_stacks_; }
-  // Or this, which gives the whole request.
+  // The second. The request is valid until the next one, and as long as the tree's bytes.
   const Request& Blame(const Tree& tree, Window window);
 
  private:
@@ -31,7 +27,6 @@ class Blamer {
 
   const BlameRules rules_;
   Request request_;
-  bool has_stacks_ = false;
   Follower follower_{request_};
   PathWalker walker_{request_, follower_, rules_};
   std::vector<Node> spare_;

@@ -27,8 +27,8 @@ void Group::KeepForLong(std::vector<Rank> ranks, Window window, std::vector<uint
 }
 
 void Group::Add(uint32_t index, const Request& request, const Tree& tree, PieceBuilder& piece,
-                bool with_blame, std::span<const Nanos> alike) {
-  piece.Add(request, FingerprintOf(tree), with_blame, alike);
+                std::span<const Nanos> alike) {
+  piece.Add(request, FingerprintOf(tree), alike);
   all_.push_back(index);
   ranks_[static_cast<size_t>(tree.origin)].emplace_back() = {request.latency, tree.hash, index};
   piece_ = &piece;

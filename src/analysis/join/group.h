@@ -15,7 +15,7 @@ inline constexpr size_t kTypical = 2;
 class Group {
  public:
   void Add(uint32_t index, const Request& request, const Tree& tree, PieceBuilder& piece,
-           bool with_blame = true, std::span<const Nanos> alike = {});
+           std::span<const Nanos> alike = {});
   void Store(Window window, const Forest& forest, const Findings& findings);
 
  private:

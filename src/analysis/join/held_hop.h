@@ -1,7 +1,5 @@
 #pragma once
 
-#include <algorithm>
-#include <bit>
 #include <cstdint>
 
 #include "analysis/graph/skeleton.h"
@@ -13,23 +11,13 @@ namespace stitch::join {
 // What matching needs to know about a hop.
 struct HopKey {
   static HopKey Of(const Skeleton& hop) {
-    // A waiting hop keeps its callees waiting too. They are on other hosts, so each is taken to be
-    // as large as it.
-    const size_t weight = size_t{hop.bytes} * (1 + hop.range_count) / kLeastWeight;
-    return {hop.link, hop.record(), hop.guises[0], (hop.bits & Skeleton::kSetUp) != 0,
-            static_cast<uint8_t>(std::min<int>(std::bit_width(weight), 15))};
+    return {hop.link, hop.record(), hop.guises[0], (hop.bits & Skeleton::kSetUp) != 0};
   }
-
-  // About the bytes that it keeps waiting, if it waits.
-  size_t weight() const { return kLeastWeight << weight_shift; }
-
-  static constexpr size_t kLeastWeight = 128;
 
   Link link;
   std::string_view record;  // Its skeleton's.
   Guise guise = 0;          // Of its client.
   bool set_up = false;
-  uint8_t weight_shift = 0;
 };
 
 // What a linker knows about a hop's place in a request.

@@ -12,7 +12,7 @@
 namespace stitch::join {
 
 // A shard is whole in one linker, however many there are. So a limit on each shard bounds a
-// linker, and yet cuts the same hops with any count of them.
+// linker, and yet gives the same results with any count of them.
 inline constexpr size_t kShards = 1024;
 
 inline size_t ShardOf(uint64_t connection) { return ((Mix(connection) >> 32) * kShards) >> 32; }

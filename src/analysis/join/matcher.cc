@@ -1,7 +1,6 @@
 #include "analysis/join/matcher.h"
 
 #include <algorithm>
-#include <array>
 #include <optional>
 
 #include "analysis/join/ranges.h"
@@ -17,17 +16,6 @@ auto LinkOrder(const HeldHop& held) { return OrderOf(held.key.link); }
 template <typename T>
 void Append(std::vector<T>& to, const std::vector<T>& from) {
   to.insert(to.end(), from.begin(), from.end());
-}
-
-// The most that each may keep for all to stay within `room`.
-size_t FairShare(std::array<size_t, kShards> weights, size_t room) {
-  std::ranges::sort(weights);
-  for (size_t left = kShards; const size_t weight : weights) {
-    if (weight > room / left) return room / left;
-    room -= weight;
-    --left;
-  }
-  return SIZE_MAX;
 }
 
 }  // namespace
@@ -75,7 +63,6 @@ std::vector<Root> Matcher::FindRoots(const Run& run) {
     }
     origins_.CallRoll(window, run.Visible(window));
     Decide(run, window, roots);
-    Shed(window, roots);
     if (!Run::Sweeps(window)) continue;
     for (const HeldHop* held : undecided_) roots.emplace_back() = {held, window, kKeep};
   }
@@ -251,38 +238,6 @@ void Matcher::Decide(const Run& run, Window window, std::vector<Root>& roots) {
     roots.emplace_back() = {held, window, purpose, {origin}};
     return true;
   });
-}
-
-// Only hops with no known parent are weighed, since whether a child still waits depends on pulls.
-// The oldest stay: they belong to the slowest requests.
-void Matcher::Shed(Window window, std::vector<Root>& roots) {
-  std::array<size_t, kShards> weights{};
-  const auto weight = [&](const HeldHop* held) -> size_t& {
-    return weights[ShardOf(held->key.link.connection)];
-  };
-  const auto waits = [&](const HeldHop* held) { return held->window() <= window; };
-  size_t total = 0;
-  for (const HeldHop* held : undecided_) {
-    if (!waits(held)) continue;
-    weight(held) += held->key.weight();
-    total += held->key.weight();
-  }
-  if (total <= std::min(limits_.each_shard, limits_.in_all)) return;
-  const size_t limit = std::min(limits_.each_shard, FairShare(weights, limits_.in_all));
-  std::vector<HeldHop*> crowded;
-  std::ranges::copy_if(undecided_, std::back_inserter(crowded),
-                       [&](const HeldHop* held) { return waits(held) && weight(held) > limit; });
-  const auto age = [](const HeldHop* held) { return std::pair(held->window(), LinkOrder(*held)); };
-  std::ranges::sort(crowded, std::greater(), age);
-  for (const HeldHop* last = nullptr; HeldHop * held : crowded) {
-    // Hops that the order does not tell apart go together.
-    if (weight(held) <= limit && (last == nullptr || age(last) != age(held))) continue;
-    last = held;
-    weight(held) -= held->key.weight();
-    held->fate.state = Fate::kSettled;
-    roots.emplace_back() = {held, window, BookAs(Unmatched::kOverLimit)};
-  }
-  std::erase_if(undecided_, [](const HeldHop* held) { return !held->fate.undecided(); });
 }
 
 CoverIndex Matcher::OpenCalls(Window window) const {

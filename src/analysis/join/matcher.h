@@ -15,7 +15,6 @@
 #include "analysis/join/run.h"
 #include "analysis/join/share.h"
 #include "analysis/join/traced_servers.h"
-#include "analysis/join/waiting_limits.h"
 #include "base/core/bytes.h"
 
 namespace stitch::join {
@@ -39,8 +38,7 @@ struct Root {
 // they do not reach is in a cycle, too deep, or has lost its parent.
 class Matcher {
  public:
-  Matcher(Window lookahead, WaitingLimits limits)
-      : limits_(limits), callers_(std::max(lookahead, kSkewWindows)) {}
+  explicit Matcher(Window lookahead) : callers_(std::max(lookahead, kSkewWindows)) {}
 
   struct Input {
     Bytes share;
@@ -109,12 +107,10 @@ class Matcher {
   void AddAlias(SeenServer server);
   void FindAliases(const WindowKeys& keys, const std::vector<Probe>& probes);
   void Decide(const Run& run, Window window, std::vector<Root>& roots);
-  void Shed(Window window, std::vector<Root>& roots);
   CoverIndex OpenCalls(Window window) const;
   const WindowKeys* KeysOf(Window window) const;
   static void Compact(WindowKeys& keys);
 
-  const WaitingLimits limits_;
   std::map<Window, std::vector<Input>> unread_;
   // Of residues, until the first run.
   std::map<Window, std::vector<Input>> waiting_;

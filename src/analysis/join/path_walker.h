@@ -31,7 +31,7 @@ class PathWalker {
   PathWalker(Request& request, Follower& follower, BlameRules rules)
       : request_(request), follower_(follower), rules_(rules) {}
 
-  // For each request, once it has its own nodes and no others: Begin, Outline, and perhaps Walk.
+  // For each request, once it has its own nodes and no others: Begin, Outline and Walk.
   void Begin();
 
   // Calls `visit(ref, caller, call)` for each call that wrote bytes and has no callee.

@@ -23,13 +23,17 @@ uint64_t Digest(const Ledger& ledger, Window window) {
 
 }  // namespace
 
-void PieceBuilder::Add(const Request& request, uint64_t fingerprint, bool with_blame,
-                       std::span<const Nanos> alike) {
+void PieceBuilder::Add(const Request& request, uint64_t fingerprint, std::span<const Nanos> alike) {
   head_.digest += Mix(window_, fingerprint);
   head_.requests += 1 + alike.size();
   head_.ledger.in_graphs += request.events;
   head_.latencies.Add(request, alike);
-  with_blame ? summary_.Add(request) : summary_.Count(request, alike);
+  if (alike.empty()) {
+    summary_.Add(request);
+  } else {
+    summary_.Count(request, alike);
+    summary_.AddBlame(request, Weight::For(request.latency, alike));
+  }
   index_.Add(request);
 }
 
@@ -40,7 +44,10 @@ void PieceBuilder::SetGraphs(Bytes slow, Bytes other) {
 
 void PieceBuilder::AddOpenHop(PackedHop hop) {
   hop.Decode(open_hop_);
-  if (!(open_hop_.flags & kHopSetUp)) summary_.AddOpenHop(window_, open_hop_);
+  // One that has ended since was still open in this window.
+  const bool ended_later = open_hop_.outcome != Outcome::kUnknown &&
+                           WindowOf(WrappingSum(open_hop_.end, open_hop_.clock_offset)) > window_;
+  if (ended_later || !(open_hop_.flags & kHopSetUp)) summary_.AddOpenHop(window_, open_hop_);
 }
 
 void PieceBuilder::Book(PackedHop hop, Unmatched reason) {

@@ -11,11 +11,8 @@ class PieceBuilder {
  public:
   explicit PieceBuilder(Window window) : window_(window) {}
 
-  // Without `with_blame` it reads no path or segment, and a sample's blame must be added instead.
-  // Only then may it count for others too, as in Summary::Count.
-  void Add(const Request& request, uint64_t fingerprint, bool with_blame,
-           std::span<const Nanos> alike = {});
-  void AddBlame(const Request& request, Weight weight) { summary_.AddBlame(request, weight); }
+  // In a preview it counts for others too, as in Summary::Count.
+  void Add(const Request& request, uint64_t fingerprint, std::span<const Nanos> alike = {});
   void SetGraphs(Bytes slow, Bytes other);
   void AddOpenHop(PackedHop hop);
   void Book(PackedHop hop, Unmatched reason);

@@ -1,6 +1,5 @@
 #include "analysis/skeleton/assemble.h"
 
-#include "analysis/explain/blame_sample.h"
 #include "analysis/graph/doubts.h"
 #include "analysis/join/group.h"
 #include "base/core/error.h"
@@ -16,19 +15,12 @@ void ExpectAsPlanned(bool holds) {
 class Assembler {
  public:
   Assembler(const Task& task, std::span<const std::string_view> bundles, join::PieceBuilder& piece)
-      : task_(task),
-        samples_(task.alike.empty() && task.requests > BlameSample::kFewRequests),
-        piece_(piece),
-        forest_(bundles) {}
+      : task_(task), piece_(piece), forest_(bundles) {}
 
   void AssembleAll() {
     ExpectAsPlanned(forest_.size() == task_.requests);
     for (uint32_t index = 0; index < task_.requests; ++index) Assemble(index);
     ExpectAsPlanned(task_.preview ? events_.count == task_.events.count : events_ == task_.events);
-    for (const auto& [index, weight] : sample_.Choose()) {
-      GiveWay();
-      piece_.AddBlame(findings_.Blame(index, forest_.Link(index), task_.window, blamer_), weight);
-    }
     group_.Store(task_.window, forest_, findings_);
   }
 
@@ -49,20 +41,15 @@ class Assembler {
       tree.lost.push_back(ref);
       findings_.unserved.push_back({index, ref});
     });
-    if (samples_) {
-      sample_.Add(blamer_.Outline(tree, task_.window), blamer_.has_stacks());
-    } else {
-      blamer_.Blame(tree, task_.window);
-    }
+    blamer_.Blame(tree, task_.window);
     events_ += request.events;
     for (const PackedHop hop : tree.left_out) {
       piece_.Book(hop, Unmatched::kOverLimit);
       events_ += hop.outline().events;
     }
-    if (task_.alike.empty()) return group_.Add(index, request, tree, piece_, !samples_);
-    group_.Add(index, request, tree, piece_, false, task_.alike[index]);
+    if (task_.alike.empty()) return group_.Add(index, request, tree, piece_);
+    group_.Add(index, request, tree, piece_, task_.alike[index]);
     findings_.weights.push_back(1 + task_.alike[index].size());
-    piece_.AddBlame(request, Weight::For(request.latency, task_.alike[index]));
   }
 
   Origin OriginOf(uint32_t index, const Hop& root) const {
@@ -73,13 +60,11 @@ class Assembler {
   }
 
   const Task& task_;
-  const bool samples_;
   join::PieceBuilder& piece_;
   join::Forest forest_;
   join::Blamer blamer_;
   join::Findings findings_;
   join::Group group_;
-  BlameSample sample_;
   Tally events_;
 };
 

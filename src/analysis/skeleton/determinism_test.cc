@@ -27,7 +27,7 @@ class Tangle : public testing::RandomRecords {
       if (!join || (!steady && Below(3) == 0)) {
         std::vector<Bytes> residues = join ? join->Carries() : std::vector<Bytes>();
         std::ranges::shuffle(residues, random_);
-        join.emplace(steady ? 1 : 1 + Below(7), lookahead, limits(), residues);
+        join.emplace(steady ? 1 : 1 + Below(7), lookahead, residues);
         added = frontier;
       }
       const Window end = std::min<Window>(frontier + 1 + Below(longest_run), end_);
@@ -122,7 +122,7 @@ TEST(DeterminismTest, ARequestOfAnyLengthHasAllItsHops) {
     std::vector<Bytes> residues;
     for (Window frontier = 0, end = 0; frontier <= ends[0]; frontier = end) {
       end = frontier + 1 + random() % 100;
-      LocalJoin join(1 + random() % 4, kSkewWindows, {}, residues);
+      LocalJoin join(1 + random() % 4, kSkewWindows, residues);
       for (Window window = frontier; window < end + kSkewWindows; ++window) {
         if (records.contains(window)) join.AddRecords(window, {&records[window], 1});
       }
@@ -151,7 +151,7 @@ TEST(DeterminismTest, ARestartTellsApartTwoConnectionsThatAFirewallMadeAlike) {
   LocalJoin before(1, kSkewWindows);
   for (const Window window : {0, 1}) before.AddRecords(window, {&records[window], 1});
   before.Settle({0, 1}, false);
-  LocalJoin after(1, kSkewWindows, {}, before.Carries());
+  LocalJoin after(1, kSkewWindows, before.Carries());
   after.AddRecords(1, {&records[1], 1});
   EXPECT_EQ(after.Settle({1, 2}, true).at(0).head.ledger.in_graphs.count, 2);
 }
@@ -178,7 +178,7 @@ TEST(DeterminismTest, DamagedBytesAreRefusedOrHarmless) {
         LocalJoin before(2, 0);
         before.AddRecords(window, std::vector{records[0], records[1], tangle.Damage(records[2])});
         before.Settle({window, window + 1}, false);
-        LocalJoin after(2, 0, {}, std::vector{tangle.Damage(before.Carries()[0])});
+        LocalJoin after(2, 0, std::vector{tangle.Damage(before.Carries()[0])});
         after.Settle({window + 1, window + 2}, true);
       });
     }

@@ -52,7 +52,7 @@ class FollowerTest : public ::testing::Test {
       testing::AddPieces(join->Settle({window, window + 1}, false), settled);
       if (!restart) continue;
       const std::vector<Bytes> residues = join->Carries();
-      join = std::make_unique<LocalJoin>(1 + window % 4, kSkewWindows, WaitingLimits(), residues);
+      join = std::make_unique<LocalJoin>(1 + window % 4, kSkewWindows, residues);
       added = window + 1;
     }
     EXPECT_TRUE(join->idle());

@@ -27,7 +27,6 @@ class Gatherer;
 // Plans depend on all of these.
 struct LinkerOptions {
   Window lookahead = kSkewWindows;
-  WaitingLimits waiting;
   size_t task_bytes = 2 << 20;
   Seat seat;
   std::optional<Sampling> preview;  // Its pushes must then be a preview's.

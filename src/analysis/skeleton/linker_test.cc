@@ -290,7 +290,7 @@ TEST(Linker, OneAndSeveralAgreeOnTangledRecords) {
     SCOPED_TRACE(seed);
     testing::RandomRecords tangle(seed, seed % 4 == 0 ? nullptr : Adorn);
     const HostWindows lots = LotsOf(tangle);
-    const LinkerOptions options{static_cast<Window>(tangle.Below(2)), tangle.limits(), 500};
+    const LinkerOptions options{static_cast<Window>(tangle.Below(2)), 500};
     const Account expected = BySeveral(lots, {0, tangle.end()}, options);
     const Account steady = ByLinker(lots, {0, tangle.end()}, options);
     ASSERT_THAT(Differences(steady, expected), IsEmpty());
@@ -305,7 +305,7 @@ TEST(Linker, OneAndSeveralAgreeOnTangledRecords) {
     }
   }
   // It pins every request, so only a new rule may change it.
-  if (first == 0) EXPECT_EQ(sum, 0x9eb40a802c59aee7U);
+  if (first == 0) EXPECT_EQ(sum, 0x49f59aa869f25e65U);
   EXPECT_GT(requests, 10'000);
   EXPECT_GT(followed, 500);
 }

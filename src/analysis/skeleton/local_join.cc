@@ -10,13 +10,12 @@ namespace stitch {
 
 using namespace linking;
 
-LocalJoin::LocalJoin(size_t linkers, Window lookahead, WaitingLimits waiting,
-                     std::span<const Bytes> carries)
+LocalJoin::LocalJoin(size_t linkers, Window lookahead, std::span<const Bytes> carries)
     : held_(linkers) {
   for (uint32_t index = 0; index < linkers; ++index) {
     const Seat seat{index, static_cast<uint32_t>(linkers)};
     const Carry carry = Carry::Divide(carries, seat);
-    linkers_.emplace_back(LinkerOptions{.lookahead = lookahead, .waiting = waiting, .seat = seat},
+    linkers_.emplace_back(LinkerOptions{.lookahead = lookahead, .seat = seat},
                           carry.residue.view());
     for (const auto& [lot, hops] : carry.hops) held_[index].emplace(lot, Stock::OfExcerpt(hops));
   }

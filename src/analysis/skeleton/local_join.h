@@ -15,8 +15,7 @@ namespace stitch {
 class LocalJoin {
  public:
   // `carries` are those of any earlier linkers.
-  LocalJoin(size_t linkers, Window lookahead, WaitingLimits waiting = {},
-            std::span<const Bytes> carries = {});
+  LocalJoin(size_t linkers, Window lookahead, std::span<const Bytes> carries = {});
 
   void AddRecords(Window window, std::span<const Bytes> host_windows);
   std::vector<Piece> Settle(WindowRange windows, bool everything);

@@ -37,7 +37,7 @@ class JoinTest : public ::testing::Test {
   // Settles windows one at a time, and describes each request as "window: the steps of its path".
   std::vector<std::string> Settle(Window lookahead = kSkewWindows) {
     for (auto& [window, writer] : writers_) records_[window] = Bytes(writer.Finish());
-    LocalJoin join(linkers_, lookahead, limits_);
+    LocalJoin join(linkers_, lookahead);
     for (const auto& [window, records] : records_) join.AddRecords(window, {&records, 1});
     const Window end = std::max(3 * kHorizonWindows, records_.rbegin()->first + kSkewWindows + 1);
     for (Window window = 0; window < end; ++window) {
@@ -71,7 +71,6 @@ class JoinTest : public ::testing::Test {
   }
 
   size_t linkers_ = 3;
-  WaitingLimits limits_;
   std::map<Window, HostWindowWriter> writers_;
   std::map<Window, Bytes> records_;
   std::map<Window, testing::Settled> settled_;
@@ -300,18 +299,17 @@ TEST_F(JoinTest, ACalleeWhoseCallerNeverEndsIsARequestOnceTheCallIsGone) {
     EXPECT_EQ(Booked(window, Unmatched::kOverLimit), 0);
 }
 
-TEST_F(JoinTest, WaitingHopsPastTheLimitGoWithTheirCalleesAndTheOldestStay) {
-  limits_.each_shard = 2 << 20;
+TEST_F(JoinTest, LargeHopsWaitWithTheirCallees) {
   for (const uint32_t i : {0, 1, 2}) {
     HopBuilder middle = HopBuilder("b", {2, 10 * i}).Call({3, 10 * i}, 10);
-    middle.hop().segments.resize(limits_.each_shard / 5 / 2);  // Two bytes each.
+    middle.hop().segments.resize(4 << 20);  // Two bytes each.
     Add(1 + i, middle);
     Add(1 + i, HopBuilder("c", {3, 10 * i}).Spend(Kind::kCpu, 10));
     Notice({1 + i, 9}, {2, 10 * i});
   }
   Add(9, HopBuilder("a", {1, 0}).Call({2, 0}, 10).Call({2, 10}, 10).Call({2, 20}, 10));
-  EXPECT_THAT(Settle(), ElementsAre("9: c.cpu=10 c.cpu=10 a.unknown=10 incomplete"));
-  EXPECT_EQ(Booked(3, Unmatched::kOverLimit), 2);
+  EXPECT_THAT(Settle(), ElementsAre("9: c.cpu=10 c.cpu=10 c.cpu=10"));
+  EXPECT_EQ(Booked(3, Unmatched::kOverLimit), 0);
 }
 
 TEST_F(JoinTest, ManySlowRequestsCanShareOneConnection) {
@@ -342,26 +340,7 @@ TEST_F(JoinTest, AnyNumberOfSlowRequestsCanShareOneConnection) {
     Add(4, slow);
   }
   Settle();
-  KnownBug("131,072 hops may wait", [&] { EXPECT_EQ(Booked(1, Unmatched::kOverLimit), 0); });
-}
-
-TEST_F(JoinTest, ALinkerThatIsShortOfMemoryShedsItsBusiestConnectionAndCountsThat) {
-  linkers_ = 1;
-  limits_.in_all = 4096;
-  HopBuilder busy("a", {1, 0});
-  for (uint32_t i = 0; i < 200; ++i) {
-    Add(1, HopBuilder("b", {2, 10 * i}).Spend(Kind::kCpu, 10));
-    Notice({1, 9}, {2, 10 * i});
-    busy.Call({2, 10 * i}, 10);
-  }
-  Add(9, busy);
-  Add(1, HopBuilder("c", {4, 0}).Spend(Kind::kCpu, 10));
-  Notice({1, 8}, {4, 0});
-  Add(8, HopBuilder("a", {3, 0}).Call({4, 0}, 10));
-  EXPECT_THAT(Settle(), ElementsAre("8: c.cpu=10", ::testing::EndsWith("incomplete")));
-  const uint64_t kept = requests_[1].nodes.size() - 1;
-  EXPECT_THAT(kept, ::testing::AllOf(::testing::Gt(0), ::testing::Lt(100)));
-  EXPECT_EQ(Booked(1, Unmatched::kOverLimit), 200 - kept);
+  EXPECT_EQ(Booked(1, Unmatched::kOverLimit), 0);
 }
 
 TEST_F(JoinTest, HopBecomesARootWhenItsNoticeVanishes) {
@@ -556,7 +535,7 @@ TEST(JoinRunTest, WaitingCalleeIsNoRootWhenPartsOfTheResidueAreLost) {
   before.Settle({0, 1}, false);
 
   // The first linker has a quarter of the hops, and few of their callers.
-  LocalJoin after(4, kSkewWindows, {}, std::array{before.Carries()[0]});
+  LocalJoin after(4, kSkewWindows, std::array{before.Carries()[0]});
   std::map<Window, testing::Settled> settled;
   testing::AddPieces(after.Settle({1, 2}, true), settled);
   for (const Bytes& graphs : settled[1].graphs) {

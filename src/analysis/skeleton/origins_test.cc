@@ -91,7 +91,7 @@ class Origins : public ::testing::Test {
     Found found;
     std::vector<Bytes> residues;
     for (Window begin = 0; begin <= records_.rbegin()->first; begin += step) {
-      LocalJoin join(1 + begin % 3, kSkewWindows, {}, residues);
+      LocalJoin join(1 + begin % 3, kSkewWindows, residues);
       for (const auto& [window, some] : records_) {
         if (window >= begin && window < begin + step + kSkewWindows) join.AddRecords(window, some);
       }

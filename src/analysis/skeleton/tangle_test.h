@@ -40,12 +40,10 @@ class RandomRecords {
       for (HostWindowWriter& host : hosts) records_[window].emplace_back(host.Finish());
     }
     end_ = length + Below(2) * 2 * kHorizonWindows;
-    if (seed % 3 == 0) waiting_bytes_ = 100 << seed % 5;
   }
 
   const Records& records() const { return records_; }
   Window end() const { return end_; }
-  WaitingLimits limits() const { return {waiting_bytes_}; }
   uint64_t Below(uint64_t bound) { return random_() % bound; }
 
   // Changes a byte, or cuts the end off.
@@ -78,7 +76,6 @@ class RandomRecords {
   uint64_t connections_ = 0;
   Records records_;
   Window end_ = 0;
-  size_t waiting_bytes_ = kWaitingBytes;
 };
 
 }  // namespace stitch::testing

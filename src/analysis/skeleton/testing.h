@@ -68,7 +68,7 @@ inline std::vector<std::string> Differences(const Account& linked, const Account
 
 inline Account BySeveral(const HostWindows& lots, WindowRange windows,
                          const LinkerOptions& options = {}) {
-  LocalJoin join(3, options.lookahead, options.waiting);
+  LocalJoin join(3, options.lookahead);
   for (const auto& [lot, bytes] : lots) join.AddRecords(lot.window, {&bytes, 1});
   Account account;
   for (const Piece& piece : join.Settle(windows, true)) {

@@ -8,6 +8,7 @@ namespace stitch {
 namespace {
 
 constexpr Nanos kConnectLimit = 3 * kSecond;
+constexpr size_t kMaxQueuedBytes = 256 << 20;
 
 }  // namespace
 
@@ -57,7 +58,7 @@ void Caller::Dial(const Resolved& resolved, uint16_t port) {
 
 bool Caller::Full() {
   DropExpired(loop_.Steady());  // A stalled peer must not pin frames for ever.
-  return queued_bytes() > kMaxMessageBytes;
+  return queued_bytes() > kMaxQueuedBytes;
 }
 
 void Caller::Tell(std::string_view method, Message message, Nanos timeout) {

@@ -48,7 +48,8 @@ int UsableCores();
 std::unique_ptr<Disk> OpenDisk(const std::filesystem::path& folder);
 
 // The largest message, head and parts together. A larger one fails like a lost one, and is logged.
-inline constexpr size_t kMaxMessageBytes = size_t{256} << 20;
+// A linker's residue is one, with all the hops that wait there.
+inline constexpr size_t kMaxMessageBytes = size_t{4000} << 20;
 
 // Every listener answers this with a table of what its process has sent and received.
 inline constexpr std::string_view kTrafficMethod = "query.traffic";

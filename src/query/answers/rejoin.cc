@@ -127,7 +127,7 @@ void Rejoin::AddStored(Window window, std::string_view graphs) {
     if (meets) TakeApart(request);
     if (!IsWanted(window)) return;
     if (meets) return void(windows_[window].replaced.insert(request.id.hash));
-    kept_.try_emplace(window, window).first->second.Add(request, 0, true);
+    kept_.try_emplace(window, window).first->second.Add(request, 0);
   });
 }
 

@@ -8,8 +8,10 @@
 namespace stitch::results {
 namespace {
 
-// A residue is stored as one message, so waiting hops that pass this are dropped.
-constexpr size_t kMostWaiting = 96 << 20;
+// However large a residue is, a disk that takes so many bytes a second has time to store it.
+constexpr uint64_t kSlowestDisk = 8 << 20;
+// Its size is not known when it is read. The driver waits for longer than this.
+constexpr int kTimeoutsForAResidue = 8;
 // Skeletons, the matcher's tables and the plan take about so many times the bytes of the pushes.
 constexpr uint64_t kUnpackingFactor = 6;
 // Serving a letter's pulls takes as long as a pass over so many times its bytes.
@@ -132,7 +134,8 @@ Session::Session(Context& context, const wire::StartRequest& request, Network::R
     read.set_fields(Bit(Field::kResidue));
     reads.push_back({part.address(), {read}});
   }
-  CallAll(context_.network, kRead, std::move(reads), request.timeout_ns(),
+  const Nanos timeout = request.timeout_ns() * (request.preview() ? 1 : kTimeoutsForAResidue);
+  CallAll(context_.network, kRead, std::move(reads), timeout,
           lifetime_.Guard([this](const Replies<wire::ReadReply>& replies) {
             replies.error.empty() ? Restore(replies) : Fail({replies.error});
           }));
@@ -164,7 +167,6 @@ void Session::Offload(Demand demand, Task work, Task then) {
 void Session::Restore(const Replies<wire::ReadReply>& replies) {
   linking::LinkerOptions options{
       .seat = {start_.seat(), static_cast<uint32_t>(start_.linkers_size())}};
-  options.waiting.in_all = kMostWaiting;
   if (start_.preview()) options.preview = {context_.options.whole_preview};
   options.task_bytes = std::min<size_t>(options.task_bytes, context_.options.partition_bytes);
   const auto held = std::make_shared<linking::Excerpts>();
@@ -400,8 +402,11 @@ void Session::Store(const StepPtr& step, std::vector<Bytes> heads) {
   const auto put = [this, step, stored] {
     if (start_.preview() && start_.seat() != 0) return stored(wire::PutReply());
     const auto store = start_.seat() == 0 ? StorePartition : StoreResidue;
-    store(context_, step->request.placement(), start_.seat(), step->kept(),
-          std::move(step->outcome.entries), stored);
+    wire::Placement placement = step->request.placement();
+    const Nanos for_residue = step->reply.residue_bytes() / kSlowestDisk * kSecond;
+    placement.set_timeout_ns(placement.timeout_ns() + for_residue);
+    store(context_, placement, start_.seat(), step->kept(), std::move(step->outcome.entries),
+          stored);
   };
   Offload(Awaited(step->rank(), Demand::kPass, bytes), encode, put);
 }
