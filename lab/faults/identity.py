@@ -215,9 +215,14 @@ class Trial:
         self.await_stitchers()
 
     def await_stitchers(self) -> None:
+        """Until they store new windows, if any host can send one."""
+        now = time.time_ns() if not all(machine.cut_off for machine in self.live) else 0
+        time.sleep(0 if now else 5)
+
         def ready() -> bool:
             with contextlib.suppress(RuntimeError):
-                return bool(self.cluster.json("status")["meta_store_writable"])
+                status = self.cluster.json("status")
+                return bool(status["meta_store_writable"] and status["stored_before_ns"] >= now)
             return False
 
         wait_until(ready, "the stitchers", PATIENCE)

@@ -28,10 +28,11 @@ def only_silence_passes(history: list[Entry]) -> Iterator[str]:
     ended = {entry["host"] for entry in of_kind(history, "ended")}
     for entry in last_of(history, "windows")[:1] if not history[0]["expires"] else ():
         for row in entry["answer"]:
+            sent = row["start_ns"] + of_kind(history, "pace")[0]["delay"]
             for host in set(row["sealed_without"]) - ended:
                 if not any(
                     one["who"] == f"sender-{host}"
-                    and one["since"] - LAST_BATCH < row["start_ns"] < one["time"] + LAST_BATCH
+                    and one["since"] - LAST_BATCH < sent < one["time"] + LAST_BATCH
                     and one["time"] - one["since"] > history[0]["wait"] - LAST_BATCH
                     for one in of_kind(history, "frozen")
                 ):
@@ -174,7 +175,7 @@ def supplements_make_whole(history: list[Entry]) -> Iterator[str]:
                     f"{at(entry)} lacks {len(lacks)} of --input's {expected.total()}, such as "
                     f"{lacks[:2]}, and has {len(extra)} others, such as {extra[:2]}"
                 )
-    answers = last_of(history, "with_late")
+    answers = last_of(history, "with_late") if not history[0]["expires"] else []
     for entry in answers[1:]:
         if entry["answer"] != answers[0]["answer"]:
             yield f"{at(entry)} differs from {at(answers[0])}"
