@@ -113,11 +113,11 @@ def refuse_after_the_end(history, **changes):
     audit_again(history, **NO_EVENTS | {"begin": begin, "clean": {}} | changes)
 
 
-def refuse_in_both(history, sheds):
+def refuse_in_both(history, crowd):
     """Where the host has events, in a run whose events are not followed one by one."""
     one_host(history).update(NO_EVENTS, clean={})
-    if sheds:
-        history[0]["sheds"] = True
+    if crowd:
+        history[0]["crowd"] = True
     else:
         fail_deep_audit(history, 2, "batches have expired", {})
 
@@ -154,7 +154,7 @@ def seal_without_etcd(history):
 
 def shed(history, reason):
     """A request lacks an event, which is booked for that reason."""
-    history[0]["sheds"] = True
+    history[0]["crowd"] = True
     row, audit = last(history, "requests")[0], last(history, "audit")
     row.update(events=row["events"] - 1, hash="0")
     audit["in_graphs"] -= 1
@@ -300,8 +300,8 @@ DOCTORS = [
     ("deep_audit_agrees", lambda h: audit_again(h, **NO_EVENTS)),
     ("deep_audit_agrees", lambda h: audit_again(h, clean={})),
     ("deep_audit_agrees", lambda h: one_host(h).update(NO_EVENTS, clean={})),
-    ("deep_audit_agrees", lambda h: refuse_in_both(h, sheds=True)),
-    ("deep_audit_agrees", lambda h: refuse_in_both(h, sheds=False)),
+    ("deep_audit_agrees", lambda h: refuse_in_both(h, crowd=True)),
+    ("deep_audit_agrees", lambda h: refuse_in_both(h, crowd=False)),
     ("deep_audit_agrees", lambda h: refuse_after_the_end(h, clean={"events": 1})),
     ("deep_audit_agrees", lambda h: refuse_after_the_end(h, summary={"passed": False})),
     ("deep_audit_agrees", lambda h: refuse_old_rules(h, None)),
@@ -352,8 +352,9 @@ DOCTORS = [
     ("final_waits_for_hosts", seal_without_etcd),
     ("final_never_changes", lambda h: add(last(h, "why")["range"], "requests")),
     ("equals_a_clean_run", lambda h: add(of_kind(h, "clean")[0]["why"]["range"], "to_ns")),
-    ("shedding_is_counted", lambda h: shed(h, "unclaimed")),
-    ("shedding_is_counted", lambda h: last(h, "requests")[0].update(hash="0")),
+    ("equals_a_clean_run", lambda h: shed(h, "unclaimed")),
+    ("equals_a_clean_run", lambda h: shed(h, "over_limit")),
+    ("equals_a_clean_run", lambda h: last(h, "requests")[0].update(hash="0")),
     ("lists_agree", lambda h: add(paged(h)["answer"], "lines")),
     ("lists_agree", lambda h: paged(h)["answer"].update(digest="0")),
     ("lists_agree", lambda h: paged(h)["answer"].update(error="a bad bookmark")),
@@ -419,7 +420,6 @@ def test_a_doctored_history_fails(history, check, doctor):
         ("thinning_keeps_counts", thin),
         ("deep_audit_agrees", lambda h: refuse_old_rules(h, 30)),
         ("streams_end_for_cause", lambda h: show_host(h, "retiring", cause="retired")),
-        ("shedding_is_counted", lambda h: shed(h, "over_limit")),
         ("previews_invent_nothing", lambda h: preview(h, "requests", last(h, "requests")[:9])),
         ("dead_hosts_are_timed_apart", lambda h: die(h, 20)),
         ("stored_never_changes", lambda h: freeze(h, 100, waiting_for=["gateway-1"])),

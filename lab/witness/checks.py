@@ -240,11 +240,11 @@ def deep_audit_agrees(history: list[Entry]) -> Found:
             yield f"the deep audit fails: {entry['error'].strip() or entry['summary']}"
     for entry in audits:
         compared = entry["error"] is None and (entry["host"] or not of_kind(history, "collector"))
-        differs = history[0]["sheds"] or any(entry["begin"] <= at < entry["end"] for at in split)
+        differs = history[0]["crowd"] or any(entry["begin"] <= at < entry["end"] for at in split)
         for key in ("events",) if differs else ("events", "in_graphs", "unmatched"):
             if compared and entry["summary"][key] != entry["clean"].get(key):
                 yield f"the deep audit passes {entry['summary']}, and --input {entry['clean']}"
-    if failed or not audits or history[0]["sheds"]:  # The crowd's requests outlast a range.
+    if failed or not audits or history[0]["crowd"]:  # The crowd's requests outlast a range.
         return
     # A range takes whole batches, so neighbouring ranges overlap a little.
     totals = last_of(history, "audit")[0]["answer"]
@@ -420,8 +420,7 @@ def equals_a_clean_run(history: list[Entry]) -> Found:
     Windows that were stored without a host are left to `supplements_make_whole`.
     """
     real, split = real_hosts(history), split_windows(history)
-    shed = any(entry["answer"]["unmatched"]["over_limit"] for entry in last_of(history, "audit"))
-    for clean in of_kind(history, "clean") if not (history[0]["sheds"] and shed) else ():
+    for clean in of_kind(history, "clean"):
         expected = Counter(row["hash"] for row in clean["requests"] if window_of(row) not in split)
         for entry in of_kind(history, "requests"):
             rows = (row for row in entry["answer"] if row["final"] and window_of(row) not in split)
@@ -453,25 +452,6 @@ def _gist(verdict: Entry) -> list[Any]:
     return [verdict["range"], verdict["baseline"], verdict["entry"], first]
 
 
-def shedding_is_counted(history: list[Entry]) -> Found:
-    """Requests differ from those of --input by the events that are `over_limit`, and no more."""
-    for clean, audit, requests in zip(
-        of_kind(history, "clean"), last_of(history, "audit"), last_of(history, "requests")
-    ):
-        if history[0]["expires"] or of_kind(history, "collector") or split_windows(history):
-            return
-        whole = {row["id"]: row for row in clean["requests"]}
-        for row in requests["answer"]:
-            other = whole.get(row["id"])
-            if not other or row["hash"] != other["hash"] and row["events"] >= other["events"]:
-                yield f"{at(requests)} has {row}, and --input {other}"
-        missing = clean["audit"]["in_graphs"] - audit["answer"]["in_graphs"]
-        expected = clean["audit"]["unmatched"]
-        expected = expected | {"over_limit": expected["over_limit"] + missing}
-        if audit["answer"]["unmatched"] != expected:
-            yield f"{at(audit)} has {audit['answer']['unmatched']} unmatched, and not {expected}"
-
-
 CHECKS: list[Check] = [
     recovers,
     goes_on,
@@ -489,7 +469,6 @@ CHECKS: list[Check] = [
     blame_adds_up,
     loss_is_counted,
     equals_a_clean_run,
-    shedding_is_counted,
     memory_is_bounded,
     short_cuts_agree,
     lists_agree,

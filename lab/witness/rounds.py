@@ -42,7 +42,7 @@ def run(name: str, seed: int, seconds: int, folder: Path, released: Path | None)
     folder.mkdir(parents=True)
     plan = ROUNDS[name]
     history = History(folder / "history.jsonl")
-    facts = {"expires": plan.expires, "sheds": bool(plan.crowd), "memory": plan.memory}
+    facts = {"expires": plan.expires, "crowd": bool(plan.crowd), "memory": plan.memory}
     facts |= {"wait": plan.wait * SECOND, "exports": plan.exports, "previews": plan.apart}
     history.add("round", name=name, seed=seed, thins=plan.speed > 1, **facts)
     programs = released if released and plan.upgrade else BIN

@@ -163,8 +163,7 @@ def split_requests_are_marked(history: list[Entry]) -> Iterator[str]:
 def supplements_make_whole(history: list[Entry]) -> Iterator[str]:
     """With `late`, the fleet's requests have the hops and parents of --input's, each once."""
     real = real_hosts(history)
-    whole = not history[0]["expires"] and not history[0]["sheds"]
-    for clean in of_kind(history, "clean") if whole else ():
+    for clean in of_kind(history, "clean") if not history[0]["expires"] else ():
         expected = Counter(row["shape"] for row in clean["every"])
         for entry in last_of(history, "with_late"):
             rows = [row for row in entry["answer"] if row["host"] not in real]
