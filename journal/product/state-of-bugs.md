@@ -286,7 +286,7 @@ Each is named by its check and its script. Those of `page` and `unscripted` have
 | `fix-opens/kept_duplicate` | open | Its script passes. A rival that also started in the outage is left: `Losses.AKeptOpenRevivesNoDuplicateWhoseRivalAlsoStartedInTheOutage`. [Entry](../bugs/cluster/kept-open-revives-a-duplicate.md) |
 | `fix-opens/kept_revoked` | mended | Its scripts pass. `RevokedUnheard.*`. [Entry](../bugs/cluster/revoked-host-is-admitted.md) |
 | `fix-opens/rebuild` | open | Mended but for 88 late events of a collector that started 95 s in, with no expected failure. `Rebuilt.AndOneThatStartsAfterTheFirstHasMoved`. [Entry](../bugs/cluster/later-collector-is-late.md) |
-| `ledger/tier_lacks_its_time` | open (not yet tried) | Also a request in the wrong window. No expected failure. [Entry](last-check.md) |
+| `ledger/tier_lacks_its_time` | mended | Requests in a later window are marked `filed_late`. The missing time was the checker's mistake. [Entry](outside-check-of-0.6.0.md) |
 | `fix-links/calls_ahead_of_replies` | open | A server that always calls ahead is about as wrong as before. One that also serves pipelines in turn is trusted, and may be worse: `Pipelines.RepliesHeldBackAfterWorkInTurnAreRightOrInDoubt`. [Entry](../bugs/slicer/calls-made-ahead-of-replies.md) |
 | `fix-verdicts/ended_cause` | open (not yet tried) | `Overlaps.ACauseOnTopOfALastingOneIsNotToldAsGoingOn`. [Entry](../bugs/answers/ended-cause-is-told-as-going-on.md) |
 | `fix-verdicts/flaky` | mended | `Culprit.IsAFlakyCalleeWhoseErrorsNowComeInBursts`. [Entry](../bugs/answers/flaky-callee-outage-was-its-callers.md) |

@@ -1,0 +1,98 @@
+# The first outside check of 0.6.0
+
+A checker that wrote none of the product ran it on real processes, once the new join had landed. The build was d53be6a9, and later 433ed234. The machine had a load of 60 to 130 on 32 cores, so no age was judged. Jobs do not exist yet.
+
+No acknowledged event was lost or counted twice, and no stored or final window changed. Five faults of the product were found.
+
+## Finds
+
+| What | Figure | Script |
+|---|---|---|
+| A traced callee that stays silent passes for an untraced one. Requests are stored as `complete`, without its hops and with `external` time | 644 of 932, from 100 s after it fell silent. For a middle tier it began after an hour | `clusters/silent_callee_turns_external` |
+| The callees of a host that dies in its first window are stored as requests from outside, for as long as it goes on calling | 104 of 2,359. In `plague`, 1,081 | `clusters/dead_callers_invent_requests` |
+| A stored incident is replaced if etcd is lost while any one stitcher restarts, though the others still have it. Just after a restart, its line is worked out anew | Its baseline moved by 27 s | `clusters/stored_incident_changes` |
+| Between the passing of a silent host and the storing of its windows, previews lack it and name nobody | For 0.3 to 3 s. One read 0 requests of 58 | `clusters/passed_host_is_unnamed` |
+| A stitcher does not start on a full XFS, since it cannot create its overflow file | Every time | `disks/restart_on_a_full_xfs` |
+
+The checker first blamed the second on every dead host's last half second. The clients' addresses showed that all came from one host.
+
+One more is a gap in the manual. A file system that was full for 10 s cost raw events within `--keep-events`, whose results were stored. The witness allows that.
+
+## The promises
+
+The five headings of docs/promises.md are those of 0.5.0, word for word. Their conditions differ.
+
+| Promise | Change |
+|---|---|
+| 3 | **Weaker.** Only a host that never came or was given up could be late. Now "any host" can, and the page does not say when a window may be stored without one. Operations does: only after silence |
+| 3 | **Weaker, by design.** After a cut of 90 s to 15 minutes, final windows were whole. Now they lack that host for good. A dead host's last half second leaves the windows too |
+| 5 | **Weaker in one way.** A stitcher may now stop when its work fits neither limit. In return `--disk` holds |
+| 3 | Stronger: a window's requests are fixed once it is stored, and no timer makes it final by default |
+| 1, 3 | Stale: stitchers rebuild an etcd that has lost a write, and do not stop. A stored incident is not worked out when you ask |
+
+Beside them, the manual makes these new promises. Each now has a check.
+
+| Promise | Check | Result |
+|---|---|---|
+| A stored window's requests and digest never change | `stored_never_changes` | Held |
+| Only silence passes a host, and only after the wait. Its windows name it | `stored_waits_for_hosts`, `only_silence_passes` | Held |
+| A preview names the hosts that it lacks, and counts exactly for the others | `previews_name_what_they_lack`, `previews_count_exactly` | Broken only as above. No preview was large enough to be sampled |
+| Counters follow stored windows, and keep nothing of a preview | `counters_follow_stored` | Held |
+| Exports go on after a death, and have every stored request and no other | `exports_follow_stored` | Held, also when the follower was killed |
+| With `--late`, each request is whole and counts once | `supplements_make_whole`, `traced_requests_count_once` | Held |
+| Split requests are marked | `split_requests_are_marked` | Held in cuts of up to 45 s. Broken in longer ones, as above |
+| Windows and supplements add up to what was acknowledged and lost | `accounts_for_events`, `loss_is_counted` | Held |
+
+## The witness
+
+- One late event had turned two equalities into "at most". They are exact again, by the audit's `in_supplements`. That count is the product's own, so each supplement must also be of a host that the witness froze or ended.
+- Its client excused 2,000 late events for each death, of any host. Now only a dead host's own tail is excused.
+- It knew nothing of `stored`, and never froze a host for longer than the wait. The rounds `absences`, `amnesia` and `full` are new.
+- Shed hops are no longer excused.
+- It still does not test whether a graph is right. Its counters are compared in sum, not by endpoint.
+
+## Rounds
+
+| Round | Seeds | Faults | Events | Result |
+|---|---|--:|--:|---|
+| `absences` | 6301 to 6303 | 38 | 7.8 M | Two had previews that name nobody. The first also froze a host before it had served, which is a known issue |
+| `amnesia` | 6301, 6303 | 48 | 5.1 M | One had previews that name nobody |
+| `full` | 6301 | 24 | 5.2 M | A stitcher did not start |
+| `plague` | 6304 | 13 | 21.8 M | Invented requests. Three of 16 verdicts had no cause, and said what they lacked, which is a known issue |
+| `hosts`, `previews` | 6302 | 41 | 28.8 M | Passed |
+| `churn` | 6303 | 13 | 5.7 M | Passed |
+| `overload`, `thinning`, `live` | 6304 | 66 | 36.8 M | Passed |
+
+## As an operator
+
+| Rule | Tried | Result |
+|---|---|---|
+| Nothing late is thrown away | Five of six hosts late. A retired host's parked stream. Then every disk replaced in turn, a drain, and etcd wiped with all restarted | `--late` had each of 998 and 511 requests once, and `why --late` gave the verdict of `--input` |
+| | Silences of 6 and 80 minutes. A return after the graphs, or all results, had expired | `--late` had 932 and 10,957 once. Audits balanced, and windows became final |
+| One identity | 23 seeds of ten steps in `lab.faults.identity`. Two clones of one spool side by side, with a crash, a cut and `retire` | Every request was listed once, and none of a revoked host |
+| | Another local user, with eight commands and the API | None could read or send |
+| History outlives etcd | Wipes and rollbacks under load, also just after `enrol`, `revoke` and `retire` | No window changed, and revoked hosts stayed out. Stored incidents changed, as above |
+| | A cold restore, with collectors running or stopped | `copies_lost` was counted, and the revoked host stayed out |
+| | Both copies of a supplement, or of summaries, deleted | `audit` said `results_lost`. Files that were unlinked under a running stitcher stayed readable, and were not missed |
+| Room is reserved | `--disk 24M`, with a frozen etcd, 300 dead hosts, a dead stitcher and a wiped one. Full ext4 and XFS | No stored request was deleted, and the folder peaked at 10.3 MB. Their share never filled |
+| Stored incidents | Expiry and thinning | The same bytes. No upgrade was tried |
+
+## A tier with too little time
+
+An [earlier checker](last-check.md) saw three `complete` requests give a tier less time than it had slept. That is taken for its own mistake. A callee gets only the instants in which its caller waits for it.
+
+| A callee sleeps 20 ms, and | `complete` | Under 20 ms |
+|---|--:|--:|
+| The machine is busy | 22,273 | 0 |
+| Collectors are paused for up to 1.5 s | 22,303 | 0 |
+| The caller is stopped for 50 ms at a time | 4,688 | 495 |
+
+In all 495 the callee's own segments had 20 ms or more. The caller was not waiting for at least the shortfall: it was stopped in 494, and on the run queue in one. The first three requests were not kept, so they could not be read again.
+
+## Failures that were the checker's
+
+- Requests in windows without a host differ from `--input`, and `show` follows them into the supplement. Both are as the manual says.
+- `show` lacked a supplement while two stitchers were down, and said so.
+- A replay that began 15 s late made a host seem to be passed too early.
+- A copy of etcd was taken before its members had bootstrapped, so they rightly waited for `--bootstrap`.
+- Lists were compared while they expired.
