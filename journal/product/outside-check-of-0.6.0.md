@@ -95,4 +95,5 @@ In all 495 the callee's own segments had 20 ms or more. The caller was not waiti
 - `show` lacked a supplement while two stitchers were down, and said so.
 - A replay that began 15 s late made a host seem to be passed too early.
 - A copy of etcd was taken before its members had bootstrapped, so they rightly waited for `--bootstrap`.
+- A counter was held against `status`, whose mark lagged it by milliseconds. It is now held against `extent`.
 - Lists were compared while they expired.

@@ -135,6 +135,17 @@ ROUNDS = {
         faults=("late_host", "late_tier", "late_host+kill", "late_tier+kill", "late_tier+pause")
         * 4,
     ),
+    # Windows have so many requests that previews assemble only a sample.
+    "samples": Round(
+        3,
+        ("--memory=544M", "--keep-events=1h"),
+        hosts=3,
+        rate=42_000,
+        fleet_flags=("--shape=lean",),
+        apart=True,
+        opening=("late_host", "late_host+kill", "late_host", "late_tier"),
+        faults=("late_host", "late_tier", "late_host+kill", "late_host+pause") * 4,
+    ),
     # Every stitcher links, so each fault hits a linker. Without its residue the join skips ahead.
     "linkers": Round(
         5,

@@ -100,19 +100,18 @@ def ask(
     return answer
 
 
-def scrape(stage: Stitchers, node: str, last: bool = False) -> int | None:
-    """Records the counters that are of the whole cluster, and returns that of requests."""
+def scrape(stage: Stitchers, node: str, last: bool = False) -> None:
+    """Records the counters that are of the whole cluster."""
     reply = get(stage.http[node], "/metrics", 5)
     if reply.status == 200:
         counters = re.findall(r"^stitch_(events_\w+_total\S*) (\S+)$", reply.body, re.MULTILINE)
         stage.history.add("metrics", node=node, answer={key: float(n) for key, n in counters})
     counts = re.findall(r"^stitch_request_duration_seconds_count\S* (\S+)$", reply.body, re.M)
-    # Asked afterwards, so that all which was counted lies before it.
-    if reply.status != 200 or not (status := ask(stage, node, "status")):
-        return None
-    count, stored = sum(int(float(n)) for n in counts), status["stored_before_ns"] or 0
+    # Asked afterwards, so that all which was counted lies before it. A status can lag the seal.
+    if reply.status != 200 or not (extent := get(stage.http[node], "extent", 5).lines()):
+        return
+    count, stored = sum(int(float(n)) for n in counts), extent[0]["stored_before_ns"] or 0
     stage.history.add("counted", node=node, answer=count, stored_before_ns=stored, last=last)
-    return count
 
 
 def keep_reading(

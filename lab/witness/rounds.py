@@ -248,8 +248,6 @@ class _Run:
                     lambda: ask(self.stage, node, question, last=True, **only) is not None,
                 )
             whole = (self.start, self.end)
-            scrape(self.stage, node)
-            self.stage.wait(2)  # Counters are brought up to date in the background.
             scrape(self.stage, node, last=True)
             ask(self.stage, node, "incidents", whole, last=True)
             ask(self.stage, node, "blame", whole, last=True)
