@@ -36,7 +36,7 @@ Beside them, the manual makes these new promises. Each now has a check.
 |---|---|---|
 | A stored window's requests and digest never change | `stored_never_changes` | Held |
 | Only silence passes a host, and only after the wait. Its windows name it | `stored_waits_for_hosts`, `only_silence_passes` | Held |
-| A preview names the hosts that it lacks, and counts exactly for the others | `previews_name_what_they_lack`, `previews_count_exactly` | Broken only as above. No preview was large enough to be sampled |
+| A preview names the hosts that it lacks, and counts exactly for the others | `previews_name_what_they_lack`, `previews_count_exactly` | Broken as above, and in a new cluster's first seconds. Exact in 325 answers about 31 windows of over 500 requests, which are sampled |
 | Counters follow stored windows, and keep nothing of a preview | `counters_follow_stored` | Held |
 | Exports go on after a death, and have every stored request and no other | `exports_follow_stored` | Held, also when the follower was killed |
 | With `--late`, each request is whole and counts once | `supplements_make_whole`, `traced_requests_count_once` | Held |
@@ -47,7 +47,7 @@ Beside them, the manual makes these new promises. Each now has a check.
 
 - One late event had turned two equalities into "at most". They are exact again, by the audit's `in_supplements`. That count is the product's own, so each supplement must also be of a host that the witness froze or ended.
 - Its client excused 2,000 late events for each death, of any host. Now only a dead host's own tail is excused.
-- It knew nothing of `stored`, and never froze a host for longer than the wait. The rounds `absences`, `amnesia` and `full` are new.
+- It knew nothing of `stored`, and never froze a host for longer than the wait. The rounds `absences`, `amnesia`, `full` and `samples` are new.
 - Shed hops are no longer excused.
 - It still does not test whether a graph is right. Its counters are compared in sum, not by endpoint.
 
@@ -62,6 +62,11 @@ Beside them, the manual makes these new promises. Each now has a check.
 | `hosts`, `previews` | 6302 | 41 | 28.8 M | Passed |
 | `churn` | 6303 | 13 | 5.7 M | Passed |
 | `overload`, `thinning`, `live` | 6304 | 66 | 36.8 M | Passed |
+| `zones`, `linkers`, `moves` | 6304 | 42 | 11.0 M | Passed |
+| `samples` | 6305 | 11 | 5.9 M | Passed |
+| `stragglers` | 6304 | 11 | 6.7 M | One answer had the cluster's first two windows as all of unknown origin, which is a known issue |
+
+The first runs of `absences` and `amnesia`, and that of `thinning`, were judged again after the checker's own mistakes were mended. `upgrade`, `tls`, `clocks`, `lists`, `one_disk` and the four crowds were not run, and `replay` only for 12 s.
 
 ## As an operator
 

@@ -242,8 +242,10 @@ class _Run:
     def ask_last(self) -> None:
         for node in self.stage.http:
             # Long lists are slow to record, and without supplements these two add nothing new.
-            audit: Entry = self.stage.wait_for("an audit", lambda: ask(self.stage, node, "audit"))
-            lists = LISTS if node == "node-0" or audit["supplements"] else OTHER_ORIGINS
+            audit = ask(self.stage, node, "audit")
+            lists = (
+                LISTS if node == "node-0" or not audit or audit["supplements"] else OTHER_ORIGINS
+            )
             for question in "audit", "status", "windows", "requests", "why", *lists:
                 only = LISTS.get(question, {})
                 self.stage.wait_for(
