@@ -64,6 +64,7 @@ Beside them, the manual makes these new promises. Each now has a check.
 | `overload`, `thinning`, `live` | 6304 | 66 | 36.8 M | Passed |
 | `zones`, `linkers`, `moves` | 6304 | 42 | 11.0 M | Passed |
 | `samples` | 6305 | 11 | 5.9 M | Passed |
+| `power` | 6304 | 12 | 47.3 M | Passed |
 | `stragglers` | 6304 | 11 | 6.7 M | One answer had the cluster's first two windows as all of unknown origin, which is a known issue |
 
 The first runs of `absences` and `amnesia`, and that of `thinning`, were judged again after the checker's own mistakes were mended. `upgrade`, `tls`, `clocks`, `lists`, `one_disk` and the four crowds were not run, and `replay` only for 12 s.
