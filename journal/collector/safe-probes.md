@@ -1,5 +1,7 @@
 # Probes that are safe and on by default
 
+The lease has since given way to [another guard](rewritten-files.md), and the one deputy to [a collector with no rights](no-rights.md).
+
 **The problem.** With the unit's rights on Debian's 6.1 and 6.12, the collector had no CPU samples and no probes. It saw 0 of 20 failures inside TLS, and `doctor` passed.
 Our tests ran as root on 7.3, which needs none of what follows. There were two causes.
 

@@ -80,7 +80,7 @@ class Sample {
 
 void Plan(const Sample& sample) {
   try {
-    if (const auto program = GoProgram::Open(sample.path())) {
+    if (const auto program = GoProgram::Open(ElfImage(sample.path()))) {
       const GoPlan plan = PlanProbes(*program);
       for (const go_site& site : std::span(plan.settings.sites, plan.site_count))
         STITCH_CHECK(program->image().FileOffset(site.address) < sample.size());

@@ -113,7 +113,7 @@ def run(workload: Workload, options: argparse.Namespace, scratch: Path) -> list[
         while time.monotonic() < end:
             for name in random.sample(list(collectors), len(collectors)):
                 with collectors[name].tracing():
-                    own = [collectors[name].process.pid]
+                    own = family(collectors[name].process.pid)
                     slices.append(take(name, servers, own, options.slice))
                 slices.append(take("none", servers, [], options.slice))
         load.wait()

@@ -31,8 +31,8 @@ collector:
   # RELEASE-collector. It is off only because releases before 0.4.0 have no such secret.
   enrol: false
   spoolPath: /var/lib/stitch-collect  # On the node, so that a new pod sends what the last one left.
-  # The collector gives up the last two at its start, to a small child that opens timers and probes.
-  capabilities: [BPF, PERFMON, SYS_PTRACE, SYS_ADMIN, LEASE]
+  # The collector gives up all of them at its start, to small children that parse nothing.
+  capabilities: [BPF, PERFMON, SYS_PTRACE, DAC_READ_SEARCH, SYS_ADMIN, SYS_CHROOT]
   # Where SELinux is enforced, it hides other containers' programs. {type: spc_t} lifts that on
   # RHEL, and {type: control_t} on Bottlerocket.
   seLinuxOptions: {}

@@ -8,11 +8,13 @@ import subprocess
 import sys
 import time
 from contextlib import ExitStack
+from glob import glob
 from pathlib import Path
 
 import pytest
 from test_goroutines import breakpoints, next_line
 from test_stacks import native
+from tracing import family_of
 
 from lab.rig.programs import STITCH
 from lab.rig.waiting import wait_until
@@ -115,9 +117,9 @@ for _ in range(100):
 def links_of(process):
     """Those that hold its probes, by id."""
     ids = set()
-    for info in Path(f"/proc/{process.pid}/fdinfo").iterdir():
+    for info in (one for pid in family_of(process.pid) for one in glob(f"/proc/{pid}/fdinfo/*")):
         try:
-            text = info.read_text()
+            text = Path(info).read_text()
         except OSError:
             continue
         if "uprobe" in text:
@@ -247,7 +249,8 @@ def test_the_file_of_a_program_is_not_kept_open_once_it_has_been_read(record, tm
 
 
 def holds(recorder, file):
-    return str(file) in subprocess.getoutput(f"ls -l /proc/{recorder.process.pid}/fd")
+    folders = " ".join(f"/proc/{pid}/fd" for pid in family_of(recorder.process.pid))
+    return str(file) in subprocess.getoutput(f"ls -l {folders}")
 
 
 def test_a_go_program_that_nobody_has_reaped_is_let_go(record, releases):

@@ -1,11 +1,16 @@
-"""What `doctor`, `status` and the page say of a collector that lacks a right."""
+"""The rights that a collector gives up, and what is said of one that lacks a right."""
 
 import os
+import re
+import signal
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
+from tracing import family_of
 
+from lab.grade.product import Source
 from lab.rig.cluster import Cluster
 from lab.rig.hosts import collect_command
 from lab.rig.network import free_port, listening
@@ -58,3 +63,55 @@ def test_the_right_is_the_remedy_for_the_tls_that_it_hides(tmp_path, page):
             assert "CAP_SYS_PTRACE" in said and "proxy" not in said
             page.open(f"http://{cluster.nodes[0].http}/#view=fleet")
             page.see("tbody tr", "^web.*other users")
+
+
+def assert_only_deputies_have_rights(pid):
+    wanted = "CapInh", "CapPrm", "CapEff", "CapAmb", "NoNewPrivs", "Seccomp"
+    threads = list(Path(f"/proc/{pid}/task").iterdir())
+    assert len(threads) > 3
+    for thread in threads:
+        status = dict(re.findall(r"(\w+):\t(.*)", (thread / "status").read_text()))
+        assert [int(status[name], 16) for name in wanted] == [0, 0, 0, 0, 1, 2]
+    # The kernel side's records hold messages, and only the collector has them.
+    for deputy in family_of(pid)[1:]:
+        assert "bpf-map" not in subprocess.getoutput(f"cat /proc/{deputy}/maps")
+
+
+@pytest.mark.parametrize("command", ["collect", "record"])
+def test_a_collector_with_no_rights_reads_another_users_tls(tmp_path, command):
+    output(*tls_servers.MAKE_PEM.split(), cwd=tmp_path, stderr=subprocess.DEVNULL)
+    port, log = free_port(), tmp_path / "log"
+    serve = f"""import os, runpy
+shop = runpy.run_path("{tls_servers.__file__}")
+context = shop["server_context"]()
+shop["serve_by_threads"].__globals__["server_context"] = lambda: context
+os.setuid(65534)
+shop["serve_by_threads"]({port})"""
+    with (
+        Cluster(tmp_path / "cluster", nodes=1) as cluster,
+        running([sys.executable, "-c", serve], cwd=tmp_path) as server,
+        log.open("w") as errors,
+    ):
+        wait_until(lambda: listening(port), "the server")
+        scope, recording = f"--pid={server.pid}", tmp_path / "a.stitch"
+        words = {
+            "collect": collect_command(cluster.address, tmp_path / "spool", "web", scope),
+            "record": [STITCH, "record", "--output", recording, scope],
+        }
+        with running(words[command], stderr=errors) as collector:
+            wait_until(lambda: "reading frames inside TLS" in log.read_text(), "probes")
+            tls_servers.call(port)
+            assert_only_deputies_have_rights(collector.pid)
+            collector.terminate()
+            assert collector.wait() == 0
+        if command == "collect":
+            cluster.settle()
+        source = cluster if command == "collect" else Source("--input", str(recording))
+        tls_servers.check(source.lines("requests"), port)
+
+
+def test_a_collector_whose_deputy_is_killed_says_so_and_ends(record):
+    recorder = record()
+    os.kill(family_of(recorder.process.pid)[1], signal.SIGKILL)
+    recorder.finish(check=False)
+    assert recorder.process.returncode == 1 and "has been killed" in recorder.log

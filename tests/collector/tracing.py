@@ -113,6 +113,12 @@ class Recorder:
             return self.trace
 
 
+def family_of(pid):
+    """A collector and its deputies, which come and go."""
+    children = subprocess.getoutput(f"cat /proc/{pid}/task/*/children 2>/dev/null").split()
+    return [pid, *(member for child in children for member in family_of(int(child)))]
+
+
 class Task(threading.Thread):
     """Runs a function on a thread of its own."""
 

@@ -15,7 +15,6 @@ from lab.suite.middle import build_go
 from tests.collector import tls_servers
 
 SERVERS = f"python3 {tls_servers.__file__}"
-WIDER = 1 << 21 | 1 << 28  # CAP_SYS_ADMIN and CAP_LEASE.
 
 
 @pytest.fixture(autouse=True)
@@ -58,7 +57,7 @@ def test_node_is_read_inside_tls(guest):
     tls_servers.check(recording.ask("requests"), 8001)
 
 
-def test_go_and_the_cpu_are_seen_while_only_the_deputy_has_wider_rights(guest, service):
+def test_go_and_the_cpu_are_seen_while_only_the_deputies_have_rights(guest, service):
     native(guest.folder, "void burn(void) { for (;;); } int main(void) { burn(); }")
     guest.start(f"cp {service} /run; /run/service 8001", port=8001)
     with guest.record("--name-routes") as recording:
@@ -71,7 +70,8 @@ def test_go_and_the_cpu_are_seen_while_only_the_deputy_has_wider_rights(guest, s
         states = guest.run(f"for task in $(cat {group}); do cat /proc/$task/status || true; done")
     rights = re.findall(r"Name:\t(\S+).*?CapPrm:\t(\w+)", states, re.DOTALL)
     assert len(rights) > 2
-    assert [name for name, bits in rights if int(bits, 16) & WIDER] == ["stitch-deputy"]
+    assert {name for name, bits in rights if int(bits, 16)} == {"stitch-deputy", "stitch-keeper"}
+    assert "ok       Landlock" in guest.as_collector("doctor").finish()
     tls_servers.check(recording.ask("requests"), 8001)
     assert b"\ntask " in subprocess.check_output([STITCH, "dump", recording.path])
 
@@ -132,7 +132,7 @@ def test_a_stopped_collectors_probes_stay_out_of_files_that_are_rewritten(guest,
 
 def test_doctor_says_what_the_rights_of_an_older_unit_hide(guest):
     assert "BLIND" not in guest.as_collector("doctor").finish()
-    guest.run("sed -i 's/ CAP_SYS_ADMIN CAP_LEASE//' /units/stitch-collect.service")
+    guest.run("sed -i 's/ CAP_SYS_ADMIN//' /units/stitch-collect.service")
     blind = re.findall(
         "BLIND +cannot see (.*): .*CAP_SYS_ADMIN", guest.as_collector("doctor").finish()
     )

@@ -1,7 +1,6 @@
 """Open bugs of the probes in traced programs."""
 
 import json
-import os
 import shutil
 import signal
 import subprocess
@@ -10,18 +9,15 @@ from pathlib import Path
 
 import pytest
 
-from lab.guest import Guest
 from lab.rig.network import free_address, is_listening
 from lab.rig.programs import STITCH
 from lab.rig.waiting import wait_until
 from tests.collector import tls_servers
 from tests.collector.tracing import Recorder
-from tests.guest.test_sight import RELOADING, breakpoints, native
 from tests.known.mark import expect, known_bug
 from tests.live.support.runner import SLOW
 
 pytestmark = [SLOW, pytest.mark.usefixtures("tracing_works")]
-TLS_USER = "import ssl, time\nwhile True: time.sleep(0.01)"
 
 
 @pytest.fixture(autouse=True)
@@ -111,46 +107,3 @@ anyio.run(main)"""
 def test_anyio_is_read_inside_tls():
     pytest.importorskip("anyio")
     expect_endpoints([sys.executable, "-c", ANYIO], id, await_probes)
-
-
-@known_bug("a probe holds its file's mount until the collector removes it")
-def test_a_volume_is_free_once_its_probed_process_has_ended():
-    os.mkdir("volume")
-    script = f"""mount -t tmpfs none volume; cp libssl.so.3 volume
-        LD_LIBRARY_PATH=volume {sys.executable} -c '{TLS_USER}' &
-        read end; kill $!; wait; umount volume"""
-    with subprocess.Popen(["unshare", "-m", "sh", "-c", script], stdin=subprocess.PIPE) as deploy:
-        with Recorder(Path("a.stitch"), "--pid", deploy.pid) as recorder:
-            await_probes(recorder)
-            recorder.freeze()
-            deploy.communicate(b"\n")
-    expect(deploy.returncode == 0, "the volume is busy")
-
-
-@known_bug("a lease turns away a writer that will not wait")
-def test_a_probed_file_can_be_opened_to_write_without_waiting(tmp_path):
-    native(tmp_path, RELOADING, "-lssl")
-    with Guest("6.12", tmp_path) as guest:
-        guest.run("cp libssl.so.3 /run")
-        guest.start("LD_LIBRARY_PATH=/run ./native")
-        guest.as_collector("record", "--output=/var/lib/stitch-collect/a").await_log("from /run")
-        said = guest.run("dd status=none oflag=nonblock conv=notrunc of=/run/libssl.so.3", False)
-    expect("temporarily unavailable" not in said, said)
-
-
-@known_bug("with --risky-probes nothing guards the file")
-def test_risky_probes_stay_out_of_a_file_that_is_rewritten(tmp_path):
-    native(tmp_path, RELOADING, "-lssl")
-    deploy = "cat libssl.so.3 > /run/libssl.so.3; touch new; exec ./native"
-    with Guest("6.12", tmp_path) as guest:
-        guest.run("cp libssl.so.3 /run")
-        pid = guest.start(f"LD_LIBRARY_PATH=/run NEXT='{deploy}' ./native")
-        service = guest.as_collector(
-            "record", "--output=/var/lib/stitch-collect/a", "--risky-probes"
-        )
-        service.await_log("from /run")
-        guest.run(
-            f"""kill -STOP {service.show("MainPID")}; kill -HUP {pid}
-            until [ -e new ] && grep -q ' r-xp .*/run/libssl' /proc/{pid}/maps; do sleep .1; done"""
-        )
-        expect(breakpoints(guest, pid, "/run/libssl.so.3") == 0, "the new release has breakpoints")

@@ -7,6 +7,8 @@
 #include "base/program/flags.h"
 #include "base/program/program.h"
 #include "tools/cli/collector_flags.h"
+#include "trace/collector/deputy/confinement.h"
+#include "trace/collector/deputy/deputy.h"
 #include "trace/collector/scribe.h"
 #include "trace/collector/secret.h"
 #include "trace/ship/sender.h"
@@ -45,6 +47,8 @@ int CollectOneStream(Options options) {
   }
   options.sender.presence = &presence;
   options.sender.host = collector.host();
+  MakeSpool(options.sender.spool);
+  Confine({options.sender.spool, options.sender.cluster.security.certs, true});
   Sender sender(options.sender);
   // It stays in the spool for a successor, which may start while the cluster is out of reach.
   const std::filesystem::path secret_file = options.sender.spool / "secret";
@@ -82,14 +86,13 @@ int CollectOneStream(Options options) {
 }
 
 int Collect(const Options& options) {
-  for (;;) {
-    try {
-      return CollectOneStream(options);
-    } catch (const IdsUsedUp& end) {
-      if (!options.collector.command.empty()) throw;
-      Log("{}, so another begins", end.what());
-    }
+  try {
+    return CollectOneStream(options);
+  } catch (const IdsUsedUp& end) {
+    if (!options.collector.command.empty()) throw;
+    Log("{}, so another begins", end.what());
   }
+  return deputy::RunAgain();
 }
 
 const Command kCollect(

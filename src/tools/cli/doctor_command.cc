@@ -3,7 +3,8 @@
 #include "base/core/error.h"
 #include "base/program/program.h"
 #include "tools/launch/service_rights.h"
-#include "trace/collector/deputy.h"
+#include "trace/collector/deputy/confinement.h"
+#include "trace/collector/deputy/deputy.h"
 #include "trace/collector/languages/readers.h"
 #include "trace/collector/probe.h"
 #include "trace/collector/requirements.h"
@@ -30,7 +31,7 @@ int Doctor() {
     }
   }
   if (!ready) throw Error("this host cannot be traced");
-  deputy::Appoint();
+  deputy::Appoint(0);
   const CollectorOptions options{.ring_bytes = 64 << 10};
   Catalog catalog(TierRules({}, ""), 0);
   Probe probe(options, MakeExtensions(options, catalog));
@@ -47,6 +48,12 @@ int Doctor() {
       fmt::print("BLIND    cannot see {}: {}\n", spot.unseen, spot.remedy);
     }
   }
+  if (KernelHasLandlock()) {
+    fmt::print("ok       Landlock keeps the collector out of other files\n");
+  } else {
+    fmt::print("without  Landlock: the collector can write whatever its user can\n");
+  }
+  Confine({});
   for (const auto& [release, known] : RunningReleases()) {
     if (known) {
       fmt::print("ok       knows the functions of {}\n", release);

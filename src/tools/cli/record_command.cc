@@ -7,6 +7,7 @@
 #include "base/core/number.h"
 #include "base/program/program.h"
 #include "tools/cli/collector_flags.h"
+#include "trace/collector/deputy/confinement.h"
 #include "trace/collector/secret.h"
 #include "trace/event/recording.h"
 #include "trace/ship/sender.h"
@@ -41,6 +42,7 @@ int Record(const Options& options) {
   collector.KeepStatementsIn(state);
   RecordingWriter recording(options.output);
   GiveToSudoUser(options.output);
+  Confine({state});
   return collector.Run([&](const std::string& batch) {
     recording.Append(batch);
     return true;

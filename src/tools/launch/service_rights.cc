@@ -21,7 +21,6 @@ constexpr auto kUsed = std::to_array<Capability>({
     {CAP_CHECKPOINT_RESTORE, "CAP_CHECKPOINT_RESTORE"},
     {CAP_DAC_READ_SEARCH, "CAP_DAC_READ_SEARCH"},
     {CAP_SYS_ADMIN, "CAP_SYS_ADMIN"},
-    {CAP_LEASE, "CAP_LEASE"},
 });
 
 std::map<std::string, std::string> ServiceProperties() {

@@ -9,10 +9,10 @@
 #include <array>
 #include <bit>
 #include <cstring>
-#include <fstream>
 #include <set>
 #include <vector>
 
+#include "trace/collector/deputy/files.h"
 #include "trace/collector/proc.h"
 
 namespace stitch {
@@ -40,12 +40,11 @@ class Search {
 
   void Read(const fs::path& path) {
     constexpr size_t kBlock = 1 << 16, kOverlap = 32;
-    if (std::error_code gone; done() || !fs::is_regular_file(path, gone)) return;
-    std::ifstream file(path);
+    const std::optional<Descriptor> file = done() ? std::nullopt : OpenTraced(path);
     std::string text(kOverlap + kBlock + 128, 0);
-    while (file && !done()) {
+    for (size_t count = kBlock; file && count == kBlock && !done();) {
       text.copy(text.data(), kOverlap, kBlock);
-      const size_t count = file.read(&text[kOverlap], kBlock).gcount();
+      count = std::max<ssize_t>(read(file->get(), &text[kOverlap], kBlock), 0);
       bytes_ += count;
       std::fill_n(&text[kOverlap + count], kOverlap, 0);
       Scan({text.data(), kOverlap + std::min(count + kOverlap, kBlock)}, kOverlap / 2);
@@ -125,23 +124,20 @@ bool IsWorthSearching(const std::string& path) {
 
 // What a JVM's command line names, its working folder's classes, and the archives that it has open.
 void ReadClasses(const fs::path& folder, Search& search) {
-  std::string line;
-  std::getline(std::ifstream(folder / "cmdline"), line);
+  const std::string line = TextInProc(folder / "cmdline");
   std::vector<std::string> places =
       absl::StrSplit(line, absl::ByAnyChar({"\0:", 2}), absl::SkipEmpty());
   places.emplace_back(".");
-  std::error_code gone;
-  size_t entries = 0;
+  size_t entries_left = kMostFolderEntries;
   for (const fs::path place : places) {
     const fs::path path = folder / (place.is_absolute() ? "root" : "cwd") / place.relative_path();
     if (place.extension() == ".java") search.Read(path);
-    for (fs::recursive_directory_iterator entry(path, gone), end;
-         entry != end && !search.done() && ++entries < kMostFolderEntries; entry.increment(gone)) {
-      if (entry->path().extension() == ".class") search.Read(*entry);
+    for (const fs::path& file : FilesBelow(path, entries_left)) {
+      if (file.extension() == ".class") search.Read(file);
     }
   }
-  for (fs::directory_iterator open(folder / "fd", gone), end; open != end; open.increment(gone)) {
-    if (fs::read_symlink(*open, gone).extension() == ".jar") search.Read(*open);
+  for (const TracedEntry& open : ListTraced(folder / "fd")) {
+    if (ReadTracedLink(open.path).extension() == ".jar") search.Read(open.path);
   }
 }
 
@@ -159,8 +155,7 @@ bool IsEdgeOfWord(std::string_view text, size_t at) {
 Words FindInCode(uint32_t pid, const Words& words, const std::stop_token& stop) {
   const fs::path folder = ProcFolder(pid);
   Search search(words, stop);
-  std::error_code gone;
-  std::set<std::string> read = {fs::read_symlink(folder / "exe", gone)};
+  std::set<std::string> read = {ReadTracedLink(folder / "exe")};
   search.Read(folder / "exe");
   for (const Mapping& code : MappedCode(folder)) {
     if (!IsWorthSearching(code.path) || !read.insert(code.path).second) continue;

@@ -10,7 +10,7 @@
 #include "base/heap/heap.h"
 #include "trace/collector/claims.h"
 #include "trace/collector/dead_servers.h"
-#include "trace/collector/deputy.h"
+#include "trace/collector/deputy/deputy.h"
 #include "trace/collector/give_way.h"
 #include "trace/collector/host_name.h"
 #include "trace/collector/self_check.h"
@@ -51,8 +51,8 @@ Scope ChooseScope(const CollectorOptions& options, int pid) {
 }
 
 // After the command's fork, and before the labeler's thread.
-std::shared_ptr<Probe> LoadProbe(const CollectorOptions& options, Catalog& catalog) {
-  deputy::Appoint();
+std::shared_ptr<Probe> LoadProbe(const CollectorOptions& options, Catalog& catalog, int pid) {
+  deputy::Appoint(options.command.empty() ? 0 : pid);
   return std::make_shared<Probe>(options, MakeExtensions(options, catalog));
 }
 
@@ -87,13 +87,14 @@ Collector::Collector(const CollectorOptions& options)
                                          Gate(options.kernel_only, options.name_routes))),
       watch_(options.command, options.pid),
       scope_(ChooseScope(options, watch_.pid())),
-      probe_(LoadProbe(options, *catalog_)) {
+      probe_(LoadProbe(options, *catalog_, watch_.pid())) {
   RunSelfTest(*probe_);
   ReturnFreeMemory();   // Loading took several copies of the kernel's types.
   GiveWay(poll_time_);  // After the command's fork, and before the sender's threads.
 }
 
 Collector::~Collector() {
+  if (!ids_used_up_) deputy::Dismiss();
   if (abandoned_) LeaveFilesToAnHeir();
 }
 
@@ -153,6 +154,7 @@ int Collector::Trace(const BatchSink& sink) {
     }
     if (probe_->ids_used() > kMaxIds) {
       batcher.Close();
+      ids_used_up_ = !has_command_;
       throw IdsUsedUp("the stream has used up its ids and was closed");
     }
   }
@@ -214,6 +216,7 @@ void Collector::Step(Batcher& batcher) {
   if (FollowCgroup() || harvest_.HasPassed(epoch_began_ + kEpochTime) ||
       (age >= kShortestEpoch &&
        (catalog_->fresh() >= kEpochDefinitions || catalog_->TakeNewsOfNames()))) {
+    deputy::CheckChief();
     probe_->NextEpoch();
     catalog_->NextEpoch();
     harvest_.secret = secret_source_();

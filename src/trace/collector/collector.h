@@ -14,7 +14,7 @@
 
 namespace stitch {
 
-// The stream has been closed, and a new Collector can take over unless there is a command.
+// The stream has been closed, and unless there is a command, deputy::RunAgain can begin another.
 class IdsUsedUp : public Error {
  public:
   using Error::Error;
@@ -45,8 +45,9 @@ class Collector {
   // For the sink: each id is defined again at its next use, as after a drop.
   void DefineAgain();
 
-  // Traces until a signal comes or the scope's process ends, and closes the stream. Returns the
-  // command's exit code, or 0. If the sink throws, tracing stops but the command runs to its end.
+  // Call Confine first. Traces until a signal comes or the scope's process ends, and closes the
+  // stream. Returns the command's exit code, or 0. If the sink throws, tracing stops but the
+  // command runs to its end.
   int Run(const BatchSink& sink);
 
  private:
@@ -67,6 +68,7 @@ class Collector {
   std::shared_ptr<Probe> probe_;
   std::shared_ptr<Labeler> labeler_ = std::make_shared<Labeler>();
   bool abandoned_ = false;
+  bool ids_used_up_ = false;
   std::function<std::string()> secret_source_ = [] { return std::string(); };
   std::function<void(const BatchHeader&)> begin_ = [](const BatchHeader&) {};
   std::function<Nanos()> clock_offset_;

@@ -6,16 +6,14 @@
 
 #include <algorithm>
 #include <bit>
-#include <cstdarg>
-#include <cstdio>
 #include <fstream>
 #include <thread>
 
 #include "base/core/descriptor.h"
+#include "trace/collector/deputy/deputy.h"
 #include "trace/collector/programs.h"
 #include "trace/collector/requirements.h"
 #include "trace/collector/syscalls.h"
-#include "trace_without_casts.skel.h"
 
 namespace stitch {
 namespace {
@@ -29,22 +27,6 @@ constexpr Nanos kWaryTime = 60 * kSecond;  // After a loss. Frequent polls keep 
 constexpr size_t kLeastOwnBytes = 512 << 10;
 constexpr size_t kOwnShare = 8;
 
-std::string& LibraryMessages() {
-  thread_local std::string messages;
-  return messages;
-}
-
-int KeepLibraryMessage(libbpf_print_level level, const char* format, va_list arguments) {
-  char* text = nullptr;
-  if (level != LIBBPF_WARN || vasprintf(&text, format, arguments) < 0) return 0;
-  constexpr size_t kKept = 3000;  // A verifier's log gives its reason last.
-  std::string& messages = LibraryMessages();
-  messages += text;
-  messages.erase(0, messages.size() - std::min(messages.size(), kKept));
-  free(text);
-  return 0;
-}
-
 Nanos TimeNamespaceShift() {
   std::ifstream offsets("/proc/self/timens_offsets");
   std::string clock;
@@ -52,15 +34,6 @@ Nanos TimeNamespaceShift() {
     if (clock == "monotonic") return seconds * kSecond + nanos;
   }
   return 0;
-}
-
-// Both builds have the same programs, maps and variables, so one skeleton describes either.
-Probe::Programs Open(const KernelFeatures& features) {
-  trace_bpf* programs = features.casts
-                            ? trace_bpf__open()
-                            : reinterpret_cast<trace_bpf*>(trace_without_casts_bpf__open());
-  if (programs == nullptr) throw Error("cannot open the BPF programs:\n{}", LibraryMessages());
-  return {programs, trace_bpf__destroy};
 }
 
 void Attach(trace_bpf& programs) {
@@ -81,7 +54,6 @@ Probe::Probe(const CollectorOptions& options, Extensions extensions)
       clock_shift_(TimeNamespaceShift()),
       programs_(nullptr, trace_bpf__destroy),
       extensions_(std::move(extensions)) {
-  libbpf_set_print(KeepLibraryMessage);
   RequireKernelAndRights();
   Load(options);
   Attach(*programs_);
@@ -90,17 +62,19 @@ Probe::Probe(const CollectorOptions& options, Extensions extensions)
 
 // The last first: another collector waits for the claims, and probes take long to remove.
 Probe::~Probe() {
+  stopping_ = true;
   while (!extensions_.empty()) extensions_.pop_back();
 }
 
 void Probe::Load(const CollectorOptions& options) {
   const size_t ring_bytes = std::bit_ceil(options.ring_bytes);
   const KernelFeatures features = ReadKernelFeatures();
-  programs_ = Open(features);
+  programs_ = OpenPrograms(features);
   struct stat pid_namespace{};
   Must(stat("/proc/self/ns/pid", &pid_namespace), "read /proc/self/ns/pid");
   programs_->rodata->pid_namespace = pid_namespace.st_ino;
   programs_->rodata->own_pid = getpid();
+  programs_->rodata->deputy_pid = deputy::ChiefPid();
   programs_->rodata->kernel_only = options.kernel_only;
   programs_->rodata->name_routes = options.name_routes;
   programs_->rodata->page_shift = std::countr_zero<unsigned>(getpagesize());
@@ -144,27 +118,22 @@ void Probe::Load(const CollectorOptions& options) {
   definitions_.emplace(bpf_map__fd(maps.definitions), 2 * ring_bytes);
 }
 
-// A second copy of the kernel side, with the first one's maps and no other programs.
-Probe::Programs Probe::AttachStandIns() const {
-  Programs copy = Open(ReadKernelFeatures());
+Probe::StandIns Probe::AttachStandIns() const {
+  std::vector<int> maps;
   bpf_map* map = nullptr;
-  bpf_object__for_each_map(map, copy->obj) {
-    Must(
-        bpf_map__reuse_fd(map, bpf_object__find_map_fd_by_name(programs_->obj, bpf_map__name(map))),
-        "share a BPF map");
-  }
-  bpf_program* program = nullptr;
-  bpf_object__for_each_program(program, copy->obj) bpf_program__set_autoload(program, false);
-  const auto& all = copy->progs;
-  for (bpf_program* stand_in : {all.second_exit, all.third_exit}) {
-    bpf_program__set_autoload(stand_in, true);
-  }
-  if (bpf_object__load(copy->obj) != 0) {
-    throw Error("the kernel refused the stand-ins:\n{}", LibraryMessages());
-  }
+  bpf_object__for_each_map(map, programs_->obj) maps.push_back(bpf_map__fd(map));
+  deputy::Letter loaded;
+  // Missed calls are counted as lost until a process can be had.
+  while ((loaded = deputy::AskOwnClerk({.order = deputy::Order::kLoadStandIns, .files = maps}))
+                 .error == EAGAIN &&
+         !stopping_)
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  loaded = deputy::Granted(std::move(loaded), "load the stand-ins");
   std::atomic_ref(programs_->bss->standing_in) = true;
-  Attach(*copy);
-  return copy;
+  StandIns links;
+  for (const Descriptor& program : loaded.files)
+    links.emplace_back(bpf_raw_tracepoint_open(nullptr, program.get()), "attach a stand-in");
+  return links;
 }
 
 std::vector<uint64_t> Probe::PidNamespaces() const {
@@ -346,7 +315,7 @@ Nanos Probe::FirstPossibleSkip(Nanos previous_progress) {
 }
 
 // Not valid if no thread can be had. Missed calls are counted as lost until one can.
-std::shared_future<Probe::Programs> Probe::StartStandIns() const try {
+std::shared_future<Probe::StandIns> Probe::StartStandIns() const try {
   return std::async(std::launch::async, &Probe::AttachStandIns, this);
 } catch (const std::system_error&) {
   return {};

@@ -1,12 +1,14 @@
 // The kernel programs, loaded and attached, and the rings that they fill.
 #pragma once
 
+#include <atomic>
 #include <future>
 #include <memory>
 #include <optional>
 #include <span>
 #include <vector>
 
+#include "base/core/descriptor.h"
 #include "trace/collector/bpf/records.h"
 #include "trace/collector/extension.h"
 #include "trace/collector/merger.h"
@@ -23,6 +25,7 @@ namespace stitch {
 class Probe {
  public:
   using Programs = std::unique_ptr<trace_bpf, void (*)(trace_bpf*)>;
+  using StandIns = std::vector<Descriptor>;
 
   // Traces nothing yet. Throws an Error that names what the kernel or the process lacks.
   explicit Probe(const CollectorOptions& options, Extensions extensions = {});
@@ -52,8 +55,8 @@ class Probe {
   void StepExtensions(Harvest& harvest);
 
   // Those of bpf/stand_ins.h for system calls. Poll attaches them once the kernel has skipped one.
-  [[nodiscard]] Programs AttachStandIns() const;
-  [[nodiscard]] std::shared_future<Programs> StartStandIns() const;
+  [[nodiscard]] StandIns AttachStandIns() const;
+  [[nodiscard]] std::shared_future<StandIns> StartStandIns() const;
 
   // The kernel defines each id again before its next use.
   void NextEpoch();
@@ -92,7 +95,8 @@ class Probe {
   const Nanos clock_shift_;
 
   Programs programs_;
-  std::shared_future<Programs> stand_ins_;  // Verifying them takes longer than the rings last.
+  std::atomic<bool> stopping_ = false;
+  std::shared_future<StandIns> stand_ins_;  // Verifying them takes longer than the rings last.
   std::optional<EventRings> events_;
   std::optional<RecordRing> definitions_;
   std::optional<RecordRing> bell_;

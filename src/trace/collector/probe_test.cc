@@ -62,7 +62,7 @@ TEST(Probe, ItsStandInsDoubleNoCall) {
   if (CannotTrace()) GTEST_SKIP() << "NOT TESTED: this needs root and a kernel that can be traced";
   constexpr int kCalls = 1000;
   Probe probe({.ring_bytes = 1 << 20});
-  const Probe::Programs stand_ins = probe.AttachStandIns();
+  const Probe::StandIns stand_ins = probe.AttachStandIns();
   std::thread([&] {
     probe.TraceOwnThread();
     for (int call = 0; call < kCalls; ++call) syscall(SYS_getppid);

@@ -6,7 +6,6 @@
 #include <unistd.h>
 
 #include <ctime>
-#include <fstream>
 #include <iterator>
 #include <sstream>
 #include <string>
@@ -14,6 +13,7 @@
 
 #include "base/core/descriptor.h"
 #include "base/core/proc_id.h"
+#include "trace/collector/deputy/files.h"
 
 namespace stitch {
 
@@ -26,7 +26,7 @@ fs::path ProcessFolder(uint32_t pid) {
 }
 
 std::vector<uint32_t> StatusOf(const fs::path& folder, std::string_view key) {
-  std::ifstream status(folder / "status");
+  std::istringstream status(TextInProc(folder / "status"));
   for (std::string line; std::getline(status, line);) {
     if (!line.starts_with(key)) continue;
     std::istringstream numbers(line.substr(key.size()));
@@ -40,8 +40,7 @@ std::vector<uint32_t> NumbersOf(const fs::path& folder) { return StatusOf(folder
 
 // `place` counts from 1 after the name, which may hold anything.
 std::optional<int64_t> StatField(uint32_t pid, int place) {
-  std::string text;
-  std::getline(std::ifstream(ProcessFolder(pid) / "stat"), text, '\0');
+  std::string text = TextInProc(ProcessFolder(pid) / "stat");
   std::istringstream fields(text.substr(text.rfind(')') + 1));
   for (int field = 1; field < place; ++field) fields >> text;
   int64_t number = 0;
@@ -52,11 +51,14 @@ std::optional<int64_t> StatField(uint32_t pid, int place) {
 
 fs::path ProcFolder(uint32_t pid) {
   fs::path process = ProcessFolder(pid);
+  const auto lives = [](const fs::path& thread) {
+    return !ReadTracedLink(thread / "root").empty();
+  };
+  if (fs::path first = process / "task" / process.filename(); lives(first)) return first;
   // The process's own folder is that of its first thread, which may have ended before the others.
-  std::error_code gone;
-  for (fs::directory_iterator thread(process / "task", gone), end; thread != end;
-       thread.increment(gone)) {
-    if (fs::exists(thread->path() / "root", gone)) return thread->path();
+  for (const TracedEntry& thread :
+       errno == ENOENT ? ListTraced(process / "task") : std::vector<TracedEntry>()) {
+    if (lives(thread.path)) return thread.path;
   }
   return process;
 }
@@ -68,8 +70,7 @@ fs::path ParentFolder(const fs::path& folder) {
 
 fs::path MountRootOf(const fs::path& folder) {
   fs::path root = folder / "root";
-  std::error_code gone;
-  const fs::path chroot = fs::read_symlink(root, gone).relative_path();
+  const fs::path chroot = ReadTracedLink(root).relative_path();
   for (auto levels = std::distance(chroot.begin(), chroot.end()); levels > 0; --levels)
     root /= "..";
   return root;
@@ -77,10 +78,10 @@ fs::path MountRootOf(const fs::path& folder) {
 
 std::vector<Mapping> MappedCode(const fs::path& folder) {
   constexpr std::string_view kDeleted = " (deleted)";
-  std::error_code gone;
-  const std::string program = fs::read_symlink(folder / "exe", gone);
+  constexpr size_t kMostBytes = 64 << 20;
+  const std::string program = ReadTracedLink(folder / "exe");
   std::vector<Mapping> all;
-  std::ifstream maps(folder / "maps");
+  std::istringstream maps(TextOfTraced(folder / "maps", kMostBytes));
   for (std::string line; std::getline(maps, line);) {
     if (line.find("xp ") > 40) continue;
     std::istringstream fields(line);
@@ -117,9 +118,8 @@ fs::path FileOf(const fs::path& folder, const Mapping& mapping) {
 
 std::vector<uint32_t> AllProcesses() {
   std::vector<uint32_t> pids;
-  std::error_code gone;
-  for (fs::directory_iterator entry("/proc", gone), end; entry != end; entry.increment(gone)) {
-    if (uint32_t pid = 0; std::istringstream(entry->path().filename()) >> pid) pids.push_back(pid);
+  for (const TracedEntry& entry : ListTraced("/proc")) {
+    if (uint32_t pid = 0; std::istringstream(entry.path.filename()) >> pid) pids.push_back(pid);
   }
   return pids;
 }
@@ -157,12 +157,10 @@ Nanos BirthOf(uint32_t pid) {
 
 uint32_t SecondThreadOf(uint32_t pid) {
   static const size_t kOwnDepth = NumbersOf("/proc/self").size();
-  std::error_code gone;
   // The kernel lists threads in the order of their birth.
-  fs::directory_iterator thread(ProcessFolder(pid) / "task", gone);
-  const fs::directory_iterator end;
-  if (thread == end || thread.increment(gone) == end) return 0;
-  const std::vector<uint32_t> numbers = NumbersOf(thread->path());
+  const std::vector<TracedEntry> threads = ListTraced(ProcessFolder(pid) / "task", 2);
+  if (threads.size() < 2) return 0;
+  const std::vector<uint32_t> numbers = NumbersOf(threads[1].path);
   return kOwnDepth != 0 && numbers.size() >= kOwnDepth ? numbers[kOwnDepth - 1] : 0;
 }
 

@@ -1,14 +1,11 @@
 #include "trace/collector/process_memory.h"
 
-#include <sys/uio.h>
+#include "trace/collector/deputy/files.h"
+#include "trace/collector/proc.h"
 
 #include <algorithm>
 #include <array>
-#include <bit>
-#include <cerrno>
 #include <cstring>
-
-#include "base/core/descriptor.h"
 
 namespace stitch {
 namespace {
@@ -40,8 +37,9 @@ ProcessMemory::Glance::Glance() {
 ProcessMemory::Glance::~Glance() { glancing = false; }
 
 ProcessMemory::ProcessMemory(uint32_t pid) : pid_(pid) {
-  char byte = 0;
-  if (CopyNow(kLowestAddress, &byte, 1) == 0 && errno != EFAULT) Must(-1, "read its memory");
+  std::optional<Descriptor> file = OpenTraced(ProcFolder(pid) / "mem");
+  if (!file) Must(-1, "read its memory");
+  file_ = std::make_shared<const Descriptor>(std::move(*file));
 }
 
 size_t ProcessMemory::Copy(uint64_t address, void* to, size_t bytes) const {
@@ -67,8 +65,7 @@ size_t ProcessMemory::Copy(uint64_t address, void* to, size_t bytes) const {
 }
 
 size_t ProcessMemory::CopyNow(uint64_t address, void* to, size_t bytes) const {
-  const iovec ours{to, bytes}, theirs{std::bit_cast<void*>(address), bytes};
-  return std::max<ssize_t>(process_vm_readv(static_cast<pid_t>(pid_), &ours, 1, &theirs, 1, 0), 0);
+  return std::max<ssize_t>(pread(file_->get(), to, bytes, static_cast<off_t>(address)), 0);
 }
 
 std::vector<uint64_t> ProcessMemory::Words(uint64_t address, size_t count) const {

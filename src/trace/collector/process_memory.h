@@ -1,8 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <vector>
+
+#include "base/core/descriptor.h"
 
 namespace stitch {
 
@@ -49,6 +52,7 @@ class ProcessMemory {
   size_t CopyNow(uint64_t address, void* to, size_t bytes) const;
 
   uint32_t pid_;
+  std::shared_ptr<const Descriptor> file_;
 };
 
 }  // namespace stitch

@@ -3,6 +3,10 @@
 
 #include <atomic>
 #include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
 
 #include "trace/collector/bpf/records.h"
 #include "trace/event/event.h"
@@ -11,9 +15,20 @@ using s32 = int32_t;
 using u8 = uint8_t;
 using u32 = uint32_t;
 using u64 = uint64_t;
+#include "base/core/descriptor.h"
 #include "trace.skel.h"
+#include "trace/collector/requirements.h"
 
 namespace stitch {
+
+// Not loaded yet. Throws Error.
+std::unique_ptr<trace_bpf, void (*)(trace_bpf*)> OpenPrograms(const KernelFeatures& features);
+
+// The last of libbpf's warnings on this thread.
+std::string& LibraryMessages();
+
+// The programs of bpf/stand_ins.h, for the kernel side that has these maps. Throws Error.
+std::vector<Descriptor> LoadStandIns(std::span<const int> maps);
 
 // All zero for one that is not loaded.
 bpf_prog_info Describe(const bpf_program* program);

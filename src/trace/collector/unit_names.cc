@@ -9,6 +9,7 @@
 #include <regex>
 
 #include "base/core/number.h"
+#include "trace/collector/deputy/files.h"
 #include "trace/collector/proc.h"
 #include "trace/event/batch.h"
 #include "trace/event/names.h"
@@ -192,10 +193,8 @@ Unit UnitNames::ContainerOf(const std::string& id) {
 // The kubelet keeps a link POD_NAMESPACE_CONTAINER-ID.log for each container.
 Unit UnitNames::FromKubelet(const std::string& id) const {
   const std::string ending = "-" + id + ".log";
-  std::error_code absent;
-  for (fs::directory_iterator log(root_ / "var/log/containers", absent), end; log != end;
-       log.increment(absent)) {
-    std::string name = log->path().filename();
+  for (const TracedEntry& log : ListTraced(root_ / "var/log/containers")) {
+    std::string name = log.path.filename();
     if (!name.ends_with(ending)) continue;
     name.resize(name.size() - ending.size());
     const std::vector<std::string> parts = absl::StrSplit(name, '_');
@@ -205,9 +204,9 @@ Unit UnitNames::FromKubelet(const std::string& id) const {
 }
 
 Unit UnitNames::FromDocker(const std::string& id) const try {
-  std::ifstream file(root_ / "var/lib/docker/containers" / id / "config.v2.json");
-  if (!file) return {};
-  const auto config = nlohmann::json::parse(file);
+  constexpr size_t kMostBytes = 4 << 20;
+  const auto config = nlohmann::json::parse(
+      TextOfTraced(root_ / "var/lib/docker/containers" / id / "config.v2.json", kMostBytes));
   const auto label = [&](const std::string& name) {
     return config.value(nlohmann::json::json_pointer("/Config/Labels/com.docker.compose." + name),
                         "");
@@ -224,10 +223,9 @@ Unit UnitNames::FromDocker(const std::string& id) const try {
 std::string InvokedName(uint32_t pid, const std::string& command, const std::string& program) {
   if (program.starts_with(command) || command.find('/') != std::string::npos) return program;
   const fs::path folder = ProcFolder(pid);
-  std::error_code gone;
   const fs::path beside =
-      MountRootOf(folder) / fs::read_symlink(folder / "exe", gone).parent_path().relative_path();
-  return fs::read_symlink(beside / command, gone).filename() == program ? command : program;
+      MountRootOf(folder) / ReadTracedLink(folder / "exe").parent_path().relative_path();
+  return ReadTracedLink(beside / command).filename() == program ? command : program;
 }
 
 }  // namespace stitch

@@ -10,6 +10,7 @@
 #include <csignal>
 
 #include "base/program/process.h"
+#include "trace/collector/deputy/deputy.h"
 #include "trace/collector/signal_relay.h"
 
 namespace stitch {
@@ -77,7 +78,7 @@ std::optional<int> Watch::Wait(Nanos timeout, int bell) {
   for (; !held_.empty() && SteadyClock() >= held_.front().due; held_.pop_front()) {
     const Held& held = held_.front();
     for (int times = owed_(held.signal).value_or(held.typed ? 0 : 1); times > 0; --times)
-      kill(pid_, held.signal);
+      deputy::AskChief({deputy::Order::kSignal, held.signal});
   }
   if (!held_.empty()) timeout = std::min(timeout, kSignalSpread);
   std::array<pollfd, 3> watched = {

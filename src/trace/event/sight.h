@@ -33,9 +33,10 @@ inline constexpr auto kBlindSpots = std::to_array<BlindSpot>({
     {Blind::kCpuFunctions, "cpu_functions", "which functions use the CPU",
      "grant the collector CAP_SYS_ADMIN and perf_event_open"},
     {Blind::kOtherUsers, "other_users", "functions, goroutines or TLS in other users' processes",
-     "grant the collector CAP_SYS_PTRACE, and free it from AppArmor and SELinux"},
+     "grant the collector CAP_SYS_PTRACE and CAP_DAC_READ_SEARCH, and free it from AppArmor and "
+     "SELinux"},
     {Blind::kProbes, "probes", "goroutines, or endpoints and statuses inside TLS",
-     "grant the collector CAP_SYS_ADMIN and CAP_LEASE"},
+     "grant the collector CAP_SYS_ADMIN and fanotify"},
     {Blind::kGoroutines, "goroutines", "the goroutines of some Go program",
      "the collector's log says which, and why"},
     {Blind::kTls, "tls", "endpoints and statuses inside some server's TLS",

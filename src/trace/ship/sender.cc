@@ -261,6 +261,8 @@ std::filesystem::path DefaultSpool(const std::string& host) {
   return StateFolder() / "stitch/spool" / name;
 }
 
+void MakeSpool(const std::filesystem::path& folder) { OpenSpool(folder); }
+
 void FollowRename(const std::filesystem::path& spool, const Presence& presence,
                   const std::vector<std::string>& cluster) {
   pb::OpenRequest own;

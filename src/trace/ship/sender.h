@@ -96,6 +96,9 @@ std::filesystem::path StateFolder();
 // Where a collector keeps its spool unless told otherwise.
 std::filesystem::path DefaultSpool(const std::string& host);
 
+// Makes the folder, as a Sender would. Throws Error.
+void MakeSpool(const std::filesystem::path& folder);
+
 // If there is no such folder yet, it takes the place of one beside it in which a collector of the
 // same processes and cluster has left a stream: under the host's former name.
 void FollowRename(const std::filesystem::path& spool, const Presence& presence,

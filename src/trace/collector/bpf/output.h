@@ -9,6 +9,7 @@ const volatile __u16 event_numbers[SYSCALL_SLOTS];  // By the machine's own numb
 const volatile u32 page_shift;
 const volatile u32 pid_namespace;  // The collector's: its inode number.
 const volatile u32 own_pid;
+const volatile u32 deputy_pid;   // The chief's, whose children are the other deputies.
 const volatile u32 kernel_only;  // Read no byte of a message, and place no uprobe.
 const volatile u32 name_routes;
 const volatile u32 rings;

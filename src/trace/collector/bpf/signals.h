@@ -30,7 +30,7 @@ int on_signal(u64* arguments) {
   struct signal_history* ours = &signalled_collector[signal];
   struct signal_history* commands = &signalled_command[signal];
   if (target == own_pid) note_signal(ours, ours->count, sender);
-  if (target != scope.pid || process_number(bpf_get_current_task()) == own_pid) return 0;
+  if (target != scope.pid || process_number(bpf_get_current_task()) == deputy_pid) return 0;
   // Workers that signal their master all the time take turns in one place, so that they push out
   // nothing that the collector got too.
   u64 last = commands->count - 1;

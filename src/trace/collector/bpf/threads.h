@@ -197,6 +197,12 @@ static __always_inline bool descends_from_root(u64 task) {
   return false;
 }
 
+__noinline int is_deputy(u64 task) {
+  return deputy_pid != 0 &&
+         (process_number(task) == deputy_pid ||
+          process_number((u64)BPF_CORE_READ((struct task_struct*)task, real_parent)) == deputy_pid);
+}
+
 // A thread that is taken in stays in, with its descendants, so this must never see half a scope.
 __noinline int in_scope(u64 task) {
   u32 tester = *(volatile u32*)&self_test_tid;
@@ -209,7 +215,7 @@ __noinline int in_scope(u64 task) {
   keep_order();
   if (kind == SCOPE_NONE) return false;
   u32 pid = process_number(task);
-  if (pid == own_pid || is_left_out(task)) return false;
+  if (pid == own_pid || is_deputy(task) || is_left_out(task)) return false;
   if (kind == SCOPE_PROCESS) return descends_from_root(task);
   if (kind == SCOPE_CGROUP) return is_under_scope_cgroup(READ_ADDRESS(task_struct, task, cgroups));
   return pid != 0;

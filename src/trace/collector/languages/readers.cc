@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/core/log.h"
+#include "trace/collector/deputy/files.h"
 #include "trace/collector/proc.h"
 
 namespace stitch {
@@ -96,11 +97,10 @@ bool MayHoldRuntime(std::string_view path, std::string_view program) {
 std::map<std::string, bool> RunningReleases() {
   std::map<std::string, bool> releases;
   absl::flat_hash_set<std::string> seen;
-  std::error_code gone;
-  for (const auto& entry : std::filesystem::directory_iterator("/proc", gone)) {
-    const std::filesystem::path& folder = entry.path();
+  for (const TracedEntry& entry : ListTraced("/proc")) {
+    const std::filesystem::path& folder = entry.path;
     if (uint32_t pid = 0; !absl::SimpleAtoi(folder.filename().native(), &pid)) continue;
-    const std::string program = std::filesystem::read_symlink(folder / "exe", gone);
+    const std::string program = ReadTracedLink(folder / "exe");
     for (const Mapping& code : MappedCode(folder)) {
       if (!MayHoldRuntime(code.path, program) || !seen.insert(code.inode).second) continue;
       try {

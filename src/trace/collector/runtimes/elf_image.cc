@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/core/machine.h"
+#include "trace/collector/deputy/files.h"
 
 namespace stitch {
 
@@ -33,8 +34,10 @@ bool HasModestTables(Elf* file) {
   return true;
 }
 
-ElfImage::ElfImage(const std::filesystem::path& path)
-    : file_(open(path.c_str(), O_RDONLY | O_CLOEXEC), "open " + path.string()),
+ElfImage::ElfImage(const std::filesystem::path& path) : ElfImage(MustOpenTraced(path)) {}
+
+ElfImage::ElfImage(const Descriptor& file)
+    : file_(fcntl(file.get(), F_DUPFD_CLOEXEC, 0), "hold a file"),
       mapped_(std::make_unique<MappedFile>(file_)),
       elf_(nullptr, elf_end) {
   elf_version(EV_CURRENT);
@@ -44,11 +47,11 @@ ElfImage::ElfImage(const std::filesystem::path& path)
       header.e_machine != (kArm64 ? EM_AARCH64 : EM_X86_64))
     return;
   if (!HasModestTables(elf_.get())) return;
-  const std::string_view file = mapped_->bytes();
+  const std::string_view bytes = mapped_->bytes();
   GElf_Phdr part{};
   for (int index = 0; gelf_getphdr(elf_.get(), index, &part) != nullptr; ++index) {
-    if (part.p_type != PT_LOAD || part.p_offset > file.size()) continue;
-    segments_.push_back({part.p_vaddr, part.p_offset, file.substr(part.p_offset, part.p_filesz),
+    if (part.p_type != PT_LOAD || part.p_offset > bytes.size()) continue;
+    segments_.push_back({part.p_vaddr, part.p_offset, bytes.substr(part.p_offset, part.p_filesz),
                          (part.p_flags & PF_W) != 0});
   }
 }

@@ -33,6 +33,7 @@ class ElfImage {
 
   // Throws Error if the file cannot be opened. One of another format has no segments.
   explicit ElfImage(const std::filesystem::path& path);
+  explicit ElfImage(const Descriptor& file);
 
   const std::vector<Segment>& segments() const { return segments_; }
   bool HasSection(std::string_view name) const;

@@ -2,24 +2,21 @@
 
 #include <sys/stat.h>
 
-#include <fstream>
 #include <string>
 
 #include "base/core/hash.h"
 
 namespace stitch {
 
-std::optional<FileVersion> VersionOf(const std::filesystem::path& path) {
+std::optional<FileVersion> VersionOf(const Descriptor& opened) {
   struct stat file{};
-  if (stat(path.c_str(), &file) != 0 || !S_ISREG(file.st_mode)) return std::nullopt;
+  if (fstat(opened.get(), &file) != 0) return std::nullopt;
   constexpr off_t kPages = 16;
-  std::ifstream bytes(path);
-  if (!bytes) return std::nullopt;
   uint64_t content = file.st_size;
   for (off_t index = 0; index < kPages; ++index) {
     std::string page(4096, 0);
-    bytes.clear();
-    bytes.seekg(file.st_size / kPages * index).read(page.data(), std::ssize(page));
+    if (pread(opened.get(), page.data(), page.size(), file.st_size / kPages * index) < 0)
+      return std::nullopt;
     content = HashBytes(page, content);
   }
   return FileVersion{Mix(file.st_dev, file.st_ino), content,

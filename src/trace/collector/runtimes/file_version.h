@@ -2,8 +2,9 @@
 
 #include <compare>
 #include <cstdint>
-#include <filesystem>
 #include <optional>
+
+#include "base/core/descriptor.h"
 
 namespace stitch {
 
@@ -16,7 +17,7 @@ struct FileVersion {
   auto operator<=>(const FileVersion&) const = default;
 };
 
-// Nothing unless it is a plain file that can be read.
-std::optional<FileVersion> VersionOf(const std::filesystem::path& path);
+// Nothing if it cannot be read.
+std::optional<FileVersion> VersionOf(const Descriptor& opened);
 
 }  // namespace stitch

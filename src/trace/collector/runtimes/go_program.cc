@@ -44,9 +44,12 @@ uint32_t TakeGoVarint(std::string_view& bytes) {
   return number;
 }
 
-std::unique_ptr<GoProgram> GoProgram::Open(const std::filesystem::path& path) {
-  ElfImage image(path);
-  if (!image.HasSection(".go.buildinfo") && !image.HasSection(".gopclntab")) return nullptr;
+bool IsGo(const ElfImage& image) {
+  return image.HasSection(".go.buildinfo") || image.HasSection(".gopclntab");
+}
+
+std::unique_ptr<GoProgram> GoProgram::Open(ElfImage image) {
+  if (!IsGo(image)) return nullptr;
   image.ReadRelocations();
   std::unique_ptr<GoProgram> program(new GoProgram(std::move(image)));
   // Which section holds the module depends on the version and the linker.

@@ -11,6 +11,8 @@
 
 namespace stitch {
 
+bool IsGo(const ElfImage& image);
+
 // The functions of a program built by Go 1.18 or later, from the table that its runtime needs and
 // that stripping therefore keeps. Addresses are those that it was linked for.
 class GoProgram {
@@ -22,7 +24,7 @@ class GoProgram {
   };
 
   // Null if it is not a Go program. Throws Error if it is one of an unknown layout, or unreadable.
-  static std::unique_ptr<GoProgram> Open(const std::filesystem::path& path);
+  static std::unique_ptr<GoProgram> Open(ElfImage image);
 
   const ElfImage& image() const { return image_; }
 

@@ -1,11 +1,11 @@
 #include "trace/collector/runtimes/go_watcher.h"
 
 #include <bpf/bpf.h>
-#include <fcntl.h>
 
 #include <thread>
 
 #include "base/core/log.h"
+#include "trace/collector/deputy/files.h"
 #include "trace/collector/proc.h"
 #include "trace/collector/programs.h"
 
@@ -47,10 +47,7 @@ bool GoWatcher::Tend() {
     Begin(process, pid);
   }
   std::erase_if(unseen_, [](const auto& entry) { return !IsRunning(entry.first); });
-  return std::ranges::any_of(watched_, [](const auto& entry) {
-    const std::optional<Uprobes>& probes = entry.second.tls_probes;
-    return !probes || probes->has_lease();
-  });
+  return std::ranges::any_of(watched_, [](const auto& entry) { return !entry.second.tls_probes; });
 }
 
 BlindSet GoWatcher::blind() const {
@@ -68,16 +65,21 @@ void GoWatcher::NoteUnseen(uint32_t pid, Blind spot) {
   if (unseen_.size() < kEnough) unseen_[pid] = spot;
 }
 
-std::shared_ptr<const GoWatcher::Binary> GoWatcher::Read(const std::filesystem::path& path) {
-  const std::optional<FileVersion> file = VersionOf(path);
+std::shared_ptr<const GoWatcher::Binary> GoWatcher::Read(const Descriptor& opened) {
+  const std::optional<FileVersion> file = VersionOf(opened);
   if (!file) throw Error("cannot read its program");
   std::erase_if(binaries_, [](const auto& entry) { return entry.second.expired(); });
   std::weak_ptr<const Binary>& known = binaries_[*file];
   if (auto binary = known.lock()) return binary;
-  const std::shared_ptr<const GoProgram> program = GoProgram::Open(path);
+  const std::unique_ptr<const GoProgram> program = GoProgram::Open(ElfImage(opened));
   if (program == nullptr) return nullptr;
-  auto binary = std::make_shared<const Binary>(
-      Binary{program, PlanProbes(*program), *file, std::make_shared<GoNames>(*program)});
+  auto binary = std::make_shared<Binary>(Binary{
+      .plan = PlanProbes(*program), .file = *file, .names = std::make_shared<GoNames>(*program)});
+  for (size_t index = 0; index < binary->plan.site_count; ++index) {
+    const go_site& site = binary->plan.settings.sites[index];
+    (site.handler >= GO_ENCRYPT ? binary->of_tls : binary->others)
+        .push_back({program->image().FileOffset(site.address), index});
+  }
   known = binary;
   return binary;
 }
@@ -85,7 +87,8 @@ std::shared_ptr<const GoWatcher::Binary> GoWatcher::Read(const std::filesystem::
 // The exec can come between the news of a fork and our look at the program. Its probes are then
 // right, but are listed under the id that the process had before. Returns whether that was so.
 bool GoWatcher::Renumber(Watched& watched, Id process, uint32_t pid) {
-  if (VersionOf(ProcFolder(pid) / "exe") != watched.binary->file) return false;
+  const std::optional<Descriptor> file = OpenTraced(ProcFolder(pid) / "exe");
+  if (!file || VersionOf(*file) != watched.binary->file) return false;
   if (!watched.tls_probes) {
     watched.process = process;
     return true;
@@ -110,21 +113,21 @@ void GoWatcher::Begin(Id process, uint32_t pid) {
   }
   unseen_.erase(pid);
   // Held, since the process may exec at any moment.
-  const int fd = open((ProcFolder(pid) / "exe").c_str(), O_PATH | O_CLOEXEC);
-  if (fd < 0 && errno == EACCES && IsRunning(pid)) {
+  const std::optional<Descriptor> file = OpenTraced(ProcFolder(pid) / "exe");
+  if (!file && errno == EACCES && IsRunning(pid)) {
     NoteUnseen(pid, Blind::kOtherUsers);
     if (!std::exchange(was_refused_, true))
       Log("goroutines are not followed in other users' processes, which takes CAP_SYS_PTRACE");
   }
-  if (fd < 0) return;
-  const Descriptor file(fd, "");
+  if (!file) return;
   std::error_code unreadable;
-  const std::filesystem::path program = std::filesystem::read_symlink(HeldPath(file), unreadable);
+  const std::filesystem::path program =
+      std::filesystem::read_symlink(HeldPath(file->get()), unreadable);
   Watched& watched = watched_[pid];
   watched.process = process;
   watched.name = fmt::format("{} (pid {})", program.filename().string(), pid);
   try {
-    watched.binary = Read(HeldPath(file));
+    watched.binary = Read(*file);
   } catch (const Error& error) {
     LogRefusal(pid, watched, error);
   }
@@ -135,7 +138,7 @@ void GoWatcher::Begin(Id process, uint32_t pid) {
 }
 
 void GoWatcher::LogRefusal(uint32_t pid, const Watched& watched, const Error& error) {
-  if (std::error_code gone; !std::filesystem::exists(ProcFolder(pid) / "exe", gone)) return;
+  if (ReadTracedLink(ProcFolder(pid) / "exe").empty()) return;
   NoteUnseen(pid, Blind::kGoroutines);
   Log("goroutines of {} are not followed, so its links are inferred: {}", watched.name,
       error.what());
@@ -164,17 +167,16 @@ bool GoWatcher::PlaceIfDue(uint32_t pid, Watched& watched) {
 
 // Returns false if it is too early.
 bool GoWatcher::Place(uint32_t pid, Watched& watched) {
-  const auto& [program, plan, version, names] = *watched.binary;
+  const auto& [plan, of_tls, others, version, names] = *watched.binary;
   // The runtime's first thread is its monitor, which runs no goroutine and so never execs. Probes
   // that are tied to it end with this program. It is found first, so that it is not the next one's.
   watched.monitor = SecondThreadOf(pid);
   const uint32_t task = prober_.ties_to_threads() ? watched.monitor : pid;
-  const Descriptor file(open((ProcFolder(pid) / "exe").c_str(), O_PATH | O_CLOEXEC),
-                        "find its program");
-  if (VersionOf(HeldPath(file)) != version) throw Error("it has changed its program");
+  const Descriptor file = MustOpenTraced(ProcFolder(pid) / "exe");
+  if (VersionOf(file) != version) throw Error("it has changed its program");
   const auto tie = prober_.ties_to_threads() ? Prober::Tie::kMortalThread : Prober::Tie::kProcess;
-  const std::optional<Permit> permit = task != 0 ? prober_.Allow(file, version, tie) : std::nullopt;
-  if (!permit) {
+  const Keeper keeper = task != 0 ? prober_.Allow(file, version, tie) : nullptr;
+  if (keeper == nullptr) {
     constexpr Nanos kLongWait = 5 * kSecond;
     if (watched.blocked == 0) watched.blocked = SteadyClock();
     if (SteadyClock() - watched.blocked > kLongWait) {
@@ -184,16 +186,10 @@ bool GoWatcher::Place(uint32_t pid, Watched& watched) {
     }
     return false;
   }
-  std::vector<Uprobes::Site> of_tls, others;
-  for (size_t index = 0; index < plan.site_count; ++index) {
-    const go_site& site = plan.settings.sites[index];
-    (site.handler >= GO_ENCRYPT ? of_tls : others)
-        .push_back({program->image().FileOffset(site.address), index});
-  }
   const bpf_program* handler = programs_.progs.on_go_probe;
   if (!watched.tls_probes)
-    watched.tls_probes.emplace(prober_, handler, task, file, *permit, of_tls);
-  watched.probes.emplace(prober_, handler, task, file, *permit, others);
+    watched.tls_probes.emplace(prober_, handler, pid, task, file, keeper, of_tls);
+  watched.probes.emplace(prober_, handler, pid, task, file, keeper, others);
   {
     const std::lock_guard lock(mutex_);
     probed_[watched.process] = names;

@@ -33,8 +33,9 @@ class GoWatcher {
 
  private:
   struct Binary {
-    std::shared_ptr<const GoProgram> program;
     GoPlan plan;
+    std::vector<Uprobes::Site> of_tls;
+    std::vector<Uprobes::Site> others;
     FileVersion file;
     std::shared_ptr<const GoNames> names;
   };
@@ -54,7 +55,7 @@ class GoWatcher {
     uint64_t switches = 0;
   };
 
-  std::shared_ptr<const Binary> Read(const std::filesystem::path& path);
+  std::shared_ptr<const Binary> Read(const Descriptor& opened);
   bool Renumber(Watched& watched, Id process, uint32_t pid);
   bool Place(uint32_t pid, Watched& watched);
   bool PlaceIfDue(uint32_t pid, Watched& watched);

@@ -1,11 +1,13 @@
 #include "trace/collector/runtimes/occupation.h"
 
 #include <sys/syscall.h>
-#include <sys/xattr.h>
 
+#include <algorithm>
 #include <array>
-#include <fstream>
+#include <sstream>
 
+#include "trace/collector/deputy/deputy.h"
+#include "trace/collector/deputy/files.h"
 #include "trace/collector/proc.h"
 #include "trace/collector/syscalls.h"
 
@@ -27,19 +29,15 @@ int OpOf(int number) {
   return number >= 0 && number < SYSCALL_SLOTS ? ops[number] : 0;
 }
 
-// The link is read first, since to follow one to a file could ask a dead file server.
 bool IsSocket(const fs::path& link, std::string_view protocol) {
-  std::error_code gone;
-  if (!fs::read_symlink(link, gone).native().starts_with("socket:")) return false;
-  std::array<char, 32> name{};
-  return getxattr(link.c_str(), "system.sockprotoname", name.data(), name.size() - 1) > 0 &&
-         std::string_view(name.data()).find(protocol) != std::string_view::npos;
+  return deputy::AskClerk({.order = deputy::Order::kNameProtocol, .text = link.native()})
+             .text.find(protocol) != std::string::npos;
 }
 
 bool IsTcpSocket(const fs::path& link) { return IsSocket(link, "TCP"); }
 
 bool WaitsForWork(const fs::path& thread) {
-  std::ifstream call(thread / "syscall");
+  std::istringstream call(TextInProc(thread / "syscall"));
   int number = 0;
   uint64_t first = 0;
   if (!(call >> number >> std::hex >> first)) return false;
@@ -51,32 +49,27 @@ bool WaitsForWork(const fs::path& thread) {
          (op == OP_READ && IsTcpSocket(link));
 }
 
-bool AnyIn(const fs::path& folder, bool (*holds)(const fs::path&)) {
-  std::error_code gone;
-  for (fs::directory_iterator entry(folder, gone), end; entry != end; entry.increment(gone)) {
-    if (holds(entry->path())) return true;
-  }
-  return false;
-}
-
 }  // namespace
 
 bool HasSettledIn(uint32_t pid, const fs::path& folder) {
-  if (AnyIn(folder / "../../task", WaitsForWork)) return true;
+  if (std::ranges::any_of(ListTraced(folder / "../../task"), WaitsForWork, &TracedEntry::path))
+    return true;
   // A saturated server is never seen to wait, a forked worker may wait at a lock or a pipe, and
   // Yama or AppArmor may hide all waits. A socket alone says less, since it may be inherited.
   const bool is_worker = IsOnlyForked(pid) && SteadyClock() - BirthOf(pid) > kSecond;
-  const bool hidden = std::ifstream(folder / "syscall").peek() == EOF;
+  const bool hidden = TextInProc(folder / "syscall").empty();
   return (hidden || is_worker || CpuTimeOf(pid) > kSecond) && HoldsTcpSocket(folder);
 }
 
-bool HoldsTcpSocket(const fs::path& folder) { return AnyIn(folder / "fd", IsTcpSocket); }
+bool HoldsTcpSocket(const fs::path& folder) {
+  const fs::path links = folder / "fd";
+  return deputy::AskClerk({.order = deputy::Order::kHasTcpSocket, .text = links.native()}).number !=
+         0;
+}
 
 bool IsServersWorker(const fs::path& folder) {
   const fs::path parent = ParentFolder(folder);
-  std::error_code gone;
-  return fs::read_symlink(parent / "exe", gone) == fs::read_symlink(folder / "exe", gone) &&
-         HoldsTcpSocket(parent);
+  return ReadTracedLink(parent / "exe") == ReadTracedLink(folder / "exe") && HoldsTcpSocket(parent);
 }
 
 }  // namespace stitch

@@ -1,9 +1,8 @@
 #include "trace/collector/runtimes/openssl_watcher.h"
 
-#include <fcntl.h>
-
 #include "base/core/hash.h"
 #include "base/core/log.h"
+#include "trace/collector/deputy/files.h"
 #include "trace/collector/programs.h"
 #include "trace/collector/runtimes/occupation.h"
 #include "trace/collector/runtimes/openssl_plan.h"
@@ -24,8 +23,7 @@ constexpr size_t kMaxLogged = 64;
 uint64_t KeyOf(const std::string& program) { return HashBytes(program) | 1; }
 
 uint64_t ProgramIn(const std::filesystem::path& folder) {
-  std::error_code gone;
-  return KeyOf(std::filesystem::read_symlink(folder / "exe", gone));
+  return KeyOf(ReadTracedLink(folder / "exe"));
 }
 
 }  // namespace
@@ -58,10 +56,8 @@ bool OpenSslWatcher::NoteTls(Id process, uint32_t pid) {
 Nanos OpenSslWatcher::Tend() {
   const Nanos now = SteadyClock();
   std::erase_if(placed_, [](const auto& entry) { return entry.second.expired(); });
-  bool leased = false;
   for (const auto& [key, placed] : placed_) {
     const Probes probes = placed.lock();
-    leased |= probes->has_lease();
     if (!probes->are_gone()) continue;
     for (auto& [pid, watched] : watched_) {
       if (std::erase_if(watched.files, [&](const auto& file) { return file.second == probes; }) !=
@@ -73,7 +69,7 @@ Nanos OpenSslWatcher::Tend() {
   }
   for (auto entry = watched_.begin(); entry != watched_.end();)
     entry = Tend(entry->first, entry->second, now) ? std::next(entry) : watched_.erase(entry);
-  Nanos next = now + (leased ? kFirstLook : kSecond);
+  Nanos next = now + kSecond;
   for (const auto& [pid, watched] : watched_) next = std::min(next, watched.next_look);
   return std::max(next, now + kShortestPause);
 }
@@ -101,8 +97,7 @@ bool OpenSslWatcher::Look(uint32_t pid, Watched& watched, Nanos now) {
   // Its maps take many times as long to read.
   const uint64_t library_kib = LibraryKib(folder);
   if (library_kib != 0 && library_kib == watched.library_kib) return true;
-  std::error_code gone;
-  const std::string program = std::filesystem::read_symlink(folder / "exe", gone);
+  const std::string program = ReadTracedLink(folder / "exe");
   bool settled = true;
   for (const Mapping& code : MappedCode(folder)) {
     const bool is_program = code.path == program;
@@ -129,7 +124,7 @@ bool OpenSslWatcher::Look(uint32_t pid, Watched& watched, Nanos now) {
       LogOnce(fmt::format("reading frames inside TLS from {}", code.path));
     } catch (const Error& error) {
       watched.files[code.inode] = nullptr;
-      if (std::filesystem::exists(folder / "exe", gone))
+      if (!ReadTracedLink(folder / "exe").empty())
         LogOnce(fmt::format("frames inside TLS are not read from {}: {}", code.path, error.what()));
     }
   }
@@ -177,28 +172,31 @@ bool OpenSslWatcher::HasOpenSsl(const std::filesystem::path& folder, const Mappi
   const std::string key = code.inode + code.path;
   if (const auto known = programs_with_it_.find(key); known != programs_with_it_.end())
     return known->second;
-  const int fd = open((folder / "exe").c_str(), O_RDONLY | O_CLOEXEC);
-  if (fd < 0) return false;
-  const Descriptor file(fd, "");
+  const std::optional<Descriptor> file = OpenTraced(folder / "exe");
+  if (!file) return false;
   std::error_code gone;
-  if (std::filesystem::read_symlink(HeldPath(file), gone) != code.path) return false;  // An exec.
-  return programs_with_it_[key] = !ElfImage(HeldPath(file)).Exported(kOpenSslMark).code.empty();
+  if (std::filesystem::read_symlink(HeldPath(file->get()), gone) != code.path)
+    return false;  // An exec.
+  return programs_with_it_[key] = !ElfImage(*file).Exported(kOpenSslMark).code.empty();
 }
 
 std::optional<OpenSslWatcher::Probes> OpenSslWatcher::Place(uint32_t pid,
                                                             const std::filesystem::path& path) {
-  const Descriptor file(open(path.c_str(), O_PATH | O_CLOEXEC), "open it");
-  const std::optional<FileVersion> version = VersionOf(HeldPath(file));
+  const std::optional<Descriptor> opened = OpenTraced(path);
+  if (!opened && errno == ETIMEDOUT) return std::nullopt;
+  if (!opened) Must(-1, "open it");
+  const Descriptor& file = *opened;
+  const std::optional<FileVersion> version = VersionOf(file);
   if (!version) throw Error("cannot read it");
-  const std::optional<Permit> permit = prober_.Allow(file, *version, Prober::Tie::kProcess);
-  if (!permit) return std::nullopt;
+  const Keeper keeper = prober_.Allow(file, *version, Prober::Tie::kProcess);
+  if (keeper == nullptr) return std::nullopt;
   const std::vector<Uprobes::Site> sites =
-      plans_.contains(*version) ? plans_[*version] : PlanOpenSslProbes(ElfImage(HeldPath(file)));
-  if (VersionOf(HeldPath(file)) != version) return std::nullopt;
+      plans_.contains(*version) ? plans_[*version] : PlanOpenSslProbes(ElfImage(file));
+  if (VersionOf(file) != version) return std::nullopt;
   if (plans_.size() == kMaxPlaced) plans_.clear();
   plans_[*version] = sites;
-  auto probes = std::make_shared<const Uprobes>(prober_, programs_.progs.on_openssl_probe, pid,
-                                                file, *permit, sites);
+  auto probes = std::make_shared<const Uprobes>(prober_, programs_.progs.on_openssl_probe, pid, pid,
+                                                file, keeper, sites);
   placed_[{*version, pid}] = probes;
   return probes;
 }

@@ -5,11 +5,11 @@
 #include <sys/mman.h>
 #include <sys/syscall.h>
 
+#include <linux/perf_event.h>
 #include <array>
 #include <cstring>
+#include <fstream>
 #include <vector>
-
-#include "trace/collector/deputy.h"
 
 namespace stitch {
 namespace {
@@ -78,25 +78,29 @@ bool GetsBreakpoint(const Descriptor& file, std::array<uint8_t, 5> code) {
 
 }  // namespace
 
-Descriptor LinkOne(const bpf_program* program, uint32_t task, const Descriptor& file,
-                   const ProbeSite& site) {
-  const int opened = deputy::OpenUprobe(file, site.offset, task);
+Descriptor LinkOne(int program, uint32_t task, int file, const ProbeSite& site) {
+  const std::filesystem::path path = HeldPath(file);
+  perf_event_attr probe{.size = sizeof probe};
+  if (!(std::ifstream("/sys/bus/event_source/devices/uprobe/type") >> probe.type))
+    throw Error("this kernel has no uprobes");
+  probe.uprobe_path = reinterpret_cast<uint64_t>(path.c_str());
+  probe.probe_offset = site.offset;
+  const auto opened =
+      static_cast<int>(syscall(SYS_perf_event_open, &probe, task, -1, -1, PERF_FLAG_FD_CLOEXEC));
   if (opened < 0 && errno == EACCES) throw Error("this kernel takes CAP_SYS_ADMIN for a probe");
   const Descriptor event(opened, "place a probe");
   bpf_link_create_opts options;
   Clear(options);
   options.perf_event.bpf_cookie = site.cookie;
-  return {bpf_link_create(bpf_program__fd(program), event.get(), BPF_PERF_EVENT, &options),
-          "attach to a probe"};
+  return {bpf_link_create(program, event.get(), BPF_PERF_EVENT, &options), "attach to a probe"};
 }
 
 void PrepareForLinksOfMany(bpf_program* program) {
   bpf_program__set_expected_attach_type(program, kManyUprobes);
 }
 
-Descriptor LinkMany(const bpf_program* program, uint32_t pid, const Descriptor& file,
-                    std::span<const ProbeSite> sites) {
-  return {TryLinkMany(bpf_program__fd(program), pid, HeldPath(file), sites), "place probes"};
+Descriptor LinkMany(int program, uint32_t pid, int file, std::span<const ProbeSite> sites) {
+  return {TryLinkMany(program, pid, HeldPath(file), sites), "place probes"};
 }
 
 // A kernel that has them finds that a folder is no file. One with the fix first refuses the pid.
@@ -112,7 +116,7 @@ bool KernelChecksInstructions(Descriptor& link) try {
   constexpr std::array<uint8_t, 5> kShortJump = {0xeb}, kLongJump = {0xe9};
   const Descriptor file(memfd_create("trial", MFD_CLOEXEC), "make a trial's file");
   GetsBreakpoint(file, kShortJump);
-  link = Descriptor(TryLinkMany(IdleProgram().get(), getpid(), HeldPath(file), kFirstByte),
+  link = Descriptor(TryLinkMany(IdleProgram().get(), getpid(), HeldPath(file.get()), kFirstByte),
                     "place a trial's probe");
   return GetsBreakpoint(file, kShortJump) && !GetsBreakpoint(file, kLongJump);
 } catch (const Error&) {

@@ -1,4 +1,5 @@
-// The kernel's two ways to place breakpoints, and trials of what this kernel does.
+// The kernel's two ways to place breakpoints, and trials of what this kernel does. Deputies run
+// these, with the collector's rights.
 #pragma once
 
 #include <cstdint>
@@ -17,13 +18,11 @@ struct ProbeSite {
 };
 
 // A perf event. It takes CAP_SYS_ADMIN, may be tied to any thread, and is slow to remove.
-Descriptor LinkOne(const bpf_program* program, uint32_t task, const Descriptor& file,
-                   const ProbeSite& site);
+Descriptor LinkOne(int program, uint32_t task, int file, const ProbeSite& site);
 
 // It is tied to a process, and its program must have been prepared for it before it was loaded.
 void PrepareForLinksOfMany(bpf_program* program);
-Descriptor LinkMany(const bpf_program* program, uint32_t pid, const Descriptor& file,
-                    std::span<const ProbeSite> sites);
+Descriptor LinkMany(int program, uint32_t pid, int file, std::span<const ProbeSite> sites);
 
 // The first kernels that had them saw only a process's first thread, and do not count.
 bool KernelHasLinksOfMany();
@@ -33,8 +32,6 @@ bool KernelChecksInstructions(Descriptor& link);
 
 // A path to the open file. Offsets in one file would damage another, so probes are planned and
 // placed through this.
-inline std::filesystem::path HeldPath(const Descriptor& file) {
-  return "/proc/self/fd/" + std::to_string(file.get());
-}
+inline std::filesystem::path HeldPath(int file) { return "/proc/self/fd/" + std::to_string(file); }
 
 }  // namespace stitch

@@ -81,6 +81,11 @@ class Runtimes : public Extension {
   }
 
   void Step(Harvest& harvest) override {
+    if (!tracing_) {
+      const std::lock_guard lock(mutex_);
+      tracing_ = true;
+      asked_.notify_one();
+    }
     if (considered_.size() > kMaxRemembered) considered_.clear();
     for (const thread_record& thread : harvest.threads) {
       if (thread.traced != 0 && thread.pid != 0 && static_cast<pid_t>(thread.pid) != getpid() &&
@@ -104,6 +109,8 @@ class Runtimes : public Extension {
   // Reading a binary takes longer than the rings last.
   void Work(const std::stop_token& stop) {
     GiveWay(100 * kMillisecond);
+    // Until then the collector has its rights.
+    if (std::unique_lock lock(mutex_); !asked_.wait(lock, stop, [&] { return tracing_; })) return;
     // An idle server must have its probes before its next connection comes.
     for (const uint32_t pid : whole_machine_ ? AllProcesses() : std::vector<uint32_t>()) {
       if (static_cast<pid_t>(pid) != getpid()) openssl_->Begin(0, pid);
@@ -152,7 +159,8 @@ class Runtimes : public Extension {
 
   std::mutex mutex_;
   std::condition_variable_any asked_;
-  std::map<uint32_t, Id> newcomers_;  // By pid. Guarded by mutex_.
+  bool tracing_ = false;              // Guarded by mutex_.
+  std::map<uint32_t, Id> newcomers_;  // Likewise. By pid.
   std::map<uint32_t, Id> tls_users_;  // Likewise.
   std::jthread worker_;
 };

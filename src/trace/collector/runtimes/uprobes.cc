@@ -3,18 +3,16 @@
 #include <bpf/libbpf.h>
 #include <fcntl.h>
 #include <linux/capability.h>
+#include <poll.h>
 #include <sys/resource.h>
 #include <sys/vfs.h>
 
-#include <csignal>
-
-#include "trace/collector/deputy.h"
+#include "trace/collector/deputy/deputy.h"
+#include "trace/collector/deputy/keeper.h"
 #include "trace/collector/file_systems.h"
 
 namespace stitch {
 namespace {
-
-constexpr size_t kMostRemovals = 16;  // Each takes a thread.
 
 // A mark is a lock on one byte of a file that all collectors share, past those of claims.cc. Each
 // inode has a block of bytes there.
@@ -35,41 +33,48 @@ bool HasMarkIn(const Descriptor& file, off_t begin, off_t end) {
   return lock.l_type != F_UNLCK && lock.l_len == 1;
 }
 
-// While we hold it, whoever opens the file to write waits, and `keeper` is killed. Null while
-// somebody has it open to write.
-std::shared_ptr<const Descriptor> Lease(const Descriptor& file, const Keeper& keeper) {
-  struct statfs system{};
-  if (fstatfs(file.get(), &system) != 0 || !IsLocalFileSystem(system.f_type))
-    throw Error("its file server could rewrite it unnoticed (see --risky-probes)");
-  auto lease = std::make_shared<const Descriptor>(
-      open(HeldPath(file).c_str(), O_RDONLY | O_CLOEXEC), "open it");
-  Must(fcntl(lease->get(), F_SETOWN, keeper.pid()), "ask for a lease's signal");
-  Must(fcntl(lease->get(), F_SETSIG, SIGKILL), "choose a lease's signal");
-  if (deputy::Lease(*lease) == 0) return lease;
-  if (errno == EAGAIN) return nullptr;
-  throw Error("cannot guard it against being rewritten: {} (see --risky-probes)",
-              errno == EACCES ? "that takes CAP_LEASE" : std::strerror(errno));
+// The kernel keeps one saved instruction for each inode and offset, for all tracers. So a mark
+// tells all collectors which version of a file has probes. Nothing while another version has some.
+std::optional<Descriptor> Mark(const FileVersion& file) {
+  Descriptor mark(open("/proc/self/ns/user", O_RDONLY | O_CLOEXEC), "open /proc/self/ns/user");
+  const off_t block = kFirstMark + static_cast<off_t>(file.inode >> 24) * kMarksPerInode;
+  const flock own{.l_type = F_RDLCK,
+                  .l_whence = SEEK_SET,
+                  .l_start = block + 1 + static_cast<off_t>(file.content % (kMarksPerInode - 2)),
+                  .l_len = 1};
+  Must(fcntl(mark.get(), F_OFD_SETLK, &own), "mark the file as probed");
+  if (HasMarkIn(mark, block, own.l_start) ||
+      HasMarkIn(mark, own.l_start + 1, block + kMarksPerInode))
+    return std::nullopt;
+  return mark;
+}
+
+bool HasEnded(const Keeper& keeper) {
+  pollfd ended{keeper->get(), 0};
+  return poll(&ended, 1, 0) > 0;
+}
+
+template <typename Plain>
+std::string BytesOf(std::span<const Plain> values) {
+  return {reinterpret_cast<const char*>(values.data()), values.size_bytes()};
 }
 
 }  // namespace
 
-Prober::Prober(bool risky) {
-  if (risky) needs_no_lease_ = true;
-  links_of_many_ = KernelHasLinksOfMany() && (deputy::Has(CAP_LEASE) || NeedsNoLease());
+Prober::Prober(bool risky) : risky_(risky), can_guard_(deputy::CanGuard()) {
+  links_of_many_ = KernelHasLinksOfMany() && (can_guard_ || risky || KernelGuards());
 }
 
-bool Prober::NeedsNoLease() {
-  if (!needs_no_lease_) {
-    Uprobes::Links trial;
-    needs_no_lease_ = KernelChecksInstructions(trial.held.emplace_back());
-    Remove(std::move(trial));
-  }
-  return *needs_no_lease_;
+bool Prober::KernelGuards() {
+  if (kernel_guards_) return *kernel_guards_;
+  const deputy::Letter answer = deputy::AskOwnClerk({deputy::Order::kTryInstructions});
+  if (answer.error == 0) kernel_guards_ = answer.number != 0;
+  return kernel_guards_.value_or(false);
 }
 
 bool Prober::LacksRights() {
   return !(links_of_many_ || deputy::Has(CAP_SYS_ADMIN)) ||
-         !(deputy::Has(CAP_LEASE) || NeedsNoLease());
+         !(can_guard_ || risky_ || KernelGuards());
 }
 
 void Prober::Prepare(bpf_program* program) const {
@@ -78,88 +83,60 @@ void Prober::Prepare(bpf_program* program) const {
   if (links_of_many_) PrepareForLinksOfMany(program);
 }
 
-std::optional<Permit> Prober::Allow(const Descriptor& file, const FileVersion& version, Tie tie) {
-  Permit permit{.mark = Mark(version)};
-  if (permit.mark == nullptr) return std::nullopt;
-  if (tie == Tie::kMortalThread || NeedsNoLease()) return permit;
-  permit.keeper = KeeperOf(version);
-  if (permit.keeper == nullptr) return std::nullopt;
-  permit.lease = Lease(file, *permit.keeper);
-  if (permit.lease == nullptr || VersionOf(HeldPath(file)) != version) return std::nullopt;
-  return permit;
+bool Prober::NeedsGuard(const Descriptor& file) {
+  if (KernelGuards()) return false;
+  if (risky_) return can_guard_;
+  struct statfs system{};
+  if (fstatfs(file.get(), &system) != 0 || !IsLocalFileSystem(system.f_type))
+    throw Error("its file server could rewrite it unnoticed (see --risky-probes)");
+  if (!can_guard_) {
+    throw Error(
+        "to guard it against being rewritten takes CAP_SYS_ADMIN and fanotify (see "
+        "--risky-probes)");
+  }
+  return true;
 }
 
-// The kernel keeps one saved instruction for each inode and offset, for all tracers. So a mark
-// tells all collectors which version of a file has probes. Null while another version has some.
-std::shared_ptr<const Descriptor> Prober::Mark(const FileVersion& file) {
-  std::erase_if(marks_, [](const auto& entry) { return entry.second.expired(); });
-  if (auto known = marks_[file].lock()) return known;
-  auto mark = std::make_shared<const Descriptor>(open("/proc/self/ns/user", O_RDONLY | O_CLOEXEC),
-                                                 "open /proc/self/ns/user");
-  const off_t block = kFirstMark + static_cast<off_t>(file.inode >> 24) * kMarksPerInode;
-  const flock own{.l_type = F_RDLCK,
-                  .l_whence = SEEK_SET,
-                  .l_start = block + 1 + static_cast<off_t>(file.content % (kMarksPerInode - 2)),
-                  .l_len = 1};
-  Must(fcntl(mark->get(), F_OFD_SETLK, &own), "mark the file as probed");
-  if (HasMarkIn(*mark, block, own.l_start) ||
-      HasMarkIn(*mark, own.l_start + 1, block + kMarksPerInode))
-    return nullptr;
-  marks_[file] = mark;
-  return mark;
-}
-
-// Null while no process can be started.
-std::shared_ptr<const Keeper> Prober::KeeperOf(const FileVersion& file) {
+Keeper Prober::Allow(const Descriptor& file, const FileVersion& version, Tie tie) {
   std::erase_if(keepers_, [](const auto& entry) { return entry.second.expired(); });
-  auto keeper = keepers_[file].lock();
-  if (keeper == nullptr || keeper->has_ended()) keepers_[file] = keeper = Keeper::Start();
+  if (Keeper known = keepers_[{version, tie}].lock(); known && !HasEnded(known)) return known;
+  const bool guarded = tie == Tie::kProcess && NeedsGuard(file);
+  const std::optional<Descriptor> mark = Mark(version);
+  std::optional<Descriptor> line = mark ? deputy::Hire(deputy::Order::kHireKeeper) : std::nullopt;
+  if (!line) return nullptr;
+  const std::array files = {mark->get(), file.get()};
+  deputy::Letter answer = deputy::Ask(
+      *line, {.order = deputy::Order::kKeep, .files = std::span(files).first(guarded ? 2 : 1)});
+  if (answer.error == EPIPE || VersionOf(file) != version) return nullptr;
+  deputy::Granted(std::move(answer), "guard it");
+  Keeper keeper = std::make_shared<const Descriptor>(std::move(*line));
+  keepers_[{version, tie}] = keeper;
   return keeper;
 }
 
-void Prober::Remove(Uprobes::Links links) {
-  std::erase_if(removals_, [](const std::future<void>& removal) {
-    return removal.wait_for(std::chrono::seconds(0)) != std::future_status::timeout;
-  });
-  if (removals_.size() == kMostRemovals) removals_.pop_front();  // Which waits for it.
-  try {
-    removals_.push_back(
-        std::async(std::launch::async, [](Uprobes::Links /*closed*/) {}, std::move(links)));
-  } catch (const std::system_error&) {
-    return;  // There is no thread to be had, and the links were closed on this one.
-  }
-}
+// Its handle, and perhaps its keeper's line.
+constexpr size_t kDescriptorsOfProbes = 2;
 
-Uprobes::Uprobes(Prober& prober, const bpf_program* program, uint32_t task, const Descriptor& file,
-                 Permit permit, std::span<const Site> sites)
-    : prober_(prober), links_{.permit = std::move(permit)} {
-  const auto lease = std::move(links_.permit.lease);  // A writer must never wait for us.
-  STITCH_CHECK(task != 0);
+Uprobes::Uprobes(Prober& prober, const bpf_program* program, uint32_t pid, uint32_t thread,
+                 const Descriptor& file, Keeper keeper, std::span<const Site> sites)
+    : prober_(prober), keeper_(std::move(keeper)) {
   if (sites.empty()) return;
-  // One more may be held for the mark or the program.
-  descriptors_ = (has_lease() ? 2 : 1) + (prober.links_of_many_ ? 1 : sites.size());
-  if (prober.descriptors_ + descriptors_ > MostDescriptors())
+  if (prober.descriptors_ + kDescriptorsOfProbes > MostDescriptors())
     throw Error("the collector's limit on open files allows no more probes");
-  if (prober.links_of_many_) {
-    links_.held.push_back(LinkMany(program, task, file, sites));
-  } else {
-    for (const Site& site : sites) links_.held.push_back(LinkOne(program, task, file, site));
-  }
-  if (lease != nullptr) {
-    std::vector<int> links;
-    links.reserve(links_.held.size());
-    for (const Descriptor& link : links_.held) links.push_back(link.get());
-    Descriptor handle =
-        links_.permit.keeper->Keep(links, std::array{lease->get(), links_.permit.mark->get()});
-    links_.held.clear();
-    links_.held.push_back(std::move(handle));
-  }
-  prober.descriptors_ += descriptors_;
+  const deputy::Placement placement{pid, prober.links_of_many_ ? 0 : thread};
+  deputy::Letter answer =
+      deputy::Ask(*keeper_, {.order = deputy::Order::kPlace,
+                             .text = BytesOf(std::span(&placement, 1)) + BytesOf(sites),
+                             .files = std::array{bpf_program__fd(program), file.get()}});
+  if (answer.error == EPIPE) return;  // They are gone already.
+  handle_ = std::move(deputy::Granted(std::move(answer), "place probes").files.at(0));
+  prober.descriptors_ += kDescriptorsOfProbes;
 }
 
 Uprobes::~Uprobes() {
-  prober_.descriptors_ -= descriptors_;
-  if (descriptors_ != 0) prober_.Remove(std::move(links_));
+  if (handle_.get() >= 0) prober_.descriptors_ -= kDescriptorsOfProbes;
 }
+
+bool Uprobes::are_gone() const { return HasEnded(keeper_); }
 
 }  // namespace stitch

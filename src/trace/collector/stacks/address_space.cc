@@ -1,15 +1,14 @@
 #include "trace/collector/stacks/address_space.h"
 
-#include <fcntl.h>
 #include <sys/stat.h>
 
 #include <algorithm>
 #include <array>
-#include <fstream>
 #include <map>
 #include <sstream>
 
 #include "base/core/descriptor.h"
+#include "trace/collector/deputy/files.h"
 #include "trace/collector/stacks/closed_file.h"
 
 namespace stitch {
@@ -21,7 +20,7 @@ constexpr Nanos kTrusted = 50 * kMillisecond;
 constexpr off_t kMostMapBytes = 4 << 20;
 
 std::string InnermostPid(const std::filesystem::path& folder) {
-  std::ifstream status(folder / "status");
+  std::istringstream status(TextInProc(folder / "status"));
   for (std::string line; std::getline(status, line);) {
     if (line.starts_with("NStgid:")) return line.substr(line.rfind('\t') + 1);
   }
@@ -30,24 +29,14 @@ std::string InnermostPid(const std::filesystem::path& folder) {
 
 // The process chooses what stands at this path, so it must be a plain file of the process's user.
 std::string TailOfOwnFile(const std::filesystem::path& path, const std::filesystem::path& folder) {
-  const int fd = open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK | O_NOFOLLOW);
-  if (fd < 0) return "";
-  const Descriptor file(fd, "");
-  struct stat status{}, process{};
-  if (fstat(fd, &status) != 0 || stat(folder.c_str(), &process) != 0 || !S_ISREG(status.st_mode) ||
-      status.st_uid != process.st_uid) {
+  const std::optional<Descriptor> file = OpenTraced(path);
+  struct stat status{};
+  if (!file || fstat(file->get(), &status) != 0 || status.st_uid != StatTraced(folder).st_uid)
     return "";
-  }
   std::string text(std::min(status.st_size, kMostMapBytes), 0);
   const off_t from = status.st_size - std::ssize(text);
-  text.resize(std::max<ssize_t>(pread(fd, text.data(), text.size(), from), 0));
+  text.resize(std::max<ssize_t>(pread(file->get(), text.data(), text.size(), from), 0));
   return from == 0 ? text : text.substr(text.find('\n') + 1);
-}
-
-struct stat StatusOf(const std::filesystem::path& path) {
-  struct stat status{};
-  stat(path.c_str(), &status);
-  return status;
 }
 
 template <typename Range>
@@ -59,9 +48,8 @@ const Range* LastFrom(const std::vector<Range>& ranges, uint64_t address) {
 }  // namespace
 
 AddressSpace::AddressSpace(uint32_t pid) : folder_(ProcFolder(pid)), read_at_(SteadyClock()) {
-  std::error_code gone;
-  program_ = std::filesystem::read_symlink(folder_ / "exe", gone);
-  program_inode_ = StatusOf(folder_ / "exe").st_ino;
+  program_ = ReadTracedLink(folder_ / "exe");
+  program_inode_ = StatTraced(folder_ / "exe").st_ino;
   ReadMaps();
   if (std::ranges::count(code_, "", &Code::path) != 0) ReadSymbolMap();
 }
@@ -71,9 +59,9 @@ void AddressSpace::ReadMaps() {
     Code code = {std::move(mapping)};
     // A file may be written anew in place between two runs.
     struct stat status{};
-    if (code.path.starts_with('/')) stat(PathOf(code).c_str(), &status);
+    if (code.path.starts_with('/')) status = StatTraced(PathOf(code));
     code.file = fmt::format("{} {}.{}", code.inode, status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
-    if (status.st_ino != 0) code.stamp = StampOf(PathOf(code));
+    code.stamp = StampOf(status);
     code.checked = read_at_;
     bytes_ += sizeof(Code) + code.path.size() + code.inode.size() + code.file.size();
     code_.push_back(std::move(code));
@@ -118,8 +106,7 @@ std::filesystem::path AddressSpace::PathOf(const Code& code) const {
 }
 
 bool AddressSpace::gone() const {
-  std::error_code error;
-  return !std::filesystem::exists(folder_ / "root", error) && error != std::errc::permission_denied;
+  return ReadTracedLink(folder_ / "root").empty() && (errno == ENOENT || errno == ESRCH);
 }
 
 bool AddressSpace::PathStillLeadsTo(const Code& code) const {
@@ -133,11 +120,8 @@ const AddressSpace::Code* AddressSpace::CodeOf(const std::string& file) const {
 
 bool AddressSpace::StillMaps(const Code& code) const {
   // A deleted file's link has a suffix.
-  std::error_code gone;
-  return std::filesystem::read_symlink(LinkOf(folder_, code), gone)
-             .native()
-             .starts_with(code.path) &&
-         StatusOf(folder_ / "exe").st_ino == program_inode_ && PathStillLeadsTo(code);
+  return ReadTracedLink(LinkOf(folder_, code)).native().starts_with(code.path) &&
+         StatTraced(folder_ / "exe").st_ino == program_inode_ && PathStillLeadsTo(code);
 }
 
 bool AddressSpace::IsOutOfDate(const Code& code) const {

@@ -2,9 +2,7 @@
 
 #include <dwarf.h>
 #include <elfutils/libdwfl.h>
-#include <fcntl.h>
 #include <fmt/core.h>
-#include <sys/stat.h>
 #include <sys/vfs.h>
 
 #include <algorithm>
@@ -13,6 +11,7 @@
 
 #include "base/core/descriptor.h"
 #include "base/core/machine.h"
+#include "trace/collector/deputy/files.h"
 #include "trace/collector/file_systems.h"
 #include "trace/collector/stacks/frame_names.h"
 #include "trace/collector/stacks/table_sizes.h"
@@ -49,11 +48,10 @@ bool IsRuntime(const SymbolTable& symbols) {
 
 Binary::Binary(const std::filesystem::path& path, bool own)
     : own_(own), session_(dwfl_begin(&kFiles), dwfl_end) {
-  struct stat status{};
-  if (stat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return;
-  const int fd = open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK);
-  if (fd < 0) return;
-  const Descriptor file(fd, "");
+  const std::optional<Descriptor> file = OpenTraced(path);
+  opened_ = !file && errno == ENOEXEC;  // It will have no names at a later try either.
+  if (!file) return;
+  const int fd = file->get();
   opened_ = true;
   file_ = ClosedFile(fd, path);
   struct statfs system{};
@@ -85,7 +83,10 @@ Binary::Binary(const std::filesystem::path& path, bool own)
 
 void Binary::ReadGoTables(const std::filesystem::path& path) {
   try {
-    go_ = GoProgram::Open(path);
+    // Its tables stay mapped.
+    const std::optional<Descriptor> aside =
+        IsGo(ElfImage(path)) ? OpenTracedAside(path) : std::nullopt;
+    if (aside) go_ = GoProgram::Open(ElfImage(*aside));
   } catch (const Error&) {
     return;  // Its symbols and frame pointers remain, and the probes say that its version is
              // unknown.

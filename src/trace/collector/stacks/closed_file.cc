@@ -1,10 +1,10 @@
 #include "trace/collector/stacks/closed_file.h"
 
-#include <fcntl.h>
 #include <sys/stat.h>
 
 #include "base/core/descriptor.h"
 #include "base/core/hash.h"
+#include "trace/collector/deputy/files.h"
 
 namespace stitch {
 namespace {
@@ -25,20 +25,16 @@ ClosedFile::ClosedFile(int fd, std::filesystem::path path)
 
 size_t ClosedFile::Read(const Paths& paths, uint64_t offset, std::span<char> bytes) const {
   for (const std::filesystem::path& path : paths ? paths() : std::vector{path_}) {
-    // The process chooses what stands there, and to open a device may have effects.
-    const int fd =
-        StampOf(path) == stamp_ ? open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK) : -1;
-    if (fd < 0) continue;
-    const Descriptor file(fd, "");
-    if (Stamp(fd) != stamp_) continue;
-    return std::max<ssize_t>(pread(fd, bytes.data(), bytes.size(), static_cast<off_t>(offset)), 0);
+    const std::optional<Descriptor> file = OpenTraced(path);
+    if (!file || Stamp(file->get()) != stamp_) continue;
+    return std::max<ssize_t>(
+        pread(file->get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)), 0);
   }
   return 0;
 }
 
-uint64_t StampOf(const std::filesystem::path& path) {
-  struct stat status{};
-  return stat(path.c_str(), &status) == 0 ? Stamp(status) : 0;
-}
+uint64_t StampOf(const std::filesystem::path& path) { return StampOf(StatTraced(path)); }
+
+uint64_t StampOf(const struct stat& file) { return file.st_ino != 0 ? Stamp(file) : 0; }
 
 }  // namespace stitch

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/stat.h>
+
 #include <filesystem>
 #include <functional>
 #include <span>
@@ -28,5 +30,6 @@ class ClosedFile {
 
 // It changes when the file is written, and differs between files. 0 if there is none.
 uint64_t StampOf(const std::filesystem::path& path);
+uint64_t StampOf(const struct stat& file);
 
 }  // namespace stitch

@@ -4,10 +4,11 @@
 #include <bpf/libbpf.h>
 #include <linux/capability.h>
 
+#include <linux/perf_event.h>
+#include <sys/syscall.h>
 #include <algorithm>
 
 #include "base/core/log.h"
-#include "trace/collector/deputy.h"
 #include "trace/collector/programs.h"
 #include "trace/collector/requirements.h"
 #include "trace/collector/stacks/background_unwinder.h"
@@ -26,6 +27,16 @@ constexpr Nanos kJustStarted = 2 * kSecond;
 constexpr Nanos kDeepFor = 5 * kSecond;
 constexpr size_t kMostStacks = 4096;
 constexpr size_t kMostKernelSites = 1 << 14;
+
+// A perf event for each period in which the CPU is busy.
+int OpenTimer(int cpu) {
+  perf_event_attr event{.type = PERF_TYPE_SOFTWARE,
+                        .size = sizeof event,
+                        .config = PERF_COUNT_SW_CPU_CLOCK,
+                        .sample_period = kSamplePeriod,
+                        .exclude_idle = 1};
+  return static_cast<int>(syscall(SYS_perf_event_open, &event, -1, cpu, -1, PERF_FLAG_FD_CLOEXEC));
+}
 
 StackCopy CopyIn(const sample_record& record, std::span<const std::byte> bytes) {
   const auto& user = *reinterpret_cast<const user_stack*>(bytes.data());
@@ -49,9 +60,11 @@ class Sampler : public Extension {
 
   void Start(trace_bpf& programs) override {
     programs_ = &programs;
-    if (!HasCapability(CAP_SYS_PTRACE)) blind_ |= BitOf(Blind::kOtherUsers);
+    if (!HasCapability(CAP_SYS_PTRACE) ||
+        !(HasCapability(CAP_DAC_READ_SEARCH) || HasCapability(CAP_DAC_OVERRIDE)))
+      blind_ |= BitOf(Blind::kOtherUsers);
     for (int cpu = 0; cpu < libbpf_num_possible_cpus(); ++cpu) {
-      const int fd = deputy::OpenTimer(cpu, kSamplePeriod);
+      const int fd = OpenTimer(cpu);
       if (fd < 0 && errno == ENODEV) continue;  // It is offline.
       bpf_link* link =
           fd < 0 ? nullptr : bpf_program__attach_perf_event(programs.progs.on_sample_timer, fd);
