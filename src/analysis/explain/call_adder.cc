@@ -125,11 +125,9 @@ void CallAdder::Add(const End& caller, std::span<const Call> calls, const End& c
                                                                       const Route& operation) {
   const bool served = callee.node != kNone;
   const auto [row, added] = tables_.calls_by_key.Find(
-      HashOfFields(
-          table_key_, Pair(caller.route, callee.stop.route), served ? 0 : KeyOf(peer),
-          Mix(operation.id),
-          Pair(Quad(ending.fate, ending.caller_fate, ending.outcome, operation.name.empty()),
-               ending.code)),
+      HashOfFields(table_key_, Pair(caller.route, callee.stop.route), served ? 0 : KeyOf(peer),
+                   Mix(operation.id + operation.name.size()),
+                   Pair(Quad(ending.fate, ending.caller_fate, ending.outcome, 0), ending.code)),
       nullptr);
   if (added) [[unlikely]] {
     Names& names = tables_.names;
@@ -137,6 +135,7 @@ void CallAdder::Add(const End& caller, std::span<const Call> calls, const End& c
     if (served) ending.callee = LastTier(names[callee.stop.route]);
     if (!served) ending.peer = names.Keep(EndpointText(peer));
     ending.operation = names.Keep(EndpointName(operation));
+    tables_.operations.Learn({operation.id, ending.operation});
     row = &*table_->calls.try_emplace(ending).first;
     ++tables_.unfolded;
   }

@@ -82,7 +82,7 @@ double CountIf(const CallTable& table, const auto& counts) {
 // A bounded table with the same totals. Operations are forgotten first, then peers, then tiers.
 // Which ones is decided by their hashes, so the sum of bounded parts is the bounded whole.
 CallTable Bounded(CallTable table);
-inline constexpr size_t kMostCallKeys = 512;
+inline constexpr size_t kMostCallKeys = 2048;
 // Whether Bounded may have made it forget something.
 bool IsFull(const CallTable& table);
 

@@ -5,6 +5,7 @@
 
 #include "analysis/explain/summary.h"
 #include "analysis/explain/summary_tables.h"
+#include "trace/event/operation_name.h"
 
 namespace stitch {
 namespace {
@@ -20,7 +21,12 @@ constexpr uint64_t kSixthLayout = 123;   // It has culprits.
 EntryLatencies::Endpoint* Find(EntryLatencies::Entry& entry, const Route& route) {
   auto& endpoints = entry.endpoints;
   const auto at = std::ranges::lower_bound(endpoints, route.id, {}, &EntryLatencies::Endpoint::id);
-  if (at != endpoints.end() && at->id == route.id) return &*at;
+  if (at != endpoints.end() && at->id == route.id) {
+    // Not every collector may have sent its name.
+    if (!route.name.empty() && at->name != route.name && IdIfUnnamed(at->name) != 0)
+      at->name = route.name;
+    return &*at;
+  }
   if (endpoints.size() >= EntryLatencies::kMostEndpoints) return nullptr;
   entry.full |= endpoints.size() + 1 == EntryLatencies::kMostEndpoints;
   return &*endpoints.insert(at, {{}, route.id, EndpointName(route)});
@@ -124,6 +130,13 @@ EntryLatencies& EntryLatencies::operator+=(const EntryLatencies& other) {
   launches_ += other.launches_;
   openings_ += other.openings_;
   return *this;
+}
+
+void EntryLatencies::NameEndpoint(const Route& route) {
+  for (Entry& entry : entries_ | std::views::join) {
+    if (std::ranges::binary_search(entry.endpoints, route.id, {}, &Endpoint::id))
+      Find(entry, route);
+  }
 }
 
 void EntryLatencies::KeepEndpoints(const Wanted& wanted) {

@@ -77,6 +77,8 @@ class EntryLatencies {
   // The summary must be of the same requests.
   void SetCulprits(const Summary& summary);
   EntryLatencies& operator+=(const EntryLatencies& other);
+  // If it has that endpoint only by its id.
+  void NameEndpoint(const Route& route);
   // One that wants no endpoint gets no sites either.
   void KeepEndpoints(const Wanted& wanted);
   const Launches& launches() const { return launches_; }

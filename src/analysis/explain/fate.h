@@ -43,10 +43,11 @@ inline Fate FateOf(const Hop& hop) {
 
 // A request has also failed if its client gave up. Below its first hop, the call tells that. But to
 // cancel is routine in gRPC, whose names have no verb, and a stream with no name may be gRPC's.
+// Only its deadline tells otherwise.
 inline Fate FateOfRequest(const Hop& root) {
   if (root.outcome != Outcome::kGivenUp) return FateOf(root);
   const bool routine = root.stream != 0 && (root.route.id == 0 || root.route.name.starts_with('/'));
-  return routine ? FateOf(root) : Fate::kDropped;
+  return routine && root.code != kDeadlineExceeded ? FateOf(root) : Fate::kDropped;
 }
 inline bool HasFailed(const Hop& root) { return FateOfRequest(root) >= Fate::kError; }
 

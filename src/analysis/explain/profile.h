@@ -22,6 +22,7 @@ struct Traffic {
   std::optional<std::string_view> entry;
   std::optional<std::string_view> endpoint;
   std::optional<Origin> origin = Origin::kOutside;
+  uint64_t keyed_id = 0;  // Summary::Merge gives this id the endpoint's name.
 
   bool Has(std::string_view its_entry, std::string_view its_endpoint) const {
     return entry.value_or(its_entry) == its_entry &&

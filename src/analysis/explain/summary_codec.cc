@@ -101,6 +101,11 @@ class Encoder {
     WireWriter out;
     out.Varint(tables.counts_path_only ? 1 : 0);
     tables.servers.Encode(out);
+    out.Varint(tables.operations.all().size());
+    for (const auto& [id, name] : tables.operations.all()) {
+      out.Fixed(id);
+      out.Varint(Number(name));
+    }
     WireWriter rows;
     const auto number = [&](std::string_view name) { return Number(name); };
     for (const auto& [key, table] : tables.traffic) {
@@ -290,12 +295,17 @@ class Decoder {
       tables_.servers.Merge(*calls_);
     }
     tables_.all_old &= version <= kPathOnlyVersion;
-    for (size_t left = in_.Count(); left > 0; --left) {
-      names_.push_back(tables_.names.Intern(in_.String()));
+    std::vector<std::string_view> names(in_.Count());
+    for (std::string_view& name : names) name = in_.String();
+    texts_.resize(first_version_ ? 0 : in_.Count());
+    for (std::string_view& text : texts_) text = in_.String();
+    if (only_.keyed_id != 0) Learn(only_.keyed_id, only_.endpoint.value_or(""));
+    for (size_t left = trails_ ? calls_->Count() : 0; left > 0; --left) {
+      const auto id = calls_->Fixed<uint64_t>();
+      Learn(id, Text(calls_->Varint()));
     }
-    for (size_t left = first_version_ ? 0 : in_.Count(); left > 0; --left) {
-      texts_.push_back(in_.String());
-    }
+    for (const std::string_view name : names) names_.push_back(tables_.names.Intern(Shown(name)));
+    for (std::string_view& text : texts_) text = Shown(text);
     uint64_t window = 0;
     for (size_t left = in_.Count(); left > 0; --left) {
       window += in_.Signed();
@@ -312,9 +322,15 @@ class Decoder {
   }
 
  private:
+  // Rows that already have only the id get the name when all are folded again.
+  void Learn(uint64_t id, std::string_view name) {
+    if (tables_.operations.Learn({id, tables_.names.Keep(name)})) tables_.unfolded = UINT32_MAX;
+  }
+  std::string_view Shown(std::string_view text) { return tables_.operations.Shown(text); }
+
   void ReadTable() {
     const std::string_view tier = in_.String();
-    const std::string_view endpoint = first_version_ ? "" : in_.String();
+    const std::string_view endpoint = first_version_ ? "" : Shown(in_.String());
     TrafficKey key{.tier = tier, .endpoint = endpoint};
     if (calls_) key.origin = static_cast<Origin>(Below(calls_->Varint(), kOriginNames.size()));
     std::optional<TrafficTable> unwanted;

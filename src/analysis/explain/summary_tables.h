@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "analysis/explain/hash_index.h"
+#include "analysis/explain/operation_names.h"
 #include "analysis/explain/profile.h"
 #include "analysis/explain/servers.h"
 #include "base/core/hash.h"
@@ -223,6 +224,7 @@ struct SummaryTables {
   Owner Shown(BasicOwner<NameId> owner) const;
 
   Names names;
+  OperationNames operations;  // They are kept in `names`.
   Owners owners;
   std::map<TrafficKey, TrafficTable> traffic;  // Its names are kept in `names`.
   // Of those, by origin: how many have an endpoint, and how many have none.

@@ -18,12 +18,10 @@ Page AnswerSilence(Results& results, const Question& question, Nanos now);
 Page AnswerIncidents(Results& results, const Question& question, Nanos now);
 Page AnswerProfile(Results& results, const Question& question, Nanos now);
 Page AnswerServices(Results& results, const Question& question, Nanos now);
-// The id that a collector without --name-routes gives a name. Only a cluster has the secret.
-using KeyedId = std::function<uint64_t(std::string_view name)>;
 inline constexpr Nanos kPageTime = 2 * kSecond;
 // A page of a list ends when it is full, or soon after `page_time`.
 Page AnswerRequests(Results& results, Bookmarks& bookmarks, const Question& question, Nanos now,
-                    Nanos page_time = kPageTime, const KeyedId& keyed_id = {});
+                    Nanos page_time = kPageTime);
 // It follows calls into supplements.
 Page AnswerShow(Results& results, RejoinedWindows& rejoined, AnswerRoom& room,
                 const Question& question, Nanos now);

@@ -90,9 +90,20 @@ Page LocalAnswerer::Answer(Question question) {
   for (Bookmarks* bookmarks : {&bookmarks_, &late_bookmarks_}) bookmarks->Expire(now_());
   if (question.name == "show") return AnswerShow(results_, rejoined_, room_, question, now_());
   if (!Parameters(only_late, {"late"}, now_()).Switch("late"))
-    return AnswerFrom(results_, bookmarks_, question);
+    return AnswerByOneName(results_, bookmarks_, question);
   WithSupplements results(results_, rejoined_);
-  return AnswerFrom(results, late_bookmarks_, question);
+  return AnswerByOneName(results, late_bookmarks_, question);
+}
+
+Page LocalAnswerer::AnswerByOneName(Results& results, Bookmarks& bookmarks, Question question) {
+  const auto asked = question.parameters.find("endpoint");
+  const std::optional<NamedEndpoint> endpoint =
+      asked == question.parameters.end() ? std::nullopt
+                                         : FindNamedEndpoint(results, asked->second, keyed_id_);
+  if (!endpoint) return AnswerFrom(results, bookmarks, question);
+  asked->second = endpoint->name;
+  WithEndpointName named(results, *endpoint);
+  return AnswerFrom(named, bookmarks, question);
 }
 
 Page LocalAnswerer::AnswerFrom(Results& results, Bookmarks& bookmarks, const Question& question) {
@@ -108,7 +119,7 @@ Page LocalAnswerer::AnswerFrom(Results& results, Bookmarks& bookmarks, const Que
   if (question.name == "requests") {
     lists_.Acquire();
     const absl::Cleanup release = [this] { lists_.Release(); };
-    return AnswerRequests(results, bookmarks, question, now_(), kPageTime, keyed_id_);
+    return AnswerRequests(results, bookmarks, question, now_(), kPageTime);
   }
   if (const auto at = answers.find(question.name); at != answers.end()) {
     // Its names are not checked, since a tier may have had no request yet.

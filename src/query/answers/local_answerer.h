@@ -5,6 +5,7 @@
 #include "base/core/semaphore.h"
 #include "query/answers/answers.h"
 #include "query/answers/bookmarks.h"
+#include "query/answers/endpoint_name.h"
 #include "query/answers/known_names.h"
 #include "query/answers/question.h"
 #include "query/answers/results.h"
@@ -40,6 +41,7 @@ class LocalAnswerer : public Answerer {
 
  private:
   Page Answer(Question question);
+  Page AnswerByOneName(Results& results, Bookmarks& bookmarks, Question question);
   Page AnswerFrom(Results& results, Bookmarks& bookmarks, const Question& question);
 
   Results& results_;

@@ -55,7 +55,8 @@ Page AnswerProfile(Results& results, const Question& question, Nanos now) {
   const Parameters parameters(
       question, {"range", "percentile", "entry", "endpoint", "tier", "host", "front"}, now);
   const double percentile = parameters.Text("percentile") ? parameters.Percentile() : 50;
-  RequestFilter filter{0, parameters.Text("entry"), SelectorOf(parameters), Origin::kOutside};
+  RequestFilter filter{0, parameters.Text("entry"), SelectorOf(parameters, results),
+                       Origin::kOutside};
   const Extent extent = results.GetExtent();
   Page page;
   WindowRange range = RangeToSum(results, parameters, extent, page.note);

@@ -356,34 +356,6 @@ class SlowestSearch {
   std::map<std::pair<Nanos, RequestId>, std::string> slowest_;
 };
 
-// The keyed id, if some requests have it and others the name itself, and else 0. So a reader cannot
-// try out names that no collector has sent.
-uint64_t IfInUse(uint64_t keyed_id, const std::string& name, Results& results, WindowRange range) {
-  if (range.begin >= range.end) return 0;
-  const EntryLatencies heads = HeadsOf(results, range, [&](std::string_view, const auto& each) {
-    return each.id == keyed_id || each.name == name;
-  });
-  bool keyed = false, named = false;
-  for (const EntryLatencies::Entry& entry : heads.EntriesOf(kAllTraffic)) {
-    for (const auto& endpoint : entry.endpoints) (endpoint.name == name ? named : keyed) = true;
-  }
-  return keyed && named ? keyed_id : 0;
-}
-
-// Recordings lack the secret, and so cannot tell which keyed id is that name's.
-void NoteUnnamed(Results& results, WindowRange range, const std::string& name, std::string& note) {
-  const EntryLatencies sum = HeadsOf(results, range, AnyEndpoint);
-  for (const EntryLatencies::Entry& entry : sum.entries()) {
-    const auto& endpoints = entry.endpoints;
-    if (std::ranges::count(endpoints, name, &EntryLatencies::Endpoint::name) > 0 &&
-        std::ranges::any_of(endpoints, IsEndpointId, &EntryLatencies::Endpoint::name)) {
-      AddNote(note,
-              "Not all collectors of that tier have --name-routes. If the name has an uncommon "
-              "word, the others' requests have an id in its place, and are not listed.");
-    }
-  }
-}
-
 // Of the latest window that has any, since a request is mostly looked up soon after it was made.
 RequestId SlowestWithTrace(Results& results, const TraceId& trace) {
   const Extent extent = results.GetExtent();
@@ -420,7 +392,7 @@ bool HasCallWithoutCallee(const Request& request) {
 }  // namespace
 
 Page AnswerRequests(Results& results, Bookmarks& bookmarks, const Question& question, Nanos now,
-                    Nanos page_time, const KeyedId& keyed_id) {
+                    Nanos page_time) {
   const Parameters parameters(
       question,
       {"range", "slowest", "slower_than", "entry", "endpoint", "tier", "host", "client", "trace_id",
@@ -431,17 +403,10 @@ Page AnswerRequests(Results& results, Bookmarks& bookmarks, const Question& ques
                         : parameters.Switch("calls") ? Detail::kCalls
                                                      : Detail::kBlame;
   RequestFilter filter{parameters.Duration("slower_than").value_or(0), parameters.Text("entry"),
-                       SelectorOf(parameters), parameters.Origins()};
+                       SelectorOf(parameters, results), parameters.Origins()};
   if (!filter.entry) filter.front = parameters.FrontTiers();
   const Extent extent = results.GetExtent();
   const WindowRange asked = parameters.Range("range", extent.windows).value_or(extent.windows);
-  const auto& endpoint = filter.selector.endpoint;
-  const bool by_name = endpoint && !IsEndpointId(*endpoint);
-  if (by_name && keyed_id) {
-    const WindowRange kept{std::max(asked.begin, extent.windows.begin),
-                           std::min(asked.end, extent.windows.end)};
-    filter.selector.keyed_id = IfInUse(keyed_id(*endpoint), *endpoint, results, kept);
-  }
   Listing listing(results, bookmarks, filter, detail, now, page_time);
   if (const auto after = parameters.Text("after")) return listing.After(*after, extent);
   if (parameters.Switch("final") || parameters.Switch("stored"))
@@ -470,7 +435,6 @@ Page AnswerRequests(Results& results, Bookmarks& bookmarks, const Question& ques
     NoteAbsences({std::max(range.begin, extent.stored_before()), range.end}, *known, note);
   if (shortfall.provisional) AddNote(note, kNotShownYet);
   NoteExpiredGraphs(range, latest.graphs_from, latest, note);
-  if (by_name && !keyed_id) NoteUnnamed(results, range, *endpoint, note);
   std::string limits;
   if (filter.entry) NoteLimits(heads, {.entry = filter.entry, .origin = filter.origin}, limits);
   if (!limits.empty()) {
@@ -484,7 +448,7 @@ Page AnswerRequests(Results& results, Bookmarks& bookmarks, const Question& ques
               filter.selector.trace
                   ? "No request has that trace id. Only collectors with --name-routes send them."
                   : "No request matches.");
-      if (by_name)
+      if (filter.selector.endpoint && !IsEndpointId(*filter.selector.endpoint))
         AddNote(note,
                 "Without --name-routes, a name with an uncommon word is known only by its id.");
     }

@@ -3,6 +3,7 @@
 #include "analysis/join/testing.h"
 #include "analysis/skeleton/local_join.h"
 #include "query/answers/closer_look.h"
+#include "query/answers/endpoint_name.h"
 #include "query/answers/fake_results_test.h"
 #include "query/answers/holders_client.h"
 #include "query/answers/local_answerer.h"
@@ -146,9 +147,17 @@ TEST_F(Joined, ANameThatSomeCollectorSendsFindsItsKeyedIdAndAGuessDoesNot) {
   Serve(3, {Keyed("GET /users/alice")});
   Settle();
   EXPECT_EQ(Lines({"requests", {{"endpoint", "GET /quote"}}}).size(), 2);
-  Bookmarks bookmarks;
-  const Question guess{"requests", {{"endpoint", "GET /users/alice"}}};
-  EXPECT_EQ(AnswerRequests(*this, bookmarks, guess, 0, kSecond, Keyed).lines, "");
+  EXPECT_FALSE(FindNamedEndpoint(*this, "GET /users/alice", Keyed));
+  EXPECT_THROW(Lines({"requests", {{"endpoint", "GET /users/alice"}}}), NotFound);
+}
+
+TEST_F(Joined, AnEndpointThatOnlySomeCollectorsNameIsListedWholeByNameOrId) {
+  for (uint64_t request = 1; request <= 6; ++request)
+    Serve(request, {0x77, request == 4 ? "GET /kestrel" : ""});
+  Serve(7, {0x78});
+  Settle();
+  for (const char* asked : {"GET /kestrel", "0000000000000077"})
+    EXPECT_EQ(Lines({"requests", {{"endpoint", asked}}}).size(), 6) << asked;
 }
 
 TEST_F(Joined, PeersAreComparedByTheirOwnEndpointOrThatOfTheirRequests) {

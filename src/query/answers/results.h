@@ -193,6 +193,8 @@ class Results {
   // In any order.
   virtual std::vector<LateWindow> LateWindows(WindowRange) { return {}; }
   virtual Audit GetAudit() = 0;
+  // The id that an endpoint's requests have if they came without this name, or 0.
+  virtual uint64_t KeyedIdOf(const std::optional<std::string>& /*endpoint*/) { return 0; }
   // Where questions leave their sums for the next, if anywhere.
   virtual SelectedWindows* selected_windows() { return nullptr; }
 

@@ -73,10 +73,11 @@ std::shared_ptr<const SelectedWindows::Sums> SumOf(WindowInfo info,
 
 }  // namespace
 
-Selector SelectorOf(const Parameters& parameters) {
+Selector SelectorOf(const Parameters& parameters, Results& results) {
   Selector selector{parameters.Text("endpoint"), parameters.Text("tier"), parameters.Text("host")};
   if (const auto client = parameters.Text("client")) selector.client = ParseClient(*client);
   if (const auto trace = parameters.Text("trace_id")) selector.trace = ParseTraceId(*trace);
+  selector.keyed_id = results.KeyedIdOf(selector.endpoint);
   selector.failed = parameters.Switch("failed");
   return selector;
 }

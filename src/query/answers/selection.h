@@ -13,7 +13,7 @@
 namespace stitch {
 
 // From whichever of endpoint, tier, host, client, trace_id and failed are there.
-Selector SelectorOf(const Parameters& parameters);
+Selector SelectorOf(const Parameters& parameters, Results& results);
 
 // For a range whose requests cannot be picked one by one, the entry tiers and endpoints of which
 // most pass through a tier. Sums tell that, so no graph is read.

@@ -154,6 +154,7 @@ bool TrafficSums::AddGraphs(const WindowInfo& info, const Traffic& traffic, uint
   RequestFilter filter;
   filter.entry = traffic.entry;
   filter.selector.endpoint = traffic.endpoint;
+  filter.selector.keyed_id = results_.KeyedIdOf(filter.selector.endpoint);
   WindowRequests requests(std::move(results_.Pick({&info.window, 1}, filter, false)[0]), filter);
   uint64_t count = 0;
   for (const WindowRequests::One& request : requests.list()) count += request.weight;

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "trace/collector/deputy/files.h"
+#include "trace/collector/jar_classes.h"
 #include "trace/collector/proc.h"
 
 namespace stitch {
@@ -29,6 +30,10 @@ class Search {
  public:
   Search(const Words& words, const std::stop_token& stop) : stop_(stop), left_(words.size()) {
     for (const std::string& word : words) {
+      if (word.find('/') != word.npos) {
+        parts_.insert(word);
+        continue;
+      }
       const uint32_t start = StartAt(word.data());
       by_start_[start].push_back(word);
       starts_[SlotOf(start)] = true;
@@ -38,20 +43,42 @@ class Search {
   bool done() const { return left_ == 0 || bytes_ >= kMostBytes || stop_.stop_requested(); }
   Words& found() { return found_; }
 
-  void Read(const fs::path& path) {
-    constexpr size_t kBlock = 1 << 16, kOverlap = 32;
+  void TakeName(const std::string& name) { Take(name + std::string(kMargin, 0)); }
+
+  void Read(const fs::path& path, bool is_jar = false) {
     const std::optional<Descriptor> file = done() ? std::nullopt : OpenTraced(path);
-    std::string text(kOverlap + kBlock + 128, 0);
-    for (size_t count = kBlock; file && count == kBlock && !done();) {
-      text.copy(text.data(), kOverlap, kBlock);
-      count = std::max<ssize_t>(read(file->get(), &text[kOverlap], kBlock), 0);
-      bytes_ += count;
-      std::fill_n(&text[kOverlap + count], kOverlap, 0);
-      Scan({text.data(), kOverlap + std::min(count + kOverlap, kBlock)}, kOverlap / 2);
+    if (!file) return;
+    JarClasses jar;
+    std::string block(kBlock, 0);
+    for (ssize_t count = 0; !done() && (count = read(file->get(), block.data(), kBlock)) > 0;) {
+      const std::string_view bytes(block.data(), count);
+      if (is_jar) {
+        bytes_ += bytes.size();
+        jar.Take(bytes, [&](std::string_view code) {
+          Take(code);
+          return !done();
+        });
+      } else {
+        Take(bytes);
+      }
     }
+    Take(std::string(kMargin, 0));
   }
 
  private:
+  static constexpr size_t kBlock = 1 << 16;
+  static constexpr size_t kMargin = 2 * 64;  // More than a sought text, and than a scan looks on.
+
+  // Searches all but the last kMargin bytes, which wait for what follows them.
+  void Take(std::string_view bytes) {
+    bytes_ += bytes.size();
+    text_ += bytes;
+    if (text_.size() <= 2 * kMargin) return;
+    if (!by_start_.empty()) ScanWords();
+    if (!parts_.empty()) ScanParts();
+    text_.erase(0, text_.size() - 2 * kMargin);
+  }
+
   static uint32_t StartAt(const char* text) {
     static_assert(kShortestSoughtWord == sizeof(uint32_t));
     uint32_t letters = 0;
@@ -74,17 +101,35 @@ class Search {
 
   static size_t SlotOf(uint32_t start) { return start * 0x9e3779b1 >> 18; }
 
-  // For words that begin at least `margin` from both ends. It looks 64 bytes past the end.
-  void Scan(std::string_view text, size_t margin) {
+  void ScanWords() {
     constexpr size_t kStride = 64 - kShortestSoughtWord + 1;
-    for (size_t first = margin; first + margin <= text.size(); first += kStride) {
-      uint64_t runs = LettersAt(&text[first]);
+    for (size_t first = kMargin; first + kMargin < text_.size(); first += kStride) {
+      uint64_t runs = LettersAt(&text_[first]);
       runs &= runs >> 1;
       for (runs &= runs >> 2; runs != 0; runs &= runs - 1) {
         const size_t at = first + std::countr_zero(runs);
-        const uint32_t start = StartAt(text.data() + at);
-        if (starts_[SlotOf(start)] && at + margin <= text.size()) [[unlikely]]
-          Try(start, text, at);
+        const uint32_t start = StartAt(text_.data() + at);
+        if (starts_[SlotOf(start)]) [[unlikely]]
+          Try(start, text_, at);
+      }
+    }
+  }
+
+  void ScanParts() {
+    const auto in_part = [](char letter) {
+      return absl::ascii_isalnum(letter) || letter == '.' || letter == '_' || letter == '-';
+    };
+    for (size_t slash = kMargin; (slash = text_.find('/', slash)) < text_.size() - kMargin;
+         ++slash) {
+      size_t begin = slash, end = slash + 1;
+      while (end - slash <= kLongestSoughtPart + 1 && in_part(text_[end])) ++end;
+      if (end == slash + 1) continue;
+      while (slash - begin <= kLongestSoughtPart && in_part(text_[begin - 1])) --begin;
+      for (const size_t from : {slash, begin}) {
+        auto part = parts_.extract(absl::AsciiStrToLower({&text_[from], end - from}));
+        if (part.empty()) continue;
+        found_.insert(std::move(part.value()));
+        --left_;
       }
     }
   }
@@ -109,7 +154,9 @@ class Search {
   const std::stop_token& stop_;
   absl::flat_hash_map<uint32_t, std::vector<std::string>> by_start_;
   std::array<bool, 1 << 14> starts_{};  // Spares nearly every byte that table.
+  Words parts_;
   Words found_;
+  std::string text_ = std::string(kMargin, 0);
   size_t left_;
   size_t bytes_ = 0;
 };
@@ -122,22 +169,43 @@ bool IsWorthSearching(const std::string& path) {
                               [&](const char* part) { return absl::StrContains(path, part); });
 }
 
+std::vector<std::string> PlacesOnCommandLine(const fs::path& folder) {
+  const std::string line = TextInProc(folder / "cmdline");
+  return absl::StrSplit(line, absl::ByAnyChar({"\0:", 2}), absl::SkipEmpty());
+}
+
+fs::path Seen(const fs::path& folder, const fs::path& place) {
+  return folder / (place.is_absolute() ? "root" : "cwd") / place.relative_path();
+}
+
+// The first file of source code on the command line. Any later one is its input.
+void ReadScript(const fs::path& folder, Script script, Search& search) {
+  constexpr auto kEndings = std::to_array<std::string_view>(
+      {".py", ".js", ".mjs", ".cjs", ".ts", ".rb", ".php", ".pl", ".sh", ".java"});
+  for (const fs::path place : PlacesOnCommandLine(folder)) {
+    const fs::path path = Seen(folder, place);
+    const std::string start = TextOfTraced(path, 2);
+    if (start.empty() ||
+        (start != "#!" && std::ranges::count(kEndings, place.extension().native()) == 0))
+      continue;
+    search.TakeName(place.filename().native());
+    if (script == Script::kWhole || place.extension() == ".java") search.Read(path);
+    return;
+  }
+}
+
 // What a JVM's command line names, its working folder's classes, and the archives that it has open.
 void ReadClasses(const fs::path& folder, Search& search) {
-  const std::string line = TextInProc(folder / "cmdline");
-  std::vector<std::string> places =
-      absl::StrSplit(line, absl::ByAnyChar({"\0:", 2}), absl::SkipEmpty());
+  std::vector<std::string> places = PlacesOnCommandLine(folder);
   places.emplace_back(".");
   size_t entries_left = kMostFolderEntries;
   for (const fs::path place : places) {
-    const fs::path path = folder / (place.is_absolute() ? "root" : "cwd") / place.relative_path();
-    if (place.extension() == ".java") search.Read(path);
-    for (const fs::path& file : FilesBelow(path, entries_left)) {
+    for (const fs::path& file : FilesBelow(Seen(folder, place), entries_left)) {
       if (file.extension() == ".class") search.Read(file);
     }
   }
   for (const TracedEntry& open : ListTraced(folder / "fd")) {
-    if (ReadTracedLink(open.path).extension() == ".jar") search.Read(open.path);
+    if (ReadTracedLink(open.path).extension() == ".jar") search.Read(open.path, true);
   }
 }
 
@@ -152,10 +220,11 @@ bool IsEdgeOfWord(std::string_view text, size_t at) {
            (at + 1 < text.size() && absl::ascii_islower(text[at + 1]))));
 }
 
-Words FindInCode(uint32_t pid, const Words& words, const std::stop_token& stop) {
+Words FindInCode(uint32_t pid, const Words& words, Script script, const std::stop_token& stop) {
   const fs::path folder = ProcFolder(pid);
   Search search(words, stop);
   std::set<std::string> read = {ReadTracedLink(folder / "exe")};
+  ReadScript(folder, script, search);
   search.Read(folder / "exe");
   for (const Mapping& code : MappedCode(folder)) {
     if (!IsWorthSearching(code.path) || !read.insert(code.path).second) continue;

@@ -1,4 +1,4 @@
-// Looks for words in a process's compiled code, which no request has written.
+// Looks for words in a process's code, which no request has written.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -18,10 +18,19 @@ inline constexpr char kGoesOn = '*';
 // "DNSQueue".
 bool IsEdgeOfWord(std::string_view text, size_t at);
 
-using Words = absl::flat_hash_set<std::string>;  // In lower case.
+// In lower case. One with a slash is a part of a route, such as "/refund", or "users/login" with
+// the part before it.
+using Words = absl::flat_hash_set<std::string>;
 
-// Those of `words` that are in its program, its libraries, or a JVM's classes. It reads whole
-// files. Scripts are left out, since they often hold users' names as settings.
-Words FindInCode(uint32_t pid, const Words& words, const std::stop_token& stop = {});
+// The longest part of a route that can be found.
+inline constexpr size_t kLongestSoughtPart = 32;
+
+// Whether to read the script that a command line names, or only to take its file's name.
+enum class Script : uint8_t { kByName, kWhole };
+
+// Those of `words` that are in its program, its libraries, its script or a JVM's classes. It reads
+// whole files, and none that holds settings or data.
+Words FindInCode(uint32_t pid, const Words& words, Script script = Script::kByName,
+                 const std::stop_token& stop = {});
 
 }  // namespace stitch

@@ -5,19 +5,15 @@
 #include <algorithm>
 #include <cstring>
 
-#include "trace/collector/give_way.h"
-#include "trace/collector/proc.h"
+#include "trace/collector/framing/route_words.h"
 #include "trace/collector/thread_words.h"
 #include "trace/event/names.h"
 
 namespace stitch {
 namespace {
 
-constexpr size_t kMostKnown = 1 << 14;
-constexpr size_t kMostPrograms = 64;
-constexpr size_t kMostSought = 1024;  // For each.
+constexpr size_t kMostWordsOfPrograms = 1 << 12;
 constexpr size_t kLongestInitials = 2;
-constexpr Nanos kSearchAgain = 60 * kSecond;  // It may have loaded more code.
 
 // In any script.
 bool IsLetter(char byte) { return absl::ascii_isalpha(byte) || !absl::ascii_isascii(byte); }
@@ -57,88 +53,37 @@ std::string Masked(std::string_view rest, const auto& is_known) {
 }  // namespace
 
 std::string WithCommonWords(std::string_view name) {
-  return Masked(WithoutData(name),
-                [](const std::string& word, bool) { return IsThreadWord(word, false); });
+  return Masked(WithoutData(name), [](const std::string& word, bool) {
+    return IsThreadWord(word, false) || framing::HasOnlyRouteWords(word);
+  });
 }
 
 std::string ThreadNames::NameOf(const thread_record& thread) {
   const std::string_view given(thread.name, strnlen(thread.name, sizeof(thread.name)));
+  std::string_view program(thread.program, strnlen(thread.program, sizeof(thread.program)));
   std::string name = WithoutData(given);
-  const std::lock_guard lock(mutex_);
-  if (thread.name_in_doubt == 0) {
-    Learn(name);
-    return name;
+  // The kernel names its own threads, and a new program's first.
+  if (thread.of_kernel != 0 || program.substr(0, sizeof(thread.name) - 1) == given) return name;
+  if (of_programs_.size() >= kMostWordsOfPrograms) of_programs_.clear();
+  while (!program.empty()) {
+    for (std::string& word : WordsOf(TakeRun(program))) of_programs_.insert(std::move(word));
   }
-  Learn({thread.program, strnlen(thread.program, sizeof(thread.program))});
   const bool cut = given.size() == sizeof(thread.name) - 1;
   return Masked(
       name, [&](const std::string& word, bool last) { return IsKnown(word, cut && last, thread); });
 }
 
-void ThreadNames::Learn(std::string_view text) {
-  if (known_.size() >= kMostKnown) known_.clear();
-  while (!text.empty()) {
-    for (std::string& word : WordsOf(TakeRun(text))) known_.insert(std::move(word));
-  }
-}
-
-// Asks for a search if it is not.
 bool ThreadNames::IsKnown(std::string word, bool goes_on, const thread_record& thread) {
-  const auto next = known_.lower_bound(word);
-  if (next != known_.end() && (goes_on ? next->starts_with(word) : *next == word)) return true;
+  const auto next = of_programs_.lower_bound(word);
+  if (next != of_programs_.end() && (goes_on ? next->starts_with(word) : *next == word))
+    return true;
   if (IsThreadWord(word, goes_on)) return true;
-  if (word.size() < kShortestSoughtWord || thread.pid == 0 ||
-      !std::ranges::all_of(word, absl::ascii_isalpha))
+  if (word.size() < kShortestSoughtWord || !std::ranges::all_of(word, absl::ascii_isalpha))
     return false;
   if (goes_on) word += kGoesOn;
-  if (known_.contains(word)) return true;
-  const uint64_t file = thread.program_file;
-  if (programs_.size() >= kMostPrograms && !programs_.contains(file)) programs_.clear();
-  Program& program = programs_[file];
-  program.pid = thread.pid;
-  if (program.absent.size() >= kMostSought || SteadyClock() - program.searched > kSearchAgain)
-    program.absent.clear();
-  if (program.absent.contains(word) || program.wanted.size() >= kMostSought) return false;
-  program.wanted.insert(std::move(word));
-  // Not started sooner, since the collector forks its command first.
-  try {
-    if (!worker_.joinable())
-      worker_ = std::jthread([this](const std::stop_token& stop) { Work(stop); });
-  } catch (const std::system_error&) {
-    return false;  // The word stays masked until a thread can be had.
-  }
-  asked_.notify_one();
-  return false;
-}
-
-void ThreadNames::Work(const std::stop_token& stop) {
-  GiveWay(100 * kMillisecond);
-  SmallShare share(kSecond);
-  const auto turn = [](const auto& entry) {
-    return std::pair(entry.second.wanted.empty(), entry.second.searched);
-  };
-  const auto next = [&] { return std::ranges::min_element(programs_, {}, turn); };
-  const auto has_work = [&] { return !programs_.empty() && !next()->second.wanted.empty(); };
-  std::unique_lock lock(mutex_);
-  while (!stop.stop_requested()) {
-    if (!share.Await(asked_, lock, stop, kSearchAgain, has_work)) continue;
-    auto& [key, asking] = *next();
-    const uint64_t file = key;
-    const uint32_t pid = asking.pid;
-    const Words wanted = std::exchange(asking.wanted, {});
-    lock.unlock();
-    const Words found = FindInCode(pid, wanted, stop);
-    const bool whole = IsRunning(pid);
-    lock.lock();
-    if (known_.size() >= kMostKnown) known_.clear();
-    known_.insert(found.begin(), found.end());
-    if (!found.empty()) has_news_ = true;
-    Program& program = programs_[file];
-    program.searched = SteadyClock();
-    if (!whole) continue;
-    program.absent.insert(wanted.begin(), wanted.end());
-    for (const std::string& word : wanted) program.wanted.erase(word);
-  }
+  const bool before_input = thread.traced != 0 && thread.named_after_input == 0;
+  return (before_input ? with_script_ : compiled_)
+      .Has(std::move(word), {thread.program_file, thread.pid});
 }
 
 }  // namespace stitch

@@ -5,14 +5,12 @@
 
 #include <algorithm>
 
-#include "base/core/known_bug.h"
-
 namespace stitch {
 namespace {
 
 // No code is searched for a process with no number.
-thread_record Named(std::string_view name, bool in_doubt = true, uint32_t pid = 0) {
-  thread_record thread{.pid = pid, .name_in_doubt = in_doubt};
+thread_record Named(std::string_view name, uint32_t pid = 0) {
+  thread_record thread{.pid = pid};
   name.copy(thread.name, sizeof(thread.name) - 1);
   return thread;
 }
@@ -26,13 +24,13 @@ TEST(ThreadNames, OrdinaryOnesStayAsTheyAre) {
         "process reaper",  "Keep-Alive-Time", "libuv-worker",    "puma srv tp 001",
         "rdk:broker1",     "grpcpp_sync_ser", "jemalloc_bg_thd", ".NET TP Worker",
         "boundedElastic-", "kafka-producer-", "iou-wrk-12",      "cache-refresher",
-        "dbwriter",        "Thread-3 (work)", "bio_lazy_free",   "ledger-notifier",
+        "dbwriter",        "Thread-3 (work)", "bio_lazy_free",   "batch-notifier",
         "logger",          "connection"}) {
     EXPECT_EQ(names.NameOf(Named(name)), name);
   }
 }
 
-TEST(ThreadNames, AUsersTextGoesFromOneThatIsInDoubt) {
+TEST(ThreadNames, AUsersTextGoes) {
   ThreadNames names;
   EXPECT_EQ(names.NameOf(Named("marguerite")), "*");
   EXPECT_EQ(names.NameOf(Named("req-bob-17")), "req-*-17");
@@ -42,16 +40,19 @@ TEST(ThreadNames, AUsersTextGoesFromOneThatIsInDoubt) {
   EXPECT_EQ(names.NameOf(Named("job xKqZpLm")), "job *");
 }
 
-TEST(ThreadNames, AUsersNameThatIsACommonWordGoesFromOneInDoubt) {
-  KnownBug("nothing tells a user called Bill from a bill",
-           [] { EXPECT_EQ(ThreadNames().NameOf(Named("export-bill")), "export-*"); });
+TEST(ThreadNames, AUsersNameGoesThoughItIsACommonWord) {
+  EXPECT_EQ(ThreadNames().NameOf(Named("export-bill")), "export-*");
 }
 
-TEST(ThreadNames, APoolThatGrowsKeepsTheNameThatItBeganWith) {
+TEST(ThreadNames, ThoseOfProgramsAndOfTheKernelStay) {
   ThreadNames names;
-  EXPECT_EQ(names.NameOf(Named("zorblax-1", false)), "zorblax-1");
-  EXPECT_EQ(names.NameOf(Named("zorblax-2")), "zorblax-2");
-  EXPECT_EQ(names.NameOf(Named("zorblaxes")), "*");
+  EXPECT_EQ(names.NameOf(Named("zorblax-1")), "*-1");
+  thread_record thread = Named("zorblax-2");
+  std::ranges::copy("zorblax.bin", thread.program);
+  EXPECT_EQ(names.NameOf(thread), "zorblax-2");
+  thread = Named("ksoftirqd/3");
+  thread.of_kernel = 1;
+  EXPECT_EQ(names.NameOf(thread), "ksoftirqd/3");
 }
 
 TEST(ThreadNames, WordsOfTheProgramsCodeAreShownOnceFound) {
@@ -60,10 +61,10 @@ TEST(ThreadNames, WordsOfTheProgramsCodeAreShownOnceFound) {
   const uint32_t pid = getpid();
   EXPECT_EQ(FindInCode(pid, {"quuxle", user}), Words{"quuxle"});
   ThreadNames names;
-  EXPECT_EQ(names.NameOf(Named("Quuxle-1", true, pid)), "*-1");
+  EXPECT_EQ(names.NameOf(Named("Quuxle-1", pid)), "*-1");
   while (!names.TakeNews()) std::this_thread::sleep_for(std::chrono::milliseconds(1));
-  EXPECT_EQ(names.NameOf(Named("Quuxle-2", true, pid)), "Quuxle-2");
-  EXPECT_EQ(names.NameOf(Named(user, true, pid)), "*");
+  EXPECT_EQ(names.NameOf(Named("Quuxle-2", pid)), "Quuxle-2");
+  EXPECT_EQ(names.NameOf(Named(user, pid)), "*");
 }
 
 }  // namespace

@@ -36,6 +36,8 @@ constexpr Code CodeOfHandshake(bool by_client, uint8_t alert = 0) {
 }
 constexpr bool IsByClient(Code handshake) { return NumberOf(handshake) >= 256; }
 constexpr uint8_t AlertOf(Code handshake) { return NumberOf(handshake) % 256; }
+// Also of a stream that its client cancels because its time is up.
+inline constexpr Code kDeadlineExceeded = MakeCode(CodeFamily::kGrpc, 4);
 // An attempt to connect that nothing answered, not even with a refusal.
 inline constexpr Code kUnansweredConnect = MakeCode(CodeFamily::kConnect, 1);
 

@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include <charconv>
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -22,6 +23,15 @@ inline std::string HowToName(uint64_t id, std::string_view name) {
       "`stitch statement {:016x}` on its host shows it, and collectors with --name-statements send "
       "it",
       id);
+}
+
+// The id, if that is all that an answer's text for an endpoint or a statement has. Else 0.
+inline uint64_t IdIfUnnamed(std::string_view text) {
+  constexpr size_t kDigits = 16;
+  if (text.size() < kDigits) return 0;
+  uint64_t id = 0;
+  if (std::from_chars(text.end() - kDigits, text.end(), id, 16).ptr != text.end()) return 0;
+  return text.size() == kDigits || !HowToName(id, text).empty() ? id : 0;
 }
 
 }  // namespace stitch

@@ -46,7 +46,7 @@ struct object {
     u32 doubted;    // A pipe: the epoch since which its counts have differed when it was empty.
     u32 waits;      // A futex.
     u32 has_input;  // A process: one of its threads has read from a socket.
-    u32 renamed;    // An untraced thread: see RENAMED_AT_WORK.
+    u32 renamed;    // An untraced thread: it took a name after it had begun its work.
     u32 peer;       // UDP: a hash of the address that it sends to.
   };
   u8 kind;

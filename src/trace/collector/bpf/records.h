@@ -252,7 +252,8 @@ struct thread_record {
   __u64 program_file;    // Tells its open file, which a fork shares, from others.
   __u64 only_forked;     // The process has run no program since its fork.
   __u64 age;             // Of the process, in nanoseconds.
-  __u64 name_in_doubt;   // A request may have chosen it: see thread_names.h.
+  __u32 of_kernel;
+  __u32 named_after_input;  // Its process had read from a socket.
   char name[16];
   char command[16];  // The name of the process's first thread.
   char program[NAME_BYTES];

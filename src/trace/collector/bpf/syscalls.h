@@ -340,11 +340,9 @@ static __always_inline void enter_plain_call(struct task_struct* task, struct th
 static __always_inline void note_input(struct thread* thread, u8 op, const struct target* target,
                                        u32 bytes) {
   if (op != OP_READ || !bytes || !target->id) return;
-  if (target->kind > KIND_UNIX) {
-    if (target->within != 0 || target->kind == KIND_EVENTFD) return;
-    thread->was_told = true;
-    if (!target->datagram) return;
-  }
+  if (target->kind > KIND_UNIX &&
+      (target->within != 0 || target->kind == KIND_EVENTFD || !target->datagram))
+    return;
   thread->has_input = true;
   struct object* process = find_process(bpf_get_current_task());
   if (process) process->has_input = true;

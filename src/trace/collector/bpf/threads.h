@@ -63,10 +63,7 @@ struct thread {
   char kept_name[16];  // Empty if its present one will do.
   bool has_input;      // It has read from a socket.
   bool was_named;
-  bool after_input;    // What started it had had input, or may have had.
-  bool name_in_doubt;  // As in thread_record.
-  bool was_told;       // It has read from a pipe or the like, or may have a request's arguments.
-  bool of_server;      // What started it is known to have had input.
+  bool named_after_input;
   struct python_thread python;
   struct python_walk walk;
   struct object_view view;
@@ -298,39 +295,11 @@ static __always_inline void describe_task(struct thread_record* record, u64 addr
   BPF_CORE_READ_STR_INTO(&record->name, task, comm);
   record->program_file = spread((u64)BPF_CORE_READ(task, mm, exe_file)) +
                          BPF_CORE_READ((struct inode*)program_of(address), i_ino);
+  record->of_kernel = BPF_CORE_READ(task, flags) & PF_KTHREAD;
   read_program_name(record->program, sizeof(record->program), address);
 }
 
 #define JUST_STARTED_NS 1000000000ULL
-
-// How long after its process the task started.
-static __always_inline u64 lateness_of(struct task_struct* task) {
-  return BPF_CORE_READ(task, start_time) - BPF_CORE_READ(task, group_leader, start_time);
-}
-
-// Whether it was started for some work, which may have come by a file or through shared memory.
-static __always_inline bool started_at_work(struct task_struct* task) {
-  return lateness_of(task) > 60 * JUST_STARTED_NS;
-}
-
-// Of a task whose start was not seen: whether it may be named for a request that still lasts.
-__noinline int is_latecomer(u64 address) {
-  struct task_struct* task = (void*)address;
-  struct task_struct* origin = BPF_CORE_READ(task, group_leader);
-  bool is_process = origin == task;
-  if (is_process) origin = BPF_CORE_READ(task, real_parent);
-  u64 own[2] = {}, inherited[2] = {};
-  BPF_CORE_READ_STR_INTO(&own, task, comm);
-  BPF_CORE_READ_STR_INTO(&inherited, origin, comm);
-  if (own[0] == inherited[0] && own[1] == inherited[1]) return false;
-  if (is_process) {
-    return (BPF_CORE_READ(task, flags) & (PF_FORKNOEXEC | PF_KTHREAD)) == PF_FORKNOEXEC &&
-           program_of(address) == program_of((u64)origin);
-  }
-  return started_at_work(task) ||
-         (lateness_of(task) > JUST_STARTED_NS &&
-          bpf_ktime_get_ns() - BPF_CORE_READ(task, start_time) < 600 * JUST_STARTED_NS);
-}
 
 __noinline int number_task(u64 task, struct thread* thread) {
   if (!thread || !BPF_CORE_READ((struct task_struct*)task, thread_pid)) return 0;
@@ -361,9 +330,9 @@ __noinline int send_thread(u64 task, struct thread* thread) {
   record->age = bpf_ktime_get_ns() - BPF_CORE_READ(leader, start_time);
   record->only_forked = BPF_CORE_READ(leader, flags) & PF_FORKNOEXEC;
   record->traced = true;
+  record->named_after_input = thread->named_after_input;
   record->cgroups = cgroups;
   record->program_system = BPF_CORE_READ((struct inode*)program_of(task), i_sb, s_magic);
-  record->name_in_doubt = thread->name_in_doubt;
   submit(record);
   thread->epoch = epoch;
   return true;
@@ -376,9 +345,6 @@ static __always_inline bool define_thread(struct task_struct* task, struct threa
 static __always_inline struct object* neighbour_entry(u64 task) {
   return get_object(task, 0, READ(task_struct, task, start_time), KIND_OTHER);
 }
-
-// An untraced thread took its name as it started, or after it had begun its work.
-enum { RENAMED_AT_START = 1, RENAMED_AT_WORK };
 
 // Null unless the task is known to have taken a name.
 static __always_inline struct object* renamed_neighbour(u64 task) {
@@ -398,10 +364,7 @@ __noinline u32 neighbour_id(u64 task) {
   if (!record) return 0;
   describe_task(record, task);
   // Its input is not seen, so any later name may be a request's.
-  if (entry->renamed == RENAMED_AT_WORK)
-    read_program_name(record->name, sizeof(record->name), task);
-  if (!entry->renamed && is_latecomer(task)) entry->renamed = RENAMED_AT_START;
-  record->name_in_doubt = entry->renamed == RENAMED_AT_START;
+  if (entry->renamed) read_program_name(record->name, sizeof(record->name), task);
   record->id = entry->id;
   record->process = process;
   record->tid = tid;
@@ -452,9 +415,5 @@ static __always_inline struct thread* current_thread(struct task_struct* task) {
     return 0;
   }
   if (count_if_ceded(address_of(task))) return 0;
-  thread = add_thread(task, 0);
-  if (!thread) return 0;
-  thread->after_input = true;
-  thread->name_in_doubt = is_latecomer(address_of(task));
-  return thread;
+  return add_thread(task, 0);
 }

@@ -190,10 +190,7 @@ int on_fork(u64* arguments) {
   // It may have been started in another cgroup.
   child->stamp = parent->stamp;
   __builtin_memcpy(child->kept_name, parent->kept_name, sizeof(child->kept_name));
-  child->name_in_doubt = parent->name_in_doubt;
-  child->after_input = parent->after_input || parent->was_told || process_has_input(parent_task);
-  const struct object* process = find_process(address_of(parent_task));
-  child->of_server = parent->of_server || (process && process->has_input);
+  child->named_after_input = parent->named_after_input;
   struct event_record event = {.thread = parent->id, .object = child->id, .type = EV_FORK};
   emit(&event, define_thread(parent_task, parent) && define_thread(child_task, child));
   return 0;
@@ -210,9 +207,7 @@ int on_exec(u64* arguments) {
     return 0;
   }
   thread->process = process_id(address_of(task));
-  thread->kept_name[0] = thread->has_input = thread->was_named = 0;
-  thread->after_input = thread->name_in_doubt = false;
-  thread->was_told = thread->of_server;
+  thread->kept_name[0] = thread->has_input = thread->was_named = thread->named_after_input = 0;
   thread->tasks.awaits = thread->tasks.described = 0;
   thread->epoch = 0;
   emit_for(task, thread, EV_EXEC);
@@ -226,12 +221,10 @@ int on_rename(u64* arguments) {
   struct task_struct* task = (void*)arguments[0];
   struct thread* thread = find_thread(task);
   bool young = bpf_ktime_get_ns() - task->start_time < JUST_STARTED_NS;
-  bool forked = task->flags & PF_FORKNOEXEC;  // So it is not an exec that names it.
   if (!thread) {
-    u32 renamed = !young ? RENAMED_AT_WORK : forked ? RENAMED_AT_START : 0;
-    struct object* neighbour = renamed && task->mm ? neighbour_entry(address_of(task))
-                                                   : renamed_neighbour(address_of(task));
-    if (neighbour) neighbour->renamed = renamed;
+    struct object* neighbour = !young && task->mm ? neighbour_entry(address_of(task))
+                                                  : renamed_neighbour(address_of(task));
+    if (neighbour) neighbour->renamed = !young;
     return 0;
   }
   bool had_input = process_has_input(task);
@@ -239,8 +232,7 @@ int on_rename(u64* arguments) {
   thread->was_named = true;
   if (!thread->has_input && (is_new || !had_input)) {
     thread->kept_name[0] = 0;
-    thread->name_in_doubt = !is_new || thread->was_told || started_at_work(task) ||
-                            (forked && (had_input || thread->after_input));
+    thread->named_after_input = had_input;
   } else if (!thread->kept_name[0]) {
     BPF_CORE_READ_STR_INTO(&thread->kept_name, task, comm);
   }

@@ -310,7 +310,7 @@ class Framers : public Extension {
     };
     if (edge.operation >= 0) add(notes_.OperationOf(report_.operations[edge.operation]));
     if (edge.head < 0) return;
-    add(notes_.EndpointOf(report_.heads[edge.head], edge.framing, served));
+    add(notes_.EndpointOf(report_.heads[edge.head], edge.framing, served, frame.thread));
     if (served) add(notes_.TraceOf(report_.heads[edge.head]));
   }
 

@@ -34,6 +34,18 @@ std::optional<int> SmallNumber(std::string_view text, size_t digits) {
   return number;
 }
 
+// Up to eight digits, and a letter for their unit.
+std::optional<Nanos> DeadlineOf(std::string_view value) {
+  constexpr std::string_view kLetters = "numSMH";
+  constexpr std::array<Nanos, 6> kUnits = {1,       1000,         kMillisecond,
+                                           kSecond, 60 * kSecond, 3600 * kSecond};
+  const size_t unit = value.empty() ? kLetters.npos : kLetters.find(value.back());
+  if (unit == kLetters.npos) return std::nullopt;
+  const std::optional<int> count = SmallNumber(value.substr(0, value.size() - 1), 8);
+  if (!count || *count > INT64_MAX / 16 / kUnits[unit]) return std::nullopt;
+  return *count * kUnits[unit];
+}
+
 }  // namespace
 
 // Trailers always have a status, so a lone field is that. Among others it takes two signs.
@@ -67,6 +79,7 @@ void HeaderDecoder::BeginBlock() {
   fields_.status = 0;
   fields_.grpc_status.reset();
   fields_.length.reset();
+  fields_.deadline.reset();
   fields_.events = false;
   fields_.partly_unknown = false;
   fields_.unnamed = 0;
@@ -112,6 +125,9 @@ void HeaderDecoder::Note(std::string_view name, std::string_view value) {
   if (name == "content-length") fields_.length = SmallNumber(value, 9);
   if (name == ":status") fields_.status = SmallNumber(value, 3).value_or(0);
   if (name == "grpc-status") fields_.grpc_status = SmallNumber(value, 2);
+  if (name == "grpc-timeout" || name.empty()) {
+    if (const std::optional<Nanos> deadline = DeadlineOf(value)) fields_.deadline = deadline;
+  }
   if (name == "grpc-message" && !value.empty() && fields_.candidate)
     fields_.candidate->explained = true;
   if (value.size() == kTraceparentBytes &&

@@ -25,10 +25,11 @@ struct HeaderFields {
   RequestHead request;
   int status = 0;
   std::optional<int> grpc_status;
-  std::optional<int> length;    // Of the body, unless that is very long.
-  bool events = false;          // The body is an event stream.
-  bool partly_unknown = false;  // Some field is one that was sent before we looked.
-  int unnamed = 0;              // Such fields, besides one that may be the content type.
+  std::optional<int> length;      // Of the body, unless that is very long.
+  std::optional<Nanos> deadline;  // How long its gRPC client will wait.
+  bool events = false;            // The body is an event stream.
+  bool partly_unknown = false;    // Some field is one that was sent before we looked.
+  int unnamed = 0;                // Such fields, besides one that may be the content type.
   std::optional<Unnamed> candidate;
 };
 

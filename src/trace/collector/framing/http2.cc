@@ -100,6 +100,7 @@ class Http2 : public Framer {
     std::array<Half, 2> halves;
     Status status = Status::kUnknown;
     Code code = 0;
+    Nanos due = INT64_MAX;      // From when its client, if it cancels, has run out of time.
     std::optional<Nanos> told;  // The time of its reply's last edge, if its progress is reported.
   };
 
@@ -205,7 +206,12 @@ class Http2 : public Framer {
     if (HasHeaderBlock(walk.type) && (walk.flags & H2_END_HEADERS) != 0) EndBlock(transfer, report);
     if (walk.type == H2_DATA && (walk.flags & H2_END_STREAM) != 0 && !IsOver(walk.stream))
       End(side, {direction.frame_at, walk.stream, kFrameEnds}, report);
-    if (walk.type == H2_RESET) Reset(walk.stream, direction.frame_at, report);
+    if (walk.type == H2_RESET) {
+      const auto stream = streams_.find(walk.stream);
+      const bool late = side == client_ && side == kIn && stream != streams_.end() &&
+                        transfer.time >= stream->second.due;
+      Reset(walk.stream, direction.frame_at, report, 0, late ? kDeadlineExceeded : 0);
+    }
     if (walk.type != H2_GOAWAY) return;
     report.goodbye = true;
     if (side == client_ || direction.start.size() != 4) return;
@@ -248,6 +254,8 @@ class Http2 : public Framer {
     Edge edge{direction.block_at, block.stream, 0, Framing::kHttp2};
     const bool begins = !std::exchange(stream.halves[side].begun, true);
     if (begins) edge.flags = kFrameBegins;
+    // The request may have been read later than the reset is.
+    if (side == client_ && fields.deadline) stream.due = transfer.time + *fields.deadline / 4 * 3;
     if (side != client_) {
       if (fields.status != 0) {
         stream.status = StatusOfHttp(fields.status);
@@ -316,12 +324,15 @@ class Http2 : public Framer {
   }
 
   // A server that has answered may still cancel the rest of the request. That cancels no exchange.
-  void Reset(uint32_t id, uint32_t position, Report& report, uint8_t why = 0) {
+  void Reset(uint32_t id, uint32_t position, Report& report, uint8_t why = 0, Code code = 0) {
     if (IsOver(id)) return;
     const auto stream = streams_.extract(id);
     if (stream.empty() || !stream.mapped().halves[Opposite(client_)].ended)
-      report.edges.push_back(
-          {position, id, static_cast<uint8_t>(kFrameReset | why), Framing::kHttp2});
+      report.edges.push_back({.position = position,
+                              .stream = id,
+                              .flags = static_cast<uint8_t>(kFrameReset | why),
+                              .framing = Framing::kHttp2,
+                              .code = code});
   }
 
   Side client_;

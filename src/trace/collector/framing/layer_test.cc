@@ -283,6 +283,21 @@ TEST(Http2, CancelsOnlyWhatIsOpen) {
   EXPECT_EQ(server.Reads(Frame(7, 0, 0, Number(0, 4) + Number(0, 4))), "goodbye");
 }
 
+TEST(Http2, TellsACancelAtTheDeadlineFromAnEarlierOne) {
+  const auto code = [](const std::string& fields, Nanos after) {
+    Server server;
+    server.Reads(kPreface + Frame(1, 4, 1, "\x83" + fields));
+    server.time += after;
+    EXPECT_EQ(server.Reads(Frame(3, 0, 1, Number(8, 4))), "R1");
+    return server.report.edges.at(0).code;
+  };
+  EXPECT_EQ(code(Field("grpc-timeout", "300m"), 299 * kMillisecond), kDeadlineExceeded);
+  EXPECT_EQ(code(Field("grpc-timeout", "299950u"), 300 * kMillisecond), kDeadlineExceeded);
+  EXPECT_EQ(code(Field("grpc-timeout", "1S"), 300 * kMillisecond), 0);
+  EXPECT_EQ(code(Field("grpc-timeout", "99999999H"), kSecond), 0);
+  EXPECT_EQ(code("", 60 * kSecond), 0);
+}
+
 TEST(Http2, AnIdleConnectionIsKnownByOnePing) {
   EXPECT_EQ(Server().Reads(Frame(6, 0, 0, "pingping")), "control");
 }

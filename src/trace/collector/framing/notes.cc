@@ -8,7 +8,6 @@
 #include <charconv>
 #include <utility>
 
-#include "trace/collector/framing/route_words.h"
 #include "trace/collector/secret.h"
 #include "trace/event/operation_name.h"
 
@@ -39,9 +38,7 @@ Notes::Notes(Catalog& catalog, std::function<Id()> new_id, const CollectorOption
       name_routes_(options.name_routes),
       name_statements_(options.name_statements),
       served_{Routes(name_routes_)},
-      called_{Routes(name_routes_)},
-      operations_{Routes(name_routes_)},
-      lookups_{Routes(name_routes_)} {}
+      called_{Routes(name_routes_)} {}
 
 void Notes::UseSecret(const std::string& secret) {
   if (secret == secret_) return;
@@ -70,23 +67,33 @@ Id Notes::IdOfPublic(Table& table, std::string_view name) {
   return IdOf(table.known[hash], [&] { return Definition{hash, std::string(name)}; });
 }
 
-Id Notes::EndpointOf(const RequestHead& head, Framing framing, bool served) {
+Id Notes::EndpointOf(const RequestHead& head, Framing framing, bool served, Id thread) {
   Table& table = served ? served_ : called_;
   const bool is_grpc =
       framing == Framing::kHttp2 && head.is_grpc.value_or(NamesPackagedService(head.target));
-  const std::string_view name = table.routes.Name(head.method, head.target, is_grpc);
-  const uint64_t hash = HashBytes(name);
-  if (!table.HasRoomFor(hash)) return IdOfPublic(table, "OTHER /**");
-  return IdOf(table.known[hash], [&] {
-    if (name_routes_ || IsImpersonal(name)) return Definition{hash, std::string(name)};
-    return Definition{secret_.empty() ? 0 : KeyedHash(secret_, name)};
+  const auto in_code = [&](std::string text) {
+    const ThreadInfo* const asker = catalog_.FindThread(thread);
+    return asker != nullptr && code_.Has(std::move(text), {asker->process, asker->pid});
+  };
+  const std::string_view name = table.routes.Name(head.method, head.target, is_grpc, in_code);
+  const std::string_view pattern = table.routes.pattern();
+  const bool named = name == pattern, common = table.routes.is_common();
+  const uint64_t hash = HashBytes(pattern);
+  const uint64_t form = common ? hash : Mix(hash, named);
+  if (!table.HasRoomFor(form)) return IdOfPublic(table, "OTHER /**");
+  return IdOf(table.known[form], [&] {
+    const uint64_t key = common            ? hash
+                         : secret_.empty() ? (named ? hash : 0)
+                                           : KeyedHash(secret_, pattern);
+    return Definition{key, std::string(named ? name : "")};
   });
 }
 
 Id Notes::OperationOf(const Operation& operation) {
   const statements::Statement& statement = operation.statement;
   if (name_routes_ && !operation.subject.empty()) {
-    const std::string_view path = operations_.routes.Name("GET", "/" + operation.subject, false);
+    operations_.routes.Name("GET", "/" + operation.subject, false);
+    const std::string_view path = operations_.routes.pattern();
     const std::string name = fmt::format("{} {}", statement.verb, path.substr(path.find('/') + 1));
     if (operations_.HasRoomFor(HashBytes(name))) return IdOfPublic(operations_, name);
   }
@@ -99,8 +106,8 @@ Id Notes::OperationOf(const Operation& operation) {
 
 Id Notes::LookupOf(std::span<const std::string> labels) {
   if (name_routes_ && !labels.empty()) {
-    const std::string path(lookups_.routes.Name(
-        "GET", "/" + absl::StrJoin(labels.rbegin(), labels.rend(), "/"), false));
+    lookups_.routes.Name("GET", "/" + absl::StrJoin(labels.rbegin(), labels.rend(), "/"), false);
+    const std::string path(lookups_.routes.pattern());
     const std::vector<std::string> parts = absl::StrSplit(path, '/');
     const std::string name =
         "DNS lookup of " + absl::StrJoin(parts.rbegin(), parts.rend() - 1, ".");

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "trace/collector/catalog.h"
+#include "trace/collector/code_words.h"
 #include "trace/collector/framing/framer.h"
 #include "trace/collector/framing/routes.h"
 #include "trace/collector/options.h"
@@ -26,9 +27,9 @@ class Notes {
 
   statements::Book& book() { return book_; }
 
-  // Unless routes are named, one that may hold a user's text has only a keyed hash. It is 0 while
-  // there is no secret.
-  Id EndpointOf(const RequestHead& head, Framing framing, bool served);
+  // One that is not common has a keyed hash, whether its name may leave or not. It is 0 if it has
+  // neither a secret nor a name. `thread` has read or written the head.
+  Id EndpointOf(const RequestHead& head, Framing framing, bool served, Id thread);
 
   // A shape has a keyed hash, and is sent only if statements are named.
   Id OperationOf(const Operation& operation);
@@ -76,6 +77,7 @@ class Notes {
   bool name_statements_;
   statements::Book book_;
   std::string secret_;
+  CodeWords code_{Script::kWhole};
   Table served_;
   Table called_;
   Table operations_;

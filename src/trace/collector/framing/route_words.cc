@@ -102,8 +102,6 @@ bool IsCommon(std::string_view word) {
 
 }  // namespace
 
-std::string_view RouteWords() { return kWords; }
-
 bool HasOnlyRouteWords(std::string_view path) {
   std::string word;
   char previous = 0;
@@ -120,10 +118,6 @@ bool HasOnlyRouteWords(std::string_view path) {
     previous = letter;
   }
   return true;
-}
-
-bool IsImpersonal(std::string_view endpoint) {
-  return endpoint.starts_with('/') || HasOnlyRouteWords(endpoint.substr(endpoint.find(' ')));
 }
 
 bool StandsForPeople(std::string_view word) {

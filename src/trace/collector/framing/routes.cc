@@ -1,10 +1,13 @@
 #include "trace/collector/framing/routes.h"
 
 #include <absl/strings/ascii.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <array>
+#include <bit>
 
+#include "trace/collector/code_search.h"
 #include "trace/collector/framing/route_words.h"
 
 namespace stitch::framing {
@@ -20,7 +23,8 @@ constexpr std::array<std::string_view, 9> kMethods = {
 
 // Digits are allowed as in "v2" and "oauth2". Words of a protobuf package may each have them.
 bool IsWord(std::string_view part, bool grpc) {
-  if (part.empty() || part.size() > (grpc ? kLongestGrpcWord : 32) || absl::ascii_isdigit(part[0]))
+  if (part.empty() || part.size() > (grpc ? kLongestGrpcWord : kLongestSoughtPart) ||
+      absl::ascii_isdigit(part[0]))
     return false;
   int digits = 0;
   char previous = 0;
@@ -62,6 +66,10 @@ bool IsGrpcMethod(std::string_view path) {
          (absl::ascii_isupper(service[0]) || service.find('.') != service.npos);
 }
 
+bool IsInCode(const Routes::InCode& in_code, std::string_view before, std::string_view word) {
+  return in_code && in_code(absl::AsciiStrToLower(fmt::format("{}/{}", before, word)));
+}
+
 }  // namespace
 
 bool NamesPackagedService(std::string_view target) {
@@ -70,16 +78,19 @@ bool NamesPackagedService(std::string_view target) {
   return dot != service.npos && dot + 1 < service.size() && absl::ascii_isupper(service[dot + 1]);
 }
 
-std::string_view Routes::Name(std::string_view method, std::string_view target, bool is_grpc) {
+std::string_view Routes::Name(std::string_view method, std::string_view target, bool is_grpc,
+                              const InCode& in_code) {
   std::string_view path = PathOf(target);
-  const bool grpc = is_grpc && method == "POST" && IsGrpcMethod(path);
-  size_t size = 0;
+  Part part{.grpc = is_grpc && method == "POST" && IsGrpcMethod(path)};
+  name_.size = pattern_.size = 0;
+  common_ = true;
   const auto append = [&](std::string_view text) {
-    static_assert(kLongestName + kLongestGrpcWord + 4 <= sizeof(name_));
-    size += text.copy(&name_[size], text.size());
-    return std::string_view(name_.data(), size);
+    static_assert(kLongestName + kLongestGrpcWord + 4 <= sizeof(name_.letters));
+    pattern_.Add(text);
+    name_.Add(text);
+    return name_.view();
   };
-  if (!grpc) {
+  if (!part.grpc) {
     append(std::ranges::find(kMethods, method) != kMethods.end() ? method : "OTHER");
     append(" ");
   }
@@ -87,60 +98,121 @@ std::string_view Routes::Name(std::string_view method, std::string_view target, 
   const bool has_parameters = path.find(';') != path.npos;
   Place* place = &root_;
   for (int depth = 0; path.size() > 1; ++depth) {
-    if (depth == kDeepest || size > kLongestName) return append("/**");
-    std::string_view part = path.substr(1, path.find('/', 1) - 1);
-    path.remove_prefix(1 + part.size());
-    if (has_parameters) part = part.substr(0, part.find(';'));
+    if (depth == kDeepest || pattern_.size > kLongestName) return append("/**");
+    part.word = path.substr(1, path.find('/', 1) - 1);
+    path.remove_prefix(1 + part.word.size());
+    if (has_parameters) part.word = part.word.substr(0, part.word.find(';'));
+    part.last = path.size() <= 1;
     ++place->requests;
-    Place* const next = IsWord(part, grpc) ? Follow(*place, part, grpc) : nullptr;
     append("/");
-    next != nullptr ? append(part) : append("*");
-    if (next == nullptr && !place->variable) place->variable = std::make_unique<Place>();
-    place = next != nullptr ? next : place->variable.get();
+    if (Place* const next =
+            IsWord(part.word, part.grpc) ? Follow(*place, part, in_code) : nullptr) {
+      const Leave leave = LeaveOf(*place, *next, part);
+      common_ &= leave == Leave::kOfAllHosts;
+      pattern_.Add(part.word);
+      name_.Add(leave == Leave::kNone ? "*" : part.word);
+      part.before = part.word;
+      place = next;
+    } else {
+      append("*");
+      if (!place->variable) place->variable = std::make_unique<Place>();
+      part.before = {};
+      place = place->variable.get();
+    }
   }
   ++place->requests;
-  return {name_.data(), size};
+  return name_.view();
 }
 
-// Routes are few and come again and again, while data keeps bringing new words.
-bool Routes::MayShow(const Place& place, const Place& next) {
+// A scanner's guesses also fill a place, but are a small part of its requests.
+bool Routes::IsCrowded(const Place& place) { return place.turned_away * 10 >= place.requests; }
+
+bool Routes::AreNewWordsRare(const Place& place) { return place.new_words * 10 < place.requests; }
+
+bool Routes::IsSteady(const Place& place, const Place& next) {
+  return next.requests >= kSteadyRequests &&
+         next.requests * 2 * kMostWordsInOnePlace >= place.requests;
+}
+
+// Routes are few and come again and again, while data keeps bringing new words. A large interface
+// has many words, but outside collections they are mostly the list's.
+bool Routes::HasFewValues(const Place& place) {
+  if (place.words.size() <= kFewWords) return true;
+  if (place.of_items || place.of_people || IsCrowded(place)) return false;
+  return place.unlisted <= kFewWords || place.with_listed * 2 > place.requests;
+}
+
+bool Routes::BehavesAsRoute(const Place& place, const Place& next) {
   const bool few = place.words.size() <= kFewWords;
   const bool repeated = next.requests >= kRequestsToShow;
-  if (place.of_items) return repeated && (few || next.requests * kFewWords >= place.requests);
-  return few || (repeated && place.new_words * 10 < place.requests);
+  if (place.of_people && !next.listed) return false;
+  if (few && !place.of_people) return true;
+  if (place.of_items || place.of_people)
+    return repeated && (few || next.requests * kFewWords >= place.requests);
+  if (next.listed && (HasFewValues(place) || IsSteady(place, next))) return true;
+  return repeated && AreNewWordsRare(place);
 }
 
-Routes::Place* Routes::Follow(Place& place, std::string_view word, bool grpc) {
-  const auto is_steady = [&](const Place& next) {
-    return next.requests >= kSteadyRequests &&
-           next.requests * 2 * kMostWordsInOnePlace >= place.requests;
+Routes::Place* Routes::Find(Place& place, const Part& part, const InCode& in_code) {
+  const auto found = place.words.find(absl::string_view(part.word.data(), part.word.size()));
+  if (found != place.words.end()) return found->second.get();
+  ++place.new_words;
+  const bool full = place.words.size() >= kMostWordsInOnePlace;
+  const auto is_route = [&] {
+    return part.last && !part.before.empty() && HasOnlyRouteWords(part.word) &&
+           IsInCode(in_code, part.before, part.word);
   };
-  // A scanner's guesses also fill a place, but are a small part of its requests.
-  const auto is_crowded = [&] { return place.turned_away * 10 >= place.requests; };
-  auto found = place.words.find(absl::string_view(word.data(), word.size()));
-  if (found == place.words.end()) {
-    ++place.new_words;
-    if (place.words.size() >= kMostWordsInOnePlace || words_ >= kMostWords) {
-      // Now and then, room is made for a word that is new and frequent.
-      if (++place.turned_away % 1024 == 0)
-        DropWords(place, [&](const Place& next) {
-          return is_crowded() ? !is_steady(next) : next.requests < 2;
-        });
-      return nullptr;
+  if (words_ >= kMostWords || (full && !is_route())) {
+    // Now and then, room is made for a word that is new and frequent.
+    if (++place.turned_away % 1024 == 0)
+      DropWords(place, [&](const Place& next) {
+        return !next.route && (IsCrowded(place) ? !IsSteady(place, next) : next.requests < 2);
+      });
+    return nullptr;
+  }
+  ++words_;
+  Place& next = *place.words.emplace(part.word, std::make_unique<Place>()).first->second;
+  next.of_items = IsPlural(part.word);
+  next.of_people = StandsForPeople(part.word);
+  // A lone letter is no word of the list, but among a few others it tells nothing.
+  const bool harmless = part.word.size() > 1 ||
+                        (!place.of_items && !place.of_people && place.words.size() <= kFewWords);
+  next.listed = harmless && HasOnlyRouteWords(part.word);
+  place.unlisted += !next.listed;
+  return &next;
+}
+
+Routes::Place* Routes::Follow(Place& place, const Part& part, const InCode& in_code) {
+  Place* const next = Find(place, part, in_code);
+  if (next == nullptr) return nullptr;
+  place.with_listed += next->listed;
+  next->established |= next->requests >= kRequestsToShow || AreNewWordsRare(place);
+  const bool few = HasFewValues(place);
+  // The answer comes later. Asking for every word of a crowd would keep the search going for good.
+  const bool asks = !part.grpc && (next->listed ? !few || place.of_people : few) &&
+                    std::has_single_bit(next->requests + 1);
+  if (asks && !next->route && !part.before.empty())
+    next->route = IsInCode(in_code, part.before, part.word);
+  if (asks && !next->listed && !next->literal) next->literal = IsInCode(in_code, "", part.word);
+  if (next->route && part.last) return next;
+  if (!IsCrowded(place) || IsSteady(place, *next)) {
+    if (next->counted || part.grpc) return next;
+    if (BehavesAsRoute(place, *next)) {
+      // The first few of a collection's items are told apart only until there are more.
+      next->counted = !few || !(place.of_items || place.of_people);
+      return next;
     }
-    ++words_;
-    found = place.words.emplace(word, std::make_unique<Place>()).first;
-    found->second->of_items = IsPlural(word);
-    found->second->of_people = StandsForPeople(word);
-    found->second->personal = place.of_people && !HasOnlyRouteWords(word);
   }
-  Place& next = *found->second;
-  if ((grpc || !next.personal) && (!is_crowded() || is_steady(next))) {
-    next.shown = next.shown || !shown_ || grpc || MayShow(place, next);
-    if (next.shown) return &next;
-  }
-  ++next.requests;
+  ++next->requests;
   return nullptr;
+}
+
+Routes::Leave Routes::LeaveOf(const Place& place, const Place& next, const Part& part) const {
+  const bool whole_route = next.route && part.last;
+  if (part.grpc || (next.listed && (whole_route || HasFewValues(place)))) return Leave::kOfAllHosts;
+  const bool of_code = whole_route || (next.literal && place.unlisted <= kFewWords) ||
+                       (next.route && HasFewValues(place));
+  return of_code || (any_word_ && next.established) ? Leave::kOfThisHost : Leave::kNone;
 }
 
 template <typename Test>
@@ -150,6 +222,7 @@ void Routes::DropWords(Place& place, Test test) {
     for (Place* below = word.second.get(); below != nullptr; below = below->variable.get())
       DropWords<bool (*)(const Place&)>(*below, [](const Place&) { return true; });
     --words_;
+    place.unlisted -= !word.second->listed;
     return true;
   });
 }
@@ -158,6 +231,7 @@ void Routes::Age(Place& place) {
   place.requests /= 2;
   place.turned_away /= 2;
   place.new_words /= 2;
+  place.with_listed /= 2;
   for (auto& [word, next] : place.words) Age(*next);
   if (place.variable) Age(*place.variable);
   DropWords(place, [](const Place& next) { return next.requests == 0; });

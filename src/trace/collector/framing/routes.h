@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <array>
+#include <functional>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -14,9 +15,8 @@ namespace stitch::framing {
 // of gRPC.
 bool NamesPackagedService(std::string_view target);
 
-// A part of a path is variable if it does not look like a word, or if so many requests bring
-// further words in its place that they must be data. There, only words with a steady share of the
-// requests stay. Where people's names stand, only common words do, whatever the traffic.
+// Decides which requests are one endpoint, and which parts of its path may leave the host.
+// docs/privacy.md states the rule. Only the second depends on the flag, so all hosts count alike.
 class Routes {
  public:
   static constexpr size_t kMostWords = 8192;
@@ -24,13 +24,21 @@ class Routes {
   static constexpr size_t kFewWords = 10;
   static constexpr uint64_t kRequestsToShow = 8;
 
-  // If the names will be `shown` to people, a word that may be somebody's name is variable until it
-  // has proven to be a route.
-  explicit Routes(bool shown = false) : shown_(shown) {}
+  // Whether the code of the request's program has a text, as FindInCode takes it.
+  using InCode = std::function<bool(std::string text)>;
 
-  // Such as "GET /users/*/orders", or a gRPC method such as "/shop.Orders/Get". It has only
-  // letters, digits, a space and "/*._-", and lasts until the next call.
-  std::string_view Name(std::string_view method, std::string_view target, bool is_grpc);
+  // With `any_word`, the operator lets out all words that behave as a route's do.
+  explicit Routes(bool any_word = false) : any_word_(any_word) {}
+
+  // What may leave the host, such as "GET /users/*/orders", or a gRPC method such as
+  // "/shop.Orders/Get". It has only letters, digits, a space and "/*._-", and lasts until the next
+  // call, as the answers of the next two do.
+  std::string_view Name(std::string_view method, std::string_view target, bool is_grpc,
+                        const InCode& in_code = {});
+  // The same with the words that tell endpoints apart, but stay on the host.
+  std::string_view pattern() const { return pattern_.view(); }
+  // Whether the shipped list lets out all of the pattern, whatever the program and the flag.
+  bool is_common() const { return common_; }
 
   // Halves all counts, and forgets the words that then have none.
   void Age() { Age(root_); }
@@ -44,24 +52,57 @@ class Routes {
     uint64_t requests = 0;
     uint64_t turned_away = 0;  // Those of them whose word found no room.
     uint64_t new_words = 0;    // Those whose word was not known.
+    uint64_t with_listed = 0;  // Those whose word is on the list.
+    size_t unlisted = 0;       // Of `words`.
     bool of_items = false;     // It follows a plural, such as "orders".
     bool of_people = false;
-    bool personal = false;  // Its own word is in no name, but counts toward a crowd.
-    bool shown = false;     // Its own word has been in a name.
+    // The rest are of its own word.
+    bool listed = false;
+    bool counted = false;      // It stays in patterns.
+    bool established = false;  // It has come often, or where new words are rare.
+    bool literal = false;      // The code has it after a slash.
+    bool route = false;        // The code has it after the word that is before it here.
   };
 
-  static bool MayShow(const Place& place, const Place& next);
+  struct Text {
+    void Add(std::string_view text) { size += text.copy(&letters[size], text.size()); }
+    std::string_view view() const { return {letters.data(), size}; }
 
+    std::array<char, 320> letters{};
+    size_t size = 0;
+  };
+
+  struct Part {
+    std::string_view before;  // Empty unless that is a word.
+    std::string_view word;
+    bool last = false;
+    bool grpc = false;
+  };
+
+  // Why a word of a pattern may leave the host.
+  enum class Leave : uint8_t { kNone, kOfThisHost, kOfAllHosts };
+
+  static bool HasFewValues(const Place& place);
+  static bool IsCrowded(const Place& place);
+  static bool AreNewWordsRare(const Place& place);
+  static bool IsSteady(const Place& place, const Place& next);
+  static bool BehavesAsRoute(const Place& place, const Place& next);
+
+  // Null if the word finds no room.
+  Place* Find(Place& place, const Part& part, const InCode& in_code);
   // Null if the word counts as variable.
-  Place* Follow(Place& place, std::string_view word, bool grpc);
+  Place* Follow(Place& place, const Part& part, const InCode& in_code);
+  Leave LeaveOf(const Place& place, const Place& next, const Part& part) const;
   void Age(Place& place);
   template <typename Test>
   void DropWords(Place& place, Test test);
 
-  bool shown_;
+  bool any_word_;
   Place root_;
   size_t words_ = 0;
-  std::array<char, 320> name_{};
+  Text name_;
+  Text pattern_;
+  bool common_ = false;
 };
 
 }  // namespace stitch::framing

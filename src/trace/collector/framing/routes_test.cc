@@ -4,9 +4,6 @@
 
 #include <set>
 
-#include "base/core/known_bug.h"
-#include "trace/collector/framing/route_words.h"
-
 namespace stitch::framing {
 namespace {
 
@@ -41,8 +38,8 @@ TEST(Routes, AMillionWordsAreOneRoute) {
   for (int user = 1; user <= 1'000'000; ++user) {
     for (const std::string& target :
          {"/shops/" + Letters(user) + "/orders", std::string("/shops/search")}) {
-      const std::string_view name = routes.Name("GET", target, false);
-      if (user > 1000) late_names.emplace(name);
+      routes.Name("GET", target, false);
+      if (user > 1000) late_names.emplace(routes.pattern());
     }
   }
   EXPECT_EQ(late_names,
@@ -90,10 +87,8 @@ TEST(Routes, APersonIsInNoNameOrIdHoweverFewOrBusy) {
 }
 
 TEST(Routes, APersonWhoseNameIsACommonWordOrStandsElsewhereIsInNoName) {
-  KnownBug("nothing in a path tells such a name from a route", [] {
-    EXPECT_EQ(Routes().Name("GET", "/users/bill", false), "GET /users/*");
-    EXPECT_EQ(Routes(true).Name("GET", "/alice/cart", false), "GET /*/cart");
-  });
+  EXPECT_EQ(Routes().Name("GET", "/users/bill", false), "GET /users/*");
+  EXPECT_EQ(Routes(true).Name("GET", "/alice/cart", false), "GET /*/cart");
 }
 
 TEST(Routes, ShowsEveryRouteOfALargeInterfaceOnceItRepeats) {
@@ -138,13 +133,19 @@ TEST(Routes, OnlyAServiceInAPackagePassesForGrpcByItsPath) {
     EXPECT_FALSE(NamesPackagedService(path)) << path;
 }
 
-TEST(Routes, ANameIsImpersonalOnlyIfAllItsWordsAreCommon) {
-  for (const char* name : {"GET /", "POST /accounts/*/refund", "GET /api/v2/categories/*/pricing",
-                           "GET /index.html", "PUT /getUserProfile", "OTHER /**", "/zoo.Gnus/Feed"})
-    EXPECT_TRUE(IsImpersonal(name)) << name;
-  for (const char* name : {"GET /users/alice", "GET /bob", "GET /u/mark/orders", "GET /s/aBcD",
-                           "GET /files/report-wilhelmina.pdf", "GET /conditions/asthma"})
-    EXPECT_FALSE(IsImpersonal(name)) << name;
+TEST(Routes, ANameIsCommonOnlyIfAllItsWordsAre) {
+  const auto is_common = [](const char* path, bool grpc = false) {
+    Routes routes(true);
+    for (int count = 0; count < 20; ++count) routes.Name("POST", path, grpc);
+    return routes.is_common();
+  };
+  for (const char* path : {"/", "/accounts/1/refund", "/api/v2/categories/1/pricing", "/index.html",
+                           "/getUserProfile"})
+    EXPECT_TRUE(is_common(path)) << path;
+  EXPECT_TRUE(is_common("/zoo.Gnus/Feed", true));
+  for (const char* path : {"/shops/alice", "/bob", "/s/mark/orders", "/s/aBcD",
+                           "/files/report-wilhelmina.pdf", "/conditions/asthma"})
+    EXPECT_FALSE(is_common(path)) << path;
 }
 
 }  // namespace

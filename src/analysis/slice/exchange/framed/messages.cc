@@ -179,6 +179,7 @@ void ReadRequestFrame(Host& host, Thread& thread, Object& object, const Event& f
   Socket& socket = SocketOf(object);
   const bool begins = frame.flags & kFrameBegins;
   socket.mid_request = !(frame.flags & kFrameEnds);
+  const Code code = frame.flags & kFrameReset ? std::exchange(socket.code, 0) : 0;
   // It has had its reply before it was read.
   if (frame.position == 0 && socket.replied != 0 && !ByMessage(socket) && !socket.records)
       [[unlikely]]
@@ -187,8 +188,10 @@ void ReadRequestFrame(Host& host, Thread& thread, Object& object, const Event& f
   OpenHop* hop = begins                ? &BeginRequest(host, thread, object, frame)
                  : exchange != nullptr ? host.hops.Find(exchange->hop)
                                        : nullptr;
-  if ((frame.flags & kFrameReset) && exchange != nullptr)
+  if ((frame.flags & kFrameReset) && exchange != nullptr) {
+    if (code != 0 && hop != nullptr && !hop->closed && !exchange->replying) hop->code = code;
     return Cancel(host, thread, socket, *exchange);
+  }
   // It is the rest of a request that has had its reply.
   if (exchange == nullptr && !begins && !ByMessage(socket)) {
     ReadWasControl(host, socket);
