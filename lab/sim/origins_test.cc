@@ -1,7 +1,8 @@
 // Fresh windows count the requests from outside, and no others, whatever the join has not read.
 #include <gmock/gmock.h>
 
-#include "base/core/known_bug.h"
+#include <atomic>
+
 #include "cluster/results/link/link_service.h"
 #include "lab/sim/play_test.h"
 #include "query/answers/local_answerer.h"
@@ -144,7 +145,7 @@ TEST(Origins, AHostThatNeverSendsDoesNotBlindANewClusterForLong) {
   Play({.seed = kPlainSeed}, [](Rig& rig, Checker&) {
     rig.hosts.back().lag = kForEver;
     rig.world.RunFor(10 * kSecond);
-    KnownBug("it may be anyone's caller", [&] { ExpectAllCounted(rig); });
+    ExpectAllCounted(rig);
   });
 }
 
@@ -308,6 +309,70 @@ TEST(Origins, HostsThatComeAndGoNeverAddARequest) {
   };
   for (const Verdict& verdict : RunTrials(seeds ? std::stoul(seeds) : 16, 4, trial))
     ADD_FAILURE() << "seed " << verdict.seed << ": " << verdict.violation << "\n" << verdict.log;
+}
+
+// The link of a root from outside, or after `true`, that of a call that has time as external.
+using Claim = std::tuple<bool, uint64_t, uint32_t>;
+
+void AddClaims(const Bytes& graphs, std::set<Claim>& claims) {
+  ForEachRequest(graphs.view(), [&](const Request& request) {
+    const Link root = request.nodes[0].hop.link;
+    if (request.origin == Origin::kOutside) claims.emplace(false, root.connection, root.position);
+    for (const Step& step : request.path) {
+      const Hop& hop = request.nodes[step.node].hop;
+      const uint32_t call = hop.segments[step.segment].call;
+      if (step.kind == Kind::kExternal && call != kNone)
+        claims.emplace(true, hop.calls[call].link.connection, hop.calls[call].link.position);
+    }
+  });
+}
+
+// Hosts fall behind and take new addresses meanwhile, and stitchers restart.
+TEST(Origins, NoFinalResultContradictsAProvisionalOutsideOrExternal) {
+  const char* seeds = std::getenv("STITCH_SEEDS");
+  const uint64_t first = GTEST_FLAG_GET(random_seed) * uint64_t{1000};
+  std::array<std::atomic<size_t>, 2> claimed{};
+  const auto trial = [&](size_t index) {
+    const Rig::Options options{.seed = first + index, .duration = 24 * kSecond, .wanders = true};
+    return RunTrial(options, [&](Rig& rig, Checker& checker) {
+      std::set<Claim> provisional;
+      std::set<Claim> final;
+      for (const Bytes& graphs : rig.workload.graphs) AddClaims(graphs, final);
+      rig.world.RunFor(rig.workload.start - rig.now());
+      while (rig.now() < rig.workload.end) {
+        for (Rig::Host& host : rig.hosts) {
+          if (rig.world.Chance(0.05)) host.lag = rig.world.Chance(0.4) ? kForEver : 0;
+        }
+        for (Rig::Server& server : rig.servers) {
+          if (index % 2 == 1 && rig.world.Chance(0.03)) server.machine.Restart();
+        }
+        rig.world.RunFor(kSecond / 2);
+        if (rig.AnyReady() == nullptr) continue;
+        try {
+          ClusterResults results = rig.Reader(*rig.AnyReady());
+          for (const WindowInfo& info : results.Windows({WindowOf(rig.now()) - 6, kEndOfTime})) {
+            if (info.stored()) continue;
+            for (const Bytes& graphs : results.Graphs(info.window, false))
+              AddClaims(graphs, provisional);
+          }
+        } catch (const Error&) {
+          continue;  // A fault may cost time.
+        }
+      }
+      for (const Claim& claim : provisional) {
+        const auto& [external, connection, position] = claim;
+        ++claimed[external];
+        Require(final.contains(claim), "{:x} at {} was shown as {}", connection, position,
+                external ? "external" : "from outside");
+      }
+      Lag(rig, "", 0);
+      checker.Conclude();
+    });
+  };
+  for (const Verdict& verdict : RunTrials(seeds ? std::stoul(seeds) : 8, 4, trial))
+    ADD_FAILURE() << "seed " << verdict.seed << ": " << verdict.violation << "\n" << verdict.log;
+  EXPECT_GT(claimed[0], 100);
+  EXPECT_GT(claimed[1], 10);
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/core/log.h"
+#include "trace/event/endpoint.h"
 #include "trace/protocol/methods.h"
 #include "trace/protocol/rpc.h"
 
@@ -17,11 +18,24 @@ bool BlamesDisk(std::string_view message) {
   return std::ranges::any_of(kWords, [&](auto word) { return message.find(word) != message.npos; });
 }
 
+// The one that its collector would find on the machine when it starts.
+std::optional<uint32_t> FirstAddressOf(const std::vector<QueuedBatch>& batches) {
+  MarkedBatch batch;
+  for (const QueuedBatch& one : batches) {
+    DecodeBatch(one.bytes.view(), batch);
+    for (const ObjectInfo& object : batch.markers.objects) {
+      if (object.kind == ObjectKind::kTcp) return AddressHash(object.local);
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Rig::Rig(const Options& options)
     : world(options.seed),
       workload(options.hosts > 0 ? FleetOf(options.hosts, options.duration)
+               : options.wanders ? WanderingWorkloadOf(options.seed, options.duration)
                                  : WorkloadOf(options.seed, options.duration)),
       options_(options),
       age_(options.replay ? kYear : 0),
@@ -89,6 +103,9 @@ void Rig::Start(Server& server) {
 void Rig::AddHost(const std::vector<QueuedBatch>& batches) {
   Shipper::Options options{.memory_bytes = options_.spool > 0 ? options_.spool : 64 << 20};
   for (const Server& server : servers) options.cluster.push_back(server.machine.address());
+  // One that takes new addresses has containers, and tells none.
+  if (const auto address = FirstAddressOf(batches); address && !options_.wanders)
+    options.introduce = [address](pb::OpenRequest& request) { request.add_addresses(*address); };
   Host& host = hosts.emplace_back(AddMachine(batches[0].header.host), batches);
   host.machine.Start([options](sim::Process& process) {
     return std::make_shared<Shipper>(process, process, nullptr, options);

@@ -37,6 +37,7 @@ class Rig {
     NodeOptions node{.partition_bytes = 1};  // The streams are small, and would all fit into one.
     std::function<void(sim::Machine&)> prepare = [](sim::Machine&) {};  // Each stitcher's machine.
     int hosts = 0;          // If set, they are those of FleetOf, and not the seed's few.
+    bool wanders = false;   // They are those of WanderingWorkloadOf.
     int late_starters = 0;  // So many hosts do not call the cluster until their `lag` is lowered.
   };
   struct Server {

@@ -44,11 +44,27 @@ void StitchDirectly(Workload& workload) {
   }
 }
 
-Workload Make(const fleet::Options& options) {
-  Workload workload{.hosts = std::vector<std::vector<QueuedBatch>>(options.hosts),
+// A host's address ends in its number, and its tier's is the third last byte. Clients' is 200.
+std::string Wandered(std::string_view encoded, const fleet::Options& options) {
+  Batch batch;
+  DecodeBatch(encoded, batch);
+  const Nanos passed = batch.header.begin + batch.header.clock_offset - options.start;
+  for (ObjectInfo& object : batch.objects) {
+    for (auto* address : {&object.local.address, &object.remote.address}) {
+      const uint8_t tier = (*address)[13];
+      const Nanos moves_at = Mix(options.seed, tier << 8 | address->back()) % options.duration;
+      if (object.kind == ObjectKind::kTcp && tier != 200 && passed > moves_at) (*address)[14] = 99;
+    }
+  }
+  return EncodeBatch(batch);
+}
+
+Workload Make(const fleet::Options& options, bool wanders) {
+  Workload workload{.hosts = std::vector<std::vector<QueuedBatch>>(options.hosts - wanders),
                     .start = INT64_MAX};
   fleet::Simulate(options, nullptr, [&](std::vector<std::string> batches, Nanos) {
-    for (size_t host = 0; host < batches.size(); ++host) {
+    for (size_t host = 0; host < workload.hosts.size(); ++host) {
+      if (wanders) batches[host] = Wandered(batches[host], options);
       const BatchHeader header = ReadBatchHeader(batches[host]);
       for (uint64_t i = 0; i < header.events; ++i) {
         workload.events += {1, EventChecksum(header.stream, header.first_event + i)};
@@ -62,12 +78,13 @@ Workload Make(const fleet::Options& options) {
   return workload;
 }
 
-const Workload& MadeOnce(const fleet::Options& options) {
+const Workload& MadeOnce(const fleet::Options& options, bool wanders = false) {
   static std::mutex mutex;
-  static std::map<std::tuple<uint64_t, int, Nanos>, Workload> made;
+  static std::map<std::tuple<uint64_t, int, Nanos, bool>, Workload> made;
   const std::lock_guard lock(mutex);
-  const auto [at, added] = made.try_emplace({options.seed, options.hosts, options.duration});
-  if (added) at->second = Make(options);
+  const auto [at, added] =
+      made.try_emplace({options.seed, options.hosts, options.duration, wanders});
+  if (added) at->second = Make(options, wanders);
   return at->second;
 }
 
@@ -88,6 +105,12 @@ void AddHopsOf(const Bytes& graphs, std::multiset<HopId>& hops) {
 
 const Workload& WorkloadOf(uint64_t variant, Nanos duration) {
   return MadeOnce(OptionsOf(variant % kVariants, duration));
+}
+
+const Workload& WanderingWorkloadOf(uint64_t variant, Nanos duration) {
+  fleet::Options options = OptionsOf(variant % kVariants, duration);
+  options.hosts += 3;
+  return MadeOnce(options, true);
 }
 
 const Workload& FleetOf(int hosts, Nanos duration) {

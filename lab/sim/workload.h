@@ -29,6 +29,9 @@ struct Workload {
 
 // Variants differ in hosts, shape, clock skew and the length of requests. Each is made once.
 const Workload& WorkloadOf(uint64_t variant, Nanos duration);
+// The same, but one ledger is not traced, and each host takes a new address at some time. Its
+// connections keep their keys.
+const Workload& WanderingWorkloadOf(uint64_t variant, Nanos duration);
 // Enough hosts of uneven loads to share among several stitchers, and no incident.
 const Workload& FleetOf(int hosts, Nanos duration);
 

@@ -159,11 +159,16 @@ void HostWindowWriter::AddServer(std::string_view host, const Endpoint& at) {
 
 void HostWindowWriter::AddDialled(std::string_view host, const Call& call) {
   const bool exchanged = call.answered && call.size > 0 && call.link.connection != 0;
-  if (dialled_.size() == kMaxDialled || !exchanged || IsNameless(call.server)) return;
+  const bool unanswered = !call.answered && (call.size > 0 || call.reason == Reason::kNoAnswer);
+  if (dialled_.size() == 2 * kMaxDialled || !(exchanged || unanswered) || IsNameless(call.server))
+    return;
   const Endpoint& server = Known(host, call.server);
-  if (std::ranges::find(dialled_, server, &Dialled::server) == dialled_.end()) {
-    dialled_.push_back({call.link.connection, server});
+  size_t alike = 0;
+  for (const Dialled& one : dialled_) {
+    if ((one.connection == 0) != unanswered) continue;
+    if (one.server == server || ++alike == kMaxDialled) return;
   }
+  dialled_.push_back({unanswered ? 0 : call.link.connection, server});
 }
 
 void HostWindowWriter::Encode(WireWriter& out) const {

@@ -19,7 +19,7 @@ inline constexpr size_t kMostOpenHops = 512;
 
 // A connection that a host called on, and the address by which it knew the other end.
 struct Dialled {
-  uint64_t connection = 0;
+  uint64_t connection = 0;  // 0 for a call that had no answer.
   Endpoint server;
 };
 

@@ -1,14 +1,33 @@
 #include "analysis/join/callers.h"
 
 #include <algorithm>
+#include <array>
 #include <map>
+
+#include "analysis/join/roll.h"
 
 namespace stitch::join {
 namespace {
 
 // Its host ends a hop after ten minutes. But it forgets a request that lies unread once the client
-// has left, and says nothing if that is never read.
-constexpr Window kLongestStall = 11 * kHorizonWindows;
+// has left, and says nothing if that is never read. So of the calls that have waited for longer,
+// each shard keeps only so many, for a day. That is more than many listen queues hold.
+constexpr Window kLongestHop = 11 * kHorizonWindows;
+constexpr size_t kMostStalled = 256;
+
+void ForgetStalled(Window through, std::vector<Cover>& covers) {
+  const auto stalled = std::ranges::partition(
+      covers, [&](const Cover& cover) { return cover.window + kLongestHop > through; });
+  if (stalled.size() <= kMostStalled) return;
+  std::ranges::sort(stalled, std::greater(), [](const Cover& cover) {
+    return std::tuple(cover.window, cover.call, cover.first, cover.stream);
+  });
+  std::array<size_t, kShards> counts{};
+  const auto surplus = std::ranges::remove_if(stalled, [&](const Cover& cover) {
+    return ++counts[ShardOf(cover.connection)] > kMostStalled;
+  });
+  covers.erase(surplus.begin(), surplus.end());
+}
 
 absl::flat_hash_set<const Cover*> CoversOf(std::span<const HeldHop> hops, const CoverIndex& index) {
   absl::flat_hash_set<const Cover*> covers;
@@ -32,7 +51,7 @@ void Callers::Retire(Window through, std::span<const HeldHop> open_hops,
   std::vector<Cover> lingering;
   const auto keep = [&](Cover cover, bool awaited) {
     cover.lingers = !awaited;
-    if (cover.window + (awaited ? kLongestStall : kHorizonWindows) > through)
+    if (cover.window + (awaited ? kRememberedWindows : kHorizonWindows) > through)
       lingering.push_back(cover);
   };
   const auto is_awaited = [&](const Cover& cover) {
@@ -47,6 +66,7 @@ void Callers::Retire(Window through, std::span<const HeldHop> open_hops,
     keep(cover, !cover.lingers && !ends);
     changed |= ends;
   }
+  ForgetStalled(through, lingering);
   const size_t kept = lingering.size();
 
   for (; !recent_.empty() && recent_.front().window + life_ <= through; recent_.pop_front()) {

@@ -142,6 +142,8 @@ class Claimer {
       if (IsBooking(context.purpose)) continue;
       if (const HeldHop* open = matcher_.FindOpenHop(call, run_.Visible(context.window))) {
         Claim(*open, root, context.window, kOpen, context.depth);
+      } else if (context.purpose == kCallee) {
+        matcher_.NoteUnserved(call.link.connection);
       }
     }
   }

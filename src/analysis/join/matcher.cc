@@ -10,6 +10,8 @@ namespace stitch::join {
 namespace {
 
 constexpr size_t kHopsAhead = 8;
+// Most requests are settled so soon after their calls.
+constexpr Window kProbedWindows = 8;
 
 auto LinkOrder(const HeldHop& held) { return OrderOf(held.key.link); }
 
@@ -125,11 +127,9 @@ void Matcher::Read(Window window, std::span<const Input> inputs) {
   const auto cover = [&](const CallRange& call) {
     AddCovers(call, IdOf(call, window), window, covers);
   };
-  std::vector<Probe> probes;
   for (auto input = inputs.begin(); const Share& share : keys.shares) {
     const StreamId stream = share.Attendant();
     for (const uint64_t server : share.servers) servers_.Add({server, window, stream});
-    for (WireReader in(share.probes); !in.done();) probes.push_back(in.Fixed<Probe>());
     ForEachRange(share.calls, cover);
     ForEachSkeleton(share.whole ? input->skeletons.view() : "", [&](const Skeleton& hop) {
       if (!hop.open()) ForEachRange(hop.ranges(), cover);
@@ -140,7 +140,8 @@ void Matcher::Read(Window window, std::span<const Input> inputs) {
   origins_.Read(window, keys.shares, keys.open_hops);
   // It must not see aliases, which other linkers do not have yet.
   origins_.Examine(window, keys.shares, keys.hops, servers_);
-  FindAliases(keys, probes);
+  FindAliases(keys);
+  FindCutOff(keys);
   // A server does not lapse while nobody could have seen it serve.
   for (const StreamId stream : origins_.roll().Blind(window)) {
     for (const uint64_t server : servers_.OfStream(stream, window))
@@ -203,19 +204,44 @@ void Matcher::OrphanForsaken(Window window, std::span<const Cover> covers) {
 }
 
 // It reads one window alone, so that reading it again after a restart finds the same.
-void Matcher::FindAliases(const WindowKeys& keys, const std::vector<Probe>& probes) {
-  absl::flat_hash_map<uint64_t, std::vector<uint64_t>> unknown;
-  for (const Probe& probe : probes) {
-    if (!servers_.SeenIn({probe.server, keys.window})) {
-      unknown[probe.connection].push_back(probe.server);
+void Matcher::FindAliases(const WindowKeys& keys) {
+  absl::flat_hash_map<uint64_t, std::vector<SeenServer>> unknown;
+  for (const Share& share : keys.shares) {
+    for (WireReader in(share.probes); !in.done();) {
+      const auto [connection, server] = in.Fixed<Probe>();
+      if (!servers_.SeenIn({server, keys.window}))
+        unknown[connection].push_back({server, keys.window, share.stream});
     }
   }
   for (auto held = keys.hops.begin(); held != keys.hops.end() && !unknown.empty(); ++held) {
     const auto served = unknown.extract(held->key.link.connection);
     if (served.empty()) continue;
     const StreamId stream = keys.shares[held->lot - keys.lots.data()].Attendant();
-    for (const uint64_t server : served.mapped()) AddAlias({server, keys.window, stream});
+    for (const SeenServer& server : served.mapped()) AddAlias({server.key, keys.window, stream});
   }
+  for (const auto& [connection, servers] : unknown) probed_[connection] = servers.front();
+}
+
+void Matcher::NoteUnserved(uint64_t connection) {
+  if (const auto probed = probed_.extract(connection)) unserved_.push_back(probed.mapped());
+}
+
+void Matcher::FindCutOff(const WindowKeys& keys) {
+  absl::flat_hash_map<Guise, std::vector<uint64_t>> by_address;
+  for (const Share& share : keys.shares) {
+    for (WireReader in(share.unanswered); !in.done();) {
+      const auto [server, address] = in.Fixed<Unanswered>();
+      const uint64_t key = WhileUnanswered(server);
+      const bool known = servers_.Has(server, keys.window) || servers_.Has(key, keys.window);
+      known ? AddAlias({key, keys.window}) : by_address[address].push_back(key);
+    }
+  }
+  if (by_address.empty()) return;
+  origins_.roll().ForEachGuiseOfARunningStream([&](Guise guise) {
+    const auto servers = by_address.extract(guise);
+    if (servers.empty()) return;
+    for (const uint64_t key : servers.mapped()) AddAlias({key, keys.window});
+  });
 }
 
 void Matcher::AddAlias(SeenServer server) {
@@ -334,6 +360,8 @@ void Matcher::Close(const Run& run) {
   keys_by_window_.clear();
   frontier_ = run.windows.end;
   origins_.Close(frontier_);
+  absl::erase_if(probed_,
+                 [&](auto& one) { return one.second.window < frontier_ - kProbedWindows; });
 }
 
 // A few waiting hops must not keep all the bytes of their window alive.

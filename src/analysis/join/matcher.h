@@ -57,11 +57,15 @@ class Matcher {
   Children IndexChildren(const Run& run);
   const HeldHop* FindOpenHop(const CallRange& call, Window window) const;
   void Keep(const HeldHop& held, Window sweep);
+  // A request has a call on that connection with no callee.
+  void NoteUnserved(uint64_t connection);
   void Spend(const SpentCall& call) { callers_.Spend(call); }
   TracedServers& servers() { return servers_; }
   Origins& origins() { return origins_; }
   // Other addresses of traced servers, which only this linker has found so far.
   std::vector<SeenServer> TakeAliases() { return std::exchange(aliases_, {}); }
+  // Some of those calls' servers, each with its caller's lots' stream.
+  std::vector<SeenServer> TakeUnserved() { return std::exchange(unserved_, {}); }
 
   // Of the windows before `end`. Close frees the open hops of all that the run reaches.
   void ForEachOpenHop(Window end, const auto& visit) const {
@@ -105,7 +109,8 @@ class Matcher {
   const Fate* MarkOf(const HeldHop& held) const;
   void OrphanForsaken(Window window, std::span<const Cover> covers);
   void AddAlias(SeenServer server);
-  void FindAliases(const WindowKeys& keys, const std::vector<Probe>& probes);
+  void FindAliases(const WindowKeys& keys);
+  void FindCutOff(const WindowKeys& keys);
   void Decide(const Run& run, Window window, std::vector<Root>& roots);
   CoverIndex OpenCalls(Window window) const;
   const WindowKeys* KeysOf(Window window) const;
@@ -127,6 +132,8 @@ class Matcher {
   TracedServers servers_;
   Origins origins_;
   std::vector<SeenServer> aliases_;
+  absl::flat_hash_map<uint64_t, SeenServer> probed_;  // By connection. No result depends on it.
+  std::vector<SeenServer> unserved_;
 };
 
 }  // namespace stitch::join

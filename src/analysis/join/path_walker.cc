@@ -68,7 +68,11 @@ void PathWalker::Outline(const Tree& tree) {
   request_.events = {};
   request_.doubts = {};
   request_.unproven = false;
-  if (!tree.lost.empty()) request_.doubts.Add(Doubt::kMissingCallee);
+  for (const CallRef lost : tree.lost) {
+    const Call& call = nodes[lost.node].hop.calls[lost.call];
+    // A connection that was never made has no callee to miss.
+    if (call.link.connection != 0) request_.doubts.Add(Doubt::kMissingCallee);
+  }
   if (tree.origin != Origin::kOutside) request_.doubts.Add(Doubt::kMissingCaller);
   for (const Node& node : nodes) {
     request_.doubts.Add(node.hop.doubts);
@@ -181,7 +185,8 @@ void PathWalker::WalkCall(uint32_t node, uint32_t index, uint32_t call, Nanos fr
       rest -= shown;
       kind = Kind::kUnknown;
     }
-    const Reason reason = kind == Kind::kExternal ? served.reason : Reason::kNone;
+    const bool unanswered = served.reason == Reason::kNoAnswer && rules_ >= BlameRules::kVersion7;
+    const Reason reason = kind == Kind::kExternal || unanswered ? served.reason : Reason::kNone;
     if (rest > 0) request_.path.emplace_back() = {rest, kind, node, index, kNone, reason};
   };
   for (; served.next < served.end; ++served.next) {

@@ -34,13 +34,15 @@ class PathWalker {
   // For each request, once it has its own nodes and no others: Begin, Outline and Walk.
   void Begin();
 
-  // Calls `visit(ref, caller, call)` for each call that wrote bytes and has no callee.
+  // Calls `visit(ref, caller, call)` for each call that has no callee, and wrote bytes or
+  // tried in vain to connect.
   void ForEachWithoutCallee(const auto& visit) const {
     for (uint32_t node = 0; node < cursors_.size(); ++node) {
       const Hop& caller = request_.nodes[node].hop;
       for (CallRef ref{node}; const Call& call : caller.calls) {
         const bool served = served_[cursors_[node].first_call + ref.call].end != 0;
-        if (!served && WroteBytes({call.link, call.size})) visit(ref, caller, call);
+        if (!served && (WroteBytes({call.link, call.size}) || call.reason == Reason::kNoAnswer))
+          visit(ref, caller, call);
         ++ref.call;
       }
     }

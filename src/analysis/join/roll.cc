@@ -1,6 +1,7 @@
 #include "analysis/join/roll.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 
@@ -12,6 +13,8 @@ namespace {
 // Two streams that have had one name at the same time for longer trace different processes.
 constexpr Window kLongestHandover = 4;
 constexpr Window kForgetOneIn = 16;
+// Often enough for their servers not to lapse. A large fleet has many that are dead.
+constexpr Window kSilentOneIn = 16;
 
 // No request that ends in `window` began earlier.
 Nanos EarliestStart(Window window) { return StartOf(window - kHorizonWindows - kSkewWindows); }
@@ -150,7 +153,8 @@ std::vector<StreamId> Roll::Blind(Window window) const {
   Window nameless_heard = INT64_MIN;
   for (const Absentee& absentee : absentees) {
     const Stream& stream = streams_.at(absentee.stream);
-    if (stream.stopped || stream.heard < window - kLongestAbsence) continue;
+    if (stream.stopped || (stream.heard < window - kHorizonWindows && window % kSilentOneIn != 0))
+      continue;
     blind.push_back(absentee.stream);
     if (stream.portrait->names.empty() && stream.heard < window)
       nameless_heard = std::max(nameless_heard, stream.heard);
@@ -167,7 +171,23 @@ std::vector<StreamId> Roll::Blind(Window window) const {
                            std::ranges::any_of(stream.portrait->names, has_blind_heir)))
       blind.push_back(absentee.stream);
   }
+  if (window % kSilentOneIn == 0) AddSilent(window, blind);
   return blind;
+}
+
+// One that only serves leaves its watch open, and says nothing whether it is idle or cut off.
+void Roll::AddSilent(Window window, std::vector<StreamId>& streams) const {
+  absl::flat_hash_set<TracedName> present;
+  for (const auto& [id, stream] : streams_) {
+    if (stream.heard < window) continue;
+    for (const auto& [name, since] : stream.portrait->names) present.insert(name);
+  }
+  const auto is_present = [&](const Portrait::Traced& one) { return present.contains(one.name); };
+  for (const auto& [id, stream] : streams_) {
+    if (stream.heard < window && !stream.gone && !stream.stopped &&
+        std::ranges::none_of(stream.portrait->names, is_present))
+      streams.push_back(id);
+  }
 }
 
 // A stream is relieved by one that traced the same tier or process, before or after it.

@@ -6,6 +6,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <string_view>
@@ -17,8 +18,6 @@ namespace stitch::join {
 
 // A stream is remembered for so long after its last word. By then its addresses may be another's.
 inline constexpr Window kRememberedWindows = WindowOf(24 * 3600 * kSecond);
-// One that broke off counts as missing for so long, and then as a host that is not traced.
-inline constexpr Window kLongestAbsence = WindowOf(3600 * kSecond);
 
 // A stream whose processes may have made calls that nobody saw.
 struct Absentee {
@@ -42,9 +41,15 @@ class Roll {
 
   // For the requests of `window`, once the windows up to `visible` have been added.
   std::vector<Absentee> Absentees(Window window, Window visible) const;
-  // The streams that have missed some of the window's horizon, and were not stopped on purpose.
-  // Also the stopped ones that those took over from, whose servers they may never have seen.
+  // The streams that cannot deny that they serve: those that are silent or have missed some of the
+  // window's horizon, and were not stopped on purpose. Also the stopped ones that those took over
+  // from, whose servers they may never have seen. Silent ones are told only now and then.
   std::vector<StreamId> Blind(Window window) const;
+  void ForEachGuiseOfARunningStream(const auto& visit) const {
+    for (const auto& [id, stream] : streams_) {
+      if (!stream.gone && !stream.stopped) std::ranges::for_each(stream.portrait->guises, visit);
+    }
+  }
 
   // The same bytes for the same state, and none if it is empty.
   std::string Encode() const;
@@ -62,6 +67,7 @@ class Roll {
     std::shared_ptr<const Portrait> portrait = std::make_shared<Portrait>();
   };
 
+  void AddSilent(Window window, std::vector<StreamId>& streams) const;
   void ExcuseRelieved(std::vector<Absentee>& absentees) const;
   void Forget(Window now);
 

@@ -17,6 +17,7 @@ Share Share::Decode(std::string_view bytes) {
                         &share.calls, &share.open_calls}) {
     *section = in.String();
   }
+  if (!in.done()) share.unanswered = in.String();
   return share;
 }
 
@@ -26,8 +27,12 @@ StreamId Share::Attendant() const {
 
 Splitter::Splitter(const HostWindow& host, size_t linkers) : host_(host), sections_(linkers) {
   for (const Endpoint& server : host.servers) servers_.push_back(ServerKey(server));
-  for (const Dialled& dialled : host.dialled) {
-    To(dialled.connection).probes.Fixed(Probe{dialled.connection, ServerKey(dialled.server)});
+  for (const auto& [connection, server] : host.dialled) {
+    if (connection == 0) {
+      unanswered_.Fixed(Unanswered{ServerKey(server), GuiseOf("", server, kAnyPort)});
+    } else {
+      To(connection).probes.Fixed(Probe{connection, ServerKey(server)});
+    }
   }
   for (WireReader in(host.uses); !in.done();) {
     const ConnectionUse use = ConnectionUse::Decode(in);
@@ -62,6 +67,7 @@ std::string Splitter::Finish(StreamId stream, size_t linker) const {
   const auto& [uses, specimens, probes, calls, open_calls] = sections_[linker];
   for (const WireWriter* section : {&uses, &specimens, &probes, &calls, &open_calls})
     out.String(section->view());
+  if (unanswered_.size() > 0) out.String(unanswered_.view());
   return out.Take();
 }
 

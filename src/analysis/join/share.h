@@ -18,6 +18,12 @@ struct Probe {
   uint64_t server = 0;  // ServerKey
 };
 
+// A server that left a call unanswered.
+struct Unanswered {
+  uint64_t server = 0;   // ServerKey
+  uint64_t address = 0;  // Its guise, with any port.
+};
+
 // In a lot's bundles, a hop's tag says whether it is open, and how many ids are unused before it.
 // Ids count from 1.
 struct LotTag {
@@ -43,6 +49,7 @@ struct Share {
   std::string_view probes;        // For WireReader::Fixed<Probe>.
   std::string_view calls;         // For CallRange::Decode.
   std::string_view open_calls;    // Likewise.
+  std::string_view unanswered;    // For WireReader::Fixed<Unanswered>. Every linker gets them all.
 
   // Throws Error.
   static Share Decode(std::string_view bytes);
@@ -77,6 +84,7 @@ class Splitter {
   const HostWindow& host_;
   std::vector<Sections> sections_;
   std::vector<uint64_t> servers_;
+  WireWriter unanswered_;
 };
 
 }  // namespace stitch::join

@@ -10,6 +10,16 @@ bool TracedServers::Add(SeenServer server) {
   return by_stream_.emplace(served, server.window).second;
 }
 
+bool TracedServers::Has(uint64_t key) const {
+  const auto seen = seen_.lower_bound({key, INT64_MIN});
+  return seen != seen_.end() && seen->first == key;
+}
+
+bool TracedServers::Has(uint64_t key, Window window) const {
+  const auto seen = seen_.lower_bound({key, window - kHorizonWindows});
+  return seen != seen_.end() && seen->first == key && seen->second <= window;
+}
+
 std::vector<uint64_t> TracedServers::AllOf(Window window, Window visible) const {
   std::vector<uint64_t> keys;
   for (const auto& [key, seen] : seen_) {

@@ -10,6 +10,10 @@
 
 namespace stitch::join {
 
+// Stands for a server that is traced as far as its unanswered calls go. It may be cut off, so its
+// host's silence about it is no denial.
+inline uint64_t WhileUnanswered(uint64_t server) { return Mix(server); }
+
 // The endpoints at which traced hosts received requests within the horizon, and the addresses that
 // were translated to them. A call to one of them that finds no callee has lost it; a call to any
 // other went to an untraced peer.
@@ -19,6 +23,9 @@ class TracedServers {
   bool Add(SeenServer server);
   // By any stream.
   bool SeenIn(SeenServer server) const { return seen_.contains({server.key, server.window}); }
+  // At any time, or within the horizon of `window`.
+  bool Has(uint64_t key) const;
+  bool Has(uint64_t key, Window window) const;
 
   // In order, the keys for a request of `window`, which reads the records up to `visible`.
   std::vector<uint64_t> AllOf(Window window, Window visible) const;

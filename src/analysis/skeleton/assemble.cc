@@ -2,6 +2,7 @@
 
 #include "analysis/graph/doubts.h"
 #include "analysis/join/group.h"
+#include "analysis/join/traced_servers.h"
 #include "base/core/error.h"
 #include "base/core/give_way.h"
 
@@ -32,12 +33,7 @@ class Assembler {
     tree.origin = OriginOf(index, request.nodes[0].hop);
     if (tree.origin != Origin::kOutside) findings_.origins.emplace_back(index, tree.origin);
     blamer_.ForEachWithoutCallee([&](join::CallRef ref, const Hop& caller, const Call& call) {
-      const auto is_traced = [&](uint64_t key) {
-        return std::ranges::binary_search(task_.servers, key);
-      };
-      if (!is_traced(ServerKey(AsKnownTo(caller.host, call.server))) &&
-          !is_traced(GuiseOf(caller.host, call.server, kAnyPort)))
-        return;
+      if (!MayBeTraced(caller, call)) return;
       tree.lost.push_back(ref);
       findings_.unserved.push_back({index, ref});
     });
@@ -50,6 +46,16 @@ class Assembler {
     if (task_.alike.empty()) return group_.Add(index, request, tree, piece_);
     group_.Add(index, request, tree, piece_, task_.alike[index]);
     findings_.weights.push_back(1 + task_.alike[index].size());
+  }
+
+  bool MayBeTraced(const Hop& caller, const Call& call) const {
+    const auto is_traced = [&](uint64_t key) {
+      return std::ranges::binary_search(task_.servers, key);
+    };
+    const uint64_t server = ServerKey(AsKnownTo(caller.host, call.server));
+    return is_traced(server) || is_traced(GuiseOf(caller.host, call.server, kAnyPort)) ||
+           (!call.answered && is_traced(join::WhileUnanswered(server))) ||
+           (task_.untraced && !std::ranges::binary_search(*task_.untraced, server));
   }
 
   Origin OriginOf(uint32_t index, const Hop& root) const {

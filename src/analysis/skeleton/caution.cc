@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "analysis/join/seam.h"
-#include "analysis/join/tree.h"
 
 namespace stitch::linking {
 
@@ -12,21 +11,27 @@ Doubter::Doubter(Caution& caution, const join::Origins& origins)
   for (const Caution::Unread& unread : caution.unread) {
     if (unread.windows.empty()) continue;
     by_stream_[unread.stream] = &unread;
-    if (unread.stranger) strangers_.push_back(&unread);
     for (const Guise guise : unread.guises) by_guise_[guise].push_back(&unread);
   }
 }
 
 bool Doubter::Doubts(const Skeleton& root, join::Lot lot, bool proven) {
-  if (proven) return false;
-  // No later link will know more, so this doubt is final.
-  if (lot.stream == join::kMissedStream && LooksTraced(root)) return true;
-  if (MayLackCaller(root, lot.stream)) return true;
-  if (caution_.carried_from != 0 && WindowOf(root.start) < caution_.carried_from &&
-      LooksTraced(root))
-    return true;
-  if (std::exchange(last_entered_, lot.stream) != lot.stream) caution_.entered.insert(lot.stream);
+  const Window began = WindowOf(root.start);
+  if (!proven) {
+    // No later link will know more, so this doubt is final.
+    if (lot.stream == join::kMissedStream && LooksTraced(root)) return true;
+    if (MayLackCaller(root, lot.stream)) return true;
+    if (caution_.carried_from != 0 && began < caution_.carried_from && LooksTraced(root))
+      return true;
+  }
+  if (!proven && !LacksNothing(began)) return false;
+  absl::btree_set<Guise>& met = caution_.clients_met[lot.stream];
+  if (met.size() < Caution::kMostClients) met.insert(root.guises[1]);
   return false;
+}
+
+bool Doubter::LacksNothing(Window window) const {
+  return by_stream_.empty() && caution_.carried_from == 0 && window >= caution_.wary_before;
 }
 
 void Doubter::AddUnreadServers(Window window, std::vector<uint64_t>& servers) {
@@ -42,21 +47,16 @@ void Doubter::AddUnreadServers(Window window, std::vector<uint64_t>& servers) {
   servers.erase(std::ranges::unique(servers).begin(), servers.end());
 }
 
-// One hop of each order is sample enough.
-void Doubter::NoteCalled(const Plan& plan) {
-  const auto is_callee = [](uint32_t tag) {
-    return tag == join::TagOf(tag / 3, join::Role::kCallee);
-  };
-  for (const Task& task : plan) {
-    for (const Order& order : task.orders) {
-      if (!order.of_requests.empty() && is_callee(order.of_requests[0].tag))
-        caution_.called.insert(order.lot.stream);
-    }
-  }
+std::optional<std::vector<uint64_t>> Doubter::Untraced() const {
+  if (caution_.wary_before == INT64_MIN && caution_.carried_from == 0) return std::nullopt;
+  return caution_.servers;
+}
+
+void Doubter::NoteUntraced(const join::SeenServer& server) {
+  if (LacksNothing(server.window)) caution_.servers_met.emplace(server.stream, server.key);
 }
 
 bool Doubter::MayLackCaller(const Skeleton& root, StreamId stream) {
-  if (by_stream_.empty()) return false;
   const Window began = WindowOf(root.start);
   const auto has_call = [&](WindowRange windows) {
     return windows.begin - kSkewWindows <= began && began < windows.end + kSkewWindows;
@@ -72,11 +72,10 @@ bool Doubter::MayLackCaller(const Skeleton& root, StreamId stream) {
   const auto own = by_stream_.find(stream);
   if (own != by_stream_.end() && began < own->second->windows.back().end && LooksTraced(root))
     return true;
-  if (!caution_.strangers_callees.contains(stream)) return false;
-  // Earlier roots count too, or its callees would become entrances while it starts.
-  return std::ranges::any_of(strangers_, [&](const Caution::Unread* one) {
-    return began < one->windows.back().end + kSkewWindows;
-  });
+  if (began >= caution_.wary_before) return false;
+  const bool next_door = root.guises[0] == root.guises[1];
+  if (next_door ? caution_.apart.contains(stream) : caution_.by_addresses) return false;
+  return !caution_.open.contains(stream) && !caution_.clients.contains(root.guises[1]);
 }
 
 bool Doubter::LooksTraced(const Skeleton& root) {

@@ -70,7 +70,9 @@ Plan Linker::Finish(std::span<const Bytes> letters, Excerpts& borrowed, Caution&
              {window, run.Visible(window), matcher_.servers(), suspects[window], doubter},
              {options_.task_bytes, hands, options_.preview}, plan);
   }
-  doubter.NoteCalled(plan);
+  for (const join::SeenServer& server : matcher_.TakeUnserved()) {
+    if (!matcher_.servers().Has(server.key)) doubter.NoteUntraced(server);
+  }
   gatherer_.reset();
   frontier_ = run.windows.end;
   matcher_.Close(run);

@@ -93,21 +93,63 @@ TEST(Linker, AHopThatAnUpgradeBringsLateIsNotFromOutsideIfItLooksLikeACallee) {
   EXPECT_EQ(origin_of(20, kFromGateway), Origin::kOutside);
 }
 
-TEST(Linker, AmongStrangersOnlyAHostThatHasBeenEnteredHasRequestsFromOutside) {
-  Linker linker;
-  linker.Add(Pushed({0, 10}, kGateway));
-  linker.Begin({0, 1}, false);
-  Excerpts none;
+TEST(Linker, WhileAHostIsUnreadOnlyClientsThatWereMetBeforeAreFromOutside) {
+  constexpr Endpoint kKnown{{8}, 40'000}, kNew{{9}, 40'000}, kNextDoor{.port = 40'000};
+  const auto link = [](const Endpoint& client, Caution& caution) {
+    HopBuilder hop("store", {9});
+    hop.hop().client = client;
+    Linker linker;
+    linker.Add(Pushed({0, 20}, WindowWith(hop)));
+    linker.Begin({0, 1}, false);
+    Excerpts none;
+    const Task task = linker.Finish({}, none, caution).at(0);
+    return task.origins.empty() ? Origin::kOutside : task.origins[0].second;
+  };
+  const auto origin_of = [&](const Endpoint& client, Caution caution) {
+    caution.wary_before = 7;
+    const Origin origin = link(client, caution);
+    EXPECT_THAT(caution.clients_met, IsEmpty());
+    return origin;
+  };
   Caution calm;
-  linker.Finish({}, none, calm);
-  EXPECT_THAT(calm.entered, ElementsAre(10));
-  linker.Add(Pushed({5, 10}, WindowWith(HopBuilder("gateway", {8}))));
-  linker.Add(Pushed({5, 20}, WindowWith(HopBuilder("store", {9}))));
-  linker.Begin({1, 6}, false);
-  Caution caution{.unread = {{.windows = {{1, 7}}, .stranger = true}}, .strangers_callees = {20}};
-  const Task task = linker.Finish({}, none, caution).at(0);
-  EXPECT_EQ(task.requests, 2);
-  EXPECT_THAT(task.origins, ElementsAre(std::pair(1, Origin::kUnknown)));
+  EXPECT_EQ(link(kKnown, calm), Origin::kOutside);
+  const Guise known = GuiseOf("", kKnown, kAnyPort);
+  EXPECT_THAT(calm.clients_met[20], ElementsAre(known));
+  EXPECT_EQ(origin_of(kKnown, {.clients = {known}}), Origin::kOutside);
+  EXPECT_EQ(origin_of(kNew, {.clients = {known}}), Origin::kUnknown);
+  EXPECT_EQ(origin_of(kNew, {.open = {20}}), Origin::kOutside);
+  EXPECT_EQ(origin_of(kNew, {.apart = {20}}), Origin::kUnknown);
+  EXPECT_EQ(origin_of(kNextDoor, {.apart = {20}}), Origin::kOutside);
+  EXPECT_EQ(origin_of(kNew, {.by_addresses = true}), Origin::kOutside);
+  EXPECT_EQ(origin_of(kNextDoor, {.by_addresses = true}), Origin::kUnknown);
+  const Caution::Unread there{.windows = {{0, 7}}, .guises = {known}};
+  EXPECT_EQ(origin_of(kKnown, {.unread = {there}, .clients = {known}, .open = {20}}),
+            Origin::kUnknown);
+}
+
+TEST(Linker, WhileAHostIsUnreadOnlyServersThatWereMetBeforeAreExternal) {
+  const auto kind_of_call = [](Caution& caution) {
+    Linker linker;
+    linker.Add(Pushed({0, 10}, kGateway));
+    linker.Begin({0, 1}, false);
+    Excerpts none;
+    const Task task = linker.Finish({}, none, caution).at(0);
+    Stocks stocks;
+    stocks.Add({0, 10}, Stock(kGateway));
+    std::set<Kind> kinds;
+    ForEachRequest(Assemble(task, stocks.Supply(OrdersOf(task))).slow_graphs.view(),
+                   [&](const Request& request) {
+                     for (const Step& step : request.path) kinds.insert(step.kind);
+                   });
+    return kinds.contains(Kind::kExternal) ? Kind::kExternal : Kind::kUnknown;
+  };
+  Caution calm;
+  EXPECT_EQ(kind_of_call(calm), Kind::kExternal);
+  ASSERT_EQ(calm.servers_met.size(), 2);
+  Caution wary{.wary_before = 7};
+  EXPECT_EQ(kind_of_call(wary), Kind::kUnknown);
+  for (const auto& [stream, server] : calm.servers_met) wary.servers.push_back(server);
+  EXPECT_EQ(kind_of_call(wary), Kind::kExternal);
 }
 
 TEST(Preview, CountsEveryRequestAndStoresASampleWhoseWeightsAddUp) {
@@ -305,7 +347,7 @@ TEST(Linker, OneAndSeveralAgreeOnTangledRecords) {
     }
   }
   // It pins every request, so only a new rule may change it.
-  if (first == 0) EXPECT_EQ(sum, 0x49f59aa869f25e65U);
+  if (first == 0) EXPECT_EQ(sum, 0xa9f5436b9993fa33U);
   EXPECT_GT(requests, 10'000);
   EXPECT_GT(followed, 500);
 }

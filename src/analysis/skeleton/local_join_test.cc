@@ -121,6 +121,53 @@ TEST_P(Heirs, ThatDieBeforeTheirFirstHopLeaveTheirServersTraced) {
   EXPECT_EQ(Settle().back().ends_with("external=20"), !dies);
 }
 
+// It leaves its watch open, or has made calls and attends each window.
+TEST_F(JoinTest, AServerWhoseHostIsSilentStaysTracedUntilThatHostDeniesIt) {
+  constexpr Window kHours = WindowOf(2 * 3600 * kSecond);
+  for (const StreamId stream : {1, 2}) {
+    const Window first = 4 * stream;
+    const TimeSpan watch{0, stream == 1 ? TimeSpan::kOpenEnd : StartOf(first + 1)};
+    writers_[first].SetAttendance(
+        {.stream = stream, .watches = {watch}, .portrait = {{{{TracedName(stream), first}}}}});
+    Add(first, HopBuilder("db", {stream, 0}).Spend(Kind::kCpu, 5));
+  }
+  Notice({0, kHours + 400}, {9, 0});  // Another host goes on.
+  for (Window window = kHours + 2; window < kHours + 400; ++window)
+    writers_[window].SetAttendance({.stream = 1, .watches = {{0}}});
+  const auto call = [&](Window window, uint64_t server) {
+    Add(window, HopBuilder("web", {7, uint32_t(window)}).Call({server, 100}, 20));
+  };
+  call(300, 1), call(kHours, 1), call(kHours + 1, 2), call(kHours + 300, 1);
+  EXPECT_THAT(Settle(), ElementsAre("4: db.cpu=5", "8: db.cpu=5", "300: web.unknown=20 incomplete",
+                                    "14400: web.unknown=20 incomplete",
+                                    "14401: web.unknown=20 incomplete", "14700: web.external=20"));
+}
+
+// Its host attends all the while. The second server has been idle for long when it is cut off.
+TEST_F(JoinTest, AnUnansweredConnectToATracedServerIsNotExternal) {
+  constexpr Endpoint kBusy{{2}, 80}, kIdle{{3}, 80}, kUntraced{{4}, 80};
+  for (Window window = 0; window < 340; ++window) {
+    writers_[window].SetAttendance(
+        {.stream = 1, .watches = {{0}}, .portrait = {{{}, {GuiseOf("", kIdle, kAnyPort)}}}});
+  }
+  HopBuilder served("db", {1, 0});
+  served.Spend(Kind::kCpu, 5).hop().server = kBusy;
+  Add(0, served);
+  const auto connect = [&](Window window, const Endpoint& server) {
+    HopBuilder caller("web", {7, uint32_t(window)});
+    Call& call = caller.Call({}, 20, 0, false).hop().calls[0];
+    call.server = server;
+    call.outcome = Outcome::kRefused;
+    call.reason = Reason::kNoAnswer;
+    Add(window, caller);
+  };
+  for (const Window window : {100, 200, 300}) connect(window, kBusy);
+  connect(301, kIdle), connect(302, kUntraced);
+  EXPECT_THAT(Settle(),
+              ElementsAre("0: db.cpu=5", "100: web.unknown=20", "200: web.unknown=20",
+                          "300: web.unknown=20", "301: web.unknown=20", "302: web.external=20"));
+}
+
 constexpr uint64_t kThroughFirewall = 7ULL << 32 | kByAddresses;
 
 TEST_F(JoinTest, ASlowRequestKeepsItsCalleeWhenTheirAddressesAreUsedAgain) {
@@ -378,7 +425,7 @@ TEST_F(JoinTest, CalleeThatEndsPastTheHorizonIsNoRoot) {
 TEST_F(JoinTest, ACalleeThatLiesUnreadForAQuarterOfAnHourIsNoRoot) {
   Stall(1, 7, 15 * kHorizonWindows);
   const std::vector<std::string> requests = Settle();
-  KnownBug("its call is forgotten", [&] { EXPECT_EQ(requests.size(), 1); });
+  EXPECT_EQ(requests.size(), 1);
 }
 
 TEST_F(JoinTest, ACallIsForgottenAtTheHorizonOnceItsCalleeHasEnded) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -52,6 +53,8 @@ struct Task {
   std::vector<std::pair<uint32_t, Origin>> origins;  // Of those that are not from outside.
   // In order, the ServerKey of each traced server. A call to one that has no callee has lost it.
   std::vector<uint64_t> servers;
+  // If a host is unread: in order, the only servers that are known not to be traced.
+  std::optional<std::vector<uint64_t>> untraced;
   std::vector<Order> orders;  // By lot.
   bool preview = false;       // Then `events` has no checksum.
   // If its requests are a sample: for each, the latencies of the others that it stands for.

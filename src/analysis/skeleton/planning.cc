@@ -158,7 +158,10 @@ void AddTasks(Gathering gathering, const Surroundings& surroundings, const TaskR
   for (const Member& root : roots) {
     Place& place = places[root.request];
     Task& task = plan[place.task = tasks.TaskWithRoom()];
-    if (task.requests == 0) task.servers = servers;
+    if (task.requests == 0) {
+      task.servers = servers;
+      task.untraced = surroundings.doubter.Untraced();
+    }
     place.index = task.requests++;
     task.bytes += place.bytes;
     task.events += gathering.events[root.request];

@@ -24,6 +24,17 @@ void GetPicks(WireReader& in, std::vector<Order::Pick>& picks) {
   }
 }
 
+void PutServers(std::span<const uint64_t> servers, WireWriter& out) {
+  out.Varint(servers.size());
+  for (const uint64_t server : servers) out.Fixed(server);
+}
+
+std::vector<uint64_t> GetServers(WireReader& in) {
+  std::vector<uint64_t> servers(in.Count());
+  for (uint64_t& server : servers) server = in.Fixed<uint64_t>();
+  return servers;
+}
+
 }  // namespace
 
 void EncodeTask(const Task& task, WireWriter& out) {
@@ -37,8 +48,9 @@ void EncodeTask(const Task& task, WireWriter& out) {
     out.Varint(request);
     out.Fixed(origin);
   }
-  out.Varint(task.servers.size());
-  for (const uint64_t server : task.servers) out.Fixed(server);
+  PutServers(task.servers, out);
+  out.Varint(task.untraced.has_value());
+  if (task.untraced) PutServers(*task.untraced, out);
   out.Varint(task.orders.size());
   for (const Order& order : task.orders) {
     EncodeLot(order.lot, out);
@@ -64,8 +76,8 @@ Task DecodeTask(WireReader& in) {
     origin = in.Fixed<Origin>();
     if (static_cast<size_t>(origin) >= kOriginNames.size()) throw Error("a task is malformed");
   }
-  task.servers.resize(in.Count());
-  for (uint64_t& server : task.servers) server = in.Fixed<uint64_t>();
+  task.servers = GetServers(in);
+  if (in.Varint() != 0) task.untraced = GetServers(in);
   task.orders.resize(in.Count());
   for (Order& order : task.orders) {
     order.lot = DecodeLot(in);

@@ -10,7 +10,8 @@
 namespace stitch::slice {
 namespace {
 
-constexpr size_t kMaxEntries = 4096;
+// One address may call every port. Past that, a guise that is forgotten is known by its address.
+constexpr size_t kMaxGuises = 1 << 16;
 // Up to the first, a connection may be listed once for each use. The second is more connections
 // than a host can use in a window.
 constexpr size_t kManyCalls = 1 << 17;
@@ -24,15 +25,14 @@ TracedName NameOf(uint64_t host, uint32_t pid) { return Mix(host, pid) | 1; }
 
 }  // namespace
 
-bool Contacts::Recent::Note(uint32_t key, Window now) {
+bool Contacts::Recent::Note(uint32_t key, Window now, size_t most) {
   const auto at = std::ranges::lower_bound(entries, key, {}, &Entry::key);
   if (at != entries.end() && at->key == key) {
     at->last = now;
     return false;
   }
   entries.insert(at, {key, now, now});
-  if (entries.size() > kMaxEntries)
-    entries.erase(std::ranges::min_element(entries, {}, &Entry::last));
+  if (entries.size() > most) entries.erase(std::ranges::min_element(entries, {}, &Entry::last));
   return true;
 }
 
@@ -89,7 +89,7 @@ void Contacts::NoteCall(const ObjectInfo& socket, const ThreadInfo& thread, Nano
 Guise Contacts::NoteServersCall(const Used& call, TracedName process) {
   const Guise guise = GuiseOf(host_, call.local, call.remote);
   names_.Note(process, call.window);
-  if (guises_.Note(guise, call.window) && !IsLocal(call.local))
+  if (guises_.Note(guise, call.window, kMaxGuises) && !IsLocal(call.local))
     addresses_.Note(GuiseOf(host_, call.local, kAnyPort), call.window);
   return guise;
 }

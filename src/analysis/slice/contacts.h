@@ -57,7 +57,7 @@ class Contacts {
     };
 
     // Returns whether it is new.
-    bool Note(uint32_t key, Window now);
+    bool Note(uint32_t key, Window now, size_t most = 4096);
     bool Has(uint32_t key) const;
 
     std::vector<Entry> entries;  // By key.

@@ -93,7 +93,7 @@ TEST_F(Contacts, AClientIsToldHoweverOftenOthersWereUsedInItsWindow) {
 TEST_F(Contacts, AServerThatCallsThousandsOfPortsHasAllItsGuises) {
   for (uint16_t port = 9000; port < 14000; ++port) trace.Write(thread, trace.Outbound(port, 7));
   const Told told(trace.Slice());
-  KnownBug("4,096 are kept", [&] { EXPECT_GT(told.guises.size(), 5000); });
+  EXPECT_GT(told.guises.size(), 5000);
 }
 
 TEST_F(Contacts, AHopIsToldInEachWindowThatItOutlasts) {

@@ -345,6 +345,8 @@ class Admission {
     } else if (stream.has_origin()) {
       Inherit(request, stream, tenure);
     }
+    if (!Inherits(request, stream.stream()) && request.addresses_size() <= kMaxAddresses)
+      *tenure.mutable_addresses() = request.addresses();
     BeginBehindSeal(seal_, tenure);
     tenure.set_version(tenure.origin().version());
     placement_.PlaceNew(tenure);

@@ -89,6 +89,7 @@ void KeepInSight(pb::Tenure tenure, Nanos now, pb::ControlState& state) {
   } else {
     tenure.clear_origin();
   }
+  tenure.clear_addresses();
   tenure.clear_gaps();
   tenure.clear_holders();
   tenure.clear_owner();

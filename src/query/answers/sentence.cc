@@ -102,6 +102,7 @@ std::string What(const Cause& cause) {
   if (owner.kind == Kind::kNetwork) return "waiting for their request or reply to leave";
   if (owner.kind == Kind::kUnknown && !owner.label.empty()) {
     const std::string peer = PeerText(owner.label, cause.server);
+    if (owner.reason == Reason::kNoAnswer) return fmt::format("waiting for {}", peer);
     return cause.open_hops > 0 && cause.server.tier.empty()
                ? fmt::format("waiting for {}, which has not answered", peer)
                : fmt::format("waiting for {}, with no known cause", peer);

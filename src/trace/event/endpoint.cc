@@ -34,6 +34,8 @@ Endpoint AsKnownTo(std::string_view host, const Endpoint& endpoint) {
   return IsLocal(endpoint) ? Named(HashBytes(host, HashOf(endpoint)), endpoint.port) : endpoint;
 }
 
+uint32_t AddressHash(const Endpoint& endpoint) { return HashOf({endpoint.address}); }
+
 std::string EndpointText(const Endpoint& endpoint) {
   if (IsUnix(endpoint)) return "unix";
   const auto& address = endpoint.address;

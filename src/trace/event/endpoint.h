@@ -34,6 +34,9 @@ bool IsLocal(const Endpoint& endpoint);
 // The same endpoint, unless it is local. Then it is one that no other host has.
 Endpoint AsKnownTo(std::string_view host, const Endpoint& endpoint);
 
+// Of an address that is not local, whatever its port.
+uint32_t AddressHash(const Endpoint& endpoint);
+
 // "10.0.0.1:80" or "[::1]:80"; "unix" for a Unix socket.
 std::string EndpointText(const Endpoint& endpoint);
 

@@ -29,6 +29,7 @@ inline constexpr std::string_view kRawMethod = "peer.raw";
 inline constexpr size_t kMaxStreamsInACall = 10000;
 inline constexpr int kMaxReceipts = 16;        // In one call.
 inline constexpr int kMaxScopeHashes = 128;    // In an Origin.
+inline constexpr int kMaxAddresses = 256;      // In an OpenRequest.
 inline constexpr size_t kMaxCredit = 3 << 20;  // No append is larger.
 inline constexpr uint64_t kMaxSequence = uint64_t{1} << 60;
 inline constexpr Nanos kMaxClockLead = 10 * kSecond;

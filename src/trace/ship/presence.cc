@@ -202,6 +202,7 @@ Presence::Presence(const Traced& traced)
   origin_.set_run(run);
   origin_.set_started(SteadyClock());
   DescribeScope(traced, origin_);
+  if (addresses_.size() > kMaxAddresses) addresses_.clear();
 }
 
 uint64_t Presence::clock() const {
@@ -210,6 +211,7 @@ uint64_t Presence::clock() const {
 
 void Presence::Introduce(pb::OpenRequest& request) const {
   *request.mutable_origin() = origin_;
+  request.mutable_addresses()->Assign(addresses_.begin(), addresses_.end());
   pb::Census census;
   census.set_taken_at(SteadyClock());
   census.add_runs(origin_.run());

@@ -10,6 +10,7 @@
 
 #include "base/core/descriptor.h"
 #include "trace/protocol/ingest.pb.h"
+#include "trace/ship/addresses.h"
 
 namespace stitch {
 
@@ -29,7 +30,7 @@ class Presence {
   // Make it after any fork whose child may outlive this process without an exec. Throws Error.
   explicit Presence(const Traced& traced);
 
-  // Sets the call's origin, and takes a census.
+  // Sets the call's origin and addresses, and takes a census.
   void Introduce(pb::OpenRequest& request) const;
   // Equal for processes whose monotonic clocks are the same.
   uint64_t clock() const;
@@ -37,6 +38,7 @@ class Presence {
  private:
   Descriptor shared_file_;
   pb::Origin origin_;
+  std::set<uint32_t> addresses_ = HashesOfAddresses();
 };
 
 }  // namespace stitch

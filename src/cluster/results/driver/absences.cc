@@ -13,6 +13,8 @@ namespace stitch::results {
 namespace {
 
 constexpr int kMostStopped = 5000;
+// A host that is given up is named as missing for so long.
+constexpr Window kLongestAbsence = WindowOf(3600 * kSecond);
 
 wire::Absence& Add(const pb::Tenure& tenure, WindowRange windows, AbsenceList& absences) {
   wire::Absence& absence = *absences.Add();
@@ -33,7 +35,7 @@ void Begin(const pb::Tenure& tenure, Window sealed_before, Window now, AbsenceLi
   WindowRange windows{WindowOf(tenure.end().progress()), now};
   // The other endings come from a collector that is there again.
   if (tenure.ending() == pb::SILENT || tenure.ending() == pb::RETIRED) {
-    windows.end += join::kLongestAbsence;
+    windows.end += kLongestAbsence;
   }
   if (tenure.left_at() != 0 && tenure.succeeded_at() != 0) {
     windows.end = std::min(windows.end, WindowOf(tenure.succeeded_at()) + 1);
@@ -116,7 +118,7 @@ void NoteGaps(const pb::ControlState& state, Window sealed_before, AbsenceList& 
       absence->set_gap(gap.opened_in());
       if (absence->windows().end() <= sealed_before) continue;
       const Window untraced_from =
-          IsGivenUp(tenure) ? WindowOf(tenure.given_up_at()) + join::kLongestAbsence : kEndOfTime;
+          IsGivenUp(tenure) ? WindowOf(tenure.given_up_at()) + kLongestAbsence : kEndOfTime;
       absence->mutable_windows()->set_end(
           std::max(std::min(gap.end(), untraced_from), sealed_before));
     }

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "analysis/join/roll.h"
+#include "analysis/skeleton/caution.h"
 #include "base/core/error.h"
 #include "base/core/version.h"
 
@@ -17,23 +18,31 @@ constexpr size_t kMostWrites = 100;
 constexpr size_t kMostWriteBytes = 256 << 10;
 constexpr Nanos kRetryDelay = 500 * kMillisecond;
 constexpr Nanos kForgetPeriod = 60 * kSecond;
-// The meta store is told only the hour.
-constexpr Window kEntranceWindows = WindowOf(2 * 3600 * kSecond);
 
 std::string Encode(const Album::Page& page) {
   WireWriter out;
   out.Fixed(kVersion);
   page.looks.Encode(out);
-  out.Signed(page.entered);
-  out.Fixed<uint8_t>(page.called);
+  out.Fixed<uint8_t>(page.open);
+  out.Varint(page.clients.size());
+  for (const Guise client : page.clients) out.Fixed(client);
+  out.Varint(page.untraced.size());
+  for (const uint64_t server : page.untraced) out.Fixed(server);
   for (const uint64_t server : page.servers) out.Fixed(server);
   return out.Take();
 }
 
 Album::Page Decode(std::string_view bytes) {
   WireReader in(bytes);
-  ReadVersion(in, 1, kVersion, "a stream's looks");
-  Album::Page page{join::Looks::Decode(in), in.Signed(), in.Fixed<uint8_t>() != 0};
+  const uint8_t version = ReadVersion(in, 1, kVersion, "a stream's looks");
+  Album::Page page{join::Looks::Decode(in)};
+  // It told only whether the stream had taken any request from outside.
+  page.open = version == 1 ? in.Signed() != 0 : in.Fixed<uint8_t>() != 0;
+  if (version == 1) return page;
+  page.clients.resize(in.Count());
+  for (Guise& client : page.clients) client = in.Fixed<Guise>();
+  page.untraced.resize(in.Count());
+  for (uint64_t& server : page.untraced) server = in.Fixed<uint64_t>();
   while (!in.done()) page.servers.push_back(in.Fixed<uint64_t>());
   return page;
 }
@@ -46,11 +55,16 @@ bool AddServer(uint64_t key, std::vector<uint64_t>& servers) {
   return true;
 }
 
-}  // namespace
-
-bool Album::Page::IsEntrance(Window now) const {
-  return entered != 0 && entered >= now - kEntranceWindows;
+// False if it is no news.
+bool AddClient(Guise client, Album::Page& page) {
+  if (page.open || std::ranges::count(page.clients, client) > 0) return false;
+  page.clients.push_back(client);
+  page.open = page.clients.size() == linking::Caution::kMostClients;
+  if (page.open) page.clients.clear();
+  return true;
 }
+
+}  // namespace
 
 std::string Album::Prefix() const {
   return fmt::format("stitch/looks/{:016x}/", view_.state().cluster());
@@ -121,7 +135,10 @@ void Album::Forget() {
 
 bool Album::Merge(Page told) {
   const auto [place, added] = pages_.try_emplace(told.looks.stream, Page{{told.looks.stream}});
-  auto& [looks, entered, called, servers] = place->second;
+  auto& [looks, open, clients, untraced, servers] = place->second;
+  open |= told.open;
+  for (const Guise client : told.clients) AddClient(client, place->second);
+  for (const uint64_t server : told.untraced) AddServer(server, untraced);
   for (const uint64_t server : told.servers) AddServer(server, servers);
   Portrait& known = looks.portrait;
   auto& [names, guises] = told.looks.portrait;
@@ -139,8 +156,6 @@ bool Album::Merge(Page told) {
   known = std::move(told.looks.portrait);
   looks.heard = std::max(looks.heard, told.looks.heard);
   looks.gone |= told.looks.gone;
-  called |= told.called;
-  entered = std::max(entered, told.entered);
   return changed;
 }
 
@@ -152,15 +167,16 @@ void Album::Add(std::string_view looks) {
   }
 }
 
-void Album::NoteEntered(StreamId stream, Window window) {
-  Window& entered = pages_.try_emplace(stream, Page{{stream}}).first->second.entered;
-  if (join::HourOf(window) > join::HourOf(entered)) unwritten_.insert(stream);
-  entered = std::max(entered, window);
+void Album::NoteClient(StreamId stream, Guise client) {
+  Page& page = pages_.try_emplace(stream, Page{{stream}}).first->second;
+  if (AddClient(client, page)) unwritten_.insert(stream);
 }
 
-void Album::NoteCalled(StreamId stream) {
+void Album::NoteUntraced(StreamId stream, uint64_t key) {
   Page& page = pages_.try_emplace(stream, Page{{stream}}).first->second;
-  if (!std::exchange(page.called, true)) unwritten_.insert(stream);
+  // A host that calls ever new servers is not written at each step.
+  const bool full = page.untraced.size() == kMostServers;
+  if (AddServer(key, page.untraced) && !full) unwritten_.insert(stream);
 }
 
 void Album::NoteServer(StreamId stream, uint64_t key) {

@@ -1,4 +1,4 @@
-// What each stream's calls look like, and which streams take requests from outside. Every join adds
+// What each stream's calls look like, and which of its peers are not traced. Every join adds
 // what it reads, and the meta store keeps the sum. So a join that lacks a host knows whose calls it
 // misses, whichever windows it has read itself, and whichever disks are away.
 //
@@ -19,12 +19,12 @@ class Album {
  public:
   struct Page {
     bool MayCall() const { return !looks.gone && HasCalled(looks.portrait); }
-    bool IsEntrance(Window now) const;
 
     join::Looks looks;
-    Window entered = 0;             // When it last took a request from outside.
-    bool called = false;            // A traced host has been seen to call it.
-    std::vector<uint64_t> servers;  // The keys of its latest ones.
+    bool open = false;               // It takes requests from more clients than are kept.
+    std::vector<Guise> clients;      // Until then, those from outside.
+    std::vector<uint64_t> untraced;  // The keys of the latest such servers that it has called,
+    std::vector<uint64_t> servers;   // and of its own.
   };
 
   Album(Loop& loop, MetaStore& meta, const ClusterView& view)
@@ -37,8 +37,8 @@ class Album {
 
   // Any number of encoded Looks. Throws Error.
   void Add(std::string_view looks);
-  void NoteEntered(StreamId stream, Window window);
-  void NoteCalled(StreamId stream);
+  void NoteClient(StreamId stream, Guise client);
+  void NoteUntraced(StreamId stream, uint64_t key);
   void NoteServer(StreamId stream, uint64_t key);
 
   // Until then it may lack any stream.
@@ -46,6 +46,7 @@ class Album {
   bool stored() const { return unwritten_.empty() && next_write_ == 0; }
   // Null if no join has heard of it.
   const Page* Find(StreamId stream) const;
+  const std::map<StreamId, Page>& pages() const { return pages_; }
   // The encoded Looks of all whose servers make calls.
   std::string Callers() const;
 

@@ -399,7 +399,7 @@ std::optional<Driver::Step> Driver::TakeStored(uint64_t seal) {
   seal_ = seal;
   if (linked_.empty() || linked_.front().unanswered > 0) return std::nullopt;
   Step step = std::move(linked_.front().step);
-  TellAlbum(context_, linked_.front().replies, step.stretch.read_before());
+  TellAlbum(context_, linked_.front().replies);
   linked_.pop_front();
   return step;
 }

@@ -1,6 +1,6 @@
 #include "cluster/results/driver/unread.h"
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
 
@@ -10,46 +10,48 @@
 namespace stitch::results {
 namespace {
 
-// A stranger that has been silent for so long is taken to call only where traced hosts do.
-constexpr Window kStrangerWindows = WindowOf(30 * kSecond);
-
 // No root from `next` on was called in an earlier window.
 Window EarliestCall(Window next) { return next - kHorizonWindows - kSkewWindows; }
 
-// No join has seen it at work, so nobody knows what its calls would look like.
-bool IsStranger(const Album::Page* page) {
-  return page == nullptr ||
-         (!HasCalled(page->looks.portrait) && !page->called && page->entered == 0);
+// Which kernel it runs on, or 0.
+uint64_t BootOf(const pb::Tenure& tenure) { return tenure.origin().boot(); }
+
+// The peers that joins have found to be untraced.
+void AddPeers(const Album& album, const pb::ControlState& state, wire::Caution& caution) {
+  std::set<Guise> clients;
+  std::set<uint64_t> servers;
+  for (const auto& [stream, page] : album.pages()) {
+    clients.insert(page.clients.begin(), page.clients.end());
+    servers.insert(page.untraced.begin(), page.untraced.end());
+  }
+  caution.mutable_clients()->Assign(clients.begin(), clients.end());
+  caution.mutable_servers()->Assign(servers.begin(), servers.end());
+  for (const pb::Tenure& tenure : state.roster()) {
+    const Album::Page* page = album.Find(tenure.stream());
+    if (page != nullptr && page->open) caution.add_open(LotStreamOf(tenure));
+  }
 }
 
 }  // namespace
 
-void TellAlbum(Context& context, std::span<const wire::LinkReply> replies, Window end) {
+void TellAlbum(Context& context, std::span<const wire::LinkReply> replies) {
   Album& album = context.album;
-  absl::flat_hash_set<StreamId> entered;
-  absl::flat_hash_set<StreamId> called;
+  absl::flat_hash_map<StreamId, StreamId> streams;
+  for (const pb::Tenure& tenure : context.view.state().roster())
+    streams[LotStreamOf(tenure)] = tenure.stream();
+  const auto note = [&](const auto& pairs, auto method) {
+    for (int i = 1; i < pairs.size(); i += 2) {
+      const auto stream = streams.find(pairs[i - 1]);
+      if (stream != streams.end()) (album.*method)(stream->second, pairs[i]);
+    }
+  };
   for (const wire::LinkReply& reply : replies) {
     album.Add(reply.looks());
     for (int i = 1; i < reply.served_size(); i += 2)
       album.NoteServer(reply.served(i - 1), reply.served(i));
-    entered.insert(reply.entered().begin(), reply.entered().end());
-    called.insert(reply.called().begin(), reply.called().end());
+    note(reply.clients_met(), &Album::NoteClient);
+    note(reply.servers_met(), &Album::NoteUntraced);
   }
-  for (const pb::Tenure& tenure : context.view.state().roster()) {
-    if (entered.contains(LotStreamOf(tenure))) album.NoteEntered(tenure.stream(), end);
-    if (called.contains(LotStreamOf(tenure))) album.NoteCalled(tenure.stream());
-  }
-}
-
-bool Unread::MayCallAnyone(const pb::Tenure& stranger, Window now) const {
-  const Window first = stranger.first_window();
-  const Progress progress = context_.view.ProgressOf(stranger);
-  const Window silent_since = std::max(first, progress.complete_before);
-  if (!context_.album.read() || now < silent_since + kStrangerWindows) return true;
-  // If it has been missing from the cluster's start, no call to its callees may ever have shown.
-  const Window data_from = context_.catalogs.sealed.data_from();
-  return context_.album.Find(stranger.stream()) == nullptr && progress.received_before == 0 &&
-         (data_from == 0 || first <= data_from + kSkewWindows);
 }
 
 // A stream that is not awaited is missing no more, though its host may go on calling. The roll sees
@@ -63,7 +65,7 @@ std::string Unread::TakeLooks(WindowRange step) {
         (tenure != nullptr && context_.view.ProgressOf(*tenure).complete_before != kEndOfTime))
       continue;
     const Album::Page* page = context_.album.Find(lacked.stream);
-    if (IsStranger(page)) {
+    if (page == nullptr || !HasCalled(page->looks.portrait)) {
       if (tenure != nullptr) lacked.windows += AsInterval(step);
     } else if (page->MayCall()) {
       page->looks.Encode(out);
@@ -83,33 +85,39 @@ wire::Caution Unread::CautionFor(const Lacks& lacks, WindowRange step) {
   caution.set_looks(TakeLooks(step));
   for (auto& [id, lacked] : lacked_) lacked.windows -= AsInterval({0, EarliestCall(now)});
   std::erase_if(lacked_, [](const auto& one) { return one.second.windows.empty(); });
-  bool strangers = false;
-  bool anyone_is_called = false;
+  // A collector that is on its way to the roster may be anywhere.
+  const bool newcomers = step.end > context_.view.FirstAwaitedWindow();
+  if (newcomers) newcomers_before_ = step.end;
+  Window wary_before = newcomers_before_ > EarliestCall(now) ? newcomers_before_ : 0;
+  std::set<uint64_t> boots;
+  if (wary_before != 0) boots.insert(0);
+  bool all_told = wary_before == 0;
   for (const auto& [id, lacked] : lacked_) {
     const pb::Tenure* tenure = FindById(roster, id);
     if (tenure == nullptr) continue;
     wire::Caution::Unread& unread = *caution.add_unread();
     unread.set_stream(LotStreamOf(*tenure));
     for (const Interval run : lacked.windows) *unread.add_windows() = ToWire(AsRange(run));
-    const Album::Page* page = context_.album.Find(tenure->stream());
-    if (page != nullptr) {
+    *unread.mutable_guises() = tenure->addresses();
+    if (const Album::Page* page = context_.album.Find(tenure->stream())) {
       const std::vector<Guise>& guises = page->looks.portrait.guises;
       unread.mutable_servers()->Assign(page->servers.begin(), page->servers.end());
-      unread.mutable_guises()->Assign(guises.begin(), guises.end());
+      unread.mutable_guises()->Add(guises.begin(), guises.end());
     }
-    const bool calls_anyone = MayCallAnyone(*tenure, now);
-    // One that has only served may be making its first call.
-    if (IsStranger(page) || (calls_anyone && !HasCalled(page->looks.portrait))) {
-      unread.set_stranger(strangers = true);
-      anyone_is_called |= calls_anyone;
-    }
+    wary_before = std::max(wary_before, unread.windows().rbegin()->end());
+    boots.insert(BootOf(*tenure));
+    all_told &= !tenure->addresses().empty();
   }
-  if (!strangers) return caution;
+  if (wary_before == 0 && carried_from_ == 0) return caution;
+  AddPeers(context_.album, context_.view.state(), caution);
+  if (wary_before == 0) return caution;
+  caution.set_wary_before(wary_before + kSkewWindows);
+  // A new cluster has met no client, but the addresses that its hosts have told are fresh.
+  caution.set_by_addresses(all_told && context_.album.read() && caution.clients().empty() &&
+                           caution.open().empty());
   for (const pb::Tenure& tenure : roster) {
-    const Album::Page* page = context_.album.Find(tenure.stream());
-    if (page != nullptr && page->IsEntrance(now)) continue;
-    if (anyone_is_called || (page != nullptr && page->called))
-      caution.add_strangers_callees(LotStreamOf(tenure));
+    if (!boots.contains(0) && BootOf(tenure) != 0 && !boots.contains(BootOf(tenure)))
+      caution.add_apart(LotStreamOf(tenure));
   }
   return caution;
 }

@@ -11,9 +11,8 @@
 
 namespace stitch::results {
 
-// Adds what all linkers have replied for one step of either lane. A stream that is known to serve
-// passes for no caller until its looks have come, so they must come at once.
-void TellAlbum(Context& context, std::span<const wire::LinkReply> replies, Window end);
+// Adds what all linkers have replied for one step of either lane.
+void TellAlbum(Context& context, std::span<const wire::LinkReply> replies);
 
 class Unread {
  public:
@@ -32,11 +31,11 @@ class Unread {
   };
 
   std::string TakeLooks(WindowRange step);
-  bool MayCallAnyone(const pb::Tenure& stranger, Window now) const;
 
   Context& context_;
   std::map<TenureId, Lacked> lacked_;
-  Window carried_from_ = 0;  // As in a Caution.
+  Window carried_from_ = 0;      // As in a Caution.
+  Window newcomers_before_ = 0;  // It has read these windows while a collector was awaited.
   bool stepped_ = false;
 };
 

@@ -54,24 +54,35 @@ void AddHeads(Heads heads, std::span<const Bytes> others, std::vector<Entry>& en
 }
 
 linking::Caution CautionOf(const wire::Caution& told) {
-  linking::Caution caution{
-      .strangers_callees = {told.strangers_callees().begin(), told.strangers_callees().end()},
-      .carried_from = told.carried_from()};
+  linking::Caution caution{.wary_before = told.has_wary_before() ? told.wary_before() : INT64_MIN,
+                           .clients = {told.clients().begin(), told.clients().end()},
+                           .open = {told.open().begin(), told.open().end()},
+                           .servers = {told.servers().begin(), told.servers().end()},
+                           .apart = {told.apart().begin(), told.apart().end()},
+                           .by_addresses = told.by_addresses(),
+                           .carried_from = told.carried_from()};
   for (const wire::Caution::Unread& unread : told.unread()) {
     std::vector<WindowRange> windows;
     for (const wire::Range& range : unread.windows()) windows.push_back(FromWire(range));
     caution.unread.push_back({unread.stream(),
                               std::move(windows),
                               {unread.guises().begin(), unread.guises().end()},
-                              unread.stranger(),
                               {unread.servers().begin(), unread.servers().end()}});
   }
   return caution;
 }
 
 void TellResults(const linking::Caution& caution, wire::LinkReply& reply) {
-  reply.mutable_entered()->Assign(caution.entered.begin(), caution.entered.end());
-  reply.mutable_called()->Assign(caution.called.begin(), caution.called.end());
+  for (const auto& [stream, clients] : caution.clients_met) {
+    for (const Guise client : clients) {
+      reply.add_clients_met(stream);
+      reply.add_clients_met(client);
+    }
+  }
+  for (const auto& [stream, server] : caution.servers_met) {
+    reply.add_servers_met(stream);
+    reply.add_servers_met(server);
+  }
 }
 
 }  // namespace

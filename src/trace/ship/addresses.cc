@@ -1,0 +1,57 @@
+#include "trace/ship/addresses.h"
+
+#include <absl/strings/escaping.h>
+#include <arpa/inet.h>
+
+#include <fstream>
+
+#include "trace/event/endpoint.h"
+
+namespace stitch {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::set<uint32_t> OfNamespace(const fs::path& net) {
+  std::set<uint32_t> hashes;
+  const auto add = [&](const Endpoint& endpoint) {
+    if (!IsLocal(endpoint)) hashes.insert(AddressHash(endpoint));
+  };
+  // An address of its own is a leaf, "|-- 10.0.0.1", with the route "/32 host LOCAL".
+  std::ifstream routes(net / "fib_trie");
+  std::string leaf;
+  for (std::string word; routes >> word;) {
+    if (word == "|--") routes >> leaf;
+    Endpoint own;
+    std::ranges::copy(kMappedIpv4, own.address.begin());
+    if (word == "LOCAL" && inet_pton(AF_INET, leaf.c_str(), &own.address[kMappedIpv4.size()]) == 1)
+      add(own);
+  }
+  // Each line begins with one, in hex. Those of a link, fe80::/10, reach no other network.
+  std::ifstream interfaces(net / "if_inet6");
+  for (std::string line; std::getline(interfaces, line);) {
+    Endpoint own;
+    absl::HexStringToBytes(line.substr(0, 2 * own.address.size()))
+        .copy(reinterpret_cast<char*>(own.address.data()), own.address.size());
+    if (!line.starts_with("fe8")) add(own);
+  }
+  return hashes;
+}
+
+}  // namespace
+
+std::set<uint32_t> HashesOfAddresses(const fs::path& proc) {
+  std::set<uint32_t> hashes;
+  std::set<fs::path> seen;
+  std::error_code gone;
+  for (const fs::directory_entry& process : fs::directory_iterator(proc, gone)) {
+    const fs::path name = fs::read_symlink(process.path() / "ns/net", gone);
+    if (gone || !seen.insert(name).second) continue;
+    std::set<uint32_t> more = OfNamespace(process.path() / "net");
+    if (!more.empty() && !hashes.empty()) return {};
+    hashes.merge(more);
+  }
+  return hashes;
+}
+
+}  // namespace stitch
