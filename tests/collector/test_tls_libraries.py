@@ -65,7 +65,17 @@ def test_nginx_shows_each_stream_once_though_writes_are_tried_again(record, tmp_
     assert SECRET not in str(trace.lines)
 
 
-@pytest.mark.parametrize("server", ["threads", "asyncio", "node", "threads with a current OpenSSL"])
+@pytest.mark.parametrize(
+    "server",
+    [
+        "threads",
+        "asyncio",
+        "node",
+        "threads with a current OpenSSL",
+        "anyio",
+        "anyio with a current OpenSSL",
+    ],
+)
 def test_each_request_has_its_own_endpoint_and_status(record, tmp_path, monkeypatch, server):
     monkeypatch.chdir(tmp_path)
     subprocess.run(tls_servers.MAKE_PEM.split(), check=True, capture_output=True)

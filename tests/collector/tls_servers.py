@@ -1,6 +1,6 @@
 """Servers that use OpenSSL in each known way, and their client. /users gets a 503.
 
-usage: tls_servers.py threads|asyncio PORT, or tls_servers.py client PORT..
+usage: tls_servers.py threads|asyncio|anyio PORT, or tls_servers.py client PORT..
 """
 
 import socket
@@ -68,6 +68,21 @@ def serve_by_asyncio(port):
     asyncio.run(main())
 
 
+def serve_by_anyio(port):
+    """It reads all its sockets, and polls again before it hands OpenSSL the bytes."""
+    import anyio.streams.tls
+
+    async def serve(link):
+        async for request in link:
+            await link.send(reply_to(request))
+
+    async def main():
+        plain = await anyio.create_tcp_listener(local_host="127.0.0.1", local_port=port)
+        await anyio.streams.tls.TLSListener(plain, server_context(), False).serve(serve)
+
+    anyio.run(main)
+
+
 def call(*ports):
     """Requests of one size overlap. The second set of sessions gets the memory of the first."""
     for version in ssl.TLSVersion.TLSv1_3, ssl.TLSVersion.TLSv1_2:
@@ -102,5 +117,10 @@ def check(requests, port):
 
 
 if __name__ == "__main__":
-    roles = {"threads": serve_by_threads, "asyncio": serve_by_asyncio, "client": call}
+    roles = {
+        "threads": serve_by_threads,
+        "asyncio": serve_by_asyncio,
+        "anyio": serve_by_anyio,
+        "client": call,
+    }
     roles[sys.argv[1]](*map(int, sys.argv[2:]))

@@ -90,20 +90,3 @@ def test_tls_is_read_in_a_server_that_forks_for_each_connection():
         recorder.freeze()
 
     expect_endpoints([sys.executable, "-c", FORKING], id, freeze_once_probed)
-
-
-ANYIO = f"""import anyio.streams.tls, runpy, sys
-shop = runpy.run_path("{tls_servers.__file__}")
-async def serve(link):
-    async for request in link:
-        await link.send(shop["reply_to"](request))
-async def main():
-    plain = await anyio.create_tcp_listener(local_host="127.0.0.1", local_port=int(sys.argv[1]))
-    await anyio.streams.tls.TLSListener(plain, shop["server_context"](), False).serve(serve)
-anyio.run(main)"""
-
-
-@known_bug("it polls between reading a socket and handing the bytes to OpenSSL")
-def test_anyio_is_read_inside_tls():
-    pytest.importorskip("anyio")
-    expect_endpoints([sys.executable, "-c", ANYIO], id, await_probes)

@@ -8,6 +8,7 @@
 #include "query/answers/json_writer.h"
 #include "query/answers/parameters.h"
 #include "trace/event/sight.h"
+#include "trace/event/unread.h"
 
 namespace stitch {
 namespace {
@@ -93,7 +94,12 @@ void WriteHost(JsonWriter& json, const pb::ClusterStatus::Host& host, Nanos now)
   for (const BlindSpot& spot : kBlindSpots) {
     if ((host.blind() & BitOf(spot.id)) != 0) blind.push_back(spot.name);
   }
-  json.Values("blind", blind);
+  std::vector<std::string_view> obstacles;
+  for (size_t index = 0; index < kObstacles.size(); ++index) {
+    if ((host.blind() & BitOf(static_cast<Obstacle>(index))) != 0)
+      obstacles.push_back(kObstacles[index].name);
+  }
+  json.Values("blind", blind).Values("unread", obstacles);
 }
 
 std::vector<std::string_view> OfAnotherRelease(const pb::ClusterStatus& status) {

@@ -8,6 +8,7 @@
 #include "query/report/report.h"
 #include "query/report/table.h"
 #include "trace/event/sight.h"
+#include "trace/event/unread.h"
 
 namespace stitch {
 namespace {
@@ -140,12 +141,23 @@ std::string AdviceText(const Json& hosts) {
   for (const BlindSpot& spot : kBlindSpots) {
     const auto is_blind = [&](const Json& host) {
       const auto blind = host.value("blind", std::set<std::string, std::less<>>());
+      if ((spot.id == Blind::kTls || spot.id == Blind::kGoroutines) &&
+          !host.value("unread", Json::array()).empty())
+        return false;
       // A missing right hides OpenSSL too, so another proxy would not help.
       if (spot.id == Blind::kTls && (blind.contains("other_users") || blind.contains("probes")))
         return false;
       return blind.contains(spot.name);
     };
     advise(is_blind, fmt::format("cannot see {}: {}", spot.unseen, spot.remedy));
+  }
+  for (const ObstacleText& obstacle : kObstacles) {
+    const auto has_it = [&](const Json& host) {
+      return host.value("unread", std::set<std::string, std::less<>>()).contains(obstacle.name);
+    };
+    advise(has_it, fmt::format("cannot see the TLS or goroutines of a process that the collector's "
+                               "log names: {}",
+                               obstacle.why));
   }
   return text.empty() ? "" : "\n" + text;
 }

@@ -8,6 +8,8 @@
 #include "trace/collector/languages/readers.h"
 #include "trace/collector/probe.h"
 #include "trace/collector/requirements.h"
+#include "trace/collector/runtimes/survey.h"
+#include "trace/collector/runtimes/uprobes.h"
 #include "trace/collector/self_check.h"
 
 namespace stitch {
@@ -53,7 +55,12 @@ int Doctor() {
   } else {
     fmt::print("without  Landlock: the collector can write whatever its user can\n");
   }
+  Prober prober(false);
   Confine({});
+  for (const auto& [what, why] : SurveyProbedCode(prober)) {
+    why.empty() ? fmt::print("ok       reads {}\n", what)
+                : fmt::print("BLIND    cannot read all of {}: {}\n", what, why);
+  }
   for (const auto& [release, known] : RunningReleases()) {
     if (known) {
       fmt::print("ok       knows the functions of {}\n", release);

@@ -5,6 +5,7 @@
 
 #include "trace/collector/bpf/records.h"
 #include "trace/event/batch.h"
+#include "trace/event/unread.h"
 
 namespace stitch {
 
@@ -37,6 +38,7 @@ struct Harvest {
   std::string book_folder;  // Nor is this: see statements/book.h.
   // From the framers: threads that have used a connection with TLS, each once a second at most.
   std::vector<Id> tls_users;
+  std::vector<Unread> unread_ports;  // From them too: where they see no plaintext.
 };
 
 }  // namespace stitch

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <ctime>
+#include <fstream>
 #include <iterator>
 #include <sstream>
 #include <string>
@@ -51,14 +52,15 @@ std::optional<int64_t> StatField(uint32_t pid, int place) {
 
 fs::path ProcFolder(uint32_t pid) {
   fs::path process = ProcessFolder(pid);
-  const auto lives = [](const fs::path& thread) {
-    return !ReadTracedLink(thread / "root").empty();
-  };
-  if (fs::path first = process / "task" / process.filename(); lives(first)) return first;
+  if (process.filename() == "0" || process.filename() == "-1") return process;
+  // Anybody may read how much memory a thread has, which spares a clerk.
+  fs::path first = process / "task" / process.filename();
+  if (std::ifstream(first / "statm").peek() > '0') return first;
   // The process's own folder is that of its first thread, which may have ended before the others.
-  for (const TracedEntry& thread :
-       errno == ENOENT ? ListTraced(process / "task") : std::vector<TracedEntry>()) {
-    if (lives(thread.path)) return thread.path;
+  constexpr size_t kEnough = 8;
+  for (const TracedEntry& thread : ListTraced(process / "task", kEnough)) {
+    if (!ReadTracedLink(thread.path / "root").empty()) return thread.path;
+    if (errno == EACCES) break;
   }
   return process;
 }
@@ -116,12 +118,13 @@ fs::path FileOf(const fs::path& folder, const Mapping& mapping) {
   return mapping.replaced ? LinkOf(folder, mapping) : MountRootOf(folder) / mapping.path.substr(1);
 }
 
-std::vector<uint32_t> AllProcesses() {
-  std::vector<uint32_t> pids;
-  for (const TracedEntry& entry : ListTraced("/proc")) {
-    if (uint32_t pid = 0; std::istringstream(entry.path.filename()) >> pid) pids.push_back(pid);
+std::vector<fs::path> AllProcessFolders() {
+  std::vector<fs::path> folders;
+  for (TracedEntry& entry : ListTraced("/proc")) {
+    if (uint32_t pid = 0; std::istringstream(entry.path.filename()) >> pid)
+      folders.push_back(std::move(entry.path));
   }
-  return pids;
+  return folders;
 }
 
 bool IsRunning(uint32_t pid) {

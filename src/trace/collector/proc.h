@@ -40,8 +40,7 @@ std::filesystem::path LinkOf(const std::filesystem::path& folder, const Mapping&
 // By which we can open the mapped file, though the process be in a container.
 std::filesystem::path FileOf(const std::filesystem::path& folder, const Mapping& mapping);
 
-// As /proc numbers them.
-std::vector<uint32_t> AllProcesses();
+std::vector<std::filesystem::path> AllProcessFolders();
 
 // False once it has ended, even if its parent has yet to hear of that.
 bool IsRunning(uint32_t pid);

@@ -192,6 +192,7 @@ struct task_struct {
   u64 start_time, self_exec_id;
   char comm[16];
   struct task_struct *real_parent, *group_leader;
+  struct list_head tasks;
   struct pid* thread_pid;
   struct mm_struct* mm;
   struct files_struct* files;

@@ -234,6 +234,7 @@ enum {
   RECORD_SAMPLE,
   RECORD_SLEEPER,
   RECORD_GO_STACK,
+  RECORD_RESIDENT,
   RECORD_LEFT,  // The identity of a process that has left the scope.
 };
 

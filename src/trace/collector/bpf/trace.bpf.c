@@ -7,6 +7,7 @@
 #include "successors.h"
 #include "syscalls.h"
 #include "trace/collector/delays/bpf/survey.h"
+#include "trace/collector/runtimes/bpf/census.h"
 #include "trace/collector/runtimes/bpf/go_probe.h"
 #include "trace/collector/stacks/bpf/samples.h"
 

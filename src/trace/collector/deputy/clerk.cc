@@ -73,10 +73,26 @@ Letter Open(const char* path, bool aside = false) {
   return file < 0 ? Failure() : WithFile({file, ""});
 }
 
+std::string TextOf(const struct stat& status) {
+  return {reinterpret_cast<const char*>(&status), sizeof status};
+}
+
 Letter Stat(const char* path) {
   struct stat status{};
   if (stat(path, &status) != 0) return Failure();
-  return WithText({reinterpret_cast<const char*>(&status), sizeof status});
+  return WithText(TextOf(status));
+}
+
+Letter Read(const char* path, off_t offset) {
+  const Letter opened = Open(path);
+  if (opened.error != 0) return Failure(opened.error);
+  const int file = opened.files[0].get();
+  if (!MayHandOver(file)) return Failure(ENOEXEC);
+  struct stat status{};
+  std::array<char, kLongestRead> bytes{};
+  const ssize_t count = pread(file, bytes.data(), bytes.size(), offset);
+  if (count < 0 || fstat(file, &status) != 0) return Failure();
+  return WithText(TextOf(status).append(bytes.data(), count));
 }
 
 Letter ReadLink(const char* path) {
@@ -190,6 +206,8 @@ Letter CarryOut(const Question& order) {
       return Open(path.c_str());
     case Order::kOpenAside:
       return Open(path.c_str(), true);
+    case Order::kRead:
+      return Read(path.c_str(), order.number);
     case Order::kStat:
       return Stat(path.c_str());
     case Order::kReadLink:

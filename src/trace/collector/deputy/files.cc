@@ -54,6 +54,12 @@ std::string TextInProc(const std::filesystem::path& path) {
   return Ask(Order::kReadProc, path).text;
 }
 
+TracedPart PartOfTraced(const std::filesystem::path& path, uint64_t offset) {
+  TracedPart part{.bytes = Ask(Order::kRead, path, static_cast<int64_t>(offset)).text};
+  part.bytes.erase(0, part.bytes.copy(reinterpret_cast<char*>(&part.file), sizeof part.file));
+  return part;
+}
+
 struct stat StatTraced(const std::filesystem::path& path) {
   struct stat status{};
   Ask(Order::kStat, path).text.copy(reinterpret_cast<char*>(&status), sizeof status);

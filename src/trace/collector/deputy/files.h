@@ -27,6 +27,13 @@ std::string TextOfTraced(const std::filesystem::path& path, size_t most);
 // The same for a process's `cmdline`, `stat`, `status` or `syscall`.
 std::string TextInProc(const std::filesystem::path& path);
 
+// Up to 4 KiB of such a file, which we never hold, so that its server's death cannot stop us.
+struct TracedPart {
+  struct stat file{};  // All zero if it cannot be read.
+  std::string bytes;
+};
+TracedPart PartOfTraced(const std::filesystem::path& path, uint64_t offset);
+
 // All zero if it fails.
 struct stat StatTraced(const std::filesystem::path& path);
 // Empty if it fails.

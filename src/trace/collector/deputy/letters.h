@@ -21,6 +21,7 @@ enum class Order : uint32_t {
   // Of a clerk.
   kOpen,       // For reading, if it is code.
   kOpenAside,  // Likewise, through a mount of its own, for a link in a folder of /proc.
+  kRead,       // From such a file, at the offset `number`. The answer has its stat, then bytes.
   kStat,
   kReadLink,
   kList,
@@ -36,6 +37,7 @@ enum class Order : uint32_t {
 };
 
 constexpr size_t kLongestText = 128 << 10;
+constexpr size_t kLongestRead = 4096;
 constexpr int kHasMessage = -1;
 
 struct Head {

@@ -35,6 +35,7 @@ struct Connection {
   bool ignored = false;
   bool serves_tls = false;
   uint16_t port = 0;
+  uint32_t pid = 0;     // That first served it inside TLS.
   bool closed = false;  // A descriptor was, since the last transfer. Others may remain.
   uint32_t used = 0;    // In ticks.
   uint32_t holes = 0;
@@ -82,9 +83,8 @@ class Framers : public Extension {
     if (!harvest.HasPassed(next_tick_)) return;
     next_tick_ = harvest.progress + kSecond;
     Tick(harvest.progress);
+    harvest.unread_ports = unread_tls_.ports();
   }
-
-  BlindSet blind() const override { return unread_tls_.blind(); }
 
  private:
   // Whether Pass would do more than copy it, while nothing is held. Types come in no pattern, so
@@ -215,7 +215,11 @@ class Framers : public Extension {
       taken->transfer.time = event.time;
       taken->transfer.crowded = event.time <= crowded_;
       layer.Take(taken->transfer, taken->written, report_);
-      connection->serves_tls |= connection->accepted && layer.is_tls() && report_.payload;
+      if (!connection->serves_tls && connection->accepted && layer.is_tls() && report_.payload) {
+        connection->serves_tls = true;
+        if (const ThreadInfo* thread = catalog_.FindThread(event.thread))
+          connection->pid = thread->pid;
+      }
       if ((plaintext || layer.is_tls()) && tls_users_.insert(event.thread).second)
         new_tls_users_.push_back(event.thread);
       for (const Edge& edge : report_.edges) AddEdge(event, edge, *connection);
@@ -379,7 +383,8 @@ class Framers : public Extension {
         footprint += layer.Footprint();
       }
       GiveOrders(socket, connection);
-      if (connection.serves_tls) unread_tls_.Note(connection.port, !connection.layers[1].unseen());
+      if (connection.serves_tls)
+        unread_tls_.Note(connection.port, !connection.layers[1].unseen(), connection.pid);
       return false;
     });
     unread_tls_.Tick();

@@ -1,7 +1,5 @@
 #include "trace/collector/languages/readers.h"
 
-#include <absl/strings/numbers.h>
-
 #include <algorithm>
 
 #include "base/core/log.h"
@@ -97,9 +95,7 @@ bool MayHoldRuntime(std::string_view path, std::string_view program) {
 std::map<std::string, bool> RunningReleases() {
   std::map<std::string, bool> releases;
   absl::flat_hash_set<std::string> seen;
-  for (const TracedEntry& entry : ListTraced("/proc")) {
-    const std::filesystem::path& folder = entry.path;
-    if (uint32_t pid = 0; !absl::SimpleAtoi(folder.filename().native(), &pid)) continue;
+  for (const std::filesystem::path& folder : AllProcessFolders()) {
     const std::string program = ReadTracedLink(folder / "exe");
     for (const Mapping& code : MappedCode(folder)) {
       if (!MayHoldRuntime(code.path, program) || !seen.insert(code.inode).second) continue;

@@ -8,6 +8,7 @@
 #include "trace/collector/deputy/files.h"
 #include "trace/collector/proc.h"
 #include "trace/collector/programs.h"
+#include "trace/collector/runtimes/refusal.h"
 
 namespace stitch {
 namespace {
@@ -19,6 +20,7 @@ constexpr Nanos kCheckPeriod = kSecond;
 constexpr Nanos kLeastWorkPerSwitch = 10 * kMicrosecond;
 constexpr Nanos kRareSwitch = 20 * kMicrosecond;
 constexpr Nanos kRespite = 60 * kSecond;
+constexpr Nanos kLogged = std::numeric_limits<Nanos>::max();
 
 }  // namespace
 
@@ -44,25 +46,41 @@ bool GoWatcher::Tend() {
   for (const uint32_t pid : unprobed) {
     const Id process = watched_.at(pid).process;
     End(pid);
-    Begin(process, pid);
+    Begin(process, pid, true);
   }
+  for (const auto& [pid, process] : std::exchange(unreached_, {})) Begin(process, pid, true);
   std::erase_if(unseen_, [](const auto& entry) { return !IsRunning(entry.first); });
   return std::ranges::any_of(watched_, [](const auto& entry) { return !entry.second.tls_probes; });
 }
 
-BlindSet GoWatcher::blind() const {
-  BlindSet all = 0;
-  for (const auto& [pid, spot] : unseen_) all |= BitOf(spot);
+std::vector<Unread> GoWatcher::Unfollowed() const {
+  std::vector<Unread> all;
+  all.reserve(unseen_.size());
+  for (const auto& [pid, obstacle] : unseen_) all.push_back({pid, 0, obstacle});
   for (const auto& [pid, watched] : watched_) {
-    if (watched.tls_probes && !watched.probes) all |= BitOf(Blind::kGoroutines);
+    if (watched.tls_probes && !watched.probes) all.push_back({pid, 0, Obstacle::kBusyScheduler});
+    if (!watched.tls_probes && watched.blocked == kLogged)
+      all.push_back({pid, 0, Obstacle::kEarlierRelease});
   }
   return all;
 }
 
+std::optional<Obstacle> GoWatcher::ObstacleOf(uint32_t pid) const {
+  if (const auto unseen = unseen_.find(pid); unseen != unseen_.end()) return unseen->second;
+  const auto found = watched_.find(pid);
+  if (found == watched_.end()) return std::nullopt;
+  const Watched& watched = found->second;
+  if (!watched.tls_probes)
+    return watched.blocked == kLogged ? Obstacle::kEarlierRelease : Obstacle::kShortLived;
+  if (std::ranges::count(watched.binary->plan.unknown, "crypto/tls") != 0)
+    return Obstacle::kUnknownCode;
+  return watched.binary->of_tls.empty() ? Obstacle::kOtherLibrary : Obstacle::kNotTied;
+}
+
 // A few are enough to tell that there are some.
-void GoWatcher::NoteUnseen(uint32_t pid, Blind spot) {
+void GoWatcher::NoteUnseen(uint32_t pid, Obstacle obstacle) {
   constexpr size_t kEnough = 64;
-  if (unseen_.size() < kEnough) unseen_[pid] = spot;
+  if (unseen_.size() < kEnough) unseen_[pid] = obstacle;
 }
 
 std::shared_ptr<const GoWatcher::Binary> GoWatcher::Read(const Descriptor& opened) {
@@ -85,7 +103,8 @@ std::shared_ptr<const GoWatcher::Binary> GoWatcher::Read(const Descriptor& opene
 }
 
 // The exec can come between the news of a fork and our look at the program. Its probes are then
-// right, but are listed under the id that the process had before. Returns whether that was so.
+// right, but are listed under the id that the process had before.
+// And the kernel side may forget the id of an idle one. Returns whether either was so.
 bool GoWatcher::Renumber(Watched& watched, Id process, uint32_t pid) {
   const std::optional<Descriptor> file = OpenTraced(ProcFolder(pid) / "exe");
   if (!file || VersionOf(*file) != watched.binary->file) return false;
@@ -93,7 +112,7 @@ bool GoWatcher::Renumber(Watched& watched, Id process, uint32_t pid) {
     watched.process = process;
     return true;
   }
-  if (!watched.probes || SteadyClock() - watched.began > 2 * kSecond ||
+  if (!watched.probes || (!watched.idle && SteadyClock() - watched.began > 2 * kSecond) ||
       (watched.monitor != 0 && watched.monitor != SecondThreadOf(pid)) ||
       bpf_map_update_elem(table_, &process, &watched.binary->plan.settings, BPF_ANY) != 0)
     return false;
@@ -106,28 +125,33 @@ bool GoWatcher::Renumber(Watched& watched, Id process, uint32_t pid) {
   return true;
 }
 
-void GoWatcher::Begin(Id process, uint32_t pid) {
+void GoWatcher::Begin(Id process, uint32_t pid, bool idle) {
   if (const auto old = watched_.find(pid); old != watched_.end()) {
-    if (old->second.process == process || Renumber(old->second, process, pid)) return;
+    const bool same = old->second.process == process || Renumber(old->second, process, pid);
+    old->second.idle &= idle;
+    if (same) return;
     End(pid);  // It runs another program now.
   }
   unseen_.erase(pid);
+  unreached_.erase(pid);
   // Held, since the process may exec at any moment.
   const std::optional<Descriptor> file = OpenTraced(ProcFolder(pid) / "exe");
   if (!file && errno == EACCES && IsRunning(pid)) {
-    NoteUnseen(pid, Blind::kOtherUsers);
+    NoteUnseen(pid, Obstacle::kOtherUser);
     if (!std::exchange(was_refused_, true))
       Log("goroutines are not followed in other users' processes, which takes CAP_SYS_PTRACE");
   }
+  if (!file && errno == ETIMEDOUT) unreached_[pid] = process;
   if (!file) return;
   std::error_code unreadable;
   const std::filesystem::path program =
       std::filesystem::read_symlink(HeldPath(file->get()), unreadable);
   Watched& watched = watched_[pid];
   watched.process = process;
+  watched.idle = idle;
   watched.name = fmt::format("{} (pid {})", program.filename().string(), pid);
   try {
-    watched.binary = Read(*file);
+    watched.binary = Refusal::UnlessPlanned([&] { return Read(*file); });
   } catch (const Error& error) {
     LogRefusal(pid, watched, error);
   }
@@ -139,7 +163,7 @@ void GoWatcher::Begin(Id process, uint32_t pid) {
 
 void GoWatcher::LogRefusal(uint32_t pid, const Watched& watched, const Error& error) {
   if (ReadTracedLink(ProcFolder(pid) / "exe").empty()) return;
-  NoteUnseen(pid, Blind::kGoroutines);
+  NoteUnseen(pid, Refusal::ObstacleOf(error));
   Log("goroutines of {} are not followed, so its links are inferred: {}", watched.name,
       error.what());
 }
@@ -174,15 +198,14 @@ bool GoWatcher::Place(uint32_t pid, Watched& watched) {
   const uint32_t task = prober_.ties_to_threads() ? watched.monitor : pid;
   const Descriptor file = MustOpenTraced(ProcFolder(pid) / "exe");
   if (VersionOf(file) != version) throw Error("it has changed its program");
-  const auto tie = prober_.ties_to_threads() ? Prober::Tie::kMortalThread : Prober::Tie::kProcess;
-  const Keeper keeper = task != 0 ? prober_.Allow(file, version, tie) : nullptr;
+  const Keeper keeper = task != 0 ? prober_.Allow(file, version, prober_.TieOfGo()) : nullptr;
   if (keeper == nullptr) {
     constexpr Nanos kLongWait = 5 * kSecond;
     if (watched.blocked == 0) watched.blocked = SteadyClock();
     if (SteadyClock() - watched.blocked > kLongWait) {
       Log("{} waits for probes, while a collector has some in an earlier release of its file",
           watched.name);
-      watched.blocked = std::numeric_limits<Nanos>::max();
+      watched.blocked = kLogged;
     }
     return false;
   }

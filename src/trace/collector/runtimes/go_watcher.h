@@ -11,7 +11,7 @@
 #include "trace/collector/runtimes/patience.h"
 #include "trace/collector/runtimes/uprobes.h"
 #include "trace/event/event.h"
-#include "trace/event/sight.h"
+#include "trace/event/unread.h"
 
 struct trace_bpf;
 
@@ -22,11 +22,14 @@ class GoWatcher {
  public:
   GoWatcher(trace_bpf& programs, Prober& prober);
 
-  // For each traced process, at least once.
-  void Begin(Id process, uint32_t pid);
+  // For each traced process, at least once. `idle` if it has had no event yet.
+  void Begin(Id process, uint32_t pid, bool idle);
   // Once a second, and a few times a second for as long as it returns true.
   bool Tend();
-  BlindSet blind() const;
+  // Some of the processes whose goroutines are not followed.
+  std::vector<Unread> Unfollowed() const;
+  // Why its TLS may not be read. Nothing if it is not known to be a Go program.
+  std::optional<Obstacle> ObstacleOf(uint32_t pid) const;
 
   // Null unless the process has probes.
   std::shared_ptr<const GoNames> NamesOf(Id process);
@@ -41,6 +44,7 @@ class GoWatcher {
   };
   struct Watched {
     Id process = 0;
+    bool idle = false;
     std::string name;  // For the log.
     std::shared_ptr<const Binary> binary;
     std::optional<Uprobes> tls_probes;  // From the first placement on.
@@ -61,7 +65,7 @@ class GoWatcher {
   bool PlaceIfDue(uint32_t pid, Watched& watched);
   bool Check(uint32_t pid, Watched& watched);
   void LogRefusal(uint32_t pid, const Watched& watched, const Error& error);
-  void NoteUnseen(uint32_t pid, Blind spot);
+  void NoteUnseen(uint32_t pid, Obstacle obstacle);
   void End(uint32_t pid);
 
   trace_bpf& programs_;
@@ -70,7 +74,8 @@ class GoWatcher {
   Patience patience_;
   bool was_refused_ = false;
   std::map<uint32_t, Watched> watched_;  // By pid.
-  std::map<uint32_t, Blind> unseen_;     // By pid.
+  std::map<uint32_t, Obstacle> unseen_;  // By pid.
+  std::map<uint32_t, Id> unreached_;     // By pid. Their file server did not answer.
   // Processes of one binary share it.
   std::map<FileVersion, std::weak_ptr<const Binary>> binaries_;
 

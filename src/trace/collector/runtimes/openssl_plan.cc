@@ -124,6 +124,11 @@ uint64_t EntryOf(const ElfImage& library, std::string_view name, uint8_t registe
 
 }  // namespace
 
+// Python's wheels put a hash in the name of their copy.
+bool IsLibssl(std::string_view path) {
+  return path.find("/libssl.so") != path.npos || path.find("/libssl-") != path.npos;
+}
+
 std::vector<Uprobes::Site> PlanOpenSslProbes(ElfImage library) {
   library.ReadRelocations();
   const uint64_t table = FindTable(library);

@@ -6,6 +6,7 @@
 #include "trace/collector/programs.h"
 #include "trace/collector/runtimes/occupation.h"
 #include "trace/collector/runtimes/openssl_plan.h"
+#include "trace/collector/runtimes/refusal.h"
 
 namespace stitch {
 namespace {
@@ -33,10 +34,6 @@ void OpenSslWatcher::Begin(Id process, uint32_t pid) {
   Watched& watched = entry->second;
   if (!is_new && watched.process == process) return;
   const uint64_t program = ProgramIn(ProcFolder(pid));
-  if (watched.process == 0 && watched.program == program) {
-    watched.process = process;
-    return;
-  }
   const Nanos now = SteadyClock();
   watched = {.process = process,
              .began = now,
@@ -51,6 +48,15 @@ bool OpenSslWatcher::NoteTls(Id process, uint32_t pid) {
   watched.tenant.uses_tls = true;
   watched.next_look = 0;
   return true;
+}
+
+std::optional<Obstacle> OpenSslWatcher::ObstacleOf(uint32_t pid) const {
+  const auto found = watched_.find(pid);
+  if (found == watched_.end()) return std::nullopt;
+  const Watched& watched = found->second;
+  if (watched.refused || watched.program == 0) return watched.refused;
+  if (!watched.files.empty()) return Obstacle::kNotTied;
+  return placed_.size() >= kMaxPlaced ? Obstacle::kTooMany : Obstacle::kShortLived;
 }
 
 Nanos OpenSslWatcher::Tend() {
@@ -124,6 +130,7 @@ bool OpenSslWatcher::Look(uint32_t pid, Watched& watched, Nanos now) {
       LogOnce(fmt::format("reading frames inside TLS from {}", code.path));
     } catch (const Error& error) {
       watched.files[code.inode] = nullptr;
+      watched.refused = Refusal::ObstacleOf(error);
       if (!ReadTracedLink(folder / "exe").empty())
         LogOnce(fmt::format("frames inside TLS are not read from {}: {}", code.path, error.what()));
     }
@@ -164,10 +171,7 @@ OpenSslWatcher::Watched* OpenSslWatcher::YieldsTo(const Watched& watched) {
 
 bool OpenSslWatcher::HasOpenSsl(const std::filesystem::path& folder, const Mapping& code,
                                 bool is_program) {
-  // Python's wheels put a hash in the name of their copy.
-  if (!is_program)
-    return code.path.find("/libssl.so") != code.path.npos ||
-           code.path.find("/libssl-") != code.path.npos;
+  if (!is_program) return IsLibssl(code.path);
   if (programs_with_it_.size() == kMaxPrograms) programs_with_it_.clear();
   const std::string key = code.inode + code.path;
   if (const auto known = programs_with_it_.find(key); known != programs_with_it_.end())
@@ -191,7 +195,9 @@ std::optional<OpenSslWatcher::Probes> OpenSslWatcher::Place(uint32_t pid,
   const Keeper keeper = prober_.Allow(file, *version, Prober::Tie::kProcess);
   if (keeper == nullptr) return std::nullopt;
   const std::vector<Uprobes::Site> sites =
-      plans_.contains(*version) ? plans_[*version] : PlanOpenSslProbes(ElfImage(file));
+      plans_.contains(*version)
+          ? plans_[*version]
+          : Refusal::UnlessPlanned([&] { return PlanOpenSslProbes(ElfImage(file)); });
   if (VersionOf(file) != version) return std::nullopt;
   if (plans_.size() == kMaxPlaced) plans_.clear();
   plans_[*version] = sites;

@@ -9,6 +9,7 @@
 #include "trace/collector/runtimes/places.h"
 #include "trace/collector/runtimes/uprobes.h"
 #include "trace/event/event.h"
+#include "trace/event/unread.h"
 
 struct trace_bpf;
 
@@ -19,12 +20,14 @@ class OpenSslWatcher {
  public:
   OpenSslWatcher(trace_bpf& programs, Prober& prober) : programs_(programs), prober_(prober) {}
 
-  // For each traced process, at least once. `process` is 0 if it has not run since tracing began.
+  // For each traced process, at least once.
   void Begin(Id process, uint32_t pid);
   // It has used a connection with TLS. Returns whether that calls for Tend.
   bool NoteTls(Id process, uint32_t pid);
   // Returns when to call it again, by SteadyClock.
   Nanos Tend();
+  // Why its TLS may not be read. Nothing if it is not known to have OpenSSL.
+  std::optional<Obstacle> ObstacleOf(uint32_t pid) const;
 
  private:
   using Probes = std::shared_ptr<const Uprobes>;
@@ -36,6 +39,7 @@ class OpenSslWatcher {
     uint64_t program = 0;  // These three are 0 until it is seen to have the library.
     Nanos born = 0;
     Tenant tenant;
+    std::optional<Obstacle> refused;
     uint64_t library_kib = 0;             // At the last look that settled all files.
     std::map<std::string, Probes> files;  // By Mapping::inode. Null for one that cannot have any.
   };

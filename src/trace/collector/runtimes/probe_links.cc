@@ -87,7 +87,6 @@ Descriptor LinkOne(int program, uint32_t task, int file, const ProbeSite& site) 
   probe.probe_offset = site.offset;
   const auto opened =
       static_cast<int>(syscall(SYS_perf_event_open, &probe, task, -1, -1, PERF_FLAG_FD_CLOEXEC));
-  if (opened < 0 && errno == EACCES) throw Error("this kernel takes CAP_SYS_ADMIN for a probe");
   const Descriptor event(opened, "place a probe");
   bpf_link_create_opts options;
   Clear(options);

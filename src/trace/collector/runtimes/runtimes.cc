@@ -1,13 +1,17 @@
 #include "trace/collector/runtimes/runtimes.h"
 
 #include <absl/container/flat_hash_set.h>
-#include <sys/stat.h>
 
+#include <bpf/bpf.h>
 #include <condition_variable>
 #include <thread>
 
+#include "base/core/log.h"
+#include "trace/collector/deputy/files.h"
 #include "trace/collector/give_way.h"
+#include "trace/collector/proc.h"
 #include "trace/collector/programs.h"
+#include "trace/collector/runtimes/bpf/census_records.h"
 #include "trace/collector/runtimes/go_watcher.h"
 #include "trace/collector/runtimes/openssl_watcher.h"
 #include "trace/collector/stacks/frame_names.h"
@@ -35,19 +39,10 @@ std::vector<std::string_view> FunctionsOf(const GoNames& program, const go_stack
   return names;
 }
 
-bool TracesWholeMachine(const CollectorOptions& options) {
-  constexpr ino_t kFirstNamespace = 0xEFFFFFFC;  // Fixed by the kernel.
-  struct stat own{};
-  return options.cgroup.empty() && options.pid == 0 && options.command.empty() &&
-         stat("/proc/self/ns/pid", &own) == 0 && own.st_ino == kFirstNamespace;
-}
-
 class Runtimes : public Extension {
  public:
   Runtimes(Catalog& catalog, const CollectorOptions& options)
-      : catalog_(catalog),
-        risky_(options.risky_probes),
-        whole_machine_(TracesWholeMachine(options)) {}
+      : catalog_(catalog), risky_(options.risky_probes) {}
 
   void Prepare(trace_bpf& programs) override {
     prober_ = std::make_unique<Prober>(risky_);
@@ -59,12 +54,20 @@ class Runtimes : public Extension {
   BlindSet blind() const override { return always_blind_ | blind_; }
 
   void Start(trace_bpf& programs) override {
+    programs_ = &programs;
     go_.emplace(programs, *prober_);
     openssl_.emplace(programs, *prober_);
     worker_ = std::jthread([this](const std::stop_token& stop) { Work(stop); });
   }
 
   void Take(uint64_t kind, std::span<const std::byte> record) override {
+    if (kind == RECORD_RESIDENT) {
+      const auto resident = RecordOf<resident_record>(record);
+      const std::lock_guard lock(mutex_);
+      if (resident.process != 0 && resident.pid != 0)
+        newcomers_.try_emplace(resident.pid, resident.process, true);
+      asked_.notify_one();
+    }
     if (kind != RECORD_GO_STACK || !go_) return;
     const auto stack = RecordOf<go_stack_record>(record);
     const std::shared_ptr<const GoNames> program = go_->NamesOf(stack.process);
@@ -81,10 +84,14 @@ class Runtimes : public Extension {
   }
 
   void Step(Harvest& harvest) override {
-    if (!tracing_) {
+    if (!std::exchange(counted_, true)) {
+      bpf_test_run_opts run{.sz = sizeof(run)};
+      Must(bpf_prog_test_run_opts(bpf_program__fd(programs_->progs.take_census), &run),
+           "list the traced processes");
+    }
+    {
       const std::lock_guard lock(mutex_);
-      tracing_ = true;
-      asked_.notify_one();
+      unread_ports_ = harvest.unread_ports;
     }
     if (considered_.size() > kMaxRemembered) considered_.clear();
     for (const thread_record& thread : harvest.threads) {
@@ -92,7 +99,7 @@ class Runtimes : public Extension {
           considered_.insert(thread.process).second) {
         const std::lock_guard lock(mutex_);
         // An earlier program of the same pid has been replaced.
-        if (newcomers_.size() < kMaxRemembered) newcomers_[thread.pid] = thread.process;
+        if (newcomers_.size() < kMaxRemembered) newcomers_[thread.pid] = {thread.process, false};
         asked_.notify_one();
       }
     }
@@ -109,12 +116,6 @@ class Runtimes : public Extension {
   // Reading a binary takes longer than the rings last.
   void Work(const std::stop_token& stop) {
     GiveWay(100 * kMillisecond);
-    // Until then the collector has its rights.
-    if (std::unique_lock lock(mutex_); !asked_.wait(lock, stop, [&] { return tracing_; })) return;
-    // An idle server must have its probes before its next connection comes.
-    for (const uint32_t pid : whole_machine_ ? AllProcesses() : std::vector<uint32_t>()) {
-      if (static_cast<pid_t>(pid) != getpid()) openssl_->Begin(0, pid);
-    }
     for (Nanos go_due = 0, openssl_due = 0; !stop.stop_requested();) {
       std::unique_lock lock(mutex_);
       const std::chrono::nanoseconds pause(std::min(go_due, openssl_due) - SteadyClock());
@@ -123,9 +124,10 @@ class Runtimes : public Extension {
       const auto newcomers = std::exchange(newcomers_, {});
       const auto tls_users = std::exchange(tls_users_, {});
       lock.unlock();
-      for (const auto& [pid, process] : newcomers) {
+      for (const auto& [pid, newcomer] : newcomers) {
+        const auto [process, idle] = newcomer;
         if (stop.stop_requested()) return;
-        go_->Begin(process, pid);
+        go_->Begin(process, pid, idle);
         openssl_->Begin(process, pid);
       }
       for (const auto& [pid, process] : tls_users) {
@@ -136,8 +138,39 @@ class Runtimes : public Extension {
       if (!newcomers.empty()) go_due = std::min(go_due, now + 50 * kMillisecond);
       if (now < go_due) continue;
       go_due = now + (go_->Tend() ? 100 * kMillisecond : kSecond);
-      blind_ = go_->blind();
+      Explain();
     }
+  }
+
+  void Explain() {
+    std::unique_lock lock(mutex_);
+    const std::vector<Unread> ports = unread_ports_;
+    lock.unlock();
+    BlindSet blind = 0;
+    for (const Unread& one : ports) {
+      const Obstacle obstacle = ObstacleToTls(one.pid);
+      blind |= BitOf(Blind::kTls) | BitOf(obstacle);
+      if (logged_.size() < kMaxRemembered && logged_.insert({one.port, obstacle}).second) {
+        Log("endpoints and statuses inside the TLS on port {} (pid {}) are not seen: {}", one.port,
+            one.pid, TextOf(obstacle).why);
+      }
+    }
+    for (const Unread& one : go_->Unfollowed()) {
+      // One that is hidden may be no Go program.
+      blind |= one.obstacle == Obstacle::kOtherUser
+                   ? BitOf(Blind::kOtherUsers)
+                   : BitOf(Blind::kGoroutines) | BitOf(one.obstacle);
+    }
+    blind_ = blind;
+  }
+
+  // The framers name only a process that has served the port lately.
+  Obstacle ObstacleToTls(uint32_t pid) const {
+    if (const auto known = openssl_->ObstacleOf(pid)) return *known;
+    if (const auto known = go_->ObstacleOf(pid)) return *known;
+    if (!IsRunning(pid)) return Obstacle::kEnded;
+    return ReadTracedLink(ProcFolder(pid) / "exe").empty() ? Obstacle::kOtherUser
+                                                           : Obstacle::kOtherLibrary;
   }
 
   void DefineStack(Id id, std::span<const std::string_view> functions, std::string_view module) {
@@ -150,18 +183,21 @@ class Runtimes : public Extension {
   Catalog& catalog_;
   absl::flat_hash_set<Id> considered_;
   const bool risky_;
-  const bool whole_machine_;
+  trace_bpf* programs_ = nullptr;
+  bool counted_ = false;  // The census has been taken.
   BlindSet always_blind_ = 0;
   std::atomic<BlindSet> blind_ = 0;
   std::unique_ptr<Prober> prober_;
   std::optional<GoWatcher> go_;
   std::optional<OpenSslWatcher> openssl_;
+  absl::flat_hash_set<std::pair<uint16_t, Obstacle>> logged_;  // By port. The worker's.
 
   std::mutex mutex_;
   std::condition_variable_any asked_;
-  bool tracing_ = false;              // Guarded by mutex_.
-  std::map<uint32_t, Id> newcomers_;  // Likewise. By pid.
-  std::map<uint32_t, Id> tls_users_;  // Likewise.
+  // All guarded by mutex_.
+  std::map<uint32_t, std::pair<Id, bool>> newcomers_;  // By pid: its id, and whether it is idle.
+  std::vector<Unread> unread_ports_;                   // The framers', with no obstacle.
+  std::map<uint32_t, Id> tls_users_;
   std::jthread worker_;
 };
 

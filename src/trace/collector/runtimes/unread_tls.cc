@@ -1,7 +1,5 @@
 #include "trace/collector/runtimes/unread_tls.h"
 
-#include "base/core/log.h"
-
 namespace stitch {
 namespace {
 
@@ -10,23 +8,24 @@ constexpr int kTicksToForget = 600;
 
 }  // namespace
 
-void UnreadTls::Note(uint16_t port, bool has_plaintext) {
+void UnreadTls::Note(uint16_t port, bool has_plaintext, uint32_t pid) {
   Port& known = ports_[port];
   known.noted = true;
+  if (pid != 0) known.pid = pid;
   known.read |= has_plaintext;
 }
 
 void UnreadTls::Tick() {
-  blind_ = 0;
+  unread_.clear();
   std::erase_if(ports_,
                 [](const auto& entry) { return entry.second.idle_ticks >= kTicksToForget; });
   for (auto& [number, port] : ports_) {
     if (port.read) {
       port.unread_ticks = 0;
-    } else if (port.noted && ++port.unread_ticks == kTicksForProbes) {
-      Log("endpoints and statuses inside the TLS on port {} are not seen", number);
+    } else if (port.noted) {
+      ++port.unread_ticks;
     }
-    if (port.unread_ticks >= kTicksForProbes) blind_ = BitOf(Blind::kTls);
+    if (port.unread_ticks >= kTicksForProbes) unread_.push_back({port.pid, number});
     port.idle_ticks = port.noted ? 0 : port.idle_ticks + 1;
     port.noted = port.read = false;
   }

@@ -1,8 +1,9 @@
 #pragma once
 
 #include <map>
+#include <vector>
 
-#include "trace/event/sight.h"
+#include "trace/event/unread.h"
 
 namespace stitch {
 
@@ -10,22 +11,24 @@ namespace stitch {
 class UnreadTls {
  public:
   // Each second, for each accepted connection that has had an application's data inside TLS.
-  void Note(uint16_t port, bool has_plaintext);
+  void Note(uint16_t port, bool has_plaintext, uint32_t pid = 0);
   // After those.
   void Tick();
 
-  BlindSet blind() const { return blind_; }
+  // Each with a process that has served it lately.
+  const std::vector<Unread>& ports() const { return unread_; }
 
  private:
   struct Port {
     bool noted = false;  // These two are about the present second.
     bool read = false;
+    uint32_t pid = 0;
     int unread_ticks = 0;
     int idle_ticks = 0;
   };
 
   std::map<uint16_t, Port> ports_;
-  BlindSet blind_ = 0;
+  std::vector<Unread> unread_;
 };
 
 }  // namespace stitch

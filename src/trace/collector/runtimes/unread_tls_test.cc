@@ -10,7 +10,7 @@ bool IsBlindAfter(UnreadTls& tls, int seconds, std::initializer_list<std::pair<i
     for (const auto& [port, read] : notes) tls.Note(port, read);
     tls.Tick();
   }
-  return tls.blind() == BitOf(Blind::kTls);
+  return !tls.ports().empty();
 }
 
 TEST(UnreadTls, IsAPortWithNoPlaintextUntilItHasSomeOrIsLongUnused) {

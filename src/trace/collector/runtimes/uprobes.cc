@@ -10,6 +10,7 @@
 #include "trace/collector/deputy/deputy.h"
 #include "trace/collector/deputy/keeper.h"
 #include "trace/collector/file_systems.h"
+#include "trace/collector/runtimes/refusal.h"
 
 namespace stitch {
 namespace {
@@ -83,16 +84,19 @@ void Prober::Prepare(bpf_program* program) const {
   if (links_of_many_) PrepareForLinksOfMany(program);
 }
 
-bool Prober::NeedsGuard(const Descriptor& file) {
-  if (KernelGuards()) return false;
+bool Prober::NeedsGuard(const Descriptor& file, Tie tie) {
+  if (!links_of_many_ && !deputy::Has(CAP_SYS_ADMIN))
+    throw Refusal(Obstacle::kNoRightToProbe, "this kernel takes CAP_SYS_ADMIN for a probe");
+  if (tie == Tie::kMortalThread || KernelGuards()) return false;
   if (risky_) return can_guard_;
   struct statfs system{};
   if (fstatfs(file.get(), &system) != 0 || !IsLocalFileSystem(system.f_type))
-    throw Error("its file server could rewrite it unnoticed (see --risky-probes)");
+    throw Refusal(Obstacle::kFileServer,
+                  "its file server could rewrite it unnoticed (see --risky-probes)");
   if (!can_guard_) {
-    throw Error(
-        "to guard it against being rewritten takes CAP_SYS_ADMIN and fanotify (see "
-        "--risky-probes)");
+    throw Refusal(Obstacle::kNoRightToProbe,
+                  "to guard it against being rewritten takes CAP_SYS_ADMIN and fanotify (see "
+                  "--risky-probes)");
   }
   return true;
 }
@@ -100,7 +104,7 @@ bool Prober::NeedsGuard(const Descriptor& file) {
 Keeper Prober::Allow(const Descriptor& file, const FileVersion& version, Tie tie) {
   std::erase_if(keepers_, [](const auto& entry) { return entry.second.expired(); });
   if (Keeper known = keepers_[{version, tie}].lock(); known && !HasEnded(known)) return known;
-  const bool guarded = tie == Tie::kProcess && NeedsGuard(file);
+  const bool guarded = NeedsGuard(file, tie);
   const std::optional<Descriptor> mark = Mark(version);
   std::optional<Descriptor> line = mark ? deputy::Hire(deputy::Order::kHireKeeper) : std::nullopt;
   if (!line) return nullptr;
@@ -122,7 +126,7 @@ Uprobes::Uprobes(Prober& prober, const bpf_program* program, uint32_t pid, uint3
     : prober_(prober), keeper_(std::move(keeper)) {
   if (sites.empty()) return;
   if (prober.descriptors_ + kDescriptorsOfProbes > MostDescriptors())
-    throw Error("the collector's limit on open files allows no more probes");
+    throw Refusal(Obstacle::kTooMany, "the collector's limit on open files allows no more probes");
   const deputy::Placement placement{pid, prober.links_of_many_ ? 0 : thread};
   deputy::Letter answer =
       deputy::Ask(*keeper_, {.order = deputy::Order::kPlace,

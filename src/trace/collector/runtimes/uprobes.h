@@ -58,6 +58,10 @@ class Prober {
     kMortalThread,  // One that cannot exec, and so ends with its program.
     kProcess,
   };
+  Tie TieOfGo() const { return links_of_many_ ? Tie::kProcess : Tie::kMortalThread; }
+
+  // Throws Refusal if the file can have no probes.
+  bool NeedsGuard(const Descriptor& file, Tie tie);
   // Null for now, if the file is being written, a collector has probes in another version of it, or
   // no process can be started. Throws Error if it will never be safe.
   Keeper Allow(const Descriptor& file, const FileVersion& version, Tie tie);
@@ -66,7 +70,6 @@ class Prober {
   friend Uprobes;
 
   bool KernelGuards();
-  bool NeedsGuard(const Descriptor& file);
 
   const bool risky_;
   const bool can_guard_;

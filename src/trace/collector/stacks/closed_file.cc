@@ -2,7 +2,6 @@
 
 #include <sys/stat.h>
 
-#include "base/core/descriptor.h"
 #include "base/core/hash.h"
 #include "trace/collector/deputy/files.h"
 
@@ -25,10 +24,8 @@ ClosedFile::ClosedFile(int fd, std::filesystem::path path)
 
 size_t ClosedFile::Read(const Paths& paths, uint64_t offset, std::span<char> bytes) const {
   for (const std::filesystem::path& path : paths ? paths() : std::vector{path_}) {
-    const std::optional<Descriptor> file = OpenTraced(path);
-    if (!file || Stamp(file->get()) != stamp_) continue;
-    return std::max<ssize_t>(
-        pread(file->get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)), 0);
+    const TracedPart part = PartOfTraced(path, offset);
+    if (StampOf(part.file) == stamp_) return part.bytes.copy(bytes.data(), bytes.size());
   }
   return 0;
 }

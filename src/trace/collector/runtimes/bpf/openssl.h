@@ -1,6 +1,6 @@
 // Probes in OpenSSL, before and after its reads and writes. A session is tied to the socket that
-// its thread uses while in the library, whatever kind of BIO lies between. Node.js and asyncio use
-// the socket themselves, and hand the library each read at once.
+// its thread uses while in the library, whatever kind of BIO lies between. Node.js, asyncio and
+// anyio use the socket themselves, and hand the library what they have read.
 #pragma once
 
 #include "openssl_records.h"
@@ -25,6 +25,15 @@ struct {
   __type(value, struct tls_session);
 } tls_sessions SEC(".maps");
 
+// Reads from outside the library, by a hash of their first bytes and the process. One with no
+// socket stands for several.
+struct {
+  __uint(type, BPF_MAP_TYPE_LRU_HASH);
+  __uint(max_entries, 1 << 12);
+  __type(key, struct object_key);
+  __type(value, struct tls_session);
+} tls_reads SEC(".maps");
+
 struct tls_call {
   u64 session;
   // In a handshake, which has no probe at its end: the return address, and the stack pointer.
@@ -34,6 +43,7 @@ struct tls_call {
   // How many sockets it has read records from since its last call or poll, and the last of them.
   u32 sources;
   struct tls_session source;
+  u32 feeds;  // It has ever read a record outside the library.
 };
 
 struct {
@@ -48,10 +58,34 @@ static __always_inline bool is_in_tls_call(const struct tls_call* call, struct p
   return regs->sp < call->count && has_not_returned(regs, call->count, call->buffer);
 }
 
-static __always_inline bool begins_with_tls_record(u64 buffer) {
-  u8 head[3] = {};
-  bpf_probe_read_user(head, sizeof(head), (void*)buffer);
-  return head[0] >= 20 && head[0] <= TLS_DATA_RECORD && head[1] == 3 && head[2] <= 3;
+// A hash of the first bytes, or 0 if they begin no record. They reach a hello's random number, and
+// any later record is encrypted.
+static __always_inline u64 hash_of_tls_record(u64 buffer) {
+  union {
+    u8 bytes[24];
+    u64 words[3];
+  } head = {};
+  bpf_probe_read_user(&head, TLS_13_OVERHEAD, (void*)buffer);
+  if (head.bytes[0] < 20 || head.bytes[0] > TLS_DATA_RECORD || head.bytes[1] != 3 ||
+      head.bytes[2] > 3)
+    return 0;
+  return (spread(spread(head.words[0]) ^ head.words[1]) ^ spread(head.words[2] >> 1)) | 1;
+}
+
+__noinline int note_tls_read(struct tls_call* call, const struct tls_session* read, u64 buffer,
+                             u32 process) {
+  struct object_key key = {hash_of_tls_record(buffer), process};
+  if (!call || !read || !key.address) return 0;
+  struct tls_session copy = *read;
+  call->feeds = true;
+  if (call->sources == 0 || call->source.socket != copy.socket) {
+    call->source = copy;
+    call->sources++;
+  }
+  if (bpf_map_update_elem(&tls_reads, &key, &copy, BPF_NOEXIST) == 0) return 0;
+  struct tls_session* alike = bpf_map_lookup_elem(&tls_reads, &key);
+  if (alike) alike->socket = 0;
+  return 0;
 }
 
 // At the exit of each system call, if `in_tls_library`.
@@ -73,12 +107,10 @@ __noinline int tie_tls_session(struct thread* thread) {
     if (!known || known->socket != target->id)
       bpf_map_update_elem(&tls_sessions, &key, &session, BPF_ANY);
   } else if (thread->op == OP_READ && thread->buffers == BUFFERS_ONE &&
-             (long)regs->result > TLS_LEAST_OVERHEAD && begins_with_tls_record(regs->second) &&
-             (call->sources == 0 || call->source.socket != target->id)) {
+             (long)regs->result > TLS_LEAST_OVERHEAD) {
     session.consumed = READ(tcp_sock, target->address, copied_seq) - regs->result;
     session.fed = true;
-    call->source = session;
-    call->sources++;
+    note_tls_read(call, &session, regs->second, thread->process);
   }
   return 0;
 }
@@ -92,14 +124,33 @@ __noinline int excerpt_for_session(struct plaintext* text, const struct tls_sess
   return excerpt_for_target(text, &target);
 }
 
-// A read that is followed by a call for a session with no socket is that session's.
+// The read whose bytes wait in the session's memory BIO. Releases keep that BIO in different
+// places, and a wrong one leads to bytes that no socket gave.
+static __always_inline struct tls_session* read_waiting_in(u64 session, u32 process) {
+  enum { DATA_OF_BIO = 64, UNREAD_OF_DATA = 8, BYTES_OF_BUFFER = 8 };
+  const u8 places[] = {16, 72, 80};
+#pragma unroll
+  for (int index = 0; index < sizeof(places); index++) {
+    u64 data = user_word(user_word(session + places[index]) + DATA_OF_BIO);
+    u64 bytes = user_word(user_word(data + UNREAD_OF_DATA) + BYTES_OF_BUFFER);
+    struct object_key key = {hash_of_tls_record(bytes), process};
+    struct tls_session* read = key.address ? bpf_map_lookup_elem(&tls_reads, &key) : 0;
+    if (read && read->socket) return read;
+  }
+  return 0;
+}
+
+// For a session with no socket. Node.js has a BIO of its own kind, but calls at once after a read.
 __noinline int feed_tls_session(struct tls_call* call, u32 process) {
   if (!call) return 0;
   struct object_key key = {call->session, process};
-  struct tls_session session = call->source;
-  if (call->sources == 1 && !bpf_map_lookup_elem(&tls_sessions, &key))
-    bpf_map_update_elem(&tls_sessions, &key, &session, BPF_NOEXIST);
+  bool follows_read = call->sources == 1;
   call->sources = 0;
+  if (bpf_map_lookup_elem(&tls_sessions, &key)) return 0;
+  struct tls_session session = call->source;
+  struct tls_session* read = read_waiting_in(call->session, process);
+  if (read) session = *read;
+  if (read || follows_read) bpf_map_update_elem(&tls_sessions, &key, &session, BPF_NOEXIST);
   return 0;
 }
 
@@ -144,7 +195,8 @@ int on_openssl_probe(struct c_registers* regs) {
       call->count = regs->sp;
       call->buffer = RETURN_ADDRESS(regs);
     }
-    if (call->sources) feed_tls_session(call, thread->process);
+    if (call->sources || (call->feeds && site != OPENSSL_WRITE))
+      feed_tls_session(call, thread->process);
     if (site != OPENSSL_WRITE) return 0;
   }
   struct tls_session* session = bpf_map_lookup_elem(&tls_sessions, &key);
