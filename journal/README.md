@@ -22,6 +22,9 @@ To see why stitch has its shape, read these five first: [whose request](slicer/w
 | Where did the collector's CPU and memory go? | [The collector sleeps, and its rings grow only in bursts](collector/sleeping-collector.md) |
 
 Also:
+[A collector with no rights](collector/no-rights.md);
+[Guarding a probed file without stopping its writer](collector/rewritten-files.md);
+[Probes that came too late](collector/late-probes.md);
 [One gate for the text that leaves a host](collector/one-gate.md);
 [MySQL is framed in full](collector/mysql-frames.md);
 [Go's TLS behind wrappers, and Python with many threads](collector/wrappers-and-many-threads.md);
