@@ -5,8 +5,8 @@ CONFIGURE = cmake -G Ninja -DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clan
 	-DCMAKE_CXX_COMPILER_LAUNCHER=ccache
 PYTEST = /usr/bin/python3 -m pytest -rsfE --dist loadgroup
 
-.PHONY: all profile package arm64 arm64-guests faults overhead demo suite test test-deps test-tools \
-	last-release built built-asan test-programs checks unit sanitize e2e guests live live-deps known \
+.PHONY: all profile package arm64 arm64-guests faults overhead demo suite apps test test-deps \
+	test-tools last-release built built-asan test-programs checks unit sanitize e2e guests live live-deps known \
 	stored idle-lint lint format clean
 
 all: build/build.ninja
@@ -42,6 +42,12 @@ suite: all
 	tools/fetch-current go-nocgo
 	tools/fetch-current openjdk=25
 	/usr/bin/python3 -m lab.suite build/suite $(SUITE)
+
+# APPS holds flags, such as APPS="--apps solr --calm 600". Runs in build/apps are only graded again.
+apps: all
+	tools/install-packages apps
+	tools/fetch-apps
+	/usr/bin/python3 -m lab.apps build/apps $(APPS)
 
 overhead: all
 	tools/install-packages overhead

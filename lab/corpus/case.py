@@ -1,7 +1,8 @@
 """Records and scores one case. As a program, it prints a score by the build in STITCH_TEST_BIN.
 
 A case is NAME.tar.xz, which holds a folder `recordings`. NAME is a script of tests/live, such as
-graphs/hang_ups, or `scenarios/` and a scenario of the suite. A folder of the suite is a case too.
+graphs/hang_ups, `scenarios/` and a scenario of the suite, or `apps/` and an application of lab/apps.
+A folder of the suite is a case too.
 """
 
 import json
@@ -13,6 +14,7 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import TypedDict
 
+from lab.corpus.apps import record_app, score_app
 from lab.corpus.scripts import last_line, run_live, run_recorded
 from lab.grade.product import Source
 from lab.grade.report import grade
@@ -46,6 +48,8 @@ def record(name: str, corpus: Path) -> str:
         recordings = Path(scratch, "recordings")
         if group == "scenarios":
             said = Job(scenario, SEED, recordings).run().graph_line()
+        elif group == "apps":
+            said = record_app(scenario, Path(scratch))
         else:
             said = last_line(run_live(name, Path(scratch), 300))
             again = (
@@ -92,6 +96,9 @@ def score(name: str, path: Path) -> Score:
                 archive.extractall(scratch)
         if group == "scenarios":
             result = _score_scenario(run.partition("-")[0], recordings)
+        elif group == "apps":
+            counts, detail = score_app(run, recordings)
+            result = Score(counts=counts, detail=detail)
         else:
             done = run_recorded(name, Path(scratch))
             result = Score(

@@ -1,0 +1,14 @@
+"""The applications, by name."""
+
+from lab.apps.application import Application
+from lab.apps.gitea import Gitea
+from lab.apps.mediawiki import MediaWiki
+from lab.apps.solr import Solr
+from lab.apps.superset import Superset
+
+APPLICATIONS: dict[str, type[Application]] = {
+    "mediawiki": MediaWiki,
+    "gitea": Gitea,
+    "solr": Solr,
+    "superset": Superset,
+}
