@@ -111,16 +111,18 @@ bool IsStandard(std::string_view function) {
                                   "operator", "start_thread", "clone"});
 }
 
-std::string MainModuleOf(const GoProgram& program) {
-  // The linker puts its notes on the build near the start of the data.
-  constexpr size_t kNear = 1 << 16;
+std::string_view MainModuleIn(std::string_view data) {
+  // Go's linker puts its notes on the build first, but a C linker puts them after C's data.
   constexpr std::string_view kKey = "\nmod\t";
+  const size_t at = data.find(kKey, data.find("\xff Go buildinf:"));
+  const std::string_view rest = at == data.npos ? "" : data.substr(at + kKey.size());
+  return rest.substr(0, rest.find('\t'));
+}
+
+std::string MainModuleOf(const GoProgram& program) {
   for (const ElfImage::Segment& segment : program.image().segments()) {
-    const std::string_view notes = segment.writable ? segment.bytes.substr(0, kNear) : "";
-    if (const size_t at = notes.find(kKey); at != notes.npos) {
-      const std::string_view rest = notes.substr(at + kKey.size());
-      return std::string(rest.substr(0, rest.find('\t')));
-    }
+    const std::string_view module = segment.writable ? MainModuleIn(segment.bytes) : "";
+    if (!module.empty()) return std::string(module);
   }
   return "";
 }

@@ -19,6 +19,7 @@ bool IsStandard(std::string_view function);
 
 // The path of the module that a Go program was built from, or nothing.
 std::string MainModuleOf(const GoProgram& program);
+std::string_view MainModuleIn(std::string_view data);  // One of its segments.
 
 // Whether a Go function is the application's. `module` is the program's main module, if it has one.
 bool IsOwnGo(std::string_view function, std::string_view module);

@@ -93,5 +93,12 @@ TEST(StackLabel, ReclaimOutranksTheLockThatItTakes) {
   EXPECT_EQ(ReasonOf(std::span(frames).last(1)), Reason::kPageFault);
 }
 
+TEST(FrameNames, AGoProgramsModuleIsFoundBehindTheDataOfItsCCode) {
+  const std::string notes = "\xff Go buildinf:..path\texample.com/shop\nmod\texample.com/shop\t(devel)";
+  EXPECT_EQ(MainModuleIn(notes), "example.com/shop");
+  EXPECT_EQ(MainModuleIn("\nmod\tof C\t" + std::string(1 << 20, 'x') + notes), "example.com/shop");
+  EXPECT_EQ(MainModuleIn("\nmod\tof C\t"), "");
+}
+
 }  // namespace
 }  // namespace stitch
