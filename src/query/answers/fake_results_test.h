@@ -123,4 +123,17 @@ inline Workload Calls(const Route& route, double rate, Nanos extra = 0) {
             Workload::Spend(request, 2, {extra, Kind::kDisk, 0});
           }};
 }
+
+// Straight to the last tier, and 200 a second.
+inline Workload Import(Nanos extra = 0) {
+  return With(Calls({2, "INSERT"}, 200), [=](Nanos, Request& request) {
+    request.nodes = {request.nodes[2]};
+    request.nodes[0].parent = request.nodes[0].call = kNone;
+    request.nodes[0].hop.calls.clear();
+    request.path.clear();
+    request.latency = 0;
+    Workload::Spend(request, 0, {kMillisecond + extra, Kind::kDisk, 0});
+  });
+}
+
 }  // namespace stitch::testing

@@ -10,18 +10,6 @@ using ::testing::HasSubstr;
 
 Workload Site(Nanos extra = 0) { return Calls({1, "GET /"}, 30, extra); }
 
-// Straight to the last tier, and far more than the site has.
-Workload Import(Nanos extra = 0) {
-  return With(Calls({2, "INSERT"}, 200), [=](Nanos, Request& request) {
-    request.nodes = {request.nodes[2]};
-    request.nodes[0].parent = request.nodes[0].call = kNone;
-    request.nodes[0].hop.calls.clear();
-    request.path.clear();
-    request.latency = 0;
-    Workload::Spend(request, 0, {kMillisecond + extra, Kind::kDisk, 0});
-  });
-}
-
 TEST(Front, IsWhatACalmVerdictIsAboutHoweverBusyATierBehindIt) {
   const Json why = FakeResults().Add(Site(), 0, 90).Add(Import(), 0, 90).Why();
   EXPECT_EQ(why["entry"], "gateway");
@@ -52,6 +40,29 @@ TEST(Front, KeepsATierThatAProbeCallsNowAndThen) {
   EXPECT_EQ(results.Why()["entry"], "ledger");
 }
 
+// Requests at a tier that no other tier calls.
+Workload Aside(const Route& route) {
+  return With(Import(), [=](Nanos, Request& request) {
+    request.nodes[0].hop.tier = "aside";
+    request.nodes[0].hop.route = route;
+  });
+}
+
+TEST(Front, LacksAStoreThatOnlyWorkersUse) {
+  const auto front = [](const Route& route) {
+    return FakeResults().Add(Site(), 0, 30).Add(Aside(route), 0, 30).Why()["front"];
+  };
+  EXPECT_EQ(front({4, "select #12ab"}), Json({"gateway"}));
+  EXPECT_EQ(front({4, "GET /logo"}), Json({"aside", "gateway"}));
+  EXPECT_EQ(front({4, ""}), Json({"aside", "gateway"}));
+}
+
+TEST(Front, HasAStoreWhereThereIsNoApplication) {
+  FakeResults results;
+  results.Add(Import(), 0, 30).Add(Aside({4, "GET /metrics"}), 0, 30);
+  EXPECT_EQ(results.Why()["front"], Json({"aside", "ledger"}));
+}
+
 TEST(Front, CanBeGiven) {
   FakeResults results;
   results.Add(Site(), 0, 90).Add(Import(), 0, 90);
@@ -62,6 +73,7 @@ TEST(Front, CanBeGiven) {
 
 TEST(Front, IsWhatAProfileIsOf) {
   FakeResults results;
+  results.Add(Aside({4, "select #12ab"}), 0, 30);
   results.Add(Site(), 0, 30).Add(Import(), 0, 30).extent.graphs_from = results.extent.windows.end;
   const auto requests = [&](std::map<std::string, std::string> parameters) {
     const Page page = AnswerProfile(results, {"profile", std::move(parameters)}, 0);

@@ -4,6 +4,7 @@
 #include "analysis/detect/policy.h"
 #include "query/answers/answers.h"
 #include "query/answers/cause_json.h"
+#include "query/answers/endpoint_watch.h"
 #include "query/answers/graph_sample.h"
 #include "query/answers/reading.h"
 #include "query/answers/selection.h"
@@ -34,7 +35,9 @@ std::optional<std::string> EntryAtTheFront(Results& results, WindowRange range, 
   std::vector<Scale::Block> blocks;
   Window span = kSpanFactor;
   while (std::cmp_greater(Length(range) / span, 2 * Policy::kEnoughCalm)) span *= kSpanFactor;
-  for (WindowInfo& info : results.Totals(range, span, [](auto, auto&) { return false; })) {
+  EndpointWatch watch;
+  for (WindowInfo& info :
+       results.Totals(range, span, std::bind_front(&EndpointWatch::Admits, &watch))) {
     Sites sites = info.head.latencies.TakeSites();
     total += blocks.emplace_back(range, std::move(info.head.latencies), std::move(sites)).latencies;
   }
