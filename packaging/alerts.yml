@@ -5,10 +5,13 @@ groups:
       - alert: StitchLatencyRose
         # The verdict's own baseline needs no history here, and outlasts a long incident.
         expr: |
-          max by (job, entry) (stitch_verdict_latency_seconds > 1.5 * stitch_verdict_baseline_seconds)
-          or
-          max by (job, entry) (stitch_latency_p99_seconds)
-            > 1.5 * max by (job, entry) (quantile_over_time(0.5, stitch_latency_p99_seconds[30m] offset 5m))
+          (
+            max by (job, entry) (stitch_verdict_latency_seconds > 1.5 * stitch_verdict_baseline_seconds)
+            or
+            max by (job, entry) (stitch_latency_p99_seconds)
+              > 1.5 * max by (job, entry) (quantile_over_time(0.5, stitch_latency_p99_seconds[30m] offset 5m))
+          )
+          unless on (job, entry) stitch:behind_front
         for: 2m
         labels: {severity: warning}
         annotations:
@@ -25,7 +28,9 @@ groups:
           description: "Run `stitch why --entry {{ $labels.entry }}`, or open the page"
       - alert: StitchRequestsFail
         # Failures come in bursts and move between endpoints, and neither must restart the minute.
-        expr: max by (job, entry) (stitch_verdict_failed_ratio or last_over_time(stitch_verdict_failed_ratio[30s]))
+        expr: |
+          max by (job, entry) (stitch_verdict_failed_ratio or last_over_time(stitch_verdict_failed_ratio[30s]))
+          unless on (job, entry) stitch:behind_front
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -130,6 +135,24 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A certificate ({{ $labels.use }}) runs out in {{ $value | humanizeDuration }}, and its connections then end; run `stitch certs --replaces`"
+  # Imports and workers' queries enter behind the front. They are no user's, so they page nobody.
+  - name: stitch-front
+    rules:
+      - record: stitch:behind_front
+        # A tier leaves the metric soon after its last request, but not the rates of the objectives.
+        expr: min by (job, entry) (stitch_entry_behind_front or last_over_time(stitch_entry_behind_front[10m]) unless on (job, entry) stitch_entry_behind_front) == 1
+      - alert: StitchTroubleBehindFront
+        expr: |
+          max by (job, entry) (
+            stitch_verdict_latency_seconds > 1.5 * stitch_verdict_baseline_seconds
+            or last_over_time(stitch_verdict_failed_ratio[30s])
+          )
+          and on (job, entry) stitch:behind_front
+        for: 2m
+        labels: {severity: info}
+        annotations:
+          summary: "Requests that enter behind the front, at {{ $labels.entry }}, are slow or fail"
+          description: "Run `stitch why --entry {{ $labels.entry }}`. If they are users', give `stitch serve --front`"
   # Two objectives for each endpoint, over 30 days: 99.9% of requests do not fail, and 99% take under
   # 0.5 s. Set your own in the two recording rules. docs/metrics.md has the bounds that `le` may have.
   - name: stitch-objectives
@@ -150,6 +173,7 @@ groups:
           sum_over_time(stitch:budget_spent:rate2m[1h]) / ignoring (objective) group_left sum_over_time(stitch:requests:rate2m[1h]) > 14.4
           and
           sum_over_time(stitch:budget_spent:rate2m[5m]) / ignoring (objective) group_left sum_over_time(stitch:requests:rate2m[5m]) > 14.4
+          unless on (job, entry) stitch:behind_front
         for: 2m
         labels: {severity: warning}
         annotations:

@@ -134,3 +134,31 @@ tests:
             exp_annotations:
               summary: "POST /pay at web spends its success budget 31 times too fast; the cause: connections to fraud are refused"
       - {alertname: StitchBudgetBurns, eval_time: 90m}
+  # The same trouble at the front and behind it. One tier comes to the front on one of two stitchers.
+  - interval: 1m
+    input_series:
+      - {series: 'stitch_entry_behind_front{job="s", instance="a", entry="web"}', values: 0x80}
+      - {series: 'stitch_entry_behind_front{job="s", instance="a", entry="db"}', values: 1x80}
+      - {series: 'stitch_entry_behind_front{job="s", instance="b", entry="db"}', values: 1x60 0x20}
+      - {series: 'stitch_verdict_latency_seconds{job="s", entry="web"}', values: _x41 2x39}
+      - {series: 'stitch_verdict_latency_seconds{job="s", entry="db"}', values: _x41 2x39}
+      - {series: 'stitch_verdict_baseline_seconds{job="s", entry="web"}', values: _x41 1x39}
+      - {series: 'stitch_verdict_baseline_seconds{job="s", entry="db"}', values: _x41 1x39}
+      - {series: 'stitch_verdict_failed_ratio{job="s", entry="web"}', values: _x41 0.2x39}
+      - {series: 'stitch_verdict_failed_ratio{job="s", entry="db"}', values: _x41 0.2x39}
+      - {series: 'stitch_request_duration_seconds_count{job="s", entry="web"}', values: 0+600x80}
+      - {series: 'stitch_request_duration_seconds_count{job="s", entry="db"}', values: 0+600x80}
+      - {series: 'stitch_requests_failed_total{job="s", entry="web"}', values: 0x40 0+120x39}
+      - {series: 'stitch_requests_failed_total{job="s", entry="db"}', values: 0x40 0+120x39}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 39m, exp_samples: []}
+      - expr: count by (alertname, entry, severity) (ALERTS{alertstate="firing"})
+        eval_time: 58m
+        exp_samples:
+          - {labels: '{alertname="StitchLatencyRose", entry="web", severity="warning"}', value: 1}
+          - {labels: '{alertname="StitchRequestsFail", entry="web", severity="warning"}', value: 1}
+          - {labels: '{alertname="StitchBudgetBurns", entry="web", severity="warning"}', value: 1}
+          - {labels: '{alertname="StitchTroubleBehindFront", entry="db", severity="info"}', value: 1}
+      - expr: count by (severity) (ALERTS{alertstate="firing", entry="db"})
+        eval_time: 70m
+        exp_samples: [{labels: '{severity="warning"}', value: 3}]

@@ -153,6 +153,7 @@ interface Incident extends Period {
 interface Why {
   incident?: string;
   peers?: number;
+  front?: string[];
   origin?: string;
   hung: number;
   state?: string;

@@ -14,6 +14,7 @@ const FIELDS = [
   ['Client', 'client', '10.0.0.7'],
   ['Endpoint', 'endpoint', 'GET /users/*'],
   ['Entering at', 'entry', ''],
+  ['Front', 'front', 'web,api'],
   ['Tier', 'tier', ''],
   ['Host', 'host', ''],
   ['Slower than', 'slower_than', '50ms'],

@@ -36,7 +36,7 @@ const wholeList = ({rows, note}, live) =>
  * @returns {import('./main.js').View}
  */
 export function incidentsView(route) {
-  const {range, percentile, entry, endpoint} = route;
+  const {range, percentile, entry, endpoint, front} = route;
   const filters =
       ['percentile', 'entry', 'endpoint']
           .filter(name => route[name])
@@ -44,12 +44,12 @@ export function incidentsView(route) {
   const list = slot(el('div'), wholeList);
   const choice = form(
       'form.fields', go, field('Range (UTC)', 'range', typedRange(range ?? ''), 'the latest week'),
-      el('button', 'Show'), filters);
+      field('Front', 'front', front, 'worked out'), el('button', 'Show'), filters);
 
   /** @param {AbortSignal} signal */
   async function refresh(signal) {
     const [listed, extent] = await Promise.all([
-      askList('incidents', {range, percentile, entry, endpoint}, signal),
+      askList('incidents', {range, percentile, entry, endpoint, front}, signal),
       ask('extent', {range}, signal)
     ]);
     list.show(listed, extent.live && extent.to_ns >= extent.newest_ns);

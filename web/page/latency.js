@@ -30,11 +30,13 @@ const including = (options, value, text) =>
 
 /** @typedef {import('./route.js').Route} Route */
 
-/** @type {(route: Route, live: boolean, why: Why) => HTMLElement[]} */
+/** @type {(route: Route, live: boolean, why: Why) => import('./dom.js').Child} */
 function menus(route, live, why) {
-  const {span = '', entry = ''} = route;
+  const {span = '', entry = '', front = ''} = route;
   const percentile = route.percentile === '99' ? '' : route.percentile ?? '';
   const tiers = [['', 'Automatic'], ...why.entries.filter(Boolean).map(name => [name, name])];
+  const taken = !front && why.front ? `Automatic: ${why.front.join(', ')}` : 'Automatic';
+  const fronts = including([['', taken], ...tiers.slice(1)], front, front);
   return [
     menu(
         'Show', including(live ? SPANS : [['', 'All']], span, 'Custom'), span,
@@ -43,6 +45,7 @@ function menus(route, live, why) {
         'Explain', including(PERCENTILES, percentile, `p${percentile}`), percentile,
         percentile => go({...endedIncident(route, why), percentile})),
     menu('Entering at', including(tiers, entry, entry), entry, entry => go({entry})),
+    (!!front || why.entries.length > 1) && menu('Front', fronts, front, front => go({front})),
   ];
 }
 
@@ -75,9 +78,9 @@ function question(route, map, {baseline, at_ns, stopped, state, incident}, typed
 
 /** @type {(route: Route, map: Heatmap, why: Why, asked: Route) => HTMLElement} */
 function saveButton(route, map, {range, at_ns}, asked) {
-  const {percentile, entry, endpoint, tier, host, incident} = route;
+  const {percentile, entry, endpoint, tier, host, incident, front} = route;
   // Results that stand still answer the view's own question as they did.
-  const same = {range: route.range, baseline: route.baseline, at: route.at, incident};
+  const same = {range: route.range, baseline: route.baseline, at: route.at, incident, front};
   const saved = {...same, ...(at_ns || map.live) && asked, percentile, entry, endpoint, tier, host};
   const file = `incident-${day(range.from_ns)}-${clock(range.from_ns).replaceAll(':', '')}.html`;
   return button(
@@ -326,9 +329,9 @@ export function latencyView(route) {
     if (map.to_ns <= map.from_ns ||
         (key === incidents.key && Date.now() < incidents.at + INCIDENTS_MS))
       return;
-    const {percentile, entry, endpoint} = route;
+    const {percentile, entry, endpoint, front} = route;
     const {rows} =
-        await askList('incidents', {range: rangeText(map), percentile, entry, endpoint}, signal);
+        await askList('incidents', {range: rangeText(map), percentile, entry, endpoint, front}, signal);
     slots.incidents.show(rows, map.live && map.to_ns > map.newest_ns - STALE_NS);
     incidents = {key, at: Date.now(), rows};
   }
@@ -366,6 +369,7 @@ export function latencyView(route) {
           tier,
           host,
           incident,
+          front: route.front,
           against: host && route.against
         },
             signal);

@@ -8,8 +8,10 @@ import {slot} from './slot.js';
 import {causeDetails} from './verdict.js';
 
 const LEAST_SHARE = 0.01;
-const FIELDS =
-    [['Endpoint', 'endpoint'], ['Entering at', 'entry'], ['Tier', 'tier'], ['Host', 'host']];
+const FIELDS = [
+  ['Endpoint', 'endpoint'], ['Entering at', 'entry'], ['Front', 'front'], ['Tier', 'tier'],
+  ['Host', 'host']
+];
 
 /** @type {(listed: Listed<Cost>) => import('./dom.js').Child} */
 function costs({rows, note}) {
@@ -46,7 +48,7 @@ function locks(rows) {
  * @returns {import('./main.js').View}
  */
 export function profileView(route) {
-  const {range, entry, endpoint, tier, host} = route;
+  const {range, entry, endpoint, front, tier, host} = route;
   const percentile = route.percentile === '50' ? '' : route.percentile ?? '';
   const slots = {costs: slot(el('div'), costs), locks: slot(el('div'), locks)};
   const percentiles = [...new Set(['', '90', '99', '99.9', percentile])];
@@ -62,7 +64,7 @@ export function profileView(route) {
   /** @param {AbortSignal} signal */
   async function refresh(signal) {
     const listed =
-        await askList('profile', {range, percentile, entry, endpoint, tier, host}, signal);
+        await askList('profile', {range, percentile, entry, endpoint, front, tier, host}, signal);
     slots.costs.show(listed);
     slots.locks.show(listed.rows);
     return true;

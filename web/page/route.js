@@ -3,7 +3,7 @@
 /** @typedef {Record<string, string|undefined>} Route */
 
 // Another value for one of these is no longer about the incident that was opened.
-const NAMES_AN_INCIDENT = ['range', 'at', 'entry', 'endpoint', 'against'];
+const NAMES_AN_INCIDENT = ['range', 'at', 'entry', 'endpoint', 'against', 'front'];
 
 /** @returns {Route} */
 export function currentRoute() {

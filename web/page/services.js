@@ -117,7 +117,7 @@ const caption = ({rows: [first], note}) =>
  * @param {import('./route.js').Route} route
  * @returns {import('./main.js').View}
  */
-export function servicesView({range, tier}) {
+export function servicesView({range, tier, front}) {
   const slots = {
     caption: slot(el('div'), caption),
     map: slot(el('div'), serviceMap),
@@ -127,18 +127,20 @@ export function servicesView({range, tier}) {
   const choice = form(
       'form.fields', go,
       field('Range (UTC)', 'range', typedRange(range ?? ''), 'the latest 15 minutes'),
-      el('button', 'Show'), !!tier && link(changed({tier: ''}), 'a.button', 'All services'));
+      field('Front', 'front', front, 'all requests'), el('button', 'Show'), !!tier && link(changed({tier: ''}), 'a.button', 'All services'));
 
   /** @param {AbortSignal} signal */
   async function refresh(signal) {
     /** @type {Listed<Edge>} */
-    const all = await askList('services', {range}, signal);
+    const all = await askList('services', {range, front}, signal);
     const fixed = all.rows.length > 0 ? rangeText(all.rows[0]) : range;
-    const own = tier ? await askList('services', {range: fixed, tier}, signal) : all;
+    const own = tier ? await askList('services', {range: fixed, tier, front}, signal) : all;
     slots.caption.show(own);
     slots.map.show(all.rows.filter(edge => !tier || edge.caller === tier || edge.callee === tier));
     slots.tables.show(own.rows, tier);
-    if (!tier) slots.failures.show(await ask('heatmap', {range: fixed}, signal));
+    // The heat map is of one entry tier, or of all.
+    if (!tier && !front?.includes(','))
+      slots.failures.show(await ask('heatmap', {range: fixed, entry: front}, signal));
     return true;
   }
   const top = card(

@@ -132,7 +132,8 @@ bool CheckNames(Results& results, const Question& question) {
     return at == question.parameters.end() ? std::nullopt : std::optional(at->second);
   };
   const std::optional<std::string> entry = text("entry");
-  if (const std::optional<std::string> front = text("front"); front && !text("after")) {
+  // An export, which asks for calls, must go on while one of its tiers has no requests.
+  if (const auto front = text("front"); front && !text("after") && !text("calls")) {
     for (const auto tier : absl::StrSplit(*front, ',', absl::SkipEmpty()))
       CheckNames(results, {"front", {{"entry", FromPrintable(std::string(tier))}}});
   }

@@ -69,6 +69,13 @@ void WriteOutages(const Json& why, Exposition& out) {
   }
 }
 
+void WriteFront(const Json& why, Exposition& out) {
+  out.Family("entry_behind_front", "1 if requests that enter at this tier enter behind the front.");
+  if (!why.contains("front")) return;
+  for (const Json& entry : why["entries"])
+    out.Sample("entry", entry, std::ranges::count(why["front"], entry) == 0);
+}
+
 }  // namespace
 
 void WriteBlame(Answerer& answerer, double requests, Exposition& out) {
@@ -104,6 +111,7 @@ void WriteLastOutages(Answerer& answerer, Exposition& out) {
 
 void WriteVerdicts(Answerer& answerer, const Json& status, Exposition& out) {
   const std::vector<Json> verdicts = AskWhy(answerer);
+  WriteFront(verdicts[0], out);
   WriteOutages(verdicts[0], out);
   // The last that was heard of a tier need not go on. Results that merely lag still move.
   const auto is_unheard = [&](const Json& why, Nanos least) {

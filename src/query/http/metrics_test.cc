@@ -20,6 +20,22 @@ TEST(Metrics, TellOfAStopThoughTheLastCollectorHasEndedWithItsServer) {
   EXPECT_THAT(text, ::testing::HasSubstr("stitch_verdict_stopped_requests_per_second{"));
 }
 
+TEST(Metrics, SayWhichEntryTiersAreBehindTheFront) {
+  testing::FakeResults results;
+  results.Add(testing::Calls({1, "GET /a"}, 30), 0, 60).Add(testing::Import(), 0, 60);
+  results.extent.live = true;
+  LocalAnswerer answerer(results, {}, 4, [&] { return StartOf(results.extent.windows.end); });
+  Counters counters;
+  const auto expect = [&](const std::string& front, const std::string& behind) {
+    const std::string text = Metrics(answerer, counters, true);
+    EXPECT_THAT(text, ::testing::HasSubstr("entry_behind_front{entry=\"" + front + "\"} 0"));
+    EXPECT_THAT(text, ::testing::HasSubstr("entry_behind_front{entry=\"" + behind + "\"} 1"));
+  };
+  expect("gateway", "ledger");
+  answerer.SetFront("ledger");
+  expect("ledger", "gateway");
+}
+
 // Whether a scrape tells of a stop, so long after the end of a minute's traffic and of its stream.
 bool TellsOfAStop(bool deserted, Nanos later) {
   testing::FakeResults results;

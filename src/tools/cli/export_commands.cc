@@ -41,6 +41,20 @@ Command::Run DeclareStacks(CLI::App& command) {
   };
 }
 
+// The export's own questions take any names. A follower may be waiting for a tier's first request.
+void CheckFront(Answerer& answerer, const Question& question, bool follow) {
+  const auto front = question.parameters.find("front");
+  if (front == question.parameters.end()) return;
+  try {
+    answerer.Ask({"services", {*front}});
+  } catch (const UsageError&) {
+    throw;
+  } catch (const Error& error) {
+    if (!follow) throw;
+    LogLine(error.what());
+  }
+}
+
 Command::Run DeclareOtlp(CLI::App& command) {
   struct Flags : ExportOptions {
     Receiver receiver;
@@ -48,6 +62,7 @@ Command::Run DeclareOtlp(CLI::App& command) {
   auto flags = std::make_shared<Flags>();
   auto source = std::make_shared<Source>(command);
   source->AddRange();
+  source->AddFront();
   source->AddSlowerThan();
   source->AddOrigin();
   command
@@ -88,6 +103,7 @@ Command::Run DeclareOtlp(CLI::App& command) {
     const Receiver receiver = WithStandardVariables(flags->receiver);
     CheckReceiver(receiver);
     Answerer& answerer = source->Open();
+    CheckFront(answerer, source->question(), flags->follow);
     CatchStopSignals();
     const ExportCounts counts =
         ExportOtlp(answerer, source->question(), receiver, *flags, WaitForStop);
