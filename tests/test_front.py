@@ -57,7 +57,9 @@ def test_it_changes_no_request_and_no_window(recordings, answers):
     every = answers.ask("requests")
     for front in "edge", "meta":
         answers.ask(f"why?front={front}")
-        assert answers.ask(f"requests?front={front}") == [r for r in every if r["hops"][0]["tier"] == front]
+        assert answers.ask(f"requests?front={front}") == [
+            r for r in every if r["hops"][0]["tier"] == front
+        ]
     fresh = output(STITCH, "windows", "--json", f"--input={recordings}")
     assert answers.ask("windows") == [json.loads(line) for line in fresh.splitlines()]
 

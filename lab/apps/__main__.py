@@ -32,7 +32,9 @@ def main() -> int:
     options = parser.parse_args()
     known = {each.name for name in options.apps for each in APPLICATIONS[name].incidents}
     if unknown := set(options.only or []) - known:
-        parser.error(f"no such incident: {', '.join(unknown)}; there are {', '.join(sorted(known))}")
+        parser.error(
+            f"no such incident: {', '.join(unknown)}; there are {', '.join(sorted(known))}"
+        )
     grades: Counter[str] = Counter()
     for name in options.apps:
         folder = options.folder.resolve() / name

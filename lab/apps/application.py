@@ -49,7 +49,8 @@ class Application(ABC):
         """Starts every host, and fills the application with data."""
 
     @abstractmethod
-    def streams(self) -> list[Stream]: ...
+    def streams(self) -> list[Stream]:
+        ...
 
     def client(self) -> Client:
         return Client(self.front, self._log)
@@ -76,7 +77,9 @@ class Application(ABC):
         wait_until(lambda: "accepting" in self.estate.shell(f"pg_isready -h {host} || true"), host)
 
     def psql(self, host: str, database: str, statements: str) -> None:
-        self.estate.shell(f"psql -qAt -v ON_ERROR_STOP=1 -h {host} -U postgres {database}", statements)
+        self.estate.shell(
+            f"psql -qAt -v ON_ERROR_STOP=1 -h {host} -U postgres {database}", statements
+        )
 
     def nginx(self, host: str, servers: str) -> str:
         """Writes its settings, and returns its command."""

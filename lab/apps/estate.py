@@ -99,7 +99,9 @@ class Estate(ExitStack):
 
     def pid_of(self, host: str, name: str) -> int:
         pids = self.shell(f"ip netns pids {host}").split()
-        return next(int(pid) for pid in pids if Path(f"/proc/{pid}/comm").read_text() == name + "\n")
+        return next(
+            int(pid) for pid in pids if Path(f"/proc/{pid}/comm").read_text() == name + "\n"
+        )
 
     def make_certificate(self) -> None:
         """edge.crt and edge.key."""

@@ -172,5 +172,7 @@ class Gitea(Application):
     incidents = [
         Incident(lost_index, "issue", r"postgres", r"select #"),
         Incident(password_bot, "bot", r"gitea.* running on the CPU", r"(?i)pbkdf2|password"),
-        Incident(slow_hook, "edit", r"gitea.* (another process|sleep)", r"sleep|policy|pre-receive"),
+        Incident(
+            slow_hook, "edit", r"gitea.* (another process|sleep)", r"sleep|policy|pre-receive"
+        ),
     ]

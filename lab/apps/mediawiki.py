@@ -60,7 +60,10 @@ def staff(client: Client) -> None:
     visits = [
         ("page", f"/wiki/{page}"),
         ("history", f"/index.php?title={page}&action=history"),
-        ("search", f"/api.php?action=query&list=search&srwhat=text&format=json&srsearch={words(1)}"),
+        (
+            "search",
+            f"/api.php?action=query&list=search&srwhat=text&format=json&srsearch={words(1)}",
+        ),
     ]
     client.send(*random.choices(visits, [6, 1, 1.5])[0])
 
@@ -95,7 +98,9 @@ class MediaWiki(Application):
             f"mariadbd {data} --socket={self.work}/db/socket --skip-name-resolve"
             " --innodb-flush-log-at-trx-commit=2",
         )
-        estate.serve("memcached-1", f"memcached -u nobody -l {estate.address['memcached-1']} -m 128")
+        estate.serve(
+            "memcached-1", f"memcached -u nobody -l {estate.address['memcached-1']} -m 128"
+        )
         estate.await_port("mariadb-1", 3306)
         estate.await_port("memcached-1", 11211)
         estate.shell(
@@ -111,10 +116,14 @@ class MediaWiki(Application):
             " --pass only-a-test-123 Handbook Admin"
         )
         with (self.work / "wiki/LocalSettings.php").open("a") as file:
-            file.write(SETTINGS.format(memcached=self.estate.address["memcached-1"], work=self.work))
+            file.write(
+                SETTINGS.format(memcached=self.estate.address["memcached-1"], work=self.work)
+            )
         self.estate.write("pages/Template:Box", "{| class=wikitable\n|-\n! {{{1}}}\n| {{{2}}}\n|}")
         for page in range(1, PAGES + 1):
-            self.estate.write(f"pages/Topic {page}", "".join(section() for _ in range(3 + zipf(40))))
+            self.estate.write(
+                f"pages/Topic {page}", "".join(section() for _ in range(3 + zipf(40)))
+            )
         self._maintain("importTextFiles.php pages/*")
 
     def _set_pool(self, host: str, more: str = "") -> None:
@@ -179,7 +188,9 @@ class MediaWiki(Application):
 
     incidents = [
         Incident(opcache_off, "page", r"php.* on web-2", r"compile|zendparse|lex_scan"),
-        Incident(cache_bypass, "reader", r"php|varnish making", r"varnish making .* calls to nginx"),
+        Incident(
+            cache_bypass, "reader", r"php|varnish making", r"varnish making .* calls to nginx"
+        ),
         Incident(backup_lock, "edit", r"mariadb", r"MDL_|metadata lock|table lock"),
         Incident(memcached_down, "page", r"memcached", r"refused"),
     ]

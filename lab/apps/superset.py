@@ -31,7 +31,13 @@ SALES = """create table sales as select n id, n % 40 region, n % 900 product,
     (random() * 500)::int amount from generate_series(1, 400000) n;
     create index on sales (product); analyze;
     alter system set max_parallel_workers_per_gather = 0; select pg_reload_conf()"""
-PAGES = ["/api/v1/dashboard/", "/api/v1/chart/", "/api/v1/dataset/1", "/api/v1/database/", "/health"]
+PAGES = [
+    "/api/v1/dashboard/",
+    "/api/v1/chart/",
+    "/api/v1/dataset/1",
+    "/api/v1/database/",
+    "/health",
+]
 POLLS = [0.5, 1, 2] + [5] * 12  # Pauses, in seconds.
 
 

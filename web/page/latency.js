@@ -330,8 +330,8 @@ export function latencyView(route) {
         (key === incidents.key && Date.now() < incidents.at + INCIDENTS_MS))
       return;
     const {percentile, entry, endpoint, front} = route;
-    const {rows} =
-        await askList('incidents', {range: rangeText(map), percentile, entry, endpoint, front}, signal);
+    const {rows} = await askList(
+        'incidents', {range: rangeText(map), percentile, entry, endpoint, front}, signal);
     slots.incidents.show(rows, map.live && map.to_ns > map.newest_ns - STALE_NS);
     incidents = {key, at: Date.now(), rows};
   }

@@ -127,7 +127,8 @@ export function servicesView({range, tier, front}) {
   const choice = form(
       'form.fields', go,
       field('Range (UTC)', 'range', typedRange(range ?? ''), 'the latest 15 minutes'),
-      field('Front', 'front', front, 'all requests'), el('button', 'Show'), !!tier && link(changed({tier: ''}), 'a.button', 'All services'));
+      field('Front', 'front', front, 'all requests'), el('button', 'Show'),
+      !!tier && link(changed({tier: ''}), 'a.button', 'All services'));
 
   /** @param {AbortSignal} signal */
   async function refresh(signal) {

@@ -50,8 +50,8 @@ Front FrontOf(const EntryLatencies& total, std::span<const Scale::Block> blocks)
   Front front;
   for (const EntryLatencies::Entry& entry : total.entries()) {
     const auto called = votes.find(entry.name);
-    const bool only_probed = called != votes.end() &&
-                             at_applications < Policy::kMinorEntry * entry.histogram.Count();
+    const bool only_probed =
+        called != votes.end() && at_applications < Policy::kMinorEntry * entry.histogram.Count();
     const bool behind = (called != votes.end() && called->second > 0) ||
                         (at_applications > 0 && !only_probed && IsAStore(entry));
     (behind ? front.behind : front.tiers).insert(entry.name);

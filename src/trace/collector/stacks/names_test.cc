@@ -94,7 +94,8 @@ TEST(StackLabel, ReclaimOutranksTheLockThatItTakes) {
 }
 
 TEST(FrameNames, AGoProgramsModuleIsFoundBehindTheDataOfItsCCode) {
-  const std::string notes = "\xff Go buildinf:..path\texample.com/shop\nmod\texample.com/shop\t(devel)";
+  const std::string notes =
+      "\xff Go buildinf:..path\texample.com/shop\nmod\texample.com/shop\t(devel)";
   EXPECT_EQ(MainModuleIn(notes), "example.com/shop");
   EXPECT_EQ(MainModuleIn("\nmod\tof C\t" + std::string(1 << 20, 'x') + notes), "example.com/shop");
   EXPECT_EQ(MainModuleIn("\nmod\tof C\t"), "");
