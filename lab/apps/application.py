@@ -88,7 +88,8 @@ class Application(ABC):
         )
         self.estate.write(
             f"{host}.conf",
-            f"daemon off; pid {host}.pid; events {{}} http {{ access_log off; {folders} {servers} }}",
+            f"daemon off; pid {host}.pid; events {{}}"
+            f" http {{ access_log off; {folders} {servers} }}",
         )
         return f"nginx -p {self.work} -e stderr -c {host}.conf"
 

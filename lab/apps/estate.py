@@ -80,7 +80,7 @@ class Estate(ExitStack):
         return ["taskset", "-c", ",".join(map(str, self.cpus[host])), "ip", "netns", "exec", host]
 
     def serve(self, host: str, command: str, *flags: str) -> None:
-        """Starts all that a host runs. The flags are its collector's, and by default name a tier."""
+        """Starts all that a host runs. The flags are its collector's, if not just a tier."""
         # The shell outlives its servers, as a host does.
         lasting = [*self._on(host), "sh", "-c", f"{command} & sleep infinity"]
         child = spawn(lasting, self.logs / f"{host}.log", cwd=self.work, start_new_session=True)

@@ -52,7 +52,8 @@ ROUTES = {
     "routers": {"all": {"rule": "PathPrefix(`/`)", "service": "gitea", "tls": {}}},
     "services": {"gitea": {"loadBalancer": {"servers": [{"url": "http://gitea-1:3000"}]}}},
 }
-OLD_COMMENTS = """insert into comment (type, poster_id, issue_id, content, created_unix, updated_unix)
+OLD_COMMENTS = """
+    insert into comment (type, poster_id, issue_id, content, created_unix, updated_unix)
     select 0, 1, 1000 + n / 5, md5(n::text), n, n from generate_series(1, 600000) n; analyze"""
 
 
@@ -64,7 +65,8 @@ def commit(number: int) -> str:
     """As git fast-import reads it."""
     body = "".join(f"{words(8)}\n" for _ in range(60))
     return (
-        f"commit refs/heads/main\ncommitter Dev <dev@example.test> {1700000000 + number * 600} +0000\n"
+        "commit refs/heads/main\n"
+        f"committer Dev <dev@example.test> {1700000000 + number * 600} +0000\n"
         f"data 11\nchange{number:05}\nM 644 inline src/d{number % 7}/f{number % 90}.txt\n"
         f"data {len(body)}\n{body}\n"
     )

@@ -105,7 +105,8 @@ class MediaWiki(Application):
         estate.await_port("memcached-1", 11211)
         estate.shell(
             "mariadb --no-defaults -S db/socket",
-            "create user wiki identified by 'wiki'; create database wiki; grant all on wiki.* to wiki",
+            "create user wiki identified by 'wiki'; create database wiki;"
+            "grant all on wiki.* to wiki",
         )
 
     def _install(self) -> None:
@@ -178,7 +179,7 @@ class MediaWiki(Application):
         cure.callback(self.estate.shell, f"{admin} vcl.use boot")
 
     def backup_lock(self, cure: ExitStack) -> None:
-        """An untraced backup locks the tables and stalls, so every edit waits and holds a worker."""
+        """An untraced backup locks the tables and stalls, so each edit waits in a worker."""
         dump = "mariadb-dump --no-defaults -h mariadb-1 -uwiki -pwiki wiki"
         self.estate.beside(cure, f"{dump} | sleep infinity")
 

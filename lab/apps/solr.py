@@ -125,13 +125,13 @@ class Solr(Application):
         self.switch_on("commit", cure)
 
     def heap_dumps(self, cure: ExitStack) -> None:
-        """A job runs jcmd GC.class_histogram on solr-2 every 3 s, which stops that JVM each time."""
+        """A job runs jcmd GC.class_histogram on solr-2 every 3 s, which stops that JVM."""
         jcmd = f"{self._package}/lib/jvm/bin/jcmd {self.estate.pid_of('solr-2', 'java')}"
         count = f"{AS_NOBODY} {jcmd} GC.class_histogram | tail -1"
         self.estate.beside(cure, f"while :; do {count}; sleep 3; done")
 
     def deep_paging(self, cure: ExitStack) -> None:
-        """A crawler pages 100,000 results deep, so both JVMs spend their CPU sorting and merging."""
+        """A crawler pages 100,000 results deep, so both JVMs spend their CPU on sorting."""
         self.switch_on("crawler", cure)
 
     # Solr may not recover from deep paging.

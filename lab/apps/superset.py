@@ -147,13 +147,15 @@ class Superset(Application):
         cure.callback(self.psql, "meta-1", "postgres", "update tables set cache_timeout = null")
 
     def audit_lock(self, cure: ExitStack) -> None:
-        """A job locks the table `logs` for 3 s in every 8, and nearly every request inserts there."""
+        """A job locks the table `logs` for 3 s in every 8, and most requests insert there."""
         one_round = "begin; lock table logs; select pg_sleep(3); commit; select pg_sleep(5);\n"
         self.estate.write("job.sql", one_round * 1000)
         self.estate.beside(cure, "psql -q -h meta-1 -U postgres -f job.sql")
 
     incidents = [
         Incident(queue_backlog, "poll", r"warehouse|celery", r"select #|queue"),
-        Incident(cache_expiry, "chart", r"warehouse|redis", r"making .* calls? to warehouse"),
+        Incident(
+            cache_expiry, "chart", r"warehouse|superset", r"of it is [^;]* calls? to warehouse"
+        ),
         Incident(audit_lock, "chart", r"meta", r"\block\b"),
     ]

@@ -1,8 +1,8 @@
 """Records and scores one case. As a program, it prints a score by the build in STITCH_TEST_BIN.
 
 A case is NAME.tar.xz, which holds a folder `recordings`. NAME is a script of tests/live, such as
-graphs/hang_ups, `scenarios/` and a scenario of the suite, or `apps/` and an application of lab/apps.
-A folder of the suite is a case too.
+graphs/hang_ups, `scenarios/` and a scenario of the suite, or `apps/` and an application of
+lab/apps. A folder of the suite is a case too.
 """
 
 import json
