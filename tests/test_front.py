@@ -67,9 +67,9 @@ def test_it_changes_no_request_and_no_window(recordings, answers):
 def test_the_page_says_which_it_took_and_keeps_another_in_every_view(page, answers):
     page.open(f"http://{answers.address}/")
     page.see("option", "^Automatic: edge$")
-    page.see("h2", "at edge")
+    assert "behind the front" not in page.see("h1", "rose")
     Select(page.find("label:nth-child(4) select")).select_by_visible_text("meta")
-    page.see("h2", "at meta")
+    page.see("h1", "behind the front")
     page.click("Profile")
     page.see(".doubt", "front tier meta")
     page.click("Services")
