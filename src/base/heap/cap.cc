@@ -1,6 +1,7 @@
 #include "base/heap/cap.h"
 
 #include <fcntl.h>
+#include <gperftools/tcmalloc.h>
 #include <link.h>
 #include <linux/magic.h>
 #include <sys/mman.h>
@@ -10,6 +11,7 @@
 #include <array>
 #include <atomic>
 #include <mutex>
+#include <new>
 #include <numeric>
 #include <span>
 #include <thread>
@@ -18,7 +20,8 @@
 #include <vector>
 
 #include "base/core/checkups.h"
-#include "base/core/descriptor.h"
+#include "base/core/error.h"
+#include "base/core/give_way.h"
 #include "base/core/log.h"
 #include "base/core/throttle.h"
 #include "base/heap/heap.h"
@@ -33,6 +36,13 @@ void WrapCommit(void* start, size_t size) asm("__wrap__Z21TCMalloc_SystemCommitP
 bool RealRelease(void* start, size_t size) asm("__real__Z22TCMalloc_SystemReleasePvm");
 bool WrapRelease(void* start, size_t size) asm("__wrap__Z22TCMalloc_SystemReleasePvm");
 
+// tcmalloc calls the handler of `new`, with no lock held, where it would otherwise pass the first
+// of these. It holds that against the second, less what it has given back.
+extern int64_t heap_limit_mb asm(
+    "_ZN61FLAG__namespace_do_not_use_directly_use_DECLARE_int64_instead28FLAGS_tcmalloc_heap_limit_"
+    "mbE");
+extern size_t bytes_taken asm("TCMalloc_SystemTaken");
+
 namespace stitch {
 namespace {
 
@@ -45,6 +55,9 @@ constexpr uint64_t kBesideTheHeap = 22 << 20;
 // The most that a thread can map of the file, by touching one page of each run that a fault brings.
 // It is twice what we measured.
 constexpr uint64_t kMappedPerNanosecond = 16;
+// What threads can map while a hypervisor holds their timers back. We have seen 18 MB.
+constexpr uint64_t kMarginOfTimers = 22 << 20;
+constexpr int kLoansToAWorker = 2;    // Of a megabyte each.
 constexpr size_t kStripe = 64 << 10;  // As much as one fault maps of a file with small pages.
 constexpr Nanos kTrimPeriod = 20 * kSecond;
 constexpr std::chrono::milliseconds kLook{100};
@@ -54,15 +67,6 @@ char* MapMemory(void* at, size_t size, int protection) {
   const int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | (at ? MAP_FIXED : 0);
   void* const mapped = mmap(at, size, protection, flags, -1, 0);
   return mapped == MAP_FAILED ? nullptr : static_cast<char*>(mapped);
-}
-
-// A stitcher survives that at any instant, and its container would end it with no word of why.
-[[noreturn]] void RunOutOfRoom() {
-  constexpr std::string_view kWords =
-      "stopping: its work does not fit into --memory, and the data folder has no room for the rest "
-      "within --disk, or is on a tmpfs. Nothing is lost: start it with more of either\n";
-  std::ignore = write(STDERR_FILENO, kWords.data(), kWords.size());
-  _exit(1);
 }
 
 // A mutex that a signal handler may ask for, whatever its thread was doing.
@@ -130,11 +134,12 @@ class ProgramPages {
 // The addresses that the heap grows into. A page in the file has the same offset there.
 class Arena {
  public:
-  // The last quarter is for the file's pages while they are used, and for the kernel's buffers.
-  Arena(uint64_t limit, const std::filesystem::path& folder)
+  // The margin is for the kernel's buffers, and for what is mapped between two checkups. Another
+  // eighth is for the file's pages while they are used.
+  Arena(uint64_t limit, uint64_t margin, const std::filesystem::path& folder)
       : limit_(limit),
-        room_(limit / 4 * 3 - kBesideTheHeap),
-        most_resident_(limit / 8 * 7),
+        room_(limit / 8 * 7 - margin - kBesideTheHeap),
+        most_resident_(limit - margin),
         kept_(std::min<size_t>(room_ / 8, kArenaBytes) / kHugePage * kHugePage),
         base_(MapMemory(nullptr, kArenaBytes + kHugePage, PROT_NONE)),
         pages_(reinterpret_cast<Place*>(
@@ -143,21 +148,46 @@ class Arena {
     base_ += -reinterpret_cast<uintptr_t>(base_) % kHugePage;
     MapMemory(base_, kept_, PROT_READ | PROT_WRITE);
     madvise(base_, kept_, MADV_HUGEPAGE);
-    std::filesystem::path path = folder / "overflow";
-    for (std::error_code error; exists(symlink_status(path, error));) path += "_";  // Not ours.
-    file_ = Descriptor(open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600),
-                       fmt::format("create {}", path.string()));
-    unlink(path.c_str());
+    path_ = folder / "overflow";
+    for (std::error_code error; exists(symlink_status(path_, error));) path_ += "_";  // Not ours.
     struct statfs system{};
-    fstatfs(file_.get(), &system);
+    statfs(folder.c_str(), &system);
     on_disk_ = system.f_type != TMPFS_MAGIC && system.f_type != RAMFS_MAGIC;
+    LimitFile(kArenaBytes);
   }
 
   uint64_t room() const { return room_; }
-  uint64_t most_resident() const { return most_resident_; }
   uint64_t in_memory() const { return in_memory_; }
   uint64_t in_file() const { return in_file_; }
-  void set_most_in_file(uint64_t bytes) { most_in_file_ = bytes; }
+  void LimitFile(uint64_t bytes) {
+    const HandlerSafeLock lock;
+    // A full file system may have no room even for an empty file.
+    if (on_disk_ && file_ < 0) {
+      file_ = open(path_.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
+      if (file_ >= 0) unlink(path_.c_str());
+    }
+    most_in_file_ = file_ < 0 ? 0 : std::min<uint64_t>(bytes, kArenaBytes) / kPage * kPage;
+    Bound();
+  }
+
+  // The last eighth of the memory is lent by the megabyte, once the heap has filled all else.
+  bool Lend() {
+    const HandlerSafeLock lock;
+    if (lent_ + (1 << 20) > limit_ / 8) return false;
+    lent_ += 1 << 20;
+    Bound();
+    return true;
+  }
+  void RecallLoans() {
+    const HandlerSafeLock lock;
+    if (lent_ == 0 || Unused() < lent_ + limit_ / 16) return;
+    lent_ = 0;
+    ++shortages_;
+    Bound();
+  }
+  uint64_t shortages() const { return shortages_; }  // That have ended.
+  uint64_t Unused() const { return most_ - std::min<uint64_t>(most_, in_memory_ + in_file_); }
+
   bool Holds(const void* address) const {
     return address >= base_ && address < base_ + kArenaBytes;
   }
@@ -170,6 +200,7 @@ class Arena {
     if (kept < size && !MapMemory(base_ + from + kept, size - kept, PROT_READ | PROT_WRITE))
       return nullptr;
     top_ = from + size;
+    bytes_taken += size;
     Commit(base_ + from, size);
     return base_ + from;
   }
@@ -182,17 +213,21 @@ class Arena {
     start += kept;
     size -= kept;
     if (size == 0) return;
-    const off_t offset = start - base_;
     // Once much is in the file, memory does more good for whichever of its pages are in use.
     const uint64_t room = in_file_ > 2 * room_ ? room_ / 4 : room_;
-    const bool filed = in_memory_ + size > room && on_disk_ && in_file_ + size <= most_in_file_ &&
-                       SetAside(offset, size) &&
-                       mmap(start, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED,
-                            file_.get(), offset) != MAP_FAILED;
-    if (!filed && in_memory_ + size + kBesideTheHeap > limit_) RunOutOfRoom();
-    // Each fault should map a page, and not the megabytes around it.
-    if (filed) madvise(start, size, MADV_RANDOM);
-    Mark(start, size, filed ? Place::kFile : Place::kMemory);
+    const size_t fits = most_in_file_ - std::min<uint64_t>(most_in_file_, in_file_);
+    size_t filed = in_memory_ + size > room ? std::min(size, fits) : 0;
+    if (filed > 0 && !File(start, filed)) {
+      filed = 0;
+      most_in_file_ = in_file_;
+      Bound();
+    }
+    // tcmalloc had counted on room that others have just taken. Only a wait is left.
+    while (file_ >= 0 && filed == 0 && in_memory_ + size + kBesideTheHeap > limit_) {
+      if (File(start, size)) filed = size;
+      if (filed == 0) std::this_thread::sleep_for(kLook);
+    }
+    Mark(start + filed, size - filed, Place::kMemory);
   }
 
   bool Release(char* start, size_t size) {
@@ -235,6 +270,24 @@ class Arena {
  private:
   enum class Place : uint8_t { kNowhere, kMemory, kFile };
 
+  void Bound() {
+    most_ = limit_ / 8 * 7 - kBesideTheHeap + lent_ + std::max<uint64_t>(most_in_file_, in_file_);
+    // It takes the first bytes for given back when it has asked for that.
+    heap_limit_mb = static_cast<int64_t>((most_ - kept_) >> 20);
+  }
+
+  bool File(char* start, size_t size) {
+    const off_t offset = start - base_;
+    if (!SetAside(offset, size) || mmap(start, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED,
+                                        file_, offset) == MAP_FAILED) {
+      return false;
+    }
+    // Each fault should map a page, and not the megabytes around it.
+    madvise(start, size, MADV_RANDOM);
+    Mark(start, size, Place::kFile);
+    return true;
+  }
+
   size_t KeptOf(const char* start, size_t size) const {
     return std::clamp<ptrdiff_t>(base_ + kept_ - start, 0, size);
   }
@@ -251,17 +304,17 @@ class Arena {
     if (AnyInFile(begin, kStripe)) begin += kStripe;
     if (AnyInFile(end - kStripe, kStripe)) end -= kStripe;
     if (begin < end)
-      fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, begin, end - begin);
+      fallocate(file_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, begin, end - begin);
   }
 
   // With its blocks set aside, a full disk cannot fault a later write. Writing zeros then brings
   // its pages into the cache a stripe at a time, where each first touch would bring one.
   bool SetAside(size_t offset, size_t size) const {
     static std::array<char, kStripe> zeros;
-    if (fallocate(file_.get(), 0, offset, size) != 0) return false;
+    if (fallocate(file_, 0, offset, size) != 0) return false;
     for (size_t at = offset, next = 0; at < offset + size; at = next) {
       next = std::min(offset + size, (at / kStripe + 1) * kStripe);
-      if (pwrite(file_.get(), zeros.data(), next - at, at) < 0) break;
+      if (pwrite(file_, zeros.data(), next - at, at) < 0) break;
     }
     return true;
   }
@@ -285,9 +338,13 @@ class Arena {
   const size_t kept_;
   char* base_;
   Place* const pages_;
-  Descriptor file_;
+  std::filesystem::path path_;
+  int file_ = -1;
   bool on_disk_ = false;
-  std::atomic<uint64_t> most_in_file_ = UINT64_MAX;
+  uint64_t most_in_file_ = 0;
+  uint64_t lent_ = 0;
+  std::atomic<uint64_t> most_ = 0;  // In memory and in the file.
+  std::atomic<uint64_t> shortages_ = 0;
   ProgramPages program_;
   std::atomic<size_t> top_ = 0;
   std::atomic<uint64_t> in_memory_ = 0;
@@ -295,6 +352,27 @@ class Arena {
 };
 
 std::atomic<Arena*> the_arena = nullptr;
+
+// A job that finds no room waits here for some, and collectors are slowed behind it. The loop and
+// the small jobs go on with loans, so the stitcher keeps its place and its logs.
+void AwaitRoom() {
+  Arena& arena = *the_arena;
+  thread_local uint64_t shortage = 0;
+  thread_local int loans = 0;
+  if (std::exchange(shortage, arena.shortages()) != arena.shortages()) loans = 0;
+  if ((give_way == nullptr || ++loans <= kLoansToAWorker) && arena.Lend()) return;
+  constexpr std::string_view kWords =
+      "waiting: its work does not fit into --memory, and the data folder has no room for the rest "
+      "within --disk, or is on a tmpfs. Nothing is lost. If this lasts, start it with more\n";
+  static std::atomic<Nanos> next_complaint = 0;
+  if (SteadyClock() >= next_complaint) {
+    next_complaint = SteadyClock() + kTrimPeriod;
+    std::ignore = write(STDERR_FILENO, kWords.data(), kWords.size());
+  }
+  const uint64_t unused = arena.Unused();
+  for (int looks = 0; looks < 50 && arena.Unused() < unused + (1 << 20); ++looks)
+    std::this_thread::sleep_for(kLook);
+}
 
 // Else the resident memory would stay at that of the worst moment, and free pages would take the
 // room of those in use.
@@ -306,6 +384,7 @@ std::atomic<Arena*> the_arena = nullptr;
   for (;;) {
     std::this_thread::sleep_for(kLook *
                                 (arena.in_memory() < arena.room() / 4 ? kLooksWhileRoomy : 1));
+    arena.RecallLoans();
     const bool overflows = arena.in_file() > 0;
     // Or what is freed between two looks would push new pages into the file.
     ReturnMemoryAtOnce(arena.in_file() < limit / 16 && arena.in_memory() > arena.room() / 2 &&
@@ -328,20 +407,23 @@ std::atomic<Arena*> the_arena = nullptr;
 
 void CapMemory(uint64_t limit, const std::filesystem::path& folder) {
   if (__has_feature(address_sanitizer)) return;  // It has its own allocator.
-  auto* const arena = new Arena(limit, folder);
+  const uint64_t margin = std::max(limit / 8, MayCountFaults() ? 0 : kMarginOfTimers);
+  auto* const arena = new Arena(limit, margin, folder);
   ResidentBytes();  // Opens its file.
   // Between two checks, the threads can map half of what is left. A few work at once.
-  const uint64_t between = (limit - arena->most_resident()) / 2;
+  const uint64_t between = limit / 16;
   PrepareCheckups({.check = [] { the_arena.load()->EvictIfFull(); },
                    .part = EmptyThreadCache,
                    .period = static_cast<Nanos>(between / kMappedPerNanosecond),
                    .faults = between / kStripe / 2});
   the_arena = arena;
+  std::set_new_handler(AwaitRoom);
+  tc_set_new_mode(1);  // For malloc too.
   std::thread(KeepReturningMemory, limit, std::ref(*arena)).detach();
 }
 
 void LimitOverflow(uint64_t bytes) {
-  if (the_arena) the_arena.load()->set_most_in_file(bytes);
+  if (the_arena) the_arena.load()->LimitFile(bytes);
 }
 
 uint64_t OverflowBytes() { return the_arena ? the_arena.load()->in_file() : 0; }

@@ -17,7 +17,8 @@ namespace stitch {
 void CapMemory(uint64_t limit, const std::filesystem::path& folder);
 
 // The file grows no further than this, and not at all on a tmpfs, whose pages are memory too. If
-// the heap then outgrows the limit, the process says so and ends. At first there is no bound.
+// the heap then reaches the limit, a thread that needs more says so and waits. At first there is no
+// bound.
 void LimitOverflow(uint64_t bytes);
 
 // How much of the heap is in that file now.

@@ -13,6 +13,7 @@
 #include <thread>
 
 #include "base/core/checkups.h"
+#include "base/core/give_way.h"
 #include "base/core/testing.h"
 #include "base/heap/heap.h"
 
@@ -84,16 +85,24 @@ void UnderTheCap(void (*test)(), uint64_t limit = kLimit) {
 
 TEST(Cap, WhatDoesNotFitGoesToDiskAndComesBackIntact) { UnderTheCap(TakeThreeTimesTheLimit); }
 
-TEST(Cap, AHeapThatOutgrowsItsFileTooEndsTheProcessWithinBothLimits) {
-  if (__has_feature(address_sanitizer)) GTEST_SKIP() << "the sanitizer has its own allocator";
-  GTEST_FLAG_SET(death_test_style, "threadsafe");
-  const auto grow = [] {
-    CapMemory(kLimit, testing::TempDir());
-    LimitOverflow(kLimit / 2);
-    for (size_t bytes = 0; OverflowBytes() <= kLimit / 2 && StatusBytes("RssAnon:") < kLimit;)
-      Allocate(bytes += 1 << 20);
-  };
-  EXPECT_EXIT(grow(), testing::ExitedWithCode(1), "does not fit into --memory");
+TEST(Cap, AJobThatOutgrowsTheFileTooWaitsWithinBothLimitsUntilThereIsRoom) {
+  UnderTheCap([] {
+    for (const uint64_t most : {uint64_t{0}, kLimit / 2}) {
+      ReturnFreeMemory();
+      LimitOverflow(most);
+      auto job = std::async(std::launch::async, [] {
+        give_way = [] {};
+        std::vector blocks(2 * kLimit >> 20, std::string((1 << 20) - 1, 'x'));
+        return std::ranges::count(blocks, blocks[0]);
+      });
+      EXPECT_EQ(job.wait_for(std::chrono::seconds(1)), std::future_status::timeout);
+      EXPECT_EQ(std::string(2 << 20, 'y').back(), 'y') << "others go on";
+      EXPECT_LE(OverflowBytes(), most);
+      EXPECT_LT(StatusBytes("VmHWM:"), kLimit);
+      LimitOverflow(4 * kLimit);
+      EXPECT_EQ(job.get(), 2 * kLimit >> 20);
+    }
+  });
 }
 
 TEST(Cap, LeavesAFileOfTheOverflowsNameAlone) {

@@ -172,7 +172,9 @@ void Storage::Tick() {
     }
   }
   Sweep();
-  control_.options().limit_overflow(disk_.RoomForOverflow());
+  const uint64_t free = free_bytes_ - std::min(free_bytes_, reserve() / 2);
+  control_.options().limit_overflow(
+      std::min(disk_.RoomForOverflow(), control_.options().overflow_bytes() + free));
 
   if (free_bytes_ > kRoomyReserves * reserve() && now < next_look_ && !batches.failing_since()) {
     return loop_.OnNext(kTickInterval, [this] { Tick(); });

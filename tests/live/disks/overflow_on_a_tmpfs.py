@@ -1,6 +1,6 @@
 """Hops wait on a stitcher of 64 MB whose folder is a tmpfs, where an overflow would be memory too.
 
-It must keep to its --memory, say why it stops, and have lost nothing when it is given more.
+It must keep to its --memory, run on, say why it waits, and have lost nothing when it is given more.
 """
 
 import os

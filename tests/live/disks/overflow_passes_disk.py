@@ -1,6 +1,6 @@
 """Hops wait on a stitcher of 64 MB with a --disk of 100 MB, and need more than both.
 
-It must keep to both, say why it stops, and have lost nothing when it is given more.
+It must keep to both, run on, say why it waits, and have lost nothing when it is given more.
 """
 
 from tests.live.support.crowded import outgrow
