@@ -66,6 +66,29 @@ TEST(Ingest, AReplayFarLargerThanMemoryAndDiskRunsAtFullSpeed) {
   EXPECT_LE(rig.peak_disk, node.disk / 5 * 2);
 }
 
+TEST(Ingest, ALargeHistoryTakesItsRoomFromTheLogs) {
+  const NodeOptions node = {
+      .memory = 512 << 10, .disk = 2 << 20, .silence_limit = 2 * kSecond, .keep_given_up = 0};
+  Rig rig({.seconds = 200, .requests_per_second = 40, .full_speed = true, .node = node});
+  pb::OpenRequest request;
+  request.set_version(kIngestVersion);
+  for (int i = 0; i < 400; ++i) {
+    pb::OpenRequest::Stream& stream = *request.add_streams();
+    stream.set_stream(rig.world.Random());
+    stream.set_host(std::string(200, 'h') + std::to_string(i));
+    stream.set_begin(sim::kEpoch + rig.world.now());
+  }
+  ASSERT_EQ(rig.Ask<pb::OpenReply>(rig.node(0), kOpenMethod, request).status(), pb::OpenReply::OK);
+  rig.world.RunFor(5 * kSecond);
+  rig.world.faults.etcd_full = true;
+  rig.world.RunFor(10 * kSecond);
+  for (int i = 0; i < rig.nodes(); ++i) {
+    sim::FakeDisk& disk = rig.node(i).disk();
+    EXPECT_GT(disk.Read("history", 0, node.disk).size(), node.disk / 20);
+    EXPECT_LE(disk.UsedBytes(), node.disk / 5 * 2);
+  }
+}
+
 TEST(Ingest, SlicersThatDoNotFitInMemoryArePackedAndGiveTheSameRecords) {
   const auto slicer_memory = [](uint64_t memory) {
     Rig rig({.nodes = 1, .hosts = 20, .seconds = 6, .node = {.memory = memory}});

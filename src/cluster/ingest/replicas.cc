@@ -80,11 +80,12 @@ std::shared_ptr<Copy> Replicas::Admit(const pb::CopyRequest& request) const {
 void Replicas::Store(const pb::CopyRequest& request, std::vector<Bytes> parts,
                      Network::Respond respond) {
   const pb::Tenure& tenure = *FindById(context_.control.state().roster(), request.tenure());
-  // Credits hold back new batches, and this holds back a rebuild. Its owner still serves the
-  // records, so windows seal and make room.
-  const bool rebuilds =
-      tenure.whole_epoch() != tenure.epoch() || !Serves(tenure, context_.control.self());
-  if (context_.storage.level() >= pb::DISK_EXHAUSTED && rebuilds && !parts.empty() &&
+  // Credits hold back new batches, and this holds back a rebuild or spilled records. Their owner
+  // still serves those, so windows seal and make room.
+  const bool can_wait = tenure.whole_epoch() != tenure.epoch() ||
+                        !Serves(tenure, context_.control.self()) ||
+                        !request.chunk().windows().empty();
+  if (context_.storage.level() >= pb::DISK_EXHAUSTED && can_wait && !parts.empty() &&
       !context_.flow.Urgent(tenure)) {
     return respond({});
   }
