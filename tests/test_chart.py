@@ -132,10 +132,12 @@ def start_pod(node, bundle, name, spec, secrets):
     for container in spec.get("initContainers", []):
         start_container(node, bundle, name, spec, container, secrets)
         assert node.containers[name].wait(90) == 0, node.log(name)
-    start_container(node, bundle, name, spec, *spec["containers"], secrets)
+    for container in spec["containers"][1:]:
+        start_container(node, bundle, name, spec, container, secrets, f"{name}.{container['name']}")
+    start_container(node, bundle, name, spec, spec["containers"][0], secrets)
 
 
-def start_container(node, bundle, name, spec, container, secrets):
+def start_container(node, bundle, name, spec, container, secrets, sidecar=None):
     user = spec["securityContext"]["runAsUser"]
     volumes = {volume["name"]: volume for volume in spec["volumes"]}
     mounts = {}
@@ -152,7 +154,8 @@ def start_container(node, bundle, name, spec, container, secrets):
         output("chown", "-R", f"{user}:{user}", folder)
     arguments = [a.replace("$(POD)", name).replace("$(NODE)", "node-1") for a in container["args"]]
     capabilities = container["securityContext"]["capabilities"]["add"]
-    node.start(name, bundle, arguments, mounts, user, capabilities, spec.get("hostPID", False))
+    host_pids = spec.get("hostPID", False)
+    node.start(sidecar or name, bundle, arguments, mounts, user, capabilities, host_pids)
 
 
 def test_the_charts_pods_form_a_cluster_and_trace_other_containers(
@@ -183,6 +186,7 @@ def test_the_charts_pods_form_a_cluster_and_trace_other_containers(
 
         cause = find_the_slow_container(node, image, ask)["causes"][0]
         assert (cause["host"], cause["tier"], cause["kind"]) == ("node-1", "store", "sleep")
+        assert node.containers["s-collector-0.renew"].poll() is None
 
         # An etcd member that lost its disk rejoins, and founds no cluster of its own.
         node.stop("s-etcd-1")

@@ -1,3 +1,21 @@
+{{- define "stitch.enrol" -}}
+{{- $root := index . 0 }}{{ $cluster := index . 1 }}{{ $name := index . 2 }}{{ $flag := index . 3 }}
+        - name: {{ $name }}
+          image: {{ include "stitch.image" $root }}
+          args:
+            - enrol
+            - --cluster={{ $cluster }}
+            - --certs=/certs
+            - --host=$(NODE)
+            - --output=/spool/certs
+            - {{ $flag }}
+          env: [{name: NODE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}]
+          resources: {{ toJson $root.Values.collector.resources }}
+          securityContext: {{- include "stitch.confined" list | nindent 12 }}
+          volumeMounts:
+            - {name: spool, mountPath: /spool}
+            - {name: certs, mountPath: /certs, readOnly: true}
+{{- end -}}
 {{- $role := list . "collector" -}}
 apiVersion: apps/v1
 kind: DaemonSet
@@ -28,21 +46,7 @@ spec:
       {{- $enrol := .Values.collector.enrol | default false }}
       {{- if $enrol }}
       initContainers:
-        - name: enrol
-          image: {{ include "stitch.image" . }}
-          args:
-            - enrol
-            - --cluster={{ $cluster }}
-            - --certs=/certs
-            - --host=$(NODE)
-            - --output=/spool/certs
-            - --or-keep
-          env: [{name: NODE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}]
-          resources: {{ toJson .Values.collector.resources }}
-          securityContext: {{- include "stitch.confined" list | nindent 12 }}
-          volumeMounts:
-            - {name: spool, mountPath: /spool}
-            - {name: certs, mountPath: /certs, readOnly: true}
+        {{- include "stitch.enrol" (list . $cluster "enrol" "--or-keep") }}
       {{- end }}
       containers:
         - name: collector
@@ -65,6 +69,10 @@ spec:
             - {name: certs, mountPath: /certs, readOnly: true}
             {{- end }}
             - {name: pod-names, mountPath: /var/log/containers, readOnly: true}
+        {{- if $enrol }}
+        # The first container keeps an old certificate while no stitcher answers. This one renews it.
+        {{- include "stitch.enrol" (list . $cluster "renew" "--stay") }}
+        {{- end }}
       volumes:
         - {name: spool, hostPath: {path: {{ quote .Values.collector.spoolPath }}, type: DirectoryOrCreate}}
         # Only the names of the links there are read. The logs that they lead to are not mounted.

@@ -21,6 +21,7 @@ struct Flags {
   std::string host;
   std::filesystem::path output;
   bool keep = false;
+  bool stay = false;
   bool new_key = false;
   int wait_seconds = 60;
 };
@@ -82,6 +83,19 @@ int Enrol(Flags flags) {
   return 0;
 }
 
+// A pod's first container runs only once, and may have kept a certificate that no longer works.
+[[noreturn]] void EnrolAndStay(const Flags& flags) {
+  for (bool enrolled = false;; std::this_thread::sleep_for(std::chrono::seconds(10))) {
+    try {
+      enrolled = enrolled || Enrol(flags) == 0;
+    } catch (const UsageError&) {
+      throw;
+    } catch (const Error& error) {
+      LogLine(error.what());
+    }
+  }
+}
+
 int Revoke(const Flags& flags) {
   ClusterClient client(flags.cluster);
   pb::RevokeRequest request;
@@ -107,12 +121,18 @@ Command::Run DeclareEnrol(CLI::App& command) {
   command.add_flag("--or-keep", flags->keep,
                    "If its certificate is of this host and set, and cannot be renewed at once, "
                    "succeed with that");
+  command
+      .add_flag("--stay", flags->stay, "Try until it is enrolled, and then run on, as a sidecar")
+      ->excludes("--or-keep");
   command.footer(
       R"(Run it on the host, as the collector's user. A second run renews or renames the certificate.
 
 Example:
   stitch enrol --cluster a:7400 --certs certs/enrol --output /var/lib/stitch-collect/certs)");
-  return [flags] { return Enrol(*flags); };
+  return [flags] {
+    if (flags->stay) EnrolAndStay(*flags);
+    return Enrol(*flags);
+  };
 }
 
 Command::Run DeclareRevoke(CLI::App& command) {
