@@ -67,9 +67,7 @@ def test_retiring_silent_hosts_lets_their_windows_seal(tmp_path: Path, recording
         audit = cluster.settle()
         assert audit["balanced"] and cluster.json("why")["final"]
         summary = cluster.json("deep-audit")
-        assert summary["passed"] and summary["events"] > 0
-        # A retired host keeps its slicer, and what is in that is in its supplement's tail.
-        assert summary["open"] <= audit["unmatched"]["late"]
+        assert summary["passed"] and summary["events"] > 0 and summary["open"] == 0
 
         with pytest.raises(RuntimeError, match="no raw events of that host"):
             cluster.run("deep-audit", "--host=nobody")

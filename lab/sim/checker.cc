@@ -76,6 +76,7 @@ void Checker::Watch(Nanos duration) {
     rig_.world.RunFor(std::min(rig_.world.Between(0, 2 * kLookPeriod), end - rig_.now()));
     CheckLimits();
     CheckNoStitcherGaveUp();
+    if (least_silence > 0) CheckNobodyIsPassedEarly();
     const Rig::Server* home = rig_.AnyReady();
     if (home == nullptr) continue;
     CheckTheSealMoves(home->node().Status());
@@ -130,6 +131,18 @@ void Checker::CheckOnlySilentHostsArePassed(Window stored_before) const {
       continue;
     Require(StartOf(stored_before) <= unsent.begin + unsent.clock_offset,
             "window {} is stored before {} has passed it", stored_before - 1, host.name());
+  }
+}
+
+void Checker::CheckNobodyIsPassedEarly() {
+  for (const Rig::Host& host : rig_.hosts) {
+    Stall& stall = stalls_.try_emplace(&host, 0, rig_.now(), rig_.now()).first->second;
+    stall.longest = std::max(stall.longest, rig_.now() - stall.since);
+    if (std::exchange(stall.at, Acknowledged(host)) != Acknowledged(host)) stall.since = stall.seen;
+    stall.seen = rig_.now();
+    Require(
+        stall.longest >= least_silence || !rig_.chronicle.WasPassed(host.batches[0].header.stream),
+        "{} was passed after {} ms", host.name(), stall.longest / kMillisecond);
   }
 }
 
@@ -231,7 +244,7 @@ void Checker::Conclude(Nanos limit) {
         Look(results);
         CheckEventsAreCountedOnce(audit);
         CheckEventsHaveOneOwner(results, audit);
-        if (retirement && !retention) CheckSupplementsHoldWhatIsLate(results, audit);
+        if (retirement) CheckSupplementsHoldWhatIsLate(results, audit);
         const std::string own = results.Summarize(kAllTime).Encode();
         Require(retention || summary.empty() || own == summary, "stitchers' summaries differ");
         summary = own;
@@ -289,9 +302,18 @@ void Checker::CheckEventsHaveOneOwner(Results& results, const Audit& audit) cons
 }
 
 void Checker::CheckSupplementsHoldWhatIsLate(Results& results, const Audit& audit) const {
+  const Extent extent = results.GetExtent();
+  const Window from = retention ? std::max(extent.graphs_from, extent.windows.begin) : 0;
+  const WindowRange kept{from, kEndOfTime};
   std::multiset<HopId> held;
   Tally late;
-  for (const LateWindow& one : results.LateWindows(kAllTime)) {
+  std::vector<LateWindow> all = results.LateWindows(kept);
+  if (retention) {
+    for (const auto& [window, records] : rig_.chronicle.Records(rig_.workload, true)) {
+      if (window < from) all.push_back({.window = window, .records = records});
+    }
+  }
+  for (const LateWindow& one : all) {
     const HostWindow window = HostWindow::Decode(one.records.view());
     for (const Tally& unmatched : window.ledger.unmatched) late += unmatched;
     window.ForEachHop([&, hop = Hop()](PackedHop packed, bool open) mutable {
@@ -302,17 +324,19 @@ void Checker::CheckSupplementsHoldWhatIsLate(Results& results, const Audit& audi
     });
   }
   const Tally& counted = audit.settled.unmatched[static_cast<size_t>(Unmatched::kLate)];
-  Require(late == counted, "supplements hold {} events, and {} are late", late.count,
+  Require(late == counted, "supplements hold or held {} events, and {} are late", late.count,
           counted.count);
   if (!rig_.chronicle.NoneBrokeOff(rig_.workload)) return;
-  for (const WindowInfo& info : results.Windows(kAllTime)) {
+  for (const WindowInfo& info : results.Windows(kept)) {
     for (const Bytes& graphs : results.Graphs(info.window, false)) AddHopsOf(graphs, held);
   }
   std::multiset<HopId> made;
   for (const Bytes& graphs : rig_.workload.graphs) AddHopsOf(graphs, made);
   for (const HopId& hop : made) {
-    Require(held.count(hop) == 1, "the hop of {} that began at {} is held {} times",
-            std::get<0>(hop), std::get<1>(hop), held.count(hop));
+    const bool may_have_expired = WindowOf(std::get<1>(hop)) < from + kSkewWindows;
+    Require(held.count(hop) == 1 || (held.count(hop) == 0 && may_have_expired),
+            "the hop of {} that began at {} is held {} times", std::get<0>(hop), std::get<1>(hop),
+            held.count(hop));
   }
 }
 

@@ -32,6 +32,8 @@ class Checker {
   // Hosts may be passed or given up. From the first that is, windows wait and are compared as the
   // roster had it.
   bool retirement = false;
+  // By its own count, a host that is passed must have delivered nothing for so long.
+  Nanos least_silence = 0;
   // The cluster may be too slow for its hosts. While it says so, the seal must keep moving,
   // and pass what was acknowledged within twice the bound.
   bool overload = false;
@@ -39,9 +41,17 @@ class Checker {
   bool retention = false;
 
  private:
+  struct Stall {
+    size_t at = 0;  // Batches.
+    Nanos since = 0;
+    Nanos seen = 0;
+    Nanos longest = 0;
+  };
+
   void Look(Results& results);
   void CheckNothingIsFinalEarly(Window final_before) const;
   void CheckOnlySilentHostsArePassed(Window stored_before) const;
+  void CheckNobodyIsPassedEarly();
   void CheckFinalWindowsNeverChange(const std::vector<WindowInfo>& windows, WindowRange final);
   void CheckNoRequestIsInvented(Results& results, const std::vector<WindowInfo>& windows) const;
   void CheckFinalWindowsFollowFromTheRoster() const;
@@ -57,6 +67,7 @@ class Checker {
 
   Rig& rig_;
   std::map<Window, uint64_t> digests_;  // Of final windows, as first seen.
+  std::map<const Rig::Host*, Stall> stalls_;
   Window seen_before_ = 0;
   std::optional<Nanos> progress_bound_;
   std::pair<Nanos, Nanos> moved_;  // The seal's furthest place, and when it came there.

@@ -102,7 +102,7 @@ bool Chronicle::GaveUpAStranger(const Workload& workload) const {
   });
 }
 
-std::map<Window, PieceHead> Chronicle::Reference(const Workload& workload) const {
+std::multimap<Window, Bytes> Chronicle::Records(const Workload& workload, bool of_gaps) const {
   std::multimap<Window, Bytes> records;
   for (const auto& [id, tenure] : tenures_) {
     const auto host = std::ranges::find(workload.hosts, tenure.stream(), StreamOf);
@@ -118,9 +118,22 @@ std::map<Window, PieceHead> Chronicle::Reference(const Workload& workload) const
     pb::Tenure with_gaps;
     for (const auto& [revision, gap] : gaps_.at(id)) *with_gaps.add_gaps() = gap;
     for (SlicedWindow& one : sliced) {
-      if (!GapAt(with_gaps, one.window)) records.emplace(one.window, std::move(one.records));
+      if ((GapAt(with_gaps, one.window) != nullptr) == of_gaps)
+        records.emplace(one.window, std::move(one.records));
     }
   }
+  return records;
+}
+
+bool Chronicle::WasPassed(StreamId stream) const {
+  return std::ranges::any_of(gaps_, [&](const auto& one) {
+    return tenures_.at(one.first).stream() == stream && !one.second.empty() &&
+           one.second.rbegin()->first != one.first;
+  });
+}
+
+std::map<Window, PieceHead> Chronicle::Reference(const Workload& workload) const {
+  const std::multimap<Window, Bytes> records = Records(workload, false);
   std::map<Window, PieceHead> reference;
   LocalJoin join(1, kSkewWindows);
   Window from = records.empty() ? 0 : records.begin()->first;

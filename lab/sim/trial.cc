@@ -18,6 +18,7 @@ void Outlast(const Nemesis& nemesis, Rig& rig, Checker& checker) {
   const NodeOptions& node = rig.options().node;
   // Full logs shorten the wait for a host.
   checker.retirement = node.silence_limit < rig.options().duration || HasTightDisks(rig);
+  if (node.silence_limit >= rig.options().duration) checker.least_silence = node.shortest_wait;
   checker.retention = HasTightDisks(rig);
   while (!nemesis.healed()) checker.Watch(kSecond);
   checker.ExpectProgress(kProgressBound + (rig.dead_collectors > 0 ? node.silence_limit : 0));

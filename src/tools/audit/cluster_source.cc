@@ -2,6 +2,7 @@
 
 #include "base/core/error.h"
 #include "cluster/control/gaps.h"
+#include "cluster/control/life.h"
 #include "cluster/ingest/checkpoint.h"
 #include "cluster/ingest/raw.h"
 #include "tools/audit/raw_stream.h"
@@ -165,6 +166,7 @@ RawStream StreamOf(const Found& found, Nanos from) {
   while (found.batches.contains(end) && !(ended && end == found.tenure->end().next_sequence()))
     ++end;
   stream.truncated = ended && end == found.tenure->end().next_sequence();
+  stream.given_up = found.tenure && IsGivenUp(*found.tenure);
   const bool over = ended && found.tenure->end().progress() <= from;
   if (!stream.truncated && !over) stream.stops_at = StopOf(found, end);
   // No window before its first, or in a gap, waited for a tenure, however old its batches are.

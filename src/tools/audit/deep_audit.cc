@@ -85,15 +85,18 @@ class Claims {
     return {.reason = NameOf(hop.flags & kHopSetUp ? Unmatched::kSetUp : Unmatched::kUnclaimed)};
   }
 
+  bool IsInASupplement(const SlicedWindow& one) {
+    return std::ranges::any_of(
+        results_.LateWindows({one.window, one.window + 1}),
+        [&](const LateWindow& late) { return late.records.view() == one.records.view(); });
+  }
+
   // What becomes of all that a stream's records of a window settle, unless the join has read them.
   std::optional<Verdict> OfGap(std::string_view host, const SlicedWindow& one) {
     const WindowRange window{one.window, one.window + 1};
     const auto names_it = [&](const auto& entry) { return entry.host == host; };
     if (std::ranges::none_of(extent_.absences(window), names_it)) return std::nullopt;
-    for (const LateWindow& late : results_.LateWindows(window)) {
-      if (late.records.view() == one.records.view())
-        return Verdict{.reason = NameOf(Unmatched::kLate)};
-    }
+    if (IsInASupplement(one)) return Verdict{.reason = NameOf(Unmatched::kLate)};
     if (std::ranges::any_of(extent_.awaited, names_it)) return Verdict{.reason = kOpen};
     return std::nullopt;
   }
@@ -150,10 +153,11 @@ class Claims {
 // One stream, sliced again.
 struct Sliced {
   std::vector<SlicedWindow> windows;
-  std::string host;      // Empty if there was no batch.
-  BatchHeader header;    // Of the first batch that overlaps the range.
-  uint64_t skipped = 0;  // Events that were listed before it,
-  uint64_t events = 0;   // and in the range.
+  std::vector<SlicedWindow> tail;  // Of a stream that is given up.
+  std::string host;                // Empty if there was no batch.
+  BatchHeader header;              // Of the first batch that overlaps the range.
+  uint64_t skipped = 0;            // Events that were listed before it,
+  uint64_t events = 0;             // and in the range.
   bool ended = false;
   // Of the range, or of that batch if it takes most of the run-up, as a paused collector's can.
   Window begin = 0;
@@ -191,6 +195,7 @@ Sliced Slice(RawStream& stream, WindowRange range, std::optional<Provenance>& pr
     stream.slicer->Truncate(sliced.windows);
     sliced.ended = true;
   }
+  if (!sliced.ended && !batch && stream.given_up) stream.slicer->Truncate(sliced.tail);
   return sliced;
 }
 
@@ -210,9 +215,8 @@ class Auditor {
     claims_.ReachBackTo(sliced.begin);
     std::vector<Tally> owners;
     std::vector<Verdict> verdicts;
-    for (const SlicedWindow& one : sliced.windows) {
+    const auto add = [&](const SlicedWindow& one, const std::optional<Verdict>& late) {
       const HostWindow window = HostWindow::Decode(one.records.view());
-      const std::optional<Verdict> late = claims_.OfGap(sliced.host, one);
       if (!late) arrived_[one.window] += window.ledger.arrived;
       for (size_t reason = 0; reason < kUnmatchedNames.size(); ++reason) {
         owners.push_back(window.ledger.unmatched[reason]);
@@ -224,7 +228,10 @@ class Auditor {
         owners.push_back(hop.events);
         verdicts.push_back(late ? *late : claims_.Of(hop, one.window));
       });
-    }
+    };
+    for (const SlicedWindow& one : sliced.windows) add(one, claims_.OfGap(sliced.host, one));
+    for (const SlicedWindow& one : sliced.tail)
+      add(one, Verdict{.reason = claims_.IsInASupplement(one) ? NameOf(Unmatched::kLate) : kOpen});
     if (sliced.events == 0) return;
     const std::vector<int32_t> found = provenance->Resolve(owners);
     const auto verdict_of = [&](uint64_t event) -> Verdict {

@@ -1,6 +1,6 @@
 """One of two hosts has a collector of this release while the stitcher is of 0.2.0.
 
-After the upgrade its requests must be listed, or the windows must say that they lack it.
+After the upgrade `--late` must list all its requests, and the windows must say that they lack it.
 CONTROL=1: the stitcher is of this release from the start.
 """
 
@@ -36,7 +36,10 @@ late = cluster.settle()["unmatched"]["late"]
 span = span_of(web.done[0] - 1, web.done[-1] + 1)
 answer = cluster.cli("requests", f"--range={span}", "--origin=all", "--json")
 listed = len(answer.stdout.splitlines())
+whole = cluster.cli("requests", f"--range={span}", "--origin=all", "--json", "--late")
+with_late = len(whole.stdout.splitlines())
 verdict(
-    listed == len(web.done) or "sealed without" in answer.stderr,
-    f"{listed} of {len(web.done)} requests, {late} late events, note {answer.stderr.strip()!r}",
+    with_late == len(web.done) and (listed == with_late or "sealed without" in answer.stderr),
+    f"{listed} and with --late {with_late} of {len(web.done)} requests, {late} late events, "
+    f"note {answer.stderr.strip()!r}",
 )
