@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/control/life.h"
 #include "cluster/control/state.h"
 
 namespace stitch::results {
@@ -104,6 +105,10 @@ WindowSet Lacking::Of(const pb::Tenure& tenure, const Progress& progress) const 
   // It has turned out to have nothing for these.
   if (progress.data_before < progress.complete_before)
     windows -= AsInterval({progress.data_before, progress.complete_before});
+  // No seal may have named it yet.
+  for (const pb::Gap& gap : tenure.gaps()) {
+    if (!IsGivenUp(tenure)) windows += all_ & AsInterval({gap.begin(), gap.end()});
+  }
   return windows & AsInterval({tenure.first_window(), kEndOfTime});
 }
 
