@@ -17,7 +17,22 @@ Loans let the logs wait twice as long on a disk that results had not filled yet.
 
 The plan gave it one. But the live script `waiting_hops_spill` puts about 600 MB there with a `--disk` of 1 GB, and ends with every hop. A share of a tenth, or the logs' whole two fifths, would have stopped a stitcher that works today. So it takes the free room, counts with the logs for slowing collectors, and deletes nothing.
 
-When no room is left, or the folder is on a tmpfs, the stitcher says so and stops. 0.5.0 went on and passed a limit. Waiting for memory is no option inside the allocator, whose lock the threads that could free some would need. Both scripts check that a restart with more has every event.
+When no room is left, or the folder is on a tmpfs, something must give. 0.5.0 passed a limit.
+
+| Option | Verdict |
+|---|---|
+| Stop the stitcher | The first form. A shortage of a second ended it, and its work then ended the next |
+| Wait inside the allocator | Its lock is held there, so nobody could free anything |
+| Throw from `new`, and fail the job | Abseil's tables set their capacity before they allocate, and are corrupt after a throw |
+| Wait in the handler of `new` (chosen) | tcmalloc has a limit of its own, and calls the handler with no lock held |
+
+The last eighth of the memory is lent by the megabyte: freely to the loop, and twice to each worker. So the job that outgrew the heap waits, while the stitcher keeps its place and its logs. It goes on by itself when room comes. If none can, the operator must give more, and questions that need that core wait too.
+
+Where a thread may not count its page faults, only timers watch the mapped overflow, and were seen to be 18 MB late. The margin under `--memory` is then at least 22 MB, in place of an eighth.
+
+## The history file
+
+It belonged to no share, so full logs passed theirs by its size: 12 kB of 820 in the test that showed it, and megabytes with thousands of hosts. It counts with the logs, since it too grows with the hosts, and since a full share there only slows collectors. In the results' share it would have deleted graphs. No write to it is ever refused, because only a seal frees room.
 
 ## What stays: one deletion for a refused write
 
@@ -29,6 +44,6 @@ Its timer was also started again by each deletion, so a folder that was over its
 
 `Room.NoFaultDeletesStoredResultsBeforeTheirShareIsFullOrPassesTheDisk` runs lasting troubles on disks of 768 kB. It watches the files and the seals from outside, and lets a floor rise only if some stitcher's stored files fill their share, or its disk is too small in that way. Seeds 1,001 to 2,000 passed, on a build from before supplements.
 
-## Not done
+## A stitcher that leaves
 
-A drain that does not fit is not refused. Every cluster that keeps results by room is full, so that would refuse every drain. The copies of a stitcher that has left still push out the oldest results.
+Its copies used to push out the oldest results: at once for a drain, and ten minutes after `drain --force`. Refusing such a drain would refuse every one on a cluster that keeps results by room. Keeping a stitcher's worth of room free would cost three stitchers a third of their history, always. So the copies wait for room, as those of a stitcher that is down always did. The leaver takes nothing new, and goes when another is added or its results expire. `--delete-oldest` is the operator's order to do as before.

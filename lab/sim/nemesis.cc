@@ -407,7 +407,7 @@ void Nemesis::DrainNode() {
     return;
   ++drains_;
   Log("drains {}", victim.machine.address());
-  rig_.Drain(victim);
+  rig_.Drain(victim, false, true);
   RestartOnceDrained(victim);
 }
 

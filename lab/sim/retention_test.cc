@@ -80,11 +80,27 @@ TEST(Retention, AtTheDiskLimitAStitcherCanBeSwappedForANewOne) {
   });
 }
 
+TEST(Retention, AtTheDiskLimitAStitcherThatLeavesOrStaysDownDeletesNothing) {
+  for (const int how : {0, 1, 2}) {
+    ExpectNoLoss(AtTheDiskLimit(3), [how](Rig& rig, Checker& checker) {
+      Rig::Server& leaver = rig.servers[0];
+      if (how != 0) StopForAWhile(rig, leaver.machine);
+      if (how != 1) rig.Drain(leaver, how == 2);
+      rig.world.RunFor(how == 0 ? 30 * kSecond : 660 * kSecond);
+      leaver.gone |= how == 2;
+      if (how == 1) leaver.machine.Restart();
+      rig.AddServer();
+      checker.Watch(30 * kSecond);
+      EXPECT_EQ(leaver.gone, how != 1);
+    });
+  }
+}
+
 TEST(Retention, AFullClusterCanShrink) {
   const Verdict verdict = RunTrial(AtTheDiskLimit(3), [](Rig& rig, Checker& checker) {
     checker.retention = true;
     checker.Watch(rig.options().duration);
-    rig.Drain(rig.servers[0]);
+    rig.Drain(rig.servers[0], false, true);
     checker.Watch(30 * kSecond);
     EXPECT_TRUE(rig.servers[0].gone);
     AwaitWhole(rig);

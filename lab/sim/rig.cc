@@ -133,11 +133,12 @@ ClusterResults Rig::Reader(const Server& home) {
   return {client_.process(), *readers_, home.machine.address(), wait};
 }
 
-void Rig::Drain(Server& server, bool force) {
+void Rig::Drain(Server& server, bool force, bool delete_oldest) {
   server.draining = true;
   pb::DrainRequest request;
   request.set_address(server.machine.address());
   request.set_force(force);
+  request.set_delete_oldest(delete_oldest);
   Administer(kDrainMethod, request.SerializeAsString());
 }
 

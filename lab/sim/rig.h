@@ -72,7 +72,7 @@ class Rig {
   // Reads through a stitcher, from a machine that never fails. Calls run the world.
   ClusterResults Reader(const Server& home);
   // These ask some stitcher, again and again, until the thing is done.
-  void Drain(Server& server, bool force = false);
+  void Drain(Server& server, bool force = false, bool delete_oldest = false);
   void Retire(const Host& host);
   // Asks for the time, as a collector does. `told` is called if there is an answer.
   void AskTime(const Server& server, std::function<void(const pb::ClockReply&)> told);

@@ -64,6 +64,7 @@ pb::AdminReply Drain(const pb::DrainRequest& request, const Peers& peers, Nanos 
   pb::AdminReply reply = Reply(pb::AdminReply::STARTED);
   reply.set_node(member->id());
   if (member->draining() && !request.force()) {
+    if (request.delete_oldest() && !state.delete_oldest()) state.set_delete_oldest(changed = true);
     if (!peers.IsUp(member->id())) {
       reply.set_error(
           "it is down, and may have the only copy of something. Start it again, or add "
@@ -73,6 +74,7 @@ pb::AdminReply Drain(const pb::DrainRequest& request, const Peers& peers, Nanos 
   }
   if (auto obstacle = Obstacle(*member, request.force(), peers, asked_at, state)) return *obstacle;
   changed = true;
+  state.set_delete_oldest(request.delete_oldest());
   if (request.force()) {
     Dismiss(state, member->id(), true);
   } else {
@@ -230,6 +232,7 @@ bool Membership::Register(bool on_copy, pb::ControlState& state) {
     // A new disk at a known address: the old disk is gone, and nothing should wait for it.
     EraseIf(members, [&](const auto& other) { return other.address() == options_.address; });
     const bool others_stay = !std::ranges::all_of(members, &pb::Member::draining);
+    state.clear_delete_oldest();
     pb::Member& added = *members.Add();
     added.set_id(self);
     added.set_folder_since(state.version());

@@ -59,14 +59,18 @@ pb::AdminReply RetireHosts(ClusterClient& client, const std::vector<std::string>
       });
 }
 
-void DrainNode(ClusterClient& client, const std::string& node, bool force, Nanos patience) {
+void DrainNode(ClusterClient& client, const std::string& node, bool force, bool delete_oldest,
+               Nanos patience) {
   if (node.empty()) throw UsageError("name the stitcher by its address or id");
+  if (!delete_oldest)
+    Log("if the other disks are full, its results wait: add a stitcher, or give --delete-oldest");
   Pursue(fmt::format("draining {:?}", node), fmt::format("no stitcher is at {:?}", node), patience,
          [&](const pb::AdminReply& started) {
            client.LearnOthers();  // The one that is asked may be the one that leaves.
            pb::DrainRequest request;
            request.set_address(node);
            request.set_force(force);
+           request.set_delete_oldest(delete_oldest);
            request.set_node(started.node());
            return client.CallAny(kDrainMethod, Pack(request));
          });

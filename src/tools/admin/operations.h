@@ -13,6 +13,7 @@ namespace stitch {
 // With `started_at`, the roster's revision then, it only waits for what has been started.
 pb::AdminReply RetireHosts(ClusterClient& client, const std::vector<std::string>& hosts,
                            Nanos patience, uint64_t started_at = 0);
-void DrainNode(ClusterClient& client, const std::string& node, bool force, Nanos patience);
+void DrainNode(ClusterClient& client, const std::string& node, bool force, bool delete_oldest,
+               Nanos patience);
 
 }  // namespace stitch

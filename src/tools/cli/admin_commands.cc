@@ -13,6 +13,7 @@ struct Flags {
   ClusterAccess cluster;
   std::vector<std::string> targets;
   bool force = false;
+  bool delete_oldest = false;
   int wait_seconds = 600;
 };
 
@@ -30,9 +31,9 @@ std::shared_ptr<Flags> AddFlags(CLI::App& command, const char* target, const cha
 Command::Run DeclareRetire(CLI::App& command) {
   const auto flags = AddFlags(command, "HOST", "The hosts' names or ids, as `status` shows them");
   command.footer(
-      R"(A name that several hosts have is refused, and their ids are listed.
-Each stream ends at its last stored batch, and what was open there is truncated. If the
-host returns it joins again, and its events for windows that were sealed meanwhile count as late.
+      R"(A name that several hosts have is refused, and their ids are listed. A stream's id will do too.
+Windows become final without the host. If it returns it goes on, and its events for windows that
+were stored meanwhile go to a supplement.
 
 Example:
   stitch retire --cluster 127.0.0.1:7400 ledger-7 ledger-8)");
@@ -51,15 +52,18 @@ Command::Run DeclareDrain(CLI::App& command) {
   command.get_option("NODE")->expected(1)->allow_extra_args(false);
   command.add_flag("--force", flags->force,
                    "It is down and its disk is gone for good: wait for nothing that was on it");
+  command.add_flag("--delete-oldest", flags->delete_oldest,
+                   "Delete the oldest results if the other disks have no room for its copies");
   command.footer(
       R"(Its streams and results move to the other stitchers, and then its process ends.
-If their disks are nearly full, the oldest results are deleted to fit: add a stitcher first.
+If their disks are full, it waits until you add a stitcher or its results expire.
 
 Example:
   stitch drain --cluster 127.0.0.1:7400 127.0.0.1:7404)");
   return [flags] {
     ClusterClient client(flags->cluster);
-    DrainNode(client, flags->targets[0], flags->force, flags->wait_seconds * kSecond);
+    DrainNode(client, flags->targets[0], flags->force, flags->delete_oldest,
+              flags->wait_seconds * kSecond);
     fmt::print("drained {}\n", flags->targets[0]);
     return 0;
   };

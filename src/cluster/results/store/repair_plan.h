@@ -13,7 +13,7 @@ struct RepairTerms {
   Sites staying;
   int copies = 2;
   bool member_away = false;  // One that is down, and expected back with its disk.
-  // Otherwise the cluster has shrunk for good, and the oldest results give way to copies.
+  // Otherwise the oldest results give way to copies, by an operator's order.
   bool must_fit = true;
   std::map<std::string, uint64_t> turns;  // Each chooses among the holders that a node reads from.
 };

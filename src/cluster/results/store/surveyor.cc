@@ -73,17 +73,12 @@ void Surveyor::Schedule() {
 }
 
 RepairTerms Surveyor::TermsFor(const Callers& callers) {
-  // A stitcher that was given up is often replaced soon, and the new one has room for its copies.
-  constexpr Nanos kWaitForRoom = 600 * kSecond;
   const pb::ControlState& state = context_.view.state();
-  if (std::exchange(epoch_, state.epoch()) != state.epoch()) epoch_since_ = context_.loop.Steady();
   RepairTerms terms{.staying = StayingSites(state),
                     .copies = CopiesOf(state),
-                    .must_fit = context_.loop.Steady() - epoch_since_ < kWaitForRoom};
-  for (const pb::Member& member : state.members()) {
+                    .must_fit = !state.delete_oldest()};
+  for (const pb::Member& member : state.members())
     terms.member_away |= !member.live() && !member.draining();
-    terms.must_fit &= !member.draining();
-  }
   for (const auto& [request, respond] : callers) terms.turns[request.address()] = request.turn();
   return terms;
 }

@@ -29,8 +29,6 @@ class Surveyor {
   Context& context_;
   Callers waiting_;  // For the next survey to begin.
   Nanos not_before_ = 0;
-  uint64_t epoch_ = 0;
-  Nanos epoch_since_ = 0;
 };
 
 }  // namespace stitch::results
