@@ -35,4 +35,27 @@ A restore of whole disks that no collector outlives still leaves no trace.
 - At first a collector's token also had the state's version and the latest start. Seed 1003 rolled etcd back past a change that one member had read and no seal had used, and the token then "proved" a restore that never was. Only what most members have synced may be signed, and that is the seal.
 - A node that had not yet joined signed an empty seal, and the collector gave its proof up for that.
 - A full disk refused the history, so no seal was shown, and only a seal frees space. The file is now exempt from `--disk`, and twice its size is kept free.
-- Still open, from one seed in 500: after a power cut, two of five stitchers return first to an etcd that has lost only what they never read. They can show no seal, but they move streams and acknowledge batches. The rebuild then drops their branch of the state, and those events count as `copies_lost`. A placement would have to be synced by a majority too, and then a minority could not take batches at all.
+- One seed in 500 lost acknowledged batches, and the test was given an excuse for it. The next section removes both.
+
+## Holders are kept like seals
+
+Only seals were synced by most members. A stream's holders were known to etcd, and to whoever had read it. If etcd lost that write, a rebuild could take a state without it, and the batches on the new holders counted as `copies_lost`. A new test lets some members miss a few changes and then go on from the older etcd, with new hosts on both sides. It lost batches in 2 of 48 seeds.
+
+| Option | Verdict |
+|---|---|
+| After a rebuild, take every member for a holder of every stream | Five lines, and right for moves. But a stream that was opened on the lost branch has no tenure to hold |
+| A member that returns enters its own tenures again | By then the collector has reported the loss, and the windows are final |
+| Confirm each state by a round of its own | A rebuild must then tell which of two states was confirmed. Versions do not say, since both branches count up |
+| Write the seal anew with the change (chosen) | A seal is written only once the last is confirmed. So a branch is at most one turn ahead of what most members have, and the rebuild's choice stays as it was |
+
+The seal's key got a `turn` beside its number, and names the state's version. No batch is acknowledged under holders that the shown seal does not cover, and the earlier holders keep their copies until it does. That costs an open or a failover one round of syncs, and no write to etcd. A minority can no longer take new streams.
+
+Two first attempts failed older tests. An owner that stayed inactive until then turned its first calls away, so it now takes batches and only holds the answer back. And a change that met an unconfirmed seal needed a second write, so a stream stood still if etcd went away in between. The change now waits for that seal.
+
+Reading the code showed one more hole. A member that had read version 11 and then slept applied the other branch's version 12 to it. Each change now names its parent.
+
+**What is left.** Exactly half of the members may go on, so that a cluster of two zones outlives one. If one half goes on alone, etcd loses that, and the other half then goes on alone, both have acknowledged. Only etcd could have told them apart.
+
+## A collector's word clears no revocation
+
+A collector that ran through a move of all folders lifted the suspicion of a restore, and with it the end of the certificates. But it knows only the seals up to its last call. One that was cut off, or a `revoke` in the last half second, let a revoked host in. Asking every collector does not help, since all may have been cut off. So its word now only takes the period off `missing`, and hosts enrol again as they did in 0.5.0. A member on its own folder still clears both.

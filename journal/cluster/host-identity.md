@@ -34,7 +34,19 @@ We meant to delete the rules of succession too, and kept them. They use a name o
 
 `Identity.NoOrderOfChanges...` plays ten random steps on up to five machines. Its first 12 seeds passed at once. Seed 136 then found that `revoke` did nothing, and said so with success, if a clone of the host had enrolled their common key under another name. The first test on real processes found the same mistake from another side: of two hosts with one certificate, only the later could be named by id.
 
-Fresh seeds then failed about once in 200, each time because of clones. A clone has its original's id, so if the original cannot call, nothing tells the copy from a disk that has moved. The clone ends the stream, and the original goes on in a new tenure, with no event lost. Likewise, revoking a host ends the wait for its refused clone. A refused clone is not awaited while its twin sends. And one name rule shows: a host that dies unheard and boots under another name passes for a clone, so it delivers its spool but leaves the stream open. Without that rule, a clone that keeps the firmware's id would end the stream of an original that is cut off. The test excuses these four.
+Fresh seeds then failed about once in 200, each time because of clones, and the test was given four excuses. We had taken them for things that nothing can tell apart. In each case the collector knew the fact, and it was not sent or not used.
+
+| Excuse | The fact |
+|---|---|
+| A clone ended the stream of an original that had never called | It runs on another machine. An heir that had opened the stream was believed all the same |
+| A host that booted under another name passed for a clone | Its kernel booted on the same machine, after the stream's last batch. That replaces the comparison of names, and also tells a clone that keeps the firmware's id and booted while its original sent |
+| A refused clone was not awaited while its twin sent, or once that was revoked | Each call now names its machine, and the refused are listed by host and machine |
+
+The test also skipped destroying a clone while its twin was silent, since `retire` would have taken both. It now refuses, and lists their streams' ids.
+
+A clone that keeps the firmware's id, and boots while its original is cut off, still passes for a reboot. The original then goes on in a new tenure, and loses no event.
+
+One name rule stays: a collector with an *empty* spool takes the place of a dead one of its name. A proof of death does not say that the spool is gone. Without the name, the first collector up after a reboot would end the streams of its neighbours, whose spools come a second later.
 
 ## Followers of `otlp`
 

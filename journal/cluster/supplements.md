@@ -25,3 +25,19 @@ Owners offer supplements to the coordinator, and the seal lists them. Listing th
 ## One list of hosts that were heard
 
 Opens that etcd had not taken, warnings of such opens between stitchers, and refused hosts were three lists in memory. They are now one, synced to each stitcher's folder. It still matters, since it keeps a newcomer's events out of a supplement. But a race that it loses no longer loses events.
+
+## A dead host's last moments
+
+The join has not read a silent stream's last 0.65 s, or its open requests. 0.5.0 ended the slicer and put them into the windows. They are now the supplement's tail, and `late`. We looked for a way back.
+
+| Option | Against it |
+|---|---|
+| End the slicer at `retire` | A host that returns loses its open requests, which was a known loss |
+| Let the join read the tail, and go on from the parked slicer | A request that was open is then stored twice, once cut off and once whole. Stored windows cannot give the first back |
+| Let it read only the hops that have ended | A hop takes events for 0.5 s after its reply, so few are left |
+
+The events are counted, `show` and `--late` have them, and the deep audit now checks the tail too. A death that is proved before the wait is over, and a `revoke`, still end the slicer into the windows.
+
+## A replay that resumes
+
+A stopped `replay --shift` is passed after 10 s beside other hosts. It keeps its slicer and its times, so what it sends for stored windows is a supplement, and `--late` has its requests whole. It used to go on in real time, and so kept everybody's results as far behind as it had paused. It now sends what is overdue at once.

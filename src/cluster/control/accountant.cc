@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "cluster/control/life.h"
+
 namespace stitch {
 namespace {
 
@@ -265,6 +267,7 @@ void Accountant::Look(const pb::LookRequest& request, std::function<void(pb::Loo
       } else if (tenure) {
         answer.set_state(Stream::OPEN);
         answer.set_shift(tenure->shift());
+        answer.set_passed(IsPassed(*tenure));
         answer.set_next_sequence(tenure->start().next_sequence());
       }
     }

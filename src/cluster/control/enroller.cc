@@ -593,7 +593,8 @@ void Enroller::Finish(Round& round, bool ok) {
     const pb::OpenRequest& request = call.request;
     const uint64_t enrolment = request.enrolment();
     if (FindById(control_.state().revoked(), enrolment) && !IsBarred(enrolment, control_.state()))
-      heard_.NoteRefused({request.enrolled_as(), request.host_id(), enrolment});
+      heard_.NoteRefused(
+          {request.enrolled_as(), request.host_id(), enrolment, request.origin().machine()});
     call.respond(Pack(ok ? call.reply : Reply(pb::OpenReply::RETRY, "the meta store is away")));
   }
   running_ = false;

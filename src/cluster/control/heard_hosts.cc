@@ -41,8 +41,9 @@ bool IsDuplicate(const pb::OpenRequest& request, const pb::ControlState& state) 
 
 // A collector with no key may be back with one, after an upgrade.
 bool IsOf(const pb::Tenure& tenure, const Refused& refused) {
-  return refused.host_id() != 0 ? tenure.host_id() == refused.host_id()
-                                : tenure.host() == refused.host();
+  if (refused.host_id() == 0) return tenure.host() == refused.host();
+  return tenure.host_id() == refused.host_id() &&
+         (refused.machine() == 0 || refused.machine() == tenure.origin().machine());
 }
 
 }  // namespace
@@ -78,7 +79,7 @@ void HeardHosts::Load() {
 void HeardHosts::Start() {
   started_ = true;
   for (const pb::HeardList::Host& host : loaded_.hosts()) {
-    if (host.has_refused()) Note({Kind::kRefused, HostOf(host.refused())}, host);
+    if (host.has_refused()) Note({Kind::kRefused, RefusalId(host.refused())}, host);
     if (host.has_open()) NoteOpen(host.open());
   }
   for (auto& [key, entry] : entries_) {
@@ -164,8 +165,10 @@ void HeardHosts::NoteRefused(const RefusedCaller& caller) {
   refused.set_host(caller.host);
   refused.set_host_id(caller.id);
   refused.set_enrolment(caller.enrolment);
-  const Key key{Kind::kRefused, HostOf(refused)};
-  if (const auto listed = std::ranges::find(state.refused(), key.second, HostOf<Refused>);
+  refused.set_machine(caller.machine);
+  const Key key{Kind::kRefused, RefusalId(refused)};
+  if (const auto listed = std::ranges::find_if(
+          state.refused(), [&](auto& one) { return RefusalId(one) == key.second; });
       listed != state.refused().end()) {
     const Nanos age = peers_.Now() - listed->heard_at();
     if (IsAwaitedByJoin(*listed) && age >= control_.options().wait_for_hosts / kNotesInAWait)
@@ -219,7 +222,7 @@ void HeardHosts::Tick() {
                   [=, this](bool ok) {
                     revising_ = false;
                     for (const Refused& one : ok ? heard : RefusedList())
-                      Forget({Kind::kRefused, HostOf(one)});
+                      Forget({Kind::kRefused, RefusalId(one)});
                   });
 }
 
@@ -228,7 +231,7 @@ void HeardHosts::FollowRefused() {
   auto before = std::exchange(waits_, {});
   for (const Refused& refused : control_.state().refused()) {
     if (refused.given_up()) continue;
-    const auto [known, is_new] = before.try_emplace(HostOf(refused), Wait{now, now});
+    const auto [known, is_new] = before.try_emplace(RefusalId(refused), Wait{now, now});
     if (is_new) Log("host {:?} must be enrolled again, upgraded or retired", refused.host());
     Wait& wait = waits_.insert(*known).first->second;
     if (std::exchange(wait.heard_at, refused.heard_at()) != refused.heard_at())
@@ -258,9 +261,9 @@ bool HeardHosts::Revise(const RefusedList& heard, pb::ControlState& state) const
   std::map<HostId, Refused*> listed;
   size_t bytes = 0;
   for (Refused& refused : list) {
-    listed[HostOf(refused)] = &refused;
+    listed[RefusalId(refused)] = &refused;
     bytes += refused.ByteSizeLong();
-    const auto wait = waits_.find(HostOf(refused));
+    const auto wait = waits_.find(RefusalId(refused));
     if (wait == waits_.end() || refused.given_up()) continue;
     if (loop_.Steady() - wait->second.listed_since >= options.silence_limit)
       refused.set_given_up(changed = true);
@@ -270,7 +273,7 @@ bool HeardHosts::Revise(const RefusedList& heard, pb::ControlState& state) const
       refused.set_passed(changed = true);
   }
   for (const Refused& one : heard) {
-    Refused*& refused = listed[HostOf(one)];
+    Refused*& refused = listed[RefusalId(one)];
     if (refused == nullptr) {
       if (bytes >= kMostListedBytes || IsBarred(one.enrolment(), state)) continue;
       refused = &(*list.Add() = one);

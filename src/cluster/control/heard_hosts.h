@@ -28,6 +28,7 @@ struct RefusedCaller {
   std::string host;
   HostId id = 0;           // Of its key, if it has one.
   uint64_t enrolment = 0;  // Of its certificate, if that is a host's own.
+  uint64_t machine = 0;
   // It has only said that it is coming, and may yet go to another cluster. So it is awaited while
   // it calls, and not listed.
   bool passing = false;
@@ -56,7 +57,7 @@ class HeardHosts {
 
  private:
   enum class Kind : uint8_t { kOpen, kRefused, kLeaver };
-  using Key = std::pair<Kind, uint64_t>;  // With a stream, a host's id or a LeaverOf.
+  using Key = std::pair<Kind, uint64_t>;  // With a stream, a RefusalId or a LeaverOf.
   struct Entry {
     pb::HeardList::Host host;  // Empty for a leaver.
     size_t bytes = 0;

@@ -111,7 +111,7 @@ void HostGate::Admit(std::string_view method, const Handler& handler, Message re
   if (!certified && shown.key().empty()) return handler(std::move(request), std::move(respond));
   const Caller caller{control_, certificate.own, shown.key().empty() ? 0 : IdOfKey(shown.key())};
   if (caller.id != 0) respond = Witness(shown, std::move(respond));
-  if (caller.own) RequireValid(*caller.own, caller.id, method, request);
+  if (caller.own) RequireValid(*caller.own, caller.id, shown.machine(), method, request);
   if (method == kOpenMethod) return Open(caller, certified, handler, std::move(request), respond);
   if (certified && method == kAccountMethod) {
     const auto account = HeadOf<pb::AccountRequest>(request);
@@ -156,8 +156,8 @@ Network::Respond HostGate::Witness(const pb::Credentials& shown, Respond respond
   };
 }
 
-void HostGate::RequireValid(const HostIdentity& own, HostId host, std::string_view method,
-                            const Message& request) const {
+void HostGate::RequireValid(const HostIdentity& own, HostId host, uint64_t machine,
+                            std::string_view method, const Message& request) const {
   const pb::ControlState& state = control_.state();
   if (state.version() == 0)
     throw Error("the stitcher is starting, and cannot check certificates yet");
@@ -168,6 +168,7 @@ void HostGate::RequireValid(const HostIdentity& own, HostId host, std::string_vi
     refused_({.host = own.host,
               .id = host,
               .enrolment = own.enrolment,
+              .machine = machine,
               .passing = passing,
               .leaver = passing ? LeaverOf(HeadOf<pb::ExpectRequest>(request)) : 0});
   }

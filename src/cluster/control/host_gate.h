@@ -35,7 +35,7 @@ class HostGate final : public Network {
   // Returns what answers the call, and gives it a later seal if the cluster has all of that one.
   Respond Witness(const pb::Credentials& shown, Respond respond);
   // Throws Error unless it is good.
-  void RequireValid(const HostIdentity& own, HostId host, std::string_view method,
+  void RequireValid(const HostIdentity& own, HostId host, uint64_t machine, std::string_view method,
                     const Message& request) const;
   // So that `revoke` knows the certificate of a host that has had a new one in mid-stream.
   void NoteEnrolment(const pb::Tenure& tenure, uint64_t enrolment);

@@ -36,7 +36,7 @@ int ForkOf(const pb::SignedSeal& seal, const pb::ControlState& state) {
 // Whether the collector heard the cluster up to that start, and has run ever since.
 bool Lifts(const pb::Credentials& shown, const Start& start) {
   const pb::SignedSeal& seal = shown.seal();
-  return start.kind() == Start::SUSPECTED && shown.seal_is_own() &&
+  return start.kind() == Start::SUSPECTED && !start.lost_no_seal() && shown.seal_is_own() &&
          seal.version() <= start.version() && seal.time() >= start.sealed_before() &&
          seal.seal() <= start.seal() && start.seal() <= seal.seal() + kSealsMissed;
 }
@@ -135,7 +135,7 @@ bool Believe(const pb::Credentials& shown, pb::ControlState& state) {
     return true;
   }
   for (Start& start : *state.mutable_starts()) {
-    if (Lifts(shown, start)) start.set_kind(Start::PLAIN);
+    if (Lifts(shown, start)) start.set_lost_no_seal(true);
   }
   return true;
 }
@@ -150,7 +150,7 @@ bool MissedRestore(const pb::Member& member, const pb::ControlState& state) {
 Restores ListRestores(const pb::ControlState& state) {
   Restores restores = state.restores();
   for (const Start& start : state.starts()) {
-    if (start.kind() == Start::SUSPECTED) AddRestore(start, restores);
+    if (start.kind() == Start::SUSPECTED && !start.lost_no_seal()) AddRestore(start, restores);
   }
   return restores;
 }

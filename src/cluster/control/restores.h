@@ -2,7 +2,8 @@
 //
 // Each answer to a collector has a signed seal, which it shows with its next call. One that is not
 // in the cluster's history proves a restore. A stitcher that starts on a copy of its folder only
-// suspects one, until a member or a collector that ran on shows that nothing was lost.
+// suspects one, until a member shows that nothing was lost. A collector that ran on can show that
+// only of the results.
 //
 // A restored cluster cannot know whom it had revoked, so either begins a new era of certificates.
 #pragma once

@@ -15,24 +15,34 @@ struct Host {
   std::vector<pb::Tenure*> sending;  // Its open tenures are one or the other.
   std::vector<pb::Tenure*> silent;
   std::vector<pb::Tenure*> ended;
-  pb::ControlState::Refused* refused = nullptr;
+  std::vector<pb::ControlState::Refused*> refused;
+  std::map<uint64_t, std::vector<uint64_t>> unheard;  // The streams of both kinds, by machine.
 
-  bool awaited() const { return !sending.empty() || !silent.empty() || refused; }
+  bool awaited() const { return !sending.empty() || !unheard.empty(); }
 };
 using Hosts = std::map<HostId, Host>;
+
+bool IsMeant(const pb::Tenure& tenure, const std::string& word) {
+  return IsCalled(tenure, word) || IdText(tenure.stream()) == word;
+}
 
 Hosts Find(const std::string& word, const Sends& sends, pb::ControlState& state) {
   Hosts hosts;
   for (auto* tenures : {state.mutable_roster(), state.mutable_former()}) {
     for (pb::Tenure& tenure : *tenures) {
-      if (!IsCalled(tenure, word)) continue;
+      if (!IsMeant(tenure, word)) continue;
       Host& host = hosts[HostOf(tenure)];
       const bool open = tenure.ending() == pb::NOT_ENDED && tenure.stage() != pb::Tenure::RETIRED;
       (!open ? host.ended : sends(tenure) ? host.sending : host.silent).push_back(&tenure);
+      if (open && !sends(tenure))
+        host.unheard[tenure.origin().machine()].push_back(tenure.stream());
     }
   }
   for (pb::ControlState::Refused& refused : *state.mutable_refused()) {
-    if (!refused.given_up() && IsCalled(refused, word)) hosts[HostOf(refused)].refused = &refused;
+    if (refused.given_up() || (!IsCalled(refused, word) && IdText(RefusalId(refused)) != word))
+      continue;
+    hosts[HostOf(refused)].refused.push_back(&refused);
+    hosts[HostOf(refused)].unheard[refused.machine()].push_back(RefusalId(refused));
   }
   return hosts;
 }
@@ -43,16 +53,21 @@ bool IsAmbiguous(const Hosts& hosts) {
     return std::ranges::count_if(hosts, is, &Hosts::value_type::second);
   };
   const bool any_sends = count([](const Host& host) { return !host.sending.empty(); }) > 0;
-  return count([&](const Host& host) { return host.awaited() || any_sends; }) > 1;
+  return count([&](const Host& host) { return host.awaited() || any_sends; }) > 1 ||
+         count([](const Host& host) { return host.unheard.size() > 1; }) > 0;
 }
 
 std::string Ambiguity(const std::string& word, const Hosts& hosts) {
   std::vector<std::string> listed;
   for (const auto& [id, host] : hosts) {
     const char* state = !host.sending.empty() ? "sending" : host.awaited() ? "silent" : "ended";
-    listed.push_back(fmt::format("{} ({})", IdText(id), state));
+    if (host.unheard.size() <= 1) listed.push_back(fmt::format("{} ({})", IdText(id), state));
+    for (const auto& [machine, streams] : host.unheard) {
+      if (host.unheard.size() > 1)
+        listed.push_back(fmt::format("{:016x} (a silent clone)", fmt::join(streams, " ")));
+    }
   }
-  return fmt::format("{} hosts are named {:?}, so give an id: {}", hosts.size(), word,
+  return fmt::format("{} hosts are named {:?}, so give an id: {}", listed.size(), word,
                      fmt::join(listed, ", "));
 }
 
@@ -61,9 +76,9 @@ bool RetireAll(const Hosts& hosts, bool& changed) {
   bool found = false;
   for (const auto& [id, host] : hosts) {
     // Clones of one disk have one id, and the one that sends is not the one that has gone.
-    for (pb::Tenure* tenure : host.silent.empty() ? host.sending : host.silent)
+    for (pb::Tenure* tenure : host.unheard.empty() ? host.sending : host.silent)
       changed |= Undergo(LifeEvent::kIsRetired, *tenure);
-    if (host.refused) host.refused->set_given_up(changed = true);
+    for (pb::ControlState::Refused* refused : host.refused) refused->set_given_up(changed = true);
     found |= host.awaited();
   }
   if (found) return true;
@@ -80,7 +95,7 @@ bool RetireAll(const Hosts& hosts, bool& changed) {
 bool IsUnderWay(const pb::RetireRequest& request, const pb::ControlState& state) {
   return std::ranges::any_of(state.roster(), [&](const pb::Tenure& tenure) {
     return IsBeingRetired(tenure) && tenure.id() <= request.up_to_tenure() &&
-           std::ranges::any_of(request.hosts(), [&](auto& word) { return IsCalled(tenure, word); });
+           std::ranges::any_of(request.hosts(), [&](auto& word) { return IsMeant(tenure, word); });
   });
 }
 

@@ -47,6 +47,11 @@ HostId HostOf(const auto& entry) {
   return entry.host_id() != 0 ? entry.host_id() : IdOfName(entry.host());
 }
 
+// It stands in for a stream's id. A host with no machine has its own.
+inline uint64_t RefusalId(const pb::ControlState::Refused& refused) {
+  return HostOf(refused) + refused.machine();
+}
+
 inline bool Serves(const pb::Tenure& tenure, NodeId node) {
   return tenure.owner() == node || tenure.follower() == node;
 }

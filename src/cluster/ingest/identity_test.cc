@@ -179,9 +179,6 @@ class Estate {
     clone.machine.ReplaceDisk(original.machine.disk());
     clone.key = original.key;
     clone.shown = original.shown;
-    // Nothing tells a host that cannot call from one whose disk has moved to another machine.
-    if (original.cut_off || FindById(rig_.state().revoked(), original.shown.enrolment))
-      runs_.at(original.stream).may_be_ended = true;
     Start(clone);
   }
 
@@ -206,9 +203,6 @@ class Estate {
     runs_[host.stream = producer.stream] = {
         .began = WindowOf(sim::kEpoch + world_.now()),
         .excused = host.cut_off || IsBarred(host.shown.enrolment, rig_.state())};
-    for (Host& other : hosts_) {
-      if (&other != &host && IsRefusedTwin(host, other)) runs_[host.stream].excused = true;
-    }
   }
 
   void Restart(Host& host, const std::string& name) {
@@ -251,9 +245,8 @@ class Estate {
     ASSERT_EQ(reply.certificate(), host.name) << reply.error();
     // A clone's key has been replaced too, and then nothing waits for it.
     host.shown = issued_;
-    for (Host& other : hosts_) {
-      if (IsRefusedTwin(other, host) || IsBarred(other.shown.enrolment, rig_.state()))
-        Excuse(other);
+    for (const Host& other : hosts_) {
+      if (IsBarred(other.shown.enrolment, rig_.state())) Excuse(other);
     }
   }
 
@@ -284,9 +277,6 @@ class Estate {
     EXPECT_TRUE(FindById(rig_.state().revoked(), host.shown.enrolment));
     for (Host& other : hosts_) {
       const uint64_t enrolment = other.shown.enrolment;
-      // A clone that was awaited with an old key is the same host.
-      if (!new_key && !other.destroyed && IdOf(other) == IdOf(host) && FindById(before, enrolment))
-        Excuse(other);
       if (FindById(before, enrolment) || !FindById(rig_.state().revoked(), enrolment)) continue;
       EXPECT_TRUE(other.destroyed || enrolment == host.shown.enrolment || IdOf(other) == IdOf(host))
           << other.machine.address() << " was revoked too";
@@ -295,12 +285,6 @@ class Estate {
   }
 
   HostId IdOf(Host& host) { return host.machine.program<Producer>().shipper.id(); }
-
-  // A refused clone is not awaited while another collector sends as that host.
-  bool IsRefusedTwin(Host& host, Host& other) {
-    return !host.destroyed && !other.destroyed && other.stream != 0 &&
-           FindById(rig_.state().revoked(), host.shown.enrolment) && IdOf(host) == IdOf(other);
-  }
 
   // All that it has yet to deliver may be late.
   void Excuse(const Host& host) {
@@ -313,12 +297,6 @@ class Estate {
   void Destroy(Host& host) {
     const pb::Tenure* open = OpenTenureOf(host);
     if (!open) return;
-    // A host that is cut off is as silent as its clone that is gone.
-    for (Host& other : hosts_) {
-      if (&other != &host && !other.destroyed && IdOf(other) == IdOf(host) &&
-          (other.cut_off || FindById(rig_.state().revoked(), other.shown.enrolment)))
-        return;
-    }
     Note(host, "is destroyed and retired");
     const pb::Tenure tenure = *open;
     Excuse(host);
@@ -328,21 +306,12 @@ class Estate {
     Run(3 * kSecond);
     pb::RetireRequest request;
     request.add_hosts(tenure.host());
-    if (Order<pb::AdminReply>(kRetireMethod, request).status() == pb::AdminReply::REFUSED) {
-      request.set_hosts(0, IdText(HostOf(tenure)));
-      Order<pb::AdminReply>(kRetireMethod, request);
+    for (const uint64_t id : {HostOf(tenure), tenure.stream(), uint64_t{0}}) {
+      if (Order<pb::AdminReply>(kRetireMethod, request).status() != pb::AdminReply::REFUSED) break;
+      request.set_hosts(0, IdText(id));
     }
     Run(kSecond);
     EXPECT_EQ(OpenTenureOf(host), nullptr);
-  }
-
-  // A host that dies unheard and boots under another name may be a clone. It delivers its spool,
-  // but only `retire` ends the stream.
-  bool IsLeftOpen(const pb::Tenure& tenure) const {
-    return tenure.ending() == pb::NOT_ENDED && std::ranges::any_of(hosts_, [&](const Host& host) {
-             return host.hardware == tenure.origin().machine() &&
-                    host.boot != tenure.origin().boot() && host.name != tenure.host();
-           });
   }
 
   void Check(StreamId stream, const Traced& run) {
@@ -351,7 +320,7 @@ class Estate {
     for (const auto& [id, tenure] : rig_.tenures) {
       if (tenure.stream() == stream) tenures.push_back(tenure);
     }
-    if (run.spooled > 0 && (tenures.empty() || !IsLeftOpen(tenures.back()))) {
+    if (run.spooled > 0) {
       const auto mark = world_.etcd.entries.find("stitch/departed/" + IdText(stream));
       pb::Departure departure;
       if (mark != world_.etcd.entries.end()) departure.ParseFromString(mark->second.value);

@@ -5,7 +5,6 @@
 
 #include "base/core/error.h"
 #include "cluster/control/life.h"
-#include "cluster/control/succession.h"
 #include "trace/protocol/methods.h"
 #include "trace/protocol/rpc.h"
 
@@ -37,11 +36,14 @@ Nanos ClusterTimeOf(const BatchHeader& header) {
   return time;
 }
 
-bool MayBeClone(const pb::AppendRequest& request, const pb::Tenure& tenure) {
-  pb::Origin heir;
-  if (request.has_heir_machine()) heir.set_machine(request.heir_machine());
-  return request.has_heir() &&
-         (request.heir() != tenure.host() || !IsSameMachine(heir, tenure.origin()));
+// Whether the caller, which has the stream's spool, shows that its collector is gone. The times of
+// a stream that never reached the cluster are only its heir's guess.
+bool Outlives(const pb::AppendRequest& request, const pb::Tenure& tenure, Nanos silent_for) {
+  if (!request.has_heir()) return true;
+  if (!request.has_heir_machine() || !tenure.origin().has_machine())
+    return tenure.opened_by_heir() || request.heir() == tenure.host();
+  return request.heir_machine() != 0 && request.heir_machine() == tenure.origin().machine() &&
+         (tenure.opened_by_heir() || request.heir_uptime() <= silent_for + kLastWords);
 }
 
 }  // namespace
@@ -133,8 +135,8 @@ void Intake::Append(const AppendCall& call, Network::Respond respond) {
     // Or this node is no longer the owner, in which case its proposal is void.
     Close(pb::COPIES_LOST);
   } else if (request.unclean_end()) {
-    if (!MayBeClone(request, tenure_) || tenure_.opened_by_heir() || HasHungUp() ||
-        IsGivenUp(tenure_))
+    const Nanos silent_for = context_.peers.Now() - copy_.received().progress();
+    if (Outlives(request, tenure_, silent_for) || HasHungUp() || IsGivenUp(tenure_))
       Close(pb::UNCLEAN_END);
   } else if (request.damaged_before() > copy_.received().next_sequence()) {
     Close(pb::SPOOL_DAMAGED);

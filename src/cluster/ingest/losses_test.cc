@@ -692,7 +692,7 @@ TEST_P(Losses, TheReceiptOfACloneCountsNothingTwice) {
   rig_.world.RunFor(5 * kSecond);
   CutOff();
   rig_.world.RunFor(3 * kSecond);
-  ++boot_;
+  Boot();
   sim::Machine& clone = StartClone("host");
   rig_.world.RunFor(8 * kSecond);
   Close(clone);
@@ -724,6 +724,34 @@ TEST_P(Losses, OfAClosedStreamWhoseSpoolIsGoneHaveATimeAfterARestore) {
   const Nanos restored = Now();
   Conclude();
   EXPECT_THAT(status_.missing(), ElementsAre(IsMissing("", "restore", sealed, restored)));
+}
+
+// It is cut off from before the copy, so it knows nothing of what the cluster did after that.
+TEST_P(Losses, ACollectorThatRunsThroughARestoreLetsNoRevokedHostIn) {
+  Start(host_);
+  rig_.world.RunFor(5 * kSecond);
+  CutOff();
+  rig_.world.RunFor(kSecond);
+  const uint64_t era = CurrentEra(rig_.state());
+  Restore(BackUp());
+  rig_.world.RunFor(3 * kSecond);
+  Conclude();
+  EXPECT_EQ(status_.missing_size(), 0);
+  EXPECT_FALSE(AdmitsEra(era, rig_.state()));
+}
+
+// Its spool moves to the new name, with every other seed after the cluster has heard nothing of it.
+TEST_P(Losses, AHostThatLosesPowerAndBootsUnderAnotherNameHoldsUpNothing) {
+  RunCutOff(3 * kSecond);
+  host_.CutPower();
+  rig_.world.RunFor(kSecond);
+  Boot();
+  rig_.world.blocked.clear();
+  Start(host_).next.host = "renamed";
+  rig_.world.RunFor(8 * kSecond);
+  EXPECT_GT(StartOf(rig_.sealed_before()), Now() - 3 * kSecond);
+  Conclude();
+  EXPECT_EQ(Lost(Loss::kUncleanEnd), 1);
 }
 
 TEST_P(Losses, ARestoreGoesOnWithoutAStitcherThatStaysDown) {
@@ -1104,6 +1132,22 @@ TEST(Opens, BesideSilentStitchersComeBeforeTheSeal) {
   }
 }
 
+// Nothing tells whose the silent seed is, so the collector waits for it. The seal waits too.
+TEST(Opens, BesideASilentSeedThatIsKnownByAnotherNameComeBeforeTheSeal) {
+  for (uint64_t seed = 0; seed < 12; ++seed) {
+    Rig rig({.seed = seed, .nodes = 7, .hosts = 1, .seconds = 30});
+    rig.world.AddMachine("alias");
+    rig.world.blocked.emplace("host", "alias");
+    rig.world.RunFor(8 * kSecond + seed * 50 * kMillisecond);
+    const Window began = WindowOf(sim::kEpoch + rig.world.now());
+    Producer::Start(rig.world.AddMachine("host"),
+                    {.cluster = {rig.node(seed % 7).address(), "alias"}});
+    rig.world.RunFor(8 * kSecond);
+    EXPECT_LE(rig.tenures.at(2).first_window(), began) << seed;
+    EXPECT_GT(rig.sealed_before(), began + 8);
+  }
+}
+
 // The first to be back is on the roster with every other seed, and is otherwise new too.
 TEST_P(Losses, TheSealWaitsForACollectorThatStartedInAnOutageOfTheNetwork) {
   RunCutOff(kSecond);
@@ -1405,7 +1449,7 @@ TEST_P(Losses, ACloneOfTheSpoolCostsAnOriginalThatIsCutOffNothing) {
   rig_.world.RunFor(3 * kSecond);
   sim::Machine& clone = rig_.world.AddMachine("clone");
   clone.ReplaceDisk(host_.disk());
-  ++boot_;
+  Boot();
   Start(clone);
   rig_.world.RunFor(10 * kSecond);
   Close(clone);
@@ -1566,9 +1610,10 @@ TEST_P(Losses, AnHeirDeliversItsSpoolThoughACloneHasEndedTheStream) {
   rig_.world.RunFor(3 * kSecond);
   CutOff();
   rig_.world.RunFor(3 * kSecond);
-  ++boot_;
+  Boot();
   sim::Machine& clone = StartClone("host");
   --boot_;
+  booted_.reset();
   rig_.world.RunFor(8 * kSecond);
   Stop();
   Close(clone);
@@ -1610,7 +1655,7 @@ TEST_P(Losses, ACloneOfASpoolOnAFullDiskCountsNothingThatTheOriginalDelivers) {
   rig_.world.RunFor(3 * kSecond);
   sim::Machine& clone = rig_.world.AddMachine("clone");
   clone.ReplaceDisk(host_.disk());
-  ++boot_;
+  Boot();
   Start(clone);
   rig_.world.RunFor(10 * kSecond);
   Close(clone);

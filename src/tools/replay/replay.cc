@@ -155,8 +155,8 @@ void ResumeTracks(const ClusterAccess& cluster, std::vector<Track>& tracks) {
 }
 
 // Passes over what an earlier run has sent. The rest keeps that run's times if the cluster still
-// waits for it, and otherwise starts now. Returns the shift.
-Nanos ShiftTracks(const ClusterAccess& cluster, std::vector<Track>& tracks) {
+// has its slicers, and otherwise starts now. Returns the shift, and whether others have gone on.
+std::pair<Nanos, bool> ShiftTracks(const ClusterAccess& cluster, std::vector<Track>& tracks) {
   ClusterClient client(cluster);
   const Generation generation = FindGeneration(client, StreamsOf(tracks));
   std::optional<Nanos> shift;
@@ -169,7 +169,7 @@ Nanos ShiftTracks(const ClusterAccess& cluster, std::vector<Track>& tracks) {
   // By whole seconds, so that the same requests share a window.
   if (!shift) shift = (WallClock() / kSecond + 1 - FirstBegin(tracks) / kSecond) * kSecond;
   for (Track& track : tracks) track.Shift(*shift);
-  return *shift;
+  return {*shift, std::ranges::any_of(generation.found.streams(), &Stream::passed)};
 }
 
 void Drain(Sender& sender) {
@@ -186,7 +186,8 @@ ReplayOutcome Replay(const ReplayOptions& options) {
   std::vector<Track> tracks = OpenTracks(paths);
   CatchStopSignals();
   if (!options.shift) ResumeTracks(options.cluster, tracks);
-  const Nanos shift = options.shift ? ShiftTracks(options.cluster, tracks) : 0;
+  const auto [shift, passed] =
+      options.shift ? ShiftTracks(options.cluster, tracks) : std::pair<Nanos, bool>();
   Sender sender({.cluster = options.cluster,
                  .memory_bytes = uint64_t{128} << 20,
                  .shift = shift,
@@ -194,6 +195,7 @@ ReplayOutcome Replay(const ReplayOptions& options) {
   Nanos origin = FirstBegin(tracks);
 
   const Nanos started = SteadyClock();
+  const Nanos overdue_before = passed ? WallClock() : 0;
   Nanos paced_from = started;  // When `origin` was due.
   std::vector<BatchHeader> firsts;
   std::multimap<Nanos, Track*> due;  // A collector sends a batch when it ends.
@@ -212,8 +214,8 @@ ReplayOutcome Replay(const ReplayOptions& options) {
     const auto [time, track] = *due.begin();
     const double wait = std::min(static_cast<double>(time - origin) / options.speed, 1e18);
     Nanos left = paced_from + std::llround(wait) - SteadyClock();
-    // An earlier run has come this far.
-    if (left > 0 && sender.Acknowledged(track->header())) {
+    // An earlier run has come this far, or would have. Other hosts' results wait for it meanwhile.
+    if (left > 0 && (time < overdue_before || sender.Acknowledged(track->header()))) {
       origin = time;
       paced_from = SteadyClock();
       left = 0;

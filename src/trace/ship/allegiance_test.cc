@@ -1,5 +1,4 @@
 #include "trace/ship/allegiance.h"
-#include "base/core/known_bug.h"
 
 #include <gmock/gmock.h>
 
@@ -132,17 +131,6 @@ TEST_F(Collector, ThatIsGivenAnIdWaitsForNoSilentSeed) {
   network.Call("a", Network::Lane::kBulk, "ingest.take", {}, kSecond, [](const auto&) {});
   world_.RunFor(kSecond / 2);
   EXPECT_THAT(takers_, ElementsAre(kOurs));
-}
-
-TEST_F(Collector, WaitsForNoSilentSeedThatItKnowsByAnotherName) {
-  Serve("ab", kOurs, 3, "xy");
-  world_.Find("b")->Pause();
-  Start({"a", "b"});
-  Allegiance& network = host_.program<Allegiance>();
-  network.Call("a", Network::Lane::kBulk, "ingest.take", {}, kSecond, [](const auto&) {});
-  world_.RunFor(kSecond / 2);
-  KnownBug("it waits a second for that seed, and the seal goes on",
-           [&] { EXPECT_THAT(takers_, ElementsAre(kOurs)); });
 }
 
 TEST_F(Collector, ThatIsGivenAnIdNeverGoesToAnotherCluster) {

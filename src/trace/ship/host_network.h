@@ -11,6 +11,7 @@ class HostNetwork final : public Network {
   // With no key it adds nothing. `seal` is the one that an earlier process was last given.
   HostNetwork(Network& network, const std::string& key, const pb::SignedSeal& seal);
 
+  void set_machine(uint64_t machine) { credentials_.set_machine(machine); }
   const pb::SignedSeal& seal() const { return credentials_.seal(); }
 
   void Call(const std::string& address, Lane lane, std::string_view method, Message request,

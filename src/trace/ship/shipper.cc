@@ -56,6 +56,7 @@ Shipper::Shipper(Loop& loop, Network& network, Disk* spool, Options options)
   pb::OpenRequest introduction;
   options_.introduce(introduction);
   origin_ = introduction.origin();
+  any_cluster_.set_machine(origin_.machine());
   if (spool_) {
     context_.spool = &*spool_;
     if (key_ != spool_->key() && options_.live) KeepKey();

@@ -378,6 +378,7 @@ void Uplink::Append(const std::deque<QueuedBatch>& oldest) {
   request.set_leaving(said_leaving_);
   request.set_inherited(inherited());
   if (on_other_kernel_) request.set_heir(context_.host);
+  if (on_other_kernel_) request.set_heir_uptime(context_.loop.Steady() - booted_);
   if (on_other_kernel_ && machine_) request.set_heir_machine(*machine_);
   if (!oldest.empty() && oldest.front().header.sequence > backlog_.next_sequence()) {
     request.set_damaged_before(oldest.front().header.sequence);
@@ -521,6 +522,7 @@ void Uplink::TakeAsOrphan(const pb::AppendReply& reply) {
       pb::OpenRequest self;
       context_.introduce(self);
       on_other_kernel_ = self.origin().boot() != early_.origin.boot();
+      booted_ = context_.loop.Steady() - self.census().taken_at();
       if (self.origin().has_machine()) machine_ = self.origin().machine();
       if (!on_other_kernel_ && std::ranges::count(self.census().runs(), early_.origin.run()) > 0) {
         return LeaveToItsMaker();

@@ -167,6 +167,7 @@ class Uplink {
   // Its maker has gone from this kernel, perhaps so lately that a call is still on its way.
   bool may_straggle_ = false;
   bool seems_dead_ = false;
+  Nanos booted_ = 0;  // When this kernel did, on the steady clock.
   bool on_other_kernel_ = false;
   std::optional<uint64_t> machine_;  // This process's, as in its Origin.
   bool left_open_ = false;           // The cluster did not take our word for its end.
