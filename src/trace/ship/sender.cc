@@ -2,6 +2,9 @@
 
 #include <unistd.h>
 
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
 #include <atomic>
 #include <future>
 #include <list>
@@ -26,16 +29,28 @@ QueuedBatch Checked(std::string batch) {
   return {std::move(header), Bytes(std::move(batch))};
 }
 
+// The host's key is a file's name. A folder like /tmp is not ours to close. A child does it, since
+// the disk may hang, and nothing can be written there before that ends.
+void CloseToOthers(const std::filesystem::path& folder) {
+  constexpr mode_t kOthersRead = S_IRGRP | S_IROTH;
+  struct stat status{};
+  if (stat(folder.c_str(), &status) != 0 || (status.st_mode & S_ISVTX) != 0 ||
+      (status.st_mode & kOthersRead) == 0)
+    return;
+  const pid_t child = fork();
+  if (child == 0) {
+    syscall(SYS_close_range, 0, ~0U, 0);
+    _exit(chmod(folder.c_str(), status.st_mode & ~kOthersRead));
+  }
+  const Nanos deadline = SteadyClock() + kSpoolPatience;
+  while (child > 0 && waitpid(child, nullptr, WNOHANG) == 0 && SteadyClock() < deadline)
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+}
+
 std::unique_ptr<Disk> OpenSpool(const std::filesystem::path& folder) {
-  using std::filesystem::perms;
   if (folder.empty()) return nullptr;
   auto disk = OpenDisk(folder);
-  // The host's key is a file's name. A folder like /tmp is not ours to close.
-  std::error_code not_ours;
-  if ((status(folder).permissions() & perms::sticky_bit) == perms::none) {
-    permissions(folder, perms::group_read | perms::others_read,
-                std::filesystem::perm_options::remove, not_ours);
-  }
+  CloseToOthers(folder);
   return disk;
 }
 

@@ -1,5 +1,5 @@
 // The files of traced programs, and what /proc says of them. The collector may open none itself, so
-// each of these asks a clerk, which takes about 20 µs. If one fails, errno says why.
+// each of these asks a clerk, which takes up to 0.1 ms. If one fails, errno says why.
 #pragma once
 
 #include <sys/stat.h>
