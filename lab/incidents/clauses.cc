@@ -113,11 +113,11 @@ class Reader {
          &Reader::Silence},
         {Pattern(R"((?:it|<W> on \S+) was started anew(?:, and began to serve at <T>)?)"),
          &Reader::StartedAnew},
-        {Pattern("it (began|ended) at <T>"), &Reader::Bound},
-        {Pattern("(until) <T>"), &Reader::Bound},
-        {Pattern("last (?:seen )?at <T>"), &Reader::LastSeen},
+        {Pattern("it (began|ended) at (?:about )?<T>"), &Reader::Bound},
+        {Pattern("(until) (?:about )?<T>"), &Reader::Bound},
         {Pattern(R"(p[\d.]+(?: of <E>)? is <D>(?: against <D>)?)"), &Reader::Level},
         {Pattern("mostly (?:for|holding up) <E>"), &Reader::MostlyFor},
+        {Pattern("may be off by <N> points"), &Reader::ShareError},
         {Pattern("from <N> and <N> requests"), &Reader::Counts},
         {Pattern("it was not listening for <D>"), &Reader::NotListening},
         {Pattern("it has come <N> times, about every <D>"), &Reader::Recurrence},
@@ -408,14 +408,6 @@ class Reader {
     ExpectAChangeAt(Time(match[2]), match[1] == "began" ? "when it began" : "when it ended");
   }
 
-  void LastSeen(const Match& match) {
-    const Span near =
-        Span{Time(match[1]), Time(match[1])}.Widened(TimeSlack(now_ - Time(match[1])));
-    Expect(truth_.WorkChangedIn({answer_.baseline.from, near.to}) ||
-               requests_.FiledIn(near).Part(&Exchange::harmed) > 0,
-           "when it was last seen", "no request was harmed then");
-  }
-
   void ExpectAChangeAt(Nanos said, const char* sort) {
     const Span near = Span{said, said}.Widened(TimeSlack(now_ - said));
     const auto changes = [&](int fault) {
@@ -430,6 +422,11 @@ class Reader {
     Expect(Near(Duration(match[2]), why_["range"]["latency_ns"]) &&
                (!match[3].matched || Near(Duration(match[3]), why_["baseline"]["latency_ns"])),
            "the percentile");
+  }
+
+  void ShareError(const Match& match) {
+    Expect(Near(Number(match[1]), 100 * why_["causes"][0].value("share_error", 0.0), 1),
+           "the error of a share");
   }
 
   void Counts(const Match& match) {
