@@ -20,7 +20,8 @@ class SpilledResults : public Results {
 
   // These come before any question. Add throws Error if the disk is full.
   void Add(const Piece& piece);
-  void Complete(WindowRange windows, uint64_t events, const LossCounts& lost);
+  void Complete(WindowRange windows, uint64_t events, const LossCounts& lost,
+                std::vector<Absence> absences = {});
 
   Extent GetExtent() override { return extent_; }
   std::vector<WindowInfo> Windows(WindowRange range,
