@@ -6,6 +6,7 @@
 #include "analysis/detect/local.h"
 #include "analysis/detect/rises.h"
 #include "analysis/detect/stops.h"
+#include "analysis/explain/contrast.h"
 
 namespace stitch {
 namespace {
@@ -26,6 +27,12 @@ bool IsOnlyItsEnd(const Incident& rise, const Timeline& timeline, const Search& 
   return (search.cut_off || timeline.back().windows.end + Policy::kLull <= search.range.end) &&
          std::ranges::count_if(BlocksIn(timeline, {INT64_MIN, rise.range.begin}), as_long) >=
              Policy::kOften;
+}
+
+// A second or two may lack whole endpoints.
+bool HasABaseline(const Incident& rise) {
+  return rise.of_failures() || Length(rise.baseline) > Policy::kBrief ||
+         rise.test.height >= Policy::kTwofold * 2;
 }
 
 // Open requests are slow ones that have not ended yet.
@@ -69,27 +76,8 @@ std::optional<Incident> HangOf(const Series& series, const OpenRequests& open, d
   return hang.test.is_rise() ? std::optional(hang) : std::nullopt;
 }
 
-// Requests that have always failed are a greater share once the others are fewer. Nor is it
-// news that a scanner is refused more often when it asks more often.
-bool IsOnlyAnotherMix(const Series& series, const Incident& rise) {
-  const Scale* recent = series.ShortestOver(rise.range);
-  const Scale* earlier = series.ShortestOver(rise.baseline);
-  if (!rise.of_failures() || recent == nullptr || earlier == nullptr ||
-      (rise.kind == Incident::Kind::kFailures && rise.come_more_often()))
-    return false;
-  const Gauge& gauge = rise.gauge;
-  const auto hits = static_cast<double>(gauge.ShareIn(rise.now).hits);
-  const EntryLatencies now = recent->SumOver(rise.range);
-  const EntryLatencies before = earlier->SumOver(rise.baseline);
-  double expected = 0;
-  for (const EntryLatencies::Entry& entry : now.EntriesOf(rise.traffic)) {
-    if (entry.name != rise.traffic.entry) continue;
-    for (const auto& endpoint : entry.endpoints) {
-      const Outcomes usual = before.OutcomesOf({entry.name, endpoint.name, rise.traffic.origin});
-      expected += gauge.ShareIn(endpoint).trials * gauge.ShareIn(usual).value();
-    }
-  }
-  return !rise.traffic.endpoint && 2 * (hits - expected) < gauge.Harmed(rise.now, rise.usual);
+double Contrast(Gauge::Share now, Gauge::Share usual) {
+  return stitch::Contrast(now.hits, now.trials, usual.hits, usual.trials);
 }
 
 }  // namespace
@@ -138,10 +126,49 @@ std::vector<Searched> TrafficsOf(const EntryLatencies& heads, const Search& sear
   return traffics;
 }
 
+// Endpoints that have always been slow, or failed, are a greater share once the others are fewer.
+// So each is set against itself, and only a new one against the whole.
+double SurpriseByEndpoint(const Series& series, const Incident& rise) {
+  const Gauge& gauge = rise.gauge;
+  const double halfway = (gauge.Level(rise.now) + gauge.Level(rise.usual)) / 2;
+  const Gauge::Share whole = gauge.ShareOver(rise.usual, halfway);
+  std::array rest = {gauge.ShareOver(rise.now, halfway), whole};
+  std::map<std::string_view, std::array<Gauge::Share, 2>> endpoints;
+  for (size_t side = 0; const WindowRange period : {rise.range, rise.baseline}) {
+    const Scale* scale = series.ShortestOver(period);
+    if (scale == nullptr || rise.traffic.endpoint) return Contrast(rest[0], whole);
+    for (const Scale::Block& block : scale->blocks) {
+      if (!Meet(block.windows, period)) continue;
+      for (const EntryLatencies::Entry& entry : block.latencies.EntriesOf(rise.traffic)) {
+        if (entry.name != rise.traffic.entry) continue;
+        for (const auto& endpoint : entry.endpoints) {
+          Timeline one = {{block.windows, endpoint, 0, 0, &endpoint.culprits}};
+          if (rise.culprit && rise.of_failures()) one = OwnTimeline(one, *rise.culprit);
+          endpoints[endpoint.name][side] += gauge.ShareOver(one[0].outcomes, halfway);
+        }
+      }
+    }
+    ++side;
+  }
+  double surprise = 0;
+  for (const auto& sides : endpoints | std::views::values) {
+    if (sides[1].trials == 0) continue;
+    surprise += Contrast(sides[0], sides[1]);
+    for (const size_t side : {0, 1}) rest[side] -= sides[side];
+  }
+  return surprise + Contrast(rest[0], rest[1].trials < Policy::kLeastRequests ? whole : rest[1]);
+}
+
 bool Matters(const Series& series, const Searched& searched, const Incident& rise) {
-  const bool slight = !rise.of_failures() && rise.test.height < Policy::kMinorHeight &&
-                      (rise.gain() < Policy::kGreatRise || Length(rise.range) < Policy::kLull);
-  return !(searched.minor && slight) && !IsOnlyAnotherMix(series, rise);
+  if (!rise.of_failures()) {
+    return !searched.minor || rise.test.height >= Policy::kMinorHeight ||
+           (rise.gain() >= Policy::kGreatRise && Length(rise.range) >= Policy::kLull);
+  }
+  // It is no news that a scanner is refused more often when it asks more often.
+  const bool many_more = rise.kind == Incident::Kind::kFailures && rise.come_more_often() &&
+                         rise.gain() >= Policy::kPartialOutage;
+  return many_more || (rise.from_the_start && rise.needs_no_calm()) ||
+         SurpriseByEndpoint(series, rise) >= Policy::kFailuresBar;
 }
 
 std::vector<Incident> Hangs(const Series& series, const Search& search) {
@@ -159,14 +186,15 @@ std::vector<Incident> FindSigns(const Series& series, const Search& search) {
     for (const Gauge& gauge : tracks.Gauges(search)) {
       for (Incident& rise : tracks.Rises(gauge, search, searched.searches)) {
         rise.traffic = searched.traffic;
-        if (Matters(series, searched, rise) &&
+        if (HasABaseline(rise) && Matters(series, searched, rise) &&
             !IsOnlyItsEnd(rise, tracks.Over(rise.range.begin), search)) {
           found.push_back(std::move(rise));
         }
       }
     }
     for (Incident& rise : CulpritsRises(tracks, searched, search)) {
-      if (!IsOnlyItsEnd(rise, tracks.Over(rise.range.begin), search))
+      if ((!rise.of_failures() || Matters(series, searched, rise)) &&
+          !IsOnlyItsEnd(rise, tracks.Over(rise.range.begin), search))
         found.push_back(std::move(rise));
     }
   }

@@ -22,6 +22,9 @@ struct Searched {
   bool minor = false;   // Its entry tier has few of the requests.
 };
 
+// How clearly more of a rise's requests are slow, or fail, than of the same endpoints before.
+double SurpriseByEndpoint(const Series& series, const Incident& rise);
+
 // Whether a rise of that traffic that passed the test for noise is an incident.
 bool Matters(const Series& series, const Searched& searched, const Incident& rise);
 

@@ -53,9 +53,12 @@ void ShareTimes(Trouble& trouble) {
     std::erase_if(signs, [](auto& one) { return !one.earlier.empty(); });
   Incident first = signs[0];
   Window last = first.lasted().end;
+  double densest = 0;
   for (const Incident& sign : signs) {
     const bool exact = sign.of_failures() ? sign.gauge.ShareIn(sign.usual).hits == 0
                                           : sign.usual.slowest < Policy::kLatencySlack;
+    densest = std::max(densest, sign.harmed_per_window());
+    if (!exact && sign.test.height < std::min(Policy::kTwofold, signs[0].test.height / 2)) continue;
     const Window slack = exact || sign.kind == kHang ? 0 : Policy::kLongestLull;
     if (sign.lasted().begin + slack < first.lasted().begin) first = sign;
     if (sign.lasted().end - slack > last) last = sign.lasted().end;
@@ -68,7 +71,11 @@ void ShareTimes(Trouble& trouble) {
     return !sign.ended && sign.range.end + Policy::kLull >= last &&
            std::ranges::none_of(signs, outlasts);
   });
+  // On average, the last request that it harms comes one gap before its end.
+  const bool vague = over && signs[0].precision == 1 && densest * kSecondWindows < Policy::kDatedBy;
+  if (vague) last += static_cast<Window>(1 / std::max(densest, 1.0 / Policy::kBrief));
   for (Incident& sign : signs) {
+    sign.vague_end = vague;
     if (first.began) std::tie(sign.began, sign.precision) = std::pair(first.began, first.precision);
     sign.ended = over ? std::optional(last) : std::nullopt;
     if (Meet(sign.range, sign.lasted())) sign.range = Common(sign.range, sign.lasted());
@@ -170,33 +177,44 @@ class Gatherer {
   }
 
   void Tell(std::vector<Trouble> troubles) {
+    const size_t known = told_.size();
     std::ranges::stable_sort(troubles, {}, [](const Trouble& one) {
       return std::pair(one.lead().of_a_part(), -one.lead().rank);
     });
-    for (const Trouble& trouble : troubles) {
-      if (IsTold(trouble.lead())) continue;
+    const auto measure = [&](const Trouble& trouble, const std::vector<const Trouble*>& real) {
       std::vector<const Incident*> others;
       for (const Incident& sign : signs_) {
         if (sign.kind == kStop) others.push_back(&sign);
       }
       for (const Incident& sign : beside_) others.push_back(&sign);
-      for (const Trouble& other : troubles) {
-        if (&other == &trouble) continue;
-        for (const Incident& sign : other.signs) others.push_back(&sign);
+      for (const Trouble* other : real) {
+        if (other == &trouble) continue;
+        for (const Incident& sign : other->signs) others.push_back(&sign);
       }
-      if (std::optional<Incident> incident = harm_.Measure(trouble.signs, others)) {
-        told_.push_back(std::move(*incident));
-        fresh_.insert(fresh_.end(), trouble.signs.begin(), trouble.signs.end());
+      return IsTold(trouble.lead()) ? std::nullopt : harm_.Measure(trouble.signs, others);
+    };
+    std::vector<const Trouble*> real;
+    for (const Trouble& trouble : troubles) real.push_back(&trouble);
+    // What does no harm is neither another's rival nor kept out of its baseline.
+    for (const bool again : {false, true}) {
+      if (again && real.size() == troubles.size()) break;
+      told_.resize(known);
+      const std::vector<const Trouble*> all = std::exchange(real, {});
+      for (const Trouble& trouble : troubles) {
+        if (std::optional<Incident> incident = measure(trouble, all)) {
+          told_.push_back(std::move(*incident));
+          real.push_back(&trouble);
+        }
       }
     }
-    std::ranges::move(std::exchange(fresh_, {}), std::back_inserter(beside_));
+    for (const Trouble* trouble : real)
+      beside_.insert(beside_.end(), trouble->signs.begin(), trouble->signs.end());
   }
 
   std::span<const Incident> signs_;
   Harm harm_;
   std::vector<Incident> told_;
   std::vector<Incident> beside_;  // The signs of those, up to the last call of Tell.
-  std::vector<Incident> fresh_;
 };
 
 // Each keeps the part of its range that the question is about.

@@ -12,6 +12,12 @@ struct Gauge {
   struct Share {
     double value() const { return trials > 0 ? 1.0 * hits / trials : 0; }
 
+    void operator+=(Share more) { *this = {hits + more.hits, trials + more.trials}; }
+    void operator-=(Share some) {
+      trials -= std::min(trials, some.trials);
+      hits = std::min(trials, hits - std::min(hits, some.hits));
+    }
+
     uint64_t hits = 0;
     uint64_t trials = 0;  // The requests in which it would have shown.
   };

@@ -175,6 +175,8 @@ std::optional<Incident> Harm::Test(Incident sign, double percentile, WindowRange
   const auto searched = std::ranges::find(traffics_, sign.traffic, &Searched::traffic);
   if (!sign.site && searched != traffics_.end() && !Matters(series_, *searched, harm))
     return std::nullopt;
+  harm.of_the_mix = sign.kind == kSlow && !sign.site && !sign.traffic.endpoint &&
+                    SurpriseByEndpoint(series_, harm) < Policy::kCountBar;
   harm.Weigh();
   return harm;
 }
@@ -182,7 +184,9 @@ std::optional<Incident> Harm::Test(Incident sign, double percentile, WindowRange
 std::optional<Incident> Harm::MeasureAt(Incident sign, double percentile, Others others) {
   Times rivals, all;
   for (const Incident* other : others) {
-    if (!sign.site && Outweighs(*other, sign)) AddTimes(*other, rivals);
+    if (!sign.site && Outweighs(*other, sign))
+      other->first_end != 0 && sign.culprit ? rivals.push_back(other->range)
+                                            : AddTimes(*other, rivals);
     if (SpoilsABaseline(*other, sign)) AddTimes(*other, all);
     sign.beside_a_hang |= other->kind == kHang && sign.kind == kSlow && sign.culprit &&
                           other->traffic.entry == sign.traffic.entry &&
@@ -224,10 +228,10 @@ std::optional<Incident> Harm::MeasureAt(Incident sign, double percentile, Others
     if (!SpoilsABaseline(*other, sign)) continue;
     const WindowRange time = other->lasted();
     if (time.begin + Policy::kLull <= began && 2 * Length(Common(time, range)) > Length(range)) {
-      since = std::max(since, time.begin);
-      adds_to_it |=
-          other->kind == kHang || other->of_failures() ||
-          (other->traffic == sign.traffic && other->gain() >= Policy::kRivalShare * sign.gain());
+      since = std::max({since, time.begin, other->resumed});
+      const bool alike = other->kind == sign.kind && other->traffic == sign.traffic;
+      adds_to_it |= alike ? other->gain() >= Policy::kRivalShare * sign.gain()
+                          : !sign.of_failures() && other->kind != kSlow;
     } else {
       over.push_back(time);
     }
@@ -256,7 +260,7 @@ std::optional<Incident> Harm::MeasureAt(Incident sign, double percentile, Others
       std::optional<Incident> harm = Test(sign, percentile, each, baseline);
       if (harm && search_.baseline) harm->baseline = *search_.baseline;
       if (harm) return harm;
-      if (!sign.culprit || Length(range) == Length(sign.range)) break;
+      if (!sign.culprit || 2 * Length(range) >= Length(sign.range)) break;
     }
   }
   // There has been no calm at all: these failures took over from others.
@@ -329,7 +333,13 @@ std::optional<Incident> Harm::Measure(std::vector<Incident> signs, Others others
       const auto rank = [](const Incident& of) {
         return of.rank * (of.traffic.endpoint ? Policy::kOfEndpoint : 1);
       };
-      if (harm && (!best || rank(*harm) > rank(*best))) best = harm;
+      if (!harm || (best && rank(*harm) <= rank(*best))) continue;
+      // Failures are told for the whole tier if they show there, and ranked by their worst.
+      if (best && best->of_failures() && !best->traffic.endpoint) {
+        best->rank = rank(*harm);
+      } else {
+        best = harm;
+      }
     }
     if (best || signs[0].of_failures()) return best;
   }

@@ -24,6 +24,9 @@ struct Incident {
     const double level = gauge.Level(usual) + std::min(test.height / 2, most);
     return [=, this](const TimeBlock& block) { return gauge.Level(block.outcomes) > level; };
   }
+  double harmed_per_window() const {
+    return gauge.Harmed(now, usual) / std::max<Window>(Length(range), 1);
+  }
   double gain() const { return std::exp(gauge.Level(now)) - std::exp(gauge.Level(usual)); }
   // Of failures: whether there are clearly more of them each second, and not only fewer others.
   bool come_more_often() const {
@@ -36,10 +39,6 @@ struct Incident {
   }
   Window period() const {
     return earlier.empty() ? 0 : (range.begin - earlier[0].begin) / std::ssize(earlier);
-  }
-  // How long it may be quiet between its times. Two long outages show no rhythm.
-  Window pause() const {
-    return earlier.size() == 1 && Length(range) >= Policy::kLongestLull ? 0 : period();
   }
   // It is of a host, an edge, or calls that traced servers made.
   bool of_a_part() const { return site || traffic.origin != Origin::kOutside; }
@@ -68,10 +67,13 @@ struct Incident {
   Window precision = 1;  // Of `began`.
   std::vector<WindowRange>
       earlier{};         // If it is a pause that recurs. The range is its latest time.
+  Window resumed = 0;    // After its last lull.
   Window first_end = 0;  // Of its slow requests, if they were under way for long before.
   // Whose series it was found in. A sign has that series' figures, and an incident its requests'.
   std::optional<CulpritKey> culprit{};
-  uint16_t host = 0;  // As in CulpritCounts.
+  uint16_t host = 0;        // As in CulpritCounts.
+  bool vague_end = false;   // It harms too few requests to show the very moment.
+  bool of_the_mix = false;  // No endpoint is worse: only their proportions have changed.
   bool behind_the_front = false;
   bool beside_a_hang = false;  // Its cause is another, so hung requests do not count in it.
   std::string_view note{};     // How the periods were chosen, if that needs saying.

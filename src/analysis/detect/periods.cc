@@ -44,24 +44,34 @@ std::vector<Window> BurstsOf(const std::vector<double>& levels, double level) {
 }
 
 // Bursts are too few for their blocks to be trials, so precedent decides where it is plain. A few
-// low ones are usual if there were others. Tall ones are new if they would have shown before.
-std::optional<double> SurpriseOfBursts(const std::vector<double>& own,
-                                       const std::vector<double>& usual) {
+// low ones are usual if there were others, or if the calm is too short to show that there are none.
+// Tall ones are new if they would have shown before, and one spike is no precedent.
+std::optional<double> SurpriseOfBursts(const std::vector<double>& own, std::vector<double> usual,
+                                       const Gauge& gauge) {
   const double calm = Quantile(usual, 0.5);
-  const double tallest = std::ranges::max(usual);
+  const double peak = std::ranges::max(own);
+  const bool others = BurstsOf(usual, calm + Policy::kBurstHeight).size() > 1;
+  std::ranges::sort(usual, std::greater());
+  const auto is_great = [&](double level) {
+    return std::exp(level) - std::exp(calm) >= Policy::kGreatRise;
+  };
   const std::vector<Window> low = BurstsOf(own, calm + Policy::kBurstHeight);
-  if (usual.size() >= Policy::kJudgingCalm &&
-      BurstsOf(usual, calm + Policy::kBurstHeight).size() > 1 &&
-      std::ranges::max(own) < std::min(calm + Policy::kPauseHeight, tallest + 1) && !low.empty() &&
-      low.size() <= 2 * Policy::kFewPauses && std::ranges::max(low) < Policy::kLull &&
-      (std::ssize(own) <= Policy::kLongestLull ||
-       Quantile(own, 0.25) < calm + Policy::kLeastHeight)) {
+  const bool few = !low.empty() && low.size() <= 2 * Policy::kFewPauses &&
+                   std::ranges::max(low) < Policy::kLull &&
+                   (std::ssize(own) <= Policy::kLongestLull ||
+                    Quantile(own, 0.25) < calm + Policy::kLeastHeight);
+  if (few && (usual.size() >= Policy::kJudgingCalm
+                  ? others && peak < std::min(calm + Policy::kPauseHeight, usual[0] + 1)
+                  : gauge.is_latency() && peak < calm + Policy::kMinorHeight && !is_great(peak)))
     return 0;
+  for (const size_t odd : {0, 1}) {
+    const double tall = std::max(calm + Policy::kPauseHeight,
+                                 usual[std::min(odd, usual.size() - 1)] + Policy::kTwofold);
+    const size_t pauses = BurstsOf(own, tall).size();
+    if (pauses >= Policy::kFewPauses && usual.size() * pauses >= Policy::kFewPauses * own.size() &&
+        (odd == 0 || is_great(peak)))
+      return Policy::kCertain;
   }
-  const size_t pauses =
-      BurstsOf(own, std::max(calm + Policy::kPauseHeight, tallest + Policy::kTwofold)).size();
-  if (pauses >= Policy::kFewPauses && usual.size() * pauses >= Policy::kFewPauses * own.size())
-    return Policy::kCertain;
   return std::nullopt;
 }
 
@@ -303,7 +313,10 @@ Window History::SetOnsetApart(const Stretch& stretch) {
   const auto rise = static_cast<Nanos>(std::exp(gauge_.Level(BlocksOf(stretch))) - std::exp(calm_));
   Window began = first.windows.begin;
   for (const TimeBlock& block : BlocksOf(stretch)) {
-    if (const Nanos excess = std::min(block.outcomes.slowest, rise); excess >= kSecond)
+    if (const Nanos excess =
+            std::min(block.outcomes.slowest,
+                     gauge_.is_latency() && EndsAHang(block.outcomes) ? INT64_MAX : rise);
+        excess >= kSecond)
       began = std::min(began, block.windows.end - WindowOf(excess));
   }
   if (!rises_.empty() && !(gauge_.is_latency() && EndsAHang(first.outcomes)))
@@ -351,15 +364,17 @@ void History::FindRecurrence(std::span<const Stretch> pauses) {
   for (const Stretch& pause : pauses.first(pauses.size() - 1))
     rise.earlier.push_back(WindowsOf(BlocksOf(pause)));
   const auto outlasts = [&](const Incident& each) {
-    // Two long rises are no pauses.
-    return Meet(each.range, all) &&
-           (Length(each.range) >= rise.period() || (gauge_.is_latency() && pauses.size() == 2 &&
-                                                    Length(each.lasted()) >= Policy::kLongestLull));
+    // Two long rises are no pauses, nor are two of which only one is long.
+    const bool unlike = Policy::kOften * Length(rise.earlier[0]) < Length(each.range);
+    return Meet(each.range, all) && (Length(each.range) >= rise.period() ||
+                                     ((gauge_.is_latency() || unlike) && pauses.size() == 2 &&
+                                      Length(each.lasted()) >= Policy::kLull));
   };
   const auto is_off = [&](WindowRange one, WindowRange next) {
     return std::abs(next.begin - one.begin - rise.period()) > 1 + rise.period() / 4;
   };
-  if (rise.test.is_rise() && std::ranges::none_of(rises_, outlasts)) {
+  if (rise.test.is_rise() && Length(rise.range) < rise.period() &&
+      std::ranges::none_of(rises_, outlasts)) {
     if (const RiseTest test = Test(pauses.back(), SurpriseOf(whole)).test;
         test.is_rise() && all.begin - blocks_[0].windows.begin >= 2 * rise.period()) {
       std::tie(rise.test, rise.began) = std::pair(test, all.begin);
@@ -413,6 +428,15 @@ std::vector<History::Stretch> History::Candidates() const {
   found.erase(std::ranges::unique(found, {}, key).begin(), found.end());
   std::erase_if(found, [](const Stretch& one) { return one.score < Policy::kLeastScore; });
   found.resize(std::min(found.size(), Policy::kCandidatesTested));
+  // Tall pulses that lead up to the tallest are one too, however low the blocks between them.
+  const size_t peak = std::ranges::max_element(levels_) - levels_.begin();
+  const double tall = std::max(levels_[peak] - Policy::kTwofold, calm_ + Policy::kPauseHeight);
+  Stretch pulses = {peak, peak + 1};
+  for (size_t at = peak; at < all && at <= pulses.end + lull; ++at)
+    pulses.end = levels_[at] >= tall ? at + 1 : pulses.end;
+  for (size_t at = peak; at >= Policy::kLeastCalm && at + lull >= pulses.begin; --at)
+    pulses.begin = levels_[at] >= tall ? at : pulses.begin;
+  if (gauge_.is_latency() && pulses.end > pulses.begin + 1) found.push_back(pulses);
   return found;
 }
 
@@ -453,7 +477,7 @@ double History::SurpriseOf(const Stretch& stretch) const {
       usual.insert(usual.end(), 1 + blocks_[at - 1].stalled, levels_[at - 1]);
   }
   const std::vector<double> own = gauge_.Trials(BlocksOf(stretch));
-  return usual.empty() ? 0 : SurpriseOfBursts(own, usual).value_or(Surprise(own, usual));
+  return usual.empty() ? 0 : SurpriseOfBursts(own, usual, gauge_).value_or(Surprise(own, usual));
 }
 
 Incident History::Test(const Stretch& stretch, std::optional<double> surprise) const {

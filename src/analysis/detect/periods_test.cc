@@ -256,7 +256,7 @@ TEST(Noise, SeldomPassesForARiseBetweenGivenPeriods) {
 TEST(Noise, PassesForNoRiseEvenInAShortHistory) {
   int alarms = 0;
   for (uint64_t seed = 0; seed < 400; ++seed) alarms += Rises(Calm(50, seed)).empty() ? 0 : 1;
-  KnownBug("the first bursts have no precedent", [&] { EXPECT_LE(alarms, 2); });
+  EXPECT_LE(alarms, 2);
 }
 
 TEST(Noise, HidesNoStallsBehindASpikeInTheCalm) {

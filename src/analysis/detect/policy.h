@@ -49,9 +49,11 @@ struct Policy {
   static constexpr double kCalledPart = 0.1;
 
   // What chance does not explain (one-test-for-noise.md and short-rises.md; the tests Noise.*).
-  static constexpr double kBar = 8;         // For one look.
-  static constexpr double kCountBar = 5;    // For the count of requests, which is a second test.
-  static constexpr double kLeastLooks = 5;  // Even a given range is tried at several levels.
+  static constexpr double kBar = 8;       // For one look.
+  static constexpr double kCountBar = 5;  // For the count of requests, which is a second test.
+  static constexpr double kFailuresBar = 12.5;  // For their count, endpoint by endpoint.
+  static constexpr double kMissedHarm = 7;      // So many must have been spared to show an end.
+  static constexpr double kLeastLooks = 5;      // Even a given range is tried at several levels.
   static constexpr size_t kMostLooks = 120;
   static constexpr double kCertain = 100;  // It passes any bar.
   // A baseline cannot show how rare a level is that it never reached. There the chance falls off as
@@ -74,6 +76,7 @@ struct Policy {
   static constexpr Window kLull = 5 * kSecondWindows;  // A rise has ended after so much calm,
   static constexpr Window kLongestLull = 2 * kLull;    // but goes on if it is back by then.
   static constexpr size_t kLullBlocks = 3;             // If that is more.
+  static constexpr double kDatedBy = 2;  // Harmed requests a second show the moment of an end.
   static constexpr Window kBaselineWindows = kMinuteWindows;
   static constexpr size_t kLeastCalm = 2;
   static constexpr size_t kEnoughCalm = 20;

@@ -67,17 +67,23 @@ bool Settle(Incident& rise, std::span<const Track> shorter, std::span<const Inci
 }
 
 // Sparse traffic may simply not have been heard from, and a rise that comes and goes may be back.
-std::optional<Window> EndOf(const Incident& rise, const Track& track, Window now, Window pause) {
+void FindItsEnd(Incident& rise, const Track& track, Window now, Window pause) {
   const Window end = rise.range.end;
   Window last = rise.range.begin;
   for (const TimeBlock& block : BlocksIn(track.timeline, rise.range)) {
     if (!rise.ShowsIn()(block)) continue;
     pause = std::max(pause, std::min(block.windows.begin - last, Policy::kLongestLull) / 2);
+    if (block.windows.begin - last >= Policy::kLull) rise.resumed = block.windows.begin;
     last = block.windows.end;
   }
-  const Window calm = std::ssize(BlocksIn(track.timeline, {end, now})) * track.span;
-  const bool over = calm >= Policy::kLull / 2 && end + Policy::kLull + 2 * pause <= now;
-  return over ? std::optional(end) : std::nullopt;
+  const TimeBlocks calm = BlocksIn(track.timeline, {end, now});
+  // Its range is where they came most densely, so its true rate may be lower.
+  const double harmed = std::max(rise.gauge.Harmed(rise.now, rise.usual), 0.0);
+  const double spared = (harmed - std::sqrt(harmed)) * (now - end) / Length(rise.range);
+  if (std::ssize(calm) * track.span >= Policy::kLull / 2 &&
+      end + Policy::kLull + 2 * pause <= now &&
+      (spared >= Policy::kMissedHarm || end + Policy::kLull + Policy::kLongestLull <= now))
+    rise.ended = end;
 }
 
 bool Rose(const Incident& rise, const Gauge& by) {
@@ -124,8 +130,11 @@ void AddRises(std::span<const Track> tracks, size_t index, const Gauge& gauge, c
     }
     const Track& at_its_end = *std::ranges::find_if(
         tracks, [&](const Track& other) { return other.from <= rise.range.end; });
-    const Window pause = std::max(rise.pause(), track.span > 1 ? Policy::kLull / 2 : 0);
-    rise.ended = EndOf(rise, at_its_end, search.range.end, pause);
+    // Two long outages show no rhythm.
+    const bool rhythm = rise.earlier.size() > 1 || Length(rise.range) < Policy::kLongestLull;
+    const Window pause =
+        std::max(rhythm ? rise.period() : 0, track.span > 1 ? Policy::kLull / 2 : 0);
+    FindItsEnd(rise, at_its_end, search.range.end, pause);
     found.push_back(std::move(rise));
   }
 }
@@ -159,7 +168,7 @@ std::optional<Incident> FailingFromTheStart(std::span<const Track> tracks, const
     return std::nullopt;
   if (outage.needs_no_calm())
     outage.test = TestRise(gauge, outage.now, {{}, outage.now.histogram}, Policy::kCertain, 1);
-  outage.ended = EndOf(outage, track, asked.end, 0);
+  FindItsEnd(outage, track, asked.end, 0);
   if (outage.ended) {
     const Window length = std::max(Policy::kBaselineWindows, Length(outage.range));
     const TimeBlocks calm = BlocksIn(track.timeline, {*outage.ended, *outage.ended + length});
@@ -244,8 +253,7 @@ WindowRange AroundItsStart(const Incident& rise) {
   return {std::max(rise.baseline.end, *rise.began - rise.precision), *rise.began + rise.precision};
 }
 
-void RedateEnd(Incident& rise, TimeBlocks blocks) {
-  const Window rough = rise.range.end;
+void RedateEnd(Incident& rise, TimeBlocks blocks, Window rough) {
   for (const TimeBlock& block : blocks) {
     if (rise.ShowsIn()(block) && block.windows.end > rise.range.begin) {
       rise.ended = rise.range.end = block.windows.end;

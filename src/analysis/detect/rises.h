@@ -47,8 +47,8 @@ bool MedianCounts(const Incident& median, const Gauge& tail);
 
 // Dates a rise by shorter blocks, each of `span`, than those in which it was found.
 void Redate(Incident& rise, TimeBlocks blocks, Window span);
-// The same for its end. The blocks begin within the rise.
-void RedateEnd(Incident& rise, TimeBlocks blocks);
+// The same for its end. The blocks begin within the rise, and a calm one from `rough` on ends it.
+void RedateEnd(Incident& rise, TimeBlocks blocks, Window rough);
 // Where its start lies.
 WindowRange AroundItsStart(const Incident& rise);
 

@@ -54,8 +54,8 @@ Timeline Scale::At(const Site& site, WindowRange range) const {
 
 void AddBlock(WindowRange windows, const SiteCounts& counts, Timeline& timeline) {
   Outcomes outcomes{counts, counts.Spread()};
-  outcomes.slowest = outcomes.histogram.Percentile(100);
-  if (outcomes.slowest > 0) timeline.push_back({windows, std::move(outcomes), 1});
+  outcomes.slowest = outcomes.histogram.Percentile(100, counts.slowest);
+  if (outcomes.histogram.Count() > 0) timeline.push_back({windows, std::move(outcomes), 1});
 }
 
 bool Scale::Covers(WindowRange range) const {

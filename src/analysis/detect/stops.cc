@@ -104,7 +104,11 @@ class StopFinder {
       };
       const bool often = std::ranges::count_if(gaps, is_like_it) >= Policy::kOften;
       gap.not_listening = OutageUntil(scale, end);
-      gap.is_rest = gap.not_listening == 0 && (often || busy < end - begin);
+      // What was running when the results began may have run for minutes.
+      const bool old = timeline[0].windows.begin <= scale.blocks[0].windows.begin + Policy::kLull &&
+                       busy >= 2 * Policy::kLongestLull;
+      gap.is_rest =
+          gap.not_listening == 0 && (often || busy + (old ? Policy::kLookBack : 0) < end - begin);
       gap.is_a_jobs = gap.is_rest && (often || busy < Policy::kBaselineWindows);
     }
     return gaps;

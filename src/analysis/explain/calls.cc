@@ -276,6 +276,7 @@ std::optional<Cause> TakeMoreCalls(const Period& range, const Period& baseline,
   const double least = kLeastShare * Total(rise);
   Cause cause;
   Items taken;
+  double mean = 0;
   for (const CallSite& site : SitesOf(range.profile)) {
     const std::optional<Cause::Calls> calls = Multiplied(site, range, baseline, typical);
     if (!calls || TimeAt(site, rise) < least || AreOthersCalls(site, range, baseline) ||
@@ -295,9 +296,14 @@ std::optional<Cause> TakeMoreCalls(const Period& range, const Period& baseline,
                    .kind = Kind::kWait,
                    .endpoint = site.endpoint};
     cause.calls = calls;
+    mean = site.CallsIn(range) / site.RequestsIn(range);
   }
   if (!cause.calls) return std::nullopt;
-  if (taken.empty() || Sum(taken) < least) return cause;
+  if (taken.empty() || Sum(taken) < least) {
+    // It is then no claim about slow requests, on whose paths alone untraced peers are counted.
+    cause.calls->range = mean;
+    return cause.owner.label.empty() ? std::nullopt : std::optional(cause);
+  }
   cause.examples = BestExamples(taken);
   Amounts parts;
   for (const auto* item : taken) {

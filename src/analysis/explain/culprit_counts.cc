@@ -39,11 +39,13 @@ void Add(const Owner& owner, NameId host, Nanos ns, Nanos most, std::vector<Sum>
 }  // namespace
 
 CulpritKey CulpritKey::OfTime(const Owner& owner) {
-  return {static_cast<uint32_t>(HashBytes(TierOf(owner))), Fate::kFine, owner.kind};
+  // Time that is lost to retries is no wait for other requests.
+  return {static_cast<uint32_t>(HashBytes(TierOf(owner))), Fate::kFine,
+          owner.reason == Reason::kRetries ? Kind::kExternal : owner.kind};
 }
 
-CulpritKey CulpritKey::OfFailures(std::string_view where, Fate fate) {
-  return {static_cast<uint32_t>(HashBytes(where)), fate};
+CulpritKey CulpritKey::OfFailures(std::string_view where, Fate fate, bool timed_out) {
+  return {static_cast<uint32_t>(HashBytes(where)), fate, timed_out ? Kind::kWait : Kind::kUnknown};
 }
 
 CulpritCounts::CulpritCounts(const TrafficTable& table, const SummaryTables& tables)
@@ -80,8 +82,8 @@ CulpritCounts::CulpritCounts(const TrafficTable& table, const SummaryTables& tab
   }
   ForEachOrigin(table.failures, [&](const FailureOrigin& origin, uint64_t requests) {
     const std::string_view where = origin.tier.empty() ? origin.peer : origin.tier;
-    cells_.push_back(
-        {CulpritKey::OfFailures(where, origin.fate), 0, HostHash(origin.host), requests});
+    cells_.push_back({CulpritKey::OfFailures(where, origin.fate, origin.timed_out), 0,
+                      HostHash(origin.host), requests});
   });
   std::ranges::sort(cells_, Precedes);
   SumLikeCells();

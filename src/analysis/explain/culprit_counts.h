@@ -18,7 +18,8 @@ struct TrafficTable;
 struct CulpritKey {
   static CulpritKey OfTime(const Owner& owner);
   // `where` is a tier, or the address of a peer that is not traced.
-  static CulpritKey OfFailures(std::string_view where, Fate fate);
+  // Time-outs may be its callers' doing, and are kept apart from its errors as `Kind::kWait`.
+  static CulpritKey OfFailures(std::string_view where, Fate fate, bool timed_out = false);
 
   uint32_t tier = 0;  // A hash of its name.
   Fate fate = Fate::kFine;

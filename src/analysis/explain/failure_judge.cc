@@ -3,17 +3,19 @@
 #include <algorithm>
 #include <cmath>
 
+#include "analysis/explain/contrast.h"
 #include "analysis/explain/shares.h"
 
 namespace stitch {
 namespace {
 
 constexpr double kNearlyAll = 0.8;
+constexpr double kMost = 0.6;
 constexpr double kLeastPart = 0.2;
 constexpr double kFew = 0.1;
-constexpr double kDeviations = 3;
+constexpr double kBeyondChance = 4.5;  // Three standard deviations.
 constexpr double kLeastSound = 5;
-constexpr double kRare = 0.01;
+
 constexpr double kNoChange = 2;  // Up to so many times as often as before.
 
 bool HasSameTarget(const CallKey& a, const CallKey& b) {
@@ -79,9 +81,13 @@ void FailureJudge::HandDown(const FailureTable::value_type& row, size_t index, d
   const Trail& trail = row.first;
   const Suspect& hop = trail[index];
   Rival own = rival;
-  std::vector<std::tuple<std::array<bool, 4>, size_t, Rival::Doubt>> guilty;
+  std::vector<std::tuple<std::array<bool, 5>, size_t, Rival::Doubt>> guilty;
+  const CallKey* cut_short = nullptr;
   for (const size_t at : SuspectsOf(trail, index)) {
     const Suspect& suspect = trail[at];
+    // An earlier try is no cause if the last one was not given its time.
+    if (cut_short != nullptr && IsSameCall(*cut_short, suspect.call)) continue;
+    if (suspect.mended == 0 && IsLeftTooSoon(suspect.call)) cut_short = &suspect.call;
     const Guilt guilt = Judge(row, index, at);
     if (guilt.doubt == Rival::kNewCallee) {
       own = {guilt.doubt, NameOf(suspect.call), suspect.call.code};
@@ -90,20 +96,20 @@ void FailureJudge::HandDown(const FailureTable::value_type& row, size_t index, d
     }
     if (!guilt.stands) continue;
     // Of several that it could not do without, the one that has changed is the news. Then comes one
-    // that it ended like, and last the one that failed first.
+    // that it ended like, one that most of its failures have, and last the one that failed first.
     bool is_new = false;
     for (size_t below = at;
          below < trail.size() && (below == at || trail[below].depth > suspect.depth); ++below)
       is_new |= trail[below].slow ||
                 (trail[below].trouble() != Trouble::kNone && IsNew(trail[below].call));
-    const std::array rank = {!guilt.last_resort, is_new, !suspect.slow,
-                             suspect.trouble() == hop.trouble()};
+    const bool alike = suspect.trouble() == hop.trouble() || IsNotFound(suspect.call.code);
+    const std::array rank = {!guilt.last_resort, is_new, !suspect.slow, alike, guilt.in_most};
     guilty.emplace_back(rank, at, guilt.doubt);
   }
   if (guilty.empty()) return visit({hop, row.second.lines[index], failures, own});
   const auto [rank, at, doubt] = std::ranges::max(guilty);
   for (const auto& [its_rank, other, its_doubt] : guilty) {
-    if (other == at || its_rank != rank) continue;
+    if (other == at || !std::equal(rank.begin(), rank.end() - 1, its_rank.begin())) continue;
     HandDown(row, other, failures, rival, [&](Origin origin) {
       origin.second = true;
       visit(origin);
@@ -155,19 +161,20 @@ FailureJudge::Guilt FailureJudge::Weigh(const Suspect& caller, const Sign& suspe
   } else if (hops.sound == 0 && was_got_over) {
     std::tie(hops.sound, hops.sound_with) = std::pair(before.sound, before.sound_with);
   }
+  guilt.in_most = hops.failed_with >= kMost * hops.failed;
   if (hops.sound_with == 0) return guilt;
   // A hop that has had its answer in the end fails for the tries before only if no other gets by.
   if (suspect.mended > 0) return hops.sound_with < kFew * hops.failed_with ? guilt : Guilt();
   // So few may be chance, as when only one of two like calls is needed.
   if (hops.sound < kLeastSound && IsNew(call)) return {true, true, Rival::kMayIgnoreIt};
-  return hops.StandsOut() || Count(now_, caller, suspect, true).StandsOut() ? guilt : Guilt();
+  // An error that is new, and in every failure, needs less to speak for it.
+  const double bar = hops.failed_with >= (1 - kFew) * hops.failed && IsNew(call) ? kBeyondChance / 2
+                                                                                 : kBeyondChance;
+  return hops.StandsOut(bar) || Count(now_, caller, suspect, true).StandsOut(bar) ? guilt : Guilt();
 }
 
-bool FailureJudge::Hops::StandsOut() const {
-  if (failed_with == failed && sound > 0) return std::pow(sound_with / sound, failed) < kRare;
-  const double among_all = Part(failed_with + sound_with, failed + sound);
-  const double luck = std::sqrt(among_all * (1 - among_all) * (Part(1, failed) + Part(1, sound)));
-  return sound > 0 && Part(failed_with, failed) - Part(sound_with, sound) > kDeviations * luck;
+bool FailureJudge::Hops::StandsOut(double bar) const {
+  return Contrast(failed_with, failed, sound_with, sound) > bar;
 }
 
 FailureJudge::Hops FailureJudge::Count(const Profile::Endpoint& period, const Suspect& caller,

@@ -43,11 +43,12 @@ class FailureJudge {
     bool stands = false;
     bool last_resort = false;  // Only if there is no better suspect.
     Rival::Doubt doubt = Rival::kNone;
+    bool in_most = false;  // Of the failing hops.
   };
   // The hops that serve one sort of call, and those of them that had one suspect.
   struct Hops {
     // Whether failing hops meet it more often than sound ones, beyond chance.
-    bool StandsOut() const;
+    bool StandsOut(double bar) const;
 
     double failed = 0;
     double failed_with = 0;

@@ -122,7 +122,9 @@ void ForEachOrigin(const FailureTable& table,
     const size_t origin = LikeliestOrigin(trail);
     const CallKey& call = trail[origin].call;
     for (const auto& [host, requests] : sums.lines[origin].hosts)
-      visit({call.callee, host, call.peer, LastTier(call.caller), trail[0].call.fate}, requests);
+      visit({call.callee, host, call.peer, LastTier(call.caller), trail[0].call.fate,
+             origin > 0 && (trail[origin].slow || IsGivenUp(call))},
+            requests);
   }
 }
 

@@ -87,6 +87,7 @@ struct FailureOrigin {
   std::string_view peer;     // Its address in that case.
   std::string_view caller;   // A tier.
   Fate fate = Fate::kError;  // The request's own.
+  bool timed_out = false;
 };
 // Counts each failed or refused request once, at its likeliest suspect.
 void ForEachOrigin(const FailureTable& table,

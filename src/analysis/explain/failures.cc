@@ -4,6 +4,7 @@
 #include <functional>
 #include <ranges>
 
+#include "analysis/explain/contrast.h"
 #include "analysis/explain/failure_judge.h"
 #include "analysis/explain/servers.h"
 #include "analysis/explain/shares.h"
@@ -15,6 +16,8 @@ constexpr double kNearlyAll = 0.8;
 constexpr double kMost = 0.6;
 constexpr double kLeastShare = 0.2;
 constexpr double kNoShare = 0.04;
+constexpr double kManyRequests = 0.05;  // To fail so many is news, whatever else fails more.
+constexpr double kBeyondChance = 7;
 
 // The new failures that began in one tier, or in the untraced peers of one. The baseline's count
 // against them.
@@ -25,6 +28,7 @@ struct Blame {
     const CallKey& key = suspect.call;
     const double each = origin.failures / sums.count;
     failures += origin.failures;
+    (each > 0 ? now : before) += sums.count;
     if (suspect.slow && key.fate < Fate::kRefused) by_delay += origin.failures;
     for (const auto& [host, count] : origin.line.hosts)
       hosts[key.callee.empty() ? known_host : host] += each * count;
@@ -41,6 +45,8 @@ struct Blame {
   }
 
   double failures = 0;
+  double now = 0;  // As they were counted in each period.
+  double before = 0;
   double by_delay = 0;  // Of those.
   double second = 0;    // Others, that would have failed here too.
   std::map<std::string_view, double> hosts;
@@ -148,15 +154,34 @@ std::vector<Culprit> CulpritsOf(const Period& range, const Period& baseline, std
                                 const Asked& asked, std::map<Code, double>& codes) {
   const bool of_all = only.empty() || !range.profile.endpoints.contains(only);
   Blamed blamed;
+  double requests = 0;
+  double usual_requests = 0;
   for (const auto& [name, endpoint] : range.profile.endpoints) {
-    if (of_all || name == only) AddEndpoint(range, baseline, name, asked, blamed, codes);
+    if (!of_all && name != only) continue;
+    AddEndpoint(range, baseline, name, asked, blamed, codes);
+    requests += endpoint.latencies.Count();
+    usual_requests += baseline.profile.Of(name).latencies.Count();
   }
+  // The others may only have had their usual failures, and a few more by chance.
+  // The requests' failures are known to have risen, so the most that any has will do.
+  double most = 0;
+  for (const auto& [who, blame] : blamed) most = std::max(most, blame.failures);
+  std::erase_if(blamed, [&](const auto& each) {
+    const Blame& blame = each.second;
+    if (blame.failures <= 0 || blame.failures >= kManyRequests * requests)
+      return blame.failures <= 0;
+    const double bar = blame.failures < most ? kBeyondChance
+                       : asked.at.empty()    ? 0
+                                             : kBeyondChance / 2;
+    return bar > 0 && usual_requests > 0 &&
+           Contrast(blame.now, std::max(requests, blame.now), blame.before,
+                    std::max(usual_requests, blame.before)) < bar;
+  });
   double total = 0;
-  for (const auto& [who, blame] : blamed) total += std::max(blame.failures, 0.0);
+  for (const auto& [who, blame] : blamed) total += blame.failures;
   std::vector<Culprit> all;
   std::vector<Culprit> masked;
   for (const auto& [who, blame] : blamed) {
-    if (blame.failures <= 0) continue;
     const Culprit culprit = Describe(who.first, blame, range, baseline);
     if (blame.second >= kLeastShare * total) masked.push_back(culprit);
     // Several tiers may call one peer.
@@ -165,7 +190,8 @@ std::vector<Culprit> CulpritsOf(const Period& range, const Period& baseline, std
     (known != all.end() ? *known : all.emplace_back(culprit)).share += blame.failures / total;
   }
   std::erase_if(all, [&](const Culprit& each) {
-    return each.share < kLeastShare && std::ranges::none_of(masked, std::bind_front(IsSame, each));
+    return each.share < kLeastShare && each.share * total < kManyRequests * requests &&
+           std::ranges::none_of(masked, std::bind_front(IsSame, each));
   });
   return all;
 }

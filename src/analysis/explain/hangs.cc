@@ -165,6 +165,14 @@ class OpenHops {
         const auto its = callees_.find(other);
         if (its != callees_.end() && other->owner.label == owner.label) return its->second;
       }
+      // Or else the hops that have been open for as long at the server that answers there.
+      const auto server = ServerAt(period_.profile, {}, LastTier(owner.route), owner.label);
+      std::ranges::copy_if(waits_, std::back_inserter(next), [&](const OpenWait* other) {
+        return server && other != wait && other->owner.host == server->host &&
+               LastTier(other->owner.route) == server->tier &&
+               other->longest + kLeastHang >= wait->longest;
+      });
+      if (!next.empty()) return next;
     }
     // Every hop in hand has a worker, but need not have a place in another pool.
     const bool for_a_worker = owner.kind == Kind::kQueue && owner.reason != Reason::kFullPool;
@@ -244,10 +252,14 @@ bool OutlivesAll(const OpenWait& wait, const Profile& profile) {
          2 * StartOf(wait.window - slowest.id.window) > wait.longest;
 }
 
-// A final window no longer has it, and requests of its age have ended: but not by being cut off, as
+// A later window no longer has it, and requests of its age have ended: but not by being cut off, as
 // at the end of a recording.
 bool IsOver(const OpenWait& wait, const Period& period) {
-  if (wait.window + 1 >= std::min(period.windows.end, period.final_before)) return false;
+  // In a later window that is not final, its host may be late. Then its oldest must have ended.
+  const Nanos slowest = period.profile.Of(wait.owner.endpoint).Percentile(100);
+  if (wait.window + 1 >= period.windows.end ||
+      (wait.window + 1 >= period.final_before && slowest < wait.longest))
+    return false;
   uint64_t requests = 0;
   uint64_t incomplete = 0;
   const auto& bands = period.profile.bands;

@@ -28,6 +28,10 @@ TEST(NewCallee, ThatIsOnlyToldOfFailuresIsNotBlamedWhateverItsCode) {
   }
 }
 
+TEST(NewCallee, ThatRequestsAwaitIsBlamedUnlessItTurnsDownTheSender) {
+  for (const Code code : {400, 403, 404, 500}) EXPECT_EQ(CulpritIf(true, code).tier, "new") << code;
+}
+
 // Only the program knows whether it needed the reply.
 TEST(NewCallee, ThatRequestsAwaitIsNamedBesideItsCallerWhateverItsCode) {
   for (const Code code : {400, 401, 403, 404, 413, 429, 500}) {

@@ -10,18 +10,18 @@ bool Retries::Find(const Request& request, std::span<const Exchange> exchanges) 
   // By node: the last of its calls that failed.
   std::vector<const Exchange*> last_failed(request.nodes.size());
   std::vector<const Exchange*> repeated;
-  std::map<std::tuple<uint32_t, std::string_view, std::string_view, std::string_view>,
-           const Exchange*>
-      next_like;
+  const auto sort_of = [](const Exchange& call) {
+    return std::tuple(call.caller, call.key->callee, call.key->peer, call.key->operation);
+  };
+  std::map<decltype(sort_of(exchanges[0])), Nanos> last_start;
   for (const Exchange& call : exchanges.subspan(1) | std::views::reverse) {
-    const CallKey& key = *call.key;
-    const Exchange* next =
-        std::exchange(next_like[{call.caller, key.callee, key.peer, key.operation}], &call);
-    if (call.cancelled || key.fate < Fate::kRefused) continue;
+    const auto [last, is_last] = last_start.try_emplace(sort_of(call), call.start);
+    if (call.cancelled || TroubleOf(*call.key) == Trouble::kNone) continue;
     if (last_failed[call.caller] == nullptr) last_failed[call.caller] = &call;
-    if (next == nullptr || next->start < call.end) continue;
+    if (is_last || last->second < call.end || call.key->fate < Fate::kRefused) continue;
     repeated.push_back(&call);
-    if (next == &call + 1) before_a_pause_[{call.caller, call.index}] = &call;
+    if (const Exchange& next = (&call)[1]; sort_of(next) == sort_of(call) && next.start >= call.end)
+      before_a_pause_[{call.caller, call.index}] = &call;
   }
   if (repeated.empty()) return false;
 

@@ -14,6 +14,8 @@ namespace {
 constexpr size_t kMostParts = 8;
 constexpr uint64_t kSameGroup = 3;  // In place of a sort.
 
+constexpr uint64_t kHasSlowest = 64;  // Added to the first bucket.
+
 // Takes sites in order, and sums those that are equal.
 class RowWriter {
  public:
@@ -43,7 +45,9 @@ class RowWriter {
     size_t end = buckets.size();
     while (end > 0 && buckets[end - 1] == 0) --end;
     while (first < end && buckets[first] == 0) ++first;
-    out_.Varint(first);
+    const bool known = counts_.slowest != INT64_MAX;
+    out_.Varint(first + (known ? kHasSlowest : 0));
+    if (known) out_.Varint(counts_.slowest / kMicrosecond);
     out_.Varint(end - first);
     for (size_t i = first; i < end; ++i) out_.Varint(buckets[i]);
     std::swap(last_, site_);
@@ -76,7 +80,7 @@ struct RowReader {
   }
   void SkipCounts() {
     for (int fates = std::popcount(in.Varint()); fates > 0; --fates) in.Varint();
-    in.Varint();
+    if (in.Varint() >= kHasSlowest) in.Varint();
     for (size_t buckets = in.Count(); buckets > 0; --buckets) in.Varint();
   }
   void ReadCounts() {
@@ -84,6 +88,11 @@ struct RowReader {
     new (static_cast<Fates*>(&counts)) Fates(Fates::Decode(in));
     std::fill_n(counts.buckets.begin() + first, size, 0);
     first = in.Varint();
+    counts.slowest = INT64_MAX;
+    if (first >= kHasSlowest) {
+      first -= kHasSlowest;
+      counts.slowest = std::min<uint64_t>(in.Varint(), INT64_MAX / kMicrosecond) * kMicrosecond;
+    }
     size = in.Count();
     if (first > SiteCounts::kBuckets || first + size > SiteCounts::kBuckets)
       throw Error("a head's sites are damaged");
@@ -103,6 +112,7 @@ struct RowReader {
 
 SiteCounts& SiteCounts::operator+=(const SiteCounts& other) {
   Fates::operator+=(other);
+  slowest = std::max(slowest, other.slowest);
   std::ranges::transform(buckets, other.buckets, buckets.begin(), std::plus());
   return *this;
 }
@@ -118,8 +128,9 @@ Histogram SiteCounts::Spread() const {
   for (int bucket = 0; bucket < kBuckets; ++bucket) {
     const auto up_to = [&](int part) { return (buckets[bucket] * part + kWidth / 2) / kWidth; };
     for (int part = 0; part < kWidth && buckets[bucket] > 0; ++part) {
+      const Nanos latency = Histogram::LowerBound(kFirst + bucket * kWidth + part);
       if (const uint64_t count = up_to(part + 1) - up_to(part))
-        histogram.Add(Histogram::LowerBound(kFirst + bucket * kWidth + part), count);
+        histogram.Add(std::min(latency, slowest), count);
     }
   }
   return histogram;

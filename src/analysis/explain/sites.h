@@ -40,12 +40,14 @@ struct SiteCounts : Fates {
 
   void Add(Nanos latency, Fate fate, Code code, bool left = false, uint64_t times = 1) {
     buckets[std::clamp((Histogram::BucketOf(latency) - kFirst) / kWidth, 0, kBuckets - 1)] += times;
+    slowest = std::max(slowest, latency);
     Count(fate, code, left, times);
   }
   SiteCounts& operator+=(const SiteCounts& other);
-  Histogram Spread() const;  // Evenly over each bucket.
+  Histogram Spread() const;  // Evenly over each bucket, up to the slowest.
 
   std::array<uint64_t, kBuckets> buckets{};
+  Nanos slowest = 0;  // Stored in whole microseconds. INT64_MAX if some are from 0.5.0 or earlier.
 };
 
 // Sums stay encoded until they are read, since most readers of a head want none of this.

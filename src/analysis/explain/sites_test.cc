@@ -33,6 +33,16 @@ const Workload kTroubled{.trouble = [](Nanos now, Request& request) {
   ledger.status = ledger.host == "ledger-1" ? Status::kFailed : Status::kOk;
 }};
 
+TEST(Sites, HaveNoPercentileAboveTheirSlowest) {
+  Sites sites;
+  kTroubled.Run(0, 0.1, [&](const Request& request) { sites.Add(request); });
+  SiteCounts peers;
+  for (const auto& [site, counts] : Rows(Encoded(sites))) {
+    if (site.sort == Site::kPeer) peers += counts;
+  }
+  EXPECT_EQ(peers.Spread().Percentile(100, peers.slowest), 40 * kMillisecond);
+}
+
 TEST(Sites, CountEachHostAndEdge) {
   Sites sites;
   uint64_t requests = 0;

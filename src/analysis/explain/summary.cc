@@ -56,6 +56,11 @@ const Segment* ComputingOrItsWait(const Hop& hop) {
 // kept it from nothing, and its callee is too young to be reported.
 const Segment& WaitOf(const Hop& hop) {
   const Segment& last = hop.segments.back();
+  // It is seen a little after its window's end, and may have got free since.
+  for (Nanos since = 0; const Segment& one : hop.segments | std::views::reverse) {
+    if (since > 0 && 2 * one.duration > hop.end - hop.start) return one;
+    if ((since += one.duration) > kEmitDelay) break;
+  }
   if (last.call == kNone) {
     if (const Segment* on_cpu = ComputingOrItsWait(hop)) return *on_cpu;
     // Samples split a wait into parts, which are in no order.

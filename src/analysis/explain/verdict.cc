@@ -448,10 +448,13 @@ Verdict Explain(const Traffic& traffic, Period range, const Period& baseline, do
   rise = FollowEdges(comparison, rise);
   double gains = Total(rise);
   const TierHosts hosts = HostsOf(range, baseline);
-  const std::optional<Cause> calls =
-      verdict.hang.requests > 0 && verdict.range.latency > kFarLonger * verdict.hang.of_the_finished
-          ? std::nullopt
-          : TakeMoreCalls(range, baseline, typical, hosts, rise);
+  double retried = 0;
+  for (const Cause& cause : retries) retried += cause.ns;
+  const bool hangs = verdict.hang.requests > 0 &&
+                     verdict.range.latency > kFarLonger * verdict.hang.of_the_finished;
+  const std::optional<Cause> calls = hangs || retried > (1 - kNearlyAll) * (gains + retried)
+                                         ? std::nullopt
+                                         : TakeMoreCalls(range, baseline, typical, hosts, rise);
   verdict.causes = Narrow(rise, hosts, Spread(range.profile, baseline.profile, slow.first_band()));
   for (const Cause& cause : in_a_row) gains += verdict.causes.emplace_back(cause).ns;
   for (const Cause& cause : retries) gains += verdict.causes.emplace_back(cause).ns;

@@ -8,9 +8,11 @@
 #include "analysis/explain/ceased.h"
 #include "query/answers/call_text.h"
 #include "query/answers/closer_look.h"
+#include "query/answers/finding_text.h"
 #include "query/answers/holders_client.h"
 #include "query/answers/reading.h"
 #include "query/answers/selection.h"
+#include "query/answers/sentence.h"
 #include "query/answers/words.h"
 
 namespace stitch {
@@ -21,6 +23,20 @@ std::vector<std::string_view> BusiestFirst(const std::map<std::string_view, uint
   std::ranges::copy(counts | std::views::keys, std::back_inserter(names));
   std::ranges::sort(names, {}, [&](auto name) { return std::pair(~counts.at(name), name); });
   return names;
+}
+
+// The part of the calls to a cause's tier, for its operation if it has one, that had an error.
+double TurnedDown(const Profile& profile, const Cause& cause) {
+  std::array<double, 2> calls{};
+  for (const Profile::Endpoint& endpoint : profile.endpoints | std::views::values) {
+    for (const auto& [key, sums] : endpoint.table) {
+      if (!key.caller.empty() &&
+          (key.callee.empty() ? key.peer == cause.owner.label : key.callee == cause.tier()) &&
+          (!cause.operation || key.operation == cause.operation->name))
+        calls[TroubleOf(key) != Trouble::kNone && !IsGivenUp(key)] += sums.calls;
+    }
+  }
+  return calls[1] / std::max(calls[0] + calls[1], 1.0);
 }
 
 bool IsAt(const Owner& owner, const Site& site) {
@@ -64,14 +80,16 @@ Period Examiner::Read(WindowRange range, const Traffic& traffic) {
   range = stored.second;
   const Scale& main = reader_.series().main();
   const Scale* shortest = main.Covers(range) ? reader_.series().ShortestOver(range) : nullptr;
-  Period period{range, summary.Read(traffic), shortest ? shortest->BusyWindowsIn(range) : 0,
-                asked_.tier, asked_.host};
+  const auto [read, is_new] = profiles_.try_emplace({&summary, traffic});
+  if (is_new) read->second = summary.Read(traffic);
+  Period period{range, read->second, shortest ? shortest->BusyWindowsIn(range) : 0, asked_.tier,
+                asked_.host};
   if (traffic.endpoint || period.profile.entries.size() > 1) period.whole = &summary;
   if (shortest != nullptr) period.stall = shortest->StallBefore(range);
   period.final_before = extent_.stored_before();
   period.part_read = asked_.part_read(range);
   FillIn(summary, traffic, period);
-  const EntryLatencies heads = HeadsOver(range);
+  const EntryLatencies& heads = HeadsOver(range);
   const auto slowest = [&](const Traffic& part, const Histogram& latencies) {
     const Outcomes outcomes = heads.OutcomesOf(part);
     return outcomes.histogram.Count() < latencies.Count() ? INT64_MAX : outcomes.slowest;
@@ -103,9 +121,11 @@ void Examiner::FillIn(const Summary& summary, const Traffic& traffic, Period& pe
     period.counts = gathered_.CountEach(period.windows, traffic.entry);
 }
 
-EntryLatencies Examiner::HeadsOver(WindowRange range) const {
+const EntryLatencies& Examiner::HeadsOver(WindowRange range) {
   const Scale* shortest = reader_.series().ShortestOver(range);
-  return shortest == nullptr ? EntryLatencies() : shortest->SumOver(range);
+  const auto [heads, is_new] = heads_.try_emplace({shortest, range.begin, range.end});
+  if (is_new && shortest != nullptr) heads->second = shortest->SumOver(range);
+  return heads->second;
 }
 
 // The part of the time from its first request to its last that is not in a pause of the traffic.
@@ -206,13 +226,13 @@ std::vector<OpenRequests> Examiner::CountOpen(std::vector<WindowRange> next,
   return all;
 }
 
-std::string_view Examiner::EntryOf(const Site& site) {
+std::string_view Examiner::EntryOf(const Site& site, WindowRange range) {
   const std::vector<Searched> entries =
       TrafficsOf(reader_.series().total, {.front = reader_.search().front});
   std::map<std::string_view, uint64_t> requests;
   if (!entries.empty()) requests[*entries[0].traffic.entry] = 0;
   if (reader_.series().total.entries().size() > 1) {
-    const Period period = Read(reader_.search().range, {});
+    const Period period = Read(range, {});
     for (const Profile::Endpoint& endpoint : period.profile.endpoints | std::views::values) {
       for (const auto& [route, calls] : endpoint.calls) {
         if (LastTier(route) == site.tier) requests[route.substr(0, route.find(kRouteEnd))] += calls;
@@ -222,10 +242,30 @@ std::string_view Examiner::EntryOf(const Site& site) {
   return requests.empty() ? "" : BusiestFirst(requests)[0];
 }
 
+// A greater cause may have the requests at the percentile. The incident is then told by those that
+// its own culprit has.
 Finding Examiner::Examine(const Incident& incident) {
-  return incident.site && incident.kind == Incident::Kind::kSlow
-             ? ExamineSite(incident)
-             : ExamineAt(incident, incident.gauge.percentile);
+  if (incident.site && incident.kind == Incident::Kind::kSlow) return ExamineSite(incident);
+  Finding finding = ExamineAt(incident, incident.gauge.percentile);
+  if (incident.kind != Incident::Kind::kSlow || !incident.culprit || incident.only_waits() ||
+      finding.OwnShare() >= Policy::kRivalShare)
+    return finding;
+  for (Incident lower = incident; const double percentile : {95, 90, 75, 50}) {
+    if (percentile >= incident.gauge.percentile) continue;
+    lower.gauge.percentile = percentile;
+    Finding other = ExamineAt(lower, percentile);
+    // Lower down, another endpoint's usual time may have come to be at the percentile.
+    const auto first = [](const Finding& of) {
+      return CulpritKey::OfTime(of.verdict.causes[0].owner);
+    };
+    if (other.OwnShare() >=
+            std::max(Policy::kRivalShare, finding.OwnShare() + Policy::kGoneShare) &&
+        (first(other) == incident.culprit || other.OwnShare() >= Policy::kScatteredShare ||
+         (!finding.verdict.causes.empty() && first(other) == first(finding))) &&
+        lower.gauge.Level(lower.now) - lower.gauge.Level(lower.usual) >= Policy::kLeastHeight)
+      finding = std::move(other);
+  }
+  return finding;
 }
 
 bool Examiner::IsWidened(WindowRange range) const {
@@ -283,9 +323,13 @@ Finding Examiner::ExamineAt(const Incident& incident, double percentile) {
           : 0;
   const std::optional<Supply> supply =
       verdict.causes.empty() ? std::nullopt : FallenSupply(verdict.causes[0], range, baseline);
+  const bool recovers = !verdict.causes.empty() && !asked_.baseline &&
+                        TurnedDown(baseline.profile, verdict.causes[0]) >=
+                            Policy::kScatteredShare + TurnedDown(range.profile, verdict.causes[0]);
   return {.about = incident,
           .percentile = percentile,
           .verdict = std::move(verdict),
+          .recovers = recovers,
           .entries = BusiestFirst(entries),
           .through = std::string(asked_.host.empty() ? asked_.tier : asked_.host),
           .supply = supply,
@@ -315,11 +359,24 @@ Finding Examiner::ExamineSite(const Incident& incident) {
   }
   Finding finding = ExamineAt(incident, percentile);
   const std::vector<Cause>& causes = finding.verdict.causes;
+  const Profile profile = Read(incident.range, incident.traffic).profile;
+  const auto calls_of = [&](std::string_view endpoint) {
+    return CountIf(profile.Of(endpoint).table,
+                   [&](const CallKey& key) { return key.callee == site.tier; });
+  };
+  // The slowest may be of an endpoint that never gets there.
+  if (!causes.empty() && !causes[0].owner.endpoint.empty() &&
+      calls_of(causes[0].owner.endpoint) == 0) {
+    Incident narrower = incident;
+    narrower.traffic.endpoint =
+        std::ranges::max(profile.endpoints | std::views::keys, {}, calls_of);
+    finding = ExamineAt(narrower, asked);
+  }
   if (!causes.empty() &&
       (2 * finding.verdict.rise >= rise ||
        (IsAt(causes[0].owner, site) && causes[0].share >= Policy::kScatteredShare)))
     return finding;
-
+  finding.about = incident;
   finding.through = site.sort == Site::kPeer ? site.tier : site.name;
   Selector selector;
   (site.sort == Site::kHost ? selector.host : selector.tier) = finding.through;
@@ -342,7 +399,7 @@ Finding Examiner::ExamineSite(const Incident& incident) {
 // Summaries count failures among all requests, and heads among those that could show one.
 void Examiner::AddFailures(const Incident& failing, Finding& finding) {
   Fetch({failing.range, failing.baseline});
-  Traffic traffic{failing.traffic.entry, asked_.traffic.endpoint, failing.traffic.origin};
+  Traffic traffic = failing.traffic;
   finding.failing = failing;
   std::string at;
   if (failing.site) {
@@ -358,17 +415,14 @@ void Examiner::AddFailures(const Incident& failing, Finding& finding) {
             "The release that stored the baseline did not count requests whose clients gave up, so "
             "those are left out of the failures.");
   }
-  const auto describe = [&](const Traffic& of) {
-    return DescribeFailures(Read(failing.range, of), Read(failing.baseline, of), failing.gauge.fate,
-                            at, time_outs);
-  };
-  Failures& failures = finding.failures.emplace(describe(traffic));
-  // One endpoint's are told with those of its whole tier, unless most of those begin elsewhere.
-  if (failing.traffic != traffic && !failures.culprits.empty()) {
-    Failures own = describe(failing.traffic);
-    if (!own.culprits.empty() && (!IsSame(own.culprits[0], failures.culprits[0]) ||
-                                  failures.range < Policy::kMoreOften * failures.baseline))
-      failures = std::move(own);
+  Failures& failures = finding.failures.emplace(
+      DescribeFailures(Read(failing.range, traffic), Read(failing.baseline, traffic),
+                       failing.gauge.fate, at, time_outs));
+  // Nothing is known of a time between the baseline and the incident.
+  for (Culprit& culprit : failures.culprits) {
+    if (culprit.last_answer < failing.range.begin &&
+        failing.baseline.end + kOpenWindows < failing.lasted().begin)
+      culprit.last_answer.reset();
   }
   if (failures.code == 0 && failing.usual.refused == 0) failures.code = failing.now.refusal;
   if (failing.site &&
@@ -465,7 +519,7 @@ void Examiner::AddLaunch(Finding& finding) const {
   }
 }
 
-void Examiner::NoteWhatIsLeftOut(Finding& finding) const {
+void Examiner::NoteWhatIsLeftOut(Finding& finding) {
   const Incident& about = finding.about;
   if (const auto& causes = finding.verdict.causes; !causes.empty() && causes[0].operation) {
     const std::string hint = NamingHint(causes[0].operation->name);
@@ -478,11 +532,27 @@ void Examiner::NoteWhatIsLeftOut(Finding& finding) const {
     if (Length(used) > Length(asked)) {
       AddNote(finding.note, fmt::format("The {}'s own blame has expired, so that of {} is used.",
                                         name, RangeText(used)));
+      finding.blame_expired = !asked_.lists && !finding.verdict.causes.empty();
     }
     gathered_.NoteShortfall(used, about.traffic, name, finding.note);
   }
+  // Those are the causes of other periods, and a final answer keeps its own or has none.
+  if (finding.blame_expired && finding.rose()) {
+    const Cause first = std::exchange(finding.verdict.causes, {})[0];
+    AddNote(finding.note,
+            fmt::format("There, {} of the rise is {}.", Percent(first.share), Describe(first)));
+  }
   const EntryLatencies& heads = reader_.series().total;
   NoteLimits(heads, {about.traffic.entry, about.traffic.endpoint.value_or("")}, finding.note);
+  const Traffic unsure = {about.traffic.entry, about.traffic.endpoint, Origin::kUnknown};
+  if (const uint64_t more = HeadsOver(about.range).OutcomesOf(unsure).histogram.Count();
+      more > 0 && unsure != about.traffic) {
+    AddNote(finding.note, fmt::format("{} more may be calls of a host that was not reporting, and "
+                                      "are left out: see `requests --origin unknown`.",
+                                      CountText(more)));
+  }
+  if (about.test.is_rise() && about.now.unseen > 0)
+    AddNote(finding.note, fmt::format("E{}.", UnseenText(about.now).substr(1)));
   if (reader_.left_out_endpoints() && !asked_.traffic.endpoint && !finding.rose()) {
     AddNote(finding.note,
             fmt::format("Of an entry tier's endpoints, the {} with most of its requests, time and "

@@ -30,7 +30,7 @@ class Examiner {
   std::vector<OpenRequests> CountOpen(std::vector<WindowRange> next,
                                       std::span<const Incident> known);
   // The one from which most requests get there.
-  std::string_view EntryOf(const Site& site);
+  std::string_view EntryOf(const Site& site, WindowRange range);
 
   Finding Examine(const Incident& incident);
   void AddFailures(const Incident& failing, Finding& finding);
@@ -39,11 +39,11 @@ class Examiner {
   // The part of that which a list of incidents has.
   void AddCulpritsOfGraphs(Results& all, Finding& finding);
   void AddLaunch(Finding& finding) const;
-  void NoteWhatIsLeftOut(Finding& finding) const;
+  void NoteWhatIsLeftOut(Finding& finding);
 
  private:
   void FillIn(const Summary& summary, const Traffic& traffic, Period& period);
-  EntryLatencies HeadsOver(WindowRange range) const;
+  const EntryLatencies& HeadsOver(WindowRange range);
   double FlowingPartOf(const Traffic& traffic, WindowRange range) const;
   WindowRange End() const;                // Where a hang would show.
   std::vector<HangStart> OpenAtTheEnd();  // Those that the question allows.
@@ -60,6 +60,8 @@ class Examiner {
   TrafficSums gathered_;
   // By the ends of the ranges that were asked for, each with the one that it is of.
   std::map<std::pair<Window, Window>, std::pair<Summary, WindowRange>> summaries_;
+  std::map<std::pair<const Summary*, Traffic>, Profile> profiles_;
+  std::map<std::tuple<const Scale*, Window, Window>, EntryLatencies> heads_;
   std::deque<Summary> picked_;  // Of the requests through one site.
   std::set<Site> sites_;        // That findings name.
 };

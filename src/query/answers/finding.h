@@ -24,6 +24,18 @@ struct Finding {
   bool is_down() const { return silence && silence->is_outage(); }
   // That is the latest news.
   bool stopped() const { return is_down() && (!about.test.is_rise() || about.ended || stop_first); }
+  // The part of the rise that is its culprit's, or that the explanation led on from there.
+  double OwnShare() const {
+    const auto is_own = [&](const Cause& of) {
+      return CulpritKey::OfTime(of.owner) == about.culprit;
+    };
+    double share = 0;
+    for (const Cause& cause : verdict.causes) {
+      if (is_own(cause)) share += cause.share;
+      for (const Cause& wait : cause.via) share += !is_own(cause) && is_own(wait) ? wait.share : 0;
+    }
+    return share;
+  }
   // With one entry tier the verdict is of all requests, and names none.
   std::string_view entry() const {
     return about.traffic.entry.value_or(entries.size() == 1 ? entries[0] : "");
@@ -34,6 +46,7 @@ struct Finding {
   Verdict verdict;                  // It has causes only if the percentile rose beyond noise.
   std::optional<Incident> failing;  // Its range need not be the rise's.
   std::optional<Failures> failures;
+  bool recovers = false;  // Its first cause is a tier that answered with errors in the baseline.
   bool failures_first = false;            // They are the greater news.
   bool stop_first = false;                // So is its silence, which is of another tier.
   std::vector<std::string_view> entries;  // Of both periods, the busiest first.
@@ -50,11 +63,12 @@ struct Finding {
   uint64_t lost_events = 0;
   double more_flow = 1;  // How many times more of the range had traffic than of the baseline.
   double of_mix = 0;     // The first cause's part of the time of the endpoint that changed the mix.
-  size_t late_hosts = 0;     // That the range lacks, apart from its newest windows.
-  bool lacks_hosts = false;  // In any of its windows.
-  size_t absent_hosts = 0;   // That some of it was sealed without.
-  bool live = false;         // The question was about the present.
-  bool tells_end = false;    // It did not ask for the greatest rise of a recording.
+  size_t late_hosts = 0;       // That the range lacks, apart from its newest windows.
+  bool lacks_hosts = false;    // In any of its windows.
+  size_t absent_hosts = 0;     // That some of it was sealed without.
+  bool blame_expired = false;  // It is known only for longer periods.
+  bool live = false;           // The question was about the present.
+  bool tells_end = false;      // It did not ask for the greatest rise of a recording.
   std::string note;
 };
 

@@ -11,8 +11,6 @@ namespace stitch {
 namespace {
 
 constexpr size_t kNamesListed = 20;
-constexpr double kDatedBy = 1.5;       // Requests a second.
-constexpr double kSomeUnseen = 0.005;  // Of the requests' statuses.
 
 std::string WorkAt(const Site& site) {
   if (site.sort == Site::kHost) return fmt::format("requests to {} on {}", site.tier, site.name);
@@ -22,7 +20,7 @@ std::string WorkAt(const Site& site) {
 std::string SiteText(const Incident& rise) {
   if (!rise.site) return "";
   const auto latency = [&](const Outcomes& of) {
-    return DurationText(of.histogram.Percentile(rise.gauge.percentile));
+    return DurationText(of.histogram.Percentile(rise.gauge.percentile, of.slowest));
   };
   return fmt::format("; for {}, p{} went from about {} to {}", WorkAt(*rise.site),
                      rise.gauge.percentile, latency(rise.usual), latency(rise.now));
@@ -48,39 +46,40 @@ std::optional<double> FailuresWithNoBaseline(const Finding& finding) {
   return so ? std::optional(now.value()) : std::nullopt;
 }
 
-// It harms so few requests that it may have gone on for seconds after the last of them.
-bool HasAVagueEnd(const Incident& over) {
-  return over.kind != Incident::Kind::kStop &&
-         over.gauge.Harmed(over.now, over.usual) * kSecondWindows < kDatedBy * Length(over.range);
+std::string EndText(const Incident& over) {
+  return (over.vague_end ? "about " : "") + TimeText(StartOf(*over.ended));
 }
 
 std::string FailureText(const Finding& finding) {
   const Incident& failing = *finding.failing;
   const Failures& failures = *finding.failures;
   const bool over = failing.ended && finding.tells_end;
-  const double now = failing.site ? failing.gauge.ShareIn(failing.now).value() : failures.range;
-  const double usual =
-      failing.site ? failing.gauge.ShareIn(failing.usual).value() : failures.baseline;
+  // Errors and drops are gauged apart, and both fail.
+  const auto share = [&](const Outcomes& of) {
+    if (failing.kind == Incident::Kind::kRefusals) return failing.gauge.ShareIn(of).value();
+    return Gauge::Of(Fate::kError).ShareIn(of).value() +
+           Gauge::Of(Fate::kDropped).ShareIn(of).value();
+  };
+  const double now = failing.site ? share(failing.now) : failures.range;
+  const double usual = failing.site ? share(failing.usual) : failures.baseline;
   std::string verb = over ? "failed" : "fail";
   if (failing.kind == Incident::Kind::kRefusals) {
     verb =
         fmt::format("{} refused with a client error{}", over ? "were" : "are",
                     failures.code == 0 ? "" : fmt::format(" such as {}", CodeText(failures.code)));
   }
+  // A few time-outs end with the delay that they come of.
+  const bool timed_out = failing.culprit && failing.culprit->kind == Kind::kWait;
+  const bool dated = over && finding.rose() && !(failing.vague_end && timed_out);
   const std::string before =
       failing.from_the_start ? "from the start of the results"
                              : fmt::format("against {} {}", usual == 0 ? "none" : Percent(usual),
                                            finding.peers > 0 ? "on its peers" : "before");
-  std::string text = fmt::format(
-      "{} of {} {}{}, {}", Percent(now),
-      failing.site                ? WorkAt(*failing.site)
-      : failures.endpoint.empty() ? "requests"
-                                  : EndpointText(failures.endpoint),
-      verb,
-      over && finding.rose()
-          ? (HasAVagueEnd(failing) ? ", last at " : " until ") + TimeText(StartOf(*failing.ended))
-          : "",
-      before);
+  std::string text = fmt::format("{} of {} {}{}, {}", Percent(now),
+                                 failing.site                ? WorkAt(*failing.site)
+                                 : failures.endpoint.empty() ? "requests"
+                                                             : EndpointText(failures.endpoint),
+                                 verb, dated ? " until " + EndText(failing) : "", before);
   const std::string cause = FailureCause(failures);
   return cause.empty() ? text : fmt::format("{}; {}", text, cause);
 }
@@ -183,9 +182,7 @@ std::string When(const Finding& finding) {
                         AgeText(StartOf(about.range.end - *about.began)),
                         finding.live && !about.ended ? "ago" : "before the range's end");
   }
-  if (about.ended && finding.tells_end)
-    text += fmt::format("; it {} at {}", HasAVagueEnd(about) ? "was last seen" : "ended",
-                        TimeText(StartOf(*about.ended)));
+  if (about.ended && finding.tells_end) text += "; it ended at " + EndText(about);
   return text;
 }
 
@@ -197,10 +194,8 @@ std::vector<std::string> DoubtsOf(const Finding& finding) {
   if (const auto share = FailuresWithNoBaseline(finding)) {
     doubts.push_back(fmt::format(
         "{} of requests with a visible status fail, and none had one before", Percent(*share)));
-  } else if (!finding.about.test.is_rise() && now.unseen > kSomeUnseen * now.histogram.Count()) {
-    doubts.push_back(
-        fmt::format("errors would not show for {} of requests, whose status was not visible",
-                    Percent(1.0 * now.unseen / now.histogram.Count())));
+  } else if (!finding.about.test.is_rise() && now.unseen > 0) {
+    doubts.push_back(UnseenText(now));
   }
   if (const auto& untold = finding.verdict.hang.untold) {
     doubts.push_back(
@@ -261,6 +256,11 @@ std::string Sentence(const Finding& finding) {
   text += OriginText(finding.about);
   const std::vector<std::string> doubts = DoubtsOf(finding);
   return doubts.empty() ? text : fmt::format("{} (but {})", text, fmt::join(doubts, ", and "));
+}
+
+std::string UnseenText(const Outcomes& of) {
+  return fmt::format("errors would not show for {} of requests, whose status was not visible",
+                     Percent(1.0 * of.unseen / of.histogram.Count()));
 }
 
 std::string SupplyText(const Finding& finding) {

@@ -19,6 +19,7 @@ std::string_view StateOf(const Finding& finding);
 std::string Listed(std::span<const std::string_view> names);  // The first few.
 
 // It must have a `supply`.
+std::string UnseenText(const Outcomes& of);
 std::string SupplyText(const Finding& finding);
 
 }  // namespace stitch

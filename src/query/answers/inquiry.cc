@@ -59,7 +59,8 @@ bool Covers(const Incident& told, const Incident& one) {
 // A culprit that is named beside another has no time of its own if it came with that one.
 bool CameWith(const Incident& one, const Incident& told) {
   return !told.culprit || one.of_a_part() ||
-         (BeganTogether(one, told) && one.lasted().begin + Policy::kBrief >= told.lasted().begin);
+         (BeganTogether(one, told) && one.lasted().begin + Policy::kBrief >= told.lasted().begin &&
+          one.lasted().end <= told.lasted().end + Policy::kLull + told.precision);
 }
 
 // Its own culprit may be named beside another that began with it. Or the explanation leads from its
@@ -100,11 +101,22 @@ bool RepeatsFailures(const Finding& one, const Finding& told) {
       (!failing.site && told.failing->kind != failing.kind))
     return false;
   const std::vector<Culprit>& culprits = one.failures->culprits;
-  const auto own = std::ranges::find_if(culprits, [&](const Culprit& each) {
-    return failing.culprit == CulpritKey::OfFailures(each.tier, failing.gauge.fate);
+  const auto is_own = [&](const Culprit& each) {
+    const std::string_view name = each.tier.empty() ? each.peer : each.tier;
+    return failing.culprit && failing.culprit->tier == CulpritKey::OfFailures(name, {}).tier;
+  };
+  return std::ranges::all_of(culprits, [&](const Culprit& each) {
+    return is_own(each) ? told.failures->Names(each) && CameWith(failing, *told.failing)
+                        : told.failures->Names(each) || (failing.site && &each != &culprits[0]);
   });
-  if (own == culprits.end()) return culprits.empty() || told.failures->Names(culprits[0]);
-  return told.failures->Names(*own) && CameWith(failing, *told.failing);
+}
+
+// The requests are no slower after all, or only slower than while their culprit turned them down.
+// Or the endpoints came in other proportions, and by too little to tell.
+bool IsNoChange(const Finding& finding) {
+  return finding.rose() && finding.verdict.hang.requests == 0 &&
+         (finding.recovers || (finding.verdict.range.requests > 0 && finding.verdict.rise <= 0) ||
+          (finding.about.of_the_mix && !finding.verdict.mix));
 }
 
 // Calls were left when others failed, or only report on those.
@@ -204,11 +216,10 @@ void Inquiry::Complete() {
   Series& series = reader_.series();
   signs_ = detected_.get();
   if (reader_.AddCulpritsAround(signs_)) signs_ = FindSigns(series, reader_.search());
-  for (std::map<std::string, std::string_view> entries; Incident & each : signs_) {
-    if (!each.site) continue;
-    const auto [entry, is_new] = entries.try_emplace(each.site->tier);
-    if (is_new) entry->second = examiner_.EntryOf(*each.site);
-    each.traffic.entry = entry->second;
+  for (Incident& each : signs_) {
+    if (each.site)
+      each.traffic.entry =
+          examiner_.EntryOf(*each.site, each.test.is_rise() ? each.range : reader_.search().range);
   }
   std::erase_if(signs_, [&](const Incident& each) {
     return asked_.traffic.entry && each.traffic.entry != asked_.traffic.entry;
@@ -250,7 +261,8 @@ std::vector<Finding> Inquiry::Tell(const std::vector<Incident>& incidents, size_
         blip_ = fmt::format("There was a blip at --range {}: {}.", RangeText(finding.about.range),
                             Sentence(finding));
       }
-    } else if (!(finding.failing ? IsOnlyAnEcho(finding) : IsAnothers(finding, incidents)) &&
+    } else if (!(finding.failing ? IsOnlyAnEcho(finding)
+                                 : IsNoChange(finding) || IsAnothers(finding, incidents)) &&
                std::ranges::none_of(told, repeats)) {
       told.push_back(std::move(finding));
       continue;

@@ -327,8 +327,7 @@ TEST(Stalls, AHangLeavesAPeriodOnePercentile) {
   const Json first = results.Why({{"range", period}, {"baseline", testing::Between(0, 20)}});
   const Json later = results.Why({{"range", testing::Between(40, 60)}, {"baseline", period}});
   ASSERT_EQ(first["state"], "hang");
-  KnownBug("hung requests count only in a range",
-           [&] { EXPECT_EQ(first["range"]["latency_ns"], later["baseline"]["latency_ns"]); });
+  EXPECT_EQ(first["range"]["latency_ns"], later["baseline"]["latency_ns"]);
 }
 
 TEST(Outages, TheEndOfALoadTestIsNone) {

@@ -18,6 +18,7 @@ namespace {
 constexpr double kSecondCause = 0.25;  // The share from which the sentence names it.
 constexpr double kScattered = 0.35;
 constexpr double kDoubtful = 0.2;
+constexpr double kPoint = 0.01;
 constexpr double kMoreLoad = 1.5;
 constexpr double kMoreForALimit = 1.2;  // Any rise may cross a rate limit.
 constexpr double kDeviations = 3;
@@ -398,7 +399,8 @@ bool SparesAnEndpoint(const Verdict& verdict) {
 
 std::string Shares(const Finding& finding) {
   const std::vector<Cause>& causes = finding.verdict.causes;
-  if (causes.empty()) return "no cause stands out";
+  if (causes.empty())
+    return finding.blame_expired ? "its blame has expired" : "no cause stands out";
   const Cause& first = causes[0];
   std::string text = fmt::format("{}{:.0f}% of it is {}",
                                  first.share < kScattered ? "it has no one cause, and only " : "",
@@ -615,6 +617,9 @@ std::vector<std::string> CauseDoubts(const Finding& finding) {
     const Owner& owner = first.owner;
     if (first.doubtful > first.ns / 2)
       doubts.emplace_back("some links on the way to it are inferred");
+    if (first.share_error >= kPoint * 2)
+      doubts.push_back(fmt::format("shares are from a sample, and may be off by {:.0f} points",
+                                   first.share_error / kPoint));
     if (const std::string_view seen = SeenText(first); !seen.empty()) doubts.emplace_back(seen);
     const bool waits = owner.kind == Kind::kQueue || owner.kind == Kind::kWait;
     if (waits && !IsBehindARequest(owner) && !first.calls && !first.pool && !first.blocker &&

@@ -170,7 +170,9 @@ void SeriesReader::SharpenAtSite(Incident& rise) {
     }
   }
   if (!blocks[0].empty()) Redate(rise, blocks[0], 1);
-  RedateEnd(rise, blocks[1]);
+  if (!blocks[1].empty() && Length(rise.range) > kSpanFactor)
+    rise.ended = rise.range.end -= kSpanFactor;
+  RedateEnd(rise, blocks[1], ranges.back().end);
   Read({{&series_.closeups.emplace_back(kSpanFactor), rise.range}});
   const Timeline during = series_.closeups.back().At(*rise.site, rise.range);
   if (!during.empty()) rise.now = SumOf(during);
@@ -186,7 +188,8 @@ void SeriesReader::Sharpen(Incident& rise) {
   const Scale* known = series_.ShortestOver({rise.range.end - 1, rise.range.end});
   for (Window span = known != nullptr ? known->span : 1; span > 1; span /= kSpanFactor) {
     const WindowRange around = {rise.range.end - span, rise.range.end + span};
-    RedateEnd(rise, BlocksIn(CloseUp(around, span / kSpanFactor).Of(rise.traffic), around));
+    RedateEnd(rise, BlocksIn(CloseUp(around, span / kSpanFactor).Of(rise.traffic), around),
+              rise.range.end);
   }
 }
 

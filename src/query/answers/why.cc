@@ -200,6 +200,24 @@ void DateBeside(WindowRange baseline, WindowRange range, Results& results,
   about.ended = time.end == INT64_MAX ? std::nullopt : std::optional(time.end);
 }
 
+// A period has one percentile, so what hangs at its end counts in a baseline as it does in a range.
+void CountHungIn(WindowRange baseline, Inquiry& inquiry, Results& results, const Extent& extent,
+                 Finding& finding) {
+  const Traffic& traffic = finding.about.traffic;
+  if (HangStarts(inquiry.examiner().Read(baseline, traffic)).empty()) return;
+  Inquiry earlier(results, extent,
+                  {{traffic.entry, traffic.endpoint}, finding.percentile, baseline});
+  const Finding hang = earlier.Why();
+  Verdict& verdict = finding.verdict;
+  if (StateOf(hang) != "hang" || hang.about.traffic != traffic ||
+      100 * hang.verdict.hang.requests < (100 - finding.percentile) * verdict.baseline.requests)
+    return;
+  verdict.baseline.latency = hang.verdict.range.latency;
+  verdict.rise = verdict.range.latency > 0 ? verdict.range.latency - verdict.baseline.latency : 0;
+  if (verdict.rise < 0 && finding.about.kind == Incident::Kind::kSlow)
+    finding.about.test.result = RiseTest::Result::kFall;
+}
+
 struct Answer {
   Page page;
   bool hangs = false;
@@ -258,6 +276,7 @@ Answer AnswerFrom(Results& results, const Parameters& parameters, Extent extent,
   SeriesReader& reader = inquiry.reader();
   if (asked.baseline)
     DateBeside(*asked.baseline, reader.search().range, results, parameters, extent, finding);
+  if (asked.baseline && !picks) CountHungIn(*asked.baseline, inquiry, results, extent, finding);
   if (!finding.rose() && endpoint && !finding.failures)
     CheckEndpointGoesOn(reader.series(), reader.search(), finding.about.range);
   DropCausesOfNoise(finding);

@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include "base/core/known_bug.h"
 #include "query/answers/fake_results_test.h"
 
 namespace stitch::testing {
@@ -50,7 +49,7 @@ TEST(ThinnedWhy, KeepsItsCausesOrGivesNone) {
   const Json before = causes();
   results.extent.thinned = Workload::Windows(20, 40);
   const Json after = causes();
-  KnownBug("they are those of whole steps", [&] { EXPECT_TRUE(after.empty() || after == before); });
+  EXPECT_TRUE(after.empty() || after == before);
 }
 
 TEST(Why, GivesTheClientsOwnRateWhereverARangeCutsRepeatedStalls) {
