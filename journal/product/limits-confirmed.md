@@ -30,6 +30,8 @@ Rows are numbered as in the studies of 0.5.0: R for wrong requests, V for wrong 
 | V8: a pool of one, in a runtime that tells nothing | It has a lock's events. It must be told as a `wait` |
 | V10: a call on a loop that always has a nearer timer | A poll shows only the nearest deadline. The verdict must name both readings |
 | V30: waits in user space are `cpu` | The thread is running |
+| V26: the end of a load test is `stopped` | A cut in front of the first traced host leaves the same events. The verdict names both readings |
+| V11: a new callee that only failing requests await | A tracker of errors and a failing dependency give the same events. The verdict names both, though `failures.tier` has only the first |
 | With `--name-statements`, an alias or unquoted value leaves the host | By SQL's grammar it is a name, and the schema is not on the wire |
 
 ## Confirmed as the design's choice
@@ -41,6 +43,7 @@ These have a fix, but the design rules it out or the brief does not cover the fa
 | Programs of 0.1.0 and 0.2.0 do not work with today's | A stitcher could take an old collector that holds its certificate. The design has no rolling upgrades, and no event is lost |
 | A dead host's last 0.65 s are `late` | Ending its slicer would put them in the windows, and lose the open requests of a host that returns. The design parks it |
 | etcd loses writes while half of the stitchers run, and then only the others do | Demanding a majority, which would stop two zones from outliving one. It takes several faults at once |
+| A verdict for a `--range` loses detail with its graphs, and can change at an upgrade | Storing every possible range, which has no bound. The design stores incidents |
 | An empty spool replaces a provably dead collector of its name | Waiting for `retire`. If the old spool turns up, its events reach a supplement |
 
 ## Refused
