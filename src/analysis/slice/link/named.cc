@@ -76,6 +76,8 @@ const Event* NamingAhead(const Host& host, const Thread& thread, Id connection, 
 // Whether the event, which names `hop`, is about the connection's last call.
 bool IsAbout(const Host& host, const Thread& thread, const Object& connection, const OpenCall& call,
              const Event& event, const OpenHop* hop) {
+  // A task names only its connection, on which another may since have read the next request.
+  if (RuleOf(event) == Rule::kTask && hop != nullptr && hop->read > thread.entered) return false;
   // The answer may have been read by now, but if long ago, the write began no call.
   if (event.op != Op::kRead) return call.call.end == 0 || call.call.end >= thread.entered;
   return hop != nullptr && hop->read <= call.call.start && !call.plan.named.Binds() &&

@@ -48,6 +48,17 @@ TEST_F(Named, ASpawnerDecidesButProvesNothing) {
   EXPECT_EQ(EvidenceBy(Witness::kSpawner), Evidence::kInferred);
 }
 
+TEST_F(Named, ATaskThatGoesOnAfterItsReplyProvesNothingOfARequestThatIsReadDuringItsWrite) {
+  const Id other = trace.Thread("other");
+  trace.At(10).Receive(loop, a).Write(loop, a).At(20).Enter(loop, Op::kWrite, for_a);
+  trace.At(30).Exit(loop, 100).At(31).Receive(other, a).At(32);
+  Name(for_a, a, Witness::kTask, Op::kOther);
+  trace.At(40).Receive(loop, for_a).At(50).Write(other, a);
+  const std::vector<Hop> hops = trace.Slice().hops;
+  EXPECT_EQ(Callees(hops.at(0)), std::vector<uint64_t>{for_a});
+  EXPECT_TRUE(hops.at(1).calls.empty());
+}
+
 TEST_F(Named, ContentTakesNoCallFromAThreadsOnlyRequest) {
   const Id other = trace.Thread("other");
   trace.At(10).Receive(loop, a).At(11).Receive(other, b).At(20).Poll(loop).Write(loop, for_a);

@@ -13,6 +13,7 @@ static u32 linked_sockets[LINKED_SOCKETS];
 // By task and process: the connection from which it last read a request.
 struct task_client {
   u32 fd, id;
+  u32 read;  // How far that had been read then.
 };
 struct {
   __uint(type, BPF_MAP_TYPE_LRU_HASH);
@@ -21,31 +22,29 @@ struct {
   __type(value, struct task_client);
 } task_clients SEC(".maps");
 
-// The task that last read from each connection, at its id modulo the size.
-struct last_reader {
-  u64 task;
-  u32 id;
-};
-enum { LAST_READERS = 1 << 14 };
-static struct last_reader last_readers[LAST_READERS];
+static __always_inline u32 read_so_far(u64 sk, const struct object* socket) {
+  u32 counted = *(const volatile u32*)&socket->bytes[IN];
+  return socket->kind == KIND_TCP ? READ(tcp_sock, sk, copied_seq) : counted;
+}
 
 // A task that reads its own requests is like a thread. Returns whether its client is known.
 __noinline int follow_task(struct thread* thread, u64 task, u32 fd, u32 accepted, u32 witness) {
   if (!thread) return false;
   struct object_key key = {task, thread->process};
   if (accepted) {
-    struct task_client client = {fd, thread->target.id};
-    last_readers[client.id % LAST_READERS] = (struct last_reader){task, client.id};
+    const struct object* socket = find_object(thread->target.address, 0);
+    if (!socket) return false;
+    struct task_client client = {fd, socket->id, read_so_far(thread->target.address, socket)};
     return bpf_map_update_elem(&task_clients, &key, &client, BPF_ANY) == 0;
   }
   const struct task_client* client = bpf_map_lookup_elem(&task_clients, &key);
   if (!client) return false;
   // If the connection is closed, another task may have got the address.
-  const struct object* open = find_object(socket_of(file_of(client->fd)), 0);
+  u64 sk = socket_of(file_of(client->fd));
+  const struct object* open = find_object(sk, 0);
   if (!open || open->id != client->id) return false;
   // Each request may have a task of its own, which goes on after its reply.
-  const struct last_reader* last = &last_readers[client->id % LAST_READERS];
-  if (last->id == client->id && last->task != task) witness = WITNESS_SPAWNER;
+  if (read_so_far(sk, open) != client->read) witness = WITNESS_SPAWNER;
   emit_serving(thread, thread->target.id, client->id, 0, witness);
   return true;
 }
