@@ -106,6 +106,23 @@ TEST(Mysql, ItsLoginAndPingsAreNoRequestsInsideTlsThatIsNotRead) {
   }
 }
 
+TEST(Mysql, ALoginThatChangesItsMethodIsNoRequestInsideTlsThatIsNotRead) {
+  const auto record = [](char bytes) {
+    return "\x17\3\3\0"s + static_cast<char>(bytes + 17) + std::string(bytes + 17, 'x');
+  };
+  for (const bool switches : {true, false}) {
+    Server server;
+    server.Writes(kGreeting);
+    server.Reads(Packet(1, std::string(32, '\0')));
+    server.Reads("\x16\3\1\0\2hi"s);
+    server.Writes("\x16\3\3\0\2hi"s);
+    server.Reads(record(90));
+    EXPECT_EQ(server.Writes(record(48)), "control") << "a last word may be as long";
+    if (switches) EXPECT_EQ(server.Reads(record(24)) + server.Writes(record(11)), "controlcontrol");
+    EXPECT_EQ(server.Reads(record(30)) + server.Writes(record(11)), "");
+  }
+}
+
 TEST(Mysql, AFileIsAPartOfItsLoad) {
   Server server = LoggedIn();
   server.Reads(Packet(0, "\3load data local infile 'a' into table b"));

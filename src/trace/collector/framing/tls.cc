@@ -18,6 +18,9 @@ constexpr uint32_t kShortestSettings = 200;
 constexpr uint32_t kShortestTicket = 64;
 constexpr uint32_t kBareCommandBytes = 5 + kSealBytes;
 constexpr uint32_t kAskPasswordBytes = 6 + kSealBytes;
+// A request to change to either of its usual methods, and the proofs that answer that.
+constexpr uint32_t kSwitchBytes = 4 + 1 + sizeof("mysql_native_password") + 21 + kSealBytes;
+constexpr std::array<uint32_t, 3> kProofBytes = {4 + kSealBytes, 24 + kSealBytes, 36 + kSealBytes};
 
 bool IsHeader(std::string_view bytes) {
   constexpr uint32_t kLongest = (1 << 14) + 2048;
@@ -139,11 +142,15 @@ class Tls : public Framer {
   }
 
   // PostgreSQL's login ends with the server's settings, which are longer than any challenge.
-  // MySQL's is one turn, unless the server's last word is to ask for the whole password.
+  // MySQL's is one turn, unless the server asks for another method or for the whole password.
   bool IsOfLogin(Side side, uint32_t bytes) {
     // A command of MySQL with no argument, such as a ping or a goodbye, is no request either.
     if (login_ == Login::kMysql && side == client_ && bytes == kBareCommandBytes) login_turns_ = 2;
     if (login_turns_ == 0) return false;
+    if (side == client_ && std::exchange(switching_, false) &&
+        std::ranges::count(kProofBytes, bytes) != 0)
+      return true;
+    switching_ = login_ == Login::kMysql && side != client_ && bytes == kSwitchBytes;
     if (side == client_) return --login_turns_ != 0;
     if (login_ == Login::kPostgres && bytes >= kShortestSettings) login_turns_ = 0;
     if (login_ == Login::kMysql && bytes < kShortestTicket)
@@ -197,6 +204,7 @@ class Tls : public Framer {
   bool has_data_;
   Login login_;
   uint8_t login_turns_;  // One more than the client's login may yet have.
+  bool switching_ = false;
   bool early_data_ = false;
   uint8_t proofs_ = 0;
   uint32_t finished_bytes_ = 0;
