@@ -40,6 +40,7 @@ enum class Shows : uint8_t {
 struct Anchor {
   Nanos time = 0;  // Cluster time.
   Shows shows = Shows::kInstant;
+  Nanos uptime = 0;
 };
 
 Shows WhatItShows(const ObjectInfo& socket) {
@@ -68,12 +69,16 @@ class Sampler {
 
   bool ended() const { return reader_.header().last; }
   const std::string& host() const { return reader_.header().host; }
+  // Whether, by their own clocks, the parts that have been read were recorded at one time.
+  bool Overlaps(const Sampler& other) const { return begin_ <= other.end_ && other.begin_ <= end_; }
   // By hash. The lowest bit of a hash tells an arrival from its write.
   const absl::btree_map<uint64_t, Anchor>& anchors() const { return anchors_; }
   const absl::flat_hash_map<Id, ObjectInfo>& sockets() const { return sockets_; }
 
  private:
   void Sample(const Batch& batch) {
+    begin_ = std::min(begin_, WrappingSum(batch.header.begin, batch.header.clock_offset));
+    end_ = WrappingSum(batch.header.progress, batch.header.clock_offset);
     if (sockets_.size() > kMaxSockets) {
       sockets_.clear();
       read_.clear();
@@ -101,12 +106,13 @@ class Sampler {
       const uint64_t hash = Mix(socket->second.key, from_server << 32 | end) << 1 | arrival;
       if (anchors_.size() == kMaxAnchors && hash > anchors_.rbegin()->first) continue;
       anchors_.emplace(hash, Anchor{WrappingSum(event.time, batch.header.clock_offset),
-                                    WhatItShows(socket->second)});
+                                    WhatItShows(socket->second), event.time});
       if (anchors_.size() > kMaxAnchors) anchors_.erase(std::prev(anchors_.end()));
     }
   }
 
   RecordingReader reader_;
+  Nanos begin_ = INT64_MAX, end_ = INT64_MIN;
   absl::flat_hash_map<Id, ObjectInfo> sockets_;
   absl::flat_hash_map<Id, uint32_t> read_;  // How far each of them has been read.
   absl::btree_map<uint64_t, Anchor> anchors_;
@@ -144,7 +150,7 @@ struct Samples {
 using Peers = std::vector<std::map<size_t, Samples>>;
 
 // A port that comes round again makes a recording seem a peer of a host's earlier and later
-// recordings too. Of those, its peers are the ones nearest in time whose samples agree.
+// recordings too. Its peers are the nearest of those that it overlaps, if their samples agree.
 void DropOtherOccasions(const std::deque<Sampler>& samplers, Peers& peers) {
   std::vector<std::pair<size_t, size_t>> dropped;
   for (size_t index = 0; index < peers.size(); ++index) {
@@ -157,8 +163,8 @@ void DropOtherOccasions(const std::deque<Sampler>& samplers, Peers& peers) {
       least = std::min(least, distance(samples));
     }
     for (const auto& [peer, samples] : peers[index]) {
-      if (!samples.certain &&
-          (!samples.Agree() || distance(samples) > nearest.at(samplers[peer].host()) + kTolerance))
+      if (!samples.certain && (!samplers[index].Overlaps(samplers[peer]) || !samples.Agree() ||
+                               distance(samples) > nearest.at(samplers[peer].host()) + kTolerance))
         dropped.emplace_back(index, peer);
     }
   }
@@ -195,13 +201,18 @@ Peers FindPeers(const std::deque<Sampler>& samplers) {
 // Two recordings that have the same write have traced the same process, whatever hosts they name.
 void RefuseDoubles(const std::deque<Sampler>& samplers,
                    const std::vector<std::filesystem::path>& recordings) {
-  absl::flat_hash_map<uint64_t, std::pair<size_t, Nanos>> writes;
+  absl::flat_hash_map<uint64_t, std::pair<size_t, Anchor>> writes;
   for (size_t index = 0; index < samplers.size(); ++index) {
     for (const auto& [hash, anchor] : samplers[index].anchors()) {
-      if (anchor.shows != Shows::kInstant || (hash & 1) != 0) continue;
-      const auto [other, time] = writes.try_emplace(hash, index, anchor.time).first->second;
-      const Nanos apart = WrappingDifference(time, anchor.time);
-      if (other == index || apart < -kTolerance || apart > kTolerance) continue;
+      if ((hash & 1) != 0) continue;
+      const auto [other, first] = writes.try_emplace(hash, index, anchor).first->second;
+      const auto within = [](Nanos one, Nanos another, Nanos most) {
+        return std::abs(static_cast<double>(WrappingDifference(one, another))) <= most;
+      };
+      // Only a key of sequence numbers is unique. Others need the same instant on one machine.
+      if (other == index || !within(first.time, anchor.time, kTolerance) ||
+          (anchor.shows != Shows::kInstant && !within(first.uptime, anchor.uptime, kMillisecond)))
+        continue;
       throw Error(
           "{} and {} recorded the same process of {:?} at the same time, so its requests "
           "would count twice; give only one of them",

@@ -50,9 +50,13 @@ class SeveralRecordings : public ::testing::Test {
     Nanos time = kSecond;
   };
 
-  void Add(const std::string& host, const std::vector<End>& ends) {
-    Batch batch{
-        {.stream = paths_.size() + 1, .last = true, .progress = 99 * kSecond, .host = host}};
+  void Add(const std::string& host, const std::vector<End>& ends, Nanos begin = 0,
+           Nanos end_time = 99 * kSecond) {
+    Batch batch{{.stream = paths_.size() + 1,
+                 .last = true,
+                 .begin = begin,
+                 .progress = end_time,
+                 .host = host}};
     for (const End& end : ends) {
       const Id id = kSocket + batch.objects.size();
       batch.objects.push_back(
@@ -105,6 +109,20 @@ TEST_F(SeveralRecordings, BehindAFirewallKeepTheirTimesIfOnlyTheirPortsAreTheSam
   Add("front", calls);
   Add("back", callees);
   EXPECT_THAT(AlignRecordings(paths_), ::testing::Each(0));
+}
+
+TEST_F(SeveralRecordings, BehindAFirewallKeepTheirTimesIfTheyWereMadeOneAfterTheOther) {
+  Add("front", {{.key = kByAddresses, .time = kSecond}}, 0, 10 * kSecond);
+  Add("back", {{.key = kByAddresses, .accepted = true, .time = 61 * kSecond}}, 60 * kSecond);
+  EXPECT_THAT(AlignRecordings(paths_), ::testing::Each(0));
+}
+
+TEST_F(SeveralRecordings, OfTheSameWriteAreRefusedWhateverItsSocket) {
+  for (const End& end : {End{.key = kByAddresses}, End{.kind = ObjectKind::kUnix}}) {
+    for (const auto& path : std::exchange(paths_, {})) fs::remove(path);
+    Add("web", {end}), Add("web.example", {end});
+    EXPECT_THROW(AlignRecordings(paths_), Error);
+  }
 }
 
 TEST_F(SeveralRecordings, OfTheSameWriteAreRefusedUnderTwoHostNames) {
