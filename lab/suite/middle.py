@@ -28,7 +28,8 @@ JAVA_LIBRARIES = {
     "GrpcService": f"{NETTY} netty-codec netty-codec-http netty-codec-http2 netty-handler "
     "grpc-api grpc-context grpc-core grpc-netty guava perfmark-api",
     "TomcatService": "tomcat10-embed-core tomcat10-annotations-api",
-    "JettyService": "jetty9-server jetty9-http jetty9-io jetty9-util servlet-api",
+    "JettyService": "jetty9-server jetty9-http jetty9-io jetty9-util servlet-api "
+    "jetty9-http2-server jetty9-http2-common jetty9-http2-hpack",
 }
 
 

@@ -198,6 +198,13 @@ def java_grpc_streams(run: Run) -> None:
     run.load(middle.go(run, [middle.grpc_backend(run, back)]), rate=RATE, seconds=6)
 
 
+@on_streams
+def node_to_jetty(run: Run) -> None:
+    database = stores.postgres(run)
+    back = middle.java(run, [database], main="JettyService", http2=True, pause_ms=PAUSE_MS)
+    run.load(middle.node(run, [http(back, http2=True)]), rate=RATE, seconds=6)
+
+
 @scenario(Purpose.PATTERN, Shape.SCHEDULER)
 def java_virtual_threads(run: Run) -> None:
     service = middle.java(run, [stores.postgres(run)], virtual=True, pause_ms=PAUSE_MS)

@@ -66,7 +66,12 @@ public class Service {
   }
 
   static String hopLine(long request, long hop, String host, String client, long start) {
+    return hopLine(request, hop, host, client, start, 0);
+  }
+
+  static String hopLine(long request, long hop, String host, String client, long start, int stream) {
     var line = new JsonObject();
+    if (stream != 0) line.addProperty("stream", stream);
     line.addProperty("type", "hop");
     line.addProperty("request", request);
     line.addProperty("hop", hop);
@@ -106,13 +111,17 @@ public class Service {
   }
 
   void answer(String target, String client, Reply reply) throws IOException {
+    answer(target, client, 0, reply);
+  }
+
+  void answer(String target, String client, int stream, Reply reply) throws IOException {
     long start = System.nanoTime();
     String[] path = target.split("/");
     long request = Long.parseLong(path[2]);
     long hop = Long.parseLong(path[3]);
     String lines = perform(request, hop, path[4]);
     OutputStream body = reply.begin(BODY.length);
-    truth.write((lines + hopLine(request, hop, setting("host"), client, start)).getBytes());
+    truth.write((lines + hopLine(request, hop, setting("host"), client, start, stream)).getBytes());
     body.write(BODY);
   }
 

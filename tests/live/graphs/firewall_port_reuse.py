@@ -33,19 +33,31 @@ if LIVE:
     )
     rig.host("edge", rig.nginx("edge", EDGE), 8001, flags)
     link, began, slow = http.client.HTTPConnection("127.0.0.1", 8001), time.time(), []
+    refused = []  # With so few ports, nginx may find none free, and then calls nobody.
+
+    def ask(i, path, link=None):
+        headers = {"traceparent": f"00-{i + 1:032x}-{1:016x}-01"}
+        if get(8001, path, link=link, headers=headers)[0] >= 500:
+            refused.append(f"{i + 1:032x}")
+
     for i in range(12 * RATE):
-        traced = {"headers": {"traceparent": f"00-{i + 1:032x}-{1:016x}-01"}}
         if i % 50 == 0 and i < 8 * RATE:
-            slow.append(threading.Thread(target=get, args=[8001, "/report"], kwargs=traced))
+            slow.append(threading.Thread(target=ask, args=[i, "/report"]))
             slow[-1].start()
         else:
-            get(8001, "/pay", link=link, **traced)
+            ask(i, "/pay", link)
         time.sleep(max(0, began + i / RATE - time.time()))
     for each in slow:
         each.join()
-    keep(len(slow))
+    keep((len(slow), refused))
 found = rig.requests()
-wrong = [r for r in found if [hop.get("trace_id") for hop in r["hops"]] != [r.get("trace_id")] * 2]
+slow, refused = kept()
+wrong = [
+    r
+    for r in found
+    if [hop.get("trace_id") for hop in r["hops"]]
+    != [r.get("trace_id")] * (1 if r.get("trace_id") in refused else 2)
+]
 unmarked = sum(not request["doubts"] for request in wrong)
 # A busy machine makes calls in bursts, in which a port can recur sooner than links' times resolve.
 hops = map(json.loads, run(LAB, "links", "recordings").stdout.splitlines())
@@ -63,5 +75,5 @@ unexcused = sum(
 verdict(
     not unmarked and not unexcused and len(wrong) <= globals().get("MAY_BE_WRONG", 0) * len(found),
     f"{len(wrong)} of {len(found)} graphs are wrong, {unmarked} as complete and {unexcused} with "
-    f"no rival; {sum(bool(each['doubts']) for each in found)} are doubted; {kept()} were slow",
+    f"no rival; {sum(bool(each['doubts']) for each in found)} are doubted; {slow} were slow",
 )
