@@ -68,7 +68,32 @@ An id was forgotten 2 s after its reply, and then proved any call for a sibling 
 
 Seed 12 was recorded after all of that. Of 209,212 `complete` graphs, three were wrong: virtual threads made calls in the middle of a reply, no other request was in hand, and so nothing kept those calls. Such a call now counts as loose too, and the three are `likely`. With the `likely` ones, 99.97% of 329,153 graphs were exact, and 99.89% of 76,285 in the plans. Seed 13 followed that fix: none of 214,509 `complete` graphs was wrong, and the two shares were 99.98% and 99.89%. The worst single run of seed 12 was `futures_saturated`, with 46 wrong among 3,586.
 
-In seeds 11 and 13, `plan_virtual_threads_goes_on` had one link that was proven and wrong, in a request that is `likely`. In the first it seems that a virtual thread went on after its reply, and the collector still named it as its connection's task just after another had read the next request. That is not mended.
+In seeds 11 and 13, `plan_virtual_threads_goes_on` had one link that was proven and wrong, in a request that is `likely`. A task is named by its connection alone. The collector checks that no other task has read there since, and then stamps the event. Another could read the next request in between, or be stamped before it was noted as the reader.
+
+Now the check is whether the socket's own count of bytes read has moved since the task's last read. A read that it misses is later than the write's entry, and the slicer takes no task's word for a request that was read after that. This replaced the table of last readers. The race did not show in ten more runs of the old code, so only the slicer's half has a test that fails without it.
+
+Seed 21 was recorded at a load of 70 to 190. None of 198,803 `complete` graphs was wrong, and no proven link of 723,179. With the `likely` ones 99.97% were exact, and 99.96% in the plans. Every link rule was right in over 85% of its links.
+
+## Three rows that were no false claims
+
+| Row | Finding |
+|---|---|
+| Wrong calls between overflows of a ring | In seven runs of `lost_events` with about 6,000 lost events each, none of 15,000 `complete` graphs was wrong, nor any `likely` one. Five links were wrong, in doubtful graphs |
+| Behind a firewall, up to 10% of graphs are wrong and `likely` | The test's. Its 300 ports ran out, so nginx answered 502 and called nobody: 224 of the 244 "wrong" graphs in one run. The other 20 lacked their callee and said so. The test now goes by its client's log |
+| A tier gets less time than it slept | `graphs/callee_keeps_its_time` stops a caller and starves it of CPU. In 20 of 400 requests the callee had less, and in each the caller was stopped for the rest. A faster callee would not have helped those. The original three requests are not kept |
+
+Node.js to Jetty over HTTP/2 is now a scenario. It is 87 and 91% exact in two runs, and 14 of its 1,040 wrong graphs are `likely`.
+
+## Without frames
+
+`tests/test_unread_corpus.py` strips the frames from the corpus's scenarios. No graph stayed `complete`, but `plan_node_pauses` had 785 wrong graphs of 790 that were `likely`: only frames had told the rules that a reply was under way. A hop with no frames now objects to any loose call during a pause in its reply, or during its life if it has no call and its like have. And a call that a loop closed 1 to 10 ms after its write passed for a goodbye, which cost 256 graphs of `plan_node_retries` a callee. It is now `guessed_outcome`. That leaves 23 of the 44,911 graphs wrong and `likely` for want of frames.
+
+## Two more rivals
+
+| Objection | Catches | Right graphs that it doubts |
+|---|---|---|
+| A loop's request has no call, its like have, and a pool made an unnamed one meanwhile | A batch that serves several requests | 45 of the corpus's `tasks_that_await_threads`, whose stored score fell by that. 2 in seed 21 |
+| Among virtual threads, a guessed call that is still out at the reply, beside another request | 6 of 9 wrong graphs in two plans | 194 there, and none in the corpus |
 
 ## Cost
 
@@ -79,8 +104,7 @@ By cachegrind, slicing takes 1.2% more instructions in `five_tiers`, 1.9% in `po
 | Test | Change |
 |---|---|
 | Scripts and graders that read `complete` | They ask the same of every request with no doubt |
-| `LeftOnALoop.ARequestThatSharesAnothersCall..`, `LeftOnALoop.TwoRequestsOfOnePoll..`, `Pipelines.RepliesHeldBack..` | Were expected to fail for lack of a doubt. No event tells their cases from right ones, so they now ask that the request is not `complete` |
-| Two of `SideJobs` | Were expected to fail. They now state the documented limit |
+| `LeftOnALoop.TwoRequestsOfOnePoll..`, `Pipelines.RepliesHeldBack..` | Were expected to fail for lack of a doubt. No event tells their cases from right ones, so they now ask that the request is not `complete` |
 | `Echo.SiblingsTieUnlessTheirOwnSpanIsPassedOn` | Its last line asked for the false proof |
 | `Mysql.GivesWayToTls` | The request for TLS is now set-up |
 | `test_a_complete_request_has_the_calls_of_its_queued_job` | Its recording is the corpus's `plan_gevent_queues_a_job`, where no wrong graph may lack a doubt |

@@ -1,4 +1,4 @@
-// Rewrites a recording as a host with bad clocks, or a collector that lost events, would have.
+// Rewrites a recording as a host with bad clocks, or a collector that saw less, would have.
 #include <algorithm>
 #include <cmath>
 
@@ -16,6 +16,7 @@ struct Distortion {
   Nanos wall_error = 0;
   Nanos cut_at = 0;
   Nanos cut = 0;
+  bool without_frames = false;
 
   Nanos Warp(Nanos time) const { return time + shift + std::llround(time * drift_ppm / 1e6); }
 };
@@ -32,6 +33,11 @@ size_t Cut(Nanos from, Nanos to, Batch& batch) {
   return count;
 }
 
+bool TellsOfMessages(const Event& event) {
+  return event.type == Type::kFrame || event.type == Type::kNote || event.type == Type::kCode ||
+         event.type == Type::kServes;
+}
+
 int Run(const Distortion& distortion) {
   RecordingReader reader(distortion.input);
   RecordingWriter writer(distortion.output);
@@ -39,11 +45,12 @@ int Run(const Distortion& distortion) {
   KnownFiles files;
   BatchHeader& header = batch.header;
   Nanos start = 0;
-  uint64_t removed = 0;
+  uint64_t removed = 0, stripped = 0;
   while (const auto bytes = reader.Next()) {
     DecodeBatch(bytes->view(), batch);
     if (header.sequence == 0) start = header.begin;
-    header.first_event -= removed;
+    header.first_event -= removed + stripped;
+    if (distortion.without_frames) stripped += std::erase_if(batch.events, TellsOfMessages);
     removed += Cut(distortion.cut_at, distortion.cut_at + distortion.cut, batch);
     header.lost[static_cast<size_t>(Loss::kRingFull)] += removed;
     // The wall clock is off by `wall_error` at the start, and then drifts with the other.
@@ -65,10 +72,12 @@ Command::Run Declare(CLI::App& command) {
   command.add_option("--wall-error-ns", options->wall_error, "Added to the wall clock");
   command.add_option("--cut-at-ns", options->cut_at, "When events go missing, in INPUT's time");
   command.add_option("--cut-ns", options->cut, "For how long");
+  command.add_flag("--without-frames", options->without_frames, "As if no message could be read");
   return [options] { return Run(*options); };
 }
 
-const Command kDistort(40, "distort", "Give a recording bad clocks or lost events", Declare);
+const Command kDistort(40, "distort", "Give a recording bad clocks, lost events or no frames",
+                       Declare);
 
 }  // namespace
 }  // namespace stitch

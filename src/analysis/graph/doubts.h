@@ -27,6 +27,7 @@ enum class Doubt : uint8_t {
   kSubscription,
   kOpenCallee,
   kMissingCaller,
+  kGuessedOutcome,
 };
 
 struct DoubtText {
@@ -52,6 +53,7 @@ inline constexpr auto kDoubtTexts = std::to_array<DoubtText>({
      "its reply was a feed that did not end by itself, so it is timed to the first byte"},
     {"open_callee", "a callee was still at work when the request was settled"},
     {"missing_caller", "it may be only a part of a request, whose call to it was not linked"},
+    {"guessed_outcome", "whether it or one of its calls has failed is a guess"},
 });
 static_assert(kDoubtTexts.size() <= 8 * sizeof(Doubts));
 

@@ -133,7 +133,8 @@ struct Upcoming {
 struct Host {
   Nanos now = 0;
   Upcoming upcoming;
-  bool blind = false;  // It began in mid-stream, and not every id has been defined again.
+  bool blind = false;         // It began in mid-stream, and not every id has been defined again.
+  bool misses_rings = false;  // Its collector does not see what io_uring sends.
   IdTable<Thread> threads;
   IdTable<Object> objects;
   IdTable<Process> processes;

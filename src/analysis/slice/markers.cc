@@ -33,6 +33,7 @@
 #include "trace/event/endpoint.h"
 #include "trace/event/names.h"
 #include "trace/event/plain_data.h"
+#include "trace/event/sight.h"
 #include "trace/event/socket_delay.h"
 #include "trace/event/syscall.h"
 
@@ -398,6 +399,7 @@ template <size_t... place>
 
 void Define(Host& host, const Batch& batch) {
   host.contacts.Follow(batch.header, batch.threads);
+  host.misses_rings = (batch.header.blind & BitOf(Blind::kIoUring)) != 0;
   for (const ThreadInfo& info : batch.threads) {
     Thread& thread = host.threads[info.id];
     const bool vetted = thread.info.name == info.name && thread.info.tier == info.tier;

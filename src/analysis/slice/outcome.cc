@@ -25,13 +25,26 @@ bool GaveUpConnecting(const OpenHop& hop, Nanos hop_end, const JudgedCall& dial,
           std::ranges::none_of(calls, stood_in));
 }
 
+bool HasFailed(const OpenHop& hop) {
+  return hop.status == Status::kFailed || OutcomeOf(hop) != Outcome::kReplied;
+}
+
 // The call has had a part of its answer. One that is not `answered` may end before its callee does.
 void SettlePart(const OpenHop& hop, const OpenCall& open, Call& call) {
-  const bool failed = hop.status == Status::kFailed || OutcomeOf(hop) != Outcome::kReplied;
+  const bool failed = HasFailed(hop);
   if (open.closer == Closer::kServer) {
     call.outcome = open.sequel == Sequel::kUntilClose ? Outcome::kReplied : Outcome::kServerClosed;
   } else if (open.closer == Closer::kClient) {
-    call.outcome = open.wanted ? Outcome::kClientLeft : Outcome::kLeftUnread;
+    call.outcome = Outcome::kLeftUnread;
+    if (open.interest == Interest::kShown) {
+      call.outcome = Outcome::kClientLeft;
+    } else if (open.interest == Interest::kPossible && failed) {
+      call.outcome = open.cut_off ? Outcome::kServerClosed : Outcome::kClientLeft;
+      call.answered = open.cut_off;
+      if (!open.cut_off) call.end = std::max(call.end, std::min(open.left, hop.end));
+    } else if (open.interest == Interest::kPossible && call.status == Status::kOk) {
+      call.status = Status::kUnknown;
+    }
   } else if (hop.closed && !hop.doubts.Has(Doubt::kSubscription)) {
     // The hop is over without the rest. A subscription is cut off at both ends alike.
     call.outcome = failed ? Outcome::kClientLeft : Outcome::kLeftUnread;
@@ -53,6 +66,13 @@ Outcome OutcomeOf(const OpenHop& hop) {
     return Outcome::kClientLeft;
   const bool cut = hop.doubts.Has(Doubt::kEndUnseen) || hop.doubts.Has(Doubt::kSubscription);
   return !hop.closed || cut || (hop.flags & kHopNoReply) ? Outcome::kUnknown : Outcome::kReplied;
+}
+
+bool IsUndecided(const OpenHop& hop, const OpenCall& open) {
+  if (open.interest != Interest::kPossible) return false;
+  if (!open.framed && open.closer == Closer::kNobody) return true;  // It may have needed no answer.
+  return open.closer == Closer::kClient && open.sequel != Sequel::kNone &&
+         open.call.status < Status::kClientError && !HasFailed(hop);
 }
 
 Call SettleCall(const OpenHop& hop, Nanos hop_end, const JudgedCall& made,

@@ -10,7 +10,8 @@
 //   The whole reply       replied         replied            replied
 //
 // A client may close only its own side, and read on. So a reply that began after that has passed
-// only if TCP says so: see `Receipt`.
+// only if TCP says so: see `Receipt`. Where no event shows whether a caller waited, it did if its
+// own request then failed: see `Interest`.
 #pragma once
 
 #include <span>
@@ -22,6 +23,8 @@ namespace stitch::slice {
 
 Outcome OutcomeOf(const OpenHop& hop);
 
+// Whether nothing shows if the call has failed. It then does not count as failed.
+bool IsUndecided(const OpenHop& hop, const OpenCall& open);
 // The call as it is filed with its hop, which ends at `hop_end` and has these `calls`.
 Call SettleCall(const OpenHop& hop, Nanos hop_end, const JudgedCall& made,
                 std::span<const JudgedCall> calls);

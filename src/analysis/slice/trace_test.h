@@ -281,6 +281,7 @@ class Trace {
     std::vector<std::string> batches;
     Batch batch = {{.stream = 7, .progress = kOrigin, .clock_offset = clock_offset, .host = "h"}};
     for (auto next = order_.begin(); !batch.header.last; ++batch.header.sequence) {
+      batch.header.blind = blind;
       batch.threads = threads_;
       batch.objects = objects_;
       batch.header.begin = batch.header.progress;
@@ -296,6 +297,8 @@ class Trace {
     return batches;
   }
   Sliced Slice() { return SliceBatches(Encode()); }
+
+  uint32_t blind = 0;  // As in a batch's header.
 
  private:
   std::vector<size_t>& order() {

@@ -70,6 +70,8 @@ void TakeReceipt(Host& host, Object& object, const Event& event) {
   // The FIN of a client that closes is right behind its goodbye.
   const bool stayed = socket.phase == Phase::kAlerted && host.now - socket.left >= kAtOnce &&
                       (state == kPeerClosed || state == kShutDown || state == kClosed);
+  const bool may_be_for_goodbye = state == kPeerReset && socket.tls == Tls::kYes &&
+                                  MayBeTlsAlert(socket.written - socket.write_begin);
   const Nanos left = socket.left;
   ForEachHop(host, socket, [&](OpenHop& hop) {
     // A client that has read its reply resets the server's goodbye. But within one machine, a
@@ -81,8 +83,10 @@ void TakeReceipt(Host& host, Object& object, const Event& event) {
     const bool awaited = hop.receipt == Receipt::kAwaited;
     if (taken && awaited) hop.receipt = Receipt::kTaken;
     if (!taken && (awaited || (hop.replied >= left &&
-                               (hop.closer == Closer::kClient || MayHaveGivenUp(socket, hop)))))
+                               (hop.closer == Closer::kClient || MayHaveGivenUp(socket, hop))))) {
       hop.receipt = Receipt::kRejected;
+      if (may_be_for_goodbye) hop.doubts.Add(Doubt::kGuessedOutcome);
+    }
     if (awaited && stayed) socket.left = host.now;
     if (awaited && object.closed && !IsSending(host, object)) CloseHop(host, hop);
   });

@@ -78,7 +78,10 @@ void ReadRequest(Host& host, Thread& thread, Object& object, const Event& event)
     if (last->feed != 0) [[unlikely]]
       InterruptFeed(host, socket, *last);
   }
-  if (!framed && ReadMultiplexed(host, thread, object, event)) return;
+  // All that a client of TLS has left behind its request is its goodbye.
+  const bool farewell = socket.tls == Tls::kYes && socket.phase == Phase::kPeerLeft && !framed &&
+                        !Multiplexed(host, socket);
+  if (!framed && !farewell && ReadMultiplexed(host, thread, object, event)) return;
   const Nanos before = socket.last_arrival;
   const Arrived arrived = Consume(socket, thread, event);
   if (socket.guesses.trickled) CheckTrickle(host, socket, before, arrived);
@@ -86,7 +89,7 @@ void ReadRequest(Host& host, Thread& thread, Object& object, const Event& event)
 
   OpenHop* hop = host.hops.Find(socket.hop);
   if (hop != nullptr && !hop->closed && hop->receipt == Receipt::kAwaited &&
-      ReadsGoodbye(host, event)) [[unlikely]] {
+      (farewell || ReadsGoodbye(host, event))) [[unlikely]] {
     // A hop of its own would close this one before its receipt.
     host.jobs.Find(hop->job)->events += std::exchange(socket.events, {});
     return;
@@ -182,12 +185,16 @@ void EnterReply(Host& host, Thread& thread, Object& object) {
   if (hop->serving && PeerHasLeft(socket)) [[unlikely]]
     CheckIfLate(socket, *hop, thread, host.now);
   NoteReplying(host, thread, *hop);
+  socket.guesses.only_set_up = hop->flags & kHopSetUp;
   socket.replied = host.now;
 }
 
 void ExitReply(Host& host, Thread& thread, Object& object, const Event& event) {
   Socket& socket = SocketOf(object);
-  if (event.value > 0) socket.written = event.position + event.value;
+  if (event.value > 0) {
+    socket.write_begin = event.position;
+    socket.written = event.position + event.value;
+  }
   const bool broken = event.value == -EPIPE || event.value == -ECONNRESET;
   if (broken) NotePeer(host, socket, Phase::kPeerLeft);
   // A body that the kernel encrypts passes no probe, so no frame will end it.
@@ -213,6 +220,7 @@ void ExitReply(Host& host, Thread& thread, Object& object, const Event& event) {
     LeaveOutGreeting(host, thread);
   } else if (hop == nullptr && socket.framed == 0 && !MayBeTlsAlert(event.value) &&
              !Multiplexed(host, socket)) {
+    NoteLongPause(host.processes[thread.info.process], socket, event);
     NoteUnasked(host, socket);
     if (!Pushes(socket)) NotePause(host, thread, host.now - socket.replied);
   }

@@ -166,6 +166,7 @@ TEST_F(Inbound, AResetFromAfarMayBeOfTheServersGoodbye) {
   Ask(kFrameInTls), trace.At(30'000).State(client, kPeerClosed);
   trace.At(80'000), ReplyInTls(), trace.At(81'000), CloseInTls(kClosedAfter);
   trace.At(81'100).State(client, kPeerReset);  // With a round trip of 100.
+  EXPECT_TRUE(Last().doubts.Has(Doubt::kGuessedOutcome));
   const Outcome outcome = Last().outcome;
   KnownBug("a TLS client that half-closes late and resets only the goodbye counts as failed",
            [&] { EXPECT_EQ(outcome, Outcome::kReplied); });

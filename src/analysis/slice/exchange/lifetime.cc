@@ -7,6 +7,7 @@
 #include "analysis/slice/exchange/framed/replies.h"
 #include "analysis/slice/exchange/gaps.h"
 #include "analysis/slice/exchange/guessed/evidence.h"
+#include "analysis/slice/exchange/guessed/handshake.h"
 #include "analysis/slice/exchange/reuse.h"
 #include "analysis/slice/exchange/socket.h"
 #include "analysis/slice/exchange/survey.h"
@@ -46,6 +47,16 @@ bool Hangs(Host& host, const OpenHop& hop) {
          hop.hung_up == 0 && host.now - hop.last_read > kLongestHop / 2 && IsAwaited(host, hop);
 }
 
+// Only silence ends the hop's reply, on a connection that goes on.
+void DoubtQuietEnd(Host& host, OpenHop& hop) {
+  const Object* connection = host.objects.Find(hop.socket);
+  if (connection == nullptr || connection->closed || PeerHasLeft(SocketOf(*connection))) return;
+  const Socket& socket = SocketOf(*connection);
+  const bool may_pause =
+      socket.written - socket.reply_begin >= host.processes[hop.process].exchange.paused_after;
+  if (may_pause || MayBeHello(host, *connection, hop)) hop.doubts.Add(Doubt::kGuessedBounds);
+}
+
 OpenHop& AddHop(Host& host, Thread& thread, Object& object, uint32_t position, Nanos arrival) {
   OpenHop& hop = host.hops.Add();
   Job& job = AddJob(host, thread, nullptr, {});
@@ -66,6 +77,7 @@ OpenHop& AddHop(Host& host, Thread& thread, Object& object, uint32_t position, N
   socket.hop = hop.self;
   socket.passing.since = socket.surveyed = 0;
   socket.cut_off = false;
+  socket.reply_begin = socket.written;
   return hop;
 }
 
@@ -141,6 +153,7 @@ void CloseIfQuiet(Host& host, OpenHop& hop) {
   const bool in_time = quiet < kLongestWork ||
                        (!whole_reply && !hop.serving && host.now - hop.start < kLongestDoubt);
   if (writer != nullptr && in_time && StillAtWork(host, hop, *writer)) return;
+  if (hop.request == Request::kGuessed && !hop.serving) DoubtQuietEnd(host, hop);
   CloseHop(host, hop);
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "analysis/slice/exchange/ends.h"
 #include "analysis/slice/exchange/framed/exchanges.h"
 #include "analysis/slice/exchange/framed/messages.h"
 #include "analysis/slice/exchange/guessed/handshake.h"
@@ -80,7 +81,7 @@ bool AwaitsNoAnswer(const Host& host, const Thread& thread, const Object& object
 // The client's two flights of a TLS handshake were taken for calls. Like connecting, they are only
 // the start of the call that the next write makes.
 void MergeHandshake(Host& host, Socket& socket, OpenCall& finished) {
-  finished.call.size = 0;
+  finished.call.size = socket.answers = 0;
   OpenCall* hello = host.calls.Find(socket.guesses.first_call);
   if (hello == nullptr || hello == &finished) return;
   if (hello->job == finished.job) finished.call.start = hello->call.start;
@@ -99,46 +100,84 @@ void AwaitAnswerInTls(Host& host, Socket& socket) {
   ForgetInput(host, open->job);
 }
 
-// Whether the caller has been waiting for more since its answer began, or else since the last
-// bytes.
-bool WaitsForMore(Host& host, const Thread& closer, const Object& object) {
+// Whether the call's request has been in hand for a while since `time`.
+bool HasWaitedSince(Host& host, const OpenCall& open, Nanos time) {
+  const OpenHop* hop = HopOf(host, *host.jobs.Find(open.job));
+  return (hop == nullptr || IsUnderWay(host, open) ? host.now : hop->end) - time >= kAtOnce;
+}
+
+// In the call's answer, since that began or else since its last bytes.
+Interest InterestOf(Host& host, const Thread& closer, const Object& object, const OpenCall& open) {
   const Socket& socket = SocketOf(object);
   const bool begun =
       !socket.exchanges.empty() && socket.exchanges[0].replying && !ByMessage(socket);
   const Nanos since = begun ? socket.reply.flowed : socket.last_arrival;
-  if (!socket.arrivals.empty() || host.now - since < kAtOnce) return false;
+  if (!socket.arrivals.empty() || !HasWaitedSince(host, open, since)) return Interest::kNone;
   const Thread* reader = host.threads.Find(socket.reader);
-  return socket.last_arrival - since >= kAtOnce || socket.starved > socket.last_arrival ||
-         HasPolledInVain(closer, since) ||
-         (reader != nullptr && reader != &closer &&
-          (reader->op == Op::kPoll || (reader->op == Op::kRead && reader->object == object.id)));
+  const bool other = reader != nullptr && reader != &closer;
+  const bool read = socket.last_arrival - since >= kAtOnce ||
+                    socket.starved > socket.last_arrival ||
+                    (other && reader->op == Op::kRead && reader->object == object.id);
+  if (!read && !HasPolledInVain(closer, since) && !(other && reader->op == Op::kPoll))
+    return Interest::kNone;
+  // A loop reads and polls for all its sockets. A library of TLS tries a read before it polls.
+  return IsLoop(closer) || (socket.records && !read) ? Interest::kPossible : Interest::kShown;
+}
+
+// Whether frames tell that the caller has read only a part of the head.
+bool HasPartOfAHead(const Socket& socket, const OpenCall& open) {
+  return open.framed && !socket.exchanges.empty() && socket.exchanges[0].call == open.self &&
+         !socket.exchanges[0].replying &&
+         (socket.glimpsed || (socket.read != socket.arrived && !socket.arrivals.empty()));
+}
+
+// Whether all that came for the call may have been session tickets.
+bool MayHaveOnlyTickets(Host& host, const Socket& socket, const OpenCall& open) {
+  const auto later = [&](const OpenCall& other) { return other.call.start > open.call.end; };
+  return socket.tls == Tls::kYes && socket.framed == 0 && open.call.answered &&
+         socket.answers == 1 && !OnlySetsUp(open) &&
+         !AnyCall(host, RootOf(host, *host.jobs.Find(open.job)).self, later);
+}
+
+// Notes how much of the answer had passed, as its caller closes.
+void NoteRest(Host& host, const Thread& thread, Object& object, OpenCall& open) {
+  Socket& socket = SocketOf(object);
+  Interest interest = InterestOf(host, thread, object, open);
+  if (interest != Interest::kShown && HasPartOfAHead(socket, open)) {
+    if (open.call.end == 0) EndWait(host, open, socket.last_arrival);
+    open.sequel = Sequel::kDue;
+  } else if (interest != Interest::kNone) {
+    AwaitAnswerInTls(host, socket);
+    if (MayHaveOnlyTickets(host, socket, open)) {
+      interest = Interest::kPossible;
+      open.sequel = Sequel::kDue;
+    }
+  }
+  if (open.sequel == Sequel::kNone || open.closer != Closer::kNobody) return;
+  // A caller that wants no more may just be ahead of the close that ends a short answer.
+  const bool open_ended = open.sequel == Sequel::kUntilClose;
+  if (PeerHasLeft(socket) ? !HasFrames(host, socket)
+                          : open_ended && !HasPolledSince(thread, *host.jobs.Find(open.job)))
+    ExpectNoMore(open);
+  // What it has not read, or what lies in its library of TLS, may be all the rest.
+  open.cut_off = PeerHasLeft(socket) && socket.arrivals.empty();
+  const bool ran_out = open_ended ? PeerHasLeft(socket) : open.cut_off && !socket.records;
+  open.closer = ran_out ? Closer::kServer : Closer::kClient;
+  open.interest = open.cut_off ? Interest::kPossible : interest;
+  open.left = host.now;
+  // Its callee may go on for long.
+  if (open.sequel != Sequel::kNone && !PeerHasLeft(socket)) open.call.answered = false;
 }
 
 // The thread closes the call's connection.
-void CloseCall(Host& host, Thread& thread, Object& object, OpenCall& open, bool waits) {
+void CloseCall(Host& host, Thread& thread, Object& object, OpenCall& open) {
   const Socket& socket = SocketOf(object);
   const Job& job = *host.jobs.Find(open.job);
   const bool ours = job.process == 0 || job.process == thread.info.process;
-  // It has read only a part of the head.
-  if (open.framed && open.call.answered && !socket.exchanges.empty() &&
-      socket.exchanges[0].call == open.self && !socket.exchanges[0].replying &&
-      socket.read != socket.arrived && !socket.arrivals.empty())
-    open.sequel = Sequel::kDue;
-  if (open.sequel != Sequel::kNone && open.closer == Closer::kNobody) {
-    // A caller that wants no more may just be ahead of the close that ends a short answer.
-    const bool open_ended = open.sequel == Sequel::kUntilClose;
-    if (PeerHasLeft(socket) ? !HasFrames(host, socket) : open_ended && !HasPolledSince(thread, job))
-      ExpectNoMore(open);
-    // What it has not read, or what lies in its library of TLS, may be all the rest.
-    const bool ran_out =
-        PeerHasLeft(socket) && (open_ended || (socket.arrivals.empty() && !socket.records));
-    open.closer = ran_out ? Closer::kServer : Closer::kClient;
-    open.wanted = waits && !PeerHasLeft(socket);
-    // Its callee may go on for long.
-    if (open.sequel != Sequel::kNone && !PeerHasLeft(socket)) open.call.answered = false;
-  }
+  NoteRest(host, thread, object, open);
   // An answer that broke off, or stalled, has been awaited until now.
-  if (std::exchange(open.unfinished, false) && (open.closer == Closer::kServer || open.wanted) &&
+  const bool stalled = open.interest != Interest::kNone && !open.cut_off;
+  if (std::exchange(open.unfinished, false) && (open.closer == Closer::kServer || stalled) &&
       IsUnderWay(host, open)) {
     ResumeWait(host, open);
     open.call.answered = open.closer == Closer::kServer;
@@ -146,6 +185,9 @@ void CloseCall(Host& host, Thread& thread, Object& object, OpenCall& open, bool 
   if (open.call.end != 0 || !ours) return;
   if (AwaitsNoAnswer(host, thread, object, open)) {
     open.call.server = {};  // Its server may make no hop of it, so none is missed there.
+    // The writer of a goodbye seldom sleeps on it.
+    if (HasPolledSince(thread, job) && host.now - object.path.wrote >= kMillisecond)
+      open.interest = Interest::kPossible;
   } else if (object.info.key == 0) {
     if (!HasStates(host, object) && host.now - open.call.start < kSlowestRefusal)
       open.call.outcome = Outcome::kRefused;
@@ -314,6 +356,7 @@ void AnswerWasControl(Host& host, Socket& socket, bool goodbye) {
     ResumeWait(host, *open);
     ForgetInput(host, open->job);
     socket.turn_over = false;
+    socket.answers -= socket.answers == 1;
   }
   if (goodbye && socket.records && !socket.exchanges.empty()) ReadServersEnd(host, socket, 0);
 }
@@ -339,6 +382,11 @@ void ReadAnswer(Host& host, Thread& thread, Object& object, const Event& event) 
     return ReadMessages(thread, socket, event);
   }
   socket.first_answer = false;
+  // No frame tells of a goodbye that is read with data.
+  if (socket.records && socket.arrivals.size() > 1 && !socket.exchanges.empty() &&
+      socket.arrivals.back().end == event.position + event.value &&
+      MayBeTlsAlert(socket.arrivals.back().end - socket.arrivals.end()[-2].end)) [[unlikely]]
+    NotePeer(host, socket, Phase::kAlerted);
   const Arrived arrived = Consume(socket, thread, event);
   socket.guesses.unanswered = 0;
   if (Multiplexed(host, socket) && arrived.whole &&
@@ -361,6 +409,7 @@ void ReadAnswer(Host& host, Thread& thread, Object& object, const Event& event) 
                     (!call->shared && call->call.answered && ref != socket.calls.back())))
       continue;
     socket.first_answer = !std::exchange(call->call.answered, true);
+    socket.answers += socket.first_answer && !OnlySetsUp(*call) && socket.answers < 2;
     socket.turn_over = !several && call->call.size != 0 && socket.tls == Tls::kNo;
     TakeAnswer(host, thread, object, *call, arrived.last, std::exchange(oldest, false));
   }
@@ -381,11 +430,8 @@ void ReadServersEnd(Host& host, Socket& socket, int32_t result) {
 
 void CloseOutbound(Host& host, Thread& thread, Object& object) {
   Socket& socket = SocketOf(object);
-  const bool waits = WaitsForMore(host, thread, object);
-  // Any other caller may have had all that it wants of a head that no frame has told of.
-  if (waits) AwaitAnswerInTls(host, socket);
   const auto close = [&](Ref<OpenCall> ref) {
-    if (OpenCall* open = host.calls.Find(ref)) CloseCall(host, thread, object, *open, waits);
+    if (OpenCall* open = host.calls.Find(ref)) CloseCall(host, thread, object, *open);
   };
   for (const Exchange& exchange : socket.exchanges) close(exchange.call);
   std::ranges::for_each(socket.calls, close);
@@ -394,9 +440,16 @@ void CloseOutbound(Host& host, Thread& thread, Object& object) {
 void CancelCall(Host& host, Thread& thread, Object& object, OpenCall& open, Nanos time) {
   NoteCloser(open, Closer::kClient);
   // Others read its connection, so only a timer shows that it was waiting for the rest of a body.
-  open.wanted = std::exchange(open.unfinished, false) && time - open.call.end >= kAtOnce &&
-                ActsOnTimer(thread) && IsUnderWay(host, open);
-  if (open.wanted) ResumeWait(host, open);
+  const bool stalled =
+      std::exchange(open.unfinished, false) && HasWaitedSince(host, open, open.call.end);
+  const bool timer = stalled && ActsOnTimer(thread) && IsUnderWay(host, open);
+  if (stalled && (IsLoop(thread) || IsTask(thread))) {
+    open.interest = Interest::kPossible;
+  } else if (timer) {
+    open.interest = Interest::kShown;
+  }
+  open.left = time;
+  if (timer) ResumeWait(host, open);
   if (open.call.end == 0) TakeAnswer(host, thread, object, open, time);
 }
 

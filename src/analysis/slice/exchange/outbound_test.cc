@@ -3,6 +3,7 @@
 #include <cerrno>
 
 #include "analysis/slice/trace_test.h"
+#include "trace/event/task.h"
 
 namespace stitch {
 namespace {
@@ -27,6 +28,10 @@ struct OneCall : testing::Test {
     const Sliced sliced = trace.At(2 * kLate).Slice();
     EXPECT_EQ(sliced.hops.at(0).calls.size(), 1);
     return sliced.hops.at(0).calls.at(0);
+  }
+  void Fail() { trace.Write(thread, client).Frame(thread, kHttp, kWhole, 0, 0, Status::kFailed); }
+  bool IsUndecided() {
+    return trace.At(2 * kLate).Slice().hops.at(0).doubts.Has(Doubt::kGuessedOutcome);
   }
   static Nanos EndOf(const Call& call) { return (call.end - kOrigin) / kUnit; }
 
@@ -75,6 +80,30 @@ TEST_F(CallWithOnlyAHead, HasTimedOutIfItsCallersReadRunsOutOfTime) {
 TEST_F(CallWithOnlyAHead, HasTimedOutIfASignalEndsItsCallersRead) {
   trace.Block(thread, Op::kRead, server).At(kLate).Unblock(thread, -EINTR);
   EXPECT_EQ(Ending(), Outcome::kClientLeft);
+}
+
+// The same, on a loop that has another request in hand.
+struct LoopWithOnlyAHead : CallWithOnlyAHead {
+  LoopWithOnlyAHead() { trace.At(2'000).Receive(thread, trace.Inbound()); }
+};
+
+TEST_F(LoopWithOnlyAHead, HasNotTimedOutIfItsRequestWentOnAtOnce) {
+  Reply(), SleepUntil(kLate, 0), Close();
+  EXPECT_EQ(Made().outcome, Outcome::kLeftUnread);
+  EXPECT_FALSE(IsUndecided());
+}
+
+TEST_F(LoopWithOnlyAHead, HasTimedOutIfItsRequestThenFails) {
+  SleepUntil(kLate, 0), Close(), Fail();
+  EXPECT_EQ(Made().outcome, Outcome::kClientLeft);
+  EXPECT_FALSE(IsUndecided());
+}
+
+TEST_F(LoopWithOnlyAHead, IsUndecidedIfItsRequestThenSucceeds) {
+  SleepUntil(kLate, 0);
+  EXPECT_EQ(Ending(), Outcome::kLeftUnread);
+  EXPECT_EQ(Made().status, Status::kUnknown);
+  EXPECT_TRUE(IsUndecided());
 }
 
 struct CallInTls : OneCall {
@@ -158,6 +187,20 @@ TEST_F(CallInTls, WhoseCallerPollsWithTheRestUnreadHasNotTimedOut) {
   EXPECT_TRUE(Made().answered);
 }
 
+TEST_F(CallInTls, WhoseCallerTakesAPartOfTheHeadAndThenPollsIsUndecided) {
+  SleepUntil(4'000).Receive(thread, server, 10'000);
+  Tell(Op::kRead, kFrameInTls | kFrameControl, {kHttp});
+  SleepUntil(kLate, 0), Close(), Reply();
+  EXPECT_EQ(Made().outcome, Outcome::kLeftUnread);
+  EXPECT_TRUE(IsUndecided());
+}
+
+TEST_F(CallInTls, IsCutOffByAGoodbyeThatIsReadWithDataIfItsRequestThenFails) {
+  SleepUntil(4'000).Arrive(server, 500).Arrive(server, 24).Read(thread, server, 524), TellHead();
+  Close(), Fail();
+  EXPECT_EQ(Made().outcome, Outcome::kServerClosed);
+}
+
 TEST_F(CallInTls, IsCutOffByAGoodbyeInMidAnswer) {
   ReadHead(), SleepUntil(5'000), ReadGoodbye(), Close(), Reply();
   EXPECT_EQ(Made().outcome, Outcome::kServerClosed);
@@ -188,6 +231,21 @@ TEST_F(CancelledStream, WhoseBodyStalledHasTimedOut) {
   const Call call = Cancel();
   EXPECT_EQ(call.outcome, Outcome::kClientLeft);
   EXPECT_FALSE(call.answered);
+  EXPECT_EQ(EndOf(call), kLate);
+}
+
+TEST_F(OneCall, OfAGoroutineThatCancelsAStalledBodyHasTimedOutIfItsRequestThenFails) {
+  trace = {};
+  const Id carrier = trace.Thread("caller"), from = trace.Inbound(), to = trace.Outbound(443);
+  trace.Add({0, carrier, 0, 1, 1, Type::kTask, Op::kOther, static_cast<uint8_t>(TaskStep::kRun)});
+  trace.Receive(carrier, from).Frame(carrier, kHttp, kWhole);
+  trace.Write(carrier, to).Frame(carrier, kHttp2, kWhole, 0, 1).At(1'000).Receive(carrier, to);
+  trace.Add({0, carrier, to, 0, 1, Type::kFrame, Op::kRead, kFrameBegins,
+             FrameDetail{.framing = kHttp2, .chunked = true}.Pack()});
+  trace.At(kLate).Write(carrier, to, 13).Frame(carrier, kHttp2, kFrameReset, 0, 1);
+  trace.Write(carrier, from).Frame(carrier, kHttp, kWhole, 0, 0, Status::kFailed);
+  const Call call = Made();
+  EXPECT_EQ(call.outcome, Outcome::kClientLeft);
   EXPECT_EQ(EndOf(call), kLate);
 }
 

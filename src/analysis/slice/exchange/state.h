@@ -74,8 +74,9 @@ struct Guesses {
   uint8_t spurts = 0;      // Small writes of the present reply that came after a pause.
   bool may_resume = true;  // See IsPush.
   bool notices = false;    // Its client sends messages that need no reply, and so waits for none.
-  bool trickled = false;   // Its last input came in small parts, for long.
-  bool flows_on = false;   // Such input has gone on with no regard to the server's writes.
+  bool only_set_up = false;  // Its last reply was a part of a handshake.
+  bool trickled = false;     // Its last input came in small parts, for long.
+  bool flows_on = false;     // Such input has gone on with no regard to the server's writes.
   Pings pings;
   Ref<OpenCall> first_call;
   Nanos pause = 0;                    // Before the last of the `spurts`.
@@ -96,7 +97,8 @@ struct Socket {
   uint32_t written = 0;
   uint32_t read_begin = 0;  // Of the last read.
   uint32_t write_begin = 0;
-  Id reader = 0;  // The last thread to read it.
+  uint32_t reply_begin = 0;  // Of its last hop.
+  Id reader = 0;             // The last thread to read it.
   Id writer = 0;
   bool has_read = false;
   bool listed = false;  // In HostExchange::unread.
@@ -110,6 +112,7 @@ struct Socket {
   Nanos replied = 0;                    // The end of its last hop.
   SmallVector<Ref<OpenCall>, 1> calls;  // That may get more of an answer, oldest first.
   bool turn_over = false;               // `calls` holds one plain call, which has had an answer.
+  uint8_t answers = 0;                  // Its calls that have had one, up to two.
   bool first_answer = false;            // The last read was the first of its call's answer.
   uint32_t handshake_end = 0;  // The position of the client's first request, until that is read.
   uint32_t hello_end = 0;      // Where the client's last flight of TLS begins, until a first reply.
@@ -126,6 +129,7 @@ struct Socket {
   bool ticketed = false;     // Session tickets were written with its first request in hand.
   bool announced = false;    // Frames from inside TLS have told of the next write,
   bool aside = false;        // or that the next writes are of no reply.
+  bool glimpsed = false;     // Its caller has had a part of a head from inside TLS.
   bool mid_request = false;  // Frames have begun its last request, and not ended it.
   SmallVector<Exchange, 1> exchanges;  // By stream, and then the oldest first.
   OpenReply reply;
@@ -199,7 +203,9 @@ struct HostExchange {
 
 struct ProcessExchange {
   // Others may read `replying`.
-  Nanos quiet_time = 0;    // Longer than the pauses seen within its replies.
+  Nanos quiet_time = 0;  // Longer than the pauses seen within its replies.
+  // The fewest bytes of a long reply after which it has gone on, though its hop had been filed.
+  uint32_t paused_after = UINT32_MAX;
   Nanos replying = 0;      // When it was last seen to have begun a reply and not ended it.
   int answers = 0;         // Rises with its replies, and falls far with a message that needed none.
   Nanos sent_message = 0;  // These three are for unreported.h.

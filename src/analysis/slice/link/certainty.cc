@@ -2,6 +2,7 @@
 
 #include "analysis/slice/link/observer.h"
 #include "analysis/slice/link/relays.h"
+#include "analysis/slice/outcome.h"
 #include "analysis/slice/work/jobs.h"
 
 namespace stitch::slice {
@@ -66,6 +67,9 @@ Doubts DoubtsOf(const Host& host, const Process& process, const OpenHop& open, N
   bool rivalled = open.has_rival || open.objections.ToItsCalls();
   for (const JudgedCall& made : calls) {
     rivalled |= made.open->has_rival;
+    if (IsUndecided(open, *made.open)) doubts.Add(Doubt::kGuessedOutcome);
+    if (made.open->counted && process.link.has_ring && host.misses_rings)
+      doubts.Add(Doubt::kHiddenSteps);
     if (made.open->shared) doubts.Add(Doubt::kUnsplit);
   }
   if (rivalled) doubts.Add(Doubt::kAmbiguous);
@@ -96,6 +100,10 @@ bool AllowsProof(Doubts doubts, const OpenCall& call) {
 
 void ObserveLinks(LinkObserver* by) { observer = by; }
 
+bool IsAccountedFor(const Host& host, const OpenCall& call) {
+  return OnlySetsUp(call) || HasProvenOwner(host, call);
+}
+
 void NoteCall(Host& host, const Thread& thread, OpenCall& call) {
   LooseCalls& loose = host.processes[thread.info.process].link.loose;
   HasProvenOwner(host, call) ? loose.Remove(call) : loose.Add(call, host.now);
@@ -120,7 +128,7 @@ void Judge(Host& host, const OpenHop& open, Nanos end, std::span<JudgedCall> cal
     observer->Judged(open.link, open.objections);
   const auto excused = [&](Ref<OpenCall> ref) {
     const OpenCall* call = host.calls.Find(ref);
-    return call != nullptr && (OnlySetsUp(*call) || HasProvenOwner(host, *call));
+    return call != nullptr && IsAccountedFor(host, *call);
   };
   // With no frames, even where it begins and ends is inferred.
   hop.unproven =

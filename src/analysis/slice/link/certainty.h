@@ -16,6 +16,9 @@ namespace stitch::slice {
 // The thread has begun the call, or is sending its request on a connection that was only set up.
 void NoteCall(Host& host, const Thread& thread, OpenCall& call);
 
+// Whether it has so far asked nothing, or facts have led to it from some request.
+bool IsAccountedFor(const Host& host, const OpenCall& call);
+
 struct JudgedCall {
   OpenCall* open = nullptr;
   Nanos end = 0;

@@ -37,7 +37,6 @@ struct Usual {
   bool Fits(int32_t seen) const { return agreement >= kAgreed && seen == value; }
   bool MostlyIs(int32_t seen) const { return agreement > kMostly && seen == value; }
   bool RulesOut(int32_t seen) const { return agreement >= kAgreed && seen != value; }
-  int Votes(int32_t seen) const { return Fits(seen) - RulesOut(seen); }
 
   int32_t value = 0;
   int32_t agreement = 0;

@@ -71,6 +71,7 @@ void NoteRing(Host& host, const Thread& thread, Op op) {
   const bool idle = thread.link.serving == 0 && !MayBeReplying(host, process);
   process.link.uses_uring |= op != Op::kUring || (thread.slept && thread.link.reads_requests &&
                                                   (idle || thread.link.juggles));
+  process.link.has_ring = true;
   process.seen = host.now;
 }
 
@@ -165,6 +166,7 @@ bool ListensTo(const Thread& thread, const OpenHop& hop) {
 OpenCall& StartCall(Host& host, Thread& thread, Object& connection, Job& job, Nanos start) {
   OpenCall& call = AddCall(host, thread, job, start);
   call.turn = thread.link.turn;
+  call.counted = connection.info.kind == ObjectKind::kUnix;
   if (thread.link.lookups || thread.link.inbox != 0) FollowLookups(host, thread, call);
   call.carries_on = std::exchange(thread.link.overheard, 0) > thread.link.idled &&
                     thread.link.reads_requests &&

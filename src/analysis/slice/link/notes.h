@@ -118,6 +118,10 @@ inline bool HasPolledInVain(const Thread& thread, Nanos time) {
          (thread.link.timed_out || thread.link.juggles ||
           (thread.link.idled > time && thread.link.heard < thread.link.idled));
 }
+// Whether it waits for many things at once.
+inline bool IsLoop(const Thread& thread) {
+  return !IsTask(thread) && (thread.link.juggles || thread.sched.epolled != 0);
+}
 // Whether it acts because a timer has run out.
 inline bool ActsOnTimer(const Thread& thread) { return thread.link.rang && thread.link.timed_out; }
 // Whether it has polled since the job's last step.

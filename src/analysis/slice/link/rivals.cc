@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "analysis/slice/link/certainty.h"
 #include "analysis/slice/link/counts.h"
 #include "analysis/slice/link/routes.h"
 #include "analysis/slice/link/ties.h"
@@ -113,7 +114,7 @@ void FindRivals(Host& host, OpenHop& hop) {
     const bool by_helper = !open.on_loop && !open.plan.named.Binds() && open.plan.call.at.time == 0;
     rivalled |= open.rivalled || (by_helper && (left_overs || unawaited || hop.plan.even));
     // Where tasks migrate unnamed, only a reply that follows from its answer bears a guess out.
-    rivalled |= unawaited && Migrates(process) && hop.plan.named == 0;
+    rivalled |= unawaited && Migrates(process) && (hop.plan.named == 0 || hop.plan.contested);
     on_loop |= open.on_loop;
     in_pause |= paused && open.call.start > hop.replied;
   });
@@ -123,6 +124,15 @@ void FindRivals(Host& host, OpenHop& hop) {
     hop.objections.Add(Objection::kLeftOver);
   if (HasOwnAndAnothers(hop, calls) && !OnlyHabitsOf(process, hop).count.Fits(in_time))
     hop.objections.Add(Objection::kCount);
+  // With no frames, the rules for calls in mid-reply and the collector's names are lacking.
+  const bool bereft = calls.empty() && process.link.habits.calls.mean > 0;
+  if (hop.request == Request::kGuessed && (paused || bereft) &&
+      process.link.loose.Any(bereft ? hop.read : hop.replied, hop.end, [&](Ref<OpenCall> ref) {
+        const OpenCall* open = host.calls.Find(ref);
+        return open != nullptr &&
+               (IsAccountedFor(host, *open) || HopOf(host, *host.jobs.Find(open->job)) == &hop);
+      }))
+    hop.objections.Add(Objection::kStray);
   if (!(left_overs || paused || hop.plan.helped) || !AsksForReply(hop)) return;
   Habits* own = KeepHabits(process, &hop);
   Habits& habits = own != nullptr ? *own : process.link.habits;

@@ -180,7 +180,7 @@ TEST_F(LeftOnALoop, RepliesThatPauseTogetherHaveTheirOwnCallsOrADoubt) {
   }
 }
 
-TEST_F(LeftOnALoop, ARequestThatSharesAnothersCallHasItOrIsNotComplete) {
+TEST_F(LeftOnALoop, ARequestThatSharesAnothersCallHasItOrADoubt) {
   const Id producer = trace.Thread("producer"), bell = trace.Object(ObjectKind::kEventFd);
   const auto send_batch = [&] {
     trace.At(now += 100).Write(producer, x).At(now += 100).Receive(producer, x);
@@ -190,7 +190,7 @@ TEST_F(LeftOnALoop, ARequestThatSharesAnothersCallHasItOrIsNotComplete) {
     Ask(a), send_batch(), Reply(a);
     Ask(a), Ask(b), send_batch(), Reply(a), Reply(b);
   }
-  const auto unmarked = [](const Hop& hop) { return hop.calls.empty() && IsComplete(hop); };
+  const auto unmarked = [](const Hop& hop) { return hop.calls.empty() && hop.doubts.empty(); };
   EXPECT_EQ(std::ranges::count_if(trace.Slice().hops, unmarked), 0);
 }
 

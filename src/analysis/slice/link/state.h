@@ -265,7 +265,8 @@ struct ProcessLink {
   int32_t unshown = 0;       // The pipelines since then whose calls may have been made ahead.
   bool has_helpers = false;
   std::vector<Ref<Job>> lookups;  // Its pool's latest.
-  bool uses_uring = false;
+  bool uses_uring = false;        // For sockets.
+  bool has_ring = false;          // For anything.
   int moves = 0;  // Rises when one thread reads the answer to another's call, and otherwise falls.
   Id last_writer = 0;   // Of a reply.
   Nanos abandoned = 0;  // When a request was last closed with no reply.

@@ -328,7 +328,7 @@ TEST_F(InMidReply, AFailureThatItsServerWritesForAClientThatHasLeftIsNone) {
   const Sliced sliced = SliceAt(2 * kSeconds);
   ASSERT_EQ(sliced.hops.size(), 3);
   for (const Hop& hop : sliced.hops) {
-    EXPECT_NE(hop.status, Status::kFailed);
+    EXPECT_EQ(hop.status, Status::kUnknown);
     EXPECT_EQ(hop.flags, hop.stream == 1 ? 0 : kHopNoReply);
   }
 }

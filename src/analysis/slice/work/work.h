@@ -36,6 +36,13 @@ enum class Sequel : uint8_t {
 // Checkpoints have these numbers.
 enum class Closer : uint8_t { kClient = 1, kServer = 2, kNobody = 5, kUnseen = 8 };
 
+// Whether a caller was waiting for the rest of an answer as it closed.
+enum class Interest : uint8_t {
+  kNone,
+  kPossible,  // Its events are the same either way, as a loop's are.
+  kShown,
+};
+
 // What became of a reply that began after its client had closed its own side.
 enum class Receipt : uint8_t {
   kTaken,  // Or it began in time.
@@ -57,6 +64,7 @@ struct OpenCall {
   bool framed = false;     // A frame has told of its request.
   bool set_up = false;     // Frames have told that all its bytes so far only set its connection up.
   bool expired = false;    // Its caller gave up on a timer.
+  bool counted = false;    // Its position is only a count of the bytes that were seen.
   bool has_rival = false;  // For its callee: see exchange/reuse.h.
   Id operation = 0;        // The object that names what it asks.
   Ref<Job> lookups;        // Those that led to it: see link/resolvers.h.
@@ -73,7 +81,9 @@ struct OpenCall {
   bool unfinished = false;  // Frames have begun its answer and not ended it.
   Sequel sequel = Sequel::kNone;
   Closer closer = Closer::kNobody;
-  bool wanted = false;      // Its caller was waiting for more as it closed.
+  Interest interest = Interest::kNone;
+  bool cut_off = false;     // Its server had left by then.
+  Nanos left = 0;           // When that was.
   bool incidental = false;  // As in FrameDetail. So it may be a wait for work.
   bool carries_on = false;  // It followed an answer that was for no request, as a long poll does.
 };

@@ -59,6 +59,8 @@ void TakeControl(Host& host, Thread& thread, Object& object, const Event& frame)
                           : NoteAside(host, thread, object, frame);
   } else {
     const bool goodbye = frame.flags & kFrameGoodbye;
+    SocketOf(object).glimpsed = frame.op == Op::kRead && !goodbye && SocketOf(object).records &&
+                                FrameDetail::Unpack(frame.syscall).framing == Framing::kHttp1;
     frame.op == Op::kWrite ? CallWasControl(host, SocketOf(object), goodbye)
                            : AnswerWasControl(host, SocketOf(object), goodbye);
   }

@@ -213,11 +213,14 @@ void WriteReplyFrame(Host& host, Thread& thread, Object& object, const Event& fr
   const Status status =
       frame.flags & kFrameReset ? Status::kFailed : FrameDetail::Unpack(frame.syscall).status;
   // Some servers end each open stream with an error as soon as they know that its client has left.
+  // It may still be their own, so the status is not known.
   constexpr Nanos kAsSoonAs = 250 * kMillisecond;
-  if (socket.phase == Phase::kEndRead && host.now - socket.left < kAsSoonAs && frame.value != 0 &&
-      status == Status::kFailed && !IsRefusal(frame))
-    return Cancel(host, thread, socket, *exchange);
   OpenHop* hop = host.hops.Find(exchange->hop);
+  if (socket.phase == Phase::kEndRead && host.now - socket.left < kAsSoonAs && frame.value != 0 &&
+      status == Status::kFailed && !IsRefusal(frame)) {
+    if (hop != nullptr && hop->status == Status::kOk) hop->status = Status::kUnknown;
+    return Cancel(host, thread, socket, *exchange);
+  }
   const Nanos time = DepartureOf(host, thread, frame);
   // It answers a request that is older than the frames.
   if (frame.value == 0 && hop != nullptr && hop->serving && hop->read > time && !exchange->replying)
@@ -322,6 +325,7 @@ void ReadAnswerFrame(Host& host, Thread& thread, Object& object, const Event& fr
     exchange->overtaken = time;
   }
   exchange->replying = true;
+  socket.glimpsed = false;
   socket.first_answer = false;  // No control frame that follows can take this one back.
   if ((frame.flags & kFrameBegins) && !ends) BeginReply(host, socket, *exchange, frame);
   if (exchange->overtaken != 0) {

@@ -88,6 +88,12 @@ void NoteUnasked(const Host& host, Socket& socket) {
                               : kMostPushes;
 }
 
+void NoteLongPause(Process& process, const Socket& socket, const Event& write) {
+  const uint32_t before = write.position - socket.reply_begin;
+  if (socket.guesses.pushes == 0 && before >= uint32_t{kSmallWrite})
+    process.exchange.paused_after = std::min(process.exchange.paused_after, before);
+}
+
 bool IsPush(Host& host, const Thread& thread, Object& object, OpenHop& hop) {
   Socket& socket = SocketOf(object);
   if (hop.closed || socket.guesses.pushes == 0) return false;

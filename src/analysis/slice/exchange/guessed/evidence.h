@@ -32,6 +32,8 @@ bool AlwaysGetsReplies(Host& host, const Socket& socket, const OpenHop& hop);
 bool Pushes(const Socket& socket);
 // It has written there with no hop open.
 void NoteUnasked(const Host& host, Socket& socket);
+// That may be the rest of a reply. Others of the process may then pause as well.
+void NoteLongPause(Process& process, const Socket& socket, const Event& write);
 // Whether the write that the thread is entering is no part of the hop's reply. The hop then ends.
 // A client that was silent through a streamed reply asks again only once that is over, so its first
 // message that could be a request ends the pushing, unless that goes on straight away.

@@ -4,12 +4,27 @@
 
 namespace stitch::slice {
 
-bool IsHandshake(Host& host, const Object& object, uint32_t hello, uint32_t flight,
-                 uint32_t finished) {
+namespace {
+
+// The server's port, and the entry that has it if it surely speaks no TLS.
+std::pair<uint16_t, uint16_t&> PortOf(Host& host, const Object& object) {
   const ObjectInfo& info = object.info;
   const uint16_t port = (info.accepted ? info.local : info.remote).port;
   auto& ports = host.processes[object.user].exchange.plain_ports[info.accepted ? 1 : 0];
-  uint16_t& plain = ports[port % ports.size()];
+  return {port, ports[port % ports.size()]};
+}
+
+}  // namespace
+
+bool MayBeHello(Host& host, const Object& object, const OpenHop& hop) {
+  const auto [port, plain] = PortOf(host, object);
+  return SocketOf(object).tls == Tls::kPossible && (port == 0 || port != plain) &&
+         MayBeHellos(hop.request_size, SocketOf(object).written);
+}
+
+bool IsHandshake(Host& host, const Object& object, uint32_t hello, uint32_t flight,
+                 uint32_t finished) {
+  const auto [port, plain] = PortOf(host, object);
   if (hello < kShortestHello && MayBeRequest(SocketOf(object), finished)) plain = port;
   return MayBeHandshake(hello, flight, finished) && (port == 0 || port != plain);
 }
@@ -28,6 +43,7 @@ void DetectHandshake(Host& host, Object& object, const Event& event) {
   if (hello != nullptr && !host.jobs.Find(hello->job)->children.empty()) return;
   if (hello != nullptr) hello->flags |= kHopSetUp;
   socket.tls = Tls::kYes;
+  socket.guesses.only_set_up = true;
   socket.handshake_end = event.position + size;
 }
 

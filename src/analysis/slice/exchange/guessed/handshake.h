@@ -39,6 +39,9 @@ inline bool MayBeHandshake(uint32_t client_hello, uint32_t server_flight,
 bool IsHandshake(Host& host, const Object& object, uint32_t hello, uint32_t flight,
                  uint32_t finished);
 
+// Whether the hop, which is a connection's only one so far, may yet turn out to be a hello.
+bool MayBeHello(Host& host, const Object& object, const OpenHop& hop);
+
 inline bool MayBeTlsAlert(uint32_t size) { return size == 24 || size == 31; }
 
 // The client's first flight has been answered. If its second looks like the end of a handshake,

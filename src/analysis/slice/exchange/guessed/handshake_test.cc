@@ -47,11 +47,12 @@ class Dialogue {
   bool awaited_end() const { return awaited_end_; }
   const std::vector<Outline>& asked() const { return asked_; }
 
-  std::vector<Outline> Listed() {
+  std::vector<Outline> Listed(bool with_guesses = true) {
     const Sliced sliced = trace_.At(now_ + 1000 * kMilliseconds).Slice();
     std::vector<Outline> listed;
     for (const Hop& hop : sliced.hops) {
-      if (!(hop.flags & kHopSetUp)) listed.push_back({hop.link.position, hop.start, hop.end});
+      if (!(hop.flags & kHopSetUp) && (with_guesses || !hop.doubts.Has(Doubt::kGuessedBounds)))
+        listed.push_back({hop.link.position, hop.start, hop.end});
     }
     return listed;
   }
@@ -131,9 +132,21 @@ TEST_P(PausedHandshakes, LoseNoRequestAndAddNone) {
 TEST(SlowHandshakes, AreNoRequestsThoughOnlySizesTell) {
   Dialogue dialogue({Sight::kSizes, false, true}, 3, 1250 * kMilliseconds);
   ASSERT_TRUE(dialogue.awaited_end());
+  EXPECT_EQ(dialogue.Listed(false), dialogue.asked());
   const auto listed = dialogue.Listed();
   KnownBug("the hello is filed before the handshake's end shows what it was",
            [&] { EXPECT_EQ(listed, dialogue.asked()); });
+}
+
+TEST(QuickHandshakes, HideNoRequestThatComesBeforeTheTicketsAndIsHungUpOn) {
+  Trace trace;
+  const Id thread = trace.Thread("server"), client = trace.Inbound();
+  trace.Receive(thread, client, 517).At(100).Write(thread, client, 1390);
+  trace.At(200).Arrive(client, 80).Arrive(client, 150).Read(thread, client, 80);
+  trace.At(300).Write(thread, client, 510).Read(thread, client, 150);
+  trace.At(150'000).State(client, SocketState::kClosed, thread).Call(thread, Op::kClose, client);
+  const std::vector<Hop> hops = trace.At(1'000'000).Slice().hops;
+  EXPECT_EQ(std::ranges::count(hops, Status::kFailed, &Hop::status), 1);
 }
 
 TEST(PausedRecords, OfAFirstRequestAreNoStreamIfFramesTellOfIt) {

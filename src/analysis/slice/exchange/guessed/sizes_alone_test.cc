@@ -47,6 +47,11 @@ TEST_F(SizesAlone, AServersFirstTicketsAreNoReply) {
   const Id later = serve(8'000'000, true);
   const std::vector<Nanos> whole = {1'500'000}, of_first = Latencies(first);
   EXPECT_EQ(Latencies(later), whole);
+  const Sliced sliced = trace.Slice();
+  for (const Hop& hop : sliced.hops) {
+    if (hop.link.connection == first && !(hop.flags & kHopSetUp))
+      EXPECT_TRUE(hop.doubts.Has(Doubt::kGuessedBounds));
+  }
   KnownBug("the request ends at them", [&] { EXPECT_EQ(of_first, whole); });
 }
 
@@ -62,6 +67,20 @@ TEST_F(SizesAlone, ALoopsReplyGoesOnAfterAPause) {
   EXPECT_EQ(Latencies(brief), std::vector<Nanos>{1'000});
   const std::vector<Nanos> latencies = Latencies(paused);
   KnownBug("it ends at the pause", [&] { EXPECT_EQ(latencies, std::vector<Nanos>{3'000'000}); });
+}
+
+TEST_F(SizesAlone, ALongReplyThatOnlySilenceEndsIsInDoubtOnceAnotherHasPaused) {
+  for (const Nanos time : {0, 4'000'000}) {
+    const Id client = trace.Inbound();
+    trace.At(time).Poll(thread).Receive(thread, client).Write(thread, client, 20'000);
+    trace.Block(thread, Op::kPoll).At(time + 3'000'000).Unblock(thread).Write(thread, client);
+  }
+  const Id other = trace.Inbound();
+  trace.At(8'000'000).Poll(thread).Receive(thread, other).Write(thread, other).Poll(thread);
+  const std::vector<Hop> hops = trace.At(20'000'000).Slice().hops;
+  EXPECT_FALSE(IsComplete(hops.at(0)));
+  EXPECT_TRUE(hops.at(1).doubts.Has(Doubt::kGuessedBounds));
+  EXPECT_TRUE(hops.at(2).doubts.empty());
 }
 
 }  // namespace

@@ -50,7 +50,8 @@ bool WasOneWay(const Host& host, const OpenHop& hop, const Arrived& arrived) {
 
 bool IsRemainder(const Host& host, const Socket& socket, const OpenHop& hop) {
   return hop.serving && hop.start < socket.replied && socket.replied <= hop.read &&
-         !MayHoldOthers(hop) && host.jobs.Find(hop.job)->children.empty();
+         !socket.guesses.only_set_up && !MayHoldOthers(hop) &&
+         host.jobs.Find(hop.job)->children.empty();
 }
 
 }  // namespace stitch::slice
