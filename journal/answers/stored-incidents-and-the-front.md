@@ -17,6 +17,8 @@ None of these but the last was built. What is stored is the two JSON lines that 
 
 An incident is stored three minutes after its end, since a pause that recurs is only then known to be over. The search is then still window by window. So a cluster's list of a week has the brief incidents that long blocks would lose.
 
+**Memory was not enough.** An outside check restarted one of three stitchers while etcd was down, and wiped etcd. That one worked the incidents out again from thinned summaries and published first, and the two that had the stored ones adopted its log, whose mark was later. For some seconds after any restart an incident also read differently. So each stitcher now has the log on its disk too, and of two logs the one that was begun first wins. One that has written a log back waits a round before it adds to it, since another may have a longer copy.
+
 **Not closed.** `why --range` over an old period is still worked out anew, and can change. So can a count of `background` at an upgrade.
 
 ## The front

@@ -51,6 +51,8 @@ bool Stitcher::ready() const {
 
 bool Stitcher::has_meta_store() const { return planes_->ingest.has_meta_store(); }
 
+Disk& Stitcher::disk() const { return planes_->disk; }
+
 ClusterId Stitcher::cluster() const { return planes_->ingest.cluster(); }
 
 std::vector<std::string> Stitcher::members() const { return AddressesOf(planes_->ingest.state()); }

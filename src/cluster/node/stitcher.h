@@ -20,6 +20,7 @@ class Stitcher {
 
   bool ready() const;
   bool has_meta_store() const;  // It answers, and is this cluster's.
+  Disk& disk() const;           // The data folder, within --disk. Any thread may use it.
   ClusterId cluster() const;
   std::vector<std::string> members() const;  // Their addresses.
   std::string secret() const;                // Collectors key their ids with it.

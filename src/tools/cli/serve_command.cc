@@ -219,7 +219,7 @@ int RunStitcher(Flags flags) {
     return future.get();
   };
   fresh.SetFront(flags.front);
-  results::IncidentLog answerer(fresh, results, store,
+  results::IncidentLog answerer(fresh, results, store, node->disk(),
                                 [&] { return loop->Get([&] { return node->Now(); }); });
   Places places(answerer, store, WallClock);
   std::optional<QueryService> queries;

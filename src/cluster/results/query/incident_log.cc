@@ -8,6 +8,8 @@
 
 #include "analysis/detect/policy.h"
 #include "base/core/compress.h"
+#include "base/core/wire.h"
+#include "cluster/store/small_file.h"
 #include "query/answers/listed_incident.h"
 #include "query/answers/parameters.h"
 #include "query/answers/typed_range.h"
@@ -20,6 +22,7 @@ using Json = nlohmann::ordered_json;
 
 constexpr std::string_view kMarkKey = "stitch/incidents/mark";
 constexpr std::string_view kRecordPrefix = "stitch/incidents/record/";
+const char* const kFile = "incidents";
 constexpr size_t kMostWrites = 64;
 constexpr size_t kMostWritten = 512 << 10;
 constexpr size_t kMostRecordBytes = 16 << 20;
@@ -77,9 +80,37 @@ bool HasOnly(const Question& question, std::initializer_list<std::string_view> n
 
 }  // namespace
 
-IncidentLog::IncidentLog(Answerer& fresh, Results& results, Transact transact,
+IncidentLog::IncidentLog(Answerer& fresh, Results& results, Transact transact, Disk& disk,
                          std::function<Nanos()> now)
-    : fresh_(fresh), results_(results), transact_(std::move(transact)), now_(std::move(now)) {}
+    : fresh_(fresh),
+      results_(results),
+      transact_(std::move(transact)),
+      disk_(disk),
+      now_(std::move(now)) {
+  const Bytes saved = LoadSmallFile(disk, kFile);
+  if (saved.empty()) return;
+  WireReader in(saved.view());
+  Log log{in.Signed(), in.Signed()};
+  while (!in.done()) {
+    std::string& record = log.records[std::string(in.String())];
+    record = in.String();
+  }
+  saved_ = known_ = std::make_shared<Log>(std::move(log));
+}
+
+void IncidentLog::Save() {
+  const std::shared_ptr<const Log> log = Known();
+  if (log == saved_) return;
+  WireWriter out;
+  out.Signed(log->begun);
+  out.Signed(log->before);
+  for (const auto& [key, record] : log->records) {
+    out.String(key);
+    out.String(record);
+  }
+  SaveSmallFile(disk_, kFile, out.Take());
+  saved_ = log;
+}
 
 std::shared_ptr<const IncidentLog::Log> IncidentLog::Known() {
   const std::lock_guard lock(mutex_);
@@ -156,7 +187,7 @@ MetaStore::Outcome IncidentLog::Run(MetaStore::Transaction transaction) {
 }
 
 // If etcd has been rebuilt, it gets back what this stitcher knows.
-void IncidentLog::Learn() {
+bool IncidentLog::Learn() {
   const auto revision_in = [](const MetaStore::Outcome& outcome) {
     return outcome.entries.empty() ? 0 : outcome.entries[0].revision;
   };
@@ -167,17 +198,25 @@ void IncidentLog::Learn() {
          Run({.reads = {std::string(kMarkKey), std::string(kRecordPrefix)}}).entries) {
       if (entry.key != kMarkKey) {
         read.records[entry.key] = std::move(entry.value);
-      } else if (absl::SimpleAtoi(entry.value, &read.before)) {
-        revision = entry.revision;
+        continue;
       }
+      const std::pair<std::string, std::string> mark = absl::StrSplit(entry.value, ' ');
+      if (absl::SimpleAtoi(mark.first, &read.before) && absl::SimpleAtoi(mark.second, &read.begun))
+        revision = entry.revision;
     }
     std::tie(shared_, revision_) = std::pair(std::move(read), revision);
   }
   const std::shared_ptr<const Log> known = Known();
-  if (shared_.before < known->before) return void(Publish(*known));
+  const auto rank = [](const Log& log) {
+    return std::tuple(log.begun != 0, -log.begun, log.before);
+  };
+  if (rank(shared_) < rank(*known)) {
+    Publish(*known);
+    return false;
+  }
   const std::lock_guard lock(mutex_);
-  if (known->before != shared_.before || known->records != shared_.records)
-    known_ = std::make_shared<Log>(shared_);
+  if (*known != shared_) known_ = std::make_shared<Log>(shared_);
+  return true;
 }
 
 // The mark moves with the last of the writes. Returns false if another stitcher was first.
@@ -187,7 +226,8 @@ bool IncidentLog::Publish(Log next) {
     if (!next.records.contains(key)) writes.push_back({key});
   }
   for (const auto& [key, record] : next.records) {
-    if (!shared_.records.contains(key)) writes.push_back({key, record});
+    const auto old = shared_.records.find(key);
+    if (old == shared_.records.end() || old->second != record) writes.push_back({key, record});
   }
   int64_t revision = revision_;
   do {
@@ -197,8 +237,9 @@ bool IncidentLog::Publish(Log next) {
          writes.pop_back()) {
       bytes += some.writes.emplace_back(std::move(writes.back())).value.value_or("").size();
     }
+    const Log& marked = writes.empty() ? next : shared_;
     some.writes.push_back(
-        {std::string(kMarkKey), std::to_string(writes.empty() ? next.before : shared_.before)});
+        {std::string(kMarkKey), fmt::format("{} {}", marked.before, marked.begun)});
     const MetaStore::Outcome outcome = Run(std::move(some));
     if (!outcome.applied) return false;
     revision = outcome.revision;
@@ -221,7 +262,7 @@ std::optional<IncidentLog::Log> IncidentLog::With(WindowRange ends, const Extent
   const Page page = fresh_.Ask(list);
   if (page.note.find(kAskForAShorterRange) != std::string::npos && Length(ends) > kShortestStep)
     return std::nullopt;
-  Log next{ends.end, shared_.records};
+  Log next{shared_.begun != 0 ? shared_.begun : now_(), ends.end, shared_.records};
   for (const std::string& line : LinesOf(page.lines)) {
     const Json row = Json::parse(line);
     const Key key = Key::Of(row);
@@ -241,14 +282,19 @@ std::optional<IncidentLog::Log> IncidentLog::With(WindowRange ends, const Extent
 }
 
 bool IncidentLog::StoreSome() {
-  Learn();
+  const bool more = Learn() && Extend();
+  Save();
+  return more;
+}
+
+bool IncidentLog::Extend() {
   const Extent extent = results_.GetExtent();
   // What follows an incident shows that it has ended, and that it does not recur.
   const bool growing = extent.live || extent.draining;
   const Window due =
       std::min(extent.stored_before(), extent.windows.end) - (growing ? Policy::kLookBack : 0);
   const Window from = std::max(shared_.before, extent.windows.begin);
-  if (shared_.before < Known()->before || due - from < (growing ? kShortestStep : 1)) return false;
+  if (due - from < (growing ? kShortestStep : 1)) return false;
   for (Window step = std::min(due - from, kLongestStep);; step /= 2) {
     if (std::optional<Log> next = With({from, from + step}, extent))
       return Publish(std::move(*next)) && from + step < due;

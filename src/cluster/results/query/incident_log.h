@@ -14,7 +14,8 @@
 
 namespace stitch::results {
 
-// Every stitcher has a copy in memory, so no answer waits for etcd. Any thread may ask.
+// Every stitcher has a copy in memory and on its disk, so no answer waits for etcd or goes with it.
+// Any thread may ask.
 class IncidentLog : public Answerer {
  public:
   // Blocks. Nothing means an unknown outcome.
@@ -24,7 +25,8 @@ class IncidentLog : public Answerer {
   static constexpr size_t kMostBytes = 2 << 20;
 
   // `fresh` answers from `results`.
-  IncidentLog(Answerer& fresh, Results& results, Transact transact, std::function<Nanos()> now);
+  IncidentLog(Answerer& fresh, Results& results, Transact transact, Disk& disk,
+              std::function<Nanos()> now);
 
   Page Ask(const Question& question) override;
 
@@ -34,13 +36,20 @@ class IncidentLog : public Answerer {
 
  private:
   struct Log {
+    bool operator==(const Log&) const = default;
+
+    // When it was first stored. One that was begun anew gives way to an older one that turns up.
+    Nanos begun = 0;
     Window before = 0;                           // All that had ended by then are stored.
     std::map<std::string, std::string> records;  // By key, the oldest first.
   };
 
   std::shared_ptr<const Log> Known();
   MetaStore::Outcome Run(MetaStore::Transaction transaction);
-  void Learn();
+  // False if etcd lacked something, which other stitchers may have more of.
+  bool Learn();
+  bool Extend();
+  void Save();
   bool Publish(Log next);
   std::optional<Log> With(WindowRange ends, const Extent& extent);
   Page List(const Question& question, const Log& log);
@@ -49,9 +58,11 @@ class IncidentLog : public Answerer {
   Answerer& fresh_;
   Results& results_;
   Transact transact_;
+  Disk& disk_;
   std::function<Nanos()> now_;
   std::mutex mutex_;
   std::shared_ptr<const Log> known_ = std::make_shared<Log>();
+  std::shared_ptr<const Log> saved_ = known_;
   Log shared_;  // As etcd had it, when its mark had this revision.
   int64_t revision_ = 0;
 };

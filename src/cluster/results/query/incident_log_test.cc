@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/sim/world.h"
 #include "query/answers/fake_results_test.h"
 #include "query/answers/local_answerer.h"
 
@@ -46,10 +47,11 @@ struct ChangingResults : FakeResults {
 };
 
 struct Stitcher {
-  Stitcher(FakeResults& results, FakeEtcd& etcd)
-      : now([&] { return StartOf(results.extent.windows.end); }),
+  Stitcher(FakeResults& results, FakeEtcd& etcd, const Stitcher* before = nullptr)
+      : disk(before ? before->disk : sim::FakeDisk(world)),
+        now([&] { return StartOf(results.extent.windows.end); }),
         fresh(results, {}, 1, now),
-        log(fresh, results, std::ref(etcd), now) {}
+        log(fresh, results, std::ref(etcd), disk, now) {}
 
   Stitcher& CatchUp() {
     while (log.StoreSome()) {
@@ -66,6 +68,8 @@ struct Stitcher {
     return log.Ask({"why", {{"incident", row["incident"]}}}).lines;
   }
 
+  sim::World world{1};
+  sim::FakeDisk disk;
   std::function<Nanos()> now;
   LocalAnswerer fresh;
   IncidentLog log;
@@ -134,6 +138,31 @@ TEST_F(StoredIncidents, AreWrittenBackToAnEtcdThatWasRebuilt) {
   results_.blurred = true;
   one_.CatchUp();
   EXPECT_EQ(Stitcher(results_, etcd_).CatchUp().List(), rows);
+}
+
+TEST_F(StoredIncidents, ReadTheSameAtOnceAfterARestartAndOutliveEtcdWithIt) {
+  results_.Add(Calm(), 90, 400);
+  const std::vector<Json> rows = one_.CatchUp().List();
+  const std::string why = one_.Why(rows.at(0));
+  etcd_.keys.clear();
+  results_.blurred = true;
+  Stitcher restarted(results_, etcd_, &one_);
+  EXPECT_EQ(restarted.Why(rows[0]), why);
+  restarted.CatchUp();
+  EXPECT_EQ(Stitcher(results_, etcd_).CatchUp().Why(rows[0]), why);
+}
+
+TEST_F(StoredIncidents, ReplaceWhatAStitcherWithAnEmptyDiskHasWorkedOutForARebuiltEtcd) {
+  results_.Add(Calm(), 90, 400);
+  const Json row = one_.CatchUp().List().at(0);
+  const std::string why = one_.Why(row);
+  etcd_.keys.clear();
+  results_.Add(Calm(), 400, 500);
+  results_.blurred = true;
+  Stitcher empty(results_, etcd_);
+  ASSERT_NE(empty.CatchUp().Why(row), why);
+  EXPECT_EQ(one_.CatchUp().Why(row), why);
+  EXPECT_EQ(empty.CatchUp().Why(row), why);
 }
 
 TEST_F(StoredIncidents, AreNotStoredBeforeTheirWindowsAre) {
