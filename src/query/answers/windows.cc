@@ -50,6 +50,8 @@ void WriteExtent(JsonWriter& json, WindowRange range, const Extent& extent,
       .Field("newest_ns", StartOf(extent.windows.end))
       .Field("final_before_ns", StartOf(std::min(extent.final_before, extent.windows.end)))
       .Field("stored_before_ns", StartOf(std::min(extent.stored_before(), extent.windows.end)))
+      .Field("sampled_from_ns",
+             StartOf(extent.sampled.empty() ? extent.windows.end : extent.sampled[0].begin))
       .Field("live", extent.live)
       .Field("draining", extent.draining)
       .Values("sealed_without", SealedWithout(range, extent))

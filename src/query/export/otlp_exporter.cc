@@ -216,8 +216,8 @@ struct Stretch {
 
   WindowRange windows;
   Window stored_before = 0;
-  Window newest = 0;     // The end of all results.
-  bool growing = false;  // More results will come.
+  Window sampled_from = 0;  // Previews list only some of their requests from here on.
+  bool growing = false;     // More results will come.
   std::string note;
 };
 
@@ -228,7 +228,7 @@ Stretch StretchOf(Answerer& answerer, const Question& question) {
   const auto answer = nlohmann::json::parse(answerer.Ask(extent).lines);
   return {{WindowOf(answer["from_ns"]), WindowOf(answer["to_ns"])},
           WindowOf(answer["stored_before_ns"]),
-          WindowOf(answer["newest_ns"]),
+          WindowOf(answer.value("sampled_from_ns", answer["newest_ns"])),
           answer["live"] == true || answer.value("draining", false),
           answer["note"].is_null() ? "" : answer["note"]};
 }
@@ -280,7 +280,7 @@ void ExportOnce(Answerer& answerer, const Question& question, Exporter& exporter
                 const Pause& pause) {
   Stretch stretch = StretchOf(answerer, question);
   const auto end_of_ready = [&](const Stretch& known) {
-    return exporter.provisional() ? std::max(known.stored_before, known.newest)
+    return exporter.provisional() ? std::max(known.stored_before, known.sampled_from)
                                   : known.stored_before;
   };
   Window ready = end_of_ready(stretch);
@@ -412,6 +412,7 @@ void Follow(Answerer& answerer, const Question& question, Exporter& exporter,
   const Window owed_from = stopped ? stopped->next : first.Stored().end;
   int still_seconds = 0;
   Lookout lookout;
+  bool sampled = false;
   do {
     Window oldest = 0;
     try {
@@ -427,6 +428,8 @@ void Follow(Answerer& answerer, const Question& question, Exporter& exporter,
       }
       if (exporter.provisional()) {
         lookout.Look(answerer, question, exporter, {std::max(next, oldest), all.windows.end});
+        if (!std::exchange(sampled, all.sampled_from < all.windows.end) && sampled)
+          LogLine("previews have only a sample of requests: the rest follow when they are stored");
       } else if (still_seconds % kRepeatSeconds == kStillSeconds) {
         SayWhyNothingIsStored(answerer);
       }

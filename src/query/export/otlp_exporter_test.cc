@@ -31,8 +31,9 @@ struct Export : ::testing::Test, Answerer {
   Page Answer(const Question& question) {
     if (question.name == "extent") {
       return {fmt::format(R"({{"from_ns":{0},"to_ns":{1},"newest_ns":{1},"stored_before_ns":{2},)"
-                          R"("live":{4},"draining":{5},"note":{3}}})",
-                          kBegin, newest, stored_before, note, live, draining)};
+                          R"("sampled_from_ns":{6},"live":{4},"draining":{5},"note":{3}}})",
+                          kBegin, newest, stored_before, note, live, draining,
+                          std::min(sampled_from, newest))};
     }
     if (question.name == "status") {
       return {fmt::format(R"({{"now_ns":{},"results_lost":true,"nodes":[{{"live":{}}}],)"
@@ -56,6 +57,7 @@ struct Export : ::testing::Test, Answerer {
 
   Nanos newest = kEnd;
   Nanos stored_before = kEnd;
+  Nanos sampled_from = INT64_MAX;
   std::string note = "null";
   std::string windows;
   bool live = true;
@@ -173,6 +175,22 @@ TEST_F(Export, AProvisionalFollowerReadsAWindowWhenItIsNewChangedOrStored) {
 TEST_F(Export, AProvisionalRangeWaitsForNoSeal) {
   stored_before = kBegin;
   EXPECT_TRUE(ExportOtlp(*this, {"", {{"range", "1m"}}}, {}, {.provisional = true}, never).whole);
+  EXPECT_EQ(lists.at(0).parameters["range"], RangeText({WindowOf(kBegin), WindowOf(kEnd)}));
+}
+
+TEST_F(Export, AProvisionalRangeTakesNoSampleForAllOfItsRequests) {
+  const auto run = [&](const Pause& pause) {
+    lists.clear();
+    return ExportOtlp(*this, {"", {{"range", "1m"}}}, {}, {.provisional = true}, pause).whole;
+  };
+  stored_before = kBegin;
+  sampled_from = kEnd - 5 * kSecond;
+  EXPECT_FALSE(run(never));
+  EXPECT_EQ(lists.at(0).parameters["range"], RangeText({WindowOf(kBegin), WindowOf(sampled_from)}));
+  EXPECT_TRUE(run([&](Nanos) {
+    stored_before = sampled_from = kEnd;
+    return false;
+  }));
   EXPECT_EQ(lists.at(0).parameters["range"], RangeText({WindowOf(kBegin), WindowOf(kEnd)}));
 }
 
