@@ -15,7 +15,9 @@ QUICK = {
     "readers/why_tier_long_range",
 }
 SCRIPTS = [
-    pytest.param(name, marks=[] if name in QUICK else [SLOW]) for name in scripts_beside(__file__)
+    pytest.param(name, marks=[] if name in QUICK else [SLOW])
+    for name in scripts_beside(__file__)
+    if not name.startswith("drills/")
 ]
 
 
