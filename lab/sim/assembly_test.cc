@@ -1,4 +1,5 @@
 // Any stitcher may assemble, so a bad one costs a little time and no link.
+#include "cluster/results/supply/lots.h"
 #include "lab/sim/play_test.h"
 
 namespace stitch::trials {
@@ -57,6 +58,27 @@ TEST(Assembly, AJobThatIsLateIsGivenOutAgain) {
     });
   }
   EXPECT_LE(linkers, 1);
+}
+
+TEST(Assembly, AnOwnerThatIsGoneHoldsUpTheExactLaneOnlyUntilItIsMarkedDown) {
+  Play({.nodes = 4, .duration = 25 * kSecond}, [](Rig& rig, Checker& checker) {
+    checker.Watch(10 * kSecond);
+    const std::vector<size_t> order = InOrderOfId(rig);
+    sim::Machine& owner = rig.servers[order.back()].machine;
+    rig.world.on_call = [&](auto&, auto& to, std::string_view method, Message&) {
+      if (method == results::kSupply.name && to == owner.address() && owner.up())
+        rig.world.After(0, [&owner] { owner.CutPower(); });
+    };
+    ASSERT_TRUE(rig.world.RunUntil([&] { return !owner.up(); }, 3 * kSecond));
+    rig.world.on_call = nullptr;
+    const Nanos gone = rig.now();
+    const auto goes_on = [&] {
+      return rig.servers[order[0]].node().Status().final_before() > gone;
+    };
+    EXPECT_TRUE(rig.world.RunUntil(goes_on, 3 * kSecond));
+    owner.Restart();
+    checker.Conclude();
+  });
 }
 
 // Slicers take turns and wait in their checkpoints, jobs run alone, and no lot stays at hand.

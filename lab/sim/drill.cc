@@ -22,7 +22,8 @@ Rig::Options Drill::OptionsFor(Nanos duration) {
     machine.magnify = kUsualMagnification / 2.0;
   };
   NodeOptions node;
-  for (uint64_t* bytes : {&node.memory, &node.disk, &node.partition_bytes, &node.linker_bytes})
+  for (uint64_t* bytes : {&node.memory, &node.disk, &node.partition_bytes, &node.linker_bytes,
+                          &node.checkpoint_bytes})
     *bytes /= kUsualMagnification;
   node.whole_preview /= kUsualMagnification;
   return {.nodes = 6, .duration = duration, .node = node, .prepare = prepare, .hosts = 48};
@@ -87,8 +88,8 @@ void Drill::LogLoad() {
   for (const auto& host : status.hosts()) lags.push_back(age(host.progress()));
   if (lags.empty()) return;
   std::ranges::sort(lags);
-  Log("ages: answers {:4.1f}, stored {:4.1f}, hosts {:4.1f} {:4.1f} {:4.1f}; busy/streams:{}",
-      age(StartOf(answered_before_)), age(looks_.back().stored_before), lags.front(),
+  Log("ages: answers {:4.1f}, final {:4.1f}, hosts {:4.1f} {:4.1f} {:4.1f}; busy/streams:{}",
+      age(StartOf(answered_before_)), age(looks_.back().final_before), lags.front(),
       lags[lags.size() / 2], lags.back(), nodes);
 }
 
@@ -99,8 +100,8 @@ void Drill::Watch(Nanos duration) {
   bool watching = true;
   // Questions may take long, so the looks have a timer of their own.
   const auto look = [&](const auto& again) -> void {
-    looks_.push_back({rig_.now(), rig_.now() - StartOf(answered_before_),
-                      asked_->node().Status().stored_before()});
+    looks_.push_back(
+        {rig_.now(), rig_.now() - StartOf(answered_before_), (asked_->node().Status().*mark_)()});
     if (looks_.size() % kLooksInALine == 0) LogLoad();
     watching = rig_.now() < began + duration;
     if (watching) rig_.world.After(kLookPeriod, [&again] { again(again); });
@@ -120,9 +121,9 @@ Nanos Drill::AgeOfAnswers() const {
   return sorted[sorted.size() * 99 / 100].age;
 }
 
-Nanos Drill::UntilStoredAgain() const {
+Nanos Drill::UntilFinalAgain() const {
   const auto last = std::find_if(looks_.rbegin(), looks_.rend(), [](const Look& look) {
-    return look.at - look.stored_before >= kCurrent;
+    return look.at - look.final_before >= kCurrent;
   });
   if (last == looks_.rend()) return 0;
   return last == looks_.rbegin() ? sim::kForever : last->at - looks_.front().at;
@@ -131,14 +132,14 @@ Nanos Drill::UntilStoredAgain() const {
 Nanos Drill::LongestStand() const {
   Nanos longest = 0;
   for (Look moved = looks_.front(); const Look& look : looks_) {
-    if (look.stored_before > moved.stored_before) moved = look;
+    if (look.final_before > moved.final_before) moved = look;
     longest = std::max(longest, look.at - moved.at);
   }
   return longest;
 }
 
 double Drill::Goodput() const {
-  return load_ * static_cast<double>(looks_.back().stored_before - looks_.front().stored_before) /
+  return load_ * static_cast<double>(looks_.back().final_before - looks_.front().final_before) /
          static_cast<double>(looks_.back().at - looks_.front().at);
 }
 

@@ -18,16 +18,18 @@ class Drill {
 
   // Makes the streams so large that they would take so much.
   void SetLoad(double busy);
+  // From now on stored results count as final ones, which a dead host puts off for good.
+  void FollowStored() { mark_ = &pb::ClusterStatus::stored_before; }
   // Runs the world, and keeps asking one stitcher. The figures below are of the last such call.
   void Watch(Nanos duration);
 
   // Of the newest window that has most of its requests, at p99.
   Nanos AgeOfAnswers() const;
-  // From the start until stored results were under 5 s old, and stayed so. sim::kForever if never.
-  Nanos UntilStoredAgain() const;
+  // From the start until final results were under 5 s old, and stayed so. sim::kForever if never.
+  Nanos UntilFinalAgain() const;
   // The longest that the seal did not move.
   Nanos LongestStand() const;
-  // What was stored, as a part of what all the cores could do.
+  // What became final, as a part of what all the cores could do.
   double Goodput() const;
   double Busy() const { return busy_; }
 
@@ -38,7 +40,7 @@ class Drill {
   struct Look {
     Nanos at = 0;
     Nanos age = 0;
-    Nanos stored_before = 0;
+    Nanos final_before = 0;
   };
 
   void Ask();
@@ -48,6 +50,7 @@ class Drill {
   Rig& rig_;
   const Rig::Server* asked_ = nullptr;
   sim::Machine* victim_ = nullptr;
+  int64_t (pb::ClusterStatus::*mark_)() const = &pb::ClusterStatus::final_before;
   double full_at_ = 0;  // The magnification at which the cores are full.
   double load_ = 0;
   double busy_ = 0;

@@ -10,7 +10,7 @@ namespace {
 
 constexpr Nanos kDuration = 190 * kSecond;
 constexpr Nanos kFresh = 3 * kSecond;
-constexpr Nanos kStoredAgain = 60 * kSecond;
+constexpr Nanos kFinalAgain = 60 * kSecond;
 
 class Drills : public ::testing::Test {
   void SetUp() override {
@@ -21,7 +21,7 @@ class Drills : public ::testing::Test {
 void RunDrill(double busy, const std::function<void(Rig&, Drill&)>& faults) {
   Play(Drill::OptionsFor(kDuration), [&](Rig& rig, Checker&) {
     Drill drill(rig, busy);
-    ASSERT_NEAR(drill.Busy(), busy, 0.05);
+    ASSERT_NEAR(drill.Busy(), busy, 0.03);
     ASSERT_LT(drill.AgeOfAnswers(), kFresh);
     faults(rig, drill);
     if (std::getenv("STITCH_LOG")) fmt::print("{}", rig.log());
@@ -33,15 +33,15 @@ void Watch(Drill& drill, Nanos duration) {
   const auto seconds = [](Nanos time) {
     return time == sim::kForever ? "never" : fmt::format("{:.1f} s", 1e-9 * time);
   };
-  fmt::print("answers {}, stored again {}, the seal stood {}, goodput {:.0f}%\n",
-             seconds(drill.AgeOfAnswers()), seconds(drill.UntilStoredAgain()),
+  fmt::print("answers {}, final again {}, the seal stood {}, goodput {:.0f}%\n",
+             seconds(drill.AgeOfAnswers()), seconds(drill.UntilFinalAgain()),
              seconds(drill.LongestStand()), 100 * drill.Goodput());
 }
 
-void ExpectFreshAndStoredAgain(Drill& drill, Nanos duration) {
+void ExpectFreshAndFinalAgain(Drill& drill, Nanos duration) {
   Watch(drill, duration);
   EXPECT_LT(drill.AgeOfAnswers(), kFresh);
-  EXPECT_LE(drill.UntilStoredAgain(), kStoredAgain);
+  EXPECT_LE(drill.UntilFinalAgain(), kFinalAgain);
 }
 
 int ShortOfCpu(Rig& rig) {
@@ -50,39 +50,46 @@ int ShortOfCpu(Rig& rig) {
 }
 
 TEST_F(Drills, AnswersStayFreshWhenAStitcherDiesAndReturns) {
-  KnownBug("the join falls behind after a death", [] {
-    RunDrill(0.7, [](Rig& rig, Drill& drill) {
-      drill.victim().Kill();
-      ExpectFreshAndStoredAgain(drill, 70 * kSecond);
-      drill.victim().Restart();
-      ExpectFreshAndStoredAgain(drill, 70 * kSecond);
-      EXPECT_EQ(ShortOfCpu(rig), 0);
-    });
+  Nanos final_again = 0;
+  RunDrill(0.7, [&](Rig& rig, Drill& drill) {
+    drill.victim().Kill();
+    Watch(drill, 70 * kSecond);
+    EXPECT_LT(drill.AgeOfAnswers(), kFresh);
+    final_again = drill.UntilFinalAgain();
+    drill.victim().Restart();
+    ExpectFreshAndFinalAgain(drill, 70 * kSecond);
+    EXPECT_EQ(ShortOfCpu(rig), 0);
   });
+  KnownBug("five stitchers have little time for two lanes",
+           [&] { EXPECT_LE(final_again, kFinalAgain); });
 }
 
 TEST_F(Drills, AnswersStayFreshWhenAStitcherRunsAtHalfSpeed) {
   RunDrill(0.7, [](Rig&, Drill& drill) {
     drill.victim().quota = 0.5;
-    ExpectFreshAndStoredAgain(drill, 90 * kSecond);
+    ExpectFreshAndFinalAgain(drill, 90 * kSecond);
   });
 }
 
 TEST_F(Drills, AnswersStayFreshWhenASixthOfTheHostsReturn) {
-  KnownBug("the exact lane does not gain on the clock", [] {
-    RunDrill(0.7, [](Rig& rig, Drill& drill) {
-      for (size_t host = 0; host < rig.hosts.size(); host += 6) rig.hosts[host].lag = sim::kForever;
-      Watch(drill, 45 * kSecond);
-      EXPECT_LT(drill.AgeOfAnswers(), kFresh);
-      for (Rig::Host& host : rig.hosts) host.lag = 0;
-      ExpectFreshAndStoredAgain(drill, 100 * kSecond);
-    });
+  Nanos final_again = 0;
+  RunDrill(0.7, [&](Rig& rig, Drill& drill) {
+    for (size_t host = 0; host < rig.hosts.size(); host += 6) rig.hosts[host].lag = sim::kForever;
+    Watch(drill, 45 * kSecond);
+    EXPECT_LT(drill.AgeOfAnswers(), kFresh);
+    for (Rig::Host& host : rig.hosts) host.lag = 0;
+    Watch(drill, 100 * kSecond);
+    EXPECT_LT(drill.AgeOfAnswers(), kFresh);
+    final_again = drill.UntilFinalAgain();
   });
+  EXPECT_NE(final_again, sim::kForever);
+  KnownBug("the spare CPU is too little for 60 s", [&] { EXPECT_LE(final_again, kFinalAgain); });
 }
 
 // The wait for a silent host is 90 s.
 TEST_F(Drills, AnswersStayFreshAndResultsAreStoredAgainWhenHostsVanish) {
   RunDrill(0.7, [](Rig& rig, Drill& drill) {
+    drill.FollowStored();
     for (const size_t host : {5, 20, 40}) rig.hosts[host].lag = sim::kForever;
     Watch(drill, 90 * kSecond);
     EXPECT_LT(drill.AgeOfAnswers(), kFresh);
@@ -104,21 +111,19 @@ TEST_F(Drills, AnswersStayFreshWhileTwentyUsersAsk) {
     for (Rig::Server& server : rig.servers) {
       for (int job = 0; job < 2; ++job) KeepAsking(server.machine);
     }
-    ExpectFreshAndStoredAgain(drill, 60 * kSecond);
+    ExpectFreshAndFinalAgain(drill, 60 * kSecond);
   });
 }
 
 TEST_F(Drills, AtThreeTimesCapacityMostWorkIsStoredAndTheSealKeepsMoving) {
-  KnownBug("too little of what is sliced is stored", [] {
-    RunDrill(0.5, [](Rig& rig, Drill& drill) {
-      drill.SetLoad(3);
-      sim::Machine& victim = drill.victim();
-      rig.world.After(40 * kSecond, [&] { victim.Kill(); });
-      rig.world.After(50 * kSecond, [&] { victim.Restart(); });
-      Watch(drill, 120 * kSecond);
-      EXPECT_GE(drill.Goodput(), 0.8);
-      EXPECT_LE(drill.LongestStand(), 10 * kSecond);
-    });
+  RunDrill(0.5, [](Rig& rig, Drill& drill) {
+    drill.SetLoad(3);
+    sim::Machine& victim = drill.victim();
+    rig.world.After(40 * kSecond, [&] { victim.Kill(); });
+    rig.world.After(50 * kSecond, [&] { victim.Restart(); });
+    Watch(drill, 120 * kSecond);
+    EXPECT_GE(drill.Goodput(), 0.8);
+    EXPECT_LE(drill.LongestStand(), 10 * kSecond);
   });
 }
 

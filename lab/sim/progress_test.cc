@@ -1,6 +1,8 @@
 // A window that every host has passed becomes final, whatever the other hosts may send.
 #include <gmock/gmock.h>
 
+#include <ranges>
+
 #include "cluster/results/link/link_service.h"
 #include "cluster/results/supply/lots.h"
 #include "lab/sim/play_test.h"
@@ -44,18 +46,24 @@ TEST(Progress, AllThatAStillHostHasPassedBecomesFinal) {
 }
 
 TEST(Progress, HostsThatAFullDiskHoldsBackAreNotWaitedFor) {
-  for (size_t full = 0; full < 3; ++full) {
+  for (size_t round = 0; round < 6; ++round) {
     Rig::Options options{.duration = 60 * kSecond};
-    options.node.shortest_wait = kNoLimit;
-    Play(options, [full](Rig& rig, Checker& checker) {
+    if (round >= 3) options.node.shortest_wait = kNoLimit;
+    Play(options, [round, full = round % 3](Rig& rig, Checker& checker) {
+      // By default a full disk ends the wait for the silent host, and for no other.
+      checker.retirement = round < 3;
       checker.Watch(10 * kSecond);
       sim::FakeDisk& disk = rig.servers[full].machine.disk();
       disk.faults.capacity = disk.UsedBytes() + (200 << 20);
       rig.hosts[0].lag = rig.now();
       rig.world.RunFor(20 * kSecond);
+      for (const Rig::Host& host : rig.hosts | std::views::drop(1))
+        EXPECT_LE(rig.chronicle.PassedBefore(host.batches[0].header.stream, false),
+                  WindowOf(rig.workload.start + kSecond))
+            << round;
       rig.hosts[0].lag = 0;
       rig.world.RunFor(20 * kSecond);
-      EXPECT_LT(rig.now() - FinalBefore(rig), 4 * kSecond) << full;
+      EXPECT_LT(rig.now() - FinalBefore(rig), 4 * kSecond) << round;
       checker.Conclude();
     });
   }
@@ -134,6 +142,21 @@ TEST(Progress, WindowsThatFillMemoryDoNotPassForAFullDisk) {
          EXPECT_FALSE(status.nodes(0).disk_full());
          EXPECT_TRUE(std::ranges::any_of(status.hosts(), &pb::ClusterStatus::Host::slowed));
          EXPECT_GT(CountLines(rig, "--memory has no room"), 0);
+       });
+}
+
+TEST(Progress, NorDoTheyWhenTheyEndTheWaitForAHost) {
+  Play({.seed = 8, .nodes = 1, .duration = 130 * kSecond, .node = {.memory = 256 << 10}},
+       [](Rig& rig, Checker&) {
+         rig.world.RunFor(15 * kSecond);
+         rig.hosts[1].lag = rig.now();
+         for (int second = 0; second < 80; ++second) {
+           rig.world.RunFor(kSecond);
+           ASSERT_FALSE(rig.servers[0].node().Status().nodes(0).disk_full());
+         }
+         const pb::ClusterStatus status = rig.servers[0].node().Status();
+         EXPECT_LT(rig.now() - status.stored_before(), 3 * kSecond);
+         EXPECT_GT(rig.now() - status.final_before(), 80 * kSecond);
        });
 }
 

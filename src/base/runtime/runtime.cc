@@ -4,7 +4,9 @@ namespace stitch {
 
 void Loop::Usage::Add(const Demand& demand, Nanos cpu, Nanos waited) {
   const bool slices = demand.kind == Demand::kSlice;
-  (demand.rank == Rank::kQuestion ? questions : slices ? slicing : joining) += cpu;
+  if (demand.rank == Rank::kQuestion) questions += cpu;
+  if (demand.kind == Demand::kLink) joining += cpu;
+  if (slices) slicing += cpu;
   if (slices) sliced_bytes += demand.bytes;
   if (demand.rank == Rank::kFresh) {
     ++fresh_jobs;

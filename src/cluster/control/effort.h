@@ -1,6 +1,7 @@
 // How hard each node works for the streams that it has, so that slow nodes can be given fewer.
 #pragma once
 
+#include <cmath>
 #include <map>
 #include <span>
 
@@ -24,11 +25,25 @@ bool MostAreStarved(std::span<const pb::Effort* const> efforts, bool were);
 // Smooths one node's CPU use and its work alike, so that their ratio holds while streams move.
 class EffortMeter {
  public:
-  void Observe(Nanos steady, const Loop::Usage& usage);
+  // `members` are those that are up. A heap that `overflows` makes jobs wait for the disk.
+  void Observe(Nanos steady, const Loop::Usage& usage, bool overflows = false,
+               std::span<const pb::Effort* const> members = {});
   const pb::Effort& effort() const { return effort_; }
 
  private:
+  void Judge(double elapsed, bool overflows, std::span<const pb::Effort* const> members);
+
   pb::Effort effort_;
+  double cores_ = 0;  // Of which the averages are shares.
+  // It has been seen to get no more, whatever the kernel tells. Only more work shows otherwise.
+  double ceiling_ = INFINITY;
+  double got_ = 0;         // The most since its jobs began to wait.
+  double starved_at_ = 0;  // So many cores.
+  // For how long its cores have been far from those, and it has lacked CPU, starved, or neither.
+  double changed_for_ = 0;
+  double short_for_ = 0;
+  double starved_for_ = 0;
+  double easy_for_ = 0;
   Nanos observed_at_ = 0;
   Loop::Usage usage_;
   double recent_jobs_ = 0;

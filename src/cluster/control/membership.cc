@@ -253,7 +253,7 @@ bool Membership::Register(bool on_copy, pb::ControlState& state) {
   member.set_incarnation(incarnation_);
   if (!again) NoteStart(member, on_copy && was_member, control_.latest_seal(), peers_.Now(), state);
   member.set_live(true);
-  member.clear_relief();
+  member.clear_starved();
   member.set_zone(options_.zone);
   member.set_version(STITCH_VERSION);
   state.set_epoch(state.epoch() + 1);
@@ -297,7 +297,7 @@ void Membership::FollowState() {
     if (was && was->live() != member.live()) {
       Log("node {} is {}", member.address(), member.live() ? "back" : "down");
     }
-    if (was && was->relief() < member.relief())
+    if (was && !was->starved() && member.starved())
       Log("node {} is short of CPU, and hands over a part of its work", member.address());
   }
   *known_.mutable_members() = members;

@@ -63,6 +63,8 @@ struct NodeOptions {
   uint64_t partition_bytes = 4 << 20;
   // And a linker for so many, in its window and in its residue.
   uint64_t linker_bytes = 16 << 20;
+  // A stream is checkpointed early only once it has sent so much.
+  uint64_t checkpoint_bytes = 1 << 20;
   // A preview samples only where a linker has more requests in a window.
   uint64_t whole_preview = 500;
   // Tests change these two, to stand for another release.

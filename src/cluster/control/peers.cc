@@ -162,7 +162,6 @@ void Peers::Tick() {
         control_.options().wait_for_hosts);
   }
   ChooseWatchers();
-  meter_.Observe(loop_.Steady(), loop_.CpuUsage());
   CompareEfforts();
   const bool slow_round = ++ticks_ % (kSlowInterval / kBeatInterval) == 0;
   pb::Beat beat = OwnBeat(true);
@@ -248,7 +247,7 @@ bool Peers::FullFor(NodeId node, Nanos time) const {
 }
 
 bool Peers::HasBacklog(const pb::Tenure& tenure) const {
-  constexpr Nanos kFarBehind = 10 * kSecond;
+  constexpr Nanos kFarBehind = 3 * kSecond;
   const pb::Report& report = reports_.Of(tenure.id());
   return !tenure.replayed() && report.silence() < kSuspicion && report.complete_before() > 0 &&
          report.complete_before() < WindowOf(Now() - kFarBehind);
@@ -256,9 +255,12 @@ bool Peers::HasBacklog(const pb::Tenure& tenure) const {
 
 void Peers::CompareEfforts() {
   std::vector<const pb::Effort*> efforts;
+  std::vector<const pb::Effort*> recent;
   for (const auto& [id, peer] : peers_) {
     if (IsUp(id)) efforts.push_back(&peer.beat.effort());
+    if (IsUp(id) && peer.close) recent.push_back(&peer.beat.effort());
   }
+  meter_.Observe(loop_.Steady(), loop_.CpuUsage(), control_.options().overflow_bytes() > 0, recent);
   starved_ = MostAreStarved(efforts, starved_);
   for (auto& [id, peer] : peers_) peer.among_starved = starved_ && IsUp(id);
 }
@@ -420,7 +422,8 @@ bool Peers::Receive(pb::Beat beat, bool prompt) {
   }
   if (beat.number() <= peer.beat.number()) return true;
   control_.NoteRevision(beat.meta_revision());
-  if (!beat.prepared().empty()) reports_.NoteProposal();
+  if (!beat.prepared().empty() || beat.effort().starved() != peer.beat.effort().starved())
+    reports_.NoteProposal();
   for (const pb::Report& report : beat.relayed()) reports_.Note(report);
   if (beat.has_overview()) {
     const auto& disks = beat.overview().disks();
@@ -464,6 +467,11 @@ Nanos Peers::SilenceOf(NodeId node) const {
 }
 
 bool Peers::Hears(NodeId node) const { return SilenceOf(node) < kSuspicion; }
+
+bool Peers::Falters(NodeId node) const {
+  const auto at = peers_.find(node);
+  return SilenceOf(node) >= kMissedBeats || (at->second.hung_up && *at->second.hung_up);
+}
 
 bool Peers::HasJustHeard(NodeId node) const {
   if (node == control_.self()) return true;

@@ -44,6 +44,8 @@ class Peers {
   bool Hears(NodeId node) const;
   // The same, with no allowance for a member whose heap has overflowed.
   bool HasJustHeard(NodeId node) const;
+  // As in ClusterView.
+  bool Falters(NodeId node) const;
   bool HasAnsweredSince(NodeId node, Nanos steady) const;
   // Marked live, and heard. The mark alone may be stale: it takes a planner and the meta store.
   bool IsUp(NodeId node) const;

@@ -1,7 +1,6 @@
 #include "cluster/control/placement.h"
 
 #include "cluster/control/effort.h"
-#include "cluster/control/stragglers.h"
 #include "cluster/control/zones.h"
 
 namespace stitch {
@@ -10,9 +9,14 @@ namespace {
 // A move costs a checkpoint and a copy, so a little imbalance is left alone.
 constexpr double kImbalance = 0.2;
 constexpr double kImbalanceWhenBusy = 0.1;
+// While the seal of a busy cluster lags, only a node with this part of the load is given copies.
+constexpr double kMuchIdler = 0.7;
+// Of what a node does beside its streams, this part stays when the join does without it.
+constexpr double kBesideTheJoin = 1.0 / 3;
 constexpr int kMovesAtOnce = 4;
 // Preparing competes with a node's own streams, so it takes no further one once it has this load.
 constexpr int64_t kMostTaken = 512 << 10;
+constexpr int64_t kTakenOneInIfBusy = 6;  // Or that part of the usual node's load.
 // A light stream costs its stitchers more in messages than in bytes. An owner's light streams go to
 // a few followers, so that they share those. Others are spread, for the sake of a takeover.
 constexpr size_t kNeighbours = 3;
@@ -45,7 +49,7 @@ Placement::Placement(pb::ControlState& state, const std::set<NodeId>& failing, L
         const auto known = slowness.find(member.id());
         nodes_[member.id()].slowness = known == slowness.end() ? 1 : known->second;
         nodes_[member.id()].zone = member.zone();
-        nodes_[member.id()].handicap = HandicapOf(member);
+        nodes_[member.id()].starved = member.starved();
       }
     }
   }
@@ -69,12 +73,14 @@ Placement::Placement(pb::ControlState& state, const std::set<NodeId>& failing, L
     }
   }
   for (const auto& [node, load] : nodes_) {
+    usual_owned_ += load.owned / std::ssize(nodes_);
     shared_load_ += load.owned * kSharedWork / (1 - kSharedWork) / std::ssize(nodes_);
   }
 }
 
 double Placement::Burden(const Load& load, int64_t Load::* role) const {
-  return load.handicap * (load.*role + (load.slowness - 1) * (load.*role + shared_load_));
+  const double beside = load.starved ? shared_load_ * kBesideTheJoin : shared_load_;
+  return load.slowness * (load.*role + beside) - shared_load_;
 }
 
 int64_t Placement::Weight(const pb::Tenure& tenure) const {
@@ -117,7 +123,7 @@ void Placement::Plan(pb::Tenure& tenure, NodeId owner, NodeId follower) {
 NodeId Placement::Idlest(int64_t Load::* role) const {
   const auto with_one_more = [&](const auto& node) {
     return std::pair(spared_.contains(node.first),
-                     Burden(node.second, role) + node.second.handicap * usual_load_);
+                     Burden(node.second, role) + node.second.slowness * usual_load_);
   };
   return std::ranges::min_element(nodes_, {}, with_one_more)->first;
 }
@@ -131,9 +137,13 @@ std::vector<NodeId> Placement::NeighboursOf(NodeId owner) const {
   auto at = nodes_.find(owner);
   for (size_t left = nodes_.size(); left > 0 && found.size() < kNeighbours; --left) {
     if (++at == nodes_.end()) at = nodes_.begin();
-    if (MayPair(owner, at->first) && at->second.handicap == 1) found.push_back(at->first);
+    if (MayPair(owner, at->first) && !at->second.starved) found.push_back(at->first);
   }
   return found;
+}
+
+bool Placement::HasTakenEnough(const Load& load) const {
+  return load.taken >= kMostTaken || (busy_ && load.taken > usual_owned_ / kTakenOneInIfBusy);
 }
 
 bool Placement::IsLight(const pb::Tenure& tenure) const {
@@ -240,7 +250,7 @@ bool Placement::Regroup(const Filter& may_move) {
       if (load_of_pair(owner, tenure.follower()) < 2 * load) continue;
       choices.clear();
       for (const auto& [node, other] : nodes_) {
-        if (MayPair(owner, node) && other.handicap == 1 && other.taken < kMostTaken &&
+        if (MayPair(owner, node) && !other.starved && !HasTakenEnough(other) &&
             load_of_pair(owner, node) + 2 * load < load_of_pair(owner, tenure.follower())) {
           choices.push_back(node);
         }
@@ -262,7 +272,7 @@ bool Placement::Balance(const Filter& may_move) {
   if (Separate()) return true;
   // A starved node falls further behind with every round, so it sheds a step's streams at once.
   const auto on_starved = std::ranges::count_if(state_.roster(), [&](const pb::Tenure& tenure) {
-    return nodes_.contains(tenure.owner()) && nodes_[tenure.owner()].handicap > 1;
+    return nodes_.contains(tenure.owner()) && nodes_[tenure.owner()].starved;
   });
   int moves = 0;
   while (moves < std::max<int>(kMovesAtOnce, on_starved / 3) &&
@@ -280,7 +290,7 @@ bool Placement::SpreadSilent(const Filter& silent) {
     if (Weight(tenure) == 0 || IsLight(tenure) || !silent(tenure.id())) continue;
     owed[IsMoving(tenure) ? tenure.next_owner() : tenure.owner()] += Weight(tenure);
     const auto to = nodes_.find(tenure.follower());
-    if (to != nodes_.end() && to->second.handicap == 1 && !spared_.contains(to->first) &&
+    if (to != nodes_.end() && !to->second.starved && !spared_.contains(to->first) &&
         nodes_.contains(tenure.owner()) && tenure.whole_epoch() == tenure.epoch() &&
         !IsMoving(tenure)) {
       movable.push_back(&tenure);
@@ -291,7 +301,7 @@ bool Placement::SpreadSilent(const Filter& silent) {
     const NodeId from = tenure->owner();
     const NodeId to = tenure->follower();
     const int64_t weight = Weight(*tenure);
-    if (5 * weight > 4 * (owed[from] - owed[to]) || nodes_[to].taken >= kMostTaken) continue;
+    if (5 * weight > 4 * (owed[from] - owed[to]) || HasTakenEnough(nodes_[to])) continue;
     owed[from] -= weight;
     owed[to] += weight;
     nodes_[to].taken += weight;
@@ -309,7 +319,8 @@ bool Placement::MoveOne(int64_t Load::* role, const Filter& may_move, bool to_fo
   std::ranges::sort(by_burden);
   const auto [most, from] = by_burden.back();
   // Any other would have to hand the copy on afterwards, which makes two moves of one.
-  if (to_follower && nodes_[from].handicap == 1) return false;
+  if (busy_ && behind_ && !to_follower && by_burden[0].first > most * kMuchIdler) return false;
+  if (to_follower && !nodes_[from].starved && !busy_) return false;
   std::vector<pb::Tenure*> movable;
   for (pb::Tenure& tenure : *state_.mutable_roster()) {
     if ((owning ? tenure.owner() : tenure.follower()) == from && nodes_.contains(tenure.owner()) &&
@@ -323,10 +334,9 @@ bool Placement::MoveOne(int64_t Load::* role, const Filter& may_move, bool to_fo
     const double gap = most - burden;
     if (gap <= (busy_ ? kImbalanceWhenBusy : kImbalance) * most) break;
     // Each move is a change of the state that all nodes read, which light loads do not repay.
-    if (groups_ && idle_ && nodes_[from].handicap == 1 && gap < kHeavyLoad && 3 * burden > most)
-      break;
-    if (spared_.contains(to) || (!to_follower && nodes_[to].taken >= kMostTaken)) continue;
-    const double slowness = nodes_[to].handicap * (nodes_[from].slowness + nodes_[to].slowness) / 2;
+    if (groups_ && idle_ && !nodes_[from].starved && gap < kHeavyLoad && 3 * burden > most) break;
+    if (spared_.contains(to) || (!to_follower && HasTakenEnough(nodes_[to]))) continue;
+    const double slowness = (nodes_[from].slowness + nodes_[to].slowness) / 2;
     pb::Tenure* best = nullptr;
     for (pb::Tenure* tenure : movable) {
       if (!owning && !MayPair(tenure->owner(), to)) continue;

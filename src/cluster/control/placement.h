@@ -39,6 +39,8 @@ class Placement {
   bool Complete(const std::function<bool(const pb::Tenure&)>& due);
   // Nodes have little CPU to spare, so Balance leaves less imbalance alone.
   void set_busy(bool busy) { busy_ = busy; }
+  // The seal lags, so a new copy has to take all that waits for it too.
+  void set_behind(bool behind) { behind_ = behind; }
   // Most have plenty, so it leaves much more.
   void set_idle(bool idle) { idle_ = idle; }
   bool idle() const { return idle_; }
@@ -58,7 +60,7 @@ class Placement {
     int64_t followed = 0;
     int64_t taken = 0;  // In this round, or by moves that are still planned.
     double slowness = 1;
-    double handicap = 1;
+    bool starved = false;
     std::string zone;
   };
 
@@ -76,6 +78,7 @@ class Placement {
   bool MayPair(NodeId one, NodeId other) const;
   // The next few nodes by id that may follow it, which take its light streams.
   std::vector<NodeId> NeighboursOf(NodeId owner) const;
+  bool HasTakenEnough(const Load& load) const;
   bool IsLight(const pb::Tenure& tenure) const;
   bool Separate();
   // Moves light streams' copies to those, and spreads again the ones that have grown heavy there.
@@ -89,10 +92,12 @@ class Placement {
   bool spans_zones_ = false;
   bool groups_ = false;  // There are enough nodes for that to matter, and some load is known.
   bool busy_ = false;
+  bool behind_ = false;
   bool idle_ = false;
   std::set<NodeId> spared_;
   std::set<NodeId> leaving_;  // They drain, and can serve until others are prepared.
   int64_t usual_load_ = 1;
+  int64_t usual_owned_ = 0;  // By a node.
   // The load that costs as much as what each node does beside its streams.
   double shared_load_ = 0;
   std::map<NodeId, Load> nodes_;  // Those that can serve.

@@ -150,7 +150,8 @@ TEST_F(PlacementTest, BusyNodesOfUnequalSpeedEndUpAboutAsBusyAndThenAtRest) {
 TEST_F(PlacementTest, ANodeThatReturnsTakesHeavyStreamsOneAtATime) {
   load_of_ = [](TenureId) { return 600 << 10; };
   Make(14, 600);
-  state_.mutable_members(0)->set_relief(4);
+  state_.mutable_members(0)->set_starved(true);
+  slowness_ = {{1, 2}};
   AddNode();
   const auto on_it = [](const pb::Tenure& tenure) { return Serves(tenure, 15); };
   EXPECT_TRUE(Place().Balance());
@@ -163,7 +164,8 @@ TEST_F(PlacementTest, ANodeThatReturnsTakesHeavyStreamsOneAtATime) {
 TEST_F(PlacementTest, AStarvedNodeShedsToTheFollowersOfItsStreams) {
   load_of_ = [](TenureId) { return 600 << 10; };
   Make(15, 600);
-  state_.mutable_members(0)->set_relief(4);
+  state_.mutable_members(0)->set_starved(true);
+  slowness_ = {{1, 2}};
   const pb::ControlState before = state_;
   Placement placement = Place();
   placement.set_busy(true);

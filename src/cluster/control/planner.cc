@@ -7,6 +7,7 @@
 #include "cluster/control/living.h"
 #include "cluster/control/restores.h"
 #include "cluster/control/salvage.h"
+#include "cluster/control/stragglers.h"
 
 namespace stitch {
 namespace {
@@ -23,6 +24,9 @@ constexpr Nanos kCutOff = 8 * kSecond;
 // A move is then made all the same, since its owner may be too slow to bring the next ones level.
 constexpr Nanos kLongestPreparation = 10 * kSecond;
 constexpr Nanos kSqueezed = 20 * kSecond;
+// For so long after a node went down, its heirs have better things to do than moves.
+constexpr Nanos kTakeover = 5 * kSecond;
+constexpr Nanos kSealLags = 4 * kSecond;
 constexpr double kClearlySlow = 1.05;
 constexpr Nanos kFormerFor = 24 * 3600 * kSecond;
 
@@ -47,9 +51,7 @@ bool ForgetFormer(pb::ControlState& state, Nanos now) {
 std::map<NodeId, pb::Effort> EffortsOf(const pb::ControlState& state, const Peers& peers) {
   std::map<NodeId, pb::Effort> efforts;
   for (const pb::Member& member : state.members()) {
-    // One that gets little CPU would pass for fast.
-    if (member.live() && member.relief() == 0)
-      efforts[member.id()] = peers.BeatOf(member.id()).effort();
+    if (member.live()) efforts[member.id()] = peers.BeatOf(member.id()).effort();
   }
   return efforts;
 }
@@ -94,10 +96,7 @@ Planner::Planner(Loop& loop, Control& control, Peers& peers)
 void Planner::Tick() {
   const bool watching = peers_.IsWatcher(control_.self());
   loop_.OnNext(watching ? kTickInterval : kRestingTickInterval, [this] { Tick(); });
-  if (watching) {
-    stragglers_.Observe(control_.state(), std::bind_front(&Peers::BeatOf, &peers_), loop_.Steady());
-    silences_.Observe();
-  }
+  if (watching) silences_.Observe();
   if (planning_ || !Chosen()) return;
   const bool round = loop_.Steady() >= next_round_;
   std::set<NodeId> living = Living(control_, peers_);
@@ -146,7 +145,7 @@ bool Planner::Plan(Control::Edit& edit, bool round) {
   pb::ControlState& state = edit.state;
   bool changed = MarkLiving(state);
   changed |= RemoveDrained(state);
-  const bool relieved = stragglers_.Relieve(state);
+  const bool relieved = MarkStarved(state, std::bind_front(&Peers::BeatOf, &peers_));
   changed |= relieved;
   changed |= AcceptProposals(state);
   changed |= Salvage(control_, peers_, state);
@@ -183,6 +182,7 @@ bool Planner::CompleteMoves(Placement& placement) {
 bool Planner::Balance(Placement& placement) const {
   const Nanos now = loop_.Steady();
   for (const auto& [node, falls] : falls_) {
+    if (!placement.idle() && falls.latest && now - *falls.latest < kTakeover) return false;
     const bool starting = !placement.idle() && HasJustStarted(peers_.BeatOf(node).effort());
     if (starting || now < falls.shaky_until) placement.Spare(node);
   }
@@ -193,6 +193,7 @@ bool Planner::Balance(Placement& placement) const {
   if (AreFew(backlogged.size(), control_.state().members_size())) {
     for (const NodeId node : backlogged) placement.Spare(node);
   }
+  placement.set_behind(peers_.Now() - StartOf(control_.seal().sealed_before()) > kSealLags);
   const auto silence = [&](TenureId id) { return peers_.reports().Of(id).silence(); };
   if (!placement.idle() &&
       placement.SpreadSilent([&](TenureId id) { return silence(id) >= kCutOff; }))

@@ -11,7 +11,6 @@
 #include "cluster/control/peers.h"
 #include "cluster/control/placement.h"
 #include "cluster/control/silences.h"
-#include "cluster/control/stragglers.h"
 
 namespace stitch {
 
@@ -50,7 +49,6 @@ class Planner {
   };
   std::map<NodeId, Falls> falls_;
   std::map<TenureId, Nanos> planned_at_;  // Of those that are moving.
-  Stragglers stragglers_;
   Silences silences_{loop_, control_, peers_};
   Nanos next_round_ = 0;
   // What the last plan was made from.

@@ -142,7 +142,7 @@ pb::ClusterStatus DescribeCluster(const Control& control, const Peers& peers, Na
     if (node.live() && beat.meta_refuses_writes()) status.set_meta_store_writable(false);
     node.set_version(member.version());
     node.set_zone(member.zone());
-    node.set_starved(member.relief() > 0);
+    node.set_starved(member.starved());
     node.set_draining(member.draining());
     node.set_owned(owned[member.id()]);
     node.set_followed(followed[member.id()]);

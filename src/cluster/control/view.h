@@ -102,6 +102,9 @@ class ClusterView {
   // The members that need clearly more CPU for their work than most. Only a watcher knows.
   virtual std::vector<NodeId> SlowMembers() const = 0;
 
+  // It has just missed a beat or closed its connection, so it may be dead though it counts as live.
+  virtual bool Falters(NodeId node) const = 0;
+
   // Sends this node's progress to the planner now, and not with the next heartbeat.
   virtual void ReportProgress() = 0;
 

@@ -8,13 +8,16 @@
 namespace stitch {
 namespace {
 
-// A stream that is no further behind the clock is soon back in fresh answers.
-constexpr Nanos kFresh = 10 * kSecond;
+// A stream that is further behind the clock is too late for fresh answers, and must not make the
+// others late too.
+constexpr Nanos kFresh = kSecond;
+constexpr Nanos kFarBehind = 10 * kSecond;
 // If most are so far behind, there are no fresh answers to make way for.
 constexpr Nanos kMostlyBehind = 5 * kSecond;
 // Hosts may be ahead of the join by what it does in this time, beside the windows that it awaits.
 constexpr Nanos kAdmitted = 3 * kSecond;
 constexpr Nanos kSealSpeedPeriod = 1500 * kMillisecond;
+constexpr double kGaining = 1.5;           // Times the clock's speed.
 constexpr uint64_t kBytesForAWindow = 80;  // In a copy's index.
 
 // What is in memory may all go to disk at once, so it must fit into the disk's reserve too.
@@ -25,14 +28,6 @@ uint64_t LimitOf(const Budget& budget, Budget::Account account) {
 }  // namespace
 
 void Flow::Tick(Nanos now) {
-  if (now - measured_at_ >= kSealSpeedPeriod) {
-    const Window sealed = control_.seal().sealed_before();
-    // The first seal jumps from 1970.
-    const Nanos moved = sealed_then_ == 0 ? 0 : StartOf(sealed - sealed_then_);
-    seal_speed_ = static_cast<double>(moved) / static_cast<double>(now - measured_at_);
-    measured_at_ = now;
-    sealed_then_ = sealed;
-  }
   const Window recent = WindowOf(peers_.Now() - kMostlyBehind);
   Window slowest = kEndOfTime;
   int behind = 0;  // Less those that are not.
@@ -41,15 +36,28 @@ void Flow::Tick(Nanos now) {
     slowest = std::min(slowest, passed);
     if (passed != kEndOfTime) behind += passed < recent ? 1 : -1;
   }
-  most_are_behind_ = behind > 0;
+  const bool most_are_behind = behind > 0;
+  if (now - measured_at_ >= kSealSpeedPeriod) {
+    const auto speed = [&](Window& then, Window window) {
+      // The first seal jumps from 1970.
+      const bool known = then != 0 && then != kEndOfTime && window != kEndOfTime;
+      const Nanos moved = known ? StartOf(window - then) : 0;
+      then = window;
+      return static_cast<double>(moved) / static_cast<double>(now - measured_at_);
+    };
+    seal_speed_ = speed(sealed_then_, control_.seal().sealed_before());
+    slowest_speed_ = speed(slowest_then_, slowest);
+    measured_at_ = now;
+  }
   const Window joinable = control_.Lead(slowest);
   // Half of the lead, so that hosts a little apart are not taken for late ones.
-  join_lags_ = joinable >= kAwaitedWindows / 2;
+  seal_lacks_cpu_ = joinable >= kAwaitedWindows / 2 || most_are_behind ||
+                    std::max(seal_speed_, slowest_speed_) > kGaining;
   const bool roomy = budget_.used(Budget::kRecordMemory) <= RecordLimit() / 2;
   const Window admitted =
       kAwaitedWindows + (roomy ? WindowOf(std::llround(seal_speed_ * kAdmitted)) : 0);
   const bool holds =
-      most_are_behind_ && joinable >= admitted && peers_.sealing().waits_for() == pb::Sealing::JOIN;
+      most_are_behind && joinable >= admitted && peers_.sealing().waits_for() == pb::Sealing::JOIN;
   admit_before_ = holds ? slowest - joinable + admitted : 0;
 }
 
@@ -73,13 +81,12 @@ Window Flow::LeadOf(const pb::Tenure& tenure) const {
 bool Flow::Urgent(const pb::Tenure& tenure) const { return LeadOf(tenure) < kAwaitedWindows; }
 
 bool Flow::IsBacklog(const pb::Tenure& tenure, const pb::Mark& received) const {
-  return !tenure.replayed() && peers_.Now() - received.progress() > kFresh;
+  return !tenure.replayed() && peers_.Now() - received.progress() > kFarBehind;
 }
 
 // Fresh streams take turns, after the join's jobs.
-Demand Flow::DemandOf(const pb::Tenure& tenure, const pb::Mark& received,
-                      const pb::Mark& sliced) const {
-  if (IsBacklog(tenure, received) || (most_are_behind_ && !tenure.replayed()))
+Demand Flow::DemandOf(const pb::Tenure& tenure, const pb::Mark& sliced) const {
+  if (!tenure.replayed() && peers_.Now() - sliced.progress() > kFresh)
     return {.rank = Rank::kBacklog, .kind = Demand::kSlice, .window = WindowOf(sliced.progress())};
   return {.kind = Demand::kSlice, .window = WindowOf(peers_.Now())};
 }

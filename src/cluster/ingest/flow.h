@@ -32,21 +32,22 @@ class Flow {
   // Whether a stream that has sent so far is too far behind for fresh answers to wait for it.
   bool IsBacklog(const pb::Tenure& tenure, const pb::Mark& received) const;
   // For slicing that stream from `sliced` on.
-  Demand DemandOf(const pb::Tenure& tenure, const pb::Mark& received, const pb::Mark& sliced) const;
+  Demand DemandOf(const pb::Tenure& tenure, const pb::Mark& sliced) const;
   // Whether a host that has sent so far must wait for the seal: for room, or for the join.
   bool MustWait(const pb::Tenure& tenure, const pb::Mark& received) const;
-  // Whether windows seal faster than time passes, so that records ahead are worth waiting with.
-  bool SealGains() const { return seal_speed_ > 1.5; }
-  // Whether every tenure is well past the seal, so that it waits for the join alone.
-  bool JoinLags() const { return join_lags_; }
+  // Whether the seal waits for the cluster's own work, and not for a host that is late or silent.
+  bool SealLacksCpu() const { return seal_lacks_cpu_; }
   // Each window that waits on disk has a place in memory too, so the logs can be full of those.
   void set_spilled_windows(uint64_t windows) { spilled_windows_ = windows; }
   bool IndexIsFull() const;
   pb::DiskLevel OwnDisk() const;
   // The worse of the owner's and the follower's.
   pb::DiskLevel DiskFor(const pb::Tenure& tenure) const;
-  bool RecordsMustSpill() const {
-    return budget_.used(Budget::kRecordMemory) > RecordLimit() / (budget_.tight() ? 8 : 1);
+  // Whether they take more than that part of their room.
+  bool RecordsMustSpill(double part = 1) const {
+    const uint64_t room = RecordLimit() / (budget_.tight() ? 8 : 1);
+    return static_cast<double>(budget_.used(Budget::kRecordMemory)) >
+           part * static_cast<double>(room);
   }
 
  private:
@@ -61,12 +62,13 @@ class Flow {
   uint64_t spilled_windows_ = 0;
   Nanos measured_at_ = 0;
   Window sealed_then_ = 0;
-  double seal_speed_ = 0;  // Lately, as a multiple of real time.
+  Window slowest_then_ = 0;
+  double seal_speed_ = 0;  // Lately, as a multiple of real time, like the next.
+  double slowest_speed_ = 0;
   // While most hosts are far behind the clock and the join is further behind still, hosts may send
   // only the windows before this one. Otherwise it is 0.
   Window admit_before_ = 0;
-  bool most_are_behind_ = false;
-  bool join_lags_ = false;
+  bool seal_lacks_cpu_ = false;
 };
 
 }  // namespace stitch

@@ -76,6 +76,7 @@ class IngestNode : public ClusterView {
   }
   void CountAcknowledged(std::function<void(std::optional<IngestTotals>)> done) override;
   bool LogsAreFull() const override;
+  bool Falters(NodeId node) const override { return peers_.Falters(node); }
   bool Starved() const override { return peers_.starved(); }
   const pb::Sealing& sealing() const override { return peers_.sealing(); }
   void SetHoldsResults(bool holds) override { spare_in_ = holds ? 0 : state().epoch(); }

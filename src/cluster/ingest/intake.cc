@@ -96,13 +96,14 @@ uint64_t Intake::Credit() const {
   if (unsliced >= flow.DiskAllowance()) return 0;
   const Nanos span = context_.budget.rationed() ? kMostUnslicedInTurns : kMostUnsliced;
   const auto taken = static_cast<uint64_t>(RecentlyTaken());
-  const uint64_t pulled =
-      1 + std::max(load(), taken - std::min(taken, unsliced)) * (span / kSecond);
+  // A new owner has yet to measure it.
+  const uint64_t rate = load() != 0 ? load() : context_.peers.reports().Of(tenure_.id()).load();
+  const uint64_t pulled = 1 + std::max(rate, taken - std::min(taken, unsliced)) * (span / kSecond);
   const Nanos progress = copy_.received().progress();
   if (unsliced >= pulled && progress - copy_.MarkAt(slicing_.position()).progress() >= span)
     return 0;
   // One that keeps up with the clock has no more to send, however its load changes.
-  const uint64_t most = load() == 0 || context_.peers.Now() - progress < span
+  const uint64_t most = rate == 0 || context_.peers.Now() - progress < span
                             ? kMaxCredit
                             : std::min<uint64_t>(pulled, kMaxCredit);
   return std::min(flow.Allowance() - std::min(flow.Allowance(), copy_.cached_bytes()), most);

@@ -391,8 +391,7 @@ TEST(Newcomers, AreAwaitedByTheMemberThatSealsForAStarvedOne) {
   sim::Machine& starved = *rig.world.Find(rig.state().members(0).address());
   starved.cores = 1;
   starved.cpu_sharers = 600;
-  ASSERT_TRUE(
-      rig.world.RunUntil([&] { return rig.state().members(0).relief() > 0; }, 15 * kSecond));
+  ASSERT_TRUE(rig.world.RunUntil([&] { return rig.state().members(0).starved(); }, 15 * kSecond));
   rig.world.RunFor(6 * kSecond);
   const Window began = Now(rig);
   rig.Ask<pb::OpenReply>(*rig.world.Find(rig.state().members(3).address()), kExpectMethod,

@@ -9,6 +9,8 @@ namespace {
 constexpr Nanos kReopenPatience = 10 * kSecond;
 // A slicer that is further behind the batches that have come cannot keep up, or is catching up.
 constexpr Nanos kMostUnsliced = 3 * kSecond;
+// Beyond this, an owner that has the time is about to send a newer checkpoint.
+constexpr Nanos kMostToPrepare = 5 * kSecond;
 
 }  // namespace
 
@@ -41,6 +43,11 @@ void OwnedTenure::TakeOver() {
 void OwnedTenure::Prepare() {
   if (!copy_->committed) return;
   if (!prepared_) slicing_.TakeOver();
+  const pb::Mark& saved = copy_->checkpoint().mark();
+  if (copy_->received().progress() - saved.progress() > kMostToPrepare &&
+      slicing_.position() <= saved.next_sequence() &&
+      !context_.peers.BeatOf(tenure_.owner()).effort().starved())
+    return;
   slicing_.Advance(std::min(*copy_->committed, copy_->durable().next_sequence()), false);
   if (slicing_.position() >= *copy_->committed && !std::exchange(prepared_, true))
     context_.peers.TellPlanner();

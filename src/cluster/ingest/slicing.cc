@@ -4,6 +4,7 @@
 #include "analysis/slice/slicer.h"
 #include "base/core/error.h"
 #include "base/core/give_way.h"
+#include "base/core/hash.h"
 #include "cluster/control/gaps.h"
 #include "cluster/control/state.h"
 #include "cluster/ingest/checkpoint.h"
@@ -13,12 +14,12 @@ namespace {
 
 // A new owner slices again from the last stored checkpoint, so these bound its work.
 constexpr Nanos kSnapshotInterval = 10 * kSecond;
-constexpr uint64_t kMostUncovered = 1 << 20;
-constexpr uint64_t kCheckpointsUncovered = 6;  // Or so many times its size, if that is more.
+constexpr uint64_t kCheckpointsUncovered = 6;  // Times its size, and at least `checkpoint_bytes`.
 constexpr Nanos kLeastSnapshotInterval = 3 * kSecond;
 constexpr Nanos kSealPatience = 4 * kSecond;
-// A join that lags is short of CPU or network, and a spill would take more of both.
-constexpr Nanos kSlowJoinPatience = 20 * kSecond;
+// A seal that lags is short of CPU or network, and a spill would take more of both. This is in the
+// stream's own time, which is what a new owner would have to slice again.
+constexpr Nanos kSlowSealPatience = 60 * kSecond;
 // Records that wait for a late host go to disk this often, once the join has had time to read them.
 constexpr Nanos kSpillInterval = 2 * kSecond;
 constexpr Window kJustSliced = 2;
@@ -31,13 +32,19 @@ constexpr uint64_t kUnpackingFactor = 16;
 constexpr uint64_t kTurnBatches = 64;
 // While memory is tight. Such jobs may be slow, and the join waits behind one.
 constexpr uint64_t kTightJobBatches = 2;
-// A checkpoint costs more than slicing so little again, so it waits longer the more streams
-// there are.
-constexpr uint64_t kLightBytes = 256 << 10;
+// A checkpoint costs more than slicing that part of `checkpoint_bytes` again, so it waits longer
+// the more streams there are.
+constexpr uint64_t kLightOneIn = 4;
 constexpr Nanos kDelayForAStream = 50 * kMillisecond;
 constexpr Nanos kMostDelay = 30 * kSecond;
 // Fewer batches are copied sooner than a checkpoint is made to stand for them.
-constexpr uint64_t kLeastShortcut = 512 << 10;
+constexpr uint64_t kShortcutOneIn = 2;
+
+// The part of those limits at which a stream gives up waiting. If all did so at once, the writes
+// would stop the node for seconds.
+double PatienceOf(const pb::Tenure& tenure) {
+  return 0.5 + static_cast<double>(Mix(tenure.id()) % 100) / 200;
+}
 
 }  // namespace
 
@@ -254,14 +261,22 @@ bool Slicing::Shortcut(uint64_t sequence) {
   const uint64_t saved = copy_.BytesFrom(sequence) - copy_.BytesFrom(std::max(sequence, limit_));
   const uint64_t instead = record_bytes_ + copy_.checkpoint_location().size;
   const bool soon = !takes_turns_ && !context_.flow.IsBacklog(tenure_, copy_.received());
-  const bool pays = soon && saved > kLeastShortcut + 2 * instead;
+  const bool pays =
+      soon && saved > context_.options.checkpoint_bytes / kShortcutOneIn + 2 * instead;
   shortcut_ |= pays;
   return pays;
 }
 
 void Slicing::Advance(uint64_t limit, bool truncate) {
   limit_ = limit;
-  const bool shortcut = std::exchange(shortcut_, false);
+  // The next owner goes on from a checkpoint, and storing records costs less than making them
+  // again.
+  const bool leaves = tenure_.owner() == context_.control.self() && IsMoving(tenure_) &&
+                      tenure_.next_owner() != tenure_.owner();
+  leaving_from_ = !leaves ? 0 : leaving_from_ != 0 ? leaving_from_ : at_.mark().progress();
+  const bool hands_over =
+      leaving_from_ - copy_.checkpoint().mark().progress() > kLeastSnapshotInterval;
+  const bool shortcut = std::exchange(shortcut_, false) || hands_over;
   if (!running_ && RankOf(copy_.checkpoint()) > RankOf(at_)) {
     // Another owner has been further.
     engine_ = {};
@@ -302,18 +317,19 @@ bool Slicing::Pressed() const {
          (!engine_.packed.empty() && MustStow());
 }
 
-bool Slicing::WaitsForLateHost() const {
+bool Slicing::SpillsAsItGoes() const {
   const Flow& flow = context_.flow;
-  return !records_.empty() && !flow.Urgent(tenure_) && !flow.JoinLags() && !flow.SealGains();
+  return !records_.empty() && !flow.Urgent(tenure_) &&
+         (!flow.SealLacksCpu() || flow.RecordsMustSpill(PatienceOf(tenure_)));
 }
 
 bool Slicing::SnapshotDue(bool wanted) const {
   const uint64_t uncovered = copy_.BytesFrom(0) - copy_.BytesFrom(position());
   const Nanos delay =
       std::min(kMostDelay, kDelayForAStream * (std::ssize(context_.control.state().roster()) - 1));
-  Nanos due = next_snapshot_ + (uncovered < kLightBytes ? delay : 0);
-  if (uncovered >=
-      std::max(kMostUncovered, kCheckpointsUncovered * copy_.checkpoint_location().size))
+  const uint64_t least = context_.options.checkpoint_bytes;
+  Nanos due = next_snapshot_ + (uncovered < least / kLightOneIn ? delay : 0);
+  if (uncovered >= std::max(least, kCheckpointsUncovered * copy_.checkpoint_location().size))
     due -= kSnapshotInterval - kLeastSnapshotInterval;
   return !snapshot_ && uncovered > 0 &&
          (wanted || context_.loop.Steady() >= due ||
@@ -364,7 +380,7 @@ void Slicing::Slice(uint64_t limit, bool truncate, bool shortcut) {
   context_.storage.Load(std::move(inputs), lifetime_.Guard([this, job](std::vector<Bytes> loaded) {
     job->inputs = std::move(loaded);
     const bool whole = job->snapshot || job->pack || !job->engine.slicer;
-    Demand demand = context_.flow.DemandOf(tenure_, copy_.received(), at_.mark());
+    Demand demand = context_.flow.DemandOf(tenure_, at_.mark());
     for (const Bytes& input : job->inputs) demand.bytes += input.size();
     context_.queue.Run({.work = [job] { job->Run(); },
                         .done = lifetime_.Guard([this, job] { Sliced(*job); }),
@@ -420,8 +436,7 @@ bool Slicing::MayStore(Window end, uint64_t freed) {
 void Slicing::SpillRecords() {
   const Nanos now = context_.loop.Steady();
   const bool must = context_.flow.RecordsMustSpill();
-  if (storing_ || now < next_store_ || !(must || (now >= next_spill_ && WaitsForLateHost())))
-    return;
+  if (storing_ || now < next_store_ || !(must || (now >= next_spill_ && SpillsAsItGoes()))) return;
   const Window end = must ? kEndOfTime : at_.next_window() - kJustSliced;
   if (!MayStore(end, 0)) return;
   std::vector<Bytes> parts;
@@ -442,10 +457,12 @@ void Slicing::StoreSnapshot(bool wanted) {
   if (!snapshot_ || storing_ || now < next_store_) return;
   pb::CheckpointHead& head = snapshot_->head;
   const bool sealed = records_.lower_bound(head.next_window()) == records_.begin();
-  const Nanos patience = context_.flow.JoinLags() ? kSlowJoinPatience : kSealPatience;
-  const bool overdue = now - snapshot_->taken_at >= patience || WaitsForLateHost();
-  const bool can_wait = (!overdue || context_.flow.SealGains()) && !Pressed() &&
-                        copy_.BytesFrom(0) < 2 * context_.flow.DiskAllowance();
+  const auto ahead = static_cast<double>(at_.mark().progress() - head.mark().progress());
+  const bool overdue = SpillsAsItGoes() || (context_.flow.SealLacksCpu()
+                                                ? ahead >= PatienceOf(tenure_) * kSlowSealPatience
+                                                : now - snapshot_->taken_at >= kSealPatience);
+  const bool can_wait =
+      !overdue && !Pressed() && copy_.BytesFrom(0) < 2 * context_.flow.DiskAllowance();
   if (!sealed && can_wait && !wanted) return;
   keeps_batches_ = !MayStore(head.next_window(), copy_.BytesFrom(0));
   if (keeps_batches_) return;

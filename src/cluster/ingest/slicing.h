@@ -74,7 +74,7 @@ class Slicing {
   void Forget(Window before);
   Window FirstNeeded() const;
   bool Pressed() const;
-  bool WaitsForLateHost() const;
+  bool SpillsAsItGoes() const;
   bool SnapshotDue(bool wanted) const;
   void Slice(uint64_t limit, bool truncate, bool shortcut);
   void Sliced(Job& job);
@@ -99,6 +99,7 @@ class Slicing {
   bool running_ = false;  // Or waiting for its turn.
   uint64_t limit_ = 0;    // As in the last Advance.
   bool shortcut_ = false;
+  Nanos leaving_from_ = 0;      // Its progress when a move to another owner was planned.
   uint64_t replay_before_ = 0;  // Earlier batches were on disk before this slicer began.
 
   std::map<Window, Bytes> records_;

@@ -20,11 +20,11 @@ void KeepBusy(Rig& rig, double busy) {
   constexpr double kShared = 0.25;
   constexpr Nanos kPeriod = 20 * kMillisecond;
   const pb::ControlState& state = rig.state();
-  const double sharers = std::ranges::count(state.members(), 0, &pb::Member::relief);
+  const double sharers = std::ranges::count(state.members(), false, &pb::Member::starved);
   for (const pb::Member& member : state.members()) {
     const double owned = std::ranges::count(state.roster(), member.id(), &pb::Tenure::owner);
     const double part =
-        (1 - kShared) * owned / state.roster_size() + (member.relief() == 0) * kShared / sharers;
+        (1 - kShared) * owned / state.roster_size() + !member.starved() * kShared / sharers;
     for (double jobs = busy * part * rig.nodes() * kPeriod / kMillisecond; rig.world.Chance(jobs);
          --jobs) {
       rig.world.Find(member.address())->process().Offload({.kind = Demand::kSlice}, [] {}, [] {});
@@ -79,6 +79,22 @@ TEST(CatchingUp, BatchesAreTakenAsFastAsTheyAreSlicedAndNoFaster) {
     rig.world.RunFor(2 * kSecond);
     const Nanos taken = 6 * kSecond * (rig.Counters(rig.node(0)).batches() - before) / before;
     EXPECT_TRUE(job == kMillisecond ? taken > 36 * kSecond : taken < 3 * kSecond) << taken;
+  }
+}
+
+TEST(CatchingUp, TakesSecondsEvenOnABusyNode) {
+  for (const double busy : {0.0, 0.7}) {
+    Rig rig({.nodes = 1, .hosts = 1, .seconds = 50, .requests_per_second = 20000});
+    rig.node(0).cores = 1;
+    rig.node(0).compute_time = 2 * kMillisecond;
+    KeepBusy(rig, busy);
+    rig.hosts[0].lag = sim::kForever;
+    rig.world.RunFor(36 * kSecond);
+    rig.hosts[0].lag = 0;
+    const auto caught_up = [&] {
+      return sim::kEpoch + rig.world.now() - StartOf(rig.sealed_before()) < 2 * kSecond;
+    };
+    EXPECT_TRUE(rig.world.RunUntil(caught_up, (busy == 0 ? 2 : 10) * kSecond)) << busy;
   }
 }
 

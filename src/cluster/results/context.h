@@ -92,7 +92,7 @@ inline Sites FitSites(const Context& context) {
   for (const std::string& address : context.unfit) fit.erase(address);
   if (std::ssize(fit) < CopiesOf(state)) return StayingSites(state);
   for (const pb::Member& member : state.members()) {
-    if (member.relief() == 0) continue;
+    if (!member.starved()) continue;
     const bool spanned = SpanZones(fit);
     auto site = fit.extract(member.address());
     if (std::ssize(fit) < CopiesOf(state) || SpanZones(fit) != spanned) fit.insert(std::move(site));

@@ -7,7 +7,8 @@ namespace {
 
 // A job is late after twice its expected time, and so much more.
 constexpr Nanos kGrace = 150 * kMillisecond;
-constexpr int kGracesIfNotFresh = 8;
+// Spare time comes and goes, and a second try would take more of it.
+constexpr Nanos kGraceIfNotFresh = 4 * kSecond;
 // After so many tries, this node does it.
 constexpr size_t kMostChosen = 2;
 // Late jobs are given out again long before, so this only bounds what a lost call leaves behind.
@@ -16,12 +17,11 @@ constexpr Nanos kProbeTimeout = 200 * kMillisecond;
 
 }  // namespace
 
-Assignment::Assignment(Context& context, Crew& crew, Job job, Bytes owners, std::string favourite,
+Assignment::Assignment(Context& context, Crew& crew, Job job, std::string favourite,
                        std::function<void(JobResult)> done)
     : context_(context),
       crew_(crew),
       job_(std::make_shared<Job>(std::move(job))),
-      owners_(std::move(owners)),
       favourite_(std::move(favourite)),
       weight_(WeightOf(job_->tasks)),
       done_(std::move(done)) {
@@ -59,7 +59,7 @@ void Assignment::Send(const Try& one) {
   };
   const auto call = [=, this](const std::string& error) {
     if (!error.empty()) return Ended(one.id, {{error}});
-    const Nanos timeout = kLeastTimeout + 10 * crew_.Expected(weight_);
+    const Nanos timeout = kLeastTimeout + 10 * crew_.Expected(weight_, job_->suppliers.rank);
     request->head.set_job(one.id);
     request->head.set_timeout_ns(timeout);
     CallOne(context_.network, one.address, Ranked(kAssemble, job_->suppliers.rank),
@@ -67,15 +67,15 @@ void Assignment::Send(const Try& one) {
   };
   Transcode(
       context_.loop, weight_, job_->suppliers.rank,
-      [request, job = job_, owners = owners_] { *request = EncodeJob(*job, owners); },
-      lifetime_.Guard(call));
+      [request, job = job_] { *request = EncodeJob(*job); }, lifetime_.Guard(call));
 }
 
 void Assignment::Check(bool may_hedge) {
   if (tries_.empty()) return;
   const Try& last = tries_.back();
-  const Nanos limit = (2 * crew_.Expected(weight_) + kGrace) *
-                      (job_->suppliers.rank == Rank::kFresh ? 1 : kGracesIfNotFresh);
+  const Rank rank = job_->suppliers.rank;
+  const Nanos limit =
+      2 * crew_.Expected(weight_, rank) + (rank == Rank::kFresh ? kGrace : kGraceIfNotFresh);
   const bool late = context_.loop.Steady() - last.began > limit && !context_.view.Starved();
   if (!crew_.IsLive(last.address) || (late && (may_hedge || hedged()))) GiveOut();
 }
@@ -84,8 +84,9 @@ void Assignment::Ended(uint64_t id, JobResult result) {
   const auto found = std::ranges::find(tries_, id, &Try::id);
   if (result.error.empty()) {
     for (auto older = tries_.begin(); older != found; ++older) crew_.Shun(older->address);
-    if (job_->suppliers.rank == Rank::kFresh && !job_->tasks.empty()) {
-      crew_.Succeeded(found->address, weight_, context_.loop.Steady() - found->began);
+    if (!job_->tasks.empty()) {
+      crew_.Succeeded(found->address, weight_, job_->suppliers.rank,
+                      context_.loop.Steady() - found->began);
     }
   }
   const Try one = std::move(*found);

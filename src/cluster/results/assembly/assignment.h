@@ -13,8 +13,8 @@ namespace stitch::results {
 // Destroying it cancels the job.
 class Assignment {
  public:
-  // `owners` is from EncodeOwners. `done` is called in a later task, and may destroy it.
-  Assignment(Context& context, Crew& crew, Job job, Bytes owners, std::string favourite,
+  // `done` is called in a later task, and may destroy it.
+  Assignment(Context& context, Crew& crew, Job job, std::string favourite,
              std::function<void(JobResult)> done);
   ~Assignment() { CancelAll(); }
 
@@ -41,7 +41,6 @@ class Assignment {
   Context& context_;
   Crew& crew_;
   const std::shared_ptr<const Job> job_;
-  const Bytes owners_;
   const std::string favourite_;
   const uint64_t weight_;
   const std::function<void(JobResult)> done_;

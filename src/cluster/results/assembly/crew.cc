@@ -19,7 +19,7 @@ const Crew::Hand& Crew::HandOf(const std::string& address) const {
 }
 
 bool Crew::IsFit(const pb::Member& member) const {
-  return Staying(member) && member.relief() == 0 &&
+  return Staying(member) && !member.starved() &&
          HandOf(member.address()).shunned_until <= context_.loop.Steady();
 }
 
@@ -46,14 +46,16 @@ bool Crew::IsLive(const std::string& address) const {
 }
 
 // Part of the time is for calls and syncs, so a lighter job is not taken to be quicker.
-Nanos Crew::Expected(uint64_t weight) const {
-  return static_cast<Nanos>(took_ * std::max(1.0, static_cast<double>(weight) / weight_));
+Nanos Crew::Expected(uint64_t weight, Rank rank) const {
+  const Usual& usual = usual_[rank != Rank::kFresh];
+  return static_cast<Nanos>(usual.took * std::max(1.0, static_cast<double>(weight) / usual.weight));
 }
 
-void Crew::Succeeded(const std::string& address, uint64_t weight, Nanos took) {
+void Crew::Succeeded(const std::string& address, uint64_t weight, Rank rank, Nanos took) {
   hands_[address].shunned_for = 0;
-  weight_ += kFading * (static_cast<double>(weight) - weight_);
-  took_ += kFading * (static_cast<double>(took) - took_);
+  Usual& usual = usual_[rank != Rank::kFresh];
+  usual.weight += kFading * (static_cast<double>(weight) - usual.weight);
+  usual.took += kFading * (static_cast<double>(took) - usual.took);
 }
 
 void Crew::Shun(const std::string& address) {

@@ -1,6 +1,7 @@
 // What a dispatcher knows of the assemblers: who is busy, who was late, and how long jobs take.
 #pragma once
 
+#include <array>
 #include <map>
 #include <string>
 #include <vector>
@@ -19,11 +20,11 @@ class Crew {
                      uint64_t weight) const;
   bool IsLive(const std::string& address) const;
   // What a job of this weight should take, going by the latest.
-  Nanos Expected(uint64_t weight) const;
+  Nanos Expected(uint64_t weight, Rank rank) const;
 
   void Began(const std::string& address, uint64_t weight) { hands_[address].busy += weight; }
   void Ended(const std::string& address, uint64_t weight) { hands_[address].busy -= weight; }
-  void Succeeded(const std::string& address, uint64_t weight, Nanos took);
+  void Succeeded(const std::string& address, uint64_t weight, Rank rank, Nanos took);
   // It failed or was overtaken, and gets no jobs for a while.
   void Shun(const std::string& address);
 
@@ -39,9 +40,11 @@ class Crew {
 
   const Context& context_;
   std::map<std::string, Hand> hands_;
-  // Averages that fade.
-  double weight_ = 4 << 20;
-  double took_ = 100 * kMillisecond;
+  struct Usual {
+    double weight = 4 << 20;
+    double took = 100 * kMillisecond;
+  };
+  std::array<Usual, 2> usual_;  // Of recent jobs: the fresh ones, and the others.
 };
 
 }  // namespace stitch::results

@@ -116,11 +116,10 @@ class Dispatcher::Work {
                               step.rank, step.patience};
     const auto plan = std::make_shared<const linking::Plan>(std::move(step.plan));
     const uint32_t partitions = step.assemblers.size();
-    const Bytes owners = partitions > 0 ? EncodeOwners(*suppliers.owners) : Bytes();
     for (const auto& [partition, tasks] : Deal(*plan, step.first_partition, partitions, turn_++)) {
       running.jobs.try_emplace(
           partition, context_, crew_,
-          Job{plan, tasks, suppliers, step.placement, partition, step.windows}, owners,
+          Job{plan, tasks, suppliers, step.placement, partition, step.windows},
           partition == 0 ? "" : step.assemblers[partition - step.first_partition],
           [this, &running, partition](JobResult result) {
             Finished(running, partition, std::move(result));

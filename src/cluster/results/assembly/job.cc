@@ -95,7 +95,8 @@ class Doing : public std::enable_shared_from_this<Doing> {
   // `then` follows the last of those that run together.
   void Offload(uint64_t bytes, Task work, Task then) {
     ++running_;
-    Attempt(context_.loop, {job_.suppliers.rank, Demand::kAssemble, bytes}, std::move(work),
+    Attempt(context_.loop, {job_.suppliers.rank, Demand::kAssemble, bytes, job_.windows.begin},
+            std::move(work),
             [this, alive = shared_from_this(), then = std::move(then)](const std::string& error) {
               if (result_.error.empty()) result_.error = error;
               if (--running_ > 0) return;

@@ -1,5 +1,7 @@
 #include "cluster/results/assembly/job_codec.h"
 
+#include <set>
+
 #include "analysis/skeleton/task_codec.h"
 
 namespace stitch::results {
@@ -53,12 +55,18 @@ HeldStocks DecodeExcerpts(const Bytes& bytes) {
   return held;
 }
 
-}  // namespace
-
-Bytes EncodeOwners(const LotSources& owners) {
+// Of just the lots that the job orders from, so that it does not grow with the number of hosts.
+Bytes EncodeOwners(const Job& job) {
+  std::set<linking::LotId> lots;
+  for (const linking::Task& task : job.tasks) {
+    for (const linking::Order& order : task.orders) lots.insert(order.lot);
+  }
   WireWriter out;
   std::map<std::string_view, size_t> places;
-  for (const auto& [lot, source] : owners) {
+  for (const linking::LotId lot : lots) {
+    const auto found = job.suppliers.owners->find(lot);
+    if (found == job.suppliers.owners->end()) continue;
+    const LotSource& source = found->second;
     linking::EncodeLot(lot, out);
     const auto [place, added] = places.try_emplace(source.address, places.size());
     out.Varint(place->second);
@@ -68,11 +76,13 @@ Bytes EncodeOwners(const LotSources& owners) {
   return Bytes(out.Take());
 }
 
-Letter<wire::AssembleRequest> EncodeJob(const Job& job, Bytes owners) {
+}  // namespace
+
+Letter<wire::AssembleRequest> EncodeJob(const Job& job) {
   WireWriter tasks;
   for (const linking::Task& task : job.tasks) linking::EncodeTask(task, tasks);
   Letter<wire::AssembleRequest> request{
-      .parts = {std::move(owners), EncodeExcerpts(job), Bytes(tasks.Take())}};
+      .parts = {EncodeOwners(job), EncodeExcerpts(job), Bytes(tasks.Take())}};
   *request.head.mutable_placement() = job.placement;
   request.head.set_weight(WeightOf(job.tasks));
   request.head.set_partition(job.partition);

@@ -6,9 +6,7 @@
 
 namespace stitch::results {
 
-// All the jobs of a step share these.
-Bytes EncodeOwners(const LotSources& owners);
-Letter<wire::AssembleRequest> EncodeJob(const Job& job, Bytes owners);
+Letter<wire::AssembleRequest> EncodeJob(const Job& job);
 Job DecodeJob(const Letter<wire::AssembleRequest>& request);
 
 // As Attempt, on the loop, for the encoding or decoding of a job of this weight. A light one takes

@@ -12,7 +12,8 @@ namespace stitch::results {
 namespace {
 
 constexpr size_t kMostUnstored = 4;
-// Until it is stored, a step takes about so many times the bytes of its records and residue.
+// Until it is stored, a step takes about so many times the bytes of its records and residue. A
+// linker that does not assemble needs half.
 constexpr uint64_t kMemoryFactor = 8;
 constexpr Nanos kPostponement = 50 * kMillisecond;
 constexpr Nanos kQuickSurvey = 200 * kMillisecond;
@@ -62,7 +63,10 @@ void Driver::Review() {
 }
 
 bool Driver::CanJoin() const {
-  const size_t most = team_.Tight() ? 1 : kMostUnstored;
+  // The seal has stood since the last driver failed, and later steps would only delay the first.
+  const bool first = !options_.preview && !linked_.empty() &&
+                     WindowsOf(linked_.front().step.stretch).begin == options_.first;
+  const size_t most = team_.Tight() || first ? 1 : kMostUnstored;
   const bool fits = linked_.empty() || (linked_.size() + 1) * step_memory_ <= team_.Memory();
   return !breakdown_ && !pushing_ && !linking_ && !team_.outgrown() && linked_.size() < most &&
          fits && context_.loop.Steady() >= not_before_;
@@ -292,7 +296,8 @@ wire::LinkRequest Driver::Weigh(const Manifest& manifest, Window reach) {
     all += window < reach ? some : 0;
   }
   team_.Weigh(largest, all, residue_bytes_);
-  step_memory_ = kMemoryFactor * (all + residue_bytes_) / team_.linkers().size();
+  const uint64_t factor = team_.Place().partitions() > 1 ? kMemoryFactor / 2 : kMemoryFactor;
+  step_memory_ = factor * (all + residue_bytes_) / team_.linkers().size();
   return request;
 }
 

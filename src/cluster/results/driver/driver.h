@@ -56,6 +56,7 @@ class Driver {
   bool HasStepped() const { return linked_step_ != 0; }
   // It has no step under way.
   bool Idle() const { return !pushing_ && linked_.empty(); }
+  Nanos step_time() const { return step_time_; }
   uint64_t era() const { return era_; }
   const Team& team() const { return team_; }
   const std::optional<Breakdown>& breakdown() const { return breakdown_; }

@@ -5,6 +5,11 @@
 #include "cluster/control/gaps.h"
 
 namespace stitch::results {
+namespace {
+
+constexpr int kOverlap = 3;  // About so many steps, while it catches up.
+
+}  // namespace
 
 wire::Floors ExactLane::Poke(const Front& front, Rank rank, const Sealing& sealing) {
   const wire::Floors wanted = Tend(front, sealing);
@@ -57,8 +62,11 @@ wire::Floors ExactLane::Tend(const Front& front, const Sealing& sealing) {
   while (auto step = driver_->TakeStored(sealing.next_number)) {
     retry_.Clear();
     const WindowRange windows = WindowsOf(step->stretch);
-    step_windows_ = NextStepWindows(step_windows_, windows.end - windows.begin,
-                                    now - std::max(std::exchange(stored_at_, now), step->began));
+    // Steps that are under way together may end together, and the later ones were not quick for
+    // that.
+    const Nanos wait = std::max(now - std::max(std::exchange(stored_at_, now), step->began),
+                                (now - step->began) / kOverlap);
+    step_windows_ = NextStepWindows(step_windows_, windows.end - windows.begin, wait);
     Raise(wanted, step->wanted);
     stored_.push_back(std::move(step->stretch));
   }

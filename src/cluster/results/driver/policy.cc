@@ -34,12 +34,25 @@ constexpr Window kSpurt = 5;
 constexpr Window kMostBehind = 8;
 // Data this close to the clock is live.
 constexpr Window kLiveWindows = WindowOf(10 * kSecond);
+// With most hosts kept so far behind, no answer can be fresh.
+constexpr Window kStrainedWindows = WindowOf(2 * kSecond);
 // Other data gets a preview only once the slowest stream has stood for so long.
 constexpr Nanos kStall = 2 * kSecond;
 
 bool IsOverloaded(const PreviewFacts& facts) {
   return !facts.front.replays && facts.front.KeptBack() &&
          facts.front.Majority() < facts.clock - kLiveWindows;
+}
+
+// Otherwise no haste would make answers fresh.
+bool MostAreOnTime(const PreviewFacts& facts) {
+  return facts.front.Majority() >= facts.clock - kStrainedWindows;
+}
+
+// A preview would then be little ahead of the exact lane, and take the time that hosts need.
+bool IsStrained(const PreviewFacts& facts) {
+  return !facts.front.replays && facts.front.KeptBack() && !MostAreOnTime(facts) &&
+         facts.front.Majority() - facts.stored_before <= kMostBehind;
 }
 
 // A replay at its own speed counts too.
@@ -60,12 +73,15 @@ bool IsStalled(const PreviewFacts& facts) {
 
 // How far a step should have read by now. `joins`: the exact lane is near, and can go on.
 Window Overdue(const PreviewFacts& facts, bool joins) {
-  const auto* lately = facts.history.Before(kAfterMajority);
-  if (lately == nullptr) return 0;
-  Window reach = lately->majority;
-  if (joins && facts.busy > kAtEase && facts.front.received >= reach) {
-    const auto* earlier = facts.history.Before(kAfterMajorityIfBusy);
-    reach = earlier == nullptr ? 0 : earlier->majority;
+  // A new coordinator has no history, and takes it that hosts have kept pace with the clock.
+  const auto majority_before = [&](Nanos age) {
+    const auto* then = facts.history.Before(age);
+    if (then != nullptr) return then->majority;
+    return MostAreOnTime(facts) ? facts.front.Majority() - WindowOf(age) : 0;
+  };
+  Window reach = majority_before(facts.member_falters && MostAreOnTime(facts) ? 0 : kAfterMajority);
+  if (joins && !facts.member_falters && facts.busy > kAtEase && facts.front.received >= reach) {
+    reach = majority_before(kAfterMajorityIfBusy);
   } else if (const auto* then = facts.history.Before(kAfterLead)) {
     reach = std::max(reach, then->lead);
   }
@@ -134,6 +150,7 @@ PreviewPlan PlanPreview(const PreviewFacts& facts) {
   const bool live = IsLive(facts);
   if (IsOverloaded(facts)) return {kOverloaded};
   if (!facts.has_room) return {kNoRoom};
+  if (IsStrained(facts)) return {facts.running ? kNothingDue : kNotNeeded};
   if (!live && !IsStalled(facts))
     return {facts.running && facts.exact_reach == 0 ? kNothingDue : kNotNeeded};
   if (front.open == 0) {
@@ -148,7 +165,9 @@ PreviewPlan PlanPreview(const PreviewFacts& facts) {
   const bool leads = facts.running && !exact_is_close;
   const bool awaits_hosts = front.Slowest() - kSkewWindows <= facts.stored_before;
   const Window overdue = Overdue(facts, !leads && (facts.exact_reach != 0 || awaits_hosts));
-  const Window reach = leads ? std::max(overdue, punctual) : overdue;
+  const Window pressing =
+      MostAreOnTime(facts) ? std::min(facts.pressing + kSkewWindows, front.Majority()) : 0;
+  const Window reach = leads ? std::max({overdue, punctual, pressing}) : overdue;
   const Window newest = reach - kSkewWindows - 1;
   if (newest < next) return {facts.running ? kNothingDue : kNotNeeded};
   const bool skips = live && newest - next > kMostBehind;
@@ -156,7 +175,8 @@ PreviewPlan PlanPreview(const PreviewFacts& facts) {
 }
 
 Rank RankOfExact(const PreviewFacts& facts) {
-  if (!IsLive(facts) || IsOverloaded(facts) || !facts.has_room) return Rank::kFresh;
+  if (!IsLive(facts) || IsOverloaded(facts) || IsStrained(facts) || !facts.has_room)
+    return Rank::kFresh;
   const Window overdue = Overdue(facts, false);
   const bool host_is_late = overdue - facts.front.Slowest() >= kClose;
   const bool far_behind = overdue - kSkewWindows - facts.stored_before > kSpurt;

@@ -63,12 +63,15 @@ struct PreviewFacts {
   const Front& front;
   const FrontHistory& history;
   Window clock = 0;
+  // It must begin on the windows before this one now, if they are to be in time.
+  Window pressing = 0;
   Window stored_before = 0;
   // The exact lane could join so far now, and waits for nothing but CPU. 0 if it cannot go on.
   Window exact_reach = 0;
   Position shown;  // Of the driver that runs, or else the end of all results.
   bool running = false;
   double busy = 0;  // The median node, as in Means.
+  bool member_falters = false;
   bool has_room = true;
   bool may_preview_replays = true;  // A replay stalls whenever memory is short.
 };

@@ -119,6 +119,46 @@ TEST_F(PreviewPolicy, StartsLaterOnABusyClusterThatHasTheBatchesOfAllHosts) {
   EXPECT_EQ(Plan().reason, kGoesOn);
 }
 
+TEST_F(PreviewPolicy, StartsAtOnceWhenAMemberFalters) {
+  facts_.busy = 0.7;
+  Hold(FrontOf({kNow - 1, kNow - 1, kNow - 1}), 2 * kSecond);
+  Hold(FrontOf({kNow, kNow, kNow}), kTick);
+  EXPECT_EQ(Plan().reason, kNotNeeded);
+  facts_.member_falters = true;
+  EXPECT_EQ(Plan().reason, kGoesOn);
+}
+
+TEST_F(PreviewPolicy, OfANewCoordinatorNeedsNoHistoryToSeeThatResultsAreOld) {
+  facts_.stored_before = kNow - 4;
+  facts_.shown = {kNow - 4, kNow - 4};
+  Hold(FrontOf({kNow - 3, kNow, kNow}), kTick);
+  EXPECT_EQ(Plan().reason, kGoesOn);
+}
+
+TEST_F(PreviewPolicy, WaitsForNoLastHostWhenItsStepWouldBeTooLate) {
+  facts_.running = true;
+  facts_.stored_before = kNow - 30;
+  facts_.shown = {kNow - 2, kNow - 1};
+  Hold(FrontOf({kNow - 1, kNow - 1, kNow - 1}), kSecond);
+  Hold(FrontOf({kNow - 1, kNow, kNow}), kTick);
+  facts_.pressing = kNow - 2;
+  EXPECT_EQ(Plan().reason, kNothingDue);
+  facts_.pressing = kNow - 1;
+  EXPECT_EQ(Plan().goal.reach, kNow);
+}
+
+TEST_F(PreviewPolicy, LeavesAClusterThatKeepsMostHostsBehindToAnExactLaneThatIsNearThem) {
+  facts_.stored_before = kNow - 14;
+  facts_.shown = {kNow - 14, kNow - 14};
+  Front front = FrontOf({kNow - 12, kNow - 8, kNow - 8});
+  front.kept_back = 3;
+  Hold(front, 2 * kSecond);
+  EXPECT_EQ(Plan().reason, kNotNeeded);
+  EXPECT_EQ(RankOfExact(facts_), Rank::kFresh);
+  facts_.stored_before = kNow - 40;
+  EXPECT_EQ(Plan().reason, kGoesOn) << "it waits for a host that may be dead";
+}
+
 TEST_F(PreviewPolicy, WaitsForPunctualHostsAndNotForThoseThatItLacks) {
   facts_.running = true;
   facts_.stored_before = kNow - 30;

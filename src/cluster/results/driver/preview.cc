@@ -9,7 +9,17 @@ namespace stitch::results {
 namespace {
 
 constexpr uint32_t kStepWindows = 16;
+// After a window's end. It is the newest for a window longer, and a question takes time too.
+constexpr Nanos kShownBy = 1700 * kMillisecond;
 constexpr Nanos kAfterTightMemory = 30 * kSecond;
+
+std::set<std::string> Faltering(const Context& context) {
+  std::set<std::string> addresses;
+  for (const pb::Member& member : context.view.state().members()) {
+    if (member.live() && context.view.Falters(member.id())) addresses.insert(member.address());
+  }
+  return addresses;
+}
 
 }  // namespace
 
@@ -21,11 +31,13 @@ PreviewFacts Preview::FactsOf(const Front& front, Window exact_reach) const {
   return {.front = front,
           .history = history_,
           .clock = WindowOf(context_.view.Now()),
+          .pressing = driver_ ? WindowOf(context_.view.Now() + driver_->step_time() - kShownBy) : 0,
           .stored_before = EndOf(sealed),
           .exact_reach = exact_reach,
           .shown = shown,
           .running = driver_ != nullptr,
           .busy = context_.Usual(&wire::Means::busy),
+          .member_falters = !Faltering(context_).empty(),
           .has_room =
               std::ranges::none_of(context_.nodes, [](auto& one) { return one.second.no_room(); }),
           .may_preview_replays = context_.loop.Steady() >= tight_until_};
@@ -106,7 +118,7 @@ std::set<std::string> Preview::Suspects(Window reach) const {
     const Window passed = context_.view.ProgressOf(tenure).complete_before;
     if (passed != kEndOfTime) furthest[tenure.owner()] = std::max(furthest[tenure.owner()], passed);
   }
-  std::set<std::string> suspects;
+  std::set<std::string> suspects = Faltering(context_);
   for (const auto& [owner, passed] : furthest) {
     if (passed < reach && owner != context_.view.self()) suspects.insert(AddressOf(state, owner));
   }

@@ -25,6 +25,9 @@ constexpr Nanos kMostOvertime = 2 * kSecond;
 constexpr double kFull = 0.9;
 // Of a busy node's time, linking takes about this part.
 constexpr double kLinkersPart = 0.2;
+// A node counts as so much busier for each window by which its slicing trails most, up to so many.
+constexpr double kBusierForAWindow = 0.06;
+constexpr Window kMostBehind = 8;
 // A preview assembles no more than this part of the records.
 constexpr uint64_t kPreviewOneIn = 8;
 
@@ -33,6 +36,29 @@ constexpr uint64_t kPreviewOneIn = 8;
 size_t Dividing(size_t nodes, size_t linkers) {
   const size_t each = nodes / linkers;
   return each < 2 ? linkers : (nodes + each - 1) / each;
+}
+
+// What nodes say has only fresh work. One whose streams wait for it is full all the same, and the
+// seal waits for the one that is furthest behind.
+std::map<std::string, double> BusyOf(const Context& context, const Sites& sites) {
+  const pb::ControlState& state = context.view.state();
+  const Window usual = Front::Of(context.view).Majority();
+  std::map<NodeId, Window> behind;
+  for (const pb::Tenure& tenure : state.roster()) {
+    const Progress progress = context.view.ProgressOf(tenure);
+    const bool unsliced = progress.received_before > progress.complete_before;
+    if (progress.slowed || (unsliced && usual > progress.complete_before)) {
+      Window& most = behind.try_emplace(tenure.owner(), -kMostBehind).first->second;
+      most = std::clamp(usual - progress.complete_before, most, kMostBehind);
+    }
+  }
+  std::map<std::string, double> busy;
+  for (const auto& [address, zone] : sites) busy[address] = context.MeansOf(address).busy();
+  for (const auto& [node, windows] : behind) {
+    const auto own = busy.find(AddressOf(state, node));
+    if (own != busy.end()) own->second = 1 + kBusierForAWindow * static_cast<double>(windows);
+  }
+  return busy;
 }
 
 }  // namespace
@@ -105,11 +131,12 @@ bool Team::ChooseLinkers(size_t usual) {
     slow.insert(AddressOf(context_.view.state(), node));
   const std::string replaced =
       SlowLinker(context_.view.state(), context_.view.SlowMembers(), former);
+  const std::map<std::string, double> loads = BusyOf(context_, Fit());
   const bool spares_itself = candidates.size() > kFewMembers;
   std::ranges::sort(candidates, {}, [&](const Layout::Candidate& one) {
     // One that has linked seems slow for that, and others have taken some of its streams.
     const bool linked = std::ranges::count(former, one.address) > 0 && one.address != replaced;
-    const double load = context_.MeansOf(one.address).busy() - (linked ? kLinkersPart : 0);
+    const double load = loads.at(one.address) - (linked ? kLinkersPart : 0);
     return std::tuple(laggards.contains(one.address), !linked && slow.contains(one.address),
                       std::ranges::count(busy, one.address), std::max(load, kAtEase), !linked,
                       spares_itself && one.address == context_.options.address, one.disk_used,
@@ -156,7 +183,10 @@ void Team::Weigh(uint64_t window_bytes, uint64_t step_bytes, uint64_t residue_by
     // With room to grow. Beside others, the first partition has no pieces.
     layout_ = Layout::Choose(Candidates(), partitions * 3 / 2);
     const size_t each = (layout_.partitions + count - 1) / count;
-    layout_.partitions = each * count == 1 ? 1 : 1 + each * count;
+    // A busy cluster has sized no node's streams for a preview's linker, so another assembles.
+    const bool spared =
+        preview_ && layout_.nodes.size() > 1 && context_.Usual(&wire::Means::busy) > kAtEase;
+    layout_.partitions = each * count == 1 && !spared ? 1 : 1 + each * count;
     for (const std::string& disk : layout_.nodes) Use(disk);
     busy_at_ = now;
   }
@@ -196,8 +226,7 @@ void Team::NoteLinking(WindowRange windows, Nanos took, Rank rank) {
 bool Team::HasABusyLinker() const {
   double busiest = 0;
   double idlest = 1;
-  for (const auto& [address, zone] : Fit()) {
-    const double busy = context_.MeansOf(address).busy();
+  for (const auto& [address, busy] : BusyOf(context_, Fit())) {
     if (std::ranges::count(linkers_, address) > 0) {
       busiest = std::max(busiest, busy);
     } else {
@@ -252,11 +281,10 @@ std::vector<std::string> Team::Assemblers(Rank rank) const {
   std::vector<std::string> disks;
   for (size_t partition = 1; partition < layout_.partitions; ++partition)
     disks.push_back(layout_.nodes[partition % layout_.nodes.size()]);
-  std::map<std::string, double> busy;
-  for (const auto& [address, zone] : Fit()) busy[address] = context_.MeansOf(address).busy();
-  // Those figures have only fresh work.
+  std::map<std::string, double> busy = BusyOf(context_, Fit());
+  // Those figures have only fresh work, and linking must gain on the clock.
   for (const std::string& linker : linkers_) {
-    if (rank != Rank::kFresh && busy.contains(linker)) busy[linker] += kLinkersPart;
+    if (rank != Rank::kFresh && busy.contains(linker)) busy[linker] += 2 * kLinkersPart;
   }
   return DealJobs(std::move(disks), std::move(busy));
 }

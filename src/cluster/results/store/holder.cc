@@ -280,7 +280,9 @@ void Holder::Survey(const wire::SurveyRequest& request, const Network::Respond& 
         lacking &= AsInterval({0, next ? next->first_window() : WindowOf(tenure.end().progress())});
         complete_before = kEndOfTime;
       }
-      if (complete_before == kEndOfTime && lacking.empty()) continue;
+      // One that has ended is still missing from a preview that is out of reach.
+      const bool stored = progress.data_before <= EndOf(context_.catalogs.sealed);
+      if (complete_before == kEndOfTime && lacking.empty() && stored) continue;
       wire::Survey::Host& host = *survey.add_hosts();
       host.set_name(tenure.host());
       host.set_complete_before(complete_before);
