@@ -14,7 +14,7 @@ using ::testing::AnyOf;
 using ::testing::HasSubstr;
 
 // How many provisional requests cannot be shown. An outage of etcd lets them pile up first.
-size_t UnshownAfter(size_t deaths) {
+size_t UnshownAfter(const std::vector<size_t>& deaths) {
   size_t unshown = 0;
   Play({.duration = 20 * kSecond}, [&](Rig& rig, Checker& checker) {
     checker.Watch(10 * kSecond);
@@ -28,7 +28,7 @@ size_t UnshownAfter(size_t deaths) {
       if (request.at("final") == false) ids.push_back(request.at("id"));
     });
     ASSERT_FALSE(ids.empty());
-    for (size_t i = 1; i <= deaths; ++i) rig.servers[i].machine.Kill();
+    for (const size_t i : deaths) rig.servers[i].machine.Kill();
     rig.world.faults.etcd_away = false;
     rig.world.RunFor(kSecond);  // For the first stitcher to reach etcd again.
     for (const std::string& id : ids) {
@@ -43,9 +43,14 @@ size_t UnshownAfter(size_t deaths) {
   return unshown;
 }
 
+TEST(ListedRequests, CanBeShownThoughAnyOtherStitcherHasJustDied) {
+  EXPECT_EQ(UnshownAfter({}), 0);
+  EXPECT_EQ(UnshownAfter({1}), 0);
+  EXPECT_EQ(UnshownAfter({2}), 0);
+}
+
 TEST(ListedRequests, CanBeShownThoughStitchersHaveJustDied) {
-  EXPECT_EQ(UnshownAfter(0), 0);
-  const size_t unshown = UnshownAfter(2);
+  const size_t unshown = UnshownAfter({1, 2});
   KnownBug("their provisional graphs are out of reach", [&] { EXPECT_EQ(unshown, 0); });
 }
 

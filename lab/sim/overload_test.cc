@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "base/core/known_bug.h"
 #include "lab/sim/play_test.h"
 
 namespace stitch::trials {
@@ -70,13 +71,14 @@ void FillCpus(Rig& rig, double busy) {
   SetJobTime(rig, std::llround(busy * kMillisecond * 3 * kSecond / (used() - before)));
 }
 
-TEST_P(FullCluster, LosesStitchersAndAllIsFinalSoonAfterTheLoadFalls) {
-  const auto [busy, zone] = GetParam();
+// Returns how many events the spools dropped.
+uint64_t RideOut(double busy, bool zone, uint64_t spool) {
+  uint64_t dropped = 0;
   const Rig::Options options{.seed = 2,
                              .nodes = 4,
                              .zones = 2,
                              .duration = 130 * kSecond,
-                             .spool = (busy == 3 ? 256U : 96U) << 10,
+                             .spool = spool,
                              .prepare = [](sim::Machine& machine) { machine.cores = 1; }};
   Play(options, [&](Rig& rig, Checker&) {
     rig.world.RunFor(8 * kSecond);
@@ -99,11 +101,21 @@ TEST_P(FullCluster, LosesStitchersAndAllIsFinalSoonAfterTheLoadFalls) {
     EXPECT_LT(rig.now() - rig.servers[0].node().Status().final_before(), 3 * kSecond);
     rig.world.RunFor(15 * kSecond);
     const Audit audit = rig.Reader(rig.servers[0]).GetAudit();
-    const uint64_t dropped = audit.lost[static_cast<size_t>(Loss::kSpoolFull)];
+    dropped = audit.lost[static_cast<size_t>(Loss::kSpoolFull)];
     EXPECT_TRUE(audit.caught_up);
     EXPECT_EQ(audit.settled.arrived.count + dropped, rig.workload.events.count);
-    EXPECT_EQ(dropped > 0, busy > 10);
   });
+  return dropped;
+}
+
+TEST_P(FullCluster, LosesStitchersAndAllIsFinalSoonAfterTheLoadFalls) {
+  const auto [busy, zone] = GetParam();
+  EXPECT_EQ(RideOut(busy, zone, (busy == 3 ? 256U : 96U) << 10) > 0, busy > 10);
+}
+
+TEST(Overload, FillsNoSmallSpoolWhileStitchersHaveRoom) {
+  const uint64_t dropped = RideOut(3, false, 96 << 10) + RideOut(3, true, 96 << 10);
+  KnownBug("they take only what they can slice", [&] { EXPECT_EQ(dropped, 0); });
 }
 
 INSTANTIATE_TEST_SUITE_P(Overload, FullCluster,

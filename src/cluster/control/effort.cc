@@ -106,7 +106,9 @@ void EffortMeter::Observe(Nanos steady, const Loop::Usage& usage, bool overflows
   effort_.set_wait(recent_wait_ / std::max(recent_jobs_, 1.0));
   effort_.set_cpu_while_waiting(std::lerp(full, effort_.cpu_while_waiting(), kept));
   // Jobs that are quick again show that the long waits were one stall.
-  if (usage.fresh_waits - before.fresh_waits < kLongWait * (usage.fresh_jobs - before.fresh_jobs))
+  const int64_t jobs = usage.fresh_jobs - before.fresh_jobs;
+  if (jobs > 0 &&
+      usage.fresh_waits - before.fresh_waits < std::max<double>(elapsed, kLongWait * jobs))
     short_for_ = 0;
   Judge(elapsed, overflows, members);
 
@@ -201,8 +203,7 @@ std::map<NodeId, double> SlownessOf(const std::map<NodeId, pb::Effort>& efforts)
     slowness[node] = std::clamp(clear, kFastest, kSlowest);
     // It may get too little done for its costs to show.
     if (const pb::Effort& effort = efforts.at(node); effort.starved())
-      slowness[node] =
-          std::min(std::max(clear, kFastest * cores / nodes / effort.cores()), kSlowestIfStarved);
+      slowness[node] = std::min(std::max(clear, cores / nodes / effort.cores()), kSlowestIfStarved);
   }
   return slowness;
 }
