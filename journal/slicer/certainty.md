@@ -78,7 +78,7 @@ Seed 21 was recorded at a load of 70 to 190. None of 198,803 `complete` graphs w
 
 | Row | Finding |
 |---|---|
-| Wrong calls between overflows of a ring | In seven runs of `lost_events` with about 6,000 lost events each, none of 15,000 `complete` graphs was wrong, nor any `likely` one. Five links were wrong, in doubtful graphs |
+| Wrong calls between overflows of a ring | In seven runs of `lost_events` with about 6,000 lost events each, none of 15,000 `complete` graphs was wrong, nor any `likely` one. Five links were wrong, in doubtful graphs. `graphs/gaps_move_calls` had 0 wrong of 4,210 at a load of 100 |
 | Behind a firewall, up to 10% of graphs are wrong and `likely` | The test's. Its 300 ports ran out, so nginx answered 502 and called nobody: 224 of the 244 "wrong" graphs in one run. The other 20 lacked their callee and said so. The test now goes by its client's log |
 | A tier gets less time than it slept | `graphs/callee_keeps_its_time` stops a caller and starves it of CPU. In 20 of 400 requests the callee had less, and in each the caller was stopped for the rest. A faster callee would not have helped those. The original three requests are not kept |
 
@@ -112,4 +112,6 @@ By cachegrind, slicing takes 1.2% more instructions in `five_tiers`, 1.9% in `po
 
 ## Not done
 
-The slicer did not shrink. [As before](what-each-rule-earns.md), nearly every rule has a server or a unit test that needs it, and a `likely` graph must be as good as a `complete` one was.
+The slicer did not shrink. [As before](what-each-rule-earns.md), nearly every rule has a server or a unit test that needs it, and a `likely` graph must be as good as a `complete` one was. On seed 21 and the corpus together no rule is wrong more often than right: the worst are `after_reply` with 85% of 827 links, and `dealt` and `assigned` with 90%. So none was deleted for that.
+
+Suspected handshakes are still not listed as `unknown` under `--kernel-only`. Both ends take them for set-up, and the join would have to list such hops.
