@@ -41,6 +41,13 @@ namespace {
   });
 }
 
+// It was a request after all.
+void OpenFirstByte(Host& host, Thread& thread, Object& object) {
+  OpenHop& hop = OpenUnreadHop(host, thread, object, SocketOf(object).last_arrival);
+  hop.link.position = 0;
+  hop.request_size = 1;
+}
+
 // Whether the first bytes that are read from a connection came in a write of one.
 bool BeginsWithALoneByte(const Socket& socket, const Event& read) {
   return !socket.has_read && socket.framed == 0 && socket.written == 0 &&
@@ -160,9 +167,11 @@ void ReadWasLost(Host& host, Thread& thread, Object& object) {
 
 void EnterReply(Host& host, Thread& thread, Object& object) {
   Socket& socket = SocketOf(object);
-  socket.guesses.unanswered = 0;
+  const bool one_way = std::exchange(socket.guesses.unanswered, 0) >= kOneWayTurns;
   NoteWriting(host, thread);
   if (socket.framer != Framer::kTurns) return;
+  if (one_way && socket.read == 1 && socket.written == 0) [[unlikely]]
+    OpenFirstByte(host, thread, object);
   if (!socket.guesses.waiting.empty()) return ReplyMultiplexed(host, thread, socket);
   OpenHop* hop = host.hops.Find(socket.hop);
   if (hop != nullptr && hop->feed != 0) [[unlikely]] {

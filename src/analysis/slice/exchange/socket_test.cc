@@ -1,7 +1,6 @@
 #include <cerrno>
 
 #include "analysis/slice/trace_test.h"
-#include "base/core/known_bug.h"
 
 namespace stitch {
 namespace {
@@ -55,9 +54,7 @@ TEST_F(Turns, AReplyShowsThatSuchBytesAreRequests) {
     trace.At(start).Write(asker, own, 1).Arrive(client, 1).Read(thread, client, 1);
     trace.At(start + 10).Write(thread, client).Receive(asker, own);
   }
-  const size_t hops = trace.Slice().hops.size();
-  EXPECT_EQ(hops, 2);
-  KnownBug("the first is not listed", [&] { EXPECT_EQ(hops, 3); });
+  EXPECT_EQ(trace.Slice().hops.size(), 3);
 }
 
 TEST_F(Turns, AProcessMayCallItselfAndAnotherMayAskWithOneByte) {

@@ -1,6 +1,7 @@
 // Calls that are not made for the request in hand. They may count as its work, but must not be
 // proven to.
 #include "analysis/slice/trace_test.h"
+#include "base/core/known_bug.h"
 #include "trace/event/task.h"
 
 namespace stitch {
@@ -41,15 +42,16 @@ TEST_F(SideJobs, OfATimerInTheTurnThatReadsARequestAreNotProven) {
   EXPECT_EQ(Tie(), Evidence::kInferred);
 }
 
-// They have the events of a rare miss of a cache.
-TEST_F(SideJobs, ThatAThreadRunsInMidRequestAreThatRequestsWork) {
+TEST_F(SideJobs, ThatAThreadStartsByTheClockInMidRequestAreNotProven) {
   for (int request = 0; request <= 100; ++request) {
     trace.At(now += 1'000).Receive(thread, client);
     Ask(database);
     if (request == 100) Ask(metrics);
     trace.Write(thread, client);
   }
-  EXPECT_EQ(Tie(), Evidence::kProven);
+  const std::optional<Evidence> tie = Tie();
+  KnownBug("a job in mid-request is proven to be its work",
+           [&] { EXPECT_NE(tie, Evidence::kProven); });
 }
 
 TEST_F(SideJobs, ForALaterRequestOfAKindThatSeldomCallsAreNotProven) {
@@ -65,12 +67,14 @@ TEST_F(SideJobs, ForALaterRequestOfAKindThatSeldomCallsAreNotProven) {
   EXPECT_EQ(Tie(), Evidence::kInferred);
 }
 
-TEST_F(SideJobs, OfAGoroutineThatItsRequestWaitsForAreThatRequestsWork) {
+TEST_F(SideJobs, OfAGoroutineThatItsRequestWaitsForAreNotProven) {
   constexpr int kHandler = 1, kWorker = 2;
   Run(kHandler), trace.Receive(thread, client), Step(TaskStep::kStart, kWorker, kWorker);
   Run(kWorker), Ask(metrics), Ask(database), Step(TaskStep::kReady, kHandler, 0);
   Run(kHandler), trace.Write(thread, client);
-  EXPECT_EQ(Tie(), Evidence::kProven);
+  const std::optional<Evidence> tie = Tie();
+  KnownBug("a goroutine's side job is proven to be its request's work",
+           [&] { EXPECT_NE(tie, Evidence::kProven); });
 }
 
 }  // namespace
