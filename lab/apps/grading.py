@@ -76,6 +76,7 @@ class Calm:
     counts: tuple[int, int]  # The clients', and stitch's.
     p99_ms: tuple[float, float]
     certainties: Counter[str]
+    by_minute: list[float]  # The clients' p99. Other work on the machine may make a true rise.
 
     @property
     def counts_match(self) -> bool:
@@ -95,7 +96,8 @@ class Calm:
             f"{len(self.alarms)} alarms in {self.asked} answers, {self.elsewhere} not of the front;"
             f" {self.counts[1]} requests for the clients' {self.counts[0]};"
             f" p99 {self.p99_ms[1]:.1f} ms for their {self.p99_ms[0]:.1f} ms;"
-            f" {', '.join(f'{n} {name}' for name, n in sorted(self.certainties.items()))}"
+            f" {', '.join(f'{n} {name}' for name, n in sorted(self.certainties.items()))};"
+            f" the clients' p99 by minute: {', '.join(f'{ms:.0f}' for ms in self.by_minute)} ms"
         )
 
 
@@ -112,6 +114,7 @@ def grade_calm(answers: Answers, front: str, log: list[Seen], start: float, end:
         (len(seen), len(listed)),
         (p99_ms(seen), p99_ms([request["latency_ns"] / 1e9 for request in listed])),
         Counter(request["certainty"] for request in listed),
+        [p99_ms(latencies(log, at, min(at + 60, last))) for at in range(first, last, 60)],
     )
 
 

@@ -64,6 +64,29 @@ void AddByHost(const Incident& rise, TimeBlocks own, std::vector<Incident>& foun
   std::ranges::move(turns, std::back_inserter(found));
 }
 
+// A culprit's series begins anew where its tier, or one on the way there, came into sight.
+std::vector<Incident> RisesInSight(Tracks own, const Gauge& gauge, const Search& search,
+                                   double searches, Sights& sights) {
+  std::vector<Incident> found;
+  for (Window seen_from = INT64_MIN;;) {
+    std::vector<Incident> rises = own.Rises(gauge, search, searches);
+    const Window before = seen_from;
+    for (const Incident& rise : rises) {
+      const WindowRange lead_up = {rise.baseline.begin, rise.lasted().begin + rise.precision};
+      if (!search.baseline && !rise.from_the_start)
+        seen_from = std::max(seen_from, sights.LastGainedIn(lead_up).value_or(seen_from));
+    }
+    for (Incident& rise : rises) {
+      if (seen_from == before || rise.lasted().end < seen_from) found.push_back(std::move(rise));
+    }
+    if (seen_from == before) return found;
+    own = own.Map([&](TimeBlocks blocks) {
+      blocks = BlocksIn(blocks, {seen_from, INT64_MAX});
+      return Timeline(blocks.begin(), blocks.end());
+    });
+  }
+}
+
 }  // namespace
 
 Timeline OwnTimeline(TimeBlocks all, CulpritKey culprit) {
@@ -100,7 +123,7 @@ Timeline OwnTimeline(TimeBlocks all, CulpritKey culprit) {
 }
 
 std::vector<Incident> CulpritsRises(const Tracks& traffic, const Searched& searched,
-                                    const Search& search) {
+                                    const Search& search, Sights& sights) {
   const Gauge latency = Gauge::Latency(search.percentile);
   const Timeline& all = traffic.Over(search.range.begin);
   if (all.empty()) return {};
@@ -113,7 +136,7 @@ std::vector<Incident> CulpritsRises(const Tracks& traffic, const Searched& searc
     const Tracks own = traffic.Map([&](TimeBlocks blocks) { return OwnTimeline(blocks, culprit); });
     Gauge gauge = culprit.fate == Fate::kFine ? latency : Gauge::Of(culprit.fate, all);
     gauge.percentile = search.percentile;
-    for (Incident& rise : own.Rises(gauge, search, searched.searches)) {
+    for (Incident& rise : RisesInSight(own, gauge, search, searched.searches, sights)) {
       rise.traffic = searched.traffic;
       rise.culprit = culprit;
       // A few seconds do not show how a request's time is usually shared out.

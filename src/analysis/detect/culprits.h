@@ -6,6 +6,7 @@
 
 #include "analysis/detect/detect.h"
 #include "analysis/detect/rises.h"
+#include "analysis/detect/sights.h"
 
 namespace stitch {
 
@@ -14,6 +15,6 @@ Timeline OwnTimeline(TimeBlocks all, CulpritKey culprit);
 
 // The signs of one traffic that have a culprit. Whether they harmed it is not asked here.
 std::vector<Incident> CulpritsRises(const Tracks& traffic, const Searched& searched,
-                                    const Search& search);
+                                    const Search& search, Sights& sights);
 
 }  // namespace stitch

@@ -104,7 +104,9 @@ std::vector<Searched> TrafficsOf(const EntryLatencies& heads, const Search& sear
       const uint64_t beside = origin == Origin::kOutside ? at_the_front : all;
       const auto add = [&](const Traffic& traffic, uint64_t own) {
         if (!search.among.empty() && !search.among.contains(traffic)) return;
-        traffics.push_back({traffic, own, 1, of_entry < minor * beside});
+        const bool no_users = minor > 0 && at_the_front > 0 &&
+                              (origin == Origin::kInternal || search.front.IsBehind(traffic));
+        traffics.push_back({traffic, own, 1, no_users || of_entry < minor * beside});
         requests += own;
       };
       if (asked.entry.value_or(entry.name) != entry.name) continue;
@@ -181,6 +183,7 @@ std::vector<Incident> Hangs(const Series& series, const Search& search) {
 
 std::vector<Incident> FindSigns(const Series& series, const Search& search) {
   std::vector<Incident> found;
+  Sights sights(series);
   for (const Searched& searched : TrafficsOf(series.total, search)) {
     const Tracks tracks(series, [&](const Scale& scale) { return scale.Of(searched.traffic); });
     for (const Gauge& gauge : tracks.Gauges(search)) {
@@ -192,7 +195,7 @@ std::vector<Incident> FindSigns(const Series& series, const Search& search) {
         }
       }
     }
-    for (Incident& rise : CulpritsRises(tracks, searched, search)) {
+    for (Incident& rise : CulpritsRises(tracks, searched, search, sights)) {
       if ((!rise.of_failures() || Matters(series, searched, rise)) &&
           !IsOnlyItsEnd(rise, tracks.Over(rise.range.begin), search))
         found.push_back(std::move(rise));

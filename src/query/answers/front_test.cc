@@ -63,6 +63,34 @@ TEST(Front, HasAStoreWhereThereIsNoApplication) {
   EXPECT_EQ(results.Why()["front"], Json({"aside", "ledger"}));
 }
 
+TEST(Front, IsNotAlarmedByAFewMillisecondsBehindIt) {
+  for (const Origin origin : {Origin::kOutside, Origin::kInternal}) {
+    const auto import = [&](Nanos extra) {
+      return With(Import(extra), [=](Nanos, Request& request) { request.origin = origin; });
+    };
+    FakeResults results;
+    results.Add(Site(), 0, 90).Add(import(0), 0, 60).Add(import(3 * kMillisecond), 60, 90);
+    EXPECT_EQ(results.Why()["state"], "calm");
+    EXPECT_EQ(results.Why({{"entry", "ledger"}})["state"], "rise");
+  }
+}
+
+TEST(Front, IsNotAlarmedByWaitsBetweenMessagesThatCannotBeRead) {
+  for (const uint8_t flags : {uint8_t{0}, kHopUnsplit}) {
+    const auto rests = [&](Nanos wait) {
+      return With(Import(), [=](Nanos, Request& request) {
+        request.origin = Origin::kInternal;
+        request.nodes[0].hop.flags = flags;
+        request.doubts.Add(Doubt::kMissingCaller);
+        Workload::Spend(request, 0, {wait, Kind::kWait, 0});
+      });
+    };
+    FakeResults results;
+    results.Add(Site(), 0, 60).Add(rests(0), 0, 40).Add(rests(kSecond), 40, 59);
+    EXPECT_EQ(results.Why()["state"], flags == 0 ? "rise" : "calm");
+  }
+}
+
 TEST(Front, CanBeGiven) {
   FakeResults results;
   results.Add(Site(), 0, 90).Add(Import(), 0, 90);

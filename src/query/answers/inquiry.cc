@@ -32,12 +32,24 @@ bool HasCause(const Finding& finding, const Owner& owner, double share = Policy:
   });
 }
 
+// Where messages cannot be read, what is left over of a connection's traffic passes for calls of no
+// request. Their time runs from one guess to the next, through waits that are for nothing.
+bool IsOnlyBetweenMessages(const Finding& finding) {
+  if (finding.about.traffic.origin == Origin::kOutside || finding.verdict.causes.empty())
+    return false;
+  const Cause& first = finding.verdict.causes[0];
+  const Kind kind = first.owner.kind;
+  return (kind == Kind::kWait || kind == Kind::kUnknown) && first.tier() == finding.entry() &&
+         first.owner.reason == Reason::kNone && 2 * first.doubtful > first.ns;
+}
+
 // Any machine has busy moments, in which a few requests lose a little time in many ways at once,
 // most of all in waits for a CPU. They are true rises, but have no culprit. Nor has a longer one
 // that is slight and as scattered.
 bool IsBlip(const Finding& finding) {
   const Verdict& verdict = finding.verdict;
   const bool brief = Length(finding.about.range) <= Policy::kBrief;
+  if (finding.rose() && IsOnlyBetweenMessages(finding)) return true;
   if (!finding.rose() || verdict.rise >= Policy::kGreatRise) return false;
   if (verdict.causes.empty()) return brief;
   const Cause& first = verdict.causes[0];
@@ -328,8 +340,10 @@ Finding Inquiry::Why() {
     if (asked_.range && finding.note.empty() && Length(finding.about.range) < Length(search.range))
       finding.note = "The answer is about the part of the range that this incident has.";
   }
-  if (finding.live) TellPresentFailures(finding, events);
-  if (finding.live) TellPresentRise(finding, events);
+  if (extent_.live && !asked_.range) {
+    TellPresentFailures(finding, events);
+    TellPresentRise(finding, events);
+  }
   PutRepeatsLast(finding, events);
   NoteOthers(events, finding);
   AddCircumstances(finding);

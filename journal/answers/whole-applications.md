@@ -1,0 +1,48 @@
+# Whole applications, graded again
+
+## The problem
+
+On MediaWiki, Gitea, SolrCloud and Superset, 0.5.0 gave 5 fixable first answers of 13, 5 vague ones and 3 that misled or were silent. Three of five calm stretches raised alarms. The fixes for Varnish, Traefik's TLS and the front had since been checked only on small cases.
+
+So the four are now in `lab/apps`. Each run is recorded once, and asked with `at`, so a change is tried in seconds. All runs were on a VM with a load of 3 to 4.5 for each CPU, of which a quarter was stolen. Grades are model-labelled: patterns that were written from each incident's truth.
+
+## What was wrong
+
+The old fixes held: Varnish no longer had PHP's time, Traefik's TLS was read, and counts were exact in every run. Nearly all that was still wrong had other causes.
+
+| Cause | Seen as | Fix | Gain, alone |
+|---|---|---|---|
+| **Collectors started 8 s apart.** Until the second ran, its tier's time was `external`. Then every culprit behind it rose from nothing, for good | Later incidents "began" with the recording, and had those 8 s as their baseline: `haproxy making 1 calls to solr a request, was 0`, `p90 rose -36.9 ms`, and silence | A culprit's series begins anew where a tier came into sight | Six answers of seven on MediaWiki and Solr had that start or baseline, or were silent. None has |
+| A database that only a worker uses is called by no tier | It was in the front, and all 12 calm answers were about it | A tier whose requests are statements or commands is behind the front, if there is an application beside it | 12 to 0, and 5 alarms to 0 with the next |
+| Any rise of a millisecond in a worker's queries was an incident | 21 alarms in Superset's 60 calm answers | Traffic that is no user's needs as much as a probe's: fourfold, or 50 ms for 5 s | 21 to 0 |
+| Inside unread HTTP/2, any answer may be for any call, and the callee's hop is as much a guess | Half of a commit's time had "no known cause" | A thread with such a call goes by the wake that ended its wait, and on to the writer's trail | Unexplained in the commit storm: from over 52% to 17%. The first cause is `DirectUpdateHandler2.commit` |
+| What is left over of those connections passes for calls of no request, with waits between messages as their latency | 6 alarms in 12, and 1 in 60 | Such a rise is only a note, if it is a wait in its own tier that rests on guesses | 7 to 0 |
+| Of several calls that multiplied, the one that could claim most time won | A cache's misses were put down to the proxy behind it, or to the one call that fills the cache | The callees' time decides, and a tier that only passes calls on gives way to its caller | `varnish making 1 calls to nginx`, and `superset making 11 calls to warehouse` |
+| A C linker puts Go's notes on the build after C's data, here 1 MB in. We looked at 64 KB | Gitea had "no symbols for its own functions" | Find them by their mark | `PBKDF2Hasher.HashWithSaltBytes`, from vague to fixable |
+| A full listen queue drops a new connection's first bytes | "The network, because of retransmissions" led when Solr was overloaded | A connection that was never answered is told as that | From misleading to vague |
+| `jcmd` has the heap collected before it counts, so under a quarter of the samples showed the tool | "As when the heap is nearly full" | 5% are enough for those functions | From misleading to fixable in one run of two |
+| An answer with `at` skipped the step that joins present failures to a rise | A dead memcached was only in a note, unlike in the live answer | Do that step for any question about a present | Its refusals are in the sentence |
+
+## Options for the collectors' starts
+
+| Option | Fault |
+|---|---|
+| Drop a culprit's rise if it did no harm at its onset | A slow ramp, or a fault behind a greater one, does none either |
+| Drop the blocks before a tier's first time, if `external` time fell by as much | A database's 5 ms are lost in the noise of an untraced peer's 300 ms |
+| Go by when each stream began | In a fleet that scales, streams begin all the time |
+| **Calls to an address that answered end, and as many to a tier begin** | It needs the sites, which a question about one endpoint or host does not read |
+
+Only the last was built. It looks only around a culprit's rise, so a calm costs nothing. A rise that does come with a new sight is still found, by its latency.
+
+## Options for workers' stores
+
+The join knows that the caller is traced and serves nothing, but a request does not keep that. Storing it would tell a worker from a load generator by what else it calls, at the price of a new field in tasks, graphs and heads. The protocol is already in every endpoint's name, and no site's users send SQL. It fails where a worker makes twenty times the site's requests at a store that the site also calls now and then. `--front` mends that.
+
+## Options for unread HTTP/2
+
+We tried going by the wake for hops with a call on a multiplexed connection, for those with any unframed call, and for all. Six incidents on two recordings gave the same causes, within 2 points, so the narrowest stayed.
+
+## Wrong guesses
+
+- With one CPU for most hosts, as in the first study, Gitea was saturated in its calm, with a median of 205 ms. Its answers truly said "waiting for a CPU". Hosts now get two.
+- We expected Solr's junk hops to be why it was silent about `jcmd`. That was the collectors' start.
