@@ -87,12 +87,17 @@ struct CallSite {
   }
 };
 
+// That of the calls which come to the end of a route. At an entry tier it has no caller.
+CallSite SiteBefore(std::string_view endpoint, std::string_view route) {
+  return {endpoint, route.substr(0, route.size() - LastTier(route).size() - 1), route};
+}
+
 std::vector<CallSite> SitesOf(const Profile& profile) {
   std::vector<CallSite> sites;
   for (const auto& [name, endpoint] : profile.endpoints) {
     for (const auto& [route, calls] : endpoint.calls) {
-      const std::string_view caller = route.substr(0, route.size() - LastTier(route).size() - 1);
-      if (!caller.empty()) sites.push_back({name, caller, route});
+      if (const CallSite site = SiteBefore(name, route); !site.caller.empty())
+        sites.push_back(site);
     }
     for (const auto& [route, calls] : endpoint.untraced_calls) sites.push_back({name, route});
   }
@@ -168,6 +173,17 @@ std::optional<Cause::Calls> Multiplied(const CallSite& site, const Period& range
                               mean - usual >= kLeastNewPart &&
                               mean * site.RequestsIn(baseline) >= kLeastCalls;
   return no_longer_rare ? std::optional(Cause::Calls{usual, mean}) : std::nullopt;
+}
+
+// A tier that makes as many calls as ever for each that it gets only passes the others' on.
+std::pair<CallSite, Cause::Calls> WhereMultiplied(const CallSite& site, const Cause::Calls& calls,
+                                                  const Period& range, const Period& baseline,
+                                                  const Typical& typical) {
+  const CallSite above = SiteBefore(site.endpoint, site.caller);
+  const auto each = [&](const Period& in) { return Part(site.CallsIn(in), above.CallsIn(in)); };
+  const bool passes_on = !above.caller.empty() && each(range) < kMoreCallsOverall * each(baseline);
+  const auto more = passes_on ? Multiplied(above, range, baseline, typical) : std::nullopt;
+  return more ? WhereMultiplied(above, *more, range, baseline, typical) : std::pair(site, calls);
 }
 
 // Requests' own time at both ends of a site.
@@ -277,6 +293,7 @@ std::optional<Cause> TakeMoreCalls(const Period& range, const Period& baseline,
   Cause cause;
   Items taken;
   double mean = 0;
+  std::tuple<double, double, double> best;
   for (const CallSite& site : SitesOf(range.profile)) {
     const std::optional<Cause::Calls> calls = Multiplied(site, range, baseline, typical);
     if (!calls || TimeAt(site, rise) < least || AreOthersCalls(site, range, baseline) ||
@@ -285,18 +302,21 @@ std::optional<Cause> TakeMoreCalls(const Period& range, const Period& baseline,
     }
     Items items = ComingOfMore(site, *calls, range, baseline, rise);
     if (Sum(items) < least && TimeOf(site.endpoint, rise) < least) continue;
-    if (cause.calls &&
-        std::pair(Sum(items), calls->range) <= std::pair(Sum(taken), cause.calls->range)) {
-      continue;
-    }
+    // Any of a caller's calls may claim its own time, so the callees' tells between them.
+    double below = 0;
+    for (const auto* item : items) below += site.IsBelow(item->first) ? item->second.ns : 0;
+    const std::tuple claim(below, Sum(items), calls->range);
+    if (cause.calls && claim <= best) continue;
+    best = claim;
     taken = std::move(items);
-    cause.owner = {.route = LastTier(site.caller),
-                   .host = CallingHost(site, taken),
-                   .label = LastTier(site.callee),
+    const auto [first, more] = WhereMultiplied(site, *calls, range, baseline, typical);
+    cause.owner = {.route = LastTier(first.caller),
+                   .host = CallingHost(first, taken),
+                   .label = LastTier(first.callee),
                    .kind = Kind::kWait,
                    .endpoint = site.endpoint};
-    cause.calls = calls;
-    mean = site.CallsIn(range) / site.RequestsIn(range);
+    cause.calls = more;
+    mean = first.CallsIn(range) / first.RequestsIn(range);
   }
   if (!cause.calls) return std::nullopt;
   if (taken.empty() || Sum(taken) < least) {

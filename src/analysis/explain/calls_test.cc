@@ -52,6 +52,35 @@ TEST(MoreCalls, AreNoCauseIfTheyAreQuickAndTheUsualOneGotSlow) {
   EXPECT_THAT(estate.Why().causes.at(0), Blames(Kind::kSleep, "store", "store-1"));
 }
 
+TEST(MoreCalls, AreThoseOfACacheThatMissesAndNotOfTheProxyBehindIt) {
+  const Estate estate([](Draft& request, int number, bool incident) {
+    if (!incident && number % 7 != 0) return;
+    const uint32_t proxy = request.CallHost(0, "proxy-1", 1);
+    const uint32_t app = request.CallHost(proxy, "app-1", 2);
+    request.Spend(proxy, {Ms(incident ? 30 : 0.1), Kind::kCpu});
+    request.Spend(app, {Ms(5), Kind::kCpu});
+    if (incident) request.Spend(app, {Ms(100), Kind::kRunqueue});
+  });
+  const Cause first = estate.Why().causes.at(0);
+  ASSERT_TRUE(first.calls);
+  EXPECT_EQ(first.owner.route, "web");
+  EXPECT_EQ(first.owner.label, "proxy");
+}
+
+TEST(MoreCalls, AreThoseToTheDatabaseAndNotTheOneThatFillsTheCache) {
+  const Estate estate([](Draft& request, int, bool incident) {
+    for (int calls = incident ? 2 : 1; calls > 0; --calls) {
+      request.Spend(request.CallHost(0, "cache-1", 1), {Ms(0.1), Kind::kCpu});
+      request.Spend(0, {Ms(20), Kind::kCpu});
+    }
+    if (incident) request.Spend(request.CallHost(0, "db-1", 2), {Ms(15), Kind::kCpu});
+  });
+  const std::vector<Cause> causes = estate.Why().causes;
+  const auto more = std::ranges::find_if(causes, [](auto& one) { return one.calls.has_value(); });
+  ASSERT_NE(more, causes.end());
+  EXPECT_EQ(more->owner.label, "db");
+}
+
 TEST(MoreCalls, AreNoneIfAsManyWereOnlyLinkedToNoRequest) {
   Estate estate([](Draft& request, int, bool incident) {
     if (incident) request.Spend(request.CallHost(0, "logs-1", 1), {Ms(14), Kind::kSleep});
