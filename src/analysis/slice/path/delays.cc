@@ -148,7 +148,12 @@ Unsent UnsentAt(Host& host, Id socket, Interval written) {
 
 void AddEvidence(const Host& host, Call& call) {
   const Way* way = FindWay(host, KeyOf(call.server));
-  if (TroubledSince(way, call.start)) {
+  const bool troubled = TroubledSince(way, call.start);
+  // A server whose listen queue is full drops a new connection's first bytes, as a network may.
+  const bool refused = call.outcome == Outcome::kRefused && call.reason != Reason::kNoAnswer;
+  if (troubled && call.size == 0 && !call.answered && !refused) {
+    call.reason = Reason::kNoAnswer;
+  } else if (troubled) {
     call.reason = Reason::kRetransmission;
     call.transit = call.end - call.start;
   } else if (way != nullptr && way->measured != 0 &&
