@@ -290,13 +290,17 @@ std::vector<Finding> Inquiry::Tell(const std::vector<Incident>& incidents, size_
 // Nothing hides an entry tier's failures while they go on. What they displace joins the others.
 void Inquiry::TellPresentFailures(Finding& finding, std::vector<Finding>& others) {
   const auto present = std::ranges::find_if(others, [&](const Finding& other) {
-    return other.failing && !other.failing->ended && !other.rose() &&
+    return other.failing && !other.failing->ended && !(other.rose() && finding.failing) &&
            other.entry() == finding.entry();
   });
   if (present == others.end() || (finding.failing && !finding.failing->ended)) return;
   if (finding.failing && finding.about.ended) return std::swap(finding, *present);
   const std::optional<Incident> past = finding.failing;
   examiner_.AddFailures(*present->failing, finding);
+  if (present->rose()) {
+    present->failing.reset();
+    return present->failures.reset();
+  }
   if (!past) return void(others.erase(present));
   *present = examiner_.Examine(*past);
   examiner_.AddFailures(*past, *present);
