@@ -33,6 +33,13 @@ TEST(NewSights, DoNotDateALaterIncidentOrBecomeItsBaseline) {
   }
 }
 
+TEST(NewSights, DoNotDateTheIncidentOfOneEndpoint) {
+  FakeResults results;
+  results.Add(OnlyTheGateway(), 0, 8).Add(Traced(), 8, 90).Add(Traced(10 * kMillisecond), 90, 120);
+  const Json why = results.Why({{"endpoint", "GET /"}});
+  EXPECT_NEAR(Seconds(why["began_ns"]), 90, 1) << why["verdict"];
+}
+
 TEST(NewSights, HideNoRiseThatComesWithThem) {
   FakeResults results;
   const Json why =
