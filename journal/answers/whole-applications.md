@@ -21,7 +21,7 @@ The old fixes held: Varnish no longer had PHP's time, Traefik's TLS was read, an
 | A C linker puts Go's notes on the build after C's data, here 1 MB in. We looked at 64 KB | Gitea had "no symbols for its own functions" | Find them by their mark | `PBKDF2Hasher.HashWithSaltBytes`, from vague to fixable |
 | A full listen queue drops a new connection's first bytes | "The network, because of retransmissions" led when Solr was overloaded | A connection that was never answered is told as that | From misleading to vague |
 | `jcmd` has the heap collected before it counts, so under a quarter of the samples showed the tool | "As when the heap is nearly full" | 5% are enough for those functions | From misleading to fixable in one run of two |
-| An answer with `at` skipped the step that joins present failures to a rise | A dead memcached was only in a note, unlike in the live answer | Do that step for any question about a present | Its refusals are in the sentence |
+| An answer with `at` skipped the step that joins present failures to a rise. So did any answer, if they had been paired with another rise | A dead memcached was only in a note, unlike in the live answer | Always do that step | Its refusals are in the sentence |
 
 ## Options for the collectors' starts
 
@@ -30,7 +30,7 @@ The old fixes held: Varnish no longer had PHP's time, Traefik's TLS was read, an
 | Drop a culprit's rise if it did no harm at its onset | A slow ramp, or a fault behind a greater one, does none either |
 | Drop the blocks before a tier's first time, if `external` time fell by as much | A database's 5 ms are lost in the noise of an untraced peer's 300 ms |
 | Go by when each stream began | In a fleet that scales, streams begin all the time |
-| **Calls to an address that answered end, and as many to a tier begin** | It needs the sites, which a question about one endpoint or host does not read |
+| **Calls to an address that answered end, and as many to a tier begin** | It needs the sites, which a question about one host or tier does not read |
 
 Only the last was built. It looks only around a culprit's rise, so a calm costs nothing. A rise that does come with a new sight is still found, by its latency.
 
@@ -46,3 +46,28 @@ We tried going by the wake for hops with a call on a multiplexed connection, for
 
 - With one CPU for most hosts, as in the first study, Gitea was saturated in its calm, with a median of 205 ms. Its answers truly said "waiting for a CPU". Hosts now get two.
 - We expected Solr's junk hops to be why it was silent about `jcmd`. That was the collectors' start.
+
+## Every run
+
+All were graded by one build. The first of each application gave most hosts one CPU.
+
+| Run | Load for each CPU | Fixable | Vague | Misleading | Silent |
+|---|--:|--:|--:|--:|--:|
+| MediaWiki 1 | 4.2 | 4 | | | |
+| Gitea 1, 2 | 4.5, 3.9 | 0, 0 | 1, 2 | 2, 1 | |
+| Gitea 3, 4, 5, whose collectors found its module | 2.8, 3.4, 3.5 | 1, 1, 1 | 1, 0, 2 | 1, 1, 0 | 0, 1, 0 |
+| Solr 1, 2 | 4.1, 3.2 | 2, 2 | 1, 1 | | |
+| Superset 1, 2 | 4.5, 2.8 | 1, 1 | 1, 2 | 1, 0 | |
+
+Ten calm minutes had 33 and 22 alarms in 60 answers on MediaWiki, 11 on Gitea, 0 on Solr and 3 on Superset. Superset had had none before incidents were told by their own culprits.
+
+## Not closed
+
+| What | Lacks |
+|---|---|
+| The slow hook is "waiting for another process, namely git". It is silent where edits took 1.3 s anyway, since nine requests that double are too few among 60 endpoints | The wait followed into child processes. The sleep would be a culprit of its own, and rise from nothing |
+| The lost index is `ExecScan`, with no statement. Once the rare, slow edits had the p99, and git led with 32% | Statements that share a gain, and the parallel workers' wait for a CPU joined to their scan |
+| Deep paging names three of Lucene's and Java's functions | Solr's own caller of them, and the client |
+| The queue's backlog is two queries that hang "to be resumed" | The queue, its wait, and that `pg_sleep` is a sleep |
+| The expired cache is a wait for a CPU, which "comes with" calls to the warehouse | To say first that a cache stopped answering |
+| A question about one host or tier reads no sites, so there a late collector may still spoil the baseline. This is from the code | Those sites |
