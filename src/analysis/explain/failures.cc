@@ -18,6 +18,7 @@ constexpr double kLeastShare = 0.2;
 constexpr double kNoShare = 0.04;
 constexpr double kManyRequests = 0.05;  // To fail so many is news, whatever else fails more.
 constexpr double kBeyondChance = 7;
+constexpr double kDeviations = 3;
 
 // The new failures that began in one tier, or in the untraced peers of one. The baseline's count
 // against them.
@@ -128,6 +129,11 @@ Culprit Describe(std::string_view tier, const Blame& blame, const Period& range,
                   .operation = Leading(blame.operations, kNearlyAll).value_or(""),
                   .example = Leading(blame.examples, 0),
                   .rival = Leading(blame.rivals, kMost).value_or(Rival())};
+  // Of a few failures, one of two like hosts may have nearly all by chance.
+  if (!culprit.host.empty() && blame.hosts.size() > 1) {
+    const double there = blame.hosts.at(culprit.host);
+    if (2 * there - blame.failures < kDeviations * std::sqrt(blame.failures)) culprit.host = {};
+  }
   culprit.only_slow = blame.by_delay >= kMost * blame.failures;
   culprit.more_peers = !Leading(blame.peers, kMost);
   if (const auto ending = Leading(blame.endings, kMost))
