@@ -54,6 +54,8 @@ Two first attempts failed older tests. An owner that stayed inactive until then 
 
 Reading the code showed one more hole. A member that had read version 11 and then slept applied the other branch's version 12 to it. Each change now names its parent.
 
+A thousand fresh seeds then found two more, each once. Members that had agreed to a rebuild went on again when the store changed, and the rebuild dropped what they had confirmed meanwhile. Its claim is now on the store as it was before they were asked. And a stream's epochs were used again after a rebuild, so the planner took its owner's reports for old ones.
+
 **What is left.** Exactly half of the members may go on, so that a cluster of two zones outlives one. If one half goes on alone, etcd loses that, and the other half then goes on alone, both have acknowledged. Only etcd could have told them apart.
 
 ## A collector's word clears no revocation

@@ -95,7 +95,7 @@ class Control {
   // The latest that is shown, but with the `read_before` of the latest that the store has.
   const pb::Seal& seal() const { return seal_; }
   // It is the one that the node found at its start, and most members may not have it.
-  bool unconfirmed() const { return seal_.number() > shown_.number(); }
+  bool unconfirmed() const { return std::max(seal_.turn(), seal_.number()) > shown_.turn(); }
   const pb::Identity& seen() const { return seen_; }
   MetaStore& meta() const { return meta_; }
   const NodeOptions& options() const { return options_; }

@@ -63,13 +63,15 @@ void Rebuilder::Watch() {
   }
   const auto others = std::make_shared<Memories>();
   const size_t members = control_.known_state().members_size();
+  // A member that agrees may go on again if the store changes, so the claim is of this one.
+  const auto ruins = std::make_shared<const Entries>(*control_.ruins());
   for (const pb::Member& member : control_.known_state().members()) {
     network_.Call(member.id() == control_.self() ? control_.options().address : member.address(),
                   Network::Lane::kControl, kCompareMethod, Pack(control_.Describe()), kTimeout,
                   [=, this, id = member.id()](const std::optional<Message>& message) {
                     const auto theirs = Unpack<pb::Memory>(message).value_or(pb::Memory());
                     others->push_back(theirs.node() == id ? theirs : pb::Memory());
-                    if (others->size() == members) Decide(*others);
+                    if (others->size() == members) Decide(*others, *ruins);
                   });
   }
 }
@@ -85,7 +87,7 @@ void Rebuilder::Compare(const pb::Memory& theirs, const Network::Respond& respon
   });
 }
 
-void Rebuilder::Decide(Memories others) {
+void Rebuilder::Decide(Memories others, const Entries& ruins) {
   busy_ = false;
   if (!control_.ruins()) return;
   const size_t members = others.size();
@@ -104,15 +106,13 @@ void Rebuilder::Decide(Memories others) {
   std::erase_if(others, [](const pb::Memory& other) { return !other.lost(); });
   if (2 * others.size() <= members || Choose(others, others.size() == members) != own.node())
     return;
-  const auto found = std::ranges::find(*control_.ruins(), kGenerationKey, &MetaStore::Entry::key);
-  const uint64_t stores = found == control_.ruins()->end() ? 0 : std::atoll(found->value.c_str());
+  const auto found = std::ranges::find(ruins, kGenerationKey, &MetaStore::Entry::key);
+  const uint64_t stores = found == ruins.end() ? 0 : std::atoll(found->value.c_str());
   busy_ = true;
-  control_.meta().Run({.reads = {std::string(kDeparturePrefix)}},
-                      [=, this, ruins = *control_.ruins()](const auto& outcome) {
-                        busy_ = outcome && control_.ruins();
-                        if (busy_)
-                          Rebuild(std::max(own.generation(), stores) + 1, ruins, outcome->entries);
-                      });
+  control_.meta().Run({.reads = {std::string(kDeparturePrefix)}}, [=, this](const auto& outcome) {
+    busy_ = outcome && control_.ruins();
+    if (busy_) Rebuild(std::max(own.generation(), stores) + 1, ruins, outcome->entries);
+  });
 }
 
 void Rebuilder::Rebuild(uint64_t generation, const Entries& ruins, const Entries& marks) {
@@ -122,6 +122,10 @@ void Rebuilder::Rebuild(uint64_t generation, const Entries& ruins, const Entries
   state.set_version(state.version() + 1);
   state.set_epoch(state.epoch() + kMargin);
   state.set_roster_revision(state.roster_revision() + kMargin);
+  for (pb::Tenure& tenure : *state.mutable_roster()) {
+    tenure.set_epoch(tenure.epoch() + kMargin);
+    tenure.set_whole_epoch(tenure.whole_epoch() + kMargin);
+  }
   state.set_departures(state.departures() + 1);
   state.set_forgotten_by(std::max(state.forgotten_by(), StartOf(seal.sealed_before())));
 

@@ -20,7 +20,7 @@ class Rebuilder {
 
   void Watch();
   void Compare(const pb::Memory& theirs, const Network::Respond& respond);
-  void Decide(Memories others);
+  void Decide(Memories others, const Entries& ruins);
   void Rebuild(uint64_t generation, const Entries& ruins, const Entries& marks);
   // In as many transactions as it takes, while the stamp is still `claim`. `last` comes at once.
   void Write(int64_t claim, Writes writes, const Writes& last);
