@@ -69,7 +69,7 @@ void Revive(pb::Tenure& tenure) {
   pb::Mark& end = *tenure.mutable_end();
   if (!end.lost_in_batches().empty()) *end.mutable_lost() = end.lost_in_batches();
   end.clear_lost_in_batches();
-  tenure.set_ending(pb::SILENT);
+  if (IsDeath(tenure.ending())) tenure.set_ending(pb::SILENT);
 }
 
 // For `status`, of a stream that has no former tenure to amend.
@@ -188,7 +188,7 @@ pb::Departure RetractDeath(StreamId stream, const pb::Departure& past, pb::Contr
   Revive(revived);
   RecountDeparted(StandInFor(stream, past), revived, state);
   pb::Tenure* former = LatestOf(stream, *state.mutable_former());
-  if (former && former->ending() == pb::UNCLEAN_END) Revive(*former);
+  if (former && former->ending() == past.ending()) Revive(*former);
   return DepartureOf(revived);
 }
 

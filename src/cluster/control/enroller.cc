@@ -304,7 +304,9 @@ class Admission {
 
   void Add(const pb::OpenRequest& request, const pb::OpenRequest::Stream& stream) {
     pb::Departure past = past_.at(stream.stream());
-    if (past.ending() == pb::UNCLEAN_END) past = RetractDeath(stream.stream(), past, state_);
+    const bool mourned = IsOwn(request, stream) && !past.end().lost_in_batches().empty();
+    if (past.ending() == pb::UNCLEAN_END || mourned)
+      past = RetractDeath(stream.stream(), past, state_);
     state_.set_roster_revision(state_.roster_revision() + 1);
     state_.set_collected(!request.refuse_sealed());
     pb::Tenure& tenure = *state_.add_roster();

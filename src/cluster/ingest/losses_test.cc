@@ -708,6 +708,28 @@ TEST_P(Losses, TheReceiptOfACloneCountsNothingTwice) {
   EXPECT_EQ(Lost(Loss::kUncleanEnd), 0);
 }
 
+// It runs on another machine, so it delivers what it has of the stream and never ends it.
+TEST_P(Losses, TheReceiptOfACloneCountsNoDeathOfAnOriginalThatReturns) {
+  Start(host_);
+  rig_.world.RunFor(3 * kSecond);
+  const Backup backup = BackUp();
+  rig_.world.RunFor(5 * kSecond);
+  CutOff();
+  rig_.world.RunFor(3 * kSecond);
+  Boot();
+  ++machine_;
+  StartClone("host");
+  rig_.world.RunFor(8 * kSecond);
+  Restore(backup);
+  rig_.world.RunFor((5 + 5 * GetParam()) * kSecond);
+  rig_.world.blocked.clear();
+  rig_.world.RunFor(5 * kSecond);
+  Close(*rig_.world.Find("clone"));
+  Conclude();
+  EXPECT_EQ(status_.acknowledged(), made_);
+  EXPECT_EQ(Lost(Loss::kUncleanEnd), 0);
+}
+
 TEST_P(Losses, OfAClosedStreamWhoseSpoolIsGoneHaveATimeAfterARestore) {
   Conclude();
   host_.Kill();
