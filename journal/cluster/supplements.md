@@ -41,3 +41,7 @@ The events are counted, `show` and `--late` have them, and the deep audit now ch
 ## A replay that resumes
 
 A stopped `replay --shift` is passed after 10 s beside other hosts. It keeps its slicer and its times, so what it sends for stored windows is a supplement, and `--late` has its requests whole. It used to go on in real time, and so kept everybody's results as far behind as it had paused. It now sends what is overdue at once.
+
+## A newcomer at an upgrade
+
+The seam books whatever the slicers hold and the total lacks as `background`. A stream that opened behind the seal just then held events that no total had, since they were bound for its supplement. The audit was left some 30 events open in 3 of 5 live runs. Such a stream is now left out of the seam. No released cluster has other gaps, but the next release's seam must count from where each stream's supplement stands.

@@ -100,6 +100,21 @@ TEST(Upgrade, EachHopAndEventCountsOnceUnderOtherRules) {
   }
 }
 
+TEST(Upgrade, AHostThatFirstCallsJustAfterItCountsOnce) {
+  for (const uint64_t seed : {1, 2, 3, 4}) {
+    Rig::Options options = OptionsOf(seed, 0);
+    options.late_starters = 1;
+    Play(options, [](Rig& rig, Checker&) {
+      rig.world.RunFor(kBeforeUpgrade);
+      for (Rig::Host& host : rig.hosts) host.lag = 0;
+      // Slicing from the checkpoints then takes longer than its open.
+      for (Rig::Server& server : rig.servers) server.machine.compute_time = 100 * kMillisecond;
+      UpgradeAll(rig, 0);
+      ExpectEachEventOnce(rig);
+    });
+  }
+}
+
 TEST(Upgrade, TheSameRulesGiveTheResultsOfAnUnbrokenRun) {
   for (const uint64_t seed : {1, 2, 3}) {
     Play(OptionsOf(seed, 0), [](Rig& rig, Checker& checker) {

@@ -193,7 +193,10 @@ void Handover::AskOwners() {
   std::vector<TenureId> asked;
   Addressed<wire::SeamRequest> requests;
   for (const pb::Tenure& tenure : state.roster()) {
-    if (surveyed_.contains(tenure.id())) continue;
+    // The total has nothing of a stream that began behind the seal, so it holds nothing of that.
+    const bool unbooked = !tenure.gaps().empty() && tenure.gaps(0).opened_in() == tenure.id() &&
+                          !FindById(sealed_.supplemented(), tenure.id());
+    if (unbooked || surveyed_.contains(tenure.id())) continue;
     const pb::Member* owner = FindById(state.members(), tenure.owner());
     if (owner == nullptr || !owner->live()) return Pause("a stream's owner is down");
     wire::SeamRequest request;
