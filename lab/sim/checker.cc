@@ -134,15 +134,20 @@ void Checker::CheckOnlySilentHostsArePassed(Window stored_before) const {
   }
 }
 
+// One that has a batch to send, and a way to send it, is refused and not silent.
 void Checker::CheckNobodyIsPassedEarly() {
   for (const Rig::Host& host : rig_.hosts) {
-    Stall& stall = stalls_.try_emplace(&host, 0, rig_.now(), rig_.now()).first->second;
-    stall.longest = std::max(stall.longest, rig_.now() - stall.since);
-    if (std::exchange(stall.at, Acknowledged(host)) != Acknowledged(host)) stall.since = stall.seen;
-    stall.seen = rig_.now();
-    Require(
-        stall.longest >= least_silence || !rig_.chronicle.WasPassed(host.batches[0].header.stream),
-        "{} was passed after {} ms", host.name(), stall.longest / kMillisecond);
+    Silence& silence = silences_.try_emplace(&host, 0, 0, rig_.now(), rig_.now()).first->second;
+    const size_t passed = rig_.chronicle.TimesPassed(host.batches[0].header.stream);
+    Require(std::exchange(silence.passed, passed) == passed ||
+                rig_.now() - silence.since >= least_silence,
+            "{} was passed after {} ms of silence", host.name(),
+            (rig_.now() - silence.since) / kMillisecond);
+    const bool cut = std::ranges::any_of(
+        rig_.world.blocked, [&](const auto& link) { return link.first == host.machine.address(); });
+    const bool has_sent = std::exchange(silence.at, Acknowledged(host)) != Acknowledged(host);
+    if (has_sent || (Acknowledged(host) < host.offered && !cut)) silence.since = silence.seen;
+    silence.seen = rig_.now();
   }
 }
 

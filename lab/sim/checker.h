@@ -32,7 +32,7 @@ class Checker {
   // Hosts may be passed or given up. From the first that is, windows wait and are compared as the
   // roster had it.
   bool retirement = false;
-  // By its own count, a host that is passed must have delivered nothing for so long.
+  // By its own count, a host that is passed must have been silent for so long.
   Nanos least_silence = 0;
   // The cluster may be too slow for its hosts. While it says so, the seal must keep moving,
   // and pass what was acknowledged within twice the bound.
@@ -41,11 +41,11 @@ class Checker {
   bool retention = false;
 
  private:
-  struct Stall {
+  struct Silence {
     size_t at = 0;  // Batches.
+    size_t passed = 0;
     Nanos since = 0;
     Nanos seen = 0;
-    Nanos longest = 0;
   };
 
   void Look(Results& results);
@@ -67,7 +67,7 @@ class Checker {
 
   Rig& rig_;
   std::map<Window, uint64_t> digests_;  // Of final windows, as first seen.
-  std::map<const Rig::Host*, Stall> stalls_;
+  std::map<const Rig::Host*, Silence> silences_;
   Window seen_before_ = 0;
   std::optional<Nanos> progress_bound_;
   std::pair<Nanos, Nanos> moved_;  // The seal's furthest place, and when it came there.

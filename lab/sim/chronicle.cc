@@ -125,11 +125,12 @@ std::multimap<Window, Bytes> Chronicle::Records(const Workload& workload, bool o
   return records;
 }
 
-bool Chronicle::WasPassed(StreamId stream) const {
-  return std::ranges::any_of(gaps_, [&](const auto& one) {
-    return tenures_.at(one.first).stream() == stream && !one.second.empty() &&
-           one.second.rbegin()->first != one.first;
-  });
+size_t Chronicle::TimesPassed(StreamId stream) const {
+  size_t times = 0;
+  for (const auto& [id, gaps] : gaps_) {
+    if (tenures_.at(id).stream() == stream) times += gaps.size() - gaps.count(id);
+  }
+  return times;
 }
 
 std::map<Window, PieceHead> Chronicle::Reference(const Workload& workload) const {

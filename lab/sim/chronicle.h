@@ -27,8 +27,8 @@ class Chronicle {
   Window FirstCut(const Workload& workload) const;
   // Whether a host was given up before it had sent anything, so that nothing shows whom it calls.
   bool GaveUpAStranger(const Workload& workload) const;
-  // Whether the join has ever stopped waiting for the stream.
-  bool WasPassed(StreamId stream) const;
+  // How often the join has stopped waiting for the stream.
+  size_t TimesPassed(StreamId stream) const;
   // What the tenures' slicers give for their gaps, or for the other windows.
   std::multimap<Window, Bytes> Records(const Workload& workload, bool of_gaps) const;
   // As Workload::reference, with one slicer for each tenure. All must have ended or be passed.

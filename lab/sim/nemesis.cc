@@ -407,7 +407,8 @@ void Nemesis::DrainNode() {
     return;
   ++drains_;
   Log("drains {}", victim.machine.address());
-  rig_.Drain(victim, false, true);
+  // On disks that fill, it would rightly wait for room that never comes.
+  rig_.Drain(victim, false, rig_.options().node.disk < NodeOptions().disk);
   RestartOnceDrained(victim);
 }
 
