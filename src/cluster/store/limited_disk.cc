@@ -111,7 +111,7 @@ void LimitedDisk::Charge(const std::string& name, const std::vector<Bytes>& part
   const std::lock_guard lock(mutex_);
   if (used_ <= limit_ / 4 * 3) overdraft_.reset();
   largest_ = std::max(largest_, bytes);
-  if (std::cmp_greater(bytes, Room()) && !small_draft && !is_history) {
+  if (bytes > 0 && std::cmp_greater(bytes, Room()) && !small_draft && !is_history) {
     const uint64_t lacking = bytes - Room();
     uint64_t unremoved = 0;
     for (const std::string& file : unremoved_) unremoved += sizes_[file];

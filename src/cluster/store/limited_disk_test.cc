@@ -33,6 +33,12 @@ TEST_F(LimitedDiskTest, FilesAndTheHeapsOverflowTogetherStayWithinTheLimit) {
   EXPECT_LE(disk_.used(), 900'000);
 }
 
+TEST_F(LimitedDiskTest, AnEmptyFileFitsIntoAFolderThatIsOverTheLimit) {
+  overflow_ = 2'000'000;
+  EXPECT_THROW(Write("file", 1), DiskFull);
+  EXPECT_NO_THROW(disk_.Append("born", {}));
+}
+
 TEST_F(LimitedDiskTest, TheReserveHoldsAFewOfTheLargestWrites) {
   disk_.Append("residue", {Bytes(std::string(70'000, 'x'))});
   EXPECT_EQ(disk_.reserve(), 210'000);
