@@ -28,7 +28,7 @@ When no room is left, or the folder is on a tmpfs, something must give. 0.5.0 pa
 
 The last eighth of the memory is lent by the megabyte: freely to the loop, and twice to each worker. So the job that outgrew the heap waits, while the stitcher keeps its place and its logs. It goes on by itself when room comes. If none can, the operator must give more, and questions that need that core wait too.
 
-Where a thread may not count its page faults, only timers watch the mapped overflow, and were seen to be 18 MB late. The margin under `--memory` is then at least 22 MB, in place of an eighth.
+Where a thread may not count its page faults, only timers watch the mapped overflow. We tried a margin of 22 MB there in place of 8, at 64M. The round `cap` then peaked at 99 to 141 MB on an overloaded machine, so it was taken out. A timer that is 12 ms late lets a thread map 90 MB, and no margin covers that. Those pages are the kernel's cache, so a container's own limit takes them back.
 
 ## The history file
 

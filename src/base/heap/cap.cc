@@ -55,8 +55,6 @@ constexpr uint64_t kBesideTheHeap = 22 << 20;
 // The most that a thread can map of the file, by touching one page of each run that a fault brings.
 // It is twice what we measured.
 constexpr uint64_t kMappedPerNanosecond = 16;
-// What threads can map while a hypervisor holds their timers back. We have seen 18 MB.
-constexpr uint64_t kMarginOfTimers = 22 << 20;
 constexpr int kLoansToAWorker = 2;    // Of a megabyte each.
 constexpr size_t kStripe = 64 << 10;  // As much as one fault maps of a file with small pages.
 constexpr Nanos kTrimPeriod = 20 * kSecond;
@@ -134,12 +132,11 @@ class ProgramPages {
 // The addresses that the heap grows into. A page in the file has the same offset there.
 class Arena {
  public:
-  // The margin is for the kernel's buffers, and for what is mapped between two checkups. Another
-  // eighth is for the file's pages while they are used.
-  Arena(uint64_t limit, uint64_t margin, const std::filesystem::path& folder)
+  // The last quarter is for the file's pages while they are used, and for the kernel's buffers.
+  Arena(uint64_t limit, const std::filesystem::path& folder)
       : limit_(limit),
-        room_(limit / 8 * 7 - margin - kBesideTheHeap),
-        most_resident_(limit - margin),
+        room_(limit / 4 * 3 - kBesideTheHeap),
+        most_resident_(limit / 8 * 7),
         kept_(std::min<size_t>(room_ / 8, kArenaBytes) / kHugePage * kHugePage),
         base_(MapMemory(nullptr, kArenaBytes + kHugePage, PROT_NONE)),
         pages_(reinterpret_cast<Place*>(
@@ -407,8 +404,7 @@ void AwaitRoom() {
 
 void CapMemory(uint64_t limit, const std::filesystem::path& folder) {
   if (__has_feature(address_sanitizer)) return;  // It has its own allocator.
-  const uint64_t margin = std::max(limit / 8, MayCountFaults() ? 0 : kMarginOfTimers);
-  auto* const arena = new Arena(limit, margin, folder);
+  auto* const arena = new Arena(limit, folder);
   ResidentBytes();  // Opens its file.
   // Between two checks, the threads can map half of what is left. A few work at once.
   const uint64_t between = limit / 16;
