@@ -44,7 +44,7 @@ The cost: where users stand at the root, as in a forge, `/api/...` is sent only 
 
 For `/users/login` I first wanted a list of verbs that are nobody's name. A user called `search` defeats it. The code's own `users/login` is a fact, and it holds only for a path that ends there, so `/users/login/orders` is still a user's.
 
-With `--name-routes`, my first version named a word only from its ninth request. A rare and slow route is just what an incident needs named, so a word is also named at once where new words are rare.
+With `--name-routes`, I first named a word only from its ninth request, and then also where new words were rare. That kept a first `/alice/cart` on the host. But `graphs/dns_lookups` and `graphs/traced_or_not` failed: their routes come once or ten times, and the released manual promises such names among few. A first `/alice/cart` and a first `/kestrel/quote` differ in nothing, so the flag names both, as it did in 0.5.0.
 
 ## Threads
 

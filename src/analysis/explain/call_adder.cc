@@ -126,7 +126,7 @@ void CallAdder::Add(const End& caller, std::span<const Call> calls, const End& c
   const bool served = callee.node != kNone;
   const auto [row, added] = tables_.calls_by_key.Find(
       HashOfFields(table_key_, Pair(caller.route, callee.stop.route), served ? 0 : KeyOf(peer),
-                   Mix(operation.id + operation.name.size()),
+                   Mix(operation.name.size(), operation.id),
                    Pair(Quad(ending.fate, ending.caller_fate, ending.outcome, 0), ending.code)),
       nullptr);
   if (added) [[unlikely]] {

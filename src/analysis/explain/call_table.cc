@@ -10,6 +10,9 @@
 namespace stitch {
 namespace {
 
+// Of the keys, for requests' own endpoints. Windows' heads count all of those.
+constexpr size_t kMostOfEntries = 500;
+
 enum Depth : uint8_t { kNothing, kTiers, kPeer, kOperation };
 
 CallKey Coarse(CallKey key, int depth) {
@@ -33,16 +36,32 @@ std::optional<std::pair<int, uint64_t>> RankOf(const CallKey& whole, int depth) 
   return std::pair(depth, hash);
 }
 
-std::set<std::pair<int, uint64_t>> RanksKept(const CallTable& table) {
-  std::set<std::pair<int, uint64_t>> kept;
-  for (const auto& [key, sums] : table) {
-    for (const int depth : {kTiers, kPeer, kOperation}) {
-      if (const auto rank = RankOf(key, depth)) kept.insert(*rank);
-      if (kept.size() > kMostCallKeys) kept.erase(std::prev(kept.end()));
+struct RanksKept {
+  using Ranks = std::set<std::pair<int, uint64_t>>;
+
+  explicit RanksKept(const CallTable& table) {
+    const auto keep = [](Ranks& ranks, const auto& rank, size_t most) {
+      if (rank) ranks.insert(*rank);
+      if (ranks.size() > most) ranks.erase(std::prev(ranks.end()));
+    };
+    for (const auto& [key, sums] : table) {
+      for (const int depth : {kTiers, kPeer, kOperation}) {
+        const bool of_entry = depth == kOperation && key.caller.empty();
+        keep(of_entry ? of_entries : all, RankOf(key, depth),
+             of_entry ? kMostOfEntries : kMostCallKeys);
+      }
     }
+    for (const auto& rank : of_entries) keep(all, std::optional(rank), kMostCallKeys);
   }
-  return kept;
-}
+
+  bool Has(const CallKey& key, int depth) const {
+    const auto rank = RankOf(key, depth);
+    return !rank || all.contains(*rank);
+  }
+
+  Ranks all;
+  Ranks of_entries;
+};
 
 }  // namespace
 
@@ -62,17 +81,20 @@ CallSums& CallSums::operator+=(const CallSums& other) {
 }
 
 CallTable Bounded(CallTable table) {
-  if (table.size() * kOperation <= kMostCallKeys) return table;
-  const auto kept = RanksKept(table);
+  if (table.size() * kOperation <= kMostOfEntries) return table;
+  const RanksKept kept(table);
   for (const auto& [key, sums] : std::exchange(table, {})) {
     int depth = kNothing;
-    while (depth < kOperation && RankOf(key, depth + 1) <= *kept.rbegin()) ++depth;
+    while (depth < kOperation && kept.Has(key, depth + 1)) ++depth;
     table[Coarse(key, depth)] += sums;
   }
   return table;
 }
 
-bool IsFull(const CallTable& table) { return RanksKept(table).size() == kMostCallKeys; }
+bool IsFull(const CallTable& table) {
+  const RanksKept kept(table);
+  return kept.all.size() == kMostCallKeys || kept.of_entries.size() == kMostOfEntries;
+}
 
 std::string CalleeRoute(const CallKey& key) {
   return std::string(key.caller).append(key.callee) + kRouteEnd;

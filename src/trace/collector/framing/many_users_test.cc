@@ -71,10 +71,10 @@ TEST(Routes, AWordOfTheCodeLeavesAmongFewAndAnyOtherOnlyWithTheFlag) {
   for (uint64_t count = 0; count < 20; ++count) {
     EXPECT_EQ(plain.Name("GET", "/kestrel/quote", false, code), "GET /kestrel/quote");
     EXPECT_EQ(plain.Name("GET", "/osprey/quote", false, code), "GET /*/quote");
-    EXPECT_EQ(named.Name("GET", "/osprey/quote", false, code),
-              count < Routes::kRequestsToShow ? "GET /*/quote" : "GET /osprey/quote");
+    EXPECT_EQ(named.Name("GET", "/osprey/quote", false, code), "GET /osprey/quote");
+    EXPECT_EQ(named.Name("GET", "/shops/merlin", false, code),
+              count < Routes::kRequestsToShow ? "GET /shops/*" : "GET /shops/merlin");
   }
-  EXPECT_EQ(named.Name("GET", "/merlin", false, code), "GET /merlin") << "new words are rare here";
 }
 
 // Each seed has its own place for users, number of them and order of requests. Some users are named

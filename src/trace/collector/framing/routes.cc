@@ -127,8 +127,6 @@ std::string_view Routes::Name(std::string_view method, std::string_view target, 
 // A scanner's guesses also fill a place, but are a small part of its requests.
 bool Routes::IsCrowded(const Place& place) { return place.turned_away * 10 >= place.requests; }
 
-bool Routes::AreNewWordsRare(const Place& place) { return place.new_words * 10 < place.requests; }
-
 bool Routes::IsSteady(const Place& place, const Place& next) {
   return next.requests >= kSteadyRequests &&
          next.requests * 2 * kMostWordsInOnePlace >= place.requests;
@@ -150,7 +148,7 @@ bool Routes::BehavesAsRoute(const Place& place, const Place& next) {
   if (place.of_items || place.of_people)
     return repeated && (few || next.requests * kFewWords >= place.requests);
   if (next.listed && (HasFewValues(place) || IsSteady(place, next))) return true;
-  return repeated && AreNewWordsRare(place);
+  return repeated && place.new_words * 10 < place.requests;
 }
 
 Routes::Place* Routes::Find(Place& place, const Part& part, const InCode& in_code) {
@@ -186,7 +184,8 @@ Routes::Place* Routes::Follow(Place& place, const Part& part, const InCode& in_c
   Place* const next = Find(place, part, in_code);
   if (next == nullptr) return nullptr;
   place.with_listed += next->listed;
-  next->established |= next->requests >= kRequestsToShow || AreNewWordsRare(place);
+  next->established |=
+      next->requests >= kRequestsToShow || (!place.of_items && place.words.size() <= kFewWords);
   const bool few = HasFewValues(place);
   // The answer comes later. Asking for every word of a crowd would keep the search going for good.
   const bool asks = !part.grpc && (next->listed ? !few || place.of_people : few) &&

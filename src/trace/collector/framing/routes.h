@@ -59,7 +59,7 @@ class Routes {
     // The rest are of its own word.
     bool listed = false;
     bool counted = false;      // It stays in patterns.
-    bool established = false;  // It has come often, or where new words are rare.
+    bool established = false;  // It has come often, or among few outside a collection.
     bool literal = false;      // The code has it after a slash.
     bool route = false;        // The code has it after the word that is before it here.
   };
@@ -84,7 +84,6 @@ class Routes {
 
   static bool HasFewValues(const Place& place);
   static bool IsCrowded(const Place& place);
-  static bool AreNewWordsRare(const Place& place);
   static bool IsSteady(const Place& place, const Place& next);
   static bool BehavesAsRoute(const Place& place, const Place& next);
 
