@@ -58,20 +58,35 @@ The relief of a starved stitcher was a fourth controller, with steps up and down
 |---|---|
 | Let the cores fade to their new value over 20 s | A quota of 0.2 after 12 free cores made a full cluster look idle for over a minute |
 | A node may judge by all the beats that it has | When all quotas fell together, two of nine took themselves for starved. Only the watchers' beats are recent |
+| Long waits on a node that uses little show a neighbour | Under a quota an idle node's odd job waits too, and one stall is remembered for seconds. Now some job must be waiting all the time, and each 3 s can only halve the estimate |
 | Follow what it gets for as long as jobs wait | Waits outlast a backlog, so it shed everything. It takes the most that it got |
 
 ## Where it stands
 
-| Drill | Answers at p99 | Final results | Limits |
-|---|--:|---|---|
-| A stitcher dies; it returns | 2.1; 2.5 s | 6.6 s old after 70 s, and gaining; final again in 26 s | 60 s is missed after the death |
-| One runs at half speed | 2.8 s | Final again in 29 s | Kept |
-| A sixth of the hosts return | 2.1 s | Final again in 81 s | 60 s is missed, as the study expected |
-| Three hosts vanish | 2.2 s | 1.75 times the clock after the wait | Kept |
-| Twenty users ask | 1.9 s | Never 5 s old | Kept |
-| Three times capacity | | 82%, and the seal stood for 9.0 s | Kept |
+The last column is the same code with `checkpoint_bytes` left unscaled, as the drills were before.
 
-Both misses are for want of CPU, with over 95% of it in use. Only a cheaper join mends them.
+| Drill | Answers at p99 | Final results | Unscaled |
+|---|--:|---|---|
+| A stitcher dies; it returns | 2.1; 2.4 s | Not again within 70 s, which misses; again in 30 s | 1.9; 2.3 s. Not in 70 s; 13 s |
+| One runs at half speed | 2.9 s | Never 5 s old | 2.4 s. Again in 8 s |
+| A sixth of the hosts return | 2.2 s | Again in 92 s, which misses. The study expected 77 | 2.2 s. 98 s |
+| Three hosts vanish | 2.2 s | Stored at 1.9 times the clock after the wait | 2.2 s. 2.0 times |
+| Twenty users ask | 1.9 s | Never 5 s old | Not run |
+| Three times capacity | | 84%, and the seal stood for 8.6 s | 82%, and 10.0 s |
+
+Both misses are for want of CPU: after a death, over 95% of it is in use. Small changes move the time to catch up by 15 s either way.
+
+Real processes ran on 32 cores with a load of 70 to 160, once each and on builds from along the way.
+
+| Case | Result |
+|---|---|
+| One of six dies | 2.9 s and final again in 10 s; 2.4 s and 25 s, with the lock named in all 26 answers. In a third run all hosts were late though the stitchers had time to spare, which we put down to the generator, and answers were 17 s old. Before: 4.6 s, and never |
+| A zone of three is lost, at 55% | 3.2 s, and final again in 13 s |
+| A sixth of the hosts return | 2.4 s, from 4.5. Not final again in 100 s |
+| A host is always late | 2.1 s, and 1.09 times the CPU |
+| Three times capacity | 75%, and the seal stood for 7 s. The restarted stitcher took itself for starved and got no streams. That is mended, and was not run again |
+| Twenty users, 600 hosts | 7.8 s, and 4.1 s with no users. Not worked on: what the loop and the asking threads do still has no rank |
+| A host dies every 45 s for an hour | The export stayed under 96 s old. CPU went from 0.16 to 0.21 cores, and the largest stitcher from 130 to 159 MB. A dead host stays in every beat, seal and pass over the roster until it is retired |
 
 ## A host that is back holds the join
 

@@ -14,7 +14,18 @@ import yaml
 
 from tests.live.support.cluster import ETCD_PORT, RPC_PORT, Cluster, cut
 from tests.live.support.readers import Load, Prometheus, web
-from tests.live.support.script import ROOT, STITCH, err, kill, log, run, until, verdict, write
+from tests.live.support.script import (
+    ROOT,
+    STITCH,
+    err,
+    kill,
+    log,
+    run,
+    spawn,
+    until,
+    verdict,
+    write,
+)
 
 rules = yaml.safe_load((ROOT / "packaging/alerts.yml").read_text())
 untried = {rule["alert"] for rule in rules["groups"][0]["rules"]}
@@ -105,7 +116,11 @@ def lose_results():
 
 
 def swamp():
-    run("taskset", "-a", "-cp", min(os.sched_getaffinity(0)), cluster.node[0].pid)
+    """A whole core can keep up with that, so others take most of it."""
+    core = min(os.sched_getaffinity(0))
+    run("taskset", "-a", "-cp", core, cluster.node[0].pid)
+    for number in range(7):
+        spawn(["taskset", "-c", str(core), "sh", "-c", "while :; do :; done"], f"spinner{number}")
     cluster.fleet("many", 24, 150, "--rate=200000", "--certs=certs10/collector")
 
 
