@@ -86,7 +86,7 @@ Real processes ran on 32 cores with a load of 70 to 160, once each and on builds
 | A host is always late | 2.1 s, and 1.09 times the CPU |
 | Three times capacity | 75%, and the seal stood for 7 s. The restarted stitcher took itself for starved and got no streams. That is mended, and was not run again |
 | Twenty users, 600 hosts | 7.8 s, and 4.1 s with no users. Not worked on: what the loop and the asking threads do still has no rank |
-| A host dies every 45 s for an hour | The export stayed under 96 s old. CPU went from 0.16 to 0.21 cores, and the largest stitcher from 130 to 159 MB. A dead host stays in every beat, seal and pass over the roster until it is retired |
+| A host dies every 45 s for an hour | The export stayed under 96 s old. CPU was 0.16 cores at first and at last, and up to 0.23 between. The largest stitcher grew from 130 to 159 MB. A dead host stays in every beat, seal and pass over the roster until it is retired |
 
 ## A host that is back holds the join
 

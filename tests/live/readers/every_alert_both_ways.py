@@ -61,6 +61,11 @@ def resume(process):
     return lambda: process.send_signal(signal.SIGCONT) or True
 
 
+def stop_etcd_for_long():
+    cluster.etcd[0].send_signal(signal.SIGSTOP)
+    time.sleep(60)
+
+
 def cut_from_etcd():
     rule = f"meta skgid {RPC_PORT + 2} tcp dport {ETCD_PORT} drop"
     run(
@@ -141,6 +146,7 @@ check(
 check(kill_a_collector, "LosesEvents")
 etcd = cluster.etcd[0]
 check(lambda: etcd.send_signal(signal.SIGSTOP), "EtcdFails", ends=resume(etcd))
+check(stop_etcd_for_long, "FinalResultsWait", ends=resume(etcd))
 check(cut_from_etcd, "MissesEtcd", ends=mend_links)
 check(lambda: cut(2), "NotReady", ends=mend_links)
 check(lambda: collector.send_signal(signal.SIGSTOP), "HostLags")
