@@ -26,6 +26,6 @@ Under TLS 1.3 the certificate and the alert's reason are encrypted. A probe on G
 
 **Unanswered connects** have a code of their own in summaries, so the verdict no longer calls them refused. Making their time `network` in place of `external` was considered and dropped: a network cause names the two ends' hosts, the far end has no hop, and so the verdict would lose the server's name.
 
-**A broker that stops reading.** With RabbitMQ's memory alarm and four workers that publish with pika, a third of the time is now "waiting for 127.0.0.1:5672". The rest is the queue behind those workers, and is still "perhaps sleeping on a timer". Each polls its one socket five seconds at a time. The likely reason, not confirmed: they have read the broker's notice that it is blocked, so no call counts as out. [The script](../unfinished/publishers_hang_on_a_broker.py) belongs in `tests/live/verdicts` once it passes.
+**A broker that stops reading.** With RabbitMQ's memory alarm and four workers that publish with pika, a third of the time is now "waiting for 127.0.0.1:5672". The rest is the queue behind those workers, and is still "perhaps sleeping on a timer". Each polls its one socket five seconds at a time. The likely reason, not confirmed: they have read the broker's notice that it is blocked, so no call counts as out. The reason was another: see [the evidence of waits](../slicer/evidence-of-waits.md#a-hang-in-a-call).
 
 **Lookups that time out.** A thread's sleep that ends with its TCP call unanswered was already noted, and requests that queue behind it get that peer. A lookup is now noted too, when it is sent again or given up. Noting it at the wake, as for TCP, would not do: a datagram has no arrival, so a reply and a time-out look alike until the thread's next step.

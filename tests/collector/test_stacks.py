@@ -210,6 +210,17 @@ def test_another_runtime_is_named_by_the_map_that_it_publishes(record, tmp_path,
     assert "score" in functions if publishes else functions == {None}
 
 
+def test_code_that_takes_anothers_place_in_the_map_has_its_own_name(record, tmp_path):
+    again = """map = fopen(path, "a");
+  fprintf(map, "%lx 5 JS:*rank /app/shop.js:9:1\\n", (long)score);
+  fclose(map);
+  for (time_t end = time(0) + 5; time(0) < end;) score(1000000);
+  unlink(path);"""
+    program = native(tmp_path, source=PUBLISHER.replace("unlink(path);", again))
+    found = samples(record("--", program, "yes").finish())
+    assert {"score", "rank"} <= {function for function, *_ in found}
+
+
 def test_a_compiled_caller_never_stands_in_for_interpreted_code(record, tmp_path):
     (tmp_path / "app.js").write_text(
         "const rooms = Array.from({length: 200000}, (_, id) => ({id}));\n"

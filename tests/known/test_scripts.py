@@ -9,7 +9,7 @@ from tests.known.mark import TRIES, known_bug
 from tests.live.support.outcome import BROKEN
 from tests.live.support.runner import SLOW, judge, run_script, scripts_beside
 
-QUICK = {"estates/pause_behind_streams", "graphs/unawaited_call"}
+QUICK = {"estates/pause_behind_streams"}
 SCRIPTS = [
     pytest.param(name, marks=[known_bug("a known issue"), *([] if name in QUICK else [SLOW])])
     for name in scripts_beside(__file__)

@@ -1,4 +1,4 @@
-# A loop was said to be blocked for longer "at a time" than it was (open)
+# A loop was said to be blocked for longer "at a time" than it was
 
 **Found by** the trials of [who occupies a wait](../../answers/who-occupies-a-wait.md).
 
@@ -6,8 +6,8 @@
 
 **Cause.** The figure is the sum of one request's holds. The first recording was not at hand, so it is not proved that this was its cause.
 
-**Fix.** The sentence says "a request". A Node.js server that never has two requests in hand is still called one worker.
+**Fix.** The sentence says "a request". A lone thread that rests in an epoll is a loop, though it never has two requests in hand.
 
 **Cost.** None.
 
-**Tests.** The sentence is in `sentence_test.cc`. `verdicts/lone_loop_is_a_worker` shows the open part.
+**Tests.** The sentence is in `sentence_test.cc`. `verdicts/lone_loop_is_a_worker` has the lone loop.

@@ -8,6 +8,6 @@
 
 **Fix.** When another thread ends a request's timed wait, its earlier rounds on the same futex become part of that wait. Each must be 64 times as long as the look that followed it.
 
-**Still open.** Three new runs with a real MariaDB did not show the bug, even with 0.5.0, so the fix is unproven there. Behind an `ALTER`, 7% is a sleep with or without it. That is now marked as inferred.
+**The rest.** An `ALTER` that gives up is woken by nobody, so 6% was still a sleep. Its stack now says that it waited for a lock.
 
-**Test.** `Endings.AWaitInTimedRoundsIsForTheThreadThatEndsTheLast`.
+**Test.** `verdicts/metadata_lock_is_a_sleep` and `Endings.AWaitInTimedRoundsIsForTheThreadThatEndsTheLast`.

@@ -1,4 +1,4 @@
-# A call that nobody awaits is blamed while its request sleeps on a timer (open)
+# A call that nobody awaits is blamed while its request sleeps on a timer
 
 **Found by** the outside check of requests.
 
@@ -15,8 +15,14 @@
 The first was built and dropped. It gave 19 of 20 such requests to their timer on an idle server, and 48 of 60 with four in hand.
 But 5 of 20 requests that awaited a call of 600 ms and then slept for 100 ms became a sleep. One of those had no time limit at all, and met another timer of the loop.
 
-Such a call is now [marked as inferred](../../slicer/evidence-of-waits.md), and the verdict says "perhaps".
+Marking such a call as inferred came next, and left the blame where it was.
 
-**Cost:** none.
+**Fix.** The kernel side keeps the exact time at which a loop's polls are set to end, and tells its age only when it runs out. From then on the request was not waiting for the call. If the poll that the answer ended would have outlasted the timer, the call is proven to be awaited.
 
-**Test.** `graphs/unawaited_call`, expected to fail.
+That alone left 12% with the note's server: Node.js has a timer of its own once a second, which hides the request's, and a loop that loses its CPU sets a poll too late. So once an endpoint was seen to set a timer as it called a server, a timer of the same length counts as that one.
+
+**Left open.** A loop that always has a nearer timer never shows this, and the call is then blamed as "perhaps". Nothing tells whether a call was awaited if the client leaves before it or any timer ends.
+
+**Cost:** a reading of the clock for each poll that sleeps, and a byte or two for each that times out.
+
+**Test.** `graphs/unawaited_call`, `verdicts/call_before_a_timer` and `LoopTimer.*`.

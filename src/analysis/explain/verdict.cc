@@ -196,6 +196,14 @@ bool IsForTheSameLock(const Cause& rest, const Cause& lock) {
          own.route == lock.owner.route && own.host == lock.owner.host;
 }
 
+// Only some waits for a pool show its connections changing hands.
+bool IsForTheSamePool(const Cause& rest, const Cause& pool) {
+  const Owner &own = rest.owner, &other = pool.owner;
+  return &pool < &rest && own.holder_tid != 0 && own.holder_tid == other.holder_tid &&
+         std::minmax({own.kind, other.kind}) == std::minmax({Kind::kWait, Kind::kQueue}) &&
+         own.route == other.route && own.host == other.host;
+}
+
 // A worker that is idle, while the thread that feeds it has no CPU, tells of no holder.
 bool IsOfItsBacklog(const Cause& queue, const Cause& stall) {
   return queue.owner.kind == Kind::kQueue && !HasHolder(queue.owner) &&
@@ -346,14 +354,20 @@ void NameOperation(const Comparison& periods, double percentile, Cause& cause) {
                       periods.all_range, periods.all_baseline, percentile);
 }
 
+// A tier, or else an address.
+std::string_view RetriedBy(const Owner& owner, const Period& range, const Period& baseline) {
+  if (owner.kind != Kind::kExternal) return LastTier(owner.route);
+  const auto server = ServerAt(range.profile, baseline.profile, LastTier(owner.route), owner.label);
+  return server && !server->tier.empty() ? server->tier : owner.label;
+}
+
 // Takes the time that was lost to retries out of `rise`, and gives it to where the errors begin.
 std::vector<Cause> TakeRetries(const Period& range, const Period& baseline, Amounts& rise) {
   std::map<std::string_view, Items> by_callee;
   for (const auto& entry : rise) {
     const Owner& owner = entry.first;
     if (owner.reason == Reason::kRetries)
-      by_callee[owner.kind == Kind::kExternal ? owner.label : LastTier(owner.route)].push_back(
-          &entry);
+      by_callee[RetriedBy(owner, range, baseline)].push_back(&entry);
   }
   std::vector<Cause> causes;
   for (const auto& [callee, items] : by_callee) {
@@ -473,8 +487,8 @@ Verdict Explain(const Traffic& traffic, Period range, const Period& baseline, do
   JoinWhatIsOne(verdict.causes, [&](const Cause& wait, const Cause& hold) {
     return IsOfANewHold(wait, hold, baseline.profile);
   });
-  for (const auto is_part : {IsOfItsCollection, IsWaitForItsCpu, IsForTheSameLock, IsOfItsConvoy,
-                             IsOfTheSameHolds, IsOfItsBacklog})
+  for (const auto is_part : {IsOfItsCollection, IsWaitForItsCpu, IsForTheSameLock, IsForTheSamePool,
+                             IsOfItsConvoy, IsOfTheSameHolds, IsOfItsBacklog})
     JoinWhatIsOne(verdict.causes, is_part);
   verdict.causes.resize(std::min(verdict.causes.size(), kMaxCauses));
   PutWhatIsKnownFirst(verdict.hang, verdict.causes);

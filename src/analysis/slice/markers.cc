@@ -242,14 +242,13 @@ void ApplyOther(Host& host, Thread& thread, const Event& event, uint64_t checksu
   } else if constexpr (type == Type::kCpuWait) {
     NoteCpuWait(host, event);
   } else if constexpr (type == Type::kSample) {
-    if (Object* stack = host.objects.Find(event.object)) stack->seen = event.time;
-    host.samples.Add(event, TaskOrThread(host, static_cast<Id>(event.value)));
-    if (event.flags == static_cast<uint8_t>(Reason::kOverslept)) NoteOverslept(host, event.value);
+    NoteSample(host, event, TaskOrThread(host, static_cast<Id>(event.value)));
   } else if constexpr (type == Type::kTask) {
     TakeStep(host, thread, event);
   } else if constexpr (type == Type::kFrame) {
     Object* const object = Touch(host, event.object);
     if (object == nullptr) return;
+    NoteFrame(host, *object, event);
     IsWholeTurn(host, *object, event) ? TakeWholeTurn(host, thread, *object, event)
                                       : TakeFrame(host, thread, *object, event);
   } else if constexpr (type == Type::kNote) {

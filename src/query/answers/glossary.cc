@@ -85,20 +85,7 @@ bool IsTheGil(const Owner& lock) { return lock.label.starts_with("_PyRuntime+");
 
 Guess GuessOf(const Cause& cause) {
   const Owner& owner = cause.owner;
-  if (owner.guess == Guess::kHolder && !HasHolder(owner)) return Guess::kNone;
-  // A holder's own wait has no evidence of its own, and a poll is no sleep call.
-  if (owner.guess < Guess::kKind && owner.kind == Kind::kSleep &&
-      SyscallName(owner.syscall).starts_with("epoll"))
-    return Guess::kKind;
-  // A runtime's own function tells what its system call does not.
-  const Entry sleeps = {"", {"java.lang.Thread.sleep", "time.Sleep", "pg_sleep", "rb_f_sleep"}};
-  const Entry locks = {"", {"LockAcquire", "XactLockTableWait", "lock_wait", "rb_mutex_lock"}};
-  // CPython's own locks are the only words that its threads share.
-  const bool of_python =
-      IsTheGil(owner) || (owner.lock != 0 && owner.label.ends_with("PyThread_acquire_lock_timed"));
-  const bool told = of_python || (owner.kind == Kind::kSleep && Shows(cause.where, sleeps)) ||
-                    (owner.kind == Kind::kLock && Shows(cause.where, locks));
-  return owner.guess == Guess::kKind && told ? Guess::kNone : owner.guess;
+  return owner.guess == Guess::kHolder && !HasHolder(owner) ? Guess::kNone : owner.guess;
 }
 
 bool IsASessionsLock(const Cause& cause) {

@@ -90,14 +90,14 @@ bool IsOwnTimer(const Owner& owner) {
   return owner.kind == Kind::kSleep && SyscallName(owner.syscall).starts_with("epoll");
 }
 
-// The threads and their place are sure, and their wait is only like a lock or a sleep.
-bool IsOnlyLike(const Cause& cause) {
-  return GuessOf(cause) == Guess::kKind &&
-         (cause.owner.kind == Kind::kLock || cause.owner.kind == Kind::kSleep);
+// Only a timer was seen to end the wait, which may be for something that never came.
+bool IsTimedOut(const Cause& cause) {
+  return cause.owner.kind == Kind::kSleep && GuessOf(cause) == Guess::kKind;
 }
 
 std::string What(const Cause& cause) {
   const Owner& owner = cause.owner;
+  if (IsTimedOut(cause)) return "sleeping until a timer ends their wait";
   if (IsOwnTimer(owner)) return "sleeping on a timer with which the server itself delays requests";
   if (IsTheGil(owner)) return "waiting on Python's interpreter lock (the GIL)";
   if (owner.kind == Kind::kNetwork) return "waiting for their request or reply to leave";
@@ -227,8 +227,8 @@ std::string Holder(const Cause& cause) {
   if (owner.kind == Kind::kRunqueue && owner.holder_tid == 0 && owner.holder_task == 0 &&
       owner.holder_pid != 0 && owner.holder_pid != owner.pid)
     name += fmt::format(" and other threads of process {}", owner.holder_pid);
-  return fmt::format(", {}{} {}{}{}{}", GuessOf(cause) == Guess::kHolder ? "perhaps " : "", role,
-                     name, obvious ? "" : " (" + doing + ")", In(where, owner.syscall),
+  return fmt::format(", {}{} {}{}{}{}", GuessOf(cause) == Guess::kHolder ? "at least in part " : "",
+                     role, name, obvious ? "" : " (" + doing + ")", In(where, owner.syscall),
                      cause.holder_serves ? Serving(*cause.holder_serves) : "");
 }
 
@@ -303,7 +303,7 @@ std::string CeasedText(const CeasedCalls& calls, const Owner& wait) {
                      TimeText(StartOf(calls.last + 1)),
                      wait.reason == Reason::kFullPool
                          ? ""
-                         : ", as when a pool's connections to it have leaked or are all stuck");
+                         : ", as when they wait for a lock or a pool that is never freed");
 }
 
 std::string Between(const Cause& cause) {
@@ -363,19 +363,16 @@ const Cause* SecondCause(const std::vector<Cause>& causes) {
 
 // A share is only perhaps what its cause says, if the kind of time is inferred.
 std::string Perhaps(const Cause& cause) {
-  const bool doubted = GuessOf(cause) >= Guess::kKind && !IsOnlyLike(cause);
+  const bool doubted = GuessOf(cause) >= Guess::kKind && !IsTimedOut(cause);
   return (doubted ? "perhaps " : "") + Describe(cause);
 }
 
 // What was seen, where a kind is inferred from it.
 std::string_view SeenText(const Cause& cause) {
-  const Owner& owner = cause.owner;
   if (GuessOf(cause) == Guess::kAwaited)
     return "a timer follows that call, and may be all that requests wait for";
-  if (GuessOf(cause) != Guess::kKind) return "";
-  if (owner.kind == Kind::kSleep)
-    return "only a timer was seen to end that wait, which may be for something that never comes";
-  return owner.kind == Kind::kLock ? "no lock was seen, only which thread ends that wait" : "";
+  const bool by_signal = GuessOf(cause) == Guess::kKind && cause.owner.kind == Kind::kLock;
+  return by_signal ? "no lock was seen, only which thread ends that wait" : "";
 }
 
 std::string HungShares(const Verdict& verdict) {
@@ -514,9 +511,8 @@ std::string Describe(const Cause& cause) {
                                     ? ""
                                     : In(cause.where, owner.syscall);
   std::string text = IsBetweenTiers(owner) ? Between(cause)
-                                           : fmt::format("{} {}{}{}{}", Who(owner),
-                                                         IsOnlyLike(cause) ? "perhaps " : "",
-                                                         What(cause), own_place, Holder(cause));
+                                           : fmt::format("{} {}{}{}", Who(owner), What(cause),
+                                                         own_place, Holder(cause));
   if (owner.reason != Reason::kNone) {
     // A young process is a circumstance, which may or may not be why it was slow.
     const char* link = owner.reason == Reason::kJustStarted ? "in " : "because of ";

@@ -54,15 +54,16 @@ if LIVE:
     keep(list(runs_in(recorder.trace)))
 found = rig.requests()
 need(len(found) == 12, "not every request was traced")
-truly = wrongly = 0
+worst = []
 for request in found:
     (hop,) = request["hops"]
     errors = Counter()
     for name, begin, end in kept():
         errors[name] += max(min(end, hop["end_mono_ns"]) - max(begin, hop["start_mono_ns"]), 0)
-    truly += errors.total()
+    truly = errors.total()
     for row in request["blame"]:
         errors[(row["holder"] or {}).get("thread")] -= row["ns"]
-    wrongly += sum(abs(errors[name]) for name in NAMES)
-need(truly > 100e6, "the server hardly waited")
-verdict(wrongly < truly / 10, f"{100 * wrongly / truly:.1f}% of their time is misplaced")
+    if truly > 20e6:
+        worst.append(sum(abs(errors[name]) for name in NAMES) / truly)
+need(len(worst) >= 6, "the server hardly waited")
+verdict(max(worst) < 0.1, f"in one request, {100 * max(worst):.1f}% of their time is misplaced")

@@ -1,6 +1,6 @@
 """A call that nobody awaits turns slow while its request sleeps on a timer, which turns longer too.
 
-Its events are those of a request that awaits the call and then sleeps, so neither may be asserted.
+Only the polls' timeouts tell it from a request that awaits the call and then sleeps.
 CONTROL=1: the request awaits the call, and has no timer.
 """
 
@@ -24,17 +24,15 @@ def audit(path):
     time.sleep(0.08 if incident() else 0.002)
 
 
-def is_hedged(answer):
-    cause = answer["causes"][0]
-    hedged = cause["evidence"] == "inferred" and "is perhaps" in answer["verdict"]
-    return hedged != CONTROL
+def is_right(cause):
+    return cause["tier"] == ("audit" if CONTROL else "shop") and cause["kind"] == "sleep"
 
 
 def main(case):
     case.service("audit-1", 24001, audit)
     case.trace("shop-1", ["node", write("shop.js", APP % (int(CONTROL), int(CONTROL)))], 24000)
     case.drive(24000, lambda t: {"/": 20})
-    case.judge("shop's own timer went from 10 to 100 ms", whole=is_hedged)
+    case.judge("shop's own timer went from 10 to 100 ms", right=is_right)
 
 
 run(main)

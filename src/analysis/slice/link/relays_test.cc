@@ -97,7 +97,7 @@ TEST_F(Stages, ACallForAnEarlierRequestIsTimeBehindItsStage) {
   EXPECT_EQ(Spent(last, Kind::kNetwork), 500);
   const Segment& longest = Longest(last);
   EXPECT_EQ(longest.duration, 4000 * kUnit);
-  EXPECT_EQ(longest.kind, Kind::kLock) << "a queue in truth; see Known issues in README.md";
+  EXPECT_EQ(longest.kind, Kind::kWait);
   EXPECT_EQ(last.actors.at(longest.actor).name, "writer");
   EXPECT_EQ(last.actors.at(longest.holder).name, "caller");
   EXPECT_EQ(longest.doing, Kind::kNetwork);

@@ -99,7 +99,9 @@ void PathFinder::NoteWaitForWorker() {
   // Its waits for a CPU until then have their own kind, yet the request held no place in them.
   const auto begun = std::ranges::find(work_->slices, worker->id, &Slice::thread);
   if (begun != work_->slices.end()) queued = std::max(queued, begun->start - work_->start);
-  queued_ = {queued, alone ? 0 : CountWorkers(host_, *worker)};
+  const uint32_t workers = CountWorkers(host_, *worker);
+  // One thread that rests in an epoll is a loop, though it has never had two requests in hand.
+  if (workers != 1 || worker->sched.epolled == 0) queued_ = {queued, alone ? 0 : workers};
 }
 
 // The refused call whose retry the hop was putting off at the cursor, or kNone.

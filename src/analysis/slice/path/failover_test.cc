@@ -1,6 +1,5 @@
 // An event loop's pool of two connections fills with calls that get no answer.
 #include "analysis/slice/trace_test.h"
-#include "base/core/known_bug.h"
 
 namespace stitch {
 namespace {
@@ -38,8 +37,7 @@ Nanos TimeInQueue(uint16_t port) {
 
 TEST(Failover, ALoopsFullPoolIsAQueueThoughItsServerHasNeverAnswered) {
   EXPECT_EQ(TimeInQueue(kPrimary), 500'000);
-  const Nanos queued = TimeInQueue(kStandby);
-  KnownBug("it is a sleep", [&] { EXPECT_EQ(queued, 500'000); });
+  EXPECT_EQ(TimeInQueue(kStandby), 500'000);
 }
 
 }  // namespace

@@ -40,12 +40,6 @@ bool IsPause(const Activity& activity, Interval rest, Nanos time) {
   return rest.end - rest.begin < std::max(kLongWait, call);
 }
 
-// Whether a poll may have been set to end by `time`. Its timeout is known to a factor of two.
-bool TimesOutBy(const Activity& poll, Nanos begin, Nanos time) {
-  return poll.timeout_bits != 0 &&
-         begin + (Nanos{1} << poll.timeout_bits) / 4 * kMillisecond <= time + kMillisecond;
-}
-
 // Whether a rest since `begin` was an earlier piece of the wait for a timer that expired then.
 bool IsForTimer(const Activity& rest, Nanos begin, Nanos timer, bool keeps_timers) {
   if (timer == 0) return false;
@@ -142,15 +136,18 @@ void PathFinder::AddRivals(const Reading& input, Nanos woken) {
   }
 }
 
-// To the peer that had not answered when the thread's sleep ended at `woken`. Else 0.
-uint8_t PathFinder::LeadOfSilence(Id sleeper, Nanos woken, Nanos span) {
+// To the peer that had not answered when the thread's sleep ended at `woken`, or else to the one
+// that had last answered with an error during the hop. 0 if there is none.
+uint8_t PathFinder::LeadOfSilence(Id sleeper, Nanos woken, Nanos span, bool after_error) {
   const std::vector<Silence>& all = host_.threads[sleeper].sched.silences;
   const auto found = std::ranges::equal_range(all, woken, {}, &Silence::time);
   // Nothing is awaited while a request is still being written.
   const auto is_corked = [&](const Call& call) {
     return call.server == found[0].peer && call.start < woken && WrittenAt(call) >= woken;
   };
-  if (!found || std::ranges::any_of(work_->calls, is_corked)) return 0;
+  if (!found || (after_error ? found[0].failed < work_->start : found[0].failed != 0) ||
+      std::ranges::any_of(work_->calls, is_corked))
+    return 0;
   return LeadIndex({found[0].answer, span, Evidence::kInferred, found[0].peer});
 }
 
@@ -202,8 +199,9 @@ void PathFinder::AddHeld(Nanos begin, Nanos end, Owner owner) {
                      owner.doing == Kind::kWait || owner.doing == Kind::kIpc ||
                      (owner.doing == Kind::kSleep && owner.lock == 0);
   const bool open = end == host_.now && owner.doing == Kind::kNetwork;
-  const Thread* holder =
-      waits && end > begin && (steps_ > 0 || open) ? host_.threads.Find(owner.holder) : nullptr;
+  const Thread* holder = waits && end > begin && (steps_ > 0 || open || owner.doing == Kind::kSleep)
+                             ? host_.threads.Find(owner.holder)
+                             : nullptr;
   if (holder == nullptr || begin >= visible_until_) return Add(begin, end, owner);
   if (open)
     return AddDetail(begin, end, {.owner = owner, .lead = LeadOfCallOut(*holder, end - begin)});
@@ -221,6 +219,13 @@ void PathFinder::AddHeld(Nanos begin, Nanos end, Owner owner) {
     owner.doing = Kind::kNetwork;
     return AddDetail(begin, end, {.owner = owner, .lead = lead});
   }
+  if (steps_ < 0) return Add(begin, end, owner);
+  // A client's own thread pauses before it tries again.
+  if (const uint8_t lead = owner.kind == Kind::kWait && IsHelper(*holder)
+                               ? LeadOfSilence(holder->id, whole.end, end - begin, true)
+                               : 0)
+    return AddDetail(begin, end,
+                     {{.actor = holder->id, .kind = Kind::kExternal}, 0, lead, Reason::kRetries});
   const bool on_socket = activity.state == State::kSocket || activity.state == State::kPoll;
   const bool polled = activity.state == State::kPoll || activity.timeout_bits != 0;
   if (polled && IsLoop(*holder)) {
@@ -272,7 +277,8 @@ void PathFinder::AddHeld(Nanos begin, Nanos end, Owner owner) {
     left -= duration;
     if (detail.owner.kind == Kind::kUnknown ||
         (detail.behind == wait && detail.owner.holder == 0 && detail.owner.lock == 0 &&
-         detail.owner.kind == Kind::kWait && detail.lead == 0)) {
+         (detail.owner.kind == Kind::kWait || detail.owner.kind == Kind::kLock) &&
+         detail.lead == 0)) {
       detail = {owner, behind_};
     }
   }
@@ -444,9 +450,7 @@ Nanos PathFinder::WalkChain(Nanos floor, Nanos end, Nanos acted) {
 // A timer of the waiting request's own process is as good as its own.
 void PathFinder::AddTimer(Nanos begin, Nanos end, const Activity& poll) {
   const uint8_t behind = std::exchange(behind_, 0);
-  slept_since_ = begin;
-  Add(begin, end,
-      {.actor = thread_, .syscall = poll.syscall, .kind = Kind::kSleep, .basis = Basis::kTimeOut});
+  Add(begin, end, OwnerOfTimer(begin, end, poll));
   behind_ = behind;
 }
 

@@ -218,12 +218,15 @@ TEST(FollowTest, ASessionThatAwaitsItsClientMayHoldALock) {
   const Id a = trace.Inbound(), b = trace.Inbound(), own = trace.Inbound();
   const Id for_first = trace.Object(ObjectKind::kFutex),
            for_second = trace.Object(ObjectKind::kFutex);
-  trace.Receive(session, own).Write(session, own).Block(session, Op::kPoll);
-  trace.At(10)
-      .Receive(first, a)
-      .Await(first, for_first)
-      .Receive(second, b)
-      .Await(second, for_second);
+  const auto query = [&](Id thread, Id client) -> Trace& {
+    return trace.Receive(thread, client).Frame(thread, Framing::kMysql, kFrameBegins | kFrameEnds);
+  };
+  query(session, own)
+      .Write(session, own)
+      .Frame(session, Framing::kMysql, kFrameBegins | kFrameEnds);
+  trace.Block(session, Op::kPoll).At(10);
+  query(first, a).Await(first, for_first);
+  query(second, b).Await(second, for_second);
   trace.At(30'000)
       .Arrive(own)
       .Unblock(session)

@@ -19,6 +19,13 @@ constexpr Nanos kShortestStop = kMillisecond;
 // From a release to the time when its woken waiter runs, on a busy host.
 constexpr Nanos kLongestHandOver = 50 * kMillisecond;
 
+Owner HeldBy(Owner wait, Id holder, State state, const Activity& doing) {
+  wait.holder = holder == wait.actor ? 0 : holder;
+  wait.doing = KindOf(state);
+  wait.syscall = doing.syscall;
+  return wait;
+}
+
 // Whether the waker's own sleep was for the same thing as `wait`, so that it held nothing yet.
 bool SameQueue(Host& host, const Activity& wait, const Activity& earlier) {
   if (earlier.state != wait.state || earlier.other == 0) return false;
@@ -43,12 +50,6 @@ bool InBackground(Host& host, const Thread& thread) {
   const Process* process = host.processes.Find(thread.info.process);
   return IsHelper(thread) &&
          (thread.link.tasked == 0 || process == nullptr || !process->link.has_helpers);
-}
-
-// Whether it is a client's loop, or a thread that makes calls for others.
-bool BringsResults(Host& host, const Thread& thread) {
-  return IsHelper(thread) &&
-         (thread.sched.epolled != 0 || (thread.path.asking != 0 && !InBackground(host, thread)));
 }
 
 // Whether the thread was started after `since`, and has no requests of its own.
@@ -141,21 +142,13 @@ const Passage* SkippedRelease(Host& host, const Thread& waker, Interval idle, Na
 
 void PathFinder::AddHolders(Nanos begin, Nanos end, const Activity& wait) {
   const Object* lock = host_.objects.Find(wait.object);
-  const Kind kind =
-      KindOfSleep(lock != nullptr && lock->futex.relay ? Kind::kLock : KindOf(wait.state));
-  Owner unnamed = {.actor = thread_, .lock = wait.object, .kind = kind};
-  if (kind == Kind::kLock && lock != nullptr) {
-    unnamed.basis = wait.state == State::kWait                ? Basis::kTurns
-                    : lock->futex.odd                         ? Basis::kOddWord
-                    : lock->futex.for_readers >= work_->start ? Basis::kLastHolder
-                                                              : Basis::kRecorded;
-  }
+  const bool locks = wait.state == State::kMutex || AwaitedIn(wait, {begin, end}) == Awaited::kLock;
+  Owner unnamed = {.actor = thread_,
+                   .lock = wait.object,
+                   .kind = KindOfSleep(locks ? Kind::kLock : Kind::kWait)};
+  if (lock != nullptr && lock->futex.for_readers >= work_->start) unnamed.basis = Basis::kForAPart;
   const auto add = [&](Nanos from, Nanos to, Id holder, const Activity& doing) {
-    Owner owner = unnamed;
-    owner.holder = holder == thread_ ? 0 : holder;
-    owner.doing = KindOf(doing.state);
-    owner.syscall = doing.syscall;
-    AddHeld(from, to, owner);
+    AddHeld(from, to, HeldBy(unnamed, holder, doing.state, doing));
   };
   if (lock == nullptr) return Add(begin, end, unnamed);
 
@@ -306,15 +299,12 @@ Interval PathFinder::AddStoppedFeeder(Nanos begin, Nanos end) {
     }
     if (sleeper->link.polled == 0 || waker == nullptr || !InBackground(host_, *waker)) break;
     const Interval stop = {std::max(begin, whole.begin), std::min(end, whole.end)};
-    Owner owner = {.actor = sleeper->id, .holder = waker->id, .kind = Kind::kWait};
+    Owner owner = {.actor = sleeper->id, .kind = Kind::kWait};
     const Object* word = host_.objects.Find(sleep.object);
     if (word != nullptr && word->futex.shared) owner.lock = sleep.object;
-    waker->sched.timeline.Survey(stop.begin, stop.end,
-                                 [&](Nanos from, Nanos to, const Activity& doing) {
-                                   owner.doing = KindOf(AsHolder(doing, to - from));
-                                   owner.syscall = doing.syscall;
-                                   Add(from, to, owner);
-                                 });
+    waker->sched.timeline.Survey(stop.begin, stop.end, [&](Nanos from, Nanos to, auto& doing) {
+      Add(from, to, HeldBy(owner, waker->id, AsHolder(doing, to - from), doing));
+    });
     return stop;
   }
   return {end, end};
@@ -331,11 +321,7 @@ Nanos PathFinder::AddFileOwners(Nanos begin, Nanos end, const Object& file, cons
       Add(since, until, unnamed);
     } else {
       holder->sched.timeline.Survey(since, until, [&](Nanos from, Nanos to, const Activity& doing) {
-        Owner held = unnamed;
-        held.holder = holder->id;
-        held.doing = KindOf(AsHolder(doing, to - from));
-        held.syscall = doing.syscall;
-        AddHeld(from, to, held);
+        AddHeld(from, to, HeldBy(unnamed, holder->id, AsHolder(doing, to - from), doing));
       });
     }
     end = since;
@@ -356,25 +342,23 @@ void PathFinder::AddWakers(Nanos begin, Nanos end, const Activity& wait) {
     return AddHolders(begin, end, wait);
   }
   const Thread* last = host_.threads.Find(wait.other);
-  if (wait.state == State::kWait && object != nullptr) {
-    if (!object->futex.shared) owner.lock = 0;
-    // A word of the sleeper's own has stood for a lock at times, but it does for futures too.
-    const bool result = !object->futex.shared && last != nullptr && BringsResults(host_, *last);
-    if (object->futex.relay && !result) owner.kind = Kind::kLock, owner.basis = Basis::kTurns;
-  }
-  if (wait.state == State::kWait && wait.awaited != Awaited::kUnknown) {
-    const Thread* waiter = host_.threads.Find(thread_);
+  const Thread* waiter = host_.threads.Find(thread_);
+  if (wait.state == State::kWait) {
+    const Awaited awaited = AwaitedIn(wait, {begin, end});
+    if (awaited == Awaited::kLock) owner.kind = Kind::kLock;
+    if (object != nullptr && !object->futex.shared &&
+        !(awaited == Awaited::kLock && IsOfPython(object)))
+      owner.lock = 0;
     // A helper that is idle awaits its next task as others do a place.
-    const bool place = wait.awaited == Awaited::kPlace && waiter != nullptr && !IsHelper(*waiter);
-    owner.kind = wait.awaited == Awaited::kLock ? Kind::kLock
-                 : place && behind_ == 0        ? Kind::kQueue
-                                                : Kind::kWait;
-    owner.basis = Basis::kRecorded;
-    if (owner.kind == Kind::kLock && last == nullptr && waiter != nullptr && end == host_.now) {
-      // The owner at the start of the wait may have passed the lock to an earlier waiter since.
+    if (awaited == Awaited::kPlace && waiter != nullptr && !IsHelper(*waiter) && behind_ == 0)
+      owner.kind = Kind::kQueue;
+    if (wait.awaited == Awaited::kLock && last == nullptr && waiter != nullptr &&
+        end == host_.now) {
+      // The owner at the start of the wait may have passed the lock on since, or ended its work.
       last = StoredOwner(host_, *waiter);
-      if (last != nullptr && last->sched.unlocked > waiter->entered) last = nullptr;
-      if (last != nullptr && last->work.marked > waiter->entered) owner.basis = Basis::kPastHolder;
+      if (last != nullptr &&
+          (last->sched.unlocked > waiter->entered || last->path.stint.end > waiter->entered))
+        last = nullptr;
     }
   }
   const bool convoy = wait.state == State::kWait && owner.kind == Kind::kLock;
@@ -386,6 +370,12 @@ void PathFinder::AddWakers(Nanos begin, Nanos end, const Activity& wait) {
   if (for_signal && wait.other == 0 && end - begin >= kLongWait)
     last = WorkerOf(host_, thread_, work_->start, end);
   if (for_signal && last != nullptr && IsNewWorker(*last, work_->start)) owner.kind = Kind::kIpc;
+  // So does one that reads a stream, as of a standby's answers.
+  if (for_signal && owner.kind == Kind::kLock && IsSession(host_, waiter)) {
+    owner.basis = Basis::kRecorded;
+    if (last != nullptr && last->link.reads_requests && !IsSession(host_, last))
+      owner.kind = Kind::kWait;
+  }
   const Id first = last != nullptr ? last->id : still_locked ? object->futex.acquirer : 0;
   if (owner.kind != Kind::kLock) owner.basis = Basis::kRecorded;
   // A word of the sleeper's own may stand for a lock or a pool.
@@ -397,7 +387,7 @@ void PathFinder::AddWakers(Nanos begin, Nanos end, const Activity& wait) {
     return Add(begin, known_from, owner);
   }
   if (wait.state == State::kBlocked && object != nullptr && !wait.timed)
-    owner.basis = Basis::kLastHolder;
+    owner.basis = Basis::kForAPart;
   Nanos before = end;
   int steps = 0;
   for (Id waker = first; end > begin && steps++ < kMaxSteps;) {
@@ -426,16 +416,12 @@ void PathFinder::AddWakers(Nanos begin, Nanos end, const Activity& wait) {
         before = release->time;
         end = std::min(before, to);
         waker = release->waker;
-        if (owner.basis == Basis::kRecorded) owner.basis = Basis::kPastHolder;
+        if (owner.basis == Basis::kRecorded) owner.basis = Basis::kForAPart;
         return false;
       }
       // It held nothing, and who did is not known.
       if (idle && convoy) return false;
-      Owner held = owner;
-      held.holder = holder->id == thread_ ? 0 : holder->id;
-      held.doing = KindOf(AsHolder(doing, to - from));
-      held.syscall = doing.syscall;
-      AddHeld(from, to, held);
+      AddHeld(from, to, HeldBy(owner, holder->id, AsHolder(doing, to - from), doing));
       end = from;
       return ++steps < kMaxSteps;
     });

@@ -3,6 +3,7 @@
 #include <cerrno>
 
 #include "analysis/slice/trace_test.h"
+#include "trace/event/awaited.h"
 #include "trace/event/syscall.h"
 
 namespace stitch {
@@ -121,9 +122,15 @@ TEST_F(Holders, TimeoutsBeforeTheWakeAreTheWakersToo) {
   EXPECT_EQ(Spent(Reply(), Kind::kWait, "slow"), 12'000);
 }
 
+// As a JVM's threads sleep for a monitor.
+constexpr uint8_t kForALock = kFutexBitset | static_cast<int>(Awaited::kLock) << kAwaitedShift;
+
 TEST_F(Holders, AConvoyOnTheSleepersOwnWordsIsALockWithNoAddress) {
   const Id own = trace.Object(ObjectKind::kFutex);
-  trace.Await(quick, lock).Await(waiter, own).At(900).Signal(slow, lock, quick);
+  trace.Block(quick, Op::kFutexWait, lock, 0, kForALock)
+      .Block(waiter, Op::kFutexWait, own, 0, kForALock)
+      .At(900)
+      .Signal(slow, lock, quick);
   trace.At(950).Signal(quick, own, waiter);
   const Hop hop = Reply();
   EXPECT_EQ(Spent(hop, Kind::kLock, "slow"), 890);
@@ -132,15 +139,17 @@ TEST_F(Holders, AConvoyOnTheSleepersOwnWordsIsALockWithNoAddress) {
 
 // Threads in the middle of requests, each asleep on a word of its own.
 struct Sleepers : testing::Test {
-  Sleepers() {
+  explicit Sleepers(uint8_t flags = kForALock) : flags(flags) {
     for (size_t i = 0; i < threads.size(); ++i) {
       threads[i] = trace.Thread("worker");
       clients[i] = trace.Inbound();
       sockets[i] = trace.Outbound();
       words[i] = trace.Object(ObjectKind::kFutex);
-      trace.At(10).Receive(threads[i], clients[i]).Await(threads[i], words[i]);
+      trace.At(10).Receive(threads[i], clients[i]);
+      Sleep(i);
     }
   }
+  Trace& Sleep(size_t i) { return trace.Block(threads[i], Op::kFutexWait, words[i], 0, flags); }
   // `slow` wakes the first few, and each of the others is woken by the one before it.
   void ExpectWhenWokenAtOnce(size_t few, size_t checked_from, Kind kind) {
     for (size_t i = 0; i < threads.size(); ++i) {
@@ -165,12 +174,19 @@ struct Sleepers : testing::Test {
     }
   }
 
+  const uint8_t flags;
   Trace trace;
   const Id slow = trace.Thread("slow");
   std::array<Id, 5> threads{}, clients{}, sockets{}, words{};
 };
 
-TEST_F(Sleepers, WhatLetsThreeThroughAtOnceIsNoLock) { ExpectWhenWokenAtOnce(3, 0, Kind::kWait); }
+struct UntoldSleepers : Sleepers {
+  UntoldSleepers() : Sleepers(kFutexBitset) {}
+};
+
+TEST_F(UntoldSleepers, WhatLetsThreeThroughAtOnceIsNoLock) {
+  ExpectWhenWokenAtOnce(3, 0, Kind::kWait);
+}
 
 TEST_F(Sleepers, TwoMayBeTheWaitersOfNestedLocks) { ExpectWhenWokenAtOnce(2, 1, Kind::kLock); }
 
@@ -220,7 +236,8 @@ TEST_F(Sleepers, ASubscriberThatTakesTheLockInPassingIsNotBlamedForItsPoll) {
   poll.type = Type::kExit;
   trace.At(9010).Signal(slow, words[0], threads[0]);
   trace.At(9015).Wake(subscriber).On(subscriber).Add(poll).Receive(subscriber, sockets[0]);
-  trace.At(9020).Await(threads[0], words[0]).At(9030).Signal(subscriber, words[1], threads[1]);
+  trace.At(9020);
+  Sleep(0).At(9030).Signal(subscriber, words[1], threads[1]);
   for (size_t i = 2; i < threads.size(); ++i)
     trace.At(9020 + 10 * i).Signal(threads[i - 1], words[i], threads[i]);
   const Sliced sliced = trace.At(9900).Write(threads[2], clients[2]).Slice();
@@ -238,7 +255,8 @@ TEST_F(Sleepers, ALockThatIsHeldAcrossCallsIsStillALock) {
 TEST_F(Sleepers, WakesInEarlierConvoysDoNotAddUpToAPool) {
   const Id other = trace.Thread("other");
   for (const size_t i : {0, 1}) {
-    trace.At(20 + 10 * i).Signal(slow, words[i], threads[i]).Await(threads[i], words[i]);
+    trace.At(20 + 10 * i).Signal(slow, words[i], threads[i]);
+    Sleep(i);
     trace.At(25 + 10 * i).Signal(other, words[i], threads[i]);
   }
   trace.At(1030)
@@ -473,6 +491,23 @@ TEST_F(Holders, AHolderThatHangsInACallNamesItsPeer) {
   EXPECT_EQ(hop.leads[Longest(hop).lead].peer.port, 5672);
 }
 
+TEST(Hangs, AQueueBehindAWorkerWhosePollsTimeOutWaitsForItsPeer) {
+  Trace trace;
+  const Id worker = trace.Thread("worker"), broker = trace.Outbound(5672);
+  const Id first = trace.Inbound(80), second = trace.Inbound(80);
+  trace.Receive(worker, first).Write(worker, first).Receive(worker, first).Write(worker, broker);
+  trace.At(100).Arrive(second);
+  for (const Nanos time : {1'000'000, 2'000'000, 2'900'000})
+    trace.Block(worker, Op::kPoll, 0, 512, kTimed).At(time).Unblock(worker, 0);
+  const Sliced hung = trace.Block(worker, Op::kPoll, 0, 512, kTimed).At(3'000'000).Slice();
+  size_t queued = 0;
+  for (const Hop& hop : hung.open_hops) {
+    queued += hop.link.connection == second;
+    for (const Segment& segment : hop.segments) EXPECT_NE(segment.doing, Kind::kSleep);
+  }
+  EXPECT_GT(queued, 0);
+}
+
 TEST_F(Holders, AThreadThatHasEndedIsNotRunning) {
   trace.At(20).Add({.thread = waiter, .type = Type::kEnd});
   const Sliced ended = trace.At(3'000'000).Slice();
@@ -503,7 +538,8 @@ TEST_F(Holders, ABystanderThatDeliversAPacketIsNoWaker) {
   EXPECT_EQ(Longest(hop).holder, kNone);
 }
 
-TEST_F(Holders, ASemaphoreThatEachWaiterPassesOnIsALock) {
+TEST_F(Holders, ASemaphoreOfPythonWithTwoSleepersIsALock) {
+  const Id lock = trace.Named(ObjectKind::kFutex, "in PyThread_acquire_lock_timed");
   for (const Nanos time : {100, 1000}) {
     trace.At(time).Await(quick, lock).Await(waiter, lock).At(time + 400).Signal(slow, lock, quick);
     trace.At(time + 410).Signal(quick, lock, waiter);

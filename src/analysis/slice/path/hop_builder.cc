@@ -274,6 +274,7 @@ void HopBuilder::Gather(const OpenHop& open) {
 void HopBuilder::Describe(const OpenHop& open, bool follow) {
   work_.start = open.start;
   work_.replied = open.writer != 0 && work_.end <= open.end;
+  work_.failed = !work_.replied || open.status == Status::kFailed;
   work_.handler = open.stream != 0 || !work_.replied ? open.handler : 0;
   work_.read = open.read;
   work_.whole = open.request == Request::kWhole && open.stream == 0 ? open.last_read : kNever;

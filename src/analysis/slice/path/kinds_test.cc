@@ -1,6 +1,8 @@
 // Waits that make the same system calls as those of another kind.
 #include <sys/syscall.h>
 
+#include <cerrno>
+
 #include "analysis/slice/trace_test.h"
 #include "trace/event/awaited.h"
 
@@ -26,6 +28,11 @@ struct Kinds : testing::Test {
     for (size_t i = 0; i < threads.size(); ++i)
       trace.At(9'000 + 100 * i).Signal(i == 0 ? holder : threads[i - 1], words[i], threads[i]);
   }
+  // Of a sleep that began with the others.
+  void Sample(Id thread, Nanos end, std::string stack) {
+    trace.At(end).Add({0, 0, trace.Stack(std::move(stack)), static_cast<uint32_t>(end - 20),
+                       static_cast<int32_t>(thread), Type::kSample, Op::kSleep});
+  }
   Segment FirstWait() {
     return Longest(trace.At(9'900).Write(threads[0], clients[0]).Slice().hops.at(0));
   }
@@ -42,10 +49,57 @@ TEST_F(Kinds, APoolWhoseConnectionsReturnOneByOneIsNoLock) {
   EXPECT_EQ(OfFirstWait(), Kind::kQueue);
 }
 
-TEST_F(Kinds, ThreadsThatOnlyWakeOneAnotherInTurnProveNoLock) {
+TEST_F(Kinds, APoolThatNoRuntimeTellsOfIsNoLock) {
   AllSleep();
   EachWakesTheNext();
-  EXPECT_EQ(FirstWait().kind_evidence, Evidence::kInferred);
+  EXPECT_EQ(OfFirstWait(), Kind::kWait);
+}
+
+TEST_F(Kinds, AStackTellsOfALock) {
+  AllSleep();
+  EachWakesTheNext();
+  Sample(threads[0], 9'000, "~[libc.so.6]\n~PyThread_acquire_lock_timed\n~[python3.11]\npay\n");
+  EXPECT_EQ(OfFirstWait(), Kind::kLock);
+}
+
+TEST_F(Kinds, AConditionThatIsMadeOfALockIsNone) {
+  AllSleep();
+  EachWakesTheNext();
+  Sample(threads[0], 9'000, "~PyThread_acquire_lock_timed\n~Condition.wait\n~Queue.get\npay\n");
+  Sample(threads[1], 9'100, "~rb_mutex_lock\n");
+  EXPECT_EQ(OfFirstWait(), Kind::kWait);
+}
+
+TEST_F(Kinds, TheStackOfALikeWaitStandsForOneThatWasNotSampled) {
+  AllSleep();
+  EachWakesTheNext();
+  Sample(threads[1], 9'100, "~[libc.so.6]\n~rb_mutex_lock\n");
+  EXPECT_EQ(OfFirstWait(), Kind::kLock);
+}
+
+TEST_F(Kinds, TheStackOfAThreadWithNoRequestStandsForNoOther) {
+  AllSleep();
+  const Id idle = trace.At(0).Thread("idle"), own = trace.Object(ObjectKind::kFutex);
+  trace.At(20).Await(idle, own).At(9'000).Unblock(idle, -ETIMEDOUT);
+  Sample(idle, 9'000, "~[libc.so.6]\n~rb_mutex_lock\n");
+  EachWakesTheNext();
+  EXPECT_EQ(OfFirstWait(), Kind::kWait);
+}
+
+TEST_F(Kinds, AWaitForALockThatTimesOutIsNoSleep) {
+  AllSleep();
+  trace.At(9'000).Unblock(threads[0], -ETIMEDOUT);
+  Sample(threads[0], 9'000, "~pthread_cond_timedwait\nMDL_context::acquire_lock\n");
+  EXPECT_EQ(OfFirstWait(), Kind::kLock);
+}
+
+TEST_F(Kinds, AStackProvesASleep) {
+  AllSleep();
+  trace.At(9'000).Unblock(threads[0], -ETIMEDOUT);
+  Sample(threads[0], 9'000, "~[libc.so.6]\n~java.lang.Thread.sleep\nShop.pay\n");
+  const Segment wait = FirstWait();
+  EXPECT_EQ(wait.kind, Kind::kSleep);
+  EXPECT_EQ(wait.kind_evidence, Evidence::kProven);
 }
 
 TEST_F(Kinds, ALockThatItsRuntimeTellsOfIsProven) {
@@ -93,15 +147,15 @@ TEST_F(Kinds, AWaiterThatQueuedBeforeAHangNamesNoEarlierOwner) {
   EXPECT_LT(Spent(hop, Kind::kLock, "worker"), 100);
 }
 
-TEST_F(Kinds, AnOwnerThatHasRepliedSinceTheWaitBeganIsOnlyInferredToHoldTheLock) {
+TEST_F(Kinds, AnOwnerThatHasRepliedSinceTheWaitBeganIsNotNamed) {
   const uint8_t flags = kFutexBitset | static_cast<int>(Awaited::kLock) << kAwaitedShift;
   trace.At(20).Add({0, threads[0], words[0], threads[1], 0, Type::kEnter, Op::kFutexWait, flags});
   trace.Off(threads[0], Off::kSleeping).At(30).Write(threads[1], clients[1]);
   trace.Write(threads[2], clients[2]).Block(threads[1], Op::kPoll).Block(holder, Op::kSleep);
   const auto sliced = trace.At(5'000'000).Slice();
-  const Segment& wait = Longest(sliced.open_hops.at(0));
-  EXPECT_EQ(wait.kind, Kind::kLock);
-  EXPECT_EQ(wait.holder_evidence, Evidence::kInferred);
+  const Hop& hop = sliced.open_hops.at(0);
+  EXPECT_EQ(Longest(hop).kind, Kind::kLock);
+  EXPECT_LT(Spent(hop, Kind::kLock, "worker"), 100);
 }
 
 TEST_F(Kinds, TheLastReaderToLeaveIsOnlyInferredToHaveHeldAWriterUp) {
@@ -134,10 +188,19 @@ TEST_F(Kinds, ASemaphoreOfMuslIsNoLock) {
   EXPECT_EQ(OfFirstWait(), Kind::kWait);
 }
 
-TEST_F(Kinds, ASleepOnMinusOneProvesNoLock) {
+TEST_F(Kinds, ASemaphoreThatSleepsOnMinusOneIsNoLock) {
   trace.At(20).Block(threads[0], Op::kFutexWait, words[0], -1);
   trace.At(9'000).Signal(holder, words[0], threads[0]);
-  EXPECT_EQ(FirstWait().kind_evidence, Evidence::kInferred);
+  EXPECT_EQ(OfFirstWait(), Kind::kWait);
+}
+
+TEST_F(Kinds, AReadWriteLockOfMuslIsALockWithItsAddress) {
+  const uint8_t flags = static_cast<int>(Awaited::kLock) << kAwaitedShift;
+  trace.At(20).Block(threads[0], Op::kFutexWait, words[0], -1, flags);
+  trace.At(9'000).Signal(holder, words[0], threads[0]);
+  const Segment wait = FirstWait();
+  EXPECT_EQ(wait.kind, Kind::kLock);
+  EXPECT_NE(wait.lock, kNone);
 }
 
 TEST_F(Kinds, AWordThatOnceStoodForALockIsNoneWhenAClientsLoopWakesIt) {

@@ -5,6 +5,7 @@
 #include "analysis/slice/link/helpers.h"
 #include "analysis/slice/path/delays.h"
 #include "analysis/slice/path/transfers.h"
+#include "analysis/slice/sched/activity.h"
 
 namespace stitch::slice {
 namespace {
@@ -65,7 +66,7 @@ void PathFinder::Begin(const Work& work, bool follow) {
   waits_.clear();
   leads_.clear();
   queued_ = {};
-  slept_since_ = kNever;
+  timer_ = 0;
 }
 
 std::vector<Share>& PathFinder::Find(const Work& work, bool follow) {
@@ -379,16 +380,18 @@ Nanos PathFinder::WrittenAt(const Call& call) const {
 }
 
 void PathFinder::AddCall(size_t index) {
-  // A loop or a task goes on with whichever of its events comes last, awaited or not.
-  const bool slept = std::exchange(slept_since_, kNever) - cursor_ < kLongWait;
-  const Thread* thread = slept ? host_.threads.Find(thread_) : nullptr;
-  const bool before_timer = thread != nullptr && (IsTask(*thread) || thread->sched.epolled != 0);
-  Flush();
   const Call& call = work_->calls[index];
   const Nanos start = std::max(WrittenAt(call), work_->start);
   Owner owner = {.actor = thread_, .kind = Kind::kNetwork};
-  if (before_timer && call.answered && call.status < Status::kFailed)
-    owner.basis = Basis::kBeforeTimer;
+  // A loop goes on with whichever of its events comes last, awaited or not.
+  const Thread* loop = timer_ != 0 ? host_.threads.Find(thread_) : nullptr;
+  if (loop != nullptr && loop->sched.epolled != 0 && call.answered &&
+      call.status < Status::kFailed) {
+    if (AddEarlierTimer(*loop, call)) return;
+    if (MayAwaitOnlyItsTimer(*loop)) owner.basis = Basis::kBeforeTimer;
+  }
+  timer_ = 0;
+  Flush();
   const Unsent* unsent = cursor_ - start >= kShortestDelay ? FindUnsent(host_, call) : nullptr;
   // Otherwise the callee says why it was slow to read.
   const bool held = unsent != nullptr && unsent->reason == Reason::kHeldBack;
@@ -454,7 +457,7 @@ void PathFinder::AddOwn(Nanos begin, Nanos end, const Activity& activity) {
       if (owner.basis != Basis::kTimeOut || end - begin < kLongWait) break;
       if (const uint8_t lead = LeadOfSilence(thread_, end, end - begin))
         return AddDetail(begin, end, {{.actor = thread_, .kind = Kind::kExternal}, 0, lead});
-      slept_since_ = begin;
+      owner = OwnerOfTimer(begin, end, activity);
       break;
     case State::kUnknown:
       if (activity.reason == Reason::kNone) break;
@@ -518,6 +521,9 @@ void PathFinder::AddQueued(Nanos begin, Nanos end, const Activity& activity) {
       owner.doing = KindOf(activity.state);
       owner.syscall = activity.syscall;
       if (owner.doing == Kind::kLock) owner.lock = activity.object;
+      // It would pass for a loop's own timer.
+      if (activity.state == State::kTimer && IsEpoll(owner.syscall))
+        owner.syscall = Segment::kNoSyscall;
   }
   if (activity.state == State::kWait) {
     const Interval stop = AddStoppedFeeder(begin, end);

@@ -27,6 +27,7 @@ struct Work {
   Id last_thread = 0;
   Id handler = 0;  // A task that had the hop to its end, or left the reply to the last thread.
   bool replied = false;
+  bool failed = false;
   std::vector<Slice> slices;     // By start.
   std::span<const Call> calls;   // By start.
   std::vector<Id> call_threads;  // Who began each.
@@ -91,6 +92,12 @@ class PathFinder {
   void Sum(Detail detail, Nanos duration);
   void Flush();
 
+  // See kinds.cc.
+  Awaited AwaitedIn(const Activity& wait, Interval time) const;
+  Owner OwnerOfTimer(Nanos begin, Nanos end, const Activity& sleep);
+  bool AddEarlierTimer(const Thread& loop, const Call& call);
+  bool MayAwaitOnlyItsTimer(const Thread& loop) const;
+
   // See running_sums.cc.
   void AddQueued(const Timeline& timeline, Nanos from, Nanos to);
   RunningSums& SumsOf(const Timeline& timeline, Nanos from, ptrdiff_t last);
@@ -103,7 +110,7 @@ class PathFinder {
   // See task_path.cc.
   void WalkTasks();
   void WalkTask(Id id, Nanos floor, int depth);
-  bool AddThrottledWait(const Thread& task, Id waker, Nanos begin);
+  bool AddThrottledWait(const Thread& task, Nanos begin);
   void WalkParked(Nanos begin, const Activity& wait, bool ended, int depth);
   void WalkServant(Id id, Nanos floor, int depth);
   size_t AwaitedCall(Nanos begin, const Activity& wait, bool ended);
@@ -136,7 +143,7 @@ class PathFinder {
   uint8_t WaitIndex(const Owner& owner);
   uint8_t LeadIndex(const Reading& reading, Nanos span, Evidence evidence);
   uint8_t LeadIndex(const Lead& lead);
-  uint8_t LeadOfSilence(Id sleeper, Nanos woken, Nanos span);
+  uint8_t LeadOfSilence(Id sleeper, Nanos woken, Nanos span, bool after_error = false);
   uint8_t LeadOfCallOut(const Thread& thread, Nanos span);
   static bool WasStalled(const Timeline& loop, Nanos from, Nanos to);
   void AddRivals(const Reading& input, Nanos woken);
@@ -154,11 +161,11 @@ class PathFinder {
   const Work* work_ = nullptr;
   Nanos cursor_ = 0;
   Id thread_ = 0;
-  Nanos slept_since_ = kNever;  // The start of the last wait walked that a timer ended.
-  bool in_hand_ = false;        // In the queue being walked, the thread had begun on the hop.
-  int stalls_ = 0;              // Moves from thread to thread since the cursor last moved.
-  int generations_ = 0;         // How far AddQueuedOn has gone from child to parent.
-  size_t slices_ = 0;           // How many start before the cursor.
+  Nanos timer_ = 0;       // When the latest timer ran out, of those since the last call walked.
+  bool in_hand_ = false;  // In the queue being walked, the thread had begun on the hop.
+  int stalls_ = 0;        // Moves from thread to thread since the cursor last moved.
+  int generations_ = 0;   // How far AddQueuedOn has gone from child to parent.
+  size_t slices_ = 0;     // How many start before the cursor.
   size_t calls_ = 0;
   bool series_ = false;  // There are many, and they ended in the order of their starts.
   Sums<Owner> sums_;
@@ -181,6 +188,12 @@ class PathFinder {
   std::unique_ptr<PathFinder> scout_;  // Explains blocks for the running sums.
   bool scouting_ = false;
 };
+
+// Whether it is the word of a lock of Python, which may also be a part of a condition.
+bool IsOfPython(const Object* word);
+// Whether it serves one client of a database. What one such thread makes another wait for is a
+// lock.
+bool IsSession(Host& host, const Thread* thread);
 
 void ForgetSums(Host& host, Nanos horizon);
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <span>
 
+#include "analysis/slice/work/jobs.h"
+
 namespace stitch::slice {
 namespace {
 
@@ -133,6 +135,8 @@ void NoteTurn(Host& host, Thread& thread, Object& socket) {
   auto pool = std::ranges::lower_bound(pools, key, {}, &ConnectionPool::key);
   if (pool == pools.end() || pool->key != key) pool = pools.insert(pool, {key});
   if (is_new) {
+    Job* job = host.jobs.Find(thread.work.job);
+    path.first_for_request = job != nullptr && HopOf(host, *job) != nullptr;
     std::erase_if(host.path.lost,
                   [&](const Refusal& lost) { return PoolKey(lost.process, lost.server) == key; });
     return pool->sockets.push_back(socket.id);
@@ -173,7 +177,8 @@ std::optional<Queued> FullThroughout(Host& host, Id process, ServerSet servers, 
       queued = {.places = out ? queued.places + 1 : 0, .server = socket->info.remote};
       if (!out) break;
       const Thread* asker = host.threads.Find(path.asker);
-      of_requests |= asker != nullptr && asker->link.reads_requests && !asker->link.juggles;
+      of_requests |= path.first_for_request ||
+                     (asker != nullptr && asker->link.reads_requests && !asker->link.juggles);
     }
     pools += queued.server ? 1 : 0;
     if (queued.places < 2 || !(of_requests || servers.MayHave(*queued.server))) continue;

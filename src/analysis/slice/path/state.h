@@ -94,7 +94,7 @@ struct ProcessPath {
 };
 
 struct SocketPath {
-  // Others may read `wrote`, `asker`, `unsent`, `heard` and `last_byte`.
+  // Others may read `wrote`, `asker`, `unsent`, `heard`, `failed` and `last_byte`.
   Nanos wrote = 0;        // Entry to the last write.
   uint32_t position = 0;  // Its bytes.
   uint32_t size = 0;
@@ -110,10 +110,13 @@ struct SocketPath {
   Nanos heard = 0;  // These three are of the last read.
   Id reader = 0;
   uint32_t last_byte = UINT32_MAX;
-  bool shared = false;  // More than one thread has read it.
-  bool pooled = false;  // A ConnectionPool lists it.
-  Id went_on_to = 0;    // Where its reader called next, if that was another server.
-  PutAside put_aside;   // The last.
+  bool shared = false;             // More than one thread has read it.
+  bool database = false;           // By its last frame.
+  Nanos failed = 0;                // When a frame last told of an error.
+  bool first_for_request = false;  // Its first call was made with one in hand.
+  bool pooled = false;             // A ConnectionPool lists it.
+  Id went_on_to = 0;               // Where its reader called next, if that was another server.
+  PutAside put_aside;              // The last.
 };
 
 // A connection of a full pool changed hands.
@@ -149,6 +152,12 @@ struct Shortage {
   bool in_accept = false;
   Nanos since = 0;
   Nanos last = 0;
+};
+
+// An endpoint was seen to set a timer of this length as it called a server.
+struct Delay {
+  uint64_t key = 0;
+  Nanos length = 0;
 };
 
 struct Crew {
@@ -204,6 +213,7 @@ struct HostPath {
   std::vector<Refusal> lost;           // The latest of each process and server, until it connects.
   Shortage shortage;                   // The latest.
   std::vector<Crew> crews;
+  std::vector<Delay> delays;      // The latest.
   std::vector<RunningSums> sums;  // By key.
   Allowance for_replies;
   Allowance for_messages;

@@ -13,28 +13,10 @@ constexpr int kMaxDepth = 24;
 constexpr size_t kLookBack = 128;
 // A caller that gives up resets its stream within this time, or within half of its wait.
 constexpr Nanos kLongestCancel = kMillisecond;
-constexpr Nanos kSeveralPeriods = 150 * kMillisecond;
 constexpr size_t kMaxSpansBehind = 1024;
 
 bool IsParked(State state) {
   return state == State::kWait || state == State::kSocket || state == State::kSleep;
-}
-
-// Whether the task was left ready through several of a quota's periods in a row. Its process then
-// has more to do than the quota allows, and does not just pause.
-bool WasLeftBehind(const Thread* task, Nanos begin, Nanos end) {
-  if (task == nullptr) return false;
-  Nanos throttled = 0;
-  size_t spans = 0;
-  task->sched.timeline.WalkBack(begin, end, [&](Nanos from, Nanos to, const Activity& activity) {
-    if (activity.state == State::kThrottled) {
-      throttled += to - from;
-    } else if (KindOf(activity.state) != Kind::kRunqueue) {
-      throttled = 0;
-    }
-    return throttled < kSeveralPeriods && ++spans < kMaxSpansBehind;
-  });
-  return throttled >= kSeveralPeriods;
 }
 
 // When the task last came out of a wait, before `time` and since `floor`.
@@ -93,16 +75,14 @@ void PathFinder::WalkTask(Id id, Nanos floor, int depth) {
 // While a process is throttled, none of its tasks can wake another. If that was most of a wait, and
 // tasks could not keep up, the chain of wakers says only who happened to run in between. Says
 // whether it was so.
-bool PathFinder::AddThrottledWait(const Thread& task, Id waker, Nanos begin) {
-  const auto stops = host_.processes[task.info.process].tasks.ThrottlingsIn(begin, cursor_);
+bool PathFinder::AddThrottledWait(const Thread& task, Nanos begin) {
+  const ProcessTasks& process = host_.processes[task.info.process].tasks;
+  if (process.behind <= work_->start) return false;
+  const auto stops = process.ThrottlingsIn(begin, cursor_);
   Nanos throttled = 0;
   for (const Throttling& stop : stops)
     throttled += std::min(stop.end, cursor_) - std::max(stop.begin, begin);
   if (2 * throttled <= cursor_ - begin) return false;
-  const auto was_behind = [&](Id id) {
-    return WasLeftBehind(host_.threads.Find(id), work_->start, work_->end);
-  };
-  if (!std::ranges::any_of(std::array{task.id, waker, work_->handler}, was_behind)) return false;
   const Owner wait = {.actor = task.id, .kind = Kind::kWait};
   for (const Throttling& stop : stops | std::views::reverse) {
     const Nanos end = std::min(stop.end, cursor_);
@@ -116,6 +96,8 @@ bool PathFinder::AddThrottledWait(const Thread& task, Id waker, Nanos begin) {
 
 // The call that a task's wait from `begin` to the cursor was for, or kNone.
 size_t PathFinder::AwaitedCall(Nanos begin, const Activity& wait, bool ended) {
+  if (wait.state == State::kSleep && AwaitedIn(wait, {begin, cursor_}) == Awaited::kTime)
+    return kNone;
   size_t answered = kNone;
   size_t open = kNone;
   // Another task may have written the call before this one got to sleep.
@@ -173,8 +155,7 @@ void PathFinder::WalkParked(Nanos begin, const Activity& wait, bool ended, int d
     WalkServant(reader->id, AwakeSince(*reader, begin, cursor_), depth + 1);
     thread_ = id;
   }
-  if (ended && wait.state == State::kWait &&
-      AddThrottledWait(*host_.threads.Find(id), wait.other, begin))
+  if (ended && wait.state == State::kWait && AddThrottledWait(*host_.threads.Find(id), begin))
     return;
   AddOwnSleep(begin, cursor_, ended ? wait : Activity{.state = wait.state});
   cursor_ = begin;
@@ -192,9 +173,7 @@ void PathFinder::WalkServant(Id id, Nanos floor, int depth) {
     }
     const auto [start, activity] = task->sched.timeline[index];
     const Nanos begin = std::max(floor, start);
-    if (activity.state == State::kWait && activity.other != 0 &&
-        AddThrottledWait(*task, activity.other, begin))
-      continue;
+    if (activity.state == State::kWait && AddThrottledWait(*task, begin)) continue;
     const bool passed_on = activity.state == State::kUnborn || activity.state == State::kWait ||
                            activity.state == State::kSocket;
     if (passed_on && activity.other != 0 && depth < kMaxDepth) {

@@ -52,6 +52,12 @@ inline void TurnTo(Thread& thread, const Object& client, Nanos time) {
                                        .readable = readable};
 }
 
+inline void NoteFrame(const Host& host, Object& socket, const Event& frame) {
+  const FrameDetail detail = FrameDetail::Unpack(frame.syscall);
+  socket.path.database = detail.framing == Framing::kPostgres || detail.framing == Framing::kMysql;
+  if (detail.status == Status::kFailed) socket.path.failed = host.now;
+}
+
 inline Nanos BusySince(const Thread& thread) {
   return IsTask(thread) ? thread.sched.dispatched : thread.sched.rested;
 }

@@ -7,7 +7,6 @@
 #include <cerrno>
 
 #include "analysis/slice/connections.h"
-#include "analysis/slice/sched/convoy.h"
 #include "trace/event/syscall.h"
 
 namespace stitch::slice {
@@ -110,6 +109,9 @@ void FallAsleep(Host& host, Thread& thread, Nanos time) {
     sleep.reason = unsent == Reason::kClosedWindow ? unsent : Reason::kFullSendBuffer;
   }
   thread.slept = true;
+  thread.sched.served =
+      thread.op == Op::kFutexWait &&
+      (thread.link.serving > 0 || (thread.work.attached && thread.work.resumed == 0));
   if (on_object && MergeRetry(thread, time, sleep)) return;
   thread.sched.retry = 0;
   thread.sched.retry_since = time;
@@ -178,10 +180,48 @@ bool IgnoredInput(Host& host, const Thread& waker, const Thread& loop) {
 
 void NoteSilence(Host& host, Thread& thread) {
   const Object* socket = AwaitedPeer(host, thread);
+  if (const Object* last = host.objects.Find(thread.path.asking);
+      socket == nullptr && last != nullptr && last->path.failed > last->path.wrote)
+    return AddSilence(thread, {host.now, {}, last->info.remote, last->path.failed});
   if (socket == nullptr || !ArrivalsAt(*socket).empty()) return;
   AddSilence(thread, {host.now,
                       {WriterKey(socket->info.key, true), socket->path.last_byte + 1},
                       socket->info.remote});
+}
+
+// The sleep then names no object: whatever else that word is used for, this was for news.
+void MarkAsNews(Thread& thread) {
+  thread.sched.got_news = true;
+  const ptrdiff_t index = thread.sched.timeline.Before(thread.sched.released);
+  if (index >= 0 && thread.sched.timeline[index].activity.state == State::kWait)
+    thread.sched.timeline[index].activity.object = 0;
+}
+
+// `waker` ends the thread's sleep on a futex that is no lock's word. Three that it lets through at
+// once have been given news, and so has whomever they pass that on to.
+void NoteRelease(Host& host, Thread& waker, Thread& thread) {
+  constexpr Nanos kLongSleep = 5 * kMillisecond;
+  ThreadSched& own = thread.sched;
+  waker.sched.retry = 0;  // It has done more than try again.
+  if (host.objects[thread.object].futex.shared) return;
+  const Id releaser = std::exchange(waker.sched.releaser, 0);
+  std::tie(own.released, own.releaser, own.got_news) = std::tuple(host.now, waker.id, false);
+  if (own.served && host.now - own.retry_since >= kLongSleep)
+    Remember(host.processes[thread.info.process].releases, {host.now, thread.id, waker.id}, 1024);
+  if (!thread.work.attached) return;
+  const auto at_once = [&](Id id) {
+    const Thread* earlier = host.threads.Find(id);
+    return earlier != nullptr && earlier->sched.releaser == waker.id &&
+           own.retry_since < earlier->sched.released && id != thread.id;
+  };
+  const auto [last, before] =
+      std::exchange(waker.sched.let_through, {thread.id, waker.sched.let_through[0]});
+  if (last != before && at_once(last) && at_once(before)) {
+    for (const Id id : {before, last, thread.id}) MarkAsNews(*host.threads.Find(id));
+  }
+  if (waker.sched.got_news && releaser != 0 && releaser != thread.id &&
+      own.retry_since < waker.sched.woken)
+    MarkAsNews(thread);
 }
 
 // The thread's wait for a CPU ends. Untraced tasks may have had that CPU for only the last of it.
@@ -200,19 +240,13 @@ void EndWaitForCpu(Timeline& timeline, const Event& switch_in) {
 // Lock words hold 2 or 3 while contended, or have the top bit set, or hold an owner. Condition
 // variables and semaphores count, so they pass through those values only by chance. musl's do not:
 // its condition variable sleeps on a 2 in the waiter's stack, and its semaphore on the top bit
-// alone.
+// alone. Much sleeps on -1, and there the collector marks a lock.
 bool LooksLikeLock(const Event& event) {
   if (event.flags & kFutexPi) return true;
   if (event.flags & kFutexBitset) return event.value == 2 || event.value == 3;
   if (event.value == 2) return !(event.flags & kFutexOnStack);
+  if (event.value == -1) return AwaitedOf(event) == Awaited::kLock;
   return event.value < 0 && event.value != INT32_MIN;
-}
-
-// Erlang's threads each rest on a word of their own, with all its bits set. musl's read-write lock
-// has that value too, but it is shared, and seldom has a time limit.
-bool RestsOnItsOwnWord(const Object& word, const Event& wait) {
-  return wait.value == -1 && !word.futex.shared &&
-         ((wait.flags & kTimed) || word.info.label.find("ethr_event_") != std::string::npos);
 }
 
 // The collector reads an owner where glibc's mutex has one, and other locks may have any data
@@ -246,12 +280,12 @@ Object& FutexOf(Host& host, Thread& thread, const Event& event) {
 
 // A runtime that tells what is awaited gives each thread a word of its own. When the thread ends,
 // the word goes to a new one.
-void NoteSleeper(Host& host, Futex& futex, const Thread& thread, const Event& wait) {
+void NoteSleeper(Host& host, Futex& futex, const Thread& thread) {
   if (futex.sleeper != thread.id) {
     const Thread* former = host.threads.Find(std::exchange(futex.sleeper, thread.id));
     futex.shared |= former != nullptr && !former->ended;
   }
-  if (AwaitedOf(wait) != Awaited::kUnknown) futex.shared = false;
+  if (thread.sched.awaited != Awaited::kUnknown) futex.shared = false;
 }
 
 // The whole of a call that waits for a lock is part of the wait, even if it never slept. Only a
@@ -467,7 +501,7 @@ bool Wake(Host& host, Thread* waker, Thread& thread) {
     if (sleep.state == State::kWait && sleep.timed && thread.link.serving > 0)
       WaitedInRounds(host, thread);
     if (sleep.awaited == Awaited::kLock) waker->sched.unlocked = host.now;
-    if (sleep.state == State::kWait && sleep.object != 0) NoteConvoy(host, *waker, thread);
+    if (sleep.state == State::kWait && sleep.object != 0) NoteRelease(host, *waker, thread);
   }
   const bool rested = thread.sched.state >= State::kWait && !thread.sched.timeline.empty() &&
                       host.now - thread.sched.timeline.back().start >= kLongWait;
@@ -486,19 +520,26 @@ void Reclassify(Thread& thread, State from, State to) {
 }
 
 void AddSilence(Thread& thread, const Silence& silence) {
-  constexpr size_t kMost = 256;
   std::vector<Silence>& silences = thread.sched.silences;
-  if (silences.size() == kMost) silences.erase(silences.begin(), silences.end() - kMost / 2);
-  if (silences.empty() || silences.back().time < silence.time) silences.push_back(silence);
+  if (silences.empty() || silences.back().time < silence.time) Remember(silences, silence, 256);
 }
 
-void NoteOverslept(Host& host, Id sleeper) {
-  Thread* thread = host.threads.Find(sleeper);
-  if (thread == nullptr) return;
+void NoteSample(Host& host, const Event& sample, Id about) {
+  Object* const stack = host.objects.Find(sample.object);
+  if (stack != nullptr) stack->seen = sample.time;
+  Thread* thread = host.threads.Find(sample.value);
+  host.samples.Add(sample, about,
+                   thread != nullptr && sample.op == Op::kSleep && thread->sched.served);
+  if (thread == nullptr || sample.op != Op::kSleep) return;
   Timeline& timeline = thread->sched.timeline;
   const ptrdiff_t index = timeline.Before(thread->sched.woken);
   if (index < 0 || !Asleep(timeline[index].activity.state)) return;
-  // The freeze came after the last run of any thread of its process.
+  if (Activity& last = timeline[index].activity; last.state == State::kTimer && last.object != 0 &&
+                                                 stack != nullptr &&
+                                                 AwaitedIn(stack->info.label) == Awaited::kLock)
+    std::tie(last.state, last.awaited) = std::pair(State::kWait, Awaited::kLock);
+  if (sample.flags != static_cast<uint8_t>(Reason::kOverslept)) return;
+  // A freezer had caught it, after the last run of any thread of its process.
   Nanos frozen = timeline[index].start;
   host.threads.ForEach([&](const Thread& other) {
     if (other.info.process != thread->info.process || IsTask(other)) return;
@@ -513,13 +554,9 @@ void NoteOverslept(Host& host, Id sleeper) {
 }
 
 void NoteCpuWait(Host& host, const Event& event) {
-  constexpr size_t kMostRivals = 1 << 15;
   const Nanos length = std::max(event.value, 0) * kUntracedUnit;
-  if (static_cast<Off>(event.flags) != Off::kThrottled) {
-    std::vector<Rival>& rivals = host.sched.rivals;
-    if (rivals.size() == kMostRivals) rivals.erase(rivals.begin(), rivals.end() - kMostRivals / 2);
-    return rivals.push_back({host.now, event.object, event.position, length});
-  }
+  if (static_cast<Off>(event.flags) != Off::kThrottled)
+    return Remember(host.sched.rivals, {host.now, event.object, event.position, length}, 1 << 15);
   Thread* thread = host.threads.Find(event.object);
   if (thread == nullptr || KindOf(thread->sched.state) != Kind::kRunqueue) return;
   Become(*thread, std::max(host.now - length, thread->sched.timeline.back().start),
@@ -542,7 +579,11 @@ void EndPoll(Thread& thread, const Event& exit) {
   thread.sched.polled = exit.time;
   if (IsEpoll(thread.syscall) && (thread.slept || RestsInEpoll(thread)))
     thread.sched.epolled = exit.time;
-  if (exit.value == 0) Reclassify(thread, State::kPoll, State::kTimer);
+  if (exit.value != 0) return;
+  Reclassify(thread, State::kPoll, State::kTimer);
+  const Nanos set = exit.time - exit.position * kMillisecond;
+  if (exit.position != 0 && set < thread.entered - kLongWait)
+    Remember(thread.sched.alarms, {thread.sched.woken, set}, 256);
 }
 
 bool NoteAlarm(Host& host, Thread& thread, const Object& source, const Event& read) {
@@ -607,25 +648,24 @@ const Thread* DeadlockedBy(Host& host, const Thread& waiter) {
 Object& EnterFutexWait(Host& host, Thread& thread, const Event& event) {
   Object& object = FutexOf(host, thread, event);
   Futex& futex = object.futex;
-  NoteSleeper(host, futex, thread, event);
+  thread.sched.awaited = event.value == -1 ? Awaited::kUnknown : AwaitedOf(event);
+  NoteSleeper(host, futex, thread);
   const bool bitset = event.flags & kFutexBitset;
   // Memory that held a condition variable may come to hold a mutex.
   futex.counter =
       bitset ? futex.counter || !LooksLikeLock(event) : futex.counter && !LooksLikeLock(event);
   futex.may_be_rwlock = bitset && !futex.counter;
-  thread.sched.awaited = AwaitedOf(event);
   thread.sched.told |= thread.sched.awaited != Awaited::kUnknown;
   thread.sched.timed = event.flags & kTimed;
-  thread.sched.wants_lock = LooksLikeLock(event) && !futex.counter &&
-                            thread.sched.awaited == Awaited::kUnknown &&
-                            !RestsOnItsOwnWord(object, event);
+  thread.sched.wants_lock =
+      LooksLikeLock(event) && !futex.counter && thread.sched.awaited == Awaited::kUnknown;
   thread.sched.owner_hint = StoresItsOwner(event) ? event.position : 0;
   // A read-write lock's readers and first writer sleep on its third word, other writers on the
   // next.
   if (thread.sched.wants_lock && event.value == 3) futex.offset = object.info.key % 8 == 0 ? 8 : 12;
   if (thread.sched.wants_lock && bitset && event.value == 2 && thread.sched.owner_hint == 0)
     futex.for_readers = event.time;
-  futex.odd = event.value == -1;
+  if (futex.waiters > 0) futex.crowded = event.time;
   if (futex.acquirer == thread.id) futex.acquirer = 0;
   if (futex.waiters++ == 0 && event.time - futex.left >= kLongestRetry) futex.released = event.time;
   thread.sched.queued = true;

@@ -87,8 +87,8 @@ const Thread* DeadlockedBy(Host& host, const Thread& waiter);
 // One of its long sleeps has ended with a call still unanswered.
 void AddSilence(Thread& thread, const Silence& silence);
 
-// A freezer had caught the thread in its last sleep, which only the thaw ended.
-void NoteOverslept(Host& host, Id sleeper);
+// `about` is the thread or task whose stack it is.
+void NoteSample(Host& host, const Event& sample, Id about);
 
 // Whether the thread that the futex is waking was waiting for work.
 inline void NoteFeed(Object& awaited, bool feed) { awaited.futex.feed = feed; }

@@ -9,14 +9,11 @@ namespace stitch::slice {
 enum class Basis : uint8_t {
   kRecorded,     // A switch, a sleep call, a lock's word and its release, or a runtime's own data.
   kTimeOut,      // Only its time limit ended it. It may have been for something that never came.
-  kSignal,       // A signal ended a poll, as a database's lock does, and its standby's answer.
-  kTurns,        // Its sleepers wake one another in turn, as at a lock or a pool with one place.
-  kOddWord,      // The word was -1, which is a lock or a semaphore.
+  kSignal,       // A signal ended a poll, and nothing shows that both were a database's sessions.
   kThaw,         // A thaw ended a sleep, and no event tells when the freeze began.
   kMeanwhile,    // Its process lost a server, or had a full pool, at the time.
   kBeforeTimer,  // A timer followed the call, and may be all that the request awaited.
-  kLastHolder,   // The holder ended the wait. Others may have had the lock too, or before it.
-  kPastHolder,   // The holder had the lock at some time of the wait.
+  kForAPart,     // The holder let the lock go in the wait. Others may have had it too, or before.
 };
 
 struct Sureness {
@@ -29,8 +26,7 @@ constexpr Sureness SurenessOf(Basis basis) {
   switch (basis) {
     case Basis::kRecorded:
       return {kProven, kProven};
-    case Basis::kLastHolder:
-    case Basis::kPastHolder:
+    case Basis::kForAPart:
       return {kProven, kInferred};
     default:
       return {kInferred, kProven};

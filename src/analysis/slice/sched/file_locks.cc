@@ -9,14 +9,8 @@
 namespace stitch::slice {
 namespace {
 
-constexpr size_t kMostKept = 64;
+constexpr size_t kMostKept = 128;
 constexpr size_t kMostSpansPerTry = 32;
-
-template <typename T>
-void Remember(std::vector<T>& latest, const T& one) {
-  if (latest.size() == kMostKept) latest.erase(latest.begin());
-  latest.push_back(one);
-}
 
 bool Overlap(FileRange a, FileRange b) { return a.first <= b.last && b.first <= a.last; }
 
@@ -91,13 +85,13 @@ void ExitFileLock(Host& host, Thread& thread, Object& file, const Event& exit) {
   }
   if (refused) {
     now.holder = LastToTake(locks, now);
-    Remember(locks.refused, now);
+    Remember(locks.refused, now, kMostKept);
   } else if (exit.value == 0) {
     file.futex.acquirer = thread.id;
     const bool sole = IsAll(now.bytes) && !now.bytes.shared;
     NoteOwner(file, host.now,
               sole ? Activity{.other = thread.id, .state = State::kRunning} : Activity{});
-    Remember(locks.held, now);
+    Remember(locks.held, now, kMostKept);
   }
 }
 

@@ -15,12 +15,16 @@ constexpr int kHighestScore = 16;
 
 }  // namespace
 
-void Samples::Add(const Event& event, Id thread) {
+void Samples::Add(const Event& event, Id thread, bool serving) {
   const Nanos asleep =
       event.op == Op::kSleep ? std::max<Nanos>(event.position, 1) * kMicrosecond : 0;
   const Sample sample{
-      event.time - asleep, event.time, thread, event.object,
-      event.flags < kReasonNames.size() ? static_cast<Reason>(event.flags) : Reason::kNone};
+      event.time - asleep,
+      event.time,
+      thread,
+      event.object,
+      event.flags < kReasonNames.size() ? static_cast<Reason>(event.flags) : Reason::kNone,
+      serving};
   // The kernel's half of a sleep's stack comes first, with only a reason.
   for (Sample& earlier :
        samples_ | std::views::reverse | std::views::take(asleep != 0 ? kLookBack : 0)) {

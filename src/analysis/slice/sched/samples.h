@@ -20,12 +20,13 @@ struct Sample {
   Id thread = 0;
   Id stack = 0;
   Reason reason = Reason::kNone;
+  bool serving = false;  // It slept on a futex with a request in hand.
 };
 
 class Samples {
  public:
   // `thread` is the thread or task that the event is about.
-  void Add(const Event& event, Id thread);
+  void Add(const Event& event, Id thread, bool serving = false);
 
   // Those that end in this time, in order.
   std::span<const Sample> Between(Nanos begin, Nanos end) const;

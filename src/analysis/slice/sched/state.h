@@ -9,11 +9,25 @@
 
 namespace stitch::slice {
 
-// A thread's long sleep ended with its call still unanswered.
+// Keeps at least the latest half of `most`.
+template <typename T>
+void Remember(std::vector<T>& latest, const T& one, ptrdiff_t most) {
+  if (std::ssize(latest) >= most) latest.erase(latest.begin(), latest.end() - most / 2);
+  latest.push_back(one);
+}
+
+// A loop's timer ran out, and an earlier poll had already been set to end then.
+struct Alarm {
+  Nanos time = 0;
+  Nanos set = 0;
+};
+
+// A thread's long sleep ended with its call still unanswered, or answered with an error.
 struct Silence {
   Nanos time = 0;
   Link answer;  // Where that would have begun, under its WriterKey.
   Endpoint peer;
+  Nanos failed = 0;  // When that error was read.
 };
 
 struct FileRange {
@@ -24,7 +38,7 @@ struct FileRange {
 
 struct ThreadSched {
   // Others may read `state`, `wants_lock`, `awaited`, `woken`, `rested`, `dispatched`,
-  // `timeline`, `told`, `epolled`, `polled`, `poller_polled`, `silences` and `unlocked`.
+  // `timeline`, `told`, `epolled`, `polled`, `poller_polled`, `silences`, `alarms` and `unlocked`.
   State state = State::kUnknown;
 
   // Of the last system call other than Op::kOther.
@@ -45,28 +59,28 @@ struct ThreadSched {
   Id retry = 0;          // The futex of its last sleep, if that may not have got what it wanted.
   Nanos retry_since = 0;
   Id last_counter = 0;  // The last futex that it used of those that are no lock.
-  Id relay = 0;         // The futex of its own that it was last woken from.
-  Nanos relayed = 0;    // When.
-  Id relayer = 0;       // By whom.
-  bool pooled = false;  // That sleep was for something that several threads have at once.
-  // The last two that it woke from such futexes in the middle of a request, the latest first.
-  std::array<Id, 2> let_through{};
+  Nanos released = 0;   // When it was last woken from a futex of its own,
+  Id releaser = 0;      // and by whom, until it wakes another from one.
+  bool got_news = false;
+  std::array<Id, 2> let_through{};  // The last two that it woke from those, the latest first.
   Timeline timeline;
   bool timed = false;      // Its last wait on a futex had a limit,
   bool timed_out = false;  // and ran to it.
+  bool served = false;     // Its last sleep was on a futex, with a request in hand.
   bool accepts = false;
   bool told = false;              // Its runtime has said what a wait was for.
   FileRange locking;              // Of the file lock that it is taking or releasing.
   Nanos epolled = 0;              // When it last left an epoll, if it rests in those.
   Nanos polled = 0;               // When it last left any poll,
   Nanos poller_polled = 0;        // and the helper did that last woke it.
-  std::vector<Silence> silences;  // The latest few, by time.
+  std::vector<Silence> silences;  // The latest few, by time,
+  std::vector<Alarm> alarms;      // as are these.
   Nanos unlocked = 0;  // When it last woke a thread that its runtime knew to await a lock.
 };
 
 struct Futex {
   // Others may read `holders`, `long_holders`, `released`, `for_readers`, `acquirer`, `shared`,
-  // `counter`, `odd`, `relay`, `feed` and `offset`.
+  // `counter`, `crowded`, `feed` and `offset`.
   // A file has in `holders` only who had all of it to itself, or State::kWoken while it was free.
   Timeline holders;  // While it had waiters: who held it, as `other`, and what that thread did.
   Timeline long_holders;  // The same, with the short holds left unknown.
@@ -77,16 +91,11 @@ struct Futex {
   Id acquirer = 0;  // The last to be let through, if it has not released since.
   Id owner = 0;     // The thread whose tid it was last found to hold.
   Id sleeper = 0;
-  Id last_woken = 0;
-  Nanos last_wake = 0;
-  int passes = 0;       // Rises when that thread is the next to wake another.
-  bool missed = false;  // It has not always been.
-  Id twin = 0;  // Of two words that are one condition variable, the one that stands for both.
+  Nanos crowded = 0;  // When a second sleeper last joined another.
+  Id twin = 0;        // Of two words that are one condition variable, the one that stands for both.
   bool shared = false;   // More than one thread has slept on it.
   bool counter = false;  // It has had values that no lock's word has.
   bool may_be_rwlock = false;
-  bool odd = false;    // It was last slept on as -1.
-  bool relay = false;  // It is no lock's word, but its sleepers have formed a convoy.
   bool feed = false;   // The last thread that it woke was waiting for work.
   uint8_t offset = 0;  // From the start of the lock to this word.
 };

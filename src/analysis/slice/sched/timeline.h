@@ -65,6 +65,12 @@ inline bool IsPoll(const Activity& activity) {
          (activity.state == State::kBlocked && activity.object == 0 && activity.other == 0);
 }
 
+// Whether a poll may have been set to end by `time`. Its timeout is known to a factor of two.
+inline bool TimesOutBy(const Activity& poll, Nanos begin, Nanos time) {
+  return poll.timeout_bits != 0 &&
+         begin + (Nanos{1} << poll.timeout_bits) / 4 * kMillisecond <= time + kMillisecond;
+}
+
 // What a thread in this state is spending its time on.
 inline Kind KindOf(State state) {
   switch (state) {

@@ -129,7 +129,8 @@ void Queue(Host& host, Thread& task, const Thread& carrier, Nanos ready) {
   const Activity unexplained = {.state = State::kWoken};
   NoteStep(task, ready, unexplained);
   if (host.now - ready < kShortestQueue) return;
-  const ProcessTasks& process = host.processes[task.info.process].tasks;
+  ProcessTasks& process = host.processes[task.info.process].tasks;
+  if (process.ThrottlingsIn(ready, host.now).size() > 1) process.behind = host.now;
   const auto throttled_until = [&](Nanos begin, Nanos end, const Activity& otherwise) {
     for (const Throttling& stop : process.ThrottlingsIn(begin, end)) {
       NoteStep(task, stop.begin, {.state = State::kThrottled});

@@ -56,11 +56,13 @@ struct Pause {
 };
 
 struct ProcessTasks {
+  // Others may read `behind`.
   std::vector<Throttling> throttlings;  // The last few that have ended, in order and apart.
-  Nanos paused = 0;                     // The last time that the runtime stopped them all,
-  Nanos resumed = 0;                    // and let them go on.
-  std::vector<Pause> pauses;            // The last few that were long, in order.
-  Pause asked;                          // The next, if a task has asked for it.
+  Nanos behind = 0;           // When a task last ran that had been ready through several of them.
+  Nanos paused = 0;           // The last time that the runtime stopped them all,
+  Nanos resumed = 0;          // and let them go on.
+  std::vector<Pause> pauses;  // The last few that were long, in order.
+  Pause asked;                // The next, if a task has asked for it.
 
   std::span<const Throttling> ThrottlingsIn(Nanos begin, Nanos end) const {
     const auto first = std::ranges::upper_bound(throttlings, begin, {}, &Throttling::end);

@@ -116,6 +116,7 @@ __noinline int open_futex(struct thread* thread, u64 address, u32 is_private) {
   struct target* target = &thread->target;
   // Each caller's waits have a tag of their own, so that one in each epoch gets to `wants_site`.
   u32 caller = thread->op == OP_FUTEX_WAIT ? caller_hash() | 1 : 0;
+  thread->futex_caller = caller;
   u64 tag = address + spread(thread->process + ((u64)caller << 32));
   target->epoch = epoch;
   u64 unused;
@@ -161,13 +162,19 @@ static __always_inline u32 owner_hint(u64 address, u32 command, u32 expected) {
   return mutex.users != 0 ? mutex.owner : 0;
 }
 
-// Up to musl 1.2.3 a semaphore sleeps on -1, as a read-write lock does. Both keep their scope 8
-// bytes on, but only the semaphore keeps it as the call's flag. It is reported as later ones sleep.
-static __always_inline u32 awaited_value(u64 address, u32 operation, u32 expected) {
-  u32 scope = 0;
-  if (expected != ~0U || operation != (FUTEX_WAIT | FUTEX_PRIVATE)) return expected;
-  bpf_probe_read_user(&scope, sizeof(scope), (void*)(address + 8));
-  return scope == FUTEX_PRIVATE ? 1U << 31 : expected;
+// Up to musl 1.2.3 a semaphore sleeps on -1, as its read-write lock and much else do. Both count
+// their waiters next, and then keep their scope: the semaphore as the call's flag, and the lock as
+// its opposite. The semaphore is reported as later ones sleep, and the lock is marked.
+static __always_inline u32 awaited_value(struct thread* thread, u64 address, u32 operation,
+                                         u32 expected) {
+  struct {
+    u32 waiters, scope;
+  } next = {};
+  if (expected != ~0U || (operation & ~FUTEX_PRIVATE) != FUTEX_WAIT) return expected;
+  bpf_probe_read_user(&next, sizeof(next), (void*)(address + 4));
+  if (next.waiters - 1 >= 1 << 16) return expected;
+  if (next.scope == (operation ^ FUTEX_PRIVATE)) thread->flags |= AWAITS_LOCK;
+  return next.scope == operation ? 1U << 31 : expected;
 }
 
 struct futex_call {
@@ -218,7 +225,7 @@ static __always_inline void begin_futex(struct thread* thread, struct pt_regs* r
   if (bit & waits) {
     if (call.timed) thread->flags |= FLAG_TIMED;
     if (!(bit & inheriting))
-      notes->entry_value = awaited_value(call.address, call.operation, call.value);
+      notes->entry_value = awaited_value(thread, call.address, call.operation, call.value);
     notes->entry_position = owner_hint(call.address, command, call.value);
     if (!notes->entry_position && call.address - regs->sp < NEAREST_FRAMES)
       thread->flags |= FLAG_ON_STACK;

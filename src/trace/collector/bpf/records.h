@@ -49,6 +49,8 @@ enum { OFF_PREEMPTED, OFF_SLEEPING, OFF_DISK, OFF_THROTTLED };
 enum { REASON_FROZEN = 16, REASON_STOPPED, REASON_OVERSLEPT = 24 };
 enum { KIND_TCP, KIND_UNIX, KIND_PIPE, KIND_EVENTFD, KIND_FUTEX, KIND_FILE, KIND_OTHER };
 enum { FLAG_UNSURE = 1, FLAG_BITSET = 2, FLAG_PI = 4, FLAG_TIMED = 8, FLAG_ON_STACK = 16 };
+// As trace/event/awaited.h has them in an event's flags.
+enum { AWAITS_LOCK = 1 << 5, AWAITS_PLACE = 2 << 5, AWAITS_NEWS = 3 << 5, AWAITS_ANY = 3 << 5 };
 enum { FLAG_SHARED = 2, FLAG_RANGED = 4 };
 
 // The kernel tells calls/ a little more than an event holds, and that takes it out again. The exit

@@ -5,6 +5,7 @@
 #include "datagrams.h"
 #include "futexes.h"
 #include "positions.h"
+#include "trace/collector/delays/bpf/deadlines.h"
 #include "trace/collector/delays/bpf/delays.h"
 #include "trace/collector/framing/bpf/excerpts.h"
 #include "trace/collector/languages/java/bpf/locks.h"
@@ -91,7 +92,8 @@ static __always_inline void begin_poll(struct thread* thread, struct pt_regs* re
     thread->op = OP_SLEEP;
   } else {
     // A loop's timeout differs at every turn. Rounded, it costs next to nothing in a batch.
-    notes->entry_value = highest_bit(millis ? timeout : timeout_at(timeout));
+    thread->timeout = millis ? timeout : timeout_at(timeout);
+    notes->entry_value = highest_bit(thread->timeout);
   }
 }
 
@@ -302,6 +304,7 @@ __noinline int report_entry(struct thread* thread, u32 defined, u32 prompt) {
   struct event_record event = {
       .type = EV_ENTER, .value = notes.entry_value, .position = notes.entry_position};
   if (thread->op == OP_FUTEX_WAIT) note_java_wait(thread, &event);
+  if (thread->op == OP_POLL) note_deadline(thread);
   if (unlikely(prompt)) {
     thread->target.prompt = true;
     if (thread->target.moves) event.flags = FLAG_PROMPT;
@@ -373,6 +376,8 @@ static __always_inline void exit_call(struct task_struct* task, struct thread* t
   }
   if (thread->op == OP_CLOSE) {
     event.position = regs->first + 1;
+  } else if (thread->op == OP_POLL) {
+    if (result == 0 && !(event.marks & MARK_WITH_ENTRY)) event.position = deadline_age(thread);
   } else if (thread->target.id) {
     defined &= close_target(&thread->target, bytes, &event);
   }

@@ -35,6 +35,7 @@ struct thread {
   u64 asleep_since;
   u64 sampled_sleep;  // The start of a sleep whose user stack is wanted.
   u32 unsampled_sleep;
+  u32 futex_caller;  // A hash of where it last waited on a futex.
   u8 sleep_kind;
   u8 sleep_looks;       // How often this sleep was sampled while it lasted.
   u8 futex_sleep;       // The kind that its runtime gives its futex wait, or 0.
@@ -57,7 +58,8 @@ struct thread {
   u64 stopped_since;
   u64 queue;  // These two are for neighbours.h.
   u64 throttled_before;
-  u64 registers;  // Where they are saved.
+  u64 registers;                          // Where they are saved.
+  u32 timeout, deadline, deadline_since;  // See deadlines.h.
   // A name that a thread is given in answer to input may be a request's, so it keeps the one
   // before.
   char kept_name[16];  // Empty if its present one will do.

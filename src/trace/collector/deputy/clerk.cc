@@ -32,7 +32,8 @@ constexpr auto kEndingsOfCode =
     std::to_array<std::string_view>({".class", ".jar", ".java", ".war", ".py", ".pyc", ".php",
                                      ".rb", ".js", ".mjs", ".cjs", ".ts", ".pl", ".sh"});
 constexpr std::array<std::string_view, 2> kOpenedInProc = {"maps", "mem"};
-constexpr std::array<std::string_view, 4> kReadInProc = {"cmdline", "stat", "status", "syscall"};
+constexpr std::array<std::string_view, 5> kReadInProc = {"cmdline", "io", "stat", "status",
+                                                         "syscall"};
 
 Letter Failure(int error = errno) { return {{.error = error}}; }
 

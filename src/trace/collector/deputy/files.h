@@ -24,7 +24,7 @@ std::optional<Descriptor> OpenTracedAside(const std::filesystem::path& path);
 
 // Up to `most` bytes from the start of such a file. Empty if it cannot be read.
 std::string TextOfTraced(const std::filesystem::path& path, size_t most);
-// The same for a process's `cmdline`, `stat`, `status` or `syscall`.
+// The same for a process's `cmdline`, `io`, `stat`, `status` or `syscall`.
 std::string TextInProc(const std::filesystem::path& path);
 
 // Up to 4 KiB of such a file, which we never hold, so that its server's death cannot stop us.

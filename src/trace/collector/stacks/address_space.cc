@@ -6,6 +6,7 @@
 #include <array>
 #include <map>
 #include <sstream>
+#include <utility>
 
 #include "base/core/descriptor.h"
 #include "trace/collector/deputy/files.h"
@@ -28,15 +29,20 @@ std::string InnermostPid(const std::filesystem::path& folder) {
 }
 
 // The process chooses what stands at this path, so it must be a plain file of the process's user.
-std::string TailOfOwnFile(const std::filesystem::path& path, const std::filesystem::path& folder) {
+// It reads from `seen` on, and moves that to the end of the last whole line.
+std::string TailOfOwnFile(const std::filesystem::path& path, const std::filesystem::path& folder,
+                          off_t& seen) {
   const std::optional<Descriptor> file = OpenTraced(path);
   struct stat status{};
   if (!file || fstat(file->get(), &status) != 0 || status.st_uid != StatTraced(folder).st_uid)
     return "";
-  std::string text(std::min(status.st_size, kMostMapBytes), 0);
-  const off_t from = status.st_size - std::ssize(text);
+  if (status.st_size < seen) seen = 0;
+  const off_t from = std::max(seen, status.st_size - kMostMapBytes);
+  std::string text(status.st_size - from, 0);
   text.resize(std::max<ssize_t>(pread(file->get(), text.data(), text.size(), from), 0));
-  return from == 0 ? text : text.substr(text.find('\n') + 1);
+  text.resize(text.rfind('\n') + 1);
+  const bool cut = std::exchange(seen, from + std::ssize(text)) != from;
+  return cut ? text.substr(text.find('\n') + 1) : text;
 }
 
 template <typename Range>
@@ -68,12 +74,28 @@ void AddressSpace::ReadMaps() {
   }
 }
 
-void AddressSpace::ReadSymbolMap() {
-  std::istringstream lines(
-      TailOfOwnFile(folder_ / "root/tmp" / ("perf-" + InnermostPid(folder_) + ".map"), folder_));
-  std::map<uint64_t, Compiled> latest;
+std::vector<AddressSpace::Compiled> AddressSpace::ReadNewSymbols() const {
+  std::istringstream lines(TailOfOwnFile(map_, folder_, map_seen_));
+  std::vector<Compiled> added;
   for (Compiled one;
-       lines >> std::hex >> one.start >> one.size && std::getline(lines >> std::ws, one.entry);) {
+       lines >> std::hex >> one.start >> one.size && std::getline(lines >> std::ws, one.entry);)
+    added.push_back(one);
+  map_checked_ = SteadyClock();
+  return added;
+}
+
+bool AddressSpace::HasReplacedCode() const {
+  if (!publishes() || SteadyClock() - map_checked_ < kTrusted) return false;
+  return std::ranges::any_of(ReadNewSymbols(), [&](const Compiled& one) {
+    const Compiled* old = LastFrom(compiled_, one.start + one.size - 1);
+    return old != nullptr && old->start + old->size > one.start && old->entry != one.entry;
+  });
+}
+
+void AddressSpace::ReadSymbolMap() {
+  map_ = folder_ / "root/tmp" / ("perf-" + InnermostPid(folder_) + ".map");
+  std::map<uint64_t, Compiled> latest;
+  for (const Compiled& one : ReadNewSymbols()) {
     // New code takes the place of any that it overlaps.
     latest.erase(latest.lower_bound(one.start),
                  latest.lower_bound(std::max(one.start, one.start + one.size)));

@@ -43,6 +43,8 @@ class AddressSpace {
   bool StillMaps(const Code& code) const;
   // Whether the process runs on and the path has another file by now. It looks only now and then.
   bool IsOutOfDate(const Code& code) const;
+  // The same for its symbol map: whether that has put other code in the place of some.
+  bool HasReplacedCode() const;
   // A deploy may have put another file in its place since the maps were read.
   bool PathStillLeadsTo(const Code& code) const;
   Nanos read_at() const { return read_at_; }
@@ -57,6 +59,7 @@ class AddressSpace {
 
   void ReadMaps();
   void ReadSymbolMap();
+  std::vector<Compiled> ReadNewSymbols() const;
 
   std::filesystem::path folder_;
   std::string program_;
@@ -65,6 +68,9 @@ class AddressSpace {
   size_t bytes_ = 512;
   std::vector<Code> code_;
   std::vector<Compiled> compiled_;
+  std::filesystem::path map_;
+  mutable off_t map_seen_ = 0;
+  mutable Nanos map_checked_ = 0;
 };
 
 }  // namespace stitch

@@ -16,7 +16,7 @@ class Refaults {
   explicit Refaults(std::filesystem::path root = "/") : root_(std::move(root)) {}
 
   // Whether most of the pages that this machine has read from disk lately were such, and some of
-  // them were of the process's own cgroup.
+  // them were of the process's own cgroup, and must have been read by the process itself.
   bool Prevail(uint32_t pid, Nanos now);
 
  private:
@@ -25,10 +25,12 @@ class Refaults {
     uint64_t refaulted = 0;
     uint64_t read = 0;
     bool prevail = false;
+    double fresh = 0;  // Pages that were read for the first time, in each nanosecond.
   };
 
   // False if there is no such file.
   static bool Update(Counts& counts, const std::filesystem::path& file, Nanos now);
+  void UpdateOwn(Counts& own, uint32_t pid, Nanos now) const;
   std::filesystem::path CountersOf(uint32_t pid) const;
 
   std::filesystem::path root_;

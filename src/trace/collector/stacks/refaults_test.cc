@@ -5,8 +5,6 @@
 
 #include <fstream>
 
-#include "base/core/known_bug.h"
-
 namespace stitch {
 namespace {
 
@@ -42,17 +40,22 @@ TEST(Refaults, OfANeighbourInTheSameCgroupAreNotLent) {
   create_directories(root / "sys/fs/cgroup/pod");
   std::ofstream(root / "proc/1/cgroup") << "0::/pod\n";
   Refaults refaults(root);
-  bool lent = false;
+  create_directories(root / "proc/2");
+  std::ofstream(root / "proc/2/cgroup") << "0::/pod\n";
+  bool lent = false, named = false;
   for (int second = 1; second <= 3; ++second) {
     // Process 1 reads one new page a second, and its neighbour reads 900 again.
     const std::string thrashing = fmt::format("workingset_refault_file {}\n", 900 * second);
     std::ofstream(root / "proc/1/io") << fmt::format("read_bytes: {}\n", 4096 * second);
     std::ofstream(root / "proc/vmstat") << thrashing << fmt::format("pgpgin {}\n", 3604 * second);
     std::ofstream(root / "sys/fs/cgroup/pod/memory.stat") << thrashing;
+    std::ofstream(root / "proc/2/io") << fmt::format("read_bytes: {}\n", 900 * 4096 * second);
     lent = refaults.Prevail(1, second * kSecond);
+    named = refaults.Prevail(2, second * kSecond);
   }
   remove_all(root);
-  KnownBug("refaults are counted by cgroup", [&] { EXPECT_FALSE(lent); });
+  EXPECT_FALSE(lent);
+  EXPECT_TRUE(named);
 }
 
 }  // namespace

@@ -220,7 +220,7 @@ class Sampler : public Extension {
     if (!whole && reason == Reason::kNone) return;
     const uint64_t asleep = record.slept == 0 ? 0 : (record.time - record.slept) / kMicrosecond + 1;
     made_.push_back({.time = static_cast<Nanos>(record.time),
-                     .object = whole ? StackId(StackLabel(frames)) : 0,
+                     .object = whole ? StackId(StackLabel(frames, asleep != 0)) : 0,
                      .position = static_cast<uint32_t>(std::min<uint64_t>(asleep, UINT32_MAX)),
                      .value = static_cast<int32_t>(record.thread),
                      .type = Type::kSample,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "trace/event/awaited.h"
 #include "trace/event/batch.h"
 #include "trace/event/sample.h"
 
@@ -13,13 +14,14 @@ constexpr size_t kLongestName = kMaxStackBytes / kMostFrames - 2;
 
 }  // namespace
 
-std::string StackLabel(std::span<const StackFrame> frames) {
+std::string StackLabel(std::span<const StackFrame> frames, bool asleep) {
   // If the innermost of the application's functions has no name, none of its callers may pass for
   // the place where the time went.
   const auto first_own = std::ranges::find(frames, true, &StackFrame::own);
   const bool placed = first_own != frames.end() && first_own->named;
   std::string label;
   size_t kept = 0;
+  WaitReader wait;
   for (size_t i = 0; i < frames.size() && kept < kMostFrames; ++i) {
     const StackFrame& frame = frames[i];
     if (i > 0 && frames[i - 1].name == frame.name) continue;
@@ -32,7 +34,8 @@ std::string StackLabel(std::span<const StackFrame> frames) {
     const bool enters_library = inside_run && placed && &frame < &*first_own && frame.named &&
                                 frame.code != frames[i + 1].code &&
                                 std::min(frame.code, frames[i + 1].code) > kRuntimesCode;
-    if (!frame.own && inside_run && !(enters_library && kept < kMostFrames / 2)) continue;
+    const bool tells = asleep && wait.Take(frame.name, frame.own);
+    if (!frame.own && inside_run && !tells && !(enters_library && kept < kMostFrames / 2)) continue;
     if (!(placed && frame.own && frame.named)) label += kForeignFrame;
     const size_t start = label.size();
     label.append(frame.name, 0, kLongestName);

@@ -210,6 +210,11 @@ std::optional<std::vector<StackFrame>> Unwinder::Walk(const StackCopy& stack,
       break;
     }
     if (code == nullptr) break;
+    if (code->path.empty() && space.HasReplacedCode()) {
+      spaces_.erase(stack.process);
+      met_new_code = true;
+      return std::nullopt;
+    }
     met_new_code |=
         code->path.empty() && space.publishes() && space.CompiledAt(instruction).empty();
     if (std::ranges::count(seen, instruction) == 0) {

@@ -105,6 +105,19 @@ static __always_inline void note_sleep(struct thread* thread, u32 state, u64 now
   thread->asleep_since = now;
 }
 
+// When a sleep was last sampled, by a hash of its process and caller.
+enum { CALLER_BITS = 10, KEPT_FOR_RARE_CALLERS = 40, RARE_CALLER_NS = 200 * 1000 * 1000 };
+u64 callers_sampled[1 << CALLER_BITS];
+
+// A stack tells a lock from a condition, so idle workers must not use the whole allowance up.
+static __always_inline bool may_sample_futex(const struct thread* thread, u64 now) {
+  u64* last = &callers_sampled[hash_index(thread->futex_caller + thread->process, CALLER_BITS)];
+  if (sleep_allowances[SLEEP_ON_FUTEX] <= KEPT_FOR_RARE_CALLERS && now - *last < RARE_CALLER_NS)
+    return false;
+  *last = now;
+  return true;
+}
+
 // The task is about to run again, so its kernel stack is still as it slept. Its own memory can be
 // read only once it runs.
 static __always_inline void note_end_of_sleep(struct task_struct* task, struct thread* thread,
@@ -118,6 +131,7 @@ static __always_inline void note_end_of_sleep(struct task_struct* task, struct t
   u64 slept = now - since + (kind == SLEEP_ON_FUTEX ? 0 : thread->unsampled_sleep);
   if (kind != SLEEP_ON_FUTEX) thread->unsampled_sleep = slept < SLEEP_PER_SAMPLE_NS ? slept : 0;
   if (slept < SLEEP_PER_SAMPLE_NS || kind >= SLEEP_KINDS || sleep_allowances[kind] <= 0) return;
+  if (kind == SLEEP_ON_FUTEX && !may_sample_futex(thread, now)) return;
   __sync_fetch_and_add(&sleep_allowances[kind], -1);
   // A page fault ends in no system call's exit.
   if ((long)((struct pt_regs*)bpf_task_pt_regs(task))->number >= 0) thread->sampled_sleep = since;

@@ -5,9 +5,6 @@
 #include "trace/collector/languages/java/bpf/objects.h"
 #include "trace/collector/stacks/bpf/records.h"
 
-// As trace/event/awaited.h has them in an event's flags.
-enum { AWAITS_LOCK = 1 << 5, AWAITS_PLACE = 2 << 5, AWAITS_NEWS = 3 << 5, AWAITS_ANY = 3 << 5 };
-
 #define BEGINS_WITH(text, start) (bpf_strncmp(text, sizeof(start) - 1, start) == 0)
 
 // By the class of the object that a thread has parked on. Only the low bit says that the object
