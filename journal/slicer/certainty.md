@@ -92,7 +92,7 @@ Node.js to Jetty over HTTP/2 is now a scenario. It is 87 and 91% exact in two ru
 
 | Objection | Catches | Right graphs that it doubts |
 |---|---|---|
-| A loop's request has no call, its like have, and a pool made an unnamed one meanwhile | A batch that serves several requests | 45 of the corpus's `tasks_that_await_threads`, whose stored score fell by that. 2 in seed 21 |
+| A loop's request has no call, its like have, and a pool made an unnamed one meanwhile | A batch that serves several requests | 45 of the corpus's `tasks_that_await_threads`, whose stored score fell by that. 24 of them had been `complete`. 2 in seed 21 |
 | Among virtual threads, a guessed call that is still out at the reply, beside another request | 6 of 9 wrong graphs in two plans | 194 there, and none in the corpus |
 
 ## Cost
