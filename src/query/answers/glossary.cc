@@ -19,12 +19,18 @@ struct Entry {
   std::string_view meaning;
   std::array<std::string_view, 6> signs;  // Parts of functions' names.
   bool unless_asked = false;              // It does not hold where the application called for it.
+  double least = kTelling;
 };
+
+// A tool has the whole heap collected first, which takes most of its pause.
+constexpr double kAfterACollection = 0.05;
 
 constexpr std::array kEntries = {
     Entry{"while a tool such as jmap or jcmd has the JVM paused to inspect its heap",
           {"HeapInspection", "RecordInstanceClosure", "KlassInfoTable", "HeapDumper",
-           "DumperSupport", "DumpWriter"}},
+           "DumperSupport", "DumpWriter"},
+          false,
+          kAfterACollection},
     Entry{"while the JVM is paused for a dump of its threads",
           {"VM_ThreadDump", "ThreadStackTrace::", "VM_PrintThreads", "ConcurrentLocksDump",
            "FindInstanceClosure"}},
@@ -56,7 +62,7 @@ bool Shows(const Located& where, const Entry& entry) {
     all += gain;
     shown += std::ranges::any_of(entry.signs, is_there) ? gain : 0;
   }
-  return shown > kTelling * all && !(entry.unless_asked && !where.function.empty());
+  return shown > entry.least * all && !(entry.unless_asked && !where.function.empty());
 }
 
 // Those of an interpreter or the kernel would tell of no library.

@@ -16,6 +16,14 @@ TEST(Glossary, SuggestsAFullHeapOnlyIfNobodyAskedForTheCollection) {
   EXPECT_EQ(Gloss(cause), "");
 }
 
+TEST(Glossary, NamesAToolThatHasTheWholeHeapCollectedFirst) {
+  const Cause cause{
+      .owner = {.holder = "VM Thread", .kind = Kind::kWait, .reason = Reason::kGarbageCollection},
+      .holder_where = {
+          .stacks = {{"~G1FullGCMarker::mark\n", 85}, {"~RecordInstanceClosure::do\n", 15}}}};
+  EXPECT_THAT(Gloss(cause), HasSubstr("jcmd"));
+}
+
 TEST(Glossary, TellsOnlyOfWhatRose) {
   Cause cause{.owner = {.kind = Kind::kSleep},
               .where = {.stacks = {{"~sqlite3_step\nsave\n", 50, 50}, {"retry\n", 40}}}};
