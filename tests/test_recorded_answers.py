@@ -63,3 +63,8 @@ def test_a_callee_whose_certificate_has_expired_is_named_with_the_handshake(tmp_
     output("tar", "-xf", ROOT / "tests/fixtures/expired_certificate.tar.xz", "-C", tmp_path)
     sentence = output(STITCH, "why", "--input", tmp_path).splitlines()[0]
     assert "TLS handshakes with payments on payments-1 (127.0.0.1:8443) fail: app" in sentence
+
+
+def test_time_inside_unread_http2_follows_the_wake_to_the_callees_cpu(ask):
+    (why,) = ask("apps/solr", "why")
+    assert (why["causes"][0]["kind"], why["causes"][0]["tier"]) == ("cpu", "solr"), why["verdict"]

@@ -67,6 +67,7 @@ Ten calm minutes had 33 and 22 alarms in 60 answers on MediaWiki, 11 on Gitea, 0
 |---|---|
 | The slow hook is "waiting for another process, namely git". It is silent where edits took 1.3 s anyway, since nine requests that double are too few among 60 endpoints | The wait followed into child processes. The sleep would be a culprit of its own, and rise from nothing |
 | The lost index is `ExecScan`, with no statement. Once the rare, slow edits had the p99, and git led with 32% | Statements that share a gain, and the parallel workers' wait for a CPU joined to their scan |
+| In the corpus's short commit storm, 28% still has no known cause, where 51% had. The answer is vague there | Not looked into |
 | Deep paging names three of Lucene's and Java's functions | Solr's own caller of them, and the client |
 | The queue's backlog is two queries that hang "to be resumed" | The queue, its wait, and that `pg_sleep` is a sleep |
 | The expired cache is a wait for a CPU, which "comes with" calls to the warehouse | To say first that a cache stopped answering |

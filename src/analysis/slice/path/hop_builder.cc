@@ -310,6 +310,8 @@ void HopBuilder::Describe(const OpenHop& open, bool follow) {
     work_.call_threads.push_back(made->thread);
   }
   work_.calls = hop_.calls;
+  work_.multiplexed =
+      std::ranges::any_of(calls_, [](const JudgedCall& made) { return made.open->shared; });
   const auto by_task = [](const JudgedCall& made) {
     return made.open->plan.named.edge.rule == Rule::kTask;
   };

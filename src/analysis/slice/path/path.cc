@@ -117,6 +117,11 @@ size_t PathFinder::FirstRecentCall(Nanos since) {
 
 void PathFinder::WalkOwn(const Timeline& timeline, Nanos floor) {
   timeline.WalkBack(floor, cursor_, [&](Nanos begin, Nanos end, const Activity& activity) {
+    // The wake that ended a wait is recorded, where the ends of calls are only guessed.
+    if (work_->multiplexed && activity.state == State::kWait && AddWoken(begin, end, activity)) {
+      cursor_ = begin;
+      return true;
+    }
     if (MayAwaitCall(activity.state)) {
       if (FollowHelper(begin, activity) || TakeCall(begin, activity)) return false;
     }

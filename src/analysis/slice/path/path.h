@@ -28,6 +28,7 @@ struct Work {
   Id handler = 0;  // A task that had the hop to its end, or left the reply to the last thread.
   bool replied = false;
   bool failed = false;
+  bool multiplexed = false;      // Nothing shows which answer on some connection is for its call.
   std::vector<Slice> slices;     // By start.
   std::span<const Call> calls;   // By start.
   std::vector<Id> call_threads;  // Who began each.
