@@ -21,8 +21,11 @@ A new cluster with a silent host has cleared nobody. There the addresses that co
 
 - That published addresses are always fresh enough for that. In 19 of 300 seeds a host was late from the start and then moved. Now a machine whose containers have addresses publishes none, and such a new cluster says `unknown`.
 - That a server is untraced if a probe's connection has no hop in its window. With clocks 450 ms apart the hop is mostly in the next, and 1 of 120 seeds cleared a traced server. Now a request must have been settled with that call unserved.
+- That only a new cluster has met no clients. A host that came while all others were silent counted no request, and `clusters/two_down_and_a_new_host` failed. Such a host now goes by addresses too.
 
-`Origins.NoFinalResultContradictsAProvisionalOutsideOrExternal` then passed 1,000 fresh seeds.
+`Origins.NoFinalResultContradictsAProvisionalOutsideOrExternal` passed 1,000 fresh seeds before the last of these, and 200 after it.
+
+The seed of `clusters/first_window_shows_too_many` had stopped failing before this change, and the next 600 passed too. We take its cause to be a collector that was not yet on the roster, but nothing shows that.
 
 **Cost.** While a host is late, a client or an untraced server that is new is `unknown` until the exact lane has met it.
 

@@ -88,6 +88,38 @@ TEST(WrongClocks, ThatAreSteppedForwardKeepCollectorsTogether) {
   }
 }
 
+// The checker holds the cluster's digests against those of one linker that has all records.
+TEST(WrongClocks, AStepPartsNoRequestFromItsCallees) {
+  constexpr Nanos kDuration = 6 * kSecond;
+  const auto shapes = [](const Workload& workload) {
+    std::multiset<std::tuple<uint64_t, uint32_t, size_t, Origin>> all;
+    for (const Bytes& graphs : workload.graphs) {
+      ForEachRequest(graphs.view(), [&](const Request& request) {
+        const Link root = request.nodes[0].hop.link;
+        all.emplace(root.connection, root.position, OwnNodes(request).size(), request.origin);
+      });
+    }
+    return all;
+  };
+  const char* seeds = std::getenv("STITCH_SEEDS");
+  const auto trial = [&](size_t index) {
+    const uint64_t seed = GTEST_FLAG_GET(random_seed) * uint64_t{1000} + index;
+    const Nanos step = (3000 + 1130 * (seed % 16)) * kMillisecond;
+    Rig::Options options{.seed = seed, .nodes = index % 2 == 0 ? 1 : 9, .duration = kDuration};
+    options.clock_step = step;
+    options.replay = seed % 3 == 0;
+    if (index % 4 == 1) options.node.linker_bytes = 200;
+    return RunTrial(options, [&](Rig& rig, Checker& checker) {
+      Require(shapes(rig.workload) == shapes(SteppingWorkloadOf(1, kDuration)),
+              "a step of {} ms changes requests", step / kMillisecond);
+      checker.Watch(kDuration + step);
+      checker.Conclude();
+    });
+  };
+  for (const Verdict& verdict : RunTrials(seeds ? std::stoul(seeds) : 6, 4, trial))
+    ADD_FAILURE() << "seed " << verdict.seed << ": " << verdict.violation << "\n" << verdict.log;
+}
+
 TEST(WrongClocks, AStepIsTakenTogetherByNewCollectorsAndByThoseThatShareTheClock) {
   for (const int nodes : {1, 3}) {
     Play({.nodes = nodes, .duration = 2 * kSecond}, [](Rig& rig, Checker&) {

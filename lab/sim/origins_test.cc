@@ -3,6 +3,7 @@
 
 #include <atomic>
 
+#include "base/core/known_bug.h"
 #include "cluster/results/link/link_service.h"
 #include "lab/sim/play_test.h"
 #include "query/answers/local_answerer.h"
@@ -146,6 +147,14 @@ TEST(Origins, AHostThatNeverSendsDoesNotBlindANewClusterForLong) {
     rig.hosts.back().lag = kForEver;
     rig.world.RunFor(10 * kSecond);
     ExpectAllCounted(rig);
+  });
+}
+
+TEST(Origins, AHostThatNeverSendsAndTellsNoAddressDoesNotBlindANewClusterForLong) {
+  Play({.seed = kPlainSeed, .wanders = true}, [](Rig& rig, Checker&) {
+    rig.hosts.back().lag = kForEver;
+    rig.world.RunFor(10 * kSecond);
+    KnownBug("it may be anyone's caller", [&] { ExpectAllCounted(rig); });
   });
 }
 

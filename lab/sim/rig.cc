@@ -34,9 +34,10 @@ std::optional<uint32_t> FirstAddressOf(const std::vector<QueuedBatch>& batches) 
 
 Rig::Rig(const Options& options)
     : world(options.seed),
-      workload(options.hosts > 0 ? FleetOf(options.hosts, options.duration)
-               : options.wanders ? WanderingWorkloadOf(options.seed, options.duration)
-                                 : WorkloadOf(options.seed, options.duration)),
+      workload(options.hosts > 0         ? FleetOf(options.hosts, options.duration)
+               : options.clock_step != 0 ? SteppingWorkloadOf(options.clock_step, options.duration)
+               : options.wanders         ? WanderingWorkloadOf(options.seed, options.duration)
+                                         : WorkloadOf(options.seed, options.duration)),
       options_(options),
       age_(options.replay ? kYear : 0),
       client_(AddMachine("client")) {

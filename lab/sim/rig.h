@@ -38,6 +38,7 @@ class Rig {
     std::function<void(sim::Machine&)> prepare = [](sim::Machine&) {};  // Each stitcher's machine.
     int hosts = 0;          // If set, they are those of FleetOf, and not the seed's few.
     bool wanders = false;   // They are those of WanderingWorkloadOf.
+    Nanos clock_step = 0;   // If set, they are those of SteppingWorkloadOf.
     int late_starters = 0;  // So many hosts do not call the cluster until their `lag` is lowered.
   };
   struct Server {

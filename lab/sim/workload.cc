@@ -59,12 +59,22 @@ std::string Wandered(std::string_view encoded, const fleet::Options& options) {
   return EncodeBatch(batch);
 }
 
-Workload Make(const fleet::Options& options, bool wanders) {
+std::string Stepped(std::string_view encoded, const fleet::Options& options, Nanos step) {
+  BatchHeader header = ReadBatchHeader(encoded);
+  const Nanos due = options.duration / 3 + HashBytes(header.host, step) % (300 * kMillisecond);
+  const bool stepped = header.begin + header.clock_offset - options.start >= due;
+  header.epoch = stepped ? 2 : 1;
+  header.clock_offset += stepped ? step : 0;
+  return ReplaceBatchHeader(encoded, header);
+}
+
+Workload Make(const fleet::Options& options, bool wanders, Nanos step) {
   Workload workload{.hosts = std::vector<std::vector<QueuedBatch>>(options.hosts - wanders),
                     .start = INT64_MAX};
   fleet::Simulate(options, nullptr, [&](std::vector<std::string> batches, Nanos) {
     for (size_t host = 0; host < workload.hosts.size(); ++host) {
       if (wanders) batches[host] = Wandered(batches[host], options);
+      if (step != 0) batches[host] = Stepped(batches[host], options, step);
       const BatchHeader header = ReadBatchHeader(batches[host]);
       for (uint64_t i = 0; i < header.events; ++i) {
         workload.events += {1, EventChecksum(header.stream, header.first_event + i)};
@@ -78,13 +88,13 @@ Workload Make(const fleet::Options& options, bool wanders) {
   return workload;
 }
 
-const Workload& MadeOnce(const fleet::Options& options, bool wanders = false) {
+const Workload& MadeOnce(const fleet::Options& options, bool wanders = false, Nanos step = 0) {
   static std::mutex mutex;
-  static std::map<std::tuple<uint64_t, int, Nanos, bool>, Workload> made;
+  static std::map<std::tuple<uint64_t, int, Nanos, bool, Nanos>, Workload> made;
   const std::lock_guard lock(mutex);
   const auto [at, added] =
-      made.try_emplace({options.seed, options.hosts, options.duration, wanders});
-  if (added) at->second = Make(options, wanders);
+      made.try_emplace({options.seed, options.hosts, options.duration, wanders, step});
+  if (added) at->second = Make(options, wanders, step);
   return at->second;
 }
 
@@ -111,6 +121,12 @@ const Workload& WanderingWorkloadOf(uint64_t variant, Nanos duration) {
   fleet::Options options = OptionsOf(variant % kVariants, duration);
   options.hosts += 3;
   return MadeOnce(options, true);
+}
+
+const Workload& SteppingWorkloadOf(Nanos step, Nanos duration) {
+  fleet::Options options = OptionsOf(0, duration);
+  options.events_per_second *= 10;
+  return MadeOnce(options, false, step);
 }
 
 const Workload& FleetOf(int hosts, Nanos duration) {

@@ -32,6 +32,9 @@ const Workload& WorkloadOf(uint64_t variant, Nanos duration);
 // The same, but one ledger is not traced, and each host takes a new address at some time. Its
 // connections keep their keys.
 const Workload& WanderingWorkloadOf(uint64_t variant, Nanos duration);
+// That of WorkloadOf(0), but each host's clock steps forward by `step`, within 300 ms of the
+// others.
+const Workload& SteppingWorkloadOf(Nanos step, Nanos duration);
 // Enough hosts of uneven loads to share among several stitchers, and no incident.
 const Workload& FleetOf(int hosts, Nanos duration);
 

@@ -6,6 +6,7 @@ namespace {
 constexpr uint8_t kGone = 1;
 constexpr uint8_t kHasPortrait = 2;
 constexpr uint8_t kStopped = 4;
+constexpr uint8_t kSteps = 8;
 
 }  // namespace
 
@@ -33,7 +34,9 @@ Portrait Portrait::Decode(WireReader& in) {
 
 void Attendance::Encode(WireWriter& out) const {
   out.Fixed(stream);
-  out.Fixed<uint8_t>((gone ? kGone : 0) | (portrait ? kHasPortrait : 0) | (stopped ? kStopped : 0));
+  out.Fixed<uint8_t>((gone ? kGone : 0) | (portrait ? kHasPortrait : 0) | (stopped ? kStopped : 0) |
+                     (steps_to != 0 ? kSteps : 0));
+  if (steps_to != 0) out.Signed(steps_to);
   out.Varint(epoch);
   out.Varint(watches.size());
   for (const auto& [since, until] : watches) {
@@ -48,11 +51,19 @@ Attendance Attendance::Decode(WireReader& in) {
   const auto bits = in.Fixed<uint8_t>();
   attendance.gone = bits & kGone;
   attendance.stopped = bits & kStopped;
+  if (bits & kSteps) attendance.steps_to = in.Signed();
   attendance.epoch = in.Varint();
   attendance.watches.resize(in.Count());
   for (TimeSpan& watch : attendance.watches) watch = {in.Fixed<Nanos>(), in.Fixed<Nanos>()};
   if (bits & kHasPortrait) attendance.portrait = Portrait::Decode(in);
   return attendance;
+}
+
+Window Attendance::StepOf(std::string_view attendances) {
+  if (attendances.empty()) return 0;
+  WireReader in(attendances);
+  in.Fixed<StreamId>();
+  return in.Fixed<uint8_t>() & kSteps ? in.Signed() : 0;
 }
 
 }  // namespace stitch

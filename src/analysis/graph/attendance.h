@@ -82,6 +82,8 @@ struct Attendance {
   void Encode(WireWriter& out) const;
   // Throws Error.
   static Attendance Decode(WireReader& in);
+  // The `steps_to` of the first of them, if there is any.
+  static Window StepOf(std::string_view attendances);
 
   StreamId stream = 0;
   uint32_t epoch = 0;    // As in BatchHeader.
@@ -91,6 +93,9 @@ struct Attendance {
   // `since` from one window to the next.
   std::vector<TimeSpan> watches;
   std::optional<Portrait> portrait;  // When it has changed, and now and then.
+  // Unless 0, it says only that the cluster's clock has stepped from here to that window. It then
+  // comes before the stream's usual one.
+  Window steps_to = 0;
 };
 
 // A connection that a host used in a window.

@@ -56,7 +56,7 @@ void Callers::Retire(Window through, std::span<const HeldHop> open_hops,
   };
   const auto is_awaited = [&](const Cover& cover) {
     // After a restart it may have begun to linger later than this window, which is read again.
-    return !cover.lingers && cover.window + life_ < through;
+    return !cover.lingers && EndOfLife(cover.window) < through;
   };
   const bool awaits = std::ranges::any_of(lingering_.covers(), is_awaited);
   const auto ended = CoversOf(closed_hops.first(awaits ? closed_hops.size() : 0), lingering_);
@@ -69,7 +69,7 @@ void Callers::Retire(Window through, std::span<const HeldHop> open_hops,
   ForgetStalled(through, lingering);
   const size_t kept = lingering.size();
 
-  for (; !recent_.empty() && recent_.front().window + life_ <= through; recent_.pop_front()) {
+  for (; !recent_.empty() && EndOfLife(recent_.front().window) <= through; recent_.pop_front()) {
     const CoverIndex& index = recent_.front().index;
     const auto open = CoversOf(open_hops, index);
     for (const Cover& cover : index.covers()) {

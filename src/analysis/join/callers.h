@@ -8,6 +8,7 @@
 #include <span>
 #include <vector>
 
+#include "analysis/join/clock_steps.h"
 #include "analysis/join/cover_index.h"
 #include "analysis/join/held_hop.h"
 #include "analysis/join/residue.h"
@@ -21,6 +22,9 @@ class Callers {
  public:
   // `life` is how many windows after its own an answered call still takes callees.
   explicit Callers(Window life) : life_(life) {}
+
+  // For the next run. A call lives on across them.
+  void SetSteps(ClockSteps steps) { steps_ = std::move(steps); }
 
   // Windows come in order. The result is valid until the next call that is not const.
   const CoverIndex& Add(Window window, const std::vector<Cover>& covers);
@@ -49,13 +53,15 @@ class Callers {
     CoverIndex index;
   };
 
+  Window EndOfLife(Window window) const { return steps_.Across(window) + life_; }
   bool IsLive(const SpentCall& call) const {
-    return call.window + life_ > through_ ||
+    return EndOfLife(call.window) > through_ ||
            (!lingering_calls_.empty() && lingering_calls_.contains(call.call));
   }
   void SetLingering(const std::vector<Cover>& covers);
 
   const Window life_;
+  ClockSteps steps_;
   Window through_ = INT64_MIN;
   std::deque<Recent> recent_;
   CoverIndex lingering_;  // Those without `lingers` have a callee that has yet to end.

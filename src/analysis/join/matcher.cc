@@ -42,6 +42,7 @@ void Matcher::AddResidue(const Residue& residue) {
 }
 
 std::vector<Root> Matcher::FindRoots(const Run& run) {
+  callers_.SetSteps(run.steps);
   if (frontier_ == INT64_MIN) LoadResidues();
   for (WindowKeys& keys : windows_) {
     keys_by_window_.emplace(keys.window, &keys);

@@ -102,6 +102,7 @@ std::vector<StreamId> Roll::Add(Window window, std::string_view attendances) {
   bool mixed = false;
   for (WireReader in(attendances); !in.done();) {
     Attendance attendance = Attendance::Decode(in);
+    if (attendance.steps_to != 0) continue;
     if (epoch == 0) epoch = attendance.epoch;
     mixed |= attendance.epoch != 0 && attendance.epoch != epoch;
     const StreamId id = attendance.stream;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "analysis/join/clock_steps.h"
 #include "trace/event/window.h"
 
 namespace stitch::join {
@@ -11,6 +12,7 @@ struct Run {
   WindowRange windows;
   Window lookahead = 0;
   bool everything = false;
+  ClockSteps steps;
 
   Window last() const { return windows.end - 1; }
   // Nothing may be left open after this window.
@@ -21,7 +23,9 @@ struct Run {
     return (window + kSweepWindows - 1) / kSweepWindows * kSweepWindows;
   }
   // The latest window whose records may bear on the result of `window`.
-  Window Visible(Window window) const { return Flushes(window) ? kEndOfTime : window + lookahead; }
+  Window Visible(Window window) const {
+    return Flushes(window) ? kEndOfTime : steps.Across(window) + lookahead;
+  }
   // Whether what is due in `window` is booked in this run, and if so, where.
   bool Reaches(Window window) const { return everything || window < windows.end; }
   Window Booking(Window window) const { return std::clamp(window, windows.begin, last()); }

@@ -23,6 +23,7 @@ Linker::~Linker() = default;
 void Linker::Add(Arrival arrival) {
   const Window window = arrival.lot.window;
   if (arrival.ledger != Ledger()) ledgers_[window] += arrival.ledger;
+  steps_.Add(window, Attendance::StepOf(join::Share::Decode(arrival.share.view()).attendances));
   matcher_.AddRecords(window, {std::move(arrival.share), std::move(arrival.hops)});
   trails_.Add(arrival.lot, std::move(arrival.trails));
 }
@@ -37,7 +38,7 @@ Plan Linker::Link(WindowRange windows, bool everything) {
 
 Outbox Linker::Begin(WindowRange windows, bool everything) {
   STITCH_CHECK(!gatherer_ && frontier_ <= windows.begin && windows.begin < windows.end);
-  run_ = {windows, options_.lookahead, everything};
+  run_ = {windows, options_.lookahead, everything, steps_.TakeWithin(windows, everything)};
   gatherer_ = std::make_unique<Gatherer>(run_, options_.seat, matcher_, trails_,
                                          options_.preview.has_value());
   gatherer_->Begin();

@@ -62,6 +62,8 @@ class Linker {
   HopsByLot Waiting() const;
   // It holds nothing, so windows without pushes would all be empty.
   bool idle() const { return matcher_.idle() && trails_.empty(); }
+  // Those that later runs will meet.
+  const join::ClockSteps& steps() const { return steps_; }
   join::Origins& origins() { return matcher_.origins(); }
   std::vector<join::SeenServer> TakeNewServers() { return matcher_.servers().TakeNews(); }
 
@@ -75,6 +77,7 @@ class Linker {
   join::Matcher matcher_;
   TrailSkeletons trails_;
   std::map<Window, Ledger> ledgers_;
+  join::ClockSteps steps_;
   join::Run run_;
   std::unique_ptr<Gatherer> gatherer_;  // During a run.
 };

@@ -30,6 +30,7 @@ class LocalLinker {
   void Add(Lot lot);
   // As Linker::Link, with the piece of each task.
   std::vector<Piece> Settle(WindowRange windows, bool everything);
+  const join::ClockSteps& steps() const { return linker_.steps(); }
 
  private:
   ForEach for_each_;

@@ -28,6 +28,7 @@ constexpr Nanos kSettlingTime = 2 * kMillisecond;
 constexpr Window kMaxOpenWindows = 8;
 // A clock that moves by more between two batches was stepped.
 constexpr Nanos kLargestSlew = kWindowLength / 2;
+constexpr uint32_t kEpochAdrift = UINT32_MAX;  // As ClusterClock::kAdrift.
 constexpr size_t kPartsOfALargeHop = 1024;
 // A part is about this many bytes of a window. The limit is some 200,000 ordinary hops.
 constexpr size_t kBytesPerPart = 10;
@@ -43,6 +44,9 @@ void Filing::Follow(const BatchHeader& header) {
     vigil_.Begin(std::max(begin + (blind ? kDefinitionPeriod : 0), StartOf(next_)));
   } else if (std::abs(header.clock_offset - clock_offset_) > kLargestSlew) {
     vigil_.Pause({header.begin + clock_offset_, begin});
+    // A host that was only adrift has stepped alone, and over windows in which others were at work.
+    if (header.epoch != epoch_ && epoch_ != kEpochAdrift && WindowOf(begin) > next_)
+      WriterOf(next_).SetAttendance({.stream = stream_, .steps_to = WindowOf(begin)});
   }
   host_.blind = vigil_.BeginsAfter(WindowOf(begin));
   stream_ = header.stream;

@@ -131,8 +131,9 @@ void Stitch(std::deque<Stream>& streams, Progress& progress,
       if (job > 0) {
         sliced[job] =
             streams[job - 1].SliceUntil(*incomplete + kWindowsPerStep, preview.has_value());
-      } else if (*incomplete - kSkewWindows > frontier) {
-        settle(*incomplete - kSkewWindows, false);
+      } else if (const Window end = linker.steps().EndBefore(*incomplete - kSkewWindows);
+                 end > frontier) {
+        settle(end, false);
       }
     });
     for (std::vector<Lot>& lots : sliced) {

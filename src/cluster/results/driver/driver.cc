@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "analysis/join/clock_steps.h"
 #include "base/core/log.h"
 #include "cluster/control/state.h"
 #include "cluster/control/zones.h"
@@ -25,6 +26,8 @@ constexpr Nanos kPushDeadline = 500 * kMillisecond;
 // The exact lane has no deadline: lost calls, lost members and bad disks end its steps. This many
 // times its patience bounds only what none of those shows.
 constexpr int kExactTimeouts = 10;
+// Hosts that are slowed may get no further until the seal moves.
+constexpr Nanos kLongestCrossing = 30 * kSecond;
 constexpr Nanos kSlowExactStep = 12 * kSecond;
 
 }  // namespace
@@ -199,6 +202,8 @@ void Driver::Push() {
   // Its first step needs a window more than owners always give.
   const bool skipping = position_.next < options_.first;
   if (skipping) plan_.goal = {std::min(plan_.goal.reach, options_.first + 1 + kSkewWindows)};
+  const bool crossing = crosses_to_ > position_.read_before;
+  if (crossing && plan_.goal.reach > crosses_to_) plan_.goal = {crosses_to_};
   if (!ChooseOwners()) return Postpone();
   const std::vector<std::string>& linkers = team_.linkers();
   const uint64_t room =
@@ -206,9 +211,10 @@ void Driver::Push() {
   wire::PushesRequest ask;
   *ask.mutable_windows() =
       ToWire(WindowRange{probes_ ? plan_.goal.reach : position_.read_before, plan_.goal.reach});
-  ask.set_most_windows(plan_.most_windows);
-  ask.set_most_bytes(skipping ? UINT64_MAX
-                              : room * linkers.size() / std::max<size_t>(plan_.owners.size(), 1));
+  ask.set_most_windows(crossing ? crosses_to_ - position_.read_before : plan_.most_windows);
+  ask.set_most_bytes(skipping || crossing
+                         ? UINT64_MAX
+                         : room * linkers.size() / std::max<size_t>(plan_.owners.size(), 1));
   ask.set_rank(ToWire(plan_.rank));
   ask.set_preview(options_.preview);
   *ask.mutable_seam() = seam_;
@@ -238,7 +244,7 @@ void Driver::TakePushes(const Manifest& manifest) {
   for (size_t i = 0; i < manifest.size(); ++i) {
     if (!manifest[i].error().empty()) laggards_.insert(plan_.owners[i].first);
   }
-  const Window reach = ReachOf(manifest);
+  const Window reach = OutsideClockSteps(manifest, ReachOf(manifest));
   const bool drained = plan_.goal.everything && reach == plan_.goal.reach;
   const Position after{drained ? reach : reach - kSkewWindows, reach, drained};
   const bool too_soon = after.next <= std::max(position_.next, options_.first);
@@ -259,6 +265,21 @@ Window Driver::ReachOf(const Manifest& manifest) const {
     for (const Window passed : owner.complete_before()) reach = std::min(reach, passed);
   }
   return reach;
+}
+
+// The linkers look across a step of the clock only within one run.
+Window Driver::OutsideClockSteps(const Manifest& manifest, Window reach) {
+  if (options_.preview || (plan_.goal.everything && reach == plan_.goal.reach)) return reach;
+  join::ClockSteps steps;
+  for (const wire::PushesReply& owner : manifest) {
+    for (const auto& [from, to] : owner.steps()) steps.Add(from, to);
+  }
+  const Window end = steps.EndBefore(reach - kSkewWindows);
+  if (end + kSkewWindows == reach || end > position_.next) return end + kSkewWindows;
+  const Nanos now = context_.loop.Steady();
+  if (crosses_to_ <= position_.read_before) crossing_since_ = now;
+  crosses_to_ = steps.EndAfter(reach - kSkewWindows) + kSkewWindows;
+  return now - crossing_since_ < kLongestCrossing ? end + kSkewWindows : reach;
 }
 
 Lacks Driver::LacksOf(const Manifest& manifest, Window reach) const {

@@ -91,6 +91,7 @@ class Driver {
   bool ChooseOwners();
   void TakePushes(const Manifest& manifest);
   Window ReachOf(const Manifest& manifest) const;
+  Window OutsideClockSteps(const Manifest& manifest, Window reach);
   Lacks LacksOf(const Manifest& manifest, Window reach) const;
   // Returns the request with the owners that have delivered anything.
   wire::LinkRequest Weigh(const Manifest& manifest, Window reach);
@@ -127,6 +128,8 @@ class Driver {
   // are, since pushes that cannot be used would take the time of those slicers.
   bool probes_ = false;
   bool linking_ = false;
+  Window crosses_to_ = 0;  // The next step must read so far, since the clock has stepped.
+  Nanos crossing_since_ = 0;
   Nanos not_before_ = 0;
   Throttle complaints_{5 * kSecond};
   std::optional<Breakdown> breakdown_;

@@ -92,6 +92,7 @@ wire::Caution Unread::CautionFor(const Lacks& lacks, WindowRange step) {
   std::set<uint64_t> boots;
   if (wary_before != 0) boots.insert(0);
   bool all_told = wary_before == 0;
+  bool all_known = !newcomers;  // By some address.
   for (const auto& [id, lacked] : lacked_) {
     const pb::Tenure* tenure = FindById(roster, id);
     if (tenure == nullptr) continue;
@@ -106,6 +107,7 @@ wire::Caution Unread::CautionFor(const Lacks& lacks, WindowRange step) {
     }
     wary_before = std::max(wary_before, unread.windows().rbegin()->end());
     boots.insert(BootOf(*tenure));
+    all_known &= !unread.guises().empty();
     all_told &= !tenure->addresses().empty();
   }
   if (wary_before == 0 && carried_from_ == 0) return caution;
@@ -115,7 +117,11 @@ wire::Caution Unread::CautionFor(const Lacks& lacks, WindowRange step) {
   // A new cluster has met no client, but the addresses that its hosts have told are fresh.
   caution.set_by_addresses(all_told && context_.album.read() && caution.clients().empty() &&
                            caution.open().empty());
+  const wire::Catalog& sealed = context_.catalogs.sealed;
   for (const pb::Tenure& tenure : roster) {
+    // Nor can a host that has come since the seal stopped have met any.
+    if (all_known && sealed.data_from() != 0 && tenure.first_window() >= EndOf(sealed))
+      caution.add_open(LotStreamOf(tenure));
     if (!boots.contains(0) && BootOf(tenure) != 0 && !boots.contains(BootOf(tenure)))
       caution.add_apart(LotStreamOf(tenure));
   }

@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "analysis/graph/host_window.h"
+#include "analysis/join/clock_steps.h"
 #include "analysis/join/seam.h"
 #include "analysis/skeleton/push.h"
 #include "analysis/skeleton/task_codec.h"
@@ -110,6 +112,7 @@ void Supplier::MakePushes(const wire::PushesRequest& request, wire::PushesReply 
     std::vector<Lot> lots;
     std::vector<linking::LotId> names;
     Addressed<wire::DeliverRequest> deliveries;
+    join::ClockSteps steps;
   };
   const auto making = std::make_shared<Making>(std::move(lots));
   wire::DeliverRequest head;
@@ -128,15 +131,18 @@ void Supplier::MakePushes(const wire::PushesRequest& request, wire::PushesReply 
   const auto make = [making, seam = request.seam(), preview = request.preview()] {
     for (auto name = making->names.begin(); Lot & lot : making->lots) {
       lot.stock = StockOf(std::move(lot.records), seam);
+      const HostWindow host = HostWindow::Decode(lot.stock->bytes().view());
+      making->steps.Add(name->window, Attendance::StepOf(host.attendance));
       auto pushes = linking::MakePushes(*name++, lot.stock->bytes().view(),
                                         making->deliveries.size(), preview);
       for (auto push = pushes.begin(); auto& [linker, delivery] : making->deliveries)
         delivery.parts.push_back(std::move(*push++));
     }
   };
-  const auto delivered = [reply, linkers = request.linkers(),
+  const auto delivered = [reply, making, linkers = request.linkers(),
                           respond](const Replies<wire::Status>& replies) mutable {
     reply.set_error(replies.error);
+    for (const auto& [from, to] : making->steps.all()) (*reply.mutable_steps())[from] = to;
     for (int i = 0; i < linkers.size(); ++i) {
       if (!replies.each[i].head.error().empty()) reply.add_unreached(linkers[i]);
     }
