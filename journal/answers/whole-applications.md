@@ -61,6 +61,8 @@ All were graded by one build. The first of each application gave most hosts one 
 
 Ten calm minutes had 33 and 22 alarms in 60 answers on MediaWiki, 11 on Gitea, 0 on Solr and 3 on Superset. Superset had had none before incidents were told by their own culprits.
 
+That build lacked the last changes to incidents and to kinds of waits. With them, two answers of the last runs got worse, and we did not find out which change did it. The backup's lock is a rise and no longer a hang, and has lost `MDL_wait::timed_wait`. In the queue's backlog, the polls' rise of 27 ms at the front now leads, and the two queries that hang are in a note. The ten-minute calms were not graded again.
+
 ## Not closed
 
 | What | Lacks |
