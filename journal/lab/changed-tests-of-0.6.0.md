@@ -1,52 +1,85 @@
 # Tests that changed for 0.6.0
 
-A reader who wrote none of these changes compared them with 0.5.0. The findings follow as written.
-None has been put right yet, but for item 11's `python_fan_out`. A bug whose test now demands less counts as open.
+Two readers who wrote none of these changes compared the tests with 0.5.0's. Both are models, and both read the tests but did not run them.
 
-```
-An outside review of the tests: 1cf31ec2 to 10256832, plus 86a0957b. Read, not run.
+The first read 1cf31ec2 to 10256832, and found 13 groups of eased tests. Its text is this file at d53be6a9.
+The second read every change to an existing test from d53be6a9 to ef6ec63e, and went through the 13 groups again. It also judged [which bugs have no fix](../product/limits-confirmed.md).
 
-1. THE GATE (8c75b974)
+## Still eased, worst first
 
-The rule mostly holds. I found no limit changed, and no check lost or left without a make target. Every expected failure is strict. Exceptions:
-- Clocks 5 s off has no recording: its exact share and verdict run only in make live.
-- Stops, last step, one-way messages, bystander and demo keep no live run in the gate.
-- Known scenarios and rounds get one try, not five, so make known can fail by chance.
+| Test | What it no longer demands | State |
+|---|---|---|
+| `FullCluster` at three times capacity | That a spool of 96 KiB drops nothing. It has 256 | The product got worse. The old case is back as an expected failure, `Overload.FillsNoSmallSpoolWhileStitchersHaveRoom`, with a known issue |
+| `Drills.AnswersStayFreshWhenASixthOfTheHostsReturn` | That final results catch up at all within its 100 s. That check came in f8110390, and 5357e55d replaced it with a goodput over 0.9 | The bar of 60 s is still an expected failure. Nothing in this drill now shows that they ever catch up |
+| `scores.json`: `tasks_that_await_threads` | 2,405 right graphs with no doubt. It has 2,360 (eb0c19f8) | The price of putting a `LeftOnALoop` test back |
+| `scores.json`: `plan_asyncio_leaves_a_task` | 940 such graphs. It has 860 | With the row above, 125 of 40,092. The plan allows 1% |
+| `Routes.APersonWhoseNameIsACommonWord...` | That `/alice/cart` stays on the host under `--name-routes`. It now checks the default | The old case is an expected failure again, and a confirmed limit of that flag |
+| `Kinds.AWriterNamesEachReader...` | That an earlier reader is named. The expected failure is gone | A confirmed limit |
 
-Still judging live timing in the gate:
-- test_accuracy.py: test_lock_is_named_while_it_is_still_held (a verdict within 60 s).
-- collector/test_delays.py:57,119,174 (margins down to 1 ms).
-- The known scripts pause_behind_streams and unawaited_call, which must show their bugs, and the mended estates/stray_calls.
+## The 13 groups
 
-2. EASED, MOST SERIOUS FIRST
+"Ordered" means that the design asks for the new behaviour, and that the second reader holds the new test to be as strict about it.
 
-1) lab/witness/checks.py, accounts_for_events and loss_is_counted, d3e94043: one late event turns "equal" into "at most", with no lower bound. Bound the shortfall.
-2) lab/sim/trial.cc, Outlast, 3c349d80: tight-disk seeds may now pass over hosts. The reference omits the product's own gaps, and the supplement check is off for those seeds.
-3) ingest/history_test.cc, History.NoSealThatWasShown..., 3a7b5117: after fresh seeds failed, any amount of lost copies is excused once a minority has run. Promise 1 is unchanged. identity_test.cc also gained excuses, one for stranded spools. Both tests are new.
-4) lab/sim/overload_test.cc, FullCluster, c3d327d9: at threefold load the spool grew from 96 to 256 KiB under a "nothing dropped" check. The commit message omits it.
-5) stragglers_test.cc, CatchingUp.GoesAtAPace..., c3d327d9: catching up within 10 s on a busy node is gone. Its replacement checks only intake, at a tenth of the load.
-6) Known bugs that pass by demanding less:
-- side_jobs_test.cc, two SideJobs, 349fadad: inverted to assert the wrong "proven"; now a documented limit.
-- kinds_test.cc, pool, semaphore, last reader, earlier owner, bfb48300: the wrong answer passes if "inferred".
-- rivals_test.cc, two LeftOnALoop, and pipelines_test.cc, RepliesHeldBack..., f0ab29ae: "not complete" replaces a doubt.
-- blame_sample_test.cc, KeepsTheShares..., 050db927: two points became the product's own stated error, uncapped for small rises.
-- new_callees_test.cc, ThatRequestsAwait..., 2a71fa0e: naming both suspects passes, even for 403, which had to be right.
-- disks/overflow_on_a_tmpfs and overflow_passes_disk, 38af0469: the stitcher now stops, and promises.md allows that. Recovery is newly checked.
-- new_spool_test.cc, OnADiskThatCanMakeNoFile..., feb98148: a collector's error counts as accounting.
-- newcomers_test.cc, ThatAreCutOffAlone..., 3c349d80: a supplement suffices.
-- drills_test.cc, ...WhenHostsVanish, 86a0957b: all drills now watch stored results, not final ones.
-- graphs/four_neighbours, bfb48300: fairness per request became 10% misplaced overall. The oracle is better, but was never seen to fail.
-7) A dead host's last moments leave the windows, 3c349d80: test_operations.py's open == 0 became open <= late; test_stored_traffic.py needs --late; the witness's client excuses 2,000 late events per death; LateHosts' reference drops the tail.
-8) progress_test.cc, 3c349d80: the full-disk and full-memory tests switch off the default shortest wait; the quarter-hour wait needs an option. Promise 3 now freezes windows before every host has passed them.
-9) 3adccb87: BadDisks.ProvisionalResultsOutlive... (two) now allow losing previews; LateHosts.DataThatComesLate... no longer demands revision; the drills' calibration went from 0.03 to 0.05.
-10) feb98148: test_enrolment.py's "speaks only as itself" now allows other names; Newcomers.ThatAreRefusedHoldUpNothing... is inverted; TurnedAway.NorIsAnyOtherCertificate... is deleted.
-11) corpus/scores.json, f0ab29ae: python_fan_out has 2 wrong undoubted graphs, up from 1; plan_asyncio_leaves_a_task has 860 undoubted, down from 940.
-12) lab/incidents/clauses.cc, acbd8f26: "last seen at" is checked more weakly than "ended at".
-13) Deleted with their mechanisms, no equal found: Assembly.ANodeThatIsSlow... and two residue digest tests (3adccb87); Recovery.OfEtcdSealsNothing... (c499b830).
+| | Test | State |
+|---|---|---|
+| 1 | The witness's `accounts_for_events` and `loss_is_counted` | **Put back** (e0d858e5). Windows and supplements must equal the audit |
+| 2 | The simulator on tight disks | The check of supplements is **put back** (31d22e89). Passing a silent host is **ordered**. The checker times that silence itself, and a refused host does not count as silent (accc35f8). The reference still takes its gaps from the product |
+| 3 | `History.NoSealThatWasShown...`; the excuses of `identity_test.cc` | **Put back** (453fc228, be40db67) |
+| 4 | `FullCluster`'s spool | **Still eased.** The design orders admission by what can be joined, but not that a load which lost nothing now drops events |
+| 5 | Catching up in 10 s on a busy node | **Put back** (f8110390), less its demand that a busy node be slow |
+| 6 | Two `SideJobs` | **Put back** as expected failures (7fca3484). A confirmed limit |
+| | `Kinds`: pool, semaphore, earlier owner | **Put back**, and they pass (28d2139d) |
+| | `Kinds`: last reader | **Still eased.** A confirmed limit |
+| | `LeftOnALoop.ARequestThatSharesAnothersCall...` | **Put back** (eb0c19f8) |
+| | `LeftOnALoop.TwoRequestsOfOnePoll...`, `Pipelines.RepliesHeldBack...` | **Ordered.** "No doubt" was the claim `complete`, and they deny that claim. The requests are `likely`, and can still be wrong |
+| | `KeepsTheShares...` | **Put back** at two points, through the assembler (56fde6a8) |
+| | `NewCallee`, for 403 | **Put back** (04b73205). For 401, 413 and 429, naming both is **ordered** |
+| | `overflow_on_a_tmpfs`, `overflow_passes_disk` | **Put back** (903b75fc): the stitcher must run on. It waits until it is given more memory. The first no longer also watches until the replay ends |
+| | `NewSpool`, `Newcomers.ThatAreCutOffAlone...` | **Ordered.** The error is demanded in that case alone, and the supplement must begin with the stream |
+| | The drills watch final results | **Put back** (f8110390). Only the drill of vanished hosts follows stored ones, as **ordered** |
+| | `four_neighbours` | **Put back** (28d2139d): under 10% misplaced in each request. Its author saw 0.5.0 fail it |
+| 7 | A dead host's last moments | `open == 0` is **put back** (31d22e89). The witness excuses only a dead host's tail, still up to 2,000 events (e0d858e5). `--late` in `test_stored_traffic.py`, and the reference of `LateHosts`, are **ordered** by the parked slicer |
+| 8 | `progress_test.cc` | The cases with default options are **put back** (f8110390). The wait of 90 s is **ordered** |
+| 9 | Lost and unrevised previews | **Ordered.** Such a window must name what it lacks, and be exact once it is stored. The drills' calibration is **put back** to 0.03 (f8110390) |
+| 10 | Enrolment, refused newcomers, `TurnedAway` | **Ordered:** names are labels. A stream must stay with its key, and no host may take another enrolled host's name |
+| 11 | The corpus's scores | `python_fan_out` is **put back**. `plan_asyncio_leaves_a_task` is **still eased** |
+| 12 | "Last seen at" | **Put back** (dca8035c). Every end is held to a fault's end |
+| 13 | `ANodeThatIsSlow...` | **Put back** in two halves (31d22e89, f8110390) |
+| | The residues' digests; `Recovery.OfEtcdSealsNothing...` | **Ordered:** their mechanisms are deleted. `History` demands that no shown seal changes |
 
-Replacing "complete" with "no doubts" in scripts keeps their strength. lab/faults is unchanged.
+## Other changes since d53be6a9
 
-NOT REACHED
+The second reader objected to these, and they were mended.
 
-Most unit tests under src had only a scan of names, numbers and KnownBug wrappers. I did not match the deleted Arrears, Pacer, Loads, Precedence, Gate, Silence or Sleepers tests to replacements, open the recordings, or read guest tests. The gate's timing list comes from a search and may be incomplete.
-```
+| Change | Mended by |
+|---|---|
+| The new check of silence took a refused host for a silent one, and kept its longest stall for good | accc35f8 |
+| The nemesis gave every drain `delete_oldest`, so no seed tried the default | accc35f8: only on small disks |
+| The known issue of `first_window_shows_too_many` was removed, though its seed passed before the change | The row is back. None of 600 seeds fails at d53be6a9, so nothing shows a fix |
+| `Origins.AHostThatNeverSends...` passed because the simulated hosts now tell an address | A host that tells none is an expected failure |
+
+These changed an input, and were accepted.
+
+| Change | Why |
+|---|---|
+| The drills scale `checkpoint_bytes`, which makes a death cheaper | All other limits in bytes were scaled already. [Without it](../cluster/fresh-at-70.md) the figures are about the same, by their author |
+| Tests of locks in `holders_test.cc` and `follow_test.cc` gained a runtime's word or MySQL's frames | Their old traces are those of the pool that must be no `lock`. So a real lock that nothing tells of is now only a `wait` |
+| `AGrpcRequestWhoseDeadlinePasses...` gained the deadline | Its old input was a routine cancel. The collector now records the fact |
+| `Collector.WaitsForNoSilentSeed...` became a test of the seal | It demanded a means. The new one denies the harm |
+| `firewall_port_reuse` goes by its client's log | Requests that nginx refused had counted as wrong graphs. Their number has no bound |
+| `unawaited_call` and `call_before_a_timer` were recorded again | Old recordings lack the timers' ages. The second now demands the right cause |
+| Four tests of clones boot their clone anew | That keeps the hard case, in which it passes for a reboot |
+| `every_alert_both_ways` adds spinning programs | A free core kept up with the load that was to swamp it |
+| The witness accepts expired raw events after a filled disk, and compares windows that lack a host with `--late` | Only in its new rounds |
+| A thread's first name, and a busy word among many users, no longer leave the host | Ordered by the rule on names |
+| Tests of shedding and of the sample of blame are deleted | Their mechanisms are. The new tests demand equality |
+
+## The gate still judges live timing
+
+In `test_lock_is_named_while_it_is_still_held`, `collector/test_delays.py`, `estates/pause_behind_streams` and `estates/stray_calls`. That list came from a search, and may be short.
+
+## Not checked
+
+- That any test passes, or fails without its change. Recordings were not opened.
+- About 260 names of 0.5.0's unit tests are gone, by renaming or deletion. Apart from the groups above they were not matched to replacements. Those of `Arrears`, `Pacer`, `Loads` and `Precedence` went with their classes.
+- New test files, and known issues that were removed with no test to show them.

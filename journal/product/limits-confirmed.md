@@ -32,6 +32,7 @@ Rows are numbered as in the studies of 0.5.0: R for wrong requests, V for wrong 
 | V30: waits in user space are `cpu` | The thread is running |
 | V26: the end of a load test is `stopped` | A cut in front of the first traced host leaves the same events. The verdict names both readings |
 | V11: a new callee that only failing requests await | A tracker of errors and a failing dependency give the same events. The verdict names both, though `failures.tier` has only the first |
+| With `--name-routes`, a first `/alice/cart` leaves the host | It equals a first `/kestrel/quote`, whose name the flag promises. Waiting for repeats would still let a busy user's name out |
 | With `--name-statements`, an alias or unquoted value leaves the host | By SQL's grammar it is a name, and the schema is not on the wire |
 
 ## Confirmed as the design's choice
@@ -60,9 +61,9 @@ These have a fix, but the design rules it out or the brief does not cover the fa
 | Earlier holders of a shared lock on a file | `flock` and `fcntl` are system calls. With "at least in part" the answer is only vague |
 | Only hosts can be revoked singly | A list of revoked serial numbers |
 
-## Confirmed on a condition
+## Confirmed once a test was added
 
-| Claim | Condition |
-|---|---|
-| `show` cannot find a provisional request that was just listed | True if both copies are down. The test had no case of one death, which is the brief's fault |
-| R34: a host's first race on a pipe | The order cannot be flagged in time. That no `complete` request rests on it was tested only where the worker replies, and not where it hands back |
+| Claim | What was lacking | Test |
+|---|---|---|
+| While two stitchers are down, `show` cannot find a provisional request that was just listed | The test had no case of one death, which is the brief's fault. The death of the stitcher that is asked is still untested | `ListedRequests.CanBeShownThoughAnyOtherStitcherHasJustDied` |
+| R34: a host's first race on a pipe cannot be flagged in time | That no `complete` request rests on it was tested only where the worker replies | `Completeness.NorOnThatOrderWhereWorkersHandTheirResultsBack` |
