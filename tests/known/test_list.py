@@ -1,4 +1,4 @@
-"""The README's known issues name the tests that are expected to fail, and no others."""
+"""The known issues and the limits with no fix name every test that is expected to fail."""
 
 import re
 
@@ -22,6 +22,8 @@ def python_tests():
 
 def test_the_manual_names_every_open_bug_and_no_other():
     issues = (ROOT / "README.md").read_text().split("\n## Known issues\n")[1]
+    limits = (ROOT / "docs/limits.md").read_text()
+    issues += limits.split("\n## What has no fix\n")[1].split("\n## ")[0]
     last_cells = " ".join(re.findall(r"([^|]*)\|$", issues, re.M))
     scripts = scripts_beside(__file__)
     assert set(re.findall(r"`(.+?)`", last_cells)) == {*scripts, *unit_tests(), *python_tests()}
