@@ -23,6 +23,7 @@ Where a futex's word said nothing, threads that woke one another in turn were ta
 | The word lies in `_PyRuntime`, or is slept on in `PGSemaphoreLock` | A lock | The interpreter's lock is a `wait` |
 | A lock of Python has two sleepers at once | It is no condition, since those give each sleeper a word | Unsampled waits are a `wait` |
 | Both threads are sessions of a PostgreSQL or MySQL server, by their frames | A lock. A signal from a thread that reads a standby's stream is none | MariaDB's binary names no function of its row locks |
+| With no frames, the wakes lead back to a worker that awaited its own client until it let go | A transaction's lock | The recorded `mariadb_row_lock` is a `wait` |
 | A well-known function in the sleep's stack (`trace/event/awaited.cc`) | A lock, a condition or a sleep call | Ruby's locks, and waits that time out at a metadata lock |
 
 Only some sleeps are sampled. One that was not takes the stack of the most alike among other requests' sleeps at that time. Puma's idle workers used the whole allowance, and 12 of about 380 waits at its mutex had a stack, so part of the allowance is now kept for callers that have not been sampled lately.

@@ -151,6 +151,7 @@ class Connection {
   const auto& arrivals() const { return socket_.arrivals; }
   uint32_t read() const { return socket_.read; }
   Framer framer() const { return socket_.framer; }
+  bool framed() const { return socket_.framed != 0; }
   bool pushes() const { return framer() == Framer::kPush || socket_.guesses.pushes != 0; }
   Ref<OpenHop> last_hop() const { return socket_.hop; }
   Ref<OpenCall> last_call() const {

@@ -27,6 +27,31 @@ const Sample* SampleOf(Host& host, const Thread& sleeper, Interval sleep, bool o
   return best;
 }
 
+// Where no frames tell the protocol, a transaction still shows: the wakes lead back to a worker
+// that awaited its own client's next word, and let go when that came.
+bool WasKeptByASession(Host& host, Id waker, Interval wait) {
+  constexpr int kMostSpans = 1024;
+  bool kept = false;
+  for (int spans = 0; const Thread* thread = host.threads.Find(std::exchange(waker, 0));) {
+    const Object* client = host.objects.Find(thread->path.stint.client);
+    if (client == nullptr || !IsWorker(*thread) || client->connection.framed() ||
+        client->path.shared)
+      break;
+    thread->sched.timeline.WalkBack(wait.begin, wait.end, [&](Nanos from, Nanos to, auto& sleep) {
+      if (sleep.state < State::kWait || to - from < kLongWait) return ++spans < kMostSpans;
+      if (sleep.state == State::kWait) {
+        waker = sleep.other;
+      } else if (const Reading* input = FindInput(host, *thread, {from, to}, wait.end)) {
+        kept = from == wait.begin && input->socket == client->id && input->asked != 0;
+      }
+      wait.end = to;
+      return false;
+    });
+    if (++spans >= kMostSpans) break;
+  }
+  return kept;
+}
+
 }  // namespace
 
 bool IsOfPython(const Object* word) {
@@ -50,6 +75,9 @@ Awaited PathFinder::AwaitedIn(const Activity& wait, Interval time) const {
   if (IsSession(host_, sleeper) && IsSession(host_, host_.threads.Find(wait.other)))
     return Awaited::kLock;
   if (work_->end - work_->start < kLongWait) return Awaited::kUnknown;
+  if (time.end - time.begin >= kLongWait && IsWorker(*sleeper) &&
+      WasKeptByASession(host_, wait.other, time))
+    return Awaited::kLock;
   const Sample* sample = SampleOf(host_, *sleeper, time, word != nullptr && !word->futex.shared);
   const Object* stack = sample != nullptr ? host_.objects.Find(sample->stack) : nullptr;
   return stack != nullptr ? stitch::AwaitedIn(stack->info.label) : Awaited::kUnknown;
