@@ -1,6 +1,8 @@
 #include "query/answers/endpoint_name.h"
 
+#include "query/answers/reading.h"
 #include "query/answers/traffic_sums.h"
+#include "query/answers/words.h"
 #include "trace/event/operation_name.h"
 
 namespace stitch {
@@ -24,6 +26,20 @@ std::optional<NamedEndpoint> FindNamedEndpoint(Results& results, const std::stri
     }
   }
   return found.id != 0 && !found.name.empty() ? std::optional(found) : std::nullopt;
+}
+
+void NoteUnnamed(Results& results, const std::string& name, std::string& note) {
+  if (IsEndpointId(name)) return;
+  const EntryLatencies sum = HeadsOf(results, results.GetExtent().windows, AnyEndpoint);
+  for (const EntryLatencies::Entry& entry : sum.entries()) {
+    const auto& endpoints = entry.endpoints;
+    if (std::ranges::count(endpoints, name, &EntryLatencies::Endpoint::name) > 0 &&
+        std::ranges::any_of(endpoints, IsEndpointId, &EntryLatencies::Endpoint::name)) {
+      return AddNote(note,
+                     "Not all collectors of that tier send every name. If some had another secret, "
+                     "their requests for it may have another id, and are then not listed.");
+    }
+  }
 }
 
 EntryLatencies::Wanted WithEndpointName::ById(const EntryLatencies::Wanted& wanted) const {

@@ -21,6 +21,9 @@ struct NamedEndpoint {
 std::optional<NamedEndpoint> FindNamedEndpoint(Results& results, const std::string& asked,
                                                const KeyedId& keyed_id);
 
+// Recordings may have other secrets, or be of 0.5.0, and so have that name under another id.
+void NoteUnnamed(Results& results, const std::string& name, std::string& note);
+
 // The results as if every collector had sent that name. For one question.
 class WithEndpointName : public Results {
  public:

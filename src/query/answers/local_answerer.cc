@@ -119,7 +119,11 @@ Page LocalAnswerer::AnswerFrom(Results& results, Bookmarks& bookmarks, const Que
   if (question.name == "requests") {
     lists_.Acquire();
     const absl::Cleanup release = [this] { lists_.Release(); };
-    return AnswerRequests(results, bookmarks, question, now_(), kPageTime);
+    Page page = AnswerRequests(results, bookmarks, question, now_(), kPageTime);
+    const auto& asked = question.parameters;
+    if (!keyed_id_ && asked.contains("endpoint") && !asked.contains("after"))
+      NoteUnnamed(results, asked.at("endpoint"), page.note);
+    return page;
   }
   if (const auto at = answers.find(question.name); at != answers.end()) {
     // Its names are not checked, since a tier may have had no request yet.
