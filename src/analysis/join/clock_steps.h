@@ -1,5 +1,6 @@
 // Hosts follow a step of the cluster's clock some milliseconds apart, so a call and its callee may
-// be on either side of it. The windows before the step then look across it, if one run has them all.
+// be on either side of it. The windows before the step then look across it, if one run has them
+// all.
 #pragma once
 
 #include <algorithm>

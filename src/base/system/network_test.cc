@@ -67,7 +67,8 @@ TEST(Network, RefusesAnOversizedMessageAndGoesOn) {
   TestPeer server;
   TestPeer client;
   const std::string address = server.Serve();
-  const Message huge{"", std::vector(257, Bytes(std::string(1 << 20, 'x')))};
+  const Message huge{"",
+                     std::vector((kMaxMessageBytes >> 20) + 1, Bytes(std::string(1 << 20, 'x')))};
   EXPECT_FALSE(client.Call(address, "peer.echo", huge).get());
   EXPECT_EQ(client.Outcome(address, "peer.echo"), "answered");
 }

@@ -72,10 +72,10 @@ bool Continues(const pb::ControlState& found, bool rebuilt, const pb::ControlSta
     return same ? same->stream() != tenure.stream() : tenure.id() > found.roster_revision();
   };
   if (std::ranges::any_of(own.roster(), is_another)) return false;
-  return !rebuilt || (found.rebuilt_from() >= own.version() &&
-                      (own.starts().empty() ||
-                       std::ranges::count(found.starts(), own.starts().rbegin()->id(),
-                                          &pb::ControlState::Start::id) > 0));
+  return !rebuilt ||
+         (found.rebuilt_from() >= own.version() &&
+          (own.starts().empty() || std::ranges::count(found.starts(), own.starts().rbegin()->id(),
+                                                      &pb::ControlState::Start::id) > 0));
 }
 
 void AddGeneration(MetaStore::Outcome& outcome) {
@@ -213,7 +213,8 @@ void Control::RunUpdate() {
   const bool due = !std::ranges::all_of(next.roster(), std::bind_front(&Control::IsKept, this));
   const bool seals = due && shown_.hash() == latest_.hash();
   // Or streams would stand still if the store went away before a second write.
-  if (changed && due && !seals && std::exchange(updates_.front().awaited, latest_.hash()) != latest_.hash())
+  if (changed && due && !seals &&
+      std::exchange(updates_.front().awaited, latest_.hash()) != latest_.hash())
     return loop_.Post([=, this] { Confirm([finish] { finish(Result::kRefused); }); });
   if (!changed && !seals) return loop_.Post([finish] { finish(Result::kApplied); });
   MetaStore::Transaction transaction = Unchanged();
@@ -363,14 +364,16 @@ bool Control::Adopt(const MetaStore::Outcome& outcome, bool whole) {
     StateLog found;
     found.Catch(outcome.entries, VersionOf(outcome), true);
     if (seen_.cluster() != found.state().cluster() && seen_.cluster() != 0) throw Stranger();
-    if (state().version() != 0 && (gives_way_ || !Continues(found.state(), generation != generation_, state()))) {
+    if (state().version() != 0 &&
+        (gives_way_ || !Continues(found.state(), generation != generation_, state()))) {
       options_.on_damage();
       Stop(true,
            "the cluster has gone on without a change that only this stitcher had read, so it "
            "starts again");
       return true;
     }
-    if (std::exchange(generation_, generation) != generation || gives_way_) seen_.set_seal_number(0);
+    if (std::exchange(generation_, generation) != generation || gives_way_)
+      seen_.set_seal_number(0);
     gives_way_ = false;
   }
   ruins_.reset();

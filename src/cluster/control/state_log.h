@@ -30,7 +30,8 @@ class StateLog {
   static std::string ChangeKey(uint64_t version);
 
   // Goes on to `version` by the changes among `entries`, or by all keys if `whole`. Returns false,
-  // having done nothing, if one is missing or follows another state than this. Throws Error if one cannot be read.
+  // having done nothing, if one is missing or follows another state than this. Throws Error if one
+  // cannot be read.
   bool Catch(const std::vector<MetaStore::Entry>& entries, uint64_t version, bool whole);
 
   // Adds the writes that make `next` the following version, up to a transaction's limit.
@@ -47,7 +48,7 @@ class StateLog {
   std::vector<pb::Tenure> just_left_;
   // For each tenure whose key is behind, the first version that it lacks.
   std::map<TenureId, uint64_t> unstored_;
-  uint64_t hash_ = 0;  // Of the latest change.
+  uint64_t hash_ = 0;         // Of the latest change.
   uint64_t oldest_kept_ = 0;  // 0: the store is empty, or has the whole state in one key.
 };
 

@@ -51,7 +51,7 @@ class IngestPlane {
              Network::Respond respond);
 
   Task on_progress_;
-  bool awaits_seal_ = false;  // Some tenure's holders are not kept yet.
+  bool awaits_seal_ = false;    // Some tenure's holders are not kept yet.
   uint64_t relayed_bytes_ = 0;  // On their way to other owners.
   pb::NodeCounters counters_;
   Throttle index_complaints_{60 * kSecond};
