@@ -10,11 +10,13 @@ The second read every change to an existing test from d53be6a9 to ef6ec63e, and 
 | Test | What it no longer demands | State |
 |---|---|---|
 | `FullCluster` at three times capacity | That a spool of 96 KiB drops nothing. It has 256 | The product got worse. The old case is back as an expected failure, `Overload.FillsNoSmallSpoolWhileStitchersHaveRoom`, with a known issue |
-| `Drills.AnswersStayFreshWhenASixthOfTheHostsReturn` | That final results catch up at all within its 100 s. That check came in f8110390, and 5357e55d replaced it with a goodput over 0.9 | The bar of 60 s is still an expected failure. Nothing in this drill now shows that they ever catch up |
+| `Drills.AnswersStayFreshWhenASixthOfTheHostsReturn` | That final results catch up at all within its 100 s. That check came in f8110390, and 5357e55d replaced it with a goodput over 0.9 | Put back after this review, and it passes at 95 s. The bar of 60 s is still an expected failure |
 | `scores.json`: `tasks_that_await_threads` | 2,405 right graphs with no doubt. It has 2,360 (eb0c19f8) | The price of putting a `LeftOnALoop` test back |
 | `scores.json`: `plan_asyncio_leaves_a_task` | 940 such graphs. It has 860 | With the row above, 125 of 40,092. The plan allows 1% |
 | `Routes.APersonWhoseNameIsACommonWord...` | That `/alice/cart` stays on the host under `--name-routes`. It now checks the default | The old case is an expected failure again, and a confirmed limit of that flag |
 | `Kinds.AWriterNamesEachReader...` | That an earlier reader is named. The expected failure is gone | A confirmed limit |
+
+Two changes came after the review. `Drills.AtThreeTimesCapacity...` has its limit of 10 s as an expected failure again, since the merged code gives 10.9 s. `Network.RefusesAnOversizedMessage...` goes by the new limit of 4,000 MiB.
 
 ## The 13 groups
 

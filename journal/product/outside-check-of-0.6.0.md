@@ -103,3 +103,27 @@ In all 495 the callee's own segments had 20 ms or more. The caller was not waiti
 - A copy of etcd was taken before its members had bootstrapped, so they rightly waited for `--bootstrap`.
 - A counter was held against `status`, whose mark lagged it by milliseconds. It is now held against `extent`.
 - Lists were compared while they expired.
+
+## `make live` and `make known`
+
+Their scripts ran once on dd6efced, at a load of 60 to 140 on 32 cores. The 50 slow tests of `make live` and its two upgrades did not run.
+
+Of 305 scripts of mended bugs, 11 failed.
+
+| Script | Cause | State |
+|---|---|---|
+| `dns_lookups`, `traced_or_not` | The new rule on names withheld a route's first requests | Mended |
+| `hung_spool_at_start`, `hung_used_spool` | A `chmod` waited for the hung disk | Mended |
+| `lone_upgrade_on_full_disk` | The stitcher did not start on a full disk | Mended |
+| `two_down_and_a_new_host` | A new fleet's requests were of `unknown` origin | Mended |
+| `firewall_quick_port_reuse` | The script counted requests that nginx had refused | Its oracle was replaced |
+| `every_alert_both_ways` | One core kept up with the load that was to swamp it | The load was raised. Not run whole again |
+| `connection_for_each_query` | `node-mysql` was on no list of packages | Added |
+| `overflow_drops_earlier_statuses` | The ring did not overflow, so the run was void | Not traced |
+| `pooler_pause_blames_database` | A stall of 8 s passed for noise | Open |
+
+Of 57 tests of `make known`, 42 failed as expected. One was the list itself, which was out of date. The other 14 passed, and a strict expected failure counts that against the run:
+
+- The dead file server's was mended, and has moved.
+- `first_window_shows_too_many` no longer shows, for no known reason.
+- Five scenarios of the suite, the rounds `rush`, `cap` and `upgrade`, the test of memory without fault counts, `reload_hides_endpoints`, `overloaded_loses_a_stitcher` and `reply_in_a_gap_hangs` passed this once. Each depends on timing, so their rows stay.

@@ -194,6 +194,7 @@ class Gatherer {
       return IsTold(trouble.lead()) ? std::nullopt : harm_.Measure(trouble.signs, others);
     };
     std::vector<const Trouble*> real;
+    real.reserve(troubles.size());
     for (const Trouble& trouble : troubles) real.push_back(&trouble);
     // What does no harm is neither another's rival nor kept out of its baseline.
     for (const bool again : {false, true}) {

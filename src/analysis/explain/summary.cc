@@ -59,7 +59,8 @@ const Segment& WaitOf(const Hop& hop) {
   // It is seen a little after its window's end, and may have got free since.
   for (Nanos since = 0; const Segment& one : hop.segments | std::views::reverse) {
     if (since > 0 && 2 * one.duration > hop.end - hop.start) return one;
-    if ((since += one.duration) > kEmitDelay) break;
+    since += one.duration;
+    if (since > kEmitDelay) break;
   }
   if (last.call == kNone) {
     if (const Segment* on_cpu = ComputingOrItsWait(hop)) return *on_cpu;

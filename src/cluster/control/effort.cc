@@ -136,7 +136,7 @@ void EffortMeter::Judge(double elapsed, bool overflows,
   ceiling_ = std::max(ceiling_ * std::exp2(elapsed / kCeilingDoublesIn), gets);
   got_ = short_for_ > 0 ? std::max(got_, gets) : 0;
   // Under a quota an odd job waits too, though the node has little to do.
-  const bool always_waits = waits(kTimesTheMedian) && recent_wait_ > kMemoryOfWaits / 2;
+  const bool always_waits = waits(kTimesTheMedian) && 2 * recent_wait_ > kMemoryOfWaits;
   if (Lasts(short_for_, always_waits && gets < enough, elapsed) >= kShortFor) {
     ceiling_ = std::max({got_, effort_.cores() / 2.0, usual / kSlowestIfStarved});
     short_for_ = 0;

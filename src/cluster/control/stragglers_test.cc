@@ -29,6 +29,7 @@ class Four {
     constexpr Nanos kBeat = 200 * kMillisecond;
     while ((now_ += kBeat) < kCut + limit) {
       std::vector<const pb::Effort*> efforts;
+      efforts.reserve(beats_.size());
       for (const auto& [node, beat] : beats_) efforts.push_back(&beat.effort());
       for (NodeId node = 1; node <= 4; ++node) {
         Loop::Usage& usage = usages_[node];

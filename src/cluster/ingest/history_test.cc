@@ -56,6 +56,7 @@ class Disaster {
   // Hosts begin on both sides.
   void ForkEtcd() {
     std::vector<sim::Machine*> nodes;
+    nodes.reserve(rig_.nodes());
     for (int i = 0; i < rig_.nodes(); ++i) nodes.push_back(&rig_.node(i));
     std::ranges::rotate(nodes, nodes.begin() + Pick(nodes.size()));
     const std::span behind(nodes.data(), 1 + Pick(nodes.size() - 1));

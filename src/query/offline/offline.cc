@@ -26,11 +26,7 @@ constexpr Window kWindowsPerStep = 2;
 class Stream {
  public:
   Stream(const std::filesystem::path& path, Nanos move)
-      : reader_(path),
-        move_(move),
-        next_(NextBatch(reader_, move_)),
-        first_(FirstWindow()),
-        slicer_(first_) {}
+      : reader_(path), move_(move), next_(NextBatch(reader_, move_)), slicer_(FirstWindow()) {}
 
   // Slices until every window before `end` is complete.
   std::vector<Lot> SliceUntil(Window end, bool preview) {
@@ -49,7 +45,6 @@ class Stream {
 
   bool ended() const { return !next_; }
   Window next_window() const { return slicer_.next_window(); }
-  Window first_window() const { return first_; }
   uint64_t bytes() const { return bytes_; }
   const BatchHeader& header() const { return reader_.header(); }
 
@@ -59,7 +54,6 @@ class Stream {
   RecordingReader reader_;
   Nanos move_;
   std::optional<Bytes> next_;
-  Window first_;
   Slicer slicer_;
   uint64_t bytes_ = 0;
 };
@@ -96,22 +90,6 @@ std::optional<Window> FirstIncomplete(const std::deque<Stream>& streams) {
     if (!stream.ended()) first = std::min(first.value_or(INT64_MAX), stream.next_window());
   }
   return first;
-}
-
-// The times between two recordings of one host.
-std::vector<Absence> Unwatched(const std::deque<Stream>& streams) {
-  std::map<std::string, std::multimap<Window, Window>> by_host;
-  for (const Stream& stream : streams)
-    by_host[stream.header().host].emplace(stream.first_window(), stream.next_window());
-  std::vector<Absence> absences;
-  for (const auto& [host, times] : by_host) {
-    for (Window watched = times.begin()->second; const auto& [begin, end] : times) {
-      if (begin > watched)
-        absences.push_back({.host = host, .windows = {watched, begin}, .unwatched = true});
-      watched = std::max(watched, end);
-    }
-  }
-  return absences;
 }
 
 void Stitch(std::deque<Stream>& streams, Progress& progress,
@@ -154,7 +132,7 @@ void Stitch(std::deque<Stream>& streams, Progress& progress,
     for (size_t i = 0; i < lost.size(); ++i) lost[i] += stream.header().lost[i];
   }
   settle(end, true);
-  results.Complete({first, end}, events, lost, Unwatched(streams));
+  results.Complete({first, end}, events, lost);
 }
 
 }  // namespace

@@ -39,16 +39,8 @@ void SpilledResults::Add(const Piece& piece) {
   Write(piece.index, stored.indexes);
 }
 
-void SpilledResults::Complete(WindowRange windows, uint64_t events, const LossCounts& lost,
-                              std::vector<Absence> absences) {
+void SpilledResults::Complete(WindowRange windows, uint64_t events, const LossCounts& lost) {
   extent_ = {.windows = windows, .final_before = windows.end, .graphs_from = windows.begin};
-  extent_.absences = [all = std::move(absences)](WindowRange range) {
-    std::vector<Absence> some = all;
-    std::erase_if(some, [&](const Absence& each) {
-      return each.windows.end <= range.begin || range.end <= each.windows.begin;
-    });
-    return some;
-  };
   audit_.acknowledged = events;
   audit_.lost = lost;
   audit_.caught_up = true;

@@ -20,8 +20,7 @@ class SpilledResults : public Results {
 
   // These come before any question. Add throws Error if the disk is full.
   void Add(const Piece& piece);
-  void Complete(WindowRange windows, uint64_t events, const LossCounts& lost,
-                std::vector<Absence> absences = {});
+  void Complete(WindowRange windows, uint64_t events, const LossCounts& lost);
 
   Extent GetExtent() override { return extent_; }
   std::vector<WindowInfo> Windows(WindowRange range,
