@@ -74,6 +74,9 @@ struct NodeOptions {
   std::string signing_key;                        // Likewise.
   std::function<HostAuthority()> host_authority;  // Throws Error if there is none.
 
+  // Whether the kernel says that NTP keeps the wall clock right.
+  std::function<bool()> clock_is_set = [] { return false; };
+
   // Of the whole process, whatever the budgets count: see base/heap/cap.h.
   std::function<bool()> memory_is_tight = [] { return false; };
   std::function<uint64_t()> overflow_bytes = [] { return 0; };
