@@ -40,9 +40,11 @@ enum class Reason : uint8_t {
   kNoDescriptors,
   kDiskFull,
   kNoPorts,
-  kRetries,  // Only in summaries.
+  kRetries,
+  kOpenTransactions,
+  kPeerGone,
 };
-inline constexpr std::array<std::string_view, 32> kReasonNames = {
+inline constexpr std::array<std::string_view, 34> kReasonNames = {
     "",
     "memory reclaim",
     "reading back pages that memory reclaim evicted",
@@ -74,7 +76,9 @@ inline constexpr std::array<std::string_view, 32> kReasonNames = {
     "running out of file descriptors (too many open files)",
     "a full disk",
     "running out of local ports to connect from",
-    "retries after errors"};
+    "retries after errors",
+    "transactions that their clients leave open",
+    "a peer that has gone, whose word used to end such waits"};
 
 // What a system call with this result ran out of. Its exit is never a quiet event.
 constexpr Reason ShortageOf(int32_t result) {

@@ -23,6 +23,10 @@ enum class SocketDelay : uint8_t {
   // ends, or is not. These come after a gap. 0.3.0 also sent them after a close with a reply owed.
   kOpen,
   kEnded,
+  // The virtual thread that reads this socket's requests has just parked. It sleeps, for `value`
+  // microseconds unless that is 0. Or it waits for a lock, whose owner has the tid `value` or 0.
+  kParkedForTime,
+  kParkedAtLock,
 };
 
 }  // namespace stitch

@@ -90,6 +90,8 @@ void NoteDelay(Host& host, const Event& event) {
       return trouble(info.accepted ? KeyOfClient(info.remote) : KeyOf(info.remote));
     case SocketDelay::kListenQueueFull:
       return trouble(KeyOfPort(info.local));
+    case SocketDelay::kParkedForTime:
+    case SocketDelay::kParkedAtLock:
     case SocketDelay::kOpen:
     case SocketDelay::kEnded:
       return;
