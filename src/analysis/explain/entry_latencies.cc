@@ -15,7 +15,7 @@ constexpr uint64_t kSecondLayout = 127;
 constexpr uint64_t kThirdLayout = 126;   // It says which entries are full.
 constexpr uint64_t kFourthLayout = 125;  // It has origins, fates and sites.
 constexpr uint64_t kFifthLayout = 124;   // It has the openings of listeners, and counts time-outs.
-constexpr uint64_t kSixthLayout = 123;   // It has culprits.
+constexpr uint64_t kSixthLayout = 123;   // It has culprits, jobs and queues.
 
 // Null if there is no room for another.
 EntryLatencies::Endpoint* Find(EntryLatencies::Entry& entry, const Route& route) {
@@ -129,6 +129,7 @@ EntryLatencies& EntryLatencies::operator+=(const EntryLatencies& other) {
   sites_ += other.sites_;
   launches_ += other.launches_;
   openings_ += other.openings_;
+  queues_ += other.queues_;
   return *this;
 }
 
@@ -222,6 +223,7 @@ void EntryLatencies::Encode(WireWriter& out) const {
     entry.culprits.Encode(out);
     for (const Endpoint& endpoint : entry.endpoints) endpoint.culprits.Encode(out);
   }
+  queues_.Encode(out);
 }
 
 EntryLatencies EntryLatencies::Decode(WireReader& in) {
@@ -253,7 +255,9 @@ EntryLatencies EntryLatencies::Decode(WireReader& in) {
   };
   EntryLatencies decoded;
   if (current) {
-    std::ranges::for_each(decoded.entries_, read_entries);
+    const size_t origins =
+        first == kSixthLayout ? kOriginNames.size() : static_cast<size_t>(Origin::kJob);
+    std::ranges::for_each(std::span(decoded.entries_).first(origins), read_entries);
     decoded.sites_ = Sites::Decode(in, !timed);
     decoded.launches_ = Launches::Decode(in, timed);
     if (timed) decoded.openings_ = Launches::Decode(in, true);
@@ -265,6 +269,7 @@ EntryLatencies EntryLatencies::Decode(WireReader& in) {
     entry.culprits = CulpritCounts::Decode(in);
     for (Endpoint& endpoint : entry.endpoints) endpoint.culprits = CulpritCounts::Decode(in);
   }
+  decoded.queues_ = QueueCounts::Decode(in);
   return decoded;
 }
 

@@ -11,6 +11,7 @@
 #include "analysis/explain/culprit_counts.h"
 #include "analysis/explain/launches.h"
 #include "analysis/explain/profile.h"
+#include "analysis/explain/queue_counts.h"
 #include "analysis/explain/sites.h"
 
 namespace stitch {
@@ -72,8 +73,11 @@ class EntryLatencies {
         launches_.Add(request, node.hop);
       if (node.hop.not_listening != 0) [[unlikely]]
         openings_.Add(request, node.hop);
+      if (!node.hop.queue_notes.empty() && !node.open) [[unlikely]]
+        queues_.Add(request, node.hop, 1 + alike.size());
     }
   }
+  void AddQueueNotice(const Hop& notice) { queues_.AddNotice(notice); }
   // The summary must be of the same requests.
   void SetCulprits(const Summary& summary);
   EntryLatencies& operator+=(const EntryLatencies& other);
@@ -83,6 +87,7 @@ class EntryLatencies {
   void KeepEndpoints(const Wanted& wanted);
   const Launches& launches() const { return launches_; }
   const Launches& openings() const { return openings_; }  // Of listeners.
+  const QueueCounts& queues() const { return queues_; }
   Sites TakeSites() { return std::exchange(sites_, {}); }
   void PutSites(Sites sites) { sites_ = std::move(sites); }
   // The requests of one origin, or of all, as if they were from outside.
@@ -114,10 +119,11 @@ class EntryLatencies {
  private:
   static Entry& At(std::vector<Entry>& entries, std::string_view entry);
 
-  std::array<std::vector<Entry>, 3> entries_;  // By origin.
+  std::array<std::vector<Entry>, kOriginNames.size()> entries_;  // By origin.
   Sites sites_;
   Launches launches_;
   Launches openings_;
+  QueueCounts queues_;
 };
 
 }  // namespace stitch

@@ -56,10 +56,13 @@ class OpenHops {
     }
   }
 
+  const std::vector<const OpenWait*>& waits() const { return waits_; }
+
   std::vector<const OpenWait*> Roots() const {
     std::vector<const OpenWait*> roots;
     std::ranges::copy_if(waits_, std::back_inserter(roots), [&](const OpenWait* wait) {
-      return !called_.contains(wait) && wait->longest >= kLeastHang &&
+      return !called_.contains(wait) && !wait->arrived.Has(ConnectionSample::kQueue) &&
+             wait->longest >= kLeastHang &&
              Passes(wait, period_.through_tier,
                     [](const Owner& at) { return LastTier(at.route); }) &&
              Passes(wait, period_.through_host, [](const Owner& at) { return at.host; });
@@ -363,6 +366,19 @@ std::vector<HangStart> HangStarts(const Period& period) {
   };
   starts.erase(std::ranges::unique(starts, one_hang).begin(), starts.end());
   return starts;
+}
+
+std::map<Owner, double> WhatHoldsJobs(const Period& period, std::string_view tier,
+                                      std::string_view queue) {
+  const OpenHops hops(period);
+  std::map<Owner, double> ends;
+  for (const OpenWait* wait : hops.waits()) {
+    if (!wait->arrived.Has(ConnectionSample::kQueue) || LastTier(wait->owner.route) != tier ||
+        wait->owner.endpoint != queue)
+      continue;
+    for (const auto& [owner, part] : hops.EndsOf(wait)) ends[owner] += part * wait->hops;
+  }
+  return ends;
 }
 
 std::vector<OpenWait> NewWaits(const Period& baseline, const Period& range) {

@@ -39,6 +39,10 @@ struct HangStart {
 // most numerous first. Those in unlike waits may have begun at different times.
 std::vector<HangStart> HangStarts(const Period& period);
 
+// Where the chains of the jobs that are open at the period's end lead, and how many jobs each has.
+std::map<Owner, double> WhatHoldsJobs(const Period& period, std::string_view tier,
+                                      std::string_view queue);
+
 // The waits at the range's end, but for sorts that the baseline had too, such as long polls.
 std::vector<OpenWait> NewWaits(const Period& baseline, const Period& range);
 

@@ -47,6 +47,7 @@ struct BasicRow {
 // The least few hashes of a set of connections. Two such samples tend to meet if the sets do.
 struct ConnectionSample {
   static constexpr uint32_t kEmpty = UINT32_MAX;
+  static constexpr uint32_t kQueue = 0;  // Stands for the way by which jobs come.
 
   void Add(uint32_t hash) {
     if (hash >= hashes.back() || Has(hash)) return;

@@ -7,6 +7,7 @@
 #include "analysis/explain/frames.h"
 #include "analysis/explain/request_adder.h"
 #include "analysis/explain/summary_tables.h"
+#include "analysis/graph/queue_notes.h"
 
 namespace stitch {
 namespace {
@@ -197,7 +198,7 @@ void Summary::AddOpenHop(Window window, const Hop& hop) {
   row.owner.endpoint = intern(EndpointName(hop.route));
   row.owner.stack = intern(AroundOwnCode(StackAt(hop, wait.stack)));
   row.owner.holder_stack = intern(AroundOwnCode(StackAt(hop, wait.holder_stack)));
-  row.arrived.Add(HashOf(hop.link));
+  row.arrived.Add(IsJob(hop) ? ConnectionSample::kQueue : HashOf(hop.link));
   if (wait.call != kNone) {
     row.owner.label = intern(EndpointText(hop.calls[wait.call].server));
     row.awaited.Add(HashOf(hop.calls[wait.call].link));

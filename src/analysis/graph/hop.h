@@ -196,6 +196,7 @@ struct Hop {
   Queued queued;                  // The longest such wait.
   // If it is the first since its server began to listen: for how long nothing had listened there.
   Nanos not_listening = 0;
+  std::string_view queue_notes;  // See queue_notes.h.
 };
 
 }  // namespace stitch

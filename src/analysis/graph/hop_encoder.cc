@@ -69,10 +69,12 @@ uint8_t EndingOf(const auto& exchange, bool replied) {
 std::optional<uint8_t> RareFieldsOf(const Hop& hop) {
   const bool replied = !(hop.flags & kHopNoReply);
   const bool doubted = !hop.doubts.empty() && hop.doubts != DoubtsOfFlags(hop.flags);
-  const uint8_t rare =
-      EndingOf(hop, replied) | (hop.queued.ns != 0 ? kWasQueued : 0) |
-      (doubted || hop.unproven || hop.first_of_program || hop.not_listening != 0 ? kHasDoubts : 0) |
-      (hop.parent_span != 0 ? kHasParentSpan : 0) | (hop.sampled ? 0 : kIsUnsampled);
+  const bool marked =
+      hop.unproven || hop.first_of_program || hop.not_listening != 0 || !hop.queue_notes.empty();
+  const uint8_t rare = EndingOf(hop, replied) | (hop.queued.ns != 0 ? kWasQueued : 0) |
+                       (doubted || marked ? kHasDoubts : 0) |
+                       (hop.parent_span != 0 ? kHasParentSpan : 0) |
+                       (hop.sampled ? 0 : kIsUnsampled);
   if (rare == static_cast<uint8_t>(UsualOutcome(replied))) return std::nullopt;
   return rare;
 }
@@ -88,8 +90,13 @@ std::optional<uint8_t> RareFieldsOf(const Hop& hop) {
   const Doubts doubts = hop.doubts.empty() ? DoubtsOfFlags(hop.flags) : hop.doubts;
   if (rare & kHasDoubts) {
     out.Varint(uint64_t{doubts.bits} << 1 | (hop.first_of_program ? kIsFirstOfProgram : 0) |
-               (hop.unproven ? kIsUnproven : 0) | (hop.not_listening != 0 ? kWasNotListening : 0));
+               (hop.unproven ? kIsUnproven : 0) | (hop.not_listening != 0 ? kWasNotListening : 0) |
+               (hop.queue_notes.empty() ? 0 : kHasQueueNotes));
     if (hop.not_listening != 0) out.Varint(hop.not_listening);
+    if (!hop.queue_notes.empty()) {
+      out.Varint(hop.queue_notes.size());
+      out.Raw(hop.queue_notes);
+    }
   }
   if (rare & kHasParentSpan) out.Fixed(hop.parent_span);
 }
@@ -226,10 +233,10 @@ PackedSegments PackSegments(const Hop& hop) {
 
 void PackedHop::Encode(const Hop& hop, const PackedSegments& segments, LabelWriter& labels,
                        WireWriter& out) {
-  WireCursor cursor =
-      out.Open(kMostFixedBytes + kMostActorBytes * hop.actors.size() +
-               kMostIndexBytes * (hop.stacks.size() + hop.locks.size()) +
-               kMostCallBytes * (hop.calls.size() + hop.leads.size()) + segments.bytes.size());
+  WireCursor cursor = out.Open(kMostFixedBytes + kMostActorBytes * hop.actors.size() +
+                               kMostIndexBytes * (hop.stacks.size() + hop.locks.size()) +
+                               kMostCallBytes * (hop.calls.size() + hop.leads.size()) +
+                               segments.bytes.size() + hop.queue_notes.size());
   char* const whole = cursor.BeginString();
   const uint8_t extras = ExtrasOf(hop);
   PutReferences(hop, extras, labels, cursor);

@@ -35,6 +35,7 @@ inline constexpr uint64_t kIsFirstOfProgram = 1;
 inline constexpr uint64_t kIsUnproven = uint64_t{1} << 32;
 static_assert(kDoubtTexts.size() < 32);
 inline constexpr uint64_t kWasNotListening = uint64_t{1} << 33;
+inline constexpr uint64_t kHasQueueNotes = uint64_t{1} << 34;
 // A call's first byte is its evidence, twice its reason, and this if a second follows.
 inline constexpr uint8_t kCallSaysMore = 128;
 static_assert(2 * kReasonNames.size() <= kCallSaysMore);

@@ -26,7 +26,9 @@ enum class Origin : uint8_t {
   kOutside,
   kInternal,  // A traced server.
   kUnknown,   // Perhaps a host that is not reporting.
+  kJob,       // Nobody: a worker took it from a queue.
 };
-inline constexpr std::array<std::string_view, 3> kOriginNames = {"outside", "internal", "unknown"};
+inline constexpr std::array<std::string_view, 4> kOriginNames = {"outside", "internal", "unknown",
+                                                                 "job"};
 
 }  // namespace stitch

@@ -142,6 +142,7 @@ struct Opening {
   hop.sampled = true;
   hop.first_of_program = hop.unproven = false;
   hop.not_listening = 0;
+  hop.queue_notes = {};
   if (!(bits & kHasExtras)) return 0;
   if (const auto extras = in.Fixed<uint8_t>(); extras != kRareFieldsFollow) return extras;
   const uint8_t rare = GetEnding(in, hop);
@@ -158,6 +159,7 @@ struct Opening {
     hop.unproven = (marks & kIsUnproven) != 0;
     if (marks & kWasNotListening)
       hop.not_listening = std::min<uint64_t>(in.Varint(), kNeverListened);
+    if (marks & kHasQueueNotes) hop.queue_notes = in.Raw(in.Varint());
   }
   if (rare & kHasParentSpan) hop.parent_span = in.Fixed<uint64_t>();
   hop.sampled = !(rare & kIsUnsampled);
@@ -274,6 +276,8 @@ void PackedHop::DecodeTimes(Hop& hop, Path& path) const {
   path.actors = in.Small();
   GetCalls(in, opening, labels(), hop);
   const uint8_t extras = GetRareFields(in, opening.bits, hop);
+  if (std::string_view& notes = hop.queue_notes; !notes.empty()) [[unlikely]]
+    notes = {bytes_.data() + (notes.data() - bytes.data()), notes.size()};
   hop.status = static_cast<Status>(extras >> kStatusShift);
   hop.stream = extras & kHasStream ? in.Varint() : 0;
   hop.trace = extras & kHasTrace ? in.Fixed<TraceId>() : TraceId{};

@@ -64,7 +64,9 @@ using End = uint64_t;
       in.Varint();
       if (in.Varint() % 2 == 1) in.EndpointBytes();
     }
-    if ((rare & kHasDoubts) && (in.Varint() & kWasNotListening)) in.Varint();
+    const uint64_t marks = rare & kHasDoubts ? in.Varint() : 0;
+    if (marks & kWasNotListening) in.Varint();
+    if (marks & kHasQueueNotes) in.Raw(in.Varint());
     if (rare & kHasParentSpan) in.Fixed<uint64_t>();
     extras = in.Fixed<uint8_t>();
   }

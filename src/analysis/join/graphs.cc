@@ -45,10 +45,10 @@ struct Stored {
     findings.unserved.resize(in.Count());
     for (Unserved& one : findings.unserved) one = {number(), {number(), number()}};
     findings.origins.resize(version > 4 ? in.Count() : 0);
+    const size_t origins = version > 6 ? kOriginNames.size() : static_cast<size_t>(Origin::kJob);
     for (uint32_t request = 0; auto& one : findings.origins) {
       const uint64_t step = in.Varint();
-      one = {request += step / kOriginNames.size(),
-             static_cast<Origin>(step % kOriginNames.size())};
+      one = {request += step / origins, static_cast<Origin>(step % origins)};
     }
     findings.weights.resize(version > 6 ? in.Count() : 0);
     std::ranges::generate(findings.weights, number);

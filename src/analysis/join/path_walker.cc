@@ -73,7 +73,8 @@ void PathWalker::Outline(const Tree& tree) {
     // A connection that was never made has no callee to miss.
     if (call.link.connection != 0) request_.doubts.Add(Doubt::kMissingCallee);
   }
-  if (tree.origin != Origin::kOutside) request_.doubts.Add(Doubt::kMissingCaller);
+  if (tree.origin != Origin::kOutside && tree.origin != Origin::kJob)
+    request_.doubts.Add(Doubt::kMissingCaller);
   for (const Node& node : nodes) {
     request_.doubts.Add(node.hop.doubts);
     request_.unproven |= rules_ >= BlameRules::kVersion7 && IsUnproven(node.hop);

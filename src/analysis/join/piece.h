@@ -35,6 +35,7 @@ struct Piece {
   Bytes slow_graphs;   // The slowest requests, and a few typical ones.
   Bytes other_graphs;  // All the rest.
   Bytes index;         // Of its requests, for MayHold.
+  Bytes postings;      // See postings.h.
 };
 
 // Decodes `slow_graphs` or `other_graphs`. The request is valid during the call. Throws Error.

@@ -35,6 +35,7 @@ void PieceBuilder::Add(const Request& request, uint64_t fingerprint, std::span<c
     summary_.AddBlame(request, Weight::For(request.latency, alike));
   }
   index_.Add(request);
+  postings_.Add(request);
 }
 
 void PieceBuilder::SetGraphs(Bytes slow, Bytes other) {
@@ -44,6 +45,10 @@ void PieceBuilder::SetGraphs(Bytes slow, Bytes other) {
 
 void PieceBuilder::AddOpenHop(PackedHop hop) {
   hop.Decode(open_hop_);
+  if (IsQueueNotice(open_hop_)) {
+    head_.latencies.AddQueueNotice(open_hop_);
+    return postings_.AddNotice(open_hop_);
+  }
   // One that has ended since was still open in this window.
   const bool ended_later = open_hop_.outcome != Outcome::kUnknown &&
                            WindowOf(WrappingSum(open_hop_.end, open_hop_.clock_offset)) > window_;
@@ -57,8 +62,8 @@ void PieceBuilder::Book(PackedHop hop, Unmatched reason) {
 Piece PieceBuilder::Finish() {
   head_.latencies.SetCulprits(summary_);
   head_.digest += Digest(head_.ledger, window_);
-  return {window_, std::move(head_), Bytes(summary_.Encode()),
-          slow_,   other_,           Bytes(index_.Finish())};
+  return {window_, std::move(head_),       Bytes(summary_.Encode()), slow_,
+          other_,  Bytes(index_.Finish()), Bytes(postings_.Finish())};
 }
 
 }  // namespace stitch::join

@@ -4,6 +4,7 @@
 #include "analysis/explain/summary.h"
 #include "analysis/graph/packed_hop.h"
 #include "analysis/join/piece.h"
+#include "analysis/join/postings.h"
 
 namespace stitch::join {
 
@@ -25,6 +26,7 @@ class PieceBuilder {
   PieceHead head_;
   Summary summary_;
   RequestIndexWriter index_;
+  PostingWriter postings_;
   Bytes slow_;
   Bytes other_;
   Hop open_hop_;

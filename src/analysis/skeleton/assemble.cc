@@ -1,6 +1,7 @@
 #include "analysis/skeleton/assemble.h"
 
 #include "analysis/graph/doubts.h"
+#include "analysis/graph/queue_notes.h"
 #include "analysis/join/group.h"
 #include "analysis/join/traced_servers.h"
 #include "base/core/error.h"
@@ -59,6 +60,7 @@ class Assembler {
   }
 
   Origin OriginOf(uint32_t index, const Hop& root) const {
+    if (IsJob(root)) return Origin::kJob;
     const auto told = std::ranges::lower_bound(task_.origins, std::pair(index, Origin::kOutside));
     if (told != task_.origins.end() && told->first == index) return told->second;
     // Its beginning may have been listed already, or have been a call's.

@@ -50,6 +50,7 @@ class ClusterResults : public Results {
   std::vector<Peak> PeaksOf(WindowRange range, const RequestFilter& filter, size_t most) override;
   std::vector<Window> WindowsThatMayHold(WindowRange range,
                                          std::span<const uint64_t> keys) override;
+  std::vector<Posting> Postings(WindowRange range, std::span<const MessageMark> marks) override;
   std::optional<Bytes> Graph(RequestId id) override;
   std::optional<Bytes> FinalGraph(RequestId id) override;
   std::vector<LateWindow> LateWindows(WindowRange range) override;

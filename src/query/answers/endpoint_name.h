@@ -61,6 +61,9 @@ class WithEndpointName : public Results {
     return endpoint == endpoint_.name ? endpoint_.id : 0;
   }
   SelectedWindows* selected_windows() override { return all_.selected_windows(); }
+  std::vector<Posting> Postings(WindowRange range, std::span<const MessageMark> marks) override {
+    return all_.Postings(range, marks);
+  }
   std::optional<Bytes> Graph(RequestId id) override { return all_.Graph(id); }
   Audit GetAudit() override { return all_.GetAudit(); }
 

@@ -70,7 +70,8 @@ std::optional<Origin> Parameters::Origins() const {
   if (text == "all") return std::nullopt;
   const auto name = std::ranges::find(kOriginNames, text);
   if (name == kOriginNames.end()) {
-    throw UsageError("origin: \"{}\" is not outside, internal, unknown or all", Printable(text));
+    throw UsageError("origin: \"{}\" is not outside, job, internal, unknown or all",
+                     Printable(text));
   }
   return static_cast<Origin>(name - kOriginNames.begin());
 }

@@ -9,6 +9,7 @@
 
 #include "analysis/explain/summary.h"
 #include "analysis/join/piece.h"
+#include "analysis/join/postings.h"
 #include "base/core/bytes.h"
 #include "base/core/error.h"
 #include "query/answers/window_requests.h"
@@ -187,6 +188,11 @@ class Results {
   virtual std::vector<Peak> PeaksOf(WindowRange range, const RequestFilter& filter, size_t most);
   // In order, the windows that have a piece whose index may hold all of `keys`, and perhaps others.
   virtual std::vector<Window> WindowsThatMayHold(WindowRange range, std::span<const uint64_t> keys);
+  // Those of the range's windows that have any of `marks`, which are in order. They expire with the
+  // graphs.
+  virtual std::vector<Posting> Postings(WindowRange, std::span<const MessageMark> /*marks*/) {
+    return {};
+  }
   virtual std::optional<Bytes> Graph(RequestId id) = 0;
   // A quick way to a request that is final. It may miss one, and needs no GetExtent before it.
   virtual std::optional<Bytes> FinalGraph(RequestId) { return std::nullopt; }

@@ -37,7 +37,9 @@ void WriteOrigins(JsonWriter& json, const EntryLatencies& heads, Traffic traffic
   json.Object("origins", [&] {
     for (size_t origin = 0; origin < kOriginNames.size(); ++origin) {
       traffic.origin = static_cast<Origin>(origin);
-      json.Field(kOriginNames[origin], OutcomesOf(heads, traffic).histogram.Count());
+      const uint64_t requests = OutcomesOf(heads, traffic).histogram.Count();
+      if (requests > 0 || traffic.origin != Origin::kJob)
+        json.Field(kOriginNames[origin], requests);
     }
   });
 }

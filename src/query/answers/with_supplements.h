@@ -56,6 +56,9 @@ class WithSupplements : public Results {
                                          std::span<const uint64_t> keys) override;
   // Only if a supplement may have changed or brought it.
   std::optional<Bytes> RejoinedGraph(RequestId id);
+  std::vector<Posting> Postings(WindowRange range, std::span<const MessageMark> marks) override {
+    return stored_.Postings(range, marks);
+  }
   std::optional<Bytes> Graph(RequestId id) override;
   Audit GetAudit() override { return stored_.GetAudit(); }
 

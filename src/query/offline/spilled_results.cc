@@ -37,6 +37,7 @@ void SpilledResults::Add(const Piece& piece) {
   Write(piece.slow_graphs, stored.slow_graphs);
   Write(piece.other_graphs, stored.other_graphs);
   Write(piece.index, stored.indexes);
+  Write(piece.postings, stored.postings);
 }
 
 void SpilledResults::Complete(WindowRange windows, uint64_t events, const LossCounts& lost) {
@@ -102,6 +103,16 @@ std::vector<Window> SpilledResults::WindowsThatMayHold(WindowRange range,
   const auto may_hold = [&](Place index) { return MayHold(Read(index).view(), keys); };
   for (const auto& [window, stored] : Within(range)) {
     if (std::ranges::any_of(stored.indexes, may_hold)) found.push_back(window);
+  }
+  return found;
+}
+
+std::vector<Posting> SpilledResults::Postings(WindowRange range,
+                                              std::span<const MessageMark> marks) {
+  std::vector<Posting> found;
+  for (const auto& [window, stored] : Within(range)) {
+    for (const Place place : stored.postings)
+      DecodePostings(PostingsWithMarks(Read(place).view(), marks), window, found);
   }
   return found;
 }

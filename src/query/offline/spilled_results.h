@@ -33,6 +33,7 @@ class SpilledResults : public Results {
   std::vector<Bytes> Graphs(Window window, bool slow_only) override;
   std::vector<Window> WindowsThatMayHold(WindowRange range,
                                          std::span<const uint64_t> keys) override;
+  std::vector<Posting> Postings(WindowRange range, std::span<const MessageMark> marks) override;
   std::optional<Bytes> Graph(RequestId id) override;
   Audit GetAudit() override { return audit_; }
 
@@ -48,6 +49,7 @@ class SpilledResults : public Results {
     std::vector<Place> slow_graphs;
     std::vector<Place> other_graphs;
     std::vector<Place> indexes;
+    std::vector<Place> postings;
   };
 
   auto Within(WindowRange range) const {

@@ -15,10 +15,10 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr std::array kTypes = {"enter",  "exit",   "switch_out", "switch_in", "wake",
-                               "arrive", "fork",   "exec",       "end",       "gap",
-                               "frame",  "note",   "task",       "sample",    "socket",
-                               "state",  "serves", "code",       "cpu_wait"};
+constexpr std::array kTypes = {"enter",    "exit",   "switch_out", "switch_in", "wake",   "arrive",
+                               "fork",     "exec",   "end",        "gap",       "frame",  "note",
+                               "task",     "sample", "socket",     "state",     "serves", "code",
+                               "cpu_wait", "queue",  "message"};
 constexpr std::array kOps = {"other",   "read",       "write", "peek",       "accept",
                              "connect", "close",      "poll",  "futex_wait", "futex_wake",
                              "sleep",   "yield",      "sync",  "file_lock",  "file_unlock",

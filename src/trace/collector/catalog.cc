@@ -209,7 +209,8 @@ void Catalog::IntroduceObject(Id id, Batch& batch) {
 }
 
 void Catalog::Introduce(Event& event, Batch& batch) {
-  if (event.type == Type::kNote) IntroduceObject(event.position, batch);
+  if (event.type == Type::kNote || event.type == Type::kQueue)
+    IntroduceObject(event.position, batch);
   if (NamesThread(event.type)) {
     if (event.object != 0) IntroduceThread(event.object, batch);
     if ((event.type == Type::kSwitchIn || event.type == Type::kCpuWait) && event.position != 0)

@@ -58,7 +58,7 @@ class Catalog {
   bool NeedsIntroduction(const Event& event) const {
     return Untold(event.thread) | Untold(event.object) |
            (event.op == Op::kFutexWait ? event.position : 0) |
-           Untold(event.type == Type::kNote ? event.position : 0);
+           Untold(event.type == Type::kNote || event.type == Type::kQueue ? event.position : 0);
   }
 
   // Adds up to `most` of those that changed after the reader was told.

@@ -47,8 +47,10 @@ enum class Type : uint8_t {
                // is Off::kThrottled, a quota held the thread `object` for so much of its wait. Else
                // that switch will name the untraced `object`, and the untraced `position` had so
                // much of the CPU lately. With a `position` of 0, all others had.
+  kQueue,      // A client puts messages on a queue, or takes them: see queue.h.
+  kMessage,    // One of those messages.
 };
-inline constexpr Type kLastType = Type::kCpuWait;
+inline constexpr Type kLastType = Type::kMessage;
 
 // What a system call does, whichever call it is. Enter and exit both carry `op` and `object`.
 enum class Op : uint8_t {

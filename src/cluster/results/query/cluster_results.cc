@@ -382,6 +382,22 @@ std::vector<Peak> ClusterResults::PeaksOf(WindowRange range, const RequestFilter
   return peaks;
 }
 
+std::vector<Posting> ClusterResults::Postings(WindowRange range,
+                                              std::span<const MessageMark> marks) {
+  return Retrying(Survey::kLatest, [&](const Gatherer& gatherer) {
+    const Extent extent = ExtentOf(gatherer);
+    std::vector<Posting> found;
+    gatherer.Read(
+        {.category = Category::kGraphs,
+         .fields = Bit(Field::kPostings),
+         .reduction = wire::ReadRequest::POSTINGS,
+         .keys = marks},
+        Overlap(range, {extent.graphs_from, extent.windows.end}),
+        [&](const Entry& entry) { DecodePostings(entry.bytes.view(), entry.window, found); });
+    return found;
+  });
+}
+
 std::vector<Window> ClusterResults::WindowsThatMayHold(WindowRange range,
                                                        std::span<const uint64_t> keys) {
   return Retrying(Survey::kLatest, [&](const Gatherer& gatherer) {

@@ -57,12 +57,13 @@ enum class Field : uint8_t {
   kPeaks,
   kCut,          // A thinned sum begins here. It has no bytes.
   kLateRecords,  // Of a supplement: a host window, as a zstd frame.
+  kPostings,
 };
 
 constexpr uint32_t Bit(Field field) { return 1U << static_cast<int>(field); }
 inline constexpr uint32_t kGraphFields =
     Bit(Field::kSlowGraphs) | Bit(Field::kOtherGraphs) | Bit(Field::kHeldGraphs);
-inline constexpr uint32_t kAllFields = 2 * Bit(Field::kLateRecords) - 1;
+inline constexpr uint32_t kAllFields = 2 * Bit(Field::kPostings) - 1;
 
 constexpr Category CategoryOf(Field field) {
   if (field == Field::kResidue) return Category::kResidue;

@@ -183,6 +183,7 @@ void AddEntries(const Piece& piece, std::vector<Entry>& entries) {
   // Beside the graphs they only spare opening those, which is not worth their room for a few.
   const bool few = piece.other_graphs.size() < kGraphsForPeaks * peaks.size();
   add(Field::kIndex, few ? Bytes(WithoutPeaks(piece.index.view())) : piece.index);
+  add(Field::kPostings, piece.postings);
 }
 
 void StorePartition(Context& context, const wire::Placement& placement, uint32_t partition,

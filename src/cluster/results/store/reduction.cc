@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "analysis/join/group.h"
+#include "analysis/join/postings.h"
 #include "base/core/give_way.h"
 #include "cluster/results/store/heads.h"
 #include "cluster/results/store/peak_search.h"
@@ -188,9 +189,13 @@ Block Reduce(BlockStore& store, const wire::ReadRequest& request) {
   BlockStore::ReadOptions options{.fields = request.fields()};
   if (request.enough_bytes() != 0) options.bytes = std::min(options.bytes, request.enough_bytes());
   Block block = ReadSome(store, series, windows, options);
-  if (request.reduction() == wire::ReadRequest::MAY_HOLD) {
-    block.entries = WindowsThatMayHold(
-        block, {request.keys().data(), static_cast<size_t>(request.keys_size())});
+  const std::span keys(request.keys().data(), request.keys_size());
+  if (request.reduction() == wire::ReadRequest::MAY_HOLD)
+    block.entries = WindowsThatMayHold(block, keys);
+  if (request.reduction() == wire::ReadRequest::POSTINGS) {
+    for (Entry& entry : block.entries)
+      entry.bytes = Bytes(PostingsWithMarks(entry.bytes.view(), keys));
+    std::erase_if(block.entries, [](const Entry& entry) { return entry.bytes.empty(); });
   }
   return block;
 }
