@@ -6,6 +6,7 @@ import socket
 
 BEGINS, ENDS, RESET, CONTROL, GOODBYE, LOST, IN_TLS, MORE = (1 << bit for bit in range(8))
 FRAMINGS = ["unknown", "http1", "redis", "postgres", "http2", "push", "mongo", "kafka"]
+FRAMINGS += ["dns", "mysql", "fastcgi", "memcached"]
 STATUSES = ["unknown", "ok", "client_error", "failed"]
 
 Frame = collections.namedtuple("Frame", "op position stream bits framing status")

@@ -40,6 +40,15 @@ std::string AlertName(uint8_t alert) {
   return known != std::end(kNames) ? known->second : std::to_string(alert);
 }
 
+// They are numbered as in its binary protocol.
+std::string MemcachedError(uint32_t number) {
+  constexpr std::pair<uint32_t, const char*> kNames[] = {
+      {0x03, "too large"},     {0x04, "bad command"},  {0x81, "unknown command"},
+      {0x82, "out of memory"}, {0x84, "server error"}, {0x85, "busy"}};
+  const auto known = std::ranges::find(kNames, number, &std::pair<uint32_t, const char*>::first);
+  return known != std::end(kNames) ? known->second : std::to_string(number);
+}
+
 }  // namespace
 
 Code CodeOfSqlState(std::string_view state) {
@@ -81,6 +90,7 @@ std::string CodeText(Code code) {
   if (FamilyOf(code) == CodeFamily::kMysql) return "MySQL error " + std::to_string(number);
   if (FamilyOf(code) == CodeFamily::kRedis && number < kRedisErrors.size())
     return std::string("Redis error ").append(kRedisErrors[number]);
+  if (FamilyOf(code) == CodeFamily::kMemcached) return "memcached error: " + MemcachedError(number);
   if (FamilyOf(code) == CodeFamily::kTls)
     return AlertOf(code) == 0 ? "a broken TLS handshake" : "TLS alert " + AlertName(AlertOf(code));
   if (code == kUnansweredConnect) return "no answer";

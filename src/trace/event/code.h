@@ -19,7 +19,8 @@ enum class CodeFamily : uint8_t {
   kRedis,
   kDns,
   kTls,
-  kConnect
+  kConnect,
+  kMemcached
 };
 inline constexpr int kCodeNumberBits = 28;
 

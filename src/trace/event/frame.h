@@ -19,14 +19,22 @@ enum class Framing : uint8_t {
   kKafka,
   kDns,  // An exchange is one query id.
   kMysql,
+  kFastCgi,
+  kMemcached,
 };
-inline constexpr std::array<std::string_view, 10> kFramingNames = {
-    "unknown", "http1", "redis", "postgres", "http2", "push", "mongo", "kafka", "dns", "mysql"};
+inline constexpr std::array<std::string_view, 12> kFramingNames = {
+    "unknown", "http1", "redis", "postgres", "http2",   "push",
+    "mongo",   "kafka", "dns",   "mysql",    "fastcgi", "memcached"};
 
 // Whether the nth reply answers the nth request.
 constexpr bool IsOrdered(Framing framing) {
   return framing != Framing::kUnknown && framing != Framing::kHttp2 && framing != Framing::kPush &&
          framing != Framing::kDns;
+}
+
+// Its replies are a database's or a broker's, and never a feed.
+constexpr bool IsOfAStore(Framing framing) {
+  return IsOrdered(framing) && framing != Framing::kHttp1 && framing != Framing::kFastCgi;
 }
 
 // A Type::kFrame event marks an edge of one message on the socket `object`:
@@ -55,14 +63,20 @@ enum class Status : uint8_t { kUnknown, kOk, kClientError, kFailed };
 
 struct FrameDetail {
   static constexpr uint16_t kBounded = 1 << 10, kIncidental = 1 << 11, kChunked = 1 << 12;
+  static constexpr uint16_t kInTransaction = 1 << 13;
 
   static constexpr FrameDetail Unpack(uint16_t bits) {
-    return {static_cast<Framing>(bits & 0xff), static_cast<Status>(bits >> 8 & 3),
-            (bits & kBounded) != 0, (bits & kIncidental) != 0, (bits & kChunked) != 0};
+    return {static_cast<Framing>(bits & 0xff),
+            static_cast<Status>(bits >> 8 & 3),
+            (bits & kBounded) != 0,
+            (bits & kIncidental) != 0,
+            (bits & kChunked) != 0,
+            (bits & kInTransaction) != 0};
   }
   constexpr uint16_t Pack() const {
     return static_cast<uint16_t>(framing) | static_cast<uint16_t>(status) << 8 |
-           (bounded ? kBounded : 0) | (incidental ? kIncidental : 0) | (chunked ? kChunked : 0);
+           (bounded ? kBounded : 0) | (incidental ? kIncidental : 0) | (chunked ? kChunked : 0) |
+           (in_transaction ? kInTransaction : 0);
   }
 
   // With kUnknown, only what is no request is reported, and the rest takes turns. That is so for
@@ -74,7 +88,8 @@ struct FrameDetail {
   // It begins an exchange that is a part of its caller's request, but no request by itself: a
   // login, a ping or a wait for work.
   bool incidental = false;
-  bool chunked = false;  // As `bounded`, for one that comes in chunks.
+  bool chunked = false;         // As `bounded`, for one that comes in chunks.
+  bool in_transaction = false;  // It ends a database's reply, and leaves a transaction open.
 };
 
 }  // namespace stitch

@@ -41,9 +41,10 @@ struct Edge {
   bool bounded = false;  // These three are as in FrameDetail.
   bool incidental = false;
   bool chunked = false;
-  int32_t head = -1;       // An index of `Report::heads`.
-  Code code = 0;           // Of a reply that is no success.
-  int32_t operation = -1;  // An index of `Report::operations`.
+  int32_t head = -1;            // An index of `Report::heads`.
+  Code code = 0;                // Of a reply that is no success.
+  int32_t operation = -1;       // An index of `Report::operations`.
+  bool in_transaction = false;  // As in FrameDetail.
 
   bool operator==(const Edge&) const = default;
 };
@@ -128,8 +129,8 @@ class Framer {
 
 // Each gives a framer if the transfer is of its protocol. `client` is the side that connected.
 using Recogniser = std::unique_ptr<Framer>(const Transfer& transfer, Side client);
-Recogniser RecogniseHttp1, RecogniseHttp2, RecogniseMysql, RecognisePostgres, RecognisePush,
-    RecogniseRedis, RecogniseTls;
+Recogniser RecogniseFastCgi, RecogniseHttp1, RecogniseHttp2, RecogniseMemcached, RecogniseMysql,
+    RecognisePostgres, RecognisePush, RecogniseRedis, RecogniseTls;
 
 std::unique_ptr<Framer> UpgradeToHttp2(Side client);
 // For the TLS that a database has agreed to, which begins with a login.

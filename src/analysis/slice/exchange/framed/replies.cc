@@ -102,7 +102,7 @@ void NoteAside(Host& host, Thread& thread, Object& object, const Event& frame) {
 
 void BeginReply(const Host& host, Socket& socket, Exchange& exchange, const Event& frame) {
   const FrameDetail detail = FrameDetail::Unpack(frame.syscall);
-  const bool of_store = IsOrdered(detail.framing) && detail.framing != Framing::kHttp1;
+  const bool of_store = IsOfAStore(detail.framing);
   const bool delimited = detail.bounded || detail.chunked || of_store;
   ReplyOf(socket, exchange) = {.bounded = detail.bounded || of_store,
                                .delimited = delimited,
