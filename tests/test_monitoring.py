@@ -130,6 +130,10 @@ def test_every_query_of_the_dashboard_has_an_answer(watched):
     for text in queries:
         filled = text.replace("$job", "s").replace("$__rate_interval", "1m")
         wait_until(lambda: watched.query(filled), text, 60)
+    (calls,) = (panel for panel in panels if panel["title"] == "Busiest calls between tiers")
+    text = calls["targets"][0]["expr"].replace("$job", "s").replace("$__rate_interval", "1m")
+    pairs = {(row["metric"]["caller"], row["metric"]["callee"]) for row in watched.query(text)}
+    assert pairs >= {("gateway", "order"), ("order", "ledger")}
     (heaviest,) = watched.query("topk(1, stitch_blame_seconds)")
     assert (heaviest["metric"]["tier"], heaviest["metric"]["kind"]) == ("ledger", "lock")
 

@@ -12,16 +12,24 @@ import pytest
 from lab.rig.programs import STITCH, STITCH_LAB, output
 
 
-@pytest.fixture(scope="module")
-def export(tmp_path_factory):
-    folder = tmp_path_factory.mktemp("recordings")
-    output(STITCH_LAB, "fleet", "--hosts=3", "--seconds=1", "--rate=2000", f"--output={folder}")
+def exporter(folder, *size):
+    output(STITCH_LAB, "fleet", "--hosts=3", *size, f"--output={folder}")
 
     def run(url, *flags):
         command = [STITCH, "otlp", f"--input={folder}", f"--endpoint={url}", *flags]
         return subprocess.run(command, capture_output=True, text=True, timeout=60)
 
     return run
+
+
+@pytest.fixture(scope="module")
+def export(tmp_path_factory):
+    return exporter(tmp_path_factory.mktemp("recordings"), "--seconds=1", "--rate=2000")
+
+
+@pytest.fixture(scope="module")
+def long_export(tmp_path_factory):
+    return exporter(tmp_path_factory.mktemp("recordings"), "--seconds=5", "--rate=40000")
 
 
 def reply(status, body="", **headers):
@@ -114,3 +122,49 @@ def test_headers_leave_loopback_in_clear_only_with_consent(export):
         assert refused.returncode == 2 and "in clear" in refused.stderr and seen == []
         assert export(url).returncode == 0
         assert export(url, "--header=X-Key=secret", "--insecure").returncode == 0
+
+
+@contextmanager
+def keeper(before_reply):
+    """Keeps connections, unless `before_reply` gives True. Yields the port, and each client's."""
+    seen = []
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
+
+        def do_POST(self):
+            body = self.rfile.read(int(self.headers["Content-Length"]))
+            seen.append((self.client_address[1], body))
+            self.close_connection = before_reply()
+            self.wfile.write(reply(200).encode())
+
+    class Server(http.server.ThreadingHTTPServer):
+        request_queue_size = 64
+
+    with Server(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=[0.02]).start()
+        try:
+            yield server.server_port, seen
+        finally:
+            server.shutdown()
+
+
+def test_batches_go_side_by_side_on_connections_that_are_kept(long_export):
+    barrier, met = threading.Barrier(3), []
+
+    def await_two_others():
+        if not met:
+            met.append(barrier.wait(5))
+
+    with keeper(await_two_others) as (port, seen):
+        result = long_export(f"http://127.0.0.1:{port}", "--connections=3")
+    assert result.returncode == 0 and len(met) == 3
+    assert len({client for client, _ in seen}) == 3
+    assert len({body for _, body in seen}) == len(seen) > 9
+
+
+def test_a_connection_that_is_closed_with_no_word_costs_no_wait_or_repeat(long_export):
+    with keeper(lambda: True) as (port, seen):
+        result = long_export(f"http://127.0.0.1:{port}", "--connections=1")
+    assert result.returncode == 0 and "trying again" not in result.stderr
+    assert len({body for _, body in seen}) == len(seen) > 9

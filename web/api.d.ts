@@ -258,6 +258,8 @@ interface Graph {
   endpoint?: string;
   failed?: boolean;
   trace_id?: string;
+  request_id?: string;
+  forwarded_for?: string;
   start_ns: number;
   latency_ns: number;
   certainty: 'complete'|'likely'|'doubtful';

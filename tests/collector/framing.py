@@ -18,7 +18,7 @@ class Frames:
         self.all = [
             Frame(
                 *(e[field] for field in ("op", "position", "value", "bits")),
-                FRAMINGS[e["detail"] & 255],
+                FRAMINGS[e["detail"] & 31],
                 STATUSES[e["detail"] >> 8 & 3],
             )
             for e in trace.find(type="frame", object=end)

@@ -11,6 +11,7 @@ const MOST_FOUND = 50;
 const USUAL_NS = 900e9;
 const FIELDS = [
   ['Trace id', 'trace_id', '32 hex digits'],
+  ['Request id', 'request_id', 'X-Request-Id'],
   ['Client', 'client', '10.0.0.7'],
   ['Endpoint', 'endpoint', 'GET /users/*'],
   ['Entering at', 'entry', ''],
@@ -58,15 +59,19 @@ export function requestList(requests, wide) {
   return [rows, el('div.keys', tiers.map(tier => tierLabel(tier)))];
 }
 
-/** @type {(found: Listed<Graph>, period: Period, byTrace: boolean) => import('./dom.js').Child} */
-function findings({rows: requests, note}, period, byTrace) {
+/**
+ * @type {(found: Listed<Graph>, period: Period, route: import('./route.js').Route) =>
+ *     import('./dom.js').Child}
+ */
+function findings({rows: requests, note}, period, route) {
   if (period.to_ns <= period.from_ns)
     return el('p.muted', 'No request matches: that time has no results.');
   const when = `${days(period)} ${during(period)} UTC`;
   if (requests.length === 0) {
     return [
       el('p.muted', `No request of ${when} matches.`,
-         byTrace && ' Only collectors that name routes send trace ids.'),
+         !!route.trace_id && ' Only collectors that name routes send trace ids.',
+         !!route.request_id && ' Only collectors that name clients send request ids.'),
       caveat(note)
     ];
   }
@@ -109,7 +114,7 @@ export function findView(route) {
         {rows: [], note: ''};
     // The list is asked for only what is kept, so the extent tells of what is not.
     const expired = route.range && !note.includes(period.note ?? '') ? period.note : '';
-    found.show({rows, note: `${expired} ${note}`}, period, !!route.trace_id);
+    found.show({rows, note: `${expired} ${note}`}, period, route);
     return true;
   }
   return {title: 'Find', element: card('Find requests', search, found.element), refresh};

@@ -184,6 +184,7 @@ const tabs = slot(nav, (/** @type {string} */ name) => {
       step: '',
       hosts: '',
       trace_id: '',
+      request_id: '',
       client: '',
       failed: '',
       slower_than: '',

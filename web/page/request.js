@@ -27,7 +27,9 @@ function heading(request, save, failure) {
       chip('plain', counted(hops.length, 'hop')), chip('plain', counted(request.events, 'event')),
       el('span.muted', `${day(request.start_ns)} ${instant(request.start_ns)} UTC`),
       el('code.muted', request.id),
-      request.trace_id && el('code.muted', `trace ${request.trace_id}`));
+      request.trace_id && el('code.muted', `trace ${request.trace_id}`),
+      request.request_id && el('code.muted', `id ${request.request_id}`),
+      request.forwarded_for && el('code.muted', `for ${request.forwarded_for}`));
   return el(
       'section.card',
       el('h1',

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <functional>
 
 #include "analysis/explain/owner.h"
 #include "base/core/hash.h"
@@ -16,7 +17,7 @@ constexpr size_t kBitsPerKey = 20;
 constexpr int kProbes = 10;
 constexpr size_t kLeastBytes = 16;
 
-enum Salt : uint8_t { kEndpoint = 1, kTier, kHost, kClient, kTrace, kFailed, kEntry, kAny };
+enum Salt : uint8_t { kEndpoint = 1, kTier, kHost, kClient, kTrace, kFailed, kEntry, kAny, kAsked };
 
 uint64_t KeyOf(Salt salt, const std::array<uint8_t, 16>& bytes, uint64_t more = 0) {
   const auto halves = std::bit_cast<std::array<uint64_t, 2>>(bytes);
@@ -66,18 +67,22 @@ struct Index {
 bool Selector::Passes(const Exchange& exchange) const {
   const Route& route = exchange.route;
   return (!failed || exchange.failed) &&
-         (!client || (exchange.client.address == client->address &&
-                      (client->port == 0 || exchange.client.port == client->port))) &&
+         (!client || exchange.client == *client ||
+          (client->port == 0 &&
+           (exchange.client.address == client->address ||
+            (exchange.forwarded_for == client->address && client->address != Asker::Address{})))) &&
          (!endpoint || (route.id != 0 && (route.name == *endpoint || route.id == keyed_id ||
                                           route.id == EndpointId(*endpoint))));
 }
 
 bool Selector::PassesHops(const Request& request) const {
   const auto has = [&](const auto& name, auto field) {
-    return !name || std::ranges::any_of(OwnNodes(request),
-                                        [&](const Node& node) { return node.hop.*field == *name; });
+    return !name || std::ranges::any_of(OwnNodes(request), [&](const Node& node) {
+      return std::invoke(field, node.hop) == *name;
+    });
   };
-  return has(tier, &Hop::tier) && has(host, &Hop::host) && has(trace, &Hop::trace);
+  return has(tier, &Hop::tier) && has(host, &Hop::host) && has(trace, &Hop::trace) &&
+         has(request_id, [](const Hop& hop) { return hop.asker.request_id(); });
 }
 
 std::vector<uint64_t> Selector::Keys() const {
@@ -87,6 +92,7 @@ std::vector<uint64_t> Selector::Keys() const {
   if (host) keys.push_back(HashBytes(*host) + kHost);
   if (client) keys.push_back(KeyOf(kClient, client->address, client->port));
   if (trace) keys.push_back(KeyOf(kTrace, *trace));
+  if (request_id) keys.push_back(HashBytes(*request_id) + kAsked);
   if (failed) keys.push_back(Mix(kFailed));
   return keys;
 }
@@ -96,6 +102,7 @@ PeakKeys::PeakKeys(const Selector& selector, const std::optional<std::string>& e
   Selector names = selector;
   names.client.reset();
   names.trace.reset();
+  names.request_id.reset();
   std::vector<uint64_t> keys = names.Keys();
   keys.push_back(entry ? HashBytes(*entry) + kEntry : Mix(kAny));
   for (size_t index = 0; index < kOriginNames.size(); ++index) {
@@ -140,15 +147,22 @@ void RequestIndexWriter::Add(const Request& request) {
   }
   const uint64_t client = KeyOf(kClient, root.client.address);
   Note(request, client, [&] { return Row{{client}, Peaks::kClient}; });
+  if (const Asker::Address address = root.asker.forwarded_for(); address != Asker::Address{}) {
+    const uint64_t forwarded = KeyOf(kClient, address);
+    Note(request, forwarded, [&] { return Row{{forwarded}, Peaks::kClient}; });
+  }
   const uint64_t port = KeyOf(kClient, root.client.address, root.client.port);
   if (ports_.Find(port, true).second) keys_.push_back(port);
   if (HasFailed(root)) Note(request, Mix(kFailed), [] { return Row{{Mix(kFailed)}}; });
   TraceId trace{};
+  std::string_view id;
   for (const Node& node : OwnNodes(request)) {
     const Hop& hop = node.hop;
     // Each request's is new, so it is not looked up.
     if (hop.trace != TraceId{} && std::exchange(trace, hop.trace) != hop.trace)
       keys_.push_back(KeyOf(kTrace, trace));
+    if (const auto own = hop.asker.request_id(); !own.empty() && std::exchange(id, own) != own)
+      keys_.push_back(HashBytes(id) + kAsked);
     Note(request, place_of(hop),
          [&] { return Row{{HashBytes(hop.host) + kHost, HashBytes(hop.tier) + kTier}}; });
   }

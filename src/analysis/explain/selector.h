@@ -16,11 +16,14 @@ namespace stitch {
 
 // What a request's root says of it.
 struct Exchange {
-  static Exchange Of(const Hop& root) { return {root.route, HasFailed(root), root.client}; }
+  static Exchange Of(const Hop& root) {
+    return {root.route, HasFailed(root), root.client, root.asker.forwarded_for()};
+  }
 
   Route route;
   bool failed = false;
   Endpoint client;
+  Asker::Address forwarded_for{};
 };
 
 // A request must have all that is set.
@@ -29,7 +32,8 @@ struct Selector {
   bool Passes(const Exchange& exchange) const;
   bool is_of_root() const { return endpoint || client || failed; }
   // Whether more than the root is needed, for the next.
-  bool is_of_hops() const { return tier || host || trace; }
+  bool is_of_hops() const { return tier || host || is_of_id(); }
+  bool is_of_id() const { return trace || request_id; }
   bool PassesHops(const Request& request) const;
   // All are in the index of a piece that has such a request.
   std::vector<uint64_t> Keys() const;
@@ -39,10 +43,11 @@ struct Selector {
   std::optional<std::string> endpoint;  // Its name or its id.
   std::optional<std::string> tier;
   std::optional<std::string> host;
-  std::optional<Endpoint> client;  // With port 0, any port.
+  std::optional<Endpoint> client;  // With port 0, any port, or the address that was forwarded.
   std::optional<TraceId> trace;    // Of any hop, since a gateway may be the one that starts it.
   bool failed = false;
-  uint64_t keyed_id = 0;  // Another id of `endpoint`, if it has one.
+  uint64_t keyed_id = 0;                  // Another id of `endpoint`, if it has one.
+  std::optional<std::string> request_id;  // Of any hop, like `trace`.
 };
 
 // Those that a request has in Peaks if it passes a selector, and has that entry tier and origin.

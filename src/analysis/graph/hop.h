@@ -12,6 +12,7 @@
 #include "analysis/graph/ledger.h"
 #include "analysis/graph/outcome.h"
 #include "base/core/hash.h"
+#include "trace/event/asker.h"
 #include "trace/event/code.h"
 #include "trace/event/event.h"
 #include "trace/event/frame.h"
@@ -49,10 +50,19 @@ struct Actor {
   uint64_t hash = 0;  // Of the first three, if it was decoded, and else 0.
 };
 
+struct Protocol {
+  Framing framing = Framing::kUnknown;
+  bool tls = false;
+  uint16_t success = 0;  // As in FrameDetail.
+
+  bool operator==(const Protocol&) const = default;
+};
+
 // The class of a request: its method and route, or its gRPC method.
 struct Route {
   uint64_t id = 0;        // 0 if unknown.
   std::string_view name;  // Empty unless the collector names routes.
+  Protocol protocol;
 };
 
 using TraceId = std::array<uint8_t, 16>;  // All zero for none.
@@ -180,6 +190,7 @@ struct Hop {
   Status status = Status::kUnknown;
   Route route;
   TraceId trace{};
+  Asker asker;
   std::vector<std::string_view> stacks;  // Each as the label of an ObjectKind::kStack.
   std::vector<Lead> leads;
   // If it was decoded, a hash that differs wherever the host or tier does. Else 0.

@@ -9,6 +9,7 @@
 #include "analysis/graph/link_time.h"
 #include "analysis/graph/packed_hop.h"
 #include "base/core/error.h"
+#include "trace/event/batch.h"
 
 namespace stitch {
 namespace {
@@ -16,7 +17,7 @@ namespace {
 using namespace hop_layout;
 
 // The most that each part of a hop can take, with every varint at its longest.
-constexpr size_t kMostFixedBytes = 256;
+constexpr size_t kMostFixedBytes = 264 + Asker::kMostBytes;
 constexpr size_t kMostIndexBytes = 5;
 constexpr size_t kMostActorBytes = 20;
 constexpr size_t kMostCallBytes = 112;
@@ -69,8 +70,8 @@ uint8_t EndingOf(const auto& exchange, bool replied) {
 std::optional<uint8_t> RareFieldsOf(const Hop& hop) {
   const bool replied = !(hop.flags & kHopNoReply);
   const bool doubted = !hop.doubts.empty() && hop.doubts != DoubtsOfFlags(hop.flags);
-  const bool marked =
-      hop.unproven || hop.first_of_program || hop.not_listening != 0 || !hop.queue_notes.empty();
+  const bool marked = hop.unproven || hop.first_of_program || hop.not_listening != 0 ||
+                      !hop.queue_notes.empty() || !hop.asker.bytes.empty();
   const uint8_t rare = EndingOf(hop, replied) | (hop.queued.ns != 0 ? kWasQueued : 0) |
                        (doubted || marked ? kHasDoubts : 0) |
                        (hop.parent_span != 0 ? kHasParentSpan : 0) |
@@ -91,11 +92,17 @@ std::optional<uint8_t> RareFieldsOf(const Hop& hop) {
   if (rare & kHasDoubts) {
     out.Varint(uint64_t{doubts.bits} << 1 | (hop.first_of_program ? kIsFirstOfProgram : 0) |
                (hop.unproven ? kIsUnproven : 0) | (hop.not_listening != 0 ? kWasNotListening : 0) |
-               (hop.queue_notes.empty() ? 0 : kHasQueueNotes));
+               (hop.queue_notes.empty() ? 0 : kHasQueueNotes) |
+               (hop.asker.bytes.empty() ? 0 : kHasAsker));
     if (hop.not_listening != 0) out.Varint(hop.not_listening);
     if (!hop.queue_notes.empty()) {
       out.Varint(hop.queue_notes.size());
       out.Raw(hop.queue_notes);
+    }
+    if (const std::string_view asker = hop.asker.bytes.substr(0, Asker::kMostBytes);
+        !asker.empty()) {
+      out.Varint(asker.size());
+      out.Raw(asker);
     }
   }
   if (rare & kHasParentSpan) out.Fixed(hop.parent_span);
@@ -135,14 +142,23 @@ uint8_t ExtrasOf(const Hop& hop) {
   }
 }
 
+uint32_t IndexOf(const Route& route, LabelWriter& labels) {
+  if (route.protocol == Protocol()) return labels.IndexOf(route.id, route.name);
+  std::array<char, 3 + kMaxNameBytes> text;
+  text[0] = kProtocolFollows;
+  text[1] = static_cast<char>(2 * static_cast<int>(route.protocol.framing) + route.protocol.tls);
+  text[2] = static_cast<char>(PackSuccess(route.protocol.success));
+  return labels.IndexOf(route.id, {text.data(), 3 + route.name.copy(&text[3], kMaxNameBytes)});
+}
+
 [[gnu::always_inline]] void PutReferences(const Hop& hop, uint8_t extras, LabelWriter& labels,
                                           WireCursor& out) {
   char* const references = out.BeginString();
   out.Varint(labels.IndexOf(hop.clock_offset, PlaceOf(hop)));
   for (const Call& call : hop.calls) {
-    if (call.operation.id != 0) out.Varint(labels.IndexOf(call.operation.id, call.operation.name));
+    if (call.operation.id != 0) out.Varint(IndexOf(call.operation, labels));
   }
-  if (extras & kHasRoute) out.Varint(labels.IndexOf(hop.route.id, hop.route.name));
+  if (extras & kHasRoute) out.Varint(IndexOf(hop.route, labels));
   for (const Actor& actor : hop.actors) {
     out.Varint(labels.IndexOf(NumberOf(actor), actor.name));
     if (extras & kHasUnits) out.Varint(labels.IndexOf(actor.inner_pid, actor.unit));

@@ -36,6 +36,10 @@ inline constexpr uint64_t kIsUnproven = uint64_t{1} << 32;
 static_assert(kDoubtTexts.size() < 32);
 inline constexpr uint64_t kWasNotListening = uint64_t{1} << 33;
 inline constexpr uint64_t kHasQueueNotes = uint64_t{1} << 34;
+inline constexpr uint64_t kHasAsker = uint64_t{1} << 40;
+// A route's label that begins with this byte has its protocol in the next two: twice the framing,
+// plus 1 for TLS, and then PackSuccess.
+inline constexpr char kProtocolFollows = 0;
 // A call's first byte is its evidence, twice its reason, and this if a second follows.
 inline constexpr uint8_t kCallSaysMore = 128;
 static_assert(2 * kReasonNames.size() <= kCallSaysMore);

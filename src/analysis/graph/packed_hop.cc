@@ -132,6 +132,14 @@ struct Opening {
   return bits;
 }
 
+[[gnu::always_inline]] Route RouteOf(const Label& label) {
+  if (label.text.size() < 3 || label.text[0] != kProtocolFollows) return {label.number, label.text};
+  const uint8_t bits = label.text[1];
+  const auto framing = static_cast<Framing>(bits / 2U < kFramingNames.size() ? bits / 2 : 0);
+  return {
+      label.number, label.text.substr(3), {framing, bits % 2 == 1, UnpackSuccess(label.text[2])}};
+}
+
 // Returns the byte of extras that follows them.
 [[gnu::always_inline]] uint8_t GetRareFields(HopReader& in, uint8_t bits, Hop& hop) {
   hop.outcome = UsualOutcome(!(bits & kHopNoReply));
@@ -143,6 +151,7 @@ struct Opening {
   hop.first_of_program = hop.unproven = false;
   hop.not_listening = 0;
   hop.queue_notes = {};
+  hop.asker = {};
   if (!(bits & kHasExtras)) return 0;
   if (const auto extras = in.Fixed<uint8_t>(); extras != kRareFieldsFollow) return extras;
   const uint8_t rare = GetEnding(in, hop);
@@ -160,6 +169,7 @@ struct Opening {
     if (marks & kWasNotListening)
       hop.not_listening = std::min<uint64_t>(in.Varint(), kNeverListened);
     if (marks & kHasQueueNotes) hop.queue_notes = in.Raw(in.Varint());
+    if (marks & kHasAsker) hop.asker = {in.Raw(in.Varint())};
   }
   if (rare & kHasParentSpan) hop.parent_span = in.Fixed<uint64_t>();
   hop.sampled = !(rare & kIsUnsampled);
@@ -194,8 +204,7 @@ struct Opening {
     const uint8_t more = bits & kCallSaysMore ? GetEnding(in, call) : 0;
     call.status = static_cast<Status>(more >> kStatusShift);
     if (more & kHasOperation) {
-      const Label& operation = labels[opening.references.Small()];
-      call.operation = {operation.number, operation.text};
+      call.operation = RouteOf(labels[opening.references.Small()]);
       Check(opening.references);
     }
     call.start = WrappingSum(hop.start, Unzigzag(in.Varint()) << shift);
@@ -276,17 +285,15 @@ void PackedHop::DecodeTimes(Hop& hop, Path& path) const {
   path.actors = in.Small();
   GetCalls(in, opening, labels(), hop);
   const uint8_t extras = GetRareFields(in, opening.bits, hop);
-  if (std::string_view& notes = hop.queue_notes; !notes.empty()) [[unlikely]]
-    notes = {bytes_.data() + (notes.data() - bytes.data()), notes.size()};
+  for (std::string_view* view : {&hop.queue_notes, &hop.asker.bytes}) {
+    if (!view->empty()) [[unlikely]]  // `bytes` may be a copy.
+      *view = {bytes_.data() + (view->data() - bytes.data()), view->size()};
+  }
   hop.status = static_cast<Status>(extras >> kStatusShift);
   hop.stream = extras & kHasStream ? in.Varint() : 0;
   hop.trace = extras & kHasTrace ? in.Fixed<TraceId>() : TraceId{};
   path.stacks = extras & kHasStacks ? in.Small() : 0;
-  hop.route = {};
-  if (extras & kHasRoute) {
-    const Label& route = labels()[opening.references.Small()];
-    hop.route = {route.number, route.text};
-  }
+  hop.route = extras & kHasRoute ? RouteOf(labels()[opening.references.Small()]) : Route();
   Check(in);
   Check(opening.references);
   hop.workers = 0;

@@ -78,7 +78,9 @@ TEST(PackedHopTest, KeepsWhatFramersRuntimesAndSamplesAdd) {
   Hop hop = FullHop(1);
   hop.stream = 2'000'001;
   hop.status = Status::kFailed;
-  hop.route = {77, "POST /accounts/*/refund"};
+  hop.route = {77, "POST /accounts/*/refund", {Framing::kHttp2, true, 304}};
+  const std::string asker = Asker::Encode({1, 2}, "order-17");
+  hop.asker = {asker};
   hop.trace[15] = 9;
   hop.stacks = {"lock\nmain\n", "fsync\ncompact\n"};
   hop.actors[1] = {"compactor", 970, 961, 44, "ledger.service", UINT64_MAX};
@@ -91,9 +93,10 @@ TEST(PackedHopTest, KeepsWhatFramersRuntimesAndSamplesAdd) {
   const auto extras = [](const Hop& of) {
     const Actor& holder = of.actors.at(1);
     const Segment& wait = of.segments.at(1);
-    return std::tuple(of.stream, of.status, of.route.id, of.route.name, of.trace, of.stacks,
-                      holder.inner_pid, holder.unit, holder.task, of.actors[0].task, wait.reason,
-                      wait.stack, wait.holder_stack, of.segments.at(2).stack, Fields(wait));
+    return std::tuple(of.stream, of.status, of.route.id, of.route.name, of.route.protocol,
+                      of.asker.bytes, of.trace, of.stacks, holder.inner_pid, holder.unit,
+                      holder.task, of.actors[0].task, wait.reason, wait.stack, wait.holder_stack,
+                      of.segments.at(2).stack, Fields(wait));
   };
   EXPECT_EQ(extras(decoded), extras(hop));
 }

@@ -67,6 +67,7 @@ using End = uint64_t;
     const uint64_t marks = rare & kHasDoubts ? in.Varint() : 0;
     if (marks & kWasNotListening) in.Varint();
     if (marks & kHasQueueNotes) in.Raw(in.Varint());
+    if (marks & kHasAsker) in.Raw(in.Varint());
     if (rare & kHasParentSpan) in.Fixed<uint64_t>();
     extras = in.Fixed<uint8_t>();
   }

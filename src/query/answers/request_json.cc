@@ -31,6 +31,10 @@ void WriteEnding(JsonWriter& json, Outcome outcome, Code code, const Route& oper
   json.Field("outcome", Name(outcome));
   if (code != 0) json.Field("code", CodeText(code));
   if (operation.id != 0) json.Field("operation", EndpointName(operation));
+  if (const auto& [framing, tls, success] = operation.protocol; framing != Framing::kUnknown) {
+    json.Field("protocol", kFramingNames[static_cast<size_t>(framing)]).Field("tls", tls);
+    json.IfAny("http_status", success);
+  }
 }
 
 std::vector<std::string_view> FlagNames(const Node& node) {
@@ -96,6 +100,9 @@ void WriteExchange(JsonWriter& json, const Hop& hop, Fate fate) {
   if (hop.route.id != 0) json.Field("endpoint", EndpointName(hop.route));
   WriteFate(json, fate);
   if (hop.trace != TraceId{}) json.Field("trace_id", TraceText(hop.trace));
+  json.IfAny("request_id", hop.asker.request_id());
+  if (const Asker::Address address = hop.asker.forwarded_for(); address != Asker::Address{})
+    json.Field("forwarded_for", AddressText({address}));
 }
 
 class RequestWriter {

@@ -308,7 +308,7 @@ class SlowestSearch {
   // Peaks know no trace and few clients, and those of earlier releases nothing of a selector.
   bool MayHold(Window window, WindowRange range) {
     const Selector& selector = filter_.selector;
-    if (!selector.trace && !selector.client && (selector.empty() || window >= upgraded_at_))
+    if (!selector.is_of_id() && !selector.client && (selector.empty() || window >= upgraded_at_))
       return true;
     const Window first = window - (window - range.begin) % kIndexesAtOnce;
     const auto [likely, added] = likely_.try_emplace(first);
@@ -396,7 +396,7 @@ Page AnswerRequests(Results& results, Bookmarks& bookmarks, const Question& ques
   const Parameters parameters(
       question,
       {"range", "slowest", "slower_than", "entry", "endpoint", "tier", "host", "client", "trace_id",
-       "failed", "brief", "final", "stored", "after", "origin", "calls", "front"},
+       "request_id", "failed", "brief", "final", "stored", "after", "origin", "calls", "front"},
       now);
   const auto slowest = parameters.Count("slowest", kMaxSlowest);
   const Detail detail = parameters.Switch("brief")   ? Detail::kBrief
@@ -447,6 +447,8 @@ Page AnswerRequests(Results& results, Bookmarks& bookmarks, const Question& ques
       AddNote(note,
               filter.selector.trace
                   ? "No request has that trace id. Only collectors with --name-routes send them."
+              : filter.selector.request_id
+                  ? "No request has that id. Only collectors with --name-clients send them."
                   : "No request matches.");
       if (filter.selector.endpoint && !IsEndpointId(*filter.selector.endpoint))
         AddNote(note,

@@ -77,6 +77,7 @@ Selector SelectorOf(const Parameters& parameters, Results& results) {
   Selector selector{parameters.Text("endpoint"), parameters.Text("tier"), parameters.Text("host")};
   if (const auto client = parameters.Text("client")) selector.client = ParseClient(*client);
   if (const auto trace = parameters.Text("trace_id")) selector.trace = ParseTraceId(*trace);
+  selector.request_id = parameters.Text("request_id");
   selector.keyed_id = results.KeyedIdOf(selector.endpoint);
   selector.failed = parameters.Switch("failed");
   return selector;
@@ -109,7 +110,7 @@ SelectedResults::SelectedResults(Results& all, const Extent& extent, Selector se
     : all_(all),
       extent_(extent),
       selector_(std::move(selector)),
-      kept_(selector_.is_of_root() || selector_.trace ? nullptr : all.selected_windows()),
+      kept_(selector_.is_of_root() || selector_.is_of_id() ? nullptr : all.selected_windows()),
       longest_read_(std::max(kLongestRead, longest_period)),
       at_once_(kRequestsAtOnce) {}
 

@@ -12,7 +12,7 @@
 
 namespace stitch {
 
-// From whichever of endpoint, tier, host, client, trace_id and failed are there.
+// From whichever of endpoint, tier, host, client, trace_id, request_id and failed are there.
 Selector SelectorOf(const Parameters& parameters, Results& results);
 
 // For a range whose requests cannot be picked one by one, the entry tiers and endpoints of which

@@ -1,104 +1,24 @@
 #include "query/export/otlp_exporter.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/ranges.h>
-#include <google/protobuf/util/json_util.h>
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
-#include <random>
-#include <ranges>
 
 #include "base/core/log.h"
 #include "query/answers/results.h"
 #include "query/answers/typed_range.h"
 #include "query/answers/words.h"
+#include "query/export/delivery.h"
 #include "query/export/previews.h"
 #include "query/export/resume_point.h"
-#include "query/export/spans.h"
-#include "query/offline/workers.h"
 
 namespace stitch {
 namespace {
 
-// As in OpenTelemetry's own libraries. A request that is too large is refused for good.
-constexpr size_t kBatchSpans = 512;
-// Making spans takes several times longer than listing and sending them, so threads share that.
-constexpr size_t kLotBytes = 1 << 20;
-constexpr size_t kLotsAtOnce = 8;
-constexpr size_t kLongestReason = 500;
-constexpr Nanos kFirstBackoff = 250 * kMillisecond;
-constexpr Nanos kLongestBackoff = 30 * kSecond;
 // A range that ends now is stored within a second or two, unless a host is late.
 constexpr Nanos kSealPatience = 10 * kSecond;
-
-struct Stopped {};
-
-// As the OTLP specification lists them. Any other failure would only repeat.
-bool MayRetry(unsigned status) {
-  return status == 0 || status == 429 || status == 502 || status == 503 || status == 504;
-}
-
-struct Refusal {
-  uint64_t spans = 0;
-  std::string why;
-};
-
-// Nothing unless the body is OTLP's reply: empty, in protobuf or, from some receivers, in JSON.
-std::optional<Refusal> ReadSuccess(const PostReply& reply) {
-  if (reply.type.find("html") != std::string::npos) return std::nullopt;
-  if (reply.body.starts_with('{')) {
-    otlp::ExportResponse response;
-    if (!google::protobuf::util::JsonStringToMessage(reply.body, &response).ok())
-      return std::nullopt;
-    return ReadSuccess({.body = response.SerializeAsString()});
-  }
-  otlp::ExportResponse response;
-  if (!response.ParseFromString(reply.body)) return std::nullopt;
-  // Short text can parse as unknown fields.
-  if (!reply.body.empty() && !response.has_partial_success() &&
-      reply.type.find("protobuf") == std::string::npos) {
-    return std::nullopt;
-  }
-  return Refusal{static_cast<uint64_t>(response.partial_success().rejected_spans()),
-                 response.partial_success().error_message()};
-}
-
-// How many of `spans` the receiver did not take. A sign-in page answers 200 too, and takes none.
-Refusal RefusalOf(const PostReply& reply, uint64_t spans) {
-  if (reply.status / 100 == 2) {
-    if (const auto refusal = ReadSuccess(reply))
-      return {std::min(refusal->spans, spans), refusal->why};
-    return {spans,
-            fmt::format("and a reply of type '{}' that is not OTLP's: is the endpoint right?",
-                        reply.type)};
-  }
-  if (reply.status / 100 == 3)
-    return {spans, "and a redirect that is not followed, to " + reply.location};
-  otlp::Failure failure;
-  return {spans, failure.ParseFromString(reply.body) ? failure.message() : ""};
-}
-
-struct Body {
-  std::string bytes;
-  size_t spans = 0;
-  size_t unsampled = 0;
-};
-
-// Requests that one thread turns into spans.
-struct Lot {
-  std::vector<Body> Encode(bool with_unsampled) const {
-    std::vector<Body> bodies;
-    for (auto line = lines.begin(); line != lines.end();) {
-      SpanBatch batch(with_unsampled);
-      while (line != lines.end() && batch.spans() < kBatchSpans) batch.Add(*line++);
-      bodies.push_back({batch.Encode(), batch.spans(), batch.left_out()});
-    }
-    return bodies;
-  }
-
-  std::vector<std::string> lines;
-  size_t bytes = 0;
-};
 
 // Why a range is read.
 struct Errand {
@@ -111,11 +31,7 @@ class Exporter {
  public:
   Exporter(Answerer& answerer, const Receiver& receiver, const ExportOptions& options,
            const Pause& pause)
-      : answerer_(answerer),
-        receiver_(receiver),
-        patience_(options.follow ? INT64_MAX : options.patience),
-        with_unsampled_(options.unsampled),
-        pause_(pause) {
+      : answerer_(answerer), delivery_(receiver, options, pause, counts_) {
     if (options.provisional) previews_.emplace();
   }
 
@@ -124,13 +40,9 @@ class Exporter {
     question.parameters["range"] = RangeText(range);
     if (errand.stored) question.parameters["stored"] = "true";
     if (previews_) previews_->Conclude(false);
-    std::vector<Lot> lots(1);
+    const absl::Cleanup if_it_fails = [&] { delivery_.Abandon(); };
     const auto add = [&](std::string_view line) {
-      if (previews_ && !previews_->Admit(line, errand.stored, errand.last)) return;
-      lots.back().bytes += lots.back().lines.emplace_back(line).size();
-      if (lots.back().bytes < kLotBytes) return;
-      if (lots.size() == kLotsAtOnce) DeliverAll(std::exchange(lots, {}));
-      lots.emplace_back();
+      if (!previews_ || previews_->Admit(line, errand.stored, errand.last)) delivery_.Add(line);
     };
     try {
       ForEachLine(answerer_, question, add, [&](std::string_view note) {
@@ -139,7 +51,7 @@ class Exporter {
     } catch (const Incomplete& error) {
       if (errand.last) Miss(error.what());
     }
-    DeliverAll(lots);
+    delivery_.Finish();
     if (!previews_) return;
     previews_->Conclude(true);
     if (errand.stored) previews_->Forget(range.end);
@@ -161,52 +73,9 @@ class Exporter {
   uint64_t held_back() const { return previews_ ? previews_->held_back() : 0; }
 
  private:
-  void DeliverAll(const std::vector<Lot>& lots) {
-    std::vector<std::vector<Body>> bodies(lots.size());
-    offline::InParallel(lots.size(),
-                        [&](size_t index) { bodies[index] = lots[index].Encode(with_unsampled_); });
-    for (const Body& body : bodies | std::views::join) {
-      counts_.unsampled += body.unsampled;
-      if (body.spans > 0) Deliver(body);
-    }
-  }
-
-  void Deliver(const Body& body) {
-    const Nanos start = SteadyClock();
-    for (Nanos backoff = kFirstBackoff;; backoff = std::min(2 * backoff, kLongestBackoff)) {
-      if (pause_(0)) throw Stopped();
-      const PostReply reply = PostProtobuf(receiver_, body.bytes);
-      if (!MayRetry(reply.status)) return Count(reply, body.spans);
-      const std::string why =
-          reply.status == 0 ? reply.body : fmt::format("status {}", reply.status);
-      // The last try comes when patience ends, unless the receiver has asked for longer.
-      const Nanos left = patience_ - (SteadyClock() - start);
-      if (left <= 0 || reply.retry_after > left)
-        throw Error("{} takes no spans: {}", receiver_.url, why);
-      const Nanos wait = std::clamp(std::uniform_int_distribution(backoff / 2, backoff)(random_),
-                                    reply.retry_after, left);
-      Log("{}: {}; trying again in {}", receiver_.url, why, DurationText(wait));
-      if (pause_(wait)) throw Stopped();
-    }
-  }
-
-  void Count(const PostReply& reply, uint64_t spans) {
-    const auto [rejected, why] = RefusalOf(reply, spans);
-    if (rejected > 0 || !why.empty()) {
-      Log("{} rejected {} spans with status {} {}", receiver_.url, rejected, reply.status,
-          Printable(why.substr(0, kLongestReason)));
-    }
-    counts_.sent += spans - rejected;
-    counts_.rejected += rejected;
-  }
-
   Answerer& answerer_;
-  const Receiver& receiver_;
-  Nanos patience_;
-  bool with_unsampled_;
-  const Pause& pause_;
-  std::minstd_rand random_{std::random_device()()};
   ExportCounts counts_;
+  Delivery delivery_;
   std::optional<Previews> previews_;
 };
 

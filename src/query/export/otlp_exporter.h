@@ -25,6 +25,7 @@ struct ExportOptions {
   std::filesystem::path places{};  // The folder in which followers keep how far they have come.
   std::string id{};                // Of a follower. Empty: its receiver's headers stand for it.
   std::string cluster{};           // Its addresses, as they were given.
+  size_t connections = 16;         // The most batches that are under way at once.
 };
 
 // Waits for so long, and returns true if the export should stop.

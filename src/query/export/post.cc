@@ -24,6 +24,7 @@ namespace stitch {
 namespace {
 
 using Request = http::request<http::string_body>;
+using Response = http::response<http::string_body>;
 
 constexpr size_t kMaxUrl = 2000;
 constexpr int kMostRedirects = 5;
@@ -88,10 +89,10 @@ asio::ssl::context TlsContext(const Receiver& receiver) {
   return context;
 }
 
-awaitable<PostReply> Exchange(auto& stream, const Request& request) {
+awaitable<Response> Exchange(auto& stream, const Request& request) {
   co_await http::async_write(stream, request, use_awaitable);
   beast::flat_buffer buffer;
-  http::response<http::string_body> response;
+  Response response;
   do {  // Any number of interim replies, such as 100 Continue, may come before the real one.
     http::response_parser<http::string_body> parser;
     parser.header_limit(kMostHeaderBytes);
@@ -103,32 +104,10 @@ awaitable<PostReply> Exchange(auto& stream, const Request& request) {
       throw boost::system::system_error(error);
     response = parser.release();
   } while (response.result_int() / 100 == 1);
-  co_return PostReply{response.result_int(), RetryAfter(response[http::field::retry_after]),
-                      response.body(), response[http::field::content_type],
-                      response[http::field::location]};
+  co_return response;
 }
 
-awaitable<PostReply> Send(const Url& url, const Receiver& receiver, const Request& request) {
-  const auto executor = co_await asio::this_coro::executor;
-  asio::ip::tcp::resolver resolver(executor);
-  beast::tcp_stream stream(executor);
-  if (receiver.timeout > 0) stream.expires_after(std::chrono::nanoseconds(receiver.timeout));
-  co_await stream.async_connect(resolver.resolve(url.host, url.port), use_awaitable);
-  if (!url.tls) co_return co_await Exchange(stream, request);
-
-  asio::ssl::context context = TlsContext(receiver);
-  beast::ssl_stream<beast::tcp_stream> secure(std::move(stream), context);
-  secure.set_verify_mode(asio::ssl::verify_peer);
-  secure.set_verify_callback(asio::ssl::host_name_verification(url.host));
-  // TLS allows no address as the server's name.
-  boost::system::error_code is_name;
-  asio::ip::make_address(url.host, is_name);
-  if (is_name) SSL_set_tlsext_host_name(secure.native_handle(), url.host.c_str());
-  co_await secure.async_handshake(asio::ssl::stream_base::client, use_awaitable);
-  co_return co_await Exchange(secure, request);
-}
-
-PostReply PostOnce(const Url& url, const Receiver& receiver, const std::string& body) {
+Request RequestOf(const Url& url, const Receiver& receiver, const std::string& body) {
   Request request(http::verb::post, url.path, 11, receiver.gzip ? Gzipped(body) : body);
   if (receiver.gzip) request.set(http::field::content_encoding, "gzip");
   request.set(http::field::host, url.authority);
@@ -137,17 +116,81 @@ PostReply PostOnce(const Url& url, const Receiver& receiver, const std::string& 
   for (const std::string& header : receiver.headers) {
     request.set(header.substr(0, header.find('=')), header.substr(header.find('=') + 1));
   }
-  request.keep_alive(false);
   request.prepare_payload();
-  asio::io_context io;
-  auto reply = asio::co_spawn(io, Send(url, receiver, request), asio::use_future);
-  io.run();
-  try {
-    return reply.get();
-  } catch (const boost::system::system_error& error) {
-    return {.body = error.code().message()};
-  }
+  return request;
 }
+
+// A connection to the origin that was last posted to, for as long as its server keeps it.
+class Line {
+ public:
+  explicit Line(Receiver receiver) : receiver_(std::move(receiver)) {}
+
+  PostReply Post(const Url& url, const std::string& body) {
+    if (!url.SharesOrigin(origin_)) HangUp();
+    origin_ = url;
+    const bool kept = plain_ || secure_;
+    const Request request = RequestOf(url, receiver_, body);
+    auto sent = asio::co_spawn(io_, Send(request), asio::use_future);
+    io_.restart();
+    io_.run();
+    try {
+      Response response = sent.get();
+      const bool open = response.keep_alive() && !response.need_eof();
+      if (!open) HangUp();
+      return {response.result_int(),
+              RetryAfter(response[http::field::retry_after]),
+              response.body(),
+              response[http::field::content_type],
+              response[http::field::location],
+              open};
+    } catch (const boost::system::system_error& error) {
+      HangUp();
+      // A server may close an idle connection at any moment.
+      if (kept && error.code() != beast::error::timeout) return Post(url, body);
+      return {.body = error.code().message()};
+    }
+  }
+
+ private:
+  void HangUp() {
+    plain_.reset();
+    secure_.reset();
+  }
+
+  awaitable<Response> Send(const Request& request) {
+    const bool kept = plain_ || secure_;
+    beast::tcp_stream& stream = secure_ ? secure_->next_layer()
+                                : kept  ? *plain_
+                                        : plain_.emplace(io_);
+    if (receiver_.timeout > 0) stream.expires_after(std::chrono::nanoseconds(receiver_.timeout));
+    if (!kept) co_await Connect();
+    if (secure_) co_return co_await Exchange(*secure_, request);
+    co_return co_await Exchange(*plain_, request);
+  }
+
+  awaitable<void> Connect() {
+    asio::ip::tcp::resolver resolver(io_);
+    co_await plain_->async_connect(resolver.resolve(origin_.host, origin_.port), use_awaitable);
+    plain_->socket().set_option(asio::ip::tcp::no_delay(true));
+    if (!origin_.tls) co_return;
+    // The files are read for each connection, so renewed certificates need no restart.
+    secure_.emplace(std::move(*plain_), tls_.emplace(TlsContext(receiver_)));
+    secure_->set_verify_mode(asio::ssl::verify_peer);
+    secure_->set_verify_callback(asio::ssl::host_name_verification(origin_.host));
+    // TLS allows no address as the server's name.
+    boost::system::error_code is_name;
+    asio::ip::make_address(origin_.host, is_name);
+    if (is_name) SSL_set_tlsext_host_name(secure_->native_handle(), origin_.host.c_str());
+    co_await secure_->async_handshake(asio::ssl::stream_base::client, use_awaitable);
+  }
+
+  Receiver receiver_;
+  Url origin_;
+  asio::io_context io_;
+  std::optional<asio::ssl::context> tls_;
+  std::optional<beast::tcp_stream> plain_;
+  std::optional<beast::ssl_stream<beast::tcp_stream>> secure_;
+};
 
 // Nothing if the reply is no redirect, or one that leads nowhere or from TLS to none.
 std::optional<Url> RedirectOf(const PostReply& reply, const Url& from) try {
@@ -189,13 +232,26 @@ void CheckReceiver(const Receiver& receiver) {
   }
 }
 
-PostReply PostProtobuf(const Receiver& receiver, const std::string& body) {
-  const Url origin = ParseUrl(receiver.url);
-  const Receiver stranger{
-      .ca_file = receiver.ca_file, .timeout = receiver.timeout, .gzip = receiver.gzip};
-  Url url = origin;
+struct Poster::State {
+  Url origin;
+  Line own;
+  Line strange;
+};
+
+Poster::Poster(const Receiver& receiver)
+    : state_(new State{
+          ParseUrl(receiver.url), Line(receiver),
+          Line(
+              {.ca_file = receiver.ca_file, .timeout = receiver.timeout, .gzip = receiver.gzip})}) {
+}
+
+Poster::~Poster() = default;
+
+PostReply Poster::Post(const std::string& protobuf) {
+  Url url = state_->origin;
   for (int redirects = 0;; ++redirects) {
-    PostReply reply = PostOnce(url, url.SharesOrigin(origin) ? receiver : stranger, body);
+    Line& line = url.SharesOrigin(state_->origin) ? state_->own : state_->strange;
+    PostReply reply = line.Post(url, protobuf);
     const std::optional<Url> next = RedirectOf(reply, url);
     if (!next || redirects == kMostRedirects) return reply;
     url = *next;

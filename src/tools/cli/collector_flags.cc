@@ -35,6 +35,11 @@ void AddCollectorFlags(CLI::App& command, CollectorOptions& options) {
       .add_flag("--name-statements", options.name_statements,
                 "Send database statements, with every literal and comment removed")
       ->excludes(kernel_only);
+  command
+      .add_flag("--name-clients", options.name_clients,
+                "Send each request's id and its forwarded client's address, from headers such as "
+                "X-Request-Id and X-Forwarded-For")
+      ->excludes(kernel_only);
   command.add_flag(
       "--risky-probes", options.risky_probes,
       "Also probe files that cannot be guarded against being rewritten in place, such as those "

@@ -90,6 +90,12 @@ Command::Run DeclareOtlp(CLI::App& command) {
   command.add_flag(
       "--unsampled", flags->unsampled,
       "Also send requests that the application did not sample, as traces of their own");
+  command
+      .add_option("--connections", flags->connections,
+                  "The most batches that are under way at once")
+      ->check(CLI::Range(1, 256).description(""))
+      ->capture_default_str()
+      ->type_name("N");
   AddDurationFlag(command, "--patience", flags->patience,
                   "Without --follow, give up on a receiver that fails for so long");
   command.footer(

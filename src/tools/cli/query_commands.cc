@@ -215,9 +215,11 @@ Command::Run DeclareRequests(CLI::App& command) {
   printer->AddSlowerThan();
   printer->AddPlaces();
   printer->AddLate(command);
-  printer->AddParameter("client", "ADDRESS",
-                        "Only requests from this address, with or without its port");
+  printer->AddParameter(
+      "client", "ADDRESS",
+      "Only requests from this address, with or without its port, or forwarded for it");
   printer->AddParameter("trace-id", "ID", "Only requests with this W3C trace id");
+  printer->AddParameter("request-id", "ID", "Only requests with this X-Request-Id");
   auto* failed =
       command.add_flag("--failed")->description("Only requests that ended in a server's error");
   command.footer(R"(Examples:

@@ -82,9 +82,9 @@ Collector::Collector(const CollectorOptions& options)
       poll_time_(PollTime(options.ring_bytes)),
       host_(HostName(options.host)),
       cgroup_(options.cgroup),
-      catalog_(std::make_shared<Catalog>(TiersOf(options), BootSalt(),
-                                         Firewalls(options.firewalled),
-                                         Gate(options.kernel_only, options.name_routes))),
+      catalog_(std::make_shared<Catalog>(
+          TiersOf(options), BootSalt(), Firewalls(options.firewalled),
+          Gate(options.kernel_only, options.name_routes, options.name_clients))),
       watch_(options.command, options.pid),
       scope_(ChooseScope(options, watch_.pid())),
       probe_(LoadProbe(options, *catalog_, watch_.pid())) {

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "trace/event/asker.h"
 #include "trace/event/plain_data.h"
 
 namespace stitch {
@@ -40,7 +41,9 @@ std::string Gate::LabelOf(ObjectKind kind, std::string label) const {
     case ObjectKind::kEndpoint:
       return kernel_only_ ? "" : WithoutPlainData(std::move(label));
     case ObjectKind::kTrace:
-      return names_routes_ ? label : "";
+      if (!names_routes_ && !names_clients_) return "";
+      if (!names_routes_) label.replace(0, kTraceBytes, kTraceBytes, '\0');
+      return names_clients_ ? label : label.substr(0, kTraceBytes);
   }
   return "";
 }

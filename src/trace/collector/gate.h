@@ -9,8 +9,10 @@ namespace stitch {
 class Gate {
  public:
   Gate() = default;
-  Gate(bool kernel_only, bool names_routes)
-      : kernel_only_(kernel_only), names_routes_(names_routes && !kernel_only) {}
+  Gate(bool kernel_only, bool names_routes, bool names_clients = false)
+      : kernel_only_(kernel_only),
+        names_routes_(names_routes && !kernel_only),
+        names_clients_(names_clients && !kernel_only) {}
 
   bool names_routes() const { return names_routes_; }
 
@@ -23,6 +25,7 @@ class Gate {
 
   bool kernel_only_ = false;
   bool names_routes_ = false;
+  bool names_clients_ = false;
 };
 
 }  // namespace stitch

@@ -19,6 +19,7 @@ struct CollectorOptions {
   uint64_t ring_bytes = 4 << 20;  // For each CPU.
   bool kernel_only = false;       // Read no byte of a message, and place no uprobe.
   bool name_routes = false;       // Send the names of endpoints, and trace ids.
+  bool name_clients = false;      // Send requests' ids and forwarded addresses.
   bool risky_probes = false;      // See Prober.
   bool name_statements = false;   // Send the shapes of statements.
   bool claims = false;            // Share no process with another collector of the same cluster.

@@ -36,16 +36,18 @@ Endpoint AsKnownTo(std::string_view host, const Endpoint& endpoint) {
 
 uint32_t AddressHash(const Endpoint& endpoint) { return HashOf({endpoint.address}); }
 
+std::string AddressText(const Endpoint& endpoint) {
+  const auto& address = endpoint.address;
+  if (IsIpv4(endpoint))
+    return fmt::format("{}.{}.{}.{}", address[12], address[13], address[14], address[15]);
+  std::array<char, INET6_ADDRSTRLEN> text{};
+  return inet_ntop(AF_INET6, address.data(), text.data(), text.size());
+}
+
 std::string EndpointText(const Endpoint& endpoint) {
   if (IsUnix(endpoint)) return "unix";
-  const auto& address = endpoint.address;
-  if (IsIpv4(endpoint)) {
-    return fmt::format("{}.{}.{}.{}:{}", address[12], address[13], address[14], address[15],
-                       endpoint.port);
-  }
-  std::array<char, INET6_ADDRSTRLEN> text{};
-  inet_ntop(AF_INET6, address.data(), text.data(), text.size());
-  return fmt::format("[{}]:{}", text.data(), endpoint.port);
+  return IsIpv4(endpoint) ? fmt::format("{}:{}", AddressText(endpoint), endpoint.port)
+                          : fmt::format("[{}]:{}", AddressText(endpoint), endpoint.port);
 }
 
 uint64_t KeyByAddresses(const ObjectInfo& socket) {

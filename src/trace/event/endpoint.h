@@ -37,6 +37,7 @@ Endpoint AsKnownTo(std::string_view host, const Endpoint& endpoint);
 // Of an address that is not local, whatever its port.
 uint32_t AddressHash(const Endpoint& endpoint);
 
+std::string AddressText(const Endpoint& endpoint);  // "10.0.0.1" or "::1".
 // "10.0.0.1:80" or "[::1]:80"; "unix" for a Unix socket.
 std::string EndpointText(const Endpoint& endpoint);
 

@@ -135,7 +135,7 @@ enum class ObjectKind : uint8_t {
   kFile,
   kOther,
   kEndpoint,  // `key` is its opaque id. `label` is its name, if routes are named.
-  kTrace,     // `label` is a trace id of 16 bytes, then its flags. `key` is the parent span.
+  kTrace,     // `label` is a trace id and more: see asker.h. `key` is the parent span.
               // Batches before version 5 have only the id.
   kStack,     // `label` has the names of functions, innermost first, each followed by a newline.
 };

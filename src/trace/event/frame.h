@@ -61,22 +61,33 @@ inline constexpr uint8_t kFrameMore = 128;    // A further message of a stream t
 // The class of a reply's status.
 enum class Status : uint8_t { kUnknown, kOk, kClientError, kFailed };
 
+// The HTTP statuses from 200 to 214 and from 300 to 315, in five bits. Any other becomes 0.
+constexpr uint8_t PackSuccess(int status) {
+  if (status >= 200 && status <= 214) return status - 199;
+  return status >= 300 && status <= 315 ? status - 284 : 0;
+}
+constexpr uint16_t UnpackSuccess(uint8_t bits) {
+  return bits == 0 ? 0 : bits + (bits < 16 ? 199 : 284);
+}
+
 struct FrameDetail {
   static constexpr uint16_t kBounded = 1 << 10, kIncidental = 1 << 11, kChunked = 1 << 12;
   static constexpr uint16_t kInTransaction = 1 << 13;
 
   static constexpr FrameDetail Unpack(uint16_t bits) {
-    return {static_cast<Framing>(bits & 0xff),
+    return {static_cast<Framing>(bits & 31),
             static_cast<Status>(bits >> 8 & 3),
             (bits & kBounded) != 0,
             (bits & kIncidental) != 0,
             (bits & kChunked) != 0,
-            (bits & kInTransaction) != 0};
+            (bits & kInTransaction) != 0,
+            UnpackSuccess((bits >> 5 & 7) | bits >> 14 << 3)};
   }
   constexpr uint16_t Pack() const {
     return static_cast<uint16_t>(framing) | static_cast<uint16_t>(status) << 8 |
            (bounded ? kBounded : 0) | (incidental ? kIncidental : 0) | (chunked ? kChunked : 0) |
-           (in_transaction ? kInTransaction : 0);
+           (in_transaction ? kInTransaction : 0) | (PackSuccess(success) & 7) << 5 |
+           PackSuccess(success) >> 3 << 14;
   }
 
   // With kUnknown, only what is no request is reported, and the rest takes turns. That is so for
@@ -90,6 +101,7 @@ struct FrameDetail {
   bool incidental = false;
   bool chunked = false;         // As `bounded`, for one that comes in chunks.
   bool in_transaction = false;  // It ends a database's reply, and leaves a transaction open.
+  uint16_t success = 0;         // With Status::kOk, HTTP's status if that is known.
 };
 
 }  // namespace stitch

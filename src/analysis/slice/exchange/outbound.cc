@@ -67,6 +67,7 @@ void BindAnnounced(Socket& socket, OpenCall& call) {
   call.framed = true;
   call.incidental = socket.exchanges.back().incidental;
   call.operation = socket.exchanges.back().operation;
+  call.protocol = socket.protocol;
 }
 
 // Whether the thread closes the connection with no thought of an answer to the call, which was then

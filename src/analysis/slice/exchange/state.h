@@ -104,6 +104,7 @@ struct Socket {
   bool listed = false;  // In HostExchange::unread.
   Phase phase = Phase::kOpen;
   Tls tls = Tls::kNo;
+  Protocol protocol;  // Of its last frame of a known one.
   Framer framer = Framer::kTurns;
   Nanos last_arrival = 0;  // Of what was last read.
   Nanos starved = 0;       // When a read last found nothing, or was interrupted.
@@ -175,6 +176,7 @@ struct NamedTrace {
   TraceId trace{};
   uint64_t parent_span = 0;
   bool sampled = true;
+  std::string asker;
 };
 
 // The thread that last read a new connection to a port.

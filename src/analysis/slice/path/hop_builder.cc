@@ -300,7 +300,7 @@ void HopBuilder::Describe(const OpenHop& open, bool follow) {
     if (const Nanos login = made->logged_in - call.start; login >= kShortestDelay / 2)
       std::tie(call.reason, call.transit) = std::pair(Reason::kLogin, login);
     if (const Object* asked = made->operation != 0 ? host_.objects.Find(made->operation) : nullptr)
-      call.operation = {asked->info.key, asked->info.label};
+      call.operation = {asked->info.key, asked->info.label, made->protocol};
     // The calls must stay in the order of their starts.
     const bool alone =
         hop_.calls.size() == calls_.size() || calls_[hop_.calls.size()].open->call.start >= end;
@@ -329,10 +329,12 @@ void HopBuilder::Describe(const OpenHop& open, bool follow) {
   hop_.outcome = OutcomeOf(open);
   hop_.code = open.code;
   hop_.trace = open.trace;
+  hop_.asker = {open.asker};
   hop_.parent_span = open.parent_span;
   hop_.sampled = open.sampled;
   const Object* endpoint = host_.objects.Find(open.endpoint);
-  hop_.route = {open.route, endpoint != nullptr ? std::string_view(endpoint->info.label) : ""};
+  hop_.route = {open.route, endpoint != nullptr ? std::string_view(endpoint->info.label) : "",
+                open.protocol};
   hop_.evidence = open.evidence;
   hop_.client = open.client;
   hop_.server = open.server;

@@ -74,7 +74,8 @@ auto Fields(Is<OpenHop> auto& hop) {
                   hop.streaming, hop.request, hop.status, hop.stream, hop.endpoint, hop.route,
                   hop.trace, hop.client, hop.server, hop.start, hop.read, hop.last_read,
                   hop.replied, hop.end, hop.hung_up, hop.let_go, hop.doubts.bits, hop.closer,
-                  hop.code, hop.feed, hop.parent_span, hop.sampled, hop.receipt, hop.unread);
+                  hop.code, hop.feed, hop.parent_span, hop.sampled, hop.receipt, hop.unread,
+                  hop.asker, hop.protocol.framing, hop.protocol.tls, hop.protocol.success);
 }
 
 auto Fields(Is<Job> auto& job) {
@@ -86,7 +87,8 @@ auto Fields(Is<OpenCall> auto& open) {
   return std::tie(open.self, open.job, open.thread, open.call.link, open.call.size, open.call.start,
                   open.call.end, open.call.answered, open.call.server, open.connected, open.shared,
                   open.framed, open.set_up, open.unfinished, open.call.outcome, open.call.status,
-                  open.call.code, open.operation, open.closer);
+                  open.call.code, open.operation, open.closer, open.protocol.framing,
+                  open.protocol.tls, open.protocol.success);
 }
 
 auto Fields(Is<StreamState> auto& state, Ledger& ledger) {

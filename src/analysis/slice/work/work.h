@@ -67,6 +67,7 @@ struct OpenCall {
   bool counted = false;    // Its position is only a count of the bytes that were seen.
   bool has_rival = false;  // For its callee: see exchange/reuse.h.
   Id operation = 0;        // The object that names what it asks.
+  Protocol protocol;       // With that.
   Ref<Job> lookups;        // Those that led to it: see link/resolvers.h.
   Ref<OpenCall> racer;     // Another thread began that at the same moment: see link/counts.cc.
   Nanos listed = 0;        // Its time in link/loose_calls.h, if it is there.
@@ -149,6 +150,8 @@ struct OpenHop {
   TraceId trace{};
   uint64_t parent_span = 0;
   bool sampled = true;
+  std::string asker;  // The bytes of an Asker.
+  Protocol protocol;  // With `endpoint`.
 
   Endpoint client;
   Endpoint server;

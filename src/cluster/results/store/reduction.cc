@@ -28,6 +28,7 @@ RequestFilter FromWire(const wire::Filter& wired) {
   if (wired.has_client())
     selector.client = {ArrayOf(wired.client()), static_cast<uint16_t>(wired.port())};
   if (wired.has_trace()) selector.trace = ArrayOf(wired.trace());
+  if (wired.has_request_id()) selector.request_id = wired.request_id();
   selector.failed = wired.failed();
   selector.keyed_id = wired.keyed_id();
   return filter;
@@ -158,6 +159,7 @@ wire::Filter ToWire(const RequestFilter& filter) {
     wired.set_port(client->port);
   }
   if (selector.trace) wired.set_trace(selector.trace->data(), selector.trace->size());
+  if (selector.request_id) wired.set_request_id(*selector.request_id);
   wired.set_failed(selector.failed);
   wired.set_keyed_id(selector.keyed_id);
   return wired;

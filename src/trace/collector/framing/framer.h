@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "trace/collector/framing/bpf/excerpt_records.h"
+#include "trace/collector/framing/client_headers.h"
 #include "trace/collector/framing/transfer.h"
 #include "trace/collector/links/marks.h"
 #include "trace/collector/statements/prepared.h"
@@ -23,6 +24,7 @@ struct RequestHead {
   // By its content type. Nothing if that may be among fields which were sent before we looked.
   std::optional<bool> is_grpc = false;
   links::Marks marks;
+  ClientHeaders client;
 };
 
 // What a store or a broker is asked. It stays in the collector.
@@ -44,7 +46,8 @@ struct Edge {
   int32_t head = -1;            // An index of `Report::heads`.
   Code code = 0;                // Of a reply that is no success.
   int32_t operation = -1;       // An index of `Report::operations`.
-  bool in_transaction = false;  // As in FrameDetail.
+  bool in_transaction = false;  // These two are as in FrameDetail.
+  uint16_t success = 0;
 
   bool operator==(const Edge&) const = default;
 };

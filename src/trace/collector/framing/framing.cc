@@ -282,8 +282,8 @@ class Framers : public Extension {
     if (!plaintext) event.position = edge.position;
     event.value = static_cast<int32_t>(edge.stream);
     event.flags = edge.flags | (plaintext ? kFrameInTls : 0);
-    event.syscall = FrameDetail{framing,         edge.status,  edge.bounded,
-                                edge.incidental, edge.chunked, edge.in_transaction}
+    event.syscall = FrameDetail{framing,      edge.status,         edge.bounded, edge.incidental,
+                                edge.chunked, edge.in_transaction, edge.success}
                         .Pack();
     if (edge.code != 0)
       events_.push_back(

@@ -76,6 +76,7 @@ void HeaderDecoder::BeginBlock() {
   fields_.request.traceparent.clear();
   fields_.request.is_grpc.reset();
   fields_.request.marks = {};
+  fields_.request.client.Clear();
   fields_.status = 0;
   fields_.grpc_status.reset();
   fields_.length.reset();
@@ -136,6 +137,7 @@ void HeaderDecoder::Note(std::string_view name, std::string_view value) {
     name = "traceparent";
   }
   fields_.request.marks.NoteHeader(name, value);
+  fields_.request.client.Note(name, value);
 }
 
 void HeaderDecoder::NoteUnnamed(std::string_view value) {

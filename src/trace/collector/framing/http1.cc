@@ -265,6 +265,7 @@ class Http1 : public OrderedFramer {
     head_.target = line.substr(0, line.find(' '));
     head_.traceparent.clear();
     head_.marks = {};
+    head_.client.Clear();
     return true;
   }
 
@@ -282,9 +283,13 @@ class Http1 : public OrderedFramer {
       message.chunked = absl::EndsWithIgnoreCase(ForAbsl(*coding), "chunked");
     if (message.code == 0) {
       if (const auto parent = ValueOf(line, "traceparent:")) head_.traceparent = *parent;
+      if (const auto path = ValueOf(line, "forwarded:")) head_.client.Note("forwarded", *path);
       const size_t colon = links::Marks::MayMatter(line) ? line.find(':') : line.npos;
-      if (colon != line.npos)
-        head_.marks.NoteHeader(line.substr(0, colon), Stripped(line.substr(colon + 1)));
+      if (colon != line.npos) {
+        const std::string_view value = Stripped(line.substr(colon + 1));
+        head_.marks.NoteHeader(line.substr(0, colon), value);
+        head_.client.Note(line.substr(0, colon), value);
+      }
     } else if (const auto type = ValueOf(line, "content-type:")) {
       message.events = type->starts_with("text/event-stream");
     } else if (const auto protocol = ValueOf(line, "upgrade:")) {
@@ -337,6 +342,7 @@ class Http1 : public OrderedFramer {
     const Message& message = reply_.message;
     Mark(message.position, kFrameBegins, StatusOfHttp(message.code), report);
     report.edges.back().code = CodeOfHttp(message.code);
+    if (message.code < 400) report.edges.back().success = message.code;
   }
 
   bool BeginBody(Message& message, Cursor& cursor, Report& report) {

@@ -100,6 +100,7 @@ class Http2 : public Framer {
     std::array<Half, 2> halves;
     Status status = Status::kUnknown;
     Code code = 0;
+    uint16_t http_status = 0;
     Nanos due = INT64_MAX;      // From when its client, if it cancels, has run out of time.
     std::optional<Nanos> told;  // The time of its reply's last edge, if its progress is reported.
   };
@@ -260,6 +261,7 @@ class Http2 : public Framer {
       if (fields.status != 0) {
         stream.status = StatusOfHttp(fields.status);
         stream.code = CodeOfHttp(fields.status);
+        stream.http_status = fields.status;
       }
       if (ends && fields.partly_unknown && !begins) stream.status = Status::kUnknown;
       const std::optional<int> code = fields.GrpcStatus(stream.halves[side].has_data);
@@ -317,6 +319,7 @@ class Http2 : public Framer {
       stream.halves[side].ended = true;
       if (side != client_) edge.status = stream.status;
       if (edge.status > Status::kOk) edge.code = stream.code;
+      if (edge.status == Status::kOk) edge.success = stream.http_status;
       if (stream.halves[Opposite(side)].ended || edge.stream < first_request_)
         streams_.erase(found);
     }

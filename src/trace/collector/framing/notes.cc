@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "trace/collector/secret.h"
+#include "trace/event/asker.h"
 #include "trace/event/operation_name.h"
 
 namespace stitch::framing {
@@ -30,6 +31,18 @@ std::string Shortened(std::string shape, uint64_t id) {
   return WithStatementId(shape, id);
 }
 
+// The header is a version, the trace id, the parent's id and flags, in hexadecimal between dashes.
+void ReadTraceparent(const std::string& header, ObjectInfo& trace) {
+  if (header.size() < 55 || header[2] != '-' || header[35] != '-' || header[52] != '-') return;
+  const std::string digits = header.substr(3, 32) + header.substr(53, 2);
+  uint64_t parent = 0;
+  if (!std::ranges::all_of(digits, absl::ascii_isxdigit) || digits.find_first_not_of('0') >= 32 ||
+      std::from_chars(&header[36], &header[52], parent, 16).ptr != &header[52])
+    return;
+  trace.key = parent;
+  trace.label = absl::HexStringToBytes(digits);
+}
+
 }  // namespace
 
 Notes::Notes(Catalog& catalog, std::function<Id()> new_id, const CollectorOptions& options)
@@ -37,6 +50,7 @@ Notes::Notes(Catalog& catalog, std::function<Id()> new_id, const CollectorOption
       new_id_(std::move(new_id)),
       name_routes_(options.name_routes),
       name_statements_(options.name_statements),
+      name_clients_(options.name_clients),
       served_{Routes(name_routes_)},
       called_{Routes(name_routes_)} {}
 
@@ -124,22 +138,16 @@ Notes::Definition Notes::Define(const statements::Statement& statement) {
           name_statements_ ? Shortened(statement.shape, id) : WithStatementId(statement.verb, id)};
 }
 
-// The header is a version, the trace id, the parent's id and flags, in hexadecimal between dashes.
 Id Notes::TraceOf(const RequestHead& head) {
-  const std::string& header = head.traceparent;
-  if (!name_routes_ || header.size() < 55 || header[2] != '-' || header[35] != '-' ||
-      header[52] != '-')
-    return 0;
-  const std::string digits = header.substr(3, 32) + header.substr(53, 2);
-  uint64_t parent = 0;
-  if (!std::ranges::all_of(digits, absl::ascii_isxdigit) || digits.find_first_not_of('0') >= 32 ||
-      std::from_chars(&header[36], &header[52], parent, 16).ptr != &header[52])
-    return 0;
-  const Id id = new_id_();
-  catalog_.Define(ObjectInfo{.id = id,
-                             .kind = ObjectKind::kTrace,
-                             .key = parent,
-                             .label = absl::HexStringToBytes(digits)});
+  ObjectInfo info{.kind = ObjectKind::kTrace};
+  if (name_routes_) ReadTraceparent(head.traceparent, info);
+  if (const std::string asker = name_clients_ ? head.client.Encode() : ""; !asker.empty()) {
+    info.label.resize(kTraceBytes);
+    info.label += asker;
+  }
+  if (info.label.empty()) return 0;
+  const Id id = info.id = new_id_();
+  catalog_.Define(std::move(info));
   return id;
 }
 

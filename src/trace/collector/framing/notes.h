@@ -37,7 +37,7 @@ class Notes {
   // If routes are named it has the name, whose labels are masked as the parts of a path are.
   Id LookupOf(std::span<const std::string> labels);
 
-  // 0 for none, and unless routes are named.
+  // Its trace if routes are named, and its Asker if clients are. 0 for neither.
   Id TraceOf(const RequestHead& head);
 
   // Call it once a second.
@@ -75,6 +75,7 @@ class Notes {
   std::function<Id()> new_id_;
   bool name_routes_;
   bool name_statements_;
+  bool name_clients_;
   statements::Book book_;
   std::string secret_;
   CodeWords code_{Script::kWhole};

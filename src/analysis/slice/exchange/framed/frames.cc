@@ -138,6 +138,7 @@ void TakeFrame(Host& host, Thread& thread, Object& object, const Event& frame) {
   // No size is needed to tell a handshake now.
   socket.tls = frame.flags & kFrameInTls ? Tls::kYes : Tls::kNo;
   socket.records = frame.flags & kFrameInTls;
+  if (framing != Framing::kUnknown) socket.protocol = {framing, socket.records};
   if (framing != Framing::kUnknown && frame.op == Op::kWrite && (frame.flags & kFrameInTls))
     socket.announced = !(frame.flags & (kFrameControl | kFrameLost));
   if (socket.framed != 0 && socket.framed <= host.last_gap) DropExchanges(host, object);
@@ -199,7 +200,8 @@ void TakeNote(Host& host, Object& object, const Event& note) {
     if (named == nullptr || (exchange == nullptr && note.value != 0)) return;
     if (exchange != nullptr) exchange->operation = named->id;
     OpenCall* call = exchange != nullptr ? host.calls.Find(exchange->call) : LastCall(host, socket);
-    if (call != nullptr) call->operation = named->id;
+    if (call != nullptr)
+      std::tie(call->operation, call->protocol) = std::pair(named->id, socket.protocol);
     return;
   }
   OpenHop* hop = host.hops.Find(socket.hop);
@@ -207,6 +209,7 @@ void TakeNote(Host& host, Object& object, const Event& note) {
   if (named != nullptr) {
     hop->endpoint = named->id;
     hop->route = named->info.key;
+    hop->protocol = socket.protocol;
     return;
   }
   const std::vector<NamedTrace>& traces = host.exchange.traces;
@@ -219,6 +222,7 @@ void TakeNote(Host& host, Object& object, const Event& note) {
   hop->trace = trace->trace;
   hop->parent_span = trace->parent_span;
   hop->sampled = trace->sampled;
+  hop->asker = trace->asker;
 }
 
 void TakeCode(Object& object, const Event& code) { SocketOf(object).code = code.position; }
@@ -231,7 +235,9 @@ void DefineTrace(Host& host, const ObjectInfo& info) {
   if (place == traces.end() || place->id != info.id) place = traces.insert(place, {info.id});
   std::copy_n(info.label.begin(), sizeof(TraceId), place->trace.begin());
   place->parent_span = info.key;
-  place->sampled = info.label.size() == sizeof(TraceId) || (info.label.back() & 1) != 0;
+  place->sampled = info.label.size() == sizeof(TraceId) || place->trace == TraceId{} ||
+                   (info.label[sizeof(TraceId)] & 1) != 0;
+  place->asker = info.label.substr(std::min(info.label.size(), kTraceBytes));
 }
 
 }  // namespace stitch::slice

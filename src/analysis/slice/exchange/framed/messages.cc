@@ -234,6 +234,8 @@ void WriteReplyFrame(Host& host, Thread& thread, Object& object, const Event& fr
     return CloseHop(host, *hop);
   }
   if (status != Status::kUnknown) hop->status = status;
+  if (status != Status::kUnknown)
+    hop->protocol.success = FrameDetail::Unpack(frame.syscall).success;
   if (code != 0) hop->code = code;
   if (FrameDetail::Unpack(frame.syscall).incidental) hop->flags |= kHopSetUp;
   if (frame.flags & kFrameReset) hop->closer = Closer::kServer;
@@ -340,6 +342,8 @@ void ReadAnswerFrame(Host& host, Thread& thread, Object& object, const Event& fr
   if (call != nullptr && IsRefusal(frame)) call->call.server = {};  // So no hop is missed there.
   if (call == nullptr) return;
   if (status != Status::kUnknown) call->call.status = status;
+  if (status != Status::kUnknown)
+    call->protocol.success = FrameDetail::Unpack(frame.syscall).success;
   if (code != 0) call->call.code = code;
   call->incidental |= FrameDetail::Unpack(frame.syscall).incidental;
   ExpectNoMore(*call);
