@@ -336,6 +336,7 @@ def test_otlp_counts_what_is_refused_and_gives_up_on_the_dead(cluster):
 def test_otlp_follows_the_standard_variables(tools, cluster, otel):
     def send(*flags, **variables):
         otel(**variables)
+        taken.clear()
         stitch("otlp", "--cluster", cluster.address, "--slower-than=30ms", *flags)
         return taken[-1]
 
@@ -344,15 +345,16 @@ def test_otlp_follows_the_standard_variables(tools, cluster, otel):
         assert send(ENDPOINT=f"{url}/otlp/")[0] == "/otlp/v1/traces"
         assert send(ENDPOINT=f"{url}/otlp", TRACES_ENDPOINT=url)[0] == "/"
         assert send(f"--endpoint={url}/a", TRACES_ENDPOINT=url, PROTOCOL="grpc")[0] == "/a"
-        plain = taken[-1][2]
+        plain = sorted(body for *_, body in taken)
         headers = "Authorization = Basic%20YQ==, X-A=1%2C2,X-B=3"
-        _, got, body = send("--header=X-B=4", ENDPOINT=url, HEADERS=headers, COMPRESSION="gzip")
+        _, got, _ = send("--header=X-B=4", ENDPOINT=url, HEADERS=headers, COMPRESSION="gzip")
         assert (got["Authorization"], got["X-A"], got.get_all("X-B")) == (
             "Basic YQ==",
             "1,2",
             ["4"],
         )
-        assert got["Content-Encoding"] == "gzip" and gzip.decompress(body) == plain
+        assert got["Content-Encoding"] == "gzip"
+        assert sorted(gzip.decompress(body) for *_, body in taken) == plain
 
 
 def test_otlp_refuses_bad_variables_and_obeys_the_timeout(cluster, otel):
