@@ -22,6 +22,7 @@ def python_tests():
 
 def test_the_manual_names_every_open_bug_and_no_other():
     issues = (ROOT / "README.md").read_text().split("\n## Known issues\n")[1]
+    issues += (ROOT / "docs/open-bugs.md").read_text()
     limits = (ROOT / "docs/limits.md").read_text()
     issues += limits.split("\n## What has no fix\n")[1].split("\n## ")[0]
     last_cells = " ".join(re.findall(r"([^|]*)\|$", issues, re.M))
