@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sys/epoll.h>
-#include <sys/fanotify.h>
 #include <sys/inotify.h>
 #include <sys/syscall.h>
 
@@ -14,6 +13,7 @@
 
 #include "base/core/proc_id.h"
 #include "trace/collector/deputy/chief.h"
+#include "trace/collector/deputy/file_guard.h"
 #include "trace/collector/deputy/mounts.h"
 #include "trace/collector/runtimes/probe_links.h"
 
@@ -21,19 +21,6 @@ namespace stitch::deputy {
 namespace {
 
 constexpr size_t kMostRemovals = 16;  // Each takes a thread.
-
-// The kernel drops a mark's list of ignored events when its file is written. So a writer passes
-// freely, and whoever opens the file after that waits until the result is closed.
-Descriptor HoldBackOpensAfterWrite(int file) {
-  Descriptor gate(fanotify_init(FAN_CLASS_CONTENT | FAN_CLOEXEC, O_RDONLY), "start fanotify");
-  const auto mark = [&](unsigned flags, uint64_t events) {
-    Must(fanotify_mark(gate.get(), FAN_MARK_ADD | flags, events, AT_FDCWD, HeldPath(file).c_str()),
-         "guard it with fanotify");
-  };
-  mark(FAN_MARK_IGNORED_MASK, FAN_OPEN_PERM);
-  mark(0, FAN_OPEN_PERM | FAN_MODIFY | FAN_CLOSE_WRITE);
-  return gate;
-}
 
 // This ends us even in a frozen cgroup. Only fanotify would tell us, if we were running.
 Descriptor DieAtWrite(int file) try {
@@ -76,10 +63,14 @@ class Keeper {
   // What an event is about. Later numbers are those of placements.
   enum : uint8_t { kOrder, kWritten };
 
+  struct Probes {
+    std::shared_ptr<void> hold;  // First, so that it goes last.
+    std::vector<Descriptor> links;
+  };
   struct Placed {
     Descriptor handle;
     Descriptor process;
-    std::vector<Descriptor> links;
+    Probes probes;
   };
 
   void Watch(int file, uint64_t what) {
@@ -101,9 +92,11 @@ class Keeper {
       buried_ = Bury(files);
     } else {
       watch_ = DieAtWrite(files[1]);
-      const Descriptor gate = HoldBackOpensAfterWrite(files[1]);
-      Watch(gate.get(), kWritten);
-      buried_ = Bury(std::array{files[0], gate.get()});
+      const std::vector<Descriptor> gate = std::move(guard_.emplace(files[1]).files);
+      std::vector<int> kept = NumbersOf(gate);
+      for (const int each : kept) Watch(each, kWritten);
+      kept.push_back(files[0]);
+      buried_ = Bury(kept);
     }
     return {};
   }
@@ -119,11 +112,12 @@ class Keeper {
     const std::optional<Descriptor> aside =
         OnOwnMount(file, fmt::format("/proc/{}", IdInProc(static_cast<int>(placement.process))));
     if (aside) file = aside->get();
+    if (guard_) placed.probes.hold = guard_->HoldBack(placement.process);
     if (placement.thread == 0) {
-      placed.links.push_back(LinkMany(program, placement.process, file, sites));
+      placed.probes.links.push_back(LinkMany(program, placement.process, file, sites));
     } else {
       for (const ProbeSite& site : sites)
-        placed.links.push_back(LinkOne(program, placement.thread, file, site));
+        placed.probes.links.push_back(LinkOne(program, placement.thread, file, site));
     }
     Letter answer;
     std::tie(placed.handle, answer.files.emplace_back()) = MakeLine();
@@ -135,20 +129,21 @@ class Keeper {
 
   // The kernel takes its time over a removal, but can do many at once.
   void Remove(uint64_t number) {
-    std::vector<Descriptor> links = std::move(placed_.extract(number).mapped().links);
+    Probes probes = std::move(placed_.extract(number).mapped().probes);
     std::erase_if(removals_, [](const std::future<void>& removal) {
       return removal.wait_for(std::chrono::seconds(0)) != std::future_status::timeout;
     });
     if (removals_.size() == kMostRemovals) removals_.pop_front();  // Which waits for it.
     try {
-      removals_.push_back(std::async(
-          std::launch::async, [](std::vector<Descriptor> /*closed*/) {}, std::move(links)));
+      removals_.push_back(
+          std::async(std::launch::async, [](Probes /*closed*/) {}, std::move(probes)));
     } catch (const std::system_error&) {
       return;  // There is no thread to be had, and the links were closed on this one.
     }
   }
 
   Descriptor buried_;  // First, so that it goes last.
+  std::optional<FileGuard> guard_;
   Descriptor watch_;
   Descriptor events_{epoll_create1(EPOLL_CLOEXEC), "watch for events"};
   uint64_t last_ = kWritten;
@@ -160,13 +155,6 @@ class Keeper {
 
 void BeKeeper() try { Keeper().Run(); } catch (const Error&) {
   return;  // The collector finds its line closed.
-}
-
-bool CanGuard() try {
-  HoldBackOpensAfterWrite(Descriptor(open("/proc/self/exe", O_PATH | O_CLOEXEC), "find us").get());
-  return true;
-} catch (const Error&) {
-  return false;
 }
 
 }  // namespace stitch::deputy

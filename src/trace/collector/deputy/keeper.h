@@ -17,7 +17,4 @@ struct Placement {
 // Returns once its line is closed and the probes are gone.
 void BeKeeper();
 
-// Whether this kernel and our rights let a keeper guard a file.
-bool CanGuard();
-
 }  // namespace stitch::deputy

@@ -8,6 +8,7 @@
 #include <sys/vfs.h>
 
 #include "trace/collector/deputy/deputy.h"
+#include "trace/collector/deputy/file_guard.h"
 #include "trace/collector/deputy/keeper.h"
 #include "trace/collector/file_systems.h"
 #include "trace/collector/runtimes/refusal.h"
