@@ -3,7 +3,9 @@
 import re
 import shutil
 import subprocess
+import zipfile
 from contextlib import contextmanager
+from pathlib import Path
 
 import pytest
 from tracing import Trace
@@ -81,6 +83,52 @@ def test_kernel_only_reads_no_runtime(record, tmp_path):
         with record("--kernel-only", "--pid", shop.pid) as recorder:
             await_many_samples(recorder)
     assert {function for function, _ in languages.places(recorder.trace)} == {None}
+
+
+SPINNER = """package shop; public class NAME implements Runnable { static volatile long total;
+  public void run() { for (;; Thread.yield()) spin(); }
+  void spin() { for (int i = 0; i < 1000000; i++) total += i; } }"""
+LOADER = """public class Loader extends ClassLoader {
+  public static void main(String[] files) throws Exception {
+    for (String file : files) {
+      byte[] code = java.nio.file.Files.readAllBytes(java.nio.file.Path.of(file));
+      var type = new Loader().defineClass(null, code, 0, code.length);
+      new Thread((Runnable) type.getConstructor().newInstance()).start();
+    } } }"""
+
+
+def test_a_symbol_map_names_only_java_classes_that_are_in_files(record, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    names = "Loose", "Packed", "Nested", "Kowalska"
+    sources = {"Loader": LOADER} | {name: SPINNER.replace("NAME", name) for name in names}
+    for name, source in sources.items():
+        (tmp_path / f"{name}.java").write_text(source)
+    subprocess.run(["javac", "-d", ".", *(f"{name}.java" for name in sources)], check=True)
+    for name in names[1:]:
+        (tmp_path / f"shop/{name}.class").rename(f"{name}.bin")
+    with zipfile.ZipFile("inner.zip", "w", zipfile.ZIP_DEFLATED) as inner:
+        inner.write("Nested.bin", "shop/Nested.class")
+    with zipfile.ZipFile("app.jar", "w") as jar:
+        jar.write("Loader.class")
+        jar.write("Packed.bin", "BOOT-INF/classes/shop/Packed.class")
+        jar.write("inner.zip", "BOOT-INF/lib/inner.jar")
+    flags = "-XX:+PreserveFramePointer -Xcomp -XX:TieredStopAtLevel=1 -cp app.jar Loader"
+    files = "shop/Loose.class", *(f"{name}.bin" for name in names[1:])
+    with running("java", *flags.split(), *files) as shop:
+        published = Path(f"/tmp/perf-{shop.pid}.map")
+
+        def publishes_all():
+            subprocess.run(["jcmd", str(shop.pid), "Compiler.perfmap"], capture_output=True)
+            text = published.read_text() if published.exists() else ""
+            return all(f"shop.{name}.spin" in text for name in names)
+
+        wait_until(publishes_all, "the symbol map")
+        with record("--kernel-only", "--pid", shop.pid) as recorder:
+            await_many_samples(recorder)
+        published.unlink()
+    sent = str(recorder.trace.objects)
+    assert [name for name in names if f"shop.{name}." in sent] == ["Loose", "Packed", "Nested"]
+    assert "kowalska" not in sent.lower()
 
 
 def test_an_unknown_release_gets_no_names_and_is_reported(record, tmp_path):

@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
-#include <absl/strings/str_split.h>
 
 #include <algorithm>
 #include <array>
@@ -12,6 +11,7 @@
 #include <set>
 #include <vector>
 
+#include "trace/collector/class_files.h"
 #include "trace/collector/deputy/files.h"
 #include "trace/collector/jar_classes.h"
 #include "trace/collector/proc.h"
@@ -22,7 +22,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kMostBytes = 256 << 20;  // In one search.
-constexpr size_t kMostFolderEntries = 20'000;
 // Some compilers put nothing between strings. So long a word is no part of another by chance.
 constexpr size_t kLongWord = 7;
 
@@ -169,21 +168,12 @@ bool IsWorthSearching(const std::string& path) {
                               [&](const char* part) { return absl::StrContains(path, part); });
 }
 
-std::vector<std::string> PlacesOnCommandLine(const fs::path& folder) {
-  const std::string line = TextInProc(folder / "cmdline");
-  return absl::StrSplit(line, absl::ByAnyChar({"\0:", 2}), absl::SkipEmpty());
-}
-
-fs::path Seen(const fs::path& folder, const fs::path& place) {
-  return folder / (place.is_absolute() ? "root" : "cwd") / place.relative_path();
-}
-
 // The first file of source code on the command line. Any later one is its input.
 void ReadScript(const fs::path& folder, Script script, Search& search) {
   constexpr auto kEndings = std::to_array<std::string_view>(
       {".py", ".js", ".mjs", ".cjs", ".ts", ".rb", ".php", ".pl", ".sh", ".java"});
   for (const fs::path place : PlacesOnCommandLine(folder)) {
-    const fs::path path = Seen(folder, place);
+    const fs::path path = AsSeenBy(folder, place);
     const std::string start = TextOfTraced(path, 2);
     if (start.empty() ||
         (start != "#!" && std::ranges::count(kEndings, place.extension().native()) == 0))
@@ -194,19 +184,9 @@ void ReadScript(const fs::path& folder, Script script, Search& search) {
   }
 }
 
-// What a JVM's command line names, its working folder's classes, and the archives that it has open.
-void ReadClasses(const fs::path& folder, Search& search) {
-  std::vector<std::string> places = PlacesOnCommandLine(folder);
-  places.emplace_back(".");
-  size_t entries_left = kMostFolderEntries;
-  for (const fs::path place : places) {
-    for (const fs::path& file : FilesBelow(Seen(folder, place), entries_left)) {
-      if (file.extension() == ".class") search.Read(file);
-    }
-  }
-  for (const TracedEntry& open : ListTraced(folder / "fd")) {
-    if (ReadTracedLink(open.path).extension() == ".jar") search.Read(open.path, true);
-  }
+void ReadClasses(const JavaCode& code, Search& search) {
+  for (const fs::path& file : code.classes) search.Read(file);
+  for (const fs::path& archive : code.archives) search.Read(archive, true);
 }
 
 }  // namespace
@@ -228,7 +208,7 @@ Words FindInCode(uint32_t pid, const Words& words, Script script, const std::sto
   search.Read(folder / "exe");
   for (const Mapping& code : MappedCode(folder)) {
     if (!IsWorthSearching(code.path) || !read.insert(code.path).second) continue;
-    if (code.path.ends_with("/libjvm.so")) ReadClasses(folder, search);
+    if (code.path.ends_with("/libjvm.so")) ReadClasses(JavaCodeOf(folder), search);
     search.Read(FileOf(folder, code));
   }
   return std::move(search.found());

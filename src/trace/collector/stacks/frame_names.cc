@@ -149,7 +149,11 @@ CompiledName NameOfCompiled(std::string_view entry) {
                      !StartsWithAny(entry, {"java.", "javax.", "jakarta.", "jdk.", "sun.",
                                             "com.sun.", "kotlin.", "scala."});
     if (ContainsAny(entry, {"/0x", "+0x"})) return {std::string(entry), CodeSource::kMadeAtRunTime};
-    return {std::string(entry), own ? CodeSource::kApplication : CodeSource::kLibrary};
+    // Nashorn compiles scripts into a package of the JDK.
+    const bool of_jdk = StartsWithAny(entry, {"java.", "javax.", "jdk.", "sun.", "com.sun."}) &&
+                        !ContainsAny(entry, {".scripts."});
+    return {std::string(entry), own ? CodeSource::kApplication : CodeSource::kLibrary,
+            of_jdk || entry.find('.') == entry.npos ? "" : entry.substr(0, entry.rfind('.'))};
   }
   // V8: "JS:*function /path/file.js:3:1". Other entries, such as a regular expression's, may hold
   // data, so they keep only their kind.

@@ -15,18 +15,13 @@ constexpr size_t kMostBinaries = 128;
 // A process's maps are read again when they are this old, or sooner if they lack an instruction.
 constexpr Nanos kOldMaps = 60 * kSecond;
 constexpr Nanos kSuspectMaps = 3 * kSecond;
+// A JVM opens archives as it needs them.
+constexpr Nanos kOldClasses = 10 * kSecond;
 // So that a program which is run again and again is not read each time.
 constexpr Nanos kLeastBinaryLife = kSecond;
 
 // Code that a runtime interprets has no symbol, and may well be the application's.
 StackFrame InterpretedFrame() { return {"[interpreted code]", true}; }
-
-StackFrame FrameOfCompiled(std::string_view entry) {
-  if (entry.empty()) return {"[compiled code with no symbol map]", true};
-  if (IsInterpreter(entry)) return InterpretedFrame();
-  const auto [name, source] = NameOfCompiled(entry);
-  return FrameOf(name, source);
-}
 
 void AddFrames(const CodeSite& site, std::string_view path, std::vector<StackFrame>& frames) {
   if (IsInterpreter(site.function)) return frames.push_back(InterpretedFrame());
@@ -101,6 +96,23 @@ Binary* Unwinder::BinaryOf(const AddressSpace& space, const AddressSpace::Code& 
   return &*found->second.value;
 }
 
+std::optional<StackFrame> Unwinder::FrameOfCompiled(const StackCopy& stack, std::string_view entry,
+                                                    Files files) {
+  if (entry.empty()) return StackFrame{"[compiled code with no symbol map]", true};
+  if (IsInterpreter(entry)) return InterpretedFrame();
+  const auto [name, source, java_class] = NameOfCompiled(entry);
+  if (java_class.empty()) return FrameOf(name, source);
+  auto found = classes_.find(stack.process);
+  if (found == classes_.end() ||
+      (SteadyClock() - found->second.made > kOldClasses && !found->second.value->Has(java_class))) {
+    if (files == Files::kKnownOnly) return std::nullopt;
+    Kept<ClassFiles> listed = {ClassFiles(JavaCodeOf(ProcFolder(stack.pid)))};
+    found = classes_.insert_or_assign(stack.process, std::move(listed)).first;
+  }
+  found->second.used = ++uses_;
+  return FrameOf(name, found->second.value->Has(java_class) ? source : CodeSource::kMadeAtRunTime);
+}
+
 void Unwinder::OpenReader(const StackCopy& stack, const AddressSpace& space) {
   std::vector<Readers::File> files;
   for (const AddressSpace::Code& code : space.code()) {
@@ -115,6 +127,7 @@ void Unwinder::OpenReader(const StackCopy& stack, const AddressSpace& space) {
 
 void Unwinder::Trim() {
   TrimTo(spaces_, kMostSpaceBytes, SIZE_MAX);
+  TrimTo(classes_, kMostSpaceBytes, kMostBinaries);
   TrimTo(binaries_, kMostBinaryBytes, kMostBinaries);
 }
 
@@ -222,9 +235,12 @@ std::optional<std::vector<StackFrame>> Unwinder::Walk(const StackCopy& stack,
       if (in_file) {
         AddFrames(*site, code->path, frames);
         for (StackFrame& frame : std::span(frames).subspan(before)) frame.own &= is_native;
+      } else if (!code->path.empty()) {
+        frames.push_back({code->path});
+      } else if (auto frame = FrameOfCompiled(stack, space.CompiledAt(instruction), files)) {
+        frames.push_back(std::move(*frame));
       } else {
-        frames.push_back(code->path.empty() ? FrameOfCompiled(space.CompiledAt(instruction))
-                                            : StackFrame{code->path});
+        return std::nullopt;
       }
       for (StackFrame& frame : std::span(frames).subspan(before)) frame.code = code->start;
     } else if (!recursion) {

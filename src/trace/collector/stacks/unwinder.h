@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "trace/collector/class_files.h"
 #include "trace/collector/languages/readers.h"
 #include "trace/collector/stacks/address_space.h"
 #include "trace/collector/stacks/binary.h"
@@ -52,6 +53,9 @@ class Unwinder {
                                               Files files, bool& met_new_code);
   const AddressSpace* SpaceOf(Id process, uint32_t pid, Files files, Nanos oldest);
   Binary* BinaryOf(const AddressSpace& space, const AddressSpace::Code& code, Files files);
+  // From an entry in its process's symbol map.
+  std::optional<StackFrame> FrameOfCompiled(const StackCopy& stack, std::string_view entry,
+                                            Files files);
   RuntimeReader* ReaderOf(Id process) {
     return readers_ != nullptr ? readers_->Of(process) : nullptr;
   }
@@ -61,6 +65,7 @@ class Unwinder {
   Readers* readers_ = nullptr;
   absl::node_hash_map<Id, Kept<AddressSpace>> spaces_;
   absl::node_hash_map<std::string, Kept<Binary>> binaries_;
+  absl::node_hash_map<Id, Kept<ClassFiles>> classes_;
   uint64_t uses_ = 0;
 };
 
