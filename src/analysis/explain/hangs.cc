@@ -338,6 +338,19 @@ void FollowIntoBacklogs(const Profile& baseline, Profile& profile) {
   }
 }
 
+std::optional<Hang::Untold> OldestNewStream(const Traffic& traffic, const Period& baseline,
+                                            const Period& range) {
+  std::optional<Hang::Untold> oldest;
+  for (const OpenWait& wait : range.profile.streams) {
+    if (wait.window >= range.windows.end - kOpenWindows &&
+        traffic.Has(LastTier(wait.owner.route), wait.owner.endpoint) &&
+        std::ranges::count(baseline.profile.streams, wait.owner, &OpenWait::owner) == 0 &&
+        (!oldest || wait.longest > oldest->longest))
+      oldest = {wait.owner.endpoint, 1, wait.longest};
+  }
+  return oldest;
+}
+
 }  // namespace
 
 std::vector<HangStart> HangStarts(const Period& period) {
@@ -409,6 +422,7 @@ Hang AddHungRequests(const Traffic& traffic, const Period& baseline, Period& ran
 
   const Histogram finished = range.profile.latencies;
   Hang hang;
+  hang.stream = OldestNewStream(traffic, baseline, range);
   double ages = 0;
   std::vector<BasicRow<std::string_view>> rows;
   for (const OpenWait* root : roots) {

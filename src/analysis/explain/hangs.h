@@ -25,6 +25,7 @@ struct Hang {
   Place unexplained;
   Place stuck_beside;
   std::optional<Untold> untold;
+  std::optional<Untold> stream;  // The oldest of Profile::streams that is new. It is not counted.
   std::optional<CulpritKey> culprit;  // Of most of their time.
 };
 

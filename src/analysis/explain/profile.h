@@ -158,7 +158,9 @@ struct Profile {
   Endpoints endpoints;
   std::set<std::string_view> stacks;  // Every one that was sampled, whatever the traffic.
   std::vector<OpenWait> open;         // Each owner's latest, whatever the traffic.
-  const Servers* servers = nullptr;   // Whatever the traffic.
+  // The same, of streams that may hang after their heads or be feeds. They count no hops.
+  std::vector<OpenWait> streams;
+  const Servers* servers = nullptr;  // Whatever the traffic.
   // Some of it is from an older version, which counted only the hops on the critical path.
   bool counts_path_only = false;
 };

@@ -7,6 +7,7 @@
 #include "analysis/explain/frames.h"
 #include "analysis/explain/request_adder.h"
 #include "analysis/explain/summary_tables.h"
+#include "analysis/graph/doubts.h"
 #include "analysis/graph/queue_notes.h"
 
 namespace stitch {
@@ -196,6 +197,13 @@ void Summary::AddOpenHop(Window window, const Hop& hop) {
   row.owner.route = tables.routes[tables.Route(0, hop.tier)];
   row.owner.task = 0;
   row.owner.endpoint = intern(EndpointName(hop.route));
+  if (hop.doubts.Has(Doubt::kSubscription)) {
+    OpenRow stream{{}, window, 0, 0, age};
+    stream.owner.route = row.owner.route;
+    stream.owner.endpoint = row.owner.endpoint;
+    tables.open.push_back(stream);
+    return;
+  }
   row.owner.stack = intern(AroundOwnCode(StackAt(hop, wait.stack)));
   row.owner.holder_stack = intern(AroundOwnCode(StackAt(hop, wait.holder_stack)));
   row.arrived.Add(IsJob(hop) ? ConnectionSample::kQueue : HashOf(hop.link));
@@ -247,8 +255,9 @@ Profile Summary::Read(const Traffic& traffic) const {
     if (key.IsOf(traffic)) ReadTable(table, key.endpoint, tables, folder, profile);
   }
   for (const OpenRow& row : FoldOpen(tables)) {
-    profile.open.push_back({tables.Shown(row.owner), row.window, row.hops, row.ns, row.longest,
-                            row.arrived, row.awaited});
+    (row.hops == 0 ? profile.streams : profile.open)
+        .push_back({tables.Shown(row.owner), row.window, row.hops, row.ns, row.longest, row.arrived,
+                    row.awaited});
   }
   return profile;
 }

@@ -28,6 +28,7 @@ enum class Doubt : uint8_t {
   kOpenCallee,
   kMissingCaller,
   kGuessedOutcome,
+  kMayBeSetUp,
 };
 
 struct DoubtText {
@@ -54,6 +55,7 @@ inline constexpr auto kDoubtTexts = std::to_array<DoubtText>({
     {"open_callee", "a callee was still at work when the request was settled"},
     {"missing_caller", "it may be only a part of a request, whose call to it was not linked"},
     {"guessed_outcome", "whether it or one of its calls has failed is a guess"},
+    {"may_be_set_up", "by its size, it is no request but a handshake or goodbye of TLS"},
 });
 static_assert(kDoubtTexts.size() <= 8 * sizeof(Doubts));
 

@@ -61,6 +61,7 @@ class Assembler {
 
   Origin OriginOf(uint32_t index, const Hop& root) const {
     if (IsJob(root)) return Origin::kJob;
+    if (root.doubts.Has(Doubt::kMayBeSetUp)) return Origin::kUnknown;
     const auto told = std::ranges::lower_bound(task_.origins, std::pair(index, Origin::kOutside));
     if (told != task_.origins.end() && told->first == index) return told->second;
     // Its beginning may have been listed already, or have been a call's.

@@ -1,5 +1,6 @@
 #include "analysis/skeleton/push.h"
 
+#include "analysis/graph/doubts.h"
 #include "analysis/graph/fields.h"
 #include "analysis/graph/host_window.h"
 #include "analysis/join/leads.h"
@@ -35,7 +36,7 @@ class SkeletonMaker {
     skeleton.start = hop.cluster_start;
     skeleton.guises = GuisesOf(hop);
     skeleton.bits = (tag.open ? Skeleton::kOpen : 0) |
-                    (hop.flags & kHopSetUp ? Skeleton::kSetUp : 0) |
+                    (hop.flags & kHopSetUp && !MayBeRequest(packed) ? Skeleton::kSetUp : 0) |
                     (hop.flags & kHopTruncated ? Skeleton::kTruncated : 0);
     if (!tag.open) splitter_.AddCalls(hop.calls);
     out.Add(skeleton, tag.open ? Awaited(packed, hop.calls) : hop.calls);
@@ -50,10 +51,15 @@ class SkeletonMaker {
     return guises;
   }
 
+  [[gnu::noinline]] bool MayBeRequest(PackedHop set_up) {
+    set_up.Decode(decoded_);
+    return decoded_.doubts.Has(Doubt::kMayBeSetUp);
+  }
+
   std::string_view Awaited(PackedHop packed, std::string_view ranges) {
     if (ranges.empty()) return {};
-    packed.Decode(open_hop_);
-    const uint32_t awaited = open_hop_.segments.back().call;
+    packed.Decode(decoded_);
+    const uint32_t awaited = decoded_.segments.back().call;
     if (awaited == kNone) return {};
     WireReader in(ranges);
     for (uint32_t call = 0; call < awaited; ++call) CallRange::Decode(in);
@@ -66,7 +72,7 @@ class SkeletonMaker {
   const bool preview_;
   TraitsReader traits_;
   HashIndex<Guises> guises_;  // By place and the client's address.
-  Hop open_hop_;
+  Hop decoded_;
 };
 
 Bytes Encode(Window window, std::string_view share, const SkeletonWriter& hops,

@@ -50,6 +50,8 @@ OpenHop* OpenHopBefore(const Host& host, const Object& object, size_t later);
 
 // Its client is owed a reply, and has had none, or for long no more of it.
 bool IsAwaited(Host& host, const OpenHop& hop);
+// Its stream has had only a head, and a call has held it up since. Nothing tells if it is a feed.
+bool HangsOrIdles(Host& host, const OpenHop& hop);
 // Whether the socket has bytes that are most likely a request, whose client may still care.
 bool IsUnreadRequest(const Host& host, const Object& object);
 inline uint32_t FirstUnread(const Object& object) { return object.connection.read(); }

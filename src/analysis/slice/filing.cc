@@ -250,10 +250,16 @@ void Filing::AddNotices(HostWindowWriter& writer, Nanos until) {
     writer.AddOpenHop(hop, builder_.segments());
   };
   for (const Stuck& stuck : FindStuckHops(host_)) add(builder_.Peek(stuck));
+  size_t streams_left = 16;  // Answers name only the oldest of an endpoint.
   // The join forgets an answered call after one window, unless it is told that the callee is open.
   host_.hops.ForEach([&](OpenHop& hop) {
     if (hop.start < until) writer.AddUse({hop.link.connection, ConnectionUse::kServing});
     if (IsLate(host_, hop)) add(builder_.PeekLate(hop));
+    if (streams_left == 0 || !HangsOrIdles(host_, hop)) return;
+    Hop& stream = builder_.Peek(Stuck{&hop});
+    stream.doubts.Add(Doubt::kSubscription);
+    add(stream);
+    --streams_left;
   });
   for (const Unread& request : FindUnreadRequests(host_)) add(builder_.Peek(request));
 }

@@ -241,7 +241,8 @@ class Trace {
   Trace& State(Id socket, SocketState state, Id thread = 0) {
     const bool survey = state >= SocketState::kAwaited;
     const uint32_t written = written_[socket], arrived = arrived_[socket];
-    return Add({0, thread, socket, survey ? arrived : written,
+    const uint32_t own = state >= SocketState::kShutDown ? written : 0;
+    return Add({0, thread, socket, survey ? arrived : own,
                 static_cast<int32_t>(survey ? written : arrived - read_[socket]), Type::kState,
                 Op::kOther, static_cast<uint8_t>(state)});
   }

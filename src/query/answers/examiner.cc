@@ -547,9 +547,10 @@ void Examiner::NoteWhatIsLeftOut(Finding& finding) {
   const Traffic unsure = {about.traffic.entry, about.traffic.endpoint, Origin::kUnknown};
   if (const uint64_t more = HeadsOver(about.range).OutcomesOf(unsure).histogram.Count();
       more > 0 && unsure != about.traffic) {
-    AddNote(finding.note, fmt::format("{} more may be calls of a host that was not reporting, and "
-                                      "are left out: see `requests --origin unknown`.",
-                                      CountText(more)));
+    AddNote(finding.note,
+            fmt::format("{} more may be calls of a host that was not reporting, or TLS "
+                        "handshakes, and are left out: see `requests --origin unknown`.",
+                        CountText(more)));
   }
   if (about.test.is_rise() && about.now.unseen > 0)
     AddNote(finding.note, fmt::format("E{}.", UnseenText(about.now).substr(1)));

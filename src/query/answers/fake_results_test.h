@@ -47,7 +47,7 @@ class FakeResults : public Results {
   }
   // Hops of `tier` that wait for a lock all that time.
   FakeResults& AddHang(std::string_view tier, int hops, double from, double to,
-                       const Route& route = {}, Kind kind = Kind::kLock) {
+                       const Route& route = {}, Kind kind = Kind::kLock, Doubts doubts = {}) {
     const WindowRange windows = Workload::Windows(from, to);
     extent.windows.end = std::max(extent.windows.end, windows.end);
     for (Window window = windows.begin + 1; window < windows.end; ++window) {
@@ -55,6 +55,7 @@ class FakeResults : public Results {
       for (int hop = 0; hop < hops; ++hop) {
         Hop open{.host = tier, .tier = tier, .segments = {wait}};
         open.route = route;
+        open.doubts = doubts;
         windows_[window].second.AddOpenHop(window, open);
       }
     }

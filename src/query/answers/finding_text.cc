@@ -194,8 +194,14 @@ std::vector<std::string> DoubtsOf(const Finding& finding) {
   if (const auto share = FailuresWithNoBaseline(finding)) {
     doubts.push_back(fmt::format(
         "{} of requests with a visible status fail, and none had one before", Percent(*share)));
-  } else if (!finding.about.test.is_rise() && now.unseen > 0) {
-    doubts.push_back(UnseenText(now));
+  }
+  if (!finding.about.test.is_rise() && now.unseen > 0) doubts.push_back(UnseenText(now));
+  if (const auto& stream = finding.verdict.hang.stream) {
+    doubts.push_back(fmt::format(
+        "a stream{}{} has had only its headers for {} and waits for a call, so it hangs unless it "
+        "is a feed",
+        stream->endpoint.empty() ? "" : " of ", EndpointText(stream->endpoint),
+        DurationText(stream->longest)));
   }
   if (const auto& untold = finding.verdict.hang.untold) {
     doubts.push_back(

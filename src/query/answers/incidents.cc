@@ -74,6 +74,8 @@ class List {
       AddNote(page.note, fmt::format("Only {} are listed. {}", rows_.size(), kAskForAShorterRange));
     if (looks_ == 0)
       AddNote(page.note, fmt::format("Short incidents may be missing. {}", kAskForAShorterRange));
+    if (outcomes_.unseen > 0)
+      AddNote(page.note, fmt::format("E{}.", UnseenText(outcomes_).substr(1)));
     std::ranges::stable_sort(rows_, {}, &Row::began);
     for (const Row& row : rows_) page.lines += row.line;
   }
@@ -90,6 +92,7 @@ class List {
   // again.
   std::vector<WindowRange> Take(Inquiry& inquiry, Window from) {
     inquiry.Complete();
+    if (from == 0) outcomes_ = inquiry.reader().series().total.OutcomesOf(asked_.traffic);
     std::vector<WindowRange> suspects = inquiry.TakeSuspects(looks_);
     looks_ -= suspects.size();
     const size_t known = rows_.size();
@@ -129,6 +132,7 @@ class List {
   Extent extent_;
   Asked asked_;
   Window until_;
+  Outcomes outcomes_;  // Of all that was searched.
   bool has_hang_ = false;
   size_t looks_ = Policy::kMostSuspects;
   std::vector<Row> rows_;

@@ -509,6 +509,25 @@ TEST(Why, DoesNotKnowWhetherTheFirstLongPollsHang) {
   EXPECT_THAT(why(Kind::kLock)["verdict"], AllOf(HasSubstr("hung"), Not(HasSubstr("long polls"))));
 }
 
+TEST(Why, TellsOfANewStreamThatMayHangOrBeAFeed) {
+  const auto why = [](double since) {
+    return FakeResults()
+        .Add(Calls(kRead, 100), 0, 60)
+        .AddHang("gateway", 1, since, 60, {3, "/Rows/Export"}, Kind::kNetwork,
+                 {Doubts::Bit(Doubt::kSubscription)})
+        .Why();
+  };
+  EXPECT_EQ(why(55)["state"], "calm");
+  EXPECT_THAT(why(55)["verdict"], HasSubstr("/Rows/Export has had only its headers for 5"));
+}
+
+TEST(Incidents, SayThatFailuresMayBeUnseenHoweverFewStatusesAre) {
+  FakeResults results;
+  results.Add(Calls(kRead, 1000), 0, 30).Add(Answering(Calls({}, 1), 10, Status::kUnknown), 0, 30);
+  EXPECT_THAT(results.Why()["verdict"], HasSubstr("errors would not show"));
+  EXPECT_THAT(AnswerIncidents(results, {"incidents"}, 0).note, HasSubstr("Errors would not show"));
+}
+
 TEST(Incidents, UsualSlowRequestsJustBeforeOneDoNotDateIt) {
   const auto slow_every = [](int requests, Nanos ms) {
     return With(Calls(kRead, 30), [=, count = std::make_shared<int>()](Nanos, Request& request) {

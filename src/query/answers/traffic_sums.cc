@@ -79,7 +79,9 @@ void NoteOtherOrigins(const EntryLatencies& heads, EntryFilter entry, std::strin
   std::vector<std::string> parts;
   for (const auto& [origin, words] :
        {std::pair(Origin::kInternal, "that traced servers made"),
-        std::pair(Origin::kUnknown, "whose caller may be a host that was not reporting")}) {
+        std::pair(
+            Origin::kUnknown,
+            "whose caller may be a host that was not reporting, or that may be TLS handshakes")}) {
     const uint64_t count = heads.OutcomesOf({.entry = entry, .origin = origin}).histogram.Count();
     if (count > 0) parts.push_back(fmt::format("{} {}", CountText(count), words));
   }

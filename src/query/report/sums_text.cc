@@ -21,7 +21,7 @@ std::string ShareCell(const Json& sums, const char* key) {
   const double unseen = sums.at("unseen");
   const double hits = sums.at(key);
   if (unseen == calls) return "unseen";
-  return Percent(hits / calls) + (100 * unseen >= calls ? "+" : "");
+  return Percent(hits / calls) + (unseen > 0 ? "+" : "");
 }
 
 std::vector<std::string> ServiceRow(std::string callee, std::string caller, const Json& sums) {

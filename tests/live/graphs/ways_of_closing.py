@@ -140,8 +140,9 @@ for way, (port, failed) in kept().items():
     if way[0] == "unread_app" and way[4] == "hangs_up":
         right |= may_go_untold(way, told)
     marked += unsure
-    # Only a request whose client has given up must count as failed, whatever its marks.
-    guessed = unsure and may_be_marked(*way) and told[0].get("failed", False) != bool(way[5:])
+    # A guess is no failure. A client that has said goodbye has failed, whatever its marks.
+    guessed = unsure and may_be_marked(*way)
+    guessed = guessed and told[0].get("failed", False) == (way[3] == "says_goodbye")
     if not (guessed if unsure else right):
         wrong += 1
         log(way, failed, [(each.get("failed"), each.get("outcome")) for each in told], unsure)

@@ -57,6 +57,15 @@ bool MayHaveGivenUp(const Socket& socket, const OpenHop& hop) {
   return socket.left - socket.last_arrival >= kAtOnce && !LeftOnAlert(socket, hop);
 }
 
+// Whether the server's last write was TLS's goodbye, and has had the time to draw this reset.
+bool MayResetGoodbye(const Host& host, const Object& object, const Event& reset) {
+  const Socket& socket = SocketOf(object);
+  // The least of a few round trips may not be the least of all.
+  const Nanos soonest = reset.position * kMicrosecond * 7 / 8;
+  return socket.tls == Tls::kYes && MayBeTlsAlert(socket.written - socket.write_begin) &&
+         host.now - object.path.wrote >= soonest;
+}
+
 // The connection, whose client has closed its side, is about to change its state.
 void TakeReceipt(Host& host, Object& object, const Event& event) {
   using enum SocketState;
@@ -70,8 +79,7 @@ void TakeReceipt(Host& host, Object& object, const Event& event) {
   // The FIN of a client that closes is right behind its goodbye.
   const bool stayed = socket.phase == Phase::kAlerted && host.now - socket.left >= kAtOnce &&
                       (state == kPeerClosed || state == kShutDown || state == kClosed);
-  const bool may_be_for_goodbye = state == kPeerReset && socket.tls == Tls::kYes &&
-                                  MayBeTlsAlert(socket.written - socket.write_begin);
+  const bool may_be_for_goodbye = state == kPeerReset && MayResetGoodbye(host, object, event);
   const Nanos left = socket.left;
   ForEachHop(host, socket, [&](OpenHop& hop) {
     // A client that has read its reply resets the server's goodbye. But within one machine, a
@@ -84,7 +92,9 @@ void TakeReceipt(Host& host, Object& object, const Event& event) {
     if (taken && awaited) hop.receipt = Receipt::kTaken;
     if (!taken && (awaited || (hop.replied >= left &&
                                (hop.closer == Closer::kClient || MayHaveGivenUp(socket, hop))))) {
-      hop.receipt = Receipt::kRejected;
+      const bool undecided = may_be_for_goodbye && !socket.said_goodbye;
+      hop.receipt = undecided ? Receipt::kUndecided : Receipt::kRejected;
+      if (undecided && hop.status == Status::kOk) hop.status = Status::kUnknown;
       if (may_be_for_goodbye) hop.doubts.Add(Doubt::kGuessedOutcome);
     }
     if (awaited && stayed) socket.left = host.now;
@@ -142,6 +152,9 @@ void NotePeer(Host& host, Socket& socket, Phase phase) {
 void StopReplying(Host& host, Thread* closer, Object& object, Closer first) {
   Socket& socket = SocketOf(object);
   socket.passing = {};
+  if (socket.tls == Tls::kYes &&
+      (socket.said_goodbye || MayBeTlsAlert(socket.written - socket.write_begin)))
+    NoteSpeaksTls(host, object);
   ForEachHop(host, socket, [&](OpenHop& hop) {
     if (hop.feed != 0) return CloseFeed(host, socket, hop);
     if (hop.serving || !socket.records) NoteFarewell(socket, hop);

@@ -140,7 +140,6 @@ void ReadWasControl(Host& host, Socket& socket) {
   OpenHop* hop = host.hops.Find(socket.hop);
   if (hop == nullptr || !hop->serving || hop->request >= Request::kPartial) return;
   // Under TLS with no frames inside, a request may precede it. A record may be read in two parts.
-  constexpr int32_t kRecordHeader = 5;
   const bool asked = hop->request == Request::kGuessed && !(hop->flags & kHopSetUp) &&
                      Ahead(socket.read_begin, socket.control_end) > kRecordHeader;
   if (asked) return;
@@ -184,7 +183,8 @@ void EnterReply(Host& host, Thread& thread, Object& object) {
   if ((hop == nullptr || hop->closed) && (!socket.has_read || socket.last_arrival <= host.last_gap))
     NoteUnseenRequest(host, thread);
   if (hop == nullptr || hop->closed) return NoteLateReply(host, thread);
-  if (IsAside(host, object, *hop)) return;
+  // The framer takes all that follows a goodbye for session tickets.
+  if (!hop->may_be_goodbye && IsAside(host, object, *hop)) return;
   if (socket.hello_end != 0 && WritesTickets(host, thread, socket, *hop)) [[unlikely]]
     return;
   if (!hop->serving && hop->writer != thread.id && socket.framed == 0)

@@ -4,7 +4,6 @@
 #include <cerrno>
 
 #include "analysis/slice/trace_test.h"
-#include "base/core/known_bug.h"
 
 namespace stitch {
 namespace {
@@ -20,9 +19,9 @@ struct Inbound : testing::Test {
   void Ask(uint8_t flags = 0) {
     trace.Receive(loop, client, 100).Frame(loop, kHttp, kWhole | flags);
   }
-  void Tell(Op op, uint32_t position, uint8_t flags) {
+  void Tell(Op op, uint32_t position, uint8_t flags, Status status = Status::kUnknown) {
     trace.Add({0, loop, client, position, 0, Type::kFrame, op, flags,
-               FrameDetail{.framing = kHttp, .bounded = true}.Pack()});
+               FrameDetail{.framing = kHttp, .status = status, .bounded = true}.Pack()});
   }
   void ReadGoodbye() {
     trace.Read(loop, client, 24);
@@ -167,9 +166,22 @@ TEST_F(Inbound, AResetFromAfarMayBeOfTheServersGoodbye) {
   trace.At(80'000), ReplyInTls(), trace.At(81'000), CloseInTls(kClosedAfter);
   trace.At(81'100).State(client, kPeerReset);  // With a round trip of 100.
   EXPECT_TRUE(Last().doubts.Has(Doubt::kGuessedOutcome));
-  const Outcome outcome = Last().outcome;
-  KnownBug("a TLS client that half-closes late and resets only the goodbye counts as failed",
-           [&] { EXPECT_EQ(outcome, Outcome::kReplied); });
+  EXPECT_EQ(Last().outcome, Outcome::kReplied);
+}
+
+TEST_F(Inbound, OneThatComesSoonerThanARoundTripAfterTheGoodbyeIsOfTheReply) {
+  const auto ending = [&](Nanos at, uint32_t round_trip) {
+    client = trace.InboundFromAfar();
+    trace.At(at), Ask(kFrameInTls), trace.At(at + 30'000).State(client, kPeerClosed);
+    trace.At(at + 80'000), Tell(Op::kWrite, 0, kWhole | kFrameInTls, Status::kOk);
+    trace.Write(loop, client).At(at + 81'000), CloseInTls(kClosedAfter);
+    trace.At(at + 81'100)
+        .Add({0, 0, client, round_trip, 0, Type::kState, Op::kOther,
+              static_cast<uint8_t>(kPeerReset)});
+    return std::tuple(Last().outcome, Last().status, Last().doubts.Has(Doubt::kGuessedOutcome));
+  };
+  EXPECT_EQ(ending(0, 1'100), std::tuple(Outcome::kGivenUp, Status::kOk, false));
+  EXPECT_EQ(ending(1'000'000, 100), std::tuple(Outcome::kReplied, Status::kUnknown, true));
 }
 
 TEST_F(Inbound, AGoodbyeAfterOnlyAHandshakeIsNoRequestThoughItsAnswerFails) {

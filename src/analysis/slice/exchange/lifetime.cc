@@ -110,6 +110,7 @@ void HangUp(Host& host, OpenHop& hop) {
 }
 
 void CloseHop(Host& host, OpenHop& hop) {
+  if (hop.may_be_goodbye) SettleGoodbye(host, hop);
   if (hop.serving) {
     hop.flags |= kHopNoReply;
     if (hop.end == 0) hop.end = LetGoAt(host, hop);
@@ -159,6 +160,7 @@ void CloseIfQuiet(Host& host, OpenHop& hop) {
 
 void SettleHop(Host& host, OpenHop& hop) {
   if (hop.flags & kHopNoReply) EndAtGap(host, hop);
+  if (hop.flags & kHopSetUp) DoubtSetUp(host, hop);
   CountAnswer(host.processes[hop.process], hop);
 }
 

@@ -121,6 +121,8 @@ Interest InterestOf(Host& host, const Thread& closer, const Object& object, cons
                     (other && reader->op == Op::kRead && reader->object == object.id);
   if (!read && !HasPolledInVain(closer, since) && !(other && reader->op == Op::kPoll))
     return Interest::kNone;
+  // A pause that follows from the head is younger than that, so this is a limit on the whole call.
+  if (begun && ActsOnTimerFromBefore(closer, since)) return Interest::kShown;
   // A loop reads and polls for all its sockets. A library of TLS tries a read before it polls.
   return IsLoop(closer) || (socket.records && !read) ? Interest::kPossible : Interest::kShown;
 }
@@ -438,13 +440,15 @@ void CloseOutbound(Host& host, Thread& thread, Object& object) {
   std::ranges::for_each(socket.calls, close);
 }
 
-void CancelCall(Host& host, Thread& thread, Object& object, OpenCall& open, Nanos time) {
+void CancelCall(Host& host, Thread& thread, Object& object, OpenCall& open, Nanos time,
+                Nanos head) {
   NoteCloser(open, Closer::kClient);
   // Others read its connection, so only a timer shows that it was waiting for the rest of a body.
   const bool stalled =
       std::exchange(open.unfinished, false) && HasWaitedSince(host, open, open.call.end);
   const bool timer = stalled && ActsOnTimer(thread) && IsUnderWay(host, open);
-  if (stalled && (IsLoop(thread) || IsTask(thread))) {
+  if (stalled && (IsLoop(thread) || IsTask(thread)) &&
+      !(timer && ActsOnTimerFromBefore(thread, head))) {
     open.interest = Interest::kPossible;
   } else if (timer) {
     open.interest = Interest::kShown;

@@ -27,8 +27,8 @@ void ReadAnswer(Host& host, Thread& thread, Object& object, const Event& event);
 // A read has found that the server has closed or reset the connection.
 void ReadServersEnd(Host& host, Socket& socket, int32_t result);
 void CloseOutbound(Host& host, Thread& thread, Object& object);
-// The thread resets the call's stream at `time`.
-void CancelCall(Host& host, Thread& thread, Object& object, OpenCall& open, Nanos time);
+// The thread resets the call's stream at `time`. `head` is when its answer began, or 0.
+void CancelCall(Host& host, Thread& thread, Object& object, OpenCall& open, Nanos time, Nanos head);
 
 inline void NoteCloser(OpenCall& open, Closer closer) {
   if (open.closer == Closer::kNobody) open.closer = closer;

@@ -106,6 +106,19 @@ TEST_F(LoopWithOnlyAHead, IsUndecidedIfItsRequestThenSucceeds) {
   EXPECT_TRUE(IsUndecided());
 }
 
+// A sleep that follows from the head cannot have been set before that came.
+TEST_F(OneCall, HasTimedOutIfItsLoopClosesItOnATimerThatIsOlderThanItsAnswer) {
+  trace.Receive(thread, trace.Inbound()).Write(thread, server).Frame(thread, kHttp, kWhole);
+  SleepUntil(100'000).Receive(thread, server);
+  Tell(Op::kRead, kFrameBegins, {.framing = kHttp, .status = Status::kOk, .bounded = true});
+  constexpr uint32_t kAge = kLate * kUnit / kMillisecond;
+  trace.Block(thread, Op::kPoll).At(kLate).Wake(thread).On(thread);
+  trace.Add({0, thread, 0, kAge, 0, Type::kExit, Op::kPoll}), Close(), Reply();
+  EXPECT_EQ(Made().outcome, Outcome::kClientLeft);
+  EXPECT_FALSE(Made().answered);
+  EXPECT_FALSE(IsUndecided());
+}
+
 struct CallInTls : OneCall {
   CallInTls() {
     Tell(Op::kWrite, kFrameInTls | kWhole, {kHttp});

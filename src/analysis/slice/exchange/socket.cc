@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "analysis/slice/exchange/ends.h"
+#include "analysis/slice/exchange/guessed/handshake.h"
 
 namespace stitch::slice {
 namespace {
@@ -41,6 +42,8 @@ void Arrive(Host& host, Object& object, uint32_t end, const Tally& event) {
     Resume(socket);
   if (!host.exchange.dropped.empty()) [[unlikely]]
     NoteResending(host, object, end - socket.read);
+  socket.said_goodbye =
+      MayBeTlsAlert(end - (socket.arrivals.empty() ? socket.read : socket.arrivals.back().end));
   if (socket.arrivals.size() == kMaxArrivals) socket.arrivals.pop_back();
   socket.arrivals.emplace_back() = {host.now, end};
 }

@@ -137,10 +137,11 @@ struct Socket {
   std::vector<Arrival> unframed;  // Read, with frames perhaps still to come.
 
   Guesses guesses;
-  bool cut_off = false;  // A gap has ended its last hop, which had no reply.
-  bool settled = false;  // No further change of state will tell of this end's close.
-  Nanos left = 0;        // When the peer did, if it was the first.
-  Nanos surveyed = 0;    // When the survey last found its client waiting.
+  bool cut_off = false;       // A gap has ended its last hop, which had no reply.
+  bool settled = false;       // No further change of state will tell of this end's close.
+  bool said_goodbye = false;  // The peer's last bytes were, or had the size of, TLS's.
+  Nanos left = 0;             // When the peer did, if it was the first.
+  Nanos surveyed = 0;         // When the survey last found its client waiting.
   Passing passing;
 };
 
@@ -201,6 +202,7 @@ struct HostExchange {
   std::vector<Ref<OpenHop>> dropped;  // Unread, just now. Their clients may send them again.
   std::vector<Id> unread;             // Sockets that may have arrivals.
   std::array<Doorman, 61> doormen{};
+  std::array<uint16_t, 61> tls_ports{};  // More than a handshake's sizes has shown TLS there.
   std::vector<AddressUse> address_uses;  // The latest.
 };
 

@@ -124,6 +124,11 @@ inline bool IsLoop(const Thread& thread) {
 }
 // Whether it acts because a timer has run out.
 inline bool ActsOnTimer(const Thread& thread) { return thread.link.rang && thread.link.timed_out; }
+// The same, if that timer was set before `time`. Its age is in whole milliseconds.
+inline bool ActsOnTimerFromBefore(const Thread& thread, Nanos time) {
+  return ActsOnTimer(thread) && thread.link.timer_set != 0 &&
+         thread.link.timer_set + 2 * kMillisecond < time;
+}
 // Whether it has polled since the job's last step.
 inline bool HasPolledSince(const Thread& thread, const Job& job) {
   return job.last < thread.link.polled;

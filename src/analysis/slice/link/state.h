@@ -111,6 +111,7 @@ struct ThreadLink {
 
   Nanos fed = 0;    // When it was last woken for work, or read its feed.
   Nanos alarm = 0;  // The timers that it had when it last meant to sleep are not due before this.
+  Nanos timer_set = 0;   // When the timer that last `rang` was, if that is known.
   bool glances = false;  // Its last poll had a timeout of 0.
   bool rang = false;     // Its last other poll ran to the timeout, with no input since.
   bool streams = false;  // It has replied on a stream, where it may write for any thread.
@@ -275,8 +276,8 @@ struct ProcessLink {
       0;  // When a worker's call was last given to one of several requests by count alone.
   Nanos guessed = 0;  // When any guess last placed a call, with several requests in hand.
   Ref<OpenCall> last_guess;
-  int32_t counted = 0;      // The requests whose calls were, up to a few.
-  Nanos seasoned = kNever;  // When those had ended.
+  int32_t counted = 0;        // The requests whose calls were, up to a few.
+  Nanos seasoned = kNever;    // When those had ended.
   // The times of the latest requests with an unusual number.
   std::vector<std::array<Nanos, 2>> miscounts;
   // These three are of the calls that a pool makes for a loop.

@@ -402,8 +402,9 @@ TEST_F(InMidReply, TheFirstGrpcStreamOfItsMethodMayHang) {
   BeginStream(1, {kHttp2});
   trace.Write(thread, x).Block(thread, Op::kRead, x);
   const Sliced sliced = SliceAt(20 * kSeconds);
-  KnownBug("a hang after the head of a gRPC reply is not reported",
-           [&] { EXPECT_FALSE(sliced.open_hops.empty()); });
+  EXPECT_FALSE(sliced.open_hops.empty());
+  for (const Hop& hop : sliced.open_hops) EXPECT_TRUE(hop.doubts.Has(Doubt::kSubscription));
+  EXPECT_GT(sliced.open_hops.back().end, kOrigin + 19 * kSecond);
 }
 
 TEST_F(InMidReply, AProxyAwaitsTheRestOfItsAnswer) {

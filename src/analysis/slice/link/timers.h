@@ -31,7 +31,10 @@ inline void NoteReady(Thread& thread, const Event& event) {
     thread.link.idled = event.time;
     thread.link.dozed = thread.entered;
   }
-  if (thread.slept || !thread.link.glances) thread.link.rang = event.value == 0;
+  if (thread.slept || !thread.link.glances) {
+    thread.link.rang = event.value == 0;
+    thread.link.timer_set = event.position != 0 ? event.time - event.position * kMillisecond : 0;
+  }
   if (event.value != 1) thread.link.undivided_until = 0;
 }
 

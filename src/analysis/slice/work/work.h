@@ -48,6 +48,7 @@ enum class Receipt : uint8_t {
   kTaken,  // Or it began in time.
   kAwaited,
   kRejected,
+  kUndecided,  // The client has reset either it or the goodbye behind it.
 };
 
 struct OpenCall {
@@ -139,6 +140,7 @@ struct OpenHop {
   bool serving = true;     // It has no reply and is not closed.
   bool closed = false;     // It takes no more bytes, and is about to be filed.
   bool streaming = false;  // Frames have begun its reply and not ended it.
+  bool may_be_goodbye = false;  // See DoubtGoodbye in exchange/guessed/handshake.h.
   Request request = Request::kGuessed;
   Status status = Status::kUnknown;
   Code code = 0;

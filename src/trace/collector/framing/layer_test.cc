@@ -1,5 +1,4 @@
 #include "trace/collector/framing/layer.h"
-#include "base/core/known_bug.h"
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
@@ -420,13 +419,6 @@ TEST(Tls, AFatalAlertBeforeThereAreKeysTellsItsReason) {
   EXPECT_EQ(strict.outcome, "");
   strict.Writes(Record(21, "\2\106"));
   EXPECT_EQ(strict.report.edges.at(0).code, CodeOfHandshake(false, 70));
-}
-
-TEST(Tls, ARequestMayHaveTheSizeOfAnAlert) {
-  Server server;
-  Greet(server);
-  KnownBug("a request of two bytes that comes with the end of the handshake is a goodbye",
-           [&] { EXPECT_EQ(server.Reads(Sealed(53) + Sealed(19)), ""); });
 }
 
 TEST(Tls, AClientsCertificateAndTheServersTicketsAreSetUp) {

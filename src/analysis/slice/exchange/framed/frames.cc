@@ -45,6 +45,7 @@ bool EndsInAlert(const Socket& socket) {
 void TakeGoodbye(Host& host, Socket& socket, Framing framing) {
   if (framing != Framing::kHttp1 && framing != Framing::kHttp2) return;
   const bool alert = framing == Framing::kHttp1 || (socket.records && EndsInAlert(socket));
+  socket.said_goodbye |= alert;
   NotePeer(host, socket, alert ? Phase::kAlerted : Phase::kGoingAway);
 }
 
@@ -55,6 +56,9 @@ void TakeControl(Host& host, Thread& thread, Object& object, const Event& frame)
   if ((frame.flags & kFrameGoodbye) && !std::exchange(SocketOf(object).guesses.notices, true))
     SocketOf(object).guesses.overlapped = 0;
   if (object.info.accepted) {
+    if ((frame.flags & kFrameGoodbye) && frame.op == Op::kRead && SocketOf(object).records &&
+        DoubtGoodbye(host, SocketOf(object)))
+      return;
     frame.op == Op::kRead ? ReadWasControl(host, SocketOf(object))
                           : NoteAside(host, thread, object, frame);
   } else {

@@ -83,6 +83,7 @@ uint32_t SizeOf(const Host& host, const Event& frame, uint32_t end) {
     hop->request_size = socket.read - position;
   }
   hop->flags &= ~kHopSetUp;
+  hop->may_be_goodbye = false;
   for (const Doubt doubt : {Doubt::kUnsplit, Doubt::kFramesLost, Doubt::kGuessedBounds})
     hop->doubts.Remove(doubt);
   if (!InStep(socket)) hop->doubts.Add(Doubt::kOutOfStep);
@@ -280,8 +281,10 @@ void WriteCallFrame(Host& host, Thread& thread, Object& object, const Event& fra
     NoteAsked(host, *exchange, frame);
     if (!(frame.flags & kFrameReset)) return;
     OpenCall* call = host.calls.Find(exchange->call);
+    const Nanos head = exchange->reply.flowed;
     RemoveExchange(socket, *exchange);
-    if (call != nullptr) CancelCall(host, thread, object, *call, DepartureOf(host, thread, frame));
+    if (call != nullptr)
+      CancelCall(host, thread, object, *call, DepartureOf(host, thread, frame), head);
     return;
   }
   OpenCall* call = nullptr;

@@ -201,6 +201,18 @@ bool HangsInReply(Host& host, const OpenHop& hop) {
          host.now - std::max(hop.end, hop.last_read) >= kLongestMessage;
 }
 
+bool HangsOrIdles(Host& host, const OpenHop& hop) {
+  if (hop.stream == 0 || !(hop.streaming || hop.feed != 0) || hop.closed ||
+      hop.end != hop.replied || host.now - hop.end < kStall || !AsksForReply(hop))
+    return false;
+  Object* object = host.objects.Find(hop.socket);
+  const Exchange* exchange =
+      object != nullptr ? FindExchange(SocketOf(*object), hop.stream) : nullptr;
+  return exchange != nullptr && !exchange->reply.delimited && !exchange->reply.lulls &&
+         HasFrames(host, SocketOf(*object)) && !PeerHasLeft(SocketOf(*object)) &&
+         CallOut(host, hop) != nullptr;
+}
+
 bool IsHeldBack(Host& host, const OpenHop& hop) {
   const Object* object = host.objects.Find(hop.socket);
   const Thread* writer = host.threads.Find(hop.writer);

@@ -61,18 +61,40 @@ TEST_F(Guesses, OneThatItsClientSendsAgainIsListedOnce) {
            [&] { EXPECT_EQ(std::ranges::count_if(sliced.hops, is_request), 2); });
 }
 
+bool IsListed(const Hop& hop) { return hop.flags == 0 || hop.doubts.Has(Doubt::kMayBeSetUp); }
+
 TEST_F(Guesses, TheSizesOfAHandshakeDoNotMakeOne) {
-  const auto requests = [](bool told) {
+  const auto requests = [](bool told, auto counts) {
     Trace plain;
     const Id thread = plain.Thread("server"), socket = plain.Inbound();
     plain.At(0).Receive(thread, socket, 300).At(10).Write(thread, socket, 900);
     if (told) plain.Frame(thread, Framing::kUnknown, 0);
     plain.At(20).Receive(thread, socket, 80).At(30).Write(thread, socket, 900);
-    return std::ranges::count(plain.At(kSeconds).Slice().hops, 0, &Hop::flags);
+    return std::ranges::count_if(plain.At(kSeconds).Slice().hops, counts);
   };
-  EXPECT_EQ(requests(true), 2);
-  const auto untold = requests(false);
-  KnownBug("with no byte read, plain requests pass for a handshake", [&] { EXPECT_EQ(untold, 2); });
+  EXPECT_EQ(requests(true, [](const Hop& hop) { return hop.flags == 0; }), 2);
+  EXPECT_EQ(requests(false, IsListed), 2);
+}
+
+TEST_F(Guesses, TheyDoAtAPortThatHasShownTlsInAnotherWay) {
+  Nanos now = 0;
+  const auto shake = [&](uint16_t port, int32_t first_read) {
+    const Id socket = trace.Inbound(port);
+    trace.At(now += 1'000).Receive(loop, socket, 300).Write(loop, socket, 900);
+    trace.At(now += 1'000).Arrive(socket, 80).Read(loop, socket, first_read);
+    if (first_read < 80) trace.Read(loop, socket, 80 - first_read);
+    trace.Write(loop, socket, 500);
+    return socket;
+  };
+  const Id first = shake(443, 80);
+  trace.Write(loop, first, 24).Call(loop, Op::kClose, first);
+  shake(443, 80), shake(444, 5);
+  const Id plain = shake(445, 80);
+  std::vector<uint64_t> listed;
+  for (const Hop& hop : trace.At(kSeconds).Slice().hops) {
+    if (IsListed(hop)) listed.push_back(hop.link.connection);
+  }
+  EXPECT_THAT(listed, ElementsAre(plain, plain));
 }
 
 TEST_F(Guesses, SizesMakeNoHandshakeAtAPortThatHasSpokenPlainly) {

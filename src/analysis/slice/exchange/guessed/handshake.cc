@@ -14,7 +14,54 @@ std::pair<uint16_t, uint16_t&> PortOf(Host& host, const Object& object) {
   return {port, ports[port % ports.size()]};
 }
 
+constexpr uint32_t kAlertSize = 24;  // Of TLS 1.3.
+
+uint16_t& TlsPortOf(Host& host, uint16_t port) {
+  return host.exchange.tls_ports[port % host.exchange.tls_ports.size()];
+}
+
 }  // namespace
+
+void NoteSpeaksTls(Host& host, const Object& object) {
+  TlsPortOf(host, object.info.local.port) = object.info.local.port;
+}
+
+bool DoubtGoodbye(Host& host, Socket& socket) {
+  constexpr uint32_t kShortestFinished = 58;
+  OpenHop* hop = host.hops.Find(socket.hop);
+  if (hop == nullptr || !hop->serving || hop->request >= Request::kPartial || PeerHasLeft(socket) ||
+      socket.hello_end == 0 || hop->link.position != socket.hello_end ||
+      socket.read - socket.read_begin < kShortestFinished + kAlertSize)
+    return false;
+  hop->link.position = socket.read - kAlertSize;
+  hop->request_size = kAlertSize;
+  hop->request = Request::kGuessed;
+  hop->flags &= ~kHopSetUp;
+  hop->doubts.Add(Doubt::kGuessedBounds);
+  socket.handshake_end = 0;
+  return hop->may_be_goodbye = true;
+}
+
+void SettleGoodbye(Host& host, OpenHop& hop) {
+  const Object* object = host.objects.Find(hop.socket);
+  if (!std::exchange(hop.may_be_goodbye, false) || object == nullptr) return;
+  const Socket& socket = SocketOf(*object);
+  // Nothing follows a goodbye, and no connection outlasts it.
+  const bool went_on = socket.read != hop.link.position + kAlertSize || !socket.arrivals.empty() ||
+                       (socket.phase == Phase::kOpen && !object->closed);
+  hop.flags = went_on ? hop.flags & ~kHopSetUp : hop.flags | kHopSetUp;
+  if (!went_on && hop.writer != 0 && !(PeerHasLeft(socket) && socket.left <= hop.replied))
+    hop.doubts.Add(Doubt::kMayBeSetUp);
+}
+
+void DoubtSetUp(Host& host, OpenHop& hop) {
+  const Object* object = host.objects.Find(hop.socket);
+  const uint16_t port = hop.server.port;
+  if (object != nullptr && !SocketOf(*object).records && SocketOf(*object).tls == Tls::kYes &&
+      hop.writer != 0 && hop.request == Request::kGuessed && !MayBeTlsAlert(hop.request_size) &&
+      (port == 0 || TlsPortOf(host, port) != port))
+    hop.doubts.Add(Doubt::kMayBeSetUp);
+}
 
 bool MayBeHello(Host& host, const Object& object, const OpenHop& hop) {
   const auto [port, plain] = PortOf(host, object);
@@ -42,6 +89,7 @@ void DetectHandshake(Host& host, Object& object, const Event& event) {
   OpenHop* hello = host.hops.Find(socket.hop);
   if (hello != nullptr && !host.jobs.Find(hello->job)->children.empty()) return;
   if (hello != nullptr) hello->flags |= kHopSetUp;
+  if (event.value == kRecordHeader) NoteSpeaksTls(host, object);
   socket.tls = Tls::kYes;
   socket.guesses.only_set_up = true;
   socket.handshake_end = event.position + size;

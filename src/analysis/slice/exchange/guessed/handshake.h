@@ -8,6 +8,7 @@ namespace stitch::slice {
 
 // The record that mimics TLS 1.2, which some clients write by itself before the rest of a flight.
 inline constexpr uint32_t kChangeCipherSpecSize = 6;
+inline constexpr int32_t kRecordHeader = 5;
 inline constexpr uint32_t kShortestHello = 180;
 
 // A certificate makes the server's flight long, and a ticket for resuming makes the hello long.
@@ -47,6 +48,18 @@ inline bool MayBeTlsAlert(uint32_t size) { return size == 24 || size == 31; }
 // The client's first flight has been answered. If its second looks like the end of a handshake,
 // the first was no request.
 void DetectHandshake(Host& host, Object& object, const Event& event);
+
+// A record's header was read by itself, or a goodbye has passed.
+void NoteSpeaksTls(Host& host, const Object& object);
+
+// A framer has called the last read a goodbye. If that read also had the end of the handshake, its
+// last record may be a request of two bytes, and is one until SettleGoodbye. Returns whether so.
+bool DoubtGoodbye(Host& host, Socket& socket);
+
+// As the hop closes, decides whether it was only set-up.
+void SettleGoodbye(Host& host, OpenHop& hop);
+// As it is filed, says so if nothing but sizes has made it that.
+void DoubtSetUp(Host& host, OpenHop& hop);
 
 // A hop that began with the end of a handshake is a request from the first byte past it.
 void SkipHandshake(const Socket& socket, OpenHop& hop, const Event& event, const Arrived& arrived);

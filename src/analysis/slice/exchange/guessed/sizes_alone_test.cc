@@ -55,6 +55,51 @@ TEST_F(SizesAlone, AServersFirstTicketsAreNoReply) {
   KnownBug("the request ends at them", [&] { EXPECT_EQ(of_first, whole); });
 }
 
+// One read has the end of a handshake and a record of two bytes, which the framer calls a goodbye.
+struct TwoBytes : SizesAlone {
+  TwoBytes() {
+    trace.State(trace.Outbound(81), SocketState::kConnected), Greet(client);
+    trace.At(100).Receive(thread, client, 80 + 24);
+    trace.Frame(thread, Framing::kUnknown, kFrameInTls | kFrameControl | kFrameGoodbye);
+  }
+  void Send(Nanos time, int32_t size) { trace.At(time).Write(thread, client, size), Control(); }
+  void Close(SocketState state) {
+    trace.State(client, state, thread).Call(thread, Op::kClose, client);
+  }
+  bool IsUndecided() {
+    const auto undecided = [](const Hop& hop) { return hop.doubts.Has(Doubt::kMayBeSetUp); };
+    return std::ranges::any_of(trace.At(20'000'000).Slice().hops, undecided);
+  }
+
+  const Id client = trace.Inbound();
+};
+
+TEST_F(TwoBytes, AreARequestIfTheirClientSendsMore) {
+  Send(200, 574), Send(20'100, 40);
+  trace.At(20'200).Receive(thread, client, 24);
+  trace.Frame(thread, Framing::kUnknown, kFrameInTls | kFrameControl | kFrameGoodbye);
+  trace.State(client, SocketState::kPeerClosed), Close(SocketState::kClosedAfter);
+  EXPECT_EQ(Latencies(client), std::vector<Nanos>{20'000});
+}
+
+TEST_F(TwoBytes, AreARequestIfBothEndsStay) {
+  Send(200, 574), Send(20'100, 40), trace.Poll(thread);
+  EXPECT_EQ(Latencies(client), std::vector<Nanos>{20'000});
+}
+
+TEST_F(TwoBytes, AreAGoodbyeIfTheirClientClosesBeforeAnyAnswer) {
+  trace.At(120).State(client, SocketState::kPeerClosed);
+  Send(200, 574), Close(SocketState::kClosedAfter);
+  EXPECT_EQ(Latencies(client), std::vector<Nanos>{});
+  EXPECT_FALSE(IsUndecided());
+}
+
+TEST_F(TwoBytes, MayBeEitherIfTheirServerWritesAndCloses) {
+  Send(200, 574), Close(SocketState::kClosed);
+  EXPECT_EQ(Latencies(client), std::vector<Nanos>{});
+  EXPECT_TRUE(IsUndecided());
+}
+
 TEST_F(SizesAlone, ALoopsReplyGoesOnAfterAPause) {
   const auto serve = [&](Nanos time, Nanos pause) {
     const Id client = trace.Inbound();

@@ -32,6 +32,15 @@ enum { SYS_EXIT_GROUP = 231 };
 struct sock___states {
   int sk_err;
 };
+struct minmax_sample___states {
+  u32 v;
+};
+struct minmax___states {
+  struct minmax_sample___states s[3];
+};
+struct tcp_sock___states {
+  struct minmax___states rtt_min;
+};
 #pragma clang attribute pop
 
 static __always_inline bool has_fin(u64 sk) {
@@ -66,6 +75,12 @@ static __always_inline u32 change_of(u64 sk, u32 from, u32 to) {
 static __always_inline u32 unread_bytes(u64 sk) {
   s32 unread = READ(tcp_sock, sk, rcv_nxt) - has_fin(sk) - READ(tcp_sock, sk, copied_seq);
   return unread > 0 ? unread : 0;
+}
+
+// In microseconds, or 0 if none was measured.
+static __always_inline u32 least_round_trip(u64 sk) {
+  u32 least = READ(tcp_sock___states, sk, rtt_min.s[0].v);
+  return least == ~0U ? 0 : least;
 }
 
 // A refusal may come before `connect` returns, so the socket needs its id by then. A definition
@@ -108,6 +123,7 @@ __noinline int note_last_ack(u64 sk) {
     return 0;
   struct event_record event = {
       .object = object->id, .type = EV_STATE, .flags = change_of(sk, TCP_LAST_ACK, TCP_CLOSE)};
+  if (event.flags == STATE_PEER_RESET) event.position = least_round_trip(sk);
   if (event.flags != STATE_NO_NEWS && is_still_sending(sk, event.object)) emit(&event, true);
   return 0;
 }
@@ -129,6 +145,7 @@ static __always_inline void note_change(u64 sk, u32 from, u32 to) {
   bool defined = define_object(sk, object, 0, true);
   u32 written = TCP(sk, write_seq) - tcp_base(object, OUT);
   if (change == STATE_PEER_CLOSED) object->surveyed.written = written;
+  if (change == STATE_PEER_RESET) event.position = least_round_trip(sk);
   if (change >= STATE_SHUT_DOWN) event.position = written;
   if (event.thread && (bpf_get_current_task_btf()->flags & PF_EXITING))
     event.syscall = SYS_EXIT_GROUP;
