@@ -276,11 +276,13 @@ struct ProcessLink {
       0;  // When a worker's call was last given to one of several requests by count alone.
   Nanos guessed = 0;  // When any guess last placed a call, with several requests in hand.
   Ref<OpenCall> last_guess;
-  int32_t counted = 0;        // The requests whose calls were, up to a few.
-  Nanos seasoned = kNever;    // When those had ended.
+  int32_t counted = 0;      // The requests whose calls were, up to a few.
+  Nanos seasoned = kNever;  // When those had ended.
   // The times of the latest requests with an unusual number.
   std::vector<std::array<Nanos, 2>> miscounts;
-  // These three are of the calls that a pool makes for a loop.
+  std::array<Nanos, 2> surplus{};  // The same of the last with too many, on any loop.
+  // These four are of the calls that a pool makes for a loop.
+  Nanos pool_asked = 0;    // When the last that it has handed back unnamed began.
   Nanos pool_guessed = 0;  // When one that the collector did not name was last made or handed back.
   uint32_t pool_credit = 0;  // Such results since there was last a reason to distrust their order.
   Usual pool_named;          // Whether the collector names them.
