@@ -24,3 +24,7 @@ goes to `background`. It is taken only once, and only with the whole residue, so
 
 A release that forgot to raise the format would get no seam, so the build fails until a new version has one. That also ends upgrades of one stitcher at a time,
 which could never have been right: after a failover two releases would have sliced one stream.
+
+## The difference goes into open windows
+
+It used to be added to the sealed total. So a final count of `background` changed at an upgrade and could fall, and the metrics needed a second field to hide that. Now the seam carries the difference, and the next steps book it. A negative one is taken from their own background, then from their other counts, and the rest waits for the next step. Those steps book the events that were counted twice, so they have enough.

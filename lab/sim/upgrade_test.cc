@@ -100,6 +100,25 @@ TEST(Upgrade, EachHopAndEventCountsOnceUnderOtherRules) {
   }
 }
 
+// With a host held back, the first seal of the new release has no new window.
+TEST(Upgrade, ChangesNoCountOfWhatIsSealed) {
+  for (const auto& [before, after] : {std::pair<Nanos, Nanos>(0, kShift), {kShift, 0}}) {
+    Play(OptionsOf(8, before), [&, after = after](Rig& rig, Checker&) {
+      rig.world.RunFor(kBeforeUpgrade - 3 * kSecond);
+      rig.hosts[0].lag = 60 * kSecond;
+      rig.world.RunFor(4 * kSecond);
+      const auto settled = [&] { return rig.Reader(rig.servers[0]).GetAudit().settled; };
+      const Ledger sealed = settled();
+      UpgradeAll(rig, after);
+      rig.world.RunFor(8 * kSecond);
+      ASSERT_NE(rig.log().find("cut the streams elsewhere"), std::string::npos);
+      EXPECT_EQ(settled(), sealed);
+      rig.hosts[0].lag = 0;
+      ExpectEachEventOnce(rig);
+    });
+  }
+}
+
 TEST(Upgrade, AHostThatFirstCallsJustAfterItCountsOnce) {
   for (const uint64_t seed : {1, 2, 3, 4}) {
     Rig::Options options = OptionsOf(seed, 0);

@@ -1,6 +1,7 @@
 #include "analysis/join/seam.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "analysis/graph/fields.h"
 #include "analysis/graph/host_window.h"
@@ -119,11 +120,16 @@ Tally Unaccounted(const Ledger& sealed, const Tally& to_be_booked) {
   return sealed.arrived.Since(booked);
 }
 
-void BookUnaccounted(const Tally& unaccounted, Ledger& sealed) {
-  Tally& background = BackgroundOf(sealed);
-  // With too little background to take them back from, two graphs have counted the events.
-  const bool in_graphs = static_cast<int64_t>(background.count + unaccounted.count) < 0;
-  (in_graphs ? sealed.in_graphs : background) += unaccounted;
+Tally BookUnaccounted(Tally unaccounted, Ledger& later) {
+  const auto book = [&](Tally& tally) {
+    const bool enough = static_cast<int64_t>(tally.count + unaccounted.count) >= 0;
+    enough ? tally += std::exchange(unaccounted, {}) : unaccounted += std::exchange(tally, {});
+  };
+  // With too little background to take them back from, they have been counted in something else.
+  book(BackgroundOf(later));
+  book(later.in_graphs);
+  std::ranges::for_each(later.unmatched, book);
+  return unaccounted;
 }
 
 }  // namespace stitch::join

@@ -81,6 +81,7 @@ std::string WithoutRepeated(std::string_view records, Window seal,
 // The events that arrived in the sealed windows, less those that are booked or will be. An event
 // that both releases book makes it negative.
 Tally Unaccounted(const Ledger& sealed, const Tally& to_be_booked);
-void BookUnaccounted(const Tally& unaccounted, Ledger& sealed);
+// Books as much of that as `later` windows allow with no count below zero, and returns the rest.
+Tally BookUnaccounted(Tally unaccounted, Ledger& later);
 
 }  // namespace stitch::join

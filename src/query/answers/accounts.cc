@@ -176,10 +176,6 @@ Page AnswerAudit(Results& results, const Question& question, Nanos now) {
     json.Field("balanced", balanced && !audit.results_lost).Field("caught_up", audit.caught_up);
     if (audit.results_lost) json.Field("results_lost", true);
     if (audit.in_tails > 0) json.Field("late_for_now", audit.in_tails);
-    if (audit.background_before_upgrade >
-        ledger.unmatched[static_cast<size_t>(Unmatched::kBackground)].count) {
-      json.Field("background_before_upgrade", audit.background_before_upgrade);
-    }
   });
   return page;
 }

@@ -104,7 +104,6 @@ struct Audit {
   uint64_t copies_lost = 0;   // Acknowledged, and then destroyed: sealed ones may be among them.
   bool results_lost = false;  // The catalog lists a block of which no stitcher has a copy.
   std::vector<Missing> missing;
-  uint64_t background_before_upgrade = 0;  // Which may have taken some back.
   // Some events that are settled may have arrived in a supplement that is not stored yet.
   bool supplement_due = false;
   uint64_t in_tails = 0;  // Of the late events: they are settled anew if their hosts return.

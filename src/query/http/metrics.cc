@@ -139,8 +139,6 @@ void Audit(const Json& audit, Exposition& out) {
   out.Family("events_in_graphs_total", "Events in final request graphs.")
       .Sample(audit["in_graphs"]);
   Json unmatched = audit["unmatched"];
-  if (audit.contains("background_before_upgrade"))
-    unmatched["background"] = audit["background_before_upgrade"];
   unmatched["late"] = unmatched.value("late", 0UL) - audit.value("late_for_now", 0UL);
   out.Family("events_unmatched_total", "Events settled in no graph.").Reasons(unmatched);
   out.Family("events_open", "Events that no final window has settled yet.").Sample(audit["open"]);

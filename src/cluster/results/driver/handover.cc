@@ -242,7 +242,7 @@ wire::Catalog Handover::Conclude() const {
     to_be_booked += {reply.held_count(), reply.held_checksum()};
     seam.set_own_from(std::max(seam.own_from(), reply.data_before()));
   }
-  Ledger total = LedgerOf(sealed_);
+  const Ledger total = LedgerOf(sealed_);
   // With a part of the residue its events are lost, and the audit must go on showing that.
   if (!has_residue_ || join::Unaccounted(total, to_be_booked) == Tally()) return catalog;
   for (const auto& [tenure, reply] : surveyed_) {
@@ -258,9 +258,7 @@ wire::Catalog Handover::Conclude() const {
   const Tally rest = join::Unaccounted(total, to_be_booked);
   Log("the last release cut the streams elsewhere, which makes {:+} events of background",
       static_cast<int64_t>(rest.count));
-  seam.set_background(total.unmatched[static_cast<size_t>(Unmatched::kBackground)].count);
-  join::BookUnaccounted(rest, total);
-  SetTotal(catalog, total);
+  SetUnbooked(seam, rest);
   return catalog;
 }
 

@@ -493,7 +493,6 @@ Audit ClusterResults::GetAudit() {
       audit.copies_lost = reply.lost(kCopiesLost);
     std::copy_n(reply.lost().begin(), std::min<size_t>(reply.lost_size(), audit.lost.size()),
                 audit.lost.begin());
-    audit.background_before_upgrade = reply.sealed().seam().background();
     Ledger tails;
     for (const wire::Supplement& one : reply.sealed().supplements()) {
       const Ledger tail = LedgerOf(one);

@@ -6,6 +6,7 @@
 
 #include "analysis/graph/fields.h"
 #include "analysis/join/piece.h"
+#include "analysis/join/seam.h"
 #include "base/core/error.h"
 #include "base/core/hash.h"
 #include "cluster/control/options.h"
@@ -195,8 +196,18 @@ void Extend(wire::Catalog& catalog, const wire::Stretch& stretch) {
   catalog.set_drained(stretch.drained());
   catalog.set_linkers(stretch.linkers());
 
-  Ledger total = LedgerOf(catalog);
-  SetTotal(catalog, total += LedgerOf(stretch));
+  Ledger added = LedgerOf(stretch);
+  if (catalog.has_seam()) {
+    wire::Seam& seam = *catalog.mutable_seam();
+    const Tally unbooked{static_cast<uint64_t>(seam.unbooked_count()), seam.unbooked_checksum()};
+    SetUnbooked(seam, join::BookUnaccounted(unbooked, added));
+  }
+  SetTotal(catalog, added += LedgerOf(catalog));
+}
+
+void SetUnbooked(wire::Seam& seam, const Tally& unbooked) {
+  seam.set_unbooked_count(static_cast<int64_t>(unbooked.count));
+  seam.set_unbooked_checksum(unbooked.checksum);
 }
 
 void SetTotal(wire::Catalog& catalog, const Ledger& total) {

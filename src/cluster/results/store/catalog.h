@@ -47,6 +47,7 @@ Ledger LedgerOf(const wire::Supplement& supplement);
 
 // Makes a stretch final. It begins at the catalog's end.
 void Extend(wire::Catalog& catalog, const wire::Stretch& stretch);
+void SetUnbooked(wire::Seam& seam, const Tally& unbooked);
 // Raises the floors, but not past the catalog's end, and forgets the eras below them. Returns
 // whether that changed anything.
 bool Expire(wire::Catalog& catalog, const wire::Floors& wanted);
