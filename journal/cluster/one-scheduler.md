@@ -105,3 +105,35 @@ In the first and third, one node is full while others have a tenth to a quarter 
 The users' drill passes and real processes do not, since it has only their reads: see [answers take turns](../unfinished/answers-take-turns.md).
 
 The scripts `overloaded_loses_a_stitcher` and `overloaded_loses_a_zone` still fail. With quotas of under a tenth of a core, the first stored only about 5% of real time. The backlog stayed within 5 s in both. Once the quotas were lifted it caught up at about three times real time, which is too slow for their 45 s. Whether the generator or admission sets that pace is not known.
+
+## The logs take over from a spool that is half full
+
+Pulled credit made an overload lose events that 0.5.0 had kept. In `FullCluster` at three times capacity, spools of 96 KiB dropped batches while the stitchers' disks were empty.
+
+| Option | Verdict |
+|---|---|
+| Take all that the disks have room for | Taking a batch costs a quarter of all its work, and has no rank. At three times capacity that is two thirds of the CPU, in every overload |
+| Go by how far a host is behind | Spools differ, and so do rates. Any age is too early for one host and too late for another |
+| **The collector says whether its spool is under half full** | Costs nothing until events are at stake. The other half is slack for a takeover |
+
+The field says "can wait", so that a collector from before 0.6.0 counts as one that cannot. Its backlog is then taken sooner than it need be.
+
+The drills' spools never fill, and their figures did not move. At 3 and at 12 times capacity nothing is dropped now. The logs stop a sixteenth short of the level at which they slow hosts, since at that level every stream also checkpoints and spills. A batch has about 300 bytes in a copy's index, so memory bounds them too.
+
+| Wrong guess | What showed it |
+|---|---|
+| Slicers can go on as before | Credit had been what held them back for the join. They now wait by themselves |
+| Such a host may have full credit | One call emptied a small spool. Its slicer then came near the clock, the cluster took itself for one that has fresh answers to protect, and the seal stood for 45 s. It gets 4 s of its stream in a call |
+
+The price: `final_backlog` now grows in such an overload, a new follower has more to copy, and taking batches leaves less for the join.
+
+## The seal's stand after a death at three times capacity
+
+It stood for 10.9 s: 1.6 since the last step, 1 to notice the death, 5.6 until the heirs had sliced as far as the seal, and 2.7 for the first step.
+
+| Change | Stand |
+|---|--:|
+| In an overload, a new driver's first step is one window | 10.3 s |
+| An heir takes no checkpoint by the clock while the seal waits for it | 7.0 s |
+
+The second saves only a few jobs, so some of its gain is the luck of one seed. Goodput stayed at 84%. With both, final results caught up 66 s after a death at 70% busy, where they had not within 70.

@@ -117,17 +117,15 @@ TEST_F(Drills, AnswersStayFreshWhileTwentyUsersAsk) {
 }
 
 TEST_F(Drills, AtThreeTimesCapacityMostWorkIsStoredAndTheSealKeepsMoving) {
-  Nanos stood = 0;
-  RunDrill(0.5, [&](Rig& rig, Drill& drill) {
+  RunDrill(0.5, [](Rig& rig, Drill& drill) {
     drill.SetLoad(3);
     sim::Machine& victim = drill.victim();
     rig.world.After(40 * kSecond, [&] { victim.Kill(); });
     rig.world.After(50 * kSecond, [&] { victim.Restart(); });
     Watch(drill, 120 * kSecond);
     EXPECT_GE(drill.Goodput(), 0.8);
-    stood = drill.LongestStand();
+    EXPECT_LE(drill.LongestStand(), 10 * kSecond);
   });
-  KnownBug("it stands for 11 s", [&] { EXPECT_LE(stood, 10 * kSecond); });
 }
 
 }  // namespace

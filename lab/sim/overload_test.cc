@@ -1,6 +1,5 @@
 #include <gtest/gtest.h>
 
-#include "base/core/known_bug.h"
 #include "lab/sim/play_test.h"
 
 namespace stitch::trials {
@@ -56,8 +55,8 @@ TEST(Overload, CollectorsAreSlowedWhichShowsAndTheClusterRecoversByItself) {
   EXPECT_EQ(verdict.violation, "") << verdict.log;
 }
 
-// The twins of the live scripts busy_loses_a_stitcher and the like. Spools are large enough
-// for what waits in 90 s, except under the highest load.
+// The twins of the live scripts busy_loses_a_stitcher and the like. Under the higher loads,
+// spools are too small for what waits in 90 s.
 class FullCluster : public ::testing::TestWithParam<std::tuple<double, bool>> {};
 
 void FillCpus(Rig& rig, double busy) {
@@ -72,13 +71,15 @@ void FillCpus(Rig& rig, double busy) {
 }
 
 // Returns how many events the spools dropped.
-uint64_t RideOut(double busy, bool zone, uint64_t spool) {
+uint64_t RideOut(double busy, bool zone, uint64_t spool, NodeOptions node = {}) {
+  node.partition_bytes = 1;
   uint64_t dropped = 0;
   const Rig::Options options{.seed = 2,
                              .nodes = 4,
                              .zones = 2,
                              .duration = 130 * kSecond,
                              .spool = spool,
+                             .node = node,
                              .prepare = [](sim::Machine& machine) { machine.cores = 1; }};
   Play(options, [&](Rig& rig, Checker&) {
     rig.world.RunFor(8 * kSecond);
@@ -90,7 +91,12 @@ uint64_t RideOut(double busy, bool zone, uint64_t spool) {
     for (int look = 0; look <= 90; ++look) {
       rig.world.RunFor(kSecond);
       const pb::ClusterStatus status = rig.servers[0].node().Status();
-      ASSERT_LT(status.final_backlog(), 45 * kSecond);
+      Nanos sliced = rig.now();
+      for (const auto& host : status.hosts()) sliced = std::min(sliced, host.progress());
+      ASSERT_LT(sliced - status.final_before(), 45 * kSecond);
+      // Under the highest load the logs take more, if memory has room for their index.
+      if (busy < 10 || node.memory < NodeOptions().memory)
+        ASSERT_LT(status.final_backlog(), 45 * kSecond);
       if (rig.now() - status.final_before() > status.final_backlog() + 15 * kSecond)
         ASSERT_TRUE(SlowedHosts(rig) > 0 || status.sealing().behind()) << look;
       if (look % 45 == 0)
@@ -110,12 +116,14 @@ uint64_t RideOut(double busy, bool zone, uint64_t spool) {
 
 TEST_P(FullCluster, LosesStitchersAndAllIsFinalSoonAfterTheLoadFalls) {
   const auto [busy, zone] = GetParam();
-  EXPECT_EQ(RideOut(busy, zone, (busy == 3 ? 256U : 96U) << 10) > 0, busy > 10);
+  EXPECT_EQ(RideOut(busy, zone, 96 << 10), 0);
+  if (busy < 10) return;
+  EXPECT_GT(RideOut(busy, zone, 96 << 10, {.memory = 1 << 20}), 0);
+  EXPECT_GT(RideOut(busy, zone, 96 << 10, {.disk = 4 << 20}), 0);
 }
 
 TEST(Overload, FillsNoSmallSpoolWhileStitchersHaveRoom) {
-  const uint64_t dropped = RideOut(3, false, 96 << 10) + RideOut(3, true, 96 << 10);
-  KnownBug("they take only what they can slice", [&] { EXPECT_EQ(dropped, 0); });
+  EXPECT_EQ(RideOut(3, false, 96 << 10) + RideOut(3, true, 96 << 10), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Overload, FullCluster,

@@ -18,7 +18,8 @@ constexpr Nanos kMostlyBehind = 5 * kSecond;
 constexpr Nanos kAdmitted = 3 * kSecond;
 constexpr Nanos kSealSpeedPeriod = 1500 * kMillisecond;
 constexpr double kGaining = 1.5;           // Times the clock's speed.
-constexpr uint64_t kBytesForAWindow = 80;  // In a copy's index.
+constexpr uint64_t kBytesForAWindow = 80;  // In a copy's index, like the next.
+constexpr uint64_t kBytesForABatch = 300;
 
 // What is in memory may all go to disk at once, so it must fit into the disk's reserve too.
 uint64_t LimitOf(const Budget& budget, Budget::Account account) {
@@ -94,6 +95,15 @@ Demand Flow::DemandOf(const pb::Tenure& tenure, const pb::Mark& sliced) const {
 bool Flow::MustWait(const pb::Tenure& tenure, const pb::Mark& received) const {
   const bool ahead = admit_before_ != 0 && WindowOf(received.progress()) >= admit_before_;
   return (ahead || DiskFor(tenure) != pb::DISK_OK) && !Urgent(tenure);
+}
+
+bool Flow::IsAheadOfJoin(Window next) const {
+  return admit_before_ != 0 && next >= admit_before_ + kAwaitedWindows;
+}
+
+bool Flow::HasRoomToSpool(const pb::Tenure& tenure, uint64_t batches) const {
+  return DiskFor(tenure) == pb::DISK_OK && storage_.IsRoomy() &&
+         batches * kBytesForABatch < budget_.limit(Budget::kRecordMemory) / copies_;
 }
 
 bool Flow::IndexIsFull() const {

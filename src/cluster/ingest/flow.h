@@ -35,6 +35,10 @@ class Flow {
   Demand DemandOf(const pb::Tenure& tenure, const pb::Mark& sliced) const;
   // Whether a host that has sent so far must wait for the seal: for room, or for the join.
   bool MustWait(const pb::Tenure& tenure, const pb::Mark& received) const;
+  // Whether a slicer must wait for the join. Only a stream that the logs spool can get so far.
+  bool IsAheadOfJoin(Window next) const;
+  // Whether the logs can stand in for the spool of a stream that has so many batches unsliced.
+  bool HasRoomToSpool(const pb::Tenure& tenure, uint64_t batches) const;
   // Whether the seal waits for the cluster's own work, and not for a host that is late or silent.
   bool SealLacksCpu() const { return seal_lacks_cpu_; }
   // Each window that waits on disk has a place in memory too, so the logs can be full of those.

@@ -23,6 +23,8 @@ constexpr Nanos kLongestLook = kSecond;
 constexpr Nanos kMostUnsliced = kSecond;
 // A slicer that takes turns for memory should find enough batches for a whole turn.
 constexpr Nanos kMostUnslicedInTurns = 10 * kSecond;
+// Of a stream whose spool is filling, in one call. A call takes less time even on a busy node.
+constexpr uint64_t kSpooledSeconds = 4;
 constexpr Nanos kSlowedFor = 3 * kSecond;
 constexpr double kLoadMemorySeconds = 30;
 constexpr double kLeastLoadSeconds = 3;
@@ -86,9 +88,15 @@ uint64_t Intake::load() const {
 }
 
 // Batches are taken and copied on the loop, which waits for no job. So they are pulled by their
-// slicer, and have its rank.
+// slicer, and have its rank. Only a host that would soon drop events goes before all work.
 uint64_t Intake::Credit() const {
   const Flow& flow = context_.flow;
+  const uint64_t room = flow.Allowance() - std::min(flow.Allowance(), copy_.cached_bytes());
+  const uint64_t next = copy_.received().next_sequence();
+  // A new owner has yet to measure it.
+  const uint64_t rate = load() != 0 ? load() : context_.peers.reports().Of(tenure_.id()).load();
+  if (!can_wait_ && flow.HasRoomToSpool(tenure_, next - std::min(next, slicing_.position())))
+    return std::min<uint64_t>({room, kMaxCredit, rate == 0 ? room : rate * kSpooledSeconds});
   if (flow.MustWait(tenure_, copy_.received())) return 0;
   if (flow.DiskFor(tenure_) >= pb::DISK_EXHAUSTED)
     return copy_.BytesFrom(slicing_.keeps_batches() ? slicing_.position() : 0) == 0;
@@ -96,8 +104,6 @@ uint64_t Intake::Credit() const {
   if (unsliced >= flow.DiskAllowance()) return 0;
   const Nanos span = context_.budget.rationed() ? kMostUnslicedInTurns : kMostUnsliced;
   const auto taken = static_cast<uint64_t>(RecentlyTaken());
-  // A new owner has yet to measure it.
-  const uint64_t rate = load() != 0 ? load() : context_.peers.reports().Of(tenure_.id()).load();
   const uint64_t pulled = 1 + std::max(rate, taken - std::min(taken, unsliced)) * (span / kSecond);
   const Nanos progress = copy_.received().progress();
   if (unsliced >= pulled && progress - copy_.MarkAt(slicing_.position()).progress() >= span)
@@ -106,7 +112,7 @@ uint64_t Intake::Credit() const {
   const uint64_t most = rate == 0 || context_.peers.Now() - progress < span
                             ? kMaxCredit
                             : std::min<uint64_t>(pulled, kMaxCredit);
-  return std::min(flow.Allowance() - std::min(flow.Allowance(), copy_.cached_bytes()), most);
+  return std::min(room, most);
 }
 
 double Intake::RecentlyTaken() const {
@@ -118,6 +124,7 @@ void Intake::Append(const AppendCall& call, Network::Respond respond) {
   const auto& [request, batches, hung_up] = call;
   if (!request.inherited()) hung_up_ = request.relayed() ? nullptr : hung_up;
   called_at_ = context_.loop.Steady();
+  can_wait_ = request.can_wait() || tenure_.replayed();
   Dismiss();
   call_ = {std::move(respond), called_at_ + kCreditWait, batches.empty()};
   const bool is_news = std::exchange(leaving_, request.leaving()) != request.leaving();

@@ -79,6 +79,7 @@ class Intake {
   std::optional<Call> call_;
   std::shared_ptr<const bool> hung_up_;  // Of its own collector's latest call.
   uint64_t granted_ = 0;
+  bool can_wait_ = true;  // As in the latest call.
   pb::Ending closing_ = pb::NOT_ENDED;
   Nanos silence_ = 0;
   Nanos watched_at_ = 0;

@@ -298,7 +298,8 @@ void Slicing::Advance(uint64_t limit, bool truncate) {
   Forget(std::max(FirstNeeded(), copy_.holdings().windows_before()));
   // New batches would wait too long behind a replay or for a turn to be worth their memory. On
   // disk more of them may wait, which makes turns longer.
-  copy_.CacheFrom(position() < replay_before_ || takes_turns_ ? UINT64_MAX : position());
+  const bool far = copy_.BytesFrom(position()) >= context_.flow.Allowance();
+  copy_.CacheFrom(position() < replay_before_ || takes_turns_ || far ? UINT64_MAX : position());
   StoreSnapshot(shortcut);
   SpillRecords();
   if (running_ || at_.finished()) return;
@@ -307,7 +308,8 @@ void Slicing::Advance(uint64_t limit, bool truncate) {
                          ? !context_.flow.Urgent(tenure_)
                          : context_.storage.HasDeniedRoom() &&
                                context_.control.Lead(at_.next_window()) >= kAwaitedWindows;
-  const bool yields = ahead && context_.flow.RecordsMustSpill();
+  const bool yields =
+      (ahead && context_.flow.RecordsMustSpill()) || context_.flow.IsAheadOfJoin(at_.next_window());
   yields ? Slice(position(), false, shortcut) : Slice(limit, truncate, shortcut);
 }
 
@@ -331,6 +333,9 @@ bool Slicing::SnapshotDue(bool wanted) const {
   Nanos due = next_snapshot_ + (uncovered < least / kLightOneIn ? delay : 0);
   if (uncovered >= std::max(least, kCheckpointsUncovered * copy_.checkpoint_location().size))
     due -= kSnapshotInterval - kLeastSnapshotInterval;
+  // The seal waits for a new owner to get as far as the last one.
+  if (position() < replay_before_ && context_.control.Lead(at_.next_window()) < kAwaitedWindows)
+    due = INT64_MAX;
   return !snapshot_ && uncovered > 0 &&
          (wanted || context_.loop.Steady() >= due ||
           context_.flow.DiskFor(tenure_) != pb::DISK_OK ||
@@ -461,10 +466,13 @@ void Slicing::StoreSnapshot(bool wanted) {
   const bool overdue = SpillsAsItGoes() || (context_.flow.SealLacksCpu()
                                                 ? ahead >= PatienceOf(tenure_) * kSlowSealPatience
                                                 : now - snapshot_->taken_at >= kSealPatience);
-  const bool can_wait =
-      !overdue && !Pressed() && copy_.BytesFrom(0) < 2 * context_.flow.DiskAllowance();
+  // No checkpoint frees what the logs hold in place of a spool.
+  const uint64_t allowance = context_.flow.DiskAllowance();
+  const uint64_t held =
+      copy_.BytesFrom(0) - (std::max(copy_.BytesFrom(position()), allowance) - allowance);
+  const bool can_wait = !overdue && !Pressed() && held < 2 * allowance;
   if (!sealed && can_wait && !wanted) return;
-  keeps_batches_ = !MayStore(head.next_window(), copy_.BytesFrom(0));
+  keeps_batches_ = !MayStore(head.next_window(), held);
   if (keeps_batches_) return;
 
   std::vector<Bytes> parts;

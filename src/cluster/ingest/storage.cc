@@ -127,6 +127,10 @@ bool Storage::AskForRoom(uint64_t bytes) {
   return false;
 }
 
+bool Storage::IsRoomy() const {
+  return !WouldPass(3, control_.options().overflow_bytes() + budget_.limit(Budget::kLogDisk) / 16);
+}
+
 pb::DiskLevel Storage::level() const {
   if (loop_.Steady() < failing_until_ || batches.write_time() > kHungAfter || budget_.cramped())
     return pb::DISK_FAILING;

@@ -64,6 +64,9 @@ class Storage {
   bool AskForRoom(uint64_t bytes);
   bool HasDeniedRoom() const { return loop_.Steady() < denied_until_; }
 
+  // Whether they stay well short of the level at which hosts are slowed.
+  bool IsRoomy() const;
+
   pb::DiskLevel level() const;
   void Count(pb::NodeCounters& counters) const;
 

@@ -68,6 +68,7 @@ class Sender::Impl {
                               .spool_bytes = options.spool_bytes,
                               .memory_bytes = options.memory_bytes,
                               .live = options.live,
+                              .waits = !options.live,
                               .clock = options.presence ? options.presence->clock() : 0,
                               .host = options.host,
                               .key = NewSecret(),

@@ -45,6 +45,12 @@ Shipper::Shipper(Loop& loop, Network& network, Disk* spool, Options options)
   context_.joining = [this] {
     return options_.live && !failure_ && std::ranges::none_of(uplinks_, &Uplink::enrolled);
   };
+  context_.can_wait = [this] {
+    // A spool keeps memory under its half too, unless its disk is full.
+    return options_.waits ||
+           (context_.memory_bytes <= options_.memory_bytes / 2 &&
+            (!spool_ || spool_->bytes() + context_.memory_bytes <= options_.spool_bytes / 2));
+  };
   context_.cluster = [this] { return network_.home().cluster(); };
   context_.refused = [this](StreamId stream, const std::string& why) {
     Refused(fmt::format("stream {:016x} cannot go on: {}", stream, why));

@@ -36,6 +36,7 @@ class Shipper {
     // The batches' times are on the loop's steady clock, and their `clock_offset` is set here. A
     // live stream that the cluster will not continue goes on under a new id instead of failing.
     bool live = false;
+    bool waits = false;  // Its caller offers a batch only when there is room.
     uint64_t clock = 0;  // Equal for processes whose steady clocks are the same. 0 if unknown.
     std::string host;    // Of a live collector, which may call before it has made a batch.
     // Becomes a live collector's, unless its spool has one. Empty: the loop's random numbers do.

@@ -376,6 +376,7 @@ void Uplink::Append(const std::deque<QueuedBatch>& oldest) {
   request.set_unclean_end(seems_dead_);
   said_leaving_ = leaving_ && backlog_.empty();
   request.set_leaving(said_leaving_);
+  request.set_can_wait(context_.can_wait());
   request.set_inherited(inherited());
   if (on_other_kernel_) request.set_heir(context_.host);
   if (on_other_kernel_) request.set_heir_uptime(context_.loop.Steady() - booted_);

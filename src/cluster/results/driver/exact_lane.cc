@@ -44,7 +44,9 @@ wire::Floors ExactLane::Poke(const Front& front, Rank rank, const Sealing& seali
   }
   if (!driver_ || !driver_->CanJoin()) return wanted;
   if (driver_->HasStepped()) joined_at_ = context_.loop.Steady();
-  driver_->Join(*goal, rank, step_windows_);
+  // The seal has stood since the last driver failed, and in an overload each window takes long.
+  const bool hurries = !driver_->HasStepped() && front.KeptBack();
+  driver_->Join(*goal, rank, hurries ? 1 + kSkewWindows : step_windows_);
   return wanted;
 }
 
