@@ -12,3 +12,9 @@ Each stitcher keeps cluster time as an offset from its steady clock, in `AgreedC
 | A delayed beat makes a clock look slow | Beats carry the steady clock too. Its lead over ours may fall only with a reply that took under 500 ms | After a pause, all the waiting beats would agree on a time in the past |
 
 If a new cluster's first member has a wrong clock and stays alone for over a minute, or its collectors are of an earlier release, they take that time. The cluster then goes on by the fourth row.
+
+## Two new stitchers that disagree
+
+They went by the slower clock, since nothing said which was right. The kernel does, in the usual case: it lets `maxerror` grow to 16 s unless an NTP daemon keeps resetting it. `timedatectl` uses the same test, and ignores `STA_UNSYNC`, which a daemon may leave on. Each beat now has that bit.
+
+It changes only the guess while no time is confirmed. Most members' clocks, collectors on other machines and the seal all still overrule it, because a daemon can follow a wrong server. If both clocks are set, or neither, and no collector has a third, the input is as undecidable as before.

@@ -63,6 +63,19 @@ struct Drift {
   }
 };
 
+TEST(WrongClocks, OfANewPairGiveWayToTheOneThatNtpHasSet) {
+  for (const char* slow : {"node0", "node1"}) {
+    const auto prepare = [slow](sim::Machine& machine) {
+      if (machine.address() == slow) machine.clock_error -= kHour;
+    };
+    Play({.nodes = 2, .prepare = prepare, .ntp = true}, [](Rig& rig, Checker& checker) {
+      for (const Rig::Server& server : rig.servers)
+        ASSERT_NEAR(server.node().Now(), rig.now(), kSecond / 10);
+      checker.Conclude();
+    });
+  }
+}
+
 TEST(WrongClocks, ThatAreSteppedForwardKeepCollectorsTogether) {
   for (const auto& [nodes, step] : {std::pair(1, 800 * kMillisecond),
                                     {1, 3 * kSecond},

@@ -81,6 +81,9 @@ void Rig::Start(Server& server) {
   NodeOptions options = options_.node;
   options.address = server.machine.address();
   options.zone = server.zone;
+  options.clock_is_set = [this, &server] {
+    return options_.ntp && std::abs(server.machine.clock_error - age_) < kSecond;
+  };
   options.on_stop = [this, &server](bool failed, const std::string& message) {
     Log("stops: {}", message);
     server.gone = !failed;

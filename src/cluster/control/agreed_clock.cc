@@ -31,6 +31,17 @@ bool StaysOutvoted(const AgreedClock::Evidence& evidence) {
          });
 }
 
+// Where clocks disagree, one that NTP has set is a better guess than one that it has not.
+Nanos Guess(const AgreedClock::Evidence& evidence) {
+  if (!evidence.set.empty()) {
+    const Nanos set = Likeliest(evidence.set, evidence.sealed);
+    const Nanos any = Likeliest(evidence.clocks, evidence.sealed);
+    if (set >= evidence.sealed - kBehindTheSeal && std::abs(set - any) > kClockTolerance)
+      return set;
+  }
+  return StaysOutvoted(evidence) ? evidence.clocks[1] : Likeliest(evidence.clocks, evidence.sealed);
+}
+
 // Keeps a time from drifting away from the clock that it agrees with.
 Nanos Anchored(Nanos time, const std::vector<Nanos>& clocks) {
   const Nanos nearest = std::ranges::min(clocks, {}, [&](Nanos c) { return std::abs(c - time); });
@@ -47,6 +58,7 @@ void AgreedClock::NoteWitness(uint64_t machine, Witness witness) {
 void AgreedClock::Update(Evidence evidence, Nanos elapsed) {
   const Nanos own = evidence.clocks[0];
   std::ranges::sort(evidence.clocks);
+  std::ranges::sort(evidence.set);
   Agree(evidence, elapsed);
   disputed_ = time_ && !confirmed_ && evidence.clocks.size() > 1;
   // The others' clocks are read late, by a message's delay.
@@ -81,8 +93,7 @@ std::optional<Nanos> AgreedClock::Target(const Evidence& evidence) {
   // Half of the members can go on by themselves, so they need a time too.
   const bool half = clocks.size() > 1 && 2 * clocks.size() == evidence.members;
   if ((clocks.size() < most && !half) || (kept && evidence.members == 1)) return kept;
-  Nanos target =
-      kept.value_or(StaysOutvoted(evidence) ? clocks[1] : Likeliest(clocks, evidence.sealed));
+  Nanos target = kept.value_or(Guess(evidence));
   if (!half) target = std::clamp(target, clocks[clocks.size() - most], clocks[most - 1]);
   confirmed_ |= std::ranges::count_if(clocks, [&](Nanos clock) {
                   return std::abs(clock - target) <= kClockDispute;

@@ -32,6 +32,7 @@ class AgreedClock {
     std::vector<Nanos> made_up;
     std::vector<KeptTime::Reading> kept;  // Those of the others that are in use.
     std::vector<uint64_t> machines;       // The members', as in ClockRequest.
+    std::vector<Nanos> set;               // Those of `clocks` that NTP keeps right.
   };
   // A collector's wall clock, or better, a confirmed time of the cluster's that it has kept.
   struct Witness {

@@ -16,7 +16,7 @@ class Agreement : public ::testing::Test {
  protected:
   std::optional<Nanos> Hear(size_t members, std::vector<Nanos> clocks,
                             std::vector<Nanos> told = {}) {
-    clock_.Update({members, std::move(clocks), std::move(told), sealed_, {}, {}, machines_},
+    clock_.Update({members, std::move(clocks), std::move(told), sealed_, {}, {}, machines_, set_},
                   kSecond);
     return clock_.time();
   }
@@ -32,6 +32,7 @@ class Agreement : public ::testing::Test {
   }
 
   std::vector<uint64_t> machines_;
+  std::vector<Nanos> set_;
   AgreedClock clock_;
   Nanos sealed_ = kRight - 2 * kSecond;
 };
@@ -54,6 +55,26 @@ TEST_F(Agreement, OfANewPairIsRightThoughOneIsSlow) {
   sealed_ = 0;
   const auto time = Hear(2, {kRight, kRight - kHour});
   KnownBug("nothing tells which is right", [&] { EXPECT_EQ(time, kRight); });
+}
+
+TEST_F(Agreement, OfANewPairIsTheClockThatNtpHasSet) {
+  machines_ = {1, 2};
+  sealed_ = 0;
+  set_ = {kRight};
+  for (const Nanos wrong : {kRight - kHour, kRight - 3 * kSecond, kRight + kHour}) {
+    clock_ = {};
+    EXPECT_EQ(Hear(2, {wrong, kRight}), kRight);
+    clock_ = {};
+    EXPECT_EQ(Hear(3, {kRight, wrong}), kRight);
+  }
+}
+
+TEST_F(Agreement, OwesNothingToNtpAgainstMostClocksOrTheSeal) {
+  set_ = {kRight + kHour};
+  EXPECT_EQ(Hear(3, {kRight + kHour, kRight, kRight}), kRight);
+  clock_ = {};
+  set_ = {kRight - kHour};
+  EXPECT_EQ(Hear(2, {kRight - kHour, kRight}), kRight);
 }
 
 TEST_F(Agreement, OfTwoThatDifferTakesACollectorOnAThirdMachine) {

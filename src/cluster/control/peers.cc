@@ -197,12 +197,14 @@ void Peers::CompareClocks() {
                                  .clocks = {own},
                                  .sealed = StartOf(control_.seal().sealed_before()) - now};
   if (const Nanos lag = control_.seen().clock_lag()) evidence.made_up.push_back(own + lag);
+  if (BeatOf(control_.self()).wall_clock_is_set()) evidence.set.push_back(own);
   for (const auto& [id, peer] : peers_) {
     if (id == control_.self() || !Hears(id) || !peer.steady_lead) continue;
     // This process has stood still since that beat, and a wrong clock may have been set meanwhile.
     const Nanos age = now + *peer.steady_lead - peer.beat.steady_clock();
     if (peer.close && clock_.confirmed() && age > kDeafness) continue;
     evidence.clocks.push_back(peer.Reading(peer.beat.wall_clock()));
+    if (peer.beat.wall_clock_is_set()) evidence.set.push_back(evidence.clocks.back());
     if (const Nanos lag = peer.beat.clock_lag())
       evidence.made_up.push_back(evidence.clocks.back() + lag);
     if (const Nanos told = peer.beat.cluster_clock()) evidence.told.push_back(peer.Reading(told));
@@ -377,6 +379,7 @@ pb::Beat Peers::OwnBeat(bool with_reports) {
   beat.set_meta_refuses_writes(control_.refuses_writes());
   beat.set_planner(Planner());
   beat.set_wall_clock(loop_.Wall());
+  beat.set_wall_clock_is_set(control_.options().clock_is_set());
   beat.set_clock_lag(control_.seen().clock_lag());
   beat.set_steady_clock(loop_.Steady());
   if (clock_.confirmed()) beat.set_cluster_clock(beat.steady_clock() + clock_.time().value_or(0));

@@ -1,3 +1,6 @@
+#include <sys/syscall.h>
+#include <sys/timex.h>
+
 #include <atomic>
 #include <future>
 #include <optional>
@@ -67,6 +70,14 @@ std::unique_ptr<MetaStore> OpenMetaStore(SystemLoop& loop, const Flags& flags) {
   Security security = flags.security;
   if (!security.certs.empty()) security.certs /= kEtcdRole;
   return OpenEtcd(loop, {flags.etcd, security});
+}
+
+// The kernel lets the error grow to 16 s while nothing sets its clock. STA_UNSYNC would not do: a
+// daemon may leave that on to keep the kernel from writing to the hardware clock.
+bool ClockIsSet() {
+  constexpr long kUnsetMicroseconds = 16'000'000;
+  timex state{};
+  return syscall(SYS_adjtimex, &state) >= 0 && state.maxerror < kUnsetMicroseconds;
 }
 
 template <typename Reply>
@@ -153,6 +164,7 @@ int RunStitcher(Flags flags) {
   }
   std::atomic<int> exit_code = 0;
   flags.node.machine = BootId();
+  flags.node.clock_is_set = ClockIsSet;
   flags.node.host_authority = std::bind_front(LoadHostAuthority, flags.security.certs);
   flags.node.lone = flags.etcd.empty();
   flags.node.on_misconfigured = [&] { exit_code = 2; };
