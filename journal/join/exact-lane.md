@@ -43,3 +43,11 @@ Before that, about half of a late host's extra CPU was the kernel's, and writing
 - `otlp --provisional` still reads previews, and so gets only their sample early.
 - Each job lists its streams' owners, which grows with the number of hosts.
 - Linkers go through a step's rounds together, so the slowest sets the pace. We take that to be why a simulated cluster at 70% CPU does not catch up within 70 s of losing a stitcher.
+
+## A lost letter stopped the seal for a minute
+
+Two seeds had failed once and passed after unrelated changes: 37 of the random faults and 20725 of the room test. In both the seal stood for over 25 s with no failure, after lost messages, with several linkers. A throw-away scenario of short bursts of loss showed the same in 3 of about 200 seeds, and a list of the calls showed why.
+
+A linker sends its heads to the first one, stores its residue and replies to the driver. If that letter was lost, its sender learnt so 2 s later, and had no step left to fail. The first linker waited for 60 s. Mostly a later step met the sender's failure, which hid this. None follows a driver's first step, or any step when memory is tight.
+
+A linker now replies only once its letters have arrived. That costs no time, since they are quicker than its disks. The old seeds could not be run again on their own builds, so that they had this cause is an inference from their options and logs.

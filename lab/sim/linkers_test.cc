@@ -1,5 +1,6 @@
 // How many nodes link, and what their deaths cost.
 #include "cluster/results/link/link_service.h"
+#include "cluster/results/link/post.h"
 #include "lab/sim/play_test.h"
 
 namespace stitch::trials {
@@ -56,6 +57,30 @@ TEST(Linkers, OneIsEnoughForALightLoadAndMoreShareAHeavyOne) {
       checker.Conclude();
     });
   }
+}
+
+// With little memory no later step is under way, which would meet the sender's failure.
+TEST(Linkers, TheLossOfAStepsLastLetterCostsSeconds) {
+  Rig::Options options{.seed = 3, .duration = 30 * kSecond};
+  options.node.linker_bytes = 100;
+  options.node.memory_is_tight = [] { return true; };
+  Play(options, [](Rig& rig, Checker& checker) {
+    checker.Watch(12 * kSecond);
+    bool lost = false;
+    rig.world.on_call = [&](auto& from, auto& to, std::string_view method, const Message& message) {
+      if (method != results::kLetter.name ||
+          Unpack<results::wire::LetterRequest>(message)->round() != UINT32_MAX ||
+          std::exchange(lost, true))
+        return;
+      rig.world.blocked.insert({from, to});
+      rig.world.After(0, [&rig] { rig.world.blocked.clear(); });
+    };
+    rig.world.RunFor(12 * kSecond);
+    rig.world.on_call = nullptr;
+    ASSERT_TRUE(lost);
+    EXPECT_LT(rig.now() - rig.AnyReady()->node().Status().final_before(), 3 * kSecond);
+    checker.Conclude();
+  });
 }
 
 TEST(Linkers, TheDeathOfOneCostsASecondOrTwoAndChangesNoResult) {

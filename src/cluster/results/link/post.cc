@@ -16,10 +16,17 @@ void Post::Send(Round round, uint32_t seat, Bytes letter, bool asks, Rank rank, 
   head.set_round(round.number);
   head.set_seat(seat_);
   head.set_asks(asks);
+  ++sent_[round.step].under_way;
   CallOne(context_.network, linkers_[seat], Ranked(kLetter, rank), {head, {std::move(letter)}},
-          timeout, lifetime_.Guard([this, seat](const Letter<wire::Status>& reply) {
-            if (!reply.head.error().empty()) fail_({reply.head.error(), {linkers_[seat]}});
+          timeout, lifetime_.Guard([=, this](const Letter<wire::Status>& reply) {
+            if (!reply.head.error().empty()) return fail_({reply.head.error(), {linkers_[seat]}});
+            if (--sent_[round.step].under_way > 0) return;
+            if (const Task next = std::move(sent_.extract(round.step).mapped().next)) next();
           }));
+}
+
+void Post::WhenDelivered(uint64_t step, Task next) {
+  sent_.contains(step) ? void(sent_[step].next = std::move(next)) : next();
 }
 
 void Post::Await(Round round, Nanos timeout, std::function<void(Inbox)> next) {

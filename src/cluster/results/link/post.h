@@ -29,6 +29,8 @@ class Post {
   Post(Context& context, const wire::StartRequest& start, std::function<void(Setback)> fail);
 
   void Send(Round round, uint32_t seat, Bytes letter, bool asks, Rank rank, Nanos timeout);
+  // Calls `next`, perhaps at once, when every letter that was sent for that step has arrived.
+  void WhenDelivered(uint64_t step, Task next);
   // Calls `next`, perhaps at once, when there is a letter from every other linker.
   void Await(Round round, Nanos timeout, std::function<void(Inbox)> next);
   // Throws Error.
@@ -41,6 +43,11 @@ class Post {
     std::function<void(Inbox)> next;
   };
 
+  struct Sent {
+    int under_way = 0;
+    Task next;
+  };
+
   void Open(Round round);
 
   Context& context_;
@@ -50,6 +57,7 @@ class Post {
   const std::function<void(Setback)> fail_;
   Lifetime lifetime_;
   std::map<Round, Box> boxes_;
+  std::map<uint64_t, Sent> sent_;  // By step.
 };
 
 }  // namespace stitch::results

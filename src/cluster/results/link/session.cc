@@ -403,10 +403,13 @@ void Session::Store(const StepPtr& step, std::vector<Bytes> heads) {
   const auto stored = lifetime_.Guard([this, step](const wire::PutReply& reply) {
     if (!reply.error().empty()) return Fail({reply.error()});
     Raise(*step->reply.mutable_wanted(), reply.wanted());
-    std::erase(steps_, step);
-    Charge();
-    used_at_ = context_.loop.Steady();
-    step->respond(Pack(step->reply));
+    // The driver hears of a lost letter only from its sender, while the other linker waits.
+    post_.WhenDelivered(step->request.step(), lifetime_.Guard([this, step] {
+      std::erase(steps_, step);
+      Charge();
+      used_at_ = context_.loop.Steady();
+      step->respond(Pack(step->reply));
+    }));
   });
   uint64_t bytes = step->residue.size();
   for (const auto& [lot, hops] : step->outcome.waiting) bytes += hops.size();
