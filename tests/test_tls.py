@@ -16,7 +16,7 @@ from lab.rig.api import get
 from lab.rig.cluster import Cluster
 from lab.rig.fleet import Fleet, differences
 from lab.rig.processes import running
-from lab.rig.programs import STITCH, STITCH_LAB
+from lab.rig.programs import STITCH, STITCH_LAB, run
 from lab.rig.waiting import wait_until
 
 TOKEN = "0123456789abcdef"
@@ -85,6 +85,42 @@ def test_a_collectors_certificate_changes_no_final_result(certs, tmp_path):
             with pytest.raises(RuntimeError, match="may not"):
                 cluster.run(*order)
         assert results() == final
+
+
+def test_one_readers_certificate_is_revoked_and_the_others_go_on(tmp_path):
+    certs = tmp_path / "certs"
+    subprocess.run([STITCH, "certs", f"--output={certs}"], check=True)
+    serials = {}
+    for name in "ada", "exporter":
+        done = run(STITCH, "certs", f"--output={certs}", f"--reader={name}")
+        serials[name] = re.search(r"serial number is (\w+)", done.stderr)[1]
+    for bad in "ada", "../up", "":
+        assert run(STITCH, "certs", f"--output={certs}", "--reader", bad).returncode != 0
+
+    with Cluster(tmp_path / "cluster", 1, [f"--tls={certs}"]) as cluster:
+        (node,) = cluster.nodes
+
+        def ask(folder, *command):
+            return [STITCH, *command, f"--cluster={node.listen}", f"--certs={certs / folder}"]
+
+        def revoke(text, logged):
+            before = node.log.read_text().count(logged)
+            (certs / "stitcher/revoked.txt").write_text(text)
+            wait_until(lambda: node.log.read_text().count(logged) > before, "the new list")
+
+        assert "may not" in run(*ask("reader-ada", "retire", "web")).stderr
+        with (
+            (tmp_path / "watch").open("w") as watched,
+            running(ask("reader-ada", "why", "--watch"), stdout=watched, stderr=watched),
+        ):
+            named = f'reader "ada" {serials["ada"]} at 127.0.0.1 asks'
+            wait_until(lambda: named in node.log.read_text(), "the reader's name")
+            revoke(f"# Lost\n{serials['ada'].lower()}  # ada\n", "using the new certificates")
+            wait_until(lambda: "revoked" in (tmp_path / "watch").read_text(), "a refusal", 40)
+        revoke("ada's\n", "no serial number")
+        assert "revoked" in run(*ask("reader-ada", "status")).stderr
+        for folder in "reader", "reader-exporter":
+            assert run(*ask(folder, "status")).returncode == 0
 
 
 def test_only_stitchers_reach_etcd_and_a_wiped_member_rejoins(cluster, certs):

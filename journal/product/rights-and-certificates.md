@@ -33,3 +33,13 @@ tells them apart by looking for a whole batch, by its checksum, at the start of 
 ## The `Host` header on loopback
 
 With no token, the API takes only `localhost` or an IP address as its `Host`. Otherwise a web site could reach it by pointing its own name at 127.0.0.1.
+
+## Revoking a reader
+
+All readers shared one certificate, so a lost laptop meant a new set for every machine. `certs --reader` now makes one for each, signed by the hosts' authority, whose key is the only one that is kept.
+
+| Where the list of serial numbers lies | For | Against |
+|---|---|---|
+| In the cluster's state, like revoked hosts | One command | A restore forgets it, and would need eras for readers too. It cannot change while etcd is down |
+| A signed revocation list | Standard | The first authority's key is gone, so the shared certificates could not be listed |
+| **A file beside `ca.pem`** | Outlives any restore, and travels and reloads like the certificates | It must be copied to each stitcher |

@@ -7,10 +7,10 @@
 
 #include "base/core/checkups.h"
 #include "base/core/error.h"
-#include "base/core/hash.h"
 #include "base/core/number.h"
 #include "base/system/expiry.h"
 #include "base/system/local_user.h"
+#include "base/system/revoked.h"
 #include "base/system/tls_identity.h"
 
 namespace stitch {
@@ -48,6 +48,7 @@ TlsContext MakeTlsContext(const Security& security) {
   } catch (const boost::system::system_error& error) {
     throw Error("cannot use the certificates in {}: {}", security.certs.string(), error.what());
   }
+  RefuseRevoked(SSL_CTX_get_cert_store(context->native_handle()), security.certs);
   context->set_verify_mode(ssl::verify_peer | ssl::verify_fail_if_no_peer_cert);
   SSL_CTX_set_num_tickets(context->native_handle(), 0);
   SSL_CTX_set_ciphersuites(context->native_handle(), "TLS_AES_128_GCM_SHA256");
@@ -129,13 +130,14 @@ std::shared_ptr<const CallersCertificate> Connection::PeerCertificate() {
         address.is_loopback() ? UserText(UserAtOtherEnd(socket_)) : address.to_string();
     return certificate;
   }
-  certificate->who = fmt::format("{} {:016x} at {}", PeerRole(),
-                                 HashBytes(FingerprintOf(SSL_get0_peer_certificate(tls_.get()))),
-                                 address.to_string());
+  const std::string name = PeerName(NID_userId);
+  certificate->who =
+      fmt::format("{} {}{} at {}", PeerRole(), name.empty() ? "" : fmt::format("{:?} ", name),
+                  SerialOf(SSL_get0_peer_certificate(tls_.get())), address.to_string());
   certificate->shared = PeerRole() == kCollectorRole;
   certificate->authority = RootOf(SSL_get0_verified_chain(tls_.get()));
   if (PeerRole() == kHostRole) {
-    HostIdentity& own = certificate->own.emplace(PeerName(NID_userId));
+    HostIdentity& own = certificate->own.emplace(name);
     ParseNumber(PeerName(NID_serialNumber), own.enrolment);
     ParseNumber(PeerName(NID_dnQualifier), own.era);
   }

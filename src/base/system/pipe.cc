@@ -27,7 +27,7 @@ Connection::Done Pipe::Step(Then then) {
 
 Nanos Pipe::CheckTrust() {
   if (surroundings_.wall_clock() > connection_.expiry()) Close("its certificate has expired");
-  if (connection_.Distrusted()) Close("its authority is no longer in ca.pem");
+  if (connection_.Distrusted()) Close("it is revoked, or its authority has left ca.pem");
   if (connection_.renamed()) Close("this end has a new certificate");
   return closed_ ? INT64_MAX : connection_.expiry();
 }

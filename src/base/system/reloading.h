@@ -10,7 +10,7 @@
 
 namespace stitch {
 
-// Differs whenever ca.pem, cert.pem or key.pem in `folder` has been rewritten or replaced.
+// Differs whenever a file that TLS reads in `folder` has been rewritten or replaced.
 std::string StampOfCertificates(const std::filesystem::path& folder);
 
 // For one thread. It looks at the files only when it is used, at most once a second.

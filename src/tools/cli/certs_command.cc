@@ -12,6 +12,7 @@ Command::Run Declare(CLI::App& command) {
     std::vector<std::string> etcd_hosts;
     std::vector<std::string> http_hosts;
     std::filesystem::path replaces;
+    std::optional<std::string> reader;
     int days = 820;  // They start a day early, and Safari refuses more than 825 days in all.
   };
   const auto flags = std::make_shared<Flags>();
@@ -28,13 +29,21 @@ Command::Run Declare(CLI::App& command) {
                   "The set in use: write three steps that lead away from it")
       ->type_name("DIR")
       ->check(CLI::ExistingDirectory.description(""));
+  command.add_option("--reader", flags->reader, "Only add a reader's own folder to that set")
+      ->type_name("NAME")
+      ->excludes("--replaces");
   command.add_option("--days", flags->days, "How long the certificates last")
       ->check(CLI::Range(1, 36500).description(""))
       ->capture_default_str();
   command.footer(
       "Examples:\n  stitch certs --output certs --etcd-hosts a,b,c\n  stitch certs --output next "
-      "--replaces certs");
+      "--replaces certs\n  stitch certs --output certs --reader ada");
   return [flags] {
+    if (const auto& name = flags->reader) {
+      const std::string serial = AddReader(flags->output, *name, flags->days);
+      Log("wrote {}/reader-{}. Its serial number is {}", flags->output.string(), *name, serial);
+      return 0;
+    }
     if (!flags->replaces.empty()) {
       MakeReplacement(flags->output, flags->replaces, flags->etcd_hosts, flags->days,
                       flags->http_hosts);

@@ -7,6 +7,8 @@
 #include <memory>
 
 #include "base/core/error.h"
+#include "base/system/expiry.h"
+#include "base/system/revoked.h"
 #include "base/system/system.h"
 #include "tools/launch/host_certificates.h"
 #include "tools/launch/x509.h"
@@ -26,14 +28,18 @@ Identity IssueAuthority(const char* name, int days, Attributes extensions = {}) 
   return Issue(NewKey(), {{NID_commonName, name}}, nullptr, extensions, WallClock() + days * kDay);
 }
 
+void WriteFolder(const fs::path& folder, const Identity& identity, std::string trusted) {
+  const auto disk = OpenDisk(folder);
+  disk->Append("ca.pem", {Bytes(std::move(trusted))});
+  disk->Append("cert.pem", {Bytes(CertificatePem(identity))});
+  disk->Append("key.pem", {Bytes(PrivatePem(identity.key))});
+}
+
 void WriteRole(const fs::path& folder, const char* role, const Identity& authority,
                const std::string& server_names, int days) {
   const Identity identity = Issue(NewKey(), {{NID_commonName, role}}, &authority,
                                   ExtensionsOfRole(server_names), WallClock() + days * kDay);
-  const auto disk = OpenDisk(folder);
-  disk->Append("ca.pem", {Bytes(CertificatePem(authority))});
-  disk->Append("cert.pem", {Bytes(CertificatePem(identity))});
-  disk->Append("key.pem", {Bytes(PrivatePem(identity.key))});
+  WriteFolder(folder, identity, CertificatePem(authority));
 }
 
 // Only stitchers trust it, and only for callers.
@@ -104,6 +110,26 @@ void MakeCertificates(const fs::path& folder, const std::vector<std::string>& et
   WriteRole(folder / kStitcherRole / kEtcdRole, kStitcherRole, etcd, "", days);
 }
 
+std::string AddReader(const fs::path& folder, const std::string& name, int days) {
+  constexpr size_t kLongestName = 64;
+  const auto plain = [](unsigned char c) { return std::isalnum(c) != 0 || strchr("-_.@", c); };
+  if (name.empty() || name.size() > kLongestName || !std::ranges::all_of(name, plain))
+    throw UsageError("a reader's name is 1 to {} letters, digits and - _ . @", kLongestName);
+  const fs::path own = folder / fmt::format("{}-{}", kReaderRole, name);
+  if (fs::exists(own)) throw Error("{} exists already", own.string());
+  if (!fs::exists(folder / kStitcherRole / kHostAuthorityFile)) {
+    throw Error("{} has no {}/{}: give --output a set that `stitch certs` has made",
+                folder.string(), kStitcherRole, kHostAuthorityFile);
+  }
+  const Identity authority = HostsSigner(folder / kStitcherRole);
+  const Identity reader =
+      Issue(NewKey(), {{NID_commonName, kReaderRole}, {NID_userId, name}}, &authority,
+            ExtensionsOfRole(""),
+            std::min(WallClock() + days * kDay, ExpiryOf(authority.certificate.get())));
+  WriteFolder(own, reader, ReadPem({folder / kReaderRole}, "ca.pem"));
+  return SerialOf(reader.certificate.get());
+}
+
 void MakeReplacement(const fs::path& folder, const fs::path& old,
                      std::vector<std::string> etcd_hosts, int days,
                      std::vector<std::string> http_hosts) {
@@ -127,6 +153,8 @@ void MakeReplacement(const fs::path& folder, const fs::path& old,
       disk->Append("ca.pem", {both});
       for (const char* name : {"cert.pem", "key.pem"})
         disk->Append(name, {Bytes(ReadPem({shown / role}, name))});
+      if (fs::exists(old / role / kRevokedFile))
+        fs::copy_file(old / role / kRevokedFile, folder / step / role / kRevokedFile);
       if (role != kStitcherRole) continue;
       const fs::path& signer = fs::exists(shown / role / kHostAuthorityFile) ? shown : fresh;
       disk->Append(kHostAuthorityFile, {Bytes(ReadPem({signer / role}, kHostAuthorityFile))});

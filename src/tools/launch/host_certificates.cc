@@ -17,8 +17,6 @@ namespace stitch {
 namespace fs = std::filesystem;
 using namespace x509;
 
-namespace {
-
 Identity HostsSigner(const fs::path& certs) {
   const std::string pem = ReadPem({certs}, kHostAuthorityFile);
   Key key;
@@ -32,6 +30,8 @@ Identity HostsSigner(const fs::path& certs) {
   }
   throw Error("the stitcher's ca.pem has no certificate for the key in {}", kHostAuthorityFile);
 }
+
+namespace {
 
 // A set that replaces another lists the old authority first.
 std::vector<std::string> ReplacedAuthorities(const fs::path& certs) {

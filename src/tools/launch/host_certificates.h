@@ -11,7 +11,12 @@ namespace stitch {
 // ca.pem.
 inline constexpr const char* kHostAuthorityFile = "hosts.pem";
 
-// As the folder has it now. Throws Error.
+namespace x509 {
+struct Identity;
+}
+
+// These two are as the folder has them now, and throw Error.
+x509::Identity HostsSigner(const std::filesystem::path& certs);
 HostAuthority LoadHostAuthority(const std::filesystem::path& certs);
 
 // Whether `folder` has that host's certificate, and trusts the set that `trusting` is of.
