@@ -19,7 +19,9 @@ An incident is stored three minutes after its end, since a pause that recurs is 
 
 **Memory was not enough.** An outside check restarted one of three stitchers while etcd was down, and wiped etcd. That one worked the incidents out again from thinned summaries and published first, and the two that had the stored ones adopted its log, whose mark was later. For some seconds after any restart an incident also read differently. So each stitcher now has the log on its disk too, and of two logs the one that was begun first wins. One that has written a log back waits a round before it adds to it, since another may have a longer copy.
 
-**Not closed.** `why --range` over an old period is still worked out anew, and can change. So can a count of `background` at an upgrade.
+A stitcher that was down while an incident was stored still worked it out anew for its first 5 s. Now its first question reads etcd, if that answers.
+
+**Not closed.** `why --range` over an old period is still worked out anew, and can change.
 
 ## The front
 

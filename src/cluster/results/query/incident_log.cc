@@ -118,12 +118,14 @@ std::shared_ptr<const IncidentLog::Log> IncidentLog::Known() {
 }
 
 Page IncidentLog::Ask(const Question& question) {
-  const std::shared_ptr<const Log> log = Known();
-  if (question.name == "incidents" && HasOnly(question, {"range", "entry"}))
-    return List(question, *log);
+  if (question.name == "incidents" && HasOnly(question, {"range", "entry"})) {
+    LearnOnce();
+    return List(question, *Known());
+  }
   if (question.name == "why" && question.parameters.contains("incident") &&
       HasOnly(question, {"incident", "range", "entry"})) {
-    if (std::optional<Page> page = Open(question.parameters.at("incident"), *log)) return *page;
+    LearnOnce();
+    if (auto page = Open(question.parameters.at("incident"), *Known())) return *page;
   }
   return fresh_.Ask(question);
 }
@@ -219,6 +221,15 @@ bool IncidentLog::Learn() {
   return true;
 }
 
+// A stitcher that has just started may lack what was stored while it was away.
+void IncidentLog::LearnOnce() try {
+  if (learnt_) return;
+  const std::lock_guard lock(learning_);
+  if (!learnt_) Learn();
+  learnt_ = true;
+} catch (const Error&) {  // NOLINT(bugprone-empty-catch): its own copy must do.
+}
+
 // The mark moves with the last of the writes. Returns false if another stitcher was first.
 bool IncidentLog::Publish(Log next) {
   std::vector<MetaStore::Transaction::Write> writes;
@@ -282,7 +293,11 @@ std::optional<IncidentLog::Log> IncidentLog::With(WindowRange ends, const Extent
 }
 
 bool IncidentLog::StoreSome() {
-  const bool more = Learn() && Extend();
+  std::unique_lock lock(learning_);
+  const bool current = Learn();
+  learnt_ = true;
+  lock.unlock();
+  const bool more = current && Extend();
   Save();
   return more;
 }

@@ -3,6 +3,7 @@
 // are thinned. docs/formats/results.md has the keys.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <memory>
@@ -48,6 +49,7 @@ class IncidentLog : public Answerer {
   MetaStore::Outcome Run(MetaStore::Transaction transaction);
   // False if etcd lacked something, which other stitchers may have more of.
   bool Learn();
+  void LearnOnce();
   bool Extend();
   void Save();
   bool Publish(Log next);
@@ -60,6 +62,8 @@ class IncidentLog : public Answerer {
   Transact transact_;
   Disk& disk_;
   std::function<Nanos()> now_;
+  std::atomic<bool> learnt_ = false;  // Until then any thread may learn, under the next.
+  std::mutex learning_;
   std::mutex mutex_;
   std::shared_ptr<const Log> known_ = std::make_shared<Log>();
   std::shared_ptr<const Log> saved_ = known_;

@@ -152,6 +152,15 @@ TEST_F(StoredIncidents, ReadTheSameAtOnceAfterARestartAndOutliveEtcdWithIt) {
   EXPECT_EQ(Stitcher(results_, etcd_).CatchUp().Why(rows[0]), why);
 }
 
+TEST_F(StoredIncidents, ReadTheSameAtOnceOnAStitcherThatWasAwayWhenTheyWereStored) {
+  results_.Add(Calm(), 90, 400);
+  const std::vector<Json> rows = one_.CatchUp().List();
+  const std::string why = one_.Why(rows.at(0));
+  results_.blurred = true;
+  EXPECT_EQ(Stitcher(results_, etcd_).List(), rows);
+  EXPECT_EQ(Stitcher(results_, etcd_).Why(rows[0]), why);
+}
+
 TEST_F(StoredIncidents, ReplaceWhatAStitcherWithAnEmptyDiskHasWorkedOutForARebuiltEtcd) {
   results_.Add(Calm(), 90, 400);
   const Json row = one_.CatchUp().List().at(0);

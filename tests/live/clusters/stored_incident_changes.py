@@ -11,7 +11,8 @@ from lab.rig.fleet import Fleet
 from tests.live.support.cluster import Cluster
 from tests.live.support.script import CONTROL, kill, until, verdict
 
-start = int(time.time()) - 1000
+# Thinning goes by blocks of 256 s. One ends just after the calm stretch that shows it.
+start = (int(time.time()) - 1000 + 612) // 256 * 256 - 612
 incident = {"incident-from": 0.3, "incident-to": 0.35}
 Fleet(hosts=6, seconds=900, seed=5, rate=300, start=start, shape="real", **incident).record(
     Path("in")
