@@ -13,9 +13,9 @@
 
 Loans let the logs wait twice as long on a disk that results had not filled yet. That mattered while a host was awaited without end. By the sizing table, 90 s of 600 hosts take 2.7 GB on each of 24 stitchers, and 24% of the default is 4.8.
 
-## The heap's overflow has no share
+## The heap's overflow has a share, but no ceiling
 
-The plan gave it one. But the live script `waiting_hops_spill` puts about 600 MB there with a `--disk` of 1 GB, and ends with every hop. A share of a tenth, or the logs' whole two fifths, would have stopped a stitcher that works today. So it takes the free room, counts with the logs for slowing collectors, and deletes nothing.
+The plan gave it one. But the live script `waiting_hops_spill` puts about 600 MB there with a `--disk` of 1 GB, and ends with every hop. A share of a tenth, or the logs' whole two fifths, would have stopped a stitcher that works today. So a twentieth is kept for it, which no write that can wait may take. Beyond that it takes the free room, counts with the logs for slowing collectors, and deletes nothing.
 
 When no room is left, or the folder is on a tmpfs, something must give. 0.5.0 passed a limit.
 

@@ -295,3 +295,16 @@ stitcher logs it, and `status --json` shows it as `overflow_bytes`. The cap fail
 
 `python3 -m lab.bench.soak` runs a live fleet and questions for an hour, and fails if memory or open files keep rising. Open files level
 off once the disk is full, and a cache of 2.5 MB fills in the first hours.
+
+## Without a counter of faults, no timer bounds it
+
+Where `perf_event_open` is forbidden, the round `cap` peaked at 93 MB of 64. A log of each alarm showed 400 to 800 faults between two, and 3 to 8 ms in place of 0.13.
+
+A small program then touched a mapped file of 200 MB at the fastest rate, with the same alarm, on a VM with a load of over 100. For minutes it never passed its mark by over 10 MB. Then came seconds in which timers were at least 4 ms late, in all such processes at once, and it mapped the whole file.
+
+| Way | Times that it was over 16 MB too high, in 200 s |
+|---|--:|
+| The thread's own timer | 1,080 |
+| Two more threads that look every 400 µs, on other CPUs and with short slices | 1,740 and 1,829, of which about 400 had the whole file |
+
+Huge pages were not the cause: `MADV_NOHUGEPAGE` changed nothing. So the watchers were not built. What is exact is the kernel's own count: the counter, or a cgroup's limit, which the chart sets to `--memory`. Dropping the file's pages from the cache as well would be exact too, but makes each touch a read from the disk, to save memory that the kernel can take back anyway.

@@ -10,6 +10,8 @@ namespace {
 
 // A checkpoint, a residue and a step cannot be divided.
 constexpr uint64_t kReservedWrites = 3;
+// Of the limit. It is kept free for the heap's overflow, which may also take any other free room.
+constexpr uint64_t kOverflowOneIn = 20;
 
 // Its writer removes it before each use.
 bool IsDraft(const std::string& name) { return name.ends_with(".new"); }
@@ -77,7 +79,9 @@ uint64_t LimitedDisk::reserve() const {
 
 int64_t LimitedDisk::Spare() const {
   const std::lock_guard lock(mutex_);
-  return Room() - static_cast<int64_t>(Reserve());
+  const uint64_t share = limit_ / kOverflowOneIn;
+  const uint64_t unused = share - std::min(share, overflow_());
+  return Room() - static_cast<int64_t>(std::max(Reserve(), Reserve() / 2 + unused));
 }
 
 uint64_t LimitedDisk::RoomForOverflow() const {

@@ -33,6 +33,16 @@ TEST_F(LimitedDiskTest, FilesAndTheHeapsOverflowTogetherStayWithinTheLimit) {
   EXPECT_LE(disk_.used(), 900'000);
 }
 
+TEST_F(LimitedDiskTest, WritesThatCanWaitLeaveTheOverflowItsShare) {
+  constexpr uint64_t kLimit = uint64_t{20} << 30;
+  LimitedDisk large(folder_, kLimit, [this] { return overflow_; });
+  large.List();
+  for (const uint64_t overflow : {uint64_t{0}, kLimit / 40}) {
+    overflow_ = overflow;
+    EXPECT_EQ(large.RoomForOverflow() - large.Spare(), kLimit / 20);
+  }
+}
+
 TEST_F(LimitedDiskTest, AnEmptyFileFitsIntoAFolderThatIsOverTheLimit) {
   overflow_ = 2'000'000;
   EXPECT_THROW(Write("file", 1), DiskFull);
