@@ -1,4 +1,4 @@
-"""Functions and locks in Java, Python and Node.js, as they are normally started."""
+"""Functions and locks in Java, Python, Node.js, PHP and Ruby, as they are normally started."""
 
 import re
 import shutil
@@ -64,6 +64,27 @@ def test_scripts_have_functions_but_none_that_was_named_at_run_time(record, tmp_
         with record("--pid", shop.pid) as recorder:
             await_places(recorder, language)
             recorder.await_text("~check_*_*", "--no-events")
+    assert "kowalska" not in str(recorder.trace.objects)
+
+
+@pytest.mark.parametrize(
+    "package, flags",
+    [
+        *(("php", ""), ("php", "-dopcache.enable_cli=1"), ("php=8.5", ""), ("ruby", "")),
+        *(("ruby=3.3", ""), ("ruby=4.0", "")),
+    ],
+)
+def test_php_and_ruby_have_functions_also_in_a_hang(record, package, flags):
+    language = package.split("=")[0]
+    program = current(package, language) if "=" in package else language
+    script = languages.HERE / {"php": "shop.php", "ruby": "shop.rb"}[language]
+    with running(program, *flags.split(), script) as shop:
+        with record("--pid", shop.pid) as recorder:
+            await_places(recorder, language)
+            recorder.await_text("~check_*_*", "--no-events")
+            shop.stdin.write(b"\n")
+            hang = "hang" if language == "php" else "hang (shop.rb)", True
+            wait_until(lambda: hang in languages.places(Trace(recorder.path)), "the hang")
     assert "kowalska" not in str(recorder.trace.objects)
 
 

@@ -1,4 +1,4 @@
-"""Programs in Java, Python and JavaScript, and what a recording of each must show."""
+"""Programs in several languages, and what a recording of each must show."""
 
 import subprocess
 from collections import Counter
@@ -13,6 +13,15 @@ PLACES = {
         ("back_off", True),
     },
     "stuck": {("hang", True), ("ask", True), ("tidy", False), ("count", False)},
+    "php": {
+        *(("Basket::discount", False), ("größe", False), ("apply_rules", False)),
+        ("back_off", True),
+    },
+    "ruby": {
+        *(("discount (shop.rb)", False), ("apply_rules (shop.rb)", False)),
+        ("größe_of_all_rows_that_the_shop_has_in_stock (shop.rb)", False),
+        ("back_off (shop.rb)", True),
+    },
     "node": {
         *(("discount", False), ("save", False), ("applyRules", False), ("shop.js:21", False)),
         ("backOff (shop.js:14)", True),

@@ -59,6 +59,6 @@ struct Language {
   std::unique_ptr<RuntimeReader> (*open)(const Running& process);
 };
 
-extern const Language kJava, kPython, kV8;
+extern const Language kJava, kPhp, kPython, kRuby, kV8;
 
 }  // namespace stitch

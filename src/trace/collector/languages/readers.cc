@@ -9,7 +9,7 @@
 namespace stitch {
 namespace {
 
-constexpr std::array kLanguages = {&kJava, &kPython, &kV8};
+constexpr std::array kLanguages = {&kJava, &kPhp, &kPython, &kRuby, &kV8};
 
 constexpr Nanos kTryAgain = 500 * kMillisecond;
 constexpr Nanos kRemembered = 10 * kSecond;
@@ -88,7 +88,7 @@ void Readers::Trim(Nanos now) {
 bool MayHoldRuntime(std::string_view path, std::string_view program) {
   const std::string_view name = path.substr(path.rfind('/') + 1);
   return (!path.empty() && path == program) ||
-         std::ranges::any_of(std::array{"libjvm.", "libpython", "libnode."},
+         std::ranges::any_of(std::array{"libjvm.", "libpython", "libnode.", "libphp", "libruby"},
                              [&](const char* library) { return name.starts_with(library); });
 }
 

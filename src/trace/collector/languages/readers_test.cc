@@ -159,6 +159,8 @@ TEST_P(GarbageStacks, InventNoFunctionAndTheirReaderOutlivesItsProcess) {
 INSTANTIATE_TEST_SUITE_P(Runtimes, GarbageStacks,
                          testing::Values("exec jdb -J-XX:-UsePerfData",
                                          "exec /usr/bin/python3 -Suc 'print(); input()'",
+                                         "exec php -r 'echo 1; fgets(STDIN);'",
+                                         "exec ruby -e 'STDOUT.syswrite 1; gets'",
                                          "exec node -e 'console.log(); process.stdin.resume()'"));
 
 }  // namespace

@@ -19,4 +19,13 @@ std::string WideText(const ProcessMemory& memory, uint64_t address, uint64_t len
   return std::filesystem::path(letters);  // The library's one conversion that is not deprecated.
 }
 
+std::string Utf8Text(const ProcessMemory& memory, uint64_t address, uint64_t length) try {
+  if (length > kLongestText) return "";
+  const std::string bytes = memory.Bytes(address, length);
+  return bytes.size() == length ? std::filesystem::path(std::filesystem::path(bytes).u32string())
+                                : "";
+} catch (const std::filesystem::filesystem_error&) {
+  return "";
+}
+
 }  // namespace stitch

@@ -17,12 +17,21 @@ struct python_plan {
 
 enum { PYTHON_COLLECTS = 1 };  // Ends a trail during a garbage collection.
 
-// A frame in a sample's trail is the address of its code object, under a check of what that held.
-enum { PYTHON_CHECK_SHIFT = 48 };
-static inline __u64 python_frame(__u64 code, __u64 file, __u64 name) {
-  return code | ((file + 3 * name) * 0x9E3779B97F4A7C15ULL) >> PYTHON_CHECK_SHIFT
-                                                                   << PYTHON_CHECK_SHIFT;
+// A frame in a sample's trail is the address of its code, under a check of two words that that
+// held.
+enum { FRAME_CHECK_SHIFT = 48 };
+static inline __u64 checked_frame(__u64 code, __u64 first, __u64 second) {
+  return code | ((first + 3 * second) * 0x9E3779B97F4A7C15ULL) >> FRAME_CHECK_SHIFT
+                                                                      << FRAME_CHECK_SHIFT;
 }
+
+// Of PHP or Ruby.
+struct script_plan {
+  __u64 php_top;   // Points to the top frame. 0 for Ruby.
+  __u16 php_file;  // In a function.
+  __u16 ruby_frame_bytes;
+  __u32 ruby_slot;  // The kernel side finds it, and keeps it here.
+};
 
 enum { JAVA_CLASS_WIDE, JAVA_CLASS_NARROW, JAVA_CLASS_IN_MARK };
 
@@ -44,12 +53,13 @@ struct java_plan {
   __u16 thread_id, blocker, native_thread, lock_owner;
 };
 
-enum { PLAN_NONE, PLAN_PYTHON, PLAN_JAVA };
+enum { PLAN_NONE, PLAN_PYTHON, PLAN_JAVA, PLAN_SCRIPT };
 
 struct runtime_plan {
   __u64 kind;
   union {
     struct python_plan python;
     struct java_plan java;
+    struct script_plan script;
   };
 };

@@ -101,7 +101,7 @@ class PythonReader : public RuntimeReader {
   // As it stands in a trail, or 0 if it is no code.
   uint64_t Checked(uint64_t code) const {
     if (memory_.Word(code + kType) != plan_.code_type) return 0;
-    return python_frame(code, memory_.Word(code + plan_.file), memory_.Word(code + plan_.name));
+    return checked_frame(code, memory_.Word(code + plan_.file), memory_.Word(code + plan_.name));
   }
 
   std::string String(uint64_t address) const {
@@ -116,11 +116,11 @@ class PythonReader : public RuntimeReader {
   }
 
   StackFrame Name(uint64_t frame) const {
-    const uint64_t code = frame % (uint64_t{1} << PYTHON_CHECK_SHIFT);
+    const uint64_t code = frame % (uint64_t{1} << FRAME_CHECK_SHIFT);
     const uint64_t file_at = memory_.Word(code + plan_.file);
     const uint64_t name_at = memory_.Word(code + plan_.name);
     if (memory_.Word(code + kType) != plan_.code_type ||
-        python_frame(code, file_at, name_at) != frame)
+        checked_frame(code, file_at, name_at) != frame)
       return UnreadFrame();
     const std::string file = String(file_at);
     std::string name = String(name_at);

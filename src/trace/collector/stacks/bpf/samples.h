@@ -4,6 +4,7 @@
 #include "trace/collector/bpf/stack_copies.h"
 #include "trace/collector/bpf/threads.h"
 #include "trace/collector/languages/python/bpf/frames.h"
+#include "trace/collector/languages/scripts/bpf/frames.h"
 #include "trace/collector/links/bpf/nginx.h"
 #include "trace/collector/stacks/bpf/records.h"
 
@@ -72,6 +73,7 @@ static __always_inline struct sample_record* whole_sample(struct task_struct* ta
   copy->lr = if_allowed(link_register(regs));
   copy->bytes = copy_stack(copy->stack, copy->sp, SAMPLED_STACK_BYTES, STACK_CHUNK_BYTES);
   note_python_frames(thread, &copy->trail);
+  note_script_frames(thread, &copy->trail);
   return record;
 }
 

@@ -42,7 +42,7 @@ __noinline u64 describe_python_frame(const struct python_plan* plan, u64 frame) 
   if (!plan) return 0;
   u64 code = runtime_word(frame + plan->code) & ~7ULL;
   if (runtime_word(code + TYPE) != plan->code_type) return 0;
-  return python_frame(code, runtime_word(code + plan->file), runtime_word(code + plan->name));
+  return checked_frame(code, runtime_word(code + plan->file), runtime_word(code + plan->name));
 }
 
 __noinline int note_python_frames(const struct thread* thread, struct trail* trail) {
