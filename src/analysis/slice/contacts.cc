@@ -6,6 +6,7 @@
 
 #include "analysis/graph/first_calls.h"
 #include "analysis/graph/host_window.h"
+#include "trace/event/agent.h"
 
 namespace stitch::slice {
 namespace {
@@ -47,6 +48,7 @@ void Contacts::Follow(const BatchHeader& header, std::span<const ThreadInfo> thr
   const Window now = WindowOf(header.begin + clock_offset_);
   const std::string* last = nullptr;
   for (const ThreadInfo& thread : threads) {
+    if (thread.traced && thread.tier == kAgentTier) servers_.Note(thread.process, now);
     if (!thread.traced || (last != nullptr && *last == thread.tier)) continue;
     last = &thread.tier;
     names_.Note(HashBytes(thread.tier, HashBytes(host_)), now);

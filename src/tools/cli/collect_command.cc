@@ -7,6 +7,7 @@
 #include "base/program/flags.h"
 #include "base/program/program.h"
 #include "tools/cli/collector_flags.h"
+#include "tools/launch/tracing_mark.h"
 #include "trace/collector/deputy/confinement.h"
 #include "trace/collector/deputy/deputy.h"
 #include "trace/collector/scribe.h"
@@ -24,6 +25,7 @@ constexpr uint64_t kLeastSpool = 16 << 10;
 struct Options {
   CollectorOptions collector{.claims = true};
   Sender::Options sender{.live = true};
+  std::string pool;
 };
 
 uint64_t ParseClusterId(const std::string& text) {
@@ -40,7 +42,7 @@ int CollectOneStream(Options options) {
   // A command is a child of this process.
   const Presence presence({options.collector.cgroup,
                            options.collector.command.empty() ? options.collector.pid : getpid(),
-                           collector.PidNamespaces()});
+                           collector.PidNamespaces(), options.pool});
   if (options.sender.spool.empty()) {
     options.sender.spool = DefaultSpool(collector.host());
     FollowRename(options.sender.spool, presence, options.sender.cluster.addresses);
@@ -62,6 +64,8 @@ int CollectOneStream(Options options) {
   collector.UseClockOffset([&] { return sender.clock_offset(); });
   collector.KeepStatementsIn(options.sender.spool);
   collector.OnBegin(std::bind_front(&Sender::Begin, &sender));
+  Descriptor mark;
+  collector.OnTracing([&] { mark = MarkAsTracing(options.sender.spool); });
   int exit_code = 0;
   try {
     exit_code = collector.Run([&](std::string batch) {
@@ -107,6 +111,10 @@ const Command kCollect(
       AddSizeFlag(command, "--spool-size", options->sender.spool_bytes,
                   "Past this, new batches are dropped and counted")
           ->check(CLI::Range(kLeastSpool, uint64_t{1} << 50).description(""));
+      command
+          .add_option("--pool", options->pool,
+                      "Lets the `stitch watcher` with this --pool retire the host once it is gone")
+          ->type_name("NAME");
       AddCollectorFlags(command, options->collector);
       command.footer(
           "Example:\n  stitch collect --cluster 127.0.0.1:7400 --tier web "

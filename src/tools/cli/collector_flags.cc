@@ -44,6 +44,12 @@ void AddCollectorFlags(CLI::App& command, CollectorOptions& options) {
       "--risky-probes", options.risky_probes,
       "Also probe files that cannot be guarded against being rewritten in place, such as those "
       "on NFS. On most kernels that can crash a program which rewrites its own files and execs");
+  command
+      .add_option("--agent", options.agents,
+                  "A program or systemd service that runs the node, such as kubelet: it gets no "
+                  "probes, and what it serves is no request")
+      ->type_name("GLOB")
+      ->allow_extra_args(false);
   CLI::Option* cgroup =
       command.add_option("--cgroup", options.cgroup, "Trace this cgroup and those below it")
           ->check(NotEmpty());

@@ -8,6 +8,7 @@
 
 #include "base/core/log.h"
 #include "base/heap/heap.h"
+#include "trace/collector/agents.h"
 #include "trace/collector/claims.h"
 #include "trace/collector/dead_servers.h"
 #include "trace/collector/deputy/deputy.h"
@@ -42,7 +43,9 @@ uint64_t BootSalt() {
 }
 
 TierRules TiersOf(const CollectorOptions& options) {
-  return {options.tier_rules, options.tier, !options.tier_by_program && !options.kernel_only};
+  std::vector<std::string> rules = RulesForAgents(options.agents);
+  rules.insert(rules.end(), options.tier_rules.begin(), options.tier_rules.end());
+  return {rules, options.tier, !options.tier_by_program && !options.kernel_only};
 }
 
 Scope ChooseScope(const CollectorOptions& options, int pid) {
@@ -140,6 +143,9 @@ int Collector::Trace(const BatchSink& sink) {
   try {
     probe_->Trace(scope_);
     Log("tracing as host {}", host_);
+    tracing_();
+    // A command may have its own word to say.
+    if (!has_command_) deputy::AskChief({deputy::Order::kSayReady});
     watch_.StartCommand();
   } catch (const Error&) {
     batcher.Close();  // The cluster may already wait for it.

@@ -42,6 +42,9 @@ class Collector {
   // `begin` is told of the stream before anything is traced, so that no death goes uncounted.
   void OnBegin(std::function<void(const BatchHeader&)> begin) { begin_ = std::move(begin); }
 
+  // `tracing` is called once no event is missed any more.
+  void OnTracing(std::function<void()> tracing) { tracing_ = std::move(tracing); }
+
   // For the sink: each id is defined again at its next use, as after a drop.
   void DefineAgain();
 
@@ -71,6 +74,7 @@ class Collector {
   bool ids_used_up_ = false;
   std::function<std::string()> secret_source_ = [] { return std::string(); };
   std::function<void(const BatchHeader&)> begin_ = [](const BatchHeader&) {};
+  std::function<void()> tracing_ = [] {};
   std::function<Nanos()> clock_offset_;
   Harvest harvest_;
   std::optional<int> exit_code_;

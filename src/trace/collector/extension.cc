@@ -1,5 +1,6 @@
 #include "trace/collector/extension.h"
 
+#include "trace/collector/agents.h"
 #include "trace/collector/calls/calls.h"
 #include "trace/collector/claims.h"
 #include "trace/collector/delays/survey.h"
@@ -18,6 +19,7 @@ Extensions MakeExtensions(const CollectorOptions& options, Catalog& catalog) {
   if (!options.kernel_only) all.push_back(MakeFraming(options, catalog));
   if (!options.kernel_only) all.push_back(ProbeRuntimes(options, catalog));
   if (!options.kernel_only) all.push_back(links::ReadTasks());
+  if (!options.agents.empty()) all.push_back(HideWhatAgentsServe(catalog));
   if (options.claims) all.push_back(ClaimProcesses(options.pid));
   return all;
 }

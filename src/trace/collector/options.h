@@ -12,6 +12,7 @@ struct CollectorOptions {
   std::vector<std::string> tier_rules;
   bool tier_by_program = false;
   std::vector<std::string> firewalled;  // See firewalls.h.
+  std::vector<std::string> agents;      // See agents.h.
   // At most one of these three. With none, the scope is our PID namespace.
   std::string cgroup;
   int pid = 0;

@@ -199,6 +199,7 @@ Presence::Presence(const Traced& traced)
   origin_.set_boot(BootId());
   origin_.set_machine(MachineId());
   origin_.set_version(STITCH_VERSION);
+  if (!traced.pool.empty()) origin_.set_pool(HashBytes(traced.pool));
   origin_.set_run(run);
   origin_.set_started(SteadyClock());
   DescribeScope(traced, origin_);

@@ -25,6 +25,7 @@ class Presence {
     std::filesystem::path cgroup;
     int pid = 0;
     std::vector<uint64_t> namespaces;  // The inodes of its own PID namespace and of those above.
+    std::string pool;                  // Of machines, which this one is in. It may be empty.
   };
 
   // Make it after any fork whose child may outlive this process without an exec. Throws Error.

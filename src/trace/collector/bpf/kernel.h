@@ -149,6 +149,7 @@ struct cgrp_cset_link {
   struct list_head cgrp_link;
 };
 struct css_set {
+  struct cgroup* dfl_cgrp;
   struct list_head cgrp_links;
 };
 

@@ -121,9 +121,28 @@ static __always_inline u64 program_of(u64 task) {
   return (u64)BPF_CORE_READ((struct task_struct*)task, mm, exe_file, f_inode);
 }
 
+// Whether the kernel's string at `text` is `name`, which has up to 23 letters.
+static __always_inline bool is_name(const void* text, const char name[24]) {
+  u64 read[3] = {}, wanted[3];
+  __builtin_memcpy(wanted, name, sizeof(wanted));
+  bpf_probe_read_kernel_str(read, sizeof(read), text);
+  return ((read[0] ^ wanted[0]) | (read[1] ^ wanted[1]) | (read[2] ^ wanted[2])) == 0;
+}
+
+// By the names that our package and image give them: each container has an inode of its own.
+__noinline int is_part_of_stitch(u64 address) {
+  struct task_struct* task = (void*)address;
+  const void* program = BPF_CORE_READ(task, mm, exe_file, f_path.dentry, d_name.name);
+  const void* unit = BPF_CORE_READ(task, cgroups, dfl_cgrp, kn, name);
+  return is_name(program, (const char[24]){"stitch"}) ||
+         is_name(program, (const char[24]){"stitch-etcd"}) ||
+         is_name(unit, (const char[24]){"stitch-etcd.service"});
+}
+
 // A stitcher beside the application would otherwise add its own calls to the host's requests.
 static __always_inline bool is_left_out(u64 task) {
-  return scope.kind != SCOPE_PROCESS && program_of(task) == own_program;
+  return scope.kind != SCOPE_PROCESS &&
+         (program_of(task) == own_program || is_part_of_stitch(task));
 }
 
 static __always_inline u64 identity_of(u64 task) {

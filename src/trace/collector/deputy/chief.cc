@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 #include <sys/prctl.h>
+#include <sys/socket.h>
 #include <sys/syscall.h>
+#include <sys/un.h>
 
 #include <csignal>
 
@@ -29,6 +31,19 @@ int Start(Order order, int line) {
     if (getppid() == chief) BeClerk();
   }
   _exit(0);
+}
+
+// As in sd_notify(3).
+int64_t SayReady() {
+  const char* const variable = std::getenv("NOTIFY_SOCKET");
+  if (variable == nullptr) return 0;
+  sockaddr_un address{.sun_family = AF_UNIX};
+  const size_t length = std::string_view(variable).copy(address.sun_path, sizeof address.sun_path);
+  if (address.sun_path[0] == '@') address.sun_path[0] = 0;
+  const Descriptor line(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0), "make a socket");
+  constexpr std::string_view kReady = "READY=1";
+  return sendto(line.get(), kReady.data(), kReady.size(), MSG_DONTWAIT,
+                reinterpret_cast<sockaddr*>(&address), offsetof(sockaddr_un, sun_path) + length);
 }
 
 }  // namespace
@@ -68,6 +83,8 @@ void BeChief(int line, int presence, pid_t command) {
     errno = EINVAL;
     if (order.order == Order::kSignal) {
       result = syscall(SYS_pidfd_send_signal, process, static_cast<int>(order.number), nullptr, 0);
+    } else if (order.order == Order::kSayReady) {
+      result = SayReady();
     } else if (order.files.size() == 1) {
       result = Start(order.order, order.files[0]);
     }

@@ -18,6 +18,7 @@ enum class Order : uint32_t {
   kHireClerk,   // The file is its line.
   kHireKeeper,  // Likewise.
   kSignal,      // Sends the signal `number` to the collector's command.
+  kSayReady,    // To the service manager, if one listens at NOTIFY_SOCKET.
   // Of a clerk.
   kOpen,       // For reading, if it is code.
   kOpenAside,  // Likewise, through a mount of its own, for a link in a folder of /proc.

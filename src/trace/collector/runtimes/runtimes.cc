@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/core/log.h"
+#include "trace/collector/agents.h"
 #include "trace/collector/deputy/files.h"
 #include "trace/collector/give_way.h"
 #include "trace/collector/proc.h"
@@ -16,6 +17,7 @@
 #include "trace/collector/runtimes/openssl_watcher.h"
 #include "trace/collector/stacks/frame_names.h"
 #include "trace/collector/stacks/stack_label.h"
+#include "trace/event/agent.h"
 
 namespace stitch {
 namespace {
@@ -42,7 +44,7 @@ std::vector<std::string_view> FunctionsOf(const GoNames& program, const go_stack
 class Runtimes : public Extension {
  public:
   Runtimes(Catalog& catalog, const CollectorOptions& options)
-      : catalog_(catalog), risky_(options.risky_probes) {}
+      : catalog_(catalog), risky_(options.risky_probes), agents_(options.agents) {}
 
   void Prepare(trace_bpf& programs) override {
     prober_ = std::make_unique<Prober>(risky_);
@@ -97,6 +99,9 @@ class Runtimes : public Extension {
     for (const thread_record& thread : harvest.threads) {
       if (thread.traced != 0 && thread.pid != 0 && static_cast<pid_t>(thread.pid) != getpid() &&
           considered_.insert(thread.process).second) {
+        // The kernel knows the name of a file that /proc has lost, as runc's is in a container.
+        const ThreadInfo* known = catalog_.FindThread(thread.id);
+        if (known != nullptr && known->tier == kAgentTier) continue;
         const std::lock_guard lock(mutex_);
         // An earlier program of the same pid has been replaced.
         if (newcomers_.size() < kMaxRemembered) newcomers_[thread.pid] = {thread.process, false};
@@ -127,6 +132,7 @@ class Runtimes : public Extension {
       for (const auto& [pid, newcomer] : newcomers) {
         const auto [process, idle] = newcomer;
         if (stop.stop_requested()) return;
+        if (IsAgent(pid, agents_)) continue;
         go_->Begin(process, pid, idle);
         openssl_->Begin(process, pid);
       }
@@ -148,6 +154,7 @@ class Runtimes : public Extension {
     lock.unlock();
     BlindSet blind = 0;
     for (const Unread& one : ports) {
+      if (IsAgent(one.pid, agents_)) continue;
       const Obstacle obstacle = ObstacleToTls(one.pid);
       blind |= BitOf(Blind::kTls) | BitOf(obstacle);
       if (logged_.size() < kMaxRemembered && logged_.insert({one.port, obstacle}).second) {
@@ -183,6 +190,7 @@ class Runtimes : public Extension {
   Catalog& catalog_;
   absl::flat_hash_set<Id> considered_;
   const bool risky_;
+  const std::vector<std::string> agents_;
   trace_bpf* programs_ = nullptr;
   bool counted_ = false;  // The census has been taken.
   BlindSet always_blind_ = 0;
