@@ -5,6 +5,7 @@ import subprocess
 
 import pytest
 
+from lab.kube.control import ControlPlane
 from lab.rig.programs import ROOT, STITCH, output
 from tests.browser import Page
 
@@ -63,6 +64,14 @@ def conda_tools():
         pytest.skip("needs micromamba, for Helm, Kubernetes and an older C library")
     output(ROOT / "tools/fetch-conda-tools")
     return ROOT / "build/conda-tools"
+
+
+@pytest.fixture
+def control(conda_tools, tmp_path):
+    """Kubernetes' API server, with no controller yet."""
+    gates = "--feature-gates=PodTopologyLabelsAdmission=true"
+    with ControlPlane(tmp_path, "--disable-admission-plugins=ServiceAccount", gates) as plane:
+        yield plane
 
 
 @pytest.fixture(scope="session")

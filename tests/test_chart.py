@@ -2,12 +2,11 @@
 
 import json
 import subprocess
+from base64 import b64decode
 
 import pytest
 import yaml
 
-from lab.rig.network import free_port
-from lab.rig.processes import running
 from lab.rig.programs import ROOT, STITCH, output
 from lab.rig.waiting import wait_until
 from tests.containers import SHOP_TIERS, Node, find_the_slow_container
@@ -17,35 +16,9 @@ ENROL = "--set=collector.enrol=true"
 
 
 @pytest.fixture
-def kubernetes(conda_tools, tmp_path):
-    """An API server on loopback, with no node. Yields the flag that leads to it."""
-    etcd, peer, port = free_port(), free_port(), free_port()
-    (tmp_path / "tokens").write_text("secret,admin,1,system:masters\n")
-    output("openssl", "genrsa", "-out", tmp_path / "key")
-    store = f"""etcd --data-dir={tmp_path}/etcd --listen-client-urls=http://127.0.0.1:{etcd}
-        --advertise-client-urls=http://127.0.0.1:{etcd}
-        --listen-peer-urls=http://127.0.0.1:{peer}"""
-    server = f"""{conda_tools}/bin/kube-apiserver --etcd-servers=http://127.0.0.1:{etcd}
-        --bind-address=127.0.0.1 --advertise-address=127.0.0.1 --secure-port={port}
-        --endpoint-reconciler-type=none --cert-dir={tmp_path} --token-auth-file={tmp_path}/tokens
-        --service-account-key-file={tmp_path}/key --service-account-signing-key-file={tmp_path}/key
-        --service-account-issuer=test --service-cluster-ip-range=10.8.0.0/24
-        --disable-admission-plugins=ServiceAccount
-        --feature-gates=PodTopologyLabelsAdmission=true"""
-    access = {"server": f"https://127.0.0.1:{port}", "insecure-skip-tls-verify": True}
-    config = {
-        "clusters": [{"name": "t", "cluster": access}],
-        "users": [{"name": "t", "user": {"token": "secret"}}],
-        "contexts": [{"name": "t", "context": {"cluster": "t", "user": "t"}}],
-        "current-context": "t",
-    }
-    (tmp_path / "config").write_text(json.dumps(config))
-    flag = f"--kubeconfig={tmp_path}/config"
-    quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
-    with running(store.split(), **quiet), running(server.split(), **quiet):
-        probe = [conda_tools / "bin/kubectl", flag, "get", "--raw=/readyz"]
-        wait_until(lambda: subprocess.run(probe, **quiet).returncode == 0, "the API server")
-        yield flag
+def kubernetes(control):
+    """The flag that leads to an API server with no node."""
+    return f"--kubeconfig={control.config}"
 
 
 def test_an_api_server_takes_the_chart_and_only_collectors_need_rights(
@@ -108,8 +81,11 @@ def test_stitchers_learn_their_zones(conda_tools, kubernetes, tmp_path):
         found[pod["metadata"]["labels"][label]] = wanted["replicas"], spec.get("nodeSelector")
     assert found == {"eu-1b": (3, None), "EU_1a": (2, {label: "EU_1a"})}
     collectors = output(*kubectl, "get", "daemonset", "s-collector")
-    for pod in "s-stitcher-2", "s-stitcher-eu-1a-1":
-        assert f"{pod}.s-stitcher.default.svc:7400" in collectors
+    for service in "s-ingest", "s-stitcher":
+        assert f"{service}.default.svc:7400" in collectors
+        selector = json.loads(output(*kubectl, "get", "service", service))["spec"]["selector"]
+        query = ",".join(f"{key}={value}" for key, value in selector.items())
+        assert len(json.loads(output(*kubectl, "get", "pods", f"-l={query}"))["items"]) == 2
 
 
 def test_a_size_in_a_values_file_is_read_rightly_or_refused(conda_tools, packages):
@@ -174,10 +150,17 @@ def test_the_charts_pods_form_a_cluster_and_trace_other_containers(
     with Node(tmp_path) as node:
         pods = {}
         for item in yaml.safe_load_all(text):
-            for i in range(item["spec"].get("replicas", 1) if "template" in item["spec"] else 0):
+            if item["kind"] == "Secret":
+                files = {key: b64decode(value).decode() for key, value in item["data"].items()}
+                secrets[item["metadata"]["name"]] = files
+            if item["kind"] not in ("StatefulSet", "DaemonSet"):
+                continue
+            for i in range(item["spec"].get("replicas", 1)):
                 name = f"{item['metadata']['name']}-{i}"
                 pods[name] = item["spec"]["template"]["spec"]
-                node.add_address(name, f"{name}.{item['spec'].get('serviceName')}.ns.svc")
+                domain = f"{item['spec'].get('serviceName')}.ns.svc"
+                services = [domain, "s-ingest.ns.svc"] if "stitcher" in name else []
+                node.add_address(name, f"{name}.{domain}", *services)
         for name, spec in sorted(pods.items(), key=lambda pod: "initContainers" in pod[1]):
             start_pod(node, image, name, spec, secrets)
 
@@ -187,6 +170,15 @@ def test_the_charts_pods_form_a_cluster_and_trace_other_containers(
         cause = find_the_slow_container(node, image, ask)["causes"][0]
         assert (cause["host"], cause["tier"], cause["kind"]) == ("node-1", "store", "sleep")
         assert node.containers["s-collector-0.renew"].poll() is None
+        # Neither the stitchers nor etcd are traced, though each has a root of its own.
+        question = "stitch requests --json --origin=all --cluster=127.0.0.1:7400 --certs=/certs"
+        listed = node.run("runc", "exec", node.id_of("s-stitcher-0"), *question.split())
+        everything = map(json.loads, listed.splitlines())
+        tiers = {tier for one in everything for tier in one["tiers"]}
+        assert not [tier for tier in tiers if "stitch" in tier or "etcd" in tier]
+        for name, probe in ("s-collector-0", "startupProbe"), ("s-etcd-0", "readinessProbe"):
+            command = pods[name]["containers"][0][probe]["exec"]["command"]
+            node.run("runc", "exec", node.id_of(name), *command)
 
         # An etcd member that lost its disk rejoins, and founds no cluster of its own.
         node.stop("s-etcd-1")
@@ -194,3 +186,9 @@ def test_the_charts_pods_form_a_cluster_and_trace_other_containers(
         start_pod(node, image, "s-etcd-1", pods["s-etcd-1"], secrets)
         wait_until(lambda: "joining the other members" in node.log("s-etcd-1"), "the member", 60)
         assert sum(stitcher["live"] for stitcher in ask("status")["nodes"]) == 3
+
+        # A member that only listens is not ready.
+        node.stop("s-etcd-1")
+        node.stop("s-etcd-2")
+        with pytest.raises(subprocess.CalledProcessError):
+            node.run("runc", "exec", node.id_of("s-etcd-0"), *command)

@@ -7,13 +7,13 @@ image:
 storageClass: ""
 
 stitcher:
-  replicas: 3  # Drain a stitcher before you lower this.
+  replicas: 3  # If you lower this, those that go hand over their data first.
   # More stitchers, each bound to a zone, such as {eu-1a: 2, eu-1b: 2, eu-1c: 2}. Before Kubernetes
   # 1.35 only these know their zones.
   zones: {}
   cpu: 2
   memoryMiB: 2048
-  diskGiB: 20
+  diskGiB: 20  # It can be raised, if the storage class allows that.
   args: []  # More flags of `stitch serve`.
   podAnnotations: {}
   nodeSelector: {}
@@ -30,6 +30,11 @@ collector:
   # Each node gets a certificate of its own, through the secret RELEASE-enrol. Otherwise all share
   # RELEASE-collector. It is off only because releases before 0.4.0 have no such secret.
   enrol: false
+  # Treat the kubelet, the container runtime and the control plane as applications, with probes.
+  traceKubernetes: false
+  # With this class a collector gets a place on a full node, is not evicted, and is stopped after
+  # the applications when its node shuts down.
+  priorityClassName: system-node-critical
   spoolPath: /var/lib/stitch-collect  # On the node, so that a new pod sends what the last one left.
   # The collector gives up all of them at its start, to small children that parse nothing.
   capabilities: [BPF, PERFMON, SYS_PTRACE, DAC_READ_SEARCH, SYS_ADMIN, SYS_CHROOT]
@@ -40,3 +45,6 @@ collector:
     requests: {cpu: 200m, memory: 256Mi}  # No limit on CPU: a throttled collector loses events.
   nodeSelector: {kubernetes.io/os: linux}
   tolerations: [{operator: Exists}]
+
+watcher:
+  enabled: true  # It retires the hosts whose Nodes are gone.

@@ -1,3 +1,4 @@
+{{- /* `helm upgrade --reuse-values` gives an earlier release's defaults, so newer values may be absent. */}}
 {{- define "stitch.image" -}}
 {{ required "set image.repository to where you pushed the image" .Values.image.repository }}:{{ .Values.image.tag | default .Chart.AppVersion }}
 {{- end }}
@@ -16,17 +17,30 @@
 {{ (first .).Release.Name }}-{{ index . 1 }}{{ with last . }}-{{ regexReplaceAll "[._]" (lower .) "-" }}{{ end }}
 {{- end }}
 
-{{/* The addresses of a role's pods. Takes (list ROOT ROLE PORT). */}}
-{{- define "stitch.members" -}}
-{{- $root := first . }}{{ $role := index . 1 }}{{ $port := last . }}
-{{- $values := index $root.Values $role }}
-{{- $all := list }}
-{{- range $zone, $count := merge (dict "" $values.replicas) ($values.zones | default dict) }}
-{{- range $i := until (int $count) }}
-{{- $all = append $all (printf "%s-%d.%s:%d" (include "stitch.set" (list $root $role $zone)) $i (include "stitch.domain" (list $root $role)) $port) }}
+{{/* Sets of stitchers would roll side by side. So only the first does. These wait for the roller. */}}
+{{- define "stitch.held" -}}
+{{- $names := list }}
+{{- range $zone, $replicas := set (deepCopy (.Values.stitcher.zones | default dict)) "" .Values.stitcher.replicas }}
+{{- if int $replicas }}{{ $names = append $names (include "stitch.set" (list $ "stitcher" $zone)) }}{{ end }}
 {{- end }}
+{{- rest $names | join " " }}
+{{- end }}
+
+{{- define "stitch.etcd" -}}
+{{- $all := list }}
+{{- range $i := until (int .Values.etcd.replicas) }}
+{{- $all = append $all (printf "%s-etcd-%d.%s:2379" $.Release.Name $i (include "stitch.domain" (list $ "etcd"))) }}
 {{- end }}
 {{- join "," $all }}
+{{- end }}
+
+{{/* Two names that stay as stitchers come and go: of those that are ready, and of all. */}}
+{{- define "stitch.cluster" -}}
+{{ .Release.Name }}-ingest.{{ .Release.Namespace }}.svc:7400,{{ include "stitch.domain" (list . "stitcher") }}:7400
+{{- end }}
+
+{{- define "stitch.pool" -}}
+{{ .Release.Namespace }}/{{ .Release.Name }}
 {{- end }}
 
 {{/* Pods must find each other before they are ready. Takes (list ROOT ROLE PORT). */}}
@@ -53,14 +67,13 @@ spec:
 {{- end }}
 
 {{- define "stitch.pod" -}}
-automountServiceAccountToken: false
 enableServiceLinks: false  {{- /* Their variables begin with STITCH_, as settings do. */}}
 imagePullSecrets: {{ toJson .Values.image.pullSecrets }}
 {{- end }}
 
-{{/* A pod with no rights, away from its like. Takes (list ROOT ROLE). */}}
-{{- define "stitch.server" -}}
-{{ include "stitch.pod" (first .) }}
+{{/* A pod with no rights on its node. */}}
+{{- define "stitch.plain" -}}
+{{ include "stitch.pod" . }}
 securityContext:
   runAsNonRoot: true
   runAsUser: 65532
@@ -68,6 +81,11 @@ securityContext:
   fsGroup: 65532
   fsGroupChangePolicy: OnRootMismatch
   seccompProfile: {type: RuntimeDefault}
+{{- end }}
+
+{{/* The same, away from its like. Takes (list ROOT ROLE). */}}
+{{- define "stitch.server" -}}
+{{ include "stitch.plain" (first .) }}
 topologySpreadConstraints:
   - maxSkew: 1
     topologyKey: topology.kubernetes.io/zone
@@ -97,4 +115,39 @@ capabilities: {drop: [ALL], add: {{ toJson . }}}
     {{- with (first .).Values.storageClass }}
     storageClassName: {{ . }}
     {{- end }}
+{{- end }}
+
+{{/* A role's service account. Takes (list ROOT ROLE KIND RULES ANNOTATIONS). KIND is Role or ClusterRole. */}}
+{{- define "stitch.account" -}}
+{{- $release := (first .).Release }}{{ $kind := index . 2 }}
+{{- $account := dict "name" (printf "%s-%s" $release.Name (index . 1)) "annotations" (last .) }}
+{{- $role := deepCopy $account }}
+{{- if eq $kind "ClusterRole" }}{{ $_ := set $role "name" (printf "%s:%s" $release.Namespace $account.name) }}{{ end -}}
+apiVersion: v1
+kind: ServiceAccount
+metadata: {{ toJson $account }}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: {{ $kind }}
+metadata: {{ toJson $role }}
+rules: {{ index . 3 }}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: {{ $kind }}Binding
+metadata: {{ toJson $role }}
+roleRef: {apiGroup: rbac.authorization.k8s.io, kind: {{ $kind }}, name: {{ quote $role.name }}}
+subjects: [{kind: ServiceAccount, name: {{ $account.name }}, namespace: {{ quote $release.Namespace }}}]
+{{- end }}
+
+{{/* A pod that runs one small command with its role's account. Takes (list ROOT ROLE ARGUMENTS). */}}
+{{- define "stitch.helper" -}}
+{{ include "stitch.plain" (first .) }}
+serviceAccountName: {{ (first .).Release.Name }}-{{ index . 1 }}
+nodeSelector: {{ merge (dict "kubernetes.io/os" "linux") ((first .).Values.stitcher.nodeSelector | default dict) | toJson }}
+containers:
+  - name: {{ index . 1 }}
+    image: {{ include "stitch.image" (first .) }}
+    args: {{ toJson (last .) }}
+    resources: {requests: {cpu: 10m, memory: 32Mi}}
+    securityContext: {{- include "stitch.confined" list | nindent 6 }}
 {{- end }}

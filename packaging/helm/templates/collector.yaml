@@ -10,13 +10,25 @@
             - --output=/spool/certs
             - {{ $flag }}
           env: [{name: NODE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}]
-          resources: {{ toJson $root.Values.collector.resources }}
+          resources: {requests: {cpu: 10m, memory: 32Mi}, limits: {{ toJson $root.Values.collector.resources.limits }}}
           securityContext: {{- include "stitch.confined" list | nindent 12 }}
           volumeMounts:
             - {name: spool, mountPath: /spool}
             - {name: certs, mountPath: /certs, readOnly: true}
 {{- end -}}
 {{- $role := list . "collector" -}}
+{{- $priority := dig "priorityClassName" "system-node-critical" .Values.collector }}
+{{- if and (hasPrefix "system-" $priority) (contains "-gke" .Capabilities.KubeVersion.Version) }}
+# GKE admits such pods only to a namespace that has a quota for them.
+apiVersion: v1
+kind: ResourceQuota
+metadata:
+  name: {{ .Release.Name }}-collector
+spec:
+  hard: {pods: 100k}
+  scopeSelector: {matchExpressions: [{scopeName: PriorityClass, operator: In, values: [{{ $priority }}]}]}
+---
+{{- end }}
 apiVersion: apps/v1
 kind: DaemonSet
 metadata:
@@ -26,12 +38,17 @@ spec:
   selector: {matchLabels: {{ include "stitch.labels" $role }}}
   # With no surge, two collectors never trace one node at once.
   updateStrategy: {rollingUpdate: {maxSurge: 0, maxUnavailable: 10%}}
+  minReadySeconds: 10  # A release that fails soon after its start goes no further.
   template:
     metadata:
       labels: {{ include "stitch.labels" $role }}
+      # It must see the requests that are served while its node is drained.
+      annotations: {cluster-autoscaler.kubernetes.io/enable-ds-eviction: "false"}
     spec:
       {{- include "stitch.pod" . | nindent 6 }}
+      automountServiceAccountToken: false
       hostPID: true
+      priorityClassName: {{ quote $priority }}
       nodeSelector: {{ toJson .Values.collector.nodeSelector }}
       tolerations: {{ toJson .Values.collector.tolerations }}
       securityContext:
@@ -42,7 +59,7 @@ spec:
         {{- with .Values.collector.seLinuxOptions }}
         seLinuxOptions: {{ toJson . }}
         {{- end }}
-      {{- $cluster := include "stitch.members" (list . "stitcher" 7400) }}
+      {{- $cluster := include "stitch.cluster" . }}
       {{- $enrol := .Values.collector.enrol | default false }}
       {{- if $enrol }}
       initContainers:
@@ -57,12 +74,28 @@ spec:
             - --certs={{ ternary "/spool/certs" "/certs" $enrol }}
             - --host=$(NODE)
             - --spool=/spool
+            - --pool={{ include "stitch.pool" . }}
+            {{- if not .Values.collector.traceKubernetes }}
+            {{- range splitList " " "kubelet kube-apiserver kube-controller-manager kube-scheduler kube-proxy containerd* runc memfd:runc* crun crio dockerd cri-dockerd k3s* rke2* systemd systemd-* dbus dbus-broker" }}
+            - --agent={{ . }}
+            {{- end }}
+            {{- end }}
             {{- range .Values.collector.args }}
             - {{ quote . }}
             {{- end }}
           env: [{name: NODE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}]
+          # One that stops tracing ends, so its start is all that needs a probe.
+          startupProbe:
+            exec: {command: [stitch, ready, --spool=/spool]}
+            periodSeconds: 3
+            timeoutSeconds: 10
+            failureThreshold: 200
           resources: {{ toJson .Values.collector.resources }}
-          securityContext: {{- include "stitch.confined" .Values.collector.capabilities | nindent 12 }}
+          {{- $rights := .Values.collector.capabilities }}
+          {{- if has "LEASE" $rights }}{{/* These have taken its place in the default. */}}
+          {{- $rights = concat (without $rights "LEASE") (list "DAC_READ_SEARCH" "SYS_CHROOT") | uniq }}
+          {{- end }}
+          securityContext: {{- include "stitch.confined" $rights | nindent 12 }}
           volumeMounts:
             - {name: spool, mountPath: /spool}
             {{- if not $enrol }}

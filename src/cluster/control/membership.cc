@@ -210,6 +210,7 @@ bool Membership::Register(bool on_copy, pb::ControlState& state) {
   const NodeId self = control_.self();
   if (std::ranges::count(state.drained(), self) > 0) {
     options_.on_misconfigured();
+    options_.on_drained_folder();
     control_.Stop(false,
                   "this data folder was drained, and the cluster needs nothing in it. To add "
                   "this machine again, start it with an empty folder");

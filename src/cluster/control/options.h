@@ -91,6 +91,8 @@ struct NodeOptions {
   std::function<void(bool failed, const std::string& message)> on_stop;
   // Called just before that if starting the node again would end the same way.
   std::function<void()> on_misconfigured = [] {};
+  // Likewise if it has started on a folder that was drained.
+  std::function<void()> on_drained_folder = [] {};
   // Or if it should be started again at once, which repairs its logs.
   std::function<void()> on_damage = [] {};
   // Or at `host_ip`, since another machine has its name. Set only if `address` is made of that

@@ -68,6 +68,10 @@ void DescribeHost(const Control& control, const Peers& peers, const pb::Tenure& 
   host.set_bytes_per_second(report.load());
   host.set_slowed(report.slowed() && !finished);
   if (tenure.ending() != pb::NOT_ENDED) return;
+  host.set_pool(tenure.origin().pool());
+  host.set_boot(tenure.origin().boot());
+  host.set_overdue(StageOf(tenure) == pb::Tenure::PASSED &&
+                   report.silence() >= control.options().wait_for_hosts);
   host.set_silent_for(report.silence() > kLate ? report.silence() : 0);
 }
 

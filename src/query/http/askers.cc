@@ -63,10 +63,12 @@ Askers::Askers(const HttpOptions& options)
       proxy_token_(ReadToken(options.proxy_token_file)),
       user_header_(options.user_header),
       operator_token_(ReadToken(options.operator_token_file)),
+      retire_token_file_(options.retire_token_file),
       local_readers_(need_token() || options.insecure ? std::nullopt
                                                       : std::optional(options.local_readers)) {
   if (!operator_token_.empty() && (operator_token_ == token_ || operator_token_ == proxy_token_))
     throw UsageError("the operator needs a token of its own, or any reader could retire hosts");
+  std::ignore = RetireToken();
   if (!token_.empty() && token_ == proxy_token_) {
     throw UsageError("the proxy needs a token of its own, or any holder could name any user");
   }
@@ -79,20 +81,39 @@ Askers::Askers(const HttpOptions& options)
   }
 }
 
+std::string Askers::RetireToken() const {
+  std::string token = ReadToken(retire_token_file_);
+  if (!token.empty() && (token == token_ || token == proxy_token_))
+    throw UsageError(
+        "--retire-token-file needs a token of its own, or any reader could retire hosts");
+  return token;
+}
+
+bool Askers::BearsRetireToken(const HttpRequest& request) const try {
+  return Bears(request.authorization, RetireToken());
+} catch (const UsageError&) {
+  return false;
+}
+
 LocalUser Askers::Identify(const std::function<std::optional<uid_t>()>& user) const {
-  if (!local_readers_) return {.operates = !need_token() && operator_token_.empty()};
+  if (!local_readers_)
+    return {.operates = !need_token() && operator_token_.empty() && retire_token_file_.empty()};
   const std::optional<uid_t> found = user();
   return {UserText(found), MayRead(found, *local_readers_), IsOperator(found)};
 }
 
 std::optional<Askers::Refusal> Askers::AdmitOperator(const HttpRequest& request) {
   const bool bears = Bears(request.authorization, operator_token_);
-  if (!bears && !request.local.operates) {
+  const bool retires = BearsRetireToken(request);
+  if (!bears && !retires && !request.local.operates) {
     return Refusal{403, local_readers_
                             ? "this needs root, the stitcher's user or the operator's token"
                             : "this needs the token of --operator-token-file"};
   }
-  const std::string who = bears ? "the operator's token at " + request.peer : WhoIs(request);
+  if (request.method != "POST") return std::nullopt;
+  const std::string who = bears     ? "the operator's token at " + request.peer
+                          : retires ? "the token for retiring at " + request.peer
+                                    : WhoIs(request);
   log_.Note(
       fmt::format("{} posts {:?} to {:?}", who, request.body.substr(0, 4000), request.target));
   return std::nullopt;

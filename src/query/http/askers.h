@@ -52,10 +52,15 @@ class Askers {
   std::optional<Refusal> AdmitOperator(const HttpRequest& request);
 
  private:
+  // Empty if there is none. Throws UsageError.
+  std::string RetireToken() const;
+  bool BearsRetireToken(const HttpRequest& request) const;
+
   const std::string token_;
   const std::string proxy_token_;
   const std::string user_header_;
   const std::string operator_token_;
+  const std::filesystem::path retire_token_file_;
   const std::optional<std::vector<std::string>> local_readers_;  // Nothing if anyone may ask.
   AccessLog log_;
   Throttle complaints_{kSecond};

@@ -21,6 +21,7 @@ namespace {
 
 constexpr std::string_view kApi = "/api/v1/";
 constexpr std::string_view kRetire = "/api/v1/retire";
+constexpr std::string_view kOverdue = "/api/v1/overdue";
 constexpr const char* kText = "text/plain; charset=utf-8";
 
 // A rebinding attack needs a name of the attacker's; it cannot make a browser send these.
@@ -80,6 +81,7 @@ Routes::Routes(const HttpOptions& options, Answerer& answerer, std::function<boo
       ready_(std::move(ready)),
       repair_deadline_(SteadyClock() + options.repair_patience),
       retire_(options.retire),
+      overdue_(options.overdue),
       askers_(options),
       check_host_(!askers_.need_token() && IsLoopback(options.address)) {
   if (options.insecure || IsLoopback(options.address)) return;
@@ -115,7 +117,8 @@ std::optional<HttpReply> Routes::AnswerAtOnce(const HttpRequest& request) {
     if (!asset) return ErrorReply(404, "there is no such page");
     return HttpReply{.type = std::string(asset->type), .body = std::string(asset->body)};
   }
-  if (const auto refusal = retires ? askers_.AdmitOperator(request) : askers_.Admit(request))
+  const bool operates = retires || (path == kOverdue && overdue_);
+  if (const auto refusal = operates ? askers_.AdmitOperator(request) : askers_.Admit(request))
     return ErrorReply(refusal->status, refusal->reason);
   return std::nullopt;
 }
@@ -153,6 +156,7 @@ HttpReply Routes::Answer(const HttpRequest& request) const try {
             .body = Metrics(answerer_, *counters_, ready_())};
   }
   if (request.method == "POST") return Retire(request);
+  if (path == kOverdue && overdue_) return ListOverdue(request);
   return AnswerApi(path.substr(kApi.size()), QuestionOf(request.target));
 } catch (const UsageError& error) {
   return ErrorReply(400, error.what());
@@ -174,6 +178,23 @@ HttpReply Routes::Retire(const HttpRequest& request) const {
   HttpReply reply{.status = done.error.empty() ? 200 : 409};
   JsonWriter json(reply.body);
   json.Line([&] { json.Values("retiring", done.hosts).Optional("error", done.error); });
+  return reply;
+}
+
+HttpReply Routes::ListOverdue(const HttpRequest& request) const {
+  const std::string pool = QuestionOf(request.target).parameters["pool"];
+  if (pool.empty()) throw UsageError("give the collectors' --pool as `pool`");
+  HttpReply reply{.type = "application/x-ndjson"};
+  JsonWriter json(reply.body);
+  for (const Overdue& one : overdue_(pool)) {
+    json.Line([&] {
+      json.Field("host", one.host)
+          .Field("id", fmt::format("{:016x}", one.id))
+          .Field("boot", fmt::format("{:016x}", one.boot))
+          .Field("lag_ns", one.lag)
+          .Field("succeeded", one.succeeded);
+    });
+  }
   return reply;
 }
 

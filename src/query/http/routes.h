@@ -41,6 +41,7 @@ class Routes {
 
  private:
   HttpReply Retire(const HttpRequest& request) const;
+  HttpReply ListOverdue(const HttpRequest& request) const;
   bool AwaitsRepair() const;
   HttpReply AnswerApi(std::string_view path, Question question) const;
   // `missing` is what its earlier pages lacked.
@@ -53,6 +54,7 @@ class Routes {
   // Stays true, so that a later repair does not take every stitcher out of service at once.
   mutable std::atomic<bool> repaired_ = false;
   decltype(HttpOptions::retire) retire_;
+  decltype(HttpOptions::overdue) overdue_;
   Askers askers_;
   bool check_host_;
 };

@@ -19,15 +19,26 @@ struct Retirement {
   std::string error;               // Why any others are not.
 };
 
+// A host that has been silent for the whole wait.
+struct Overdue {
+  std::string host;
+  uint64_t id = 0;
+  uint64_t boot = 0;       // Stands for the boot id of its kernel.
+  Nanos lag = 0;           // Since its last event that was stored.
+  bool succeeded = false;  // Another host of its pool sends under its name.
+};
+
 struct HttpOptions {
   std::string address = "127.0.0.1:7500";  // Port 0 takes any free one.
   std::filesystem::path token_file;
   std::filesystem::path proxy_token_file;  // Its holder names a user in the next header.
   std::string user_header = "X-Forwarded-User";
   std::filesystem::path operator_token_file;  // Its holder may also retire hosts.
+  std::filesystem::path retire_token_file;    // Its holder may only do that. It is read anew.
   std::vector<std::string> local_readers = Security().local_readers;  // Where no token is needed.
   // Unless it is empty. It blocks, and throws Error if the cluster cannot be changed just now.
   std::function<Retirement(const std::vector<std::string>& hosts)> retire;
+  std::function<std::vector<Overdue>(const std::string& pool)> overdue;  // Likewise.
   std::filesystem::path certs;  // A folder with cert.pem and key.pem. Empty: no TLS.
   bool insecure = false;        // Allows an address beyond loopback with no token, and with no TLS.
   // Large answers are refused while this much waits for its readers.

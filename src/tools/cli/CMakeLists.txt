@@ -4,6 +4,7 @@ stitch_program(stitch
   collector
   explain
   http
+  kube
   launch
   node
   offline

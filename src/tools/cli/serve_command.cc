@@ -23,6 +23,7 @@
 #include "query/export/places.h"
 #include "tools/admin/command_log.h"
 #include "tools/cli/http_flags.h"
+#include "tools/launch/drained_folder.h"
 #include "tools/launch/host_certificates.h"
 #include "tools/launch/own_ip.h"
 #include "tools/launch/ports.h"
@@ -60,6 +61,7 @@ struct Flags {
   std::vector<std::string> etcd;
   Security security;
   NodeOptions node;
+  bool rejoin = false;
 };
 
 std::unique_ptr<MetaStore> OpenMetaStore(SystemLoop& loop, const Flags& flags) {
@@ -109,6 +111,20 @@ pb::ClusterStatus StatusOnceReady(Loop& loop, Network& network, const std::strin
     std::this_thread::sleep_for(std::chrono::milliseconds(20));
   }
   throw Error("this stitcher is still starting: it reads its disk, or waits for etcd");
+}
+
+std::vector<Overdue> OverdueIn(const pb::ClusterStatus& status, uint64_t pool) {
+  std::vector<Overdue> found;
+  for (const pb::ClusterStatus::Host& host : status.hosts()) {
+    if (!host.overdue() || host.pool() != pool) continue;
+    const bool succeeded = std::ranges::any_of(status.hosts(), [&](const auto& other) {
+      return other.pool() == pool && other.host() == host.host() && other.id() != host.id() &&
+             other.state() == "open" && other.silent_for() == 0;
+    });
+    found.push_back(
+        {host.host(), host.id(), host.boot(), status.now() - host.progress(), succeeded});
+  }
+  return found;
 }
 
 [[noreturn]] void KeepThinning(ClusterResults& results) {
@@ -168,6 +184,8 @@ int RunStitcher(Flags flags) {
   flags.node.host_authority = std::bind_front(LoadHostAuthority, flags.security.certs);
   flags.node.lone = flags.etcd.empty();
   flags.node.on_misconfigured = [&] { exit_code = 2; };
+  std::atomic<bool> drained = false;
+  flags.node.on_drained_folder = [&] { drained = flags.rejoin; };
   std::atomic<bool> damaged = false;
   flags.node.on_damage = [&] { damaged = damaged || !WaitForStop(0); };
   // With a wildcard it goes by its machine's name, until that proves to be another's too.
@@ -194,6 +212,7 @@ int RunStitcher(Flags flags) {
   RaiseOpenFileLimit();
   CatchStopSignals();
 
+  if (flags.rejoin) EmptyIfDrained(flags.data);
   const auto disk = OpenDisk(flags.data);
   CapMemory(flags.node.memory, flags.data);
   flags.node.memory_is_tight = MemoryIsTight;
@@ -242,6 +261,9 @@ int RunStitcher(Flags flags) {
   flags.http.retire = [&](const auto& hosts) {
     return Retire(*loop, *network, flags.node.address, hosts);
   };
+  flags.http.overdue = [&](const std::string& pool) {
+    return OverdueIn(StatusOnceReady(*loop, *network, flags.node.address), HashBytes(pool));
+  };
   const HttpServer http(flags.http, answerer,
                         [&] { return loop->Get([&] { return node->ready(); }); });
   Log("the page is at {}", http.url());
@@ -253,7 +275,8 @@ int RunStitcher(Flags flags) {
     StartAgain(fmt::format("--advertise={}:{}", flags.node.host_ip,
                            SplitAddress(flags.node.address).port));
   }
-  if (damaged) StartAgain();
+  if (drained) NoteDrained(flags.data);
+  if (damaged || drained) StartAgain();
   // A stitcher survives a crash at any instant, so there is nothing to finish; and one that must
   // not go on should not wait for the answers that are under way.
   std::_Exit(exit_code);
@@ -291,6 +314,13 @@ Command::Run Declare(CLI::App& command) {
                   "A file with the token that may also retire hosts through the API")
       ->type_name("FILE")
       ->check(NotEmpty());
+  command
+      .add_option("--retire-token-file", flags->http.retire_token_file,
+                  "A file with a token that may do only that, as for `stitch watcher`")
+      ->type_name("FILE")
+      ->check(NotEmpty());
+  command.add_flag("--rejoin", flags->rejoin,
+                   "If it starts on a folder that was drained, empty that and join as a new one");
   CLI::Option* etcd =
       AddAddressesFlag(command, "--etcd", flags->etcd, "etcd's members. Without, it runs alone")
           ->check(IsAddress());

@@ -1,0 +1,1 @@
+stitch_library(kube DEPS admin launch)
