@@ -6,8 +6,8 @@ CONFIGURE = cmake -G Ninja -DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clan
 PYTEST = /usr/bin/python3 -m pytest -rsfE --dist loadgroup
 
 .PHONY: all profile package arm64 arm64-guests faults overhead demo suite apps test test-deps \
-	test-tools last-release built built-asan test-programs checks unit sanitize e2e guests live live-deps drills known \
-	stored idle-lint lint format clean
+	test-tools last-release built built-asan test-programs checks unit sanitize e2e guests live live-deps drills kubelet \
+	known stored idle-lint lint format clean
 
 all: build/build.ninja
 	ninja -C build -j$(JOBS) stitch stitch-lab
@@ -129,13 +129,19 @@ live-deps: all test-deps test-tools last-release
 live: live-deps
 	$(PYTEST) -n $$((($(JOBS) + 1) / 2)) tests/live/test_mended_scripts.py
 	$(PYTEST) -n $$((($(JOBS) + 7) / 8)) -m slow tests --ignore tests/known \
-		--ignore tests/live/test_mended_scripts.py --ignore tests/live/test_drills.py
+		--ignore tests/kubelet --ignore tests/live/test_mended_scripts.py --ignore tests/live/test_drills.py
 	FROM=981d946c $(PYTEST) tests/test_upgrade.py
 	FROM=d043e59c $(PYTEST) tests/test_upgrade.py
 
 # Faults on a busy cluster, judged by the age of answers. They too need a quiet machine.
 drills: all
 	$(PYTEST) -rA -n $$((($(JOBS) + 7) / 8)) tests/live/test_drills.py
+
+# The chart under real kubelets, in emulated guests. It takes a dozen cores and needs root.
+kubelet: all last-release
+	tools/install-packages test guest package
+	tools/prepare-kubelet
+	$(PYTEST) -n 2 --dist loadfile tests/kubelet
 
 # Open bugs. Each test must fail in the way that its bug does.
 known: live-deps

@@ -1,0 +1,68 @@
+"""A cluster of two nodes, with names, services, and disks on the first node."""
+
+from pathlib import Path
+
+from lab.kube.control import IN_GUESTS, ControlPlane
+from lab.kube.machine import Machine
+from lab.rig.network import free_port
+from lab.rig.programs import ROOT, output
+
+CONTROLLERS = """deployment replicaset daemonset statefulset job endpointslice disruption podgc
+    nodelifecycle persistentvolume-binder pvc-protection serviceaccount garbagecollector
+    root-ca-cert-publisher""".split()
+DISKS = 12
+
+
+class Cluster(ControlPlane):
+    """Each node has `images`, which are OCI archives of stitch."""
+
+    def __init__(self, folder: Path, *images: Path) -> None:
+        output(ROOT / "tools/prepare-kubelet")
+        super().__init__(folder)
+        self.images = images
+        self.nodes: dict[int, Machine] = {}
+        self._wire = free_port(), free_port()
+        with self._stack:
+            self.start_controllers(*CONTROLLERS)
+            self.start_scheduler()
+            self._add_disks()
+            self.create(
+                "EndpointSlice",
+                {"name": "api", "labels": {"kubernetes.io/service-name": "kubernetes"}},
+                "discovery.k8s.io/v1",
+                addressType="IPv4",
+                endpoints=[{"addresses": [IN_GUESTS]}],
+                ports=[{"name": "https", "port": 6443}],
+            )
+            self.add_nodes(1, 2)
+            self._stack = self._stack.pop_all()
+
+    def add_nodes(self, *numbers: int) -> None:
+        self.nodes |= {number: Machine(self, number, self._wire) for number in numbers}
+        for number in numbers:
+            self.nodes[number].await_ready()
+            for image in self.images:
+                self.nodes[number].add_image("stitch", image)
+
+    def _add_disks(self) -> None:
+        default = {"storageclass.kubernetes.io/is-default-class": "true"}
+        self.create(
+            "StorageClass",
+            {"name": "local", "annotations": default},
+            "storage.k8s.io/v1",
+            provisioner="kubernetes.io/no-provisioner",
+            volumeBindingMode="WaitForFirstConsumer",
+            allowVolumeExpansion=True,
+        )
+        first = {"key": "kubernetes.io/hostname", "operator": "In", "values": ["node-1"]}
+        for number in range(1, DISKS + 1):
+            spec = {
+                "storageClassName": "local",
+                "capacity": {"storage": "30Gi"},
+                "accessModes": ["ReadWriteOnce"],
+                "local": {"path": f"/disks/{number}"},
+                "nodeAffinity": {
+                    "required": {"nodeSelectorTerms": [{"matchExpressions": [first]}]}
+                },
+            }
+            self.create("PersistentVolume", {"name": f"disk-{number}"}, spec=spec)
