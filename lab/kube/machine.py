@@ -94,10 +94,9 @@ class Machine:
             f"guestfwd=tcp:{OFFERS}:80-cmd:sh {serve} {folder}/offer",
         ]
         own, other = wire[number - 1], wire[2 - number]
-        # With a thread for each CPU, the kernel can die as it patches its own code. It then boots
-        # again.
         flags = f"""-nodefaults -display none -cpu Westmere -accel tcg,thread=multi
             {"-smp 8 -m 10G" if number == 1 else "-smp 2 -m 3G"}
+            -L {FILES}/qemu/usr/share/qemu -L {FILES}/qemu/usr/share/seabios
             -kernel {FILES}/vmlinuz -initrd {folder}/initramfs.cpio
             -drive file={FILES}/disk,format=raw,if=virtio,snapshot=on
             -device virtio-net-pci,netdev=outside,romfile=
@@ -106,7 +105,7 @@ class Machine:
             -device virtio-rng-pci -serial file:{folder}/console.log
             -serial unix:{folder}/shell,server=on,wait=off"""
         return self.control.start(
-            "qemu-system-x86_64",
+            FILES / "qemu/usr/bin/qemu-system-x86_64",
             *flags.split(),
             *("-netdev", ",".join(outside)),
             *("-append", f"console=ttyS0 norandmaps {BOOT_FLAGS}"),
