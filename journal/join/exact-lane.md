@@ -50,4 +50,4 @@ Two seeds had failed once and passed after unrelated changes: 37 of the random f
 
 A linker sends its heads to the first one, stores its residue and replies to the driver. If that letter was lost, its sender learnt so 2 s later, and had no step left to fail. The first linker waited for 60 s. Mostly a later step met the sender's failure, which hid this. None follows a driver's first step, or any step when memory is tight.
 
-A linker now replies only once its letters have arrived. That costs no time, since they are quicker than its disks. The old seeds could not be run again on their own builds, so that they had this cause is an inference from their options and logs.
+A linker now replies only once its letters have arrived. That costs no time, since they are quicker than its disks. On its own build, seed 37 shows such a failure with no step left, and passes with this change. The build of seed 20725 is not known, so there the cause is an inference from its options and log.

@@ -54,3 +54,9 @@ A read passes over provisional results that no live stitcher holds, so we infer 
 A host that is silent from a new cluster's start may be the gateway of all the others, and nothing recorded tells that from a dead leaf. Requests stay `unknown` then.
 A host that has served but never called, and first calls while it is late, still makes provisional requests once it is 30 s late. So does a new pod of a late host.
 The album could have the addresses at which a host serves. But then an untraced client on a dead database's machine would count for nothing for 15 minutes, and those windows would be joined twice. That was not built.
+
+## A preview from the seal, without its residue
+
+Seed 231 of the random faults had shown "2 requests of 0" once. On its own build, a list of those roots and of each step's caution showed why. The residue's holders were down, so a preview began cold at the seal. Two callees in its first window belonged to requests that were already stored in the window before, since their host's clock was ahead. Only the residue has those marks.
+
+A cold preview doubted roots that began before its first window. That is enough when it skips, since it then reads one window more. It now also doubts those of the first window that it reads.

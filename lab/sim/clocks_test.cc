@@ -70,7 +70,7 @@ TEST(WrongClocks, OfANewPairGiveWayToTheOneThatNtpHasSet) {
     };
     Play({.nodes = 2, .prepare = prepare, .ntp = true}, [](Rig& rig, Checker& checker) {
       for (const Rig::Server& server : rig.servers)
-        ASSERT_NEAR(server.node().Now(), rig.now(), kSecond / 10);
+        ASSERT_NEAR(server.node().Now(), rig.now(), 100 * kMillisecond);
       checker.Conclude();
     });
   }

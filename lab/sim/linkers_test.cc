@@ -83,6 +83,28 @@ TEST(Linkers, TheLossOfAStepsLastLetterCostsSeconds) {
   });
 }
 
+// Only the residue says which hops of the first open window are in stored requests already.
+TEST(Linkers, ThatPreviewFromTheSealWithoutItsResidueInventNoRequest) {
+  for (const Nanos at : {12 * kSecond, 12'500 * kMillisecond, 13 * kSecond}) {
+    Play({.seed = 231}, [first = WindowOf(sim::kEpoch + at)](Rig& rig, Checker& checker) {
+      bool broken = false;
+      rig.world.on_call = [&](auto&, auto&, std::string_view method, Message& message) {
+        const bool breaks = !broken && method == results::kLink.name &&
+                            Unpack<results::wire::LinkRequest>(message)->windows().begin() == first;
+        broken |= breaks;
+        if (breaks || (broken && method.ends_with(".survey"))) message.head.insert(0, "\xff\xff");
+      };
+      checker.Watch(StartOf(first) + 6 * kSecond - rig.now());
+      rig.world.on_call = nullptr;
+      EXPECT_EQ(rig.AnyReady()->node().Status().stored_before(), StartOf(first));
+      const std::vector<WindowInfo> shown = rig.Reader(rig.servers[0]).Windows({first, first + 1});
+      for (const WindowInfo& info : shown)
+        EXPECT_LE(RequestsIn({info}), rig.workload.reference.at(first).requests);
+      checker.Conclude();
+    });
+  }
+}
+
 TEST(Linkers, TheDeathOfOneCostsASecondOrTwoAndChangesNoResult) {
   for (const uint64_t bytes : {2000, 1 << 20}) {
     for (const uint64_t seed : {2, 3, 8}) {

@@ -1,3 +1,5 @@
+#include <optional>
+
 #include "base/core/log.h"
 #include "base/program/flags.h"
 #include "base/program/program.h"

@@ -44,14 +44,15 @@ Driver::Driver(Context& context, Options options)
   if (sealed.linkers() > 0) start_.set_partitions(sealed.linkers());
   if (options_.first == EndOf(sealed)) return;
   STITCH_CHECK(options_.preview);
-  SkipResidue();
   // The window before gives it the callees that ended there.
   position_ = {options_.first - 1, options_.first - 1};
+  SkipResidue();
 }
 
 void Driver::SkipResidue() {
   cold_ = true;
-  unread_.SkipTo(options_.first);
+  // A callee can seem to begin in a later window than its caller has ended in.
+  unread_.SkipTo(position_.next + kSkewWindows);
 }
 
 void Driver::Review() {
