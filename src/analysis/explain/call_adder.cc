@@ -172,6 +172,24 @@ void CallAdder::AddOwnTimes(Weight weight) {
   }
 }
 
+// A peer whose word another process passed on, as a standby's, answers at its address though it is
+// never called.
+void CallAdder::AddRelayedPeers() {
+  for (const Node& trail : request_->nodes) {
+    if (!trail.followed || !(trail.hop.flags & kHopNoReply)) continue;
+    const Hop& waiter = request_->nodes[trail.parent].hop;
+    for (const Segment& wait : waiter.segments) {
+      if (wait.kind != Kind::kWait || wait.holder == kNone || wait.lead == kNone ||
+          wait.actor == kNone || waiter.actors[wait.holder].pid == waiter.actors[wait.actor].pid ||
+          waiter.leads[wait.lead].link.connection != trail.hop.link.connection)
+        continue;
+      Window& last = tables_.servers.LastOf(waiter.tier, waiter.leads[wait.lead].peer,
+                                            trail.hop.tier, trail.hop.host);
+      last = std::max(last, request_->id.window);
+    }
+  }
+}
+
 [[gnu::always_inline]] inline void CallAdder::NoteAnswer(const End& caller, const Endpoint& address,
                                                          const End& callee) {
   const Node& node = request_->nodes[callee.node];

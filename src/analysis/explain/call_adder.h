@@ -47,6 +47,7 @@ class CallAdder {
     if (troubled_) failures_.AddHindrances(*request_, weight.requests);
   }
   void AddOwnTimes(Weight weight);
+  void AddRelayedPeers();
   // What stands behind a wait is not the node's own time.
   void AddStep(const Step& step, Weight weight) {
     if (step.behind == kNone)

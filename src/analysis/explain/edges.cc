@@ -26,6 +26,8 @@ constexpr double kMoreOfTheQuota = 2;
 // usual, and enough to account for the wait of so many threads.
 constexpr double kPlainlySlower = 3;
 constexpr double kMostWaiters = 32;
+// So small a part of the waits for a thread that computes is enough to show that it has a lock.
+constexpr double kLeastSampled = 0.05;
 
 Owner OwnerAt(const Place& place) {
   return {.route = place.tier, .host = place.host, .kind = place.kind};
@@ -594,9 +596,11 @@ class Edges {
     }
     const auto rows = slow_.RowsAt(place);
     const bool serves = std::ranges::any_of(rows, [&](const auto* row) {
-      return lock.holder_tid != 0 ? row->owner.tid == lock.holder_tid
-                                  : !lock.holder.empty() && row->owner.thread == lock.holder &&
-                                        (lock.thread.empty() || lock.thread == lock.holder);
+      if (lock.holder_tid != 0 && row->owner.tid == lock.holder_tid) return true;
+      // Many take turns at a disk, and a summary keeps the ids of only some.
+      return (lock.holder_tid == 0 || place.kind == Kind::kDisk) && !lock.holder.empty() &&
+             row->owner.thread == lock.holder &&
+             (lock.thread.empty() || lock.thread == lock.holder);
     });
     return serves && (place.kind != Kind::kDisk || usual_.Of(place) > 0 ||
                       lock.reason != Reason::kNone)
@@ -623,8 +627,9 @@ class Edges {
     }
   }
 
-  // The slicer calls a semaphore a `wait` until it has seen it used as a lock. And it calls a pool
-  // with no address a `lock` until it has seen several threads inside: the larger kind is right.
+  // Only some waits at one word, or behind one thread, may show that they are for a lock. Earlier
+  // releases also took some for a pool's place to be, so with no word the larger kind is right. But
+  // a thread that computes is more likely to keep an interpreter's lock than every place of a pool.
   void UniteLocks() {
     const auto identity = [](const Owner& owner) {
       return std::tuple(owner.host, owner.lock, owner.lock != 0 ? owner.pid : owner.holder_tid);
@@ -635,8 +640,9 @@ class Edges {
     std::map<std::tuple<std::string_view, uint64_t, uint32_t>, double> lead_of_lock;
     for (const auto& [owner, amount] : moved_) {
       if (!is_known(owner)) continue;
+      const double weight = owner.doing == Kind::kCpu ? kLeastSampled : 1;
       lead_of_lock[identity(owner)] += owner.kind == Kind::kLock ? amount.ns
-                                       : owner.lock == 0         ? -amount.ns
+                                       : owner.lock == 0         ? -weight * amount.ns
                                                                  : 0;
     }
     for (const auto& [owner, amount] : std::exchange(moved_, {})) {

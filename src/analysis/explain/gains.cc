@@ -161,6 +161,23 @@ class Subtraction {
   std::map<Group, std::map<std::string_view, Entries>> hosts_;
 };
 
+// On a busy machine, the slowest requests of any period have waited for a CPU here or there. If
+// the gains exceed the rise, such waits as are small and have not even doubled give way first.
+void LeaveOutMovedNoise(const Amounts& tail, double excess, Amounts& gains) {
+  constexpr double kSmallPart = 0.25;
+  std::map<Group, std::pair<Entries, double>> waits;  // With their usual time.
+  for (auto& entry : gains) {
+    if (entry.first.kind == Kind::kRunqueue) waits[GroupOf(entry.first)].first.push_back(&entry);
+  }
+  for (const auto& [owner, amount] : tail) waits[GroupOf(owner)].second += amount.ns;
+  Entries noise;
+  for (const auto& [group, wait] : waits) {
+    if (TimeOf(wait.first) <= wait.second)
+      noise.insert(noise.end(), wait.first.begin(), wait.first.end());
+  }
+  if (TimeOf(noise) < kSmallPart * Total(gains)) Take(excess, noise);
+}
+
 }  // namespace
 
 Amounts Gains(const Typical& typical, const Profile& range, const Profile& baseline,
@@ -188,6 +205,8 @@ Amounts Gains(const Typical& typical, const Profile& range, const Profile& basel
       amount = typical.amounts.at(owner);
       amount.Scale(ns / std::max(amount.ns, 1.0));
     }
+  } else {
+    LeaveOutMovedNoise(tail, -rest, gains);
   }
   std::erase_if(gains, [](const auto& entry) { return entry.second.ns <= 0; });
   return gains;

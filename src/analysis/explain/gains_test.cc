@@ -73,6 +73,20 @@ TEST(Gains, TakesANewHostToBeLikeTheOneThatItReplaces) {
   EXPECT_GT(why.Causes().at(0).share, 0.95);
 }
 
+TEST(Gains, LeavesOutWaitsForACpuThatHaveOnlyMoved) {
+  const auto waits = [](Nanos at_order, Nanos at_ledger, Nanos disk) {
+    return [=](Nanos, Request& request) {
+      Workload::Spend(request, 1, {at_order * kMillisecond, Kind::kRunqueue, 0});
+      Workload::Spend(request, 2, {at_ledger * kMillisecond, Kind::kRunqueue, 0});
+      if (disk > 0) Workload::Spend(request, 2, Disk(disk));
+    };
+  };
+  const Why why({.workers = 256, .trouble = waits(8, 8, 0)},
+                {.workers = 256, .trouble = waits(14, 2, 30)});
+  EXPECT_THAT(why.Causes().at(0), Blames(Kind::kDisk, "ledger", ""));
+  EXPECT_GT(why.Causes().at(0).share, 0.93);
+}
+
 TEST(Gains, LeavesOutWhatRequestsAlwaysTookThatWereNotTheSlowest) {
   for (const bool named : {true, false}) {
     const auto usual = [=](Nanos now, Request& request) {

@@ -163,6 +163,7 @@ void RequestAdder::AddBlame(const Request& request, Weight weight) {
   }
   if (weight.others > 0 && left > 0 && last_sum != nullptr) *last_sum += left;
   if (sampled || !request.waits.empty()) AddSamples(request, weight);
+  if (request.nodes.back().followed) calls_.AddRelayedPeers();
   calls_.AddOwnTimes(weight);
   calls_.AddHindrances(weight);
   for (const Step* step : std::span(heavy_.data(), next)) calls_.AddStep(*step, weight);

@@ -205,11 +205,19 @@ bool IsForTheSamePool(const Cause& rest, const Cause& pool) {
 }
 
 // A worker that is idle, while the thread that feeds it has no CPU, tells of no holder.
+// Between a quota's stops, a process works off what has gathered, and its tasks wait for each
+// other.
 bool IsOfItsBacklog(const Cause& queue, const Cause& stall) {
-  return queue.owner.kind == Kind::kQueue && !HasHolder(queue.owner) &&
-         queue.owner.reason == Reason::kNone && stall.ns >= 2 * queue.ns &&
+  const Owner& own = queue.owner;
+  const bool quota = stall.owner.kind == Kind::kThrottled && stall.owner.reason == Reason::kNone;
+  const bool in_turn = own.kind == Kind::kRunqueue
+                           ? own.holder.empty() || own.holder == stall.owner.thread
+                           : own.kind == Kind::kWait && !HasHolder(own) && own.label.empty();
+  return ((own.kind == Kind::kQueue && !HasHolder(own)) || (quota && in_turn)) && !queue.calls &&
+         own.reason == Reason::kNone && stall.ns >= 2 * queue.ns &&
          (stall.owner.kind == Kind::kRunqueue || stall.owner.kind == Kind::kThrottled) &&
-         queue.owner.route == stall.owner.route && queue.owner.host == stall.owner.host;
+         own.route == stall.owner.route &&
+         (own.host == stall.owner.host || (quota && own.host.empty()));
 }
 
 // On a busy machine, a thread that requests wait for may itself wait longer for a CPU than it
@@ -333,6 +341,7 @@ void NamePeerAndPool(const Comparison& comparison, Cause& cause) {
       (occupant->timed ? !occupant->slower()
                        : !MeetsItself(comparison.all_range.profile, occupant->endpoint, owner)))
     occupant.reset();
+  if (owner.reason == Reason::kOpenTransactions) occupant.reset();
   if (occupant) owner.endpoint = occupant->endpoint;
 }
 
