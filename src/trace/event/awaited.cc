@@ -34,13 +34,19 @@ constexpr auto kTelling = std::to_array<Telling>({
     {"rb_thread_fd_select", kLock},
     {"rb_thread_schedule", kLock},
     {"rb_threadptr_execute_interrupts", kLock},
+    {"[monitor.so]", kLock},
     {"rb_", kNews},
     {"java.lang.Thread.sleep", kTime},
     {"ObjectMonitor::enter", kLock},
     {"time.Sleep", kTime},
     {"MDL_context::acquire_lock", kLock},
     {"lock_wait", kLock},
-    {"absl::Mutex::Lock", kLock},
+    // Abseil's.
+    {"Mutex::LockWhen", kNews},
+    {"Mutex::ReaderLockWhen", kNews},
+    {"Mutex::Await", kNews},
+    {"Mutex::Lock", kLock, false},
+    {"Mutex::ReaderLock", kLock, false},
     {"parking_lot::raw_mutex::", kLock},
     {"parking_lot::raw_rwlock::", kLock},
 });
@@ -49,6 +55,10 @@ constexpr auto kTelling = std::to_array<Telling>({
 
 bool WaitReader::Take(std::string_view function, bool own) {
   if (done_) return false;
+  // Each of its releases has a namespace of its own.
+  if (const size_t at = function.find("::Mutex::");
+      function.starts_with("absl::") && at != std::string_view::npos)
+    function.remove_prefix(at + 2);
   const auto found = std::ranges::find_if(
       kTelling, [&](const Telling& one) { return function.starts_with(one.start); });
   if (found == kTelling.end()) {

@@ -304,6 +304,7 @@ __noinline int report_entry(struct thread* thread, u32 defined, u32 prompt) {
   struct event_record event = {
       .type = EV_ENTER, .value = notes.entry_value, .position = notes.entry_position};
   if (thread->op == OP_FUTEX_WAIT) note_java_wait(thread, &event);
+  if (thread->op == OP_FUTEX_WAIT && thread->last_virtual.object) tell_of_park(thread);
   if (thread->op == OP_POLL) note_deadline(thread);
   if (unlikely(prompt)) {
     thread->target.prompt = true;

@@ -66,6 +66,10 @@ struct thread {
   bool has_input;      // It has read from a socket.
   bool was_named;
   bool named_after_input;
+  struct {
+    u64 object, id;
+    u32 client;
+  } last_virtual;  // See parks.h.
   struct python_thread python;
   struct python_walk walk;
   struct object_view view;

@@ -447,6 +447,7 @@ class Mysql : public OrderedFramer {
   void EndReply(uint32_t position, Report& report) const {
     Mark(position, kFrameEnds, state_.reply.status(), report);
     report.edges.back().code = state_.reply.code();
+    report.edges.back().in_transaction = state_.reply.in_transaction();
   }
 
   // With no frames, the slicer gives it to the last turn.

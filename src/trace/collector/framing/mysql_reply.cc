@@ -7,7 +7,7 @@ namespace {
 
 enum First : uint8_t { kOk = 0, kMoreOfLogin = 1, kSendFile = 0xfb, kEnd = 0xfe, kError = 0xff };
 constexpr uint32_t kProgress = 0xffff;  // In the place of an error's number.
-constexpr uint32_t kMoreResults = 0x08, kCursorExists = 0x40;
+constexpr uint32_t kInTransaction = 0x01, kMoreResults = 0x08, kCursorExists = 0x40;
 constexpr uint32_t kEofBytes = 5, kShortestOk = 7;
 
 // Of the packet's body. Past the end, it is 0.
@@ -160,6 +160,7 @@ bool Reply::TakeStraggler(std::string_view start) {
 
 void Reply::EndResult(uint32_t flags) {
   part_ = (flags & kMoreResults) != 0 ? Part::kFirst : Part::kOver;
+  in_transaction_ = (flags & kInTransaction) != 0;
 }
 
 }  // namespace stitch::framing::mysql

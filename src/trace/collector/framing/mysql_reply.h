@@ -49,6 +49,7 @@ class Reply {
   bool awaits_file() const { return part_ == Part::kFile; }
   Status status() const { return status_; }
   Code code() const { return code_; }
+  bool in_transaction() const { return in_transaction_; }
 
  private:
   enum class Part : uint8_t { kOver, kFirst, kFile, kColumns, kRows, kDefinitions };
@@ -63,6 +64,7 @@ class Reply {
   uint32_t definitions_ = 0;  // To come, of a prepared statement's parameters and columns.
   Status status_ = Status::kOk;
   Code code_ = 0;
+  bool in_transaction_ = false;   // An error leaves it as it was.
   std::optional<bool> has_eofs_;  // After each list of definitions. It outlasts the reply.
 };
 

@@ -117,7 +117,7 @@ class Postgres : public OrderedFramer {
       if (const Got got = start.Fill(cursor, kHeaderBytes); got != Got::kAll) return got;
       const uint32_t length = BigEndian({&start.view()[1], 4});
       if (length < 4 || length >> 30 != 0) return Got::kHidden;
-      if (reply && start.view()[0] == 'E' && start.Fill(cursor, 1 + length) == Got::kPart)
+      if (reply && IsAnyOf(start.view()[0], "EZ") && start.Fill(cursor, 1 + length) == Got::kPart)
         return Got::kPart;
       direction.left = 1 + length - start.size();
       direction.in_body = true;
@@ -253,7 +253,7 @@ class Postgres : public OrderedFramer {
     const bool fatal = letter == 'E' && message.find("FATAL\0"sv) != message.npos;
     if (letter == 'Z' || letter == 'W' || fatal ||
         (counted() && (letter == 'E' || (answers && --state_.awaited == 0))))
-      EndReply(state_.reply.position, report);
+      EndReply(state_.reply.position, message, report);
     if (letter == 'E' && counted() && !fatal) SkipToSync(cursor.transfer(), report);
     if (letter == 'W') StartPushing(cursor, report);  // Replication.
   }
@@ -278,17 +278,19 @@ class Postgres : public OrderedFramer {
     for (const std::string_view ready : {"Z\0\0\0\5I"sv, "Z\0\0\0\5T"sv, "Z\0\0\0\5E"sv}) {
       if (!cursor.transfer().EndsWith(ready)) continue;
       if (state_.status == Status::kOk) state_.status = Status::kUnknown;
-      EndReply(cursor.position() - ready.size(), report);
+      EndReply(cursor.position() - ready.size(), ready, report);
       state_.reply = {};
       state_.rows_hidden = false;
     }
     return true;
   }
 
-  void EndReply(uint32_t position, Report& report) {
+  void EndReply(uint32_t position, std::string_view last, Report& report) {
     state_.reply.open = false;
     Mark(position, kFrameEnds, state_.status, report);
     report.edges.back().code = state_.code;
+    report.edges.back().in_transaction =
+        last[0] == 'Z' && last.size() > kHeaderBytes && last[kHeaderBytes] != 'I';
     report.edges.back().incidental = state_.had_empty && !state_.had_work && !state_.rows_hidden;
   }
 

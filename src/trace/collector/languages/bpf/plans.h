@@ -51,6 +51,7 @@ struct java_plan {
   __u16 monitor_object, monitor_owner;
   // In Java's objects.
   __u16 thread_id, blocker, native_thread, lock_owner;
+  __u16 virtual_state, virtual_timeout;  // 0 in releases that have none.
 };
 
 enum { PLAN_NONE, PLAN_PYTHON, PLAN_JAVA, PLAN_SCRIPT };

@@ -110,6 +110,15 @@ void PlanPointers(const JavaVm& vm, java_plan& plan) {
   }
 }
 
+void PlanParks(const JavaVm& vm, java_plan& plan) {
+  try {
+    const uint64_t type = BootClass(vm, "java/lang/VirtualThread");
+    plan.virtual_state = FieldOffset(vm, type, "state");
+    plan.virtual_timeout = FieldOffset(vm, type, "timeout");
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): before JDK 24 it has no timeout.
+  }
+}
+
 }  // namespace
 
 std::vector<uint64_t> ThreadsOf(const JavaVm& vm) {
@@ -150,6 +159,7 @@ java_plan PlanLocks(const JavaVm& vm) {
                     .native_thread = FieldOffset(vm, thread, "eetop"),
                     .lock_owner = FieldOffset(vm, lock, "exclusiveOwnerThread")};
   PlanPointers(vm, plan);
+  if (vm.release() >= 21) PlanParks(vm, plan);
   return plan;
 }
 

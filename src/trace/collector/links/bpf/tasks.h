@@ -2,7 +2,7 @@
 #pragma once
 
 #include "python.h"
-#include "trace/collector/languages/java/bpf/objects.h"
+#include "trace/collector/languages/java/bpf/parks.h"
 
 enum { MOST_FOREBEARS = 4 };
 
@@ -117,6 +117,10 @@ __noinline int find_tasks_client(struct thread* thread, u32 fd) {
     state->carries = true;
     if ((thread->op == OP_READ) == accepted)
       follow_task(thread, virtual_thread, fd, accepted, WITNESS_TASK);
+    struct object_key key = {virtual_thread, thread->process};
+    const struct task_client* client =
+        thread->op == OP_READ ? bpf_map_lookup_elem(&task_clients, &key) : 0;
+    watch_virtual_thread(thread, virtual_thread, client ? client->id : 0);
   }
   if (state->carries || follow_python(thread, self, fd, accepted) || state->skips) return 0;
   ask_about_task(thread, self, ASK_THREAD, thread->id);

@@ -108,7 +108,7 @@ static __always_inline void note_sleep(struct thread* thread, u32 state, u64 now
 }
 
 // When a sleep was last sampled, by a hash of its process and caller.
-enum { CALLER_BITS = 10, KEPT_FOR_RARE_CALLERS = 40, RARE_CALLER_NS = 200 * 1000 * 1000 };
+enum { CALLER_BITS = 10, KEPT_FOR_RARE_CALLERS = 15, RARE_CALLER_NS = 200 * 1000 * 1000 };
 u64 callers_sampled[1 << CALLER_BITS];
 
 // A stack tells a lock from a condition, so idle workers must not use the whole allowance up.
