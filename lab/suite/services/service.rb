@@ -38,7 +38,7 @@ Thread.new do
     next unless File.exist?(CONFIG["trouble_file"])
     if CONFIG["trouble"] == "lock"
       RATES.synchronize { sleep seconds }
-    else
+    elsif CONFIG["trouble"] == "gil"
       finish = now + seconds * 1e9
       nil while now < finish
     end
