@@ -68,3 +68,10 @@ def test_a_callee_whose_certificate_has_expired_is_named_with_the_handshake(tmp_
 def test_time_inside_unread_http2_follows_the_wake_to_the_callees_cpu(ask):
     (why,) = ask("apps/solr", "why")
     assert (why["causes"][0]["kind"], why["causes"][0]["tier"]) == ("cpu", "solr"), why["verdict"]
+
+
+def test_commits_that_hang_for_a_dead_standby_name_it(tmp_path):
+    output("tar", "-xf", ROOT / "tests/fixtures/sync_standby_down.tar.xz", "-C", tmp_path)
+    sentence = output(STITCH, "why", "--input", tmp_path).splitlines()[0]
+    assert "db-1" in sentence
+    assert "standby on standby-1" in sentence

@@ -19,8 +19,6 @@ def test_graphs_are_exact(tmp_path):
     "name",
     [
         "pages_come_from_disk",
-        "puma_workers_linger",
-        "go_throttled",
         "tomcat_collection_pause",
     ],
 )

@@ -27,8 +27,19 @@ def test_graphs_through_a_pool_of_pythons_threads_are_exact(tmp_path):
     expect_exact_graphs("uvicorn_lock", tmp_path)
 
 
-def test_a_lock_behind_http2_is_named(tmp_path):
-    verdict = Job("lock_behind_http2", SEED, tmp_path / "run").run().verdict
+@pytest.mark.parametrize(
+    "name",
+    [
+        "lock_behind_http2",
+        "go_throttled",
+        "pgbouncer_pool_exhausted",
+        "postgres_commits_slowly",
+        "puma_interpreter_lock",
+        "puma_workers_linger",
+    ],
+)
+def test_the_cause_is_named_with_its_share(name, tmp_path):
+    verdict = Job(name, SEED, tmp_path / "run").run().verdict
     assert verdict.right, verdict.detail
 
 

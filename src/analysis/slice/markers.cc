@@ -221,6 +221,8 @@ void ApplyWake(Host& host, Thread& waker, const Event& event, uint64_t checksum)
     HandOffByWake(host, waker, thread);
   } else if (thread.op == Op::kFileLock) [[unlikely]] {
     NoteLetThrough(host, waker, thread);
+  } else if (waker.op == Op::kSignal) [[unlikely]] {
+    NoteRelay(host, waker, thread);
   }
 }
 
@@ -258,7 +260,8 @@ void ApplyOther(Host& host, Thread& thread, const Event& event, uint64_t checksu
   } else if constexpr (type == Type::kSocket) {
     Object* const object = host.objects.Find(event.object);
     if (object == nullptr) return;
-    static_cast<SocketDelay>(event.flags) >= SocketDelay::kOpen ? TakeCounts(host, *object, event)
+    const auto delay = static_cast<SocketDelay>(event.flags);
+    delay == SocketDelay::kOpen || delay == SocketDelay::kEnded ? TakeCounts(host, *object, event)
                                                                 : NoteDelay(host, event);
   } else if constexpr (type == Type::kState) {
     if (event.object == 0) return host.listeners.Note(thread.info, event);

@@ -19,7 +19,7 @@ def main(case):
     case.service("db-1", 24001, db)
     java_shop(case, virtual=not CONTROL, each="Thread.sleep(120);")
     case.drive(24000, lambda t: {"/": 30}, calm=25, slow=20)
-    case.judge("shop sleeps", whole=lambda answer: share(answer, tier="shop", kind="sleep") > 0.5)
+    case.judge("shop sleeps", whole=lambda answer: share(answer, tier="shop", kind="sleep") > 0.9)
 
 
 run(main)

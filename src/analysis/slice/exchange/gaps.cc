@@ -84,7 +84,11 @@ bool MayHaveEndedInAGap(const Host& host, Nanos since) {
 }
 
 void CloseIfLost(Host& host, OpenHop& hop) {
-  if (hop.serving && IsUnconfirmed(host, hop)) hop.doubts.Add(Doubt::kGap);
+  if (!hop.doubts.Has(Doubt::kGap)) hop.lost = 0;
+  if (hop.serving && IsUnconfirmed(host, hop)) {
+    hop.doubts.Add(Doubt::kGap);
+    if (hop.lost < hop.last_read) hop.lost = host.last_gap;
+  }
   if (!hop.doubts.Has(Doubt::kGap) || !hop.serving || host.now - hop.start < kLongestDoubt) return;
   hop.doubts.Add(Doubt::kEndUnseen);
   CloseHop(host, hop);
@@ -97,11 +101,10 @@ void EndAtGap(Host& host, OpenHop& hop) {
   Nanos seen = std::max(hop.last_read, hop.hung_up);
   for (const Job* job : tree) seen = std::max(seen, job->last);
   const auto gap = std::ranges::lower_bound(host.gaps, seen, {}, &Interval::end);
-  if (gap != host.gaps.end()) {
-    hop.end = std::min(hop.end, gap->end);
-  } else if (IsUnconfirmed(host, hop)) {
-    hop.end = std::min(hop.end, host.last_gap);  // What it was given since is others' work.
-  }
+  if (gap != host.gaps.end()) hop.end = std::min(hop.end, gap->end);
+  // What it was given since is others' work.
+  if (hop.lost < hop.last_read && IsUnconfirmed(host, hop)) hop.lost = host.last_gap;
+  if (hop.lost >= hop.last_read && hop.hung_up == 0) hop.end = std::min(hop.end, hop.lost);
 }
 
 }  // namespace stitch::slice

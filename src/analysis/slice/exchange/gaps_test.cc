@@ -113,6 +113,15 @@ TEST_F(Gaps, AHangDoesNotGoOnBecauseAnotherUsesItsCallsConnection) {
   EXPECT_LE(sliced.hops.at(1).end, begin + kSecond);
 }
 
+TEST_F(Gaps, AHangThatEndedInOneDoesNotGoOnToLaterOnes) {
+  const Id next = trace.Thread("gateway");
+  trace.At(100).State(callee, SocketState::kConnected);
+  Ask(kSeconds);
+  for (Nanos time = 5 * kSeconds; time < 48 * kSeconds; time += 2 * kSeconds)
+    trace.At(time - 1'000).Poll(next).At(time).Add({.type = Type::kGap});
+  EXPECT_LE(trace.At(50 * kSeconds).Slice().hops.at(1).end, kOrigin + 5 * kSecond);
+}
+
 TEST_F(Gaps, AHangThatHadOnlyJustBegunOutlastsAGap) {
   Ask(kSeconds + 50'000);
   trace.At(kSeconds + 250'000);

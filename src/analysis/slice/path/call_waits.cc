@@ -55,7 +55,9 @@ Nanos PathFinder::AddParkedForPool(const Thread& loop, Nanos from, Nanos to) {
   if (WasStalled(loop.sched.timeline, from, until)) return from;
   NoteQueued(until - from, *wait);
   Detail detail = {{.actor = thread_, .kind = Kind::kQueue}};
-  if (Lead lead = wait->awaited; lead.span != 0) {
+  if (wait->in_transactions) {
+    detail.reason = Reason::kOpenTransactions;
+  } else if (Lead lead = wait->awaited; lead.span != 0) {
     lead.span = std::min(lead.span, until - from);
     detail.owner.doing = Kind::kNetwork;
     detail.lead = LeadIndex(lead);

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "analysis/slice/path/transfers.h"
+#include "analysis/slice/sched/activity.h"
 #include "trace/event/socket_delay.h"
 
 namespace stitch::slice {
@@ -11,6 +12,7 @@ namespace {
 
 constexpr size_t kMaxWays = 4096;
 constexpr size_t kMaxUnsent = 4096;
+constexpr ptrdiff_t kMaxParks = 1 << 14;
 constexpr size_t kUnsentSearched = 256;
 // A hop is filed a while after its calls, when the round trip may be short again.
 constexpr Nanos kRoundTripHeld = 500 * kMillisecond;
@@ -91,7 +93,12 @@ void NoteDelay(Host& host, const Event& event) {
     case SocketDelay::kListenQueueFull:
       return trouble(KeyOfPort(info.local));
     case SocketDelay::kParkedForTime:
-    case SocketDelay::kParkedAtLock:
+      return Remember(host.path.parks, {host.now, time, object->id}, kMaxParks);
+    case SocketDelay::kParkedAtLock: {
+      const Thread* owner = FindByTid(host, object->user, event.value, host.path.last_owner);
+      return Remember(host.path.parks,
+                      {host.now, 0, object->id, owner != nullptr ? owner->id : 0, true}, kMaxParks);
+    }
     case SocketDelay::kOpen:
     case SocketDelay::kEnded:
       return;
@@ -108,6 +115,7 @@ void CloseWithUnsent(Host& host, Object& object, Nanos time) {
 }
 
 void ForgetDelays(Host& host, Nanos horizon) {
+  std::erase_if(host.path.parks, [&](const Parked& park) { return park.time < horizon; });
   std::erase_if(host.path.unsent, [&](const Unsent& unsent) { return unsent.end < horizon; });
   std::erase_if(host.path.ways, [&](const Way& way) {
     return std::max(way.measured, way.troubled) < horizon - kFullQueueLasts;

@@ -146,7 +146,7 @@ uint8_t PathFinder::LeadOfSilence(Id sleeper, Nanos woken, Nanos span, bool afte
     return call.server == found[0].peer && call.start < woken && WrittenAt(call) >= woken;
   };
   if (!found || (after_error ? found[0].failed < work_->start : found[0].failed != 0) ||
-      std::ranges::any_of(work_->calls, is_corked))
+      std::ranges::any_of(work_->calls, is_corked) || LeavesCallTo(found[0].peer, woken))
     return 0;
   return LeadIndex({found[0].answer, span, Evidence::kInferred, found[0].peer});
 }
@@ -154,7 +154,7 @@ uint8_t PathFinder::LeadOfSilence(Id sleeper, Nanos woken, Nanos span, bool afte
 // To the peer that the thread's call is out to, if it is asleep for that still. Else 0.
 uint8_t PathFinder::LeadOfCallOut(const Thread& thread, Nanos span) {
   const Object* socket = AwaitedPeer(host_, thread);
-  if (socket == nullptr) return 0;
+  if (socket == nullptr || LeavesCallTo(socket->info.remote, work_->end)) return 0;
   return LeadIndex({{WriterKey(socket->info.key, true), socket->path.last_byte + 1},
                     span,
                     Evidence::kInferred,

@@ -299,7 +299,10 @@ Interval PathFinder::AddStoppedFeeder(Nanos begin, Nanos end) {
     }
     if (sleeper->link.polled == 0 || waker == nullptr || !InBackground(host_, *waker)) break;
     const Interval stop = {std::max(begin, whole.begin), std::min(end, whole.end)};
-    Owner owner = {.actor = sleeper->id, .kind = Kind::kWait};
+    const Id worker = std::exchange(thread_, sleeper->id);
+    const bool locks = AwaitedIn(sleep, whole) == Awaited::kLock;
+    thread_ = worker;
+    Owner owner = {.actor = sleeper->id, .kind = locks ? Kind::kLock : Kind::kWait};
     const Object* word = host_.objects.Find(sleep.object);
     if (word != nullptr && word->futex.shared) owner.lock = sleep.object;
     waker->sched.timeline.Survey(stop.begin, stop.end, [&](Nanos from, Nanos to, auto& doing) {

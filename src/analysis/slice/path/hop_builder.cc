@@ -41,6 +41,11 @@ Id LikelyWriter(Host& host, const OpenHop& open) {
 
 // Such a call may have been made for the hop. link/certainty.h weighs those of its own process.
 bool AwaitsCallElsewhere(Host& host, const OpenHop& open, const Owner& owner) {
+  // A child process that no job ties to the hop has made one.
+  const Thread* actor = host.threads.Find(owner.actor);
+  if (actor != nullptr && actor->info.process != open.process && actor->path.asking != 0 &&
+      !actor->link.forked && owner.kind == Kind::kWait)
+    return true;
   if ((owner.kind != Kind::kWait && owner.kind != Kind::kIpc) || owner.doing != Kind::kNetwork)
     return false;
   const Thread* holder = host.threads.Find(owner.holder);
@@ -167,8 +172,10 @@ Hop* HopBuilder::Take(OpenHop& open) {
         for (const Call& call : hop_.calls) {
           const bool left = call.answered ? call.end > open.end : call.end >= open.end;
           if (!left) of.servers.Add(call.server);
-          if (left && open.status != Status::kFailed && !WasCalledOff(open))
+          if (left && open.status != Status::kFailed && !WasCalledOff(open)) {
             process.background.Add(call.server);
+            if (work_.replied) NoteLeftCall(host_, work_, &call - hop_.calls.data(), *shares_);
+          }
         }
       });
     }
@@ -279,6 +286,10 @@ void HopBuilder::Describe(const OpenHop& open, bool follow) {
   work_.read = open.read;
   work_.whole = open.request == Request::kWhole && open.stream == 0 ? open.last_read : kNever;
   work_.asked = WasCalledOff(open) ? open.last_read : kNever;
+  work_.process = open.process;
+  work_.needed = work_.end - work_.start >= kLongWait
+                     ? OnlyHabitsOf(host_.processes[open.process], open).servers
+                     : ServerSet();
   work_.socket = open.socket;
   work_.operation = open.endpoint;
   work_.request_begin = open.link.position;
@@ -354,6 +365,10 @@ void HopBuilder::Describe(const OpenHop& open, bool follow) {
     hop_.unproven = std::ranges::any_of(*shares_, [&](const Share& share) {
       return AwaitsCallElsewhere(host_, open, share.owner);
     });
+  if (host_.path.relay.socket != 0) [[unlikely]] {
+    NameSilentPeer(host_, work_, *shares_, hop_);
+    if (work_.replied) CheckRelay(host_, open);
+  }
   if (host_.path.shortage.last >= hop_.start) [[unlikely]]
     NameShortage(host_, open, {hop_.start, hop_.end}, *shares_);
   if (!host_.path.refusals.empty() || open.status == Status::kFailed) [[unlikely]]
@@ -505,6 +520,9 @@ uint32_t HopBuilder::AddActor(Thread& thread) {
   hop_.actors.emplace_back() = {info.name, TidDuring(thread, {work_.start, work_.end}),
                                 info.pid,  info.inner_pid,
                                 info.unit, info.task};
+  // Each request has its own such process, and with no pid they add up under their name.
+  if (thread.ended && IsChild(&thread, work_.process, work_.start)) [[unlikely]]
+    hop_.actors.back().pid = hop_.actors.back().inner_pid = 0;
   return thread.listing.index;
 }
 

@@ -80,7 +80,15 @@ Awaited PathFinder::AwaitedIn(const Activity& wait, Interval time) const {
     return Awaited::kLock;
   const Sample* sample = SampleOf(host_, *sleeper, time, word != nullptr && !word->futex.shared);
   const Object* stack = sample != nullptr ? host_.objects.Find(sample->stack) : nullptr;
-  return stack != nullptr ? stitch::AwaitedIn(stack->info.label) : Awaited::kUnknown;
+  if (stack != nullptr) return stitch::AwaitedIn(stack->info.label);
+  // Each place at which threads sleep is sampled several times a second, and all were locks.
+  const bool only_locks = std::ranges::any_of(host_.sched.sampled, [&](const SampledWaits& seen) {
+    return seen.process == sleeper->info.process && seen.lock > time.begin - kSecond &&
+           seen.other < time.begin - 2 * kSecond;
+  });
+  return only_locks && word != nullptr && wait.other != 0 && time.begin >= work_->read
+             ? Awaited::kLock
+             : Awaited::kUnknown;
 }
 
 // Only a timer ended the sleep. That is a loop's way to delay a request which then succeeds.
@@ -109,13 +117,8 @@ bool PathFinder::AddEarlierTimer(const Thread& loop, const Call& call) {
     slept += IsPoll(doing) ? to - from : 0;
     return slept < kLongWait;
   });
-  const Delay delay = {Mix(KeyOf(call.server), Mix(loop.info.process, work_->operation)),
-                       timer_ - call.start};
-  std::vector<Delay>& known = host_.path.delays;
-  const bool usual = std::ranges::any_of(known, [&](const Delay& one) {
-    return one.key == delay.key && std::abs(one.length - delay.length) < one.length / 16;
-  });
-  if (slept < kLongWait && !usual) Remember(known, delay, 128);
+  const bool usual = IsUsualDelay(host_, *work_, call, timer_ - call.start);
+  if (slept < kLongWait) NoteDelayBeside(host_, *work_, call, timer_ - call.start);
   if (slept < kLongWait || (usual && MayAwaitOnlyItsTimer(loop)))
     set = std::max(call.start, work_->start);
   if (set >= cursor_) return false;

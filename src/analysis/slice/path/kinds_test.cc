@@ -5,6 +5,7 @@
 
 #include "analysis/slice/trace_test.h"
 #include "trace/event/awaited.h"
+#include "trace/event/socket_delay.h"
 
 namespace stitch {
 namespace {
@@ -68,6 +69,28 @@ TEST_F(Kinds, AConditionThatIsMadeOfALockIsNone) {
   Sample(threads[0], 9'000, "~PyThread_acquire_lock_timed\n~Condition.wait\n~Queue.get\npay\n");
   Sample(threads[1], 9'100, "~rb_mutex_lock\n");
   EXPECT_EQ(OfFirstWait(), Kind::kWait);
+}
+
+TEST_F(Kinds, AWaitIsALockIfAllThatWereSampledLatelyAre) {
+  AllSleep();
+  trace.At(9'000).Signal(holder, words[1], threads[1]);
+  Sample(threads[1], 9'000, "~syscall\n~absl::lts_20240116::Mutex::Lock\npay\n");
+  trace.At(9'010).Signal(holder, words[0], threads[0]).At(20'000).Await(threads[0], words[0]);
+  trace.At(40'000).Signal(holder, words[0], threads[0]).Write(threads[0], clients[0]);
+  EXPECT_EQ(Longest(trace.Slice().hops.at(0)).kind, Kind::kLock);
+  EXPECT_EQ(Spent(trace.Slice().hops.at(0), Kind::kWait), 0);
+}
+
+TEST_F(Kinds, AVirtualThreadThatParksSleepsOrWaitsForALock) {
+  const auto parks = [&](size_t i, SocketDelay why, int32_t value) {
+    trace.At(20).Add({0, 0, clients[i], 0, value, Type::kSocket, {}, static_cast<uint8_t>(why)});
+    trace.Await(threads[i], words[i]).At(9'000).Unblock(threads[i]).Write(threads[i], clients[i]);
+  };
+  parks(0, SocketDelay::kParkedForTime, 8'192);
+  parks(1, SocketDelay::kParkedAtLock, static_cast<int32_t>(holder));
+  const Sliced sliced = trace.Slice();
+  EXPECT_EQ(Spent(sliced.hops.at(0), Kind::kSleep), 8'000);
+  EXPECT_EQ(Spent(sliced.hops.at(1), Kind::kLock, "holder"), 8'980);
 }
 
 TEST_F(Kinds, TheStackOfALikeWaitStandsForOneThatWasNotSampled) {

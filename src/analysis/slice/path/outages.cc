@@ -54,6 +54,52 @@ void NoteLostServer(Host& host, const Object& socket) {
   lost.push_back(refusal);
 }
 
+void NoteRelay(Host& host, const Thread& waker, const Thread& thread) {
+  const Object* socket = host.objects.Find(waker.path.stint.client);
+  if (socket == nullptr || socket->path.heard < waker.sched.polled || thread.op != Op::kPoll ||
+      thread.link.serving == 0 || !IsSession(host, &thread) || IsSession(host, &waker))
+    return;
+  host.path.relay = {HashBytes(thread.info.tier),
+                     socket->id,
+                     host.now,
+                     {{WriterKey(socket->info.key, false), socket->path.last_byte + 1},
+                      0,
+                      Evidence::kInferred,
+                      socket->info.remote}};
+}
+
+void CheckRelay(Host& host, const OpenHop& open) {
+  Relay& relay = host.path.relay;
+  const Thread* session = host.threads.Find(open.writer);
+  const Object* socket = host.objects.Find(relay.socket);
+  const Nanos heard = socket != nullptr ? socket->path.heard : relay.time;
+  if (IsSession(host, session) && HashBytes(session->info.tier) == relay.tier &&
+      session->sched.synced > std::max(open.start, heard) && session->sched.synced < open.end)
+    relay = {};
+}
+
+void NameSilentPeer(Host& host, const Work& work, std::span<Share> shares, Hop& hop) {
+  const Relay& relay = host.path.relay;
+  const Thread* session = host.threads.Find(work.last_thread);
+  if (work.replied || !IsSession(host, session) || session->op != Op::kPoll ||
+      HashBytes(session->info.tier) != relay.tier || shares.empty() ||
+      hop.leads.size() == kMaxLeads)
+    return;
+  Share& wait = *std::ranges::max_element(shares, {}, &Share::duration);
+  const Object* socket = host.objects.Find(relay.socket);
+  const bool gone = socket == nullptr || socket->closed;
+  const bool silent = !gone && socket->path.wrote > socket->path.heard &&
+                      host.now - socket->path.heard >= kLongestRespite;
+  if (!(gone || silent) || wait.owner.kind != Kind::kWait || wait.owner.holder != 0 ||
+      wait.lead != 0)
+    return;
+  hop.leads.emplace_back(relay.next).span = wait.duration;
+  wait.lead = hop.leads.size();
+  wait.owner.kind = Kind::kExternal;
+  wait.owner.basis = Basis::kMeanwhile;
+  if (gone) wait.reason = Reason::kPeerGone;
+}
+
 void ExplainMissingCall(Host& host, const OpenHop& open, std::span<Share> shares, Hop& hop) {
   const Habits& habits = OnlyHabitsOf(host.processes[open.process], open);
   if (shares.empty() || !hop.calls.empty() || hop.leads.size() == kMaxLeads ||

@@ -8,6 +8,8 @@
 
 namespace stitch::slice {
 
+struct Work;
+
 void NoteShortage(Host& host, const Thread& thread, const Event& exit);
 
 // Gives that as a reason in a hop that failed meanwhile, or that waited to be accepted.
@@ -18,6 +20,14 @@ inline void NoteDialler(const Thread& thread, Object& socket) {
 }
 // Its connect was refused, whether or not that was for a request.
 void NoteLostServer(Host& host, const Object& socket);
+
+// `waker` has sent the thread a signal.
+void NoteRelay(Host& host, const Thread& waker, const Thread& thread);
+// A session has replied. If it had committed and no word came since, none is needed any more.
+void CheckRelay(Host& host, const OpenHop& open);
+// Gives a session's wait that goes on to the peer whose word used to end such waits, if that peer
+// has gone or leaves its last message unanswered.
+void NameSilentPeer(Host& host, const Work& work, std::span<Share> shares, Hop& hop);
 
 // Tells why a hop lacks its usual call, if its process has lost a server or has a full pool.
 void ExplainMissingCall(Host& host, const OpenHop& open, std::span<Share> shares, Hop& hop);

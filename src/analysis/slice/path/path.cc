@@ -67,11 +67,24 @@ void PathFinder::Begin(const Work& work, bool follow) {
   leads_.clear();
   queued_ = {};
   timer_ = 0;
+  family_ = {};
 }
 
 std::vector<Share>& PathFinder::Find(const Work& work, bool follow) {
   Begin(work, follow);
   if (work.handler != 0 || work.last_thread >= kFirstTaskId) WalkTasks();
+  if (!host_.path.parks.empty() && work.end - work.start >= kLongWait) WalkParks();
+  WalkThreads();
+  Flush();
+  if (work.end - work.start >= kLongWait) {
+    NameWaitsForPlaces();
+    if (follow) NoteWaitForWorker();
+  }
+  return shares_;
+}
+
+void PathFinder::WalkThreads() {
+  const Work& work = *work_;
   for (stalls_ = 0; cursor_ > work.start && stalls_ < 2 * kMaxStalls;) {
     const Nanos before = cursor_;
     const Thread* thread = host_.threads.Find(thread_);
@@ -93,12 +106,6 @@ std::vector<Share>& PathFinder::Find(const Work& work, bool follow) {
     stalls_ = cursor_ < before ? 0 : stalls_ + 1;
   }
   Add(work.start, cursor_, {});
-  Flush();
-  if (work.end - work.start >= kLongWait) {
-    NameWaitsForPlaces();
-    if (follow) NoteWaitForWorker();
-  }
-  return shares_;
 }
 
 std::span<const Slice> PathFinder::RecentSlices() {
@@ -144,7 +151,8 @@ bool PathFinder::TakeCall(Nanos begin, const Activity& activity) {
   Nanos best_end = begin;
   for (size_t i = FirstRecentCall(begin); i < calls_; ++i) {
     const Nanos end = work_->calls[i].end;
-    if (end <= cursor_ && end > best_end) std::tie(best, best_end) = std::pair(i, end);
+    if (end <= cursor_ && end > best_end && MayAwait(i))
+      std::tie(best, best_end) = std::pair(i, end);
   }
   // Another thread may be polling for the answer, which only the end of the sleep would show.
   const bool unended = activity.state == State::kWait && cursor_ == work_->end &&
@@ -153,7 +161,7 @@ bool PathFinder::TakeCall(Nanos begin, const Activity& activity) {
     // It timed out, or woke for a part of the answer.
     for (size_t i = FirstRecentCall(); i < calls_; ++i) {
       if (work_->calls[i].end >= cursor_ && WrittenAt(work_->calls[i]) < cursor_ &&
-          (!unended || work_->call_threads[i] == thread_))
+          (!unended || work_->call_threads[i] == thread_) && MayAwait(i))
         std::tie(best, best_end) = std::pair(i, cursor_);
     }
   }
@@ -246,10 +254,10 @@ void PathFinder::WalkQueue(const Thread* thread) {
   const Nanos worked = ready;
   for (size_t i = FirstRecentCall(worked); i < calls_; ++i) {
     const Nanos end = work_->calls[i].end;
-    if (end <= cursor_ && end >= ready) std::tie(ready, call) = std::pair(end, i);
+    if (end <= cursor_ && end >= ready && MayAwait(i)) std::tie(ready, call) = std::pair(end, i);
   }
   for (size_t i = FirstRecentCall(); call == kNone && worked < cursor_ && i < calls_; ++i) {
-    if (work_->calls[i].end > cursor_ && WrittenAt(work_->calls[i]) < cursor_)
+    if (work_->calls[i].end > cursor_ && WrittenAt(work_->calls[i]) < cursor_ && MayAwait(i))
       std::tie(ready, call) = std::pair(cursor_, i);
   }
   const Nanos since = ready;
@@ -384,6 +392,27 @@ Nanos PathFinder::WrittenAt(const Call& call) const {
              : call.start;
 }
 
+// Only a loop leaves it in doubt, and only of a call that is still out.
+Awaiting PathFinder::AwaitingAt(size_t index, Nanos time) const {
+  const Call& call = work_->calls[index];
+  if (call.end < std::min(time + 1, work_->end) || time - call.start < kLongWait)
+    return Awaiting::kYes;
+  const Thread* caller = host_.threads.Find(work_->call_threads[index]);
+  return caller != nullptr && caller->sched.epolled != 0 ? AwaitingOf(host_, *work_, call, time)
+                                                         : Awaiting::kYes;
+}
+
+bool PathFinder::MayAwait(size_t call) const {
+  return host_.path.delays.empty() || AwaitingAt(call, cursor_) != Awaiting::kNo;
+}
+
+bool PathFinder::LeavesCallTo(const Endpoint& peer, Nanos time) const {
+  for (size_t i = 0; i < work_->calls.size() && !host_.path.delays.empty(); ++i) {
+    if (work_->calls[i].server == peer && AwaitingAt(i, time) == Awaiting::kNo) return true;
+  }
+  return false;
+}
+
 void PathFinder::AddCall(size_t index) {
   const Call& call = work_->calls[index];
   const Nanos start = std::max(WrittenAt(call), work_->start);
@@ -395,6 +424,7 @@ void PathFinder::AddCall(size_t index) {
     if (AddEarlierTimer(*loop, call)) return;
     if (MayAwaitOnlyItsTimer(*loop)) owner.basis = Basis::kBeforeTimer;
   }
+  if (AwaitingAt(index, cursor_) != Awaiting::kYes) owner.basis = Basis::kBeforeTimer;
   timer_ = 0;
   Flush();
   const Unsent* unsent = cursor_ - start >= kShortestDelay ? FindUnsent(host_, call) : nullptr;
@@ -426,6 +456,7 @@ void PathFinder::AddCall(size_t index) {
 void PathFinder::AddOwn(Nanos begin, Nanos end, const Activity& activity) {
   if (end == host_.now && AddDeadlock(begin, activity)) [[unlikely]]
     return;
+  if (activity.state >= State::kMutex && AddChild(begin, end, activity)) return;
   Owner owner = {.actor = thread_,
                  .syscall = activity.syscall,
                  .kind = KindOf(activity.state),

@@ -9,6 +9,7 @@
 #include "analysis/slice/path/pools.h"
 #include "analysis/slice/path/sampled.h"
 #include "analysis/slice/path/share.h"
+#include "analysis/slice/path/unawaited.h"
 #include "analysis/slice/sums.h"
 
 namespace stitch::slice {
@@ -20,6 +21,8 @@ struct Work {
   Nanos whole = kNever;  // When all of the request had been read, if frames have told.
   Nanos asked = kNever;  // The same, also on a shared connection, for a hop that was called off.
   Nanos end = 0;
+  Id process = 0;
+  ServerSet needed;  // Those that have answered its endpoint before a reply.
   Id socket = 0;
   uint32_t request_begin = 0;  // The positions of the request's bytes.
   uint32_t request_size = 0;
@@ -60,6 +63,7 @@ class PathFinder {
   void Begin(const Work& work, bool follow);
 
   // Each of these explains some time before the cursor and moves it, or moves to another thread.
+  void WalkThreads();
   void WalkOwn(const Timeline& timeline, Nanos floor);
   void WalkQueue(const Thread* thread);
   Nanos AddClientWait(Nanos begin, Nanos end);
@@ -71,6 +75,9 @@ class PathFinder {
   bool LeaveIdleHelper(const Thread& helper);
   void AddErrand(const Timeline& timeline, Nanos since);
   void AddTimeOfWorker(const Thread& worker, Interval wait);
+  Awaiting AwaitingAt(size_t index, Nanos time) const;
+  bool MayAwait(size_t call) const;
+  bool LeavesCallTo(const Endpoint& peer, Nanos time) const;
   void AddCall(size_t index);
   Nanos WrittenAt(const Call& call) const;
   bool AtWork(const Slice& slice) const;
@@ -104,6 +111,10 @@ class PathFinder {
   RunningSums& SumsOf(const Timeline& timeline, Nanos from, ptrdiff_t last);
   void SumBlock(const PathFinder& asker, const Timeline& timeline, Nanos cut, RunningSums& sums);
   void AddSums(const RunningSums& sums, Interval cuts);
+
+  // See children.cc and parks.cc.
+  bool AddChild(Nanos begin, Nanos end, const Activity& wait);
+  void WalkParks();
 
   // See start_ups.cc.
   Nanos AddStartUps(const Thread& worker, Interval wait);
@@ -184,12 +195,21 @@ class PathFinder {
   Sums<Detail> details_;
   std::vector<Detail> waits_;
   std::vector<Lead> leads_;
+  struct Family {
+    Id parent = 0;  // The thread that waits for its children,
+    Id process = 0;
+    Nanos since = 0;  // which were started after this.
+    int depth = 0;
+    int spans = 1 << 14;  // How many more of theirs may be walked.
+  } family_;
   bool for_pool_ = false;
   Queued queued_;
   std::unique_ptr<PathFinder> scout_;  // Explains blocks for the running sums.
   bool scouting_ = false;
 };
 
+// Whether it was started after `since`, outside the process, and serves no requests of its own.
+bool IsChild(const Thread* thread, Id process, Nanos since);
 // Whether it is the word of a lock of Python, which may also be a part of a condition.
 bool IsOfPython(const Object* word);
 // Whether it serves one client of a database. What one such thread makes another wait for is a

@@ -23,9 +23,10 @@ uint64_t PoolKey(Id process, const Endpoint& server) { return KeyOf(server) + pr
 
 enum class Use : uint8_t {
   kNone,
-  kCall,    // A call is out on it.
-  kErrand,  // Its last user went on to another server, and awaits that.
-  kWork,    // Its last user still has that request in hand.
+  kCall,         // A call is out on it.
+  kErrand,       // Its last user went on to another server, and awaits that.
+  kWork,         // Its last user still has that request in hand.
+  kTransaction,  // Its last answer left one open.
 };
 
 Use UseOf(Host& host, const Object& socket) {
@@ -36,7 +37,7 @@ Use UseOf(Host& host, const Object& socket) {
   const Thread* user = host.threads.Find(path.reader);
   const bool at_work =
       user != nullptr && IsWorker(*user) && user->path.last_connection == socket.id;
-  return at_work ? Use::kWork : Use::kNone;
+  return at_work ? Use::kWork : path.in_transaction ? Use::kTransaction : Use::kNone;
 }
 
 Lead LastCallOn(const Object& socket, Nanos now) {
@@ -50,7 +51,8 @@ Lead LastCallOn(const Object& socket, Nanos now) {
 
 // Sets the turn's places if no other connection is free, and what most of their users await.
 void Survey(Host& host, ConnectionPool& pool, const Object& taken, Turn& turn) {
-  std::array<uint32_t, 4> uses{};
+  std::array<uint32_t, 5> uses{};
+  Nanos idle = 0;
   const Object* errand = nullptr;
   uint32_t places = 1;
   for (Id& id : pool.sockets) {
@@ -62,6 +64,7 @@ void Survey(Host& host, ConnectionPool& pool, const Object& taken, Turn& turn) {
     ++places;
     turn.oldest = std::min(turn.oldest, other->path.first_call);
     ++uses[static_cast<size_t>(use)];
+    if (use == Use::kTransaction) idle = std::max(idle, other->path.heard);
     if (use != Use::kErrand) continue;
     const Object* next = host.objects.Find(other->path.went_on_to);
     if (errand == nullptr || next->path.wrote < errand->path.wrote) errand = next;
@@ -69,6 +72,7 @@ void Survey(Host& host, ConnectionPool& pool, const Object& taken, Turn& turn) {
   // One connection that threads take in turn cannot be told from a lock.
   if (places < 2) return;
   turn.places = places;
+  if (2 * uses[static_cast<size_t>(Use::kTransaction)] >= places) turn.idle = idle;
   if (uses[static_cast<size_t>(Use::kErrand)] > uses[static_cast<size_t>(Use::kCall)])
     turn.awaited = LastCallOn(*errand, host.now);
 }
@@ -113,6 +117,8 @@ std::optional<PoolWait> WaitFor(const ConnectionPool* pool, const Endpoint& serv
       std::ranges::none_of(earlier.last(std::min(earlier.size(), kTurnsJudged)), is_other))
     return std::nullopt;
   if (wait.awaited.span < kLongWait) wait.awaited = {};
+  wait.in_transactions = first->idle != 0 &&
+                         2 * (first->taken - std::max(first->idle, since)) >= end[-1].taken - since;
   return wait;
 }
 

@@ -16,6 +16,7 @@ struct PoolWait {
   Turn turn;  // In which the waiter got its connection.
   Endpoint server;
   uint32_t places = 0;
+  bool in_transactions = false;  // For most of the wait, those kept the places unused.
   Lead awaited;  // By the occupants. It has no span if they awaited nothing for long.
 };
 

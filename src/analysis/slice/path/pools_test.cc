@@ -79,6 +79,43 @@ TEST(Pool, OfALoopIsAQueueWhoeverItsCallsAreTakenFor) {
   EXPECT_EQ(sliced.hops.back().queued.places, 3);
 }
 
+TEST(Pool, IsFullOfTransactionsThatAreLeftOpen) {
+  for (const bool open : {true, false}) {
+    Trace trace;
+    const Id loop = trace.Thread("loop"), waiter = trace.Inbound();
+    std::array<Id, 3> clients{}, pool{};
+    const auto pass_on = [&](Id client, Id server, uint32_t turn, bool in_transaction) {
+      const FrameDetail ready = {.framing = Framing::kPostgres, .in_transaction = in_transaction};
+      trace.Poll(loop).Receive(loop, server);
+      trace.Add({0, loop, server, 100 * turn, 0, Type::kFrame, Op::kRead, kFrameBegins | kFrameEnds,
+                 ready.Pack()});
+      trace.Write(loop, client);
+    };
+    const auto call = [&](Id server) {
+      trace.Write(loop, server).Frame(loop, Framing::kPostgres, kFrameBegins | kFrameEnds);
+    };
+    for (size_t i = 0; i < pool.size(); ++i) {
+      trace.At(100 + 100 * i).Poll(loop).Receive(loop, clients[i] = trace.Inbound());
+      call(pool[i] = trace.Outbound(kDatabase));
+      trace.At(150 + 100 * i);
+      pass_on(clients[i], pool[i], 0, open);
+    }
+    trace.At(1'000).Poll(loop).Receive(loop, waiter).Block(loop, Op::kPoll);
+    trace.At(50'000).Unblock(loop).Receive(loop, clients[0]);
+    call(pool[0]);
+    trace.At(50'100);
+    pass_on(clients[0], pool[0], 1, false);
+    trace.At(50'110);
+    call(pool[0]);
+    trace.At(50'200);
+    pass_on(waiter, pool[0], 2, false);
+    const Sliced sliced = trace.Slice();
+    const Hop& hop = sliced.hops.at(3);
+    EXPECT_EQ(hop.queued.places, open ? 3 : 0);
+    EXPECT_EQ(Longest(hop).reason, open ? Reason::kOpenTransactions : Reason::kNone);
+  }
+}
+
 TEST(Pool, ThatHadNoConnectionWasNotFull) {
   Trace trace;
   const Id loop = trace.Thread("loop");

@@ -111,7 +111,8 @@ struct SocketPath {
   Id reader = 0;
   uint32_t last_byte = UINT32_MAX;
   bool shared = false;             // More than one thread has read it.
-  bool database = false;           // By its last frame.
+  bool database = false;           // By its last frame,
+  bool in_transaction = false;     // as is this.
   Nanos failed = 0;                // When a frame last told of an error.
   bool first_for_request = false;  // Its first call was made with one in hand.
   bool pooled = false;             // A ConnectionPool lists it.
@@ -128,6 +129,7 @@ struct Turn {
   uint32_t places = 0;  // 0 if another connection seemed free just then.
   Lead awaited;
   Nanos oldest = 0;  // The earliest first call on any of the pool's connections.
+  Nanos idle = 0;    // Since when open transactions had kept most of them unused, or 0.
 };
 
 // A process's connections to one server: see pools.h.
@@ -154,10 +156,29 @@ struct Shortage {
   Nanos last = 0;
 };
 
-// An endpoint was seen to set a timer of this length as it called a server.
+// An endpoint was seen to set a timer of this length as it called a server, and to wait for that
+// timer. With a length of 0, it replied without waiting for either.
 struct Delay {
   uint64_t key = 0;
   Nanos length = 0;
+};
+
+// A virtual thread with a request on that socket was seen to have parked.
+struct Parked {
+  Nanos time = 0;
+  Nanos length = 0;  // Of a sleep, if it is known.
+  Id socket = 0;
+  Id owner = 0;
+  bool at_lock = false;
+};
+
+// A thread of a database passed a peer's word on to a session that waited for it, as when a standby
+// confirms a commit.
+struct Relay {
+  uint64_t tier = 0;
+  Id socket = 0;
+  Nanos time = 0;
+  Lead next;  // To that peer's next word.
 };
 
 struct Crew {
@@ -212,6 +233,9 @@ struct HostPath {
   std::vector<uint64_t> former_pools;  // The keys of the latest.
   std::vector<Refusal> lost;           // The latest of each process and server, until it connects.
   Shortage shortage;                   // The latest.
+  Relay relay;                         // So is this.
+  std::vector<Parked> parks;           // By time.
+  Id last_owner = 0;                   // In one of those.
   std::vector<Crew> crews;
   std::vector<Delay> delays;      // The latest.
   std::vector<RunningSums> sums;  // By key.

@@ -112,13 +112,14 @@ size_t PathFinder::AwaitedCall(Nanos begin, const Activity& wait, bool ended) {
     // A connection that was dialled for the request may be left for another.
     const bool given_up = call.reason == Reason::kNoAnswer;
     if (call.size == 0 && !own && ended && !given_up) continue;
-    // A hop that its client leaves ends the calls that are still out.
-    const bool cut_off = !ended && !call.answered && call.end >= work_->end;
+    // A hop that its client leaves ends the calls that are still out, and so does a process's exit.
+    const bool cut_off =
+        !ended && !call.answered && work_->end - call.end <= (call.end - begin) / 8;
     if (call.end <= cursor_ && !cut_off) {
       if (wait.state == State::kSocket && (own || wait.other != 0) &&
           (answered == kNone || call.end >= work_->calls[answered].end))
         answered = i;
-    } else if (wait.state == State::kSocket || (!ended && call.end >= work_->end) ||
+    } else if (wait.state == State::kSocket || cut_off || (!ended && call.end >= work_->end) ||
                ((is_first_wait_since(call.start) || given_up) &&
                 call.end - cursor_ < std::max(kLongestCancel, (cursor_ - begin) / 2))) {
       open = i;
@@ -133,6 +134,9 @@ void PathFinder::WalkParked(Nanos begin, const Activity& wait, bool ended, int d
     return WalkServant(work_->last_thread, begin, depth + 1);  // It had left the reply to that one.
   }
   if (const size_t call = AwaitedCall(begin, wait, ended); call != kNone) {
+    // The end of a bare connect is seen only when its task gets to run.
+    if (ended && work_->calls[call].size == 0 && AddThrottledWait(*host_.threads.Find(id), begin))
+      return;
     WalkServant(wait.other != 0 ? wait.other : id, std::min(work_->calls[call].end, cursor_),
                 depth + 1);
     thread_ = id;

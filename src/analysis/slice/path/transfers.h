@@ -55,6 +55,7 @@ inline void TurnTo(Thread& thread, const Object& client, Nanos time) {
 inline void NoteFrame(const Host& host, Object& socket, const Event& frame) {
   const FrameDetail detail = FrameDetail::Unpack(frame.syscall);
   socket.path.database = detail.framing == Framing::kPostgres || detail.framing == Framing::kMysql;
+  socket.path.in_transaction = detail.in_transaction;
   if (detail.status == Status::kFailed) socket.path.failed = host.now;
 }
 

@@ -7,6 +7,7 @@
 #include <cerrno>
 
 #include "analysis/slice/connections.h"
+#include "analysis/slice/work/jobs.h"
 #include "trace/event/syscall.h"
 
 namespace stitch::slice {
@@ -95,6 +96,15 @@ bool MergeRetry(Thread& thread, Nanos time, const Activity& sleep) {
   return true;
 }
 
+// A thread that has replied keeps that job until it turns to another.
+bool HasARequestInHand(Host& host, const Thread& thread) {
+  if (thread.link.serving > 0) return true;
+  if (!thread.work.attached || thread.work.resumed != 0) return false;
+  Job* job = host.jobs.Find(thread.work.job);
+  const OpenHop* hop = job != nullptr ? HopOf(host, *job) : nullptr;
+  return !thread.link.replies || (job != nullptr && (hop == nullptr || hop->serving));
+}
+
 void FallAsleep(Host& host, Thread& thread, Nanos time) {
   const bool on_object = thread.op == Op::kFutexWait || thread.op == Op::kFileLock;
   Activity sleep = {0, on_object ? thread.object : 0, thread.syscall, SleepOf(host, thread)};
@@ -109,9 +119,7 @@ void FallAsleep(Host& host, Thread& thread, Nanos time) {
     sleep.reason = unsent == Reason::kClosedWindow ? unsent : Reason::kFullSendBuffer;
   }
   thread.slept = true;
-  thread.sched.served =
-      thread.op == Op::kFutexWait &&
-      (thread.link.serving > 0 || (thread.work.attached && thread.work.resumed == 0));
+  thread.sched.served = thread.op == Op::kFutexWait && HasARequestInHand(host, thread);
   if (on_object && MergeRetry(thread, time, sleep)) return;
   thread.sched.retry = 0;
   thread.sched.retry_since = time;
@@ -240,10 +248,14 @@ void EndWaitForCpu(Timeline& timeline, const Event& switch_in) {
 // Lock words hold 2 or 3 while contended, or have the top bit set, or hold an owner. Condition
 // variables and semaphores count, so they pass through those values only by chance. musl's do not:
 // its condition variable sleeps on a 2 in the waiter's stack, and its semaphore on the top bit
-// alone. Much sleeps on -1, and there the collector marks a lock.
+// alone. Much sleeps on -1, and there the collector marks a lock. Readers of Rust's lock sleep on
+// all bits but the top one while a writer has it, and on the top two and a count while one waits.
 bool LooksLikeLock(const Event& event) {
   if (event.flags & kFutexPi) return true;
-  if (event.flags & kFutexBitset) return event.value == 2 || event.value == 3;
+  if (event.flags & kFutexBitset) {
+    return event.value == 2 || event.value == 3 || event.value == INT32_MAX ||
+           static_cast<uint32_t>(event.value) >> 16 == 0xc000;
+  }
   if (event.value == 2) return !(event.flags & kFutexOnStack);
   if (event.value == -1) return AwaitedOf(event) == Awaited::kLock;
   return event.value < 0 && event.value != INT32_MIN;
@@ -417,13 +429,15 @@ void NoteRunning(Thread& thread, Nanos time) {
 }
 
 void NoteSync(Thread& thread, Nanos time, uint16_t syscall) {
+  thread.sched.synced = time;
   Become(thread, time, {0, thread.sched.timeline.back().activity.object, syscall, State::kRunning});
 }
 
 void NoteBirth(Thread& child, Thread& parent, Nanos time) {
   if (parent.syscall != Segment::kNoSyscall) parent.sched.fork_syscall = parent.syscall;
   if (!child.sched.timeline.empty()) return;
-  Become(child, 0, {.other = parent.id, .state = State::kUnborn});
+  const bool by_task = parent.carrier.mounted && child.info.process != parent.info.process;
+  Become(child, 0, {.other = by_task ? parent.carrier.task : parent.id, .state = State::kUnborn});
   Become(child, time, {.state = State::kWoken});
 }
 
@@ -534,10 +548,19 @@ void NoteSample(Host& host, const Event& sample, Id about) {
   Timeline& timeline = thread->sched.timeline;
   const ptrdiff_t index = timeline.Before(thread->sched.woken);
   if (index < 0 || !Asleep(timeline[index].activity.state)) return;
-  if (Activity& last = timeline[index].activity; last.state == State::kTimer && last.object != 0 &&
-                                                 stack != nullptr &&
-                                                 AwaitedIn(stack->info.label) == Awaited::kLock)
-    std::tie(last.state, last.awaited) = std::pair(State::kWait, Awaited::kLock);
+  if (Activity& last = timeline[index].activity; last.object != 0 && stack != nullptr) {
+    const bool locks = AwaitedIn(stack->info.label) == Awaited::kLock;
+    if (last.state == State::kWait && last.other != 0 && thread->sched.served) {
+      std::vector<SampledWaits>& all = host.sched.sampled;
+      const Id process = thread->info.process;
+      if (std::ranges::count(all, process, &SampledWaits::process) == 0)
+        Remember(all, {process}, 256);
+      SampledWaits& latest = *std::ranges::find(all, process, &SampledWaits::process);
+      (locks ? latest.lock : latest.other) = sample.time;
+    }
+    if (last.state == State::kTimer && locks)
+      std::tie(last.state, last.awaited) = std::pair(State::kWait, Awaited::kLock);
+  }
   if (sample.flags != static_cast<uint8_t>(Reason::kOverslept)) return;
   // A freezer had caught it, after the last run of any thread of its process.
   Nanos frozen = timeline[index].start;
@@ -615,20 +638,26 @@ Thread* PresentHolder(Host& host, const Thread& waiter, const Object& lock) {
   return told ? StoredOwner(host, waiter) : nullptr;
 }
 
-Thread* StoredOwner(Host& host, const Thread& waiter) {
-  if (waiter.sched.owner_hint == 0) return nullptr;
+Thread* FindByTid(Host& host, Id process, uint32_t tid, Id& last) {
+  if (tid == 0) return nullptr;
   const auto fits = [&](const Thread& thread) {
-    return thread.info.tid == waiter.sched.owner_hint && thread.info.process == waiter.info.process;
+    return thread.info.tid == tid && thread.info.process == process;
   };
-  Object* const lock = host.objects.Find(waiter.object);
-  Thread* holder = lock != nullptr ? host.threads.Find(lock->futex.owner) : nullptr;
-  if (holder != nullptr && fits(*holder) && !holder->ended) return holder;
-  holder = nullptr;
+  Thread* found = host.threads.Find(last);
+  if (found != nullptr && fits(*found) && !found->ended) return found;
+  found = nullptr;
   host.threads.ForEach([&](Thread& thread) {
-    if (fits(thread) && (holder == nullptr || !thread.ended)) holder = &thread;
+    if (fits(thread) && (found == nullptr || !thread.ended)) found = &thread;
   });
-  if (lock != nullptr && holder != nullptr) lock->futex.owner = holder->id;
-  return holder;
+  if (found != nullptr) last = found->id;
+  return found;
+}
+
+Thread* StoredOwner(Host& host, const Thread& waiter) {
+  Object* const lock = waiter.sched.owner_hint != 0 ? host.objects.Find(waiter.object) : nullptr;
+  Id none = 0;
+  return FindByTid(host, waiter.info.process, waiter.sched.owner_hint,
+                   lock != nullptr ? lock->futex.owner : none);
 }
 
 const Thread* DeadlockedBy(Host& host, const Thread& waiter) {

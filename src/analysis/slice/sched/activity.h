@@ -73,6 +73,8 @@ bool NoteAlarm(Host& host, Thread& thread, const Object& source, const Event& re
 
 // Nobody has released the lock since the waiter came, so its holder can only be hinted at.
 Thread* PresentHolder(Host& host, const Thread& waiter, const Object& lock);
+// `last` is the one that was found last time, and is tried first.
+Thread* FindByTid(Host& host, Id process, uint32_t tid, Id& last);
 // The owner that the lock named when the waiter's last wait began, or null.
 Thread* StoredOwner(Host& host, const Thread& waiter);
 

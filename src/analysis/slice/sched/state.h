@@ -38,7 +38,8 @@ struct FileRange {
 
 struct ThreadSched {
   // Others may read `state`, `wants_lock`, `awaited`, `woken`, `rested`, `dispatched`,
-  // `timeline`, `told`, `epolled`, `polled`, `poller_polled`, `silences`, `alarms` and `unlocked`.
+  // `timeline`, `told`, `epolled`, `polled`, `poller_polled`, `silences`, `alarms`, `unlocked` and
+  // `synced`.
   State state = State::kUnknown;
 
   // Of the last system call other than Op::kOther.
@@ -76,6 +77,7 @@ struct ThreadSched {
   std::vector<Silence> silences;  // The latest few, by time,
   std::vector<Alarm> alarms;      // as are these.
   Nanos unlocked = 0;  // When it last woke a thread that its runtime knew to await a lock.
+  Nanos synced = 0;
 };
 
 struct Futex {
@@ -111,6 +113,13 @@ struct Passage {
   Id waker = 0;
 };
 
+// When a stack last showed that a request of a process had slept at a lock, or for something else.
+struct SampledWaits {
+  Id process = 0;
+  Nanos lock = 0;
+  Nanos other = 0;
+};
+
 // Of a process that was seen to be forked: see shifts.h.
 struct Shift {
   // Others may read `first_thread`, `relieved` and `ready`.
@@ -144,8 +153,9 @@ struct Rival {
 };
 
 struct HostSched {
-  // Others may read `rivals` and `last_ready`.
+  // Others may read `rivals`, `sampled` and `last_ready`.
   std::vector<Rival> rivals;  // By time.
+  std::vector<SampledWaits> sampled;
   FileLocks file_locks;
   Nanos last_ready = 0;  // Of any Shift.
 };

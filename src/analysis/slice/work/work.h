@@ -166,6 +166,7 @@ struct OpenHop {
   Nanos alerted = 0;  // When its server wrote what seemed to be TLS's goodbye, in place of a reply.
   Nanos feed = 0;     // Since when its reply is one: see exchange/feeds.h.
   Nanos overtaken = kNever;  // By when a request that its reader read later had a reply.
+  Nanos lost = 0;            // The end of a gap after which no survey found its client waiting.
   Nanos let_go = 0;          // See link/one_way.h.
   HopPlan plan;
 };
