@@ -61,6 +61,8 @@ Also:
 | When does an exchange end, and who left first? | [An exchange ends by its connection's states](slicer/ends-of-connections.md) |
 | Who held the lock, and who had the CPU? | [Who held the lock, and who had the CPU](slicer/who-held-it.md) |
 | How sure are a wait's kind and holder? | [Kinds and holders are proven or inferred](slicer/evidence-of-waits.md) |
+| Which facts show a lock that is no pthread mutex? | [Winning back locks](slicer/locks-by-facts.md) |
+| What does a request wait for in a child process? | [A wait goes on into child processes](slicer/child-processes.md) |
 | How is a deep queue explained without walking it for each request? | [Running sums for deep queues](slicer/running-sums.md) |
 | How far is a wait followed? | [Following a wait to what ended it](slicer/following.md) |
 | How is a full pool told from a slow server behind it? | [A full pool is a cause of its own](slicer/full-pools.md) |

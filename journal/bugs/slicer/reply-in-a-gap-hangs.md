@@ -11,3 +11,5 @@
 **Test.** `Gaps.UnlessTheSurveyFindsNoClientWaiting`.
 
 **Later.** One run still listed a request of 4.5 s as 45 s, and was not repeated. By reading, a hop ended with the gap only if none of its jobs had a later step, and another thread's read of its call's pooled connection is such a step. A hop that the survey never found now ends with the gap in any case (`Gaps.NorDoesItGoOnBecauseAnotherUsesTheConnectionOfItsCall`).
+
+**Later still.** Those 45 s are when a hop in doubt is given up, and it then ended with the *last* gap. A small ring overflows again and again, and only 16 gaps are remembered. The hop now keeps the gap after which the survey first missed it (`Gaps.AHangThatEndedInOneDoesNotGoOnToLaterOnes`). The cause was found by reading: the script did not fail before this change either.

@@ -26,3 +26,17 @@ That alone left 12% with the note's server: Node.js has a timer of its own once 
 **Cost:** a reading of the clock for each poll that sleeps, and a byte or two for each that times out.
 
 **Test.** `graphs/unawaited_call`, `verdicts/call_before_a_timer` and `LoopTimer.*`.
+
+## A call that is still out
+
+If the timer fires first, the request has the events of one whose call timed out. If the client leaves first, it has those of one that hung in the call. Only the endpoint's earlier requests can tell, so the slicer remembers two things for each endpoint and call.
+
+| An earlier request | A call that is still out is |
+|---|---|
+| Set a timer as it called, got the answer, and went on waiting for the timer | Not blamed until that timer has run out, and "perhaps" after that |
+| Succeeded at once with the call still out | Not blamed if no request ever had that answer before its reply. Otherwise "perhaps", since a cache may refresh in the background on a hit and wait on a miss |
+| None, and this one succeeds on a timer, and does not end the call, whose server has never answered in time | "Perhaps" |
+
+In `graphs/unawaited_call_is_still_out`, the call had 99%, 99% and 100% of the time in three such cases, and now has none. Where the requests do await it, it has as much as before.
+
+Leaving the call out of the path was not enough. The timer's sleep was then given to the same server by another rule, for a sleep that ends with a call unanswered. And Node.js's own timer cut one wait in ten short of the usual length.
