@@ -375,6 +375,7 @@ void TakeWholeTurn(Host& host, Thread& thread, Object& object, const Event& fram
   Socket& socket = SocketOf(object);
   socket.tls = Tls::kNo;
   socket.records = false;
+  socket.protocol = {FrameDetail::Unpack(frame.syscall).framing};
   socket.framed = host.now;
   socket.guesses.overlapped = 0;
   // With these known, the compiler leaves out all that is for other frames.
