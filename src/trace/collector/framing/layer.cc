@@ -79,9 +79,9 @@ void Layer::CatchUp(const Transfer& transfer, Report& report) {
 }
 
 void Layer::Recognise(const Transfer& transfer) {
-  for (Recogniser* recognise :
-       {RecogniseTls, RecogniseHttp1, RecognisePush, RecogniseRedis, RecognisePostgres,
-        RecogniseMysql, RecogniseMongo, RecogniseKafka, RecogniseHttp2}) {
+  for (Recogniser* recognise : {RecogniseTls, RecogniseHttp1, RecognisePush, RecogniseRedis,
+                                RecogniseFastCgi, RecogniseMemcached, RecognisePostgres,
+                                RecogniseMysql, RecogniseMongo, RecogniseKafka, RecogniseHttp2}) {
     framer_ = recognise(transfer, client_);
     tls_ = framer_ && recognise == RecogniseTls;
     if (!framer_) continue;

@@ -700,7 +700,7 @@ TEST(Layer, LooksPastABalancersHeader) {
 
 TEST(Layer, StopsCopyingAnUnknownProtocolAndLooksAgainLater) {
   Server server;
-  for (int count = 0; count < 16; ++count) EXPECT_EQ(server.Reads("get key\r\n"), "");
+  for (int count = 0; count < 16; ++count) EXPECT_EQ(server.Reads("reserve\r\n"), "");
   EXPECT_EQ(server.layer.Order(kIn), COPY_NOTHING);
   server.layer.Tick();
   server.layer.Tick();
