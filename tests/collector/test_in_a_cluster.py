@@ -6,6 +6,7 @@ import http.client
 import json
 import mmap
 import os
+import re
 import signal
 import struct
 import subprocess
@@ -155,8 +156,10 @@ def test_an_endpoints_id_is_shared_by_a_cluster_and_confirms_no_guess(stack, tmp
 
     ids = [request["endpoint"] for request in ours.lines("requests")]
     (other,) = theirs.lines("requests")
-    assert ids == [ids[0]] * 3 and len(ids[0]) == 16 and ids[0] != other["endpoint"]
-    assert len(ours.lines("requests", "--endpoint", ids[0])) == 3
+    assert ids == [ids[0]] * 3 and ids[0] != other["endpoint"]
+    assert re.fullmatch(r"GET /shops/\* #[0-9a-f]{16}", ids[0])
+    for asked in ids[0], ids[0][-16:]:
+        assert len(ours.lines("requests", "--endpoint", asked)) == 3
     with pytest.raises(RuntimeError, match="no request had the endpoint"):
         ours.lines("requests", "--endpoint", "GET /shops/alice")
 

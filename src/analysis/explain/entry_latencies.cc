@@ -23,8 +23,7 @@ EntryLatencies::Endpoint* Find(EntryLatencies::Entry& entry, const Route& route)
   const auto at = std::ranges::lower_bound(endpoints, route.id, {}, &EntryLatencies::Endpoint::id);
   if (at != endpoints.end() && at->id == route.id) {
     // Not every collector may have sent its name.
-    if (!route.name.empty() && at->name != route.name && IdIfUnnamed(at->name) != 0)
-      at->name = route.name;
+    if (!route.name.empty() && SaysMore(route.name, at->name)) at->name = route.name;
     return &*at;
   }
   if (endpoints.size() >= EntryLatencies::kMostEndpoints) return nullptr;

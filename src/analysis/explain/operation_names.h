@@ -16,14 +16,17 @@ class OperationNames {
  public:
   static constexpr size_t kMost = 2048;  // The least ids stay, whatever the order.
 
-  // The name must outlast this. Returns whether Shown has left that id as it was.
+  // The name must outlast this. Returns whether Shown has given another text for that id.
   bool Learn(const Route& route) {
-    // A plain id never comes without its name.
-    if (route.name.empty() || route.id == HashBytes(route.name) || IdIfUnnamed(route.name) != 0 ||
-        !names_.emplace(route.id, route.name).second)
+    // A plain id never comes without its name, and a statement's verb is always the same.
+    if (route.name.empty() || route.id == HashBytes(route.name) ||
+        (IdIfUnnamed(route.name) != 0 && route.name.find(" /") == route.name.npos))
       return false;
+    const auto [known, is_new] = names_.emplace(route.id, route.name);
+    if (!is_new && !SaysMore(route.name, known->second)) return false;
+    known->second = route.name;
     if (names_.size() > kMost) names_.erase(std::prev(names_.end()));
-    return names_.contains(route.id) && unnamed_.contains(route.id);
+    return names_.contains(route.id) && (!is_new || unnamed_.contains(route.id));
   }
 
   std::string_view Shown(std::string_view text) {

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <array>
 
+#include "trace/event/operation_name.h"
+
 namespace stitch {
 
 std::string_view LastTier(std::string_view route) {
@@ -26,7 +28,9 @@ bool IsCalled(std::string_view endpoint, std::string_view asked) {
   const auto is_id_of = [](std::string_view id, std::string_view name) {
     return id.size() == 16 && id == EndpointName({HashBytes(name)});
   };
-  return endpoint == asked || is_id_of(endpoint, asked) || is_id_of(asked, endpoint);
+  const uint64_t id = IdIfUnnamed(asked);
+  return endpoint == asked || (id != 0 && id == IdIfUnnamed(endpoint)) ||
+         is_id_of(endpoint, asked) || is_id_of(asked, endpoint);
 }
 
 uint32_t CalleeOf(const Request& request, const Step& step) {

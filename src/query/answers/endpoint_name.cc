@@ -29,12 +29,12 @@ std::optional<NamedEndpoint> FindNamedEndpoint(Results& results, const std::stri
 }
 
 void NoteUnnamed(Results& results, const std::string& name, std::string& note) {
-  if (IsEndpointId(name)) return;
+  if (IsUnnamedRoute(name)) return;
   const EntryLatencies sum = HeadsOf(results, results.GetExtent().windows, AnyEndpoint);
   for (const EntryLatencies::Entry& entry : sum.entries()) {
     const auto& endpoints = entry.endpoints;
     if (std::ranges::count(endpoints, name, &EntryLatencies::Endpoint::name) > 0 &&
-        std::ranges::any_of(endpoints, IsEndpointId, &EntryLatencies::Endpoint::name)) {
+        std::ranges::any_of(endpoints, IsUnnamedRoute, &EntryLatencies::Endpoint::name)) {
       return AddNote(note,
                      "Not all collectors of that tier send every name. If some had another secret, "
                      "their requests for it may have another id, and are then not listed.");

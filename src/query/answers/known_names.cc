@@ -11,6 +11,7 @@
 #include "query/answers/reading.h"
 #include "query/answers/traffic_sums.h"
 #include "query/answers/words.h"
+#include "trace/event/operation_name.h"
 
 namespace stitch {
 namespace {
@@ -110,7 +111,7 @@ void Check(const Known& known, const std::optional<std::string>& entry, const Se
         "no request had the endpoint \"{}\"; {}{}", Printable(*endpoint),
         names.empty() ? "the collectors saw no endpoints"
                       : "the nearest are: " + Nearest(*endpoint, known.endpoints),
-        std::ranges::any_of(names, IsEndpointId) && !IsEndpointId(*endpoint)
+        std::ranges::any_of(names, IsUnnamedRoute) && !IsUnnamedRoute(*endpoint)
             ? ". Without --name-routes, a name with an uncommon word is known only by its id"
             : "");
   }
@@ -203,7 +204,7 @@ void CheckEndpointGoesOn(const Series& series, const Search& search, WindowRange
   uint64_t requests = 0;
   for (const EntryLatencies::Entry& entry : since.entries()) {
     for (const auto& its : entry.endpoints) {
-      if (entry.name == traffic.entry && IsEndpointId(its.name) &&
+      if (entry.name == traffic.entry && IsUnnamedRoute(its.name) &&
           before.OutcomesOf({entry.name, its.name}).histogram.Count() == 0) {
         requests += its.histogram.Count();
         fresh.push_back(its.name);

@@ -65,7 +65,8 @@ void SetEndpoint(otlp::Span& span, const std::string& prefix, const Json& endpoi
 // A path is its route, as no other leaves a host. One that is known only by its id is "/**".
 void DescribeHttp(otlp::Span& span, const Facts& facts, const Json& server) {
   const bool known = !facts.operation.empty() && facts.verb() != "OTHER";
-  const std::string route = facts.subject(), path = route.empty() ? "/**" : route;
+  const std::string route = facts.subject().substr(0, facts.subject().find(" #"));
+  const std::string path = route.empty() ? "/**" : route;
   const char* const scheme = facts.tls ? "https" : "http";
   SetAttribute(span, "http.request.method", known ? facts.verb() : "_OTHER");
   if (facts.protocol == "http2") SetAttribute(span, "network.protocol.version", "2");

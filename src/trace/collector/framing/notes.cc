@@ -90,16 +90,16 @@ Id Notes::EndpointOf(const RequestHead& head, Framing framing, bool served, Id t
     return asker != nullptr && code_.Has(std::move(text), {asker->process, asker->pid});
   };
   const std::string_view name = table.routes.Name(head.method, head.target, is_grpc, in_code);
-  const std::string_view pattern = table.routes.pattern();
+  const std::string_view pattern = table.routes.pattern(), outline = table.routes.outline();
   const bool named = name == pattern, common = table.routes.is_common();
   const uint64_t hash = HashBytes(pattern);
-  const uint64_t form = common ? hash : Mix(hash, named);
+  const uint64_t form = common ? hash : Mix(hash, named ? 1 : HashBytes(outline));
   if (!table.HasRoomFor(form)) return IdOfPublic(table, "OTHER /**");
   return IdOf(table.known[form], [&] {
     const uint64_t key = common            ? hash
                          : secret_.empty() ? (named ? hash : 0)
                                            : KeyedHash(secret_, pattern);
-    return Definition{key, std::string(named ? name : "")};
+    return Definition{key, named ? std::string(name) : WithStatementId(outline, key)};
   });
 }
 

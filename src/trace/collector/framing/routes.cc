@@ -82,11 +82,11 @@ std::string_view Routes::Name(std::string_view method, std::string_view target, 
                               const InCode& in_code) {
   std::string_view path = PathOf(target);
   Part part{.grpc = is_grpc && method == "POST" && IsGrpcMethod(path)};
-  name_.size = pattern_.size = 0;
-  common_ = true;
+  name_.size = pattern_.size = outline_.size = 0;
   const auto append = [&](std::string_view text) {
     static_assert(kLongestName + kLongestGrpcWord + 4 <= sizeof(name_.letters));
     pattern_.Add(text);
+    outline_.Add(text);
     name_.Add(text);
     return name_.view();
   };
@@ -108,7 +108,7 @@ std::string_view Routes::Name(std::string_view method, std::string_view target, 
     if (Place* const next =
             IsWord(part.word, part.grpc) ? Follow(*place, part, in_code) : nullptr) {
       const Leave leave = LeaveOf(*place, *next, part);
-      common_ &= leave == Leave::kOfAllHosts;
+      outline_.Add(leave == Leave::kOfAllHosts ? part.word : "*");
       pattern_.Add(part.word);
       name_.Add(leave == Leave::kNone ? "*" : part.word);
       part.before = part.word;

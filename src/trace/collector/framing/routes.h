@@ -32,13 +32,15 @@ class Routes {
 
   // What may leave the host, such as "GET /users/*/orders", or a gRPC method such as
   // "/shop.Orders/Get". It has only letters, digits, a space and "/*._-", and lasts until the next
-  // call, as the answers of the next two do.
+  // call, as the answers of the next three do.
   std::string_view Name(std::string_view method, std::string_view target, bool is_grpc,
                         const InCode& in_code = {});
   // The same with the words that tell endpoints apart, but stay on the host.
   std::string_view pattern() const { return pattern_.view(); }
+  // The same with only those that the shipped list lets out, which all hosts do alike.
+  std::string_view outline() const { return outline_.view(); }
   // Whether the shipped list lets out all of the pattern, whatever the program and the flag.
-  bool is_common() const { return common_; }
+  bool is_common() const { return outline() == pattern(); }
 
   // Halves all counts, and forgets the words that then have none.
   void Age() { Age(root_); }
@@ -101,7 +103,7 @@ class Routes {
   size_t words_ = 0;
   Text name_;
   Text pattern_;
-  bool common_ = false;
+  Text outline_;
 };
 
 }  // namespace stitch::framing

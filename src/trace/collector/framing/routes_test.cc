@@ -93,6 +93,14 @@ TEST(Routes, APersonWhoseNameIsACommonWordOrStandsElsewhereIsInNoName) {
   EXPECT_EQ(Routes().Name("GET", "/alice/cart", false), "GET /*/cart");
 }
 
+TEST(Routes, AnOutlineHasOnlyTheWordsThatAnyHostMaySend) {
+  for (const bool shown : {false, true}) {
+    Routes routes(shown);
+    routes.Name("GET", "/alice/kestrel/issues/7", false, [&](const auto&) { return shown; });
+    EXPECT_EQ(routes.outline(), "GET /*/*/issues/*");
+  }
+}
+
 TEST(Routes, APersonAmongFewIsInNoNameThoughRoutesAreNamed) {
   KnownBug("nothing in a path tells such a name from a route",
            [] { EXPECT_EQ(Routes(true).Name("GET", "/alice/cart", false), "GET /*/cart"); });
