@@ -122,7 +122,7 @@ def grade_verdict(incident: Incident, why: Any) -> str:
     """A verdict misleads if its first cause is in the wrong place, whatever follows."""
     if why["state"] in QUIET:
         return "silent"
-    lead = why["verdict"].partition(" (but ")[0]
+    lead = why["verdict"].partition(". But ")[0]
     first_cause = re.split(r"; \d+% is ", lead)[0]
     if not re.search(incident.place, first_cause):
         return "misleading"

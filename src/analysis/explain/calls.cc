@@ -150,6 +150,13 @@ bool AreUsualCallsSlower(const CallSite& site, const Period& range, const Period
   return of_slower > of_more;
 }
 
+// A request whose calls are guessed gets more of other requests' the longer it takes.
+bool IsMostlyGuessed(const Profile& profile) {
+  double doubtful = 0;
+  for (const auto& [index, band] : profile.bands) doubtful += band.incomplete;
+  return doubtful > kNearlyAll * profile.latencies.Count();
+}
+
 std::optional<Cause::Calls> Multiplied(const CallSite& site, const Period& range,
                                        const Period& baseline, const Typical& typical) {
   if (site.RequestsIn(baseline) == 0 || site.CallsIn(range) < kLeastCalls) return std::nullopt;
@@ -169,8 +176,8 @@ std::optional<Cause::Calls> Multiplied(const CallSite& site, const Period& range
   if (usual > 0 && mean >= kMoreCallsOverall * usual && calls >= kMoreCalls * std::max(usual, 1.0))
     return Cause::Calls{usual, calls};
   // Waits for untraced peers are counted only on the critical path, which a slow one joins.
-  const bool no_longer_rare = !site.callee.empty() && mean >= kMoreOfARareCall * usual &&
-                              mean - usual >= kLeastNewPart &&
+  const bool no_longer_rare = !site.callee.empty() && !IsMostlyGuessed(range.profile) &&
+                              mean >= kMoreOfARareCall * usual && mean - usual >= kLeastNewPart &&
                               mean * site.RequestsIn(baseline) >= kLeastCalls;
   return no_longer_rare ? std::optional(Cause::Calls{usual, mean}) : std::nullopt;
 }
@@ -236,6 +243,9 @@ Items ComingOfMore(const CallSite& site, const Cause::Calls& calls, const Period
       now.work + now.others_work >= kMoreCalls * (before.work + before.others_work) &&
       gain >= kNearlyAll * (gain + now.others_work - before.others_work);
   const Work work(range.profile, 0);
+  // A request that misses a cache does all the work that a hit spares it, and not only calls.
+  const bool misses =
+      FindMisses(site.endpoint, site.caller, range.profile, baseline.profile).has_value();
   // A callee that is given several times the work runs short of CPUs, whoever else uses them.
   const bool overloads = crowds && !HasNoisyNeighbour(site, work, rise);
   for (const auto& entry : rise) {
@@ -244,7 +254,9 @@ Items ComingOfMore(const CallSite& site, const Cause::Calls& calls, const Period
     if (!part) continue;
     double caused = 0;
     for (const auto& [wait, ns] : amount.via) caused += ns;
-    const bool its_work = as_fast(*part) || (is_new && site.IsBelow(owner));
+    const bool its_work = as_fast(*part) || (is_new && site.IsBelow(owner)) ||
+                          (misses && (owner.kind == Kind::kCpu || (owner.kind == Kind::kRunqueue &&
+                                                                   work.IsHeldByItsOwn(owner))));
     const bool behind_requests = (owner.kind == Kind::kQueue || work.IsHeldByItsOwn(owner)) &&
                                  (owner.doing == Kind::kCpu || IsForOthers(owner.doing) ||
                                   owner.doing == Kind::kLock || owner.doing == Kind::kNetwork) &&
@@ -316,6 +328,7 @@ std::optional<Cause> TakeMoreCalls(const Period& range, const Period& baseline,
                    .kind = Kind::kWait,
                    .endpoint = site.endpoint};
     cause.calls = more;
+    cause.calls->misses = FindMisses(first.endpoint, first.caller, range.profile, baseline.profile);
     mean = first.CallsIn(range) / first.RequestsIn(range);
   }
   if (!cause.calls) return std::nullopt;

@@ -1,5 +1,6 @@
 #include "analysis/explain/estate_test.h"
 #include "analysis/explain/why_test.h"
+#include "analysis/graph/doubts.h"
 
 namespace stitch::testing {
 namespace {
@@ -79,6 +80,18 @@ TEST(MoreCalls, AreThoseToTheDatabaseAndNotTheOneThatFillsTheCache) {
   const auto more = std::ranges::find_if(causes, [](auto& one) { return one.calls.has_value(); });
   ASSERT_NE(more, causes.end());
   EXPECT_EQ(more->owner.label, "db");
+}
+
+TEST(MoreCalls, AreNotToldFromAFewGuessesAboutSlowRequests) {
+  for (const bool guessed : {false, true}) {
+    const Estate estate([&](Draft& request, int number, bool incident) {
+      if (guessed) request.doubts.Add(Doubt::kAmbiguous);
+      if (number % (incident ? 5 : 40) == 0)
+        request.Spend(request.CallHost(0, "db-1", 1), {Ms(1), Kind::kCpu});
+      if (incident && number % 5 == 0) request.Spend(1, {Ms(3), Kind::kRunqueue});
+    });
+    EXPECT_EQ(estate.Why().causes.at(0).calls.has_value(), !guessed);
+  }
 }
 
 TEST(MoreCalls, AreNoneIfAsManyWereOnlyLinkedToNoRequest) {

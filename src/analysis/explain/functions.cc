@@ -156,14 +156,23 @@ std::string_view RisenFunction(const ByStack& by_stack) {
   }
   // Its time may be spread over what it calls. An outermost frame would say nothing, so this takes
   // only one that has become far dearer than the rest.
-  for (std::string_view rest = OwnPart(MostRisen(by_stack)); !rest.empty();
-       rest = OwnPart(Callers(rest))) {
-    const Times inclusive = Inclusive(by_stack, FirstFrame(rest));
-    if (2 * inclusive.baseline < all.baseline && StandsOut(inclusive, all, risen, kCallerFactor)) {
-      return OwnFunction(rest);
+  std::map<std::string_view, std::pair<Times, double>> callers;  // With its depth times that time.
+  for (const auto& [stack, times] : by_stack) {
+    std::set<std::string_view> met;
+    for (std::string_view rest = OwnPart(stack); !rest.empty(); rest = OwnPart(Callers(rest))) {
+      if (!met.insert(FirstFrame(rest)).second) continue;
+      auto& [inclusive, depth] = callers[FirstFrame(rest)];
+      inclusive += times;
+      depth += met.size() * times.range;
     }
   }
-  return "";
+  std::pair<double, std::string_view> best = {INFINITY, ""};
+  for (const auto& [frame, its] : callers) {
+    const auto& [inclusive, depth] = its;
+    if (2 * inclusive.baseline < all.baseline && StandsOut(inclusive, all, risen, kCallerFactor))
+      best = std::min(best, {depth / inclusive.range, frame});
+  }
+  return OwnFunction(best.second);
 }
 
 // The innermost frame with a name that has most of the rise, as it is marked in stacks.
@@ -230,16 +239,20 @@ Located LocateIn(const ByStack& by_stack, bool computes, const Period& range,
                  const Period& baseline) {
   if (by_stack.empty()) return {};
   Located located{RisenFunction(by_stack)};
-  std::map<std::string_view, double> entries;
+  std::map<std::string_view, double> entries, innermost;
   for (const auto& [stack, times] : by_stack) {
-    if (Has(stack, located.function)) entries[LibraryEntry(stack)] += times.gain();
+    if (!Has(stack, located.function)) continue;
+    entries[LibraryEntry(stack)] += times.gain();
+    innermost[OwnFunction(stack)] += times.gain();
   }
   located.entry = Leading(entries, kMost).value_or("");
-  double most = 0;
+  // Deep stacks are seldom sampled twice, so the heaviest of them may be any.
+  std::pair<double, double> most;
   for (const auto& [stack, times] : by_stack) {
-    if (located.function.empty() || times.gain() <= most || !Has(stack, located.function)) continue;
-    if (!located.entry.empty() && LibraryEntry(stack) != located.entry) continue;
-    most = times.gain();
+    if (located.function.empty() || times.gain() <= 0 || !Has(stack, located.function)) continue;
+    const std::pair gains(std::max(innermost[OwnFunction(stack)], 0.0), times.gain());
+    if (gains <= most || (!located.entry.empty() && LibraryEntry(stack) != located.entry)) continue;
+    most = gains;
     located.stack = stack;
   }
   if (!located.function.empty() && located.function == OwnFunction(located.stack)) {

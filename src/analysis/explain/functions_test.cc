@@ -22,6 +22,19 @@ TEST(Functions, NamesTheOneThatRoseInTheSlowRequests) {
   EXPECT_EQ(why.Causes().at(0).where.function, "rebuild");
 }
 
+TEST(Functions, NamesTheInnermostCallerOfNewWorkThatIsSpreadThin) {
+  const auto commits = [](Nanos now, Request& request) {
+    constexpr std::array kSteps = {"a\ncommit\nload\nserve\n", "b\ncommit\nload\nserve\n",
+                                   "c\ncommit\nload\nserve\n", "d\ncommit\nload\nserve\n",
+                                   "e\ncommit\nload\nserve\n", "f\ncommit\nload\nserve\n"};
+    Computes(1, 0)(now, request);
+    for (const char* stack : kSteps) Workload::SpendIn(request, 1, stack, 5 * kMillisecond);
+    Workload::SpendIn(request, 1, "read\nload\nserve\n", 6 * kMillisecond);
+  };
+  const Why why({.workers = 64, .trouble = Computes(1, 0)}, {.workers = 64, .trouble = commits}, 2);
+  EXPECT_EQ(why.Causes().at(0).where.function, "commit");
+}
+
 TEST(Functions, NamesTheLibraryCallThatHasTheNewTime) {
   const auto signs = [](std::string_view stack) {
     return

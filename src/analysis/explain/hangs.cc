@@ -212,9 +212,9 @@ class OpenHops {
 };
 
 // The most that were open at once.
-std::map<Sort, uint64_t> UsuallyOpen(const Profile& baseline) {
+std::map<Sort, uint64_t> UsuallyOpen(const std::vector<OpenWait>& waits) {
   std::map<std::pair<Sort, Window>, uint64_t> by_time;
-  for (const OpenWait& wait : baseline.open) {
+  for (const OpenWait& wait : waits) {
     by_time[{SortOf(wait.owner), wait.window / kOpenWindows}] += wait.hops;
   }
   std::map<Sort, uint64_t> most;
@@ -398,9 +398,21 @@ std::vector<OpenWait> NewWaits(const Period& baseline, const Period& range) {
   std::vector<OpenWait> waits = range.profile.open;
   std::erase_if(
       waits, [&](const OpenWait& wait) { return wait.window < range.windows.end - kOpenWindows; });
-  std::map<Sort, uint64_t> usual = UsuallyOpen(baseline.profile);
   std::map<Sort, uint64_t> now;
-  for (const OpenWait& wait : waits) now[SortOf(wait.owner)] += wait.hops;
+  std::map<Sort, Window> since;
+  for (const OpenWait& wait : waits) {
+    now[SortOf(wait.owner)] += wait.hops;
+    Window& first = since.try_emplace(SortOf(wait.owner), wait.window).first->second;
+    first = std::min(first, wait.window - WindowOf(wait.longest));
+  }
+  // A hang may spread to more requests long after it began. It was not usual meanwhile.
+  std::vector<OpenWait> earlier = baseline.profile.open;
+  std::erase_if(earlier, [&](const OpenWait& wait) {
+    const auto first = since.find(SortOf(wait.owner));
+    return first != since.end() && first->second > baseline.windows.begin &&
+           wait.window >= first->second;
+  });
+  std::map<Sort, uint64_t> usual = UsuallyOpen(earlier);
   std::erase_if(waits, [&](const OpenWait& wait) {
     return now[SortOf(wait.owner)] <= 2 * usual[SortOf(wait.owner)];
   });
@@ -416,7 +428,7 @@ Hang AddHungRequests(const Traffic& traffic, const Period& baseline, Period& ran
     return !traffic.Has(LastTier(root->owner.route), root->owner.endpoint) || range.hang_is_over ||
            IsOver(*root, range);
   });
-  std::map<Sort, uint64_t> usual = UsuallyOpen(baseline.profile);
+  std::map<Sort, uint64_t> usual = UsuallyOpen(baseline.profile.open);
   std::map<Sort, uint64_t> now;
   for (const OpenWait* root : roots) now[SortOf(root->owner)] += root->hops;
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "analysis/explain/amounts.h"
+#include "analysis/explain/caches.h"
 #include "analysis/explain/ceased.h"
 #include "analysis/explain/functions.h"
 #include "analysis/explain/operations.h"
@@ -31,6 +32,7 @@ struct Cause {
     double baseline = 0;
     double range = 0;
     bool in_a_row = false;  // They used to overlap, and that is what changed.
+    std::optional<Misses> misses{};
   };
   struct Client {  // A traced one has a tier and host, and another an address.
     std::string tier;
@@ -38,6 +40,7 @@ struct Cause {
     std::string address;
     std::string operation;
     bool idle = false;  // That has ended, and the holder is waiting for the client's next.
+    bool only_suspected = false;  // That took a table's lock, and nothing later gave it back.
   };
 
   std::string_view tier() const { return caller.empty() ? LastTier(owner.route) : caller; }

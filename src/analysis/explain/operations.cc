@@ -6,6 +6,7 @@ namespace stitch {
 namespace {
 
 constexpr double kNearlyAll = 0.8;
+constexpr double kMost = 0.5;
 constexpr double kSlower = 1.5;
 constexpr double kTimesOthers = 4;  // What one of its calls gained, against one of the others.
 
@@ -45,21 +46,25 @@ std::optional<Operation> SlowerOperation(const Owner& owner, const Period& range
   const double scale = Part(CallsIn(now), CallsIn(before));
   std::map<std::string_view, double> gains;
   for (const auto& [name, sums] : now) gains[name] = time_of(sums) - scale * time_of(before[name]);
-  Operation found{Leading(gains, kNearlyAll).value_or("")};
+  Operation found{Leading(gains, kMost).value_or("")};
   if (found.name.empty()) return std::nullopt;
 
   const CallSums& own = now.at(found.name);
   found.range = own.latencies.Percentile(percentile, own.example.ns);
   found.baseline = before[found.name].latencies.Percentile(percentile);
-  double other_calls = 0;
-  double other_gains = 0;
+  // A few may share one fault, as the statements that needed one index do.
+  const bool alone = Leading(gains, kNearlyAll).has_value();
+  const double least = Part(gains[found.name], own.calls) / kTimesOthers;
+  std::array<double, 2> calls{}, gained{};  // Of the others, and of those that are named.
   for (const auto& [name, sums] : now) {
-    other_calls += name != found.name ? sums.calls : 0;
-    other_gains += name != found.name ? gains[name] : 0;
+    const bool alike = !alone && name != found.name && Part(gains[name], sums.calls) >= least;
+    calls[alike || name == found.name] += sums.calls;
+    gained[alike || name == found.name] += gains[name];
+    found.more += alike ? 1 : 0;
   }
-  found.stands_out = other_calls > 0;
-  if (found.range < kSlower * found.baseline ||
-      Part(gains[found.name], own.calls) < kTimesOthers * Part(other_gains, other_calls))
+  found.stands_out = calls[0] > 0;
+  if (found.range < kSlower * found.baseline || Part(gained[0], calls[0]) > least ||
+      (!alone && (gained[1] < kTimesOthers * gained[0] || calls[0] < kTimesOthers * calls[1])))
     return std::nullopt;
 
   std::map<std::string_view, double> callers;

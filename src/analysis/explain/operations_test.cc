@@ -37,6 +37,16 @@ TEST(Operations, TheCommonestIsNotNamedIfAllAreAsMuchSlower) {
   EXPECT_EQ(FirstOperation(estate).name, "");
 }
 
+TEST(Operations, TheGreatestOfAFewThatShareAFaultIsNamed) {
+  const Estate estate([](Draft& request, int, bool incident) {
+    for (int each = 0; each < 20; ++each) Ask(request, kOrders, {Ms(0.2), Kind::kCpu});
+    for (const Route& statement : {kRefunds, kRefunds, Route{3, "update refunds"}})
+      Ask(request, statement, {Ms(incident ? 80 : 0.2), Kind::kCpu});
+  });
+  EXPECT_EQ(FirstOperation(estate).name, kRefunds.name);
+  EXPECT_EQ(FirstOperation(estate).more, 1);
+}
+
 TEST(Operations, ARareOneThatHoldsUpTheRestIsNamedAndNotItsVictims) {
   const Estate estate([](Draft& request, int number, bool incident) {
     if (number % 250 == 0) return Ask(request, kRefunds, {Ms(incident ? 400 : 1), Kind::kCpu});

@@ -187,6 +187,11 @@ bool IsOfItsConvoy(const Cause& wait, const Cause& lock) {
 // The same lock may be met by a loop that others queue for, or have lost its holder in a summary.
 bool IsForTheSameLock(const Cause& rest, const Cause& lock) {
   const Owner& own = rest.owner;
+  // Until a hang ends, only its function tells what a thread waits for.
+  if (&lock < &rest && rest.open_hops > 0 && IsSync(own.kind) && IsSync(lock.owner.kind) &&
+      own.kind != lock.owner.kind && !HasHolder(own) && !HasHolder(lock.owner) &&
+      !rest.where.function.empty() && rest.where.function == lock.where.function)
+    return own.route == lock.owner.route && own.host == lock.owner.host;
   const bool same = own.lock != 0
                         ? own.lock == lock.owner.lock && own.holder == lock.owner.holder
                         : !HasHolder(own) && !own.label.empty() && own.label == lock.owner.label &&

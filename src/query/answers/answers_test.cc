@@ -563,7 +563,7 @@ TEST(Why, SaysThatSteadyTrafficHasStopped) {
 TEST(Why, SaysThatTrafficHasStoppedAfterARise) {
   FakeResults results;
   const Json why = results.Add(kCalm, 0, 30).Add(kLocked, 30, 40).AddBatch(1, 0, 0, 60).Why();
-  EXPECT_THAT(why["verdict"], HasSubstr("(but no request has finished at gateway since"));
+  EXPECT_THAT(why["verdict"], HasSubstr(". But no request has finished at gateway since"));
   EXPECT_EQ(why["stopped"]["entry"], "gateway");
   const Json later = results.Add(kCalm, 40, 50).AddBatch(1, 0, 60, 70).Why();
   EXPECT_EQ(later["state"], "stopped");
@@ -724,7 +724,7 @@ TEST(Why, CallsThePresentNotCalmFromOldResults) {
   };
   for (const Json& present : {why({}), why({{"range", "-45s..now"}})}) {
     EXPECT_EQ(present["state"], "too_little_data");
-    EXPECT_THAT(present["verdict"], HasSubstr("(but there is no result since "));
+    EXPECT_THAT(present["verdict"], HasSubstr(". But there is no result since "));
     EXPECT_TRUE(present.contains("unheard_since_ns"));
   }
   EXPECT_THAT(why({})["verdict"], Not(HasSubstr("no rise")));
@@ -751,7 +751,7 @@ TEST(Why, CallsThePresentNotCalmOnceEveryCollectorIsGone) {
   results.extent.deserted = true;
   EXPECT_EQ(why(kSecond)["state"], "calm");
   EXPECT_EQ(why(30 * kSecond)["state"], "too_little_data");
-  EXPECT_THAT(why(30 * kSecond)["verdict"], HasSubstr("(but there is no result since "));
+  EXPECT_THAT(why(30 * kSecond)["verdict"], HasSubstr(". But there is no result since "));
   EXPECT_EQ(why(30 * kSecond, {{"range", "-50s..now"}})["state"], "calm");
 }
 

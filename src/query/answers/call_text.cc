@@ -122,12 +122,13 @@ std::string NamingHint(std::string_view operation) {
 
 std::string WithOperation(const Cause& cause, const std::string& text) {
   if (!cause.operation || (IsDns(cause.owner.label) && !cause.operation->stands_out)) return text;
-  const auto& [name, caller, range, baseline, stands_out] = *cause.operation;
+  const auto& [name, caller, range, baseline, stands_out, more] = *cause.operation;
   if (cause.calls) return fmt::format("{}, mostly {}", text, Quoted(name));
   if (name == cause.owner.endpoint)
     return fmt::format("{}, mostly for {}", text, EndpointText(name));
   std::string what = Quoted(name);
   if (!caller.empty() && caller != cause.caller) what += fmt::format(" from {}", caller);
+  if (more > 0) what += fmt::format(" (and {} more like it)", more);
   // What waits for another thread is only the victim.
   if (!stands_out || HasHolder(cause.owner) || IsSync(cause.owner.kind))
     return fmt::format("{}, for {}", text, what);

@@ -80,6 +80,8 @@ void WriteCalls(JsonWriter& json, const Cause& cause) {
       json.Field("baseline", Rounded(cause.calls->baseline))
           .Field("range", Rounded(cause.calls->range))
           .Optional("tier", cause.owner.label);
+      if (const auto& misses = cause.calls->misses)
+        json.Field("cache", misses->cache.empty() ? cause.tier() : misses->cache);
     });
   }
 }
@@ -132,6 +134,7 @@ void WriteCause(JsonWriter& json, const Cause& cause) {
           .IfAny("address", client->address)
           .IfAny("operation", client->operation);
       if (client->idle) json.Field("idle", true);
+      if (client->only_suspected) json.Field("suspected", true);
     });
   }
   if (const auto& ceased = cause.ceased) {

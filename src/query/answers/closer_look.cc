@@ -6,6 +6,7 @@
 #include "analysis/explain/shares.h"
 #include "analysis/join/piece.h"
 #include "query/answers/graph_sample.h"
+#include "query/answers/holders_client.h"
 #include "query/answers/reading.h"
 
 namespace stitch {
@@ -124,7 +125,7 @@ void LookAtTheWait(Results& results, const Extent& extent, const Request& exampl
     cause.blocker = blocker;
     if (expired) cause.blocker->each = 0;
   } else if (!cause.pool && wait->kind == cause.owner.kind && wait->tier == cause.tier() &&
-             wait->kind != Kind::kLock) {
+             wait->kind != Kind::kLock && IsForOthers(cause.owner)) {
     if (!expired) cause.ceiling = FindCeiling(scene, *wait);
     if (wait->kind == Kind::kWait && cause.owner.holder.empty() && cause.owner.label.empty())
       cause.next_callee = CalleeAfter(example, *wait);
@@ -211,6 +212,7 @@ void LookAtFailures(Results& results, const Extent& extent, Finding& finding) tr
 
 void LookCloser(Results& results, const Extent& extent, Finding& finding) try {
   std::vector<Cause>& causes = finding.verdict.causes;
+  if (!causes.empty()) SuspectALocker(results, extent, finding.about.range.end, causes[0]);
   const auto with_example = [&](const Cause& cause, const auto& look) {
     if (cause.examples.empty()) return;
     if (const std::optional<Bytes> graph = results.Graph(cause.examples[0]))

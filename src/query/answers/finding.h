@@ -69,6 +69,7 @@ struct Finding {
   bool blame_expired = false;  // It is known only for longer periods.
   bool live = false;           // The question was about the present.
   bool tells_end = false;      // It did not ask for the greatest rise of a recording.
+  std::string improvement;     // What users' requests gained against a given baseline.
   std::string note;
 };
 

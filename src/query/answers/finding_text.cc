@@ -152,6 +152,7 @@ std::string CalmText(const Finding& finding) {
   const std::string both = finding.peers > 0 ? AgainstPeers(finding)
                                              : fmt::format("{} against {} in the baseline", now,
                                                            DurationText(verdict.baseline.latency));
+  if (!finding.improvement.empty()) return fmt::format("{}: {}", both, finding.improvement);
   switch (finding.about.test.result) {
     case RiseTest::Result::kTooLittleData:
       return fmt::format("{}, from {} and {} requests: too few slow ones to tell", both,
@@ -237,7 +238,10 @@ std::string Sentence(const Finding& finding) {
                         ? DifferenceText(finding)
                         : RiseText(finding) + SiteText(finding.about) + When(finding));
   if (finding.failures) {
-    parts.insert(finding.failures_first ? parts.begin() : parts.end(),
+    // Requests that still succeed make up for a callee that fails with more calls to another.
+    const bool makes_up = finding.failing->site && ChangeOf(finding) == "more_calls" &&
+                          finding.failing->site->tier == finding.verdict.causes[0].tier();
+    parts.insert(finding.failures_first || makes_up ? parts.begin() : parts.end(),
                  FailureText(finding) + (finding.rose() ? "" : When(finding)));
   }
   const std::optional<Restarts>& restarts = finding.verdict.restarts;
@@ -252,6 +256,8 @@ std::string Sentence(const Finding& finding) {
                                             IsOfAPart(finding) ? "one of them" : "it",
                                             SilenceCause(*finding.silence)));
   }
+  if (!parts.empty() && !finding.improvement.empty())
+    parts[0] = fmt::format("{}; but at {}, {}", finding.improvement, finding.entry(), parts[0]);
   std::string text = parts.empty() ? CalmText(finding) : fmt::to_string(fmt::join(parts, "; "));
   if (restarts) {
     if (!with_failures) text += "; " + RestartsText(*restarts);
@@ -261,7 +267,7 @@ std::string Sentence(const Finding& finding) {
   }
   text += OriginText(finding.about);
   const std::vector<std::string> doubts = DoubtsOf(finding);
-  return doubts.empty() ? text : fmt::format("{} (but {})", text, fmt::join(doubts, ", and "));
+  return doubts.empty() ? text : fmt::format("{}. But {}", text, fmt::join(doubts, ", and "));
 }
 
 std::string UnseenText(const Outcomes& of) {

@@ -1,4 +1,4 @@
-// All of a finding in one sentence: what happened and when, its causes, and what was not seen.
+// All of a finding in words: what happened, its causes and its time, and then what was not seen.
 #pragma once
 
 #include <string>

@@ -105,6 +105,7 @@ std::string Gloss(const Cause& cause) {
     if (Shows(where, entry)) return fmt::format(", {}", entry.meaning);
   }
   const Owner& owner = cause.owner;
+  if (cause.where.function.starts_with("MDL_")) return ", which is a table's metadata lock";
   if (Shows(cause.where, {"", {"sqlite3_"}})) {
     if (owner.kind == Kind::kSleep)
       return ", in SQLite's wait for a lock that another connection has";

@@ -12,6 +12,7 @@ namespace {
 
 constexpr double kMost = 0.6;
 constexpr Window kLookBack = 8;  // From the start of a wait, for the statement that took the lock.
+constexpr Window kLockedBefore = 60;  // The same for a table, which may be wanted only later.
 constexpr size_t kMostRead = 8192;
 
 // The hop of a request that waited longest for a holder. Its times and the holder's are of one
@@ -84,15 +85,15 @@ Cause::Client ClientOf(const Request& request, const Node& node, const Waiter& w
   return client;
 }
 
-std::vector<Served> ServedBy(Results& results, const Extent& extent, const Owner& lock,
-                             const Waiter& waiter, WindowRange range, Nanos least) {
+// The latest first, and only of so many requests.
+void ForEachHopOn(Results& results, const Extent& extent, std::string_view host, WindowRange range,
+                  Nanos least, const auto& visit) {
   std::vector<Window> windows;
   for (Window window = std::max(range.begin, extent.windows.begin);
        window < std::min(range.end, extent.windows.end); ++window)
     windows.push_back(window);
-  std::vector<Served> served;
-  if (windows.empty()) return served;
-  const RequestFilter filter{least, {}, {.host = std::string(lock.host)}};
+  if (windows.empty()) return;
+  const RequestFilter filter{least, {}, {.host = std::string(host)}};
   size_t read = 0;
   for (Picked& picked :
        results.Pick(windows, filter, windows[0] < extent.graphs_from) | std::views::reverse) {
@@ -101,10 +102,20 @@ std::vector<Served> ServedBy(Results& results, const Extent& extent, const Owner
       const Request& request = one.Decode();
       ++read;
       for (const Node& node : OwnNodes(request)) {
+        if (node.hop.host == host) visit(request, node);
+      }
+    }
+  }
+}
+
+std::vector<Served> ServedBy(Results& results, const Extent& extent, const Owner& lock,
+                             const Waiter& waiter, WindowRange range, Nanos least) {
+  std::vector<Served> served;
+  ForEachHopOn(
+      results, extent, lock.host, range, least, [&](const Request& request, const Node& node) {
         const Hop& hop = node.hop;
-        if (hop.host != lock.host || hop.workers == 0 || hop.actors[0].tid != waiter.holder ||
-            hop.start >= waiter.end)
-          continue;
+        if (hop.workers == 0 || hop.actors[0].tid != waiter.holder || hop.start >= waiter.end)
+          return;
         const Nanos overlap = std::min(hop.end, waiter.end) - std::max(hop.start, waiter.start);
         const auto queued = [&](const Segment& segment) {
           return segment.kind == Kind::kQueue && 4 * segment.duration >= waiter.waited;
@@ -112,9 +123,7 @@ std::vector<Served> ServedBy(Results& results, const Extent& extent, const Owner
         if (std::ranges::none_of(hop.segments, queued))
           served.push_back(
               {overlap, hop.end, EndpointText(hop.client), ClientOf(request, node, waiter)});
-      }
-    }
-  }
+      });
   return served;
 }
 
@@ -173,7 +182,35 @@ void NameClient(Results& results, const Extent& extent, Cause& cause) {
   if (cause.holder_serves && !cause.operation) cause.waiting = waiter.operation;
 }
 
+// The sessions on a host that had locked tables by the end of `range`, by their clients' addresses.
+std::map<std::string, Cause::Client> TablesLockers(Results& results, const Extent& extent,
+                                                   std::string_view host, WindowRange range) {
+  std::map<std::string, Nanos> last;  // To lock or to let go.
+  std::map<std::string, Cause::Client> lockers;
+  ForEachHopOn(results, extent, host, range, 0, [&](const Request& request, const Node& node) {
+    const std::string_view name = node.hop.route.name, verb = name.substr(0, name.find(' '));
+    if (verb != "lock" && verb != "unlock" && verb != "commit" && verb != "rollback") return;
+    const std::string address = EndpointText(node.hop.client);
+    if (node.hop.end < last[address] || node.hop.status != Status::kOk) return;
+    last[address] = node.hop.end;
+    lockers.erase(address);
+    if (verb == "lock") lockers.emplace(address, ClientOf(request, node, {}));
+  });
+  return lockers;
+}
+
 }  // namespace
+
+void SuspectALocker(Results& results, const Extent& extent, Window now, Cause& cause) {
+  const Owner& wait = cause.owner;
+  if (cause.open_hops == 0 || !IsSync(wait.kind) || HasHolder(wait) || wait.host.empty()) return;
+  const Window began = now - WindowOf(cause.open_ns);
+  const auto lockers = TablesLockers(results, extent, wait.host,
+                                     {began - kLockedBefore, std::min(began + kOpenWindows, now)});
+  if (lockers.size() != 1) return;
+  cause.holder_serves = lockers.begin()->second;
+  cause.holder_serves->only_suspected = true;
+}
 
 void NameHoldersClient(Results& results, const Extent& extent, Verdict& verdict) try {
   if (!verdict.causes.empty()) NameClient(results, extent, verdict.causes[0]);

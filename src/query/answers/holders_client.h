@@ -9,4 +9,7 @@ namespace stitch {
 // For the first cause, if its holder had exactly one request in hand for most of an example's wait.
 void NameHoldersClient(Results& results, const Extent& extent, Verdict& verdict);
 
+// Nothing has woken those that hang at `now`. But one session may have locked tables before.
+void SuspectALocker(Results& results, const Extent& extent, Window now, Cause& cause);
+
 }  // namespace stitch

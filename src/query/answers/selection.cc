@@ -65,7 +65,6 @@ std::shared_ptr<const SelectedWindows::Sums> SumOf(WindowInfo info,
     sums->info.head.requests += one.weight;
     one.AddTo(summary, sums->info.head.latencies);
   }
-  sums->info.head.latencies.TakeSites();
   sums->info.head.latencies.SetCulprits(summary);
   sums->summary = summary.Encode();
   return sums;

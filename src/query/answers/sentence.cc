@@ -11,6 +11,7 @@
 #include "query/answers/call_text.h"
 #include "query/answers/glossary.h"
 #include "query/answers/words.h"
+#include "trace/event/operation_name.h"
 
 namespace stitch {
 namespace {
@@ -103,7 +104,8 @@ std::string What(const Cause& cause) {
   if (owner.kind == Kind::kNetwork) return "waiting for their request or reply to leave";
   if (owner.kind == Kind::kUnknown && !owner.label.empty()) {
     const std::string peer = PeerText(owner.label, cause.server);
-    if (owner.reason == Reason::kNoAnswer) return fmt::format("waiting for {}", peer);
+    if (owner.reason == Reason::kNoAnswer || owner.reason == Reason::kPeerGone)
+      return fmt::format("waiting for {}", peer);
     return cause.open_hops > 0 && cause.server.tier.empty()
                ? fmt::format("waiting for {}, which has not answered", peer)
                : fmt::format("waiting for {}, with no known cause", peer);
@@ -193,6 +195,10 @@ std::string HolderDoing(const Cause& cause) {
 
 std::string Serving(const Cause::Client& client) {
   const std::string who = PeerText(client.address, {client.tier, client.host});
+  if (client.only_suspected) {
+    return fmt::format(", perhaps held by {}, which ran {} and has not unlocked",
+                       who.empty() ? "a local client" : who, Quoted(client.operation));
+  }
   if (client.idle) {
     return fmt::format(", in a session that {} keeps open with the lock{}",
                        who.empty() ? "its client" : who,
@@ -292,6 +298,18 @@ std::string ReconnectsText(const Reconnects& found, std::string_view host = "") 
   return fmt::format("{}{}{} opening {} new connection{} to {} a request, was {}", found.caller,
                      host.empty() ? "" : " on ", host, count, count == "1" ? "" : "s", found.callee,
                      Count(found.baseline));
+}
+
+std::string MissesText(const std::optional<Misses>& misses) {
+  if (!misses) return "";
+  if (misses->cache.empty()) {
+    return fmt::format(
+        ", as when a cache stops answering (it answers {} of requests itself, was {})",
+        Percent(std::round(100 * misses->range) / 100), Percent(misses->baseline));
+  }
+  return fmt::format(
+      ", as when its cache in {} stops answering (it fills that {} times a request, was {})",
+      misses->cache, Count(misses->range), Count(misses->baseline));
 }
 
 std::string CeasedText(const CeasedCalls& calls, const Owner& wait) {
@@ -399,9 +417,7 @@ std::string Shares(const Finding& finding) {
   if (causes.empty())
     return finding.blame_expired ? "its blame has expired" : "no cause stands out";
   const Cause& first = causes[0];
-  std::string text = fmt::format("{}{:.0f}% of it is {}",
-                                 first.share < kScattered ? "it has no one cause, and only " : "",
-                                 100 * first.share, Perhaps(first));
+  std::string text = fmt::format("{:.0f}% of it is {}", 100 * first.share, Perhaps(first));
   const bool told = first.pool || first.blocker ||
                     (first.operation && first.operation->name == first.owner.endpoint);
   if (!first.owner.endpoint.empty() && !told && !finding.about.traffic.endpoint &&
@@ -489,7 +505,8 @@ std::string Describe(const Cause& cause) {
     const bool linger = owner.doing == Kind::kSleep && SyscallName(owner.syscall).ends_with("poll");
     const std::string occupant =
         linger ? "they idle between requests, as on connections that they keep open"
-               : OccupantText(*cause.pool, "them");
+        : owner.reason == Reason::kOpenTransactions ? std::string(ReasonText(owner.reason))
+                                                    : OccupantText(*cause.pool, "them");
     return fmt::format("{} queued{} for a full pool of {}{}",
                        Who({.route = owner.route, .host = owner.host}), In(cause.where),
                        PlacesText(*cause.pool),
@@ -497,10 +514,11 @@ std::string Describe(const Cause& cause) {
   }
   if (cause.calls) {
     return WithOperation(
-        cause, fmt::format("{}{}{} making {} calls to {} a request, was {}", LastTier(owner.route),
-                           owner.host.empty() ? "" : " on ", owner.host, Count(cause.calls->range),
-                           owner.label.empty() ? "untraced peers" : owner.label,
-                           Count(cause.calls->baseline)));
+        cause,
+        fmt::format("{}{}{} making {} calls to {} a request, was {}{}", LastTier(owner.route),
+                    owner.host.empty() ? "" : " on ", owner.host, Count(cause.calls->range),
+                    owner.label.empty() ? "untraced peers" : owner.label,
+                    Count(cause.calls->baseline), MissesText(cause.calls->misses)));
   }
   // Where there is a holder, the waiters' own place is no news, unless nothing else says what for.
   const bool says_what_for = owner.reason == Reason::kFullPool ||
@@ -523,6 +541,7 @@ std::string Describe(const Cause& cause) {
   if (owner.reason == Reason::kFullPool && !HasHolder(owner))
     text += " to which nothing was given back: its places have leaked, or their holders are stuck";
   text += Gloss(cause);
+  if (cause.holder_serves && !HasHolder(owner)) text += Serving(*cause.holder_serves);
   if (!cause.seen.function.empty()) text += ", for requests that are seen" + In(cause.seen);
   if (!cause.waiting.empty()) text += ", for " + Quoted(cause.waiting);
   if (cause.ceased) text += CeasedText(*cause.ceased, owner);
@@ -551,7 +570,15 @@ std::string Subject(const Finding& finding) {
 
 std::string RiseText(const Finding& finding) {
   const Verdict& verdict = finding.verdict;
-  if (verdict.explains_hang()) return fmt::format("{}: {}", HangText(finding), HungShares(verdict));
+  if (verdict.explains_hang()) {
+    // At a database, the requests' own endpoint is the statement that hangs.
+    const Cause& first = verdict.causes[0];
+    const std::string_view asked = first.owner.endpoint;
+    const bool untold = !finding.about.traffic.endpoint && !first.operation &&
+                        first.waiting.empty() && IdIfUnnamed(asked) != 0 && !IsUnnamedRoute(asked);
+    return fmt::format("{}: {}{}", HangText(finding), HungShares(verdict),
+                       untold ? ", for " + Quoted(asked) : "");
+  }
   std::string text = fmt::format("{} rose {}; {}", Subject(finding), DurationText(verdict.rise),
                                  verdict.mix ? MixText(finding) : Shares(finding));
   if (const auto& cause = verdict.of_median) {
@@ -611,6 +638,8 @@ std::vector<std::string> CauseDoubts(const Finding& finding) {
   if (!verdict.causes.empty() && !verdict.mix) {
     const Cause& first = verdict.causes[0];
     const Owner& owner = first.owner;
+    if (first.share < kScattered && !verdict.explains_hang())
+      doubts.emplace_back("it has no one cause");
     if (first.doubtful > first.ns / 2)
       doubts.emplace_back("some links on the way to it are inferred");
     if (first.share_error >= kPoint * 2)

@@ -106,7 +106,7 @@ void SeriesReader::PlanLonger(Window horizon, Plan& plan) {
     const Window begin = std::max(first, (end / span - Policy::kPastBlocks) * span);
     if (begin < reached) {
       plan.push_back({&series_.scales.emplace_back(span), {reached = begin, end}});
-    } else if (span == kSpanFactor && (search_.sites || search_.traffic.endpoint)) {
+    } else if (span == kSpanFactor) {
       Scale& scale = series_.scales.emplace_back(span);
       for (const auto& [main, range] : Plan(plan)) plan.emplace_back(&scale, range);
     }

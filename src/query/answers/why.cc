@@ -218,6 +218,27 @@ void CountHungIn(WindowRange baseline, Inquiry& inquiry, Results& results, const
     finding.about.test.result = RiseTest::Result::kFall;
 }
 
+// An improvement is a rise with the periods swapped.
+void AddImprovement(Asked asked, WindowRange range, Results& results, const Extent& extent,
+                    Finding& finding) {
+  if ((finding.about.test.is_rise() && finding.about.of_users()) || Length(range) == 0 ||
+      Length(*asked.baseline) == 0)
+    return;
+  asked.range = std::exchange(asked.baseline, range);
+  Inquiry reverse(results, extent, asked);
+  const Finding was = reverse.Why();
+  const Verdict& verdict = was.verdict;
+  if (StateOf(was) != "rise" || !was.about.of_users() || verdict.baseline.requests == 0) return;
+  const bool told = was.about.traffic == finding.about.traffic && !finding.about.test.is_rise() &&
+                    was.percentile == finding.percentile;
+  finding.improvement =
+      fmt::format("{} fell by {}", told ? "it" : Subject(was), DurationText(verdict.rise));
+  if (!verdict.causes.empty() && !verdict.mix) {
+    finding.improvement += fmt::format("; {} of that was {}", Percent(verdict.causes[0].share),
+                                       Describe(verdict.causes[0]));
+  }
+}
+
 struct Answer {
   Page page;
   bool hangs = false;
@@ -277,6 +298,8 @@ Answer AnswerFrom(Results& results, const Parameters& parameters, Extent extent,
   if (asked.baseline)
     DateBeside(*asked.baseline, reader.search().range, results, parameters, extent, finding);
   if (asked.baseline && !picks) CountHungIn(*asked.baseline, inquiry, results, extent, finding);
+  if (asked.baseline)
+    AddImprovement(asked, reader.search().range, picks ? selected : results, extent, finding);
   if (!finding.rose() && endpoint && !finding.failures)
     CheckEndpointGoesOn(reader.series(), reader.search(), finding.about.range);
   DropCausesOfNoise(finding);
