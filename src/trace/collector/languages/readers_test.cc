@@ -11,6 +11,7 @@
 
 #include "trace/collector/languages/frames.h"
 #include "trace/collector/languages/java/methods.h"
+#include "trace/collector/languages/scripts/script_reader.h"
 #include "trace/collector/stacks/unwinder.h"
 
 namespace stitch {
@@ -106,8 +107,11 @@ class GarbageStacks : public testing::TestWithParam<const char*> {
       const std::vector<uint64_t> words = Page(sp);
       std::vector<uint64_t> trail(words.begin(), words.begin() + 16);
       for (uint64_t& code : trail) {
-        code = python_frame(code, memory_->Word(code + plan_.python.file),
-                            memory_->Word(code + plan_.python.name));
+        code = plan_.kind != PLAN_SCRIPT
+                   ? checked_frame(code, memory_->Word(code + plan_.python.file),
+                                   memory_->Word(code + plan_.python.name))
+               : plan_.script.php_top != 0 ? php_place(*memory_, code)
+                                           : ruby_place(*memory_, code);
       }
       const StackCopy stack{.process = kProcess,
                             .pid = static_cast<uint32_t>(pid_),
