@@ -75,3 +75,22 @@ def test_commits_that_hang_for_a_dead_standby_name_it(tmp_path):
     sentence = output(STITCH, "why", "--input", tmp_path).splitlines()[0]
     assert "db-1" in sentence
     assert "standby on standby-1" in sentence
+
+
+def why_of(fixture, folder):
+    output("tar", "-xf", ROOT / f"tests/fixtures/{fixture}.tar.xz", "-C", folder)
+    return json.loads(output(STITCH, "why", "--json", "--input", folder))
+
+
+def test_a_stall_of_clients_that_then_catch_up_is_no_noise(tmp_path):
+    """Most requests of the window in which its 8 s end are quick, and the calm is rough."""
+    why = why_of("paused_pooler", tmp_path)
+    assert why["state"] == "rise" and why["rise_ns"] > 7e9, why["verdict"]
+    assert why["causes"][0]["tier"] == "pgbouncer"
+
+
+def test_a_lock_comes_before_a_lesser_sleep_and_a_brief_stall_hides_neither(tmp_path):
+    why = why_of("two_causes_and_a_stall", tmp_path)
+    assert (why["percentile"], why["causes"][0]["kind"]) == (99, "lock"), why["verdict"]
+    others = " ".join(other["verdict"] for other in why["others"])
+    assert "order-1 sleeping" in others and "descriptor table" in others

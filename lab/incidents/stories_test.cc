@@ -9,7 +9,7 @@ namespace stitch::stories {
 namespace {
 
 // `stitch-lab incidents --seed N` prints each.
-const std::set<uint64_t> kBroken = {600217};
+const std::set<uint64_t> kBroken = {620228};
 
 using Stories = ::testing::TestWithParam<uint64_t>;
 
@@ -25,8 +25,9 @@ INSTANTIATE_TEST_SUITE_P(Seeds, Stories, ::testing::Range<uint64_t>(1, 21),
 INSTANTIATE_TEST_SUITE_P(Finds, Stories,
                          ::testing::Values(1237, 1336, 1389, 1583, 1661, 100014, 100023, 100024,
                                            100109, 100218, 100322, 100683, 101134, 101210, 101230,
-                                           101280, 101628, 600217, 700043, 700134, 700196, 700376,
-                                           701061, 701420, 701481),
+                                           101280, 101628, 600005, 600192, 600217, 600397, 600404,
+                                           601107, 601942, 610074, 610519, 620228, 700043, 700134,
+                                           700196, 700376, 701061, 701420, 701481),
                          ::testing::PrintToStringParamName());
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "analysis/detect/compare.h"
 
 #include "analysis/detect/detect.h"
+#include "analysis/detect/harm.h"
 #include "analysis/detect/periods.h"
 
 namespace stitch {
@@ -78,11 +79,19 @@ std::vector<Incident> OverTheRange(const Series& series, const Search& search,
   return found;
 }
 
-Incident CompareMain(const Series& series, const Search& search, bool open) {
+Incident CompareMain(const Series& series, const Search& search, bool open,
+                     std::span<const Incident> signs) {
   const std::vector<Searched> all = TrafficsOf(series.total, search);
   const auto compare = [&](const Searched& of) {
-    Incident compared =
-        Compare(series.main().Of(of.traffic), Gauge::Latency(search.percentile), of, search, open);
+    const Timeline timeline = series.main().Of(of.traffic);
+    const Gauge gauge = Gauge::Latency(search.percentile);
+    Incident compared = Compare(timeline, gauge, of, search, open);
+    if (open && !search.baseline && compared.test.is_rise()) {
+      Search anew = search;
+      anew.baseline = CalmBetween(signs, compared, timeline[0].windows.begin, search.range.begin);
+      if (anew.baseline->end != compared.baseline.end && Length(*anew.baseline) > 0)
+        compared = Compare(timeline, gauge, of, anew, open);
+    }
     compared.behind_the_front = search.front.IsBehind(of.traffic);
     return compared;
   };

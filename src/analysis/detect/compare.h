@@ -15,8 +15,10 @@ namespace stitch {
 std::vector<Incident> OverTheRange(const Series& series, const Search& search,
                                    std::vector<Incident> incidents);
 
-// The main traffic's latency, whether or not it rose. If the range is `open`, it may be cut in two.
-Incident CompareMain(const Series& series, const Search& search, bool open);
+// The main traffic's latency, whether or not it rose. If the range is `open`, it may be cut in two,
+// and none of the `signs` is its baseline.
+Incident CompareMain(const Series& series, const Search& search, bool open,
+                     std::span<const Incident> signs = {});
 
 // The percentile at the range's end, if most of the baseline was twice as slow.
 std::optional<Nanos> FallSince(const Series& series, const Incident& main);

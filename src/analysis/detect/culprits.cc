@@ -64,7 +64,7 @@ void AddByHost(const Incident& rise, TimeBlocks own, std::vector<Incident>& foun
   std::ranges::move(turns, std::back_inserter(found));
 }
 
-// A culprit's series begins anew where its tier, or one on the way there, came into sight.
+// A culprit's time begins anew where its tier, or one on the way there, came into sight.
 std::vector<Incident> RisesInSight(Tracks own, const Gauge& gauge, const Search& search,
                                    double searches, Sights& sights) {
   std::vector<Incident> found;
@@ -73,7 +73,7 @@ std::vector<Incident> RisesInSight(Tracks own, const Gauge& gauge, const Search&
     const Window before = seen_from;
     for (const Incident& rise : rises) {
       const WindowRange lead_up = {rise.baseline.begin, rise.lasted().begin + rise.precision};
-      if (!search.baseline && !rise.from_the_start)
+      if (!search.baseline && rise.kind == Incident::Kind::kSlow)
         seen_from = std::max(seen_from, sights.LastGainedIn(lead_up).value_or(seen_from));
     }
     for (Incident& rise : rises) {
@@ -85,6 +85,20 @@ std::vector<Incident> RisesInSight(Tracks own, const Gauge& gauge, const Search&
       return Timeline(blocks.begin(), blocks.end());
     });
   }
+}
+
+// Own time may rise by chance, or when a call beside it stops hiding it. An incident begins with
+// its harm.
+void DateByItsHarm(Incident& rise, TimeBlocks all, std::span<const Incident> of_latency) {
+  const auto slow = std::ranges::find_if(of_latency, [&](const Incident& whole) {
+    return whole.kind == rise.kind && Meet(whole.lasted(), rise.range);
+  });
+  if (slow == of_latency.end() || slow->lasted().begin < rise.range.begin + Policy::kLull) return;
+  const Outcomes first = SumOf(BlocksIn(all, {rise.range.begin, slow->lasted().begin}));
+  const Outcomes usual = SumOf(BlocksIn(all, rise.baseline));
+  if (!TestCounts(rise.gauge, first, usual).is_rise() &&
+      !TestCounts(Gauge::Latency(50), first, usual).is_rise())
+    rise.began = rise.range.begin = slow->lasted().begin;
 }
 
 }  // namespace
@@ -116,14 +130,16 @@ Timeline OwnTimeline(TimeBlocks all, CulpritKey culprit) {
       if (culprit.fate != Fate::kRefused)
         outcomes.failed = outcomes.dropped + (culprit.fate == Fate::kError ? hit : 0);
     }
-    own.push_back(
-        {block.windows, std::move(outcomes), block.endpoints, block.stalled, block.culprits});
+    const bool in_the_stall = Policy::kFarLonger * outcomes.slowest >= block.outcomes.slowest;
+    own.push_back({block.windows, std::move(outcomes), block.endpoints,
+                   in_the_stall ? block.stalled : 0, block.culprits});
   }
   return own;
 }
 
 std::vector<Incident> CulpritsRises(const Tracks& traffic, const Searched& searched,
-                                    const Search& search, Sights& sights) {
+                                    const Search& search, std::span<const Incident> of_latency,
+                                    Sights& sights) {
   const Gauge latency = Gauge::Latency(search.percentile);
   const Timeline& all = traffic.Over(search.range.begin);
   if (all.empty()) return {};
@@ -138,12 +154,18 @@ std::vector<Incident> CulpritsRises(const Tracks& traffic, const Searched& searc
     gauge.percentile = search.percentile;
     for (Incident& rise : RisesInSight(own, gauge, search, searched.searches, sights)) {
       rise.traffic = searched.traffic;
+      if (rise.kind == Incident::Kind::kDip) {
+        found.push_back(rise);
+        continue;
+      }
       rise.culprit = culprit;
       // A few seconds do not show how a request's time is usually shared out.
       const bool stark = !rise.only_waits() && rise.test.height >= Policy::kPauseHeight;
       if (!rise.of_failures() && Length(rise.baseline) < Policy::kLull / (stark ? 2 : 1)) continue;
-      if (rise.of_failures() || rise.gain() >= least)
-        AddByHost(rise, own.Over(rise.range.begin), found);
+      if (!rise.of_failures() && rise.gain() < least) continue;
+      if (!rise.of_failures() && !search.baseline)
+        DateByItsHarm(rise, traffic.Over(rise.baseline.begin), of_latency);
+      AddByHost(rise, own.Over(rise.range.begin), found);
     }
   }
   return found;

@@ -15,6 +15,7 @@ Timeline OwnTimeline(TimeBlocks all, CulpritKey culprit);
 
 // The signs of one traffic that have a culprit. Whether they harmed it is not asked here.
 std::vector<Incident> CulpritsRises(const Tracks& traffic, const Searched& searched,
-                                    const Search& search, Sights& sights);
+                                    const Search& search, std::span<const Incident> of_latency,
+                                    Sights& sights);
 
 }  // namespace stitch

@@ -186,16 +186,19 @@ std::vector<Incident> FindSigns(const Series& series, const Search& search) {
   Sights sights(series);
   for (const Searched& searched : TrafficsOf(series.total, search)) {
     const Tracks tracks(series, [&](const Scale& scale) { return scale.Of(searched.traffic); });
+    const size_t known = found.size();
     for (const Gauge& gauge : tracks.Gauges(search)) {
       for (Incident& rise : tracks.Rises(gauge, search, searched.searches)) {
         rise.traffic = searched.traffic;
-        if (HasABaseline(rise) && Matters(series, searched, rise) &&
-            !IsOnlyItsEnd(rise, tracks.Over(rise.range.begin), search)) {
+        if (rise.kind == Incident::Kind::kDip ||
+            (HasABaseline(rise) && Matters(series, searched, rise) &&
+             !IsOnlyItsEnd(rise, tracks.Over(rise.range.begin), search))) {
           found.push_back(std::move(rise));
         }
       }
     }
-    for (Incident& rise : CulpritsRises(tracks, searched, search, sights)) {
+    for (Incident& rise :
+         CulpritsRises(tracks, searched, search, std::span(found).subspan(known), sights)) {
       if ((!rise.of_failures() || Matters(series, searched, rise)) &&
           !IsOnlyItsEnd(rise, tracks.Over(rise.range.begin), search))
         found.push_back(std::move(rise));

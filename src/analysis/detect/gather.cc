@@ -6,6 +6,7 @@
 
 #include "analysis/detect/detect.h"
 #include "analysis/detect/harm.h"
+#include "analysis/detect/periods.h"
 
 namespace stitch {
 namespace {
@@ -51,19 +52,31 @@ void ShareTimes(Trouble& trouble) {
   // Long gaps between a few requests may pass for a rhythm.
   if (signs[0].earlier.empty())
     std::erase_if(signs, [](auto& one) { return !one.earlier.empty(); });
-  Incident first = signs[0];
-  Window last = first.lasted().end;
-  double densest = 0;
-  for (const Incident& sign : signs) {
-    const bool exact = sign.of_failures() ? sign.gauge.ShareIn(sign.usual).hits == 0
-                                          : sign.usual.slowest < Policy::kLatencySlack;
-    densest = std::max(densest, sign.harmed_per_window());
-    if (!exact && sign.test.height < std::min(Policy::kTwofold, signs[0].test.height / 2)) continue;
-    const Window slack = exact || sign.kind == kHang ? 0 : Policy::kLongestLull;
+  // Nor is a slight change of the culprit's time, before or after, a part of it.
+  std::erase_if(signs, [lead = signs[0]](const Incident& one) {
+    return one.kind == kSlow && one.gain() < Policy::kGoneShare * lead.gain() &&
+           !Overlap(one, lead);
+  });
+  const Incident lead = signs[0];
+  const auto harmed = [](const Incident& of) { return of.gauge.Harmed(of.now, of.usual); };
+  const auto is_exact = [](const Incident& sign) {
+    return sign.of_failures() ? sign.gauge.ShareIn(sign.usual).hits == 0
+                              : sign.usual.slowest < Policy::kLatencySlack;
+  };
+  auto dating = signs | std::views::filter([&](const Incident& sign) {
+                  return &sign == &signs[0] || is_exact(sign) ||
+                         (sign.of_failures() ? harmed(sign) >= 2 * harmed(lead)
+                                             : sign.test.height >= std::min(Policy::kTwofold,
+                                                                            lead.test.height / 2));
+                });
+  Incident first = lead;
+  Window last = lead.lasted().end;
+  for (const Incident& sign : dating) {
+    const Window slack = is_exact(sign) || sign.kind == kHang ? 0 : Policy::kLongestLull;
     if (sign.lasted().begin + slack < first.lasted().begin) first = sign;
     if (sign.lasted().end - slack > last) last = sign.lasted().end;
   }
-  const bool over = std::ranges::none_of(signs, [&](const Incident& sign) {
+  const bool over = std::ranges::none_of(dating, [&](const Incident& sign) {
     const auto outlasts = [&](const Incident& wider) {
       return wider.ended && !wider.traffic.endpoint && !sign.from_the_start &&
              *wider.ended >= sign.range.end;
@@ -71,9 +84,19 @@ void ShareTimes(Trouble& trouble) {
     return !sign.ended && sign.range.end + Policy::kLull >= last &&
            std::ranges::none_of(signs, outlasts);
   });
-  // On average, the last request that it harms comes one gap before its end.
-  const bool vague = over && signs[0].precision == 1 && densest * kSecondWindows < Policy::kDatedBy;
-  if (vague) last += static_cast<Window>(1 / std::max(densest, 1.0 / Policy::kBrief));
+  // On average, the last request that it harms comes one gap before its end. And the first of those
+  // that a hang held up came one after its start, unless they all came at once.
+  const double densest =
+      std::ranges::max(signs | std::views::transform(&Incident::harmed_per_window));
+  const bool vague = over && densest * kSecondWindows < Policy::kDatedBy;
+  if (vague && lead.precision == 1)
+    last += static_cast<Window>(1 / std::max(densest, 1.0 / Policy::kBrief));
+  if (first.first_end != 0 && lead.precision == 1 && EndsAHang(first.now)) {
+    const double held_up = std::ranges::max(signs | std::views::transform(harmed));
+    const auto gap = static_cast<Window>(
+        std::min<double>(Length(first.lasted()) / std::max(held_up, 1.0), Policy::kBrief));
+    if (gap >= kSecondWindows) *first.began -= gap;
+  }
   for (Incident& sign : signs) {
     sign.vague_end = vague;
     if (first.began) std::tie(sign.began, sign.precision) = std::pair(first.began, first.precision);
@@ -105,14 +128,16 @@ bool ComesOfOneCause(const Trouble& lesser, const Trouble& greater) {
     return false;
   const auto is_shared = [&](const Incident& sign) { return greater.ShowsAt(sign.traffic); };
   const auto follows = [&](const Incident& wait, const Incident& cause) {
-    return wait.only_waits() &&
-           (wait.culprit->kind == Kind::kRunqueue
-                ? BeganTogether(wait, cause)
-                : wait.lasted().begin + Policy::kLongestLull >= cause.lasted().begin);
+    return wait.culprit->kind == Kind::kRunqueue
+               ? BeganTogether(wait, cause)
+               : wait.lasted().begin + Policy::kLongestLull >= cause.lasted().begin;
   };
-  return follows(one, other) ||
-         (follows(other, one) && std::ranges::any_of(lesser.signs, is_shared)) ||
-         (BeganTogether(one, other) && one.culprit->tier == other.culprit->tier);
+  const bool together = BeganTogether(one, other) && one.culprit->tier == other.culprit->tier;
+  // Whether a greater wait comes of a cause, only its explanation can tell.
+  if (!one.only_waits()) return together && !other.only_waits();
+  return together || follows(one, other) ||
+         (other.only_waits() && follows(other, one) &&
+          std::ranges::any_of(lesser.signs, is_shared));
 }
 
 void JoinThoseOfOneCause(std::vector<Trouble>& troubles) {
@@ -124,19 +149,70 @@ void JoinThoseOfOneCause(std::vector<Trouble>& troubles) {
       joined.push_back(std::move(lesser));
       continue;
     }
-    // A wait began with what it follows. But chance waits before a cause do not date it.
-    const bool dates = greater->lead().only_waits() && !lesser.lead().only_waits();
-    const Incident& whole = greater->lead();
-    const auto began = dates ? std::min(whole.began, lesser.lead().began) : whole.began;
-    const auto ended = whole.ended;
+    const Incident whole = greater->lead();
     if (whole.only_waits() || !lesser.lead().only_waits())
       std::ranges::move(lesser.signs, std::back_inserter(greater->signs));
     for (Incident& sign : greater->signs) {
-      std::tie(sign.began, sign.ended) = std::pair(began, ended);
+      std::tie(sign.began, sign.ended) = std::pair(whole.began, whole.ended);
       sign.range = Common(sign.range, sign.lasted());
     }
   }
   troubles = std::move(joined);
+}
+
+// Time-outs come of their callee's delay while that lasts, and else of their caller's limit. So
+// each such time is a trouble of its own.
+void PartTimeOuts(std::vector<Trouble>& troubles) {
+  for (size_t at = 0; at < troubles.size(); ++at) {
+    const Incident lead = troubles[at].lead();
+    if (!lead.of_failures() || lead.culprit->kind != Kind::kWait || !lead.earlier.empty()) continue;
+    const Window end =
+        std::ranges::max(troubles[at].signs, {}, [](auto& one) { return one.range.end; }).range.end;
+    std::optional<Window> cut;
+    for (const Trouble& delay : troubles) {
+      const Incident& slow = delay.lead();
+      if (slow.of_failures() || !HaveOneTier(slow, lead) ||
+          slow.traffic.entry != lead.traffic.entry || slow.gain() < Policy::kLatencySlack)
+        continue;
+      for (const Window edge : {slow.lasted().begin, slow.ended.value_or(0)}) {
+        if (edge >= lead.lasted().begin + Policy::kLongestLull &&
+            edge + Policy::kLongestLull <= end)
+          cut = edge;
+      }
+    }
+    if (!cut) continue;
+    Trouble earlier = troubles[at];
+    const auto keep = [](Trouble& part, WindowRange time) {
+      std::erase_if(part.signs,
+                    [&](auto& sign) { return Length(Common(sign.range, time)) < Policy::kLull; });
+      for (Incident& sign : part.signs) {
+        sign.range = Common(sign.range, time);
+        (time.begin > 0 ? sign.began : sign.ended) = time.begin > 0 ? time.begin : time.end;
+      }
+    };
+    keep(earlier, {0, *cut});
+    Trouble later = troubles[at];
+    keep(later, {*cut, INT64_MAX});
+    if (earlier.signs.empty() || later.signs.empty()) continue;
+    troubles[at--] = std::move(earlier);
+    troubles.push_back(std::move(later));
+  }
+}
+
+// Where a culprit harms few requests, it ends when it does at an entry tier that has more of them.
+void EndWithTheDenser(std::vector<Trouble>& troubles) {
+  for (Trouble& sparse : troubles) {
+    for (const Trouble& dense : troubles) {
+      const Incident &one = sparse.lead(), &other = dense.lead();
+      if (!one.vague_end || other.vague_end || one.culprit != other.culprit ||
+          one.traffic.entry == other.traffic.entry || !BeganTogether(one, other) ||
+          other.lasted().end <= one.lasted().end ||
+          (other.lasted().end - one.lasted().end) * one.harmed_per_window() >
+              2 * Policy::kMissedHarm)
+        continue;
+      for (Incident& sign : sparse.signs) sign.ended = other.ended;
+    }
+  }
 }
 
 class Gatherer {
@@ -150,6 +226,8 @@ class Gatherer {
     std::vector<Trouble> named =
         TroublesOf(Signs([](auto& one) { return one.culprit.has_value(); }));
     JoinThoseOfOneCause(named);
+    EndWithTheDenser(named);
+    PartTimeOuts(named);
     Tell(std::move(named));
     Tell(TroublesOf(Signs([](auto& one) { return !one.culprit && !one.site; })));
     Tell(TroublesOf(Signs([](auto& one) { return one.site.has_value(); })));
@@ -184,7 +262,10 @@ class Gatherer {
     const auto measure = [&](const Trouble& trouble, const std::vector<const Trouble*>& real) {
       std::vector<const Incident*> others;
       for (const Incident& sign : signs_) {
-        if (sign.kind == kStop) others.push_back(&sign);
+        // Callers may get over a callee's errors, and are then often quicker.
+        if (sign.kind >= kStop || (sign.site && sign.of_failures() &&
+                                   trouble.lead().kind == kSlow && !trouble.lead().site))
+          others.push_back(&sign);
       }
       for (const Incident& sign : beside_) others.push_back(&sign);
       for (const Trouble* other : real) {

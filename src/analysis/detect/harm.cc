@@ -38,15 +38,22 @@ bool AnyMeets(const Times& times, WindowRange range) {
 
 // No incident of any kind is a baseline. But brief ones and pauses may be usual.
 bool SpoilsABaseline(const Incident& other, const Incident& of) {
-  return (of.site || other.site || other.traffic.entry == of.traffic.entry) &&
-         (other.test.is_rise() || other.kind == kStop) && other.earlier.empty() &&
-         (!other.from_the_start || other.needs_no_calm()) &&
+  return (other.test.is_rise() ||
+          (other.kind >= kStop && (of.site || other.traffic.entry == of.traffic.entry))) &&
+         other.earlier.empty() && (!other.from_the_start || other.needs_no_calm()) &&
          Length(other.lasted()) >= Policy::kLull;
+}
+
+Window LeastPartOf(const Incident& sign) {
+  return std::clamp(Length(sign.range) / 2, Policy::kBrief, Policy::kLull);
 }
 
 // Whether the requests of both would be told as that other's.
 bool Outweighs(const Incident& other, const Incident& sign) {
-  if (other.kind == kStop || other.kind == kHang || other.site ||
+  // A wait that lasts as long may come of it.
+  if (other.kind >= kHang || other.site ||
+      (other.only_waits() && sign.culprit && !sign.only_waits() &&
+       other.range.end + LeastPartOf(sign) > sign.range.end) ||
       (other.culprit && other.culprit == sign.culprit) ||
       other.of_failures() != sign.of_failures() ||
       (other.kind == kRefusals) != (sign.kind == kRefusals))
@@ -59,7 +66,9 @@ bool Outweighs(const Incident& other, const Incident& sign) {
 // Where it shows by itself for long enough, or else all of its range.
 WindowRange OwnPart(const Incident& sign, const Times& rivals, WindowRange asked) {
   Times parts = Gaps(sign.range, rivals);
-  std::erase_if(parts, [&](auto part) { return Length(Common(part, asked)) < Policy::kLull; });
+  std::erase_if(parts, [&](auto part) {
+    return Length(Common(part, asked)) < (sign.culprit ? LeastPartOf(sign) : Policy::kLull);
+  });
   if (parts.empty()) return sign.range;
   return !sign.ended && parts[0].end == sign.range.end ? parts[0]
                                                        : std::ranges::max(parts, {}, Length);
@@ -78,7 +87,14 @@ Incident SinceItsRivals(Incident hang, Harm::Others others) {
 TimeBlocks WithoutSpikes(TimeBlocks blocks, const Gauge& gauge) {
   if (blocks.empty()) return blocks;
   const Window end = blocks.back().windows.end;
-  const auto calm = History(blocks, gauge).CalmBefore({end, end + 1});
+  const History history(blocks, gauge);
+  // A lasting rise that was no incident may have been the end of an outage that was not seen.
+  for (const Incident& rise : history.rises()) {
+    if (rise.range.end + Policy::kBrief >= end && Length(rise.range) >= Policy::kLongestLull &&
+        2 * rise.usual.unseen > rise.usual.histogram.Count())
+      return BlocksIn(blocks, rise.range);
+  }
+  const auto calm = history.CalmBefore({end, end + 1});
   const TimeBlocks steady = calm ? BlocksIn(blocks, *calm) : blocks;
   return SumOf(steady).histogram.Count() < Policy::kLeastRequests ? blocks : steady;
 }
@@ -163,12 +179,25 @@ std::optional<Incident> Harm::Test(Incident sign, double percentile, WindowRange
   harm.test.z = sign.test.z;
   if (!harm.test.is_rise() || (sign.site && harm.test.height < Policy::kSiteHeight))
     return std::nullopt;
-  if (sign.culprit && OwnGain(harm, blocks, baseline) < Policy::kLeastPart * harm.gain())
-    return std::nullopt;
+  if (sign.culprit) {
+    // Beside a far greater cause, it must be as much as would double the requests' time by itself.
+    const double own = OwnGain(harm, blocks, baseline);
+    const double doubles = sign.kind == kSlow && !sign.only_waits()
+                               ? std::exp(harm.gauge.Level(harm.usual))
+                               : INFINITY;
+    if (own < std::min(Policy::kLeastPart * harm.gain(), doubles)) return std::nullopt;
+    harm.own_part = std::min(own / harm.gain(), 1.0);
+  }
   if (percentile != search_.percentile && !MedianCounts(harm, Gauge::Latency(search_.percentile)))
     return std::nullopt;
   // On a busy machine, requests wait for a CPU or for each other now here and now there.
-  if (!plain && (sign.only_waits() || std::ssize(baseline) < Policy::kLull) &&
+  const auto waits_more = [&](const Incident& other) {
+    return other.only_waits() && other.traffic == sign.traffic && other.gain() >= sign.gain() &&
+           Overlap(other, sign);
+  };
+  if (!plain &&
+      ((sign.kind == kSlow && (sign.only_waits() || std::ranges::any_of(signs_, waits_more))) ||
+       std::ssize(baseline) < Policy::kLull) &&
       !TestRise(harm.gauge, blocks, baseline, Policy::kMostLooks).is_rise())
     return std::nullopt;
   if (!plain && Length(range) < Policy::kLull && WasUsual(harm)) return std::nullopt;
@@ -228,6 +257,7 @@ std::optional<Incident> Harm::MeasureAt(Incident sign, double percentile, Others
     if (!SpoilsABaseline(*other, sign)) continue;
     const WindowRange time = other->lasted();
     if (time.begin + Policy::kLull <= began && 2 * Length(Common(time, range)) > Length(range)) {
+      if (!sign.site && !other->site && other->traffic.entry != sign.traffic.entry) continue;
       since = std::max({since, time.begin, other->resumed});
       const bool alike = other->kind == sign.kind && other->traffic == sign.traffic;
       adds_to_it |= alike ? other->gain() >= Policy::kRivalShare * sign.gain()
@@ -255,7 +285,15 @@ std::optional<Incident> Harm::MeasureAt(Incident sign, double percentile, Others
     if (std::ssize(beside) >= Policy::kLull && is_new())
       baselines.insert(adds_to_it ? baselines.begin() : baselines.end(), std::move(beside));
   }
-  for (const Timeline& baseline : baselines) {
+  // Its first requests may have ended just before it showed.
+  const auto is_its_own = [&](const TimeBlock& block) {
+    return sign.kind == kSlow && !search_.baseline && block.windows.end + Policy::kBrief > began &&
+           sign.test.height >= Policy::kPauseHeight &&
+           Policy::kOften * block.outcomes.slowest >= std::exp(sign.gauge.Level(sign.now)) &&
+           block.outcomes.slowest >= kSecond / 2;
+  };
+  for (Timeline& baseline : baselines) {
+    baseline.erase(std::ranges::find_if(baseline, is_its_own), baseline.end());
     for (const WindowRange each : {range, sign.range}) {
       std::optional<Incident> harm = Test(sign, percentile, each, baseline);
       if (harm && search_.baseline) harm->baseline = *search_.baseline;
@@ -273,31 +311,6 @@ std::optional<Incident> Harm::MeasureAt(Incident sign, double percentile, Others
     return sign;
   }
   return std::nullopt;
-}
-
-// Errors are often quicker than any work. Where statuses are not seen, or where callers get over
-// the errors, a quick time may have been an outage. Requests are then only as they were before it.
-bool Harm::MayBeARecovery(const Incident& rise) {
-  const Scale* scale = series_.ShortestOver(rise.baseline, rise.site ? 2 : 1);
-  const auto failed_then = [&](const Incident& other) {
-    return other.of_failures() && other.test.is_rise() &&
-           2 * Length(Common(other.lasted(), rise.baseline)) > Length(rise.baseline);
-  };
-  if (scale == nullptr || search_.baseline ||
-      (2 * rise.usual.unseen < rise.usual.histogram.Count() &&
-       std::ranges::none_of(signs_, failed_then)))
-    return false;
-  const TimeBlocks earlier =
-      BlocksIn(TimelineOf(rise, *scale),
-               {rise.baseline.begin - 2 * Policy::kLongestLull, rise.baseline.begin});
-  if (earlier.empty() || Length(WindowsOf(earlier)) < Policy::kLongestLull) return false;
-  const auto rose_then = [&](const Incident& other) {
-    return other.kind == kSlow && !other.culprit && other.traffic == rise.traffic &&
-           other.site == rise.site && Meet(other.range, WindowsOf(earlier)) &&
-           other.baseline.begin < rise.baseline.begin && !MayBeARecovery(other);
-  };
-  return std::abs(rise.gauge.Level(earlier) - rise.gauge.Level(rise.now)) < Policy::kLeastHeight &&
-         std::ranges::none_of(signs_, rose_then);
 }
 
 std::optional<Incident> Harm::Measure(std::vector<Incident> signs, Others others) {
@@ -325,11 +338,9 @@ std::optional<Incident> Harm::Measure(std::vector<Incident> signs, Others others
       ++tried;
       auto harm =
           sign.kind == kHang ? SinceItsRivals(sign, others) : MeasureAt(sign, percentile, others);
-      if (harm && harm->kind == kSlow) {
-        if (MayBeARecovery(*harm)) return std::nullopt;
-        if (!harm->site)
-          harm->gauge.percentile = PercentileShown(harm->gauge, harm->now, harm->usual);
-      }
+      if (harm && harm->kind == kSlow && !harm->site)
+        harm->gauge.percentile = PercentileShown(harm->gauge, harm->now, harm->usual);
+      if (harm && has_a_rival(sign)) harm->rank *= harm->own_part;
       const auto rank = [](const Incident& of) {
         return of.rank * (of.traffic.endpoint ? Policy::kOfEndpoint : 1);
       };
@@ -346,13 +357,14 @@ std::optional<Incident> Harm::Measure(std::vector<Incident> signs, Others others
   return std::nullopt;
 }
 
-WindowRange CalmBetween(std::span<const Incident> signs, const Incident& of, Window earliest) {
+WindowRange CalmBetween(std::span<const Incident> signs, const Incident& of, Window earliest,
+                        Window latest) {
   Times taken;
   for (const Incident& other : signs) {
     if (SpoilsABaseline(other, of) && other.ended && *other.ended + Policy::kLull < of.range.end)
       taken.push_back(other.lasted());
   }
-  const Times gaps = Gaps({earliest, of.baseline.end}, taken);
+  const Times gaps = Gaps({earliest, latest}, taken);
   if (!AnyMeets(taken, of.baseline) || gaps.empty()) return of.baseline;
   const WindowRange calm = std::ranges::max(
       gaps, {}, [](WindowRange gap) { return std::min<Window>(Length(gap), Policy::kEnoughCalm); });

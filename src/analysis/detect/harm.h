@@ -26,7 +26,7 @@ class Harm {
   std::optional<Incident> Test(Incident sign, double percentile, WindowRange range,
                                TimeBlocks baseline);
   bool WasUsual(const Incident& brief);
-  bool MayBeARecovery(const Incident& rise);
+
   Timeline CalmIn(const Incident& sign, WindowRange within, std::span<const WindowRange> taken);
   const Timeline& TimelineOf(const Incident& sign, const Scale& scale);
 
@@ -37,8 +37,9 @@ class Harm {
   std::map<std::tuple<const Scale*, Traffic, std::optional<Site>>, Timeline> timelines_;
 };
 
-// The baseline of `of`, or if that has one of `signs` that is over, the latest calm from
-// `earliest` on.
-WindowRange CalmBetween(std::span<const Incident> signs, const Incident& of, Window earliest);
+// The baseline of `of`, or if that has one of `signs` that is over, the latest calm within
+// those bounds.
+WindowRange CalmBetween(std::span<const Incident> signs, const Incident& of, Window earliest,
+                        Window latest);
 
 }  // namespace stitch

@@ -11,7 +11,8 @@ namespace stitch {
 
 // Something is worse in `range` than in `baseline`. Names are views into its Series.
 struct Incident {
-  enum class Kind : uint8_t { kSlow, kFailures, kRefusals, kHang, kStop };
+  // A dip is a quick time that may have been an outage. It is not told, but is no baseline either.
+  enum class Kind : uint8_t { kSlow, kFailures, kRefusals, kHang, kStop, kDip };
 
   static Kind KindOf(const Gauge& gauge) {
     if (gauge.is_latency()) return Kind::kSlow;
@@ -64,6 +65,7 @@ struct Incident {
   Outcomes now{};              // Of the two periods.
   Outcomes usual{};
   double rank = 0;
+  double own_part = 1;   // Of the harm, that its culprit accounts for.
   Window precision = 1;  // Of `began`.
   std::vector<WindowRange>
       earlier{};         // If it is a pause that recurs. The range is its latest time.

@@ -179,7 +179,7 @@ std::vector<Incident> LocalRises(const Series& series, const Search& search) {
         AddHints(timelines[&series.main()], {.gauge = gauge, .site = site}, Policy::kTwofold,
                  found);
       for (Incident& rise : tracks.Rises(gauge, search, sites.size())) {
-        if (Meet(rise.lasted(), search.range) &&
+        if (rise.test.is_rise() && Meet(rise.lasted(), search.range) &&
             Matters(rise, tracks.Over(*rise.began), requests.Percentile(search.percentile)) &&
             rise.test.height >= (minor ? Policy::kMinorHeight : Policy::kSiteHeight)) {
           found.emplace_back(std::move(rise)).site = site;

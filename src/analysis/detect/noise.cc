@@ -68,13 +68,12 @@ double SurpriseOfCount(const Gauge& gauge, const Outcomes& range, const Outcomes
   return most;
 }
 
-// Whether it may well have missed the sort of request that is usual at the percentile.
+}  // namespace
+
 bool IsTooShortFor(const Gauge& gauge, const Outcomes& baseline) {
   return gauge.is_latency() && gauge.percentile < 100 &&
          baseline.histogram.Count() * (1 - gauge.percentile / 100) < Policy::kLeastBeyond;
 }
-
-}  // namespace
 
 double Surprise(std::vector<double> range, const std::vector<double>& in_order,
                 double least_height) {

@@ -36,6 +36,8 @@ RiseTest TestRise(const Gauge& gauge, TimeBlocks range, TimeBlocks baseline, dou
 inline RiseTest TestCounts(const Gauge& gauge, const Outcomes& range, const Outcomes& baseline) {
   return TestRise(gauge, range, baseline, Policy::kCertain, Policy::kMostLooks);
 }
+// Whether it may well have missed the sort of request that is usual at the percentile.
+bool IsTooShortFor(const Gauge& gauge, const Outcomes& baseline);
 // The gauge's, unless the baseline is too short for that, and only a lower one is known to have
 // risen.
 double PercentileShown(const Gauge& gauge, const Outcomes& range, const Outcomes& baseline);

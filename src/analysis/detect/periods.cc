@@ -6,7 +6,10 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <deque>
 #include <ranges>
+
+#include "analysis/explain/contrast.h"
 
 namespace stitch {
 namespace {
@@ -24,13 +27,6 @@ bool HasNewEndpoints(TimeBlocks range, TimeBlocks before) {
   for (const TimeBlock& block : range) now |= block.endpoints;
   for (const TimeBlock& block : before) known |= block.endpoints;
   return 2 * std::popcount(now & ~known) >= std::popcount(now);
-}
-
-// Requests of all ages end at once, unlike long polls. That is brief only in its last block.
-bool EndsAHang(const Outcomes& of) {
-  const auto from = [&](Nanos age) { return of.histogram.CountFrom(Histogram::BucketOf(age)); };
-  return of.slowest >= Policy::kPlainHang &&
-         from(of.slowest / 4) >= from(of.slowest * 3 / 4) + Policy::kSeveralHung;
 }
 
 // The lengths of the runs that reach `level`.
@@ -75,32 +71,43 @@ std::optional<double> SurpriseOfBursts(const std::vector<double>& own, std::vect
   return std::nullopt;
 }
 
+}  // namespace
+
+bool EndsAHang(const Outcomes& of) {
+  const auto from = [&](Nanos age) { return of.histogram.CountFrom(Histogram::BucketOf(age)); };
+  return of.slowest >= Policy::kPlainHang &&
+         from(of.slowest / 4) >= from(of.slowest * 3 / 4) + Policy::kSeveralHung;
+}
+
 // The log of how much likelier a block's counts are in a rise than in its calm.
-class Odds {
+class History::Odds {
  public:
-  Odds(const Gauge& gauge, const Outcomes& rise, const Outcomes& usual)
-      : gauge_(gauge), halfway_((gauge.Level(usual) + gauge.Level(rise)) / 2) {
-    const auto chance = [&](const Outcomes& of) {
-      const auto [hits, trials] = gauge_.ShareOver(of, halfway_);
-      return (hits + 0.5) / (trials + 1);
-    };
-    hit_ = std::log(chance(rise) / chance(usual));
-    miss_ = std::log((1 - chance(rise)) / (1 - chance(usual)));
+  Odds(const Gauge& gauge, const Outcomes& rise, const Outcomes& usual, double level)
+      : gauge_(gauge), level_(level), usual_(gauge.ShareOver(usual, level)) {
+    const auto chance = [](Gauge::Share of) { return (of.hits + 0.5) / (of.trials + 1); };
+    const double now = chance(gauge.ShareOver(rise, level));
+    hit_ = std::log(now / chance(usual_));
+    miss_ = std::log((1 - now) / (1 - chance(usual_)));
   }
 
+  // A rise may fill only a part of the block, or may have eased.
   double Of(const TimeBlock& block) const {
-    const auto [hits, trials] = gauge_.ShareOver(block.outcomes, halfway_);
-    return hit_ * hits + miss_ * (trials - hits);
+    const auto [hits, trials] = gauge_.ShareOver(block.outcomes, level_);
+    return std::max(hit_ * hits + miss_ * (trials - hits),
+                    Contrast(hits, trials, usual_.hits, usual_.trials) - Policy::kCountBar);
+  }
+  // Slow requests come in bursts, unless the calm shows that none come at all.
+  bool are_exact() const {
+    return !gauge_.is_latency() || (usual_.hits == 0 && usual_.trials >= Policy::kLeastRequests);
   }
 
  private:
   Gauge gauge_;
-  double halfway_;
+  double level_;
+  Gauge::Share usual_;
   double hit_ = 0;
   double miss_ = 0;
 };
-
-}  // namespace
 
 History::History(TimeBlocks blocks, const Gauge& gauge, double searches)
     : blocks_(blocks),
@@ -120,9 +127,7 @@ History::History(TimeBlocks blocks, const Gauge& gauge, double searches)
           !Test(each).test.is_rise()) {
         continue;
       }
-      const Stretch core = WithoutCalmEnds(UntilItsFirstCalm(each));
-      const Stretch rise =
-          found.emplace_back(WithItsPulses({AfterItsFoot(core), core.end, core.score}));
+      const Stretch rise = found.emplace_back(ExtentOf(each));
       const double size = (rise.end - rise.begin) * (gauge.Level(BlocksOf(rise)) - calm_);
       std::fill(marks_.begin() + rise.begin, marks_.begin() + rise.end,
                 size < Policy::kBriefRise && !EndsAHang(SumOf(BlocksOf(rise))) ? Mark::kBrief
@@ -130,28 +135,12 @@ History::History(TimeBlocks blocks, const Gauge& gauge, double searches)
     }
   }
   std::ranges::sort(found, {}, &Stretch::begin);
-  // A block that a rise fills only in part may have been found by itself.
-  for (size_t at = 1; at < found.size(); ++at) {
-    Stretch& one = found[at - 1];
-    const Stretch next = found[at];
-    if (gauge.is_latency() || one.end != next.begin ||
-        std::min(one.end - one.begin, next.end - next.begin) > 1)
-      continue;
-    one = {one.begin, next.end, std::max(one.score, next.score)};
-    found.erase(found.begin() + at--);
-  }
-  for (Stretch& stretch : found) {
-    const Stretch longer = {stretch.begin, LikeliestEnd(stretch),
-                            std::max(stretch.score, SurpriseOf(stretch))};
-    if (longer.end > stretch.end && Test(longer, longer.score).test.is_rise()) {
-      std::fill(marks_.begin() + stretch.end, marks_.begin() + longer.end, marks_[stretch.begin]);
-      stretch = longer;
-    }
+  for (const Stretch& stretch : found) {
     const Window began = SetOnsetApart(stretch);
-    Incident rise = Test(stretch, longer.score);
+    Incident rise = Test(stretch, std::max(stretch.score, SurpriseOf(stretch)));
     rise.began = began;
     if (began < rise.range.begin) rise.first_end = rise.range.begin;
-    if (rise.test.is_rise()) rises_.push_back(std::move(rise));
+    if (rise.test.is_rise() && !WasOnlyLuck(rise, stretch)) rises_.push_back(std::move(rise));
   }
   FindRecurrence(LatestPauses());
 }
@@ -205,105 +194,76 @@ void History::SetOutagesApart() {
   }
 }
 
-// A service's usual failures would bridge any time between two outages.
-History::Stretch History::UntilItsFirstCalm(const Stretch& stretch) const {
-  if (gauge_.is_latency()) return stretch;
-  const Outcomes usual = SumOf(CalmUntil(stretch.begin));
-  const Odds odds(gauge_, SumOf(BlocksOf(stretch)), usual);
-  for (size_t at = stretch.begin, end = at; at < stretch.end; ++at) {
-    if (odds.Of(blocks_[at]) <= 0) continue;
-    const Stretch first = {stretch.begin, std::exchange(end, at + 1)};
-    const TimeBlocks lull = BlocksOf({first.end, at});
-    if (first.end > first.begin && lull.size() >= Policy::kLullBlocks &&
-        Length(WindowsOf(lull)) > Policy::kLongestLull &&
-        !TestCounts(gauge_,
-                    SumOf(BlocksIn(lull, {0, lull[0].windows.begin + Policy::kLongestLull})), usual)
-             .is_rise() &&
-        odds.Of({{}, SumOf(lull)}) < -2 * Policy::kBar && Test(first).test.is_rise())
-      return first;
+// A rise goes on, both ways, for as long as the counts fit it better than the calm. A short lull
+// speaks against that only a little, since many come and go.
+History::Stretch History::Grown(Stretch rise, const Odds& odds) const {
+  for (const int step : {1, -1}) {
+    size_t last = step > 0 ? rise.end - 1 : rise.begin;
+    double sum = 0;
+    for (size_t at = last + step;
+         at < blocks_.size() && at >= Policy::kLeastCalm && marks_[at] == Mark::kCalm; at += step) {
+      const auto is_within = [&](Window lull) {
+        return Meet(blocks_[at].windows, Around(blocks_[last].windows, lull + 1));
+      };
+      const bool near =
+          is_within(Policy::kLongestLull) || (at - last) * step <= Policy::kLullBlocks;
+      if (!near && (sum < -Policy::kBar || !is_within(2 * Policy::kLongestLull))) break;
+      sum = (near && odds.are_exact() ? std::max(sum, -Policy::kBar) : sum) + odds.Of(blocks_[at]);
+      if (sum > (odds.are_exact() ? 0 : Policy::kCountBar)) std::tie(last, sum) = std::pair(at, 0);
+    }
+    (step > 0 ? rise.end : rise.begin) = last + (step > 0 ? 1 : 0);
   }
-  return stretch;
+  return rise;
 }
 
-// Where the calm is noisy, a stretch takes in the luck beside a rise. Its core is the part whose
-// counts fit the calm least. What lies beyond that is cut off, unless it is brief or a rise by
-// itself. The score is the surprise of the whole.
-History::Stretch History::WithoutCalmEnds(const Stretch& stretch) const {
-  const Outcomes usual = SumOf(CalmUntil(stretch.begin));
-  const Odds odds(gauge_, SumOf(BlocksOf(stretch)), usual);
-  Stretch core = {stretch.begin, stretch.end};
-  for (Stretch run = {stretch.begin, stretch.begin}; run.end < stretch.end;) {
-    if (run.score <= 0) run = {run.end, run.end};
-    run.score += odds.Of(blocks_[run.end++]);
-    if (run.score > core.score) core = run;
+// A candidate takes in the luck beside a rise, or bridges two, and in sparse traffic it has only
+// the densest part. So the rise is grown anew from its clearest block. The score is the candidate's
+// surprise.
+History::Stretch History::ExtentOf(const Stretch& candidate) const {
+  // Its first requests may be in the calm just before it.
+  const Window lead_up = blocks_[candidate.begin].windows.begin - Policy::kLongestLull;
+  TimeBlocks calm = CalmUntil(candidate.begin);
+  if (const TimeBlocks earlier = BlocksIn(calm, {0, lead_up});
+      earlier.size() >= Policy::kEnoughCalm)
+    calm = earlier;
+  const Outcomes usual = SumOf(calm);
+  const Outcomes now = SumOf(BlocksOf(candidate));
+  const double halfway = (gauge_.Level(usual) + gauge_.Level(now)) / 2;
+  const Odds odds(gauge_, now, usual, halfway);
+  const size_t peak = std::ranges::max(std::views::iota(candidate.begin, candidate.end), {},
+                                       [&](size_t at) { return odds.Of(blocks_[at]); });
+  Stretch rise = Grown({peak, peak + 1}, odds);
+  if (gauge_.is_latency()) {
+    // A ramp's foot is lower, but is a rise by itself. Beyond the candidate, only the tall count.
+    const auto stays = [&](const Stretch& end) {
+      return end.begin >= end.end || Length(WindowsOf(BlocksOf(end))) <= Policy::kBrief ||
+             TestCounts(gauge_, SumOf(BlocksOf(end)), usual).is_rise();
+    };
+    if (stays({candidate.begin, rise.begin})) rise.begin = candidate.begin;
+    if (stays({rise.end, candidate.end})) rise.end = candidate.end;
+
+    const size_t begin = rise.begin;
+    const Odds tall(gauge_, SumOf(BlocksOf(rise)), usual, std::max(halfway, gauge_.Level(now) - 1));
+    rise = Grown(rise, tall);
+    if (!tall.are_exact() || calm.size() < Policy::kEnoughCalm) rise.begin = begin;
+  } else {
+    rise = Grown({peak, peak + 1}, {gauge_, SumOf(BlocksOf(rise)), usual, halfway});
   }
-  const auto stays = [&](const Stretch& end) {
-    return end.begin == end.end || Length(WindowsOf(BlocksOf(end))) <= Policy::kBrief ||
-           TestCounts(gauge_, SumOf(BlocksOf(end)), usual).is_rise();
-  };
-  if (stays({stretch.begin, core.begin})) core.begin = stretch.begin;
-  if (stays({core.end, stretch.end})) core.end = stretch.end;
-  core.score = SurpriseOf(stretch);
-  return Test(core, core.score).test.is_rise() ? core : Stretch{stretch.begin, stretch.end};
+  rise.score = SurpriseOf(candidate);
+  return Test(rise, rise.score).test.is_rise() ? rise : Stretch{candidate.begin, candidate.end};
 }
 
-// Usual slow requests may come close together just before a rise. They are no part of it if they
-// are none by themselves, and the time that is lost then multiplies in one step, unlike a ramp's.
-size_t History::AfterItsFoot(const Stretch& stretch) const {
-  if (!gauge_.is_latency()) return stretch.begin;
-  const double usual = MeanOf(SumOf(CalmUntil(stretch.begin)).histogram);
-  std::vector<double> sums = {0};
-  for (size_t at = stretch.begin; at < stretch.end; ++at)
-    sums.push_back(sums.back() + std::max(MeanOf(blocks_[at].outcomes.histogram) - usual, 0.0));
-  const auto lost = [&](size_t from, size_t to) { return (sums[to] - sums[from]) / (to - from); };
-  const size_t all = sums.size() - 1;
-  size_t foot = 0;
-  double best = Policy::kFootStep;
-  for (size_t at = Policy::kLeastFoot; at + Policy::kLullBlocks <= all; ++at) {
-    const double step =
-        std::min({lost(at, at + 1), lost(at, std::min(at + at / 2, all)), lost(at, all) / 2}) /
-        std::max(lost(0, at), lost(at / 2, at));
-    if (step > best) std::tie(best, foot) = std::pair(step, at);
-  }
-  const Stretch first = {stretch.begin, stretch.begin + foot};
-  return foot == 0 || Test(first, Policy::kCertain).test.is_rise() ? first.begin : first.end;
-}
-
-// Tall pulses beside a rise are its own, if the calm has none. They would make later ones usual.
-History::Stretch History::WithItsPulses(const Stretch& rise) const {
-  Stretch stretch = rise;
-  const double tall = std::max(calm_ + Policy::kPauseHeight, gauge_.Level(BlocksOf(stretch)) - 1);
-  // In sparse traffic, one usual failure is a great share of its block.
-  const auto is_tall = [&](size_t at) {
-    return levels_[at] >= tall &&
-           (gauge_.is_latency() || gauge_.ShareIn(blocks_[at].outcomes).hits >= Policy::kOften);
-  };
-  const auto is_near = [&](size_t at) {
-    return marks_[at] == Mark::kCalm &&
-           Meet(blocks_[at].windows, Around(WindowsOf(BlocksOf(stretch)), Policy::kLongestLull));
-  };
-  for (size_t at = stretch.end; at < blocks_.size() && is_near(at); ++at)
-    stretch.end = is_tall(at) ? at + 1 : stretch.end;
-  for (size_t at = stretch.begin - 1; at >= Policy::kLeastCalm && is_near(at); --at)
-    stretch.begin = is_tall(at) ? at : stretch.begin;
-  const std::vector<double> calm = gauge_.Levels(CalmUntil(stretch.begin));
-  return calm.size() >= Policy::kEnoughCalm && std::ranges::max(calm) < tall ? stretch : rise;
-}
-
-// In sparse traffic a rise's clearest part may be only its first. It goes on for as long as the
-// counts fit it clearly better than the calm, and have not clearly shown a calm in between.
-size_t History::LikeliestEnd(const Stretch& rise) const {
-  const Odds odds(gauge_, SumOf(BlocksOf(rise)), SumOf(CalmUntil(rise.begin)));
-  size_t end = rise.end;
-  double sum = 0;
-  for (size_t at = end;
-       at < blocks_.size() && marks_[at] == Mark::kCalm && sum > -Policy::kCountBar &&
-       blocks_[at].windows.begin < blocks_[end - 1].windows.end + 2 * Policy::kLongestLull;
-       ++at) {
-    sum += odds.Of(blocks_[at]);
-    if (sum > (end == rise.end ? Policy::kCountBar : 0)) std::tie(end, sum) = std::pair(at + 1, 0);
-  }
-  return end;
+// A short baseline may lack a rare sort of request, which the calm after the rise then shows.
+bool History::WasOnlyLuck(const Incident& rise, const Stretch& stretch) const {
+  if (!IsTooShortFor(gauge_, rise.usual) ||
+      gauge_.Harmed(rise.now, rise.usual) >= Policy::kLeastRequests)
+    return false;
+  Outcomes usual = rise.usual;
+  const size_t end = std::min<size_t>(blocks_.size(), stretch.end + Policy::kBaselineWindows);
+  for (size_t at = stretch.end; at < end && marks_[at] == Mark::kCalm; ++at)
+    usual += blocks_[at].outcomes;
+  return 2 * usual.slowest >= rise.now.slowest && 2 * rise.usual.slowest < rise.now.slowest &&
+         !TestCounts(gauge_, rise.now, usual).is_rise();
 }
 
 // Requests count where they end. While a rise's first ones were under way, the blocks had only
@@ -373,8 +333,10 @@ void History::FindRecurrence(std::span<const Stretch> pauses) {
   const auto is_off = [&](WindowRange one, WindowRange next) {
     return std::abs(next.begin - one.begin - rise.period()) > 1 + rise.period() / 4;
   };
+  // In sparse traffic, gaps cut one long rise into uneven pieces.
+  const bool regular = std::ranges::adjacent_find(rise.earlier, is_off) == rise.earlier.end();
   if (rise.test.is_rise() && Length(rise.range) < rise.period() &&
-      std::ranges::none_of(rises_, outlasts)) {
+      (regular || Length(rise.range) < Policy::kLull) && std::ranges::none_of(rises_, outlasts)) {
     if (const RiseTest test = Test(pauses.back(), SurpriseOf(whole)).test;
         test.is_rise() && all.begin - blocks_[0].windows.begin >= 2 * rise.period()) {
       std::tie(rise.test, rise.began) = std::pair(test, all.begin);
@@ -382,8 +344,7 @@ void History::FindRecurrence(std::span<const Stretch> pauses) {
       rises_.insert(std::ranges::lower_bound(rises_, rise.began, {}, &Incident::began), rise);
       return;
     }
-    if (pauses.size() > 2 && std::ranges::adjacent_find(rise.earlier, is_off) == rise.earlier.end())
-      usual_pause_ = rise;
+    if (pauses.size() > 2 && regular) usual_pause_ = rise;
   }
   marks_ = marks;
 }
@@ -431,12 +392,16 @@ std::vector<History::Stretch> History::Candidates() const {
   // Tall pulses that lead up to the tallest are one too, however low the blocks between them.
   const size_t peak = std::ranges::max_element(levels_) - levels_.begin();
   const double tall = std::max(levels_[peak] - Policy::kTwofold, calm_ + Policy::kPauseHeight);
-  Stretch pulses = {peak, peak + 1};
-  for (size_t at = peak; at < all && at <= pulses.end + lull; ++at)
-    pulses.end = levels_[at] >= tall ? at + 1 : pulses.end;
-  for (size_t at = peak; at >= Policy::kLeastCalm && at + lull >= pulses.begin; --at)
-    pulses.begin = levels_[at] >= tall ? at : pulses.begin;
-  if (gauge_.is_latency() && pulses.end > pulses.begin + 1) found.push_back(pulses);
+  std::deque<size_t> pulses = {peak};
+  for (size_t at = peak + 1; at < all && at <= pulses.back() + 1 + lull; ++at) {
+    if (levels_[at] >= tall) pulses.push_back(at);
+  }
+  for (size_t at = peak; at-- > Policy::kLeastCalm && at + lull >= pulses[0];) {
+    if (levels_[at] >= tall) pulses.push_front(at);
+  }
+  // The first may be a spike of the calm.
+  for (size_t first = 0; gauge_.is_latency() && first < 2 && first + 1 < pulses.size(); ++first)
+    found.push_back({pulses[first], pulses.back() + 1});
   return found;
 }
 
@@ -462,15 +427,6 @@ TimeBlocks History::CalmUntil(size_t end, Window length) const {
 }
 
 double History::SurpriseOf(const Stretch& stretch) const {
-  // All of a hang's evidence comes in the block or two in which it ends.
-  if (gauge_.is_latency() && std::cmp_less_equal(stretch.end - stretch.begin, Policy::kBrief)) {
-    const Outcomes own = SumOf(BlocksOf(stretch));
-    if (EndsAHang(own) &&
-        own.slowest >= Policy::kFarLonger * SumOf(blocks_.first(stretch.begin)).slowest &&
-        FirstArrival({blocks_[stretch.begin].windows, own}) >
-            blocks_[0].windows.begin + Policy::kLull)
-      return Policy::kCertain;
-  }
   std::vector<double> usual;
   for (size_t at = stretch.begin; at > 0 && usual.size() < Policy::kMostUsual; --at) {
     if (marks_[at - 1] != Mark::kApart)

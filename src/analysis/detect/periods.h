@@ -8,6 +8,9 @@
 
 namespace stitch {
 
+// Requests of all ages end at once, unlike long polls. That is brief only in its last block.
+bool EndsAHang(const Outcomes& of);
+
 // The rises of one timeline, and the calm between them.
 class History {
  public:
@@ -30,16 +33,15 @@ class History {
     size_t end = 0;
     double score = 0;
   };
+  class Odds;
   enum class Mark : uint8_t { kCalm, kBrief, kApart };
 
   void SetApartWhatIsNoCalm();
   void SetOutagesApart();
   std::vector<Stretch> Candidates() const;
-  Stretch UntilItsFirstCalm(const Stretch& stretch) const;
-  Stretch WithoutCalmEnds(const Stretch& stretch) const;
-  size_t AfterItsFoot(const Stretch& stretch) const;
-  Stretch WithItsPulses(const Stretch& rise) const;
-  size_t LikeliestEnd(const Stretch& rise) const;
+  Stretch ExtentOf(const Stretch& candidate) const;
+  Stretch Grown(Stretch rise, const Odds& odds) const;
+  bool WasOnlyLuck(const Incident& rise, const Stretch& stretch) const;
   Window SetOnsetApart(const Stretch& stretch);
   std::vector<Stretch> LatestPauses() const;
   void FindRecurrence(std::span<const Stretch> pauses);

@@ -5,8 +5,6 @@
 #include <functional>
 #include <random>
 
-#include "base/core/known_bug.h"
-
 namespace stitch {
 namespace {
 
@@ -270,7 +268,7 @@ TEST(Noise, HidesNoStallsBehindASpikeInTheCalm) {
     };
     missed += History(Make(32, extra, seed, 100), kP99, 8).rises().empty() ? 1 : 0;
   }
-  KnownBug("one spike makes them usual", [&] { EXPECT_EQ(missed, 0); });
+  EXPECT_EQ(missed, 0);
 }
 
 TEST(Noise, TakesNoRareSlowRequestForARise) {

@@ -89,14 +89,12 @@ struct Policy {
   static constexpr double kTrafficBegins = 25;  // Times the rate before.
   static constexpr size_t kLeastWarmUp = 8;     // Chosen.
 
-  // Bursts, pauses, and what comes just before a rise (bursts-and-starts.md).
+  // Bursts and pauses (bursts-and-starts.md).
   static constexpr double kBurstHeight = 0.5;
   static constexpr double kPauseHeight = 2;  // Seven times the calm.
   static constexpr size_t kFewPauses = 3;
   static constexpr Window kLongestPeriod = 90 * kSecondWindows;
   static constexpr size_t kJudgingCalm = 60;  // It shows that bursts are usual.
-  static constexpr size_t kLeastFoot = 6;
-  static constexpr double kFootStep = 3;  // Times the time that is lost.
 
   // Baselines of any age (incidents.md).
   static constexpr double kStep = 0.6;  // Under twofold, so much must come at once.

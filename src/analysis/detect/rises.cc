@@ -79,7 +79,11 @@ void FindItsEnd(Incident& rise, const Track& track, Window now, Window pause) {
   const TimeBlocks calm = BlocksIn(track.timeline, {end, now});
   // Its range is where they came most densely, so its true rate may be lower.
   const double harmed = std::max(rise.gauge.Harmed(rise.now, rise.usual), 0.0);
-  const double spared = (harmed - std::sqrt(harmed)) * (now - end) / Length(rise.range);
+  const double spared =
+      (harmed - std::sqrt(harmed)) * (now - end) / Length(rise.range) -
+      (rise.of_failures()
+           ? Policy::kOften * std::max(rise.gauge.Harmed(SumOf(calm), rise.usual), 0.0)
+           : 0);
   if (std::ssize(calm) * track.span >= Policy::kLull / 2 &&
       end + Policy::kLull + 2 * pause <= now &&
       (spared >= Policy::kMissedHarm || end + Policy::kLull + Policy::kLongestLull <= now))
@@ -164,7 +168,7 @@ std::optional<Incident> FailingFromTheStart(std::span<const Track> tracks, const
   const double at_first = gauge.ShareIn(SumOf(during.first((during.size() + 3) / 4))).value();
   if (Length(Common(outage.range, asked)) < std::min(Policy::kLull, Length(asked)) ||
       share.hits < Policy::kLeastRequests ||
-      2 * at_first < std::clamp(share.value(), Policy::kPartialOutage, 2 * Policy::kOutage))
+      at_first < std::clamp(share.value() / 2, Policy::kPartialOutage, Policy::kOutage))
     return std::nullopt;
   if (outage.needs_no_calm())
     outage.test = TestRise(gauge, outage.now, {{}, outage.now.histogram}, Policy::kCertain, 1);
@@ -180,6 +184,31 @@ std::optional<Incident> FailingFromTheStart(std::span<const Track> tracks, const
   outage.Weigh();
   outage.rank *= Policy::kVeryOld;
   return outage.test.is_rise() ? std::optional(outage) : std::nullopt;
+}
+
+// Errors are often quicker than any work. So where statuses are not seen, a rise that only leads
+// back to the level of an earlier calm may be the end of an outage. Returns that time.
+std::optional<WindowRange> DipBefore(const Incident& rise, TimeBlocks all) {
+  if (2 * rise.usual.unseen < rise.usual.histogram.Count()) return std::nullopt;
+  const Gauge& gauge = rise.gauge;
+  const TimeBlocks before = BlocksIn(all, {rise.baseline.begin - Policy::kLookBack, *rise.began});
+  std::optional<History> history;
+  for (Window end = *rise.began - Policy::kLull;
+       !before.empty() && end - Policy::kLongestLull >= before[0].windows.begin;
+       end -= Policy::kLull) {
+    const WindowRange time = {end - Policy::kLongestLull, end};
+    const TimeBlocks then = BlocksIn(before, time);
+    if (then.empty() ||
+        std::abs(gauge.Level(then) - gauge.Level(rise.now)) > Policy::kLeastHeight ||
+        Quantile(gauge.Levels(then), 0.5) <
+            Quantile(gauge.Levels(BlocksIn(all, rise.range)), 0.5) - Policy::kLeastHeight)
+      continue;
+    if (!history) history.emplace(BlocksIn(all, {0, *rise.began}), gauge);
+    const auto rose_then = [&](const Incident& other) { return Meet(other.lasted(), time); };
+    if (std::ranges::none_of(history->rises(), rose_then))
+      return WindowRange{end - Policy::kLull, *rise.began};
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -233,6 +262,13 @@ std::vector<Incident> Tracks::Rises(const Gauge& gauge, const Search& search,
   }
   std::erase_if(
       found, [&](const Incident& rise) { return !Meet(rise.lasted(), search.with_look_back()); });
+  for (Incident& rise : found) {
+    if (!gauge.is_latency() || search.baseline) break;
+    if (const auto dip = DipBefore(
+            rise,
+            Over(std::max(tracks_.back().from, rise.baseline.begin - Policy::kBaselineWindows))))
+      rise = {.kind = Incident::Kind::kDip, .range = *dip, .began = dip->begin, .ended = dip->end};
+  }
   if (!search.baseline || found.empty()) return found;
   const Outcomes given = SumOf(BlocksIn(tracks[0].timeline, *search.baseline));
   for (Incident& rise : found)
@@ -268,9 +304,20 @@ void Redate(Incident& rise, TimeBlocks blocks, Window span) {
   const auto first = std::ranges::find_if(blocks, rise.ShowsIn(1));
   rise.precision = span;
   if (first == blocks.end()) return;
-  if (rise.range.begin == rise.began && first->windows.begin < rise.range.end)
-    rise.range.begin = first->windows.begin;
-  rise.began = first->windows.begin;
+  Window began = first->windows.begin;
+  // A usual failure may come just before it. From its start on, they come at about its own rate.
+  if (const double usual = rise.gauge.ShareIn(rise.usual).value(); usual > 0) {
+    const double now = rise.gauge.ShareIn(rise.now).value();
+    const double between = (now - usual) / std::log(now / usual);
+    for (double sum = 0; const TimeBlock& block : TimeBlocks(first, blocks.end())) {
+      const auto [hits, trials] = rise.gauge.ShareIn(block.outcomes);
+      sum += hits - between * trials;
+      if (sum < 0) std::tie(began, sum) = std::pair(block.windows.end, 0);
+    }
+  }
+  if (began >= rise.range.end) return;
+  if (rise.range.begin == rise.began) rise.range.begin = began;
+  rise.began = began;
 }
 
 }  // namespace stitch

@@ -15,16 +15,33 @@ uint64_t EndpointBits(const EntryLatencies& latencies, const Traffic& traffic) {
   return bits;
 }
 
-// Requests come evenly during a stall, so the middle one waits for half of it. One slow request of
-// sparse traffic is no stall. But a few clients that each await their reply send no more.
+// Requests count where they end, but a stall is evidence in each block that it lasted.
 Window StalledBlocks(const Histogram& latencies, TimeBlocks before, Window begin, Window span) {
-  const Window gap = before.empty() ? 0 : begin - before.back().windows.end;
-  if (gap < span) return 0;
+  if (before.empty()) return 0;
+  const double count = latencies.Count();
+  // Several have waited far longer than any others, whatever else went on meanwhile.
+  const Nanos several =
+      count < Policy::kSeveralHung
+          ? 0
+          : latencies.Percentile(100 - 100 * (Policy::kSeveralHung - 0.5) / count);
+  if (several >= Policy::kPlainHang) {
+    const Window from = begin - WindowOf(several);
+    const auto as_slow = [&](const TimeBlock& block) {
+      return Policy::kFarLonger * block.outcomes.slowest > several;
+    };
+    if (from > before[0].windows.begin + Policy::kLull &&
+        std::ranges::none_of(BlocksIn(before, {from - Policy::kLookBack, begin}), as_slow))
+      return (begin - from) / span;
+  }
+  // Requests come evenly during a stall, so the middle one waits for half of it. One slow request
+  // of sparse traffic is no stall. But a few clients that each await their reply send no more.
   const Nanos middle = latencies.Percentile(50);
-  const Window waited = std::min(gap, WindowOf(2 * middle));
-  const Window missed =
-      middle < Policy::kPlainHang ? 0 : waited * std::ssize(before) / Length(WindowsOf(before));
-  return std::min(waited / span, std::max(missed, static_cast<Window>(latencies.Count() / 2)));
+  const Window waited =
+      std::min(begin - before.back().windows.end, WindowOf(std::max(2 * middle, several)));
+  const Window missed = std::max(middle, several) < Policy::kPlainHang
+                            ? 0
+                            : waited * std::ssize(before) / Length(WindowsOf(before));
+  return std::min(waited / span, std::max(missed, static_cast<Window>(count / 2)));
 }
 
 }  // namespace

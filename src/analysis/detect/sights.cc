@@ -19,8 +19,8 @@ const Sights::Calls& Sights::CallsIn(const Scale::Block& block) {
   if (!is_new) return known->second;
   block.sites.ForEach([&](const Site& site, const SiteCounts& counts) {
     const uint64_t calls = std::reduce(counts.buckets.begin(), counts.buckets.end());
-    // A server that comes back after an outage is no new sight.
-    if (site.sort == Site::kCallee || (site.sort == Site::kPeer && 2 * counts.failed < calls))
+    // A server that comes back after an outage is no new sight, nor is one that is told of errors.
+    if (site.sort == Site::kHost || 2 * (counts.failed + counts.refused) < calls)
       known->second[site] = calls;
   });
   return known->second;
@@ -32,6 +32,7 @@ Sights::Calls Sights::SharesIn(std::span<const Scale::Block> blocks) {
   std::map<std::string_view, double> all;
   for (const Scale::Block& block : blocks) {
     for (const auto& [site, calls] : CallsIn(block)) {
+      if (site.sort == Site::kHost) continue;
       shares[site] += calls;
       all[site.tier] += calls;
     }
@@ -39,6 +40,17 @@ Sights::Calls Sights::SharesIn(std::span<const Scale::Block> blocks) {
   std::erase_if(shares, [&](auto& each) { return all[each.first.tier] < Policy::kLeastHarmed; });
   for (auto& [site, share] : shares) share /= all[site.tier];
   return shares;
+}
+
+// An outage shifts a caller's calls too, but to hosts that were seen before.
+bool Sights::HasANewHost(std::string_view tier, std::span<const Scale::Block> blocks, size_t at) {
+  std::map<Site, size_t> first;
+  for (size_t index = 0; index < std::min(blocks.size(), at + 1 + kBlocksAround); ++index) {
+    for (const auto& [site, calls] : CallsIn(blocks[index])) {
+      if (site.sort == Site::kHost && site.tier == tier) first.try_emplace(site, index);
+    }
+  }
+  return std::ranges::any_of(first, [&](auto& host) { return host.second + kBlocksAround > at; });
 }
 
 // Whether a caller's calls to peers end with that block, and it has as many more to a tier.
@@ -57,7 +69,8 @@ bool Sights::IsGainedAfter(std::span<const Scale::Block> blocks, size_t at) {
   return std::ranges::any_of(after, [&](const auto& each) {
     const auto& [site, share] = each;
     const double gain = share - before[site];
-    return site.sort == Site::kCallee && gain >= kFairPart * share && 2 * gone[site.tier] >= gain;
+    return site.sort == Site::kCallee && gain >= kFairPart * share && 2 * gone[site.tier] >= gain &&
+           HasANewHost(site.name, blocks, at);
   });
 }
 

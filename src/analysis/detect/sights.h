@@ -17,10 +17,11 @@ class Sights {
   std::optional<Window> LastGainedIn(WindowRange time);
 
  private:
-  using Calls = std::map<Site, double>;  // To tiers, and to peers that answered.
+  using Calls = std::map<Site, double>;  // To hosts, and to tiers and peers that answered.
 
   const Calls& CallsIn(const Scale::Block& block);
   Calls SharesIn(std::span<const Scale::Block> blocks);
+  bool HasANewHost(std::string_view tier, std::span<const Scale::Block> blocks, size_t at);
   bool IsGainedAfter(std::span<const Scale::Block> blocks, size_t at);
 
   const Series& series_;

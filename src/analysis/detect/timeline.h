@@ -23,7 +23,7 @@ struct TimeBlock {
   WindowRange windows;
   Outcomes outcomes;
   uint64_t endpoints = 0;  // A bit for each that has requests here. Several may share one.
-  Window stalled = 0;      // The empty blocks just before it, through which its requests waited.
+  Window stalled = 0;      // The blocks just before it, through which its requests waited.
   const CulpritCounts* culprits = nullptr;  // If its head has them.
 };
 

@@ -55,13 +55,19 @@ struct CallSite {
 
   double CallsIn(const Period& period) const {
     const Profile::Endpoint& own = period.profile.Of(endpoint);
-    const auto& calls = callee.empty() ? own.untraced_calls : own.calls;
-    const auto at = calls.find(callee.empty() ? caller : callee);
-    return at == calls.end() ? 0 : at->second;
+    if (callee.empty()) return UnservedIn(period, Fate::kFine);
+    return own.calls.contains(callee) ? own.calls.at(callee) : 0;
+  }
+  // The caller's calls that no hop served, and that fared no better than `best`.
+  double UnservedIn(const Period& period, Fate best) const {
+    return CountIf(period.profile.Of(endpoint).table, [&](const CallKey& key) {
+      return key.caller == caller && key.callee.empty() && key.fate >= best;
+    });
   }
   // Only the critical path is timed, so those beside a longer call tell nothing of their speed.
   double TimedCallsIn(const Period& period) const {
-    if (callee.empty()) return CallsIn(period);
+    const auto& untraced = period.profile.Of(endpoint).untraced_calls;
+    if (callee.empty()) return untraced.contains(caller) ? untraced.at(caller) : 0;
     const auto is_its = [&](const auto& row) { return row.owner.route == callee; };
     double calls = 0;
     for (const auto& [index, band] : period.profile.Of(endpoint).bands) {
@@ -119,8 +125,12 @@ bool AreOthersCalls(const CallSite& site, const Period& range, const Period& bas
     const auto at = period.profile.entries.find(LastTier(site.callee));
     return at == period.profile.entries.end() ? 0 : period.PerSecond(at->second);
   };
-  if (!site.callee.empty())
+  if (!site.callee.empty()) {
     lacking += std::max(unlinked(baseline) - unlinked(range), 0.0) / range.PerSecond(1);
+    // Or they were made, but never got through.
+    lacking += site.RequestsIn(range) *
+               Part(site.UnservedIn(baseline, Fate::kDropped), site.RequestsIn(baseline));
+  }
   return lacking >= kMost * surplus(site.endpoint);
 }
 

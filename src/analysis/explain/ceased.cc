@@ -83,7 +83,8 @@ std::optional<CeasedCalls> FindCeasedCalls(const Owner& wait, const Period& rang
       for (const auto& [key, sums] : endpoint.table) {
         if (LastTier(key.caller) != LastTier(wait.route) || sums.calls == 0) continue;
         Use& use = callees[key.callee.empty() ? key.peer : key.callee];
-        use.usual += period == &baseline ? baseline.PerSecond(sums.calls) : 0;
+        use.usual +=
+            period == &baseline && key.fate != Fate::kDropped ? baseline.PerSecond(sums.calls) : 0;
         use.last = std::max(use.last, sums.latest);
       }
     }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
+#include <set>
 
 #include "analysis/explain/contrast.h"
 #include "analysis/explain/shares.h"
@@ -10,11 +12,12 @@ namespace stitch {
 namespace {
 
 constexpr double kNearlyAll = 0.8;
-constexpr double kMost = 0.6;
+
 constexpr double kLeastPart = 0.2;
 constexpr double kFew = 0.1;
 constexpr double kBeyondChance = 4.5;  // Three standard deviations.
 constexpr double kLeastSound = 5;
+constexpr double kEdges = 0.05;  // A range has whole windows, and so a few requests from beside it.
 
 constexpr double kNoChange = 2;  // Up to so many times as often as before.
 
@@ -26,6 +29,9 @@ bool IsSameCall(const CallKey& a, const CallKey& b) {
 }
 bool HasSameTrouble(const CallKey& a, const CallKey& b) {
   return IsSameCall(a, b) && a.fate == b.fate && a.code == b.code;
+}
+bool IsPassedOn(const CallKey& call, const CallKey& caller) {
+  return call.fate == Fate::kRefused && call.code == caller.code;
 }
 bool HasFailedCaller(const CallKey& key) {
   return key.caller_fate >= Fate::kRefused && key.caller_fate != Fate::kTold;
@@ -81,7 +87,7 @@ void FailureJudge::HandDown(const FailureTable::value_type& row, size_t index, d
   const Trail& trail = row.first;
   const Suspect& hop = trail[index];
   Rival own = rival;
-  std::vector<std::tuple<std::array<bool, 5>, size_t, Rival::Doubt>> guilty;
+  std::vector<std::tuple<std::array<int, 6>, size_t, Rival::Doubt>> guilty;
   const CallKey* cut_short = nullptr;
   for (const size_t at : SuspectsOf(trail, index)) {
     const Suspect& suspect = trail[at];
@@ -95,29 +101,69 @@ void FailureJudge::HandDown(const FailureTable::value_type& row, size_t index, d
       own = {Rival::kUnseenStatus, NameOf(suspect.call)};
     }
     if (!guilt.stands) continue;
-    // Of several that it could not do without, the one that has changed is the news. Then comes one
-    // that it ended like, one that most of its failures have, and last the one that failed first.
+    // Of several that it could not do without, one whose refusal it passed on has it, or else one
+    // that has changed. Then comes one that it ended like, one that is known to be enough, and last
+    // the one that failed first.
     bool is_new = false;
     for (size_t below = at;
          below < trail.size() && (below == at || trail[below].depth > suspect.depth); ++below)
       is_new |= trail[below].slow ||
                 (trail[below].trouble() != Trouble::kNone && IsNew(trail[below].call));
     const bool alike = suspect.trouble() == hop.trouble() || IsNotFound(suspect.call.code);
-    const std::array rank = {!guilt.last_resort, is_new, !suspect.slow, alike, guilt.in_most};
+    const std::array<int, 6> rank = {
+        !guilt.last_resort, IsPassedOn(suspect.call, hop.call), is_new, !suspect.slow, alike,
+        guilt.need};
     guilty.emplace_back(rank, at, guilt.doubt);
   }
   if (guilty.empty()) return visit({hop, row.second.lines[index], failures, own});
+  const auto is_cut_short = [&](size_t at) {
+    return !trail[at].slow && IsLeftTooSoon(trail[at].call);
+  };
   const auto [rank, at, doubt] = std::ranges::max(guilty);
   for (const auto& [its_rank, other, its_doubt] : guilty) {
-    if (other == at || !std::equal(rank.begin(), rank.end() - 1, its_rank.begin())) continue;
+    if (other == at || !std::equal(rank.begin(), rank.end() - 1, its_rank.begin()) ||
+        is_cut_short(other))
+      continue;
     HandDown(row, other, failures, rival, [&](Origin origin) {
       origin.second = true;
       visit(origin);
     });
   }
-  const bool doubted =
-      doubt == Rival::kOnlyReports || (doubt == Rival::kMayIgnoreIt && trail[at].went_on);
-  HandDown(row, at, failures, doubted ? Rival{doubt, hop.call.callee} : rival, visit);
+  if (is_cut_short(at)) return visit({hop, row.second.lines[index], failures, own});
+  if (doubt == Rival::kMayIgnoreIt && !trail[at].went_on) {
+    // The nearest caller will do, but a plainer doubt further up stays.
+    if (!HeedsIt(hop.call, trail[at].call) &&
+        (rival.doubt == Rival::kNone || rival.doubt == Rival::kFailsWithIt))
+      rival = {Rival::kFailsWithIt, hop.call.callee};
+  } else if (doubt != Rival::kNone) {
+    rival = {doubt, hop.call.callee};
+  }
+  HandDown(row, at, failures, rival, visit);
+}
+
+// Whether the hops that serve `caller` are seen to react to that call's failure: they pass its
+// refusal on, or leave out calls that they usually make.
+bool FailureJudge::HeedsIt(const CallKey& caller, const CallKey& call) const {
+  if (IsPassedOn(call, caller)) return true;
+  const auto per_hop = [&](const Profile::Endpoint& period, const CallKey& other) {
+    const auto is_made = [&](const CallKey& key) {
+      return IsSameCall(key, other) && key.caller_fate != Fate::kTold;
+    };
+    return Part(CountIf(period.table, is_made), CountIf(period.table, [&](const CallKey& key) {
+                  return HasSameTarget(key, caller);
+                }));
+  };
+  std::set<std::string_view> left_out;
+  for (const auto& [other, sums] : before_.table) {
+    if (other.caller == call.caller && !HasSameTarget(other, call) &&
+        per_hop(before_, other) >= kLeastPart &&
+        per_hop(now_, other) < kFew * per_hop(before_, other))
+      left_out.insert(NameOf(other));
+  }
+  // A traced callee that is dead is known only by its address, so it is one of those.
+  const bool is_one =
+      call.callee.empty() && CountIf(before_.table, std::bind_front(HasSameTarget, call)) == 0;
+  return left_out.size() > (is_one ? 1 : 0);
 }
 
 FailureJudge::Guilt FailureJudge::Judge(const FailureTable::value_type& row, size_t caller,
@@ -144,7 +190,7 @@ FailureJudge::Guilt FailureJudge::Judge(const FailureTable::value_type& row, siz
 FailureJudge::Guilt FailureJudge::Weigh(const Suspect& caller, const Sign& suspect) const {
   const CallKey& call = suspect.call;
   const Use use = UseOf(call);
-  if (use == Use::kHearsOfFailures || IsLeftTooSoon(call)) return {};
+  if (use == Use::kHearsOfFailures) return {};
   if (use == Use::kNew && IsAboutTheSender(call.code)) return {.doubt = Rival::kNewCallee};
   const Hops before = Count(before_, caller, suspect);
   Hops hops = Count(now_, caller, suspect);
@@ -153,7 +199,8 @@ FailureJudge::Guilt FailureJudge::Weigh(const Suspect& caller, const Sign& suspe
   Guilt guilt{.stands = true, .last_resort = suspect.mended > 0 || use == Use::kNew};
   if (use == Use::kNew) {
     guilt.doubt = Rival::kOnlyReports;
-  } else if (hops.sound == 0 && before.failed_with == 0) {
+  } else if (hops.sound_with == 0 && hops.sound <= kEdges * hops.failed_with &&
+             before.failed_with == 0) {
     guilt.doubt = Rival::kMayIgnoreIt;
   }
   if (hops.failed_with == 0) {
@@ -161,16 +208,34 @@ FailureJudge::Guilt FailureJudge::Weigh(const Suspect& caller, const Sign& suspe
   } else if (hops.sound == 0 && was_got_over) {
     std::tie(hops.sound, hops.sound_with) = std::pair(before.sound, before.sound_with);
   }
-  guilt.in_most = hops.failed_with >= kMost * hops.failed;
-  if (hops.sound_with == 0) return guilt;
+  const Hops alone = Count(now_, caller, suspect, true);
+  const Hops earlier = lead_up_ != nullptr ? Count(*lead_up_, caller, suspect, true) : Hops();
+  const double need =
+      alone.failed_with + earlier.failed_with - alone.sound_with - earlier.sound_with;
+  guilt.need = need >= kLeastSound ? 1 : need <= -kLeastSound ? -1 : 0;
+  if (hops.sound == 0 && guilt.need < 0) return {};
+  // A hop that comes to refuse with its callee's new code passes that on.
+  if (hops.sound_with == 0 || (IsPassedOn(call, caller.call) && suspect.mended == 0 && IsNew(call)))
+    return guilt;
   // A hop that has had its answer in the end fails for the tries before only if no other gets by.
   if (suspect.mended > 0) return hops.sound_with < kFew * hops.failed_with ? guilt : Guilt();
+  // An error that is new, and in every failure, needs less to speak for it, and nothing more if the
+  // failing hops left their other calls at once.
+  const auto is_cancelled = [&](const CallKey& key) {
+    return key.caller == call.caller && key.caller_fate == Fate::kTold;
+  };
+  const bool in_all = hops.failed_with == hops.failed;
+  if (in_all && IsNew(call) && CountIf(now_.table, is_cancelled) >= kNearlyAll * hops.failed)
+    return guilt;
+  const double bar = !IsNew(call) || hops.failed_with < (1 - kFew) * hops.failed ? kBeyondChance
+                     : in_all                                                    ? 1
+                              : kBeyondChance / 2;
+  if (hops.sound >= kLeastSound && (hops.StandsOut(bar) || alone.StandsOut(bar))) return guilt;
   // So few may be chance, as when only one of two like calls is needed.
-  if (hops.sound < kLeastSound && IsNew(call)) return {true, true, Rival::kMayIgnoreIt};
-  // An error that is new, and in every failure, needs less to speak for it.
-  const double bar = hops.failed_with >= (1 - kFew) * hops.failed && IsNew(call) ? kBeyondChance / 2
-                                                                                 : kBeyondChance;
-  return hops.StandsOut(bar) || Count(now_, caller, suspect, true).StandsOut(bar) ? guilt : Guilt();
+  const bool few = hops.sound < kLeastSound ||
+                   hops.sound_with < std::min(kLeastSound, kEdges * hops.failed_with);
+  return few && IsNew(call) ? Guilt{true, hops.sound < kLeastSound, Rival::kMayIgnoreIt, guilt.need}
+                            : Guilt();
 }
 
 bool FailureJudge::Hops::StandsOut(double bar) const {
@@ -199,7 +264,8 @@ FailureJudge::Hops FailureJudge::Count(const Profile::Endpoint& period, const Su
         const Suspect& its = trail[at];
         if (its.slow || !HasSameTrouble(its.call, suspect.call) ||
             Sign(trail, at).passes_on != suspect.passes_on) {
-          met_another |= its.trouble() == Trouble::kFailure && its.mended == 0;
+          met_another |= its.trouble() >= hop.trouble() && its.trouble() != Trouble::kNone &&
+                         its.mended == 0 && (its.trouble() == Trouble::kFailure || !sound);
         } else {
           met |= its.mended == 0 ? suspect.mended == 0 || sound
                                  : suspect.mended > 0 && its.mended >= suspect.mended;

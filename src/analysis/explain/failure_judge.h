@@ -19,8 +19,10 @@ class FailureJudge {
   };
   using Visit = absl::FunctionRef<void(const Origin&)>;
 
-  FailureJudge(const Profile::Endpoint& now, const Profile::Endpoint& before)
-      : now_(now), before_(before) {}
+  // Faults that overlap seldom begin together, so the `lead_up` may show what one does alone.
+  FailureJudge(const Profile::Endpoint& now, const Profile::Endpoint& before,
+               const Profile::Endpoint* lead_up = nullptr)
+      : now_(now), before_(before), lead_up_(lead_up) {}
 
   // Hands so many `failures` of one of a trail's suspects to where they began.
   void Trace(const FailureTable::value_type& row, size_t index, double failures, Visit visit);
@@ -43,7 +45,7 @@ class FailureJudge {
     bool stands = false;
     bool last_resort = false;  // Only if there is no better suspect.
     Rival::Doubt doubt = Rival::kNone;
-    bool in_most = false;  // Of the failing hops.
+    int need = 0;  // Hops that had no other error have failed for it (1), or got over it (-1).
   };
   // The hops that serve one sort of call, and those of them that had one suspect.
   struct Hops {
@@ -62,6 +64,7 @@ class FailureJudge {
   Guilt Judge(const FailureTable::value_type& row, size_t caller, size_t index);
   Guilt Weigh(const Suspect& caller, const Sign& suspect) const;
   Use UseOf(const CallKey& call) const;
+  bool HeedsIt(const CallKey& caller, const CallKey& call) const;
   bool IsNew(const CallKey& call) const;
   bool IsLeftTooSoon(const CallKey& call) const;
   // With `alone`, it leaves out the hops that had another error.
@@ -70,6 +73,7 @@ class FailureJudge {
 
   const Profile::Endpoint& now_;
   const Profile::Endpoint& before_;
+  const Profile::Endpoint* lead_up_;
   std::map<std::pair<CallKey, Sign>, Guilt> guilts_;
 };
 

@@ -15,10 +15,18 @@ bool IsOfAFailedRequest(const Trail& trail) {
   return trail[0].call.caller.empty() && trail[0].call.fate >= Fate::kRefused;
 }
 
-// Where the first suspects lead, as far as they failed for good.
+// Where the first suspects lead, as far as they failed for good. A refusal is mostly passed on, and
+// of several the later may only answer a report of the first.
 size_t LikeliestOrigin(const Trail& trail) {
   size_t origin = 0;
-  for (size_t at = 1; at < trail.size() && trail[at].depth == at; ++at) {
+  for (std::vector<size_t> next = SuspectsOf(trail, 0); !next.empty();) {
+    const auto is_for_good = [&](size_t each) {
+      return trail[each].mended == 0 && trail[each].trouble() == Trouble::kRefusal;
+    };
+    const auto refusals = next | std::views::reverse;
+    const auto first = std::ranges::find_if(refusals, is_for_good);
+    const bool refused = trail[origin].call.fate == Fate::kRefused || is_for_good(next[0]);
+    const size_t at = refused && first != refusals.end() ? *first : next[0];
     const Suspect& suspect = trail[at];
     const bool misses = IsNotFound(suspect.call.code) && suspect.went_on;
     if (suspect.slow || (suspect.mended == 0 && suspect.trouble() != Trouble::kNone && !misses)) {
@@ -26,6 +34,7 @@ size_t LikeliestOrigin(const Trail& trail) {
     } else if (suspect.call.fate != Fate::kUnseen) {
       break;
     }
+    next = SuspectsOf(trail, at);
   }
   return origin;
 }

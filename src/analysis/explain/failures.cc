@@ -74,13 +74,14 @@ struct Asked {
   Trouble trouble = Trouble::kFailure;
   std::string_view at;
   bool time_outs = true;
+  const Period* lead_up = nullptr;
 };
 
 void AddEndpoint(const Period& range, const Period& baseline, std::string_view name,
                  const Asked& asked, Blamed& blamed, std::map<Code, double>& codes) {
   const Profile::Endpoint& now = range.profile.Of(name);
   const Profile::Endpoint& before = baseline.profile.Of(name);
-  FailureJudge judge(now, before);
+  FailureJudge judge(now, before, asked.lead_up ? &asked.lead_up->profile.Of(name) : nullptr);
   const double scale = Part(now.latencies.Count(), before.latencies.Count());
   for (const auto& [side, weight] : {std::pair(&now, 1.0), {&before, -scale}}) {
     for (const FailureTable::value_type& row : side->failures) {
@@ -118,6 +119,33 @@ bool IsOnlyAnEcho(const Period& range, const Period& baseline, const Asked& aske
     }
   }
   return all > 0 && news < kLeastShare * all;
+}
+
+// Whether requests only meet the culprit's usual errors more often, as when they retry.
+bool IsOnlyCalledMore(const Culprit& culprit, const Failures& failures, const Period& range,
+                      const Period& baseline) {
+  struct Calls {
+    double requests = 0;
+    double all = 0;
+    double ill = 0;
+  };
+  const auto count = [&](const Period& period) {
+    Calls calls;
+    for (const auto& [name, endpoint] : period.profile.endpoints) {
+      if (!failures.endpoint.empty() && name != failures.endpoint) continue;
+      calls.requests += endpoint.latencies.Count();
+      for (const auto& [key, sums] : endpoint.table) {
+        if (key.callee != culprit.tier || key.peer != culprit.peer) continue;
+        calls.all += sums.calls;
+        calls.ill += key.code == culprit.code ? sums.calls : 0;
+      }
+    }
+    return calls;
+  };
+  const Calls now = count(range), before = count(baseline);
+  return culprit.code != 0 && before.ill > 0 &&
+         Part(now.all, now.requests) >= 2 * Part(before.all, before.requests) &&
+         Contrast(now.ill, now.all, before.ill, before.all) < kBeyondChance;
 }
 
 Culprit Describe(std::string_view tier, const Blame& blame, const Period& range,
@@ -209,8 +237,8 @@ bool Failures::Names(const Culprit& culprit) const {
 }
 
 Failures DescribeFailures(const Period& range, const Period& baseline, Fate fate,
-                          std::string_view at, bool time_outs) {
-  const Asked asked{TroubleOf(fate), at, time_outs};
+                          std::string_view at, bool time_outs, const Period* lead_up) {
+  const Asked asked{TroubleOf(fate), at, time_outs, lead_up};
   const auto troubled = [&](const Period& period, std::string_view name) -> double {
     const auto count = [&](const auto& test) {
       return CountIf(period.profile.Of(name).table,
@@ -245,8 +273,18 @@ Failures DescribeFailures(const Period& range, const Period& baseline, Fate fate
   failures.culprits =
       CulpritsOf(range, baseline, at.empty() ? failures.endpoint : "", asked, codes);
   failures.code = Leading(codes, 0).value_or(0);
-  failures.only_an_echo = !at.empty() && IsOnlyAnEcho(range, baseline, asked);
   std::ranges::stable_sort(failures.culprits, std::greater(), &Culprit::share);
+  std::vector<Culprit> changed = failures.culprits;
+  double unchanged = 0;
+  std::erase_if(changed, [&](const Culprit& each) {
+    return IsOnlyCalledMore(each, failures, range, baseline) && (unchanged += each.share) > 0;
+  });
+  failures.only_an_echo =
+      (unchanged > 0 && changed.empty()) || (!at.empty() && IsOnlyAnEcho(range, baseline, asked));
+  if (!changed.empty()) {
+    for (Culprit& each : changed) each.share /= 1 - unchanged;
+    failures.culprits = std::move(changed);
+  }
   if (!failures.culprits.empty() && failures.culprits[0].share >= kNearlyAll) {
     failures.tier = failures.culprits[0].tier;
     failures.host = failures.culprits[0].host;

@@ -16,6 +16,7 @@ struct Rival {
     kNewCallee,  // It may fail for this callee, which only failing hops call and which says `code`.
     kOnlyReports,  // Only failing hops of this caller call the culprit, perhaps to report that.
     kMayIgnoreIt,  // This caller goes on after the culprit's error, and none of its hops succeeds.
+    kFailsWithIt,  // None does, and nothing shows that this caller heeds the culprit's error.
   };
 
   Doubt doubt = kNone;
@@ -67,8 +68,9 @@ struct Failures {
 // With Fate::kRefused it tells of refusals, and else of errors and drops. `at` is a tier or a peer
 // whose failures are to be explained, instead of the requests' own. As a route, it stands for
 // the calls that the tier makes. Without `time_outs`, a request whose client gave up is no failure,
-// as up to 0.4.0.
+// as up to 0.4.0. The `lead_up` lies between the two periods.
 Failures DescribeFailures(const Period& range, const Period& baseline, Fate fate = Fate::kError,
-                          std::string_view at = {}, bool time_outs = true);
+                          std::string_view at = {}, bool time_outs = true,
+                          const Period* lead_up = nullptr);
 
 }  // namespace stitch

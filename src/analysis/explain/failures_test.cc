@@ -518,6 +518,20 @@ TEST(Culprit, HasItsCallerForARivalIfThatGoesOnAndNeverSucceeds) {
   }
 }
 
+TEST(Culprit, HasItsCallerForARivalIfThatCallIsItsLastAndNoneSucceeds) {
+  for (const int one_in : {1, 2}) {
+    const Estate estate([&](Draft& request, int number, bool incident) {
+      request.hop(0).end = Ms(5);
+      request.CallHost(0, "db-1", 2);
+      const uint32_t ads = request.CallHost(0, "ads-1", 1, Ms(2));
+      if (!incident || number % one_in != 0) return;
+      for (const uint32_t node : {0U, ads}) Draft::Answer(request.hop(node), 500);
+    });
+    EXPECT_EQ(OnlyCulprit(estate).tier, "ads");
+    EXPECT_EQ(OnlyCulprit(estate).rival.name, one_in == 1 ? "web" : "");
+  }
+}
+
 TEST(Culprit, IsACalleeThatAnswersOnlyOneOfTwoLikeCallsSideBySide) {
   const Estate estate([](Draft& request, int number, bool incident) {
     request.hop(0).end = Ms(5);

@@ -148,7 +148,9 @@ std::optional<Reconnects> FindReconnects(std::string_view tier, std::span<const 
                            .range = now.opened / now.hops,
                            .cost = std::llround(cost),
                            .is_most = slower > 0 && cost >= kMost * slower};
-    if (found.range >= std::max(kTimesMore * found.baseline, found.baseline + kLeastMore) &&
+    // Where none was ever kept, more connections are only more calls.
+    if (before.kept > 0 &&
+        found.range >= std::max(kTimesMore * found.baseline, found.baseline + kLeastMore) &&
         cost > 0 && cost >= kLeastCost * slower && (!best || found.cost > best->cost))
       best = found;
   }

@@ -361,7 +361,7 @@ void NameOperation(const Comparison& periods, double percentile, Cause& cause) {
   if (owner.kind == Kind::kQueue || owner.kind == Kind::kRunqueue ||
       owner.kind == Kind::kThrottled || owner.kind == Kind::kNetwork ||
       (owner.kind == Kind::kWait && !HasHolder(owner)) || owner.reason != Reason::kNone ||
-      cause.operation)
+      cause.operation || cause.open_hops > 0)
     return;
   cause.operation =
       SlowerOperation({.route = cause.tier(), .label = owner.label, .kind = owner.kind},

@@ -302,7 +302,8 @@ TEST(Why, SaysThatRequestsFailThoughNoneIsSlower) {
   EXPECT_EQ(why["failures"]["range"], 1);
   EXPECT_THAT(
       why["verdict"],
-      ContainsRegex("^100% of endpoint .* fail, against none before; the errors begin in order$"));
+      ContainsRegex("^100% of endpoint .* fail, against none before; the errors begin in order; "
+                    "gateway may also be failing by itself, as no such request succeeds$"));
 }
 
 TEST(Why, PutsALargeRiseAtAMinorEntryBeforeASmallOneAtTheBusiest) {

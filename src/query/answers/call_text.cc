@@ -70,6 +70,9 @@ std::string RivalText(const Rival& rival) {
           ", unless {} ignores that and fails by itself: it goes on after the error, "
           "and hardly ever succeeds",
           rival.name);
+    case Rival::kFailsWithIt:
+      return fmt::format("; {} may also be failing by itself, as no such request succeeds",
+                         rival.name);
     default:
       return "";
   }

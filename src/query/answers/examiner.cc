@@ -6,6 +6,7 @@
 #include "analysis/detect/harm.h"
 #include "analysis/detect/periods.h"
 #include "analysis/explain/ceased.h"
+#include "analysis/explain/shares.h"
 #include "query/answers/call_text.h"
 #include "query/answers/closer_look.h"
 #include "query/answers/finding_text.h"
@@ -25,18 +26,43 @@ std::vector<std::string_view> BusiestFirst(const std::map<std::string_view, uint
   return names;
 }
 
-// The part of the calls to a cause's tier, for its operation if it has one, that had an error.
-double TurnedDown(const Profile& profile, const Cause& cause) {
-  std::array<double, 2> calls{};
-  for (const Profile::Endpoint& endpoint : profile.endpoints | std::views::values) {
-    for (const auto& [key, sums] : endpoint.table) {
-      if (!key.caller.empty() &&
-          (key.callee.empty() ? key.peer == cause.owner.label : key.callee == cause.tier()) &&
-          (!cause.operation || key.operation == cause.operation->name))
-        calls[TroubleOf(key) != Trouble::kNone && !IsGivenUp(key)] += sums.calls;
+// The calls to a cause's tier, for one operation or for all.
+struct CallsTo {
+  CallsTo(const Cause& cause, std::string_view operation, const Profile& profile) {
+    for (const Profile::Endpoint& endpoint : profile.endpoints | std::views::values) {
+      for (const auto& [key, sums] : endpoint.table) {
+        if (key.caller.empty() ||
+            (key.callee.empty() ? key.peer != cause.owner.label : key.callee != cause.tier()) ||
+            (!operation.empty() && key.operation != operation))
+          continue;
+        all += sums;
+        if (TroubleOf(key) != Trouble::kNone)
+          (IsGivenUp(key) ? given_up : turned_down) += sums.calls;
+        times[key.operation] += sums.ns;
+      }
     }
+    for (double* part : {&turned_down, &given_up}) *part /= std::max<uint64_t>(all.calls, 1);
   }
-  return calls[1] / std::max(calls[0] + calls[1], 1.0);
+
+  CallSums all;
+  std::map<std::string_view, double> times;  // By operation.
+  double turned_down = 0;                    // Parts of them.
+  double given_up = 0;
+};
+
+// It turned most calls down in the baseline, which is quick. Or it is as quick as ever, and is now
+// given up and tried again.
+bool IsNoSlower(const Cause& cause, const Profile& range, const Profile& baseline) {
+  const std::string_view operation =
+      cause.operation
+          ? cause.operation->name
+          : Leading(CallsTo(cause, "", range).times, Policy::kScatteredShare).value_or("");
+  const CallsTo now(cause, operation, range), before(cause, operation, baseline);
+  const double took = before.all.PerCall(before.all.workers.held);
+  return before.turned_down >= Policy::kScatteredShare + now.turned_down ||
+         (!cause.calls && now.given_up >= Policy::kRivalShare + before.given_up && took > 0 &&
+          now.all.PerCall(now.all.ns) < before.all.PerCall(before.all.ns) &&
+          now.all.PerCall(now.all.workers.held) < (1 + Policy::kGoneShare) * took);
 }
 
 bool IsAt(const Owner& owner, const Site& site) {
@@ -216,7 +242,7 @@ std::vector<OpenRequests> Examiner::CountOpen(std::vector<WindowRange> next,
     if (!asked_.baseline) {
       const Incident hang{
           .traffic = open.traffic, .range = open.range, .baseline = open.baseline, .began = start};
-      open.baseline = CalmBetween(known, hang, extent_.windows.begin);
+      open.baseline = CalmBetween(known, hang, extent_.windows.begin, open.baseline.end);
     }
     Fetch({open.range, open.baseline});
     Period range = Read(open.range, open.traffic);
@@ -316,6 +342,19 @@ Finding Examiner::ExamineAt(const Incident& incident, double percentile) {
   std::map<std::string_view, uint64_t> entries = range.profile.entries;
   for (const auto& [name, count] : baseline.profile.entries) entries[name] += count;
   Verdict verdict = Explain(incident.traffic, range, baseline, percentile);
+  // The requests that came out of another hang may have the percentile.
+  const auto is_its_own = [&](const Cause& cause) {
+    return cause.open_hops > 0 && CulpritKey::OfTime(cause.owner) == incident.culprit;
+  };
+  if (incident.kind == Incident::Kind::kHang && incident.culprit && !verdict.causes.empty() &&
+      std::ranges::none_of(verdict.causes, is_its_own)) {
+    Period hung = range;
+    hung.profile.bands.clear();
+    hung.profile.latencies = {};
+    Verdict of_the_hung = Explain(incident.traffic, hung, baseline, percentile);
+    if (!of_the_hung.causes.empty() && is_its_own(of_the_hung.causes[0]))
+      verdict.causes = std::move(of_the_hung.causes);
+  }
   Recount(incident, percentile, verdict);
   const double of_mix =
       verdict.mix && !verdict.causes.empty() && !verdict.causes[0].calls
@@ -323,13 +362,12 @@ Finding Examiner::ExamineAt(const Incident& incident, double percentile) {
           : 0;
   const std::optional<Supply> supply =
       verdict.causes.empty() ? std::nullopt : FallenSupply(verdict.causes[0], range, baseline);
-  const bool recovers = !verdict.causes.empty() && !asked_.baseline &&
-                        TurnedDown(baseline.profile, verdict.causes[0]) >=
-                            Policy::kScatteredShare + TurnedDown(range.profile, verdict.causes[0]);
+  const bool no_slower = !verdict.causes.empty() && !asked_.baseline &&
+                         IsNoSlower(verdict.causes[0], range.profile, baseline.profile);
   return {.about = incident,
           .percentile = percentile,
           .verdict = std::move(verdict),
-          .recovers = recovers,
+          .no_slower = no_slower,
           .entries = BusiestFirst(entries),
           .through = std::string(asked_.host.empty() ? asked_.tier : asked_.host),
           .supply = supply,
@@ -415,9 +453,12 @@ void Examiner::AddFailures(const Incident& failing, Finding& finding) {
             "The release that stored the baseline did not count requests whose clients gave up, so "
             "those are left out of the failures.");
   }
+  const WindowRange between =
+      Common({failing.baseline.end, failing.range.begin}, Around(failing.range, kMinuteWindows));
+  const auto lead_up = Length(between) > 0 ? std::optional(Read(between, traffic)) : std::nullopt;
   Failures& failures = finding.failures.emplace(
       DescribeFailures(Read(failing.range, traffic), Read(failing.baseline, traffic),
-                       failing.gauge.fate, at, time_outs));
+                       failing.gauge.fate, at, time_outs, lead_up ? &*lead_up : nullptr));
   // Nothing is known of a time between the baseline and the incident.
   for (Culprit& culprit : failures.culprits) {
     if (culprit.last_answer < failing.range.begin &&

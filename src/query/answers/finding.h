@@ -46,7 +46,7 @@ struct Finding {
   Verdict verdict;                  // It has causes only if the percentile rose beyond noise.
   std::optional<Incident> failing;  // Its range need not be the rise's.
   std::optional<Failures> failures;
-  bool recovers = false;  // Its first cause is a tier that answered with errors in the baseline.
+  bool no_slower = false;  // Its first cause has more time only because of errors or time-outs.
   bool failures_first = false;            // They are the greater news.
   bool stop_first = false;                // So is its silence, which is of another tier.
   std::vector<std::string_view> entries;  // Of both periods, the busiest first.

@@ -69,7 +69,7 @@ std::string FailureText(const Finding& finding) {
                     failures.code == 0 ? "" : fmt::format(" such as {}", CodeText(failures.code)));
   }
   // A few time-outs end with the delay that they come of.
-  const bool timed_out = failing.culprit && failing.culprit->kind == Kind::kWait;
+  const bool timed_out = !failing.culprit || failing.culprit->kind == Kind::kWait;
   const bool dated = over && finding.rose() && !(failing.vague_end && timed_out);
   const std::string before =
       failing.from_the_start ? "from the start of the results"

@@ -98,7 +98,12 @@ bool IsAnothers(const Finding& one, std::span<const Incident> all) {
     return cause.share >= Policy::kGoneShare && CulpritKey::OfTime(cause.owner) == about.culprit;
   });
   return std::ranges::any_of(all, [&](const Incident& other) {
-    const bool alike = other.traffic == about.traffic && other.range.begin == about.range.begin &&
+    // A wait is told in place of a cause that shows for only a part of its time.
+    if (about.only_waits() &&
+        Length(Common(other.lasted(), about.range)) < Policy::kPlainShare * Length(about.range))
+      return false;
+    const bool alike = other.kind == kSlow && other.traffic == about.traffic &&
+                       other.range.begin == about.range.begin &&
                        other.range.end == about.range.end && other.began <= about.began;
     return other.culprit == CulpritKey::OfTime(causes[0].owner) && other.culprit != about.culprit &&
            other.traffic.entry == about.traffic.entry && Overlap(other, about) &&
@@ -127,15 +132,21 @@ bool RepeatsFailures(const Finding& one, const Finding& told) {
 // Or the endpoints came in other proportions, and by too little to tell.
 bool IsNoChange(const Finding& finding) {
   return finding.rose() && finding.verdict.hang.requests == 0 &&
-         (finding.recovers || (finding.verdict.range.requests > 0 && finding.verdict.rise <= 0) ||
+         (finding.no_slower || (finding.verdict.range.requests > 0 && finding.verdict.rise <= 0) ||
           (finding.about.of_the_mix && !finding.verdict.mix));
 }
 
-// Calls were left when others failed, or only report on those.
-bool IsOnlyAnEcho(const Finding& finding) {
+// Calls were left when others failed, or only report on those. Or another incident's retries meet
+// more of the usual errors.
+bool IsOnlyAnEcho(const Finding& finding, std::span<const Incident> all) {
   const Incident& failing = *finding.failing;
-  return failing.site && (failing.site->sort != Site::kHost || failing.kind == kRefusals) &&
-         finding.failures->only_an_echo;
+  const auto is_beside = [&](const Incident& other) {
+    return other.of_users() && other.culprit && !HaveOneTier(other, failing) &&
+           Overlap(other, failing);
+  };
+  return finding.failures->only_an_echo &&
+         (failing.site ? failing.site->sort != Site::kHost || failing.kind == kRefusals
+                       : std::ranges::any_of(all, is_beside));
 }
 
 // A rise and the failures that come with it have one sentence, in the place of the greater.
@@ -169,20 +180,24 @@ bool HasTwoInTurn(const std::vector<Finding>& events) {
 
 // One cause may show at several entry tiers, or in several stretches.
 void PutRepeatsLast(const Finding& finding, std::vector<Finding>& others) {
-  const auto repeats = [](const Finding& one, const Finding& told) {
+  const auto repeats = [](const Finding& one, const Finding& told, bool at_any_time) {
     const bool fails_so = !one.failures || (told.failures && !one.failures->culprits.empty() &&
                                             told.failing->kind == one.failing->kind &&
                                             told.failures->Names(one.failures->culprits[0]));
     const bool slow_so =
         !one.rose() || (told.rose() && !one.verdict.causes.empty() &&
                         HasCause(told, one.verdict.causes[0].owner, Policy::kScatteredShare));
-    return (one.failures || one.rose()) && fails_so && slow_so;
+    return (one.failures || one.rose()) && fails_so && slow_so &&
+           (at_any_time || Overlap(one.about, told.about));
   };
-  for (auto news = others.begin(), next = news; next != others.end(); ++next) {
-    const auto tells_it = [&](const Finding& told) { return repeats(*next, told); };
-    if (next->entries.empty() || tells_it(finding) || std::any_of(others.begin(), news, tells_it))
-      continue;
-    std::rotate(news++, next, next + 1);
+  auto news = others.begin();
+  for (const bool at_any_time : {true, false}) {
+    for (auto next = news; next != others.end(); ++next) {
+      const auto tells_it = [&](const Finding& told) { return repeats(*next, told, at_any_time); };
+      if (!next->entries.empty() && !tells_it(finding) &&
+          std::none_of(others.begin(), news, tells_it))
+        std::rotate(news++, next, next + 1);
+    }
   }
 }
 
@@ -240,7 +255,7 @@ void Inquiry::Complete() {
   std::vector<WindowRange> next;
   if (!events.empty()) next = {events[0].range, events[0].baseline};
   if (events.empty() || !reader_.searching()) {
-    const Incident main = CompareMain(series, reader_.search(), reader_.searching());
+    const Incident main = CompareMain(series, reader_.search(), reader_.searching(), signs_);
     next.insert(next.end(), {main.range, main.baseline});
   }
   series.open = examiner_.CountOpen(std::move(next), signs_);
@@ -273,7 +288,7 @@ std::vector<Finding> Inquiry::Tell(const std::vector<Incident>& incidents, size_
         blip_ = fmt::format("There was a blip at --range {}: {}.", RangeText(finding.about.range),
                             Sentence(finding));
       }
-    } else if (!(finding.failing ? IsOnlyAnEcho(finding)
+    } else if (!(finding.failing ? IsOnlyAnEcho(finding, incidents)
                                  : IsNoChange(finding) || IsAnothers(finding, incidents)) &&
                std::ranges::none_of(told, repeats)) {
       told.push_back(std::move(finding));
@@ -332,9 +347,9 @@ Finding Inquiry::Why() {
     });
     events = Tell(whole, kMostExamined);
   }
-  Finding finding = events.empty()
-                        ? examiner_.Examine(CompareMain(series, search, reader_.searching()))
-                        : std::move(events[0]);
+  Finding finding =
+      events.empty() ? examiner_.Examine(CompareMain(series, search, reader_.searching(), signs_))
+                     : std::move(events[0]);
   if (events.empty()) {
     const bool blip = !blip_.empty() && finding.verdict.rise < Policy::kGreatRise;
     if (finding.rose() && (blip || finding.supply))

@@ -12,9 +12,10 @@ ListedIncident ListedIncident::Of(const Finding& finding, Window until) {
   const Incident& about = finding.about;
   const Site site = about.site.value_or(Site());
   const CulpritKey culprit = about.culprit.value_or(CulpritKey());
-  const std::string part = fmt::format("{} {} {:?} {:?} {:x} {}", about.of_failures(),
-                                       fmt::underlying(*about.traffic.origin), site.tier, site.name,
-                                       culprit.tier, fmt::underlying(culprit.kind));
+  const std::string part =
+      fmt::format("{} {} {:?} {:?} {:x} {}", about.of_failures() ? fmt::underlying(about.kind) : 0,
+                  fmt::underlying(*about.traffic.origin), site.tier, site.name, culprit.tier,
+                  fmt::underlying(culprit.kind));
   return {about.lasted().begin, 0, until, static_cast<uint32_t>(HashBytes(finding.entry())),
           static_cast<uint32_t>(HashBytes(part))};
 }
