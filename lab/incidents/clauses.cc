@@ -15,6 +15,7 @@ using Match = std::smatch;
 
 constexpr double kRounding = 0.06;  // Sentences have two digits.
 constexpr double kRise = 1.22;      // As in docs/design/incidents.md, like the next.
+constexpr double kMostMissed = 20;  // Harmed requests, in the time that a vague date allows.
 constexpr Nanos kFloor = 1'500'000;
 
 double Number(const std::string& text) {
@@ -113,8 +114,11 @@ class Reader {
          &Reader::Silence},
         {Pattern(R"((?:it|<W> on \S+) was started anew(?:, and began to serve at <T>)?)"),
          &Reader::StartedAnew},
-        {Pattern("it (began|ended) at (?:about )?<T>"), &Reader::Bound},
-        {Pattern("(until) (?:about )?<T>"), &Reader::Bound},
+        {Pattern("it (began|ended) at <T>"), &Reader::Bound},
+        {Pattern("(until) <T>"), &Reader::Bound},
+        {Pattern("(it began at|it ended at|until) some time between <T> and <T>"),
+         &Reader::Between},
+        {Pattern(R"re("<E>"(?: from \S+)?: new, at <D>)re"), &Reader::NewOperation},
         {Pattern(R"(p[\d.]+(?: of <E>)? is <D>(?: against <D>)?)"), &Reader::Level},
         {Pattern("mostly (?:for|holding up) <E>"), &Reader::MostlyFor},
         {Pattern("may be off by <N> points"), &Reader::ShareError},
@@ -408,8 +412,38 @@ class Reader {
     ExpectAChangeAt(Time(match[2]), match[1] == "began" ? "when it began" : "when it ended");
   }
 
-  void ExpectAChangeAt(Nanos said, const char* sort) {
-    const Span near = Span{said, said}.Widened(TimeSlack(now_ - said));
+  // Only where so few requests were harmed that a time so long may have had none.
+  void Between(const Match& match) {
+    const Span said{Time(match[2]), Time(match[3])};
+    ExpectAChangeIn(said, match[1] == "it began at" ? "when it began" : "when it ended");
+    const Nanos usual = requests_.FiledIn(answer_.baseline).Percentile(100).to;
+    const bool of_failures = match[1] == "until" || answer_.state == "failures";
+    const Span during = of_failures ? SpanOf(why_["failures"], "from_ns", "to_ns") : answer_.range;
+    const Exchanges harmed = requests_.Where([&](const Exchange& each) {
+      return of_failures ? each.spoiled_by != kNobody : each.harmed() && each.span.length() > usual;
+    });
+    const Nanos length = std::max(during.length(), of_failures ? 0 : answer_.lasted.length());
+    const double missed = 1.0 * harmed.FiledIn(during).size() * said.length() / length;
+    Expect(missed <= kMostMissed, "a time that is needlessly vague", "it would harm {:.0f}",
+           missed);
+  }
+
+  void NewOperation(const Match& match) {
+    const auto is_it = [&](auto& each) {
+      return match[1] == story_.operations[each.operation].name;
+    };
+    const Exchanges calls = truth_.calls.Where(is_it);
+    const Exchanges work = calls.empty() ? truth_.requests.Where(is_it) : calls;
+    Expect(
+        work.FiledIn(answer_.baseline).empty() &&
+            work.FiledIn(answer_.range).Percentile(100).to * (1 + kRounding) >= Duration(match[2]),
+        "an operation that is not new");
+  }
+
+  void ExpectAChangeAt(Nanos said, const char* sort) { ExpectAChangeIn({said, said}, sort); }
+
+  void ExpectAChangeIn(Span said, const char* sort) {
+    const Span near = said.Widened(TimeSlack(now_ - said.from));
     const auto changes = [&](int fault) {
       const Span span = story_.faults[fault].span;
       return near.Has(span.from) || near.Meets({span.to, truth_.Felt(fault).to + 1});

@@ -93,11 +93,14 @@ void DateByItsHarm(Incident& rise, TimeBlocks all, std::span<const Incident> of_
   const auto slow = std::ranges::find_if(of_latency, [&](const Incident& whole) {
     return whole.kind == rise.kind && Meet(whole.lasted(), rise.range);
   });
+  const auto rose = [&](WindowRange time) {
+    const Outcomes now = SumOf(BlocksIn(all, time)), usual = SumOf(BlocksIn(all, rise.baseline));
+    return TestCounts(rise.gauge, now, usual).is_rise() ||
+           TestCounts(Gauge::Latency(50), now, usual).is_rise();
+  };
+  if (slow == of_latency.end() && !rose(rise.range)) rise.own_part = 0;
   if (slow == of_latency.end() || slow->lasted().begin < rise.range.begin + Policy::kLull) return;
-  const Outcomes first = SumOf(BlocksIn(all, {rise.range.begin, slow->lasted().begin}));
-  const Outcomes usual = SumOf(BlocksIn(all, rise.baseline));
-  if (!TestCounts(rise.gauge, first, usual).is_rise() &&
-      !TestCounts(Gauge::Latency(50), first, usual).is_rise())
+  if (!rose({rise.range.begin, slow->lasted().begin}))
     rise.began = rise.range.begin = slow->lasted().begin;
 }
 
@@ -163,6 +166,16 @@ std::vector<Incident> CulpritsRises(const Tracks& traffic, const Searched& searc
       const bool stark = !rise.only_waits() && rise.test.height >= Policy::kPauseHeight;
       if (!rise.of_failures() && Length(rise.baseline) < Policy::kLull / (stark ? 2 : 1)) continue;
       if (!rise.of_failures() && rise.gain() < least) continue;
+      if (rise.of_failures() && rise.earlier.size() == 1) {
+        // Requests that fail sooner for another culprit do not get there.
+        const Outcomes between = SumOf(
+            BlocksIn(traffic.Over(rise.earlier[0].begin), {rise.earlier[0].end, rise.range.begin}));
+        if (between.failed + between.refused >= Policy::kPlainShare * between.histogram.Count() &&
+            between.histogram.Count() > 0) {
+          rise.range.begin = std::exchange(rise.earlier, {})[0].begin;
+          rise.now = SumOf(BlocksIn(own.Over(rise.range.begin), rise.range));
+        }
+      }
       if (!rise.of_failures() && !search.baseline)
         DateByItsHarm(rise, traffic.Over(rise.baseline.begin), of_latency);
       AddByHost(rise, own.Over(rise.range.begin), found);

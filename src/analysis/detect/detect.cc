@@ -163,9 +163,19 @@ double SurpriseByEndpoint(const Series& series, const Incident& rise) {
 
 bool Matters(const Series& series, const Searched& searched, const Incident& rise) {
   if (!rise.of_failures()) {
-    return !searched.minor || rise.test.height >= Policy::kMinorHeight ||
+    // A busy moment neither lasts nor has one culprit.
+    const bool lasts =
+        rise.culprit && !rise.only_waits() && rise.of_users() &&
+        rise.test.height >= Policy::kTwofold && Length(rise.range) >= Policy::kLongestLull &&
+        rise.now.histogram.Count() * kSecondWindows >= Policy::kMostProbes * Length(rise.range);
+    return !searched.minor || lasts || rise.test.height >= Policy::kMinorHeight ||
            (rise.gain() >= Policy::kGreatRise && Length(rise.range) >= Policy::kLull);
   }
+  // Any culprit would show. So a few failures that have none are usual ones, close together.
+  if (!rise.culprit && Length(rise.range) <= Policy::kLull &&
+      rise.gauge.ShareIn(rise.usual).hits > 0 &&
+      rise.gauge.Harmed(rise.now, rise.usual) < 2 * Policy::kLeastHarmed)
+    return false;
   // It is no news that a scanner is refused more often when it asks more often.
   const bool many_more = rise.kind == Incident::Kind::kFailures && rise.come_more_often() &&
                          rise.gain() >= Policy::kPartialOutage;

@@ -6,7 +6,6 @@
 
 #include "analysis/detect/detect.h"
 #include "analysis/detect/harm.h"
-#include "analysis/detect/periods.h"
 
 namespace stitch {
 namespace {
@@ -38,10 +37,18 @@ bool IsOfOneTrouble(const Incident& a, const Incident& b) {
     return false;
   if (a.from_the_start != b.from_the_start && !BeganTogether(a, b)) return false;
   if (!a.culprit) return Overlap(a, b);
+  // Among a tier's usual failures, an endpoint's new ones show with blurred ends.
+  const auto accounts_for = [](const Incident& part, const Incident& tier) {
+    return part.of_failures() && part.traffic.endpoint && !tier.traffic.endpoint &&
+           tier.gauge.ShareIn(tier.usual).hits > 0 &&
+           part.gauge.Harmed(part.now, part.usual) >=
+               Policy::kScatteredShare * tier.gauge.Harmed(tier.now, tier.usual);
+  };
   const bool moved = a.host != b.host && a.host != 0 && b.host != 0;
   return a.culprit->tier == b.culprit->tier && a.culprit->kind == b.culprit->kind &&
-         (a.traffic == b.traffic && !moved ? Meet(Around(a.lasted(), Policy::kBrief), b.lasted())
-                                           : Overlap(a, b) && BeganTogether(a, b));
+         (a.traffic == b.traffic && !moved
+              ? Meet(Around(a.lasted(), Policy::kBrief), b.lasted())
+              : Overlap(a, b) && (BeganTogether(a, b) || accounts_for(a, b) || accounts_for(b, a)));
 }
 
 // The greatest sign dates it, and any whose series is usually empty. In the others a usual request
@@ -52,9 +59,10 @@ void ShareTimes(Trouble& trouble) {
   // Long gaps between a few requests may pass for a rhythm.
   if (signs[0].earlier.empty())
     std::erase_if(signs, [](auto& one) { return !one.earlier.empty(); });
-  // Nor is a slight change of the culprit's time, before or after, a part of it.
+  // Nor is a slight or harmless change of the culprit's time, before or after, a part of it.
   std::erase_if(signs, [lead = signs[0]](const Incident& one) {
-    return one.kind == kSlow && one.gain() < Policy::kGoneShare * lead.gain() &&
+    return one.kind == kSlow &&
+           (one.own_part == 0 || one.gain() < Policy::kGoneShare * lead.gain()) &&
            !Overlap(one, lead);
   });
   const Incident lead = signs[0];
@@ -84,21 +92,34 @@ void ShareTimes(Trouble& trouble) {
     return !sign.ended && sign.range.end + Policy::kLull >= last &&
            std::ranges::none_of(signs, outlasts);
   });
-  // On average, the last request that it harms comes one gap before its end. And the first of those
-  // that a hang held up came one after its start, unless they all came at once.
-  const double densest =
-      std::ranges::max(signs | std::views::transform(&Incident::harmed_per_window));
-  const bool vague = over && densest * kSecondWindows < Policy::kDatedBy;
-  if (vague && lead.precision == 1)
-    last += static_cast<Window>(1 / std::max(densest, 1.0 / Policy::kBrief));
-  if (first.first_end != 0 && lead.precision == 1 && EndsAHang(first.now)) {
-    const double held_up = std::ranges::max(signs | std::views::transform(harmed));
-    const auto gap = static_cast<Window>(
-        std::min<double>(Length(first.lasted()) / std::max(held_up, 1.0), Policy::kBrief));
-    if (gap >= kSecondWindows) *first.began -= gap;
+  // Where it harms few requests, it may have been there for a while before the first, and after the
+  // last. Those that a hang held up came over all of its time, unless they came at once.
+  const auto spread = [&](const Incident& sign) {
+    const auto older = [&](int quarters) {
+      return sign.now.histogram.CountFrom(
+          Histogram::BucketOf(StartOf(Length(sign.lasted())) / 4 * quarters));
+    };
+    return (sign.kind == kHang || sign.first_end != 0) && older(1) > older(3);
+  };
+  double at_its_start = 0;
+  double at_its_end = 0;
+  for (const Incident& sign : signs) {
+    const double more = std::max(harmed(sign) - 1, 1.0);
+    const bool held_up =
+        !sign.of_failures() && sign.now.histogram.Percentile(100) >= Policy::kPlainHang;
+    at_its_start = std::max(at_its_start, spread(sign) ? more / Length(sign.lasted())
+                                          : held_up    ? INFINITY
+                                                       : more / Length(sign.range));
+    at_its_end = std::max(at_its_end, held_up ? INFINITY : more / Length(sign.range));
   }
+  const auto leeway = [](double rate) {
+    return rate * kSecondWindows < Policy::kDatedBy
+               ? static_cast<Window>(Policy::kMissedHarm / rate)
+               : 0;
+  };
   for (Incident& sign : signs) {
-    sign.vague_end = vague;
+    sign.vague_start = sign.earlier.empty() && !sign.from_the_start ? leeway(at_its_start) : 0;
+    sign.vague_end = over && sign.earlier.empty() ? leeway(at_its_end) : 0;
     if (first.began) std::tie(sign.began, sign.precision) = std::pair(first.began, first.precision);
     sign.ended = over ? std::optional(last) : std::nullopt;
     if (Meet(sign.range, sign.lasted())) sign.range = Common(sign.range, sign.lasted());
@@ -172,7 +193,7 @@ void PartTimeOuts(std::vector<Trouble>& troubles) {
     for (const Trouble& delay : troubles) {
       const Incident& slow = delay.lead();
       if (slow.of_failures() || !HaveOneTier(slow, lead) ||
-          slow.traffic.entry != lead.traffic.entry || slow.gain() < Policy::kLatencySlack)
+          slow.traffic.entry != lead.traffic.entry || slow.test.height < Policy::kTwofold)
         continue;
       for (const Window edge : {slow.lasted().begin, slow.ended.value_or(0)}) {
         if (edge >= lead.lasted().begin + Policy::kLongestLull &&
@@ -199,22 +220,6 @@ void PartTimeOuts(std::vector<Trouble>& troubles) {
   }
 }
 
-// Where a culprit harms few requests, it ends when it does at an entry tier that has more of them.
-void EndWithTheDenser(std::vector<Trouble>& troubles) {
-  for (Trouble& sparse : troubles) {
-    for (const Trouble& dense : troubles) {
-      const Incident &one = sparse.lead(), &other = dense.lead();
-      if (!one.vague_end || other.vague_end || one.culprit != other.culprit ||
-          one.traffic.entry == other.traffic.entry || !BeganTogether(one, other) ||
-          other.lasted().end <= one.lasted().end ||
-          (other.lasted().end - one.lasted().end) * one.harmed_per_window() >
-              2 * Policy::kMissedHarm)
-        continue;
-      for (Incident& sign : sparse.signs) sign.ended = other.ended;
-    }
-  }
-}
-
 class Gatherer {
  public:
   Gatherer(const Series& series, const Search& search, std::span<const Incident> signs)
@@ -226,7 +231,7 @@ class Gatherer {
     std::vector<Trouble> named =
         TroublesOf(Signs([](auto& one) { return one.culprit.has_value(); }));
     JoinThoseOfOneCause(named);
-    EndWithTheDenser(named);
+
     PartTimeOuts(named);
     Tell(std::move(named));
     Tell(TroublesOf(Signs([](auto& one) { return !one.culprit && !one.site; })));
@@ -319,6 +324,7 @@ void Rank(const Series& series, const Search& search, std::vector<Incident>& inc
                  (age > 60 * kMinuteWindows ? Policy::kVeryOld
                   : age > Policy::kLookBack ? Policy::kOld
                                             : 1);
+    each.vague_end = std::clamp<Window>(range.end - each.lasted().end, 0, each.vague_end);
     each.range =
         Common(each.range,
                search.of_now ? WindowRange{each.range.end - kMinuteWindows, range.end} : range);

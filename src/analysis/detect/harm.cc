@@ -44,6 +44,10 @@ bool SpoilsABaseline(const Incident& other, const Incident& of) {
          Length(other.lasted()) >= Policy::kLull;
 }
 
+bool FailsItsRequests(const Incident& other, const Incident& of) {
+  return other.of_failures() && !other.site && other.traffic.entry == of.traffic.entry;
+}
+
 Window LeastPartOf(const Incident& sign) {
   return std::clamp(Length(sign.range) / 2, Policy::kBrief, Policy::kLull);
 }
@@ -216,6 +220,12 @@ std::optional<Incident> Harm::MeasureAt(Incident sign, double percentile, Others
     if (!sign.site && Outweighs(*other, sign))
       other->first_end != 0 && sign.culprit ? rivals.push_back(other->range)
                                             : AddTimes(*other, rivals);
+    // Failures change what requests do. So a rise that came on top of them is told once they are
+    // over.
+    if (sign.kind == kSlow && sign.culprit && FailsItsRequests(*other, sign) &&
+        SpoilsABaseline(*other, sign) &&
+        other->lasted().begin + Policy::kLull <= sign.lasted().begin)
+      AddTimes(*other, rivals);
     if (SpoilsABaseline(*other, sign)) AddTimes(*other, all);
     sign.beside_a_hang |= other->kind == kHang && sign.kind == kSlow && sign.culprit &&
                           other->traffic.entry == sign.traffic.entry &&
@@ -251,6 +261,7 @@ std::optional<Incident> Harm::MeasureAt(Incident sign, double percentile, Others
   // Beside one that goes on, what is new shows only against that one.
   const Window began = sign.lasted().begin;
   Window since = 0;
+  Window until = 0;  // The last of those failures.
   bool adds_to_it = false;
   Times over;
   for (const Incident* other : others) {
@@ -259,6 +270,7 @@ std::optional<Incident> Harm::MeasureAt(Incident sign, double percentile, Others
     if (time.begin + Policy::kLull <= began && 2 * Length(Common(time, range)) > Length(range)) {
       if (!sign.site && !other->site && other->traffic.entry != sign.traffic.entry) continue;
       since = std::max({since, time.begin, other->resumed});
+      if (FailsItsRequests(*other, sign)) until = std::max(until, other->range.end);
       const bool alike = other->kind == sign.kind && other->traffic == sign.traffic;
       adds_to_it |= alike ? other->gain() >= Policy::kRivalShare * sign.gain()
                           : !sign.of_failures() && other->kind != kSlow;
@@ -295,7 +307,11 @@ std::optional<Incident> Harm::MeasureAt(Incident sign, double percentile, Others
   for (Timeline& baseline : baselines) {
     baseline.erase(std::ranges::find_if(baseline, is_its_own), baseline.end());
     for (const WindowRange each : {range, sign.range}) {
-      std::optional<Incident> harm = Test(sign, percentile, each, baseline);
+      const bool is_beside = sign.kind == kSlow && until > each.begin + Policy::kLull &&
+                             until + Policy::kBrief < each.end && !baseline.empty() &&
+                             baseline[0].windows.begin >= since;
+      std::optional<Incident> harm =
+          Test(sign, percentile, {each.begin, is_beside ? until : each.end}, baseline);
       if (harm && search_.baseline) harm->baseline = *search_.baseline;
       if (harm) return harm;
       if (!sign.culprit || 2 * Length(range) >= Length(sign.range)) break;

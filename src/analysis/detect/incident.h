@@ -73,8 +73,10 @@ struct Incident {
   Window first_end = 0;  // Of its slow requests, if they were under way for long before.
   // Whose series it was found in. A sign has that series' figures, and an incident its requests'.
   std::optional<CulpritKey> culprit{};
-  uint16_t host = 0;        // As in CulpritCounts.
-  bool vague_end = false;   // It harms too few requests to show the very moment.
+  uint16_t host = 0;  // As in CulpritCounts.
+  // It harms so few requests that it may have begun so much earlier, or ended so much later.
+  Window vague_start = 0;
+  Window vague_end = 0;
   bool of_the_mix = false;  // No endpoint is worse: only their proportions have changed.
   bool behind_the_front = false;
   bool beside_a_hang = false;  // Its cause is another, so hung requests do not count in it.

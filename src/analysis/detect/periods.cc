@@ -29,6 +29,13 @@ bool HasNewEndpoints(TimeBlocks range, TimeBlocks before) {
   return 2 * std::popcount(now & ~known) >= std::popcount(now);
 }
 
+// Requests of all ages end at once, unlike long polls. That is brief only in its last block.
+bool EndsAHang(const Outcomes& of) {
+  const auto from = [&](Nanos age) { return of.histogram.CountFrom(Histogram::BucketOf(age)); };
+  return of.slowest >= Policy::kPlainHang &&
+         from(of.slowest / 4) >= from(of.slowest * 3 / 4) + Policy::kSeveralHung;
+}
+
 // The lengths of the runs that reach `level`.
 std::vector<Window> BurstsOf(const std::vector<double>& levels, double level) {
   std::vector<Window> bursts;
@@ -72,12 +79,6 @@ std::optional<double> SurpriseOfBursts(const std::vector<double>& own, std::vect
 }
 
 }  // namespace
-
-bool EndsAHang(const Outcomes& of) {
-  const auto from = [&](Nanos age) { return of.histogram.CountFrom(Histogram::BucketOf(age)); };
-  return of.slowest >= Policy::kPlainHang &&
-         from(of.slowest / 4) >= from(of.slowest * 3 / 4) + Policy::kSeveralHung;
-}
 
 // The log of how much likelier a block's counts are in a rise than in its calm.
 class History::Odds {
@@ -208,12 +209,40 @@ History::Stretch History::Grown(Stretch rise, const Odds& odds) const {
       const bool near =
           is_within(Policy::kLongestLull) || (at - last) * step <= Policy::kLullBlocks;
       if (!near && (sum < -Policy::kBar || !is_within(2 * Policy::kLongestLull))) break;
-      sum = (near && odds.are_exact() ? std::max(sum, -Policy::kBar) : sum) + odds.Of(blocks_[at]);
+      sum = (near && odds.are_exact() ? std::max(sum, -Policy::kBar * (gauge_.is_latency() ? 1 : 2))
+                                      : sum) +
+            odds.Of(blocks_[at]);
       if (sum > (odds.are_exact() ? 0 : Policy::kCountBar)) std::tie(last, sum) = std::pair(at, 0);
     }
     (step > 0 ? rise.end : rise.begin) = last + (step > 0 ? 1 : 0);
   }
   return rise;
+}
+
+// A short calm may have lacked the usual failures. So the ends of a rise may be more of the calm.
+History::Stretch History::Likeliest(const Stretch& rise, Gauge::Share usual) const {
+  std::vector<Gauge::Share> sums(1);
+  for (const TimeBlock& block : BlocksOf(rise))
+    sums.emplace_back(sums.back()) += gauge_.ShareIn(block.outcomes);
+  const auto fit = [&](size_t begin, size_t end) {
+    Gauge::Share inside = sums[end], outside = sums.back();
+    inside -= sums[begin];
+    outside += usual;
+    outside -= inside;
+    return Contrast(inside.hits, inside.trials, outside.hits, outside.trials);
+  };
+  const size_t all = sums.size() - 1;
+  const size_t begin = std::ranges::max(std::views::iota(size_t{0}, all), {},
+                                        [&](size_t at) { return fit(at, all); });
+  const size_t end = std::ranges::max(std::views::iota(begin + 1, all + 1), {},
+                                      [&](size_t at) { return fit(begin, at); });
+  // It is no mere step within the rise if the calm might have had as many as the part before it.
+  const auto [hits, trials] = sums[begin];
+  return fit(begin, end) > fit(0, all) + Policy::kCountBar &&
+                 Contrast(hits, trials, usual.hits, usual.trials) < Policy::kBar &&
+                 begin > Policy::kLullBlocks
+             ? Stretch{rise.begin + begin, rise.begin + end}
+             : rise;
 }
 
 // A candidate takes in the luck beside a rise, or bridges two, and in sparse traffic it has only
@@ -247,7 +276,8 @@ History::Stretch History::ExtentOf(const Stretch& candidate) const {
     rise = Grown(rise, tall);
     if (!tall.are_exact() || calm.size() < Policy::kEnoughCalm) rise.begin = begin;
   } else {
-    rise = Grown({peak, peak + 1}, {gauge_, SumOf(BlocksOf(rise)), usual, halfway});
+    rise = Likeliest(Grown({peak, peak + 1}, {gauge_, SumOf(BlocksOf(rise)), usual, halfway}),
+                     gauge_.ShareIn(usual));
   }
   rise.score = SurpriseOf(candidate);
   return Test(rise, rise.score).test.is_rise() ? rise : Stretch{candidate.begin, candidate.end};
@@ -290,7 +320,10 @@ Window History::SetOnsetApart(const Stretch& stretch) {
 std::vector<History::Stretch> History::LatestPauses() const {
   std::vector<Stretch> pauses;
   for (size_t at = 0; at < levels_.size(); ++at) {
-    if (levels_[at] < calm_ + Policy::kPauseHeight) continue;
+    // In sparse traffic, one usual failure is a great share of its block.
+    if (levels_[at] < calm_ + Policy::kPauseHeight ||
+        (!gauge_.is_latency() && gauge_.ShareIn(blocks_[at].outcomes).hits < 2))
+      continue;
     const auto lull = [](const Stretch& after) {
       return std::clamp<size_t>(after.end - after.begin, Policy::kLullBlocks, Policy::kLull);
     };

@@ -8,9 +8,6 @@
 
 namespace stitch {
 
-// Requests of all ages end at once, unlike long polls. That is brief only in its last block.
-bool EndsAHang(const Outcomes& of);
-
 // The rises of one timeline, and the calm between them.
 class History {
  public:
@@ -40,6 +37,7 @@ class History {
   void SetOutagesApart();
   std::vector<Stretch> Candidates() const;
   Stretch ExtentOf(const Stretch& candidate) const;
+  Stretch Likeliest(const Stretch& rise, Gauge::Share usual) const;
   Stretch Grown(Stretch rise, const Odds& odds) const;
   bool WasOnlyLuck(const Incident& rise, const Stretch& stretch) const;
   Window SetOnsetApart(const Stretch& stretch);

@@ -43,7 +43,8 @@ struct Policy {
   static constexpr double kTimeOutHeight = 3.4;   // Thirtyfold is no usual sort of request.
   // Probes and scrapes are quick and few, so any busy moment doubles them (baseline-and-scale.md).
   static constexpr double kMinorEntry = 0.05;           // Of the requests.
-  static constexpr double kMinorHeight = 2 * kTwofold;  // Unless it is a kGreatRise that lasts.
+  static constexpr double kMinorHeight = 2 * kTwofold;  // Unless it is a kGreatRise that lasts,
+  static constexpr double kMostProbes = 5;  // or it lasts at more than so many a second (chosen).
 
   // A tier is behind the front if other tiers' calls are this part of its requests from outside.
   static constexpr double kCalledPart = 0.1;

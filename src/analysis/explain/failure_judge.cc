@@ -13,6 +13,7 @@ namespace {
 
 constexpr double kNearlyAll = 0.8;
 
+constexpr double kMost = 0.6;
 constexpr double kLeastPart = 0.2;
 constexpr double kFew = 0.1;
 constexpr double kBeyondChance = 4.5;  // Three standard deviations.
@@ -88,12 +89,19 @@ void FailureJudge::HandDown(const FailureTable::value_type& row, size_t index, d
   const Suspect& hop = trail[index];
   Rival own = rival;
   std::vector<std::tuple<std::array<int, 6>, size_t, Rival::Doubt>> guilty;
-  const CallKey* cut_short = nullptr;
-  for (const size_t at : SuspectsOf(trail, index)) {
+  const auto is_cut_short = [&](size_t at) {
+    return !trail[at].slow && IsLeftTooSoon(trail[at].call);
+  };
+  const std::vector<size_t> suspects = SuspectsOf(trail, index);
+  for (const size_t at : suspects) {
     const Suspect& suspect = trail[at];
-    // An earlier try is no cause if the last one was not given its time.
-    if (cut_short != nullptr && IsSameCall(*cut_short, suspect.call)) continue;
-    if (suspect.mended == 0 && IsLeftTooSoon(suspect.call)) cut_short = &suspect.call;
+    // Where a time limit is too short, the last try decides.
+    const auto decides = [&](size_t later) {
+      return later < at && trail[later].mended == 0 && !trail[later].slow &&
+             IsSameCall(trail[later].call, suspect.call) &&
+             (is_cut_short(later) || is_cut_short(at));
+    };
+    if (std::ranges::any_of(suspects, decides)) continue;
     const Guilt guilt = Judge(row, index, at);
     if (guilt.doubt == Rival::kNewCallee) {
       own = {guilt.doubt, NameOf(suspect.call), suspect.call.code};
@@ -116,9 +124,7 @@ void FailureJudge::HandDown(const FailureTable::value_type& row, size_t index, d
     guilty.emplace_back(rank, at, guilt.doubt);
   }
   if (guilty.empty()) return visit({hop, row.second.lines[index], failures, own});
-  const auto is_cut_short = [&](size_t at) {
-    return !trail[at].slow && IsLeftTooSoon(trail[at].call);
-  };
+
   const auto [rank, at, doubt] = std::ranges::max(guilty);
   for (const auto& [its_rank, other, its_doubt] : guilty) {
     if (other == at || !std::equal(rank.begin(), rank.end() - 1, its_rank.begin()) ||
@@ -212,7 +218,9 @@ FailureJudge::Guilt FailureJudge::Weigh(const Suspect& caller, const Sign& suspe
   const Hops earlier = lead_up_ != nullptr ? Count(*lead_up_, caller, suspect, true) : Hops();
   const double need =
       alone.failed_with + earlier.failed_with - alone.sound_with - earlier.sound_with;
-  guilt.need = need >= kLeastSound ? 1 : need <= -kLeastSound ? -1 : 0;
+  guilt.need =
+      need <= -kLeastSound ? -1 : need >= kLeastSound || hops.failed_with >= kMost * hops.failed;
+  if (earlier.failed_with - earlier.sound_with >= kLeastSound && guilt.need > 0) guilt.need = 2;
   if (hops.sound == 0 && guilt.need < 0) return {};
   // A hop that comes to refuse with its callee's new code passes that on.
   if (hops.sound_with == 0 || (IsPassedOn(call, caller.call) && suspect.mended == 0 && IsNew(call)))
@@ -295,7 +303,10 @@ FailureJudge::Use FailureJudge::UseOf(const CallKey& call) const {
   const CallTable& table = was_called ? before_.table : now_.table;
   const double in_vain =
       CountIf(table, [&](const CallKey& key) { return answered(key) && HasFailedCaller(key); });
-  if (in_vain > 0 && in_vain >= kNearlyAll * CountIf(table, answered)) return Use::kHearsOfFailures;
+  // Amid another outage, every call is in vain.
+  const bool in_outage = was_called && 2 * before_.failed > before_.latencies.Count();
+  if (in_vain > 0 && in_vain >= kNearlyAll * CountIf(table, answered) && !in_outage)
+    return Use::kHearsOfFailures;
   // What gives no answer at an address may be a known callee that has moved.
   const auto helps = [&](const CallKey& key) {
     return key.caller_fate < Fate::kRefused &&

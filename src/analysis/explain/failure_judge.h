@@ -45,7 +45,8 @@ class FailureJudge {
     bool stands = false;
     bool last_resort = false;  // Only if there is no better suspect.
     Rival::Doubt doubt = Rival::kNone;
-    int need = 0;  // Hops that had no other error have failed for it (1), or got over it (-1).
+    // Hops that had no other error get over it (-1), or fail (1), as they did in the lead-up (2).
+    int need = 0;
   };
   // The hops that serve one sort of call, and those of them that had one suspect.
   struct Hops {

@@ -46,8 +46,15 @@ std::optional<double> FailuresWithNoBaseline(const Finding& finding) {
   return so ? std::optional(now.value()) : std::nullopt;
 }
 
+std::string MomentText(Window earliest, Window latest) {
+  const std::string first = TimeText(StartOf(earliest));
+  return latest == earliest
+             ? first
+             : fmt::format("some time between {} and {}", first, TimeText(StartOf(latest)));
+}
+
 std::string EndText(const Incident& over) {
-  return (over.vague_end ? "about " : "") + TimeText(StartOf(*over.ended));
+  return MomentText(*over.ended, *over.ended + over.vague_end);
 }
 
 std::string FailureText(const Finding& finding) {
@@ -70,7 +77,7 @@ std::string FailureText(const Finding& finding) {
   }
   // A few time-outs end with the delay that they come of.
   const bool timed_out = !failing.culprit || failing.culprit->kind == Kind::kWait;
-  const bool dated = over && finding.rose() && !(failing.vague_end && timed_out);
+  const bool dated = over && finding.rose() && !(failing.vague_end > 0 && timed_out);
   const std::string before =
       failing.from_the_start ? "from the start of the results"
                              : fmt::format("against {} {}", usual == 0 ? "none" : Percent(usual),
@@ -179,9 +186,10 @@ std::string When(const Finding& finding) {
                        DurationText(StartOf(about.period())));
   }
   if (about.began && *about.began < about.range.begin) {
-    text += fmt::format("; it began at {}, {} {}", TimeText(StartOf(*about.began)),
-                        AgeText(StartOf(about.range.end - *about.began)),
-                        finding.live && !about.ended ? "ago" : "before the range's end");
+    text += fmt::format(
+        "; it began at {}, {}{} {}", MomentText(*about.began - about.vague_start, *about.began),
+        about.vague_start > 0 ? "at least " : "", AgeText(StartOf(about.range.end - *about.began)),
+        finding.live && !about.ended ? "ago" : "before the range's end");
   }
   if (about.ended && finding.tells_end) text += "; it ended at " + EndText(about);
   return text;

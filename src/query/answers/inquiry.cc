@@ -107,7 +107,7 @@ bool IsAnothers(const Finding& one, std::span<const Incident> all) {
                        other.range.end == about.range.end && other.began <= about.began;
     return other.culprit == CulpritKey::OfTime(causes[0].owner) && other.culprit != about.culprit &&
            other.traffic.entry == about.traffic.entry && Overlap(other, about) &&
-           other.lasted().end + Policy::kLongestLull >= about.lasted().end &&
+           (other.lasted().end + Policy::kLongestLull >= about.lasted().end || about.ended) &&
            (alike || !has_a_part);
   });
 }
