@@ -28,6 +28,11 @@ class Contacts {
     if (!socket.accepted) NoteCall(socket, thread, now, false);
   }
 
+  // A process that takes jobs from a queue counts as a server.
+  void NoteWorker(const ThreadInfo& thread, Nanos now) {
+    servers_.Note(thread.process, WindowOf(now + clock_offset_));
+  }
+
   // Another release has handed over the socket, whose last user was the thread. Those that were
   // accepted come first.
   void NoteCarried(const ObjectInfo& socket, const ThreadInfo& thread, Nanos now);

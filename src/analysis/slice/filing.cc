@@ -15,6 +15,8 @@
 #include "analysis/slice/path/called_off.h"
 #include "analysis/slice/path/stuck.h"
 #include "analysis/slice/path/transfers.h"
+#include "analysis/slice/queues/hand_overs.h"
+#include "analysis/slice/queues/notices.h"
 #include "analysis/slice/upkeep.h"
 #include "analysis/slice/work/jobs.h"
 #include "trace/event/endpoint.h"
@@ -102,8 +104,13 @@ void Filing::File(OpenHop& open) {
   AdoptLookups(host_, open);
   if (WasCalledOff(open)) LeaveBackgroundJobs(host_, open);
   const std::optional<Writing> reply = TakeReply(host_, open);
+  std::optional<HopNotes> notes;
+  if (host_.queues.find() != nullptr || open.socket == 0) [[unlikely]]
+    notes.emplace(host_, open);
   Hop* hop = builder_.Take(open);
   if (hop == nullptr) return;
+  hop->queue_notes = {};
+  if (notes) notes->AddTo(*hop);
   parts_ += 8 + hop->calls.size() * 4 + builder_.segments().count;
   if (parts_ > kMaxParts) return Unmatch(host_, Unmatched::kOverLimit, hop->events);
   Stamp(*hop);
@@ -131,6 +138,7 @@ void Filing::File(OpenHop& open) {
 
 void Filing::FileTrail(Hop& trail) {
   Stamp(trail);
+  trail.queue_notes = {};
   WriterOf(WindowOf(trail.end + clock_offset_)).AddTrail(trail, builder_.segments());
 }
 
@@ -148,9 +156,10 @@ void Filing::FileClosedHops() {
   FindOneWayMessages(host_);
   ClaimForStalls(host_);
   const size_t earlier = host_.closed.size();
+  TendJobs(host_);
   host_.hops.ForEach([&](OpenHop& hop) {
     CloseIfLost(host_, hop);
-    if (!hop.closed) CloseIfQuiet(host_, hop);
+    if (!IsTended(host_, hop) && !hop.closed) CloseIfQuiet(host_, hop);
   });
   // In order of time, the hops' paths read each timeline from front to back.
   const auto quiet = std::span(host_.closed).subspan(earlier);
@@ -224,6 +233,7 @@ void Filing::Shed() {
 }
 
 void Filing::FileEverything(Unmatched reason) {
+  TellAllStarts(host_);
   Reassign(host_, true);
   host_.hops.ForEach([&](OpenHop& hop) {
     if ((hop.serving || (hop.streaming && !hop.closed)) && hop.hung_up == 0)
@@ -245,16 +255,18 @@ void Filing::AddNotices(HostWindowWriter& writer, Nanos until) {
     if (!OnlySetsUp(open) && call.start < until)
       writer.AddOpenCall(link_time::StampedOpen(call, clock_offset_), call.size);
   });
-  const auto add = [&](Hop& hop) {
+  const auto add = [&](Hop& hop, const OpenHop* open = nullptr) {
     Stamp(hop);
+    const std::string note = open != nullptr ? NoteOfJob(host_, *open) : "";
+    hop.queue_notes = note;
     writer.AddOpenHop(hop, builder_.segments());
   };
-  for (const Stuck& stuck : FindStuckHops(host_)) add(builder_.Peek(stuck));
+  for (const Stuck& stuck : FindStuckHops(host_)) add(builder_.Peek(stuck), stuck.hop);
   size_t streams_left = 16;  // Answers name only the oldest of an endpoint.
   // The join forgets an answered call after one window, unless it is told that the callee is open.
   host_.hops.ForEach([&](OpenHop& hop) {
     if (hop.start < until) writer.AddUse({hop.link.connection, ConnectionUse::kServing});
-    if (IsLate(host_, hop)) add(builder_.PeekLate(hop));
+    if (IsLate(host_, hop)) add(builder_.PeekLate(hop), &hop);
     if (streams_left == 0 || !HangsOrIdles(host_, hop)) return;
     Hop& stream = builder_.Peek(Stuck{&hop});
     stream.doubts.Add(Doubt::kSubscription);
@@ -279,6 +291,16 @@ void Filing::Attend(HostWindowWriter& writer) {
 void Filing::Emit(std::vector<SlicedWindow>& out) {
   HostWindowWriter& writer = WriterOf(next_);
   writer.ledger() += std::exchange(host_.ledger, {});
+  for (uint32_t number = 0; const auto& [tier, notes] : TakeNotices(host_)) {
+    Hop notice{.link = {0, number++},
+               .flags = kHopSetUp,
+               .tier = tier,
+               .start = host_.now,
+               .end = host_.now};
+    notice.queue_notes = notes;
+    Stamp(notice);
+    writer.AddOpenHop(notice);
+  }
   Attend(writer);
   if (!writer.empty()) out.push_back({next_, Bytes(writer.Finish())});
   // The buffers go to the back, to be used again.

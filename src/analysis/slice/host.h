@@ -11,6 +11,7 @@
 #include "analysis/slice/listeners.h"
 #include "analysis/slice/path/state.h"
 #include "analysis/slice/pool.h"
+#include "analysis/slice/queues/state.h"
 #include "analysis/slice/sched/samples.h"
 #include "analysis/slice/sched/state.h"
 #include "analysis/slice/tasks/state.h"
@@ -146,6 +147,7 @@ struct Host {
   HostSched sched;
   HostTasks tasks;
   HostLink link;
+  HostQueues queues;
   Pool<OpenHop> hops;
   Pool<Job> jobs;
   Pool<OpenCall> calls;

@@ -25,6 +25,8 @@
 #include "analysis/slice/path/outages.h"
 #include "analysis/slice/path/transfers.h"
 #include "analysis/slice/programs.h"
+#include "analysis/slice/queues/hand_overs.h"
+#include "analysis/slice/queues/steps.h"
 #include "analysis/slice/sched/activity.h"
 #include "analysis/slice/sched/file_locks.h"
 #include "analysis/slice/sched/shifts.h"
@@ -269,6 +271,10 @@ void ApplyOther(Host& host, Thread& thread, const Event& event, uint64_t checksu
     if (object != nullptr && IsConnection(object->info)) TakeState(host, thread, *object, event);
   } else if constexpr (type == Type::kCode) {
     if (Object* object = host.objects.Find(event.object)) TakeCode(*object, event);
+  } else if constexpr (type == Type::kQueue) {
+    TakeQueueStep(host, thread, event);
+  } else if constexpr (type == Type::kMessage) {
+    TakeMessage(host, thread, event);
   } else if constexpr (type == Type::kFork) {
     if (event.object == thread.id) return;
     NoteSharing(host, thread, event.object);
@@ -316,6 +322,7 @@ constexpr auto kRules = []<size_t... index>(std::index_sequence<index...>) {
   const EventRule rule = kRules[IndexOf(event.type, event.op)];
   thread.carrier.task != 0 ? ApplyOnCarrier(host, thread, event, checksum, rule)
                            : rule(host, thread, event, checksum);
+  if (host.queues.has_workers()) ObserveWorkers(host, thread, event);
 }
 
 // Gives each event in turn its checksum.
@@ -445,8 +452,9 @@ uint64_t Apply(Host& host, std::span<const Marker> markers, const QuietRun* runs
     host.upcoming.next = &marker;
     if (const QuietRun run = *runs++; !run.empty()) [[unlikely]]
       ApplyQuietRun(thread, run, checksums.Take(run.events()));
-    if (thread.carrier.task == 0 && ApplyIfCommon(host, thread, marker, companions, checksums,
-                                                  std::make_index_sequence<kCommon.size()>())) {
+    if (thread.carrier.task == 0 && !host.queues.has_workers() &&
+        ApplyIfCommon(host, thread, marker, companions, checksums,
+                      std::make_index_sequence<kCommon.size()>())) {
       continue;
     }
     const auto apply = [&](const Event& event, auto) __attribute__((always_inline)) {

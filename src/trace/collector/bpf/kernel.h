@@ -188,7 +188,7 @@ struct task_struct {
   struct sched_entity se;
   bool throttled;
   unsigned in_iowait : 1;
-  int pid, tgid, prio, on_cpu;
+  int pid, tgid, prio, on_cpu, exit_code;
   unsigned short migration_disabled;
   u64 start_time, self_exec_id;
   char comm[16];

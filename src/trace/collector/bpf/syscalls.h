@@ -386,6 +386,7 @@ static __always_inline void exit_call(struct task_struct* task, struct thread* t
     if (thread->syscall == SYS_SENDTO && regs->fifth) note_addressee(&thread->target, regs->fifth);
     excerpt_datagram(thread, &event, &notes);
   }
+  if (unlikely(thread->target.kind == KIND_PIPE)) excerpt_pipe(thread, regs, &event, &notes);
   struct pending_excerpt pending = excerpt_exit(thread, regs, &event, &notes);
   describe_call(thread, &event, &notes);
   struct open_record open = begin_record(&event, &notes, defined);

@@ -86,6 +86,7 @@ int on_sched_switch(u64* arguments) {
     // For calls/, `value` says that no thread of the process is left.
     struct event_record event = {.thread = leaving->id, .type = EV_END};
     event.value = from->signal->live.counter == 0;
+    event.position = from->exit_code;
     emit(&event, define_thread(from, leaving));
   } else if (leaving) {
     struct event_record event = {.thread = leaving->id, .type = EV_SWITCH_OUT};

@@ -10,6 +10,7 @@
 #include "trace/collector/framing/client_headers.h"
 #include "trace/collector/framing/transfer.h"
 #include "trace/collector/links/marks.h"
+#include "trace/collector/queues/talk.h"
 #include "trace/collector/statements/prepared.h"
 #include "trace/event/code.h"
 #include "trace/event/frame.h"
@@ -72,6 +73,7 @@ struct Report {
 
   void Clear() {
     edges.clear();
+    talks.clear();
     heads_used = operations_used = 0;
     http2_from.reset();
     control = payload = goodbye = finished = asks_for_tls = false;
@@ -82,6 +84,7 @@ struct Report {
   size_t heads_used = 0;
   std::vector<Operation> operations;  // Likewise.
   size_t operations_used = 0;
+  std::vector<queues::Talk> talks;
   statements::Pool prepared;  // It outlasts Clear.
   bool control = false;       // It has bytes of no request or reply,
   bool payload = false;       // and bytes of one, or that are not understood.

@@ -12,6 +12,7 @@
 #include "trace/collector/links/links.h"
 #include "trace/collector/lookups/dns.h"
 #include "trace/collector/programs.h"
+#include "trace/collector/queues/steps.h"
 #include "trace/collector/runtimes/unread_tls.h"
 #include "trace/event/socket_state.h"
 #include "trace/event/syscall.h"
@@ -72,6 +73,7 @@ class Framers : public Extension {
     if (harvest.hole_end != 0) holes_.Announce(harvest.hole_begin, harvest.hole_end);
     if (std::exchange(uncopied_, harvest.uncopied) != harvest.uncopied) crowded_ = SteadyClock();
     notes_.UseSecret(harvest.secret);
+    queue_steps_.UseSecret(harvest.secret);
     notes_.book().KeepIn(harvest.book_folder);
     events_ = std::move(harvest.room);
     events_.clear();
@@ -183,7 +185,8 @@ class Framers : public Extension {
     if (const auto found = connections_.find(socket); found != connections_.end())
       return &found->second;
     const ObjectInfo* info = catalog_.FindObject(socket);
-    if (info == nullptr || info->kind == ObjectKind::kOther) return nullptr;
+    if (info == nullptr || info->kind == ObjectKind::kOther || info->kind == ObjectKind::kPipe)
+      return nullptr;
     Connection& connection =
         connections_.try_emplace(socket, info->accepted ? kIn : kOut).first->second;
     connection.tcp = info->kind == ObjectKind::kTcp;
@@ -222,7 +225,13 @@ class Framers : public Extension {
       }
       if ((plaintext || layer.is_tls()) && tls_users_.insert(event.thread).second)
         new_tls_users_.push_back(event.thread);
-      for (const Edge& edge : report_.edges) AddEdge(event, edge, *connection);
+      for (size_t added = 0; const Edge& edge : report_.edges) {
+        if (!report_.talks.empty()) [[unlikely]]
+          AddTalks(event, added++);
+        AddEdge(event, edge, *connection);
+      }
+      if (!report_.talks.empty()) [[unlikely]]
+        AddTalks(event, report_.edges.size());
       // With no word of that, the sizes of its first messages might pass for a handshake.
       if (!plaintext && layer.IsFirstPlainReply(taken->transfer) && report_.edges.empty())
         AddEdge(event, {}, *connection);
@@ -241,9 +250,32 @@ class Framers : public Extension {
     GiveOrders(event.object, *connection);
   }
 
+  // Those that follow so many of the report's edges.
+  void AddTalks(const Event& transfer, size_t edges) {
+    const ThreadInfo* const thread = catalog_.FindThread(transfer.thread);
+    if (thread == nullptr) return;
+    for (queues::Talk& talk :
+         std::ranges::equal_range(report_.talks, edges, {}, &queues::Talk::edges)) {
+      queue_steps_.Add(transfer, thread->process, notes_.QueueOf(talk.queue, thread->id), talk,
+                       events_);
+      if (talk.step == QueueStep::kFetch || talk.step == QueueStep::kDeliver)
+        programs_->bss->fetchers[thread->process % FETCHER_SLOTS] = thread->process;
+    }
+  }
+
+  void ReadPipeWrite(const Event& event) {
+    const ThreadInfo* const thread = catalog_.FindThread(event.thread);
+    const auto taken = rings_->Take(event, event);
+    if (thread == nullptr || !taken) return;
+    queue_steps_.AddPipeWrite(event, taken->transfer.size, thread->process, taken->transfer.head(),
+                              events_);
+  }
+
   // A UDP socket has no state here but its orders, which say whether it has sent a DNS query.
   void FrameDatagram(const Event& event) {
-    if (catalog_.FindObject(event.object) == nullptr) return;
+    const ObjectInfo* const object = catalog_.FindObject(event.object);
+    if (object == nullptr) return;
+    if (object->kind == ObjectKind::kPipe) return ReadPipeWrite(event);
     const auto word = [&](uint32_t in, uint32_t out) {
       return event.object / ORDER_SLOTS * ORDER_SLOTS | in << order_shift(0, kIn) |
              out << order_shift(0, kOut);
@@ -419,6 +451,7 @@ class Framers : public Extension {
   std::optional<ExcerptRings> rings_;
   Notes notes_;
   links::Links links_;
+  queues::Steps queue_steps_;
   // By socket: the link or frame of a call inside TLS, which begins only with the write that
   // follows.
   absl::flat_hash_map<Id, Event> held_;

@@ -8,6 +8,7 @@
 #include <charconv>
 #include <utility>
 
+#include "trace/collector/queues/queue_name.h"
 #include "trace/collector/secret.h"
 #include "trace/event/asker.h"
 #include "trace/event/operation_name.h"
@@ -52,12 +53,13 @@ Notes::Notes(Catalog& catalog, std::function<Id()> new_id, const CollectorOption
       name_statements_(options.name_statements),
       name_clients_(options.name_clients),
       served_{Routes(name_routes_)},
-      called_{Routes(name_routes_)} {}
+      called_{Routes(name_routes_)},
+      queues_{Routes(name_routes_)} {}
 
 void Notes::UseSecret(const std::string& secret) {
   if (secret == secret_) return;
   secret_ = secret;
-  for (Table* table : {&served_, &called_, &operations_, &lookups_}) table->known.clear();
+  for (Table* table : {&served_, &called_, &operations_, &lookups_, &queues_}) table->known.clear();
 }
 
 Id Notes::IdOf(Known& known, const auto& define) {
@@ -118,6 +120,22 @@ Id Notes::OperationOf(const Operation& operation) {
   return IdOf(operations_.known[hash], [&] { return Define(statement); });
 }
 
+Id Notes::QueueOf(std::string_view queue, Id thread) {
+  const queues::QueueName name(queue, queues_.routes, [&](std::string text) {
+    const ThreadInfo* const asker = catalog_.FindThread(thread);
+    return asker != nullptr && code_.Has(std::move(text), {asker->process, asker->pid});
+  });
+  const uint64_t hash = HashBytes(name.pattern);
+  const uint64_t form = name.common ? hash : Mix(hash, name.may_leave);
+  if (!queues_.HasRoomFor(form)) return IdOfPublic(queues_, "**");
+  return IdOf(queues_.known[form], [&] {
+    const uint64_t key = name.common       ? hash
+                         : secret_.empty() ? 0
+                                           : KeyedHash(secret_, name.pattern);
+    return Definition{key, name.may_leave ? name.pattern : ""};
+  });
+}
+
 Id Notes::LookupOf(std::span<const std::string> labels) {
   if (name_routes_ && !labels.empty()) {
     lookups_.routes.Name("GET", "/" + absl::StrJoin(labels.rbegin(), labels.rend(), "/"), false);
@@ -153,7 +171,7 @@ Id Notes::TraceOf(const RequestHead& head) {
 
 void Notes::Tick() {
   if (++ticks_ % kTicksToAge != 0) return;
-  for (Table* table : {&served_, &called_, &operations_, &lookups_}) {
+  for (Table* table : {&served_, &called_, &operations_, &lookups_, &queues_}) {
     table->routes.Age();
     absl::erase_if(table->known,
                    [](auto& entry) { return !std::exchange(entry.second.used, false); });

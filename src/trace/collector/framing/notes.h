@@ -37,6 +37,9 @@ class Notes {
   // If routes are named it has the name, whose labels are masked as the parts of a path are.
   Id LookupOf(std::span<const std::string> labels);
 
+  // Its name is masked as a path is, and leaves or gets a keyed hash by the same rule.
+  Id QueueOf(std::string_view queue, Id thread);
+
   // Its trace if routes are named, and its Asker if clients are. 0 for neither.
   Id TraceOf(const RequestHead& head);
 
@@ -83,6 +86,7 @@ class Notes {
   Table called_;
   Table operations_;
   Table lookups_;
+  Table queues_;
   uint32_t ticks_ = 0;
 };
 

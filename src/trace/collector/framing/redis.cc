@@ -5,6 +5,7 @@
 #include <charconv>
 
 #include "trace/collector/framing/ordered_framer.h"
+#include "trace/collector/queues/redis_queues.h"
 #include "trace/collector/statements/commands.h"
 
 namespace stitch::framing {
@@ -93,6 +94,8 @@ class Redis : public OrderedFramer {
     return !pushing() || (subscribed_ && side == client()) ? COPY_MOST : COPY_NOTHING;
   }
 
+  size_t Footprint() const override { return OrderedFramer::Footprint() + queues_.Footprint(); }
+
   static bool IsPublished(const Transfer& transfer) {
     const std::string_view head = transfer.head();
     return head.starts_with("*3\r\n$7\r\nmessage\r\n") ||
@@ -126,6 +129,7 @@ class Redis : public OrderedFramer {
 
   void Restart() override {
     request_ = reply_ = {};
+    queues_ = {};
     about_to_push_ = false;
   }
 
@@ -152,6 +156,7 @@ class Redis : public OrderedFramer {
     const bool whole = value.open == 0 && !request_.lines.inside();
     if (!whole && !cursor.done()) return true;
     const std::string_view command = words_[0].view();
+    if (client() == kOut) queues_.ReadCommand(cursor, value.position, command);
     // A long command is reported from when its name is known.
     if (!value.begun && (whole || (value.strings > 2 && !IsAnyOf(command, {"CLIENT"})))) {
       // These get any number of confirmations. Version 3 pushes them, so that commands may go on.
@@ -179,6 +184,7 @@ class Redis : public OrderedFramer {
       report.edges.back().incidental = IsIncidental(command, TextSince(value.position, cursor));
       report.AddOperation(statements::RedisCommand(command));
     }
+    if (client() == kOut) queues_.EndCommand(!value.unasked, report);
     value = {};
     return true;
   }
@@ -224,10 +230,13 @@ class Redis : public OrderedFramer {
     }
     if (!Read(reply_, cursor, false)) return false;
     (value.unasked ? report.control : report.payload) = true;
-    if (value.open != 0 || reply_.lines.inside()) return true;
+    const bool whole = value.open == 0 && !reply_.lines.inside();
+    if (!value.unasked && (whole || cursor.done())) queues_.ReadReply(cursor, value.position);
+    if (!whole) return true;
     if (!value.unasked) {
       Mark(cursor.position() - 1, kFrameEnds, value.status, report);
       report.edges.back().code = value.code;
+      queues_.EndReply(report);
     }
     value = {};
     if (about_to_push_ && !reply_owed()) StartPushing(cursor, report);
@@ -293,6 +302,7 @@ class Redis : public OrderedFramer {
   bool subscribed_ = false;
   bool about_to_push_ = false;  // Once the earlier commands have had their replies.
   Replies replies_ = Replies::kOn;
+  queues::RedisQueues queues_;  // Of a client.
 };
 
 }  // namespace

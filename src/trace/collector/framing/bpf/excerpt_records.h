@@ -37,6 +37,10 @@ static inline __u32 order_in(__u32 word, __u32 socket, __u32 shift) {
   return (word ^ socket) < ORDER_SLOTS ? word >> shift & 15 : (__u32)COPY_UNDECIDED;
 }
 
+// A process that fetches messages has its id in the slot that this leaves of it. What it writes to
+// a pipe is copied, to tell which message it hands on. Less than so many bytes are only a wake-up.
+enum { FETCHER_SLOTS = 1 << 12, LEAST_HANDED_BYTES = 16 };
+
 // Some bytes of a transfer, which follow this header in a CPU's ring of excerpts.
 struct excerpt {
   __u32 previous;  // Where in the ring the transfer's excerpt before this one is; its own for none.

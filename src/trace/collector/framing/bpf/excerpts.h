@@ -10,6 +10,7 @@
 const volatile u32 excerpt_bytes;  // That a ring has room for. 0 if nothing is copied.
 const volatile u32 excerpt_mask;   // Its own memory has one byte more than this.
 u32 orders[ORDER_SLOTS];
+u32 fetchers[FETCHER_SLOTS];
 
 // A ring for each CPU. User space sets the sizes.
 struct {
@@ -450,6 +451,15 @@ static __always_inline void excerpt_datagram(struct thread* thread, struct event
                                              struct call_notes* notes) {
   u32 shift = order_shift(false, thread->target.direction & 1);
   if (excerpt_bytes && order_for(thread->target.id, shift, exit->value) != COPY_NOTHING)
+    excerpt_call(thread, exit, notes, COPY_HEAD);
+}
+
+// A log line on standard output or error may name a message too.
+static __always_inline void excerpt_pipe(struct thread* thread, struct pt_regs* regs,
+                                         struct event_record* exit, struct call_notes* notes) {
+  if (excerpt_bytes && thread->target.id && thread->target.moves && exit->op == OP_WRITE &&
+      exit->value >= LEAST_HANDED_BYTES && (u32)regs->first > 2 &&
+      fetchers[thread->process & (FETCHER_SLOTS - 1)] == thread->process)
     excerpt_call(thread, exit, notes, COPY_HEAD);
 }
 

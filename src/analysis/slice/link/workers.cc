@@ -1,0 +1,73 @@
+#include "analysis/slice/link/workers.h"
+
+#include "analysis/slice/link/charges.h"
+#include "analysis/slice/link/inputs.h"
+#include "analysis/slice/link/notes.h"
+
+namespace stitch::slice {
+namespace {
+
+bool WorksFor(const Host& host, const Thread& thread, const OpenHop& hop) {
+  Job* job = host.jobs.Find(thread.work.job);
+  return job != nullptr && HopOf(host, *job) == &hop;
+}
+
+void ChargeTask(Thread& task, Charge charge, Role role) {
+  task.duty.charge = charge;
+  task.duty.role = role;
+  task.duty.calls = {};
+  task.duty.lender = 0;
+}
+
+}  // namespace
+
+void BeginRunning(Host& host, Thread& thread, OpenHop& hop) {
+  const bool enlisted = WorksFor(host, thread, hop);
+  Job& root = *host.jobs.Find(hop.job);
+  hop.serving = true;
+  hop.reader = thread.id;
+  hop.process = root.process = thread.info.process;
+  StartServing(host, thread, hop);
+  if (IsTask(thread)) hop.handler = thread.id;
+  if (enlisted) {
+    if (IsTask(thread)) thread.duty.role = Role::kHandler;
+    return;
+  }
+  MarkInput(host, thread, root, host.now);
+  IsTask(thread) ? ChargeTask(thread, {hop.job, Rule::kRuntime}, Role::kHandler)
+                 : NoteRequestRead(host, thread, hop);
+}
+
+void Enlist(Host& host, Thread& thread, OpenHop& hop) {
+  if (WorksFor(host, thread, hop)) return;
+  LetGoOfWork(host, thread);
+  if (IsTask(thread)) {
+    ChargeTask(thread, {hop.job, Rule::kWake}, Role::kBorrowed);
+    return thread.work.TurnTo(hop.job);
+  }
+  MarkInput(host, thread, AddJob(host, thread, host.jobs.Find(hop.job), Rule::kWake), host.now);
+}
+
+void FinishRunning(Host& host, Thread& thread, OpenHop& hop, bool just_now) {
+  const bool own = WorksFor(host, thread, hop);
+  if (just_now && own) {
+    ClaimForReply(host, thread, hop);
+  } else {
+    if (own) MarkOutput(host, thread, *host.jobs.Find(thread.work.job));
+    NoteReply(host, thread, hop);
+  }
+  if (own) LetGoOfWork(host, thread);
+}
+
+Id TaskOfHandle(Host& host, Id process, uint32_t handle) {
+  return HandleOf(host, process, handle).task;
+}
+
+void LetGoOfWork(Host& host, Thread& thread) {
+  CloseSlice(host, thread);
+  thread.work.Suspend({});
+  if (thread.link.serving == 0) thread.link.inputs.clear();
+  if (IsTask(thread)) ChargeTask(thread, {}, Role::kNone);
+}
+
+}  // namespace stitch::slice

@@ -1,0 +1,178 @@
+#include "analysis/slice/queues/chores.h"
+
+#include "analysis/slice/exchange/lifetime.h"
+#include "analysis/slice/link/claim.h"
+#include "analysis/slice/link/workers.h"
+#include "analysis/slice/queues/notices.h"
+#include "analysis/slice/work/calls.h"
+#include "analysis/slice/work/jobs.h"
+#include "trace/event/endpoint.h"
+
+namespace stitch::slice {
+namespace {
+
+constexpr size_t kMostHeld = 1 << 16;
+
+Chore& AddChore(Host& host, const Thread& runner, const Taken& message, Nanos start) {
+  Depot& depot = host.queues.depot();
+  depot.begun = std::exchange(depot.began, host.now) == host.now ? depot.begun + 1 : 0;
+  OpenHop& hop = host.hops.Add();
+  Job& job = AddJob(host, runner, nullptr, {});
+  job.hop = hop.self;
+  hop.job = job.self;
+  hop.process = runner.info.process;
+  hop.reader = runner.id;
+  // No call has this link, which only tells the job from others.
+  hop.link = {Mix(Mix(message.mark, host.now), runner.info.tid) & ~uint64_t{1}, depot.begun};
+  static_assert(kByAddresses % 2 == 1);
+  hop.request = Request::kWhole;
+  hop.client = message.broker;
+  hop.start = hop.read = hop.last_read = start;
+  if (const Object* queue = host.objects.Find(message.queue)) {
+    hop.endpoint = queue->id;
+    hop.route = queue->info.key;
+  }
+  Chore& chore = depot.chores[hop.self.serial];
+  chore.hop = hop.self;
+  chore.message = message;
+  chore.runner = runner.id;
+  return chore;
+}
+
+void Employ(Host& host, Chore& chore, Thread& runner) {
+  Worker& worker = WorkerOf(host, runner);
+  worker.chore = chore.id;
+  worker.has_put = false;
+  chore.runner = runner.id;
+  if (const Worker* fetcher = host.queues.depot().workers.Find(chore.fetcher);
+      fetcher != nullptr && fetcher != &worker) {
+    worker.fetcher = fetcher->id;
+    worker.queues = fetcher->queues;
+  }
+  host.contacts.NoteWorker(runner.info, host.now);
+  BeginRunning(host, runner, HopOf(host, chore));
+}
+
+void Dismiss(Host& host, const Chore& chore) {
+  Worker* worker = host.queues.depot().workers.Find(chore.runner);
+  if (worker != nullptr && worker->chore == chore.id)
+    worker->last_chore = std::exchange(worker->chore, 0);
+}
+
+// A thread that logs for the fetcher is woken too, but soon rests again.
+void JudgeHeir(Host& host, const Chore& chore, OpenHop& hop) {
+  constexpr int kSure = 4;
+  const bool ran = HasWorked(host, chore) || chore.acked || hop.end - chore.left >= kMillisecond;
+  hop.end = std::max(hop.end, chore.left);
+  if (ran && chore.blocked) hop.start = hop.read = hop.last_read = std::min(chore.handed, hop.end);
+  if (Worker* fetcher = host.queues.depot().workers.Find(chore.fetcher))
+    fetcher->hands_over = std::clamp(fetcher->hands_over + (ran ? 1 : -1), 0, kSure);
+}
+
+}  // namespace
+
+Worker& WorkerOf(Host& host, const Thread& thread) {
+  host.queues.set_has_workers(true);
+  Worker& worker = host.queues.depot().workers[thread.id];
+  worker.seen = host.now;
+  return worker;
+}
+
+Chore* FindChore(Host& host, Id chore) {
+  Chore* found = host.queues.depot().chores.Find(chore);
+  const OpenHop* hop = found != nullptr ? host.hops.Find(found->hop) : nullptr;
+  return hop != nullptr && !hop->closed ? found : nullptr;
+}
+
+Chore* ChoreOf(Host& host, Id thread) {
+  const Worker* worker = host.queues.depot().workers.Find(thread);
+  return worker != nullptr ? FindChore(host, worker->chore) : nullptr;
+}
+
+bool HasWorked(const Host& host, const Chore& chore) {
+  return AnyCall(host, HopOf(host, chore).job, [&](const OpenCall& open) {
+    return open.call.server != chore.message.broker && open.call.size != 0 &&
+           open.thread == chore.runner;
+  });
+}
+
+Chore& BeginJob(Host& host, Thread& runner, Id fetcher, const Taken& message, Nanos start) {
+  Chore& chore = AddChore(host, runner, message, start);
+  chore.fetcher = fetcher;
+  Employ(host, chore, runner);
+  return chore;
+}
+
+void PassOn(Host& host, Chore& chore, const Heir& heir) {
+  Dismiss(host, chore);
+  StopServing(host, HopOf(host, chore));
+  if (Thread* fetcher = host.threads.Find(chore.runner)) LetGoOfWork(host, *fetcher);
+  chore.feed = heir.feed;
+  chore.handed = heir.since;
+  chore.left = host.now;
+  Employ(host, chore, host.threads[heir.thread]);
+  chore.heirs.clear();
+}
+
+void EndJob(Host& host, Chore& chore, Nanos end, bool just_now) {
+  OpenHop& hop = HopOf(host, chore);
+  Dismiss(host, chore);
+  if (!hop.serving) return;
+  FinishRunning(host, host.threads[chore.runner], hop, just_now);
+  hop.end = std::max(end, hop.start);
+  if (chore.acked && hop.status == Status::kUnknown) hop.status = Status::kOk;
+  if (chore.handed != 0) JudgeHeir(host, chore, hop);
+}
+
+void AddSibling(Host& host, Chore& lead, const Taken& message) {
+  OpenHop& first = HopOf(host, lead);
+  first.doubts.Add(Doubt::kUnsplit);
+  const Nanos start = std::max(first.start, message.fetched);
+  Chore& chore = AddChore(host, host.threads[lead.runner], message, start);
+  OpenHop& hop = HopOf(host, chore);
+  hop.serving = false;
+  hop.writer = lead.runner;
+  hop.end = std::max(first.end, start);
+  hop.status = first.status;
+  hop.closer = first.closer;
+  hop.doubts = first.doubts;
+  CloseJob(host, chore);
+}
+
+void Retract(Host& host, Chore& chore) {
+  OpenHop& hop = HopOf(host, chore);
+  Thread& thread = host.threads[chore.runner];
+  if (hop.serving) {
+    StopServing(host, hop);
+    if (ChoreOf(host, thread.id) == &chore) LetGoOfWork(host, thread);
+  }
+  Dismiss(host, chore);
+  hop.request = Request::kNone;
+  hop.flags |= kHopSetUp;
+  hop.end = std::max(hop.end, hop.start);
+  chore.told = true;
+  CloseHop(host, hop);
+}
+
+void TellStart(Host& host, Chore& chore) {
+  if (std::exchange(chore.told, true)) return;
+  const OpenHop* hop = host.hops.Find(chore.hop);
+  TellTaken(host, host.threads[chore.runner], QueueNote::kStart, chore.message,
+            hop != nullptr ? hop->start : chore.message.fetched);
+}
+
+void CloseJob(Host& host, Chore& chore) {
+  TellStart(host, chore);
+  CloseHop(host, HopOf(host, chore));
+}
+
+void SetAside(Host& host, const Thread& fetcher, const Taken& message) {
+  Depot& depot = host.queues.depot();
+  std::deque<Taken>& aside = WorkerOf(host, fetcher).aside;
+  aside.push_back(message);
+  if (++depot.held <= kMostHeld) return;
+  TellTaken(host, fetcher, QueueNote::kPass, aside.front(), host.now);
+  aside.pop_front();
+}
+
+}  // namespace stitch::slice
