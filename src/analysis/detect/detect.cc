@@ -105,7 +105,8 @@ std::vector<Searched> TrafficsOf(const EntryLatencies& heads, const Search& sear
       const auto add = [&](const Traffic& traffic, uint64_t own) {
         if (!search.among.empty() && !search.among.contains(traffic)) return;
         const bool no_users = minor > 0 && at_the_front > 0 &&
-                              (origin == Origin::kInternal || search.front.IsBehind(traffic));
+                              (origin == Origin::kInternal || origin == Origin::kJob ||
+                               search.front.IsBehind(traffic));
         traffics.push_back({traffic, own, 1, no_users || of_entry < minor * beside});
         requests += own;
       };

@@ -9,7 +9,8 @@
 
 namespace stitch {
 
-inline constexpr std::array kAllOrigins = {Origin::kOutside, Origin::kInternal, Origin::kUnknown};
+inline constexpr std::array kAllOrigins = {Origin::kOutside, Origin::kInternal, Origin::kUnknown,
+                                           Origin::kJob};
 
 constexpr Window Length(WindowRange range) { return range.end - range.begin; }
 constexpr bool Meet(WindowRange a, WindowRange b) { return a.begin < b.end && b.begin < a.end; }

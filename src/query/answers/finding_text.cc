@@ -31,6 +31,7 @@ std::string_view OriginText(const Incident& about) {
   if (about.behind_the_front)
     return "; these requests enter behind the front, and may be no user's";
   if (origin == Origin::kOutside) return "";
+  if (origin == Origin::kJob) return "; these are jobs from a queue";
   return origin == Origin::kInternal
              ? "; these are calls that traced servers made for no known request"
              : "; these requests may be calls of a host that is not reporting";

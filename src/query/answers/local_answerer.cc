@@ -5,6 +5,7 @@
 #include "query/answers/answers.h"
 #include "query/answers/awaited.h"
 #include "query/answers/parameters.h"
+#include "query/answers/queues.h"
 #include "query/answers/reading.h"
 #include "query/answers/typed_range.h"
 #include "query/answers/words.h"
@@ -52,6 +53,13 @@ Page OfOneExtent(Results& results, const Question& question, Nanos now,
     AddNote(page.note, "Some of these results expired while they were being read.");
     return page;
   }
+}
+
+template <auto answer, auto add_backlogs>
+Page WithBacklogs(Results& results, const Question& question, Nanos now) {
+  Page page = answer(results, question, now);
+  add_backlogs(results, question, now, page);
+  return page;
 }
 
 void NoteIfHostIsStopped(Results& results, const Question& question, Nanos now, std::string& note) {
@@ -108,10 +116,18 @@ Page LocalAnswerer::AnswerByOneName(Results& results, Bookmarks& bookmarks, Ques
 
 Page LocalAnswerer::AnswerFrom(Results& results, Bookmarks& bookmarks, const Question& question) {
   static const std::map<std::string, Page (*)(Results&, const Question&, Nanos now)> answers = {
-      {"why", AnswerWhy},         {"windows", AnswerWindows},     {"heatmap", AnswerHeatmap},
-      {"audit", AnswerAudit},     {"extent", AnswerExtent},       {"blame", AnswerBlame},
-      {"samples", AnswerSamples}, {"incidents", AnswerIncidents}, {"services", AnswerServices},
-      {"profile", AnswerProfile}, {"silence", AnswerSilence}};
+      {"why", WithBacklogs<AnswerWhy, AddBacklogsToWhy>},
+      {"queues", AnswerQueues},
+      {"windows", AnswerWindows},
+      {"heatmap", AnswerHeatmap},
+      {"audit", AnswerAudit},
+      {"extent", AnswerExtent},
+      {"blame", AnswerBlame},
+      {"samples", AnswerSamples},
+      {"incidents", WithBacklogs<AnswerIncidents, AddBacklogsToIncidents>},
+      {"services", AnswerServices},
+      {"profile", AnswerProfile},
+      {"silence", AnswerSilence}};
   AwaitedAnswer::RequireWaiting();
   const Nanos now = now_();
   if (question.name == "requests" || answers.contains(question.name))

@@ -8,6 +8,7 @@
 #include "analysis/graph/doubts.h"
 #include "query/answers/answers.h"
 #include "query/answers/bookmarks.h"
+#include "query/answers/job_links.h"
 #include "query/answers/list_bounds.h"
 #include "query/answers/parameters.h"
 #include "query/answers/reading.h"
@@ -139,7 +140,7 @@ class Listing {
 
   Page First(WindowRange range, const Extent& extent) {
     bounds_ = ListBounds::Of(range, extent);
-    return Fill(range);
+    return Linked(Fill(range));
   }
 
   Page After(const std::string& cursor, const Extent& extent) {
@@ -156,7 +157,7 @@ class Listing {
       range.begin = std::max(range.begin, window + 1);
       Write(std::move(*rest), window < extent.final_before, true);
     }
-    Page page = Fill(range);
+    Page page = Linked(Fill(range));
     const Window graphs_from = fell_short_.any ? results_.GetExtent().graphs_from : 0;
     if (graphs_from > std::max(from, bounds_.graphs_from)) {
       page.missing =
@@ -178,6 +179,11 @@ class Listing {
   using Place = std::tuple<Window, Nanos, uint64_t>;
   static Place PlaceOf(const RequestOutline& request) {
     return {request.id.window, request.start, request.id.hash};
+  }
+
+  Page Linked(Page page) {
+    links_.AddTo(results_, page.lines);
+    return page;
   }
 
   Page Fill(WindowRange range) {
@@ -224,7 +230,9 @@ class Listing {
     JsonWriter json(page_.lines);
     auto& list = requests.list();
     for (; !list.empty() && page_.lines.size() < kPageBytes; list.pop_back()) {
-      json.Line([&] { WriteRequest(json, list.back().Decode(), final, detail_); });
+      const Request& request = list.back().Decode();
+      json.Line([&] { WriteRequest(json, request, final, detail_); });
+      links_.Note(request);
       last_ = PlaceOf(list.back());
     }
     if (page_.lines.size() < kPageBytes) return;
@@ -247,6 +255,7 @@ class Listing {
   ListBounds bounds_;
   Place last_{INT64_MIN, 0, 0};
   Page page_;
+  JobLinks links_;
   Shortfall fell_short_;
 };
 
@@ -284,6 +293,7 @@ class SlowestSearch {
     for (const auto& [key, line] : slowest_) bytes += line.size();
     page.lines.reserve(bytes);
     while (!slowest_.empty()) page.lines += slowest_.extract(slowest_.begin()).mapped();
+    links_.AddTo(results_, page.lines);
     return page;
   }
 
@@ -339,7 +349,9 @@ class SlowestSearch {
 
   void Add(const WindowRequests::One& request, bool final) {
     if (!filter_.Passes(request) || !filter_.IsAtTheFront(request)) return;
-    slowest_[{-request.latency, request.id}] = RequestLine(request.Decode(), final, detail_);
+    const Request& decoded = request.Decode();
+    slowest_[{-request.latency, request.id}] = RequestLine(decoded, final, detail_);
+    links_.Note(decoded);
     if (slowest_.size() > count_) slowest_.erase(std::prev(slowest_.end()));
     if (slowest_.size() == count_) filter_.least = -slowest_.rbegin()->first.first;
   }
@@ -350,6 +362,7 @@ class SlowestSearch {
   RequestFilter filter_;  // Its `least` rises as the list fills.
   Detail detail_;
   size_t count_;
+  JobLinks links_;
   Shortfall fell_short_;
   std::map<Window, std::vector<Window>> likely_;  // By the first of kIndexesAtOnce.
   // In the order of the list: by the negative of the latency, and then by time.
@@ -470,6 +483,9 @@ Page AnswerShow(Results& results, RejoinedWindows& rejoined, AnswerRoom& room,
     page = {};
     page.room = room.Reserve(WaterfallMemory(request));
     page.lines = RequestLine(request, final, Detail::kWaterfall);
+    JobLinks links;
+    links.NoteWithJobs(request);
+    links.AddTo(results, page.lines);
   };
   const auto write_rejoined = [&](RequestId sought) {
     WithSupplements late(results, rejoined);

@@ -6,6 +6,7 @@
 
 #include "analysis/detect/policy.h"
 #include "analysis/detect/timeline.h"
+#include "query/answers/queues.h"
 #include "query/answers/reading.h"
 #include "query/answers/traffic_sums.h"
 
@@ -14,7 +15,8 @@ namespace {
 
 std::string NameOr(std::string_view name) { return std::string(name.empty() ? kOthers : name); }
 
-std::string CallerOf(Origin origin) {
+std::string CallerOf(Origin origin, std::string_view endpoint = "") {
+  if (origin == Origin::kJob && !endpoint.empty()) return QueueAsService(endpoint);
   return origin == Origin::kOutside
              ? ""
              : fmt::format("({})", kOriginNames[static_cast<size_t>(origin)]);
@@ -23,7 +25,7 @@ std::string CallerOf(Origin origin) {
 ServiceEdge EdgeOf(const CallKey& key, Origin origin) {
   const bool served = key.caller.empty() || !key.callee.empty();
   return {NameOr(served ? key.callee : key.peer),
-          key.caller.empty() ? CallerOf(origin) : NameOr(LastTier(key.caller)),
+          key.caller.empty() ? CallerOf(origin, key.operation) : NameOr(LastTier(key.caller)),
           std::string(key.operation), served};
 }
 
@@ -208,7 +210,8 @@ Services ServicesIn(Results& results, const Extent& extent, WindowRange range, c
   const EntryLatencies heads = HeadsOf(results, range, AnyEndpoint);
   for (const Traffic& traffic : traffics) {
     for (const auto& entry : heads.EntriesOf(traffic)) {
-      if (traffic.Has(entry.name, "")) CountEndpoints(entry, CallerOf(*traffic.origin), table);
+      if (traffic.Has(entry.name, "") && traffic.origin != Origin::kJob)
+        CountEndpoints(entry, CallerOf(*traffic.origin), table);
     }
   }
   return services;

@@ -4,6 +4,7 @@
 
 #include "query/answers/answers.h"
 #include "query/answers/cause_json.h"
+#include "query/answers/queues.h"
 #include "query/answers/reading.h"
 #include "query/answers/request_json.h"
 #include "query/answers/service_sums.h"
@@ -43,7 +44,9 @@ Page AnswerServices(Results& results, const Question& question, Nanos now) {
   Page page;
   const Extent extent = results.GetExtent();
   const WindowRange range = RangeToSum(results, parameters, extent, page.note);
-  const Services services = ServicesIn(results, extent, range, parameters.FrontTiers());
+  Services services = ServicesIn(results, extent, range, parameters.FrontTiers());
+  if (!buckets && parameters.FrontTiers().empty())
+    AddPutsAsCalls(results, extent, range, services.table);
   if (services.lacks_times)
     AddNote(page.note, "Results of 0.3.0 or earlier have no times, and no untraced callees.");
   if (services.lacks_operations && tier) {

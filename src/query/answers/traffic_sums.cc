@@ -78,7 +78,8 @@ void NoteLimits(const EntryLatencies& heads, const Traffic& traffic, std::string
 void NoteOtherOrigins(const EntryLatencies& heads, EntryFilter entry, std::string& note) {
   std::vector<std::string> parts;
   for (const auto& [origin, words] :
-       {std::pair(Origin::kInternal, "that traced servers made"),
+       {std::pair(Origin::kJob, "that are jobs"),
+        std::pair(Origin::kInternal, "that traced servers made"),
         std::pair(
             Origin::kUnknown,
             "whose caller may be a host that was not reporting, or that may be TLS handshakes")}) {

@@ -8,6 +8,7 @@
 #include "base/system/expiry.h"
 #include "query/http/cause_metrics.h"
 #include "query/http/counters.h"
+#include "query/http/queue_metrics.h"
 
 namespace stitch {
 namespace {
@@ -190,6 +191,9 @@ std::string Metrics(Answerer& answerer, Counters& counters, bool ready) {
     } else {
       WriteLastOutages(answerer, out);
     }
+  });
+  add([&] {
+    if (minute.is_object() && minute["live"] == true) WriteQueues(answerer, out);
   });
   add([&] { counters.Write(answerer, status, out); });
   out.Family("answering", "1 if the questions behind this scrape were answered.").Sample(answered);

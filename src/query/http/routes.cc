@@ -210,8 +210,8 @@ HttpReply Routes::AnswerApi(std::string_view path, Question question) const {
     return {.type = "text/html; charset=utf-8", .body = std::move(page.lines), .room = page.room};
   }
   question.name = path;
-  constexpr std::array kLists = {"requests",  "windows",  "blame",   "samples",
-                                 "incidents", "services", "profile", "silence"};
+  constexpr std::array kLists = {"requests", "windows", "blame",   "samples", "incidents",
+                                 "services", "profile", "silence", "queues"};
   if (std::ranges::count(kLists, path) > 0) return List(question);
   if (path.starts_with(kRequest)) {
     path.remove_prefix(kRequest.size());

@@ -16,6 +16,7 @@ std::string StatusText(std::string_view line);
 // These take all lines.
 std::string ProfileText(std::span<const std::string> lines);
 std::string ServicesText(std::span<const std::string> lines);
+std::string QueuesText(std::span<const std::string> lines);
 
 // Of an audit.
 bool Balances(std::string_view line);

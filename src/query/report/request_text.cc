@@ -9,6 +9,7 @@
 #include "analysis/graph/doubts.h"
 #include "base/core/number.h"
 #include "query/answers/words.h"
+#include "query/report/queue_text.h"
 #include "query/report/report.h"
 #include "query/report/table.h"
 #include "trace/event/operation_name.h"
@@ -233,8 +234,9 @@ std::string ShowText(std::string_view line) {
                      Cell(request.at("id")), DurationCell(request.at("latency_ns")),
                      TimeText(request.at("start_ns")), Cell(request.at("certainty")),
                      request.at("final") ? "final" : "provisional", CountText(request.at("events")),
-                     fmt::join(tiers, ", "), Reservations(request), Waterfall(request),
-                     UnservedCalls(request) + NamingHint(request), Blame(request), Chains(request));
+                     fmt::join(tiers, ", "), Reservations(request) + LinksText(request),
+                     Waterfall(request), UnservedCalls(request) + NamingHint(request),
+                     Blame(request), Chains(request));
 }
 
 std::string RequestRow(std::string_view brief_line) {
@@ -247,6 +249,11 @@ std::string RequestRow(std::string_view brief_line) {
   }
   std::string marks;
   if (request.at("origin") != "outside") marks = ", origin " + Cell(request.at("origin"));
+  if (request.contains("queue")) {
+    marks = fmt::format(", job of {}", Cell(request.at("queue")));
+    if (const Json& queued = request.at("queued_ns"); !queued.is_null())
+      marks += " after " + DurationCell(queued);
+  }
   if (!request.at("doubts").empty()) {
     marks += fmt::format(", doubtful ({})",
                          Printable(fmt::to_string(fmt::join(

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "query/answers/words.h"
+#include "query/report/queue_text.h"
 #include "query/report/report.h"
 #include "query/report/table.h"
 
@@ -93,7 +94,7 @@ std::string Ending(const Json& why) {
 
 std::string WhyText(std::string_view line) {
   const Json why = Json::parse(line);
-  std::string text = Cell(why.at("verdict")) + ".\n\n";
+  std::string text = Cell(why.at("verdict")) + ".\n\n" + BacklogsText(why);
   if (!why.at("causes").empty()) text += Causes(why.at("causes")) + '\n';
   if (why.at("endpoints").size() > 1) text += Endpoints(why) + '\n';
   Table facts("<<");

@@ -186,6 +186,20 @@ Example:
   };
 }
 
+Command::Run DeclareQueues(CLI::App& command) {
+  auto printer = std::make_shared<Printer>(command, nullptr);
+  printer->AddRange();
+  command.footer(
+      R"(With no --range, it takes a live cluster's latest minute, or all of recordings.
+
+Example:
+  stitch queues --cluster 127.0.0.1:7400)");
+  return [=] {
+    printer->PrintWhole(QueuesText);
+    return 0;
+  };
+}
+
 Command::Run DeclareProfile(CLI::App& command) {
   auto printer = std::make_shared<Printer>(command, nullptr);
   printer->AddRange();
@@ -261,6 +275,7 @@ Command::Run DeclareStatus(CLI::App& command) {
 const Command kWhy(1, "why", "Say what made a latency percentile rise", DeclareWhy);
 const Command kIncidents(1, "incidents", "List incidents with their causes", DeclareIncidents);
 const Command kServices(1, "services", "Sum calls by caller and callee", DeclareServices);
+const Command kQueues(1, "queues", "Show each queue's jobs, waits and workers", DeclareQueues);
 const Command kProfile(1, "profile", "Say where the time of requests goes", DeclareProfile);
 const Command kRequests(2, "requests", "List requests with their blame", DeclareRequests);
 const Command kShow(3, "show", "Show one request as a waterfall", DeclareShow);

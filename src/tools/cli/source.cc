@@ -45,7 +45,7 @@ void Source::AddFront() {
 
 void Source::AddOrigin() {
   AddParameter("origin", "WHICH",
-               "Whose requests: outside (the default), internal, unknown or all");
+               "Whose requests: outside (the default), job, internal, unknown or all");
 }
 
 void Source::AddRange() {

@@ -1,0 +1,264 @@
+#include "query/answers/backlog_text.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+
+#include "analysis/detect/timeline.h"
+#include "analysis/explain/verdict.h"
+#include "query/answers/sentence.h"
+#include "query/answers/words.h"
+
+namespace stitch {
+namespace {
+
+using Flow = QueueHistory::Flow;
+
+constexpr double kLeastFactor = 1.3;
+constexpr double kEndless = 1e6;  // The factor from nothing, or to nothing.
+
+double Ratio(double now, double before) {
+  return before > 0 ? std::min(now / before, kEndless) : now > 0 ? kEndless : 1;
+}
+
+double TimeOf(const Histogram& jobs) { return MeanOf(jobs) * jobs.Count(); }
+
+// The key whose rate has grown most, and by how much.
+template <typename Key>
+std::pair<const Key*, double> Grown(const Flow& now, const Flow& before,
+                                    std::map<Key, uint64_t> Flow::* counts) {
+  std::pair<const Key*, double> most = {nullptr, 0};
+  for (const auto& [key, count] : now.*counts) {
+    const auto was = (before.*counts).find(key);
+    const double growth =
+        now.PerSecond(count) - (was == (before.*counts).end() ? 0 : before.PerSecond(was->second));
+    if (growth > most.second) most = {&key, growth};
+  }
+  return most;
+}
+
+std::optional<BacklogChange> MoreJobs(const Flow& now, const Flow& before) {
+  const auto [rate, usual] = std::pair(now.PerSecond(now.made), before.PerSecond(before.made));
+  const double expected = usual * StartOf(now.length) / kSecond;
+  if (rate < kLeastFactor * usual || now.made < expected + 3 * std::sqrt(expected + 1))
+    return std::nullopt;
+  std::string text =
+      fmt::format("more are made: {} a second, up from {}", Count(rate), Count(usual));
+  const auto [producer, of_producer] = Grown(now, before, &Flow::producers);
+  const auto [writer, of_writer] = Grown(now, before, &Flow::writers);
+  if (2 * of_producer > rate - usual) {
+    text +=
+        fmt::format(", mostly by {}{}{}", EndpointText(producer->second),
+                    producer->second.empty() ? "requests at " : " at ", Printable(producer->first));
+  } else if (2 * of_writer > rate - usual) {
+    text += fmt::format(", mostly by tier {}", Printable(*writer));
+  }
+  return BacklogChange{"more_jobs", Ratio(rate, usual), text};
+}
+
+// `last` is the end of the time in which the wait grew.
+std::optional<BacklogChange> FewerWorkers(const Flow& now, const Flow& last, const Flow& before) {
+  const double usual = std::round(before.PerWindow(before.workers));
+  const double left =
+      std::round(std::min(now.PerWindow(now.workers), last.PerWindow(last.workers)));
+  if (left >= usual || usual < 1.1 * left) return std::nullopt;
+  return BacklogChange{
+      "fewer_workers", Ratio(usual, left),
+      left == 0 ? fmt::format("no worker is left, of {}", Count(usual))
+                : fmt::format("workers are fewer: {}, down from {}", Count(left), Count(usual))};
+}
+
+class Explainer {
+ public:
+  Explainer(Results& results, const Extent& extent, const QueueHistory& queue,
+            const QueueHistory::Backlog& backlog)
+      : queue_(queue),
+        backlog_(backlog),
+        traffic_{queue.tiers()[0], queue.name(), Origin::kJob},
+        growth_{backlog.range.begin, backlog.worst},
+        now_(queue.FlowIn(growth_)),
+        before_(queue.FlowIn(backlog.baseline)) {
+    // The jobs that held the workers have ended by the time that the wait is at its worst.
+    std::array ranges = {
+        Common(
+            {growth_.begin, growth_.end + (backlog.worst < backlog.range.end ? kOpenWindows : 0)},
+            extent.windows),
+        backlog.baseline};
+    results.Widen(ranges);
+    summaries_ = results.SummarizeEach(ranges);
+    range_ = {ranges[0], summaries_[0].Read(traffic_)};
+    baseline_ = {ranges[1], summaries_[1].Read(traffic_)};
+  }
+
+  BacklogVerdict Explain() {
+    const Flow last =
+        queue_.FlowIn({growth_.end - std::max<Window>(Length(growth_) / 4, 2), growth_.end});
+    std::optional<BacklogChange> held = OtherQueue();
+    if (!held) held = LongerJobs();
+    if (before_.length > 0) {
+      Add(MoreJobs(now_, before_));
+      Add(FewerWorkers(now_, last.length > 0 ? last : now_, before_));
+    }
+    Add(held);
+    std::ranges::sort(verdict_.changes, std::greater(), &BacklogChange::factor);
+    verdict_.text = Head();
+    for (const BacklogChange& change : verdict_.changes)
+      verdict_.text += (&change == verdict_.changes.data() ? "; " : "; also, ") + change.text;
+    if (verdict_.changes.empty()) verdict_.text += "; " + Balance();
+    return std::move(verdict_);
+  }
+
+ private:
+  void Add(std::optional<BacklogChange> change) {
+    if (change) verdict_.changes.push_back(std::move(*change));
+  }
+
+  std::string Head() const {
+    const Flow all = queue_.FlowIn(backlog_.range);
+    const std::string usual =
+        before_.waits.Count() == 0
+            ? ""
+            : ", up from " + DurationText(before_.waits.Percentile(50, before_.longest_wait));
+    const std::string waiting = backlog_.ended || all.waiting == 0
+                                    ? ""
+                                    : fmt::format(", and {} still {}", CountText(all.waiting),
+                                                  all.waiting == 1 ? "waits" : "wait");
+    return fmt::format("jobs {} up to {} in queue {} for {}{}{}",
+                       backlog_.ended ? "waited" : "wait",
+                       DurationText(std::max(backlog_.peak, all.longest_wait)),
+                       Printable(queue_.name()), Printable(*traffic_.entry), usual, waiting);
+  }
+
+  std::string Balance() const {
+    return fmt::format("{} a second are made and {} begun, and {} of {} workers are busy",
+                       Count(now_.PerSecond(now_.made)), Count(now_.PerSecond(now_.started)),
+                       Count(now_.PerWindow(now_.busy)), Count(now_.PerWindow(now_.workers)));
+  }
+
+  // The time of a tier's jobs, finished or not, by their queues.
+  std::map<std::string_view, double> TimeByQueue(const Summary& summary,
+                                                 const Period& period) const {
+    std::map<std::string_view, double> times;
+    const Profile profile = summary.Read({traffic_.entry, {}, Origin::kJob});
+    for (const auto& [name, jobs] : profile.endpoints) times[name] += TimeOf(jobs.latencies);
+    for (const OpenWait& wait : profile.open) {
+      if (wait.arrived.Has(ConnectionSample::kQueue) && wait.window + 2 >= period.windows.end &&
+          LastTier(wait.owner.route) == traffic_.entry)
+        times[wait.owner.endpoint] += wait.ns;
+    }
+    for (double& time : times | std::views::values)
+      time /= StartOf(std::max<Window>(Length(period.windows), 1));
+    return times;
+  }
+
+  std::optional<BacklogChange> OtherQueue() const {
+    std::map<std::string_view, double> now = TimeByQueue(summaries_[0], range_);
+    std::map<std::string_view, double> before = TimeByQueue(summaries_[1], baseline_);
+    const double own = now[queue_.name()];
+    const auto most = std::ranges::max_element(
+        now, {}, [&](const auto& one) { return one.second - before[one.first]; });
+    const double busy = now_.PerWindow(now_.busy);
+    // Its tier may have other workers for that queue.
+    if (most->first == queue_.name() || 2 * (most->second - before[most->first]) < busy ||
+        2 * own > busy)
+      return std::nullopt;
+    const std::string holds = WhatHolds(most->first);
+    return BacklogChange{"other_queue", Ratio(busy, own),
+                         fmt::format("its workers are busy with the jobs of queue {}{}{}",
+                                     Printable(most->first), holds.empty() ? "" : ": ", holds)};
+  }
+
+  // What the jobs that are still running wait for, if those have most of the workers.
+  std::string WhatHolds(std::string_view queue) const {
+    uint64_t running = 0;
+    Nanos longest = 0;
+    for (const OpenWait& wait : range_.profile.open) {
+      if (!wait.arrived.Has(ConnectionSample::kQueue) || wait.owner.endpoint != queue ||
+          LastTier(wait.owner.route) != traffic_.entry || wait.window + 2 < range_.windows.end ||
+          3 * wait.longest < backlog_.peak)
+        continue;
+      running += wait.hops;
+      longest = std::max(longest, wait.longest);
+    }
+    const std::map<Owner, double> ends = WhatHoldsJobs(range_, *traffic_.entry, queue);
+    if (running == 0 || ends.empty()) return "";
+    std::map<std::string, double> texts;
+    for (const auto& [owner, jobs] : ends) {
+      Owner shared = owner;
+      if (ends.size() > 1) std::tie(shared.tid, shared.pid, shared.thread) = std::tuple(0, 0, "");
+      const bool of_callee = owner.endpoint != queue && !owner.endpoint.empty();
+      texts[Describe(shared) + (of_callee ? ", for " + EndpointText(owner.endpoint) : "")] += jobs;
+    }
+    return fmt::format(
+        "{} {} for up to {} and {} not ended, held by {}", CountText(running),
+        running == 1 ? "job has run" : "jobs have run", DurationText(longest),
+        running == 1 ? "has" : "have",
+        std::ranges::max_element(texts, {}, [](const auto& one) { return one.second; })->first);
+  }
+
+  // The percentile at which half of the jobs' time lies in longer ones.
+  double HeavyPercentile() const {
+    const Histogram& jobs = range_.profile.latencies;
+    double left = TimeOf(jobs) / 2;
+    double shorter = 0;
+    jobs.ForEach([&](int bucket, uint64_t count) {
+      const double time = 1.0 * Histogram::LowerBound(bucket) * count;
+      if (left > 0) shorter += count * std::min(left / std::max(time, 1.0), 1.0);
+      left -= time;
+    });
+    return std::clamp(100 * shorter / jobs.Count(), 50.0, 99.99);
+  }
+
+  std::optional<BacklogChange> LongerJobs() {
+    const Histogram& jobs = range_.profile.latencies;
+    const double usual = MeanOf(baseline_.profile.latencies);
+    const double occupied = 1.0 * StartOf(now_.busy) / std::max<uint64_t>(now_.started, 1);
+    if (const std::string holds = WhatHolds(queue_.name());
+        !holds.empty() && 2 * TimeOf(jobs) < StartOf(now_.busy) && occupied > kLeastFactor * usual)
+      return BacklogChange{"longer_jobs", Ratio(occupied, usual), holds};
+    if (usual == 0 || MeanOf(jobs) < kLeastFactor * usual) return std::nullopt;
+    const double percentile = HeavyPercentile();
+    const Nanos heavy = range_.profile.Percentile(percentile);
+    const uint64_t few = jobs.CountFrom(Histogram::BucketOf(heavy / 2));
+    const Nanos was = baseline_.profile.Percentile(50);
+    std::string text =
+        4 * few < jobs.Count() || few < 10
+            ? fmt::format("{} {} about {}, where most took {}", CountText(few),
+                          few == 1 ? "job took" : "jobs took", DurationText(heavy),
+                          DurationText(was))
+            : fmt::format("each takes longer: {}, up from {}",
+                          DurationText(range_.profile.Percentile(50)), DurationText(was));
+    Period finished = range_;
+    finished.hang_is_over = true;
+    const Verdict verdict = stitch::Explain(traffic_, finished, baseline_, percentile);
+    if (!verdict.causes.empty()) {
+      const Cause& cause = verdict.causes[0];
+      text += fmt::format(", and {} of that is {}", Percent(std::min(cause.share, 1.0)),
+                          Describe(cause));
+      verdict_.examples = cause.examples;
+    }
+    return BacklogChange{"longer_jobs", Ratio(MeanOf(jobs), usual), text};
+  }
+
+  const QueueHistory& queue_;
+  const QueueHistory::Backlog& backlog_;
+  const Traffic traffic_;
+  const WindowRange growth_;  // Up to the worst.
+  const Flow now_;
+  const Flow before_;
+  std::vector<Summary> summaries_;
+  Period range_;
+  Period baseline_;
+  BacklogVerdict verdict_;
+};
+
+}  // namespace
+
+BacklogVerdict ExplainBacklog(Results& results, const Extent& extent, const QueueHistory& queue,
+                              const QueueHistory::Backlog& backlog) {
+  return Explainer(results, extent, queue, backlog).Explain();
+}
+
+}  // namespace stitch

@@ -1,0 +1,236 @@
+#include "query/answers/queues.h"
+
+#include <nlohmann/json.hpp>
+#include <ranges>
+
+#include "analysis/detect/timeline.h"
+#include "query/answers/backlog_text.h"
+#include "query/answers/cause_json.h"
+#include "query/answers/queue_series.h"
+#include "query/answers/reading.h"
+#include "query/answers/traffic_sums.h"
+#include "query/answers/typed_range.h"
+
+namespace stitch {
+namespace {
+
+using Json = nlohmann::ordered_json;
+using Backlog = QueueHistory::Backlog;
+
+constexpr Window kMinute = WindowOf(60 * kSecond);
+constexpr size_t kMostExplained = 8;
+
+void WriteFlow(JsonWriter& json, const QueueHistory::Flow& flow) {
+  const auto wait = [&](const char* key, double percentile) {
+    flow.waits.Count() == 0 ? json.Field(key, nullptr)
+                            : json.Field(key, flow.waits.Percentile(percentile, flow.longest_wait));
+  };
+  json.Field("made", flow.made)
+      .Field("started", flow.started)
+      .Field("made_per_second", Rounded(flow.PerSecond(flow.made)))
+      .Field("started_per_second", Rounded(flow.PerSecond(flow.started)))
+      .Field("workers", Rounded(flow.PerWindow(flow.workers)))
+      .Field("busy", Rounded(flow.PerWindow(flow.busy)));
+  wait("wait_p50_ns", 50);
+  wait("wait_p99_ns", 99);
+  json.Field("waiting", flow.waiting).Field("oldest_ns", flow.oldest);
+}
+
+void WritePeriod(JsonWriter& json, const QueueHistory& queue, WindowRange range) {
+  json.Field("from_ns", StartOf(range.begin)).Field("to_ns", StartOf(range.end));
+  WriteFlow(json, queue.FlowIn(range));
+}
+
+struct Found {
+  const QueueHistory* queue = nullptr;
+  Backlog backlog;
+};
+
+void WriteBacklog(JsonWriter& json, Results& results, const Extent& extent, const Found& found) {
+  const auto& [queue, backlog] = found;
+  const BacklogVerdict verdict = ExplainBacklog(results, extent, *queue, backlog);
+  json.Field("queue", queue->name())
+      .Field("tier", queue->tiers()[0])
+      .Field("verdict", verdict.text)
+      .Field("began_ns", StartOf(backlog.range.begin))
+      .Optional("ended_ns", backlog.ended ? StartOf(backlog.range.end) : 0)
+      .Field("peak_wait_ns", backlog.peak)
+      .Objects("changes", verdict.changes,
+               [&](const BacklogChange& change) {
+                 json.Field("change", change.what)
+                     .Field("factor", Rounded(change.factor))
+                     .Field("text", change.text);
+               })
+      .Array("examples", verdict.examples, [&](RequestId id) { json.Value(IdText(id)); })
+      .Object("range", [&, &backlog = backlog] { WritePeriod(json, *found.queue, backlog.range); })
+      .Object("baseline",
+              [&, &backlog = backlog] { WritePeriod(json, *found.queue, backlog.baseline); });
+}
+
+// The backlogs that one question is about.
+class Backlogs {
+ public:
+  // With no range, a live cluster is asked about so much of its latest time.
+  Backlogs(Results& results, const Question& question, Nanos now, Window latest)
+      : results_(results), extent_(results.KnownExtent().value_or(Extent())) {
+    if (Length(extent_.windows) == 0) extent_ = results.GetExtent();
+    const auto text = [&](const char* name) -> std::optional<std::string> {
+      const auto given = question.parameters.find(name);
+      return given != question.parameters.end() ? std::optional(given->second) : std::nullopt;
+    };
+    const auto range = [&](const char* name) -> std::optional<WindowRange> {
+      if (!text(name)) return std::nullopt;
+      return Common(ParseRange(name, *text(name), now, extent_.windows), extent_.windows);
+    };
+    if (text("host") || text("against")) return;
+    WindowRange asked = extent_.windows;
+    if (text("at"))
+      asked.end =
+          std::min(asked.end, ParseRange("at", ".." + *text("at"), now, {0, asked.end}).end);
+    if (extent_.live || text("at")) asked.begin = std::max(asked.begin, asked.end - latest);
+    asked = range("range").value_or(asked);
+    if (Length(asked) <= 0) return;
+    // What led up to it is read as finely.
+    series_.emplace(results, extent_, WindowRange{asked.begin - 3 * kMinute, asked.end});
+    for (const QueueHistory& queue : series_->queues()) {
+      const auto is_its_tier = [&](const std::optional<std::string>& tier) {
+        return !tier || std::ranges::count(queue.tiers(), *tier) > 0;
+      };
+      if (!is_its_tier(text("entry")) || !is_its_tier(text("tier")) ||
+          text("endpoint").value_or(queue.name()) != queue.name())
+        continue;
+      for (const Backlog& backlog : queue.Backlogs(range("baseline"))) {
+        if (Meet(backlog.range, asked)) found_.push_back({&queue, backlog});
+      }
+    }
+    std::ranges::sort(found_, {}, [&](const Found& one) {
+      return std::tuple(extent_.live && one.backlog.ended, -one.backlog.peak, one.queue,
+                        one.backlog.range.begin);
+    });
+  }
+
+  // The greatest first.
+  std::vector<Json> Explained(size_t most) const {
+    std::vector<Json> all;
+    for (const Found& one : found_ | std::views::take(most)) {
+      std::string text;
+      JsonWriter json(text);
+      json.Object([&] { WriteBacklog(json, results_, extent_, one); });
+      all.push_back(Json::parse(text));
+    }
+    return all;
+  }
+
+ private:
+  Results& results_;
+  Extent extent_;
+  std::optional<QueueSeries> series_;
+  std::vector<Found> found_;
+};
+
+// What users meet themselves comes first, unless it is over and the backlog is not.
+bool GoesBefore(const Json& backlog, const Json& why) {
+  const std::string state = why.at("state");
+  if (state == "calm" || state == "too_little_data") return true;
+  if (!why.at("ended_ns").is_null() && backlog.at("ended_ns").is_null()) return true;
+  if (why.at("origin") != "outside") return state != "failures";
+  return state == "rise" && why.at("rise_ns").get<Nanos>() * 100 < backlog.at("peak_wait_ns");
+}
+
+}  // namespace
+
+Page AnswerQueues(Results& results, const Question& question, Nanos now) {
+  const Parameters parameters(question, {"range"}, now);
+  Page page;
+  const Extent extent = results.GetExtent();
+  WindowRange range = RangeToSum(results, parameters, extent, page.note);
+  if (extent.live && !parameters.Text("range"))
+    range.begin = std::max(range.begin, range.end - kMinute);
+  const QueueSeries series(results, extent, {range.begin - 3 * kMinute, range.end});
+  if (series.queues().empty()) return page;
+  const EntryLatencies heads = HeadsOf(results, range, AnyEndpoint);
+  JsonWriter json(page.lines);
+  for (const QueueHistory& queue : series.queues()) {
+    const QueueHistory::Flow flow = queue.FlowIn(range);
+    if (flow.made + flow.started + flow.workers + flow.waiting == 0) continue;
+    Outcomes jobs;
+    for (const std::string& tier : queue.tiers())
+      jobs += OutcomesOf(heads, {tier, queue.name(), Origin::kJob});
+    const std::vector<Backlog> backlogs = queue.Backlogs();
+    json.Line([&] {
+      json.Field("queue", queue.name())
+          .Field("tier", queue.tiers()[0])
+          .Values("tiers", queue.tiers());
+      WritePeriod(json, queue, range);
+      json.Field("jobs", jobs.histogram.Count())
+          .Field("failed", jobs.failed)
+          .Optional("p50_ns", jobs.histogram.Percentile(50, jobs.slowest))
+          .Optional("p99_ns", jobs.histogram.Percentile(99, jobs.slowest));
+      if (backlogs.empty() || backlogs.back().ended) return void(json.Field("backlog", nullptr));
+      json.Object("backlog",
+                  [&] { WriteBacklog(json, results, extent, {&queue, backlogs.back()}); });
+    });
+  }
+  return page;
+}
+
+void AddBacklogsToWhy(Results& results, const Question& question, Nanos now, Page& page) {
+  if (question.parameters.contains("incident")) return;
+  const std::vector<Json> backlogs =
+      Backlogs(results, question, now, kMinute).Explained(kMostExplained);
+  if (backlogs.empty()) return;
+  Json why = Json::parse(page.lines);
+  const std::string of_requests = why.at("verdict"), of_jobs = backlogs[0].at("verdict");
+  why["backlogs"] = backlogs;
+  if (GoesBefore(backlogs[0], why)) {
+    why["of_requests"] = {{"verdict", of_requests}, {"state", why.at("state")}};
+    why["verdict"] = of_jobs;
+    why["state"] = "backlog";
+  } else {
+    why["verdict"] = of_requests + "; also, " + of_jobs;
+  }
+  page.lines = why.dump() + '\n';
+}
+
+void AddBacklogsToIncidents(Results& results, const Question& question, Nanos now, Page& page) {
+  constexpr size_t kMostListed = 32;
+  std::multimap<Nanos, std::string> lines;
+  for (const Json& backlog :
+       Backlogs(results, question, now, 7 * 24 * 60 * kMinute).Explained(kMostListed)) {
+    const Nanos from = backlog["range"]["from_ns"], to = backlog["range"]["to_ns"];
+    const Json incident = {{"entry", backlog["tier"]},
+                           {"endpoint", backlog["queue"]},
+                           {"origin", "job"},
+                           {"from_ns", from},
+                           {"to_ns", to},
+                           {"began_ns", from},
+                           {"ended_ns", backlog["ended_ns"]},
+                           {"state", "backlog"},
+                           {"verdict", backlog["verdict"]},
+                           {"link", "?range=" + UnixRange(from, to)}};
+    lines.emplace(from, incident.dump());
+  }
+  if (lines.empty()) return;
+  for (std::string_view rest = page.lines; !rest.empty();) {
+    const std::string_view line = rest.substr(0, rest.find('\n'));
+    rest.remove_prefix(std::min(rest.size(), line.size() + 1));
+    lines.emplace(Json::parse(line).at("began_ns").get<Nanos>(), line);
+  }
+  page.lines.clear();
+  for (const auto& [began, line] : lines) page.lines += line + '\n';
+}
+
+void AddPutsAsCalls(Results& results, const Extent& extent, WindowRange range,
+                    ServiceTable& table) {
+  const QueueSeries series(results, extent, range);
+  for (const QueueHistory& queue : series.queues()) {
+    const QueueHistory::Flow flow = queue.FlowIn(range);
+    for (const auto& [tier, puts] : flow.writers) {
+      table.try_emplace(
+          {QueueAsService(queue.name()), tier},
+          ServiceSums{.calls = puts, .latencies = flow.waits, .longest = flow.longest_wait});
+    }
+  }
+}
+
+}  // namespace stitch
