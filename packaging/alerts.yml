@@ -45,6 +45,25 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "No request finishes at {{ $labels.entry }}, after {{ $value | humanize }} a second: it is down, out of reach or no longer traced, or its clients have stopped"
+      - alert: StitchJobsWait
+        expr: max by (job, queue, tier) (stitch_verdict_backlog_seconds) > 10
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            Jobs wait up to {{ $value | humanizeDuration }} in queue {{ $labels.queue }} for {{ $labels.tier }}
+            {{- with printf "stitch_verdict_backlog_seconds{job=%q,queue=%q,tier=%q}" $labels.job $labels.queue $labels.tier | query }};
+            what changed: {{ first . | label "change" }}{{ end }}
+          description: "Run `stitch why`, or open the page"
+      - alert: StitchJobsFail
+        expr: |
+          max by (job, caller, callee) (rate(stitch_calls_failed_total{caller=~"queue .*"}[5m]))
+            > 0.05 * max by (job, caller, callee) (rate(stitch_call_duration_seconds_count{caller=~"queue .*"}[5m]))
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over 5% of the jobs of {{ $labels.caller }} fail at {{ $labels.callee }}"
+          description: "Run `stitch requests --origin job --failed`"
       - alert: StitchHostLags
         expr: max by (job, host) (stitch_host_lag_seconds) > 30
         for: 1m

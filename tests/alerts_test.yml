@@ -162,3 +162,22 @@ tests:
       - expr: count by (severity) (ALERTS{alertstate="firing", entry="db"})
         eval_time: 70m
         exp_samples: [{labels: '{severity="warning"}', value: 3}]
+  # A short backlog pages nobody, and a long one says what changed.
+  - interval: 1m
+    input_series:
+      - {series: 'stitch_verdict_backlog_seconds{job="s", queue="mail", tier="sender", change="fewer_workers"}', values: 4x5 44x5}
+      - {series: 'stitch_calls_failed_total{job="s", caller="queue mail", callee="sender"}', values: 0x5 0+50x5}
+      - {series: 'stitch_call_duration_seconds_count{job="s", caller="queue mail", callee="sender"}', values: 0+100x11}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 5m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertname="StitchJobsFail", alertstate="firing"})
+        eval_time: 11m
+        exp_samples: [{labels: '{alertname="StitchJobsFail"}', value: 1}]
+    alert_rule_test:
+      - alertname: StitchJobsWait
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {job: s, queue: mail, tier: sender, severity: warning}
+            exp_annotations:
+              summary: "Jobs wait up to 44s in queue mail for sender; what changed: fewer_workers"
+              description: "Run `stitch why`, or open the page"

@@ -150,7 +150,37 @@ interface Incident extends Period {
   verdict: string;
 }
 
+interface Flow {
+  made_per_second: number;
+  started_per_second: number;
+  workers: number;
+  busy: number;
+  waiting: number;
+}
+
+interface Backlog {
+  queue: string;
+  tier: string;
+  began_ns: number;
+  ended_ns: number|null;
+  peak_wait_ns: number;
+  changes: {change: string}[];
+  examples: string[];
+  range: Flow;
+  baseline: Flow;
+}
+
+interface MadeJob {
+  id: string|null;
+  state: string;
+  queue: string;
+  queued_ns: number|null;
+  evidence: string|null;
+}
+
 interface Why {
+  backlogs?: Backlog[];
+  of_requests?: {verdict: string};
   incident?: string;
   peers?: number;
   front?: string[];
@@ -254,6 +284,14 @@ interface Step extends Stretch {
 }
 
 interface Graph {
+  queue?: string;
+  queued_ns?: number|null;
+  producer?: string|null;
+  producer_evidence?: string|null;
+  producer_missing?: string;
+  redelivered?: boolean;
+  messages?: number;
+  jobs?: MadeJob[];
   id: string;
   endpoint?: string;
   failed?: boolean;

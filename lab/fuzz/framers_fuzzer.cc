@@ -5,6 +5,7 @@
 #include "trace/collector/framing/layer.h"
 #include "trace/collector/framing/routes.h"
 #include "trace/collector/lookups/dns.h"
+#include "trace/collector/queues/queue_name.h"
 
 namespace stitch::fuzz {
 namespace {
@@ -56,7 +57,17 @@ const std::vector<std::vector<std::string_view>> kPhrases = {
      "\x81\0\0\0\0\0\0\x82\0\0\0\0oooocccccccc"sv, "\x81\x11\0\0\0\0\0\2\0\0\0\0oooocccccccc"sv},
     {"\0\0\0\x10\0\0\0\3\0\0\0\1\0\2ab\xff\xff\0\1"sv, "\0\0\0\x10"sv,
      "\0\0\0\x09\0\0\0\1\0\2ab\0\0\0\0"sv, "\0\0\0\x18\0\0\0\1"sv, "\0\0\0\1\0\1t"sv,
-     "\x80\x80\x80"}};
+     "\x80\x80\x80"},
+    {"*1\r\n$5\r\nMULTI\r\n", "*1\r\n$4\r\nEXEC\r\n", "*3\r\n$5\r\nLPUSH\r\n", "*3\r\n$5\r\nBRPOP\r\n",
+     "*4\r\n$5\r\nXREAD\r\n$7\r\nSTREAMS\r\n", "*4\r\n$4\r\nXACK\r\n", "*3\r\n$5\r\nLMPOP\r\n",
+     "*2\r\n$6\r\nXCLAIM\r\n", "$1\r\n1\r\n", "*1\r\n", "*2\r\n", "%1\r\n", ":1\r\n", "$-1\r\n"},
+    {"AMQP\0\0\x09\1"sv, "\1\0\1\0\0\0\x0a\0\x3c\0\x28\0\0\0\1q\0\xce"sv,
+     "\1\0\1\0\0\0\x11\0\x3c\0\x3c\0\0\0\0\0\0\0\0\1\0\0\1q\xce"sv,
+     "\2\0\1\0\0\0\x0e\0\x3c\0\0\0\0\0\0\0\0\0\1\0\0\xce"sv, "\3\0\1\0\0\0\1a\xce"sv,
+     "\1\0\1\0\0\0\x0d\0\x3c\0\x50\0\0\0\0\0\0\0\1\1\xce"sv},
+    {"\0\0\0\x0c\0\1\0\4\0\0\0\1\0\2ab"sv, "\0\0\0\x10\0\1\0\4\0\0\0\1\0\2ab\xff\xff\xff\xff"sv,
+     "\0\0\0\x60\0\0\0\1\0\0\0\0"sv, "\0\0\0\1\0\1t\0\0\0\1"sv, "\0\0\0\0\0\0\0\0"sv,
+     "\0\0\0\x20"sv, "\0\0\0\0\2"sv}};
 
 std::string Compose(FuzzedDataProvider& input, const std::vector<std::string_view>& phrases) {
   std::string bytes;
@@ -88,6 +99,10 @@ void Feed(FuzzedDataProvider& input, Layer& layer, Side side, std::string_view b
   lookups::MessagesIn(transfer);
   layer.Take(transfer, layer.next_position(kOut) + (dice == 251 ? 1 : 0), report);
   STITCH_CHECK(layer.Footprint() < 4 << 20);
+  for (const queues::Talk& talk : report.talks) {
+    STITCH_CHECK(talk.edges <= report.edges.size());
+    STITCH_CHECK(queues::QueueName(talk.queue, routes).pattern.size() < 256);
+  }
   for (const Edge& edge : report.edges) {
     STITCH_CHECK(edge.flags != 0 || edge.operation >= 0 || edge.status != Status::kUnknown);
     STITCH_CHECK(edge.stream == 0 || edge.framing == Framing::kHttp2);
@@ -105,9 +120,10 @@ void Feed(FuzzedDataProvider& input, Layer& layer, Side side, std::string_view b
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   FuzzedDataProvider input(data, size);
   const auto& phrases = kPhrases[input.ConsumeIntegralInRange<size_t>(0, kPhrases.size() - 1)];
-  Layer layer(kIn);
+  const Side client = input.ConsumeBool() ? kOut : kIn;
+  Layer layer(client);
   Routes routes;
-  if (!input.ConsumeBool()) Feed(input, layer, kIn, phrases[0], routes);
+  if (!input.ConsumeBool()) Feed(input, layer, client, phrases[0], routes);
   while (input.remaining_bytes() != 0) {
     const Side side = input.ConsumeBool() ? kIn : kOut;
     const std::string whole = Compose(input, phrases);

@@ -18,8 +18,10 @@ export const doubtChips = (doubts = []) =>
 /** @type {Record<string, [string, string]>} */
 const ORIGINS = {
   internal: ['Internal', 'A traced server made the call, for no known request.'],
+  job: ['Job', 'A worker took it from a queue.'],
   unknown: ['Origin unknown', 'The caller may be a host that is not reporting.'],
 };
 
 /** @type {(origin: string|undefined) => HTMLElement|false} */
-export const originChip = (origin = '') => origin in ORIGINS && chip('warn', ...ORIGINS[origin]);
+export const originChip = (origin = '') =>
+    origin in ORIGINS && chip(origin === 'job' ? 'plain' : 'warn', ...ORIGINS[origin]);

@@ -4,6 +4,7 @@ import {button, card, chip, el, fact, meter, set, table} from './dom.js';
 import {count, counted, day, duration, instant, percent} from './format.js';
 import {doubtChips, endingChip, originChip} from './marks.js';
 import {doing, evidenceChip, holderDoing, holderRole, kindClass, kindLabel, lockName, threadName, tierBar, tierLabel, unitName} from './owners.js';
+import {jobsCard, producerLine} from './queues.js';
 import {currentRoute, remember} from './route.js';
 import {slot} from './slot.js';
 import {finalChip} from './verdict.js';
@@ -33,8 +34,10 @@ function heading(request, save, failure) {
   return el(
       'section.card',
       el('h1',
-         `A request ${request.endpoint ? `for ${request.endpoint} ` : ''}to ${hops[0].tier} on ${
-             hops[0].host} took ${duration(latency)}`),
+         request.queue ? `A job of ${request.queue} at ` :
+                         `A request ${request.endpoint ? `for ${request.endpoint} ` : ''}to `,
+         `${hops[0].tier} on ${hops[0].host} took ${duration(latency)}`),
+      producerLine(request),
       el('div.bar', chips, !globalThis.savedAnswers && button('Download for Perfetto', save)),
       failure && set(el('p.banner.bad', `The download failed: ${failure}`), {role: 'alert'}),
       tierBar(request, latency),
@@ -116,6 +119,8 @@ const bytes = ({position, bytes}) =>
 
 /** @type {(request: Graph, hop: Hop) => HTMLElement} */
 function evidence(request, hop) {
+  if (hop.parent === null && request.queue)
+    return el('p.evidence', `${hop.host} took its message from ${request.queue}.`);
   const caller = hop.parent === null ? null : request.hops[hop.parent];
   const call = caller?.calls[hop.call ?? 0];
   const connection =
@@ -230,7 +235,7 @@ export function requestView(route) {
       el('div.view'),
       () =>
           [heading(waterfall.request, save, failure), path(waterfall, choice),
-           troubledCalls(waterfall.request), blame(waterfall.request)]);
+           jobsCard(waterfall.request), troubledCalls(waterfall.request), blame(waterfall.request)]);
 
   async function save() {
     failure =

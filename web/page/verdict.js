@@ -5,6 +5,7 @@ import {callsText, clock, counted, day, days, duration, during, percent, rangeTe
 import {originChip} from './marks.js';
 import {withLinks} from './notes.js';
 import {chain, evidenceChip, kindClass} from './owners.js';
+import {backlogTable} from './queues.js';
 import {changed} from './route.js';
 
 /** @type {(final: boolean) => HTMLElement} */
@@ -69,15 +70,17 @@ export function verdict(why, map, late) {
         el('div', days(side) !== day(map.to_ns) && `${days(side)} `, during(side)),
         counted(side.requests, 'request')
       ]);
-  const over = !why.stopped && why.ended_ns && why.failures?.ended_ns !== null;
+  const over = why.of_requests ? why.backlogs?.[0].ended_ns :
+                                 !why.stopped && why.ended_ns && why.failures?.ended_ns !== null;
   const tone =
-      why.causes.length || why.failures || why.stopped ? `.rise${over ? '.over' : ''}` : '';
+      why.causes.length || why.failures || why.stopped || why.backlogs ? `.rise${over ? '.over' : ''}` : '';
   return el(
       `section.card.verdict${tone}`,
       el('div', el('h1', withLinks(why.verdict)), trust(why, map, late),
          (why.doubts ?? [])
              .filter(doubt => !why.verdict.includes(doubt))
              .map(doubt => el('p.doubt', withLinks(doubt))),
+         why.of_requests && el('p.muted', 'Of requests: ', withLinks(why.of_requests.verdict)),
          why.note && el('p.muted', withLinks(why.note, why.others)),
          (why.others ?? [])
              .filter(rise => !why.note?.includes(rise.verdict ?? rise.text))
@@ -145,12 +148,12 @@ const NO_CAUSE = {
  */
 export function causes(why, live) {
   if (why.causes.length === 0) {
-    return el(
+    return backlogTable(why.backlogs) || el(
         'p.muted', NO_CAUSE[why.state ?? 'calm'] ?? 'No one cause stands out.',
         ' Choose another range to ask about another time.');
   }
-  return why.causes.map(
-      (cause, rank) => causeDetails(cause, `+${duration(cause.ns)}`, rank === 0, live));
+  return [backlogTable(why.backlogs), ...why.causes.map(
+      (cause, rank) => causeDetails(cause, `+${duration(cause.ns)}`, rank === 0, live))];
 }
 
 /** @type {(cause: Cause, figure: string, open: boolean, live: boolean) => HTMLElement} */

@@ -207,7 +207,7 @@ void AddBacklogsToIncidents(Results& results, const Question& question, Nanos no
                            {"ended_ns", backlog["ended_ns"]},
                            {"state", "backlog"},
                            {"verdict", backlog["verdict"]},
-                           {"link", "?range=" + UnixRange(from, to)}};
+                           {"link", "#range=" + UnixRange(from, to)}};
     lines.emplace(from, incident.dump());
   }
   if (lines.empty()) return;

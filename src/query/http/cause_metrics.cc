@@ -43,6 +43,9 @@ std::vector<Json> AskWhy(Answerer& answerer) {
   return verdicts;
 }
 
+// Jobs have alerts of their own.
+bool IsOfJobs(const Json& why) { return Field(why, "origin") == "job"; }
+
 // An incident that is over stays in the verdict for a while, and must not keep an alert firing.
 bool GoesOn(const Json& incident) {
   return !incident.is_null() && Field(incident, "ended_ns").is_null();
@@ -119,7 +122,7 @@ void WriteVerdicts(Answerer& answerer, const Json& status, Exposition& out) {
            status["now_ns"].get<Nanos>() - why["unheard_since_ns"].get<Nanos>() >= least;
   };
   const auto risen = [&](const Json& why) {
-    return GoesOn(why) && !why["causes"].empty() && !is_unheard(why, kRiseOutlasts);
+    return GoesOn(why) && !IsOfJobs(why) && !why["causes"].empty() && !is_unheard(why, kRiseOutlasts);
   };
   for (const auto& [name, side] :
        {std::pair("verdict_latency_seconds", "range"), {"verdict_baseline_seconds", "baseline"}}) {
@@ -140,7 +143,7 @@ void WriteVerdicts(Answerer& answerer, const Json& status, Exposition& out) {
              "The part of requests that fail, while that is up, and where.");
   for (const Json& why : verdicts) {
     const Json failures = Field(why, "failures");
-    if (!GoesOn(failures) || is_unheard(why, 0)) continue;
+    if (!GoesOn(failures) || IsOfJobs(why) || IsOfJobs(failures) || is_unheard(why, 0)) continue;
     out.Sample({{"entry", EntryOf(why)},
                 {"endpoint", failures["endpoint"]},
                 {"tier", failures["tier"]},

@@ -110,6 +110,7 @@ void PassOn(Host& host, Chore& chore, const Heir& heir) {
   chore.feed = heir.feed;
   chore.handed = heir.since;
   chore.left = host.now;
+  chore.rests = 0;
   Employ(host, chore, host.threads[heir.thread]);
   chore.heirs.clear();
 }

@@ -17,6 +17,10 @@ inline OpenHop& HopOf(const Host& host, const Chore& chore) { return *host.hops.
 
 // Whether the job has called any server but its broker.
 bool HasWorked(const Host& host, const Chore& chore);
+// Or has had time for work of its own. A sign of its end that comes sooner is none.
+inline bool MayBeDone(const Host& host, const Chore& chore) {
+  return host.now - HopOf(host, chore).start >= 2 * kMillisecond || HasWorked(host, chore);
+}
 
 Chore& BeginJob(Host& host, Thread& runner, Id fetcher, const Taken& message, Nanos start);
 // The fetcher has left the job to that thread.

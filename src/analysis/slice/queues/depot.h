@@ -43,7 +43,7 @@ struct Chore {
   std::vector<Heir> heirs;
   Nanos handed = 0;       // When its runner got it, if that is an heir.
   Nanos left = 0;         // When its fetcher went on.
-  Nanos rests = 0;        // Since when its runner has been reading its pipe.
+  Nanos rests = 0;        // Since when its runner has waited for more.
   Nanos acted = 0;        // When that last wrote or slept,
   bool reported = false;  // and whether that was a write to a pipe.
 };

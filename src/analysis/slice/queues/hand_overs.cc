@@ -251,15 +251,33 @@ bool IsPipe(Host& host, Id id) {
   return object != nullptr && object->info.kind == ObjectKind::kPipe;
 }
 
+// No fetch follows a job whose message was delivered. Unless it is acknowledged, only this ends it.
+void StopListening(Host& host, Thread& thread, Chore& chore) {
+  if (chore.acked || !WorkerOf(host, thread).acknowledges) {
+    if (HeirOf(host, chore) == nullptr) HopOf(host, chore).doubts.Add(Doubt::kGuessedBounds);
+    MoveOn(host, thread, chore.rests != 0 ? chore.rests : host.now);
+  }
+}
+
+void NoteListening(Host& host, Thread& thread, Chore& chore, const Event& event) {
+  const bool reads = event.op == Op::kRead && event.object == chore.message.socket;
+  if (!reads && event.op != Op::kPoll) {
+    if (event.object != chore.message.socket) chore.rests = 0;
+    return;
+  }
+  if (HasCallOut(host, chore)) return;
+  if (!reads || chore.rests == 0) chore.rests = host.now;
+  const bool hands_on = !HasWorked(host, chore) &&
+                        (HeirOf(host, chore) != nullptr || WorkerOf(host, thread).hands_over > 1);
+  if (hands_on || (reads && MayBeDone(host, chore))) StopListening(host, thread, chore);
+}
+
 void NoteEntry(Host& host, Thread& thread, const Event& event) {
   Chore* chore = ChoreOf(host, thread.id);
   if (chore == nullptr) return;
   if (chore->fetcher == thread.id) {
     if (event.op == Op::kFutexWait && chore->heirs.empty()) chore->blocked = true;
-    // With no acknowledgement, it is done when it listens to its broker again.
-    if (chore->message.delivered && event.op == Op::kRead &&
-        event.object == chore->message.socket && !WorkerOf(host, thread).acknowledges)
-      MoveOn(host, thread, host.now);
+    if (chore->message.delivered) NoteListening(host, thread, *chore, event);
   } else if (chore->by_pipe && event.op == Op::kRead && event.object == chore->feed) {
     chore->rests = host.now;
     if (chore->acted != 0) EndOnItsPipe(host, *chore, true);
@@ -279,7 +297,7 @@ Nanos LastStepOf(const Host& host, const Chore& chore) {
 
 void Tend(Host& host, Chore& chore) {
   OpenHop& hop = HopOf(host, chore);
-  const Thread* runner = host.threads.Find(chore.runner);
+  Thread* runner = host.threads.Find(chore.runner);
   if (!hop.serving) {
     if (host.now - hop.end >= kHandOverTime) CloseJob(host, chore);
     return;
@@ -295,7 +313,12 @@ void Tend(Host& host, Chore& chore) {
                     fetcher->hands_over > 0 && !HasWorked(host, chore);
   chore.blocked |= held;
   if (host.now - hop.start >= kHandOverTime && !held) TellStart(host, chore);
-  if (chore.left == 0 && !chore.by_pipe && chore.fetcher == chore.runner) return;
+  if (chore.left == 0 && !chore.by_pipe && chore.fetcher == chore.runner) {
+    if (chore.rests != 0 && runner->entered == chore.rests && runner->op != Op::kOther &&
+        host.now - chore.rests >= kRestOnItsFeed && ChoreOf(host, runner->id) == &chore)
+      StopListening(host, *runner, chore);
+    return;
+  }
   if (HasCallOut(host, chore)) return;
   if (chore.fetcher == chore.runner) {
     if (const Nanos last = LastStepOf(host, chore); host.now - last >= kRestOnItsFeed) {
@@ -354,7 +377,8 @@ std::vector<Id> ChoresOf(const Depot& depot) {
 
 void ObserveWorkers(Host& host, Thread& thread, const Event& event) {
   if (event.type == Type::kEnter && event.op != Op::kOther) {
-    NoteEntry(host, thread, event);
+    Thread* task = thread.carrier.task != 0 ? host.threads.Find(thread.carrier.task) : nullptr;
+    NoteEntry(host, task != nullptr ? *task : thread, event);
   } else if (event.type == Type::kExit) {
     if (event.op == Op::kRead && event.value > 0 && IsPipe(host, event.object))
       NotePipeRead(host, thread, event);

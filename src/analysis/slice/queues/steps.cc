@@ -15,8 +15,6 @@ namespace {
 constexpr size_t kMostQueuesOfAWorker = 64;
 constexpr size_t kMostPuts = 1 << 16;
 constexpr size_t kMostInABatch = 1 << 14;
-// A job that is acknowledged sooner, with no call made, has its work still to do.
-constexpr Nanos kEarlyAck = 2 * kMillisecond;
 
 bool Serves(const Worker* worker, Id queue) {
   return worker != nullptr && std::ranges::count(worker->queues, queue) > 0;
@@ -81,27 +79,37 @@ void TakePut(Host& host, Thread& thread, const Event& event) {
   const Object* connection = host.objects.Find(event.object);
   Job* job = CurrentJob(host, thread);
   if (connection == nullptr || !CarriesMessages(*connection) || job == nullptr) return;
-  const bool own =
-      IsTask(thread) ? thread.duty.charge.edge.Proves()
-                     : thread.link.serving == 1 && !thread.link.juggles && thread.work.resumed == 0;
+  const OpenHop* hop = HopOf(host, *job);
+  const bool own = IsTask(thread) ? thread.duty.charge.edge.Proves()
+                                  : thread.link.serving == 1 && !thread.link.juggles &&
+                                        hop != nullptr && hop->reader == thread.id;
   if (!own) put.bits |= kMessageIsGuessed;
   Puts& puts = depot.puts_by_job[job->self.serial];
   puts.job = job->self;
   puts.all.push_back(put);
 }
 
+// What is delivered to a thread that serves a request is an answer to that.
+bool BringsAJob(Host& host, const Thread& thread, const Taken& message) {
+  Depot& depot = host.queues.depot();
+  if (!message.delivered) {
+    const Fetching* fetching = depot.fetchings.Find(message.socket);
+    return fetching != nullptr && !fetching->for_request;
+  }
+  return thread.link.serving == 0 || ChoreOf(host, thread.id) != nullptr ||
+         Serves(depot.workers.Find(thread.id), message.queue);
+}
+
 void Receive(Host& host, Thread& thread, const Taken& message) {
-  const Fetching* fetching = host.queues.depot().fetchings.Find(message.socket);
-  if (!message.delivered && (fetching == nullptr || fetching->for_request))
+  if (!BringsAJob(host, thread, message))
     return TellTaken(host, thread, QueueNote::kPass, message, host.now);
   Worker& worker = WorkerOf(host, thread);
   NoteQueue(worker, message.queue);
   host.contacts.NoteWorker(thread.info, host.now);
   if (worker.pipes || worker.batch.size() == kMostInABatch) return SetAside(host, thread, message);
-  const Chore* chore = ChoreOf(host, thread.id);
-  // Its last job's fetch came from another thread, or it does not acknowledge what is delivered.
-  if (chore != nullptr && chore->message.fetched < host.now &&
-      (!message.delivered || !worker.acknowledges || worker.hands_over > 0))
+  // Its last job's fetch came from another thread.
+  if (const Chore* chore = ChoreOf(host, thread.id);
+      chore != nullptr && chore->message.fetched < host.now && !message.delivered)
     MoveOn(host, thread, thread.entered);
   if (ChoreOf(host, thread.id) != nullptr) return worker.batch.push_back(message);
   BeginJob(host, thread, thread.id, message, host.now);
@@ -170,7 +178,7 @@ void Acknowledge(Host& host, Thread& thread, const Event& event, bool done) {
   chore->acked = true;
   if (heir) chore->message.bits &= ~kMessageIsGuessed;
   if (!done) hop.status = Status::kFailed;
-  if (done && !heir && host.now - hop.start < kEarlyAck && !HasWorked(host, *chore)) return;
+  if (done && !heir && !MayBeDone(host, *chore)) return;
   worker->acked = host.now;
   EndJob(host, *chore, LeaveOutCall(host, thread, event.object), true);
   TurnToNext(host, thread);

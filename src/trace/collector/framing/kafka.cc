@@ -4,50 +4,19 @@
 
 #include <utility>
 
+#include "trace/collector/framing/fields.h"
 #include "trace/collector/framing/sized_framer.h"
+#include "trace/collector/queues/kafka_queues.h"
 
 namespace stitch::framing {
 namespace {
 
-constexpr uint32_t kProduce = 0, kVersions = 18, kEndTransaction = 26, kMostKinds = 128,
+constexpr uint32_t kProduce = 0, kFetch = 1, kVersions = 18, kEndTransaction = 26, kMostKinds = 128,
                    kMostVersions = 32;
 constexpr uint32_t kShortestMessage = 4, kLongestMessage = 1 << 28;
 constexpr uint32_t kNull = 0xffff;
 // From these versions of Produce on, lengths are varints, and topics are ids.
 constexpr uint32_t kCompact = 9, kTopicIds = 13;
-
-// Past the end of the bytes, every number is 0.
-class Fields {
- public:
-  explicit Fields(std::string_view bytes) : rest_(bytes) {}
-
-  std::string_view Take(size_t bytes) {
-    whole_ &= bytes <= rest_.size();
-    return std::exchange(rest_, rest_.substr(std::min(bytes, rest_.size()))).substr(0, bytes);
-  }
-  uint32_t Number(size_t bytes) { return BigEndian(Take(bytes)); }
-  uint32_t Varint() {
-    uint32_t number = 0;
-    for (uint32_t shift = 0, byte = 128; byte >= 128 && shift < 32; shift += 7) {
-      byte = Number(1);
-      number |= (byte & 127) << shift;
-    }
-    return number;
-  }
-  uint32_t Count(bool compact) { return compact ? Varint() : Number(4); }
-  std::string_view String(bool compact) {
-    const uint32_t size = compact ? (Varint() - 1) & kNull : Number(2);
-    return Take(size == kNull ? 0 : size);
-  }
-  void SkipTags() {
-    for (uint32_t left = Varint(); left != 0 && whole_; --left) Varint(), Take(Varint());
-  }
-  bool whole() const { return whole_; }
-
- private:
-  std::string_view rest_;
-  bool whole_ = true;
-};
 
 struct Header {
   explicit Header(Fields& fields)
@@ -92,13 +61,7 @@ Status StatusOfError(uint32_t error) {
 // Of a write's partitions, as many as are seen.
 std::optional<uint32_t> WorstError(Fields& fields, uint32_t version) {
   const bool compact = version >= kCompact;
-  const auto each = [&](const auto& read) {
-    for (uint32_t left = fields.Count(compact) - (compact ? 1 : 0); left != 0 && fields.whole();
-         --left) {
-      read();
-      if (compact) fields.SkipTags();
-    }
-  };
+  const auto each = [&](const auto& read) { fields.ForEach(compact, read); };
   std::optional<uint32_t> worst;
   const auto read_partition = [&] {
     fields.Number(4);
@@ -146,6 +109,8 @@ class Kafka : public SizedFramer {
     SizedFramer::Take(transfer, report);
   }
 
+  size_t Footprint() const override { return SizedFramer::Footprint() + queues_.Footprint(); }
+
  private:
   // A kind has the low bits of the id, a bit that is always set, and above those 1 + the version of
   // a Produce or of the end of a transaction.
@@ -162,6 +127,8 @@ class Kafka : public SizedFramer {
     Fields fields(start.substr(kLengthBytes));
     const Header header(fields);
     if (!header.plausible()) return {};
+    if (client() == kOut) queues_.ReadRequest(header.kind, header.version, header.id, fields);
+    if (client() == kOut && header.kind == kFetch) NeedAll();
     const uint32_t kind = kIds + header.id % kIds;
     const uint32_t versioned = kind + (header.version + 1) * kVersionUnit;
     if (header.kind == kEndTransaction)
@@ -179,12 +146,18 @@ class Kafka : public SizedFramer {
             {{"produce"}, fields.whole() ? topic : ""}};
   }
 
-  // Some thirty partitions.
-  size_t BytesWanted(std::string_view /*start*/) const override { return 1024; }
+  // Some thirty partitions, unless a client's records are to be counted.
+  size_t BytesWanted(std::string_view /*start*/) const override {
+    return client() == kOut ? queues::KafkaQueues::kMostBytes : 1024;
+  }
+
+  void EndAnswer(Report& report) override { queues_.Tell(report); }
 
   std::optional<Answer> ReadAnswer(std::string_view start, uint32_t kind) override {
     Fields fields(start.substr(kLengthBytes));
-    if (fields.Number(4) % kIds != kind % kIds && kind != 0) return std::nullopt;
+    const uint32_t id = fields.Number(4);
+    if (id % kIds != kind % kIds && kind != 0) return std::nullopt;
+    queues_.ReadReply(id, fields);
     if (kind < kVersionUnit) return Answer{};
     const uint32_t version = kind % kOfTransaction / kVersionUnit - 1;
     const auto error =
@@ -194,6 +167,7 @@ class Kafka : public SizedFramer {
   }
 
   uint32_t length_ = 0;
+  queues::KafkaQueues queues_;  // Of a client.
 };
 
 }  // namespace

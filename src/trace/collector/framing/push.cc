@@ -1,5 +1,6 @@
 // Connections on which neither end answers the other, known by a message from their midst.
 #include "trace/collector/framing/framer.h"
+#include "trace/collector/queues/amqp.h"
 
 namespace stitch::framing {
 namespace {
@@ -76,6 +77,7 @@ class Push : public Framer {
 }  // namespace
 
 std::unique_ptr<Framer> RecognisePush(const Transfer& transfer, Side client) {
+  if (client == kOut && IsAmqp(transfer)) return queues::FollowAmqpClient();
   if (IsNats(transfer) || IsAmqp(transfer) || IsPostgresReplication(transfer, client))
     return std::make_unique<Push>(client, 0);
   return IsWebSocketFrame(transfer, client) ? std::make_unique<Push>(client, 3) : nullptr;

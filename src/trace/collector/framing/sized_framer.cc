@@ -64,6 +64,7 @@ bool SizedFramer::StepReply(Cursor& cursor, Report& report) {
   reply_.Clear();
   Mark(cursor.position() - 1, kFrameEnds, answer_.status, report);
   report.edges.back().code = answer_.code;
+  EndAnswer(report);
   if (answer_.pushes_follow) StartPushing(cursor, report);
   return true;
 }

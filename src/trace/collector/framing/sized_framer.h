@@ -41,6 +41,8 @@ class SizedFramer : public OrderedFramer {
   virtual Question ReadQuestion(std::string_view start) = 0;
   // Nothing if it does not answer a request of that kind. The kind is 0 if that is not known.
   virtual std::optional<Answer> ReadAnswer(std::string_view start, uint32_t kind) = 0;
+  // The report's last edge is the end of that reply.
+  virtual void EndAnswer(Report& /*report*/) {}
 
  private:
   struct Message {

@@ -1,0 +1,74 @@
+"""What happens to an estate. Each play is for any shape."""
+
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from lab.queues.estate import SHAPES, Estate
+from lab.suite.run import Run
+
+
+def warm_up(estate: Estate) -> None:
+    estate.order()
+    estate.drain()
+
+
+def steady(estate: Estate) -> None:
+    """Idle workers, and then a burst that keeps them all busy."""
+    warm_up(estate)
+    estate.load(10, 2, 0.02)
+    estate.load(100, 0.4, 0.06)
+    estate.drain()
+    time.sleep(0.5)
+
+
+def death(estate: Estate) -> None:
+    """The worker is killed at the end of one job. Nothing else is in its hands."""
+    warm_up(estate)
+    estate.load(10, 1, 0.02)
+    estate.drain()
+    estate.order(fatal=True)
+    time.sleep(4)
+    estate.load(10, 1, 0.02)
+    time.sleep(1.5)
+
+
+def calm(estate: Estate) -> None:
+    warm_up(estate)
+    estate.load(10, 8, 0.1)
+
+
+def long_jobs(estate: Estate) -> None:
+    calm(estate)
+    for _ in range(3):
+        estate.order(seconds=9)
+    estate.load(10, 12, 0.1)
+
+
+def slow_bank(estate: Estate) -> None:
+    calm(estate)
+    estate.load(10, 10, 0.7)
+
+
+def flood(estate: Estate) -> None:
+    calm(estate)
+    estate.load(70, 6, 0.1, "/orders/import")
+
+
+def fewer_workers(estate: Estate) -> None:
+    warm_up(estate)
+    estate.load(16, 8, 0.1)
+    for collector in estate.workers[1:] or estate.workers:
+        estate.kill(collector)
+    estate.load(16, 8, 0.1)
+
+
+PLAYS: dict[str, Callable[[Estate], None]] = {
+    play.__name__: play
+    for play in (steady, death, calm, long_jobs, slow_bank, flood, fewer_workers)
+}
+
+
+def record(folder: Path, shape: str, play: str, traced_broker: bool = False) -> None:
+    with Run(folder, 0) as run:
+        PLAYS[play](Estate(run, SHAPES[shape], traced_broker))

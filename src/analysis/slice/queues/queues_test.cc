@@ -1,0 +1,183 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <csignal>
+
+#include "analysis/graph/queue_notes.h"
+#include "analysis/slice/trace_test.h"
+
+namespace stitch {
+namespace {
+
+constexpr Nanos kMs = 1000;  // About, in units.
+constexpr uint8_t kWhole = kFrameBegins | kFrameEnds;
+
+// Times are in milliseconds.
+class Queues : public testing::Test, protected Trace {
+ protected:
+  Queues& Ms(Nanos time) { return At(time * kMs), *this; }
+
+  Queues& Step(Id thread, Id object, QueueStep step, const std::vector<MessageMark>& marks,
+               int32_t value = 1) {
+    Add({0, thread, object, queue, value, Type::kQueue, Op::kOther, static_cast<uint8_t>(step)});
+    for (const MessageMark mark : marks)
+      Add({0, thread, object, static_cast<uint32_t>(mark), 0, Type::kMessage});
+    return *this;
+  }
+  void Ask(Id thread, Id socket) { Write(thread, socket).Frame(thread, Framing::kRedis, kWhole); }
+  void Hear(Id thread, Id socket) {
+    Receive(thread, socket).Frame(thread, Framing::kRedis, kWhole, 0, 0, Status::kOk);
+  }
+  void Fetch() {
+    Ask(worker, broker);
+    Step(worker, broker, QueueStep::kFetch, {});
+  }
+  void Take(const std::vector<MessageMark>& marks) {
+    Hear(worker, broker);
+    Step(worker, broker, QueueStep::kTake, marks, marks.size());
+  }
+  void Acknowledge(MessageMark mark) {
+    Ask(worker, broker);
+    Step(worker, broker, QueueStep::kAck, {mark});
+    Hear(worker, broker);
+  }
+  void Work(Id thread, Nanos until) {
+    const Id database = Outbound(5432);
+    Write(thread, database).Block(thread, Op::kRead, database);
+    Ms(until).Arrive(database).Unblock(thread, 100);
+  }
+
+  // Each job's mark, bounds and number of calls.
+  std::string Jobs() {
+    Ms(5000);
+    sliced = Slice();
+    std::string text;
+    for (const Hop& hop : sliced->hops) {
+      if (!IsJob(hop)) continue;
+      text += fmt::format("{}: {}-{} {}{}{}; ", DecodeQueueNotes(hop.queue_notes)[0].mark,
+                          (hop.start - kOrigin) / kUnit / kMs, (hop.end - kOrigin) / kUnit / kMs,
+                          hop.calls.size(), hop.status == Status::kFailed ? " failed" : "",
+                          hop.doubts.empty() ? "" : " doubted");
+    }
+    return text;
+  }
+
+  const Id worker = Thread("worker");
+  const Id broker = Outbound(6379);
+  const Id queue = Named(ObjectKind::kEndpoint, "mail");
+  std::optional<Sliced> sliced;
+};
+
+TEST_F(Queues, AJobLastsFromItsMessageToTheNextFetch) {
+  Fetch();
+  Ms(300).Take({1});
+  Work(worker, 1500);
+  Ms(1510).Fetch();
+  Ms(1520).Take({2});
+  Ms(1530).Fetch();
+  EXPECT_EQ(Jobs(), "1: 300-1510 1; 2: 1520-1530 0; ");
+}
+
+TEST_F(Queues, AcknowledgementsSplitABatch) {
+  Fetch();
+  Ms(10).Take({1, 2});
+  Work(worker, 200);
+  Acknowledge(1);
+  Work(worker, 450);
+  Acknowledge(2);
+  Fetch();
+  EXPECT_THAT(Jobs(), testing::MatchesRegex("1: 10-200 1; 2: 200-450 [12]; "));
+}
+
+TEST_F(Queues, ABatchWithNoneIsDoubted) {
+  Fetch();
+  Ms(10).Take({1, 2});
+  Work(worker, 200);
+  Fetch();
+  EXPECT_THAT(Jobs(), testing::AllOf(testing::HasSubstr("1: 10-200 1 doubted; "),
+                                     testing::HasSubstr("2: 10-200 0 doubted; ")));
+}
+
+TEST_F(Queues, ARequestThatPopsAListIsNoJob) {
+  const Id client = Inbound();
+  Receive(worker, client);
+  Ms(1).Fetch();
+  Ms(10).Take({1});
+  Ms(20).Write(worker, client);
+  EXPECT_EQ(Jobs(), "");
+  EXPECT_EQ(sliced->hops.at(0).calls.size(), 1);
+}
+
+TEST_F(Queues, AJobFailsIfItsWorkerIsKilled) {
+  Fetch();
+  Ms(10).Take({1});
+  Work(worker, 200);
+  Ms(210).Add({.thread = worker, .position = SIGKILL, .type = Type::kEnd});
+  EXPECT_EQ(Jobs(), "1: 10-210 1 failed; ");
+}
+
+TEST_F(Queues, AChildsJobBeginsWhenItReadsItsPipe) {
+  const Id child = Thread("child", 2), pipe = Object(ObjectKind::kPipe);
+  const auto hand_over = [&](MessageMark mark) {
+    Enter(worker, Op::kWrite, pipe);
+    Step(worker, pipe, QueueStep::kHandOver, {mark}, 100 * mark).Exit(worker, 100);
+  };
+  Block(child, Op::kRead, pipe);
+  Fetch();
+  Ms(10).Take({1});
+  Ms(11), hand_over(1);
+  Unblock(child, 100);
+  Fetch();
+  Ms(20).Take({2});
+  Ms(21).Fetch();
+  Ms(12), Work(child, 700);
+  Block(child, Op::kRead, pipe);
+  Ms(705), hand_over(2);
+  Unblock(child, 100);
+  Work(child, 900);
+  Block(child, Op::kRead, pipe);
+  EXPECT_EQ(Jobs(), "1: 11-700 1; 2: 705-900 1; ");
+  EXPECT_EQ(DecodeQueueNotes(sliced->hops.back().queue_notes)[0].held, 685 * kMs * kUnit);
+}
+
+TEST_F(Queues, AThreadThatIsWokenForItRunsIt) {
+  const Id other = Thread("pool"), feed = Object(ObjectKind::kFutex);
+  Await(other, feed);
+  Fetch();
+  Ms(100).Take({1});
+  Signal(worker, feed, other);
+  Fetch();
+  Ms(101), Work(other, 800);
+  Await(other, feed);
+  EXPECT_EQ(Jobs(), "1: 100-800 1; ");
+}
+
+TEST_F(Queues, WhatIsDeliveredDuringAJobWaitsItsTurn) {
+  const auto deliver = [&](MessageMark mark) {
+    Receive(worker, broker).Frame(worker, Framing::kPush, kFrameControl);
+    Step(worker, broker, QueueStep::kDeliver, {mark});
+  };
+  Ms(10), deliver(1);
+  Ms(11), deliver(2);
+  for (const MessageMark mark : {1, 2}) {
+    Work(worker, 200 * mark);
+    Write(worker, broker);
+    Step(worker, broker, QueueStep::kAck, {mark});
+  }
+  EXPECT_EQ(Jobs(), "1: 10-200 1; 2: 200-400 1; ");
+}
+
+TEST_F(Queues, ARequestListsWhatItPut) {
+  const Id client = Inbound();
+  Receive(worker, client);
+  Ms(1).Ask(worker, broker);
+  Ms(2).Receive(worker, broker).Frame(worker, Framing::kRedis, kFrameBegins);
+  Step(worker, broker, QueueStep::kPut, {7}).Frame(worker, Framing::kRedis, kFrameEnds, 99);
+  Ms(3).Write(worker, client);
+  EXPECT_EQ(Jobs(), "");
+  const QueueNote note = DecodeQueueNotes(sliced->hops.at(0).queue_notes).at(0);
+  EXPECT_EQ(std::tuple(note.mark, note.bits, note.queue.name), std::tuple(7, 0, "mail"));
+}
+
+}  // namespace
+}  // namespace stitch
