@@ -67,7 +67,7 @@ class Estate:
         run.serve("shop-1", "shop", self.shop, *servers, self.shop, shape.producer)
         self.workers = [self._start(f"settler-{n + 1}", shape.worker) for n in range(shape.hosts)]
         if "GO" in settings:
-            run.await_probes("settler-1", "Go")
+            run.await_probes("settler-1", "goroutines of")
 
     def _build_go(self) -> Path:
         program = self.run.scratch / "worker"

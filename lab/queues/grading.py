@@ -10,6 +10,7 @@ from lab.rig.programs import STITCH, output
 Json = dict[str, Any]
 # A library does some work of its own around a job. RQ forks, and saves the result.
 SLACK_NS = 50_000_000
+WARM_UP = 1  # The order that comes before the collector knows the worker for one.
 
 
 def ask(folder: Path, *question: str) -> list[Json]:
@@ -29,6 +30,7 @@ class Grade:
     jobs: int = 0
     proven: int = 0
     complete: int = 0
+    unsplit: int = 0  # They say that their work cannot be told from other jobs'.
     strays: int = 0  # Requests from outside that are not the shop's.
     unmatched: list[int] = field(default_factory=list)  # No job has its call alone.
     unlinked: list[int] = field(default_factory=list)
@@ -70,8 +72,14 @@ def grade(folder: Path) -> Grade:
             by_port[port_of(charges[0])] = job
     outside = [one["hops"][0] for one in requests.values() if one["origin"] == "outside"]
     result = Grade(len(runs), len(jobs), strays=sum(hop["tier"] == "bank" for hop in outside))
+    makers = [requests.get(job["producer"]) for job in jobs if "unsplit" in job["doubts"]]
+    unsplit = {port_of(maker["hops"][0]) for maker in makers if maker}
     for run in runs:
-        if job := by_port.get(run["port"], {}):
+        if run["order"] == WARM_UP:
+            continue
+        if puts[run["order"]]["port"] in unsplit:
+            result.unsplit += 1
+        elif job := by_port.get(run["port"], {}):
             result.add(run, puts[run["order"]], job, requests.get(job["producer"]))
         else:
             result.unmatched.append(run["order"])

@@ -12,6 +12,7 @@
 #include "analysis/slice/link/pipelines.h"
 #include "analysis/slice/link/ties.h"
 #include "analysis/slice/link/timers.h"
+#include "analysis/slice/link/workers.h"
 
 namespace stitch::slice {
 namespace {
@@ -133,6 +134,7 @@ bool MayBeAnotherReplys(const Thread& thread, const Process& process, const Open
 
 Job* GuessJob(Host& host, Thread& thread, const Outgoing& outgoing) {
   if (IsTask(thread)) return &JobForTask(host, thread, outgoing.connection, outgoing.stream);
+  if (Job* job = thread.link.runs ? JobOfRunner(host, thread) : nullptr) return job;
   if (Job* job = JobForNamedCall(host, thread, outgoing.connection, outgoing.framed)) return job;
   if (Job* job = JobInTurn(host, thread, outgoing.connection)) return job;
   Process& process = host.processes[thread.info.process];

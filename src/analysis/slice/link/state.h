@@ -120,6 +120,9 @@ struct ThreadLink {
   Nanos overheard = 0;  // When it read one for no request, if it has done nothing else since.
   Endpoint heard_from;
   Id heard_on = 0;
+
+  Edge runs_by;
+  Ref<OpenHop> runs;  // The last job from a queue that it was given: see workers.h.
 };
 
 // The request that a task works for.

@@ -12,6 +12,11 @@ bool WorksFor(const Host& host, const Thread& thread, const OpenHop& hop) {
   return job != nullptr && HopOf(host, *job) == &hop;
 }
 
+bool HasOnly(const Thread& thread, const OpenHop& hop) {
+  return thread.link.runs == hop.self && hop.serving && !thread.link.juggles &&
+         thread.link.serving == (hop.reader == thread.id ? 1 : 0);
+}
+
 void ChargeTask(Thread& task, Charge charge, Role role) {
   task.duty.charge = charge;
   task.duty.role = role;
@@ -21,8 +26,10 @@ void ChargeTask(Thread& task, Charge charge, Role role) {
 
 }  // namespace
 
-void BeginRunning(Host& host, Thread& thread, OpenHop& hop) {
+void BeginRunning(Host& host, Thread& thread, OpenHop& hop, Rule by) {
   const bool enlisted = WorksFor(host, thread, hop);
+  thread.link.runs = hop.self;
+  thread.link.runs_by = by;
   Job& root = *host.jobs.Find(hop.job);
   hop.serving = true;
   hop.reader = thread.id;
@@ -39,6 +46,8 @@ void BeginRunning(Host& host, Thread& thread, OpenHop& hop) {
 }
 
 void Enlist(Host& host, Thread& thread, OpenHop& hop) {
+  thread.link.runs = hop.self;
+  thread.link.runs_by = Rule::kWake;
   if (WorksFor(host, thread, hop)) return;
   LetGoOfWork(host, thread);
   if (IsTask(thread)) {
@@ -50,13 +59,28 @@ void Enlist(Host& host, Thread& thread, OpenHop& hop) {
 
 void FinishRunning(Host& host, Thread& thread, OpenHop& hop, bool just_now) {
   const bool own = WorksFor(host, thread, hop);
-  if (just_now && own) {
+  const bool alone = !IsTask(thread) && HasOnly(thread, hop);
+  for (const Ref<Job> part : host.jobs.Find(hop.job)->children)
+    host.jobs.Find(part)->link.confirmed |= alone && host.jobs.Find(part)->thread == thread.id;
+  if (just_now && own && !alone) {
     ClaimForReply(host, thread, hop);
   } else {
     if (own) MarkOutput(host, thread, *host.jobs.Find(thread.work.job));
     NoteReply(host, thread, hop);
   }
   if (own) LetGoOfWork(host, thread);
+}
+
+Job* JobOfRunner(Host& host, Thread& thread) {
+  const OpenHop* hop = host.hops.Find(thread.link.runs);
+  if (hop == nullptr || !HasOnly(thread, *hop)) return nullptr;
+  Job* job = CurrentJob(host, thread);
+  if (job == nullptr || job->hop || job->thread != thread.id || HopOf(host, *job) != hop)
+    job = &AddJob(host, thread, host.jobs.Find(hop->job), thread.link.runs_by);
+  // A loop's timers call too.
+  if (thread.link.rang) Extend(*job, Rule::kTimer);
+  job->link.ticket = 0;
+  return job;
 }
 
 Id TaskOfHandle(Host& host, Id process, uint32_t handle) {

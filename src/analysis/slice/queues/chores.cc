@@ -39,7 +39,7 @@ Chore& AddChore(Host& host, const Thread& runner, const Taken& message, Nanos st
   return chore;
 }
 
-void Employ(Host& host, Chore& chore, Thread& runner) {
+void Employ(Host& host, Chore& chore, Thread& runner, Rule by) {
   Worker& worker = WorkerOf(host, runner);
   worker.chore = chore.id;
   worker.has_put = false;
@@ -50,7 +50,7 @@ void Employ(Host& host, Chore& chore, Thread& runner) {
     worker.queues = fetcher->queues;
   }
   host.contacts.NoteWorker(runner.info, host.now);
-  BeginRunning(host, runner, HopOf(host, chore));
+  BeginRunning(host, runner, HopOf(host, chore), by);
 }
 
 void Dismiss(Host& host, const Chore& chore) {
@@ -99,7 +99,7 @@ bool HasWorked(const Host& host, const Chore& chore) {
 Chore& BeginJob(Host& host, Thread& runner, Id fetcher, const Taken& message, Nanos start) {
   Chore& chore = AddChore(host, runner, message, start);
   chore.fetcher = fetcher;
-  Employ(host, chore, runner);
+  Employ(host, chore, runner, Rule::kSequence);
   return chore;
 }
 
@@ -111,7 +111,7 @@ void PassOn(Host& host, Chore& chore, const Heir& heir) {
   chore.handed = heir.since;
   chore.left = host.now;
   chore.rests = 0;
-  Employ(host, chore, host.threads[heir.thread]);
+  Employ(host, chore, host.threads[heir.thread], Rule::kWake);
   chore.heirs.clear();
 }
 

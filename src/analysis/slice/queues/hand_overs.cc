@@ -104,6 +104,7 @@ void NoteHeir(Host& host, Thread& thread, Chore* chore, Thread& other, Id feed) 
   }
   if (chore->heirs.size() == kMostHeirs) chore->heirs.erase(chore->heirs.begin());
   chore->heirs.push_back({other.id, feed, host.now});
+  host.contacts.NoteWorker(other.info, host.now);
   Enlist(host, other, HopOf(host, *chore));
 }
 
@@ -119,7 +120,9 @@ void NoteWake(Host& host, Thread& waker, Thread& woken, Nanos slept) {
   if (slept == 0 || woken.info.process != waker.info.process) return;
   Chore* its = ChoreOf(host, woken.id);
   if (Chore* chore = InTransit(host, waker)) {
-    const bool on_feed = its != nullptr && (IsTask(woken) || IsOnItsFeed(host, woken, its->feed));
+    // A thread that was started for its first job has shown no feed yet.
+    const bool on_feed = its != nullptr && (IsOnItsFeed(host, woken, its->feed) ||
+                                            (!woken.sched.timed && HasWorked(host, *its)));
     const bool known = its == nullptr && host.queues.depot().workers.Find(woken.id) != nullptr;
     const bool idle = on_feed || IsTask(woken) || host.now - slept >= kLeastIdle ||
                       (known && woken.sched.state >= State::kWait);
@@ -295,7 +298,8 @@ Nanos LastStepOf(const Host& host, const Chore& chore) {
   return last;
 }
 
-void Tend(Host& host, Chore& chore) {
+// At the `last` look, a short rest counts as an end.
+void Tend(Host& host, Chore& chore, bool last = false) {
   OpenHop& hop = HopOf(host, chore);
   Thread* runner = host.threads.Find(chore.runner);
   if (!hop.serving) {
@@ -321,15 +325,15 @@ void Tend(Host& host, Chore& chore) {
   }
   if (HasCallOut(host, chore)) return;
   if (chore.fetcher == chore.runner) {
-    if (const Nanos last = LastStepOf(host, chore); host.now - last >= kRestOnItsFeed) {
+    if (const Nanos step = LastStepOf(host, chore); host.now - step >= kRestOnItsFeed) {
       hop.doubts.Add(Doubt::kGuessedBounds);
-      EndJob(host, chore, last, false);
+      EndJob(host, chore, step, false);
     }
     return;
   }
   if (rests <= std::max(chore.handed, hop.start)) return;
   const bool sure = chore.by_pipe || runner->ended || IsOnItsFeed(host, *runner, chore.feed);
-  if (sure ? host.now - rests < kRestOnItsFeed
+  if (sure || last ? host.now - rests < kRestOnItsFeed
            : host.now - rests < kRestElsewhere || WorkerOf(host, *runner).acknowledges)
     return;
   if (!sure) hop.doubts.Add(Doubt::kGuessedBounds);
@@ -345,6 +349,8 @@ void Tidy(Host& host, Depot& depot) {
     const Thread* thread = host.threads.Find(worker.id);
     if (FindChore(host, worker.chore) == nullptr) worker.chore = 0;
     std::ranges::for_each(worker.queues, keep);
+    while (!worker.aside.empty() && host.now - worker.aside.front().fetched > kLongestJob)
+      worker.aside.pop_front();
     depot.held += worker.batch.size() + worker.aside.size();
     // No event tells of a task's end.
     return thread == nullptr || thread->ended ||
@@ -472,6 +478,9 @@ void TendJobs(Host& host) {
 void TellAllStarts(Host& host) {
   Depot* depot = host.queues.find();
   if (depot == nullptr) return;
+  for (const Id id : ChoresOf(*depot)) {
+    if (Chore* chore = FindChore(host, id)) Tend(host, *chore, true);
+  }
   depot->chores.ForEach([&](Chore& chore) { TellStart(host, chore); });
 }
 

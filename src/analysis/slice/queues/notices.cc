@@ -85,6 +85,8 @@ void TellWorkers(Host& host, Depot& depot) {
   });
   for (auto& [key, note] : crews) {
     note.queue = RouteOf(host, key.second);
+    // Beside an idle worker, they are not due yet or were handed on unseen.
+    if (note.busy < note.count) note.length = 0;
     Write(note, NoticeOf(host, key.first).notes);
   }
 }

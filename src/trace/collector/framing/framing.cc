@@ -256,10 +256,12 @@ class Framers : public Extension {
     if (thread == nullptr) return;
     for (queues::Talk& talk :
          std::ranges::equal_range(report_.talks, edges, {}, &queues::Talk::edges)) {
+      uint32_t& slot = programs_->bss->fetchers[thread->process % FETCHER_SLOTS];
+      if ((talk.step == QueueStep::kFetch || talk.step == QueueStep::kDeliver) &&
+          std::exchange(slot, thread->process) != thread->process)
+        queue_steps_.WatchPipes(thread->process, SteadyClock());
       queue_steps_.Add(transfer, thread->process, notes_.QueueOf(talk.queue, thread->id), talk,
                        events_);
-      if (talk.step == QueueStep::kFetch || talk.step == QueueStep::kDeliver)
-        programs_->bss->fetchers[thread->process % FETCHER_SLOTS] = thread->process;
     }
   }
 

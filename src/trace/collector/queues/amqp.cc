@@ -60,7 +60,7 @@ class Amqp : public framing::Framer {
     if (!std::exchange(announced_, true))
       report.edges.push_back({transfer.position, 0, kFrameControl, Framing::kPush});
     Direction& direction = directions_[transfer.side];
-    if (!direction.in_step && !(direction.in_step = BeginsFrame(transfer.head()))) return;
+    if (!direction.in_step && !(direction.in_step = BeginsFrame(transfer))) return;
     for (Cursor cursor(transfer); !cursor.done();) {
       if (!Step(transfer.side, cursor, report)) return Lose(transfer.side, report);
     }
@@ -108,10 +108,12 @@ class Amqp : public framing::Framer {
     uint64_t digest = 0;
   };
 
-  static bool BeginsFrame(std::string_view head) {
-    if (head.size() < kHeadBytes + 1 || (head[0] != kMethod && head[0] != kHeartbeat)) return false;
+  // Some clients read a frame's head by itself.
+  static bool BeginsFrame(const Transfer& transfer) {
+    const std::string_view head = transfer.head();
+    if (head.size() < kHeadBytes || (head[0] != kMethod && head[0] != kHeartbeat)) return false;
     const size_t end = kHeadBytes + BigEndian(head.substr(3, 4));
-    return end < head.size() && head[end] == '\xce';
+    return transfer.size == kHeadBytes ? end < 4096 : end < head.size() && head[end] == '\xce';
   }
 
   bool Step(Side side, Cursor& cursor, Report& report) {

@@ -63,7 +63,9 @@ void Steps::Add(const Event& transfer, Id process, Id queue, Talk& talk,
   for (Message& message : talk.messages) {
     const MessageMark mark = MarkOf(message);
     AddMessage(transfer, mark, message.bits, events);
-    if (!taken) continue;
+    // With no id, order must tell its hand-over, which may have been missed.
+    if (!taken || (message.ids.empty() && transfer.time < watched_[process % watched_.size()]))
+      continue;
     if (held_.size() == kMostHeld) held_.pop_front();
     held_.push_back({process, queue, mark, message.bits, std::move(message.ids)});
   }

@@ -19,6 +19,9 @@ class Steps {
   // See secret.h. With none, messages get no marks.
   void UseSecret(const std::string& secret);
 
+  // From that time on, the process's writes to pipes are seen.
+  void WatchPipes(Id process, Nanos from) { watched_[process % watched_.size()] = from; }
+
   // `transfer` showed it, on a thread of `process`.
   void Add(const Event& transfer, Id process, Id queue, Talk& talk, std::vector<Event>& events);
   // A process that fetches has written `size` bytes to a pipe, which begin with `bytes`.
@@ -36,6 +39,7 @@ class Steps {
 
   MessageMark MarkOf(const Message& message) const;
 
+  std::array<Nanos, 256> watched_{};
   std::string secret_;
   std::string key_;
   std::deque<Held> held_;              // The oldest first.

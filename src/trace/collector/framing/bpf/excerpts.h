@@ -457,7 +457,7 @@ static __always_inline void excerpt_datagram(struct thread* thread, struct event
 // A log line on standard output or error may name a message too.
 static __always_inline void excerpt_pipe(struct thread* thread, struct pt_regs* regs,
                                          struct event_record* exit, struct call_notes* notes) {
-  if (excerpt_bytes && thread->target.id && thread->target.moves && exit->op == OP_WRITE &&
+  if (excerpt_bytes && thread->target.id && thread->target.moves && thread->op == OP_WRITE &&
       exit->value >= LEAST_HANDED_BYTES && (u32)regs->first > 2 &&
       fetchers[thread->process & (FETCHER_SLOTS - 1)] == thread->process)
     excerpt_call(thread, exit, notes, COPY_HEAD);
