@@ -48,7 +48,8 @@ export const producerLine = ({queue, queued_ns, producer, producer_evidence, ...
 
 /** @type {(request: Graph) => HTMLElement|undefined} */
 export const jobsCard = ({jobs, messages = 0}) => jobs &&
-    card('Jobs that it made', table(jobs, {
+    card('Jobs that it made',
+         table(jobs, {
            'Job': job => job.id ? requestLink(job.id, job.id) : words(job.state),
            'Queue': job => job.queue,
            '>Waited': job => job.queued_ns !== null && duration(job.queued_ns),

@@ -235,7 +235,8 @@ export function requestView(route) {
       el('div.view'),
       () =>
           [heading(waterfall.request, save, failure), path(waterfall, choice),
-           jobsCard(waterfall.request), troubledCalls(waterfall.request), blame(waterfall.request)]);
+           jobsCard(waterfall.request), troubledCalls(waterfall.request),
+           blame(waterfall.request)]);
 
   async function save() {
     failure =

@@ -72,8 +72,9 @@ export function verdict(why, map, late) {
       ]);
   const over = why.of_requests ? why.backlogs?.[0].ended_ns :
                                  !why.stopped && why.ended_ns && why.failures?.ended_ns !== null;
-  const tone =
-      why.causes.length || why.failures || why.stopped || why.backlogs ? `.rise${over ? '.over' : ''}` : '';
+  const tone = why.causes.length || why.failures || why.stopped || why.backlogs ?
+      `.rise${over ? '.over' : ''}` :
+      '';
   return el(
       `section.card.verdict${tone}`,
       el('div', el('h1', withLinks(why.verdict)), trust(why, map, late),
@@ -148,12 +149,15 @@ const NO_CAUSE = {
  */
 export function causes(why, live) {
   if (why.causes.length === 0) {
-    return backlogTable(why.backlogs) || el(
-        'p.muted', NO_CAUSE[why.state ?? 'calm'] ?? 'No one cause stands out.',
-        ' Choose another range to ask about another time.');
+    return backlogTable(why.backlogs) ||
+        el('p.muted', NO_CAUSE[why.state ?? 'calm'] ?? 'No one cause stands out.',
+           ' Choose another range to ask about another time.');
   }
-  return [backlogTable(why.backlogs), ...why.causes.map(
-      (cause, rank) => causeDetails(cause, `+${duration(cause.ns)}`, rank === 0, live))];
+  return [
+    backlogTable(why.backlogs),
+    ...why.causes.map(
+        (cause, rank) => causeDetails(cause, `+${duration(cause.ns)}`, rank === 0, live))
+  ];
 }
 
 /** @type {(cause: Cause, figure: string, open: boolean, live: boolean) => HTMLElement} */

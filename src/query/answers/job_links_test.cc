@@ -76,7 +76,8 @@ class Post : public Results {
     note.queue = {1, "mail"};
     WireWriter out;
     note.Encode(out);
-    extent.final_before = extent.windows.end = std::max(extent.windows.end, WindowOf(note.time) + 1);
+    extent.final_before = extent.windows.end =
+        std::max(extent.windows.end, WindowOf(note.time) + 1);
     return notes_.emplace_back(out.Take());
   }
   void Notice(const char* tier, const QueueNote& note) {
@@ -186,7 +187,9 @@ TEST(Backlogs, OneThatHasDrainedIsOver) {
 
 TEST(Backlogs, ShortWaitsAndBurstsThatAreUsualAreNone) {
   EXPECT_TRUE(BacklogsOf(120, [](double time) { return time < 60 ? 0.01 : 0.3; }).empty());
-  const auto every_minute = [](double time) { return std::max(std::fmod(600 - time, 60) - 50, 0.01); };
+  const auto every_minute = [](double time) {
+    return std::max(std::fmod(600 - time, 60) - 50, 0.01);
+  };
   EXPECT_LE(BacklogsOf(590, every_minute).size(), 2);
 }
 

@@ -122,7 +122,8 @@ void WriteVerdicts(Answerer& answerer, const Json& status, Exposition& out) {
            status["now_ns"].get<Nanos>() - why["unheard_since_ns"].get<Nanos>() >= least;
   };
   const auto risen = [&](const Json& why) {
-    return GoesOn(why) && !IsOfJobs(why) && !why["causes"].empty() && !is_unheard(why, kRiseOutlasts);
+    return GoesOn(why) && !IsOfJobs(why) && !why["causes"].empty() &&
+           !is_unheard(why, kRiseOutlasts);
   };
   for (const auto& [name, side] :
        {std::pair("verdict_latency_seconds", "range"), {"verdict_baseline_seconds", "baseline"}}) {

@@ -334,7 +334,7 @@ void Tend(Host& host, Chore& chore, bool last = false) {
   if (rests <= std::max(chore.handed, hop.start)) return;
   const bool sure = chore.by_pipe || runner->ended || IsOnItsFeed(host, *runner, chore.feed);
   if (sure || last ? host.now - rests < kRestOnItsFeed
-           : host.now - rests < kRestElsewhere || WorkerOf(host, *runner).acknowledges)
+                   : host.now - rests < kRestElsewhere || WorkerOf(host, *runner).acknowledges)
     return;
   if (!sure) hop.doubts.Add(Doubt::kGuessedBounds);
   chore.by_pipe ? EndOnItsPipe(host, chore, false) : EndAtRest(host, chore, rests);

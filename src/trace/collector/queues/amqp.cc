@@ -162,7 +162,8 @@ class Amqp : public framing::Framer {
     const uint32_t method = fields.Number(4);
     if (side == framing::kOut && method != kPublish)
       return ReadClientsMethod(method, channel, fields, report);
-    if (method == kGetEmpty && asked_.contains(channel)) Say(QueueStep::kTake, asked_[channel], report);
+    if (method == kGetEmpty && asked_.contains(channel))
+      Say(QueueStep::kTake, asked_[channel], report);
     if (method != kPublish && method != kDeliver && method != kGetOk) return;
     Content content{method == kPublish   ? QueueStep::kPut
                     : method == kDeliver ? QueueStep::kDeliver

@@ -58,7 +58,8 @@ Message RecordAt(const std::pair<std::string, uint32_t>& partition, uint64_t off
 }  // namespace
 
 void KafkaQueues::ReadRequest(uint32_t kind, uint32_t version, uint32_t id, Fields fields) {
-  if (kind > kFetch || version >= kTopicIds || version < (kind == kFetch ? kFirstFetch : kFirstProduce))
+  if (kind > kFetch || version >= kTopicIds ||
+      version < (kind == kFetch ? kFirstFetch : kFirstProduce))
     return;
   if (asked_.size() == kMostAsked) asked_.erase(asked_.begin());
   Asked& asked = asked_[id] = {kind, version};
@@ -118,7 +119,7 @@ void KafkaQueues::ReadFetched(uint32_t version, Fields& fields) {
   if (compact) fields.SkipTags();
   fields.Take(version >= 7 ? 10 : 4);
   ForEachPartition(fields, compact, [&](const Partition& partition) {
-    fields.Take(version >= 5 ? 26 : 18);  // Its error and offsets.
+    fields.Take(version >= 5 ? 26 : 18);                // Its error and offsets.
     fields.ForEach(compact, [&] { fields.Take(16); });  // The transactions that were aborted.
     if (version >= 11) fields.Number(4);
     const uint32_t size = SizeOfBatches(fields, compact);

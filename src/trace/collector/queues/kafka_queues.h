@@ -1,5 +1,5 @@
-// Finds the records that a client of Kafka writes and fetches. Each is known by its topic, partition
-// and offset, so none is read. The framer says where each request and reply is.
+// Finds the records that a client of Kafka writes and fetches. Each is known by its topic,
+// partition and offset, so none is read. The framer says where each request and reply is.
 #pragma once
 
 #include <map>

@@ -46,9 +46,11 @@ class Client {
   }
 
   std::string Words(const Talk& talk) {
-    std::string words = fmt::format("{} {}", kQueueStepNames[static_cast<int>(talk.step)], talk.queue);
+    std::string words =
+        fmt::format("{} {}", kQueueStepNames[static_cast<int>(talk.step)], talk.queue);
     for (const Message& message : talk.messages) {
-      const char letter = letters_->try_emplace(message.digest, 'a' + letters_->size()).first->second;
+      const char letter =
+          letters_->try_emplace(message.digest, 'a' + letters_->size()).first->second;
       words += {' ', static_cast<char>(letter - (message.bits & kMessageCameBefore ? 32 : 0))};
     }
     return words + (talk.value != 0 ? fmt::format(" {}; ", talk.value) : "; ");
@@ -84,7 +86,11 @@ TEST_P(QueueTalk, ARedisListsMessagesAreKnownByTheirBytes) {
   EXPECT_EQ(producer.Asks(Words({"rpush", "sms", "one"}), ":1\r\n"), "put sms c 1; ");
   EXPECT_EQ(producer.Asks(Words({"LPUSH", "mail", "one"}), "-OOM\r\n"), "");
   EXPECT_EQ(producer.Asks(Words({"SET", "mail", "one"}), "+OK\r\n"), "");
-  EXPECT_EQ(worker.Asks(Words({"BRPOP", "sms", "mail", "mail\x06\x16" "3", "1"}), Words({"mail", "two"})),
+  EXPECT_EQ(worker.Asks(Words({"BRPOP", "sms", "mail",
+                               "mail\x06\x16"
+                               "3",
+                               "1"}),
+                        Words({"mail", "two"})),
             "fetch sms 1; fetch mail 1; take mail b; ");
   EXPECT_EQ(worker.Asks(Words({"LMOVE", "mail", "doing", "RIGHT", "LEFT"}), Bulk("one")),
             "fetch mail; take mail a; ");
@@ -98,14 +104,16 @@ TEST_P(QueueTalk, ARedisTransactionPutsOnlyWhenItRuns) {
   const std::string queued = "+OK\r\n+QUEUED\r\n+QUEUED\r\n";
   EXPECT_EQ(producer.Asks(begun + Words({"DISCARD"}), queued + "+OK\r\n"), "");
   EXPECT_EQ(producer.Asks(begun + Words({"EXEC"}), queued + "*-1\r\n"), "");
-  EXPECT_EQ(producer.Asks(begun + Words({"EXEC"}), queued + "*2\r\n:1\r\n:3\r\n"), "put mail a 3; ");
+  EXPECT_EQ(producer.Asks(begun + Words({"EXEC"}), queued + "*2\r\n:1\r\n:3\r\n"),
+            "put mail a 3; ");
 }
 
 TEST_P(QueueTalk, ARedisStreamsMessagesAreKnownByTheirIds) {
   for (const auto& [id, said] : {std::pair("5-0", "put mail a; "), {"5-1", "put mail b; "}})
     EXPECT_EQ(producer.Asks(Words({"XADD", "mail", "*", "to", "me"}), Bulk(id)), said);
   const auto entry = [](const char* id) { return List({Bulk(id), Words({"to", "me"})}); };
-  EXPECT_EQ(worker.Asks(Words({"XREADGROUP", "GROUP", "streams", "w", "BLOCK", "0", "STREAMS", "mail", ">"}),
+  EXPECT_EQ(worker.Asks(Words({"XREADGROUP", "GROUP", "streams", "w", "BLOCK", "0", "STREAMS",
+                               "mail", ">"}),
                         List({List({Bulk("mail"), List({entry("5-0"), entry("5-1")})})})),
             "fetch mail 1; take mail a b; ");
   EXPECT_EQ(worker.Asks(Words({"XACK", "mail", "g", "5-1"}), ":1\r\n"), "ack mail b; ");
@@ -163,9 +171,9 @@ std::string Records(uint32_t first, uint32_t count) {
 
 TEST_P(QueueTalk, KafkasRecordsAreKnownByTheirOffsets) {
   const std::string write = Number(0xffff, 2) + Number(1, 2) + Number(0, 4);
-  EXPECT_EQ(producer.Asks(Request(0, 3, write + Partition(Sized(Records(0, 3)))),
-                          Sized(Number(9, 4) + Partition(Number(0, 2) + Tag(40) + Tag(0)) +
-                                Number(0, 4))),
+  EXPECT_EQ(producer.Asks(
+                Request(0, 3, write + Partition(Sized(Records(0, 3)))),
+                Sized(Number(9, 4) + Partition(Number(0, 2) + Tag(40) + Tag(0)) + Number(0, 4))),
             "put mail a b c; ");
   const std::string limits = Number(-1, 4) + std::string(13, 0);
   const std::string cut_off = Records(43, 2).substr(0, 50);
@@ -181,7 +189,8 @@ TEST(QueueName, DataIsMasked) {
   EXPECT_EQ(QueueName("rq:queue:orders", routes).pattern, "rq:queue:orders");
   EXPECT_EQ(QueueName("orders:4711:events", routes).pattern, "orders:*:events");
   EXPECT_EQ(QueueName("orders:ann@example.com", routes).pattern, "orders:*");
-  EXPECT_FALSE(QueueName("zoltan", routes).pattern == "zoltan" && QueueName("zoltan", routes).may_leave);
+  EXPECT_FALSE(QueueName("zoltan", routes).pattern == "zoltan" &&
+               QueueName("zoltan", routes).may_leave);
 }
 
 std::vector<MessageMark> Marks(const std::vector<Event>& events) {
@@ -208,7 +217,8 @@ TEST(QueueSteps, AMarkNeedsTheSecret) {
 
 TEST(QueueSteps, APipeCarriesTheMessageWhoseIdItRepeats) {
   const std::string parent = "11111111-2222-3333-4444-555555555555";
-  const std::array<std::string, 2> ids = {"aaaaaaa1" + parent.substr(8), "bbbbbbb2" + parent.substr(8)};
+  const std::array<std::string, 2> ids = {"aaaaaaa1" + parent.substr(8),
+                                          "bbbbbbb2" + parent.substr(8)};
   Steps steps;
   steps.UseSecret("ours");
   Talk talk{QueueStep::kTake};
