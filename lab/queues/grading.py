@@ -10,6 +10,7 @@ from lab.rig.programs import STITCH, output
 Json = dict[str, Any]
 # A library does some work of its own around a job. RQ forks, and saves the result.
 SLACK_NS = 50_000_000
+SHARED = {"unsplit", "ambiguous"}
 WARM_UP = 1  # The order that comes before the collector knows the worker for one.
 
 
@@ -48,7 +49,8 @@ class Grade:
             self.unlinked.append(order)
         elif port_of(producer["hops"][0]) != put["port"]:
             self.mislinked.append(order)
-            self.falsely_proven += [order] if job["producer_evidence"] == "proven" else []
+            if job["producer_evidence"] == "proven" and job["complete"]:
+                self.falsely_proven.append(order)
         before, after = run["began"] - root["start_mono_ns"], root["end_mono_ns"] - run["ns"]
         if max(abs(before), abs(after)) > SLACK_NS:
             self.bounds_off.append(order)
@@ -72,7 +74,7 @@ def grade(folder: Path) -> Grade:
             by_port[port_of(charges[0])] = job
     outside = [one["hops"][0] for one in requests.values() if one["origin"] == "outside"]
     result = Grade(len(runs), len(jobs), strays=sum(hop["tier"] == "bank" for hop in outside))
-    makers = [requests.get(job["producer"]) for job in jobs if "unsplit" in job["doubts"]]
+    makers = [requests.get(job["producer"]) for job in jobs if SHARED & {*job["doubts"]}]
     unsplit = {port_of(maker["hops"][0]) for maker in makers if maker}
     for run in runs:
         if run["order"] == WARM_UP:

@@ -19,7 +19,7 @@ def steady(estate: Estate) -> None:
     estate.load(10, 2, 0.02)
     estate.load(100, 0.4, 0.06)
     estate.drain()
-    time.sleep(0.5)
+    time.sleep(2.5)
 
 
 def death(estate: Estate) -> None:

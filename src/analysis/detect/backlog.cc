@@ -204,6 +204,7 @@ void QueueHistory::FollowLengths() {
 QueueHistory::Flow QueueHistory::FlowIn(WindowRange range) const {
   Flow sum;
   WindowRange covered;
+  std::vector<std::pair<int64_t, Window>> workers;
   for (const auto& [windows, queue, flow, job_time, held, stored] : steps_) {
     if (windows.begin < range.begin || windows.begin >= range.end) continue;
     covered = {Length(covered) == 0 ? windows.begin : covered.begin, windows.end};
@@ -211,6 +212,7 @@ QueueHistory::Flow QueueHistory::FlowIn(WindowRange range) const {
     sum.started += flow.started;
     sum.workers += flow.workers;
     sum.busy += flow.busy;
+    workers.emplace_back(std::llround(1.0 * flow.workers / Length(windows)), Length(windows));
     sum.waits += flow.waits;
     sum.longest_wait = std::max(sum.longest_wait, flow.longest_wait);
     std::tie(sum.waiting, sum.oldest, sum.queue_length) =
@@ -219,6 +221,7 @@ QueueHistory::Flow QueueHistory::FlowIn(WindowRange range) const {
     for (const auto& [key, count] : queue->producers) sum.producers[key] += count;
   }
   sum.length = Length(covered);
+  sum.usual_workers = WeightedMedian(std::move(workers));
   return sum;
 }
 

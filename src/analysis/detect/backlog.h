@@ -30,7 +30,8 @@ class QueueHistory {
     uint64_t started = 0;
     uint64_t workers = 0;  // These two as in a Crew.
     uint64_t busy = 0;
-    Histogram waits;  // Of a sample of the jobs that began.
+    uint64_t usual_workers = 0;  // The median over time.
+    Histogram waits;             // Of a sample of the jobs that began.
     Nanos longest_wait = 0;
     // These three are as of its end.
     uint64_t waiting = 0;

@@ -10,6 +10,7 @@
 namespace stitch {
 namespace {
 
+constexpr auto kJobs = static_cast<size_t>(Origin::kJob);
 // The first layout had no endpoints or failures, and began with a count that is less than these.
 constexpr uint64_t kSecondLayout = 127;
 constexpr uint64_t kThirdLayout = 126;   // It says which entries are full.
@@ -201,7 +202,7 @@ const CulpritCounts* EntryLatencies::CulpritsOf(const Traffic& traffic) const {
 
 void EntryLatencies::Encode(WireWriter& out) const {
   out.Varint(kSixthLayout);
-  for (const std::vector<Entry>& entries : entries_) {
+  const auto write_entries = [&](const std::vector<Entry>& entries) {
     out.Varint(entries.size());
     for (const Entry& entry : entries) {
       out.String(entry.name);
@@ -214,10 +215,12 @@ void EntryLatencies::Encode(WireWriter& out) const {
         EncodeOutcomes(endpoint, out);
       }
     }
-  }
+  };
+  std::ranges::for_each(std::span(entries_).first(kJobs), write_entries);
   sites_.Encode(out);
   launches_.Encode(out);
   openings_.Encode(out);
+  write_entries(entries_[kJobs]);
   for (const Entry& entry : entries_ | std::views::join) {
     entry.culprits.Encode(out);
     for (const Endpoint& endpoint : entry.endpoints) endpoint.culprits.Encode(out);
@@ -254,9 +257,7 @@ EntryLatencies EntryLatencies::Decode(WireReader& in) {
   };
   EntryLatencies decoded;
   if (current) {
-    const size_t origins =
-        first == kSixthLayout ? kOriginNames.size() : static_cast<size_t>(Origin::kJob);
-    std::ranges::for_each(std::span(decoded.entries_).first(origins), read_entries);
+    std::ranges::for_each(std::span(decoded.entries_).first(kJobs), read_entries);
     decoded.sites_ = Sites::Decode(in, !timed);
     decoded.launches_ = Launches::Decode(in, timed);
     if (timed) decoded.openings_ = Launches::Decode(in, true);
@@ -264,6 +265,7 @@ EntryLatencies EntryLatencies::Decode(WireReader& in) {
     read_entries(decoded.entries_[static_cast<size_t>(Origin::kOutside)]);
   }
   if (first != kSixthLayout) return decoded;
+  read_entries(decoded.entries_[kJobs]);
   for (Entry& entry : decoded.entries_ | std::views::join) {
     entry.culprits = CulpritCounts::Decode(in);
     for (Endpoint& endpoint : entry.endpoints) endpoint.culprits = CulpritCounts::Decode(in);

@@ -58,16 +58,19 @@ std::optional<BacklogChange> MoreJobs(const Flow& now, const Flow& before) {
   return BacklogChange{"more_jobs", Ratio(rate, usual), text};
 }
 
-// `last` is the end of the time in which the wait grew.
-std::optional<BacklogChange> FewerWorkers(const Flow& now, const Flow& last, const Flow& before) {
-  const double usual = std::round(before.PerWindow(before.workers));
-  const double left =
-      std::round(std::min(now.PerWindow(now.workers), last.PerWindow(last.workers)));
+std::optional<BacklogChange> FewerWorkers(const Flow& now, const Flow& before) {
+  const double usual = before.usual_workers, left = now.usual_workers;
   if (left >= usual || usual < 1.1 * left) return std::nullopt;
   return BacklogChange{
       "fewer_workers", Ratio(usual, left),
       left == 0 ? fmt::format("no worker is left, of {}", Count(usual))
                 : fmt::format("workers are fewer: {}, down from {}", Count(left), Count(usual))};
+}
+
+// What causes a backlog begins a little before any job waits.
+WindowRange CalmOf(const QueueHistory::Backlog& backlog) {
+  const WindowRange all = backlog.baseline;
+  return {all.begin, all.end - std::min(Length(all) / 4, WindowOf(2 * kSecond))};
 }
 
 class Explainer {
@@ -79,7 +82,7 @@ class Explainer {
         traffic_{queue.tiers()[0], queue.name(), Origin::kJob},
         growth_{backlog.range.begin, backlog.worst},
         now_(queue.FlowIn(growth_)),
-        before_(queue.FlowIn(backlog.baseline)) {
+        before_(queue.FlowIn(CalmOf(backlog))) {
     // The jobs that held the workers have ended by the time that the wait is at its worst.
     std::array ranges = {
         Common(
@@ -93,16 +96,23 @@ class Explainer {
   }
 
   BacklogVerdict Explain() {
-    const Flow last =
-        queue_.FlowIn({growth_.end - std::max<Window>(Length(growth_) / 4, 2), growth_.end});
+    // Traffic may have begun in the baseline.
+    const WindowRange calm = CalmOf(backlog_);
+    const Flow lately = queue_.FlowIn({calm.end - Length(calm) / 2, calm.end});
+    const bool busier =
+        lately.PerWindow(lately.made) > kLeastFactor * before_.PerWindow(before_.made);
     std::optional<BacklogChange> held = OtherQueue();
     if (!held) held = LongerJobs();
     if (before_.length > 0) {
-      Add(MoreJobs(now_, before_));
-      Add(FewerWorkers(now_, last.length > 0 ? last : now_, before_));
+      Add(MoreJobs(now_, busier ? lately : before_));
+      Add(FewerWorkers(now_, before_));
     }
     Add(held);
     std::ranges::sort(verdict_.changes, std::greater(), &BacklogChange::factor);
+    // One that is small beside the first would have made no backlog.
+    const double first = verdict_.changes.empty() ? 0 : std::min(verdict_.changes[0].factor, 8.0);
+    std::erase_if(verdict_.changes,
+                  [&](const BacklogChange& one) { return std::pow(one.factor, 3) < first; });
     verdict_.text = Head();
     for (const BacklogChange& change : verdict_.changes)
       verdict_.text += (&change == verdict_.changes.data() ? "; " : "; also, ") + change.text;

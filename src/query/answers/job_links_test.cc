@@ -91,6 +91,7 @@ class Post : public Results {
   const Request& File(const QueueNote& note) {
     Request& request = requests_.emplace_back(Request{{WindowOf(note.time), requests_.size() + 1}});
     request.nodes = {{.hop = {.queue_notes = Keep(note)}}};
+    request.nodes[0].hop.route = {1, "mail"};
     PostingWriter writer;
     writer.Add(request);
     postings_[request.id.window] += writer.Finish();

@@ -9,6 +9,7 @@
 #include "analysis/slice/link/routes.h"
 #include "analysis/slice/link/ties.h"
 #include "analysis/slice/link/timers.h"
+#include "analysis/slice/link/workers.h"
 #include "analysis/slice/work/calls.h"
 #include "analysis/slice/work/jobs.h"
 
@@ -177,7 +178,7 @@ void StampRequest(Host& host, Thread& thread, Process& process, OpenHop& hop) {
 void StampCall(Host& host, Thread& thread, Object& connection, OpenCall& call) {
   const uint32_t checked_for = std::exchange(connection.checked_for, 0);
   Process& process = host.processes[thread.info.process];
-  if (!IsModelled(host, thread, process, connection)) return;
+  if (!IsModelled(host, thread, process, connection) || RunsOneJob(host, thread)) return;
   OpenHop* guess = HopOf(host, *host.jobs.Find(call.job));
   Model& model = UseModel(host, process, guess);
   if (model.calls.size() == kMaxInHand) {

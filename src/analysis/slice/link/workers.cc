@@ -71,9 +71,14 @@ void FinishRunning(Host& host, Thread& thread, OpenHop& hop, bool just_now) {
   if (own) LetGoOfWork(host, thread);
 }
 
-Job* JobOfRunner(Host& host, Thread& thread) {
+bool RunsOneJob(const Host& host, const Thread& thread) {
   const OpenHop* hop = host.hops.Find(thread.link.runs);
-  if (hop == nullptr || !HasOnly(thread, *hop)) return nullptr;
+  return hop != nullptr && HasOnly(thread, *hop);
+}
+
+Job* JobOfRunner(Host& host, Thread& thread) {
+  if (!RunsOneJob(host, thread)) return nullptr;
+  const OpenHop* hop = host.hops.Find(thread.link.runs);
   Job* job = CurrentJob(host, thread);
   if (job == nullptr || job->hop || job->thread != thread.id || HopOf(host, *job) != hop)
     job = &AddJob(host, thread, host.jobs.Find(hop->job), thread.link.runs_by);

@@ -15,7 +15,9 @@ void FinishRunning(Host& host, Thread& thread, OpenHop& hop, bool just_now);
 // Nothing that the thread has taken in so far leads to its next calls.
 void LetGoOfWork(Host& host, Thread& thread);
 
-// For the thread's next call. Null unless it has a job from a queue in hand, and nothing else.
+// Whether it has a job from a queue in hand, and nothing else. No model is asked about its calls.
+bool RunsOneJob(const Host& host, const Thread& thread);
+// For the thread's next call. Null unless that is so.
 Job* JobOfRunner(Host& host, Thread& thread);
 
 Id TaskOfHandle(Host& host, Id process, uint32_t handle);

@@ -61,7 +61,8 @@ struct Worker {
   bool pipes = false;       // It hands its messages to other processes.
   int hands_over = 0;       // How many in a row other threads have run.
   bool acknowledges = false;
-  bool has_put = false;  // In its present job.
+  bool made_room = false;  // It ended its last job by waking its fetcher.
+  bool has_put = false;    // In its present job.
   Nanos acked = 0;
 };
 

@@ -31,7 +31,10 @@ bool HasCallOut(const Host& host, const Chore& chore) {
 // Since when a thread or task has slept for no lock, peer or time. 0 if it does not.
 Nanos RestingSince(const Thread& thread) {
   if (IsTask(thread)) {
-    const bool rests = thread.sched.state == State::kWait || thread.ended;
+    // It may seem to wait for a socket that it has closed.
+    const State state = thread.sched.state;
+    const bool rests =
+        state == State::kWait || state == State::kIdle || state == State::kSocket || thread.ended;
     return rests && !thread.sched.timeline.empty() ? thread.sched.timeline.back().start : 0;
   }
   return thread.op == Op::kFutexWait && !thread.sched.wants_lock ? thread.entered : 0;
@@ -108,6 +111,20 @@ void NoteHeir(Host& host, Thread& thread, Chore* chore, Thread& other, Id feed) 
   Enlist(host, other, HopOf(host, *chore));
 }
 
+// One that has just ended a job, and will find the next without a sleep.
+Id FreeRunnerOf(Host& host, const Thread& fetcher) {
+  Id found = 0;
+  const Worker& own = WorkerOf(host, fetcher);
+  if (!own.aside.empty() || !own.batch.empty()) return 0;
+  host.queues.depot().workers.ForEach([&](const Worker& worker) {
+    const Thread* thread = host.threads.Find(worker.id);
+    if (worker.fetcher == fetcher.id && worker.made_room && worker.chore == 0 &&
+        thread != nullptr && !thread->ended)
+      found = worker.id;
+  });
+  return found;
+}
+
 // The job that the thread has fetched and has done no work for.
 Chore* InTransit(Host& host, const Thread& thread) {
   Chore* chore = ChoreOf(host, thread.id);
@@ -124,8 +141,8 @@ void NoteWake(Host& host, Thread& waker, Thread& woken, Nanos slept) {
     const bool on_feed = its != nullptr && (IsOnItsFeed(host, woken, its->feed) ||
                                             (!woken.sched.timed && HasWorked(host, *its)));
     const bool known = its == nullptr && host.queues.depot().workers.Find(woken.id) != nullptr;
-    const bool idle = on_feed || IsTask(woken) || host.now - slept >= kLeastIdle ||
-                      (known && woken.sched.state >= State::kWait);
+    const bool idle =
+        on_feed || IsTask(woken) || host.now - slept >= kLeastIdle || (known && !woken.sched.timed);
     if (!idle || (woken.link.serving > 0 && its == nullptr)) return;
     if (its != nullptr) {
       if (its->fetcher != waker.id || its->handed >= slept || HasCallOut(host, *its)) return;
@@ -134,11 +151,25 @@ void NoteWake(Host& host, Thread& waker, Thread& woken, Nanos slept) {
     return NoteHeir(host, waker, chore, woken, IsTask(woken) ? 0 : woken.object);
   }
   // The fetcher has waited for a free worker, and this one has come for more or made room.
-  const Worker* worker = host.queues.depot().workers.Find(waker.id);
-  if (worker == nullptr || worker->fetcher != woken.id || !IsTask(waker)) return;
+  Worker* worker = host.queues.depot().workers.Find(waker.id);
+  if (worker == nullptr || worker->fetcher != woken.id) return;
   Chore* next = InTransit(host, woken);
   Chore* done = ChoreOf(host, waker.id);
-  if (next == nullptr || (done != nullptr && HasCallOut(host, *done))) return;
+  if (done != nullptr && HasCallOut(host, *done)) return;
+  if (!IsTask(waker)) {
+    // An interpreter's lock is waited for with a time limit, and not for long.
+    if (done == nullptr || woken.sched.timed || host.now - slept < kMillisecond ||
+        !HasWorked(host, *done) || worker->acknowledges)
+      return;
+    worker->made_room = true;
+    const Id feed = done->feed;
+    EndJob(host, *done, host.now, true);
+    TurnToNext(host, waker);
+    if (next != nullptr && worker->chore == 0 && HeirOf(host, *next) == nullptr)
+      NoteHeir(host, woken, next, waker, feed);
+    return;
+  }
+  if (next == nullptr) return;
   if (done != nullptr) EndJob(host, *done, host.now, true);
   next->blocked = true;
   NoteHeir(host, woken, next, waker, 0);
@@ -284,7 +315,10 @@ void NoteEntry(Host& host, Thread& thread, const Event& event) {
   } else if (chore->by_pipe && event.op == Op::kRead && event.object == chore->feed) {
     chore->rests = host.now;
     if (chore->acted != 0) EndOnItsPipe(host, *chore, true);
+  } else if (chore->by_pipe && event.op == Op::kFutexWait && chore->reported) {
+    chore->rests = host.now;  // Children that share a pipe take turns at it.
   } else if (chore->by_pipe && (event.op == Op::kWrite || event.op == Op::kSleep)) {
+    chore->rests = 0;
     chore->acted = host.now;
     chore->reported = event.op == Op::kWrite && IsPipe(host, event.object);
   }
@@ -409,6 +443,8 @@ void MoveOn(Host& host, Thread& thread, Nanos time) {
   if (chore.fetcher != thread.id) return EndJob(host, chore, time, true);
   const bool worked = HasWorked(host, chore);
   if (worked) worker.hands_over = 0;
+  if (const Id free = worked || HeirOf(host, chore) ? 0 : FreeRunnerOf(host, thread))
+    NoteHeir(host, thread, &chore, host.threads[free], 0);
   const Heir* heir = worked ? nullptr : HeirOf(host, chore);
   if (heir != nullptr) {
     PassOn(host, chore, *heir);

@@ -13,12 +13,12 @@ constexpr Nanos kMs = 1000;  // About, in units.
 constexpr uint8_t kWhole = kFrameBegins | kFrameEnds;
 
 // Times are in milliseconds.
-class Queues : public testing::Test, protected Trace {
- protected:
-  Queues& Ms(Nanos time) { return At(time * kMs), *this; }
+class Works : public testing::Test, public Trace {
+ public:
+  Works& Ms(Nanos time) { return At(time * kMs), *this; }
 
-  Queues& Step(Id thread, Id object, QueueStep step, const std::vector<MessageMark>& marks,
-               int32_t value = 1) {
+  Works& Step(Id thread, Id object, QueueStep step, const std::vector<MessageMark>& marks,
+              int32_t value = 1) {
     Add({0, thread, object, queue, value, Type::kQueue, Op::kOther, static_cast<uint8_t>(step)});
     for (const MessageMark mark : marks)
       Add({0, thread, object, static_cast<uint32_t>(mark), 0, Type::kMessage});
@@ -68,7 +68,7 @@ class Queues : public testing::Test, protected Trace {
   std::optional<Sliced> sliced;
 };
 
-TEST_F(Queues, AJobLastsFromItsMessageToTheNextFetch) {
+TEST_F(Works, AJobLastsFromItsMessageToTheNextFetch) {
   Fetch();
   Ms(300).Take({1});
   Work(worker, 1500);
@@ -78,7 +78,7 @@ TEST_F(Queues, AJobLastsFromItsMessageToTheNextFetch) {
   EXPECT_EQ(Jobs(), "1: 300-1510 1; 2: 1520-1530 0; ");
 }
 
-TEST_F(Queues, AcknowledgementsSplitABatch) {
+TEST_F(Works, AcknowledgementsSplitABatch) {
   Fetch();
   Ms(10).Take({1, 2});
   Work(worker, 200);
@@ -89,7 +89,7 @@ TEST_F(Queues, AcknowledgementsSplitABatch) {
   EXPECT_THAT(Jobs(), testing::MatchesRegex("1: 10-200 1; 2: 200-450 [12]; "));
 }
 
-TEST_F(Queues, ABatchWithNoneIsDoubted) {
+TEST_F(Works, ABatchWithNoneIsDoubted) {
   Fetch();
   Ms(10).Take({1, 2});
   Work(worker, 200);
@@ -98,7 +98,7 @@ TEST_F(Queues, ABatchWithNoneIsDoubted) {
                                      testing::HasSubstr("2: 10-200 0 doubted; ")));
 }
 
-TEST_F(Queues, ARequestThatPopsAListIsNoJob) {
+TEST_F(Works, ARequestThatPopsAListIsNoJob) {
   const Id client = Inbound();
   Receive(worker, client);
   Ms(1).Fetch();
@@ -108,7 +108,7 @@ TEST_F(Queues, ARequestThatPopsAListIsNoJob) {
   EXPECT_EQ(sliced->hops.at(0).calls.size(), 1);
 }
 
-TEST_F(Queues, AJobFailsIfItsWorkerIsKilled) {
+TEST_F(Works, AJobFailsIfItsWorkerIsKilled) {
   Fetch();
   Ms(10).Take({1});
   Work(worker, 200);
@@ -116,7 +116,7 @@ TEST_F(Queues, AJobFailsIfItsWorkerIsKilled) {
   EXPECT_EQ(Jobs(), "1: 10-210 1 failed; ");
 }
 
-TEST_F(Queues, AChildsJobBeginsWhenItReadsItsPipe) {
+TEST_F(Works, AChildsJobBeginsWhenItReadsItsPipe) {
   const Id child = Thread("child", 2), pipe = Object(ObjectKind::kPipe);
   const auto hand_over = [&](MessageMark mark) {
     Enter(worker, Op::kWrite, pipe);
@@ -140,7 +140,7 @@ TEST_F(Queues, AChildsJobBeginsWhenItReadsItsPipe) {
   EXPECT_EQ(DecodeQueueNotes(sliced->hops.back().queue_notes)[0].held, 685 * kMs * kUnit);
 }
 
-TEST_F(Queues, AThreadThatIsWokenForItRunsIt) {
+TEST_F(Works, AThreadThatIsWokenForItRunsIt) {
   const Id other = Thread("pool"), feed = Object(ObjectKind::kFutex);
   Await(other, feed);
   Fetch();
@@ -152,7 +152,7 @@ TEST_F(Queues, AThreadThatIsWokenForItRunsIt) {
   EXPECT_EQ(Jobs(), "1: 100-800 1; ");
 }
 
-TEST_F(Queues, WhatIsDeliveredDuringAJobWaitsItsTurn) {
+TEST_F(Works, WhatIsDeliveredDuringAJobWaitsItsTurn) {
   const auto deliver = [&](MessageMark mark) {
     Receive(worker, broker).Frame(worker, Framing::kPush, kFrameControl);
     Step(worker, broker, QueueStep::kDeliver, {mark});
@@ -167,7 +167,7 @@ TEST_F(Queues, WhatIsDeliveredDuringAJobWaitsItsTurn) {
   EXPECT_EQ(Jobs(), "1: 10-200 1; 2: 200-400 1; ");
 }
 
-TEST_F(Queues, ARequestListsWhatItPut) {
+TEST_F(Works, ARequestListsWhatItPut) {
   const Id client = Inbound();
   Receive(worker, client);
   Ms(1).Ask(worker, broker);

@@ -59,6 +59,10 @@ class Amqp : public framing::Framer {
   void Take(const Transfer& transfer, Report& report) override {
     if (!std::exchange(announced_, true))
       report.edges.push_back({transfer.position, 0, kFrameControl, Framing::kPush});
+    if (transfer.position == 0 && transfer.head().starts_with("AMQP")) {
+      for (Direction& each : directions_) each.in_step = true;
+      return;
+    }
     Direction& direction = directions_[transfer.side];
     if (!direction.in_step && !(direction.in_step = BeginsFrame(transfer))) return;
     for (Cursor cursor(transfer); !cursor.done();) {

@@ -179,6 +179,7 @@ std::optional<Asked> Ask(Verb verb, const Value& command, Report& report) {
   }
   if (asked.keys.empty()) return std::nullopt;
   const std::string& key = asked.keys[0];
+  if (key.starts_with("rq:results:")) return std::nullopt;
   if (verb == Verb::kAck) {
     Talk& talk = Say(QueueStep::kAck, key, report);
     for (size_t at = 3; command[at].is_whole_text(); ++at)
