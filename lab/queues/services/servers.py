@@ -22,11 +22,11 @@ def producer(kind: str) -> Callable[[Order], object]:
         return amqp_producer()
     if kind == "kafka":
         return kafka_producer()
-    import redis
+    import redis  # type: ignore[import]
 
     client = redis.Redis(port=broker_port())
     if kind == "rq":
-        import rq
+        import rq  # type: ignore[import]
 
         return lambda order: rq.Queue(QUEUE, connection=client).enqueue(settle, order)
     if kind == "stream":
@@ -35,7 +35,7 @@ def producer(kind: str) -> Callable[[Order], object]:
 
 
 def amqp_producer() -> Callable[[Order], object]:
-    import pika
+    import pika  # type: ignore[import]
 
     channel = pika.BlockingConnection(pika.ConnectionParameters(port=broker_port())).channel()
     channel.queue_declare(QUEUE)
@@ -49,7 +49,7 @@ def amqp_producer() -> Callable[[Order], object]:
 
 
 def kafka_producer() -> Callable[[Order], object]:
-    import kafka
+    import kafka  # type: ignore[import]
 
     client = kafka.KafkaProducer(bootstrap_servers=setting("BROKER"), api_version=(2, 1))
     return lambda order: client.send(QUEUE, json.dumps(order).encode()).get(30)

@@ -1,6 +1,6 @@
 """The Celery application."""
 
-from celery import Celery
+from celery import Celery  # type: ignore[import]
 
 from lab.queues.services.work import QUEUE, settle, setting
 

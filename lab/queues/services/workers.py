@@ -15,7 +15,7 @@ WIDTH = 3
 
 
 def connect() -> Any:
-    import redis
+    import redis  # type: ignore[import]
 
     return redis.Redis(port=broker_port())
 
@@ -87,7 +87,7 @@ def stream_threads() -> None:
 
 
 def amqp_inline() -> None:
-    import pika
+    import pika  # type: ignore[import]
 
     def handle(channel: Any, method: Any, _: object, body: bytes) -> None:
         settle(json.loads(body))
@@ -101,7 +101,7 @@ def amqp_inline() -> None:
 
 
 def kafka_inline() -> None:
-    import kafka
+    import kafka  # type: ignore[import]
 
     place = {"bootstrap_servers": setting("BROKER"), "api_version": (2, 1)}
     client = kafka.KafkaConsumer(**place, auto_offset_reset="earliest")

@@ -38,8 +38,8 @@ struct FileRange {
 
 struct ThreadSched {
   // Others may read `state`, `wants_lock`, `awaited`, `woken`, `rested`, `dispatched`,
-  // `timeline`, `told`, `epolled`, `polled`, `poller_polled`, `silences`, `alarms`, `unlocked` and
-  // `synced`.
+  // `timeline`, `told`, `epolled`, `polled`, `poller_polled`, `silences`, `alarms`, `unlocked`,
+  // `synced` and `timed`.
   State state = State::kUnknown;
 
   // Of the last system call other than Op::kOther.
