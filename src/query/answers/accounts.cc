@@ -129,6 +129,8 @@ Page AnswerAudit(Results& results, const Question& question, Nanos now) {
   std::vector<Absence> unwatched =
       extent.absences({extent.windows.end - kDayWindows, extent.windows.end});
   std::erase_if(unwatched, std::not_fn(&Absence::unwatched));
+  std::ranges::sort(unwatched, {},
+                    [](const Absence& one) { return std::tie(one.windows.begin, one.host); });
   const Ledger& ledger = audit.settled;
   Tally settled = ledger.in_graphs;
   for (const Tally& tally : ledger.unmatched) settled += tally;

@@ -9,6 +9,7 @@
 #include "analysis/skeleton/local_linker.h"
 #include "analysis/slice/slicer.h"
 #include "base/core/error.h"
+#include "query/answers/unwatched.h"
 #include "query/offline/inputs.h"
 #include "query/offline/spilled_results.h"
 #include "query/offline/workers.h"
@@ -26,7 +27,11 @@ constexpr Window kWindowsPerStep = 2;
 class Stream {
  public:
   Stream(const std::filesystem::path& path, Nanos move)
-      : reader_(path), move_(move), next_(NextBatch(reader_, move_)), slicer_(FirstWindow()) {}
+      : reader_(path),
+        move_(move),
+        next_(NextBatch(reader_, move_)),
+        first_(WindowAt(header().begin)),
+        slicer_(first_) {}
 
   // Slices until every window before `end` is complete.
   std::vector<Lot> SliceUntil(Window end, bool preview) {
@@ -45,15 +50,18 @@ class Stream {
 
   bool ended() const { return !next_; }
   Window next_window() const { return slicer_.next_window(); }
+  // Once it has ended.
+  Watched watched() const { return {first_, WindowAt(header().progress)}; }
   uint64_t bytes() const { return bytes_; }
   const BatchHeader& header() const { return reader_.header(); }
 
  private:
-  Window FirstWindow() const { return WindowOf(header().begin + header().clock_offset + move_); }
+  Window WindowAt(Nanos time) const { return WindowOf(time + header().clock_offset + move_); }
 
   RecordingReader reader_;
   Nanos move_;
   std::optional<Bytes> next_;
+  Window first_;
   Slicer slicer_;
   uint64_t bytes_ = 0;
 };
@@ -90,6 +98,18 @@ std::optional<Window> FirstIncomplete(const std::deque<Stream>& streams) {
     if (!stream.ended()) first = std::min(first.value_or(INT64_MAX), stream.next_window());
   }
   return first;
+}
+
+void NoteUnwatched(const std::deque<Stream>& streams, SpilledResults& results) {
+  std::map<std::string, std::vector<Watched>> by_host;
+  for (const Stream& stream : streams) by_host[stream.header().host].push_back(stream.watched());
+  for (const auto& [host, all] : by_host) {
+    for (const Watched& one : all) {
+      const std::optional<WindowRange> windows = UnwatchedAfter(*one.last, all);
+      if (!windows) results.AddStopped({host, *one.last});
+      if (windows && windows->begin < windows->end) results.AddUnwatched(host, *windows);
+    }
+  }
 }
 
 void Stitch(std::deque<Stream>& streams, Progress& progress,
@@ -133,6 +153,7 @@ void Stitch(std::deque<Stream>& streams, Progress& progress,
   }
   settle(end, true);
   results.Complete({first, end}, events, lost);
+  NoteUnwatched(streams, results);
 }
 
 }  // namespace

@@ -42,9 +42,20 @@ void SpilledResults::Add(const Piece& piece) {
 
 void SpilledResults::Complete(WindowRange windows, uint64_t events, const LossCounts& lost) {
   extent_ = {.windows = windows, .final_before = windows.end, .graphs_from = windows.begin};
+  extent_.absences = [this](WindowRange range) {
+    std::vector<Absence> some;
+    std::ranges::copy_if(absences_, std::back_inserter(some), [&](const Absence& one) {
+      return one.windows.begin < range.end && range.begin < one.windows.end;
+    });
+    return some;
+  };
   audit_.acknowledged = events;
   audit_.lost = lost;
   audit_.caught_up = true;
+}
+
+void SpilledResults::AddUnwatched(const std::string& host, WindowRange windows) {
+  absences_.push_back({.host = host, .windows = windows, .learned_later = true, .unwatched = true});
 }
 
 std::vector<WindowInfo> SpilledResults::Windows(WindowRange range,

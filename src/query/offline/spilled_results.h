@@ -21,6 +21,9 @@ class SpilledResults : public Results {
   // These come before any question. Add throws Error if the disk is full.
   void Add(const Piece& piece);
   void Complete(WindowRange windows, uint64_t events, const LossCounts& lost);
+  // These two come after that.
+  void AddUnwatched(const std::string& host, WindowRange windows);
+  void AddStopped(HostFrom host) { extent_.stopped.push_back(std::move(host)); }
 
   Extent GetExtent() override { return extent_; }
   std::vector<WindowInfo> Windows(WindowRange range,
@@ -64,6 +67,7 @@ class SpilledResults : public Results {
   uint64_t size_ = 0;
   std::map<Window, Stored> windows_;
   Extent extent_;
+  std::vector<Absence> absences_;
   Audit audit_;
 };
 

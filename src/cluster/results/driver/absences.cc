@@ -8,6 +8,7 @@
 #include "cluster/control/restores.h"
 #include "cluster/results/store/absence_pages.h"
 #include "cluster/results/store/window_set.h"
+#include "query/answers/unwatched.h"
 
 namespace stitch::results {
 namespace {
@@ -126,15 +127,16 @@ void NoteGaps(const pb::ControlState& state, Window sealed_before, AbsenceList& 
 }
 
 // A host whose collector was stopped may be gone for good, which needs no note. Only its next
-// collector shows that it went unwatched.
+// collector or recording shows that it went unwatched.
 void NoteUnwatched(const pb::ControlState& state, Window sealed_before, wire::Catalog& catalog) {
   auto& stopped = *catalog.mutable_stopped();
   std::multimap<std::string_view, const pb::Tenure*> collectors;
   for (const pb::Tenure& tenure : state.roster()) {
-    if (tenure.has_origin() && !tenure.shares_name()) collectors.emplace(tenure.host(), &tenure);
+    if (!tenure.shares_name()) collectors.emplace(tenure.host(), &tenure);
   }
   for (const auto& [host, tenure] : collectors) {
-    if (tenure->ending() != pb::CLOSED || FindById(stopped, tenure->id())) continue;
+    const bool closed = tenure->ending() == pb::CLOSED && tenure->end().progress() != 0;
+    if (!closed || FindById(stopped, tenure->id())) continue;
     wire::StoppedHost one;
     one.set_id(tenure->id());
     one.set_host(tenure->host());
@@ -142,19 +144,19 @@ void NoteUnwatched(const pb::ControlState& state, Window sealed_before, wire::Ca
     InsertById(stopped, std::move(one));
   }
   for (wire::StoppedHost& one : stopped) {
-    Window back = kEndOfTime;
+    std::vector<Watched> others;
     for (auto [at, end] = collectors.equal_range(one.host()); at != end && !one.back(); ++at) {
       const pb::Tenure& other = *at->second;
-      const bool is_earlier =
-          other.ending() != pb::NOT_ENDED && WindowOf(other.end().progress()) <= one.from();
-      if (other.id() != one.id() && !is_earlier) back = std::min(back, SlicedFrom(other));
+      others.push_back({SlicedFrom(other)});
+      if (other.ending() != pb::NOT_ENDED) others.back().last = WindowOf(other.end().progress());
     }
-    if (back == kEndOfTime) continue;
+    const std::optional<WindowRange> unwatched = UnwatchedAfter(one.from(), others);
+    if (!unwatched) continue;
     one.set_back(true);
-    if (back <= one.from()) continue;
+    if (Empty(*unwatched)) continue;
     wire::Absence& absence = *catalog.add_absences();
     absence.set_host(one.host());
-    *absence.mutable_windows() = ToWire(WindowRange{one.from(), back + 1});
+    *absence.mutable_windows() = ToWire(*unwatched);
     absence.set_learned_later(true);
     absence.set_unwatched(true);
   }
