@@ -445,7 +445,7 @@ Each is named by its check and its script. Those of `page` and `unscripted` have
 | K110 | With no frames, a message to a feed still passes for a request and its reply | open (not yet tried) | `Guesses.AMessageToAFeedIsNoRequest` |
 | K111 | A new pair of stitchers whose clocks disagree goes by the slower until a collector on a third machine starts | open (not yet tried) | Two clocks alone do not show which is right. `Agreement.OfANewPairIsRightThoughOneIsSlow` |
 | K112 | If hosts' estimates of the cluster's clock differ by over 500 ms, callees are `unclaimed` | open (not yet tried) | `JoinTest.ACalleeWhoseClockIsSecondsAheadIsStillClaimed` |
-| K113 | If a collector pauses and its last request goes on for over a second, its provisional id no longer finds it | open | Mended for a request that ends within ten minutes: `Joined.AnIdFindsItsRequestHoweverMuchLaterThatEnded`. [Entry](../bugs/answers/listed-request-not-found.md) |
+| K113 | If a collector pauses and its last request goes on for over a second, its provisional id no longer finds it | mended | `Joined.AnIdFindsItsRequestHoweverMuchLaterThatEnded`. [Entry](../bugs/answers/listed-request-not-found.md) |
 | K114 | Four marked guesses left the manual unfixed | open | Mended for io_uring, from Linux 6.3: `test_so_is_one_that_io_uring_has_written_to`. The other three stay marked guesses. [Entry](../bugs/collector/unseen-uring-writes.md) |
 | K115 | `otlp` can send a span twice after a restart or failover | open (not yet tried) | Reproduced by `history` |
 | K116 | Some time gets the wrong kind or owner, with no mark | open (not yet tried) | Only throttling has an expected failure: `test_cause_is_named` |

@@ -9,3 +9,7 @@
 **Cost.** A miss reads up to 1,200 heads. A request that is out of reach still cannot be shown.
 
 **Tests.** `Joined.AnIdFindsItsRequestHoweverMuchLaterThatEnded`, `Joined.NoRequestIsSaidNotToExistBeforeItsTimeIsFinal`. They replace an expected failure that compared checksums of events, which ids no longer hold.
+
+## The limit of ten minutes is gone
+
+The search goes down the roll-ups, into those spans that have so slow a request. A miss reads at most 64 heads a level: `Joined.AnIdFindsItsRequestThoughThatWentOnForHours`.

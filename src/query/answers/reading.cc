@@ -55,15 +55,19 @@ void NoteUnwatched(std::span<const Absence> absences, std::string& note) {
 
 constexpr Window kLongestMove = WindowOf(600 * kSecond);
 
-// One that was shown while its collector paused may turn out to have ended later. Only a window
-// with so slow a request can have it.
-std::optional<Bytes> EndedLater(Results& results, RequestId id, const Extent& extent) try {
-  const WindowRange later = Common({id.window + 1, id.window + kLongestMove}, extent.windows);
+// One that was shown while its collector paused may turn out to have ended later. Only a span with
+// so slow a request can have it.
+std::optional<Bytes> EndedLater(Results& results, RequestId id, WindowRange later) try {
   if (Length(later) <= 0) return std::nullopt;
-  for (const WindowInfo& info : results.Windows(later)) {
-    const Nanos least = StartOf(info.window - id.window - kSkewWindows);
-    if (info.head.latencies.OutcomesOf(kAllTraffic).slowest < least) continue;
-    if (std::optional<Bytes> graph = results.Graph({info.window, id.hash})) return graph;
+  Window span = 1;
+  while (span * kSpanFactor * kSpanFactor < Length(later)) span *= kSpanFactor;
+  for (const WindowInfo& info : results.BareTotals(later, span, {})) {
+    const WindowRange part = Common({info.window, info.window + span}, later);
+    const Window least = part.begin - id.window - kSkewWindows;
+    if (WindowOf(info.head.latencies.OutcomesOf(kAllTraffic).slowest) < least) continue;
+    if (auto graph =
+            span > 1 ? EndedLater(results, id, part) : results.Graph({part.begin, id.hash}))
+      return graph;
   }
   return std::nullopt;
 } catch (const ResultsUnknown&) {
@@ -266,7 +270,8 @@ void WithRequest(Results& results, RequestId id,
   }
   const Extent extent = results.GetExtent();
   std::optional<Bytes> graph = results.Graph(id);
-  if (!graph) graph = EndedLater(results, id, extent);
+  if (!graph && id.window < extent.windows.end)
+    graph = EndedLater(results, id, Common({id.window + 1, extent.windows.end}, extent.windows));
   if (graph) {
     ForEachRequest(graph->view(), [&](const Request& request) {
       visit(request, request.id.window < extent.final_before);

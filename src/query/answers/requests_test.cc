@@ -233,6 +233,19 @@ TEST_F(Joined, AnIdFindsItsRequestHoweverMuchLaterThatEnded) {
   }
 }
 
+TEST_F(Joined, AnIdFindsItsRequestThoughThatWentOnForHours) {
+  constexpr Window kLasted = WindowOf(3 * 3600 * kSecond);
+  host.AddHop(testing::HopBuilder("web", {1}, StartOf(kWindow - kLasted))
+                  .Spend(Kind::kCpu, StartOf(kLasted)));
+  Settle();
+  extent.windows.begin = kWindow - kLasted;
+  const std::string id = Lines({"requests"}).at(0)["id"];
+  for (const Window shown : {kWindow - kLasted, kWindow - kLasted / 2}) {
+    WithRequest(*this, {shown, ParseId(id).value().hash},
+                [&](const Request& request, bool) { EXPECT_EQ(IdText(request.id), id); });
+  }
+}
+
 TEST_F(Joined, NoRequestIsSaidNotToExistBeforeItsTimeIsFinal) {
   Serve(1);
   Settle();
