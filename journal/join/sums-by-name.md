@@ -15,3 +15,16 @@ No summary of bounded size can keep the heavy names of any input with exact sums
 The number of names only grows with a merge. So if a range's sum is within the bound, so was each of its parts, and its sums by name are exact. A generated test of that passed. But ten seconds of nine hosts already pass the bound, so 30 of 50 rows still differed. Stored bytes went from 32 to 40 a hop, a window's summary of a thousand hosts from under 30 KB to 53, and finer rows changed one verdict for the worse.
 
 **So the bug is open.** Light rows' names depend on the division. Requests, ledgers and sums by band and kind do not, nor do those by route in bands of up to 128 rows: `Division.ChangesNoRequestAndNoSumByRouteAndKind`. Which graphs a piece keeps for long depends on it too.
+
+## `stacks` sums the graphs
+
+The third option was taken after all, for `stacks` alone: a verdict may already lose detail with its graphs. Up to 500,000 requests are added in the order of their ids and folded once, so the division does not show. `readers/rows_of_stacks_differ` passes.
+
+Two more ways to make the stored sums themselves independent were worked through, and not built.
+
+| Option | Verdict |
+|---|---|
+| Keep names for a priority sample of rows, whose threshold only rises | It merges in any order. But a heavy lock's time becomes an estimate, about 2 points off at 128 rows, where today it is exact |
+| Choose a window's names from earlier windows | A new incident would have no names at first, and steps that are under way together cover up to 256 windows |
+
+So a longer or older range still gets the stored sums. Each named row there has at least the time shown, in any division, and the rest is under its kind.

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "query/answers/answers.h"
+#include "query/answers/graph_sums.h"
 #include "query/answers/parameters.h"
 #include "query/answers/reading.h"
 #include "query/answers/request_json.h"
@@ -25,8 +26,8 @@ std::string_view CalledRoute(std::string_view route, const std::set<std::string_
 }  // namespace
 
 Page AnswerBlame(Results& results, const Question& question, Nanos now) {
-  const Parameters parameters(question, {"range", "entry", "endpoint", "origin", "slower_than"},
-                              now);
+  const Parameters parameters(
+      question, {"range", "entry", "endpoint", "origin", "slower_than", "from_graphs"}, now);
   const int first_band = BandOf(parameters.Duration("slower_than").value_or(0));
   const Extent extent = results.GetExtent();
   Page page;
@@ -35,7 +36,9 @@ Page AnswerBlame(Results& results, const Question& question, Nanos now) {
   const auto entry = parameters.Text("entry");
   const auto endpoint = parameters.Text("endpoint");
   const Traffic traffic{entry, endpoint, parameters.Origins()};
-  const Summary stored = results.Summarize(range);
+  std::optional<Summary> read;
+  if (parameters.Switch("from_graphs")) read = SumGraphs(results, range, extent, traffic);
+  const Summary stored = read ? std::move(*read) : results.Summarize(range);
   TrafficSums gathered(results, extent);
   const Summary& summary = gathered.Whole(stored, range, traffic, page.note);
   if (!parameters.Text("origin")) NoteOtherOrigins(HeadsOf(results, range, {}), entry, page.note);

@@ -4,6 +4,7 @@
 
 #include "analysis/explain/frames.h"
 #include "query/answers/answers.h"
+#include "query/answers/graph_sums.h"
 #include "query/answers/json_writer.h"
 #include "query/answers/parameters.h"
 #include "query/answers/reading.h"
@@ -37,6 +38,7 @@ Summary SummarizeSlow(Results& results, WindowRange range, Window graphs_from,
   Summary summary;
   ForSome(windows, kMostWindows, [&](Window window) {
     WindowRequests requests(results.Graphs(window, window < graphs_from), filter);
+    std::ranges::sort(requests.list(), {}, &WindowRequests::One::id);
     ForSome(requests.list(), kMostRequestsOfAWindow, [&](const WindowRequests::One& one) {
       const Hop& root = one.Decode().nodes.front().hop;
       if (traffic.Has(root.tier, EndpointName(root.route))) one.AddTo(summary);
@@ -48,8 +50,8 @@ Summary SummarizeSlow(Results& results, WindowRange range, Window graphs_from,
 }  // namespace
 
 Page AnswerSamples(Results& results, const Question& question, Nanos now) {
-  const Parameters parameters(question, {"range", "entry", "endpoint", "origin", "slower_than"},
-                              now);
+  const Parameters parameters(
+      question, {"range", "entry", "endpoint", "origin", "slower_than", "from_graphs"}, now);
   const RequestFilter filter{parameters.Duration("slower_than").value_or(0),
                              parameters.Text("entry"),
                              {},
@@ -62,8 +64,13 @@ Page AnswerSamples(Results& results, const Question& question, Nanos now) {
   const Traffic traffic{filter.entry, endpoint, filter.origin};
   const bool slow = filter.least > 0;
   if (slow) NoteExpiredGraphs(range, extent.graphs_from, extent, page.note);
-  const Summary summary = slow ? SummarizeSlow(results, range, extent.graphs_from, filter, traffic)
-                               : results.Summarize(range);
+  std::optional<Summary> read;
+  if (slow) {
+    read = SummarizeSlow(results, range, extent.graphs_from, filter, traffic);
+  } else if (parameters.Switch("from_graphs")) {
+    read = SumGraphs(results, range, extent, traffic);
+  }
+  const Summary summary = read ? std::move(*read) : results.Summarize(range);
   TrafficSums gathered(results, extent);
   const Profile profile =
       (slow ? summary : gathered.Whole(summary, range, traffic, page.note)).Read(traffic);

@@ -188,6 +188,7 @@ Parts PerfettoTrace(Answerer& answerer, Question question) {
 }
 
 Page FoldedStacks(Answerer& answerer, Question question) {
+  question.parameters.try_emplace("from_graphs", "true");
   std::map<std::string, Frames> sampled = SampledFrames(answerer, question);
   std::map<std::string, Nanos> stacks;
   const auto add = [&](std::string stack, Nanos ns) {
