@@ -1,5 +1,7 @@
 #include "trace/ship/cluster_clock.h"
 
+#include <ctime>
+
 #include "base/core/log.h"
 #include "trace/event/window.h"
 #include "trace/protocol/methods.h"
@@ -26,6 +28,7 @@ constexpr Nanos kPromptRound = kEmitDelay;
 constexpr int kMostSlowRounds = 3;
 // Changes smaller than this are noise.
 constexpr Nanos kDeadBand = 1 * kMillisecond;
+constexpr Nanos kLeastSleep = 100 * kMillisecond;
 
 template <typename T>
 T LowerMedian(std::vector<T> values) {
@@ -35,17 +38,47 @@ T LowerMedian(std::vector<T> values) {
 
 }  // namespace
 
+Nanos TimeSuspended() {
+  // It errs high by the time between two readings.
+  Nanos least = INT64_MAX;
+  for (int tries = 0; tries < 3; ++tries) {
+    const Nanos steady = SteadyClock();
+    timespec up{};
+    clock_gettime(CLOCK_BOOTTIME, &up);
+    least = std::min(least, up.tv_sec * kSecond + up.tv_nsec - steady);
+  }
+  return least;
+}
+
 ClusterClock::ClusterClock(Loop& loop, Network& network, Directory& directory, Task measured,
-                           uint64_t machine)
+                           uint64_t machine, std::function<Nanos()> suspended)
     : loop_(loop),
       network_(network),
       directory_(directory),
       measured_(std::move(measured)),
-      machine_(machine) {
+      machine_(machine),
+      suspended_(std::move(suspended)) {
   Measure();
 }
 
+Nanos ClusterClock::Slept() const {
+  const Nanos slept = suspended_() - slept_;
+  return slept > kLeastSleep ? slept : 0;
+}
+
+void ClusterClock::WakeUp() {
+  const Nanos slept = Slept();
+  slept_ += slept;
+  if (offset_) *offset_ += slept;
+  for (Nanos& round : rounds_) round += slept;
+}
+
+std::optional<Nanos> ClusterClock::offset() const {
+  return offset_ ? std::optional(*offset_ + Slept()) : std::nullopt;
+}
+
 void ClusterClock::Measure() {
+  WakeUp();
   const std::vector<std::string> addresses =
       confirmed_ && !Unsettled() ? directory_.Usual(kNodesAsked) : directory_.Pick(kNodesAsked);
   const auto round = std::make_shared<Round>(std::set(addresses.begin(), addresses.end()));
@@ -56,30 +89,31 @@ void ClusterClock::Measure() {
   request.set_epoch(epoch_);
   request.set_confirmed(confirmed_);
   for (const std::string& address : addresses) {
-    network_.Call(address, Network::Lane::kControl, kClockMethod, Pack(request), kTimeout,
-                  [this, round, address, sent = loop_.Steady()](std::optional<Message> message) {
-                    if (const auto reply = Unpack<pb::ClockReply>(message)) {
-                      round->slow |= loop_.Steady() - sent > kPromptRound;
-                      round->samples.push_back({reply->now() - loop_.Steady(), reply->epoch(),
-                                                loop_.Steady() - reply->epoch_age()});
-                      round->doubted |= reply->doubted();
-                      if (reply->earlier_epoch() != 0)
-                        round->earlier =
-                            Sample{reply->earlier_time() - loop_.Steady(), reply->earlier_epoch()};
-                      if (!reply->unconfirmed()) round->confirmed.push_back(round->samples.back());
-                      if (!reply->unconfirmed() && !offset_) {
-                        directory_.BeginWith(address);
-                        loop_.After(kGrace, [this, round] { Conclude(*round); });
-                      }
-                      round->others_may_come |= reply->forming();
-                      if (!reply->secret().empty()) secret_ = reply->secret();
-                    } else {
-                      round->others_may_come = true;
-                      directory_.NoteSilence(address);
-                    }
-                    round->awaited.erase(address);
-                    if (round->awaited.empty()) Conclude(*round);
-                  });
+    network_.Call(
+        address, Network::Lane::kControl, kClockMethod, Pack(request), kTimeout,
+        [this, round, address, sent = loop_.Steady()](std::optional<Message> message) {
+          if (const auto reply = Unpack<pb::ClockReply>(message)) {
+            round->slow |= loop_.Steady() - sent > kPromptRound;
+            round->samples.push_back({reply->now() - loop_.Steady(), reply->epoch(),
+                                      loop_.Steady() - reply->epoch_age(), loop_.Steady() - sent});
+            round->doubted |= reply->doubted();
+            if (reply->earlier_epoch() != 0)
+              round->earlier =
+                  Sample{reply->earlier_time() - loop_.Steady(), reply->earlier_epoch()};
+            if (!reply->unconfirmed()) round->confirmed.push_back(round->samples.back());
+            if (!reply->unconfirmed() && !offset_) {
+              directory_.BeginWith(address);
+              loop_.After(kGrace, [this, round] { Conclude(*round); });
+            }
+            round->others_may_come |= reply->forming();
+            if (!reply->secret().empty()) secret_ = reply->secret();
+          } else {
+            round->others_may_come = true;
+            directory_.NoteSilence(address);
+          }
+          round->awaited.erase(address);
+          if (round->awaited.empty()) Conclude(*round);
+        });
   }
 }
 
@@ -123,6 +157,7 @@ void ClusterClock::MeasureBy(Nanos due) {
 }
 
 void ClusterClock::Take(const Round& round) {
+  WakeUp();
   const bool confirmed = !round.confirmed.empty();
   const Sample told = LowerMedian(confirmed ? round.confirmed : round.samples);
   if (!offset_ && round.earlier) StepTo(*round.earlier);
@@ -141,7 +176,8 @@ void ClusterClock::Take(const Round& round) {
   }
   if (doubts) return;
   rounds_.push_back(told.offset);
-  if (rounds_.size() > kRoundsKept) rounds_.pop_front();
+  errors_.push_back(told.took);
+  if (rounds_.size() > kRoundsKept) rounds_.pop_front(), errors_.pop_front();
   offset_ = LowerMedian(std::vector(rounds_.begin(), rounds_.end()));
   epoch_ = told.epoch;
   confirmed_ = confirmed;
@@ -151,14 +187,18 @@ void ClusterClock::Take(const Round& round) {
 void ClusterClock::StepTo(const Sample& sample) {
   offset_ = sample.offset;
   rounds_ = {sample.offset};
+  errors_ = {sample.took};
   epoch_ = sample.epoch;
   if (measured_) std::exchange(measured_, nullptr)();
 }
 
 uint32_t ClusterClock::EpochOf(Nanos clock_offset) const {
-  // It is still falling towards the time, or its host was suspended. A round never errs high.
-  const bool adrift =
-      clock_offset - *offset_ > kWindowLength || rounds_.back() - clock_offset > 2 * kWindowLength;
+  clock_offset -= Slept();
+  // It is still falling towards the time, or its virtual machine was paused, or its answers take
+  // too long. A round never errs high.
+  const bool adrift = clock_offset - *offset_ > kWindowLength ||
+                      rounds_.back() - clock_offset > kWindowLength ||
+                      LowerMedian(std::vector(errors_.begin(), errors_.end())) > kWindowLength;
   return adrift && epoch_ != 0 ? kAdrift : epoch_;
 }
 

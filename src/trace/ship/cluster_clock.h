@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <optional>
 #include <set>
 
@@ -11,6 +12,9 @@
 
 namespace stitch {
 
+// For how long the machine has been suspended, which its monotonic clock leaves out.
+Nanos TimeSuspended();
+
 class ClusterClock {
  public:
   // The epoch of a host that knows that it is out of step. The cluster never has it.
@@ -18,11 +22,11 @@ class ClusterClock {
 
   // `measured` is called once, after the first measurement. `machine` is as in ClockRequest.
   ClusterClock(Loop& loop, Network& network, Directory& directory, Task measured,
-               uint64_t machine = 0);
+               uint64_t machine = 0, std::function<Nanos()> suspended = TimeSuspended);
 
   // Cluster time less monotonic time. It errs low, by one message's delay, so that a host never
   // claims to have passed an instant that the cluster has not.
-  std::optional<Nanos> offset() const { return offset_; }
+  std::optional<Nanos> offset() const;
   // For a batch with that offset: the epoch of the cluster's time, unless it is far from that time.
   uint32_t EpochOf(Nanos clock_offset) const;
   // A stitcher has not answered. If all are restarting, they soon need to hear the time from here.
@@ -36,6 +40,7 @@ class ClusterClock {
     Nanos offset = 0;
     uint32_t epoch = 0;
     Nanos epoch_began = 0;  // On the monotonic clock.
+    Nanos took = 0;         // It errs low by no more.
 
     auto operator<=>(const Sample&) const = default;
   };
@@ -50,6 +55,9 @@ class ClusterClock {
     bool over = false;
   };
 
+  // The time suspended that `offset_` and the rounds lack, and adding it to them.
+  Nanos Slept() const;
+  void WakeUp();
   void Measure();
   void Conclude(Round& round);
   void Take(const Round& round);
@@ -65,7 +73,10 @@ class ClusterClock {
   Directory& directory_;
   Task measured_;
   const uint64_t machine_;
+  const std::function<Nanos()> suspended_;
+  Nanos slept_ = suspended_();
   std::deque<Nanos> rounds_;
+  std::deque<Nanos> errors_;  // The most for each of those.
   std::optional<Nanos> offset_;
   uint32_t epoch_ = 0;
   bool confirmed_ = false;
