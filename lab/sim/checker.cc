@@ -335,6 +335,8 @@ void Checker::CheckSupplementsHoldWhatIsLate(Results& results, const Audit& audi
   for (const WindowInfo& info : results.Windows(kept)) {
     for (const Bytes& graphs : results.Graphs(info.window, false)) AddHopsOf(graphs, held);
   }
+  if (retention && results.GetExtent().graphs_from != extent.graphs_from)
+    throw Error("graphs expired while they were read");
   std::multiset<HopId> made;
   for (const Bytes& graphs : rig_.workload.graphs) AddHopsOf(graphs, made);
   for (const HopId& hop : made) {
