@@ -98,6 +98,7 @@ Designs that have been replaced, in whole or in part:
 | How can any stitcher take over another's work? | [Assemblers that any stitcher can stand in for](join/assemblers.md) |
 | Is a hop with no known caller a request? | [A hop with no known caller gets an origin](join/origins.md) |
 | Whose is an address while its host is late? | [A late host is known by its addresses](join/late-hosts-tell-their-addresses.md) |
+| When may a hop be called `outside`? | [`outside` needs a fact](join/outside-needs-a-fact.md) |
 | Must every request be stored whole? | [Store every request whole, and sample only the sums](join/detail-where-it-is-wanted.md) |
 | How are graphs stored? | [Stored graphs in columns](join/graphs-in-columns.md) |
 

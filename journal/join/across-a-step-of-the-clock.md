@@ -18,3 +18,5 @@ One run of the linkers must hold the whole step, so nothing about it is in a res
 - A host that was suspended steps alone, over windows in which others were at work. One run over those could be of any size.
 - If hosts do not get past the step within 30 s, as when they are slowed until the seal moves, the driver goes on without looking across.
 - An error that no host knows of. Nothing in the records tells its calls from those to an untraced server.
+
+The first of these is [mended since](outside-needs-a-fact.md#clocks).

@@ -7,6 +7,7 @@
 #include "cluster/control/departures.h"
 #include "cluster/control/gaps.h"
 #include "cluster/control/life.h"
+#include "cluster/results/driver/roster_gaps.h"
 #include "cluster/results/store/catalog.h"
 
 namespace stitch::trials {
@@ -138,8 +139,15 @@ std::map<Window, PieceHead> Chronicle::Reference(const Workload& workload) const
   std::map<Window, PieceHead> reference;
   LocalJoin join(1, kSkewWindows);
   Window from = records.empty() ? 0 : records.begin()->first;
+  pb::ControlState ever;
+  for (const auto& [id, tenure] : tenures_) {
+    auto& gaps = *(*ever.add_roster() = tenure).mutable_gaps();
+    gaps.Clear();
+    for (const auto& [revision, gap] : gaps_.at(id)) *gaps.Add() = gap;
+  }
   for (const Window end : drained_at_) {
     if (end <= from) continue;
+    join.AddGaps(results::RosterGaps(ever).In({from, end}));
     for (auto at = records.lower_bound(from); at != records.lower_bound(end); ++at) {
       join.AddRecords(at->first, {&at->second, 1});
     }

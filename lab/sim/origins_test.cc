@@ -3,7 +3,6 @@
 
 #include <atomic>
 
-#include "base/core/known_bug.h"
 #include "cluster/results/link/link_service.h"
 #include "lab/sim/play_test.h"
 #include "query/answers/local_answerer.h"
@@ -154,7 +153,7 @@ TEST(Origins, AHostThatNeverSendsAndTellsNoAddressDoesNotBlindANewClusterForLong
   Play({.seed = kPlainSeed, .wanders = true}, [](Rig& rig, Checker&) {
     rig.hosts.back().lag = kForEver;
     rig.world.RunFor(10 * kSecond);
-    KnownBug("it may be anyone's caller", [&] { ExpectAllCounted(rig); });
+    ExpectAllCounted(rig);
   });
 }
 
@@ -317,6 +316,62 @@ TEST(Origins, HostsThatComeAndGoNeverAddARequest) {
     });
   };
   for (const Verdict& verdict : RunTrials(seeds ? std::stoul(seeds) : 16, 4, trial))
+    ADD_FAILURE() << "seed " << verdict.seed << ": " << verdict.violation << "\n" << verdict.log;
+}
+
+// The requests whose callers and callees are either side of the step are in one run of the linkers.
+TEST(Origins, AStepOfAnySizeChangesNoRequest) {
+  constexpr Nanos kDuration = 6 * kSecond;
+  const auto shapes = [](const Workload& workload) {
+    std::multiset<std::tuple<uint64_t, uint32_t, size_t, Origin>> all;
+    for (const Bytes& graphs : workload.graphs) {
+      ForEachRequest(graphs.view(), [&](const Request& request) {
+        const Link root = request.nodes[0].hop.link;
+        all.emplace(root.connection, root.position, OwnNodes(request).size(), request.origin);
+      });
+    }
+    return all;
+  };
+  for (const Nanos seconds : {61, 300, 3600, 30 * 24 * 3600}) {
+    const Nanos step = seconds * kSecond;
+    EXPECT_TRUE(shapes(SteppingWorkloadOf(step, kDuration)) ==
+                shapes(SteppingWorkloadOf(1, kDuration)))
+        << seconds;
+    Play({.seed = kPlainSeed, .duration = kDuration, .replay = true, .clock_step = step},
+         [](Rig&, Checker& checker) { checker.Conclude(); });
+  }
+}
+
+// The first half second is in no window yet when its host falls silent.
+TEST(Origins, HostsThatDieBeforeTheirFirstWindowOrCallAddNoStoredRequest) {
+  const char* seeds = std::getenv("STITCH_SEEDS");
+  const auto trial = [](size_t seed) {
+    Rig::Options options{.seed = seed, .duration = 16 * kSecond, .wanders = seed % 2 == 1};
+    options.node.wait_for_hosts = 2 * kSecond;
+    if (seed % 3 == 0) options.node.linker_bytes = 200;
+    return RunTrial(options, [](Rig& rig, Checker&) {
+      rig.world.RunFor(rig.workload.start - rig.now());
+      for (Rig::Host& host : rig.hosts) {
+        // A tier that was never heard, and tells no address, is in no network that is known.
+        if (rig.options().wanders ? host.name().ends_with("-1") : rig.world.Chance(0.5)) continue;
+        rig.world.After(rig.world.Between(0, kSecond), [&host] { host.lag = kForEver; });
+      }
+      Count(rig, 25 * kSecond);
+      ClusterResults results = rig.Reader(*rig.AnyReady());
+      for (const WindowInfo& info : results.Windows(kAllTime)) {
+        for (const Bytes& graphs : results.Graphs(info.window, false)) {
+          ForEachRequest(graphs.view(), [&](const Request& request) {
+            const Hop& root = request.nodes[0].hop;
+            Require((request.origin == Origin::kOutside) == (root.tier == "gateway") ||
+                        root.doubts.Has(Doubt::kStartUnseen),
+                    "a request at {} in window {} is {}", root.host, info.window,
+                    kOriginNames[static_cast<size_t>(request.origin)]);
+          });
+        }
+      }
+    });
+  };
+  for (const Verdict& verdict : RunTrials(seeds ? std::stoul(seeds) : 12, 4, trial))
     ADD_FAILURE() << "seed " << verdict.seed << ": " << verdict.violation << "\n" << verdict.log;
 }
 

@@ -7,6 +7,7 @@ constexpr uint8_t kGone = 1;
 constexpr uint8_t kHasPortrait = 2;
 constexpr uint8_t kStopped = 4;
 constexpr uint8_t kSteps = 8;
+constexpr uint8_t kHasNetworks = 16;
 
 }  // namespace
 
@@ -18,9 +19,14 @@ void Portrait::Encode(WireWriter& out) const {
   }
   out.Varint(guises.size());
   for (const Guise guise : guises) out.Fixed(guise);
+  out.Varint(networks.size());
+  for (const auto& [hash, of_containers] : networks) {
+    out.Fixed(hash);
+    out.Fixed<uint8_t>(of_containers);
+  }
 }
 
-Portrait Portrait::Decode(WireReader& in) {
+Portrait Portrait::Decode(WireReader& in, bool has_networks) {
   constexpr Window kLast = WindowOf(INT64_MAX);
   Portrait portrait;
   portrait.names.resize(in.Count());
@@ -29,13 +35,16 @@ Portrait Portrait::Decode(WireReader& in) {
   }
   portrait.guises.resize(in.Count());
   for (Guise& guise : portrait.guises) guise = in.Fixed<Guise>();
+  portrait.networks.resize(has_networks ? in.Count() : 0);
+  for (Network& network : portrait.networks)
+    network = {in.Fixed<Guise>(), in.Fixed<uint8_t>() != 0};
   return portrait;
 }
 
 void Attendance::Encode(WireWriter& out) const {
   out.Fixed(stream);
-  out.Fixed<uint8_t>((gone ? kGone : 0) | (portrait ? kHasPortrait : 0) | (stopped ? kStopped : 0) |
-                     (steps_to != 0 ? kSteps : 0));
+  out.Fixed<uint8_t>((gone ? kGone : 0) | (portrait ? kHasPortrait | kHasNetworks : 0) |
+                     (stopped ? kStopped : 0) | (steps_to != 0 ? kSteps : 0));
   if (steps_to != 0) out.Signed(steps_to);
   out.Varint(epoch);
   out.Varint(watches.size());
@@ -55,7 +64,7 @@ Attendance Attendance::Decode(WireReader& in) {
   attendance.epoch = in.Varint();
   attendance.watches.resize(in.Count());
   for (TimeSpan& watch : attendance.watches) watch = {in.Fixed<Nanos>(), in.Fixed<Nanos>()};
-  if (bits & kHasPortrait) attendance.portrait = Portrait::Decode(in);
+  if (bits & kHasPortrait) attendance.portrait = Portrait::Decode(in, bits & kHasNetworks);
   return attendance;
 }
 

@@ -12,6 +12,7 @@
 #include "base/core/wire.h"
 #include "trace/event/batch.h"
 #include "trace/event/endpoint.h"
+#include "trace/event/network.h"
 #include "trace/event/window.h"
 
 namespace stitch {
@@ -40,11 +41,12 @@ inline bool IsNextDoor(const Endpoint& client, const Endpoint& server) {
 
 // Those under which a hop's caller may be known. The second is for any port: a host that is not
 // reporting may call ports that it never did. But on the server's own machine an address tells no
-// process from another.
-using Guises = std::array<Guise, 2>;
+// process from another. The third is its network, or 0 there.
+using Guises = std::array<Guise, 3>;
 inline Guises GuisesOf(std::string_view host, const Endpoint& client, const Endpoint& server) {
   const Guise exact = GuiseOf(host, client, server);
-  return {exact, IsNextDoor(client, server) ? exact : GuiseOf(host, client, kAnyPort)};
+  if (IsNextDoor(client, server)) return {exact, exact};
+  return {exact, GuiseOf(host, client, kAnyPort), NetworkHash(client)};
 }
 
 // A hash of a host's name with one of its tiers or processes. It outlasts the host's collector.
@@ -59,11 +61,21 @@ struct Portrait {
     bool operator==(const Traced&) const = default;
   };
 
+  struct Network {
+    Guise hash = 0;
+    bool of_containers = false;  // So the host may take other addresses there at any time.
+
+    auto operator<=>(const Network&) const = default;
+  };
+
   void Encode(WireWriter& out) const;
-  static Portrait Decode(WireReader& in);
+  // Releases before 0.6.0 told no networks.
+  static Portrait Decode(WireReader& in, bool has_networks);
+  bool operator==(const Portrait&) const = default;
 
   std::vector<Traced> names;
   std::vector<Guise> guises;
+  std::vector<Network> networks;  // Of its own addresses.
 };
 
 // [since, until) in cluster time.

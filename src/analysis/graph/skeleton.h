@@ -47,8 +47,8 @@ struct Skeleton {
   Guises guises{};
   uint32_t id = 0;     // In its host window, from 1. Trails are numbered after the hops.
   uint32_t bytes = 0;  // Of the packed hop's body.
-  uint32_t range_count = 0;
-  uint8_t bits = 0;
+  uint32_t range_count : 24 = 0;
+  uint32_t bits : 8 = 0;
 };
 
 void ForEachSkeleton(std::string_view records, const auto& visit) {

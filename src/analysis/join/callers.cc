@@ -70,6 +70,7 @@ void Callers::Retire(Window through, std::span<const HeldHop> open_hops,
   const size_t kept = lingering.size();
 
   for (; !recent_.empty() && EndOfLife(recent_.front().window) <= through; recent_.pop_front()) {
+    NoteUnserved(recent_.front());
     const CoverIndex& index = recent_.front().index;
     const auto open = CoversOf(open_hops, index);
     for (const Cover& cover : index.covers()) {
@@ -80,6 +81,30 @@ void Callers::Retire(Window through, std::span<const HeldHop> open_hops,
   if (changed || lingering.size() != kept || kept != lingering_.covers().size())
     SetLingering(lingering);
   absl::erase_if(spent_, [&](const auto& entry) { return !IsLive(entry.second); });
+}
+
+void Callers::NoteUnserved(const Recent& recent) {
+  absl::flat_hash_map<uint64_t, UnservedCall> calls;
+  for (const Cover& cover : recent.index.covers()) {
+    if (cover.served) continue;
+    UnservedCall& call =
+        calls
+            .try_emplace(cover.connection,
+                         UnservedCall{cover.connection, recent.window, true, UINT32_MAX})
+            .first->second;
+    call.answered &= !cover.lingers;
+    call.first = std::min(call.first, cover.first);
+    call.last = std::max(call.last, cover.last);
+  }
+  for (uint64_t last = 0; const Cover& cover : recent.index.covers()) {
+    if (calls.empty()) break;
+    if (cover.served && std::exchange(last, cover.connection) != cover.connection)
+      calls.erase(cover.connection);
+  }
+  for (auto [at, end] = served_.equal_range(recent.window); at != end; ++at)
+    calls.erase(at->second);
+  served_.erase(served_.begin(), served_.upper_bound(recent.window));
+  for (const auto& [connection, call] : calls) unserved_.Add(call);
 }
 
 const Cover* Callers::Find(Link link) const {
@@ -103,10 +128,21 @@ Fate Callers::FateUnder(const Cover& cover) const {
 }
 
 void Callers::Save(Window frontier, Residue& residue) const {
-  for (const Recent& recent : recent_) {
-    if (recent.window >= frontier) break;
-    std::ranges::copy(recent.index.covers(), std::back_inserter(residue.recent_covers));
+  std::vector<std::pair<Window, uint64_t>> served(served_.begin(), served_.end());
+  for (const auto& [window, index] : recent_) {
+    if (window < frontier)
+      std::ranges::copy(index.covers(), std::back_inserter(residue.recent_covers));
+    for (const Cover& cover : index.covers()) {
+      // Other callees find their calls again when their windows are read again.
+      if (cover.served &&
+          (window < frontier || cover.served_early || FateUnder(cover).state == Fate::kOrphan))
+        served.emplace_back(window, cover.connection);
+    }
   }
+  std::ranges::sort(served);
+  served.erase(std::ranges::unique(served).begin(), served.end());
+  for (const auto& [window, connection] : served) residue.served.push_back({connection, window});
+  residue.unserved = unserved_.All(frontier - life_);
   std::ranges::copy(lingering_.covers(), std::back_inserter(residue.lingering_covers));
   for (const auto& [id, call] : spent_) residue.spent.push_back(call);
   std::ranges::sort(residue.spent, {}, &SpentCall::call);
@@ -118,11 +154,13 @@ void Callers::Load(const Residue& residue) {
   for (const auto& [window, covers] : by_window) Add(window, covers);
   SetLingering(residue.lingering_covers);
   for (const SpentCall& call : residue.spent) spent_.emplace(call.call, call);
+  for (const UnservedCall& call : residue.unserved) unserved_.Add(call);
+  for (const auto& [connection, window] : residue.served) served_.emplace(window, connection);
 }
 
 size_t Callers::MemoryBytes() const {
   size_t bytes = lingering_.MemoryBytes() + lingering_calls_.capacity() * sizeof(CallId) +
-                 spent_.capacity() * (sizeof(CallId) + sizeof(SpentCall));
+                 spent_.capacity() * (sizeof(CallId) + sizeof(SpentCall)) + unserved_.MemoryBytes();
   for (const Recent& recent : recent_) bytes += recent.index.MemoryBytes();
   return bytes;
 }

@@ -5,6 +5,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <span>
 #include <vector>
 
@@ -35,6 +36,15 @@ class Callers {
   // The call for a hop that begins at `link`: the nearest in time that covers it, or the newest.
   const Cover* Find(Link link) const;
   Fate FateUnder(const Cover& cover) const;
+  // That is the call of a hop of `window`.
+  void Serve(const Cover& cover, Window window) {
+    cover.served = true;
+    cover.served_early |= window < cover.window;
+    if (cover.window + life_ < window) [[unlikely]]
+      unserved_.Remove(cover.connection, cover.window);
+  }
+  // Whether a call that may have those bytes still lacks its callee, after its life.
+  bool Lacks(Link link) const { return unserved_.Has(link, through_); }
 
   // The call's request has taken all the callees that it ever will.
   void Spend(const SpentCall& call) {
@@ -58,6 +68,7 @@ class Callers {
     return EndOfLife(call.window) > through_ ||
            (!lingering_calls_.empty() && lingering_calls_.contains(call.call));
   }
+  void NoteUnserved(const Recent& recent);
   void SetLingering(const std::vector<Cover>& covers);
 
   const Window life_;
@@ -67,6 +78,8 @@ class Callers {
   CoverIndex lingering_;  // Those without `lingers` have a callee that has yet to end.
   absl::flat_hash_set<CallId> lingering_calls_;
   absl::flat_hash_map<CallId, SpentCall> spent_;
+  LackingCalls unserved_;
+  std::multimap<Window, uint64_t> served_;  // The connections of a residue.
 };
 
 }  // namespace stitch::join

@@ -12,9 +12,9 @@ namespace stitch::join {
 
 class ClockSteps {
  public:
-  // As a stream has told in its window `from`. Past the horizon the join forgets too much.
+  // As a stream has told in its window `from`.
   void Add(Window from, Window to) {
-    if (to > from && to - from <= kHorizonWindows) steps_[from] = std::max(steps_[from], to);
+    if (to > from) steps_[from] = std::max(steps_[from], to);
   }
   const std::map<Window, Window>& all() const { return steps_; }
 

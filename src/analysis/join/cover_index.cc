@@ -52,7 +52,13 @@ void AddCovers(const CallRange& range, CallId call, Window window, std::vector<C
   const auto [connection, first, stream] = range.link;
   const uint32_t last = first + range.size - 1;
   if (link_time::IsTimed(range.link)) {
-    covers.push_back({connection, first, last, call, window, !range.answered, false, stream});
+    covers.push_back({.connection = connection,
+                      .first = first,
+                      .last = last,
+                      .call = call,
+                      .window = window,
+                      .lingers = !range.answered,
+                      .stream = stream});
     return;
   }
   const bool wraps = last < first;
@@ -61,7 +67,12 @@ void AddCovers(const CallRange& range, CallId call, Window window, std::vector<C
   if (wraps)
     covers.emplace_back() = {connection, 0, last, call, window, !range.answered, stream != 0};
   if (stream != 0)
-    covers.push_back({connection, 0, UINT32_MAX, call, window, !range.answered, false, stream});
+    covers.push_back({.connection = connection,
+                      .last = UINT32_MAX,
+                      .call = call,
+                      .window = window,
+                      .lingers = !range.answered,
+                      .stream = stream});
 }
 
 bool IsNearer(const Cover& cover, const Cover& other, Link link) {

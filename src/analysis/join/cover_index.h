@@ -22,6 +22,9 @@ struct Cover {
   // others are then `only_streamless`: for callees whose links have none. A timed link's cover
   // has its bytes and its `stream`.
   bool only_streamless = false;
+  // Whether a hop has been found under it, and whether one was of an earlier window.
+  mutable bool served = false;
+  mutable bool served_early = false;
   uint32_t stream = 0;
 };
 

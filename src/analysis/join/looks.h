@@ -9,15 +9,19 @@ namespace stitch::join {
 inline Window HourOf(Window window) { return window - window % WindowOf(3600 * kSecond); }
 
 struct Looks {
+  static constexpr uint8_t kGone = 1, kHasNetworks = 2;
+
   void Encode(WireWriter& out) const {
     out.Fixed(stream);
     out.Signed(heard);
-    out.Fixed<uint8_t>(gone);
+    out.Fixed<uint8_t>((gone ? kGone : 0) | kHasNetworks);
     portrait.Encode(out);
   }
   // Throws Error.
   static Looks Decode(WireReader& in) {
-    return {in.Fixed<StreamId>(), in.Signed(), in.Fixed<uint8_t>() != 0, Portrait::Decode(in)};
+    const auto [stream, heard] = std::pair{in.Fixed<StreamId>(), in.Signed()};
+    const auto bits = in.Fixed<uint8_t>();
+    return {stream, heard, (bits & kGone) != 0, Portrait::Decode(in, bits & kHasNetworks)};
   }
 
   StreamId stream = 0;

@@ -39,6 +39,8 @@ void Matcher::AddResidue(const Residue& residue) {
   Append(residue_.recent_covers, residue.recent_covers);
   Append(residue_.lingering_covers, residue.lingering_covers);
   Append(residue_.spent, residue.spent);
+  Append(residue_.unserved, residue.unserved);
+  Append(residue_.served, residue.served);
 }
 
 std::vector<Root> Matcher::FindRoots(const Run& run) {
@@ -54,8 +56,11 @@ std::vector<Root> Matcher::FindRoots(const Run& run) {
     OrphanForsaken(run.windows.begin, {});
   std::vector<Root> roots;
   for (Window window = run.windows.begin; window <= run.last(); ++window) {
-    if (undecided_.empty()) {
+    // Within a step of the clock nothing more is read, and one sweep does for all.
+    const Window across = run.steps.Across(window) - Run::kSweepWindows;
+    if (undecided_.empty() || across > window + kHorizonWindows) {
       Window next = unread_.empty() ? run.last() : unread_.begin()->first - run.lookahead;
+      if (!undecided_.empty()) next = std::min(next, across);
       const auto read = keys_by_window_.lower_bound(window);
       if (read != keys_by_window_.end()) next = std::min(next, read->first);
       window = std::clamp(next, window, run.last());
@@ -64,6 +69,7 @@ std::vector<Root> Matcher::FindRoots(const Run& run) {
       auto records = unread_.extract(unread_.begin());
       Read(records.key(), records.mapped());
     }
+    if (!run.Flushes(window)) callers_.Retire(run.Visible(window), {});
     origins_.CallRoll(window, run.Visible(window));
     Decide(run, window, roots);
     if (!Run::Sweeps(window)) continue;
@@ -153,18 +159,20 @@ void Matcher::Read(Window window, std::span<const Input> inputs) {
   const CoverIndex& calls = callers_.Add(window, covers);
   std::optional<CoverIndex> open_calls;
   // A hop waits if a call that is still open began at a nearer time.
-  const auto fate_under = [&](const Cover* cover, Link link) {
+  const auto fate_under = [&](const Cover* cover, const HeldHop& held) {
     if (cover == nullptr) return Fate();
+    const Link link = held.key.link;
     if (link_time::IsTimed(link)) [[unlikely]] {
       if (!open_calls) open_calls = OpenCalls(window);
       const Cover* open = open_calls->Find(link);
       if (open != nullptr && IsNearer(*open, *cover, link)) return Fate();
     }
+    callers_.Serve(*cover, held.window());
     return callers_.FateUnder(*cover);
   };
   std::erase_if(undecided_, [&](HeldHop* held) {
     if (held->fate.state != Fate::kPending) return false;
-    held->fate = fate_under(calls.Find(held->key.link), held->key.link);
+    held->fate = fate_under(calls.Find(held->key.link), *held);
     return held->fate.state == Fate::kChild;
   });
   for (size_t index = 0; HeldHop & held : keys.hops) {
@@ -174,8 +182,7 @@ void Matcher::Read(Window window, std::span<const Input> inputs) {
     calls.Prefetch(ahead(2 * kHopsAhead), ahead(kHopsAhead));
     ++index;
     const Fate* marked = MarkOf(held);
-    held.fate =
-        marked != nullptr ? *marked : fate_under(callers_.Find(held.key.link), held.key.link);
+    held.fate = marked != nullptr ? *marked : fate_under(callers_.Find(held.key.link), held);
     if (held.fate.state == Fate::kSettled) settled_before_.push_back(&held);
     if (held.fate.undecided()) undecided_.push_back(&held);
   }
@@ -255,11 +262,20 @@ void Matcher::Decide(const Run& run, Window window, std::vector<Root>& roots) {
   std::erase_if(undecided_, [&](HeldHop* held) {
     if (held->window() > window && !flush) return false;
     Purpose purpose = BookAs(Unmatched::kUnclaimed);
-    const std::optional<Origin> origin =
-        origins_.OriginOf(held->key.link.connection, std::max(window, held->window()));
+    const uint64_t connection = held->key.link.connection;
+    std::optional<Origin> origin = origins_.OriginOf(connection, std::max(window, held->window()));
     if (held->fate.state == Fate::kPending) {
       if (open_calls.Find(held->key.link)) return false;
       purpose = held->key.set_up ? BookAs(Unmatched::kSetUp) : kRoot;
+    }
+    if (purpose == kRoot && !origin) {
+      if (!callers_.Lacks(held->key.link)) {
+        origins_.NoteUntold(Skeleton::At(held->key.record).guises, window);
+      } else if (IsKeyByAddresses(connection)) {
+        origin = Origin::kUnknown;  // Another process may have that port by now.
+      } else {
+        purpose = BookAs(Unmatched::kUnclaimed);
+      }
     }
     held->fate.state = Fate::kSettled;
     roots.emplace_back() = {held, window, purpose, {origin}};

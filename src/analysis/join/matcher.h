@@ -38,7 +38,8 @@ struct Root {
 // they do not reach is in a cycle, too deep, or has lost its parent.
 class Matcher {
  public:
-  explicit Matcher(Window lookahead) : callers_(std::max(lookahead, kSkewWindows)) {}
+  Matcher(Window lookahead, bool preview)
+      : callers_(std::max(lookahead, kSkewWindows)), origins_(preview) {}
 
   struct Input {
     Bytes share;

@@ -11,22 +11,37 @@ namespace {
 // the way and the usual error of two clocks. More would doubt requests whose callers were watched.
 constexpr Nanos kSlack = 25 * kMillisecond;
 
+bool Touches(const TimeSpan& time, Nanos began) {
+  return time.since <= WrappingSum(began, kSlack) && WrappingDifference(began, kSlack) < time.until;
+}
+
 }  // namespace
 
-Origin Suspects::OriginOf(Guise guise, TimeSpan began) const {
+Origin Suspects::OriginOf(Guise guise, Nanos began) const {
   if (never_met_.contains(guise)) return Origin::kInternal;
   const auto found = unwatched_.find(guise);
-  const auto touches = [&](const TimeSpan& time) {
-    return time.since <= WrappingSum(began.until, kSlack) &&
-           WrappingDifference(began.since, kSlack) < time.until;
-  };
+  const auto touches = [&](const TimeSpan& time) { return Touches(time, began); };
   const bool unwatched = found != unwatched_.end() && std::ranges::any_of(found->second, touches);
   return unwatched ? Origin::kUnknown : Origin::kOutside;
 }
 
-Origin Suspects::OriginOf(Guises guises, TimeSpan began) const {
-  const Origin origin = OriginOf(guises[0], began);
-  return origin != Origin::kOutside ? origin : OriginOf(guises[1], began);
+bool Suspects::MayBeNew(const Guises& guises, Nanos began) const {
+  const auto [exact, address, network] = guises;
+  const auto may_own = [&](const Awaited& gap) {
+    return gap.times.since <= began && began < gap.times.until &&
+           !origins_->IsRegular(address, gap.begin);
+  };
+  const auto found = by_network_.find(network);
+  return (found != by_network_.end() && std::ranges::any_of(found->second, may_own)) ||
+         (!anywhere_.empty() && traced_->contains(network) &&
+          std::ranges::any_of(anywhere_, may_own));
+}
+
+Origin Suspects::OriginOf(const Guises& guises, Nanos began) const {
+  for (const Guise guise : {guises[0], guises[1]}) {
+    if (const Origin origin = OriginOf(guise, began); origin != Origin::kOutside) return origin;
+  }
+  return MayBeNew(guises, began) ? Origin::kUnknown : Origin::kOutside;
 }
 
 void Origins::Load(const Residue& residue) {
@@ -36,6 +51,8 @@ void Origins::Load(const Residue& residue) {
   for (const Sighting& sighting : residue.sightings) sightings_.Add(sighting);
   if (!residue.roll.empty()) roll_ = settled_roll_ = Roll::Decode(residue.roll);
   for (const StreamId stream : roll_.Streams()) untold_.insert(stream);
+  gaps_.Add(DecodeGaps(residue.gaps));
+  regulars_.Load(residue.regulars);
 }
 
 void Origins::LoadLooks(std::string_view looks) {
@@ -72,6 +89,7 @@ absl::flat_hash_set<Guise> Origins::AllGuises() const {
 }
 
 bool Origins::Add(const Sighting& sighting) {
+  if (sighting.stream == 0) return regulars_.Add(sighting.guise, sighting.window);
   const bool news = sightings_.Add(sighting);
   if (news) untold_.insert(sighting.stream);
   return news;
@@ -135,7 +153,12 @@ void Origins::Examine(Window window, std::span<const Share> shares, std::span<co
 
 void Origins::CallRoll(Window window, Window visible) {
   absent_names_.clear();
-  for (const Absentee& absentee : absentees_[window] = roll_.Absentees(window, visible)) {
+  RollCall& call = calls_[window] = {.networks = roll_.AllNetworks()};
+  std::ranges::copy_if(gaps_.all(), std::back_inserter(call.gaps), [&](const Gap& gap) {
+    return gap.windows.begin <= visible && !gap.IsLongBefore(window);
+  });
+  call.absentees = roll_.Absentees(window, visible, call.gaps);
+  for (const Absentee& absentee : call.absentees) {
     for (const Portrait::Traced& traced : absentee.portrait->names) {
       absent_names_.insert(traced.name);
     }
@@ -155,13 +178,36 @@ std::optional<Origin> Origins::OriginOf(uint64_t connection, Window window) cons
   return origin;
 }
 
+void Origins::NoteUntold(const Guises& guises, Window window) {
+  const Sighting sighting{.guise = guises[1], .window = window};
+  if (!preview_ && roll_.AllNetworks()->contains(guises[2]) && Add(sighting))
+    news_.push_back(sighting);
+}
+
+void Origins::AddGap(const Gap& gap, const RollCall& call, Suspects& suspects) {
+  for (const Guise address : gap.addresses) suspects.unwatched_[address].push_back(gap.Times());
+  Suspects::Awaited awaited{gap.Times(), gap.windows.begin};
+  awaited.times.until = std::min(awaited.times.until, StartOf(gap.given_up_from));
+  if (!gap.told) suspects.anywhere_.push_back(awaited);
+  for (const Guise network : gap.networks) suspects.by_network_[network].push_back(awaited);
+  for (const Absentee& absentee :
+       std::ranges::equal_range(call.absentees, gap.stream, {}, &Absentee::stream)) {
+    for (const auto& [network, of_containers] : absentee.portrait->networks) {
+      if (of_containers) suspects.by_network_[network].push_back(awaited);
+    }
+  }
+}
+
 std::map<Window, Suspects> Origins::TakeSuspects(const Run& run) {
   std::map<Window, Suspects> all;
-  for (const auto& [window, absentees] : std::exchange(absentees_, {})) {
+  for (const auto& [window, call] : std::exchange(calls_, {})) {
     Suspects& suspects = all[window];
+    suspects.origins_ = this;
+    suspects.traced_ = call.networks;
+    for (const Gap& gap : call.gaps) AddGap(gap, call, suspects);
     const std::vector<Guise> never_met = sightings_.NeverMet(window, run.Visible(window));
     suspects.never_met_.insert(never_met.begin(), never_met.end());
-    for (const auto& [stream, portrait, unwatched] : absentees) {
+    for (const auto& [stream, portrait, unwatched] : call.absentees) {
       if (unwatched.empty()) continue;
       std::vector<Guise> guises = sightings_.Of(stream, window, run.Visible(window));
       guises.insert(guises.end(), portrait->guises.begin(), portrait->guises.end());
@@ -180,6 +226,8 @@ void Origins::Close(Window frontier) {
   }
   clients_.erase(clients_.begin(), clients_.lower_bound(frontier - kSkewWindows));
   sightings_.Forget(frontier);
+  gaps_.Forget(frontier);
+  regulars_.Forget(frontier);
 }
 
 void Origins::Save(Window frontier, Residue& residue) const {
@@ -195,6 +243,8 @@ void Origins::Save(Window frontier, Residue& residue) const {
   std::ranges::copy_if(sightings_.all(), std::back_inserter(residue.sightings),
                        [&](const Sighting& sighting) { return sighting.window < frontier; });
   residue.roll = settled_roll_.Encode();
+  residue.gaps = EncodeGaps(gaps_.all());
+  residue.regulars = regulars_.Encode();
 }
 
 }  // namespace stitch::join

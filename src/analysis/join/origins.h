@@ -2,7 +2,8 @@
 //
 // Each host tells of every connection that its processes used as clients, whether or not it knows
 // for which request. That is proof. Without it the client is untraced, unless it looks like a
-// stream that was not watching.
+// stream that was not watching: it has one of that stream's addresses, or is a stranger in a
+// network where that stream may have taken a new one.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -19,6 +20,7 @@
 #include "analysis/graph/fields.h"
 #include "analysis/graph/outcome.h"
 #include "analysis/join/held_hop.h"
+#include "analysis/join/regulars.h"
 #include "analysis/join/residue.h"
 #include "analysis/join/roll.h"
 #include "analysis/join/run.h"
@@ -33,29 +35,50 @@ struct RootNote {
   std::optional<Origin> origin;  // If a host has told of calling on its connection.
 };
 
+class Origins;
+
 // What the guises of one window's roots say, where no host has told of their connections.
 class Suspects {
  public:
-  // For a hop that began within `began`.
-  Origin OriginOf(Guise guise, TimeSpan began) const;
-  Origin OriginOf(Guises guises, TimeSpan began) const;
+  Origin OriginOf(const Guises& guises, Nanos began) const;
 
  private:
   friend class Origins;
 
+  // A gap, for as long as its host is awaited.
+  struct Awaited {
+    TimeSpan times;
+    Window begin = 0;
+  };
+
+  Origin OriginOf(Guise guise, Nanos began) const;
+  bool MayBeNew(const Guises& guises, Nanos began) const;
+
   absl::flat_hash_map<Guise, std::vector<TimeSpan>> unwatched_;
   absl::flat_hash_set<Guise> never_met_;
+  absl::flat_hash_map<Guise, std::vector<Awaited>> by_network_;
+  std::vector<Awaited> anywhere_;  // In any of the next.
+  std::shared_ptr<const Roll::Networks> traced_;
+  const Origins* origins_ = nullptr;
 };
 
 // One linker's part. It has the connections of its own shards, and all streams.
 class Origins {
  public:
+  // What a preview lacks is no gap of the roster's, so it finds no regulars.
+  explicit Origins(bool preview) : preview_(preview) {}
+
   // These two throw Error. Residues come first, and then windows in order.
   void Load(const Residue& residue);
   void Read(Window window, std::span<const Share> shares, std::span<const HeldHop> open_hops);
   // Looks for the other ends of that window's specimens.
   void Examine(Window window, std::span<const Share> shares, std::span<const HeldHop> hops,
                const TracedServers& servers);
+
+  // Before a run: the gaps in the windows that it reads.
+  void AddGaps(std::vector<Gap> gaps) { gaps_.Add(std::move(gaps)); }
+  // For a preview: a client that a join with all hosts has found to be untraced.
+  void Clear(Guise client) { cleared_.insert(client); }
 
   // Those that only this linker has made so far, and the others'.
   std::vector<Sighting> TakeNews() { return std::exchange(news_, {}); }
@@ -74,8 +97,16 @@ class Origins {
   void CallRoll(Window window, Window visible);
   // Nothing if no host has told of calling on that connection at about that time.
   std::optional<Origin> OriginOf(uint64_t connection, Window window) const;
+  // A root of which no host has told.
+  void NoteUntold(const Guises& guises, Window window);
 
-  // Once all sightings are known. It has an entry for each call of the roll in the run.
+  // Whether the client was calling already when a stream was last watching, before `window`.
+  bool IsRegular(Guise client, Window window) const {
+    return regulars_.CalledBefore(client, window - kSkewWindows) || cleared_.contains(client);
+  }
+
+  // Once all sightings are known. It has an entry for each call of the roll in the run, which is
+  // valid until Close.
   std::map<Window, Suspects> TakeSuspects(const Run& run);
   // The windows before `frontier` are settled. Save gives what those have left.
   void Close(Window frontier);
@@ -86,17 +117,28 @@ class Origins {
   using Clients = absl::flat_hash_map<uint64_t, TracedName>;
   static constexpr TracedName kServer = 0;
 
-  std::optional<Looks> LooksOf(StreamId stream) const;
+  struct RollCall {
+    std::vector<Absentee> absentees;
+    std::vector<Gap> gaps;
+    std::shared_ptr<const Roll::Networks> networks;
+  };
 
+  std::optional<Looks> LooksOf(StreamId stream) const;
+  static void AddGap(const Gap& gap, const RollCall& call, Suspects& suspects);
+
+  const bool preview_;
   std::map<Window, Clients> clients_;
   Roll roll_;
   Roll settled_roll_;
   std::map<Window, std::string> unsettled_;  // The attendances that only the first of those has.
   Sightings sightings_;
+  Gaps gaps_;
+  Regulars regulars_;
+  absl::flat_hash_set<Guise> cleared_;
   std::vector<Sighting> news_;
-  std::set<StreamId> untold_;                          // By TakeLooks.
-  std::map<Window, std::vector<Absentee>> absentees_;  // During a run.
-  absl::flat_hash_set<TracedName> absent_names_;       // At the last call of the roll.
+  std::set<StreamId> untold_;                     // By TakeLooks.
+  std::map<Window, RollCall> calls_;              // During a run.
+  absl::flat_hash_set<TracedName> absent_names_;  // At the last call of the roll.
 };
 
 }  // namespace stitch::join

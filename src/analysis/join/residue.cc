@@ -7,7 +7,7 @@ namespace stitch::join {
 namespace {
 
 constexpr uint8_t kOldestVersion = 2;
-constexpr uint8_t kVersion = 7;
+constexpr uint8_t kVersion = 8;
 
 // Added to the state of a mark.
 constexpr uint8_t kHasStream = 4;
@@ -89,6 +89,22 @@ void Get(WireReader& in, Sighting& sighting) {
   sighting.met = in.Varint();
 }
 
+void Put(const UnservedCall& call, WireWriter& out) {
+  out.Fixed(call.connection);
+  out.Fixed<uint8_t>(call.answered);
+  out.Varint(call.first);
+  out.Varint(call.last - call.first);
+}
+void Get(WireReader& in, UnservedCall& call) {
+  call.connection = in.Fixed<uint64_t>();
+  call.answered = in.Fixed<uint8_t>() != 0;
+  call.first = in.Varint();
+  call.last = call.first + in.Varint();
+}
+
+void Put(const ServedConnection& served, WireWriter& out) { out.Fixed(served.connection); }
+void Get(WireReader& in, ServedConnection& served) { served.connection = in.Fixed<uint64_t>(); }
+
 template <typename Item>
 void PutAll(const std::vector<Item>& items, WireWriter& out) {
   out.Varint(items.size());
@@ -122,7 +138,8 @@ void ForEachList(Self& residue, Visit visit) {
 }  // namespace
 
 std::string Residue::Encode() const {
-  size_t items = trails.size() + clients.size() + sightings.size() + roll.size();
+  size_t items = trails.size() + clients.size() + sightings.size() + roll.size() + unserved.size() +
+                 served.size() + gaps.size() + regulars.size();
   ForEachList(*this, [&](const auto& list) { items += list.size(); });
   if (items == 0) return {};
   WireWriter out;
@@ -133,6 +150,10 @@ std::string Residue::Encode() const {
   PutAll(sightings, out);
   out.String(roll);
   for (const SeenServer& server : servers) out.Fixed(server.stream);
+  PutAll(unserved, out);
+  PutAll(served, out);
+  out.String(gaps);
+  out.String(regulars);
   return out.Take();
 }
 
@@ -149,6 +170,11 @@ Residue Residue::Decode(std::string_view bytes) {
   residue.roll = in.String();
   if (version < 6) return residue;
   for (SeenServer& server : residue.servers) server.stream = in.Fixed<StreamId>();
+  if (version < 8) return residue;
+  GetAll(in, residue.unserved);
+  GetAll(in, residue.served);
+  residue.gaps = in.String();
+  residue.regulars = in.String();
   return residue;
 }
 

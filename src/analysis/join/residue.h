@@ -8,6 +8,7 @@
 #include "analysis/join/cover_index.h"
 #include "analysis/join/held_hop.h"
 #include "analysis/join/sightings.h"
+#include "analysis/join/unserved.h"
 
 namespace stitch::join {
 
@@ -42,6 +43,12 @@ struct KnownClient {
   Window window = 0;
 };
 
+// A call of that window on it has had its callee, which will not be read again.
+struct ServedConnection {
+  uint64_t connection = 0;
+  Window window = 0;
+};
+
 struct WindowBytes {
   std::string_view bytes;
   Window window = 0;
@@ -59,6 +66,10 @@ struct Residue {
   std::vector<KnownClient> clients;
   std::vector<Sighting> sightings;
   std::string roll;
+  std::vector<UnservedCall> unserved;
+  std::vector<ServedConnection> served;
+  std::string gaps;
+  std::string regulars;
 
   // Empty if there is nothing.
   std::string Encode() const;

@@ -33,6 +33,15 @@ void Subtract(const TimeSpan& watch, std::vector<TimeSpan>& times) {
   }
 }
 
+void Unite(TimeSpan more, std::vector<TimeSpan>& times) {
+  // One that is open has a margin of its own.
+  if (!times.empty() && times.back().until == TimeSpan::kOpenEnd)
+    more.until = std::min(more.until, times.back().since);
+  if (more.since >= more.until) return;
+  Subtract(more, times);
+  times.insert(std::ranges::upper_bound(times, more.since, {}, &TimeSpan::since), more);
+}
+
 }  // namespace
 
 bool Roll::Stream::Add(Window window, Attendance attendance) {
@@ -65,8 +74,7 @@ bool Roll::Stream::Add(Window window, Attendance attendance) {
   const bool blind = std::ranges::none_of(
       attendance.watches, [&](const TimeSpan& watch) { return watch.since < StartOf(window + 1); });
   if (!attendance.portrait || (blind && !portrait->names.empty())) return news;
-  const auto& [names, guises] = *attendance.portrait;
-  if (names == portrait->names && guises == portrait->guises) return news;
+  if (*attendance.portrait == *portrait) return news;
   portrait = std::make_shared<Portrait>(std::move(*attendance.portrait));
   return true;
 }
@@ -74,6 +82,7 @@ bool Roll::Stream::Add(Window window, Attendance attendance) {
 bool Roll::Add(const Looks& looks) {
   Stream& stream = streams_[looks.stream];
   if (HasCalled(*stream.portrait)) return false;
+  networks_.reset();
   stream = {std::max(stream.heard, looks.heard),
             looks.gone,
             false,
@@ -106,7 +115,10 @@ std::vector<StreamId> Roll::Add(Window window, std::string_view attendances) {
     if (epoch == 0) epoch = attendance.epoch;
     mixed |= attendance.epoch != 0 && attendance.epoch != epoch;
     const StreamId id = attendance.stream;
-    if (streams_[id].Add(window, std::move(attendance))) news.push_back(id);
+    Stream& stream = streams_[id];
+    const std::shared_ptr<const Portrait> earlier = stream.portrait;
+    if (stream.Add(window, std::move(attendance))) news.push_back(id);
+    if (stream.portrait->networks != earlier->networks) networks_.reset();
   }
   if (mixed) {
     const TimeSpan around{StartOf(window - kSkewWindows), StartOf(window + 1 + kSkewWindows)};
@@ -117,16 +129,29 @@ std::vector<StreamId> Roll::Add(Window window, std::string_view attendances) {
   return news;
 }
 
-std::vector<Absentee> Roll::Absentees(Window window, Window visible) const {
+std::shared_ptr<const Roll::Networks> Roll::AllNetworks() {
+  if (networks_) return networks_;
+  Networks all;
+  for (const auto& [id, stream] : streams_) {
+    for (const Portrait::Network& network : stream.portrait->networks) all.insert(network.hash);
+  }
+  return networks_ = std::make_shared<Networks>(std::move(all));
+}
+
+std::vector<Absentee> Roll::Absentees(Window window, Window visible,
+                                      std::span<const Gap> gaps) const {
   const Nanos earliest = EarliestStart(window);
   const auto throughout = [&](const TimeSpan& watch) {
     return watch.since <= earliest && WindowOf(watch.until) > visible;
   };
   std::vector<Absentee> absentees;
   for (const auto& [id, stream] : streams_) {
-    if (mixed_.empty() && std::ranges::any_of(stream.watches, throughout)) continue;
+    const auto own = std::ranges::equal_range(gaps, id, {}, &Gap::stream);
+    if (mixed_.empty() && own.empty() && std::ranges::any_of(stream.watches, throughout)) continue;
     absentees.push_back({id, stream.portrait, {{earliest}}});
-    for (const TimeSpan& watch : stream.watches) Subtract(watch, absentees.back().unwatched);
+    std::vector<TimeSpan>& unwatched = absentees.back().unwatched;
+    for (const TimeSpan& watch : stream.watches) Subtract(watch, unwatched);
+    for (const Gap& gap : own) Unite(gap.Times(), unwatched);
   }
   if (!absentees.empty()) ExcuseRelieved(absentees);
   for (Absentee& absentee : absentees) {
@@ -220,6 +245,7 @@ void Roll::ExcuseRelieved(std::vector<Absentee>& absentees) const {
 }
 
 void Roll::Forget(Window now) {
+  const size_t known = streams_.size();
   // Requests are decided so far behind the latest window that has been read.
   const Window oldest = now - kForgetOneIn;
   std::erase_if(mixed_, [&](const TimeSpan& time) { return time.until < EarliestStart(oldest); });
@@ -231,6 +257,7 @@ void Roll::Forget(Window now) {
     const Stream& stream = entry.second;
     return stream.heard < oldest - (stream.gone ? 2 * kHorizonWindows : kRememberedWindows);
   });
+  if (streams_.size() != known) networks_.reset();
 }
 
 std::string Roll::Encode() const {
@@ -238,11 +265,8 @@ std::string Roll::Encode() const {
   WireWriter out;
   Attendance{.watches = mixed_}.Encode(out);
   for (const auto& [id, stream] : streams_) {
-    Attendance{
-        .stream = id, .gone = stream.gone, .stopped = stream.stopped, .watches = stream.watches}
-        .Encode(out);
+    Attendance{id, 0, stream.gone, stream.stopped, stream.watches, *stream.portrait}.Encode(out);
     out.Signed(stream.heard);
-    stream.portrait->Encode(out);
   }
   return out.Take();
 }
@@ -253,9 +277,12 @@ Roll Roll::Decode(std::string_view bytes) {
   if (!in.done()) roll.mixed_ = Attendance::Decode(in).watches;
   while (!in.done()) {
     Attendance attendance = Attendance::Decode(in);
-    roll.streams_[attendance.stream] = {in.Signed(), attendance.gone, attendance.stopped,
-                                        std::move(attendance.watches),
-                                        std::make_shared<Portrait>(Portrait::Decode(in))};
+    const Window heard = in.Signed();
+    // Releases before 0.6.0 put it here.
+    if (!attendance.portrait) attendance.portrait = Portrait::Decode(in, false);
+    roll.streams_[attendance.stream] = {
+        heard, attendance.gone, attendance.stopped, std::move(attendance.watches),
+        std::make_shared<Portrait>(std::move(*attendance.portrait))};
   }
   return roll;
 }

@@ -1,10 +1,11 @@
 // The roll call of streams: when each was watching its host, by its own word.
 //
-// Nobody need tell the join that a stream is missing. One that has died, lost events or copies, or
-// is only late, has just not said that it was there.
+// Nobody need tell the join that a stream which makes calls is missing. One that has died, lost
+// events or copies, or is only late, has just not said that it was there.
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 #include <memory>
@@ -12,6 +13,7 @@
 #include <string_view>
 #include <vector>
 
+#include "analysis/join/gaps.h"
 #include "analysis/join/looks.h"
 
 namespace stitch::join {
@@ -28,6 +30,8 @@ struct Absentee {
 
 class Roll {
  public:
+  using Networks = absl::flat_hash_set<Guise>;
+
   // All of a window's Attendances. Windows come in order. Returns the streams whose Looks are news.
   // Throws Error.
   std::vector<StreamId> Add(Window window, std::string_view attendances);
@@ -39,8 +43,12 @@ class Roll {
   // Without its sightings. Nothing if it is forgotten.
   std::optional<Looks> LooksOf(StreamId stream) const;
 
-  // For the requests of `window`, once the windows up to `visible` have been added.
-  std::vector<Absentee> Absentees(Window window, Window visible) const;
+  // For the requests of `window`, once the windows up to `visible` have been added. The `gaps`
+  // are by stream.
+  std::vector<Absentee> Absentees(Window window, Window visible,
+                                  std::span<const Gap> gaps = {}) const;
+  // Those of all streams.
+  std::shared_ptr<const Networks> AllNetworks();
   // The streams that cannot deny that they serve: those that are silent or have missed some of the
   // window's horizon, and were not stopped on purpose. Also the stopped ones that those took over
   // from, whose servers they may never have seen. Silent ones are told only now and then.
@@ -74,6 +82,7 @@ class Roll {
   absl::btree_map<StreamId, Stream> streams_;
   // While hosts' clocks are of different epochs, a call and its callee may be in any two windows.
   std::vector<TimeSpan> mixed_;
+  std::shared_ptr<const Networks> networks_;  // Null while it is out of date.
 };
 
 }  // namespace stitch::join

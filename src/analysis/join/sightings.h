@@ -10,7 +10,7 @@
 
 namespace stitch::join {
 
-// What became of a Specimen.
+// What became of a Specimen. One of no stream is of a client among the Regulars.
 struct Sighting {
   StreamId stream = 0;
   Guise guise = 0;

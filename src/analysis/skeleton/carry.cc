@@ -80,10 +80,14 @@ class Divider {
     Take(part.lingering_covers, all_.lingering_covers, &join::Cover::connection);
     Take(part.spent, all_.spent, &join::SpentCall::connection);
     Take(part.clients, all_.clients, &join::KnownClient::connection);
+    Take(part.unserved, all_.unserved, &join::UnservedCall::connection);
+    Take(part.served, all_.served, &join::ServedConnection::connection);
     // Each part that has these has them all.
     if (all_.servers.empty()) all_.servers = part.servers;
     if (all_.sightings.empty()) all_.sightings = part.sightings;
     if (all_.roll.empty()) all_.roll = part.roll;
+    if (all_.gaps.empty()) all_.gaps = part.gaps;
+    if (all_.regulars.empty()) all_.regulars = part.regulars;
     for (const join::WindowBytes& push : part.shares) {
       const Arrival& waiting = arrivals_.emplace_back(push.bytes);
       ForEachWaiting(waiting, carry.hops, reader_, [&](const Skeleton& skeleton, PackedHop hop) {
@@ -166,7 +170,10 @@ Carry Carry::Divide(std::span<const Bytes> stored, Seat seat) {
 
 Carry Carry::Acquaintances() const {
   const join::Residue all = join::Residue::Decode(residue.view());
-  const join::Residue known{.servers = all.servers, .sightings = all.sightings, .roll = all.roll};
+  const join::Residue known{.servers = all.servers,
+                            .sightings = all.sightings,
+                            .roll = all.roll,
+                            .regulars = all.regulars};
   return {Bytes(known.Encode())};
 }
 

@@ -37,7 +37,7 @@ struct Caution {
   std::vector<uint64_t> servers;       // In order.
   // No such host has the kernel of these streams, so it is no client next door to them.
   absl::flat_hash_set<StreamId> apart;
-  // Nor is it any other client, but at the addresses among its guises.
+  // Nor is it any other client, but at the addresses among its guises, or as its Gap says.
   bool by_addresses = false;
   // Its residue may lack the calls of earlier windows.
   Window carried_from = 0;

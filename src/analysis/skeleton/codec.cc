@@ -1,6 +1,5 @@
 #include "analysis/skeleton/codec.h"
 
-#include <bit>
 #include <new>
 #include <vector>
 
@@ -13,6 +12,7 @@ namespace {
 constexpr size_t kMostHopBytes = 128;  // Without its ranges, and with every varint at its longest.
 constexpr size_t kLeastHopBytes = 16;
 constexpr size_t kLeastRangeBytes = 13;
+constexpr uint32_t kMostRanges = (1 << 24) - 1;
 
 // A skeleton's first varint has its bits, then this one, and then the ids that it skips.
 constexpr uint8_t kHasStream = 16;
@@ -22,7 +22,8 @@ constexpr int kStepShift = 5;
 
 class SkeletonReader {
  public:
-  explicit SkeletonReader(std::string& records) : at_(records.data()), end_(at_ + records.size()) {}
+  SkeletonReader(std::string& records, bool has_networks)
+      : at_(records.data()), end_(at_ + records.size()), has_networks_(has_networks) {}
 
   // Returns the end of the records.
   const char* ReadAll(WireReader in, bool trails) {
@@ -54,15 +55,21 @@ class SkeletonReader {
       hop.start = start_ = WrappingSum(start_, in.Signed());
       const uint64_t known = in.Varint();
       if (known > guises_.size()) Damaged();
-      hop.guises =
-          known < guises_.size() ? guises_[known] : guises_.emplace_back(in.Fixed<Guises>());
+      if (known == guises_.size()) {
+        guises_.push_back(
+            {in.Fixed<Guise>(), in.Fixed<Guise>(), has_networks_ ? in.Fixed<Guise>() : 0});
+      }
+      hop.guises = guises_[known];
     }
-    for (WireReader ranges(in.String()); !ranges.done(); ++hop.range_count)
+    for (WireReader ranges(in.String()); !ranges.done(); ++hop.range_count) {
+      if (hop.range_count == kMostRanges) Damaged();
       Append<CallRange>() = CallRange::Decode(ranges);
+    }
   }
 
   char* at_;
   char* const end_;
+  const bool has_networks_;
   std::vector<Guises> guises_;
   uint32_t id_ = 0;
   Nanos start_ = 0;
@@ -86,8 +93,9 @@ void SkeletonWriter::Add(const Skeleton& skeleton, std::string_view ranges) {
     out.MixedVarint(skeleton.events.count);
     out.Fixed(skeleton.events.checksum);
     out.Signed(WrappingDifference(skeleton.start, std::exchange(start_, skeleton.start)));
+    const auto [exact, address, network] = skeleton.guises;
     const auto [number, added] =
-        guises_.Find(Mix(std::bit_cast<uint64_t>(skeleton.guises)), guises_count_);
+        guises_.Find(Mix(uint64_t{exact} << 32 | address) + network, guises_count_);
     out.Varint(number);
     if (added) out.Fixed(skeleton.guises);
     guises_count_ += added;
@@ -111,13 +119,14 @@ void SkeletonWriter::AppendTo(WireWriter& out) const {
   out.String(out_.view());
 }
 
-std::string ReadSkeletons(WireReader& in, bool trails) {
+std::string ReadSkeletons(WireReader& in, bool trails, bool has_networks) {
   const uint64_t count = in.Varint();
   const uint64_t ranges = in.Varint();
   const std::string_view bytes = in.String();
   if (count > bytes.size() / kLeastHopBytes || ranges > bytes.size() / kLeastRangeBytes) Damaged();
   std::string records(count * sizeof(Skeleton) + ranges * sizeof(CallRange), 0);
-  records.resize(SkeletonReader(records).ReadAll(WireReader(bytes), trails) - records.data());
+  records.resize(SkeletonReader(records, has_networks).ReadAll(WireReader(bytes), trails) -
+                 records.data());
   return records;
 }
 

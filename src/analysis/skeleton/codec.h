@@ -30,6 +30,7 @@ class SkeletonWriter {
 };
 
 // Reads what AppendTo wrote, as records for ForEachSkeleton. Throws Error.
-std::string ReadSkeletons(WireReader& in, bool trails);
+// Releases before 0.6.0 wrote no networks.
+std::string ReadSkeletons(WireReader& in, bool trails, bool has_networks = true);
 
 }  // namespace stitch::linking

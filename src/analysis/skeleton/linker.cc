@@ -6,7 +6,7 @@
 namespace stitch::linking {
 
 Linker::Linker(const LinkerOptions& options, std::string_view residue)
-    : options_(options), matcher_(options.lookahead) {
+    : options_(options), matcher_(options.lookahead, options.preview.has_value()) {
   const join::Residue decoded = join::Residue::Decode(residue);
   if (!decoded.waiting.empty() || !decoded.trails.empty())
     throw Error("a linker was given the residue of a join partition");

@@ -347,7 +347,7 @@ TEST(Linker, OneAndSeveralAgreeOnTangledRecords) {
     }
   }
   // It pins every request, so only a new rule may change it.
-  if (first == 0) EXPECT_EQ(sum, 0xa9f5436b9993fa33U);
+  if (first == 0) EXPECT_EQ(sum, 0x552a4610451e5d1aU);
   EXPECT_GT(requests, 10'000);
   EXPECT_GT(followed, 500);
 }

@@ -31,6 +31,10 @@ void LocalJoin::AddRecords(Window window, std::span<const Bytes> host_windows) {
   }
 }
 
+void LocalJoin::AddGaps(const std::vector<join::Gap>& gaps) {
+  for (Linker& linker : linkers_) linker.origins().AddGaps(gaps);
+}
+
 std::vector<std::vector<Bytes>> LocalJoin::Deliver(const std::vector<Outbox>& outboxes) const {
   std::vector<std::vector<Bytes>> inboxes(outboxes.size());
   for (const Outbox& outbox : outboxes) {

@@ -18,6 +18,7 @@ class LocalJoin {
   LocalJoin(size_t linkers, Window lookahead, std::span<const Bytes> carries = {});
 
   void AddRecords(Window window, std::span<const Bytes> host_windows);
+  void AddGaps(const std::vector<join::Gap>& gaps);
   std::vector<Piece> Settle(WindowRange windows, bool everything);
 
   std::vector<Bytes> Carries() const;

@@ -10,7 +10,6 @@
 #include "analysis/join/tree.h"
 #include "analysis/skeleton/local_join.h"
 #include "base/core/error.h"
-#include "base/core/known_bug.h"
 
 namespace stitch {
 namespace {
@@ -230,7 +229,23 @@ TEST_F(JoinTest, ACalleeWhoseClockIsSecondsAheadIsStillClaimed) {
   Add(5, HopBuilder("a", {1, 0}).Call({2, 0}, 50));
   Add(9, HopBuilder("b", {2, 0}).Spend(Kind::kCpu, 10));
   const size_t requests = Settle().size();
-  KnownBug("a request is settled 500 ms after its end", [&] { EXPECT_EQ(requests, 1); });
+  EXPECT_EQ(requests, 1);
+  EXPECT_EQ(Booked(9, Unmatched::kUnclaimed), 1);
+}
+
+// Its host never tells of them, since their clients leave at once.
+TEST_F(JoinTest, TheBacklogOfAServerThatStoodStillForMinutesHasNoRequest) {
+  constexpr uint64_t kBacklog = 1024;
+  constexpr Window kEnd = 10 * kHorizonWindows;
+  for (uint64_t i = 1; i <= kBacklog; ++i) {
+    const Link link{i % 2 == 0 ? i : i << 32 | kByAddresses};
+    Add(i / 8, HopBuilder("a", {kBacklog + i}, StartOf(i / 8)).Call(link, 1, 10, false));
+    Add(kEnd, HopBuilder("stalled", link, StartOf(kEnd)).Spend(Kind::kCpu, 1));
+  }
+  Settle();
+  EXPECT_EQ(std::ranges::count(requests_, Origin::kOutside, &Request::origin), kBacklog);
+  EXPECT_EQ(std::ranges::count(requests_, Origin::kUnknown, &Request::origin), kBacklog / 2);
+  EXPECT_EQ(Booked(kEnd, Unmatched::kUnclaimed), kBacklog / 2);
 }
 
 TEST_F(JoinTest, EndsBehindAFirewallMeetDespiteSkewOrAStreamAtOneEnd) {

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "analysis/graph/doubts.h"
+#include "analysis/graph/first_calls.h"
 #include "analysis/join/testing.h"
 #include "analysis/skeleton/local_join.h"
 
@@ -20,6 +21,10 @@ constexpr Endpoint kFromGateway{{7}, 40'000};
 constexpr Endpoint kFromUser{{8}, 40'000};
 constexpr Endpoint kFromNat{{9}, 40'000};
 constexpr Endpoint kLoopback{.port = 5432};
+
+Endpoint Ipv4(uint8_t network, uint8_t subnet, uint8_t host) {
+  return {{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 255, 255, 10, network, subnet, host}, 40'000};
+}
 
 // The connection of the hop that ends in that window.
 uint64_t ConnectionIn(Window window) { return Mix(window); }
@@ -41,6 +46,15 @@ class Origins : public ::testing::Test {
       }
       Tell(window, [&](HostWindowWriter& writer) { writer.SetAttendance(told); });
     }
+  }
+  // It tells once that it serves at that address, and leaves its watch open.
+  void OnlyServe(StreamId stream, const Endpoint& at, bool container) {
+    const Portrait portrait{{{static_cast<TracedName>(stream), 0}},
+                            {kOnlyServes, GuiseOf("", at, kAnyPort)},
+                            {{NetworkHash(at), container}}};
+    Tell(0, [&](HostWindowWriter& writer) {
+      writer.SetAttendance({.stream = stream, .watches = {{0}}, .portrait = portrait});
+    });
   }
   void Use(Window window, ConnectionUse use) {
     Tell(window, [&](HostWindowWriter& writer) { writer.AddUse(use); });
@@ -85,6 +99,7 @@ class Origins : public ::testing::Test {
   }
 
   std::map<Window, std::vector<Bytes>> records_;
+  std::vector<join::Gap> gaps_;
 
  private:
   Found RequestsInSteps(Window step) {
@@ -95,6 +110,13 @@ class Origins : public ::testing::Test {
       for (const auto& [window, some] : records_) {
         if (window >= begin && window < begin + step + kSkewWindows) join.AddRecords(window, some);
       }
+      // As the roster tells them.
+      std::vector<join::Gap> gaps;
+      for (join::Gap gap : gaps_) {
+        gap.windows.end = std::min(gap.windows.end, begin + step + kSkewWindows);
+        if (gap.windows.end > std::max(gap.windows.begin, begin)) gaps.push_back(gap);
+      }
+      join.AddGaps(gaps);
       AddShown(join.Settle({begin, begin + step}, false), found);
       residues = join.Carries();
     }
@@ -217,6 +239,66 @@ TEST_F(Origins, WhileClocksAreOfTwoEpochsItsCalleesAreUnknown) {
   Call({10, 25, 40});
   Serve(26, {.client = kFromUser});
   EXPECT_EQ(Requests(), (Found{{10, kOutside}, {25, kUnknown}, {26, kOutside}, {40, kOutside}}));
+}
+
+TEST_F(Origins, AHostThatHadOnlyServedMayMakeItsFirstCallInAGap) {
+  OnlyServe(kFirst, kFromGateway, false);
+  gaps_ = {{.stream = kFirst, .windows = {10, 30}, .told = true}};
+  Call({5, 9, 29, 40});
+  Call({50}, 20);
+  Serve(20, {.client = kFromUser});
+  EXPECT_EQ(Requests(), (Found{{5, kOutside},
+                               {9, kUnknown},
+                               {20, kOutside},
+                               {29, kUnknown},
+                               {40, kOutside},
+                               {50, kUnknown}}));
+}
+
+TEST_F(Origins, AHostThatWasNeverHeardIsKnownByWhatItsCollectorTold) {
+  OnlyServe(kNext, Ipv4(1, 0, 2), false);
+  gaps_ = {{.stream = kFirst,
+            .windows = {0, 100},
+            .told = true,
+            .addresses = {GuiseOf("", Ipv4(1, 0, 1), kAnyPort)},
+            .networks = {NetworkHash(Ipv4(244, 3, 1))}}};
+  Serve(10, {.client = Ipv4(1, 0, 1)});
+  Serve(11, {.client = Ipv4(1, 0, 9)});
+  Serve(12, {.client = Ipv4(244, 8, 8)});
+  EXPECT_EQ(Requests(), (Found{{10, kUnknown}, {11, kOutside}, {12, kUnknown}}));
+}
+
+TEST_F(Origins, AHostThatToldNothingMayBeInAnyTracedNetwork) {
+  OnlyServe(kNext, Ipv4(1, 0, 2), false);
+  gaps_ = {{.stream = kFirst, .windows = {0, 100}}};
+  Serve(10, {.client = Ipv4(1, 5, 1)});
+  Serve(11, {.client = Ipv4(2, 0, 1)});
+  Serve(12, {.client = kLoopback, .server = kLoopback});
+  EXPECT_EQ(Requests(), (Found{{10, kUnknown}, {11, kOutside}, {12, kOutside}}));
+}
+
+TEST_F(Origins, AStrangerAmongAHostsContainersMayBeANewOneUntilTheHostIsGivenUp) {
+  const Endpoint balancer = Ipv4(1, 200, 1), pod = Ipv4(1, 7, 7);
+  OnlyServe(kFirst, Ipv4(1, 0, 2), true);
+  gaps_ = {{.stream = kFirst, .windows = {10, 900}, .given_up_from = 500, .told = true}};
+  for (const Window window : {5, 20, 400}) Serve(window, {.client = balancer});
+  for (const Window window : {9, 21, 499, 500}) Serve(window, {.client = pod});
+  Serve(22, {.client = Ipv4(2, 0, 1)});
+  EXPECT_EQ(Requests(), (Found{{5, kOutside},
+                               {9, kUnknown},
+                               {20, kOutside},
+                               {21, kUnknown},
+                               {22, kOutside},
+                               {400, kOutside},
+                               {499, kUnknown},
+                               {500, kOutside}}));
+}
+
+TEST_F(Origins, AHostWithNoContainersTakesNoNewAddress) {
+  OnlyServe(kFirst, Ipv4(1, 0, 2), false);
+  gaps_ = {{.stream = kFirst, .windows = {10, 100}, .told = true}};
+  Serve(20, {.client = Ipv4(1, 0, 3)});
+  EXPECT_EQ(Requests(), (Found{{20, kOutside}}));
 }
 
 TEST_F(Origins, ARootWhoseStartWasNotSeenIsUnknown) {

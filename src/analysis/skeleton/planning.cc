@@ -79,8 +79,7 @@ std::vector<Origin> OriginsOf(const Gathering& gathering, const Surroundings& su
   for (const Member& root : gathering.roots) {
     const std::optional<Origin> told = gathering.notes[root.request].origin;
     const Origin origin =
-        told ? *told
-             : surroundings.suspects.OriginOf(root.hop->guises, {root.hop->start, root.hop->start});
+        told ? *told : surroundings.suspects.OriginOf(root.hop->guises, root.hop->start);
     const bool doubted =
         origin == Origin::kOutside &&
         surroundings.doubter.Doubts(*root.hop.skeleton, *root.hop.lot, told.has_value());

@@ -11,7 +11,7 @@
 namespace stitch::linking {
 namespace {
 
-constexpr uint8_t kVersion = 1;
+constexpr uint8_t kVersion = 2;
 constexpr size_t kMostHeadBytes = 96;
 
 // Of a closed hop it reads only the first bytes, or for a preview all but its path.
@@ -119,7 +119,7 @@ Bytes MakePush(LotId lot, const SkeletonWriter& hops, const SkeletonWriter& trai
 
 Arrival::Arrival(std::string_view push) {
   WireReader in(push);
-  ExpectVersion(in, kVersion, "a push of skeletons");
+  const bool has_networks = ReadVersion(in, 1, kVersion, "a push of skeletons") >= 2;
   lot.window = in.Signed();
   if (lot.window < WindowOf(INT64_MIN) || lot.window > WindowOf(INT64_MAX))
     throw Error("a push of skeletons is of no window");
@@ -128,7 +128,7 @@ Arrival::Arrival(std::string_view push) {
   lot.stream = decoded.stream;
   ledger = decoded.ledger;
   trails = Bytes(ReadSkeletons(in, true));
-  hops = Bytes(ReadSkeletons(in, false));
+  hops = Bytes(ReadSkeletons(in, false, has_networks));
 }
 
 }  // namespace stitch::linking

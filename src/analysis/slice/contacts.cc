@@ -18,6 +18,7 @@ constexpr size_t kMaxGuises = 1 << 16;
 constexpr size_t kManyCalls = 1 << 17;
 constexpr size_t kMaxCalls = 1 << 19;
 constexpr size_t kMaxSpecimens = 256;
+constexpr size_t kMaxNetworks = 64;
 // A portrait is told again and again, for a join that has missed it. A large one is told less
 // often.
 constexpr size_t kEntriesPerWindow = 64;
@@ -55,9 +56,16 @@ void Contacts::Follow(const BatchHeader& header, std::span<const ThreadInfo> thr
   }
 }
 
+void Contacts::NoteNetwork(const Endpoint& own, const ThreadInfo& thread, Window window) {
+  if (IsLocal(own)) return;
+  networks_.Note(NetworkHash(own), window, kMaxNetworks);
+  if (thread.inner_pid != 0) of_containers_.Note(NetworkHash(own), window, kMaxNetworks);
+}
+
 void Contacts::NoteRead(const ObjectInfo& socket, const ThreadInfo& thread, Nanos now) {
   if (!socket.accepted) return NoteCall(socket, thread, now, true);
   const Window window = WindowOf(now + clock_offset_);
+  NoteNetwork(socket.local, thread, window);
   if (servers_.Note(thread.process, window) && !IsLocal(socket.local)) {
     addresses_.Note(GuiseOf(host_, socket.local, kAnyPort), window);
   }
@@ -75,6 +83,7 @@ void Contacts::NoteCall(const ObjectInfo& socket, const ThreadInfo& thread, Nano
     }
   }
   if (socket.key == 0 || calls_.size() == kMaxCalls) return;
+  NoteNetwork(socket.local, thread, window);
   recent = calls_.size();
   if (calls_.size() >= kManyCalls) {
     if (index_.empty()) {
@@ -137,12 +146,15 @@ std::optional<Portrait> Contacts::TakePortrait(Window window, bool last) {
   for (const Recent* some : {&guises_, &addresses_}) {
     for (const Recent::Entry& guise : some->entries) portrait.guises.push_back(guise.key);
   }
+  for (const Recent::Entry& network : networks_.entries)
+    portrait.networks.push_back({network.key, of_containers_.Has(network.key)});
   return portrait;
 }
 
 size_t Contacts::MemoryBytes() const {
   size_t entries = 0;
-  for (const Recent* some : {&servers_, &addresses_, &names_, &guises_}) {
+  for (const Recent* some :
+       {&servers_, &addresses_, &names_, &guises_, &networks_, &of_containers_}) {
     entries += some->entries.size();
   }
   return entries * sizeof(Recent::Entry) + calls_.capacity() * sizeof(Used) +

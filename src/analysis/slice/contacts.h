@@ -49,7 +49,7 @@ class Contacts {
   template <typename Archive>
   void Transfer(Archive& archive) {
     archive(stream_, host_, clock_offset_, calls_, recent_calls_, servers_, addresses_, names_,
-            guises_, told_);
+            guises_, networks_, of_containers_, told_);
   }
 
  private:
@@ -81,6 +81,7 @@ class Contacts {
   using Index = absl::flat_hash_map<std::tuple<uint64_t, Window, Id>, uint32_t>;
 
   void NoteCall(const ObjectInfo& socket, const ThreadInfo& thread, Nanos now, bool answered);
+  void NoteNetwork(const Endpoint& own, const ThreadInfo& thread, Window window);
   // Returns the call's guise.
   Guise NoteServersCall(const Used& call, TracedName process);
 
@@ -93,6 +94,8 @@ class Contacts {
   Recent addresses_;                          // The guises of their addresses, with any port.
   Recent names_;
   Recent guises_;
+  Recent networks_;       // Of all its own addresses,
+  Recent of_containers_;  // and of those that containers have used.
   Window told_ = 0;
   Index index_;
 };

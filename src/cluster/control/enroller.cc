@@ -347,8 +347,11 @@ class Admission {
     } else if (stream.has_origin()) {
       Inherit(request, stream, tenure);
     }
-    if (!Inherits(request, stream.stream()) && request.addresses_size() <= kMaxAddresses)
+    if (!Inherits(request, stream.stream()) &&
+        request.addresses_size() + request.networks_size() <= kMaxAddresses) {
       *tenure.mutable_addresses() = request.addresses();
+      *tenure.mutable_networks() = request.networks();
+    }
     BeginBehindSeal(seal_, tenure);
     tenure.set_version(tenure.origin().version());
     placement_.PlaceNew(tenure);

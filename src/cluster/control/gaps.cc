@@ -30,6 +30,7 @@ Window FirstChangedWindow(const pb::Tenure& tenure, uint64_t roster_revision) {
   if (tenure.id() > roster_revision) return tenure.first_window();
   for (const pb::Gap& gap : tenure.gaps()) {
     if (gap.opened_in() > roster_revision) return gap.begin();
+    if (gap.given_up_in() > roster_revision) return std::min(gap.given_up_from(), gap.end());
     if (gap.closed_in() > roster_revision) return gap.end();
   }
   return kEndOfTime;
@@ -79,6 +80,15 @@ void CloseGap(const pb::Seal& seal, pb::Tenure& tenure, pb::ControlState& state)
   pb::Gap& gap = *tenure.mutable_gaps()->rbegin();
   gap.set_end(std::max(gap.begin(), seal.read_before()));
   gap.set_closed_in(NextRevision(state));
+}
+
+bool NoteGivenUp(const pb::Seal& seal, pb::Tenure& tenure, pb::ControlState& state) {
+  pb::Gap& gap = *tenure.mutable_gaps()->rbegin();
+  if (gap.given_up_in() != 0) return false;
+  gap.set_given_up_from(
+      std::max(WindowOf(tenure.given_up_at()) + 1 + kSkewWindows, seal.read_before()));
+  gap.set_given_up_in(NextRevision(state));
+  return true;
 }
 
 bool DropFilledGaps(const pb::Seal& seal, pb::Tenure& tenure) {

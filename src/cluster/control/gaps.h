@@ -53,11 +53,13 @@ inline Window FinalBefore(const pb::Seal& seal) {
                                  : seal.sealed_before();
 }
 
-// These three change `state`, which has the tenure, and must be stored only while the seal is
+// These four change `state`, which has the tenure, and must be stored only while the seal is
 // `seal`. No window that the stored results have read changes sides.
 void OpenGap(Progress progress, Nanos heard_until, const pb::Seal& seal, pb::Tenure& tenure,
              pb::ControlState& state);
 void CloseGap(const pb::Seal& seal, pb::Tenure& tenure, pb::ControlState& state);
+// For its open gap. Returns false if that has been noted.
+bool NoteGivenUp(const pb::Seal& seal, pb::Tenure& tenure, pb::ControlState& state);
 // Those whose windows and supplements are stored. Returns whether there were any.
 bool DropFilledGaps(const pb::Seal& seal, pb::Tenure& tenure);
 

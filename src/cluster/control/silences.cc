@@ -93,10 +93,13 @@ bool Silences::Plan(pb::ControlState& state) const {
     }
     changed |= DropFilledGaps(seal, tenure);
     // One that is being retired keeps the join waiting no more and no less than it did.
-    if (IsPassed(tenure) == HasOpenGap(tenure) || IsBeingRetired(tenure)) continue;
-    IsPassed(tenure) ? OpenGap(peers_.reports().ProgressOf(tenure), progress, seal, tenure, state)
-                     : CloseGap(seal, tenure, state);
-    changed = true;
+    if (IsBeingRetired(tenure)) continue;
+    if (IsPassed(tenure) != HasOpenGap(tenure)) {
+      IsPassed(tenure) ? OpenGap(peers_.reports().ProgressOf(tenure), progress, seal, tenure, state)
+                       : CloseGap(seal, tenure, state);
+      changed = true;
+    }
+    if (IsGivenUp(tenure) && HasOpenGap(tenure)) changed |= NoteGivenUp(seal, tenure, state);
   }
   return changed;
 }

@@ -90,6 +90,7 @@ void KeepInSight(pb::Tenure tenure, Nanos now, pb::ControlState& state) {
     tenure.clear_origin();
   }
   tenure.clear_addresses();
+  tenure.clear_networks();
   tenure.clear_gaps();
   tenure.clear_holders();
   tenure.clear_owner();

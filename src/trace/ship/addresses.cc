@@ -4,18 +4,19 @@
 #include <arpa/inet.h>
 
 #include <fstream>
+#include <vector>
 
-#include "trace/event/endpoint.h"
+#include "trace/event/network.h"
 
 namespace stitch {
 namespace {
 
 namespace fs = std::filesystem;
 
-std::set<uint32_t> OfNamespace(const fs::path& net) {
-  std::set<uint32_t> hashes;
+std::vector<Endpoint> OfNamespace(const fs::path& net) {
+  std::vector<Endpoint> all;
   const auto add = [&](const Endpoint& endpoint) {
-    if (!IsLocal(endpoint)) hashes.insert(AddressHash(endpoint));
+    if (!IsLocal(endpoint)) all.push_back(endpoint);
   };
   // An address of its own is a leaf, "|-- 10.0.0.1", with the route "/32 host LOCAL".
   std::ifstream routes(net / "fib_trie");
@@ -35,23 +36,24 @@ std::set<uint32_t> OfNamespace(const fs::path& net) {
         .copy(reinterpret_cast<char*>(own.address.data()), own.address.size());
     if (!line.starts_with("fe8")) add(own);
   }
-  return hashes;
+  return all;
 }
 
 }  // namespace
 
-std::set<uint32_t> HashesOfAddresses(const fs::path& proc) {
-  std::set<uint32_t> hashes;
-  std::set<fs::path> seen;
+Addresses Addresses::Find(const fs::path& proc) {
+  Addresses found;
   std::error_code gone;
+  fs::path first = fs::read_symlink(proc / "1/ns/net", gone);
+  if (gone) first = fs::read_symlink(proc / "self/ns/net", gone);
+  std::set<fs::path> seen;
   for (const fs::directory_entry& process : fs::directory_iterator(proc, gone)) {
     const fs::path name = fs::read_symlink(process.path() / "ns/net", gone);
     if (gone || !seen.insert(name).second) continue;
-    std::set<uint32_t> more = OfNamespace(process.path() / "net");
-    if (!more.empty() && !hashes.empty()) return {};
-    hashes.merge(more);
+    for (const Endpoint& one : OfNamespace(process.path() / "net"))
+      name == first ? found.own.insert(AddressHash(one)) : found.networks.insert(NetworkHash(one));
   }
-  return hashes;
+  return found;
 }
 
 }  // namespace stitch

@@ -8,8 +8,13 @@
 
 namespace stitch {
 
-// The AddressHash of each that is not local. None if several network namespaces have some: such a
-// machine gets new ones with its containers, so no list can say which it has not.
-std::set<uint32_t> HashesOfAddresses(const std::filesystem::path& proc = "/proc");
+// Those that are not local.
+struct Addresses {
+  static Addresses Find(const std::filesystem::path& proc = "/proc");
+
+  std::set<uint32_t> own;  // The AddressHash of each in the first process's network namespace.
+  // The NetworkHash of each in any other. Containers come and go, so no list of theirs would last.
+  std::set<uint32_t> networks;
+};
 
 }  // namespace stitch

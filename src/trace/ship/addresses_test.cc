@@ -5,18 +5,18 @@
 
 #include <fstream>
 
-#include "trace/event/endpoint.h"
+#include "trace/event/network.h"
 
 namespace stitch {
 namespace {
 
-uint32_t HashOfText(const char* text) {
+uint32_t HashOfText(const char* text, uint32_t (*hash)(const Endpoint&) = AddressHash) {
   Endpoint endpoint{.port = 80};
   inet_pton(AF_INET6, text, endpoint.address.data());
-  return AddressHash(endpoint);
+  return hash(endpoint);
 }
 
-TEST(Addresses, AreAllButLoopbackAndLinksUnlessContainersHaveTheirOwn) {
+TEST(Addresses, AreAllButLoopbackAndLinksAndOfContainersTheirNetworks) {
   const auto proc = std::filesystem::path(::testing::TempDir()) / std::to_string(getpid());
   const auto add = [&](const char* pid, const char* space, const char* routes, const char* six) {
     for (const char* folder : {"ns", "net"}) create_directories(proc / pid / folder);
@@ -40,11 +40,12 @@ TEST(Addresses, AreAllButLoopbackAndLinksUnlessContainersHaveTheirOwn) {
       "20010db8000000000000000000000003 02 40 00 80 eth0\n");
   add("2", "net:[2]", "|-- 127.0.0.1\n /32 host LOCAL\n", "");
   create_directories(proc / "sys");
-  EXPECT_THAT(
-      HashesOfAddresses(proc),
-      ::testing::UnorderedElementsAre(HashOfText("::ffff:10.0.0.7"), HashOfText("2001:db8::3")));
+  const std::set own{HashOfText("::ffff:10.0.0.7"), HashOfText("2001:db8::3")};
+  EXPECT_EQ(Addresses::Find(proc).own, own);
+  EXPECT_THAT(Addresses::Find(proc).networks, ::testing::IsEmpty());
   add("3", "net:[3]", "|-- 10.1.0.9\n /32 host LOCAL\n", "");
-  EXPECT_THAT(HashesOfAddresses(proc), ::testing::IsEmpty());
+  EXPECT_EQ(Addresses::Find(proc).own, own);
+  EXPECT_EQ(Addresses::Find(proc).networks, std::set{HashOfText("::ffff:10.1.77.3", NetworkHash)});
   remove_all(proc);
 }
 

@@ -203,7 +203,7 @@ Presence::Presence(const Traced& traced)
   origin_.set_run(run);
   origin_.set_started(SteadyClock());
   DescribeScope(traced, origin_);
-  if (addresses_.size() > kMaxAddresses) addresses_.clear();
+  if (addresses_.own.size() + addresses_.networks.size() > kMaxAddresses) addresses_ = {};
 }
 
 uint64_t Presence::clock() const {
@@ -212,7 +212,8 @@ uint64_t Presence::clock() const {
 
 void Presence::Introduce(pb::OpenRequest& request) const {
   *request.mutable_origin() = origin_;
-  request.mutable_addresses()->Assign(addresses_.begin(), addresses_.end());
+  request.mutable_addresses()->Assign(addresses_.own.begin(), addresses_.own.end());
+  request.mutable_networks()->Assign(addresses_.networks.begin(), addresses_.networks.end());
   pb::Census census;
   census.set_taken_at(SteadyClock());
   census.add_runs(origin_.run());

@@ -39,7 +39,7 @@ class Presence {
  private:
   Descriptor shared_file_;
   pb::Origin origin_;
-  std::set<uint32_t> addresses_ = HashesOfAddresses();
+  Addresses addresses_ = Addresses::Find();
 };
 
 }  // namespace stitch

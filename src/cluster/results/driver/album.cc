@@ -141,7 +141,7 @@ bool Album::Merge(Page told) {
   for (const uint64_t server : told.untraced) AddServer(server, untraced);
   for (const uint64_t server : told.servers) AddServer(server, servers);
   Portrait& known = looks.portrait;
-  auto& [names, guises] = told.looks.portrait;
+  auto& [names, guises, networks] = told.looks.portrait;
   // Each join may have seen others, so they add up. Those that all have dropped go with the hour.
   const bool new_hour = join::HourOf(told.looks.heard) > join::HourOf(looks.heard);
   const bool calls = HasCalled(told.looks.portrait);
@@ -149,10 +149,14 @@ bool Album::Merge(Page told) {
   if (calls || HasCalled(known)) std::erase(guises, kOnlyServes);
   std::ranges::sort(guises);
   guises.erase(std::ranges::unique(guises).begin(), guises.end());
+  if (!new_hour || networks.empty())
+    std::ranges::copy(known.networks, std::back_inserter(networks));
+  std::ranges::sort(networks);
+  networks.erase(std::ranges::unique(networks).begin(), networks.end());
   if (names.empty() || told.looks.heard < looks.heard) names = known.names;
 
-  const bool changed = added || new_hour || names != known.names || guises != known.guises ||
-                       told.looks.gone > looks.gone;
+  const bool changed =
+      added || new_hour || told.looks.portrait != known || told.looks.gone > looks.gone;
   known = std::move(told.looks.portrait);
   looks.heard = std::max(looks.heard, told.looks.heard);
   looks.gone |= told.looks.gone;

@@ -359,11 +359,14 @@ void Driver::Link(const Manifest& manifest, const Position& after) {
   stretch.set_roster_revision(plan_.roster_revision);
   stretch.set_drained(after.drained);
   stretch.set_together(!stitch::SpanZones(placement.zones()));
+  std::vector<join::Gap> gaps =
+      RosterGaps(context_.view.state()).In({position_.next, after.read_before});
   if (options_.preview) {
     linked.step.lacks = LacksOf(manifest, after.read_before);
     *request.mutable_caution() =
-        unread_.CautionFor(linked.step.lacks, {kept.begin, after.read_before});
+        unread_.CautionFor(linked.step.lacks, {kept.begin, after.read_before}, gaps);
   }
+  request.set_gaps(join::EncodeGaps(gaps));
 
   const std::vector<std::string> assemblers = team_.Assemblers(plan_.rank);
   for (auto own = assemblers.begin(); const std::string& linker : linkers) {

@@ -76,7 +76,8 @@ std::string Unread::TakeLooks(WindowRange step) {
                                                               : out.Take();
 }
 
-wire::Caution Unread::CautionFor(const Lacks& lacks, WindowRange step) {
+wire::Caution Unread::CautionFor(const Lacks& lacks, WindowRange step,
+                                 std::vector<join::Gap>& gaps) {
   const auto& roster = context_.view.state().roster();
   const Window now = step.begin;
   for (const auto& [tenure, windows] : lacks) lacked_[tenure].windows += windows;
@@ -91,31 +92,39 @@ wire::Caution Unread::CautionFor(const Lacks& lacks, WindowRange step) {
   Window wary_before = newcomers_before_ > EarliestCall(now) ? newcomers_before_ : 0;
   std::set<uint64_t> boots;
   if (wary_before != 0) boots.insert(0);
-  bool all_told = wary_before == 0;
+  const bool all_enrolled = wary_before == 0;
+  RosterGaps told(context_.view.state());
   bool all_known = !newcomers;  // By some address.
   for (const auto& [id, lacked] : lacked_) {
     const pb::Tenure* tenure = FindById(roster, id);
     if (tenure == nullptr) continue;
     wire::Caution::Unread& unread = *caution.add_unread();
     unread.set_stream(LotStreamOf(*tenure));
-    for (const Interval run : lacked.windows) *unread.add_windows() = ToWire(AsRange(run));
-    *unread.mutable_guises() = tenure->addresses();
+    join::Gap gap = told.Of(*tenure, {});
+    unread.mutable_guises()->Assign(gap.addresses.begin(), gap.addresses.end());
     if (const Album::Page* page = context_.album.Find(tenure->stream())) {
       const std::vector<Guise>& guises = page->looks.portrait.guises;
       unread.mutable_servers()->Assign(page->servers.begin(), page->servers.end());
       unread.mutable_guises()->Add(guises.begin(), guises.end());
+      for (const auto& [network, of_containers] : page->looks.portrait.networks) {
+        if (of_containers || !gap.told) gap.networks.push_back(network);
+      }
+    }
+    for (const Interval run : lacked.windows) {
+      gap.windows = AsRange(run);
+      *unread.add_windows() = ToWire(gap.windows);
+      gaps.push_back(gap);
     }
     wary_before = std::max(wary_before, unread.windows().rbegin()->end());
     boots.insert(BootOf(*tenure));
     all_known &= !unread.guises().empty();
-    all_told &= !tenure->addresses().empty();
   }
   if (wary_before == 0 && carried_from_ == 0) return caution;
   AddPeers(context_.album, context_.view.state(), caution);
   if (wary_before == 0) return caution;
   caution.set_wary_before(wary_before + kSkewWindows);
-  // A new cluster has met no client, but the addresses that its hosts have told are fresh.
-  caution.set_by_addresses(all_told && context_.album.read() && caution.clients().empty() &&
+  // A new cluster has met no client, so the gaps alone must decide.
+  caution.set_by_addresses(all_enrolled && context_.album.read() && caution.clients().empty() &&
                            caution.open().empty());
   const wire::Catalog& sealed = context_.catalogs.sealed;
   for (const pb::Tenure& tenure : roster) {

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "cluster/results/context.h"
+#include "cluster/results/driver/roster_gaps.h"
 #include "cluster/results/link/link.pb.h"
 #include "cluster/results/store/previews.h"
 
@@ -20,8 +21,8 @@ class Unread {
 
   // Its linkers have no residue of earlier windows.
   void SkipTo(Window first) { carried_from_ = first; }
-  // For each step, with the windows that it reads.
-  wire::Caution CautionFor(const Lacks& lacks, WindowRange step);
+  // For each step, with the windows that it reads. It adds what is lacked to `gaps`.
+  wire::Caution CautionFor(const Lacks& lacks, WindowRange step, std::vector<join::Gap>& gaps);
 
  private:
   struct Lacked {

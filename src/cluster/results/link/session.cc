@@ -282,7 +282,10 @@ void Session::BeginNext() {
   const bool alone = start_.linkers_size() == 1;
   const auto begin = [linker = linker_, step, alone] {
     for (linking::Arrival& one : std::exchange(step->arrivals, {})) (*linker)->Add(std::move(one));
-    (*linker)->origins().LoadLooks(step->request.caution().looks());
+    join::Origins& origins = (*linker)->origins();
+    origins.LoadLooks(step->request.caution().looks());
+    origins.AddGaps(join::DecodeGaps(step->request.gaps()));
+    for (const Guise client : step->caution.clients) origins.Clear(client);
     step->outbox = (*linker)->Begin(FromWire(step->request.windows()), step->request.everything());
     if (alone) step->Finish(**linker, {});
   };

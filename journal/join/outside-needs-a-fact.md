@@ -1,0 +1,50 @@
+# `outside` needs a fact
+
+**Problem.** A hop with no caller in sight was `outside` unless its client looked like a stream that had stopped reporting. Three kinds of caller escaped that.
+
+| Caller | Why it escaped | Seen as |
+|---|---|---|
+| A host that died before its first window, or had only served | The roll learns of a stream from its own records, and one that only serves says nothing while it is idle | 104 of 2,359 stored requests in `clusters/dead_callers_invent_requests`; seed 20980 of `simulate --late` |
+| A late host at a new address | No list has it | A new pod that calls a public entrance |
+| A call whose callee came too late | The call was forgotten after a window, or after 60 s if it was given up | A clock that is 2 s ahead; a backlog behind a firewall |
+
+## The rule
+
+A root is `outside` only if no call lacks its callee on that connection, and every host that is missing can be ruled out as its client. The roster says who is missing, so both lanes now get its gaps. A host in a gap is ruled out unless:
+
+- the client has one of its addresses, by its records or by what its collector told at the start; or
+- the client is in a network where the host has containers, and had not called before the gap. A host that told nothing may be in any traced network.
+
+| Option | Verdict |
+|---|---|
+| Every stream attends every window | An idle cluster would store windows for ever, and a host that is never heard attends nothing |
+| Doubt every root while a host is missing | A dead host would blind the cluster for a day |
+| Doubt all of a traced network | A cloud's load balancers and an office's laptops are there too |
+| Doubt only strangers there, on any host | A first trial on three machines of one LAN goes blind if one is switched off before the load starts |
+| **Doubt only strangers, only where the host has containers, and only while it is awaited** | Chosen |
+| Take the known clients from the album | Stored results would depend on when a coordinator had read etcd. So the residue keeps them |
+| A network is a /24 | Calico gives a node new blocks anywhere in its pool, and a cloud's subnets are larger. It is a /16, or a /48 |
+
+When a host is given up, strangers are `outside` again. That moment is a revision of the roster, like the gap's ends, so any join of those windows gives the same.
+
+An address that two kernels have told, such as Docker's 172.17.0.1, is a sign of neither.
+
+## Calls that lack their callee
+
+Keeping every such call for a minute would keep every call to an untraced server. So only the connection and a span of its bytes are kept, and in each of the 1,024 shards only the latest 16 that were answered and 16 that were given up. That bounds it at about 450 KB of residue, and gives the same for any number of linkers. A hop on one is `unclaimed`. Behind a firewall the key proves nothing, so it is `unknown`.
+
+**Wrong guess.** That a bit on each cover would do for "it has had its callee". A callee of an earlier window may be settled before its call's window is read again after a restart, so the residue lists those connections.
+
+## Clocks
+
+- The join looks across a step of any size. Within one it now sweeps once, not every 10 s.
+- A collector adds the time that its machine was suspended at once. It used to take three rounds, or 9 s.
+- A collector whose answers take over 500 ms says that it is adrift, so its callees are `unknown`.
+
+## Left
+
+- A missing host that calls from a network in which it was never seen. If it told nothing, that is any network in which no traced host is.
+- A container that was calling before its host's collector began stays `outside` if that collector dies in its first window.
+- A second collector on the callee's own machine that dies in its first window: over loopback an address tells nothing.
+- A virtual machine that is paused has no clock that counts the pause. It learns of it at its next round, within 3 s, and until then files its hops too early.
+- Over 16,000 short connections without a callee, within the time by which a clock is ahead or a server stands still.
