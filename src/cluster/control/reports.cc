@@ -98,9 +98,12 @@ Progress Reports::ProgressOf(const pb::Tenure& tenure) const {
   // If no other host goes on, the windows of its tail must still be stored.
   const bool has_tail = HasOpenGap(tenure) && report.acknowledged().next_sequence() > 0;
   const Window tail_end = has_tail ? WindowOf(report.acknowledged().progress()) + 1 : 0;
-  return {passed, std::max(report.data_before(), tail_end), report.slowed(),
+  return {passed,
+          std::max(report.data_before(), tail_end),
+          report.slowed(),
           std::min(CompleteBefore(report.acknowledged().progress(), 0), most),
-          report.acknowledged().next_sequence()};
+          report.acknowledged().next_sequence(),
+          report.acknowledged().last() ? report.acknowledged().progress() : 0};
 }
 
 const pb::Mark& Reports::AcknowledgedOf(const pb::Tenure& tenure) const {

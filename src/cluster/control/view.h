@@ -33,6 +33,7 @@ struct Progress {
   bool slowed = false;         // By its owner's report: its batches wait for the cluster.
   Window received_before = 0;  // What `complete_before` will be once those are sliced.
   uint64_t next_sequence = 0;  // Of its batches, as far as they are acknowledged.
+  Nanos closed_at = 0;         // Where its last batch ends, once that is acknowledged.
 };
 
 struct TenureWindow {

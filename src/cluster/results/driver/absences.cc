@@ -128,19 +128,25 @@ void NoteGaps(const pb::ControlState& state, Window sealed_before, AbsenceList& 
 
 // A host whose collector was stopped may be gone for good, which needs no note. Only its next
 // collector or recording shows that it went unwatched.
-void NoteUnwatched(const pb::ControlState& state, Window sealed_before, wire::Catalog& catalog) {
+void NoteUnwatched(const pb::ControlState& state, Window sealed_before, wire::Catalog& catalog,
+                   const std::function<Nanos(const pb::Tenure&)>& closed_at) {
+  const auto end_of = [&](const pb::Tenure& tenure) {
+    return tenure.ending() != pb::NOT_ENDED ? tenure.end().progress()
+           : closed_at                      ? closed_at(tenure)
+                                            : 0;
+  };
   auto& stopped = *catalog.mutable_stopped();
   std::multimap<std::string_view, const pb::Tenure*> collectors;
   for (const pb::Tenure& tenure : state.roster()) {
     if (!tenure.shares_name()) collectors.emplace(tenure.host(), &tenure);
   }
   for (const auto& [host, tenure] : collectors) {
-    const bool closed = tenure->ending() == pb::CLOSED && tenure->end().progress() != 0;
-    if (!closed || FindById(stopped, tenure->id())) continue;
+    if (tenure->ending() > pb::CLOSED || end_of(*tenure) == 0 || FindById(stopped, tenure->id()))
+      continue;
     wire::StoppedHost one;
     one.set_id(tenure->id());
     one.set_host(tenure->host());
-    one.set_from(WindowOf(tenure->end().progress()));
+    one.set_from(WindowOf(end_of(*tenure)));
     InsertById(stopped, std::move(one));
   }
   for (wire::StoppedHost& one : stopped) {
@@ -148,7 +154,8 @@ void NoteUnwatched(const pb::ControlState& state, Window sealed_before, wire::Ca
     for (auto [at, end] = collectors.equal_range(one.host()); at != end && !one.back(); ++at) {
       const pb::Tenure& other = *at->second;
       others.push_back({SlicedFrom(other)});
-      if (other.ending() != pb::NOT_ENDED) others.back().last = WindowOf(other.end().progress());
+      if (other.ending() != pb::NOT_ENDED || end_of(other) != 0)
+        others.back().last = WindowOf(end_of(other));
     }
     const std::optional<WindowRange> unwatched = UnwatchedAfter(one.from(), others);
     if (!unwatched) continue;
@@ -227,12 +234,13 @@ void NoteLateRecords(const pb::Tenure& tenure, const pb::Gap& gap, WindowRange w
   }
 }
 
-void NoteAbsences(const pb::ControlState& state, Window now, wire::Catalog& catalog) {
+void NoteAbsences(const pb::ControlState& state, Window now, wire::Catalog& catalog,
+                  const std::function<Nanos(const pb::Tenure&)>& closed_at) {
   const Window sealed_before = EndOf(catalog);
   AbsenceList& absences = *catalog.mutable_absences();
   NoteRestores(state, absences);
   NoteGaps(state, sealed_before, absences);
-  NoteUnwatched(state, sealed_before, catalog);
+  NoteUnwatched(state, sealed_before, catalog, closed_at);
   // The first window of each of a tenure's absences: one may come before it, and one after.
   absl::flat_hash_map<TenureId, absl::InlinedVector<Window, 2>> begins;
   for (const wire::Absence& absence : absences) {

@@ -47,6 +47,16 @@ TEST_F(Absences, LieBetweenADeathAndItsSuccessorWhicheverOpensFirst) {
   EXPECT_EQ(Absent(1), std::pair(25L, 36L));
 }
 
+TEST_F(Absences, NameTheTimeAfterAStreamThatTheSealPassedBeforeItHadEnded) {
+  Add("web", 10, pb::NOT_ENDED);
+  NoteAbsences(state_, 32, catalog_, [](const pb::Tenure&) { return StartOf(20); });
+  state_.clear_roster();
+  Add("web", 45, pb::NOT_ENDED);
+  Seal(50);
+  ASSERT_EQ(catalog_.absences_size(), 1);
+  EXPECT_EQ(Absent(0), std::pair(20L, 46L));
+}
+
 TEST_F(Absences, NameTheTimeBetweenACleanStopAndTheNextStartOnlyOnceThatHasCome) {
   for (const char* host : {"back", "gone"}) Add(host, 10, pb::CLOSED, 20).mutable_origin();
   Seal(30);

@@ -83,7 +83,10 @@ void Sealer::Propose() {
   const pb::ControlState& state = context_.view.state();
   const std::deque<wire::Stretch>& stored = lane_.stored();
   wire::Catalog catalog = context_.catalogs.sealed;
-  if (!stored.empty()) NoteAbsences(state, WindowOf(context_.view.Now()), catalog);
+  if (!stored.empty()) {
+    NoteAbsences(state, WindowOf(context_.view.Now()), catalog,
+                 [&](const auto& tenure) { return context_.view.ProgressOf(tenure).closed_at; });
+  }
   Window read_before = 0;
   bool together = false;
   for (const wire::Stretch& step : stored) {
