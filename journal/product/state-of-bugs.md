@@ -315,7 +315,7 @@ Each is named by its check and its script. Those of `page` and `unscripted` have
 | `fix-goodbyes/reset_of_the_goodbye` | open | Widened by the fix of `reset_after_the_close`. `Inbound.AResetFromAfarMayBeOfTheServersGoodbye`. [Entry](../bugs/slicer/half-close-taken-for-giving-up.md) |
 | `fix-goodbyes/late_half_close` | mended | `Inbound.OneThatHalfClosesLateAndAcknowledgesItsReplyHasHadIt`. [Entry](../bugs/slicer/half-close-taken-for-giving-up.md) |
 | `figures/goodbye_left_unread` | open | No socket is left to hear the reset. `Inbound.AServerMayCloseOnItsClientsGoodbyeUnread`. [Entry](../bugs/slicer/reset-after-the-servers-close.md) |
-| `simulation/seed_7106631` | open (not yet tried) | `clusters/first_window_shows_too_many`. [Entry](../bugs/cluster/first-window-shows-too-many.md) |
+| `simulation/seed_7106631` | mended | [Entry](../bugs/cluster/first-window-shows-too-many.md) |
 | `simulation/seed_462354` | mended | `RecordLogTest.WhatAStartFindsOutlastsAPowerCutThoughItCannotBeWrittenAgain`. [Entry](../bugs/cluster/unsynced-record-trusted-at-start.md) |
 | `ledger/predial` | mended | `TwoRequests.SoDoThoseThatANewThreadOpenedWhenAnotherRequestWokeIt`. [Entry](../bugs/slicer/early-connections-go-to-another.md) |
 | `outlets/failures_in_turn` | open (not yet tried) | `Overlaps.FailuresFromTheStartGiveWayToTheNextCulprit`, `Overlaps.HostsOfOneTierThatFailInTurnAreTwo` |
