@@ -8,7 +8,6 @@ void WriteQueues(Answerer& answerer, Exposition& out) {
   ForEachLine(
       answerer, {"queues", {{"range", "-1m..now"}}},
       [&](std::string_view line) { queues.push_back(Json::parse(line)); }, [](auto) {});
-  if (queues.empty()) return;
   const auto labels = [](const Json& queue) {
     return Json{{"queue", queue["queue"]}, {"tier", queue["tier"]}};
   };
