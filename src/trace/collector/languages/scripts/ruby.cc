@@ -20,7 +20,7 @@ Version VersionOf(const ElfImage& file) {
 }
 
 CodeSource SourceOf(std::string_view file) {
-  if (file.starts_with("<internal:")) return CodeSource::kLibrary;
+  if (file.starts_with("<internal:") || file.starts_with("/usr/lib")) return CodeSource::kLibrary;
   if (!file.starts_with('/')) return CodeSource::kMadeAtRunTime;
   const bool installed =
       std::ranges::any_of(std::array{"/gems/", "/lib/ruby/", "/share/ruby/"},
@@ -61,6 +61,7 @@ class RubyReader : public ScriptReader {
     const std::string method = Text(memory_.Word(body + RUBY_BODY_METHOD));
     const std::string path = FileOf(memory_.Word(body + RUBY_BODY_FILE));
     const CodeSource source = SourceOf(path);
+    if (method.size() > 1 && method.find('/') != method.npos) return UnreadFrame();
     if (method.empty() || !path.starts_with('/')) return FrameOf(method, source);
     const std::string file = path.substr(path.rfind('/') + 1);
     const bool outside = method.starts_with('<') && method.size() > 3;  // Such as <main>.
