@@ -129,7 +129,7 @@ def end_in_every_way():
 def check_endings(trace, ports):
     listener = int(trace.sockets(ports[0])[1]["local"].rpartition(":")[2])
     told = trace.find(type="state", object=None, value=listener)
-    assert [e["state"] for e in told[:2]] == ["listening", "not_listening"]
+    assert [e["state"] for e in told] == ["listening", "not_listening"]
     for port, (ending, expected) in zip(ports, ENDINGS.items(), strict=True):
         client, server = trace.sockets(port)
         assert (changes(trace, client), changes(trace, server)) == expected, ending.__name__

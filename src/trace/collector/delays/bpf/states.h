@@ -107,7 +107,8 @@ static __always_inline u32 closer_of(u64 sk, u32 change) {
 
 __noinline int note_listener(u64 sk, u32 change) {
   struct event_record event = {.thread = traced_caller(),
-                               .value = READ(sock, sk, __sk_common.skc_num),
+                               // Unlike skc_num, this outlives a port that the kernel chose.
+                               .value = bpf_ntohs(BPF_CORE_READ((struct inet_sock*)sk, inet_sport)),
                                .type = EV_STATE,
                                .flags = change};
   if (event.thread && event.value) emit(&event, true);
@@ -156,7 +157,9 @@ SEC("tp_btf/inet_sock_set_state")
 int on_tcp_state(u64* arguments) {
   u64 sk = address_of((void*)arguments[0]);
   if (arguments[2] == TCP_LISTEN) note_listener(sk, STATE_LISTENING);
-  if (arguments[1] == TCP_LISTEN) note_listener(sk, STATE_NOT_LISTENING);
+  // A new connection is a copy of its listener, and so leaves that state too.
+  if (arguments[1] == TCP_LISTEN && arguments[2] == TCP_CLOSE)
+    note_listener(sk, STATE_NOT_LISTENING);
   if (has_unsent_slot(sk)) note_unsent_at_change(sk, arguments[2]);
   note_change(sk, arguments[1], arguments[2]);
   return 0;
