@@ -56,7 +56,7 @@ Also:
 | Would plain matching of timestamps do as well? | [The matching rules against plain timestamp matching](slicer/timestamp-matching.md) |
 | What decides the links that nothing proves? | [One model for the calls that nothing proves](slicer/one-linker.md) |
 | When may a request be called `complete`? | [`complete` means exact](slicer/certainty.md), and before it [why requests were `complete` and wrong](slicer/complete-means-exact.md) |
-| Has a call timed out? | [One table for how an exchange ended](slicer/outcomes.md) |
+| Has a call timed out? | [One table for how an exchange ended](slicer/outcomes.md), and [the ways of closing that stayed guesses](slicer/ways-of-closing.md) |
 | What keeps an input from counting twice? | [Inputs that counted twice](join/identity-of-inputs.md) |
 | When does an exchange end, and who left first? | [An exchange ends by its connection's states](slicer/ends-of-connections.md) |
 | Who held the lock, and who had the CPU? | [Who held the lock, and who had the CPU](slicer/who-held-it.md) |
@@ -72,6 +72,7 @@ Also:
 Also:
 [Two threads that wake each other are no convoy](slicer/false-convoys.md);
 [False proofs](slicer/false-proofs.md);
+[Rivals that were in sight and got no doubt](slicer/rivals-in-sight.md);
 [Wrong guesses that have no better one](slicer/guesses-that-stay.md);
 [Messages in the slicer](slicer/messages-in-the-slicer.md);
 [A callee's time stayed with Varnish](slicer/one-thread-polls-for-another.md);

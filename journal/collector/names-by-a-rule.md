@@ -67,3 +67,7 @@ All names now go by one rule, so the kernel side no longer tracks which are in d
 ## Tests
 
 `ManyUsers.*`, `ThreadNames.*`, `ServiceCounts.*`, `tests/collector/test_names.py`, `test_grpc_deadlines.py` and `readers/mixed_names_sum_apart`.
+
+## Java's symbol map
+
+The map does not tell which classes were generated, so under `--kernel-only` their words left the host. The search for words could vouch for them, but it unpacks every archive and answers late, so a newly hot function would begin as `*`. A class's path is enough. The unwinder lists the class files and the archives' directories once, nested archives too, and again after 10 s if a class is missing. The cost: classes that are compiled from source at the start, or whose archive has been closed, are masked like generated ones.

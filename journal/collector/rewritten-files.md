@@ -27,3 +27,19 @@ A link holds its path, and so its mount. Its removal takes grace periods, and `u
 That alone would hide a hold on the device: `umount` would succeed while a stopped collector kept the file system alive. So the keeper also watches each process by a pidfd, and removes its probes at its end.
 
 **Tests.** `tests/guest/test_rewrites.py`, `test_a_stopped_collectors_probes_stay_out_of_files_that_are_rewritten`, `test_a_volume_is_free_once_its_probed_process_has_ended`.
+
+## Only probed processes wait
+
+Breakpoints go only into a probed process, yet every open waited: a backup's, or that of each new program that loads the library. fanotify has no filter by process, so something must answer for the others.
+
+| Option | Why not |
+|---|---|
+| The keeper answers | It must die at the write, since a frozen process can do nothing else |
+| The chief answers | Frozen, it would hold the guard until the thaw |
+| **A second process, which the end of a socket kills** | Chosen. That socket is buried with the guard, so it closes after the links |
+
+The two share a table of probed pids. An answer names its event by a descriptor, so those of unanswered events must stay open, and after 512 the process ends and all wait. If it is frozen, all wait as before.
+
+One risk is new. To remove a probe, the kernel restores the old byte wherever it finds a breakpoint at that offset, in any process that has some probe. A process that maps the new file, gets probes in another file while the removal lasts, and has the byte 0xcc at that very offset would be damaged. We read that in the sources, and did not see it.
+
+**Test.** `FileGuard.*`.

@@ -302,7 +302,7 @@ void NoteReply(Host& host, Thread& thread, OpenHop& hop) {
   hop.plan.untied[1] = link.untied;
   link.has_replied = true;
   SpendCues(thread, hop);
-  hop.plan.helped = thread.link.juggles ? link.pool_guessed > hop.read && !thread.link.named
+  hop.plan.helped = thread.link.juggles ? link.pool_asked > hop.read && !thread.link.named
                                         : thread.link.helped > hop.read;
   hop.plan.awake = thread.link.idled;
   // The peer may have the bytes, and be running on this very CPU, long before the write returns.

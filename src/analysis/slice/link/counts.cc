@@ -1,9 +1,12 @@
 #include "analysis/slice/link/counts.h"
 
+#include <ranges>
+
 #include "analysis/slice/link/charges.h"
 #include "analysis/slice/link/inputs.h"
 #include "analysis/slice/link/rivals.h"
 #include "analysis/slice/link/routes.h"
+#include "analysis/slice/link/streaming.h"
 #include "analysis/slice/work/calls.h"
 
 namespace stitch::slice {
@@ -89,6 +92,7 @@ bool NoteResult(Host& host, const Thread& worker, const Job& job) {
   const bool odd = !named && link.pool_named.Fits(1);
   link.pool_named.Note(named);
   if (named || process.serving.size() < 2) return true;
+  link.pool_asked = std::max(link.pool_asked, host.calls.Find(job.calls.back())->call.start);
   link.pool_guessed = host.now;
   // The collector has yet to read a new thread. Otherwise such a call is rather for no request.
   link.pool_credit = odd && !worker.link.named ? 0 : std::min(link.pool_credit + 1, kEnoughResults);
@@ -133,19 +137,30 @@ void CheckCount(Host& host, OpenHop& hop) {
   }
   if (!odd || (calls > 0 && std::cmp_greater_equal(hop.plan.named, calls))) return;
   hop.objections.Add(Objection::kCount);
+  // So many are missing elsewhere that no number may seem usual by then. A pool's are checked
+  // apart.
+  if (usual.value > 0 && calls > 2 * usual.value + 1 && link.pool_guessed == 0)
+    link.surplus = {hop.read, hop.end};
   // On one loop, each of the others has its own reply to bear it out.
   if (hop.read >= link.seasoned && link.dealt < hop.read && !Migrates(process)) return;
+  // Some of those in hand may be filed before the next miscount shows.
+  for (const Ref<OpenHop> ref : process.serving | std::views::take(kMaxMiscounts))
+    host.hops.Find(ref)->plan.even = true;
   if (link.miscounts.size() == kMaxMiscounts) link.miscounts.erase(link.miscounts.begin());
   link.miscounts.push_back({hop.read, hop.end});
 }
 
 void SettleLinks(Host& host, OpenHop& hop) {
+  LeaveCallsToStalls(host, hop);
   if (hop.plan.named > kMaxLegs) LeaveOutUnnamed(host, hop);
   if (hop.reader >= kFirstTaskId) CheckUnreturnedTurns(host, hop);
   FindRivals(host, hop);
   if (!hop.plan.contested) return;
   CheckCount(host, hop);
   const Process& process = host.processes[hop.process];
+  const auto [from, until] = process.link.surplus;
+  if (hop.plan.calls == 0 && hop.read < until && hop.end > from)
+    hop.objections.Add(Objection::kFewerCalls);
   ForEachCall(host, hop.job, [&](const OpenCall& open) {
     if (!IsGuessed(host, process, open)) return;
     for (const auto& [begin, end] : process.link.miscounts) {

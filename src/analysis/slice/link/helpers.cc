@@ -91,6 +91,10 @@ Nanos HandedOutBy(Host& host, const OpenHop& hop, const Job& first) {
   return AwaitsAnother(host, reader) ? reader.entered : kNever;
 }
 
+// The two may have handed out their tasks in either order, so any that no wake confirms has a
+// rival.
+void DoubtOrder(OpenHop& one, OpenHop& other) { one.plan.even = other.plan.even = true; }
+
 // The first job of the earliest request that is owed the call, or else of the one that has had the
 // fewest. One whose endpoint has no use for helpers comes last. Requests that nothing tells apart
 // are marked.
@@ -107,7 +111,7 @@ Job* MostOwed(Host& host, const Process& process, const Endpoint& server) {
     // A later request's own call does show that it came first.
     if (best != nullptr && rank.first == best_rank.first && rank.second <= best_rank.second &&
         OwnCall(host, hop, first) == nullptr)
-      hop.plan.even = host.hops.Find(best->hop)->plan.even = true;
+      DoubtOrder(hop, *host.hops.Find(best->hop));
     if (rank < best_rank) std::tie(best, best_rank) = std::pair(&first, rank);
   }
   return best;
@@ -230,7 +234,9 @@ void ConfirmTask(Host& host, Job& task, Job& owner) {
   Extend(task, Rule::kWake);
   if (&former == &root) return;
   Attach(host, task, &root, Rule::kWake);
-  const OpenHop* other = host.hops.Find(former.hop);
+  OpenHop* const other = host.hops.Find(former.hop);
+  if (other != nullptr && root.hop && !task.calls.empty())
+    DoubtOrder(*host.hops.Find(root.hop), *other);
   const size_t usual = UsualHelperCalls(host, root);
   if (other == nullptr || CountHelperCalls(host, root) <= usual) return;
   const auto fits = [&](const Job& job) { return BeganAfter(host, job, *other); };
@@ -305,7 +311,7 @@ void SettleHelpers(Host& host, OpenHop& hop) {
   if (CallOut(host, hop) != nullptr && GaveUpAWait(host, hop)) NoteLeftOver(host, process.link);
   Usual& growth = process.link.habits.helper_growth;
   for (const Ref<OpenHop> ref : OldestServing(process)) {
-    const OpenHop& other = *host.hops.Find(ref);
+    OpenHop& other = *host.hops.Find(ref);
     if (&other == &hop) continue;
     Job& other_first = *host.jobs.Find(other.job);
     for (size_t moves = 0; moves < kMaxMoves; ++moves) {
@@ -320,6 +326,7 @@ void SettleHelpers(Host& host, OpenHop& hop) {
                !growth.RulesOut(Growth(host, job, hop));
       });
       if (done == nullptr) break;
+      DoubtOrder(hop, other);
       Attach(host, *doubtful, &other_first, Rule::kOwed);
       Attach(host, *done, &first, Rule::kOwed);
     }

@@ -20,7 +20,8 @@ constexpr Nanos kLongestDispute = kEmitDelay - kFilingPeriod;
 constexpr Nanos kStrayAfter = 500 * kMillisecond;
 
 // These were fitted to the suite: see journal/slicer/one-linker.md. First, margins.
-constexpr Cost kClose = 5 * kBit, kSafe = 6 * kBit, kDisputed = 12 * kBit;
+constexpr Cost kClose = 5 * kBit, kSafe = 6 * kBit, kSafeAcrossThreads = 9 * kBit,
+               kDisputed = 12 * kBit;
 // A step that is so much less likely than usual is rather a mistake.
 constexpr Cost kOdd = 10 * kBit;
 // Model::confusion is the share of about the last hops that were close or odd.
@@ -173,7 +174,8 @@ class Settlement {
   // The model learns from its own answers, so its margins flatter it where it is often unsure or
   // swamped.
   void MarkRivals(Model& model) {
-    const Cost safe = swamped_ ? Planner::kWidestMargin : kSafe + 4 * kBit * model.confusion / kAll;
+    const Cost least = migrates_ ? kSafeAcrossThreads : kSafe;
+    const Cost safe = swamped_ ? Planner::kWidestMargin : least + 4 * kBit * model.confusion / kAll;
     ForEachRival(safe, [&](uint32_t one, uint32_t other) {
       if (due_[one] || due_[other]) hops_[one]->objections.Add(Objection::kCloseCall);
     });

@@ -15,6 +15,8 @@
 namespace stitch::slice {
 namespace {
 
+constexpr int32_t kYoung = 32;  // Requests of a process.
+
 struct Made {
   const OpenCall* open = nullptr;
   bool sure = false;
@@ -86,6 +88,15 @@ bool HasOwnAndAnothers(const OpenHop& hop, const Calls& calls) {
   return own && anothers;
 }
 
+// Whether a call that nothing has proven, and that the hop does not have, began from then on.
+bool HasOtherLooseCall(Host& host, const OpenHop& hop, Nanos since) {
+  return host.processes[hop.process].link.loose.Any(since, hop.end, [&](Ref<OpenCall> ref) {
+    const OpenCall* open = host.calls.Find(ref);
+    return open != nullptr &&
+           (IsAccountedFor(host, *open) || HopOf(host, *host.jobs.Find(open->job)) == &hop);
+  });
+}
+
 }  // namespace
 
 void FindRivals(Host& host, OpenHop& hop) {
@@ -101,7 +112,7 @@ void FindRivals(Host& host, OpenHop& hop) {
   auto others = static_cast<int32_t>(hop.plan.offers +
                                      (weighed ? 0 : hop.plan.untied[1] - hop.plan.untied[0]));
   uint32_t in_time = 0;
-  bool rivalled = false, on_loop = false, in_pause = false;
+  bool rivalled = false, on_loop = false, in_pause = false, in_reply = false;
   ForEachCall(host, hop.job, [&](const OpenCall& open) {
     const bool sure = IsSure(host, hop, open);
     if (open.call.start <= hop.end) others -= open.offered;
@@ -109,7 +120,12 @@ void FindRivals(Host& host, OpenHop& hop) {
     if (IsLoopsOwn(host, hop, open, hop.end)) return;
     calls.push_back({&open, sure});
     in_time += open.call.start <= hop.end;
+    in_reply |= open.call.start > hop.replied && open.call.start < hop.end &&
+                !IsAccountedFor(host, open) && !open.plan.named.Binds();
     if (sure) return;
+    // The loop's timer was due, and makes a call of just this size there.
+    rivalled |=
+        open.plan.like_timers && reader != nullptr && open.call.size == reader->link.timer_size;
     const bool unawaited = hop.writer != 0 && (open.call.end == 0 || open.call.end > hop.end);
     const bool by_helper = !open.on_loop && !open.plan.named.Binds() && open.plan.call.at.time == 0;
     rivalled |= open.rivalled || (by_helper && (left_overs || unawaited || hop.plan.even));
@@ -119,25 +135,40 @@ void FindRivals(Host& host, OpenHop& hop) {
     in_pause |= paused && open.call.start > hop.replied;
   });
   if (on_loop) std::ranges::sort(calls, {}, [](const Made& made) { return made.open->call.start; });
-  if (rivalled || (in_pause && (others > 0 || HasGuessesAtOnce(calls))) ||
+  const bool pooled = Lately(host, process.link.pool_guessed);
+  // A loop that begins each reply at once never has two requests without one, and may never sleep.
+  const bool loops_in_reply = hop.replied != 0 && hop.end > hop.replied && reader != nullptr &&
+                              reader->sched.epolled != 0 && !named && !Migrates(process) && !pooled;
+  in_reply &= loops_in_reply;
+  hop.plan.contested |= in_reply;
+  const bool crossed = loops_in_reply && HasOtherLooseCall(host, hop, hop.replied);
+  if (rivalled || (in_reply && crossed) || (in_pause && (others > 0 || HasGuessesAtOnce(calls))) ||
       (on_loop && !Migrates(process) && !AreAllChained(hop, calls)))
     hop.objections.Add(Objection::kLeftOver);
-  if (HasOwnAndAnothers(hop, calls) && !OnlyHabitsOf(process, hop).count.Fits(in_time))
+  const Habits& usual = OnlyHabitsOf(process, hop);
+  if ((HasOwnAndAnothers(hop, calls) && !usual.count.Fits(in_time)) ||
+      (in_reply && in_time > usual.calls.Rounded()))
     hop.objections.Add(Objection::kCount);
   // With no frames, the rules for calls in mid-reply and the collector's names are lacking.
   const bool bereft = calls.empty() && process.link.habits.calls.mean > 0;
   if (hop.request == Request::kGuessed && (paused || bereft) &&
-      process.link.loose.Any(bereft ? hop.read : hop.replied, hop.end, [&](Ref<OpenCall> ref) {
-        const OpenCall* open = host.calls.Find(ref);
-        return open != nullptr &&
-               (IsAccountedFor(host, *open) || HopOf(host, *host.jobs.Find(open->job)) == &hop);
-      }))
+      HasOtherLooseCall(host, hop, bereft ? hop.read : hop.replied))
     hop.objections.Add(Objection::kStray);
-  if (!(left_overs || paused || hop.plan.helped) || !AsksForReply(hop)) return;
+  // Neither the model nor the collector has learnt its ways. counts.cc watches a loop's pool.
+  const bool young = process.link.habits.calls.samples < kYoung && !pooled && !Migrates(process);
+  const bool short_of_help = process.link.has_helpers && !pooled &&
+                             usual.count.MostlyIs(usual.count.value) &&
+                             std::cmp_less(in_time, usual.count.value);
+  if (short_of_help && AsksForReply(hop) && HasOtherLooseCall(host, hop, hop.read))
+    hop.objections.Add(Objection::kFewerCalls);
+  if (!(young || left_overs || paused || hop.plan.helped || crossed || in_reply) ||
+      !AsksForReply(hop))
+    return;
   Habits* own = KeepHabits(process, &hop);
   Habits& habits = own != nullptr ? *own : process.link.habits;
   // One call may serve several requests, as a batch does.
-  const bool lacks = ((left_overs || paused) && others > 0) || (hop.plan.helped && in_time == 0);
+  const bool lacks = (young && HasOtherLooseCall(host, hop, hop.read)) || crossed ||
+                     ((left_overs || paused) && others > 0) || (hop.plan.helped && in_time == 0);
   if (MayLackCalls(host, habits.most_calls, in_time) && lacks)
     hop.objections.Add(Objection::kFewerCalls);
 }

@@ -62,6 +62,30 @@ Job* FindStreamedAnswer(Host& host, const Thread& thread, OpenHop& hop) {
   return answer;
 }
 
+void LeaveCallsToStalls(Host& host, OpenHop& hop) {
+  Thread* loop =
+      hop.replied != 0 && hop.end > hop.replied ? host.threads.Find(hop.writer) : nullptr;
+  if (loop == nullptr) return;
+  std::vector<OpenCall*> out;
+  ForEachCall(host, hop.job, [&](OpenCall& open) {
+    if (open.call.end == 0 && !OnlySetsUp(open) && open.call.start > hop.replied &&
+        open.thread == loop->id && !open.plan.named.Binds() &&
+        !host.jobs.Find(open.job)->edge.Proves())
+      out.push_back(&open);
+  });
+  for (OpenCall* open : out) {
+    bool awaited = false;
+    host.hops.ForEach([&](const OpenHop& other) {
+      awaited |= other.streaming && !other.closed && other.writer == loop->id &&
+                 other.end < open->call.start && open->call.start - other.end < kStall &&
+                 CallOut(host, other) == nullptr;
+    });
+    if (!awaited) continue;
+    MoveCall(host, *open, AddJob(host, *loop, nullptr, Rule::kTimer));
+    hop.objections.Add(Objection::kStray);
+  }
+}
+
 void ClaimForStalls(Host& host) {
   std::vector<std::tuple<Id, Nanos, Ref<Job>>> stalled;  // By writer and time, as is `out`.
   host.hops.ForEach([&](const OpenHop& hop) {

@@ -15,6 +15,10 @@ inline bool GoesOnByItself(const Thread& thread, const OpenHop& hop) {
 // The thread goes on with the hop's reply. Returns the job of the answer that led to that, if any.
 Job* FindStreamedAnswer(Host& host, const Thread& thread, OpenHop& hop);
 
+// The hop is about to be filed. A call that it was given in mid-reply, and that is still out, is
+// left for ClaimForStalls if another reply has awaited one since just before.
+void LeaveCallsToStalls(Host& host, OpenHop& hop);
+
 // Replies that have stalled take the calls that have been out ever since, in order.
 void ClaimForStalls(Host& host);
 

@@ -398,6 +398,18 @@ TEST_F(InMidReply, AGrpcStreamMayHangToo) {
   for (const Hop& hop : sliced.open_hops) EXPECT_EQ(hop.stream, 19);
 }
 
+TEST_F(InMidReply, AHangKeepsItsCallThoughAnotherStreamEndsRightAfterThat) {
+  BeginStream(1, kStreamed), SleepUntil(2'000, 0).Write(thread, x);
+  SleepUntil(3'000), BeginStream(3, kStreamed);
+  SleepUntil(5'000, 0).Call(thread, Op::kConnect, y, -EINPROGRESS);
+  trace.At(6'000).Poll(thread).Receive(thread, x).Call(thread, Op::kClose, x).Write(thread, y);
+  trace.Write(thread, client).Frame(thread, kHttp2, kFrameEnds, 0, 1).Block(thread, Op::kPoll);
+  const Sliced sliced = SliceAt(5 * kSeconds);
+  ASSERT_FALSE(sliced.open_hops.empty());
+  EXPECT_EQ(sliced.open_hops.back().stream, 3);
+  EXPECT_THAT(Callees(sliced.open_hops.back()), ElementsAre(y));
+}
+
 TEST_F(InMidReply, TheFirstGrpcStreamOfItsMethodMayHang) {
   BeginStream(1, {kHttp2});
   trace.Write(thread, x).Block(thread, Op::kRead, x);
