@@ -22,5 +22,5 @@ if LIVE:
     run_shop(rig, SHOP, at_once=1)
 found = rig.requests()
 roots = [request["hops"][0] for request in rig.ask("requests", "--origin=all")]
-invented = sum(root["server"].endswith(":5672") for root in roots)
+invented = sum((root["server"] or "").endswith(":5672") for root in roots)
 verdict((len(found), invented) == (COUNT, 0), f"{len(found)} listed, and {invented} at the broker")

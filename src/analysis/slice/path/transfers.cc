@@ -145,7 +145,9 @@ void NoteLateWrite(Host& host, Thread& thread, const Object& object) {
   Process& process = host.processes[thread.info.process];
   // What is written for a request can have kept nobody waiting for longer than that has lasted.
   if (!object.info.accepted) request = RequestOf(host, process, thread);
-  writing.since = request != nullptr ? request->start : writing.time - kLongestTrail;
+  // A job's producer may have waited ever since the jobs before it.
+  writing.since =
+      request != nullptr && request->socket != 0 ? request->start : writing.time - kLongestTrail;
   if (writing.time - writing.since < kLongWait) return;
   process.seen = process.path.wrote_late = host.now;
   // A broker's rests may all be short, and what it does after one has a cause of its own.
