@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <cmath>
+#include <ranges>
 #include <regex>
 
 #include "lab/incidents/rules.h"
@@ -419,8 +420,15 @@ class Reader {
     const Nanos usual = requests_.FiledIn(answer_.baseline).Percentile(100).to;
     const bool of_failures = match[1] == "until" || answer_.state == "failures";
     const Span during = of_failures ? SpanOf(why_["failures"], "from_ns", "to_ns") : answer_.range;
+    std::vector<bool> told;
+    for (int fault = 0; fault < std::ssize(story_.faults); ++fault)
+      told.push_back(answer_.Tells(fault));
     const Exchanges harmed = requests_.Where([&](const Exchange& each) {
-      return of_failures ? each.spoiled_by != kNobody : each.harmed() && each.span.length() > usual;
+      const auto is_told = [&](int fault) {
+        return told[fault] && (of_failures ? each.spoiled_by == fault : each.delays[fault] > 0);
+      };
+      return std::ranges::any_of(std::views::iota(0, static_cast<int>(told.size())), is_told) &&
+             (of_failures || each.span.length() > usual);
     });
     const Nanos length = std::max(during.length(), of_failures ? 0 : answer_.lasted.length());
     const double missed = 1.0 * harmed.FiledIn(during).size() * said.length() / length;

@@ -342,15 +342,30 @@ void Rank(const Series& series, const Search& search, std::vector<Incident>& inc
       const bool slight = main.kind == kHang && part.kind == kSlow &&
                           (part.gain() < Policy::kGreatRise || part.beside_a_hang);
       // A small part's rise may show in the whole only now and then.
-      const auto lasts_as_long = [&](const Incident& other) {
-        return other.of_users() && other.kind == part.kind && Overlap(other, part) &&
-               EndsWithin(part, other);
-      };
-      if (part.site && main.kind == part.kind && std::ranges::none_of(incidents, lasts_as_long)) {
+      Window shown = 0;
+      for (const Incident& other : incidents) {
+        if (other.of_users() && other.kind == part.kind &&
+            other.traffic.entry == main.traffic.entry)
+          shown += EndsWithin(part, other) && Overlap(other, part) ? Length(part.lasted())
+                   : other.culprit ? Length(Common(other.lasted(), part.lasted()))
+                                   : 0;
+      }
+      if (part.site && main.kind == part.kind && 2 * shown < Length(part.lasted())) {
         part.rank = std::max(part.rank, main.rank * 2);
       } else if (probes || !part.of_users() || slight) {
         part.rank = std::min(part.rank, main.rank / 2);
       }
+    }
+  }
+  // On a busy machine there are always waits. One that is over, or old, comes after what is new.
+  for (Incident& wait : incidents) {
+    for (const Incident& news : incidents) {
+      const auto is_old = [&](const Incident& of) {
+        return of.ended || of.lasted().begin + Policy::kLookBack < range.end;
+      };
+      if (search.of_now && wait.only_waits() && wait.kind == kSlow && is_old(wait) &&
+          !is_old(news) && !news.only_waits() && (news.of_users() || news.kind == kHang))
+        wait.rank = std::min(wait.rank, news.rank / 2);
     }
   }
   std::ranges::stable_sort(incidents, std::greater(), [](const Incident& each) {

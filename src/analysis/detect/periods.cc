@@ -83,8 +83,11 @@ std::optional<double> SurpriseOfBursts(const std::vector<double>& own, std::vect
 // The log of how much likelier a block's counts are in a rise than in its calm.
 class History::Odds {
  public:
-  Odds(const Gauge& gauge, const Outcomes& rise, const Outcomes& usual, double level)
-      : gauge_(gauge), level_(level), usual_(gauge.ShareOver(usual, level)) {
+  Odds(const Gauge& gauge, const Outcomes& rise, TimeBlocks calm, double level)
+      : gauge_(gauge),
+        level_(level),
+        usual_(gauge.ShareOver(SumOf(calm), level)),
+        long_calm_(calm.size() >= Policy::kEnoughCalm) {
     const auto chance = [](Gauge::Share of) { return (of.hits + 0.5) / (of.trials + 1); };
     const double now = chance(gauge.ShareOver(rise, level));
     hit_ = std::log(now / chance(usual_));
@@ -98,14 +101,13 @@ class History::Odds {
                     Contrast(hits, trials, usual_.hits, usual_.trials) - Policy::kCountBar);
   }
   // Slow requests come in bursts, unless the calm shows that none come at all.
-  bool are_exact() const {
-    return !gauge_.is_latency() || (usual_.hits == 0 && usual_.trials >= Policy::kLeastRequests);
-  }
+  bool are_exact() const { return !gauge_.is_latency() || (usual_.hits == 0 && long_calm_); }
 
  private:
   Gauge gauge_;
   double level_;
   Gauge::Share usual_;
+  bool long_calm_;
   double hit_ = 0;
   double miss_ = 0;
 };
@@ -258,7 +260,7 @@ History::Stretch History::ExtentOf(const Stretch& candidate) const {
   const Outcomes usual = SumOf(calm);
   const Outcomes now = SumOf(BlocksOf(candidate));
   const double halfway = (gauge_.Level(usual) + gauge_.Level(now)) / 2;
-  const Odds odds(gauge_, now, usual, halfway);
+  const Odds odds(gauge_, now, calm, halfway);
   const size_t peak = std::ranges::max(std::views::iota(candidate.begin, candidate.end), {},
                                        [&](size_t at) { return odds.Of(blocks_[at]); });
   Stretch rise = Grown({peak, peak + 1}, odds);
@@ -272,11 +274,11 @@ History::Stretch History::ExtentOf(const Stretch& candidate) const {
     if (stays({rise.end, candidate.end})) rise.end = candidate.end;
 
     const size_t begin = rise.begin;
-    const Odds tall(gauge_, SumOf(BlocksOf(rise)), usual, std::max(halfway, gauge_.Level(now) - 1));
+    const Odds tall(gauge_, SumOf(BlocksOf(rise)), calm, std::max(halfway, gauge_.Level(now) - 1));
     rise = Grown(rise, tall);
-    if (!tall.are_exact() || calm.size() < Policy::kEnoughCalm) rise.begin = begin;
+    if (!tall.are_exact()) rise.begin = begin;
   } else {
-    rise = Likeliest(Grown({peak, peak + 1}, {gauge_, SumOf(BlocksOf(rise)), usual, halfway}),
+    rise = Likeliest(Grown({peak, peak + 1}, {gauge_, SumOf(BlocksOf(rise)), calm, halfway}),
                      gauge_.ShareIn(usual));
   }
   rise.score = SurpriseOf(candidate);

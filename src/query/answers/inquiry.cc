@@ -144,6 +144,9 @@ bool IsOnlyAnEcho(const Finding& finding, std::span<const Incident> all) {
     return other.of_users() && other.culprit && !HaveOneTier(other, failing) &&
            Overlap(other, failing);
   };
+  if (failing.site && failing.site->sort != Site::kHost && finding.failures->culprits.empty() &&
+      failing.gauge.Harmed(failing.now, failing.usual) < Policy::kLeastRequests)
+    return true;
   return finding.failures->only_an_echo &&
          (failing.site ? failing.site->sort != Site::kHost || failing.kind == kRefusals
                        : std::ranges::any_of(all, is_beside));
@@ -266,6 +269,20 @@ Finding Inquiry::Explain(Incident incident) {
   reader_.Sharpen(incident);
   Finding finding = examiner_.Examine(incident);
   if (incident.of_failures()) examiner_.AddFailures(incident, finding);
+  // A greater cause may have the tier's slow requests at every percentile, but not an endpoint's.
+  for (const Incident& sign : signs_) {
+    if (incident.kind != kSlow || !incident.culprit || incident.only_waits() ||
+        finding.OwnShare() >= kNamedShare)
+      break;
+    if (sign.culprit != incident.culprit || sign.traffic.entry != incident.traffic.entry ||
+        sign.traffic == incident.traffic || !sign.traffic.endpoint || !Overlap(sign, incident))
+      continue;
+    Incident narrower = incident;
+    narrower.traffic = sign.traffic;
+    if (Finding other = examiner_.Examine(narrower);
+        other.OwnShare() >= kNamedShare && 2 * other.verdict.rise > other.verdict.baseline.latency)
+      finding = std::move(other);
+  }
   return finding;
 }
 
