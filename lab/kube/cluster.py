@@ -11,6 +11,19 @@ CONTROLLERS = """deployment replicaset daemonset statefulset job endpointslice d
     nodelifecycle persistentvolume-binder pvc-protection serviceaccount garbagecollector
     root-ca-cert-publisher""".split()
 DISKS = 12
+# etcd at the pace of an emulated machine.
+PACE = "GOMAXPROCS=1", "GOGC=400", "ETCD_HEARTBEAT_INTERVAL=500", "ETCD_ELECTION_TIMEOUT=5000"
+
+
+def paced(image: Path, folder: Path) -> Path:
+    """A copy of an OCI archive with those variables."""
+    layout = folder / image.stem
+    layout.mkdir()
+    output("tar", "-C", layout, "-xf", image)
+    tag = output("umoci", "list", f"--layout={layout}").strip()
+    output("umoci", "config", f"--image={layout}:{tag}", *(f"--config.env={one}" for one in PACE))
+    output("tar", "-C", layout, "-cf", folder / image.name, ".")
+    return folder / image.name
 
 
 class Cluster(ControlPlane):
@@ -18,8 +31,8 @@ class Cluster(ControlPlane):
 
     def __init__(self, folder: Path, *images: Path) -> None:
         output(ROOT / "tools/prepare-kubelet")
+        self.images = [paced(image, folder) for image in images]
         super().__init__(folder)
-        self.images = images
         self.nodes: dict[int, Machine] = {}
         self._wire = free_port(), free_port()
         with self._stack:

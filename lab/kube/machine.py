@@ -17,6 +17,8 @@ from lab.rig.waiting import wait_until
 FILES = ROOT / "build/kubelet"  # From tools/prepare-kubelet.
 NODE_PORT = 30500
 OFFERS = "10.0.2.101"  # Where a guest fetches the file that it is offered.
+# A switch of tasks costs a millisecond here, and Go's threads nap for microseconds if they can.
+FEWER_SWITCHES = "highres=off preempt=none norandmaps"
 PATIENCE = 900  # Seconds. It only ends a test that hangs.
 
 
@@ -108,5 +110,5 @@ class Machine:
             FILES / "qemu/usr/bin/qemu-system-x86_64",
             *flags.split(),
             *("-netdev", ",".join(outside)),
-            *("-append", f"console=ttyS0 norandmaps {BOOT_FLAGS}"),
+            *("-append", f"console=ttyS0 {FEWER_SWITCHES} {BOOT_FLAGS}"),
         )

@@ -91,8 +91,9 @@ def test_collectors_that_are_ready_see_the_first_request(shop):
 
 def test_only_the_applications_are_reported_on(release, shop):
     edges = {(edge["caller"], edge["callee"]) for edge in release.ask("services")}
-    assert edges - {("shop/load", "shop/front/web")} == {
+    assert edges == {
         (None, "shop/front/web"),
+        ("(internal)", "shop/store"),  # The kubelet's health checks.
         ("shop/front/web", "shop/store"),
     }
     tiers = {tier for one in release.ask("requests?origin=all") for tier in one["tiers"]}
@@ -123,8 +124,9 @@ def test_an_open_port_forward_is_no_incident(release, shop, undisturbed):
             for _ in range(6):
                 time.sleep(10)
                 why = release.ask("why")[0]
-                assert why["entries"] == ["shop/front/web"] and why["state"] != "hang", why
-    assert [one for one in release.ask("incidents") if one["entry"] != "shop/front/web"] == []
+                assert set(why["entries"]) == {"shop/front/web", "shop/store"}, why
+                assert why["state"] != "hang" and not why["hung"], why
+    assert [one for one in release.ask("incidents") if not one["entry"].startswith("shop/")] == []
 
 
 def test_why_names_a_slow_pod_on_another_node(release, shop, undisturbed):

@@ -94,8 +94,8 @@ void Roller::Step() {
   const std::string before = std::exchange(chosen_, "");
   const Json pod = NextToRoll(SetsOf(api_, release_), api_.List("pods", release_, "stitcher"));
   if (pod.is_null()) return;
-  // Helm may not yet have changed the set that rolls by itself.
-  if ((chosen_ = TextAt(pod, "/metadata/uid")) != before) return;
+  chosen_ = TextAt(pod, "/metadata/uid");
+  if (chosen_ != before) return;  // Helm may not yet have changed the set that rolls by itself.
   const Json eviction = {{"apiVersion", "policy/v1"},
                          {"kind", "Eviction"},
                          {"metadata", {{"name", NameOf(pod)}}},
