@@ -231,6 +231,8 @@ Also:
 [The first release's performance, as its manual gave it](product/first-release-performance.md);
 [From nothing to a secured cluster, by the manual alone](product/newcomer.md);
 [The image, the chart and older C libraries](product/packaging-for-containers.md);
+[The chart under a kubelet](product/under-a-kubelet.md);
+[The watcher](product/the-watcher.md);
 [Who may change a cluster, and replacing its keys](product/rights-and-certificates.md);
 [Default tiers are workloads](product/tiers-by-workload.md).
 
