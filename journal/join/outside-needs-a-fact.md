@@ -46,5 +46,14 @@ Keeping every such call for a minute would keep every call to an untraced server
 - A missing host that calls from a network in which it was never seen. If it told nothing, that is any network in which no traced host is.
 - A container that was calling before its host's collector began stays `outside` if that collector dies in its first window.
 - A second collector on the callee's own machine that dies in its first window: over loopback an address tells nothing.
-- A virtual machine that is paused has no clock that counts the pause. It learns of it at its next round, within 3 s, and until then files its hops too early.
+- A virtual machine that is paused has no clock that counts the pause. What it serves before any stitcher has answered it can count as requests: see below.
 - Over 16,000 short connections without a callee, within the time by which a clock is ahead or a server stands still.
+
+## A machine that was paused
+
+It files its hops too early until it learns of the pause, and its backlog would pass for requests. So every answer to an append tells the time. A host that finds itself behind says that it is adrift from its next batch on, and the batch that sets its clock right keeps that word for the windows that it ends. A window is emitted 150 ms after its end, so an answer within about 50 ms of the first batch covers them all.
+
+| Option for a later first answer | Verdict |
+|---|---|
+| Be adrift whenever no answer has come for 250 ms | A short cut would then change origins, which the third promise forbids |
+| Stamp the batches again | They are immutable, and a stitcher may have stored one whose answer was lost |

@@ -7,6 +7,7 @@
 #include "lab/sim/play_test.h"
 #include "query/answers/local_answerer.h"
 #include "query/answers/words.h"
+#include "trace/protocol/methods.h"
 
 namespace stitch::trials {
 namespace {
@@ -340,6 +341,24 @@ TEST(Origins, AStepOfAnySizeChangesNoRequest) {
     Play({.seed = kPlainSeed, .duration = kDuration, .replay = true, .clock_step = step},
          [](Rig&, Checker& checker) { checker.Conclude(); });
   }
+}
+
+// So a machine that was paused soon says that it is adrift, and its hops are no requests.
+TEST(Origins, EveryAnswerToAnAppendTellsTheTime) {
+  Play({.seed = kPlainSeed, .duration = 4 * kSecond}, [](Rig& rig, Checker&) {
+    rig.world.RunFor(8 * kSecond);
+    pb::AppendRequest ask;
+    ask.set_version(kIngestVersion);
+    std::optional<pb::AppendReply> reply;
+    ClusterNetwork network(rig.hosts[0].machine.process(),
+                           [&] { return rig.servers[0].node().cluster(); });
+    network.Call(
+        rig.servers[0].machine.address(), Network::Lane::kBulk, kAppendMethod, Pack(ask), kSecond,
+        [&](const std::optional<Message>& answer) { reply = Unpack<pb::AppendReply>(answer); });
+    ASSERT_TRUE(rig.world.RunUntil([&] { return reply.has_value(); }, kSecond));
+    EXPECT_NEAR(reply->now(), rig.now(), 50 * kMillisecond);
+    EXPECT_NE(reply->epoch(), 0);
+  });
 }
 
 // The first half second is in no window yet when its host falls silent.

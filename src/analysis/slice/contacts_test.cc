@@ -128,6 +128,21 @@ TEST_F(Contacts, AGapOrAStepOfTheClockIsNotWatched) {
   }
 }
 
+TEST_F(Contacts, AHostIsAdriftInEveryWindowBeforeItsClockIsSetRight) {
+  std::vector<std::string> batches = trace.At(4 * kSeconds - 1).Encode();
+  for (size_t at = 0; at < batches.size(); ++at) {
+    BatchHeader header = ReadBatchHeader(batches[at]);
+    header.epoch = at < 20 ? UINT32_MAX : 1;
+    header.clock_offset += at < 20 ? 0 : 16 * kSecond;
+    batches[at] = ReplaceBatchHeader(batches[at], header);
+  }
+  for (const auto& [window, records] : SliceBatches(batches).windows) {
+    WireReader in(HostWindow::Decode(records.view()).attendance);
+    const bool early = StartOf(window) < begin + 16 * kSecond;
+    EXPECT_EQ(Attendance::Decode(in).epoch, early ? UINT32_MAX : 1) << window;
+  }
+}
+
 TEST_F(Contacts, TimeUntilALateSlicerHasAllDefinitionsIsNotWatched) {
   std::vector<std::string> batches = trace.At(15 * kSeconds).Poll(thread).Encode();
   batches.erase(batches.begin());

@@ -40,6 +40,7 @@ constexpr size_t kMaxParts = 1 << 22;
 
 void Filing::Follow(const BatchHeader& header) {
   const Nanos begin = header.begin + header.clock_offset;
+  bool was_adrift = false;
   if (!vigil_.watching()) {
     // A slicer that starts in the middle of a stream lacks the definitions of its sockets.
     const bool blind = host_name_.empty() && header.sequence > 0;
@@ -49,11 +50,13 @@ void Filing::Follow(const BatchHeader& header) {
     // A host that was only adrift has stepped alone, and over windows in which others were at work.
     if (header.epoch != epoch_ && epoch_ != kEpochAdrift && WindowOf(begin) > next_)
       WriterOf(next_).SetAttendance({.stream = stream_, .steps_to = WindowOf(begin)});
+    was_adrift = epoch_ == kEpochAdrift;
   }
   host_.blind = vigil_.BeginsAfter(WindowOf(begin));
   stream_ = header.stream;
   NoteStream(host_, stream_);
-  epoch_ = header.epoch;
+  // This batch ends the windows from before the step.
+  epoch_ = was_adrift ? kEpochAdrift : header.epoch;
   host_name_ = header.host;
   clock_offset_ = header.clock_offset;
 }

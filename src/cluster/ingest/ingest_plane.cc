@@ -37,7 +37,16 @@ IngestPlane::IngestPlane(Loop& loop, LimitedDisk& disk, Network& network, Contro
   network.Handle(kAppendMethod, [this](Message message, Network::Respond respond) {
     AppendCall call{.batches = std::move(message.parts), .hung_up = std::move(message.hung_up)};
     if (!call.request.ParseFromString(message.head)) return respond({});
-    Append(call, std::move(respond), false);
+    const auto with_time = [this, respond = std::move(respond)](Message reply) {
+      if (const AgreedClock& clock = context_.peers.clock(); clock.time()) {
+        pb::AppendReply time;
+        time.set_now(context_.peers.Now());
+        time.set_epoch(clock.kept().reading()->epoch);
+        time.AppendToString(&reply.head);
+      }
+      respond(std::move(reply));
+    };
+    Append(call, with_time, false);
   });
 }
 

@@ -70,11 +70,23 @@ void ClusterClock::WakeUp() {
   const Nanos slept = Slept();
   slept_ += slept;
   if (offset_) *offset_ += slept;
+  if (least_) *least_ += slept;
   for (Nanos& round : rounds_) round += slept;
 }
 
 std::optional<Nanos> ClusterClock::offset() const {
   return offset_ ? std::optional(*offset_ + Slept()) : std::nullopt;
+}
+
+void ClusterClock::NoteTime(Nanos now, uint32_t epoch) {
+  WakeUp();
+  if (!offset_ || epoch == 0 || epoch != epoch_) return;
+  least_ = std::max(least_.value_or(INT64_MIN), std::max<Nanos>(now, 0) - loop_.Steady());
+}
+
+bool ClusterClock::Unsettled() const {
+  return rounds_.size() < 3 || stepping_ || missed_ ||
+         (least_ && *least_ > *offset_ + kWindowLength);
 }
 
 void ClusterClock::Measure() {
@@ -175,6 +187,7 @@ void ClusterClock::Take(const Round& round) {
     });
   }
   if (doubts) return;
+  least_ = told.offset;
   rounds_.push_back(told.offset);
   errors_.push_back(told.took);
   if (rounds_.size() > kRoundsKept) rounds_.pop_front(), errors_.pop_front();
@@ -185,7 +198,7 @@ void ClusterClock::Take(const Round& round) {
 }
 
 void ClusterClock::StepTo(const Sample& sample) {
-  offset_ = sample.offset;
+  offset_ = least_ = sample.offset;
   rounds_ = {sample.offset};
   errors_ = {sample.took};
   epoch_ = sample.epoch;
@@ -197,7 +210,7 @@ uint32_t ClusterClock::EpochOf(Nanos clock_offset) const {
   // It is still falling towards the time, or its virtual machine was paused, or its answers take
   // too long. A round never errs high.
   const bool adrift = clock_offset - *offset_ > kWindowLength ||
-                      rounds_.back() - clock_offset > kWindowLength ||
+                      *least_ > clock_offset + kWindowLength ||
                       LowerMedian(std::vector(errors_.begin(), errors_.end())) > kWindowLength;
   return adrift && epoch_ != 0 ? kAdrift : epoch_;
 }

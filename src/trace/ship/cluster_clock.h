@@ -32,6 +32,9 @@ class ClusterClock {
   // A stitcher has not answered. If all are restarting, they soon need to hear the time from here.
   void NoteSilence() { missed_ = true; }
 
+  // What came with another answer. It sets nothing, but may show that this clock is behind.
+  void NoteTime(Nanos now, uint32_t epoch);
+
   // The cluster's secret, which comes with the time. Empty until a stitcher has told it.
   const std::string& secret() const { return secret_; }
 
@@ -63,7 +66,7 @@ class ClusterClock {
   void Take(const Round& round);
   void StepTo(const Sample& sample);
   void MeasureBy(Nanos due);
-  bool Unsettled() const { return rounds_.size() < 3 || stepping_ || missed_; }
+  bool Unsettled() const;
   // Whether the round rests on one clock, and that is far from this host's.
   bool IsUnlikely(const Round& round) const;
   bool Doubts(const Round& round);
@@ -78,6 +81,7 @@ class ClusterClock {
   std::deque<Nanos> rounds_;
   std::deque<Nanos> errors_;  // The most for each of those.
   std::optional<Nanos> offset_;
+  std::optional<Nanos> least_;  // The offset is no less, by the latest round or answer.
   uint32_t epoch_ = 0;
   bool confirmed_ = false;
   bool stepping_ = false;  // The latest round told of a step, which is not yet due.

@@ -52,6 +52,9 @@ Shipper::Shipper(Loop& loop, Network& network, Disk* spool, Options options)
             (!spool_ || spool_->bytes() + context_.memory_bytes <= options_.spool_bytes / 2));
   };
   context_.cluster = [this] { return network_.home().cluster(); };
+  context_.told_time = [this](Nanos now, uint32_t epoch) {
+    if (clock_) clock_->NoteTime(now, epoch);
+  };
   context_.refused = [this](StreamId stream, const std::string& why) {
     Refused(fmt::format("stream {:016x} cannot go on: {}", stream, why));
   };

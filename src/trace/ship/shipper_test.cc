@@ -106,7 +106,8 @@ class Shipping : public ::testing::TestWithParam<int> {
         network->Handle(kClockMethod, [this, &process](const Message&, const auto& respond) {
           if (!tells_time_) return;
           pb::ClockReply reply;
-          reply.set_now(process.Wall());
+          reply.set_now(process.Wall() + paused_);
+          reply.set_epoch(epoch_);
           respond({reply.SerializeAsString()});
         });
         network->Handle(kOpenMethod,
@@ -116,8 +117,11 @@ class Shipping : public ::testing::TestWithParam<int> {
           reply.set_done(true);
           respond({reply.SerializeAsString()});
         });
-        network->Handle(kAppendMethod, [this, name](auto call, auto respond) {
-          respond(cluster_.Append(name, call));
+        network->Handle(kAppendMethod, [this, name, &process](auto call, auto respond) {
+          pb::AppendReply time;
+          time.set_now(process.Wall() + paused_);
+          time.set_epoch(epoch_);
+          respond({cluster_.Append(name, call).head + time.SerializeAsString()});
         });
         return network;
       });
@@ -152,9 +156,28 @@ class Shipping : public ::testing::TestWithParam<int> {
   Cluster cluster_;
   ClusterId id_ = 1;
   bool tells_time_ = true;
+  uint32_t epoch_ = 0;
+  Nanos paused_ = 0;  // No clock of the host has counted so much.
   sim::World world_{static_cast<uint64_t>(GetParam())};
   sim::Machine& host_ = world_.AddMachine("host");
 };
+
+TEST_P(Shipping, AMachineThatWasPausedIsAdriftFromItsFirstAnswerUntilItsClockIsRight) {
+  epoch_ = 1;
+  const StreamId stream = Start(host_).stream;
+  world_.RunFor(10 * kSecond + world_.Between(0, 3 * kSecond));
+  const std::vector<std::string>& batches = cluster_.streams[stream].batches;
+  const size_t before = batches.size();
+  const Nanos offset = cluster_.streams[stream].last.clock_offset;
+  paused_ = 20 * kSecond;
+  world_.RunFor(3 * kSecond);
+  for (const std::string& batch : std::span(batches).subspan(before + 1)) {
+    const BatchHeader header = ReadBatchHeader(batch);
+    const bool right = std::abs(header.clock_offset - offset - paused_) < 50 * kMillisecond;
+    EXPECT_EQ(header.epoch, right ? epoch_ : ClusterClock::kAdrift);
+  }
+  EXPECT_EQ(cluster_.streams[stream].last.epoch, epoch_);
+}
 
 TEST_P(Shipping, AHealthyCollectorSpoolsNoBatch) {
   Start(host_);

@@ -472,6 +472,7 @@ void Uplink::Acknowledge(uint64_t sequence) {
 }
 
 void Uplink::Take(const pb::AppendReply& reply) {
+  context_.told_time(reply.now(), reply.epoch());
   const bool had_batches = !backlog_.empty();
   Acknowledge(reply.next_sequence());
   if (reply.status() != pb::AppendReply::RETRY && reply.status() != pb::AppendReply::NOT_OWNER)

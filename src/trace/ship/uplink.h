@@ -22,9 +22,10 @@ class Uplink {
     std::function<void(pb::OpenRequest&)> introduce;  // As in Shipper::Options.
     // Whether the process's own stream has yet to get on the roster.
     std::function<bool()> joining;
-    std::function<bool()> can_wait;  // As in AppendRequest.
-    Task show_receipts;              // A stream has a new tenure, or an inherited one is finished.
-    Task changed;  // There may be room, or an uplink has been enrolled, broken or finished.
+    std::function<bool()> can_wait;                            // As in AppendRequest.
+    std::function<void(Nanos now, uint32_t epoch)> told_time;  // By an AppendReply.
+    Task show_receipts;  // A stream has a new tenure, or an inherited one is finished.
+    Task changed;        // There may be room, or an uplink has been enrolled, broken or finished.
     std::function<void(StreamId, const std::string& why)> refused;
   };
 
