@@ -29,7 +29,9 @@ constexpr Nanos kPokePeriod = 100 * kMillisecond;
 bool CaughtUp(const ClusterView& view, const wire::Catalog& sealed) {
   const Front front = Front::Of(view);
   const Position stored{view.seal().sealed_before(), view.seal().read_before(), sealed.drained()};
-  return HasAllSupplements(view, sealed) && view.seal().number() == sealed.version() &&
+  // The seal that follows a host's end or retirement may be still to come.
+  const bool final = !sealed.has_awaited_from() || !view.state().refused().empty();
+  return final && HasAllSupplements(view, sealed) && view.seal().number() == sealed.version() &&
          front.open == 0 && !WholeGoal(front, stored, kEndOfTime);
 }
 
