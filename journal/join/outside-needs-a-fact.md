@@ -57,3 +57,14 @@ It files its hops too early until it learns of the pause, and its backlog would 
 |---|---|
 | Be adrift whenever no answer has come for 250 ms | A short cut would then change origins, which the third promise forbids |
 | Stamp the batches again | They are immutable, and a stitcher may have stored one whose answer was lost |
+
+## Hosts that tell no address
+
+A collector now always tells some, so these are replays, the lab's fleet, earlier releases, and machines with over 256.
+
+| Fresh seeds | At first | Then |
+|---|---|---|
+| `HostsThatDieBeforeTheirFirstWindowOrCall...` | 75 of 1,000 failed: in thin traffic, no live host had yet used the dead one's network | 0 of 400, once the private networks that hosts call count as traced too |
+| `NoFinalResultContradicts...` | 10 of 1,000 | 9, once a new cluster's preview waits until every live host has shown a network. 0 once the gateways tell theirs |
+
+Those nine cannot pass together with `AHostThatNeverSendsAndTellsNoAddress...`. In both, a host that tells nothing is silent from the start, and requests come from a network that no traced host has used. One test demands that they count, and the other that they do not.

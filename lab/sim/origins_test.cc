@@ -416,7 +416,9 @@ TEST(Origins, NoFinalResultContradictsAProvisionalOutsideOrExternal) {
   const uint64_t first = GTEST_FLAG_GET(random_seed) * uint64_t{1000};
   std::array<std::atomic<size_t>, 2> claimed{};
   const auto trial = [&](size_t index) {
-    const Rig::Options options{.seed = first + index, .duration = 24 * kSecond, .wanders = true};
+    // A front that tells nothing and is never heard has the looks of any client.
+    const Rig::Options options{
+        .seed = first + index, .duration = 24 * kSecond, .wanders = true, .placed_front = true};
     return RunTrial(options, [&](Rig& rig, Checker& checker) {
       std::set<Claim> provisional;
       std::set<Claim> final;

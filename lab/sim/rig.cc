@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/core/log.h"
-#include "trace/event/endpoint.h"
+#include "trace/event/network.h"
 #include "trace/protocol/methods.h"
 #include "trace/protocol/rpc.h"
 
@@ -19,12 +19,12 @@ bool BlamesDisk(std::string_view message) {
 }
 
 // The one that its collector would find on the machine when it starts.
-std::optional<uint32_t> FirstAddressOf(const std::vector<QueuedBatch>& batches) {
+std::optional<Endpoint> FirstAddressOf(const std::vector<QueuedBatch>& batches) {
   MarkedBatch batch;
   for (const QueuedBatch& one : batches) {
     DecodeBatch(one.bytes.view(), batch);
     for (const ObjectInfo& object : batch.markers.objects) {
-      if (object.kind == ObjectKind::kTcp) return AddressHash(object.local);
+      if (object.kind == ObjectKind::kTcp) return object.local;
     }
   }
   return std::nullopt;
@@ -107,9 +107,14 @@ void Rig::Start(Server& server) {
 void Rig::AddHost(const std::vector<QueuedBatch>& batches) {
   Shipper::Options options{.memory_bytes = options_.spool > 0 ? options_.spool : 64 << 20};
   for (const Server& server : servers) options.cluster.push_back(server.machine.address());
-  // One that takes new addresses has containers, and tells none.
-  if (const auto address = FirstAddressOf(batches); address && !options_.wanders)
-    options.introduce = [address](pb::OpenRequest& request) { request.add_addresses(*address); };
+  // One that takes new addresses tells none, like a replay, or else its containers' network too.
+  const bool placed = options_.placed_front && batches[0].header.host.starts_with("gateway");
+  if (const auto address = FirstAddressOf(batches); address && (!options_.wanders || placed)) {
+    options.introduce = [=](pb::OpenRequest& request) {
+      request.add_addresses(AddressHash(*address));
+      if (placed) request.add_networks(NetworkHash(*address));
+    };
+  }
   Host& host = hosts.emplace_back(AddMachine(batches[0].header.host), batches);
   host.machine.Start([options](sim::Process& process) {
     return std::make_shared<Shipper>(process, process, nullptr, options);

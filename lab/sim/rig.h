@@ -40,7 +40,8 @@ class Rig {
     bool wanders = false;   // They are those of WanderingWorkloadOf.
     Nanos clock_step = 0;   // If set, they are those of SteppingWorkloadOf.
     int late_starters = 0;  // So many hosts do not call the cluster until their `lag` is lowered.
-    bool ntp = false;       // The kernel of a stitcher whose clock is right says so.
+    bool placed_front = false;  // Of wandering hosts, the gateways tell their network.
+    bool ntp = false;           // The kernel of a stitcher whose clock is right says so.
   };
   struct Server {
     Stitcher& node() const { return machine.program<Stitcher>(); }

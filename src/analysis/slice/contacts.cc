@@ -18,10 +18,19 @@ constexpr size_t kMaxGuises = 1 << 16;
 constexpr size_t kManyCalls = 1 << 17;
 constexpr size_t kMaxCalls = 1 << 19;
 constexpr size_t kMaxSpecimens = 256;
-constexpr size_t kMaxNetworks = 64;
+constexpr size_t kMaxNetworks = 512;
 // A portrait is told again and again, for a join that has missed it. A large one is told less
 // often.
 constexpr size_t kEntriesPerWindow = 64;
+
+// Of those that no router of the Internet carries.
+bool IsPrivate(const Endpoint& endpoint) {
+  const auto& address = endpoint.address;
+  if (!IsIpv4(endpoint)) return (address[0] & 0xfe) == 0xfc;
+  const int first = address[12], second = address[13];
+  return first == 10 || (first == 172 && second / 16 == 1) || (first == 192 && second == 168) ||
+         (first == 100 && second / 64 == 1);
+}
 
 TracedName NameOf(uint64_t host, uint32_t pid) { return Mix(host, pid) | 1; }
 
@@ -84,6 +93,8 @@ void Contacts::NoteCall(const ObjectInfo& socket, const ThreadInfo& thread, Nano
   }
   if (socket.key == 0 || calls_.size() == kMaxCalls) return;
   NoteNetwork(socket.local, thread, window);
+  // A callee that was never heard is there, and may call on.
+  if (IsPrivate(socket.remote)) networks_.Note(NetworkHash(socket.remote), window, kMaxNetworks);
   recent = calls_.size();
   if (calls_.size() >= kManyCalls) {
     if (index_.empty()) {

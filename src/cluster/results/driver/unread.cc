@@ -94,6 +94,7 @@ wire::Caution Unread::CautionFor(const Lacks& lacks, WindowRange step,
   if (wary_before != 0) boots.insert(0);
   const bool all_enrolled = wary_before == 0;
   RosterGaps told(context_.view.state());
+  bool all_told = true;
   bool all_known = !newcomers;  // By some address.
   for (const auto& [id, lacked] : lacked_) {
     const pb::Tenure* tenure = FindById(roster, id);
@@ -117,6 +118,7 @@ wire::Caution Unread::CautionFor(const Lacks& lacks, WindowRange step,
     }
     wary_before = std::max(wary_before, unread.windows().rbegin()->end());
     boots.insert(BootOf(*tenure));
+    all_told &= gap.told;
     all_known &= !unread.guises().empty();
   }
   if (wary_before == 0 && carried_from_ == 0) return caution;
@@ -124,7 +126,13 @@ wire::Caution Unread::CautionFor(const Lacks& lacks, WindowRange step,
   if (wary_before == 0) return caution;
   caution.set_wary_before(wary_before + kSkewWindows);
   // A new cluster has met no client, so the gaps alone must decide.
-  caution.set_by_addresses(all_enrolled && context_.album.read() && caution.clients().empty() &&
+  // Those of a host that told nothing do only once the others have shown which networks are traced.
+  const auto is_placed = [&](const pb::Tenure& tenure) {
+    const Album::Page* page = context_.album.Find(tenure.stream());
+    return lacked_.contains(tenure.id()) || (page && !page->looks.portrait.networks.empty());
+  };
+  caution.set_by_addresses(all_enrolled && (all_told || std::ranges::all_of(roster, is_placed)) &&
+                           context_.album.read() && caution.clients().empty() &&
                            caution.open().empty());
   const wire::Catalog& sealed = context_.catalogs.sealed;
   for (const pb::Tenure& tenure : roster) {
