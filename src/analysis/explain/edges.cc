@@ -9,6 +9,7 @@
 
 #include "analysis/explain/branches.h"
 #include "analysis/explain/computing.h"
+#include "analysis/explain/herds.h"
 #include "analysis/explain/pools.h"
 #include "trace/event/syscall.h"
 
@@ -117,6 +118,7 @@ class Edges {
     PassCpus();
     PassUnreadReplies();
     UniteLocks();
+    PassHerds(comparison_, now_.work, before_.work, moved_);
     return std::move(moved_);
   }
 
