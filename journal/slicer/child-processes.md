@@ -35,3 +35,4 @@ Keeping the name in the summary's fold came first. It changed the final answers 
 
 - The verdict names the process that sleeps, and not the script that ran it.
 - A goroutine that reads its child's pipe through the poller parks with no waker, and that stays a `wait`.
+- A Go child's monitor thread naps every 10 ms, and may be the one that wakes its fellows or its parent. At first that made 7% of a calm edit a `sleep`. Naps of under 20 ms by any but a process's first thread are now a `wait`. Going on from such a thread to the one that ended the process was built, and changed nothing.

@@ -55,7 +55,7 @@ int main() {
 RUBY = """
 require "socket"; require "monitor"
 RATES = Monitor.new
-Thread.new { Thread.current.name = "keeper"; loop { RATES.synchronize { sleep 0.06 }; sleep 0.005 } }
+Thread.new { loop { RATES.synchronize { sleep 0.06 }; sleep 0.005 } }.name = "keeper"
 door = TCPServer.new("127.0.0.1", 8003)
 loop { Thread.new(door.accept) { |client|
   if client.gets("\\r\\n\\r\\n")

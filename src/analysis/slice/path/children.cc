@@ -12,6 +12,8 @@ namespace stitch::slice {
 namespace {
 
 constexpr int kMaxDepth = 32;
+// A runtime may have a thread that looks for work this often, and wakes others for it.
+constexpr Nanos kLongestTick = 20 * kMillisecond;
 
 // The latest that the thread started, of those that lived at `time`. One that reads a pipe comes
 // last, since it waits for another.
@@ -62,11 +64,14 @@ bool PathFinder::AddChild(Nanos begin, Nanos end, const Activity& wait) {
     child = is_long && for_a_child ? LivingChild(host_, *sleeper, family_.since, end) : nullptr;
   }
   if (child == nullptr) return false;
+  const bool further = child->info.tid != child->info.pid;
   ++family_.depth;
   thread_ = child->id;
   child->sched.timeline.WalkBack(begin, end, [&](Nanos from, Nanos to, const Activity& doing) {
     if (--family_.spans <= 0) return false;
-    if (doing.state != State::kUnborn) {
+    if (further && KindOf(doing.state) == Kind::kSleep && to - from < kLongestTick) {
+      Add(from, to, {.actor = sleeper->id, .kind = Kind::kWait});
+    } else if (doing.state != State::kUnborn) {
       AddOwn(from, to, doing);
     } else if (!AddChild(from, to, doing)) {
       return false;

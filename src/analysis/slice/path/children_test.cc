@@ -34,6 +34,17 @@ TEST_F(Children, TheirTimeIsTheRequestsOwn) {
   EXPECT_EQ(ActorOf(hop), "hook");
 }
 
+TEST_F(Children, ARuntimesMonitorThatWakesOneIsNoSleep) {
+  const Id monitor = Unborn("monitor", 3, 2'001), word = trace.Object(ObjectKind::kFutex);
+  trace.At(2'000).Unblock(hook).Add({.thread = hook, .object = monitor, .type = Type::kFork});
+  trace.Await(hook, word);
+  for (Nanos time = 2'010; time < 50'000; time += 8'000)
+    trace.At(time).Block(monitor, Op::kSleep).At(time + 7'990).Unblock(monitor);
+  trace.Signal(monitor, word, hook).Wake(tool, hook).On(tool).Exit(tool).Wake(worker, tool);
+  const Sliced sliced = trace.On(worker).Exit(worker).At(50'600).Write(worker, client).Slice();
+  EXPECT_EQ(Spent(sliced.hops.at(0), Kind::kSleep), 500);
+}
+
 TEST_F(Children, OneThatIsKilledWasWaitingForItsOwn) {
   trace.At(50'000).Wake(tool, starter).On(tool).Exit(tool);
   trace.At(50'010).Wake(worker, tool).Add({.thread = tool, .type = Type::kEnd});

@@ -469,6 +469,11 @@ void PathFinder::AddOwn(Nanos begin, Nanos end, const Activity& activity) {
       break;
     case State::kMutex:
       return AddHolders(begin, end, activity);
+    case State::kDisk:
+      if (activity.object == 0) break;
+      owner.holder = activity.object;
+      owner.basis = Basis::kForAPart;
+      break;
     case State::kStalled:
       return AddStalled(begin, end, activity);
     case State::kUnborn:

@@ -215,7 +215,7 @@ void NoteRelease(Host& host, Thread& waker, Thread& thread) {
   const Id releaser = std::exchange(waker.sched.releaser, 0);
   std::tie(own.released, own.releaser, own.got_news) = std::tuple(host.now, waker.id, false);
   if (own.served && host.now - own.retry_since >= kLongSleep)
-    Remember(host.processes[thread.info.process].releases, {host.now, thread.id, waker.id}, 1024);
+    Remember(host.processes[thread.info.process].releases, {host.now, thread.id, waker.id}, 8192);
   if (!thread.work.attached) return;
   const auto at_once = [&](Id id) {
     const Thread* earlier = host.threads.Find(id);
@@ -402,6 +402,18 @@ void RecordUnfinishedHold(Host& host, const Thread& waiter, Object& lock) {
   lock.futex.acquirer = holder->id;
 }
 
+// The thread's last sleep was for a disk, which the event's other thread kept busy.
+void NoteDiskUser(Host& host, const Event& event) {
+  Thread* thread = host.threads.Find(event.object);
+  const Thread* user = host.threads.Find(event.position);
+  if (thread == nullptr || user == nullptr || user->info.process == thread->info.process) return;
+  Timeline& timeline = thread->sched.timeline;
+  const ptrdiff_t index =
+      timeline.Before(Asleep(thread->sched.state) ? host.now : thread->sched.woken);
+  if (index >= 0 && timeline[index].activity.state == State::kDisk)
+    timeline[index].activity.object = user->id;
+}
+
 }  // namespace
 
 bool IsEpoll(uint16_t syscall) {
@@ -577,6 +589,7 @@ void NoteSample(Host& host, const Event& sample, Id about) {
 }
 
 void NoteCpuWait(Host& host, const Event& event) {
+  if (static_cast<Off>(event.flags) == Off::kDisk) return NoteDiskUser(host, event);
   const Nanos length = std::max(event.value, 0) * kUntracedUnit;
   if (static_cast<Off>(event.flags) != Off::kThrottled)
     return Remember(host.sched.rivals, {host.now, event.object, event.position, length}, 1 << 15);

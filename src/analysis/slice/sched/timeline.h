@@ -24,7 +24,7 @@ enum class State : uint8_t {
   kWoken,      // Runnable after a sleep. `other` had the CPU last.
   kThrottled,
   // In the rest the thread sleeps, on `object` if there is one, and `other` woke it.
-  kDisk,
+  kDisk,     // `object` is a thread of another process that kept the disk busy.
   kStalled,  // Uninterruptibly, for no disk.
   kSleep,
   kMutex,    // On a futex that behaves as a lock.

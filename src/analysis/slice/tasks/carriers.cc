@@ -101,6 +101,17 @@ void ParkIfMounted(Host& host, Thread& task) {
   all.push_back({begin, host.now});
 }
 
+// The same. Until then, the tasks that it would have found or run could not go on either.
+[[gnu::noinline]] void NoteEviction(Host& host, const Thread& carrier, const Event& switch_in) {
+  const Thread* rival = host.threads.Find(switch_in.object);
+  if (rival == nullptr || rival->info.process == carrier.info.process) return;
+  std::vector<Eviction>& all = host.processes[carrier.info.process].tasks.evictions;
+  Nanos begin = carrier.sched.timeline.back().start;
+  if (switch_in.position != 0) begin = std::max(begin, host.now - switch_in.value * kUntracedUnit);
+  if (!all.empty()) begin = std::max(begin, all.back().end);
+  if (host.now - begin >= kLongWait) Remember(all, {begin, host.now, rival->id}, 16);
+}
+
 // A task's own request for a pause comes just before the pause itself.
 void BeginPause(Host& host, Thread& carrier, Id stack) {
   ProcessTasks& process = host.processes[carrier.info.process].tasks;
@@ -165,8 +176,14 @@ void Queue(Host& host, Thread& task, const Thread& carrier, Nanos ready) {
   for (size_t i = spans.size(); i-- > 0;) {
     const auto& [begin, activity] = spans[i];
     NoteStep(task, begin, activity);
-    if (activity == unexplained)
-      throttled_until(begin, i > 0 ? spans[i - 1].start : host.now, activity);
+    if (activity != unexplained) continue;
+    const Nanos end = i > 0 ? spans[i - 1].start : host.now;
+    throttled_until(begin, end, activity);
+    for (const Eviction& eviction : process.evictions) {
+      if (eviction.end <= task.sched.timeline.back().start || eviction.begin >= end) continue;
+      NoteStep(task, eviction.begin, {.other = eviction.by, .state = State::kWoken});
+      NoteStep(task, std::min(eviction.end, end), unexplained);
+    }
   }
 }
 
@@ -352,6 +369,9 @@ void ApplyOfType(Host& host, Thread& carrier, const Event& event, uint64_t check
                  EventRule rule) {
   Thread* task = TaskOn(host, carrier);
   if (task == nullptr) return rule(host, carrier, event, checksum);
+  if (type == Type::kSwitchIn && KindOf(carrier.sched.state) == Kind::kRunqueue &&
+      host.now - carrier.sched.timeline.back().start >= kLongWait)
+    NoteEviction(host, carrier, event);
   if (carrier.sched.state == State::kThrottled && type == Type::kSwitchIn)
     NoteThrottling(host, carrier);
   if (carrier.carrier.mounted) Mirror(carrier, *task);

@@ -47,6 +47,13 @@ struct Throttling {
   Nanos end = 0;
 };
 
+// A carrier was ready to run for long, and `by` had its CPU.
+struct Eviction {
+  Nanos begin = 0;
+  Nanos end = 0;
+  Id by = 0;
+};
+
 // The runtime stopped all tasks: for `asker`, whose stack was `stack`, or else to collect garbage.
 struct Pause {
   Nanos begin = 0;
@@ -58,6 +65,7 @@ struct Pause {
 struct ProcessTasks {
   // Others may read `behind`.
   std::vector<Throttling> throttlings;  // The last few that have ended, in order and apart.
+  std::vector<Eviction> evictions;      // The same.
   Nanos behind = 0;           // When a task last ran that had been ready through several of them.
   Nanos paused = 0;           // The last time that the runtime stopped them all,
   Nanos resumed = 0;          // and let them go on.

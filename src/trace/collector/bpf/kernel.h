@@ -181,6 +181,9 @@ struct signal_struct {
 struct thread_struct {
   unsigned long fsbase;
 };
+struct task_io_accounting {
+  u64 read_bytes, write_bytes;
+};
 struct task_struct {
   struct thread_info thread_info;
   void* stack;
@@ -197,6 +200,7 @@ struct task_struct {
   struct pid* thread_pid;
   struct mm_struct* mm;
   struct files_struct* files;
+  struct task_io_accounting ioac;
   struct css_set* cgroups;
   struct nsproxy* nsproxy;
   struct signal_struct* signal;

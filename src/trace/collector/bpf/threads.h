@@ -58,6 +58,7 @@ struct thread {
   u64 stopped_since;
   u64 queue;  // These two are for neighbours.h.
   u64 throttled_before;
+  u64 awaited_disk, disk_bytes;           // See disks.h.
   u64 registers;                          // Where they are saved.
   u32 timeout, deadline, deadline_since;  // See deadlines.h.
   // A name that a thread is given in answer to input may be a request's, so it keeps the one

@@ -6,6 +6,7 @@
 #include "stops.h"
 #include "successors.h"
 #include "syscalls.h"
+#include "trace/collector/delays/bpf/disks.h"
 #include "trace/collector/delays/bpf/survey.h"
 #include "trace/collector/runtimes/bpf/census.h"
 #include "trace/collector/runtimes/bpf/go_probe.h"
@@ -81,6 +82,8 @@ int on_sched_switch(u64* arguments) {
     begin_turns(cpu, leaving ? leaving->id : 0, (u8)arguments[0] || state == 0,
                 scheduler_time(from, to));
   }
+  if (neighbour && (state & TASK_UNINTERRUPTIBLE) && BPF_CORE_READ_BITFIELD(from, in_iowait))
+    note_disk_user(0);
   if (leaving) enter_call(from, leaving);
   if (leaving && (state & TASK_DEAD)) {
     // For calls/, `value` says that no thread of the process is left.
@@ -96,6 +99,7 @@ int on_sched_switch(u64* arguments) {
       event.flags = OFF_THROTTLED;
       event.value = leaving->stop_reason = stop;
     }
+    if (event.flags == OFF_DISK) note_disk_user(leaving);
     if (event.flags == OFF_PREEMPTED) note_queued(from, leaving);
     if (event.flags == OFF_PREEMPTED && to->pid) event.object = party_id(to, coming);
     if (event.flags == OFF_SLEEPING && (state & TASK_UNINTERRUPTIBLE)) event.value = 1;
@@ -105,6 +109,7 @@ int on_sched_switch(u64* arguments) {
   }
   if (coming) {
     tell_of_throttling(to, coming);
+    if (unlikely(coming->awaited_disk)) tell_of_disk_user(coming);
     struct event_record event = {.thread = coming->id, .type = EV_SWITCH_IN};
     if (leaving) event.object = party_id(from, leaving);
     if (neighbour) {
