@@ -64,7 +64,8 @@ bool PathFinder::AddChild(Nanos begin, Nanos end, const Activity& wait) {
     child = is_long && for_a_child ? LivingChild(host_, *sleeper, family_.since, end) : nullptr;
   }
   if (child == nullptr) return false;
-  const bool further = child->info.tid != child->info.pid;
+  const Thread* starter = host_.threads.Find(child->sched.timeline[0].activity.other);
+  const bool further = starter != nullptr && starter->info.process == child->info.process;
   ++family_.depth;
   thread_ = child->id;
   child->sched.timeline.WalkBack(begin, end, [&](Nanos from, Nanos to, const Activity& doing) {
