@@ -13,7 +13,15 @@ from lab.rig.programs import STITCH
 from tests.recorded import unpack
 from tests.replays import replayed, stitch
 
-RECORDED = ["celery_late", "rq", "stream_batches", "go_pool", "amqp_inline", "kafka_inline"]
+RECORDED = [
+    "celery_late",
+    "rq",
+    "stream_batches",
+    "go_pool",
+    "amqp_inline",
+    "amqp_go",
+    "kafka_inline",
+]
 CHANGES = {
     "long_jobs": ("longer_jobs", r"3 jobs took about [89]\.\d+ s.*bank"),
     "slow_bank": ("longer_jobs", r"each takes longer.*bank"),

@@ -19,6 +19,7 @@ from lab.rig.waiting import wait_until
 from lab.suite.run import Run
 
 SERVICES = "lab.queues.services"
+SOURCES = Path(__file__).with_name("services")
 CELERY = f"{sys.executable} -m celery -A {SERVICES}.tasks worker -c 3 --without-mingle -l info"
 BY_HAND = f"{sys.executable} -m {SERVICES}.workers"
 
@@ -36,6 +37,8 @@ SHAPES = {
     "celery_late": Shape("celery_late", CELERY),
     "celery_threads": Shape("celery", CELERY + " -P threads --prefetch-multiplier 1"),
     "rq": Shape("rq", "rq worker -u redis://$QUEUES_BROKER orders", hosts=3),
+    "sidekiq": Shape("sidekiq", f"sidekiq -c 3 -q orders -r {SOURCES}/worker.rb"),
+    "list_tasks": Shape("list", f"{BY_HAND} list_tasks"),
     "list_inline": Shape("list", f"{BY_HAND} list_inline | cat", hosts=3),
     "list_threads": Shape("list", f"{BY_HAND} list_threads"),
     "list_thread_each": Shape("list", f"{BY_HAND} list_thread_each"),
@@ -45,8 +48,10 @@ SHAPES = {
     "go_each": Shape("list", "$QUEUES_GO each"),
     "go_pool": Shape("list", "$QUEUES_GO pool"),
     "amqp_inline": Shape("amqp", f"{BY_HAND} amqp_inline", "amqp", hosts=3),
+    "amqp_go": Shape("amqp", "$QUEUES_GO amqp", "amqp"),
     "amqp_celery": Shape("celery_late", CELERY, "amqp"),
     "kafka_inline": Shape("kafka", f"{BY_HAND} kafka_inline", "kafka"),
+    "kafka_native": Shape("kafka_native", f"{BY_HAND} kafka_native", "kafka"),
 }
 
 
@@ -71,9 +76,8 @@ class Estate:
 
     def _build_go(self) -> Path:
         program = self.run.scratch / "worker"
-        source = Path(__file__).with_name("services") / "worker.go"
         go = ["env", "GO111MODULE=off", "GOPATH=/usr/share/gocode", "go"]
-        output(*go, "build", "-o", program, source)
+        output(*go, "build", "-o", program, SOURCES / "worker.go")
         return program
 
     def _start(self, host: str, command: str) -> int:

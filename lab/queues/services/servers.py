@@ -1,6 +1,7 @@
 """The shop puts a message for each order, and the bank takes as long as it is told to."""
 
 import json
+import os
 import sys
 import threading
 import time
@@ -22,6 +23,8 @@ def producer(kind: str) -> Callable[[Order], object]:
         return amqp_producer()
     if kind == "kafka":
         return kafka_producer()
+    if kind == "kafka_native":
+        return native_kafka_producer()
     import redis  # type: ignore[import]
 
     client = redis.Redis(port=broker_port())
@@ -29,6 +32,11 @@ def producer(kind: str) -> Callable[[Order], object]:
         import rq  # type: ignore[import]
 
         return lambda order: rq.Queue(QUEUE, connection=client).enqueue(settle, order)
+    if kind == "sidekiq":
+        job = {"class": "Settle", "queue": QUEUE}
+        return lambda order: client.lpush(
+            f"queue:{QUEUE}", json.dumps({**job, "args": [order], "jid": os.urandom(12).hex()})
+        )
     if kind == "stream":
         return lambda order: client.xadd(QUEUE, {"order": json.dumps(order)})
     return lambda order: client.lpush(QUEUE, json.dumps(order))
@@ -53,6 +61,18 @@ def kafka_producer() -> Callable[[Order], object]:
 
     client = kafka.KafkaProducer(bootstrap_servers=setting("BROKER"), api_version=(2, 1))
     return lambda order: client.send(QUEUE, json.dumps(order).encode()).get(30)
+
+
+def native_kafka_producer() -> Callable[[Order], object]:
+    import confluent_kafka  # type: ignore[import]
+
+    client = confluent_kafka.Producer({"bootstrap.servers": setting("BROKER"), "linger.ms": 0})
+
+    def send(order: Order) -> None:
+        client.produce(QUEUE, json.dumps(order))
+        client.flush()
+
+    return send
 
 
 class Handler(BaseHTTPRequestHandler):

@@ -1,4 +1,5 @@
-// Takes orders from a Redis list, and settles each on a goroutine: a new one, or one of a pool.
+// Takes orders from a Redis list, and settles each on a goroutine: a new one, or one of a pool. Or a
+// pool takes them from RabbitMQ.
 package main
 
 import (
@@ -11,6 +12,7 @@ import (
 	"unsafe"
 
 	"github.com/gomodule/redigo/redis"
+	amqp "github.com/rabbitmq/amqp091-go"
 )
 
 type order struct {
@@ -41,9 +43,30 @@ func settle(one order, truth *os.File) {
 		one.Number, monotonic(), began, bank.LocalAddr().(*net.TCPAddr).Port)
 }
 
+func consume(truth *os.File) {
+	channel := must(must(amqp.Dial("amqp://" + os.Getenv("QUEUES_BROKER"))).Channel())
+	must(channel.QueueDeclare("orders", false, false, false, false, nil))
+	channel.Qos(6, 0, false)
+	deliveries := must(channel.Consume("orders", "", false, false, false, false, nil))
+	for count := 0; count < 3; count++ {
+		go func() {
+			for delivery := range deliveries {
+				var one order
+				json.Unmarshal(delivery.Body, &one)
+				settle(one, truth)
+				delivery.Ack(false)
+			}
+		}()
+	}
+	select {}
+}
+
 func main() {
 	path := os.Getenv("QUEUES_FOLDER") + "/jobs.truth.jsonl"
 	truth := must(os.OpenFile(path, os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o644))
+	if os.Args[1] == "amqp" {
+		consume(truth)
+	}
 	broker := must(redis.Dial("tcp", os.Getenv("QUEUES_BROKER")))
 	orders := make(chan order)
 	for count := 0; os.Args[1] == "pool" && count < 3; count++ {

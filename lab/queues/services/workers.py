@@ -1,15 +1,17 @@
 """Workers as people write them by hand. The argument names one."""
 
+import asyncio
 import json
 import os
 import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from multiprocessing import Pool
 from typing import Any
 
-from lab.queues.services.work import QUEUE, broker_port, setting, settle
+from lab.queues.services.work import QUEUE, Order, broker_port, log, setting, settle
 
 WIDTH = 3
 
@@ -52,6 +54,32 @@ def list_processes() -> None:
         client = connect()
         while True:
             pool.apply_async(settle, [pop(client)])
+
+
+def list_tasks() -> None:
+    from redis.asyncio import Redis  # type: ignore[import]
+
+    async def work(client: Any) -> None:
+        while True:
+            if found := await client.brpop(QUEUE, 1):
+                await settle_soon(json.loads(found[1]))
+
+    async def main() -> None:
+        client = Redis(port=broker_port())
+        await asyncio.gather(*(work(client) for _ in range(WIDTH)))
+
+    asyncio.run(main())
+
+
+async def settle_soon(order: Order) -> None:
+    began = time.monotonic_ns()
+    reader, writer = await asyncio.open_connection(*setting("BANK").split(":"))
+    writer.write(
+        b"POST /charges?seconds=%f HTTP/1.1\r\nContent-Length: 0\r\n\r\n" % order["seconds"]
+    )
+    await reader.read()
+    log("ran", order, began=began, port=writer.get_extra_info("sockname")[1], died=False)
+    writer.close()
 
 
 def entries(client: Any, count: int) -> Any:
@@ -108,6 +136,17 @@ def kafka_inline() -> None:
     client.assign([kafka.TopicPartition(QUEUE, number) for number in range(4)])
     for record in client:
         settle(json.loads(record.value))
+
+
+def kafka_native() -> None:
+    import confluent_kafka  # type: ignore[import]
+
+    place = {"bootstrap.servers": setting("BROKER"), "group.id": "settlers"}
+    client = confluent_kafka.Consumer({**place, "fetch.wait.max.ms": 10})
+    client.assign([confluent_kafka.TopicPartition(QUEUE, number, 0) for number in range(4)])
+    while True:
+        if record := client.poll(1):
+            settle(json.loads(record.value()))
 
 
 if __name__ == "__main__":

@@ -173,6 +173,7 @@ void QueueHistory::FollowMarks() {
 // The broker's count also has the messages that are all alike, and those of untraced producers.
 void QueueHistory::FollowLengths() {
   std::optional<uint64_t> length;
+  uint64_t unsure = 0;  // Takes that may have come after that was seen.
   uint64_t sampled = 0;
   uint64_t matched = 0;
   for (const Step& step : steps_) {
@@ -185,10 +186,12 @@ void QueueHistory::FollowLengths() {
       const Nanos since = StartOf(step->windows.end) - step->queue->latest.time;
       const double part = std::clamp(1.0 * since / StartOf(Length(step->windows)), 0.0, 1.0);
       length = step->queue->latest.length;
-      *length -= std::min<uint64_t>(*length, std::ceil(part * taken));
+      const uint64_t after = std::ceil(part * taken);
+      *length -= std::min(*length, after);
+      unsure = taken - after;
     } else if (length) {
       *length += step->flow.made;
-      *length -= std::min(*length, taken);
+      *length -= std::min(*length, taken + std::exchange(unsure, 0));
     }
     step->flow.queue_length = length;
     if (length.value_or(0) < kSurelyWaiting) continue;

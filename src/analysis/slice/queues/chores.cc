@@ -42,6 +42,7 @@ Chore& AddChore(Host& host, const Thread& runner, const Taken& message, Nanos st
 void Employ(Host& host, Chore& chore, Thread& runner, Rule by) {
   Worker& worker = WorkerOf(host, runner);
   worker.chore = chore.id;
+  worker.ran_before = worker.last_chore != 0;
   worker.has_put = worker.made_room = false;
   chore.runner = runner.id;
   if (const Worker* fetcher = host.queues.depot().workers.Find(chore.fetcher);

@@ -59,7 +59,10 @@ struct Worker {
   std::deque<Taken> aside;  // Those that it has left for others.
   Id fetcher = 0;           // Whose messages it runs, if that is another's.
   bool pipes = false;       // It hands its messages to other processes.
-  int hands_over = 0;       // How many in a row other threads have run.
+  bool relays =
+      false;  // Or through threads in between, so only acknowledgements tell who runs them.
+  bool ran_before = false;
+  int hands_over = 0;  // How many in a row other threads have run.
   bool acknowledges = false;
   bool made_room = false;  // It ended its last job by waking its fetcher.
   bool has_put = false;    // In its present job.
@@ -116,6 +119,7 @@ struct Fetching {
   Id id = 0;
   Nanos seen = 0;
   bool for_request = false;  // Its last fetch was, and so brings no job.
+  Id reader = 0;             // Of its last delivery.
 };
 
 // The last Type::kQueue event, whose messages follow.

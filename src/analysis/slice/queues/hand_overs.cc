@@ -132,10 +132,18 @@ Chore* InTransit(Host& host, const Thread& thread) {
                                                                                      : nullptr;
 }
 
+bool IsRelayedTo(Host& host, const Thread& thread) {
+  const Worker* worker = host.queues.depot().workers.Find(thread.id);
+  const Worker* fetcher =
+      worker != nullptr ? host.queues.depot().workers.Find(worker->fetcher) : nullptr;
+  return fetcher != nullptr && fetcher->relays && worker->acknowledges;
+}
+
 // `slept` is since when `woken` had rested.
 void NoteWake(Host& host, Thread& waker, Thread& woken, Nanos slept) {
   if (slept == 0 || woken.info.process != waker.info.process) return;
   Chore* its = ChoreOf(host, woken.id);
+  if (its == nullptr && IsRelayedTo(host, woken)) return TurnToNext(host, woken);
   if (Chore* chore = InTransit(host, waker)) {
     // A thread that was started for its first job has shown no feed yet.
     const bool on_feed = its != nullptr && (IsOnItsFeed(host, woken, its->feed) ||
@@ -179,7 +187,7 @@ void NoteTaskStep(Host& host, const Thread& carrier, const Event& event) {
   const auto step = static_cast<TaskStep>(event.flags);
   if (step != TaskStep::kStart && step != TaskStep::kReady) return;
   Thread* task = host.threads.Find(carrier.carrier.task);
-  if (task == nullptr || host.queues.depot().workers.Find(task->id) == nullptr) return;
+  if (task == nullptr) return;
   Thread* other = host.threads.Find(TaskOfHandle(host, carrier.info.process, event.position));
   if (other == nullptr || other == task) return;
   if (step == TaskStep::kStart) {
@@ -303,7 +311,8 @@ void NoteListening(Host& host, Thread& thread, Chore& chore, const Event& event)
   if (!reads || chore.rests == 0) chore.rests = host.now;
   const bool hands_on = !HasWorked(host, chore) &&
                         (HeirOf(host, chore) != nullptr || WorkerOf(host, thread).hands_over > 1);
-  if (hands_on || (reads && MayBeDone(host, chore))) StopListening(host, thread, chore);
+  if (hands_on) return MoveOn(host, thread, host.now);
+  if (reads && MayBeDone(host, chore)) StopListening(host, thread, chore);
 }
 
 void NoteEntry(Host& host, Thread& thread, const Event& event) {
@@ -345,7 +354,13 @@ void Tend(Host& host, Chore& chore, bool last = false) {
     return EndJob(host, chore, host.now, false);
   }
   const Nanos rests = chore.by_pipe ? chore.rests : RestingSince(*runner);
-  const Worker* fetcher = FetcherOf(host, chore);
+  Worker* fetcher = FetcherOf(host, chore);
+  // It went to rest at once, so another has that message.
+  if (rests != 0 && rests - hop.start < kMillisecond && !chore.told && fetcher != nullptr &&
+      IsRelayedTo(host, *runner) && !HasWorked(host, chore)) {
+    fetcher->aside.push_front(chore.message);
+    return Retract(host, chore);
+  }
   // Its fetcher may be waiting for a worker to be free.
   const bool held = chore.fetcher == chore.runner && rests != 0 && fetcher != nullptr &&
                     fetcher->hands_over > 0 && !HasWorked(host, chore);
@@ -388,7 +403,7 @@ void Tidy(Host& host, Depot& depot) {
     depot.held += worker.batch.size() + worker.aside.size();
     // No event tells of a task's end.
     return thread == nullptr || thread->ended ||
-           (IsTask(*thread) && worker.chore == 0 && worker.fetcher != 0 &&
+           (IsTask(*thread) && worker.chore == 0 && worker.fetcher != 0 && !worker.ran_before &&
             host.now - thread->seen > kRestElsewhere);
   });
   depot.chutes.RemoveIf([&](const Chute& chute) {
@@ -451,7 +466,7 @@ void MoveOn(Host& host, Thread& thread, Nanos time) {
   } else if (!worked && OnlyHolds(host, thread, chore, time)) {
     SetAside(host, thread, chore.message);
     Retract(host, chore);
-  } else if (IsLoop(thread) && HasCallOut(host, chore)) {
+  } else if (thread.link.juggles || (IsLoop(thread) && HasCallOut(host, chore))) {
     chore.left = time;
     worker.chore = 0;
     for (; !worker.batch.empty(); worker.batch.pop_front())

@@ -74,7 +74,7 @@ void TellWorkers(Host& host, Depot& depot) {
       const QueueNote none = {.step = QueueNote::kWorkers, .time = host.now, .count = 0};
       return crews.try_emplace({thread->info.tier, queue}, none).first->second;
     };
-    const bool runs = !worker.pipes && worker.hands_over == 0;
+    const bool runs = !worker.pipes && !worker.relays && worker.hands_over == 0;
     for (const Id queue : worker.queues) {
       crew(queue).count += runs ? 1 : 0;
       crew(queue).busy += runs && worker.chore != 0 ? 1 : 0;

@@ -2,9 +2,11 @@
 #include <gmock/gmock.h>
 
 #include <csignal>
+#include <random>
 
 #include "analysis/graph/queue_notes.h"
 #include "analysis/slice/trace_test.h"
+#include "trace/event/task.h"
 
 namespace stitch {
 namespace {
@@ -177,6 +179,48 @@ TEST_F(Works, ARequestListsWhatItPut) {
   EXPECT_EQ(Jobs(), "");
   const QueueNote note = DecodeQueueNotes(sliced->hops.at(0).queue_notes).at(0);
   EXPECT_EQ(std::tuple(note.mark, note.bits, note.queue.name), std::tuple(7, 0, "mail"));
+}
+
+// Slice checks the invariants, the ledger, checkpoints and upgrades.
+class AnyWorks : public Works, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Seeds, AnyWorks, testing::Range(0, 50));
+
+TEST_P(AnyWorks, StepsInAnyOrderLeaveTheStateSound) {
+  std::mt19937 random(GetParam());
+  const auto any = [&](const auto& all) { return all[random() % all.size()]; };
+  const std::array threads = {worker, worker, Thread("a"), Thread("b"), Thread("child", 2)};
+  const std::array sockets = {broker, broker, Outbound(6379), Outbound(5432), Inbound()};
+  const Id pipe = Object(ObjectKind::kPipe), feed = Object(ObjectKind::kFutex);
+  for (Nanos now = 0; now < 4000 * kMs;) {
+    At(now += any(std::array<Nanos, 8>{0, 0, 1, 1, 50, 3 * kMs, 12 * kMs, 120 * kMs}));
+    const Id thread = any(threads), other = any(threads), socket = any(sockets);
+    std::vector<MessageMark> marks(random() % 4);
+    for (MessageMark& mark : marks) mark = random() % 6;
+    const auto step = [&](QueueStep kind) { Step(thread, socket, kind, marks, marks.size()); };
+    const auto task = [&](TaskStep kind) {
+      const uint32_t handle = 1 + random() % 3;
+      Add({0, thread, 0, handle, static_cast<int32_t>(handle), Type::kTask, Op::kOther,
+           static_cast<uint8_t>(kind)});
+    };
+    const std::vector<std::function<void()>> moves = {
+        [&] { Ask(thread, socket), step(QueueStep::kFetch); },
+        [&] { Hear(thread, socket), step(QueueStep::kTake); },
+        [&] { Hear(thread, socket), step(QueueStep::kPut); },
+        [&] { Receive(thread, socket), step(QueueStep::kDeliver); },
+        [&] { Ask(thread, socket), step(random() % 4 ? QueueStep::kAck : QueueStep::kReject); },
+        [&] { Ask(thread, socket); },
+        [&] { Hear(thread, socket); },
+        [&] { Step(thread, pipe, QueueStep::kHandOver, marks, 0).Write(thread, pipe); },
+        [&] { Read(thread, pipe); },
+        [&] { Block(thread, any(std::array{Op::kRead, Op::kPoll}), random() % 2 ? pipe : socket); },
+        [&] { Await(thread, feed); },
+        [&] { Await(other, feed).Signal(thread, feed, other); },
+        [&] { Add({.thread = thread, .object = other, .type = Type::kFork}); },
+        [&] { Add({.thread = thread, .type = random() % 8 ? Type::kSwitchIn : Type::kEnd}); },
+        [&] { GetParam() % 4 == 0 ? task(static_cast<TaskStep>(random() % 4)) : void(); }};
+    any(moves)();
+  }
+  Jobs();
 }
 
 }  // namespace

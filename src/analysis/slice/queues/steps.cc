@@ -47,7 +47,10 @@ bool IsForRequest(Host& host, const Thread& thread, const Event& fetch) {
   const OpenCall* call = connection != nullptr ? LastCall(host, *connection) : nullptr;
   if (call == nullptr) return worker == nullptr && thread.link.replies && !IsTask(thread);
   const OpenHop* hop = HopOf(host, *host.jobs.Find(call->job));
-  if (hop != nullptr) return !IsJob(*hop) || hop->serving;
+  if (hop != nullptr && !IsJob(*hop)) return true;
+  // A job's thread may have woken another that fetches.
+  if (hop != nullptr)
+    return hop->serving && !Serves(host.queues.depot().workers.Find(hop->reader), fetch.position);
   return worker == nullptr && thread.link.replies && !IsTask(thread);
 }
 
@@ -56,8 +59,11 @@ void Fetch(Host& host, Thread& thread, const Event& event) {
   const bool further = std::exchange(fetching.seen, host.now) == host.now;
   if (!further) fetching.for_request = IsForRequest(host, thread, event);
   if (fetching.for_request) return;
-  NoteQueue(WorkerOf(host, thread), event.position);
-  if (event.value != 0) host.contacts.NoteWorker(thread.info, host.now);
+  // One that only glances at a list is no worker until it finds something.
+  if (event.value != 0) {
+    NoteQueue(WorkerOf(host, thread), event.position);
+    host.contacts.NoteWorker(thread.info, host.now);
+  }
   if (ChoreOf(host, thread.id) != nullptr)
     MoveOn(host, thread, LeaveOutCall(host, thread, event.object));
 }
@@ -106,7 +112,10 @@ void Receive(Host& host, Thread& thread, const Taken& message) {
   Worker& worker = WorkerOf(host, thread);
   NoteQueue(worker, message.queue);
   host.contacts.NoteWorker(thread.info, host.now);
-  if (worker.pipes || worker.batch.size() == kMostInABatch) return SetAside(host, thread, message);
+  if (message.delivered)
+    host.queues.depot().fetchings[message.socket] = {message.socket, host.now, false, thread.id};
+  if (worker.pipes || worker.relays || worker.batch.size() == kMostInABatch)
+    return SetAside(host, thread, message);
   // Its last job's fetch came from another thread.
   if (const Chore* chore = ChoreOf(host, thread.id);
       chore != nullptr && chore->message.fetched < host.now && !message.delivered)
@@ -139,10 +148,56 @@ void Relabel(Host& host, Chore& chore, MessageMark mark) {
   });
 }
 
+// Takes it from a thread that was only thought to have it.
+std::optional<Taken> TakeBack(Host& host, Worker& fetcher, MessageMark mark) {
+  std::optional<Taken> message = Remove(fetcher.aside, mark);
+  if (!message) message = Remove(fetcher.batch, mark);
+  host.queues.depot().chores.ForEach([&](Chore& chore) {
+    if (message || chore.message.mark != mark || chore.fetcher != fetcher.id || chore.acked ||
+        FindChore(host, chore.id) == nullptr)
+      return;
+    message = chore.message;
+    const Worker* runner = host.queues.depot().workers.Find(chore.runner);
+    if (runner == nullptr || !runner->acknowledges || fetcher.aside.empty())
+      return Retract(host, chore);
+    chore.message = fetcher.aside.front();
+    chore.message.bits |= kMessageIsGuessed;
+    fetcher.aside.pop_front();
+  });
+  return message;
+}
+
+// A thread with no job acknowledges what another was delivered. So it has run that, since it last
+// rested.
+void AdoptMessage(Host& host, Thread& thread, const Event& ack) {
+  Depot& depot = host.queues.depot();
+  const Fetching* delivery = depot.fetchings.Find(ack.object);
+  Worker* fetcher = delivery != nullptr ? depot.workers.Find(delivery->reader) : nullptr;
+  if (fetcher == nullptr || fetcher->id == thread.id || fetcher->pipes) return;
+  fetcher->relays = true;
+  Worker& worker = WorkerOf(host, thread);
+  worker.fetcher = fetcher->id;
+  worker.queues = fetcher->queues;
+  const std::optional<Taken> message = TakeBack(host, *fetcher, MarkOf(ack));
+  if (!message) return;
+  Nanos start = std::max(message->fetched, worker.acked);
+  thread.sched.timeline.WalkBack(start, host.now, [&](Nanos, Nanos end, const Activity& activity) {
+    const bool rested = activity.state == State::kWait || activity.state == State::kUnborn;
+    if (rested) start = end;
+    return !rested;
+  });
+  Job* const work = CurrentJob(host, thread);
+  OpenHop& hop = HopOf(host, BeginJob(host, thread, fetcher->id, *message, start));
+  hop.doubts.Add(Doubt::kGuessedBounds);
+  if (work != nullptr && HopOf(host, *work) == nullptr && work->start >= start)
+    Attach(host, *work, host.jobs.Find(hop.job), Rule::kWake);
+}
+
 void Acknowledge(Host& host, Thread& thread, const Event& event, bool done) {
   Depot& depot = host.queues.depot();
-  Worker* worker = depot.workers.Find(thread.id);
   const MessageMark mark = MarkOf(event);
+  if (mark != 0 && ChoreOf(host, thread.id) == nullptr) AdoptMessage(host, thread, event);
+  Worker* worker = depot.workers.Find(thread.id);
   if (worker == nullptr || mark == 0 || worker->pipes) return;
   worker->acknowledges = true;
   Chore* chore = ChoreOf(host, thread.id);
