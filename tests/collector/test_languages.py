@@ -115,7 +115,8 @@ LOADER = """public class Loader extends ClassLoader {
       byte[] code = java.nio.file.Files.readAllBytes(java.nio.file.Path.of(file));
       var type = new Loader().defineClass(null, code, 0, code.length);
       new Thread((Runnable) type.getConstructor().newInstance()).start();
-    } } }"""
+    }
+    new java.io.File("started").createNewFile(); } }"""
 
 
 def test_a_symbol_map_names_only_java_classes_that_are_in_files(record, tmp_path, monkeypatch):
@@ -133,7 +134,7 @@ def test_a_symbol_map_names_only_java_classes_that_are_in_files(record, tmp_path
         jar.write("Loader.class")
         jar.write("Packed.bin", "BOOT-INF/classes/shop/Packed.class")
         jar.write("inner.zip", "BOOT-INF/lib/inner.jar")
-    flags = "-XX:+PreserveFramePointer -Xcomp -XX:TieredStopAtLevel=1 -cp app.jar Loader"
+    flags = "-XX:+PreserveFramePointer -XX:CompileCommand=dontinline,*::spin -cp app.jar Loader"
     files = "shop/Loose.class", *(f"{name}.bin" for name in names[1:])
     with running("java", *flags.split(), *files) as shop:
         published = Path(f"/tmp/perf-{shop.pid}.map")
@@ -143,9 +144,11 @@ def test_a_symbol_map_names_only_java_classes_that_are_in_files(record, tmp_path
             text = published.read_text() if published.exists() else ""
             return all(f"shop.{name}.spin" in text for name in names)
 
+        wait_until(Path("started").exists, "the JVM")  # Until then, jcmd's signal would end it.
         wait_until(publishes_all, "the symbol map")
         with record("--kernel-only", "--pid", shop.pid) as recorder:
-            await_many_samples(recorder)
+            for name in (*names[:3], "*"):
+                recorder.await_text(f"shop.{name}.", "--no-events")
         published.unlink()
     sent = str(recorder.trace.objects)
     assert [name for name in names if f"shop.{name}." in sent] == ["Loose", "Packed", "Nested"]
