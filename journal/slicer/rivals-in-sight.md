@@ -42,7 +42,7 @@ The first table is from 53 of those runs, with 158 such hops. The second is from
 | `plan_gevent_times_out` | 14 to 7 | 4,689 to 4,661 |
 | All | 212 to 51 | 164,980 to 161,524 |
 
-Ten runs are still over 0.1%. These figures flatter the rules, which were chosen on the same runs. On 21 runs that had not been seen, the first table's rules took 54 to 35.
+Ten runs are still over 0.1%. These figures flatter the rules, which were chosen on the same runs. On 21 runs that had not been seen, the first table's rules took 54 to 35. On 24 later ones, all the rules took 86 to 39 of 58,070, and the runs over 0.1% from 12 to 5. Half of those were one kind: more guesses at once than is usual, beside a reply that is under way. A rule for that removed 20 for no needless doubt.
 
 Doubting every pair of a pool's calls that could be swapped, and are within 0.5 ms, would cost a third of `futures_saturated`, which has two errors in five runs.
 

@@ -44,6 +44,8 @@ The first stream of a gRPC method that hangs in a call looks like a watch. Count
 
 That script also failed on a starved core, in 1 of 4 runs. A short reply that ended just after the stalled one's call took that call along. Now a reply that ends with a guessed call still out leaves it, if another has awaited one since just before. Leaving calls that had only connected lost another hang's callee. Preferring the answered job at the reply changed nothing.
 
-The same recording had a `not_listening` event for every connect: a new socket is a copy of its listener, and leaves that state too. That had hidden a second bug. The real event was lost for a port that the kernel chose, since the port is cleared first.
+Eight more starved runs missed no hang, but in two a stream lost its call as it ended. That had two causes. A socket that had never been read was forgotten after 11 s, so a slower call on a new connection never got its answer. And a reply's last write went to the job of the loop's last call, though its own had just been answered. We first blamed the planner, and then a connect that was left over. Changes for those did nothing.
+
+The first recording also had a `not_listening` event for every connect: a new socket is a copy of its listener, and leaves that state too. That had hidden a second bug. The real event was lost for a port that the kernel chose, since the port is cleared first.
 
 **Tests.** `Inbound.*`, `OneCall.HasTimedOutIf..`, `Guesses.TheSizesOfAHandshake..`, `TwoBytes.*`, `InMidReply.*`, `Why.TellsOfANewStream..`.

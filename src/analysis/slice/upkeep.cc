@@ -174,8 +174,8 @@ void TidyObjects(Host& host, Nanos horizon, History& history) {
       listed += object.swept.listed;
       return false;
     }
-    const bool in_use =
-        HasHop(host, object) || (object.info.kind == ObjectKind::kFutex && object.seen >= horizon);
+    const bool in_use = HasOpenExchange(host, object) ||
+                        (object.info.kind == ObjectKind::kFutex && object.seen >= horizon);
     const size_t messages = TidyMessages(host, object.channel);
     const size_t lists = Listed(object) + messages;
     listed += lists;

@@ -51,6 +51,20 @@ TEST_F(OneCall, ThatOpensAWebSocketIsAnsweredByTheUpgrade) {
   EXPECT_EQ(EndOf(call), 1'000);
 }
 
+TEST_F(OneCall, OnANewConnectionIsAnsweredThoughThatTakesLongerThanADefinitionLasts) {
+  trace.Write(thread, server).Frame(thread, kHttp, kWhole);
+  SleepUntil(13'000'000).Receive(thread, server).Frame(thread, kHttp, kWhole), Reply();
+  // The collector defines the socket only in the batches that have its events.
+  std::vector<std::string> batches = trace.At(14'000'000).Encode();
+  for (std::string& bytes : batches) {
+    Batch batch;
+    DecodeBatch(bytes, batch);
+    if (batch.events.empty()) batch.objects.clear();
+    bytes = EncodeBatch(batch);
+  }
+  EXPECT_TRUE(SliceBatches(batches).hops.at(0).calls.at(0).answered);
+}
+
 // It has read the head of an answer that has a length, and no more of that comes.
 struct CallWithOnlyAHead : OneCall {
   CallWithOnlyAHead() {

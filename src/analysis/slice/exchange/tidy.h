@@ -11,8 +11,10 @@ inline void NoteStream(Host& host, uint64_t stream) { host.exchange.drift = Mix(
 // request may yet begin with.
 Nanos TidyUnread(Host& host);
 
-inline bool HasHop(const Host& host, const Object& object) {
-  return host.hops.Find(SocketOf(object).hop) != nullptr;
+inline bool HasOpenExchange(const Host& host, const Object& object) {
+  const OpenCall* call = LastCall(host, object);
+  return host.hops.Find(SocketOf(object).hop) != nullptr ||
+         (call != nullptr && call->call.end == 0);
 }
 
 // The entries in all its lists.

@@ -62,6 +62,15 @@ Job* FindAnswer(Host& host, const Thread& thread, const OpenHop& hop, bool& from
   return other != nullptr && own == nullptr ? other : thread.link.inbox == 0 ? own : nullptr;
 }
 
+// Of a reply that is under way. Its loop may have written another's call since that answer.
+Job* JustAnswered(Host& host, const Thread& thread, const OpenHop& hop) {
+  const auto& jobs = host.jobs.Find(hop.job)->children;
+  Job* last = jobs.empty() ? nullptr : host.jobs.Find(jobs.back());
+  if (last == nullptr || last->calls.empty() || last->thread != thread.id) return nullptr;
+  const Nanos heard = host.calls.Find(last->calls.back())->heard;
+  return heard > hop.end && heard >= thread.link.polled ? last : nullptr;
+}
+
 Job* FindReplyJob(Host& host, const Thread& thread, OpenHop& hop) {
   const auto own = [&](Job& job) { return HopOf(host, job) == &hop; };
   const auto free = [&](Job& job) { return MayTake(host, job, hop); };
@@ -88,7 +97,8 @@ Job* FindReplyJob(Host& host, const Thread& thread, OpenHop& hop) {
     return job;
   Job* current = thread.work.marked > host.last_gap ? host.jobs.Find(thread.work.job) : nullptr;
   if (current != nullptr && own(*current) && thread.work.resumed == 0) return current;
-  if (Job* job = hop.serving ? FindInput(host, thread, thread.link.round, free) : nullptr)
+  if (Job* job = hop.serving ? FindInput(host, thread, thread.link.round, free)
+                             : JustAnswered(host, thread, hop))
     return job;
   current = CurrentJob(host, thread);
   if (current == nullptr || own(*current)) return current;

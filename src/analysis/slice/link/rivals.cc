@@ -146,8 +146,11 @@ void FindRivals(Host& host, OpenHop& hop) {
       (on_loop && !Migrates(process) && !AreAllChained(hop, calls)))
     hop.objections.Add(Objection::kLeftOver);
   const Habits& usual = OnlyHabitsOf(process, hop);
+  // A reply that is under way may go on by a timer just as this request calls.
+  const bool beside_replies =
+      on_loop && process.exchange.replying >= hop.read && HasGuessesAtOnce(calls);
   if ((HasOwnAndAnothers(hop, calls) && !usual.count.Fits(in_time)) ||
-      (in_reply && in_time > usual.calls.Rounded()))
+      ((in_reply || beside_replies) && in_time > usual.calls.Rounded()))
     hop.objections.Add(Objection::kCount);
   // With no frames, the rules for calls in mid-reply and the collector's names are lacking.
   const bool bereft = calls.empty() && process.link.habits.calls.mean > 0;

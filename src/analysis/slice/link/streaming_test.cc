@@ -410,6 +410,19 @@ TEST_F(InMidReply, AHangKeepsItsCallThoughAnotherStreamEndsRightAfterThat) {
   EXPECT_THAT(Callees(sliced.open_hops.back()), ElementsAre(y));
 }
 
+TEST_F(InMidReply, OneKeepsItsCallThoughAnothersIsWrittenBetweenItsAnswerAndItsEnd) {
+  BeginStream(1, kStreamed), SleepUntil(2'000, 0).Write(thread, x);
+  SleepUntil(3 * kSeconds), BeginStream(3, kStreamed);
+  SleepUntil(3 * kSeconds + 2'000, 0).Call(thread, Op::kConnect, y, -EINPROGRESS);
+  trace.At(3 * kSeconds + 3'000).Poll(thread).Receive(thread, x).Write(thread, y);
+  trace.Write(thread, client).Frame(thread, kHttp2, kFrameEnds, 0, 1);
+  SleepUntil(3 * kSeconds + 4'000).Receive(thread, y);
+  trace.Write(thread, client).Frame(thread, kHttp2, kFrameEnds, 0, 3);
+  const Sliced sliced = SliceAt(5 * kSeconds);
+  EXPECT_THAT(Callees(sliced.hops.at(0)), ElementsAre(x));
+  EXPECT_THAT(Callees(sliced.hops.at(1)), ElementsAre(y));
+}
+
 TEST_F(InMidReply, TheFirstGrpcStreamOfItsMethodMayHang) {
   BeginStream(1, {kHttp2});
   trace.Write(thread, x).Block(thread, Op::kRead, x);
