@@ -53,13 +53,13 @@ class Page:
         self.see(selector)
         return self.driver.find_element("css selector", selector)
 
-    def click(self, text: str) -> None:
+    def click(self, text: str, among: str = "a, button") -> None:
         """In one step, since a refresh may replace the element."""
-        script = """const found = [...document.querySelectorAll('a, button')]
+        script = """const found = [...document.querySelectorAll(arguments[1])]
             .find(e => e.textContent.includes(arguments[0]));
             found?.click();
             return !!found;"""
-        wait_until(lambda: self.driver.execute_script(script, text), f"a link {text!r}", 60)
+        wait_until(lambda: self.driver.execute_script(script, text, among), f"a link {text!r}", 60)
 
     def drag(self, begin: float, end: float, shift: bool = False) -> None:
         """Over a part of the heat map's width."""

@@ -19,8 +19,7 @@ REQUIRED = {
     },
     "messaging.system.name": dict.fromkeys(range(6), {"messaging.operation.name"}),
 }
-ENUMS = ["http.request.method", "db.system.name", "rpc.system.name", "messaging.system.name"]
-ENUMS += ["messaging.operation.type"]
+ENUMS = ["http.request.method", "db.system.name", "rpc.system.name", "messaging.operation.type"]
 NUMBERS = ("port", "pid", "thread.id", "http.response.status_code")
 
 

@@ -113,7 +113,7 @@ def test_the_page_finds_requests(page, shop):
     found(tier="stock", host="stock-1").see("tbody", r"^(?!.*/carts).*GET /levels")
     found(client="192.0.2.1").see(".card", "No request .* matches")
     found(trace_id=TRACE, client="127.0.0.1").see(".card", "1 found.*failed.*POST /checkout")
-    page.find("tbody a").click()
+    page.click("", among="tbody a")
     page.see(".card", f"^A request for POST /checkout.*failed, 503.*trace {TRACE}")
 
 

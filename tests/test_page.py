@@ -122,7 +122,7 @@ def test_a_link_shows_the_same_on_another_stitcher(page, cluster, url):
     page.click("Permalink")
     page.see("a", "Clear selection")
     same_elsewhere(".verdict")
-    page.find("td a[href*=request]").click()
+    page.click("", among="td a[href*=request]")
     page.click("Earlier")
     same_elsewhere(".details")
 
@@ -282,7 +282,7 @@ def test_a_note_links_to_the_range_that_it_names(page, url):
     page.open(f"{url}#range={START - 60}..{START - 50}")
     page.see(".verdict .chip", "Before any results")
     assert "Provisional" not in page.texts(".verdict .chip")
-    page.find(".verdict p a").click()
+    page.click("", among=".verdict p a")
     page.see(".sides", "Range.*requests")
     assert "--" not in page.texts(".verdict")[0]
     words = """import('./notes.js').then(
@@ -336,7 +336,7 @@ def test_the_list_of_incidents_leads_to_a_verdict_and_nothing_passes_for_live(pa
     page.open(f"{url}#range={START + 3}..{START + 5}")
     page.see(".banner", "no host is sending, so nothing is known since 2026-01-01 00:00:1")
     page.see(".incidents li", "00:00:06.*compactor")
-    page.find(".incidents a").click()
+    page.click("", among=".incidents a")
     page.see("h1", "compactor")
 
 
@@ -344,7 +344,7 @@ def test_an_incident_opens_with_none_of_the_last_views_settings(page, url):
     page.open(f"{url}#host=x&against=peers&span=1m&percentile=50&view=services")
     page.click("Incidents")
     page.see(".incidents li", "compactor")
-    page.find(".incidents a").click()
+    page.click("", among=".incidents a")
     page.see("h1", "^p99 .*compactor")
     assert not re.search("host|against|span", page.driver.current_url)
 
@@ -366,7 +366,7 @@ def test_every_view_refreshes(page, url, view, question):
 
 def test_a_profile_of_a_tier_has_no_baseline(page, url):
     page.open(f"{url}#view=services")
-    page.find("td a").click()
+    page.click("", among="td a")
     page.see("h2", "^Who calls")
     page.click("Profile")
     page.see("h1", "^p50 is")

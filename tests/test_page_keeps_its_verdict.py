@@ -103,7 +103,7 @@ def test_a_view_of_two_ended_incidents_is_linked_and_saved_as_it_is_shown(page, 
 
 def go_to_services_and_back(page):
     page.click("Services")
-    page.find("td a").click()
+    page.click("", among="td a")
     page.see("h2", "^Who calls")
     page.click("Latency")
 

@@ -10,6 +10,7 @@ from lab.queues.grading import Grade, ask, grade
 from lab.queues.plays import record
 from lab.rig.processes import running
 from lab.rig.programs import STITCH
+from tests.conventions import exported
 from tests.recorded import unpack
 from tests.replays import replayed, stitch
 
@@ -91,6 +92,28 @@ def test_a_cluster_links_and_explains_as_its_recordings_do(tmp_path):
         (producer,) = cluster.lines("show", jobs[-1]["producer"])
         assert [job["id"] for job in producer["jobs"]] == [jobs[-1]["id"]]
         assert cluster.json("why")["backlogs"] == ask(folder, "why")[0]["backlogs"]
+
+
+@pytest.mark.parametrize(
+    "shape, system",
+    [("celery_late", "redis"), ("amqp_inline", "rabbitmq"), ("kafka_inline", "kafka")],
+)
+def test_spans_link_a_job_and_its_producer_both_ways(tools, tmp_path, shape, system):
+    folder = played(tmp_path / "run", shape, "steady")
+    spans = {(s["traceId"], s["spanId"]): s for s in exported("--input", folder, "--origin=all")}
+
+    def linked(span):
+        ends = (spans[link["traceId"], link["spanId"]] for link in span.get("links", []))
+        return [end["attributes"]["stitch.request.id"] for end in ends]
+
+    roots = {span["attributes"].get("stitch.request.id"): span for span in spans.values()}
+    jobs = [job for job in ask(folder, "requests", "--origin=job") if job["producer"]]
+    assert len(jobs) > 10
+    for job in jobs:
+        span = roots[job["id"]]
+        assert (span["kind"], span["name"]) == (5, f"process {job['queue']}")
+        assert span["attributes"]["messaging.system.name"] == system
+        assert linked(span) == [job["producer"]] and job["id"] in linked(roots[job["producer"]])
 
 
 def test_jobs_stay_out_of_users_figures_and_no_content_leaves(tmp_path):

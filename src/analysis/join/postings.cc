@@ -42,6 +42,8 @@ void PostingWriter::Add(const Request& request) {
       proven &= at->evidence == Evidence::kProven;
     for (QueueNote note : DecodeQueueNotes(node.hop.queue_notes)) {
       if (!proven) note.bits |= kMessageIsGuessed;
+      if (std::ranges::any_of(nodes, [](const Node& one) { return one.hop.trace != TraceId{}; }))
+        note.bits |= Posting::kIsInTrace;
       const auto step = note.step == QueueNote::kRun ? Posting::kRan : Posting::kMade;
       Write(step, note, node.hop, request.id.hash, out_);
     }

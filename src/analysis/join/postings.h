@@ -21,6 +21,9 @@ struct Posting {
     kRan,    // The job, likewise.
   };
 
+  // In `bits` of the last two: its request has a trace id of the application's.
+  static constexpr uint8_t kIsInTrace = 32;
+
   auto operator<=>(const Posting&) const = default;
 
   MessageMark mark = 0;

@@ -43,6 +43,8 @@ inline OpenCall* LastCall(const Host& host, const Object& object) {
 bool HasStream(Object& object, uint32_t stream);
 OpenHop* HopOfStream(const Host& host, Object& object, uint32_t stream);
 OpenCall* CallOfStream(const Host& host, Object& object, uint32_t stream);
+// Of a connection's last frame that told one.
+Framing FramingOf(const Object& connection);
 // Whether several exchanges are open at once, or may be.
 bool HasSeveralOpen(const Host& host, const Object& object);
 // Of those that frames have begun and not ended, the one that so many others followed. Or null.

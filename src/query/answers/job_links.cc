@@ -6,7 +6,9 @@
 #include <set>
 
 #include "analysis/detect/timeline.h"
+#include "analysis/join/piece.h"
 #include "query/answers/json_writer.h"
+#include "query/answers/words.h"
 
 namespace stitch {
 namespace {
@@ -26,6 +28,7 @@ struct Producer {
   std::optional<RequestId> request;
   bool proven = false;
   std::string_view missing;  // Why there is no request.
+  bool in_trace = false;
 };
 
 // The postings of some marks, over a time that grows.
@@ -110,7 +113,8 @@ class Search {
     const bool alone =
         id || (horizon.reached && (IsOnlyStart(job) || (job.bits & kMessageCameBefore)));
     return {put->time, made->request,
-            puts.size() == 1 && alone && !((job.bits | made->bits) & kMessageIsGuessed)};
+            puts.size() == 1 && alone && !((job.bits | made->bits) & kMessageIsGuessed), "",
+            (made->bits & Posting::kIsInTrace) != 0};
   }
 
  private:
@@ -266,35 +270,63 @@ void WriteProducer(JsonWriter& json, const Message& job, const Producer& produce
       .IfAny("redelivered", (job.bits & kMessageCameBefore) != 0);
 }
 
-void WriteJobs(JsonWriter& json, Results& results, const Extent& extent, RequestId id,
-               std::span<const Message> all) {
-  const std::span<const Message> puts = all.first(std::min(all.size(), kMostJobsShown));
-  Search search(results, extent);
-  search.FindStarts(puts);
-  // A job is this request's only if it would say so itself.
-  std::deque<Message> runs;
-  std::vector<const Message*> asked;
-  std::vector<RequestId> ids;
-  std::set<MessageMark> met;
-  for (const Message& put : puts) {
-    if (!met.insert(put.mark).second) continue;
-    for (const Posting& one : search.Of(put.mark)) {
-      if (one.step != Posting::kRan || one.time < put.time - kSecond ||
-          ids.size() == 4 * kMostJobsShown)
-        continue;
-      asked.push_back(
-          &runs.emplace_back(Message{put.queue, put.name, put.mark, one.bits, one.time}));
-      ids.push_back(one.request);
+// That in which its spans are, unless that is one of their own.
+void WriteTrace(JsonWriter& json, std::string_view field, Results& results, RequestId id) {
+  const std::optional<Bytes> graph = results.Graph(id);
+  if (!graph) return;
+  ForEachRequest(graph->view(), [&](const Request& request) {
+    const auto nodes = OwnNodes(request);
+    const auto first =
+        std::ranges::find_if(nodes, [](const Node& node) { return node.hop.trace != TraceId{}; });
+    if (first != nodes.end() && first->hop.sampled) json.Field(field, TraceText(first->hop.trace));
+  });
+}
+
+// The jobs that have run some messages. A job is a request's only if it would say so itself.
+struct Runs {
+  Runs(Results& results, const Extent& extent, std::span<const Message> puts)
+      : search(results, extent) {
+    search.FindStarts(puts);
+    std::vector<const Message*> asked;
+    for (const Message& put : puts) {
+      if (by_mark.contains(put.mark)) continue;
+      for (const Posting& one : search.Of(put.mark)) {
+        if (one.step != Posting::kRan || one.time < put.time - kSecond ||
+            ids.size() == 4 * std::max(kMostJobsShown, puts.size()))
+          continue;
+        by_mark.emplace(put.mark, runs.size());
+        asked.push_back(
+            &runs.emplace_back(Message{put.queue, put.name, put.mark, one.bits, one.time}));
+        ids.push_back(one.request);
+      }
     }
+    producers = ProducersOf(results, extent, asked);
   }
-  const std::vector<Producer> producers = ProducersOf(results, extent, asked);
+
+  Search search;
+  std::multimap<MessageMark, size_t> by_mark;  // Places in the next three.
+  std::deque<Message> runs;
+  std::vector<RequestId> ids;
+  std::vector<Producer> producers;
+};
+
+std::span<const Message> ShownOf(std::span<const Message> puts) {
+  return puts.first(std::min(puts.size(), kMostJobsShown));
+}
+
+// `traces` has the jobs' trace ids, if those are wanted.
+void WriteJobs(JsonWriter& json, const Runs& found, RequestId id, std::span<const Message> all,
+               Results* traces) {
+  const auto& runs = found.runs;
+  const auto& ids = found.ids;
+  const auto& producers = found.producers;
   json.Field("messages", all.size()).Field("jobs", [&] {
     std::set<size_t> shown;
-    json.Array(puts, [&](const Message& put) {
+    json.Array(ShownOf(all), [&](const Message& put) {
       bool ran = false;
-      for (size_t at = 0; at < runs.size(); ++at) {
-        if (runs[at].mark != put.mark || producers[at].request != id ||
-            std::abs(*producers[at].put - put.time) > kClockError)
+      for (auto [run, past] = found.by_mark.equal_range(put.mark); run != past; ++run) {
+        const size_t at = run->second;
+        if (producers[at].request != id || std::abs(*producers[at].put - put.time) > kClockError)
           continue;
         ran = true;
         if (!shown.insert(at).second) continue;
@@ -302,10 +334,12 @@ void WriteJobs(JsonWriter& json, Results& results, const Extent& extent, Request
           json.Field("id", IdText(ids[at])).Field("state", "ran");
           WriteWait(json, runs[at], put.time);
           json.Field("evidence", producers[at].proven ? "proven" : "inferred");
+          if (traces != nullptr && (runs[at].bits & Posting::kIsInTrace))
+            WriteTrace(json, "trace_id", *traces, ids[at]);
         });
       }
       if (ran) return;
-      const auto& its = search.Of(put.mark);
+      const auto& its = found.search.Of(put.mark);
       const auto start = std::ranges::find_if(its, [&](const Posting& one) {
         return one.step == Posting::kStart && one.time >= put.time - kClockError;
       });
@@ -334,10 +368,15 @@ Message MessageOf(const Hop& hop, const QueueNote& note) {
 void JobLinks::Note(const Request& request) {
   const Hop& root = request.nodes.front().hop;
   if (IsJob(root)) jobs_[request.id] = MessageOf(root, DecodeQueueNotes(root.queue_notes)[0]);
+  if (for_spans_) NotePuts(request);
 }
 
 void JobLinks::NoteWithJobs(const Request& request) {
   Note(request);
+  NotePuts(request);
+}
+
+void JobLinks::NotePuts(const Request& request) {
   puts_.erase(request.id);
   for (const Node& node : OwnNodes(request)) {
     for (const QueueNote& note : DecodeQueueNotes(node.hop.queue_notes)) {
@@ -351,6 +390,7 @@ void JobLinks::AddTo(Results& results, std::string& lines) const {
   constexpr std::string_view kBeforeId = R"({"id":")";
   std::vector<std::pair<std::string_view, std::optional<RequestId>>> listed;
   std::vector<const Message*> jobs;
+  std::vector<Message> all_puts;
   for (std::string_view rest = lines; !rest.empty();) {
     const std::string_view line = rest.substr(0, rest.find('\n'));
     rest.remove_prefix(std::min(rest.size(), line.size() + 1));
@@ -358,18 +398,27 @@ void JobLinks::AddTo(Results& results, std::string& lines) const {
     listed.emplace_back(line, ParseId(id.substr(0, id.find('"'))));
     const auto job = jobs_.find(listed.back().second.value_or(RequestId()));
     if (job != jobs_.end()) jobs.push_back(&job->second);
+    if (const auto puts = puts_.find(listed.back().second.value_or(RequestId()));
+        puts != puts_.end())
+      std::ranges::copy(ShownOf(puts->second), std::back_inserter(all_puts));
   }
   const Extent extent = results.GetExtent();
   const std::vector<Producer> producers = ProducersOf(results, extent, jobs);
+  std::optional<Runs> runs;
+  if (!all_puts.empty()) runs.emplace(results, extent, all_puts);
   std::string whole;
   for (auto producer = producers.begin(); const auto& [line, parsed] : listed) {
     const RequestId id = parsed.value_or(RequestId());
     std::string more;
     JsonWriter json(more);
-    if (const auto job = jobs_.find(id); job != jobs_.end())
-      WriteProducer(json, job->second, *producer++);
+    if (const auto job = jobs_.find(id); job != jobs_.end()) {
+      WriteProducer(json, job->second, *producer);
+      if (for_spans_ && producer->in_trace)
+        WriteTrace(json, "producer_trace_id", results, *producer->request);
+      ++producer;
+    }
     if (const auto puts = puts_.find(id); puts != puts_.end())
-      WriteJobs(json, results, extent, id, puts->second);
+      WriteJobs(json, *runs, id, puts->second, for_spans_ ? &results : nullptr);
     whole.append(line.substr(0, line.size() - 1)).append(more.empty() ? "" : ",");
     whole.append(more).append("}\n");
   }

@@ -11,6 +11,9 @@ namespace stitch {
 // Adds the fields of those links to lines of requests, and looks them all up together.
 class JobLinks {
  public:
+  // With `for_spans`, each line lists its jobs, and a link has the trace id of where it leads.
+  explicit JobLinks(bool for_spans = false) : for_spans_(for_spans) {}
+
   // For each request that gets a line.
   void Note(const Request& request);
   // The same, and its line also lists the jobs that it has made.
@@ -29,6 +32,9 @@ class JobLinks {
   };
 
  private:
+  void NotePuts(const Request& request);
+
+  bool for_spans_;
   std::map<RequestId, Message> jobs_;
   std::map<RequestId, std::vector<Message>> puts_;
 };

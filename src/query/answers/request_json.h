@@ -18,6 +18,7 @@ enum class Detail : uint8_t {
   kBrief,  // Only the number of hops, and the largest row of blame.
   kBlame,
   kCalls,  // Also each hop's calls.
+  kSpans,  // Also the links between requests and their jobs, both ways.
   kWaterfall,
 };
 

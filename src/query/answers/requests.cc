@@ -255,7 +255,7 @@ class Listing {
   ListBounds bounds_;
   Place last_{INT64_MIN, 0, 0};
   Page page_;
-  JobLinks links_;
+  JobLinks links_{detail_ == Detail::kSpans};
   Shortfall fell_short_;
 };
 
@@ -362,7 +362,7 @@ class SlowestSearch {
   RequestFilter filter_;  // Its `least` rises as the list fills.
   Detail detail_;
   size_t count_;
-  JobLinks links_;
+  JobLinks links_{detail_ == Detail::kSpans};
   Shortfall fell_short_;
   std::map<Window, std::vector<Window>> likely_;  // By the first of kIndexesAtOnce.
   // In the order of the list: by the negative of the latency, and then by time.
@@ -406,13 +406,14 @@ bool HasCallWithoutCallee(const Request& request) {
 
 Page AnswerRequests(Results& results, Bookmarks& bookmarks, const Question& question, Nanos now,
                     Nanos page_time) {
-  const Parameters parameters(
-      question,
-      {"range", "slowest", "slower_than", "entry", "endpoint", "tier", "host", "client", "trace_id",
-       "request_id", "failed", "brief", "final", "stored", "after", "origin", "calls", "front"},
-      now);
+  const Parameters parameters(question,
+                              {"range", "slowest", "slower_than", "entry", "endpoint", "tier",
+                               "host", "client", "trace_id", "request_id", "failed", "brief",
+                               "final", "stored", "after", "origin", "calls", "links", "front"},
+                              now);
   const auto slowest = parameters.Count("slowest", kMaxSlowest);
   const Detail detail = parameters.Switch("brief")   ? Detail::kBrief
+                        : parameters.Switch("links") ? Detail::kSpans
                         : parameters.Switch("calls") ? Detail::kCalls
                                                      : Detail::kBlame;
   RequestFilter filter{parameters.Duration("slower_than").value_or(0), parameters.Text("entry"),

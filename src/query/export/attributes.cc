@@ -115,6 +115,18 @@ void DescribeKafka(otlp::Span& span, const Facts& facts) {
   if (!facts.subject().empty()) SetAttribute(span, "messaging.destination.name", facts.subject());
 }
 
+// Only AMQP delivers jobs on a connection that has no replies.
+void DescribeJob(otlp::Span& span, const Facts& facts) {
+  span.set_name(facts.operation.empty() ? "process" : "process " + facts.operation);
+  SetAttribute(span, "messaging.system.name",
+               facts.protocol == "push" ? "rabbitmq"
+               : facts.protocol.empty() ? "_OTHER"
+                                        : facts.protocol);
+  SetAttribute(span, "messaging.operation.name", "process");
+  SetAttribute(span, "messaging.operation.type", "process");
+  if (!facts.operation.empty()) SetAttribute(span, "messaging.destination.name", facts.operation);
+}
+
 // A fault of the client is an error of the client's span alone.
 void SetStatus(otlp::Span& span, const Json& own, const std::string& code) {
   const std::string outcome = own.at("outcome");
@@ -137,7 +149,9 @@ void Describe(otlp::Span& span, const Json& own, const Json* callee, const std::
   const Facts facts = FactsOf(own, callee);
   span.set_name(facts.operation.empty() ? otherwise : facts.operation);
   SetStatus(span, own, facts.code);
-  SetEndpoint(span, "server", own["server"]);
+  // A job's client is its broker.
+  SetEndpoint(span, "server", own[span.kind() == otlp::Span::CONSUMER ? "client" : "server"]);
+  if (span.kind() == otlp::Span::CONSUMER) return DescribeJob(span, facts);
   if (span.kind() == otlp::Span::SERVER) {
     SetEndpoint(span, "network.peer", own["client"]);
     own.contains("forwarded_for") ? SetAttribute(span, "client.address", own["forwarded_for"])

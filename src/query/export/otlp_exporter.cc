@@ -317,7 +317,7 @@ ExportCounts ExportOtlp(Answerer& answerer, Question question, const Receiver& r
                         const ExportOptions& options, const Pause& pause) {
   const bool follow = options.follow;
   question.name = "requests";
-  question.parameters["calls"] = "true";
+  question.parameters["links"] = "true";
   // Or each second would bring a note of the others.
   if (follow) question.parameters.emplace("origin", "outside");
   OneCluster cluster(answerer);

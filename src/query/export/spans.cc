@@ -35,8 +35,32 @@ std::string BytesOf(const Json& hop, const char* field) {
   return absl::HexStringToBytes(hop.value(field, ""));
 }
 
-void DescribeHop(otlp::Span& span, const Json& hop) {
-  span.set_kind(otlp::Span::SERVER);
+std::string OwnTrace(RequestId id) { return BigEndian(id.window) + BigEndian(id.hash); }
+// A hop's number is its index. A call's has its own index, from 1, above that.
+std::string SpanId(RequestId id, uint64_t number) { return BigEndian(Mix(id.hash, number) | 1); }
+
+// To the root of the request that the field `id` names. Its other fields begin with `prefix`.
+void AddLink(otlp::Span& span, const Json& from, const std::string& prefix, const char* id,
+             const char* role) {
+  const Json other = from.value(id, Json());
+  if (other.is_null()) return;
+  const RequestId request = ParseId(other.get<std::string>()).value();
+  otlp::Span::Link& link = *span.add_links();
+  const std::string trace = BytesOf(from, (prefix + "trace_id").c_str());
+  link.set_trace_id(trace.empty() ? OwnTrace(request) : trace);
+  link.set_span_id(SpanId(request, 0));
+  SetAttribute(link, "stitch.link", role);
+  SetAttribute(link, "stitch.evidence", from[prefix + "evidence"]);
+}
+
+void AddLinks(otlp::Span& root, const Json& request) {
+  SetAttribute(root, "stitch.queued_ns", request.value("queued_ns", Json()));
+  AddLink(root, request, "producer_", "producer", "producer");
+  for (const Json& job : request.value("jobs", Json::array())) AddLink(root, job, "", "id", "job");
+}
+
+void DescribeHop(otlp::Span& span, const Json& hop, bool is_job) {
+  span.set_kind(is_job ? otlp::Span::CONSUMER : otlp::Span::SERVER);
   Describe(span, hop, nullptr, hop["tier"]);
   for (const char* field : {"endpoint", "unit", "evidence"})
     SetAttribute(span, std::string("stitch.") + field, hop.value(field, Json()));
@@ -106,10 +130,8 @@ void SpanBatch::Add(std::string_view line) {
     traced = nullptr;
   }
   const RequestId id = ParseId(request["id"].get<std::string>()).value();
-  const std::string trace =
-      traced != nullptr ? BytesOf(*traced, "trace_id") : BigEndian(id.window) + BigEndian(id.hash);
-  // A hop's number is its index. A call's has its own index, from 1, above that.
-  const auto span_id = [&](uint64_t number) { return BigEndian(Mix(id.hash, number) | 1); };
+  const std::string trace = traced != nullptr ? BytesOf(*traced, "trace_id") : OwnTrace(id);
+  const auto span_id = [&](uint64_t number) { return SpanId(id, number); };
   const auto call_number = [](uint64_t hop, uint64_t call) { return (call + 1) << 32 | hop; };
   const auto add = [&](const Json& hop, uint64_t number, Nanos offset,
                        Nanos length) -> otlp::Span& {
@@ -126,10 +148,11 @@ void SpanBatch::Add(std::string_view line) {
   for (size_t index = 0; const Json& hop : hops) {
     otlp::Span& span = add(hop, index++, hop["offset_ns"],
                            hop["end_mono_ns"].get<Nanos>() - hop["start_mono_ns"].get<Nanos>());
-    DescribeHop(span, hop);
+    DescribeHop(span, hop, hop["parent"].is_null() && request["origin"] == "job");
     if (hop["parent"].is_null()) {
       if (traced != nullptr) span.set_parent_span_id(BytesOf(*traced, "parent_span_id"));
       AddBlame(span, request);
+      AddLinks(span, request);
     } else {
       const uint64_t call = call_number(hop["parent"], hop["call"]);
       span.set_parent_span_id(span_id(call));

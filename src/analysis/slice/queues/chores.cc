@@ -31,6 +31,7 @@ Chore& AddChore(Host& host, const Thread& runner, const Taken& message, Nanos st
   if (const Object* queue = host.objects.Find(message.queue)) {
     hop.endpoint = queue->id;
     hop.route = queue->info.key;
+    hop.protocol.framing = message.framing;
   }
   Chore& chore = depot.chores[hop.self.serial];
   chore.hop = hop.self;

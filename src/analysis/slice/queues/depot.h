@@ -19,6 +19,7 @@ struct Taken {
   Id socket = 0;
   Endpoint broker;
   bool delivered = false;  // No fetch will follow its job.
+  Framing framing = Framing::kUnknown;
 };
 
 // A thread that was woken or started by one with a message in hand, and so may be given it.

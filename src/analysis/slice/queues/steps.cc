@@ -267,7 +267,8 @@ void TakeMessage(Host& host, Thread& thread, const Event& event) {
                          host.now,
                          object->id,
                          object->info.remote,
-                         step.step == QueueStep::kDeliver};
+                         step.step == QueueStep::kDeliver,
+                         FramingOf(*object)};
   switch (step.step) {
     case QueueStep::kPut:
       return TakePut(host, thread, event);

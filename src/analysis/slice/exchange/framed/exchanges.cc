@@ -91,4 +91,6 @@ OpenCall* CallOfStream(const Host& host, Object& object, uint32_t stream) {
   return exchange != nullptr ? host.calls.Find(exchange->call) : nullptr;
 }
 
+Framing FramingOf(const Object& connection) { return SocketOf(connection).protocol.framing; }
+
 }  // namespace stitch::slice
