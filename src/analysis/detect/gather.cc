@@ -366,6 +366,10 @@ void Rank(const Series& series, const Search& search, std::vector<Incident>& inc
       if (search.of_now && wait.only_waits() && wait.kind == kSlow && is_old(wait) &&
           !is_old(news) && !news.only_waits() && (news.of_users() || news.kind == kHang))
         wait.rank = std::min(wait.rank, news.rank / 2);
+      // Nor does a slight rise at the front hide what hangs behind it.
+      if (news.kind == kHang && !news.ended && wait.kind == kSlow &&
+          wait.gain() < Policy::kGreatRise)
+        wait.rank = std::min(wait.rank, news.rank / 2);
     }
   }
   std::ranges::stable_sort(incidents, std::greater(), [](const Incident& each) {

@@ -62,7 +62,12 @@ bool Outweighs(const Incident& other, const Incident& sign) {
       other.of_failures() != sign.of_failures() ||
       (other.kind == kRefusals) != (sign.kind == kRefusals))
     return false;
-  if (!sign.culprit) return other.culprit && other.traffic.entry == sign.traffic.entry;
+  // A slight culprit does not account for a rise of many times its size.
+  if (!sign.culprit) {
+    return other.culprit && other.traffic.entry == sign.traffic.entry &&
+           (other.test.height >= Policy::kTwofold ||
+            other.gain() >= Policy::kRivalShare * sign.gain());
+  }
   return other.traffic == sign.traffic &&
          other.gain() >= (other.ended ? Policy::kRivalShare : 1) * sign.gain();
 }
@@ -160,6 +165,29 @@ bool Harm::WasUsual(const Incident& brief) {
   };
   return std::ranges::count_if(BlocksIn(TimelineOf(brief, *scale), {0, brief.lasted().begin}),
                                is_a_precedent) >= Policy::kOften;
+}
+
+// A machine's speed drifts, and a rare sort of request may miss a few seconds. So those do not show
+// that what has since gone on for far longer is unusual, unless it is far from them where they have
+// enough requests to tell.
+bool Harm::RestsOnAGlimpse(const Incident& harm) {
+  const WindowRange last = Common(harm.range, {harm.range.end - kMinuteWindows, INT64_MAX});
+  const Scale* scale = series_.ShortestOver(last, harm.site ? 2 : 1);
+  const Window calm = Length(harm.baseline);
+  const bool may_drift = !harm.culprit || harm.culprit->kind == Kind::kCpu || harm.only_waits();
+  if (harm.kind != kSlow || !may_drift || search_.baseline || scale == nullptr ||
+      2 * calm >= Policy::kBaselineWindows ||
+      Length(harm.lasted()) < Policy::kOften * std::max(calm, Policy::kLongestLull))
+    return false;
+  const auto known = static_cast<double>(harm.usual.histogram.Count());
+  const Gauge told = Gauge::Latency(
+      std::max(std::min(harm.gauge.percentile, 100 * (1 - Policy::kLeastBeyond / known)), 50.0));
+  const Outcomes now =
+      SumOf(BlocksIn(TimelineOf(harm, *scale), {last.begin - scale->span + 1, last.end}));
+  const double beyond = std::log(harm.usual.slowest + Policy::kLatencySlack) + Policy::kTwofold;
+  return told.Level(now) - told.Level(harm.usual) < Policy::kTwofold &&
+         known * told.ShareOver(now, beyond).value() < Policy::kBar &&
+         harm.gauge.Level(now) - harm.gauge.Level(harm.usual) < Policy::kTimeOutHeight;
 }
 
 std::optional<Incident> Harm::Test(Incident sign, double percentile, WindowRange range,
@@ -339,6 +367,14 @@ std::optional<Incident> Harm::Measure(std::vector<Incident> signs, Others others
                     2 * Length(Common(other->lasted(), sign.range)) > Length(sign.range);
            });
   };
+  // More requests came to hang for the same cause. That has no baseline of its own.
+  const std::vector<Incident> all = signs;
+  std::erase_if(signs, [&](const Incident& later) {
+    return later.kind == kHang && std::ranges::any_of(all, [&](const Incident& first) {
+             return first.kind == kHang && first.traffic == later.traffic &&
+                    first.range.begin + Policy::kBrief < later.range.begin;
+           });
+  });
   // It is told where no other culprit is greater, and at the median only if nowhere else.
   std::ranges::stable_sort(signs, {}, [&](const Incident& sign) {
     return std::tuple(has_a_rival(sign), sign.traffic.endpoint.has_value(), -sign.rank);
@@ -354,6 +390,7 @@ std::optional<Incident> Harm::Measure(std::vector<Incident> signs, Others others
       ++tried;
       auto harm =
           sign.kind == kHang ? SinceItsRivals(sign, others) : MeasureAt(sign, percentile, others);
+      if (harm && RestsOnAGlimpse(*harm)) continue;
       if (harm && harm->kind == kSlow && !harm->site)
         harm->gauge.percentile = PercentileShown(harm->gauge, harm->now, harm->usual);
       if (harm && has_a_rival(sign)) harm->rank *= harm->own_part;

@@ -452,7 +452,10 @@ class Edges {
     // A quota is used up by all requests, and not by the slow ones alone.
     if (wait.kind == Kind::kThrottled && wait.reason == Reason::kNone)
       return ComputesMore(cpu, now_.work, before_.work, kMoreOfTheQuota);
-    if (wait.kind != Kind::kRunqueue || wait.reason != Reason::kNone) return 0;
+    // A process may have been started for that very work, as for a part of a large query.
+    if (wait.kind != Kind::kRunqueue ||
+        (wait.reason != Reason::kNone && wait.reason != Reason::kJustStarted))
+      return 0;
     const double throughout = ComputesMore(cpu, now_.work, before_.work, kPlainlySlower);
     double part = now_.work.IsHeldByItsOwn(wait) ? 1 : 0;
     if (wait.holder.empty() && had.own > 0) {
@@ -501,6 +504,7 @@ class Edges {
       Owner code = named ? OccupantOf(wait)
                          : Owner{.route = wait.route, .host = wait.host, .endpoint = wait.endpoint};
       code.kind = Kind::kCpu;
+      if (code.reason == Reason::kJustStarted) code.reason = Reason::kNone;
       Amount given = amount;
       if (!named) given.inferred = given.ns;
       Give(code, FeltOf(wait), given, part);

@@ -73,7 +73,7 @@ struct Cause {
   std::string waiting;      // With no `operation`, that of a lock's waiter in an example.
   std::string next_callee;  // Of a wait that names nothing: whom an example called after it.
   std::optional<CeasedCalls> ceased;
-  bool by_a_job = false;  // It is a lock, whose holder serves no request.
+  bool by_a_job = false;  // The holder of its lock or CPU serves no request.
   // These two are of the cause's own wait, or of the heaviest in `via`.
   std::optional<Blocker> blocker;
   std::optional<Ceiling> ceiling;

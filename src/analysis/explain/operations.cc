@@ -6,7 +6,7 @@ namespace stitch {
 namespace {
 
 constexpr double kNearlyAll = 0.8;
-constexpr double kMost = 0.5;
+constexpr double kGreatPart = 1.0 / 3;
 constexpr double kSlower = 1.5;
 constexpr double kTimesOthers = 4;  // What one of its calls gained, against one of the others.
 
@@ -46,7 +46,7 @@ std::optional<Operation> SlowerOperation(const Owner& owner, const Period& range
   const double scale = Part(CallsIn(now), CallsIn(before));
   std::map<std::string_view, double> gains;
   for (const auto& [name, sums] : now) gains[name] = time_of(sums) - scale * time_of(before[name]);
-  Operation found{Leading(gains, kMost).value_or("")};
+  Operation found{Leading(gains, kGreatPart).value_or("")};
   if (found.name.empty()) return std::nullopt;
 
   const CallSums& own = now.at(found.name);
@@ -64,7 +64,7 @@ std::optional<Operation> SlowerOperation(const Owner& owner, const Period& range
   }
   found.stands_out = calls[0] > 0;
   if (found.range < kSlower * found.baseline || Part(gained[0], calls[0]) > least ||
-      (!alone && (gained[1] < kTimesOthers * gained[0] || calls[0] < kTimesOthers * calls[1])))
+      (!alone && (gained[1] < 2 * gained[0] || calls[0] < kTimesOthers * calls[1])))
     return std::nullopt;
 
   std::map<std::string_view, double> callers;

@@ -16,9 +16,9 @@ struct Operation {
   int more = 0;  // So many others are about as much slower, and have the rest of the time.
 };
 
-// The one that has most of the new time of the owner's kind in its tier, or at its untraced
-// peer. Nothing if many others are about as much slower. The periods must have all traffic, since
-// what holds a request up may be of any.
+// The one that has the greatest part of the new time of the owner's kind in its tier, or at its
+// untraced peer. Nothing if many others are about as much slower. The periods must have all
+// traffic, since what holds a request up may be of any.
 std::optional<Operation> SlowerOperation(const Owner& owner, const Period& range,
                                          const Period& baseline, double percentile);
 

@@ -519,7 +519,7 @@ Verdict Explain(const Traffic& traffic, Period range, const Period& baseline, do
     if (cause.owner.reason == Reason::kJustStarted && cause.owner.pid == 0 &&
         2 * cause.caused < cause.ns)
       cause.seen = SeenIn(range.profile.Of(cause.owner.endpoint), cause.tier());
-    if (cause.owner.kind != Kind::kLock) continue;
+    if (cause.owner.kind != Kind::kLock && cause.owner.kind != Kind::kRunqueue) continue;
     if (!everyone) everyone.emplace(comparison.all_range.profile, 0);
     cause.by_a_job = everyone->IsHeldByAJob(cause.owner);
   }

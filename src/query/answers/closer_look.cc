@@ -62,10 +62,12 @@ bool IsForOthers(const Owner& owner) {
          (owner.reason == Reason::kNone || owner.reason == Reason::kFullPool);
 }
 
+bool IsAJobsLock(const Cause& cause) { return cause.by_a_job && cause.owner.kind == Kind::kLock; }
+
 // Where requests felt the cause as a wait for others: itself, or the heaviest that it led to.
 // Nothing if those others are known already.
 std::optional<Place> WaitOf(const Cause& cause) {
-  if (cause.by_a_job && cause.owner.doing != Kind::kIpc) return std::nullopt;
+  if (IsAJobsLock(cause) && cause.owner.doing != Kind::kIpc) return std::nullopt;
   if (cause.calls || (cause.pool && cause.pool->occupant) || cause.holder_serves)
     return std::nullopt;
   if (IsForOthers(cause.owner) && (cause.owner.kind != Kind::kWait || 2 * cause.caused < cause.ns))
@@ -113,12 +115,13 @@ void LookAtTheWait(Results& results, const Extent& extent, const Request& exampl
   wait->host = HostOf(*wait, example);
   const Window last = example.id.window;
   WindowRange range = {std::max(WindowOf(example.start) - 1, last - kSceneWindows), last + 2};
-  if (cause.by_a_job) range.end = range.begin;  // The example tells all.
+  if (IsAJobsLock(cause)) range.end = range.begin;  // The example tells all.
   const bool expired = HaveExpired({Common(range, extent.windows)}, extent, note);
   const Requests there(
       results, extent, range, {example.latency / kMostTurns, {}, {.host = std::string(wait->host)}},
       kSceneRequests, [](const RequestOutline& one) { return std::pair(-one.latency, one.id); });
-  const Scene scene{cause.by_a_job ? std::span(&example, 1) : there.all(), StartOf(range.begin)};
+  const Scene scene{IsAJobsLock(cause) ? std::span(&example, 1) : there.all(),
+                    StartOf(range.begin)};
   const std::optional<Blocker> blocker =
       wait->kind == Kind::kWait ? std::nullopt : FindBlocker(scene, *wait);
   if (blocker && IsNews(*blocker)) {

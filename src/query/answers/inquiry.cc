@@ -6,6 +6,7 @@
 #include "analysis/detect/compare.h"
 #include "analysis/detect/periods.h"
 #include "query/answers/finding_text.h"
+#include "query/answers/glossary.h"
 #include "query/answers/reading.h"
 #include "query/answers/sentence.h"
 #include "query/answers/silences.h"
@@ -43,6 +44,25 @@ bool IsOnlyBetweenMessages(const Finding& finding) {
          first.owner.reason == Reason::kNone && 2 * first.doubtful > first.ns;
 }
 
+// It is under twofold, and mostly lost to a crowd on the CPUs that no neighbour, new code or load
+// has brought about.
+bool IsOnlyABusyMinute(const Finding& finding) {
+  const Verdict& verdict = finding.verdict;
+  if (verdict.causes.empty() || verdict.hang.requests > 0 || ChangeOf(finding) != "slower" ||
+      verdict.rise >= verdict.baseline.latency)
+    return false;
+  double waits = 0, computes = 0;
+  for (const Cause& cause : verdict.causes) {
+    const Owner& owner = cause.owner;
+    waits +=
+        (owner.kind == Kind::kRunqueue || IsTheGil(owner)) && !cause.by_a_job ? cause.share : 0;
+    computes += owner.kind == Kind::kCpu && cause.where.function.empty() && !cause.operation
+                    ? cause.share
+                    : 0;
+  }
+  return waits >= Policy::kRivalShare && waits + computes >= 1 - Policy::kRivalShare;
+}
+
 // Any machine has busy moments, in which a few requests lose a little time in many ways at once,
 // most of all in waits for a CPU. They are true rises, but have no culprit. Nor has a longer one
 // that is slight and as scattered.
@@ -50,7 +70,11 @@ bool IsBlip(const Finding& finding) {
   const Verdict& verdict = finding.verdict;
   const bool brief = Length(finding.about.range) <= Policy::kBrief;
   if (finding.rose() && IsOnlyBetweenMessages(finding)) return true;
+  if (finding.rose() && IsOnlyABusyMinute(finding)) return true;
   if (!finding.rose() || verdict.rise >= Policy::kGreatRise) return false;
+  // What is no user's was found by its slowest few, and may be far less at the percentile told.
+  if (!finding.about.of_users() && !finding.about.site && verdict.rise < Policy::kLatencySlack)
+    return true;
   if (verdict.causes.empty()) return brief;
   const Cause& first = verdict.causes[0];
   if (!brief)
@@ -368,8 +392,14 @@ Finding Inquiry::Why() {
       events.empty() ? examiner_.Examine(CompareMain(series, search, reader_.searching(), signs_))
                      : std::move(events[0]);
   if (events.empty()) {
-    const bool blip = !blip_.empty() && finding.verdict.rise < Policy::kGreatRise;
-    if (finding.rose() && (blip || finding.supply))
+    const bool blip =
+        !blip_.empty() && (finding.verdict.rise < Policy::kGreatRise || IsBlip(finding));
+    // The search has had that glimpse of a baseline too, and has found that it shows nothing.
+    const WindowRange calm = finding.about.baseline;
+    const bool glimpse =
+        reader_.searching() && !asked_.baseline && 2 * Length(calm) < Policy::kBaselineWindows &&
+        calm.end + Policy::kBaselineWindows / 2 < finding.about.range.end - Length(calm);
+    if (finding.rose() && (blip || glimpse || finding.supply))
       finding.about.test.result = RiseTest::Result::kWithinNoise;
   } else {
     events.erase(events.begin());

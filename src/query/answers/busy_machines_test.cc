@@ -1,0 +1,54 @@
+// What any machine does in ten minutes is no incident, and hides none.
+#include <gmock/gmock.h>
+
+#include "query/answers/fake_results_test.h"
+
+namespace stitch::testing {
+namespace {
+
+using ::testing::HasSubstr;
+
+constexpr Route kPage = {1, "GET /"};
+
+Workload Computes(double cpu_ms, double waits_ms = 0, uint32_t taken_by = kNone) {
+  return With(Calls(kPage, 40), [=](Nanos now, Request& request) {
+    const double luck = (0.9 + Mix(now) % 100 / 500.0) * kMillisecond;
+    Workload::Spend(request, 1, {static_cast<Nanos>(cpu_ms * luck), Kind::kCpu, 0});
+    Workload::Spend(request, 1,
+                    {.duration = static_cast<Nanos>(waits_ms * luck),
+                     .kind = Kind::kRunqueue,
+                     .actor = 0,
+                     .holder = taken_by,
+                     .doing = Kind::kCpu});
+  });
+}
+
+TEST(BusyMachines, ACrowdOnTheCpusIsAnIncidentOnlyIfItDoublesTheTimeOrIsANeighbours) {
+  const auto why = [](const Workload& busy) {
+    return FakeResults().Add(Computes(100), 0, 90).Add(busy, 90, 130).Why();
+  };
+  EXPECT_EQ(why(Computes(110, 50))["state"], "calm");
+  EXPECT_THAT(why(Computes(110, 50))["note"], HasSubstr("waiting for a CPU"));
+  EXPECT_EQ(why(Computes(110, 150))["state"], "rise");
+  EXPECT_THAT(why(Computes(110, 50, 1))["verdict"], HasSubstr("taken by compactor"));
+}
+
+TEST(BusyMachines, AFewQuickSecondsAtTheStartAreNoBaselineForGood) {
+  const auto why = [](double cpu_ms) {
+    return FakeResults().Add(Computes(100), 0, 12).Add(Computes(cpu_ms), 12, 200).Why();
+  };
+  EXPECT_EQ(why(140)["state"], "calm") << why(140)["verdict"];
+  EXPECT_EQ(why(250)["state"], "rise");
+}
+
+TEST(BusyMachines, ASlightRiseAtTheFrontHidesNoHangBehindIt) {
+  FakeResults results;
+  results.Add(Calls(kPage, 100, 20 * kMillisecond), 0, 90).Add(Import(), 0, 125);
+  results.Add(Calls(kPage, 100, 47 * kMillisecond), 90, 125).AddHang("ledger", 8, 90, 125);
+  const Json why = results.Why();
+  EXPECT_EQ(why["state"], "hang") << why["verdict"];
+  EXPECT_THAT(why["note"], HasSubstr("waiting for the disk"));
+}
+
+}  // namespace
+}  // namespace stitch::testing
