@@ -17,7 +17,7 @@ To see why stitch has its shape, read these five first: [whose request](slicer/w
 | How can probes be on by default and harm no program? | [Probes that are safe and on by default](collector/safe-probes.md) |
 | How is a request followed through Go's scheduler? | [Following goroutines](collector/goroutines.md) |
 | What do nginx, asyncio and the JVM know of whose call it is? | [Linking calls by what the program knows](collector/links-from-facts.md) |
-| How are Java's, Python's and Node.js's functions named with no restart? | [Functions in Java, Python and Node.js](collector/runtime-functions.md) |
+| How are Java's, Python's and Node.js's functions named with no restart? | [Functions in Java, Python and Node.js](collector/runtime-functions.md); [functions in PHP and Ruby](collector/php-and-ruby.md) |
 | How is a statement named while its literals stay on the host? | [Statements as operations](collector/statements.md) |
 | Where did the collector's CPU and memory go? | [The collector sleeps, and its rings grow only in bursts](collector/sleeping-collector.md) |
 
@@ -199,7 +199,7 @@ Also:
 [Rounds, not bytes](answers/answer-speed.md);
 [Bursts, pauses and starts](answers/bursts-and-starts.md);
 [Crowds and counts](answers/crowds-and-counts.md);
-[Spans that join the application's trace, and do not wait for a dead host](answers/exported-spans.md);
+[Spans that join the application's trace, and do not wait for a dead host](answers/exported-spans.md); [spans for other tools](answers/spans-for-other-tools.md);
 [Incidents that follow each other closely](answers/incidents-in-a-row.md);
 [Like with like](answers/like-with-like.md);
 [A busy machine stretches new code, and is not its cause](answers/neighbours-and-new-code.md);

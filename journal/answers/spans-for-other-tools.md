@@ -42,3 +42,9 @@ The id and the forwarded address ride in the object that already carries a reque
 ## The check of conventions
 
 `tests/conventions.py` takes names and allowed values from OpenTelemetry's own package, and has the required attributes from the published pages. Version 1.45 renamed three attributes. Two of the former names were in our manual, and back ends still draw service graphs from `peer.service`, so those two are sent as well. MongoDB's spans lack the required collection unless statements are named.
+
+## Links between a request and its jobs
+
+A span's ids follow from its request's id, so a link needs nothing else, unless that request is in a trace of the application's. Reading each producer's graph to find out would cost a read for each job. So a posting has a bit that says so, and only those graphs are read. That path has no test yet.
+
+`show` searched for one request's jobs at a time, with several reads of the cluster. An export would have done that for every request that puts a message, so the search now takes a whole page of requests. Its cost was not measured. A span cannot be sent twice, so a job that ends after its producer was exported is linked one way only.
