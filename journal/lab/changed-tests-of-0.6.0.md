@@ -85,3 +85,42 @@ In `test_lock_is_named_while_it_is_still_held`, `collector/test_delays.py`, `est
 - That any test passes, or fails without its change. Recordings were not opened.
 - About 260 names of 0.5.0's unit tests are gone, by renaming or deletion. Apart from the groups above they were not matched to replacements. Those of `Arrears`, `Pacer`, `Loads` and `Precedence` went with their classes.
 - New test files, and known issues that were removed with no test to show them.
+
+## A third reading
+
+Another model read every change to an existing test, checker, grader and score from 98c48d61 to 3228734d. It ran no test. `lab/grade`, the witness and `tests/stored` did not change.
+
+### Eased, worst first
+
+| Test | What it no longer demands | State |
+|---|---|---|
+| `Origins.NoFinalResultContradicts...` | That it holds when the gateways tell no address. With that input 9 of 1,000 seeds fail, where none did | The product got worse, against the third promise. The change that did it turned a merely vague expected failure green, `AHostThatNeverSendsAndTellsNoAddress...`. It is a known issue, with no test |
+| `graphs/ways_of_closing` | That a far TLS client which times out with no goodbye counts as failed. If it is marked, it now must not | The evidence is lacking, and late half-closes are no longer failures. But those time-outs were right, and were to raise an incident. It is an open bug |
+| The stories' clause `Between` | A moment, under two harmed requests a second. An interval will do, for a start too | A fair claim, but it alone removed about 11 of 28 faults. The clause allows 20 harmed requests where the product uses 7, and does not check the rate |
+| `scores.json` | 59 right graphs with no doubt, in seven cases | It has 10 fewer wrong ones. But 45 of the 59 are in five cases where none was caught |
+
+### Changed, and accepted
+
+| Change | Judgement |
+|---|---|
+| `FullCluster` | **Stricter:** 96 KiB are back at three times capacity, and twelve times may drop nothing. It gives up the backlog of 45 s at that load, unless memory is small |
+| `virtual_sleep_is_a_limiter` | **Stricter:** 0.9 for 0.5. It was recorded again for a new event |
+| `check_endings`, the dead standby, `ACalleeWhoseClock...`, `TheFirstGrpcStream...`, `PackedHop`, `Addresses`, the id of an endpoint, the framers' fuzzer | **Stricter** |
+| `TheSizesOfAHandshake...`; `ARequestMayHaveTheSizeOfAnAlert`, now four `TwoBytes`; `SaysThatRequestsFailThough...` | **As strict,** in the ways that the first judgement of limits asked for |
+| `puma_workers_linger` lost a busy thread | **As strict.** The scenario had a cause that its truth did not list. So its passing is no mend of the product |
+| The simulator's checker starts again if graphs expire | **As strict:** it must still pass by the same deadline |
+| Its reference gets the roster's gaps; the tangle's pinned sum | **As strict,** but both take the product's word for the new rule |
+| The applications' grader, and three sentences, for "But" | **As strict** |
+| `stored_incident_changes`'s start, `amqp_heartbeats`, the order of OTLP's batches, the unknown protocol, `Trace::State`, the shipper's mock | **As strict** |
+| The chart's tests look for services in place of pods, and the page's tests click in one step | **As strict** |
+
+### Answers before and after
+
+`why` was asked about the corpus's 42 verdicts and applications, by the build of 98c48d61 and by one of about 59afcdb3. Only its first line was compared. None changed its culprit's tier, and several shares rose. These say less, or say it less well.
+
+| Case | Change |
+|---|---|
+| `certificate_expires`, `dead_callee_is_not_named` | They add that the caller "may also be failing by itself", as V13 asked. So does any outage in which no such request succeeds |
+| `resolver_drops_queries` | Its start was right, and is now 2.5 s late |
+| `gitea` | It tells of p50 in place of p90, and has no start |
+| `solr` | Its start is an interval of 12 s |

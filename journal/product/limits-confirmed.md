@@ -67,3 +67,48 @@ These have a fix, but the design rules it out or the brief does not cover the fa
 |---|---|---|
 | While two stitchers are down, `show` cannot find a provisional request that was just listed | The test had no case of one death, which is the brief's fault. The death of the stitcher that is asked is still untested | `ListedRequests.CanBeShownThoughAnyOtherStitcherHasJustDied` |
 | R34: a host's first race on a pipe cannot be flagged in time | That no `complete` request rests on it was tested only where the worker replies | `Completeness.NorOnThatOrderWhereWorkersHandTheirResultsBack` |
+
+## A second judgement
+
+Another model, which wrote none of the code, judged what was argued after 98c48d61, by the same test. It checked claims about Linux against its sources, and ran none of these cases.
+
+### Confirmed
+
+| Limit | Why no fix is possible |
+|---|---|
+| Two new stitchers go by the slower clock | The kernel's word on NTP now decides where it can. If it has set both or neither, and no third machine is heard, "one is slow" and "the other is fast" are the same input. `status` says that they disagree |
+| A loop closes a call in mid-reply, and its request succeeds | A limit that is set after the head, and a sleep, make the same polls. The call has no status |
+| V10: a call that is never awaited is still out when the client leaves | Only for a loop whose tasks are not read, at an endpoint that never went on without that call. What it awaits is then only in its memory. The verdict still blames the call, but the request did make it and it did stall. Hedging would weaken every hang behind a proxy |
+| A probed process waits to open a rewritten file, and so do all while the collector is frozen | It would crash otherwise. fanotify has no filter by process, and a frozen cgroup can answer for nobody. Nothing shows that 0.5 s is the least, so that figure stays an open bug |
+| A silent host calls from a new address, in a network that no traced host uses | As before: it has the looks of any client |
+| Every reader sees everything | As the design's choice. Rights by tier could be built, but the brief asks for none and no page promises them |
+
+### Refused
+
+| Claim | What can be done |
+|---|---|
+| Without `perf_event_open`, the heap passes `--memory` | A cgroup's limit is exact, and the chart sets one. The systemd unit does not, though Debian and Ubuntu forbid it the counter. With its cgroup delegated, a stitcher could set that limit itself. Only the case with neither is a limit. The fifth promise's "some megabytes" is untrue of the 70 that were measured |
+| A paused virtual machine has no clock that counts the pause | Under KVM, `ptp_kvm` reads the host's wall clock by a hypercall, and the host flags a stop in `PVCLOCK_GUEST_STOPPED`. The RTC is a third source. None was tried, and the answer still says `outside` |
+| R2: a far TLS client's goodbye, FIN and reset | `tcp_send_active_reset`, for a close with unread data, sets the ACK flag. `tcp_v4_send_reset`, for data to a socket that is gone, does not. No tracepoint has that packet, but a kprobe or a cgroup's program would. The request still counts as failed |
+| A silent host calls from any network where it had no containers | That is wider than what was confirmed. A first container in a network of other hosts' containers can be `unknown`. A container that called before its collector began has an address, which that collector reads and does not tell |
+| R17, R35: the remaining wrong `likely` graphs | Their author does not claim that none can be marked |
+| V3: small shares on an overloaded machine are true | Perhaps, but the figures are stitch's own. The grader could read the kernel's `schedstat`, or the runs be repeated on a calm machine |
+| R22, R23: statuses inside TLS before a process has probes | `fentry` is untried on a kernel that allows it. Answers count those statuses as unseen, so the rows stay among the other open bugs, like R39's stalled stream |
+
+### Put back in the README
+
+The list was split at 6e755108, and a mark on a wrong answer closes nothing: the other open bugs are still open. These had no mark, or were in no list.
+
+| Bug | Where it was |
+|---|---|
+| The silent host's cases above, and a second collector on the callee's machine | In the limits, or only in [the journal](../join/outside-needs-a-fact.md#left) |
+| A silent front that tells no address adds provisional requests | Only in that journal. It is [a regression](../lab/changed-tests-of-0.6.0.md#a-third-reading) |
+| A late callee counts as a request once 16,000 other connections have lacked theirs | Among the sizes. The memory needs a bound, but such a hop could be `unknown` |
+| An asyncio task gives its call to the next request | Among the other bugs. "Not `complete`" is no doubt |
+| A pause behind HTTP/2 gets too small a share | The same. Its requests are marked, but a share is a verdict's |
+| Jobs that get another's call, or end early, with no doubt | In no list of bugs |
+| A process with the byte 0xcc at a probe's offset can be damaged | Only in [the journal](../collector/rewritten-files.md#only-probed-processes-wait). It came with 59c10737 |
+
+### The promises, against 0.5.0's
+
+That results do not depend on the number of stitchers had left the page with the exception that stated it. It is back. That answers name a host whose events came after it was given up is no longer promised in those words. The rest is as strong, or is the design's split of stored from final.
