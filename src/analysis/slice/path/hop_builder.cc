@@ -40,16 +40,17 @@ Id LikelyWriter(Host& host, const OpenHop& open) {
 }
 
 // Such a call may have been made for the hop. link/certainty.h weighs those of its own process.
-bool AwaitsCallElsewhere(Host& host, const OpenHop& open, const Owner& owner) {
+bool AwaitsCallElsewhere(Host& host, const Work& work, const Owner& owner) {
   // A child process that no job ties to the hop has made one.
   const Thread* actor = host.threads.Find(owner.actor);
-  if (actor != nullptr && actor->info.process != open.process && actor->path.asking != 0 &&
-      !actor->link.forked && owner.kind == Kind::kWait)
+  if (actor != nullptr && actor->info.process != work.process && actor->path.asking != 0 &&
+      owner.kind == Kind::kWait &&
+      std::ranges::count(work.slices, owner.actor, &Slice::thread) == 0)
     return true;
   if ((owner.kind != Kind::kWait && owner.kind != Kind::kIpc) || owner.doing != Kind::kNetwork)
     return false;
   const Thread* holder = host.threads.Find(owner.holder);
-  return holder == nullptr || holder->info.process != open.process;
+  return holder == nullptr || holder->info.process != work.process;
 }
 
 bool HasRemark(const Share& share) {
@@ -363,7 +364,7 @@ void HopBuilder::Describe(const OpenHop& open, bool follow) {
   SetShares(finder_.Find(work_, follow));
   if (!hop_.unproven && hop_.end - hop_.start >= kLongWait)
     hop_.unproven = std::ranges::any_of(*shares_, [&](const Share& share) {
-      return AwaitsCallElsewhere(host_, open, share.owner);
+      return AwaitsCallElsewhere(host_, work_, share.owner);
     });
   if (host_.path.relay.socket != 0) [[unlikely]] {
     NameSilentPeer(host_, work_, *shares_, hop_);

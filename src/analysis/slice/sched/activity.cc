@@ -448,7 +448,7 @@ void NoteSync(Thread& thread, Nanos time, uint16_t syscall) {
 void NoteBirth(Thread& child, Thread& parent, Nanos time) {
   if (parent.syscall != Segment::kNoSyscall) parent.sched.fork_syscall = parent.syscall;
   if (!child.sched.timeline.empty()) return;
-  const bool by_task = parent.carrier.mounted && child.info.process != parent.info.process;
+  const bool by_task = parent.carrier.task != 0 && child.info.process != parent.info.process;
   Become(child, 0, {.other = by_task ? parent.carrier.task : parent.id, .state = State::kUnborn});
   Become(child, time, {.state = State::kWoken});
 }
