@@ -40,12 +40,23 @@ The grader takes a sole incident to have made the whole rise. These are the mean
 | `full_worker_pool` | 0.83 | 10 ms, 6.0 | 107 ms, 21 |
 | `go_read_write_mutex` | 0.88 | 2.7 ms, 1.9 | 95 ms, 14 |
 
-Each of these was right in its other run, but for the JDK's client, which was starved in both.
+`table_lock_behind_pgbouncer` had 0.33 once because `why` chose p75, and has 0.89 at p99. Each in the table was right in its other run, but for the JDK's client, which was starved in both.
 
-## Not traced, or not mended
+## Other true second causes
 
-- `worker_behind_a_list_sleeps`, 0.80 once: for two requests the worker's trail was 34 us long.
-- `redis_saves`, 0.46 once: in a backlog of 3 s, a pool's waits are followed only so far.
-- `go_throttled`, 0.87 once: the goroutine that accepts has 8% as a queue.
-- `table_lock_behind_pgbouncer`, 0.33 once: `why` chose p75, where the herd is the larger part.
-- `lock_blocks_event_loops` once had 0.55 as direct, where 0.41 was logged.
+- `go_throttled`, 0.87 once, and `uvicorn_lock`, 0.84 once: the backlog's connections made the table of descriptors grow, and the kernel stalled the thread for 17 ms. The answer lists that, with its reason.
+- `worker_behind_a_list_sleeps`, 0.80 once: in the request that was read, the kernel reported neither the wake nor the switch that ended the worker's sleep. That time stays a `wait`.
+
+## Not mended
+
+- `redis_saves`, 0.47 once. In a backlog of 3 s, 28% stays a wait for a pool whose users were in calls. Treating those as unfollowed waits of that pool changed nothing.
+- `lock_blocks_event_loops` once had 0.54 as direct, where 0.41 was logged. `hot_lock`, `network_delay` and `lock_behind_go` each missed on the overloaded machine too, and were not traced in full.
+
+## The count
+
+| Recordings | Right before | Right after |
+|---|--:|--:|
+| Seed 3801, 110 runs. Two were recorded anew | 93 | 104 |
+| Seed 3802, 109 runs, of which the first fixes were not tuned on any | 90, with the first fixes | 96 |
+
+Six of them are now in the corpus.

@@ -2,6 +2,7 @@
 
 import pytest
 
+from lab.rig.programs import ROOT, output
 from lab.suite.job import Job
 from tests.known.mark import expect, known_bug
 from tests.live.test_mended_scenarios import SEED, expect_exact_graphs
@@ -14,16 +15,11 @@ def test_graphs_are_exact(tmp_path):
     expect_exact_graphs("java_grpc_streams", tmp_path)
 
 
-@known_bug("`why` names no cause, another kind of cause, or too small a share")
-@pytest.mark.parametrize(
-    "name",
-    [
-        "pages_come_from_disk",
-        "tomcat_collection_pause",
-    ],
-)
-def test_cause_is_named(name, tmp_path):
-    verdict = Job(name, SEED, tmp_path / name).run().verdict
+@known_bug("in a long backlog, a pool's waits are not all followed to the cause")
+def test_cause_is_named(tmp_path):
+    output("tar", "-xf", ROOT / "tests/known/verdicts/redis_saves.tar.xz", "-C", tmp_path)
+    (tmp_path / "recordings/recorded").touch()
+    verdict = Job("redis_saves", SEED, tmp_path / "recordings").run().verdict
     expect(verdict.right, verdict.detail)
 
 

@@ -32,10 +32,12 @@ def test_graphs_through_a_pool_of_pythons_threads_are_exact(tmp_path):
     [
         "lock_behind_http2",
         "go_throttled",
+        "pages_come_from_disk",
         "pgbouncer_pool_exhausted",
         "postgres_commits_slowly",
         "puma_interpreter_lock",
         "puma_workers_linger",
+        "tomcat_collection_pause",
     ],
 )
 def test_the_cause_is_named_with_its_share(name, tmp_path):
