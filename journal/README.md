@@ -63,6 +63,8 @@ Also:
 | How sure are a wait's kind and holder? | [Kinds and holders are proven or inferred](slicer/evidence-of-waits.md) |
 | Which facts show a lock that is no pthread mutex? | [Winning back locks](slicer/locks-by-facts.md) |
 | What does a request wait for in a child process? | [A wait goes on into child processes](slicer/child-processes.md) |
+| Who keeps a disk busy? | [Who keeps a disk busy](collector/busy-disks.md) |
+| Why did causes get too small a share? | [Why the suite's causes got too small a share](answers/small-shares.md) |
 | How is a deep queue explained without walking it for each request? | [Running sums for deep queues](slicer/running-sums.md) |
 | How far is a wait followed? | [Following a wait to what ended it](slicer/following.md) |
 | How is a full pool told from a slow server behind it? | [A full pool is a cause of its own](slicer/full-pools.md) |
