@@ -40,6 +40,6 @@ Breakpoints go only into a probed process, yet every open waited: a backup's, or
 
 The two share a table of probed pids. An answer names its event by a descriptor, so those of unanswered events must stay open, and after 512 the process ends and all wait. If it is frozen, all wait as before.
 
-One risk is new. To remove a probe, the kernel restores the old byte wherever it finds a breakpoint at that offset, in any process that has some probe. A process that maps the new file, gets probes in another file while the removal lasts, and has the byte 0xcc at that very offset would be damaged. We read that in the sources, and did not see it.
+The first version had a harm of its own, which we read in the kernel's sources and did not see. To remove a probe, the kernel restores the old byte wherever it finds a breakpoint at that offset, in any process that has some probe. So a process that maps the new file is damaged if that has 0xcc there by chance. Placing no probes while a removal lasts would not cover other tracers' probes. So the new content is read at each probed offset, and if one has that byte, or lies past the end, all wait as before.
 
 **Test.** `FileGuard.*`.

@@ -7,18 +7,32 @@
 #include <sys/mman.h>
 #include <sys/syscall.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <csignal>
 
 #include "trace/collector/deputy/letters.h"
-#include "trace/collector/runtimes/probe_links.h"
 
 namespace stitch::deputy {
+
+// It begins as zeros.
+struct Probed {
+  std::atomic<uint16_t>& HoldsOf(uint32_t pid) { return holds[pid % holds.size()]; }
+
+  std::array<std::atomic<uint16_t>, 1 << 22> holds;
+  std::atomic<size_t> sites;
+  std::array<uint64_t, 1 << 12> offsets;
+};
+
 namespace {
 
-constexpr size_t kPids = 1 << 22;
-constexpr size_t kBytesOfHolds = kPids * sizeof(uint16_t);
+// The first byte of the kernel's breakpoint.
+#ifdef __aarch64__
+constexpr uint8_t kBreakpoint = 0xa0;
+#else
+constexpr uint8_t kBreakpoint = 0xcc;
+#endif
 // Each keeps a descriptor, and the kernel fails an open for whose event we have none left.
 constexpr int kMostHeld = 512;
 
@@ -35,8 +49,19 @@ Descriptor AskAtOpensAfterWrite(int file) {
   return gate;
 }
 
+// The kernel puts the old instruction back wherever it finds a breakpoint, in any process that has
+// some probe. The new content may have that byte by chance, or may yet get it.
+bool RemovalMayDamage(int file, const Probed& probed) {
+  const size_t sites = probed.sites;
+  return sites == probed.offsets.size() ||
+         std::ranges::any_of(std::span(probed.offsets).first(sites), [&](uint64_t offset) {
+           uint8_t byte = 0;
+           return pread(file, &byte, 1, static_cast<off_t>(offset)) != 1 || byte == kBreakpoint;
+         });
+}
+
 // The end of `line` kills us, even in a frozen cgroup.
-[[noreturn]] void AnswerOpens(int gate, int line, uint16_t* holds) {
+[[noreturn]] void AnswerOpens(int gate, int line, Probed& probed) {
   gate = dup2(gate, STDIN_FILENO);
   line = dup2(line, STDOUT_FILENO);
   syscall(SYS_close_range, STDERR_FILENO, ~0U, 0);
@@ -53,7 +78,7 @@ Descriptor AskAtOpensAfterWrite(int file) {
     if (!std::exchange(told, true)) std::ignore = write(line, "w", 1);
     if (event.mask & FAN_OPEN_PERM) {
       // An answer names its event by the descriptor, which must therefore stay open.
-      if (std::atomic_ref(holds[event.pid % kPids]) != 0) {
+      if (probed.HoldsOf(event.pid) != 0 || RemovalMayDamage(event.fd, probed)) {
         ++held;
         continue;
       }
@@ -76,21 +101,28 @@ bool CanGuard() try {
 
 FileGuard::FileGuard(int file) {
   const int gate = files.emplace_back(AskAtOpensAfterWrite(file)).get();
-  void* memory = mmap(nullptr, kBytesOfHolds, PROT_READ | PROT_WRITE,
+  void* memory = mmap(nullptr, sizeof(Probed), PROT_READ | PROT_WRITE,
                       MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (memory == MAP_FAILED) Must(-1, "list the probed processes");
-  holds_.reset(static_cast<uint16_t*>(memory), [](uint16_t* all) { munmap(all, kBytesOfHolds); });
+  probed_.reset(static_cast<Probed*>(memory), [](Probed* all) { munmap(all, sizeof *all); });
   auto [ours, theirs] = MakeLine();
   // Our parent reaps it.
   const auto child = syscall(SYS_clone, CLONE_PARENT | SIGCHLD, 0, 0, 0, 0);
-  if (child == 0) AnswerOpens(gate, theirs.get(), holds_.get());
+  if (child == 0) AnswerOpens(gate, theirs.get(), *probed_);
   if (child > 0) files.push_back(std::move(ours));
 }
 
-std::shared_ptr<void> FileGuard::HoldBack(uint32_t pid) {
-  uint16_t* const holds = holds_.get() + pid % kPids;
-  ++std::atomic_ref(*holds);
-  return {holds, [](uint16_t* same) { --std::atomic_ref(*same); }};
+std::shared_ptr<void> FileGuard::HoldBack(uint32_t pid, std::span<const ProbeSite> sites) {
+  for (const ProbeSite& site : sites) {
+    const auto known = std::span(probed_->offsets).first(probed_->sites);
+    if (known.size() == probed_->offsets.size() || std::ranges::count(known, site.offset) != 0)
+      continue;
+    probed_->offsets[known.size()] = site.offset;
+    ++probed_->sites;
+  }
+  std::atomic<uint16_t>& holds = probed_->HoldsOf(pid);
+  ++holds;
+  return {&holds, [](std::atomic<uint16_t>* same) { --*same; }};
 }
 
 }  // namespace stitch::deputy

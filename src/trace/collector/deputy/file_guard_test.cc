@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 #include <sys/wait.h>
 
+#include <array>
 #include <filesystem>
 #include <fstream>
 #include <future>
@@ -19,7 +20,7 @@ TEST(FileGuard, HoldsBackOnlyProbedProcessesAndOnlyAfterAWrite) {
   const std::string path = fmt::format("{}guarded-{}", testing::TempDir(), getpid());
   std::ofstream(path) << "old";
   FileGuard guard(Descriptor(open(path.c_str(), O_PATH | O_CLOEXEC), "open it").get());
-  const auto probed = guard.HoldBack(getpid());
+  const auto probed = guard.HoldBack(getpid(), std::array{ProbeSite{1}});
   std::ofstream(path) << "new";
   auto ours = std::async(std::launch::async, [&] { return close(open(path.c_str(), O_RDONLY)); });
   EXPECT_EQ(ours.wait_for(100ms), std::future_status::timeout);
@@ -38,6 +39,23 @@ TEST(FileGuard, HoldsBackOnlyProbedProcessesAndOnlyAfterAWrite) {
   guard.files.clear();
   EXPECT_EQ(ours.get(), 0);
   std::filesystem::remove(path);
+}
+
+TEST(FileGuard, HoldsBackEverybodyIfTheNewContentMayPassForABreakpoint) {
+  if (!CanGuard()) GTEST_SKIP() << "NOT TESTED: it takes CAP_SYS_ADMIN and fanotify";
+  const std::string path = fmt::format("{}guarded-{}", testing::TempDir(), getpid());
+  // With the breakpoint of either machine, and so far without the probed bytes.
+  for (const char* content : {"n\xcc\xa0", "n"}) {
+    std::ofstream(path) << "old";
+    FileGuard guard(Descriptor(open(path.c_str(), O_PATH | O_CLOEXEC), "open it").get());
+    const auto probed = guard.HoldBack(getppid(), std::array{ProbeSite{1}, ProbeSite{2}});
+    std::ofstream(path) << content;
+    auto ours = std::async(std::launch::async, [&] { return close(open(path.c_str(), O_RDONLY)); });
+    EXPECT_EQ(ours.wait_for(100ms), std::future_status::timeout);
+    guard.files.clear();
+    EXPECT_EQ(ours.get(), 0);
+    std::filesystem::remove(path);
+  }
 }
 
 }  // namespace

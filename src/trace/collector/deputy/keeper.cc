@@ -112,7 +112,7 @@ class Keeper {
     const std::optional<Descriptor> aside =
         OnOwnMount(file, fmt::format("/proc/{}", IdInProc(static_cast<int>(placement.process))));
     if (aside) file = aside->get();
-    if (guard_) placed.probes.hold = guard_->HoldBack(placement.process);
+    if (guard_) placed.probes.hold = guard_->HoldBack(placement.process, sites);
     if (placement.thread == 0) {
       placed.probes.links.push_back(LinkMany(program, placement.process, file, sites));
     } else {
