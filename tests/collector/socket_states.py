@@ -137,6 +137,8 @@ def check_endings(trace, ports):
         assert all(
             e["thread"] == asking["thread"] for e in trace.find(state="closed", object=client)
         )
+    round_trips = [e["position"] for e in trace.find(state="peer_reset")]
+    assert round_trips and all(round_trips)
 
 
 def dial():

@@ -2,23 +2,20 @@
 has failed just if its client says so, or else is marked where no event can tell.
 """
 
-import fcntl
-import os
-import queue
 import socket
 import struct
 import sys
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from itertools import product
 
 from tests.live.support import closings
 from tests.live.support.closings import PATIENCE, dial, read_reply, request, say_goodbye
+from tests.live.support.far_path import FAR, open_far_path
 from tests.live.support.graphs import Rig
 from tests.live.support.script import LIVE, keep, kept, log, run, verdict
 
-NEAR, FAR, DELAY = "127.0.0.1", "10.9.0.2", 0.003
+NEAR = "127.0.0.1"
 CLIENTS = "reads", "times_out", "resets", "says_goodbye", "half_closes", "half_closes_late"
 ENDINGS = "closes", "hangs_up", "says_goodbye", "says_goodbye_late"
 CALLS = [
@@ -27,26 +24,6 @@ CALLS = [
     *product(["stalls"], ("takes_the_head", "takes_a_line", "goes_on"), ["fails"]),
 ]
 PORTS = {"app": 8000, "threads": 8010, "loop": 8020, "unread_app": 8030, "unread_threads": 8040}
-
-
-def open_far_path():
-    """Whatever is sent to FAR comes back from there, a little later."""
-    tunnel, packets = os.open("/dev/net/tun", os.O_RDWR), queue.SimpleQueue()
-    fcntl.ioctl(tunnel, 0x400454CA, struct.pack("16sH22x", b"far", 0x1001))
-    run("sh", "-ec", "ip address add 10.9.0.1/24 dev far; ip link set far up").check_returncode()
-
-    def take():
-        while packet := os.read(tunnel, 2000):
-            packets.put((time.monotonic() + DELAY, packet))
-
-    def give():
-        for due, packet in iter(packets.get, None):
-            time.sleep(max(0, due - time.monotonic()))
-            if packet[0] >> 4 == 4:
-                os.write(tunnel, packet[:12] + packet[16:20] + packet[12:16] + packet[20:])
-
-    for work in take, give:
-        threading.Thread(target=work, daemon=True).start()
 
 
 def ask_app(tier, address, tls, client, ending):
