@@ -49,7 +49,7 @@ The grader takes a sole incident to have made the whole rise. These are the mean
 
 ## Not mended
 
-- `redis_saves`, 0.47 once. In a backlog of 3 s, 28% stays a wait for a pool whose users were in calls. Treating those as unfollowed waits of that pool changed nothing.
+- `redis_saves`, 0.47 once. In a backlog of 3 s, 28% stays a wait for a pool whose users were in calls. Treating those as unfollowed waits of that pool gave 0.48: the time only moved to what the pool's other users were waiting for, and was left out.
 - `lock_blocks_event_loops` once had 0.54 as direct, where 0.41 was logged. `hot_lock`, `network_delay` and `lock_behind_go` each missed on the overloaded machine too, and were not traced in full.
 
 ## The count
