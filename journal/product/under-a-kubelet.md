@@ -46,7 +46,7 @@ Collectors name two Services and no pod. The headless one alone could tie a new 
 
 **Zones.** StatefulSets know nothing of each other, and a rolling update ignores disruption budgets. One set for all zones would have renamed every pod and claim. A moving `partition` conflicts with Helm 4's server-side apply in the middle of an update, just when a cure must be applied. So all sets but the first are `OnDelete`, and a roller evicts their pods in turn. Helm 4 cannot change an existing set to `OnDelete`, since the API server's default `rollingUpdate` stays even if it is given as null. The disks' job makes such sets anew.
 
-**etcd.** It is ready once a linearizable read succeeds. etcd's own `/health` would need a port without TLS. Its peers refused a restarted pod until their DNS had its new address, so that check is off. It protected nothing: the stitchers' certificates are of the same authority, and pass it by having no names.
+**etcd.** It is ready once a linearizable read succeeds. etcd's own `/health` would need a port without TLS. Its peers refused a restarted pod until their DNS had its new address, so that check is off. It protected nothing: the stitchers' certificates are of the same authority, and pass it by having no names. That was not enough: one of two upgrades from 0.5.0 still had a member crash once, presumably because its old peers did check. So a member also waits, for up to a minute, until a peer admits it.
 
 `--reuse-values` keeps the old chart's defaults too, so an upgrade from 0.5.0 would have lacked two capabilities and every new value. The templates allow for that, and a test compares the result with a new install.
 
@@ -56,3 +56,5 @@ Two emulated nodes, with the control plane outside them. Each request in the ser
 
 - With QEMU 7.2 and a thread for each CPU, the kernel died of `int3` as a collector attached its tracepoints. QEMU 10 has not.
 - The first node does about 3,000 context switches a second, at 1 to 2 ms each. With four emulated CPUs its load reached 35, etcd timed out, and the retries made it worse. Eight will do, if they are real: given 2.3 cores by a busy machine, it collapsed again.
+- Without high-resolution timers, and with etcd's heartbeat at 500 ms, it kept going on 2.8 cores. The two were not measured apart.
+- Under emulation an upgrade left each node untraced for most of a minute: 232 of 922 requests in one run, and 199 of 837 in another. All lay in the gaps that `audit` listed.

@@ -45,4 +45,5 @@ def test_an_upgrade_keeps_every_request_but_those_of_the_gap_that_it_admits(
         assert [node["version"] for node in status["nodes"] if node["live"]] == [version] * 3
         assert not any("other_users" in host["blind"] for host in status["hosts"] if host["owner"])
         assert release.pods("watcher")
-        assert {name: n for name, pod in release.pods().items() if (n := restarts(pod))} == {}
+        for name, pod in release.pods().items():
+            assert not restarts(pod), release.kubectl("logs", "--previous", name)

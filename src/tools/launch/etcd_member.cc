@@ -268,15 +268,25 @@ void DropSilentLearner(const std::string& address, const Security& security) {
   }
 }
 
+// With TLS, a member admits a peer only from an address that it finds under a name of the
+// certificate, and a new etcd ends if it is refused. Its DNS may know our address only later.
+void AwaitAdmission(const std::string& other, const Security& security, Nanos deadline) {
+  while (!security.certs.empty() && AskForEtcdPeers(other, security).empty() &&
+         SteadyClock() < deadline && EtcdHasQuorum(other, security))
+    std::this_thread::sleep_for(kRest);
+}
+
 // Returns the members to start with. etcd ends unless a new member names exactly those that the
 // cluster has, whatever --members says.
 Addresses Rejoin(const EtcdMemberOptions& options, int folder) {
   constexpr int kRefusalsBorne = 40;  // 8 s.
   bool was_member = false;
+  const Nanos admitted_by = SteadyClock() + 60 * kSecond;
   for (int round = 0, refusals = 0;; ++round) {
     for (const std::string& other : options.members.addresses) {
       if (other == options.listen || !EtcdHasQuorum(other, options.members.security)) continue;
       if (MeetsStranger(options)) return options.members.addresses;
+      AwaitAdmission(other, options.members.security, admitted_by);
       if (const auto roll = Replace(other, options, folder, was_member)) {
         Log("joining the other members as a new one");
         return *roll;
