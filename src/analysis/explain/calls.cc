@@ -127,9 +127,15 @@ bool AreOthersCalls(const CallSite& site, const Period& range, const Period& bas
   };
   if (!site.callee.empty()) {
     lacking += std::max(unlinked(baseline) - unlinked(range), 0.0) / range.PerSecond(1);
-    // Or they were made, but never got through.
+    // Or they were made, but never got through, or went to a server that was not yet traced.
+    const auto unserved = [&](const Period& period, Fate best) {
+      return Part(site.UnservedIn(period, best), site.RequestsIn(period));
+    };
     lacking += site.RequestsIn(range) *
-               Part(site.UnservedIn(baseline, Fate::kDropped), site.RequestsIn(baseline));
+               std::max(unserved(baseline, Fate::kDropped),
+                        site.CallsIn(baseline) > 0
+                            ? 0
+                            : unserved(baseline, Fate::kFine) - unserved(range, Fate::kFine));
   }
   return lacking >= kMost * surplus(site.endpoint);
 }
@@ -345,7 +351,10 @@ std::optional<Cause> TakeMoreCalls(const Period& range, const Period& baseline,
   if (taken.empty() || Sum(taken) < least) {
     // It is then no claim about slow requests, on whose paths alone untraced peers are counted.
     cause.calls->range = mean;
-    return cause.owner.label.empty() ? std::nullopt : std::optional(cause);
+    // Nor is it known how many a caller made while it was not traced.
+    const bool known =
+        !cause.owner.label.empty() && Work(baseline.profile, 0).Hops(cause.owner.route) > 0;
+    return known ? std::optional(cause) : std::nullopt;
   }
   cause.examples = BestExamples(taken);
   Amounts parts;

@@ -94,6 +94,15 @@ TEST(MoreCalls, AreNotToldFromAFewGuessesAboutSlowRequests) {
   }
 }
 
+TEST(MoreCalls, AreNoneIfTheirServerWasOnlyUntracedBefore) {
+  const Estate estate([](Draft& request, int, bool incident) {
+    if (incident) return request.Spend(request.CallHost(0, "db-1", 1), {Ms(50), Kind::kCpu});
+    request.CallPeer(0, 1);
+    request.Spend(0, {.duration = Ms(1), .kind = Kind::kExternal, .call = 0});
+  });
+  EXPECT_THAT(estate.Why().causes.at(0), Blames(Kind::kCpu, "db", "db-1"));
+}
+
 TEST(MoreCalls, AreNoneIfAsManyWereOnlyLinkedToNoRequest) {
   Estate estate([](Draft& request, int, bool incident) {
     if (incident) request.Spend(request.CallHost(0, "logs-1", 1), {Ms(14), Kind::kSleep});

@@ -50,5 +50,19 @@ TEST(BusyMachines, ASlightRiseAtTheFrontHidesNoHangBehindIt) {
   EXPECT_THAT(why["note"], HasSubstr("waiting for the disk"));
 }
 
+// The worker's collector starts late, and the store's requests from outside become its jobs' calls.
+TEST(NewSights, AreNoOutageOfAStoreThatOnlyJobsCall) {
+  const Workload jobs = With(Calls({3, "queue"}, 5), [](Nanos, Request& request) {
+    request.origin = Origin::kJob;
+    request.nodes[0].hop.tier = "worker";
+    request.nodes[2].hop.tier = "warehouse";
+  });
+  const Workload direct =
+      With(Import(), [](Nanos, Request& request) { request.nodes[0].hop.tier = "warehouse"; });
+  FakeResults results;
+  results.Add(Calls(kPage, 40), 0, 120).Add(direct, 0, 60).Add(jobs, 60, 120);
+  EXPECT_EQ(results.Why()["state"], "calm") << results.Why()["verdict"];
+}
+
 }  // namespace
 }  // namespace stitch::testing

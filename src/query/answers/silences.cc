@@ -41,6 +41,7 @@ bool GoesOnElsewhere(const Silence& silence, const Period& before, const Period&
   const double gain = at_callees(now) / seconds - own;
   const double chance = std::sqrt(own / seconds);
   return HasCallee(now.profile, silence.entry()) ||
+         HasCallee(examiner.Read(now.windows, {.origin = Origin::kJob}).profile, silence.entry()) ||
          (2 * gain >= silence.per_second && gain > Policy::kDeviations * chance);
 }
 

@@ -165,7 +165,9 @@ Hop* HopBuilder::Take(OpenHop& open) {
     PackShares();
     Nanos& served = host_.processes[open.process].path.served;
     served = std::max(served, open.end);
-    if (!(open.flags & kHopSetUp)) MarkIfFirst(host_, host_.processes[open.process], hop_);
+    // A job may be run by a process that was started for it alone.
+    if (!(open.flags & kHopSetUp) && open.socket != 0)
+      MarkIfFirst(host_, host_.processes[open.process], hop_);
     if (!(open.flags & kHopSetUp)) {
       Process& process = host_.processes[open.process];
       Learn(process, &open, [&](Habits& of) {
