@@ -95,7 +95,7 @@ Another model read every change to an existing test, checker, grader and score f
 | Test | What it no longer demands | State |
 |---|---|---|
 | `Origins.NoFinalResultContradicts...` | That it holds when the gateways tell no address. With that input 9 of 1,000 seeds fail, where none did | The product got worse, against the third promise. The change that did it turned a merely vague expected failure green, `AHostThatNeverSendsAndTellsNoAddress...`. It is a known issue, with no test |
-| `graphs/ways_of_closing` | That a far TLS client which times out with no goodbye counts as failed. If it is marked, it now must not | The evidence is lacking, and late half-closes are no longer failures. But those time-outs were right, and were to raise an incident. It is an open bug |
+| `graphs/ways_of_closing` | That a far TLS client which times out with no goodbye counts as failed. If it is marked, it now must not | The evidence is lacking, and late half-closes are no longer failures. But those time-outs were right, and were to raise an incident. It is an open bug. `verdicts/far_clients_time_out` now shows that a wave of them is a rise, though not of failures |
 | The stories' clause `Between` | A moment, under two harmed requests a second. An interval will do, for a start too | A fair claim, but it alone removed about 11 of 28 faults. The clause allows 20 harmed requests where the product uses 7, and does not check the rate |
 | `scores.json` | 59 right graphs with no doubt, in seven cases | It has 10 fewer wrong ones. But 45 of the 59 are in five cases where none was caught |
 
@@ -108,6 +108,7 @@ Another model read every change to an existing test, checker, grader and score f
 | `check_endings`, the dead standby, `ACalleeWhoseClock...`, `TheFirstGrpcStream...`, `PackedHop`, `Addresses`, the id of an endpoint, the framers' fuzzer | **Stricter** |
 | `TheSizesOfAHandshake...`; `ARequestMayHaveTheSizeOfAnAlert`, now four `TwoBytes`; `SaysThatRequestsFailThough...` | **As strict,** in the ways that the first judgement of limits asked for |
 | `puma_workers_linger` lost a busy thread | **As strict.** The scenario had a cause that its truth did not list. So its passing is no mend of the product |
+| `test_cause_is_named` is now a recording of `redis_saves` | **As strict.** Its four scenarios must pass, with the same seed and grader. `go_throttled` has missed once since. Some shares rose by a rule for herds that rests on thresholds, and is marked as inferred |
 | The simulator's checker starts again if graphs expire | **As strict:** it must still pass by the same deadline |
 | Its reference gets the roster's gaps; the tangle's pinned sum | **As strict,** but both take the product's word for the new rule |
 | The applications' grader, and three sentences, for "But" | **As strict** |

@@ -107,8 +107,8 @@ The list was split at 6e755108, and a mark on a wrong answer closes nothing: the
 | An asyncio task gives its call to the next request | Among the other bugs. "Not `complete`" is no doubt |
 | A pause behind HTTP/2 gets too small a share | The same. Its requests are marked, but a share is a verdict's |
 | Jobs that get another's call, or end early, with no doubt | In no list of bugs |
-| A process with the byte 0xcc at a probe's offset can be damaged | Only in [the journal](../collector/rewritten-files.md#only-probed-processes-wait). It came with 59c10737 |
+| A process with the byte 0xcc at a probe's offset can be damaged | Only in [the journal](../collector/rewritten-files.md#only-probed-processes-wait). It came with 59c10737. Since 5fdbec7c all wait in that case, so the row is gone again |
 
 ### The promises, against 0.5.0's
 
-That results do not depend on the number of stitchers had left the page with the exception that stated it. It is back. That answers name a host whose events came after it was given up is no longer promised in those words. The rest is as strong, or is the design's split of stored from final.
+Two had left the page, and are back: that results do not depend on the number of stitchers, and that answers name a host whose events came after it was given up. The rest is as strong, or is the design's split of stored from final.
