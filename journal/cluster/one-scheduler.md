@@ -123,7 +123,7 @@ The drills' spools never fill, and their figures did not move. At 3 and at 12 ti
 | Wrong guess | What showed it |
 |---|---|
 | Slicers can go on as before | Credit had been what held them back for the join. They now wait by themselves |
-| Such a host may have full credit | One call emptied a small spool. Its slicer then came near the clock, the cluster took itself for one that has fresh answers to protect, and the seal stood for 45 s. It gets 4 s of its stream in a call |
+| The seal stood for 45 s with little memory because one call emptied a small spool | A host now gets 4 s of its stream in a call, and the test passed, but by luck. A list of all jobs showed the cause: slicers with long backlogs kept their turns while the one that the seal awaited had none. So they wait 8 s ahead of the seal, even if the join has nothing to do yet |
 
 The price: `final_backlog` now grows in such an overload, a new follower has more to copy, and taking batches leaves less for the join.
 
@@ -137,3 +137,7 @@ It stood for 10.9 s: 1.6 since the last step, 1 to notice the death, 5.6 until t
 | An heir takes no checkpoint by the clock while the seal waits for it | 7.0 s |
 
 The second saves only a few jobs, so some of its gain is the luck of one seed. Goodput stayed at 84%. With both, final results caught up 66 s after a death at 70% busy, where they had not within 70.
+
+Unrelated changes then brought it back to 10.0 s. A list of all jobs showed that heirs run none for 2 to 4 s, while their loops copy streams to new followers. Putting that off would leave batches with one copy for longer, so it stays. An heir now takes each stream only as far as the next seal needs before it goes on: 10.0 to 8.8 s, and 10.5 to 10.0 with another seed, for up to two points of goodput. So the limit of 10 s has next to no margin.
+
+After hosts return, the linker's node is full while the others have a tenth to spare, and it sheds one stream in 8 s. Weighing its linking differently while the seal catches up did not help. With factors of 0.4, 0.7, 1, 1.5 and 2.2, the drill stored 81, 90, 99, 87 and 90% of capacity. We take it that the moves cost more than they free.

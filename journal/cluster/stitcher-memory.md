@@ -308,3 +308,16 @@ A small program then touched a mapped file of 200 MB at the fastest rate, with t
 | Two more threads that look every 400 µs, on other CPUs and with short slices | 1,740 and 1,829, of which about 400 had the whole file |
 
 Huge pages were not the cause: `MADV_NOHUGEPAGE` changed nothing. So the watchers were not built. What is exact is the kernel's own count: the counter, or a cgroup's limit, which the chart sets to `--memory`. Dropping the file's pages from the cache as well would be exact too, but makes each touch a read from the disk, to save memory that the kernel can take back anyway.
+
+## The creep under deaths is not from the deaths
+
+Two clusters of three ran side by side for an hour, with 102 light hosts each. In one, a host died every 45 s. The largest stitcher, in MB:
+
+| After, minutes | 4 | 20 | 36 | 57 |
+|---|--:|--:|--:|--:|
+| Heap in use, with deaths | 25 | 48 | 47 | 49 |
+| Heap in use, calm | 22 | 32 | 42 | 42 |
+| Resident anonymous memory, with deaths | 74 | 126 | 140 | 141 |
+| Resident anonymous memory, calm | 94 | 114 | 126 | 134 |
+
+Both level off after about half an hour. In a sampled profile of the first minutes, the largest growth was in windows' heads that had been read for searches. The rest of the resident memory is free, and we put it down to the heap's first huge pages, which are never returned.

@@ -57,9 +57,9 @@ void Flow::Tick(Nanos now) {
   const bool roomy = budget_.used(Budget::kRecordMemory) <= RecordLimit() / 2;
   const Window admitted =
       kAwaitedWindows + (roomy ? WindowOf(std::llround(seal_speed_ * kAdmitted)) : 0);
-  const bool holds =
-      most_are_behind && joinable >= admitted && peers_.sealing().waits_for() == pb::Sealing::JOIN;
-  admit_before_ = holds ? slowest - joinable + admitted : 0;
+  const bool holds = most_are_behind && peers_.sealing().waits_for() == pb::Sealing::JOIN;
+  admit_before_ = holds && joinable >= admitted ? slowest - joinable + admitted : 0;
+  slice_before_ = holds ? slowest - joinable + admitted + kAwaitedWindows : 0;
 }
 
 uint64_t Flow::Allowance() const {
@@ -95,10 +95,6 @@ Demand Flow::DemandOf(const pb::Tenure& tenure, const pb::Mark& sliced) const {
 bool Flow::MustWait(const pb::Tenure& tenure, const pb::Mark& received) const {
   const bool ahead = admit_before_ != 0 && WindowOf(received.progress()) >= admit_before_;
   return (ahead || DiskFor(tenure) != pb::DISK_OK) && !Urgent(tenure);
-}
-
-bool Flow::IsAheadOfJoin(Window next) const {
-  return admit_before_ != 0 && next >= admit_before_ + kAwaitedWindows;
 }
 
 bool Flow::HasRoomToSpool(const pb::Tenure& tenure, uint64_t batches) const {

@@ -36,7 +36,9 @@ class Flow {
   // Whether a host that has sent so far must wait for the seal: for room, or for the join.
   bool MustWait(const pb::Tenure& tenure, const pb::Mark& received) const;
   // Whether a slicer must wait for the join. Only a stream that the logs spool can get so far.
-  bool IsAheadOfJoin(Window next) const;
+  bool IsAheadOfJoin(const pb::Tenure& tenure, Window next) const {
+    return slice_before_ != 0 && next >= slice_before_ && !tenure.replayed();
+  }
   // Whether the logs can stand in for the spool of a stream that has so many batches unsliced.
   bool HasRoomToSpool(const pb::Tenure& tenure, uint64_t batches) const;
   // Whether the seal waits for the cluster's own work, and not for a host that is late or silent.
@@ -72,6 +74,8 @@ class Flow {
   // While most hosts are far behind the clock and the join is further behind still, hosts may send
   // only the windows before this one. Otherwise it is 0.
   Window admit_before_ = 0;
+  // The same for slicers, which also wait for one that the join awaits: they would take its turns.
+  Window slice_before_ = 0;
   bool seal_lacks_cpu_ = false;
 };
 

@@ -308,8 +308,8 @@ void Slicing::Advance(uint64_t limit, bool truncate) {
                          ? !context_.flow.Urgent(tenure_)
                          : context_.storage.HasDeniedRoom() &&
                                context_.control.Lead(at_.next_window()) >= kAwaitedWindows;
-  const bool yields =
-      (ahead && context_.flow.RecordsMustSpill()) || context_.flow.IsAheadOfJoin(at_.next_window());
+  const bool yields = (ahead && context_.flow.RecordsMustSpill()) ||
+                      context_.flow.IsAheadOfJoin(tenure_, at_.next_window());
   yields ? Slice(position(), false, shortcut) : Slice(limit, truncate, shortcut);
 }
 
@@ -344,8 +344,15 @@ bool Slicing::SnapshotDue(bool wanted) const {
 
 void Slicing::Slice(uint64_t limit, bool truncate, bool shortcut) {
   // A new slicer grows by leaps, and its memory counts only when a job ends.
-  const uint64_t most = std::min(context_.budget.tight() ? kTightJobBatches : kJobBatches,
-                                 1 + position() - tenure_.start().next_sequence());
+  uint64_t most = std::min(context_.budget.tight() ? kTightJobBatches : kJobBatches,
+                           1 + position() - tenure_.start().next_sequence());
+  // A new owner first takes each of its streams just as far as the next seal needs, and one batch
+  // more, since the slicer rounds on the host's own clock.
+  const Window needed = context_.control.seal().sealed_before() + 1 + kSkewWindows;
+  if (position() < replay_before_ && at_.next_window() < needed) {
+    while (most > 2 && CompleteBefore(copy_.MarkAt(position() + most - 2).progress(), 0) >= needed)
+      --most;
+  }
   std::vector<Blob> inputs =
       copy_.Batches(position(), std::min(limit, position() + most), context_.flow.Allowance());
   const uint64_t end = position() + inputs.size();
