@@ -321,3 +321,7 @@ Two clusters of three ran side by side for an hour, with 102 light hosts each. I
 | Resident anonymous memory, calm | 94 | 114 | 126 | 134 |
 
 Both level off after about half an hour. In a sampled profile of the first minutes, the largest growth was in windows' heads that had been read for searches. The rest of the resident memory is free, and we put it down to the heap's first huge pages, which are never returned.
+
+## The service has no limit of its own
+
+Debian and Ubuntu forbid the counter to the packaged service, and its unit sets no limit. With `Delegate=memory`, a stitcher that lacks the counter could move into a cgroup below its own, and set `memory.high` to `--memory`. That is not built: it changes the unit's sandbox, and no machine with the memory controller on cgroup v2 was at hand to test it.
