@@ -4,7 +4,7 @@
 #include <fmt/format.h>
 
 #include <cmath>
-#include <ranges>
+
 #include <regex>
 
 #include "lab/incidents/rules.h"
@@ -420,18 +420,17 @@ class Reader {
     const Nanos usual = requests_.FiledIn(answer_.baseline).Percentile(100).to;
     const bool of_failures = match[1] == "until" || answer_.state == "failures";
     const Span during = of_failures ? SpanOf(why_["failures"], "from_ns", "to_ns") : answer_.range;
-    std::vector<bool> told;
-    for (int fault = 0; fault < std::ssize(story_.faults); ++fault)
-      told.push_back(answer_.Tells(fault));
-    const Exchanges harmed = requests_.Where([&](const Exchange& each) {
-      const auto is_told = [&](int fault) {
-        return told[fault] && (of_failures ? each.spoiled_by == fault : each.delays[fault] > 0);
-      };
-      return std::ranges::any_of(std::views::iota(0, static_cast<int>(told.size())), is_told) &&
-             (of_failures || each.span.length() > usual);
-    });
     const Nanos length = std::max(during.length(), of_failures ? 0 : answer_.lasted.length());
-    const double missed = 1.0 * harmed.FiledIn(during).size() * said.length() / length;
+    double missed = INFINITY;  // By the sparsest of the faults that it tells.
+    for (const int fault : truth_.FaultsIn(during)) {
+      const Exchanges harmed = requests_.FiledIn(during).Where([&](const Exchange& each) {
+        return of_failures ? each.spoiled_by == fault
+                           : each.delays[fault] > 0 && each.span.length() > usual;
+      });
+      if (answer_.Tells(fault))
+        missed = std::min(missed, 1.0 * harmed.size() * said.length() / length);
+    }
+    if (missed == INFINITY) return;  // Rule 3 has that.
     Expect(missed <= kMostMissed, "a time that is needlessly vague", "it would harm {:.0f}",
            missed);
   }

@@ -95,11 +95,11 @@ void ShareTimes(Trouble& trouble) {
   // Where it harms few requests, it may have been there for a while before the first, and after the
   // last. Those that a hang held up came over all of its time, unless they came at once.
   const auto spread = [&](const Incident& sign) {
-    const auto older = [&](int quarters) {
+    const auto older = [&](int eighths) {
       return sign.now.histogram.CountFrom(
-          Histogram::BucketOf(StartOf(Length(sign.lasted())) / 4 * quarters));
+          Histogram::BucketOf(StartOf(Length(sign.lasted())) / 8 * eighths));
     };
-    return (sign.kind == kHang || sign.first_end != 0) && older(1) > older(3);
+    return (sign.kind == kHang || sign.first_end != 0) && older(1) > older(7);
   };
   double at_its_start = 0;
   double at_its_end = 0;
@@ -325,10 +325,18 @@ void Rank(const Series& series, const Search& search, std::vector<Incident>& inc
                   : age > Policy::kLookBack ? Policy::kOld
                                             : 1);
     each.vague_end = std::clamp<Window>(range.end - each.lasted().end, 0, each.vague_end);
+    const Window whole = Length(each.range);
     each.range =
         Common(each.range,
                search.of_now ? WindowRange{each.range.end - kMinuteWindows, range.end} : range);
+    const Scale* scale = series.ShortestWithSites(each.range);
+    if (each.site && each.kind == kSlow && scale != nullptr && Length(each.range) < whole)
+      each.now = SumOf(scale->At(*each.site, each.range));
   }
+  std::erase_if(incidents, [](const Incident& each) {
+    return each.site && each.kind == kSlow &&
+           each.gauge.Level(each.now) < each.gauge.Level(each.usual) + Policy::kLeastHeight;
+  });
   const auto requests = [&](const Incident& of) {
     return series.total.Of(of.traffic.entry).Count();
   };

@@ -108,6 +108,25 @@ TimeBlocks WithoutSpikes(TimeBlocks blocks, const Gauge& gauge) {
   return SumOf(steady).histogram.Count() < Policy::kLeastRequests ? blocks : steady;
 }
 
+// A machine may stay a little busier after an incident. So a wait that spans two rises of latency
+// dates only the first.
+void DateByItsOwnRise(Incident& wait, std::span<const Incident> signs) {
+  const auto is_of_latency = [&](const Incident& sign) {
+    return !sign.culprit && !sign.site && sign.kind == kSlow && sign.traffic == wait.traffic;
+  };
+  for (const Incident& own : signs) {
+    const auto came_first = [&](const Incident& other) {
+      return is_of_latency(other) && other.ended && BeganTogether(other, wait) &&
+             *other.ended + Policy::kLongestLull <= own.lasted().begin;
+    };
+    if (is_of_latency(own) && 2 * Length(Common(own.lasted(), wait.range)) > Length(wait.range) &&
+        std::ranges::any_of(signs, came_first)) {
+      wait.began = own.began;
+      wait.range = Common(wait.range, wait.lasted());
+    }
+  }
+}
+
 // That of its culprit's own series, between those periods.
 double OwnGain(Incident of, TimeBlocks range, TimeBlocks baseline) {
   of.now = SumOf(OwnTimeline(range, *of.culprit));
@@ -405,6 +424,7 @@ std::optional<Incident> Harm::Measure(std::vector<Incident> signs, Others others
         best = harm;
       }
     }
+    if (best && best->only_waits()) DateByItsOwnRise(*best, signs_);
     if (best || signs[0].of_failures()) return best;
   }
   return std::nullopt;

@@ -356,6 +356,11 @@ bool FailureJudge::HasChanged(const CallKey& call) {
   const auto is_ill = [&](const CallKey& key) { return to_it(key) && TroubleOf(key) == trouble; };
   if ((1 - kLeastPart) * RateOf(now_, call, is_ill, to_it) <= RateOf(before_, call, is_ill, to_it))
     return false;
+  if (const double usual = CountIf(before_.table, is_ill);
+      usual > 0 && !call.callee.empty() &&
+      Contrast(CountIf(now_.table, is_ill), CountIf(now_.table, to_it), usual,
+               CountIf(before_.table, to_it)) < kBeyondChance)
+    return false;
   // A limit that is too short is news here only if its callers are seen to do without the answer.
   const auto got_over = [&](const CallKey& key) {
     return IsSameCall(key, call) && IsGivenUp(key) && key.caller_fate < Fate::kRefused;

@@ -288,6 +288,7 @@ Finding Examiner::Examine(const Incident& incident) {
             std::max(Policy::kRivalShare, finding.OwnShare() + Policy::kGoneShare) &&
         (first(other) == incident.culprit || other.OwnShare() >= Policy::kScatteredShare ||
          (!finding.verdict.causes.empty() && first(other) == first(finding))) &&
+        Policy::kOften * other.verdict.rise >= incident.own_part * incident.gain() &&
         lower.gauge.Level(lower.now) - lower.gauge.Level(lower.usual) >= Policy::kLeastHeight)
       finding = std::move(other);
   }

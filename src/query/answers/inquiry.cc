@@ -169,7 +169,8 @@ bool IsOnlyAnEcho(const Finding& finding, std::span<const Incident> all) {
            Overlap(other, failing);
   };
   if (failing.site && failing.site->sort != Site::kHost && finding.failures->culprits.empty() &&
-      failing.gauge.Harmed(failing.now, failing.usual) < Policy::kLeastRequests)
+      (Length(failing.baseline) < Policy::kLongestLull ||
+       failing.gauge.Harmed(failing.now, failing.usual) < Policy::kLeastRequests))
     return true;
   return finding.failures->only_an_echo &&
          (failing.site ? failing.site->sort != Site::kHost || failing.kind == kRefusals
