@@ -16,7 +16,10 @@ using Match = std::smatch;
 
 constexpr double kRounding = 0.06;  // Sentences have two digits.
 constexpr double kRise = 1.22;      // As in docs/design/incidents.md, like the next.
-constexpr double kMostMissed = 20;  // Harmed requests, in the time that a vague date allows.
+// Harmed requests in the time that a vague date allows, and in a second. Each is twice what the
+// product aims at, since it judges the rate by as few as two requests.
+constexpr double kMostMissed = 14;
+constexpr double kMostForAVagueDate = 4;
 constexpr Nanos kFloor = 1'500'000;
 
 double Number(const std::string& text) {
@@ -126,7 +129,7 @@ class Reader {
         {Pattern("from <N> and <N> requests"), &Reader::Counts},
         {Pattern("it was not listening for <D>"), &Reader::NotListening},
         {Pattern("it has come <N> times, about every <D>"), &Reader::Recurrence},
-        {Pattern("no request has come through a call to <W> since <T>"), &Reader::Ceased},
+        {Pattern("no request has come through a call from <W> to <W> since <T>"), &Reader::Ceased},
         {Pattern(R"(waiting for <W>(?: on \S+)?(?: \(\S+\))?, with no known cause)"),
          &Reader::Awaited},
         {Pattern("in a row|at a limit of|new connections? to|full pool|which fills|event loop|"
@@ -421,18 +424,18 @@ class Reader {
     const bool of_failures = match[1] == "until" || answer_.state == "failures";
     const Span during = of_failures ? SpanOf(why_["failures"], "from_ns", "to_ns") : answer_.range;
     const Nanos length = std::max(during.length(), of_failures ? 0 : answer_.lasted.length());
-    double missed = INFINITY;  // By the sparsest of the faults that it tells.
+    double rate = INFINITY;  // Of the sparsest of the faults that it tells.
     for (const int fault : truth_.FaultsIn(during)) {
       const Exchanges harmed = requests_.FiledIn(during).Where([&](const Exchange& each) {
         return of_failures ? each.spoiled_by == fault
                            : each.delays[fault] > 0 && each.span.length() > usual;
       });
-      if (answer_.Tells(fault))
-        missed = std::min(missed, 1.0 * harmed.size() * said.length() / length);
+      if (answer_.Tells(fault)) rate = std::min(rate, 1.0 * harmed.size() / length);
     }
-    if (missed == INFINITY) return;  // Rule 3 has that.
-    Expect(missed <= kMostMissed, "a time that is needlessly vague", "it would harm {:.0f}",
-           missed);
+    if (rate == INFINITY) return;  // Rule 3 has that.
+    const double missed = rate * said.length();
+    Expect(missed <= kMostMissed && rate * kSecond <= kMostForAVagueDate,
+           "a time that is needlessly vague", "it would harm {:.0f}", missed);
   }
 
   void NewOperation(const Match& match) {
@@ -516,7 +519,7 @@ class Reader {
 
   void Ceased(const Match& match) {
     const Exchanges since =
-        answer_.WorkOf(truth_.TierNamed(match.str(1))).FiledIn({Time(match[2]), answer_.range.to});
+        CallsFrom(match[1], match[2]).FiledIn({Time(match[3]), answer_.range.to});
     Expect(since.Part(&Exchange::ok) == 0, "no call has come through");
   }
 

@@ -104,7 +104,7 @@ void ShareTimes(Trouble& trouble) {
   double at_its_start = 0;
   double at_its_end = 0;
   for (const Incident& sign : signs) {
-    const double more = std::max(harmed(sign) - 1, 1.0);
+    const double more = std::max(harmed(sign) - std::sqrt(std::max(harmed(sign), 1.0)), 1.0);
     const bool held_up =
         !sign.of_failures() && sign.now.histogram.Percentile(100) >= Policy::kPlainHang;
     at_its_start = std::max(at_its_start, spread(sign) ? more / Length(sign.lasted())
@@ -358,7 +358,8 @@ void Rank(const Series& series, const Search& search, std::vector<Incident>& inc
                    : other.culprit ? Length(Common(other.lasted(), part.lasted()))
                                    : 0;
       }
-      if (part.site && main.kind == part.kind && 2 * shown < Length(part.lasted())) {
+      if (part.site && main.kind == part.kind && main.traffic.entry == part.traffic.entry &&
+          2 * shown < Length(part.lasted())) {
         part.rank = std::max(part.rank, main.rank * 2);
       } else if (probes || !part.of_users() || slight) {
         part.rank = std::min(part.rank, main.rank / 2);

@@ -266,6 +266,7 @@ History::Stretch History::ExtentOf(const Stretch& candidate) const {
   Stretch rise = Grown({peak, peak + 1}, odds);
   if (gauge_.is_latency()) {
     // A ramp's foot is lower, but is a rise by itself. Beyond the candidate, only the tall count.
+    rise = {std::max(rise.begin, candidate.begin), std::min(rise.end, candidate.end)};
     const auto stays = [&](const Stretch& end) {
       return end.begin >= end.end || Length(WindowsOf(BlocksOf(end))) <= Policy::kBrief ||
              TestCounts(gauge_, SumOf(BlocksOf(end)), usual).is_rise();

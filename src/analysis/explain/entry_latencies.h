@@ -70,9 +70,9 @@ class EntryLatencies {
     sites_.Add(request, 1 + alike.size());
     for (const Node& node : request.nodes) {
       if (node.hop.first_of_program) [[unlikely]]
-        launches_.Add(request, node.hop);
+        launches_.Add(request, node);
       if (node.hop.not_listening != 0) [[unlikely]]
-        openings_.Add(request, node.hop);
+        openings_.Add(request, node);
       if (!node.hop.queue_notes.empty() && !node.open) [[unlikely]]
         queues_.Add(request, node.hop, 1 + alike.size());
     }

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "analysis/graph/fields.h"
 #include "analysis/graph/request.h"
 #include "base/core/wire.h"
 
@@ -24,9 +25,9 @@ class Launches {
  public:
   static constexpr size_t kMost = 64;
 
-  void Add(const Request& request, const Hop& first) {
-    Add({WindowOf(request.start), std::string(first.tier), std::string(first.host),
-         first.not_listening});
+  void Add(const Request& request, const Node& first) {
+    Add({WindowOf(WrappingSum(request.start, first.offset)), std::string(first.hop.tier),
+         std::string(first.hop.host), first.hop.not_listening});
   }
   void Add(Launch launch);
   Launches& operator+=(const Launches& other);

@@ -212,8 +212,10 @@ bool Examiner::FindWhatIsUsual(OpenRequests& open) {
   }
   for (const EntryLatencies::Entry& caller : series.total.entries()) {
     const Window last = series.main().Of({caller.name}).back().windows.end;
+    // One whose own requests hang is still traced.
+    const auto is_its = [&](const HangStart& hang) { return hang.traffic.entry == caller.name; };
     if (last <= std::min(open.start + kOpenWindows, open.range.end - kOpenWindows) &&
-        has_calm({caller.name}) &&
+        std::ranges::none_of(OpenAtTheEnd(), is_its) && has_calm({caller.name}) &&
         HasCallee(Read(open.baseline, open.usual).profile, *open.traffic.entry)) {
       return true;
     }

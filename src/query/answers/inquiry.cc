@@ -152,6 +152,16 @@ bool RepeatsFailures(const Finding& one, const Finding& told) {
   });
 }
 
+// A host's curve runs on from one culprit's failures into the next one's.
+bool IsToldInParts(const Finding& one, std::span<const Finding> told) {
+  if (!one.failing || !one.failing->site || one.failures->culprits.size() < 2) return false;
+  return std::ranges::all_of(one.failures->culprits, [&](const Culprit& each) {
+    return std::ranges::any_of(told, [&](const Finding& other) {
+      return other.failing && Overlap(*other.failing, *one.failing) && other.failures->Names(each);
+    });
+  });
+}
+
 // The requests are no slower after all, or only slower than while their culprit turned them down.
 // Or the endpoints came in other proportions, and by too little to tell.
 bool IsNoChange(const Finding& finding) {
@@ -332,7 +342,7 @@ std::vector<Finding> Inquiry::Tell(const std::vector<Incident>& incidents, size_
       }
     } else if (!(finding.failing ? IsOnlyAnEcho(finding, incidents)
                                  : IsNoChange(finding) || IsAnothers(finding, incidents)) &&
-               std::ranges::none_of(told, repeats)) {
+               std::ranges::none_of(told, repeats) && !IsToldInParts(finding, told)) {
       told.push_back(std::move(finding));
       continue;
     }

@@ -317,8 +317,8 @@ std::string CeasedText(const CeasedCalls& calls, const Owner& wait) {
     return fmt::format(", until they give up on {}, which takes {} to answer, was {}", calls.callee,
                        DurationText(calls.takes), DurationText(calls.took));
   }
-  return fmt::format("; no request has come through a call to {} since {}{}", calls.callee,
-                     TimeText(StartOf(calls.last + 1)),
+  return fmt::format("; no request has come through a call from {} to {} since {}{}",
+                     LastTier(wait.route), calls.callee, TimeText(StartOf(calls.last + 1)),
                      wait.reason == Reason::kFullPool
                          ? ""
                          : ", as when they wait for a lock or a pool that is never freed");
@@ -525,9 +525,10 @@ std::string Describe(const Cause& cause) {
                              owner.reason == Reason::kDeadlock ||
                              (owner.kind == Kind::kLock && owner.lock == 0 &&
                               !cause.holder_serves && cause.holder_where.function.empty());
-  const std::string own_place = HasHolder(owner) && owner.kind != Kind::kWait && !says_what_for
-                                    ? ""
-                                    : In(cause.where, owner.syscall);
+  const std::string own_place =
+      HasHolder(owner) && owner.kind != Kind::kWait && owner.kind != Kind::kDisk && !says_what_for
+          ? ""
+          : In(cause.where, owner.syscall);
   std::string text = IsBetweenTiers(owner) ? Between(cause)
                                            : fmt::format("{} {}{}{}", Who(owner), What(cause),
                                                          own_place, Holder(cause));
