@@ -182,6 +182,7 @@ Also:
 |---|---|
 | How are two incidents told apart? | [Incidents are detected culprit by culprit](answers/culprit-by-culprit.md) |
 | Why were made-up incidents told wrongly? | [The stories, cause by cause](answers/stories-cause-by-cause.md) |
+| What replaced the rules for a rise's ends, and what still breaks stories? | [One rule for a rise's ends](answers/one-rule-for-a-rises-ends.md) |
 | Why does an old incident read the same? | [Stored incidents, and the front](answers/stored-incidents-and-the-front.md) |
 | What goes wrong on whole applications? | [Whole applications, graded again](answers/whole-applications.md), [what to fix comes first](answers/what-to-fix-first.md) |
 | When does an incident begin and end? | [Detection as a list of incidents](answers/incidents.md) |

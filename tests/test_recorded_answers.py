@@ -8,6 +8,7 @@ import pytest
 from lab.corpus.case import CORPUS, SUFFIX
 from lab.rig.programs import ROOT, STITCH, output
 from tests.collector import tls_servers
+from tests.known.mark import expect, known_bug
 
 
 @pytest.fixture
@@ -75,6 +76,13 @@ def test_commits_that_hang_for_a_dead_standby_name_it(tmp_path):
     sentence = output(STITCH, "why", "--input", tmp_path).splitlines()[0]
     assert "db-1" in sentence
     assert "standby on standby-1" in sentence
+
+
+@known_bug("after a short calm, a rise is dated from its dense part")
+def test_a_rise_begins_with_its_first_few_slow_requests(ask):
+    """Two requests wait 1 s for DNS, and 2 s later most do."""
+    (why,) = ask("verdicts/resolver_drops_queries", "why")
+    expect(why["range"]["to_ns"] - why["began_ns"] >= 11.5e9, why["verdict"])
 
 
 def why_of(fixture, folder):

@@ -33,7 +33,7 @@ After the second batch, 18 of 28 broken stories had a wrong start or end, and mo
 |---|---|
 | Move the date by one mean gap, up to 2 s | Built. Of six such starts it mended two. A greater step is wrong the other way |
 | Take the end from a denser entry tier with the same culprit | Built, and deleted: it mended one story |
-| Give two times, between which the fault would have harmed seven requests | Chosen. The checker holds the change to that interval, and fails one that would hold over 20 |
+| Give two times, between which the fault would have harmed seven requests | Chosen. The checker holds the change to that interval, and fails one that would hold over 14, or where over four a second were harmed |
 
 The last says less than before, where the evidence is lacking. It removed about 11 faults in 2,000, so the counts before and after it are not of the same claim.
 
@@ -68,3 +68,4 @@ Each batch was measured on seeds that had never been run, and those were then re
 | First batch | 620001 to 621000 | 11 of 1,000 | 2 | 2 |
 | Second | 630001 to 632000 | 28 of 2,000 | 2 | 2 |
 | Third, with two times for sparse dates | 640001 to 642000 | 17 of 2,000, 8 of them by a flaw in the new check | 2 | 0 |
+| Fourth | 660001 to 662000 | 21 of 2,000 | 0 | 3 |

@@ -79,4 +79,4 @@ These causes were seen in earlier seeds, and are not mended:
 
 **Size is missed.** The changes added about 400 lines, and deleted no family of rules.
 
-**A caller that fails together with its last callee** is still not named. [A note that names it](stories-cause-by-cause.patch) was built, and was in the final run. It contradicts `Culprit.HasItsCallerForARivalIfThatGoesOnAndNeverSucceeds`, which demands no second suspect there, and was taken out.
+**A caller that fails together with its last callee** is still not named. A note that names it was built, and was in the final run. It contradicts `Culprit.HasItsCallerForARivalIfThatGoesOnAndNeverSucceeds`, which demands no second suspect there, and was taken out. [A later change](one-rule-for-a-rises-ends.md#a-caller-that-fails-with-its-last-callee) names it.
