@@ -256,7 +256,7 @@ def test_a_collector_outlasts_the_applications_at_a_shutdown(release, shop):
     began = time.time_ns()
     # It goes on calling the store, which its Service no longer would.
     (pod,) = release.cluster.get("-n=shop", "pods", "-l=app=store")["items"]
-    call = f"busybox wget -T3 -qO- http://{pod['status']['podIP']}:8000/last"
+    call = f"timeout 5 busybox wget -qO- http://{pod['status']['podIP']}:8000/last"
     release.cluster.nodes[1].run(f"(while {call}; do sleep 0.5; done) >/dev/null 2>&1 &")
     node.run("(sleep 1; systemctl reboot) >/dev/null 2>&1 &")
     eventually(lambda: node.boot_id() != boot, "the reboot")
