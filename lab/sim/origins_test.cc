@@ -3,6 +3,7 @@
 
 #include <atomic>
 
+#include "base/core/known_bug.h"
 #include "cluster/results/link/link_service.h"
 #include "lab/sim/play_test.h"
 #include "query/answers/local_answerer.h"
@@ -154,7 +155,7 @@ TEST(Origins, AHostThatNeverSendsAndTellsNoAddressDoesNotBlindANewClusterForLong
   Play({.seed = kPlainSeed, .wanders = true}, [](Rig& rig, Checker&) {
     rig.hosts.back().lag = kForEver;
     rig.world.RunFor(10 * kSecond);
-    ExpectAllCounted(rig);
+    KnownBug("it may be anyone's caller", [&] { ExpectAllCounted(rig); });
   });
 }
 
@@ -411,14 +412,15 @@ void AddClaims(const Bytes& graphs, std::set<Claim>& claims) {
 }
 
 // Hosts fall behind and take new addresses meanwhile, and stitchers restart.
-TEST(Origins, NoFinalResultContradictsAProvisionalOutsideOrExternal) {
+void ExpectNoClaimContradicted(bool placed_front) {
   const char* seeds = std::getenv("STITCH_SEEDS");
   const uint64_t first = GTEST_FLAG_GET(random_seed) * uint64_t{1000};
   std::array<std::atomic<size_t>, 2> claimed{};
   const auto trial = [&](size_t index) {
-    // A front that tells nothing and is never heard has the looks of any client.
-    const Rig::Options options{
-        .seed = first + index, .duration = 24 * kSecond, .wanders = true, .placed_front = true};
+    const Rig::Options options{.seed = first + index,
+                               .duration = 24 * kSecond,
+                               .wanders = true,
+                               .placed_front = placed_front};
     return RunTrial(options, [&](Rig& rig, Checker& checker) {
       std::set<Claim> provisional;
       std::set<Claim> final;
@@ -458,6 +460,14 @@ TEST(Origins, NoFinalResultContradictsAProvisionalOutsideOrExternal) {
     ADD_FAILURE() << "seed " << verdict.seed << ": " << verdict.violation << "\n" << verdict.log;
   EXPECT_GT(claimed[0], 100);
   EXPECT_GT(claimed[1], 10);
+}
+
+TEST(Origins, NoFinalResultContradictsAProvisionalOutsideOrExternal) {
+  ExpectNoClaimContradicted(/*placed_front=*/false);
+}
+
+TEST(Origins, NoFinalResultContradictsAProvisionalOneIfTheFrontTellsItsNetwork) {
+  ExpectNoClaimContradicted(/*placed_front=*/true);
 }
 
 }  // namespace

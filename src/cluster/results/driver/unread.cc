@@ -92,9 +92,8 @@ wire::Caution Unread::CautionFor(const Lacks& lacks, WindowRange step,
   Window wary_before = newcomers_before_ > EarliestCall(now) ? newcomers_before_ : 0;
   std::set<uint64_t> boots;
   if (wary_before != 0) boots.insert(0);
-  const bool all_enrolled = wary_before == 0;
   RosterGaps told(context_.view.state());
-  bool all_told = true;
+  bool all_told = wary_before == 0;
   bool all_known = !newcomers;  // By some address.
   for (const auto& [id, lacked] : lacked_) {
     const pb::Tenure* tenure = FindById(roster, id);
@@ -125,14 +124,9 @@ wire::Caution Unread::CautionFor(const Lacks& lacks, WindowRange step,
   AddPeers(context_.album, context_.view.state(), caution);
   if (wary_before == 0) return caution;
   caution.set_wary_before(wary_before + kSkewWindows);
-  // A new cluster has met no client, so the gaps alone must decide.
-  // Those of a host that told nothing do only once the others have shown which networks are traced.
-  const auto is_placed = [&](const pb::Tenure& tenure) {
-    const Album::Page* page = context_.album.Find(tenure.stream());
-    return lacked_.contains(tenure.id()) || (page && !page->looks.portrait.networks.empty());
-  };
-  caution.set_by_addresses(all_enrolled && (all_told || std::ranges::all_of(roster, is_placed)) &&
-                           context_.album.read() && caution.clients().empty() &&
+  // A new cluster has met no client, so the gaps alone must decide. A host that told nothing may be
+  // in a network that nobody else has shown.
+  caution.set_by_addresses(all_told && context_.album.read() && caution.clients().empty() &&
                            caution.open().empty());
   const wire::Catalog& sealed = context_.catalogs.sealed;
   for (const pb::Tenure& tenure : roster) {
