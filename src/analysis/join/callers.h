@@ -45,6 +45,8 @@ class Callers {
   }
   // Whether a call that may have those bytes still lacks its callee, after its life.
   bool Lacks(Link link) const { return unserved_.Has(link, through_); }
+  // Whether such a call may have been forgotten for lack of room.
+  bool MayLack(uint64_t connection) const { return unserved_.MayHaveLost(connection, through_); }
 
   // The call's request has taken all the callees that it ever will.
   void Spend(const SpentCall& call) {

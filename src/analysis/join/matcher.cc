@@ -259,6 +259,14 @@ void Matcher::AddAlias(SeenServer server) {
 void Matcher::Decide(const Run& run, Window window, std::vector<Root>& roots) {
   const bool flush = run.Flushes(window);
   const CoverIndex open_calls = OpenCalls(run.Visible(window));
+  std::optional<absl::flat_hash_set<Guise>> of_servers;
+  const auto is_a_servers = [&](Guise guise) {
+    if (!of_servers) {
+      of_servers.emplace();
+      origins_.roll().ForEachGuiseOfARunningStream([&](Guise one) { of_servers->insert(one); });
+    }
+    return of_servers->contains(guise);
+  };
   std::erase_if(undecided_, [&](HeldHop* held) {
     if (held->window() > window && !flush) return false;
     Purpose purpose = BookAs(Unmatched::kUnclaimed);
@@ -268,9 +276,12 @@ void Matcher::Decide(const Run& run, Window window, std::vector<Root>& roots) {
       if (open_calls.Find(held->key.link)) return false;
       purpose = held->key.set_up ? BookAs(Unmatched::kSetUp) : kRoot;
     }
+    bool may_be_overdue = false;
     if (purpose == kRoot && !origin) {
       if (!callers_.Lacks(held->key.link)) {
-        origins_.NoteUntold(Skeleton::At(held->key.record).guises, window);
+        const Guises guises = Skeleton::At(held->key.record).guises;
+        origins_.NoteUntold(guises, window);
+        may_be_overdue = callers_.MayLack(connection) && is_a_servers(guises[0]);
       } else if (IsKeyByAddresses(connection)) {
         origin = Origin::kUnknown;  // Another process may have that port by now.
       } else {
@@ -278,7 +289,7 @@ void Matcher::Decide(const Run& run, Window window, std::vector<Root>& roots) {
       }
     }
     held->fate.state = Fate::kSettled;
-    roots.emplace_back() = {held, window, purpose, {origin}};
+    roots.emplace_back() = {held, window, purpose, {origin, may_be_overdue}};
     return true;
   });
 }

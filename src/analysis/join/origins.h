@@ -33,6 +33,7 @@ namespace stitch::join {
 // What matching has found out about a root's caller.
 struct RootNote {
   std::optional<Origin> origin;  // If a host has told of calling on its connection.
+  bool may_be_overdue = false;   // It looks like a server's call, and its own may be forgotten.
 };
 
 class Origins;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 #include "analysis/join/keys.h"
 #include "analysis/join/roll.h"
@@ -16,18 +17,31 @@ bool HasLapsed(const UnservedCall& call, Window now) {
   return call.window + (call.answered ? kHorizonWindows : kRememberedWindows) <= now;
 }
 
+bool IsMark(const UnservedCall& call) { return call.first == 1 && call.last == 0; }
+
 auto Age(const UnservedCall& call) {
-  return std::tuple(call.window, call.connection, call.answered);
+  return std::tuple(call.window, call.connection, call.answered, IsMark(call));
+}
+
+// A shard has one mark of each sort, for the latest call that it lost.
+void Mark(const UnservedCall& lost, std::vector<UnservedCall>& calls) {
+  const UnservedCall mark{lost.connection, lost.window, lost.answered, 1, 0};
+  const auto known = std::ranges::find_if(calls, [&](const UnservedCall& call) {
+    return IsMark(call) && call.answered == mark.answered;
+  });
+  if (known == calls.end()) return calls.push_back(mark);
+  if (Age(*known) < Age(mark)) *known = mark;
 }
 
 }  // namespace
 
 void LackingCalls::Add(const UnservedCall& call) {
   std::vector<UnservedCall>& calls = by_shard_[ShardOf(call.connection)];
+  if (IsMark(call)) return Mark(call, calls);
   UnservedCall* oldest = nullptr;
   size_t alike = 0;
   for (UnservedCall& known : calls) {
-    if (known.answered != call.answered) continue;
+    if (known.answered != call.answered || IsMark(known)) continue;
     if (known.connection == call.connection) {
       if (HasLapsed(known, call.window)) known = call;
       known = {call.connection, call.window, call.answered, std::min(known.first, call.first),
@@ -37,14 +51,14 @@ void LackingCalls::Add(const UnservedCall& call) {
     if (alike++ == 0 || Age(known) < Age(*oldest)) oldest = &known;
   }
   if (alike < kMostInAShard) return calls.push_back(call);
-  if (Age(*oldest) < Age(call)) *oldest = call;
+  Mark(Age(*oldest) < Age(call) ? std::exchange(*oldest, call) : call, calls);
 }
 
 void LackingCalls::Remove(uint64_t connection, Window window) {
   const auto shard = by_shard_.find(ShardOf(connection));
   if (shard == by_shard_.end()) return;
   std::erase_if(shard->second, [&](const UnservedCall& call) {
-    return call.connection == connection && call.window == window;
+    return call.connection == connection && call.window == window && !IsMark(call);
   });
 }
 
@@ -53,6 +67,13 @@ bool LackingCalls::Has(Link hop, Window now) const {
   return shard != by_shard_.end() && std::ranges::any_of(shard->second, [&](const auto& call) {
            return call.connection == hop.connection && call.first <= hop.position &&
                   hop.position <= call.last && !HasLapsed(call, now);
+         });
+}
+
+bool LackingCalls::MayHaveLost(uint64_t connection, Window now) const {
+  const auto shard = by_shard_.find(ShardOf(connection));
+  return shard != by_shard_.end() && std::ranges::any_of(shard->second, [&](const auto& call) {
+           return IsMark(call) && !HasLapsed(call, now);
          });
 }
 
@@ -67,7 +88,7 @@ std::vector<UnservedCall> LackingCalls::All(Window now) const {
 }
 
 size_t LackingCalls::MemoryBytes() const {
-  return by_shard_.size() * 2 * kMostInAShard * sizeof(UnservedCall);
+  return by_shard_.size() * 2 * (kMostInAShard + 1) * sizeof(UnservedCall);
 }
 
 }  // namespace stitch::join

@@ -1,7 +1,8 @@
 // The connections on which a call's callee was not seen in time. Its server may have stalled, or
 // its host's clock be ahead. A hop that turns up there is that callee, and no request.
 //
-// Calls to untraced servers look the same, so each shard keeps only its latest few.
+// Calls to untraced servers look the same, so each shard keeps only its latest few, and a mark
+// for those that they have crowded out.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -17,7 +18,7 @@ struct UnservedCall {
   uint64_t connection = 0;
   Window window = 0;
   bool answered = false;  // So its callee has ended already.
-  // Bytes that include its own, and those of the earlier ones that it stands for.
+  // Bytes that include its own, and those of the earlier ones that it stands for. A mark has none.
   uint32_t first = 0;
   uint32_t last = 0;
 };
@@ -28,6 +29,8 @@ class LackingCalls {
   // The call of that window has had its callee after all.
   void Remove(uint64_t connection, Window window);
   bool Has(Link hop, Window now) const;
+  // Whether a call on it may have been crowded out, which would not have lapsed yet.
+  bool MayHaveLost(uint64_t connection, Window now) const;
 
   // By window.
   std::vector<UnservedCall> All(Window now) const;

@@ -5,6 +5,7 @@
 
 #include "analysis/graph/doubts.h"
 #include "analysis/graph/first_calls.h"
+#include "analysis/join/keys.h"
 #include "analysis/join/testing.h"
 #include "analysis/skeleton/local_join.h"
 
@@ -299,6 +300,39 @@ TEST_F(Origins, AHostWithNoContainersTakesNoNewAddress) {
   gaps_ = {{.stream = kFirst, .windows = {10, 100}, .told = true}};
   Serve(20, {.client = Ipv4(1, 0, 3)});
   EXPECT_EQ(Requests(), (Found{{20, kOutside}}));
+}
+
+// The calls of window 10 go to an untraced server, and crowd out those of window 5.
+TEST_F(Origins, ACalleeWhoseOverdueCallWasCrowdedOutIsNoRequestAndUsersStillAre) {
+  Watch(kFirst, {0, 200});
+  const auto call = [&](Window window, const std::vector<uint64_t>& connections) {
+    testing::HopBuilder builder("gateway", {ConnectionIn(window)}, StartOf(window));
+    for (const uint64_t connection : connections) builder.Call({connection}, 1);
+    builder.hop().client = kFromUser;
+    Tell(window, [&](HostWindowWriter& writer) { writer.AddHop(builder.hop()); });
+  };
+  std::vector<uint64_t> crowd;
+  for (const Window window : {7, 30, 31, 32, 190}) {
+    const size_t enough = crowd.size() + 40;
+    for (uint64_t connection = 2; crowd.size() < enough; connection += 2) {
+      if (join::ShardOf(connection) == join::ShardOf(ConnectionIn(window)))
+        crowd.push_back(connection);
+    }
+  }
+  call(5, {ConnectionIn(30)});
+  call(10, crowd);
+  Call({7, 30, 33, 190});
+  Serve(31, {.client = kFromUser});
+  Serve(32, {.client = kFromGateway, .server = {{2}, 80}});
+
+  EXPECT_EQ(Requests(), (Found{{5, kOutside},
+                               {7, kOutside},
+                               {10, kOutside},
+                               {30, kUnknown},
+                               {31, kOutside},
+                               {32, kOutside},
+                               {33, kOutside},
+                               {190, kOutside}}));
 }
 
 TEST_F(Origins, ARootWhoseStartWasNotSeenIsUnknown) {

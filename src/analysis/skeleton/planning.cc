@@ -77,12 +77,13 @@ std::vector<Origin> OriginsOf(const Gathering& gathering, const Surroundings& su
   std::vector<Origin> origins;
   origins.reserve(gathering.roots.size());
   for (const Member& root : gathering.roots) {
-    const std::optional<Origin> told = gathering.notes[root.request].origin;
+    const auto [told, may_be_overdue] = gathering.notes[root.request];
     const Origin origin =
         told ? *told : surroundings.suspects.OriginOf(root.hop->guises, root.hop->start);
     const bool doubted =
         origin == Origin::kOutside &&
-        surroundings.doubter.Doubts(*root.hop.skeleton, *root.hop.lot, told.has_value());
+        (may_be_overdue ||
+         surroundings.doubter.Doubts(*root.hop.skeleton, *root.hop.lot, told.has_value()));
     origins.push_back(doubted ? Origin::kUnknown : origin);
   }
   return origins;
