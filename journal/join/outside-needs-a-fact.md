@@ -33,6 +33,15 @@ An address that two kernels have told, such as Docker's 172.17.0.1, is a sign of
 
 Keeping every such call for a minute would keep every call to an untraced server. So only the connection and a span of its bytes are kept, and in each of the 1,024 shards only the latest 16 that were answered and 16 that were given up. That bounds it at about 450 KB of residue, and gives the same for any number of linkers. A hop on one is `unclaimed`. Behind a firewall the key proves nothing, so it is `unknown`.
 
+A shard that crowds a call out keeps a mark until that call would have lapsed. Meanwhile a root there is `unknown` if a running host's servers call from its client's address to its port.
+
+| Option once a call is crowded out | Verdict |
+|---|---|
+| Doubt every root of the shard | A few hundred short connections a second to an untraced server would blind the cluster |
+| Take a full shard for the sign, with no mark | A backlog that drains empties the shard just when its oldest callees turn up |
+| Call it `unknown` when it is matched | Callees behind a firewall that changes every key are `internal`, which is known only later |
+| **Doubt only what looks like a server's call, and would be `outside`** | Chosen. An untraced client that shares both that address and that port is doubted too |
+
 **Wrong guess.** That a bit on each cover would do for "it has had its callee". A callee of an earlier window may be settled before its call's window is read again after a restart, so the residue lists those connections.
 
 ## Clocks
@@ -47,7 +56,8 @@ Keeping every such call for a minute would keep every call to an untraced server
 - A container that was calling before its host's collector began stays `outside` if that collector dies in its first window.
 - A second collector on the callee's own machine that dies in its first window: over loopback an address tells nothing.
 - A virtual machine that is paused has no clock that counts the pause. What it serves before any stitcher has answered it can count as requests: see below.
-- Over 16,000 short connections without a callee, within the time by which a clock is ahead or a server stands still.
+- A late callee whose call was crowded out, if its caller's address or the port was translated on the way.
+- A silent host's first container, in a network of other hosts' containers. Doubting strangers there for any silent host was considered and not built. Users come from such networks too: a cloud's load balancers where pods have the subnet's addresses, and the bridge's address behind Docker's proxy. A silent database machine would then hide their requests. The fact that is lacking is whether a host can run containers.
 
 ## A machine that was paused
 
@@ -65,6 +75,8 @@ A collector now always tells some, so these are replays, the lab's fleet, earlie
 | Fresh seeds | At first | Then |
 |---|---|---|
 | `HostsThatDieBeforeTheirFirstWindowOrCall...` | 75 of 1,000 failed: in thin traffic, no live host had yet used the dead one's network | 0 of 400, once the private networks that hosts call count as traced too |
-| `NoFinalResultContradicts...` | 10 of 1,000 | 9, once a new cluster's preview waits until every live host has shown a network. 0 once the gateways tell theirs |
+| `NoFinalResultContradicts...` | 10 of 1,000 | 9, once a new cluster's preview waits until every live host has shown a network. 0 with the earlier rule, below |
 
 Those nine cannot pass together with `AHostThatNeverSendsAndTellsNoAddress...`. In both, a host that tells nothing is silent from the start, and requests come from a network that no traced host has used. One test demands that they count, and the other that they do not.
+
+**Wrong turn.** The test's gateways were made to tell their network, which hid the nine. A wrong answer outranks a vague one, so the earlier rule is back: a new cluster's preview goes by addresses only if every late host has told some. The test has its old input, the other input is a second test, and `AHostThatNeverSendsAndTellsNoAddress...` is an expected failure again.
