@@ -94,7 +94,7 @@ Another model read every change to an existing test, checker, grader and score f
 
 | Test | What it no longer demands | State |
 |---|---|---|
-| `Origins.NoFinalResultContradicts...` | That it holds when the gateways tell no address. With that input 9 of 1,000 seeds fail, where none did | The product got worse, against the third promise. The change that did it turned a merely vague expected failure green, `AHostThatNeverSendsAndTellsNoAddress...`. It is a known issue, with no test |
+| `Origins.NoFinalResultContradicts...` | That it holds when the gateways tell no address. With that input 9 of 1,000 seeds fail, where none did | The product got worse, against the third promise. The change that did it turned a merely vague expected failure green, `AHostThatNeverSendsAndTellsNoAddress...`. Since undone: the input and the rule are back, and so is that expected failure |
 | `graphs/ways_of_closing` | That a far TLS client which times out with no goodbye counts as failed. If it is marked, it now must not | The evidence is lacking, and late half-closes are no longer failures. But those time-outs were right, and were to raise an incident. It is an open bug. `verdicts/far_clients_time_out` now shows that a wave of them is a rise, though not of failures |
 | The stories' clause `Between` | A moment, under two harmed requests a second. An interval will do, for a start too | A fair claim, but it alone removed about 11 of 28 faults. The clause allows 20 harmed requests where the product uses 7, and does not check the rate |
 | `scores.json` | 59 right graphs with no doubt, in seven cases | It has 10 fewer wrong ones. But 45 of the 59 are in five cases where none was caught |
