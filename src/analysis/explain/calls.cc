@@ -133,9 +133,7 @@ bool AreOthersCalls(const CallSite& site, const Period& range, const Period& bas
     };
     lacking += site.RequestsIn(range) *
                std::max(unserved(baseline, Fate::kDropped),
-                        site.CallsIn(baseline) > 0
-                            ? 0
-                            : unserved(baseline, Fate::kFine) - unserved(range, Fate::kFine));
+                        unserved(baseline, Fate::kFine) - unserved(range, Fate::kFine));
   }
   return lacking >= kMost * surplus(site.endpoint);
 }

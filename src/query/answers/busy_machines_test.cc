@@ -60,7 +60,7 @@ TEST(NewSights, AreNoOutageOfAStoreThatOnlyJobsCall) {
   const Workload direct =
       With(Import(), [](Nanos, Request& request) { request.nodes[0].hop.tier = "warehouse"; });
   FakeResults results;
-  results.Add(Calls(kPage, 40), 0, 120).Add(direct, 0, 60).Add(jobs, 60, 120);
+  results.Add(Calls(kPage, 40), 0, 330).Add(direct, 0, 30).Add(jobs, 30, 330);
   EXPECT_EQ(results.Why()["state"], "calm") << results.Why()["verdict"];
 }
 

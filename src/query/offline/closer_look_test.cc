@@ -30,8 +30,8 @@ void Serve(SpilledResults& results, Window windows,
   results.Complete({kFirst, kFirst + windows}, 0, {});
 }
 
-TEST(NewSights, DoNotDateTheIncidentOfOneHostOrTier) {
-  constexpr Window kSeen = 16, kSlow = 180;
+void ExpectNoRiseFrom(Window seen) {
+  constexpr Window kSlow = 180;
   SpilledResults results;
   uint64_t connection = 0;
   Serve(results, 240, [&](Window window, HostWindowWriter& writer) {
@@ -44,7 +44,7 @@ TEST(NewSights, DoNotDateTheIncidentOfOneHostOrTier) {
       writer.AddHop(web);
       HopBuilder db("db", {2 * connection + 1}, start + 100'000);
       db.Spend(Kind::kDisk, disk).hop().server = testing::ServerOf(1);
-      if (window >= kSeen) writer.AddHop(db);
+      if (window >= seen) writer.AddHop(db);
     }
   });
   for (const char* flag : {"tier", "host"}) {
@@ -52,8 +52,15 @@ TEST(NewSights, DoNotDateTheIncidentOfOneHostOrTier) {
         AnswerWhy(results, {"why", {{flag, "web"}}}, StartOf(kFirst + 1000)).lines);
     ASSERT_EQ(why["state"], "rise") << why["verdict"];
     EXPECT_NEAR(WindowOf(why["began_ns"]) - kFirst, kSlow, 2) << why["verdict"];
-    EXPECT_GE(WindowOf(why["baseline"]["from_ns"]) - kFirst, kSeen) << why["verdict"];
+    EXPECT_THAT(why["verdict"], ::testing::EndsWith("on db waiting for the disk"));
+    // A baseline is a minute long, and the latency in it is true whoever was traced.
+    if (seen + 120 > kSlow) continue;
+    EXPECT_GE(WindowOf(why["baseline"]["from_ns"]) - kFirst, seen) << why["verdict"];
   }
+}
+
+TEST(NewSights, DoNotDateTheIncidentOfOneHostOrTier) {
+  for (const Window seen : {16, 42, 140, 165}) ExpectNoRiseFrom(seen);
 }
 
 // Requests have hung for 5 s. Each statement is of one client's port, in the windows before that.
