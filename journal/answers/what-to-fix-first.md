@@ -2,7 +2,7 @@
 
 ## The problem
 
-[The last grading](whole-applications.md) left 7 of 13 first answers fixable, one misleading, and up to 33 alarms in 60 answers of a calm. We recorded the four applications four more times, and asked each recording again after every change. Grades are model-labelled. The first two runs got 10 and 7 fixable before any change, and now get 12 and 13. The last two were recorded as the work went on, and each showed new faults. So no run is unseen.
+[The last grading](whole-applications.md) left 7 of 13 first answers fixable, one misleading, and up to 33 alarms in 60 answers of a calm. We recorded the four applications four more times, and asked each recording again after every change. Grades are model-labelled. The first two runs got 9 and 7 fixable before any change, and now get 12 and 13. The last two were recorded as the work went on, and each showed new faults. So no run is unseen.
 
 ## Wrong and vague answers
 
@@ -20,6 +20,8 @@
 | A store was "down" for six minutes | Its worker's collector began late, and its requests became calls of jobs | Jobs' calls count as going on | 46 alarms to 12 |
 | `edge making 0.85 calls to varnish, was 0` | Varnish's collector began late | Calls that had no hop before count too | Gone |
 | `gitea was started anew` | A job was put in a child process | A job marks no start | Gone |
+
+A question about one host or tier now reads the sites too. We could not make it date a rise by a late collector even without that. The attempt did show false further calls, where a callee was untraced for a part of the baseline.
 
 ## Alarms in a calm
 
