@@ -88,7 +88,7 @@ In `test_lock_is_named_while_it_is_still_held`, `collector/test_delays.py`, `est
 
 ## A third reading
 
-Another model read every change to an existing test, checker, grader and score from 98c48d61 to 3228734d. It ran no test. `lab/grade`, the witness and `tests/stored` did not change.
+Another model read every change to an existing test, checker, grader and score from 98c48d61 to dc646ef3. It ran no test. `lab/grade`, the applications' truths, the witness and `tests/stored` did not change.
 
 ### Eased, worst first
 
@@ -96,7 +96,7 @@ Another model read every change to an existing test, checker, grader and score f
 |---|---|---|
 | `Origins.NoFinalResultContradicts...` | That it holds when the gateways tell no address. With that input 9 of 1,000 seeds fail, where none did | The product got worse, against the third promise. The change that did it turned a merely vague expected failure green, `AHostThatNeverSendsAndTellsNoAddress...`. Since undone: the input and the rule are back, and so is that expected failure |
 | `graphs/ways_of_closing` | That a far TLS client which times out with no goodbye counts as failed. If it is marked, it now must not | The evidence is lacking, and late half-closes are no longer failures. But those time-outs were right, and were to raise an incident. It is an open bug. `verdicts/far_clients_time_out` now shows that a wave of them is a rise, though not of failures |
-| The stories' clause `Between` | A moment, under two harmed requests a second. An interval will do, for a start too | A fair claim, but it alone removed about 11 of 28 faults. The clause allows 20 harmed requests where the product uses 7, and does not check the rate |
+| The stories' clause `Between` | A moment, under two harmed requests a second. An interval will do, for a start too | A fair claim, but it alone removed about 11 of 28 faults. It allowed 20 harmed requests where the product uses 7, at any rate. **Partly put back** (66409a6a): 14, and at most 4 a second. But it now goes by the sparsest fault that is told |
 | `scores.json` | 59 right graphs with no doubt, in seven cases | It has 10 fewer wrong ones. But 45 of the 59 are in five cases where none was caught |
 
 ### Changed, and accepted
@@ -111,6 +111,8 @@ Another model read every change to an existing test, checker, grader and score f
 | `test_cause_is_named` is now a recording of `redis_saves` | **As strict.** Its four scenarios must pass, with the same seed and grader. `go_throttled` has missed once since. Some shares rose by a rule for herds that rests on thresholds, and is marked as inferred |
 | The simulator's checker starts again if graphs expire | **As strict:** it must still pass by the same deadline |
 | Its reference gets the roster's gaps; the tangle's pinned sum | **As strict,** but both take the product's word for the new rule |
+| The stories' clause `Ceased` checks one caller's calls | **As strict:** the sentence now names that caller |
+| Two `NewSights` | **Stricter** |
 | The applications' grader, and three sentences, for "But" | **As strict** |
 | `stored_incident_changes`'s start, `amqp_heartbeats`, the order of OTLP's batches, the unknown protocol, `Trace::State`, the shipper's mock | **As strict** |
 | The chart's tests look for services in place of pods, and the page's tests click in one step | **As strict** |
@@ -122,6 +124,6 @@ Another model read every change to an existing test, checker, grader and score f
 | Case | Change |
 |---|---|
 | `certificate_expires`, `dead_callee_is_not_named` | They add that the caller "may also be failing by itself", as V13 asked. So does any outage in which no such request succeeds |
-| `resolver_drops_queries` | Its start was right, and is now 2.5 s late |
+| `resolver_drops_queries` | Its start was right, and is now 2.5 s late. That is now a known issue, with an expected failure |
 | `gitea` | It tells of p50 in place of p90, and has no start |
 | `solr` | Its start is an interval of 12 s |

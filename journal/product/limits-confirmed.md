@@ -102,8 +102,8 @@ The list was split at 6e755108, and a mark on a wrong answer closes nothing: the
 | Bug | Where it was |
 |---|---|
 | The silent host's cases above, and a second collector on the callee's machine | In the limits, or only in [the journal](../join/outside-needs-a-fact.md#left) |
-| A silent front that tells no address adds provisional requests | Only in that journal. It is [a regression](../lab/changed-tests-of-0.6.0.md#a-third-reading) |
-| A late callee counts as a request once 16,000 other connections have lacked theirs | Among the sizes. The memory needs a bound, but such a hop could be `unknown` |
+| A silent front that tells no address adds provisional requests | Only in that journal. It was [a regression](../lab/changed-tests-of-0.6.0.md#a-third-reading), and 98e37f9a undid it |
+| A late callee counts as a request once 16,000 other connections have lacked theirs | Among the sizes. The memory needs a bound, but such a hop could be `unknown`. Since a3e32a40 it is, except behind NAT |
 | An asyncio task gives its call to the next request | Among the other bugs. "Not `complete`" is no doubt |
 | A pause behind HTTP/2 gets too small a share | The same. Its requests are marked, but a share is a verdict's |
 | Jobs that get another's call, or end early, with no doubt | In no list of bugs |
