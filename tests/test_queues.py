@@ -5,11 +5,14 @@ import subprocess
 
 import pytest
 
-from lab.queues.estate import SHAPES
+from lab.queues.estate import SHAPES, Estate
 from lab.queues.grading import Grade, ask, grade
-from lab.queues.plays import record
+from lab.queues.plays import calm, record
+from lab.rig.api import get
+from lab.rig.cluster import Cluster
 from lab.rig.processes import running
 from lab.rig.programs import STITCH
+from lab.suite.run import Run
 from tests.conventions import exported
 from tests.recorded import unpack
 from tests.replays import replayed, stitch
@@ -25,6 +28,7 @@ RECORDED = [
 ]
 CHANGES = {
     "long_jobs": ("longer_jobs", r"3 jobs took about [89]\.\d+ s.*bank"),
+    "other_queue": ("other_queue", r"busy with the jobs of queue reports"),
     "slow_bank": ("longer_jobs", r"each takes longer.*bank"),
     "flood": ("more_jobs", r"mostly by POST /orders/import at shop"),
     "fewer_workers": ("fewer_workers", r"1, down from 3"),
@@ -114,6 +118,23 @@ def test_spans_link_a_job_and_its_producer_both_ways(tools, tmp_path, shape, sys
         assert (span["kind"], span["name"]) == (5, f"process {job['queue']}")
         assert span["attributes"]["messaging.system.name"] == system
         assert linked(span) == [job["producer"]] and job["id"] in linked(roots[job["producer"]])
+
+
+@pytest.mark.slow
+def test_a_live_cluster_tells_of_jobs_while_they_wait(tmp_path, tracing_works):
+    with Cluster(tmp_path / "cluster", 2) as cluster, Run(tmp_path, 0, cluster.address) as run:
+        estate = Estate(run, SHAPES["celery"], traced_broker=True)
+        calm(estate)
+        for _ in range(3):
+            estate.order(seconds=40)
+        estate.load(10, 12, 0.1)
+        why = cluster.json("why")
+        metrics = get(cluster.nodes[0].http, "/metrics").body
+    assert why["state"] == "backlog", why["verdict"]
+    assert re.search(r"still wait; 3 jobs have run for .* held by bank", why["verdict"])
+    assert re.search(r'verdict_backlog_seconds\{.*change="longer_jobs".*\} \d\d', metrics)
+    waiting = re.search(r'queue_waiting\{queue="orders".* (\S+)', metrics)[1]
+    assert float(waiting) == pytest.approx(120, abs=15)
 
 
 def test_jobs_stay_out_of_users_figures_and_no_content_leaves(tmp_path):

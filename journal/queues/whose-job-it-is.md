@@ -27,6 +27,8 @@ A thread with one job in hand is given its calls directly. The model for request
 | `celery_threads` | 18 | 38 | So did this, for two |
 | `kafka_inline`, `kafka_native` | 0 | 53, 59 | Nothing marks the records of a batch |
 
+Since then, jobs of a pool that has lately been full have the doubt `ambiguous`. In one more run each, `list_threads`, `celery_threads` and `kafka_native` had no wrong job without a doubt.
+
 Without queues, the slicer runs 0.2% more instructions on a made-up fleet and 0.5% more on MediaWiki. The collector's CPU time under `redis-benchmark -t get` did not rise beyond noise: 2.6 to 3.3 s, against 2.9 to 3.5 s before. With 300,000 pushes and as many pops it went from 3.3 to 4.8 s, and the recording from 4.8 to 11.2 MB.
 
 ## A request that waits for its job

@@ -45,6 +45,14 @@ def long_jobs(estate: Estate) -> None:
     estate.load(10, 12, 0.1)
 
 
+def other_queue(estate: Estate) -> None:
+    """Only workers by hand on a list take from a second one."""
+    calm(estate)
+    for _ in range(3):
+        estate.order(seconds=9, queue="reports")
+    estate.load(10, 12, 0.1)
+
+
 def slow_bank(estate: Estate) -> None:
     calm(estate)
     estate.load(10, 10, 0.7)
@@ -65,7 +73,7 @@ def fewer_workers(estate: Estate) -> None:
 
 PLAYS: dict[str, Callable[[Estate], None]] = {
     play.__name__: play
-    for play in (steady, death, calm, long_jobs, slow_bank, flood, fewer_workers)
+    for play in (steady, death, calm, long_jobs, other_queue, slow_bank, flood, fewer_workers)
 }
 
 

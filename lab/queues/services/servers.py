@@ -39,7 +39,7 @@ def producer(kind: str) -> Callable[[Order], object]:
         )
     if kind == "stream":
         return lambda order: client.xadd(QUEUE, {"order": json.dumps(order)})
-    return lambda order: client.lpush(QUEUE, json.dumps(order))
+    return lambda order: client.lpush(order.get("queue", QUEUE), json.dumps(order))
 
 
 def amqp_producer() -> Callable[[Order], object]:

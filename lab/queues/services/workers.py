@@ -23,7 +23,7 @@ def connect() -> Any:
 
 
 def pop(client: Any) -> Any:
-    while not (found := client.brpop(QUEUE, 1)):
+    while not (found := client.brpop(["reports", QUEUE], 1)):
         pass
     return json.loads(found[1])
 
@@ -142,7 +142,7 @@ def kafka_native() -> None:
     import confluent_kafka  # type: ignore[import]
 
     place = {"bootstrap.servers": setting("BROKER"), "group.id": "settlers"}
-    client = confluent_kafka.Consumer({**place, "fetch.wait.max.ms": 10})
+    client = confluent_kafka.Consumer({**place, "fetch.wait.max.ms": "10"})
     client.assign([confluent_kafka.TopicPartition(QUEUE, number, 0) for number in range(4)])
     while True:
         if record := client.poll(1):

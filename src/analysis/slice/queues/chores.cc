@@ -71,6 +71,13 @@ void JudgeHeir(Host& host, const Chore& chore, OpenHop& hop) {
     fetcher->hands_over = std::clamp(fetcher->hands_over + (ran ? 1 : -1), 0, kSure);
 }
 
+// In a pool that is full, any thread may take the next message without a wake.
+bool MayBeSwapped(Host& host, const Chore& chore) {
+  const Worker* fetcher = host.queues.depot().workers.Find(chore.fetcher);
+  return chore.runner != chore.fetcher && !chore.by_pipe && !chore.acked && fetcher != nullptr &&
+         fetcher->crowded > HopOf(host, chore).start - kSecond;
+}
+
 }  // namespace
 
 Worker& WorkerOf(Host& host, const Thread& thread) {
@@ -109,6 +116,7 @@ void PassOn(Host& host, Chore& chore, const Heir& heir) {
   Dismiss(host, chore);
   StopServing(host, HopOf(host, chore));
   if (Thread* fetcher = host.threads.Find(chore.runner)) LetGoOfWork(host, *fetcher);
+  if (chore.heirs.size() > 1) WorkerOf(host, host.threads[chore.fetcher]).crowded = host.now;
   chore.feed = heir.feed;
   chore.handed = heir.since;
   chore.left = host.now;
@@ -125,6 +133,7 @@ void EndJob(Host& host, Chore& chore, Nanos end, bool just_now) {
   hop.end = std::max(end, hop.start);
   if (chore.acked && hop.status == Status::kUnknown) hop.status = Status::kOk;
   if (chore.handed != 0) JudgeHeir(host, chore, hop);
+  if (MayBeSwapped(host, chore)) hop.doubts.Add(Doubt::kAmbiguous);
 }
 
 void AddSibling(Host& host, Chore& lead, const Taken& message) {
@@ -165,14 +174,19 @@ void TellStart(Host& host, Chore& chore) {
 }
 
 void CloseJob(Host& host, Chore& chore) {
+  OpenHop& hop = HopOf(host, chore);
+  // It was handed on unseen.
+  if (AnyCall(host, hop.job, [&](const OpenCall& open) { return open.call.start > hop.end; }))
+    hop.doubts.Add(Doubt::kGuessedBounds);
   TellStart(host, chore);
-  CloseHop(host, HopOf(host, chore));
+  CloseHop(host, hop);
 }
 
 void SetAside(Host& host, const Thread& fetcher, const Taken& message) {
   Depot& depot = host.queues.depot();
   std::deque<Taken>& aside = WorkerOf(host, fetcher).aside;
   aside.push_back(message);
+  WorkerOf(host, fetcher).crowded = host.now;
   if (++depot.held <= kMostHeld) return;
   TellTaken(host, fetcher, QueueNote::kPass, aside.front(), host.now);
   aside.pop_front();

@@ -40,6 +40,7 @@ struct Chore {
   bool by_pipe = false;
   bool acked = false;
   bool told = false;     // A notice has its start.
+  bool woke = false;     // Its fetcher has woken another thread before any work.
   bool blocked = false;  // Its fetcher has slept on a futex.
   std::vector<Heir> heirs;
   Nanos handed = 0;       // When its runner got it, if that is an heir.
@@ -64,6 +65,7 @@ struct Worker {
       false;  // Or through threads in between, so only acknowledgements tell who runs them.
   bool ran_before = false;
   int hands_over = 0;  // How many in a row other threads have run.
+  Nanos crowded = 0;   // When it was last unclear which of them had a message.
   bool acknowledges = false;
   bool made_room = false;  // It ended its last job by waking its fetcher.
   bool has_put = false;    // In its present job.

@@ -145,6 +145,7 @@ void NoteWake(Host& host, Thread& waker, Thread& woken, Nanos slept) {
   Chore* its = ChoreOf(host, woken.id);
   if (its == nullptr && IsRelayedTo(host, woken)) return TurnToNext(host, woken);
   if (Chore* chore = InTransit(host, waker)) {
+    chore->woke = true;
     // A thread that was started for its first job has shown no feed yet.
     const bool on_feed = its != nullptr && (IsOnItsFeed(host, woken, its->feed) ||
                                             (!woken.sched.timed && HasWorked(host, *its)));
@@ -195,8 +196,11 @@ void NoteTaskStep(Host& host, const Thread& carrier, const Event& event) {
     return;
   }
   const Timeline& timeline = other->sched.timeline;
-  if (timeline.size() > 1 && timeline[timeline.size() - 2].activity.state == State::kWait)
-    NoteWake(host, *task, *other, timeline[timeline.size() - 2].start);
+  if (timeline.size() < 2) return;
+  // A wait for a task that only reads is taken for one on its socket.
+  const Span& rest = timeline[timeline.size() - 2];
+  if (rest.activity.state == State::kWait || rest.activity.state == State::kSocket)
+    NoteWake(host, *task, *other, rest.start);
 }
 
 void Fail(OpenHop& hop) {
@@ -472,6 +476,7 @@ void MoveOn(Host& host, Thread& thread, Nanos time) {
     for (; !worker.batch.empty(); worker.batch.pop_front())
       AddSibling(host, chore, worker.batch.front());
   } else {
+    if (!worked && chore.woke) HopOf(host, chore).doubts.Add(Doubt::kGuessedBounds);
     EndJob(host, chore, time, true);
     for (; !worker.batch.empty(); worker.batch.pop_front())
       AddSibling(host, chore, worker.batch.front());

@@ -248,7 +248,8 @@ void TakeQueueStep(Host& host, Thread& thread, const Event& event) {
   if (Object* queue = host.objects.Find(event.position)) queue->seen = host.now;
   if (step == QueueStep::kPut) {
     Object* connection = host.objects.Find(event.object);
-    const OpenCall* call = connection != nullptr ? CallOfStream(host, *connection, 0) : nullptr;
+    const bool asked = connection != nullptr && !CarriesMessages(*connection);
+    const OpenCall* call = asked ? CallOfStream(host, *connection, 0) : nullptr;
     if (call != nullptr) in_hand.call = call->self;
   } else if (step == QueueStep::kFetch && event.object != 0) {
     Fetch(host, thread, event);
