@@ -18,6 +18,9 @@ constexpr Nanos kClockError = 25 * kMillisecond;
 // job's own length, since workers that are busy by chance keep a message for about that long.
 constexpr Nanos kRise = 4;
 constexpr Nanos kLeastRise = 500 * kMillisecond;
+// Workers that are not busy may only be pausing between two looks at the queue.
+constexpr Nanos kLongestPoll = 10 * kSecond;
+constexpr uint64_t kFewMessages = 10;
 constexpr Window kShortestBacklog = WindowOf(3 * kSecond);
 constexpr Window kLongestBaseline = WindowOf(600 * kSecond);
 // Fewer may have been taken unseen, if there is a worker to spare.
@@ -265,7 +268,11 @@ std::vector<QueueHistory::Backlog> QueueHistory::Backlogs(
     });
     const WindowRange range = {first->windows.begin, past[-1].windows.end};
     const WindowRange calm = {std::max(calm_since, range.begin - kLongestBaseline), range.begin};
-    if (Length(range) >= kShortestBacklog && past[-1].windows.end - step->windows.begin > 2) {
+    const Flow growth = FlowIn({range.begin, worst.windows.end});
+    const bool polled = (growth.PerWindow(growth.busy) < 0.5 || growth.made < kFewMessages) &&
+                        worst.Delay() < kLongestPoll;
+    if (!polled && Length(range) >= kShortestBacklog &&
+        past[-1].windows.end - step->windows.begin > 2) {
       const bool has_calm = Length(calm) >= kShortestBacklog || found.empty();
       found.push_back({range, worst.windows.end, past != steps_.end(), worst.Delay(),
                        baseline.value_or(has_calm ? calm : found.back().baseline)});

@@ -158,13 +158,13 @@ TEST(JobLinks, AnUntracedProducerLeavesNoWait) {
 }
 
 // Ten messages a second. `wait` is of the one that is put then.
-std::vector<QueueHistory::Backlog> BacklogsOf(double length, const auto& wait) {
+std::vector<QueueHistory::Backlog> BacklogsOf(double length, const auto& wait, bool busy = true) {
   Post post;
   for (int number = 0; number < 10 * length; ++number) {
     const double time = number / 10.0;
     post.Put(Mix(number + 1), time);
     if (time + wait(time) < length) post.Run(Mix(number + 1), time + wait(time));
-    if (number % 5 == 0) post.Busy(time);
+    if (busy && number % 5 == 0) post.Busy(time);
   }
   const QueueSeries series(post, post.extent, post.extent.windows);
   return series.queues().at(0).Backlogs();
@@ -184,6 +184,12 @@ TEST(Backlogs, OneThatHasDrainedIsOver) {
   ASSERT_EQ(found.size(), 1);
   EXPECT_TRUE(found[0].ended);
   EXPECT_NEAR(found[0].peak, 20 * kSecond, kSecond);
+}
+
+TEST(Backlogs, IdleWorkersThatPollMakeNone) {
+  const auto backed_off = [](double time) { return time < 60 ? 0.01 : 5 - std::fmod(time, 5); };
+  EXPECT_FALSE(BacklogsOf(70, backed_off).empty());
+  EXPECT_TRUE(BacklogsOf(70, backed_off, false).empty());
 }
 
 TEST(Backlogs, ShortWaitsAndBurstsThatAreUsualAreNone) {

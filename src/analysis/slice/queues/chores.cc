@@ -121,6 +121,7 @@ void PassOn(Host& host, Chore& chore, const Heir& heir) {
   chore.handed = heir.since;
   chore.left = host.now;
   chore.rests = 0;
+  chore.woke = false;
   Employ(host, chore, host.threads[heir.thread], Rule::kWake);
   chore.heirs.clear();
 }
@@ -133,6 +134,8 @@ void EndJob(Host& host, Chore& chore, Nanos end, bool just_now) {
   hop.end = std::max(end, hop.start);
   if (chore.acked && hop.status == Status::kUnknown) hop.status = Status::kOk;
   if (chore.handed != 0) JudgeHeir(host, chore, hop);
+  // Its work may have gone on in the thread that it woke.
+  if (chore.woke && !chore.acked && !HasWorked(host, chore)) hop.doubts.Add(Doubt::kGuessedBounds);
   if (MayBeSwapped(host, chore)) hop.doubts.Add(Doubt::kAmbiguous);
 }
 

@@ -40,7 +40,7 @@ struct Chore {
   bool by_pipe = false;
   bool acked = false;
   bool told = false;     // A notice has its start.
-  bool woke = false;     // Its fetcher has woken another thread before any work.
+  bool woke = false;     // Its runner has woken another thread.
   bool blocked = false;  // Its fetcher has slept on a futex.
   std::vector<Heir> heirs;
   Nanos handed = 0;       // When its runner got it, if that is an heir.
@@ -86,6 +86,12 @@ struct Chute {
   Id reader = 0;            // These three are of the last read.
   uint32_t read = 0;
   Nanos read_at = 0;
+};
+
+// A process that has only just begun its program.
+struct Launch {
+  Id id = 0;
+  Nanos time = 0;
 };
 
 struct Put {
@@ -137,6 +143,7 @@ struct Depot {
   IdTable<Worker> workers;
   IdTable<Chore> chores;
   IdTable<Chute> chutes;
+  IdTable<Launch> launches;
   IdTable<Fetching> fetchings;
   IdTable<Puts> puts_by_call;
   IdTable<Puts> puts_by_job;

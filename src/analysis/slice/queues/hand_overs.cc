@@ -22,6 +22,7 @@ constexpr Nanos kLeastIdle = 10 * kMillisecond;
 constexpr Nanos kRestOnItsFeed = 100 * kMillisecond;
 constexpr Nanos kRestElsewhere = 2 * kSecond;
 constexpr Nanos kLongestJob = 6 * 3600 * kSecond;
+constexpr Nanos kYoung = 5 * kSecond;
 constexpr Nanos kForgotten = 60 * kSecond;
 
 bool HasCallOut(const Host& host, const Chore& chore) {
@@ -142,10 +143,10 @@ bool IsRelayedTo(Host& host, const Thread& thread) {
 // `slept` is since when `woken` had rested.
 void NoteWake(Host& host, Thread& waker, Thread& woken, Nanos slept) {
   if (slept == 0 || woken.info.process != waker.info.process) return;
+  if (Chore* own = ChoreOf(host, waker.id)) own->woke |= !woken.sched.timed;
   Chore* its = ChoreOf(host, woken.id);
   if (its == nullptr && IsRelayedTo(host, woken)) return TurnToNext(host, woken);
   if (Chore* chore = InTransit(host, waker)) {
-    chore->woke = true;
     // A thread that was started for its first job has shown no feed yet.
     const bool on_feed = its != nullptr && (IsOnItsFeed(host, woken, its->feed) ||
                                             (!woken.sched.timed && HasWorked(host, *its)));
@@ -252,6 +253,8 @@ void Unload(Host& host, Chute& chute, const Chute::Load& load) {
   Thread* reader = host.threads.Find(chute.reader);
   Worker* fetcher = host.queues.depot().workers.Find(load.fetcher);
   if (reader == nullptr || fetcher == nullptr || reader->id == fetcher->id) return;
+  // A job may give a message's id to a program that it runs, as a forge does to git.
+  if (!fetcher->pipes && host.queues.depot().launches.Find(reader->info.process) != nullptr) return;
   std::optional<Taken> message = Reclaim(host, *fetcher, load.message.mark, *reader);
   if (!message && !fetcher->pipes) return;
   if (!message) (message = load.message)->broker = {};
@@ -410,6 +413,7 @@ void Tidy(Host& host, Depot& depot) {
            (IsTask(*thread) && worker.chore == 0 && worker.fetcher != 0 && !worker.ran_before &&
             host.now - thread->seen > kRestElsewhere);
   });
+  depot.launches.RemoveIf([&](const Launch& launch) { return host.now - launch.time > kYoung; });
   depot.chutes.RemoveIf([&](const Chute& chute) {
     return host.now - chute.seen > (chute.loads.empty() ? kSecond : kLongestJob);
   });
@@ -449,6 +453,8 @@ void ObserveWorkers(Host& host, Thread& thread, const Event& event) {
     Chore* chore = ChoreOf(host, thread.id);
     if (chore != nullptr && chore->fetcher == thread.id && event.object != thread.id)
       NoteHeir(host, thread, chore, host.threads[event.object], 0);
+  } else if (event.type == Type::kExec) {
+    host.queues.depot().launches[thread.info.process].time = host.now;
   } else if (event.type == Type::kTask) {
     NoteTaskStep(host, thread, event);
   } else if (event.type == Type::kEnd) {
@@ -476,7 +482,6 @@ void MoveOn(Host& host, Thread& thread, Nanos time) {
     for (; !worker.batch.empty(); worker.batch.pop_front())
       AddSibling(host, chore, worker.batch.front());
   } else {
-    if (!worked && chore.woke) HopOf(host, chore).doubts.Add(Doubt::kGuessedBounds);
     EndJob(host, chore, time, true);
     for (; !worker.batch.empty(); worker.batch.pop_front())
       AddSibling(host, chore, worker.batch.front());
@@ -506,8 +511,9 @@ void LoadPipe(Host& host, Thread& thread, const Taken& message, uint32_t end) {
   Id fetcher = 0;
   depot.workers.ForEach([&](const Worker& worker) {
     const Thread* its = host.threads.Find(worker.id);
-    if (its != nullptr && its->info.process == thread.info.process && worker.fetcher == 0 &&
-        fetcher != thread.id && std::ranges::count(worker.queues, message.queue) > 0)
+    if (its != nullptr && !IsTask(*its) && its->info.process == thread.info.process &&
+        worker.fetcher == 0 && fetcher != thread.id &&
+        std::ranges::count(worker.queues, message.queue) > 0)
       fetcher = worker.id;
   });
   Chute& chute = depot.chutes[message.socket];

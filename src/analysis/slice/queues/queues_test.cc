@@ -142,6 +142,16 @@ TEST_F(Works, AChildsJobBeginsWhenItReadsItsPipe) {
   EXPECT_EQ(DecodeQueueNotes(sliced->hops.back().queue_notes)[0].held, 685 * kMs * kUnit);
 }
 
+TEST_F(Works, AProgramThatAJobRunsIsNoWorker) {
+  const Id git = Thread("git", 2), pipe = Object(ObjectKind::kPipe);
+  Fetch();
+  Ms(10).Take({1});
+  Ms(11).Add({.thread = git, .type = Type::kExec});
+  Ms(12).Step(worker, pipe, QueueStep::kHandOver, {1}, 100).Write(worker, pipe).Read(git, pipe);
+  Ms(300).Fetch();
+  EXPECT_EQ(Jobs(), "1: 10-300 0; ");
+}
+
 TEST_F(Works, AThreadThatIsWokenForItRunsIt) {
   const Id other = Thread("pool"), feed = Object(ObjectKind::kFutex);
   Await(other, feed);
