@@ -69,3 +69,22 @@ Each batch was measured on seeds that had never been run, and those were then re
 | Second | 630001 to 632000 | 28 of 2,000 | 2 | 2 |
 | Third, with two times for sparse dates | 640001 to 642000 | 17 of 2,000, 8 of them by a flaw in the new check | 2 | 0 |
 | Fourth | 660001 to 662000 | 21 of 2,000 | 0 | 3 |
+| Last | 670001 to 672000 | 21 of 2,000 | 3 | 1 |
+
+## What is left
+
+**The bar is missed.** It was none hidden, no unchanged tier, and at most 10 others. The last three batches mended their own seeds, and fresh ones broke as often. Of the last 21, only the first three below were read.
+
+| Seeds | What happens |
+|---|---|
+| 670360 | Two callees die in the same instant, and only the one that stays down longer is told |
+| 670324 | One host's errors begin 4 s before a callee's greater outage, and are not told |
+| 670664 | A chance rise of one endpoint, between two real ones, is told |
+| 670734 | A slow callee is hidden |
+| 670482, 670813, 671404, 671511, 671255, 671706 | A wrong start or end |
+| 670794, 671172 | Slower calls are told as more calls |
+| 670196, 670260, 670386, 670454, 670957, 671067, 671296, 671616, 671998 | A wrong figure, a poor baseline, a vague date or no culprit |
+
+**One real date got worse.** In `verdicts/resolver_drops_queries`, two requests wait 1 s, and 2 s later most do. The old rules dated it from the two, and the new one is 2.5 s late. The likely cause is that a rise does not grow backwards after a short calm. Neither allowing that for 10 s, nor taking the rise's height from all its blocks, mended it. Its answer also gained a second rise, which is a part of the first.
+
+**Size is missed.** The one rule is no shorter than the five, and the mends added lines. The remains of the second detector in `inquiry.cc` are still there. With everyone's additions, explain, detect and answers have about 30,400 lines, against a target of 24,459.
