@@ -127,3 +127,13 @@ Another model read every change to an existing test, checker, grader and score f
 | `resolver_drops_queries` | Its start was right, and is now 2.5 s late. That is now a known issue, with an expected failure |
 | `gitea` | It tells of p50 in place of p90, and has no start |
 | `solr` | Its start is an interval of 12 s |
+
+## Changed after the third reading
+
+No outsider has read these.
+
+| Test | Change |
+|---|---|
+| `Shipping.AMachineThatWasPaused...` | It was new, and failed on every seed: it allowed one batch before the first answer, but a collector gathers up to three into a call. It now counts from that call. The README's row covers those batches |
+| `Drills.AnswersStayFreshWhenAStitcherDiesAndReturns` | Its expected failure passes, at 57.3 s of 60, so it is now a plain check |
+| The stories' `Between` | Tightened from 20 harmed requests to 14, and to at most 4 a second |

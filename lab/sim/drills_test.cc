@@ -60,8 +60,7 @@ TEST_F(Drills, AnswersStayFreshWhenAStitcherDiesAndReturns) {
     ExpectFreshAndFinalAgain(drill, 70 * kSecond);
     EXPECT_EQ(ShortOfCpu(rig), 0);
   });
-  KnownBug("five stitchers have little time for two lanes",
-           [&] { EXPECT_LE(final_again, kFinalAgain); });
+  EXPECT_LE(final_again, kFinalAgain);
 }
 
 TEST_F(Drills, AnswersStayFreshWhenAStitcherRunsAtHalfSpeed) {

@@ -170,8 +170,11 @@ TEST_P(Shipping, AMachineThatWasPausedIsAdriftFromItsFirstAnswerUntilItsClockIsR
   const size_t before = batches.size();
   const Nanos offset = cluster_.streams[stream].last.clock_offset;
   paused_ = 20 * kSecond;
+  // The first call may bring several batches, and one more may be made while its answer travels.
+  ASSERT_TRUE(world_.RunUntil([&] { return batches.size() > before; }, kSecond));
+  const size_t unwarned = batches.size() + 1;
   world_.RunFor(3 * kSecond);
-  for (const std::string& batch : std::span(batches).subspan(before + 1)) {
+  for (const std::string& batch : std::span(batches).subspan(unwarned)) {
     const BatchHeader header = ReadBatchHeader(batch);
     const bool right = std::abs(header.clock_offset - offset - paused_) < 50 * kMillisecond;
     EXPECT_EQ(header.epoch, right ? epoch_ : ClusterClock::kAdrift);
