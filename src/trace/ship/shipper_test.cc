@@ -4,6 +4,8 @@
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 
+#include <span>
+
 #include <filesystem>
 #include <fstream>
 #include <numeric>
