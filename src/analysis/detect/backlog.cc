@@ -56,7 +56,8 @@ Nanos WeightedMedian(std::vector<std::pair<Nanos, Window>> values) {
   Window left = 0;
   for (const auto& [value, weight] : values) left += weight;
   for (left /= 2; const auto& [value, weight] : values) {
-    if ((left -= weight) < 0) return value;
+    left -= weight;
+    if (left < 0) return value;
   }
   return 0;
 }

@@ -432,8 +432,8 @@ std::vector<History::Stretch> History::Candidates() const {
   for (size_t at = peak + 1; at < all && at <= pulses.back() + 1 + lull; ++at) {
     if (levels_[at] >= tall) pulses.push_back(at);
   }
-  for (size_t at = peak; at-- > Policy::kLeastCalm && at + lull >= pulses[0];) {
-    if (levels_[at] >= tall) pulses.push_front(at);
+  for (size_t past = peak; past > Policy::kLeastCalm && past + lull > pulses[0]; --past) {
+    if (levels_[past - 1] >= tall) pulses.push_front(past - 1);
   }
   // The first may be a spike of the calm.
   for (size_t first = 0; gauge_.is_latency() && first < 2 && first + 1 < pulses.size(); ++first)

@@ -59,8 +59,9 @@ void PostingWriter::AddNotice(const Hop& notice) {
 std::string PostingsWithMarks(std::string_view postings, std::span<const MessageMark> marks) {
   std::string kept;
   for (WireReader in(postings); !in.done();) {
-    const char* const begin = in.rest().data();
-    if (std::ranges::binary_search(marks, Read(in).mark)) kept.append(begin, in.rest().data());
+    const std::string_view from = in.rest();
+    if (std::ranges::binary_search(marks, Read(in).mark))
+      kept.append(from.substr(0, from.size() - in.rest().size()));
   }
   return kept;
 }
