@@ -199,7 +199,8 @@ class Memcached : public OrderedFramer {
     }
     (request_.begun ? report.payload : report.control) = true;
     report.goodbye |= !request_.begun;
-    if ((head->data -= cursor.Advance(head->data)) != 0) return true;
+    head->data -= cursor.Advance(head->data);
+    if (head->data != 0) return true;
     if (std::exchange(head, std::nullopt)->quiet) return true;
     request_.begun = false;
     Mark(cursor.position() - 1, kFrameEnds, Status::kUnknown, report);
@@ -226,7 +227,8 @@ class Memcached : public OrderedFramer {
       head->quiet |= awaited_ == kUntilNoOp && !head->ends_batch;
     }
     (reply_.begun ? report.payload : report.control) = true;
-    if ((head->data -= cursor.Advance(head->data)) != 0) return true;
+    head->data -= cursor.Advance(head->data);
+    if (head->data != 0) return true;
     if (std::exchange(head, std::nullopt)->quiet) return true;
     reply_.begun = false;
     const Status status = error_ == 0                        ? Status::kOk

@@ -64,7 +64,8 @@ class Amqp : public framing::Framer {
       return;
     }
     Direction& direction = directions_[transfer.side];
-    if (!direction.in_step && !(direction.in_step = BeginsFrame(transfer))) return;
+    direction.in_step = direction.in_step || BeginsFrame(transfer);
+    if (!direction.in_step) return;
     for (Cursor cursor(transfer); !cursor.done();) {
       if (!Step(transfer.side, cursor, report)) return Lose(transfer.side, report);
     }

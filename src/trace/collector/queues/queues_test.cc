@@ -86,12 +86,9 @@ TEST_P(QueueTalk, ARedisListsMessagesAreKnownByTheirBytes) {
   EXPECT_EQ(producer.Asks(Words({"rpush", "sms", "one"}), ":1\r\n"), "put sms c 1; ");
   EXPECT_EQ(producer.Asks(Words({"LPUSH", "mail", "one"}), "-OOM\r\n"), "");
   EXPECT_EQ(producer.Asks(Words({"SET", "mail", "one"}), "+OK\r\n"), "");
-  EXPECT_EQ(worker.Asks(Words({"BRPOP", "sms", "mail",
-                               "mail\x06\x16"
-                               "3",
-                               "1"}),
-                        Words({"mail", "two"})),
-            "fetch sms 1; fetch mail 1; take mail b; ");
+  EXPECT_EQ(
+      worker.Asks(Words({"BRPOP", "sms", "mail", "mail\006\0263", "1"}), Words({"mail", "two"})),
+      "fetch sms 1; fetch mail 1; take mail b; ");
   EXPECT_EQ(worker.Asks(Words({"LMOVE", "mail", "doing", "RIGHT", "LEFT"}), Bulk("one")),
             "fetch mail; take mail a; ");
   EXPECT_EQ(worker.Asks(Words({"RPOP", "mail"}), "$-1\r\n"), "fetch mail; take mail; ");

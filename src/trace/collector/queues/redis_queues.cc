@@ -309,7 +309,7 @@ size_t RedisQueues::Footprint() const {
   size_t bytes = command_.Footprint() + reply_.Footprint();
   const auto add = [&](const Asked& asked) {
     bytes += sizeof asked + asked.messages.size() * sizeof(Message);
-    for (const std::string& key : asked.keys) bytes += sizeof key + key.size();
+    for (const std::string& key : asked.keys) bytes += sizeof(std::string) + key.size();
   };
   for (const Asked& asked : asked_) {
     add(asked);
