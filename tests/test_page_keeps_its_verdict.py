@@ -103,6 +103,7 @@ def test_a_view_of_two_ended_incidents_is_linked_and_saved_as_it_is_shown(page, 
 
 def go_to_services_and_back(page):
     page.click("Services")
+    page.see("h2", "^Calls$")
     page.click("", among="td a")
     page.see("h2", "^Who calls")
     page.click("Latency")
@@ -141,8 +142,11 @@ def test_another_rise_that_has_ended_opens_as_ended(page, url):
 
 
 def test_a_list_whose_range_stops_inside_an_incident_has_its_end(page, url):
-    page.open(f"{url}#view=incidents&range={START}..{START + 23}")
-    assert re.search(r"00:00:1\d.* to 00:00:2\d", page.see(".incidents a"))
+    def has_its_end():
+        page.open(f"{url}#view=incidents&range={START}..{START + 23}")
+        return re.search(r"00:00:1\d.* to 00:00:2\d", page.see(".incidents a"))
+
+    assert wait_until(has_its_end, "the cluster to store the incident", 60)
 
 
 def test_the_list_of_incidents_leaves_no_baseline_behind(page, url):

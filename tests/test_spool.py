@@ -55,7 +55,8 @@ def test_the_next_collector_delivers_a_killed_ones_spool(cluster, collect, tmp_p
     assert audit["lost"]["unclean_end"] == 1
     assert (audit["lost"]["spool_full"], audit["unmatched"]["malformed"]) == (0, 0)
     assert audit["acknowledged"] > 1000
-    assert {file.suffix for file in tmp_path.glob("spool/*")} == {".receipt", ".key", ".seal"}
+    # It has a seal only if the cluster made one before it ended.
+    assert {file.suffix for file in tmp_path.glob("spool/*")} - {".seal"} == {".receipt", ".key"}
 
 
 def test_a_damaged_spool_is_a_counted_loss_and_the_rest_arrives(cluster, collect, tmp_path):

@@ -178,7 +178,8 @@ TEST_F(Inbound, OneThatComesSoonerThanARoundTripAfterTheGoodbyeIsOfTheReply) {
     trace.At(at + 81'100)
         .Add({0, 0, client, round_trip, 0, Type::kState, Op::kOther,
               static_cast<uint8_t>(kPeerReset)});
-    return std::tuple(Last().outcome, Last().status, Last().doubts.Has(Doubt::kGuessedOutcome));
+    const Hop& hop = Last();
+    return std::tuple(hop.outcome, hop.status, hop.doubts.Has(Doubt::kGuessedOutcome));
   };
   EXPECT_EQ(ending(0, 1'100), std::tuple(Outcome::kGivenUp, Status::kOk, false));
   EXPECT_EQ(ending(1'000'000, 100), std::tuple(Outcome::kReplied, Status::kUnknown, true));
