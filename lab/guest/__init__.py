@@ -75,11 +75,13 @@ class Guest:
         """Starts `stitch ARGUMENTS` in a copy of the collector's unit, and so with its rights."""
         name = f"stitch-{next(self._numbers)}"
         service = Service(self, name)
+        traces = arguments[0] != "doctor"  # Only those that trace tell systemd that they are ready.
         (self.folder / f"{name}.conf").write_text(
             f"""[Service]
             ExecStart=
             ExecStart=/usr/bin/stitch {shlex.join(map(str, arguments))}
             Restart=no
+            {"" if traces else "Type=exec"}
             StandardOutput=append:{service.log}
             """
         )
