@@ -140,3 +140,4 @@ No outsider has read these.
 | `test_the_next_collector_delivers_a_killed_ones_spool` | Eased: it no longer demands a seal in the spool. Its collector is stopped at once, and gets one only by luck |
 | `test_a_list_whose_range_stops_inside...` | It waits for the cluster to store the incident, about 3 s. Run alone, it failed on earlier builds too |
 | `go_to_services_and_back` | It waits for the new view before it clicks |
+| `test_each_name_of_one_file...` | Its programs have listed words for names. Others are `*` until a search ends, as the manual says, which failed 1 run in 8 |

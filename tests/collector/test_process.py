@@ -153,12 +153,13 @@ def test_services_that_run_one_program_are_tiers_of_their_own(record, cgroup, fl
 
 
 def test_each_name_of_one_file_is_a_tier_of_its_own(record, tmp_path):
-    first = shutil.copy("/bin/true", tmp_path / "first")
-    os.link(first, tmp_path / "second")
-    script = f"for i in $(seq 30); do {first}; {tmp_path}/second; done"
+    """Both are on the list of words for threads. Any other is masked until it has been sought."""
+    first = shutil.copy("/bin/true", tmp_path / "reader")
+    os.link(first, tmp_path / "writer")
+    script = f"for i in $(seq 30); do {first}; {tmp_path}/writer; done"
     threads = record("--", "sh", "-c", script).finish().of("thread")
-    named = {(t["name"], t["tier"]) for t in threads if t["tier"] in ("first", "second")}
-    assert named == {("first", "first"), ("second", "second")}
+    named = {(t["name"], t["tier"]) for t in threads if t["tier"] in ("reader", "writer")}
+    assert named == {("reader", "reader"), ("writer", "writer")}
 
 
 def test_a_pid_namespace_with_another_inside_and_reused_pids(tmp_path, workload):
