@@ -39,8 +39,7 @@ demo: all
 
 suite: all
 	tools/install-packages demo servers suite
-	tools/fetch-current go-nocgo
-	tools/fetch-current openjdk=25
+	tools/fetch-current go-nocgo openjdk=25
 	/usr/bin/python3 -m lab.suite build/suite $(SUITE)
 
 # APPS holds flags, such as APPS="--apps solr --calm 600". Runs in build/apps are only graded again.
@@ -88,7 +87,7 @@ test-deps:
 	tools/install-packages build test demo servers known guest
 
 test-tools:
-	tools/fetch-current go-nocgo
+	tools/fetch-current go-nocgo openjdk=25 openssl php=8.5 python=3.15 ruby=3.3 ruby=4.0
 	tools/fetch-test-tools
 	tools/fetch-kernels
 	tools/fetch-conda-tools
@@ -118,8 +117,7 @@ guests: all
 
 live-deps: all test-deps test-tools last-release
 	tools/install-packages suite firsts firsts-tickets brokers
-	tools/fetch-current mongodb
-	tools/fetch-current rabbitmq-server
+	tools/fetch-current mongodb rabbitmq-server
 	tools/build-release f5fd572
 	tools/build-release 1a6a978
 	tools/build-release 981d946c
