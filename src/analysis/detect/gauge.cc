@@ -76,6 +76,7 @@ double Gauge::Harmed(const Outcomes& range, const Outcomes& baseline) const {
 }
 
 double Quantile(std::vector<double> values, double part) {
+  if (values.empty()) return 0;
   const auto at = values.begin() + static_cast<ptrdiff_t>((values.size() - 1) * part);
   std::ranges::nth_element(values, at);
   return *at;

@@ -52,7 +52,7 @@ struct Gauge {
   Drops drops = Drops::kAll;
 };
 
-// There must be some.
+// Of none it is 0.
 double Quantile(std::vector<double> values, double part);
 
 inline constexpr std::array kIllFates = {Fate::kError, Fate::kDropped, Fate::kRefused};

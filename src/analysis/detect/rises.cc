@@ -192,6 +192,9 @@ std::optional<WindowRange> DipBefore(const Incident& rise, TimeBlocks all) {
   if (2 * rise.usual.unseen < rise.usual.histogram.Count()) return std::nullopt;
   const Gauge& gauge = rise.gauge;
   const TimeBlocks before = BlocksIn(all, {rise.baseline.begin - Policy::kLookBack, *rise.began});
+  // Long blocks may have none that begins within a brief rise.
+  const TimeBlocks during = BlocksIn(all, rise.range);
+  if (during.empty()) return std::nullopt;
   std::optional<History> history;
   for (Window end = *rise.began - Policy::kLull;
        !before.empty() && end - Policy::kLongestLull >= before[0].windows.begin;
@@ -201,7 +204,7 @@ std::optional<WindowRange> DipBefore(const Incident& rise, TimeBlocks all) {
     if (then.empty() ||
         std::abs(gauge.Level(then) - gauge.Level(rise.now)) > Policy::kLeastHeight ||
         Quantile(gauge.Levels(then), 0.5) <
-            Quantile(gauge.Levels(BlocksIn(all, rise.range)), 0.5) - Policy::kLeastHeight)
+            Quantile(gauge.Levels(during), 0.5) - Policy::kLeastHeight)
       continue;
     if (!history) history.emplace(BlocksIn(all, {0, *rise.began}), gauge);
     const auto rose_then = [&](const Incident& other) { return Meet(other.lasted(), time); };

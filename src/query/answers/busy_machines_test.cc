@@ -41,6 +41,17 @@ TEST(BusyMachines, AFewQuickSecondsAtTheStartAreNoBaselineForGood) {
   EXPECT_EQ(why(250)["state"], "rise");
 }
 
+// Its baseline reaches back to where blocks are longer than the spike.
+TEST(BusyMachines, MayHaveTwoLikeSpikesMinutesAgoWhereNoStatusIsSeen) {
+  const Workload spiky = With(Calls(kPage, 40), [](Nanos now, Request& request) {
+    for (Node& node : request.nodes) node.hop.status = Status::kUnknown;
+    const auto is_in = [&](Nanos from) { return now >= from && now < from + kSecond; };
+    if (is_in(101 * kSecond) || is_in(161 * kSecond))
+      Workload::Spend(request, 2, {300 * kMillisecond, Kind::kDisk, 0});
+  });
+  EXPECT_THAT(FakeResults().Add(spiky, 0, 360).Why()["verdict"], HasSubstr("in the baseline"));
+}
+
 TEST(BusyMachines, ASlightRiseAtTheFrontHidesNoHangBehindIt) {
   FakeResults results;
   results.Add(Calls(kPage, 100, 20 * kMillisecond), 0, 90).Add(Import(), 0, 125);
