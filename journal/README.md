@@ -221,6 +221,7 @@ Designs that have been replaced, in whole or in part:
 | How is a job linked through a backlog of hours? | [Where a job meets its producer](queues/where-the-link-is-made.md) |
 | Where does a job begin and end? | [Which thread runs a message](queues/whose-job-it-is.md) |
 | Why do jobs wait? | [What changed in a backlog](queues/what-changed-in-a-backlog.md) |
+| How good are first answers about queues? | [Six new incidents](queues/six-new-incidents.md) |
 
 ## The product as a whole
 
