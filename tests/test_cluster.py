@@ -105,7 +105,7 @@ def test_replay_refuses_sealed_time_unless_shifted(tmp_path, recordings):
         cluster.run("replay", "--speed=max", str(folder))
         cluster.settle()
         for path in other, folder:
-            with pytest.raises(RuntimeError, match="sealed"):
+            with pytest.raises(RuntimeError, match="too old"):
                 cluster.run("replay", "--speed=max", str(path))
         assert cluster.settle()["acknowledged"] == events
         now = time.time_ns()

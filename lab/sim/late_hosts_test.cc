@@ -442,7 +442,7 @@ TEST(LateHosts, WindowsThatAreSealedWithoutAHostSaySoForGood) {
       const std::string range = RangeText({cut + 1, back});
       for (const char* question : {"windows", "heatmap", "requests", "why", "blame"}) {
         const Page page = LocalAnswerer(results).Ask({question, {{"range", range}}});
-        EXPECT_THAT(page.note + page.lines, HasSubstr("sealed without host " + host.name()));
+        EXPECT_THAT(page.note + page.lines, HasSubstr("stored without host " + host.name()));
       }
       EXPECT_LE(RequestsIn(results.Windows({cut, back})), observer.Made({cut, back}));
     });
@@ -514,7 +514,7 @@ TEST(LateHosts, WindowsSaySoWhenAnUnknownHostBringsEventsForThem) {
       EXPECT_EQ(named[0].windows.begin, traced.begin);
       EXPECT_EQ(named[0].windows.end, traced.end);
       EXPECT_EQ(windows(server).lines, sealed);
-      EXPECT_THAT(windows(server).note, HasSubstr("sealed without host unknown"));
+      EXPECT_THAT(windows(server).note, HasSubstr("stored without host unknown"));
     }
   });
   EXPECT_EQ(verdict.violation, "");

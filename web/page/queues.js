@@ -31,10 +31,10 @@ export function backlogTable(backlogs) {
 
 /** @type {Record<string, string>} */
 const NO_PRODUCER = {
-  not_seen: 'No traced host was seen to put its message.',
-  too_old: 'Its message was put before the results that are kept, or by an untraced host.',
-  alike: 'Its message cannot be told from others.',
-  no_request: 'Its message was put by no request, or by one that has not ended.',
+  not_seen: 'No traced host was seen to enqueue it.',
+  too_old: 'It was enqueued before the oldest results, or by an untraced host.',
+  alike: 'Its message looks the same as others.',
+  no_request: 'It was enqueued outside any request, or by one that has not ended.',
 };
 
 /** @type {(job: Graph) => import('./dom.js').Child} */

@@ -251,8 +251,8 @@ class Admission {
       if (request.refuse_sealed() && !was_given_up(stream.stream()) &&
           WindowOf(stream.begin()) < seal_.read_before()) {
         return Reply(pb::OpenReply::REFUSED,
-                     fmt::format("its times are sealed: a stream begins at {:.1f}, and results are "
-                                 "final for the events before {:.1f} (Unix seconds)",
+                     fmt::format("its events are too old: a stream begins at {:.1f}, and results "
+                                 "are final for the events before {:.1f} (Unix seconds)",
                                  1e-9 * stream.begin(), 1e-9 * StartOf(seal_.read_before())));
       }
       if (!NeedsTenure(request, stream)) continue;
@@ -600,7 +600,7 @@ void Enroller::Finish(Round& round, bool ok) {
     if (FindById(control_.state().revoked(), enrolment) && !IsBarred(enrolment, control_.state()))
       heard_.NoteRefused(
           {request.enrolled_as(), request.host_id(), enrolment, request.origin().machine()});
-    call.respond(Pack(ok ? call.reply : Reply(pb::OpenReply::RETRY, "the meta store is away")));
+    call.respond(Pack(ok ? call.reply : Reply(pb::OpenReply::RETRY, "etcd is unreachable")));
   }
   running_ = false;
   Next();

@@ -133,7 +133,7 @@ void Membership::Join(bool on_copy, Task joined) {
       FollowState();
       return joined();
     }
-    if (!std::exchange(complained_, true)) Log("waiting for the meta store");
+    if (!std::exchange(complained_, true)) Log("waiting for etcd");
     loop_.After(kJoinRetry, [=, this] { Join(on_copy, joined); });
   };
   // Reading comes first, so that nothing is written to a store that has gone back.
@@ -307,7 +307,7 @@ void Membership::FollowState() {
 void Membership::Run(Command command, Network::Respond respond) {
   if (!joined_) return respond({});
   control_.Sync([=, this](bool synced) {
-    if (!synced) return respond(Pack(Reply(pb::AdminReply::RETRY, "the meta store is away")));
+    if (!synced) return respond(Pack(Reply(pb::AdminReply::RETRY, "etcd is unreachable")));
     auto reply = std::make_shared<pb::AdminReply>();
     control_.Update(
         [=](Control::Edit& edit) {

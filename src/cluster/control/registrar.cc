@@ -31,7 +31,7 @@ pb::EnrolReply Reply(pb::EnrolReply::Status status, const std::string& error = "
   return reply;
 }
 
-Message TryAgain() { return Pack(Reply(pb::EnrolReply::RETRY, "the meta store is away")); }
+Message TryAgain() { return Pack(Reply(pb::EnrolReply::RETRY, "etcd is unreachable")); }
 
 // Of the records with that name. With its length, no name begins another.
 std::string PrefixOf(const std::string& name) {
@@ -150,7 +150,7 @@ pb::EnrolReply Revoke(const pb::RevokeRequest& request, const Records& records, 
           [&](const Revoked& old) { return old.expiry() < past || candidates.contains(old.id()); });
   if (list.size() + candidates.size() > kMostRevoked) {
     return Reply(pb::EnrolReply::REFUSED,
-                 fmt::format("{} revoked certificates have yet to run out", kMostRevoked));
+                 fmt::format("{} revoked certificates have not expired yet", kMostRevoked));
   }
   pb::EnrolReply reply = Reply(pb::EnrolReply::OK);
   reply.set_roster_revision(state.roster_revision());

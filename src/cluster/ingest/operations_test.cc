@@ -197,7 +197,7 @@ TEST(Roster, AReplayOfSealedTimeIsRefusedWhole) {
   timely.set_begin(sim::kEpoch + rig.world.now());
   const auto reply = rig.Ask<pb::OpenReply>(rig.node(0), kOpenMethod, request);
   EXPECT_EQ(reply.status(), pb::OpenReply::REFUSED);
-  EXPECT_THAT(reply.error(), HasSubstr("sealed"));
+  EXPECT_THAT(reply.error(), HasSubstr("too old"));
   EXPECT_TRUE(rig.Finish());
 }
 

@@ -53,7 +53,7 @@ bool HaveExpired(std::initializer_list<WindowRange> ranges, const Extent& extent
                  std::string& note) {
   if (std::ranges::none_of(ranges, [&](WindowRange range) { return LacksGraphs(range, extent); }))
     return false;
-  AddNote(note, "The details that only graphs can tell have expired.");
+  AddNote(note, "Details that need individual requests have expired.");
   return true;
 }
 

@@ -56,7 +56,7 @@ TEST(MovingExtent, AnAnswerThatLacksWhatExpiredMeanwhileSaysSo) {
 TEST(MovingExtent, AListNamesAHostThatWasSealedOutMeanwhile) {
   MovingResults results;
   results.seals_without_a_host = true;
-  EXPECT_THAT(results.Ask("requests").note, HasSubstr("sealed without host late"));
+  EXPECT_THAT(results.Ask("requests").note, HasSubstr("stored without host late"));
 }
 
 TEST(Absences, ThatAreLearnedLaterCountInAVerdictButChangeNoSeal) {

@@ -45,12 +45,13 @@ void NoteUnwatched(std::span<const Absence> absences, std::string& note) {
       longest = &absence;
   }
   if (longest == nullptr) return;
-  AddNote(note, fmt::format("Host {} had no collector in {}{}, so requests may be missing or "
-                            "incomplete.",
-                            Printable(longest->host), RangeText(longest->windows),
-                            hosts.size() > 1
-                                ? fmt::format(", and {} more for less long", hosts.size() - 1)
-                                : ""));
+  AddNote(note, fmt::format(
+                    "Host {} had no collector in {}{}, so requests may be missing or "
+                    "incomplete.",
+                    Printable(longest->host), RangeText(longest->windows),
+                    hosts.size() > 1
+                        ? fmt::format(", and {} more had none for a shorter time", hosts.size() - 1)
+                        : ""));
 }
 
 constexpr Window kLongestMove = WindowOf(600 * kSecond);
@@ -120,7 +121,7 @@ void NoteAbsences(WindowRange range, const Extent& extent, std::string& note) {
   const std::vector<Absence> absences = extent.absences(range);
   if (std::ranges::any_of(absences, &Absence::restore)) AddNote(note, kLostInARestore);
   if (const std::vector<std::string> hosts = HostsOf(absences); !hosts.empty()) {
-    AddNote(note, fmt::format("Some of this time was sealed without host {}, so requests may be "
+    AddNote(note, fmt::format("Some of this time was stored without host {}, so requests may be "
                               "missing or incomplete.",
                               FirstAndMore(hosts)));
   }
@@ -184,8 +185,8 @@ void NoteWhatIsYetToCome(Results& results, const Parameters& parameters, WindowR
   const bool several = waits->waiting_for.size() > 1;
   // A request may be a callee of a late host, and is then held back until that is known.
   AddNote(note, waits->window < late_before
-                    ? fmt::format("Host {}{} late. A late host's requests are missing. Those that "
-                                  "may be its calls are of unknown origin, or held back.",
+                    ? fmt::format("Host {}{} late. A late host's requests are missing. Requests "
+                                  "that it may have sent have an unknown origin, or are held back.",
                                   host, several ? " and others are" : " is")
                     : fmt::format("Host {}{} yet to report all of this time, so requests may be "
                                   "missing.",
@@ -215,8 +216,9 @@ WindowRange RangeToList(Results& results, const Parameters& parameters, const Ex
 
 void NoteWidened(WindowRange range, WindowRange widened, std::string& note) {
   if (range.begin == widened.begin && range.end == widened.end) return;
-  AddNote(note, fmt::format("Results this old have sums of up to {} s, so those of {} are used.",
-                            StartOf(kLongestThinSum) / kSecond, RangeText(widened)));
+  AddNote(note, fmt::format(
+                    "Results this old are summed in steps of up to {} s, so the answer covers {}.",
+                    StartOf(kLongestThinSum) / kSecond, RangeText(widened)));
 }
 
 WindowRange Summable(Results& results, WindowRange range, std::string& note) {

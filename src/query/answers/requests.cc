@@ -496,9 +496,9 @@ Page AnswerShow(Results& results, RejoinedWindows& rejoined, AnswerRoom& room,
     ForEachRequest(graph->view(), [&](const Request& request) {
       write(request, sought.window < extent.final_before);
       for (const std::string& host : late.LateHostsOf(request)) {
-        AddNote(page.note,
-                fmt::format("The hops of host {} came late, and are from its supplement.",
-                            Printable(host)));
+        AddNote(page.note, fmt::format("The hops of host {} arrived after the request was stored, "
+                                       "and are from its supplement.",
+                                       Printable(host)));
       }
       if (!request.doubts.empty())
         NoteAbsences({sought.window, sought.window + 1}, extent, page.note);

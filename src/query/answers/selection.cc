@@ -116,7 +116,7 @@ SelectedResults::SelectedResults(Results& all, const Extent& extent, Selector se
 std::string SelectedResults::Note(WindowRange range, WindowRange baseline) const {
   if (not_shown_) return std::string(kNotShownYet);
   if (found_ == 0)
-    return fmt::format("No request whose graph is kept passed through there. {}", kOnlyRequests);
+    return fmt::format("No request that is still kept passed through there. {}", kOnlyRequests);
   std::string note;
   for (const auto& [name, period] : {std::pair("range", range), {"baseline", baseline}}) {
     if (const double part = PartRead(period); part < 1) {

@@ -51,9 +51,9 @@ Page AnswerServices(Results& results, const Question& question, Nanos now) {
     AddNote(page.note, "Results of 0.3.0 or earlier have no times, and no untraced callees.");
   if (services.lacks_operations && tier) {
     AddNote(page.note,
-            "There are too many operations to tell all apart, so the counts of those that a tier "
-            "calls may be too low. The rest are in rows with no operation. A shorter range may "
-            "have fewer.");
+            "There are too many operations to count each separately, so the counts of those that a "
+            "tier calls may be too low. The rest are in rows with no operation. A shorter range "
+            "may have fewer.");
   }
   ServiceTable shown;
   std::map<std::string, ServiceSums> of_callee;

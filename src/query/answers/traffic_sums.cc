@@ -63,15 +63,17 @@ EntryLatencies HeadsOf(Results& results, WindowRange range, const EntryLatencies
 
 void NoteLimits(const EntryLatencies& heads, const Traffic& traffic, std::string& note) {
   if (heads.MayLack({traffic.entry})) {
-    AddNote(note, fmt::format("Only {} entry tiers are told apart, so requests of this one may be "
-                              "missing.",
-                              EntryLatencies::kMostNames));
+    AddNote(
+        note,
+        fmt::format(
+            "Only {} entry tiers are counted separately, so requests of this one may be missing.",
+            EntryLatencies::kMostNames));
   } else if (heads.MayLack(traffic)) {
     AddNote(note,
-            fmt::format("Only {} endpoints of an entry tier are told apart, and {} in results "
-                        "of 0.2.0, so an endpoint's counts may be too low. A shorter range "
-                        "may have fewer.",
-                        EntryLatencies::kMostEndpoints, EntryLatencies::kMostEndpointsOfOld));
+            fmt::format(
+                "Only {} endpoints of an entry tier are counted separately, and {} in results of "
+                "0.2.0, so an endpoint's counts may be too low. A shorter range may have fewer.",
+                EntryLatencies::kMostEndpoints, EntryLatencies::kMostEndpointsOfOld));
   }
 }
 

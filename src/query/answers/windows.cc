@@ -122,7 +122,8 @@ Page AnswerWindows(Results& results, const Question& question, Nanos now) {
     const bool stored = info.stored() && info.window < extent.stored_before();
     const WindowRange window{info.window, info.window + 1};
     if (!stored && info.waiting_for.empty() && info.head.latencies.CountOf(Origin::kUnknown) > 0)
-      AddNote(page.note, "Provisional requests of unknown origin may yet count as from outside.");
+      AddNote(page.note,
+              "Provisional requests of unknown origin may still turn out to be from outside.");
     json.Line([&] {
       json.Field("start_ns", StartOf(info.window))
           .Field("end_ns", StartOf(info.window + 1))

@@ -65,7 +65,8 @@ void Cluster(const Json& status, Exposition& out) {
       .Sample(Seconds(status["final_backlog_ns"]));
   out.Family("repairing", "1 while some batch or final result may lack a copy.")
       .Sample(status["repairing"] == true);
-  out.Family("zone_may_be_lost", "1 while the cluster would lose nothing with a zone, and go on.");
+  out.Family("zone_may_be_lost",
+             "1 while the cluster could lose this zone and go on with all its data.");
   for (const Json& zone : status.value("zones", Json::array()))
     out.Sample("zone", zone["name"], zone["may_be_lost"] == true);
   out.Family("results_lost", "1 while every copy of some final result is gone.")
@@ -135,14 +136,13 @@ void Audit(const Json& audit, Exposition& out) {
   std::map<std::string, int> periods{
       {"restore", 0}, {"retired", 0}, {"silent", 0}, {"unclean_end", 0}};
   for (const Json& missing : audit.value("missing", Json::array())) ++periods[missing["reason"]];
-  out.Family("missing_periods", "Recent periods in which events were lost that have no number.")
+  out.Family("missing_periods", "Recent periods in which an unknown number of events was lost.")
       .Reasons(periods);
-  out.Family("events_in_graphs_total", "Events in final request graphs.")
-      .Sample(audit["in_graphs"]);
+  out.Family("events_in_graphs_total", "Events in stored requests.").Sample(audit["in_graphs"]);
   Json unmatched = audit["unmatched"];
   unmatched["late"] = unmatched.value("late", 0UL) - audit.value("late_for_now", 0UL);
-  out.Family("events_unmatched_total", "Events settled in no graph.").Reasons(unmatched);
-  out.Family("events_open", "Events that no final window has settled yet.").Sample(audit["open"]);
+  out.Family("events_unmatched_total", "Events that belong to no request.").Reasons(unmatched);
+  out.Family("events_open", "Events that are in no stored window yet.").Sample(audit["open"]);
   out.Family("audit_balanced", "1 if every acknowledged event is accounted for.")
       .Sample(audit["balanced"] == true);
 }

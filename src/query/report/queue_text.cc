@@ -15,10 +15,10 @@ std::string CountCell(const Json& count) { return Count(count.get<double>()); }
 
 std::string ProducerText(const Json& job) {
   static const std::map<std::string, std::string_view> kMissing = {
-      {"not_seen", "No traced host was seen to put its message"},
-      {"too_old", "Its message was put before the results that are kept, or by an untraced host"},
-      {"alike", "Its message cannot be told from others"},
-      {"no_request", "Its message was put by no request, or by one that has not ended"}};
+      {"not_seen", "No traced host was seen to enqueue it"},
+      {"too_old", "It was enqueued before the oldest results, or by an untraced host"},
+      {"alike", "Its message looks the same as others"},
+      {"no_request", "It was enqueued outside any request, or by one that has not ended"}};
   if (!job.at("producer").is_null()) {
     return fmt::format("Request {} made it ({})", Cell(job.at("producer")),
                        Cell(job.at("producer_evidence")));

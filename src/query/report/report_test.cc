@@ -16,6 +16,16 @@ TEST(Report, AnAnswerOfAnEarlierReleaseAbortsNothing) {
     EXPECT_THROW(render("{}"), nlohmann::json::out_of_range);
 }
 
+TEST(WindowRow, SaysThatAProvisionalWindowIsStored) {
+  auto window = testing::Json::parse(R"({"start_ns": 0, "final": false, "stored": false,
+      "requests": 1, "p50_ns": 1, "p99_ns": 1, "digest": "0", "waiting_for": ["db-1"], "origins": {}})");
+  EXPECT_THAT(WindowRow(window.dump()),
+              ::testing::ContainsRegex("provisional.* 0  waiting for db-1"));
+  window["stored"] = true;
+  EXPECT_THAT(WindowRow(window.dump()),
+              ::testing::ContainsRegex("provisional.* 0  stored, waiting for db-1"));
+}
+
 TEST(WhyText, GivesNoEndWhileFailuresGoOn) {
   const testing::Workload failing{.rate = 100, .trouble = [](Nanos, Request& request) {
                                     request.nodes[0].hop.status = Status::kFailed;

@@ -138,7 +138,9 @@ std::string Reservations(const Json& request) {
   if (request.at("origin") == "unknown")
     text = "Origin: unknown. Its caller or its start may have gone unseen.\n";
   if (request.contains("filed_late"))
-    text += "It counts in a later window than it ended in, since more of it was awaited.\n";
+    text +=
+        "It counts in a later window than it ended in, since more of its reply or calls was "
+        "expected.\n";
   for (const auto& [name, meaning] : kDoubtTexts) {
     if (std::ranges::count(request.at("doubts"), Json(name)) > 0)
       text += fmt::format("Doubt: {} ({}).\n", meaning, name);

@@ -92,22 +92,22 @@ std::string OverloadText(const Json& status) {
   const bool full = std::ranges::any_of(
       status.at("nodes"), [](const Json& node) { return node.value("disk_full", false); });
   return fmt::format(
-      "more than the stitchers {}: {} hosts are slowed, and {} is yet to join{}",
-      full ? "have room for" : "keep up with", slowed, DurationCell(status.at("final_backlog_ns")),
-      status.value("old_windows_first", false) ? ". Fresh answers wait for that" : "");
+      "more than the stitchers {}: {} hosts are slowed, and stored results are {} behind{}",
+      full ? "have room for" : "can keep up with", slowed,
+      DurationCell(status.at("final_backlog_ns")),
+      status.value("old_windows_first", false) ? ". Fresh answers wait until they catch up" : "");
 }
 
 // Empty while the seal keeps up with the hosts, or another line says why it does not.
 std::string SealText(const Json& status) {
   constexpr Nanos kUsualBacklog = 5 * kSecond;
   const std::string reason = status.value("seal_waits_for", "");
-  if (reason == "failure")
-    return "fails to join again and again: " + Cell(status.at("join_failure"));
+  if (reason == "failure") return "keeps failing to be joined: " + Cell(status.at("join_failure"));
   if (!status.at("waiting_for").empty()) return "waits for " + NameList(status.at("waiting_for"));
   // No backlog shows while hosts cannot deliver.
   if (reason == "stitchers") return "waits for stitchers that are down or taking over";
   if (status.value("final_backlog_ns", Nanos{0}) < kUsualBacklog) return "";
-  return reason == "join"         ? "waits to be joined"
+  return reason == "join"         ? "waits for the stitchers to process it"
          : reason == "copies"     ? "waits for its second copy"
          : reason == "meta_store" ? "waits for etcd"
          : reason == "newcomers"  ? "waits for collectors that are connecting"
@@ -155,9 +155,10 @@ std::string AdviceText(const Json& hosts) {
     const auto has_it = [&](const Json& host) {
       return host.value("unread", std::set<std::string, std::less<>>()).contains(obstacle.name);
     };
-    advise(has_it, fmt::format("cannot see the TLS or goroutines of a process that the collector's "
-                               "log names: {}",
-                               obstacle.why));
+    advise(has_it,
+           fmt::format(
+               "cannot see the TLS or goroutines of a process (the collector's log says which): {}",
+               obstacle.why));
   }
   return text.empty() ? "" : "\n" + text;
 }
@@ -194,7 +195,8 @@ std::string WindowRow(std::string_view line) {
   const Json window = Json::parse(line);
   std::string hosts;
   if (const Json& late = window.at("waiting_for"); !late.empty()) {
-    hosts = "  waiting for " + NameList(late);
+    hosts = (window.value("stored", false) ? "  stored, waiting for " : "  waiting for ") +
+            NameList(late);
   } else if (const Json& absent = window.at("sealed_without"); !absent.empty()) {
     hosts = "  without " + NameList(absent);
   }
@@ -245,23 +247,24 @@ std::string StatusText(std::string_view line) {
                          status.at("copies") == 1 ? "one copy" : "two copies")});
   if (status.contains("cluster_id")) facts.Add({"cluster id", Cell(status.at("cluster_id"))});
   if (status.value("clock_disputed", false))
-    facts.Add({"clocks", "disagree, and nothing says which is right: set them. Times may be off"});
+    facts.Add({"clocks", "disagree, so times may be off: run NTP on the stitchers"});
   if (status.at("meta_store_reachable") == false)
-    facts.Add({"etcd", "unreachable from this stitcher: if from all, no window can become final"});
+    facts.Add(
+        {"etcd", "unreachable from this stitcher. If none reaches it, no window can become final"});
   else if (status.at("meta_store_writable") == false)
     facts.Add({"etcd", "takes no writes, as when it is full: no window can become final"});
   if (status.at("overloaded") == true) facts.Add({"load", OverloadText(status)});
   if (const Json old = status.value("not_upgraded", Json()); !old.empty())
     facts.Add({"upgrade", "is not finished: upgrade and start " + NameList(old) + " now"});
   if (status.at("repairing") == true)
-    facts.Add({"copies", "being checked or rebuilt: lose no disk"});
+    facts.Add({"copies", "repairing: some data may have only one copy, so stop no other stitcher"});
   for (const Json& zone : status.value("zones", Json::array())) {
     facts.Add({"zone " + Cell(zone.at("name")),
                zone.at("may_be_lost") ? "may safely be lost"
                                       : "must not be lost: " + zone.value("needed_because", "")});
   }
   if (status.at("results_lost") == true)
-    facts.Add({"results", "some have lost every copy: questions about them fail"});
+    facts.Add({"results", "some have lost every copy: queries about them fail"});
   const Json& sealed = status.at("final_before_ns");
   if (const Json stored = status.value("stored_before_ns", sealed); stored != sealed)
     facts.Add({"stored", "before " + TimeText(stored)});

@@ -21,7 +21,7 @@ std::shared_ptr<Flags> AddFlags(CLI::App& command, const char* target, const cha
   auto flags = std::make_shared<Flags>();
   AddClusterFlags(command, flags->cluster)->required();
   command.add_option(target, flags->targets, help)->required();
-  command.add_option("--wait", flags->wait_seconds, "How long to wait for it to end")
+  command.add_option("--wait", flags->wait_seconds, "How long to wait for the command to finish")
       ->type_name("SECONDS")
       ->check(CLI::NonNegativeNumber)
       ->capture_default_str();
@@ -31,9 +31,9 @@ std::shared_ptr<Flags> AddFlags(CLI::App& command, const char* target, const cha
 Command::Run DeclareRetire(CLI::App& command) {
   const auto flags = AddFlags(command, "HOST", "The hosts' names or ids, as `status` shows them");
   command.footer(
-      R"(A name that several hosts have is refused, and their ids are listed. A stream's id will do too.
-Windows become final without the host. If it returns it goes on, and its events for windows that
-were stored meanwhile go to a supplement.
+      R"(Results then become final without the host. If it returns, it is traced again, and queries with
+--late include what it sends for the time in between.
+If several hosts share the name, the error lists their ids. A stream's id works too.
 
 Example:
   stitch retire --cluster 127.0.0.1:7400 ledger-7 ledger-8)");
@@ -51,7 +51,7 @@ Command::Run DeclareDrain(CLI::App& command) {
       AddFlags(command, "NODE", "The stitcher's address or id, as `status` shows it");
   command.get_option("NODE")->expected(1)->allow_extra_args(false);
   command.add_flag("--force", flags->force,
-                   "It is down and its disk is gone for good: wait for nothing that was on it");
+                   "For a stitcher whose disk is lost for good: do not wait for its data");
   command.add_flag("--delete-oldest", flags->delete_oldest,
                    "Delete the oldest results if the other disks have no room for its copies");
   command.footer(
@@ -69,7 +69,7 @@ Example:
   };
 }
 
-const Command kRetire(70, "retire", "Stop waiting for a host that has gone", DeclareRetire);
+const Command kRetire(70, "retire", "Stop waiting for a host that is gone for good", DeclareRetire);
 const Command kDrain(71, "drain", "Move all work off a stitcher and remove it", DeclareDrain);
 
 }  // namespace

@@ -18,7 +18,9 @@ Command::Run Declare(CLI::App& command) {
     int days = 820;  // They start a day early, and Safari refuses more than 825 days in all.
   };
   const auto flags = std::make_shared<Flags>();
-  command.add_option("--output", flags->output, "Gets a folder for each role")
+  command
+      .add_option("--output", flags->output,
+                  "Where to write the certificates, in a folder for each role")
       ->type_name("DIR")
       ->required();
   AddAddressesFlag(command, "--etcd-hosts", flags->etcd_hosts, "Where etcd's members will run")
@@ -28,10 +30,12 @@ Command::Run Declare(CLI::App& command) {
       ->type_name("HOST,..");
   command
       .add_option("--replaces", flags->replaces,
-                  "The set in use: write three steps that lead away from it")
+                  "The certificates now in use: write the three steps that replace them")
       ->type_name("DIR")
       ->check(CLI::ExistingDirectory.description(""));
-  command.add_option("--reader", flags->reader, "Only add a reader's own folder to that set")
+  command
+      .add_option("--reader", flags->reader,
+                  "Only add a certificate for this reader to the set in --output")
       ->type_name("NAME")
       ->excludes("--replaces");
   command.add_option("--days", flags->days, "How long the certificates last")

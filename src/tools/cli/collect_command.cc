@@ -100,16 +100,18 @@ int Collect(const Options& options) {
 }
 
 const Command kCollect(
-    30, "collect", "Trace this host into a cluster", [](CLI::App& command) -> Command::Run {
+    30, "collect", "Trace this host, and send its events to a cluster",
+    [](CLI::App& command) -> Command::Run {
       auto options = std::make_shared<Options>();
       AddClusterFlags(command, options->sender.cluster)->required();
       command.add_option_function<std::string>(
           "--cluster-id",
           [options](const std::string& id) { options->sender.cluster_id = ParseClusterId(id); },
           "Send only to the cluster with this id, which `stitch status` shows");
-      command.add_option("--spool", options->sender.spool, "Where batches wait for the cluster");
+      command.add_option("--spool", options->sender.spool,
+                         "The folder that buffers events until the cluster has them");
       AddSizeFlag(command, "--spool-size", options->sender.spool_bytes,
-                  "Past this, new batches are dropped and counted")
+                  "The limit on that buffer. Beyond it, new events are dropped and counted")
           ->check(CLI::Range(kLeastSpool, uint64_t{1} << 50).description(""));
       command
           .add_option("--pool", options->pool,

@@ -25,11 +25,11 @@ void AddCollectorFlags(CLI::App& command, CollectorOptions& options) {
       ->check(CLI::Range(uint64_t{16} << 10, uint64_t{256} << 20).description(""));
   CLI::Option* kernel_only =
       command.add_flag("--kernel-only", options.kernel_only,
-                       "Read no byte of any message, and place no probe in any program");
+                       "Use kernel events only: read no messages, and place no uprobes");
   command
       .add_flag("--name-routes", options.name_routes,
-                "Send the names of all endpoints, and not only common ones, of Kafka topics, DNS "
-                "queries, locked files and Unix sockets, and trace ids")
+                "Also send trace ids, and the names of uncommon endpoints, Kafka topics, DNS "
+                "queries, locked files and Unix sockets")
       ->excludes(kernel_only);
   command
       .add_flag("--name-statements", options.name_statements,
@@ -46,8 +46,8 @@ void AddCollectorFlags(CLI::App& command, CollectorOptions& options) {
       "on NFS. On most kernels that can crash a program which rewrites its own files and execs");
   command
       .add_option("--agent", options.agents,
-                  "A program or systemd service that runs the node, such as kubelet: it gets no "
-                  "probes, and what it serves is no request")
+                  "A program or systemd service that is infrastructure, such as kubelet: it gets "
+                  "no probes, and requests to it are not recorded")
       ->type_name("GLOB")
       ->allow_extra_args(false);
   CLI::Option* cgroup =
@@ -59,7 +59,8 @@ void AddCollectorFlags(CLI::App& command, CollectorOptions& options) {
           ->excludes(cgroup);
   command
       .add_option("command", options.command,
-                  "After --, a command to run and trace. With no scope: this whole PID namespace")
+                  "After --, a command to run and trace. With no command, --cgroup or --pid, the "
+                  "whole PID namespace is traced")
       ->excludes(cgroup)
       ->excludes(pid);
 }

@@ -61,11 +61,12 @@ Command::Run Declare(CLI::App& command) {
   command.add_option("--range", flags->range, "By default the latest five seconds that are final")
       ->type_name("A..B");
   command.add_option("--host", flags->host, "Only this host's events")->type_name("NAME");
-  command.add_flag("--list", flags->list, "Print the owner of each run of events");
-  command.add_flag("--json", flags->json, "Print JSON, one object a line");
+  command.add_flag("--list", flags->list,
+                   "Print each run of events with its request, or the reason why it has none");
+  command.add_flag("--json", flags->json, "Print JSON, one object per line");
   command.footer(
       R"(It reads the raw batches, which stitchers keep for a minute if there is room, so it needs a
-stitcher's certificate. Exits with 1 if an event has no owner or several, or the results differ.
+stitcher's certificate. Exits with 1 unless each event counts exactly once and the results match.
 
 Example:
   stitch deep-audit --cluster 127.0.0.1:7400 --range -20s..-15s --host ledger-2 --list)");
@@ -83,8 +84,8 @@ Example:
   };
 }
 
-const Command kDeepAudit(72, "deep-audit", "Check each event's one owner against the raw log",
-                         Declare);
+const Command kDeepAudit(72, "deep-audit",
+                         "Check from the raw log that each event counts exactly once", Declare);
 
 }  // namespace
 }  // namespace stitch

@@ -45,7 +45,7 @@ int Doctor() {
   for (const Blind id : {Blind::kCpuFunctions, Blind::kOtherUsers, Blind::kProbes}) {
     const BlindSpot& spot = kBlindSpots[static_cast<size_t>(id)];
     if ((probe.blind() & BitOf(id)) == 0) {
-      fmt::print("ok       nothing hides {}\n", spot.unseen);
+      fmt::print("ok       can see {}\n", spot.unseen);
     } else {
       fmt::print("BLIND    cannot see {}: {}\n", spot.unseen, spot.remedy);
     }
@@ -63,14 +63,15 @@ int Doctor() {
   }
   for (const auto& [release, known] : RunningReleases()) {
     if (known) {
-      fmt::print("ok       knows the functions of {}\n", release);
+      fmt::print("ok       can name the functions of {}\n", release);
     } else {
-      fmt::print("BLIND    cannot see the functions of {}: docs/support.md lists the known ones\n",
-                 release);
+      fmt::print(
+          "BLIND    cannot see the functions of {}: docs/support.md lists the supported versions\n",
+          release);
     }
   }
   fmt::print("This host can be traced{}.\n",
-             probe.blind() == 0 ? "" : ", but not wholly with these rights");
+             probe.blind() == 0 ? "" : ", but with the blind spots above");
   return 0;
 }
 

@@ -172,7 +172,7 @@ const Command kDump(34, "dump", "Print a recording's raw events",
                     [](CLI::App& command) -> Command::Run {
                       auto options = std::make_shared<Options>();
                       command.add_option("file", options->path, "A recording")->required();
-                      command.add_flag("--json", options->json, "One JSON object a line");
+                      command.add_flag("--json", options->json, "Print JSON, one object per line");
                       command.add_flag("--no-events", options->definitions_only,
                                        "Only batch headers, threads and objects");
                       return [options] { return Dump(*options); };

@@ -113,16 +113,17 @@ int Revoke(const Flags& flags) {
 
 Command::Run DeclareEnrol(CLI::App& command) {
   const auto flags = AddFlags(command);
-  command.add_option("--host", flags->host, "As for `collect` (default: the machine's name)")
+  command
+      .add_option("--host", flags->host, "The same name as for `collect` (default: the machine's)")
       ->check(NotEmpty());
-  command.add_option("--output", flags->output, "Gets the host's key and certificate")
+  command.add_option("--output", flags->output, "Where to write the host's key and certificate")
       ->type_name("DIR")
       ->required();
   command.add_flag("--or-keep", flags->keep,
-                   "If its certificate is of this host and set, and cannot be renewed at once, "
-                   "succeed with that");
+                   "If renewing fails at once, keep this host's existing certificate from the same "
+                   "set, and succeed");
   command
-      .add_flag("--stay", flags->stay, "Try until it is enrolled, and then run on, as a sidecar")
+      .add_flag("--stay", flags->stay, "Retry until enrolled, and then keep running, as a sidecar")
       ->excludes("--or-keep");
   command.footer(
       R"(Run it on the host, as the collector's user. A second run renews or renames the certificate.
@@ -139,13 +140,13 @@ Command::Run DeclareRevoke(CLI::App& command) {
   const auto flags = AddFlags(command);
   command.add_option("HOST", flags->host, "Its name or id, as `status` shows it")->required();
   command.add_flag("--new-key,--free-name", flags->new_key,
-                   "Wait for it to enrol a new key, instead of retiring it");
+                   "Wait for the host to enrol a new key, instead of retiring it");
   command.footer("Example:\n  stitch revoke --cluster a:7400 --certs certs/stitcher web-3");
   return [flags] { return Revoke(*flags); };
 }
 
 const Command kEnrol(211, "enrol", "Get this host a certificate of its own", DeclareEnrol);
-const Command kRevoke(212, "revoke", "Shut out one host's certificate", DeclareRevoke);
+const Command kRevoke(212, "revoke", "Revoke one host's certificate", DeclareRevoke);
 
 }  // namespace
 }  // namespace stitch

@@ -8,7 +8,9 @@ namespace {
 Command::Run Declare(CLI::App& command) {
   const auto options = std::make_shared<EtcdMemberOptions>();
   command.add_option("--data", options->data, "This member's folder")->type_name("DIR")->required();
-  command.add_option("--listen", options->listen, "This member. Its peers use the next port")
+  command
+      .add_option("--listen", options->listen,
+                  "This member's client address. Its peers use the next port")
       ->type_name("ADDR")
       ->check(IsAddress())
       ->required();
@@ -17,20 +19,22 @@ Command::Run Declare(CLI::App& command) {
       ->required();
   CLI::Option* bootstrap =
       command
-          .add_flag("--bootstrap", options->bootstrap, "For the very first start, and never again")
+          .add_flag("--bootstrap", options->bootstrap,
+                    "Create a new etcd cluster. Give it at the first start only")
           ->configurable(false);
   command
       .add_flag("--bootstrap-if-new", options->bootstrap_if_new,
                 "As --bootstrap, unless this folder has data or the others are running")
       ->excludes(bootstrap);
   command
-      .add_option("--replaces", options->replaces, "A member that is gone, and that this succeeds")
+      .add_option("--replaces", options->replaces,
+                  "The address of a lost member that this one replaces")
       ->type_name("ADDR")
       ->check(IsAddress())
       ->excludes(bootstrap);
   const CLI::Option* recover =
       command.add_flag("--recover")
-          ->description("The other members' disks are lost: drop those members, and end")
+          ->description("The other members' disks are lost: remove those members, and exit")
           ->configurable(false)
           ->excludes(bootstrap);
   AddSecurityFlags(command, options->members.security);
@@ -44,7 +48,7 @@ Command::Run Declare(CLI::App& command) {
   };
 }
 
-const Command kEtcd(200, "etcd", "Run one etcd member, safely after a lost or restored disk",
+const Command kEtcd(200, "etcd", "Run one etcd member, with guards against a lost or restored disk",
                     Declare);
 
 }  // namespace

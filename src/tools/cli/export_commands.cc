@@ -78,30 +78,29 @@ Command::Run DeclareOtlp(CLI::App& command) {
                   "For HTTPS, the authority to trust instead of the system's")
       ->check(CLI::ExistingFile.description(""))
       ->type_name("FILE");
-  command.add_flag("--follow", flags->follow, "Go on with each window as it becomes final")
+  command.add_flag("--follow", flags->follow, "Keep running, and send each window as it is stored")
       ->excludes("--input");
   command
-      .add_option("--id", flags->id, "The name under which the cluster keeps this follower's place")
+      .add_option("--id", flags->id,
+                  "A name for this exporter, by which it resumes where it stopped")
       ->type_name("NAME")
       ->check(NotEmpty())
       ->needs("--follow");
   command.add_flag("--provisional", flags->provisional,
-                   "Send whole requests at once, marked as such, and wait for no late host");
+                   "Send requests before they are stored, marked as provisional, so that no late "
+                   "host delays them");
   command.add_flag(
       "--unsampled", flags->unsampled,
       "Also send requests that the application did not sample, as traces of their own");
-  command
-      .add_option("--connections", flags->connections,
-                  "The most batches that are under way at once")
+  command.add_option("--connections", flags->connections, "The most batches in flight at once")
       ->check(CLI::Range(1, 256).description(""))
       ->capture_default_str()
       ->type_name("N");
   AddDurationFlag(command, "--patience", flags->patience,
-                  "Without --follow, give up on a receiver that fails for so long");
+                  "Without --follow, give up on a receiver that fails for this long");
   command.footer(
-      "The OTEL_EXPORTER_OTLP_* variables fill in what no flag gives.\n\n"
-      "Example:\n  stitch otlp --cluster 127.0.0.1:7400 --follow --slower-than 50ms --endpoint "
-      "http://127.0.0.1:4318");
+      "The OTEL_EXPORTER_OTLP_* variables apply where no flag is given.\n\nExample:\n  stitch otlp "
+      "--cluster 127.0.0.1:7400 --follow --slower-than 50ms --endpoint http://127.0.0.1:4318");
   return [=] {
     flags->places = StateFolder() / "stitch-otlp";
     flags->cluster = fmt::format("{}", source->addresses());
@@ -125,7 +124,7 @@ Command::Run DeclareOtlp(CLI::App& command) {
 const Command kTrace(60, "trace", "Print one request as a trace file for Perfetto", DeclareTrace);
 const Command kStacks(61, "stacks", "Print blame as folded stacks for a flame graph",
                       DeclareStacks);
-const Command kOtlp(62, "otlp", "Send final requests to an OpenTelemetry receiver", DeclareOtlp);
+const Command kOtlp(62, "otlp", "Send requests as spans to an OpenTelemetry receiver", DeclareOtlp);
 
 }  // namespace
 }  // namespace stitch

@@ -20,18 +20,20 @@ inline void AddHttpFlags(CLI::App& command, HttpOptions& options) {
       ->check(NotEmpty());
   CLI::Option* proxy =
       command
-          .add_option(
-              "--proxy-token-file", options.proxy_token_file,
-              "The same for a sign-on proxy, which names each user. Questions are then logged")
+          .add_option("--proxy-token-file", options.proxy_token_file,
+                      "A file with the token of a sign-on proxy, which names each user in a header")
           ->type_name("FILE")
           ->check(NotEmpty());
-  command.add_option("--user-header", options.user_header, "Where that proxy puts the user's name")
+  command
+      .add_option("--user-header", options.user_header,
+                  "The header in which that proxy names the user")
       ->needs(proxy)
       ->check(NotEmpty())
       ->capture_default_str();
   command
-      .add_option("--local-readers", options.local_readers,
-                  "The users and groups who may read where no token or certificate is needed")
+      .add_option(
+          "--local-readers", options.local_readers,
+          "The users and groups who may read results if no token or certificate is required")
       ->type_name("NAME,..")
       ->delimiter(',')
       ->allow_extra_args(false)

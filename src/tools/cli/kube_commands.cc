@@ -22,7 +22,7 @@ void AddApiFlags(CLI::App& command, kube::Api& api) {
 
 std::shared_ptr<Nanos> AddPeriodFlag(CLI::App& command) {
   auto period = std::make_shared<Nanos>(5 * kSecond);
-  AddDurationFlag(command, "--every", *period, "How often it looks");
+  AddDurationFlag(command, "--every", *period, "How often to check");
   return period;
 }
 
@@ -46,11 +46,11 @@ int Repeat(Nanos period, const std::function<void()>& step) {
 
 Command::Run DeclareWatcher(CLI::App& command) {
   const auto watcher = std::make_shared<kube::Watcher>();
-  command.add_option("--pool", watcher->pool, "That of the collectors whose hosts are Nodes")
+  command.add_option("--pool", watcher->pool, "The --pool of the collectors that run on Nodes")
       ->type_name("NAME")
       ->check(NotEmpty())
       ->required();
-  command.add_option("--stitchers", watcher->stitchers, "Where they serve HTTPS")
+  command.add_option("--stitchers", watcher->stitchers, "The stitchers' HTTPS addresses")
       ->type_name("ADDR")
       ->check(IsAddress())
       ->required();
@@ -58,12 +58,14 @@ Command::Run DeclareWatcher(CLI::App& command) {
       ->type_name("FILE")
       ->check(NotEmpty())
       ->required();
-  command.add_option("--retire-token-file", watcher->token_file, "The same as theirs")
+  command
+      .add_option("--retire-token-file", watcher->token_file,
+                  "A file with the stitchers' token for retiring hosts")
       ->type_name("FILE")
       ->required();
   AddApiFlags(command, watcher->api);
   command.footer(
-      R"(A host is retired once it has been silent for the whole wait and its Node is gone.
+      R"(A host is retired once it has been silent for --wait-for-hosts and its Node is gone.
 
 Example:
   stitch watcher --pool prod --stitchers a:7500 --ca-file ca.pem --retire-token-file token)");

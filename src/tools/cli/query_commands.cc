@@ -23,7 +23,7 @@ class Printer : public Source {
 
   Printer(CLI::App& command, Render render, From from = From::kEither)
       : Source(command, from), render_(render) {
-    command.add_flag("--json", json_, "Print JSON, one object a line");
+    command.add_flag("--json", json_, "Print JSON, one object per line");
   }
 
   bool json() const { return json_; }
@@ -37,7 +37,7 @@ class Printer : public Source {
   void AddLate(CLI::App& command) {
     command.add_flag_callback(
         "--late", [this] { question().parameters["late"] = "true"; },
-        "Include what hosts sent after their windows were stored");
+        "Include events that hosts sent after the results had been stored without them");
   }
 
   // Returns the last line.
@@ -112,8 +112,10 @@ Command::Run DeclareWhy(CLI::App& command) {
   auto printer = std::make_shared<Printer>(command, WhyText);
   printer->AddRange();
   printer->AddFront();
-  printer->AddParameter("baseline", "A..B", "What to compare with; by default the calm before");
-  printer->AddParameter("percentile", "P", "The percentile to explain; by default 99");
+  printer->AddParameter(
+      "baseline", "A..B",
+      "The period to compare with (default: the last normal one before the range)");
+  printer->AddParameter("percentile", "P", "The percentile to explain (default: 99)");
   printer->AddEntry();
   printer->AddPlaces();
   printer->AddLate(command);
@@ -125,8 +127,8 @@ Command::Run DeclareWhy(CLI::App& command) {
                    ->description("Also write the verdict as one HTML file")
                    ->excludes(watch);
   command.footer(
-      R"(With no --range, it explains the largest incident that reaches into a live cluster's last minute,
-or the largest in recordings.
+      R"(With no --range, it explains the largest incident of a live cluster's last minute,
+or the largest in the recordings.
 
 Examples:
   stitch why --cluster 127.0.0.1:7400 --watch
@@ -145,12 +147,12 @@ Command::Run DeclareIncidents(CLI::App& command) {
   auto printer = std::make_shared<Printer>(command, IncidentRow);
   printer->AddRange();
   printer->AddFront();
-  printer->AddParameter("percentile", "P", "The percentile to watch; by default 99");
+  printer->AddParameter("percentile", "P", "The percentile to search for rises (default: 99)");
   printer->AddEntry();
   printer->AddParameter("endpoint", "NAME", "Only requests for this endpoint, by its name or id");
   auto* save = command.add_option("--save")->type_name("FILE")->description(
-      "Write the last one that is listed as one HTML file");
-  command.footer(R"(With no --range, it takes the latest week of results.
+      "Write the last incident in the list as one HTML file");
+  command.footer(R"(With no --range, it covers the latest week of results.
 
 Examples:
   stitch incidents --cluster 127.0.0.1:7400
@@ -176,7 +178,7 @@ Command::Run DeclareServices(CLI::App& command) {
   printer->AddFront();
   printer->AddParameter("tier", "NAME", "Only calls to and from this tier, by operation");
   command.footer(
-      R"(With no --range, it takes a live cluster's latest 15 minutes, or all of recordings.
+      R"(With no --range, it covers a live cluster's latest 15 minutes, or the whole recordings.
 
 Example:
   stitch services --cluster 127.0.0.1:7400 --tier postgres)");
@@ -190,7 +192,7 @@ Command::Run DeclareQueues(CLI::App& command) {
   auto printer = std::make_shared<Printer>(command, nullptr);
   printer->AddRange();
   command.footer(
-      R"(With no --range, it takes a live cluster's latest minute, or all of recordings.
+      R"(With no --range, it covers a live cluster's latest minute, or the whole recordings.
 
 Example:
   stitch queues --cluster 127.0.0.1:7400)");
@@ -204,12 +206,12 @@ Command::Run DeclareProfile(CLI::App& command) {
   auto printer = std::make_shared<Printer>(command, nullptr);
   printer->AddRange();
   printer->AddFront();
-  printer->AddParameter("percentile", "P", "Of the requests to explain; by default 50");
+  printer->AddParameter("percentile", "P", "The percentile to explain (default: 50)");
   printer->AddEntry();
   printer->AddPlaces();
   printer->AddLate(command);
   command.footer(
-      R"(With no --range, it takes a live cluster's latest 15 minutes, or all of recordings.
+      R"(With no --range, it covers a live cluster's latest 15 minutes, or the whole recordings.
 
 Example:
   stitch profile --cluster 127.0.0.1:7400 --endpoint 'POST /checkout' --percentile 99)");
@@ -229,13 +231,12 @@ Command::Run DeclareRequests(CLI::App& command) {
   printer->AddSlowerThan();
   printer->AddPlaces();
   printer->AddLate(command);
-  printer->AddParameter(
-      "client", "ADDRESS",
-      "Only requests from this address, with or without its port, or forwarded for it");
+  printer->AddParameter("client", "ADDRESS",
+                        "Only requests from this IP or IP:PORT, directly or by X-Forwarded-For");
   printer->AddParameter("trace-id", "ID", "Only requests with this W3C trace id");
   printer->AddParameter("request-id", "ID", "Only requests with this X-Request-Id");
-  auto* failed =
-      command.add_flag("--failed")->description("Only requests that ended in a server's error");
+  auto* failed = command.add_flag("--failed")
+                     ->description("Only requests that ended in a server error or got no reply");
   command.footer(R"(Examples:
   stitch requests --cluster 127.0.0.1:7400 --range -5m..now --slowest 10
   stitch requests --cluster 127.0.0.1:7400 --endpoint 'POST /pay' --failed)");
@@ -258,7 +259,10 @@ Command::Run DeclareWindows(CLI::App& command) {
   printer->AddRange();
   printer->AddEntry();
   printer->AddOrigin();
-  command.footer("Example:\n  stitch windows --cluster 127.0.0.1:7400 --range -10s..now");
+  command.footer(
+      "A window is provisional until it is final. On the way it is stored: its requests no "
+      "longer\nchange, but a silent host may still send its part.\n\nExample:\n  stitch windows "
+      "--cluster 127.0.0.1:7400 --range -10s..now");
   return Printing(printer, kWindowsHeading);
 }
 
@@ -272,16 +276,21 @@ Command::Run DeclareStatus(CLI::App& command) {
   return Printing(std::make_shared<Printer>(command, StatusText, Source::From::kCluster));
 }
 
-const Command kWhy(1, "why", "Say what made a latency percentile rise", DeclareWhy);
+const Command kWhy(1, "why", "Explain why requests got slower, failed or hung", DeclareWhy);
 const Command kIncidents(1, "incidents", "List incidents with their causes", DeclareIncidents);
-const Command kServices(1, "services", "Sum calls by caller and callee", DeclareServices);
+const Command kServices(1, "services", "Show who calls whom, with rates, errors and latency",
+                        DeclareServices);
 const Command kQueues(1, "queues", "Show each queue's jobs, waits and workers", DeclareQueues);
-const Command kProfile(1, "profile", "Say where the time of requests goes", DeclareProfile);
-const Command kRequests(2, "requests", "List requests with their blame", DeclareRequests);
+const Command kProfile(1, "profile", "Show where a typical request spends its time",
+                       DeclareProfile);
+const Command kRequests(2, "requests", "List requests, each with its main cause of latency",
+                        DeclareRequests);
 const Command kShow(3, "show", "Show one request as a waterfall", DeclareShow);
-const Command kWindows(4, "windows", "List time windows, final or provisional", DeclareWindows);
+const Command kWindows(4, "windows", "List the 500 ms windows of results, and their states",
+                       DeclareWindows);
 const Command kAudit(5, "audit", "Account for every acknowledged event", DeclareAudit);
-const Command kStatus(6, "status", "Show stitchers' load and hosts' lag and loss", DeclareStatus);
+const Command kStatus(6, "status", "Show the health of the stitchers and the traced hosts",
+                      DeclareStatus);
 
 }  // namespace
 }  // namespace stitch

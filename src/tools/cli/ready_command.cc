@@ -28,22 +28,22 @@ int Check(const Flags& flags) {
 
 Command::Run Declare(CLI::App& command) {
   const auto flags = std::make_shared<Flags>();
-  CLI::Option* spool =
-      command.add_option("--spool", flags->spool, "Whether the collector with this spool traces")
-          ->type_name("DIR");
-  command.add_option("--member", flags->etcd, "Whether this member of etcd has caught up")
+  CLI::Option* spool = command
+                           .add_option("--spool", flags->spool,
+                                       "Check that the collector with this spool is tracing")
+                           ->type_name("DIR");
+  command.add_option("--member", flags->etcd, "Check that this etcd member has caught up")
       ->type_name("ADDR")
       ->check(IsAddress())
       ->excludes(spool);
   AddSecurityFlags(command, flags->security);
   command.footer(
-      "It exits with 0 if so, and else with 1. A stitcher answers /readyz.\n\n"
-      "Example:\n  stitch ready --spool /var/lib/stitch-collect");
+      "Exits with 0 if it is ready, and otherwise with 1. For a stitcher, use "
+      "/readyz.\n\nExample:\n  stitch ready --spool /var/lib/stitch-collect");
   return [flags] { return Check(*flags); };
 }
 
-const Command kReady(220, "ready", "Check that a collector or a member of etcd is at work",
-                     Declare);
+const Command kReady(220, "ready", "Check that a collector or an etcd member is ready", Declare);
 
 }  // namespace
 }  // namespace stitch

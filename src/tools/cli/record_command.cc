@@ -50,7 +50,8 @@ int Record(const Options& options) {
 }
 
 const Command kRecord(
-    31, "record", "Trace this host into a file", [](CLI::App& command) -> Command::Run {
+    31, "record", "Trace this host, and write its events to a file",
+    [](CLI::App& command) -> Command::Run {
       auto options = std::make_shared<Options>();
       command.add_option("--output", options->output, "The recording to write")->required();
       AddCollectorFlags(command, options->collector);

@@ -26,10 +26,11 @@ Command::Run Declare(CLI::App& command) {
   };
   const auto flags = std::make_shared<Flags>();
   AddClusterFlags(command, flags->options.cluster)->required();
-  command.add_option("--speed", flags->speed, "Recorded seconds per second")
+  command.add_option("--speed", flags->speed, "How many times faster than real time to send")
       ->type_name("FACTOR|max")
       ->capture_default_str();
-  command.add_flag("--shift", flags->options.shift, "Move the recordings to now");
+  command.add_flag("--shift", flags->options.shift,
+                   "Shift the recordings' timestamps to the present");
   command.add_flag("--json", flags->json, "Print JSON");
   command.add_option("PATH", flags->options.paths, "Recordings, or folders of them")->required();
   command.footer("Example:\n  stitch replay --cluster 127.0.0.1:7400 --speed max recordings/");
@@ -41,7 +42,7 @@ Command::Run Declare(CLI::App& command) {
                                  : "{} events sent, {} acknowledged, {} lost, in {:.1f} s{}"),
         counts.sent, counts.acknowledged, counts.lost, static_cast<double>(duration) / kSecond,
         '\n');
-    if (interrupted) throw Error("interrupted. Run this again to go on");
+    if (interrupted) throw Error("interrupted. Run this again to resume");
     return 0;
   };
 }

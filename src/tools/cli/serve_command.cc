@@ -293,56 +293,66 @@ std::string CheckZone(const std::string& name) {
 
 Command::Run Declare(CLI::App& command) {
   const auto flags = std::make_shared<Flags>();
-  command.add_option("--data", flags->data, "This stitcher's folder")->type_name("DIR")->required();
-  command.add_option("--listen", flags->listen, "For collectors, queries and other stitchers")
+  command.add_option("--data", flags->data, "This stitcher's data folder")
+      ->type_name("DIR")
+      ->required();
+  command
+      .add_option("--listen", flags->listen,
+                  "The address for collectors, commands and other stitchers")
       ->type_name("ADDR")
       ->check(IsAddress())
       ->capture_default_str();
-  command.add_option("--advertise", flags->advertise, "Where they reach it, if not at --listen")
+  command
+      .add_option("--advertise", flags->advertise,
+                  "The address at which others reach it, if that is not --listen")
       ->type_name("ADDR")
       ->check(IsAddress());
-  command.add_option("--zone", flags->node.zone, "Its zone. Copies are kept in different zones")
+  command
+      .add_option("--zone", flags->node.zone,
+                  "Its availability zone. The two copies of data go to different zones")
       ->type_name("NAME")
       ->check(CheckZone);
   command
       .add_option("--front", flags->front,
-                  "The tiers at which users' requests begin, for questions that name none")
+                  "The tiers at which users' requests arrive: the default for queries and alerts")
       ->type_name("TIER,..");
   AddHttpFlags(command, flags->http);
   command
       .add_option("--operator-token-file", flags->http.operator_token_file,
-                  "A file with the token that may also retire hosts through the API")
+                  "A file with an HTTP token that may read and retire hosts")
       ->type_name("FILE")
       ->check(NotEmpty());
   command
       .add_option("--retire-token-file", flags->http.retire_token_file,
-                  "A file with a token that may do only that, as for `stitch watcher`")
+                  "A file with an HTTP token that may only retire hosts, as for `stitch watcher`")
       ->type_name("FILE")
       ->check(NotEmpty());
   command.add_flag("--rejoin", flags->rejoin,
-                   "If it starts on a folder that was drained, empty that and join as a new one");
+                   "If the data folder was drained, empty it and join as a new stitcher");
   CLI::Option* etcd =
-      AddAddressesFlag(command, "--etcd", flags->etcd, "etcd's members. Without, it runs alone")
+      AddAddressesFlag(command, "--etcd", flags->etcd,
+                       "etcd's members. Without this it runs alone, and keeps one copy of the data")
           ->check(IsAddress());
   // For `up`, whose stitcher must not take an etcd from the machine's settings.
   command.add_flag("--alone")->excludes(etcd)->configurable(false)->group("");
-  AddSizeFlag(command, "--memory", flags->node.memory, "The most memory to use");
-  AddSizeFlag(command, "--disk", flags->node.disk, "The most disk to use");
+  AddSizeFlag(command, "--memory", flags->node.memory, "The limit on resident memory");
+  AddSizeFlag(command, "--disk", flags->node.disk, "The limit on the data folder's size");
   AddDurationFlag(command, "--wait-for-hosts", flags->node.wait_for_hosts,
                   "Store and export results without a host that has sent nothing for this long");
-  AddDurationFlag(command, "--silence-limit", flags->node.silence_limit,
-                  "Make results final without a host that has sent nothing for this long")
+  AddDurationFlag(
+      command, "--silence-limit", flags->node.silence_limit,
+      "Make results final without a host that has sent nothing for this long (default: never)")
       ->default_str("");
   AddDurationFlag(command, "--keep-events", flags->node.raw_retention,
-                  "Keep raw events this long, for the deep audit");
+                  "Keep raw events this long, for `stitch deep-audit`");
   AddDurationFlag(command, "--keep-graphs", flags->node.keep_graphs,
                   "Keep every request this long");
   AddDurationFlag(command, "--keep-summaries", flags->node.keep_summaries,
-                  "Keep slow requests and sums of blame this long");
+                  "Keep summaries and the slowest requests this long");
   AddDurationFlag(command, "--thin-after", flags->node.thin_after,
-                  "Then keep coarser sums, and of slow requests only examples");
+                  "Downsample older summaries, and keep only examples of their slow requests");
   AddSizeFlag(command, "--linker-size", flags->node.linker_bytes,
-              "One more stitcher links for so much of sliced data in a window");
+              "How much of one window's data a stitcher links before another one shares the work");
   AddSecurityFlags(command, flags->security);
   command.footer(
       "Examples:\n  stitch serve --data /var/lib/stitch/data\n"

@@ -40,12 +40,13 @@ void Source::AddEntry() {
 }
 
 void Source::AddFront() {
-  AddParameter("front", "TIER,..", "The tiers at which users' requests begin");
+  AddParameter("front", "TIER,..",
+               "The tiers at which users' requests arrive (default: found from who calls whom)");
 }
 
 void Source::AddOrigin() {
   AddParameter("origin", "WHICH",
-               "Whose requests: outside (the default), job, internal, unknown or all");
+               "Who sent the requests: outside (the default), job, internal, unknown or all");
 }
 
 void Source::AddRange() {
@@ -54,7 +55,7 @@ void Source::AddRange() {
 }
 
 void Source::AddSlowerThan() {
-  AddParameter("slower-than", "TIME", "Only requests that took at least so long, such as 50ms");
+  AddParameter("slower-than", "TIME", "Only requests that took at least this long, such as 50ms");
 }
 
 Answerer& Source::Open() {

@@ -40,11 +40,16 @@ int Show(Flags flags) {
 }
 
 const Command kStatement(
-    35, "statement", "Look up a statement's id on a traced host",
+    35, "statement", "Look up a database statement by its id, on a traced host",
     [](CLI::App& command) -> Command::Run {
       auto flags = std::make_shared<Flags>();
-      command.add_option("id", flags->id, "As an answer shows it after the verb")->required();
-      command.add_option("--spool", flags->folders, "The collector's, if it is not the usual one")
+      command
+          .add_option("id", flags->id,
+                      "The 16 hex digits that follow the statement's verb in an answer")
+          ->required();
+      command
+          .add_option("--spool", flags->folders,
+                      "The collector's spool folder, if it is not the default")
           ->type_name("DIR")
           ->allow_extra_args(false)
           ->check(CLI::ExistingDirectory.description(""));

@@ -17,7 +17,7 @@ Command::Run Declare(CLI::App& command) {
   command.add_option("--nodes", options.nodes, "How many stitchers. One alone needs no etcd")
       ->check(CLI::Range(1, 128).description(""))
       ->capture_default_str();
-  command.add_option("--data", options.data, "For all data and logs, and cluster.json")
+  command.add_option("--data", options.data, "The folder for all data, logs and cluster.json")
       ->type_name("DIR")
       ->required();
   command
@@ -27,7 +27,8 @@ Command::Run Declare(CLI::App& command) {
   AddSizeFlag(command, "--memory", flags->memory, "Each stitcher's memory limit");
   AddSizeFlag(command, "--disk", flags->disk, "Each stitcher's disk limit");
   command
-      .add_option("--tls", options.certs, "Use mutual TLS, with all the folders of `stitch certs`")
+      .add_option("--tls", options.certs,
+                  "Use mutual TLS, with the --output folder of `stitch certs`")
       ->type_name("DIR");
   command.add_option("FLAGS", options.serve_flags, "After --, more flags for each `stitch serve`");
   command.footer("Example:\n  stitch up --nodes 3 --data /tmp/cluster");

@@ -17,7 +17,7 @@ constexpr Nanos kRetryPause = 200 * kMillisecond;
 pb::LookReply LookOnce(ClusterClient& client, std::span<const StreamId> streams) {
   pb::LookRequest request;
   request.mutable_streams()->Assign(streams.begin(), streams.end());
-  std::string trouble = "its meta store is away";
+  std::string trouble = "its etcd is unreachable";
   for (const Nanos end = SteadyClock() + kPatience; SteadyClock() < end;) {
     try {
       const auto reply = Unpack<pb::LookReply>(client.CallAny(kLookMethod, Pack(request)));

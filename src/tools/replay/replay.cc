@@ -174,7 +174,7 @@ std::pair<Nanos, bool> ShiftTracks(const ClusterAccess& cluster, std::vector<Tra
 
 void Drain(Sender& sender) {
   if (sender.Drain(kPatience)) return;
-  throw Error("the cluster has acknowledged nothing for {} s. Run this again to go on",
+  throw Error("the cluster has acknowledged nothing for {} s. Run this again to resume",
               kPatience / kSecond);
 }
 

@@ -33,16 +33,17 @@ inline constexpr auto kBlindSpots = std::to_array<BlindSpot>({
     {Blind::kCpuFunctions, "cpu_functions", "which functions use the CPU",
      "grant the collector CAP_SYS_ADMIN and perf_event_open"},
     {Blind::kOtherUsers, "other_users", "functions, goroutines or TLS in other users' processes",
-     "grant the collector CAP_SYS_PTRACE and CAP_DAC_READ_SEARCH, and free it from AppArmor and "
+     "grant the collector CAP_SYS_PTRACE and CAP_DAC_READ_SEARCH, and exempt it from AppArmor and "
      "SELinux"},
     {Blind::kProbes, "probes", "goroutines, or endpoints and statuses inside TLS",
      "grant the collector CAP_SYS_ADMIN and fanotify"},
     {Blind::kGoroutines, "goroutines", "the goroutines of some Go program",
      "the collector's log says which, and why"},
     {Blind::kTls, "tls", "endpoints and statuses inside some server's TLS",
-     "only OpenSSL and Go's are read, so end it in a proxy that uses one; the collector's log "
-     "gives the port"},
-    {Blind::kRuntime, "runtime", "the functions and locks of some Java, Python or Node.js program",
+     "only OpenSSL and Go's TLS are read, so terminate it in a proxy that uses one; the "
+     "collector's log gives the port"},
+    {Blind::kRuntime, "runtime",
+     "the functions and locks of some Java, Python, Node.js, PHP or Ruby program",
      "the collector's log says which, and why"},
     {Blind::kIoUring, "io_uring", "what io_uring sends and receives", "use Linux 6.3 or later"},
 });

@@ -30,16 +30,18 @@ struct ObstacleText {
 
 inline constexpr auto kObstacles = std::to_array<ObstacleText>({
     {"other", "something failed"},
-    {"other_library", "it uses neither OpenSSL nor Go's, so end its TLS in a proxy that does"},
+    {"other_library",
+     "it uses neither OpenSSL nor Go's TLS, so terminate its TLS in a proxy that does"},
     {"unknown_code", "its build of Go or OpenSSL is not one that this release of stitch knows"},
-    {"other_user", "the collector may not read its files, which takes CAP_SYS_PTRACE"},
-    {"no_right_to_probe", "on this kernel, probes take CAP_SYS_ADMIN and fanotify"},
-    {"file_server", "its code is on a file server, which takes --risky-probes"},
+    {"other_user", "the collector may not read its files, which needs CAP_SYS_PTRACE"},
+    {"no_right_to_probe", "on this kernel, probes need CAP_SYS_ADMIN and fanotify"},
+    {"file_server", "its code is on a file server, which needs --risky-probes"},
     {"too_many", "too many other processes have probes"},
     {"short_lived", "it has yet to get probes, which takes longer if many processes come and go"},
-    {"earlier_release", "a collector still has probes in an earlier release of its file"},
+    {"earlier_release", "a collector still has probes in an earlier version of its file"},
     {"busy_scheduler", "it switches goroutines so often that probes would slow it"},
-    {"not_tied", "it has probes, but that TLS does not pass them, or cannot be tied to its socket"},
+    {"not_tied",
+     "it has probes, but that TLS traffic bypasses them, or cannot be matched to its socket"},
     {"ended", "it has ended. A server that forks for each connection gets its probes too late"},
 });
 

@@ -117,7 +117,7 @@ class Sender::Impl {
       }
       if (!waiter.attempt()) {
         if (!GivesUp()) return false;
-        throw Error("interrupted, and the cluster takes nothing. Run this again to go on");
+        throw Error("interrupted, and the cluster accepts nothing. Run this again to resume");
       }
     } catch (const Error&) {
       failure = std::current_exception();

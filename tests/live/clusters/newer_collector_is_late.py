@@ -39,7 +39,7 @@ listed = len(answer.stdout.splitlines())
 whole = cluster.cli("requests", f"--range={span}", "--origin=all", "--json", "--late")
 with_late = len(whole.stdout.splitlines())
 verdict(
-    with_late == len(web.done) and (listed == with_late or "sealed without" in answer.stderr),
+    with_late == len(web.done) and (listed == with_late or "stored without" in answer.stderr),
     f"{listed} and with --late {with_late} of {len(web.done)} requests, {late} late events, "
     f"note {answer.stderr.strip()!r}",
 )
