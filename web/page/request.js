@@ -14,7 +14,7 @@ const MOST_BLAMED = 12;
 /** @type {Record<Graph['certainty'], Parameters<typeof chip>>} */
 const CERTAINTIES = {
   complete: ['plain', 'Complete', 'Recorded facts prove that these are all its hops.'],
-  likely: ['plain', 'Likely', 'Its graph is partly inferred, and nothing speaks against it.'],
+  likely: ['plain', 'Likely', 'Its graph is partly inferred, and nothing contradicts it.'],
   doubtful: ['warn', 'Doubtful', 'Its graph may be wrong or partial.'],
 };
 

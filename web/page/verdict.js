@@ -127,7 +127,7 @@ function causeBody(
                `${counted(open_hops, 'request')} waiting, ` +
                `the longest for ${duration(open_ns ?? 0)}.`),
     via.length > 0 &&
-        el('div.via', el('small', 'Its share includes the waits that are put down to it'),
+        el('div.via', el('small', 'Its share includes these waits, which it caused'),
            el('ul', effects)),
     holder_stacks ? flameGraph(holder_stacks, 'Where the holder was.') :
                     flameGraph(stacks ?? [], 'Where the time went.'),
