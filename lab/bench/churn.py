@@ -5,11 +5,11 @@ Prints a line every few seconds, then one for each phase, and last what the whol
 
 import argparse
 import json
-import statistics
 import time
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
+from functools import cached_property
 from http.client import HTTPException
 from urllib.request import ProxyHandler, build_opener
 
@@ -20,7 +20,8 @@ from lab.grade.truth import Json
 ENOUGH = 0.6
 POLL_SECONDS = 0.1
 SAMPLE_SECONDS = 0.02
-ROW_SECONDS = 5
+ROW_SECONDS = 2
+WINDOW_SECONDS = 0.5
 
 
 def ask(address: str, question: str) -> list[Json] | None:
@@ -40,7 +41,7 @@ class Sightings:
     usual: float  # Requests that are made in one.
     newest: float = 0
     newest_whole: float = 0  # It lacks no host.
-    lacking: int = 0  # Hosts, in the newest.
+    latest: Json = field(default_factory=dict)  # The newest itself.
     ages: list[tuple[float, float, float]] = field(default_factory=list)  # When, and of those two.
     most: dict[int, int] = field(default_factory=dict)
     finals: dict[int, Json] = field(default_factory=dict)
@@ -58,7 +59,7 @@ class Sightings:
             if window["requests"] < ENOUGH * self.usual:
                 continue
             if end / 1e9 >= self.newest:
-                self.newest, self.lacking = end / 1e9, len(window["waiting_for"])
+                self.newest, self.latest = end / 1e9, window
             if not window["waiting_for"]:
                 self.newest_whole = max(self.newest_whole, end / 1e9)
 
@@ -86,17 +87,20 @@ class Users:
 
     def __init__(self, addresses: list[str]) -> None:
         self.addresses = addresses
-        (request,) = ask(addresses[0], "requests?slowest=1&range=-8s..-4s") or []
+        self.times: dict[str, list[float]] = defaultdict(list)
+        self.failures: dict[str, int] = defaultdict(int)
+
+    @cached_property
+    def questions(self) -> dict[str, str]:
+        (request,) = ask(self.addresses[0], "requests?slowest=1&range=-14s..-10s") or []
         host = request["hops"][-1]["host"]
-        self.questions = {
+        return {
             "why": "why",
             "why_host": f"why?host={host}",
             "slowest": "requests?slowest=20&range=-15m..now",
             "slowest_host": f"requests?slowest=20&host={host}&range=-15m..now",
             "show": f"requests/{request['id']}",
         }
-        self.times: dict[str, list[float]] = defaultdict(list)
-        self.failures: dict[str, int] = defaultdict(int)
 
     def act(self, user: int, begin: float, end: float) -> None:
         time.sleep(max(begin - time.time(), 0))
@@ -120,10 +124,13 @@ class Users:
 def row(sightings: Sightings, since: float) -> Json:
     recent = sightings.between(since, time.time())
     line: Json = {name: round(ages["max"], 1) for name, ages in recent.items()}
-    line["hosts_lacking"] = sightings.lacking
+    line["hosts_lacking"] = len(sightings.latest.get("waiting_for", []))
+    line["of_usual"] = round(sightings.latest.get("requests", 0) / sightings.usual, 2)
     for status in ask(sightings.address, "status") or []:
         lags = [host["lag_ns"] / 1e9 for host in status["hosts"] if host["lag_ns"] is not None]
         line["final_s"] = round((status["now_ns"] - (status["final_before_ns"] or 0)) / 1e9, 1)
+        line["waits_for"] = status["seal_waits_for"]
+        line["overloaded"] = status["overloaded"]
         line["hosts_over_3_s"] = sum(lag > 3 for lag in lags)
         line["most_mb"] = max(node["memory_bytes"] for node in status["nodes"]) >> 20
         nodes = sorted(status["nodes"], key=lambda node: (len(node["address"]), node["address"]))
@@ -147,6 +154,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(prog="python3 -m lab.bench.churn", description=__doc__)
     parser.add_argument("http", help="stitchers' --http addresses; the first must stay up")
     parser.add_argument("seconds", type=float)
+    parser.add_argument("requests", type=float, help="that the hosts serve in a second")
     parser.add_argument("--start", type=float, help="Unix seconds that times count from")
     parser.add_argument(
         "--phases", type=phase, nargs="+", default=[("all", 0)], metavar="NAME=FROM"
@@ -159,8 +167,7 @@ def main() -> None:
     starts = [begun + begin for _, begin in options.phases]
     phases = list(zip([name for name, _ in options.phases], starts, [*starts[1:], end]))
 
-    calm = ask(addresses[0], "windows?range=-9s..-4s") or []
-    sightings = Sightings(addresses[0], statistics.median(window["requests"] for window in calm))
+    sightings = Sightings(addresses[0], options.requests * WINDOW_SECONDS, begun, begun)
     users = Users(addresses)
     sightings.look("-9s")
     with ThreadPoolExecutor(2 + options.users * len(phases)) as pool:
