@@ -25,17 +25,29 @@ def machine() -> dict[str, float]:
     return spent
 
 
-def threads(pid: int) -> dict[str, float]:
-    """By the threads' name: running in the program, in the kernel, and waiting for a CPU."""
-    spent: dict[str, float] = defaultdict(float)
+def threads(pid: int, seen: dict[tuple[str, str], float]) -> dict[str, float]:
+    """By the threads' name: running in the program, in the kernel, and waiting for a CPU.
+
+    `seen` keeps the last reading of each thread, so that one that has ended still counts.
+    """
     for task in Path(f"/proc/{pid}/task").glob("*"):
         with suppress(OSError):
             name = (task / "comm").read_text().strip()
             fields = (task / "stat").read_text().rpartition(")")[2].split()
-            spent[f"{name}:user"] += int(fields[11]) * TICK
-            spent[f"{name}:system"] += int(fields[12]) * TICK
-            spent[f"{name}:queued"] += int((task / "schedstat").read_text().split()[1]) / 1e9
+            queued = int((task / "schedstat").read_text().split()[1])
+            seen[task.name, f"{name}:user"] = int(fields[11]) * TICK
+            seen[task.name, f"{name}:system"] = int(fields[12]) * TICK
+            seen[task.name, f"{name}:queued"] = queued / 1e9
+    spent: dict[str, float] = defaultdict(float)
+    for (_, figure), seconds in seen.items():
+        spent[figure] += seconds
     return spent
+
+
+def process(pid: int) -> dict[str, float]:
+    """With the threads that began and ended between two readings."""
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return {"process": (int(fields[11]) + int(fields[12])) * TICK}
 
 
 def main() -> None:
@@ -43,8 +55,10 @@ def main() -> None:
     parser.add_argument("pid", type=int)
     parser.add_argument("seconds", type=int)
     options = parser.parse_args()
+    seen: dict[tuple[str, str], float] = {}
     for _ in range(options.seconds):
-        figures = {"at": time.time()} | machine() | threads(options.pid)
+        figures = {"at": time.time()} | machine() | process(options.pid)
+        figures |= threads(options.pid, seen)
         print(json.dumps({name: round(value, 3) for name, value in figures.items()}), flush=True)
         time.sleep(1)
 
