@@ -28,7 +28,9 @@ profile: build/build.ninja
 	tools/train-collector build-count/bin cmake/collector.profdata
 
 # Adds this version's archives to tests/stored. Do it on the last build of a release.
+# It fails if `make profile` is due.
 stored: all test-deps test-tools
+	tools/train-check
 	/usr/bin/python3 -m tests.stored
 
 # DEMO and SUITE hold flags, such as DEMO="--seed 7 --culprit order-2".
