@@ -170,6 +170,6 @@ class MLflow(Application):
         Incident(lossy_link, "model", r"s3", r"retransmi|lost|loss"),
         Incident(noisy_neighbour, "run", r"mlflow", r"gzip"),
         Incident(rotated_key, "model", r"s3", r"403"),
-        Incident(rate_limit, "run", r"begin in edge|edge on edge-1|edge answers", r"503"),
+        Incident(rate_limit, "run", r"begin in edge|edge on edge-1|edge answers", r"limit"),
         Incident(lost_standby, "log", r"postgres|standby", r"standby|SyncRep"),
     ]

@@ -4,12 +4,13 @@ import os
 import random
 import re
 import signal
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from lab.apps.application import Application, Incident
 from lab.apps.estate import as_user
 from lab.apps.users import Client, Stream, prose, zipf
+from lab.rig.waiting import wait_until
 
 ISSUES = 1500
 CGROUPS = Path("/sys/fs/cgroup")
@@ -45,6 +46,17 @@ RAILS = "env -C redmine RAILS_ENV=production SECRET_KEY_BASE=only-a-test SCHEMA=
 
 def words(count: int) -> str:
     return prose(count, 3000)
+
+
+def dissolve(group: Path, heir: Path) -> None:
+    def gone() -> bool:
+        with suppress(OSError):  # A thread that is ending still counts.
+            for pid in (group / "cgroup.procs").read_text().split():
+                (heir / "cgroup.procs").write_text(pid)
+            group.rmdir()
+        return not group.exists()
+
+    wait_until(gone, f"{group} to empty")
 
 
 def browse(client: Client) -> None:
@@ -127,12 +139,9 @@ class Redmine(Application):
         own = CGROUPS / "cpu" / groups["cpu"] if old else CGROUPS / groups[""]
         group = (own if old else CGROUPS) / self.work.name
         group.mkdir()
-        cure.callback(group.rmdir)
+        cure.callback(dissolve, group, own)
         (group / ("cpu.cfs_quota_us" if old else "cpu.max")).write_text("15000")
-        for pid in self.estate.shell("ip netns pids redmine-2").split():
-            if Path(f"/proc/{pid}/comm").read_text() != "stitch\n":
-                (group / "cgroup.procs").write_text(pid)
-                cure.callback((own / "cgroup.procs").write_text, pid)
+        (group / "cgroup.procs").write_text(str(self.estate.pid_of("redmine-2", "puma")))
 
     def csv_exports(self, cure: ExitStack) -> None:
         """A script exports all issues as CSV every 2 s, and other threads wait for Ruby's lock."""
@@ -162,9 +171,9 @@ class Redmine(Application):
         cure.callback(self._reload_pooler, "transaction")
 
     incidents = [
-        Incident(cpu_quota, "issue", r"redmine-2", r"quota|throttl"),
+        Incident(cpu_quota, "issue", r"redmine-2(?! waiting on a lock)", r"quota|throttl"),
         Incident(csv_exports, "issue", r"redmine", r"(?i)csv|export"),
         Incident(read_only, "report", r"postgres", r"25006|read.only"),
-        Incident(queued_migration, "issue", r"postgres", r"\block\b|alter"),
+        Incident(queued_migration, "issue", r"^[^;]*postgres", r"\block\b|alter"),
         Incident(session_pooling, "issue", r"pgbouncer", r"pool|limit"),
     ]

@@ -194,7 +194,7 @@ class WordPress(Application):
     incidents = [
         Incident(autoload_bloat, "post", r"mariadb|wordpress", r"select #|alloptions"),
         Incident(licence_check, "post", r":8099|licence", r":8099|licence"),
-        Incident(half_deploy, "post", r"wordpress-2", r"500"),
+        Incident(half_deploy, "post", r"wordpress-2", r"(?i)fatal|require|deploy"),
         Incident(dead_resolver, "post", r"(?i)dns|:53\b|lookup", r"dns-1|10\.83\.0\.14"),
         Incident(connection_leak, "post", r"mariadb", r"(?i)1040|too many|max_connections"),
     ]
