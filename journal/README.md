@@ -268,6 +268,7 @@ Also:
 [Tests of bugs that are still open](lab/known-issues.md);
 [One rig, and a shorter gate](lab/one-rig.md);
 [First tries on another 20 incidents](lab/outside-round-four.md);
+[First tries on WordPress, Redmine and MLflow](lab/outside-round-five.md);
 [An outside round: does the answer name what to change?](lab/outside-round-names.md);
 [A third outside round, on the release](lab/outside-round-three.md);
 [A second outside round: 20 more incidents](lab/outside-round-two.md);
