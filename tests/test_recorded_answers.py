@@ -7,8 +7,9 @@ import pytest
 
 from lab.corpus.case import CORPUS, SUFFIX
 from lab.rig.programs import ROOT, STITCH, output
+from lab.suite.job import Job
 from tests.collector import tls_servers
-from tests.known.mark import expect, known_bug
+from tests.live.test_mended_scenarios import SEED
 
 
 @pytest.fixture
@@ -78,11 +79,19 @@ def test_commits_that_hang_for_a_dead_standby_name_it(tmp_path):
     assert "standby on standby-1" in sentence
 
 
-@known_bug("after a short calm, a rise is dated from its dense part")
 def test_a_rise_begins_with_its_first_few_slow_requests(ask):
     """Two requests wait 1 s for DNS, and 2 s later most do."""
     (why,) = ask("verdicts/resolver_drops_queries", "why")
-    expect(why["range"]["to_ns"] - why["began_ns"] >= 11.5e9, why["verdict"])
+    assert why["range"]["to_ns"] - why["began_ns"] >= 11.5e9, why["verdict"]
+    assert not why["others"]
+
+
+def test_cause_is_named(tmp_path):
+    """In a backlog of 3 s, only some of a pool's waits are followed to Redis."""
+    output("tar", "-xf", ROOT / "tests/fixtures/redis_saves.tar.xz", "-C", tmp_path)
+    (tmp_path / "recordings/recorded").touch()
+    verdict = Job("redis_saves", SEED, tmp_path / "recordings").run().verdict
+    assert verdict.right, verdict.detail
 
 
 def why_of(fixture, folder):

@@ -2,7 +2,6 @@
 
 import pytest
 
-from lab.rig.programs import ROOT, output
 from lab.suite.job import Job
 from tests.known.mark import expect, known_bug
 from tests.live.test_mended_scenarios import SEED, expect_exact_graphs
@@ -13,14 +12,6 @@ pytestmark = [pytest.mark.slow, pytest.mark.usefixtures("tracing_works")]
 @known_bug("Java's gRPC gets too few graphs exactly right")
 def test_graphs_are_exact(tmp_path):
     expect_exact_graphs("java_grpc_streams", tmp_path)
-
-
-@known_bug("in a long backlog, a pool's waits are not all followed to the cause")
-def test_cause_is_named(tmp_path):
-    output("tar", "-xf", ROOT / "tests/known/verdicts/redis_saves.tar.xz", "-C", tmp_path)
-    (tmp_path / "recordings/recorded").touch()
-    verdict = Job("redis_saves", SEED, tmp_path / "recordings").run().verdict
-    expect(verdict.right, verdict.detail)
 
 
 @known_bug("over 0.1% of likely graphs are wrong, above all on a busy machine")

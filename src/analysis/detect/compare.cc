@@ -17,7 +17,7 @@ Incident Compare(const Timeline& timeline, const Gauge& gauge, const Searched& s
     if (open && BlocksIn(timeline, {0, range.begin}).size() < Policy::kEnoughCalm &&
         !timeline.empty()) {
       compared.range.begin = timeline[timeline.size() / 2].windows.begin;
-      compared.note = "No stretch stands out, so the range is the later half.";
+      compared.note = "No incident was found, so this compares the later half of the time with the earlier.";
     }
     const auto rise = std::ranges::find_if(
         history.rises(), [&](const Incident& each) { return Meet(each.range, range); });
@@ -88,7 +88,8 @@ Incident CompareMain(const Series& series, const Search& search, bool open,
     Incident compared = Compare(timeline, gauge, of, search, open);
     if (open && !search.baseline && compared.test.is_rise()) {
       Search anew = search;
-      anew.baseline = CalmBetween(signs, compared, timeline[0].windows.begin, search.range.begin);
+      anew.range = compared.range;
+      anew.baseline = CalmBetween(signs, compared, timeline[0].windows.begin, anew.range.begin);
       if (anew.baseline->end != compared.baseline.end && Length(*anew.baseline) > 0)
         compared = Compare(timeline, gauge, of, anew, open);
     }

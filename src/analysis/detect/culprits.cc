@@ -95,8 +95,9 @@ void DateByItsHarm(Incident& rise, TimeBlocks all, std::span<const Incident> of_
   });
   const auto rose = [&](WindowRange time) {
     const Outcomes now = SumOf(BlocksIn(all, time)), usual = SumOf(BlocksIn(all, rise.baseline));
-    return TestCounts(rise.gauge, now, usual).is_rise() ||
-           TestCounts(Gauge::Latency(50), now, usual).is_rise();
+    return std::ranges::any_of(std::array{rise.gauge.percentile, 90.0, 50.0}, [&](double at) {
+      return TestCounts(Gauge::Latency(at), now, usual).is_rise();
+    });
   };
   if (slow == of_latency.end() && !rose(rise.range)) rise.own_part = 0;
   if (slow == of_latency.end() || slow->lasted().begin < rise.range.begin + Policy::kLull) return;

@@ -6,6 +6,7 @@
 
 #include "analysis/detect/detect.h"
 #include "analysis/detect/harm.h"
+#include "analysis/detect/periods.h"
 
 namespace stitch {
 namespace {
@@ -31,6 +32,16 @@ struct Trouble {
   std::vector<Incident> signs;
 };
 
+// So many at least, allowing for chance.
+double SurelyHarmed(const Incident& sign) {
+  const double harmed = std::max(sign.gauge.Harmed(sign.now, sign.usual), 1.0);
+  return std::max(harmed - std::sqrt(harmed), 1.0);
+}
+
+Window TimeToShow(const Incident& sign) {
+  return static_cast<Window>(Policy::kMissedHarm * Length(sign.range) / SurelyHarmed(sign));
+}
+
 bool IsOfOneTrouble(const Incident& a, const Incident& b) {
   if (a.traffic.entry != b.traffic.entry || a.traffic.origin != b.traffic.origin ||
       a.site != b.site || !IsOfOneSort(a, b) || a.culprit.has_value() != b.culprit.has_value())
@@ -44,10 +55,13 @@ bool IsOfOneTrouble(const Incident& a, const Incident& b) {
            part.gauge.Harmed(part.now, part.usual) >=
                Policy::kScatteredShare * tier.gauge.Harmed(tier.now, tier.usual);
   };
+  // A gap in which it would have harmed only a few shows no end.
+  const Window gap =
+      std::clamp(std::max(TimeToShow(a), TimeToShow(b)), Policy::kBrief, Policy::kLongestLull);
   const bool moved = a.host != b.host && a.host != 0 && b.host != 0;
   return a.culprit->tier == b.culprit->tier && a.culprit->kind == b.culprit->kind &&
          (a.traffic == b.traffic && !moved
-              ? Meet(Around(a.lasted(), Policy::kBrief), b.lasted())
+              ? Meet(Around(a.lasted(), gap), b.lasted())
               : Overlap(a, b) && (BeganTogether(a, b) || accounts_for(a, b) || accounts_for(b, a)));
 }
 
@@ -72,7 +86,8 @@ void ShareTimes(Trouble& trouble) {
                               : sign.usual.slowest < Policy::kLatencySlack;
   };
   auto dating = signs | std::views::filter([&](const Incident& sign) {
-                  return &sign == &signs[0] || is_exact(sign) ||
+                  if (&sign == &signs[0] || sign.own_part == 0) return &sign == &signs[0];
+                  return is_exact(sign) ||
                          (sign.of_failures() ? harmed(sign) >= 2 * harmed(lead)
                                              : sign.test.height >= std::min(Policy::kTwofold,
                                                                             lead.test.height / 2));
@@ -80,7 +95,9 @@ void ShareTimes(Trouble& trouble) {
   Incident first = lead;
   Window last = lead.lasted().end;
   for (const Incident& sign : dating) {
-    const Window slack = is_exact(sign) || sign.kind == kHang ? 0 : Policy::kLongestLull;
+    const bool goes_on = sign.traffic == lead.traffic && sign.culprit == lead.culprit &&
+                         sign.culprit && 2 * sign.gain() >= lead.gain();
+    const Window slack = is_exact(sign) || goes_on || sign.kind == kHang ? 0 : Policy::kLongestLull;
     if (sign.lasted().begin + slack < first.lasted().begin) first = sign;
     if (sign.lasted().end - slack > last) last = sign.lasted().end;
   }
@@ -104,7 +121,7 @@ void ShareTimes(Trouble& trouble) {
   double at_its_start = 0;
   double at_its_end = 0;
   for (const Incident& sign : signs) {
-    const double more = std::max(harmed(sign) - std::sqrt(std::max(harmed(sign), 1.0)), 1.0);
+    const double more = SurelyHarmed(sign);
     const bool held_up =
         !sign.of_failures() && sign.now.histogram.Percentile(100) >= Policy::kPlainHang;
     at_its_start = std::max(at_its_start, spread(sign) ? more / Length(sign.lasted())
@@ -174,46 +191,70 @@ void JoinThoseOfOneCause(std::vector<Trouble>& troubles) {
     if (whole.only_waits() || !lesser.lead().only_waits())
       std::ranges::move(lesser.signs, std::back_inserter(greater->signs));
     for (Incident& sign : greater->signs) {
-      std::tie(sign.began, sign.ended) = std::pair(whole.began, whole.ended);
+      std::tie(sign.began, sign.vague_start) = std::pair(whole.began, whole.vague_start);
+      std::tie(sign.ended, sign.vague_end) = std::pair(whole.ended, whole.vague_end);
       sign.range = Common(sign.range, sign.lasted());
     }
   }
   troubles = std::move(joined);
 }
 
-// Time-outs come of their callee's delay while that lasts, and else of their caller's limit. So
-// each such time is a trouble of its own.
-void PartTimeOuts(std::vector<Trouble>& troubles) {
-  for (size_t at = 0; at < troubles.size(); ++at) {
-    const Incident lead = troubles[at].lead();
-    if (!lead.of_failures() || lead.culprit->kind != Kind::kWait || !lead.earlier.empty()) continue;
-    const Window end =
-        std::ranges::max(troubles[at].signs, {}, [](auto& one) { return one.range.end; }).range.end;
-    std::optional<Window> cut;
-    for (const Trouble& delay : troubles) {
-      const Incident& slow = delay.lead();
-      if (slow.of_failures() || !HaveOneTier(slow, lead) ||
-          slow.traffic.entry != lead.traffic.entry || slow.test.height < Policy::kTwofold)
-        continue;
-      for (const Window edge : {slow.lasted().begin, slow.ended.value_or(0)}) {
-        if (edge >= lead.lasted().begin + Policy::kLongestLull &&
-            edge + Policy::kLongestLull <= end)
-          cut = edge;
-      }
+// Time-outs come of their callee's delay while that lasts, and else of their caller's limit.
+std::optional<Window> TurnOfTimeOuts(const Trouble& trouble, std::span<const Trouble> all) {
+  const Incident& lead = trouble.lead();
+  if (!lead.of_failures() || lead.culprit->kind != Kind::kWait) return std::nullopt;
+  const Window end =
+      std::ranges::max(trouble.signs, {}, [](auto& one) { return one.range.end; }).range.end;
+  std::optional<Window> cut;
+  for (const Trouble& delay : all) {
+    const Incident& slow = delay.lead();
+    if (slow.of_failures() || !HaveOneTier(slow, lead) ||
+        slow.traffic.entry != lead.traffic.entry || slow.test.height < Policy::kTwofold)
+      continue;
+    for (const Window edge : {slow.lasted().begin, slow.ended.value_or(0)}) {
+      if (edge >= lead.lasted().begin + Policy::kLongestLull && edge + Policy::kLongestLull <= end)
+        cut = edge;
     }
-    if (!cut) continue;
-    Trouble earlier = troubles[at];
-    const auto keep = [](Trouble& part, WindowRange time) {
-      std::erase_if(part.signs,
-                    [&](auto& sign) { return Length(Common(sign.range, time)) < Policy::kLull; });
+  }
+  return cut;
+}
+
+// Waits for a CPU or for each other have many causes. Where they have long been steady and then
+// multiply, another has come on top.
+std::optional<Window> StepInAWait(const Incident& wait, const Series& series) {
+  const Scale* scale = series.ShortestOver(wait.lasted());
+  if (!wait.only_waits() || scale == nullptr) return std::nullopt;
+  const Timeline all = scale->Of(wait.traffic);
+  for (const double percentile : {std::min(wait.gauge.percentile, 99.0), 50.0}) {
+    const History history(BlocksIn(all, wait.lasted()), Gauge::Latency(percentile));
+    for (const Incident& step : history.rises() | std::views::reverse) {
+      if (step.test.height >= Policy::kMinorHeight && step.earlier.empty() &&
+          Length(step.baseline) >= 2 * Policy::kLongestLull && Length(step.range) >= Policy::kLull)
+        return step.began;
+    }
+  }
+  return std::nullopt;
+}
+
+// One culprit may have two causes in turn. Each such time is a trouble of its own.
+void PartByCause(std::vector<Trouble>& troubles, const Series& series) {
+  for (size_t at = 0; at < troubles.size(); ++at) {
+    const Incident& lead = troubles[at].lead();
+    const std::optional<Window> cut =
+        lead.of_failures() ? TurnOfTimeOuts(troubles[at], troubles) : StepInAWait(lead, series);
+    if (!cut || !lead.earlier.empty()) continue;
+    const auto keep = [](Trouble part, WindowRange time) {
+      std::erase_if(part.signs, [&](const Incident& sign) {
+        return Length(Common(sign.range, time)) < std::min(Policy::kLull, Length(sign.range));
+      });
       for (Incident& sign : part.signs) {
         sign.range = Common(sign.range, time);
         (time.begin > 0 ? sign.began : sign.ended) = time.begin > 0 ? time.begin : time.end;
       }
+      return part;
     };
-    keep(earlier, {0, *cut});
-    Trouble later = troubles[at];
-    keep(later, {*cut, INT64_MAX});
+    Trouble earlier = keep(troubles[at], {0, *cut});
+    Trouble later = keep(troubles[at], {*cut, INT64_MAX});
     if (earlier.signs.empty() || later.signs.empty()) continue;
     troubles[at--] = std::move(earlier);
     troubles.push_back(std::move(later));
@@ -223,7 +264,7 @@ void PartTimeOuts(std::vector<Trouble>& troubles) {
 class Gatherer {
  public:
   Gatherer(const Series& series, const Search& search, std::span<const Incident> signs)
-      : signs_(signs), harm_(series, search, signs) {}
+      : series_(series), signs_(signs), harm_(series, search, signs) {}
 
   // Those with a culprit come first. Latency alone tells only of what they leave over: a rise that
   // is spread over many, or results that have no culprits' series.
@@ -231,8 +272,7 @@ class Gatherer {
     std::vector<Trouble> named =
         TroublesOf(Signs([](auto& one) { return one.culprit.has_value(); }));
     JoinThoseOfOneCause(named);
-
-    PartTimeOuts(named);
+    PartByCause(named, series_);
     Tell(std::move(named));
     Tell(TroublesOf(Signs([](auto& one) { return !one.culprit && !one.site; })));
     Tell(TroublesOf(Signs([](auto& one) { return one.site.has_value(); })));
@@ -298,6 +338,7 @@ class Gatherer {
       beside_.insert(beside_.end(), trouble->signs.begin(), trouble->signs.end());
   }
 
+  const Series& series_;
   std::span<const Incident> signs_;
   Harm harm_;
   std::vector<Incident> told_;

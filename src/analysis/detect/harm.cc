@@ -209,6 +209,11 @@ bool Harm::RestsOnAGlimpse(const Incident& harm) {
          harm.gauge.Level(now) - harm.gauge.Level(harm.usual) < Policy::kTimeOutHeight;
 }
 
+bool Harm::Matters(const Incident& harm) const {
+  const auto searched = std::ranges::find(traffics_, harm.traffic, &Searched::traffic);
+  return searched == traffics_.end() || stitch::Matters(series_, *searched, harm);
+}
+
 std::optional<Incident> Harm::Test(Incident sign, double percentile, WindowRange range,
                                    TimeBlocks baseline) {
   const Scale* scale = series_.ShortestOver(range, sign.site ? 2 : 1);
@@ -231,30 +236,39 @@ std::optional<Incident> Harm::Test(Incident sign, double percentile, WindowRange
   if (!harm.test.is_rise() || (sign.site && harm.test.height < Policy::kSiteHeight))
     return std::nullopt;
   if (sign.culprit) {
-    // Beside a far greater cause, it must be as much as would double the requests' time by itself.
+    // Beside a far greater cause, it must be as much as would double the requests' time by itself,
+    // or be an outage.
     const double own = OwnGain(harm, blocks, baseline);
-    const double doubles = sign.kind == kSlow && !sign.only_waits()
-                               ? std::exp(harm.gauge.Level(harm.usual))
-                               : INFINITY;
-    if (own < std::min(Policy::kLeastPart * harm.gain(), doubles)) return std::nullopt;
+    const double enough = sign.of_failures()  ? Policy::kPartialOutage
+                          : sign.only_waits() ? INFINITY
+                                              : std::exp(harm.gauge.Level(harm.usual));
+    if (own < std::min(Policy::kLeastPart * harm.gain(), enough)) return std::nullopt;
     harm.own_part = std::min(own / harm.gain(), 1.0);
   }
-  if (percentile != search_.percentile && !MedianCounts(harm, Gauge::Latency(search_.percentile)))
+  // A rare sort of request may have the tail, and be far slower than any that the culprit holds up.
+  const bool great = sign.culprit && !sign.only_waits() && sign.test.height >= Policy::kTwofold &&
+                     Length(range) >= Policy::kLongestLull && harm.gain() >= Policy::kGreatRise;
+  if (percentile != search_.percentile && !great &&
+      !MedianCounts(harm, Gauge::Latency(search_.percentile)))
     return std::nullopt;
   // On a busy machine, requests wait for a CPU or for each other now here and now there.
   const auto waits_more = [&](const Incident& other) {
+    // But a tier that computes twice as much crowds its own CPUs.
+    const bool of_its_work = great && sign.culprit->kind == Kind::kCpu && other.culprit &&
+                             other.culprit->tier == sign.culprit->tier;
     return other.only_waits() && other.traffic == sign.traffic && other.gain() >= sign.gain() &&
-           Overlap(other, sign);
+           Overlap(other, sign) && !of_its_work;
   };
+  // What culprits leave of a rise may be only their first and last requests.
+  const bool left_over = !sign.culprit && Length(range) < Length(sign.range);
   if (!plain &&
-      ((sign.kind == kSlow && (sign.only_waits() || std::ranges::any_of(signs_, waits_more))) ||
+      ((sign.kind == kSlow &&
+        (left_over || sign.only_waits() || std::ranges::any_of(signs_, waits_more))) ||
        std::ssize(baseline) < Policy::kLull) &&
       !TestRise(harm.gauge, blocks, baseline, Policy::kMostLooks).is_rise())
     return std::nullopt;
   if (!plain && Length(range) < Policy::kLull && WasUsual(harm)) return std::nullopt;
-  const auto searched = std::ranges::find(traffics_, sign.traffic, &Searched::traffic);
-  if (!sign.site && searched != traffics_.end() && !Matters(series_, *searched, harm))
-    return std::nullopt;
+  if (!sign.site && !Matters(harm)) return std::nullopt;
   harm.of_the_mix = sign.kind == kSlow && !sign.site && !sign.traffic.endpoint &&
                     SurpriseByEndpoint(series_, harm) < Policy::kCountBar;
   harm.Weigh();
@@ -377,7 +391,6 @@ std::optional<Incident> Harm::MeasureAt(Incident sign, double percentile, Others
 }
 
 std::optional<Incident> Harm::Measure(std::vector<Incident> signs, Others others) {
-  std::vector<std::optional<Incident>> measured;
   const auto has_a_rival = [&](const Incident& sign) {
     return sign.culprit && std::ranges::any_of(others, [&](const Incident* other) {
              const bool both_hang =
@@ -410,8 +423,13 @@ std::optional<Incident> Harm::Measure(std::vector<Incident> signs, Others others
       auto harm =
           sign.kind == kHang ? SinceItsRivals(sign, others) : MeasureAt(sign, percentile, others);
       if (harm && RestsOnAGlimpse(*harm)) continue;
-      if (harm && harm->kind == kSlow && !harm->site)
+      if (harm && harm->kind == kSlow && !harm->site) {
         harm->gauge.percentile = PercentileShown(harm->gauge, harm->now, harm->usual);
+        // It was found by its slowest few, and may be far less at the percentile that is told.
+        Incident shown = *harm;
+        shown.test.height = shown.gauge.Level(shown.now) - shown.gauge.Level(shown.usual);
+        if (!Matters(shown)) continue;
+      }
       if (harm && has_a_rival(sign)) harm->rank *= harm->own_part;
       const auto rank = [](const Incident& of) {
         return of.rank * (of.traffic.endpoint ? Policy::kOfEndpoint : 1);

@@ -25,6 +25,7 @@ class Harm {
   std::optional<Incident> MeasureAt(Incident sign, double percentile, Others others);
   std::optional<Incident> Test(Incident sign, double percentile, WindowRange range,
                                TimeBlocks baseline);
+  bool Matters(const Incident& harm) const;
   bool RestsOnAGlimpse(const Incident& harm);
   bool WasUsual(const Incident& brief);
 

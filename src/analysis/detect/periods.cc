@@ -265,11 +265,14 @@ History::Stretch History::ExtentOf(const Stretch& candidate) const {
                                        [&](size_t at) { return odds.Of(blocks_[at]); });
   Stretch rise = Grown({peak, peak + 1}, odds);
   if (gauge_.is_latency()) {
-    // A ramp's foot is lower, but is a rise by itself. Beyond the candidate, only the tall count.
+    // A ramp's foot is lower, but is a rise by itself, or has requests of no usual sort. Beyond the
+    // candidate, only the tall count.
     rise = {std::max(rise.begin, candidate.begin), std::min(rise.end, candidate.end)};
     const auto stays = [&](const Stretch& end) {
       return end.begin >= end.end || Length(WindowsOf(BlocksOf(end))) <= Policy::kBrief ||
-             TestCounts(gauge_, SumOf(BlocksOf(end)), usual).is_rise();
+             TestCounts(gauge_, SumOf(BlocksOf(end)), usual).is_rise() ||
+             gauge_.Level(BlocksOf(end)) >=
+                 std::max(halfway, gauge_.Level(usual) + Policy::kTimeOutHeight);
     };
     if (stays({candidate.begin, rise.begin})) rise.begin = candidate.begin;
     if (stays({rise.end, candidate.end})) rise.end = candidate.end;
@@ -371,7 +374,22 @@ void History::FindRecurrence(std::span<const Stretch> pauses) {
   };
   // In sparse traffic, gaps cut one long rise into uneven pieces.
   const bool regular = std::ranges::adjacent_find(rise.earlier, is_off) == rise.earlier.end();
-  if (rise.test.is_rise() && Length(rise.range) < rise.period() &&
+  // So does a percentile, if about as many are slow as lie beyond it.
+  const auto harmed = [&](const Outcomes& of) {
+    return gauge_.ShareOver(of, pauses.back().score - 1);
+  };
+  Gauge::Share between = harmed(SumOf(BlocksOf(whole)));
+  const uint64_t in_all = between.hits;
+  for (const Stretch& one : pauses) between -= harmed(SumOf(BlocksOf(one)));
+  const Gauge::Share usual = harmed(rise.usual);
+  const bool flickers =
+      Policy::kOften * between.hits >= in_all &&
+      Contrast(between.hits, between.trials, usual.hits, usual.trials) > Policy::kBar;
+  // Requests that are turned down meanwhile do not get as far as its cause.
+  const Outcomes lull = SumOf(BlocksOf({pauses[0].end, pauses[1].begin}));
+  const bool masked = gauge_.is_latency() &&
+                      lull.failed + lull.refused > Policy::kPlainShare * lull.histogram.Count();
+  if (rise.test.is_rise() && Length(rise.range) < rise.period() && !flickers && !masked &&
       (regular || Length(rise.range) < Policy::kLull) && std::ranges::none_of(rises_, outlasts)) {
     if (const RiseTest test = Test(pauses.back(), SurpriseOf(whole)).test;
         test.is_rise() && all.begin - blocks_[0].windows.begin >= 2 * rise.period()) {
@@ -464,9 +482,18 @@ TimeBlocks History::CalmUntil(size_t end, Window length) const {
 
 double History::SurpriseOf(const Stretch& stretch) const {
   std::vector<double> usual;
+  Nanos slowest = 0;
   for (size_t at = stretch.begin; at > 0 && usual.size() < Policy::kMostUsual; --at) {
-    if (marks_[at - 1] != Mark::kApart)
-      usual.insert(usual.end(), 1 + blocks_[at - 1].stalled, levels_[at - 1]);
+    if (marks_[at - 1] == Mark::kApart) continue;
+    usual.insert(usual.end(), 1 + blocks_[at - 1].stalled, levels_[at - 1]);
+    slowest = std::max(slowest, blocks_[at - 1].outcomes.slowest);
+  }
+  // All of a hang's evidence comes where it ends, and an earlier incident is no precedent for it.
+  if (gauge_.is_latency() && std::cmp_less_equal(stretch.end - stretch.begin, Policy::kBrief)) {
+    const TimeBlock all = {blocks_[stretch.begin].windows, SumOf(BlocksOf(stretch))};
+    if (EndsAHang(all.outcomes) && all.outcomes.slowest >= Policy::kFarLonger * slowest &&
+        FirstArrival(all) > blocks_[0].windows.begin + Policy::kLull)
+      return Policy::kCertain;
   }
   const std::vector<double> own = gauge_.Trials(BlocksOf(stretch));
   return usual.empty() ? 0 : SurpriseOfBursts(own, usual, gauge_).value_or(Surprise(own, usual));

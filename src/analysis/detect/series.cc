@@ -102,7 +102,11 @@ Window Scale::StallBefore(WindowRange range) const {
   silent += std::clamp<Window>(range.end - own.back().windows.end, 0, Length(waited) - silent);
   for (const auto& block : ended) silent -= Length(Common(block.windows, waited));
   // Requests that all take long also stopped coming long before the end.
-  return std::max<Window>(silent - own.back().outcomes.histogram.Percentile(0) / kWindowLength, 0);
+  // Those that are turned down take no time.
+  const Outcomes& last = own.back().outcomes;
+  const double quick = 100.0 * (last.refused + last.failed - last.dropped) / last.histogram.Count();
+  const Nanos least = last.histogram.Percentile(quick + 50.0 / last.histogram.Count());
+  return std::max<Window>(silent - least / kWindowLength, 0);
 }
 
 Window Scale::BusyWindowsIn(WindowRange range) const {

@@ -149,17 +149,19 @@ bool AreUsualCallsSlower(const CallSite& site, const Period& range, const Period
     return sums;
   };
   std::map<std::string_view, CallSums> before = by_operation(baseline);
-  std::map<std::string_view, CallSums> dropped = by_operation(range, Fate::kDropped);
+  std::map<std::string_view, CallSums> failed = by_operation(range, Fate::kError);
   double of_more = 0;
   double of_slower = 0;
   for (const auto& [operation, now] : by_operation(range)) {
     const CallSums& usual = before[operation];
     const double calls = now.calls / site.RequestsIn(range);
     const double as_ever = std::min(calls, usual.calls / site.RequestsIn(baseline));
-    // Tries that run out of time are more only because they are slower.
-    const CallSums& further = usual.calls > 0 && 2 * dropped[operation].ns > now.ns ? usual : now;
-    of_more += (calls - as_ever) * further.PerCall(further.ns);
-    of_slower += as_ever * (now.PerCall(now.ns) - usual.PerCall(usual.ns));
+    // Tries that fail, as when time runs out, may be more only because they are slower.
+    const bool retried = usual.calls > 0 && calls > as_ever &&
+                         failed[operation].calls >= kMost * (calls - as_ever) * site.RequestsIn(range);
+    const double gain = now.PerCall(now.ns) - usual.PerCall(usual.ns);
+    of_more += (calls - as_ever) * (retried ? usual.PerCall(usual.ns) : now.PerCall(now.ns));
+    of_slower += (retried ? calls : as_ever) * gain;
   }
   return of_slower > of_more;
 }
@@ -326,6 +328,8 @@ std::optional<Cause> TakeMoreCalls(const Period& range, const Period& baseline,
         AreUsualCallsSlower(site, range, baseline)) {
       continue;
     }
+    const auto [first, more] = WhereMultiplied(site, *calls, range, baseline, typical);
+    if (AreUsualCallsSlower(first, range, baseline)) continue;
     Items items = ComingOfMore(site, *calls, range, baseline, rise);
     if (Sum(items) < least && TimeOf(site.endpoint, rise) < least) continue;
     // Any of a caller's calls may claim its own time, so the callees' tells between them.
@@ -335,7 +339,6 @@ std::optional<Cause> TakeMoreCalls(const Period& range, const Period& baseline,
     if (cause.calls && claim <= best) continue;
     best = claim;
     taken = std::move(items);
-    const auto [first, more] = WhereMultiplied(site, *calls, range, baseline, typical);
     cause.owner = {.route = LastTier(first.caller),
                    .host = CallingHost(first, taken),
                    .label = LastTier(first.callee),

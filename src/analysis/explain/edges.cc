@@ -465,10 +465,10 @@ class Edges {
       part = left ? 1 : HasHolder(wait) ? part : had.own / had.known;
     }
     part += (1 - part) * AsUsualForItsComputing(PlaceOf(wait));
+    if (now_.work.IsHeldByItsOwn(wait) && PlainlyComputesMore(cpu.tier)) return part;
     part *= std::max(throughout, ComputesMore(cpu, slow_, usual_, kPlainlySlower));
     // Where it mostly evicts itself, a neighbour that is named has only the time that it took.
-    const bool stretched =
-        wait.holder.empty() || now_.work.IsHeldByItsOwn(wait) || 2 * had.own < had.named;
+    const bool stretched = wait.holder.empty() || 2 * had.own < had.named;
     return stretched && PlainlyComputesMore(cpu.tier)
                ? std::max(part, PartDueToComputing(cpu.tier, slow_, usual_))
                : part;

@@ -218,8 +218,10 @@ FailureJudge::Guilt FailureJudge::Weigh(const Suspect& caller, const Sign& suspe
   const Hops earlier = lead_up_ != nullptr ? Count(*lead_up_, caller, suspect, true) : Hops();
   const double need =
       alone.failed_with + earlier.failed_with - alone.sound_with - earlier.sound_with;
-  guilt.need =
-      need <= -kLeastSound ? -1 : need >= kLeastSound || hops.failed_with >= kMost * hops.failed;
+  // A dead callee is known only by its addresses, and each has a part of the calls.
+  const bool in_most = hops.failed_with >= kMost * hops.failed ||
+                       (call.outcome == Outcome::kRefused && hops.sound_with == 0);
+  guilt.need = need <= -kLeastSound ? -1 : need >= kLeastSound || in_most;
   if (earlier.failed_with - earlier.sound_with >= kLeastSound && guilt.need > 0) guilt.need = 2;
   if (hops.sound == 0 && guilt.need < 0) return {};
   // A hop that comes to refuse with its callee's new code passes that on.

@@ -17,6 +17,7 @@ constexpr double kMost = 0.6;
 constexpr double kLeastShare = 0.2;
 constexpr double kNoShare = 0.04;
 constexpr double kManyRequests = 0.05;  // To fail so many is news, whatever else fails more.
+constexpr double kSeveral = 5;
 constexpr double kBeyondChance = 7;
 constexpr double kDeviations = 3;
 
@@ -160,7 +161,7 @@ Culprit Describe(std::string_view tier, const Blame& blame, const Period& range,
   // Of a few failures, one of two like hosts may have nearly all by chance.
   if (!culprit.host.empty() && blame.hosts.size() > 1) {
     const double there = blame.hosts.at(culprit.host);
-    if (2 * there - blame.failures < kDeviations * std::sqrt(blame.failures)) culprit.host = {};
+    if (2 * there - blame.failures < kDeviations * std::sqrt(std::max(blame.failures, blame.now))) culprit.host = {};
   }
   culprit.only_slow = blame.by_delay >= kMost * blame.failures;
   culprit.more_peers = !Leading(blame.peers, kMost);
@@ -202,7 +203,7 @@ std::vector<Culprit> CulpritsOf(const Period& range, const Period& baseline, std
   for (const auto& [who, blame] : blamed) most = std::max(most, blame.failures);
   std::erase_if(blamed, [&](const auto& each) {
     const Blame& blame = each.second;
-    if (blame.failures <= 0 || blame.failures >= kManyRequests * requests)
+    if (blame.failures <= 0 || blame.failures >= std::max(kManyRequests * requests, kSeveral))
       return blame.failures <= 0;
     const double bar = blame.failures < most ? kBeyondChance
                        : asked.at.empty()    ? 0

@@ -458,6 +458,9 @@ Hang AddHungRequests(const Traffic& traffic, const Period& baseline, Period& ran
         return end.first.kind != Kind::kLock && !NonePassed(end.first, range.profile, age);
       });
     }
+    // A queue for CPUs holds up every endpoint alike.
+    if (Moves(finished, range.profile, "", age, now[sort]))
+      std::erase_if(ends, [](const auto& end) { return end.first.kind == Kind::kRunqueue; });
     double stuck = 0;
     for (const auto& [owner, part] : ends) stuck += part;
     const auto requests = static_cast<uint64_t>(

@@ -36,5 +36,25 @@ TEST(Herds, StayACauseIfTheyAreAsLargeOrTheirTierComputesMore) {
   EXPECT_THAT(With(20, 5).Causes().at(1), Blames(Kind::kLock, "order", ""));
 }
 
+// Order's threads take turns at a pool, and some of those waits were followed to the ledger's disk.
+TEST(Herds, TakeInAsManyWaitsAsWereFollowedToTheStall) {
+  const auto causes = [](Nanos unfollowed) {
+    const auto trouble = [=](Nanos now, Request& request) {
+      if (now % kSecond > 100 * kMillisecond) return;
+      Segment wait{80 * kMillisecond, Kind::kWait, 0};
+      wait.doing = Kind::kNetwork;
+      Workload::Spend(request, 1, wait);
+      const Hop ledger = request.nodes[2].hop;
+      Workload::Follow(request, {wait.duration, Kind::kDisk, 0}, &ledger);
+      wait.duration = unfollowed * kMillisecond;
+      Workload::Spend(request, 1, wait);
+    };
+    const Why why({.workers = 256}, {.workers = 256, .trouble = trouble});
+    return why.Causes().at(0).share;
+  };
+  EXPECT_GT(causes(60), 0.95);
+  EXPECT_LT(causes(100), 0.6);
+}
+
 }  // namespace
 }  // namespace stitch

@@ -52,6 +52,39 @@ TEST(BusyMachines, MayHaveTwoLikeSpikesMinutesAgoWhereNoStatusIsSeen) {
   EXPECT_THAT(FakeResults().Add(spiky, 0, 360).Why()["verdict"], HasSubstr("in the baseline"));
 }
 
+TEST(BusyMachines, DoNotDateWhatComesOnTopOfThem) {
+  FakeResults results;
+  results.Add(Computes(20), 0, 60).Add(Computes(20, 60), 60, 105).Add(Computes(20, 900), 105, 140);
+  const Json why = results.Why();
+  EXPECT_NEAR(Seconds(why["began_ns"]), 105, 1.5) << why["verdict"];
+  EXPECT_NEAR(Seconds(why["baseline"]["to_ns"]), 60, 1) << why["verdict"];
+}
+
+TEST(BusyMachines, ComeAfterASleepThatHoldsUpFewRequests) {
+  const auto why = [](double busy_from, Kind lost) {
+    const Workload edits = With(Calls({2, "POST /edit"}, 0.5), [=](Nanos now, Request& request) {
+      Workload::Spend(request, 1, {900 * kMillisecond, Kind::kCpu, 0});
+      Workload::Spend(request, 1, {now < busy_from * kSecond ? 0 : 1700 * kMillisecond, lost, 0});
+      Workload::Spend(request, 1, {now < 150 * kSecond ? 0 : 1500 * kMillisecond, Kind::kSleep, 0});
+    });
+    FakeResults results;
+    results.Add(Computes(20), 0, busy_from).Add(Computes(20, 200), busy_from, 185);
+    return results.Add(edits, 0, 185).Why();
+  };
+  for (const Json& answer : {why(90, Kind::kRunqueue), why(150, Kind::kCpu)})
+    EXPECT_EQ(answer["causes"][0]["kind"], "sleep") << answer["verdict"];
+}
+
+TEST(BusyMachines, RaiseNoAlarmBehindTheFrontOnAFewFirstRequests) {
+  Workload store = With(Import(), [](Nanos now, Request& request) {
+    const Nanos slow = Mix(now) % 30 == 0 ? 70 : 12;
+    Workload::Spend(request, 0, {(now < 3 * kSecond ? 8 : 8 + slow) * kMillisecond, Kind::kDisk, 0});
+  });
+  store.rate = 20;
+  const Json why = FakeResults().Add(Calls(kPage, 40), 0, 12).Add(store, 0, 12).Why();
+  EXPECT_EQ(why["state"], "calm") << why["verdict"];
+}
+
 TEST(BusyMachines, ASlightRiseAtTheFrontHidesNoHangBehindIt) {
   FakeResults results;
   results.Add(Calls(kPage, 100, 20 * kMillisecond), 0, 90).Add(Import(), 0, 125);

@@ -10,6 +10,7 @@
 #include "query/answers/call_text.h"
 #include "query/answers/closer_look.h"
 #include "query/answers/finding_text.h"
+#include "query/answers/glossary.h"
 #include "query/answers/holders_client.h"
 #include "query/answers/reading.h"
 #include "query/answers/selection.h"
@@ -73,6 +74,12 @@ bool IsAt(const Owner& owner, const Site& site) {
 }
 
 }  // namespace
+
+bool IsOfABusyMachine(const Cause& cause) {
+  const Owner& owner = cause.owner;
+  if (owner.kind == Kind::kCpu) return cause.where.function.empty() && !cause.operation;
+  return (owner.kind == Kind::kRunqueue || IsTheGil(owner)) && !cause.by_a_job;
+}
 
 bool HasCallee(const Profile& profile, std::string_view tier) {
   return std::ranges::any_of(profile.endpoints | std::views::values, [&](const auto& endpoint) {
@@ -358,6 +365,15 @@ Finding Examiner::ExamineAt(const Incident& incident, double percentile) {
     if (!of_the_hung.causes.empty() && is_its_own(of_the_hung.causes[0]))
       verdict.causes = std::move(of_the_hung.causes);
   }
+  // A machine that is busier meanwhile makes nothing sleep, or wait for a disk or a peer.
+  const auto own = std::ranges::find_if(verdict.causes, [&](const Cause& cause) {
+    const Kind kind = cause.owner.kind;
+    return CulpritKey::OfTime(cause.owner) == incident.culprit &&
+           cause.share >= Policy::kRivalShare &&
+           (kind == Kind::kSleep || kind == Kind::kDisk || kind == Kind::kExternal);
+  });
+  if (own != verdict.causes.end() && std::all_of(verdict.causes.begin(), own, IsOfABusyMachine))
+    std::rotate(verdict.causes.begin(), own, own + 1);
   Recount(incident, percentile, verdict);
   const double of_mix =
       verdict.mix && !verdict.causes.empty() && !verdict.causes[0].calls

@@ -12,6 +12,9 @@ namespace stitch {
 // Whether any of the profile's requests had a callee in that tier.
 bool HasCallee(const Profile& profile, std::string_view tier);
 
+// Whether it is time that any request loses when its machine is busy, and names nothing to fix.
+bool IsOfABusyMachine(const Cause& cause);
+
 // Reads the summaries of one question, and has incidents explained from them. The names in what it
 // returns are valid as long as it is.
 class Examiner {

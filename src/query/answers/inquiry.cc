@@ -44,23 +44,30 @@ bool IsOnlyBetweenMessages(const Finding& finding) {
          first.owner.reason == Reason::kNone && 2 * first.doubtful > first.ns;
 }
 
-// It is under twofold, and mostly lost to a crowd on the CPUs that no neighbour, new code or load
-// has brought about.
-bool IsOnlyABusyMinute(const Finding& finding) {
+// It is mostly lost to a crowd on the CPUs that no neighbour, new code or load has brought about.
+bool IsOnlyACrowd(const Finding& finding) {
   const Verdict& verdict = finding.verdict;
-  if (verdict.causes.empty() || verdict.hang.requests > 0 || ChangeOf(finding) != "slower" ||
-      verdict.rise >= verdict.baseline.latency)
-    return false;
-  double waits = 0, computes = 0;
+  if (!finding.rose() || verdict.hang.requests > 0 || ChangeOf(finding) != "slower") return false;
+  double waits = 0, all = 0;
   for (const Cause& cause : verdict.causes) {
-    const Owner& owner = cause.owner;
-    waits +=
-        (owner.kind == Kind::kRunqueue || IsTheGil(owner)) && !cause.by_a_job ? cause.share : 0;
-    computes += owner.kind == Kind::kCpu && cause.where.function.empty() && !cause.operation
-                    ? cause.share
-                    : 0;
+    const double share = IsOfABusyMachine(cause) ? cause.share : 0;
+    all += share;
+    waits += cause.owner.kind == Kind::kCpu ? 0 : share;
   }
-  return waits >= Policy::kRivalShare && waits + computes >= 1 - Policy::kRivalShare;
+  return waits >= Policy::kRivalShare && all >= 1 - Policy::kRivalShare;
+}
+
+// That leaves nothing to fix, so it comes after what does, unless that is over or far less.
+void PutCrowdsLast(std::vector<Finding>& told) {
+  if (told.empty() || told[0].failing || !IsOnlyACrowd(told[0])) return;
+  const Finding& crowd = told[0];
+  const auto cause = std::ranges::find_if(told, [&](const Finding& other) {
+    return other.rose() && other.about.of_users() && !other.about.only_waits() &&
+           other.OwnShare() >= kNamedShare && !IsOfABusyMachine(other.verdict.causes[0]) &&
+           (!other.about.ended || (crowd.about.ended && Overlap(other.about, crowd.about))) &&
+           other.verdict.rise >= Policy::kGoneShare * crowd.verdict.rise;
+  });
+  if (cause != told.end()) std::rotate(told.begin(), cause, cause + 1);
 }
 
 // Any machine has busy moments, in which a few requests lose a little time in many ways at once,
@@ -70,11 +77,8 @@ bool IsBlip(const Finding& finding) {
   const Verdict& verdict = finding.verdict;
   const bool brief = Length(finding.about.range) <= Policy::kBrief;
   if (finding.rose() && IsOnlyBetweenMessages(finding)) return true;
-  if (finding.rose() && IsOnlyABusyMinute(finding)) return true;
+  if (IsOnlyACrowd(finding) && verdict.rise < verdict.baseline.latency) return true;
   if (!finding.rose() || verdict.rise >= Policy::kGreatRise) return false;
-  // What is no user's was found by its slowest few, and may be far less at the percentile told.
-  if (!finding.about.of_users() && !finding.about.site && verdict.rise < Policy::kLatencySlack)
-    return true;
   if (verdict.causes.empty()) return brief;
   const Cause& first = verdict.causes[0];
   if (!brief)
@@ -112,8 +116,8 @@ bool RepeatsRise(const Finding& one, const Finding& told) {
          (CameWith(one.about, told.about) || told.about.culprit == one.about.culprit);
 }
 
-// Its explanation leads with the culprit of one of `all`. And its own has no part in that, or the
-// other is told in the same words.
+// Its explanation leads with the culprit of one of `all`. And its own has no part in that, or only
+// for a moment, or the other is told in the same words.
 bool IsAnothers(const Finding& one, std::span<const Incident> all) {
   const Incident& about = one.about;
   const std::vector<Cause>& causes = one.verdict.causes;
@@ -132,7 +136,7 @@ bool IsAnothers(const Finding& one, std::span<const Incident> all) {
     return other.culprit == CulpritKey::OfTime(causes[0].owner) && other.culprit != about.culprit &&
            other.traffic.entry == about.traffic.entry && Overlap(other, about) &&
            (other.lasted().end + Policy::kLongestLull >= about.lasted().end || about.ended) &&
-           (alike || !has_a_part);
+           (alike || !has_a_part || Length(about.range) <= Policy::kBrief);
   });
 }
 
@@ -181,6 +185,14 @@ bool IsOnlyAnEcho(const Finding& finding, std::span<const Incident> all) {
   if (failing.site && failing.site->sort != Site::kHost && finding.failures->culprits.empty() &&
       (Length(failing.baseline) < Policy::kLongestLull ||
        failing.gauge.Harmed(failing.now, failing.usual) < Policy::kLeastRequests))
+    return true;
+  // The sum of a tier's calls has those that it left, and the failing callee's own edge tells more.
+  const auto is_an_edge = [&](const Incident& other) {
+    return other.site && other.site->sort != Site::kCalls && other.kind == failing.kind &&
+           BeganTogether(other, failing);
+  };
+  if (failing.site && failing.site->sort == Site::kCalls && finding.failures->culprits.empty() &&
+      std::ranges::any_of(all, is_an_edge))
     return true;
   return finding.failures->only_an_echo &&
          (failing.site ? failing.site->sort != Site::kHost || failing.kind == kRefusals
@@ -349,6 +361,7 @@ std::vector<Finding> Inquiry::Tell(const std::vector<Incident>& incidents, size_
     ++passed;
   }
   PairFailures(told);
+  PutCrowdsLast(told);
   for (; next != incidents.end(); ++next)
     told.push_back({.about = *next, .percentile = asked_.percentile});
   return told;
