@@ -17,7 +17,8 @@ Incident Compare(const Timeline& timeline, const Gauge& gauge, const Searched& s
     if (open && BlocksIn(timeline, {0, range.begin}).size() < Policy::kEnoughCalm &&
         !timeline.empty()) {
       compared.range.begin = timeline[timeline.size() / 2].windows.begin;
-      compared.note = "No incident was found, so this compares the later half of the time with the earlier.";
+      compared.note =
+          "No incident was found, so this compares the later half of the time with the earlier.";
     }
     const auto rise = std::ranges::find_if(
         history.rises(), [&](const Incident& each) { return Meet(each.range, range); });

@@ -157,8 +157,9 @@ bool AreUsualCallsSlower(const CallSite& site, const Period& range, const Period
     const double calls = now.calls / site.RequestsIn(range);
     const double as_ever = std::min(calls, usual.calls / site.RequestsIn(baseline));
     // Tries that fail, as when time runs out, may be more only because they are slower.
-    const bool retried = usual.calls > 0 && calls > as_ever &&
-                         failed[operation].calls >= kMost * (calls - as_ever) * site.RequestsIn(range);
+    const bool retried =
+        usual.calls > 0 && calls > as_ever &&
+        failed[operation].calls >= kMost * (calls - as_ever) * site.RequestsIn(range);
     const double gain = now.PerCall(now.ns) - usual.PerCall(usual.ns);
     of_more += (calls - as_ever) * (retried ? usual.PerCall(usual.ns) : now.PerCall(now.ns));
     of_slower += (retried ? calls : as_ever) * gain;

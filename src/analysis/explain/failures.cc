@@ -161,7 +161,8 @@ Culprit Describe(std::string_view tier, const Blame& blame, const Period& range,
   // Of a few failures, one of two like hosts may have nearly all by chance.
   if (!culprit.host.empty() && blame.hosts.size() > 1) {
     const double there = blame.hosts.at(culprit.host);
-    if (2 * there - blame.failures < kDeviations * std::sqrt(std::max(blame.failures, blame.now))) culprit.host = {};
+    if (2 * there - blame.failures < kDeviations * std::sqrt(std::max(blame.failures, blame.now)))
+      culprit.host = {};
   }
   culprit.only_slow = blame.by_delay >= kMost * blame.failures;
   culprit.more_peers = !Leading(blame.peers, kMost);

@@ -78,7 +78,8 @@ TEST(BusyMachines, ComeAfterASleepThatHoldsUpFewRequests) {
 TEST(BusyMachines, RaiseNoAlarmBehindTheFrontOnAFewFirstRequests) {
   Workload store = With(Import(), [](Nanos now, Request& request) {
     const Nanos slow = Mix(now) % 30 == 0 ? 70 : 12;
-    Workload::Spend(request, 0, {(now < 3 * kSecond ? 8 : 8 + slow) * kMillisecond, Kind::kDisk, 0});
+    Workload::Spend(request, 0,
+                    {(now < 3 * kSecond ? 8 : 8 + slow) * kMillisecond, Kind::kDisk, 0});
   });
   store.rate = 20;
   const Json why = FakeResults().Add(Calls(kPage, 40), 0, 12).Add(store, 0, 12).Why();
