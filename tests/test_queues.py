@@ -1,5 +1,6 @@
 """Real brokers and workers, held against their own logs. `lab/queues` has the plays."""
 
+import base64
 import re
 import subprocess
 
@@ -22,6 +23,7 @@ RECORDED = [
     "rq",
     "stream_batches",
     "go_pool",
+    "go_relay",
     "amqp_inline",
     "amqp_go",
     "kafka_inline",
@@ -118,6 +120,18 @@ def test_spans_link_a_job_and_its_producer_both_ways(tools, tmp_path, shape, sys
         assert (span["kind"], span["name"]) == (5, f"process {job['queue']}")
         assert span["attributes"]["messaging.system.name"] == system
         assert linked(span) == [job["producer"]] and job["id"] in linked(roots[job["producer"]])
+
+
+def test_a_link_leads_into_the_trace_that_its_producer_came_with(tools, tmp_path):
+    folder = played(tmp_path / "run", "list_inline", "in_traces")
+    spans = exported("--input", folder, "--origin=all", "--unsampled")
+    by_id = {(span["traceId"], span["spanId"]): span for span in spans}
+    jobs = sorted((s for s in spans if s["kind"] == 5), key=lambda s: int(s["startTimeUnixNano"]))
+    for number, job in enumerate(jobs[-8:], 1):
+        (link,) = job["links"]
+        producer = by_id[link["traceId"], link["spanId"]]
+        assert [by_id[back["traceId"], back["spanId"]] for back in producer["links"]] == [job]
+        assert (base64.b64decode(link["traceId"]) == number.to_bytes(16)) == (number % 2 == 1)
 
 
 @pytest.mark.slow

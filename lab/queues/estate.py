@@ -47,6 +47,7 @@ SHAPES = {
     "stream_threads": Shape("stream", f"{BY_HAND} stream_threads"),
     "go_each": Shape("list", "$QUEUES_GO each"),
     "go_pool": Shape("list", "$QUEUES_GO pool"),
+    "go_relay": Shape("list", "$QUEUES_GO relay"),
     "amqp_inline": Shape("amqp", f"{BY_HAND} amqp_inline", "amqp", hosts=3),
     "amqp_go": Shape("amqp", "$QUEUES_GO amqp", "amqp"),
     "amqp_celery": Shape("celery_late", CELERY, "amqp"),
@@ -58,6 +59,7 @@ SHAPES = {
 class Estate:
     def __init__(self, run: Run, shape: Shape, traced_broker: bool = False) -> None:
         self.run, self.orders = run, 0
+        self.headers: dict[str, str] = {}
         self.truth = run.folder / "jobs.truth.jsonl"
         self.truth.touch()
         broker = start_broker(run, shape.broker, traced_broker)
@@ -103,7 +105,7 @@ class Estate:
 
     def _send(self, path: str, order: dict[str, object]) -> None:
         shop = http.client.HTTPConnection(self.shop)
-        shop.request("POST", path, json.dumps(order).encode())
+        shop.request("POST", path, json.dumps(order).encode(), self.headers)
         shop.getresponse().read()
         shop.close()
 

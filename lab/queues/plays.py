@@ -33,6 +33,16 @@ def death(estate: Estate) -> None:
     time.sleep(1.5)
 
 
+def in_traces(estate: Estate) -> None:
+    """The shop's clients have traces of their own, of which every other is sampled."""
+    warm_up(estate)
+    for number in range(1, 9):
+        estate.headers = {"traceparent": f"00-{number:032x}-{number:016x}-0{number % 2}"}
+        estate.order()
+        estate.drain()
+    time.sleep(2.5)
+
+
 def calm(estate: Estate) -> None:
     warm_up(estate)
     estate.load(10, 8, 0.1)
@@ -74,9 +84,11 @@ def fewer_workers(estate: Estate) -> None:
 PLAYS: dict[str, Callable[[Estate], None]] = {
     play.__name__: play
     for play in (steady, death, calm, long_jobs, other_queue, slow_bank, flood, fewer_workers)
-}
+} | {"in_traces": in_traces}
 
 
 def record(folder: Path, shape: str, play: str, traced_broker: bool = False) -> None:
     with Run(folder, 0) as run:
+        if PLAYS[play] is in_traces:
+            run.collector_flags = ["--name-routes"]  # Or no trace id leaves its host.
         PLAYS[play](Estate(run, SHAPES[shape], traced_broker))

@@ -1,5 +1,5 @@
-// Takes orders from a Redis list, and settles each on a goroutine: a new one, or one of a pool. Or a
-// pool takes them from RabbitMQ.
+// Takes orders from a Redis list, and settles each on a goroutine: a new one, or one of a pool, which
+// may get them from a goroutine in between. Or a pool takes them from RabbitMQ.
 package main
 
 import (
@@ -61,6 +61,20 @@ func consume(truth *os.File) {
 	select {}
 }
 
+func relay(orders <-chan order, truth *os.File) {
+	onward := make(chan order)
+	for count := 0; count < 3; count++ {
+		go func() {
+			for one := range onward {
+				settle(one, truth)
+			}
+		}()
+	}
+	for one := range orders {
+		onward <- one
+	}
+}
+
 func main() {
 	path := os.Getenv("QUEUES_FOLDER") + "/jobs.truth.jsonl"
 	truth := must(os.OpenFile(path, os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o644))
@@ -76,13 +90,16 @@ func main() {
 			}
 		}()
 	}
+	if os.Args[1] == "relay" {
+		go relay(orders, truth)
+	}
 	for {
 		found, _ := redis.ByteSlices(broker.Do("BRPOP", "orders", 1))
 		var one order
 		if found == nil || json.Unmarshal(found[1], &one) != nil {
 			continue
 		}
-		if os.Args[1] == "pool" {
+		if os.Args[1] != "each" {
 			orders <- one
 		} else {
 			go settle(one, truth)

@@ -3,6 +3,7 @@
 #include "analysis/slice/exchange/lifetime.h"
 #include "analysis/slice/link/claim.h"
 #include "analysis/slice/link/workers.h"
+#include "analysis/slice/queues/go_betweens.h"
 #include "analysis/slice/queues/notices.h"
 #include "analysis/slice/work/calls.h"
 #include "analysis/slice/work/jobs.h"
@@ -63,12 +64,32 @@ void Dismiss(Host& host, const Chore& chore) {
 
 // A thread that logs for the fetcher is woken too, but soon rests again.
 void JudgeHeir(Host& host, const Chore& chore, OpenHop& hop) {
-  constexpr int kSure = 4;
   const bool ran = HasWorked(host, chore) || chore.acked || hop.end - chore.left >= kMillisecond;
   hop.end = std::max(hop.end, chore.left);
   if (ran && chore.blocked) hop.start = hop.read = hop.last_read = std::min(chore.handed, hop.end);
   if (Worker* fetcher = host.queues.depot().workers.Find(chore.fetcher))
-    fetcher->hands_over = std::clamp(fetcher->hands_over + (ran ? 1 : -1), 0, kSure);
+    fetcher->hands_over = std::clamp(fetcher->hands_over + (ran ? 1 : -1), 0, kSurelyHandsOver);
+}
+
+// Whether nothing shows that its runner did more than store the message for another. A task can do
+// that with no event, though it has fetched the message itself.
+bool MayBeStored(Host& host, const Chore& chore) {
+  const OpenHop& hop = HopOf(host, chore);
+  const Thread& runner = host.threads[chore.runner];
+  const auto is_work = [&](const OpenCall& open) {
+    return open.call.server != chore.message.broker;
+  };
+  if ((chore.handed == 0 && !IsTask(runner)) || AnyCall(host, hop.job, is_work)) return false;
+  if (WorkerOf(host, runner).has_passed_on) return true;
+  Nanos spent = 0;
+  runner.sched.timeline.WalkBack(
+      std::max(chore.handed, hop.start), hop.end, [&](Nanos begin, Nanos end, const Activity& did) {
+        const bool for_others = did.state == State::kWait || did.state == State::kSocket;
+        if (did.state == State::kRunning || (did.state >= State::kDisk && !for_others))
+          spent += end - begin;
+        return spent < kShortestWork;
+      });
+  return spent < kShortestWork;
 }
 
 // In a pool that is full, any thread may take the next message without a wake.
@@ -96,6 +117,10 @@ Chore* FindChore(Host& host, Id chore) {
 Chore* ChoreOf(Host& host, Id thread) {
   const Worker* worker = host.queues.depot().workers.Find(thread);
   return worker != nullptr ? FindChore(host, worker->chore) : nullptr;
+}
+
+bool HasCallOut(const Host& host, const Chore& chore) {
+  return CallOut(host, HopOf(host, chore)) != nullptr;
 }
 
 bool HasWorked(const Host& host, const Chore& chore) {
@@ -134,9 +159,21 @@ void EndJob(Host& host, Chore& chore, Nanos end, bool just_now) {
   hop.end = std::max(end, hop.start);
   if (chore.acked && hop.status == Status::kUnknown) hop.status = Status::kOk;
   if (chore.handed != 0) JudgeHeir(host, chore, hop);
-  // Its work may have gone on in the thread that it woke.
-  if (chore.woke && !chore.acked && !HasWorked(host, chore)) hop.doubts.Add(Doubt::kGuessedBounds);
+  // Its work may have gone on in a thread that it woke, or its runner may only have stored it.
+  if (!chore.acked && !HasWorked(host, chore) && (chore.woke || MayBeStored(host, chore)))
+    hop.doubts.Add(Doubt::kGuessedBounds);
   if (MayBeSwapped(host, chore)) hop.doubts.Add(Doubt::kAmbiguous);
+}
+
+void EndAtRest(Host& host, Chore& chore, Nanos since) {
+  EndJob(host, chore, since, false);
+  for (const Taken& message : std::exchange(WorkerOf(host, host.threads[chore.runner]).batch, {}))
+    AddSibling(host, chore, message);
+  Worker* fetcher = host.queues.depot().workers.Find(chore.fetcher);
+  for (; fetcher != nullptr && !fetcher->pipes && !fetcher->aside.empty() &&
+         fetcher->aside.front().fetched < since;
+       fetcher->aside.pop_front())
+    AddSibling(host, chore, fetcher->aside.front());
 }
 
 void AddSibling(Host& host, Chore& lead, const Taken& message) {
@@ -179,8 +216,13 @@ void TellStart(Host& host, Chore& chore) {
 void CloseJob(Host& host, Chore& chore) {
   OpenHop& hop = HopOf(host, chore);
   // It was handed on unseen.
-  if (AnyCall(host, hop.job, [&](const OpenCall& open) { return open.call.start > hop.end; }))
+  const bool inherited = chore.runner != chore.fetcher && !chore.by_pipe && !chore.acked;
+  if (AnyCall(host, hop.job, [&](const OpenCall& open) {
+        return (inherited ? std::max(open.call.start, open.heard) : open.call.start) > hop.end;
+      })) {
     hop.doubts.Add(Doubt::kGuessedBounds);
+    if (inherited) NoteLateCalls(host, chore);
+  }
   TellStart(host, chore);
   CloseHop(host, hop);
 }

@@ -63,9 +63,12 @@ struct Worker {
   bool pipes = false;       // It hands its messages to other processes.
   bool relays =
       false;  // Or through threads in between, so only acknowledgements tell who runs them.
+  bool passes_on = false;  // It is a go-between: see go_betweens.h.
+  bool has_passed_on = false;
   bool ran_before = false;
-  int hands_over = 0;  // How many in a row other threads have run.
-  Nanos crowded = 0;   // When it was last unclear which of them had a message.
+  int32_t feed_depth = 0;  // The stack with which the tasks that run them wait for more.
+  int hands_over = 0;      // How many in a row other threads have run.
+  Nanos crowded = 0;       // When it was last unclear which of them had a message.
   bool acknowledges = false;
   bool made_room = false;  // It ended its last job by waking its fetcher.
   bool has_put = false;    // In its present job.

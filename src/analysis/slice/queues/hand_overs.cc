@@ -7,6 +7,7 @@
 #include "analysis/slice/link/notes.h"
 #include "analysis/slice/link/workers.h"
 #include "analysis/slice/queues/chores.h"
+#include "analysis/slice/queues/go_betweens.h"
 #include "analysis/slice/queues/notices.h"
 #include "analysis/slice/work/calls.h"
 #include "analysis/slice/work/jobs.h"
@@ -20,14 +21,9 @@ constexpr size_t kMostLoads = 1024;
 // A thread that waits for an interpreter's lock tries again sooner.
 constexpr Nanos kLeastIdle = 10 * kMillisecond;
 constexpr Nanos kRestOnItsFeed = 100 * kMillisecond;
-constexpr Nanos kRestElsewhere = 2 * kSecond;
 constexpr Nanos kLongestJob = 6 * 3600 * kSecond;
 constexpr Nanos kYoung = 5 * kSecond;
 constexpr Nanos kForgotten = 60 * kSecond;
-
-bool HasCallOut(const Host& host, const Chore& chore) {
-  return CallOut(host, HopOf(host, chore)) != nullptr;
-}
 
 // Since when a thread or task has slept for no lock, peer or time. 0 if it does not.
 Nanos RestingSince(const Thread& thread) {
@@ -50,17 +46,6 @@ bool IsOnItsFeed(Host& host, const Thread& thread, Id feed) {
 
 Worker* FetcherOf(Host& host, const Chore& chore) {
   return host.queues.depot().workers.Find(chore.fetcher);
-}
-
-// The thread has had nothing to do since `since`. So it or its like have run all that was left for
-// them before, with nothing to mark where each began.
-void EndAtRest(Host& host, Chore& chore, Nanos since) {
-  EndJob(host, chore, since, false);
-  Worker* fetcher = FetcherOf(host, chore);
-  for (; fetcher != nullptr && !fetcher->pipes && !fetcher->aside.empty() &&
-         fetcher->aside.front().fetched < since;
-       fetcher->aside.pop_front())
-    AddSibling(host, chore, fetcher->aside.front());
 }
 
 // A child's report of its result is the last of its job, whatever it then waits for.
@@ -98,6 +83,10 @@ const Heir* HeirOf(Host& host, const Chore& chore) {
 // `thread` has the message of `chore` in hand, and has just woken or started `other`.
 void NoteHeir(Host& host, Thread& thread, Chore* chore, Thread& other, Id feed) {
   Worker& worker = WorkerOf(host, thread);
+  if (FetcherBehind(host, other) == &worker && ChoreOf(host, other.id) == nullptr) {
+    LeaveInBetween(host, *chore);
+    return worker.batch.empty() ? void() : TurnToNext(host, thread);
+  }
   const auto is_other = [&](const Heir& heir) { return heir.thread == other.id; };
   if (std::ranges::any_of(chore->heirs, is_other)) return;
   // It deals a batch out.
@@ -144,6 +133,7 @@ bool IsRelayedTo(Host& host, const Thread& thread) {
 void NoteWake(Host& host, Thread& waker, Thread& woken, Nanos slept) {
   if (slept == 0 || woken.info.process != waker.info.process) return;
   if (Chore* own = ChoreOf(host, waker.id)) own->woke |= !woken.sched.timed;
+  if (NoteGoBetween(host, waker, woken, slept)) return;
   Chore* its = ChoreOf(host, woken.id);
   if (its == nullptr && IsRelayedTo(host, woken)) return TurnToNext(host, woken);
   if (Chore* chore = InTransit(host, waker)) {
@@ -185,23 +175,48 @@ void NoteWake(Host& host, Thread& waker, Thread& woken, Nanos slept) {
   NoteHeir(host, woken, next, waker, 0);
 }
 
+// A worker may wait for its next job and for a timer at once. Its stack tells that from a job's
+// sleep.
+void NoteTimer(Host& host, const Thread& task, Nanos slept, int32_t depth) {
+  Chore* chore = ChoreOf(host, task.id);
+  const Worker* fetcher = chore != nullptr ? FetcherOf(host, *chore) : nullptr;
+  if (fetcher == nullptr || fetcher->id == task.id || HasCallOut(host, *chore) ||
+      WorkerOf(host, task).acknowledges)
+    return;
+  const bool passed_on = chore->handed == 0;
+  if (passed_on && fetcher->feed_depth == 0) {
+    HopOf(host, *chore).doubts.Add(Doubt::kGuessedBounds);
+  } else if (depth != fetcher->feed_depth || !(passed_on || HasWorked(host, *chore))) {
+    return;
+  }
+  EndAtRest(host, *chore, slept);
+}
+
 void NoteTaskStep(Host& host, const Thread& carrier, const Event& event) {
   const auto step = static_cast<TaskStep>(event.flags);
-  if (step != TaskStep::kStart && step != TaskStep::kReady) return;
+  if (step != TaskStep::kStart && step != TaskStep::kReady && step != TaskStep::kTimer) return;
   Thread* task = host.threads.Find(carrier.carrier.task);
-  if (task == nullptr) return;
   Thread* other = host.threads.Find(TaskOfHandle(host, carrier.info.process, event.position));
-  if (other == nullptr || other == task) return;
+  if (other == nullptr || (step != TaskStep::kTimer && (task == nullptr || other == task))) return;
   if (step == TaskStep::kStart) {
     if (Chore* chore = InTransit(host, *task)) NoteHeir(host, *task, chore, *other, 0);
+    NoteGoBetween(host, *task, *other, host.now);
     return;
   }
   const Timeline& timeline = other->sched.timeline;
   if (timeline.size() < 2) return;
+  const Span rest = timeline[timeline.size() - 2];
+  if (step == TaskStep::kTimer) return NoteTimer(host, *other, rest.start, event.value);
   // A wait for a task that only reads is taken for one on its socket.
-  const Span& rest = timeline[timeline.size() - 2];
-  if (rest.activity.state == State::kWait || rest.activity.state == State::kSocket)
-    NoteWake(host, *task, *other, rest.start);
+  if (rest.activity.state != State::kWait && rest.activity.state != State::kSocket) return;
+  NoteWake(host, *task, *other, rest.start);
+  const Chore *given = ChoreOf(host, other->id), *held = InTransit(host, *task);
+  if (held != nullptr && !held->heirs.empty() && held->heirs.back().thread == other->id) {
+    given = held;
+  } else if (given == nullptr || HopOf(host, *given).start != host.now) {
+    return;
+  }
+  if (Worker* fetcher = FetcherOf(host, *given)) fetcher->feed_depth = event.value;
 }
 
 void Fail(OpenHop& hop) {
@@ -411,7 +426,7 @@ void Tidy(Host& host, Depot& depot) {
     // No event tells of a task's end.
     return thread == nullptr || thread->ended ||
            (IsTask(*thread) && worker.chore == 0 && worker.fetcher != 0 && !worker.ran_before &&
-            host.now - thread->seen > kRestElsewhere);
+            !worker.has_passed_on && host.now - thread->seen > kRestElsewhere);
   });
   depot.launches.RemoveIf([&](const Launch& launch) { return host.now - launch.time > kYoung; });
   depot.chutes.RemoveIf([&](const Chute& chute) {
@@ -529,6 +544,9 @@ void TendJobs(Host& host) {
   for (const Id id : ChoresOf(*depot)) {
     if (Chore* chore = FindChore(host, id)) Tend(host, *chore);
   }
+  depot->workers.ForEach([&](const Worker& worker) {
+    if (Thread* thread = host.threads.Find(worker.id)) TendGoBetween(host, *thread);
+  });
   depot->chores.RemoveIf([&](Chore& chore) {
     if (host.hops.Find(chore.hop) != nullptr) return false;
     TellStart(host, chore);

@@ -164,6 +164,65 @@ TEST_F(Works, AThreadThatIsWokenForItRunsIt) {
   EXPECT_EQ(Jobs(), "1: 100-800 1; ");
 }
 
+TEST_F(Works, AThreadThatRestsAtOnceMayOnlyHaveStoredIt) {
+  const Id other = Thread("pool"), feed = Object(ObjectKind::kFutex);
+  Await(other, feed);
+  Fetch();
+  Ms(100).Take({1});
+  Signal(worker, feed, other);
+  Fetch();
+  At(100 * kMs + 50).Await(other, feed);
+  EXPECT_EQ(Jobs(), "1: 100-100 0 doubted; ");
+}
+
+// One carrier, and tasks whose handles are their ids.
+struct GoBetween : Works {
+  enum { kFetcher = 1, kBetween, kRunner, kFeedDepth = 500 };
+
+  void Task(TaskStep step, uint32_t task, int32_t value) {
+    Add({0, worker, 0, task, value, Type::kTask, Op::kOther, static_cast<uint8_t>(step)});
+  }
+  void Run(Nanos ms, int task) { Ms(ms), Task(TaskStep::kRun, task, task); }
+  void Wake(int task) { Task(TaskStep::kReady, task, task == kRunner ? kFeedDepth : 300); }
+  void Arrives(Nanos ms, MessageMark mark) {
+    Run(ms, kFetcher), Take({mark}), Wake(kBetween), Fetch();
+    Run(ms + 1, kBetween), Poll(worker);
+  }
+  // The runner's job has two calls, and a sleep between them.
+  void PassesOn(Nanos ms) {
+    Ms(ms), Task(TaskStep::kTimer, kBetween, 300), Run(ms, kBetween), Wake(kRunner);
+    Run(ms + 1, kRunner), Ms(ms + 2), Work(worker, ms + 10), Poll(worker);
+    Ms(ms + 30), Task(TaskStep::kTimer, kRunner, 900), Run(ms + 30, kRunner);
+    Work(worker, ms + 50), Poll(worker);
+  }
+  GoBetween() {
+    Run(1, kBetween), Run(2, kRunner), Run(3, kFetcher), Fetch(), Poll(worker);
+    Arrives(100, 1), PassesOn(200), Arrives(400, 2), PassesOn(500);
+  }
+};
+
+TEST_F(GoBetween, AJobIsRunByTheTaskThatItWakes) {
+  Arrives(1000, 3), PassesOn(1100);
+  EXPECT_THAT(Jobs(), testing::MatchesRegex("1: [^;]* doubted; .*3: 1100-1150 2[^;]*; "));
+}
+
+TEST_F(GoBetween, AWorkersTimerDoesNotProlongItsJob) {
+  Arrives(1000, 3), PassesOn(1100);
+  Ms(2100), Task(TaskStep::kTimer, kRunner, kFeedDepth), Run(2100, kRunner), Poll(worker);
+  EXPECT_THAT(Jobs(), testing::EndsWith("3: 1100-1150 2; "));
+}
+
+TEST_F(GoBetween, WhatItPassesOnTogetherIsUnsplit) {
+  Arrives(1000, 3), Arrives(1050, 4), PassesOn(1100);
+  EXPECT_THAT(Jobs(), testing::AllOf(testing::HasSubstr("3: 1100-1150 2 doubted; "),
+                                     testing::HasSubstr("4: 1100-1150 0 doubted; ")));
+}
+
+TEST_F(GoBetween, WhatItNeverPassesOnIsStillAJob) {
+  Arrives(1000, 3);
+  EXPECT_THAT(Jobs(), testing::ContainsRegex("3: 1000-[0-9]+ 0 doubted; "));
+}
+
 TEST_F(Works, WhatIsDeliveredDuringAJobWaitsItsTurn) {
   const auto deliver = [&](MessageMark mark) {
     Receive(worker, broker).Frame(worker, Framing::kPush, kFrameControl);
