@@ -54,7 +54,7 @@ class Request:
                 "type": "hop",
                 "request": self.id,
                 "hop": hop,
-                "parent": hop // HOP_BASE or None,
+                "parent": (hop // HOP_BASE if hop == self.hop else self.hop) or None,
                 "host": host,
                 "client": f"{client[0]}:{client[1]}" if isinstance(client, tuple) else None,
                 "start_mono_ns": start,
@@ -143,7 +143,8 @@ class Connection:
         offset = time.monotonic_ns() - time.time_ns()
         start, end = (int(seconds * 10**9) + offset for seconds in times)
         client = "127.0.0.1", port
-        request.log(hop * HOP_BASE + 1, self.backend["behind"], client, start, end_mono_ns=end)
+        host = self.backend["behind"]
+        request.log(hop * HOP_BASE + 1, host, client, start, parent=hop, end_mono_ns=end)
 
     def _exchange(self, message: str, ending: bytes) -> None:
         self.socket.sendall(message.encode())
