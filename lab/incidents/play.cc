@@ -207,6 +207,8 @@ class Player {
     const auto longest = std::ranges::max_element(seen.delays);
     const int delayed_by = *longest > 0 ? longest - seen.delays.begin() : kNobody;
     Abandon(call, time + limit, Outcome::kClientLeft);
+    // A cut limit is over before any work could end, so a delay there holds nobody up.
+    if (cut_by != kNobody) seen.delays = {};
     Blame(seen, cut_by == kNobody ? delayed_by : cut_by);
     return call;
   }

@@ -58,11 +58,13 @@ bool IsOfOneTrouble(const Incident& a, const Incident& b) {
   // A gap in which it would have harmed only a few shows no end.
   const Window gap =
       std::clamp(std::max(TimeToShow(a), TimeToShow(b)), Policy::kBrief, Policy::kLongestLull);
+  const bool ended_together = a.ended && b.ended && std::abs(*a.ended - *b.ended) <= Policy::kBrief;
   const bool moved = a.host != b.host && a.host != 0 && b.host != 0;
   return a.culprit->tier == b.culprit->tier && a.culprit->kind == b.culprit->kind &&
          (a.traffic == b.traffic && !moved
               ? Meet(Around(a.lasted(), gap), b.lasted())
-              : Overlap(a, b) && (BeganTogether(a, b) || accounts_for(a, b) || accounts_for(b, a)));
+              : Overlap(a, b) && (BeganTogether(a, b) || ended_together || accounts_for(a, b) ||
+                                  accounts_for(b, a)));
 }
 
 // The greatest sign dates it, and any whose series is usually empty. In the others a usual request
@@ -212,7 +214,13 @@ std::optional<Window> TurnOfTimeOuts(const Trouble& trouble, std::span<const Tro
         slow.traffic.entry != lead.traffic.entry || slow.test.height < Policy::kTwofold)
       continue;
     for (const Window edge : {slow.lasted().begin, slow.ended.value_or(0)}) {
-      if (edge >= lead.lasted().begin + Policy::kLongestLull && edge + Policy::kLongestLull <= end)
+      // A delay that holds up few requests may show for longer elsewhere.
+      const auto spans = [&](const Trouble& other) {
+        return other.lead().culprit == slow.culprit &&
+               Meet(Around(other.lead().lasted(), -Policy::kLull), {edge, edge + 1});
+      };
+      if (edge >= lead.lasted().begin + Policy::kLongestLull &&
+          edge + Policy::kLongestLull <= end && std::ranges::none_of(all, spans))
         cut = edge;
     }
   }
@@ -258,6 +266,22 @@ void PartByCause(std::vector<Trouble>& troubles, const Series& series) {
     if (earlier.signs.empty() || later.signs.empty()) continue;
     troubles[at--] = std::move(earlier);
     troubles.push_back(std::move(later));
+  }
+}
+
+// A dead callee has a series for each of its addresses. Together they may show the moment.
+void DateByAllFailures(Incident& part, std::span<const Incident> signs) {
+  if (!part.of_failures() || part.own_part < Policy::kLeastPart) return;
+  for (const Incident& all : signs) {
+    if (all.culprit || all.site || all.kind != part.kind || all.traffic != part.traffic ||
+        SurelyHarmed(all) * kSecondWindows < Policy::kDatedBy * Length(all.range))
+      continue;
+    const Window earlier = part.lasted().begin - all.lasted().begin;
+    const Window later = all.lasted().end - part.lasted().end;
+    if (earlier >= 0 && earlier < part.vague_start)
+      std::tie(part.began, part.vague_start) = std::pair(all.began, 0);
+    if (all.ended && later >= 0 && later < part.vague_end)
+      std::tie(part.ended, part.vague_end) = std::pair(all.ended, 0);
   }
 }
 
@@ -329,6 +353,7 @@ class Gatherer {
       const std::vector<const Trouble*> all = std::exchange(real, {});
       for (const Trouble& trouble : troubles) {
         if (std::optional<Incident> incident = measure(trouble, all)) {
+          DateByAllFailures(*incident, signs_);
           told_.push_back(std::move(*incident));
           real.push_back(&trouble);
         }

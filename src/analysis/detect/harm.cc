@@ -434,6 +434,10 @@ std::optional<Incident> Harm::Measure(std::vector<Incident> signs, Others others
       const auto rank = [](const Incident& of) {
         return of.rank * (of.traffic.endpoint ? Policy::kOfEndpoint : 1);
       };
+      // A tier's failures may be mostly another culprit's.
+      if (harm && best && best->of_failures() && best->own_part < Policy::kLeastPart &&
+          harm->own_part > best->own_part)
+        best.reset();
       if (!harm || (best && rank(*harm) <= rank(*best))) continue;
       // Failures are told for the whole tier if they show there, and ranked by their worst.
       if (best && best->of_failures() && !best->traffic.endpoint) {

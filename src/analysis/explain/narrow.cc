@@ -61,10 +61,11 @@ Items ExtractWithNameless(Items& items, Field field, const Value& value) {
 }
 
 // Where newcomers pass a lock's queue, only its last few holders are known. If they are many, they
-// stand for the rest.
+// stand for the rest. So do the longer waits for a CPU, which alone say who had it.
 Items WithAHolder(const Items& items, Kind kind) {
   Items known = items;
   const double unknown = Sum(Extract(known, &Owner::doing, Kind::kUnknown));
+  if (kind == Kind::kRunqueue) return Sum(known) >= kOwnLock * Sum(items) ? known : items;
   const auto threads = Ranked(known, &Owner::holder_tid);
   const bool sample = kind == Kind::kLock && !known.empty() && unknown > Sum(known) &&
                       (threads.empty() || threads[0].second < kMost * Sum(known));

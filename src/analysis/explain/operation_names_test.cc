@@ -31,6 +31,11 @@ TEST(OperationNames, OneIdIsOneEndpointUnderTheTextThatSaysMost) {
       }
       const std::string& best = texts[count - 1];
       EXPECT_EQ(merged.Read({}).Of(best).latencies.Count(), count);
+      // The heads of a proxy lack a name that only the tier behind it has sent.
+      const Traffic outlined = {"web", texts[1]};
+      Summary picked;
+      picked.Merge(merged.Encode(), outlined);
+      EXPECT_EQ(picked.Read(outlined).latencies.Count(), count);
       EXPECT_EQ(heads.OutcomesOf({"web", best}).histogram.Count(), count);
     } while (std::ranges::next_permutation(some).found);
   }

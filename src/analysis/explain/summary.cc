@@ -245,14 +245,23 @@ const SummaryTables& Summary::tables() const { return state_->tables; }
 
 std::string Summary::Encode() const { return EncodeTables(state_->tables); }
 
+// A tier further down may have sent a name for the endpoint's id, which its heads lack.
+static Traffic AsNamedIn(const SummaryTables& tables, Traffic traffic) {
+  const auto& names = tables.operations.all();
+  const auto known = names.find(IdIfUnnamed(traffic.endpoint.value_or("")));
+  if (traffic.endpoint && known != names.end()) traffic.endpoint = known->second;
+  return traffic;
+}
+
 Profile Summary::Read(const Traffic& traffic) const {
   const SummaryTables& tables = state_->tables;
+  const Traffic named = AsNamedIn(tables, traffic);
   Profile profile{.servers = &tables.servers, .counts_path_only = tables.counts_path_only};
   BandFolder folder(tables);
   for (const auto& [key, table] : tables.traffic) {
     profile.entries[key.tier] += table.latencies.Count();
     for (const auto& [sample, time] : table.samples) profile.stacks.insert(sample.stack);
-    if (key.IsOf(traffic)) ReadTable(table, key.endpoint, tables, folder, profile);
+    if (key.IsOf(named)) ReadTable(table, key.endpoint, tables, folder, profile);
   }
   for (const OpenRow& row : FoldOpen(tables)) {
     (row.hops == 0 ? profile.streams : profile.open)
@@ -273,9 +282,10 @@ bool Summary::MayLack(const Traffic& traffic) const {
 }
 
 uint64_t Summary::RequestsOf(const Traffic& traffic) const {
+  const Traffic named = AsNamedIn(state_->tables, traffic);
   uint64_t requests = 0;
   for (const auto& [key, table] : state_->tables.traffic)
-    requests += key.IsOf(traffic) ? table.latencies.Count() : 0;
+    requests += key.IsOf(named) ? table.latencies.Count() : 0;
   return requests;
 }
 

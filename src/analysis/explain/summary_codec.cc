@@ -304,6 +304,7 @@ class Decoder {
       const auto id = calls_->Fixed<uint64_t>();
       Learn(id, Text(calls_->Varint()));
     }
+    if (only_.endpoint) only_.endpoint = Shown(*only_.endpoint);
     for (const std::string_view name : names) names_.push_back(tables_.names.Intern(Shown(name)));
     for (std::string_view& text : texts_) text = Shown(text);
     uint64_t window = 0;

@@ -774,5 +774,21 @@ TEST(Why, NamesNoFunctionIfAllRoseAlikeOrTheRiseWasNotSampled) {
   }
 }
 
+// Only the longer waits for a CPU say who had it.
+TEST(Why, NamesTheNeighbourThatHasMostOfTheWaitsWithAKnownHolder) {
+  const auto crowded = [](Nanos, Request& request) {
+    for (const auto& [ms, holder] : {std::pair(20, uint32_t{1}), {12, 0}, {18, kNone}}) {
+      Workload::Spend(request, 1,
+                      {.duration = ms * kMillisecond,
+                       .kind = Kind::kRunqueue,
+                       .actor = 0,
+                       .holder = holder,
+                       .doing = holder == kNone ? Kind::kUnknown : Kind::kCpu});
+    }
+  };
+  const Why why({.workers = 256}, {.workers = 256, .trouble = crowded});
+  EXPECT_EQ(why.Causes().at(0).owner.holder, "compactor");
+}
+
 }  // namespace
 }  // namespace stitch
