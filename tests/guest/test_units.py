@@ -1,7 +1,9 @@
 """The package's units, as the manual starts them."""
 
 import json
+import subprocess
 
+from lab.rig.programs import STITCH_LAB
 from lab.rig.waiting import wait_until
 
 
@@ -68,3 +70,32 @@ def test_the_collector_has_started_once_it_traces_and_outlasts_the_applications(
         return [line for line in lines if line.startswith("{") and ":8000" in line]
 
     wait_until(lambda: len(served()) == 6, "all six requests", 120)
+
+
+def test_a_stitcher_that_may_not_count_its_faults_is_held_to_its_memory_by_its_cgroup(guest):
+    load = "crowd --hosts=1 --threads=10000 --request=2s --length=3s"
+    subprocess.run([STITCH_LAB, *load.split(), f"--output={guest.folder}/load"], check=True)
+    # The guest's own files are in its memory, and the overflow needs a disk.
+    guest.run(
+        """sysctl kernel.perf_event_paranoid=3
+        mkdir data /var/lib/stitch && mount --bind data /var/lib/stitch
+        sed -i 's/^# memory = "2G"/memory = "64M"/' /etc/stitch/stitch.toml
+        systemctl start stitch-serve
+        until stitch status; do sleep 1; done"""
+    )
+    group = "/sys/fs/cgroup/system.slice/stitch-serve.service/stitcher"
+    pid = guest.run(f"cat {group}/cgroup.procs").strip()
+    guest.start("stitch replay --cluster 127.0.0.1:7400 --speed max load")
+
+    def event(name):
+        return int(guest.run(f"sleep 1; grep '^{name} ' {group}/memory.events").split()[1])
+
+    wait_until(lambda: event("high") > 0, "the limit to be reached", 600)
+    assert "overflow" in guest.run(f"grep -m1 overflow /proc/{pid}/maps")
+    assert 48 << 20 <= int(guest.run(f"cat {group}/memory.peak")) <= 64 << 20
+    assert event("oom_kill") == 0
+
+    # A restart finds the cgroup as a first start does.
+    guest.run(f"kill -9 {pid}; while [ -e /proc/{pid} ]; do sleep 1; done")
+    limit = f"sleep 1; cat {group}/memory.high"
+    wait_until(lambda: guest.run(limit, check=False).strip().isdigit(), "the limit", 120)

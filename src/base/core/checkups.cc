@@ -69,15 +69,19 @@ Alarm::~Alarm() {
   if (counter >= 0) close(counter);
 }
 
-void Alarm::CountFaults() {
-  if (counts_faults.exchange(true)) return;
+int OpenFaultCounter(pid_t thread, uint64_t period) {
   perf_event_attr faults{.type = PERF_TYPE_SOFTWARE,
                          .size = sizeof faults,
                          .config = PERF_COUNT_SW_PAGE_FAULTS,
-                         .sample_period = the_checkups->plan.faults,
+                         .sample_period = period,
                          .exclude_kernel = 1};
-  counter =
-      static_cast<int>(syscall(SYS_perf_event_open, &faults, thread, -1, -1, PERF_FLAG_FD_CLOEXEC));
+  return static_cast<int>(
+      syscall(SYS_perf_event_open, &faults, thread, -1, -1, PERF_FLAG_FD_CLOEXEC));
+}
+
+void Alarm::CountFaults() {
+  if (counts_faults.exchange(true)) return;
+  counter = OpenFaultCounter(thread, the_checkups->plan.faults);
   if (counter < 0) return;
   const f_owner_ex owner{F_OWNER_TID, thread};
   fcntl(counter, F_SETOWN_EX, &owner);
@@ -133,6 +137,11 @@ AtRest::~AtRest() {
 }
 
 uint64_t AtRest::AlarmsSoFar() { return own_alarm ? own_alarm->rings.load() : 0; }
+
+bool MayCountFaults() {
+  const int counter = OpenFaultCounter(0, 0);
+  return counter >= 0 && close(counter) == 0;
+}
 
 void PrepareCheckups(const CheckupPlan& plan) {
   the_checkups = new Checkups{plan};

@@ -51,6 +51,8 @@ struct CheckupPlan {
   uint64_t faults;
 };
 
+bool MayCountFaults();
+
 // Call it once, before threads start.
 void PrepareCheckups(const CheckupPlan& plan);
 

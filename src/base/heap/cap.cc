@@ -24,6 +24,7 @@
 #include "base/core/give_way.h"
 #include "base/core/log.h"
 #include "base/core/throttle.h"
+#include "base/heap/cgroup.h"
 #include "base/heap/heap.h"
 
 // tcmalloc's three calls to the kernel's side, which the linker sends here first (--wrap). It makes
@@ -153,6 +154,7 @@ class Arena {
     LimitFile(kArenaBytes);
   }
 
+  bool on_disk() const { return on_disk_; }
   uint64_t room() const { return room_; }
   uint64_t in_memory() const { return in_memory_; }
   uint64_t in_file() const { return in_file_; }
@@ -406,6 +408,9 @@ void CapMemory(uint64_t limit, const std::filesystem::path& folder) {
   if (__has_feature(address_sanitizer)) return;  // It has its own allocator.
   auto* const arena = new Arena(limit, folder);
   ResidentBytes();  // Opens its file.
+  // A cgroup also limits the page cache, so it is second best. It would count a tmpfs's files too.
+  if (arena->on_disk() && !MayCountFaults() && LimitOwnCgroup(limit))
+    Log("it may not count its page faults, so its cgroup holds it to --memory");
   // Between two checks, the threads can map half of what is left. A few work at once.
   const uint64_t between = limit / 16;
   PrepareCheckups({.check = [] { the_arena.load()->EvictIfFull(); },
