@@ -39,6 +39,8 @@ Shipper::Shipper(Loop& loop, Network& network, Disk* spool, Options options)
                   std::bind_front(&Shipper::Introduce, this)}),
       context_{loop, network_, directory_} {
   context_.gather_bytes = std::min(options_.memory_bytes, options_.spool_bytes) / 4;
+  context_.live = options_.live;
+  context_.clock = options_.clock;
   context_.changed = options_.changed;
   context_.show_receipts = [this] { receipts_due_ = true; };
   context_.introduce = options_.introduce;
@@ -227,7 +229,7 @@ void Shipper::SettleEarlyOffsets() {
 
 Nanos Shipper::OffsetOfInherited(const Uplink& uplink) const {
   const Nanos offset = *clock_->offset();
-  if (options_.clock != 0 && uplink.early().clock == options_.clock) return offset;
+  if (uplink.on_our_clock()) return offset;
   // Only the wall clock connects another boot with the present.
   const Nanos wall_error = loop_.Wall() - (loop_.Steady() + offset);
   const Nanos guess = uplink.early().offset - wall_error;

@@ -123,7 +123,9 @@ class Shipping : public ::testing::TestWithParam<int> {
           pb::AppendReply time;
           time.set_now(process.Wall() + paused_);
           time.set_epoch(epoch_);
-          respond({cluster_.Append(name, call).head + time.SerializeAsString()});
+          const Message reply{cluster_.Append(name, call).head + time.SerializeAsString()};
+          answer_delay_ == 0 ? respond(reply)
+                             : process.After(answer_delay_, [=] { respond(reply); });
         });
         return network;
       });
@@ -159,7 +161,8 @@ class Shipping : public ::testing::TestWithParam<int> {
   ClusterId id_ = 1;
   bool tells_time_ = true;
   uint32_t epoch_ = 0;
-  Nanos paused_ = 0;  // No clock of the host has counted so much.
+  Nanos answer_delay_ = 0;  // To an append.
+  Nanos paused_ = 0;        // No clock of the host has counted so much.
   sim::World world_{static_cast<uint64_t>(GetParam())};
   sim::Machine& host_ = world_.AddMachine("host");
 };
@@ -182,6 +185,61 @@ TEST_P(Shipping, AMachineThatWasPausedIsAdriftFromItsFirstAnswerUntilItsClockIsR
     EXPECT_EQ(header.epoch, right ? epoch_ : ClusterClock::kAdrift);
   }
   EXPECT_EQ(cluster_.streams[stream].last.epoch, epoch_);
+}
+
+// Its calls or their answers are lost for a while, or the answer to its last call comes late.
+TEST_P(Shipping, AMachineThatWasPausedIsAdriftThoughNoStitcherAnswersForLong) {
+  epoch_ = 1;
+  for (const std::string_view fault : {"cut", "late answer", "restart"}) {
+    SCOPED_TRACE(fault);
+    const Shipper::Options options{.cluster = {"a", "b", "c"}, .clock = 1};
+    sim::Machine& host = world_.AddMachine(std::string(fault));
+    host.steady_origin = 100 * kSecond;
+    Producer& producer = Producer::Start(host, options);
+    producer.light = world_.Chance(0.5);
+    const Cluster::Stream& stream = cluster_.streams[producer.stream];
+    world_.RunFor(10 * kSecond + world_.Between(0, 3 * kSecond));
+    const size_t before = stream.batches.size();
+    if (fault == "late answer") answer_delay_ = 3 * kSecond;
+    // A restart forgets which batches it has sent, so the answer must get there.
+    ASSERT_TRUE(world_.RunUntil([&] { return stream.batches.size() > before; }, kSecond));
+    answer_delay_ = 0;
+    world_.RunFor(20 * kMillisecond);
+    const Nanos offset = stream.last.clock_offset;
+    const Window paused_in = WindowOf(producer.loop.Steady() + offset);
+    paused_ += 20 * kSecond;
+    tells_time_ = false;
+    CutOff(fault != "late answer");
+    world_.RunFor(6 * kSecond);
+    if (fault == "restart") host.Kill(), Producer::Start(host, options);
+    CutOff(false);
+    tells_time_ = true;
+    world_.RunFor(10 * kSecond);
+    int behind = 0;
+    for (const std::string& batch : stream.batches) {
+      const BatchHeader header = ReadBatchHeader(batch);
+      if (header.clock_offset > offset + kSecond) break;
+      // The word of the window after the pause's counts for that one too.
+      if (CompleteBefore(header.progress, header.clock_offset) <= paused_in + 1) continue;
+      EXPECT_EQ(header.epoch, ClusterClock::kAdrift);
+      ++behind;
+    }
+    EXPECT_GT(behind, 5);
+    host.Kill();
+  }
+}
+
+TEST_P(Shipping, ACutAloneSetsNoBatchAdrift) {
+  epoch_ = 1;
+  const Cluster::Stream& stream = cluster_.streams[Start(host_).stream];
+  world_.RunFor(5 * kSecond);
+  const size_t before = stream.batches.size();
+  CutOff(true);
+  world_.RunFor(world_.Between(kSecond, 60 * kSecond));
+  CutOff(false);
+  Close(host_);
+  for (const std::string& batch : std::span(stream.batches).subspan(before))
+    EXPECT_EQ(ReadBatchHeader(batch).epoch, epoch_);
 }
 
 TEST_P(Shipping, AHealthyCollectorSpoolsNoBatch) {

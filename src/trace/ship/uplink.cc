@@ -67,6 +67,7 @@ Uplink::Uplink(Context& context, const BatchHeader& first, const EarlyOffset& ea
     : Uplink(context, first.stream) {
   upcoming_ = first;
   early_ = early;
+  on_our_clock_ = context_.live;
   backlog_.Acknowledge(first.sequence);
   early.measured ? SettleEarlyOffset(early.offset) : GuessEarlyOffset(early.offset);
 }
@@ -79,6 +80,7 @@ Uplink::Uplink(Context& context, StreamId stream, const Leftover& leftover)
   context_.directory.Hold();
   early_ = leftover.early.value_or(EarlyOffset{context.loop.Wall() - context.loop.Steady()});
   early_saved_ = early_.measured;
+  on_our_clock_ = context_.clock != 0 && early_.clock == context_.clock;
   unsent_ = leftover.early && !early_.measured;
   known_ = reckoned_ = leftover.reckoning.value_or(Reckoning());
   backlog_.Keep(early_.debts);
@@ -393,15 +395,13 @@ void Uplink::Append(const std::deque<QueuedBatch>& oldest) {
     if (newest && newest->last) break;
     const auto [header, bytes] = batch.header.progress > end_ ? CutAt(batch, end_) : batch;
     if (header.sequence != backlog_.next_sequence() + message.parts.size()) break;
-    if (header.last && !MayEnd()) break;
-    Bytes part = bytes;
-    if (OffsetOf(header) != header.clock_offset || (!host_.empty() && header.host != host_)) {
-      BatchHeader stamped = header;
-      if (!host_.empty()) stamped.host = host_;
-      stamped.clock_offset = OffsetOf(header);
-      part = Bytes(ReplaceBatchHeader(bytes.view(), stamped));
-    }
-    if (credit_ == 0 || (size > 0 && size + part.size() > credit_)) break;
+    if ((header.last && !MayEnd()) || credit_ == 0 || !pauses_.MaySend(header)) break;
+    BatchHeader stamped = header;
+    if (!host_.empty()) stamped.host = host_;
+    stamped.clock_offset = OffsetOf(header);
+    stamped.epoch = pauses_.Send(header);
+    Bytes part = stamped == header ? bytes : Bytes(ReplaceBatchHeader(bytes.view(), stamped));
+    if (size > 0 && size + part.size() > credit_) break;
     size += part.size();
     message.parts.push_back(std::move(part));
     newest = header;
@@ -412,19 +412,18 @@ void Uplink::Append(const std::deque<QueuedBatch>& oldest) {
   gather_until_.reset();
   credit_ = 0;
   const uint64_t call = ++calls_;
-  context_.network.Call(address, Network::Lane::kBulk, kAppendMethod, std::move(message),
-                        kTimeout + static_cast<Nanos>(size) * kTimeoutPerByte,
-                        [this, call, address](std::optional<Message> answer) {
-                          if (call != calls_) return;
-                          ++calls_;
-                          busy_ = false;
-                          if (const auto reply = Unpack<pb::AppendReply>(answer))
-                            return Take(*reply);
-                          context_.directory.NoteSilence(address);
-                          if (std::exchange(unreachable_, std::exchange(owner_, {})).empty())
-                            ProbeOwner();
-                          Pause(kRetryPause);
-                        });
+  context_.network.Call(
+      address, Network::Lane::kBulk, kAppendMethod, std::move(message),
+      kTimeout + static_cast<Nanos>(size) * kTimeoutPerByte,
+      [this, call, address, asked = context_.loop.Steady()](std::optional<Message> answer) {
+        if (call != calls_) return;
+        ++calls_;
+        busy_ = false;
+        if (const auto reply = Unpack<pb::AppendReply>(answer)) return Take(*reply, asked);
+        context_.directory.NoteSilence(address);
+        if (std::exchange(unreachable_, std::exchange(owner_, {})).empty()) ProbeOwner();
+        Pause(kRetryPause);
+      });
   WatchCall(call, kSuspectAfter);
 }
 
@@ -471,7 +470,8 @@ void Uplink::Acknowledge(uint64_t sequence) {
   if (draft_ && draft_->next_sequence() <= sequence) receipt_ = std::exchange(draft_, {});
 }
 
-void Uplink::Take(const pb::AppendReply& reply) {
+void Uplink::Take(const pb::AppendReply& reply, Nanos asked) {
+  if (on_our_clock_) pauses_.Hear(reply, asked, context_.loop.Steady());
   context_.told_time(reply.now(), reply.epoch());
   const bool had_batches = !backlog_.empty();
   Acknowledge(reply.next_sequence());

@@ -3,6 +3,7 @@
 
 #include "trace/ship/backlog.h"
 #include "trace/ship/directory.h"
+#include "trace/ship/pauses.h"
 
 namespace stitch {
 
@@ -15,8 +16,10 @@ class Uplink {
     Directory& directory;
     Spool* spool = nullptr;
     uint64_t memory_bytes = 0;
-    uint64_t gather_bytes = 0;          // With more in memory, no batch waits for company.
-    std::string host;                   // For a stream of which no batch is left to tell it.
+    uint64_t gather_bytes = 0;  // With more in memory, no batch waits for company.
+    std::string host;           // For a stream of which no batch is left to tell it.
+    bool live = false;          // As in Shipper::Options, like the next.
+    uint64_t clock = 0;
     std::function<uint64_t()> cluster;  // The id of the one that calls go to.
     std::function<Nanos()> started;     // When this process did, in cluster time. 0 if unknown.
     std::function<void(pb::OpenRequest&)> introduce;  // As in Shipper::Options.
@@ -74,6 +77,7 @@ class Uplink {
   const Backlog& backlog() const { return backlog_; }
   const EarlyOffset& early() const { return early_; }
   Reckoning reckoning() const;
+  bool on_our_clock() const { return on_our_clock_; }  // The loop's steady one.
   bool enrolled() const { return enrolled_; }
   bool inherited() const { return !upcoming_; }
   bool finished() const { return finished_; }
@@ -108,7 +112,7 @@ class Uplink {
   void ProbeOwner();
   void WatchCall(uint64_t call, Nanos delay);
   void Acknowledge(uint64_t sequence);
-  void Take(const pb::AppendReply& reply);
+  void Take(const pb::AppendReply& reply, Nanos asked);
   void TakeAsOrphan(const pb::AppendReply& reply);
   void LeaveToItsMaker();
   void Account();
@@ -121,6 +125,8 @@ class Uplink {
   const StreamId stream_;
   Backlog backlog_;
   EarlyOffset early_;
+  bool on_our_clock_ = false;
+  Pauses pauses_;
   bool early_saved_ = false;
   std::optional<BatchHeader> upcoming_;  // Its host, begin and offset stand for the next batch.
   Nanos longest_wait_ = 0;               // By which a batch has been longer than a busy host's.
