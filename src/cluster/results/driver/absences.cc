@@ -126,6 +126,46 @@ void NoteGaps(const pb::ControlState& state, Window sealed_before, AbsenceList& 
   }
 }
 
+void AddUnwatched(const std::string& host, WindowRange windows, wire::Catalog& catalog) {
+  if (Empty(windows)) return;
+  wire::Absence& absence = *catalog.add_absences();
+  absence.set_host(host);
+  *absence.mutable_windows() = ToWire(windows);
+  absence.set_learned_later(true);
+  absence.set_unwatched(true);
+}
+
+// A machine that is in a pool, or has booted while the cluster ran, was meant to be traced all
+// along. Its applications may have been at work before its first collector.
+void NoteNewcomers(const pb::ControlState& state, Window sealed_before, wire::Catalog& catalog) {
+  for (const pb::Tenure& tenure : state.roster()) {
+    const pb::Origin& origin = tenure.origin();
+    const Window first = SlicedFrom(tenure), booted = first - WindowOf(origin.traces_from());
+    if (tenure.first_window() < sealed_before || tenure.start().next_sequence() != 0 ||
+        origin.traces_from() == 0 || catalog.data_from() == 0 ||
+        (origin.pool() == 0 && booted < catalog.data_from()))
+      continue;
+    const auto names_it = [&](const auto& one) { return one.host() == tenure.host(); };
+    const auto precedes = [&](const pb::Tenure& other) {
+      return other.id() < tenure.id() &&
+             (names_it(other) || other.origin().boot() == origin.boot());
+    };
+    if (std::ranges::any_of(state.roster(), precedes) ||
+        std::ranges::any_of(state.former(), precedes) ||
+        std::ranges::any_of(catalog.stopped(),
+                            [&](const wire::StoppedHost& one) {
+                              return one.id() != tenure.id() && names_it(one);
+                            }) ||
+        std::ranges::any_of(catalog.absences(), [&](const wire::Absence& one) {
+          return one.unwatched() && names_it(one);
+        }))
+      continue;
+    // An earlier collector that was stopped before that would be forgotten.
+    const Window from = std::max({booted, catalog.data_from(), first - join::kRememberedWindows});
+    if (from < first) AddUnwatched(tenure.host(), {from, first + 1}, catalog);
+  }
+}
+
 // A host whose collector was stopped may be gone for good, which needs no note. Only its next
 // collector or recording shows that it went unwatched.
 void NoteUnwatched(const pb::ControlState& state, Window sealed_before, wire::Catalog& catalog,
@@ -160,12 +200,7 @@ void NoteUnwatched(const pb::ControlState& state, Window sealed_before, wire::Ca
     const std::optional<WindowRange> unwatched = UnwatchedAfter(one.from(), others);
     if (!unwatched) continue;
     one.set_back(true);
-    if (Empty(*unwatched)) continue;
-    wire::Absence& absence = *catalog.add_absences();
-    absence.set_host(one.host());
-    *absence.mutable_windows() = ToWire(*unwatched);
-    absence.set_learned_later(true);
-    absence.set_unwatched(true);
+    AddUnwatched(one.host(), *unwatched, catalog);
   }
   EraseIf(stopped, [&](const wire::StoppedHost& one) {
     return (one.back() || one.from() + join::kRememberedWindows < sealed_before) &&
@@ -240,6 +275,7 @@ void NoteAbsences(const pb::ControlState& state, Window now, wire::Catalog& cata
   AbsenceList& absences = *catalog.mutable_absences();
   NoteRestores(state, absences);
   NoteGaps(state, sealed_before, absences);
+  NoteNewcomers(state, sealed_before, catalog);
   NoteUnwatched(state, sealed_before, catalog, closed_at);
   // The first window of each of a tenure's absences: one may come before it, and one after.
   absl::flat_hash_map<TenureId, absl::InlinedVector<Window, 2>> begins;

@@ -47,6 +47,28 @@ TEST_F(Absences, LieBetweenADeathAndItsSuccessorWhicheverOpensFirst) {
   EXPECT_EQ(Absent(1), std::pair(25L, 36L));
 }
 
+TEST_F(Absences, NameTheTimeInWhichANewMachineRanBeforeItsFirstCollector) {
+  const auto start = [&](const char* host, Window booted, uint64_t pool) {
+    pb::Origin& origin = *Add(host, 100, pb::NOT_ENDED).mutable_origin();
+    origin.set_boot(ids_);
+    origin.set_traces_from(StartOf(100 - booted));
+    origin.set_pool(pool);
+  };
+  Add("restarted", 10, pb::CLOSED, 100);
+  Seal(50);
+  catalog_.set_data_from(11);
+  start("new", 60, 0);
+  start("old node", -500, 1);
+  start("old machine", -500, 0);
+  start("restarted", -500, 1);
+  for (const Window before : {90, 100, 120, 130}) Seal(before);
+  ASSERT_EQ(catalog_.absences_size(), 2);
+  EXPECT_EQ(catalog_.absences(0).host(), "new");
+  EXPECT_TRUE(catalog_.absences(0).unwatched());
+  EXPECT_EQ(Absent(0), std::pair(60L, 101L));
+  EXPECT_EQ(Absent(1), std::pair(11L, 101L));
+}
+
 TEST_F(Absences, NameTheTimeAfterAStreamThatTheSealPassedBeforeItHadEnded) {
   Add("web", 10, pb::NOT_ENDED);
   NoteAbsences(state_, 32, catalog_, [](const pb::Tenure&) { return StartOf(20); });
