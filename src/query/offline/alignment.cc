@@ -2,6 +2,7 @@
 // are nearly one instant on two clocks. The median over such pairs relates two recordings.
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 #include <deque>
@@ -247,16 +248,27 @@ void Align(const std::map<size_t, Nanos>& group, std::vector<std::optional<Nanos
   }
 }
 
-// Two recordings have the ends of one connection by its addresses, and none by its key.
+// Two recordings have the ends of one connection by its addresses, and none by its key. Those may
+// be of two connections with one port, so no other from that address to that server may have met.
 void WarnOfFirewalls(const std::deque<Sampler>& samplers) {
   absl::flat_hash_map<uint64_t, uint8_t> ends;
   for (const Sampler& sampler : samplers) {
     for (const auto& [id, socket] : sampler.sockets()) ends[socket.key] |= 1 << socket.accepted;
   }
+  const auto route_of = [](ObjectInfo socket) {
+    (socket.accepted ? socket.remote : socket.local).port = 0;
+    return KeyByAddresses(socket);
+  };
+  absl::flat_hash_set<uint64_t> met;
+  for (const Sampler& sampler : samplers) {
+    for (const auto& [id, socket] : sampler.sockets()) {
+      if (ends[socket.key] == 3) met.insert(route_of(socket));
+    }
+  }
   absl::flat_hash_map<uint64_t, uint8_t> lone_ends;
   for (const Sampler& sampler : samplers) {
     for (const auto& [id, socket] : sampler.sockets()) {
-      if (socket.kind != ObjectKind::kTcp || ends[socket.key] == 3 ||
+      if (socket.kind != ObjectKind::kTcp || met.contains(route_of(socket)) ||
           socket.local.address == socket.remote.address)
         continue;
       uint8_t& seen = lone_ends[KeyByAddresses(socket)];

@@ -48,6 +48,7 @@ class SeveralRecordings : public ::testing::Test {
     uint64_t key = 7;
     bool accepted = false;
     Nanos time = kSecond;
+    uint16_t client_port = 0;  // With one, its ends have addresses.
   };
 
   void Add(const std::string& host, const std::vector<End>& ends, Nanos begin = 0,
@@ -61,6 +62,10 @@ class SeveralRecordings : public ::testing::Test {
       const Id id = kSocket + batch.objects.size();
       batch.objects.push_back(
           {.id = id, .kind = end.kind, .accepted = end.accepted, .key = end.key});
+      if (ObjectInfo& socket = batch.objects.back(); end.client_port != 0) {
+        (end.accepted ? socket.remote : socket.local) = {{1}, end.client_port};
+        (end.accepted ? socket.local : socket.remote) = {{2}, 80};
+      }
       batch.events.push_back(
           end.accepted
               ? Event{.time = end.time, .object = id, .position = 100, .type = Type::kArrive}
@@ -115,6 +120,19 @@ TEST_F(SeveralRecordings, BehindAFirewallKeepTheirTimesIfTheyWereMadeOneAfterThe
   Add("front", {{.key = kByAddresses, .time = kSecond}}, 0, 10 * kSecond);
   Add("back", {{.key = kByAddresses, .accepted = true, .time = 61 * kSecond}}, 60 * kSecond);
   EXPECT_THAT(AlignRecordings(paths_), ::testing::Each(0));
+}
+
+TEST_F(SeveralRecordings, TakeNoPortThatComesAgainForAFirewall) {
+  for (const bool others_meet : {false, true}) {
+    paths_.clear();
+    Add("front", {{.key = 1, .client_port = 5000}, {.key = 2, .client_port = 5001}});
+    Add("back", {{.key = others_meet ? 2U : 4U, .accepted = true, .client_port = 5001},
+                 {.key = 3, .accepted = true, .client_port = 5000}});
+    ::testing::internal::CaptureStderr();
+    AlignRecordings(paths_);
+    EXPECT_EQ(::testing::internal::GetCapturedStderr().empty(), others_meet);
+    for (const auto& path : paths_) fs::remove(path);
+  }
 }
 
 TEST_F(SeveralRecordings, OfTheSameWriteAreRefusedWhateverItsSocket) {
