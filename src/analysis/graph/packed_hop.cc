@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <string>
+#include "analysis/graph/machine.h"
 
 #include "analysis/graph/fields.h"
 #include "analysis/graph/hop_layout.h"
@@ -255,7 +256,10 @@ Guises PackedHop::Outline::guises() const {
   WireReader text(place->text);
   text.Fixed<uint32_t>();
   const Endpoint server = DecodeEndpoint(text);
-  return GuisesOf(text.String(), client, server);
+  const std::string_view host = text.String();
+  Guises guises = GuisesOf(host, client, server);
+  if (IsNextDoor(client, server)) guises[2] = MachineOf(host);
+  return guises;
 }
 
 void PackedHop::Decode(Hop& hop) const {

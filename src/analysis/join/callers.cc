@@ -104,7 +104,10 @@ void Callers::NoteUnserved(const Recent& recent) {
   for (auto [at, end] = served_.equal_range(recent.window); at != end; ++at)
     calls.erase(at->second);
   served_.erase(served_.begin(), served_.upper_bound(recent.window));
-  for (const auto& [connection, call] : calls) unserved_.Add(call);
+  for (auto& [connection, call] : calls) {
+    call.specimen = origins_.IsSpecimen(connection, recent.window);
+    unserved_.Add(call);
+  }
 }
 
 const Cover* Callers::Find(Link link) const {

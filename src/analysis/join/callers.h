@@ -12,6 +12,7 @@
 #include "analysis/join/clock_steps.h"
 #include "analysis/join/cover_index.h"
 #include "analysis/join/held_hop.h"
+#include "analysis/join/origins.h"
 #include "analysis/join/residue.h"
 
 namespace stitch::join {
@@ -22,7 +23,7 @@ namespace stitch::join {
 class Callers {
  public:
   // `life` is how many windows after its own an answered call still takes callees.
-  explicit Callers(Window life) : life_(life) {}
+  Callers(Window life, const Origins& origins) : life_(life), origins_(origins) {}
 
   // For the next run. A call lives on across them.
   void SetSteps(ClockSteps steps) { steps_ = std::move(steps); }
@@ -46,7 +47,9 @@ class Callers {
   // Whether a call that may have those bytes still lacks its callee, after its life.
   bool Lacks(Link link) const { return unserved_.Has(link, through_); }
   // Whether such a call may have been forgotten for lack of room.
-  bool MayLack(uint64_t connection) const { return unserved_.MayHaveLost(connection, through_); }
+  Forgotten MayLack(uint64_t connection) const {
+    return unserved_.MayHaveLost(connection, through_);
+  }
 
   // The call's request has taken all the callees that it ever will.
   void Spend(const SpentCall& call) {
@@ -74,6 +77,7 @@ class Callers {
   void SetLingering(const std::vector<Cover>& covers);
 
   const Window life_;
+  const Origins& origins_;
   ClockSteps steps_;
   Window through_ = INT64_MIN;
   std::deque<Recent> recent_;

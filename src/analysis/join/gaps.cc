@@ -8,10 +8,11 @@ std::string EncodeGaps(std::span<const Gap> gaps) {
   WireWriter out;
   for (const Gap& gap : gaps) {
     out.Fixed(gap.stream);
-    for (const Window window : {gap.windows.begin, gap.windows.end, gap.given_up_from})
+    for (const Window window :
+         {gap.windows.begin, gap.windows.end, gap.given_up_from, gap.watched_from})
       out.Signed(window);
     out.Fixed<uint8_t>(gap.told);
-    for (const auto* guises : {&gap.addresses, &gap.networks}) {
+    for (const auto* guises : {&gap.addresses, &gap.networks, &gap.machines}) {
       out.Varint(guises->size());
       for (const Guise guise : *guises) out.Fixed(guise);
     }
@@ -24,10 +25,11 @@ std::vector<Gap> DecodeGaps(std::string_view bytes) {
   std::vector<Gap> gaps;
   for (WireReader in(bytes); !in.done();) {
     Gap& gap = gaps.emplace_back(in.Fixed<StreamId>());
-    for (Window* window : {&gap.windows.begin, &gap.windows.end, &gap.given_up_from})
+    for (Window* window :
+         {&gap.windows.begin, &gap.windows.end, &gap.given_up_from, &gap.watched_from})
       *window = std::clamp(in.Signed(), -kLast, kLast);
     gap.told = in.Fixed<uint8_t>() != 0;
-    for (auto* guises : {&gap.addresses, &gap.networks}) {
+    for (auto* guises : {&gap.addresses, &gap.networks, &gap.machines}) {
       guises->resize(in.Count());
       for (Guise& guise : *guises) guise = in.Fixed<Guise>();
     }

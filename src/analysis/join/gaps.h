@@ -24,10 +24,12 @@ struct Gap {
   StreamId stream = 0;
   WindowRange windows;
   Window given_up_from = WindowOf(INT64_MAX);  // Nobody expects more of it than its last word.
+  Window watched_from = 0;                     // The stream's first.
   // Its collector has told these two. Otherwise it may be in any network that is traced.
   bool told = false;
   std::vector<Guise> addresses;  // Its machine's, with any port.
   std::vector<Guise> networks;   // Those in which it may have taken others.
+  std::vector<Guise> machines;   // The MachineOf each other stream on its kernel.
 };
 
 std::string EncodeGaps(std::span<const Gap> gaps);

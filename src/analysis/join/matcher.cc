@@ -271,25 +271,28 @@ void Matcher::Decide(const Run& run, Window window, std::vector<Root>& roots) {
     if (held->window() > window && !flush) return false;
     Purpose purpose = BookAs(Unmatched::kUnclaimed);
     const uint64_t connection = held->key.link.connection;
-    std::optional<Origin> origin = origins_.OriginOf(connection, std::max(window, held->window()));
+    RootNote note{origins_.OriginOf(connection, std::max(window, held->window()))};
     if (held->fate.state == Fate::kPending) {
       if (open_calls.Find(held->key.link)) return false;
       purpose = held->key.set_up ? BookAs(Unmatched::kSetUp) : kRoot;
     }
-    bool may_be_overdue = false;
-    if (purpose == kRoot && !origin) {
-      if (!callers_.Lacks(held->key.link)) {
-        const Guises guises = Skeleton::At(held->key.record).guises;
-        origins_.NoteUntold(guises, window);
-        may_be_overdue = callers_.MayLack(connection) && is_a_servers(guises[0]);
-      } else if (IsKeyByAddresses(connection)) {
-        origin = Origin::kUnknown;  // Another process may have that port by now.
-      } else {
+    const bool late = purpose == kRoot && callers_.Lacks(held->key.link);
+    // Behind a firewall another process may have that port by now.
+    const bool proven = late && !IsKeyByAddresses(connection);
+    if (proven) origins_.NoteLate(held->key.guise, window);
+    if (purpose == kRoot && !note.origin) {
+      if (proven) {
         purpose = BookAs(Unmatched::kUnclaimed);
+      } else if (late) {
+        note.origin = Origin::kUnknown;
+      } else {
+        origins_.NoteUntold(Skeleton::At(held->key.record).guises, window);
+        note.forgotten = callers_.MayLack(connection);
+        note.from_a_server = note.forgotten != Forgotten::kNone && is_a_servers(held->key.guise);
       }
     }
     held->fate.state = Fate::kSettled;
-    roots.emplace_back() = {held, window, purpose, {origin, may_be_overdue}};
+    roots.emplace_back() = {held, window, purpose, note};
     return true;
   });
 }

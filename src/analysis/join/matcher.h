@@ -39,7 +39,8 @@ struct Root {
 class Matcher {
  public:
   Matcher(Window lookahead, bool preview)
-      : callers_(std::max(lookahead, kSkewWindows)), origins_(preview) {}
+      : origins_(preview), callers_(std::max(lookahead, kSkewWindows), origins_) {}
+  Matcher(const Matcher&) = delete;
 
   struct Input {
     Bytes share;
@@ -129,9 +130,9 @@ class Matcher {
   std::vector<HeldHop*> undecided_;                     // During a run: pending hops and orphans.
   std::vector<const HeldHop*> settled_before_;          // During a run: ones that were added again.
   absl::flat_hash_map<const HeldHop*, Window> kept_;    // During a run: the latest sweep.
+  Origins origins_;
   Callers callers_;
   TracedServers servers_;
-  Origins origins_;
   std::vector<SeenServer> aliases_;
   absl::flat_hash_map<uint64_t, SeenServer> probed_;  // By connection. No result depends on it.
   std::vector<SeenServer> unserved_;

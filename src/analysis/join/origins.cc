@@ -1,6 +1,7 @@
 #include "analysis/join/origins.h"
 
 #include <algorithm>
+#include <array>
 
 #include "analysis/graph/fields.h"
 
@@ -10,6 +11,7 @@ namespace {
 // A call that was made just outside a watch may seem to arrive this far inside it, by its time on
 // the way and the usual error of two clocks. More would doubt requests whose callers were watched.
 constexpr Nanos kSlack = 25 * kMillisecond;
+constexpr Window kNever = INT64_MIN;
 
 bool Touches(const TimeSpan& time, Nanos began) {
   return time.since <= WrappingSum(began, kSlack) && WrappingDifference(began, kSlack) < time.until;
@@ -29,19 +31,34 @@ bool Suspects::MayBeNew(const Guises& guises, Nanos began) const {
   const auto [exact, address, network] = guises;
   const auto may_own = [&](const Awaited& gap) {
     return gap.times.since <= began && began < gap.times.until &&
-           !origins_->IsRegular(address, gap.begin);
+           (gap.begin == kNever || !origins_->IsRegular(address, gap.begin));
   };
-  const auto found = by_network_.find(network);
-  return (found != by_network_.end() && std::ranges::any_of(found->second, may_own)) ||
-         (!anywhere_.empty() && traced_->contains(network) &&
-          std::ranges::any_of(anywhere_, may_own));
+  if (awaited_.empty()) return false;
+  const auto own = by_network_.find(network);
+  if (own != by_network_.end() && std::ranges::any_of(own->second, may_own)) return true;
+  const auto traced = traced_->find(network);
+  return traced != traced_->end() && std::ranges::any_of(awaited_, [&](const Awaited& gap) {
+           return (traced->second || !gap.placed) && may_own(gap);
+         });
 }
 
-Origin Suspects::OriginOf(const Guises& guises, Nanos began) const {
+// Answered calls to untraced servers are forgotten all the time, and users may share a translated
+// address with a server. So for those it takes a sign that callees are late.
+bool Suspects::MayBeOverdue(Guise guise, const RootNote& note) const {
+  if (note.forgotten == Forgotten::kNone) return false;
+  if (!sighted_) sighted_ = origins_->sightings().AllMet(window_);
+  const auto late = sighted_->find(guise);
+  return note.from_a_server ||
+         (late != sighted_->end() && (late->second || note.forgotten == Forgotten::kGivenUp));
+}
+
+Origin Suspects::OriginOf(const Guises& guises, Nanos began, const RootNote& note) const {
+  if (note.origin) return *note.origin;
   for (const Guise guise : {guises[0], guises[1]}) {
     if (const Origin origin = OriginOf(guise, began); origin != Origin::kOutside) return origin;
   }
-  return MayBeNew(guises, began) ? Origin::kUnknown : Origin::kOutside;
+  return MayBeNew(guises, began) || MayBeOverdue(guises[0], note) ? Origin::kUnknown
+                                                                  : Origin::kOutside;
 }
 
 void Origins::Load(const Residue& residue) {
@@ -103,7 +120,7 @@ void Origins::Read(Window window, std::span<const Share> shares,
   clients.reserve(before.size());
   const auto add = [&](uint64_t connection, TracedName process) {
     TracedName& known = clients.try_emplace(connection, process).first->second;
-    known = std::min(known, process);
+    known = known == kSpecimen || process == kSpecimen ? kSpecimen : std::min(known, process);
   };
   // A client is remembered for as long as its call or its callee is open, though it may have left.
   const auto keep = [&](uint64_t connection) {
@@ -117,6 +134,8 @@ void Origins::Read(Window window, std::span<const Share> shares,
       const auto [connection, side, process] = ConnectionUse::Decode(in);
       side == ConnectionUse::kServing ? keep(connection) : add(connection, process);
     }
+    for (WireReader in(share.specimens); !in.done();)
+      add(in.Fixed<Specimen>().connection, kSpecimen);
     for (WireReader in(share.open_calls); !in.done();) keep(CallRange::Decode(in).link.connection);
   }
   for (const HeldHop& held : open_hops) keep(held.key.link.connection);
@@ -139,14 +158,11 @@ void Origins::Examine(Window window, std::span<const Share> shares, std::span<co
     if (found == seen.end()) continue;
     found->second = std::max(found->second.value_or(0), held.key.guise);
   }
-  const auto note = [&](const Sighting& sighting) {
-    if (Add(sighting)) news_.push_back(sighting);
-  };
   for (const auto& [connection, stream, server, expected] : specimens) {
     const std::optional<Guise> guise = seen[connection];
-    if (guise) note({stream, *guise, 1, window});
+    if (guise) Note({stream, *guise, 1, window});
     if (server != 0 && (guise || servers.SeenIn({server, window}))) {
-      note({stream, static_cast<Guise>(expected), guise ? 1U : 0U, window});
+      Note({stream, static_cast<Guise>(expected), guise ? 1U : 0U, window});
     }
   }
 }
@@ -172,30 +188,38 @@ std::optional<Origin> Origins::OriginOf(uint64_t connection, Window window) cons
     const auto found = at->second.find(connection);
     if (found == at->second.end()) continue;
     // A server may be deep in requests that it read under its last collector.
-    if (found->second == kServer || absent_names_.contains(found->second)) return Origin::kInternal;
+    if (found->second == kServer || found->second == kSpecimen ||
+        absent_names_.contains(found->second))
+      return Origin::kInternal;
     origin = Origin::kOutside;
   }
   return origin;
 }
 
-void Origins::NoteUntold(const Guises& guises, Window window) {
-  const Sighting sighting{.guise = guises[1], .window = window};
-  if (!preview_ && roll_.AllNetworks()->contains(guises[2]) && Add(sighting))
-    news_.push_back(sighting);
+bool Origins::IsSpecimen(uint64_t connection, Window window) const {
+  return std::ranges::any_of(std::array{window - 1, window}, [&](Window one) {
+    const auto clients = clients_.find(one);
+    if (clients == clients_.end()) return false;
+    const auto found = clients->second.find(connection);
+    return found != clients->second.end() && found->second == kSpecimen;
+  });
 }
 
-void Origins::AddGap(const Gap& gap, const RollCall& call, Suspects& suspects) {
+void Origins::NoteUntold(const Guises& guises, Window window) {
+  const bool next_door = guises[0] == guises[1];
+  if (!preview_ && (next_door || roll_.AllNetworks()->contains(guises[2])))
+    Note({.guise = guises[1], .window = window});
+}
+
+void Origins::AddGap(const Gap& gap, Suspects& suspects) {
   for (const Guise address : gap.addresses) suspects.unwatched_[address].push_back(gap.Times());
-  Suspects::Awaited awaited{gap.Times(), gap.windows.begin};
+  Suspects::Awaited awaited{gap.Times(), gap.windows.begin, gap.told};
   awaited.times.until = std::min(awaited.times.until, StartOf(gap.given_up_from));
-  if (!gap.told) suspects.anywhere_.push_back(awaited);
+  suspects.awaited_.push_back(awaited);
   for (const Guise network : gap.networks) suspects.by_network_[network].push_back(awaited);
-  for (const Absentee& absentee :
-       std::ranges::equal_range(call.absentees, gap.stream, {}, &Absentee::stream)) {
-    for (const auto& [network, of_containers] : absentee.portrait->networks) {
-      if (of_containers) suspects.by_network_[network].push_back(awaited);
-    }
-  }
+  // No address shows which of the earlier clients were its own, so it must have watched them.
+  if (gap.windows.begin <= gap.watched_from + kSkewWindows) awaited.begin = kNever;
+  for (const Guise machine : gap.machines) suspects.by_network_[machine].push_back(awaited);
 }
 
 std::map<Window, Suspects> Origins::TakeSuspects(const Run& run) {
@@ -203,8 +227,9 @@ std::map<Window, Suspects> Origins::TakeSuspects(const Run& run) {
   for (const auto& [window, call] : std::exchange(calls_, {})) {
     Suspects& suspects = all[window];
     suspects.origins_ = this;
+    suspects.window_ = window;
     suspects.traced_ = call.networks;
-    for (const Gap& gap : call.gaps) AddGap(gap, call, suspects);
+    for (const Gap& gap : call.gaps) AddGap(gap, suspects);
     const std::vector<Guise> never_met = sightings_.NeverMet(window, run.Visible(window));
     suspects.never_met_.insert(never_met.begin(), never_met.end());
     for (const auto& [stream, portrait, unwatched] : call.absentees) {

@@ -2,8 +2,8 @@
 //
 // Each host tells of every connection that its processes used as clients, whether or not it knows
 // for which request. That is proof. Without it the client is untraced, unless it looks like a
-// stream that was not watching: it has one of that stream's addresses, or is a stranger in a
-// network where that stream may have taken a new one.
+// stream that was not watching: it has one of that stream's addresses, or is a stranger where that
+// stream may have taken a new one, or on its machine.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -32,8 +32,9 @@ namespace stitch::join {
 
 // What matching has found out about a root's caller.
 struct RootNote {
-  std::optional<Origin> origin;  // If a host has told of calling on its connection.
-  bool may_be_overdue = false;   // It looks like a server's call, and its own may be forgotten.
+  std::optional<Origin> origin;            // If a host has told of calling on its connection.
+  Forgotten forgotten = Forgotten::kNone;  // What its call may be among.
+  bool from_a_server = false;  // With any: a server calls from its client's address to its port.
 };
 
 class Origins;
@@ -41,7 +42,7 @@ class Origins;
 // What the guises of one window's roots say, where no host has told of their connections.
 class Suspects {
  public:
-  Origin OriginOf(const Guises& guises, Nanos began) const;
+  Origin OriginOf(const Guises& guises, Nanos began, const RootNote& note) const;
 
  private:
   friend class Origins;
@@ -49,18 +50,23 @@ class Suspects {
   // A gap, for as long as its host is awaited.
   struct Awaited {
     TimeSpan times;
-    Window begin = 0;
+    Window begin = 0;     // A client that called before this is none of its processes.
+    bool placed = false;  // It takes new addresses only where there are containers.
   };
 
   Origin OriginOf(Guise guise, Nanos began) const;
   bool MayBeNew(const Guises& guises, Nanos began) const;
+  bool MayBeOverdue(Guise guise, const RootNote& note) const;
 
   absl::flat_hash_map<Guise, std::vector<TimeSpan>> unwatched_;
   absl::flat_hash_set<Guise> never_met_;
   absl::flat_hash_map<Guise, std::vector<Awaited>> by_network_;
-  std::vector<Awaited> anywhere_;  // In any of the next.
+  std::vector<Awaited> awaited_;  // They may be in the next too.
   std::shared_ptr<const Roll::Networks> traced_;
   const Origins* origins_ = nullptr;
+  Window window_ = 0;
+  // The guises in which calls have arrived, and whether late. It is filled when first needed.
+  mutable std::optional<absl::flat_hash_map<Guise, bool>> sighted_;
 };
 
 // One linker's part. It has the connections of its own shards, and all streams.
@@ -100,6 +106,10 @@ class Origins {
   std::optional<Origin> OriginOf(uint64_t connection, Window window) const;
   // A root of which no host has told.
   void NoteUntold(const Guises& guises, Window window);
+  // A hop in that guise has turned up for a call that lacked its callee.
+  void NoteLate(Guise guise, Window window) { Note({Sighting::kLate, guise, 1, window}); }
+  // Whether the connection of a call that ended in that window was a specimen.
+  bool IsSpecimen(uint64_t connection, Window window) const;
 
   // Whether the client was calling already when a stream was last watching, before `window`.
   bool IsRegular(Guise client, Window window) const {
@@ -114,9 +124,9 @@ class Origins {
   void Save(Window frontier, Residue& residue) const;
 
  private:
-  // The process that calls on each connection, or kServer.
+  // The process that calls on each connection, or one of the next two. Names are odd.
   using Clients = absl::flat_hash_map<uint64_t, TracedName>;
-  static constexpr TracedName kServer = 0;
+  static constexpr TracedName kServer = 0, kSpecimen = 2;
 
   struct RollCall {
     std::vector<Absentee> absentees;
@@ -125,7 +135,10 @@ class Origins {
   };
 
   std::optional<Looks> LooksOf(StreamId stream) const;
-  static void AddGap(const Gap& gap, const RollCall& call, Suspects& suspects);
+  void Note(const Sighting& sighting) {
+    if (Add(sighting)) news_.push_back(sighting);
+  }
+  static void AddGap(const Gap& gap, Suspects& suspects);
 
   const bool preview_;
   std::map<Window, Clients> clients_;

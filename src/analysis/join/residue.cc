@@ -91,13 +91,15 @@ void Get(WireReader& in, Sighting& sighting) {
 
 void Put(const UnservedCall& call, WireWriter& out) {
   out.Fixed(call.connection);
-  out.Fixed<uint8_t>(call.answered);
+  out.Fixed<uint8_t>(call.specimen << 1 | call.answered);
   out.Varint(call.first);
   out.Varint(call.last - call.first);
 }
 void Get(WireReader& in, UnservedCall& call) {
   call.connection = in.Fixed<uint64_t>();
-  call.answered = in.Fixed<uint8_t>() != 0;
+  const auto bits = in.Fixed<uint8_t>();
+  call.answered = bits & 1;
+  call.specimen = bits & 2;
   call.first = in.Varint();
   call.last = call.first + in.Varint();
 }

@@ -133,7 +133,8 @@ std::shared_ptr<const Roll::Networks> Roll::AllNetworks() {
   if (networks_) return networks_;
   Networks all;
   for (const auto& [id, stream] : streams_) {
-    for (const Portrait::Network& network : stream.portrait->networks) all.insert(network.hash);
+    for (const auto& [network, of_containers] : stream.portrait->networks)
+      all[network] |= of_containers;
   }
   return networks_ = std::make_shared<Networks>(std::move(all));
 }

@@ -5,7 +5,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
 #include <memory>
@@ -30,7 +30,8 @@ struct Absentee {
 
 class Roll {
  public:
-  using Networks = absl::flat_hash_set<Guise>;
+  // With whether any host has containers there.
+  using Networks = absl::flat_hash_map<Guise, bool>;
 
   // All of a window's Attendances. Windows come in order. Returns the streams whose Looks are news.
   // Throws Error.

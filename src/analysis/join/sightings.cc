@@ -55,6 +55,15 @@ std::vector<Guise> Sightings::NeverMet(Window window, Window visible) const {
   return guises;
 }
 
+absl::flat_hash_map<Guise, bool> Sightings::AllMet(Window window) const {
+  absl::flat_hash_map<Guise, bool> guises;
+  for (const Sighting& sighting : all_) {
+    if (sighting.met != 0 && Counts(sighting, window, window))
+      guises[sighting.guise] |= sighting.stream == Sighting::kLate;
+  }
+  return guises;
+}
+
 void Sightings::Forget(Window frontier) {
   std::vector<Sighting> kept, unsettled;
   for (const Sighting& sighting : all_) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <vector>
 
@@ -12,6 +13,9 @@ namespace stitch::join {
 
 // What became of a Specimen. One of no stream is of a client among the Regulars.
 struct Sighting {
+  // Stands for any stream, where a callee has turned up late.
+  static constexpr StreamId kLate = UINT64_MAX;
+
   StreamId stream = 0;
   Guise guise = 0;
   // 1 if a hop with that guise was on its connection. 0 if its server is traced and had none.
@@ -31,6 +35,8 @@ class Sightings {
   // The guises under which a traced server has answered a stream, and never on a connection that
   // both know by one key. A firewall between them rewrites sequence numbers.
   std::vector<Guise> NeverMet(Window window, Window visible) const;
+  // Every guise that was met up to that window, and whether it was a late callee's.
+  absl::flat_hash_map<Guise, bool> AllMet(Window window) const;
 
   // Keeps only what requests from `frontier` on can tell apart.
   void Forget(Window frontier);

@@ -20,10 +20,10 @@ bool HasLapsed(const UnservedCall& call, Window now) {
 bool IsMark(const UnservedCall& call) { return call.first == 1 && call.last == 0; }
 
 auto Age(const UnservedCall& call) {
-  return std::tuple(call.window, call.connection, call.answered, IsMark(call));
+  return std::tuple(call.window, call.connection, call.answered, call.specimen, IsMark(call));
 }
 
-// A shard has one mark of each sort, for the latest call that it lost.
+// A shard has a mark for answered calls and one for the others, for the latest call that it lost.
 void Mark(const UnservedCall& lost, std::vector<UnservedCall>& calls) {
   const UnservedCall mark{lost.connection, lost.window, lost.answered, 1, 0};
   const auto known = std::ranges::find_if(calls, [&](const UnservedCall& call) {
@@ -41,11 +41,16 @@ void LackingCalls::Add(const UnservedCall& call) {
   UnservedCall* oldest = nullptr;
   size_t alike = 0;
   for (UnservedCall& known : calls) {
-    if (known.answered != call.answered || IsMark(known)) continue;
+    if (known.answered != call.answered || known.specimen != call.specimen || IsMark(known))
+      continue;
     if (known.connection == call.connection) {
       if (HasLapsed(known, call.window)) known = call;
-      known = {call.connection, call.window, call.answered, std::min(known.first, call.first),
-               std::max(known.last, call.last)};
+      known = {call.connection,
+               call.window,
+               call.answered,
+               std::min(known.first, call.first),
+               std::max(known.last, call.last),
+               call.specimen};
       return;
     }
     if (alike++ == 0 || Age(known) < Age(*oldest)) oldest = &known;
@@ -70,11 +75,15 @@ bool LackingCalls::Has(Link hop, Window now) const {
          });
 }
 
-bool LackingCalls::MayHaveLost(uint64_t connection, Window now) const {
+Forgotten LackingCalls::MayHaveLost(uint64_t connection, Window now) const {
+  Forgotten lost = Forgotten::kNone;
   const auto shard = by_shard_.find(ShardOf(connection));
-  return shard != by_shard_.end() && std::ranges::any_of(shard->second, [&](const auto& call) {
-           return IsMark(call) && !HasLapsed(call, now);
-         });
+  if (shard == by_shard_.end()) return lost;
+  for (const UnservedCall& call : shard->second) {
+    if (IsMark(call) && !HasLapsed(call, now))
+      lost = std::max(lost, call.answered ? Forgotten::kAnswered : Forgotten::kGivenUp);
+  }
+  return lost;
 }
 
 std::vector<UnservedCall> LackingCalls::All(Window now) const {
@@ -88,7 +97,7 @@ std::vector<UnservedCall> LackingCalls::All(Window now) const {
 }
 
 size_t LackingCalls::MemoryBytes() const {
-  return by_shard_.size() * 2 * (kMostInAShard + 1) * sizeof(UnservedCall);
+  return by_shard_.size() * (4 * kMostInAShard + 2) * sizeof(UnservedCall);
 }
 
 }  // namespace stitch::join

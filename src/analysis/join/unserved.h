@@ -2,7 +2,8 @@
 // its host's clock be ahead. A hop that turns up there is that callee, and no request.
 //
 // Calls to untraced servers look the same, so each shard keeps only its latest few, and a mark
-// for those that they have crowded out.
+// for those that they have crowded out. Specimens have places of their own, so that some late
+// callee still shows what the others look like.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -21,7 +22,12 @@ struct UnservedCall {
   // Bytes that include its own, and those of the earlier ones that it stands for. A mark has none.
   uint32_t first = 0;
   uint32_t last = 0;
+  bool specimen = false;
 };
+
+// The sort of calls that may have been crowded out, and would not have lapsed yet. The last may
+// stand for both.
+enum class Forgotten : uint8_t { kNone, kAnswered, kGivenUp };
 
 class LackingCalls {
  public:
@@ -29,8 +35,7 @@ class LackingCalls {
   // The call of that window has had its callee after all.
   void Remove(uint64_t connection, Window window);
   bool Has(Link hop, Window now) const;
-  // Whether a call on it may have been crowded out, which would not have lapsed yet.
-  bool MayHaveLost(uint64_t connection, Window now) const;
+  Forgotten MayHaveLost(uint64_t connection, Window now) const;
 
   // By window.
   std::vector<UnservedCall> All(Window now) const;

@@ -5,6 +5,7 @@
 
 #include "analysis/graph/doubts.h"
 #include "analysis/graph/first_calls.h"
+#include "analysis/graph/machine.h"
 #include "analysis/join/keys.h"
 #include "analysis/join/testing.h"
 #include "analysis/skeleton/local_join.h"
@@ -29,6 +30,19 @@ Endpoint Ipv4(uint8_t network, uint8_t subnet, uint8_t host) {
 
 // The connection of the hop that ends in that window.
 uint64_t ConnectionIn(Window window) { return Mix(window); }
+
+// More connections than a shard remembers, in the shard of each of those windows' hops.
+std::vector<uint64_t> CrowdIn(std::initializer_list<Window> windows) {
+  std::vector<uint64_t> crowd;
+  for (const Window window : windows) {
+    const size_t enough = crowd.size() + 40;
+    for (uint64_t connection = 2; crowd.size() < enough; connection += 2) {
+      if (join::ShardOf(connection) == join::ShardOf(ConnectionIn(window)))
+        crowd.push_back(connection);
+    }
+  }
+  return crowd;
+}
 
 class Origins : public ::testing::Test {
  protected:
@@ -78,6 +92,13 @@ class Origins : public ::testing::Test {
   }
   void Call(std::initializer_list<Window> windows, std::optional<Window> began = {}) {
     for (const Window window : windows) Serve(window, {.client = kFromGateway}, began);
+  }
+  // For a user's request to the gateway.
+  void CallOn(Window window, const std::vector<uint64_t>& connections, bool answered) {
+    testing::HopBuilder builder("gateway", {ConnectionIn(window)}, StartOf(window));
+    for (const uint64_t connection : connections) builder.Call({connection}, 1, 10, answered);
+    builder.hop().client = kFromUser;
+    Tell(window, [&](HostWindowWriter& writer) { writer.AddHop(builder.hop()); });
   }
 
   // The same whether they are joined at once, or from residues by changing numbers of partitions.
@@ -302,25 +323,36 @@ TEST_F(Origins, AHostWithNoContainersTakesNoNewAddress) {
   EXPECT_EQ(Requests(), (Found{{20, kOutside}}));
 }
 
+TEST_F(Origins, AHostsFirstContainerMayBeAmongThoseOfOthers) {
+  const Endpoint balancer = Ipv4(244, 200, 1);
+  OnlyServe(kFirst, Ipv4(1, 0, 2), false);
+  OnlyServe(kNext, Ipv4(244, 0, 2), true);
+  gaps_ = {{.stream = kFirst, .windows = {10, 100}, .told = true}};
+  for (const Window window : {5, 20}) Serve(window, {.client = balancer});
+  Serve(21, {.client = Ipv4(244, 1, 2)});
+  Serve(22, {.client = Ipv4(1, 0, 3)});
+  EXPECT_EQ(Requests(), (Found{{5, kOutside}, {20, kOutside}, {21, kUnknown}, {22, kOutside}}));
+}
+
+TEST_F(Origins, AClientNextDoorMayBeASecondCollectorsUnlessThatHasWatchedItCall) {
+  constexpr Endpoint kEntrance{.port = 80};
+  for (const Window window : {5, 20}) Serve(window, {.client = kLoopback, .server = kEntrance});
+  Serve(21, {.client = kLoopback, .server = kLoopback});
+  Serve(22, {.host = "far", .client = kLoopback, .server = kLoopback});
+  Serve(23, {.client = kFromUser});
+  gaps_ = {{.stream = kFirst, .windows = {10, 100}, .told = true, .machines = {MachineOf("back")}}};
+  Found expected{{5, kOutside}, {20, kOutside}, {21, kUnknown}, {22, kOutside}, {23, kOutside}};
+  EXPECT_EQ(Requests(), expected);
+  gaps_[0].watched_from = 10;
+  expected[20] = kUnknown;
+  EXPECT_EQ(Requests(), expected);
+}
+
 // The calls of window 10 go to an untraced server, and crowd out those of window 5.
 TEST_F(Origins, ACalleeWhoseOverdueCallWasCrowdedOutIsNoRequestAndUsersStillAre) {
   Watch(kFirst, {0, 200});
-  const auto call = [&](Window window, const std::vector<uint64_t>& connections) {
-    testing::HopBuilder builder("gateway", {ConnectionIn(window)}, StartOf(window));
-    for (const uint64_t connection : connections) builder.Call({connection}, 1);
-    builder.hop().client = kFromUser;
-    Tell(window, [&](HostWindowWriter& writer) { writer.AddHop(builder.hop()); });
-  };
-  std::vector<uint64_t> crowd;
-  for (const Window window : {7, 30, 31, 32, 190}) {
-    const size_t enough = crowd.size() + 40;
-    for (uint64_t connection = 2; crowd.size() < enough; connection += 2) {
-      if (join::ShardOf(connection) == join::ShardOf(ConnectionIn(window)))
-        crowd.push_back(connection);
-    }
-  }
-  call(5, {ConnectionIn(30)});
-  call(10, crowd);
+  CallOn(5, {ConnectionIn(30)}, true);
+  CallOn(10, CrowdIn({7, 30, 31, 32, 190}), true);
   Call({7, 30, 33, 190});
   Serve(31, {.client = kFromUser});
   Serve(32, {.client = kFromGateway, .server = {{2}, 80}});
@@ -333,6 +365,49 @@ TEST_F(Origins, ACalleeWhoseOverdueCallWasCrowdedOutIsNoRequestAndUsersStillAre)
                                {32, kOutside},
                                {33, kOutside},
                                {190, kOutside}}));
+}
+
+// It was met in window 2. Its call of window 5 is given up, and crowded out.
+TEST_F(Origins, NorIsOneBehindNatWhoseServerHasStoodStill) {
+  Watch(kFirst, {0, 200});
+  Hear(2, ConnectionIn(2));
+  CallOn(5, {ConnectionIn(190)}, false);
+  CallOn(10, CrowdIn({190, 191, 192}), false);
+  for (const Window window : {2, 190}) Serve(window, {.client = kFromNat});
+  Serve(191, {.client = kFromUser});
+  Serve(192, {.client = kFromNat, .server = {{2}, 80}});
+  EXPECT_EQ(Requests(), (Found{{2, kInternal},
+                               {5, kOutside},
+                               {10, kOutside},
+                               {190, kUnknown},
+                               {191, kOutside},
+                               {192, kOutside}}));
+}
+
+// The callee of the specimen is `unclaimed`, and shows what the other looks like.
+TEST_F(Origins, NorIsOneBehindNatThatWasLateFromTheFirstCallOn) {
+  for (const bool answered : {true, false}) {
+    records_.clear();
+    const Window late = answered ? 30 : 190;
+    Watch(kFirst, {0, 200});
+    Hear(3, ConnectionIn(late));
+    for (const Window window : {3, 4})
+      Tell(window, [&](HostWindowWriter& writer) { writer.AddOpenCall({ConnectionIn(late)}, 1); });
+    CallOn(5, {ConnectionIn(late), ConnectionIn(late + 1)}, answered);
+    CallOn(10, CrowdIn({late, late + 1, late + 2}), answered);
+    for (const Window window : {late, late + 1}) Serve(window, {.client = kFromNat});
+    Serve(late + 2, {.client = kFromUser});
+    EXPECT_EQ(Requests(),
+              (Found{{5, kOutside}, {10, kOutside}, {late + 1, kUnknown}, {late + 2, kOutside}}));
+  }
+}
+
+TEST_F(Origins, UsersBehindAServersNatStayOutsideHoweverManyCallsUntracedServersAnswer) {
+  Watch(kFirst, {0, 200});
+  Hear(2, ConnectionIn(2));
+  CallOn(10, CrowdIn({30}), true);
+  for (const Window window : {2, 30}) Serve(window, {.client = kFromNat});
+  EXPECT_EQ(Requests(), (Found{{2, kInternal}, {10, kOutside}, {30, kOutside}}));
 }
 
 TEST_F(Origins, ARootWhoseStartWasNotSeenIsUnknown) {

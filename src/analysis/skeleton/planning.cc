@@ -77,13 +77,11 @@ std::vector<Origin> OriginsOf(const Gathering& gathering, const Surroundings& su
   std::vector<Origin> origins;
   origins.reserve(gathering.roots.size());
   for (const Member& root : gathering.roots) {
-    const auto [told, may_be_overdue] = gathering.notes[root.request];
-    const Origin origin =
-        told ? *told : surroundings.suspects.OriginOf(root.hop->guises, root.hop->start);
+    const join::RootNote& note = gathering.notes[root.request];
+    const Origin origin = surroundings.suspects.OriginOf(root.hop->guises, root.hop->start, note);
     const bool doubted =
         origin == Origin::kOutside &&
-        (may_be_overdue ||
-         surroundings.doubter.Doubts(*root.hop.skeleton, *root.hop.lot, told.has_value()));
+        surroundings.doubter.Doubts(*root.hop.skeleton, *root.hop.lot, note.origin.has_value());
     origins.push_back(doubted ? Origin::kUnknown : origin);
   }
   return origins;

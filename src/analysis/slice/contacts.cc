@@ -126,7 +126,7 @@ void Contacts::NoteCarried(const ObjectInfo& socket, const ThreadInfo& thread, N
 
 void Contacts::Tell(Window window, bool blind, HostWindowWriter& writer) {
   const uint64_t host = HashBytes(host_);
-  absl::flat_hash_set<Guise> sampled;
+  std::array<absl::flat_hash_set<Guise>, 2> sampled;  // By whether they were answered.
   index_ = Index();
   std::erase_if(calls_, [&](const Used& call) {
     if (call.window > window) return false;
@@ -138,8 +138,10 @@ void Contacts::Tell(Window window, bool blind, HostWindowWriter& writer) {
     }
     writer.AddUse({call.connection, ConnectionUse::kCalledByServer});
     const Guise guise = NoteServersCall(call, process);
-    if (call.answered && sampled.size() < kMaxSpecimens && sampled.insert(guise).second) {
-      const uint64_t server = IsNextDoor(call.local, call.remote) ? 0 : ServerKey(call.remote);
+    if (auto& some = sampled[call.answered];
+        some.size() < kMaxSpecimens && some.insert(guise).second) {
+      const bool expects_a_hop = call.answered && !IsNextDoor(call.local, call.remote);
+      const uint64_t server = expects_a_hop ? ServerKey(call.remote) : 0;
       writer.AddSpecimen({call.connection, stream_, server, guise});
     }
     return true;

@@ -4,7 +4,6 @@
 #include <arpa/inet.h>
 
 #include <fstream>
-#include <vector>
 
 #include "trace/event/network.h"
 
@@ -41,17 +40,22 @@ std::vector<Endpoint> OfNamespace(const fs::path& net) {
 
 }  // namespace
 
-Addresses Addresses::Find(const fs::path& proc) {
+Addresses Addresses::Find(const fs::path& proc, const std::vector<int>& traced) {
   Addresses found;
   std::error_code gone;
   fs::path first = fs::read_symlink(proc / "1/ns/net", gone);
   if (gone) first = fs::read_symlink(proc / "self/ns/net", gone);
-  std::set<fs::path> seen;
+  std::set<fs::path> seen, in_scope;
+  for (const int pid : traced)
+    in_scope.insert(fs::read_symlink(proc / std::to_string(pid) / "ns/net", gone));
   for (const fs::directory_entry& process : fs::directory_iterator(proc, gone)) {
     const fs::path name = fs::read_symlink(process.path() / "ns/net", gone);
     if (gone || !seen.insert(name).second) continue;
-    for (const Endpoint& one : OfNamespace(process.path() / "net"))
+    for (const Endpoint& one : OfNamespace(process.path() / "net")) {
       name == first ? found.own.insert(AddressHash(one)) : found.networks.insert(NetworkHash(one));
+      if (name != first && (traced.empty() || in_scope.contains(name)))
+        found.containers.insert(AddressHash(one));
+    }
   }
   return found;
 }

@@ -5,15 +5,20 @@
 #include <cstdint>
 #include <filesystem>
 #include <set>
+#include <vector>
 
 namespace stitch {
 
 // Those that are not local.
 struct Addresses {
-  static Addresses Find(const std::filesystem::path& proc = "/proc");
+  // `traced` has some processes that stand for those of a collector. With none, it traces all.
+  static Addresses Find(const std::filesystem::path& proc, const std::vector<int>& traced = {});
 
   std::set<uint32_t> own;  // The AddressHash of each in the first process's network namespace.
-  // The NetworkHash of each in any other. Containers come and go, so no list of theirs would last.
+  // That of each in any other that is traced. They may have been calling before the collector
+  // began.
+  std::set<uint32_t> containers;
+  // The NetworkHash of each in any other, since containers come and go.
   std::set<uint32_t> networks;
 };
 

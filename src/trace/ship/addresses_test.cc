@@ -46,6 +46,9 @@ TEST(Addresses, AreAllButLoopbackAndLinksAndOfContainersTheirNetworks) {
   add("3", "net:[3]", "|-- 10.1.0.9\n /32 host LOCAL\n", "");
   EXPECT_EQ(Addresses::Find(proc).own, own);
   EXPECT_EQ(Addresses::Find(proc).networks, std::set{HashOfText("::ffff:10.1.77.3", NetworkHash)});
+  EXPECT_EQ(Addresses::Find(proc).containers, std::set{HashOfText("::ffff:10.1.0.9")});
+  EXPECT_EQ(Addresses::Find(proc, {3}).containers, Addresses::Find(proc).containers);
+  EXPECT_THAT(Addresses::Find(proc, {1, 2}).containers, ::testing::IsEmpty());
   remove_all(proc);
 }
 

@@ -105,6 +105,7 @@ class Surroundings {
   }
 
   void AddProcess(int pid) {
+    processes.push_back(pid);
     AddNamespacesOf(std::to_string(pid));
     Process process = ProcessOf(pid);
     while (process.hash != 0 && Add(process.hash)) process = ProcessOf(process.parent);
@@ -125,6 +126,7 @@ class Surroundings {
   }
 
   std::vector<uint64_t> hashes;
+  std::vector<int> processes;
 
  private:
   static fs::path MountOf(const std::string& controllers) {
@@ -150,7 +152,8 @@ void SampleProcesses(const fs::path& cgroup, int& left, Surroundings& surroundin
   }
 }
 
-void DescribeScope(const Presence::Traced& traced, pb::Origin& origin) {
+// Returns the processes that stand for it, as Addresses::Find takes them.
+std::vector<int> DescribeScope(const Presence::Traced& traced, pb::Origin& origin) {
   Surroundings surroundings;
   struct stat space = StatOf("/proc/self/ns/pid");
   for (const uint64_t inode : traced.namespaces) {
@@ -172,6 +175,8 @@ void DescribeScope(const Presence::Traced& traced, pb::Origin& origin) {
   for (const uint64_t hash : surroundings.hashes) {
     if (origin.covers_size() + origin.within_size() < kMaxScopeHashes) origin.add_within(hash);
   }
+  if (!traced.cgroup.empty()) surroundings.processes.push_back(0);  // It may have none yet.
+  return surroundings.processes;
 }
 
 // Lists the others' locks in [begin, end). False if one is not a collector's, and may hide some.
@@ -202,8 +207,10 @@ Presence::Presence(const Traced& traced)
   if (!traced.pool.empty()) origin_.set_pool(HashBytes(traced.pool));
   origin_.set_run(run);
   origin_.set_started(SteadyClock());
-  DescribeScope(traced, origin_);
-  if (addresses_.own.size() + addresses_.networks.size() > kMaxAddresses) addresses_ = {};
+  addresses_ = Addresses::Find("/proc", DescribeScope(traced, origin_));
+  auto& [own, containers, networks] = addresses_;
+  if (own.size() + containers.size() + networks.size() <= kMaxAddresses) own.merge(containers);
+  if (own.size() + networks.size() > kMaxAddresses) addresses_ = {};
 }
 
 uint64_t Presence::clock() const {

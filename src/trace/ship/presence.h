@@ -39,7 +39,7 @@ class Presence {
  private:
   Descriptor shared_file_;
   pb::Origin origin_;
-  Addresses addresses_ = Addresses::Find();
+  Addresses addresses_;
 };
 
 }  // namespace stitch

@@ -1,5 +1,6 @@
 #include "cluster/results/driver/roster_gaps.h"
 
+#include "analysis/graph/machine.h"
 #include "analysis/join/roll.h"
 
 namespace stitch::results {
@@ -7,10 +8,12 @@ namespace stitch::results {
 join::Gap RosterGaps::Of(const pb::Tenure& tenure, WindowRange windows) {
   join::Gap gap{.stream = tenure.stream(),
                 .windows = windows,
+                .watched_from = tenure.first_window(),
                 .told = !tenure.addresses().empty(),
                 .networks = {tenure.networks().begin(), tenure.networks().end()}};
-  if (gap.told && boots_.empty()) {
+  if (kernels_.empty()) {
     for (const pb::Tenure& one : state_.roster()) {
+      kernels_[one.origin().boot()].push_back(&one);
       for (const Guise address : one.addresses()) {
         auto& boot = boots_.try_emplace(address, one.origin().boot()).first->second;
         if (boot != one.origin().boot()) boot.reset();
@@ -20,6 +23,10 @@ join::Gap RosterGaps::Of(const pb::Tenure& tenure, WindowRange windows) {
   // One that several machines have, as their bridges for containers do, is a sign of none of them.
   std::ranges::copy_if(tenure.addresses(), std::back_inserter(gap.addresses),
                        [&](Guise address) { return boots_[address].has_value(); });
+  if (tenure.origin().boot() == 0) return gap;
+  for (const pb::Tenure* other : kernels_[tenure.origin().boot()]) {
+    if (other->stream() != tenure.stream()) gap.machines.push_back(MachineOf(other->host()));
+  }
   return gap;
 }
 

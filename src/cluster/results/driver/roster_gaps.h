@@ -18,7 +18,9 @@ class RosterGaps {
 
  private:
   const pb::ControlState& state_;
-  // The kernel that has each address, or nothing if several do. It is filled when first needed.
+  // These two are filled when first needed.
+  absl::flat_hash_map<uint64_t, std::vector<const pb::Tenure*>> kernels_;
+  // The kernel that has each address, or nothing if several do.
   absl::flat_hash_map<Guise, std::optional<uint64_t>> boots_;
 };
 
