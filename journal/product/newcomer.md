@@ -94,3 +94,38 @@ Machines that share both their name and their private IP address still need `--a
   that statement, so `services` shows twice what PostgreSQL executes.
 - The estate's application servers were down for the first 4 minutes of traffic, and 17,840 requests
   failed. `services` and the counters had them all, but `incidents` listed nothing: no calm came before.
+
+## 0.6.0
+
+A model that had only the manual and the packages set up three stitchers with etcd and TLS on one
+machine's loopback, with no systemd, from the unpacked .deb. Three enrolled collectors traced nginx,
+Python and Redis at about 38 requests a second. The load average was about 80 on 32 cores.
+
+| Tried | Result |
+|---|---|
+| `DEBUG SLEEP 0.2` in Redis, 40 times in 12 s | `why`, `incidents` and the page named the command and `debugCommand`, and dated the start to the second |
+| Redis's collector frozen for 100 s | As predicted from concepts.md: provisional at 12 s, stored at 100 s, and final 8 s after the thaw. No event was lost, and `--late` restored the third hop |
+
+| Stumble | What became of it |
+|---|---|
+| Without systemd there were no steps for etcd, and `stitch etcd` with the manual's settings says "--data is required" | install.md has a section for that |
+| Nothing said that the program runs where it is unpacked, or which ports must differ on one machine | The same section |
+| The steps for many machines did not explain `--http-hosts`, or say where the page is | Added |
+| Only `--help` said that `enrol` needs the collector's `--host` | In security.md |
+| `status` said "2 of 2 live" while the third was joining, and `open` for a frozen collector | Explained in operations.md |
+| "Silent" and "supplement" were used before they were defined, "frame" was missing from the terms, and the sentence on `filed_late` took two readings | Reworded in concepts.md |
+| The manual said `sealed_without` where `windows` prints "without cache-1". That final requests stay split was only on another page | Both are in concepts.md |
+| `DIGEST`, `unmatched` and `LOST` were not explained where their commands are | In operations.md |
+| `"DEBUG": new, at 201 ms`, `entry  web of web, cache`, `stack`, and times in brackets | In why.md |
+
+Left for the program:
+
+- A stored window's `STATE` is `provisional`, so the three states show as two and a remark.
+- The verdict was right but long, and named `DEBUG` and the host twice each.
+- While a host was still frozen, a note advised `--late` for what it "sent afterwards". Its `RATE`
+  stayed at 5.46 KiB/s for the whole 100 s.
+- "what is missing may hide a rise. But 1 host is late" gives the reason as if it were a contrast.
+- `show` says that a thread queues "behind" itself, where it means behind that thread's other work.
+- The collector logs "linking the calls of process 8680 by its own pointers", and "reading frames inside
+  TLS" for servers that use no TLS. Neither tells an operator whether to act.
+- "--data is required" does not say what the folder is for, and `status` prints "1 missed switches".
