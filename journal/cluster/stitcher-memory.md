@@ -322,6 +322,20 @@ Two clusters of three ran side by side for an hour, with 102 light hosts each. I
 
 Both level off after about half an hour. In a sampled profile of the first minutes, the largest growth was in windows' heads that had been read for searches. The rest of the resident memory is free, and we put it down to the heap's first huge pages, which are never returned.
 
-## The service has no limit of its own
+## The service limits itself
 
-Debian and Ubuntu forbid the counter to the packaged service, and its unit sets no limit. With `Delegate=memory`, a stitcher that lacks the counter could move into a cgroup below its own, and set `memory.high` to `--memory`. That is not built: it changes the unit's sandbox, and no machine with the memory controller on cgroup v2 was at hand to test it.
+Debian and Ubuntu forbid the counter to the packaged service. A unit cannot know `--memory`, so it has `Delegate=memory`, and a stitcher that lacks the counter moves into a cgroup below its own.
+
+One host of 10,000 threads was replayed into the unit with `--memory 64M`, for ten minutes in an emulated guest with Linux 6.1 and ext4. Single runs, in MiB:
+
+| Limit | Highest resident size | The cgroup's peak, with its cache | Killed |
+|---|--:|--:|---|
+| None | 77 | 198 | No |
+| `memory.max` of 56 | 58 | 56 | No |
+| **`memory.high` of about 56** | 57 | 58 | No |
+
+`memory.max` is exact to the page, but kills a process whose dirty pages cannot be written in time. `memory.high` only slows it, and was passed by 2 MiB. None of the three caught up under emulation, and both limits made less progress than none: the file's pages now really go to the disk. So a stitcher that may count its faults sets no limit. Nor does one on a tmpfs, whose files would count.
+
+**Wrong guess.** That the limit could be `--memory` itself. The 8 to 10 MB that the stitcher has touched before it moves stay with the cgroup that it leaves, so they are taken off. The program's own pages are charged to whoever read them first.
+
+`CAP_PERFMON` for the unit would have been one line, but lets a server on the network trace the machine.

@@ -17,6 +17,14 @@ constexpr Nanos kForEver = 1000 * kSecond;
 // Its workload has short requests and close clocks.
 constexpr uint64_t kPlainSeed = 8;
 
+// STITCH_SEEDS=COUNT runs more, and --gtest_random_seed=N those from N thousand on.
+void RunSeeds(size_t count, const std::function<Verdict(size_t seed)>& trial) {
+  if (const char* seeds = std::getenv("STITCH_SEEDS")) count = std::stoul(seeds);
+  const uint64_t first = GTEST_FLAG_GET(random_seed) * uint64_t{1000};
+  for (const Verdict& verdict : RunTrials(count, 4, [&](size_t at) { return trial(first + at); }))
+    ADD_FAILURE() << "seed " << verdict.seed << ": " << verdict.violation << "\n" << verdict.log;
+}
+
 void Lag(Rig& rig, std::string_view tier, Nanos lag) {
   for (Rig::Host& host : rig.hosts) {
     if (host.name().starts_with(tier)) host.lag = lag;
@@ -265,7 +273,6 @@ TEST(Origins, WindowsWhoseResultsAreOutOfReachAreNoOutage) {
 
 // Some of these hosts die for good. A window must not show more than it is sealed with.
 TEST(Origins, HostsThatAreGivenUpAddNoRequest) {
-  const char* seeds = std::getenv("STITCH_SEEDS");
   const auto trial = [](size_t seed) {
     Rig::Options options{.seed = seed, .nodes = 4, .duration = 24 * kSecond};
     options.node.silence_limit = 8 * kSecond;
@@ -294,13 +301,11 @@ TEST(Origins, HostsThatAreGivenUpAddNoRequest) {
       }
     });
   };
-  for (const Verdict& verdict : RunTrials(seeds ? std::stoul(seeds) : 8, 4, trial))
-    ADD_FAILURE() << "seed " << verdict.seed << ": " << verdict.violation << "\n" << verdict.log;
+  RunSeeds(8, trial);
 }
 
 // Hosts stop and go on at any moment, and most workloads' clocks are nearly a window apart.
 TEST(Origins, HostsThatComeAndGoNeverAddARequest) {
-  const char* seeds = std::getenv("STITCH_SEEDS");
   const auto trial = [](size_t seed) {
     return RunTrial({.seed = seed, .duration = 30 * kSecond}, [seed](Rig& rig, Checker& checker) {
       rig.world.RunFor(rig.workload.start - rig.now());
@@ -317,8 +322,7 @@ TEST(Origins, HostsThatComeAndGoNeverAddARequest) {
       checker.Conclude();
     });
   };
-  for (const Verdict& verdict : RunTrials(seeds ? std::stoul(seeds) : 16, 4, trial))
-    ADD_FAILURE() << "seed " << verdict.seed << ": " << verdict.violation << "\n" << verdict.log;
+  RunSeeds(16, trial);
 }
 
 // The requests whose callers and callees are either side of the step are in one run of the linkers.
@@ -364,7 +368,6 @@ TEST(Origins, EveryAnswerToAnAppendTellsTheTime) {
 
 // The first half second is in no window yet when its host falls silent.
 TEST(Origins, HostsThatDieBeforeTheirFirstWindowOrCallAddNoStoredRequest) {
-  const char* seeds = std::getenv("STITCH_SEEDS");
   const auto trial = [](size_t seed) {
     Rig::Options options{.seed = seed, .duration = 16 * kSecond, .wanders = seed % 2 == 1};
     options.node.wait_for_hosts = 2 * kSecond;
@@ -391,8 +394,7 @@ TEST(Origins, HostsThatDieBeforeTheirFirstWindowOrCallAddNoStoredRequest) {
       }
     });
   };
-  for (const Verdict& verdict : RunTrials(seeds ? std::stoul(seeds) : 12, 4, trial))
-    ADD_FAILURE() << "seed " << verdict.seed << ": " << verdict.violation << "\n" << verdict.log;
+  RunSeeds(12, trial);
 }
 
 // The link of a root from outside, or after `true`, that of a call that has time as external.
@@ -413,14 +415,10 @@ void AddClaims(const Bytes& graphs, std::set<Claim>& claims) {
 
 // Hosts fall behind and take new addresses meanwhile, and stitchers restart.
 void ExpectNoClaimContradicted(bool placed_front) {
-  const char* seeds = std::getenv("STITCH_SEEDS");
-  const uint64_t first = GTEST_FLAG_GET(random_seed) * uint64_t{1000};
   std::array<std::atomic<size_t>, 2> claimed{};
-  const auto trial = [&](size_t index) {
-    const Rig::Options options{.seed = first + index,
-                               .duration = 24 * kSecond,
-                               .wanders = true,
-                               .placed_front = placed_front};
+  const auto trial = [&](size_t seed) {
+    const Rig::Options options{
+        .seed = seed, .duration = 24 * kSecond, .wanders = true, .placed_front = placed_front};
     return RunTrial(options, [&](Rig& rig, Checker& checker) {
       std::set<Claim> provisional;
       std::set<Claim> final;
@@ -431,7 +429,7 @@ void ExpectNoClaimContradicted(bool placed_front) {
           if (rig.world.Chance(0.05)) host.lag = rig.world.Chance(0.4) ? kForEver : 0;
         }
         for (Rig::Server& server : rig.servers) {
-          if (index % 2 == 1 && rig.world.Chance(0.03)) server.machine.Restart();
+          if (seed % 2 == 1 && rig.world.Chance(0.03)) server.machine.Restart();
         }
         rig.world.RunFor(kSecond / 2);
         if (rig.AnyReady() == nullptr) continue;
@@ -456,8 +454,7 @@ void ExpectNoClaimContradicted(bool placed_front) {
       checker.Conclude();
     });
   };
-  for (const Verdict& verdict : RunTrials(seeds ? std::stoul(seeds) : 8, 4, trial))
-    ADD_FAILURE() << "seed " << verdict.seed << ": " << verdict.violation << "\n" << verdict.log;
+  RunSeeds(8, trial);
   EXPECT_GT(claimed[0], 100);
   EXPECT_GT(claimed[1], 10);
 }

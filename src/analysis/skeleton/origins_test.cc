@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "analysis/graph/doubts.h"
 #include "analysis/graph/first_calls.h"
 #include "analysis/graph/machine.h"
@@ -399,6 +401,35 @@ TEST_F(Origins, NorIsOneBehindNatThatWasLateFromTheFirstCallOn) {
     Serve(late + 2, {.client = kFromUser});
     EXPECT_EQ(Requests(),
               (Found{{5, kOutside}, {10, kOutside}, {late + 1, kUnknown}, {late + 2, kOutside}}));
+  }
+}
+
+// The first late callee is a specimen's. STITCH_SEEDS=COUNT runs more.
+TEST_F(Origins, HoweverOverdueCallsAreCrowdedOnlyUsersAreOutside) {
+  const char* seeds = std::getenv("STITCH_SEEDS");
+  for (int seed = 0; seed < (seeds ? std::stoi(seeds) : 4); ++seed) {
+    std::mt19937 random(seed);
+    records_.clear();
+    Watch(kFirst, {0, 200});
+    const bool answered = random() % 2 == 0;
+    const Window lateness = answered ? 60 : 140;
+    std::set<Window> users;
+    for (Window window = 3; window < 50; window += 1 + static_cast<Window>(random() % 4)) {
+      const Window late = window + lateness;
+      const bool user = window > 3 && random() % 3 == 0;
+      if (!user && (window == 3 || random() % 4 == 0)) Hear(window, ConnectionIn(late));
+      std::vector<uint64_t> calls;
+      if (random() % 4 != 0) calls = CrowdIn({late});
+      if (!user) calls.push_back(ConnectionIn(late));
+      CallOn(window, calls, answered);
+      Serve(late, {.client = user ? kFromUser : kFromNat});
+      users.insert({window, user ? late : window});
+    }
+    std::set<Window> outside;
+    for (const auto& [window, origin] : Requests()) {
+      if (origin == kOutside) outside.insert(window);
+    }
+    EXPECT_EQ(outside, users) << seed;
   }
 }
 
