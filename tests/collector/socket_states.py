@@ -80,6 +80,15 @@ def answered_too_late(client, server):
     server.close()
 
 
+def answered_too_late_in_parts(client, server):
+    client.close()
+    server.recv(5), server.recv(5)
+    # Two segments leave in one call, so both are out when the first reset is taken in.
+    server.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    server.send(b"late", socket.MSG_MORE | socket.MSG_EOR), server.send(b"more")
+    server.close()
+
+
 def reset(client, server):
     server.recv(5)
     client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
@@ -108,7 +117,11 @@ ENDINGS = {
     ),
     answered_too_late: (
         [("closed", 0)],
-        [("peer_closed", 5), ("closed_after", 0), ("peer_reset", 0)],
+        [("peer_closed", 5), ("closed_after", 0), ("all_reset", 0), ("peer_reset", 0)],
+    ),
+    answered_too_late_in_parts: (
+        [("closed", 0)],
+        [("peer_closed", 5), ("peer_reset", 0), ("all_reset", 0)],
     ),
     reset: ([("closed", 0)], [("peer_reset", 0)]),
     shared: ([("peer_closed", 0), ("closed_after", 0)], [("closed", 0)]),
@@ -137,8 +150,7 @@ def check_endings(trace, ports):
         assert all(
             e["thread"] == asking["thread"] for e in trace.find(state="closed", object=client)
         )
-    round_trips = [e["position"] for e in trace.find(state="peer_reset")]
-    assert round_trips and all(round_trips)
+    assert [e["position"] for e in trace.find(state="all_reset")] == [4, 8]
 
 
 def dial():

@@ -43,11 +43,14 @@ enum class SocketState : uint8_t {
   // A server has written after its client's FIN, and has closed, and all of it is acknowledged. If
   // it is not, kPeerReset or kTimedOut follows the close instead.
   kDelivered,
+  // Its client's socket was gone before any of the last `position` bytes came: even the first of
+  // their segments has drawn a reset. This comes just before kPeerReset, or after the socket's end.
+  kAllReset,
 };
-inline constexpr std::array<std::string_view, 16> kSocketStateNames = {
+inline constexpr std::array<std::string_view, 17> kSocketStateNames = {
     "connected", "refused",   "unanswered",    "abandoned",    "peer_closed", "peer_reset",
     "timed_out", "shut_down", "closed",        "closed_after", "awaited",     "unread",
-    "answered",  "listening", "not_listening", "delivered"};
+    "answered",  "listening", "not_listening", "delivered",    "all_reset"};
 
 // The survey tells of such a connection after one to two periods, then ever more seldom, and after
 // each gap.

@@ -17,6 +17,7 @@ from tests.live.support.script import LIVE, keep, kept, log, run, verdict
 
 NEAR = "127.0.0.1"
 CLIENTS = "reads", "times_out", "resets", "says_goodbye", "half_closes", "half_closes_late"
+CLIENTS += ("says_goodbye_and_reads",)
 ENDINGS = "closes", "hangs_up", "says_goodbye", "says_goodbye_late"
 CALLS = [
     ("answers", "reads", "fails"),
@@ -41,6 +42,9 @@ def ask_app(tier, address, tls, client, ending):
         elif client == "says_goodbye":
             say_goodbye(link)
         elif client != "times_out":
+            if client == "says_goodbye_and_reads":
+                say_goodbye(link)
+                link.setblocking(True)
             if client != "reads":
                 socket.socket.shutdown(link, socket.SHUT_WR)
             whole = read_reply(link)
@@ -68,11 +72,13 @@ def may_go_untold(way, told):
 
 def may_be_marked(tier, address, tls, *how):
     """A loop polls alike whether it awaits a body or not, and so can any caller inside TLS. A
-    reset from afar may answer a reply, or the goodbye behind it.
+    far client that has read its reply may reset the goodbye behind it, or be reset for its own.
     """
     if len(how) == 3:
         return how[0] != "answers" and (tier == "loop" or tls)
-    return address == FAR and "goodbye" in how[1] and how[0] not in ("reads", "half_closes")
+    return address == FAR and (
+        how[0] == "says_goodbye_and_reads" or (how[0] == "half_closes_late" and "goodbye" in how[1])
+    )
 
 
 rig = Rig()
@@ -117,9 +123,7 @@ for way, (port, failed) in kept().items():
     if way[0] == "unread_app" and way[4] == "hangs_up":
         right |= may_go_untold(way, told)
     marked += unsure
-    # A guess is no failure. A client that has said goodbye has failed, whatever its marks.
-    guessed = unsure and may_be_marked(*way)
-    guessed = guessed and told[0].get("failed", False) == (way[3] == "says_goodbye")
+    guessed = unsure and may_be_marked(*way) and not told[0].get("failed")  # A guess is no failure.
     if not (guessed if unsure else right):
         wrong += 1
         log(way, failed, [(each.get("failed"), each.get("outcome")) for each in told], unsure)

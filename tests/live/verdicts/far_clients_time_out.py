@@ -1,6 +1,6 @@
 """A server slows down, and its far TLS clients time out with a FIN and no goodbye.
 
-No event tells that from a half-close, but the wave must be an incident, and none of it a success.
+Only the resets that follow tell that from a half-close. Each of them has failed.
 """
 
 import ssl
@@ -47,8 +47,8 @@ if LIVE:
     time.sleep(1)
 slow = [each for each in rig.requests() if ms(each) >= 600]
 (why,) = rig.ask("why")
-fine = sum(each.get("failed") is False for each in slow)
+fine = sum(not each.get("failed") for each in slow)
 verdict(
     len(slow) >= 150 and not fine and why["state"] in ("rise", "failures"),
-    f"{fine} of {len(slow)} time-outs are successes, and the state is {why['state']}",
+    f"{fine} of {len(slow)} time-outs are no failures, and the state is {why['state']}",
 )

@@ -57,13 +57,26 @@ bool MayHaveGivenUp(const Socket& socket, const OpenHop& hop) {
   return socket.left - socket.last_arrival >= kAtOnce && !LeftOnAlert(socket, hop);
 }
 
-// Whether the server's last write was TLS's goodbye, and has had the time to draw this reset.
-bool MayResetGoodbye(const Host& host, const Object& object, const Event& reset) {
-  const Socket& socket = SocketOf(object);
-  // The least of a few round trips may not be the least of all.
-  const Nanos soonest = reset.position * kMicrosecond * 7 / 8;
-  return socket.tls == Tls::kYes && MayBeTlsAlert(socket.written - socket.write_begin) &&
-         host.now - object.path.wrote >= soonest;
+// What a change of state says of a reply that the client has not been seen to take.
+Receipt ReceiptBy(const Socket& socket, const Event& event) {
+  const bool tls = socket.tls == Tls::kYes;
+  const uint32_t last_write = socket.written - socket.write_begin;
+  const bool goodbye = tls && MayBeTlsAlert(last_write);
+  switch (static_cast<SocketState>(event.flags)) {
+    case SocketState::kTimedOut:
+      return Receipt::kRejected;
+    case SocketState::kAllReset:
+      return tls && (!goodbye || event.position > last_write) ? Receipt::kRejected
+                                                              : Receipt::kAwaited;
+    case SocketState::kPeerReset:
+      // A client that has read its reply resets the server's goodbye.
+      return goodbye ? Receipt::kUndecided : Receipt::kRejected;
+    case SocketState::kClosedAfter:
+      // With its client's goodbye unread, the server resets the connection itself.
+      return tls && MayBeTlsAlert(event.value) ? Receipt::kUndecided : Receipt::kAwaited;
+    default:
+      return Receipt::kAwaited;
+  }
 }
 
 // The connection, whose client has closed its side, is about to change its state.
@@ -71,34 +84,27 @@ void TakeReceipt(Host& host, Object& object, const Event& event) {
   using enum SocketState;
   const auto state = static_cast<SocketState>(event.flags);
   Socket& socket = SocketOf(object);
-  // A server that closes with TLS's goodbye unread hears no more. That goodbye and its FIN are then
-  // the client's last word.
-  const bool rejected =
-      state == kPeerReset || state == kTimedOut ||
-      (state == kClosedAfter && socket.tls == Tls::kYes && MayBeTlsAlert(event.value));
+  const Receipt told = ReceiptBy(socket, event);
   // The FIN of a client that closes is right behind its goodbye.
   const bool stayed = socket.phase == Phase::kAlerted && host.now - socket.left >= kAtOnce &&
                       (state == kPeerClosed || state == kShutDown || state == kClosed);
-  const bool may_be_for_goodbye = state == kPeerReset && MayResetGoodbye(host, object, event);
   const Nanos left = socket.left;
   ForEachHop(host, socket, [&](OpenHop& hop) {
-    // A client that has read its reply resets the server's goodbye. But within one machine, a
-    // reply that has no reader is reset before its write returns.
+    // Within one machine, a reply that has no reader is reset before its write returns.
     const bool taken = stayed || state == kDelivered ||
                        (socket.tls == Tls::kYes && IsNextDoor(hop.client, hop.server) &&
                         object.path.wrote >= std::max(hop.replied, left));
-    if (hop.writer == 0 || !(taken || rejected)) return;
-    const bool awaited = hop.receipt == Receipt::kAwaited;
+    if (hop.writer == 0 || hop.receipt == Receipt::kRejected ||
+        (!taken && told == Receipt::kAwaited))
+      return;
+    const bool awaited = IsPending(hop.receipt);
     if (taken && awaited) hop.receipt = Receipt::kTaken;
     if (!taken && (awaited || (hop.replied >= left &&
-                               (hop.closer == Closer::kClient || MayHaveGivenUp(socket, hop))))) {
-      const bool undecided = may_be_for_goodbye && !socket.said_goodbye;
-      hop.receipt = undecided ? Receipt::kUndecided : Receipt::kRejected;
-      if (undecided && hop.status == Status::kOk) hop.status = Status::kUnknown;
-      if (may_be_for_goodbye) hop.doubts.Add(Doubt::kGuessedOutcome);
-    }
+                               (hop.closer == Closer::kClient || MayHaveGivenUp(socket, hop)))))
+      hop.receipt = told;
     if (awaited && stayed) socket.left = host.now;
-    if (awaited && object.closed && !IsSending(host, object)) CloseHop(host, hop);
+    if (awaited && !IsPending(hop.receipt) && object.closed && !IsSending(host, object))
+      CloseHop(host, hop);
   });
 }
 
@@ -207,6 +213,7 @@ void TakeState(Host& host, Thread& thread, Object& object, const Event& event) {
     case SocketState::kConnected:
     case SocketState::kAbandoned:
     case SocketState::kDelivered:
+    case SocketState::kAllReset:
       return;
     case SocketState::kRefused:
       NoteLostServer(host, object);

@@ -37,9 +37,12 @@ inline bool LeftOnAlert(const Socket& socket, const OpenHop& hop) {
 
 // The hop's reply begins after its client's FIN or goodbye, with a write dated `departure`.
 void CheckIfLate(const Socket& socket, OpenHop& hop, const Thread& writer, Nanos departure);
+inline bool IsPending(Receipt receipt) {
+  return receipt == Receipt::kAwaited || receipt == Receipt::kUndecided;
+}
 // TCP's word on that may come a round trip after the server's close, so the hop must stay open.
 inline bool AwaitsReceipt(Host& host, const OpenHop& hop) {
-  const Object* object = hop.receipt == Receipt::kAwaited ? host.objects.Find(hop.socket) : nullptr;
+  const Object* object = IsPending(hop.receipt) ? host.objects.Find(hop.socket) : nullptr;
   return object != nullptr && HasStates(host, *object);
 }
 

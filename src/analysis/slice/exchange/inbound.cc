@@ -95,7 +95,7 @@ void ReadRequest(Host& host, Thread& thread, Object& object, const Event& event)
   if (!framed && socket.guesses.unanswered >= kOneWayTurns) return;
 
   OpenHop* hop = host.hops.Find(socket.hop);
-  if (hop != nullptr && !hop->closed && hop->receipt == Receipt::kAwaited &&
+  if (hop != nullptr && !hop->closed && IsPending(hop->receipt) &&
       (farewell || ReadsGoodbye(host, event))) [[unlikely]] {
     // A hop of its own would close this one before its receipt.
     host.jobs.Find(hop->job)->events += std::exchange(socket.events, {});

@@ -32,6 +32,9 @@ struct Inbound : testing::Test {
     trace.Write(loop, client, 24).Frame(loop, kHttp, kFrameInTls | kFrameControl | kFrameGoodbye);
     trace.State(client, state, loop).Call(loop, Op::kClose, client);
   }
+  void ResetAll(uint32_t bytes = 124) {
+    trace.Add({0, 0, client, bytes, 0, Type::kState, Op::kOther, static_cast<uint8_t>(kAllReset)});
+  }
   const Hop& Last() {
     sliced = trace.At(3 * kSecond / kUnit).Slice();
     return sliced.hops.at(sliced.hops.size() - 1);
@@ -102,7 +105,7 @@ TEST_F(Inbound, ALateResetFromAfarInsideTlsShowsThatTheClientGaveUp) {
   client = trace.InboundFromAfar();
   Ask(kFrameInTls), trace.At(30'000).Arrive(client, 24).State(client, kPeerClosed), ReadGoodbye();
   trace.At(80'000), ReplyInTls(), trace.At(80'050), CloseInTls(kClosedAfter);
-  trace.At(380'000).State(client, kPeerReset);
+  trace.At(380'000).State(client, kPeerReset).At(380'050), ResetAll();
   EXPECT_EQ(Last().outcome, Outcome::kGivenUp);
 }
 
@@ -164,25 +167,30 @@ TEST_F(Inbound, AResetFromAfarMayBeOfTheServersGoodbye) {
   client = trace.InboundFromAfar();
   Ask(kFrameInTls), trace.At(30'000).State(client, kPeerClosed);
   trace.At(80'000), ReplyInTls(), trace.At(81'000), CloseInTls(kClosedAfter);
-  trace.At(81'100).State(client, kPeerReset);  // With a round trip of 100.
+  trace.At(81'100).State(client, kPeerReset);
   EXPECT_TRUE(Last().doubts.Has(Doubt::kGuessedOutcome));
   EXPECT_EQ(Last().outcome, Outcome::kReplied);
 }
 
-TEST_F(Inbound, OneThatComesSoonerThanARoundTripAfterTheGoodbyeIsOfTheReply) {
-  const auto ending = [&](Nanos at, uint32_t round_trip) {
-    client = trace.InboundFromAfar();
-    trace.At(at), Ask(kFrameInTls), trace.At(at + 30'000).State(client, kPeerClosed);
-    trace.At(at + 80'000), Tell(Op::kWrite, 0, kWhole | kFrameInTls, Status::kOk);
-    trace.Write(loop, client).At(at + 81'000), CloseInTls(kClosedAfter);
-    trace.At(at + 81'100)
-        .Add({0, 0, client, round_trip, 0, Type::kState, Op::kOther,
-              static_cast<uint8_t>(kPeerReset)});
-    const Hop& hop = Last();
-    return std::tuple(hop.outcome, hop.status, hop.doubts.Has(Doubt::kGuessedOutcome));
-  };
-  EXPECT_EQ(ending(0, 1'100), std::tuple(Outcome::kGivenUp, Status::kOk, false));
-  EXPECT_EQ(ending(1'000'000, 100), std::tuple(Outcome::kReplied, Status::kUnknown, true));
+TEST_F(Inbound, OnlyAResetOfTheReplyItselfIsAFailureWhateverTheClientSaid) {
+  Nanos at = 0;
+  for (const bool says_goodbye : {false, true}) {
+    for (const uint32_t all_reset : {0, 24, 124}) {
+      client = trace.InboundFromAfar();
+      trace.At(at), Ask(kFrameInTls), trace.At(at + 30'000);
+      if (says_goodbye) trace.Arrive(client, 24), ReadGoodbye();
+      trace.State(client, kPeerClosed).At(at + 80'000);
+      Tell(Op::kWrite, 0, kWhole | kFrameInTls, Status::kOk), trace.Write(loop, client);
+      trace.At(at + 81'000), CloseInTls(kClosedAfter);
+      trace.At(at + 90'000).State(client, kPeerReset).At(at + 91'000);
+      if (all_reset != 0) ResetAll(all_reset);
+      const Hop& hop = Last();
+      EXPECT_EQ(hop.outcome, all_reset > 24 ? Outcome::kGivenUp : Outcome::kReplied);
+      EXPECT_EQ(hop.doubts.Has(Doubt::kGuessedOutcome), all_reset <= 24);
+      EXPECT_EQ(hop.status, all_reset > 24 ? Status::kOk : Status::kUnknown);
+      at += 100'000;
+    }
+  }
 }
 
 TEST_F(Inbound, AGoodbyeAfterOnlyAHandshakeIsNoRequestThoughItsAnswerFails) {
@@ -197,16 +205,19 @@ TEST_F(Inbound, AGoodbyeAfterOnlyAHandshakeIsNoRequestThoughItsAnswerFails) {
 
 // Such a close sends a reset itself, and leaves no socket to hear the client's.
 TEST_F(Inbound, AServerMayCloseOnItsClientsGoodbyeUnread) {
-  const auto outcome = [&](Id socket, Nanos at) {
+  const auto outcome = [&](Id socket, Nanos at, bool reset = false) {
     client = socket;
     trace.At(at), Ask(kFrameInTls);
     trace.At(at + 30'000).Arrive(client, 24).State(client, kPeerClosed);
     trace.At(at + 80'000), ReplyInTls();
     trace.State(client, kClosedAfter, loop).Call(loop, Op::kClose, client);
+    if (reset) trace.At(at + 90'000), ResetAll(100);
     return Last().outcome;
   };
   EXPECT_EQ(outcome(client, 0), Outcome::kReplied);  // Next door, or a reset would have come.
-  EXPECT_EQ(outcome(trace.InboundFromAfar(), 1'000'000), Outcome::kGivenUp);
+  EXPECT_EQ(outcome(trace.InboundFromAfar(), 1'000'000, true), Outcome::kGivenUp);
+  EXPECT_EQ(outcome(trace.InboundFromAfar(), 2'000'000), Outcome::kReplied);
+  EXPECT_TRUE(Last().doubts.Has(Doubt::kGuessedOutcome));
 }
 
 }  // namespace

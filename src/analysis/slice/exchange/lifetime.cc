@@ -161,6 +161,10 @@ void CloseIfQuiet(Host& host, OpenHop& hop) {
 void SettleHop(Host& host, OpenHop& hop) {
   if (hop.flags & kHopNoReply) EndAtGap(host, hop);
   if (hop.flags & kHopSetUp) DoubtSetUp(host, hop);
+  if (hop.receipt == Receipt::kUndecided) {
+    hop.doubts.Add(Doubt::kGuessedOutcome);
+    if (hop.status == Status::kOk) hop.status = Status::kUnknown;
+  }
   CountAnswer(host.processes[hop.process], hop);
 }
 

@@ -1,45 +1,14 @@
 // TCP's changes of state: trace/event/socket_state.h.
 #pragma once
 
-#include "delays.h"
+#include "resets.h"
 
-// These mirror SocketState.
-enum {
-  STATE_CONNECTED,
-  STATE_REFUSED,
-  STATE_UNANSWERED,
-  STATE_ABANDONED,
-  STATE_PEER_CLOSED,
-  STATE_PEER_RESET,
-  STATE_TIMED_OUT,
-  STATE_SHUT_DOWN,
-  STATE_CLOSED,
-  STATE_CLOSED_AFTER,
-  STATE_AWAITED,
-  STATE_UNREAD,
-  STATE_ANSWERED,
-  STATE_LISTENING,
-  STATE_NOT_LISTENING,
-  STATE_DELIVERED,
-  STATE_NO_NEWS
-};
-
-enum { TCP_FIN_WAIT1 = 4, TCP_FIN_WAIT2, TCP_CLOSE_WAIT = 8, TCP_LAST_ACK };
 enum { SEND_SHUTDOWN = 2, ETIMEDOUT = 110 };
 enum { SYS_EXIT_GROUP = 231 };
 
 #pragma clang attribute push(__attribute__((preserve_access_index)), apply_to = record)
 struct sock___states {
   int sk_err;
-};
-struct minmax_sample___states {
-  u32 v;
-};
-struct minmax___states {
-  struct minmax_sample___states s[3];
-};
-struct tcp_sock___states {
-  struct minmax___states rtt_min;
 };
 #pragma clang attribute pop
 
@@ -75,12 +44,6 @@ static __always_inline u32 change_of(u64 sk, u32 from, u32 to) {
 static __always_inline u32 unread_bytes(u64 sk) {
   s32 unread = READ(tcp_sock, sk, rcv_nxt) - has_fin(sk) - READ(tcp_sock, sk, copied_seq);
   return unread > 0 ? unread : 0;
-}
-
-// In microseconds, or 0 if none was measured.
-static __always_inline u32 least_round_trip(u64 sk) {
-  u32 least = READ(tcp_sock___states, sk, rtt_min.s[0].v);
-  return least == ~0U ? 0 : least;
 }
 
 // A refusal may come before `connect` returns, so the socket needs its id by then. A definition
@@ -124,7 +87,6 @@ __noinline int note_last_ack(u64 sk) {
     return 0;
   struct event_record event = {
       .object = object->id, .type = EV_STATE, .flags = change_of(sk, TCP_LAST_ACK, TCP_CLOSE)};
-  if (event.flags == STATE_PEER_RESET) event.position = least_round_trip(sk);
   if (event.flags != STATE_NO_NEWS && is_still_sending(sk, event.object)) emit(&event, true);
   return 0;
 }
@@ -146,11 +108,13 @@ static __always_inline void note_change(u64 sk, u32 from, u32 to) {
   bool defined = define_object(sk, object, 0, true);
   u32 written = TCP(sk, write_seq) - tcp_base(object, OUT);
   if (change == STATE_PEER_CLOSED) object->surveyed.written = written;
-  if (change == STATE_PEER_RESET) event.position = least_round_trip(sk);
   if (change >= STATE_SHUT_DOWN) event.position = written;
   if (event.thread && (bpf_get_current_task_btf()->flags & PF_EXITING))
     event.syscall = SYS_EXIT_GROUP;
   emit(&event, defined);
+  // It closes with bytes unread, and so hears no answer to what it has out.
+  if (change == STATE_CLOSED_AFTER && to == TCP_CLOSE && object->accepted)
+    await_resets(sk, event.object, 0);
 }
 
 SEC("tp_btf/inet_sock_set_state")
