@@ -8,9 +8,12 @@ namespace {
 
 constexpr Nanos kMemory = 20 * kSecond;
 constexpr Nanos kMemoryOfWaits = kSecond;
+// Linking comes to a node all at once, and has only spare time until streams have made room. So it
+// counts this soon, and is forgotten like other work.
+constexpr Nanos kMemoryOfLinking = 5 * kSecond;
 // A job of linking brings messages and passes. Assembly does not count, since idle nodes take that
 // over.
-constexpr double kJoinFactor = 2.4;
+constexpr double kJoinFactor = 1.8;
 // Below about this share of its cores, a node's speed does not matter and cannot be told.
 constexpr double kIdleShare = 0.1;
 constexpr double kNoise = 0.1;
@@ -91,12 +94,14 @@ void EffortMeter::Observe(Nanos steady, const Loop::Usage& usage, bool overflows
   };
   const double used = share(&Loop::Usage::cpu);
   effort_.set_cpu(fade(effort_.cpu(), used - share(&Loop::Usage::questions)));
-  effort_.set_join(fade(effort_.join(), kJoinFactor * share(&Loop::Usage::joining)));
   effort_.set_slicing(fade(effort_.slicing(), share(&Loop::Usage::slicing)));
   effort_.set_work(
       fade(effort_.work(),
            static_cast<double>(usage.sliced_bytes - before.sliced_bytes) * kSecond / elapsed));
   effort_.set_seen(fade(effort_.seen(), 1));
+  linking_ = std::lerp(linking_, kJoinFactor * share(&Loop::Usage::joining),
+                       std::min(elapsed / kMemoryOfLinking, 1.0));
+  effort_.set_join(std::max(fade(effort_.join(), linking_), linking_ * effort_.seen()));
   const double full = used * cores_ / usage.cores;
   effort_.set_stall(std::max(fade(effort_.stall(), 0), full > kBusyShare ? elapsed : 0));
 
@@ -119,6 +124,7 @@ void EffortMeter::Observe(Nanos steady, const Loop::Usage& usage, bool overflows
   const double change = std::exchange(cores_, cores) / cores;
   effort_.set_cpu(change * effort_.cpu());
   effort_.set_join(change * effort_.join());
+  linking_ *= change;
   effort_.set_slicing(change * effort_.slicing());
 }
 

@@ -46,6 +46,7 @@ class EffortMeter {
   double easy_for_ = 0;
   Nanos observed_at_ = 0;
   Loop::Usage usage_;
+  double linking_ = 0;
   double recent_jobs_ = 0;
   double recent_wait_ = 0;
 };

@@ -69,6 +69,26 @@ TEST(Slowness, IsNotChangedByABacklogByQuestionsOrByHavingNoStreams) {
   EXPECT_EQ(SlownessAmongOthers({.joining = 0.1}), 1);
 }
 
+TEST(Effort, CountsLinkingWithinSecondsAndThroughAPauseOfIt) {
+  EffortMeter meter;
+  Nanos now = 0;
+  Loop::Usage usage;
+  const auto after_linking = [&](double cores, Nanos duration) {
+    constexpr Nanos kBeat = 200 * kMillisecond;
+    for (const Nanos end = now + duration; now < end;) {
+      usage.joining += static_cast<Nanos>(cores * kBeat);
+      meter.Observe(now += kBeat, usage);
+    }
+    return meter.effort().join() / meter.effort().seen();
+  };
+  EXPECT_EQ(after_linking(0, 100 * kSecond), 0);
+  const double soon = after_linking(0.1, 8 * kSecond);
+  const double whole = after_linking(0.1, 100 * kSecond);
+  EXPECT_GT(soon, 0.75 * whole);
+  EXPECT_GT(after_linking(0, 5 * kSecond), 0.75 * whole);
+  EXPECT_LT(after_linking(0, 60 * kSecond), 0.1 * whole);
+}
+
 TEST(Slowness, IsOneInAnIdleCluster) {
   const auto slowness = SlownessOf(
       {{1, Measured({.slicing = 0.004, .bytes = 100})}, {2, Measured({.joining = 0.008})}});

@@ -26,6 +26,9 @@ inline constexpr Window kEndOfTime = std::numeric_limits<Window>::max() / kWindo
 inline constexpr Window kAwaitedWindows = 8;
 
 struct Progress {
+  // Whether it would be further but for the cluster, which slows it or has batches to slice.
+  bool KeptBack() const { return slowed || received_before > complete_before; }
+
   // The join has all that it will get of earlier windows. kEndOfTime once the tenure's slicer has
   // ended, and while it has an open gap: see gaps.h.
   Window complete_before = 0;

@@ -31,29 +31,28 @@ uint64_t LimitOf(const Budget& budget, Budget::Account account) {
 void Flow::Tick(Nanos now) {
   const Window recent = WindowOf(peers_.Now() - kMostlyBehind);
   Window slowest = kEndOfTime;
-  int behind = 0;  // Less those that are not.
+  Window latest = kEndOfTime;  // Of the streams that the cluster does not keep back.
+  int behind = 0;              // Less those that are not.
   for (const pb::Tenure& tenure : control_.state().roster()) {
-    const Window passed = peers_.ProgressOf(tenure).complete_before;
+    const Progress progress = peers_.ProgressOf(tenure);
+    const Window passed = progress.complete_before;
     slowest = std::min(slowest, passed);
+    if (!progress.KeptBack()) latest = std::min(latest, passed);
     if (passed != kEndOfTime) behind += passed < recent ? 1 : -1;
   }
   const bool most_are_behind = behind > 0;
   if (now - measured_at_ >= kSealSpeedPeriod) {
-    const auto speed = [&](Window& then, Window window) {
-      // The first seal jumps from 1970.
-      const bool known = then != 0 && then != kEndOfTime && window != kEndOfTime;
-      const Nanos moved = known ? StartOf(window - then) : 0;
-      then = window;
-      return static_cast<double>(moved) / static_cast<double>(now - measured_at_);
-    };
-    seal_speed_ = speed(sealed_then_, control_.seal().sealed_before());
-    slowest_speed_ = speed(slowest_then_, slowest);
+    const Window sealed = control_.seal().sealed_before();
+    const Window then = std::exchange(sealed_then_, sealed);
+    // The first seal jumps from 1970.
+    const Nanos moved = then == 0 ? 0 : StartOf(sealed - then);
+    seal_speed_ = static_cast<double>(moved) / static_cast<double>(now - measured_at_);
     measured_at_ = now;
   }
   const Window joinable = control_.Lead(slowest);
   // Half of the lead, so that hosts a little apart are not taken for late ones.
-  seal_lacks_cpu_ = joinable >= kAwaitedWindows / 2 || most_are_behind ||
-                    std::max(seal_speed_, slowest_speed_) > kGaining;
+  seal_lacks_cpu_ =
+      control_.Lead(latest) >= kAwaitedWindows / 2 || most_are_behind || seal_speed_ > kGaining;
   const bool roomy = budget_.used(Budget::kRecordMemory) <= RecordLimit() / 2;
   const Window admitted =
       kAwaitedWindows + (roomy ? WindowOf(std::llround(seal_speed_ * kAdmitted)) : 0);

@@ -68,9 +68,7 @@ class Flow {
   uint64_t spilled_windows_ = 0;
   Nanos measured_at_ = 0;
   Window sealed_then_ = 0;
-  Window slowest_then_ = 0;
-  double seal_speed_ = 0;  // Lately, as a multiple of real time, like the next.
-  double slowest_speed_ = 0;
+  double seal_speed_ = 0;  // Lately, as a multiple of real time.
   // While most hosts are far behind the clock and the join is further behind still, hosts may send
   // only the windows before this one. Otherwise it is 0.
   Window admit_before_ = 0;

@@ -98,6 +98,22 @@ TEST(CatchingUp, TakesSecondsEvenOnABusyNode) {
   }
 }
 
+TEST(CatchingUp, OfOneNodesSlicingMakesNoOtherSpillButALateHostDoes) {
+  for (const bool host_is_late : {false, true}) {
+    Rig rig({.hosts = 6, .seconds = 40});
+    rig.world.RunFor(5 * kSecond);
+    sim::Machine& slow = rig.OwnerOf(0);
+    if (host_is_late) rig.hosts[0].lag = sim::kForever;
+    // No job ends, so no cost shows for which it would lose streams.
+    if (!host_is_late) std::tie(slow.cores, slow.compute_time) = std::pair(1, 1000 * kSecond);
+    rig.world.RunFor(15 * kSecond);
+    ASSERT_GT(sim::kEpoch + rig.world.now() - StartOf(rig.sealed_before()), 12 * kSecond);
+    uint64_t spilled = 0;
+    for (int i = 0; i < rig.nodes(); ++i) spilled += rig.Counters(rig.node(i)).spilled_bytes();
+    EXPECT_EQ(spilled > 0, host_is_late);
+  }
+}
+
 TEST(CatchingUp, IsNotHeldBackByASealThatStandsStill) {
   Rig rig({.hosts = 5, .seconds = 100, .node = {.memory = 1 << 20}});
   rig.world.RunFor(3 * kSecond);

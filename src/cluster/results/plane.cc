@@ -128,7 +128,7 @@ class ResultsPlane::Plane {
     context_.album.Poke();
     const Front front = Front::Of(context_.view);
     preview_.Observe(front);
-    sealer_.Poke(front, preview_.RankOfExact(front));
+    sealer_.Poke(front, preview_.RankOfExact(front, sealer_.lane().Head().read_before));
     if (!Handover::Due(context_))
       preview_.Poke(front, sealer_.lane().reach(), sealer_.lane().linkers());
     publisher_.Poke();

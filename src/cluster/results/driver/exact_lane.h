@@ -37,12 +37,13 @@ class ExactLane {
   std::optional<uint64_t> era() const;
   // It counts the drivers that were dropped, whose blocks only a seal can free.
   uint64_t dropped() const { return dropped_; }
+  // Where its next step begins.
+  Position Head() const;
 
  private:
   // Whether a stream has turned out to have other records than the driver has read.
   bool Outdated(const Front& front) const;
   wire::Floors Tend(const Front& front, const Sealing& sealing);
-  Position Head() const;
 
   Context& context_;
   Task changed_;

@@ -37,7 +37,7 @@ Front Front::Of(const ClusterView& view) {
     front.received =
         std::min(front.received, std::max(progress.received_before, progress.complete_before));
     ++front.passed[progress.complete_before];
-    front.kept_back += progress.slowed || progress.received_before > progress.complete_before;
+    front.kept_back += progress.KeptBack();
     slows |= progress.slowed;
     if (!progress.slowed) unslowed = std::min(unslowed, progress.complete_before);
     if (progress.complete_before > tenure.first_window())

@@ -24,7 +24,7 @@ struct Front {
 
   absl::btree_map<Window, size_t> passed;  // How many open streams have each `complete_before`.
   size_t open = 0;
-  size_t kept_back = 0;  // Of those: it slows them, or has batches of theirs to slice.
+  size_t kept_back = 0;  // Of those.
   // The least that a stream has passed which the cluster does not slow. 0 if it slows none.
   Window unslowed = 0;
   Window lead = 0;               // The furthest that any stream's batches have come.

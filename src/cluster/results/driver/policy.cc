@@ -24,11 +24,13 @@ constexpr double kJobsPart = 0.12;
 constexpr Nanos kAfterMajority = 500 * kMillisecond;
 constexpr Nanos kAfterLead = 1200 * kMillisecond;
 // On a busy cluster that lacks only time, a preview would be little quicker than the exact lane,
-// and would take the time that it needs.
+// and would take the time that it needs. But if the hosts were late too, there is no time for that.
 constexpr Nanos kAfterMajorityIfBusy = 1000 * kMillisecond;
+constexpr Window kAfterClockIfBusy = WindowOf(1500 * kMillisecond);
 // Within so many windows, the exact lane is about to take over again.
 constexpr Window kClose = 3;
-// With spare time alone, its steps take so long that it would stay this far behind.
+// With spare time alone, its steps take so long that it would stay this far behind, or by all the
+// steps that are under way. The preview would then go on taking that time.
 constexpr Window kSpurt = 5;
 // A preview that is further behind skips to the newest window.
 constexpr Window kMostBehind = 8;
@@ -81,7 +83,8 @@ Window Overdue(const PreviewFacts& facts, bool joins) {
   };
   Window reach = majority_before(facts.member_falters && MostAreOnTime(facts) ? 0 : kAfterMajority);
   if (joins && !facts.member_falters && facts.busy > kAtEase && facts.front.received >= reach) {
-    reach = majority_before(kAfterMajorityIfBusy);
+    reach = std::max(majority_before(kAfterMajorityIfBusy),
+                     std::min(reach, facts.clock - kAfterClockIfBusy));
   } else if (const auto* then = facts.history.Before(kAfterLead)) {
     reach = std::max(reach, then->lead);
   }
@@ -174,12 +177,13 @@ PreviewPlan PlanPreview(const PreviewFacts& facts) {
   return {skips ? kSkips : kGoesOn, {reach}, skips ? newest : next};
 }
 
-Rank RankOfExact(const PreviewFacts& facts) {
+Rank RankOfExact(const PreviewFacts& facts, Window read_before) {
   if (!IsLive(facts) || IsOverloaded(facts) || IsStrained(facts) || !facts.has_room)
     return Rank::kFresh;
   const Window overdue = Overdue(facts, false);
   const bool host_is_late = overdue - facts.front.Slowest() >= kClose;
-  const bool far_behind = overdue - kSkewWindows - facts.stored_before > kSpurt;
+  const bool far_behind =
+      overdue - kSkewWindows - facts.stored_before > kSpurt && overdue - read_before > kClose;
   return host_is_late || far_behind ? Rank::kExact : Rank::kFresh;
 }
 

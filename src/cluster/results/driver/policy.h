@@ -90,7 +90,8 @@ struct PreviewPlan {
 };
 PreviewPlan PlanPreview(const PreviewFacts& facts);
 
-// The exact lane gives way only while a preview answers in its place.
-Rank RankOfExact(const PreviewFacts& facts);
+// Of the exact lane's next step, which reads on from `read_before`. It gives way only while a
+// preview answers in its place.
+Rank RankOfExact(const PreviewFacts& facts, Window read_before);
 
 }  // namespace stitch::results

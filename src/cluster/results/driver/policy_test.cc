@@ -119,6 +119,17 @@ TEST_F(PreviewPolicy, StartsLaterOnABusyClusterThatHasTheBatchesOfAllHosts) {
   EXPECT_EQ(Plan().reason, kGoesOn);
 }
 
+TEST_F(PreviewPolicy, StartsNoLaterOnABusyClusterWhoseHostsHaveUsedUpThatTime) {
+  facts_.busy = 0.7;
+  Hold(FrontOf({kNow - 1, kNow - 1, kNow - 1}), 2 * kSecond);
+  Hold(FrontOf({kNow, kNow, kNow}), 700 * kMillisecond);
+  front_.received = kNow;
+  facts_.clock = kNow + 2;
+  EXPECT_EQ(Plan().reason, kNotNeeded);
+  facts_.clock = kNow + 3;
+  EXPECT_EQ(Plan().reason, kGoesOn);
+}
+
 TEST_F(PreviewPolicy, StartsAtOnceWhenAMemberFalters) {
   facts_.busy = 0.7;
   Hold(FrontOf({kNow - 1, kNow - 1, kNow - 1}), 2 * kSecond);
@@ -154,7 +165,7 @@ TEST_F(PreviewPolicy, LeavesAClusterThatKeepsMostHostsBehindToAnExactLaneThatIsN
   front.kept_back = 3;
   Hold(front, 2 * kSecond);
   EXPECT_EQ(Plan().reason, kNotNeeded);
-  EXPECT_EQ(RankOfExact(facts_), Rank::kFresh);
+  EXPECT_EQ(RankOfExact(facts_, facts_.stored_before), Rank::kFresh);
   facts_.stored_before = kNow - 40;
   EXPECT_EQ(Plan().reason, kGoesOn) << "it waits for a host that may be dead";
 }
@@ -177,7 +188,7 @@ TEST_F(PreviewPolicy, LeavesAWindowToAnExactLaneThatIsCloseUntilItIsOverdue) {
   Hold(FrontOf({kNow - 1, kNow - 1}), kSecond);
   Hold(FrontOf({kNow, kNow}), kTick);
   EXPECT_EQ(Plan().reason, kNothingDue);
-  EXPECT_EQ(RankOfExact(facts_), Rank::kFresh);
+  EXPECT_EQ(RankOfExact(facts_, facts_.stored_before), Rank::kFresh);
   Hold(front_, kSecond);
   EXPECT_EQ(Plan().reason, kGoesOn);
 }
@@ -188,7 +199,16 @@ TEST_F(PreviewPolicy, SkipsToTheNewestWindowWhenItIsFarBehindAndTheExactLaneGive
   Hold(FrontOf({kNow, kNow}), kSecond);
   EXPECT_EQ(Plan().reason, kSkips);
   EXPECT_EQ(Plan().first, kNow - 2);
-  EXPECT_EQ(RankOfExact(facts_), Rank::kExact);
+  EXPECT_EQ(RankOfExact(facts_, facts_.stored_before), Rank::kExact);
+}
+
+TEST_F(PreviewPolicy, LetsAnExactLaneGoFirstThatIsBehindOnlyByTheStepsUnderWay) {
+  facts_.stored_before = kNow - 12;
+  Hold(FrontOf({kNow, kNow}), 2 * kSecond);
+  EXPECT_EQ(RankOfExact(facts_, kNow - 8), Rank::kExact);
+  EXPECT_EQ(RankOfExact(facts_, kNow - 2), Rank::kFresh);
+  Hold(FrontOf({kNow - 3, kNow, kNow}), kTick);
+  EXPECT_EQ(RankOfExact(facts_, kNow - 3), Rank::kExact) << "no haste makes up for a late host";
 }
 
 TEST_F(PreviewPolicy, LeavesAllTimeToTheExactLaneWhileTheClusterKeepsMostHostsFarBehind) {
@@ -198,7 +218,7 @@ TEST_F(PreviewPolicy, LeavesAllTimeToTheExactLaneWhileTheClusterKeepsMostHostsFa
   front.kept_back = 2;
   Hold(front, 2 * kSecond);
   EXPECT_EQ(Plan().reason, kOverloaded);
-  EXPECT_EQ(RankOfExact(facts_), Rank::kFresh);
+  EXPECT_EQ(RankOfExact(facts_, facts_.stored_before), Rank::kFresh);
   front.kept_back = 0;
   Hold(front, 2 * kSecond);
   EXPECT_EQ(Plan().reason, kSkips);

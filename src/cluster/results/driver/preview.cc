@@ -43,8 +43,8 @@ PreviewFacts Preview::FactsOf(const Front& front, Window exact_reach) const {
           .may_preview_replays = context_.loop.Steady() >= tight_until_};
 }
 
-Rank Preview::RankOfExact(const Front& front) const {
-  return results::RankOfExact(FactsOf(front, 0));
+Rank Preview::RankOfExact(const Front& front, Window read_before) const {
+  return results::RankOfExact(FactsOf(front, 0), read_before);
 }
 
 void Preview::Poke(const Front& front, Window exact_reach,

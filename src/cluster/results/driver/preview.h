@@ -16,7 +16,7 @@ class Preview {
 
   // Comes before the next two, which are for the same front.
   void Observe(const Front& front) { history_.Observe(front, context_.loop.Steady()); }
-  Rank RankOfExact(const Front& front) const;
+  Rank RankOfExact(const Front& front, Window read_before) const;
   // Does whatever can be done now. The last two are as in the ExactLane.
   void Poke(const Front& front, Window exact_reach, const std::vector<std::string>& exact_linkers);
   // This node no longer coordinates.
