@@ -110,9 +110,10 @@ void EffortMeter::Observe(Nanos steady, const Loop::Usage& usage, bool overflows
   recent_wait_ = kept * recent_wait_ + (usage.fresh_waits - before.fresh_waits);
   effort_.set_wait(recent_wait_ / std::max(recent_jobs_, 1.0));
   effort_.set_cpu_while_waiting(std::lerp(full, effort_.cpu_while_waiting(), kept));
-  // Jobs that are quick again show that the long waits were one stall.
+  // Jobs that are quick again show that the long waits were one stall. One that is known to be
+  // starved has small jobs too, and must still find out how little it gets.
   const int64_t jobs = usage.fresh_jobs - before.fresh_jobs;
-  if (jobs > 0 &&
+  if (jobs > 0 && !effort_.starved() &&
       usage.fresh_waits - before.fresh_waits < std::max<double>(elapsed, kLongWait * jobs))
     short_for_ = 0;
   Judge(elapsed, overflows, members);
