@@ -88,7 +88,7 @@ void FailureJudge::HandDown(const FailureTable::value_type& row, size_t index, d
   const Trail& trail = row.first;
   const Suspect& hop = trail[index];
   Rival own = rival;
-  std::vector<std::tuple<std::array<int, 6>, size_t, Rival::Doubt>> guilty;
+  std::vector<std::tuple<std::array<int, 7>, size_t, Rival::Doubt>> guilty;
   const auto is_cut_short = [&](size_t at) {
     return !trail[at].slow && IsLeftTooSoon(trail[at].call);
   };
@@ -110,17 +110,21 @@ void FailureJudge::HandDown(const FailureTable::value_type& row, size_t index, d
     }
     if (!guilt.stands) continue;
     // Of several that it could not do without, one whose refusal it passed on has it, or else one
-    // that has changed. Then comes one that it ended like, one that is known to be enough, and last
-    // the one that failed first.
+    // that has changed. Then comes one after which it did not go on, one that it ended like, one
+    // that is known to be enough, and last the one that failed first.
     bool is_new = false;
     for (size_t below = at;
          below < trail.size() && (below == at || trail[below].depth > suspect.depth); ++below)
       is_new |= trail[below].slow ||
                 (trail[below].trouble() != Trouble::kNone && IsNew(trail[below].call));
     const bool alike = suspect.trouble() == hop.trouble() || IsNotFound(suspect.call.code);
-    const std::array<int, 6> rank = {
-        !guilt.last_resort, IsPassedOn(suspect.call, hop.call), is_new, !suspect.slow, alike,
-        guilt.need};
+    const std::array<int, 7> rank = {!guilt.last_resort,
+                                     IsPassedOn(suspect.call, hop.call),
+                                     is_new,
+                                     !suspect.went_on,
+                                     !suspect.slow,
+                                     alike,
+                                     guilt.need};
     guilty.emplace_back(rank, at, guilt.doubt);
   }
   if (guilty.empty()) return visit({hop, row.second.lines[index], failures, own});

@@ -75,6 +75,16 @@ TEST(BusyMachines, ComeAfterASleepThatHoldsUpFewRequests) {
     EXPECT_EQ(answer["causes"][0]["kind"], "sleep") << answer["verdict"];
 }
 
+TEST(BusyMachines, ComeAfterFailuresThatBeginElsewhere) {
+  const Workload failing = With(Computes(20, 900), [](Nanos now, Request& request) {
+    if (Mix(now) % 20 != 0) return;
+    for (Node& node : request.nodes) node.hop.status = node.hop.calls[0].status = Status::kFailed;
+    request.nodes[2].hop.calls.clear();
+  });
+  const Json why = FakeResults().Add(Computes(20), 0, 60).Add(failing, 60, 90).Why();
+  EXPECT_THAT(why["verdict"], ::testing::ContainsRegex("fail.*begin in ledger.*waiting for a CPU"));
+}
+
 TEST(BusyMachines, RaiseNoAlarmBehindTheFrontOnAFewFirstRequests) {
   Workload store = With(Import(), [](Nanos now, Request& request) {
     const Nanos slow = Mix(now) % 30 == 0 ? 70 : 12;

@@ -434,6 +434,9 @@ Finding Inquiry::Why() {
     TellPresentFailures(finding, events);
     TellPresentRise(finding, events);
   }
+  // Failures that begin elsewhere say more than a crowd on the CPUs, which may come of them.
+  if (finding.failures && !finding.failures->tier.empty() && IsOnlyACrowd(finding))
+    finding.failures_first |= finding.failures->tier != finding.verdict.causes[0].tier();
   PutRepeatsLast(finding, events);
   NoteOthers(events, finding);
   AddCircumstances(finding);
