@@ -54,7 +54,13 @@ void Layer::Take(Transfer transfer, std::optional<uint32_t> written, Report& rep
 }
 
 void Layer::Frame(const Transfer& transfer, Report& report) {
-  if (!framer_) Recognise(transfer);
+  if (!framer_) {
+    Recognise(transfer);
+  } else if (!tls_ && !framer_->recognised()) {
+    // A guess may pass over a megabyte, and where only one end writes nothing refutes it sooner.
+    std::unique_ptr<Framer> other = RecognisePush(transfer, client_);
+    if (other && other->recognised()) framer_ = std::move(other);
+  }
   if (!framer_) return;
   framer_->Take(transfer, report);
   if (!report.http2_from) return;

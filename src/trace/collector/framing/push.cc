@@ -63,6 +63,7 @@ class Push : public Framer {
   void Lose(Side /*side*/, Report& report) override { report.finished = !announced_; }
 
   Framing framing() const override { return announced_ ? Framing::kPush : Framing::kUnknown; }
+  bool recognised() const override { return doubts_ <= 0; }
 
   uint32_t Order(Side /*side*/) const override {
     return announced_ ? COPY_NOTHING : COPY_UNDECIDED;

@@ -154,6 +154,20 @@ TEST(AmqpTalk, AcknowledgesByTag) {
   EXPECT_EQ(worker.Writes(Basic(80, Tag(2) + '\0')), "");
 }
 
+// A content frame's first bytes pass for those of a long frame of HTTP/2.
+TEST(AmqpTalk, APublisherIsFollowedFromWhicheverFrameIsSeenFirst) {
+  const std::array frames = {Basic(40, Number(0, 2) + Short("") + Short("mail") + '\0'),
+                             Frame(2, Number(60 << 16, 4) + Tag(3) + Number(0, 2)),
+                             Frame(3, "one")};
+  for (size_t first = 0; first < frames.size(); ++first) {
+    Client producer;
+    for (const std::string& frame : std::span(frames).subspan(first)) producer.Writes(frame);
+    std::string said;
+    for (const std::string& frame : frames) said += producer.Writes(frame);
+    EXPECT_EQ(said, "put mail a; ") << first;
+  }
+}
+
 std::string Sized(const std::string& bytes) { return Number(bytes.size(), 4) + bytes; }
 std::string Request(int kind, int version, const std::string& body) {
   return Sized(Number(kind, 2) + Number(version, 2) + Number(9, 4) + Number(2, 2) + "me" + body);
