@@ -182,20 +182,42 @@ void NameClient(Results& results, const Extent& extent, Cause& cause) {
   if (cause.holder_serves && !cause.operation) cause.waiting = waiter.operation;
 }
 
+// PostgreSQL keeps these statements' locks on their tables until the transaction ends.
+bool ChangesATable(const Route& route, std::string_view verb) {
+  return route.protocol.framing == Framing::kPostgres &&
+         (verb == "alter" || verb == "truncate" || verb == "drop" || verb == "reindex");
+}
+
 // The sessions on a host that had locked tables by the end of `range`, by their clients' addresses.
 std::map<std::string, Cause::Client> TablesLockers(Results& results, const Extent& extent,
                                                    std::string_view host, WindowRange range) {
-  std::map<std::string, Nanos> last;  // To lock or to let go.
-  std::map<std::string, Cause::Client> lockers;
+  struct Session {
+    Nanos began = 0;  // These three are when it last did so.
+    Nanos let_go = 0;
+    Nanos locked = 0;
+    bool only_in_transaction = false;
+    Cause::Client client;
+  };
+  std::map<std::string, Session> sessions;
   ForEachHopOn(results, extent, host, range, 0, [&](const Request& request, const Node& node) {
     const std::string_view name = node.hop.route.name, verb = name.substr(0, name.find(' '));
-    if (verb != "lock" && verb != "unlock" && verb != "commit" && verb != "rollback") return;
-    const std::string address = EndpointText(node.hop.client);
-    if (node.hop.end < last[address] || node.hop.status != Status::kOk) return;
-    last[address] = node.hop.end;
-    lockers.erase(address);
-    if (verb == "lock") lockers.emplace(address, ClientOf(request, node, {}));
+    const bool begins = verb == "begin" || verb == "start";
+    const bool lets_go = verb == "unlock" || verb == "commit" || verb == "rollback";
+    const bool locks = verb == "lock" || ChangesATable(node.hop.route, verb);
+    if (!(begins || lets_go || locks) || node.hop.status != Status::kOk) return;
+    Session& session = sessions[EndpointText(node.hop.client)];
+    Nanos& last = begins ? session.began : lets_go ? session.let_go : session.locked;
+    last = std::max(last, node.hop.end);
+    if (!locks || last != node.hop.end) return;
+    session.only_in_transaction = verb != "lock";
+    session.client = ClientOf(request, node, {});
   });
+  std::map<std::string, Cause::Client> lockers;
+  for (const auto& [address, its] : sessions) {
+    const bool open = its.let_go < its.began && its.began < its.locked;
+    if (its.locked > its.let_go && (open || !its.only_in_transaction))
+      lockers[address] = its.client;
+  }
   return lockers;
 }
 

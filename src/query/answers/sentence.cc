@@ -196,8 +196,9 @@ std::string HolderDoing(const Cause& cause) {
 std::string Serving(const Cause::Client& client) {
   const std::string who = PeerText(client.address, {client.tier, client.host});
   if (client.only_suspected) {
-    return fmt::format(", perhaps held by {}, which ran {} and has not unlocked",
-                       who.empty() ? "a local client" : who, Quoted(client.operation));
+    return fmt::format(", perhaps held by {}, which ran {} and has not {}",
+                       who.empty() ? "a local client" : who, Quoted(client.operation),
+                       client.operation.starts_with("lock") ? "unlocked" : "committed");
   }
   if (client.idle) {
     return fmt::format(", in a session that {} keeps open with the lock{}",

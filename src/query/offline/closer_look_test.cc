@@ -64,14 +64,15 @@ TEST(NewSights, DoNotDateTheIncidentOfOneHostOrTier) {
 }
 
 // Requests have hung for 5 s. Each statement is of one client's port, in the windows before that.
-std::string HangAfter(const std::vector<std::pair<uint16_t, std::string_view>>& statements) {
+std::string HangAfter(const std::vector<std::pair<uint16_t, std::string_view>>& statements,
+                      Framing framing = Framing::kPostgres) {
   SpilledResults results;
   Serve(results, 20, [&](Window window, HostWindowWriter& writer) {
     if (window >= std::ssize(statements)) return;
     const auto& [port, statement] = statements[window];
     HopBuilder builder("db", {static_cast<uint64_t>(window + 1)}, StartOf(kFirst + window));
     Hop& hop = builder.Spend(Kind::kCpu, kMillisecond).hop();
-    hop.route = {HashBytes(statement), statement};
+    hop.route = {HashBytes(statement), statement, {framing}};
     hop.client = {{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 255, 255, 10, 0, 0, 9}, port};
     hop.status = Status::kOk;
     writer.AddHop(hop);
@@ -89,6 +90,17 @@ TEST(TableLocks, TheOneSessionThatHasNotUnlockedIsSuspected) {
   for (const std::string& text :
        {HangAfter({{1, "lock tables a"}, {2, "lock tables b"}}),
         HangAfter({{1, "lock table a"}, {1, "commit"}}), HangAfter({{1, "begin"}})})
+    EXPECT_EQ(text, "db threads on db waiting on a lock");
+}
+
+TEST(TableLocks, SoIsOneThatHasChangedATableInAnOpenTransaction) {
+  EXPECT_THAT(
+      HangAfter({{1, "begin"}, {1, "alter table a"}, {2, "alter table b"}, {1, "update"}}),
+      ::testing::HasSubstr("10.0.0.9:1, which ran \"alter table a\" and has not committed"));
+  for (const std::string& text :
+       {HangAfter({{1, "begin"}, {1, "commit"}, {1, "alter table a"}}),
+        HangAfter({{1, "begin"}, {1, "alter table a"}, {1, "commit"}, {1, "begin"}}),
+        HangAfter({{1, "begin"}, {1, "alter table a"}}, Framing::kMysql)})
     EXPECT_EQ(text, "db threads on db waiting on a lock");
 }
 

@@ -66,6 +66,13 @@ TEST_F(Endings, ALockKeepsItsHolderAcrossAnAlarm) {
   EXPECT_EQ(Spent(Reply(), Kind::kLock, "holder"), 12'000);
 }
 
+TEST_F(Endings, ALockIsStillOneAfterAnAlarmThoughNothingHasEndedIt) {
+  trace.Block(waiter, Op::kPoll).At(9'010), Alarm();
+  sliced = trace.Block(waiter, Op::kPoll).At(3 * kSecond / kUnit).Slice();
+  for (const Hop& hop : {sliced.open_hops.back(), sliced.hops.at(0)})
+    EXPECT_NEAR(Spent(hop, Kind::kLock), (hop.end - hop.start) / kUnit, 10);
+}
+
 TEST_F(Endings, ATimedPollThatAnAlarmEndsIsASleep) {
   trace.Block(waiter, Op::kPoll, 0, 512, kTimed).At(9'010), Alarm();
   EXPECT_EQ(Spent(Reply(), Kind::kSleep), 9'000);

@@ -30,6 +30,23 @@ bool AwaitsPeer(const Activity& activity) {
   return IsPoll(activity) || activity.state == State::kSocket;
 }
 
+// Its alarm has cut a wait for a signal short, and it has gone back to that with no word to anyone.
+// Nothing has ended this round yet, which would show what it was.
+bool StillAwaitsASignal(const Thread& thread) {
+  const Timeline& timeline = thread.sched.timeline;
+  if (thread.sched.state != State::kPoll || timeline.empty() ||
+      timeline.back().activity.timeout_bits != 0)
+    return false;
+  bool blocked = false;
+  size_t spans = 0;
+  timeline.WalkBack(thread.work.marked, timeline.back().start,
+                    [&](Nanos, Nanos, const Activity& earlier) {
+                      blocked = earlier.state == State::kBlocked && earlier.object == 0;
+                      return earlier.state < State::kDisk && ++spans < kLookBack;
+                    });
+  return blocked;
+}
+
 // The part of a hop's request that was read while a call was out.
 struct Upload {
   Nanos read = 0;     // When the last of it was, or else the call's start.
@@ -96,7 +113,9 @@ void PathFinder::WalkThreads() {
     for (const Slice& slice : RecentSlices()) {
       if (slice.thread == thread_ && slice.end >= cursor_) floor = std::min(floor, slice.start);
     }
-    if (thread != nullptr && KeptTo(*thread, work.socket, {work.read, cursor_}))
+    if (thread != nullptr && (KeptTo(*thread, work.socket, {work.read, cursor_}) ||
+                              (!work.replied && thread->path.stint.client == work.socket &&
+                               StillAwaitsASignal(*thread))))
       floor = std::min(floor, work.read);
     if (thread != nullptr && floor < cursor_) {
       WalkOwn(thread->sched.timeline, std::max(floor, work.start));
@@ -480,6 +499,10 @@ void PathFinder::AddOwn(Nanos begin, Nanos end, const Activity& activity) {
     case State::kIdle:
       return AddQueued(begin, end, activity);
     case State::kPoll:
+      if (const Thread* own = end - begin >= kLongWait ? host_.threads.Find(thread_) : nullptr;
+          own != nullptr && StillAwaitsASignal(*own) && begin >= own->sched.timeline.back().start)
+        return AddWakers(begin, end, {.syscall = activity.syscall, .state = State::kBlocked});
+      [[fallthrough]];
     case State::kSocket:
       if (AddWoken(begin, end, activity)) return;
       if (activity.other != 0 && activity.reason == Reason::kNone)
