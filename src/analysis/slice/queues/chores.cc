@@ -159,6 +159,11 @@ void EndJob(Host& host, Chore& chore, Nanos end, bool just_now) {
   hop.end = std::max(end, hop.start);
   if (chore.acked && hop.status == Status::kUnknown) hop.status = Status::kOk;
   if (chore.handed != 0) JudgeHeir(host, chore, hop);
+  // It was begun for another message, and its own had yet to come.
+  if (!chore.by_pipe && hop.start < chore.message.fetched) {
+    hop.start = hop.read = hop.last_read = std::min(chore.message.fetched, hop.end);
+    hop.doubts.Add(Doubt::kGuessedBounds);
+  }
   // Its work may have gone on in a thread that it woke, or its runner may only have stored it.
   if (!chore.acked && !HasWorked(host, chore) && (chore.woke || MayBeStored(host, chore)))
     hop.doubts.Add(Doubt::kGuessedBounds);

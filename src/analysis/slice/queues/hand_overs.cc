@@ -192,8 +192,39 @@ void NoteTimer(Host& host, const Thread& task, Nanos slept, int32_t depth) {
   EndAtRest(host, *chore, slept);
 }
 
+// The last thing that was done for a job which a loop goes on with.
+Nanos LastStepOf(const Host& host, const Chore& chore) {
+  Nanos last = chore.left;
+  ForEachCall(host, HopOf(host, chore).job,
+              [&](const OpenCall& open) { last = std::max(last, open.heard); });
+  return last;
+}
+
+// The process's tasks have come into sight. Its threads only carried those, and will never again be
+// seen to fetch or acknowledge.
+void RetireCarriers(Host& host, Id process) {
+  const auto carries = [&](const Worker& worker) {
+    const Thread* thread = host.threads.Find(worker.id);
+    return thread != nullptr && !IsTask(*thread) && thread->info.process == process;
+  };
+  host.queues.depot().workers.ForEach([&](const Worker& worker) {
+    if (!carries(worker)) return;
+    if (Chore* chore = ChoreOf(host, worker.id)) {
+      HopOf(host, *chore).doubts.Add(Doubt::kGuessedBounds);
+      EndJob(host, *chore, HasCallOut(host, *chore) ? host.now : LastStepOf(host, *chore), false);
+    }
+    for (const auto* held : {&worker.batch, &worker.aside}) {
+      for (const Taken& message : *held)
+        TellTaken(host, host.threads[worker.id], QueueNote::kPass, message, host.now);
+    }
+  });
+  host.queues.depot().workers.RemoveIf(carries);
+}
+
 void NoteTaskStep(Host& host, const Thread& carrier, const Event& event) {
   const auto step = static_cast<TaskStep>(event.flags);
+  if (step == TaskStep::kRun && host.queues.depot().workers.Find(carrier.id) != nullptr)
+    return RetireCarriers(host, carrier.info.process);
   if (step != TaskStep::kStart && step != TaskStep::kReady && step != TaskStep::kTimer) return;
   Thread* task = host.threads.Find(carrier.carrier.task);
   Thread* other = host.threads.Find(TaskOfHandle(host, carrier.info.process, event.position));
@@ -353,14 +384,6 @@ void NoteEntry(Host& host, Thread& thread, const Event& event) {
     chore->acted = host.now;
     chore->reported = event.op == Op::kWrite && IsPipe(host, event.object);
   }
-}
-
-// The last thing that was done for a job which a loop goes on with.
-Nanos LastStepOf(const Host& host, const Chore& chore) {
-  Nanos last = chore.left;
-  ForEachCall(host, HopOf(host, chore).job,
-              [&](const OpenCall& open) { last = std::max(last, open.heard); });
-  return last;
 }
 
 // At the `last` look, a short rest counts as an end.

@@ -43,6 +43,14 @@ class Works : public testing::Test, public Trace {
     Step(worker, broker, QueueStep::kAck, {mark});
     Hear(worker, broker);
   }
+  void Deliver(Id thread, MessageMark mark) {
+    Receive(thread, broker).Frame(thread, Framing::kPush, kFrameControl);
+    Step(thread, broker, QueueStep::kDeliver, {mark});
+  }
+  void Settle(Id thread, MessageMark mark) {
+    Write(thread, broker);
+    Step(thread, broker, QueueStep::kAck, {mark});
+  }
   void Work(Id thread, Nanos until) {
     const Id database = Outbound(5432);
     Write(thread, database).Block(thread, Op::kRead, database);
@@ -224,18 +232,38 @@ TEST_F(GoBetween, WhatItNeverPassesOnIsStillAJob) {
 }
 
 TEST_F(Works, WhatIsDeliveredDuringAJobWaitsItsTurn) {
-  const auto deliver = [&](MessageMark mark) {
-    Receive(worker, broker).Frame(worker, Framing::kPush, kFrameControl);
-    Step(worker, broker, QueueStep::kDeliver, {mark});
-  };
-  Ms(10), deliver(1);
-  Ms(11), deliver(2);
-  for (const MessageMark mark : {1, 2}) {
-    Work(worker, 200 * mark);
-    Write(worker, broker);
-    Step(worker, broker, QueueStep::kAck, {mark});
-  }
+  Ms(10).Deliver(worker, 1);
+  Ms(11).Deliver(worker, 2);
+  for (const MessageMark mark : {1, 2}) Work(worker, 200 * mark), Settle(worker, mark);
   EXPECT_EQ(Jobs(), "1: 10-200 1; 2: 200-400 1; ");
+}
+
+TEST_F(Works, AJobEndsThoughAnotherThreadThatReadsAcknowledgesIt) {
+  const Id other = Thread("other");
+  Ms(10).Deliver(worker, 1), Work(worker, 20), Settle(worker, 1);
+  Ms(100).Deliver(worker, 2), Work(worker, 110);
+  Ms(120).Deliver(other, 3), Work(other, 130), Settle(other, 2);
+  Work(other, 140), Settle(other, 3);
+  EXPECT_EQ(Jobs(), "1: 10-20 1; 2: 100-130 1 doubted; 3: 120-140 2; ");
+}
+
+TEST_F(Works, AThreadsJobEndsWhenItTurnsOutToCarryTasks) {
+  Fetch();
+  Ms(10).Take({1});
+  Work(worker, 20);
+  Ms(400).Add({0, worker, 0, 1, 1, Type::kTask, Op::kOther, static_cast<uint8_t>(TaskStep::kRun)});
+  Fetch();
+  EXPECT_EQ(Jobs(), "1: 10-20 1 doubted; ");
+}
+
+TEST_F(Works, AJobNeverBeginsBeforeItsMessageCame) {
+  const Id one = Thread("one"), two = Thread("two"), feed = Object(ObjectKind::kFutex);
+  Await(one, feed), Await(two, feed);
+  Ms(100).Deliver(worker, 1), Signal(worker, feed, one), Block(worker, Op::kRead, broker);
+  Ms(200).Unblock(worker, 100);
+  Deliver(worker, 2), Signal(worker, feed, two), Block(worker, Op::kRead, broker);
+  Ms(201), Work(one, 210), Settle(one, 2);
+  EXPECT_THAT(Jobs(), testing::HasSubstr("2: 200-210 1 doubted; "));
 }
 
 TEST_F(Works, ARequestListsWhatItPut) {

@@ -193,6 +193,30 @@ void AdoptMessage(Host& host, Thread& thread, const Event& ack) {
     Attach(host, *work, host.jobs.Find(hop.job), Rule::kWake);
 }
 
+// Where tasks move unseen between threads, one thread may read a message and another acknowledge
+// it.
+void EndOnItsReader(Host& host, const Thread& thread, const Event& ack, bool done) {
+  const auto is_it = [&](const Taken& one) {
+    return one.mark == MarkOf(ack) && one.socket == ack.object;
+  };
+  Chore* its = nullptr;
+  host.queues.depot().workers.ForEach([&](const Worker& other) {
+    Chore* chore = FindChore(host, other.chore);
+    if (chore != nullptr && other.id != thread.id && chore->fetcher == other.id &&
+        (is_it(chore->message) || std::ranges::any_of(other.batch, is_it)))
+      its = chore;
+  });
+  if (its == nullptr) return;
+  Thread& reader = host.threads[its->runner];
+  HopOf(host, *its).doubts.Add(Doubt::kGuessedBounds);
+  if (!is_it(its->message))
+    return AddSibling(host, *its, *Remove(WorkerOf(host, reader).batch, MarkOf(ack)));
+  its->acked = true;
+  if (!done) HopOf(host, *its).status = Status::kFailed;
+  EndJob(host, *its, host.now, false);
+  TurnToNext(host, reader);
+}
+
 void Acknowledge(Host& host, Thread& thread, const Event& event, bool done) {
   Depot& depot = host.queues.depot();
   const MessageMark mark = MarkOf(event);
@@ -212,11 +236,11 @@ void Acknowledge(Host& host, Thread& thread, const Event& event, bool done) {
     if (next) TurnToNext(host, thread);
     return;
   }
-  if (chore == nullptr) return;
+  if (chore == nullptr) return EndOnItsReader(host, thread, event, done);
   if (heir) Relabel(host, *chore, mark);
   if (chore->message.mark != mark) {
     const std::optional<Taken> message = Remove(worker->batch, mark);
-    if (!message) return;
+    if (!message) return EndOnItsReader(host, thread, event, done);
     if (chore->acked) {
       EndJob(host, *chore, LeaveOutCall(host, thread, event.object), true);
       BeginJob(host, thread, thread.id, *message, host.now).acked = true;
