@@ -1,6 +1,7 @@
 """Real brokers and workers, held against their own logs. `lab/queues` has the plays."""
 
 import base64
+import json
 import re
 import subprocess
 
@@ -13,6 +14,7 @@ from lab.rig.api import get
 from lab.rig.cluster import Cluster
 from lab.rig.processes import running
 from lab.rig.programs import STITCH
+from lab.rig.waiting import wait_until
 from lab.suite.run import Run
 from tests.conventions import exported
 from tests.recorded import unpack
@@ -30,7 +32,7 @@ RECORDED = [
 ]
 CHANGES = {
     "long_jobs": ("longer_jobs", r"3 jobs took about [89]\.\d+ s.*bank"),
-    "other_queue": ("other_queue", r"busy with the jobs of queue reports"),
+    "other_queue": ("other_queue", r"busy with the jobs of queue reports, where more are made"),
     "slow_bank": ("longer_jobs", r"each takes longer.*bank"),
     "flood": ("more_jobs", r"mostly by POST /orders/import at shop"),
     "fewer_workers": ("fewer_workers", r"1, down from 3"),
@@ -98,6 +100,26 @@ def test_a_cluster_links_and_explains_as_its_recordings_do(tmp_path):
         (producer,) = cluster.lines("show", jobs[-1]["producer"])
         assert [job["id"] for job in producer["jobs"]] == [jobs[-1]["id"]]
         assert cluster.json("why")["backlogs"] == ask(folder, "why")[0]["backlogs"]
+
+
+def test_a_backlog_is_stored_and_opened_like_any_incident(page, tmp_path):
+    folder = played(tmp_path / "run", "list_inline", "recovery")
+    with replayed(folder, tmp_path / "cluster", nodes=2) as cluster:
+        (row,) = [each for each in cluster.lines("incidents") if each["state"] == "backlog"]
+        assert row["ended_ns"] and row in ask(folder, "incidents")
+        inside = f"--range={row['began_ns'] / 1e9 + 1}..{row['began_ns'] / 1e9 + 2}"
+        # Only a stored incident has its end in a range that stops before it.
+        wait_until(lambda: row in cluster.lines("incidents", inside), "storing")
+        why = json.loads(get(cluster.nodes[0].http, f"/api/v1/why?incident={row['incident']}").body)
+        assert [why[key] for key in ("state", "verdict", "incident")] == [
+            row[key] for key in ("state", "verdict", "incident")
+        ]
+        cluster.lines("incidents", inside, f"--save={tmp_path}/saved.html")
+        page.open(f"http://{cluster.nodes[0].http}/#view=incidents&{inside[2:]}")
+        page.click(page.see(".incidents li", "queue orders").partition("backlog")[0].strip())
+        page.see("h1", "jobs waited up to .* in queue orders")
+    page.open((tmp_path / "saved.html").as_uri())
+    page.see("h1", "jobs waited up to .* in queue orders")
 
 
 @pytest.mark.parametrize(

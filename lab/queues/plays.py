@@ -55,6 +55,14 @@ def long_jobs(estate: Estate) -> None:
     estate.load(10, 12, 0.1)
 
 
+def recovery(estate: Estate) -> None:
+    """A backlog that ends."""
+    calm(estate)
+    for _ in range(3):
+        estate.order(seconds=6)
+    estate.load(10, 14, 0.02)
+
+
 def other_queue(estate: Estate) -> None:
     """Only workers by hand on a list take from a second one."""
     calm(estate)
@@ -84,7 +92,7 @@ def fewer_workers(estate: Estate) -> None:
 PLAYS: dict[str, Callable[[Estate], None]] = {
     play.__name__: play
     for play in (steady, death, calm, long_jobs, other_queue, slow_bank, flood, fewer_workers)
-} | {"in_traces": in_traces}
+} | {"in_traces": in_traces, "recovery": recovery}
 
 
 def record(folder: Path, shape: str, play: str, traced_broker: bool = False) -> None:

@@ -221,8 +221,8 @@ function periods(route, chart, choose) {
  */
 function keyOfPart({range, entry, began_ns, ended_ns}, listed) {
   const whole = listed.find(
-      each => (!entry || each.entry === entry) && each.from_ns < range.to_ns &&
-          range.from_ns < each.to_ns);
+      each => (!entry || each.entry === entry) && each.state !== 'backlog' &&
+          each.from_ns < range.to_ns && range.from_ns < each.to_ns);
   if (!whole || !began_ns || !ended_ns) return undefined;
   const times = [began_ns, ended_ns].map(ns => Math.round(ns / WINDOW_NS).toString(16));
   return [...times, ...whole.incident.split('-').slice(times.length)].join('-');

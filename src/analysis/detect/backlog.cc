@@ -26,6 +26,7 @@ constexpr Window kLongestBaseline = WindowOf(600 * kSecond);
 // Fewer may have been taken unseen, if there is a worker to spare.
 constexpr uint64_t kSurelyWaiting = 3;
 
+using Crew = QueueCounts::Crew;
 using Queue = QueueCounts::Queue;
 
 const Queue* QueueIn(const QueueSpan& span, uint64_t id) {
@@ -49,6 +50,15 @@ bool FansOut(std::span<const QueueSpan> series, uint64_t id) {
   }
   const auto shared = std::ranges::count_if(seen, [](auto& one) { return one.second.second; });
   return shared > 1 && 4 * shared > std::ssize(seen);
+}
+
+// A busy step's sample is no larger than a quiet one's, so each wait stands for several jobs.
+void AddWaits(std::span<const Nanos> waits, QueueHistory::Flow& flow) {
+  const uint64_t jobs = flow.started - std::min(flow.again, flow.started);
+  for (size_t i = 0; i < waits.size(); ++i) {
+    flow.waits.Add(waits[i], jobs * (i + 1) / waits.size() - jobs * i / waits.size());
+    flow.longest_wait = std::max(flow.longest_wait, waits[i]);
+  }
 }
 
 Nanos WeightedMedian(std::vector<std::pair<Nanos, Window>> values) {
@@ -111,19 +121,28 @@ QueueHistory::QueueHistory(uint64_t id, std::vector<std::string> tiers,
     step.stored = span.stored;
     step.flow.made = step.queue->put;
     Histogram jobs;
-    for (const std::string& tier : tiers_) {
+    for (const std::string& tier : tiers_)
       jobs += span.heads->OutcomesOf({tier, {}, Origin::kJob}).histogram;
-      const auto crew = step.queue->crews.find(tier);
-      if (crew == step.queue->crews.end()) continue;
-      step.flow.started += crew->second.started;
-      step.flow.workers += crew->second.workers;
-      step.flow.busy += crew->second.busy;
-      step.held += crew->second.held;
+    for (const Crew* crew : CrewsOf(step)) {
+      step.flow.started += crew->started;
+      step.flow.again += crew->again;
+      for (const MessageSample::One one : crew->repeated.all()) step.flow.repeated.AddOnce(one);
+      step.flow.workers += crew->workers;
+      step.flow.busy += crew->busy;
+      step.held += crew->held;
     }
     step.job_time = static_cast<Nanos>(MeanOf(jobs));
   }
   FollowMarks();
   FollowLengths();
+}
+
+std::vector<const Crew*> QueueHistory::CrewsOf(const Step& step) const {
+  std::vector<const Crew*> crews;
+  for (const auto& [tier, crew] : step.queue->crews) {
+    if (std::ranges::count(tiers_, tier) > 0) crews.push_back(&crew);
+  }
+  return crews;
 }
 
 // Workers take the oldest first. So what was put before a message that has begun is gone, whether
@@ -142,35 +161,50 @@ void QueueHistory::FollowMarks() {
   }
   std::deque<Sampled> open;
   Nanos passed = 0;
+  double unsampled = 0;  // At most so many that were put with the last to begin are left.
+  const auto begin = [&](MessageSample::One start) -> std::optional<Nanos> {
+    const auto put = puts.find(start.mark);
+    if (put == puts.end() || put->second < 0 || put->second > start.time + kSecond) return {};
+    passed = std::max(passed, put->second);
+    return std::max<Nanos>(start.time - put->second, 0);
+  };
   for (Step& step : steps_) {
-    for (const std::string& tier : tiers_) {
-      const auto crew = step.queue->crews.find(tier);
-      if (crew == step.queue->crews.end()) continue;
-      for (const auto [mark, time] : crew->second.starts.all()) {
-        const auto put = puts.find(mark);
-        if (put == puts.end() || put->second < 0 || put->second > time + kSecond) continue;
-        const Nanos wait = std::max<Nanos>(time - put->second, 0);
-        step.flow.waits.Add(wait);
-        step.flow.longest_wait = std::max(step.flow.longest_wait, wait);
-        passed = std::max(passed, put->second);
+    MessageSample starts;
+    std::vector<Nanos> waits;
+    for (const Crew* crew : CrewsOf(step)) {
+      starts += crew->starts;
+      for (const MessageSample::One start : crew->starts.all()) {
+        if (const std::optional<Nanos> wait = begin(start)) waits.push_back(*wait);
       }
     }
+    std::ranges::for_each(step.flow.repeated.all(), begin);
+    step.paired = waits.size();
     const auto sample = step.queue->puts.all();
     for (const auto [mark, time] : sample) {
       if (puts.at(mark) >= 0) open.push_back({time, mark, 1.0 * step.queue->put / sample.size()});
     }
     std::ranges::sort(open, {}, &Sampled::put);
     if (step.held == 0) passed = std::max(passed, step.queue->empty_at - kClockError);
-    while (!open.empty() && open.front().put <= passed) open.pop_front();
+    unsampled = step.queue->empty_at != 0 ? 0 : unsampled - step.flow.started;
+    for (; !open.empty() && open.front().put <= passed; open.pop_front())
+      unsampled = waits.empty() ? 0 : (open.front().weight - 1) * MessageSample::kMost;
     double waiting = 0;
     for (const Sampled& one : open) waiting += one.weight;
     const Flow& flow = step.flow;
     const bool spare = flow.busy < flow.workers && step.held == 0;
     // Where its workers' hosts have yet to report, only the broker's word counts.
     const bool unheard = flow.workers == 0 && !step.stored && step.queue->latest.length == 0;
-    if (open.empty() || unheard || (spare && waiting < kSurelyWaiting)) continue;
-    step.flow.waiting = std::llround(waiting);
-    step.flow.oldest = std::max<Nanos>(StartOf(step.windows.end) - open.front().put, 0);
+    if (!open.empty() && !unheard && (!spare || waiting >= kSurelyWaiting)) {
+      step.flow.waiting = std::llround(waiting);
+      step.flow.oldest = std::max<Nanos>(StartOf(step.windows.end) - open.front().put, 0);
+    }
+    // Few of a flood's puts are sampled. But what began was put before what still waits, or else
+    // with the last that did begin.
+    if (waits.empty() && (flow.oldest != 0 || (unsampled > 0 && !spare))) {
+      const Nanos put = flow.oldest != 0 ? open.front().put : passed;
+      for (const auto [mark, time] : starts.all()) waits.push_back(std::max<Nanos>(time - put, 0));
+    }
+    AddWaits(waits, step.flow);
   }
 }
 
@@ -181,8 +215,8 @@ void QueueHistory::FollowLengths() {
   uint64_t sampled = 0;
   uint64_t matched = 0;
   for (const Step& step : steps_) {
-    sampled += std::min<uint64_t>(step.flow.started, MessageSample::kMost);
-    matched += step.flow.waits.Count();
+    sampled += std::min<uint64_t>(step.flow.started - step.flow.again, MessageSample::kMost);
+    matched += step.paired;
   }
   for (auto step = steps_.begin(); step != steps_.end(); ++step) {
     const uint64_t taken = step->flow.started + step->queue->passed;
@@ -212,11 +246,13 @@ QueueHistory::Flow QueueHistory::FlowIn(WindowRange range) const {
   Flow sum;
   WindowRange covered;
   std::vector<std::pair<int64_t, Window>> workers;
-  for (const auto& [windows, queue, flow, job_time, held, stored] : steps_) {
+  for (const auto& [windows, queue, flow, job_time, held, paired, stored] : steps_) {
     if (windows.begin < range.begin || windows.begin >= range.end) continue;
     covered = {Length(covered) == 0 ? windows.begin : covered.begin, windows.end};
     sum.made += flow.made;
     sum.started += flow.started;
+    sum.again += flow.again;
+    for (const MessageSample::One one : flow.repeated.all()) sum.repeated.AddOnce(one);
     sum.workers += flow.workers;
     sum.busy += flow.busy;
     workers.emplace_back(std::llround(1.0 * flow.workers / Length(windows)), Length(windows));

@@ -28,10 +28,12 @@ class QueueHistory {
     Window length = 0;
     uint64_t made = 0;
     uint64_t started = 0;
+    uint64_t again = 0;  // These two as in a Crew.
+    MessageSample repeated;
     uint64_t workers = 0;  // These two as in a Crew.
     uint64_t busy = 0;
     uint64_t usual_workers = 0;  // The median over time.
-    Histogram waits;             // Of a sample of the jobs that began.
+    Histogram waits;             // Of messages' first jobs, estimated from a sample.
     Nanos longest_wait = 0;
     // These three are as of its end.
     uint64_t waiting = 0;
@@ -69,10 +71,12 @@ class QueueHistory {
     Flow flow;
     Nanos job_time = 0;  // The mean of its tiers' jobs that ended.
     uint64_t held = 0;
+    uint64_t paired = 0;  // Sampled starts whose puts are in a sample too.
     bool stored = true;
   };
 
   QueueHistory(uint64_t id, std::vector<std::string> tiers, std::span<const QueueSpan> series);
+  std::vector<const QueueCounts::Crew*> CrewsOf(const Step& step) const;
   void FollowMarks();
   void FollowLengths();
 

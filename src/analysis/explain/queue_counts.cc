@@ -21,6 +21,17 @@ void MessageSample::Add(One one) {
   if (all_.size() > kMost) all_.pop_back();
 }
 
+void MessageSample::AddOnce(One one) {
+  const auto known = std::ranges::find(all_, one.mark, &One::mark);
+  known == all_.end() ? Add(one) : void(*known = std::min(*known, one));
+}
+
+uint64_t MessageSample::Distinct() const {
+  if (all_.size() < kMost) return all_.size();
+  return static_cast<uint64_t>(
+      std::clamp((kMost - 1) * 0x1p64 / all_.back().mark, 1.0 * kMost, 1e15));
+}
+
 MessageSample& MessageSample::operator+=(const MessageSample& other) {
   for (const One one : other.all_) Add(one);
   return *this;
@@ -85,8 +96,11 @@ void QueueCounts::AddNotice(const Hop& notice) {
       if (note.length != 0) queue.latest = std::max(queue.latest, {time, note.length});
       if (note.length == 1) queue.empty_at = std::max(queue.empty_at, time);
     } else if (note.step == QueueNote::kStart) {
-      queue.crews[tier].started += note.count;
-      queue.crews[tier].starts.Add({note.mark, time});
+      Crew& crew = queue.crews[tier];
+      crew.started += note.count;
+      const bool again = (note.bits & kMessageCameBefore) != 0;
+      crew.again += again ? note.count : 0;
+      again ? crew.repeated.AddOnce({note.mark, time}) : crew.starts.Add({note.mark, time});
     } else if (note.step == QueueNote::kPass) {
       queue.passed += note.count;
     } else if (note.step == QueueNote::kEmpty) {
@@ -120,6 +134,8 @@ QueueCounts& QueueCounts::operator+=(const QueueCounts& other) {
       sum.busy += crew.busy;
       sum.held += crew.held;
       sum.starts += crew.starts;
+      sum.again += crew.again;
+      for (const MessageSample::One one : crew.repeated.all()) sum.repeated.AddOnce(one);
     }
   }
   Trim();
@@ -152,6 +168,8 @@ void QueueCounts::Encode(WireWriter& out) const {
       for (const uint64_t count : {crew.started, crew.workers, crew.busy, crew.held})
         out.Varint(count);
       crew.starts.Encode(out);
+      out.Varint(crew.again);
+      crew.repeated.Encode(out);
     }
   }
 }
@@ -169,9 +187,9 @@ QueueCounts QueueCounts::Decode(WireReader& in) {
     for (size_t more = in.Count(); more > 0; --more)
       queue.producers.insert({{text(), text()}, in.Varint()});
     for (size_t more = in.Count(); more > 0; --more) {
-      queue.crews.insert(
-          {text(),
-           {in.Varint(), in.Varint(), in.Varint(), in.Varint(), MessageSample::Decode(in)}});
+      queue.crews.insert({text(),
+                          {in.Varint(), in.Varint(), in.Varint(), in.Varint(),
+                           MessageSample::Decode(in), in.Varint(), MessageSample::Decode(in)}});
     }
   }
   counts.Trim();

@@ -25,6 +25,10 @@ class MessageSample {
   };
 
   void Add(One one);
+  // Keeps only the first time of each mark.
+  void AddOnce(One one);
+  // How many different ones were added that way. It is an estimate if the sample is full.
+  uint64_t Distinct() const;
   MessageSample& operator+=(const MessageSample& other);
   std::span<const One> all() const { return all_; }
 
@@ -43,8 +47,10 @@ class QueueCounts {
     // These three are summed over the ends of windows.
     uint64_t workers = 0;
     uint64_t busy = 0;
-    uint64_t held = 0;  // Messages that they have fetched and not begun.
-    MessageSample starts;
+    uint64_t held = 0;     // Messages that they have fetched and not begun.
+    MessageSample starts;  // But for those of the next two.
+    uint64_t again = 0;    // Of `started`, those that were redelivered.
+    MessageSample repeated;
   };
   // A time at which the queue's length was seen.
   struct Sight {

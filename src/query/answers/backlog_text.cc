@@ -8,6 +8,7 @@
 
 #include "analysis/detect/timeline.h"
 #include "analysis/explain/verdict.h"
+#include "query/answers/holders_client.h"
 #include "query/answers/sentence.h"
 #include "query/answers/words.h"
 
@@ -67,6 +68,16 @@ std::optional<BacklogChange> FewerWorkers(const Flow& now, const Flow& before) {
                 : fmt::format("workers are fewer: {}, down from {}", Count(left), Count(usual))};
 }
 
+std::optional<BacklogChange> Redelivered(const Flow& now, const Flow& before) {
+  const auto jobs_a_message = [](const Flow& flow) {
+    return std::max(Ratio(flow.started, flow.started - flow.again), 1.0);
+  };
+  const double factor = jobs_a_message(now) / jobs_a_message(before);
+  const std::string text = RepeatsText(now);
+  if (text.empty() || factor < kLeastFactor) return std::nullopt;
+  return BacklogChange{"redelivered", factor, text};
+}
+
 // What causes a backlog begins a little before any job waits.
 WindowRange CalmOf(const QueueHistory::Backlog& backlog) {
   const WindowRange all = backlog.baseline;
@@ -75,9 +86,12 @@ WindowRange CalmOf(const QueueHistory::Backlog& backlog) {
 
 class Explainer {
  public:
-  Explainer(Results& results, const Extent& extent, const QueueHistory& queue,
-            const QueueHistory::Backlog& backlog)
-      : queue_(queue),
+  Explainer(Results& results, const Extent& extent, std::span<const QueueHistory> all,
+            const QueueHistory& queue, const QueueHistory::Backlog& backlog)
+      : results_(results),
+        extent_(extent),
+        all_(all),
+        queue_(queue),
         backlog_(backlog),
         traffic_{queue.tiers()[0], queue.name(), Origin::kJob},
         growth_{backlog.range.begin, backlog.worst},
@@ -107,6 +121,7 @@ class Explainer {
       Add(MoreJobs(now_, busier ? lately : before_));
       Add(FewerWorkers(now_, before_));
     }
+    Add(Redelivered(now_, before_));
     Add(held);
     std::ranges::sort(verdict_.changes, std::greater(), &BacklogChange::factor);
     // One that is small beside the first would have made no backlog.
@@ -123,6 +138,24 @@ class Explainer {
  private:
   void Add(std::optional<BacklogChange> change) {
     if (change) verdict_.changes.push_back(std::move(*change));
+  }
+
+  // Why the jobs of another queue take more of the workers' time.
+  std::string WhatChangedIn(std::string_view name) const {
+    const std::string holds = WhatHolds(name);
+    const auto other = std::ranges::find_if(all_, [&](const QueueHistory& one) {
+      return one.name() == name && std::ranges::count(one.tiers(), *traffic_.entry) > 0;
+    });
+    if (!holds.empty() || other == all_.end()) return holds;
+    // It may have been flooded just before the first message of this one was left.
+    QueueHistory::Backlog its = backlog_;
+    its.baseline = CalmOf(backlog_);
+    its.range.begin -= backlog_.baseline.end - its.baseline.end;
+    const BacklogVerdict verdict = Explainer(results_, extent_, {}, *other, its).Explain();
+    for (const BacklogChange& change : verdict.changes) {
+      if (change.what != "fewer_workers" && change.what != "other_queue") return change.text;
+    }
+    return "";
   }
 
   std::string Head() const {
@@ -163,7 +196,7 @@ class Explainer {
     return times;
   }
 
-  std::optional<BacklogChange> OtherQueue() const {
+  std::optional<BacklogChange> OtherQueue() {
     std::map<std::string_view, double> now = TimeByQueue(summaries_[0], range_);
     std::map<std::string_view, double> before = TimeByQueue(summaries_[1], baseline_);
     const double own = now[queue_.name()];
@@ -174,10 +207,11 @@ class Explainer {
     if (most->first == queue_.name() || 2 * (most->second - before[most->first]) < busy ||
         2 * own > busy)
       return std::nullopt;
-    const std::string holds = WhatHolds(most->first);
+    verdict_.busy_with = most->first;
+    const std::string why = WhatChangedIn(most->first);
     return BacklogChange{"other_queue", Ratio(busy, own),
                          fmt::format("its workers are busy with the jobs of queue {}{}{}",
-                                     Printable(most->first), holds.empty() ? "" : ": ", holds)};
+                                     Printable(most->first), why.empty() ? "" : ", where ", why)};
   }
 
   // What the jobs that are still running wait for, if those have most of the workers.
@@ -194,18 +228,21 @@ class Explainer {
     }
     const std::map<Owner, double> ends = WhatHoldsJobs(range_, *traffic_.entry, queue);
     if (running == 0 || ends.empty()) return "";
-    std::map<std::string, double> texts;
+    std::map<Owner, double> alike;
     for (const auto& [owner, jobs] : ends) {
       Owner shared = owner;
       if (ends.size() > 1) std::tie(shared.tid, shared.pid, shared.thread) = std::tuple(0, 0, "");
-      const bool of_callee = owner.endpoint != queue && !owner.endpoint.empty();
-      texts[Describe(shared) + (of_callee ? ", for " + EndpointText(owner.endpoint) : "")] += jobs;
+      alike[shared] += jobs;
     }
-    return fmt::format(
-        "{} {} for up to {} and {} not ended, held by {}", CountText(running),
-        running == 1 ? "job has run" : "jobs have run", DurationText(longest),
-        running == 1 ? "has" : "have",
-        std::ranges::max_element(texts, {}, [](const auto& one) { return one.second; })->first);
+    Cause hang{
+        .owner = std::ranges::max_element(alike, {}, [](auto& one) { return one.second; })->first,
+        .open_hops = running,
+        .open_ns = longest};
+    if (hang.owner.endpoint != queue) hang.waiting = hang.owner.endpoint;
+    SuspectALocker(results_, extent_, range_.windows.end, hang);
+    return fmt::format("{} {} for up to {} and {} not ended, held by {}", CountText(running),
+                       running == 1 ? "job has run" : "jobs have run", DurationText(longest),
+                       running == 1 ? "has" : "have", Describe(hang));
   }
 
   // The percentile at which half of the jobs' time lies in longer ones.
@@ -252,6 +289,9 @@ class Explainer {
     return BacklogChange{"longer_jobs", Ratio(MeanOf(jobs), usual), text};
   }
 
+  Results& results_;
+  const Extent& extent_;
+  const std::span<const QueueHistory> all_;
   const QueueHistory& queue_;
   const QueueHistory::Backlog& backlog_;
   const Traffic traffic_;
@@ -266,9 +306,23 @@ class Explainer {
 
 }  // namespace
 
-BacklogVerdict ExplainBacklog(Results& results, const Extent& extent, const QueueHistory& queue,
+std::string RepeatsText(const Flow& flow) {
+  // A worker's death, or a retry, brings a message back once or twice.
+  constexpr uint64_t kAgainAndAgain = 5;
+  const uint64_t messages = flow.repeated.Distinct();
+  if (messages == 0 || flow.again < kAgainAndAgain * messages) return "";
+  return fmt::format("{} delivered again and again: {} times a second, which is {} of the jobs",
+                     messages == 1 ? "one message is"
+                                   : fmt::format("the same {}{} messages are",
+                                                 messages < MessageSample::kMost ? "" : "roughly ",
+                                                 CountText(messages)),
+                     Count(flow.PerSecond(flow.again)), Percent(1.0 * flow.again / flow.started));
+}
+
+BacklogVerdict ExplainBacklog(Results& results, const Extent& extent,
+                              std::span<const QueueHistory> all, const QueueHistory& queue,
                               const QueueHistory::Backlog& backlog) {
-  return Explainer(results, extent, queue, backlog).Explain();
+  return Explainer(results, extent, all, queue, backlog).Explain();
 }
 
 }  // namespace stitch

@@ -10,7 +10,7 @@
 namespace stitch {
 
 struct BacklogChange {
-  std::string_view what;  // more_jobs, fewer_workers, longer_jobs or other_queue.
+  std::string_view what;  // As docs/queues.md lists them.
   double factor = 1;
   std::string text;
 };
@@ -19,9 +19,15 @@ struct BacklogVerdict {
   std::string text;
   std::vector<BacklogChange> changes;  // The greatest first.
   std::vector<RequestId> examples;     // Jobs that took long.
+  std::string busy_with;               // The other queue that it names, if any.
 };
 
-BacklogVerdict ExplainBacklog(Results& results, const Extent& extent, const QueueHistory& queue,
+// Empty unless the same messages keep coming back.
+std::string RepeatsText(const QueueHistory::Flow& flow);
+
+// `queue` is among `all`.
+BacklogVerdict ExplainBacklog(Results& results, const Extent& extent,
+                              std::span<const QueueHistory> all, const QueueHistory& queue,
                               const QueueHistory::Backlog& backlog);
 
 }  // namespace stitch

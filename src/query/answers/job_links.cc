@@ -62,6 +62,9 @@ class Search {
       }
       if (done || part.begin <= extent_.graphs_from || count_ > kMostPostings) break;
     }
+    if (std::ranges::any_of(jobs,
+                            [&](auto* job) { return CountOf(job->mark, Posting::kPut) == 0; }))
+      FindIdleTimes({own.begin - kLeastSearch, own.end});
     // A request is filed when it ends, which may be after its job has.
     const auto lacks_request = [&](const Message* job) {
       return CountOf(job->mark, Posting::kPut) > CountOf(job->mark, Posting::kMade);
@@ -99,7 +102,8 @@ class Search {
     for (const Posting& one : all) {
       if (one.step == Posting::kPut && one.time <= fetched + kSecond) puts.push_back(&one);
     }
-    if (puts.empty()) return {.missing = job.mark == 0 || horizon.reached ? "not_seen" : "too_old"};
+    if (puts.empty())
+      return {.missing = job.mark == 0 || IsRecent(job, horizon) ? "not_seen" : "too_old"};
     const Posting* put = puts.size() == 1 ? puts[0] : horizon.reached ? InTurn(job) : nullptr;
     if (put == nullptr) return {.missing = "alike"};
     const Posting* made = nullptr;
@@ -126,7 +130,20 @@ class Search {
     std::set<MessageMark> witnesses;  // Others that began then.
     bool near = false;                // The next part is the last.
     bool reached = false;
+    Nanos idled = INT64_MAX;  // By then most of its workers had had nothing to do.
   };
+
+  // Whether it cannot have waited since before the results that are kept.
+  bool IsRecent(const Message& job, const Horizon& horizon) const {
+    const auto went_ahead = [&](MessageMark mark) {
+      return CountOf(mark, Posting::kPut) == 1 &&
+             std::ranges::any_of(Of(mark), [&](const Posting& one) {
+               return one.step == Posting::kStart && one.time < job.time - job.held;
+             });
+    };
+    return horizon.reached || horizon.idled <= job.time - job.held ||
+           std::ranges::any_of(horizon.witnesses, went_ahead);
+  }
 
   QueueCounts CountsOf(WindowRange range) {
     range = Common(range, {extent_.graphs_from, extent_.windows.end});
@@ -137,6 +154,24 @@ class Search {
     for (const WindowInfo& info : results_.BareTotals(range, span, {}))
       counts += info.head.latencies.queues();
     return counts;
+  }
+
+  // A broker that delivers unasked never says that a queue is empty.
+  void FindIdleTimes(WindowRange range) {
+    range = Common(range, {extent_.graphs_from, extent_.windows.end});
+    if (Length(range) == 0) return;
+    const auto is_idle = [](const auto& crew) {
+      return 2 * crew.second.busy < crew.second.workers;
+    };
+    for (const WindowInfo& info : results_.BareTotals(range, kSpanFactor, {})) {
+      for (const auto& [id, queue] : info.head.latencies.queues().all()) {
+        const auto its = horizons_.find(id);
+        if (its != horizons_.end() && !queue.crews.empty() &&
+            std::ranges::all_of(queue.crews, is_idle))
+          its->second.idled =
+              std::min(its->second.idled, stitch::StartOf(info.window + kSpanFactor));
+      }
+    }
   }
 
   void AddWitnesses(const QueueCounts& counts) {

@@ -1,5 +1,6 @@
 #include "query/answers/job_links.h"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -8,6 +9,7 @@
 #include "analysis/detect/backlog.h"
 #include "analysis/detect/timeline.h"
 #include "query/answers/queue_series.h"
+#include "query/answers/queues.h"
 #include "query/answers/words.h"
 
 namespace stitch {
@@ -29,8 +31,23 @@ class Post : public Results {
     return File({.step = QueueNote::kRun, .bits = bits, .mark = mark, .time = At(time)});
   }
   void Empty(double time) { Notice("worker", {.step = QueueNote::kEmpty, .time = At(time)}); }
-  void Busy(double time) {
-    Notice("worker", {.step = QueueNote::kWorkers, .time = At(time), .count = 2, .busy = 2});
+  void Busy(double time, uint32_t busy = 2) {
+    Notice("worker", {.step = QueueNote::kWorkers, .time = At(time), .count = 2, .busy = busy});
+  }
+  // With a verdict that jobs have failed in the last 20 s.
+  Json Why() {
+    const Nanos now = StartOf(extent.windows.end);
+    const Json why = {{"verdict", "jobs fail"},
+                      {"state", "failures"},
+                      {"origin", "job"},
+                      {"entry", "worker"},
+                      {"ended_ns", nullptr},
+                      {"note", nullptr},
+                      {"range", {{"from_ns", now - 20 * kSecond}, {"to_ns", now}}}};
+    Page page;
+    page.lines = why.dump();
+    AddBacklogsToWhy(*this, {"why"}, now, page);
+    return Json::parse(page.lines);
   }
 
   Json Show(const Request& request) {
@@ -70,10 +87,11 @@ class Post : public Results {
 
   Extent extent{.windows = {WindowOf(kStart), WindowOf(kStart)}, .graphs_from = WindowOf(kStart)};
   size_t read = 0;
+  std::string_view name = "mail";
 
  private:
   std::string_view Keep(QueueNote note) {
-    note.queue = {1, "mail"};
+    note.queue = {1, name};
     WireWriter out;
     note.Encode(out);
     extent.final_before = extent.windows.end =
@@ -155,6 +173,58 @@ TEST(JobLinks, AnUntracedProducerLeavesNoWait) {
   const Request& job = post.Run(7, 2);
   EXPECT_EQ(post.Producer(job), "not_seen");
   EXPECT_TRUE(post.Show(job)["queued_ns"].is_null());
+}
+
+TEST(JobLinks, AMessageThatCannotHaveWaitedLongIsNotTooOld) {
+  Post beside_others, after_a_rest, in_a_backlog;
+  beside_others.Put(8, 29), beside_others.Run(8, 29.5);
+  for (int time = 0; time < 30; ++time) after_a_rest.Busy(time, 0), in_a_backlog.Busy(time);
+  EXPECT_EQ(beside_others.Producer(beside_others.Run(7, 30)), "not_seen");
+  EXPECT_EQ(after_a_rest.Producer(after_a_rest.Run(7, 30)), "not_seen");
+  EXPECT_EQ(in_a_backlog.Producer(in_a_backlog.Run(7, 30)), "too_old");
+}
+
+TEST(Backlogs, AFloodsJobsCountInFullAmongWaits) {
+  Post post;
+  for (int number = 0; number < 600; ++number)
+    post.Put(Mix(number + 1), number / 10.0), post.Run(Mix(number + 1), number / 10.0 + 0.01);
+  for (int number = 0; number < 3000; ++number) {
+    post.Put(Mix(number + 1000), 60 + number / 6000.0);
+    post.Run(Mix(number + 1000), 60.5 + number / 60.0);
+    if (number % 30 == 0) post.Busy(60 + number / 60.0);
+  }
+  const QueueSeries series(post, post.extent, post.extent.windows);
+  const QueueHistory::Flow flow = series.queues().at(0).FlowIn(post.extent.windows);
+  EXPECT_NEAR(flow.waits.Percentile(50, flow.longest_wait), 20.3 * kSecond, kSecond);
+  EXPECT_NEAR(flow.waits.Percentile(99, flow.longest_wait), 49.4 * kSecond, 2 * kSecond);
+}
+
+// After a minute, six messages come back 100 times a second, and so `block` the others or not.
+Json WhyWithPoison(bool block, std::string_view name = "mail") {
+  Post post;
+  post.name = name;
+  for (int number = 0; number < 900; ++number) {
+    const double time = number / 10.0;
+    post.Put(Mix(number + 1), time);
+    if (time < 60.6 || !block) post.Run(Mix(number + 1), time + 0.01);
+    for (int again = 0; again < 10 && time > 60.55; ++again)
+      post.Run(Mix(601 + again % 6), time + again / 100.0, kMessageCameBefore);
+    if (number % 5 == 0) post.Busy(time);
+  }
+  return post.Why();
+}
+
+TEST(Backlogs, MessagesThatKeepComingBackAreNamed) {
+  EXPECT_THAT(WhyWithPoison(true)["verdict"],
+              ::testing::MatchesRegex("jobs wait .*; the same 6 messages are delivered again.*"));
+  EXPECT_EQ(WhyWithPoison(false)["verdict"],
+            "jobs fail; in queue mail, the same 6 messages are delivered again and again: 100 "
+            "times a second, which is 91% of the jobs");
+}
+
+TEST(Backlogs, AQueuesIdComesWithTheWayToItsName) {
+  EXPECT_THAT(WhyWithPoison(true, "")["note"], ::testing::HasSubstr("--name-routes"));
+  EXPECT_TRUE(WhyWithPoison(true)["note"].is_null());
 }
 
 // Ten messages a second. `wait` is of the one that is put then.

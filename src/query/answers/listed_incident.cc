@@ -20,8 +20,15 @@ ListedIncident ListedIncident::Of(const Finding& finding, Window until) {
           static_cast<uint32_t>(HashBytes(part))};
 }
 
+ListedIncident ListedIncident::OfBacklog(std::string_view tier, std::string_view queue,
+                                         Window began) {
+  return {
+      began, 0, 0, static_cast<uint32_t>(HashBytes(tier)), static_cast<uint32_t>(HashBytes(queue)),
+      true};
+}
+
 ListedIncident ListedIncident::Parse(const std::string& text) {
-  ListedIncident key;
+  ListedIncident key{.backlog = text.ends_with('q')};
   if (std::sscanf(text.c_str(), "%9lx-%9lx-%9lx-%8x%8x", &key.began, &key.ended, &key.until,
                   &key.entry, &key.part) != 5 ||
       std::min({key.began, key.ended, key.until}) < 0) {
@@ -31,16 +38,21 @@ ListedIncident ListedIncident::Parse(const std::string& text) {
 }
 
 std::string ListedIncident::Text() const {
-  return fmt::format("{:x}-{:x}-{:x}-{:08x}{:08x}", began, ended, until, entry, part);
+  return fmt::format("{:x}-{:x}-{:x}-{:08x}{:08x}{}", began, ended, until, entry, part,
+                     backlog ? "q" : "");
 }
 
 bool ListedIncident::IsAt(std::string_view its_entry) const {
   return entry == static_cast<uint32_t>(HashBytes(its_entry));
 }
 
+bool ListedIncident::HasTrafficOf(const ListedIncident& other) const {
+  return other.entry == entry && other.backlog == backlog && (!backlog || other.part == part);
+}
+
 std::optional<ListedIncident::Distance> ListedIncident::DistanceTo(const ListedIncident& other,
                                                                    Window end) const {
-  if (other.entry != entry ||
+  if (!HasTrafficOf(other) ||
       !Meet({other.began, end}, {began, std::max(ended, began + Policy::kLongestLull)}))
     return std::nullopt;
   return Distance{other.part != part, std::abs(other.began - began)};

@@ -24,10 +24,13 @@ struct ListedIncident {
   };
 
   static ListedIncident Of(const Finding& finding, Window until);
+  static ListedIncident OfBacklog(std::string_view tier, std::string_view queue, Window began);
   // Throws UsageError.
   static ListedIncident Parse(const std::string& text);
   std::string Text() const;
   bool IsAt(std::string_view its_entry) const;
+  // Whether the two would be one if they were at the same time.
+  bool HasTrafficOf(const ListedIncident& other) const;
 
   // Later results may move a start a little. Nothing if `other`, which lasts until `end`, cannot be
   // it.
@@ -41,6 +44,7 @@ struct ListedIncident {
   Window until = 0;    // If it was listed as the results were at an earlier time.
   uint32_t entry = 0;  // Hashes, since names need not be fit for an address.
   uint32_t part = 0;
+  bool backlog = false;  // Then its part is its queue.
 };
 
 }  // namespace stitch

@@ -55,10 +55,9 @@ Page OfOneExtent(Results& results, const Question& question, Nanos now,
   }
 }
 
-template <auto answer, auto add_backlogs>
-Page WithBacklogs(Results& results, const Question& question, Nanos now) {
-  Page page = answer(results, question, now);
-  add_backlogs(results, question, now, page);
+Page AnswerAllIncidents(Results& results, const Question& question, Nanos now) {
+  Page page = AnswerIncidents(results, question, now);
+  AddBacklogsToIncidents(results, question, now, page);
   return page;
 }
 
@@ -116,18 +115,10 @@ Page LocalAnswerer::AnswerByOneName(Results& results, Bookmarks& bookmarks, Ques
 
 Page LocalAnswerer::AnswerFrom(Results& results, Bookmarks& bookmarks, const Question& question) {
   static const std::map<std::string, Page (*)(Results&, const Question&, Nanos now)> answers = {
-      {"why", WithBacklogs<AnswerWhy, AddBacklogsToWhy>},
-      {"queues", AnswerQueues},
-      {"windows", AnswerWindows},
-      {"heatmap", AnswerHeatmap},
-      {"audit", AnswerAudit},
-      {"extent", AnswerExtent},
-      {"blame", AnswerBlame},
-      {"samples", AnswerSamples},
-      {"incidents", WithBacklogs<AnswerIncidents, AddBacklogsToIncidents>},
-      {"services", AnswerServices},
-      {"profile", AnswerProfile},
-      {"silence", AnswerSilence}};
+      {"why", AnswerWhyWithBacklogs}, {"queues", AnswerQueues},   {"windows", AnswerWindows},
+      {"heatmap", AnswerHeatmap},     {"audit", AnswerAudit},     {"extent", AnswerExtent},
+      {"blame", AnswerBlame},         {"samples", AnswerSamples}, {"incidents", AnswerAllIncidents},
+      {"services", AnswerServices},   {"profile", AnswerProfile}, {"silence", AnswerSilence}};
   AwaitedAnswer::RequireWaiting();
   const Nanos now = now_();
   if (question.name == "requests" || answers.contains(question.name))

@@ -4,12 +4,17 @@
 #include <ranges>
 
 #include "analysis/detect/timeline.h"
+#include "query/answers/answers.h"
 #include "query/answers/backlog_text.h"
+#include "query/answers/call_text.h"
 #include "query/answers/cause_json.h"
+#include "query/answers/listed_incident.h"
 #include "query/answers/queue_series.h"
 #include "query/answers/reading.h"
 #include "query/answers/traffic_sums.h"
 #include "query/answers/typed_range.h"
+#include "query/answers/words.h"
+#include "trace/event/operation_name.h"
 
 namespace stitch {
 namespace {
@@ -42,16 +47,23 @@ void WritePeriod(JsonWriter& json, const QueueHistory& queue, WindowRange range)
 }
 
 struct Found {
+  ListedIncident id() const {
+    return ListedIncident::OfBacklog(queue->tiers()[0], queue->name(), backlog.range.begin);
+  }
+
   const QueueHistory* queue = nullptr;
   Backlog backlog;
 };
 
-void WriteBacklog(JsonWriter& json, Results& results, const Extent& extent, const Found& found) {
+void WriteBacklog(JsonWriter& json, Results& results, const Extent& extent,
+                  const QueueSeries& series, const Found& found) {
   const auto& [queue, backlog] = found;
-  const BacklogVerdict verdict = ExplainBacklog(results, extent, *queue, backlog);
+  const BacklogVerdict verdict = ExplainBacklog(results, extent, series.queues(), *queue, backlog);
   json.Field("queue", queue->name())
       .Field("tier", queue->tiers()[0])
       .Field("verdict", verdict.text)
+      .Field("incident", found.id().Text())
+      .IfAny("busy_with", verdict.busy_with)
       .Field("began_ns", StartOf(backlog.range.begin))
       .Optional("ended_ns", backlog.ended ? StartOf(backlog.range.end) : 0)
       .Field("peak_wait_ns", backlog.peak)
@@ -109,17 +121,44 @@ class Backlogs {
     });
   }
 
+  // Leaves that one alone, if it is among them, and gives it.
+  const Backlog* KeepOnly(const ListedIncident& listed) {
+    const auto distance = [&](const Found& one) {
+      return listed.DistanceTo(one.id(), one.backlog.range.end);
+    };
+    std::erase_if(found_, [&](const Found& one) { return !distance(one); });
+    if (found_.empty()) return nullptr;
+    found_ = {*std::ranges::min_element(found_, {}, distance)};
+    return &found_[0].backlog;
+  }
+
   // The greatest first.
   std::vector<Json> Explained(size_t most) const {
     std::vector<Json> all;
     for (const Found& one : found_ | std::views::take(most)) {
       std::string text;
       JsonWriter json(text);
-      json.Object([&] { WriteBacklog(json, results_, extent_, one); });
+      json.Object([&] { WriteBacklog(json, results_, extent_, *series_, one); });
       all.push_back(Json::parse(text));
     }
     return all;
   }
+
+  // What to add to a verdict that jobs fail, if it may be the same ones each time.
+  std::string RepeatsAmong(const Json& why) const {
+    if (!series_ || why.at("state") != "failures" || why.at("origin") != "job") return "";
+    const WindowRange range = {WindowOf(why.at("range").at("from_ns")),
+                               WindowOf(why.at("range").at("to_ns"))};
+    for (const QueueHistory& queue : series_->queues()) {
+      const std::string text = RepeatsText(queue.FlowIn(range));
+      if (!text.empty() &&
+          std::ranges::count(queue.tiers(), why.at("entry").get<std::string>()) > 0)
+        return fmt::format("; in queue {}, {}", Printable(queue.name()), text);
+    }
+    return "";
+  }
+
+  bool has_queues() const { return series_ && !series_->queues().empty(); }
 
  private:
   Results& results_;
@@ -128,13 +167,73 @@ class Backlogs {
   std::vector<Found> found_;
 };
 
+void NoteHowToName(std::string_view queue, std::string& note) {
+  if (IdIfUnnamed(queue) != 0 && note.find(queue) == note.npos) AddNote(note, NamingHint(queue));
+}
+
 // What users meet themselves comes first, unless it is over and the backlog is not.
 bool GoesBefore(const Json& backlog, const Json& why) {
   const std::string state = why.at("state");
   if (state == "calm" || state == "too_little_data") return true;
   if (!why.at("ended_ns").is_null() && backlog.at("ended_ns").is_null()) return true;
-  if (why.at("origin") != "outside") return state != "failures";
+  const Json& changes = backlog.at("changes");
+  if (why.at("origin") != "outside")
+    return state != "failures" || (!changes.empty() && changes[0].at("change") == "redelivered");
   return state == "rise" && why.at("rise_ns").get<Nanos>() * 100 < backlog.at("peak_wait_ns");
+}
+
+// With `listed`, the question is about the one backlog.
+void AddTo(Page& page, const Backlogs& found, bool listed) {
+  if (!found.has_queues()) return;
+  Json why = Json::parse(page.lines);
+  const std::string of_requests = why.at("verdict");
+  const std::vector<Json> backlogs = found.Explained(kMostExplained);
+  if (backlogs.empty()) {
+    why["verdict"] = of_requests + found.RepeatsAmong(why);
+    page.lines = why.dump() + '\n';
+    return;
+  }
+  const std::string of_jobs = backlogs[0].at("verdict");
+  why["backlogs"] = backlogs;
+  std::string note = why.at("note").is_null() ? "" : why.at("note").get<std::string>();
+  for (const Json& backlog : backlogs) {
+    for (const char* key : {"queue", "busy_with"}) NoteHowToName(backlog.value(key, ""), note);
+  }
+  if (!note.empty()) why["note"] = note;
+  if (listed) why["incident"] = backlogs[0].at("incident");
+  if (listed || GoesBefore(backlogs[0], why)) {
+    why["of_requests"] = {{"verdict", of_requests}, {"state", why.at("state")}};
+    why["verdict"] = of_jobs;
+    why["state"] = "backlog";
+  } else {
+    why["verdict"] = of_requests + "; also, " + of_jobs;
+  }
+  page.lines = why.dump() + '\n';
+}
+
+// Its end is not known, so ever longer times are searched.
+Page AnswerOfBacklog(Results& results, Question question, Nanos now, const ListedIncident& listed) {
+  const WindowRange all = results.GetExtent().windows;
+  std::erase_if(question.parameters, [](const auto& one) {
+    return one.first != "baseline" && one.first != "front" && one.first != "percentile";
+  });
+  const auto ask_about = [&](WindowRange range) {
+    question.parameters["range"] = UnixRange(StartOf(range.begin), StartOf(range.end));
+  };
+  for (Window length = kMinute;; length *= 2) {
+    const WindowRange range = Common({listed.began, listed.began + length}, all);
+    if (Length(range) == 0 && listed.began + length < all.end) continue;
+    if (Length(range) == 0) throw NotFound("there are no results for the time of that backlog");
+    ask_about(range);
+    Backlogs found(results, question, now, kMinute);
+    const Backlog* backlog = found.KeepOnly(listed);
+    if ((backlog == nullptr || !backlog->ended) && range.end < all.end) continue;
+    ask_about(backlog != nullptr ? backlog->range
+                                 : Common(range, {range.begin, range.begin + kMinute}));
+    Page page = AnswerWhy(results, question, now);
+    AddTo(page, found, true);
+    return page;
+  }
 }
 
 }  // namespace
@@ -153,6 +252,7 @@ Page AnswerQueues(Results& results, const Question& question, Nanos now) {
   for (const QueueHistory& queue : series.queues()) {
     const QueueHistory::Flow flow = queue.FlowIn(range);
     if (flow.made + flow.started + flow.workers + flow.waiting == 0) continue;
+    NoteHowToName(queue.name(), page.note);
     Outcomes jobs;
     for (const std::string& tier : queue.tiers())
       jobs += OutcomesOf(heads, {tier, queue.name(), Origin::kJob});
@@ -168,28 +268,25 @@ Page AnswerQueues(Results& results, const Question& question, Nanos now) {
           .Optional("p99_ns", jobs.histogram.Percentile(99, jobs.slowest));
       if (backlogs.empty() || backlogs.back().ended) return void(json.Field("backlog", nullptr));
       json.Object("backlog",
-                  [&] { WriteBacklog(json, results, extent, {&queue, backlogs.back()}); });
+                  [&] { WriteBacklog(json, results, extent, series, {&queue, backlogs.back()}); });
     });
   }
   return page;
 }
 
 void AddBacklogsToWhy(Results& results, const Question& question, Nanos now, Page& page) {
-  if (question.parameters.contains("incident")) return;
-  const std::vector<Json> backlogs =
-      Backlogs(results, question, now, kMinute).Explained(kMostExplained);
-  if (backlogs.empty()) return;
-  Json why = Json::parse(page.lines);
-  const std::string of_requests = why.at("verdict"), of_jobs = backlogs[0].at("verdict");
-  why["backlogs"] = backlogs;
-  if (GoesBefore(backlogs[0], why)) {
-    why["of_requests"] = {{"verdict", of_requests}, {"state", why.at("state")}};
-    why["verdict"] = of_jobs;
-    why["state"] = "backlog";
-  } else {
-    why["verdict"] = of_requests + "; also, " + of_jobs;
-  }
-  page.lines = why.dump() + '\n';
+  AddTo(page, Backlogs(results, question, now, kMinute), false);
+}
+
+Page AnswerWhyWithBacklogs(Results& results, const Question& question, Nanos now) {
+  const auto id = question.parameters.find("incident");
+  const bool listed = id != question.parameters.end() && !id->second.empty();
+  if (const auto incident = listed ? ListedIncident::Parse(id->second) : ListedIncident();
+      incident.backlog)
+    return AnswerOfBacklog(results, question, now, incident);
+  Page page = AnswerWhy(results, question, now);
+  if (!listed) AddBacklogsToWhy(results, question, now, page);
+  return page;
 }
 
 void AddBacklogsToIncidents(Results& results, const Question& question, Nanos now, Page& page) {
@@ -205,9 +302,13 @@ void AddBacklogsToIncidents(Results& results, const Question& question, Nanos no
                            {"to_ns", to},
                            {"began_ns", from},
                            {"ended_ns", backlog["ended_ns"]},
+                           {"baseline_from_ns", backlog["baseline"]["from_ns"]},
+                           {"baseline_to_ns", backlog["baseline"]["to_ns"]},
+                           {"incident", backlog["incident"]},
                            {"state", "backlog"},
                            {"verdict", backlog["verdict"]},
-                           {"link", "#range=" + UnixRange(from, to)}};
+                           {"link", fmt::format("#range={}&incident={}", UnixRange(from, to),
+                                                backlog["incident"].get<std::string>())}};
     lines.emplace(from, incident.dump());
   }
   if (lines.empty()) return;

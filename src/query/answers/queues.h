@@ -12,6 +12,8 @@ Page AnswerQueues(Results& results, const Question& question, Nanos now);
 // queue or its workers' tier.
 void AddBacklogsToWhy(Results& results, const Question& question, Nanos now, Page& page);
 void AddBacklogsToIncidents(Results& results, const Question& question, Nanos now, Page& page);
+// The whole answer of `why`, whose `incident` may be a backlog.
+Page AnswerWhyWithBacklogs(Results& results, const Question& question, Nanos now);
 
 // As a callee, it has the puts, and their latencies are their waits. As a caller it has the jobs.
 inline std::string QueueAsService(std::string_view queue) { return "queue " + std::string(queue); }

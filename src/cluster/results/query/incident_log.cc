@@ -66,7 +66,7 @@ std::pair<std::string, std::string> Unpack(const std::string& record) {
 bool Tells(const std::map<std::string, std::string>& records, const Key& fresh) {
   return std::ranges::any_of(records, [&](const auto& record) {
     const Key stored = Key::Parse(record.first);
-    return stored.id.entry == fresh.id.entry && Meet(stored.time(), fresh.time());
+    return stored.id.HasTrafficOf(fresh.id) && Meet(stored.time(), fresh.time());
   });
 }
 
