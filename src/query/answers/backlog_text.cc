@@ -142,7 +142,7 @@ class Explainer {
 
   // Why the jobs of another queue take more of the workers' time.
   std::string WhatChangedIn(std::string_view name) const {
-    const std::string holds = WhatHolds(name);
+    std::string holds = WhatHolds(name);
     const auto other = std::ranges::find_if(all_, [&](const QueueHistory& one) {
       return one.name() == name && std::ranges::count(one.tiers(), *traffic_.entry) > 0;
     });

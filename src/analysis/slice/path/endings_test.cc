@@ -70,7 +70,7 @@ TEST_F(Endings, ALockIsStillOneAfterAnAlarmThoughNothingHasEndedIt) {
   trace.Block(waiter, Op::kPoll).At(9'010), Alarm();
   sliced = trace.Block(waiter, Op::kPoll).At(3 * kSecond / kUnit).Slice();
   for (const Hop& hop : {sliced.open_hops.back(), sliced.hops.at(0)})
-    EXPECT_NEAR(Spent(hop, Kind::kLock), (hop.end - hop.start) / kUnit, 10);
+    EXPECT_NEAR(Spent(hop, Kind::kLock), 1.0 * (hop.end - hop.start) / kUnit, 10);
 }
 
 TEST_F(Endings, ATimedPollThatAnAlarmEndsIsASleep) {
