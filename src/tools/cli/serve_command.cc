@@ -148,7 +148,7 @@ std::vector<Overdue> OverdueIn(const pb::ClusterStatus& status, uint64_t pool) {
       while (log.StoreSome()) {
       }
       failed = 0;
-    } catch (const Error& error) {
+    } catch (const std::exception& error) {
       if (++failed == kFailuresLogged) Log("cannot store incidents: {}", error.what());
     }
   }
