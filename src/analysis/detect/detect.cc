@@ -131,7 +131,7 @@ std::vector<Searched> TrafficsOf(const EntryLatencies& heads, const Search& sear
 
 // Endpoints that have always been slow, or failed, are a greater share once the others are fewer.
 // So each is set against itself, and only a new one against the whole.
-double SurpriseByEndpoint(const Series& series, const Incident& rise) {
+double SurpriseByEndpoint(const Series& series, const Incident& rise, bool own) {
   const Gauge& gauge = rise.gauge;
   const double halfway = (gauge.Level(rise.now) + gauge.Level(rise.usual)) / 2;
   const Gauge::Share whole = gauge.ShareOver(rise.usual, halfway);
@@ -146,7 +146,7 @@ double SurpriseByEndpoint(const Series& series, const Incident& rise) {
         if (entry.name != rise.traffic.entry) continue;
         for (const auto& endpoint : entry.endpoints) {
           Timeline one = {{block.windows, endpoint, 0, 0, &endpoint.culprits}};
-          if (rise.culprit && rise.of_failures()) one = OwnTimeline(one, *rise.culprit);
+          if (rise.culprit && (own || rise.of_failures())) one = OwnTimeline(one, *rise.culprit);
           endpoints[endpoint.name][side] += gauge.ShareOver(one[0].outcomes, halfway);
         }
       }

@@ -23,7 +23,8 @@ struct Searched {
 };
 
 // How clearly more of a rise's requests are slow, or fail, than of the same endpoints before.
-double SurpriseByEndpoint(const Series& series, const Incident& rise);
+// With `own`, its figures are those of its culprit's series.
+double SurpriseByEndpoint(const Series& series, const Incident& rise, bool own = false);
 
 // Whether a rise of that traffic that passed the test for noise is an incident.
 bool Matters(const Series& series, const Searched& searched, const Incident& rise);

@@ -127,11 +127,11 @@ void DateByItsOwnRise(Incident& wait, std::span<const Incident> signs) {
   }
 }
 
-// That of its culprit's own series, between those periods.
-double OwnGain(Incident of, TimeBlocks range, TimeBlocks baseline) {
+// With the figures of its culprit's own series, in those periods.
+Incident OwnOf(Incident of, TimeBlocks range, TimeBlocks baseline) {
   of.now = SumOf(OwnTimeline(range, *of.culprit));
   of.usual = SumOf(OwnTimeline(baseline, *of.culprit));
-  return of.gain();
+  return of;
 }
 
 }  // namespace
@@ -238,12 +238,16 @@ std::optional<Incident> Harm::Test(Incident sign, double percentile, WindowRange
   if (sign.culprit) {
     // Beside a far greater cause, it must be as much as would double the requests' time by itself,
     // or be an outage.
-    const double own = OwnGain(harm, blocks, baseline);
+    const Incident own = OwnOf(harm, blocks, baseline);
     const double enough = sign.of_failures()  ? Policy::kPartialOutage
                           : sign.only_waits() ? INFINITY
                                               : std::exp(harm.gauge.Level(harm.usual));
-    if (own < std::min(Policy::kLeastPart * harm.gain(), enough)) return std::nullopt;
-    harm.own_part = std::min(own / harm.gain(), 1.0);
+    if (own.gain() < std::min(Policy::kLeastPart * harm.gain(), enough)) return std::nullopt;
+    harm.own_part = std::min(own.gain() / harm.gain(), 1.0);
+    // Below the tail, a busier endpoint's usual time may have come to be at the percentile.
+    if (percentile != search_.percentile && !sign.traffic.endpoint &&
+        SurpriseByEndpoint(series_, own, true) < Policy::kCountBar)
+      return std::nullopt;
   }
   // A rare sort of request may have the tail, and be far slower than any that the culprit holds up.
   const bool great = sign.culprit && !sign.only_waits() && sign.test.height >= Policy::kTwofold &&
@@ -353,7 +357,7 @@ std::optional<Incident> Harm::MeasureAt(Incident sign, double percentile, Others
     // Requests may only be back to what they were before that one.
     const auto is_new = [&] {
       return !sign.culprit || baselines[0].empty() ||
-             2 * OwnGain(sign, beside, baselines[0]) > -sign.gain();
+             2 * OwnOf(sign, beside, baselines[0]).gain() > -sign.gain();
     };
     if (std::ssize(beside) >= Policy::kLull && is_new())
       baselines.insert(adds_to_it ? baselines.begin() : baselines.end(), std::move(beside));

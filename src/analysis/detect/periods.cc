@@ -289,17 +289,21 @@ History::Stretch History::ExtentOf(const Stretch& candidate) const {
   return Test(rise, rise.score).test.is_rise() ? rise : Stretch{candidate.begin, candidate.end};
 }
 
-// A short baseline may lack a rare sort of request, which the calm after the rise then shows.
+// A short baseline may lack a rare sort of request, or be a little quick. The calm after the rise
+// then shows that.
 bool History::WasOnlyLuck(const Incident& rise, const Stretch& stretch) const {
+  const bool slight = rise.test.height < Policy::kTwofold;
   if (!IsTooShortFor(gauge_, rise.usual) ||
-      gauge_.Harmed(rise.now, rise.usual) >= Policy::kLeastRequests)
+      (!slight && gauge_.Harmed(rise.now, rise.usual) >= Policy::kLeastRequests))
     return false;
   Outcomes usual = rise.usual;
   const size_t end = std::min<size_t>(blocks_.size(), stretch.end + Policy::kBaselineWindows);
   for (size_t at = stretch.end; at < end && marks_[at] == Mark::kCalm; ++at)
     usual += blocks_[at].outcomes;
-  return 2 * usual.slowest >= rise.now.slowest && 2 * rise.usual.slowest < rise.now.slowest &&
-         !TestCounts(gauge_, rise.now, usual).is_rise();
+  const bool is_new =
+      2 * usual.slowest >= rise.now.slowest && 2 * rise.usual.slowest < rise.now.slowest;
+  const bool outweighs = usual.histogram.Count() >= 2 * rise.usual.histogram.Count();
+  return (is_new || (slight && outweighs)) && !TestCounts(gauge_, rise.now, usual).is_rise();
 }
 
 // Requests count where they end. While a rise's first ones were under way, the blocks had only

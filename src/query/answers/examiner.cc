@@ -285,7 +285,9 @@ Finding Examiner::Examine(const Incident& incident) {
   if (incident.kind != Incident::Kind::kSlow || !incident.culprit || incident.only_waits() ||
       finding.OwnShare() >= Policy::kRivalShare)
     return finding;
-  for (Incident lower = incident; const double percentile : {95, 90, 75, 50}) {
+  for (Incident lower = incident; const double percentile : {95, 90, 75, 50, 85, 65}) {
+    // The greater cause may leave it only the requests between two round percentiles.
+    if (percentile == 85 && finding.OwnShare() >= Policy::kRivalShare) break;
     if (percentile >= incident.gauge.percentile) continue;
     lower.gauge.percentile = percentile;
     Finding other = ExamineAt(lower, percentile);
