@@ -5,6 +5,7 @@ import os
 import signal
 import socket
 import ssl
+import struct
 import subprocess
 import tempfile
 import time
@@ -352,3 +353,19 @@ def test_a_ring_of_excerpts_holds_more_than_its_own_memory(record):
         Task(lambda: exchange_failures(*ends, 2000 * [request])).result()
     _, served = Frames.of_only_connection(recorder.trace)
     assert served.statuses() == {"failed": 2000} and not served.having(LOST)
+
+
+def test_a_publisher_is_followed_though_its_first_frame_passes_for_http2(record):
+    def frame(kind, payload):
+        return struct.pack(">BHI", kind, 1, len(payload)) + payload + b"\xce"
+
+    publish = [
+        frame(1, struct.pack(">HHH", 60, 40, 0) + b"\0\4mail\0"),
+        frame(2, struct.pack(">HHQH", 60, 0, 3, 0)),
+        frame(3, b"one"),
+    ]
+    with record() as recorder, connected() as (client, server):
+        for each in (publish * 21)[1:]:
+            client.sendall(each)
+            server.recv(100)
+    assert len(recorder.trace.of("queue")) == 20

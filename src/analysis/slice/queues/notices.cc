@@ -74,7 +74,10 @@ void TellWorkers(Host& host, Depot& depot) {
       const QueueNote none = {.step = QueueNote::kWorkers, .time = host.now, .count = 0};
       return crews.try_emplace({thread->info.tier, queue}, none).first->second;
     };
-    const bool runs = !worker.pipes && !worker.relays && worker.hands_over == 0;
+    const Worker* fetcher = depot.workers.Find(worker.fetcher);
+    const bool between =
+        fetcher != nullptr && fetcher->relays ? !worker.acknowledges : worker.passes_on;
+    const bool runs = !worker.pipes && !worker.relays && worker.hands_over == 0 && !between;
     for (const Id queue : worker.queues) {
       crew(queue).count += runs ? 1 : 0;
       crew(queue).busy += runs && worker.chore != 0 ? 1 : 0;

@@ -266,6 +266,22 @@ TEST_F(Works, AJobNeverBeginsBeforeItsMessageCame) {
   EXPECT_THAT(Jobs(), testing::HasSubstr("2: 200-210 1 doubted; "));
 }
 
+TEST_F(Works, AThreadThatOnlyRelaysMessagesIsNoWorker) {
+  const Id between = Thread("between"), runner = Thread("runner");
+  const Id feed = Object(ObjectKind::kFutex);
+  Await(between, feed);
+  Ms(100).Deliver(worker, 1), Signal(worker, feed, between), Block(worker, Op::kRead, broker);
+  Ms(101), Work(runner, 110), Settle(runner, 1);
+  Jobs();
+  std::vector<uint32_t> counts;
+  for (const Hop& hop : sliced->open_hops) {
+    for (const QueueNote& note : DecodeQueueNotes(hop.queue_notes)) {
+      if (note.step == QueueNote::kWorkers) counts.push_back(note.count);
+    }
+  }
+  EXPECT_THAT(counts, testing::AllOf(testing::Not(testing::IsEmpty()), testing::Each(1)));
+}
+
 TEST_F(Works, ARequestListsWhatItPut) {
   const Id client = Inbound();
   Receive(worker, client);
