@@ -274,7 +274,7 @@ TEST_F(Works, AThreadThatOnlyRelaysMessagesIsNoWorker) {
   Ms(101), Work(runner, 110), Settle(runner, 1);
   Jobs();
   std::vector<uint32_t> counts;
-  for (const Hop& hop : sliced->open_hops) {
+  for (const Hop& hop : sliced->late_hops) {
     for (const QueueNote& note : DecodeQueueNotes(hop.queue_notes)) {
       if (note.step == QueueNote::kWorkers) counts.push_back(note.count);
     }
