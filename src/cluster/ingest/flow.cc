@@ -11,6 +11,9 @@ namespace {
 // A stream that is further behind the clock is too late for fresh answers, and must not make the
 // others late too.
 constexpr Nanos kFresh = kSecond;
+// One that has stood still for a failover needs little to be fresh again, so it goes before the
+// long backlogs that the same failover brings.
+constexpr Nanos kNearlyFresh = 2 * kSecond;
 constexpr Nanos kFarBehind = 10 * kSecond;
 // If most are so far behind, there are no fresh answers to make way for.
 constexpr Nanos kMostlyBehind = 5 * kSecond;
@@ -86,9 +89,11 @@ bool Flow::IsBacklog(const pb::Tenure& tenure, const pb::Mark& received) const {
 
 // Fresh streams take turns, after the join's jobs.
 Demand Flow::DemandOf(const pb::Tenure& tenure, const pb::Mark& sliced) const {
-  if (!tenure.replayed() && peers_.Now() - sliced.progress() > kFresh)
-    return {.rank = Rank::kBacklog, .kind = Demand::kSlice, .window = WindowOf(sliced.progress())};
-  return {.kind = Demand::kSlice, .window = WindowOf(peers_.Now())};
+  const Nanos behind = tenure.replayed() ? 0 : peers_.Now() - sliced.progress();
+  if (behind <= kFresh) return {.kind = Demand::kSlice, .window = WindowOf(peers_.Now())};
+  return {.rank = Rank::kBacklog,
+          .kind = Demand::kSlice,
+          .window = behind <= kNearlyFresh ? 0 : WindowOf(sliced.progress())};
 }
 
 bool Flow::MustWait(const pb::Tenure& tenure, const pb::Mark& received) const {

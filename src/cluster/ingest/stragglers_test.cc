@@ -1,4 +1,6 @@
 // A stitcher beside a noisy neighbour sheds what it must, and no more than the others can take.
+#include <ranges>
+
 #include "cluster/ingest/rig_test.h"
 
 namespace stitch {
@@ -112,6 +114,25 @@ TEST(CatchingUp, OfOneNodesSlicingMakesNoOtherSpillButALateHostDoes) {
     for (int i = 0; i < rig.nodes(); ++i) spilled += rig.Counters(rig.node(i)).spilled_bytes();
     EXPECT_EQ(spilled > 0, host_is_late);
   }
+}
+
+TEST(CatchingUp, OfLongBacklogsKeepsNoStreamLateThatStoodStillForAMoment) {
+  Rig rig({.nodes = 1, .hosts = 9, .seconds = 40});
+  rig.node(0).cores = 1;
+  rig.world.RunFor(3 * kSecond);
+  for (Rig::Host& host : rig.hosts | std::views::drop(1)) host.lag = sim::kForever;
+  rig.world.RunFor(20 * kSecond);
+  rig.hosts[0].lag = sim::kForever;
+  rig.world.RunFor(1100 * kMillisecond);
+  rig.node(0).compute_time = 100 * kMillisecond;
+  for (Rig::Host& host : rig.hosts) host.lag = 0;
+  rig.world.RunFor(2 * kSecond);
+  const auto behind = [&](int host) {
+    const auto progress = rig.IngestOf(rig.node(0))->LocalProgress(rig.TenureOf(host).id());
+    return sim::kEpoch + rig.world.now() - StartOf(progress.value_or(Progress()).complete_before);
+  };
+  EXPECT_LT(behind(0), 1500 * kMillisecond);
+  EXPECT_GT(behind(1), 5 * kSecond);
 }
 
 TEST(CatchingUp, IsNotHeldBackByASealThatStandsStill) {
