@@ -100,6 +100,7 @@ class Origins : public ::testing::Test {
     testing::HopBuilder builder("gateway", {ConnectionIn(window)}, StartOf(window));
     for (const uint64_t connection : connections) builder.Call({connection}, 1, 10, answered);
     builder.hop().client = kFromUser;
+    builder.hop().server = {{7}, 80};  // None of those that it calls.
     Tell(window, [&](HostWindowWriter& writer) { writer.AddHop(builder.hop()); });
   }
 
