@@ -8,7 +8,7 @@ import tempfile
 from collections import Counter
 from pathlib import Path
 
-from lab.witness import plague, rounds
+from lab.witness import jobs, plague, rounds
 from lab.witness.checks import CHECKS, report
 from lab.witness.history import Entry, last_of, of_kind, read
 from lab.witness.plans import ROUNDS
@@ -42,7 +42,8 @@ def judge(path: Path) -> bool:
     history = read(path)
     if ROUNDS[history[0]["name"]].die_every:
         return plague.judge(path)
-    return report(history, CHECKS, describe(history))
+    checks = jobs.checks_of(history) if ROUNDS[history[0]["name"]].jobs else CHECKS
+    return report(history, checks, describe(history))
 
 
 def main() -> int:
@@ -62,11 +63,11 @@ def main() -> int:
     if not set(options.rounds) <= set(possible):
         parser.error("the round `upgrade` needs --released")
     folder = options.keep or Path(tempfile.mkdtemp(prefix=f"witness-{options.seed}-"))
-    jobs = [
+    plays = [
         (name, options.seed, options.seconds, folder / name, options.released)
         for name in options.rounds
     ]
-    processes = [multiprocessing.Process(target=rounds.run, args=job, daemon=True) for job in jobs]
+    processes = [multiprocessing.Process(target=rounds.run, args=one, daemon=True) for one in plays]
     for process in processes:
         process.start()
     for process in processes:

@@ -54,6 +54,7 @@ BETWEEN_OTHERS = (
     "retire",
     "silence",
     "kill_collector",
+    "kill_any",
     "replace",
     "double",
     "deaths",
@@ -64,14 +65,14 @@ BETWEEN_OTHERS = (
 )
 
 
-def _final_rows(history: list[Entry]) -> Iterator[tuple[Entry, Entry]]:
+def final_rows(history: list[Entry]) -> Iterator[tuple[Entry, Entry]]:
     for entry in of_kind(history, "windows"):
         yield from ((entry, row) for row in entry["answer"] if row["final"])
 
 
 def seals(history: list[Entry]) -> list[tuple[Entry, int]]:
     """Each answer that calls a time final, with that time."""
-    ends = [(entry, row["start_ns"] + WINDOW) for entry, row in _final_rows(history)]
+    ends = [(entry, row["start_ns"] + WINDOW) for entry, row in final_rows(history)]
     return ends + [(e, e["answer"]["final_before_ns"] or 0) for e in of_kind(history, "status")]
 
 
@@ -286,7 +287,7 @@ def final_never_changes(history: list[Entry]) -> Found:
         if value != expected:
             yield f"{key} differs between {at(earlier)} and {at(entry)}"
 
-    for entry, row in _final_rows(history):
+    for entry, row in final_rows(history):
         yield from same(("window", row["start_ns"]), entry, row)
         yield from same(("count", row["start_ns"]), entry, row["requests"])
     for entry in of_kind(history, "requests"):
@@ -352,7 +353,7 @@ def _isolated(history: list[Entry], answer: Entry) -> bool:
 def _behind(history: list[Entry]) -> Iterator[tuple[Entry, str]]:
     """Answers that lack a final window, although they were asked for after it was seen."""
     seen: dict[int, tuple[Entry, Entry]] = {}
-    for entry, row in _final_rows(history):
+    for entry, row in final_rows(history):
         seen.setdefault(row["start_ns"], (entry, row))
     for entry in of_kind(history, "windows") + of_kind(history, "requests"):
         if not entry["ranges"]:
@@ -433,7 +434,7 @@ def equals_a_clean_run(history: list[Entry]) -> Found:
         if real:
             continue
         windows = {row["start_ns"]: row for row in clean["windows"]}
-        for entry, row in _final_rows(history):
+        for entry, row in final_rows(history):
             if row != windows.get(row["start_ns"]) and row["start_ns"] not in split:
                 yield f"{at(entry)} has {row}, and --input {windows.get(row['start_ns'])}"
         if split:

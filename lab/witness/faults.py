@@ -103,6 +103,7 @@ class Faults:
             "retire": lambda _: hosts.retired(stage, senders[1]),
             "silence": lambda _: hosts.silent(stage, senders[1]),
             "kill_collector": lambda _: hosts.collector_killed(stage, senders[2]),
+            "kill_any": lambda _: hosts.collector_killed(stage, self._dice.choice(senders)),
             "late_tier": lambda _: self._late_tier(senders, start),
             "replace": lambda _: hosts.replaced(stage, senders[2]),
             "double": lambda _: hosts.doubled(stage, senders[1]),

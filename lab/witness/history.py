@@ -13,7 +13,8 @@ SECOND = 10**9
 WINDOW = SECOND // 2
 DISK_FAULTS = ("wipe", "roll_back", "damage")
 DERIVED = ("stacks", "samples", "services", "profile")  # Worked out when they are asked for.
-OTHER_ORIGINS = ("internal", "unknown")  # A plain list of requests leaves these out.
+OTHER_ORIGINS = ("internal", "unknown", "job")  # A plain list of requests leaves these out.
+LINKS = ("jobs", "producer", "producer_evidence", "producer_missing", "queued_ns")  # Not stored.
 
 
 class History:
@@ -87,5 +88,17 @@ def abridge(request: Entry) -> Entry:
         "marked": bool(request["doubts"]),
         "external": request["tiers"].get("external", 0),
         "shape": digest(_shape(request["hops"])),
-        "hash": digest(request | {"final": None}),
+        "hash": digest(request | dict.fromkeys(("final", *LINKS))),
+    }
+
+
+def with_links(request: Entry) -> Entry:
+    """Adds its links, and what finds it in the logs of its root's program."""
+    root = request["hops"][0]
+    return abridge(request) | {
+        "origin": request["origin"],
+        "port": int((root["client"] or ":0").rpartition(":")[2]),
+        "span": [root["start_mono_ns"], root["end_mono_ns"]],
+        **{key: request.get(key) for key in LINKS},
+        "jobs": [job["id"] for job in request.get("jobs", ()) if job.get("id")],
     }

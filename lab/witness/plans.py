@@ -33,6 +33,7 @@ class Round:
     speed: int = field(default=1, repr=False)  # Above 1, the load is that much of the past.
     wait: int = field(default=90, repr=False)  # Seconds of --wait-for-hosts.
     exports: bool = field(default=False, repr=False)  # Whether `otlp --follow` runs.
+    jobs: bool = field(default=False, repr=False)  # With it, the load is that of `Shop`.
     die_every: float = field(default=0, repr=False)  # With it, the load is that of `client`.
 
     @property
@@ -262,6 +263,19 @@ ROUNDS = {
         file_systems=("ext4", "xfs", "ext4"),
         opening=("fill", "fill_all", "fill+kill", "fill_all+kill_all", "fill_all+late_host"),
         faults=("fill", "fill+fill", "fill_all", "fill_all+kill", "fill_all+kill_two") * 4,
+    ),
+    # Real collectors trace a queue. Its first backlog comes before any of them is harmed.
+    "jobs": Round(
+        3,
+        ROOMY,
+        hosts=5,
+        rate=0,
+        jobs=True,
+        wait=12,
+        exports=True,
+        opening=("kill", "etcd_pause", "wipe", "kill_all", "cut_off", "late_host", "kill_two")
+        + ("etcd_wipe", "pause", "mute", "no_acks", "kill", "absence", "kill_any", "return+kill"),
+        faults=("absence", "kill_any", "absence+kill", "kill_any+kill", "etcd_roll_back") * 2,
     ),
     "upgrade": Round(3, ROOMY, hosts=6, rate=15_000, spools=("64M",), disks=1, upgrade=True),
 }

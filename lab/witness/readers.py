@@ -19,6 +19,7 @@ from lab.witness.history import (
     History,
     abridge,
     digest,
+    with_links,
 )
 from lab.witness.stage import Stage
 
@@ -28,7 +29,8 @@ _HOST = ("host", "stream", "state", "acknowledged", "lost", "progress_ns")
 _NODE = ("live", "disk_full", "overflow_bytes", "memory_bytes", "memory_limit")
 # Questions with a filter, which are recorded under a name of their own.
 _FILTERED = {"slowest": "requests", "known": "requests", "entered": "windows", "host_why": "why"}
-_FILTERED |= dict.fromkeys((*OTHER_ORIGINS, "stored", "every", "with_late"), "requests")
+_FILTERED |= dict.fromkeys((*OTHER_ORIGINS, "stored", "every", "with_late", "linked"), "requests")
+_FILTERED |= {"told": "incidents"}
 
 
 class Stitchers(Protocol):
@@ -41,6 +43,10 @@ def span(begin: int, end: int) -> str:
 
 
 def shorten(question: str, lines: list[Entry]) -> Any:
+    if question == "linked":
+        return [with_links(line) for line in lines]
+    if question in ("queues", "told"):
+        return lines
     question = _FILTERED.get(question, question)
     if question == "requests":
         return [abridge(line) for line in lines]
@@ -165,3 +171,17 @@ def keep_deriving(stage: Stage, seed: int, period: tuple[int, int], done: thread
             slowest.setdefault(begin, row["id"])
         if begin in slowest:
             ask(stage, node, "show", id=slowest[begin])
+
+
+def keep_asking_of_jobs(stage: Stage, seed: int, start: int, done: threading.Event) -> None:
+    """Of the present and of the past, through any stitcher."""
+    dice = random.Random(f"{seed} jobs")
+    while not done.wait(0.25):
+        node, now = dice.choice(list(stage.http)), time.time_ns() // WINDOW * WINDOW
+        old = dice.randrange(start, max(now, start) + 1, 5 * SECOND)
+        for begin in old, now - dice.choice([2, 4, 8]) * SECOND:
+            ask(stage, node, "linked", (begin, begin + 2 * SECOND), origin="all", links="true")
+        ask(stage, node, "queues", (old, old + 5 * SECOND))
+        ask(stage, node, "queues")
+        if dice.random() < 0.3:
+            ask(stage, node, "told")

@@ -25,7 +25,16 @@ from lab.witness.faults import Faults
 from lab.witness.history import OTHER_ORIGINS, SECOND, WINDOW, Entry, History, of_kind
 from lab.witness.lists import keep_listing, page_through
 from lab.witness.plans import ROUNDS, Round
-from lab.witness.readers import ask, keep_deriving, keep_reading, scrape, shorten, span
+from lab.witness.readers import (
+    ask,
+    keep_asking_of_jobs,
+    keep_deriving,
+    keep_reading,
+    scrape,
+    shorten,
+    span,
+)
+from lab.witness.shop import KEPT_AFTER, Shop
 from lab.witness.stage import TRAFFIC, Client, Stage
 
 CROWD_START = 1_767_225_600 * SECOND  # The date of all its recordings.
@@ -62,6 +71,9 @@ def run(name: str, seed: int, seconds: int, folder: Path, released: Path | None)
         stage.wait_for("a first start", lambda: _all_joined(stage))
         if plan.die_every:
             plague.play(stage, plan, seed, seconds)
+        elif plan.jobs:
+            shop = Shop(stage, seed)
+            _Run(stage, plan, seed, seconds + KEPT_AFTER, programs).play_jobs(shop)
         else:
             _Run(stage, plan, seed, seconds, programs).play()
     except TimeoutError as error:
@@ -139,10 +151,7 @@ class _Run:
             self.ask_last()
         offline.result()
         if exporter:
-            every = {row["id"] for row in ask(self.stage, "node-0", "every", origin="all") or ()}
-            sent = exporter.ids
-            with contextlib.suppress(TimeoutError):  # The checks say what is missing.
-                self.stage.wait_for("the last exports", lambda: every <= sent)
+            self.await_exports(exporter)
         if self.plan.asks_of_hosts:
             host_verdicts.ask_recordings(self.stage, self.recordings)
         if self.plan.upgrade:
@@ -155,6 +164,31 @@ class _Run:
         if self.plan.silent_callers:
             self.call_silently()
 
+    def play_jobs(self, shop: Shop) -> None:
+        stage, whole = self.stage, (self.start - SECOND, self.end + 60 * SECOND)
+        exporter = Exporter(stage, self.start)
+        seed = f"{self.seed} {self.plan}"
+        with self.reading():
+            with shop.open(self.start, self.seconds):
+                Faults(stage, seed, shop.collectors, self.plan, self.start, exporter).run(self.end)
+            for collector in shop.collectors:
+                collector.child.terminate()
+                self.await_collector(collector)
+            stage.wait_for("every event to be settled", self.settled)
+        self.ask_last()
+        for node in stage.http:
+            for late in "false", "true":
+                ask(stage, node, "linked", last=True, origin="all", links="true", late=late)
+            ask(stage, node, "queues", whole, last=True)
+            ask(stage, node, "told", last=True)
+        self.await_exports(exporter)
+        stage.history.add("clean", requests=[], windows=[])  # Nothing was recorded.
+
+    def await_exports(self, exporter: Exporter) -> None:
+        every = {row["id"] for row in ask(self.stage, "node-0", "every", origin="all") or ()}
+        with contextlib.suppress(TimeoutError):  # The checks say what is missing.
+            self.stage.wait_for("the last exports", lambda: every <= exporter.ids)
+
     @contextlib.contextmanager
     def reading(self) -> Iterator[None]:
         stage, seed, start, done = self.stage, self.seed, self.start, threading.Event()
@@ -166,6 +200,8 @@ class _Run:
             readers.append(pool.submit(keep_deriving, stage, seed, (start, self.end), done))
             if not self.plan.expires:
                 readers.append(pool.submit(keep_listing, stage, seed, start, done))
+            if self.plan.jobs:
+                readers.append(pool.submit(keep_asking_of_jobs, stage, seed, start, done))
             if self.plan.asks_of_hosts:
                 period = start, self.end
                 readers.append(pool.submit(host_verdicts.keep_asking, stage, seed, period, done))
@@ -232,12 +268,15 @@ class _Run:
     def finish_collector(self, collector: Client) -> None:
         assert collector.child.stdin
         collector.child.stdin.close()
-        self.stage.wait_for("a collector to end", lambda: not collector.alive())
-        events, lost = re.findall(r"(\d+) events, (\d+) lost", collector.log.read_text())[-1]
-        self.stage.history.add("collector", host=collector.name, events=int(events), lost=int(lost))
+        self.await_collector(collector)
         self.stage.history.add(
             "traced", host=collector.name, made=int(collector.output.read_text())
         )
+
+    def await_collector(self, collector: Client) -> None:
+        self.stage.wait_for("a collector to end", lambda: not collector.alive())
+        events, lost = re.findall(r"(\d+) events, (\d+) lost", collector.log.read_text())[-1]
+        self.stage.history.add("collector", host=collector.name, events=int(events), lost=int(lost))
 
     def ask_last(self) -> None:
         for node in self.stage.http:
