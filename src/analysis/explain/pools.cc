@@ -1,6 +1,7 @@
 #include "analysis/explain/pools.h"
 
 #include "analysis/explain/shares.h"
+#include "analysis/explain/summary.h"
 
 namespace stitch {
 namespace {
@@ -45,11 +46,32 @@ Turns TurnsOf(const Profile::Endpoint& endpoint, const Pool& pool) {
   return sum;
 }
 
-Turns TurnsOf(const Profile& profile, std::string_view endpoint, const Pool& pool) {
+using TurnsByEndpoint = std::map<std::string_view, Turns>;
+
+// While a host is not heard from, each of its calls stands alone, like a request of unknown origin.
+// Those are parts of other requests, and no more load. They count only if there is nothing else.
+TurnsByEndpoint TurnsIn(const Period& period, const Pool& pool) {
+  constexpr Traffic kStrays{.origin = Origin::kUnknown};
+  TurnsByEndpoint all;
+  for (const auto& [name, each] : period.profile.endpoints) all[name] = TurnsOf(each, pool);
+  if (period.whole == nullptr || period.whole->RequestsOf(kStrays) == 0) return all;
+  TurnsByEndpoint known = all;
+  const Profile strays = period.whole->Read(kStrays);
+  for (const auto& [name, each] : strays.endpoints) {
+    const Turns stray = TurnsOf(each, pool);
+    Turns& rest = known[name];
+    rest = {rest.requests - each.latencies.Count(), rest.turns - stray.turns,
+            rest.held - stray.held};
+    if (rest.turns <= 0) rest = {};
+  }
+  const auto has_turns = [](const auto& each) { return each.second.turns > 0; };
+  return std::ranges::any_of(known, has_turns) ? known : all;
+}
+
+Turns SumOf(const TurnsByEndpoint& turns, std::string_view endpoint) {
   Turns sum;
-  for (const auto& [name, each] : profile.endpoints) {
+  for (const auto& [name, own] : turns) {
     if (!endpoint.empty() && name != endpoint) continue;
-    const Turns own = TurnsOf(each, pool);
     sum = {sum.requests + own.requests, sum.turns + own.turns, sum.held + own.held};
   }
   return sum;
@@ -57,23 +79,25 @@ Turns TurnsOf(const Profile& profile, std::string_view endpoint, const Pool& poo
 
 std::optional<Pool::Occupant> OccupantOf(const Pool& pool, const Period& range,
                                          const Period& baseline) {
+  const TurnsByEndpoint in_range = TurnsIn(range, pool), in_baseline = TurnsIn(baseline, pool);
   std::map<std::string_view, double> held;
   double missing = 0;  // Behind a queue, calls may be linked to no request or to the wrong one.
   for (const auto& [name, each] : range.profile.endpoints) {
-    const Turns own = TurnsOf(each, pool);
-    const Turns usual = TurnsOf(baseline.profile.Of(name), pool);
+    const Turns& own = in_range.at(name);
+    const Turns usual = in_baseline.contains(name) ? in_baseline.at(name) : Turns();
     held[name] = own.held;
-    const double lost = each.latencies.Count() * Part(usual.turns, usual.requests) - own.turns;
+    const double requests = own.turns > 0 ? own.requests : each.latencies.Count();
+    const double lost = requests * Part(usual.turns, usual.requests) - own.turns;
     missing += std::max(lost, 0.0) * Part(usual.held, usual.turns);
   }
   std::string_view endpoint = Leading(held, kMost).value_or("");
   if (missing > (1 - kNearlyAll) * held[endpoint]) endpoint = "";
-  const Turns now = TurnsOf(range.profile, endpoint, pool);
-  const Turns before = TurnsOf(baseline.profile, endpoint, pool);
+  const Turns now = SumOf(in_range, endpoint);
+  const Turns before = SumOf(in_baseline, endpoint);
   if (now.held == 0) return std::nullopt;
   // All places were held throughout the longest wait. If requests account for little of that, their
   // calls were not linked to them, or others held the places.
-  const double all = TurnsOf(range.profile, "", pool).held;
+  const double all = SumOf(in_range, "").held;
   const double seen = Part(all, pool.places * QueueingAt(pool.tier, range.profile).longest);
   const bool timed =
       seen >= kMost && Part(now.turns, now.requests) >= kMost * Part(before.turns, before.requests);

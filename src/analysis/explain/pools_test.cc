@@ -36,6 +36,31 @@ TEST(Pools, OneThatIsTooSmallIsTheCause) {
   EXPECT_EQ(occupant.baseline.held, Ms(100));
 }
 
+Estate TooSmallAPool(Origin origin) {
+  return Estate([=](Draft& request, int, bool incident) {
+    request.origin = origin;
+    if (incident) AwaitConnection(request, kDatabase);
+    Query(request, Ms(100));
+  });
+}
+
+double RequestsOfThePool(Estate& estate, Origin asked) {
+  const Traffic traffic{.entry = "web", .origin = asked};
+  Period range = estate.Read(true, traffic), baseline = estate.Read(false, traffic);
+  range.whole = &estate.sum(true);
+  baseline.whole = &estate.sum(false);
+  const Pool pool = Explain(traffic, range, baseline, 99).causes.at(0).pool.value_or(Pool());
+  return pool.occupant.value_or(Pool::Occupant()).range.per_second;
+}
+
+TEST(Pools, TheCallsOfAHostThatIsNotHeardFromAreNoMoreRequests) {
+  Estate estate = TooSmallAPool(Origin::kOutside);
+  Estate strays = TooSmallAPool(Origin::kUnknown);
+  estate.sum(true).Merge(strays.sum(true).Encode());
+  EXPECT_EQ(RequestsOfThePool(estate, Origin::kOutside), 100);
+  EXPECT_EQ(RequestsOfThePool(strays, Origin::kUnknown), 100) << "they are all that there is";
+}
+
 TEST(Pools, ASlowServerThatFillsOneIsTheCauseEvenWithNoTrail) {
   const Estate estate([](Draft& request, int, bool incident) {
     if (incident) AwaitConnection(request, kDatabase);

@@ -314,6 +314,7 @@ std::optional<Period> WithAllTraffic(const Period& period) {
   return Period{.windows = period.windows,
                 .profile = period.whole->Read(kAllTraffic),
                 .busy = period.busy,
+                .whole = period.whole,
                 .stall = period.stall};
 }
 
