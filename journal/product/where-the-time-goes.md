@@ -3,7 +3,7 @@
 The question, which one machine cannot answer: with 5,000 hosts on 48 separate two-core stitchers, in which
 phase does a window's time go, do the machines compute or wait meanwhile, and why are the last ones last?
 
-This is the table for the code of 0.5.0, taken before the join was replaced. Repeat it after each large change.
+This is the table for the code of 0.5.0, taken before the join was replaced. [The same machines with 0.6.0](5000-hosts-and-the-new-join.md) are a file of their own.
 
 ## Method
 
@@ -70,11 +70,3 @@ So the order of work is coordination first: overlap the linkers' steps, and spre
 
 We had expected the slowest of 48 machines at each barrier to be the cost, and it is a tenth. Our first reading of the marks showed a tail of 9 s in slicing. Those were streams that had been moved to relieve a machine, and were sliced again after their windows had been pushed.
 Such moves went on through the calm run: one stitcher fell from 105 streams to 55 in 90 s.
-
-# The same, with the join of 0.6.0
-
-The join has since been replaced, and has run only as processes on one machine. 5,000 hosts take 50 cores to simulate, so one machine cannot say:
-
-1. Do the same 48 machines now keep up with either load, through a stitcher's death and with a sixth of the hosts cut off for 45 s? If not, what do they carry, and what do they wait for?
-2. What does a hop cost there, against three such machines with the same load each?
-3. How many two-core stitchers do 600 hosts now need through the faults of the manual's table? We try 15 and 24, as before.
