@@ -229,6 +229,7 @@ Designs that have been replaced, in whole or in part:
 |---|---|
 | What is the least that an event could cost? | [What an event could cost a stitcher](product/roofline.md) |
 | Where does the time go with 5,000 hosts on 48 machines? | [Where the time goes at full size](product/where-the-time-goes.md) |
+| Does the new join carry them? | [5,000 hosts and the new join](product/5000-hosts-and-the-new-join.md) |
 | What does a compiler's profile gain? | [Link-time and profile-guided optimisation](product/compiler-options.md) |
 | How does each host get a certificate of its own? | [A certificate for each host, and named users](product/host-certificates.md) |
 | Which wrong answers are limits, and which are bugs? | [A limit, or a bug](product/limits-or-bugs.md) |
