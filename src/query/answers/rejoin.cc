@@ -58,7 +58,7 @@ Rejoin::Rejoin(WindowRange wanted, std::vector<LateWindow> late, bool others_abs
   late_connections_.erase(0);
   // A late host may be the only one that calls an absent one.
   if (others_absent_)
-    traced_servers_.insert(std::views::keys(called_).begin(), std::views::keys(called_).end());
+    perhaps_absent_.insert(std::views::keys(called_).begin(), std::views::keys(called_).end());
 }
 
 void Rejoin::NoteCalls(const Hop& hop) {
@@ -86,11 +86,16 @@ void Rejoin::NoteCallers(const Request& request) {
     traced_addresses_.insert(ServerKey({node.hop.server.address}));
     if (node.parent != kNone) note(request.nodes[node.parent].hop, node.call);
   }
-  if (!request.doubts.Has(Doubt::kMissingCallee)) return;
+  const bool lacks_callee = request.doubts.Has(Doubt::kMissingCallee);
   for (const Step& step : request.path) {
     const Hop& hop = request.nodes[step.node].hop;
     const uint32_t call = hop.segments[step.segment].call;
-    if (call != kNone && step.kind != Kind::kExternal) note(hop, call);
+    if (call == kNone) continue;
+    if (step.kind == Kind::kExternal) {
+      perhaps_absent_.erase(KeyOf(hop.host, hop.calls[call].server));
+    } else if (lacks_callee) {
+      note(hop, call);
+    }
   }
 }
 
@@ -153,6 +158,7 @@ std::vector<LateWindow> Rejoin::MakeLots() {
     lots.push_back({window, kStoredHops, Bytes(writer.Finish())});
 
   // A call is `external` unless its server has been seen lately, for which a set-up hop will do.
+  traced_servers_.merge(perhaps_absent_);
   std::erase_if(called_, [&](const auto& one) { return !traced_servers_.contains(one.first); });
   HostWindowWriter writer;
   StreamId stream = kFirstOfServers;

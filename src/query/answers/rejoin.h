@@ -54,6 +54,7 @@ class Rejoin {
   // What the stored requests show, which their hops alone would not.
   std::set<std::string, std::less<>> entries_;  // The tiers that are called from outside.
   absl::flat_hash_set<uint64_t> traced_servers_;
+  absl::flat_hash_set<uint64_t> perhaps_absent_;  // Late hops call them, and nothing shows either.
   absl::flat_hash_set<uint64_t> traced_addresses_;
   std::set<Guise> doubtful_callers_;
 

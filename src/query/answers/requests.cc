@@ -488,12 +488,16 @@ Page AnswerShow(Results& results, RejoinedWindows& rejoined, AnswerRoom& room,
     links.NoteWithJobs(request);
     links.AddTo(results, page.lines);
   };
-  const auto write_rejoined = [&](RequestId sought) {
+  // Only if that adds to the `stored` events, since the second join knows less than the first.
+  const auto write_rejoined = [&](RequestId sought, uint64_t stored) {
     WithSupplements late(results, rejoined);
     const std::optional<Bytes> graph = late.RejoinedGraph(sought);
     if (!graph) return false;
     const Extent extent = late.GetExtent();
+    bool adds = false;
     ForEachRequest(graph->view(), [&](const Request& request) {
+      adds = request.events.count > stored;
+      if (!adds) return;
       write(request, sought.window < extent.final_before);
       for (const std::string& host : late.LateHostsOf(request)) {
         AddNote(page.note, fmt::format("The hops of host {} arrived after the request was stored, "
@@ -503,13 +507,14 @@ Page AnswerShow(Results& results, RejoinedWindows& rejoined, AnswerRoom& room,
       if (!request.doubts.empty())
         NoteAbsences({sought.window, sought.window + 1}, extent, page.note);
     });
-    return true;
+    return adds;
   };
   try {
     WithRequest(results, id, [&](const Request& request, bool final) {
       std::string failure;
       try {
-        if (HasCallWithoutCallee(request) && write_rejoined(request.id)) return;
+        if (HasCallWithoutCallee(request) && write_rejoined(request.id, request.events.count))
+          return;
       } catch (const Error& error) {
         failure = fmt::format("Its calls cannot be followed into supplements: {}.", error.what());
       }
@@ -520,7 +525,7 @@ Page AnswerShow(Results& results, RejoinedWindows& rejoined, AnswerRoom& room,
         NoteAbsences({window, window + 1}, results.GetExtent(), page.note);
     });
   } catch (const NotFound&) {
-    if (!write_rejoined(id)) throw;
+    if (!write_rejoined(id, 0)) throw;
   }
   return page;
 }
