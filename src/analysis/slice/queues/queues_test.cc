@@ -266,6 +266,19 @@ TEST_F(Works, AJobNeverBeginsBeforeItsMessageCame) {
   EXPECT_THAT(Jobs(), testing::HasSubstr("2: 200-210 1 doubted; "));
 }
 
+TEST_F(Works, APoolsThreadThatTakesItsNextUnseenKeepsItsJobs) {
+  const Id one = Thread("one"), two = Thread("two"), feed = Object(ObjectKind::kFutex);
+  const Id pooled = Outbound(6379);
+  const auto finish = [&](Nanos ms, MessageMark mark) {
+    Work(one, ms), Ask(one, pooled), Step(one, pooled, QueueStep::kAck, {mark}), Hear(one, pooled);
+  };
+  Await(one, feed), Await(two, feed), Fetch();
+  Ms(100).Take({1}), Signal(worker, feed, one), Fetch();
+  Ms(110).Take({2}), Signal(worker, feed, two), Fetch();
+  finish(120, 1), finish(200, 2);
+  EXPECT_THAT(Jobs(), testing::MatchesRegex("1: 100-120 1; 2: 120-200 . doubted; "));
+}
+
 TEST_F(Works, AThreadThatOnlyRelaysMessagesIsNoWorker) {
   const Id between = Thread("between"), runner = Thread("runner");
   const Id feed = Object(ObjectKind::kFutex);

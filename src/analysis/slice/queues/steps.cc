@@ -167,14 +167,17 @@ std::optional<Taken> TakeBack(Host& host, Worker& fetcher, MessageMark mark) {
   return message;
 }
 
-// A thread with no job acknowledges what another was delivered. So it has run that, since it last
+// A thread with no job acknowledges what another has taken. So it has run that, since it last
 // rested.
 void AdoptMessage(Host& host, Thread& thread, const Event& ack) {
   Depot& depot = host.queues.depot();
   const Fetching* delivery = depot.fetchings.Find(ack.object);
   Worker* fetcher = delivery != nullptr ? depot.workers.Find(delivery->reader) : nullptr;
+  // One that has run a fetcher's messages before may have found its next with no sleep.
+  const Worker* known = fetcher == nullptr ? depot.workers.Find(thread.id) : nullptr;
+  if (known != nullptr) fetcher = depot.workers.Find(known->fetcher);
   if (fetcher == nullptr || fetcher->id == thread.id || fetcher->pipes) return;
-  fetcher->relays = true;
+  fetcher->relays |= known == nullptr;
   Worker& worker = WorkerOf(host, thread);
   worker.fetcher = fetcher->id;
   worker.queues = fetcher->queues;
