@@ -33,6 +33,7 @@ export function backlogTable(backlogs) {
 const NO_PRODUCER = {
   not_seen: 'No traced host was seen to enqueue it.',
   too_old: 'It was enqueued before the oldest results, or by an untraced host.',
+  host_absent: 'That time was stored without some host, which may have enqueued it.',
   alike: 'Its message looks the same as others.',
   no_request: 'It was enqueued outside any request, or by one that has not ended.',
 };

@@ -119,6 +119,7 @@ QueueHistory::QueueHistory(uint64_t id, std::vector<std::string> tiers,
     Step& step = steps_.emplace_back(Step{span.windows, queue != nullptr ? queue : &kIdle});
     if (queue != nullptr && (name_.empty() || IdIfUnnamed(name_) != 0)) name_ = queue->name;
     step.stored = span.stored;
+    step.flow.partial = span.partial ? Length(span.windows) : 0;
     step.flow.made = step.queue->put;
     Histogram jobs;
     for (const std::string& tier : tiers_)
@@ -168,7 +169,11 @@ void QueueHistory::FollowMarks() {
     passed = std::max(passed, put->second);
     return std::max<Nanos>(start.time - put->second, 0);
   };
+  bool blind = false;
   for (Step& step : steps_) {
+    // Any of those may have begun while no worker's host reported.
+    if (std::exchange(blind, step.flow.partial > 0 && step.flow.workers == 0) && !blind)
+      open.clear();
     MessageSample starts;
     std::vector<Nanos> waits;
     for (const Crew* crew : CrewsOf(step)) {
@@ -200,7 +205,7 @@ void QueueHistory::FollowMarks() {
     }
     // Few of a flood's puts are sampled. But what began was put before what still waits, or else
     // with the last that did begin.
-    if (waits.empty() && (flow.oldest != 0 || (unsampled > 0 && !spare))) {
+    if (waits.empty() && flow.partial == 0 && (flow.oldest != 0 || (unsampled > 0 && !spare))) {
       const Nanos put = flow.oldest != 0 ? open.front().put : passed;
       for (const auto [mark, time] : starts.all()) waits.push_back(std::max<Nanos>(time - put, 0));
     }
@@ -255,7 +260,9 @@ QueueHistory::Flow QueueHistory::FlowIn(WindowRange range) const {
     for (const MessageSample::One one : flow.repeated.all()) sum.repeated.AddOnce(one);
     sum.workers += flow.workers;
     sum.busy += flow.busy;
-    workers.emplace_back(std::llround(1.0 * flow.workers / Length(windows)), Length(windows));
+    sum.partial += flow.partial;
+    if (flow.partial == 0)
+      workers.emplace_back(std::llround(1.0 * flow.workers / Length(windows)), Length(windows));
     sum.waits += flow.waits;
     sum.longest_wait = std::max(sum.longest_wait, flow.longest_wait);
     std::tie(sum.waiting, sum.oldest, sum.queue_length) =
@@ -264,7 +271,7 @@ QueueHistory::Flow QueueHistory::FlowIn(WindowRange range) const {
     for (const auto& [key, count] : queue->producers) sum.producers[key] += count;
   }
   sum.length = Length(covered);
-  sum.usual_workers = WeightedMedian(std::move(workers));
+  if (!workers.empty()) sum.usual_workers = WeightedMedian(std::move(workers));
   return sum;
 }
 

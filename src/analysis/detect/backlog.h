@@ -15,6 +15,7 @@ struct QueueSpan {
   WindowRange windows;
   const EntryLatencies* heads = nullptr;
   bool stored = true;
+  bool partial = false;  // Some host has yet to report it.
 };
 
 // What went on in one queue, for the tiers that share its messages.
@@ -26,14 +27,15 @@ class QueueHistory {
     double PerWindow(double sum) const;
 
     Window length = 0;
+    Window partial = 0;  // Of `length`, as in a QueueSpan.
     uint64_t made = 0;
     uint64_t started = 0;
     uint64_t again = 0;  // These two as in a Crew.
     MessageSample repeated;
     uint64_t workers = 0;  // These two as in a Crew.
     uint64_t busy = 0;
-    uint64_t usual_workers = 0;  // The median over time.
-    Histogram waits;             // Of messages' first jobs, estimated from a sample.
+    std::optional<uint64_t> usual_workers;  // The median over the time that is not partial.
+    Histogram waits;                        // Of messages' first jobs, estimated from a sample.
     Nanos longest_wait = 0;
     // These three are as of its end.
     uint64_t waiting = 0;

@@ -60,7 +60,8 @@ std::optional<BacklogChange> MoreJobs(const Flow& now, const Flow& before) {
 }
 
 std::optional<BacklogChange> FewerWorkers(const Flow& now, const Flow& before) {
-  const double usual = before.usual_workers, left = now.usual_workers;
+  if (!before.usual_workers || !now.usual_workers) return std::nullopt;
+  const double usual = *before.usual_workers, left = *now.usual_workers;
   if (left >= usual || usual < 1.1 * left) return std::nullopt;
   return BacklogChange{
       "fewer_workers", Ratio(usual, left),
@@ -132,6 +133,11 @@ class Explainer {
     for (const BacklogChange& change : verdict_.changes)
       verdict_.text += (&change == verdict_.changes.data() ? "; " : "; also, ") + change.text;
     if (verdict_.changes.empty()) verdict_.text += "; " + Balance();
+    // The latest windows always wait for some host.
+    if (const Window partial = queue_.FlowIn(backlog_.range).partial; partial > kOpenWindows)
+      verdict_.text += fmt::format(
+          ". But some hosts have yet to report {} of this time, so these figures may be wrong",
+          DurationText(StartOf(partial)));
     return std::move(verdict_);
   }
 

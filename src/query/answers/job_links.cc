@@ -29,6 +29,7 @@ struct Producer {
   bool proven = false;
   std::string_view missing;  // Why there is no request.
   bool in_trace = false;
+  Nanos made = 0;  // The time of the put, as its request has it.
 };
 
 // The postings of some marks, over a time that grows.
@@ -93,6 +94,11 @@ class Search {
 
   const std::vector<Posting>& Of(MessageMark mark) const { return postings_.at(mark); }
 
+  // What a host sends after its windows are stored has no postings.
+  bool LacksAHost(Window first, Window last) const {
+    return !extent_.absences({first, std::min(last, extent_.windows.end) + 1}).empty();
+  }
+
   Producer ProducerOf(const Message& job) const {
     const Horizon& horizon = horizons_.at(job.queue);
     const bool id = (job.bits & kMarkIsOfId) != 0;
@@ -102,23 +108,34 @@ class Search {
     for (const Posting& one : all) {
       if (one.step == Posting::kPut && one.time <= fetched + kSecond) puts.push_back(&one);
     }
-    if (puts.empty())
-      return {.missing = job.mark == 0 || IsRecent(job, horizon) ? "not_seen" : "too_old"};
+    if (puts.empty()) {
+      if (job.mark != 0 && !IsRecent(job, horizon)) return {.missing = "too_old"};
+      const bool absent = LacksAHost(WindowOf(fetched) - kLeastSearch, WindowOf(fetched));
+      return {.missing = absent ? "host_absent" : "not_seen"};
+    }
     const Posting* put = puts.size() == 1 ? puts[0] : horizon.reached ? InTurn(job) : nullptr;
     if (put == nullptr) return {.missing = "alike"};
     const Posting* made = nullptr;
     const auto distance = [&](const Posting* one) { return std::abs(one->time - put->time); };
+    // The two times may have different estimates of their host's clock.
+    const Nanos slack = CountOf(job.mark, Posting::kPut) == 1 ? kSecond : kClockError;
     for (const Posting& one : all) {
-      if (one.step == Posting::kMade && distance(&one) <= kClockError &&
+      if (one.step == Posting::kMade && distance(&one) <= slack &&
           (made == nullptr || distance(&one) < distance(made)))
         made = &one;
     }
-    if (made == nullptr) return {.put = put->time, .missing = "no_request"};
+    if (made == nullptr) {
+      const bool absent = LacksAHost(WindowOf(put->time), WindowOf(put->time) + kMargin);
+      return {.put = put->time, .missing = absent ? "host_absent" : "no_request"};
+    }
     const bool alone =
         id || (horizon.reached && (IsOnlyStart(job) || (job.bits & kMessageCameBefore)));
-    return {put->time, made->request,
-            puts.size() == 1 && alone && !((job.bits | made->bits) & kMessageIsGuessed), "",
-            (made->bits & Posting::kIsInTrace) != 0};
+    return {put->time,
+            made->request,
+            puts.size() == 1 && alone && !((job.bits | made->bits) & kMessageIsGuessed),
+            "",
+            (made->bits & Posting::kIsInTrace) != 0,
+            made->time};
   }
 
  private:
@@ -361,7 +378,7 @@ void WriteJobs(JsonWriter& json, const Runs& found, RequestId id, std::span<cons
       bool ran = false;
       for (auto [run, past] = found.by_mark.equal_range(put.mark); run != past; ++run) {
         const size_t at = run->second;
-        if (producers[at].request != id || std::abs(*producers[at].put - put.time) > kClockError)
+        if (producers[at].request != id || std::abs(producers[at].made - put.time) > kClockError)
           continue;
         ran = true;
         if (!shown.insert(at).second) continue;
@@ -381,8 +398,13 @@ void WriteJobs(JsonWriter& json, const Runs& found, RequestId id, std::span<cons
       const bool alike =
           put.mark == 0 || std::ranges::count(its, Posting::kPut, &Posting::step) > 1;
       const bool taken = start != its.end() && !alike;
+      const bool unknown =
+          alike || (!taken && found.search.LacksAHost(WindowOf(put.time), INT64_MAX));
       json.Object([&] {
-        json.Field("id", nullptr).Field("state", alike ? "unknown" : taken ? "taken" : "not_taken");
+        json.Field("id", nullptr)
+            .Field("state", unknown ? "unknown"
+                            : taken ? "taken"
+                                    : "not_taken");
         WriteWait(json, {.name = put.name, .time = taken ? start->time : 0},
                   taken ? std::optional(put.time) : std::nullopt);
         json.Field("evidence", nullptr);

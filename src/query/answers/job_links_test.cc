@@ -22,8 +22,8 @@ constexpr Nanos kStart = 1'000'000 * kSecond;
 // One queue's results. Times are in seconds.
 class Post : public Results {
  public:
-  const Request& Put(MessageMark mark, double time) {
-    Notice("web", {.mark = mark, .time = At(time)});
+  const Request& Put(MessageMark mark, double time, double clock_step = 0) {
+    Notice("web", {.mark = mark, .time = At(time + clock_step)});
     return File({.mark = mark, .time = At(time)});
   }
   const Request& Run(MessageMark mark, double time, uint8_t bits = 0, const char* tier = "worker") {
@@ -69,6 +69,9 @@ class Post : public Results {
     std::vector<WindowInfo> infos;
     for (auto at = heads_.lower_bound(range.begin); at != heads_.lower_bound(range.end); ++at)
       infos.push_back({at->first, true, at->second});
+    for (WindowInfo& info : infos) {
+      if (info.window >= extent.final_before) info.waiting_for = {"worker-1"};
+    }
     return infos;
   }
   std::vector<Posting> Postings(WindowRange range, std::span<const MessageMark> marks) override {
@@ -182,6 +185,38 @@ TEST(JobLinks, AMessageThatCannotHaveWaitedLongIsNotTooOld) {
   EXPECT_EQ(beside_others.Producer(beside_others.Run(7, 30)), "not_seen");
   EXPECT_EQ(after_a_rest.Producer(after_a_rest.Run(7, 30)), "not_seen");
   EXPECT_EQ(in_a_backlog.Producer(in_a_backlog.Run(7, 30)), "too_old");
+}
+
+TEST(JobLinks, AStepOfTheClockBreaksNoLink) {
+  Post post;
+  post.Empty(0.5);
+  const Request& producer = post.Put(7, 1, 0.045);
+  const Request& job = post.Run(7, 2);
+  EXPECT_EQ(post.Producer(job), "1 proven");
+  EXPECT_EQ(post.Show(producer)["jobs"][0]["id"], IdText(job.id));
+}
+
+TEST(JobLinks, NothingIsDeniedOfATimeThatLacksAHost) {
+  Post post;
+  post.extent.absences = [](WindowRange range) { return std::vector<Absence>{{"web-1", range}}; };
+  post.Empty(1);
+  EXPECT_EQ(post.Producer(post.Run(7, 2)), "host_absent");
+  EXPECT_EQ(post.Show(post.Put(8, 3))["jobs"][0]["state"], "unknown");
+}
+
+TEST(Backlogs, WorkersThatHaveYetToReportAreNotGone) {
+  Post post;
+  for (int number = 0; number < 800; ++number) {
+    const double time = number / 10.0, start = time + (time < 60 ? 0.01 : 15);
+    post.Put(Mix(number + 1), time);
+    if (start < 80) post.Run(Mix(number + 1), start);
+    if (number % 5 == 0 && (time < 62 || time >= 75)) post.Busy(time);
+  }
+  EXPECT_THAT(post.Why()["verdict"], ::testing::HasSubstr("no worker is left"));
+  post.extent.final_before = WindowOf(Post::At(62));
+  const std::string verdict = post.Why()["verdict"];
+  EXPECT_THAT(verdict, ::testing::HasSubstr("But some hosts have yet to report"));
+  EXPECT_THAT(verdict, ::testing::Not(::testing::HasSubstr("no worker is left")));
 }
 
 TEST(Backlogs, AFloodsJobsCountInFullAmongWaits) {

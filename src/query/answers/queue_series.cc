@@ -1,5 +1,7 @@
 #include "query/answers/queue_series.h"
 
+#include <set>
+
 #include "analysis/detect/timeline.h"
 
 namespace stitch {
@@ -25,6 +27,13 @@ QueueSeries::QueueSeries(Results& results, const Extent& extent, WindowRange ran
 
   Window span = Length(range) <= 2 * kMostSpans ? 2 : kSpanFactor;
   while (Length(range) > span * kMostSpans) span *= kSpanFactor;
+  std::set<Window> partial;
+  if (const WindowRange open = Common(range, {extent.stored_before(), range.end});
+      Length(open) > 0) {
+    for (const WindowInfo& info : results.Windows(open)) {
+      if (!info.waiting_for.empty()) partial.insert(info.window);
+    }
+  }
   std::deque<QueueSpan> series;
   const Window first = std::max(extent.windows.begin, range.begin - kDay);
   for (Window end = range.end, from = range.begin; end > first;) {
@@ -45,7 +54,9 @@ QueueSeries::QueueSeries(Results& results, const Extent& extent, WindowRange ran
           heads_.emplace_back(listed ? std::move(totals.back()) : WindowInfo());
       if (listed) totals.pop_back();
       const WindowRange windows = Common({at, at + span}, {from, end});
-      series.push_front({windows, &info.head.latencies, windows.end <= extent.stored_before()});
+      const bool stored = windows.end <= extent.stored_before();
+      series.push_front({windows, &info.head.latencies, stored,
+                         partial.lower_bound(windows.begin) != partial.lower_bound(windows.end)});
     }
     end = from;
     span = longer;

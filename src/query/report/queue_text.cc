@@ -17,6 +17,7 @@ std::string ProducerText(const Json& job) {
   static const std::map<std::string, std::string_view> kMissing = {
       {"not_seen", "No traced host was seen to enqueue it"},
       {"too_old", "It was enqueued before the oldest results, or by an untraced host"},
+      {"host_absent", "That time was stored without some host, which may have put its message"},
       {"alike", "Its message looks the same as others"},
       {"no_request", "It was enqueued outside any request, or by one that has not ended"}};
   if (!job.at("producer").is_null()) {
