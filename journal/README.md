@@ -222,6 +222,7 @@ Designs that have been replaced, in whole or in part:
 | Where does a job begin and end? | [Which thread runs a message](queues/whose-job-it-is.md) |
 | Why do jobs wait? | [What changed in a backlog](queues/what-changed-in-a-backlog.md) |
 | How good are first answers about queues? | [Six new incidents](queues/six-new-incidents.md) |
+| What caused their wrong answers? | [Mending the six](queues/mending-the-six.md) |
 
 ## The product as a whole
 
