@@ -269,6 +269,24 @@ void PartByCause(std::vector<Trouble>& troubles, const Series& series) {
   }
 }
 
+// Time of no known kind may be the same cause on a host that has fallen behind. If it takes over
+// from one that was as great, it is no new rise.
+void DateTheUnknown(std::vector<Trouble>& troubles) {
+  for (Trouble& trouble : troubles) {
+    const Incident unknown = trouble.lead();
+    if (unknown.of_failures() || unknown.culprit->kind != Kind::kUnknown) continue;
+    const auto earlier = std::ranges::find_if(troubles, [&](const Trouble& other) {
+      const Incident& known = other.lead();
+      return known.kind == kSlow && known.traffic.entry == unknown.traffic.entry &&
+             known.lasted().begin < unknown.lasted().begin &&
+             std::abs(known.lasted().end - unknown.lasted().begin) <= Policy::kBrief &&
+             std::abs(std::log(known.gain() / unknown.gain())) < Policy::kTwofold;
+    });
+    if (earlier == troubles.end()) continue;
+    for (Incident& sign : trouble.signs) sign.began = earlier->lead().began;
+  }
+}
+
 // A dead callee has a series for each of its addresses. Together they may show the moment.
 void DateByAllFailures(Incident& part, std::span<const Incident> signs) {
   if (!part.of_failures() || part.own_part < Policy::kLeastPart) return;
@@ -297,6 +315,7 @@ class Gatherer {
         TroublesOf(Signs([](auto& one) { return one.culprit.has_value(); }));
     JoinThoseOfOneCause(named);
     PartByCause(named, series_);
+    DateTheUnknown(named);
     Tell(std::move(named));
     Tell(TroublesOf(Signs([](auto& one) { return !one.culprit && !one.site; })));
     Tell(TroublesOf(Signs([](auto& one) { return one.site.has_value(); })));

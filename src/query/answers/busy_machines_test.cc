@@ -105,6 +105,20 @@ TEST(BusyMachines, ASlightRiseAtTheFrontHidesNoHangBehindIt) {
   EXPECT_THAT(why["note"], HasSubstr("waiting for the disk"));
 }
 
+TEST(LateHosts, DoNotBeginTheirIncidentAnew) {
+  const auto losing = [](uint32_t node, Kind kind) {
+    return With(Calls(kPage, 40), [=](Nanos, Request& request) {
+      Workload::Spend(request, node, {100 * kMillisecond, kind, 0});
+    });
+  };
+  FakeResults results;
+  results.Add(Calls(kPage, 40), 0, 60).Add(losing(2, Kind::kLock), 60, 90);
+  results.Add(losing(1, Kind::kUnknown), 90, 110);
+  results.late["ledger-0"] = Workload::Windows(90, 110).begin;
+  const Json why = results.Why();
+  EXPECT_NEAR(Seconds(why["began_ns"]), 60, 1) << why["verdict"];
+}
+
 // The worker's collector starts late, and the store's requests from outside become its jobs' calls.
 TEST(NewSights, AreNoOutageOfAStoreThatOnlyJobsCall) {
   const Workload jobs = With(Calls({3, "queue"}, 5), [](Nanos, Request& request) {
