@@ -112,3 +112,26 @@ The list was split at 6e755108, and a mark on a wrong answer closes nothing: the
 ### The promises, against 0.5.0's
 
 Two had left the page, and are back: that results do not depend on the number of stitchers, and that answers name a host whose events came after it was given up. The rest is as strong, or is the design's split of stored from final.
+
+## A third judgement
+
+A third model, which wrote none of the code, judged what was argued after 42c2e827, by the same test. It read the code and Linux's sources, and ran none of these cases.
+
+### Confirmed
+
+| Limit | Why no fix is possible |
+|---|---|
+| With neither `perf_event_open` nor a cgroup's limit, the heap can pass `--memory` | This is the case that the second judgement left. The packaged service now sets such a limit, if it has cgroup v2 and its folder is no tmpfs. The fifth promise gives the 70 MB, and admits that a cgroup may not count 25 MB of shared pages |
+
+### Refused
+
+Each has a fact that was not tried, or an answer that still makes the claim. They stay in the README.
+
+| Claim | What can be done |
+|---|---|
+| A silent host takes a new address in a traced network with no containers | The pair holds, but the answer still says `outside`. Doubting all strangers there is costly, yet networks of containers pay that very price. And on the callee's own link, a new address on an old interface has a MAC address that its collector could have told |
+| A client from before a collector began, which no address ties to it | The join could keep whether it called during each neighbour's watch. Its author agrees |
+| A paused virtual machine reboots before a stitcher has answered it | The unit hides the RTC's device, but anyone may read its `since_epoch` in sysfs. Whole seconds show any pause of two. Firecracker has no RTC on x86, but its guests can have `ptp_kvm`. Only a machine with neither would be a limit |
+| A late callee behind NAT, whose call was crowded out | Its author names a fact that would narrow it: whether its client had hung up before the read |
+| Two requests give a pool like tasks within 1 ms | The pair holds. But a rival is in sight, and the design keeps `likely` for graphs with none. That a doubt would cost 16 to 37% of the right graphs makes it a trade-off, and not impossible |
+| A Node.js request that makes no call gets the next one's | Node's async context tells them apart, and is not read |
