@@ -184,12 +184,21 @@ bool Matters(const Series& series, const Searched& searched, const Incident& ris
          SurpriseByEndpoint(series, rise) >= Policy::kFailuresBar;
 }
 
-std::vector<Incident> Hangs(const Series& series, const Search& search) {
-  std::vector<Incident> found;
+void AddHangs(const Series& series, const Search& search, std::vector<Incident>& signs) {
   for (const OpenRequests& open : series.open) {
-    if (const auto hang = HangOf(series, open, search.percentile)) found.push_back(*hang);
+    const std::optional<Incident> hang = HangOf(series, open, search.percentile);
+    if (!hang) continue;
+    // Requests that ran out of time at the back of its queue have no culprit of their own.
+    std::erase_if(signs, [&](const Incident& sign) {
+      const auto is_its = [&](const Place& back) {
+        return sign.culprit == CulpritKey::OfTime({.route = back.tier, .kind = back.kind});
+      };
+      return sign.kind == Incident::Kind::kSlow && sign.traffic.entry == hang->traffic.entry &&
+             !sign.ended && sign.lasted().begin + Policy::kLongestLull >= open.start &&
+             std::ranges::any_of(open.hang.back, is_its);
+    });
+    signs.push_back(*hang);
   }
-  return found;
 }
 
 std::vector<Incident> FindSigns(const Series& series, const Search& search) {

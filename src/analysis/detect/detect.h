@@ -13,7 +13,7 @@ namespace stitch {
 std::vector<Incident> FindSigns(const Series& series, const Search& search);
 
 // The signs that rest on Series::open.
-std::vector<Incident> Hangs(const Series& series, const Search& search);
+void AddHangs(const Series& series, const Search& search, std::vector<Incident>& signs);
 
 struct Searched {
   Traffic traffic;

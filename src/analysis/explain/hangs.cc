@@ -6,6 +6,8 @@
 #include <set>
 #include <tuple>
 
+#include "analysis/explain/summary.h"
+
 namespace stitch {
 namespace {
 
@@ -23,6 +25,12 @@ bool NamesNothing(const Owner& end) {
   return IsBareWait(end) || (end.kind == Kind::kWait && IsRemote(end.doing));
 }
 
+// Nothing shows what it is for. A timer may have ended it, as a pool's time-out does.
+bool IsBlind(const Owner& end) {
+  return IsBareWait(end) || (end.kind == Kind::kSleep && end.guess == Guess::kKind) ||
+         (end.reason == Reason::kFullPool && !HasHolder(end));
+}
+
 // As a server waits for news.
 bool IsIdle(const Owner& owner) { return owner.kind == Kind::kSleep || IsBareWait(owner); }
 
@@ -31,6 +39,16 @@ std::optional<Place> PoolOf(const Owner& owner) {
   const bool for_a_caller = owner.kind == Kind::kWait && IsRemote(owner.doing);
   if (owner.kind != Kind::kQueue && !for_a_caller) return std::nullopt;
   return Place{LastTier(owner.route), owner.host, Kind::kQueue};
+}
+
+bool IsAsOld(const OpenWait& other, const OpenWait& wait) {
+  return other.longest + kLeastHang >= wait.longest;
+}
+
+// Whether `other` is a call of the same server that has hung for about as long, or longer.
+bool CallsAhead(const OpenWait& other, const OpenWait& wait) {
+  return other.owner.host == wait.owner.host && other.owner.route == wait.owner.route &&
+         IsRemote(other.owner.kind) && IsAsOld(other, wait);
 }
 
 // The hops that are open at a period's end, and which of them wait for which.
@@ -58,6 +76,9 @@ class OpenHops {
 
   const std::vector<const OpenWait*>& waits() const { return waits_; }
 
+  bool IsCalled(const OpenWait* wait) const { return called_.contains(wait); }
+  bool Calls(const OpenWait* wait) const { return callees_.contains(wait); }
+
   std::vector<const OpenWait*> Roots() const {
     std::vector<const OpenWait*> roots;
     std::ranges::copy_if(waits_, std::back_inserter(roots), [&](const OpenWait* wait) {
@@ -81,33 +102,6 @@ class OpenHops {
         ends[*pool] = std::move(own);
     }
     return ends;
-  }
-
-  // Where most calls lead that hang on the host of `wait`, and have for about as long.
-  Place StuckBeside(const OpenWait& wait) const {
-    std::map<Place, double> ends;
-    for (const OpenWait* other : waits_) {
-      if (other->owner.host != wait.owner.host || other->owner.route != wait.owner.route ||
-          !IsRemote(other->owner.kind) || other->longest + kLeastHang < wait.longest) {
-        continue;
-      }
-      for (const auto& [owner, part] : EndsOf(other)) ends[PlaceOf(owner)] += part * other->hops;
-    }
-    const auto most =
-        std::ranges::max_element(ends, {}, [](const auto& end) { return end.second; });
-    return most == ends.end() ? Place() : most->first;
-  }
-
-  // The one that names nothing and has the most hops.
-  const OpenWait* LargestBareWait() const {
-    const OpenWait* largest = nullptr;
-    for (const OpenWait* wait : waits_) {
-      if (IsBareWait(wait->owner) && !callees_.contains(wait) && wait->longest >= kLeastHang &&
-          (largest == nullptr || wait->hops > largest->hops)) {
-        largest = wait;
-      }
-    }
-    return largest;
   }
 
   // Where the chains from `root` end, and the part of its hops that each has.
@@ -172,8 +166,7 @@ class OpenHops {
       const auto server = ServerAt(period_.profile, {}, LastTier(owner.route), owner.label);
       std::ranges::copy_if(waits_, std::back_inserter(next), [&](const OpenWait* other) {
         return server && other != wait && other->owner.host == server->host &&
-               LastTier(other->owner.route) == server->tier &&
-               other->longest + kLeastHang >= wait->longest;
+               LastTier(other->owner.route) == server->tier && IsAsOld(*other, *wait);
       });
       if (!next.empty()) return next;
     }
@@ -184,6 +177,12 @@ class OpenHops {
           (for_a_worker || other->owner.kind == Kind::kLock || callees_.contains(other))) {
         next.push_back(other);
       }
+    }
+    // The thread that would read it only idles between other work. The hops in hand have the
+    // workers.
+    if (next.empty() && for_a_worker && owner.doing == Kind::kSleep) {
+      std::ranges::copy_if(waits_, std::back_inserter(next),
+                           [&](const OpenWait* other) { return CallsAhead(*other, *wait); });
     }
     return next;
   }
@@ -210,6 +209,75 @@ class OpenHops {
   std::map<const OpenWait*, std::vector<const OpenWait*>> callees_;
   std::set<const OpenWait*> called_;
 };
+
+// What has hung ahead of the waits that name nothing.
+class Fronts {
+ public:
+  Fronts(const OpenHops& open, const Period& baseline, const Period& range)
+      : open_(open), usual_(baseline.profile) {
+    for (const OpenWait& wait : NewWaits(baseline, range)) new_.insert(SortOf(wait.owner));
+  }
+
+  // Where those chains end, in parts of the whole. Empty if nothing is ahead.
+  const std::map<Owner, double>& Of(const Owner& end) {
+    const auto [known, added] = fronts_.try_emplace(
+        IsBlind(end) ? Place{LastTier(end.route), end.host, Kind::kWait} : Place());
+    const OpenWait* back = added ? LargestAt(known->first) : nullptr;
+    if (back == nullptr) return known->second;
+    std::map<Owner, double> ends;
+    double hops = 0;
+    for (const OpenWait* other : open_.waits()) {
+      if (!new_.contains(SortOf(other->owner)) ||
+          !(CallsAhead(*other, *back) || WasLeftAhead(other, *back)))
+        continue;
+      hops += other->hops;
+      for (const auto& [owner, part] : open_.EndsOf(other)) {
+        const std::map<Owner, double>& further = Of(owner);
+        if (further.empty()) ends[owner] += part * other->hops;
+        for (const auto& [last, its] : further) ends[last] += its * part * other->hops;
+      }
+    }
+    for (auto& [owner, part] : ends) part /= hops;
+    return known->second = std::move(ends);
+  }
+
+ private:
+  const OpenWait* LargestAt(const Place& place) const {
+    const OpenWait* largest = nullptr;
+    for (const OpenWait* wait : open_.waits()) {
+      const Owner& owner = wait->owner;
+      if (IsBlind(owner) && LastTier(owner.route) == place.tier && owner.host == place.host &&
+          !open_.Calls(wait) && wait->longest >= kLeastHang &&
+          (largest == nullptr || wait->hops > largest->hops))
+        largest = wait;
+    }
+    return largest;
+  }
+
+  // A call goes on, and keeps its connection, after the client of its request has given up. It then
+  // shows only as a hop with no caller, for an operation that this tier usually asks for there.
+  bool WasLeftAhead(const OpenWait* other, const OpenWait& wait) const {
+    const Owner& left = other->owner;
+    return !open_.IsCalled(other) && IsAsOld(*other, wait) &&
+           CalleesFor(usual_, LastTier(wait.owner.route), left.endpoint)
+               .contains(LastTier(left.route));
+  }
+
+  const OpenHops& open_;
+  const Profile& usual_;
+  std::set<Sort> new_;
+  std::map<Place, std::map<Owner, double>> fronts_;
+};
+
+Nanos MeanAge(const std::vector<const OpenWait*>& waits) {
+  double ns = 0;
+  double hops = 0;
+  for (const OpenWait* wait : waits) {
+    ns += wait->ns;
+    hops += wait->hops;
+  }
+  return static_cast<Nanos>(ns / std::max(hops, 1.0));
+}
 
 // The most that were open at once.
 std::map<Sort, uint64_t> UsuallyOpen(const std::vector<OpenWait>& waits) {
@@ -242,6 +310,34 @@ bool NonePassed(const Owner& end, const Profile& profile, Nanos age) {
     }
   }
   return true;
+}
+
+// One instant's state of a server that lacks CPU time says little: in the next, its threads wait
+// for each other in another way. Requests of that age, to any endpoint, have lately come through
+// it, and lost most of their time there to that lack.
+bool IsOnlyBusy(const Owner& end, const Period& range, Nanos own_age, Nanos mean_age) {
+  const auto [age, recent] = std::minmax(own_age, mean_age);  // It need not serve in order.
+  const auto lacks_cpu = [](Kind kind, Reason reason) {
+    return kind == Kind::kRunqueue || (kind == Kind::kThrottled && !IsStop(reason));
+  };
+  const bool for_others = end.kind == Kind::kQueue || (IsSync(end.kind) && !HasHolder(end));
+  if (!for_others && !lacks_cpu(end.kind, end.reason)) return false;
+  Nanos lacking = 0;
+  Nanos other = 0;
+  const auto& bands = range.profile.bands;
+  for (auto at = bands.lower_bound(BandOf(age / 2)); at != bands.end(); ++at) {
+    for (const auto& [owner, ns, example, inferred] : at->second.rows) {
+      if (LastTier(owner.route) != LastTier(end.route) || owner.host != end.host ||
+          2 * StartOf(range.windows.end - example.id.window) > recent)
+        continue;
+      if (lacks_cpu(owner.kind, owner.reason) || lacks_cpu(owner.doing, owner.reason)) {
+        lacking += ns;
+      } else if (owner.kind != Kind::kQueue) {
+        other += ns;
+      }
+    }
+  }
+  return lacking >= std::max(age, other);
 }
 
 // The slowest request that has ended was younger than `wait`, and is long gone. So it came out of
@@ -353,6 +449,28 @@ std::optional<Hang::Untold> OldestNewStream(const Traffic& traffic, const Period
 
 }  // namespace
 
+std::optional<Period> WithAllTraffic(const Period& period) {
+  if (period.whole == nullptr) return std::nullopt;
+  return Period{.windows = period.windows,
+                .profile = period.whole->Read(kAllTraffic),
+                .busy = period.busy,
+                .whole = period.whole,
+                .stall = period.stall};
+}
+
+std::set<std::string_view> CalleesFor(const Profile& profile, std::string_view caller,
+                                      std::string_view operation) {
+  std::set<std::string_view> callees;
+  for (const Profile::Endpoint& endpoint : profile.endpoints | std::views::values) {
+    for (const CallKey& key : endpoint.table | std::views::keys) {
+      if (!operation.empty() && key.operation == operation && !key.callee.empty() &&
+          (caller.empty() || LastTier(key.caller) == caller))
+        callees.insert(key.callee);
+    }
+  }
+  return callees;
+}
+
 std::vector<HangStart> HangStarts(const Period& period) {
   std::map<Sort, Window> by_sort;
   std::map<Traffic, uint64_t> hops;
@@ -424,6 +542,7 @@ Hang AddHungRequests(const Traffic& traffic, const Period& baseline, Period& ran
   FollowIntoBacklogs(baseline.profile, range.profile);
   FollowAbandoned(open, range.profile);
   std::vector<const OpenWait*> roots = open.Roots();
+  const Nanos of_all = MeanAge(roots);
   std::erase_if(roots, [&](const OpenWait* root) {
     return !traffic.Has(LastTier(root->owner.route), root->owner.endpoint) || range.hang_is_over ||
            IsOver(*root, range);
@@ -431,15 +550,21 @@ Hang AddHungRequests(const Traffic& traffic, const Period& baseline, Period& ran
   std::map<Sort, uint64_t> usual = UsuallyOpen(baseline.profile.open);
   std::map<Sort, uint64_t> now;
   for (const OpenWait* root : roots) now[SortOf(root->owner)] += root->hops;
+  std::erase_if(roots, [&](const OpenWait* root) {
+    return now[SortOf(root->owner)] <= 2 * usual[SortOf(root->owner)] || root->hops == 0;
+  });
 
-  const Histogram finished = range.profile.latencies;
   Hang hang;
   hang.stream = OldestNewStream(traffic, baseline, range);
+  if (roots.empty()) return hang;
+  const std::optional<Period> wider_range = WithAllTraffic(range);
+  const std::optional<Period> wider_baseline = WithAllTraffic(baseline);
+  Fronts fronts(open, wider_baseline ? *wider_baseline : baseline, range);
+  const Histogram finished = range.profile.latencies;
   double ages = 0;
   std::vector<BasicRow<std::string_view>> rows;
   for (const OpenWait* root : roots) {
     const Sort sort = SortOf(root->owner);
-    if (now[sort] <= 2 * usual[sort] || root->hops == 0) continue;
     const Nanos age = root->ns / static_cast<Nanos>(root->hops);
     std::map<Owner, double> ends = open.EndsOf(root);
     const std::string_view endpoint = root->owner.endpoint;
@@ -455,12 +580,13 @@ Hang AddHungRequests(const Traffic& traffic, const Period& baseline, Period& ran
     if (Moves(finished, range.profile, root->owner.endpoint, age, now[sort]) &&
         !OutlivesAll(*root, range.profile)) {
       std::erase_if(ends, [&](const auto& end) {
-        return end.first.kind != Kind::kLock && !NonePassed(end.first, range.profile, age);
+        return end.first.kind != Kind::kLock && !NonePassed(end.first, range.profile, age) &&
+               fronts.Of(end.first).empty();
       });
     }
-    // A queue for CPUs holds up every endpoint alike.
-    if (Moves(finished, range.profile, "", age, now[sort]))
-      std::erase_if(ends, [](const auto& end) { return end.first.kind == Kind::kRunqueue; });
+    std::erase_if(ends, [&](const auto& end) {
+      return IsOnlyBusy(end.first, wider_range ? *wider_range : range, age, of_all);
+    });
     double stuck = 0;
     for (const auto& [owner, part] : ends) stuck += part;
     const auto requests = static_cast<uint64_t>(
@@ -484,17 +610,29 @@ Hang AddHungRequests(const Traffic& traffic, const Period& baseline, Period& ran
   Profile::Band& band = range.profile.bands[BandOf(hang.mean_age)];
   band.requests += hang.requests;
   band.rows.insert(band.rows.end(), rows.begin(), rows.end());
-  std::map<CulpritKey, Nanos> times;
-  for (auto [owner, ns, example, inferred] : rows) {
+  std::map<CulpritKey, double> times;
+  const auto add = [&](Owner owner, double ns) {
     // The wait for a peer that has not answered will be the peer's time.
     if (owner.kind == Kind::kUnknown && !owner.label.empty()) owner.kind = Kind::kExternal;
     times[CulpritKey::OfTime(owner)] += ns;
+  };
+  double behind = 0;
+  for (const auto& [owner, ns, example, inferred] : rows) {
+    const std::map<Owner, double>& front = fronts.Of(owner);
+    if (front.empty()) {
+      add(owner, ns);
+      continue;
+    }
+    for (const Kind kind : {Kind::kWait, Kind::kSleep, Kind::kQueue})
+      hang.back.insert({LastTier(owner.route), owner.host, kind});
+    behind += ns;
+    for (const auto& [end, part] : front) {
+      add(end, part * ns);
+      hang.front[end] += part * ns;
+    }
   }
+  for (auto& [end, part] : hang.front) part /= behind;
   hang.culprit = std::ranges::max_element(times, {}, [](auto& each) { return each.second; })->first;
-  if (const OpenWait* bare = open.LargestBareWait()) {
-    hang.unexplained = PlaceOf(bare->owner);
-    hang.stuck_beside = open.StuckBeside(*bare);
-  }
   return hang;
 }
 

@@ -1,6 +1,7 @@
 // A request that hangs is a slow request of its own entry tier that has not finished yet.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "analysis/explain/culprit_counts.h"
@@ -20,13 +21,13 @@ struct Hang {
   Nanos longest = 0;
   Nanos mean_age = 0;
   Nanos of_the_finished = 0;  // The range's percentile without them. Explain sets it.
-  // The largest wait that names nothing, such as one for a pooled connection. If calls from its
-  // host have hung for as long, `stuck_beside` is where most of them lead. No edge joins the two.
-  Place unexplained;
-  Place stuck_beside;
+  // Waits that name nothing, such as those for a pooled connection, and where the calls lead that
+  // have hung ahead of them: the back of a queue and its front. No edge joins the two.
+  std::set<Place> back;
+  std::map<Owner, double> front;  // In parts of the whole.
   std::optional<Untold> untold;
   std::optional<Untold> stream;  // The oldest of Profile::streams that is new. It is not counted.
-  std::optional<CulpritKey> culprit;  // Of most of their time.
+  std::optional<CulpritKey> culprit;  // Of most of their time, or of the front.
 };
 
 // HangStarts and AddHungRequests take only the hangs that pass through the period's `through`.
@@ -46,6 +47,13 @@ std::map<Owner, double> WhatHoldsJobs(const Period& period, std::string_view tie
 
 // The waits at the range's end, but for sorts that the baseline had too, such as long polls.
 std::vector<OpenWait> NewWaits(const Period& baseline, const Period& range);
+
+// Nothing if it has all already.
+std::optional<Period> WithAllTraffic(const Period& period);
+
+// The tiers that were asked for the operation: by `caller`, or by any if that is empty.
+std::set<std::string_view> CalleesFor(const Profile& profile, std::string_view caller,
+                                      std::string_view operation);
 
 // Adds to the range the requests of `traffic` that hang at its end, beyond those that the baseline
 // had. Each is blamed on the wait that its chain of open hops ends in, as are those that gave up.

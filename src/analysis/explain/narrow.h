@@ -59,6 +59,9 @@ struct Cause {
   // For a hang: how many hops are in it, and the longest wait so far.
   uint64_t open_hops = 0;
   Nanos open_ns = 0;
+  std::string_view first_waiter;  // The operation of that one, if the baseline lacks it.
+  std::string_view not_called;    // The tier to which they are usually passed on.
+  bool at_the_back = false;       // Of a queue, as in Hang.
   // If their number or order is the cause. The owner is then the caller, its label the callee's
   // tier, and `via` is where the time of those calls went.
   std::optional<Calls> calls;

@@ -40,6 +40,17 @@ TEST(Hangs, FollowAQueueThroughWorkersThatWaitForAConnection) {
   EXPECT_GT(cause.share, 0.95);
 }
 
+TEST(Hangs, FollowAQueueWhoseReaderIdlesToTheHopsInHand) {
+  const Segment call{.duration = 9 * kSecond, .kind = Kind::kNetwork, .call = 0};
+  Why why({.rate = 50}, {.rate = 1e-6});
+  why.Open("gateway", call, 100);
+  why.Open("order", call, 5, 1001);
+  why.Open("order", {.duration = 8 * kSecond, .kind = Kind::kQueue, .doing = Kind::kSleep}, 95,
+           1006);
+  why.Open("ledger", {.duration = 9 * kSecond, .kind = Kind::kDisk}, 5, 2001);
+  EXPECT_THAT(why.Causes(), ::testing::ElementsAre(Blames(Kind::kDisk, "ledger", "ledger-0")));
+}
+
 TEST(CeasedCalls, AreToldOnlyIfNoRequestMakesThem) {
   for (const bool leaked : {false, true}) {
     const auto time_out = [=](Nanos, Request& request) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <ranges>
 
 #include "analysis/explain/branches.h"
@@ -9,7 +10,6 @@
 #include "analysis/explain/frames.h"
 #include "analysis/explain/gains.h"
 #include "analysis/explain/shares.h"
-#include "analysis/explain/summary.h"
 #include "analysis/explain/work.h"
 
 namespace stitch {
@@ -63,15 +63,22 @@ void WeighInferredLinks(const Profile& range, const Work& slow, Amounts& rise) {
   }
 }
 
+// One with no host is at all of its tier's.
 bool IsAt(const Cause& cause, const Place& place) {
-  return !cause.calls && PlaceOf(cause.owner) == place;
+  const Place own = PlaceOf(cause.owner);
+  return !cause.calls && own == Place{place.tier, own.host.empty() ? "" : place.host, place.kind};
+}
+
+bool IsAtTheFront(const Cause& cause, const Hang& hang) {
+  return std::ranges::any_of(hang.front | std::views::keys,
+                             [&](const Owner& end) { return IsAt(cause, PlaceOf(end)); });
 }
 
 // What got faster leaves the gains larger than the rise, so they share it in proportion.
-void ShareOut(std::vector<Cause>& causes, double gains, Nanos rise, const Place& kept = {}) {
+void ShareOut(std::vector<Cause>& causes, double gains, Nanos rise, const Hang& hang = {}) {
   std::ranges::stable_sort(causes, std::greater(), &Cause::ns);
   std::erase_if(causes, [&](const Cause& cause) {
-    return cause.ns < kLeastShare * gains && !(kept.known() && IsAt(cause, kept));
+    return cause.ns < kLeastShare * gains && !IsAtTheFront(cause, hang);
   });
   causes.resize(std::min(causes.size(), kMaxCauses));
   for (Cause& cause : causes) {
@@ -273,9 +280,11 @@ Located MostlyAt(const std::map<std::string_view, double>& stacks) {
   return where;
 }
 
-void CountOpenHops(const std::vector<OpenWait>& waits, Cause& cause) {
+void CountOpenHops(const std::vector<OpenWait>& waits, const Profile& usual, Cause& cause) {
   const Owner& own = cause.owner;
   std::map<std::string_view, double> asked, stacks, holder_stacks;
+  std::string_view first;
+  bool calls = false;
   for (const OpenWait& wait : waits) {
     const Owner& other = wait.owner;
     const bool same =
@@ -286,6 +295,8 @@ void CountOpenHops(const std::vector<OpenWait>& waits, Cause& cause) {
       continue;
     }
     cause.open_hops += wait.hops;
+    if (wait.longest > cause.open_ns) first = other.endpoint;
+    calls |= !wait.awaited.empty();
     cause.open_ns = std::max(cause.open_ns, wait.longest);
     asked[other.endpoint] += wait.ns;
     stacks[other.stack] += wait.ns;
@@ -298,24 +309,31 @@ void CountOpenHops(const std::vector<OpenWait>& waits, Cause& cause) {
   }
   const std::string_view operation = Leading(asked, kNearlyAll).value_or("");
   if (!operation.empty() && operation != own.endpoint) cause.operation = {operation};
+  if (!IsSync(own.kind) || HasHolder(own)) return;
+  // Usual work has gathered behind something else, as queries do behind a change of their table.
+  const auto is_usual = [&](std::string_view name) {
+    return CalleesFor(usual, "", name).contains(cause.tier());
+  };
+  if (!is_usual(first) && std::ranges::any_of(asked | std::views::keys, is_usual))
+    cause.first_waiter = first;
+  const std::set<std::string_view> callees = CalleesFor(usual, cause.tier(), operation);
+  if (own.kind == Kind::kWait && !calls && own.label.empty() && callees.size() == 1)
+    cause.not_called = *callees.begin();
 }
 
-// A wait that names nothing keeps its share, but says less than what else hangs on its host.
-void PutWhatIsKnownFirst(const Hang& hang, std::vector<Cause>& causes) {
-  const auto known = std::ranges::find_if(
-      causes, [&](const Cause& cause) { return IsAt(cause, hang.stuck_beside); });
-  if (hang.stuck_beside.known() && known != causes.end() && IsAt(causes[0], hang.unexplained))
-    std::rotate(causes.begin(), known, known + 1);
-}
-
-// Nothing if it has all already.
-std::optional<Period> WithAllTraffic(const Period& period) {
-  if (period.whole == nullptr) return std::nullopt;
-  return Period{.windows = period.windows,
-                .profile = period.whole->Read(kAllTraffic),
-                .busy = period.busy,
-                .whole = period.whole,
-                .stall = period.stall};
+// A wait that names nothing keeps its share, but says less than what hangs ahead of it.
+void PutTheFrontFirst(const Hang& hang, std::vector<Cause>& causes) {
+  for (Cause& cause : causes) {
+    cause.at_the_back = std::ranges::any_of(hang.back, std::bind_front(IsAt, std::cref(cause)));
+    // A timer ends such a wait too, when its time is up.
+    if (cause.at_the_back && cause.owner.kind == Kind::kSleep) cause.owner.guess = Guess::kKind;
+  }
+  const auto front =
+      std::ranges::find_if(causes, [&](auto& one) { return IsAtTheFront(one, hang); });
+  if (front != causes.end() && causes[0].at_the_back) std::rotate(causes.begin(), front, front + 1);
+  std::erase_if(causes, [&](const Cause& one) {
+    return &one != causes.data() && one.share < kLeastShare && IsAtTheFront(one, hang);
+  });
 }
 
 // Whether the endpoint's requests spend such time themselves, and not only behind others.
@@ -475,6 +493,8 @@ Verdict Explain(const Traffic& traffic, Period range, const Period& baseline, do
   const Comparison comparison = {range, baseline, wider_range ? *wider_range : range,
                                  wider_baseline ? *wider_baseline : baseline, slow};
   rise = FollowEdges(comparison, rise);
+  // The requests at the front may have given up, or be of other traffic. It then has no share.
+  for (const auto& [end, part] : verdict.hang.front) rise[end].ns += part;
   double gains = Total(rise);
   const TierHosts hosts = HostsOf(range, baseline);
   double retried = 0;
@@ -492,10 +512,11 @@ Verdict Explain(const Traffic& traffic, Period range, const Period& baseline, do
   } else {
     verdict.more_calls = calls;
   }
-  ShareOut(verdict.causes, gains, verdict.rise, verdict.hang.stuck_beside);
+  ShareOut(verdict.causes, gains, verdict.rise, verdict.hang);
   const std::vector<OpenWait> waits = NewWaits(baseline, range);
   for (Cause& cause : verdict.causes) {
-    if (!cause.calls && verdict.hang.requests > 0) CountOpenHops(waits, cause);
+    if (!cause.calls && verdict.hang.requests > 0)
+      CountOpenHops(waits, comparison.all_baseline.profile, cause);
   }
   const Bands around = {typical.parts.begin()->first, typical.parts.rbegin()->first};
   NameFunctions(range, baseline, {around, {slow.first_band()}}, verdict.causes);
@@ -506,7 +527,7 @@ Verdict Explain(const Traffic& traffic, Period range, const Period& baseline, do
                              IsOfItsConvoy, IsOfTheSameHolds, IsOfItsBacklog})
     JoinWhatIsOne(verdict.causes, is_part);
   verdict.causes.resize(std::min(verdict.causes.size(), kMaxCauses));
-  PutWhatIsKnownFirst(verdict.hang, verdict.causes);
+  PutTheFrontFirst(verdict.hang, verdict.causes);
   std::optional<Work> everyone;
   const Typical usual = TypicalAround(baseline.profile, percentile);
   for (Cause& cause : verdict.causes) {

@@ -309,7 +309,7 @@ void Inquiry::Complete() {
     next.insert(next.end(), {main.range, main.baseline});
   }
   series.open = examiner_.CountOpen(std::move(next), signs_);
-  std::ranges::move(Hangs(series, reader_.search()), std::back_inserter(signs_));
+  AddHangs(series, reader_.search(), signs_);
 }
 
 Finding Inquiry::Explain(Incident incident) {

@@ -282,6 +282,10 @@ std::string CloserText(const Cause& cause) {
     return fmt::format(", before they call {}, as behind a limiter, lock or pool in the process",
                        cause.next_callee);
   }
+  if (!cause.not_called.empty() && !cause.ceased) {
+    return fmt::format(", with no call out to {}, as behind a limiter, lock or pool in the process",
+                       cause.not_called);
+  }
   if (!cause.blocker) return "";
   const Blocker& blocker = *cause.blocker;
   if (cause.owner.kind == Kind::kLock) {
@@ -398,10 +402,12 @@ std::string HungShares(const Verdict& verdict) {
   const std::vector<Cause>& causes = verdict.causes;
   if (causes.size() == 1 || causes[1].share < kSecondCause || causes[1].open_hops == 0)
     return Perhaps(causes[0]);
-  const bool unexplained = causes[1].share > causes[0].share;
-  return fmt::format("{} of it is {}; {} is {}{}", Percent(causes[0].share), Perhaps(causes[0]),
-                     Percent(causes[1].share), Perhaps(causes[1]),
-                     unexplained ? ", perhaps for a connection that those keep" : "");
+  if (causes[1].at_the_back && !causes[0].at_the_back) {
+    return fmt::format("{}; {} of the time is {}, perhaps for a connection that those keep",
+                       Perhaps(causes[0]), Percent(causes[1].share), Perhaps(causes[1]));
+  }
+  return fmt::format("{} of it is {}; {} is {}", Percent(causes[0].share), Perhaps(causes[0]),
+                     Percent(causes[1].share), Perhaps(causes[1]));
 }
 
 // If all rose alike, the busiest has most of any cause.
@@ -546,6 +552,8 @@ std::string Describe(const Cause& cause) {
   if (cause.holder_serves && !HasHolder(owner)) text += Serving(*cause.holder_serves);
   if (!cause.seen.function.empty()) text += ", for requests that are seen" + In(cause.seen);
   if (!cause.waiting.empty()) text += ", for " + Quoted(cause.waiting);
+  if (!cause.first_waiter.empty())
+    text += ", where the first to wait was an unusual " + Quoted(cause.first_waiter);
   if (cause.ceased) text += CeasedText(*cause.ceased, owner);
   if (!cause.pool) return WithOperation(cause, text) + CloserText(cause);
   if (cause.operation && cause.operation->name != owner.endpoint) text = WithOperation(cause, text);
