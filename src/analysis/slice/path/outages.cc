@@ -90,9 +90,10 @@ void NameSilentPeer(Host& host, const Work& work, std::span<Share> shares, Hop& 
   const bool gone = socket == nullptr || socket->closed;
   const bool silent = !gone && socket->path.wrote > socket->path.heard &&
                       host.now - socket->path.heard >= kLongestRespite;
-  if (!(gone || silent) || wait.owner.kind != Kind::kWait || wait.owner.holder != 0 ||
-      wait.lead != 0)
-    return;
+  // After an alarm, any wait for a signal looks like one for a lock.
+  const bool bare =
+      wait.owner.kind == Kind::kWait || (wait.owner.kind == Kind::kLock && wait.owner.lock == 0);
+  if (!(gone || silent) || !bare || wait.owner.holder != 0 || wait.lead != 0) return;
   hop.leads.emplace_back(relay.next).span = wait.duration;
   wait.lead = hop.leads.size();
   wait.owner.kind = Kind::kExternal;
