@@ -1,19 +1,21 @@
 """The whole cost of tracing the benchmark's workloads: what the servers and their collectors spend
-on a request, beyond what the servers spend untraced. Builds take turns under a steady load."""
+on a request, beyond what the servers spend untraced. Each build traces its own copy of them at the
+same time. That hides the few percent that any hook costs its neighbours. It needs idle CPUs."""
 
 import argparse
-import random
 import tempfile
 import time
 from contextlib import ExitStack
+from itertools import pairwise
 from pathlib import Path
 from typing import Optional
 
 from lab.bench.inputs import WORKLOADS
 from lab.overhead.__main__ import show
 from lab.overhead.process import SETTLING
-from lab.overhead.tracers import Stitch, cpu_ns, family
+from lab.overhead.tracers import Stitch, family
 from lab.rig.programs import STITCH
+from lab.rig.usage import Process
 from lab.suite import proxies
 from lab.suite.run import Run
 
@@ -28,36 +30,37 @@ class Untraced(Run):
         """There are none yet."""
 
 
-def cores_in_use(run: Run, build: str, seconds: float) -> float:
-    with ExitStack() as stack:
-        roots = run.collectors()  # With none, these are the servers themselves.
-        for root in list(roots) if build else []:
-            tracer = Stitch(root, Path(tempfile.mkdtemp(dir=run.scratch)), build).process
-            stack.enter_context(tracer)
-            stack.callback(tracer.terminate)
-            roots.append(tracer.pid)
-        time.sleep(SETTLING if build else 1)
-        pids = [pid for root in roots for pid in family(root)]
-        before = cpu_ns(pids)
-        time.sleep(seconds)
-        used = cpu_ns(pids) - before
-    return used / seconds / 1e9
-
-
-def measure(name: str, options: argparse.Namespace, folder: Path) -> None:
+def start_copy(run: Run, name: str, build: str) -> list[int]:
+    """Returns the processes of its servers and their collectors."""
     workload = WORKLOADS[name]
-    costs: dict[str, list[float]] = {build: [] for build in [UNTRACED, *options.builds]}
-    with Untraced(folder, seed=1) as run:
-        front = proxies.FRONT if workload.proxied else False
-        run.start_load([workload.start(run)], rate=workload.rate, seconds=3600, front=front)
+    front = proxies.FRONT if workload.proxied else False
+    address = workload.start(run)
+    pids = [pid for root in run.collectors() for pid in family(root)]  # Here, the servers.
+    for root in run.collectors() if build else []:
+        tracer = Stitch(root, Path(tempfile.mkdtemp(dir=run.scratch)), build).process
+        run.enter_context(tracer)
+        run.callback(tracer.terminate)
+        pids.append(tracer.pid)
+    run.start_load([address], rate=workload.rate, seconds=3600, front=front)
+    return pids
+
+
+def measure(name: str, options: argparse.Namespace) -> None:
+    builds = [UNTRACED, *options.builds]
+    with ExitStack() as stack:
+        folders = [Path(stack.enter_context(tempfile.TemporaryDirectory())) for _ in builds]
+        runs = [stack.enter_context(Untraced(folder, seed=1)) for folder in folders]
+        copies = [start_copy(run, name, build) for run, build in zip(runs, builds)]
         time.sleep(SETTLING)
-        for _ in range(options.rounds):
-            for build in random.sample(list(costs), len(costs)):
-                costs[build].append(cores_in_use(run, build, options.seconds) / workload.rate * 1e6)
-    plain = costs.pop(UNTRACED)
+        readings = []
+        for _ in range(options.rounds + 1):
+            readings.append([sum(Process(pid).cpu_seconds() for pid in pids) for pids in copies])
+            time.sleep(options.seconds)
+    scale = 1e6 / options.seconds / WORKLOADS[name].rate
+    plain, *traced = ([(b - a) * scale for a, b in pairwise(each)] for each in zip(*readings))
     show(f"{name}: a request, untraced", plain, " us")
-    for build, traced in costs.items():
-        show(f"{name}: more with {build}", [b - a for a, b in zip(plain, traced)], " us")
+    for build, costs in zip(options.builds, traced):
+        show(f"{name}: more with {build}", [b - a for a, b in zip(plain, costs)], " us")
 
 
 def main() -> None:
@@ -65,11 +68,10 @@ def main() -> None:
     parser.add_argument("builds", nargs="*", default=[str(STITCH)], help="paths of stitch")
     parser.add_argument("--cases", nargs="+", choices=WORKLOADS, default=["nginx", "grpc"])
     parser.add_argument("--rounds", type=int, default=5)
-    parser.add_argument("--seconds", type=float, default=5, help="of each turn")
+    parser.add_argument("--seconds", type=float, default=5, help="of each round")
     options = parser.parse_args()
     for name in options.cases:
-        with tempfile.TemporaryDirectory() as folder:
-            measure(name, options, Path(folder))
+        measure(name, options)
 
 
 if __name__ == "__main__":
