@@ -240,6 +240,7 @@ Also:
 [The state of every reported bug](product/state-of-bugs.md);
 [the last outside check](product/last-check.md);
 [A shorter manual](product/a-shorter-manual.md);
+[What 0.6.0 costs, against 0.5.0](product/cost-against-0.5.0.md);
 [What 0.3.0 costs in CPU, against 0.2.0](product/cost-against-0.2.0.md);
 [What the fixes to requests and verdicts cost in CPU](product/cost-of-the-fixes-to-requests.md);
 [The first release's performance, as its manual gave it](product/first-release-performance.md);
