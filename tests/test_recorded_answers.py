@@ -111,3 +111,12 @@ def test_a_lock_comes_before_a_lesser_sleep_and_a_brief_stall_hides_neither(tmp_
     assert (why["percentile"], why["causes"][0]["kind"]) == (99, "lock"), why["verdict"]
     others = " ".join(other["verdict"] for other in why["others"])
     assert "order-1 sleeping" in others and "descriptor table" in others
+
+
+def test_a_pause_behind_http2_has_the_whole_rise(tmp_path):
+    """The suite's collection_pause_behind_http2. Workers that wake each other after the pause have
+    each just had an answer from the database, which took none of that time.
+    """
+    output("tar", "-xf", ROOT / "tests/fixtures/pause_behind_http2.tar.xz", "-C", tmp_path)
+    cause = json.loads(output(STITCH, "why", "--json", "--input", tmp_path))["causes"][0]
+    assert cause.get("reason") == "a garbage collection" and cause["share"] > 0.9, cause["text"]

@@ -300,6 +300,14 @@ def java_grpc_monitor(run: Run) -> None:
 
 
 @on_streams
+def collection_pause_behind_http2(run: Run) -> None:
+    """The servers are cold when the load begins, and so start with a backlog."""
+    options: Json = dict(main="JettyService", http2=True, trouble="gc")
+    back = middle.java(run, [stores.postgres(run)], **options)
+    inject(run, [middle.node(run, [http(back, http2=True)])], JAVA_PAUSE)
+
+
+@on_streams
 def table_lock_behind_java_grpc(run: Run) -> None:
     database = stores.postgres(run)
     cursors, front = _sessions(run, database, 1), _behind_java_grpc(run, database | {"pool": 32})

@@ -421,7 +421,8 @@ Nanos PathFinder::WalkChain(Nanos floor, Nanos end, Nanos acted) {
       // After a call the thread goes on with what it did before. Other input begins new work.
       const Object* source = host_.objects.Find(input->socket);
       const bool call = source != nullptr && !source->info.accepted && input->asked != 0 &&
-                        input->asked < end && input->thread == thread_ && !IsMigrating(*thread);
+                        input->asked < end && input->thread == thread_ &&
+                        (!IsMigrating(*thread) || activity.state == State::kSocket);
       if (call && IsLoop(*thread)) {
         // So a pooler's queue leads back through the calls that it made on one connection.
         const Nanos asked = std::max(floor, input->asked);
