@@ -12,10 +12,21 @@ A TLS client sends a FIN while it waits. The server replies, says goodbye, and g
 |---|---|
 | The bytes that were acknowledged | Tried before: Linux delays that acknowledgement, and drops it at the close |
 | Whether the reset has the ACK flag | It would tell a close with unread data from a socket that is gone. But TCP's tracepoints give the socket and not the packet. Not built |
-| **The least round trip, in the reset's event** | A reset that comes sooner than seven eighths of that after the goodbye is of the reply, with no doubt. It adds no event |
+| The least round trip, in the reset's event | A reset that comes sooner than seven eighths of that after the goodbye is of the reply, with no doubt. It adds no event |
 | Never a failure | A client that sends TLS's goodbye and a FIN is how libraries time out, and those must raise an incident |
 
-So the round trip decides where it can. Otherwise a client that had said goodbye has failed, with `guessed_outcome`. One that had not has the same mark and no status, so it counts as unseen. The price is a far client that times out with a bare FIN, behind a server that says goodbye straight after its reply: it is no longer a failure.
+The round trip first decided where it could, and a client that had said goodbye counted as failed in any case. With a client that says goodbye and reads on added to the script, 10 of 244 ways were told wrongly.
+
+| Second try | Result |
+|---|---|
+| The ACK flag | It settles only a close with unread data. A client that closes before the goodbye arrives sends just the reset of one that timed out |
+| That reset's time stamp, which the socket has noted | The same fact, with no hook on packets. Kept |
+| The least round trip, as before | Removed. On a busy machine it was 7.5 ms and a later trip took 6.5, which made a false failure with no mark |
+| **Count the resets** | Chosen. A socket that is gone resets each segment, and only a goodbye and a FIN can follow the reply. So three resets, or one for each segment that was out, show that the reply drew one |
+
+The first reset ends the server's socket, so the others are counted at `kfree_skb`, for 0.5 s. At other times that hook tests one variable. The count also serves a server that closes with its client's goodbye unread, which had always been a failure.
+
+Now none of the 244 is wrong, and every time-out has failed. 25 or 26 are marked. A far client that reads on and then resets has no status, since a lost reset would look the same. So has a time-out whose later resets are lost, or one in a recording by an earlier release.
 
 ## A loop that closes a call in mid-reply
 

@@ -212,6 +212,20 @@ std::span<const std::pair<Nanos, Id>> FreedWithin(Host& host, Interval time) {
           std::ranges::lower_bound(threads, std::pair(time.end, Id{0}))};
 }
 
+// Whether the reply that the thread now writes may have waited for a call that is not proven to be
+// any request's. If that was a batch, it served several.
+bool MayFollowAnothersCall(const Host& host, const Thread& thread, const ProcessLink& process,
+                           const OpenHop& hop) {
+  const ThreadLink& link = thread.link;
+  if (!link.juggles && !IsTask(thread)) return link.helped > hop.read;
+  if (process.loose_asked <= hop.read) return false;
+  if (IsTask(thread)) return Idled(thread, hop.read, host.now, {State::kWait, State::kSocket});
+  if (link.named && !process.model.empty() && !process.model[0].strays.AreOffBeat())
+    return false;  // It was a poller's.
+  // The reply may follow from a timer instead, unless that had been due for the call.
+  return !IsTimerDue(host, link) || (!link.own_timer && link.alarm <= process.loose_asked);
+}
+
 }  // namespace
 
 void StartServing(Host& host, Thread& reader, OpenHop& hop) {
@@ -312,8 +326,7 @@ void NoteReply(Host& host, Thread& thread, OpenHop& hop) {
   hop.plan.untied[1] = link.untied;
   link.has_replied = true;
   SpendCues(thread, hop);
-  hop.plan.helped = thread.link.juggles ? link.pool_asked > hop.read && !thread.link.named
-                                        : thread.link.helped > hop.read;
+  hop.plan.helped = MayFollowAnothersCall(host, thread, link, hop);
   hop.plan.awake = thread.link.idled;
   // The peer may have the bytes, and be running on this very CPU, long before the write returns.
   hop.end = host.now;

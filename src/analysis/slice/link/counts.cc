@@ -92,7 +92,6 @@ bool NoteResult(Host& host, const Thread& worker, const Job& job) {
   const bool odd = !named && link.pool_named.Fits(1);
   link.pool_named.Note(named);
   if (named || process.serving.size() < 2) return true;
-  link.pool_asked = std::max(link.pool_asked, host.calls.Find(job.calls.back())->call.start);
   link.pool_guessed = host.now;
   // The collector has yet to read a new thread. Otherwise such a call is rather for no request.
   link.pool_credit = odd && !worker.link.named ? 0 : std::min(link.pool_credit + 1, kEnoughResults);

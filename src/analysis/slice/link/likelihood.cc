@@ -203,6 +203,9 @@ void Strays::Note(const Leg& leg) {
   if (goes_on) return;
   const Nanos before = std::exchange(beat, start - std::exchange(last, start));
   const bool steady = 2 * beat < 3 * before && 2 * before < 3 * beat;
+  // One for each request has their beat, and none of its own.
+  const uint16_t replied = std::exchange(replies, leg.answer.due[kOfClient]);
+  if (steady && static_cast<uint16_t>(replies - replied) == 1) return;
   offbeats = std::clamp(offbeats + (steady ? -1 : 1), 0, 4 * kOffbeatsToTell);
 }
 

@@ -80,9 +80,10 @@ struct Strays {
 
   std::array<uint32_t, kServers> counts{};
   Nanos watched = 0;
-  Nanos last = 0;   // When the last run of them began,
-  Nanos beat = 0;   // how long after the one before,
-  Nanos heard = 0;  // and its latest step.
+  Nanos last = 0;        // When the last run of them began,
+  Nanos beat = 0;        // how long after the one before,
+  Nanos heard = 0;       // and its latest step.
+  uint16_t replies = 0;  // That its process had written by then.
   int32_t offbeats = kOffbeatsToTell;
 };
 

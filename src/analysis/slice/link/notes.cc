@@ -240,6 +240,10 @@ void NoteAnswerRead(Host& host, Thread& thread, const Object& connection, OpenCa
   call.heard = host.now;
   if (call.thread != thread.id && (!first || job.edge.rule != Rule::kRuntime))
     Extend(job, Rule::kOtherThread);
+  if (first && !IsAccountedFor(host, call)) {
+    Nanos& asked = host.processes[thread.info.process].link.loose_asked;
+    asked = std::max(asked, call.call.start);
+  }
   if (first && !IsTask(thread)) {
     Process& process = host.processes[thread.info.process];
     thread.link.heard = host.now;

@@ -172,7 +172,9 @@ void FindRivals(Host& host, OpenHop& hop) {
   // One call may serve several requests, as a batch does.
   const bool lacks = (young && HasOtherLooseCall(host, hop, hop.read)) || crossed ||
                      ((left_overs || paused) && others > 0) || (hop.plan.helped && in_time == 0);
-  if (MayLackCalls(host, habits.most_calls, in_time) && lacks)
+  // Its like may have yet to show their calls.
+  const bool unknown = young && in_time == 0 && (paused || hop.plan.helped);
+  if ((MayLackCalls(host, habits.most_calls, in_time) || unknown) && lacks)
     hop.objections.Add(Objection::kFewerCalls);
 }
 

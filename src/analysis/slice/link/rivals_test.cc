@@ -194,6 +194,17 @@ TEST_F(LeftOnALoop, ARequestThatSharesAnothersCallHasItOrADoubt) {
   EXPECT_EQ(std::ranges::count_if(trace.Slice().hops, unmarked), 0);
 }
 
+TEST_F(LeftOnALoop, SoDoesOneWhoseBatchIsSentByTheLoopItself) {
+  for (int round = 0; round < 200; ++round) {
+    Ask(a);
+    if (round % 2 == 1) Ask(b);
+    Sleep(0).Write(loop, x), Sleep().Receive(loop, x), Reply(a);
+    if (round % 2 == 1) Reply(b);
+  }
+  const auto unmarked = [](const Hop& hop) { return hop.calls.empty() && hop.doubts.empty(); };
+  EXPECT_EQ(std::ranges::count_if(trace.Slice().hops, unmarked), 0);
+}
+
 TEST_F(LeftOnALoop, TwoRequestsOfOnePollThatMayCallOutOfTurnAreNotComplete) {
   for (int round = 0; round < 100; ++round) {
     Sleep(2);
@@ -228,6 +239,15 @@ TEST_F(UnnamedCalls, ThatKeepABeatAreNoRequests) {
 TEST_F(UnnamedCalls, ThatComeAtOddMomentsMayBeLeftByTheRequestsInHand) {
   EXPECT_GT(DoubtedOfTheLastHundred([](int round) { return round % 8 == 0 || round % 8 == 2; }),
             10);
+}
+
+TEST_F(UnnamedCalls, ThatComeOnceForEachRequestMayBeTheirsHoweverSteadily) {
+  for (int round = 0; round < 600; ++round) {
+    Ask(a), Call(x, Witness::kTask);
+    Sleep(0).Write(loop, z), Sleep().Receive(loop, z), Sleep().Receive(loop, x), Reply(a);
+  }
+  const std::vector<Hop> hops = trace.Slice().hops;
+  for (const Hop& hop : std::span(hops).last(100)) EXPECT_FALSE(hop.doubts.empty());
 }
 
 TEST_F(LeftOnALoop, ACalleeIsKeptHoweverSoonItsCallerGivesUp) {

@@ -284,8 +284,8 @@ struct ProcessLink {
   // The times of the latest requests with an unusual number.
   std::vector<std::array<Nanos, 2>> miscounts;
   std::array<Nanos, 2> surplus{};  // The same of the last with too many, on any loop.
-  // These four are of the calls that a pool makes for a loop.
-  Nanos pool_asked = 0;    // When the last that it has handed back unnamed began.
+  Nanos loose_asked = 0;  // When the last began of the unproven calls that have had an answer.
+  // These three are of the calls that a pool makes for a loop.
   Nanos pool_guessed = 0;  // When one that the collector did not name was last made or handed back.
   uint32_t pool_credit = 0;  // Such results since there was last a reason to distrust their order.
   Usual pool_named;          // Whether the collector names them.

@@ -54,7 +54,7 @@ bool HasLostCues(const ThreadLink& link) {
 
 // Or on anything else that its cues do not show.
 bool MayActOnTimer(const Host& host, const ThreadLink& link) {
-  return link.rang || HasLostCues(link) || (link.alarm != 0 && host.now >= link.alarm) ||
+  return IsTimerDue(host, link) || HasLostCues(link) ||
          std::ranges::none_of(link.cues, [&](const Cue& cue) { return IsFresh(link, cue); });
 }
 
@@ -92,6 +92,8 @@ void TieLoopsCall(Host& host, const Thread& loop, Process& process, Object& serv
                   OpenCall& call) {
   const auto fresh = [&](const Cue& cue) { return IsFresh(loop.link, cue); };
   const auto anybodys = [&](const Cue& cue) { return fresh(cue) && cue.client == 0; };
+  // Unless the collector names this one too, it may be from a task that an earlier request left.
+  call.rivalled = loop.link.named && IsTimerDue(host, loop.link);
   if (MayActOnTimer(host, loop.link) || std::ranges::any_of(loop.link.cues, anybodys))
     return void(++process.link.untied);
   const bool sole = std::ranges::count_if(loop.link.cues, fresh) == 1;

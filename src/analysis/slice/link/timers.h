@@ -69,6 +69,10 @@ inline bool Lately(const Host& host, Nanos time) {
   return time != 0 && host.now - time < kRemembered;
 }
 
+inline bool IsTimerDue(const Host& host, const ThreadLink& link) {
+  return link.rang || (link.alarm != 0 && host.now >= link.alarm);
+}
+
 // Whether a call on the connection may be one that the loop's timer makes for no request.
 inline bool MayBeTimers(const Host& host, const Thread& thread, const Object& connection) {
   return thread.link.own_timer && host.now >= thread.link.alarm &&

@@ -77,7 +77,7 @@ struct HopPlan {
   bool pending = false;     // Its calls may yet change.
   bool contested = false;   // While it and another were in hand, a guess placed a call.
   bool even = false;        // It and another may have given helpers their tasks in either order.
-  bool helped = false;      // A helper has woken its own thread, or given its loop a result.
+  bool helped = false;      // It may have waited for a helper's call, or another request's.
   bool self_paced = false;  // Its reply is a download that has gone on with no call.
   bool held = false;        // It would have been filed otherwise.
 };
