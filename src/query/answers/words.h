@@ -12,7 +12,7 @@
 namespace stitch {
 
 inline constexpr std::string_view kOnlyRequests =
-    "A backlog that no request waits for is seen only in the queues that stitch follows.";
+    "Background work is covered only if it comes from a queue that stitch follows.";
 
 // A traced name as valid UTF-8 that cannot steer a terminal: other bytes become \xNN.
 std::string Printable(std::string_view name);
