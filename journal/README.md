@@ -56,6 +56,7 @@ Also:
 | Would plain matching of timestamps do as well? | [The matching rules against plain timestamp matching](slicer/timestamp-matching.md) |
 | What decides the links that nothing proves? | [One model for the calls that nothing proves](slicer/one-linker.md) |
 | When may a request be called `complete`? | [`complete` means exact](slicer/certainty.md), and before it [why requests were `complete` and wrong](slicer/complete-means-exact.md) |
+| Which wrong graphs have no doubt? | [Which wrong graphs still had no doubt](slicer/unmarked-and-wrong.md) |
 | Has a call timed out? | [One table for how an exchange ended](slicer/outcomes.md), and [the ways of closing that stayed guesses](slicer/ways-of-closing.md) |
 | What keeps an input from counting twice? | [Inputs that counted twice](join/identity-of-inputs.md) |
 | When does an exchange end, and who left first? | [An exchange ends by its connection's states](slicer/ends-of-connections.md) |
@@ -219,7 +220,7 @@ Designs that have been replaced, in whole or in part:
 | Question | Entry |
 |---|---|
 | How is a job linked through a backlog of hours? | [Where a job meets its producer](queues/where-the-link-is-made.md) |
-| Where does a job begin and end? | [Which thread runs a message](queues/whose-job-it-is.md) |
+| Where does a job begin and end? | [Which thread runs a message](queues/whose-job-it-is.md), and [a job that is passed on twice](queues/go-betweens.md) |
 | Why do jobs wait? | [What changed in a backlog](queues/what-changed-in-a-backlog.md) |
 | How good are first answers about queues? | [Six new incidents](queues/six-new-incidents.md) |
 | What caused their wrong answers? | [Mending the six](queues/mending-the-six.md) |
