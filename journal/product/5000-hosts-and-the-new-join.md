@@ -15,7 +15,7 @@ The new join keeps answers fresher than the old one when it is behind, but it fa
 
 ## Method
 
-The code was 42c2e827, with the compiler's profiles of 0.5.0. Stitchers had two cores of a shared AMD EPYC VM, Linux 7.3 and `--memory 4G --disk 20G`, with no TLS and one etcd member. The network is tunnelled, with a round trip of 2 ms.
+The code was 42c2e827, with the compiler's profiles of 0.5.0. Later changes to when the preview yields were not run at this size. Stitchers had two cores of a shared AMD EPYC VM, Linux 7.3 and `--memory 4G --disk 20G`, with no TLS and one etcd member. The network is tunnelled, with a round trip of 2 ms.
 Each six-core generator ran `stitch-lab fleet --hosts 500 --shape real --rate RATE`, and all began in the same second. One had a lock incident from 15% of the run to its end.
 `lab.bench.churn` timed the answers and asked a bare `why` every 2 s, and `lab.bench.machine` read the counters. **Each column is one run,** and all of them took 108 core-hours.
 
@@ -90,6 +90,6 @@ All four audited every event once and listed every request, and no final window 
 | Seen | Now |
 |---|---|
 | While hosts were late, a verdict said "with 140,851 requests a second, was 79,258" of a steady load. A late host's calls stand alone with an unknown origin, and a pool's demand counted each as a request. We first blamed the preview's weights | Mended: a pool's demand leaves them out. One stitcher with 4 of 24 hosts cut off showed it too |
-| While the guilty host itself is late, the verdict names the wait for that host, which is fair. But it dates the rise from when the host fell behind, and that date slid on as results got old | A known issue |
+| While the guilty host itself is late, the verdict names the wait for that host, which is fair. But it dates the rise from when the host fell behind, and that date slid on as results got old | The incident now keeps its start. The README has what is left |
 | Stitchers are marked down by load alone. Besides the four above, one of 24 was down for 0.4 s while returning hosts caught up | An open bug |
 | On the 15, five joins began again because an owner "no longer has" a window, just after streams had moved | Not looked into. It only cost time |

@@ -12,7 +12,7 @@
 | A Go service's whole cost of tracing; other servers' | 25% less; no more | Not measured. The collector's process alone takes **23% more** for Go, 4 to 17% more for three others, and 35 to 66% less for Python |
 | 667,000 requests a second from 5,000 hosts, through faults | Under 3 s old, the lock named, and final within 60 s | **Up to 85 s old, and never final.** The lock was named from 29 s on |
 
-Every bar that was measured is missed. [The manual](../../docs/performance.md) has the tables, and [the large runs](5000-hosts-and-the-new-join.md) say where the time goes at size.
+No bar is met. [The manual](../../docs/performance.md) has the tables, and [the large runs](5000-hosts-and-the-new-join.md) say where the time goes at size.
 
 ## The stitchers
 
