@@ -113,37 +113,60 @@ def jobs_count_once(history: list[Entry]) -> Found:
             yield f"{at(entry)} lacks {len(lacks)} of {len(due)}, such as {sorted(lacks)[:5]}"
 
 
-def producers_are_right(history: list[Entry]) -> Found:
-    """A proven link is the logged one, in any answer. At the end, each traced one is known."""
+def _jobs(history: list[Entry], logs: Logs) -> Iterator[tuple[Entry, Entry, Entry, Entry]]:
+    """Each listed job that logged one line: its answer, itself, that line and its order's put."""
+    for entry in of_kind(history, "linked"):
+        for job in entry["answer"]:
+            if job["origin"] == "job" and len(lines := logs.within(job)) == 1:
+                yield entry, job, lines[0], logs.puts[lines[0]["order"]]
+
+
+def proven_producers_are_right(history: list[Entry]) -> Found:
+    """In any answer, provisional ones too."""
     logs = Logs(history)
     orders: dict[str, set[int]] = {}
     for entry in of_kind(history, "linked"):
         for row in entry["answer"]:
             orders.setdefault(row["id"], set()).update(one["order"] for one in logs.within(row))
     for entry in of_kind(history, "linked"):
-        rows = {row["id"]: row for row in entry["answer"]}
-        for job in (row for row in rows.values() if row["origin"] == "job"):
-            producer, lines = job["producer"], logs.within(job)
-            made = orders.get(producer, set())
-            if job["producer_evidence"] == "proven" and producer and not made & orders[job["id"]]:
-                yield f"{at(entry)} proves {producer}, of {made}, for {job['id']}, of {lines}"
-            if (
-                entry["last"]
-                and producer
-                and job["id"] not in rows.get(producer, {}).get("jobs", ())
-            ):
-                yield f"{at(entry)} has {job['id']}, which its producer does not list"
-            for run in lines if len(lines) == 1 else ():
-                put = logs.puts[run["order"]]
-                if _with_late(entry) and not producer and not logs.may_lack(put):
-                    yield f"{at(entry)} has {job['id']} with no producer: {job['producer_missing']}"
-                least, most = job["span"][0] - put["ns"], run["began"] - put["began"]
-                slack = checks.CLOCK_SLACK
-                if (
-                    job["queued_ns"] is not None
-                    and not least - slack <= job["queued_ns"] <= most + slack
-                ):
-                    yield f"{at(entry)} has {job['id']} queued for {job['queued_ns']}, not {most}"
+        for job in (row for row in entry["answer"] if row["producer_evidence"] == "proven"):
+            if not (made := orders.get(job["producer"], set())) & orders[job["id"]]:
+                yield f"{at(entry)} has {job['id']} of {orders[job['id']]}, proven to be of {made}"
+
+
+def _unlinked(history: list[Entry], in_supplements: bool) -> Found:
+    logs, lacking = Logs(history), _lacking(history)
+    lists = {
+        e["time"]: {r["id"]: r["jobs"] for r in e["answer"]} for e in last_of(history, "linked")
+    }
+    for entry, job, run, put in _jobs(history, logs):
+        late = any(line["host"] in logs.about(line, lacking) for line in (run, put))
+        due = entry["last"] and late == in_supplements and (_with_late(entry) or not late)
+        if not due or logs.may_lack(put):
+            continue
+        if not job["producer"]:
+            yield f"{at(entry)} has {job['id']} with no producer: {job['producer_missing']}"
+        elif job["id"] not in lists[entry["time"]].get(job["producer"], ()):
+            yield f"{at(entry)} has {job['id']}, which its producer does not list"
+
+
+def stored_jobs_are_linked(history: list[Entry]) -> Found:
+    """At the end and both ways, if neither host was absent."""
+    return _unlinked(history, False)
+
+
+def links_reach_supplements(history: list[Entry]) -> Found:
+    """With `late`, the others are linked too."""
+    return _unlinked(history, True)
+
+
+def waits_are_exact(history: list[Entry]) -> Found:
+    """All hosts have one clock here."""
+    for entry, job, run, put in _jobs(history, Logs(history)):
+        least = job["span"][0] - put["ns"] - checks.CLOCK_SLACK
+        most = run["began"] - put["began"] + checks.CLOCK_SLACK
+        if job["queued_ns"] is not None and not least <= job["queued_ns"] <= most:
+            yield f"{at(entry)} has {job['id']} queued for {job['queued_ns']}, not {least}..{most}"
 
 
 def links_change_nothing(history: list[Entry]) -> Found:
@@ -270,7 +293,10 @@ def stored_incidents_stay(history: list[Entry]) -> Found:
 
 OF_JOBS: list[checks.Check] = [
     jobs_count_once,
-    producers_are_right,
+    proven_producers_are_right,
+    stored_jobs_are_linked,
+    links_reach_supplements,
+    waits_are_exact,
     links_change_nothing,
     jobs_stay_out_of_users_figures,
     queues_match_the_logs,

@@ -10,6 +10,7 @@ import pytest
 from lab.rig.programs import ROOT
 from lab.witness.checks import memory_is_bounded, violations
 from lab.witness.history import read
+from lab.witness.jobs import links_reach_supplements
 from tests.known.mark import expect, known_bug
 
 pytestmark = pytest.mark.slow
@@ -56,3 +57,9 @@ runpy.run_module("lab.witness", run_name="__main__")"""
 def test_a_cluster_that_may_not_count_its_faults_stays_within_its_memory(tmp_path):
     found = list(memory_is_bounded(play("cap", tmp_path, forbid_perf_event_open)))
     expect(not found, found)
+
+
+@known_bug("supplements have no index from messages to requests")
+def test_jobs_in_supplements_are_linked(tmp_path):
+    found = list(links_reach_supplements(play("jobs", tmp_path)))
+    expect(not found, found[:4])
