@@ -185,7 +185,7 @@ Also:
 | Why were made-up incidents told wrongly? | [The stories, cause by cause](answers/stories-cause-by-cause.md) |
 | What replaced the rules for a rise's ends, and what still breaks stories? | [One rule for a rise's ends](answers/one-rule-for-a-rises-ends.md) |
 | Why does an old incident read the same? | [Stored incidents, and the front](answers/stored-incidents-and-the-front.md) |
-| What goes wrong on whole applications? | [Whole applications, graded again](answers/whole-applications.md), [what to fix comes first](answers/what-to-fix-first.md), [the front of a queue](answers/the-front-of-a-queue.md) |
+| What goes wrong on whole applications? | [Whole applications, graded again](answers/whole-applications.md), [what to fix comes first](answers/what-to-fix-first.md), [the front of a queue](answers/the-front-of-a-queue.md), [crowds, steps and names](answers/crowds-steps-and-names.md) |
 | When does an incident begin and end? | [Detection as a list of incidents](answers/incidents.md) |
 | What is a rise, and what is chance? | [One test for noise](answers/one-test-for-noise.md) |
 | Whose fault is a queue? | [Shares move along edges](answers/edges-not-neighbours.md) |
