@@ -21,6 +21,8 @@ The suite missed two cases, which new scripts then showed at once.
 | `graphs/batches_of_a_producer`: Kafka from threads and from asyncio, and batches by a task and a goroutine | 372 of 1,600 | 0 |
 | `graphs/tasks_left_at_a_steady_pace` | 7 of 450 | 0 |
 
+The rules were chosen on those recordings. A new run of each had 50 and 1. The 50 were all on threads, in a process that was taken to move its requests, where no wake counts as a helper's. The old rules miss those too. The 1 was its process's fourth request.
+
 ## What each rule gained alone
 
 | Rule | Fewer wrong | Right hops doubted, and in the corpus | |

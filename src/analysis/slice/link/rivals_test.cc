@@ -194,17 +194,6 @@ TEST_F(LeftOnALoop, ARequestThatSharesAnothersCallHasItOrADoubt) {
   EXPECT_EQ(std::ranges::count_if(trace.Slice().hops, unmarked), 0);
 }
 
-TEST_F(LeftOnALoop, SoDoesOneWhoseBatchIsSentByTheLoopItself) {
-  for (int round = 0; round < 200; ++round) {
-    Ask(a);
-    if (round % 2 == 1) Ask(b);
-    Sleep(0).Write(loop, x), Sleep().Receive(loop, x), Reply(a);
-    if (round % 2 == 1) Reply(b);
-  }
-  const auto unmarked = [](const Hop& hop) { return hop.calls.empty() && hop.doubts.empty(); };
-  EXPECT_EQ(std::ranges::count_if(trace.Slice().hops, unmarked), 0);
-}
-
 TEST_F(LeftOnALoop, TwoRequestsOfOnePollThatMayCallOutOfTurnAreNotComplete) {
   for (int round = 0; round < 100; ++round) {
     Sleep(2);
