@@ -651,6 +651,8 @@ TEST(Why, FailsForLostResultsOnlyIfAskedAboutThem) {
   EXPECT_THAT(why["verdict"], HasSubstr("held by compactor"));
   EXPECT_THAT(why["note"], HasSubstr("cannot be read"));
   EXPECT_THROW(results.Why({{"range", "1800000125..1800000140"}}), ResultsUnknown);
+  for (const char* verb : {"why", "incidents"})  // These also look for backlogs.
+    EXPECT_THAT(LocalAnswerer(results).Ask({verb}).lines, HasSubstr("compactor"));
   Damaged in_an_incident;
   in_an_incident.Add(kCalm, 0, 40).Add(Shop(30 * kMillisecond), 40, 300);
   EXPECT_EQ(in_an_incident.Why()["state"], "too_little_data");

@@ -15,7 +15,19 @@ Window RoundDown(Window window, Window span) { return window / span * span; }
 
 }  // namespace
 
-QueueSeries::QueueSeries(Results& results, const Extent& extent, WindowRange range) {
+QueueSeries::QueueSeries(Results& results, Extent extent, WindowRange range, Window needed) {
+  for (;;) {
+    try {
+      Read(results, extent, range);
+      return;
+    } catch (const ResultsUnknown& unknown) {
+      if (unknown.windows.end <= extent.windows.begin || unknown.windows.end > needed) throw;
+      extent.windows.begin = unknown.windows.end;
+    }
+  }
+}
+
+void QueueSeries::Read(Results& results, const Extent& extent, WindowRange range) {
   range = Common(range, extent.windows);
   if (Length(range) == 0) return;
   Window whole = 1;

@@ -11,12 +11,15 @@ namespace stitch {
 // longer ones for the day before, when a message that still waits may have been put.
 class QueueSeries {
  public:
-  QueueSeries(Results& results, const Extent& extent, WindowRange range);
+  // It begins after any results that are lost, unless some are from `needed` or later.
+  QueueSeries(Results& results, Extent extent, WindowRange range, Window needed = 0);
 
   // Empty if nothing was put or taken in the range.
   const std::vector<QueueHistory>& queues() const { return queues_; }
 
  private:
+  void Read(Results& results, const Extent& extent, WindowRange range);
+
   std::deque<WindowInfo> heads_;
   std::vector<QueueHistory> queues_;
 };

@@ -103,7 +103,7 @@ class Backlogs {
     asked = range("range").value_or(asked);
     if (Length(asked) <= 0) return;
     // What led up to it is read as finely.
-    series_.emplace(results, extent_, WindowRange{asked.begin - 3 * kMinute, asked.end});
+    series_.emplace(results, extent_, WindowRange{asked.begin - 3 * kMinute, asked.end}, asked.end);
     for (const QueueHistory& queue : series_->queues()) {
       const auto is_its_tier = [&](const std::optional<std::string>& tier) {
         return !tier || std::ranges::count(queue.tiers(), *tier) > 0;
@@ -245,7 +245,7 @@ Page AnswerQueues(Results& results, const Question& question, Nanos now) {
   WindowRange range = RangeToSum(results, parameters, extent, page.note);
   if (extent.live && !parameters.Text("range"))
     range.begin = std::max(range.begin, range.end - kMinute);
-  const QueueSeries series(results, extent, {range.begin - 3 * kMinute, range.end});
+  const QueueSeries series(results, extent, {range.begin - 3 * kMinute, range.end}, range.begin);
   if (series.queues().empty()) return page;
   const EntryLatencies heads = HeadsOf(results, range, AnyEndpoint);
   JsonWriter json(page.lines);
