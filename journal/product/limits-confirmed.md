@@ -1,6 +1,6 @@
 # Which known bugs have no fix
 
-**The problem.** A known issue may move to [the limits](../../docs/limits.md) only if no fix is possible within the brief and the design, and someone who did not write the code agrees. This is that judgement for 0.6.0. It was made by a model, from the authors' arguments, the tests and Linux's sources. Nothing was run.
+**The problem.** A known issue may move to [the limits](../../docs/limits.md) only if no fix is possible within the project's requirements and design, and someone who did not write the code agrees. This is that judgement for 0.6.0. It was made by a model, from the authors' arguments, the tests and Linux's sources. Nothing was run.
 
 **The test of an argument.** Name two histories that need different answers and give stitch the same input. Then ask two more things. Could another fact be recorded that tells them apart? Does the answer still make the claim? Every refusal below failed on one of those two, and not on the pair.
 
@@ -12,7 +12,7 @@ Rows are numbered as in the studies of 0.5.0: R for wrong requests, V for wrong 
 |---|---|
 | A dead host keeps windows provisional, though another has its name | A lost machine and one that is cut off are equally silent. Promise 3 chooses the wait. The known test and `AMachineThatLostPowerIsWaitedFor...` have the same steps, and demand opposites |
 | Some losses have no number | All that knew the number is destroyed. After a mere kill, a pinned BPF map could count what was in the ring, but not what happened until the restart. The loss would still have no number |
-| Two lost disks, or a lone stitcher's one | There are two copies, and the brief allows one failure |
+| Two lost disks, or a lone stitcher's one | There are two copies, and the requirements allow one failure |
 | A restore from whole disks that no spool outlives | Every byte that is left equals that after a plain stop. Short-lived certificates would not keep revoked hosts out, since the restored cluster would renew them |
 | A clone with its original's firmware id, while that is cut off | It sends what a reboot sends. A perfect clone copies any other serial number too |
 | Holders of the shared certificate take each other's names; one host holds up final results | They have one credential, and a name must be reusable at once. The wait is promise 3 |
@@ -37,7 +37,7 @@ Rows are numbered as in the studies of 0.5.0: R for wrong requests, V for wrong 
 
 ## Confirmed as the design's choice
 
-These have a fix, but the design rules it out or the brief does not cover the fault.
+These have a fix, but the design rules it out or the requirements do not cover the fault.
 
 | Limit | The fix, and what rules it out |
 |---|---|
@@ -65,7 +65,7 @@ These have a fix, but the design rules it out or the brief does not cover the fa
 
 | Claim | What was lacking | Test |
 |---|---|---|
-| While two stitchers are down, `show` cannot find a provisional request that was just listed | The test had no case of one death, which is the brief's fault. The death of the stitcher that is asked is still untested | `ListedRequests.CanBeShownThoughAnyOtherStitcherHasJustDied` |
+| While two stitchers are down, `show` cannot find a provisional request that was just listed | The test had no case of one death, which is the fault that the requirements cover. The death of the stitcher that is asked is still untested | `ListedRequests.CanBeShownThoughAnyOtherStitcherHasJustDied` |
 | R34: a host's first race on a pipe cannot be flagged in time | That no `complete` request rests on it was tested only where the worker replies | `Completeness.NorOnThatOrderWhereWorkersHandTheirResultsBack` |
 
 ## A second judgement
@@ -81,7 +81,7 @@ Another model, which wrote none of the code, judged what was argued after 98c48d
 | V10: a call that is never awaited is still out when the client leaves | Only for a loop whose tasks are not read, at an endpoint that never went on without that call. What it awaits is then only in its memory. The verdict still blames the call, but the request did make it and it did stall. Hedging would weaken every hang behind a proxy |
 | A probed process waits to open a rewritten file, and so do all while the collector is frozen | It would crash otherwise. fanotify has no filter by process, and a frozen cgroup can answer for nobody. Nothing shows that 0.5 s is the least, so that figure stays an open bug |
 | A silent host calls from a new address, in a network that no traced host uses | As before: it has the looks of any client |
-| Every reader sees everything | As the design's choice. Rights by tier could be built, but the brief asks for none and no page promises them |
+| Every reader sees everything | As the design's choice. Rights by tier could be built, but the requirements ask for none and no page promises them |
 
 ### Refused
 
