@@ -16,6 +16,7 @@ TAIL = 2 * SECOND  # What a killed collector had not yet sent or spooled.
 EDGE = SECOND  # Between an event and the line that logs it.
 LONG_WAIT = 4 * SECOND  # It is a backlog by all of the manual's rules.
 LEAST_WAIT = SECOND // 2  # A shorter one is none.
+KNOWN_ERROR = 70 * SECOND // 1000  # Of a wait, after collectors reconnect.
 WRITTEN = 15 * SECOND  # For an incident that is due to be stored.
 
 
@@ -162,9 +163,18 @@ def links_reach_supplements(history: list[Entry]) -> Found:
 
 def waits_are_exact(history: list[Entry]) -> Found:
     """All hosts have one clock here."""
+    return _waits_off_by(history, checks.CLOCK_SLACK)
+
+
+def waits_are_close(history: list[Entry]) -> Found:
+    """Within what the known issues give, while the last check fails."""
+    return _waits_off_by(history, KNOWN_ERROR)
+
+
+def _waits_off_by(history: list[Entry], slack: int) -> Found:
     for entry, job, run, put in _jobs(history, Logs(history)):
-        least = job["span"][0] - put["ns"] - checks.CLOCK_SLACK
-        most = run["began"] - put["began"] + checks.CLOCK_SLACK
+        least = job["span"][0] - put["ns"] - slack
+        most = run["began"] - put["began"] + slack
         if job["queued_ns"] is not None and not least <= job["queued_ns"] <= most:
             yield f"{at(entry)} has {job['id']} queued for {job['queued_ns']}, not {least}..{most}"
 
@@ -297,6 +307,7 @@ OF_JOBS: list[checks.Check] = [
     stored_jobs_are_linked,
     links_reach_supplements,
     waits_are_exact,
+    waits_are_close,
     links_change_nothing,
     jobs_stay_out_of_users_figures,
     queues_match_the_logs,

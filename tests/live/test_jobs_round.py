@@ -83,6 +83,7 @@ DOCTORS = [
     ),
     (jobs.stored_jobs_are_linked, lambda h: job(h, "true").update(producer=None)),
     (jobs.waits_are_exact, lambda h: job(h).update(queued_ns=SECOND)),
+    (jobs.waits_are_close, lambda h: job(h).update(queued_ns=SECOND)),
     (jobs.stored_jobs_are_linked, lambda h: producer(h).update(jobs=[])),
     (jobs.links_reach_supplements, lambda h: [r.update(producer=None) for r in listed(h, "true")]),
     (jobs.links_change_nothing, lambda h: job(h).update(hash="0")),

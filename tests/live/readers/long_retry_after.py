@@ -1,6 +1,6 @@
 """`otlp` ignores a Retry-After of a day.
 
-With more connections, other batches would be sent before the first reply has come.
+Each of its connections may have sent a batch before the first reply comes, but none again.
 
 CONTROL=1: an hour.
 """
@@ -14,6 +14,16 @@ cluster.fleet("f", 3, 5, "--shape=lean", "--rate=2000", "--flat-out").wait()
 cluster.settle()
 receiver = Receiver()
 receiver.busy, receiver.retry_after = True, 3600 if CONTROL else 86400
-cluster.cli("otlp", "--endpoint", receiver.url, "--patience=4s", "--connections=1")
-need(receiver.refused, "nothing was sent")
-verdict(receiver.refused == 1, f"{receiver.refused} posts in 4 s")
+otlp = "otlp", "--endpoint", receiver.url, "--patience=4s"
+cluster.cli(*otlp, "--connections=1")
+alone = receiver.refused
+need(alone, "nothing was sent")
+cluster.cli(*otlp)
+posts = receiver.refused - alone
+receiver.busy = False
+cluster.cli(*otlp)
+batches = len(receiver.bodies)
+verdict(
+    alone == 1 and 0 < posts <= batches,
+    f"{alone} posts in 4 s on one connection, and by default {posts} of {batches} batches",
+)
