@@ -53,4 +53,71 @@ These changes made `SickNode.OneThatIsShortOfCpu...` fail. It had failed with 7 
 
 ## Not mended
 
-When all quotas fall at once from many cores to a fifth of one, the first stitchers to notice take themselves for starved, since the others' beats are older. The mark lasts under a second, but streams have moved by then. Waiting for newer beats would delay the relief of a stitcher that really has next to nothing. Four of the scripts below begin that way.
+When all quotas fall at once from many cores to a fifth of one, the first stitchers to notice take themselves for starved, since the others' beats are older. The mark lasts under a second, but streams have moved by then. Waiting for newer beats would delay the relief of a stitcher that really has next to nothing. Several of the scripts below begin that way.
+
+## Real processes
+
+The scripts are those of the studies, with their own limits. The generator had three times their threads, which changes no batch: with fewer it could not keep up with the clock.
+
+Three runs of each build took turns on an otherwise idle machine of 32 cores, five scripts at a time, at a load of 12 to 25. The figures are the age of answers at p99, and then the time until results were final again, in seconds.
+
+| Script | Limits | Before (42c2e827) | After (3a9047ce) |
+|---|---|---|---|
+| One of six stitchers dies | 3; 60 | 3.1, 4.9, 2.1; no, 23, 0 | **2.5, 2.4, 2.3; 16, 12, 19** |
+| One of nine dies | 3 | 2.2, 2.2, 2.4 | **2.3, 2.8, 2.4** |
+| A sixth of the hosts return | 3; 60 | 2.8, 2.1, 2.3; 100, 43, 45 | 2.3, 2.1, 2.5; 67, 50, 79 |
+| One runs at half speed | 3 | 3.1, 3.1, 3.2 | 3.6, 3.2, 3.3 |
+| A zone is lost | 3 in its code, 5 in its words | 4.3, 4.5, 5.0 | 3.9, 2.6, 3.1 |
+| Twenty users ask | 2 | 4.0, 3.7, 4.1 | 3.7, 4.3, 4.0 |
+
+So deaths gained, and returning hosts and the slow stitcher did not. They may have lost a little.
+
+All twelve scripts also ran three times with these changes on a shared machine, at a load of 80 to 200. There the cost of the same work changes after the quotas are set.
+
+| Script | Passed | Figures |
+|---|--:|---|
+| Hosts vanish | 3 | Answers 1.7 to 1.8 s, exports up to 54 s old, and the lock in 45 of 45 verdicts |
+| Dead hosts pile up | 3 | Answers 2.5 to 2.8 s, and 1.3 to 1.4 times the CPU at the end |
+| Three times capacity | 3 | 91, 118 and 83% stored, and the seal stood for 6 to 7 s |
+| A sixth of the hosts return | 2 | 3.6, 2.4 and 2.3 s; no, 45 and 39 s |
+| The same on nine stitchers | 2 | 2.9, 2.8 and 5.5 s |
+| One of six dies | 1 | Void, 2.3 and 4.5 s; 7 and 50 s |
+| A host is always late | 1 | 4.0, 2.3 and 1.9 s; 1.08, 1.18 and 0.94 times the CPU |
+| One of nine dies | 0 | 10.9, 3.9 and 3.1 s |
+| Half speed | 0 | 3.7, 4.1 and 4.1 s |
+| A zone is lost | 0 | 5.2, 4.3 and 4.5 s |
+| Twenty users | 0 | 6.7, 5.3 and 5.0 s |
+| `catch_up` | 0 | Answers up to 28, 13 and 23 s old, and final results 34, 65 and 62 s at the end. Not traced |
+
+`make drills` ran once there. `hosts_vanish`, `zone_lost` and `three_times_capacity` held, and three were void. `many_questions` had answers 4.6 s old. `hosts_return` missed the lock in 10 of 26 verdicts. The three that were kept named the wait for one ledger and said that all of the rise may be on late hosts, so we take it that the drill cuts off the host with the lock.
+
+## Hosts die for most of an hour
+
+Three stitchers had 102 hosts, of which one died every 45 s, and an export followed. A control had no deaths.
+
+| Minute | 8 | 20 | 32 | 44 |
+|---|--:|--:|--:|--:|
+| The export's greatest age, s | 96 | 93 | 94 | 94 |
+| Largest stitcher, MB | 120 | 141 | 143 | 147 |
+| The same with no deaths | 106 | 139 | 143 | 145 |
+| Cores | 0.15 | 0.18 | 0.19 | 0.25 |
+| The same before these changes | 0.27 | 0.21 | 0.17 | 0.17 |
+| The same with no deaths | 0.24 | 0.20 | 0.15 | 0.15 |
+
+Memory grows as much with no deaths, so they are not its cause. CPU follows the machine's load, and rose in one run and fell in the other. The run lasted 48 minutes.
+
+The run before these changes ended after 45: all three stitchers crashed in one second, on a quantile of nothing that afa2418b has mended. Every stitcher searches the same results for incidents, so any crash in that search ends them all.
+
+## Seeds and the witness
+
+Before these changes, 7,000 fresh seeds broke no promise, nor did 300 with `--late` and 200 with `--lasting`. After them, the same numbers of those two passed, and 2,999 of 3,000 plain ones. Seed 100253, which failed on 98c48d61, passes on 42c2e827. That failure was not traced.
+
+Seed 802985 found two stitchers with different summaries of the same final windows. A roll-up adds a window's pieces one by one. When no stitcher holds a whole range, as during a repair, each window's pieces were added up first, and light causes were then folded differently: 22 bytes of 7,161.
+
+The witness ran once on 42c2e827. `cap` and `rush` passed. `crowd` and `throng` did not finish in time: with 64 MB of memory, `crowd` had 1.4 GB of heap on disk. `plague` had a vague first cause in 3 of 29 verdicts, and broke nothing else. All three were about the seconds in which one stitcher of four was wiped, one dead and one half cut off, and each said that hosts were missing. A preview is not revised, and the exact lane was waiting for dead hosts.
+
+## The size of the code
+
+`src/cluster` has 28,300 lines, and 0.5.0 had 26,100. A search for functions, members and fields that nothing uses found none. Rebuilding a lost etcd, stored incidents and retiring many hosts are about 1,300 of the new lines. What serves only running collectors of 0.3.0 is a few dozen lines, and stays.
+
+The table of a stream's life replaced the four booleans that were states. Their `old_` fields are read only from stored data. Eight others are facts about how a stream was opened or who ran beside it, and combine freely with its stage. One, `regaining`, is a state of its copies.

@@ -15,3 +15,14 @@ Six stitchers of about 0.19 cores were 70% busy with 48 hosts. Twenty users aske
 | And the least served first | 8.5, 7.4 | 104; 30, and 4 failed |
 
 The target is 3 s. Final results fell behind too, so fresh work did lose CPU, and not only the question that measures the age. The loop took a quarter of all CPU, and what it does for questions has no rank. Profile that next, on a quiet machine and with whole cores.
+
+## On the finished scheduler
+
+Nine stitchers that were 70% busy had 600 hosts, on a machine with no other work. Both builds ran side by side, three times.
+
+| Answers at p99, s | With no users | With twenty | The slowest kind of question, s |
+|---|--:|--:|--:|
+| Without the patch | 3.3, 3.2, 3.1 | 3.7, 4.3, 4.0 | 0.7, 0.9, 0.8 |
+| With it | 3.3, 3.1, 3.1 | 3.6, 4.5, 6.1 | 0.9, 1.4, 1.7 |
+
+So it still gains nothing. The limit of 2 s is missed with no users, just after the quotas are set. `questions_starve_the_join` misses it so too: 3.4 s twice with nobody asking, against 3.5 and 4.0. The users add about 6 points of CPU on the asking threads and 3 on the loop.
