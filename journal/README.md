@@ -136,6 +136,7 @@ Designs that have been replaced, in whole or in part:
 | Who decides that a stitcher is down? | [Who is marked down, and who surveys](cluster/who-is-down.md) |
 | How is a starved stitcher recognised? | [A stitcher that is short of CPU](cluster/stragglers.md) |
 | How do answers stay fresh through faults on a busy cluster? | [Fresh answers at 70% busy](cluster/fresh-at-70.md) |
+| How much margin does a busy cluster have, and what do real processes show? | [Margin at 70% busy](cluster/margin-at-70.md) |
 | What survives the loss of a zone? | [Zones](cluster/zones.md) |
 | How does an etcd member with an old disk come back? | [An etcd member that comes back](cluster/etcd-members.md) |
 | How long does a window wait for a new collector? | [One deadline for collectors that are not on the roster](cluster/one-deadline.md) |
