@@ -130,7 +130,7 @@ Another model read every change to an existing test, checker, grader and score f
 
 ## Changed after the third reading
 
-No outsider has read these.
+[The fourth reading](#a-fourth-reading) judges these.
 
 | Test | Change |
 |---|---|
@@ -141,3 +141,57 @@ No outsider has read these.
 | `test_a_list_whose_range_stops_inside...` | It waits for the cluster to store the incident, about 3 s. Run alone, it failed on earlier builds too |
 | `go_to_services_and_back` | It waits for the new view before it clicks |
 | `test_each_name_of_one_file...` | Its programs have listed words for names. Others are `*` until a search ends, as the manual says, which failed 1 run in 8 |
+
+## A fourth reading
+
+Another model read every change to an existing test, checker, grader and score from dc646ef3 to d363edf5. It ran no test. No corpus score fell, and no expected failure was added to an old test.
+
+### Eased, worst first
+
+| Test | What it no longer demands | State |
+|---|---|---|
+| The witness's round of jobs, which is new | That a job's wait is right within 20 ms, and that jobs in supplements are linked. Both checks failed, and were taken out | The first had no test left. **Partly put back** (2af757c8), at the 70 ms of its known issue. The second is an expected failure |
+| Three tests of `Inbound` | That a far TLS client has failed on the evidence of one reset, or of a goodbye that lay unread. It now takes the count of resets | The old rules also failed clients that had their reply. But a time-out whose later resets are lost has no status now. It is an open bug |
+| `Shipping.AMachineThatWasPaused...` | That the batches of the first call after a pause are adrift | Needed: nothing has shown the pause by then. `...ThoughNoStitcherAnswersForLong` now bounds that by a window |
+| `test_the_next_collector_delivers...` | A seal in the spool | Needed: it came by luck |
+| `test_a_list_whose_range_stops_inside...` | The incident's end at the first try. It waits up to 60 s | A wait is needed, since incidents are stored in the background. It takes about 3 s |
+| `readers/long_retry_after` | Anything of the default number of connections | **Put back** (2af757c8) |
+
+### Changed, and accepted
+
+| Change | Judgement |
+|---|---|
+| `ways_of_closing` and `far_clients_time_out`, both recorded again for a new event | **Stricter:** every time-out must count as failed, and there is one more kind of client |
+| `test_cause_is_named`, `test_a_rise_begins_with...`, the drill of a death | **Stricter:** expected failures became checks, on the same inputs |
+| The stories' `Between`, and 26 more seeds; `plan_node_pauses`; `other_queue`; `OperationNames`; `Addresses`; `Why.FailsForLostResults...` | **Stricter** |
+| `check_endings` | **As strict:** it demands the count of resets, in place of the round trip that is gone |
+| The stories' truth counts no delay behind a cut time limit | **As strict.** The limit is two thirds of the work, and the delay begins after seven tenths, so no client waits for it. It removed 2 faults in 7,000 seeds |
+| The Python services' truth, for a 16th call | **As strict:** its parent was wrong |
+| The witness leaves links out of a request's hash | **As strict:** they were never stored, and `links_change_nothing` checks them |
+| `ACalleeWhoseOverdueCall...` gives its gateway an address; `RunSeeds`; `RankOfExact`'s new argument; "stored without" and "too old" | **As strict** |
+| `go_to_services_and_back`, `test_each_name_of_one_file...`, the guest's `doctor` | **As strict** |
+| `SoDoesOneWhoseBatch...` is deleted | It was new, and passed without its rule |
+
+### Rows that left the known issues
+
+| Row | Judgement |
+|---|---|
+| The late date, `redis_saves`, the pause behind HTTP/2 | Closed. Their first recordings pass, the last by its author's word |
+| A far client that says goodbye and reads on | Closed: the answer no longer claims a failure |
+| A paused machine, a silent host's containers, NAT, Gitea's jobs, batches | Narrowed, each with a new test. What is left has a row |
+| Java's gRPC | Still open, among the marked bugs. Its few unmarked graphs are in the README |
+| Three faults on whole applications | Closed on new recordings. One of the two misleading answers had lost its recording, so only a unit test stands for it |
+| Pages that disagree with each other or with `--help` | The manual was rewritten. Nothing shows that none is left |
+
+Six bugs that only the journal had were given rows, and two unmarked errors about jobs went to the README.
+
+### Answers before and after
+
+A bare `why` was asked about the corpus's 43 verdicts and applications, by the build of 42c2e827 and by the release's. The applications were also asked as of their incidents' ends. Only first lines were compared. 37 of the 43 are the same, and none changed its culprit's tier.
+
+| Case | Change |
+|---|---|
+| `solr` | **Vaguer** at the incident's end: its start is an interval of 9.5 s, where it was 5. Asked 2 s later it is 9.5 for 16. In both builds the interval ends 1.4 s before the fault began |
+| `resolver_drops_queries`, `gitea` | They now have the right start. At its incident's end Gitea is told at the front, where it was told by a worker's queries |
+| `far_clients_time_out` | It adds that the requests fail. On the older recording, which has no count of resets, both builds tell only the rise |
+| `lent_reason`, `mediawiki` | Their shares rose by 2 and 7 points |
