@@ -3,15 +3,20 @@
 The rules differ only in patience.
 """
 
+import itertools
 import json
 import os
 import shutil
 import signal
+import sys
+import threading
 import time
 from pathlib import Path
+from urllib.request import urlopen
 
 import yaml
 
+from lab.rig.network import is_listening
 from tests.live.support.cluster import ETCD_PORT, RPC_PORT, Cluster, cut
 from tests.live.support.readers import Load, Prometheus, web
 from tests.live.support.script import (
@@ -85,6 +90,34 @@ def kill_a_collector():
     cluster.collect("idle-1", "sleep", "600")
 
 
+def start_jobs():
+    """One worker, which starts again if it dies, gets five orders a second."""
+    spawn(["redis-server", "--port", "6400", "--save", ""], "redis")
+    os.environ.update(QUEUES_FOLDER=".", QUEUES_BROKER=":6400", QUEUES_BANK="127.0.0.1:8003")
+    python = f"{sys.executable} -m lab.queues.services"
+    spawn(f"{python}.servers 127.0.0.1:8003".split(), "bank")
+    until(lambda: is_listening("127.0.0.1:6400") and is_listening("127.0.0.1:8003"), 30, "servers")
+    shop = f"{python}.servers 127.0.0.1:8002 list".split()
+    worker = "sh", "-c", f"while :; do {python}.workers list_inline; done"
+    cluster.collect("shop-1", *shop, flags=["--tier=shop"])
+    cluster.collect("settler-1", *worker, flags=["--tier=settler"])
+    until(lambda: is_listening("127.0.0.1:8002"), 30, "the shop")
+    threading.Thread(target=keep_ordering, daemon=True).start()
+    time.sleep(20)
+
+
+def keep_ordering():
+    for number in itertools.takewhile(lambda _: orders, itertools.count()):
+        order = {"number": number, "seconds": orders["seconds"]}
+        order["fatal"] = orders["fatal"] and number % 5 == 0
+        urlopen("http://127.0.0.1:8002/orders", json.dumps(order).encode()).close()
+        time.sleep(0.2)
+
+
+def order_so(**changes):
+    return lambda: orders.update(changes) or True
+
+
 def lose_two_disks():
     # A late host keeps batches unsealed, and some have both copies on those two.
     cluster.fleet("late", 12, 600, "--shape=lean", "--rate=3000")
@@ -144,6 +177,10 @@ check(
     lambda: setattr(load, "end", 0), "RequestsStopped", ends=lambda: Load([8001], ["/pay"], 30, 900)
 )
 check(kill_a_collector, "LosesEvents")
+orders = {"seconds": 0.02, "fatal": False}
+start_jobs()
+check(order_so(seconds=0.5), "JobsWait", ends=order_so(seconds=0.02))
+check(order_so(fatal=True), "JobsFail", ends=orders.clear)
 etcd = cluster.etcd[0]
 check(lambda: etcd.send_signal(signal.SIGSTOP), "EtcdFails", ends=resume(etcd))
 check(stop_etcd_for_long, "FinalResultsWait", ends=resume(etcd))
