@@ -38,7 +38,9 @@ The rules were chosen on those recordings. A new run of each had 50 and 1. The 5
 | The same, only for calls with no hint ([the patch](unmarked-and-wrong.patch)) | 5 | 315 and 12 | No |
 | Any guess beside a doubted request (worked out, not built) | 231 | 16,589 and 2,549 | No |
 
-So 229 of the 237 are left. Those in a backlog have a sign, which is the crowd's doubts. It is right about once in four, and outside the worst run once in twenty.
+So 229 of the 237 were left. A fresh run of the batches then had 50 more, in a threaded server whose requests seemed to move between threads. The first rule now covers such a process too, which took those 50 to 0 and the 229 to 194. The corpus has that run.
+
+Those in a backlog have a sign, which is the crowd's doubts. It is right about once in four, and outside the worst run once in twenty.
 
 A task that only some requests leave, at a steady pace, still passes for a poller. A task's age would tell them apart, and the collector does not read it.
 

@@ -214,12 +214,15 @@ std::span<const std::pair<Nanos, Id>> FreedWithin(Host& host, Interval time) {
 
 // Whether the reply that the thread now writes may have waited for a call that is not proven to be
 // any request's. If that was a batch, it served several.
-bool MayFollowAnothersCall(const Host& host, const Thread& thread, const ProcessLink& process,
+bool MayFollowAnothersCall(Host& host, const Thread& thread, const ProcessLink& process,
                            const OpenHop& hop) {
   const ThreadLink& link = thread.link;
-  if (!link.juggles && !IsTask(thread)) return link.helped > hop.read;
+  if (!link.juggles && !IsTask(thread) && link.helped > hop.read) return true;
+  if (!link.juggles && !IsTask(thread) && !Migrates(*host.processes.Find(hop.process)))
+    return false;
   if (process.loose_asked <= hop.read) return false;
-  if (IsTask(thread)) return Idled(thread, hop.read, host.now, {State::kWait, State::kSocket});
+  if (IsTask(thread) || !link.juggles)
+    return Idled(thread, hop.read, host.now, {State::kWait, State::kSocket});
   if (link.named && !process.model.empty() && !process.model[0].strays.AreOffBeat())
     return false;  // It was a poller's.
   // The reply may follow from a timer instead, unless that had been due for the call.
