@@ -121,6 +121,7 @@ TEST_F(PreviewPolicy, StartsLaterOnABusyClusterThatHasTheBatchesOfAllHosts) {
 
 TEST_F(PreviewPolicy, StartsNoLaterOnABusyClusterWhoseHostsHaveUsedUpThatTime) {
   facts_.busy = 0.7;
+  facts_.exact_reach = kNow;
   Hold(FrontOf({kNow - 1, kNow - 1, kNow - 1}), 2 * kSecond);
   Hold(FrontOf({kNow, kNow, kNow}), 700 * kMillisecond);
   front_.received = kNow;
