@@ -112,7 +112,7 @@ The run before these changes ended after 45: all three stitchers crashed in one 
 
 Before these changes, 7,000 fresh seeds broke no promise, nor did 300 with `--late` and 200 with `--lasting`. After them, the same numbers of those two passed, and 2,999 of 3,000 plain ones. Seed 100253, which failed on 98c48d61, passes on 42c2e827. That failure was not traced.
 
-Seed 802985 found two stitchers with different summaries of the same final windows. A roll-up adds a window's pieces one by one. When no stitcher holds a whole range, as during a repair, each window's pieces were added up first, and light causes were then folded differently: 22 bytes of 7,161.
+Seed 802985 found two stitchers with different summaries of the same final windows. A roll-up adds a window's pieces one by one. When no stitcher holds a whole range, as during a repair, each window's pieces were added up first, and light causes were then folded differently: 22 bytes of 7,161. The stitcher that asks now fetches a lone window's pieces, and adds them one by one too.
 
 The witness ran once on 42c2e827. `cap` and `rush` passed. `crowd` and `throng` did not finish in time: with 64 MB of memory, `crowd` had 1.4 GB of heap on disk. `plague` had a vague first cause in 3 of 29 verdicts, and broke nothing else. All three were about the seconds in which one stitcher of four was wiped, one dead and one half cut off, and each said that hosts were missing. A preview is not revised, and the exact lane was waiting for dead hosts.
 

@@ -54,6 +54,11 @@ TEST(RandomFaults, CheckpointsOfClosedStreamsLeaveNoSmallDiskFull) {
     EXPECT_EQ(RunTrial(DrawOptions(seed), RandomFaults).violation, "") << seed;
 }
 
+// No stitcher holds all of an era, and some of its windows have several pieces.
+TEST(RandomFaults, ASummaryIsTheSameDuringARepair) {
+  EXPECT_EQ(RunTrial(DrawOptions(802985), RandomFaults).violation, "");
+}
+
 // A replay into slow stitchers always has a step under way.
 TEST(RandomFaults, ADrainInMidStepTakesNoLastCopyAway) {
   const auto drain = [](Rig& rig, Checker& checker) {

@@ -169,12 +169,16 @@ Gatherer::Request Gatherer::RequestFor(const Query& query, const Series& series,
 // Merging folds light causes, so adding up whatever each holder has would depend on who has what.
 Bytes Gatherer::SummarizeSplit(const Query& query, const Series& series,
                                WindowRange windows) const {
-  const auto ask = [&](WindowRange span) -> std::optional<Bytes> {
+  const auto ask = [&](WindowRange span) -> std::optional<std::vector<Bytes>> {
     const Inventory::Source source = inventory_.Find(series, span, attempt_);
     if (source.node == nullptr) FailAsUnknown(series, span);
     if (source.reach < span.end) return std::nullopt;
-    const auto replies = Send(query, {RequestFor(query, series, span.begin, source)});
-    return DecodeBlock(replies[0].parts).entries.at(0).bytes;
+    const Query own = span.end - span.begin == 1 ? Query{.fields = Bit(Field::kSummary)} : query;
+    const auto replies = Send(own, {RequestFor(own, series, span.begin, source)});
+    std::vector<Bytes> summaries;
+    for (const Entry& entry : DecodeBlock(replies[0].parts).entries)
+      summaries.push_back(entry.bytes);
+    return summaries;
   };
   return SummarizeAcross(ask, windows);
 }

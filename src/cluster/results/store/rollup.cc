@@ -67,19 +67,19 @@ void VisitLevel(BlockStore& store, const Series& kept, int level, WindowRange wi
   merger.Flush();
 }
 
-void AddSpans(const std::function<std::optional<Bytes>(WindowRange)>& ask, int level,
-              WindowRange windows, Sum& sum) {
+void AddSpans(const AskHolder& ask, int level, WindowRange windows, Sum& sum) {
   // The top level may span years of nothing, which are passed over by halves.
   if (const Window spans = (windows.end - windows.begin) / SpanOf(level); spans > 16) {
-    if (const auto whole = ask(windows); whole && whole->empty()) return;
+    if (const auto whole = ask(windows); whole && std::ranges::all_of(*whole, &Bytes::empty))
+      return;
     const Window middle = windows.begin + spans / 2 * SpanOf(level);
     AddSpans(ask, level, {windows.begin, middle}, sum);
     return AddSpans(ask, level, {middle, windows.end}, sum);
   }
   for (Window first = windows.begin; first < windows.end; first += SpanOf(level)) {
     const WindowRange span{first, first + SpanOf(level)};
-    if (const std::optional<Bytes> whole = ask(span)) {
-      sum.Add(*whole);
+    if (const auto whole = ask(span)) {
+      for (const Bytes& one : *whole) sum.Add(one);
     } else {
       Sum parts;
       AddSpans(ask, level - 1, span, parts);
@@ -147,8 +147,7 @@ Bytes SummarizeSeries(BlockStore& store, const Series& kept, WindowRange windows
   return sum.Encode();
 }
 
-Bytes SummarizeAcross(const std::function<std::optional<Bytes>(WindowRange)>& ask,
-                      WindowRange windows) {
+Bytes SummarizeAcross(const AskHolder& ask, WindowRange windows) {
   Sum sum;
   Tile(windows, [&](int level, WindowRange spans) { AddSpans(ask, level, spans, sum); });
   return sum.Encode();

@@ -29,10 +29,11 @@ void Tile(WindowRange windows, const std::function<void(int, WindowRange)>& visi
 // none. Throws Error unless they are all held.
 Bytes SummarizeSeries(BlockStore& store, const Series& kept, WindowRange windows);
 
-// The same bytes, for windows that are spread over several holders. `ask` has one of them summarize
-// some windows, or returns nothing if none holds them all. For a single window it must throw then.
-Bytes SummarizeAcross(const std::function<std::optional<Bytes>(WindowRange)>& ask,
-                      WindowRange windows);
+// Has one holder summarize some windows, or returns nothing if none holds them all. Of a single
+// window it must return each piece's summary, since a roll-up adds those one by one, or throw.
+using AskHolder = std::function<std::optional<std::vector<Bytes>>(WindowRange)>;
+// The same bytes as SummarizeSeries, for windows that are spread over several holders.
+Bytes SummarizeAcross(const AskHolder& ask, WindowRange windows);
 
 // Lower levels would only repeat thinned results.
 inline constexpr int kFirstThinnedLevel = 3;

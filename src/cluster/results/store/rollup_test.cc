@@ -103,10 +103,10 @@ TEST_F(RollupTest, HoldersOfPartsGiveTheSameBytesAsOneOfTheWhole) {
   for (int i = 0; i < 5; ++i) {
     const Window border = scheduler_.Between(kData.begin, kData.end);
     int asked = 0;
-    const auto ask = [&](WindowRange windows) -> std::optional<Bytes> {
+    const auto ask = [&](WindowRange windows) -> std::optional<std::vector<Bytes>> {
       ++asked;
       if (windows.begin < border && border < windows.end) return std::nullopt;
-      return SummarizeSeries(store_, kSeries, windows);
+      return std::vector{SummarizeSeries(store_, kSeries, windows)};
     };
     const WindowRange all{0, kData.end};
     EXPECT_EQ(SummarizeAcross(ask, all).view(), SummarizeSeries(store_, kSeries, all).view());
