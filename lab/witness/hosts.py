@@ -6,6 +6,7 @@ import signal
 import subprocess
 import time
 from collections.abc import Iterator
+from pathlib import Path
 
 from lab.rig.programs import STITCH
 from lab.witness.progress import await_seal
@@ -48,7 +49,7 @@ def replaced(stage: Stage, collector: Client) -> Iterator[None]:
 def doubled(stage: Stage, collector: Client) -> Iterator[None]:
     """A second collector, under another host name, on the process that this one traces."""
     _await_streams(stage, collector)
-    (traced,) = collector.children()
+    (traced,) = stage.wait_for("the traced program", lambda: _traffic_of(collector))
     double = stage.collector(f"double-{len(stage.clients)}", f"--pid={traced}")
     yield
     stage.wait_for("a second collector to be refused", lambda: not double.alive())
@@ -68,6 +69,16 @@ def dying(stage: Stage) -> Iterator[None]:
     yield
     await_seal(stage, died)
     stage.history.add("given_up", host=doomed[-1].name, died=died)
+
+
+def _traffic_of(collector: Client) -> list[int]:
+    """A collector has children of its own too."""
+    found = []
+    for pid in collector.children():
+        with contextlib.suppress(OSError):
+            if Path(f"/proc/{pid}/cmdline").read_text().split("\0")[:-1] == list(TRAFFIC[1:]):
+                found.append(pid)
+    return found
 
 
 def _kill(stage: Stage, collector: Client, state: str) -> None:
