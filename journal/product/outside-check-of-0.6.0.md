@@ -1,4 +1,6 @@
-# The first outside check of 0.6.0
+# The outside checks of 0.6.0
+
+[The last check](#the-last-check) follows the first.
 
 A checker that wrote none of the product ran it on real processes, once the new join had landed. The build was d53be6a9, and later 433ed234. The machine had a load of 60 to 130 on 32 cores, so no age was judged. Jobs do not exist yet.
 
@@ -127,3 +129,73 @@ Of 57 tests of `make known`, 42 failed as expected. One was the list itself, whi
 - The dead file server's was mended, and has moved.
 - `first_window_shows_too_many` no longer shows, for no known reason.
 - Five scenarios of the suite, the rounds `rush`, `cap` and `upgrade`, the test of memory without fault counts, `reload_hides_endpoints`, `overloaded_loses_a_stitcher` and `reply_in_a_gap_hangs` passed this once. Each depends on timing, so their rows stay.
+
+## The last check
+
+Another checker that wrote none of the product added the round `jobs`, and ran the rounds on the frozen build, f8c478a6. The load was 60 to 120 on 32 cores, so again no age was judged.
+
+No acknowledged event was lost or counted twice, and no stored window or incident changed. The rewording of the manual dropped no promise. Promise 5 now gives 70 MB where it said "some megabytes".
+
+### The round `jobs`
+
+Real collectors trace a shop, three workers and a bank, around a real Redis list. Two backlogs come and end, and the round lasts until the first is stored. Stitchers, disks and etcd fail, and collectors are killed, or frozen until they need a supplement. Jobs, links, queues and backlogs are held against the programs' own logs. Each check fails on a doctored history, in `tests/live/test_jobs_round.py`. Other brokers and workers are not tried.
+
+Its first runs, on 2c37e284 and builds just after it, found these:
+
+| What | Figure | State |
+|---|---|---|
+| Every stitcher aborted when a backlog was due to be stored | Again after each restart | Already known. Mended |
+| While previews lacked hosts, `why` said that no worker was left, and made waits too long. All three were busy | 21 answers in 3 s | Mended |
+| `show` gave a final request a doubt, and lost its `external` time, once a supplement lay beside another host's absence | 20 requests | Mended |
+| A job had no producer if a collector's estimate of the clock moved by over 25 ms | 2 of about 6,000 | Mended |
+| For the same reason, waits of 1 ms were given as 23 to 68 ms | For 3 s | Open |
+| Links do not reach supplements. Such jobs said `not_seen` | Up to 420 jobs in a run | Open. They now say `host_absent` |
+| With `--late`, producers did not list some jobs that ran just after the bank's supplement | 61 jobs, in one run | Not traced. The same seed did not show it on f8c478a6 |
+| `queues` carried its count of waiting jobs into a range with no results | One answer | Open |
+
+### Rounds on f8c478a6
+
+| Round | Seed | Faults | Events | Result |
+|---|---|--:|--:|---|
+| `jobs` | 6401, 6411 | 86 | 3.5 M | Only links to supplements failed |
+| `hosts`, `churn` | 6411 | 31 | 10.2 M | Passed |
+| `previews`, `full`, `zones` | 6411 | 58 | 33.9 M | Passed |
+| `upgrade`, from 0.5.0 | 6411 | 21 | 11.9 M | Passed |
+| `overload` | 6411 | 26 | 41.4 M | **Failed.** Seven answers of `stacks` changed when their graphs expired, and had no note |
+| `absences`, `moves` | 6411 | 27 | 11.9 M | **Failed.** Previews gave all of a window's requests the origin `unknown` |
+| `amnesia` | 6411 | 21 | 2.7 M | **Failed** in that way too, in 15 windows. Each answer said that those requests may be from outside |
+
+Those previews were of a new cluster's first seconds, or came amid faults. `absences` and `full` had them with seed 6403 on an earlier build too.
+
+`amnesia` also had two windows that were stored without a host, up to 3.6 s before the witness froze it. The check allows 3 s. The host's progress had stood still since a stitcher was killed while etcd was wiped, and it was frozen 1.3 s after both were back. So it was silent for the whole wait, and this is taken for the checker's fault. The limit was not changed.
+
+The first run of `churn` ended in the witness, which took a collector's own child for the traced program.
+
+Not run: `replay` (but for 12 s), `live`, `one_disk`, `power`, `tls`, `lists`, `clocks`, `samples`, `linkers`, `stragglers`, `thinning`, `plague` and the four crowds.
+
+### `make live` and `make known`
+
+They ran once on the build of 2c37e284, at a load of 60 to 200. Only their failures ran again on f8c478a6. "Alone" is a rerun in a cgroup with a high weight, on the same busy machine.
+
+Of 334 scripts, 313 passed. Ten could not run, since the releases before 0.5.0 were not built. Of 79 slow tests, 72 passed.
+
+| Test | First run | Alone | On f8c478a6 | Cause |
+|---|---|---|---|---|
+| `calm_without_its_baseline` | 503 | 503 | Passed | The search for backlogs failed `why` and `incidents` if it met lost results. Mended |
+| `test_no_proxy_is_blamed_for_dropped_replies` | Wrong | | **Wrong** | The proxy gets the largest share of the errors. Not traced |
+| `pages_come_from_disk` | Share of 0.89 | The same | **Vague** | A wait for a CPU had 8 to 10%. In the last run it named a lock whose holder waited for the disk |
+| Live jobs of `rq` and `amqp_celery` | Failed | Failed | **Failed** | 7 to 21 of 61 had bounds that were off, and 1 or 2 no producer. Not traced |
+| Live jobs of `kafka_inline` | Failed | Passed | **Failed** | 2 to 4 of 61 had no job with their call alone. Not traced |
+| Live jobs of `celery` | Failed | Failed | Passed | 1 or 2 had a wrong producer, none of them `proven` and `complete` |
+| Live jobs of `kafka_native` | Failed | Passed | Passed | As `kafka_inline`, for one job |
+| `ways_of_closing` | 1 of 228 wrong | Passed | Passed | A far TLS client that half-closed late counted as failed, unmarked. Not traced |
+| `unawaited_call`, `neighbours_of_short_requests`, `long_incident_called_calm` | Failed | Passed | Passed | 3% of blame where 2% is allowed, 9 of 12 requests, and a calm verdict. Taken for the load |
+| `nginx_holds_two_calls` | Void | Passed | Passed | Its client was reset |
+| `zgc_stall_is_a_lock`, `virtual_sleep_is_a_limiter` | Void | | Passed | The calm p99 was already 0.7 s or more |
+| `long_retry_after` | 3 posts | The same | Passed | Batches are now sent side by side. It now allows one post on one connection, and no more posts than batches by default |
+| `every_alert_both_ways` | Failed | | | It lacked the two alerts on jobs. With them it passed, on a build of about 0c518971 |
+| `restart_on_a_full_xfs` | Void | Passed | Passed | `xfsprogs` was on no list of packages |
+
+Of 27 tests of `make known`, 18 failed as expected, the list passed, and one needs an old release. `reload_hides_endpoints` and the six cases of `test_likely_graphs_are_exact` did not show their bugs this once, which counts against the run. Each depends on timing, so their rows stay.
+
+Not run: the rounds of `make known` and its four scripts that need much CPU, the slow round of `make live`, its two upgrades, and the drills.
