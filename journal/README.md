@@ -259,6 +259,7 @@ Also:
 |---|---|
 | How do we know that an answer is right? | [Truth, and how it is graded](lab/truth-and-grading.md) |
 | How often is it right on what it has never met? | [First tries on an independent estate](lab/first-tries.md) |
+| Is a calm application told as calm? | [Ten calm minutes, on a machine that is never calm](lab/calm-on-a-shared-machine.md) |
 | How can the rules be changed safely? | [A corpus of recordings](lab/corpus.md) |
 | How are whole stitchers run under seeded faults? | [Simulating whole stitchers](lab/simulation.md) |
 | What does a checker find that knows only the manual? | [A checker that knows only the manual](lab/independent-check.md) |
