@@ -218,8 +218,8 @@ bool MayFollowAnothersCall(Host& host, const Thread& thread, const ProcessLink& 
                            const OpenHop& hop) {
   const ThreadLink& link = thread.link;
   if (!link.juggles && !IsTask(thread) && link.helped > hop.read) return true;
-  if (!link.juggles && !IsTask(thread) && !Migrates(*host.processes.Find(hop.process)))
-    return false;
+  const Process* owner = host.processes.Find(hop.process);
+  if (!link.juggles && !IsTask(thread) && (owner == nullptr || !Migrates(*owner))) return false;
   if (process.loose_asked <= hop.read) return false;
   if (IsTask(thread) || !link.juggles)
     return Idled(thread, hop.read, host.now, {State::kWait, State::kSocket});
