@@ -24,7 +24,7 @@ On three live stitchers with the realistic mix, the computing threads had 75% of
 
 ## The compiler's profiles
 
-Since 0.5.0's profiles, 16,000 lines had been added to or taken from libraries of 56,000. We guessed that this was most of the loss. It is about a third.
+Since 0.5.0's profiles, 16,000 lines had been added to or taken from libraries of 56,000. We guessed that this was most of the loss. It is about two fifths.
 The same code was built with each profile. These are medians of three runs' ratios:
 
 | Cost | nginx | PostgreSQL | Redis | HAProxy | gRPC | Chatty | nginx, overloaded | gRPC, overloaded | Mean |
