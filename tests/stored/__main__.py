@@ -111,7 +111,7 @@ def write_traffic(folder):
                 cluster.run("retire", host)
             cluster.settle()
             expected = {"hosts": hosts, "final_ns": final_ns, "answers": answers, "shown": shown}
-            return expected | {"outcome": outcome(cluster, final_ns)}
+            return expected | {"outcome": outcome(cluster, final_ns, "--late")}
 
 
 def store(write, path):
