@@ -15,6 +15,7 @@
 #include "analysis/slice/link/ties.h"
 #include "analysis/slice/link/timers.h"
 #include "analysis/slice/work/calls.h"
+#include "base/core/sorted.h"
 #include "trace/event/window.h"
 
 namespace stitch::slice {
@@ -208,8 +209,7 @@ std::span<const std::pair<Nanos, Id>> FreedWithin(Host& host, Interval time) {
     });
     std::ranges::sort(threads);
   }
-  return {std::ranges::lower_bound(threads, std::pair(time.begin, Id{0})),
-          std::ranges::lower_bound(threads, std::pair(time.end, Id{0}))};
+  return Between(threads, time.begin, time.end, &std::pair<Nanos, Id>::first);
 }
 
 // Whether the reply that the thread now writes may have waited for a call that is not proven to be

@@ -93,6 +93,24 @@ TEST_F(Kinds, AVirtualThreadThatParksSleepsOrWaitsForALock) {
   EXPECT_EQ(Spent(sliced.hops.at(1), Kind::kLock, "holder"), 8'980);
 }
 
+// A feed that its client leaves ends at its first write, which may be before its last read.
+TEST(Parks, OneAfterTheReplyAndBeforeTheRestOfTheRequestIsNoPartOfTheHop) {
+  Trace trace;
+  const Id carrier = trace.Thread("carrier"), client = trace.Inbound(), other = trace.Inbound();
+  trace.At(0).Receive(carrier, client).Frame(carrier, Framing::kHttp1, kFrameBegins);
+  trace.At(5'000).Write(carrier, client).Frame(carrier, Framing::kHttp1, kFrameBegins);
+  const auto parked = static_cast<uint8_t>(SocketDelay::kParkedForTime);
+  trace.Poll(carrier).At(100'000).Add({0, 0, other, 0, 5'000, Type::kSocket, {}, parked});
+  trace.At(300'000).Receive(carrier, client).Frame(carrier, Framing::kHttp1, kFrameEnds);
+  for (Nanos second = 1; second < 12; ++second)
+    trace.At(second * kSecond / kUnit).Poll(carrier).Write(carrier, client).Poll(carrier);
+  trace.At(12 * kSecond / kUnit).State(client, SocketState::kPeerClosed);
+  const Sliced sliced = trace.At(13 * kSecond / kUnit).Slice();
+  ASSERT_EQ(sliced.hops.size(), 1);
+  EXPECT_EQ(sliced.hops[0].end - sliced.hops[0].start, 5'000 * kUnit);
+  EXPECT_EQ(Spent(sliced.hops[0], Kind::kSleep), 0);
+}
+
 TEST_F(Kinds, TheStackOfALikeWaitStandsForOneThatWasNotSampled) {
   AllSleep();
   EachWakesTheNext();

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "analysis/slice/path/path.h"
+#include "base/core/sorted.h"
 
 namespace stitch::slice {
 namespace {
@@ -25,11 +26,9 @@ Nanos EndOf(const Parked& park, const Work& work) {
 // Explains the time from the hop's first park to the cursor.
 void PathFinder::WalkParks() {
   const Work& work = *work_;
-  const std::vector<Parked>& all = host_.path.parks;
+  // A reply may end before the last of its request is read.
   const Nanos first = work.whole != kNever ? work.whole : work.read;
-  const auto during =
-      std::ranges::subrange(std::ranges::lower_bound(all, first, {}, &Parked::time),
-                            std::ranges::lower_bound(all, work.end, {}, &Parked::time));
+  const auto during = Between(host_.path.parks, first, work.end, &Parked::time);
   for (const Parked& park : during | std::views::reverse) {
     const Nanos end = park.socket == work.socket ? std::min(EndOf(park, work), cursor_) : 0;
     if (end - park.time < kLongWait) continue;
