@@ -235,12 +235,15 @@ void Control::AddSeal(pb::Seal seal, uint64_t version, MetaStore::Transaction& t
   seal.set_state_version(version);
   seal.set_nonce(Mix(self(), loop_.Steady()));
   seal.set_start(state().starts().empty() ? 1 : state().starts().rbegin()->id());
+  // A write for the state's sake alone leaves the pages that the next seal has written ahead.
+  const bool tidies = seal.number() != latest_.number();
   std::set<std::string> unused = seal_pages_;
   for (auto& [key, value] : SplitSeal(std::move(seal))) {
     if (unused.erase(key) == 0) transaction.writes.push_back({key, std::move(value)});
   }
   for (const std::string& key : unused) {
-    if (transaction.writes.size() < kMostWrites) transaction.writes.push_back({key, std::nullopt});
+    if (tidies && transaction.writes.size() < kMostWrites)
+      transaction.writes.push_back({key, std::nullopt});
   }
 }
 
@@ -251,6 +254,16 @@ void Control::MoveSeal(pb::Seal next, uint64_t epoch, uint64_t roster_revision, 
     return loop_.Post([done] { done(false); });
   }
   MetaStore::Transaction transaction = Unchanged();
+  if (const auto pages = PagesToWriteAhead(next, seal_pages_); !pages.empty()) {
+    for (const auto& [key, value] : pages) transaction.writes.push_back({key, value});
+    return Exchange(std::move(transaction), 1, [=, this, since = seal_revision_](Result result) {
+      if (result == Result::kUnknown) return done(false);
+      // A later write of the seal may have deleted them, and was read with the pages that it left.
+      if (result == Result::kApplied && since == seal_revision_)
+        for (const auto& [key, value] : pages) seal_pages_.insert(key);
+      MoveSeal(next, epoch, roster_revision, done);
+    });
+  }
   AddSeal(next, state().version(), transaction);
   Exchange(std::move(transaction), 1, [=, this](Result result) {
     if (result == Result::kRefused) return MoveSeal(next, epoch, roster_revision, done);

@@ -103,6 +103,26 @@ TEST_F(ControlTest, ASealWritesOnlyItsNewPagesAndIsReadWhole) {
             2);
 }
 
+TEST_F(ControlTest, ASealOfAnySizeIsStoredInWritesThatEtcdTakes) {
+  world_.on_transaction = [&](const MetaStore::Transaction& transaction) {
+    size_t bytes = 0;
+    for (const auto& write : transaction.writes) bytes += write.value.value_or("").size();
+    EXPECT_LT(bytes, 1536 << 10);
+    EXPECT_LE(transaction.writes.size(), 100);
+  };
+  std::vector<std::string> parts(300);
+  std::string payload;
+  for (size_t i = 0; i < parts.size(); ++i) {
+    const size_t size = i % 100 == 99 ? 2 << 20 : 100;
+    while (parts[i].size() < size) parts[i] += fmt::format("{}:{} ", i, parts[i].size());
+    payload += parts[i];
+  }
+  Seal(parts);
+  machine_.Restart();
+  world_.RunFor(kSecond);
+  EXPECT_TRUE(control().seal().payload() == payload);
+}
+
 TEST_F(ControlTest, AStaleReadIsNoStoreThatHasGoneBack) {
   const MetaTable old = world_.etcd;
   Write();

@@ -8,6 +8,12 @@
 #include "base/core/hash.h"
 
 namespace stitch {
+namespace {
+
+// etcd takes 128 operations in one transaction, which also reads, compares and deletes.
+constexpr size_t kMostPagesAtOnce = 48;
+
+}  // namespace
 
 std::string KeyOf(const pb::Seal::Page& page) {
   return fmt::format("{}{:016x}", kSealPagePrefix, page.hash());
@@ -16,10 +22,14 @@ std::string KeyOf(const pb::Seal::Page& page) {
 void SetPayload(pb::Seal& seal, std::span<const std::string> parts) {
   for (const std::string& part : parts) {
     seal.mutable_payload()->append(part);
-    if (&part == &parts.back()) break;
-    pb::Seal::Page& page = *seal.add_pages();
-    page.set_hash(HashBytes(part));
-    page.set_size(part.size());
+    const size_t unpaged = &part == &parts.back() ? kMostSealPageBytes : 0;
+    for (std::string_view rest = part; rest.size() > unpaged;) {
+      const std::string_view bytes = rest.substr(0, kMostSealPageBytes);
+      rest.remove_prefix(bytes.size());
+      pb::Seal::Page& page = *seal.add_pages();
+      page.set_hash(HashBytes(bytes));
+      page.set_size(bytes.size());
+    }
   }
 }
 
@@ -33,6 +43,21 @@ std::map<std::string, std::string> SplitSeal(pb::Seal seal) {
   seal.mutable_payload()->erase(0, at);
   values[kSealKey] = seal.SerializeAsString();
   return values;
+}
+
+std::map<std::string, std::string> PagesToWriteAhead(const pb::Seal& seal,
+                                                     const std::set<std::string>& stored) {
+  std::map<std::string, std::string> pages;
+  size_t at = 0, bytes = 0;
+  for (const pb::Seal::Page& page : seal.pages()) {
+    if (std::string key = KeyOf(page); !stored.contains(key)) {
+      bytes += page.size();
+      if (bytes > kMostSealPageBytes || pages.size() == kMostPagesAtOnce) return pages;
+      pages[std::move(key)] = seal.payload().substr(at, page.size());
+    }
+    at += page.size();
+  }
+  return {};
 }
 
 pb::Seal JoinSeal(pb::Seal stored, const std::vector<MetaStore::Entry>& entries) {

@@ -126,9 +126,9 @@ void NoteGaps(const pb::ControlState& state, Window sealed_before, AbsenceList& 
   }
 }
 
-void AddUnwatched(const std::string& host, WindowRange windows, wire::Catalog& catalog) {
+void AddUnwatched(const std::string& host, WindowRange windows, wire::HostLists& hosts) {
   if (Empty(windows)) return;
-  wire::Absence& absence = *catalog.add_absences();
+  wire::Absence& absence = *hosts.add_absences();
   absence.set_host(host);
   *absence.mutable_windows() = ToWire(windows);
   absence.set_learned_later(true);
@@ -137,7 +137,9 @@ void AddUnwatched(const std::string& host, WindowRange windows, wire::Catalog& c
 
 // A machine that is in a pool, or has booted while the cluster ran, was meant to be traced all
 // along. Its applications may have been at work before its first collector.
-void NoteNewcomers(const pb::ControlState& state, Window sealed_before, wire::Catalog& catalog) {
+void NoteNewcomers(const pb::ControlState& state, const wire::Catalog& catalog,
+                   wire::HostLists& hosts) {
+  const Window sealed_before = EndOf(catalog);
   for (const pb::Tenure& tenure : state.roster()) {
     const pb::Origin& origin = tenure.origin();
     const Window first = SlicedFrom(tenure), booted = first - WindowOf(origin.traces_from());
@@ -152,30 +154,30 @@ void NoteNewcomers(const pb::ControlState& state, Window sealed_before, wire::Ca
     };
     if (std::ranges::any_of(state.roster(), precedes) ||
         std::ranges::any_of(state.former(), precedes) ||
-        std::ranges::any_of(catalog.stopped(),
+        std::ranges::any_of(hosts.stopped(),
                             [&](const wire::StoppedHost& one) {
                               return one.id() != tenure.id() && names_it(one);
                             }) ||
-        std::ranges::any_of(catalog.absences(), [&](const wire::Absence& one) {
+        std::ranges::any_of(hosts.absences(), [&](const wire::Absence& one) {
           return one.unwatched() && names_it(one);
         }))
       continue;
     // An earlier collector that was stopped before that would be forgotten.
     const Window from = std::max({booted, catalog.data_from(), first - join::kRememberedWindows});
-    if (from < first) AddUnwatched(tenure.host(), {from, first + 1}, catalog);
+    if (from < first) AddUnwatched(tenure.host(), {from, first + 1}, hosts);
   }
 }
 
 // A host whose collector was stopped may be gone for good, which needs no note. Only its next
 // collector or recording shows that it went unwatched.
-void NoteUnwatched(const pb::ControlState& state, Window sealed_before, wire::Catalog& catalog,
+void NoteUnwatched(const pb::ControlState& state, Window sealed_before, wire::HostLists& hosts,
                    const std::function<Nanos(const pb::Tenure&)>& closed_at) {
   const auto end_of = [&](const pb::Tenure& tenure) {
     return tenure.ending() != pb::NOT_ENDED ? tenure.end().progress()
            : closed_at                      ? closed_at(tenure)
                                             : 0;
   };
-  auto& stopped = *catalog.mutable_stopped();
+  auto& stopped = *hosts.mutable_stopped();
   std::multimap<std::string_view, const pb::Tenure*> collectors;
   for (const pb::Tenure& tenure : state.roster()) {
     if (!tenure.shares_name()) collectors.emplace(tenure.host(), &tenure);
@@ -190,6 +192,7 @@ void NoteUnwatched(const pb::ControlState& state, Window sealed_before, wire::Ca
     InsertById(stopped, std::move(one));
   }
   for (wire::StoppedHost& one : stopped) {
+    if (!collectors.contains(one.host())) continue;
     std::vector<Watched> others;
     for (auto [at, end] = collectors.equal_range(one.host()); at != end && !one.back(); ++at) {
       const pb::Tenure& other = *at->second;
@@ -200,7 +203,7 @@ void NoteUnwatched(const pb::ControlState& state, Window sealed_before, wire::Ca
     const std::optional<WindowRange> unwatched = UnwatchedAfter(one.from(), others);
     if (!unwatched) continue;
     one.set_back(true);
-    AddUnwatched(one.host(), *unwatched, catalog);
+    AddUnwatched(one.host(), *unwatched, hosts);
   }
   EraseIf(stopped, [&](const wire::StoppedHost& one) {
     return (one.back() || one.from() + join::kRememberedWindows < sealed_before) &&
@@ -210,8 +213,7 @@ void NoteUnwatched(const pb::ControlState& state, Window sealed_before, wire::Ca
 }
 
 // Moves those that can neither change nor be noted again to a page, once they fill one.
-void Settle(const pb::ControlState& state, wire::Catalog& catalog) {
-  AbsenceList& absences = *catalog.mutable_absences();
+void Settle(const pb::ControlState& state, wire::Catalog& catalog, AbsenceList& absences) {
   const auto restores = ListRestores(state);
   const auto settled = [&](const wire::Absence& absence) {
     if (absence.gap() != 0)
@@ -235,7 +237,8 @@ void Settle(const pb::ControlState& state, wire::Catalog& catalog) {
 }  // namespace
 
 void NoteEarlierAbsences(const pb::ControlState& state, wire::Catalog& catalog) {
-  AbsenceList& absences = *catalog.mutable_absences();
+  wire::HostLists hosts = *HostListsOf(catalog);
+  AbsenceList& absences = *hosts.mutable_absences();
   for (const pb::Tenure& tenure : state.former()) {
     const auto follows = [&](const pb::Tenure& other) {
       return other.host() == tenure.host() && other.id() > tenure.id();
@@ -246,11 +249,12 @@ void NoteEarlierAbsences(const pb::ControlState& state, wire::Catalog& catalog) 
       Begin(tenure, EndOf(catalog), WindowOf(tenure.left_at()), absences);
     }
   }
+  SetHostLists(catalog, hosts);
 }
 
 void NoteLateRecords(const pb::Tenure& tenure, const pb::Gap& gap, WindowRange windows,
-                     wire::Catalog& catalog) {
-  AbsenceList& absences = *catalog.mutable_absences();
+                     wire::HostLists& hosts) {
+  AbsenceList& absences = *hosts.mutable_absences();
   WindowSet unnamed(AsInterval(windows));
   for (const wire::Absence& known : absences) {
     if (known.host() == tenure.host() && !known.unwatched())
@@ -270,13 +274,14 @@ void NoteLateRecords(const pb::Tenure& tenure, const pb::Gap& gap, WindowRange w
 }
 
 void NoteAbsences(const pb::ControlState& state, Window now, wire::Catalog& catalog,
+                  wire::HostLists& hosts,
                   const std::function<Nanos(const pb::Tenure&)>& closed_at) {
   const Window sealed_before = EndOf(catalog);
-  AbsenceList& absences = *catalog.mutable_absences();
+  AbsenceList& absences = *hosts.mutable_absences();
   NoteRestores(state, absences);
   NoteGaps(state, sealed_before, absences);
-  NoteNewcomers(state, sealed_before, catalog);
-  NoteUnwatched(state, sealed_before, catalog, closed_at);
+  NoteNewcomers(state, catalog, hosts);
+  NoteUnwatched(state, sealed_before, hosts, closed_at);
   // The first window of each of a tenure's absences: one may come before it, and one after.
   absl::flat_hash_map<TenureId, absl::InlinedVector<Window, 2>> begins;
   for (const wire::Absence& absence : absences) {
@@ -314,7 +319,7 @@ void NoteAbsences(const pb::ControlState& state, Window now, wire::Catalog& cata
     const Window end = PresentAgain(absence, stream, by_host[absence.host()]);
     absence.mutable_windows()->set_end(std::max(end, sealed_before));
   }
-  Settle(state, catalog);
+  Settle(state, catalog, absences);
 }
 
 }  // namespace stitch::results

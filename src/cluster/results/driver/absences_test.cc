@@ -21,18 +21,24 @@ class Absences : public ::testing::Test {
     tenure.mutable_end()->set_next_sequence(last != 0);
     return tenure;
   }
+  void Note(Window now, const std::function<Nanos(const pb::Tenure&)>& closed_at = nullptr) {
+    hosts_ = *HostListsOf(catalog_);
+    NoteAbsences(state_, now, catalog_, hosts_, closed_at);
+    SetHostLists(catalog_, hosts_);
+  }
   void Seal(Window before) {
-    NoteAbsences(state_, before + 2, catalog_);
+    Note(before + 2);
     Extend(catalog_, StretchOf(1, 1, {EndOf(catalog_), before}));
   }
   std::pair<Window, Window> Absent(int index) const {
-    const wire::Range& windows = catalog_.absences(index).windows();
+    const wire::Range& windows = hosts_.absences(index).windows();
     return {windows.begin(), std::min(windows.end(), EndOf(catalog_))};
   }
 
   TenureId ids_ = 0;
   pb::ControlState state_;
   wire::Catalog catalog_;
+  wire::HostLists hosts_;  // As of the last Note.
 };
 
 TEST_F(Absences, LieBetweenADeathAndItsSuccessorWhicheverOpensFirst) {
@@ -42,7 +48,7 @@ TEST_F(Absences, LieBetweenADeathAndItsSuccessorWhicheverOpensFirst) {
   Add("b", 10, pb::UNCLEAN_END, 25);
   Add("c", 10, pb::CLOSED, 20);
   Seal(50);
-  ASSERT_EQ(catalog_.absences_size(), 2);
+  ASSERT_EQ(hosts_.absences_size(), 2);
   EXPECT_EQ(Absent(0), std::pair(20L, 31L));
   EXPECT_EQ(Absent(1), std::pair(25L, 36L));
 }
@@ -62,20 +68,20 @@ TEST_F(Absences, NameTheTimeInWhichANewMachineRanBeforeItsFirstCollector) {
   start("old machine", -500, 0);
   start("restarted", -500, 1);
   for (const Window before : {90, 100, 120, 130}) Seal(before);
-  ASSERT_EQ(catalog_.absences_size(), 2);
-  EXPECT_EQ(catalog_.absences(0).host(), "new");
-  EXPECT_TRUE(catalog_.absences(0).unwatched());
+  ASSERT_EQ(hosts_.absences_size(), 2);
+  EXPECT_EQ(hosts_.absences(0).host(), "new");
+  EXPECT_TRUE(hosts_.absences(0).unwatched());
   EXPECT_EQ(Absent(0), std::pair(60L, 101L));
   EXPECT_EQ(Absent(1), std::pair(11L, 101L));
 }
 
 TEST_F(Absences, NameTheTimeAfterAStreamThatTheSealPassedBeforeItHadEnded) {
   Add("web", 10, pb::NOT_ENDED);
-  NoteAbsences(state_, 32, catalog_, [](const pb::Tenure&) { return StartOf(20); });
+  Note(32, [](const pb::Tenure&) { return StartOf(20); });
   state_.clear_roster();
   Add("web", 45, pb::NOT_ENDED);
   Seal(50);
-  ASSERT_EQ(catalog_.absences_size(), 1);
+  ASSERT_EQ(hosts_.absences_size(), 1);
   EXPECT_EQ(Absent(0), std::pair(20L, 46L));
 }
 
@@ -84,16 +90,16 @@ TEST_F(Absences, NameTheTimeBetweenACleanStopAndTheNextStartOnlyOnceThatHasCome)
   Seal(30);
   state_.clear_roster();
   Seal(40);
-  EXPECT_EQ(catalog_.absences_size(), 0);
+  EXPECT_EQ(hosts_.absences_size(), 0);
   Add("back", 45, pb::NOT_ENDED).mutable_origin();
   Seal(50);
   Seal(60);
-  ASSERT_EQ(catalog_.absences_size(), 1);
-  EXPECT_TRUE(catalog_.absences(0).unwatched());
-  EXPECT_EQ(catalog_.absences(0).host(), "back");
+  ASSERT_EQ(hosts_.absences_size(), 1);
+  EXPECT_TRUE(hosts_.absences(0).unwatched());
+  EXPECT_EQ(hosts_.absences(0).host(), "back");
   EXPECT_EQ(Absent(0), std::pair(20L, 46L));
-  ASSERT_EQ(catalog_.stopped_size(), 1);
-  EXPECT_EQ(catalog_.stopped(0).host(), "gone");
+  ASSERT_EQ(hosts_.stopped_size(), 1);
+  EXPECT_EQ(hosts_.stopped(0).host(), "gone");
 }
 
 TEST_F(Absences, OfAGapLastAsLongAsItDoesOrForAnHourOnceItsHostIsGivenUp) {
@@ -144,8 +150,8 @@ TEST_F(Absences, BeginAtAnUpgradeForHostsThatWereGivenUpBefore) {
   Add("back", 35, pb::NOT_ENDED);
   NoteEarlierAbsences(state_, catalog_);
   Seal(50);
-  ASSERT_EQ(catalog_.absences_size(), 1);
-  EXPECT_EQ(catalog_.absences(0).host(), "away");
+  ASSERT_EQ(hosts_.absences_size(), 1);
+  EXPECT_EQ(hosts_.absences(0).host(), "away");
   EXPECT_EQ(Absent(0), std::pair(40L, 50L));
 }
 
@@ -157,7 +163,7 @@ TEST_F(Absences, ComeBeforeAStreamThatARestoredClusterHasForgotten) {
   Seal(35);
   tenure.set_ending(pb::SILENT);
   Seal(50);
-  ASSERT_EQ(catalog_.absences_size(), 2);
+  ASSERT_EQ(hosts_.absences_size(), 2);
   EXPECT_EQ(Absent(0), std::pair(10L, 31L));
   EXPECT_EQ(Absent(1), std::pair(40L, 50L));
 }
@@ -185,7 +191,7 @@ TEST_F(Absences, SpareWhatADiskHasHandedBack) {
   state_.mutable_roster(0)->clear_missing();
   state_.mutable_roster(0)->mutable_end()->set_progress(StartOf(30));
   Seal(50);
-  ASSERT_EQ(catalog_.absences_size(), 1);
+  ASSERT_EQ(hosts_.absences_size(), 1);
   EXPECT_EQ(Absent(0), std::pair(30L, 30L));
 }
 
@@ -248,7 +254,7 @@ TEST_F(Absences, IncludeAHostThatLeftTheRosterWithNoBatch) {
   state_.mutable_former()->Swap(state_.mutable_roster());
   Add("a", 30, pb::NOT_ENDED);
   for (const Window before : {25, 50, 60}) Seal(before);
-  ASSERT_EQ(catalog_.absences_size(), 1);
+  ASSERT_EQ(hosts_.absences_size(), 1);
   EXPECT_EQ(Absent(0), std::pair(20L, 31L));
 }
 

@@ -83,8 +83,13 @@ void Sealer::Propose() {
   const pb::ControlState& state = context_.view.state();
   const std::deque<wire::Stretch>& stored = lane_.stored();
   wire::Catalog catalog = context_.catalogs.sealed;
+  // The lists of hosts may be long, and this is called far more often than they can change.
+  const std::pair versions(catalog.version(), state.version());
+  std::optional<wire::HostLists> hosts;
+  if (!stored.empty() || !context_.offers.empty() || versions != nothing_late_at_)
+    hosts = *HostListsOf(catalog);
   if (!stored.empty()) {
-    NoteAbsences(state, WindowOf(context_.view.Now()), catalog,
+    NoteAbsences(state, WindowOf(context_.view.Now()), catalog, *hosts,
                  [&](const auto& tenure) { return context_.view.ProgressOf(tenure).closed_at; });
   }
   Window read_before = 0;
@@ -97,7 +102,10 @@ void Sealer::Propose() {
     together |= step.together();
     if (step.drained()) break;  // So that the seals show where the join was drained.
   }
-  const bool late = NoteLateHosts(state, context_.catalogs.sealed, context_.offers, catalog);
+  const bool late =
+      hosts && NoteLateHosts(state, context_.catalogs.sealed, context_.offers, catalog, *hosts);
+  if (hosts) SetHostLists(catalog, *hosts);
+  if (!late) nothing_late_at_ = versions;
   const std::optional<Replacement>& thin = context_.replacement;
   const bool thinned = thin && thin->epoch == state.epoch() &&
                        thin->conditions == context_.conditions && Replace(catalog, *thin);

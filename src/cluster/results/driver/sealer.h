@@ -53,6 +53,8 @@ class Sealer {
   std::optional<uint64_t> freed_ =
       0;  // The lane's count of dropped drivers, as of the last proposal.
   wire::Floors wanted_;
+  // The numbers of a seal and a state for which late hosts called for no new seal.
+  std::pair<uint64_t, uint64_t> nothing_late_at_;
   Nanos not_before_ = 0;  // For proposing again.
 };
 

@@ -18,15 +18,15 @@ bool TailStands(const wire::Supplement& tail, const pb::Tenure* tenure,
          (done == nullptr || done->before() <= tail.tail_from());
 }
 
-void TakeTail(const wire::Supplement& tail, wire::Catalog& catalog) {
-  EraseIf(*catalog.mutable_supplements(), [&](const wire::Supplement& old) {
+void TakeTail(const wire::Supplement& tail, wire::HostLists& hosts) {
+  EraseIf(*hosts.mutable_supplements(), [&](const wire::Supplement& old) {
     return old.tenure() == tail.tenure() && old.has_tail_at();
   });
-  *catalog.add_supplements() = tail;
+  *hosts.add_supplements() = tail;
 }
 
 void TakeRecords(const wire::SupplementOffer& offer, const pb::Tenure& tenure,
-                 wire::Catalog& catalog) {
+                 wire::Catalog& catalog, wire::HostLists& hosts) {
   const wire::Supplement& added = offer.supplement();
   pb::Supplemented done;
   done.set_id(tenure.id());
@@ -42,9 +42,8 @@ void TakeRecords(const wire::SupplementOffer& offer, const pb::Tenure& tenure,
   const Window sent_before = tenure.has_end() ? WindowOf(tenure.end().progress()) + 1 : kEndOfTime;
   NoteLateRecords(
       tenure, *GapAt(tenure, offer.windows().begin()),
-      {windows.begin, std::max(windows.end, std::min(offer.windows().end(), sent_before))},
-      catalog);
-  auto& all = *catalog.mutable_supplements();
+      {windows.begin, std::max(windows.end, std::min(offer.windows().end(), sent_before))}, hosts);
+  auto& all = *hosts.mutable_supplements();
   const auto earlier = std::ranges::find_if(all, [&](const wire::Supplement& old) {
     return old.era().id() == added.era().id() && old.era().windows().end() == windows.begin;
   });
@@ -56,27 +55,28 @@ void TakeRecords(const wire::SupplementOffer& offer, const pb::Tenure& tenure,
 }
 
 // Returns whether the audit or an answer would tell.
-bool DropOutdated(const pb::ControlState& state, wire::Catalog& catalog) {
+bool DropOutdated(const pb::ControlState& state, wire::Catalog& catalog, wire::HostLists& hosts) {
   EraseIf(*catalog.mutable_supplemented(), [&](const pb::Supplemented& done) {
     const pb::Tenure* tenure = FindById(state.roster(), done.id());
     return tenure == nullptr || tenure->gaps().empty();
   });
-  const int before = catalog.supplements_size();
-  EraseIf(*catalog.mutable_supplements(), [&](const wire::Supplement& one) {
+  const int before = hosts.supplements_size();
+  EraseIf(*hosts.mutable_supplements(), [&](const wire::Supplement& one) {
     return one.has_tail_at() ? !TailStands(one, FindById(state.roster(), one.tenure()), catalog)
                              : one.era().windows().end() <= catalog.floors().graphs();
   });
-  return catalog.supplements_size() != before;
+  return hosts.supplements_size() != before;
 }
 
 // The final mark never moves back, so a host that comes for final windows holds up only later ones.
-void MoveFinalMark(const pb::ControlState& state, Window final_before, wire::Catalog& catalog) {
-  catalog.clear_awaited();
+void MoveFinalMark(const pb::ControlState& state, Window final_before, wire::Catalog& catalog,
+                   wire::HostLists& hosts) {
+  hosts.clear_awaited();
   Window first = kEndOfTime;
   const auto await = [&](const std::string& host, Window lacking) {
     const Window from = std::max(lacking - kSkewWindows, final_before);
     if (from >= EndOf(catalog)) return;
-    wire::AwaitedHost& awaited = *catalog.add_awaited();
+    wire::AwaitedHost& awaited = *hosts.add_awaited();
     awaited.set_host(host);
     awaited.set_from(from);
     first = std::min(first, from);
@@ -106,21 +106,22 @@ bool IsOpen(const wire::SupplementOffer& offer, const pb::ControlState& state,
            listed.gap() == supplement.gap() && listed.tail_at() >= supplement.tail_at();
   };
   return TailStands(supplement, tenure, sealed) &&
-         std::ranges::none_of(sealed.supplements(), is_as_far);
+         std::ranges::none_of(HostListsOf(sealed)->supplements(), is_as_far);
 }
 
 bool NoteLateHosts(const pb::ControlState& state, const wire::Catalog& sealed, Offers& offers,
-                   wire::Catalog& catalog) {
+                   wire::Catalog& catalog, wire::HostLists& hosts) {
   std::erase_if(offers, [&](const auto& one) { return !IsOpen(one.second, state, sealed); });
   for (const auto& [id, offer] : offers) {
-    offer.supplement().has_tail_at() ? TakeTail(offer.supplement(), catalog)
-                                     : TakeRecords(offer, *FindById(state.roster(), id), catalog);
+    offer.supplement().has_tail_at()
+        ? TakeTail(offer.supplement(), hosts)
+        : TakeRecords(offer, *FindById(state.roster(), id), catalog, hosts);
     if (offer.together()) catalog.set_together_in(sealed.version() + 1);
   }
-  const bool dropped = DropOutdated(state, catalog);
-  MoveFinalMark(state, FinalBefore(sealed), catalog);
+  const bool dropped = DropOutdated(state, catalog, hosts);
+  MoveFinalMark(state, FinalBefore(sealed), catalog, hosts);
   return !offers.empty() || dropped || FinalBefore(catalog) != FinalBefore(sealed) ||
-         catalog.awaited_size() != sealed.awaited_size();
+         hosts.awaited_size() != HostListsOf(sealed)->awaited_size();
 }
 
 void SetLateMarks(const wire::Catalog& catalog, pb::Seal& seal) {
@@ -131,7 +132,8 @@ void SetLateMarks(const wire::Catalog& catalog, pb::Seal& seal) {
 bool HasAllSupplements(const ClusterView& view, const wire::Catalog& sealed) {
   const pb::ControlState& state = view.state();
   std::map<TenureId, Window> tails_from;
-  for (const wire::Supplement& one : sealed.supplements()) {
+  const auto hosts = HostListsOf(sealed);
+  for (const wire::Supplement& one : hosts->supplements()) {
     if (!one.has_tail_at()) continue;
     const pb::Tenure* tenure = FindById(state.roster(), one.tenure());
     if (!TailStands(one, tenure, sealed) || one.tail_at() < view.ProgressOf(*tenure).next_sequence)
@@ -147,7 +149,8 @@ bool HasAllSupplements(const ClusterView& view, const wire::Catalog& sealed) {
 
 std::map<TenureId, uint64_t> TailsOf(const wire::Catalog& sealed) {
   std::map<TenureId, uint64_t> tails;
-  for (const wire::Supplement& one : sealed.supplements()) {
+  const auto hosts = HostListsOf(sealed);
+  for (const wire::Supplement& one : hosts->supplements()) {
     if (one.has_tail_at()) tails[one.tenure()] = one.tail_at();
   }
   return tails;

@@ -19,7 +19,7 @@ bool IsOpen(const wire::SupplementOffer& offer, const pb::ControlState& state,
 // that are offered, and forgets the offers that are no longer open. Returns whether that calls for
 // a seal even if there is no new window.
 bool NoteLateHosts(const pb::ControlState& state, const wire::Catalog& sealed, Offers& offers,
-                   wire::Catalog& catalog);
+                   wire::Catalog& catalog, wire::HostLists& hosts);
 // Copies what the ingest plane must know.
 void SetLateMarks(const wire::Catalog& catalog, pb::Seal& seal);
 

@@ -40,12 +40,13 @@ Extent ExtentOf(const Gatherer& gatherer) {
                   return host.complete_before() != kEndOfTime;
                 })};
   extent.awaiting_before = EndOf(sealed);
-  for (const wire::AwaitedHost& awaited : sealed.awaited())
+  const auto hosts = HostListsOf(sealed);
+  for (const wire::AwaitedHost& awaited : hosts->awaited())
     extent.awaited.push_back({awaited.host(), awaited.from()});
-  for (const wire::StoppedHost& one : sealed.stopped()) {
+  for (const wire::StoppedHost& one : hosts->stopped()) {
     if (!one.back()) extent.stopped.push_back({one.host(), one.from()});
   }
-  for (const wire::Supplement& one : sealed.supplements()) {
+  for (const wire::Supplement& one : hosts->supplements()) {
     const WindowRange kept =
         Overlap(FromWire(one.era().windows()), {sealed.floors().graphs(), kEndOfTime});
     if (!Empty(kept)) extent.supplements.push_back({one.host(), kept});
@@ -462,8 +463,8 @@ std::optional<Bytes> ClusterResults::Graph(RequestId id) {
 std::vector<LateWindow> ClusterResults::LateWindows(WindowRange range) {
   return Retrying(Survey::kLatest, [&](const Gatherer& gatherer) {
     std::map<uint64_t, StreamId> streams;  // By era.
-    for (const wire::Supplement& one : gatherer.catalogs().sealed.supplements())
-      streams[one.era().id()] = one.stream();
+    const auto hosts = HostListsOf(gatherer.catalogs().sealed);
+    for (const wire::Supplement& one : hosts->supplements()) streams[one.era().id()] = one.stream();
     std::vector<LateWindow> late;
     gatherer.ReadEach(
         {.category = Category::kGraphs, .fields = Bit(Field::kLateRecords), .supplements = true},
@@ -494,7 +495,8 @@ Audit ClusterResults::GetAudit() {
     std::copy_n(reply.lost().begin(), std::min<size_t>(reply.lost_size(), audit.lost.size()),
                 audit.lost.begin());
     Ledger tails;
-    for (const wire::Supplement& one : reply.sealed().supplements()) {
+    const auto hosts = HostListsOf(reply.sealed());
+    for (const wire::Supplement& one : hosts->supplements()) {
       const Ledger tail = LedgerOf(one);
       tails += tail;
       audit.supplements.push_back({{one.host(), FromWire(one.era().windows())},

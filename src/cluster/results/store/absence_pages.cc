@@ -17,7 +17,7 @@ class Record {
   Record(const wire::Catalog& sealed, const AbsenceList& unsealed)
       : final_{0, EndOf(sealed)},
         pages_(sealed.absence_pages().begin(), sealed.absence_pages().end()) {
-    Add(sealed.absences());
+    Add(HostListsOf(sealed)->absences());
     Add(unsealed);
   }
 
@@ -48,13 +48,13 @@ class Record {
   std::vector<Absence> unpacked_;
 };
 
-}  // namespace
-
 std::string PackAbsences(AbsenceList absences) {
   wire::Absences message;
   *message.mutable_all() = std::move(absences);
   return Compress(message.SerializeAsString());
 }
+
+}  // namespace
 
 AbsenceList UnpackAbsences(std::string_view packed) {
   std::string bytes;

@@ -15,7 +15,6 @@ inline constexpr int kPageAbsences = 512;
 // Beyond this, some megabytes, the oldest windows expire together with their page.
 inline constexpr int kMaxAbsencePages = 1024;
 
-std::string PackAbsences(AbsenceList absences);
 // Throws Error.
 AbsenceList UnpackAbsences(std::string_view packed);
 wire::AbsencePage PageOf(AbsenceList absences);

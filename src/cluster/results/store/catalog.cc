@@ -17,7 +17,8 @@
 namespace stitch::results {
 namespace {
 
-constexpr uint32_t kFormat = 5;
+constexpr uint32_t kFormat = 6;
+constexpr uint32_t kFirstFormatWithHostPages = 6;
 // The state's format in 0.3.0, which knew of only one upgrade.
 constexpr uint32_t kFirstBoundedRelease = 3;
 // More than there are windows in four weeks. At about 11 bytes each, they fill a reply of etcd.
@@ -25,8 +26,10 @@ constexpr int kMaxEras = 5'000'000;
 // An era itself decides whether it begins a page, so the pages stay when earlier eras expire.
 constexpr uint64_t kUsualPageEras = 4096;
 constexpr int kMostPageEras = 32768;
-// More are a page too, so that a seal writes them only if they have changed.
-constexpr int kFewAbsences = 32;
+// Longer lists of hosts are pages too, so that a seal writes only those that have changed.
+constexpr size_t kFewHostBytes = 2048;
+// Some megabytes. Beyond this the oldest graphs expire, and their supplements with them.
+constexpr int kMaxSupplements = 100'000;
 
 Window FloorOf(const Catalogs& catalogs, Category category, bool provisional) {
   const Window sealed_before = EndOf(catalogs.sealed);
@@ -34,6 +37,28 @@ Window FloorOf(const Catalogs& catalogs, Category category, bool provisional) {
   if (category == Category::kResidue) return sealed_before - 1;
   const wire::Floors& floors = catalogs.sealed.floors();
   return category == Category::kGraphs ? floors.graphs() : floors.kept();
+}
+
+void MoveHostsToPages(std::string_view payload, wire::Catalog& catalog) {
+  wire::HostLists lists;
+  lists.ParseFromArray(payload.data(), payload.size());
+  lists.DiscardUnknownFields();
+  if (!lists.packed_absences().empty())
+    *lists.mutable_absences() = UnpackAbsences(lists.packed_absences());
+  lists.clear_packed_absences();
+  SetHostLists(catalog, lists);
+}
+
+// The window before which graphs must expire for the list of supplements to keep its bound.
+Window CrowdedBySupplements(const wire::Catalog& catalog) {
+  const auto hosts = HostListsOf(catalog);
+  if (hosts->supplements_size() <= kMaxSupplements) return 0;
+  std::vector<Window> ends;
+  for (const wire::Supplement& one : hosts->supplements())
+    ends.push_back(one.has_tail_at() ? kEndOfTime : one.era().windows().end());
+  const auto last_to_go = ends.end() - kMaxSupplements - 1;
+  std::ranges::nth_element(ends, last_to_go);
+  return *last_to_go == kEndOfTime ? 0 : *last_to_go;
 }
 
 }  // namespace
@@ -115,10 +140,7 @@ wire::Catalog ParseCatalog(std::string_view payload) {
   catalog.clear_era_ids();
   catalog.clear_era_partitions();
   catalog.clear_era_lengths();
-  if (!catalog.packed_absences().empty()) {
-    *catalog.mutable_absences() = UnpackAbsences(catalog.packed_absences());
-    catalog.clear_packed_absences();
-  }
+  if (catalog.format() < kFirstFormatWithHostPages) MoveHostsToPages(payload, catalog);
   if (catalog.release() == kFirstBoundedRelease && !catalog.has_bounded_from())
     catalog.set_bounded_from(catalog.seam().own_from());
   return catalog;
@@ -136,15 +158,14 @@ std::vector<std::string> SerializeInPages(wire::Catalog catalog) {
     parts.push_back(std::exchange(page, {}).SerializeAsString());
   }
   catalog.clear_absence_pages();
-  if (catalog.absences_size() > kFewAbsences) {
-    page.set_packed_absences(PackAbsences(std::exchange(*catalog.mutable_absences(), {})));
-    parts.push_back(std::exchange(page, {}).SerializeAsString());
-  }
-  if (catalog.supplements_size() + catalog.awaited_size() + catalog.stopped_size() > kFewAbsences) {
-    page.mutable_supplements()->Swap(catalog.mutable_supplements());
-    page.mutable_stopped()->Swap(catalog.mutable_stopped());
-    page.mutable_awaited()->Swap(catalog.mutable_awaited());
-    parts.push_back(std::exchange(page, {}).SerializeAsString());
+  size_t host_bytes = 0;
+  for (const std::string& hosts : catalog.host_pages()) host_bytes += hosts.size();
+  if (host_bytes > kFewHostBytes) {
+    for (std::string& hosts : *catalog.mutable_host_pages()) {
+      page.add_host_pages(std::move(hosts));
+      parts.push_back(std::exchange(page, {}).SerializeAsString());
+    }
+    catalog.clear_host_pages();
   }
   for (const wire::Era& era : catalog.eras()) {
     if (page.era_ids_size() == kMostPageEras ||
@@ -234,7 +255,8 @@ bool Expire(wire::Catalog& catalog, const wire::Floors& wanted) {
                pages.size() > kMaxAbsencePages ? pages[0].windows().end() : 0);
   wire::Floors allowed;
   allowed.set_kept(std::clamp(wanted.kept(), crowded, EndOf(catalog)));
-  allowed.set_graphs(std::min(wanted.graphs(), EndOf(catalog)));
+  allowed.set_graphs(
+      std::min(std::max(wanted.graphs(), CrowdedBySupplements(catalog)), EndOf(catalog)));
   allowed.set_thin(std::min(wanted.thin(), EndOf(catalog)));
   allowed.set_thin_age_ns(wanted.thin_age_ns());
   if (!Raise(*catalog.mutable_floors(), allowed)) return false;
@@ -311,7 +333,8 @@ std::vector<EraSpan> Catalogs::Spans(Category category, WindowRange windows) con
 std::vector<EraSpan> Catalogs::SupplementSpans(WindowRange windows) const {
   std::vector<EraSpan> spans;
   windows.begin = std::max(windows.begin, sealed.floors().graphs());
-  for (const wire::Supplement& supplement : sealed.supplements()) {
+  const auto hosts = HostListsOf(sealed);
+  for (const wire::Supplement& supplement : hosts->supplements()) {
     const WindowRange part = Overlap(FromWire(supplement.era().windows()), windows);
     if (!Empty(part))
       spans.push_back({.era = supplement.era().id(), .partitions = 1, .windows = part});
@@ -319,29 +342,34 @@ std::vector<EraSpan> Catalogs::SupplementSpans(WindowRange windows) const {
   return spans;
 }
 
-Needs::Needs(const Catalogs& catalogs) : catalogs_(catalogs) {
-  for (const EraSpan& span : catalogs.SupplementSpans({0, kEndOfTime})) {
-    eras_[{span.era, false}].push_back(span.windows);
-  }
-  for (const wire::Era& era : catalogs.sealed.eras()) {
-    eras_[{era.id(), false}].push_back(FromWire(era.windows()));
-  }
+Needs::Needs(const Catalogs& catalogs)
+    : catalogs_(catalogs), supplements_(SupplementErasOf(catalogs.sealed)) {
+  for (const wire::Era& era : catalogs.sealed.eras())
+    sealed_[era.id()].push_back(FromWire(era.windows()));
   for (const wire::Era& era : catalogs.provisional.eras())
-    eras_[{era.id(), true}].push_back(FromWire(era.windows()));
+    provisional_[era.id()].push_back(FromWire(era.windows()));
+}
+
+std::span<const WindowRange> Needs::Listed(const Series& series) const {
+  const EraWindows& eras = series.provisional             ? provisional_
+                           : sealed_.contains(series.era) ? sealed_
+                                                          : *supplements_;
+  const auto era = eras.find(series.era);
+  return era == eras.end() ? std::span<const WindowRange>() : era->second;
 }
 
 WindowRange Needs::Of(const Series& series) const {
-  const auto era = eras_.find({series.era, series.provisional});
-  if (era == eras_.end()) return {};
+  const std::span<const WindowRange> listed = Listed(series);
+  if (listed.empty()) return {};
   const Window floor = FloorOf(catalogs_, series.category, series.provisional);
-  return {std::max(era->second.front().begin, floor), era->second.back().end};
+  return {std::max(listed.front().begin, floor), listed.back().end};
 }
 
 bool Needs::Any(const Series& series, WindowRange windows) const {
   windows = Overlap(windows, Of(series));
-  return !Empty(windows) &&
-         std::ranges::any_of(eras_.at({series.era, series.provisional}),
-                             [&](WindowRange some) { return !Empty(Overlap(some, windows)); });
+  return !Empty(windows) && std::ranges::any_of(Listed(series), [&](WindowRange some) {
+    return !Empty(Overlap(some, windows));
+  });
 }
 
 }  // namespace stitch::results

@@ -1,15 +1,14 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-#include <absl/container/inlined_vector.h>
-
 #include <optional>
+#include <span>
 #include <string_view>
 #include <vector>
 
 #include "analysis/graph/ledger.h"
 #include "cluster/results/results.pb.h"
 #include "cluster/results/store/block_store.h"
+#include "cluster/results/store/host_lists.h"
 
 namespace stitch::results {
 
@@ -29,7 +28,7 @@ bool Raise(wire::Floors& floors, const wire::Floors& other);
 wire::Catalog ParseCatalog(std::string_view payload);
 std::string SerializeCatalog(wire::Catalog catalog);
 // The same in parts, which read as one when they are put together. All but the last have only old
-// eras or absences, and mostly stay the same from one seal to the next.
+// eras or lists of hosts, and mostly stay the same from one seal to the next.
 std::vector<std::string> SerializeInPages(wire::Catalog catalog);
 // One past the last window. 0 if there is none.
 Window EndOf(const wire::Catalog& catalog);
@@ -105,9 +104,13 @@ class Needs {
   bool Any(const Series& series, WindowRange windows) const;
 
  private:
+  // Of its era, before any floor is applied.
+  std::span<const WindowRange> Listed(const Series& series) const;
+
   const Catalogs& catalogs_;
-  // By era, and whether the series are provisional.
-  absl::flat_hash_map<std::pair<uint64_t, bool>, absl::InlinedVector<WindowRange, 1>> eras_;
+  std::shared_ptr<const EraWindows> supplements_;
+  EraWindows sealed_;
+  EraWindows provisional_;
 };
 
 }  // namespace stitch::results

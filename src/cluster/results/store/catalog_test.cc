@@ -1,6 +1,10 @@
 #include "cluster/results/store/catalog.h"
 
+#include <fmt/core.h>
 #include <gtest/gtest.h>
+
+#include "base/core/hash.h"
+#include "cluster/results/store/absence_pages.h"
 
 namespace stitch::results {
 namespace {
@@ -46,6 +50,63 @@ TEST(Catalog, AnyNumberOfRestartsDeletesNoHistory) {
   ASSERT_EQ(spans.size(), 200'001 - 12'345);
   EXPECT_TRUE(std::ranges::all_of(
       spans, [](const EraSpan& span) { return std::cmp_equal(span.era, span.windows.end); }));
+}
+
+wire::HostLists ManyHosts(int count) {
+  wire::HostLists hosts;
+  for (int id = 1; id <= count; ++id) {
+    const std::string name = fmt::format("ip-10-0-{}.eu-west-1.compute.internal", id);
+    wire::StoppedHost& stopped = *hosts.add_stopped();
+    stopped.set_id(id);
+    stopped.set_host(name);
+    wire::Supplement& supplement = *hosts.add_supplements();
+    supplement.set_tenure(id);
+    supplement.set_host(name);
+    *supplement.mutable_era() = StretchOf(Mix(id, 1), 1, {id, id + 1}).era();
+  }
+  return hosts;
+}
+
+TEST(Catalog, AChangeAmongThousandsOfHostsWritesOnlyItsOwnPages) {
+  wire::Catalog catalog;
+  wire::HostLists hosts = ManyHosts(20'000);
+  SetHostLists(catalog, hosts);
+  const std::vector<std::string> before = SerializeInPages(catalog);
+  hosts.mutable_stopped()->DeleteSubrange(0, 1);
+  hosts.mutable_supplements(7000)->set_arrived(5);
+  SetHostLists(catalog, hosts);
+  size_t written = 0;
+  for (const std::string& part : SerializeInPages(catalog))
+    written += std::ranges::count(before, part) == 0 ? part.size() : 0;
+  EXPECT_LT(written, 30'000);
+  const Catalogs read{ParseCatalog(SerializeCatalog(catalog))};
+  EXPECT_TRUE(HostListsOf(read.sealed)->SerializeAsString() == hosts.SerializeAsString());
+  EXPECT_EQ(HostListsOf(read.sealed), HostListsOf(catalog)) << "they are unpacked once";
+  EXPECT_EQ(Needs(read).Of({Mix(9, 1), 0, Category::kGraphs}).end, 10);
+}
+
+TEST(Catalog, TooManySupplementsExpireTheOldestGraphs) {
+  wire::Catalog catalog;
+  Extend(catalog, StretchOf(7, 1, {0, 200'000}));
+  SetHostLists(catalog, ManyHosts(100'010));
+  EXPECT_TRUE(Expire(catalog, {}));
+  EXPECT_EQ(catalog.floors().graphs(), 11);
+  EXPECT_EQ(catalog.floors().kept(), 0);
+}
+
+TEST(Catalog, TheHostsOfFormatFiveAreRead) {
+  wire::Catalog catalog;
+  catalog.set_format(5);
+  wire::HostLists hosts = ManyHosts(3);
+  AbsenceList absences;
+  absences.Add()->set_host("away");
+  hosts.set_packed_absences(PageOf(absences).packed());
+  const auto read =
+      HostListsOf(ParseCatalog(hosts.SerializeAsString() + catalog.SerializeAsString()));
+  EXPECT_EQ(read->stopped_size(), 3);
+  EXPECT_EQ(read->supplements_size(), 3);
+  ASSERT_EQ(read->absences_size(), 1);
+  EXPECT_EQ(read->absences(0).host(), "away");
 }
 
 TEST(Catalog, FormatOneIsRead) {

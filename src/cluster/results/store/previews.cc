@@ -28,21 +28,24 @@ void Assign(WindowSet windows, Ranges& ranges) {
 }
 
 Lacks LacksOf(const wire::Previews& previews) {
+  wire::Previews::Lacks listed;
+  listed.ParseFromString(previews.lacks());
   Lacks lacks;
-  for (const wire::Previews::Lack& lack : previews.lacks())
+  for (const wire::Previews::Lack& lack : listed.by_tenure())
     lacks.emplace_hint(lacks.end(), lack.tenure(), SetOf(lack.windows()));
   return lacks;
 }
 
 void SetLacks(wire::Previews& previews, const Lacks& lacks, WindowRange within) {
-  previews.clear_lacks();
+  wire::Previews::Lacks listed;
   for (const auto& [tenure, all] : lacks) {
     const WindowSet windows = all & AsInterval(within);
     if (windows.empty()) continue;
-    wire::Previews::Lack& lack = *previews.add_lacks();
+    wire::Previews::Lack& lack = *listed.add_by_tenure();
     lack.set_tenure(tenure);
     Assign(windows, *lack.mutable_windows());
   }
+  previews.set_lacks(listed.SerializeAsString());
 }
 
 void KeepEras(wire::Previews& previews, WindowRange within) {

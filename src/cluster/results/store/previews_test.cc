@@ -64,9 +64,11 @@ TEST_F(PreviewsTest, AreForgottenAsTheSealPassesThem) {
   EXPECT_FALSE(TrimPreviews(previews, 100));
   EXPECT_TRUE(TrimPreviews(previews, 106));
   EXPECT_EQ(previews.eras_size(), 1);
-  EXPECT_EQ(previews.lacks_size(), 1);
+  wire::Previews::Lacks lacks;
+  ASSERT_TRUE(lacks.ParseFromString(previews.lacks()));
+  EXPECT_EQ(lacks.by_tenure_size(), 1);
   EXPECT_TRUE(TrimPreviews(previews, 110));
-  EXPECT_EQ(previews.eras_size() + previews.lacks_size() + previews.sampled_size(), 0);
+  EXPECT_EQ(previews.eras_size() + previews.lacks().size() + previews.sampled_size(), 0);
 }
 
 }  // namespace
