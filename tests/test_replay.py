@@ -39,7 +39,7 @@ def record(folder, seconds, start=START, seed=4):
 
 
 def send_other_hosts(cluster, folder, seconds):
-    """A stopped replay is retired only when others wait for it. Returns their events."""
+    """A replay that has stopped is given up only when others wait. Returns their events."""
     events = record(folder, seconds, seed=6)
     cluster.run("replay", "--shift", "--speed=max", str(folder))
     return events
@@ -52,12 +52,16 @@ def test_a_killed_replay_goes_on_and_counts_once(tmp_path, flags, later):
     with Cluster(tmp_path / "cluster", 1, flags=limit) as cluster:
         with start(cluster, *flags, "--speed=0.5", tmp_path / "in") as replay:
             replay.kill()
+        others = 0
         if later:
-            wait_until(lambda: states(cluster) == {"silent"}, "the streams to be given up")
+            # A silence counts only once other hosts have got further.
+            others = send_other_hosts(cluster, tmp_path / "others", 2)
+            wait_until(lambda: states(cluster) - {"closed"} == {"silent"}, "it to be given up")
         again = cluster.json("replay", *flags, "--speed=max", str(tmp_path / "in"))
-        assert again["acknowledged"] == cluster.settle()["acknowledged"] == events
+        assert again["acknowledged"] == events
+        assert cluster.settle()["acknowledged"] == events + others
         if flags:
-            assert cluster.json("audit")["in_graphs"] > events / 2
+            assert cluster.json("audit")["in_graphs"] > others + events / 2
 
 
 @pytest.mark.parametrize("flags, later", [([], False), (["--shift"], True)])

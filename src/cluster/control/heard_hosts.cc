@@ -28,6 +28,10 @@ constexpr int kNotesInAWait = 4;
 constexpr StreamId kRefusedStreams = UINT64_MAX;
 constexpr StreamId kLeaversStreams = UINT64_MAX - 1;
 
+Nanos NotePeriod(const NodeOptions& options) {
+  return std::min(options.wait_for_hosts, options.silence_limit) / kNotesInAWait;
+}
+
 Nanos BeginOf(const pb::OpenRequest& request) {
   return std::ranges::min(request.streams(), {}, &pb::OpenRequest::Stream::begin).begin();
 }
@@ -56,8 +60,13 @@ const pb::OpenRequest::Stream* OwnStreamOf(const pb::OpenRequest& request) {
 }
 
 HeardHosts::HeardHosts(Loop& loop, Disk& disk, Network& network, Control& control,
-                       const Peers& peers, Newcomers& newcomers)
-    : loop_(loop), disk_(disk), control_(control), peers_(peers), newcomers_(newcomers) {
+                       const Peers& peers, const Patience& patience, Newcomers& newcomers)
+    : loop_(loop),
+      disk_(disk),
+      control_(control),
+      peers_(peers),
+      patience_(patience),
+      newcomers_(newcomers) {
   Serve<pb::ExpectRequest>(network, kExpectMethod, [this](auto request, auto, auto respond) {
     respond({});
     if (control_.TenureOf(request.stream()) || request.age() < 0) return;
@@ -171,8 +180,7 @@ void HeardHosts::NoteRefused(const RefusedCaller& caller) {
           state.refused(), [&](auto& one) { return RefusalId(one) == key.second; });
       listed != state.refused().end()) {
     const Nanos age = peers_.Now() - listed->heard_at();
-    if (IsAwaitedByJoin(*listed) && age >= control_.options().wait_for_hosts / kNotesInAWait)
-      Note(key, std::move(host));
+    if (!listed->given_up() && age >= NotePeriod(control_.options())) Note(key, std::move(host));
     return;
   }
   if (caller.leaver != 0 && !HeedsLeaver(caller.leaver)) return;
@@ -227,11 +235,11 @@ void HeardHosts::Tick() {
 }
 
 void HeardHosts::FollowRefused() {
-  const Nanos now = loop_.Steady();
+  const Nanos now = patience_.clock();
   auto before = std::exchange(waits_, {});
   for (const Refused& refused : control_.state().refused()) {
     if (refused.given_up()) continue;
-    const auto [known, is_new] = before.try_emplace(RefusalId(refused), Wait{now, now});
+    const auto [known, is_new] = before.try_emplace(RefusalId(refused), Wait{now});
     if (is_new) Log("host {:?} must be enrolled again, upgraded or retired", refused.host());
     Wait& wait = waits_.insert(*known).first->second;
     if (std::exchange(wait.heard_at, refused.heard_at()) != refused.heard_at())
@@ -255,9 +263,8 @@ bool HeardHosts::Revise(const RefusedList& heard, pb::ControlState& state) const
 
   const NodeOptions& options = control_.options();
   // Only an operator can end a refusal, and meanwhile the other hosts' spools would overflow.
-  const bool pressed = std::ranges::any_of(state.members(), [&](const pb::Member& member) {
-    return peers_.FullFor(member.id(), options.wait_for_hosts * 2 / 3);
-  });
+  const bool blocks_others = patience_.DiskHasSlowedHostsFor(options.wait_for_hosts * 2 / 3);
+  const bool pressed = patience_.WaitingFillsADisk();
   std::map<HostId, Refused*> listed;
   size_t bytes = 0;
   for (Refused& refused : list) {
@@ -265,12 +272,10 @@ bool HeardHosts::Revise(const RefusedList& heard, pb::ControlState& state) const
     bytes += refused.ByteSizeLong();
     const auto wait = waits_.find(RefusalId(refused));
     if (wait == waits_.end() || refused.given_up()) continue;
-    if (loop_.Steady() - wait->second.listed_since >= options.silence_limit)
-      refused.set_given_up(changed = true);
-    const Nanos silence =
-        loop_.Steady() - wait->second.silent_since - options.wait_for_hosts / kNotesInAWait;
-    if (!refused.passed() && (pressed || silence >= options.wait_for_hosts))
-      refused.set_passed(changed = true);
+    const Nanos silence = patience_.clock() - wait->second.silent_since - NotePeriod(options);
+    const auto end = EndOfWait(silence, pressed, options);
+    if (end == LifeEvent::kLimitIsOver) refused.set_given_up(changed = true);
+    if (!refused.passed() && (end || blocks_others)) refused.set_passed(changed = true);
   }
   for (const Refused& one : heard) {
     Refused*& refused = listed[RefusalId(one)];

@@ -13,6 +13,7 @@
 #include <map>
 
 #include "cluster/control/newcomers.h"
+#include "cluster/control/patience.h"
 
 namespace stitch {
 
@@ -39,7 +40,7 @@ class HeardHosts {
  public:
   // Serves "ingest.expect".
   HeardHosts(Loop& loop, Disk& disk, Network& network, Control& control, const Peers& peers,
-             Newcomers& newcomers);
+             const Patience& patience, Newcomers& newcomers);
 
   // Blocks, and must come before Start.
   void Load();
@@ -65,10 +66,9 @@ class HeardHosts {
     Nanos last_call = 0;
     bool unanswered = false;  // The file must have it.
   };
-  struct Wait {  // For a host on the state's list, by the steady clock.
-    Nanos listed_since = 0;
-    Nanos silent_since = 0;
-    Nanos heard_at = 0;  // As in the state.
+  struct Wait {              // For a host on the state's list.
+    Nanos silent_since = 0;  // By the clock of Patience.
+    Nanos heard_at = 0;      // As in the state.
   };
   using RefusedList = std::vector<pb::ControlState::Refused>;
 
@@ -87,6 +87,7 @@ class HeardHosts {
   Disk& disk_;
   Control& control_;
   const Peers& peers_;
+  const Patience& patience_;
   Newcomers& newcomers_;
   pb::HeardList loaded_;
   std::map<Key, Entry> entries_;

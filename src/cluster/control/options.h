@@ -46,7 +46,8 @@ struct NodeOptions {
   Nanos silence_limit = kNoLimit;
   // After so long they are stored without it, and stay provisional.
   Nanos wait_for_hosts = 90 * kSecond;
-  // Full logs shorten that to this. A collector replaces a dead connection a little sooner.
+  // The same, once the waiting windows have filled a disk. A collector replaces a dead connection a
+  // little sooner.
   Nanos shortest_wait = 15 * kSecond;
   // The stream of a host that was given up keeps its slicer for so long, in case it returns.
   Nanos keep_given_up = 24 * 3600 * kSecond;

@@ -96,7 +96,7 @@ Planner::Planner(Loop& loop, Control& control, Peers& peers)
 void Planner::Tick() {
   const bool watching = peers_.IsWatcher(control_.self());
   loop_.OnNext(watching ? kTickInterval : kRestingTickInterval, [this] { Tick(); });
-  if (watching) silences_.Observe();
+  if (watching && patience_.Observe()) silences_.Observe();
   if (planning_ || !Chosen()) return;
   const bool round = loop_.Steady() >= next_round_;
   std::set<NodeId> living = Living(control_, peers_);

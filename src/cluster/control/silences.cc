@@ -6,10 +6,6 @@
 namespace stitch {
 namespace {
 
-// Hosts that lose the cluster at the same moment have come this close to each other.
-constexpr Window kTogether = kAwaitedWindows / 2;
-// So much of a silence has passed before the others are seen to be ahead.
-constexpr Nanos kUntilBehind = StartOf(kTogether) + 2 * kSecond;
 constexpr Nanos kLeastStep = 2 * kSecond;
 constexpr int kSteps = 32;
 
@@ -23,34 +19,33 @@ std::optional<LifeEvent> Judge(const pb::Tenure& tenure, const Hearing& hearing,
   // What the cluster has yet to slice would go to a supplement for no fault of the host's.
   if (hearing.unsliced) return std::nullopt;
   if (StageOf(tenure) == pb::Tenure::RETIRING) return LifeEvent::kStaysAway;
-  if (StageOf(tenure) == pb::Tenure::LEAVING && hearing.silence >= kLeavePatience &&
-      hearing.others_stay) {
+  const bool leaves = StageOf(tenure) == pb::Tenure::LEAVING;
+  if (leaves && hearing.silence >= kLeavePatience && hearing.others_stay)
     return LifeEvent::kStaysAway;
-  }
-  if (hearing.silence >= options.silence_limit) return LifeEvent::kLimitIsOver;
-  const Nanos wait =
-      std::min(options.wait_for_hosts, hearing.logs_are_full ? options.shortest_wait : kNoLimit);
-  if (hearing.silence >= wait && hearing.behind_for && *hearing.behind_for >= wait - kUntilBehind)
-    return LifeEvent::kWaitIsOver;
-  return std::nullopt;
+  // One that has said that it leaves is not silent because of an outage.
+  return EndOfWait(leaves ? hearing.silence : hearing.waited, hearing.pressed, options);
 }
 
 void Silences::Observe() {
-  if (!looks_.Due(loop_.Steady())) return;
-  const auto& roster = control_.state().roster();
-  Window behind_before = 0;
-  for (const pb::Tenure& tenure : roster) {
-    const pb::Report& report = peers_.reports().Of(tenure.id());
-    const bool ended = report.complete_before() == kEndOfTime;
-    behind_before = std::max(behind_before,
-                             ended ? report.data_before() : report.complete_before() - kTogether);
+  const Nanos elapsed = patience_.clock() - std::exchange(observed_at_, patience_.clock());
+  std::unordered_map<TenureId, Nanos> waited;
+  for (const pb::Tenure& tenure : control_.state().roster()) {
+    waited[tenure.id()] =
+        std::min(WaitedFor(tenure) + elapsed, peers_.reports().Of(tenure.id()).silence());
   }
-  const auto before = std::exchange(behind_since_, {});
-  for (const pb::Tenure& tenure : roster) {
-    if (peers_.reports().ProgressOf(tenure).complete_before >= behind_before) continue;
-    const auto known = before.find(tenure.id());
-    behind_since_[tenure.id()] = known == before.end() ? loop_.Steady() : known->second;
-  }
+  waited_ = std::move(waited);
+}
+
+// A member that has only just begun to watch counts on from the stored length.
+Nanos Silences::WaitedFor(const pb::Tenure& tenure) const {
+  const auto known = waited_.find(tenure.id());
+  return std::min(std::max(known == waited_.end() ? 0 : known->second, tenure.silence()),
+                  peers_.reports().Of(tenure.id()).silence());
+}
+
+// Once a host is given up no wait is left to count, and the length only serves to see it return.
+Nanos Silences::LengthToStore(const pb::Tenure& tenure) const {
+  return IsGivenUp(tenure) ? peers_.reports().Of(tenure.id()).silence() : WaitedFor(tenure);
 }
 
 const pb::Report* Silences::ReportOf(const pb::Tenure& tenure) const {
@@ -61,16 +56,15 @@ const pb::Report* Silences::ReportOf(const pb::Tenure& tenure) const {
   return served && tenure.ending() == pb::NOT_ENDED ? &report : nullptr;
 }
 
-bool Silences::Apply(LifeEvent event, const pb::Report& report, pb::Tenure& tenure) const {
+bool Silences::Apply(LifeEvent event, pb::Tenure& tenure) const {
   if (!Undergo(event, tenure)) return false;
-  tenure.set_silence(IsPassed(tenure) ? report.silence() : 0);
+  tenure.set_silence(IsPassed(tenure) ? LengthToStore(tenure) : 0);
   tenure.set_given_up_at(IsGivenUp(tenure) ? peers_.Now() : 0);
   return true;
 }
 
 bool Silences::Plan(pb::ControlState& state) const {
-  const bool logs_are_full = std::ranges::any_of(
-      state.members(), [&](const pb::Member& member) { return peers_.FullFor(member.id(), 0); });
+  const bool pressed = patience_.WaitingFillsADisk();
   Nanos others_reach = 0;
   for (const pb::Tenure& tenure : state.roster()) {
     if (tenure.stage() == pb::Tenure::LEAVING || IsGivenUp(tenure)) continue;
@@ -81,15 +75,14 @@ bool Silences::Plan(pb::ControlState& state) const {
   for (pb::Tenure& tenure : *state.mutable_roster()) {
     const Nanos progress = peers_.reports().AcknowledgedOf(tenure).progress();
     if (const pb::Report* report = ReportOf(tenure)) {
-      Hearing hearing{.silence = report->silence(),
-                      .unsliced = report->unsliced(),
-                      .has_gone_on = HasGoneOn(tenure, progress),
-                      .others_stay = others_reach > progress + kWindowLength,
-                      .logs_are_full = logs_are_full};
-      if (const auto since = behind_since_.find(tenure.id()); since != behind_since_.end())
-        hearing.behind_for = loop_.Steady() - since->second;
+      const Hearing hearing{.silence = report->silence(),
+                            .unsliced = report->unsliced(),
+                            .has_gone_on = HasGoneOn(tenure, progress),
+                            .waited = WaitedFor(tenure),
+                            .others_stay = others_reach > progress + kWindowLength,
+                            .pressed = pressed};
       if (const auto event = Judge(tenure, hearing, control_.options()))
-        changed |= Apply(*event, *report, tenure);
+        changed |= Apply(*event, tenure);
     }
     changed |= DropFilledGaps(seal, tenure);
     // One that is being retired keeps the join waiting no more and no less than it did.
@@ -111,9 +104,8 @@ bool Silences::NoteLengths(pb::ControlState& state) const {
   const Nanos step = std::max(kLeastStep, limit / kSteps);
   bool changed = false;
   for (pb::Tenure& tenure : *state.mutable_roster()) {
-    const pb::Report* report = ReportOf(tenure);
-    if (report == nullptr) continue;
-    const Nanos silence = std::max(std::min(report->silence(), limit) / step * step,
+    if (ReportOf(tenure) == nullptr) continue;
+    const Nanos silence = std::max(std::min(LengthToStore(tenure), limit) / step * step,
                                    IsPassed(tenure) ? tenure.silence() : 0);
     changed |= silence != tenure.silence();
     tenure.set_silence(silence);

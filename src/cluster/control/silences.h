@@ -2,12 +2,10 @@
 // again. See journal/cluster/stored-is-not-final.md.
 #pragma once
 
-#include <map>
 #include <optional>
+#include <unordered_map>
 
-#include "base/core/throttle.h"
-#include "cluster/control/life.h"
-#include "cluster/control/peers.h"
+#include "cluster/control/patience.h"
 
 namespace stitch {
 
@@ -16,11 +14,9 @@ struct Hearing {
   Nanos silence = 0;         // As in its Report.
   bool unsliced = false;     // Likewise.
   bool has_gone_on = false;  // It has reached another window since its gap was opened.
-  // For how long other streams have been ahead of it. While none is, the cluster may be the one
-  // that is cut off.
-  std::optional<Nanos> behind_for;
+  Nanos waited = 0;          // The part of its silence in which other hosts got through.
   bool others_stay = false;  // Some stream that will not be given up has more for the join.
-  bool logs_are_full = false;
+  bool pressed = false;      // As in EndOfWait.
 };
 
 // Pure.
@@ -29,10 +25,10 @@ std::optional<LifeEvent> Judge(const pb::Tenure& tenure, const Hearing& hearing,
 
 class Silences {
  public:
-  Silences(Loop& loop, const Control& control, const Peers& peers)
-      : loop_(loop), control_(control), peers_(peers) {}
+  Silences(const Control& control, const Peers& peers, const Patience& patience)
+      : control_(control), peers_(peers), patience_(patience) {}
 
-  // On every member that may have to plan.
+  // After each look that `patience` takes.
   void Observe();
   // Moves tenures to their stages, and opens and closes their gaps. Returns whether it changed any.
   bool Plan(pb::ControlState& state) const;
@@ -42,13 +38,15 @@ class Silences {
  private:
   // Null unless its present owner serves it.
   const pb::Report* ReportOf(const pb::Tenure& tenure) const;
-  bool Apply(LifeEvent event, const pb::Report& report, pb::Tenure& tenure) const;
+  Nanos WaitedFor(const pb::Tenure& tenure) const;
+  Nanos LengthToStore(const pb::Tenure& tenure) const;
+  bool Apply(LifeEvent event, pb::Tenure& tenure) const;
 
-  Loop& loop_;
   const Control& control_;
   const Peers& peers_;
-  Throttle looks_{kWindowLength};
-  std::map<TenureId, Nanos> behind_since_;  // On the steady clock.
+  const Patience& patience_;
+  Nanos observed_at_ = 0;  // By its clock.
+  std::unordered_map<TenureId, Nanos> waited_;
 };
 
 }  // namespace stitch

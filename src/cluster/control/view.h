@@ -148,9 +148,6 @@ class ClusterView {
   // Nothing if some stream's count cannot be had just now.
   virtual void CountAcknowledged(std::function<void(std::optional<IngestTotals>)> done) = 0;
 
-  // Whether some node's logs are so full that hosts are kept waiting. Only sealing then lets fresh
-  // data in, so it must not yield to that.
-  virtual bool LogsAreFull() const = 0;
   // Whether most members stand still at times for lack of CPU. Then a delay says nothing about one
   // of them, and work that is given up or done twice only adds to it.
   virtual bool Starved() const = 0;

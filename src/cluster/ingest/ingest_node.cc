@@ -35,7 +35,7 @@ IngestNode::IngestNode(Loop& loop, LimitedDisk& disk, Network& network, MetaStor
       membership_(loop, network, control_, peers_, options),
       planner_(loop, control_, peers_),
       newcomers_(loop, gate_, control_, peers_),
-      heard_(loop, disk, gate_, control_, peers_, newcomers_),
+      heard_(loop, disk, gate_, control_, peers_, planner_.patience(), newcomers_),
       enroller_(loop, gate_, control_, peers_, newcomers_, heard_),
       time_service_(loop, gate_, control_, peers_),
       ingest_(loop, disk, gate_, control_, peers_, budget, options, [this] { Notify(); }) {
@@ -211,13 +211,6 @@ bool IngestNode::LeftOut() const {
     return member.id() == self() && !member.live();
   };
   return MissesMost() && std::ranges::any_of(state().members(), is_self_down);
-}
-
-bool IngestNode::LogsAreFull() const {
-  return std::ranges::any_of(state().members(), [&](const pb::Member& member) {
-    const pb::DiskLevel disk = peers_.BeatOf(member.id()).disk();
-    return member.live() && (disk == pb::DISK_RESERVE || disk == pb::DISK_EXHAUSTED);
-  });
 }
 
 void IngestNode::Describe(pb::Beat& beat) const {

@@ -75,7 +75,6 @@ class IngestNode : public ClusterView {
     ingest_.ReadLateRecords(tenure, windows, bytes, std::move(done));
   }
   void CountAcknowledged(std::function<void(std::optional<IngestTotals>)> done) override;
-  bool LogsAreFull() const override;
   bool Falters(NodeId node) const override { return peers_.Falters(node); }
   bool Starved() const override { return peers_.starved(); }
   const pb::Sealing& sealing() const override { return peers_.sealing(); }

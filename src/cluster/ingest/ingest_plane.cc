@@ -182,6 +182,7 @@ void IngestPlane::Relay(pb::AppendRequest request, const std::vector<Bytes>& bat
 void IngestPlane::Describe(pb::Beat& beat) const {
   beat.set_disk(flow_.OwnDisk());
   beat.set_index_full(flow_.IndexIsFull() && storage_.level() == pb::DISK_OK);
+  beat.set_full_of_waiting(flow_.IndexIsFull() || storage_.IsFullOfWaiting());
   *beat.mutable_counters() = counters_;
   storage_.Count(*beat.mutable_counters());
   for (const auto& [id, owner] : coming_) {

@@ -82,6 +82,13 @@ class Losses : public ::testing::TestWithParam<uint64_t> {
     for (const Disk::Entry& file : host.disk().List())
       EXPECT_FALSE(file.name.ends_with(fmt::format("-{:016x}.batches", running.next.sequence)));
   }
+  // A silence counts only while some other host gets through.
+  void BesideAnotherHost(const Task& run) {
+    sim::Machine& other = rig_.world.AddMachine("bystander");
+    Producer::Start(other, {.cluster = {"node0", "node1", "node2"}}).next.host = "bystander";
+    run();
+    Close(other);
+  }
   // Runs a successor if need be, and closes it.
   void Conclude() {
     rig_.world.blocked.clear();
@@ -408,7 +415,7 @@ TEST_P(Losses, OfACollectorThatIsDestroyedWithItsSpoolHaveAHostAndATime) {
   Kill();
   host_.ReplaceDisk(sim::FakeDisk(rig_.world));
   if (GetParam() % 2 == 1) {
-    rig_.world.RunFor(kLimit);
+    BesideAnotherHost([&] { rig_.world.RunFor(kLimit + 2 * kSecond); });
     EXPECT_THAT(ListMissing(rig_.state()), ElementsAre(IsMissing("host", "silent", cut, 0)));
   }
   const Nanos next = Now();
@@ -902,7 +909,7 @@ class LossesOfEndedStreams : public Losses {
 INSTANTIATE_TEST_SUITE_P(Seeds, LossesOfEndedStreams, ::testing::Range<uint64_t>(0, 4));
 
 TEST_P(LossesOfEndedStreams, ACollectorThatALaterOneHasOustedDeliversWhatItHadAlone) {
-  RunCutOff(kLimit + 5 * kSecond);
+  BesideAnotherHost([&] { RunCutOff(kLimit + 5 * kSecond); });
   const uint64_t alone = producer().next.first_event;
   also_running_ = {runs_, runs_ + 1};
   sim::Machine& later = rig_.world.AddMachine("later");
@@ -921,7 +928,7 @@ TEST_P(LossesOfEndedStreams, ACollectorThatALaterOneHasOustedDeliversWhatItHadAl
 }
 
 TEST_P(LossesOfEndedStreams, AnOustedCollectorDeliversABatchThatOverlapsTheLaterOne) {
-  RunCutOff(kLimit + 5 * kSecond + Producer::kPeriod / 2);
+  BesideAnotherHost([&] { RunCutOff(kLimit + 5 * kSecond + Producer::kPeriod / 2); });
   // The events of the batch that is open are all at its begin.
   const uint64_t alone = producer().next.first_event + Producer::kEvents;
   also_running_ = {runs_, runs_ + 1};

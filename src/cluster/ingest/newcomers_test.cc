@@ -93,20 +93,22 @@ TEST(Newcomers, ThatMustEnrolAgainAreAwaited) {
 TEST(Newcomers, ThatMustEnrolAgainHoldTheSealOnlyUntilRevokedOrGivenUp) {
   for (const bool revoked : {true, false}) {
     const bool outdated = true;
-    Rig::Options options{.nodes = 1, .hosts = 1, .seconds = 50};
+    Rig::Options options{.nodes = 1, .hosts = 1, .seconds = 70};
     if (!revoked) options.node.silence_limit = 15 * kSecond;
     Rig rig(options);
     rig.world.RunFor(8 * kSecond);
     StartOutdated(rig, outdated);
-    RunThroughRefusals(rig, 14 * kSecond);
-    EXPECT_LT(rig.sealed_before(), Now(rig) - 12);
+    RunThroughRefusals(rig, 24 * kSecond);
+    EXPECT_LT(rig.sealed_before(), Now(rig) - 44) << "a host that keeps calling is not silent";
     pb::RevokeRequest request;
     request.set_host("web");
     rig.world.blocked.emplace("host", "node0");  // No refusal may interrupt the call.
     RunThroughRefusals(rig, 100 * kMillisecond);
-    if (revoked) rig.Ask<pb::EnrolReply>(rig.node(0), kRevokeMethod, request);
-    rig.world.blocked.clear();
-    RunThroughRefusals(rig, 10 * kSecond, "been revoked");
+    if (revoked) {
+      rig.Ask<pb::EnrolReply>(rig.node(0), kRevokeMethod, request);
+      rig.world.blocked.clear();
+    }
+    RunThroughRefusals(rig, (revoked ? 10 : 25) * kSecond, "been revoked");
     EXPECT_GT(rig.sealed_before(), Now(rig) - 5) << revoked;
     EXPECT_EQ(rig.tenures.size(), 1);
   }

@@ -77,13 +77,78 @@ TEST(Silence, FullLogsShortenTheWaitForASilentHostAndGiveNobodyUp) {
     bool full = false;
     for (int look = 0; look < 600 && !IsPassed(rig.TenureOf(0)); ++look) {
       rig.world.RunFor(kSecond / 10);
-      full |= rig.IngestOf(rig.node(0))->LogsAreFull();
+      full |= std::ranges::any_of(rig.IngestOf(rig.node(0))->Status().nodes(),
+                                  [](const auto& node) { return node.disk_full(); });
     }
     EXPECT_EQ(rig.TenureOf(0).stage(), pb::Tenure::PASSED);
     EXPECT_TRUE(full);
     EXPECT_GT(rig.world.now(), 18 * kSecond);
     EXPECT_LT(rig.TimeToResume(1), 5 * kSecond);
   }
+}
+
+TEST(Silence, ADiskThatOtherFilesFillShortensNoWait) {
+  for (const bool dies : {false, true}) {
+    Rig rig({.nodes = 4, .seconds = 110});
+    rig.world.RunFor(3 * kSecond);
+    rig.node(3).disk().faults.capacity = rig.node(3).disk().UsedBytes() + (200 << 20);
+    rig.world.RunFor(8 * kSecond);
+    ASSERT_TRUE(std::ranges::any_of(rig.IngestOf(rig.node(3))->Status().nodes(),
+                                    [](const auto& node) { return node.disk_full(); }));
+    if (dies) rig.node(3).Kill();
+    rig.hosts[0].lag = sim::kForever;
+    rig.world.RunFor(80 * kSecond);
+    EXPECT_EQ(rig.TenureOf(0).stage(), pb::Tenure::SENDING) << dies;
+  }
+}
+
+// Hosts stop and go on at random, often all at once. The test counts for itself how long each has
+// been silent while another got through.
+TEST(Silence, EitherTimerCountsOnlyTheTimeInWhichOthersGetThrough) {
+  constexpr Nanos kWait = 12 * kSecond;
+  constexpr Nanos kLook = kSecond / 2;
+  constexpr Nanos kSlack = 4 * kSecond;
+  for (const uint64_t seed : Seeds(12)) {
+    Rig::Options options{.seed = seed, .nodes = seed % 3 == 0 ? 1 : 3, .hosts = 3, .seconds = 200};
+    (seed % 2 == 0 ? options.node.silence_limit : options.node.wait_for_hosts) = kWait;
+    Rig rig(options);
+    rig.world.RunFor(6 * kSecond);
+    const auto sends = [](const Rig::Host& host) { return host.lag != sim::kForever; };
+    std::vector<Nanos> silent_for(rig.hosts.size());
+    for (int phase = 0; phase < 8; ++phase) {
+      const bool outage = rig.world.Between(0, 2) == 0;
+      for (Rig::Host& host : rig.hosts) {
+        const bool stops = outage || rig.world.Between(0, 2) == 0;
+        host.lag = stops ? sim::kForever : rig.world.Between(0, 1) * 4 * kSecond * !sends(host);
+      }
+      const Nanos length = rig.world.Between(6, 22) * kSecond;
+      for (Nanos time = 0; time < length; time += kLook) {
+        rig.world.RunFor(kLook);
+        for (size_t i = 0; i < rig.hosts.size(); ++i) {
+          if (sends(rig.hosts[i])) {
+            silent_for[i] = 0;
+            continue;
+          }
+          silent_for[i] += std::ranges::any_of(rig.hosts, sends) ? kLook : 0;
+          if (std::abs(silent_for[i] - kWait) <= kSlack) continue;
+          ASSERT_EQ(IsPassed(rig.TenureOf(i)), silent_for[i] > kWait)
+              << "seed " << seed << ", host " << i << ", after " << silent_for[i] / kSecond << " s";
+        }
+      }
+    }
+  }
+}
+
+TEST(Silence, TheWaitGoesOnOnceAllOtherHostsHaveStoppedCleanly) {
+  Rig rig({.hosts = 2,
+           .seconds = 8,
+           .node = {.silence_limit = 40 * kSecond, .wait_for_hosts = 20 * kSecond}});
+  rig.world.RunFor(3 * kSecond);
+  rig.hosts[0].lag = sim::kForever;
+  rig.world.RunFor(25 * kSecond);
+  EXPECT_EQ(rig.TenureOf(0).stage(), pb::Tenure::PASSED);
+  rig.world.RunFor(20 * kSecond);
+  EXPECT_EQ(rig.TenureOf(0).stage(), pb::Tenure::GIVEN_UP);
 }
 
 TEST(Silence, AHostThatWasGivenUpLosesItsSlicerOnlyAfterALongAbsence) {

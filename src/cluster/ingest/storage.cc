@@ -135,12 +135,20 @@ pb::DiskLevel Storage::level() const {
   if (loop_.Steady() < failing_until_ || batches.write_time() > kHungAfter || budget_.cramped())
     return pb::DISK_FAILING;
   if (WouldPass(4) || free_bytes_ < reserve() / 2 || disk_.Exhausted()) return pb::DISK_EXHAUSTED;
-  // The heap's overflow grows with what hosts send too. It shrinks only as windows are sealed, so
-  // those that the seal awaits go on at full speed.
-  if (WouldPass(3, control_.options().overflow_bytes()) || HasDeniedRoom() ||
-      free_bytes_ < reserve() || disk_.Spare() < 0)
-    return pb::DISK_RESERVE;
-  return pb::DISK_OK;
+  return IsNearLimit() || free_bytes_ < reserve() ? pb::DISK_RESERVE : pb::DISK_OK;
+}
+
+// The heap's overflow grows with what hosts send too. It shrinks only as windows are sealed, so
+// those that the seal awaits go on at full speed.
+bool Storage::IsNearLimit() const {
+  return WouldPass(3, control_.options().overflow_bytes()) || HasDeniedRoom() || disk_.Spare() < 0;
+}
+
+// Near the limit, batches are kept in place of their records. Otherwise the logs have batches
+// whether or not anything waits.
+bool Storage::IsFullOfWaiting() const {
+  if (IsNearLimit()) return windows.live_bytes() + batches.live_bytes() >= reserve() / 2;
+  return free_bytes_ < reserve() && windows.live_bytes() >= reserve() / 2;
 }
 
 void Storage::Sweep() {

@@ -68,6 +68,8 @@ class Storage {
   bool IsRoomy() const;
 
   pb::DiskLevel level() const;
+  // Whether hosts are slowed for the room that waiting windows take, and not for other files.
+  bool IsFullOfWaiting() const;
   void Count(pb::NodeCounters& counters) const;
 
   RecordLog batches;
@@ -80,6 +82,8 @@ class Storage {
  private:
   void Tick();
   void Sweep();
+  // Whether hosts must be slowed to keep within --disk.
+  bool IsNearLimit() const;
   uint64_t errors() const {
     return batches.errors() + windows.errors() + checkpoints.errors() + parked.errors();
   }
