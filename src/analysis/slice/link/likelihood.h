@@ -23,6 +23,8 @@ struct Course {
   bool open = false;
   uint32_t size = 0;
   const Likelihood* likelihood = nullptr;  // That of its endpoint.
+  bool over = false;                       // It may be settled at this tick.
+  bool bystander = false;                  // See agenda.h.
 };
 
 inline constexpr size_t kMaxLegs = 32;

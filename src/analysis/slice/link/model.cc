@@ -32,11 +32,16 @@ bool IsLoop(const ThreadLink& link, const Process& process) {
          (link.juggles || link.has_timer || (link.loops && link.polled != 0 && IsNovice(process)));
 }
 
+bool IsOpen(const OpenHop& hop) {
+  return !hop.closed && (hop.serving || hop.streaming) && hop.hung_up == 0;
+}
+
 Moment MomentOf(const Thread& thread, Nanos time) {
   return {time, thread.id, static_cast<uint16_t>(thread.link.turn), thread.link.naps};
 }
 
 void StampIntake(Host& host, Thread& thread, Model& model, size_t sort, Intake& intake) {
+  model.stepped = host.now;
   intake.at = MomentOf(thread, host.now);
   for (size_t output = 0; output < kSorts; ++output)
     intake.due[output] = model.issued[output] + model.pending[output][sort]++;
@@ -57,7 +62,9 @@ Issue IssueOf(const Thread& thread, const Model& model, uint8_t sort, Nanos time
           sort};
 }
 
-void StampIssue(Thread& thread, Model& model, uint8_t sort, Nanos time, Issue& issue) {
+void StampIssue(const Host& host, Thread& thread, Model& model, uint8_t sort, Nanos time,
+                Issue& issue) {
+  model.stepped = host.now;
   issue = IssueOf(thread, model, sort, time);
   ++model.issued[sort];
   model.pending[sort] = {};
@@ -131,8 +138,12 @@ const Likelihood& LikelihoodOf(const Model& model, const OpenHop* hop) {
   return model.all.likelihood;
 }
 
+bool IsOver(const OpenHop& hop) {
+  return hop.closed || (!IsOpen(hop) && hop.plan.reply.at.time != 0);
+}
+
 Course CourseOf(const Host& host, const Model& model, const OpenHop& hop) {
-  const bool open = !hop.closed && (hop.serving || hop.streaming) && hop.hung_up == 0;
+  const bool open = IsOpen(hop);
   const Issue reply = open ? Issue{} : hop.plan.reply;
   const bool asks = hop.request != Request::kNone && !(hop.flags & kHopSetUp);
   const Nanos until = !asks                ? 0
@@ -185,7 +196,7 @@ void StampCall(Host& host, Thread& thread, Object& connection, OpenCall& call) {
     if (guess != nullptr) guess->objections.Add(Objection::kCrowd);
     return;
   }
-  StampIssue(thread, model, SortOf(model, call.call.server), call.call.start, call.plan.call);
+  StampIssue(host, thread, model, SortOf(model, call.call.server), call.call.start, call.plan.call);
   if (checked_for != 0) call.plan.call.after = {0, checked_for};
   call.plan.like_timers = thread.link.reads_requests && MayBeTimers(host, thread, connection);
   model.calls.push_back(call.self);
@@ -218,6 +229,7 @@ void StampAnswer(Host& host, Thread& thread, Process& process, OpenCall& call) {
   if (model == nullptr || call.plan.call.at.time == 0) return;
   if (call.plan.answer.at.time == 0)
     return StampIntake(host, thread, *model, call.plan.call.sort, call.plan.answer);
+  model->stepped = host.now;
   call.plan.answer.at = MomentOf(thread, host.now);
   thread.link.prompts.taken = call.plan.answer.serial;
 }
@@ -237,7 +249,7 @@ void StampReply(Host& host, Thread& thread, OpenHop& hop) {
   }
   Process& process = host.processes[hop.process];
   Model& model = *ModelOf(process);
-  StampIssue(thread, model, kOfClient, hop.end, reply);
+  StampIssue(host, thread, model, kOfClient, hop.end, reply);
   // While replies keep bearing the first guesses out, those stand as they are.
   const bool plain = model.belied < host.now && model.unplaced < hop.read &&
                      (thread.link.juggles || process.serving.empty());

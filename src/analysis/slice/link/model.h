@@ -21,6 +21,8 @@ Model& UseModel(Host& host, Process& process, const OpenHop* caller = nullptr);
 
 // That of the hop's endpoint. With no hop, it is the whole process's.
 const Likelihood& LikelihoodOf(const Model& model, const OpenHop* hop);
+// Whether it can make no more calls.
+bool IsOver(const OpenHop& hop);
 Course CourseOf(const Host& host, const Model& model, const OpenHop& hop);
 // Only a `sure` course teaches which steps follow which. It moves the likelihoods.
 void Learn(Model& model, const OpenHop& hop, const Course& course, std::span<const Leg* const> legs,

@@ -51,8 +51,14 @@ bool Spans(const Course& course, const Leg& leg) {
 }  // namespace
 
 void Planner::Improve(const Strays& strays, std::span<const Course> courses,
-                      std::span<const Leg> legs, std::span<uint32_t> owners, bool may_trade) {
+                      std::span<const Leg> legs, std::span<uint32_t> owners, bool may_trade,
+                      Nanos since) {
   may_trade_ = may_trade;
+  since_ = since;
+  earliest_ = INT64_MAX;
+  for (const Course& course : courses) {
+    if (!course.bystander) earliest_ = std::min(earliest_, course.request.at.time);
+  }
   strays_ = &strays;
   courses_ = courses;
   legs_ = legs;
@@ -72,7 +78,10 @@ void Planner::Improve(const Strays& strays, std::span<const Course> courses,
   };
   for (int round = 0; round < kRounds; ++round) {
     bool changed = deal(0, {kMaxLegs, 1});
-    const size_t most = std::ranges::max_element(plans_, {}, &Legs::size)->size();
+    size_t most = 0;
+    for (size_t i = 0; i < courses.size(); ++i) {
+      if (!courses[i].bystander) most = std::max(most, plans_[i].size());
+    }
     if (most <= 1 && std::ranges::count(owners, kNobody) == 0) break;
     for (size_t from = 0; from + 1 < std::min<size_t>(most, kMaxCuts); ++from) {
       changed |= deal(2 * from + 2, {from, kMaxLegs});
@@ -128,14 +137,17 @@ void Planner::ForEachPrompt(const Issue& output, size_t nearest, Visit visit) co
 
 void Planner::TakeBlocks(Cut cut) {
   blocks_.clear();
-  costs_.clear();
+  costs_.assign(courses_.size(), std::nullopt);
   for (size_t i = 0; i < legs_.size(); ++i) {
-    if (owners_[i] == kNobody && !legs_[i].fixed) blocks_.push_back({{&legs_[i]}});
+    if (owners_[i] != kNobody || legs_[i].fixed) continue;
+    Block block = {{&legs_[i]}};
+    if (!IsOldStray(block) || legs_[i].call.at.time >= earliest_)
+      blocks_.push_back(std::move(block));
   }
   for (uint32_t course = 0; course < courses_.size(); ++course) {
     Legs& plan = plans_[course];
     const size_t from = cut.from == kMaxLegs ? plan.size() - 1 : cut.from;
-    if (from < plan.size()) {
+    if (from < plan.size() && !courses_[course].bystander) {
       const auto first = plan.begin() + from;
       const auto end = first + std::min(cut.count, plan.size() - from);
       const auto loose = [](const Leg* leg) { return !leg->fixed; };
@@ -145,8 +157,11 @@ void Planner::TakeBlocks(Cut cut) {
       if (!block.legs.empty()) blocks_.push_back(std::move(block));
       plan.erase(std::remove_if(first, end, loose), end);
     }
-    costs_.push_back(courses_[course].likelihood->Of(courses_[course], plan));
   }
+}
+
+bool Planner::IsOldStray(const Block& block) const {
+  return block.owner == kNobody && LastStepOf(*block.legs[0]) < since_;
 }
 
 void Planner::Offer(const Block& block, uint32_t index) {
@@ -154,8 +169,9 @@ void Planner::Offer(const Block& block, uint32_t index) {
   const Course& course = courses_[index];
   const Legs& plan = plans_[index];
   if (!Spans(course, *block.legs.front()) || !Spans(course, *block.legs.back()) ||
-      plan.size() + block.legs.size() > kMaxLegs)
+      plan.size() + block.legs.size() > kMaxLegs || (course.bystander && IsOldStray(block)))
     return;
+  if (!costs_[index]) costs_[index] = course.likelihood->Of(course, plan);
   std::array<const Leg*, kMaxLegs> both;
   const auto end = std::ranges::merge(plan, block.legs, both.begin()).out;
   Cost cost = course.likelihood->Of(course, {both.begin(), end});
@@ -163,7 +179,7 @@ void Planner::Offer(const Block& block, uint32_t index) {
   const bool in_order = course.open && course.request.at.thread == block.legs[0]->call.at.thread;
   if (index == block.owner) cost -= in_order ? kUntestedOrder + 1 : 1;
   for (const Leg* leg : block.legs) cost -= BonusInLine(course, *leg);
-  assignment_.Allow(index, cost - costs_[index]);
+  assignment_.Allow(index, cost - *costs_[index]);
 }
 
 void Planner::OfferBlock(const Block& block) {
@@ -175,7 +191,7 @@ void Planner::OfferBlock(const Block& block) {
   ForEachPrompt(block.legs.front()->call, nearest,
                 [&](const Point& input) { Offer(block, OwnerOf(input)); });
   const Leg& last = *block.legs.back();
-  const Nanos done = std::max(last.answer.at.time, last.call.at.time);
+  const Nanos done = LastStepOf(last);
   const auto read = [](const Course& course) { return course.request.at.time; };
   const size_t older =
       std::ranges::upper_bound(courses_, last.call.at.time, {}, read) - courses_.begin();
@@ -211,6 +227,7 @@ bool Planner::Deal(Cut cut) {
 void Planner::FindRivals(uint32_t index, std::vector<Rivalry>& found) const {
   const Course& course = courses_[index];
   const auto look_before = [&](const Issue& output) {
+    if (course.bystander && output.at.time < earliest_) return;
     const Intake* own = &course.request;
     for (const Leg* leg : plans_[index]) {
       if (&leg->call == &output) break;
@@ -224,6 +241,7 @@ void Planner::FindRivals(uint32_t index, std::vector<Rivalry>& found) const {
       const uint32_t owner = OwnerOf(input), rival = owner != kNobody ? owner : input.source;
       const After after = input.source < courses_.size() ? kAfterRequest : kAfterAnswer;
       if (owner == index || (after == kAfterRequest && output.sort == kOfClient)) return;
+      if (course.bystander && (owner == kNobody || courses_[owner].bystander)) return;
       const Likelihood& likelihood =
           *courses_[owner == kNobody || output.sort == kOfClient ? index : owner].likelihood;
       if (likelihood.OfStep(after, *input.intake, output) < limit)
@@ -232,7 +250,7 @@ void Planner::FindRivals(uint32_t index, std::vector<Rivalry>& found) const {
   };
   for (const Leg* leg : plans_[index]) look_before(leg->call);
   if (course.reply.at.time != 0) look_before(course.reply);
-  if (!plans_[index].empty()) found.push_back({index, kNobody});
+  if (!plans_[index].empty() && !course.bystander) found.push_back({index, kNobody});
 }
 
 bool Planner::Trade(Rivalry& rivalry) {
@@ -327,6 +345,10 @@ void Planner::TradeAll() {
     std::ranges::sort(found);
     found.erase(std::ranges::unique(found).begin(), found.end());
     for (Rivalry& pair : found) {
+      // Such a pair would only get a margin, which counts once one of the two is over.
+      if (!may_trade_ && pair.other < courses_.size() && !courses_[pair.one].over &&
+          !courses_[pair.other].over)
+        continue;
       const bool changed = Trade(pair);
       if (pair.margin < kWidestMargin) rivalries_.push_back(pair);
       if (!changed) continue;

@@ -3,6 +3,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <optional>
 #include <vector>
 
 #include "analysis/slice/link/assignment.h"
@@ -19,9 +20,10 @@ class Planner {
   using Legs = absl::InlinedVector<const Leg*, 4>;
 
   // `legs` are in the order of their calls. `owners` has an index in `courses` for each, or
-  // kNobody. Unless it `may_trade`, pairs only get their margins.
+  // kNobody. Unless it `may_trade`, pairs only get their margins. A call that nobody has, and whose
+  // last step was before `since`, has been offered to the bystanders already.
   void Improve(const Strays& strays, std::span<const Course> courses, std::span<const Leg> legs,
-               std::span<uint32_t> owners, bool may_trade);
+               std::span<uint32_t> owners, bool may_trade, Nanos since);
 
   const Legs& LegsOf(uint32_t course) const { return plans_[course]; }
 
@@ -62,6 +64,7 @@ class Planner {
 
   bool Deal(Cut cut);
   void TakeBlocks(Cut cut);
+  bool IsOldStray(const Block& block) const;
   void OfferBlock(const Block& block);
   void Offer(const Block& block, uint32_t course);
 
@@ -71,14 +74,16 @@ class Planner {
   void TradeAll();
 
   bool may_trade_ = true;
+  Nanos since_ = 0;
+  Nanos earliest_ = 0;  // The first request that is no bystander.
   const Strays* strays_ = nullptr;
   std::span<const Course> courses_;
   std::span<const Leg> legs_;
   std::span<uint32_t> owners_;
   std::vector<Legs> plans_;
   std::vector<Block> blocks_;
-  std::vector<Cost> costs_;            // Of each course's plan.
-  std::vector<const Block*> offered_;  // The last to each course.
+  std::vector<std::optional<Cost>> costs_;  // Of each course's plan, once it has had an offer.
+  std::vector<const Block*> offered_;       // The last to each course.
   std::vector<Point> inputs_;
   std::vector<Point> outputs_;
   // For the courses up to each, the latest end. Courses are in the order of their requests.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "analysis/slice/link/agenda.h"
 #include "analysis/slice/link/counts.h"
 #include "analysis/slice/link/model.h"
 #include "analysis/slice/link/planner.h"
@@ -39,6 +40,15 @@ bool IsFixed(Host& host, const OpenCall& call, const Job& job, const OpenHop* ho
          (hop->writer == 0 || hop->writer == reader->id);
 }
 
+// Whether all that the process has in hand is open, and has been planned since its last step.
+bool StandsStill(const Host& host, const Model& model) {
+  const auto is_open = [&](Ref<OpenHop> ref) {
+    const OpenHop* hop = host.hops.Find(ref);
+    return hop != nullptr && !IsOver(*hop);
+  };
+  return host.now - model.stepped > 2 * kStrayAfter && std::ranges::all_of(model.hops, is_open);
+}
+
 class Settlement {
  public:
   void Run(Host& host, Process& process, bool all) {
@@ -47,8 +57,11 @@ class Settlement {
     migrates_ = Migrates(process);
     GatherHops(model);
     GatherCalls(model);
-    swamped_ = model.all.experience.courses < kLessonsForCrowds && hops_.size() > kCrowd;
-    planner_.Improve(model.strays, courses_, legs_, owners_, !swamped_);
+    in_hand_ = hops_.size();
+    swamped_ = model.all.experience.courses < kLessonsForCrowds && in_hand_ > kCrowd;
+    Choose(model, all);
+    ListLegs();
+    planner_.Improve(model.strays, courses_, legs_, owners_, !swamped_, host.now - kFilingPeriod);
     Commit(model);
     FindDue(all);
     MarkRivals(model);
@@ -64,7 +77,7 @@ class Settlement {
 
   void GatherHops(const Model& model) {
     hops_.clear();
-    courses_.clear();
+    progress_.clear();
     for (const Ref<OpenHop> ref : model.hops) {
       OpenHop* hop = host_->hops.Find(ref);
       if (hop == nullptr || !hop->plan.pending) continue;
@@ -76,15 +89,14 @@ class Settlement {
       }
       hop->plan.index = hops_.size();
       hops_.push_back(hop);
-      courses_.push_back(CourseOf(*host_, model, *hop));
+      progress_.push_back({.read = hop->read, .planned = hop->plan.steps});
     }
   }
 
   void GatherCalls(const Model& model) {
     calls_.clear();
-    legs_.clear();
     owners_.clear();
-    dials_.clear();
+    kept_.clear();
     for (const Ref<OpenCall> ref : model.calls) {
       OpenCall* call = host_->calls.Find(ref);
       if (call == nullptr) continue;
@@ -93,9 +105,54 @@ class Settlement {
       if ((hop != nullptr && !hop->plan.pending) || job.edge.rule == Rule::kRuntime) continue;
       // An attempt that was given up stands for the call, or requests would soon seem to make none.
       const bool dial = OnlySetsUp(*call) && !call->expired;
-      if (!dial) calls_.push_back(call);
-      if (dial && host_->now - call->call.start < kStrayAfter) dials_.push_back(ref);
+      if (dial) {
+        if (host_->now - call->call.start < kStrayAfter) kept_.push_back(ref);
+        continue;
+      }
+      calls_.push_back(call);
+      owners_.push_back(hop != nullptr ? hop->plan.index : Planner::kNobody);
     }
+  }
+
+  // Leaves only the hops and calls that have a part in this plan, and makes the hops' courses.
+  void Choose(const Model& model, bool all) {
+    Nanos stray = kNever;
+    for (size_t i = 0; i < calls_.size(); ++i) {
+      const Leg& leg = calls_[i]->plan;
+      if (owners_[i] != Planner::kNobody) {
+        progress_[owners_[i]].Add(leg);
+      } else if (host_->now - LastStepOf(leg) <= kFilingPeriod) {
+        stray = std::min(stray, leg.call.at.time);
+      }
+    }
+    for (size_t i = 0; i < hops_.size(); ++i) progress_[i].over = all || IsOver(*hops_[i]);
+    SetAgenda(progress_, host_->now, stray);
+    size_t chosen = 0;
+    for (size_t i = 0; i < calls_.size(); ++i) {
+      if (owners_[i] != Planner::kNobody && progress_[owners_[i]].part == Part::kLeftOut) {
+        kept_.push_back(calls_[i]->self);
+      } else {
+        calls_[chosen++] = calls_[i];
+      }
+    }
+    calls_.resize(chosen);
+    courses_.clear();
+    for (size_t i = 0; i < progress_.size(); ++i) {
+      const Progress& progress = progress_[i];
+      if (progress.part == Part::kLeftOut) continue;
+      OpenHop& hop = *(hops_[courses_.size()] = hops_[i]);
+      hop.plan.index = courses_.size();
+      if (progress.part == Part::kPlanned) hop.plan.steps = progress.steps;
+      Course& course = courses_.emplace_back(CourseOf(*host_, model, hop));
+      course.over = progress.over;
+      course.bystander = progress.part == Part::kBystander;
+    }
+    hops_.resize(courses_.size());
+  }
+
+  void ListLegs() {
+    legs_.clear();
+    owners_.clear();
     const auto time = [](const OpenCall* call) {
       return std::pair(call->plan.call.at.time, call->self.serial);
     };
@@ -129,7 +186,7 @@ class Settlement {
       Job* const parent = owner != nullptr ? host_->jobs.Find(owner->job) : nullptr;
       if (job->calls.size() > 1 && IsBoundElsewhere(*host_, *job, parent))
         SplitJob(*host_, *job, *host_->calls.Find(job->calls[1]));
-      Attach(*host_, *job, parent, {Rule::kAssigned, hops_.size()});
+      Attach(*host_, *job, parent, {Rule::kAssigned, in_hand_});
     }
   }
 
@@ -161,8 +218,7 @@ class Settlement {
 
   void FindDue(bool all) {
     const auto age = [&](size_t i) {
-      const bool over = hops_[i]->closed || (!courses_[i].open && courses_[i].reply.at.time != 0);
-      return all ? kNever : over ? host_->now - hops_[i]->end : 0;
+      return all ? kNever : courses_[i].over ? host_->now - hops_[i]->end : 0;
     };
     due_.clear();
     for (size_t i = 0; i < hops_.size(); ++i) due_.push_back(age(i) >= kSettledAfter);
@@ -200,23 +256,24 @@ class Settlement {
   }
 
   void Retire(Model& model) {
-    model.hops.clear();
-    Nanos oldest = host_->now;
     for (uint32_t i = 0; i < hops_.size(); ++i) {
       OpenHop& hop = *hops_[i];
       const Course& course = courses_[i];
-      if (!due_[i]) {
-        model.hops.push_back(hop.self);
-        oldest = std::min(oldest, hop.read);
-        continue;
-      }
+      if (!due_[i]) continue;
       // Or else the error of leaving calls to nobody would soon seem usual.
       const bool telling = !planner_.LegsOf(i).empty() || !HasStrayWithin(course);
       if (course.reply.at.time != 0 && course.until != 0 && telling)
         Learn(model, hop, course, planner_.LegsOf(i), clear_[i]);
       Release(hop);
     }
-    model.calls = dials_;
+    Nanos oldest = host_->now;
+    std::erase_if(model.hops, [&](Ref<OpenHop> ref) {
+      const OpenHop* hop = host_->hops.Find(ref);
+      if (hop == nullptr || !hop->plan.pending) return true;
+      oldest = std::min(oldest, hop->read);
+      return false;
+    });
+    model.calls = kept_;
     for (size_t i = 0; i < calls_.size(); ++i) {
       const Leg& leg = legs_[i];
       const bool stray = owners_[i] == Planner::kNobody;
@@ -226,19 +283,20 @@ class Settlement {
       if (stray && given_up) model.strays.Note(leg);
       if (stray ? !given_up : !due_[owners_[i]]) model.calls.push_back(calls_[i]->self);
     }
-    model.strays.Age(kFilingPeriod);
   }
 
   Host* host_ = nullptr;
   bool migrates_ = false;
   bool swamped_ = false;  // The model has met a crowd before it has learnt much.
+  size_t in_hand_ = 0;    // Its hops, with those that are left out of this plan.
   std::vector<OpenHop*> hops_;
+  std::vector<Progress> progress_;  // Of all in hand.
   std::vector<Course> courses_;
   std::vector<bool> due_;    // To be settled now.
   std::vector<bool> close_;  // By the margins kClose and kSafe.
   std::vector<bool> clear_;
   std::vector<OpenCall*> calls_;
-  std::vector<Ref<OpenCall>> dials_;  // Calls that have so far only set a connection up.
+  std::vector<Ref<OpenCall>> kept_;  // Calls that are left out, or have only set a connection up.
   std::vector<Leg> legs_;
   std::vector<uint32_t> owners_;
   Planner planner_;
@@ -250,8 +308,9 @@ void Reassign(Host& host, bool all) {
   thread_local Settlement settlement;
   host.processes.ForEach([&](Process& process) {
     Model* model = ModelOf(process);
-    if (model != nullptr && !(model->hops.empty() && model->calls.empty()))
-      settlement.Run(host, process, all);
+    if (model == nullptr || (model->hops.empty() && model->calls.empty())) return;
+    if (all || !StandsStill(host, *model)) settlement.Run(host, process, all);
+    model->strays.Age(kFilingPeriod);
   });
 }
 

@@ -216,6 +216,7 @@ struct EndpointModel {
 // See model.h.
 struct Model {
   Nanos used = 0;                  // For a call.
+  Nanos stepped = 0;               // When it last noted a request, call, answer or reply.
   Nanos unplaced = 0;              // When there was last a first guess that no reply can test.
   Nanos belied = 0;                // And when one failed its test.
   int32_t probation = 0;           // The replies that have yet to bear out theirs.

@@ -1,6 +1,7 @@
 // The moments of a request by which link/ assigns calls to it.
 #pragma once
 
+#include <algorithm>
 #include <array>
 
 #include "analysis/slice/pool.h"
@@ -64,10 +65,13 @@ struct Leg {
   bool fixed = false;         // More than a guess has placed it.
 };
 
+inline Nanos LastStepOf(const Leg& leg) { return std::max(leg.call.at.time, leg.answer.at.time); }
+
 struct HopPlan {
   Intake request;
   Issue reply;
   uint32_t index = 0;  // Among the hops in hand, at the last tick.
+  uint32_t steps = 0;  // Those that it had when it was last planned: see link/agenda.h.
   uint32_t named = 0;  // How often the collector has named it for a call.
   // The process's count of calls with no tie, at its read and at its last write: see link/ties.h.
   std::array<uint32_t, 2> untied{};
