@@ -30,7 +30,8 @@ struct Glance {
     const auto all = static_cast<double>(std::reduce(buckets.begin(), buckets.end()));
     if (all == 0) return;
     int top = SiteCounts::kBuckets - 1;
-    double beyond = all * (1 - percentile / 100);
+    // Rounding must not put all of them beyond a tiny percentile.
+    double beyond = std::min(all * (1 - percentile / 100), std::nextafter(all, 0.0));
     while (top > 0 && beyond >= buckets[top]) beyond -= buckets[top--];
     const int bucket = SiteCounts::kFirst + SiteCounts::kWidth * (top + 1 - beyond / buckets[top]);
     const float ill =

@@ -622,6 +622,13 @@ TEST(Fleet, ShortIncidentsOfOneHostAreListedHoursLater) {
   EXPECT_NEAR(Seconds(list[0]["began_ns"]), 600, 4);
 }
 
+TEST(Fleet, ATinyPercentileIsThatOfTheFastestRequests) {
+  FakeResults results;
+  results.Add(SmallFleet(0), 0, 300).Add(SmallFleet(60), 300, 330).Add(SmallFleet(0), 330, 400);
+  EXPECT_EQ(Incidents(results, {{"percentile", "1e-300"}}).size(),
+            Incidents(results, {{"percentile", "1e-9"}}).size());
+}
+
 TEST(Fleet, ShortIncidentsThatHarmFewRequestsAreListedHoursLater) {
   FakeResults results;
   results.Add(SmallFleet(0), 0, 602).Add(SmallFleet(60), 602, 610);

@@ -256,13 +256,17 @@ class Settlement {
   }
 
   void Retire(Model& model) {
+    // Learning changes the likelihoods that the courses point to, so this comes first.
+    telling_.assign(hops_.size(), false);
+    for (uint32_t i = 0; i < hops_.size(); ++i) {
+      // Or else the error of leaving calls to nobody would soon seem usual.
+      telling_[i] = due_[i] && (!planner_.LegsOf(i).empty() || !HasStrayWithin(courses_[i]));
+    }
     for (uint32_t i = 0; i < hops_.size(); ++i) {
       OpenHop& hop = *hops_[i];
       const Course& course = courses_[i];
       if (!due_[i]) continue;
-      // Or else the error of leaving calls to nobody would soon seem usual.
-      const bool telling = !planner_.LegsOf(i).empty() || !HasStrayWithin(course);
-      if (course.reply.at.time != 0 && course.until != 0 && telling)
+      if (course.reply.at.time != 0 && course.until != 0 && telling_[i])
         Learn(model, hop, course, planner_.LegsOf(i), clear_[i]);
       Release(hop);
     }
@@ -295,6 +299,7 @@ class Settlement {
   std::vector<bool> due_;    // To be settled now.
   std::vector<bool> close_;  // By the margins kClose and kSafe.
   std::vector<bool> clear_;
+  std::vector<bool> telling_;  // To be learnt from.
   std::vector<OpenCall*> calls_;
   std::vector<Ref<OpenCall>> kept_;  // Calls that are left out, or have only set a connection up.
   std::vector<Leg> legs_;

@@ -4,6 +4,8 @@
 #include <numeric>
 #include <random>
 
+#include "analysis/slice/link/model.h"
+#include "analysis/slice/link/timers.h"
 #include "analysis/slice/trace_test.h"
 
 namespace stitch {
@@ -129,6 +131,21 @@ TEST(Reassign, AThreadKeepsTheConnectsThatItGivesUp) {
   const std::vector<Hop> hops = trace.At(17'000'000).Slice().hops;
   ASSERT_EQ(hops.size(), 400);
   for (const Hop& hop : hops) ASSERT_TRUE(hop.calls.size() == 1 && hop.doubts.empty()) << hop.start;
+}
+
+TEST(Reassign, ACoursesLikelihoodOutlastsTheLearningOfOtherEndpoints) {
+  slice::Model model;
+  slice::OpenHop hop = {.route = 1};
+  Learn(model, hop, {}, {}, true);
+  const slice::Likelihood* const first = &LikelihoodOf(model, &hop);
+  for (uint64_t route = 2; route < 16; ++route) Learn(model, {.route = route}, {}, {}, true);
+  EXPECT_EQ(&LikelihoodOf(model, &hop), first);
+}
+
+TEST(Timers, ThePollWithTheLeastTimeoutHasItsAlarmInThePast) {
+  slice::Thread thread;
+  NoteTimeout(thread, {.value = INT32_MIN, .flags = kTimed});
+  EXPECT_LT(thread.link.alarm, 0);
 }
 
 }  // namespace

@@ -10,8 +10,8 @@
 namespace stitch::slice {
 
 // The entry of the hop's endpoint. A new one may take the place of the one unused for longest.
-template <typename Entry>
-Entry& KeepRoute(std::vector<Entry>& entries, size_t most, const OpenHop& hop) {
+template <typename Entries, typename Entry = Entries::value_type>
+Entry& KeepRoute(Entries& entries, size_t most, const OpenHop& hop) {
   auto own = std::ranges::find(entries, hop.route, &Entry::route);
   if (own == entries.end()) {
     own = entries.size() < most ? entries.emplace(entries.end())

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <vector>
 
 #include "analysis/slice/link/habits.h"
@@ -228,7 +229,7 @@ struct Model {
   std::array<uint16_t, kSorts> issued{};
   // For each sort of output, the inputs of each sort since the last one.
   std::array<std::array<uint16_t, kSorts>, kSorts> pending{};
-  std::vector<EndpointModel> endpoints;
+  std::deque<EndpointModel> endpoints;  // Courses point into it while it grows.
   Strays strays;
   EndpointModel all;
 };

@@ -18,7 +18,7 @@ inline void NoteTimeout(Thread& thread, const Event& event) {
   if (!(event.flags & kTimed)) {
     thread.link.alarm = 0;  // A timer may be behind a descriptor.
   } else if (!thread.link.glances) {
-    thread.link.alarm = thread.link.polled + (event.value - 1) * kMillisecond;
+    thread.link.alarm = thread.link.polled + (Nanos{event.value} - 1) * kMillisecond;
   }
 }
 
