@@ -60,7 +60,7 @@ const pb::OpenRequest::Stream* OwnStreamOf(const pb::OpenRequest& request) {
 }
 
 HeardHosts::HeardHosts(Loop& loop, Disk& disk, Network& network, Control& control,
-                       const Peers& peers, const Patience& patience, Newcomers& newcomers)
+                       const Peers& peers, const HostWait& patience, Newcomers& newcomers)
     : loop_(loop),
       disk_(disk),
       control_(control),

@@ -40,7 +40,7 @@ class HeardHosts {
  public:
   // Serves "ingest.expect".
   HeardHosts(Loop& loop, Disk& disk, Network& network, Control& control, const Peers& peers,
-             const Patience& patience, Newcomers& newcomers);
+             const HostWait& patience, Newcomers& newcomers);
 
   // Blocks, and must come before Start.
   void Load();
@@ -67,7 +67,7 @@ class HeardHosts {
     bool unanswered = false;  // The file must have it.
   };
   struct Wait {              // For a host on the state's list.
-    Nanos silent_since = 0;  // By the clock of Patience.
+    Nanos silent_since = 0;  // By the clock of HostWait.
     Nanos heard_at = 0;      // As in the state.
   };
   using RefusedList = std::vector<pb::ControlState::Refused>;
@@ -87,7 +87,7 @@ class HeardHosts {
   Disk& disk_;
   Control& control_;
   const Peers& peers_;
-  const Patience& patience_;
+  const HostWait& patience_;
   Newcomers& newcomers_;
   pb::HeardList loaded_;
   std::map<Key, Entry> entries_;

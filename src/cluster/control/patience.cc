@@ -17,14 +17,14 @@ std::optional<LifeEvent> EndOfWait(Nanos silence, bool pressed, const NodeOption
   return std::nullopt;
 }
 
-bool Patience::Observe() {
+bool HostWait::Observe() {
   if (!looks_.Due(loop_.Steady())) return false;
   const Nanos in_reach_at = std::max(LastInReach().value_or(0), in_reach_at_);
   clock_ += std::min(in_reach_at - std::exchange(in_reach_at_, in_reach_at), kLongestPause);
   return true;
 }
 
-std::optional<Nanos> Patience::LastInReach() const {
+std::optional<Nanos> HostWait::LastInReach() const {
   std::optional<Nanos> heard_at;
   // How far the streams have come that are still awaited, and those that are not.
   Nanos awaited_reach = 0;
@@ -44,13 +44,13 @@ std::optional<Nanos> Patience::LastInReach() const {
   return heard_at;
 }
 
-bool Patience::WaitingFillsADisk() const {
+bool HostWait::WaitingFillsADisk() const {
   return std::ranges::any_of(control_.state().members(), [&](const pb::Member& member) {
     return peers_.Hears(member.id()) && peers_.BeatOf(member.id()).full_of_waiting();
   });
 }
 
-bool Patience::DiskHasSlowedHostsFor(Nanos time) const {
+bool HostWait::DiskHasSlowedHostsFor(Nanos time) const {
   return std::ranges::any_of(control_.state().members(), [&](const pb::Member& member) {
     const auto holds = [&](const pb::Tenure& tenure) { return Involves(tenure, member.id()); };
     return peers_.Hears(member.id()) && peers_.FullFor(member.id(), time) &&

@@ -11,14 +11,14 @@
 namespace stitch {
 
 // kLimitIsOver, kWaitIsOver or nothing, for a host that has been silent for so long by the clock of
-// Patience. `pressed`: the cluster has no room to wait longer. Pure.
+// HostWait. `pressed`: the cluster has no room to wait longer. Pure.
 std::optional<LifeEvent> EndOfWait(Nanos silence, bool pressed, const NodeOptions& options);
 
 // Keeps the clock by which silences are measured. That clock stands still while no host gets
 // through, since the cluster may then be the one that is cut off.
-class Patience {
+class HostWait {
  public:
-  Patience(Loop& loop, const Control& control, const Peers& peers)
+  HostWait(Loop& loop, const Control& control, const Peers& peers)
       : loop_(loop), control_(control), peers_(peers) {}
 
   // Called often on every member that may have to plan. Returns whether it took a new look.

@@ -23,7 +23,7 @@ class Planner {
   Planner(Loop& loop, Control& control, Peers& peers);
 
   void Start() { Tick(); }
-  const Patience& patience() const { return patience_; }
+  const HostWait& patience() const { return patience_; }
 
  private:
   void Tick();
@@ -50,7 +50,7 @@ class Planner {
   };
   std::map<NodeId, Falls> falls_;
   std::map<TenureId, Nanos> planned_at_;  // Of those that are moving.
-  Patience patience_{loop_, control_, peers_};
+  HostWait patience_{loop_, control_, peers_};
   Silences silences_{control_, peers_, patience_};
   Nanos next_round_ = 0;
   // What the last plan was made from.

@@ -25,7 +25,7 @@ std::optional<LifeEvent> Judge(const pb::Tenure& tenure, const Hearing& hearing,
 
 class Silences {
  public:
-  Silences(const Control& control, const Peers& peers, const Patience& patience)
+  Silences(const Control& control, const Peers& peers, const HostWait& patience)
       : control_(control), peers_(peers), patience_(patience) {}
 
   // After each look that `patience` takes.
@@ -44,7 +44,7 @@ class Silences {
 
   const Control& control_;
   const Peers& peers_;
-  const Patience& patience_;
+  const HostWait& patience_;
   Nanos observed_at_ = 0;  // By its clock.
   std::unordered_map<TenureId, Nanos> waited_;
 };
