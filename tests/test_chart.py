@@ -7,7 +7,7 @@ from base64 import b64decode
 import pytest
 import yaml
 
-from lab.rig.programs import ROOT, STITCH, output
+from lab.rig.programs import ROOT, STITCH, output, run
 from lab.rig.waiting import wait_until
 from tests.containers import SHOP_TIERS, Node, find_the_slow_container
 
@@ -55,6 +55,17 @@ def test_an_api_server_takes_the_chart_and_only_collectors_need_rights(
     policy = "pod-security.kubernetes.io/enforce=restricted"
     output(*kubectl, "label", "namespace", "stitch", policy)
     assert admitted() == {"stitch-etcd", "stitch-stitcher"}
+
+
+@pytest.mark.parametrize(
+    "setting",
+    ["collector.enroll=true", "etcd.bootstrap=no", "collector.enrol=off", "stitchers.cpu=4"],
+)
+def test_a_mistyped_value_is_an_error(conda_tools, setting):
+    template = conda_tools / "bin/helm", "template", ROOT / "packaging/helm", IMAGE
+    done = run(*template, f"--set={setting}")
+    assert done.returncode != 0 and "schema" in done.stderr
+    assert run(*template).returncode == 0
 
 
 def test_stitchers_learn_their_zones(conda_tools, kubernetes, tmp_path):

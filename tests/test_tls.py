@@ -123,6 +123,26 @@ def test_one_readers_certificate_is_revoked_and_the_others_go_on(tmp_path):
             assert run(*ask(folder, "status")).returncode == 0
 
 
+def test_a_replacement_lets_no_revoked_reader_back_in(tmp_path):
+    certs = tmp_path / "certs"
+    subprocess.run([STITCH, "certs", f"--output={certs}"], check=True)
+    serials = {}
+    for name in "ada", "bob", "eve":
+        done = run(STITCH, "certs", f"--output={certs}", f"--reader={name}")
+        serials[name] = re.search(r"serial number is (\w+)", done.stderr)[1]
+    (certs / "stitcher/revoked.txt").write_text(serials["ada"])
+    replace = [STITCH, "certs", f"--output={tmp_path}/next", f"--replaces={certs}"]
+    subprocess.run(replace, check=True)
+    (certs / "stitcher/revoked.txt").write_text(serials["bob"])
+    shutil.copytree(tmp_path / "next/step-1", certs, dirs_exist_ok=True)
+
+    with Cluster(tmp_path / "cluster", 1, [f"--tls={certs}"]) as cluster:
+        ask = STITCH, "status", f"--cluster={cluster.address}"
+        refusals = {name: run(*ask, f"--certs={certs}/reader-{name}").stderr for name in serials}
+        assert [name for name, text in refusals.items() if "revoked" in text] == ["ada", "bob"]
+        assert refusals["eve"] == ""
+
+
 def test_only_stitchers_reach_etcd_and_a_wiped_member_rejoins(cluster, certs):
     member = cluster.etcd[0]
     member.kill()

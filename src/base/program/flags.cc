@@ -40,13 +40,18 @@ void AddSecurityFlags(CLI::App& command, Security& security) {
   command.add_flag("--insecure", security.insecure, "Allow addresses beyond loopback without TLS");
 }
 
+CLI::Option* AddNamesFlag(CLI::App& command, const std::string& name,
+                          std::vector<std::string>& names, const std::string& help) {
+  return command.add_option(name, names, help)
+      ->type_name(kNames)
+      ->delimiter(',')
+      ->transform([](const std::string& one) { return CLI::detail::trim_copy(one); })
+      ->allow_extra_args(false);
+}
+
 CLI::Option* AddAddressesFlag(CLI::App& command, const std::string& name,
                               std::vector<std::string>& addresses, const std::string& help) {
-  return command.add_option(name, addresses, help)
-      ->type_name(kAddresses)
-      ->delimiter(',')
-      ->transform([](const std::string& address) { return CLI::detail::trim_copy(address); })
-      ->allow_extra_args(false);
+  return AddNamesFlag(command, name, addresses, help)->type_name(kAddresses);
 }
 
 CLI::Option* AddClusterFlags(CLI::App& command, ClusterAccess& cluster) {

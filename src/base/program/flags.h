@@ -11,6 +11,7 @@
 namespace stitch {
 
 inline constexpr const char* kAddresses = "ADDR,..";
+inline constexpr const char* kNames = "NAME,..";
 
 // Checks a flag's HOST:PORT as it is read, so that an error names its line or variable.
 CLI::Validator IsAddress();
@@ -22,6 +23,10 @@ CLI::Validator NotEmpty();
 // A flag that takes a list with commas. The help calls it kAddresses.
 CLI::Option* AddAddressesFlag(CLI::App& command, const std::string& name,
                               std::vector<std::string>& addresses, const std::string& help);
+
+// The same for names, which the help calls kNames. A setting may give an empty list of these.
+CLI::Option* AddNamesFlag(CLI::App& command, const std::string& name,
+                          std::vector<std::string>& names, const std::string& help);
 
 // Adds --certs and --insecure.
 void AddSecurityFlags(CLI::App& command, Security& security);

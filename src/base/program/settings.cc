@@ -148,6 +148,8 @@ void Apply(const Settings& settings, CLI::App& command) {
     if (found == settings.end() || decided.contains(option)) continue;
     try {
       option->add_result(found->second.values);
+      // The parser keeps the default unless it has a value, and nothing has the empty name.
+      if (option->empty() && option->get_type_name() == kNames) option->add_result("");
       if (!option->empty()) option->run_callback();
       if (option->empty() && option->get_type_name() == kAddresses) {
         throw UsageError("{}: it names no address", found->second.origin);

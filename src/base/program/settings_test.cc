@@ -20,6 +20,7 @@ class Settings : public ::testing::Test {
     AddSettings(ask);
     ask.add_option("--input", input_)->excludes(AddClusterFlags(ask, cluster_));
     ask.add_option("--host-name", host_)->required();
+    AddNamesFlag(ask, "--readers", readers_, "");
     AddSizeFlag(ask, "--memory", memory_, "");
     AddDurationFlag(ask, "--keep", keep_, "");
     ask.add_flag("--loud", loud_)->excludes(ask.add_flag("--quiet", quiet_));
@@ -51,6 +52,7 @@ class Settings : public ::testing::Test {
   ClusterAccess cluster_;
   std::string input_;
   std::string host_;
+  std::vector<std::string> readers_ = {"sudo"};
   uint64_t memory_ = 0;
   Nanos keep_ = 0;
   bool loud_ = false;
@@ -86,6 +88,16 @@ TEST_F(Settings, AFileSavedOnWindowsReadsRight) {
 TEST_F(Settings, AListOfNoAddressesIsAnError) {
   EXPECT_THAT(Parse("host-name = 'h'\ncluster = []"), HasSubstr("line 2: cluster: it names no"));
   EXPECT_THAT(Parse("host-name = 'h'\ncluster = ','"), HasSubstr("names no address"));
+}
+
+TEST_F(Settings, AListOfNamesMayBeEmptyOrHaveSpaces) {
+  for (const char* none : {"[]", "''", "','", "' '"}) {
+    readers_ = {"sudo"};
+    ASSERT_EQ(Parse(fmt::format("host-name = 'h'\nreaders = {}", none)), "");
+    EXPECT_THAT(readers_, ::testing::Each("")) << none;
+  }
+  ASSERT_EQ(Parse("host-name = 'h'\nreaders = 'wheel, bob '"), "");
+  EXPECT_THAT(readers_, ElementsAre("wheel", "bob"));
 }
 
 TEST_F(Settings, FalseMeansFalse) {

@@ -48,7 +48,6 @@ TlsContext MakeTlsContext(const Security& security) {
   } catch (const boost::system::system_error& error) {
     throw Error("cannot use the certificates in {}: {}", security.certs.string(), error.what());
   }
-  RefuseRevoked(SSL_CTX_get_cert_store(context->native_handle()), security.certs);
   context->set_verify_mode(ssl::verify_peer | ssl::verify_fail_if_no_peer_cert);
   SSL_CTX_set_num_tickets(context->native_handle(), 0);
   SSL_CTX_set_ciphersuites(context->native_handle(), "TLS_AES_128_GCM_SHA256");

@@ -8,6 +8,7 @@
 #include "base/system/caller.h"
 #include "base/system/expiry.h"
 #include "base/system/listener.h"
+#include "base/system/revoked.h"
 
 namespace stitch {
 namespace {
@@ -32,7 +33,14 @@ class TcpNetwork final : public SystemNetwork {
       : loop_(loop),
         security_(security),
         tls_(std::make_shared<Reloading<TlsContext>>(
-            security.certs, [security] { return MakeTlsContext(security); })),
+            security.certs,
+            [security, revoked = RevokedList()]() mutable {
+              TlsContext context = MakeTlsContext(security);
+              if (!context) return context;
+              revoked.Load(security.certs);
+              revoked.Enforce(SSL_CTX_get_cert_store(context->native_handle()));
+              return context;
+            })),
         surroundings_(std::move(surroundings)) {
     handlers_[std::string(kTrafficMethod)] = [this](const Message&, const Respond& respond) {
       respond({traffic_.Text()});

@@ -8,7 +8,7 @@ namespace stitch {
 
 std::string StampOfCertificates(const std::filesystem::path& folder) {
   std::string stamp;
-  for (const char* name : {"ca.pem", "cert.pem", "key.pem", kRevokedFile}) {
+  for (const char* name : {"ca.pem", "cert.pem", "key.pem", kRevokedFile, kRevokedEarlierFile}) {
     struct stat file{};
     stat((folder / name).c_str(), &file);
     // The time of the last change of state, which a copy cannot preserve and a chmod moves too.

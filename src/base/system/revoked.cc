@@ -1,12 +1,16 @@
 #include "base/system/revoked.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 
 #include <algorithm>
 #include <fstream>
-#include <set>
+#include <optional>
 
 #include "base/core/error.h"
+#include "base/core/log.h"
 
 namespace stitch {
 namespace {
@@ -16,6 +20,41 @@ using Serials = std::set<std::string>;
 std::string Canonical(std::string serial) {
   std::erase(serial, ':');
   return absl::AsciiStrToUpper(serial.erase(0, serial.find_first_not_of('0')));
+}
+
+// Nothing unless `word` is one number, as people and OpenSSL write it.
+std::optional<std::string> ParseSerial(absl::string_view word) {
+  absl::ConsumePrefix(&word, "serial=");
+  const bool marked = absl::ConsumePrefix(&word, "0x");
+  const auto is_digit = [](char c) { return absl::ascii_isxdigit(c) || c == ':'; };
+  // A reader's name, such as "ada", may consist of hexadecimal digits too.
+  const bool is_name = !marked && std::ranges::all_of(word, absl::ascii_islower);
+  if (word.empty() || is_name || !std::ranges::all_of(word, is_digit)) return std::nullopt;
+  return Canonical(std::string(word));
+}
+
+// Adds the numbers of a list, if there is one. Returns its first fault.
+std::string ReadList(const std::filesystem::path& path, Serials& serials) {
+  if (std::error_code error; !exists(path, error) && !error) return "";
+  std::ifstream file(path);
+  std::string text;
+  std::getline(file, text, '\0');
+  if (!file.eof()) return fmt::format("cannot read {} as text in UTF-8", path.string());
+  text = absl::StrReplaceAll(text, {{"\xEF\xBB\xBF", ""}, {"\r\n", "\n"}, {"\r", "\n"}});
+  std::string fault;
+  int number = 0;
+  for (const absl::string_view line : absl::StrSplit(text, '\n')) {
+    ++number;
+    const absl::string_view word = absl::StripAsciiWhitespace(line.substr(0, line.find('#')));
+    if (const auto serial = ParseSerial(word)) {
+      serials.insert(*serial);
+    } else if (!word.empty() && fault.empty()) {
+      fault = fmt::format(
+          "{}, line {}: {:?} is no serial number in hexadecimal (a comment begins with #)",
+          path.string(), number, std::string(word));
+    }
+  }
+  return fault;
 }
 
 // Where a store has its list, which goes with it.
@@ -45,19 +84,21 @@ std::string SerialOf(const X509* certificate) {
   return text;
 }
 
-void RefuseRevoked(X509_STORE* store, const std::filesystem::path& folder) {
-  const std::filesystem::path path = folder / kRevokedFile;
-  if (std::error_code error; !exists(path, error) && !error) return;
-  std::ifstream file(path);
-  Serials revoked;
-  for (std::string line; std::getline(file, line);) {
-    const std::string serial(absl::StripAsciiWhitespace(line.substr(0, line.find('#'))));
-    if (!std::ranges::all_of(Canonical(serial), absl::ascii_isxdigit))
-      throw Error("{} has {:?}, which is no serial number in hexadecimal", path.string(), serial);
-    if (!serial.empty()) revoked.insert(Canonical(serial));
+void RevokedList::Load(const std::filesystem::path& folder) {
+  Serials listed;
+  for (const char* name : kRevokedFiles) {
+    const std::string fault = ReadList(folder / name, listed);
+    if (fault.empty()) continue;
+    if (!loaded_) throw Error("{}", fault);
+    Log("{}. All that was revoked stays so", fault);
+    listed.insert(serials_.begin(), serials_.end());
   }
-  if (!file.eof()) throw Error("cannot read {}", path.string());
-  STITCH_CHECK(X509_STORE_set_ex_data(store, ListIndex(), new Serials(std::move(revoked))) == 1);
+  serials_ = std::move(listed);
+  loaded_ = true;
+}
+
+void RevokedList::Enforce(X509_STORE* store) const {
+  STITCH_CHECK(X509_STORE_set_ex_data(store, ListIndex(), new Serials(serials_)) == 1);
   X509_STORE_set_verify_cb(store, Verify);
 }
 

@@ -30,13 +30,8 @@ inline void AddHttpFlags(CLI::App& command, HttpOptions& options) {
       ->needs(proxy)
       ->check(NotEmpty())
       ->capture_default_str();
-  command
-      .add_option(
-          "--local-readers", options.local_readers,
-          "The users and groups who may read results if no token or certificate is required")
-      ->type_name("NAME,..")
-      ->delimiter(',')
-      ->allow_extra_args(false)
+  AddNamesFlag(command, "--local-readers", options.local_readers,
+               "The users and groups who may read results if no token or certificate is required")
       ->default_str("sudo,wheel");
   command
       .add_option("--http-certs", options.certs,

@@ -136,6 +136,7 @@ void MakeReplacement(const fs::path& folder, const fs::path& old,
   for (const char* step : {"step-1", "step-2", "step-3"}) {
     if (fs::exists(folder / step)) throw Error("{} exists already", (folder / step).string());
   }
+  RevokedList().Load(old / kStitcherRole);  // So that a bad line leaves no half-made sets.
   AddHostsOf(old / kEtcdRole, etcd_hosts);
   AddHostsOf(old / kStitcherRole, http_hosts);
   const fs::path fresh = folder / "step-3";
@@ -147,14 +148,16 @@ void MakeReplacement(const fs::path& folder, const fs::path& old,
     const bool added = role == kEnrolRole && !fs::exists(old / role);
     const Bytes both(ReadPem({old / (added ? kCollectorRole : role)}, "ca.pem") +
                      ReadPem({fresh / role}, "ca.pem"));
+    RevokedList revoked;
+    revoked.Load(old / role);
     for (const auto& [step, shown] :
          {std::pair("step-1", added ? fresh : old), {"step-2", fresh}}) {
       const auto disk = OpenDisk(folder / step / role);
       disk->Append("ca.pem", {both});
       for (const char* name : {"cert.pem", "key.pem"})
         disk->Append(name, {Bytes(ReadPem({shown / role}, name))});
-      if (fs::exists(old / role / kRevokedFile))
-        fs::copy_file(old / role / kRevokedFile, folder / step / role / kRevokedFile);
+      for (const std::string& serial : revoked.serials())
+        disk->Append(kRevokedEarlierFile, {Bytes("0x0" + serial + "\n")});
       if (role != kStitcherRole) continue;
       const fs::path& signer = fs::exists(shown / role / kHostAuthorityFile) ? shown : fresh;
       disk->Append(kHostAuthorityFile, {Bytes(ReadPem({signer / role}, kHostAuthorityFile))});
