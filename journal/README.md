@@ -143,6 +143,7 @@ Designs that have been replaced, in whole or in part:
 | What does a silent host hold up? | [Stored is not final](cluster/stored-is-not-final.md) |
 | Where do events go that come after their windows are stored? | [What arrives late goes to a supplement](cluster/supplements.md) |
 | What keeps a final answer from changing? | [What a final answer shows is sealed with it](cluster/sealed-absences.md) |
+| What keeps one bad input from stopping every stitcher? | [Containing the next crash](cluster/containment.md) |
 | What is kept of last month? | [History costs by its incidents](cluster/thin-history.md) |
 | What does a nearly idle host cost? | [What a light host costs](cluster/light-hosts.md) |
 | Does the linking join hold on separate machines? | [The linking join on separate machines](cluster/linking-on-separate-machines.md) |

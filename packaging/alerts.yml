@@ -110,6 +110,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "No stitcher answers a scrape or its questions in time, so other alerts may be missing; run `stitch status`"
+      - alert: StitchStepFails
+        expr: stitch_step_failing_seconds > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "On {{ $labels.instance }}, {{ $labels.step }} has failed for {{ $value | humanizeDuration }}; `stitch status` has the error"
       - alert: StitchOverloaded
         expr: max by (job) (stitch_overloaded) == 1
         for: 2m

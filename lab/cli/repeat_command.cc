@@ -51,7 +51,7 @@ void Fill(BlockStore& store, const Series& made, WindowRange windows, Window per
     block.entries.clear();
     block.windows.begin = block.windows.end;
   }
-  while (RollUp(store, store.Held(), made, windows)) continue;
+  while (RollUp(store, store.Held(), made, windows).stored) continue;
 }
 
 int Repeat(const Flags& flags) {

@@ -24,10 +24,26 @@ class Process:
         return sum(map(int, self._stat()[19:20]))
 
     def cpu_seconds(self) -> float:
-        return sum(map(int, self._stat()[11:13])) / os.sysconf("SC_CLK_TCK")
+        """A stitcher's includes the process that answers for it."""
+        helper = self.answer_process()
+        own = sum(map(int, self._stat()[11:13])) / os.sysconf("SC_CLK_TCK")
+        return own + (helper.cpu_seconds() if helper else 0)
 
     def resident_bytes(self) -> int:
-        return sum(map(int, self._stat()[21:22])) * os.sysconf("SC_PAGE_SIZE")
+        """Likewise. The program's pages, which the two share, count once."""
+        helper = self.answer_process()
+        own = sum(map(int, self._stat()[21:22])) * os.sysconf("SC_PAGE_SIZE")
+        return own + (helper.anonymous_bytes() if helper else 0)
+
+    def anonymous_bytes(self) -> int:
+        return sum(map(int, re.findall(r"RssAnon:\s*(\d+) kB", self._read("status")))) << 10
+
+    def answer_process(self) -> "Process | None":
+        with suppress(OSError):  # A thread has just ended.
+            for child in map(Process, self.children()):
+                if child._read("comm") == "stitch-answers\n":
+                    return child
+        return None
 
     def peak_resident_bytes(self) -> int:
         """Raises ProcessLookupError once it has ended, lest a limit seem to hold."""

@@ -20,6 +20,7 @@
 #include <vector>
 
 #include "base/core/checkups.h"
+#include "base/core/descriptor.h"
 #include "base/core/error.h"
 #include "base/core/give_way.h"
 #include "base/core/log.h"
@@ -53,6 +54,8 @@ constexpr size_t kArenaBytes = size_t{1} << 40;
 constexpr size_t kHugePage = 2 << 20;
 // The program's pages that are in use, its variables and its threads' stacks.
 constexpr uint64_t kBesideTheHeap = 22 << 20;
+// The same for a helper, which shares the program's pages.
+constexpr uint64_t kBesideAHelpersHeap = 5 << 20;
 // The most that a thread can map of the file, by touching one page of each run that a fault brings.
 // It is twice what we measured.
 constexpr uint64_t kMappedPerNanosecond = 16;
@@ -130,15 +133,43 @@ class ProgramPages {
   bool striped_ = false;
 };
 
+// What one process has of the cap.
+struct Use {
+  std::atomic<uint64_t> in_memory = 0;
+  std::atomic<uint64_t> in_file = 0;
+  std::atomic<uint64_t> lent = 0;
+  // These two are as of its last look.
+  std::atomic<uint64_t> mapped_of_file = 0;
+  std::atomic<uint64_t> allocated = 0;
+};
+
+// In memory that both processes map.
+struct SharedCap {
+  static SharedCap& Map(int descriptor) {
+    void* const mapped =
+        mmap(nullptr, sizeof(SharedCap), PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
+    if (mapped == MAP_FAILED) throw Error("cannot share memory: {}", std::strerror(errno));
+    return *static_cast<SharedCap*>(mapped);
+  }
+
+  uint64_t limit = 0;
+  std::atomic<uint64_t> most_in_files = 0;
+  Use main;
+  Use helper;
+};
+
 // The addresses that the heap grows into. A page in the file has the same offset there.
 class Arena {
  public:
   // The last quarter is for the file's pages while they are used, and for the kernel's buffers.
-  Arena(uint64_t limit, const std::filesystem::path& folder)
-      : limit_(limit),
-        room_(limit / 4 * 3 - kBesideTheHeap),
-        most_resident_(limit / 8 * 7),
-        kept_(std::min<size_t>(room_ / 8, kArenaBytes) / kHugePage * kHugePage),
+  Arena(SharedCap& shared, bool helper, const std::filesystem::path& folder)
+      : shared_(shared),
+        own_(helper ? shared.helper : shared.main),
+        other_(helper ? shared.main : shared.helper),
+        limit_(shared.limit),
+        room_(limit_ / 4 * 3 - kBesideTheHeap),
+        most_resident_(limit_ / 8 * 7),
+        kept_(helper ? 0 : std::min<size_t>(room_ / 8, kArenaBytes) / kHugePage * kHugePage),
         base_(MapMemory(nullptr, kArenaBytes + kHugePage, PROT_NONE)),
         pages_(reinterpret_cast<Place*>(
             MapMemory(nullptr, kArenaBytes / kPage, PROT_READ | PROT_WRITE))) {
@@ -146,46 +177,71 @@ class Arena {
     base_ += -reinterpret_cast<uintptr_t>(base_) % kHugePage;
     MapMemory(base_, kept_, PROT_READ | PROT_WRITE);
     madvise(base_, kept_, MADV_HUGEPAGE);
-    path_ = folder / "overflow";
+    path_ = folder / (helper ? "helper-overflow" : "overflow");
     for (std::error_code error; exists(symlink_status(path_, error));) path_ += "_";  // Not ours.
     struct statfs system{};
     statfs(folder.c_str(), &system);
     on_disk_ = system.f_type != TMPFS_MAGIC && system.f_type != RAMFS_MAGIC;
-    LimitFile(kArenaBytes);
+    if (helper) own_.in_memory = kBesideAHelpersHeap;
+    FollowFileLimit();
   }
 
   bool on_disk() const { return on_disk_; }
   uint64_t room() const { return room_; }
-  uint64_t in_memory() const { return in_memory_; }
-  uint64_t in_file() const { return in_file_; }
+  uint64_t limit() const { return limit_; }
+  bool is_helper() const { return &own_ == &shared_.helper; }
+  // These three are of both processes.
+  uint64_t in_memory() const { return own_.in_memory + other_.in_memory; }
+  uint64_t in_file() const { return own_.in_file + other_.in_file; }
+  uint64_t allocated() const { return AllocatedBytes() + other_.allocated; }
+  uint64_t others_allocated() const { return other_.allocated; }
+
+  // Each process learns now and then what the other has done, since no call tells it.
+  void Look() {
+    own_.allocated = AllocatedBytes();
+    FollowFileLimit();
+    if (in_file() > 0) EvictIfFull();
+  }
+  void ForgetHelper() {
+    Use& use = shared_.helper;
+    for (auto* count :
+         {&use.in_memory, &use.in_file, &use.lent, &use.mapped_of_file, &use.allocated})
+      *count = 0;
+  }
+
   void LimitFile(uint64_t bytes) {
+    shared_.most_in_files = bytes;
+    FollowFileLimit();
+  }
+  void FollowFileLimit() {
     const HandlerSafeLock lock;
     // A full file system may have no room even for an empty file.
     if (on_disk_ && file_ < 0) {
       file_ = open(path_.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
       if (file_ >= 0) unlink(path_.c_str());
     }
-    most_in_file_ = file_ < 0 ? 0 : std::min<uint64_t>(bytes, kArenaBytes) / kPage * kPage;
+    most_in_file_ =
+        file_ < 0 ? 0 : std::min<uint64_t>(shared_.most_in_files, kArenaBytes) / kPage * kPage;
     Bound();
   }
 
   // The last eighth of the memory is lent by the megabyte, once the heap has filled all else.
   bool Lend() {
     const HandlerSafeLock lock;
-    if (lent_ + (1 << 20) > limit_ / 8) return false;
-    lent_ += 1 << 20;
+    if (lent() + (1 << 20) > limit_ / 8) return false;
+    own_.lent += 1 << 20;
     Bound();
     return true;
   }
   void RecallLoans() {
     const HandlerSafeLock lock;
-    if (lent_ == 0 || Unused() < lent_ + limit_ / 16) return;
-    lent_ = 0;
+    if (own_.lent == 0 || Unused() < lent() + limit_ / 16) return;
+    own_.lent = 0;
     ++shortages_;
     Bound();
   }
   uint64_t shortages() const { return shortages_; }  // That have ended.
-  uint64_t Unused() const { return most_ - std::min<uint64_t>(most_, in_memory_ + in_file_); }
+  uint64_t Unused() const { return most_ - std::min<uint64_t>(most_, in_memory() + in_file()); }
 
   bool Holds(const void* address) const {
     return address >= base_ && address < base_ + kArenaBytes;
@@ -213,20 +269,20 @@ class Arena {
     size -= kept;
     if (size == 0) return;
     // Once much is in the file, memory does more good for whichever of its pages are in use.
-    const uint64_t room = in_file_ > 2 * room_ ? room_ / 4 : room_;
-    const size_t fits = most_in_file_ - std::min<uint64_t>(most_in_file_, in_file_);
-    size_t filed = in_memory_ + size > room ? std::min(size, fits) : 0;
+    const uint64_t room = in_file() > 2 * room_ ? room_ / 4 : room_;
+    const size_t fits = most_in_file_ - std::min<uint64_t>(most_in_file_, in_file());
+    size_t filed = in_memory() + size > room ? std::min(size, fits) : 0;
     if (filed > 0 && !File(start, filed)) {
       filed = 0;
-      most_in_file_ = in_file_;
-      Bound();
+      most_in_file_ = in_file();
     }
     // tcmalloc had counted on room that others have just taken. Only a wait is left.
-    while (file_ >= 0 && filed == 0 && in_memory_ + size + kBesideTheHeap > limit_) {
+    while (file_ >= 0 && filed == 0 && in_memory() + size + kBesideTheHeap > limit_) {
       if (File(start, size)) filed = size;
       if (filed == 0) std::this_thread::sleep_for(kLook);
     }
     Mark(start + filed, size - filed, Place::kMemory);
+    Bound();
   }
 
   bool Release(char* start, size_t size) {
@@ -253,9 +309,9 @@ class Arena {
   // program's too if that frees little. It runs in a signal handler. Without the lock it could
   // empty a page that has just become memory again.
   void EvictIfFull() {
-    if (HandlerSafeLock::held() || ResidentBytes() <= most_resident_) return;
+    if (HandlerSafeLock::held() || Resident() <= most_resident_) return;
     const HandlerSafeLock lock;
-    if (ResidentBytes() <= most_resident_) return;  // Another thread was first.
+    if (Resident() <= most_resident_) return;  // Another thread was first.
     Place* const end = pages_ + top_ / kPage;
     for (Place* run = pages_; (run = std::find(run, end, Place::kFile)) != end;) {
       Place* const after =
@@ -263,16 +319,27 @@ class Arena {
       madvise(base_ + (run - pages_) * kPage, (after - run) * kPage, MADV_DONTNEED);
       run = after;
     }
-    if (ResidentBytes() > std::midpoint(room_ + kBesideTheHeap, most_resident_)) program_.Unmap();
+    if (Resident() > std::midpoint(room_ + kBesideTheHeap, most_resident_)) program_.Unmap();
   }
 
  private:
   enum class Place : uint8_t { kNowhere, kMemory, kFile };
 
+  uint64_t lent() const { return own_.lent + other_.lent; }
+
+  // Of both processes. The program's pages, which they share, count once.
+  uint64_t Resident() {
+    const uint64_t own = ResidentBytes();
+    own_.mapped_of_file =
+        std::min<uint64_t>(own_.in_file, own - std::min<uint64_t>(own, own_.in_memory));
+    return own + other_.in_memory + std::min<uint64_t>(other_.mapped_of_file, other_.in_file);
+  }
+
   void Bound() {
-    most_ = limit_ / 8 * 7 - kBesideTheHeap + lent_ + std::max<uint64_t>(most_in_file_, in_file_);
-    // It takes the first bytes for given back when it has asked for that.
-    heap_limit_mb = static_cast<int64_t>((most_ - kept_) >> 20);
+    most_ = limit_ / 8 * 7 - kBesideTheHeap + lent() + std::max(most_in_file_, in_file());
+    // It takes the first bytes for given back when it has asked for that, and 0 for no limit.
+    const uint64_t not_ours = kept_ + other_.in_memory + other_.in_file;
+    heap_limit_mb = std::max<int64_t>(static_cast<int64_t>(most_ - not_ours) >> 20, 1);
   }
 
   bool File(char* start, size_t size) {
@@ -321,14 +388,18 @@ class Arena {
   void Mark(const char* start, size_t size, Place place) {
     Place* const first = pages_ + (start - base_) / kPage;
     Place* const end = first + size / kPage;
-    in_memory_ +=
+    own_.in_memory +=
         (place == Place::kMemory ? size : 0) - kPage * std::count(first, end, Place::kMemory);
-    in_file_ += (place == Place::kFile ? size : 0) - kPage * std::count(first, end, Place::kFile);
+    own_.in_file +=
+        (place == Place::kFile ? size : 0) - kPage * std::count(first, end, Place::kFile);
     std::fill(first, end, place);
     // Under a small limit, the program's pages alone can take what the heap leaves.
-    SetCheckups(in_file_ > 0 || in_memory_ + kBesideTheHeap + program_.bytes() > limit_);
+    SetCheckups(own_.in_file > 0 || in_memory() + kBesideTheHeap + program_.bytes() > limit_);
   }
 
+  SharedCap& shared_;
+  Use& own_;
+  const Use& other_;
   const uint64_t limit_;
   const uint64_t room_;
   const uint64_t most_resident_;
@@ -341,16 +412,14 @@ class Arena {
   int file_ = -1;
   bool on_disk_ = false;
   uint64_t most_in_file_ = 0;
-  uint64_t lent_ = 0;
   std::atomic<uint64_t> most_ = 0;  // In memory and in the file.
   std::atomic<uint64_t> shortages_ = 0;
   ProgramPages program_;
   std::atomic<size_t> top_ = 0;
-  std::atomic<uint64_t> in_memory_ = 0;
-  std::atomic<uint64_t> in_file_ = 0;
 };
 
 std::atomic<Arena*> the_arena = nullptr;
+int cap_descriptor = -1;
 
 // A job that finds no room waits here for some, and collectors are slowed behind it. The loop and
 // the small jobs go on with loans, so the stitcher keeps its place and its logs.
@@ -375,7 +444,8 @@ void AwaitRoom() {
 
 // Else the resident memory would stay at that of the worst moment, and free pages would take the
 // room of those in use.
-[[noreturn]] void KeepReturningMemory(uint64_t limit, Arena& arena) {
+[[noreturn]] void KeepReturningMemory(Arena& arena) {
+  const uint64_t limit = arena.limit();
   pthread_setname_np(pthread_self(), "stitch-trim");
   Throttle routine(kTrimPeriod);
   Throttle overflowing(kSecond);
@@ -383,18 +453,19 @@ void AwaitRoom() {
   for (;;) {
     std::this_thread::sleep_for(kLook *
                                 (arena.in_memory() < arena.room() / 4 ? kLooksWhileRoomy : 1));
+    arena.Look();
     arena.RecallLoans();
     const bool overflows = arena.in_file() > 0;
     // Or what is freed between two looks would push new pages into the file.
     ReturnMemoryAtOnce(arena.in_file() < limit / 16 && arena.in_memory() > arena.room() / 2 &&
-                       AllocatedBytes() > arena.room() / 2);
+                       arena.allocated() > arena.room() / 2);
     // Pages of the file are dear to get back, so they are not returned as often.
     if (overflows ? overflowing.Due(SteadyClock())
                   : routine.Due(SteadyClock()) || arena.in_memory() > arena.room() / 8 * 7) {
       ReturnFreeMemory();
       if (overflows) arena.UnmapProgram();
     }
-    if (arena.in_file() > limit / 16 && complaints.Due(SteadyClock())) {
+    if (!arena.is_helper() && arena.in_file() > limit / 16 && complaints.Due(SteadyClock())) {
       Log("{} MB do not fit into its --memory of {} MB and are on disk, which is slow: its load "
           "needs more, or more stitchers",
           arena.in_file() >> 20, limit >> 20);
@@ -402,17 +473,10 @@ void AwaitRoom() {
   }
 }
 
-}  // namespace
-
-void CapMemory(uint64_t limit, const std::filesystem::path& folder) {
-  if (__has_feature(address_sanitizer)) return;  // It has its own allocator.
-  auto* const arena = new Arena(limit, folder);
+void Enforce(Arena* arena) {
   ResidentBytes();  // Opens its file.
-  // A cgroup also limits the page cache, so it is second best. It would count a tmpfs's files too.
-  if (arena->on_disk() && !MayCountFaults() && LimitOwnCgroup(limit))
-    Log("it may not count its page faults, so its cgroup holds it to --memory");
   // Between two checks, the threads can map half of what is left. A few work at once.
-  const uint64_t between = limit / 16;
+  const uint64_t between = arena->limit() / 16;
   PrepareCheckups({.check = [] { the_arena.load()->EvictIfFull(); },
                    .part = EmptyThreadCache,
                    .period = static_cast<Nanos>(between / kMappedPerNanosecond),
@@ -420,8 +484,37 @@ void CapMemory(uint64_t limit, const std::filesystem::path& folder) {
   the_arena = arena;
   std::set_new_handler(AwaitRoom);
   tc_set_new_mode(1);  // For malloc too.
-  std::thread(KeepReturningMemory, limit, std::ref(*arena)).detach();
+  std::thread(KeepReturningMemory, std::ref(*arena)).detach();
 }
+
+}  // namespace
+
+void CapMemory(uint64_t limit, const std::filesystem::path& folder) {
+  if (__has_feature(address_sanitizer)) return;  // It has its own allocator.
+  cap_descriptor = Must(memfd_create("stitch-cap", MFD_CLOEXEC), "share memory");
+  Must(ftruncate(cap_descriptor, sizeof(SharedCap)), "share memory");
+  SharedCap& shared = SharedCap::Map(cap_descriptor);
+  shared.limit = limit;
+  shared.most_in_files = kArenaBytes;
+  auto* const arena = new Arena(shared, false, folder);
+  // A cgroup also limits the page cache, so it is second best. It would count a tmpfs's files too.
+  if (arena->on_disk() && !MayCountFaults() && LimitOwnCgroup(limit))
+    Log("it may not count its page faults, so its cgroup holds it to --memory");
+  Enforce(arena);
+}
+
+int CapDescriptor() { return cap_descriptor; }
+
+void ShareMemoryCap(int descriptor, const std::filesystem::path& folder) {
+  if (__has_feature(address_sanitizer)) return;
+  Enforce(new Arena(SharedCap::Map(descriptor), true, folder));
+}
+
+void ForgetHelpersMemory() {
+  if (the_arena) the_arena.load()->ForgetHelper();
+}
+
+uint64_t OthersAllocatedBytes() { return the_arena ? the_arena.load()->others_allocated() : 0; }
 
 void LimitOverflow(uint64_t bytes) {
   if (the_arena) the_arena.load()->LimitFile(bytes);
@@ -429,7 +522,10 @@ void LimitOverflow(uint64_t bytes) {
 
 uint64_t OverflowBytes() { return the_arena ? the_arena.load()->in_file() : 0; }
 
-bool MemoryIsTight() { return the_arena && AllocatedBytes() > the_arena.load()->room() / 8 * 7; }
+bool MemoryIsTight() {
+  const Arena* const arena = the_arena;
+  return arena != nullptr && arena->allocated() > arena->room() / 8 * 7;
+}
 
 }  // namespace stitch
 

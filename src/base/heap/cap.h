@@ -16,6 +16,16 @@ namespace stitch {
 // Call it once, early. The file is in `folder` and has no name. Throws Error.
 void CapMemory(uint64_t limit, const std::filesystem::path& folder);
 
+// One helper process at a time may share the cap: its heap and this one's then count together, in
+// memory and in their files. It gets this descriptor, which is -1 if there is no cap.
+int CapDescriptor();
+// The helper calls this in place of CapMemory.
+void ShareMemoryCap(int descriptor, const std::filesystem::path& folder);
+// Once the helper has ended.
+void ForgetHelpersMemory();
+// What the other of the two has allocated, as of half a second ago.
+uint64_t OthersAllocatedBytes();
+
 // The file grows no further than this, and not at all on a tmpfs, whose pages are memory too. If
 // the heap then reaches the limit, a thread that needs more says so and waits. At first there is no
 // bound.

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <sys/epoll.h>
 #include <sys/resource.h>
+#include <sys/wait.h>
 
 #include <algorithm>
 #include <array>
@@ -102,6 +103,35 @@ TEST(Cap, AJobThatOutgrowsTheFileTooWaitsWithinBothLimitsUntilThereIsRoom) {
       LimitOverflow(4 * kLimit);
       EXPECT_EQ(job.get(), 2 * kLimit >> 20);
     }
+  });
+}
+
+// The next test runs this in a process of its own.
+TEST(Cap, DISABLED_AsAHelper) {
+  ShareMemoryCap(STDIN_FILENO, testing::TempDir());
+  std::thread(Allocate, kLimit / 2).join();
+  EXPECT_LT(StatusBytes("RssAnon:"), kLimit / 4);
+  EXPECT_GT(OverflowBytes(), kLimit / 4);
+}
+
+TEST(Cap, AHelperGetsWhatIsLeftOfTheLimitAndCountsUntilItIsForgotten) {
+  UnderTheCap([] {
+    Allocate(kLimit / 8 * 3);
+    ASSERT_EQ(OverflowBytes(), 0);
+    const pid_t helper = vfork();  // NOLINT(*vfork): the overflow must not be shared.
+    if (helper == 0) {
+      dup2(CapDescriptor(), STDIN_FILENO);  // NOLINT(*Vfork)
+      execl("/proc/self/exe", "helper", "--gtest_also_run_disabled_tests",
+            "--gtest_filter=Cap.DISABLED_AsAHelper", "--gtest_output=", nullptr);
+      _exit(1);
+    }
+    int status = -1;
+    while (waitpid(helper, &status, 0) < 0) {
+    }
+    EXPECT_EQ(status, 0);
+    EXPECT_GT(OverflowBytes(), kLimit / 4);
+    ForgetHelpersMemory();
+    EXPECT_EQ(OverflowBytes(), 0);
   });
 }
 

@@ -1,5 +1,6 @@
 #include "base/program/process.h"
 
+#include <link.h>
 #include <linux/close_range.h>
 #include <poll.h>
 #include <sys/eventfd.h>
@@ -11,7 +12,10 @@
 #include <atomic>
 #include <csignal>
 #include <fstream>
+#include <span>
 #include <vector>
+
+#include "base/core/hash.h"
 
 namespace stitch {
 namespace {
@@ -52,6 +56,22 @@ void RaiseOpenFileLimit() {
 }
 
 std::filesystem::path OwnProgram() { return std::filesystem::read_symlink("/proc/self/exe"); }
+
+// The linker's hash of the program is among its notes.
+uint64_t BuildId() {
+  uint64_t id = HashBytes(STITCH_VERSION);
+  const auto add_notes = [](dl_phdr_info* object, size_t, void* data) {
+    uint64_t& sum = *static_cast<uint64_t*>(data);
+    for (const ElfW(Phdr) & segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
+      // NOLINTNEXTLINE(performance-no-int-to-ptr)
+      const auto* const start = reinterpret_cast<const char*>(object->dlpi_addr + segment.p_vaddr);
+      if (segment.p_type == PT_NOTE) sum = HashBytes({start, segment.p_memsz}, sum);
+    }
+    return 1;  // The program comes first.
+  };
+  dl_iterate_phdr(add_notes, &id);
+  return id | 1;
+}
 
 void StartAgain(const std::string& flag) {
   std::vector<std::string> words;

@@ -22,6 +22,9 @@ void RaiseOpenFileLimit();
 
 std::filesystem::path OwnProgram();
 
+// Differs between any two builds of the program, and is never 0.
+uint64_t BuildId();
+
 // Runs this program anew in this process, with the same arguments and any further `flag`.
 // Returns only if that fails.
 void StartAgain(const std::string& flag = "");

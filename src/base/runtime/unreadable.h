@@ -1,14 +1,14 @@
 #pragma once
 
-#include "base/core/error.h"
+#include "base/runtime/disk_error.h"
 
 namespace stitch {
 
 // From Disk::Read: the device itself could not give the bytes. Any other Error says nothing of
 // them.
-class Unreadable : public Error {
+class Unreadable : public DiskError {
  public:
-  using Error::Error;
+  using DiskError::DiskError;
 };
 
 }  // namespace stitch

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/core/error.h"
+#include "base/runtime/disk_error.h"
 
 namespace stitch::sim {
 
@@ -40,11 +40,11 @@ void FakeDisk::Append(const std::string& name, const std::vector<Bytes>& parts) 
   std::string& data = Find(name).data;
   if (const uint64_t free = FreeBytes(); bytes.size() > free) {
     data.append(bytes, 0, free);
-    throw Error("{}: No space left on device", name);
+    throw DiskError("{}: No space left on device", name);
   }
   if (scheduler_->Chance(faults.error)) {
     data.append(bytes, 0, scheduler_->Between(0, std::ssize(bytes)));
-    throw Error("{}: Input/output error", name);
+    throw DiskError("{}: Input/output error", name);
   }
   data += bytes;
 }
@@ -52,7 +52,7 @@ void FakeDisk::Append(const std::string& name, const std::vector<Bytes>& parts) 
 Bytes FakeDisk::Read(const std::string& name, uint64_t offset, size_t size) {
   if (faults.before_read) faults.before_read(name);
   const std::string& data = Find(name).data;
-  if (scheduler_->Chance(faults.error)) throw Error("{}: Input/output error", name);
+  if (scheduler_->Chance(faults.error)) throw DiskError("{}: Input/output error", name);
   return Bytes(data.substr(std::min<uint64_t>(offset, data.size()), size));
 }
 
@@ -63,7 +63,7 @@ void FakeDisk::Sync(const std::string& name) {
   const size_t before = std::exchange(file.synced, file.data.size());
   if (scheduler_->Chance(faults.error)) {
     file.never_written.emplace_back(before, file.synced);
-    throw Error("{}: Input/output error", name);
+    throw DiskError("{}: Input/output error", name);
   }
 }
 
@@ -120,7 +120,7 @@ uint64_t FakeDisk::UsedBytes() const {
 
 FakeDisk::File& FakeDisk::Find(const std::string& name) {
   const auto found = folder_.find(name);
-  if (found == folder_.end()) throw Error("{}: No such file or directory", name);
+  if (found == folder_.end()) throw DiskError("{}: No such file or directory", name);
   return *found->second;
 }
 
@@ -130,7 +130,7 @@ void FakeDisk::BeforeWrite() {
 }
 
 void FakeDisk::RequireUnlocked(const std::string& name) const {
-  if (faults.locked) throw Error("{}: Input/output error", name);
+  if (faults.locked) throw DiskError("{}: Input/output error", name);
 }
 
 void FakeDisk::Tear(File& file) {

@@ -8,6 +8,7 @@
 
 #include "base/core/log.h"
 #include "base/system/cpu_quota.h"
+#include "base/system/subprocess.h"
 
 namespace stitch {
 namespace {
@@ -61,7 +62,7 @@ void EventLoop::CountCores(Nanos cpu) {
 }
 
 Loop::Usage EventLoop::CpuUsage() {
-  usage_.cpu = std::clock() * (kSecond / CLOCKS_PER_SEC);
+  usage_.cpu = std::clock() * (kSecond / CLOCKS_PER_SEC) + SubprocessCpu();
   if (stood_still_ || usage_.cpu - counted_.cpu >= kCpuBetweenCounts ||
       Steady() - counted_.at >= kTimeBetweenCounts)
     CountCores(usage_.cpu);

@@ -32,7 +32,8 @@ constexpr size_t kMostOpenFiles = 2 * kOpenFiles;
 constexpr size_t kDirectBufferBytes = 1 << 20;
 
 [[noreturn]] void Fail(std::string_view action, const fs::path& path, int error = errno) {
-  throw Error("cannot {} {}: {}", action, path.string(), std::generic_category().message(error));
+  throw DiskError("cannot {} {}: {}", action, path.string(),
+                  std::generic_category().message(error));
 }
 
 struct OpenFile {

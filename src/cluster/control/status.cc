@@ -152,6 +152,7 @@ pb::ClusterStatus DescribeCluster(const Control& control, const Peers& peers, Na
     node.set_followed(followed[member.id()]);
     *node.mutable_usage() = beat.usage();
     *node.mutable_counters() = beat.counters();
+    if (node.live()) *node.mutable_failing() = beat.failing();
     node.set_disk_full(beat.disk() != pb::DISK_OK && !beat.index_full());
   }
   return status;

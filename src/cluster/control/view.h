@@ -159,6 +159,8 @@ class ClusterView {
   virtual void SetHoldsResults(bool holds) = 0;
   // For the status: how long every graph, and how long summaries are expected to be kept.
   virtual void SetRetention(Nanos graphs, Nanos summaries) = 0;
+  // For the status and the log: the outcome of one try of a routine step. No error is success.
+  virtual void NoteStep(std::string_view step, std::string_view error) = 0;
   // It is called for each status and beat, so that neither repeats an old answer.
   virtual void TakeResultsHealthFrom(std::function<ResultsHealth()> health) = 0;
 };

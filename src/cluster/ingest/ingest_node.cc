@@ -221,6 +221,7 @@ void IngestNode::Describe(pb::Beat& beat) const {
     beat.set_results_apart(health.apart);
     beat.set_spare_in(spare_in_);
   }
+  for (const pb::FailingStep& step : failing_.List(loop_.Steady())) *beat.add_failing() = step;
   beat.set_disk_slow(budget_.disk_pace().Slow(loop_.Steady()));
   pb::NodeUsage& usage = *beat.mutable_usage();
   usage.set_memory_bytes(budget_.memory_used());

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "cluster/control/enroller.h"
+#include "cluster/control/failing_steps.h"
 #include "cluster/control/host_gate.h"
 #include "cluster/control/membership.h"
 #include "cluster/control/planner.h"
@@ -80,6 +81,9 @@ class IngestNode : public ClusterView {
   const pb::Sealing& sealing() const override { return peers_.sealing(); }
   void SetHoldsResults(bool holds) override { spare_in_ = holds ? 0 : state().epoch(); }
   void SetRetention(Nanos graphs, Nanos summaries) override { retention_ = {graphs, summaries}; }
+  void NoteStep(std::string_view step, std::string_view error) override {
+    failing_.Note(step, error, loop_.Steady());
+  }
   void TakeResultsHealthFrom(std::function<ResultsHealth()> health) override {
     results_health_ = std::move(health);
   }
@@ -125,6 +129,7 @@ class IngestNode : public ClusterView {
   uint64_t spare_in_ = 0;
   std::function<ResultsHealth()> results_health_ = [] { return ResultsHealth(); };
   std::pair<Nanos, Nanos> retention_;
+  FailingSteps failing_;
 };
 
 }  // namespace stitch

@@ -62,4 +62,8 @@ Nanos Stitcher::Now() const { return planes_->ingest.Now(); }
 
 pb::ClusterStatus Stitcher::Status() const { return planes_->ingest.Status(); }
 
+void Stitcher::NoteStep(std::string_view step, std::string_view error) {
+  planes_->ingest.NoteStep(step, error);
+}
+
 }  // namespace stitch

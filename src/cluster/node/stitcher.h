@@ -28,6 +28,8 @@ class Stitcher {
   // As this node last heard, which in a large cluster leaves out most hosts' counts. "query.status"
   // serves the whole.
   pb::ClusterStatus Status() const;
+  // As in ClusterView, for the steps that run outside its planes.
+  void NoteStep(std::string_view step, std::string_view error);
 
  private:
   struct Planes;

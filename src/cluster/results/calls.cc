@@ -1,5 +1,7 @@
 #include "cluster/results/calls.h"
 
+#include "base/core/failure.h"
+
 namespace stitch::results {
 
 Message Failure(std::string_view error) {
@@ -11,14 +13,7 @@ Message Failure(std::string_view error) {
 void Attempt(Loop& loop, Demand demand, Task work, Finished done) {
   const auto error = std::make_shared<std::string>();
   loop.Offload(
-      demand,
-      [work = std::move(work), error] {
-        try {
-          work();
-        } catch (const Error& thrown) {
-          *error = thrown.what();
-        }
-      },
+      demand, [work = std::move(work), error] { *error = FailureOf(work); },
       [done = std::move(done), error] { done(*error); });
 }
 

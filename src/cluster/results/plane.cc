@@ -99,6 +99,7 @@ class ResultsPlane::Plane {
     repairer_.Tick();
     linkers_.Tick();
     Poke();
+    context_.view.NoteStep("the join", sealer_.Report().failure());
     context_.loop.After(kPokePeriod, [this] { Tick(); });
   }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/runtime/disk_error.h"
 #include "cluster/store/file_names.h"
 
 namespace stitch {
@@ -120,7 +121,7 @@ void LimitedDisk::Charge(const std::string& name, const std::vector<Bytes>& part
     uint64_t unremoved = 0;
     for (const std::string& file : unremoved_) unremoved += sizes_[file];
     if (unremoved >= lacking)
-      throw Error("cannot write {}: files that cannot be removed fill --disk", name);
+      throw DiskError("cannot write {}: files that cannot be removed fill --disk", name);
     shortfall_ = std::max(shortfall_, lacking - unremoved);
     throw DiskFull("cannot write {}: No space left within --disk", name);
   }

@@ -58,7 +58,12 @@ void WriteNode(JsonWriter& json, const pb::ClusterStatus::Node& node) {
       .Field("draining", node.draining())
       .Field("disk_full", node.disk_full())
       .Field("owned", node.owned())
-      .Field("followed", node.followed());
+      .Field("followed", node.followed())
+      .Objects("failing", node.failing(), [&](const pb::FailingStep& step) {
+        json.Field("step", step.step())
+            .Field("for_ns", step.failing_for())
+            .Field("error", step.error());
+      });
   // By reflection, so that a new counter shows with no change here.
   for (const google::protobuf::Message* part :
        std::initializer_list<const google::protobuf::Message*>{&node.usage(), &node.counters()}) {

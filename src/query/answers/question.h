@@ -37,6 +37,12 @@ class NotFound : public Error {
   using Error::Error;
 };
 
+// Answering it crashed, or took too long. Any other stitcher would fare the same, so none is asked.
+class FatalQuestion : public Error {
+ public:
+  using Error::Error;
+};
+
 // A list was read to its end, and a part of it went while that was done.
 class Incomplete : public NotFound {
  public:
@@ -47,7 +53,7 @@ class Answerer {
  public:
   virtual ~Answerer() = default;
 
-  // Blocks. Throws UsageError, NotFound, or Error if there is no answer at present.
+  // Blocks. Throws UsageError, NotFound, FatalQuestion, or Error if there is no answer at present.
   virtual Page Ask(const Question& question) = 0;
 };
 

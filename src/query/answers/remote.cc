@@ -8,57 +8,34 @@
 
 #include "base/core/access_log.h"
 #include "base/system/system.h"
+#include "query/answers/ask_codec.h"
 #include "query/answers/awaited.h"
-#include "query/answers/query.pb.h"
 #include "query/answers/results.h"
 
 namespace stitch {
 namespace {
 
-constexpr std::string_view kAskMethod = "query.ask";
-constexpr uint32_t kAskVersion = 1;
 constexpr size_t kThreads = 4;
 constexpr size_t kMaxWaiting = 64;
 constexpr Nanos kAskTimeout = 30 * kSecond;
+// The stitcher gives up a little sooner, so that it can say so.
+static_assert(QueryService::kPatience < kAskTimeout);
+// One that runs out of time may be short of CPU. If two do, it is the question.
+constexpr int kMostOverdue = 2;
 // Long enough for the cluster to get over a node's death.
 constexpr Nanos kPatience = 15 * kSecond;
 // For so long only another cluster must have answered before it passes for a successor.
 constexpr Nanos kLoyalty = 60 * kSecond;
 
-Message Refusal(pb::AskReply::Status status, const std::string& error, WindowRange unknown = {}) {
-  pb::AskReply reply;
-  reply.set_status(status);
-  reply.set_unknown_begin(unknown.begin);
-  reply.set_unknown_end(unknown.end);
-  reply.set_error(error);
-  return {reply.SerializeAsString()};
-}
-
-Message Reply(Answerer& answerer, const std::string& head) try {
-  pb::AskRequest request;
-  if (!request.ParseFromString(head) || request.version() != kAskVersion) {
-    throw UsageError("the stitcher speaks version {} of {}, and this question is of another",
-                     kAskVersion, kAskMethod);
+EncodedAnswer AnswerBy(Nanos deadline, Answerer& answerer, const pb::AskRequest& request) {
+  const auto overdue = [deadline] { return SteadyClock() >= deadline; };
+  const AwaitedAnswer awaited(overdue);
+  EncodedAnswer answer = AnswerEncoded(answerer, request);
+  if (answer.head.status() == pb::AskReply::UNAVAILABLE && overdue()) {
+    answer.head.set_overdue(true);
+    answer.head.set_error("it found no answer in time: a shorter range may help");
   }
-  Question question{request.name()};
-  for (const auto& parameter : request.parameters()) {
-    question.parameters[parameter.name()] = parameter.value();
-  }
-  Page page = answerer.Ask(question);
-  pb::AskReply reply;
-  reply.set_status(pb::AskReply::OK);
-  reply.set_next(page.next);
-  reply.set_note(page.note);
-  reply.set_missing(page.missing);
-  return {reply.SerializeAsString(), {Bytes(std::move(page.lines))}};
-} catch (const UsageError& error) {
-  return Refusal(pb::AskReply::USAGE, error.what());
-} catch (const NotFound& error) {
-  return Refusal(pb::AskReply::NOT_FOUND, error.what());
-} catch (const ResultsUnknown& error) {
-  return Refusal(pb::AskReply::UNAVAILABLE, error.what(), error.windows);
-} catch (const std::exception& error) {
-  return Refusal(pb::AskReply::UNAVAILABLE, error.what());
+  return answer;
 }
 
 class ClusterAnswerer : public Answerer {
@@ -70,22 +47,15 @@ class ClusterAnswerer : public Answerer {
   ~ClusterAnswerer() override { loop_->Stop(); }
 
   Page Ask(const Question& question) override {
-    pb::AskRequest request;
-    request.set_version(kAskVersion);
-    request.set_name(question.name);
-    for (const auto& [name, value] : question.parameters) {
-      auto* parameter = request.add_parameters();
-      parameter->set_name(name);
-      parameter->set_value(value);
-    }
+    const pb::AskRequest request = EncodeQuestion(question);
     const Nanos deadline = SteadyClock() + kPatience;
     while (true) {
       Round round;
-      for (size_t left = addresses_.size(); left > 0; --left) {
+      for (size_t left = addresses_.size(); left > 0 && round.overdue < kMostOverdue; --left) {
         if (auto page = AskOne(request, round)) return std::move(*page);
         current_ = (current_ + 1) % addresses_.size();
       }
-      if (!round.reached || SteadyClock() > deadline) {
+      if (!round.reached || round.overdue >= kMostOverdue || SteadyClock() > deadline) {
         const std::string text = "no stitcher answered" + round.troubles;
         if (round.unknown) throw ResultsUnknown(*round.unknown, text);
         throw Error("{}", text);
@@ -97,6 +67,7 @@ class ClusterAnswerer : public Answerer {
  private:
   struct Round {
     bool reached = false;  // A node is there, so waiting may help.
+    int overdue = 0;
     std::string troubles;
     std::optional<WindowRange> unknown;
   };
@@ -143,15 +114,8 @@ class ClusterAnswerer : public Answerer {
     if (replied && !KeepsTo(reply)) {
       trouble = "it is of another cluster";
     } else if (replied) {
-      if (reply.status() == pb::AskReply::USAGE) throw UsageError("{}", reply.error());
-      if (reply.status() == pb::AskReply::NOT_FOUND) throw NotFound("{}", reply.error());
-      if (reply.status() == pb::AskReply::OK && message->parts.size() == 1) {
-        return Page{.lines = std::string(message->parts[0].view()),
-                    .next = reply.next(),
-                    .note = reply.note(),
-                    .missing = reply.missing(),
-                    .cluster = reply.cluster()};
-      }
+      if (reply.status() != pb::AskReply::UNAVAILABLE) return DecodeAnswer(reply, message->parts);
+      round.overdue += reply.overdue();
       round.reached = true;
       trouble = reply.error();
       if (reply.unknown_begin() < reply.unknown_end())
@@ -193,33 +157,31 @@ struct QueryService::State {
 };
 
 QueryService::QueryService(Loop& loop, Network& network, Answerer& answerer,
-                           std::function<Cluster()> cluster)
+                           std::function<Cluster()> cluster, Nanos patience)
     : state_(std::make_shared<State>()) {
-  network.Handle(kAskMethod, [state = state_, &loop, &answerer, cluster = std::move(cluster)](
-                                 Message request, auto send) {
-    const auto respond = [send, from = cluster()](Message reply) {
-      pb::AskReply signature;
-      signature.set_cluster(from.id);
-      signature.mutable_members()->Assign(from.members.begin(), from.members.end());
-      signature.AppendToString(&reply.head);
-      send(std::move(reply));
+  network.Handle(kAskMethod, [state = state_, &loop, &answerer, patience,
+                              cluster = std::move(cluster)](Message request, auto send) {
+    const auto respond = [send, from = cluster()](EncodedAnswer answer) {
+      answer.head.set_cluster(from.id);
+      answer.head.mutable_members()->Assign(from.members.begin(), from.members.end());
+      send({answer.head.SerializeAsString(), std::move(answer.parts)});
     };
     pb::AskRequest asked;
-    asked.ParseFromString(request.head);
+    if (!asked.ParseFromString(request.head)) asked.Clear();
     if (request.caller)
       state->log.Note(fmt::format("{} asks {:?}", request.caller->who, asked.name().substr(0, 64)));
     State::Lane& lane = state->LaneOf(asked);
     if (lane.waiting >= kMaxWaiting) {
-      return respond(Refusal(pb::AskReply::UNAVAILABLE, "too many questions are waiting"));
+      EncodedAnswer refusal;
+      refusal.head.set_error("too many questions are waiting");
+      return respond(refusal);
     }
     ++lane.waiting;
-    boost::asio::post(lane.threads,
-                      [&waiting = lane.waiting, &loop, &answerer, head = std::move(request.head),
-                       respond, deadline = SteadyClock() + kAskTimeout]() mutable {
-                        const AwaitedAnswer awaited([&] { return SteadyClock() >= deadline; });
-                        loop.Post([respond, reply = Reply(answerer, head)] { respond(reply); });
-                        --waiting;
-                      });
+    boost::asio::post(lane.threads, [&waiting = lane.waiting, &loop, &answerer, asked, respond,
+                                     deadline = SteadyClock() + patience] {
+      loop.Post([respond, answer = AnswerBy(deadline, answerer, asked)] { respond(answer); });
+      --waiting;
+    });
   });
 }
 

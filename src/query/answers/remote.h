@@ -18,8 +18,11 @@ class QueryService {
     std::vector<std::string> members;
   };
 
-  // `cluster` is called on the loop.
-  QueryService(Loop& loop, Network& network, Answerer& answerer, std::function<Cluster()> cluster);
+  static constexpr Nanos kPatience = 29 * kSecond;
+
+  // `cluster` is called on the loop. A question is given up after `patience`.
+  QueryService(Loop& loop, Network& network, Answerer& answerer, std::function<Cluster()> cluster,
+               Nanos patience = kPatience);
   ~QueryService();
 
  private:

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/core/time.h"
+#include "base/heap/cap.h"
 #include "base/heap/heap.h"
 #include "base/system/expiry.h"
 #include "query/http/cause_metrics.h"
@@ -41,6 +42,9 @@ void OwnNode(const Json& node, Exposition& out) {
   }
   out.Family("disk_full", "1 while batches are refused for lack of disk.")
       .Sample(node["disk_full"] == true);
+  out.Family("step_failing_seconds", "How long a routine step has failed at every try.");
+  for (const Json& step : node.value("failing", Json::array()))
+    out.Sample("step", step["step"], Seconds(step["for_ns"]));
   out.Family("refused_batches_total", "Batches that this stitcher refused.");
   for (const std::string reason : {"overloaded", "too_early", "malformed"}) {
     out.Sample("reason", reason, node["refused_" + reason]);
@@ -154,7 +158,7 @@ std::string Metrics(Answerer& answerer, Counters& counters, bool ready) {
   out.Family("build_info", "Always 1.").Sample("version", STITCH_VERSION, 1);
   out.Family("ready", "1 if this stitcher serves.").Sample(ready);
   out.Family("heap_bytes", "Memory that is allocated, whether a budget counts it or not.")
-      .Sample(AllocatedBytes());
+      .Sample(AllocatedBytes() + OthersAllocatedBytes());
   out.Family("certificate_expiry_timestamp_seconds", "When each certificate in use runs out.");
   for (const auto& [use, expiry] : NotedExpiries()) out.Sample("use", use, Seconds(expiry));
   // What it knows of the cluster may be old, and would raise alerts about sound parts.

@@ -79,6 +79,7 @@ Routes::Routes(const HttpOptions& options, Answerer& answerer, std::function<boo
     : answerer_(answerer),
       counters_(std::make_shared<Counters>()),
       ready_(std::move(ready)),
+      alive_(options.alive),
       repair_deadline_(SteadyClock() + options.repair_patience),
       retire_(options.retire),
       overdue_(options.overdue),
@@ -106,7 +107,10 @@ std::optional<HttpReply> Routes::AnswerAtOnce(const HttpRequest& request) {
     refusal.allow = retires ? "POST" : "GET, HEAD";
     return refusal;
   }
-  if (path == "/healthz") return HttpReply{.type = kText, .body = "alive\n"};
+  if (path == "/healthz") {
+    return alive_() ? HttpReply{.type = kText, .body = "alive\n"}
+                    : ErrorReply(503, "this stitcher's loop is stuck");
+  }
   if (path == "/readyz") return std::nullopt;
   if (check_host_ && !IsOwnName(request.host)) {
     return ErrorReply(403,

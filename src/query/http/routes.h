@@ -50,6 +50,7 @@ class Routes {
   Answerer& answerer_;
   std::shared_ptr<Counters> counters_;
   std::function<bool()> ready_;
+  std::function<bool()> alive_;
   Nanos repair_deadline_;
   // Stays true, so that a later repair does not take every stitcher out of service at once.
   mutable std::atomic<bool> repaired_ = false;

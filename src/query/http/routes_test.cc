@@ -39,6 +39,20 @@ TEST_F(Readiness, CanWaitForTheRepairThatFollowsAStart) {
   EXPECT_EQ(Get("/readyz?repaired=true").status, 503);
 }
 
+TEST_F(Readiness, LivenessFailsOnlyWhileTheLoopIsStuck) {
+  bool alive = true;
+  Routes probed{
+      {.address = "127.0.0.1:0", .alive = [&] { return alive; }}, *this, [] { return false; }};
+  const auto status = [&] {
+    return probed.AnswerAtOnce({.method = "GET", .target = "/healthz"})
+        .value_or(HttpReply{0})
+        .status;
+  };
+  EXPECT_EQ(status(), 200);
+  alive = false;
+  EXPECT_EQ(status(), 503);
+}
+
 TEST_F(Readiness, DoesNotSkipTheRepairAtTheMomentOfBecomingReady) {
   const Routes waking{
       {.address = "127.0.0.1:0"}, *this, [this] { return std::exchange(ready, true); }};

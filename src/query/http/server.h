@@ -39,6 +39,7 @@ struct HttpOptions {
   // Unless it is empty. It blocks, and throws Error if the cluster cannot be changed just now.
   std::function<Retirement(const std::vector<std::string>& hosts)> retire;
   std::function<std::vector<Overdue>(const std::string& pool)> overdue;  // Likewise.
+  std::function<bool()> alive = [] { return true; };  // For /healthz. It must not block.
   std::filesystem::path certs;  // A folder with cert.pem and key.pem. Empty: no TLS.
   bool insecure = false;        // Allows an address beyond loopback with no token, and with no TLS.
   // Large answers are refused while this much waits for its readers.

@@ -263,6 +263,13 @@ std::string StatusText(std::string_view line) {
                zone.at("may_be_lost") ? "may safely be lost"
                                       : "must not be lost: " + zone.value("needed_because", "")});
   }
+  for (const Json& node : status.at("nodes")) {
+    for (const Json& step : node.value("failing", Json::array())) {
+      facts.Add({"failing", fmt::format("{} on {}, for {}: {}", Cell(step.at("step")),
+                                        Cell(node.at("address")), SpanText(step.at("for_ns")),
+                                        Cell(step.at("error")))});
+    }
+  }
   if (status.at("results_lost") == true)
     facts.Add({"results", "some have lost every copy: queries about them fail"});
   const Json& sealed = status.at("final_before_ns");

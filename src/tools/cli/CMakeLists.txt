@@ -4,6 +4,7 @@ stitch_program(stitch
   collector
   explain
   http
+  isolated
   kube
   launch
   node

@@ -8,6 +8,7 @@
 
 #include "base/core/descriptor.h"
 #include "base/core/error.h"
+#include "base/core/failure.h"
 #include "base/core/log.h"
 #include "base/heap/cap.h"
 #include "base/heap/heap.h"
@@ -22,6 +23,7 @@
 #include "query/answers/remote.h"
 #include "query/export/places.h"
 #include "tools/admin/command_log.h"
+#include "tools/cli/answer_process.h"
 #include "tools/cli/http_flags.h"
 #include "tools/launch/drained_folder.h"
 #include "tools/launch/host_certificates.h"
@@ -42,14 +44,15 @@ constexpr uint64_t kLeastDisk = 8 << 20;
 constexpr uint64_t kMostBudget = uint64_t{1024} << 40;
 // A compute thread keeps buffers of up to some tens of megabytes, which no budget counts.
 constexpr uint64_t kMemoryPerThread = 128 << 20;
-// A list of requests holds a window's graphs and up to some tens of megabytes of text.
-constexpr uint64_t kMemoryPerList = 512 << 20;
 // With the least, threads trade blocks so often that it costs about 1% of the CPU.
 constexpr size_t kLeastThreadCacheBytes = 8 << 20;
 constexpr size_t kMostThreadCacheBytes = 32 << 20;
 constexpr size_t kLongestZone = 63;  // As for a label in Kubernetes.
 constexpr std::chrono::seconds kIncidentsEvery(5);
-constexpr int kFailuresLogged = 60;  // In a row.
+constexpr std::chrono::seconds kThinningEvery(2);
+// A failed attempt may leave a block behind for a while.
+constexpr std::chrono::seconds kLongestThinningRest(600);
+constexpr Nanos kStuckAfter = 10 * kSecond;
 constexpr Nanos kStartPatience = 5 * kSecond;
 
 struct Flags {
@@ -127,31 +130,42 @@ std::vector<Overdue> OverdueIn(const pb::ClusterStatus& status, uint64_t pool) {
   return found;
 }
 
-[[noreturn]] void KeepThinning(ClusterResults& results) {
-  for (std::chrono::seconds rest(2);; std::this_thread::sleep_for(rest)) {
-    try {
-      while (results.ThinSome()) {
-      }
-      rest = std::chrono::seconds(2);
-    } catch (const Error& error) {
-      // A failed attempt may leave a block behind for a while.
-      rest = std::min(2 * rest, std::chrono::seconds(600));
-      if (rest > std::chrono::seconds(10)) Log("cannot thin old results: {}", error.what());
-    }
+// An operator must be able to see what is wrong while no other question is answered.
+class Dispatcher : public Answerer {
+ public:
+  Dispatcher(Answerer& accounts, IsolatedAnswerer& others) : accounts_(accounts), others_(others) {}
+
+  Page Ask(const Question& question) override {
+    if (question.name == "status" || question.name == "audit") return accounts_.Ask(question);
+    return in_background ? others_.AskInBackground(question) : others_.Ask(question);
+  }
+
+  static inline thread_local bool in_background = false;
+
+ private:
+  Answerer& accounts_;
+  IsolatedAnswerer& others_;
+};
+
+// Calls `some` until it has no more to do, and again after a rest. Failures double the rest up to
+// `longest_rest`. `note` is told of each outcome.
+[[noreturn]] void KeepDoing(const std::function<bool()>& some, std::chrono::seconds usual_rest,
+                            std::chrono::seconds longest_rest,
+                            const std::function<void(std::string error)>& note) {
+  Dispatcher::in_background = true;
+  for (std::chrono::seconds rest = usual_rest;; std::this_thread::sleep_for(rest)) {
+    std::string error = FailureOf([&] {
+      while (some()) note("");
+    });
+    rest = error.empty() ? usual_rest : std::min(2 * rest, longest_rest);
+    note(std::move(error));
   }
 }
 
-// Until an incident is stored it is worked out when asked for, so a failed attempt loses nothing.
-[[noreturn]] void KeepStoringIncidents(results::IncidentLog& log) {
-  for (int failed = 0;; std::this_thread::sleep_for(kIncidentsEvery)) {
-    try {
-      while (log.StoreSome()) {
-      }
-      failed = 0;
-    } catch (const std::exception& error) {
-      if (++failed == kFailuresLogged) Log("cannot store incidents: {}", error.what());
-    }
-  }
+// On the loop, for as long as that turns.
+void KeepNotingTime(Loop& loop, std::atomic<Nanos>& turned_at) {
+  turned_at = SteadyClock();
+  loop.OnNext(kSecond, [&] { KeepNotingTime(loop, turned_at); });
 }
 
 int RunStitcher(Flags flags) {
@@ -218,6 +232,8 @@ int RunStitcher(Flags flags) {
   flags.node.memory_is_tight = MemoryIsTight;
   flags.node.overflow_bytes = OverflowBytes;
   flags.node.limit_overflow = LimitOverflow;
+  std::atomic<Nanos> turned_at = 0;
+  flags.http.alive = [&] { return SteadyClock() - turned_at < kStuckAfter; };
   const auto loop = StartLoop(flags.node.threads);
   const auto network = OpenNetwork(*loop, flags.security);
   const auto meta = OpenMetaStore(*loop, flags);
@@ -228,17 +244,25 @@ int RunStitcher(Flags flags) {
   loop->Await([&] {
     flags.node.address = network->Listen(flags.listen, flags.advertise);
     node.emplace(*loop, *disk, logged, *meta, flags.node);
+    KeepNotingTime(*loop, turned_at);
   });
 
   ClusterResults results(*loop, peers, flags.node.address);
-  LocalAnswerer fresh(
-      results, [&] { return StatusOnceReady(*loop, *network, flags.node.address); },
-      std::max<int>(flags.node.memory / kMemoryPerList, 1),
-      [&] { return loop->Get([&] { return node->Now(); }); },
-      [&](std::string_view name) {
-        return KeyedHash(loop->Get([&] { return node->secret(); }), name);
-      },
-      flags.node.memory / 8);
+  const auto now = [&] { return loop->Get([&] { return node->Now(); }); };
+  LocalAnswerer accounts(
+      results, [&] { return StatusOnceReady(*loop, *network, flags.node.address); }, 1, now);
+  accounts.SetFront(flags.front);  // Which checks it.
+  IsolatedAnswerer::Options apart =
+      AnswerProcessOptions({flags.node.address, flags.data, flags.node.memory, flags.front});
+  apart.facts = [&] {
+    return IsolatedAnswerer::Facts{node->Now() - SteadyClock(), node->secret()};
+  };
+  apart.on_death = [&](const std::string& how) {
+    ForgetHelpersMemory();
+    node->NoteStep("answering", how);
+  };
+  IsolatedAnswerer process(*loop, peers, std::move(apart));
+  Dispatcher fresh(accounts, process);
   const auto store = [&](MetaStore::Transaction transaction) {
     if (!loop->Get([&] { return node->has_meta_store(); }))
       return std::optional<MetaStore::Outcome>();
@@ -249,9 +273,7 @@ int RunStitcher(Flags flags) {
     });
     return future.get();
   };
-  fresh.SetFront(flags.front);
-  results::IncidentLog answerer(fresh, results, store, node->disk(),
-                                [&] { return loop->Get([&] { return node->Now(); }); });
+  results::IncidentLog answerer(fresh, results, store, node->disk(), now, BuildId());
   Places places(answerer, store, WallClock);
   std::optional<QueryService> queries;
   loop->Await([&] {
@@ -267,10 +289,21 @@ int RunStitcher(Flags flags) {
   const HttpServer http(flags.http, answerer,
                         [&] { return loop->Get([&] { return node->ready(); }); });
   Log("the page is at {}", http.url());
-  std::thread(KeepThinning, std::ref(results)).detach();
-  std::thread(KeepStoringIncidents, std::ref(answerer)).detach();
+  const auto note = [&](const char* step) {
+    return [&, step](const std::string& error) {
+      loop->Post([&, step, error] { node->NoteStep(step, error); });
+    };
+  };
+  const std::jthread thinning(
+      KeepDoing, [&] { return ThinSome(process); }, kThinningEvery, kLongestThinningRest,
+      note("thinning"));
+  // Until an incident is stored it is worked out when asked for, so a failed attempt loses nothing.
+  const std::jthread storing(
+      KeepDoing, [&] { return answerer.StoreSome(); }, kIncidentsEvery, kIncidentsEvery,
+      note("storing incidents"));
   while (!WaitForStop(60 * kSecond)) {
   }
+  if (name_is_shared || damaged || drained) process.Stop();
   if (name_is_shared) {
     StartAgain(fmt::format("--advertise={}:{}", flags.node.host_ip,
                            SplitAddress(flags.node.address).port));

@@ -17,6 +17,7 @@ from urllib.request import urlopen
 import yaml
 
 from lab.rig.network import is_listening
+from lab.rig.usage import Process
 from tests.live.support.cluster import ETCD_PORT, RPC_PORT, Cluster, cut
 from tests.live.support.readers import Load, Prometheus, web
 from tests.live.support.script import (
@@ -88,6 +89,13 @@ def kill_a_collector():
     time.sleep(2)
     kill(victim)
     cluster.collect("idle-1", "sleep", "600")
+
+
+def kill_what_answers():
+    while "StitchStepFails" not in firing():
+        if victim := Process(cluster.node[0].pid).answer_process():
+            os.kill(victim.pid, signal.SIGKILL)
+        time.sleep(3)
 
 
 def start_jobs():
@@ -176,6 +184,7 @@ check(behave(fail=0.3), "RequestsFail", ends=behave())
 check(
     lambda: setattr(load, "end", 0), "RequestsStopped", ends=lambda: Load([8001], ["/pay"], 30, 900)
 )
+check(threading.Thread(target=kill_what_answers, daemon=True).start, "StepFails", ends=lambda: True)
 check(kill_a_collector, "LosesEvents")
 orders = {"seconds": 0.02, "fatal": False}
 start_jobs()

@@ -245,6 +245,7 @@ void Driver::TakePushes(const Manifest& manifest) {
   for (size_t i = 0; i < manifest.size(); ++i) {
     if (!manifest[i].error().empty()) laggards_.insert(plan_.owners[i].first);
   }
+  if (!options_.preview) context_.view.NoteStep("gathering hops", FirstError(manifest));
   const Window reach = OutsideClockSteps(manifest, ReachOf(manifest));
   const bool drained = plan_.goal.everything && reach == plan_.goal.reach;
   const Position after{drained ? reach : reach - kSkewWindows, reach, drained};

@@ -51,6 +51,13 @@ void AskForPushes(Context& context, const Addressed<wire::PushesRequest>& owners
   }
 }
 
+std::string FirstError(const Manifest& manifest) {
+  for (const wire::PushesReply& reply : manifest) {
+    if (!reply.error().empty()) return reply.error();
+  }
+  return "";
+}
+
 std::set<std::string> UnreachedLinkers(const Addressed<wire::PushesRequest>& owners,
                                        const Manifest& manifest) {
   std::map<std::string, int> votes;

@@ -23,4 +23,7 @@ void AskForPushes(Context& context, const Addressed<wire::PushesRequest>& owners
 std::set<std::string> UnreachedLinkers(const Addressed<wire::PushesRequest>& owners,
                                        const Manifest& manifest);
 
+// Empty if every owner has pushed.
+std::string FirstError(const Manifest& manifest);
+
 }  // namespace stitch::results

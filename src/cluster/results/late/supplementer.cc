@@ -193,6 +193,7 @@ void Supplementer::Put(wire::SupplementOffer offer, std::vector<Entry> entries) 
 
 void Supplementer::Finish(const wire::SupplementOffer& offer, const std::string& error) {
   busy_ = false;
+  context_.view.NoteStep("storing late events", error);
   if (!error.empty()) {
     if (!complaints_.Due(context_.loop.Steady())) return;
     return Log("cannot store the late events of host {:?} yet: {}", offer.supplement().host(),

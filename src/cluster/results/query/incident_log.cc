@@ -12,6 +12,7 @@
 #include "cluster/store/small_file.h"
 #include "query/answers/listed_incident.h"
 #include "query/answers/parameters.h"
+#include "query/answers/reading.h"
 #include "query/answers/typed_range.h"
 #include "query/answers/words.h"
 
@@ -22,12 +23,14 @@ using Json = nlohmann::ordered_json;
 
 constexpr std::string_view kMarkKey = "stitch/incidents/mark";
 constexpr std::string_view kRecordPrefix = "stitch/incidents/record/";
+constexpr std::string_view kUnsearchedPrefix = "stitch/incidents/unsearched/";
 const char* const kFile = "incidents";
 constexpr size_t kMostWrites = 64;
 constexpr size_t kMostWritten = 512 << 10;
 constexpr size_t kMostRecordBytes = 16 << 20;
 constexpr Window kShortestStep = kMinuteWindows;
 constexpr Window kLongestStep = 360 * kMinuteWindows;
+constexpr int kMostFatalSearches = 2;
 
 std::vector<std::string> LinesOf(const std::string& text) {
   return absl::StrSplit(text, '\n', absl::SkipEmpty());
@@ -53,6 +56,43 @@ struct Key {
 
   ListedIncident id;
   Window ended = 0;
+};
+
+// A time that was passed over, as a key and a value.
+struct Unsearched {
+  using Entries = std::map<std::string, std::string>;
+
+  static Unsearched Parse(const Entries::value_type& entry) {
+    Unsearched one;
+    one.ends.begin = std::strtoll(entry.first.c_str() + kUnsearchedPrefix.size(), nullptr, 16);
+    const std::pair<std::string, std::string> value = absl::StrSplit(entry.second, ' ');
+    one.ends.end = std::strtoll(value.first.c_str(), nullptr, 10);
+    one.build = std::strtoull(value.second.c_str(), nullptr, 16);
+    return one;
+  }
+
+  // It joins one of the same build that it follows.
+  void AddTo(Entries& entries) const {
+    WindowRange joined = ends;
+    for (const auto& entry : entries) {
+      const Unsearched other = Parse(entry);
+      if (other.build == build && other.ends.end == ends.begin) joined.begin = other.ends.begin;
+    }
+    entries[fmt::format("{}{:010x}", kUnsearchedPrefix, joined.begin)] =
+        fmt::format("{} {:x}", joined.end, build);
+  }
+
+  // Of those that begin within `ends`, only what lies beyond it stays.
+  static void Remove(WindowRange ends, Entries& entries) {
+    for (const auto& entry : std::exchange(entries, {})) {
+      Unsearched one = Parse(entry);
+      if (one.ends.begin >= ends.begin) one.ends.begin = std::max(one.ends.begin, ends.end);
+      if (one.ends.begin < one.ends.end) one.AddTo(entries);
+    }
+  }
+
+  WindowRange ends;
+  uint64_t build = 0;
 };
 
 // Its line of `incidents`, and its answer of `why`.
@@ -81,19 +121,21 @@ bool HasOnly(const Question& question, std::initializer_list<std::string_view> n
 }  // namespace
 
 IncidentLog::IncidentLog(Answerer& fresh, Results& results, Transact transact, Disk& disk,
-                         std::function<Nanos()> now)
+                         std::function<Nanos()> now, uint64_t build)
     : fresh_(fresh),
       results_(results),
       transact_(std::move(transact)),
       disk_(disk),
-      now_(std::move(now)) {
+      now_(std::move(now)),
+      build_(build),
+      longest_step_(kLongestStep) {
   const Bytes saved = LoadSmallFile(disk, kFile);
   if (saved.empty()) return;
   WireReader in(saved.view());
   Log log{in.Signed(), in.Signed()};
   while (!in.done()) {
-    std::string& record = log.records[std::string(in.String())];
-    record = in.String();
+    const std::string key(in.String());
+    (key.starts_with(kRecordPrefix) ? log.records : log.unsearched)[key] = in.String();
   }
   saved_ = known_ = std::make_shared<Log>(std::move(log));
 }
@@ -104,9 +146,11 @@ void IncidentLog::Save() {
   WireWriter out;
   out.Signed(log->begun);
   out.Signed(log->before);
-  for (const auto& [key, record] : log->records) {
-    out.String(key);
-    out.String(record);
+  for (const auto* entries : {&log->records, &log->unsearched}) {
+    for (const auto& [key, value] : *entries) {
+      out.String(key);
+      out.String(value);
+    }
   }
   SaveSmallFile(disk_, kFile, out.Take());
   saved_ = log;
@@ -132,14 +176,29 @@ Page IncidentLog::Ask(const Question& question) {
 
 // A short range may show an incident that the longer ones of StoreSome did not.
 Page IncidentLog::List(const Question& question, const Log& log) {
-  Page page = fresh_.Ask(question);
-  if (log.records.empty()) return page;
+  Page page;
+  try {
+    page = fresh_.Ask(question);
+  } catch (const FatalQuestion& error) {
+    if (log.records.empty() && log.unsearched.empty()) throw;
+    AddNote(page.note,
+            fmt::format("Only the stored incidents are listed, and none that ended after {}: {}.",
+                        TimeText(StartOf(log.before)), error.what()));
+  }
+  if (log.records.empty() && log.unsearched.empty()) return page;
   const WindowRange all = results_.GetExtent().windows;
   const Parameters parameters(question, {"range", "entry", "percentile", "endpoint", "front"},
                               now_());
   const WindowRange range = Common(
       parameters.Range("range", all).value_or(WindowRange{all.end - kListedByDefault, all.end}),
       all);
+  for (const auto& entry : log.unsearched) {
+    if (const WindowRange ends = Unsearched::Parse(entry).ends; Meet(ends, range)) {
+      AddNote(page.note, fmt::format("No incident that ended in {} is stored, since the search "
+                                     "failed. It is tried again after an upgrade.",
+                                     RangeText(ends)));
+    }
+  }
   std::multimap<Window, std::string> rows;
   const std::string fresh = std::exchange(page.lines, {});
   for (const std::string& line : LinesOf(fresh)) {
@@ -196,10 +255,12 @@ bool IncidentLog::Learn() {
   if (revision_in(Run({.reads = {std::string(kMarkKey)}})) != revision_) {
     Log read;
     int64_t revision = 0;
-    for (MetaStore::Entry& entry :
-         Run({.reads = {std::string(kMarkKey), std::string(kRecordPrefix)}}).entries) {
+    for (MetaStore::Entry& entry : Run({.reads = {std::string(kMarkKey), std::string(kRecordPrefix),
+                                                  std::string(kUnsearchedPrefix)}})
+                                       .entries) {
       if (entry.key != kMarkKey) {
-        read.records[entry.key] = std::move(entry.value);
+        (entry.key.starts_with(kRecordPrefix) ? read.records : read.unsearched)[entry.key] =
+            std::move(entry.value);
         continue;
       }
       const std::pair<std::string, std::string> mark = absl::StrSplit(entry.value, ' ');
@@ -233,12 +294,15 @@ void IncidentLog::LearnOnce() try {
 // The mark moves with the last of the writes. Returns false if another stitcher was first.
 bool IncidentLog::Publish(Log next) {
   std::vector<MetaStore::Transaction::Write> writes;
-  for (const auto& [key, record] : shared_.records) {
-    if (!next.records.contains(key)) writes.push_back({key});
-  }
-  for (const auto& [key, record] : next.records) {
-    const auto old = shared_.records.find(key);
-    if (old == shared_.records.end() || old->second != record) writes.push_back({key, record});
+  for (const auto entries : {&Log::unsearched, &Log::records}) {
+    const auto &before = shared_.*entries, &after = next.*entries;
+    for (const auto& [key, value] : before) {
+      if (!after.contains(key)) writes.push_back({key});
+    }
+    for (const auto& [key, value] : after) {
+      const auto old = before.find(key);
+      if (old == before.end() || old->second != value) writes.push_back({key, value});
+    }
   }
   int64_t revision = revision_;
   do {
@@ -273,7 +337,7 @@ std::optional<IncidentLog::Log> IncidentLog::With(WindowRange ends, const Extent
   const Page page = fresh_.Ask(list);
   if (page.note.find(kAskForAShorterRange) != std::string::npos && Length(ends) > kShortestStep)
     return std::nullopt;
-  Log next{shared_.begun != 0 ? shared_.begun : now_(), ends.end, shared_.records};
+  Log next = shared_;
   for (const std::string& line : LinesOf(page.lines)) {
     const Json row = Json::parse(line);
     const Key key = Key::Of(row);
@@ -309,11 +373,38 @@ bool IncidentLog::Extend() {
   const Window due =
       std::min(extent.stored_before(), extent.windows.end) - (growing ? Policy::kLookBack : 0);
   const Window from = std::max(shared_.before, extent.windows.begin);
-  if (due - from < (growing ? kShortestStep : 1)) return false;
-  for (Window step = std::min(due - from, kLongestStep);; step /= 2) {
-    if (std::optional<Log> next = With({from, from + step}, extent))
-      return Publish(std::move(*next)) && from + step < due;
+  if (due - from < (growing ? kShortestStep : 1)) return SearchAgain(extent);
+  return Search({from, due}, extent);
+}
+
+bool IncidentLog::SearchAgain(const Extent& extent) {
+  for (const auto& entry : shared_.unsearched) {
+    const Unsearched one = Unsearched::Parse(entry);
+    const WindowRange kept = Common(one.ends, extent.windows);
+    if (one.build != build_ && kept.begin < kept.end) return Search(kept, extent);
   }
+  return false;
+}
+
+bool IncidentLog::Search(WindowRange ends, const Extent& extent) {
+  ends.end = std::min(ends.end, ends.begin + longest_step_);
+  std::optional<Log> next;
+  try {
+    while (!(next = With(ends, extent))) ends.end = ends.begin + Length(ends) / 2;
+    longest_step_ = std::min(2 * longest_step_, kLongestStep);
+  } catch (const FatalQuestion& error) {
+    longest_step_ = std::max(Length(ends) / 2, kShortestStep);
+    if (Length(ends) > kShortestStep || ++fatal_searches_ < kMostFatalSearches) throw;
+    stitch::Log("the incidents that ended in {} are not stored: {}", RangeText(ends), error.what());
+    next = shared_;
+  }
+  const bool passed_over = std::exchange(fatal_searches_, 0) == kMostFatalSearches;
+  if (next->begun == 0) next->begun = now_();
+  next->before = std::max(next->before, ends.end);
+  Unsearched::Remove({0, extent.windows.begin}, next->unsearched);
+  Unsearched::Remove(ends, next->unsearched);
+  if (passed_over) Unsearched{ends, build_}.AddTo(next->unsearched);
+  return Publish(std::move(*next));
 }
 
 }  // namespace stitch::results

@@ -25,14 +25,15 @@ class IncidentLog : public Answerer {
   // Beyond this the oldest are forgotten, and are worked out when asked for.
   static constexpr size_t kMostBytes = 2 << 20;
 
-  // `fresh` answers from `results`.
+  // `fresh` answers from `results`. A time for which it twice throws FatalQuestion is passed over,
+  // and named in lists. It is searched again by a stitcher with another `build`.
   IncidentLog(Answerer& fresh, Results& results, Transact transact, Disk& disk,
-              std::function<Nanos()> now);
+              std::function<Nanos()> now, uint64_t build);
 
   Page Ask(const Question& question) override;
 
-  // Learns what others have stored, and stores what is due next. Returns whether more is due. Only
-  // one thread may call it.
+  // Learns what others have stored, and stores what is due next. Returns whether more may be due.
+  // Only one thread may call it.
   bool StoreSome();
 
  private:
@@ -41,8 +42,9 @@ class IncidentLog : public Answerer {
 
     // When it was first stored. One that was begun anew gives way to an older one that turns up.
     Nanos begun = 0;
-    Window before = 0;                           // All that had ended by then are stored.
-    std::map<std::string, std::string> records;  // By key, the oldest first.
+    Window before = 0;                              // All that had ended by then are stored.
+    std::map<std::string, std::string> records;     // By key, the oldest first.
+    std::map<std::string, std::string> unsearched;  // Likewise: the times that were passed over.
   };
 
   std::shared_ptr<const Log> Known();
@@ -51,6 +53,9 @@ class IncidentLog : public Answerer {
   bool Learn();
   void LearnOnce();
   bool Extend();
+  bool SearchAgain(const Extent& extent);
+  // Publishes the outcome for the first of `ends`. Returns false if another stitcher was first.
+  bool Search(WindowRange ends, const Extent& extent);
   void Save();
   bool Publish(Log next);
   std::optional<Log> With(WindowRange ends, const Extent& extent);
@@ -62,6 +67,10 @@ class IncidentLog : public Answerer {
   Transact transact_;
   Disk& disk_;
   std::function<Nanos()> now_;
+  const uint64_t build_;
+  // Fatal searches halve the step until it is the shortest, and are then counted.
+  Window longest_step_;
+  int fatal_searches_ = 0;
   std::atomic<bool> learnt_ = false;  // Until then any thread may learn, under the next.
   std::mutex learning_;
   std::mutex mutex_;

@@ -2,9 +2,11 @@
 
 #include <gmock/gmock.h>
 
+#include "base/core/failure.h"
 #include "base/sim/world.h"
 #include "query/answers/fake_results_test.h"
 #include "query/answers/local_answerer.h"
+#include "query/answers/typed_range.h"
 
 namespace stitch::testing {
 namespace {
@@ -46,12 +48,30 @@ struct ChangingResults : FakeResults {
   bool blurred = false;
 };
 
+// As if a search crashed whenever its range has one of the `poisoned` windows.
+struct Fragile : LocalAnswerer {
+  using LocalAnswerer::LocalAnswerer;
+
+  Page Ask(const Question& question) override {
+    const auto range = question.parameters.find("range");
+    if (question.name == "incidents" && poisoned.end != 0 &&
+        (range == question.parameters.end() ||
+         Meet(poisoned, ParseRange("range", range->second, 0, {})))) {
+      throw FatalQuestion("it crashed");
+    }
+    return LocalAnswerer::Ask(question);
+  }
+
+  WindowRange poisoned;
+};
+
 struct Stitcher {
-  Stitcher(FakeResults& results, FakeEtcd& etcd, const Stitcher* before = nullptr)
+  Stitcher(FakeResults& results, FakeEtcd& etcd, const Stitcher* before = nullptr,
+           uint64_t build = 1)
       : disk(before ? before->disk : sim::FakeDisk(world)),
         now([&] { return StartOf(results.extent.windows.end); }),
         fresh(results, {}, 1, now),
-        log(fresh, results, std::ref(etcd), disk, now) {}
+        log(fresh, results, std::ref(etcd), disk, now, build) {}
 
   Stitcher& CatchUp() {
     while (log.StoreSome()) {
@@ -71,7 +91,7 @@ struct Stitcher {
   sim::World world{1};
   sim::FakeDisk disk;
   std::function<Nanos()> now;
-  LocalAnswerer fresh;
+  Fragile fresh;
   IncidentLog log;
 };
 
@@ -178,6 +198,26 @@ TEST_F(StoredIncidents, AreNotStoredBeforeTheirWindowsAre) {
   results_.Add(Calm(), 90, 400).extent.final_before = Workload::Windows(0, 80).end;
   one_.CatchUp();
   EXPECT_THAT(etcd_.keys, ::testing::IsEmpty());
+}
+
+TEST_F(StoredIncidents, ATimeThatCannotBeSearchedIsNamedAndLeftToTheNextBuild) {
+  results_.Add(Calm(), 90, 900).Add(Slow(), 900, 930).Add(Calm(), 930, 1300);
+  one_.fresh.poisoned = Workload::Windows(70, 71);
+  for (int tries = 0; !FailureOf([&] { one_.CatchUp(); }).empty(); ++tries) ASSERT_LT(tries, 30);
+  Stitcher restarted(results_, etcd_, &one_);
+  restarted.fresh.poisoned = one_.fresh.poisoned;
+  for (Stitcher* each : {&one_, &restarted}) {
+    const Page page = each->CatchUp().log.Ask({"incidents"});
+    EXPECT_NEAR(Seconds(Json::parse(page.lines)["began_ns"]), 900, 1);
+    EXPECT_THAT(page.note, ::testing::HasSubstr("It is tried again after an upgrade"));
+    EXPECT_THAT(each->log.Ask({"incidents", {{"range", Between(800, 1000)}}}).note,
+                ::testing::Not(::testing::HasSubstr("upgrade")));
+  }
+  Stitcher upgraded(results_, etcd_, &one_, 2);
+  EXPECT_EQ(upgraded.CatchUp().List().size(), 2);
+  EXPECT_THAT(upgraded.log.Ask({"incidents"}).note,
+              ::testing::Not(::testing::HasSubstr("upgrade")));
+  EXPECT_EQ(etcd_.keys.size(), 1 + 2);
 }
 
 TEST_F(StoredIncidents, ExpireWithTheirResults) {

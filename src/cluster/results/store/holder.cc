@@ -1,6 +1,7 @@
 #include "cluster/results/store/holder.h"
 
 #include "base/core/log.h"
+#include "base/runtime/disk_error.h"
 #include "cluster/control/state.h"
 #include "cluster/results/driver/front.h"
 #include "cluster/results/store/absence_pages.h"
@@ -217,7 +218,8 @@ void Holder::RollUpCopy(const Block& copy, const Catalogs& catalogs) {
   const WindowRange needed = Needs(catalogs).Of(copy.series);
   for (bool more = true; more;) {
     more = RollUp(context_.store, context_.store.Held(), copy.series, needed,
-                  FirstLevel(catalogs, needed));
+                  FirstLevel(catalogs, needed))
+               .stored;
   }
 }
 
@@ -357,27 +359,30 @@ void Holder::Change(Task work, Finished done) {
                         ages_.DateBefore(context_.options.keep_summaries),
                         ages_.DateBefore(context_.options.thin_after)};
   const auto usage = std::make_shared<std::optional<Usage>>();
-  const auto full = std::make_shared<bool>();
-  const auto change = [this, work = std::move(work), usage, full, catalogs = context_.catalogs,
-                       limit = allowance_.limit(), stretched = allowance_.stretched(), cutoffs] {
+  const auto disk_failed = std::make_shared<bool>();
+  const auto change = [this, work = std::move(work), usage, disk_failed,
+                       catalogs = context_.catalogs, limit = allowance_.limit(),
+                       stretched = allowance_.stretched(), cutoffs] {
+    uint64_t free = 0;
     try {
       work();
-    } catch (const DiskFull&) {
-      *full = true;
+      free = context_.disk.FreeBytes();
+    } catch (const DiskError&) {
+      *disk_failed = true;
       throw;
     }
     const std::vector<SegmentInfo> segments = context_.store.Segments();
     *usage = Usage{.final = FinalBytes(segments, catalogs),
-                   .free = context_.disk.FreeBytes(),
+                   .free = free,
                    .wanted = WantedFloors(segments, catalogs, stretched, context_.options, cutoffs),
                    .fullness = FullnessOf(segments, catalogs, limit, context_.options),
                    .forecast = ForecastOf(segments, catalogs, limit, context_.options)};
     (*usage)->thin = WantedThinning(segments, catalogs, limit, context_.options, cutoffs);
     for (const SegmentInfo& segment : segments) (*usage)->bytes += segment.bytes;
   };
-  UseDisk(change, [this, usage, full, done = std::move(done)](const std::string& error) {
+  UseDisk(change, [this, usage, disk_failed, done = std::move(done)](const std::string& error) {
     const Nanos now = context_.loop.Steady();
-    if (!*full && !error.empty()) failing_until_ = now + kShunAfterFailure;
+    if (*disk_failed) failing_until_ = now + kShunAfterFailure;
     if (*usage) {
       usage_ = **usage;
       usage_.wanted.set_thin(usage_.thin.before);
@@ -422,7 +427,8 @@ void Holder::MakeRoom() {
 
 void Holder::Upkeep() {
   MakeRoom();
-  const auto work = [this, settled = std::exchange(settled_, context_.catalogs),
+  const auto bad_record = std::make_shared<std::string>();
+  const auto work = [this, bad_record, settled = std::exchange(settled_, context_.catalogs),
                      catalogs = context_.catalogs, limit = allowance_.limit(),
                      short_of_room = PreviewsGiveWay(),
                      resting = Failing() || context_.disk.Exhausted(), now = Date()] {
@@ -437,10 +443,13 @@ void Holder::Upkeep() {
     for (const auto& [series, windows] : held) {
       if (series.category != Category::kKept || resting) continue;
       const WindowRange needed = needs.Of(series);
-      RollUp(context_.store, held, series, needed, FirstLevel(catalogs, needed));
+      const RollUpOutcome outcome =
+          RollUp(context_.store, held, series, needed, FirstLevel(catalogs, needed));
+      if (!outcome.bad_record.empty()) *bad_record = outcome.bad_record;
     }
   };
-  Change(work, [this](const std::string& error) {
+  Change(work, [this, bad_record](const std::string& error) {
+    context_.view.NoteStep("upkeep of results", error.empty() ? *bad_record : error);
     if (!error.empty()) Log("cannot look after stored results: {}", error);
     const uint64_t read_errors = context_.store.read_errors();
     if (std::exchange(read_errors_, read_errors) != read_errors)

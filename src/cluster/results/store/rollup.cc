@@ -2,6 +2,7 @@
 
 #include "analysis/explain/summary.h"
 #include "base/core/error.h"
+#include "base/core/failure.h"
 #include "base/core/give_way.h"
 #include "cluster/results/store/heads.h"
 #include "cluster/results/store/peak_search.h"
@@ -153,9 +154,9 @@ Bytes SummarizeAcross(const AskHolder& ask, WindowRange windows) {
   return sum.Encode();
 }
 
-bool RollUp(BlockStore& store, const Holdings& held, const Series& kept, WindowRange windows,
-            int first_level) {
-  bool stored = false;
+RollUpOutcome RollUp(BlockStore& store, const Holdings& held, const Series& kept,
+                     WindowRange windows, int first_level) {
+  RollUpOutcome outcome;
   for (int from = 0, level = first_level; level <= kRollupLevels; from = level++) {
     const WindowRange missing = FirstMissing(held, kept, from, level, windows);
     if (Empty(missing) || !store.HasSpace()) continue;
@@ -165,11 +166,18 @@ bool RollUp(BlockStore& store, const Holdings& held, const Series& kept, WindowR
                 std::move(page.entries)};
     if (Empty(block.windows)) continue;
     std::erase_if(block.entries, [&](const Entry& one) { return one.window >= block.windows.end; });
-    for (int each = from + 1; each <= level; ++each) block.entries = RolledUp(block.entries, each);
+    const std::string failure = FailureOf([&] {
+      for (int each = from + 1; each <= level; ++each)
+        block.entries = RolledUp(block.entries, each);
+    });
+    if (!failure.empty()) {
+      outcome.bad_record = fmt::format("cannot roll up from window {}: {}", missing.begin, failure);
+      continue;
+    }
     store.Append({&block, 1}, 0);
-    stored = true;
+    outcome.stored = true;
   }
-  return stored;
+  return outcome;
 }
 
 }  // namespace stitch::results

@@ -39,9 +39,15 @@ Bytes SummarizeAcross(const AskHolder& ask, WindowRange windows);
 inline constexpr int kFirstThinnedLevel = 3;
 static_assert(SpanOf(kFirstThinnedLevel - 1) == kLongestThinSum);
 
+struct RollUpOutcome {
+  bool stored = false;
+  // Why some could not be made from what was read. Reads of those use the level below.
+  std::string bad_record;
+};
+
 // Stores a bounded amount of the roll-ups that are missing within `windows`, which must be settled.
-// Returns whether it stored any. It leaves out the levels below `first_level`.
-bool RollUp(BlockStore& store, const Holdings& held, const Series& kept, WindowRange windows,
-            int first_level = 1);
+// It leaves out the levels below `first_level`.
+RollUpOutcome RollUp(BlockStore& store, const Holdings& held, const Series& kept,
+                     WindowRange windows, int first_level = 1);
 
 }  // namespace stitch::results

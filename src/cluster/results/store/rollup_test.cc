@@ -82,6 +82,19 @@ class RollupTest : public ::testing::Test {
   BlockStore store_{disk_, 1, 1 << 20};
 };
 
+TEST_F(RollupTest, ABadRecordIsToldOfAndLeavesItsWindowsReadable) {
+  constexpr Series kOther{.era = 8};
+  Block block{kOther, {0, 64}};
+  for (Window window = 0; window < 64; ++window) {
+    block.entries.push_back(
+        {window, Field::kSummary,
+         window == 3 ? Bytes(std::string("\xff")) : SummaryOfOneRequest(window)});
+  }
+  store_.Append({&block, 1}, 1);
+  EXPECT_NE(RollUp(store_, store_.Held(), kOther, {0, 64}).bad_record, "");
+  EXPECT_EQ(RequestsIn(SummarizeSeries(store_, kOther, {8, 64}).view()), 56);
+}
+
 TEST_F(RollupTest, AnswersAreTheSameBytesWithRollupsWithoutAndWithDamagedOnes) {
   std::vector<std::pair<WindowRange, std::string>> answers;
   for (int i = 0; i < 20; ++i) {

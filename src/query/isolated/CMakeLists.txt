@@ -1,0 +1,1 @@
+stitch_library(isolated DEPS query system)
