@@ -193,6 +193,50 @@ def test_a_reply_with_a_long_head_keeps_its_frames(record, size):
     assert not server.having(LOST)
 
 
+def test_a_long_request_head_is_read_whole_in_any_number_of_reads(record):
+    request = GET[:-2] + b"Cookie: " + b"c" * 7000 + b"\r\nContent-Length: 2\r\n\r\n"
+    with record() as recorder, connected() as (client, server):
+        exchange(client, server, GET, OK)
+        recorder.await_text("frame")  # The kernel then has its orders.
+        client.sendall(request)
+        for size in 1024, len(request) - 1024:  # As nginx reads.
+            server.recv(size, socket.MSG_WAITALL)
+        exchange(client, server, b"ab", OK)
+    _, server = Frames.of_only_connection(recorder.trace)
+    assert server.places("read", ENDS)[-1] == (0, len(GET + request) + 1)
+
+
+@pytest.mark.parametrize("size", [30_000, 100_000])
+def test_a_request_is_found_behind_the_body_of_one_that_has_had_its_reply(record, size):
+    with record() as recorder, connected() as (client, server):
+        server.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 20)
+        exchange(client, server, b"PUT /files HTTP/1.1\r\nContent-Length: %d\r\n\r\n" % size, OK)
+        recorder.await_text("frame")
+        reader = Task(server.recv, size + len(GET), socket.MSG_WAITALL)
+        client.sendall(bytes(size) + GET)
+        reader.result()
+        client.recv(server.send(OK))
+    _, server = Frames.of_only_connection(recorder.trace)
+    assert server.statuses() == {"ok": 2} and not server.having(LOST)
+
+
+def test_an_error_of_mysql_is_found_behind_rows_in_one_long_write(record):
+    def packet(number, body):
+        return struct.pack("<I", len(body) | number << 24) + body
+
+    query = packet(0, b"\3select 1")
+    columns = packet(1, b"\1") + packet(2, b"\3def" + bytes(20)) + packet(3, b"\xfe\0\0\2\0")
+    rows = b"".join(packet(4 + row, b"\xfc\xe8\3" + b"x" * 1000) for row in range(70))
+    error = packet(74, b"\xff\xb1\7#70100Query execution was interrupted")
+    with record() as recorder, connected() as (client, server):
+        server.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 20)  # For a single write.
+        exchange(client, server, query, packet(1, b"\0\0\0\2\0\0\0"))
+        recorder.await_text("frame")  # The kernel then has its orders.
+        exchange(client, server, query, columns + rows + error)
+    _, server = Frames.of_only_connection(recorder.trace)
+    assert server.statuses()["failed"] == 1
+
+
 @pytest.mark.parametrize("version", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3])
 @pytest.mark.parametrize("key, mutual", [("rsa:2048", False), ("ed25519", True)])
 def test_only_the_applications_data_is_left_of_tls(record, tmp_path, version, key, mutual):

@@ -54,8 +54,9 @@ class FastCgi : public OrderedFramer {
  public:
   explicit FastCgi(Side client) : OrderedFramer(Framing::kFastCgi, client) {}
 
+  // Any amount of the server's log may come before a reply's head. Only downloads are spared.
   uint32_t Order(Side side) const override {
-    return side == client() || needs_all() ? COPY_MOST : COPY_HEAD;
+    return side == client() || needs_all() || reply_.passed <= MOST_BYTES ? COPY_MOST : COPY_HEAD;
   }
   bool in_exchange() const override { return reply_owed() || reply_.begun; }
   size_t Footprint() const override {
@@ -96,6 +97,7 @@ class FastCgi : public OrderedFramer {
     BodyStart head;
     uint32_t position = 0;
     bool begun = false;
+    uint64_t passed = 0;  // Of a reply, since it began.
   };
 
   bool BeginsRequest(const Transfer& transfer) const override {
@@ -154,19 +156,19 @@ class FastCgi : public OrderedFramer {
       if (!TakeRequest(cursor.transfer())) return false;
       if (code_ == 0 && hidden) NeedAll();
       reply_.begun = true;
-      Mark(reply_.position, kFrameBegins, status(), report);
-      report.edges.back().code = CodeOfHttp(code_);
+      Mark(reply_.position, kFrameBegins, Status::kUnknown, report);
+      SetHttpStatus(report.edges.back(), code_);
       report.edges.back().chunked = true;
     }
     report.payload = true;
-    cursor.Finish();
+    reply_.passed += cursor.Advance(UINT32_MAX);
     if (!cursor.transfer().has_tail()) return false;
     KeepTail(cursor.transfer());
     if (tail_.size() < kEndBytes || !StartsWithRecord(tail_, kEnd)) return true;
     if (const uint32_t refusal = BigEndian(tail_.substr(12, 1)); refusal != 0)
       code_ = refusal == kOverloaded ? 503 : 500;
-    Mark(cursor.position() - 1, kFrameEnds, status(), report);
-    report.edges.back().code = CodeOfHttp(code_);
+    Mark(cursor.position() - 1, kFrameEnds, Status::kUnknown, report);
+    SetHttpStatus(report.edges.back(), code_);
     reply_ = {};
     tail_.clear();
     return true;
@@ -191,8 +193,6 @@ class FastCgi : public OrderedFramer {
       tail_.erase(0, std::max(tail_.size(), kEndBytes) - kEndBytes);
     }
   }
-
-  Status status() const { return code_ == 0 ? Status::kUnknown : StatusOfHttp(code_); }
 
   Message request_;  // It has `begun` until its parameters are whole.
   Message reply_;

@@ -65,6 +65,14 @@ TEST(FastCgi, ALongReplyEndsWithItsLastRecordThoughTheOthersAreHidden) {
   EXPECT_EQ(server.outcome, "ok");
 }
 
+TEST(FastCgi, TheFirstReplyIsCopiedFarEnoughForAHeadBehindALongLog) {
+  Server server;
+  server.Reads(Head("GET") + kNoMoreInput);
+  EXPECT_EQ(server.layer.Order(kOut), COPY_MOST);
+  server.Writes(Record(7, std::string(5000, 'x')) + kPage + End());
+  EXPECT_EQ(server.report.edges.at(0).success, 200);
+}
+
 TEST(FastCgi, RequestsThatOverlapAreNotFollowed) {
   Server server;
   server.Reads(Head("GET") + kNoMoreInput);

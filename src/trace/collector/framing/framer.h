@@ -148,4 +148,11 @@ constexpr Status StatusOfHttp(int code) {
 }
 constexpr Code CodeOfHttp(int code) { return code < 400 ? 0 : MakeCode(CodeFamily::kHttp, code); }
 
+// Gives the edge an HTTP status, or none for 0.
+constexpr void SetHttpStatus(Edge& edge, uint16_t code) {
+  edge.status = code == 0 ? Status::kUnknown : StatusOfHttp(code);
+  edge.code = CodeOfHttp(code);
+  edge.success = code < 400 ? code : 0;
+}
+
 }  // namespace stitch::framing

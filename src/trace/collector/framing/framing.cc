@@ -40,6 +40,8 @@ struct Connection {
   bool closed = false;  // A descriptor was, since the last transfer. Others may remain.
   uint32_t used = 0;    // In ticks.
   uint32_t holes = 0;
+  // Where the last record with two bytes of plaintext is written. It has the size of an alert.
+  std::optional<uint32_t> two_bytes_at;
 };
 
 class Framers : public Extension {
@@ -215,6 +217,10 @@ class Framers : public Extension {
     auto taken = connection->ignored ? std::nullopt : rings_->Take(event, before);
     if (taken) {
       if (plaintext) taken->transfer.position = layer.next_position(taken->transfer.side);
+      if (event.op == Op::kWrite) {
+        if (plaintext && taken->transfer.size == 2) connection->two_bytes_at = event.position;
+        taken->transfer.two_bytes = !plaintext && connection->two_bytes_at == event.position;
+      }
       taken->transfer.time = event.time;
       taken->transfer.crowded = event.time <= crowded_;
       layer.Take(taken->transfer, taken->written, report_);

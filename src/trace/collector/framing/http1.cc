@@ -74,14 +74,16 @@ class Http1 : public OrderedFramer {
   uint32_t Order(Side side) const override {
     if (pushing()) return COPY_NOTHING;
     if (needs_all()) return COPY_MOST;
-    return side != client() && came_whole_ ? COPY_STATUS : COPY_HEAD;
+    if (side == client()) return COPY_REQUEST;
+    return came_whole_ ? COPY_STATUS : COPY_HEAD;
   }
 
   bool in_exchange() const override { return reply_owed() || reply_.message.part > Part::kHeaders; }
   bool reply_ends_by_close() const override { return reply_.message.part == Part::kUntilClose; }
 
  private:
-  enum Method : uint8_t { kOther, kHead, kConnect };
+  // What a reply's reader must know of its request, as bits.
+  enum Asked : uint8_t { kHead = 1, kConnect = 2, kHttp2 = 4 };
 
   enum class Part : uint8_t {
     kStartLine,
@@ -102,8 +104,8 @@ class Http1 : public OrderedFramer {
     std::optional<uint64_t> length;
     uint64_t left = 0;
     bool chunked = false;
-    bool events = false;  // Server-sent events.
-    bool to_http2 = false;
+    bool events = false;           // Server-sent events.
+    std::optional<bool> to_http2;  // By its Upgrade header, if it has one.
   };
 
   struct Direction {
@@ -281,6 +283,8 @@ class Http1 : public OrderedFramer {
       return StartsWithNumber(*length, 10, message.length.emplace());
     if (const auto coding = ValueOf(line, "transfer-encoding:"))
       message.chunked = absl::EndsWithIgnoreCase(ForAbsl(*coding), "chunked");
+    if (const auto protocol = ValueOf(line, "upgrade:"))
+      message.to_http2 = absl::StartsWithIgnoreCase(ForAbsl(*protocol), "h2c");
     if (message.code == 0) {
       if (const auto parent = ValueOf(line, "traceparent:")) head_.traceparent = *parent;
       if (const auto path = ValueOf(line, "forwarded:")) head_.client.Note("forwarded", *path);
@@ -292,15 +296,14 @@ class Http1 : public OrderedFramer {
       }
     } else if (const auto type = ValueOf(line, "content-type:")) {
       message.events = type->starts_with("text/event-stream");
-    } else if (const auto protocol = ValueOf(line, "upgrade:")) {
-      message.to_http2 = *protocol == "h2c";
     }
     return true;
   }
 
   bool BeginRequest(Cursor& cursor, Report& report) {
     Message& message = request_.message;
-    OweReply(head_.method == "HEAD" ? kHead : head_.method == "CONNECT" ? kConnect : kOther);
+    OweReply((head_.method == "HEAD" ? kHead : 0) | (head_.method == "CONNECT" ? kConnect : 0) |
+             (message.to_http2 == true ? kHttp2 : 0));
     Mark(message.position, kFrameBegins, Status::kUnknown, report);
     report.AddHead(head_);
     if (!message.length) message.length = 0;
@@ -314,9 +317,10 @@ class Http1 : public OrderedFramer {
       message = {};
       return report.control = true;
     }
-    const std::optional<uint32_t> method = TakeRequest(cursor.transfer());
-    if (!method) return false;
-    if (code == 101 && message.to_http2) {
+    const std::optional<uint32_t> asked = TakeRequest(cursor.transfer());
+    if (!asked) return false;
+    // Jetty's 101 does not name the protocol.
+    if (code == 101 && message.to_http2.value_or((*asked & kHttp2) != 0)) {
       report.http2_from = cursor.position();
       return report.control = report.finished = true;
     }
@@ -325,8 +329,8 @@ class Http1 : public OrderedFramer {
     const uint32_t head = cursor.position() - transfer.position;
     came_whole_ = transfer.whole_reply != 0 ||
                   (head <= READ_HEAD_BYTES && message.length == transfer.size - head);
-    const bool tunnel = *method == kConnect && code < 300;
-    if (!tunnel && code != 101 && code != 204 && code != 304 && *method != kHead) {
+    const bool tunnel = (*asked & kConnect) != 0 && code < 300;
+    if (!tunnel && code != 101 && code != 204 && code != 304 && (*asked & kHead) == 0) {
       report.edges.back().bounded = message.length && !message.chunked;
       report.edges.back().chunked = message.chunked;
       if (message.events) report.edges.back().flags |= kFrameMore;
@@ -340,9 +344,8 @@ class Http1 : public OrderedFramer {
 
   void MarkReply(Report& report) const {
     const Message& message = reply_.message;
-    Mark(message.position, kFrameBegins, StatusOfHttp(message.code), report);
-    report.edges.back().code = CodeOfHttp(message.code);
-    if (message.code < 400) report.edges.back().success = message.code;
+    Mark(message.position, kFrameBegins, Status::kUnknown, report);
+    SetHttpStatus(report.edges.back(), message.code);
   }
 
   bool BeginBody(Message& message, Cursor& cursor, Report& report) {

@@ -53,6 +53,9 @@ class Http2 : public Framer {
     // It is evidence too that a transfer ends where a frame does.
     if (in_step && walk.have == 0 && walk.left == 0) add_trust(&walk, 1);
     if (walk.trust >= H2_TRUSTED && (in_step || direction.trusted)) {
+      // Its first edge says that the connection has streams, even if a head is not yet whole.
+      // Otherwise the server's settings would pass for a reply.
+      if (!confirmed_ && report.control) report.payload = false;
       direction.trusted = confirmed_ = true;
     } else {
       report.edges.resize(edges_before);  // Their stream ids may be payload.
@@ -102,6 +105,8 @@ class Http2 : public Framer {
     Code code = 0;
     uint16_t http_status = 0;
     Nanos due = INT64_MAX;      // From when its client, if it cancels, has run out of time.
+    int length = 0;             // Of its reply's body, if the head has that,
+    int64_t sent = 0;           // and how much of it has come.
     std::optional<Nanos> told;  // The time of its reply's last edge, if its progress is reported.
   };
 
@@ -262,6 +267,7 @@ class Http2 : public Framer {
         stream.status = StatusOfHttp(fields.status);
         stream.code = CodeOfHttp(fields.status);
         stream.http_status = fields.status;
+        stream.length = fields.length.value_or(0);
       }
       if (ends && fields.partly_unknown && !begins) stream.status = Status::kUnknown;
       const std::optional<int> code = fields.GrpcStatus(stream.halves[side].has_data);
@@ -279,6 +285,9 @@ class Http2 : public Framer {
         edge.chunked = !edge.bounded;
         stream.told = transfer.time;
       }
+      // The stream may be reset before it ends. In gRPC, a 200 says nothing of the outcome.
+      if (side != client_ && (fields.request.is_grpc == false || fields.status >= 400))
+        SetHttpStatus(edge, fields.status);
       report.edges.push_back(edge);
     }
     if (begins && side == client_) report.AddHead(fields.request);
@@ -295,6 +304,7 @@ class Http2 : public Framer {
     const Edge more{direction.frame_at, walk.stream, kFrameMore, Framing::kHttp2};
     const auto found = streams_.find(walk.stream);
     if (found == streams_.end()) return report.edges.push_back(more);  // It is older than we are.
+    if (side != client_) found->second.sent += bytes;
     Half& half = found->second.halves[side];
     if (half.message_left == 0 && !half.opaque) {
       const bool prefixed =
@@ -316,6 +326,9 @@ class Http2 : public Framer {
     edge.framing = Framing::kHttp2;
     if (const auto found = streams_.find(edge.stream); found != streams_.end()) {
       Stream& stream = found->second;
+      // HAProxy ends a reply so if the server behind it has broken off.
+      if (side != client_ && stream.sent != 0 && stream.sent < stream.length)
+        return Reset(edge.stream, edge.position, report);
       stream.halves[side].ended = true;
       if (side != client_) edge.status = stream.status;
       if (edge.status > Status::kOk) edge.code = stream.code;

@@ -83,7 +83,7 @@ TEST(Http1, LeavesRepliesToTheKernelWhileTheyComeWhole) {
   server.Reads(kGet);
   server.Writes(kOk);
   EXPECT_EQ(server.layer.Order(kOut), COPY_STATUS);
-  EXPECT_EQ(server.layer.Order(kIn), COPY_HEAD);
+  EXPECT_EQ(server.layer.Order(kIn), COPY_REQUEST);
   server.Reads(kGet);
   EXPECT_EQ(server.WritesWholeReply(503, 100), "BE!");
   // A body that holds a reply is only a body.
@@ -347,6 +347,46 @@ TEST(Http2, AnswersTheRequestThatAskedForIt) {
   EXPECT_EQ(server.Reads(Call(3)), "B3 E3");
 }
 
+TEST(Http2, FollowsA101ThatNamesNoProtocolIfTheRequestDid) {
+  for (const auto& [asked, answered, framing] :
+       {std::tuple{"h2c", "", Framing::kHttp2},
+        {"websocket", "", Framing::kPush},
+        {"h2c, websocket", "Upgrade: websocket\r\n", Framing::kPush}}) {
+    Server server;
+    server.Reads(fmt::format("HEAD / HTTP/1.1\r\nUpgrade: {}\r\n\r\n", asked));
+    server.Writes(fmt::format("HTTP/1.1 101 S\r\n{}\r\n", answered));
+    EXPECT_EQ(server.layer.framing(), framing) << asked;
+  }
+}
+
+TEST(Http2, AHeadTellsItsStatusUnlessThatIsGrpcs200) {
+  for (const auto& [head, outcome] : {std::pair{Field(":status", "503"), "failed: 503"},
+                                      {"\x88", "ok"},
+                                      {"\x88" + Field("content-type", "application/grpc"), ""}}) {
+    Server server;
+    server.Reads(kPreface + Call(1));
+    server.Writes(Frame(4, 0, 0, "") + Frame(4, 1, 0, ""));
+    EXPECT_EQ(server.Writes(Frame(1, 4, 1, head)), "B1");
+    EXPECT_EQ(server.Reads(Frame(3, 0, 1, Number(8, 4))), "R1");
+    EXPECT_EQ(server.outcome, outcome);
+  }
+}
+
+TEST(Http2, AReplyThatEndsShortOfItsLengthIsBrokenOff) {
+  for (const auto& [body, last] : {std::pair{"abc", "R1"}, {"abcd", "E1"}, {"", "E1"}}) {
+    Server server;
+    server.Reads(kPreface + Call(1));
+    server.Writes(Frame(4, 0, 0, "") + Frame(1, 4, 1, "\x88" + Field("content-length", "4")));
+    EXPECT_EQ(server.Writes(Frame(0, 1, 1, body)), last);
+  }
+}
+
+TEST(Http2, APrefaceIsToldThoughAPartOfAHeadComesWithIt) {
+  Server server;
+  EXPECT_EQ(server.Reads(kPreface + Call(1).substr(0, 12)), "control");
+  EXPECT_EQ(server.Reads(Call(1).substr(12)), "B1 E1");
+}
+
 TEST(Http2, PayloadThatLooksLikeAHeaderIsNotReported) {
   Server late;
   EXPECT_EQ(late.Reads(Frame(1, 5, 0x34313131, "\x82") + "4111 1111 1111"), "");
@@ -386,12 +426,36 @@ TEST(Tls, ARequestThatComesWithTheEndOfTheHandshakeIsData) {
   EXPECT_EQ(server.layer.Order(kIn), COPY_SHORT);
 }
 
+TEST(Tls, WhatAServerWritesBeforeItHasAWholeRecordOfDataIsNoReply) {
+  Server server;
+  Greet(server);
+  const std::string request = Sealed(16'000);
+  EXPECT_EQ(server.Reads(Sealed(53) + request.substr(0, 500)), "");
+  EXPECT_EQ(server.layer.Order(kOut), COPY_MOST);
+  EXPECT_EQ(server.Writes(Sealed(250) + Sealed(250)), "control");
+  EXPECT_EQ(server.Reads(request.substr(500)) + server.Writes(Sealed(250)), "");
+  EXPECT_EQ(server.layer.Order(kOut), COPY_SHORT);
+}
+
 TEST(Tls, AFirstMessageMayHaveTheSizeOfAnAlert) {
   Server server;
   Greet(server);
   server.Reads(Sealed(53));
   EXPECT_EQ(server.Reads(Sealed(19)) + server.Writes(Sealed(30)), "");
   EXPECT_EQ(server.Reads(Sealed(19)), "goodbye");
+}
+
+TEST(Tls, TwoBytesThatAProbeHasSeenAreNoGoodbye) {
+  Server server;
+  Greet(server);
+  server.Reads(Sealed(53) + Sealed(100));
+  const std::string record = Sealed(19);
+  const Piece piece{0, record};
+  server.layer.Take(
+      {kOut, server.layer.next_position(kOut), 24, {&piece, 1}, false, false, 0, false, 0, true},
+      {}, server.report);
+  EXPECT_TRUE(server.report.edges.empty());
+  EXPECT_EQ(server.Writes(record), "goodbye");
 }
 
 TEST(Tls, AnAlertThatComesWithTheEndOfTheHandshakeIsAGoodbye) {

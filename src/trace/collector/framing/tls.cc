@@ -49,7 +49,8 @@ class Tls : public Framer {
         if (got == Got::kPart) break;
         if (got == Got::kHidden || !IsHeader(direction.header.view()))
           return Lose(transfer.side, report);
-        BeginRecord(transfer.side, report.control);
+        BeginRecord(transfer.side, report.control,
+                    transfer.two_bytes && cursor.position() - transfer.position == kHeaderBytes);
         // Its reason is encrypted, but a client that has not finished has only just seen the proof.
         if (direction.content == Content::kGoodbye && transfer.side == client_ &&
             (stage_ == Stage::kServersProof || stage_ == Stage::kClientsProof))
@@ -62,6 +63,7 @@ class Tls : public Framer {
       if (direction.content == Content::kAlert) ReadAlert(cursor, direction, report);
       if (direction.content == Content::kServerHello) ReadServerHello(cursor, direction);
       direction.left -= cursor.Advance(direction.left);
+      in_first_record_ &= directions_[client_].left != 0;
     }
     // A client may put its certificate and its Finished in one record, and it sends them at once.
     if (stage_ == Stage::kClientsProof && whole_record && direction.left == 0)
@@ -75,13 +77,15 @@ class Tls : public Framer {
     stage_ = Stage::kData;
     has_data_ = report.payload = true;
     login_turns_ = 0;
+    in_first_record_ = false;
   }
 
   Framing framing() const override { return Framing::kUnknown; }
   bool recognised() const override { return true; }
 
   uint32_t Order(Side /*side*/) const override {
-    return stage_ == Stage::kData && login_turns_ == 0 ? COPY_SHORT : COPY_MOST;
+    return stage_ == Stage::kData && login_turns_ == 0 && !in_first_record_ ? COPY_SHORT
+                                                                            : COPY_MOST;
   }
 
  private:
@@ -96,7 +100,7 @@ class Tls : public Framer {
     uint32_t alert_bytes = kAlertBytes;  // 0 if no encrypted record is taken for an alert.
   };
 
-  void BeginRecord(Side side, bool after_set_up) {
+  void BeginRecord(Side side, bool after_set_up, bool is_data) {
     Direction& direction = directions_[side];
     const char type = direction.header.view()[0];
     direction.left = BigEndian(direction.header.view().substr(3));
@@ -106,11 +110,11 @@ class Tls : public Framer {
     if (type == kEncrypted) {
       // A first message may have the size of an alert. The slicer sees whether it gets an answer.
       const bool first = side == client_ && !has_data_ && !after_set_up && login_turns_ == 0;
-      const bool alert =
-          direction.left == direction.alert_bytes && !(first && direction.left == kAlertBytes);
+      const bool alert = !is_data && direction.left == direction.alert_bytes &&
+                         !(first && direction.left == kAlertBytes);
       direction.content = alert ? Content::kGoodbye : ContentOfEncrypted(side, direction.left);
       if (direction.content != Content::kData) return;
-      has_data_ = true;
+      in_first_record_ = !std::exchange(has_data_, true) && side == client_ && !early_data_;
       if (IsOfLogin(side, direction.left)) direction.content = Content::kSetUp;
     } else if (type == kHandshake && side != client_ && hello_.size() == 0) {
       direction.content = Content::kServerHello;
@@ -123,6 +127,8 @@ class Tls : public Framer {
 
   Content ContentOfEncrypted(Side side, uint32_t bytes) {
     Direction& direction = directions_[side];
+    // A server cannot answer a record that it has not all of, so these are tickets or settings.
+    if (in_first_record_) return Content::kSetUp;
     if (stage_ == Stage::kData) return Content::kData;
     if (side != client_) {
       if (stage_ == Stage::kClientsProof) stage_ = Stage::kTickets;
@@ -206,6 +212,7 @@ class Tls : public Framer {
   uint8_t login_turns_;  // One more than the client's login may yet have.
   bool switching_ = false;
   bool early_data_ = false;
+  bool in_first_record_ = false;  // Only a part of the client's first record of data has passed.
   uint8_t proofs_ = 0;
   uint32_t finished_bytes_ = 0;
   std::array<Direction, 2> directions_;

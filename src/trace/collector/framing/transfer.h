@@ -44,6 +44,7 @@ struct Transfer {
   Nanos time = 0;
   bool crowded = false;      // It may have found the ring of excerpts full.
   uint16_t whole_reply = 0;  // The status, if it is one HTTP/1 reply. It then has no pieces.
+  bool two_bytes = false;    // A write of TLS that begins with so much plaintext, and so no alert.
 };
 
 // A place in a transfer.

@@ -19,10 +19,13 @@ struct copying {
   u32 offset;
   u32 bytes;
   u32 allowance;  // A walk may go past it.
+  u32 head_left;  // Inside a request's head: how much longer that may be.
   u32 written;
   u32 last;  // The place of the last excerpt, if `copied`.
   struct frame_walk walk;
   bool walking;
   bool skipped;
   bool copied;
+  bool long_tail;
+  bool of_requests;
 };

@@ -9,9 +9,10 @@ enum {
   COPY_NOTHING,
   COPY_SHORT,   // Only transfers of up to SHORT_BYTES.
   COPY_HEAD,    // HEAD_BYTES and the tail.
-  COPY_MOST,    // MOST_BYTES and the tail.
+  COPY_MOST,    // MOST_BYTES and the long tail.
   COPY_FRAMES,  // All but the inside of long DATA frames of HTTP/2.
-  COPY_STATUS   // Nothing of a whole HTTP/1 reply, whose status is told, and else as COPY_HEAD.
+  COPY_STATUS,  // Nothing of a whole HTTP/1 reply, whose status is told, and else as COPY_HEAD.
+  COPY_REQUEST  // All of an HTTP/1 request's head, and else HEAD_BYTES and the long tail.
 };
 
 enum {
@@ -20,6 +21,7 @@ enum {
   REPLY_HEAD_BYTES = 8192,  // For a transfer that may begin an HTTP/1 reply.
   MOST_BYTES = 65536,
   TAIL_BYTES = 16,
+  LONG_TAIL_BYTES = 1024,  // It holds an error that follows rows, or a request that follows a body.
   LONGEST_EXCERPT = 16384,
   LONGEST_SPILLED_EXCERPT = 2048,
   MOST_COPY_STEPS = 1024

@@ -29,6 +29,17 @@ struct {
   __type(value, struct frame_walk);
 } frame_walks SEC(".maps");
 
+// By the same key: `head_left` of a request whose head goes on in the next transfer.
+struct {
+  __uint(type, BPF_MAP_TYPE_LRU_HASH);
+  __uint(max_entries, 1 << 12);
+  __type(key, u64);
+  __type(value, u32);
+} open_heads SEC(".maps");
+
+// Where a buffer, a packet or a record of TLS cuts a head, the part is at least this long.
+enum { LEAST_HEAD_PART = 1000 };
+
 enum { WALKED_BYTES = 2048, AFTER_SKIP_BYTES = 128, CROWDED_BYTES = 512 };
 
 enum { TLS_DATA_RECORD = 23, HTTP_REPLY = 'H' };  // Their first bytes.
@@ -136,13 +147,33 @@ static long search_head(u32 index, struct head_search* search) {
   return stop_unless(!blank_line);
 }
 
+__noinline int has_blank_line(const struct walked* part, u32 count) {
+  if (!part) return false;
+  struct head_search search = {part->bytes, count};
+  bpf_loop(WALKED_BYTES / 8, search_head, &search, 0);
+  return search.found;
+}
+
 // How much more to copy of what may be an HTTP/1 reply, after these first bytes. Its head says how
 // it will end, so all of that is needed.
-__noinline u32 allowance_of_reply(const struct walked* first, u32 count) {
-  if (!first) return 0;
-  struct head_search search = {first->bytes, count};
-  bpf_loop(WALKED_BYTES / 8, search_head, &search, 0);
-  return search.found ? REPLY_HEAD_BYTES - HEAD_BYTES : MOST_BYTES;
+static __always_inline u32 allowance_of_reply(const struct walked* first, u32 count) {
+  return has_blank_line(first, count) ? REPLY_HEAD_BYTES - HEAD_BYTES : MOST_BYTES;
+}
+
+// A part of a client's transfer has been copied. Allows more while that is inside a request's head.
+// An order from user space would come too late for it.
+static __always_inline void follow_head(struct copying* copying, const u8* part, u32 count,
+                                        bool first) {
+  if (first && *part >= 'A' && *part <= 'Z' && find_pair(part, ' ', '/'))
+    copying->head_left = MOST_BYTES;
+  if (copying->head_left == 0) return;
+  if (count >= copying->head_left || has_blank_line((const void*)part, count)) {
+    copying->head_left = 0;
+    copying->allowance += TAIL_BYTES;  // That line's last byte may be yet to come.
+  } else {
+    copying->head_left -= count;
+    copying->allowance = HEAD_BYTES;
+  }
 }
 
 // Copies up to `bytes` from the first span. Returns false if the ring is full or memory is absent.
@@ -158,6 +189,7 @@ static __always_inline bool copy_excerpt(struct copying* copying, u64 bytes) {
     if (copying->walk.left > CROWDED_BYTES) copying->walking = false;
     if (copying->allowance > CROWDED_BYTES) copying->allowance = CROWDED_BYTES;
     if (bytes > CROWDED_BYTES) bytes = CROWDED_BYTES;
+    copying->long_tail = false;
   }
   bool spilled = unlikely(is_own_memory_full(state));
   u64 most = spilled ? LONGEST_SPILLED_EXCERPT : LONGEST_EXCERPT;
@@ -187,12 +219,18 @@ static __always_inline bool copy_excerpt(struct copying* copying, u64 bytes) {
   bool first = copying->offset == 0;
   advance(copying, bytes);
   u8* copy = (u8*)(excerpt + 1);
+  if (copying->of_requests) {
+    follow_head(copying, copy, bytes, first);
+    return true;
+  }
   bool walked = copying->walking;
   if (walked) copying->walking = walk_excerpt(&copying->walk, (void*)copy, bytes);
   if (copying->walking) return true;
   // A short connection is over before its orders come, so these two are spared here.
-  if (walked && (*copy == TLS_DATA_RECORD || *copy == HTTP_REPLY))
+  if (walked && (*copy == TLS_DATA_RECORD || *copy == HTTP_REPLY)) {
     copying->allowance = REPLY_HEAD_BYTES - HEAD_BYTES;
+    copying->long_tail = false;
+  }
   if (first && *copy == HTTP_REPLY && (walked || copying->allowance < HEAD_BYTES)) {
     if (walked) copying->allowance = 0;
     copying->allowance += copying->bytes > REPLY_HEAD_BYTES - HEAD_BYTES
@@ -208,8 +246,9 @@ __noinline int copy_further(struct copying* copying) {
   u32 rest = copying->bytes - copying->offset;
   u32 bytes = copying->spans[0].bytes < rest ? copying->spans[0].bytes : rest;
   if (bytes == 0) return true;
-  u32 most = copying->allowance ?: TAIL_BYTES;
-  u32 skip = copying->allowance == 0 && rest > TAIL_BYTES ? rest - TAIL_BYTES : 0;
+  u32 tail = copying->long_tail ? LONG_TAIL_BYTES : TAIL_BYTES;
+  u32 most = copying->allowance ?: tail;
+  u32 skip = copying->allowance == 0 && rest > tail ? rest - tail : 0;
   if (copying->walking) {
     most = copying->skipped ? AFTER_SKIP_BYTES : WALKED_BYTES;
     // Another protocol's bytes can pass for a header or two.
@@ -268,9 +307,24 @@ __noinline int copy_frames(struct copying* copying, u64 key, u32 position, u32 p
   return 0;
 }
 
+__noinline int copy_request(struct copying* copying, u64 key) {
+  if (!copying) return 0;
+  u32* kept = bpf_map_lookup_elem(&open_heads, &key);
+  u32 left = copying->head_left = kept ? *kept : 0;
+  copying->of_requests = true;
+  struct copying* held = copying;
+  if (copy_further(copying)) bpf_loop(MOST_COPY_STEPS, copy_in_loop, &held, 0);
+  if (copying->head_left == left) return 0;
+  left = copying->head_left;
+  left ? bpf_map_update_elem(&open_heads, &key, &left, BPF_ANY)
+       : bpf_map_delete_elem(&open_heads, &key);
+  return 0;
+}
+
 // The order for a transfer of this size.
 static __always_inline u32 order_for(u32 socket, u32 shift, u32 bytes) {
   u32 order = order_in(orders[socket & (ORDER_SLOTS - 1)], socket, shift);
+  if (order == COPY_REQUEST && bytes < LEAST_HEAD_PART) return COPY_HEAD;
   return order == COPY_SHORT && bytes > SHORT_BYTES ? COPY_NOTHING : order;
 }
 
@@ -282,9 +336,13 @@ static __always_inline struct copying* begin_copying(struct thread* thread, u32 
 
 static __always_inline void copy_transfer(struct copying* copying, u32 socket, u32 position,
                                           u32 order, u32 shift) {
-  copying->allowance = order == COPY_MOST || order == COPY_UNDECIDED ? MOST_BYTES : HEAD_BYTES;
+  bool most = order == COPY_MOST || order == COPY_UNDECIDED;
+  copying->allowance = most ? MOST_BYTES : HEAD_BYTES;
+  copying->long_tail = most || order == COPY_REQUEST;
   if (order == COPY_FRAMES || order == COPY_UNDECIDED) {
     copy_frames(copying, (u64)socket << 8 | shift, position, shift < order_shift(true, IN));
+  } else if (order == COPY_REQUEST) {
+    copy_request(copying, (u64)socket << 8 | shift);
   } else if (copy_further(copying)) {
     struct copying* held = copying;
     bpf_loop(MOST_COPY_STEPS, copy_in_loop, &held, 0);
@@ -415,7 +473,7 @@ static __always_inline struct pending_excerpt begin_excerpt(struct thread* threa
                                                             struct pt_regs* regs, u64 bytes,
                                                             struct call_notes* notes, u32 order) {
   const struct pending_excerpt none = {};
-  if (order == COPY_FRAMES || order == COPY_UNDECIDED) return none;
+  if (order == COPY_FRAMES || order == COPY_UNDECIDED || order == COPY_REQUEST) return none;
   u32 index = this_ring();
   struct cpu_state* state = bpf_map_lookup_elem(&cpus, &index);
   u8* ring = bpf_map_lookup_elem(&excerpts, &index);
