@@ -141,6 +141,7 @@ void CheckIfLate(const Socket& socket, OpenHop& hop, const Thread& writer, Nanos
 
 void NotePeer(Host& host, Socket& socket, Phase phase) {
   const bool news = socket.phase < Phase::kAlerted && phase >= Phase::kAlerted;
+  if (news) ForEachHop(host, socket, [&](OpenHop& hop) { NoteLeavingInReply(host, socket, hop); });
   socket.phase = std::max(socket.phase, phase);
   if (!news) return;
   socket.left = host.now;
@@ -164,8 +165,13 @@ void StopReplying(Host& host, Thread* closer, Object& object, Closer first) {
   ForEachHop(host, socket, [&](OpenHop& hop) {
     if (hop.feed != 0) return CloseFeed(host, socket, hop);
     if (hop.serving || !socket.records) NoteFarewell(socket, hop);
-    if (hop.serving) return EndUnanswered(host, closer, socket, hop, first);
-    if (hop.streaming) EndReplyEarly(host, closer, socket, hop, first);
+    // After its goodbye, a server may wait for its client to close.
+    const bool by_goodbye = hop.request >= Request::kPartial && ServerSaidGoodbye(socket);
+    const Closer by = by_goodbye ? Closer::kServer : first;
+    if (by_goodbye && hop.serving && hop.hung_up == 0)
+      hop.end = std::max(object.path.wrote, hop.read);
+    if (hop.serving) return EndUnanswered(host, closer, socket, hop, by);
+    if (hop.streaming) EndReplyEarly(host, closer, socket, hop, by);
     // A reply goes on until its last byte has left.
     IsSending(host, object) || AwaitsReceipt(host, hop) ? HangUp(host, hop) : CloseHop(host, hop);
   });

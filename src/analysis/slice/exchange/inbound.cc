@@ -114,6 +114,8 @@ void ReadRequest(Host& host, Thread& thread, Object& object, const Event& event)
     if (arrived.skipped || (event.flags & kPositionUnsure)) hop->evidence = Evidence::kInferred;
     if (framed || Pushes(socket) || socket.phase == Phase::kSelfLeft)
       hop->request = Request::kExpected;
+    // It is the rest of a request that has had its reply, unless a frame begins another.
+    if (socket.mid_request && HasFrames(host, socket)) hop->flags |= kHopSetUp;
     if (Pushes(socket)) hop->doubts.Add(Doubt::kGuessedBounds);
   } else if (!framed && EndsAsStream(host, socket, *hop, event)) {
     return;

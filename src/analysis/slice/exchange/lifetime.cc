@@ -13,6 +13,7 @@
 #include "analysis/slice/exchange/survey.h"
 #include "analysis/slice/link/notes.h"
 #include "analysis/slice/link/one_way.h"
+#include "analysis/slice/outcome.h"
 #include "trace/event/endpoint.h"
 
 namespace stitch::slice {
@@ -55,6 +56,14 @@ void DoubtQuietEnd(Host& host, OpenHop& hop) {
   const bool may_pause =
       socket.written - socket.reply_begin >= host.processes[hop.process].exchange.paused_after;
   if (may_pause || MayBeHello(host, *connection, hop)) hop.doubts.Add(Doubt::kGuessedBounds);
+}
+
+// Every reply in these protocols begins with its status.
+bool LacksStatus(const OpenHop& hop) {
+  const Framing framing = hop.protocol.framing;
+  return (framing == Framing::kHttp1 || framing == Framing::kFastCgi) &&
+         hop.status == Status::kUnknown && !(hop.flags & kHopSetUp) && hop.doubts.empty() &&
+         OutcomeOf(hop) == Outcome::kReplied;
 }
 
 OpenHop& AddHop(Host& host, Thread& thread, Object& object, uint32_t position, Nanos arrival) {
@@ -165,6 +174,7 @@ void SettleHop(Host& host, OpenHop& hop) {
     hop.doubts.Add(Doubt::kGuessedOutcome);
     if (hop.status == Status::kOk) hop.status = Status::kUnknown;
   }
+  if (LacksStatus(hop)) hop.doubts.Add(Doubt::kGuessedOutcome);
   CountAnswer(host.processes[hop.process], hop);
 }
 

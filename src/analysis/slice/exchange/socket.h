@@ -43,6 +43,12 @@ inline bool HasStates(const Host& host, const Object& object) {
 
 inline bool PeerHasLeft(const Socket& socket) { return socket.left != 0; }
 
+// Whether the server was the first to end its TLS. Nothing follows a goodbye, so a record that only
+// had the size of one stops counting at the next write.
+inline bool ServerSaidGoodbye(const Socket& socket) {
+  return socket.goodbye_end != 0 && socket.goodbye_end == socket.written;
+}
+
 // The peer goes on, though it had seemed to leave.
 inline void Resume(Socket& socket) {
   socket.phase = Phase::kOpen;

@@ -45,6 +45,7 @@ struct OpenReply {
   bool delimited = false;  // A frame will end it, unless it is broken off.
   bool by_close = false;   // Only its server's close will.
   bool lulls = false;      // It has come as events do, and not as a download does.
+  bool stalled = false;    // Its client had waited long for more of it when it left.
   uint32_t position = 0;   // How far it had come when it last `flowed`.
   Nanos flowed = 0;
   Nanos excuse = 0;  // The start of the one call during which a lull does not count.
@@ -128,6 +129,7 @@ struct Socket {
   uint8_t idlings = 0;   // See InStep.
   bool records = false;  // Frames tell of its TLS records, so no size is taken for an alert's.
   bool ticketed = false;     // Session tickets were written with its first request in hand.
+  bool tickets_due = false;  // One read had the end of the handshake, and that request's frame.
   bool announced = false;    // Frames from inside TLS have told of the next write,
   bool aside = false;        // or that the next writes are of no reply.
   bool glimpsed = false;     // Its caller has had a part of a head from inside TLS.
@@ -140,7 +142,8 @@ struct Socket {
   bool cut_off = false;       // A gap has ended its last hop, which had no reply.
   bool settled = false;       // No further change of state will tell of this end's close.
   bool said_goodbye = false;  // The peer's last bytes were, or had the size of, TLS's.
-  Nanos left = 0;             // When the peer did, if it was the first.
+  uint32_t goodbye_end = 0;   // Where the server's own goodbye ends, if its client was still there.
+  Nanos left = 0;             // When the peer left, if it was the first.
   Nanos surveyed = 0;         // When the survey last found its client waiting.
   Passing passing;
 };

@@ -49,9 +49,20 @@ void TakeGoodbye(Host& host, Socket& socket, Framing framing) {
   NotePeer(host, socket, alert ? Phase::kAlerted : Phase::kGoingAway);
 }
 
+// An alert's frame follows its write. That of a GOAWAY, which is plaintext, comes before.
+void TakeOwnGoodbye(const Thread& writer, Socket& socket, const Event& frame) {
+  // A client on the same machine may have answered it before the write returns.
+  const bool first = !PeerHasLeft(socket) || socket.left > writer.entered;
+  if (socket.records && first && Ahead(socket.written, frame.position) > 0)
+    socket.goodbye_end = socket.written;
+}
+
 void TakeControl(Host& host, Thread& thread, Object& object, const Event& frame) {
-  if ((frame.flags & kFrameGoodbye) && frame.op == Op::kRead && object.info.accepted)
-    TakeGoodbye(host, SocketOf(object), FrameDetail::Unpack(frame.syscall).framing);
+  if ((frame.flags & kFrameGoodbye) && object.info.accepted) {
+    frame.op == Op::kRead
+        ? TakeGoodbye(host, SocketOf(object), FrameDetail::Unpack(frame.syscall).framing)
+        : TakeOwnGoodbye(thread, SocketOf(object), frame);
+  }
   if (SocketOf(object).framer != Framer::kTurns) return;
   if ((frame.flags & kFrameGoodbye) && !std::exchange(SocketOf(object).guesses.notices, true))
     SocketOf(object).guesses.overlapped = 0;
@@ -103,6 +114,11 @@ void TakeStray(Host& host, Thread& thread, Object& object, const Event& frame) {
 void TakeLoss(Host& host, Thread& thread, Object& object, const Event& frame) {
   OpenHop* hop = host.hops.Find(SocketOf(object).hop);
   if (hop != nullptr && hop->streaming) hop->doubts.Add(Doubt::kFramesLost);
+  // The write that follows is no part of a reply that has ended.
+  if (hop != nullptr && !hop->serving && hop->request >= Request::kPartial &&
+      frame.op == Op::kWrite && SocketOf(object).records && SocketOf(object).exchanges.empty() &&
+      !IsHeldBack(host, *hop))
+    CloseHop(host, *hop);
   DropExchanges(host, object);
   if (frame.op == Op::kRead && object.info.accepted) ReadWasLost(host, thread, object);
 }

@@ -63,6 +63,7 @@ uint32_t SizeOf(const Host& host, const Event& frame, uint32_t end) {
   const bool opened = hop != nullptr && hop->serving && hop->request < Request::kPartial;
   if (hop != nullptr && hop->serving && !opened && frame.value == 0)
     hop->request_size = std::max(Ahead(frame.position, hop->link.position), 1);
+  const bool first = socket.unplaced == 0;
   const uint32_t position = PlaceAfterLast(socket, frame.position);
   if (!opened) {
     if (hop != nullptr && !ByMessage(socket)) CloseHop(host, *hop);
@@ -82,6 +83,7 @@ uint32_t SizeOf(const Host& host, const Event& frame, uint32_t end) {
     hop->link.position = position;
     hop->request_size = socket.read - position;
   }
+  socket.tickets_due = first && Ahead(position, socket.control_end) > 0;
   hop->flags &= ~kHopSetUp;
   hop->may_be_goodbye = false;
   for (const Doubt doubt : {Doubt::kUnsplit, Doubt::kFramesLost, Doubt::kGuessedBounds})
@@ -158,10 +160,17 @@ bool IsRefusal(const Event& frame) {
   return (frame.flags & kFrameReset) && (frame.flags & kFrameGoodbye);
 }
 
+// Only the frame that begins a reply need have the number of a success.
+void NoteSuccess(Protocol& protocol, Status status, const Event& frame) {
+  const uint16_t success = FrameDetail::Unpack(frame.syscall).success;
+  if (success != 0 || status > Status::kOk) protocol.success = success;
+}
+
 // The client wants no more of the exchange.
 void Cancel(Host& host, Thread& thread, Socket& socket, Exchange& exchange) {
   OpenHop* hop = host.hops.Find(exchange.hop);
   if (hop != nullptr && !hop->closed) {
+    NoteLeavingInReply(host, socket, *hop);
     if (hop->streaming) EndReplyEarly(host, &thread, socket, *hop, Closer::kClient);
     if (hop->hung_up == 0) hop->closer = Closer::kClient;
     hop->feed != 0 ? CloseHop(host, *hop) : HangUp(host, *hop);
@@ -235,8 +244,7 @@ void WriteReplyFrame(Host& host, Thread& thread, Object& object, const Event& fr
     return CloseHop(host, *hop);
   }
   if (status != Status::kUnknown) hop->status = status;
-  if (status != Status::kUnknown)
-    hop->protocol.success = FrameDetail::Unpack(frame.syscall).success;
+  NoteSuccess(hop->protocol, status, frame);
   if (code != 0) hop->code = code;
   if (FrameDetail::Unpack(frame.syscall).incidental) hop->flags |= kHopSetUp;
   if (frame.flags & kFrameReset) hop->closer = Closer::kServer;
@@ -345,8 +353,7 @@ void ReadAnswerFrame(Host& host, Thread& thread, Object& object, const Event& fr
   if (call != nullptr && IsRefusal(frame)) call->call.server = {};  // So no hop is missed there.
   if (call == nullptr) return;
   if (status != Status::kUnknown) call->call.status = status;
-  if (status != Status::kUnknown)
-    call->protocol.success = FrameDetail::Unpack(frame.syscall).success;
+  NoteSuccess(call->protocol, status, frame);
   if (code != 0) call->call.code = code;
   call->incidental |= FrameDetail::Unpack(frame.syscall).incidental;
   ExpectNoMore(*call);

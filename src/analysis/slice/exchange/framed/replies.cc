@@ -31,7 +31,9 @@ OpenReply* FindReply(Socket& socket, const OpenHop& hop) {
 }
 
 // Whether the write that is being entered is known to hold only set-up, pings or the like.
-bool WritesControl(const Host& host, const Object& object) {
+// With `plaintext`, a write that moves nothing or has the size of an alert or a key update is too.
+bool WritesControl(const Host& host, const Object& object, bool plaintext) {
+  constexpr int32_t kKeyUpdateSize = 27;
   const Event* exit = nullptr;
   for (const Event& event : LookAhead(host)) {
     if (exit != nullptr && event.time != exit->time) break;
@@ -42,7 +44,11 @@ bool WritesControl(const Host& host, const Object& object) {
              (event.flags & kFrameControl) &&
              FrameDetail::Unpack(event.syscall).framing != Framing::kPush;
     }
-    if (event.type == Type::kExit) exit = &event;
+    if (event.type != Type::kExit) continue;
+    if (plaintext &&
+        (event.value < 0 || MayBeTlsAlert(event.value) || event.value == kKeyUpdateSize))
+      return true;
+    exit = &event;
   }
   return false;
 }
@@ -61,24 +67,30 @@ bool IsAside(const Host& host, Object& object, const OpenHop& hop) {
   // Inside TLS a reply's last frame comes before its writes, so only a later frame ends those.
   if (framed && (socket.records ? socket.aside : !hop.serving && socket.exchanges.empty()))
     return true;
-  // Session tickets, `100 Continue` and notifications may be written with a request in hand.
-  const bool young = socket.tls == Tls::kYes && hop.link.position < kLongestHandshake;
   // Tickets look like data if one read had the handshake's end and the request. But no frame from
   // inside has told of them, as one will of the reply.
-  if (young && framed && Ahead(hop.link.position, socket.control_end) > 0 &&
-      IsOpenExchange(socket, hop) && !socket.exchanges.back().replying)
+  const bool plaintext = framed && socket.records;
+  if (plaintext && socket.tickets_due && IsOpenExchange(socket, hop) &&
+      !socket.exchanges.back().replying)
     return true;
-  return (young || ((framed || socket.records) && hop.serving)) &&
-         !std::exchange(socket.announced, false) && WritesControl(host, object);
+  // `100 Continue` and notifications may be written with a request in hand, and TLS's own records
+  // at any time.
+  const bool young = socket.tls == Tls::kYes && hop.link.position < kLongestHandshake;
+  return (plaintext || young || ((framed || socket.records) && hop.serving)) &&
+         !std::exchange(socket.announced, false) && WritesControl(host, object, plaintext);
 }
 
 void NoteAside(Host& host, Thread& thread, Object& object, const Event& frame) {
   Socket& socket = SocketOf(object);
   OpenHop* hop = host.hops.Find(socket.hop);
   if (!socket.exchanges.empty() && socket.exchanges.back().replying) {
-    // TLS's goodbye is the close that such a reply's client waits for.
-    if ((frame.flags & kFrameGoodbye) && hop != nullptr && hop->streaming && socket.reply.by_close)
+    // TLS's goodbye is the close that ends the reply, or breaks it off.
+    if (!(frame.flags & kFrameGoodbye) || hop == nullptr || !hop->streaming) return;
+    if (socket.reply.by_close) {
       EndReplyEarly(host, &thread, socket, *hop, Closer::kNobody);
+    } else if (ServerSaidGoodbye(socket) && hop->feed == 0) {
+      NoteReplying(host, thread, *hop);
+    }
     return;
   }
   if (Ahead(frame.position, socket.written) >= 0) {
@@ -121,6 +133,15 @@ void NoteMoreOfReply(Host& host, OpenReply& reply, const OpenHop& hop, const Eve
   }
 }
 
+void NoteLeavingInReply(Host& host, Socket& socket, OpenHop& hop) {
+  if (ServerSaidGoodbye(socket) || !IsStalled(host, hop)) return;
+  OpenReply& reply = *FindReply(socket, hop);
+  reply.stalled = reply.bounded || CallOut(host, hop) != nullptr;
+  // The rest may still be written, and only TCP tells whether that had a reader.
+  if (reply.stalled && hop.receipt == Receipt::kTaken)
+    hop.receipt = socket.settled ? Receipt::kRejected : Receipt::kAwaited;
+}
+
 void EndReplyEarly(Host& host, Thread* thread, Socket& socket, OpenHop& hop, Closer first) {
   if (!HasFrames(host, socket)) return;
   const OpenReply* reply = FindReply(socket, hop);
@@ -131,7 +152,10 @@ void EndReplyEarly(Host& host, Thread* thread, Socket& socket, OpenHop& hop, Clo
   } else {
     hop.closer = first;
     if (by_server) hop.status = Status::kFailed;
+    if (first == Closer::kClient && reply != nullptr && reply->stalled)
+      hop.receipt = Receipt::kRejected;
   }
+  if (hop.stream == 0 && ServerSaidGoodbye(socket) && reply->delimited) return;  // It ended then.
   // Every stream has a last frame, but a feed's client may leave without it.
   if (hop.stream != 0 && !by_server && reply == nullptr) return NoteStreamsEnd(host, hop, false);
   if (hop.stream != 0 && !by_server && !reply->bounded &&

@@ -20,6 +20,8 @@ void BeginReply(const Host& host, Socket& socket, Exchange& exchange, const Even
 // The frame, which may be that one, does not end it.
 void NoteMoreOfReply(Host& host, OpenReply& reply, const OpenHop& hop, const Event& frame);
 
+// The hop's client is leaving. If its reply has stalled, the client has given up waiting for it.
+void NoteLeavingInReply(Host& host, Socket& socket, OpenHop& hop);
 // The connection is closed, or the stream cancelled, before the hop's reply has had a last frame.
 // `thread` did that or read of it, or is null.
 void EndReplyEarly(Host& host, Thread* thread, Socket& socket, OpenHop& hop, Closer first);

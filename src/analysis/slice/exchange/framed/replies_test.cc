@@ -115,6 +115,39 @@ TEST_F(FramedTurns, ARecordOfAnAlertsSizeIsNoGoodbyeIfItEndsARequest) {
   EXPECT_EQ(trace.At(kSeconds).Slice().hops.at(0).status, Status::kFailed);
 }
 
+TEST_F(FramedTurns, TheRestOfARefusedUploadIsNoRequest) {
+  Ask(kHttp, kFrameBegins).Write(loop, client).Frame(loop, kHttp, kWhole);
+  trace.At(1'000).Receive(loop, client, 30'000).At(9'000).Arrive(client, 0).Read(loop, client, 0);
+  // Node.js then writes a 400 for the body that was cut short.
+  trace.Write(loop, client, 47).Frame(loop, kHttp, kFrameLost).Call(loop, Op::kClose, client);
+  const auto is_request = [](const Hop& hop) { return !(hop.flags & kHopSetUp); };
+  EXPECT_EQ(std::ranges::count_if(trace.At(kSeconds).Slice().hops, is_request), 1);
+}
+
+TEST_F(FramedTurns, ARequestMayComeInPlaceOfThatRest) {
+  Ask(kHttp, kFrameBegins).Write(loop, client).Frame(loop, kHttp, kWhole);
+  trace.At(1'000).Receive(loop, client).Frame(loop, kHttp, kWhole);
+  WriteAt(1'010, kHttp, kWhole);
+  EXPECT_THAT(Durations(), ElementsAre(0, 10));
+}
+
+TEST_F(FramedTurns, AReplyKeepsTheNumberOfItsStatusOrSaysThatItHadNone) {
+  const Id endpoint = trace.Named(ObjectKind::kEndpoint, "GET /");
+  for (const Status status : {Status::kOk, Status::kUnknown}) {
+    const bool seen = status == Status::kOk;
+    trace.At(seen ? 0 : 1'000).Receive(loop, client).Frame(loop, kHttp, kWhole);
+    trace.Add({0, loop, client, endpoint, 0, Type::kNote}).Write(loop, client);
+    const FrameDetail head{kHttp, status, true, false, false, false, uint16_t(seen ? 201 : 0)};
+    trace.Add({0, loop, client, seen ? 0U : 200U, 0, Type::kFrame, Op::kWrite, kFrameBegins,
+               head.Pack()});
+    trace.Write(loop, client).Frame(loop, kHttp, kFrameEnds, 0, 0, status);
+  }
+  const std::vector<Hop> hops = trace.At(kSeconds).Slice().hops;
+  EXPECT_EQ(hops.at(0).route.protocol.success, 201);
+  EXPECT_TRUE(hops.at(0).doubts.empty());
+  EXPECT_TRUE(hops.at(1).doubts.Has(Doubt::kGuessedOutcome));
+}
+
 TEST_F(FramedTurns, AnExchangeThatTheFramerMissedIsNotWhole) {
   Ask(kHttp).Write(loop, client).Frame(loop, kHttp, kFrameLost);
   trace.Frame(loop, Framing::kUnknown, kMissed).At(100).Receive(loop, client);
