@@ -158,6 +158,29 @@ TEST(Upgrade, EachEventCountsOnceWhileAHostIsLate) {
   });
 }
 
+// Its slicer stands far behind the seal, and holds events that its supplement will book. In the
+// first case it returns only after the upgrade.
+TEST(Upgrade, GoesOnWithoutAHostThatIsPassedOverAndCountsItsEventsOnce) {
+  for (const Nanos returns_before : {Nanos{-1}, Nanos{0}, kSecond / 2}) {
+    Rig::Options options = OptionsOf(8, 0);
+    options.duration = 40 * kSecond;
+    options.node.wait_for_hosts = 4 * kSecond;
+    Play(options, [returns_before](Rig& rig, Checker&) {
+      rig.world.RunFor(12 * kSecond);
+      rig.hosts[0].lag = sim::kForever;
+      rig.world.RunFor(12 * kSecond);
+      if (returns_before >= 0) rig.hosts[0].lag = 0;
+      rig.world.RunFor(std::max<Nanos>(returns_before, 0));
+      UpgradeAll(rig, 0);
+      rig.world.RunFor(8 * kSecond);
+      EXPECT_GT(rig.servers[0].node().Status().stored_before(), rig.now() - 3 * kSecond);
+      rig.hosts[0].lag = 0;
+      ExpectEachEventOnce(rig);
+      EXPECT_EQ(rig.log().find("cut the streams elsewhere"), std::string::npos);
+    });
+  }
+}
+
 TEST(Upgrade, OldStitchersStopByThemselvesAndNothingIsLost) {
   Play(OptionsOf(2, 0), [](Rig& rig, Checker& checker) {
     checker.Watch(10 * kSecond);

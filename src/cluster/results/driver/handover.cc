@@ -1,8 +1,11 @@
 #include "cluster/results/driver/handover.h"
 
+#include <ranges>
+
 #include "analysis/graph/host_window.h"
 #include "analysis/skeleton/carry.h"
 #include "base/core/log.h"
+#include "cluster/control/gaps.h"
 #include "cluster/control/state.h"
 
 namespace stitch::results {
@@ -12,7 +15,7 @@ constexpr Nanos kRetryDelay = 100 * kMillisecond;
 constexpr Nanos kSurveyTimeout = 2 * kSecond;
 constexpr Nanos kTimeout = 20 * kSecond;
 constexpr Nanos kComplaintPeriod = 10 * kSecond;
-constexpr size_t kWindowsAtOnce = 4;
+constexpr uint64_t kBytesAtOnce = 4 << 20;
 // The seal holds these, and must fit into one value of the meta store.
 constexpr size_t kMostMissedBytes = 256 << 10;
 constexpr int kMostRepeated = 8 << 10;
@@ -26,9 +29,12 @@ std::span<const uint64_t> SpanOf(const Repeated& numbers) {
 
 // Reads a tenure's open records a few at a time, since a late host may have kept many waiting.
 struct Surveyor : std::enable_shared_from_this<Surveyor> {
-  Surveyor(Context& context, const wire::SeamRequest& request, Network::Respond respond, Tail tail)
+  Surveyor(Context& context, const wire::SeamRequest& request, const pb::Tenure& tenure,
+           Network::Respond respond, Tail tail)
       : context(context),
-        tenure(request.tenure()),
+        tenure(tenure),
+        unsupplemented(FirstUnsupplemented(tenure, context.view.seal().supplemented())),
+        seal(request.seal()),
         respond(std::move(respond)),
         tail(std::move(tail)),
         survey(request.seal(), SpanOf(request.hops()), SpanOf(request.ahead())) {}
@@ -48,44 +54,65 @@ struct Surveyor : std::enable_shared_from_this<Surveyor> {
   }
 
   void Take(const TenureWindow& one) {
-    survey.Add(one.window, one.records.view());
+    const bool in_gap = GapAt(tenure, one.window) != nullptr;
+    if (in_gap && one.window < unsupplemented) return;
+    (in_gap ? late : survey).Add(one.window, one.records.view());
     WireReader in(HostWindow::Decode(one.records.view()).attendance);
     if (!in.done()) portrait = Attendance::Decode(in).portrait.value_or(std::move(portrait));
   }
 
   void Read(Window from) {
-    const auto some =
-        context.view.RecordBytes({tenure}, {from, tail.complete_before}, kWindowsAtOnce);
-    const Window end = some.empty() ? tail.complete_before : some.rbegin()->first + 1;
-    context.view.ReadRecords(
-        {tenure}, {from, end}, [self = shared_from_this(), end, last = some.empty()](auto records) {
-          if (!records) return self->respond(Failure("its records are not complete"));
-          last ? self->Add(std::move(self->tail.records), {}) : self->Add(std::move(*records), end);
-        });
+    context.view.ReadLateRecords(tenure.id(), {from, tail.complete_before}, kBytesAtOnce,
+                                 [self = shared_from_this()](std::optional<LateRecords> read) {
+                                   if (!read)
+                                     return self->respond(Failure("its records are not complete"));
+                                   if (read->records.empty())
+                                     return self->Add(std::move(self->tail.records), {});
+                                   // Between its gaps the join has taken them.
+                                   std::erase_if(read->records, [&](const TenureWindow& one) {
+                                     return one.window < self->seal &&
+                                            GapAt(self->tenure, one.window) == nullptr;
+                                   });
+                                   self->Add(std::move(read->records), read->end);
+                                 });
   }
 
   void Reply() const {
     wire::SeamReply reply;
-    reply.set_held_count(survey.held().count);
-    reply.set_held_checksum(survey.held().checksum);
+    Tally held = survey.held();
+    held += late.held();
+    reply.set_held_count(held.count);
+    reply.set_held_checksum(held.checksum);
     reply.set_missed(std::string(survey.missed()));
     reply.mutable_repeated()->Assign(survey.repeated().begin(), survey.repeated().end());
     reply.set_data_before(tail.data_before);
-    if (const pb::Tenure* own = FindById(context.view.state().roster(), tenure)) {
-      WireWriter out;
-      join::Looks{own->stream(), tail.data_before - 1, false, portrait}.Encode(out);
-      reply.set_looks(out.Take());
-    }
+    WireWriter out;
+    join::Looks{tenure.stream(), tail.data_before - 1, false, portrait}.Encode(out);
+    reply.set_looks(out.Take());
     respond(Pack(reply));
   }
 
   Context& context;
-  const TenureId tenure;
+  const pb::Tenure tenure;
+  const Window unsupplemented;
+  const Window seal;
   const Network::Respond respond;
   Tail tail;
   join::SeamSurvey survey;
+  join::SeamSurvey late{0, {}, {}};  // Of what supplements have yet to book.
   Portrait portrait;
 };
+
+// A slicer must have come as far as the join and its supplements have read it. One whose host is
+// passed over stands far behind the seal.
+Window ReadBefore(const pb::Tenure& tenure, Window join_before, const pb::Seal& seal) {
+  const Window unsupplemented = FirstUnsupplemented(tenure, seal.supplemented());
+  Window before = join_before;
+  for (const pb::Gap& gap : std::views::reverse(tenure.gaps())) {
+    if (gap.end() >= before) before = std::min(before, std::max(gap.begin(), unsupplemented));
+  }
+  return before;
+}
 
 }  // namespace
 
@@ -93,12 +120,15 @@ void SurveySeam(Context& context, const wire::SeamRequest& request,
                 const Network::Respond& respond) {
   context.RequireOpen();
   context.view.ReadTail(request.tenure(), [=, &context](std::optional<Tail> tail) {
-    if (!tail || tail->complete_before < request.read_before()) {
+    const pb::Tenure* tenure = FindById(context.view.state().roster(), request.tenure());
+    const pb::Seal& seal = context.view.seal();
+    if (!tail || !tenure ||
+        tail->complete_before < ReadBefore(*tenure, request.read_before(), seal)) {
       return respond(Failure("a stream is not sliced as far as the seal yet"));
     }
     std::vector<TenureWindow> resliced = std::move(tail->resliced);
-    std::make_shared<Surveyor>(context, request, respond, std::move(*tail))
-        ->Add(std::move(resliced), request.seal());
+    std::make_shared<Surveyor>(context, request, *tenure, respond, std::move(*tail))
+        ->Add(std::move(resliced), std::min(request.seal(), FirstNeededWindow(*tenure, seal)));
   });
 }
 
