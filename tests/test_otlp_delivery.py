@@ -9,7 +9,11 @@ from contextlib import contextmanager
 
 import pytest
 
+from lab.rig.cluster import Cluster
+from lab.rig.fleet import Fleet
+from lab.rig.processes import running
 from lab.rig.programs import STITCH, STITCH_LAB, output
+from lab.rig.waiting import wait_until
 
 
 def exporter(folder, *size):
@@ -38,13 +42,15 @@ def reply(status, body="", **headers):
 
 
 @contextmanager
-def receiver(answer):
+def receiver(answer, on_body=lambda body: None):
     """`answer` turns a path into the raw reply. Yields the port, and each path with its X-Key."""
     seen = []
 
     class Handler(http.server.BaseHTTPRequestHandler):
         def do_POST(self):
-            assert self.rfile.read(int(self.headers["Content-Length"]))
+            body = self.rfile.read(int(self.headers["Content-Length"]))
+            assert body
+            on_body(body)
             seen.append((self.path, self.headers["X-Key"]))
             self.wfile.write(answer(self.path).encode())
 
@@ -80,6 +86,30 @@ def test_only_a_receivers_own_reply_counts_as_delivery(export, name):
     counts = json.loads(result.stdout)
     assert (counts["sent"] > 0, counts["rejected"] == 0) == (delivered, delivered)
     assert result.returncode == (0 if delivered else 1)
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("cluster")
+    Fleet(hosts=3, seconds=1, rate=100, start=1767225601).record(folder / "in")
+    with Cluster(folder / "cluster", 1) as cluster:
+        cluster.run("replay", "--speed=max", str(folder / "in"))
+        cluster.settle()
+        yield cluster
+
+
+@pytest.mark.parametrize(
+    "refusal", [reply(401), reply(404), REPLIES["a page"][0]], ids=[401, 404, "page"]
+)
+def test_a_follower_that_is_turned_away_skips_nothing(cluster, tmp_path, refusal):
+    answers = iter([refusal, refusal])
+    bodies = []
+    with receiver(lambda _: next(answers, reply(200)), bodies.append) as (port, _):
+        flags = "--follow", "--range=0..", f"--endpoint=http://127.0.0.1:{port}"
+        command = [STITCH, "otlp", f"--cluster={cluster.address}", *flags]
+        with (tmp_path / "log").open("w") as log, running(command, stderr=log):
+            wait_until(lambda: bodies and set(bodies[:2]) <= set(bodies[2:]), "the refused", 60)
+    assert "rejected" not in (tmp_path / "log").read_text()
 
 
 def test_a_receiver_that_fails_is_tried_until_patience_ends(export):

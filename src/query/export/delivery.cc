@@ -3,6 +3,7 @@
 #include <google/protobuf/util/json_util.h>
 
 #include <algorithm>
+#include <array>
 
 #include "base/core/log.h"
 #include "query/answers/words.h"
@@ -21,11 +22,6 @@ constexpr size_t kNewConnectionsAtOnce = 4;
 constexpr size_t kLongestReason = 500;
 constexpr Nanos kFirstBackoff = 250 * kMillisecond;
 constexpr Nanos kLongestBackoff = 30 * kSecond;
-
-// As the OTLP specification lists them. Any other failure would only repeat.
-bool MayRetry(unsigned status) {
-  return status == 0 || status == 429 || status == 502 || status == 503 || status == 504;
-}
 
 struct Refusal {
   uint64_t spans = 0;
@@ -50,6 +46,24 @@ std::optional<Refusal> ReadSuccess(const PostReply& reply) {
   }
   return Refusal{static_cast<uint64_t>(response.partial_success().rejected_spans()),
                  response.partial_success().error_message()};
+}
+
+// As the OTLP specification lists them.
+bool IsPassingFailure(unsigned status) {
+  return status == 0 || status == 429 || status == 502 || status == 503 || status == 504;
+}
+
+// Whether the reply is about the exporter's credentials or endpoint, and so would be the same for
+// any other spans.
+bool TurnsExporterAway(const PostReply& reply) {
+  if (reply.status / 100 == 2) return !ReadSuccess(reply);
+  constexpr std::array kStatuses = {401U, 403U, 404U, 405U, 407U, 415U};
+  return reply.status / 100 == 3 || std::ranges::count(kStatuses, reply.status) > 0;
+}
+
+// An exporter that follows would otherwise skip all spans until somebody corrects its settings.
+bool MayRetry(const PostReply& reply, const ExportOptions& options) {
+  return IsPassingFailure(reply.status) || (options.follow && TurnsExporterAway(reply));
 }
 
 // How many of `spans` the receiver did not take. A sign-in page answers 200 too, and takes none.
@@ -92,7 +106,7 @@ void Delivery::Abandon() {
   encoding_.clear();
   for (Flight& flight : flights_) {
     if (!flight.reply.valid()) continue;
-    if (const PostReply reply = flight.reply.get(); !MayRetry(reply.status))
+    if (const PostReply reply = flight.reply.get(); !MayRetry(reply, options_))
       Count(reply, flight.body.spans);
   }
   flights_.clear();
@@ -145,9 +159,11 @@ void Delivery::SettleOldestFlight() {
 // failed beside this one have then waited long enough.
 PostReply Delivery::Retry(Flight& flight, PostReply reply) {
   const Nanos start = SteadyClock();
-  for (Nanos backoff = kFirstBackoff; MayRetry(reply.status);
+  for (Nanos backoff = kFirstBackoff; MayRetry(reply, options_);
        backoff = std::min(2 * backoff, kLongestBackoff)) {
-    const std::string why = reply.status == 0 ? reply.body : fmt::format("status {}", reply.status);
+    std::string why = reply.status == 0 ? reply.body : fmt::format("status {}", reply.status);
+    if (TurnsExporterAway(reply))
+      why += " " + Printable(RefusalOf(reply, 0).why.substr(0, kLongestReason));
     if (reply.status == 0) HangUp();
     const Nanos now = SteadyClock(), waited = now - flight.answered;
     // The last try comes when patience ends, unless the receiver has asked for longer.
