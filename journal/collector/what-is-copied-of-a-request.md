@@ -21,4 +21,4 @@ Under `COPY_REQUEST`, a transfer that begins with a capital letter and has ` /` 
 
 Transfers under 1,000 bytes keep the short path, and touch no map. So a head that ends in one leaves its entry behind, and the next long transfer is copied up to its first blank line or 64 KiB. That costs time and nothing else. A head whose first part is under 1,000 bytes, or whose target is a whole URL, is cut as before, once on its connection.
 
-At 1 MB, which was 1 to 1.4 GB/s, the ring overflowed in one of four runs of 0.6.0 and in one of two of this design. A long read now takes 3 KiB of the ring where it took 2.
+At 1 MB, which was 1 to 1.7 GB/s, 0.6.0 lost events in 3 of 10 runs, and 2,826 in all. This design did in 5 of 8, and 2,153 in all. A long read now takes 3 KiB of the ring where it took 2. In six more pairs of runs at that size, the collector took a median of 47 µs for each request before, and 54 µs after.
