@@ -3,7 +3,8 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <mutex>
-#include <thread>
+
+#include "base/core/detached.h"
 
 namespace stitch {
 
@@ -39,11 +40,11 @@ void Resolver::Resolve(const std::string& name, Done done) {
   waiting.push_back(std::move(done));
   if (waiting.size() > 1) return;
   try {
-    std::thread([this, name, look_up = look_up_, way_back = way_back_] {
+    RunDetached([this, name, look_up = look_up_, way_back = way_back_] {
       const Resolved resolved = look_up(name);
       const std::lock_guard lock(way_back->mutex);
       if (way_back->loop) way_back->loop->Post([=, this] { Finish(name, resolved); });
-    }).detach();
+    });
   } catch (const std::system_error& error) {
     Finish(name, {.error = error.what()});
   }

@@ -15,6 +15,7 @@
 #include <random>
 #include <thread>
 
+#include "base/core/detached.h"
 #include "base/core/error.h"
 #include "base/core/log.h"
 #include "base/system/etcd_dialer.h"
@@ -394,7 +395,7 @@ void StartHelper(const EtcdMemberOptions& options, int folder) {
   StartCompanion([&] {
     close(folder);
     PrepareGrpc();
-    std::thread(AwaitVote, options).detach();
+    RunDetached([options] { AwaitVote(options); });
     KeepDoors(std::move(doors));
   });
 }
