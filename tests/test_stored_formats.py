@@ -11,10 +11,12 @@ from pathlib import Path
 
 import pytest
 
+from lab.bench.thinning import PART
 from lab.rig.cluster import Cluster
+from lab.rig.fleet import Fleet
 from lab.rig.ports import borrow_ports, return_ports
 from lab.rig.processes import running
-from lab.rig.programs import STITCH
+from lab.rig.programs import STITCH, run
 from lab.rig.waiting import wait_until
 from tests.replays import KEEP
 
@@ -95,6 +97,27 @@ def test_a_data_folder_keeps_its_results_and_goes_on(stored):
         assert audit["balanced"]
         assert audit["acknowledged"] == expected["fleet"]["events"]
         assert len(cluster.lines("requests")) == expected["fleet"]["requests"]
+
+
+def test_what_a_release_stored_is_thinned_and_keeps_its_counts(stored):
+    folder, expected = stored
+    period = f"--range=..{expected['final_ns'] // 10**9 + 64}"
+    with Cluster(folder / "cluster", 1, KEEP) as cluster:
+        cluster.run("replay", "--speed=max", str(folder / "fleet"))
+        cluster.settle()
+        windows = cluster.lines("windows", period)
+        slowest = cluster.lines("requests", "--slowest=1", period)
+        # Results are thinned in whole parts, so later ones must follow.
+        later = expected["final_ns"] // 10**9 + 2 * PART
+        Fleet(hosts=3, seconds=2, rate=100, start=later).record(folder / "later")
+        cluster.run("replay", "--speed=max", str(folder / "later"))
+        cluster.settle()
+    brief = ["--", "--keep-graphs=1s", "--thin-after=1s", KEEP[-1]]
+    with Cluster(folder / "cluster", 1, brief) as cluster:
+        ask = STITCH, "requests", f"--cluster={cluster.address}", "--slowest=1", period
+        wait_until(lambda: "only examples" in run(*ask).stderr, "the results to be thinned")
+        assert cluster.lines("windows", period) == windows
+        assert cluster.lines("requests", "--slowest=1", period) == slowest
 
 
 def test_callees_of_a_host_that_is_late_after_an_upgrade_are_no_requests(stored):

@@ -184,11 +184,16 @@ Rig::Options CrowdedOut(uint64_t room, Nanos duration) {
           }};
 }
 
-TEST(BadDisks, AtTheLimitOldResultsGiveWayToWhatNoBudgetForesaw) {
+TEST(BadDisks, AtTheLimitStoredResultsOutlastAFileThatNoBudgetForesaw) {
   Play(CrowdedOut(640 << 10, 150 * kSecond), [](Rig& rig, Checker& checker) {
-    checker.retention = true;
+    checker.Watch(200 * kSecond);
+    EXPECT_NE(rig.log().find("--disk is too small"), std::string::npos);
+    sim::Machine& machine = rig.servers[0].machine;
+    machine.Kill();
+    machine.disk().Remove("other");
+    machine.Restart();
     checker.Conclude(400 * kSecond);
-    EXPECT_TRUE(rig.Reader(rig.servers[0]).GetExtent().expired);
+    EXPECT_FALSE(rig.Reader(rig.servers[0]).GetExtent().expired);
   });
 }
 

@@ -11,6 +11,7 @@
 #include "cluster/node/stitcher.h"
 #include "cluster/results/cluster_results.h"
 #include "lab/sim/chronicle.h"
+#include "lab/sim/disk_operator.h"
 #include "trace/ship/shipper.h"
 
 namespace stitch::trials {
@@ -72,6 +73,8 @@ class Rig {
   Server& AddServer();
   // Starts its stitcher, in place of whatever runs there.
   void Start(Server& server);
+  // The --disk of those that are started from now on.
+  void SetDisk(uint64_t bytes) { options_.node.disk = bytes; }
   // Reads through a stitcher, from a machine that never fails. Calls run the world.
   ClusterResults Reader(const Server& home);
   // These ask some stitcher, again and again, until the thing is done.
@@ -106,11 +109,12 @@ class Rig {
   void Feed(Host& host);
   void Administer(std::string_view method, const std::string& request);
 
-  const Options options_;
+  Options options_;
   const Nanos age_;
   sim::Machine& client_;
   std::optional<ClusterNetwork> readers_;
   std::string log_;
+  DiskOperator disk_operator_{*this};
 };
 
 }  // namespace stitch::trials

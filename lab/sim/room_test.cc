@@ -12,6 +12,7 @@
 namespace stitch::trials {
 namespace {
 
+constexpr uint64_t kDisk = 768 << 10;
 constexpr Nanos kLookPeriod = 100 * kMillisecond;
 // Stored results have 45% of --disk. Graphs and summaries divide it, and may leave a little unused.
 constexpr double kFull = 0.41;
@@ -30,16 +31,10 @@ class Warden {
   void Look() {
     for (Rig::Server& server : rig_.servers) {
       uint64_t stored = 0;
-      uint64_t largest = 0;
       for (const Disk::Entry& file : server.machine.disk().List()) {
         if (IsStored(file.name)) stored += file.size;
-        if (file.name.starts_with("checkpoints-")) largest = std::max(largest, file.size);
       }
-      const uint64_t disk = rig_.options().node.disk;
-      // Beside such checkpoints, --disk is too small for its shares.
-      const bool too_small =
-          largest > disk / 16 && server.machine.disk().UsedBytes() + largest > disk;
-      if (stored >= kFull * disk || too_small) full_at_ = rig_.now();
+      if (stored >= kFull * kDisk) full_at_ = rig_.now();
     }
     const Window floor = std::max(floor_, FloorNow());
     if (floor > std::exchange(floor_, floor) && rig_.now() - full_at_ > kAskedWithin)
@@ -76,7 +71,7 @@ TEST(Room, NoFaultDeletesStoredResultsBeforeTheirShareIsFullOrPassesTheDisk) {
   const auto trial = [&](size_t index) {
     Rig::Options options = DrawLastingOptions(first + index);
     options.nodes = std::min(options.nodes, 3);
-    options.node.disk = 768 << 10;
+    options.node.disk = kDisk;
     return RunTrial(options, [&](Rig& rig, Checker& checker) {
       const Warden warden(rig);
       LastingTroubles(rig, checker);

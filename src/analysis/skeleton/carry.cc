@@ -5,6 +5,7 @@
 
 #include "analysis/join/share.h"
 #include "analysis/skeleton/push.h"
+#include "base/core/compress.h"
 #include "base/core/error.h"
 #include "base/core/version.h"
 
@@ -12,8 +13,10 @@ namespace stitch::linking {
 namespace {
 
 // It follows those of the partitions' residues.
-constexpr uint8_t kVersion = 7;
+constexpr uint8_t kVersion = 8;
 constexpr uint8_t kFirstCarryVersion = 6;  // Earlier ones are residues of partitions.
+constexpr uint8_t kFirstCompressedVersion = 8;
+constexpr size_t kMostBytes = size_t{64} << 30;
 
 [[noreturn]] void Damaged() { throw Error("the join's residue lacks some of its hops"); }
 
@@ -136,28 +139,35 @@ class Divider {
 
 }  // namespace
 
+// A disk holds two of these while a step is stored, and a burst of slow requests makes them large.
 Bytes Carry::Encode() const {
   if (residue.empty()) return {};
   WireWriter out;
-  out.Fixed(kVersion);
   out.String(residue.view());
   for (const auto& [lot, bundles] : hops) {
     out.Signed(lot.window);
     out.Fixed(lot.stream);
     out.String(bundles.view());
   }
-  return Bytes(out.Take());
+  return Bytes(static_cast<char>(kVersion) + Compress(out.view()));
 }
 
 Carry Carry::Decode(const Bytes& stored) {
   if (stored.empty()) return {};
   if (static_cast<uint8_t>(stored.view()[0]) < kFirstCarryVersion) return OfPartition(stored);
-  WireReader in(stored.view());
-  ReadVersion(in, kFirstCarryVersion, kVersion, "the join's residue");
-  Carry carry{stored.Share(in.String())};
+  WireReader head(stored.view());
+  const auto version = ReadVersion(head, kFirstCarryVersion, kVersion, "the join's residue");
+  Bytes body = stored.Share(stored.view().substr(1));
+  if (version >= kFirstCompressedVersion) {
+    std::string whole;
+    Decompress(body.view(), kMostBytes, whole);
+    body = Bytes(std::move(whole));
+  }
+  WireReader in(body.view());
+  Carry carry{body.Share(in.String())};
   while (!in.done()) {
     const LotId lot{in.Signed(), in.Fixed<StreamId>()};
-    carry.hops[lot] = stored.Share(in.String());
+    carry.hops[lot] = body.Share(in.String());
   }
   return carry;
 }

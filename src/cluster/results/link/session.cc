@@ -400,7 +400,6 @@ void Session::Store(const StepPtr& step, std::vector<Bytes> heads) {
     const Bytes carry =
         linking::Carry{std::move(step->residue), std::move(outcome.waiting)}.Encode();
     if (!carry.empty()) outcome.entries.push_back({step->kept().end - 1, Field::kResidue, carry});
-    step->reply.set_residue_bytes(carry.size());
     *step->reply.mutable_wanted() = outcome.wanted;
   };
   const auto stored = lifetime_.Guard([this, step](const wire::PutReply& reply) {
@@ -416,6 +415,7 @@ void Session::Store(const StepPtr& step, std::vector<Bytes> heads) {
   });
   uint64_t bytes = step->residue.size();
   for (const auto& [lot, hops] : step->outcome.waiting) bytes += hops.size();
+  step->reply.set_residue_bytes(bytes);
   const auto put = [this, step, stored] {
     if (start_.preview() && start_.seat() != 0) return stored(wire::PutReply());
     const auto store = start_.seat() == 0 ? StorePartition : StoreResidue;

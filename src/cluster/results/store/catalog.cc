@@ -271,7 +271,7 @@ bool Expire(wire::Catalog& catalog, const wire::Floors& wanted) {
 WindowRange Thinnable(const wire::Catalog& catalog) {
   if (catalog.release() != kClusterFormat || catalog.eras().empty()) return {};
   // The last window stays, for its residue.
-  return {std::max({catalog.thinned().end(), catalog.floors().kept(), catalog.seam().own_from(),
+  return {std::max({catalog.thinned().end(), catalog.floors().kept(),
                     catalog.eras(0).windows().begin()}),
           EndOf(catalog) - 1};
 }

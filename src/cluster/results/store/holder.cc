@@ -26,12 +26,9 @@ constexpr Nanos kHungAfter = 4 * kSecond;
 constexpr Nanos kWaitForRoom = 2 * kSecond;
 constexpr Nanos kRoomPoll = 25 * kMillisecond;
 // Writers that --disk has refused try again within the first. Previews give way to them after the
-// second, and final results after as long again. If those are too few, nothing can after the last.
+// second, and after as long again the shortage is reported.
 constexpr Nanos kShortAfterRefusal = 12 * kSecond;
 constexpr Nanos kLastingShortage = 3 * kSecond;
-constexpr Nanos kHopelessShortage = 60 * kSecond;
-// From asking for a floor until the files below it are gone.
-constexpr Nanos kFreeingTime = 4 * kUpkeepPeriod;
 const char* const kAgesFile = "ages";
 constexpr Nanos kAgesSavePeriod = 10 * kSecond;
 
@@ -362,7 +359,7 @@ void Holder::Change(Task work, Finished done) {
   const auto disk_failed = std::make_shared<bool>();
   const auto change = [this, work = std::move(work), usage, disk_failed,
                        catalogs = context_.catalogs, limit = allowance_.limit(),
-                       stretched = allowance_.stretched(), cutoffs] {
+                       stretched = allowance_.stretched(), cutoffs, spared = reprieve_.bytes()] {
     uint64_t free = 0;
     try {
       work();
@@ -372,11 +369,13 @@ void Holder::Change(Task work, Finished done) {
       throw;
     }
     const std::vector<SegmentInfo> segments = context_.store.Segments();
-    *usage = Usage{.final = FinalBytes(segments, catalogs),
-                   .free = free,
-                   .wanted = WantedFloors(segments, catalogs, stretched, context_.options, cutoffs),
-                   .fullness = FullnessOf(segments, catalogs, limit, context_.options),
-                   .forecast = ForecastOf(segments, catalogs, limit, context_.options)};
+    *usage = Usage{
+        .final = FinalBytes(segments, catalogs),
+        .kept = KeptBytes(segments, catalogs),
+        .free = free,
+        .wanted = WantedFloors(segments, catalogs, stretched, context_.options, cutoffs, spared),
+        .fullness = FullnessOf(segments, catalogs, limit, context_.options),
+        .forecast = ForecastOf(segments, catalogs, limit, context_.options)};
     (*usage)->thin = WantedThinning(segments, catalogs, limit, context_.options, cutoffs);
     for (const SegmentInfo& segment : segments) (*usage)->bytes += segment.bytes;
   };
@@ -387,9 +386,9 @@ void Holder::Change(Task work, Finished done) {
       usage_ = **usage;
       usage_.wanted.set_thin(usage_.thin.before);
       usage_.wanted.set_thin_age_ns(ages_.AgeOf(usage_.thin.written));
-      Raise(usage_.wanted, forced_);
       // The heap's overflow passes, however long it lasts.
       const uint64_t free = usage_.free + context_.options.overflow_bytes();
+      reprieve_.Observe(usage_.kept, context_.catalogs.sealed, now);
       allowance_.Observe(usage_.bytes, free, now, usage_.final);
       context_.budget.set_cramped(allowance_.Outgrown() && free < context_.disk.reserve());
       context_.budget.Set(Budget::kResultDisk, usage_.bytes);
@@ -398,25 +397,17 @@ void Holder::Change(Task work, Finished done) {
   });
 }
 
-// The shares leave room for every write, unless one checkpoint takes about a tenth of --disk, or
-// other files are in the folder. That does not pass by itself, as the heap's overflow does.
+// The shares leave room for every write, unless checkpoints or waiting hops are too large for them,
+// or other files are in the folder. Previews then give way. Stored results never do: the write
+// waits.
 void Holder::MakeRoom() {
   const uint64_t lacking = context_.disk.TakeShortfall();
   if (lacking <= context_.options.overflow_bytes()) return;
   const Nanos now = context_.loop.Steady();
   if (now >= std::exchange(short_until_, now + kShortAfterRefusal)) short_since_ = now;
   previews_give_way_ = now - short_since_ >= kLastingShortage;
-  if (now - short_since_ < 2 * kLastingShortage || now < freeing_until_) return;
-  // With room for only the write that was refused, the next one would be.
-  const std::vector<SegmentInfo> segments = context_.store.Segments();
-  auto floors = FloorsThatFree(segments, context_.catalogs, lacking + context_.disk.reserve() / 2);
-  if (!floors) floors = FloorsThatFree(segments, context_.catalogs, lacking);
-  if (floors) {
-    Raise(forced_, *floors);
-    freeing_until_ = now + kFreeingTime;
-  } else if (now - short_since_ < kHopelessShortage) {
-    return;
-  } else if (context_.disk.Overdraw(lacking)) {
+  if (now - short_since_ < 2 * kLastingShortage) return;
+  if (context_.disk.Overdraw(lacking)) {
     Log("the data folder was over --disk at the start, and needs {} bytes more to shrink", lacking);
   } else if (shortage_complaints_.Due(now)) {
     Log("--disk is too small by at least {} bytes for what is not final yet, so collectors spool. "

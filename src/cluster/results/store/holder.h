@@ -41,6 +41,7 @@ class Holder {
   struct Usage {
     uint64_t bytes = 0;
     uint64_t final = 0;
+    uint64_t kept = 0;
     uint64_t free = UINT64_MAX;
     wire::Floors wanted;
     Thinning thin;
@@ -81,6 +82,7 @@ class Holder {
   Context& context_;
   CpuMeter meter_;
   Allowance allowance_;
+  Reprieve reprieve_;
   AgeClock ages_;
   Nanos saved_lead_ = 0;  // The wall clock less the steady one, as the saved ages have it.
   Usage usage_;
@@ -89,10 +91,8 @@ class Holder {
   Nanos failing_until_ = 0;
   Nanos short_since_ = 0;  // Of room within --disk, like the next.
   Nanos short_until_ = 0;
-  Nanos freeing_until_ = 0;
   Throttle shortage_complaints_{60 * kSecond};
   Throttle failure_complaints_{10 * kSecond};
-  wire::Floors forced_;
   bool previews_give_way_ = false;  // In this shortage.
   uint64_t read_errors_ = 0;
   Catalogs settled_;  // As of the last upkeep, so that a reader has time to use what it was told.

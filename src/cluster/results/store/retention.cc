@@ -18,6 +18,8 @@ constexpr double kLeastUnthinnedShare = 0.5;
 constexpr double kMostUnthinnedShare = 0.85;
 // Of the limit. Kept results may pass their room by this while they wait to be thinned.
 constexpr double kThinningLeeway = 0.1;
+// Thinning that has made no step for so long is stuck.
+constexpr Nanos kThinningPatience = 120 * kSecond;
 
 // Of the limit. It takes the final share to four fifths.
 constexpr double kLeeway = 1.0 / 15;
@@ -170,6 +172,19 @@ void Allowance::NoteNewResults(uint64_t bytes) {
   leeway_ -= std::min(leeway_, bytes / kLeewayPace);
 }
 
+void Reprieve::Observe(uint64_t kept, const wire::Catalog& sealed, Nanos steady) {
+  const Window end = sealed.thinned().end();
+  // Nothing is thinned before an upgrade's first seal.
+  if (std::exchange(thinned_before_, end) != end || sealed.release() != kClusterFormat)
+    moved_at_ = steady;
+  bytes_ = steady - moved_at_ < kThinningPatience ? std::min(bytes_, kept) : 0;
+}
+
+uint64_t KeptBytes(std::span<const SegmentInfo> segments, const Catalogs& catalogs) {
+  const Needs needs(catalogs);
+  return std::llround(BytesOf(segments, FinalOf(needs, false)));
+}
+
 uint64_t FinalBytes(std::span<const SegmentInfo> segments, const Catalogs& catalogs) {
   const Needs needs(catalogs);
   return std::llround(BytesOf(segments, FinalOf(needs, false)) +
@@ -177,13 +192,16 @@ uint64_t FinalBytes(std::span<const SegmentInfo> segments, const Catalogs& catal
 }
 
 wire::Floors WantedFloors(std::span<const SegmentInfo> segments, const Catalogs& catalogs,
-                          uint64_t limit, const NodeOptions& options, Cutoffs cutoffs) {
+                          uint64_t limit, const NodeOptions& options, Cutoffs cutoffs,
+                          uint64_t spared) {
   const Needs needs(catalogs);
   const Rooms rooms(segments, catalogs, needs, limit, options);
   const Window thin = ThinForRoom(segments, catalogs.sealed, needs, rooms.kept);
-  const double leeway = thin == 0 ? 0 : static_cast<double>(limit) * kThinningLeeway;
-  const Cut kept =
-      KeepLatest(segments, FinalOf(needs, false), rooms.kept + leeway, cutoffs.summaries);
+  const bool thins = thin != 0 || catalogs.sealed.release() != kClusterFormat;
+  const double room = thins ? std::max(rooms.kept, static_cast<double>(spared)) +
+                                  static_cast<double>(limit) * kThinningLeeway
+                            : rooms.kept;
+  const Cut kept = KeepLatest(segments, FinalOf(needs, false), room, cutoffs.summaries);
   const Cut graphs =
       KeepLatest(segments, FinalOf(needs, true),
                  rooms.all - std::min(static_cast<double>(kept.bytes), rooms.kept), cutoffs.graphs);
@@ -202,28 +220,16 @@ Thinning WantedThinning(std::span<const SegmentInfo> segments, const Catalogs& c
   const Cut old = KeepLatest(segments, whole, INFINITY, cutoffs.thin);
   Thinning thinning{ThinForRoom(segments, catalogs.sealed, needs, room)};
   if (thinning.before <= old.floor) return {old.floor, old.written};
+  // A new stitcher may hold none of them. They are then older than any that it has.
+  Nanos first_written = kNoLimit;
   for (const SegmentInfo& info : segments) {
-    if (whole(info) && info.windows.begin < thinning.before)
+    if (!whole(info)) continue;
+    first_written = std::min(first_written, info.written);
+    if (info.windows.begin < thinning.before)
       thinning.written = std::max(thinning.written, info.written);
   }
+  thinning.written = std::max(thinning.written, first_written);
   return thinning;
-}
-
-std::optional<wire::Floors> FloorsThatFree(std::span<const SegmentInfo> segments,
-                                           const Catalogs& catalogs, uint64_t bytes) {
-  const Needs needs(catalogs);
-  const auto sealed = [&](bool graphs) -> Filter {
-    return [&catalogs, final = FinalOf(needs, graphs)](const SegmentInfo& info) {
-      return final(info) && info.windows.end <= EndOf(catalogs.sealed);
-    };
-  };
-  const double graphs_left = BytesOf(segments, sealed(true)) - static_cast<double>(bytes);
-  const double kept_left = BytesOf(segments, sealed(false)) + std::min(graphs_left, 0.0);
-  if (kept_left < 0) return std::nullopt;
-  wire::Floors floors;
-  floors.set_graphs(KeepLatest(segments, sealed(true), graphs_left).floor);
-  floors.set_kept(KeepLatest(segments, sealed(false), kept_left).floor);
-  return floors;
 }
 
 wire::Survey::Fullness FullnessOf(std::span<const SegmentInfo> segments, const Catalogs& catalogs,

@@ -41,6 +41,8 @@ class Allowance {
   uint64_t room_before_ = 0;  // and in the one before.
 };
 
+// Of summaries and slow graphs; and with the other graphs.
+uint64_t KeptBytes(std::span<const SegmentInfo> segments, const Catalogs& catalogs);
 uint64_t FinalBytes(std::span<const SegmentInfo> segments, const Catalogs& catalogs);
 
 // Results with earlier dates have reached their age.
@@ -50,9 +52,25 @@ struct Cutoffs {
   Nanos thin = 0;
 };
 
-// The floors that would bring these segments within `limit` bytes and their ages.
+// The floors that would bring these segments within `limit` bytes and their ages. While thinning
+// can still make room, kept results may have `spared` bytes even if their share is smaller.
 wire::Floors WantedFloors(std::span<const SegmentInfo> segments, const Catalogs& catalogs,
-                          uint64_t limit, const NodeOptions& options, Cutoffs cutoffs);
+                          uint64_t limit, const NodeOptions& options, Cutoffs cutoffs,
+                          uint64_t spared = 0);
+
+// The bytes of kept results that a stitcher found at its start. If its --disk has been lowered they
+// pass their share, and thinning gets its turn before any is deleted, for as long as it goes on.
+class Reprieve {
+ public:
+  // `kept` is the present KeptBytes.
+  void Observe(uint64_t kept, const wire::Catalog& sealed, Nanos steady);
+  uint64_t bytes() const { return bytes_; }
+
+ private:
+  uint64_t bytes_ = UINT64_MAX;
+  std::optional<Window> thinned_before_;
+  Nanos moved_at_ = 0;
+};
 
 // Results are thinned when they are old, or sooner if they would else be deleted for room.
 struct Thinning {
@@ -61,11 +79,6 @@ struct Thinning {
 };
 Thinning WantedThinning(std::span<const SegmentInfo> segments, const Catalogs& catalogs,
                         uint64_t limit, const NodeOptions& options, Cutoffs cutoffs);
-
-// The floors that would free so many bytes: of the oldest graphs, and then of the oldest of the
-// rest. Nothing if all final results together are fewer.
-std::optional<wire::Floors> FloorsThatFree(std::span<const SegmentInfo> segments,
-                                           const Catalogs& catalogs, uint64_t bytes);
 
 // Below this fullness a node takes any copy. It is far enough from 100 that copies never take the
 // room that a floor has just made for new results.

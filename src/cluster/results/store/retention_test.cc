@@ -23,6 +23,7 @@ class RetentionTest : public ::testing::Test {
       Extend(catalogs_.sealed, StretchOf(kEra, 1, {window, window + 1}));
       catalogs_.sealed.set_version(window + 1);
     }
+    catalogs_.sealed.set_release(kClusterFormat);
   }
 
   void Store(const Series& series, Window window, size_t bytes) {
@@ -56,17 +57,6 @@ TEST_F(RetentionTest, EachCategoryHasItsAgeAndTheLastResidueStays) {
   EXPECT_EQ(FirstHeld({kEra, 0, Category::kGraphs}), 94);
   EXPECT_EQ(FirstHeld({kEra, 0, Category::kKept}), 50);
   EXPECT_EQ(FirstHeld({kEra, 0, Category::kResidue}), 99);
-}
-
-TEST_F(RetentionTest, RoomForARefusedWriteComesFromTheOldestGraphsFirst) {
-  const auto floors = [&](uint64_t bytes) {
-    const auto found = FloorsThatFree(store_.Segments(), catalogs_, bytes);
-    return found ? std::pair(found->graphs(), found->kept()) : std::pair<Window, Window>(-1, -1);
-  };
-  EXPECT_EQ(floors(25'000), (std::pair<Window, Window>(3, 0)));
-  EXPECT_EQ(floors(1'050'000).first, 100);
-  EXPECT_NEAR(floors(1'050'000).second, 35, 15);
-  EXPECT_EQ(floors(2'000'000).first, -1);
 }
 
 TEST_F(RetentionTest, GraphsGiveWayToSummariesWhenSpaceIsShort) {
@@ -170,45 +160,94 @@ TEST_F(RetentionTest, ResultsAreThinnedForTheirAge) {
   EXPECT_EQ(thinning(kRoomy, 200 * kHour).before, 0);
 }
 
-// The thinner is played here: it takes what is due some windows later, and leaves a twentieth.
-TEST(Thinning, ComesBeforeDeletingWhateverTheSizeOfGraphs) {
-  constexpr uint64_t kKept = 1000;
-  constexpr Window kStep = 8;
+// A stitcher's files as results come. The thinner is played here: it takes one part of what is due
+// some windows later, and leaves a twentieth.
+struct Filling {
+  static constexpr uint64_t kKept = 1000;
+  static constexpr Window kStep = 8;
+
+  // `fit` windows fit into the kept results' least share.
+  static uint64_t LimitFor(uint64_t fit) { return fit * kKept * 100 / 45; }
+
+  explicit Filling(uint64_t graphs) : graphs(graphs) { sealed.set_release(kClusterFormat); }
+
+  void Step(uint64_t limit) {
+    end += kStep;
+    const WindowRange step{end - kStep, end};
+    segments.push_back(
+        {.series = {kEra, 0, Category::kKept}, .windows = step, .bytes = kStep * kKept});
+    segments.push_back(
+        {.series = {kEra, 0, Category::kGraphs}, .windows = step, .bytes = kStep * graphs});
+    Extend(sealed, StretchOf(kEra, 1, step));
+    wire::Floors floors = WantedFloors(segments, catalogs, limit, {}, {}, reprieve.bytes());
+    floors.set_thin(WantedThinning(segments, catalogs, limit, {}, {}).before);
+    reprieve.Observe(KeptBytes(segments, catalogs), sealed, StartOf(end));
+    Expire(sealed, floors);
+    WindowRange due = DueForThinning(sealed);
+    due.end = RoundDown(std::min(due.end, due.begin + kThinnedAtOnce), kThinnedAtOnce);
+    if (Empty(due) || end % (10 * kStep) != 0 || stuck) return;
+    const uint64_t era = kEra + end;
+    ASSERT_TRUE(Replace(sealed, {StretchOf(era, 1, due).era(), 1}));
+    segments.push_back(
+        {.series = {era}, .windows = due, .bytes = (due.end - due.begin) * kKept / 20});
+  }
+
+  uint64_t graphs;
+  Catalogs catalogs;
+  wire::Catalog& sealed = catalogs.sealed;
+  std::vector<SegmentInfo> segments;
+  Reprieve reprieve;
+  Window end = 0;
+  bool stuck = false;  // The thinner.
+};
+
+TEST(Thinning, ComesBeforeDeletingWhateverTheSizeOfGraphsAndWhateverWasUpgraded) {
   for (const uint64_t graphs : {10, 300, 1000, 20'000}) {
     for (const uint64_t fit : {800, 1300, 3000}) {
-      const uint64_t limit = fit * kKept * 100 / 45;
-      Catalogs catalogs;
-      wire::Catalog& sealed = catalogs.sealed;
-      sealed.set_release(kClusterFormat);
-      std::vector<SegmentInfo> segments;
-      for (Window end = kStep; std::cmp_less(end, 3 * fit); end += kStep) {
-        const WindowRange step{end - kStep, end};
-        segments.push_back(
-            {.series = {kEra, 0, Category::kKept}, .windows = step, .bytes = kStep * kKept});
-        segments.push_back(
-            {.series = {kEra, 0, Category::kGraphs}, .windows = step, .bytes = kStep * graphs});
-        Extend(sealed, StretchOf(kEra, 1, step));
-        wire::Floors floors = WantedFloors(segments, catalogs, limit, {}, {});
-        floors.set_thin(WantedThinning(segments, catalogs, limit, {}, {}).before);
-        Expire(sealed, floors);
-        ASSERT_EQ(sealed.floors().kept(), 0) << graphs << " " << fit << " " << end;
-        ASSERT_LE(FinalBytes(segments, catalogs), limit / 100 * 85);
-        WindowRange due = DueForThinning(sealed);
-        due.end = RoundDown(due.end, kThinnedAtOnce);
-        if (Empty(due) || end % (10 * kStep) != 0) continue;
-        const uint64_t era = kEra + end;
-        ASSERT_TRUE(Replace(sealed, {StretchOf(era, 1, due).era(), 1}));
-        segments.push_back(
-            {.series = {era}, .windows = due, .bytes = (due.end - due.begin) * kKept / 20});
+      const uint64_t limit = Filling::LimitFor(fit);
+      for (const Window upgrade_every : {100'000, 704}) {
+        for (Filling disk(graphs); std::cmp_less(disk.end + Filling::kStep, 3 * fit);) {
+          if (disk.end % upgrade_every == 0) disk.sealed.mutable_seam()->set_own_from(disk.end);
+          disk.Step(limit);
+          ASSERT_EQ(disk.sealed.floors().kept(), 0) << graphs << " " << fit << " " << disk.end;
+          ASSERT_LE(FinalBytes(disk.segments, disk.catalogs), limit / 100 * 85);
+        }
       }
     }
   }
 }
 
-TEST_F(RetentionTest, OnlyThisReleasesResultsWithoutGraphsAreReplacedAndOnlyOnce) {
+TEST(Thinning, GetsItsTurnOnADiskThatWasMadeSmallerUnlessItIsStuck) {
+  for (const bool stuck : {false, true}) {
+    Filling disk(20'000);
+    while (disk.end < 3600) disk.Step(Filling::LimitFor(6000));
+    disk.reprieve = {};
+    disk.stuck = stuck;
+    while (disk.end < 4400) disk.Step(Filling::LimitFor(1300));
+    EXPECT_EQ(disk.sealed.floors().kept() > 0, stuck);
+    EXPECT_LE(FinalBytes(disk.segments, disk.catalogs), Filling::LimitFor(1300) / 100 * 85);
+  }
+}
+
+// A date of 0 would have the thinned results expire at once.
+TEST(Thinning, DatesResultsThatANewStitcherDoesNotHold) {
+  Catalogs catalogs;
+  catalogs.sealed.set_release(kClusterFormat);
+  Extend(catalogs.sealed, StretchOf(kEra, 1, {0, 1000}));
+  std::vector<SegmentInfo> segments;
+  for (Window window = 900; window < 1000; ++window) {
+    SegmentInfo& info = segments.emplace_back();
+    info = {.series = {kEra, 0, Category::kKept}, .windows = {window, window + 1}, .bytes = 1000};
+    info.written = kHour;
+  }
+  const Thinning thinning = WantedThinning(segments, catalogs, 100'000, {}, {});
+  ASSERT_EQ(thinning.before, kThinnedAtOnce);
+  EXPECT_EQ(thinning.written, kHour);
+}
+
+TEST_F(RetentionTest, OnlyResultsWithoutGraphsAreReplacedAndOnlyOnce) {
   wire::Catalog& sealed = catalogs_.sealed;
   sealed.set_release(kClusterFormat);
-  sealed.mutable_seam()->set_own_from(20);
   wire::Floors floors;
   floors.set_graphs(60);
   floors.set_thin(80);
@@ -216,7 +255,6 @@ TEST_F(RetentionTest, OnlyThisReleasesResultsWithoutGraphsAreReplacedAndOnlyOnce
   const auto replace = [&](uint64_t era, WindowRange windows, uint64_t last_seal = 101) {
     return Replace(sealed, {StretchOf(era, 1, windows).era(), last_seal});
   };
-  EXPECT_FALSE(replace(8, {0, 20}));
   EXPECT_FALSE(replace(8, {20, 61}));
   EXPECT_FALSE(replace(8, {20, 40}, 100));
   EXPECT_TRUE(replace(8, {20, 40}));
