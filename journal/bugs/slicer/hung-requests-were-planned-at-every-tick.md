@@ -17,3 +17,5 @@
 **Cost.** None seen: all 165 cases of the corpus slice to the same bytes as in 0.6.0, and so does the control. The recording takes 1.1 s through `stitch audit`, and its control 0.25 s.
 
 **Tests.** `Agenda.*`.
+
+**Recovery.** A cluster of 0.6.0 that this recording had held up for 40 s was restarted with the fix. Results were fresh 2 s later, the audit balanced with all 542,402 events, and all 361 of the host's requests were listed.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `Parks.OneAfterTheReplyAndBeforeTheRestOfTheRequestIsNoPartOfTheHop`, which crashes without the fix.
+
+**Recovery.** Three stitchers of 0.6.0 were given the recording beside three simulated hosts. Two died, and final results fell 28 s behind. All were then restarted with this fix. Results were fresh 2 s later, the audit balanced with all 497,701 events, and the host's 70 requests were listed as offline, the one that had crashed them too.

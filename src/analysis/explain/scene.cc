@@ -89,8 +89,28 @@ struct Claims {
   std::map<std::string, std::map<const Hop*, Nanos>> kept;
 };
 
-// Shares out `time`, for which the waiter saw the thread at `doing`, among the thread's other hops.
-void ShareOut(const Scene& scene, const Waiter& waiter, uint32_t tid, Kind doing, double time,
+// The tid of the hop's worker that was the holder in the wait of `own`, or 0. A holder with no tid
+// is a group. Its threads took turns, so they are known by having waited for the same thing.
+uint32_t WorkerThatHeld(const Hop& hop, const Hop& own, const Segment& wait) {
+  const Actor& holder = own.actors[wait.holder];
+  const auto workers = std::span(hop.actors).first(hop.workers);
+  if (holder.tid != 0) return std::ranges::count(workers, holder.tid, &Actor::tid) ? holder.tid : 0;
+  const auto lock = [](const Hop& of, const Segment& one) {
+    return one.lock != kNone ? of.locks[one.lock].address : 0;
+  };
+  for (const Segment& other : hop.segments) {
+    if (other.kind != wait.kind || other.behind != kNone || other.actor >= workers.size() ||
+        lock(hop, other) != lock(own, wait))
+      continue;
+    const Actor& worker = workers[other.actor];
+    if (hop.tier == own.tier && (holder.name.empty() || holder.name == worker.name))
+      return worker.tid;
+  }
+  return 0;
+}
+
+// Shares out `time`, for which the waiter saw its holder as in `wait`, among that one's other hops.
+void ShareOut(const Scene& scene, const Waiter& waiter, const Segment& wait, double time,
               Claims& claims) {
   const Hop& own = waiter.hop();
   time *= Part(own.end - waiter.from, own.end - own.start);
@@ -100,10 +120,9 @@ void ShareOut(const Scene& scene, const Waiter& waiter, uint32_t tid, Kind doing
     for (const Node& node : OwnNodes(request)) {
       const Hop& hop = node.hop;
       const Nanos overlap = std::min(hop.end, own.end) - std::max(hop.start, waiter.from);
-      if (overlap <= 0 || &hop == &own || hop.host != own.host ||
-          std::ranges::count(std::span(hop.actors).first(hop.workers), tid, &Actor::tid) == 0)
-        continue;
-      const Nanos kept = TimeAt(hop, tid, doing);
+      if (overlap <= 0 || &hop == &own || hop.host != own.host) continue;
+      const uint32_t tid = WorkerThatHeld(hop, own, wait);
+      const Nanos kept = tid != 0 ? TimeAt(hop, tid, wait.doing) : 0;
       if (kept == 0) continue;
       const std::string endpoint = EndpointOf(request);
       claimed[endpoint] += std::min(kept, overlap);
@@ -197,20 +216,26 @@ std::optional<Blocker> FindBlocker(const Scene& scene, const Place& wait) {
   double known = 0;
   for (const Waiter& waiter : LongestWaiters(scene, wait)) {
     const Hop& hop = waiter.hop();
-    std::map<std::pair<uint32_t, Kind>, double> seen;
+    // By the holder's tid, or a group's name, and what it did.
+    std::map<std::tuple<uint32_t, std::string_view, Kind>, std::pair<const Segment*, double>> seen;
     total += waiter.waited;
     victims[EndpointOf(*waiter.request)] += waiter.waited;
     for (const Step* step : waiter.steps) {
       const Segment& felt = hop.segments[FeltStep(*waiter.request, *step).segment];
-      if (felt.holder == kNone || hop.actors[felt.holder].task != 0) continue;
+      if (felt.holder == kNone) continue;
+      const Actor& holder = hop.actors[felt.holder];
+      const bool of_tasks =
+          holder.tid == 0 && felt.actor != kNone && hop.actors[felt.actor].task != 0;
+      if (holder.task != 0 || of_tasks) continue;
       known += step->duration;
       held[HeldIn(hop, felt)] += step->duration;
       doing[felt.doing] += step->duration;
       awaited[AwaitedIn(*waiter.request, *step)] += step->duration;
-      seen[{hop.actors[felt.holder].tid, felt.doing}] += step->duration;
+      auto& [one, time] = seen[{holder.tid, holder.tid == 0 ? holder.name : "", felt.doing}];
+      one = &felt;
+      time += step->duration;
     }
-    for (const auto& [what, time] : seen)
-      ShareOut(scene, waiter, what.first, what.second, time, claims);
+    for (const auto& [what, sum] : seen) ShareOut(scene, waiter, *sum.first, sum.second, claims);
   }
   if (known <= kMost * total) return std::nullopt;
   Blocker blocker{.held = Leading(held, kMost).value_or(Blocker::kWorker),

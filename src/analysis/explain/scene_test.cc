@@ -86,6 +86,28 @@ TEST_F(Scenes, ARequestOfAnotherTimeBlocksNothing) {
   EXPECT_EQ(BlockerOf(Kind::kQueue).endpoint, "");
 }
 
+TEST_F(Scenes, AGroupHoldsALockForTheRequestsThatWaitedForItToo) {
+  const auto add = [&](const Route& route, uint32_t tid, Nanos waited, Nanos slept) {
+    Draft request = Arrive(route, 0, tid);
+    request.hop(0).actors[1] = {};
+    if (waited > 0) {
+      request.Spend(0, {.duration = waited,
+                        .kind = Kind::kLock,
+                        .actor = 0,
+                        .holder = 1,
+                        .doing = Kind::kSleep});
+    }
+    request.Spend(0, {.duration = slept, .kind = Kind::kSleep, .actor = 0});
+    Finish(request);
+  };
+  for (uint32_t i = 0; i < 50; ++i) {
+    add(kExport, 100 + i, (i + 1) * Ms(2), Ms(2));
+    add(kHome, 200 + i, 0, Ms(100));
+  }
+  EXPECT_EQ(BlockerOf(Kind::kLock).endpoint, "GET /export");
+  EXPECT_EQ(BlockerOf(Kind::kLock).each, Ms(2));
+}
+
 TEST_F(Scenes, AWorkerIsNoLoop) {
   Export();
   Wait(Kind::kQueue, Kind::kNetwork, 7, {Ms(90), 4});

@@ -39,11 +39,10 @@ class Sums {
 
   // 0 if it has no sum of its own.
   Nanos Find(Owner owner) const {
-    for (uint16_t slot = SlotOf(owner); slots_[slot] != 0; slot = (slot + 1) % slots_.size()) {
-      if (entries_[slots_[slot] - 1].owner == owner) return entries_[slots_[slot] - 1].duration;
-    }
-    return 0;
+    const Entry* entry = EntryOf(owner);
+    return entry != nullptr ? entry->duration : 0;
   }
+  bool Has(Owner owner) const { return EntryOf(owner) != nullptr; }
   // Whether this owner is new, and would take some of the last room.
   bool Crowds(Owner owner) const { return entries_.size() > slots_.size() * 3 / 8 && !Find(owner); }
   const std::vector<Entry>& entries() const { return entries_; }
@@ -66,6 +65,12 @@ class Sums {
 
   static uint16_t SlotOf(Owner owner) {
     return owner.Hash() * 0x9e3779b97f4a7c15 >> (64 - kSlotBits);
+  }
+  const Entry* EntryOf(Owner owner) const {
+    for (uint16_t slot = SlotOf(owner); slots_[slot] != 0; slot = (slot + 1) % slots_.size()) {
+      if (entries_[slots_[slot] - 1].owner == owner) return &entries_[slots_[slot] - 1];
+    }
+    return nullptr;
   }
   [[gnu::noinline]] Nanos& OfTheRest() { return Of({}); }
 

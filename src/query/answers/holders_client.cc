@@ -43,6 +43,7 @@ Waiter WaiterIn(const Request& request, const Owner& lock) {
       if (hop.host == lock.host && IsSync(segment.kind) && segment.holder != kNone)
         by_holder[hop.actors[segment.holder].tid] += segment.duration;
     }
+    by_holder.erase(0);  // Groups.
     for (const auto& [tid, waited] : by_holder) {
       if (waited > waiter.waited && (lock.holder_tid == 0 || lock.holder_tid == tid))
         waiter = {waited,           hop.start, hop.end, tid, WindowOf(request.start),

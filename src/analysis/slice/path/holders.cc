@@ -14,17 +14,11 @@ namespace {
 // One wait is followed through this many spans at most, however many threads queue for the lock.
 // Further back, only long holds are named.
 constexpr int kMaxSteps = 2048;
+constexpr ptrdiff_t kMostHoldsWalked = 4 * kNamedPart;
 constexpr int kMaxFeeders = 64;
 constexpr Nanos kShortestStop = kMillisecond;
 // From a release to the time when its woken waiter runs, on a busy host.
 constexpr Nanos kLongestHandOver = 50 * kMillisecond;
-
-Owner HeldBy(Owner wait, Id holder, State state, const Activity& doing) {
-  wait.holder = holder == wait.actor ? 0 : holder;
-  wait.doing = KindOf(state);
-  wait.syscall = doing.syscall;
-  return wait;
-}
 
 // Whether the waker's own sleep was for the same thing as `wait`, so that it held nothing yet.
 bool SameQueue(Host& host, const Activity& wait, const Activity& earlier) {
@@ -165,12 +159,24 @@ void PathFinder::AddHolders(Nanos begin, Nanos end, const Activity& wait) {
     end = released;
   }
   end = std::min(end, visible_until_);
+  const Timeline& holders = lock->futex.holders;
+  const ptrdiff_t last = holders.Before(end);
+  // Running sums outlast a path's groups, and a gap must be found by its time.
+  const bool convoy = last > kMostHoldsWalked && holders[last - kMostHoldsWalked].start > begin &&
+                      locks && !scouting_ && begin >= host_.last_gap;
   int steps = 0;
-  lock->futex.holders.WalkBack(begin, end, [&](Nanos from, Nanos to, const Activity& hold) {
+  holders.WalkBack(begin, end, [&](Nanos from, Nanos to, const Activity& hold) {
     add(from, to, hold.other, hold);
     end = from;
-    return ++steps < kMaxSteps;
+    // An open hop is known by its latest share, so that is always walked.
+    return ++steps < kMaxSteps && !convoy;
   });
+  if (convoy) {
+    const Nanos since =
+        std::max(begin, holders[std::max<ptrdiff_t>(last + 1 - kMaxSteps, 0)].start);
+    AddConvoy(holders, {since, end}, unnamed);
+    end = since;
+  }
   lock->futex.long_holders.Survey(begin, end, [&](Nanos from, Nanos to, const Activity& hold) {
     add(from, to, hold.other, hold);
   });

@@ -22,7 +22,6 @@ namespace stitch::slice {
 namespace {
 
 constexpr size_t kMaxWorkers = 64;
-constexpr size_t kMaxHolders = 256;
 constexpr size_t kMaxActors = UINT16_MAX;
 constexpr size_t kFewShares = 16;
 constexpr size_t kMaxLocks = 32;
@@ -56,35 +55,6 @@ bool AwaitsCallElsewhere(Host& host, const Work& work, const Owner& owner) {
 bool HasRemark(const Share& share) {
   return (static_cast<Id>(share.reason) | share.stack | share.holder_stack | share.behind |
           share.lead | static_cast<Id>(share.owner.basis)) != 0;
-}
-
-void KeepHeaviestHolders(std::vector<Share>& shares) {
-  thread_local Sums<Owner> sums, places;
-  thread_local std::vector<std::pair<Nanos, Id>> ranked;
-  sums.Clear();
-  for (const Share& share : shares) sums.Add({.holder = share.owner.holder}, share.duration);
-  if (sums.entries().size() <= kMaxHolders) return;
-  ranked.clear();
-  for (const auto& entry : sums.entries()) ranked.emplace_back(-entry.duration, entry.owner.holder);
-  std::ranges::nth_element(ranked, ranked.begin() + kMaxHolders);
-  size_t kept = 0;
-  places.Clear();
-  for (Share share : shares) {
-    Id& holder = share.owner.holder;
-    if (std::pair(-sums.Find({.holder = holder}), holder) >= ranked[kMaxHolders]) holder = 0;
-    if (share.call != kNone) {
-      places.Clear();
-    } else if (holder == 0 && !HasRemark(share)) {
-      Nanos& place = places.Of(share.owner);  // Of the first share with this owner, from 1.
-      if (place != 0 && shares[place - 1].owner == share.owner) {
-        shares[place - 1].duration += share.duration;
-        continue;
-      }
-      place = static_cast<Nanos>(kept) + 1;
-    }
-    shares[kept++] = share;
-  }
-  shares.resize(kept);
 }
 
 template <typename T, typename Key>
@@ -127,7 +97,7 @@ void LeaveOutIdleCarriers(Host& host, Work& work) {
 
 uint32_t HopBuilder::ActorIndex(Id thread) {
   Thread* const known = host_.threads.Find(thread);
-  if (known == nullptr) return kNone;
+  if (known == nullptr) return thread != 0 ? GroupIndex(thread) : kNone;
   return known->listing.hop == serial_ ? known->listing.index : AddActor(*known);
 }
 
@@ -388,7 +358,6 @@ void HopBuilder::ClearPath() {
 }
 
 void HopBuilder::SetShares(std::vector<Share>& shares) {
-  if (shares.size() > kMaxHolders) KeepHeaviestHolders(shares);
   if (work_.end - work_.start >= kMillisecond) NameStops(host_, work_, shares);
   if (work_.end - work_.start >= kLongWait && host_.samples.has_collectors())
     NameCollections(host_, {work_.start, work_.end}, finder_.waits(), shares);
@@ -400,6 +369,7 @@ void HopBuilder::SetShares(std::vector<Share>& shares) {
 }
 
 void HopBuilder::PackShares() {
+  finder_.GroupHolders();
   const std::span<const Share> shares = *shares_;
   const uint32_t opening = trouble_ != Reason::kNone ? 1 : 0;
   // A crowd's threads are seldom in the cache.
@@ -527,6 +497,15 @@ uint32_t HopBuilder::AddActor(Thread& thread) {
   if (thread.ended && IsChild(&thread, work_.process, work_.start)) [[unlikely]]
     hop_.actors.back().pid = hop_.actors.back().inner_pid = 0;
   return thread.listing.index;
+}
+
+uint32_t HopBuilder::GroupIndex(Id id) {
+  Groups::Group* const group = finder_.groups().Find(id);
+  if (group != nullptr && group->listing.hop == serial_) return group->listing.index;
+  if (group == nullptr || hop_.actors.size() == kMaxActors) return kNone;
+  group->listing = {serial_, hop_.actors.size()};
+  hop_.actors.push_back(group->actor);
+  return group->listing.index;
 }
 
 uint32_t HopBuilder::FindStack(Id object) {

@@ -49,6 +49,7 @@ class HopBuilder {
 
   [[gnu::always_inline]] inline uint32_t ActorIndex(Id thread);
   uint32_t AddActor(Thread& thread);
+  uint32_t GroupIndex(Id id);
   uint32_t LockIndex(Id object) { return object == 0 ? kNone : FindLock(object); }
   uint32_t FindLock(Id object);
   uint32_t StackIndex(Id object) { return object == 0 ? kNone : FindStack(object); }

@@ -14,6 +14,7 @@ namespace {
 constexpr size_t kLookBack = 128;
 constexpr size_t kFewCalls = 8;
 constexpr size_t kMaxTickSpans = 4096;
+constexpr size_t kMostSharesInOrder = 256;
 constexpr int kMaxGenerations = 2;
 constexpr int kMaxStalls = 8;
 constexpr int kMaxHoldersFollowed = 1024;
@@ -77,6 +78,7 @@ void PathFinder::Begin(const Work& work, bool follow) {
   calls_ = work.calls.size();
   series_ = calls_ > kFewCalls && std::ranges::is_sorted(work.calls, {}, &Call::end);
   shares_.clear();
+  groups_.Clear();
   sampled_.Begin({work.start, work.end});
   steps_ = follow && work.end - work.start >= kLongWait ? kMaxHoldersFollowed : 0;
   in_order_ = false;
@@ -98,6 +100,11 @@ std::vector<Share>& PathFinder::Find(const Work& work, bool follow) {
     if (follow) NoteWaitForWorker();
   }
   return shares_;
+}
+
+void PathFinder::GroupHolders() {
+  // Summing loses the order of a trail, of which the join takes only the end.
+  if (!in_order_ || shares_.size() > kMostSharesInOrder) groups_.Fold(host_, waits_, shares_);
 }
 
 void PathFinder::WalkThreads() {
@@ -616,7 +623,7 @@ void PathFinder::Add(Nanos begin, Nanos end, Owner owner) {
   if (begin < host_.last_gap) [[unlikely]]
     return AddNearGap(begin, end, owner);
   if (end <= begin) return;
-  if (sums_.Crowds(owner)) [[unlikely]]
+  if (sums_.Crowds(owner) && (end - begin) * kNamedPart < work_->end - work_->start) [[unlikely]]
     owner.holder = 0;
   sums_.Add(owner, end - begin);
   sampled_.Note(begin, end, owner);

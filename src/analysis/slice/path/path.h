@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "analysis/slice/host.h"
+#include "analysis/slice/path/groups.h"
 #include "analysis/slice/path/pools.h"
 #include "analysis/slice/path/sampled.h"
 #include "analysis/slice/path/share.h"
@@ -42,6 +43,13 @@ inline constexpr Nanos kShortestEviction = 100 * kMicrosecond;
 
 inline constexpr size_t kMaxLeads = 8;
 
+inline Owner HeldBy(Owner wait, Id holder, State state, const Activity& doing) {
+  wait.holder = holder == wait.actor ? 0 : holder;
+  wait.doing = KindOf(state);
+  wait.syscall = doing.syscall;
+  return wait;
+}
+
 class PathFinder {
  public:
   explicit PathFinder(Host& host) : host_(host), sampled_(host.samples) {}
@@ -53,7 +61,11 @@ class PathFinder {
   // that is no longer known.
   std::vector<Share>& FindTrail(Work& work);
 
+  // Makes groups of the light holders in the last path, if it has many.
+  void GroupHolders();
+
   // What the shares refer to.
+  Groups& groups() { return groups_; }
   std::span<const Detail> waits() const { return waits_; }
   const std::vector<Lead>& leads() const { return leads_; }
   // The path's longest wait for a place in a pool.
@@ -112,7 +124,8 @@ class PathFinder {
   void SumBlock(const PathFinder& asker, const Timeline& timeline, Nanos cut, RunningSums& sums);
   void AddSums(const RunningSums& sums, Interval cuts);
 
-  // See children.cc and parks.cc.
+  // See children.cc, convoys.cc and parks.cc.
+  void AddConvoy(const Timeline& holders, Interval time, const Owner& unnamed);
   bool AddChild(Nanos begin, Nanos end, const Activity& wait);
   void WalkParks();
 
@@ -183,6 +196,7 @@ class PathFinder {
   Sums<Owner> sums_;
   SampledTime sampled_;
   std::vector<Share> shares_;
+  Groups groups_;
 
   int steps_ = 0;                 // How many more holders may be followed.
   uint8_t behind_ = 0;            // The wait whose place is being filled.

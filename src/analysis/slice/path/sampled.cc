@@ -39,8 +39,7 @@ void SampledTime::Prepare(std::span<const Sample> during) {
   }
 }
 
-void SampledTime::NoteThread(Nanos begin, Nanos end, Owner owner, bool of_holder) {
-  const Id thread = of_holder ? owner.holder : owner.actor;
+void SampledTime::NoteThread(Id thread, Nanos begin, Nanos end, Owner owner, bool of_holder) {
   const Kind kind = of_holder ? owner.doing : owner.kind;
   // A loop's idle time may be a surveyed stretch, whose samples are of the turns within it.
   if (kind == Kind::kSleep && IsEpoll(owner.syscall)) return;

@@ -37,9 +37,14 @@ class SampledTime {
     if (threads_ == 0) return;
     // In a queue, the actor is the thread that was busy with something else.
     if (owner.holder != owner.actor && MayHaveSample(owner.actor, owner.kind, begin, end, false))
-      NoteThread(begin, end, owner, false);
+      NoteThread(owner.actor, begin, end, owner, false);
     if (owner.holder != 0 && MayHaveSample(owner.holder, owner.doing, begin, end, true))
-      NoteThread(begin, end, owner, true);
+      NoteThread(owner.holder, begin, end, owner, true);
+  }
+  // The owner's holder is a group, for which this thread had the stretch.
+  void NoteMember(Id thread, Nanos begin, Nanos end, const Owner& owner) {
+    if (MayHaveSample(thread, owner.doing, begin, end, true))
+      NoteThread(thread, begin, end, owner, true);
   }
 
   // It has so many samples that were noted for another path.
@@ -70,7 +75,7 @@ class SampledTime {
 
   void Prepare(std::span<const Sample> during);
 
-  void NoteThread(Nanos begin, Nanos end, Owner owner, bool of_holder);
+  void NoteThread(Id thread, Nanos begin, Nanos end, Owner owner, bool of_holder);
   void SplitShares(std::vector<Share>& shares, size_t first);
 
   Samples& samples_;

@@ -350,13 +350,14 @@ void RecordHold(Object& lock, const Thread& holder, Nanos time) {
   }
   const bool forgotten = first < 0 || last - first >= kMaxSpansPerHold;
   if (forgotten) first = std::max<ptrdiff_t>(0, last + 1 - kMaxSpansPerHold);
+  const auto name = static_cast<Id>(HashBytes(holder.info.name, holder.info.process));
   const auto record = [&](Timeline& holders) {
     if (forgotten) holders.Append(begin, {.other = holder.id});
     for (ptrdiff_t index = first; index <= last; ++index) {
       const Activity& doing = history[index].activity;
       const Nanos length = (index < last ? history[index + 1].start : time) - history[index].start;
       holders.Append(std::max(begin, history[index].start),
-                     {holder.id, 0, doing.syscall, AsHolder(doing, length)});
+                     {holder.id, name, doing.syscall, AsHolder(doing, length)});
     }
     holders.Append(time, {});
   };

@@ -84,7 +84,9 @@ struct Futex {
   // Others may read `holders`, `long_holders`, `released`, `for_readers`, `acquirer`, `shared`,
   // `counter`, `crowded`, `feed` and `offset`.
   // A file has in `holders` only who had all of it to itself, or State::kWoken while it was free.
-  Timeline holders;  // While it had waiters: who held it, as `other`, and what that thread did.
+  // While it had waiters: who held it, as `other`, and what that thread did. `object` is a hash of
+  // the thread's name and process, or 0.
+  Timeline holders;
   Timeline long_holders;  // The same, with the short holds left unknown.
   Nanos released = 0;
   Nanos for_readers = 0;  // When a writer last began to wait for them.
