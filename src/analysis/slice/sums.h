@@ -30,7 +30,7 @@ class Sums {
       Entry& entry = entries_[slots_[slot] - 1];
       if (entry.owner == owner) return entry.duration;
     }
-    if (entries_.size() >= slots_.size() / 2 && owner != Owner{}) [[unlikely]]
+    if (full() && owner != Owner{}) [[unlikely]]
       return OfTheRest();
     Entry& entry = entries_.emplace_back() = {owner, 0, slot};
     slots_[slot] = entries_.size();
@@ -45,6 +45,7 @@ class Sums {
   bool Has(Owner owner) const { return EntryOf(owner) != nullptr; }
   // Whether this owner is new, and would take some of the last room.
   bool Crowds(Owner owner) const { return entries_.size() > slots_.size() * 3 / 8 && !Find(owner); }
+  bool full() const { return entries_.size() >= slots_.size() / 2; }
   const std::vector<Entry>& entries() const { return entries_; }
 
   void Clear() {

@@ -208,6 +208,7 @@ void Tidy(Host& host, std::span<const MarkedBatch::Tail> active) {
   ForgetTransfers(host, horizon);
   ForgetDelays(host, horizon);
   ForgetSums(host, horizon);
+  ForgetOpenPaths(host);
   // A host may have tens of thousands of idle connections and threads, too many to visit after
   // every batch.
   const bool sweep = host.now - host.swept >= kSweepPeriod || host.objects.size() > kMaxObjects ||
@@ -235,6 +236,7 @@ size_t EstimateMemory(const Host& host) {
   size_t sums = 0;
   for (const RunningSums& one : host.path.sums)
     sums += one.columns.size() * sizeof(Column) + 2 * one.marks * sizeof(Column::Mark);
+  host.path.told.ForEach([&](const ToldPath& told) { sums += told.shares.size() * sizeof(Share); });
   // Vectors are half empty on average, and a timeline is cut only once half of it is stale.
   return sizeof host + host.threads.size() * sizeof(Thread) + host.objects.size() * sizeof(Object) +
          host.processes.size() * sizeof(Process) + host.hops.capacity() * sizeof(OpenHop) +

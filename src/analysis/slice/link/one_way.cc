@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "analysis/slice/work/jobs.h"
+#include "base/core/sorted.h"
 #include "trace/event/window.h"
 
 namespace stitch::slice {
@@ -89,20 +90,26 @@ void FindOneWayMessages(Host& host) {
     busy[thread.info.process].push_back(
         {thread.link.freed, thread.sched.state == State::kWait ? thread.seen : host.now});
   });
+  // Thousands of requests may wait for thousands of workers, so each is found by a search. A
+  // worker's end becomes the latest of all that were free no later.
+  for (auto& [process, times] : begun) std::ranges::sort(times);
+  for (auto& [process, workers] : busy) {
+    std::ranges::sort(workers, {}, &Interval::begin);
+    for (size_t i = 1; i < workers.size(); ++i)
+      workers[i].end = std::max(workers[i].end, workers[i - 1].end);
+  }
   for (const auto& [hop, since] : candidates) {
     // A pool takes requests in order. By the time that a later one had its reply this one had been
     // taken, so a worker that has been free since does not have it, nor one that has slept all
     // along.
-    const auto may_have_it = [&hop = *hop](const Interval& worker) {
-      return hop.overtaken == kNever || (worker.begin <= hop.overtaken && worker.end >= hop.read);
-    };
+    const std::vector<Interval>& workers = busy[hop->process];
+    const auto later = std::ranges::upper_bound(workers, hop->overtaken, {}, &Interval::begin);
+    const bool may_have_it =
+        later != workers.begin() && (hop->overtaken == kNever || later[-1].end >= hop->read);
     // A stream's reply may have been in another's write, so it takes more to hold one.
-    const auto took_it = [&hop = *hop](Nanos began) {
-      return began >= hop.read && began <= hop.overtaken;
-    };
     const bool stream = MayHoldOthers(*hop) && hop->overtaken != kNever;
-    const bool in_pool = stream ? std::ranges::any_of(begun[hop->process], took_it)
-                                : std::ranges::any_of(busy[hop->process], may_have_it);
+    const bool in_pool =
+        stream ? !Between(begun[hop->process], hop->read, hop->overtaken + 1).empty() : may_have_it;
     if (!held.contains(hop) && !in_pool) hop->let_go = since;
   }
 }

@@ -21,10 +21,12 @@ uint64_t HashOf(const Activity& hold) {
          uint64_t{static_cast<uint8_t>(hold.state)} << 16 | hold.syscall;
 }
 
-// Holds whose threads have one name and did the same. `other` is one of those threads.
-struct Holds : Activity {
+// Holds whose threads have one name and did the same.
+struct Holds {
+  Activity one;
+
   bool operator==(const Holds& more) const { return Hash() == more.Hash(); }
-  uint64_t Hash() const { return HashOf(*this); }
+  uint64_t Hash() const { return HashOf(one); }
 };
 
 // It may not if its holder's own wait has to be followed, or if its holder's name is not known.
@@ -52,7 +54,7 @@ class Convoy {
     weights_ = {};
     SumAll(holders, time);
     Nanos unheld = 0;
-    for (const auto& sum : sums()) unheld += sum.owner.other == 0 ? sum.duration : 0;
+    for (const auto& sum : sums()) unheld += sum.owner.one.other == 0 ? sum.duration : 0;
     weights_[BucketOf(0)] -= unheld;
     // A bucket has at least the time of each of its threads, so no heavy one is missed.
     light_ = (time.end - time.begin - unheld) / kNamedPart;
@@ -69,7 +71,7 @@ class Convoy {
   Holds SortOf(const Activity& hold) const {
     Holds holds = {hold};
     if (hold.other != 0 && sums_.entries().size() >= kMostSorts && !sums_.Has(holds))
-      holds.object = kAnyName;
+      holds.one.object = kAnyName;
     return holds;
   }
 
@@ -110,7 +112,8 @@ class Convoy {
 void PathFinder::AddConvoy(const Timeline& holders, Interval time, const Owner& unnamed) {
   thread_local Convoy convoy;
   convoy.Sum(holders, time, thread_);
-  const auto owner_of = [&](const Activity& holds) {
+  const auto owner_of = [&](const Holds& sort) {
+    const Activity& holds = sort.one;
     const Thread* one = holds.object != kAnyName ? host_.threads.Find(holds.other) : nullptr;
     const Id group = one != nullptr ? groups_.Of(one->info) : Groups::kAnyThreads;
     return HeldBy(unnamed, holds.other != 0 ? group : 0, holds.state, holds);

@@ -17,7 +17,7 @@ void ForEachOther(auto& part, auto visit) {
 }
 
 // The hop's own wait, in place of which the share or wait stands.
-const Owner& FeltAs(const std::vector<Detail>& waits, const Owner& owner, uint8_t behind) {
+Owner FeltAs(const std::vector<Detail>& waits, Owner owner, uint8_t behind) {
   return behind == 0 ? owner : FeltAs(waits, waits[behind - 1].owner, waits[behind - 1].behind);
 }
 
@@ -35,7 +35,12 @@ struct Likeness {
   uint64_t Hash() const { return detail.Hash() + Mix(stack, holder_stack); }
 };
 
-// Between two waits for calls, a share is added to the first that is like it.
+Likeness LikenessOf(const Share& share) {
+  return {{share.owner, share.behind, share.lead, share.reason}, share.stack, share.holder_stack};
+}
+
+}  // namespace
+
 void SumAlike(std::vector<Detail>& waits, std::vector<Share>& shares) {
   std::array<uint8_t, UINT8_MAX + 1> renumbered{};
   auto end = waits.begin();
@@ -52,22 +57,21 @@ void SumAlike(std::vector<Detail>& waits, std::vector<Share>& shares) {
   size_t kept = 0;
   for (Share share : shares) {
     share.behind = renumbered[share.behind];
-    const Likeness likeness = {
-        {share.owner, share.behind, share.lead, share.reason}, share.stack, share.holder_stack};
     if (share.call != kNone) {
       places.Clear();
-    } else if (const Nanos place = places.Find(likeness)) {
-      shares[place - 1].duration += share.duration;
-      continue;
-    } else if (!places.Crowds(likeness)) {
-      places.Add(likeness, static_cast<Nanos>(kept) + 1);
+    } else {
+      // Thousands of threads may have worked for the hop in turn.
+      if (places.Crowds(LikenessOf(share))) share.owner.actor = 0;
+      if (const Nanos place = places.Find(LikenessOf(share))) {
+        shares[place - 1].duration += share.duration;
+        continue;
+      }
+      if (!places.full()) places.Add(LikenessOf(share), static_cast<Nanos>(kept) + 1);
     }
     shares[kept++] = share;
   }
   shares.resize(kept);
 }
-
-}  // namespace
 
 Id Groups::Add(const Group& group) {
   const Actor& actor = group.actor;
@@ -143,7 +147,7 @@ void Groups::Fold(Host& host, std::vector<Detail>& waits, std::vector<Share>& sh
     return share.behind != 0 ||
            (share.owner.holder != 0 && share.owner.holder != share.owner.actor);
   };
-  if (groups_.size() == 1 &&
+  if (empty() &&
       (std::ssize(shares) <= kNamedPart || std::ranges::count_if(shares, is_held) <= kNamedPart))
     return;
   while (!shares.empty() && WidenLight(host, waits, shares)) SumAlike(waits, shares);

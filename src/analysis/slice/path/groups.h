@@ -16,6 +16,9 @@ namespace stitch::slice {
 // wait, or of one lock. So does a group.
 inline constexpr Nanos kNamedPart = 32;
 
+// Between two waits for calls, adds each share to the first that is like it.
+void SumAlike(std::vector<Detail>& waits, std::vector<Share>& shares);
+
 // The groups of one path. They have ids beyond those of any stream's threads.
 class Groups {
  public:
@@ -29,9 +32,10 @@ class Groups {
   };
 
   void Clear() {
-    if (groups_.size() > 1) ids_.clear();
+    if (!empty()) ids_.clear();
     groups_.resize(1);
   }
+  bool empty() const { return groups_.size() == 1; }
   // Null if the id is no group's.
   Group* Find(Id id) {
     return id - kAnyThreads < groups_.size() ? &groups_[id - kAnyThreads] : nullptr;

@@ -333,7 +333,8 @@ void HopBuilder::Describe(const OpenHop& open, bool follow) {
     if (hop_.actors.size() < kMaxWorkers) ActorIndex(slice.thread);
   }
   hop_.workers = hop_.actors.size();
-  SetShares(finder_.Find(work_, follow));
+  SetShares(follow || !open.self ? finder_.Find(work_, follow)
+                                 : finder_.FindOpen(work_, open.self));
   if (!hop_.unproven && hop_.end - hop_.start >= kLongWait)
     hop_.unproven = std::ranges::any_of(*shares_, [&](const Share& share) {
       return AwaitsCallElsewhere(host_, work_, share.owner);

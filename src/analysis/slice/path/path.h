@@ -57,6 +57,8 @@ class PathFinder {
   // The shares, the latest first, summed by owner between waits for calls. Valid until the next
   // call. With `follow`, long waits go on to what ended them.
   std::vector<Share>& Find(const Work& work, bool follow);
+  // The same for a hop that is still open, of which it remembers the path.
+  std::vector<Share>& FindOpen(Work& work, Ref<OpenHop> hop);
   // The same for what led up to a write by the last thread at the end. The start is moved to where
   // that is no longer known.
   std::vector<Share>& FindTrail(Work& work);
@@ -231,5 +233,6 @@ bool IsOfPython(const Object* word);
 bool IsSession(Host& host, const Thread* thread);
 
 void ForgetSums(Host& host, Nanos horizon);
+void ForgetOpenPaths(Host& host);
 
 }  // namespace stitch::slice

@@ -6,6 +6,7 @@
 #include "analysis/graph/hop.h"
 #include "analysis/slice/bookmark.h"
 #include "analysis/slice/path/share.h"
+#include "analysis/slice/pool.h"
 
 namespace stitch::slice {
 
@@ -219,8 +220,21 @@ struct RunningSums {
   size_t marks = 0;
 };
 
+// The earlier part of an open hop's path, as it was last told: see open_paths.cc.
+struct ToldPath {
+  Id id = 0;  // The hop's serial.
+  Nanos time = 0;
+  Nanos cut = 0;      // Where that part ends.
+  uint64_t hash = 0;  // Of the steps until then.
+  std::vector<Share> shares;
+  std::vector<Lead> leads;
+  Nanos queued = 0;  // These three are as in Queued.
+  uint32_t places = 0;
+  Endpoint server;
+};
+
 struct HostPath {
-  // Others may read `readings` and `sums`.
+  // Others may read `readings`, `sums` and `told`.
   Bookmark among_readings;
   std::vector<Reading> readings;  // By time, as are the next three.
   std::vector<Writing> replies;
@@ -239,6 +253,7 @@ struct HostPath {
   std::vector<Crew> crews;
   std::vector<Delay> delays;      // The latest.
   std::vector<RunningSums> sums;  // By key.
+  IdTable<ToldPath> told;
   Allowance for_replies;
   Allowance for_messages;
 };
