@@ -1,5 +1,6 @@
 #include "base/system/tls_identity.h"
 
+#include <boost/asio/ip/address.hpp>
 #include <cstdlib>
 #include <filesystem>
 
@@ -34,6 +35,12 @@ void TrustHostAuthorities(boost::asio::ssl::context& context) {
                              "/etc/ssl/ca-bundle.pem"}) {                          // SUSE
     if (std::filesystem::exists(bundle)) return context.load_verify_file(bundle);
   }
+}
+
+void SendServerName(SSL* connection, const std::string& host) {
+  boost::system::error_code is_name;
+  boost::asio::ip::make_address(host, is_name);
+  if (is_name) SSL_set_tlsext_host_name(connection, host.c_str());
 }
 
 std::string FingerprintOf(const X509* certificate) {

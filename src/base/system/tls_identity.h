@@ -14,6 +14,10 @@ void UseIdentity(boost::asio::ssl::context& context, const std::string& chain,
 // name. Throws boost::system::system_error.
 void TrustHostAuthorities(boost::asio::ssl::context& context);
 
+// Has a client tell which server it wants, since a proxy may choose by that. TLS allows no address
+// there, so it does nothing for one.
+void SendServerName(SSL* connection, const std::string& host);
+
 // Stands for a certificate's key.
 std::string FingerprintOf(const X509* certificate);
 // That of a verified chain's last.

@@ -177,10 +177,7 @@ class Line {
     secure_.emplace(std::move(*plain_), tls_.emplace(TlsContext(receiver_)));
     secure_->set_verify_mode(asio::ssl::verify_peer);
     secure_->set_verify_callback(asio::ssl::host_name_verification(origin_.host));
-    // TLS allows no address as the server's name.
-    boost::system::error_code is_name;
-    asio::ip::make_address(origin_.host, is_name);
-    if (is_name) SSL_set_tlsext_host_name(secure_->native_handle(), origin_.host.c_str());
+    SendServerName(secure_->native_handle(), origin_.host);
     co_await secure_->async_handshake(asio::ssl::stream_base::client, use_awaitable);
   }
 

@@ -40,6 +40,16 @@ double BytesOf(const std::string& quantity) {
   return bytes;
 }
 
+// Asks for it, and returns whether it is done.
+bool Drain(ClusterClient& cluster, const std::string& address) try {
+  pb::DrainRequest request;
+  request.set_address(address);
+  const auto reply = Unpack<pb::AdminReply>(cluster.CallAny(kDrainMethod, Pack(request)));
+  return reply && reply->status() == pb::AdminReply::ABSENT;
+} catch (const Error&) {
+  return false;
+}
+
 }  // namespace
 
 bool IsScaledAway(const std::string& pod, const Json& sets) {
@@ -54,18 +64,18 @@ bool IsScaledAway(const std::string& pod, const Json& sets) {
 
 void Leave(const Api& api, const std::string& release, const std::string& pod,
            const std::string& domain, ClusterClient& cluster) {
-  pb::DrainRequest request;
-  request.set_address(pod + '.' + domain);
+  const std::string address = pod + '.' + domain;
   // The others may go too, as when the release is removed, so it keeps asking.
-  for (Nanos told = SteadyClock();; std::this_thread::sleep_for(kRest)) {
+  bool scaled_away = false;
+  for (const Nanos began = SteadyClock();; std::this_thread::sleep_for(kRest)) {
     try {
-      if (!IsScaledAway(pod, SetsOf(api, release))) return;
-      told = SteadyClock();
-      const auto reply = Unpack<pb::AdminReply>(cluster.CallAny(kDrainMethod, Pack(request)));
-      if (reply && reply->status() == pb::AdminReply::ABSENT) return;
+      scaled_away = IsScaledAway(pod, SetsOf(api, release));
+      if (!scaled_away) return;
     } catch (const Error&) {
-      if (SteadyClock() - told > kApiPatience) throw;
+      // The last answer stands, since the kubelet does not renew the token of a pod that is ending.
+      if (!scaled_away && SteadyClock() - began > kApiPatience) throw;
     }
+    if (scaled_away && Drain(cluster, address)) return;
   }
 }
 

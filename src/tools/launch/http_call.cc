@@ -42,6 +42,7 @@ asio::awaitable<HttpAnswer> Send(const HttpPeer& peer, const Request& request) {
   if (!peer.identity.empty())
     UseIdentity(context, peer.identity / "cert.pem", peer.identity / "key.pem");
   beast::ssl_stream<beast::tcp_stream> secure(std::move(stream), context);
+  SendServerName(secure.native_handle(), Unbracketed(peer.address.host));
   secure.set_verify_mode(asio::ssl::verify_peer);
   secure.set_verify_callback(asio::ssl::host_name_verification(peer.name));
   co_await secure.async_handshake(asio::ssl::stream_base::client, use_awaitable);
