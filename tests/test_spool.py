@@ -94,6 +94,27 @@ def test_a_full_spool_is_a_counted_loss(cluster, collect, tmp_path):
     assert audit["lost"]["unclean_end"] == 0
 
 
+def test_a_host_that_is_stopped_and_renamed_keeps_its_id(cluster, tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
+
+    def ids(name):
+        hosts = cluster.json("status")["hosts"]
+        return {host["id"] for host in hosts if host["host"] == name and host["acknowledged"]}
+
+    found = []
+    with running([sys.executable, "-c", BUSY]) as busy:
+        for name in "old", "new":
+            flags = f"--cluster={cluster.address}", f"--host={name}", f"--pid={busy.pid}"
+            with subprocess.Popen([STITCH, "collect", "--ring-size=256K", *flags]) as collector:
+                try:
+                    wait_until(lambda name=name: ids(name), "its stream")
+                    found.append(ids(name))
+                finally:
+                    collector.terminate()
+    assert found[0] == found[1]
+    assert [spool.name for spool in (tmp_path / "stitch/spool").iterdir()] == ["new"]
+
+
 def test_a_host_that_is_renamed_delivers_its_default_spool(cluster, tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
     spools = tmp_path / "stitch/spool"

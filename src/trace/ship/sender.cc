@@ -291,17 +291,29 @@ void FollowRename(const std::filesystem::path& spool, const Presence& presence,
            shares(note.origin().covers(), own.origin().covers()) &&
            (note.home().addresses().empty() || shares(note.home().addresses(), cluster));
   };
+  // By whether it has streams to deliver, and then by when it was last used.
+  std::map<std::pair<bool, std::filesystem::file_time_type>, std::filesystem::path> found;
   std::error_code none;
   for (const auto& other : std::filesystem::directory_iterator(spool.parent_path(), none)) {
     if (exists(spool, none) || !other.is_directory(none)) continue;
     try {
-      if (const auto locked = OpenDisk(other); std::ranges::any_of(NotesIn(*locked), is_ours)) {
-        Log("going on with the spool in {}, which moves to {}", other.path().string(),
-            spool.string());
-        rename(other, spool, none);
-      }
+      const auto locked = OpenDisk(other);
+      const bool undelivered = std::ranges::any_of(NotesIn(*locked), is_ours);
+      const std::optional<pb::SpoolNote> user = LoadLastUser(*locked);
+      if (undelivered || (user && is_ours(*user)))
+        found[{undelivered, other.last_write_time(none)}] = other;
     } catch (const Error&) {  // NOLINT(bugprone-empty-catch): its collector runs.
     }
+  }
+  try {
+    const std::filesystem::path former = found.empty() ? spool : found.rbegin()->second;
+    const auto locked = OpenSpool(former);
+    if (former != spool) {
+      Log("going on with the spool in {}, which moves to {}", former.string(), spool.string());
+      rename(former, spool, none);
+    }
+    SaveLastUser(*locked, own.origin(), cluster);
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the sender reports such a spool.
   }
 }
 

@@ -100,7 +100,7 @@ std::filesystem::path DefaultSpool(const std::string& host);
 void MakeSpool(const std::filesystem::path& folder);
 
 // If there is no such folder yet, it takes the place of one beside it in which a collector of the
-// same processes and cluster has left a stream: under the host's former name.
+// same processes and cluster has run: under the host's former name.
 void FollowRename(const std::filesystem::path& spool, const Presence& presence,
                   const std::vector<std::string>& cluster);
 

@@ -15,6 +15,7 @@ namespace stitch {
 namespace {
 
 constexpr std::string_view kMagic = "STSPOOL";
+constexpr const char* kLastUserFile = "last-user";
 constexpr uint8_t kOldestVersion = 1;
 constexpr uint8_t kVersion = 4;
 static_assert(kBatchVersion == 6, "raise kVersion too, or older collectors delete these batches");
@@ -196,6 +197,23 @@ std::vector<pb::SpoolNote> NotesIn(Disk& disk) {
       notes.push_back(noted->second);
   }
   return notes;
+}
+
+void SaveLastUser(Disk& disk, const pb::Origin& origin, const std::vector<std::string>& cluster) {
+  pb::SpoolNote note;
+  note.mutable_origin()->set_machine(origin.machine());
+  *note.mutable_origin()->mutable_covers() = origin.covers();
+  note.mutable_home()->mutable_addresses()->Assign(cluster.begin(), cluster.end());
+  disk.Remove(kLastUserFile);
+  disk.Append(kLastUserFile, {Bytes(note.SerializeAsString())});
+}
+
+std::optional<pb::SpoolNote> LoadLastUser(Disk& disk) {
+  if (std::ranges::count(disk.List(), kLastUserFile, &Disk::Entry::name) == 0) return std::nullopt;
+  pb::SpoolNote note;
+  if (!note.ParseFromString(std::string(disk.Read(kLastUserFile, 0, kSmallFileBytes).view())))
+    return std::nullopt;
+  return note;
 }
 
 Spool::Spool(Loop& loop, Disk& disk, uint64_t reserve_bytes, std::function<pb::Home()> home)

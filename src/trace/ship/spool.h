@@ -66,6 +66,9 @@ std::vector<QueuedBatch> DecodeSegment(const SpoolSegment& segment, const Bytes&
 
 // Of the streams that a spool has yet to finish. It blocks, and throws Error.
 std::vector<pb::SpoolNote> NotesIn(Disk& disk);
+// A note of the collector that last used a spool, which outlasts its streams. Likewise.
+void SaveLastUser(Disk& disk, const pb::Origin& origin, const std::vector<std::string>& cluster);
+std::optional<pb::SpoolNote> LoadLastUser(Disk& disk);
 
 // Makes one change at a time, in the order asked, and calls back on the loop. Reads wait for no
 // change, since a disk whose writes hang can often still be read.
