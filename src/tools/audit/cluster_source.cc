@@ -15,6 +15,7 @@ constexpr uint64_t kMaxBytes = uint64_t{2} << 30;
 
 struct Found {
   std::optional<pb::Tenure> tenure;
+  std::vector<WindowRange> gaps;  // As the nodes' rosters have them now.
   Bytes checkpoint;
   pb::CheckpointHead head;
   std::map<uint64_t, Bytes> batches;
@@ -105,6 +106,10 @@ class LogReader {
         }
         for (const pb::Tenure& tenure : reply->tenures()) {
           tenures_.push_back(tenure);
+          // The last reply has the roster. The notes in the log may be out of date.
+          for (int i = 0; reply->segment().empty() && i < tenure.gaps_size(); ++i)
+            found_[RecordOwner(tenure)].gaps.push_back(
+                {tenure.gaps(i).begin(), tenure.gaps(i).end()});
           std::optional<pb::Tenure>& known = found_[RecordOwner(tenure)].tenure;
           const bool tells_gaps =
               known && known->ending() == pb::NOT_ENDED && !tenure.gaps().empty();
@@ -166,6 +171,7 @@ RawStream StreamOf(const Found& found, Nanos from) {
   while (found.batches.contains(end) && !(ended && end == found.tenure->end().next_sequence()))
     ++end;
   stream.truncated = ended && end == found.tenure->end().next_sequence();
+  stream.gaps = found.gaps;
   stream.given_up = found.tenure && IsGivenUp(*found.tenure);
   const bool over = ended && found.tenure->end().progress() <= from;
   if (!stream.truncated && !over) stream.stops_at = StopOf(found, end);

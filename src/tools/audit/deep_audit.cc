@@ -92,12 +92,18 @@ class Claims {
   }
 
   // What becomes of all that a stream's records of a window settle, unless the join has read them.
-  std::optional<Verdict> OfGap(std::string_view host, const SlicedWindow& one) {
+  std::optional<Verdict> OfGap(const RawStream& stream, std::string_view host,
+                               const SlicedWindow& one) {
     const WindowRange window{one.window, one.window + 1};
     const auto names_it = [&](const auto& entry) { return entry.host == host; };
+    // Names only rule streams out, since another host may have the same one.
     if (std::ranges::none_of(extent_.absences(window), names_it)) return std::nullopt;
     if (IsInASupplement(one)) return Verdict{.reason = NameOf(Unmatched::kLate)};
-    if (std::ranges::any_of(extent_.awaited, names_it)) return Verdict{.reason = kOpen};
+    const auto has_it = [&](WindowRange gap) {
+      return gap.begin <= one.window && one.window < gap.end;
+    };
+    if (std::ranges::any_of(stream.gaps, has_it) && std::ranges::any_of(extent_.awaited, names_it))
+      return Verdict{.reason = kOpen};
     return std::nullopt;
   }
 
@@ -229,7 +235,8 @@ class Auditor {
         verdicts.push_back(late ? *late : claims_.Of(hop, one.window));
       });
     };
-    for (const SlicedWindow& one : sliced.windows) add(one, claims_.OfGap(sliced.host, one));
+    for (const SlicedWindow& one : sliced.windows)
+      add(one, claims_.OfGap(stream, sliced.host, one));
     for (const SlicedWindow& one : sliced.tail)
       add(one, Verdict{.reason = claims_.IsInASupplement(one) ? NameOf(Unmatched::kLate) : kOpen});
     if (sliced.events == 0) return;

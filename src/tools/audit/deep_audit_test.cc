@@ -37,6 +37,12 @@ class Tampered : public Results {
     Extent extent = results_.GetExtent();
     if (copies_ == 0 && expires_at_look-- <= 0) extent.graphs_from = extent.windows.end;
     extent.upgraded_at = upgraded_at;
+    if (awaited) {
+      extent.awaited = {{*awaited, extent.windows.begin}};
+      extent.absences = [this](WindowRange range) {
+        return std::vector<Absence>{{*awaited, range}};
+      };
+    }
     return extent;
   }
   std::vector<WindowInfo> Windows(WindowRange range,
@@ -57,6 +63,7 @@ class Tampered : public Results {
   // With no copies: the call of GetExtent, from 0, that first says that the graphs have expired.
   int expires_at_look = INT_MAX;
   Window upgraded_at = 0;
+  std::optional<std::string> awaited;  // All windows were stored without a host of this name.
 
  private:
   Results& results_;
@@ -142,6 +149,14 @@ TEST_F(DeepAuditTest, SlicesOnBehindAPauseAtTheEndOfTheRange) {
 TEST_F(DeepAuditTest, CatchesEventsThatAreInTwoGraphs) {
   Tampered twice(*results_, 2);
   EXPECT_EQ(Run(twice, path_).with_several_owners, results_->GetAudit().settled.in_graphs.count);
+}
+
+TEST_F(DeepAuditTest, ChecksAStreamThoughAnotherOfItsNameIsAwaited) {
+  Tampered beside(*results_, 1);
+  beside.awaited = ReadBatchHeader(Serve(1).at(0)).host;
+  const DeepAudit audit = Run(beside, path_);
+  EXPECT_TRUE(audit.passed());
+  EXPECT_EQ(audit.in_graphs, results_->GetAudit().settled.in_graphs.count);
 }
 
 TEST_F(DeepAuditTest, CatchesGraphsThatAreMissing) {

@@ -18,6 +18,7 @@ struct RawStream {
   std::function<std::optional<Bytes>()> next;  // Nothing after the last batch that there is.
   bool truncated = false;                      // The stream was ended there without its consent.
   bool given_up = false;  // Its slicer is parked, and a supplement has what that would end with.
+  std::vector<WindowRange> gaps;  // Those for which a supplement is still to come.
   // The cluster time at which the batches stop although the stream goes on, if they do.
   std::optional<Nanos> stops_at;
   bool lost_copies = false;  // It stands for batches that are gone, and may have been of that time.
